@@ -14,6 +14,7 @@ import (
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
@@ -135,8 +136,8 @@ func (c *Client) PutFile(ctx context.Context, name string, n lease.Number, file 
 	}
 	return c.retry(ctx, func(patience context.Context, m *slots.Map) error {
 		group := m.Groups[m.Owner[slots.Of(name)]]
-		lane := c.stores.uploads.of(group, newUploadLane)
-		turn, err := lane.Enter(patience)
+		gate := c.stores.uploads.of(group, newUploadGate)
+		turn, err := gate.Await(patience, pace.Work{Rank: pace.RankOf(ctx)})
 		if err != nil {
 			return fmt.Errorf("%w: earlier uploads are slow", errUnavailable)
 		}
@@ -144,7 +145,7 @@ func (c *Client) PutFile(ctx context.Context, name string, n lease.Number, file 
 		attempt, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		began := time.Now()
-		_, err = c.stores.raceAfter(attempt, group, q, uploadPatience(lane))
+		_, err = c.stores.raceAfter(attempt, group, q, uploadPatience(gate))
 		turn.End(uploadOutcome(q, time.Since(began), !final(err) && !errors.Is(err, errElsewhere) && ctx.Err() == nil))
 		return err
 	})

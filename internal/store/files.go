@@ -126,11 +126,11 @@ func (f *files) logDamage(key string, err error) {
 func (f *files) repair(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	lane := pace.NewLane(repairLimits, 0)
+	gate := pace.NewGate(pace.Config{Limits: repairLimits})
 	for {
 		select {
 		case key := <-f.wanted:
-			turn, _ := lane.Enter(ctx) // if that has ended, so will the fetch
+			turn, _ := gate.Enter(ctx) // if that has ended, so will the fetch
 			running.Go(func() {
 				defer turn.Leave()
 				_ = f.fetch(ctx, key, 0) // a repair that fails is asked for again

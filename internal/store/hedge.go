@@ -31,19 +31,19 @@ const (
 // stores sends calls to whichever store of a group is quick to answer.
 type stores struct {
 	peers   *caller
-	uploads lanes[pace.Lane]
-	reads   lanes[readLane]
+	uploads perGroup[pace.Gate]
+	reads   perGroup[readGate]
 }
 
-// lanes holds one kind of call's lane for each group, by its first store.
-type lanes[L any] struct{ all sync.Map }
+// perGroup holds one kind of call's gate for each group, by its first store.
+type perGroup[L any] struct{ all sync.Map }
 
-func (l *lanes[L]) of(group []string, create func() *L) *L {
-	lane, ok := l.all.Load(group[0])
+func (l *perGroup[L]) of(group []string, create func() *L) *L {
+	gate, ok := l.all.Load(group[0])
 	if !ok {
-		lane, _ = l.all.LoadOrStore(group[0], create())
+		gate, _ = l.all.LoadOrStore(group[0], create())
 	}
-	return lane.(*L)
+	return gate.(*L)
 }
 
 func (s *stores) standing(store string, group []string) health.Standing {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"paddock/internal/base/health"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/pulse"
 	"paddock/internal/storage"
@@ -98,7 +99,7 @@ func ask(ctx context.Context, peers *caller, store string, q *request) ([]byte, 
 	if q.length > bulkBytes || q.op == opFetch || q.op == opHandOver {
 		kind = peer.StoreBulk
 	}
-	reply, err := peers.CallInto(ctx, q.room, store, kind, append([][]byte{peers.label()}, q.parts()...)...)
+	reply, err := peers.CallInto(ctx, q.room, store, kind, append([][]byte{peers.label()}, q.parts(pace.RankOf(ctx))...)...)
 	if err == nil {
 		reply, err = decodeReply(reply)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
@@ -46,6 +47,7 @@ var opNames = [ops]string{
 
 type request struct {
 	op             op
+	rank           pace.Rank      // of its caller, as it arrives
 	head           quorum.Request // opHead
 	query          query          // for the scans
 	name           string         // the rest is for calls about files
@@ -68,8 +70,8 @@ type query struct {
 }
 
 // parts encodes the request without copying its data.
-func (q *request) parts() [][]byte {
-	b := append(make([]byte, 0, 256), protocolFormat, byte(q.op))
+func (q *request) parts(rank pace.Rank) [][]byte {
+	b := append(make([]byte, 0, 256), protocolFormat, byte(q.op), byte(rank))
 	switch q.op {
 	case opHead:
 		b = q.head.Append(b)
@@ -89,7 +91,7 @@ func (q *request) parts() [][]byte {
 func decodeRequest(b []byte) (*request, error) {
 	r := wire.NewReader(b)
 	r.Version("a call to a store", protocolFormat)
-	q := &request{op: op(r.Byte())}
+	q := &request{op: op(r.Byte()), rank: min(pace.Rank(r.Byte()), pace.Open)}
 	switch q.op {
 	case opHead:
 		q.head = quorum.ReadRequest(r)

@@ -60,31 +60,34 @@ func (d *distance) judge(took time.Duration, answered, few bool) (_ pace.Outcome
 	return pace.Unfelt, true
 }
 
-// A readLane is one group's.
-type readLane struct {
-	*pace.Lane
+// A readGate is one group's.
+type readGate struct {
+	*pace.Gate
 	distance
 	running atomic.Int64
 }
 
-func newReadLane() *readLane { return &readLane{Lane: pace.NewLane(readLimits, 0)} }
+func newReadGate() *readGate { return &readGate{Gate: pace.NewGate(pace.Config{Limits: readLimits})} }
 
 // readInTurn is for reads that are [storage.Deferrable].
 func (c *Client) readInTurn(ctx context.Context, name string) (storage.State, error) {
 	m := c.known.Load()
 	patience, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	lane := c.stores.reads.of(m.Groups[m.Owner[slots.Of(name)]], newReadLane)
-	turn, err := lane.Enter(patience)
+	gate := c.stores.reads.of(m.Groups[m.Owner[slots.Of(name)]], newReadGate)
+	turn, err := gate.Await(patience, pace.Work{Rank: pace.RankOf(ctx)})
 	if err != nil {
 		return storage.State{}, fmt.Errorf("%w: its group is overloaded", errUnavailable)
 	}
-	began, few := time.Now(), float64(lane.running.Add(1)) <= readLimits.Floor
+	began, few := time.Now(), float64(gate.running.Add(1)) <= readLimits.Floor
 	state, err := c.head(ctx, quorum.Request{Op: quorum.Read, Name: name})
-	lane.running.Add(-1)
-	outcome, proved := lane.judge(time.Since(began), err == nil, few)
+	gate.running.Add(-1)
+	outcome, proved := gate.judge(time.Since(began), err == nil, few)
 	if proved {
-		lane.Widen(readLimits.Usual / 4) // it was narrowed for nothing
+		gate.Widen(readLimits.Usual / 4) // it was narrowed for nothing
+	}
+	if outcome == pace.Felt {
+		pace.Clients.Raise(pace.Failover) // any would wait in the same queue, so wakes must give way
 	}
 	turn.End(outcome)
 	return state, err

@@ -46,7 +46,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.complete(); err != nil {
 		return err
 	}
-	door := door{gates: newGates()}
+	door := door{entrances: newEntrances()}
 	cfg.Peers.OnMessages(peer.StorePeer, door.receive)
 	cfg.Peers.Handle(peer.Store, door.handle)
 	cfg.Peers.Handle(peer.StoreBulk, door.handle)
@@ -131,9 +131,9 @@ func awaitSoundPeers(ctx context.Context, cfg Config) bool {
 
 // A door lets calls in to the running node, if there is one, and can wait for them to leave.
 type door struct {
-	gates [ops]*gate
-	mu    sync.RWMutex
-	node  *node
+	entrances [ops]*entrance
+	mu        sync.RWMutex
+	node      *node
 }
 
 func (d *door) open(n *node) {
@@ -160,7 +160,7 @@ func (d *door) serve(r *peer.Request) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalid, err)
 	}
-	return d.gates[q.op].pass(r.Context(), q, func() ([]byte, error) {
+	return d.entrances[q.op].pass(r.Context(), q, func() ([]byte, error) {
 		d.mu.RLock()
 		defer d.mu.RUnlock()
 		if d.node == nil {

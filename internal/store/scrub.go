@@ -147,7 +147,7 @@ func (n *node) repairAll() error {
 
 // lookForDamage stops as soon as the files are in doubt.
 func (n *node) lookForDamage() {
-	turn, _ := pace.NewLane(scrubLimits, 0).Enter(n.ctx) // if the node stops, so does the walk
+	turn, _ := pace.NewGate(pace.Config{Limits: scrubLimits}).Enter(n.ctx) // if the node stops, so does the walk
 	defer turn.Leave()
 	for key := range n.walk(disk.Files) {
 		n.files.noteDamage(key, n.disk.CheckFile(key))

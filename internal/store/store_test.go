@@ -219,12 +219,12 @@ func FuzzDecode(f *testing.F) {
 		{op: opScan, query: prefixQuery(disk.Files, "x", []int{7})},
 		fileRequest(opPut, disk.FileKey("t", "1-a"), []byte("data")),
 	} {
-		f.Add(bytes.Join(q.parts(), nil))
+		f.Add(bytes.Join(q.parts(0), nil))
 	}
 	f.Add(page{[]row{{"k", []byte("v")}}, "n", 1}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if q, err := decodeRequest(b); err == nil {
-			_, err := decodeRequest(bytes.Join(q.parts(), nil))
+			_, err := decodeRequest(bytes.Join(q.parts(0), nil))
 			must(t, err)
 		}
 		_, _ = decodeReply(b)

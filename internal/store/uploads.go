@@ -11,14 +11,14 @@ import (
 // With a thousand workers, even one upload each can be too many.
 var uploadLimits = pace.Limits{Floor: 1.0 / 16, Usual: 2, Ceiling: 64}
 
-func newUploadLane() *pace.Lane { return pace.NewLane(uploadLimits, 0) }
+func newUploadGate() *pace.Gate { return pace.NewGate(pace.Config{Limits: uploadLimits}) }
 
 const congestedPatience = 4 * time.Second
 
 // uploadPatience is how long an upload keeps to one store. On a full network every store seems slow, and
 // a copy to the next would only add to that.
-func uploadPatience(lane *pace.Lane) time.Duration {
-	if lane.Narrowed() {
+func uploadPatience(gate *pace.Gate) time.Duration {
+	if gate.Size() < uploadLimits.Usual {
 		return congestedPatience
 	}
 	return 0

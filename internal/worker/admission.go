@@ -27,21 +27,21 @@ func (w *worker) newThrottle() *admit.Throttle {
 // overloaded hears that a request has to wait at a gate.
 func (w *worker) overloaded() {
 	w.node.NoteOverload()
-	pace.Clients.Raise()
+	pace.Clients.Raise(pace.Open)
 }
 
 // guardFront admits the requests of this worker's clients.
 func (w *worker) guardFront(next call.Starter) call.Starter {
 	return &admit.Guard{
 		Next: next, Throttle: w.throttle, Gate: w.throttle.Receiving, Held: w.router.Stranded, Overloaded: w.overloaded,
-		Patience: w.router.Hold,
+		HeldGate: w.throttle.Searching, Patience: w.router.Hold, Closed: w.binding.Wrong,
 	}
 }
 
-// guardWriter admits the requests for this worker's tenants.
+// guardWriter admits the requests for this worker's tenants. The host has gates of its own for those that aren't open.
 func (w *worker) guardWriter(next call.Starter) call.Starter {
 	return &admit.Guard{
-		Next: next, Throttle: w.throttle, Gate: w.throttle.Writing, Held: w.host.Opening, Overloaded: w.overloaded,
+		Next: next, Throttle: w.throttle, Gate: w.throttle.Writing, Held: w.host.Opening, Overloaded: w.overloaded, Closed: w.node.Lapsed,
 		Bodies:      w.pool("forwarded_bodies", "writer's memory for large requests", w.budget.forwarded),
 		SmallBodies: w.pool("small_forwarded_bodies", "writer's memory for requests", w.budget.bodies),
 	}

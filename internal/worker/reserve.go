@@ -39,7 +39,7 @@ func (w *worker) keepReserve(ctx context.Context) {
 		if tenants < fewTakeovers {
 			tenants = 0
 		}
-		calm := pace.Clients.Outcome() == pace.Unfelt
+		calm := pace.Clients.Outcome(pace.Background) == pace.Unfelt
 		room = nextRoom(room, min(tenants*heapPerTakeover, w.budget.heap/3), calm)
 		if tunesCollector() {
 			c.leaveRoom(room, calm)

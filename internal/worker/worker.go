@@ -210,7 +210,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 
 	w.throttle = w.newThrottle()
 	w.router = router.New(router.Config{
-		Peers: w.node.Peers(), Local: gate{w.guardWriter(w.host), w.node.Lapsed}, Locate: w.replicator.Locate, Member: w.replicator.Route,
+		Peers: w.node.Peers(), Local: w.guardWriter(w.host), Locate: w.replicator.Locate, Member: w.replicator.Route,
 		Finish: w.replicator.Finish,
 		Clock:  w.clock, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
@@ -277,7 +277,7 @@ func (w *worker) serveClients(context.Context) error {
 		Pages: w.pages, Retention: w.retention, Reread: w.records.Reread,
 	}
 	sql := entry.Config{
-		Router: gate{w.guardFront(w.router), w.binding.Wrong}, Tokens: w.tokens, Signed: w.engine.Signed, Audit: w.events,
+		Router: w.guardFront(w.router), Tokens: w.tokens, Signed: w.engine.Signed, Audit: w.events,
 		Bodies:       w.pool("bodies", "worker's memory for large requests", w.budget.bodies),
 		SmallBodies:  w.pool("small_bodies", "worker's memory for requests", w.budget.bodies),
 		Answers:      w.pool("answers", "worker's memory for large answers", w.budget.bodies),

@@ -12,8 +12,8 @@ import (
 
 const step = 10 * time.Millisecond
 
-// keepBusy offers a lane more steps than it can take, and returns how many ran at once, on average and at most.
-func keepBusy(l *Lane, span time.Duration, outcome Outcome) (mean float64, widest int) {
+// keepBusy offers a gate more steps than it can take, and returns how many ran at once, on average and at most.
+func keepBusy(l *Gate, span time.Duration, outcome Outcome) (mean float64, widest int) {
 	ctx, cancel := context.WithTimeout(context.Background(), span)
 	defer cancel()
 	var mu sync.Mutex
@@ -43,11 +43,11 @@ func keepBusy(l *Lane, span time.Duration, outcome Outcome) (mean float64, wides
 	return float64(count) * float64(step) / float64(span), widest
 }
 
-func TestALaneRunsAtItsCeilingUntilItIsFeltAndThenAtItsFloor(t *testing.T) {
+func TestAGateRunsAtItsCeilingUntilItIsFeltAndThenAtItsFloor(t *testing.T) {
 	for _, limits := range []Limits{{1.0 / 16, 0.5, 0.5}, {0.5, 1, 1.5}, {1.0 / 8, 2, 16}, {3, 4, 8}} {
 		for _, harm := range []Outcome{Felt, Failed} {
 			synctest.Test(t, func(t *testing.T) {
-				l := NewLane(limits, 0)
+				l := NewGate(Config{Limits: limits})
 				for _, phase := range []struct {
 					outcome Outcome
 					want    float64
@@ -58,8 +58,8 @@ func TestALaneRunsAtItsCeilingUntilItIsFeltAndThenAtItsFloor(t *testing.T) {
 						t.Errorf("%v, outcome %d: %.3f ran at once, and at most %d; want %v", limits, phase.outcome, mean, widest, phase.want)
 					}
 				}
-				if l.window.Running() != 0 || l.Waiting() != 0 {
-					t.Errorf("%d turns and %d places are left over", l.window.Running(), l.Waiting())
+				if l.count.load().total() != 0 || l.Waiting() != 0 {
+					t.Errorf("%d turns and %d places are left over", l.count.load().total(), l.Waiting())
 				}
 			})
 		}
@@ -68,13 +68,12 @@ func TestALaneRunsAtItsCeilingUntilItIsFeltAndThenAtItsFloor(t *testing.T) {
 
 func TestStepsThatAreUrgentOrOverduePassANarrowWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, start := NewLane(Limits{Floor: 1, Usual: 1, Ceiling: 3}, time.Second), time.Now()
+		l, start := NewGate(Config{Limits: Limits{Floor: 1, Usual: 1, Ceiling: 3}, Overdue: time.Second}), time.Now()
 		began := make(chan string, 4)
 		for i, name := range []string{"first", "overdue", "over the ceiling", "urgent"} {
-			run := []func(func()){l.Go, l.Hurry}[i/3]
-			run(func() {
+			l.Queue([]Work{{}, {Rank: Open, Urgent: true}}[i/3], func(turn Turn, _ bool) {
 				began <- name + " " + time.Since(start).String()
-				time.Sleep(time.Minute)
+				time.AfterFunc(time.Minute, turn.Leave)
 			})
 			synctest.Wait()
 		}
@@ -96,7 +95,7 @@ func TestStrainIsAWaitAboveTheUsualWhateverThatIs(t *testing.T) {
 					time.Sleep(step)
 					s.Note(wait)
 				}
-				if got := s.Outcome(); got != want {
+				if got := s.Outcome(Background); got != want {
 					t.Errorf("after %v of waits of %v, where %v is usual, the outcome is %d", span, wait, usual, got)
 				}
 			}
@@ -105,7 +104,7 @@ func TestStrainIsAWaitAboveTheUsualWhateverThatIs(t *testing.T) {
 			expect(2*usual+5*time.Millisecond, 200*time.Millisecond, Felt)
 			expect(2*usual+5*time.Millisecond, 10*time.Second, Felt)
 			expect(usual, time.Second, Unfelt)
-			s.Raise()
+			s.Raise(Open)
 			expect(usual, step, Felt)
 		})
 	}

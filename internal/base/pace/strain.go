@@ -1,7 +1,7 @@
 package pace
 
 import (
-	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,23 +18,27 @@ const (
 	strainLasts = 50 * time.Millisecond
 )
 
-// Clients is the strain that this process's lanes give way to. There is one, since they all share its cores, disk and network.
+// Clients is the strain that this process's gates give way to. There is one, since they all share its cores, disk and network.
 var Clients Strain
 
-// A Strain says whether clients wait longer than they usually do, whatever for. It is safe for concurrent use.
+// A Strain says which ranks of work are being kept waiting. For open tenants, that is to wait longer than they usually do,
+// whatever for. It is safe for concurrent use, and never blocks.
 type Strain struct {
-	mu            sync.Mutex
+	until [ranks]atomic.Int64 // Unix nanoseconds
+
+	noting        atomic.Bool // whoever sets it has the rest
 	recent, usual float64
 	notedAt       time.Time
-	until         time.Time
 }
 
-// Note takes in a wait of a client's that has just ended. All must be for the same kind of thing, such as a commit.
+// Note takes in a wait of an open tenant's that has just ended. All must be for the same kind of thing, such as a commit.
+// Of those that end at the same instant, one will do.
 func (s *Strain) Note(wait time.Duration) {
-	sample := float64(min(wait, longestWait))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := time.Now()
+	if s.noting.Swap(true) {
+		return
+	}
+	defer s.noting.Store(false)
+	sample, now := float64(min(wait, longestWait)), time.Now()
 	if s.notedAt.IsZero() {
 		s.recent, s.usual = sample, sample
 	}
@@ -46,23 +50,19 @@ func (s *Strain) Note(wait time.Duration) {
 	s.usual += (s.recent - s.usual) * float64(min(now.Sub(s.notedAt).Abs(), usualFalls)) / float64(memory)
 	s.notedAt = now
 	if s.recent > strainFactor*s.usual+float64(strainSlack) {
-		s.until = now.Add(strainLasts)
+		s.Raise(Open)
 	}
 }
 
-// Raise says that clients are strained now, whatever their waits.
-func (s *Strain) Raise() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.until = time.Now().Add(strainLasts)
-}
+// Raise says that work of a rank is being kept waiting now.
+func (s *Strain) Raise(r Rank) { s.until[r].Store(time.Now().Add(strainLasts).UnixNano()) }
 
-// Outcome returns what a step that ends now has shown.
-func (s *Strain) Outcome() Outcome {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if time.Now().Before(s.until) {
-		return Felt
+// Outcome returns what work of a rank has shown if it ends now: it is felt while any higher rank is strained.
+func (s *Strain) Outcome(r Rank) Outcome {
+	for now := time.Now().UnixNano(); r < Open; r++ {
+		if left := time.Duration(s.until[r+1].Load() - now); 0 < left && left <= 2*strainLasts { // the clock may have been set back
+			return Felt
+		}
 	}
 	return Unfelt
 }

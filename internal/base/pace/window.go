@@ -1,8 +1,3 @@
-// Package pace admits background work, which takes what clients leave. There is one law for all of it, on
-// workers and stores alike: as many steps run at once as a [Window] allows, and the window halves
-// whenever clients feel them. A [Strain] says when they do, and a [Lane] puts the two together.
-//
-// journal/admission.md has the reasons.
 package pace
 
 import (
@@ -22,6 +17,9 @@ type Limits struct {
 	Usual   float64 // where it starts, and returns to when nothing waits
 	Ceiling float64
 }
+
+// Fixed returns the limits of a window that always has one size.
+func Fixed(size int) Limits { return Limits{float64(size), float64(size), float64(size)} }
 
 // An Outcome is what a step has shown.
 type Outcome byte
@@ -74,6 +72,11 @@ func (w *Window) Enter() { w.running++ }
 // Leave ends a step. backlog says whether others wait: room that isn't used is unproven.
 func (w *Window) Leave(began, now time.Duration, outcome Outcome, backlog bool) {
 	w.running--
+	w.adapt(began, now, outcome, backlog)
+	w.rest(began, now)
+}
+
+func (w *Window) adapt(began, now time.Duration, outcome Outcome, backlog bool) {
 	switch {
 	case outcome == Unfelt && w.size >= w.Usual && !backlog:
 		w.size = max(w.size-1/w.size, w.Usual)
@@ -84,7 +87,10 @@ func (w *Window) Leave(began, now time.Duration, outcome Outcome, backlog bool) 
 	case began >= w.narrowedAt:
 		w.size, w.narrowedAt = max(w.size/2, w.Floor), now
 	}
-	// A window of 1.5 has two places, each of which is empty for a quarter of the time.
+}
+
+// rest keeps a step's place empty. A window of 1.5 has two places, each of which is empty for a quarter of the time.
+func (w *Window) rest(began, now time.Duration) {
 	rest := min(time.Duration(float64(now-began)*(float64(places(w.size))/w.size-1)), longestRest)
 	if rest > 0 && w.running+len(w.resting) < places(w.size) {
 		until := now + jitter(rest, now)

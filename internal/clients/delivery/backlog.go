@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"paddock/internal/base/gate"
+	"paddock/internal/base/pace"
 )
 
 // floodAt is how many requests overload must hold up at once before waiting is taken to be of no use.
@@ -44,4 +44,4 @@ func (b *backlog) floodedSince(t time.Time) bool {
 }
 
 // prolong notes a sign of a flood. Once there is one, each refusal is such a sign, since refusals keep the backlog short.
-func (b *backlog) prolong() { b.floodedUntil.Store(int64(time.Since(epoch) + gate.MaxWait/2)) }
+func (b *backlog) prolong() { b.floodedUntil.Store(int64(time.Since(epoch) + pace.MaxWait/2)) }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/base/gate"
+	"paddock/internal/base/pace"
 	"paddock/internal/clients/picker"
 )
 
@@ -19,9 +19,9 @@ const (
 	answersPerRefusal = 8
 	// calmAfter is how long after a worker has last shed a request each answer earns a whole place.
 	calmAfter = 2 * time.Second
-	// slowAfter is longer than an overloaded worker keeps a request. One that takes longer gives up its place.
-	slowAfter = 2 * time.Second
-	// standingWait is the longest wait for a place, once some requests have waited without a break for [gate.MaxWait].
+	// slowAfter is longer than an overloaded worker keeps a request. One gives up its place after one or two times that.
+	slowAfter = 1500 * time.Millisecond
+	// standingWait is the longest wait for a place, once some requests have waited without a break for [pace.MaxWait].
 	standingWait = 2 * time.Second
 	// A worker that sheds gets directShare direct requests for each other one, but leastIndirect of those.
 	directShare, leastIndirect = 8, 4
@@ -44,7 +44,7 @@ var (
 // A throttle bounds the SQL requests that one worker has at once, and narrows while that worker sheds them.
 // The rest wait and are refused here, where that costs the cluster nothing.
 type throttle struct {
-	gate    *gate.Gate
+	gate    *pace.Gate
 	most    float64
 	backlog *backlog // the Sender's
 
@@ -64,23 +64,24 @@ type way struct {
 func (s *Sender) throttle(w way) *throttle {
 	t, ok := s.throttles.Load(w)
 	if !ok {
-		t, _ = s.throttles.LoadOrStore(w, newThrottle(2*s.config.MaxConns, &s.backlog)) // as many again share a connection
+		t, _ = s.throttles.LoadOrStore(w, newThrottle(2*max(s.config.MaxConns, 1), &s.backlog)) // as many again share a connection
 	}
 	return t.(*throttle)
 }
 
 func newThrottle(limit int, b *backlog) *throttle {
 	t := &throttle{backlog: b, most: float64(limit), limit: float64(limit), resends: float64(limit)}
-	t.gate = gate.New(gate.Config{Size: t.size(), Standing: standingWait, Tallies: 1 << 12, LightLimit: lightLimit})
+	t.gate = pace.NewGate(pace.Config{
+		Limits: pace.Fixed(limit), Span: slowAfter, Length: t.length(), Standing: standingWait, Tallies: 1 << 12, LightLimit: lightLimit,
+	})
 	return t
 }
 
-func (t *throttle) size() gate.Size {
-	s := gate.Size{Limit: int(t.limit), Length: max(leastCalmLength, calmLength*int(t.most)), Span: slowAfter}
+func (t *throttle) length() int {
 	if t.overloaded() {
-		s.Length = max(leastShortLength, shortLength*s.Limit)
+		return max(leastShortLength, shortLength*int(t.limit))
 	}
-	return s
+	return max(leastCalmLength, calmLength*int(t.most))
 }
 
 // served notes an answer.
@@ -132,32 +133,7 @@ func (t *throttle) follow(direct *throttle) {
 
 func (t *throttle) resize(limit float64) {
 	t.limit = min(max(limit, 1), t.most)
-	t.gate.Resize(t.size())
-}
-
-// await waits for a place. underWay says that a refusal would waste earlier work.
-func (t *throttle) await(ctx context.Context, r *Request, underWay bool, patience time.Duration) (gate.Ticket, error) {
-	tickets := make(chan gate.Ticket, 1) // closed for a refusal
-	t.gate.Enter(gate.Request{Tenant: cmp.Or(r.Tenant, r.Token), Patience: patience, UnderWay: underWay}, func(ticket gate.Ticket, admitted bool) {
-		if admitted {
-			tickets <- ticket
-		}
-		close(tickets)
-	})
-	select {
-	case ticket, admitted := <-tickets:
-		if !admitted {
-			return ticket, errThrottled
-		}
-		return ticket, nil
-	case <-ctx.Done():
-		go func() {
-			for ticket := range tickets {
-				t.gate.Leave(ticket, false)
-			}
-		}()
-		return gate.Ticket{}, ctx.Err()
-	}
+	t.gate.Resize(int(t.limit), slowAfter, t.length())
 }
 
 // throttled is [Sender.attempt] behind the worker's throttle. inDoubt says that an earlier attempt is.
@@ -169,14 +145,15 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 	direct := w.URL == strings.TrimSuffix(r.Writer, "/")
 	t := s.throttle(way{w, direct})
 	if !r.urgent {
-		ticket, entered := t.gate.TryEnter()
+		turn, entered := t.gate.TryEnter()
 		if !entered {
 			var err error
-			if ticket, err = t.await(ctx, r, inDoubt, s.joinLine(r, inDoubt)); err != nil {
-				return Reply{}, s.turnedAway(ctx, w, t, r, inDoubt, err)
+			work := pace.Work{Rank: pace.Open, Tenant: cmp.Or(r.Tenant, r.Token), Patience: s.joinLine(r, inDoubt), UnderWay: inDoubt}
+			if turn, err = t.gate.Await(ctx, work); err != nil {
+				return Reply{}, s.turnedAway(ctx, w, t, r, inDoubt)
 			}
 		}
-		defer t.gate.Leave(ticket, false) // only slowAfter makes a request slow here
+		defer turn.End(pace.Unfelt)
 		if !entered && s.workers.Pick(w.URL) != w {
 			return Reply{}, &failure{err: errWorkerFailed, transient: true}
 		}
@@ -199,7 +176,7 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 
 // joinLine notes that a request has to wait for a place, and returns for how long it may.
 func (s *Sender) joinLine(r *Request, inDoubt bool) time.Duration {
-	patience := gate.MaxWait
+	patience := pace.MaxWait
 	s.backlog.join(r)
 	if s.backlog.floodedSince(r.began) {
 		s.noteShed(r) // so that a wait at a worker that has since failed counts too
@@ -210,16 +187,16 @@ func (s *Sender) joinLine(r *Request, inDoubt bool) time.Duration {
 	if s.config.KeepPromise {
 		patience = min(patience, time.Until(r.within(s.config.RetryFor))/2)
 	}
-	return patience
+	return max(patience, 1)
 }
 
 // turnedAway decides about a request that got no place. A line also forms behind a slow link, with nothing
 // shed. That worker is about to give up its tenants, so the request has its whole wait, and then follows them.
-func (s *Sender) turnedAway(ctx context.Context, w *picker.Worker, t *throttle, r *Request, inDoubt bool, err error) *failure {
+func (s *Sender) turnedAway(ctx context.Context, w *picker.Worker, t *throttle, r *Request, inDoubt bool) *failure {
 	t.mu.Lock()
 	shedding := t.shedding
 	t.mu.Unlock()
-	waited := time.Since(r.began)
+	waited, err := time.Since(r.began), cmp.Or[error](ctx.Err(), errThrottled)
 	s.noteShed(r)
 	switch {
 	case ctx.Err() != nil:
@@ -228,7 +205,7 @@ func (s *Sender) turnedAway(ctx context.Context, w *picker.Worker, t *throttle, 
 		return &failure{err: err, transient: true}
 	default:
 		s.backlog.prolong()
-		return &failure{err: err, transient: !shedding && standingWait <= waited && waited < gate.MaxWait}
+		return &failure{err: err, transient: !shedding && standingWait <= waited && waited < pace.MaxWait}
 	}
 }
 
@@ -236,7 +213,7 @@ func (s *Sender) turnedAway(ctx context.Context, w *picker.Worker, t *throttle, 
 // would have held it. Without a flood, a caller that was promised no time has all of RetryFor.
 func (s *Sender) noteShed(r *Request) {
 	s.backlog.join(r)
-	patience := gate.MaxWait
+	patience := pace.MaxWait
 	if !s.config.KeepPromise && !s.backlog.floodedSince(r.began) {
 		patience = max(patience, s.config.RetryFor)
 	}

@@ -58,7 +58,7 @@ func (d *Disk) makeHoles(ctx context.Context) {
 	}
 	leisure, cancel := context.WithTimeout(ctx, restsEnd)
 	defer cancel()
-	turn, _ := pace.NewLane(holeLimits, 0).Enter(leisure)
+	turn, _ := pace.NewGate(pace.Config{Limits: holeLimits}).Enter(leisure)
 	defer turn.Leave()
 	between := func() error {
 		_ = turn.Yield(leisure) // once that has failed, it no longer waits

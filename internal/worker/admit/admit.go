@@ -6,7 +6,7 @@
 //   - A [Pool] shares bytes, of memory or of disk.
 //   - A [CPU] shares the cores among statements that run long.
 //
-// Background work takes what they leave, through the lanes of package pace, which stores use too.
+// Failovers, wakes and background work take what they leave, in that order: see package pace.
 //
 // Each keeps its decisions in a type with no lock, clock or I/O: delayLaw, ledger, and schedule.
 // journal/admission.md and journal/overload.md have the reasons.

@@ -3,6 +3,7 @@ package admit
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -47,9 +48,7 @@ type delayLaw struct {
 	delay       time.Duration // the median of the last round
 	cutAt       time.Duration // when that was last over the target
 
-	began   time.Duration // the round
-	count   int           // of its commits
-	samples [63]time.Duration
+	round
 
 	lowest   [2]time.Duration // delay in this basePeriod and the one before; 0 if there was none
 	rate     float64          // of commits a second, in calm times
@@ -57,35 +56,57 @@ type delayLaw struct {
 	restored float64          // the least limit since a trial failed; 0 if none has
 }
 
-// add notes one commit's wait, and says whether it ends the round.
-func (l *delayLaw) add(wait, now time.Duration) bool {
-	if now < l.began || l.began == 0 {
-		l.began = now
-	}
-	l.samples[l.count%len(l.samples)] = wait
-	l.count++
-	length := now - l.began
-	return l.count >= fewestSamples && length >= min(l.delay, 2*wait) && (length >= shortestRound || float64(l.count) >= l.limit)
+// A round collects commits' waits. Any goroutine may add to it. A sample that crosses its end counts for the next.
+type round struct {
+	began, length, full atomic.Int64 // its start, and the last round's delay and limit
+	count               atomic.Int64
+	samples             [63]atomic.Int64
 }
 
-// forget drops what an earlier delay has led to, and says whether that was anything.
-func (l *delayLaw) forget() bool {
-	was := l.delay > 0
+func (r *round) add(wait time.Duration) {
+	r.samples[(r.count.Add(1)-1)%int64(len(r.samples))].Store(int64(wait))
+}
+
+// isOver says whether a commit that has just waited so long ends the round.
+func (r *round) isOver(wait, now time.Duration) bool {
+	count, length := r.count.Load(), (now - time.Duration(r.began.Load())).Abs()
+	return count >= fewestSamples && length >= min(time.Duration(r.length.Load()), 2*wait) && (length >= shortestRound || count >= r.full.Load())
+}
+
+func (l *delayLaw) beginRound(now time.Duration) {
+	l.count.Store(0)
+	l.began.Store(int64(now))
+	l.length.Store(int64(l.delay))
+	l.full.Store(int64(l.limit))
+}
+
+// crossed says whether a multiple of period has passed in this round.
+func (r *round) crossed(period, now time.Duration) bool {
+	return now/period != time.Duration(r.began.Load())/period
+}
+
+// forget drops what an earlier delay has led to.
+func (l *delayLaw) forget() {
 	l.limit, l.delay = max(l.limit, min(restingLimit, l.most)), 0
-	return was
+	l.length.Store(0)
 }
 
 // endRound sets the limit, given the most requests that were under way in the round.
 func (l *delayLaw) endRound(busiest float64, now time.Duration) {
-	samples := l.samples[:min(l.count, len(l.samples))]
+	var room [len(l.samples)]time.Duration
+	count := int(l.count.Load())
+	samples := room[:min(count, len(room))]
+	for i := range samples {
+		samples[i] = time.Duration(l.samples[i].Load())
+	}
 	slices.Sort(samples)
 	l.delay = max(samples[len(samples)/2], 1)
 	l.noteLowest(now)
 
 	step := math.Sqrt(float64(l.target()) / float64(l.delay)) // half of the way, as others share the queue
 	if step >= 1 {
-		length := max(now-l.began, 1).Seconds()
-		rate := float64(l.count) / length
+		length := max(now-time.Duration(l.began.Load()), 1).Seconds()
+		rate := float64(count) / length
 		calmRate := rate
 		if now-l.cutAt < overloadLasts {
 			calmRate = 0 // the worker is at its limit, so a longer delay will be overload too
@@ -97,12 +118,12 @@ func (l *delayLaw) endRound(busiest float64, now time.Duration) {
 		l.cut(min(l.limit, busiest)*step, now)
 	}
 	l.limit = min(max(l.limit, leastLimit), l.most)
-	l.began, l.count = now, 0
+	l.beginRound(now)
 }
 
 // cut lowers the limit to wanted, as long as that may shorten the delay.
 func (l *delayLaw) cut(wanted float64, now time.Duration) {
-	if now/trialEvery != l.began/trialEvery && l.restored > 0 {
+	if l.crossed(trialEvery, now) && l.restored > 0 {
 		l.trial, l.restored = 0, 0
 	}
 	l.cutAt = now
@@ -121,7 +142,7 @@ func (l *delayLaw) cut(wanted float64, now time.Duration) {
 }
 
 func (l *delayLaw) noteLowest(now time.Duration) {
-	if now/basePeriod != l.began/basePeriod {
+	if l.crossed(basePeriod, now) {
 		l.lowest = [2]time.Duration{0, l.lowest[0]}
 	}
 	if l.lowest[0] == 0 || l.delay < l.lowest[0] {

@@ -7,10 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/gate"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/pace"
 )
 
 // SmallBody is the size up to which a body is charged to a pool of its own. So no tenant's large requests can get
@@ -21,6 +23,9 @@ const SmallBody = 64 << 10
 // request as soon as it is refused, so only waiting holds it back.
 const standingWait = time.Second
 
+// mostHeld is how many of one tenant's requests may be held apart from the rest. Any more take their place among those.
+const mostHeld = 16
+
 var errShed = &call.Refusal{
 	Code: api.Overloaded, Message: "the worker gets more requests than it can serve, and the tenant has had its share", Shed: true,
 }
@@ -29,124 +34,159 @@ var errShed = &call.Refusal{
 type Guard struct {
 	Next     call.Starter
 	Throttle *Throttle
-	Gate     *gate.Gate // one of the Throttle's
+	Gate     *pace.Gate // one of the Throttle's
 	// These, if set, are charged for bodies until they are answered. They have arrived, so they can't wait for that.
 	Bodies, SmallBodies *Pool
 	// Patience is that of a request that has none of its own. A wait at the gate comes out of it.
 	Patience time.Duration
 
-	// Held, if set, says whether a request for the tenant would now wait for a failover or an opening.
-	Held func(tenant string) bool
-	// Overloaded, if set, is called for each request that has to wait.
+	// Closed, if set, gives any reason to refuse every call.
+	Closed func() error
+	// Held, if set, says whether a request for the tenant would now wait for a failover or a wake. Such a request would only
+	// keep others from its place, so it passes HeldGate instead, if there is one.
+	Held     func(tenant string) bool
+	HeldGate *pace.Gate
+	// Overloaded, if set, is called for each open tenant's request that has to wait.
 	Overloaded func()
 
-	bypassing atomic.Int64 // requests under way
-	passes    sync.Pool    // of *pass
+	held    [1 << 13]atomic.Int32 // such requests, by their tenants' hashes
+	started sync.Pool             // of *started
 }
 
-// A pass is what one request holds until it is answered.
-type pass struct {
-	guard    *Guard
-	ticket   gate.Ticket
-	bypassed bool // it wasn't counted, and has no ticket
-	body     *Claim
-	done     func(call.Answer, error)
-	finish   func(call.Answer, error) // p.answer, made once
+// A Pass is what one request holds from its admission until it is answered.
+type Pass struct {
+	turn  pace.Turn
+	body  *Claim
+	held  *atomic.Int32
+	began time.Time // zero unless it is at the guard's own gate
 }
 
-func (g *Guard) newPass(req *call.Request) (*pass, error) {
-	p, ok := g.passes.Get().(*pass)
-	if !ok {
-		p = &pass{guard: g}
-		p.finish = p.answer
+// Admit never blocks, and allocates only for a request that is large or has to wait. It refuses the request, lets it go on now,
+// or else queues it and calls later, perhaps before it returns. later must not block either. Whoever goes on must call [Guard.Leave].
+func (g *Guard) Admit(req *call.Request, p *Pass, later func(refusal error)) (now bool, refusal error) {
+	*p = Pass{}
+	if g.Closed != nil {
+		if why := g.Closed(); why != nil {
+			return false, call.Refuse(api.Unavailable, "%v", why)
+		}
 	}
+	if !req.Op.SQL() {
+		return true, nil
+	}
+	if err := g.charge(req, p); err != nil {
+		return false, err
+	}
+	gate := g.Gate
+	if g.Held != nil && g.Held(req.Tenant) {
+		if p.held = &g.held[xxhash.Sum64String(req.Tenant)%uint64(len(g.held))]; p.held.Add(1) <= mostHeld {
+			gate = g.HeldGate
+		}
+	}
+	if gate == nil {
+		return true, nil
+	}
+	turn, now := gate.TryEnter()
+	if now {
+		g.begin(p, gate, turn)
+	} else {
+		g.queue(gate, req, p, later)
+	}
+	return now, nil
+}
+
+func (g *Guard) charge(req *call.Request, p *Pass) error {
 	pool := g.Bodies
 	if len(req.Body) <= SmallBody {
 		pool = g.SmallBodies
 	}
 	if pool == nil || len(req.Body) <= FreeBody {
-		return p, nil
+		return nil
 	}
 	p.body = pool.Claim(req.Tenant)
-	return p, p.body.Grow(int64(len(req.Body)))
+	return p.body.Grow(int64(len(req.Body)))
 }
 
-// tryEnter says whether the request may go on without a wait.
-func (p *pass) tryEnter(tenant string) (entered bool) {
-	g := p.guard
-	p.bypassed = g.Held != nil && g.Held(tenant) && g.Throttle.mayBypass(g.bypassing.Load()) && g.Gate.Bypass(tenant)
-	if p.bypassed {
-		g.bypassing.Add(1)
-		return true
+func (g *Guard) begin(p *Pass, gate *pace.Gate, turn pace.Turn) {
+	if p.turn = turn; gate == g.Gate {
+		p.began = time.Now()
 	}
-	p.ticket, entered = g.Gate.TryEnter()
-	return entered
 }
 
-// queue calls then once the gate has decided.
-func (p *pass) queue(req *call.Request, then func(error)) {
-	if p.guard.Overloaded != nil {
-		p.guard.Overloaded()
+func (g *Guard) queue(gate *pace.Gate, req *call.Request, p *Pass, later func(error)) {
+	if gate == g.Gate && g.Overloaded != nil {
+		g.Overloaded()
 	}
-	p.guard.Throttle.refresh()
-	since, patience := time.Now(), cmp.Or(req.Patience, p.guard.Patience, gate.MaxWait)
-	waiting := gate.Request{Tenant: req.Tenant, Patience: patience, UnderWay: hrana.InTransaction(req.Body), Throttled: req.Throttled}
-	p.guard.Gate.Enter(waiting, func(t gate.Ticket, admitted bool) {
+	g.Throttle.refresh()
+	since, patience := time.Now(), cmp.Or(req.Patience, g.Patience, pace.MaxWait)
+	work := pace.Work{Rank: pace.Open, Tenant: req.Tenant, Patience: patience, UnderWay: hrana.InTransaction(req.Body), Throttled: req.Throttled}
+	gate.Queue(work, func(turn pace.Turn, admitted bool) {
 		if !admitted {
-			p.body.Release()
-			then(errShed)
+			p.release()
+			later(errShed)
 			return
 		}
-		p.ticket = t
+		g.begin(p, gate, turn)
 		req.Patience = max(patience-time.Since(since), time.Millisecond)
-		then(nil)
+		later(nil)
 	})
 }
 
-func (p *pass) leave(answer call.Answer, err error) {
-	g := p.guard
-	if g.Gate == g.Throttle.Writing && answer.StandbyWait > 0 {
-		g.Throttle.note(answer.StandbyWait)
+// Leave ends an admitted request, given its answer's StandbyWait and whether it had one. It never blocks, but may let others in.
+func (g *Guard) Leave(p *Pass, standbyWait time.Duration, answered bool) {
+	outcome := pace.Unfelt
+	switch {
+	case !answered:
+		outcome = pace.Failed
+	case standbyWait > 0 && g.Gate == g.Throttle.Writing:
+		g.Throttle.note(standbyWait)
+	case standbyWait == 0 && !p.began.IsZero():
+		g.Throttle.noteOther(p.began)
 	}
-	p.body.Release()
-	if p.bypassed {
-		g.bypassing.Add(-1)
-	} else {
-		took := g.Gate.Leave(p.ticket, err == nil)
-		if err == nil && answer.StandbyWait == 0 {
-			g.Throttle.noteOther(took)
-		}
-	}
-	p.body, p.done = nil, nil
-	p.guard.passes.Put(p)
+	p.release()
+	p.turn.End(outcome)
 }
 
-func (p *pass) answer(answer call.Answer, err error) {
-	p.done(answer, err)
-	p.leave(answer, err)
+func (p *Pass) release() {
+	if p.body.Release(); p.held != nil {
+		p.held.Add(-1)
+	}
+}
+
+// started is a request that came by [Guard.Start]. Its callbacks are made once.
+type started struct {
+	Pass
+	guard   *Guard
+	ctx     context.Context
+	req     *call.Request
+	done    func(call.Answer, error)
+	proceed func(error)
+	finish  func(call.Answer, error)
 }
 
 // Start implements [call.Starter].
 func (g *Guard) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
-	if !req.Op.SQL() {
-		g.Next.Start(ctx, req, done)
-		return
+	s, ok := g.started.Get().(*started)
+	if !ok {
+		s = &started{guard: g}
+		s.proceed, s.finish = s.decided, s.answered
 	}
-	p, err := g.newPass(req)
-	if err != nil {
-		done(call.Answer{}, err)
-		return
+	s.ctx, s.req, s.done = ctx, req, done
+	if now, err := g.Admit(req, &s.Pass, s.proceed); now || err != nil {
+		s.decided(err)
 	}
-	p.done = done
-	if p.tryEnter(req.Tenant) {
-		g.Next.Start(ctx, req, p.finish)
-		return
+}
+
+func (s *started) decided(refusal error) {
+	if refusal != nil {
+		s.done(call.Answer{}, refusal)
+	} else {
+		s.guard.Next.Start(s.ctx, s.req, s.finish)
 	}
-	p.queue(req, func(err error) {
-		if err != nil {
-			done(call.Answer{}, err)
-		} else {
-			g.Next.Start(ctx, req, p.finish)
-		}
-	})
+}
+
+func (s *started) answered(answer call.Answer, err error) {
+	s.done(answer, err)
+	s.guard.Leave(&s.Pass, answer.StandbyWait, err == nil)
+	s.ctx, s.req, s.done = nil, nil, nil
+	s.guard.started.Put(s)
 }

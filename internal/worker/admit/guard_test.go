@@ -12,7 +12,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/gate"
 )
 
 // A server answers one request a millisecond, in order. Those of the tenants "held…" wait 3 s for something else.
@@ -37,7 +36,7 @@ func (s *server) Start(_ context.Context, req *call.Request, done func(call.Answ
 
 func newGuard(s *server) *Guard {
 	t := NewThrottle(50, nil, func() time.Duration { return 0 })
-	return &Guard{Next: s, Throttle: t, Gate: t.Receiving}
+	return &Guard{Next: s, Throttle: t, Gate: t.Receiving, HeldGate: t.Searching}
 }
 
 // An outcomes is what became of some tenants' requests.
@@ -214,7 +213,7 @@ func TestALightTenantIsNotShedToWarnItsClient(t *testing.T) {
 		for range 100 {
 			heavy = submit(g, call.Request{Tenant: "held", Throttled: true})
 		}
-		g.Gate.Resize(gate.Size{Limit: 1, Length: 1000, Span: time.Second})
+		g.Gate.Resize(1, time.Second, 1000)
 		time.Sleep(10 * time.Millisecond)
 		light := submit(g, call.Request{Tenant: "light", Throttled: true})
 		if heavy, light := <-heavy, <-light; heavy == nil || light != nil {

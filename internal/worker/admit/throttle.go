@@ -2,12 +2,13 @@ package admit
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"paddock/internal/base/gate"
+	"paddock/internal/base/pace"
 )
 
 const (
@@ -16,26 +17,29 @@ const (
 	writingFactor = 2
 	// lengthFactor is how many requests may wait for each that may be under way at most.
 	lengthFactor = 32
-	// bypassFactor is how many requests may be under way uncounted for each that counts, while commits wait too long.
-	bypassFactor = 2
+	// heldFactor is how many requests may be in search of a writer for each other one, while
+	// commits wait too long. In a large fleet, most routes are unknown.
+	heldFactor = 2
 	// staleAfter is for how long a commit speaks for the worker.
 	staleAfter = time.Second
-	// spanFactor is for how many times a commit's delay a request counts as under way. A forward takes two.
-	spanFactor = 6
+	// A request counts as under way for spanFactor times a commit's delay, or twice that. A forward takes two.
+	spanFactor          = 4
+	leastSpan, longSpan = 4 * time.Millisecond, 250 * time.Millisecond
 )
 
-// A Throttle has a worker's two gates, and narrows them while commits wait too long, by its [delayLaw].
-// It is safe for concurrent use.
+// A Throttle has a worker's gates for requests, and narrows them while commits wait too long, by its [delayLaw].
+// It is safe for concurrent use. An answer takes its mutex only to end a round of the law.
 type Throttle struct {
-	Receiving *gate.Gate // for the requests of the worker's clients
-	Writing   *gate.Gate // for those of its tenants
+	Receiving *pace.Gate // for the requests of the worker's clients
+	Searching *pace.Gate // for those of them that have to find a writer first
+	Writing   *pace.Gate // for the requests of its open tenants
 
 	congested func(delay time.Duration)
 	lag       func() time.Duration
+	notedAt   atomic.Int64 // about when the last commit ended
 
-	mu      sync.Mutex
-	law     delayLaw
-	notedAt time.Duration // the last commit
+	mu  sync.Mutex
+	law delayLaw
 }
 
 // NewThrottle returns a Throttle that keeps at most so many of its clients' requests under way.
@@ -43,33 +47,35 @@ type Throttle struct {
 // nodes take, if that is unusually long. Neither may block.
 func NewThrottle(most int, congested func(delay time.Duration), lag func() time.Duration) *Throttle {
 	t := &Throttle{congested: congested, lag: lag, law: delayLaw{most: float64(most), limit: float64(min(most, restingLimit))}}
-	newGate := func(factor float64) *gate.Gate {
-		return gate.New(gate.Config{Size: t.size(factor), Standing: standingWait, Tallies: 1 << 17})
-	}
-	t.Receiving, t.Writing = newGate(1), newGate(writingFactor)
+	config := pace.Config{Limits: pace.Fixed(1), Span: leastSpan, LongSpan: longSpan, Standing: standingWait, Tallies: 1 << 17}
+	t.Receiving, t.Searching, t.Writing = pace.NewGate(config), pace.NewGate(config), pace.NewGate(config)
+	t.law.beginRound(unixNow())
+	t.resize()
 	return t
-}
-
-func (t *Throttle) size(factor float64) gate.Size {
-	return gate.Size{Limit: int(factor * t.law.limit), Length: int(lengthFactor * factor * t.law.most), Span: spanFactor * max(t.law.delay, t.lag())}
 }
 
 // note takes in how long an answer has just waited for its standby and the disks.
 func (t *Throttle) note(wait time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.notedAt = unixNow()
-	t.add(wait, t.notedAt)
+	now := unixNow()
+	if (now - time.Duration(t.notedAt.Load())).Abs() > shortestRound {
+		t.notedAt.Store(int64(now))
+	}
+	t.add(wait, now)
 }
 
-// noteOther takes in how long an answer took that waited for no standby here. A worker with only those has no other
+// noteOther takes in an answer that waited for no standby here. A worker with only those has no other
 // reason to raise its limit. A slow one says nothing, since its SQL may be why.
-func (t *Throttle) noteOther(took time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if now := unixNow(); now-t.notedAt > staleAfter && took < usualTarget {
-		t.add(took, now)
+func (t *Throttle) noteOther(began time.Time) {
+	if !t.staleAt(time.Duration(began.UnixNano())) {
+		return
 	}
+	if took := time.Since(began); took < usualTarget {
+		t.add(took, unixNow())
+	}
+}
+
+func (t *Throttle) staleAt(now time.Duration) bool {
+	return now-time.Duration(t.notedAt.Load()) > staleAfter
 }
 
 // refresh ends a narrowing that no commit has confirmed lately: the worker may have lost all its tenants to its cause.
@@ -77,21 +83,32 @@ func (t *Throttle) noteOther(took time.Duration) {
 func (t *Throttle) refresh() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.lag() > 0 || unixNow()-t.notedAt > staleAfter && t.law.forget() {
-		t.resize()
+	if t.lag() == 0 && t.staleAt(unixNow()) {
+		t.law.forget()
 	}
+	t.resize()
 }
 
 func unixNow() time.Duration { return time.Duration(time.Now().UnixNano()) }
 
 func (t *Throttle) resize() {
-	t.Receiving.Resize(t.size(1))
-	t.Writing.Resize(t.size(writingFactor))
+	limit, searching, length := int(t.law.limit), int(t.law.limit), lengthFactor*int(t.law.most)
+	if unixNow()-t.law.cutAt > overloadLasts && t.lag() == 0 {
+		searching = length
+	}
+	span := max(spanFactor*max(t.law.delay, t.lag()), leastSpan)
+	t.Receiving.Resize(limit, span, length)
+	t.Searching.Resize(heldFactor*searching, span, length)
+	t.Writing.Resize(writingFactor*limit, span, writingFactor*length)
 }
 
 func (t *Throttle) add(wait, at time.Duration) {
-	if !t.law.add(wait, at) {
+	if t.law.add(wait); !t.law.isOver(wait, at) || !t.mu.TryLock() {
 		return
+	}
+	defer t.mu.Unlock()
+	if !t.law.isOver(wait, at) {
+		return // another has just ended it
 	}
 	t.law.endRound(max(float64(t.Receiving.Busiest()), float64(t.Writing.Busiest())/writingFactor), at)
 	t.resize()
@@ -100,18 +117,10 @@ func (t *Throttle) add(wait, at time.Duration) {
 	}
 }
 
-// mayBypass says whether another request may pass a gate uncounted, beside so many. A request whose route is
-// only unknown looks as if it will be held, and in a large fleet that is most of them.
-func (t *Throttle) mayBypass(others int64) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	calm := unixNow()-t.law.cutAt > overloadLasts && t.lag() == 0
-	return calm || float64(others) < bypassFactor*t.law.limit
-}
-
 // Report adds the throttle and its gates to the metrics.
 func (t *Throttle) Report(to prometheus.Registerer) {
 	Report(to, "receiving", t.Receiving)
+	Report(to, "searching", t.Searching)
 	Report(to, "writing", t.Writing)
 	gauge := func(name, help string, read func() float64) {
 		promauto.With(to).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {

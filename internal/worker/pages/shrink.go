@@ -18,7 +18,7 @@ var ageLimits = pace.Limits{Floor: 1.0 / 64, Usual: 1.0 / 16, Ceiling: 1.0 / 16}
 // age frees the stored pages that haven't been used since its last call.
 func (c *Cache) age() {
 	ctx := context.Background()
-	turn, _ := pace.NewLane(ageLimits, 0).Enter(ctx) // it fails only when its context ends
+	turn, _ := pace.NewGate(pace.Config{Limits: ageLimits}).Enter(ctx) // it fails only when its context ends
 	defer turn.Leave()
 	for word := range (c.frames.reach() + 63) / 64 {
 		for unused := ^c.frames.recent[word].Swap(0); unused != 0; unused &= unused - 1 {

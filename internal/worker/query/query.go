@@ -54,7 +54,7 @@ type Config struct {
 // A Fleet is one worker's share in queries across tenants.
 type Fleet struct {
 	Config
-	lanes
+	gates
 	runs               chan struct{}
 	coldReads, written prometheus.Counter
 }
@@ -65,7 +65,7 @@ func New(cfg Config) *Fleet {
 		Name: "paddock_query_tenants_total", Help: "Tenants' results for queries and fixes across tenants, by where they came from: storage or writer.",
 	}, []string{"from"})
 	f := &Fleet{
-		Config: cfg, lanes: newLanes(cfg.Cores, cfg.Distant), runs: make(chan struct{}, maxRuns),
+		Config: cfg, gates: newGates(cfg.Cores, cfg.Distant), runs: make(chan struct{}, maxRuns),
 		coldReads: tenants.WithLabelValues("storage"), written: tenants.WithLabelValues("writer"),
 	}
 	f.Peers.Handle(peer.Query, f.serveBatch)

@@ -10,6 +10,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/timing"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/query/job"
@@ -39,7 +40,7 @@ type outcome struct {
 
 // work emits a line for each of a batch's items, in order. After an error another worker should do the rest.
 func (f *Fleet) work(ctx context.Context, b *batch, emit func([]byte) error) error {
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithCancel(pace.WithRank(ctx, pace.Background))
 	defer stop()
 	defer context.AfterFunc(f.Life, stop)()
 	if err := f.catchUp(ctx, b.Record); err != nil {

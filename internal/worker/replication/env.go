@@ -7,6 +7,7 @@ import (
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/stack"
 	"paddock/internal/base/timing"
@@ -74,10 +75,14 @@ func (d disk) Release(before protocol.Offset) { d.log.Release(uint64(before)) }
 
 type heads struct{ *Replicator }
 
-func callStorage[T any](r *Replicator, call func(context.Context) (T, error), done func(T, error)) {
+func callStorage[T any](r *Replicator, tenant string, call func(context.Context) (T, error), done func(T, error)) {
 	go func() {
 		stack.Grow()
-		ctx, cancel := context.WithTimeout(r.ctx, timing.StorageCall)
+		rank := pace.Failover
+		if o, asked := r.openings.Load(tenant); asked {
+			rank = o.(*opening).rank
+		}
+		ctx, cancel := context.WithTimeout(pace.WithRank(r.ctx, rank), timing.StorageCall)
 		defer cancel()
 		result, err := call(ctx)
 		r.post(func() { done(result, err) })
@@ -85,25 +90,25 @@ func callStorage[T any](r *Replicator, call func(context.Context) (T, error), do
 }
 
 func (h heads) Read(tenant string, done func(storage.State, error)) {
-	callStorage(h.Replicator, func(ctx context.Context) (storage.State, error) {
+	callStorage(h.Replicator, tenant, func(ctx context.Context) (storage.State, error) {
 		return h.cfg.Storage.Read(storage.Deferrable(ctx), tenant)
 	}, done)
 }
 
 func (h heads) Claim(tenant string, n lease.Number, done func(lease.Head, error)) {
-	callStorage(h.Replicator, func(ctx context.Context) (lease.Head, error) { return h.cfg.Storage.Claim(ctx, tenant, n) }, done)
+	callStorage(h.Replicator, tenant, func(ctx context.Context) (lease.Head, error) { return h.cfg.Storage.Claim(ctx, tenant, n) }, done)
 }
 
 func (h heads) Publish(tenant string, head lease.Head, done func(error)) {
-	h.write(func(ctx context.Context) error { return h.cfg.Storage.Publish(ctx, tenant, head) }, done)
+	h.write(tenant, func(ctx context.Context) error { return h.cfg.Storage.Publish(ctx, tenant, head) }, done)
 }
 
 func (h heads) Reopen(tenant string, cold lease.Version, head lease.Head, done func(error)) {
-	h.write(func(ctx context.Context) error { return h.cfg.Storage.Reopen(ctx, tenant, cold, head) }, done)
+	h.write(tenant, func(ctx context.Context) error { return h.cfg.Storage.Reopen(ctx, tenant, cold, head) }, done)
 }
 
-func (h heads) write(call func(context.Context) error, done func(error)) {
-	callStorage(h.Replicator, func(ctx context.Context) (struct{}, error) { return struct{}{}, call(ctx) }, func(_ struct{}, err error) { done(err) })
+func (h heads) write(tenant string, call func(context.Context) error, done func(error)) {
+	callStorage(h.Replicator, tenant, func(ctx context.Context) (struct{}, error) { return struct{}{}, call(ctx) }, func(_ struct{}, err error) { done(err) })
 }
 
 type host struct{ *Replicator }

@@ -108,6 +108,7 @@ type Replicator struct {
 
 // An opening is the wait for one tenant, shared by all its callers.
 type opening struct {
+	rank   pace.Rank // of the first
 	done   chan struct{}
 	tenure *Tenure
 	err    error
@@ -148,7 +149,7 @@ func Start(cfg Config) (*Replicator, error) {
 		Reopens: cfg.Reopens, MaxReplicas: cfg.MaxReplicas, Carry: cfg.Carry, InTerm: cfg.InTerm,
 		Rand: rand.New(rand.NewChaCha8(seed)),
 	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}, Health: cfg.Peers.Health()}, found, protocol.Offset(r.log.End()))
-	r.node.GiveWayTo(pace.Clients.Outcome)
+	r.node.GiveWayTo(func() pace.Outcome { return pace.Clients.Outcome(pace.Failover) })
 	r.metrics = newMetrics(cfg.Metrics, r.Status)
 	r.notices = newNotices(r.ctx)
 	r.released = r.dispatch
@@ -276,22 +277,6 @@ func (r *Replicator) Open(ctx context.Context, tenant string) (*Tenure, error) {
 	return r.await(ctx, tenant, func() { r.node.Open(tenant) })
 }
 
-// OpenInTurn is Open, but a tenant's first caller waits in the line. A second goes ahead, for both: each
-// request of a hot tenant would otherwise cost a turn, and wait for it although the tenant is open.
-func (r *Replicator) OpenInTurn(ctx context.Context, tenant string, line *pace.Line, deadline time.Time) (*Tenure, error) {
-	o, joined := r.opening(tenant)
-	ask := func() bool {
-		current, _ := r.openings.Load(tenant)
-		return current == o && r.post(func() { r.node.Open(tenant) })
-	}
-	if joined {
-		ask()
-	} else {
-		line.Do(deadline, ask)
-	}
-	return r.outcome(ctx, o)
-}
-
 // Take takes the tenant over from the given lease, and returns once it serves. It fails if a later
 // lease exists, so an order that arrives late does nothing.
 func (r *Replicator) Take(ctx context.Context, tenant string, from lease.Number) (*Tenure, error) {
@@ -333,17 +318,9 @@ func (r *Replicator) OpenWaiting(ctx context.Context, tenant string, consent boo
 }
 
 func (r *Replicator) await(ctx context.Context, tenant string, ask func()) (*Tenure, error) {
-	o, _ := r.opening(tenant)
+	shared, _ := r.openings.LoadOrStore(tenant, &opening{done: make(chan struct{}), rank: pace.RankOf(ctx)})
+	o := shared.(*opening)
 	r.post(ask)
-	return r.outcome(ctx, o)
-}
-
-func (r *Replicator) opening(tenant string) (_ *opening, joined bool) {
-	o, joined := r.openings.LoadOrStore(tenant, &opening{done: make(chan struct{})})
-	return o.(*opening), joined
-}
-
-func (r *Replicator) outcome(ctx context.Context, o *opening) (*Tenure, error) {
 	select {
 	case <-o.done:
 		return o.tenure, o.err

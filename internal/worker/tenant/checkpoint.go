@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/threads"
 	"paddock/internal/worker/pages"
@@ -120,7 +121,7 @@ func (t *tenant) tend() {
 	if ended(t.tenure) || now < t.retry.get() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(t.host.ctx, workTimeout)
+	ctx, cancel := context.WithTimeout(pace.WithRank(t.host.ctx, pace.Background), workTimeout)
 	defer cancel()
 	var err error
 	switch {

@@ -45,6 +45,9 @@ const (
 // Checkpoints give way to clients, but not for long: what they leave in the log makes a failover longer.
 var choreLimits = pace.Limits{Floor: 0.25, Usual: 0.5, Ceiling: saveWidth}
 
+// A tenant that is only idle can wait, and after a storm thousands are. If memory runs short, they count as urgent chores.
+var sleepLimits = pace.Limits{Floor: 0.25, Usual: 0.5, Ceiling: saveWidth}
+
 const chorePatience = 2 * time.Second
 
 // Config is what a Host needs.
@@ -97,10 +100,11 @@ type Host struct {
 	keys                   *stash.Stash
 
 	crew              *crew.Crew[*attempt]
-	opening           semaphore
-	cramped           semaphore // held by a migration that has been refused room, while it tries again
-	waking            pace.Line // of tenants that are being taken over or opened
+	reading           *pace.Gate // of tenants' data
+	cramped           semaphore  // held by a migration that has been refused room, while it tries again
+	arrivals          *arrivals
 	chores, migrating *queue
+	sleeps            *queue
 	handovers         handovers
 	successors        sync.Map // tenant's name → *lease.Route, during a handover and for a moment after
 
@@ -128,9 +132,11 @@ func New(cfg Config) *Host {
 		slow:      slowlog.New(cfg.Logger, "slow request at its writer"),
 		started:   time.Now(),
 		crew:      crew.New((*attempt).serve),
-		opening:   make(semaphore, openWidth),
+		reading:   pace.NewGate(pace.Config{Limits: pace.Fixed(openWidth)}),
+		arrivals:  newArrivals(threads.Cores()),
 		cramped:   make(semaphore, 1),
-		chores:    newQueue(pace.NewLane(choreLimits, chorePatience), (*tenant).tend),
+		chores:    newQueue(pace.NewGate(pace.Config{Limits: choreLimits, Overdue: chorePatience}), (*tenant).tend),
+		sleeps:    newQueue(pace.NewGate(pace.Config{Limits: sleepLimits}), (*tenant).tend),
 		migrating: newRollout(threads.Cores()),
 		tenants:   map[string]*tenant{},
 		failures:  map[string]uint64{},
@@ -145,6 +151,9 @@ func New(cfg Config) *Host {
 	admit.Report(cfg.Metrics, "recent_answers", h.madeReceipts)
 	admit.Report(cfg.Metrics, "key_index", h.keys.Memory)
 	admit.Report(cfg.Metrics, "checkpoints", h.chores)
+	admit.Report(cfg.Metrics, "sleeps", h.sleeps)
+	admit.Report(cfg.Metrics, "wakes", h.arrivals.wakes)
+	admit.Report(cfg.Metrics, "failovers", h.arrivals.failovers)
 	admit.Report(cfg.Metrics, "migrations", h.migrating)
 	return h
 }

@@ -121,7 +121,7 @@ func (t *tenant) awaitsMigration() bool {
 // newRollout returns the queue in which open tenants migrate.
 func newRollout(cores int) *queue {
 	share := float64(cores) * rolloutShare
-	return newQueue(pace.NewLane(pace.Limits{Floor: math.Ceil(share) / 4, Usual: share, Ceiling: share}, 0), (*tenant).migrateIfFree)
+	return newQueue(pace.NewGate(pace.Config{Limits: pace.Limits{Floor: math.Ceil(share) / 4, Usual: share, Ceiling: share}}), (*tenant).migrateIfFree)
 }
 
 func (t *tenant) migrateIfFree() {

@@ -7,10 +7,10 @@ import (
 	"paddock/internal/base/pace"
 )
 
-// A queue runs one job for tenants, as steps of a lane, and never twice at once for the same tenant.
+// A queue runs one job for tenants, behind a gate, and never twice at once for the same tenant.
 // A tenant waits in it at most once for each priority, so the open tenants bound its length.
 type queue struct {
-	*pace.Lane
+	*pace.Gate
 	job func(*tenant)
 
 	mu    sync.Mutex
@@ -29,8 +29,8 @@ type place struct {
 	running bool
 }
 
-func newQueue(lane *pace.Lane, job func(*tenant)) *queue {
-	return &queue{Lane: lane, job: job, state: map[*tenant]place{}}
+func newQueue(gate *pace.Gate, job func(*tenant)) *queue {
+	return &queue{Gate: gate, job: job, state: map[*tenant]place{}}
 }
 
 // push sees to it that the job will start for t after now.
@@ -49,9 +49,9 @@ func (q *queue) put(t *tenant, at place) {
 	case place{}:
 		delete(q.state, t)
 	case place{wanted: routine}:
-		q.Go(func() { q.run(t, routine) })
-	case place{wanted: urgent}:
-		q.Hurry(func() { q.run(t, urgent) })
+		q.Go(pace.Work{}, func() { q.run(t, routine) })
+	case place{wanted: urgent}: // its tenant will soon have to wait for it
+		q.Go(pace.Work{Rank: pace.Open, Urgent: true}, func() { q.run(t, urgent) })
 	}
 }
 

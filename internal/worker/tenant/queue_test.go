@@ -12,7 +12,7 @@ func TestQueueRunsUrgentTenantsFirstAndEachOnceAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var order []string
 		proceed := make(chan struct{})
-		q := newQueue(pace.NewLane(pace.Limits{Floor: 1, Usual: 1, Ceiling: 1}, 0), func(t *tenant) {
+		q := newQueue(pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 1, Usual: 1, Ceiling: 1}}), func(t *tenant) {
 			order = append(order, t.name)
 			<-proceed
 		})

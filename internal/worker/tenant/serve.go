@@ -111,12 +111,13 @@ func (a *attempt) take(ctx context.Context) (outcome, error) {
 }
 
 // wake does what the first requests of a tenure wait for: the lease, the data and the migrations.
-// Thousands of tenants may wake at once, so each of its two bursts of work waits for an idle thread.
-func (a *attempt) wake(ctx context.Context) error {
+func (a *attempt) wake(ctx context.Context) (err error) {
 	defer func(began time.Time) { a.trace.opening += time.Since(began) }(time.Now())
 	h := a.host
 	ctx, cancel := context.WithDeadline(ctx, a.deadline)
 	defer cancel()
+	arrival := arrival{attempt: a}
+	defer arrival.end()
 	for a.t == nil || ended(a.t.tenure) {
 		a.t = nil
 		if a.Op.OpensNothing() {
@@ -128,7 +129,10 @@ func (a *attempt) wake(ctx context.Context) error {
 		if err := h.awaitPlace(ctx, a.Tenant); err != nil {
 			return err
 		}
-		_, err := h.replicator.OpenInTurn(ctx, a.Tenant, &h.waking, a.deadline)
+		if ctx, err = arrival.admit(ctx); err != nil {
+			return err
+		}
+		_, err = h.replicator.Open(ctx, a.Tenant)
 		if errors.Is(err, replication.ErrNoTenant) { // that look may have begun before this request, and before a create
 			_, err = h.replicator.Open(ctx, a.Tenant)
 		}
@@ -140,7 +144,10 @@ func (a *attempt) wake(ctx context.Context) error {
 	if a.Op == call.Delete {
 		return nil
 	}
-	if _, err := a.t.openInTurn(ctx, a.deadline); a.Op == call.Revoke && damaged(err) {
+	if ctx, err = arrival.admit(ctx); err != nil {
+		return err
+	}
+	if _, err := a.t.open(ctx); a.Op == call.Revoke && damaged(err) {
 		return nil
 	} else if err != nil || !a.Op.SQL() {
 		return err

@@ -31,12 +31,12 @@ func (h *Host) Shed(ctx context.Context, to string, commitsPerS float64, tenants
 	})
 	var count atomic.Int64
 	var moves errgroup.Group
-	lane := pace.NewLane(shedLimits, 0)
+	gate := pace.NewGate(pace.Config{Limits: shedLimits})
 	for _, t := range choose(free, commitsPerS, tenants) {
 		if ctx.Err() != nil || h.checkTarget(to) != nil {
 			break
 		}
-		turn, err := lane.Enter(ctx)
+		turn, err := gate.Enter(ctx)
 		if err != nil {
 			break
 		}

@@ -88,8 +88,12 @@ func (h *Host) survey(now, elapsed time.Duration) {
 	load, weight := Load{Open: len(tenants)}, 1-math.Exp(-elapsed.Seconds()/rateMemory.Seconds())
 	for _, t := range tenants {
 		retry := t.retry.get()
-		if now >= retry && (t.undated.Load() || t.isDue(now) || t.isIdle(now)) {
+		switch {
+		case now < retry:
+		case t.undated.Load() || t.isDue(now):
 			h.chores.push(t, routine)
+		case t.isIdle(now):
+			h.sleeps.push(t, routine)
 		}
 		if t.awaitsMigration() {
 			h.migrating.push(t, routine)

@@ -12,6 +12,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/stack"
 	"paddock/internal/storage"
@@ -36,12 +37,10 @@ type tenant struct {
 	group  *group
 
 	flights singleflight.Group
-	awaited atomic.Pointer[time.Time] // the deadline of the first request that waits for its data
-	opened  chan struct{}             // closed once data is set
-	moves   semaphore                 // held for all of a move; taken before leaving
-	leaving semaphore                 // held to hand over, sleep or delete; taken before saving
-	saving  semaphore                 // held to checkpoint
-	opening sync.Mutex                // held to read the data, or to change the settings without it; taken after saving
+	moves   semaphore  // held for all of a move; taken before leaving
+	leaving semaphore  // held to hand over, sleep or delete; taken before saving
+	saving  semaphore  // held to checkpoint
+	opening sync.Mutex // held to read the data, or to change the settings without it; taken after saving
 
 	mu        sync.Mutex // orders changes to the next four
 	closed    bool
@@ -79,7 +78,7 @@ func newTenant(h *Host, tenure *replication.Tenure) *tenant {
 	head := tenure.Head()
 	t := &tenant{
 		host: h, tenure: tenure, name: tenure.Tenant(), id: head.Tenant, born: head.Born,
-		opened: make(chan struct{}), moves: make(semaphore, 1), leaving: make(semaphore, 1), saving: make(semaphore, 1),
+		moves: make(semaphore, 1), leaving: make(semaphore, 1), saving: make(semaphore, 1),
 	}
 	t.member = h.Membership(head)
 	t.group = h.group(t.member.Group)
@@ -93,15 +92,16 @@ func newTenant(h *Host, tenure *replication.Tenure) *tenant {
 }
 
 // share runs work, unless the same work is running already, and waits for it until ctx ends. The
-// work goes on regardless.
+// work goes on regardless, with its first caller's rank.
 func share[T any](ctx context.Context, t *tenant, name string, work func(context.Context) (T, error)) (result T, _ error) {
+	rank := pace.RankOf(ctx)
 	select {
 	case <-ctx.Done():
 		return result, ctx.Err()
 	case r := <-t.flights.DoChan(name, func() (any, error) {
 		t.working.Add(1)
 		defer t.working.Add(-1)
-		return work(t.host.ctx)
+		return work(pace.WithRank(t.host.ctx, rank))
 	}):
 		return r.Val.(T), r.Err
 	}
@@ -119,49 +119,20 @@ func (t *tenant) open(ctx context.Context) (*data, error) {
 		start := time.Now()
 		ctx, cancel := context.WithTimeout(ctx, workTimeout)
 		defer cancel()
-		if err := t.host.opening.acquire(ctx); err != nil {
+		turn, err := t.host.reading.Await(ctx, pace.Work{Rank: pace.RankOf(ctx)})
+		if err != nil {
 			return nil, err
 		}
-		defer t.host.opening.release()
+		defer turn.Leave()
 		t.opening.Lock()
 		defer t.opening.Unlock()
 		stack.Grow()
-		d, err := t.read(t.resumingInTurn(ctx))
+		d, err := t.read(ctx)
 		t.host.metrics.opens.observe(start, err)
 		if err != nil && !ended(t.tenure) {
 			t.host.cfg.Logger.Warn("can't open a tenant", "tenant", t.name, "err", err)
 		}
 		return d, err
-	})
-}
-
-// openInTurn is open, but the tenant's first caller waits for an idle thread, unless another has it opened meanwhile.
-func (t *tenant) openInTurn(ctx context.Context, deadline time.Time) (*data, error) {
-	if t.data.Load() == nil && t.awaited.CompareAndSwap(nil, &deadline) {
-		turn := make(chan struct{})
-		t.host.waking.Do(deadline, func() bool {
-			close(turn)
-			return t.data.Load() == nil
-		})
-		select {
-		case <-turn:
-		case <-t.opened:
-		case <-ctx.Done():
-		}
-	}
-	return t.open(ctx)
-}
-
-// resumingInTurn returns a context under which each wait for storage ends with one for an idle thread.
-func (t *tenant) resumingInTurn(ctx context.Context) context.Context {
-	deadline := t.awaited.Load()
-	if deadline == nil {
-		return ctx
-	}
-	return pages.WithWait(ctx, func(waiting bool) {
-		if !waiting {
-			t.host.waking.Wait(ctx, *deadline)
-		}
 	})
 }
 
@@ -207,7 +178,6 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 	d.sql = t.host.cfg.Engine.Open(t.name, t.id, db, settings.EngineLimits(*t.defaults()))
 	t.settings.Store(&settings)
 	t.data.Store(d)
-	close(t.opened)
 	return d, nil
 }
 

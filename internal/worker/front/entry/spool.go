@@ -46,8 +46,8 @@ type spoolFile struct {
 
 // spooling takes turns among the pieces of all that travels. A quick client never makes its goroutine wait,
 // so a few would otherwise hold every thread, and nothing would look for small requests.
-var spooling = sync.OnceValue(func() *pace.Lane {
-	return pace.NewLane(pace.Limits{Floor: 1, Usual: 1, Ceiling: max(1, float64(threads.Cores()/2))}, 0)
+var spooling = sync.OnceValue(func() *pace.Gate {
+	return pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 1, Usual: 1, Ceiling: max(1, float64(threads.Cores()/2))}})
 })
 
 func inTurn(transfer func() (int, error)) (int, error) {

@@ -42,8 +42,8 @@ type Store struct {
 	disk      *diskCache
 	nodes     *nodeCache
 	reads     *semaphore.Weighted
-	bulk      *pace.Lane          // calls for whole files of this worker's tenants
-	copying   *pace.Lane          // the same, of others'
+	bulk      *pace.Gate          // calls for whole files of this worker's tenants
+	copying   *pace.Gate          // the same, of others'
 	inBulk    sync.RWMutex        // read-locked by each call of the first kind
 	readBytes *semaphore.Weighted // of the reads over smallFetch
 	building  *admit.Pool
@@ -79,8 +79,8 @@ func NewStore(c Config) (*Store, error) {
 		disk:      disk,
 		nodes:     newNodeCache(c.IndexBytes),
 		reads:     semaphore.NewWeighted(workerReads),
-		bulk:      pace.NewLane(pace.Limits{Floor: bulkWidth / 4, Usual: bulkWidth, Ceiling: bulkWidth}, 0),
-		copying:   pace.NewLane(copyLimits, 0),
+		bulk:      pace.NewGate(pace.Config{Limits: pace.Limits{Floor: bulkWidth / 4, Usual: bulkWidth, Ceiling: bulkWidth}}),
+		copying:   pace.NewGate(pace.Config{Limits: copyLimits}),
 		flights:   map[chunkKey]chan struct{}{},
 
 		fetches:      counter("paddock_pages_fetches_total", "Reads of page files from storage."),

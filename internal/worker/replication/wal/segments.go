@@ -55,7 +55,7 @@ type segments struct {
 	position atomic.Uint64 // of the latest write
 	closed   atomic.Bool
 	current  *segment // the writer's own copy of files[writing]
-	filling  *pace.Lane
+	filling  *pace.Gate
 	work     chan struct{}
 	done     chan struct{}
 
@@ -74,7 +74,7 @@ func openSegments(cfg Config, replay Replay) (_ *segments, end uint64, err error
 		dir: cfg.Dir, key: keyOf(cfg.Secret), keys: map[uint64]uint64{}, stuck: cfg.Stuck,
 		files: map[uint64]*segment{}, work: make(chan struct{}, 1), done: make(chan struct{}),
 	}
-	s.changed, s.filling = sync.NewCond(&s.mu), pace.NewLane(fillLimits, fillPatience)
+	s.changed, s.filling = sync.NewCond(&s.mu), pace.NewGate(pace.Config{Limits: fillLimits, Overdue: fillPatience})
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, 0, err
 	}

@@ -76,10 +76,10 @@ func (j *Janitor) Round(ctx context.Context) int {
 	}
 	var tidying sync.WaitGroup
 	tidying.Add(len(names))
-	lane := pace.NewLane(janitorLimits, 0)
+	gate := pace.NewGate(pace.Config{Limits: janitorLimits})
 	var tidied atomic.Int64
 	for _, name := range names {
-		lane.Go(func() {
+		gate.Go(pace.Work{}, func() {
 			defer tidying.Done()
 			err := j.tidy(ctx, name)
 			if err == nil {

@@ -1,0 +1,221 @@
+package pace
+
+import (
+	"container/list"
+	"errors"
+	"hash/maphash"
+	"math/bits"
+	"time"
+
+	"paddock/internal/base/timing"
+)
+
+// MaxWait is the longest that work with a patience waits at a gate. It holds a failover's burst.
+const MaxWait = timing.Promise / 2
+
+// ErrRefused means that a gate has turned the work away.
+var ErrRefused = errors.New("too much work is waiting")
+
+const (
+	// A rank that waits is due a turn after so many of the others.
+	mostPassedOver = 7
+
+	classes = 17
+	// What a request adds to its tenant's tally. One that is refused counts a little, which tells a
+	// tenant that asks for ten times its share from one that asks for just that.
+	admittedWeight, refusedWeight = 4, 1
+	// underWayBonus is how many classes ahead a request goes whose refusal would waste earlier work.
+	underWayBonus = 4
+
+	// Up to lightTally, a tenant has had a request or two a second. Its requests aren't refused to make room or
+	// to warn their clients, as long as at most fewLight wait in their class and those ahead of it.
+	lightTally, fewLight = 8 * admittedWeight, 256
+	heavyTally           = 4 * lightTally
+	// throttledWait is how long a request waits whose client sends fewer when it is refused.
+	throttledWait = 150 * time.Millisecond
+	// sweepGap is how late a refusal may come.
+	sweepGap = 50 * time.Millisecond
+)
+
+// Work is what a gate needs to know of it. The zero value is background work that waits for as long as it takes.
+type Work struct {
+	Rank      Rank
+	Tenant    string
+	Patience  time.Duration // the longest that it may wait, if not 0
+	Urgent    bool          // it is overdue at once
+	UnderWay  bool          // refusing it would waste earlier work
+	Throttled bool          // its client had better hear of an overload soon
+}
+
+// A queue orders the work that waits at a gate: by rank, by class, and by arrival. A tenant's class is the logarithm of how
+// much it has lately had admitted. The last in that order is refused first, so tenants
+// that ask for more than their share get equal shares, and the others get all that they ask for.
+type queue struct {
+	*Config
+
+	waiting    int
+	ranks      [ranks]ranked
+	emptyAt    time.Duration // when it last was
+	tallies    tallies
+	heavyUntil time.Duration // a heavy tenant has lately had to wait
+	sweepAt    time.Duration
+}
+
+// ranked is the work of one rank.
+type ranked struct {
+	waiting, passedOver int
+	classes             *[classes][2]list.List // of *waiter, the oldest first: the throttled, and the others
+}
+
+type waiter struct {
+	Work
+	hash       uint64 // of the tenant
+	since, due time.Duration
+	verdict    func(Turn, bool)
+	turn       Turn
+
+	line  *list.List // nil once it has left
+	place *list.Element
+}
+
+var seed = maphash.MakeSeed()
+
+// push adds work. trim then says which to refuse, perhaps this.
+func (q *queue) push(work Work, now time.Duration, verdict func(Turn, bool)) *waiter {
+	if q.waiting == 0 {
+		q.emptyAt, q.sweepAt = now, never
+	}
+	if work.Patience != 0 {
+		q.sweepAt = min(q.sweepAt, now+sweepGap)
+	}
+	w := &waiter{Work: work, hash: maphash.String(seed, work.Tenant), since: now, due: never, verdict: verdict}
+	if w.Urgent {
+		w.due = now
+	} else if q.Overdue > 0 {
+		w.due = now + q.Overdue
+	}
+	q.tallies.forget(q.Tallies, now)
+	tally := q.tallies.of(w.hash)
+	if tally > heavyTally {
+		q.heavyUntil = now + MaxWait
+	}
+	q.tallies.add(w.hash, admittedWeight)
+	class, kind := bits.Len16(tally), 1
+	if w.UnderWay {
+		class = max(0, class-underWayBonus)
+	} else if w.Throttled {
+		kind = 0
+	}
+	r := &q.ranks[w.Rank]
+	if r.classes == nil {
+		r.classes = new([classes][2]list.List)
+	}
+	w.line = &r.classes[class][kind]
+	w.place = w.line.PushBack(w)
+	r.waiting++
+	q.waiting++
+	return w
+}
+
+// remove says whether w was still waiting.
+func (q *queue) remove(w *waiter) bool {
+	if w.line == nil {
+		return false
+	}
+	w.line.Remove(w.place)
+	w.line = nil
+	q.ranks[w.Rank].waiting--
+	q.waiting--
+	return true
+}
+
+func oldest(line *list.List) *waiter {
+	if line.Len() == 0 {
+		return nil
+	}
+	return line.Front().Value.(*waiter)
+}
+
+// first returns the rank's next waiter, or nil.
+func (r *ranked) first() *waiter {
+	for class := 0; r.waiting > 0; class++ {
+		switch throttled, other := oldest(&r.classes[class][0]), oldest(&r.classes[class][1]); {
+		case other != nil && (throttled == nil || other.since <= throttled.since):
+			return other
+		case throttled != nil:
+			return throttled
+		}
+	}
+	return nil
+}
+
+// next returns the waiter whose turn it is, or nil.
+func (q *queue) next() (w *waiter) {
+	for i := len(q.ranks) - 1; i >= 0; i-- {
+		if r := &q.ranks[i]; r.waiting > 0 && (w == nil || r.passedOver >= mostPassedOver) {
+			w = r.first()
+		}
+	}
+	return w
+}
+
+// firstDue returns whichever rank's next waiter is overdue soonest. The queue must not be empty.
+func (q *queue) firstDue() (w *waiter) {
+	for i := range q.ranks {
+		if first := q.ranks[i].first(); first != nil && (w == nil || first.Urgent || first.due <= w.due) {
+			w = first
+		}
+	}
+	return w
+}
+
+// admit removes a waiter that goes in.
+func (q *queue) admit(w *waiter) {
+	q.remove(w)
+	for i := range q.ranks {
+		if r := &q.ranks[i]; r.waiting > 0 {
+			r.passedOver++
+		}
+	}
+	q.ranks[w.Rank].passedOver = 0
+}
+
+func (q *queue) isLight(w *waiter) bool { return q.Tallies > 0 && q.tallies.of(w.hash) <= lightTally }
+
+// favours says whether w is a light tenant's, and it is heavy ones that keep it waiting.
+func (q *queue) favours(w *waiter, now time.Duration) bool { return now < q.heavyUntil && q.isLight(w) }
+
+// trim appends those that have to be refused.
+func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
+	sweeps := now >= q.sweepAt // any waiter's own patience may have ended, wherever it stands
+	if sweeps {
+		q.sweepAt = now + sweepGap
+	}
+	waits := [2]time.Duration{throttledWait, never}
+	if q.Standing > 0 && now-q.emptyAt > MaxWait {
+		waits[1] = q.Standing
+	}
+	upTo := q.waiting // in this class and those ahead of it
+	for _, r := range q.ranks {
+		for class := classes - 1; r.waiting > 0 && class >= 0; class-- {
+			spares := upTo <= fewLight
+			for kind, wait := range waits {
+				line := &r.classes[class][kind]
+				upTo -= line.Len()
+				for place := line.Front(); place != nil; {
+					w := place.Value.(*waiter)
+					place = place.Next()
+					surplus := q.Length > 0 && q.waiting > q.Length || now-w.since > wait
+					if surplus && (!spares || !q.isLight(w)) || w.Patience != 0 && now-w.since >= min(w.Patience, MaxWait) {
+						q.remove(w)
+						q.tallies.add(w.hash, refusedWeight-admittedWeight)
+						refused = append(refused, w)
+					} else if !sweeps {
+						break
+					}
+				}
+			}
+		}
+	}
+	return refused
+}

@@ -1,0 +1,149 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/pace"
+	"paddock/internal/storage"
+)
+
+// A tenant that isn't open here takes milliseconds of CPU to become so, and thousands may ask at once. So each passes
+// a gate: one for failovers, which give way to open tenants, and one for wakes, which give way to both.
+
+const (
+	// After arrivalSpan a tenant is mostly waiting for storage, so the gates bound a rate, however distant that is.
+	arrivalSpan = 25 * time.Millisecond
+	// mostWakes may be under way, however long they have taken, before their gate narrows.
+	mostWakes = 256
+	// lookAfter is how long a tenant waits as a wake before its head is read, in case it isn't cold.
+	lookAfter = 100 * time.Millisecond
+)
+
+var (
+	errTooManyWakes = call.Refuse(api.Overloaded, "more tenants are waking than the worker can open without slowing those that are at work")
+	errNotCold      = errors.New("the tenant has a writer")
+)
+
+type arrivals struct {
+	failovers, wakes *pace.Gate
+	waking           atomic.Int64
+	firsts           sync.Map // tenant's name → a channel that is closed once its first request is past the gate, or has left
+}
+
+func newArrivals(cores int) *arrivals {
+	n := float64(cores)
+	return &arrivals{
+		failovers: pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 16 * n, Usual: 32 * n, Ceiling: 128 * n}, Span: arrivalSpan, Overdue: pace.MaxWait / 2}),
+		wakes:     pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 0.5 * n, Usual: 2 * n, Ceiling: 64 * n}, Span: arrivalSpan}),
+	}
+}
+
+// An arrival is one request's way to a tenant that isn't open. Only the tenant's first request takes a turn. The others follow it.
+type arrival struct {
+	*attempt
+	admitted, first bool
+	rank            pace.Rank
+	turn            pace.Turn
+}
+
+// admit waits until the work may begin, and returns its context. Only the first call does anything.
+func (a *arrival) admit(ctx context.Context) (_ context.Context, err error) {
+	if a.admitted || !a.Op.SQL() && a.Op != call.Migrate && a.Op != call.Query { // any other call may be the cure
+		return ctx, nil
+	}
+	a.admitted = true
+	firsts, passed := &a.host.arrivals.firsts, make(chan struct{})
+	for {
+		first, follows := firsts.LoadOrStore(a.Tenant, passed)
+		if !follows {
+			break
+		}
+		select {
+		case <-first.(chan struct{}):
+		case <-ctx.Done():
+			return ctx, ctx.Err()
+		}
+		if still, _ := firsts.Load(a.Tenant); still == first || !a.host.Opening(a.Tenant) {
+			return ctx, nil
+		}
+	}
+	defer close(passed)
+	if err = a.queue(ctx); err != nil {
+		firsts.Delete(a.Tenant)
+	}
+	a.first = err == nil
+	return pace.WithRank(ctx, a.rank), err
+}
+
+func (a *arrival) queue(ctx context.Context) (err error) {
+	h := a.host
+	if a.t == nil && h.replicator.Route(a.Tenant).Writer == "" {
+		if err := a.queueAsWake(ctx); !errors.Is(err, errNotCold) {
+			return err
+		}
+	}
+	a.rank = pace.Failover
+	a.turn, err = h.arrivals.failovers.Await(ctx, pace.Work{Rank: a.rank})
+	if h.arrivals.failovers.Waiting() > 0 {
+		pace.Clients.Raise(a.rank)
+	}
+	return err
+}
+
+// queueAsWake is for a tenant of which this worker knows nothing. Nearly all such are cold.
+func (a *arrival) queueAsWake(ctx context.Context) (err error) {
+	h, name := a.host, a.Tenant
+	ctx, cancel := context.WithCancelCause(pace.WithRank(ctx, pace.Wake))
+	defer cancel(nil)
+	defer time.AfterFunc(lookAfter, func() {
+		if h.hasWriter(ctx, name) {
+			cancel(errNotCold)
+		}
+	}).Stop()
+	work := pace.Work{Rank: pace.Wake, Patience: max(pace.MaxWait-time.Since(a.arrived), 1)}
+	if !a.Op.SQL() {
+		work = pace.Work{} // of a sweep, or of a fix across tenants
+	}
+	a.turn, err = h.arrivals.wakes.Await(ctx, work)
+	switch {
+	case err == nil:
+		a.rank = pace.Wake
+		if h.arrivals.waking.Add(1); h.arrivals.wakes.Waiting() > 0 {
+			pace.Clients.Raise(a.rank)
+		}
+		return nil
+	case errors.Is(context.Cause(ctx), errNotCold):
+		return errNotCold
+	}
+	return errTooManyWakes
+}
+
+// hasWriter reads a tenant's head, behind the wakes that are under way. It says no once ctx ends.
+func (h *Host) hasWriter(ctx context.Context, name string) bool {
+	for {
+		state, err := h.cfg.Storage.Read(storage.Deferrable(pace.WithRank(ctx, pace.Background)), name)
+		if err == nil || !ctxtime.Sleep(ctx, lookAfter) {
+			return err == nil && !state.Head.Cold()
+		}
+	}
+}
+
+// end gives up the turn.
+func (a *arrival) end() {
+	if !a.first {
+		return
+	}
+	all := a.host.arrivals
+	all.firsts.Delete(a.Tenant)
+	if a.rank == pace.Wake && all.waking.Add(-1) > mostWakes {
+		a.turn.End(pace.Felt)
+	}
+	a.turn.End(pace.Clients.Outcome(a.rank))
+}

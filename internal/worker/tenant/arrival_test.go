@@ -1,0 +1,72 @@
+package tenant
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/pace"
+)
+
+// stopWakes fills every worker's gate for wakes, until the turns end.
+func (f *fleet) stopWakes() (turns []pace.Turn) {
+	for _, w := range f.workers {
+		w.arrivals.wakes = pace.NewGate(pace.Config{Limits: pace.Fixed(1)})
+		turn, _ := w.arrivals.wakes.TryEnter()
+		turns = append(turns, turn)
+	}
+	return turns
+}
+
+func selectOne(tenant string) *call.Request {
+	return request(tenant, call.PipelineV2, pipeline("", true, "SELECT 1"))
+}
+
+func TestWakesThatWaitHoldUpNoOtherTenant(t *testing.T) {
+	f := newFleet(t, 4, Config{})
+	f.create("open")
+	f.settle("open")
+	must(f.workers[0].provisioner.Empty(t.Context(), "cold", nil))
+	f.stopWakes()
+
+	cold := selectOne("cold")
+	cold.Patience = 300 * time.Millisecond
+	if _, err := call.Wait(t.Context(), f.workers[0], cold); api.CodeOf(err) != api.Overloaded || call.AsRefusal(err).Shed {
+		t.Errorf("the cold tenant got %v, and its client must not send open ones any less for that", err)
+	}
+	head := f.head("open")
+	for _, w := range f.workers { // one of which has never heard of it
+		if _, err := call.Wait(t.Context(), w, selectOne("open")); err != nil && call.AsRefusal(err).Route.Writer != head.Route().Writer {
+			t.Errorf("at %s, the open tenant got %v", w.cfg.Node, err)
+		}
+	}
+	f.kill(0)
+	f.expect("open", "SELECT count(*) FROM t", "0")
+	if f.head("open").Route().Writer == head.Route().Writer || !f.head("cold").Cold() {
+		t.Error("the open tenant hasn't failed over, or the cold one has woken")
+	}
+}
+
+func TestATenantsRequestsShareOneWake(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	w := f.workers[0]
+	must(w.provisioner.Empty(t.Context(), "cold", nil))
+	turns := f.stopWakes()
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	for range 20 {
+		clients.Go(func() {
+			if _, err := call.Wait(t.Context(), w, selectOne("cold")); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	f.eventually("it waits", func() bool { return w.arrivals.wakes.Waiting() > 0 })
+	time.Sleep(50 * time.Millisecond)
+	if waiting := w.arrivals.wakes.Waiting(); waiting != 1 {
+		t.Errorf("it has %d places in the queue", waiting)
+	}
+	turns[0].Leave()
+}
