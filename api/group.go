@@ -16,6 +16,12 @@ type Group struct {
 	Silent []string `json:"silent_workers,omitempty"`
 }
 
+// CreateGroup is the optional body of PUT /v1/groups/{name}.
+type CreateGroup struct {
+	// UnlessSimilar refuses a new name that looks like a slip for another group's.
+	UnlessSimilar bool `json:"unless_similar,omitempty"`
+}
+
 // A GroupList answers GET /v1/groups. The default group comes first.
 type GroupList struct {
 	Groups []Group `json:"groups"`
@@ -37,6 +43,11 @@ func (l Limits) Or(defaults Limits) Limits {
 		TransactionBytes: cmp.Or(l.TransactionBytes, defaults.TransactionBytes),
 		SQLTimeMS:        cmp.Or(l.SQLTimeMS, defaults.SQLTimeMS),
 		MemoryBytes:      cmp.Or(l.MemoryBytes, defaults.MemoryBytes),
-		Concurrent:       l.Concurrent || defaults.Concurrent,
+		Concurrent:       l.ConcurrentUnder(defaults),
 	}
+}
+
+// ConcurrentUnder says whether a tenant with these limits has concurrent transactions, in a group with those.
+func (l Limits) ConcurrentUnder(defaults Limits) bool {
+	return l.Concurrent || defaults.Concurrent && !l.NotConcurrent
 }

@@ -16,6 +16,11 @@ func (c *Client) CreateGroup(ctx context.Context, name string) (g api.Group, err
 	return g, err
 }
 
+// DeleteGroup removes a group that has no migrations and no tenants.
+func (c *Client) DeleteGroup(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodDelete, groupPath(name), nil, nil)
+}
+
 // ShowGroup describes a group.
 func (c *Client) ShowGroup(ctx context.Context, name string) (g api.Group, err error) {
 	err = c.Call(ctx, http.MethodGet, groupPath(name), nil, &g)

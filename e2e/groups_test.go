@@ -56,7 +56,45 @@ func TestEachGroupTakesOnlyItsOwnMigrations(t *testing.T) {
 	s.sql(people, long).gives("0")
 	cli.Prints("", "group limits directory --result 0 --concurrent")
 	s.sql(people, "SELECT zeroblob(5000)", "SELECT 1").gives("1")
-	cli.Fails("can't turn them off", "tenant limits people --concurrent=false")
+}
+
+func TestATenantTurnsOffItsGroupsConcurrentTransactions(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	cli, _, people := startGroups(s)
+	cli.Prints("", "group limits directory --concurrent")
+	cli.Prints(`concurrent +true \(its group's`, "tenant limits people")
+	cli.Prints("concurrent +false", "tenant limits people --concurrent=false")
+	cli.Prints("", "tenant fork people copy")
+	cli.Prints("concurrent +false", "tenant limits copy --sql-time 1m")
+	cli.Prints(`concurrent +true\s*$`, "tenant limits copy --concurrent")
+	s.admin("PUT /v1/tenants/people/limits", `{}`).is(http.StatusOK)
+	cli.Prints(`concurrent +true \(its group's`, "tenant limits people")
+	s.admin("PUT /v1/tenants/people/limits", `{"concurrent": false}`).is(http.StatusOK)
+	cli.Prints("concurrent +false", "tenant limits people")
+	s.sql(people, groupRows).gives("7")
+}
+
+func TestAGroupIsMadeOnFirstUseAndDeletedWhenEmpty(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	cli := s.terminal()
+	cli.Prints("", "tenant create people --group directory")
+	cli.Fails("did you mean directory", "tenant create x --group dircetory")
+	cli.With("SELECT 1").Fails("did you mean default", "migrate add - --name 1_init --group defalt")
+	cli.With("SELECT 1").Fails("not a valid name", "migrate add - --name 1_init --group Upper")
+	cli.Fails("such as people", "group delete directory")
+	cli.Fails("can't be deleted", "group delete default")
+	cli.Prints("", "group limits directory --request 10")
+	cli.Prints("", "group limits directory --result 10")
+	s.admin("DELETE /v1/tenants/people", "").is(http.StatusNoContent)
+	cli.Prints("", "group delete directory")
+	cli.Prints(`^NAME.*\ndefault +0 +-\s*$`, "group list")
+
+	// The workers still have the deleted group's plan, and must give it up for its namesake's.
+	cli.With("CREATE TABLE t(n); INSERT INTO t VALUES (7)").Prints("", "migrate add - --name 1_init --group directory")
+	cli.Fails("has migrations", "group delete directory")
+	s.sql(s.create("users", `{"group": "directory"}`), groupRows).gives("7")
 }
 
 func TestAWrongGroupIsRefusedBeforeAnythingRuns(t *testing.T) {
@@ -129,6 +167,22 @@ func TestABranchTakesNoMigrationAndFailsNoDeploy(t *testing.T) {
 	s.sql(branch, "INSERT INTO t VALUES (3)", groupRows).gives("7,3")
 	cli.Prints("", "tenant fork people pr-2 --branch --at-txid 0")
 	s.sql(s.token("pr-2", ""), "CREATE TABLE t(n)").gives("")
+}
+
+func TestABranchsFileIsInDoubtBeforeItsGroupsFirstMigration(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	cli := s.terminal()
+	const cents = "UPDATE t SET n = n * 100"
+	s.sql(s.create("acme", ""), "CREATE TABLE t AS SELECT 7 n").gives("")
+	cli.Prints("", "tenant fork acme pr-1 --branch")
+	s.sql(s.token("pr-1", ""), cents).gives("")
+	cli.Prints("", "tenant export pr-1 pr.db")
+	cli.Prints("", "tenant import early pr.db")
+	s.admin("POST /v1/migrations", `{"name": "1_cents", "sql": "`+cents+`"}`).is(http.StatusCreated)
+	for _, name := range []string{"acme", "early"} {
+		s.sql(s.token(name, ""), groupRows+" WHERE n < 1000").gives("700")
+	}
 }
 
 func TestGroupsAndExpiriesOutlastKillsAndBackups(t *testing.T) {

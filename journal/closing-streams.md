@@ -109,6 +109,8 @@ The bytes are identical. Only a refusal is safe in the first, and in the second 
 | Go by the connection, the address or the user agent | Pools and gateways give one client several, and several clients one |
 | Go by whether the close comes in the same request | It parts only a Go pool from other libraries, and a tool mostly uses its application's |
 
+An independent tester (a model) then ran drizzle-kit's `push` and `migrate`, Prisma, Kysely, goose and Atlas again, each with a tenant's token, a named one and the admin token. All kept the children, and left no note.
+
 ## A lead that was no bug
 
 `PRAGMA recursive_triggers=256` turns the switch on here, and off in `sqlite3` 3.40. Paddock has SQLite read the argument, and the shell of SQLite 3.55 turns it on too.

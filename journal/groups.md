@@ -17,10 +17,20 @@ And a fork on which it had tried a migration by hand failed the production deplo
 A tenant's group is in its first head, and never changes. That one rule removes most bad days. Any head has it right, however old, so no failover or listing can be wrong about it,
 and every entry of the count's history is of the same plan. Moving a tenant would have needed a count that changes its meaning at some txid. An export and an import with `--has` do the job with what exists.
 
-An order to a writer names its group, since a name may pass to a tenant of another group between a listing and the order. Groups are never removed, so a stale record can only lack one. A worker that meets an unknown group reads the record first.
+An order to a writer names its group, since a name may pass to a tenant of another group between a listing and the order. A group with migrations is never removed, so a stale record can only lack one. A worker that meets an unknown group reads the record first.
 If the group is still unknown, as when a backup read its record before the group was made, its plan counts as empty. That is the known case of a plan that is older than its tenant.
 
-Groups are created by a command of their own. If `--group` created them, a typing mistake would give a successful deploy that reached nobody.
+## Making and deleting one
+
+| Who makes a group | Trouble |
+|---|---|
+| Only `group create` | Chosen at first, since a typing mistake must not give a successful deploy that reaches nobody. But everybody's first `migrate add --group` failed |
+| Only `migrate add` | A group may be wanted for its limits alone, or get its tenant first |
+| Every call that names one | An application's slip would make tenants that take no migrations, and nobody reads its answers |
+| The commands `migrate add` and `tenant create`, which say so, unless the name is one slip from another group's | **Chosen.** A wrong guess about a slip costs only a `group create` |
+
+Only a group with no migrations can be deleted. A listing can't see an import that is under way, or a backup, and such a tenant's count would pass for one of a later namesake's plan. With no migrations there is no count.
+A namesake's revisions go on from the deleted group's, since workers ignore a plan whose revision is lower than one that they have.
 
 ## Files
 
@@ -60,3 +70,13 @@ Backups don't hold reminders. A restore of the cluster makes each again, before 
 
 Among 10,000 tenants, on a machine that was heavily used, listing a group of one took 0.17 s and listing a prefix 3 ms. At that rate a group takes over half a minute among two million.
 There, 500 branches with an expiry of 5 s were made in 2 s, and all were gone 10.5 s after the last. The janitor looks every 5 s.
+
+## What an independent tester (a model) found
+
+Two bugs: [a branch of a cold tenant lacked its migrations](bugs/branch-of-cold-tenant-is-behind.md), and [a branch's file could take a group's first migration twice](bugs/branch-file-repeats-first-migration.md).
+
+Files and dumps that crossed groups, with and without goose's table, were refused, held, or took what `--has` left. drizzle-kit, Prisma, Kysely, goose and Atlas each rebuilt a parent table on a branch, and the source then took its own migration.
+A branch that is imported with `--has` naming the latest migration is held once, at the next deploy. That stays, since `--has` can't name a migration that was tried on the branch and isn't added yet.
+
+Three workers and a store were each killed twice, while two groups swept and 956 branches were made with expiries of 1 to 6 s. All branches were gone 8 s after the last, and all 300 tenants had their own group's rows.
+A worker that was paused while a group was made answered rightly at once for that group's tenants.

@@ -78,3 +78,4 @@ One of those logs shows 1.7 ms of CPU for a commit of `large`, at which two core
 
 With two stampedes at once on two busy cores, all four at 500 had 6,660 to 10,973 refusals, and the bystanders' p99 before the kill was 0.5 to 1.2 s. All four at 125 had none. The test then passed nine times of nine on two busy cores.
 Some overloaded runs also had requests end with EOF, which looked like a worker closing connections. The generator's own balancer had given up on a starved worker, and the error now says so.
+An independent tester (a model) read the change. Its checks are the same, and so is its load on eight cores or more. On fewer it is lighter, so only the wide shard tests the full rate.

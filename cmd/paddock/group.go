@@ -19,19 +19,18 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "group",
 		Short: "Give a kind of tenant its own migrations and default limits",
-		Example: `  paddock group create directory
-  paddock migrate add directory-migrations --group directory
+		Example: `  paddock migrate add directory-migrations --group directory
   paddock tenant create accounts --group directory`,
 	}
 	conn := addConnectFlags(cmd)
-	root.AddCommand(group(cmd, conn.groupCreate(), conn.groupList(), conn.groupLimits()))
+	root.AddCommand(group(cmd, conn.groupCreate(), conn.groupList(), conn.groupLimits(), conn.groupDelete()))
 }
 
 func (conn *connection) groupCreate() *cobra.Command {
 	return conn.command(&cobra.Command{
 		Use:     "create NAME",
 		Short:   "Create a group, unless it exists",
-		Long:    "Create a group, unless it exists. A name has 1 to 64 characters of a-z, 0-9, - and _. A group can't be deleted.",
+		Long:    "Create a group, unless it exists. A name has 1 to 64 characters of a-z, 0-9, - and _.\n'migrate add' and 'tenant create' also create their group, unless its name looks like a slip for another's.",
 		Example: "  paddock group create directory",
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		g, err := c.CreateGroup(cmd.Context(), args[0])
@@ -40,6 +39,16 @@ func (conn *connection) groupCreate() *cobra.Command {
 		}
 		return conn.printLine(cmd, g, "The group %[1]s is ready. Use it with `paddock migrate add FOLDER --group %[1]s` and `paddock tenant create NAME --group %[1]s`.", g.Name)
 	})
+}
+
+func (conn *connection) groupDelete() *cobra.Command {
+	return conn.command(&cobra.Command{Use: "delete GROUP", Short: "Delete a group that has no migrations and no tenants", Example: "  paddock group delete directory"},
+		func(cmd *cobra.Command, c *client.Client, args []string) error {
+			if err := c.DeleteGroup(cmd.Context(), args[0]); err != nil {
+				return err
+			}
+			return conn.printLine(cmd, struct{}{}, "Deleted the group %s.", args[0])
+		})
 }
 
 func (conn *connection) groupList() *cobra.Command {
@@ -83,6 +92,19 @@ at once, also to the tenants that exist. A value of 0 brings back Paddock's defa
 		}
 		return conn.print(cmd, g.Limits, func(w io.Writer) { printLimits(w, g.Limits, api.Limits{}) })
 	})
+}
+
+// makingGroup makes a call that names a group. If that doesn't exist, it creates it and calls again.
+func makingGroup(cmd *cobra.Command, c *client.Client, name string, call func() error) error {
+	refusal := call()
+	if name == "" || api.CodeOf(refusal) != api.NotFound {
+		return refusal
+	}
+	if err := c.Call(cmd.Context(), http.MethodPut, "/v1/groups/"+url.PathEscape(name), api.CreateGroup{UnlessSimilar: true}, nil); err != nil {
+		return fmt.Errorf("there is no group %q, and it wasn't created: %w", name, err)
+	}
+	cmd.PrintErrf("Created the group %s, which didn't exist.\n", name)
+	return call()
 }
 
 // kindText says which group a tenant is in, and whether it is a branch.

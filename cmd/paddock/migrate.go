@@ -68,7 +68,8 @@ they are. Files and halves of files that undo a migration are left out.`,
 		}
 		for i, file := range files {
 			migration := api.Migration{Name: file.Name, SQL: file.SQL, Paused: paused, Only: audience()}
-			if err := m.call(cmd.Context(), c, http.MethodPost, "", migration, nil); err != nil {
+			add := func() error { return m.call(cmd.Context(), c, http.MethodPost, "", migration, nil) }
+			if err := makingGroup(cmd, c, *m.group, add); err != nil {
 				if i > 0 {
 					cmd.PrintErrf("The migrations up to %s are stored, and tenants take them. It stopped at %s.\n", files[i-1].Name, file.Name)
 				}

@@ -41,7 +41,11 @@ func (conn *connection) tenantCreate() *cobra.Command {
 		Example: `  paddock tenant create acme
   paddock tenant create acme --template ledger`,
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		t, err := c.CreateTenantWith(cmd.Context(), args[0], how)
+		var t api.Tenant
+		err := makingGroup(cmd, c, how.Group, func() (err error) {
+			t, err = c.CreateTenantWith(cmd.Context(), args[0], how)
+			return err
+		})
 		if err != nil {
 			return err
 		}

@@ -114,7 +114,7 @@ func printLimits(w io.Writer, own, ofGroup api.Limits) {
 		}
 		fmt.Fprintf(w, "%s\t%s\n", l.flag, text)
 	}
-	if ofGroup.Concurrent {
+	if own.ConcurrentUnder(ofGroup) != own.Concurrent {
 		fmt.Fprintln(w, "concurrent\ttrue"+inherited)
 	} else {
 		fmt.Fprintf(w, "concurrent\t%t\n", own.Concurrent)

@@ -30,8 +30,10 @@ type Record struct {
 	Lowerings  uint64        `json:"lowerings,omitempty"`  // of the retention, so far
 	Keys       []byte        `json:"keys,omitempty"`       // encoded by package token
 	Migrations []byte        `json:"migrations,omitempty"` // of the default group; encoded by package migrate
-	// Groups has the like for each other group of tenants. None is ever removed.
+	// Groups has the like for each other group of tenants.
 	Groups map[string][]byte `json:"groups,omitempty"`
+	// SpentRevision is the highest that a deleted group's plan had. Workers would ignore a later namesake that began below it.
+	SpentRevision uint64 `json:"spent_revision,omitempty"`
 
 	Backup    Backup `json:"backup,omitzero"`
 	Restoring string `json:"restoring,omitempty"` // the snapshot that is being restored into this cluster

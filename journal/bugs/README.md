@@ -9,7 +9,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 17 | 13 | 0 | 4 | 9 | 0 | 0 |
 | [transactions](#transactions) | 19 | 23 | 0 | 5 | 10 | 0 | 1 |
-| [migrations](#migrations) | 46 | 7 | 0 | 13 | 3 | 3 | 0 |
+| [migrations](#migrations) | 47 | 8 | 0 | 13 | 3 | 3 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 6 | 1 | 0 |
 | [tenants](#tenants) | 2 | 12 | 11 | 0 | 6 | 3 | 1 |
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
@@ -139,6 +139,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [`migrate add` succeeded although only a canary could have the migration](add-succeeds-behind-a-failed-canary.md) |
 | loss | [An amendment made tenants run a migration that their tool had applied](amend-reruns-tool-migration.md) |
 | loss | [A tenant that was restored from a backup took a migration twice](backup-restore-repeats-migration.md) |
+| loss | [A branch's file could take its group's first migration twice](branch-file-repeats-first-migration.md) |
 | loss | [An ordinary comment switched between a migration's halves](comment-switches-migration-half.md) |
 | loss | [A migration named as newer diesel names them runs after all that are named as older diesel does](dashed-versions-run-out-of-order.md) |
 | loss | [A dbmate migration with a dash after its number ran again after an import](dbmate-dashed-name-runs-twice.md) |
@@ -184,6 +185,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A down half ran if its mark had words after it](worded-down-mark-runs.md) |
 | wrong | [`migrate add` succeeds while a worker that is listed as down serves the old schema](add-passes-unlisted-worker.md) |
 | wrong | [`migrate add` succeeded while a cut-off worker served the old schema](add-succeeds-while-old-schema-is-served.md) |
+| wrong | [A branch of a cold tenant lacked the migrations that were due](branch-of-cold-tenant-is-behind.md) |
 | wrong | [A worker that had just regained storage woke tenants with the old schema](returning-worker-wakes-old-schema.md) |
 | wrong | [A rollback left restored tenants, and those whose writer died at the migration's commit](roll-back-leaves-tenants.md) |
 | wrong | [`migrate roll-back` succeeds, and a tenant then commits the migration](roll-back-misses-running-migration.md) |

@@ -48,3 +48,6 @@ A window, or a subquery in `FROM` that isn't flattened, gave a string under ever
 `TestNoIndexChangesTheJSONOfAVirtualColumn` is that comparison, and `TestJSONOfAVirtualColumnIsTheSameUnderAnyPlan` says which answer is the right one.
 
 **The deleted case** "JSON from a virtual column, under any plan" was rightly deleted, in the judgement of a model that had no part in it: it demanded a string through a flattened subquery, which was one of the harms, and JSON beside a window, where 0.3.0 gives a string. Its terms for an index and a `GROUP BY` are right, and are back in those tests.
+
+**A second check.** An independent tester (a model) ran 594 statements under five sets of indexes, before and after the fix. Collations, affinities and what stored triggers wrote were the same, and no index changed an answer.
+One change wasn't foreseen: the `value` of `json_each` is a column with a subtype too, so a sorted subquery now always returns it as a string. That also went by the plan before, so it stays, and the changelog names it.

@@ -187,9 +187,6 @@ func setLimits(ctx context.Context, a *attempt) (call.Answer, error) {
 	if _, err := ParseLimits(a.Body); err != nil {
 		return call.Answer{}, err
 	}
-	if asked := *a.t.defaults(); asked.Concurrent && json.Unmarshal(a.Body, &asked) == nil && !asked.Concurrent {
-		return call.Answer{}, call.Refuse(api.Conflict, "the tenant's group has concurrent transactions on, and one tenant can't turn them off")
-	}
 	return a.reconfigure(ctx, func(s *Settings) {
 		if a.Op == call.SetLimits {
 			s.Limits = api.Limits{}

@@ -127,6 +127,11 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 		return call.Answer{}, call.Refuse(api.Conflict, "%s is a branch, so nothing says which migrations it has: "+
 			"fork it with --branch, or export it and import the file with --has NAME", a.t.name)
 	}
+	if f.Branch && f.Point == (api.Point{}) { // a branch never catches up, so a source that was cold does so first
+		if err := a.awaitMigrations(ctx); err != nil {
+			return call.Answer{}, err
+		}
+	}
 	snapshot, at, release, err := a.copyAt(ctx, f.Point)
 	if err != nil {
 		return call.Answer{}, err
@@ -148,6 +153,13 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 		return call.Answer{}, err
 	}
 	return describe(f.Name, head)
+}
+
+// awaitMigrations waits as a request's SQL does, no longer than its patience.
+func (a *attempt) awaitMigrations(ctx context.Context) error {
+	ctx, cancel := context.WithDeadline(ctx, a.deadline)
+	defer cancel()
+	return a.t.migrate(ctx, nil)
 }
 
 // copyAt is like snapshotAt, and also returns the progress of the snapshot's content.

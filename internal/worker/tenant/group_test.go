@@ -39,3 +39,12 @@ func TestAWorkerReadsTheRecordForAGroupThatItHasNotHeardOf(t *testing.T) {
 		f.expect(name, "SELECT zeroblob(5000)", "result_bytes")
 	}
 }
+
+func TestABranchOfAColdTenantHasTheMigrationsThatItWasDue(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.admin("a", call.Sleep, "")
+	f.plan(step("one", "CREATE TABLE sums AS SELECT 7 n"), step("cents", "UPDATE sums SET n = n * 100"))
+	f.admin("a", call.Fork, `{"name":"branch","branch":true}`)
+	f.expect("branch", "SELECT n FROM sums", "700")
+}

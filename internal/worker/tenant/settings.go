@@ -13,8 +13,8 @@ import (
 )
 
 // Versions 1 and 2 of the settings have earlier forms of the progress, and 1 lacks Limits.Concurrent and the usage. Those before 4 lack the notes,
-// and those before 5 the membership and the expiry.
-const settingsFormat = 5
+// those before 5 the membership and the expiry, and those before 6 Limits.NotConcurrent.
+const settingsFormat = 6
 
 // Settings are what a tenant's head holds beside its data. No bytes stand for the zero value.
 type Settings struct {
@@ -47,7 +47,8 @@ func (s Settings) encode() []byte {
 	}
 	b = appendUsage(wire.Bool(append(s.Migration.Append(b), s.By[:]...), s.Limits.Concurrent), s.Usage)
 	b = wire.Bytes(b, string(s.Notes))
-	return wire.Int(wire.Bool(wire.Bytes(b, s.Group), s.Branch), s.Expires)
+	b = wire.Int(wire.Bool(wire.Bytes(b, s.Group), s.Branch), s.Expires)
+	return wire.Bool(b, s.Limits.NotConcurrent)
 }
 
 // FirstSettings returns the settings of a new tenant's head.
@@ -67,7 +68,7 @@ func ReadSettings(b []byte) (s Settings, err error) {
 		readProgress = migrate.ReadFirstProgress
 	case r.Skip([]byte{2}):
 		readProgress = migrate.ReadSecondProgress
-	case r.Skip([]byte{3}), r.Skip([]byte{4}):
+	case r.Skip([]byte{3}), r.Skip([]byte{4}), r.Skip([]byte{5}):
 	default:
 		r.Version("a tenant's settings", settingsFormat)
 	}
@@ -85,6 +86,9 @@ func ReadSettings(b []byte) (s Settings, err error) {
 	}
 	if b[0] >= 5 {
 		s.Group, s.Branch, s.Expires = r.Text(), r.Bool(), r.Int()
+	}
+	if b[0] >= 6 {
+		s.Limits.NotConcurrent = r.Bool()
 	}
 	err = r.Close()
 	return s, err

@@ -25,7 +25,7 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly, Migrated: a.settings.Migration.Level > 0,
 		// A key that stands for a whole transaction would keep a conflict as its answer for good.
 		Deadline: a.deadline, Client: a.Client, Notes: a.settings.Notes, Party: partyOf(a.Grant), Log: a, Flush: flush,
-		Concurrent: (a.settings.Limits.Concurrent || a.t.defaults().Concurrent) && !bytes.HasPrefix(body, []byte(receipt.TransactionMark)),
+		Concurrent: a.settings.Limits.ConcurrentUnder(*a.t.defaults()) && !bytes.HasPrefix(body, []byte(receipt.TransactionMark)),
 	}
 	if a.Escort != nil && flush == nil {
 		a.Escort.Keep(nil) // an earlier attempt's, which this one might otherwise wait for

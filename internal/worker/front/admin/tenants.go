@@ -221,17 +221,22 @@ func (t *Tenants) delete(ctx context.Context, name string, how api.Delete) error
 }
 
 // SetLimits replaces the tenant's own limits.
-func (t *Tenants) SetLimits(ctx context.Context, name string, limits api.Limits) (api.Tenant, error) {
-	ctx, cancel := context.WithTimeout(ctx, storageWait)
-	defer cancel()
-	return described(t.change(ctx, time.Now(), name, call.SetLimits, limits))
+func (t *Tenants) SetLimits(ctx context.Context, name string, all map[string]json.RawMessage) (api.Tenant, error) {
+	return t.limit(ctx, name, call.SetLimits, all)
 }
 
 // ChangeLimits changes those of the tenant's own limits that are given.
 func (t *Tenants) ChangeLimits(ctx context.Context, name string, some map[string]json.RawMessage) (api.Tenant, error) {
+	return t.limit(ctx, name, call.ChangeLimits, some)
+}
+
+func (t *Tenants) limit(ctx context.Context, name string, op call.Op, limits map[string]json.RawMessage) (api.Tenant, error) {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	return described(t.change(ctx, time.Now(), name, call.ChangeLimits, some))
+	if opposite := map[string]string{"true": "false", "false": "true"}[string(limits["concurrent"])]; opposite != "" && limits["not_concurrent"] == nil {
+		limits["not_concurrent"] = json.RawMessage(opposite)
+	}
+	return described(t.change(ctx, time.Now(), name, op, limits))
 }
 
 // Time returns the time by which history goes.

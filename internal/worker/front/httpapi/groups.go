@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"encoding/json"
 	"net/http"
 
@@ -12,9 +11,8 @@ import (
 func (s *Server) groupRoutes() {
 	s.admin("GET /v1/groups", whole(http.StatusOK, s.Migrations.Groups))
 	s.admin("GET /v1/groups/{name}", named(s.Migrations.Group))
-	s.admin("PUT /v1/groups/{name}", withBody(http.StatusOK, func(ctx context.Context, name string, _ struct{}) (api.Group, error) {
-		return s.Migrations.CreateGroup(ctx, name)
-	}))
+	s.admin("PUT /v1/groups/{name}", withBody(http.StatusOK, s.Migrations.CreateGroup))
+	s.admin("DELETE /v1/groups/{name}", done(s.Migrations.DeleteGroup))
 	s.admin("PUT /v1/groups/{name}/limits", s.limitGroup)
 	s.admin("PATCH /v1/groups/{name}/limits", s.limitGroup)
 }

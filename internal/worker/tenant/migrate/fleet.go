@@ -109,6 +109,9 @@ func (f *Fleet) store(ctx context.Context, edit func(*Plan) error) (plan *Plan, 
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	_, err := f.Records.Update(ctx, func(r *cluster.Record) (err error) {
+		if !hasGroup(r, f.group) { // it was deleted after this worker last read the record
+			return noGroup(f.group)
+		}
 		if plan, err = PlanOf(r, f.group); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/cluster"
+	"paddock/internal/storage"
 )
 
 // Each group of tenants has a plan of its own, and a tenant's count is of its group's plan. A tenant never changes
@@ -41,9 +42,13 @@ func FindGroup(ctx context.Context, records *cluster.Records, name string) (grou
 	}
 	r, err := freshRecord(ctx, records)
 	if err == nil && !hasGroup(r, group) {
-		err = api.Errorf(api.NotFound, "there is no group %.80q: `paddock group list` shows the groups, and `paddock group create` makes one", name)
+		err = noGroup(name)
 	}
 	return group, err
+}
+
+func noGroup(name string) error {
+	return api.Errorf(api.NotFound, "there is no group %.80q: `paddock group list` shows the groups, and `paddock group create` makes one", name)
 }
 
 // PlanOf returns a group's plan. That of a group which the record lacks is empty: a backup's record may be older than its tenants.
@@ -204,14 +209,20 @@ func (f *Fleet) Group(ctx context.Context, name string) (api.Group, error) {
 
 // CreateGroup makes a group, of a valid name. Making it again changes nothing, so a deploy script may. No worker
 // need confirm it, since one that meets an unknown group reads the record.
-func (f *Fleet) CreateGroup(ctx context.Context, name string) (api.Group, error) {
+func (f *Fleet) CreateGroup(ctx context.Context, name string, how api.CreateGroup) (api.Group, error) {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	group := storedName(name)
 	r, err := f.Records.Update(ctx, func(r *cluster.Record) error {
-		if !hasGroup(r, group) {
-			(&Plan{Group: group, Revision: 1}).storeIn(r)
+		if hasGroup(r, group) {
+			return nil
 		}
+		for _, other := range groupsOf(r) {
+			if how.UnlessSimilar && isSlip(name, GroupName(other)) {
+				return api.Errorf(api.Conflict, "did you mean %s? If not, first run `paddock group create %s`", GroupName(other), name)
+			}
+		}
+		(&Plan{Group: group, Revision: r.SpentRevision + 1}).storeIn(r)
 		return checkRoom(r)
 	})
 	if err != nil {
@@ -219,6 +230,48 @@ func (f *Fleet) CreateGroup(ctx context.Context, name string) (api.Group, error)
 	}
 	plan, err := PlanOf(r, group)
 	return plan.describe(), err
+}
+
+// DeleteGroup removes a group that has no migration and no tenant. A tenant that joins it meanwhile, or is undeleted later,
+// follows an empty plan, as it would have anyway. With migrations, that tenant's count would pass for one of a later namesake.
+func (f *Fleet) DeleteGroup(ctx context.Context, name string) error {
+	f, err := f.Of(ctx, name)
+	if err != nil {
+		return err
+	}
+	if _, err := f.deletable(f.Records.Current()); err != nil {
+		return err
+	}
+	for e, err := range storage.Scan(ctx, f.Storage, "") {
+		if err != nil {
+			return api.Errorf(api.Unavailable, "listing tenants: %v", err)
+		}
+		if f.Local.Membership(e.Head).Group == f.group {
+			return api.Errorf(api.Conflict, "the group %s has tenants, such as %s: delete those first", name, e.Name)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	_, err = f.Records.Update(ctx, func(r *cluster.Record) error {
+		plan, err := f.deletable(r)
+		if err == nil {
+			r.SpentRevision = max(r.SpentRevision, plan.Revision)
+			delete(r.Groups, f.group)
+		}
+		return err
+	})
+	return err
+}
+
+func (f *Fleet) deletable(r *cluster.Record) (*Plan, error) {
+	plan, err := PlanOf(r, f.group)
+	switch {
+	case f.group == "":
+		err = api.Errorf(api.Conflict, "the default group can't be deleted")
+	case len(plan.Steps) > 0:
+		err = api.Errorf(api.Conflict, "the group %s can't be deleted, since it has migrations, which deleted tenants and backups may count on", f.group)
+	}
+	return plan, err
 }
 
 // ChangeLimits edits a group's default limits, and returns once the workers have them.

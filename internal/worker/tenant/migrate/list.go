@@ -117,8 +117,10 @@ func (p *Plan) Advance(q Query, run func(sql string) error, at Progress) error {
 }
 
 // Concerns says whether a copy of a tenant must say which migrations it has. In a cluster with none, a table with the
-// list's name is the tenant's own business, unless it came with a list that may yet be misread.
-func (p *Plan) Concerns(at Progress) bool { return len(p.Steps) > 0 || at.Level > 0 || at.pin > noRows }
+// list's name is the tenant's own business, unless it came with a list that may yet be misread, or it is a branch.
+func (p *Plan) Concerns(at Progress) bool {
+	return len(p.Steps) > 0 || at.Level > 0 || at.pin > noRows || at == OfBranch
+}
 
 // Mend makes the list in a copy of a tenant say what the tenant's progress does, since an import has nothing else to
 // go by. It changes nothing if the two agree, or if the list can't be read: an import then takes no step.
