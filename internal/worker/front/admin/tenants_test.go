@@ -16,13 +16,12 @@ import (
 
 // A patienceMeter is a writer that only notes how long it may keep a request waiting.
 type patienceMeter struct {
-	call.Starter
 	patience time.Duration
 }
 
-func (m *patienceMeter) Serve(_ context.Context, req *call.Request) (call.Answer, error) {
+func (m *patienceMeter) Start(_ context.Context, req *call.Request, done func(call.Answer, error)) {
 	m.patience = req.Patience
-	return call.Answer{Body: []byte("{}")}, nil
+	done(call.Answer{Body: []byte("{}")}, nil)
 }
 
 func TestTheWaitsOfAForkShareOneLimit(t *testing.T) {
