@@ -33,10 +33,13 @@ func (w *worker) overloaded() {
 // guardFront admits the requests of this worker's clients.
 func (w *worker) guardFront(next call.Starter) call.Starter {
 	return &admit.Guard{
-		Next: next, Throttle: w.throttle, Gate: w.throttle.Receiving, Held: w.router.Stranded, Overloaded: w.overloaded,
-		HeldGate: w.throttle.Searching, Patience: w.router.Hold, Closed: w.binding.Wrong,
+		Next: next, Throttle: w.throttle, Gate: w.throttle.Receiving, Held: w.held, Overloaded: w.overloaded,
+		HeldGate: w.throttle.Searching, Patience: w.router.Hold, Closed: w.binding.Wrong, Sightings: admit.NewSightings(w.IdleAfter),
 	}
 }
+
+// held says whether a request for the tenant would first have to find a writer, or wait for this one to open it.
+func (w *worker) held(tenant string) bool { return w.router.Stranded(tenant, w.host.Opening) }
 
 // guardWriter admits the requests for this worker's tenants. The host has gates of its own for those that aren't open.
 func (w *worker) guardWriter(next call.Starter) call.Starter {

@@ -41,13 +41,14 @@ type Gate struct {
 	waiting atomic.Int64
 	busiest atomic.Int64
 
-	mu     sync.Mutex
-	config Config
-	window Window
-	queue  queue
-	agedAt time.Duration
-	timer  *time.Timer
-	ringAt time.Duration
+	mu        sync.Mutex
+	config    Config
+	window    Window
+	queue     queue
+	agedAt    time.Duration
+	enteredAt time.Duration // the last that had waited
+	timer     *time.Timer
+	ringAt    time.Duration
 }
 
 const never = time.Duration(math.MaxInt64)
@@ -187,6 +188,15 @@ func (g *Gate) ageAt() time.Duration {
 	return g.agedAt + max(g.config.Span, g.config.LongSpan)
 }
 
+// scoutAt returns when a full gate lets one more in, since only later work can show that the old is slow by itself.
+// That is the newest, which is the least likely to belong to the same crowd.
+func (g *Gate) scoutAt() time.Duration {
+	if g.config.LongSpan <= g.config.Span {
+		return never
+	}
+	return g.enteredAt + max(g.config.Span, (g.enteredAt-g.agedAt)/3)
+}
+
 func (g *Gate) age(now time.Duration) {
 	if now >= g.ageAt() {
 		g.count.age()
@@ -198,9 +208,11 @@ func (g *Gate) age(now time.Duration) {
 func (g *Gate) next(now time.Duration) *waiter {
 	w, c := g.queue.next(), g.count.load()
 	g.window.running = c.total()
-	scouts := c.young == 0 && !c.overtaken && g.config.LongSpan > g.config.Span // only later work can show that the old is slow by itself
-	if w == nil || g.window.Open(now) || scouts || c.total() < g.config.LightLimit && g.queue.favours(w, now) {
+	if w == nil || g.window.Open(now) || c.total() < g.config.LightLimit && g.queue.favours(w, now) {
 		return w
+	}
+	if now >= g.scoutAt() {
+		return g.queue.newest()
 	}
 	if w = g.queue.firstDue(); w.due <= now && g.window.OpenToUrgent() {
 		return w
@@ -215,6 +227,7 @@ func (g *Gate) settle(now time.Duration) {
 	g.age(now)
 	for w := g.next(now); w != nil; w = g.next(now) {
 		g.queue.admit(w)
+		g.enteredAt = now
 		w.turn, _ = g.enter(math.MaxInt)
 		w.turn.rank, decided = w.Rank, append(decided, w)
 	}
@@ -238,7 +251,7 @@ func (g *Gate) nextChange() time.Duration {
 	if g.queue.waiting == 0 {
 		return never
 	}
-	at := min(g.ageAt(), g.queue.sweepAt)
+	at := min(g.ageAt(), g.scoutAt(), g.queue.sweepAt)
 	if len(g.window.resting) > 0 {
 		at = min(at, g.window.resting[0])
 	}

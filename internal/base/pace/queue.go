@@ -55,6 +55,8 @@ type queue struct {
 
 	waiting    int
 	ranks      [ranks]ranked
+	last       *waiter
+	lastHash   uint64
 	emptyAt    time.Duration // when it last was
 	tallies    tallies
 	heavyUntil time.Duration // a heavy tenant has lately had to wait
@@ -111,7 +113,9 @@ func (q *queue) push(work Work, now time.Duration, verdict func(Turn, bool)) *wa
 		r.classes = new([classes][2]list.List)
 	}
 	w.line = &r.classes[class][kind]
-	w.place = w.line.PushBack(w)
+	if w.place = w.line.PushBack(w); w.hash != q.lastHash {
+		q.last, q.lastHash = w, w.hash
+	}
 	r.waiting++
 	q.waiting++
 	return w
@@ -124,6 +128,9 @@ func (q *queue) remove(w *waiter) bool {
 	}
 	w.line.Remove(w.place)
 	w.line = nil
+	if q.last == w {
+		q.last = nil
+	}
 	q.ranks[w.Rank].waiting--
 	q.waiting--
 	return true
@@ -157,6 +164,14 @@ func (q *queue) next() (w *waiter) {
 		}
 	}
 	return w
+}
+
+// newest returns the last tenant to come if it still waits, and otherwise the next.
+func (q *queue) newest() *waiter {
+	if q.last != nil {
+		return q.last
+	}
+	return q.next()
 }
 
 // firstDue returns whichever rank's next waiter is overdue soonest. The queue must not be empty.

@@ -23,9 +23,6 @@ const SmallBody = 64 << 10
 // request as soon as it is refused, so only waiting holds it back.
 const standingWait = time.Second
 
-// mostHeld is how many of one tenant's requests may be held apart from the rest. Any more take their place among those.
-const mostHeld = 16
-
 var errShed = &call.Refusal{
 	Code: api.Overloaded, Message: "the worker gets more requests than it can serve, and the tenant has had its share", Shed: true,
 }
@@ -46,11 +43,13 @@ type Guard struct {
 	// keep others from its place, so it passes HeldGate instead, if there is one.
 	Held     func(tenant string) bool
 	HeldGate *pace.Gate
+	// Sightings, if set, has a request count as held if its tenant has had no answer lately.
+	Sightings *Sightings
 	// Overloaded, if set, is called for each open tenant's request that has to wait.
 	Overloaded func()
 
-	held    [1 << 13]atomic.Int32 // such requests, by their tenants' hashes
-	started sync.Pool             // of *started
+	held    heldCounts
+	started sync.Pool // of *started
 }
 
 // A Pass is what one request holds from its admission until it is answered.
@@ -58,7 +57,9 @@ type Pass struct {
 	turn  pace.Turn
 	body  *Claim
 	held  *atomic.Int32
-	began time.Time // zero unless it is at the guard's own gate
+	began time.Time
+	gate  *pace.Gate
+	hash  uint64 // of its tenant
 }
 
 // Admit never blocks, and allocates only for a request that is large or has to wait. It refuses the request, lets it go on now,
@@ -76,20 +77,17 @@ func (g *Guard) Admit(req *call.Request, p *Pass, later func(refusal error)) (no
 	if err := g.charge(req, p); err != nil {
 		return false, err
 	}
-	gate := g.Gate
-	if g.Held != nil && g.Held(req.Tenant) {
-		if p.held = &g.held[xxhash.Sum64String(req.Tenant)%uint64(len(g.held))]; p.held.Add(1) <= mostHeld {
-			gate = g.HeldGate
+	p.gate, p.hash, p.began = g.Gate, xxhash.Sum64String(req.Tenant), time.Now()
+	if g.Sightings != nil && !g.Sightings.has(p.hash, p.began) || g.Held != nil && g.Held(req.Tenant) {
+		if p.held = g.held.of(p.hash); p.held.Add(1) <= mostHeld {
+			p.gate = g.HeldGate
 		}
 	}
-	if gate == nil {
+	if p.gate == nil {
 		return true, nil
 	}
-	turn, now := gate.TryEnter()
-	if now {
-		g.begin(p, gate, turn)
-	} else {
-		g.queue(gate, req, p, later)
+	if p.turn, now = p.gate.TryEnter(); !now {
+		g.queue(req, p, later)
 	}
 	return now, nil
 }
@@ -106,26 +104,20 @@ func (g *Guard) charge(req *call.Request, p *Pass) error {
 	return p.body.Grow(int64(len(req.Body)))
 }
 
-func (g *Guard) begin(p *Pass, gate *pace.Gate, turn pace.Turn) {
-	if p.turn = turn; gate == g.Gate {
-		p.began = time.Now()
-	}
-}
-
-func (g *Guard) queue(gate *pace.Gate, req *call.Request, p *Pass, later func(error)) {
-	if gate == g.Gate && g.Overloaded != nil {
+func (g *Guard) queue(req *call.Request, p *Pass, later func(error)) {
+	if p.gate == g.Gate && g.Overloaded != nil {
 		g.Overloaded()
 	}
 	g.Throttle.refresh()
-	since, patience := time.Now(), cmp.Or(req.Patience, g.Patience, pace.MaxWait)
+	since, patience := p.began, cmp.Or(req.Patience, g.Patience, pace.MaxWait)
 	work := pace.Work{Rank: pace.Open, Tenant: req.Tenant, Patience: patience, UnderWay: hrana.InTransaction(req.Body), Throttled: req.Throttled}
-	gate.Queue(work, func(turn pace.Turn, admitted bool) {
+	p.gate.Queue(work, func(turn pace.Turn, admitted bool) {
 		if !admitted {
 			p.release()
 			later(errShed)
 			return
 		}
-		g.begin(p, gate, turn)
+		p.turn, p.began = turn, time.Now()
 		req.Patience = max(patience-time.Since(since), time.Millisecond)
 		later(nil)
 	})
@@ -139,8 +131,11 @@ func (g *Guard) Leave(p *Pass, standbyWait time.Duration, answered bool) {
 		outcome = pace.Failed
 	case standbyWait > 0 && g.Gate == g.Throttle.Writing:
 		g.Throttle.note(standbyWait)
-	case standbyWait == 0 && !p.began.IsZero():
+	case standbyWait == 0 && p.gate == g.Gate:
 		g.Throttle.noteOther(p.began)
+	}
+	if answered && g.Sightings != nil && p.gate != nil {
+		g.Sightings.add(p.hash, p.began)
 	}
 	p.release()
 	p.turn.End(outcome)

@@ -135,11 +135,11 @@ func (r *Router) Ask(ctx context.Context, node string, req *call.Request) (call.
 	return r.forward(ctx, node, routing.Direct, req, lease.Route{}, req.Escort)
 }
 
-// Stranded says whether a request for the tenant would first have to find a writer.
-func (r *Router) Stranded(tenant string) bool {
+// Stranded says whether a request for the tenant would first have to find a writer. If its route names this worker, here decides.
+func (r *Router) Stranded(tenant string, here func(string) bool) bool {
 	route := r.recall(tenant)
 	if route.Writer == r.table.Self {
-		return false
+		return here(tenant)
 	}
 	return route.Writer == "" || !r.Peers.Reachable(route.Writer) || r.Peers.Health().Absent(route.Writer, timing.Probe, r.Peers.Now())
 }
