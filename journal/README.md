@@ -53,6 +53,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Overload](overload.md) | Work in flight follows the delay that commits see, and clients refuse the excess themselves |
 | [Large requests](large-requests.md) | Their neighbours waited for the collector, which waited for large copies |
 | [Background work](background.md) | One law: a window that halves when clients feel it |
+| [One order of importance](order.md) | Open tenants, failovers, wakes and background work queue at one kind of gate, in that order |
 
 ## SQL
 
