@@ -42,6 +42,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Receipts](receipts.md) | In the commit's own record, pruned by horizons, with one exit for every answer |
 | [Reused names](names.md) | Each attempt is bound to one tenant of the name |
 | [When a client leaves a worker](client-retries.md) | It asks the worker, and leaves only for a better one |
+| [A lean fetch](lean-fetch.md) | undici's dispatcher, and a response that makes no stream unless asked |
 | [The proxy](proxy.md) | A process beside the application, on the Go client's logic |
 | [Confirming reads](confirming-reads.md) | Proposed and modelled, but not built: shared rounds, earlier versions, and a proxy that confirms beside the request |
 | [The HTTP server](http-server.md) | fasthttp, which saves a tenth of all CPU |

@@ -1,3 +1,5 @@
+import type { Exchange, Send, Transport } from "./transport.js";
+
 const tickMs = 250; // between health checks of a quiet worker
 const silenceMs = 1250; // after which a worker is left for one that answers
 const checkForMs = 5000;
@@ -8,15 +10,6 @@ export function remember<Note>(notes: Map<string, Note>, about: string, note: No
   notes.delete(about);
   notes.set(about, note);
   if (notes.size > maxNotes) notes.delete(notes.keys().next().value ?? "");
-}
-
-/** Looks after one send, until `stop` is called. */
-export interface Watch {
-  /** Aborts if the worker falls silent, or the send's time runs out. */
-  signal: AbortSignal;
-  /** Notes that a part of the answer has come, and gives the rest so long from now. */
-  progress: (forMs: number) => void;
-  stop: () => void;
 }
 
 interface Health {
@@ -37,12 +30,12 @@ export class Workers {
   readonly #writers = new Map<string, string>(); // by tenant
   readonly #given: string[]; // the application's own URL first
   readonly #secure: boolean;
-  readonly #send: typeof fetch;
+  readonly #transport: Transport;
 
-  constructor(own: URL, others: URL[], send: typeof fetch) {
+  constructor(own: URL, others: URL[], transport: Transport) {
     this.#secure = own.protocol === "https:";
     this.#given = [own, ...others].filter((url) => this.#keepsTls(url)).map((url) => url.origin);
-    this.#send = send;
+    this.#transport = transport;
   }
 
   /** Says whether the application gave this origin, as opposed to an answer naming it. */
@@ -88,15 +81,18 @@ export class Workers {
     this.#of(origin).failedAt = performance.now();
   }
 
-  /** Watches a send that may take so long. The timer is its own, since Node 20 collects that of `AbortSignal.timeout` as garbage. */
-  watch(origin: string, forMs: number): Watch {
-    const silent = new AbortController();
+  /** Sends once, and gives up if the worker falls silent, or if the answer stands still for `timeoutMs`. It gets `uploadMs` more to begin. */
+  send(send: Send, timeoutMs: number, uploadMs: number): Exchange {
+    const { origin } = send;
     const start = performance.now();
-    let due = start + forMs;
+    let due = start + timeoutMs + uploadMs;
+    const exchange = this.#transport(send, () => {
+      due = (this.#of(origin).heardAt = performance.now()) + timeoutMs;
+    });
     let askedAt = start;
     let asked = 0; // ticks since the worker was heard. Time in which the event loop stood still isn't its silence
     const timer = setInterval(() => {
-      if (performance.now() > due) silent.abort(new Error("the send made no progress within sendTimeoutMs"));
+      if (performance.now() > due) exchange.abort(new Error("the send made no progress within sendTimeoutMs"));
       if (this.#heardWithin(origin, tickMs)) return;
       asked = this.#of(origin).heardAt > askedAt ? 1 : asked + 1;
       askedAt = performance.now();
@@ -107,19 +103,14 @@ export class Workers {
       if (another && !others.some((other) => this.#heardWithin(other, tickMs))) this.#check(another);
       const overdue = asked >= silenceMs / tickMs - 1 && performance.now() - start >= silenceMs && !this.#heardWithin(origin, silenceMs);
       if (overdue && others.some((other) => this.#heardWithin(other, silenceMs - tickMs))) {
-        silent.abort(new Error("the worker stopped answering"));
+        exchange.abort(new Error("the worker stopped answering"));
       }
     }, tickMs);
-    return {
-      signal: silent.signal,
-      progress: (moreMs) => {
-        this.#of(origin).heardAt = performance.now();
-        due = performance.now() + moreMs;
-      },
-      stop: () => {
-        clearInterval(timer);
-      },
+    const stop = () => {
+      clearInterval(timer);
     };
+    exchange.answer.then(stop, stop);
+    return exchange;
   }
 
   #keepsTls(url: URL): boolean {
@@ -151,7 +142,12 @@ export class Workers {
     const health = this.#of(origin);
     if (health.checking) return;
     health.checking = true;
-    void this.#send(new URL("/healthz", origin), { method: "HEAD", signal: AbortSignal.timeout(checkForMs) })
+    const exchange = this.#transport({ method: "HEAD", origin, path: "/healthz" }, () => undefined);
+    const timeout = AbortSignal.timeout(checkForMs); // which doesn't keep the process alive, as a timer would
+    timeout.onabort = () => {
+      exchange.abort(new Error("the health check got no answer"));
+    };
+    void exchange.answer
       .then(
         () => {
           this.answered(origin);
@@ -160,6 +156,9 @@ export class Workers {
           this.failed(origin);
         },
       )
-      .finally(() => (health.checking = false));
+      .finally(() => {
+        health.checking = false;
+        timeout.onabort = null; // Node 20 collects a signal that nothing refers to
+      });
   }
 }

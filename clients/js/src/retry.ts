@@ -1,0 +1,189 @@
+import { type Answer, over } from "./transport.js";
+import { remember, Workers } from "./workers.js";
+
+/** Options of {@link retryingFetch}. */
+export interface RetryOptions {
+  /** Other workers' URLs. A request goes to the next one when a worker doesn't answer, so with these a `fetch` is for one cluster only. */
+  workers?: string[];
+  /** When to stop retrying. The default is a minute; Paddock remembers a key for ten. */
+  giveUpAfterMs?: number;
+  /** How long a send may make no progress. The default, 45 s, allows for Paddock's default limit on SQL time. */
+  sendTimeoutMs?: number;
+  /** What to send with. The default is undici's global dispatcher in Node.js, and elsewhere the global `fetch`. */
+  fetch?: typeof fetch;
+}
+
+type Body = Uint8Array<ArrayBuffer>;
+type Fields = Record<string, string>; // headers, by their names in lower case
+
+const keyHeader = "idempotency-key";
+const stampHeader = "paddock-stamp";
+const publicUrlHeader = "paddock-public-url";
+const adminToken = /^Bearer +paddock-admin-/i;
+const noStatements = new TextEncoder().encode(JSON.stringify({ requests: [{ type: "close" }] }));
+const hranaPath = /(?:\/db(?:\/([^/]+))?)?(?:\/tx\/[0-9a-z]+)?\/v[23]\/(?:pipeline|cursor)$/;
+
+/** No `fetch` tells how an upload goes, so a body gets the time that it takes at 8 kB/s, while its key can outlast a resend. */
+const uploadMs = (body: Body) => Math.min(body.length / 8, 240_000);
+
+/** The codes whose status is no plain 4xx. */
+const statuses: Partial<Record<string, number>> = { OVERLOADED: 429, UNAVAILABLE: 503, OUTCOME_UNKNOWN: 504, KEY_EXPIRED: 504, ANSWER_LOST: 504 };
+const isFinal = (status: number) => status < 500 && status !== 408 && status !== 429;
+
+/** Reads the stamp of a refusal. A gateway may echo the request's, alone or beside it. */
+function clusterTime(answer: Answer, sent: Fields): number | undefined {
+  const stamps = answer.header(stampHeader)?.split(/\s*,\s*/);
+  const stamp = stamps?.find((value) => /^\d+$/.test(value) && value !== sent[stampHeader]);
+  return stamp === undefined ? undefined : Number(stamp);
+}
+
+/** Is the `retryingFetch` that index.ts describes, over any transport. */
+export function retryingFetch(options: RetryOptions = {}, transport = over(options.fetch ?? fetch)): typeof fetch {
+  const { giveUpAfterMs = 60_000, sendTimeoutMs = 45_000, fetch: send = fetch } = options;
+  let skewMs = 0; // the cluster's clock minus ours
+  const others = (options.workers ?? []).map((url) => new URL(url));
+  const clusters = new Map<string, Workers>();
+  const leases = new Map<string, string>(); // of the tenants that the admin token has reached
+
+  function mintKey(headers: Fields): void {
+    headers[keyHeader] = crypto.randomUUID();
+    headers[stampHeader] = String(Math.max(Date.now() + skewMs, 1)); // a lower one is no time, and its refusal would correct nothing
+  }
+
+  /** Is for a refused stamp, when no send is in doubt. Nothing was applied, so the request can start afresh. */
+  function correctClock(refusal: Answer, headers: Fields): void {
+    skewMs = (clusterTime(refusal, headers) ?? Date.now()) - Date.now();
+    mintKey(headers);
+  }
+
+  /** Sends once. */
+  async function attempt(request: Request, own: URL, headers: Fields, body: Body, inDoubt: boolean): Promise<Answer> {
+    const { signal } = request;
+    signal.throwIfAborted();
+    const [workerPath = "", name] = hranaPath.exec(own.pathname) ?? [];
+    const cluster = clusterOf(own);
+    const workers = clusters.get(cluster) ?? new Workers(own, others, transport);
+    remember(clusters, cluster, workers);
+    const tenant = name?.split("@")[0] ?? headers.authorization ?? "";
+    const writer = workers.writerOf(tenant);
+    const origin = writer ?? (inDoubt ? workers.survivor() : workers.any());
+    // A load balancer's URL may have a prefix that workers don't know.
+    const path = writer || !workers.isGiven(origin) ? workerPath : own.pathname;
+    const exchange = workers.send({ method: "POST", origin, path, headers, body }, sendTimeoutMs, uploadMs(body));
+    const abort = () => {
+      exchange.abort(new Error("the caller aborted"));
+    };
+    signal.addEventListener("abort", abort);
+    try {
+      const answer = await exchange.answer;
+      if (answer.response.status >= 500) workers.failed(origin);
+      else workers.answered(origin);
+      if (answer.response.ok) workers.learn(tenant, answer.header("paddock-writer-url"));
+      return answer;
+    } catch (error) {
+      signal.throwIfAborted();
+      workers.failed(origin);
+      return { response: outcomeUnknown(String(error)), header: () => null };
+    } finally {
+      signal.removeEventListener("abort", abort);
+    }
+  }
+
+  /** Makes attempts until one is answered, or time runs out. */
+  async function deliver(request: Request, url: URL, body: Body, headers = fieldsOf(request)): Promise<Response> {
+    const ownKey = !headers[keyHeader]; // Paddock takes an empty one for none
+    if (ownKey) mintKey(headers);
+    // A transaction's URL then stays with the application's own, whichever worker answers.
+    headers[publicUrlHeader] ??= request.url;
+
+    const deadline = performance.now() + giveUpAfterMs + uploadMs(body);
+    let inDoubt = false;
+    let corrected = false;
+    for (let pauseMs = 20; ; pauseMs = Math.min(2 * pauseMs, 2000)) {
+      const answer = await attempt(request, url, headers, body, inDoubt);
+      const { response } = answer;
+      if (response.ok) {
+        // Inside a transaction, KEY_EXPIRED is an answer with a stamp. The writer still has the transaction.
+        if (clusterTime(answer, headers) === undefined || inDoubt || !ownKey || corrected) return response;
+        correctClock(answer, headers);
+        corrected = true;
+        continue;
+      }
+      const code = await codeOf(response);
+      if (isFinal(response.status)) return inDoubt || !code ? outcomeUnknown(`the last send got ${String(response.status)}`) : response;
+      if (code === "ANSWER_LOST") return response;
+      if (code === "KEY_EXPIRED") {
+        if (inDoubt || !ownKey) return response;
+        correctClock(answer, headers);
+      } else if (code !== "UNAVAILABLE" && code !== "OVERLOADED") {
+        inDoubt = true;
+      }
+      const waitMs = Math.max(pauseMs, 1000 * Number(response.headers.get("Retry-After")) || 0) * (1 + Math.random() / 2);
+      if (performance.now() + waitMs > deadline) {
+        return inDoubt && code !== "OUTCOME_UNKNOWN" ? outcomeUnknown(`the last send got ${String(response.status)}`) : response;
+      }
+      await new Promise((resolve) => setTimeout(resolve, waitMs));
+    }
+  }
+
+  /**
+   * The admin token works on a later tenant of the same name, which would apply a resent request again.
+   * So every send names a lease from before the first, and such a tenant refuses it.
+   */
+  async function deliverToOneTenant(request: Request, name: string, body: Body): Promise<Response> {
+    const url = new URL(request.url);
+    const at = (path: string) => new URL(url.pathname.replace(hranaPath, (sqlPath) => sqlPath.replace(/^\/db\/[^/]+\/(.*)/, `/db/${path}`)), url);
+    const tenant = `${clusterOf(url)} ${name}`;
+    const known = leases.get(tenant);
+    if (known) {
+      const response = await deliver(request, at(`${name}@${known}/$1`), body);
+      if (response.status !== 404) return response;
+    }
+    const now = await deliver(request, at(`${name}/v2/pipeline`), noStatements, { ...fieldsOf(request), [keyHeader]: "" });
+    const lease = now.headers.get("Paddock-Lease");
+    if (!lease) return now;
+    remember(leases, tenant, lease);
+    return deliver(request, at(`${name}@${lease}/$1`), body);
+  }
+
+  return async (input, init) => {
+    const request = input instanceof Request && !init ? input : new Request(input, init);
+    const url = new URL(request.url);
+    const [sqlPath, name] = hranaPath.exec(url.pathname) ?? [];
+    if (request.method !== "POST" || !sqlPath) return send(request);
+    const body = new Uint8Array(await request.arrayBuffer());
+    const byNameOnly = name && !name.includes("@") && adminToken.test(request.headers.get("Authorization") ?? "");
+    return byNameOnly ? deliverToOneTenant(request, name, body) : deliver(request, url, body);
+  };
+}
+
+function fieldsOf(request: Request): Fields {
+  const fields: Fields = {};
+  for (const [name, value] of request.headers) if (name !== "accept-encoding") fields[name] = value; // only the transport knows what it can decode
+  return fields;
+}
+
+/** Returns all of a URL but its SQL path. One gateway may have several clusters behind it. */
+function clusterOf(url: URL): string {
+  return url.origin + url.pathname.replace(hranaPath, "");
+}
+
+/**
+ * Returns a refusal's code, if Paddock made it. A gateway may have passed the request on, whatever it answers.
+ * Its JSON may have the same codes, but only Paddock's repeats code and message in a third field.
+ */
+async function codeOf(response: Response): Promise<string | undefined> {
+  try {
+    const { code, message, error } = (await response.clone().json()) as { code: string; message: string; error: unknown };
+    const ownStatus = code in statuses ? response.status === statuses[code] : isFinal(response.status);
+    return ownStatus && error === `${code}: ${message}` ? code : undefined;
+  } catch {
+    return undefined; // an error page
+  }
+}
+
+function outcomeUnknown(cause: string): Response {
+  const code = "OUTCOME_UNKNOWN";
+  const message = `the request may or may not have been applied: ${cause}`;
+  return Response.json({ code, message, error: `${code}: ${message}` }, { status: 504 });
+}

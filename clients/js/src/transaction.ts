@@ -1,0 +1,64 @@
+/** What {@link transaction} needs of a client from `@libsql/client`. */
+export interface Client<Tx> {
+  transaction(mode: "write"): Promise<Tx & { commit(): Promise<void>; close(): void }>;
+  executeMultiple: unknown;
+}
+
+/** An ORM that runs a function in a transaction, as Drizzle does. */
+export interface Orm<Tx> {
+  transaction(work: (tx: Tx) => Promise<unknown>): Promise<unknown>;
+}
+
+/** Options of {@link transaction}. */
+export interface TransactionOptions {
+  /** When to stop starting again, and throw the last error. The default is 30 s. */
+  giveUpAfterMs?: number;
+}
+
+/**
+ * Runs `work` in a transaction, commits it, and returns its result. After a conflict, or if the transaction is lost
+ * before its `COMMIT`, it starts again. So `work` may run several times, and should act only through `tx`.
+ * It commits at most once.
+ */
+export function transaction<Tx, T>(db: Client<Tx>, work: (tx: Tx) => Promise<T>, options?: TransactionOptions): Promise<T>;
+// eslint-disable-next-line @typescript-eslint/unified-signatures -- Tx can't be inferred from a union
+export function transaction<Tx, T>(db: Orm<Tx>, work: (tx: Tx) => Promise<T>, options?: TransactionOptions): Promise<T>;
+export async function transaction<Tx, T>(db: Client<Tx> | Orm<Tx>, work: (tx: Tx) => Promise<T>, options: TransactionOptions = {}): Promise<T> {
+  const orm = "executeMultiple" in db ? asOrm(db) : db;
+  const deadline = performance.now() + (options.giveUpAfterMs ?? 30_000);
+  for (let pauseMs = 2; ; pauseMs = Math.min(2 * pauseMs, 500)) {
+    const run = { committing: false };
+    try {
+      return (await orm.transaction(async (tx) => {
+        const result = await work(tx);
+        run.committing = true;
+        return result;
+      })) as T;
+    } catch (error) {
+      // A gateway may have sent a COMMIT twice, so only a conflict proves that one didn't apply.
+      const again = hasCode(error, "SQLITE_BUSY") || (!run.committing && hasCode(error, "STREAM_EXPIRED"));
+      if (!again || performance.now() >= deadline) throw error;
+    }
+    await new Promise((resolve) => setTimeout(resolve, pauseMs * Math.random()));
+  }
+}
+
+function asOrm<Tx>(client: Client<Tx>): Orm<Tx> {
+  return {
+    async transaction(work) {
+      const tx = await client.transaction("write");
+      try {
+        const result = await work(tx);
+        await tx.commit();
+        return result;
+      } finally {
+        tx.close();
+      }
+    },
+  };
+}
+
+/** Looks at an error's causes too, where ORMs put the client's. It reads no message, since those can quote the application's values. */
+function hasCode(error: unknown, code: string): boolean {
+  return error instanceof Error && (("code" in error && error.code === code) || hasCode(error.cause, code));
+}

@@ -1,0 +1,4 @@
+// The package as it is everywhere but in Node.js: in browsers, Bun, Deno and edge runtimes.
+
+export { retryingFetch, type RetryOptions } from "./retry.js";
+export * from "./transaction.js";

@@ -1,0 +1,69 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { createClient, LibsqlError } from "@libsql/client";
+import { drizzle } from "drizzle-orm/libsql";
+import { integer, sqliteTable } from "drizzle-orm/sqlite-core";
+import { retryingFetch, transaction } from "../src/index.js";
+import { newTenant } from "./cluster.js";
+
+const counter = sqliteTable("counter", { n: integer().notNull() });
+
+async function counting() {
+  const tenant = await newTenant();
+  const client = createClient({ ...tenant, fetch: retryingFetch() });
+  await client.executeMultiple("CREATE TABLE counter(n NOT NULL); INSERT INTO counter VALUES (0)");
+  const db = drizzle(client);
+  /** Each adds one by reading first, and returns what it read. */
+  const ways = [
+    (between: () => unknown) =>
+      transaction(client, async (tx) => {
+        const n = Number((await tx.execute("SELECT n FROM counter")).rows[0]?.n);
+        await between();
+        await tx.execute({ sql: "UPDATE counter SET n = ?", args: [n + 1] });
+        return n;
+      }),
+    (between: () => unknown) =>
+      transaction(db, async (tx) => {
+        const n = Number((await tx.select().from(counter))[0]?.n);
+        await between();
+        await tx.update(counter).set({ n: n + 1 });
+        return n;
+      }),
+  ];
+  return { tenant, client, ways, count: async () => (await db.select().from(counter))[0]?.n };
+}
+
+test("transaction starts again after a conflict", async () => {
+  for (const way of [0, 1]) {
+    const { tenant, client, ways, count } = await counting();
+    await tenant.makeConcurrent();
+    let runs = 0;
+    const read = await ways[way]?.(() => runs++ || client.execute("UPDATE counter SET n = 10"));
+    assert.deepEqual([read, runs, await count()], [10, 2, 11]);
+  }
+});
+
+test("transaction starts again after its writer is killed", async () => {
+  for (const way of [0, 1]) {
+    const { tenant, ways, count } = await counting();
+    let runs = 0;
+    await ways[way]?.(() => runs++ || tenant.killWriter());
+    assert.deepEqual([runs > 1, await count()], [true, 1]);
+  }
+});
+
+test("transaction rolls back at any other error, whatever its text says", async () => {
+  const { ways, count } = await counting();
+  let runs = 0;
+  for (const way of ways) await assert.rejects(way(() => Promise.reject(new Error(`SQLITE_BUSY ${String(++runs)}`))), /SQLITE_BUSY/);
+  assert.deepEqual([runs, await ways[0]?.(() => 0), await count()], [2, 0, 1]);
+});
+
+test("transaction never repeats a COMMIT that may have applied, and gives up in time", async () => {
+  for (const code of ["OUTCOME_UNKNOWN", "STREAM_EXPIRED", "SQLITE_BUSY"]) {
+    let runs = 0;
+    const db = { transaction: (work: (tx: null) => Promise<unknown>) => work(null).then(() => Promise.reject(new LibsqlError("no", code))) };
+    await assert.rejects(transaction(db, () => Promise.resolve(runs++), code === "SQLITE_BUSY" ? { giveUpAfterMs: 0 } : {}), { code });
+    assert.equal(runs, 1);
+  }
+});
