@@ -18,6 +18,9 @@ import (
 type Front struct {
 	URL  string
 	pool *connPool
+
+	// Local, if set, answers in the proxy's place. Its answer must last until the next call.
+	Local func(body []byte) ([]byte, error)
 }
 
 // NewFront returns the way to a proxy from its own zone.
@@ -27,7 +30,7 @@ func NewFront(url string, zone zones.Zone) (*Front, error) {
 		return nil, err
 	}
 	pool.dial = zone.Dial
-	return &Front{url, pool}, nil
+	return &Front{URL: url, pool: pool}, nil
 }
 
 // Close closes its connections.
@@ -70,6 +73,13 @@ func call[T any](f *Front, t *Tenant, encode func([]byte) []byte, decode func([]
 	defer bytebufferpool.Put(body)
 	defer fasthttp.ReleaseResponse(answer)
 	body.B = encode(body.B)
+	if f.Local != nil {
+		local, err := f.Local(body.B)
+		if err != nil {
+			return none, err
+		}
+		return decode(local)
+	}
 	err := f.pool.exchange(context.Background(), t, "", body.B, answer)
 	switch {
 	case errors.Is(err, errNotSent):

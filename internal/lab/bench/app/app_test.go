@@ -117,15 +117,7 @@ func (l *local) Batch(ctx context.Context, _ int, _ *Tenant, statements []Statem
 	return results, errors.Join(err, l.End(ctx, "COMMIT"))
 }
 
-func (l *local) Query(*Tenant) ledger.Query {
-	return func(ctx context.Context, text string) (rows []client.Row, _ error) {
-		result, err := l.Read(ctx, 0, nil, SQL{SQLite: text}.with())
-		for _, values := range result.Rows {
-			rows = append(rows, client.Row{Values: values})
-		}
-		return rows, err
-	}
-}
+func (l *local) Query(t *Tenant) ledger.Query { return queryBy(l, t) }
 
 func (*local) Address(*Tenant) (url, token string)    { return "", "" }
 func (*local) CPU(context.Context) (bench.CPU, error) { return bench.CPU{}, nil }

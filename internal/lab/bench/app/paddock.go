@@ -65,11 +65,15 @@ func (p paddock) Read(_ context.Context, zone int, t *Tenant, s Statement) (benc
 }
 
 func (p paddock) Batch(_ context.Context, zone int, t *Tenant, statements []Statement) ([]bench.Result, error) {
+	return p.Fronts[zone].Batch(t.remote, batchOf(statements))
+}
+
+func batchOf(statements []Statement) []client.Statement {
 	batch := make([]client.Statement, len(statements))
 	for i, s := range statements {
 		batch[i] = s.forPaddock()
 	}
-	return p.Fronts[zone].Batch(t.remote, batch)
+	return batch
 }
 
 func (p paddock) Begin(zone int, t *Tenant) Transaction {
