@@ -27,25 +27,6 @@ func AppendMasked(dst, sql []byte, limit int) []byte {
 	return dst
 }
 
-// HasValues says whether sql has a comment, or a literal as [AppendMasked] knows them. The numbers of parameters
-// don't count, nor do 0 and 1.
-func HasValues(sql []byte) bool {
-	for last := byte(0); len(sql) > 0; {
-		n, blank := measure(sql)
-		token := sql[:n]
-		number := token[0]-'0' < 10
-		switch {
-		case blank && (token[0] == '-' || token[0] == '/'):
-			return true
-		case number && (last == '?' || n == 1 && token[0] <= '1'):
-		case literal(token):
-			return true
-		}
-		sql, last = sql[n:], token[n-1]
-	}
-	return false
-}
-
 func literal(token []byte) bool {
 	return token[0] == '\'' || token[0]-'0' < 10 || token[0] == '"' && !quotesName(token)
 }

@@ -6,3 +6,6 @@ import "sync"
 func (e *Engine) ShelfLocks() (queue *sync.Mutex, access *sync.RWMutex) {
 	return &e.shelf.mu, &e.shelf.access
 }
+
+// Prepares counts the tenants' statements that have been compiled.
+func (e *Engine) Prepares() int64 { return e.pool.Prepares() }

@@ -200,14 +200,12 @@ func (l *lookAlike) lose() {
 // compare sends statements in one request.
 func (l *lookAlike) compare(script string) {
 	statements := strings.Split(script, "; ")
-	requests, args := make([]object, len(statements)), make([][]int, len(statements))
+	requests, args := make([]object, len(statements)), make([][]any, len(statements))
 	for i, sql := range statements {
-		var values []any
 		for range strings.Count(sql, "?") {
-			n := 1 + l.random.IntN(8)
-			args[i], values = append(args[i], n), append(values, n)
+			args[i] = append(args[i], 1+l.random.IntN(8))
 		}
-		requests[i] = execute(sql, values...)
+		requests[i] = execute(sql, args[i]...)
 	}
 	for i, result := range l.client.send(append(requests, getAutocommit)...)[:len(requests)] {
 		sql, got := strings.Replace(statements[i], "CONCURRENT", "DEFERRED", 1), result.String()
@@ -221,7 +219,7 @@ func (l *lookAlike) compare(script string) {
 	}
 }
 
-func (l *lookAlike) expect(sql, got string, args []int) error {
+func (l *lookAlike) expect(sql, got string, args []any) error {
 	if l.lost {
 		l.lost = sql != `ROLLBACK`
 		if l.lost && !strings.HasPrefix(got, "STREAM_EXPIRED") || !l.lost && got != "" {

@@ -21,16 +21,18 @@ func newMetrics(registry prometheus.Registerer, e *Engine) *metrics {
 	gauge("paddock_sql_idle_connections", "SQLite connections in the pool.", func() int64 { return e.pool.Stats().Idle })
 	gauge("paddock_sql_idle_connection_bytes", "Memory of the pool's connections.", func() int64 { return e.pool.Stats().IdleBytes })
 	for how, read := range map[string]func() int64{
-		"reused":   func() int64 { return e.pool.Stats().Reused },
-		"reloaded": func() int64 { return e.pool.Stats().Reloaded },
-		"opened":   func() int64 { return e.pool.Stats().Opened },
+		"reused": func() int64 { return e.pool.Stats().Reused },
+		"opened": func() int64 { return e.pool.Stats().Opened },
 	} {
 		with.NewCounterFunc(prometheus.CounterOpts{
 			Name:        "paddock_sql_connections_total",
-			Help:        "Connections given to requests: reused with their schema, reloaded with another, or opened.",
+			Help:        "Connections given to requests: reused, or opened.",
 			ConstLabels: prometheus.Labels{"how": how},
 		}, func() float64 { return float64(read()) })
 	}
+	with.NewCounterFunc(prometheus.CounterOpts{
+		Name: "paddock_sql_prepares_total", Help: "Statements that had to be compiled or planned, since no connection at hand had them.",
+	}, func() float64 { return float64(e.pool.Prepares()) })
 	with.NewCounterFunc(prometheus.CounterOpts{
 		Name: "paddock_sql_panics_total", Help: "Statements ended by a bug in Paddock or SQLite. The log has each one's stack.",
 	}, func() float64 { return float64(e.pool.Stats().Panics) })

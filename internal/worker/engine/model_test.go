@@ -14,7 +14,7 @@ import (
 // Tenants that share connections must each behave like a plain SQLite database of their own, where
 // each stream is a new connection.
 func TestTenantsBehaveLikeSeparateDatabases(t *testing.T) {
-	// With room for only a few connections, they are reloaded with other schemas too.
+	// With room for only a few connections, they are closed and opened too.
 	small, err := engine.New(engine.Config{BatonKey: []byte("test"), Memory: 2 << 20})
 	must(t, err)
 	defer small.Close()

@@ -13,6 +13,7 @@ type plan struct {
 	txn.Plan
 
 	rebuilds bool   // it has a statement that goes through a whole table, or more
+	defining bool   // it has a statement that may change the schema
 	stores   bool   // it changes the stored SQL
 	hot      bool   // its concurrent transaction has a statement over which others have conflicted
 	habit    uint64 // the shape of the first read, if that takes a deferred transaction's snapshot
@@ -81,6 +82,7 @@ func (p *plan) refuse(index int, err *hrana.Error) {
 func (r *run) planStatement(s *txn.Statement) {
 	p := &r.plan
 	s.Concurrent = r.req.beginsConcurrent(s.Kind, s.SQL)
+	p.defining = p.defining || s.Kind == sqltext.Define
 	p.rebuilds = p.rebuilds || s.Kind == sqltext.Define && rebuilds(s.SQL)
 	if r.req.Concurrent && p.Concurrent() && r.db.hotspots.use(s.SQL) {
 		p.hot = true

@@ -29,7 +29,7 @@ func countingEngine(t *testing.T) (e *engine.Engine, misses func() int) {
 		must(t, err)
 		for _, f := range families {
 			for _, m := range f.GetMetric() {
-				if label := fmt.Sprint(m.GetLabel()); strings.Contains(label, `"opened"`) || strings.Contains(label, `"reloaded"`) {
+				if label := fmt.Sprint(m.GetLabel()); strings.Contains(label, `"opened"`) {
 					count += int(m.GetCounter().GetValue())
 				}
 			}

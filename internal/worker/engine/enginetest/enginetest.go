@@ -140,7 +140,7 @@ var errNoMemory = errors.New("SQLITE_NOMEM")
 
 // Agrees runs sql, and fails unless the outcome is got: rows as "1,a;2,NULL", or an error that ends
 // with SQLite's message.
-func (p *Plain) Agrees(sql, got string, args ...int) error {
+func (p *Plain) Agrees(sql, got string, args ...any) error {
 	want, err := p.Run(sql, args...)
 	if errors.Is(err, errNoMemory) && strings.HasPrefix(got, err.Error()) {
 		return nil
@@ -156,8 +156,21 @@ func (p *Plain) Agrees(sql, got string, args ...int) error {
 	return nil
 }
 
+// Columns returns the name and the declared type of each of a statement's columns, or nothing if it is invalid.
+func (p *Plain) Columns(sql string) (columns []struct{ Name, Decltype string }) {
+	s, _, err := p.conn.Prepare(sql)
+	if err != nil {
+		return nil
+	}
+	for i := range s.ColumnCount() {
+		columns = append(columns, struct{ Name, Decltype string }{s.ColumnName(i), s.ColumnDeclType(i)})
+	}
+	p.must(s.Close())
+	return columns
+}
+
 // Run returns the rows of sql, as Agrees wants them.
-func (p *Plain) Run(sql string, args ...int) (result string, err error) {
+func (p *Plain) Run(sql string, args ...any) (result string, err error) {
 	s, _, err := p.conn.Prepare(sql)
 	if err != nil {
 		return "", err
@@ -171,7 +184,14 @@ func (p *Plain) Run(sql string, args ...int) (result string, err error) {
 		}
 	}()
 	for i, arg := range args {
-		p.must(s.BindInt(i+1, arg))
+		switch arg := arg.(type) {
+		case int:
+			p.must(s.BindInt(i+1, arg))
+		case float64:
+			p.must(s.BindFloat(i+1, arg))
+		case string:
+			p.must(s.BindText(i+1, arg))
+		}
 	}
 	var rows []string
 	for s.Step() {

@@ -14,38 +14,33 @@ func argsError(format string, args ...any) error {
 	return NewError("ARGS_INVALID", fmt.Sprintf(format, args...))
 }
 
-// bind gives every parameter a value, so none is left from an earlier use of the statement. EXPLAIN,
-// which is never used again, may go without.
-func (s *stmt) bind(step *hrana.Step) error {
+// arguments returns one for each of a statement's parameters. Those that EXPLAIN lacks are null.
+func (c *Conn) arguments(s *stmt, step *hrana.Step) ([]hrana.Arg, error) {
 	if len(step.Args) > len(s.params) {
-		return argsError("the statement has %d parameters, but got %d arguments", len(s.params), len(step.Args))
-	}
-	for i := range step.Args {
-		if err := s.Bind(i, &step.Args[i].Value); err != nil {
-			return err
-		}
+		return nil, argsError("the statement has %d parameters, but got %d arguments", len(s.params), len(step.Args))
 	}
 	if len(step.Args) == len(s.params) && len(step.NamedArgs) == 0 {
-		return nil
+		return step.Args, nil
 	}
-	bound := make([]bool, len(s.params))
-	for i := range step.Args {
-		bound[i] = true
+	named, err := s.matchNames(step.NamedArgs)
+	if err != nil {
+		return nil, err
 	}
-	if err := s.bindNamed(step.NamedArgs, bound); err != nil {
-		return err
-	}
+	args := c.argsRoom(len(s.params))
+	copy(args, step.Args)
 	for i, name := range s.params {
-		if gap := name == "" && !s.anonymous; !bound[i] && !gap && s.kind != sqltext.Explain {
-			return argsError("parameter %d %.100s has no argument", i+1, name)
+		if gap := name == "" && !s.anonymous; named[i] != nil {
+			args[i].Value = *named[i]
+		} else if i >= len(step.Args) && !gap && s.kind != sqltext.Explain {
+			return nil, argsError("parameter %d %.100s has no argument", i+1, name)
 		}
 	}
-	return nil
+	return args, nil
 }
 
-// bindNamed binds each argument to the parameter of exactly its name, or else to all those of that
+// matchNames gives each argument to the parameter of exactly its name, or else to all those of that
 // name with a prefix that have no argument of their own. An argument whose value would go unused is refused.
-func (s *stmt) bindNamed(args []hrana.Arg, bound []bool) error {
+func (s *stmt) matchNames(args []hrana.Arg) ([]*hrana.Value, error) {
 	if s.byName == nil {
 		s.byName = map[string][]int{}
 		for i, name := range s.params {
@@ -66,22 +61,13 @@ func (s *stmt) bindNamed(args []hrana.Arg, bound []bool) error {
 	for _, arg := range args {
 		params := s.byName[string(arg.Name)]
 		if params == nil {
-			return argsError("the statement has no parameter named %.100q", arg.Name)
+			return nil, argsError("the statement has no parameter named %.100q", arg.Name)
 		}
 		if !slices.ContainsFunc(params, func(i int) bool { return sameValue(chosen[i], &arg.Value) }) {
-			return argsError("the parameter %.100q has two arguments that differ", arg.Name)
+			return nil, argsError("the parameter %.100q has two arguments that differ", arg.Name)
 		}
 	}
-	for i, value := range chosen {
-		if value == nil {
-			continue
-		}
-		if err := s.Bind(i, value); err != nil {
-			return err
-		}
-		bound[i] = true
-	}
-	return nil
+	return chosen, nil
 }
 
 func sameValue(a, b *hrana.Value) bool {

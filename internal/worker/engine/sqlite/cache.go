@@ -1,115 +1,201 @@
 package sqlite
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
 const (
-	maxCachedStatements = 256
+	maxCachedStatements = core.MaxShared - 1
 	maxCachedSQLBytes   = 16 << 10
 )
 
-// A stmtCache holds a connection's prepared statements. One text may have several plans, as tenants'
-// statistics differ. Any of them gives any tenant right answers.
+// A stmtCache holds a connection's prepared statements.
 type stmtCache struct {
-	byKey map[stmtKey]*stmt
-	uses  uint64
+	texts    map[textKey]*text
+	own      []*text    // that have a statement for the attached database alone
+	private  [32]uint64 // hashes of texts that couldn't be shared
+	count    int
+	bytes    int64
+	maxBytes int64
+	uses     uint64
 }
 
-type stmtKey struct {
-	sql  string
-	plan uint64 // a hash, or one of these
+type textKey struct {
+	sql string
 	// owner is 0, unless the text has values. To find that prepared would confirm a guess at another tenant's.
 	owner uint64
 }
 
-const (
-	defaultPlan = iota // that no statistics had a say in
-	fluidPlan          // that depends on samples and on arguments, and so is made again for each run
-)
+// A text is some SQL, with a statement for each way in which schemas define what it uses.
+type text struct {
+	textKey
+	sum    uint64
+	needs  []core.Needs // of those statements; they differ where a schema has a trigger more, for example
+	shared map[footing]*stmt
+	own    *stmt
+	recent [32]found // saves comparing digests
+}
 
-// cached returns the statement for sql, with the plan that the tenant's statistics give, or nil.
+// found is the shared statement that suits an edition.
+type found struct {
+	edition uint64
+	*stmt
+}
+
+// A footing is what a shared statement assumes of a schema.
+type footing struct {
+	needs  core.Needs
+	digest core.Digest
+}
+
+// cached returns the attached database's statement for sql, or nil.
 func (c *Conn) cached(sql []byte) *stmt {
-	s, known := c.stmts.get(sql, defaultPlan, c.on.Owner), c.statistics()
-	if known == nil || s != nil && !s.Planned {
-		return s
+	s := c.search(c.stmts.texts[textKey{string(sql), 0}])
+	if s == nil {
+		s = c.search(c.stmts.texts[textKey{string(sql), c.on.Owner}])
 	}
-	plan, found := known.plan(xxh3.Hash(sql))
-	if !found {
+	if s != nil && s.Shared() && s.Stale() {
+		c.stmts.remove(s)
 		return nil
 	}
-	s = c.stmts.get(sql, plan, c.on.Owner)
-	if s != nil && plan == fluidPlan && s.plannedFor != known {
-		s.Expire()
-		s.plannedFor = known
+	if s != nil {
+		c.stmts.touch(s)
 	}
 	return s
 }
 
-// cache keeps a statement that has just been prepared.
+// cache keeps a statement that has just been prepared, and for which cached has returned nil.
 func (c *Conn) cache(sql []byte, s *stmt) {
-	if len(sql) > maxCachedSQLBytes {
-		return
-	}
-	plan := uint64(defaultPlan)
-	if known := c.statistics(); known != nil && s.Planned {
-		plan = s.Plan
-		if s.WeighsArguments() {
-			plan, s.plannedFor = fluidPlan, known
-		}
-		known.notePlan(xxh3.Hash(sql), plan)
-	}
-	key := stmtKey{sql: string(sql), plan: plan}
-	if sqltext.HasValues(sql) {
+	sc, key := &c.stmts, textKey{sql: string(sql)}
+	if sqltext.HasValues(sql, c.indexed()) {
 		key.owner = c.on.Owner
 	}
-	c.stmts.put(key, s)
+	sc.admit(s)
+	t := sc.texts[key]
+	if t == nil {
+		t = &text{textKey: key, sum: xxh3.Hash(sql), shared: map[footing]*stmt{}}
+		sc.texts[key] = t
+	}
+	if s.text = t; !s.Shared() {
+		t.own, sc.own = s, append(sc.own, t)
+		return
+	}
+	s.footing = footing{s.Needs, c.schema.catalog.Digest(s.Needs)}
+	if t.shared[s.footing] = s; !slices.Contains(t.needs, s.Needs) {
+		t.needs = append(t.needs, s.Needs)
+	}
 }
 
-// statistics returns the tenant's, unless it has none or SQLite has read them itself.
-func (c *Conn) statistics() *statistics {
+// indexed returns the literals that are part of the schema's indexes.
+func (c *Conn) indexed() map[string]bool {
 	if c.whole {
 		return nil
 	}
-	return c.schema.statistics
+	return c.schema.catalog.Indexed()
 }
 
-func (sc *stmtCache) get(sql []byte, plan, owner uint64) *stmt {
-	s := sc.byKey[stmtKey{string(sql), plan, 0}]
-	if s == nil {
-		s = sc.byKey[stmtKey{string(sql), plan, owner}]
+// search returns the attached database's statement among those of a text, which may be nil.
+func (c *Conn) search(t *text) (s *stmt) {
+	switch {
+	case t == nil:
+		return nil
+	case t.own != nil:
+		return t.own
+	}
+	edition := c.schema.catalog.Edition
+	recent := &t.recent[edition.Serial%uint64(len(t.recent))]
+	if recent.edition == edition.Serial && recent.cached {
+		return recent.stmt
+	}
+	for i := 0; s == nil && i < len(t.needs); i++ {
+		s = t.shared[footing{t.needs[i], edition.Digest(t.needs[i])}]
 	}
 	if s != nil {
-		sc.uses++
-		s.lastUse = sc.uses
+		*recent = found{edition.Serial, s}
 	}
 	return s
 }
 
-// put adds s. To make room it drops the statements not used lately.
-func (sc *stmtCache) put(key stmtKey, s *stmt) {
-	if len(sc.byKey) >= maxCachedStatements {
-		sc.drop(func(s *stmt) bool { return s.lastUse <= sc.uses-maxCachedStatements/2 })
-	}
-	if sc.byKey == nil {
-		sc.byKey = map[stmtKey]*stmt{}
-	}
-	if same := sc.byKey[key]; same != nil {
-		same.Close()
-	}
+func (sc *stmtCache) touch(s *stmt) {
 	sc.uses++
-	sc.byKey[key], s.cached, s.lastUse = s, true, sc.uses
+	s.lastUse = sc.uses
 }
 
-func (sc *stmtCache) drop(unwanted func(*stmt) bool) {
-	for key, s := range sc.byKey {
-		if unwanted(s) {
-			s.Close()
-			delete(sc.byKey, key)
+// admit counts a statement that the caller is about to add. To make room it drops the quarter that were
+// used longest ago, but never the latest.
+func (sc *stmtCache) admit(s *stmt) {
+	if sc.count >= maxCachedStatements || sc.bytes > sc.maxBytes {
+		all := sc.all()
+		slices.SortFunc(all, func(a, b *stmt) int { return cmp.Compare(a.lastUse, b.lastUse) })
+		for i := 0; i < len(all)-1 && (i <= len(all)/4 || sc.bytes > sc.maxBytes); i++ {
+			sc.remove(all[i])
 		}
 	}
+	sc.touch(s)
+	s.cached, sc.count, sc.bytes = true, sc.count+1, sc.bytes+s.bytes
 }
 
-func (sc *stmtCache) clear() { sc.drop(func(*stmt) bool { return true }) }
+func (sc *stmtCache) all() (all []*stmt) {
+	for _, t := range sc.texts {
+		if t.own != nil {
+			all = append(all, t.own)
+		}
+		for _, s := range t.shared {
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+// remove closes a statement, with its other plans.
+func (sc *stmtCache) remove(s *stmt) {
+	t := s.text
+	if t.own == s {
+		t.own, sc.own = nil, slices.DeleteFunc(sc.own, func(other *text) bool { return other == t })
+	} else {
+		delete(t.shared, s.footing)
+		t.forget(s.Needs)
+	}
+	if t.own == nil && len(t.shared) == 0 {
+		delete(sc.texts, t.textKey)
+	}
+	for _, other := range s.others {
+		sc.close(other)
+	}
+	sc.close(s)
+}
+
+// forget drops n from t's needs, unless a statement still has those.
+func (t *text) forget(n core.Needs) {
+	for f := range t.shared {
+		if f.needs == n {
+			return
+		}
+	}
+	t.needs = slices.DeleteFunc(t.needs, func(other core.Needs) bool { return other == n })
+}
+
+func (sc *stmtCache) close(s *stmt) {
+	s.Close()
+	sc.count, sc.bytes = sc.count-1, sc.bytes-s.bytes
+	*s = stmt{}
+}
+
+// clearOwn closes the statements that aren't shared.
+func (sc *stmtCache) clearOwn() {
+	for len(sc.own) > 0 {
+		sc.remove(sc.own[0].own)
+	}
+}
+
+func (sc *stmtCache) clear() {
+	for _, s := range sc.all() {
+		sc.remove(s)
+	}
+}

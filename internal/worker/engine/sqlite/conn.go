@@ -1,7 +1,7 @@
 // Package sqlite runs statements in a sandbox, on connections that tenants take turns to use.
 //
 // A connection's parsed schema and prepared statements are worth far more than its page cache, and
-// most tenants have the same schema. So a [Pool] keeps connections by [Schema], and [Conn.Attach]
+// most tenants have much the same tables. So a [Pool] keeps connections for all, and [Conn.Attach]
 // points one at a tenant's pages for the length of a request. A connection goes back to the pool only
 // if all that it has done is on the short list in sharing.go.
 package sqlite
@@ -46,6 +46,7 @@ type Version struct {
 type Binding struct {
 	Ctx       context.Context
 	Owner     uint64 // tells the database from all others; may be 0 for a connection that isn't shared
+	Defines   bool   // the request may change the schema, after which the connection is closed
 	Pages     Pages
 	Draft     Draft // nil if the connection may not write
 	Version   Version
@@ -94,6 +95,8 @@ type Conn struct {
 	inherited      inheritance
 	guard          guard
 	stmts          stmtCache
+	form           sqltext.Form // of the running statement
+	args           []hrana.Arg  // likewise, unless they are the request's own
 	statisticsRoom statisticsRoom
 	progresses     uint8
 	pageRoom       []byte
@@ -107,7 +110,7 @@ type Conn struct {
 	cause               error // why we made the running statement fail
 
 	idle      *list.Element // the rest belongs to the pool
-	borrowed  bool          // it has its schema for one request, so far
+	idleAs    class
 	idleSince time.Time
 	idleBytes int64
 }
@@ -121,6 +124,7 @@ const setup = `
 // open returns a connection to on's pages.
 func (p *Pool) open(on Binding, schema *Schema) (*Conn, error) {
 	c := &Conn{pool: p, on: on, layout: schema.layout}
+	c.stmts = stmtCache{texts: map[textKey]*text{}, maxBytes: minStatementBytes}
 	c.main.conn, c.journal.conn = c, c
 	if err := c.safely(func() error { return c.configure(schema) }); err != nil {
 		c.Close()

@@ -44,6 +44,7 @@ func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err er
 		err = fmt.Errorf("%w: %s", ErrInDoubt, err) //nolint:errorlint // it must not pass for the statement's own
 	}
 	c.committed = false
+	c.forgetArgs()
 	return effect, err
 }
 
@@ -60,7 +61,7 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	if err := c.applySettings(); err != nil {
 		return hrana.Effect{}, c.abort(err)
 	}
-	s, err := c.prepare(step.SQL.Text)
+	s, args, err := c.statement(step)
 	if err != nil {
 		return hrana.Effect{}, c.runDumped(step.SQL.Text, rows, err)
 	}
@@ -73,7 +74,16 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 			return c.execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(query)}, SkipRows: step.SkipRows}, rows)
 		}
 	}
-	if err := s.bind(step); err != nil {
+	if args == nil {
+		args, err = c.arguments(s, step)
+	}
+	if err == nil {
+		s, err = c.planned(s, args)
+	}
+	if err == nil {
+		err = s.Bind(args)
+	}
+	if err != nil {
 		return hrana.Effect{}, err
 	}
 	if s.kind == sqltext.Define {

@@ -57,8 +57,12 @@ func (c *Conn) leashed(call func() error) error {
 
 // prepareLeashed is [core.Conn.Prepare], on the leash.
 func (c *Conn) prepareLeashed(sql []byte) (s *core.Stmt, rest int, err error) {
+	return c.prepareBy(c.db.Prepare, sql)
+}
+
+func (c *Conn) prepareBy(prepare func([]byte) (*core.Stmt, int, error), sql []byte) (s *core.Stmt, rest int, err error) {
 	err = c.leashed(func() error {
-		s, rest, err = c.db.Prepare(sql)
+		s, rest, err = prepare(sql)
 		return err
 	})
 	return s, rest, err

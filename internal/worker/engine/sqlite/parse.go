@@ -4,9 +4,21 @@ package sqlite
 // its statements name, and that serves every tenant in which those are the same. A statement that isn't
 // on the list in sharing.go, or a schema that has no catalog, needs SQLite to parse the whole of it.
 
-// canTake says whether c may be given another tenant's schema that has another sum.
-func (c *Conn) canTake(schema *Schema) bool {
-	return !c.whole && schema.catalog != nil && c.layout == schema.layout && c.extended == schema.virtual && c.db.Collations() == c.collations
+// A class is the schemas that a connection can serve.
+type class struct {
+	layout   layout
+	extended bool
+	only     fingerprint // zero if it can serve any that has a catalog
+}
+
+func (s *Schema) anyClass() class { return class{layout: s.layout, extended: s.virtual} }
+func (s *Schema) ownClass() class { return class{only: s.sum} }
+
+func (c *Conn) class() class {
+	if c.whole || c.db.Collations() != c.collations {
+		return c.schema.ownClass()
+	}
+	return class{layout: c.layout, extended: c.extended}
 }
 
 // useSchema makes what c has parsed agree with schema.
@@ -25,8 +37,8 @@ func (c *Conn) useSchema(schema *Schema) error {
 		return c.reset(schema)
 	case c.schema.catalog == schema.catalog:
 		return nil
-	case c.db.HasVirtualTables(): // which remember their database
-	case c.schema.sum == schema.sum || c.canTake(schema) && c.db.Fits(schema.catalog):
+	case c.schema.sum == schema.sum || c.class() == schema.anyClass():
+		c.stmts.clearOwn()
 		c.db.Use(schema.catalog)
 		c.schema = *schema
 		return nil

@@ -4,44 +4,45 @@ import (
 	"container/list"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	maxIdleConns     = 4096 // each takes two of the process's memory mappings
 	maxIdleConnBytes = 16 << 20
-	// maxReloadedBytes is the largest connection that is reloaded with another schema. Memory never
-	// shrinks, so otherwise each would end up as large as the largest query, and few would fit.
-	maxReloadedBytes = 1 << 20
-	connGoBytes      = 64 << 10 // what a connection takes of Go's heap, roughly
+	// What a connection's statements may take depends on the pool's size, since an open transaction holds them all.
+	minStatementBytes, maxStatementBytes = 512 << 10, 4 << 20
+	connGoBytes                          = 64 << 10 // what a connection takes of Go's heap, roughly
 )
 
-// A Pool keeps idle connections by the schema that they have parsed.
+// A Pool keeps idle connections by the schemas that they can serve.
 type Pool struct {
 	tempDir  string
 	maxBytes int64
 	leashes  sync.Map // of all open connections, idle or not
+	prepares atomic.Int64
 	// nearby tells which connection this core last put back, and so may have in its cache. It is
 	// only a hint: that one may be in use again, or closed.
 	nearby sync.Pool
 
-	mu       sync.Mutex
-	bySchema map[fingerprint][]*Conn // latest last
-	byAge    list.List               // oldest first
-	gets     int64
-	stats    PoolStats
+	mu         sync.Mutex
+	byClass    map[class][]*Conn // latest last
+	byAge      list.List         // oldest first
+	particular int               // of those, that can serve only one schema
+	stats      PoolStats
 }
 
 // PoolStats counts a pool's idle connections, and how requests got theirs.
 type PoolStats struct {
-	Idle, IdleBytes          int64
-	Reused, Reloaded, Opened int64
-	Panics                   int64 // that no limit explains
+	Idle, IdleBytes int64
+	Reused, Opened  int64
+	Panics          int64 // that no limit explains
 }
 
 // NewPool returns a pool whose idle connections take at most maxBytes.
 func NewPool(tempDir string, maxBytes int64) *Pool {
-	return &Pool{tempDir: tempDir, maxBytes: maxBytes, bySchema: map[fingerprint][]*Conn{}}
+	return &Pool{tempDir: tempDir, maxBytes: maxBytes, byClass: map[class][]*Conn{}}
 }
 
 // Resize changes the most that the idle connections may take.
@@ -59,33 +60,33 @@ func (p *Pool) Stats() PoolStats {
 	return p.stats
 }
 
+// Prepares counts the tenants' statements that have been compiled.
+func (p *Pool) Prepares() int64 { return p.prepares.Load() }
+
 // Get returns the connection that is cheapest to attach to on, whose schema is given.
 func (p *Pool) Get(on Binding, schema *Schema) (_ *Conn, err error) {
 	near, _ := p.nearby.Get().(*Conn)
 	p.mu.Lock()
-	frequent := p.noteGet(schema)
-	c := p.withSchema(on.Version, schema, near)
-	hit := c != nil
-	if !hit {
-		c = p.reloadable(schema, frequent, near)
+	var c *Conn
+	if p.particular > 0 {
+		c = p.choose(schema.ownClass(), &on, near)
 	}
-	switch {
-	case hit:
-		p.stats.Reused++
-	case c != nil:
-		p.stats.Reloaded++
-	default:
-		p.stats.Opened++
+	if c == nil && schema.catalog != nil {
+		c = p.choose(schema.anyClass(), &on, near)
 	}
 	if c != nil {
+		p.stats.Reused++
 		p.remove(c)
+	} else {
+		p.stats.Opened++
 	}
+	room := min(max(p.maxBytes/128, minStatementBytes), maxStatementBytes)
 	p.mu.Unlock()
 	if c == nil {
 		c, err = p.open(on, schema)
 	}
 	if err == nil {
-		c.borrowed = !hit && !frequent
+		c.stmts.maxBytes = room
 		c.inherit()
 	}
 	return c, err
@@ -109,71 +110,43 @@ func (p *Pool) OpenAlone(on Binding) (*Conn, error) {
 	return c, nil
 }
 
-// noteGet says whether a database asks so often that a connection of its own would still be there.
-func (p *Pool) noteGet(schema *Schema) (frequent bool) {
-	p.gets++
-	frequent = *schema.lastGet != 0 && p.gets-*schema.lastGet < p.maxBytes/maxReloadedBytes
-	*schema.lastGet = p.gets
-	return frequent
-}
-
 // latest is how many of the connections that were last put back are worth looking through.
 const latest = 8
 
-// withSchema returns a connection that last served this schema, or nil.
-func (p *Pool) withSchema(version Version, schema *Schema, near *Conn) *Conn {
-	same := p.bySchema[schema.sum]
-	if len(same) == 0 {
+// choose returns one of a class's connections, or nil. Preferring the latest keeps few in use, with all the statements.
+func (p *Pool) choose(of class, on *Binding, near *Conn) *Conn {
+	same := p.byClass[of]
+	switch {
+	case len(same) == 0:
 		return nil
+	case on.Defines && same[0].stmts.count > latest: // its statements are worth more than a new connection
+		return nil
+	case on.Defines:
+		return same[0]
 	}
-	for _, c := range same[max(0, len(same)-latest):] {
-		if c.version == version { // its page cache is good too
+	for _, c := range slices.Backward(same[max(0, len(same)-latest):]) {
+		if c.version == on.Version { // its page cache is good too
 			return c
 		}
 	}
-	if near != nil && near.idle != nil && near.schema.sum == schema.sum {
+	if near != nil && near.idle != nil && near.idleAs == of {
 		return near
 	}
 	return same[len(same)-1]
 }
 
-// reloadable returns a connection that may be given another schema, or nil if a new one is better.
-//
-// A schema that is seldom used would be evicted before its next request. All of those borrow the same few
-// connections, which stay in the CPU's cache, and leave the rest to the frequent ones.
-func (p *Pool) reloadable(schema *Schema, frequent bool, near *Conn) *Conn {
-	if !frequent {
-		if near != nil && near.idle != nil && near.borrowed && near.canTake(schema) {
-			return near
-		}
-		for e, i := p.byAge.Back(), 0; e != nil && i < 4*latest; e, i = e.Prev(), i+1 {
-			if c := e.Value.(*Conn); c.borrowed && c.canTake(schema) {
-				return c
-			}
-		}
-	}
-	oldest := p.byAge.Front()
-	if oldest == nil || p.stats.IdleBytes <= p.maxBytes/8*7 {
-		return nil
-	}
-	c := oldest.Value.(*Conn)
-	if c.Memory() > maxReloadedBytes || !c.canTake(schema) {
-		return nil
-	}
-	return c
-}
-
 func (p *Pool) remove(c *Conn) {
-	same := p.bySchema[c.schema.sum]
+	same := p.byClass[c.idleAs]
 	i := len(same) - 1
 	for same[i] != c {
 		i--
 	}
 	same = slices.Delete(same, i, i+1)
-	if len(same) == 0 {
-		delete(p.bySchema, c.schema.sum)
-	} else {
-		p.bySchema[c.schema.sum] = same
+	p.byClass[c.idleAs] = same
+	if c.idleAs.only != (fingerprint{}) {
+		if p.particular--; len(same) == 0 {
+			delete(p.byClass, c.idleAs)
+		}
 	}
 	p.byAge.Remove(c.idle)
 	c.idle = nil
@@ -187,10 +160,13 @@ func (p *Pool) Put(c *Conn) {
 		c.Close()
 		return
 	}
-	c.idleSince, c.idleBytes = time.Now(), c.Memory()+connGoBytes
+	c.idleAs, c.idleSince, c.idleBytes = c.class(), time.Now(), c.Memory()+connGoBytes
 	p.mu.Lock()
 	c.idle = p.byAge.PushBack(c)
-	p.bySchema[c.schema.sum] = append(p.bySchema[c.schema.sum], c)
+	p.byClass[c.idleAs] = append(p.byClass[c.idleAs], c)
+	if c.idleAs.only != (fingerprint{}) {
+		p.particular++
+	}
 	p.stats.Idle++
 	p.stats.IdleBytes += c.idleBytes
 	full := p.full()

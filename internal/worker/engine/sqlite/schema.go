@@ -10,7 +10,10 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"unique"
+	"weak"
 
+	"paddock/internal/base/hint"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/sqlitefile"
@@ -25,8 +28,8 @@ type Schema struct {
 	stale   bool // see Stale
 
 	catalog    *core.Catalog // nil if only SQLite can read it; then no other Schema has this sum
-	lastGet    *int64        // the pool's count of requests when it last served one for this; guarded by its mutex
-	statistics *statistics   // nil if it has none
+	choices    *choices
+	statistics *statistics // nil if it has none
 }
 
 type fingerprint [sha256.Size]byte
@@ -83,16 +86,18 @@ func ReadSchema(ctx context.Context, pages Pages) (*Schema, error) {
 	if err := readHeader(ctx, pages, &h); err != nil {
 		return nil, err
 	}
-	s := &Schema{cookie: h.cookie(), layout: h.layout(), catalog: &core.Catalog{Cookie: h.cookie()}, lastGet: new(int64)}
+	s := &Schema{cookie: h.cookie(), layout: h.layout(), catalog: &core.Catalog{Cookie: h.cookie()}, choices: new(choices)}
 	sum := sha256.New()
 	sum.Write(fmt.Append(nil, s.layout))
 
 	file := btrees{ctx: ctx, pages: pages, layout: s.layout, budget: maxSchemaPages}
 	understood := s.layout.encoding == utf8
 	var said []byte
+	var rows []record
 	if pages.Size() > 0 && understood {
 		file.scan(1, allRowids, func(_ int64, row []byte) {
 			columns := decode(row)
+			rows = append(rows, columns)
 			understood = s.add(columns) && understood
 			said = said[:0]
 			for _, i := range []int{kindColumn, nameColumn, tableColumn, sqlColumn} {
@@ -101,17 +106,37 @@ func ReadSchema(ctx context.Context, pages Pages) (*Schema, error) {
 			sum.Write(said)
 		})
 	}
-	if file.unreadable || !understood {
+	if file.unreadable || !understood || len(rows) > core.MaxObjects {
 		// Assume the worst, and let SQLite judge the file.
 		s.virtual, s.catalog, s.statistics = true, nil, nil
 		sum.Write(wire.Fixed(nil, readings.Add(1)))
 	}
-	sum.Sum(s.sum[:0])
+	if sum.Sum(s.sum[:0]); s.catalog != nil {
+		s.catalog.Edition = editionOf(s.sum, rows)
+	}
 	s.stale = binary.BigEndian.Uint32(h[core.StampAt:]) != core.Stamp && s.hasFragileIndexes()
 	return s, file.err
 }
 
-var readings atomic.Uint64
+var (
+	readings atomic.Uint64
+	editions = hint.New[fingerprint, weak.Pointer[core.Edition]](1 << 14)
+)
+
+// editionOf returns the edition with these rows, which other databases may have already.
+func editionOf(sum fingerprint, rows []record) *core.Edition {
+	known, _ := editions.Get(sum)
+	if e := known.Value(); e != nil {
+		return e
+	}
+	objects := make([]unique.Handle[core.Object], len(rows))
+	for i, row := range rows {
+		objects[i] = core.NewObject(row[kindColumn], row[nameColumn], row[tableColumn], row[sqlColumn])
+	}
+	e := core.NewEdition(objects)
+	editions.Put(sum, weak.Make(e))
+	return e
+}
 
 const utf8 = 1 // as a layout's encoding
 
@@ -131,11 +156,9 @@ func (s *Schema) add(row record) bool {
 		root = root<<8 | uint64(b)
 	}
 	kind, name, sql := row[kindColumn], row[nameColumn], row[sqlColumn]
-	object := core.NewObject(kind, name, row[tableColumn], sql)
-	s.catalog.Objects = append(s.catalog.Objects, object)
 	s.catalog.Roots = append(s.catalog.Roots, uint32(root))
 
-	virtual := object.Value().Virtual()
+	virtual := core.IsVirtual(kind, sql)
 	s.virtual = s.virtual || virtual
 	if which := slices.Index([]string{"sqlite_stat1", "sqlite_stat4"}, name); which >= 0 && kind == "table" {
 		s.statistics = cmp.Or(s.statistics, new(statistics))

@@ -27,8 +27,11 @@ func (t *texts) Row(values []hrana.Value) error {
 // ask runs a query on a connection from the pool, and returns the text in its first column.
 func ask(t *testing.T, p *Pool, pages Pages, sql string) string {
 	limits := Limits{}.WithDefaults()
-	on := Binding{Ctx: t.Context(), Pages: pages, Limits: &limits, TempBytes: new(atomic.Int64), Session: new(Session), Watcher: patient{}}
-	schema, err := ReadSchema(on.Ctx, pages)
+	return askOn(t, p, Binding{Ctx: t.Context(), Pages: pages, Limits: &limits, TempBytes: new(atomic.Int64), Session: new(Session), Watcher: patient{}}, sql)
+}
+
+func askOn(t *testing.T, p *Pool, on Binding, sql string) string {
+	schema, err := ReadSchema(on.Ctx, on.Pages)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -85,6 +88,28 @@ func TestNoStatementWithValuesServesAnotherDatabase(t *testing.T) {
 		}
 		if prepared[0] == prepared[1] != shared || prepared[0] != prepared[2] {
 			t.Errorf("%s: the two databases got %p, %p, and then %p", sql, prepared[0], prepared[1], prepared[2])
+		}
+	}
+}
+
+// A tenant that guesses another's literal or argument must need as many compilations as one that guesses wrong.
+func TestARightGuessIsNoCheaperThanAWrongOne(t *testing.T) {
+	pages, limits := fileOf(t, `CREATE TABLE t(a TEXT); CREATE INDEX i ON t(a COLLATE NOCASE)`), Limits{}.WithDefaults()
+	for _, sql := range []string{
+		`SELECT a FROM t WHERE a = 'WHO'`, `SELECT a FROM t WHERE a LIKE 'WHO%'`, `SELECT a || 'WHO' FROM t`, `SELECT a FROM t /* WHO */`,
+		`SELECT a || a /* WHO */ FROM t`, `SELECT 1 -- WHO`, `SELECT a FROM t ORDER BY a = 'WHO'`,
+	} {
+		cost := func(guess string) int64 {
+			p := NewPool(t.TempDir(), 1<<30)
+			defer p.Resize(0)
+			for owner, who := range []string{"alice", guess} {
+				on := Binding{Ctx: t.Context(), Owner: uint64(1 + owner), Pages: pages, Limits: &limits, TempBytes: new(atomic.Int64), Session: new(Session), Watcher: patient{}}
+				askOn(t, p, on, strings.ReplaceAll(sql, "WHO", who))
+			}
+			return p.Prepares()
+		}
+		if right, wrong := cost("alice"), cost("carol"); right != wrong {
+			t.Errorf("%s: %d and %d compilations", sql, right, wrong)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package sqlite
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"paddock/internal/worker/engine/sqlite/core"
@@ -12,32 +11,12 @@ import (
 type statistics struct {
 	roots [2]uint32 // 0 if absent
 	spans [2]atomic.Pointer[map[string]span]
-
-	mu    sync.Mutex
-	plans map[uint64]uint64 // the plan that they give each statement, by a hash of its SQL
 }
 
 // A span is where one table's rows lie among all the others. ANALYZE writes them one after another.
 type span struct {
 	rowids
 	count int
-}
-
-// plan returns the plan that a statement got last time.
-func (s *statistics) plan(sql uint64) (plan uint64, known bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	plan, known = s.plans[sql]
-	return plan, known
-}
-
-func (s *statistics) notePlan(sql, plan uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.plans == nil || len(s.plans) >= maxCachedStatements {
-		s.plans = map[uint64]uint64{}
-	}
-	s.plans[sql] = plan
 }
 
 // statisticsRoom is what a connection reads statistics into.

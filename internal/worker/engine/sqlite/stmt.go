@@ -2,7 +2,11 @@ package sqlite
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
@@ -12,6 +16,19 @@ import (
 // A stmt is a prepared statement, with what is known about it.
 type stmt struct {
 	*core.Stmt
+	facts
+
+	cached  bool
+	bytes   int64 // that preparing it added to SQLite's heap
+	lastUse uint64
+	text    *text   // nil if it is another's other plan
+	footing footing // if it is shared
+	others  []*stmt // plans of it
+	owner   uint64  // of the argument that such a plan has built in, if it has any
+}
+
+// facts are the same for all the plans of a statement.
+type facts struct {
 	kind         sqltext.Kind
 	params       []string         // their names, where they have any
 	byName       map[string][]int // made when first needed
@@ -29,10 +46,7 @@ type stmt struct {
 	checks       bool             // the database's integrity, perhaps through a view or a trigger
 	virtualTable string           // that it creates
 	limited      *sqltext.Limited // what it was, if it has been rewritten for its table as that is now
-
-	cached     bool
-	plannedFor *statistics // if its plan is fluid
-	lastUse    uint64
+	namesComment bool             // a column's name has a [sqltext.CommentMark]
 }
 
 func (s *stmt) changesRows() bool { return s.kind == sqltext.Insert || s.kind == sqltext.Modify }
@@ -44,6 +58,7 @@ func (s *stmt) describe(limits *Limits) error {
 	if !fits {
 		return limits.ResultError()
 	}
+	s.namesComment = strings.Contains(string(encoded), sqltext.CommentMark)
 	s.width, s.columns, s.prepares = len(columns), encoded, s.Prepares()
 	return nil
 }
@@ -65,11 +80,17 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 	}
 	kind := sqltext.Classify(first)
 	c.guard.marked = c.guard.marked || !sharedKind(kind)
-	s, err := c.compile(first, kind)
+	sum := xxh3.Hash(sql)
+	private := &c.stmts.private[sum%uint64(len(c.stmts.private))]
+	s, err := c.compile(first, kind, c.mayShare(sql) && kind != sqltext.Pragma && (*private != sum || !c.schema.virtual))
+	if errors.Is(err, core.ErrPrivate) && !c.broken {
+		*private = sum
+		s, err = c.compile(first, kind, false)
+	}
 	if c.marked() && !c.whole && !c.broken { // only compiling it has shown that
 		c.finish()
 		c.cause = nil
-		s, err = c.compile(first, kind)
+		s, err = c.compile(first, kind, false)
 	}
 	if err != nil {
 		return nil, err
@@ -82,15 +103,20 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 		return nil, err
 	}
 	// The others run seldom, or do their work while they are prepared, or may mean something else to the next stream.
-	if s.limited == nil && sharedKind(kind) && kind != sqltext.Pragma && c.quoting != TextAnywhere {
+	if s.limited == nil && sharedKind(kind) && kind != sqltext.Pragma && c.quoting != TextAnywhere && len(sql) <= maxCachedSQLBytes {
 		c.cache(sql, s)
 	}
 	return s, nil
 }
 
+// mayShare says whether sql is worth preparing for all tenants.
+func (c *Conn) mayShare(sql []byte) bool {
+	return !c.whole && !c.marked() && c.quoting != TextAnywhere && len(sql) <= maxCachedSQLBytes
+}
+
 // compile has SQLite prepare one statement, on the whole schema if c is marked.
-func (c *Conn) compile(sql []byte, kind sqltext.Kind) (*stmt, error) {
-	s := &stmt{kind: kind}
+func (c *Conn) compile(sql []byte, kind sqltext.Kind, shared bool) (*stmt, error) {
+	s := &stmt{facts: facts{kind: kind}}
 	s.vacuums = kind == sqltext.Define && sqltext.Starts(sql, "vacuum")
 	s.rereads = s.vacuums || kind == sqltext.Define && sqltext.Starts(sql, "alter")
 	s.adds = kind.Writes() && !sqltext.Removes(sql)
@@ -106,8 +132,14 @@ func (c *Conn) compile(sql []byte, kind sqltext.Kind) (*stmt, error) {
 			return nil, err
 		}
 	}
-	prepared, rest, err := c.prepareLeashed(sql)
-	if err != nil && (kind == sqltext.Modify || kind == sqltext.Explain) {
+	c.pool.prepares.Add(1)
+	prepare, heap := c.db.Prepare, c.db.HeapUsed()
+	if shared {
+		prepare = c.db.PrepareShared
+	}
+	prepared, rest, err := c.prepareBy(prepare, sql)
+	s.bytes = max(0, c.db.HeapUsed()-heap)
+	if err != nil && !errors.Is(err, core.ErrPrivate) && (kind == sqltext.Modify || kind == sqltext.Explain) {
 		prepared, rest, err = c.prepareLimited(s, sql, err)
 	}
 	s.Stmt = prepared

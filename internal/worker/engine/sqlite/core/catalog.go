@@ -7,30 +7,32 @@ import (
 	"strconv"
 	"strings"
 	"unique"
+	"unsafe"
 
 	"paddock/internal/base/sqltext"
 )
 
 // With a [Catalog], SQLite never reads sqlite_schema. It parses a table, with its indexes and
-// triggers, when it first looks for that name. And it is told each object's position in the catalog in
-// place of its root page, which is looked up when a cursor opens. So what it has parsed and prepared
-// serves every database whose catalog says the same, wherever the pages lie.
+// triggers, when it first looks for that name. And it is told each object's position in place of its
+// root page, which is looked up when a cursor opens. So what it has prepared can serve other databases,
+// wherever their pages lie: see shared.go.
 //
 // That holds for statements that only name objects. Those that go through all objects, change them, or
 // check their pages need [Conn.ParseWhole].
 
 // A Catalog is one database's sqlite_schema. It never changes.
 type Catalog struct {
-	Objects  []unique.Handle[Object] // in the table's order
-	Roots    []uint32                // of each object, or 0
-	Cookie   uint32                  // the schema's version, from the file's header
-	Analyzed bool                    // it has statistics
+	*Edition
+	Roots    []uint32 // of each object, or 0
+	Cookie   uint32   // the schema's version, from the file's header
+	Analyzed bool     // it has statistics
 }
 
 // An Object is a row of sqlite_schema, without its root page.
 type Object struct {
 	kind, name, table, sql string
 
+	folded     string // name
 	owner      string // table, folded
 	references string // a table's SQL from its first foreign key on, folded
 	virtual    bool
@@ -42,15 +44,17 @@ type Definition struct{ Kind, Name, Table, SQL string }
 // Definition returns o's.
 func (o Object) Definition() Definition { return Definition{o.kind, o.name, o.table, o.sql} }
 
-// Virtual says whether o is a virtual table.
-func (o Object) Virtual() bool { return o.virtual }
+// IsVirtual says whether a row of sqlite_schema defines a virtual table.
+func IsVirtual(kind, sql string) bool {
+	return kind == "table" && sqltext.Starts(unsafe.Slice(unsafe.StringData(sql), len(sql)), "create", "virtual")
+}
 
 // NewObject returns the one copy of a row, so the arguments may be borrowed. An automatic index has no SQL.
 func NewObject(kind, name, table, sql string) unique.Handle[Object] {
-	o := Object{kind: kind, name: name, table: table, sql: sql, owner: Fold(table)}
+	o := Object{kind: kind, name: name, table: table, sql: sql, folded: Fold(name), owner: Fold(table)}
 	if kind == "table" {
 		_, o.references, _ = strings.Cut(Fold(sql), "references")
-		o.virtual = sqltext.Starts([]byte(sql), "create", "virtual")
+		o.virtual = IsVirtual(kind, sql)
 	}
 	return unique.Make(o)
 }
@@ -72,24 +76,42 @@ func (o *Object) mayReference(parent string) bool {
 	return o.references != "" && (strings.Contains(o.references, parent) || strings.ContainsAny(parent, escaped))
 }
 
-// firstPosition is the root page that SQLite is told for a catalog's first object. 1 is sqlite_schema's.
-const firstPosition = 2
+// What SQLite is told for a root page is a mark, a parse's slot, and a position in that parse's edition.
+const (
+	rootMark     = 1 << 30
+	positionBits = 20
+	maxParses    = rootMark >> positionBits
 
-// parsed is how much of its catalog a machine has parsed. Names are folded.
-type parsed struct {
-	catalog *Catalog
+	// MaxObjects is how many a catalog may have.
+	MaxObjects = 1 << positionBits
+)
+
+// A parse is as much of an edition as SQLite has parsed. Names are folded.
+type parse struct {
+	*Edition
+	slot    int32
 	names   map[string]bool // that SQLite has looked for, whether or not they exist
 	parents map[string]bool // whose foreign keys it has looked for
 	tables  map[int32]*estimates
+	views   []string
+	virtual []int32 // tables, which only a database's own parse has
 
-	virtual []int32 // tables
+	// These are for the shared ones.
+	parked     [schemaSize]byte // SQLite's structure
+	statements int
 }
 
 // Reset forgets the parsed schema, and goes on with a catalog. With nil, SQLite reads the schema itself.
 // All statements must have been closed.
 func (c *Conn) Reset(catalog *Catalog) {
 	c.m._sqlite3ResetAllSchemasOfConnection(c.m.db)
-	c.m.parsed.catalog = catalog
+	c.m.use(catalog)
+}
+
+func (m *machine) use(catalog *Catalog) {
+	if m.catalog = catalog; catalog != nil {
+		m.parsed.Edition = catalog.Edition
+	}
 }
 
 // ParseWhole goes on without a catalog, on the same database. Virtual tables stay as they are, since FTS5
@@ -114,56 +136,45 @@ func (c *Conn) ParseWhole() error {
 	return nil
 }
 
-// Use goes on with another catalog, for which [Conn.Fits] holds.
-func (c *Conn) Use(catalog *Catalog) { c.m.parsed.catalog = catalog }
-
-// Fits says whether all that the connection has parsed, or looked for in vain, is the same in catalog.
-func (c *Conn) Fits(catalog *Catalog) bool {
-	p := &c.m.parsed
-	if p.catalog == nil || catalog == nil {
-		return false
+// Use goes on with another catalog. All statements but the shared ones must have been closed.
+func (c *Conn) Use(catalog *Catalog) {
+	m := &c.m
+	if len(m.parsed.names) > 0 {
+		m.clearSchema(m.mainSchema())
+		m.doubtSchema()
+		m._sqlite3VtabUnlockList(m.db)
 	}
-	return !p.touches(p.catalog.Objects, catalog.Objects) && !p.touches(catalog.Objects, p.catalog.Objects)
+	m.use(catalog)
 }
 
-// touches says whether SQLite has asked about any of the objects that differ from the others.
-// If many differ it says yes, as parsing again is then cheaper than finding out.
-func (p *parsed) touches(objects, others []unique.Handle[Object]) bool {
-	const many = 32
-	differences := 0
-	for i, handle := range objects {
-		if i < len(others) && handle == others[i] {
-			continue
-		}
-		o := handle.Value()
-		differences++
-		if differences > many || o.virtual || p.names[o.owner] || p.names[Fold(o.name)] {
-			return true
-		}
-		for parent := range p.parents {
-			if o.mayReference(parent) {
-				return true
-			}
-		}
+// doubtSchema makes SQLite check whether it has read the schema, when it next needs that.
+func (m *machine) doubtSchema() { m.set32(m.db+dbFlags, m.get32(m.db+dbFlags)&^schemaKnown) }
+
+// setEncoding is called whenever SQLite starts on a schema, and would expire all statements. A catalog's is always UTF-8.
+func (m *machine) setEncoding(db, encoding int32) {
+	if m.catalog == nil {
+		m._sqlite3SetTextEncoding(db, encoding)
 	}
-	return false
 }
 
 // clearSchema is called whenever SQLite forgets a schema, for our reasons or its own.
 func (m *machine) clearSchema(schema int32) {
 	if m.db != 0 && schema == m.mainSchema() {
-		p := &m.parsed
+		p := m.parsed
+		if p.statements > 0 {
+			panic("SQLite has dropped what shared statements point into")
+		}
 		clear(p.names)
 		clear(p.parents)
 		clear(p.tables)
-		p.virtual = p.virtual[:0]
+		p.views, p.virtual = p.views[:0], p.virtual[:0]
 	}
 	m._sqlite3SchemaClear(schema)
 }
 
 // readSchemaRows is the query with which SQLite would parse a whole schema.
 func (m *machine) readSchemaRows(db, sql, callback, arg, message int32) int32 {
-	if m.parsed.catalog != nil {
+	if m.catalog != nil {
 		return ok
 	}
 	return m.Xsqlite3_exec(db, sql, callback, arg, message)
@@ -171,7 +182,7 @@ func (m *machine) readSchemaRows(db, sql, callback, arg, message int32) int32 {
 
 // find stands before each of SQLite's hash tables, and parses what is about to be looked up.
 func (m *machine) find(hash, key int32) int32 {
-	if m.parsed.catalog == nil || m.parsing() {
+	if m.catalog == nil || m.parsing() {
 		return m._sqlite3HashFind(hash, key)
 	}
 	schema := m.mainSchema()
@@ -180,10 +191,13 @@ func (m *machine) find(hash, key int32) int32 {
 	}
 	switch hash - schema {
 	case schemaTables:
+		m.need(key, false)
 		return m.findTable(hash, key)
 	case schemaIndexes:
+		m.need(key, false)
 		m.parseIndex(Fold(m.peekString(key)))
 	case schemaForeignKeys:
+		m.need(key, true)
 		m.parseChildren(key)
 	}
 	return m._sqlite3HashFind(hash, key)
@@ -201,7 +215,7 @@ func (m *machine) findTable(hash, name int32) int32 {
 }
 
 func (m *machine) parseIndex(name string) {
-	for _, handle := range m.parsed.catalog.Objects {
+	for _, handle := range m.parsed.Objects {
 		if o := handle.Value(); o.kind == "index" && Fold(o.name) == name {
 			m.parseTable(o.owner)
 		}
@@ -211,20 +225,25 @@ func (m *machine) parseIndex(name string) {
 
 // parseTable parses the table or view of this name, if there is one, with its indexes and triggers.
 func (m *machine) parseTable(name string) {
-	p := &m.parsed
+	p := m.parsed
 	if p.names[name] {
 		return
 	}
 	if !m.host.Progress() {
 		panic(&Error{Code: interrupted})
 	}
-	p.names[name] = true
 	// SQLite protects the tables that hold a virtual table's data only if it knows the virtual table.
-	if cut := strings.LastIndexByte(name, '_'); cut > 0 && p.isVirtual(name[:cut]) {
-		m.parseTable(name[:cut])
+	holds := slices.Contains(p.Edition.virtual, holderOf(name))
+	if p.slot != ownSlot && (holds || slices.Contains(p.Edition.virtual, name)) {
+		m.compiled.private = true
+		return
+	}
+	p.names[name] = true
+	if holds {
+		m.parseTable(holderOf(name))
 	}
 	counts := false
-	for position, handle := range p.catalog.Objects {
+	for position, handle := range p.Objects {
 		o := handle.Value()
 		if o.owner != name {
 			continue
@@ -238,28 +257,21 @@ func (m *machine) parseTable(name string) {
 	m.noteTable(name)
 }
 
-func (p *parsed) isVirtual(name string) bool {
-	for position, root := range p.catalog.Roots {
-		if root != 0 {
-			continue
-		}
-		if o := p.catalog.Objects[position].Value(); o.virtual && o.owner == name {
-			return true
-		}
-	}
-	return false
-}
+// holderOf returns the name of the virtual table whose data a table of this name could hold.
+func holderOf(name string) string { return name[:max(0, strings.LastIndexByte(name, '_'))] }
 
 func (m *machine) noteTable(name string) {
 	key := m.newString(name)
 	table := m._sqlite3HashFind(m.mainSchema()+schemaTables, key)
 	m.Xsqlite3_free(key)
-	switch p := &m.parsed; {
+	switch p := m.parsed; {
 	case table == 0:
 	case m.memory[table+tableKind] == virtualTable:
 		p.virtual = append(p.virtual, table)
 	case m.memory[table+tableKind] == ordinaryTable:
 		p.tables[table] = m.defaultEstimates(table)
+	default:
+		p.views = append(p.views, name)
 	}
 }
 
@@ -267,8 +279,8 @@ func (m *machine) noteTable(name string) {
 // preparing a statement, which can't go on after a failure, so it panics with an *Error.
 func (m *machine) parseObject(o *Object, position int) {
 	root := "0"
-	if m.parsed.catalog.Roots[position] != 0 {
-		root = strconv.Itoa(firstPosition + position)
+	if m.catalog.Roots[position] != 0 {
+		root = strconv.Itoa(rootMark | int(m.parsed.slot)<<positionBits | position)
 	}
 	const rowAt, messageAt = 32, 56
 	state := m.push()
@@ -307,16 +319,16 @@ func (m *machine) newRow(array int32, columns ...string) int32 {
 
 // parseChildren parses the tables whose foreign keys may lead to a table.
 func (m *machine) parseChildren(parent int32) {
-	p, name := &m.parsed, Fold(m.peekString(parent))
+	p, name := m.parsed, Fold(m.peekString(parent))
 	if p.parents[name] {
 		return
 	}
-	p.parents[name] = true
-	for _, handle := range p.catalog.Objects {
+	for _, handle := range p.Objects {
 		if o := handle.Value(); o.mayReference(name) {
 			m.parseTable(o.owner)
 		}
 	}
+	p.parents[name] = m.compiled == nil || !m.compiled.private // or one may have been left out
 	m.sortForeignKeys(parent)
 }
 
@@ -347,10 +359,26 @@ func (m *machine) sortForeignKeys(parent int32) {
 
 // rootPage turns what SQLite takes for a root page into the real one.
 func (m *machine) rootPage(btree, root int32) int32 {
-	if m.parsed.catalog == nil || root < firstPosition || btree != m.mainBtree() {
+	if m.catalog == nil || root&rootMark == 0 || btree != m.mainBtree() {
 		return root
 	}
-	return int32(m.parsed.catalog.Roots[root-firstPosition])
+	p, position := m.locate(root)
+	if objects := m.catalog.Objects; p.Edition != m.catalog.Edition {
+		// This panics if the database has no such object, so a program opens none that it wasn't made for.
+		if o := p.Objects[position]; position >= len(objects) || objects[position] != o {
+			position = slices.Index(objects, o)
+		}
+	}
+	return int32(m.catalog.Roots[position])
+}
+
+// locate returns the parse and the position that a number names, or nil if it is no root page.
+func (m *machine) locate(root int32) (*parse, int) {
+	slot, position := int(uint32(root-rootMark)>>positionBits), int(root&(MaxObjects-1))
+	if slot >= len(m.parses) || m.parses[slot] == nil || position >= len(m.parses[slot].Objects) {
+		return nil, 0
+	}
+	return m.parses[slot], position
 }
 
 func (m *machine) openCursor(btree, root, writes, keyInfo, cursor int32) int32 {
@@ -378,17 +406,14 @@ func (m *machine) readCookie(btree, field, cookie int32) {
 
 // translateCookie replaces the file's cookie by the one of the file on which parsing began.
 func (m *machine) translateCookie(btree, cookie int32) {
-	if m.parsed.catalog == nil || btree != m.mainBtree() {
+	if m.catalog == nil || btree != m.mainBtree() {
 		return
 	}
-	if uint32(m.get32(cookie)) != m.parsed.catalog.Cookie {
+	if uint32(m.get32(cookie)) != m.catalog.Cookie {
 		panic("the catalog is not that of the file")
 	}
 	m.set32(cookie, m.get32(m.mainSchema()+schemaCookie))
 }
-
-// HasVirtualTables says whether the connection has parsed any of the catalog's.
-func (c *Conn) HasVirtualTables() bool { return len(c.m.parsed.virtual) > 0 }
 
 // Modules counts the modules of virtual tables. SQLite registers some when a statement first names them.
 func (c *Conn) Modules() int { return int(c.m.get32(c.m.db + dbModuleCount)) }

@@ -76,7 +76,7 @@ func Open(host Host) (*Conn, error) {
 	c := &Conn{}
 	m := &c.m
 	m.host = host
-	m.parsed = parsed{names: map[string]bool{}, parents: map[string]bool{}, tables: map[int32]*estimates{}}
+	m.parsed = m.newParse()
 	if err := m.start(); err != nil {
 		return nil, err
 	}
@@ -117,7 +117,7 @@ func (c *Conn) AddressSpace() []byte { return c.m.memory[:MaxMemory] }
 func (c *Conn) Heap() []byte { return c.m.memory[heapAt:] }
 
 func (m *machine) progress(int32) int32 {
-	return bit((m.parsed.catalog == nil || !m.parsing()) && !m.host.Progress()) // a table is parsed whole or not at all
+	return bit((m.catalog == nil || !m.parsing()) && !m.host.Progress()) // a table is parsed whole or not at all
 }
 
 func (m *machine) authorize(_, action, name, arg, database, _ int32) int32 {

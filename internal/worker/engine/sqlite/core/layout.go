@@ -10,6 +10,7 @@ const (
 	// sqlite3
 	dbDatabases      = 16 // aDb, whose first is the main one
 	dbFlags          = 24 // mDbFlags
+	schemaKnown      = 16 // one of those
 	dbAutocommit     = 81
 	dbFloatDigits    = 94
 	dbChanges        = 104
@@ -34,8 +35,10 @@ const (
 	schemaTables      = 8
 	schemaIndexes     = 24
 	schemaForeignKeys = 56
+	schemaFormat      = 76
 	schemaFlags       = 78
 	schemaLoaded      = 1 // one of those
+	schemaSize        = 84
 
 	// InitData
 	initDB      = 0
@@ -67,9 +70,11 @@ const (
 
 	// Select, ExprList and AggInfo
 	unionAll             = 136 // a value of the first byte
+	selectRows           = 2
 	selectFlags          = 4
-	isDistinct           = 1   // one of those
-	hasTypes             = 128 // another
+	isDistinct           = 1      // one of those
+	hasTypes             = 128    // another
+	fixedLimit           = 0x4000 // another
 	selectSources        = 24
 	selectOrder          = 40
 	selectPrior          = 44
@@ -178,6 +183,7 @@ const (
 	collateExpr       = 114 // another
 	ifNullRowExpr     = 179 // another
 	functionExpr      = 172 // another
+	variableExpr      = 157 // another
 	exprName          = 8
 	exprLeft          = 12
 	exprRight         = 16
@@ -194,11 +200,10 @@ const (
 	inDefinition      = 0x10000 // one of those: NC_IsDDL
 
 	// Vdbe
-	stmtOps           = 104
-	stmtOpCount       = 108
-	stmtExpired       = 152
-	stmtFrame         = 208
-	stmtWeighedParams = 220 // expmask
+	stmtOps     = 104
+	stmtOpCount = 108
+	stmtExpired = 152
+	stmtFrame   = 208
 
 	// VdbeFrame and Trigger
 	frameTrigger   = 24 // token
@@ -238,6 +243,7 @@ const (
 	p4Table        = 251 // a value of the first
 	opTransaction  = 2   // an opcode
 	opIdxInsert    = 140 // another
+	opString       = 118 // another: OP_String8
 	opFkCounter    = 162 // another
 	opShallowCopy  = 82  // another
 	opResultRow    = 85  // another

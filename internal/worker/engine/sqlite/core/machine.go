@@ -29,8 +29,10 @@ type machine struct {
 	db    int32 // the connection
 	files []File
 
-	parsed   parsed
-	compiled Compiled // of the statement that is being prepared
+	catalog  *Catalog  // of the current database; nil if SQLite reads the schema itself
+	parses   []*parse  // by slot, with gaps. The first is the database's own
+	parsed   *parse    // the one that SQLite has
+	compiled *compiled // nil unless a shared statement is being prepared
 
 	nested        int  // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns
 	dropping      bool // see emptyDropped

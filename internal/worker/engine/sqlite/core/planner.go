@@ -3,8 +3,6 @@ package core
 import (
 	"encoding/binary"
 	"strings"
-
-	"github.com/zeebo/xxh3"
 )
 
 // With a catalog, SQLite doesn't read statistics either. A table gets those of the current database
@@ -21,12 +19,6 @@ type Summary struct{ Index, Counts string }
 
 // A Sample is a row of sqlite_stat4.
 type Sample struct{ Index, Equal, Less, DistinctLess, Key string }
-
-// Compiled is what came to light while a statement was prepared with a catalog.
-type Compiled struct {
-	Planned bool   // statistics could change its plan; they can't for a search by rowid or by a unique key
-	Plan    uint64 // a hash of its programs, the same on every connection
-}
 
 // estimates is what statistics change in a table.
 type estimates struct {
@@ -51,7 +43,7 @@ func (m *machine) defaultEstimates(table int32) *estimates {
 
 // readAllStatistics is how SQLite ends the parsing of a schema.
 func (m *machine) readAllStatistics(db, database int32) int32 {
-	if m.parsed.catalog != nil {
+	if m.catalog != nil {
 		return ok
 	}
 	return m._sqlite3AnalysisLoad(db, database)
@@ -61,7 +53,9 @@ func (m *machine) readAllStatistics(db, database int32) int32 {
 func (m *machine) planTable(builder int32, prerequisites int64) int32 {
 	table := m.plannedTable(builder)
 	if e := m.parsed.tables[table]; e != nil {
-		m.compiled.Planned = true
+		if m.compiled != nil {
+			m.compiled.Planned = true
+		}
 		m.estimate(table, e)
 	}
 	return m._whereLoopAddBtree(builder, prerequisites)
@@ -80,8 +74,8 @@ func (m *machine) plannedSource(builder int32) int32 {
 
 // estimate gives a table the statistics of the current catalog's database, as sqlite3AnalysisLoad would.
 func (m *machine) estimate(table int32, e *estimates) {
-	of := m.parsed.catalog
-	if !of.Analyzed {
+	of := m.catalog
+	if !of.Analyzed || m.compiled != nil && m.compiled.args == nil {
 		of = nil
 	}
 	if e.of == of {
@@ -212,22 +206,3 @@ func (m *machine) deleteSamples(db, index int32) {
 	}
 	m._sqlite3DeleteIndexSamples(db, index)
 }
-
-// finishProgram is called for each program of a statement: its own, and each trigger's.
-func (m *machine) finishProgram(stmt, out int32) {
-	if m.parsed.catalog != nil && m.parsed.catalog.Analyzed && !m.parsing() {
-		first := m.get32(stmt + stmtOps)
-		for op := first; op < first+opSize*m.get32(stmt+stmtOpCount); op += opSize {
-			if m.memory[op] != opTransaction { // whose cookie is the connection's own
-				m.compiled.Plan = xxh3.HashSeed(m.bytes(op, opP4), m.compiled.Plan)
-			}
-		}
-	}
-	m._resolveP2Values(stmt, out)
-}
-
-// WeighsArguments says whether SQLite prepares the statement again when it gets other arguments.
-func (s *Stmt) WeighsArguments() bool { return s.m.get32(s.at+stmtWeighedParams) != 0 }
-
-// Expire makes SQLite prepare the statement again before it next runs.
-func (s *Stmt) Expire() { s.m.memory[s.at+stmtExpired] = 1 }

@@ -9,27 +9,36 @@ import (
 // A Stmt is a prepared statement.
 type Stmt struct {
 	Compiled
-	m  *machine
-	at int32
+	m    *machine
+	at   int32
+	home *parse // that its programs point into, if it is shared
 }
 
 // Prepare returns the first statement in sql, or nil if there is none, and how many bytes follow it.
-func (c *Conn) Prepare(sql []byte) (s *Stmt, rest int, err error) {
-	m := &c.m
-	m.compiled = Compiled{}
+// It serves only the current database.
+func (c *Conn) Prepare(sql []byte) (s *Stmt, rest int, err error) { return c.m.prepare(sql, 0) }
+
+// prepare lets the compiler see the arguments that are bound to another statement, if there is one.
+func (m *machine) prepare(sql []byte, bound int32) (s *Stmt, rest int, err error) {
+	const keepText = 0x80
 	text, out := m.newString(borrow(sql)), m.push()
-	code := m.Xsqlite3_prepare_v3(m.db, text, int32(len(sql)+1), 0, out, out+4)
+	code := m._sqlite3LockAndPrepare(m.db, text, int32(len(sql)+1), keepText, bound, out, out+4)
 	at, tail := m.get32(out), m.get32(out+4)
 	m.pop()
 	m.Xsqlite3_free(text)
 	if code != ok || at == 0 {
 		return nil, 0, m.check(code)
 	}
-	return &Stmt{Compiled: m.compiled, m: m, at: at}, len(sql) - int(tail-text), nil
+	return &Stmt{m: m, at: at}, len(sql) - int(tail-text), nil
 }
 
 // Close frees the statement.
-func (s *Stmt) Close() { s.m.Xsqlite3_finalize(s.at) }
+func (s *Stmt) Close() {
+	s.m.Xsqlite3_finalize(s.at)
+	if s.home != nil {
+		s.home.statements--
+	}
+}
 
 // Step runs up to the next row, and says whether there is one.
 func (s *Stmt) Step() (bool, error) {
@@ -77,8 +86,15 @@ func (s *Stmt) Columns() []hrana.Column {
 	return columns
 }
 
-// Bind gives a value to a parameter, counted from 0.
-func (s *Stmt) Bind(index int, v *hrana.Value) error {
+// Bind gives values to the first parameters.
+func (s *Stmt) Bind(args []hrana.Arg) (err error) {
+	for i := 0; i < len(args) && err == nil; i++ {
+		err = s.bind(i, &args[i].Value)
+	}
+	return err
+}
+
+func (s *Stmt) bind(index int, v *hrana.Value) error {
 	m, param := s.m, int32(index+1)
 	switch v.Type {
 	case hrana.Integer:

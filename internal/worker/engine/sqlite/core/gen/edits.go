@@ -45,6 +45,12 @@ var hooks = map[string]string{
 	"_whereLoopAddBtree":         "planTable",
 	"_resolveP2Values":           "finishProgram",
 	"_sqlite3DeleteIndexSamples": "deleteSamples",
+	"_sqlite3SetTextEncoding":    "setEncoding",
+
+	"_sqlite3LockAndPrepare":      "preparePlainly",
+	"_sqlite3VdbeReprepareOnBind": "dependOnArgument",
+	"_sqlite3Stat4ProbeSetValue":  "probeRange",
+	"_stat4ValueFromExpr":         "valueForSamples",
 
 	"_sqlite3CompleteInsertion":  "completeInsertion",
 	"_whereLoopAddVirtual":       "planVirtualTable",
@@ -114,6 +120,14 @@ var patches = []patch{
 	{"_sqlite3Insert", "@_sqlite3LocateTableItem", "selectFrom("}, // in xferOptimization
 	{"_sqlite3InitOne", "@Xsqlite3_exec", "readSchemaRows("},
 	{"_sqlite3Prepare", "@_sqlite3BtreeGetMeta", "readCookie("},
+	// Where the compiler looks at an argument: see arguments.go.
+	{"_whereEqualScanEst", "@_sqlite3Stat4ProbeSetValue", "probeEqual("},
+	{"_computeLimitRegisters", "@_sqlite3ExprIsInteger", "isFixedLimit(v1, "},
+	{"_sqlite3Select", "@_sqlite3ExprIsInteger", "isFixedLimit(v1, "},
+	{"_sqlite3ExprCompare", "_sqlite3ValueFromExpr ... $literal = _; if $literal == 0 ... @_sqlite3VdbeReprepareOnBind", "compareArgument($literal, "},
+	{"_sqlite3ExprCompare", "@_sqlite3VdbeGetBoundValue", "argumentIfEqual($literal, "},
+	{"_exprAnalyze", "@_sqlite3VdbeReprepareOnBind(_, _, 0); goto", "readPattern("},
+	{"_exprAnalyze", "@_sqlite3VdbeReprepareOnBind(_, _, 0); if", "usePrefix("},
 	// Where the ORDER BY of a subquery in FROM is of no use to the query around it.
 	{"_sqlite3Select", "load32($source+_); _ := mem[_+18]; if _ == 0 ... @_selectOmitOrderBy", "omitOrderBy($source, "},
 	// Where an IN is to be answered by a seek-scan, and where a window's function passes over a row.

@@ -116,7 +116,12 @@ var witnesses = []witness{
 	{"_sqlite3VdbeAddOp3", "store32(v0+$stmtOpCount, _+1); _ := load32(v0+$stmtOps); v0 = _+_*$opSize; store32(v0+$opP4, 0); store32(v0+$opP3, v4); store32(v0+$opP2, v3)" +
 		"... store16(v0+$opP5, uint16(0)) ... mem[v0+$opP4Type] = byte(0)"},
 	{"_sqlite3ExpirePreparedStatements", "mem[_+$stmtExpired] ="},
-	{"_vdbeUnbind", "*40; _ := load32(_+$stmtWeighedParams)"},
+	{"_computeLimitRegisters", "_sqlite3LogEst ... store16(v1+$selectRows, uint16(_)); _ := load32(v1+4); store32(v1+4, _|$fixedLimit)"},
+	{"_exprAnalyze", "_sqlite3VdbeReprepareOnBind(_, _, 0); goto _ }; if _ != $opString"},
+	{"_stat4ValueFromExpr", "if _ != $variableExpr { goto _ }; _ := mem[_+_]; if _&128"},
+	{"_sqlite3SchemaGet", "_sqlite3DbMallocZero(0, $schemaSize); v1 = _; store32"},
+	{"_sqlite3SchemaGet", "_ := mem[v1+$schemaFormat]; if _ == 0"},
+	{"_sqlite3ReadSchema", "load32(_+24); store32(_+24, _|$schemaKnown)"},
 	{"_resolveP2Values", "case $opTransaction: _ := load32(_+_); if _ == 0"},
 	{"_sqlite3CompleteInsertion", "_sqlite3VdbeAddOp4Int(_, $opIdxInsert, _, _, _, _); _ := load32"},
 	{"_fkScanChildren", "mem[_+24]; _ = _sqlite3VdbeAddOp3(_, $opFkCounter, _, _, 0); if"},

@@ -1,0 +1,72 @@
+package sqlite
+
+import (
+	"bytes"
+	"strconv"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
+)
+
+// statement returns what to run for a step, with an argument for each parameter, and makes it the running
+// statement. If it can, it takes the step's [sqltext.Form], which far more requests have in common than its text.
+// The caller calls finish.
+func (c *Conn) statement(step *hrana.Step) (_ *stmt, filled []hrana.Arg, _ error) {
+	sql := step.SQL.Text
+	if s := c.cached(sql); s != nil {
+		c.guard.running = s
+		return s, nil, nil
+	}
+	if kind := sqltext.Classify(sql); (kind == sqltext.Query || kind == sqltext.Insert || kind == sqltext.Modify) && c.mayShare(sql) &&
+		len(step.NamedArgs) == 0 && c.form.Take(sql, c.indexed()) && c.form.Args == len(step.Args) && !bytes.Equal(c.form.Text, sql) {
+		s, err := c.prepare(c.form.Text)
+		if err == nil && !s.namesComment && s.limited == nil && len(s.params) == len(c.form.Slots) {
+			return s, c.fillSlots(step.Args), nil
+		}
+		if c.broken || c.cause != nil {
+			return nil, nil, err
+		}
+		c.finish()
+	}
+	s, err := c.prepare(sql)
+	return s, nil, err
+}
+
+// fillSlots returns the form's arguments. The result isn't nil.
+func (c *Conn) fillSlots(given []hrana.Arg) []hrana.Arg {
+	args := c.argsRoom(len(c.form.Slots))
+	for i, slot := range c.form.Slots {
+		switch v, literal := &args[i].Value, slot.Literal; {
+		case literal == nil:
+			*v = given[slot.Arg].Value
+		case literal[0] != '\'':
+			v.Type = hrana.Integer
+			v.Int, _ = strconv.ParseInt(string(literal), 10, 64) // it is known to fit
+		default:
+			if v.Type, v.Bytes = hrana.Text, literal[1:len(literal)-1]; bytes.IndexByte(v.Bytes, '\'') >= 0 {
+				v.Bytes = bytes.ReplaceAll(v.Bytes, []byte("''"), []byte("'"))
+			}
+		}
+	}
+	return args
+}
+
+// argsRoom returns so many nulls, which last until the statement ends.
+func (c *Conn) argsRoom(count int) []hrana.Arg {
+	if c.args == nil || count > cap(c.args) {
+		c.args = make([]hrana.Arg, count)
+	}
+	c.args = c.args[:count]
+	return c.args
+}
+
+// forgetArgs lets go of the request that they point into.
+func (c *Conn) forgetArgs() {
+	const keptArgs = 256
+	clear(c.args)
+	clear(c.form.Slots)
+	c.args, c.form.Slots = c.args[:0], c.form.Slots[:0]
+	if max(cap(c.args), cap(c.form.Slots)) > keptArgs {
+		c.args, c.form = nil, sqltext.Form{}
+	}
+}
