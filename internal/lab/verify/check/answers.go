@@ -53,21 +53,25 @@ func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 	}
 }
 
-// checkListing checks the pages of a listing, if the op is one and reached its end.
+// checkListing checks the names in a listing, or in a query or a fix across tenants, if the op is one and reached its end.
 func checkListing(r *Report, op *history.Op, books []history.Book) {
 	if len(op.Sends) == 0 || !op.Sends[len(op.Sends)-1].Last {
 		return
+	}
+	promise := Listed
+	if op.Sends[0].Step == history.Stream {
+		promise = Reaches
 	}
 	var names []string
 	for _, s := range op.Sends {
 		names = append(names, s.Names...)
 	}
 	if !slices.IsSorted(names) || len(slices.Compact(slices.Clone(names))) != len(names) {
-		r.fail(Listed, op, "it has %q", names)
+		r.fail(promise, op, "it has %q", names)
 	}
 	for _, book := range books {
 		if !slices.Contains(names, book.Tenant) {
-			r.fail(Listed, op, "it lacks %s", book.Tenant)
+			r.fail(promise, op, "it lacks %s", book.Tenant)
 		}
 	}
 }
@@ -137,7 +141,7 @@ func permitted(s history.Send) (Promise, bool) {
 	case history.Unpack:
 		return BackedUp, s.OK()
 	case history.Schema:
-		return Migrates, s.OK() || transient
+		return Migrates, s.OK() || transient || s.Across && s.Code == "WRONG_SCHEMA"
 	case history.Scan: // it may fail part-way, with any error
 		return Documented, s.Status == http.StatusOK || transient
 	case history.List, history.Inquiry, history.Progress, history.Migrate, history.Spoil, history.Stay, history.Creation, history.Deletion, history.Show, history.Mint, history.Revoke, history.Limit, history.Restore:

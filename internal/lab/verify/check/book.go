@@ -63,7 +63,7 @@ func outcomeOf(op *history.Op) outcome {
 		return o
 	}
 	for _, s := range op.Sends {
-		if s.Step != history.Write && s.Step != history.Commit {
+		if s.Step != history.Write && s.Step != history.Commit && s.Step != history.Fixed {
 			continue
 		}
 		if s.OK() {
@@ -132,7 +132,7 @@ func (l *ledger) checkSights(op *history.Op, places []int) {
 				l.fail(Isolated, op, "it began with %+v and ended with %+v", saw, end)
 			}
 			fallthrough
-		case history.Read, history.Copy, history.Begin:
+		case history.Read, history.Copy, history.Begin, history.Queried:
 			before = saw
 			if l.holds(op, saw) {
 				l.spans = append(l.spans, span{op, s.Start, s.End, uint64(saw.Length), uint64(saw.Length)})
@@ -143,7 +143,7 @@ func (l *ledger) checkSights(op *history.Op, places []int) {
 			if saw != before {
 				l.fail(Stable, op, "its fork holds %+v in place of %+v", saw, before)
 			}
-		case history.Write:
+		case history.Write, history.Fixed:
 			for part, saw := range s.Saw {
 				if l.holds(op, saw) && (saw.Length == 0 || l.Marks[saw.Length-1] != op.Mark(part)) {
 					l.fail(Stable, op, "its answer shows length %d, where the book has another mark", saw.Length)

@@ -43,6 +43,7 @@ const (
 	Limited      Promise = "a tenant's limit holds from when it is set"
 	Migrates     Promise = "every tenant takes each migration once, whole, in order and on time"
 	Listed       Promise = "a listing has every lasting tenant, once and in order"
+	Reaches      Promise = "a query or a fix across tenants has each lasting one, once and in order"
 	OnTime       Promise = "a time names the last commit at or before it"
 	Scoped       Promise = "a named token allows only its scopes, until it is revoked"
 	Audited      Promise = "the audit log has each refusal once"
@@ -63,7 +64,7 @@ const (
 var (
 	Safety = []Promise{
 		Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, Serializable, SameAnswer, TXIDRises, TXIDExact, OneWriter, Fenced, OwnData, StaysDeleted, Whole,
-		Documented, Restores, Reborn, Revives, BackedUp, Revokes, Limited, Migrates, Listed, OnTime, Scoped, Audited, UsageRises, Cancels, NoPanic,
+		Documented, Restores, Reborn, Revives, BackedUp, Revokes, Limited, Migrates, Listed, Reaches, OnTime, Scoped, Audited, UsageRises, Cancels, NoPanic,
 	}
 	Timing = []Promise{Answers, Served, NoError, Recovered}
 )

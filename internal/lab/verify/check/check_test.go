@@ -94,6 +94,11 @@ func listed(h *history.History, names ...string) {
 	s.Names, s.Last = names, true
 }
 
+func streamed(h *history.History, names ...string) {
+	listed(h, names...)
+	h.Ops[len(h.Ops)-1].Sends[0].Step = history.Stream
+}
+
 func forkedAtThree(h *history.History, content history.Sight) {
 	add(h, ok(history.Timed, 40, content))
 	h.Ops[len(h.Ops)-1].At = 3 * time.Second
@@ -125,16 +130,34 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 		change func(H)
 		want   []Promise
 	}{
-		"sound":            {func(H) {}, nil},
-		"lost write":       {func(h H) { h.Books[0] = book(4, 12, 13) }, []Promise{Durable, Stable}},
-		"unreadable book":  {func(h H) { h.Books[0].Error = "503" }, []Promise{Durable}},
-		"missing book":     {func(h H) { h.Books = nil }, []Promise{Durable}},
-		"doubled write":    {func(h H) { h.Books[0] = book(4, 12, 13, 16, 4) }, []Promise{Once}},
-		"foreign mark":     {func(h H) { h.Books[0] = book(4, 12, 13, 16, 400) }, []Promise{OwnData}},
-		"foreign read":     {func(h H) { h.Ops[read].Sends[0].Saw[0].Owner = "other" }, []Promise{OwnData}},
-		"damaged read":     {func(h H) { h.Ops[read].Sends[0].Saw[0].Damaged = true }, []Promise{Whole}},
-		"corrupt database": {func(h H) { h.Books[0].Integrity = "page 3 is never used" }, []Promise{Whole}},
-		"stale read":       {func(h H) { h.Ops[read].Sends[0].Saw[0] = sight() }, []Promise{Linearizable}},
+		"sound":                       {func(H) {}, nil},
+		"lost write":                  {func(h H) { h.Books[0] = book(4, 12, 13) }, []Promise{Durable, Stable}},
+		"unreadable book":             {func(h H) { h.Books[0].Error = "503" }, []Promise{Durable}},
+		"missing book":                {func(h H) { h.Books = nil }, []Promise{Durable}},
+		"doubled write":               {func(h H) { h.Books[0] = book(4, 12, 13, 16, 4) }, []Promise{Once}},
+		"foreign mark":                {func(h H) { h.Books[0] = book(4, 12, 13, 16, 400) }, []Promise{OwnData}},
+		"foreign read":                {func(h H) { h.Ops[read].Sends[0].Saw[0].Owner = "other" }, []Promise{OwnData}},
+		"damaged read":                {func(h H) { h.Ops[read].Sends[0].Saw[0].Damaged = true }, []Promise{Whole}},
+		"corrupt database":            {func(h H) { h.Books[0].Integrity = "page 3 is never used" }, []Promise{Whole}},
+		"query":                       {func(h H) { add(h, ok(history.Queried, 3, sight(4))) }, nil},
+		"stale query":                 {func(h H) { add(h, ok(history.Queried, 9, sight(4))) }, []Promise{Linearizable}},
+		"query that misses a tenant":  {func(h H) { streamed(h, "other") }, []Promise{Reaches}},
+		"query that repeats a tenant": {func(h H) { streamed(h, tenant, tenant) }, []Promise{Reaches}},
+		"query that gives up": {func(h H) {
+			s := add(h, ok(history.Queried, 9))
+			s.Across = true
+			refuse(s, 503, "UNAVAILABLE")
+		}, []Promise{Served}},
+		"lost fix": {func(h H) { add(h, ok(history.Fixed, 40)) }, []Promise{Durable}},
+		"doubled fix": {func(h H) {
+			add(h, ok(history.Fixed, 40))
+			h.Books[0] = book(4, 12, 13, 16, 20, 20)
+		}, []Promise{Once}},
+		"dry run that applies": {func(h H) {
+			add(h, ok(history.Queried, 40))
+			h.Books[0] = book(4, 12, 13, 16, 20)
+		}, []Promise{NotApplied}},
+		"stale read": {func(h H) { h.Ops[read].Sends[0].Saw[0] = sight() }, []Promise{Linearizable}},
 		"read of the future": {func(h H) {
 			h.Ops[read].Sends[0].Saw[0] = sight(4, 12, 13, 16)
 		}, []Promise{Linearizable}},

@@ -84,7 +84,7 @@ func newReport(h *history.History) *Report {
 var triedBy = map[Promise]history.Step{
 	Restores: history.Restore, Reborn: history.Creation, Revokes: history.Revoke, Limited: history.Limit,
 	Migrates: history.Schema, Listed: history.List, OnTime: history.Timed, Serializable: history.Slip, BackedUp: history.Unpack,
-	Scoped: history.Grant, Audited: history.Inquiry, UsageRises: history.List, Cancels: history.Cancel,
+	Scoped: history.Grant, Audited: history.Inquiry, UsageRises: history.List, Cancels: history.Cancel, Reaches: history.Stream,
 }
 
 func unjudged(h *history.History) []Promise {

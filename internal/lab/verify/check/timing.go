@@ -85,6 +85,10 @@ func minted(token int, episode []*history.Op) time.Duration {
 // checkSends takes the ops of the op's episode too, if it is in one.
 func (t timing) checkSends(op *history.Op, episode []*history.Op) {
 	for i, s := range op.Sends {
+		if s.Across {
+			t.checkAcross(op, s)
+			continue
+		}
 		took := s.End - s.Start - s.Lingered
 		if s.Step == history.Copy || s.Step == history.BackUp || s.Step == history.Unpack || took <= patience && !single(s) {
 			continue // a copy or a backup spans several requests
@@ -104,6 +108,13 @@ func (t timing) checkSends(op *history.Op, episode []*history.Op) {
 				t.Faults[j].note(s.Step, took)
 			}
 		}
+	}
+}
+
+// checkAcross checks that a query or a fix gives up on no tenant, unless there were several faults at once.
+func (t timing) checkAcross(op *history.Op, s history.Send) {
+	if victim, _, compound := t.excuses(s); s.Step != history.Stream && s.Status > http.StatusOK && !victim && !compound {
+		t.fail(Served, op, "its tenant failed with %s", s.Code)
 	}
 }
 

@@ -80,6 +80,9 @@ const (
 	Progress Step = "progress" // asks how many tenants have taken a migration
 	Scan     Step = "scan"     // reads the book at the start and the end of a long streamed answer
 	List     Step = "list"     // asks for a page of the tenants
+	Stream   Step = "stream"   // sends a query or a fix across tenants, or resumes one
+	Queried  Step = "queried"  // one tenant's part of such a query, or of a dry run; it starts when the query did
+	Fixed    Step = "fixed"    // the like of a fix, which appends the op's mark unless it has before
 
 	Cancel     Step = "cancel"       // cancels the op's transaction, which waits for its client
 	Grant      Step = "grant"        // makes a named token
@@ -114,11 +117,12 @@ type Send struct {
 	Saw     []Sight       `json:"saw,omitempty"`    // after each mark for a Write or Stage
 
 	Shared    bool `json:"shared,omitempty"`    // it went on a shared connection
+	Across    bool `json:"across,omitempty"`    // it is of a query or a fix across tenants, which takes as long as they all do
 	Impatient bool `json:"impatient,omitempty"` // its client hung up, interrupted it or had it refused, unless the answer came at once
 
 	Lingered time.Duration `json:"lingered,omitempty"`  // how long the client left the answer unread
-	Names    []string      `json:"names,omitempty"`     // of a List
-	Last     bool          `json:"last,omitempty"`      // that List has passed the last of the run's lasting tenants
+	Names    []string      `json:"names,omitempty"`     // of a List or a Stream
+	Last     bool          `json:"last,omitempty"`      // it has passed the last of the run's lasting tenants
 	TenantID string        `json:"tenant_id,omitempty"` // in the answer of an administration call
 	Limit    int64         `json:"limit,omitempty"`     // the transaction_bytes in such an answer, or in an error
 	// Migrated is how many migrations the answer says are in place: in its tenant for a Schema, and

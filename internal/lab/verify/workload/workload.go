@@ -108,6 +108,7 @@ func (w *Workload) Start(t Traffic) {
 		for i, home := range workers {
 			w.running.Go(func() { w.client(home, stream(-2-i), watchGap, watching, nil) })
 		}
+		w.running.Go(func() { w.workAcross(stream(-1 << 17)) })
 	}
 }
 
