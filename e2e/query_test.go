@@ -354,6 +354,7 @@ func TestTheQueryCommand(t *testing.T) {
 
 	cli.Fails("exactly one of", "query", sumOfAmounts)
 	cli.Fails("exactly one of", "query --all --prefix a", sumOfAmounts)
+	cli.Fails(`^paddock: BAD_REQUEST.*near "amount": syntax error`, "query --all --write --key typo", "DELETE FROM t; UPDATE t amount = 1")
 	cli.Fails("may only read", "query --all", double)
 	cli.Fails("needs --key", "query --all --write", double)
 	cli.Fails("add --write", "query --all --dry-run", double)

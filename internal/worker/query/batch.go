@@ -60,10 +60,12 @@ func decodeBatch(data []byte) (*batch, error) {
 	return b, cmp.Or(r.Close(), err)
 }
 
-// send has a worker run a batch, and passes on the lines that arrive whole.
-func (f *Fleet) send(ctx context.Context, worker string, b *batch, emit func([]byte) error) error {
+// send has a worker run a batch, and adds the lines that arrive whole to a deal.
+func (f *Fleet) send(ctx context.Context, worker string, b *batch, to *deal) error {
 	if worker == f.Peers.Name() {
-		return f.work(ctx, b, emit)
+		return f.work(ctx, b, func(line []byte) error {
+			return to.add(ctx, len(line), func() ([]byte, error) { return line, nil })
+		})
 	}
 	reply, err := f.Peers.Stream(ctx, worker, peer.Query, b.encode())
 	if err != nil {
@@ -72,15 +74,15 @@ func (f *Fleet) send(ctx context.Context, worker string, b *batch, emit func([]b
 	defer reply.Close()
 	in := bufio.NewReaderSize(reply, 16<<10)
 	for range b.items {
-		var size [4]byte
-		if _, err := io.ReadFull(in, size[:]); err != nil {
+		var size uint32
+		if err := binary.Read(in, binary.LittleEndian, &size); err != nil {
 			return err
 		}
-		line := make([]byte, binary.LittleEndian.Uint32(size[:]))
-		if _, err := io.ReadFull(in, line); err != nil {
-			return err
-		}
-		if err := emit(line); err != nil {
+		if err := to.add(ctx, int(size), func() ([]byte, error) {
+			line := make([]byte, size)
+			_, err := io.ReadFull(in, line)
+			return line, err
+		}); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ package query
 import (
 	"context"
 	"encoding/json"
+	"iter"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +20,7 @@ import (
 	"paddock/internal/base/timing"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
+	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/query/job"
 	"paddock/internal/worker/tenant/cold"
@@ -31,6 +33,15 @@ const maxRuns = 16
 // retries outlast two failovers in a row.
 var retries = backoff.Policy{First: 20 * time.Millisecond, Last: time.Second, Budget: 2 * timing.Promise}
 
+// tries counts the retries' time from the first failure, since a try may itself run or wait for long.
+func tries(ctx context.Context) iter.Seq[int] {
+	return func(yield func(failures int) bool) {
+		if yield(0) && ctx.Err() == nil {
+			retries.Tries(ctx)(func(more int) bool { return yield(1 + more) })
+		}
+	}
+}
+
 // Config is what a Fleet needs.
 type Config struct {
 	Peers   *peer.Transport
@@ -42,6 +53,8 @@ type Config struct {
 	Storage storage.Storage
 	Distant bool // storage takes long to answer, as S3 does
 	Cores   int
+	Memory  int64 // for the results of one query that wait for those before them
+	Engine  *engine.Engine
 
 	Membership func(lease.Head) migrate.Membership
 	Cold       *cold.Reader
@@ -101,12 +114,18 @@ func (f *Fleet) begin(ctx context.Context, q api.Query, j *job.Job) (*Run, error
 	if err != nil {
 		return nil, err
 	}
+	if err := j.CheckSyntax(ctx, f.Engine); err != nil {
+		return nil, err
+	}
 	record, err := f.Records.Refresh(ctx) // so it has every migration that was added before the query began
 	if err == nil {
 		err = f.Unfit()
 	}
 	if err != nil {
 		return nil, api.Errorf(api.Unavailable, "%v", err)
+	}
+	if record.Restoring != "" && !chosen.Named {
+		return nil, api.Errorf(api.Conflict, "a restore of the cluster has not finished, so some tenants would be missed")
 	}
 	if q.Group != "" {
 		group, err := migrate.FindGroup(ctx, f.Records, q.Group)

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"paddock/api"
 	"paddock/internal/base/timing"
@@ -24,8 +23,6 @@ const (
 	maxBatch = 128
 	// A run has so many batches under way for each worker, and in all.
 	batchesPerWorker, maxBatches = 3, 64
-	// heldBytes is how much of a batch's lines may wait here for the batches before it.
-	heldBytes = 512 << 10
 	// reportEvery is how often a client hears how far its query has come, which also shows gateways that it is alive.
 	reportEvery = 500 * time.Millisecond
 	// shunFor is how long a run deals nothing to a worker that has failed it.
@@ -78,17 +75,6 @@ func (r *Run) Stream(ctx context.Context, w io.Writer) error {
 	_, _ = out.Write(last) // Flush has the same error
 	return out.Flush()
 }
-
-// A deal is a batch, and its lines on their way to the client.
-type deal struct {
-	items []item
-	upTo  string      // the last name that was looked at for it
-	lines chan []byte // one for each item, which is empty if that is left out
-	held  *semaphore.Weighted
-	err   error // why there are no more, once lines is closed
-}
-
-func weight(line []byte) int64 { return min(int64(len(line)), heldBytes) }
 
 // list deals out the chosen tenants after a name.
 func (r *Run) list(ctx context.Context, after string, deals chan<- *deal) error {
@@ -150,7 +136,7 @@ func (r *Run) checkNames(ctx context.Context, items []item) error {
 
 // persist tries a call to storage until it succeeds, or another worker had better try.
 func persist[T any](ctx context.Context, f *Fleet, try func(context.Context) (T, error)) (result T, err error) {
-	for range retries.Tries(ctx) {
+	for range tries(ctx) {
 		limited, cancel := context.WithTimeout(ctx, timing.Hold)
 		result, err = try(limited)
 		cancel()
@@ -166,7 +152,7 @@ func (r *Run) dealOut(ctx context.Context, items []item, next string, deals chan
 	size := min(len(items)/len(r.workers())+1, maxBatch)
 	for more := true; more; more = len(items) > 0 {
 		n := min(size, len(items))
-		d := &deal{items: items[:n], lines: make(chan []byte, n), held: semaphore.NewWeighted(heldBytes)}
+		d := newDeal(items[:n])
 		if items = items[n:]; len(items) == 0 {
 			d.upTo = next
 		}
@@ -183,31 +169,25 @@ func (r *Run) dealOut(ctx context.Context, items []item, next string, deals chan
 // see sees a deal through. What one worker leaves undone goes to another.
 func (r *Run) see(ctx context.Context, d *deal) {
 	defer close(d.lines)
-	left := d.items
-	take := func(line []byte) error {
-		err := d.held.Acquire(ctx, weight(line))
-		if err == nil {
-			d.lines <- line
-			left = left[1:]
-		}
-		return err
+	for d.got < len(d.items) && d.err == nil {
+		d.err = r.advance(ctx, d)
 	}
-	for before := 0; len(left) > 0 && len(left) != before; {
-		before = len(left)
-		for range retries.Tries(ctx) {
-			workers := r.workers()
-			worker := workers[r.dealt.Add(1)%uint64(len(workers))]
-			if d.err = r.fleet.send(ctx, worker, &batch{r.terms, left}, take); d.err != nil {
-				r.failed.Store(worker, time.Now())
-			}
-			if len(left) < before {
-				break
-			}
+}
+
+// advance tries one worker after another, until one has given some lines.
+func (r *Run) advance(ctx context.Context, d *deal) (err error) {
+	before := d.got
+	for range tries(ctx) {
+		workers := r.workers()
+		worker := workers[r.dealt.Add(1)%uint64(len(workers))]
+		if err = r.fleet.send(ctx, worker, &batch{r.terms, d.items[before:]}, d); err != nil {
+			r.failed.Store(worker, time.Now())
+		}
+		if d.got > before {
+			return nil
 		}
 	}
-	if len(left) == 0 {
-		d.err = nil
-	}
+	return err
 }
 
 // workers returns at least one.
@@ -223,9 +203,10 @@ func (r *Run) workers() []string {
 }
 
 func (r *Run) collect(ctx context.Context, out *output, d *deal) error {
+	close(d.due)
 	next := 0
 	err := each(ctx, out, d.lines, func(line []byte) error {
-		defer d.held.Release(weight(line))
+		defer d.release(line)
 		r.at.after, next = d.items[next].name, next+1
 		_, err := out.Write(line)
 		return err

@@ -17,12 +17,11 @@ import (
 	"paddock/internal/worker/tenant/cold"
 )
 
-const (
-	// aheadInBatch is how many of a batch's tenants may be under way, or wait for those before them.
-	aheadInBatch = 32
-	// roomAhead is the largest result that such a tenant may hold. A larger one is made again when it can leave at once.
-	roomAhead = 1 << 20
-)
+// aheadInBatch is how many of a batch's tenants may be under way, or wait for those before them.
+const aheadInBatch = 32
+
+// roomAhead returns the largest result that such a tenant may hold. A larger one is made again when it is the next to leave.
+func (f *Fleet) roomAhead() int { return int(f.Memory / (batchesPerWorker * aheadInBatch)) }
 
 // A shift is one worker's work on one batch.
 type shift struct {
@@ -61,7 +60,7 @@ func (f *Fleet) work(ctx context.Context, b *batch, emit func([]byte) error) err
 		out := <-outcomes[i%aheadInBatch]
 		if api.CodeOf(out.err) == job.ErrNeedsRoom.Code {
 			out = s.answer(ctx, it, job.Order{Job: b.Job})
-			s.large.Store(len(out.line) > roomAhead)
+			s.large.Store(len(out.line) > f.roomAhead())
 		}
 		if err := cmp.Or(ctx.Err(), f.Unfit()); err != nil {
 			return err
@@ -91,13 +90,13 @@ func (s *shift) ahead(ctx context.Context, it item) outcome {
 	if s.large.Load() {
 		return outcome{err: job.ErrNeedsRoom}
 	}
-	return s.answer(ctx, it, job.Order{Job: s.Job, Room: roomAhead})
+	return s.answer(ctx, it, job.Order{Job: s.Job, Room: s.roomAhead()})
 }
 
 // answer tries until the tenant has answered, or its time is up.
 func (s *shift) answer(ctx context.Context, it item, order job.Order) (out outcome) {
 	var doubt error
-	for failures := range retries.Tries(ctx) {
+	for failures := range tries(ctx) {
 		if failures > 0 {
 			it.head = lease.Head{}
 		}

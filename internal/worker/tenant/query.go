@@ -29,7 +29,9 @@ func (a *attempt) query(ctx context.Context) (answer call.Answer, err error) {
 	if err := json.Unmarshal(a.Body, &order); err != nil || order.Job == nil {
 		return answer, call.Refuse(api.BadRequest, "the body isn't a query: %v", err)
 	}
-	defer a.t.sleepSoonIfUnused()
+	if !a.t.tenure.Inherited() {
+		defer a.t.sleepSoonIfUnused()
+	}
 	if err := a.migrateFor(ctx, order); err != nil {
 		return answer, err
 	}

@@ -4,9 +4,11 @@ package job
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"io"
 	"regexp"
 	"strings"
 	"sync/atomic"
@@ -14,6 +16,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/sqlscript"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine"
 )
 
 // maxBytes bounds the SQL and its arguments, which travel to each open tenant's writer.
@@ -169,6 +172,27 @@ func shareArgs(statements []Statement, given int) error {
 		return refuse("the SQL has %d parameters, but got %d arguments", most, given)
 	}
 	return nil
+}
+
+var syntaxError = regexp.MustCompile(`syntax error|incomplete input|unrecognized token`)
+
+// CheckSyntax finds a mistake that every tenant would report, before a fix wakes them all for it.
+func (j *Job) CheckSyntax(ctx context.Context, e *engine.Engine) error {
+	var mistake error
+	_, _ = e.Edit(ctx, io.NewSectionReader(bytes.NewReader(nil), 0, 0), func(query func(string) ([][]any, error)) error { // or else the tenants will say
+		for _, s := range j.Statements {
+			sql := s.SQL
+			if s.kind() != sqltext.Explain {
+				sql = "EXPLAIN " + sql
+			}
+			if _, err := query(sql); err != nil && syntaxError.MatchString(err.Error()) {
+				mistake = refuse("in %.60q: %v", s.SQL, err)
+				break
+			}
+		}
+		return nil
+	})
+	return mistake
 }
 
 // digest is stored in tenants, so it must never change.
