@@ -24,6 +24,8 @@ type outside struct {
 	leftAt               time.Duration // by a request, for its silence
 	watchedAt            time.Duration // by a request that might leave it
 	watchedFor           time.Duration // since it was heard, without the time in which the client stood still
+	missedFor            time.Duration // the same, but with none of the time between two looks that were far apart
+	lapsed               bool          // its present silence has been counted
 }
 
 // hearing is what a client notes of all workers together.
@@ -41,7 +43,7 @@ func (t *Table) Heard(node string, now time.Duration) {
 	}
 	p := t.peer(node)
 	p.reach, p.answeredAt, t.heardAt = reachable, now, now
-	p.watchedAt, p.watchedFor = now, 0
+	p.watchedAt, p.watchedFor, p.missedFor, p.lapsed = now, 0, 0, false
 }
 
 // Served notes that the worker has brought an answer from a tenant's writer, which makes up for any failed call.
@@ -71,7 +73,7 @@ func (t *Table) News(node string, now time.Duration) News {
 	defer t.mu.Unlock()
 	p := t.peer(node)
 	return News{
-		Reachable: p.reach == reachable, Ready: !p.unready,
+		Reachable: p.reach == reachable, Ready: !p.unready && !p.lapses.flapping(now),
 		Heard: now - p.answeredAt, Served: now - p.servedAt, Shedding: now - p.sheddingAt, Failed: now - p.failedAt,
 	}
 }
@@ -90,13 +92,24 @@ func (t *Table) Leave(node string, waited, now time.Duration) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.peer(node)
-	if now > p.watchedAt {
-		p.watchedAt, p.watchedFor = now, p.watchedFor+min(now-p.watchedAt, ownStall)
+	if gap := now - p.watchedAt; gap > 0 {
+		p.watchedAt, p.watchedFor = now, p.watchedFor+min(gap, ownStall)
+		if gap <= ownStall {
+			p.missedFor += gap
+		}
 	}
 	// After a stall that they all shared, one worker has to answer first. The others get a moment to follow.
 	silence, limit := p.watchedFor, clientPatience
 	if now-t.heardAt < Lately && now-t.wokeAt >= timing.Heartbeat {
 		silence, limit = now-p.answeredAt, ClientSilence
+		if !p.lapsed && p.missedFor >= lapse && now-t.heardAt < lapse/2 {
+			p.lapsed = true
+			p.lapses.note(now)
+		}
+		// A worker that flaps is heard in between, but a connection that has backed off may miss each of those moments.
+		if p.lapses.flapping(now) {
+			limit = lapse
+		}
 	}
 	if silence < limit {
 		return false

@@ -23,3 +23,29 @@ func TestAClientsOwnPauseIsNotItsWorkersSilence(t *testing.T) {
 		}
 	}
 }
+
+// look has a request that was sent at 0 watch the worker "a" from one time to another, while "b" answers. It says whether it left.
+func look(table *Table, from, to time.Duration) (left bool) {
+	for now := from; now < to; now += 50 * time.Millisecond {
+		table.Heard("b", now)
+		left = table.Leave("a", now, now) || left
+	}
+	return left
+}
+
+func TestAClientLeavesAWorkerThatFlapsAndAvoidsItUntilItIsSteady(t *testing.T) {
+	t.Parallel()
+	table := New("", nil)
+	table.Heard("a", 0)
+	if look(table, 0, time.Second) {
+		t.Error("it left after one short silence")
+	}
+	table.Heard("a", 2*time.Second)
+	if !look(table, 2*time.Second, 3*time.Second) {
+		t.Error("it stayed through a second one")
+	}
+	table.Heard("a", 3*time.Second)
+	if table.News("a", SteadyAfter).Ready || !table.News("a", SteadyAfter+3*time.Second).Ready {
+		t.Error("it doesn't avoid the worker for as long as it should")
+	}
+}

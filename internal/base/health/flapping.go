@@ -29,19 +29,26 @@ type lapses struct {
 	steadyAt time.Duration
 }
 
+func (l *lapses) note(now time.Duration) {
+	for i, began := range l.began {
+		if now-began < flapWithin[i] || l.flapping(now) {
+			l.steadyAt = now + SteadyAfter
+		}
+	}
+	l.began = slices.Insert(l.began[:min(len(l.began), len(flapWithin)-1)], 0, now)
+}
+
+func (l *lapses) flapping(now time.Duration) bool { return now < l.steadyAt }
+
 // noteLapses follows a partner's silence. It is called at each tick.
 func (t *Table) noteLapses(p *partner) {
 	l, now := p.lapses, t.tickAt
 	since := max(p.HeardAt, p.expectedAt)
 	if !p.lapsed && p.HeardAt != longAgo && t.watched(p) && now-since > lapse+2*t.Lag() && now >= t.overloadedUntil && t.heardOthers(p, since) {
-		for i, began := range l.began {
-			if now-began < flapWithin[i] || p.Flapping {
-				l.steadyAt = now + SteadyAfter
-			}
-		}
-		p.lapsed, l.began = true, slices.Insert(l.began[:min(len(l.began), len(flapWithin)-1)], 0, now)
+		p.lapsed = true
+		l.note(now)
 	}
-	if flapping := now < l.steadyAt; flapping != p.Flapping {
+	if flapping := l.flapping(now); flapping != p.Flapping {
 		p.Flapping, t.changed = flapping, true
 	}
 }
