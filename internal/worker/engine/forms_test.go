@@ -168,6 +168,16 @@ func TestSharedStatementsKeepTheirIndexes(t *testing.T) {
 	}
 }
 
+// SQLite reaches a child table through its key, and never looks it up by name.
+func TestASharedDeleteChecksEachTenantsOwnChildren(t *testing.T) {
+	t.Parallel()
+	const parent = `CREATE TABLE parents(id INTEGER PRIMARY KEY); INSERT INTO parents VALUES (1);`
+	e := newEngine(t)
+	childless, other := newTenant(t, e, parent), newTenant(t, e, parent+`CREATE TABLE children(p REFERENCES parents); INSERT INTO children VALUES (1)`)
+	childless.stream().want(`DELETE FROM parents WHERE id = 1`, "")
+	other.stream().want(`DELETE FROM parents WHERE id = 1`, "SQLITE_CONSTRAINT")
+}
+
 // The statements are in the styles of Drizzle and Prisma.
 func TestAnApplicationsStatementsArePreparedOnlyAtFirst(t *testing.T) {
 	t.Parallel()

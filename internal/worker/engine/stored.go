@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -66,9 +65,10 @@ func (s storedSQL) resolve(sql *hrana.SQL) {
 
 // clone returns a copy that outlives the request.
 func (s storedSQL) clone() storedSQL {
-	c := slices.Clone(s)
+	c, all := slices.Clone(s), make([]byte, 0, s.size())
 	for i := range c {
-		c[i].text = bytes.Clone(c[i].text)
+		all = append(all[len(all):], c[i].text...)
+		c[i].text = slices.Clip(all)
 	}
 	return c
 }

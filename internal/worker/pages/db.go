@@ -108,7 +108,7 @@ func (c *Cache) openFiles(ctx context.Context, source Source, files *pagefile.Fi
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", source.Name, err)
 	}
-	db := &DB{cache: c, files: files, current: table{}}
+	db := &DB{cache: c, files: files}
 	db.archive = archive{
 		turn: make(chan struct{}, 1), log: source.Log, lease: source.Lease, renew: source.Renew,
 		manifest: manifest, back: catalog.Back, sections: catalog.Sections, swept: manifest.Oldest.Number,
@@ -122,7 +122,8 @@ func (c *Cache) openFiles(ctx context.Context, source Source, files *pagefile.Fi
 func (db *DB) reset(image *pagefile.Image, txid lease.TXID, time clock.Date) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	db.current, db.dirty = db.freeAll(db.current), nil
+	db.freeAll(&db.current)
+	db.dirty = nil
 	db.state = state{txid: txid, size: image.Size, sum: image.Sum, time: time}
 	db.base, db.cut, db.changed = base{txid, image}, txid, txid
 	db.writer.size, db.writer.draftSize = image.Size, image.Size
@@ -131,12 +132,14 @@ func (db *DB) reset(image *pagefile.Image, txid lease.TXID, time clock.Date) {
 // Close frees the database's memory. Reads and writes that come later fail with [ErrClosed].
 func (db *DB) Close() {
 	db.mu.Lock()
-	held := len(db.current) + len(db.writer.pending) + len(db.writer.draft)
+	held := db.current.count + db.writer.pending.count + db.writer.draft.count
 	db.err = ErrClosed
-	db.current, db.dirty = db.freeAll(db.current), nil
-	db.writer.pending, db.writer.draft = db.freeAll(db.writer.pending), db.freeAll(db.writer.draft)
+	db.freeAll(&db.current)
+	db.dirty = nil
+	db.freeAll(&db.writer.pending)
+	db.freeAll(&db.writer.draft)
 	for _, pin := range db.pins {
-		pin.saved = db.freeAll(pin.saved)
+		db.freeAll(&pin.saved)
 	}
 	db.mu.Unlock()
 	db.files.Close()
@@ -188,7 +191,7 @@ func (db *DB) Advance(txid lease.TXID) {
 
 // install makes v the page's latest version. It is called with db.mu held.
 func (db *DB) install(number uint32, v version) {
-	old, ok := db.current[number]
+	old, ok := db.current.get(number)
 	if old.txid <= db.cut {
 		db.dirty = append(db.dirty, number)
 	}
@@ -196,7 +199,7 @@ func (db *DB) install(number uint32, v version) {
 		v = db.unstage(number, v, &old)
 		db.count(&v, true)
 	}
-	db.current[number] = v
+	db.current.put(number, v)
 	if ok {
 		db.supersede(number, old)
 	}

@@ -66,7 +66,7 @@ func (db *DB) evict(number uint32, f frame, spill *bool) bool {
 	if t == nil {
 		return false
 	}
-	v := t[number]
+	v := t.at(number)
 	if db.stored(v) {
 		db.drop(t, number, v)
 		return true
@@ -86,19 +86,19 @@ func (db *DB) evict(number uint32, f frame, spill *bool) bool {
 	}
 	db.cache.frames.free(f)
 	v.frame = 0
-	t[number] = v
+	t.put(number, v)
 	return true
 }
 
-func (db *DB) holder(number uint32, f frame) table {
-	for _, t := range [...]table{db.current, db.writer.pending, db.writer.draft} {
-		if t[number].frame == f {
+func (db *DB) holder(number uint32, f frame) *table {
+	for _, t := range [...]*table{&db.current, &db.writer.pending, &db.writer.draft} {
+		if t.at(number).frame == f {
 			return t
 		}
 	}
 	for _, pin := range db.pins {
-		if pin.saved[number].frame == f {
-			return pin.saved
+		if pin.saved.at(number).frame == f {
+			return &pin.saved
 		}
 	}
 	return nil

@@ -38,9 +38,9 @@ func (c *Cache) Exhaust() (undo func()) {
 func (db *DB) Versions() int {
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	n := len(db.current) + len(db.writer.pending) + len(db.writer.draft) + len(db.pinned)
+	n := db.current.count + db.writer.pending.count + db.writer.draft.count + len(db.pinned)
 	for _, pin := range db.pins {
-		n += len(pin.saved)
+		n += pin.saved.count
 	}
 	return n
 }

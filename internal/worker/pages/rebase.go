@@ -15,7 +15,7 @@ const lockedPages = 256
 // written is ascending. The caller has the archive's turn, and holds db.mu, which rebase unlocks.
 func (db *DB) rebase(txid lease.TXID, next pagefile.Catalog, written []uint32) {
 	old, oldTXID := pagefile.Catalog{Image: db.base.image, Sections: db.archive.sections}, db.base.txid
-	before, settled, pinned := len(db.current), db.saved, db.pinned
+	before, settled, pinned := db.current.count, db.saved, db.pinned
 	db.base, db.archive.sections, db.pinned = base{txid, next.Image}, next.Sections, nil
 	db.mu.Unlock()
 	db.dropSettled(settled, oldTXID)
@@ -31,9 +31,9 @@ func (db *DB) rebase(txid lease.TXID, next pagefile.Catalog, written []uint32) {
 	db.saved = saved
 	slices.Sort(db.pinned)
 	db.pinned = slices.Compact(db.pinned)
-	freed := max(before-len(db.current), 0)
+	freed := max(before-db.current.count, 0)
 	if before > bigTable && freed > before/2 {
-		db.current = shrunk(db.current)
+		db.current.fit()
 	}
 	db.mu.Unlock()
 	db.files.Retire(old, next)
@@ -45,7 +45,7 @@ func (db *DB) eachVersion(numbers []uint32, fn func(uint32, version)) {
 	for some := range slices.Chunk(numbers, lockedPages) {
 		db.mu.Lock()
 		for _, number := range some {
-			if v, ok := db.current[number]; ok {
+			if v, ok := db.current.get(number); ok {
 				fn(number, v)
 			}
 		}
@@ -62,7 +62,7 @@ const settledAfter = 256
 func (db *DB) dropSettled(numbers []uint32, upTo lease.TXID) {
 	db.eachVersion(numbers, func(number uint32, v version) {
 		if !v.loaded && v.txid <= upTo && db.stored(v) {
-			db.drop(db.current, number, v)
+			db.drop(&db.current, number, v)
 		}
 	})
 }
@@ -75,13 +75,13 @@ func (db *DB) unspill(number uint32, v version) {
 			db.pinned = append(db.pinned, number)
 		}
 	case v.frame == 0:
-		db.drop(db.current, number, v)
+		db.drop(&db.current, number, v)
 	default:
 		db.count(&v, false)
 		if v.spill != 0 {
 			db.cache.spill.free(v.spill)
 		}
 		v.spill = 0
-		db.current[number] = v
+		db.current.put(number, v)
 	}
 }

@@ -255,7 +255,7 @@ func (w *Writer) draftSum(ctx context.Context) (uint64, error) {
 			}
 		}
 		w.db.mu.Lock()
-		sum += pagefile.Term(number, w.draft[number].hash-old)
+		sum += pagefile.Term(number, w.draft.at(number).hash-old)
 		w.db.mu.Unlock()
 	}
 	return sum, nil

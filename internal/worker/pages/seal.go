@@ -19,7 +19,7 @@ type sealed struct {
 func (w *Writer) Large() bool {
 	w.db.mu.Lock()
 	defer w.db.mu.Unlock()
-	return len(w.draft) > MaxChange/PageSize/2
+	return w.draft.count > MaxChange/PageSize/2
 }
 
 // Seal appends the draft to dst as one change, or nothing if there is no draft. A draft too large
@@ -67,7 +67,7 @@ func (w *Writer) list() state {
 	w.db.mu.Lock()
 	defer w.db.mu.Unlock()
 	numbers := w.sealed.numbers[:0]
-	for number := range w.draft {
+	for number := range w.draft.all {
 		numbers = append(numbers, number)
 	}
 	slices.Sort(numbers)
@@ -119,9 +119,9 @@ func (db *DB) sumBelow(ctx context.Context, applied state, count uint32) (uint64
 func (w *Writer) compare(ctx context.Context, number uint32, before state, fn func(old, page *page, oldHash, hash uint64)) error {
 	db, existed := w.db, number < pagefile.Count(before.size)
 	db.mu.Lock()
-	v, old, known := w.draft[number], version{}, true
+	v, old, known := w.draft.at(number), version{}, true
 	if existed {
-		old, known = db.current[number]
+		old, known = db.current.get(number)
 	}
 	if known && db.err == nil && db.resident(old) != nil && db.resident(v) != nil {
 		fn(db.resident(old), db.resident(v), old.hash, v.hash)
@@ -151,10 +151,10 @@ func (w *Writer) compare(ctx context.Context, number uint32, before state, fn fu
 // readDraft reads a page from the draft, or else from applied, and leaves it where it is.
 func (w *Writer) readDraft(ctx context.Context, applied *Snapshot, number uint32, dst *page) error {
 	w.db.mu.Lock()
-	v, ok := w.draft[number]
+	v, ok := w.draft.get(number)
 	if ok && w.db.err == nil {
 		defer w.db.mu.Unlock()
-		return w.db.copyVersion(w.draft, number, v, dst, false)
+		return w.db.copyVersion(&w.draft, number, v, dst, false)
 	}
 	w.db.mu.Unlock()
 	if !ok && w.isCopied(number) {
@@ -217,13 +217,13 @@ func (w *Writer) Apply(txid lease.TXID) {
 	db.mu.Lock()
 	usable := db.err == nil
 	for _, number := range w.copied {
-		if old, ok := db.current[number]; ok {
-			delete(db.current, number)
+		if old, ok := db.current.get(number); ok {
+			db.current.remove(number)
 			db.supersede(number, old)
 		}
 	}
 	w.copied, w.source = nil, nil
-	for number, v := range w.draft {
+	for number, v := range w.draft.all {
 		if v.counted {
 			db.open--
 		}
@@ -233,7 +233,8 @@ func (w *Writer) Apply(txid lease.TXID) {
 			db.free(v)
 		}
 	}
-	w.draft, w.drafted = emptied(w.draft), false
+	w.draft.empty()
+	w.drafted = false
 	w.giveBack()
 	db.state, db.changed = state{txid: txid, size: h.size, sum: h.sum, time: h.time}, txid
 	if h.uploaded && usable { // under the same lock, since only the new image has the copied pages

@@ -56,14 +56,14 @@ func (s *Snapshot) unpin() (pinned []uint32) {
 	}
 	i := slices.Index(db.pins, s)
 	db.pins = slices.Delete(db.pins, i, i+1)
-	for number, v := range s.saved {
+	for number, v := range s.saved.all {
 		if i > 0 {
 			db.pins[i-1].adopt(number, v)
 		} else {
 			db.free(v)
 		}
 	}
-	s.saved, s.released = nil, true
+	s.saved, s.released = table{}, true
 	if !db.hasOldImages() {
 		pinned, db.pinned = db.pinned, nil
 	}
@@ -76,10 +76,7 @@ func (s *Snapshot) adopt(number uint32, v version) {
 		s.db.free(v)
 		return
 	}
-	if s.saved == nil {
-		s.saved = table{}
-	}
-	s.db.set(s.saved, number, v)
+	s.db.set(&s.saved, number, v)
 }
 
 // TXID returns the last txid that the snapshot reflects.
@@ -97,7 +94,28 @@ func (s *Snapshot) Current() bool {
 
 // ReadAt reads as [io.ReaderAt] does.
 func (s *Snapshot) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) {
+	if len(p) < PageSize && s.peek(p, offset) {
+		return len(p), nil
+	}
 	return readAt(p, offset, s.state.size, func(number uint32, dst *page) error { return s.read(ctx, number, dst, true) })
+}
+
+// peek is like [Writer.peek].
+func (s *Snapshot) peek(p []byte, offset int64) bool {
+	if !inOnePage(p, offset, s.state.size) {
+		return false
+	}
+	s.db.mu.Lock()
+	defer s.db.mu.Unlock()
+	_, v, _ := s.find(uint32(offset / PageSize)) // after an error it has no frame
+	if v.frame != 0 {
+		copy(p, s.db.resident(v)[offset%PageSize:])
+	}
+	return v.frame != 0
+}
+
+func inOnePage(p []byte, offset, size int64) bool {
+	return offset >= 0 && offset+int64(len(p)) <= min(size, (offset/PageSize+1)*PageSize)
 }
 
 // PageHash returns the checksum of a page, without reading the page.
@@ -113,7 +131,7 @@ func (s *Snapshot) PageHash(ctx context.Context, number uint32) (uint64, error) 
 
 // find returns the version that the snapshot sees, and its table. The table is nil if the page is
 // to be read from the snapshot's image. It is called with db.mu held.
-func (s *Snapshot) find(number uint32) (table, version, error) {
+func (s *Snapshot) find(number uint32) (*table, version, error) {
 	db := s.db
 	if db.err != nil {
 		return nil, version{}, db.err
@@ -121,12 +139,12 @@ func (s *Snapshot) find(number uint32) (table, version, error) {
 	if s.released {
 		return nil, version{}, ErrClosed
 	}
-	if v, ok := db.current[number]; ok && v.txid <= s.state.txid {
-		return db.current, v, nil
+	if v, ok := db.current.get(number); ok && v.txid <= s.state.txid {
+		return &db.current, v, nil
 	}
 	for _, pin := range db.pins[slices.Index(db.pins, s):] {
-		if v, ok := pin.saved[number]; ok && v.txid <= s.state.txid {
-			return pin.saved, v, nil
+		if v, ok := pin.saved.get(number); ok && v.txid <= s.state.txid {
+			return &pin.saved, v, nil
 		}
 	}
 	return nil, version{}, nil
@@ -167,7 +185,7 @@ func (s *Snapshot) load(ctx context.Context, number uint32, dst *page, keep bool
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	// With no version in current, the page hasn't changed since the base. It may have since an older image.
-	if _, ok := db.current[number]; ok || s.base != db.base || db.err != nil || s.released {
+	if _, ok := db.current.get(number); ok || s.base != db.base || db.err != nil || s.released {
 		return nil
 	}
 	var since lease.TXID
@@ -176,7 +194,7 @@ func (s *Snapshot) load(ctx context.Context, number uint32, dst *page, keep bool
 	}
 	if v, err := db.newVersion(number, since, hash, dst); err == nil {
 		v.loaded = true
-		db.current[number] = v
+		db.current.put(number, v)
 	}
 	return nil
 }

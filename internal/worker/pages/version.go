@@ -1,7 +1,6 @@
 package pages
 
 import (
-	"maps"
 	"math"
 
 	"paddock/internal/base/lease"
@@ -17,13 +16,13 @@ type version struct {
 
 	counted bool // as unsaved
 	loaded  bool // from an image, so whoever sees it also has it in their own
+
+	slot   uint8 // these two are the table's
+	number uint32
 }
 
 // unapplied is the txid of the writer's versions.
 const unapplied = lease.TXID(math.MaxUint64)
-
-// A table holds versions by page number. The lock of its DB guards it, and their frames.
-type table map[uint32]version
 
 // The methods in this file are called with db.mu held.
 
@@ -60,7 +59,7 @@ func (db *DB) resident(v version) *page {
 
 // copyVersion fills dst from the version that t has for a page. If that is on the disk and keep is
 // set, it comes back into memory.
-func (db *DB) copyVersion(t table, number uint32, v version, dst *page, keep bool) error {
+func (db *DB) copyVersion(t *table, number uint32, v version, dst *page, keep bool) error {
 	if p := db.resident(v); p != nil {
 		*dst = *p
 		return nil
@@ -72,7 +71,7 @@ func (db *DB) copyVersion(t table, number uint32, v version, dst *page, keep boo
 	if keep {
 		if back, err := db.newVersion(number, v.txid, v.hash, dst); err == nil {
 			back.spill, back.counted = v.spill, v.counted
-			t[number] = back
+			t.put(number, back)
 		}
 	}
 	return nil
@@ -88,29 +87,19 @@ func (db *DB) free(v version) {
 	}
 }
 
-func (db *DB) set(t table, number uint32, v version) {
-	db.free(t[number])
-	t[number] = v
+func (db *DB) set(t *table, number uint32, v version) {
+	db.free(t.at(number))
+	t.put(number, v)
 }
 
 // bigTable is the size beyond which a table's memory is worth giving back.
 const bigTable = 256
 
-// emptied returns t with no entries. Their versions must have been freed or moved. A map never
-// shrinks, and walking it costs by its room, so a large one is replaced.
-func emptied(t table) table {
-	if len(t) > stagedPages {
-		return table{}
-	}
-	clear(t)
-	return t
-}
-
-func (db *DB) freeAll(t table) table {
-	for _, v := range t {
+func (db *DB) freeAll(t *table) {
+	for _, v := range t.all {
 		db.free(v)
 	}
-	return emptied(t)
+	t.empty()
 }
 
 // stored says whether every reader that may see the version can find it in its own image.
@@ -133,14 +122,7 @@ func (db *DB) stored(v version) bool {
 func (db *DB) hasOldImages() bool { return len(db.pins) > 0 && db.pins[0].base.txid < db.base.txid }
 
 // drop frees a stored version.
-func (db *DB) drop(t table, number uint32, v version) {
+func (db *DB) drop(t *table, number uint32, v version) {
 	db.free(v)
-	delete(t, number)
-}
-
-// shrunk returns a copy of t that has no more room than it needs.
-func shrunk(t table) table {
-	small := make(table, len(t))
-	maps.Copy(small, t)
-	return small
+	t.remove(number)
 }

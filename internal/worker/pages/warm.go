@@ -28,7 +28,7 @@ func (db *DB) HotPages(earlier []byte) []byte {
 	db.mu.Lock()
 	numbers := slices.Concat(db.dirty, listed, db.saved)
 	numbers = numbers[:min(len(numbers), maxHotPages)]
-	for number := range db.current {
+	for number := range db.current.all {
 		if len(numbers) == maxHotPages {
 			break
 		}

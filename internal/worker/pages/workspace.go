@@ -18,7 +18,7 @@ type workspace struct {
 }
 
 var workspaces = sync.Pool{New: func() any {
-	return &workspace{pages: new([stagedPages]page), pending: table{}, draft: table{}}
+	return &workspace{pages: new([stagedPages]page)}
 }}
 
 func (v version) staged() bool { return v.frame != 0 && v.frame <= stagedPages }
@@ -35,10 +35,10 @@ func (w *Writer) borrow() {
 
 // giveBack returns the workspace, if the layers are empty.
 func (w *Writer) giveBack() {
-	if w.work != nil && len(w.pending)+len(w.draft) == 0 {
+	if w.work != nil && w.pending.count+w.draft.count == 0 {
 		w.work.pending, w.work.draft, w.work.staged = w.pending, w.draft, 0
 		workspaces.Put(w.work)
-		w.work, w.pending, w.draft = nil, nil, nil
+		w.work, w.pending, w.draft = nil, table{}, table{}
 	}
 }
 
@@ -46,14 +46,14 @@ func (w *Writer) giveBack() {
 // won't if the arena may have no room for the page later, since Apply can't refuse.
 func (w *Writer) stage(number uint32, hash uint64, p *page) bool {
 	f := w.work.staged + 1
-	if earlier := w.pending[number]; earlier.staged() {
+	if earlier := w.pending.at(number); earlier.staged() {
 		f = earlier.frame
 	}
 	if f > stagedPages || hash == 0 || w.db.cache.frames.strained() {
 		return false
 	}
 	w.work.pages[f-1], w.work.staged = *p, max(w.work.staged, f)
-	w.db.set(w.pending, number, version{txid: unapplied, hash: hash, frame: f})
+	w.db.set(&w.pending, number, version{txid: unapplied, hash: hash, frame: f})
 	return true
 }
 

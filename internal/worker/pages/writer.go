@@ -17,7 +17,7 @@ import (
 type Writer struct {
 	db *DB
 
-	// Guarded by db.mu, since eviction reaches the tables. All are nil between requests.
+	// Guarded by db.mu, since eviction reaches the tables. All are zero between requests.
 	pending, draft table
 	work           *workspace
 
@@ -46,7 +46,7 @@ func (w *Writer) Size() int64 { return w.size }
 func (w *Writer) PendingBytes() int64 {
 	w.db.mu.Lock()
 	defer w.db.mu.Unlock()
-	return int64(len(w.pending)) * PageSize
+	return int64(w.pending.count) * PageSize
 }
 
 // Drafted says whether anything was committed that hasn't been applied or discarded.
@@ -63,7 +63,7 @@ func (w *Writer) ReadAt(ctx context.Context, p []byte, offset int64) (int, error
 // peek serves a read that lies within one page, if that is in memory. Each transaction starts with
 // two of the file's header, for which the whole page needn't be copied.
 func (w *Writer) peek(p []byte, offset int64) bool {
-	if offset < 0 || offset+int64(len(p)) > min(w.size, (offset/PageSize+1)*PageSize) {
+	if !inOnePage(p, offset, w.size) {
 		return false
 	}
 	w.db.mu.Lock()
@@ -98,15 +98,15 @@ func (w *Writer) read(ctx context.Context, number uint32, dst *page) error {
 }
 
 // find is called with db.mu held.
-func (w *Writer) find(number uint32) (table, version) {
-	if v, ok := w.pending[number]; ok {
-		return w.pending, v
+func (w *Writer) find(number uint32) (*table, version) {
+	if v, ok := w.pending.get(number); ok {
+		return &w.pending, v
 	}
-	if v, ok := w.draft[number]; ok {
-		return w.draft, v
+	if v, ok := w.draft.get(number); ok {
+		return &w.draft, v
 	}
-	if v, ok := w.db.current[number]; ok && !w.isCopied(number) {
-		return w.db.current, v
+	if v, ok := w.db.current.get(number); ok && !w.isCopied(number) {
+		return &w.db.current, v
 	}
 	return nil, version{}
 }
@@ -125,14 +125,14 @@ func (w *Writer) WriteAt(ctx context.Context, p []byte, offset int64) error {
 	if len(p) > 0 && end > w.size {
 		w.grow(end)
 	}
-	for len(p) > 0 {
+	for first := true; len(p) > 0; first = false {
 		number, within := uint32(offset/PageSize), int(offset%PageSize)
 		n := min(PageSize-within, len(p))
 		var err error
-		if n == PageSize {
-			err = w.put(number, (*page)(p))
-		} else {
+		if n < PageSize {
 			err = w.patch(ctx, number, within, p[:n])
+		} else if first || !w.has(number, (*page)(p)) { // most of a large page of SQLite's stays as it was
+			err = w.put(number, (*page)(p))
 		}
 		if err != nil {
 			return err
@@ -140,6 +140,14 @@ func (w *Writer) WriteAt(ctx context.Context, p []byte, offset int64) error {
 		p, offset = p[n:], offset+int64(n)
 	}
 	return nil
+}
+
+// has says whether a page is in memory with this content already.
+func (w *Writer) has(number uint32, p *page) bool {
+	w.db.mu.Lock()
+	defer w.db.mu.Unlock()
+	_, v := w.find(number)
+	return v.frame != 0 && w.db.err == nil && *w.db.resident(v) == *p
 }
 
 // Copy makes a page of the pending layer equal to a snapshot's. Once there are many it only notes where the page is, so
@@ -161,7 +169,7 @@ func (w *Writer) Copy(ctx context.Context, from *Snapshot, number uint32) error 
 	defer w.db.mu.Unlock()
 	if w.db.err == nil {
 		w.copied, w.source = append(w.copied, number), from
-		w.db.drop(w.pending, number, w.pending[number])
+		w.db.drop(&w.pending, number, w.pending.at(number))
 	}
 	return w.db.err
 }
@@ -177,7 +185,7 @@ func (w *Writer) Truncate(ctx context.Context, size int64) error {
 	}
 	w.size, w.shrank = size, true
 	w.db.mu.Lock()
-	w.dropBeyondEnd(w.pending)
+	w.dropBeyondEnd(&w.pending)
 	w.db.mu.Unlock()
 	if within := int(size % PageSize); within > 0 {
 		return w.patch(ctx, uint32(size/PageSize), within, zeroPage[within:])
@@ -186,11 +194,11 @@ func (w *Writer) Truncate(ctx context.Context, size int64) error {
 }
 
 // dropBeyondEnd is called with db.mu held.
-func (w *Writer) dropBeyondEnd(t table) {
-	for number, v := range t {
+func (w *Writer) dropBeyondEnd(t *table) {
+	for number, v := range t.all {
 		if number >= pagefile.Count(w.size) {
 			w.db.free(v)
-			delete(t, number)
+			t.remove(number)
 		}
 	}
 }
@@ -200,7 +208,7 @@ func (w *Writer) grow(size int64) {
 	defer w.db.mu.Unlock()
 	w.borrow()
 	for number := pagefile.Count(w.size); number < pagefile.Count(size); number++ {
-		w.pending[number] = version{txid: unapplied}
+		w.pending.put(number, version{txid: unapplied})
 	}
 	w.size = size
 }
@@ -224,7 +232,7 @@ func (w *Writer) put(number uint32, p *page) error {
 		return db.err
 	}
 	if !w.replaying {
-		if err := db.admit(1); err != nil && !w.pending[number].counted {
+		if err := db.admit(1); err != nil && !w.pending.at(number).counted {
 			return err
 		}
 	}
@@ -235,7 +243,7 @@ func (w *Writer) put(number uint32, p *page) error {
 	v, err := db.newVersion(number, unapplied, hash, p)
 	if err == nil {
 		db.count(&v, v.frame != 0)
-		db.set(w.pending, number, v)
+		db.set(&w.pending, number, v)
 	}
 	return err
 }
@@ -245,24 +253,26 @@ func (w *Writer) put(number uint32, p *page) error {
 func (w *Writer) Commit() {
 	w.db.mu.Lock()
 	defer w.db.mu.Unlock()
-	w.drafted = w.drafted || len(w.pending)+len(w.copied) > 0 || w.size != w.draftSize || w.db.err != nil
+	w.drafted = w.drafted || w.pending.count+len(w.copied) > 0 || w.size != w.draftSize || w.db.err != nil
 	if w.shrank {
-		w.dropBeyondEnd(w.draft)
+		w.dropBeyondEnd(&w.draft)
 	}
-	if len(w.draft) == 0 {
+	if w.draft.count == 0 {
 		w.draft, w.pending = w.pending, w.draft
 	}
-	for number, v := range w.pending {
-		w.db.set(w.draft, number, v)
+	for number, v := range w.pending.all {
+		w.db.set(&w.draft, number, v)
 	}
-	w.pending, w.draftSize, w.shrank = emptied(w.pending), w.size, false
+	w.pending.empty()
+	w.draftSize, w.shrank = w.size, false
 }
 
 // Rollback drops the pending layer.
 func (w *Writer) Rollback() {
 	w.db.mu.Lock()
-	held := len(w.pending)
-	w.pending, w.size, w.shrank = w.db.freeAll(w.pending), w.draftSize, false
+	held := w.pending.count
+	w.db.freeAll(&w.pending)
+	w.size, w.shrank = w.draftSize, false
 	if !w.drafted {
 		w.copied, w.source = nil, nil
 	}
@@ -276,8 +286,9 @@ func (w *Writer) Rollback() {
 // Discard drops the draft, sealed or not, and the pending layer with it.
 func (w *Writer) Discard() {
 	w.db.mu.Lock()
-	held := len(w.draft)
-	w.draft, w.draftSize, w.drafted = w.db.freeAll(w.draft), w.db.state.size, false
+	held := w.draft.count
+	w.db.freeAll(&w.draft)
+	w.draftSize, w.drafted = w.db.state.size, false
 	w.db.mu.Unlock()
 	w.Rollback()
 	w.unseal()

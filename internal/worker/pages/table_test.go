@@ -1,0 +1,41 @@
+package pages
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestATableBehavesLikeAMap(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, pages := range []uint32{3, 20, 700} {
+		var got table
+		want, stride := map[uint32]uint64{}, uint32(1)
+		for step := range 30_000 {
+			switch number, hash := random.Uint32N(pages)*stride, random.Uint64(); {
+			case step%5000 == 0:
+				got.empty()
+				clear(want)
+				stride = 1 << random.IntN(20)
+			case random.IntN(4) < 1+step/1000%3:
+				got.remove(number)
+				delete(want, number)
+			default:
+				got.put(number, version{hash: hash})
+				want[number] = hash
+			}
+			if number := random.Uint32N(pages) * stride; got.at(number).hash != want[number] || got.count != len(want) {
+				t.Fatalf("step %d: page %d is %+v, among %d", step, number, got.at(number), got.count)
+			}
+		}
+		listed := map[uint32]uint64{}
+		for number, v := range got.all {
+			listed[number] = v.hash
+			got.remove(number)
+		}
+		if !maps.Equal(listed, want) {
+			t.Fatalf("%d pages were listed, of %d", len(listed), len(want))
+		}
+	}
+}
