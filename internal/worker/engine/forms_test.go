@@ -212,6 +212,25 @@ func TestAnApplicationsStatementsArePreparedOnlyAtFirst(t *testing.T) {
 	equal(t, e.Prepares()-before, 0)
 }
 
+func TestTenantsWithNothingInCommonKeepTheirStatements(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	var tenants []*tenant
+	for i := range 30 {
+		tenants = append(tenants, newTenant(t, e, ownTable(i)))
+	}
+	var before int64
+	for range 4 {
+		before = e.Prepares()
+		for column := range 50 { // so there are more statements than one connection holds
+			for i, tn := range tenants {
+				tn.stream().want(fmt.Sprintf(`SELECT a AS a%d FROM own%d`, column, i), "")
+			}
+		}
+	}
+	equal(t, e.Prepares()-before, 0)
+}
+
 var wireFloat = regexp.MustCompile(`float:[^,;]*`)
 
 // plainFloats spells a result's floats as SQLite does.

@@ -23,6 +23,7 @@ type stmtCache struct {
 	count    int
 	bytes    int64
 	maxBytes int64
+	crowded  bool // it has had to make room
 	uses     uint64
 }
 
@@ -76,7 +77,9 @@ func (c *Conn) cache(sql []byte, s *stmt) {
 	if sqltext.HasValues(sql, c.indexed()) {
 		key.owner = c.on.Owner
 	}
-	sc.admit(s)
+	if sc.admit(s); sc.crowded {
+		c.schema.edition.charge(missDebt)
+	}
 	t := sc.texts[key]
 	if t == nil {
 		t = &text{textKey: key, sum: xxh3.Hash(sql), shared: map[footing]*stmt{}}
@@ -132,6 +135,7 @@ func (sc *stmtCache) touch(s *stmt) {
 func (sc *stmtCache) admit(s *stmt) {
 	if sc.count >= maxCachedStatements || sc.bytes > sc.maxBytes {
 		all := sc.all()
+		sc.crowded = true
 		slices.SortFunc(all, func(a, b *stmt) int { return cmp.Compare(a.lastUse, b.lastUse) })
 		for i := 0; i < len(all)-1 && (i <= len(all)/4 || sc.bytes > sc.maxBytes); i++ {
 			sc.remove(all[i])
@@ -195,6 +199,7 @@ func (sc *stmtCache) clearOwn() {
 }
 
 func (sc *stmtCache) clear() {
+	sc.crowded = false
 	for _, s := range sc.all() {
 		sc.remove(s)
 	}

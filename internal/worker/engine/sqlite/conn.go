@@ -111,6 +111,7 @@ type Conn struct {
 
 	idle      *list.Element // the rest belongs to the pool
 	idleAs    class
+	group     uint64
 	idleSince time.Time
 	idleBytes int64
 }

@@ -2,6 +2,7 @@ package sqlite
 
 import (
 	"container/list"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -67,26 +68,20 @@ func (p *Pool) Prepares() int64 { return p.prepares.Load() }
 func (p *Pool) Get(on Binding, schema *Schema) (_ *Conn, err error) {
 	near, _ := p.nearby.Get().(*Conn)
 	p.mu.Lock()
-	var c *Conn
-	if p.particular > 0 {
-		c = p.choose(schema.ownClass(), &on, near)
-	}
-	if c == nil && schema.catalog != nil {
-		c = p.choose(schema.anyClass(), &on, near)
-	}
+	room := min(max(p.maxBytes/128, minStatementBytes), maxStatementBytes)
+	c, group := p.find(schema, &on, near, room)
 	if c != nil {
 		p.stats.Reused++
 		p.remove(c)
 	} else {
 		p.stats.Opened++
 	}
-	room := min(max(p.maxBytes/128, minStatementBytes), maxStatementBytes)
 	p.mu.Unlock()
 	if c == nil {
 		c, err = p.open(on, schema)
 	}
 	if err == nil {
-		c.stmts.maxBytes = room
+		c.stmts.maxBytes, c.group = room, group
 		c.inherit()
 	}
 	return c, err
@@ -112,6 +107,24 @@ func (p *Pool) OpenAlone(on Binding) (*Conn, error) {
 
 // latest is how many of the connections that were last put back are worth looking through.
 const latest = 8
+
+// find returns an idle connection for a schema, or nil, and the group that the connection belongs to.
+func (p *Pool) find(schema *Schema, on *Binding, near *Conn, room int64) (c *Conn, group uint64) {
+	if p.particular > 0 {
+		c = p.choose(schema.ownClass(), on, near)
+	}
+	if c != nil || schema.catalog == nil {
+		return c, 0
+	}
+	if of := schema.anyClass(); schema.edition.apart() {
+		groups := uint64(1) << bits.Len64(uint64(p.maxBytes/room/4)) // a power of two, so that few editions move when the pool is resized
+		of.group = 1 + schema.edition.Serial%groups
+		if c = p.choose(of, on, near); c != nil || p.stats.IdleBytes < p.maxBytes/8*7 {
+			return c, of.group
+		}
+	}
+	return p.choose(schema.anyClass(), on, near), 0
+}
 
 // choose returns one of a class's connections, or nil. Preferring the latest keeps few in use, with all the statements.
 func (p *Pool) choose(of class, on *Binding, near *Conn) *Conn {
@@ -157,16 +170,19 @@ func (p *Pool) remove(c *Conn) {
 // Put takes back a detached connection, and rolls back its transaction.
 func (p *Pool) Put(c *Conn) {
 	if !c.scrub() {
+		c.chargeLoss()
 		c.Close()
 		return
 	}
 	c.idleAs, c.idleSince, c.idleBytes = c.class(), time.Now(), c.Memory()+connGoBytes
 	p.mu.Lock()
-	c.idle = p.byAge.PushBack(c)
-	p.byClass[c.idleAs] = append(p.byClass[c.idleAs], c)
 	if c.idleAs.only != (fingerprint{}) {
 		p.particular++
+	} else {
+		c.idleAs.group = c.group
 	}
+	c.idle = p.byAge.PushBack(c)
+	p.byClass[c.idleAs] = append(p.byClass[c.idleAs], c)
 	p.stats.Idle++
 	p.stats.IdleBytes += c.idleBytes
 	full := p.full()

@@ -10,10 +10,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
-	"unique"
-	"weak"
 
-	"paddock/internal/base/hint"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/sqlitefile"
@@ -28,6 +25,7 @@ type Schema struct {
 	stale   bool // see Stale
 
 	catalog    *core.Catalog // nil if only SQLite can read it; then no other Schema has this sum
+	edition    *edition      // the catalog's
 	choices    *choices
 	statistics *statistics // nil if it has none
 }
@@ -112,31 +110,14 @@ func ReadSchema(ctx context.Context, pages Pages) (*Schema, error) {
 		sum.Write(wire.Fixed(nil, readings.Add(1)))
 	}
 	if sum.Sum(s.sum[:0]); s.catalog != nil {
-		s.catalog.Edition = editionOf(s.sum, rows)
+		s.edition = editionOf(s.sum, rows)
+		s.catalog.Edition = s.edition.Edition
 	}
 	s.stale = binary.BigEndian.Uint32(h[core.StampAt:]) != core.Stamp && s.hasFragileIndexes()
 	return s, file.err
 }
 
-var (
-	readings atomic.Uint64
-	editions = hint.New[fingerprint, weak.Pointer[core.Edition]](1 << 14)
-)
-
-// editionOf returns the edition with these rows, which other databases may have already.
-func editionOf(sum fingerprint, rows []record) *core.Edition {
-	known, _ := editions.Get(sum)
-	if e := known.Value(); e != nil {
-		return e
-	}
-	objects := make([]unique.Handle[core.Object], len(rows))
-	for i, row := range rows {
-		objects[i] = core.NewObject(row[kindColumn], row[nameColumn], row[tableColumn], row[sqlColumn])
-	}
-	e := core.NewEdition(objects)
-	editions.Put(sum, weak.Make(e))
-	return e
-}
+var readings atomic.Uint64
 
 const utf8 = 1 // as a layout's encoding
 

@@ -82,6 +82,7 @@ func (c *Conn) applySettings() error {
 				return err
 			}
 			c.settings ^= bit
+			c.chargeLoss()
 			c.stmts.clear()
 		}
 	}

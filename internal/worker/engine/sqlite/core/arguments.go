@@ -183,18 +183,10 @@ func (m *machine) argumentIfEqual(literal, bound, param int32) int32 {
 	return m._sqlite3VdbeGetBoundValue(bound, param)
 }
 
-func (m *machine) copyValue(at int32) hrana.Value {
-	switch m.Xsqlite3_value_type(at) {
-	case integerType:
-		return hrana.Value{Type: hrana.Integer, Int: m.Xsqlite3_value_int64(at)}
-	case floatType:
-		return hrana.Value{Type: hrana.Float, Float: m.Xsqlite3_value_double(at)}
-	case textType:
-		return hrana.Value{Type: hrana.Text, Bytes: bytes.Clone(m.bytes(m.Xsqlite3_value_text(at), m.Xsqlite3_value_bytes(at)))}
-	case blobType:
-		return hrana.Value{Type: hrana.Blob, Bytes: bytes.Clone(m.bytes(m.Xsqlite3_value_blob(at), m.Xsqlite3_value_bytes(at)))}
-	}
-	return hrana.Value{}
+func (m *machine) copyValue(at int32) (v hrana.Value) {
+	m.readValue(at, &v)
+	v.Bytes = bytes.Clone(v.Bytes)
+	return v
 }
 
 func (m *machine) valueForSamples(parse, expr, affinity, room, out int32) int32 {

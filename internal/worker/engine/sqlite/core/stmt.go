@@ -122,25 +122,30 @@ const (
 func (s *Stmt) ReadRow(values []hrana.Value) {
 	m := s.m
 	for i := range values {
-		switch v, column := &values[i], int32(i); m.Xsqlite3_column_type(s.at, column) {
-		case integerType:
-			*v = hrana.Value{Type: hrana.Integer, Int: m.Xsqlite3_column_int64(s.at, column)}
-		case floatType:
-			*v = hrana.Value{Type: hrana.Float, Float: m.Xsqlite3_column_double(s.at, column)}
-		case textType:
-			*v = hrana.Value{Type: hrana.Text, Bytes: s.columnBytes(column, m.Xsqlite3_column_text(s.at, column))}
-		case blobType:
-			*v = hrana.Value{Type: hrana.Blob, Bytes: s.columnBytes(column, m.Xsqlite3_column_blob(s.at, column))}
-		default:
-			*v = hrana.Value{}
-		}
+		m.readValue(m._columnMem(s.at, int32(i)), &values[i])
 	}
 }
 
-func (s *Stmt) columnBytes(column, at int32) []byte {
-	m := s.m
-	if at == 0 && m.Xsqlite3_errcode(m.db) == NoMemory {
-		panic(ErrNoMemory)
+// readValue copies one of SQLite's, but for its bytes.
+func (m *machine) readValue(at int32, v *hrana.Value) {
+	switch m.Xsqlite3_value_type(at) {
+	case integerType:
+		*v = hrana.Value{Type: hrana.Integer, Int: m.Xsqlite3_value_int64(at)}
+	case floatType:
+		*v = hrana.Value{Type: hrana.Float, Float: m.Xsqlite3_value_double(at)}
+	case textType:
+		text := m.Xsqlite3_value_text(at)
+		if text == 0 {
+			panic(ErrNoMemory)
+		}
+		*v = hrana.Value{Type: hrana.Text, Bytes: m.bytes(text, m.Xsqlite3_value_bytes(at))}
+	case blobType:
+		size, blob := m.Xsqlite3_value_bytes(at), m.Xsqlite3_value_blob(at)
+		if blob == 0 && size > 0 {
+			panic(ErrNoMemory)
+		}
+		*v = hrana.Value{Type: hrana.Blob, Bytes: m.bytes(blob, size)}
+	default:
+		*v = hrana.Value{}
 	}
-	return m.bytes(at, m.Xsqlite3_column_bytes(s.at, column))
 }
