@@ -53,6 +53,8 @@ var (
 	started atomic.Pointer[loop]
 	process = sync.OnceValue(func() *loop {
 		l := &loop{poller: newPoller(), called: true}
+		l.mu.Lock() // the watchdog barks once as it starts
+		defer l.mu.Unlock()
 		l.watchdog = newWatchdog(l.bark)
 		started.Store(l)
 		go l.run(make(chan struct{}, 1))

@@ -105,7 +105,8 @@ func (t *Transport) begin(ctx context.Context, room []byte, to string, k Kind, p
 	conn.calls[c.id] = c
 	h.call = c.id
 	conn.hold(h, parts)
-	conn.unlockAndPush()
+	conn.flush()
+	conn.mu.Unlock()
 	return c, nil
 }
 

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/level"
+	"paddock/internal/base/loop"
 )
 
 const (
@@ -18,6 +18,8 @@ const (
 	queueLimit = 32 << 20
 	// Unhurried messages wait for company only until they make this much.
 	maxHeld = 16 << 10
+	// longTransfer is how many bytes would hold up the loop for too long.
+	longTransfer = 128 << 10
 )
 
 // A conn is one connection. It queues messages from the moment that its dial starts.
@@ -27,12 +29,11 @@ type conn struct {
 	opened      chan struct{} // closed once the handshake has succeeded
 	late        chan struct{} // closed if its dial takes long
 	closed      chan struct{}
-	wake        chan struct{} // tells the writer that the queue is due
+	writer      *loop.Task
 	activity    activity
 	sendingBody chan struct{} // full while a large body is sent
 	padDue      time.Duration // by [Transport.BeatInDoubt]
 	counted     Traffic       // by [Transport.Traffic]
-	writing     sync.Mutex    // held from taking the queue until it is written
 
 	mu        sync.Mutex
 	cause     error         // why it closed
@@ -44,27 +45,30 @@ type conn struct {
 	beatDue   time.Duration // if not 0, when the heartbeat in the queue is to go alone
 	toldLevel level.Level
 	twinning
-	pushing
 	lastCall uint32
 	calls    map[uint32]*call    // ours, awaiting replies
 	requests map[uint32]*Request // the peer's, being handled
 }
 
 func newConn(l *link) *conn {
-	return &conn{
+	c := &conn{
 		link:        l,
 		opened:      make(chan struct{}),
 		late:        make(chan struct{}),
 		closed:      make(chan struct{}),
-		wake:        make(chan struct{}, 1),
 		sendingBody: make(chan struct{}, 1),
 		calls:       map[uint32]*call{},
 		requests:    map[uint32]*Request{},
 	}
+	c.writer = loop.NewTask(c.writeQueue)
+	return c
 }
 
 // open starts the connection on a finished handshake, or closes the channel.
 func (c *conn) open(ch channel) error {
+	if err := ch.socket.joinLoop(c.writer.Soon); err != nil {
+		return err
+	}
 	c.channel = ch
 	outdated, err := c.link.t.track(c)
 	if errors.Is(err, errSuperseded) {
@@ -77,8 +81,8 @@ func (c *conn) open(ch channel) error {
 	for _, old := range outdated {
 		old.close(errRestarted)
 	}
-	go func() { c.close(c.writeLoop()) }()
-	go func() { c.close(c.readLoop()) }()
+	ch.socket.raw.OnReadable(newInbox(c).read)
+	c.writer.Defer()
 	return nil
 }
 
@@ -140,7 +144,6 @@ type departure byte
 const (
 	withCompany departure = iota
 	atOnce
-	atPush
 )
 
 func (c *conn) sendMessage(k Kind, parts [][]byte, when departure) bool {
@@ -155,11 +158,8 @@ func (c *conn) sendMessage(k Kind, parts [][]byte, when departure) bool {
 	c.probedAt = 0
 	c.activity.messaged.Store(true)
 	c.hold(header{typ: frameMessage, kind: k}, parts)
-	switch {
-	case when == atOnce || c.queued() > maxHeld:
+	if when == atOnce || c.queued() > maxHeld {
 		c.flush()
-	case when == atPush:
-		c.awaitPush()
 	}
 	return true
 }
@@ -225,43 +225,32 @@ func (c *conn) hold(h header, parts [][]byte) {
 	*c.queue = appendFrame(*c.queue, h, parts)
 }
 
+// flush has the queue written at the end of the loop's round. The caller holds mu.
 func (c *conn) flush() {
 	if c.queue != nil && !c.due {
 		c.due = true
-		signal(c.wake)
+		c.writer.Defer()
 	}
 }
 
-func (c *conn) writeLoop() error {
-	for {
-		select {
-		case <-c.wake:
-		case <-c.closed:
-			return nil
-		}
-		// Being woken puts this goroutine ahead of all that are runnable, some of which are about to
-		// send too. Going to the back of the line lets them join the batch, and costs nothing when idle.
-		runtime.Gosched()
-		if err := c.writeQueue(); err != nil {
-			return err
-		}
-	}
-}
-
-func (c *conn) writeQueue() error {
-	c.writing.Lock()
-	defer c.writing.Unlock()
-	if err := c.socket.uncork(); err != nil { // what a push has left
-		return err
+// writeQueue runs again once the connection has opened, or its socket has drained.
+func (c *conn) writeQueue() {
+	if !c.isOpen() || c.socket.raw.Unsent() > 0 {
+		return
 	}
 	c.mu.Lock()
 	batch := c.takeQueue()
 	c.mu.Unlock()
 	if batch == nil {
-		return nil
+		return
 	}
 	defer freeBuffer(batch)
-	return c.write(*batch)
+	if len(*batch) > longTransfer {
+		loop.Block()
+	}
+	if err := c.write(*batch); err != nil {
+		c.close(err)
+	}
 }
 
 // takeQueue returns the frames to write, or nil. The caller holds mu and writing.

@@ -31,9 +31,9 @@ func reframe(stream []byte, readSize int) (out []byte, err error) {
 		}
 		pending = nil
 	}
-	err = frameReader{dribble{bytes.NewReader(stream), readSize}, func(h header, payload []byte, _ bool) {
+	err = (&frameReader{from: dribble{bytes.NewReader(stream), readSize}, frame: func(h header, payload []byte, _ bool) {
 		pending = append(pending, func() { out = appendFrame(out, h, [][]byte{payload}) })
-	}, flush}.run()
+	}, flush: flush}).run()
 	return out, err
 }
 

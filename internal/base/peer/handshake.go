@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"paddock/internal/base/level"
+	"paddock/internal/base/loop"
 	"paddock/internal/base/rawconn"
 	"paddock/internal/base/wire"
 )
@@ -91,7 +92,7 @@ func (t *Transport) handshake(ctx context.Context, raw net.Conn, role func(net.C
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { raw.Close() })
 
-	ch.socket, ch.began = &socket{Conn: rawconn.WrapThrifty(raw), raw: raw}, time.Now()
+	ch.socket, ch.began = &socket{Conn: raw}, time.Now()
 	ch.tls = role(ch.socket, t.tls)
 	ch.local = hello{t.level.Range, t.level.Stamp(), t.cluster, l, t.start, t.name}
 	if _, err = ch.tls.Write(ch.local.encode()); err == nil {
@@ -139,9 +140,18 @@ func (ch channel) write(b []byte) error {
 // A socket can hold back what is written to it.
 type socket struct {
 	net.Conn
-	raw  net.Conn
-	mu   sync.Mutex // TLS also writes from the reading goroutine, for alerts
+	raw  *loop.Socket // after the handshake
+	mu   sync.Mutex   // TLS also writes from the reading goroutine, for alerts
 	held *[]byte
+}
+
+// joinLoop leaves the socket to the loop, or closes it. No call blocks after that.
+func (s *socket) joinLoop(drained func()) (err error) {
+	if s.raw, err = loop.Adopt(s.Conn); err == nil {
+		s.raw.NeverBlock(drained)
+		s.Conn = rawconn.WrapThrifty(s.raw)
+	}
+	return err
 }
 
 func (s *socket) Write(b []byte) (int, error) {

@@ -93,7 +93,6 @@ func (c *conn) tick() error {
 	table, node, now := c.link.t.Health(), c.link.node, c.link.t.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.hectic, c.pushes = c.pushes > hecticPushes, 0
 	if !c.written { // on a busier connection, what is held will soon have company
 		c.flush()
 	}

@@ -26,10 +26,9 @@ func TestPushesNeverWaitForAFullSocketAndKeepTheirOrder(t *testing.T) {
 	})
 	padding := make([]byte, 15_000)
 	push := func(n uint32) {
-		if !a.Queue("b", peer.Replication, binary.LittleEndian.AppendUint32(nil, n), padding[n:]) {
+		if !a.Send("b", peer.Replication, binary.LittleEndian.AppendUint32(nil, n), padding[n:]) {
 			t.Errorf("message %d was dropped", n)
 		}
-		a.Push()
 	}
 	push(0)
 	eventually(t, "the connection is open", func() bool { return got.Load() == 1 })

@@ -2,8 +2,11 @@ package peer
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 	"sync"
+
+	"paddock/internal/base/loop"
 )
 
 // A connection's read buffer starts small, and grows only if its traffic fills it.
@@ -18,31 +21,55 @@ type frameReader struct {
 	// frame gets each frame. Unless owned, the payload is valid only until the next call of flush.
 	frame func(h header, payload []byte, owned bool)
 	flush func()
+
+	buf []byte
+	// A frame that no buffer could hold is read straight into a slice of its own.
+	large   header
+	payload []byte // what has come of that, or nil
 }
 
-func (r frameReader) run() error {
-	buf := make([]byte, 0, minReadBuffer)
-	for {
-		n, err := r.from.Read(buf[len(buf):cap(buf)])
-		if err != nil {
-			return err
+// run reads until that fails, and may then be called again.
+func (r *frameReader) run() (err error) {
+	for err == nil {
+		if r.payload != nil {
+			err = r.readLarge()
+		} else {
+			err = r.readSmall()
 		}
-		buf = buf[:len(buf)+n]
-		rest, err := r.cut(buf)
-		r.flush()
-		if err != nil {
-			return err
-		}
-		if len(buf) == cap(buf) && cap(buf) < maxReadBuffer {
-			buf = make([]byte, 0, 2*cap(buf))
-		}
-		buf = append(buf[:0], rest...)
 	}
+	return err
 }
 
-// cut passes on the whole frames in b, and returns what is left. It reads the end of a frame that no
-// buffer could hold straight into a slice of its own.
-func (r frameReader) cut(b []byte) (rest []byte, err error) {
+func (r *frameReader) readSmall() error {
+	if r.buf == nil {
+		r.buf = make([]byte, 0, minReadBuffer)
+	}
+	n, err := r.from.Read(r.buf[len(r.buf):cap(r.buf)])
+	if err != nil {
+		return err
+	}
+	buf := r.buf[:len(r.buf)+n]
+	rest, err := r.cut(buf)
+	r.flush()
+	if len(buf) == cap(buf) && cap(buf) < maxReadBuffer {
+		r.buf = make([]byte, 0, 2*cap(buf))
+	}
+	r.buf = append(r.buf[:0], rest...)
+	return err
+}
+
+func (r *frameReader) readLarge() error {
+	n, err := r.from.Read(r.payload[len(r.payload):r.large.size])
+	if r.payload = r.payload[:len(r.payload)+n]; len(r.payload) == r.large.size {
+		r.frame(r.large, r.payload, true)
+		r.flush()
+		r.payload = nil
+	}
+	return err
+}
+
+// cut passes on the whole frames in b, and returns what is left.
+func (r *frameReader) cut(b []byte) (rest []byte, err error) {
 	for len(b) >= headerSize {
 		h, err := parseHeader(b)
 		if err != nil {
@@ -50,12 +77,8 @@ func (r frameReader) cut(b []byte) (rest []byte, err error) {
 		}
 		end := headerSize + h.size
 		if end > maxReadBuffer {
-			r.flush()
-			payload := newPayload(h)
-			if _, err := io.ReadFull(r.from, payload[copy(payload, b[headerSize:]):]); err != nil {
-				return nil, err
-			}
-			r.frame(h, payload, true)
+			r.large, r.payload = h, newPayload(h)
+			r.payload = append(r.payload[:0], b[headerSize:]...)
 			return nil, nil
 		}
 		if end > len(b) {
@@ -81,17 +104,34 @@ type inbox struct {
 	*conn
 	messages [kindCount][][]byte
 	arrival  arrival
+	frames   frameReader
+	taken    int // bytes, since the socket was last empty
 }
 
-func (c *conn) readLoop() error {
+func newInbox(c *conn) *inbox {
 	in := &inbox{conn: c}
-	defer in.expect(0)
-	return frameReader{in, in.frame, in.deliver}.run()
+	in.frames = frameReader{from: in, frame: in.frame, flush: in.deliver}
+	return in
+}
+
+// read takes all that the socket has.
+func (in *inbox) read() {
+	if in.taken = 0; !isClosed(in.closed) {
+		err := in.frames.run()
+		if errors.Is(err, loop.ErrEmpty) {
+			return
+		}
+		in.close(err)
+	}
+	in.expect(0)
 }
 
 func (in *inbox) Read(b []byte) (int, error) {
 	n, err := in.tls.Read(b)
 	in.activity.read(n)
+	if in.taken += n; in.taken > longTransfer && in.taken-n <= longTransfer {
+		loop.Block()
+	}
 	return n, err
 }
 

@@ -48,7 +48,7 @@ func (t *Transport) Handle(k Kind, handler func(*Request) error) {
 	t.Accept(k, func(r *Request) { r.HandOver(handler) })
 }
 
-// Accept is Handle for calls that need no goroutine. start runs on the connection's reading goroutine,
+// Accept is Handle for calls that need no goroutine. start runs on the loop,
 // and must not block. The request lasts until [Request.QuickReply] succeeds, or it is handed over.
 func (t *Transport) Accept(k Kind, start func(*Request)) { t.handlers[k].Store(&start) }
 
@@ -69,7 +69,8 @@ func (r *Request) QuickReply(parts ...[]byte) (sent bool) {
 	}
 	c.hold(header{typ: frameReply, call: r.id}, parts)
 	delete(c.requests, r.id)
-	c.unlockAndPush()
+	c.flush()
+	c.mu.Unlock()
 	switch {
 	case r.ctx.Err() != nil:
 	case cap(r.Body) > maxPooledBody:

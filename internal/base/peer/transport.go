@@ -2,8 +2,8 @@
 //
 // Two nodes share up to three connections, one for each lane: heartbeats, ordinary traffic, and bulk
 // transfers. Each is made on demand, used in both directions, and closed when long idle. Senders
-// only append to a connection's queue, and one goroutine writes whatever is waiting, so a peer that
-// is slow, paused or cut off holds up nobody else.
+// only append to a connection's queue, and the loop writes whatever is waiting at the end of its round, so a
+// peer that is slow, paused or cut off holds up nobody else.
 package peer
 
 import (
@@ -63,7 +63,6 @@ type Transport struct {
 	arriving, maxArriving atomic.Int64 // bytes of large bodies
 
 	health.Lookout
-	unpushed unpushed
 
 	name     string
 	start    uint64
@@ -171,7 +170,7 @@ func (t *Transport) send(to string, k Kind, parts [][]byte, when departure) bool
 }
 
 // OnMessages has receive called with all the messages of kind k that one read brought. It runs on
-// the connection's reading goroutine and must not block. The bytes are valid until it returns.
+// the loop, and must not block. The bytes are valid until it returns.
 func (t *Transport) OnMessages(k Kind, receive func(from string, batch [][]byte)) {
 	t.receivers[k].Store(&receive)
 }

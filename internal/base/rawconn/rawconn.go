@@ -19,9 +19,9 @@ import (
 // maxCall bounds one call's bytes, since the garbage collector can't stop a thread that is in one.
 const maxCall = 64 << 10
 
-// Wrap returns a connection that behaves as c does. c is a TCP connection, or is returned as it is.
+// Wrap returns a connection that behaves as c does. c is a socket, or is returned as it is.
 func Wrap(c net.Conn) net.Conn {
-	tcp, ok := c.(*net.TCPConn)
+	tcp, ok := c.(syscall.Conn)
 	if !ok {
 		return c
 	}
@@ -44,7 +44,7 @@ func (c *conn) Read(b []byte) (int, error) {
 	}
 	c.in.mu.Lock()
 	defer c.in.mu.Unlock()
-	n, err := c.in.transfer(b, c.in.try)
+	n, err := c.in.transfer(b)
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -56,7 +56,7 @@ func (c *conn) Write(b []byte) (written int, err error) {
 	defer c.out.mu.Unlock()
 	for written < len(b) && err == nil {
 		var n int
-		n, err = c.out.transfer(b[written:], c.out.try)
+		n, err = c.out.transfer(b[written:])
 		written += n
 	}
 	return written, err
@@ -64,10 +64,9 @@ func (c *conn) Write(b []byte) (written int, err error) {
 
 // A half is one direction of a connection.
 type half struct {
-	op      string
-	await   func(try func(fd uintptr) (done bool)) error // calls try whenever the socket may be ready
-	try     func(fd uintptr) (done bool)                 // made once, so that a call allocates nothing
-	tryOnce func(fd uintptr) (done bool)                 // likewise
+	op    string
+	await func(try func(fd uintptr) (done bool)) error // calls try whenever the socket may be ready
+	try   func(fd uintptr) (done bool)                 // made once, so that a call allocates nothing
 
 	mu    sync.Mutex // for try's argument and results
 	bytes []byte
@@ -81,14 +80,13 @@ func newHalf(op string, trap uintptr, await func(func(uintptr) bool) error) *hal
 		h.n, _, h.errno = unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&h.bytes[0])), uintptr(len(h.bytes)), unix.MSG_NOSIGNAL, 0, 0)
 		return h.errno != unix.EAGAIN
 	}
-	h.tryOnce = func(fd uintptr) bool { h.try(fd); return true }
 	return h
 }
 
 // transfer moves the front of b, which isn't empty.
-func (h *half) transfer(b []byte, try func(fd uintptr) (done bool)) (int, error) {
+func (h *half) transfer(b []byte) (int, error) {
 	h.bytes = b[:min(len(b), maxCall)]
-	err := h.await(try)
+	err := h.await(h.try)
 	h.bytes = nil
 	switch {
 	case err != nil:

@@ -153,3 +153,5 @@ func (t *thrifty) Close() error {
 	_ = t.raw.Control(t.release)
 	return t.conn.Close()
 }
+
+func (t *thrifty) Write(b []byte) (int, error) { return t.Conn.Write(b) }

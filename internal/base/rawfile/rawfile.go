@@ -14,6 +14,7 @@ import (
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
+	"paddock/internal/base/loop"
 	"paddock/internal/base/room"
 )
 
@@ -33,6 +34,7 @@ func ReadAt(f *os.File, dst []byte, at int64) (int, error) {
 
 // readFromDisk reads into memory of its own, which a call that is given up may still fill.
 func readFromDisk(f *os.File, dst []byte, at int64) (int, error) {
+	loop.Block()
 	own, n := buffer.Get(len(dst)), 0
 	err := room.Local().AwaitRead(func() (err error) {
 		n, err = f.ReadAt(*own, at)

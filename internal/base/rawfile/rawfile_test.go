@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"paddock/internal/base/loop"
+
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 )
@@ -59,7 +61,7 @@ func (s waitingSyncer) WriteAndSync(f *os.File, data []byte, at int64) error {
 
 func newSyncer(t *testing.T) waitingSyncer {
 	outcomes := make(chan error)
-	s, err := NewSyncer(func(err error) { outcomes <- err })
+	s, err := NewSyncer(loop.Watch, func(err error) { outcomes <- err })
 	if err != nil {
 		t.Fatal(err)
 	}

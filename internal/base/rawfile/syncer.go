@@ -28,11 +28,11 @@ func exitsyscall()
 // A Syncer writes and fsyncs on a thread of its own. To Go's scheduler, all that the thread does is one
 // long system call. So a disk that stalls holds up none of Go's threads, and one that doesn't wakes none.
 type Syncer struct {
-	done     func(error)
-	requests int      // an eventfd that the thread waits for
-	bell     *os.File // an eventfd that the thread writes after each job. Go's poller hears each write, so nobody reads it
-	bellFD   uintptr
-	raw      syscall.RawConn // of the bell
+	done      func(error)
+	requests  int // an eventfd that the thread waits for
+	bell      int // an eventfd that the thread writes after each job. Its watcher hears each write, so nobody reads it
+	watch     Watch
+	reporting sync.Mutex
 
 	// The job is the thread's from the request until it sets outcome.
 	file    *os.File
@@ -48,8 +48,11 @@ type Syncer struct {
 	thread  sync.WaitGroup
 }
 
-// NewSyncer returns a Syncer, which must be closed. It calls done after each job, on a goroutine of its own.
-func NewSyncer(done func(error)) (*Syncer, error) {
+// A Watch has do called after each write to an eventfd, as loop.Watch does.
+type Watch func(fd int, do func()) (stop func(), _ error)
+
+// NewSyncer returns a Syncer, which must be closed. It calls done after each job.
+func NewSyncer(watch Watch, done func(error)) (*Syncer, error) {
 	requests, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
@@ -58,11 +61,7 @@ func NewSyncer(done func(error)) (*Syncer, error) {
 	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("eventfd", err), unix.Close(requests))
 	}
-	s := &Syncer{done: done, requests: requests, bell: os.NewFile(uintptr(bell), "bell"), bellFD: uintptr(bell)}
-	if s.raw, err = s.bell.SyscallConn(); err != nil {
-		return nil, errors.Join(err, s.Close())
-	}
-	return s, nil
+	return &Syncer{done: done, requests: requests, bell: bell, watch: watch}, nil
 }
 
 // Start begins f.WriteAt and then fdatasync, and doesn't wait. Until done is called, f must not be
@@ -81,35 +80,32 @@ func (s *Syncer) Start(f *os.File, data []byte, at int64) {
 // Close waits for the thread to end.
 func (s *Syncer) Close() error {
 	s.thread.Wait()
-	return errors.Join(unix.Close(s.requests), s.bell.Close())
+	return errors.Join(unix.Close(s.requests), unix.Close(s.bell))
 }
 
-// run keeps the thread, and the goroutine that reports for it, for as long as there are jobs.
+// run keeps the thread for as long as there are jobs.
 func (s *Syncer) run() {
 	for running := true; running; {
-		var over atomic.Bool
-		var reporter sync.WaitGroup
-		reporter.Go(func() { s.reportUntil(&over) })
+		stop, err := s.watch(s.bell, s.look)
+		if err != nil {
+			s.done(err)
+			return
+		}
 		s.serve()
-		over.Store(true)
-		ring(s.bellFD)
-		reporter.Wait()
+		stop()
+		s.look()
 		s.mu.Lock()
 		running, s.running = s.pending, s.pending
 		s.mu.Unlock()
 	}
 }
 
-func (s *Syncer) reportUntil(over *atomic.Bool) {
-	err := s.raw.Read(func(uintptr) (stop bool) {
-		stop = over.Load()
-		if outcome := atomic.SwapUint64(&s.outcome, 0); outcome != 0 {
-			s.report(syscall.Errno(outcome - 1))
-		}
-		return stop
-	})
-	if err != nil {
-		s.done(err)
+// look reports the job, if it has ended.
+func (s *Syncer) look() {
+	s.reporting.Lock()
+	defer s.reporting.Unlock()
+	if outcome := atomic.SwapUint64(&s.outcome, 0); outcome != 0 {
+		s.report(syscall.Errno(outcome - 1))
 	}
 }
 
@@ -138,7 +134,7 @@ func (s *Syncer) serve() {
 		now := threadTime()
 		s.used, before = now-before, now
 		s.outcome = 1 + uint64(errno) // not by package atomic, which calls the race detector; the bell publishes it
-		ring(s.bellFD)
+		ring(uintptr(s.bell))
 	}
 	exitsyscall()
 }

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"paddock/internal/base/loop"
 )
 
 // FreeBody is the size up to which a body counts as part of its client's connection, and needs no claim.
@@ -209,6 +211,7 @@ func (c *Claim) Await(bytes int64, patience time.Duration, stop func() error) er
 const pollEvery = 50 * time.Millisecond
 
 func await(granted <-chan struct{}, stop func() error) error {
+	loop.Block()
 	poll := time.NewTicker(pollEvery)
 	defer poll.Stop()
 	for {

@@ -3,6 +3,7 @@ package engine
 import (
 	"time"
 
+	"paddock/internal/base/loop"
 	"paddock/internal/worker/admit"
 )
 
@@ -11,6 +12,7 @@ type meter struct {
 	timeUpAt  time.Duration
 	ticks     int
 	notedLong bool
+	offLoop   bool  // it has let the loop go on without it
 	inherited int64 // the memory that its connection came with, which the pool had counted
 
 	answerClaimed int   // the answer's size at its last claim
@@ -18,7 +20,10 @@ type meter struct {
 }
 
 // Stalled says that the request has begun to wait for storage. Any goroutine may call it.
-func (req *Request) Stalled() { req.task.Stall() }
+func (req *Request) Stalled() {
+	loop.Block()
+	req.task.Stall()
+}
 
 // metered calls fn as a task on the shared CPU, under the limit on time.
 func (r *run) metered(fn func() error) error {
@@ -49,10 +54,17 @@ const longBytes = 2 << 20
 // repeatable says whether the run could be undone and done again, without its client's noticing.
 func (r *run) repeatable() bool { return r.req.Log != nil && r.stream == nil && !r.flushed }
 
+// shortTime is for how long a run may hold up the loop.
+const shortTime = 250 * time.Microsecond
+
 // Tick stops a statement that has to stop, and lets others run beside a long one.
 func (r *run) Tick() error {
 	now := r.engine.now()
 	r.ticks++
+	if !r.offLoop && r.req.task.Since(now) > shortTime {
+		r.offLoop = true
+		loop.Block()
+	}
 	switch {
 	case now > r.timeUpAt:
 		return r.limits.TimeError()

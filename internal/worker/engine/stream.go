@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/loop"
 	"paddock/internal/base/txn"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/sqlite"
@@ -211,6 +212,7 @@ func (s *stream) lockBy(ctx context.Context, deadline time.Time) error {
 	if s.mu.TryLock() {
 		return nil
 	}
+	loop.Block()
 	for wait := time.Until(deadline); ; wait = time.Second {
 		select {
 		case s.mu <- struct{}{}:

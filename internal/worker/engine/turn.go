@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"paddock/internal/base/loop"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/fair"
 )
@@ -97,6 +98,7 @@ func (r *run) awaitNewTransaction() error {
 	if resumed == nil || err != nil {
 		return err
 	}
+	loop.Block()
 	select {
 	case <-resumed:
 		return nil

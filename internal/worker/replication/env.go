@@ -28,7 +28,7 @@ func (n *network) Send(to string, m protocol.Message) bool {
 	if m.Unhurried {
 		return n.peers.SendUnhurried(to, peer.Replication, n.buf)
 	}
-	return n.peers.Queue(to, peer.Replication, n.buf)
+	return n.peers.Send(to, peer.Replication, n.buf)
 }
 
 func (n *network) Beat(to string, h health.Heartbeat) {
@@ -54,15 +54,7 @@ func (d disk) Write(header, payload []byte) protocol.Ref {
 	return ref(offset, len(header)+len(payload))
 }
 
-func (d disk) Sync() { d.syncWanted.Store(true) }
-
-// dispatch starts the sends and the fsync that were asked for under the mutex, now that it is released.
-func (r *Replicator) dispatch() {
-	r.cfg.Peers.Push()
-	if r.syncWanted.Swap(false) {
-		r.log.Sync()
-	}
-}
+func (d disk) Sync() { d.sync.Defer() }
 
 func (d disk) Read(refs []protocol.Ref, done func([][]byte)) {
 	go func() {

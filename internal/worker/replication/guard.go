@@ -9,9 +9,8 @@ import (
 // for whoever holds it. Without that, a failover queues a thousand goroutines on the mutex, each
 // of which must be scheduled before the next, and every commit of every tenant waits behind them.
 type guard struct {
-	mu       sync.Mutex
-	closed   atomic.Bool
-	released func() // if set, is called after each release of the mutex and its errands
+	mu     sync.Mutex
+	closed atomic.Bool
 
 	inbox sync.Mutex
 	left  []func()
@@ -73,9 +72,6 @@ func (g *guard) unlock() {
 			e := errands
 			errands, e.next = e.next, nil
 			e.run()
-		}
-		if g.released != nil {
-			g.released()
 		}
 		if !g.waiting() {
 			return

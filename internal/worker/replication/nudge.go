@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"paddock/internal/base/health"
+	"paddock/internal/base/loop"
 	"paddock/internal/worker/replication/protocol"
 )
 
@@ -13,12 +14,13 @@ const shortestNudge = 3 * time.Millisecond
 // A nudger has a spare roused once an answer has waited two to four times as long as a commit should.
 // Its timer runs only while some answer may depend on one standby. The replicator's mutex guards it.
 type nudger struct {
-	timer *time.Timer
-	armed bool
+	timer  *loop.Timer
+	armed  bool
+	shared bool // by more than one answer, since it was armed
 }
 
 func (r *Replicator) armNudge() {
-	if r.nudger.armed || !r.node.Relying() {
+	if r.nudger.shared = r.nudger.armed; r.nudger.armed || !r.node.Relying() {
 		return
 	}
 	vitals := r.cfg.Peers.Health().Vitals()
@@ -28,25 +30,16 @@ func (r *Replicator) armNudge() {
 	if wait[health.Links] == 0 || period >= protocol.TickInterval {
 		return // ticks will do
 	}
-	if r.nudger.timer == nil {
-		nudge := r.nudge
-		r.nudger.timer = time.AfterFunc(period, func() { r.post(nudge) })
-	}
 	r.nudger.armed = true
 	r.nudger.timer.Reset(period)
 }
 
-// disarmNudge saves a quiet worker a wake-up after each commit.
+// disarmNudge saves a quiet worker a wake-up after each commit. A busy one would only have to set the timer again.
 func (r *Replicator) disarmNudge() {
-	if !r.nudger.armed || r.node.Relying() {
-		return
+	if r.nudger.armed && !r.nudger.shared && !r.node.Relying() {
+		r.nudger.timer.Stop()
+		r.nudger.armed = false
 	}
-	if stopped := r.nudger.timer.Stop(); !stopped {
-		return // its nudge is on the way
-	}
-	r.nudger.armed = false
-	// Go still wakes for a stopped timer, unless another is started first.
-	time.AfterFunc(time.Hour, func() {}).Stop()
 }
 
 func (r *Replicator) nudge() {

@@ -24,6 +24,7 @@ import (
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
+	"paddock/internal/base/loop"
 	"paddock/internal/base/olddisk"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
@@ -96,7 +97,7 @@ type Replicator struct {
 	started     chan struct{} // closed by that
 	readers     chan struct{} // a place for each read of the log that the protocol has under way
 	openings    sync.Map      // *opening, by tenant
-	syncWanted  atomic.Bool   // by the protocol, since the last dispatch
+	sync        *loop.Task    // starts one fsync for all that a round of the loop has written
 	lastRecord  atomic.Uint64 // an offset within the log's last record
 	onDisk      atomic.Uint64 // the offset up to which the log is synced
 
@@ -142,6 +143,16 @@ func Start(cfg Config) (*Replicator, error) {
 	if err != nil {
 		return nil, errors.Join(err, r.witness.Close())
 	}
+	r.sync = loop.NewTask(func() {
+		select {
+		case <-r.started:
+			r.log.Sync()
+		default: // the first is Start's, since it must cover all that the new node writes
+		}
+	})
+	if r.nudger.timer, err = loop.NewTimer(func() { r.post(r.nudge) }); err != nil {
+		return nil, errors.Join(err, r.log.Close(), r.witness.Close())
+	}
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // documented never to fail
 	r.node = protocol.New(protocol.Config{
@@ -152,7 +163,6 @@ func Start(cfg Config) (*Replicator, error) {
 	r.node.GiveWayTo(func() pace.Outcome { return pace.Clients.Outcome(pace.Failover) })
 	r.metrics = newMetrics(cfg.Metrics, r.Status)
 	r.notices = newNotices(r.ctx)
-	r.released = r.dispatch
 	r.log.Sync()
 	<-r.started
 	go r.scrub()
@@ -401,5 +411,5 @@ func (r *Replicator) Close() error {
 	if err := r.log.Close(); err != nil {
 		return err // the witness stays locked until the process ends
 	}
-	return errors.Join(r.witness.Erase(), r.witness.Close())
+	return errors.Join(r.nudger.timer.Close(), r.witness.Erase(), r.witness.Close())
 }

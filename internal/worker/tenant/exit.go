@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/loop"
 	"paddock/internal/base/pace"
 	"paddock/internal/worker/engine"
 )
@@ -179,7 +180,7 @@ func (a *attempt) fail(err error) {
 	if a.t != nil && !a.doubt && ended(a.t.tenure) && time.Now().Before(a.deadline) {
 		// The tenant moved, went cold or was fenced under a request that has had no effect: look again.
 		a.left, a.trace.begun = 0, 0
-		a.host.crew.Go(a)
+		loop.Go(a)
 		return
 	}
 	refusal := a.refusal(err)
@@ -208,6 +209,7 @@ func (a *attempt) refusal(err error) *call.Refusal {
 // Confirm waits until txid is committed and a standby has confirmed the lease. Outside this file it is
 // only for what leaves by another way than the answer, as the content of a fork does.
 func (a *attempt) Confirm(ctx context.Context, txid lease.TXID) error {
+	loop.Block()
 	ctx, cancel := context.WithTimeout(ctx, a.patience())
 	defer cancel()
 	return a.t.tenure.Await(ctx, txid, true)

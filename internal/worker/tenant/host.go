@@ -21,7 +21,6 @@ import (
 
 	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
-	"paddock/internal/base/crew"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/slowlog"
 	"paddock/internal/base/threads"
@@ -99,7 +98,6 @@ type Host struct {
 	receipts, madeReceipts *admit.Pool // of clients' keys, and of workers'
 	keys                   *stash.Stash
 
-	crew              *crew.Crew[*attempt]
 	reading           *pace.Gate // of tenants' data
 	cramped           semaphore  // held by a migration that has been refused room, while it tries again
 	arrivals          *arrivals
@@ -131,7 +129,6 @@ func New(cfg Config) *Host {
 		cfg:       cfg,
 		slow:      slowlog.New(cfg.Logger, "slow request at its writer"),
 		started:   time.Now(),
-		crew:      crew.New((*attempt).serve),
 		reading:   pace.NewGate(pace.Config{Limits: pace.Fixed(openWidth)}),
 		arrivals:  newArrivals(threads.Cores()),
 		cramped:   make(semaphore, 1),
@@ -167,7 +164,6 @@ func (h *Host) Attach(r *replication.Replicator) {
 // Close drops every tenant as it is. To hand them over, call [Host.Drain] first.
 func (h *Host) Close() {
 	h.cancel()
-	h.crew.Dismiss()
 	for _, t := range h.all() {
 		h.Stopped(t.tenure)
 	}

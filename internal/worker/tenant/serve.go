@@ -9,8 +9,10 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/loop"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/stack"
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/replication"
 )
@@ -41,7 +43,11 @@ type admission struct {
 	applied  lease.TXID // to its pages by then
 }
 
-func (a *attempt) serve() {
+// Run implements [loop.Job].
+func (a *attempt) Run() {
+	if !a.Op.Pipeline() || len(a.Body) > admit.SmallBody {
+		loop.Block()
+	}
 	if a.Key.Class != receipt.Made {
 		a.hash = receipt.Hash(a.Body)
 	}
@@ -54,6 +60,7 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 	}
 	a.t = a.host.lookup(a.Tenant)
 	if a.t == nil || ended(a.t.tenure) || a.t.migrated.Load() == nil {
+		loop.Block()
 		if err := a.wake(ctx); err != nil {
 			return outcome{}, err
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"paddock/internal/base/call"
+	"paddock/internal/base/loop"
 )
 
 // attemptPool has the pipelines that were answered. Nothing refers to one after that.
@@ -24,7 +25,7 @@ func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answ
 	}
 	a.Request, a.host, a.caller, a.done = req, h, ctx, done
 	a.arrived, a.allowance = now, allowance{deadline: now.Add(req.Patience)}
-	h.crew.Go(a)
+	loop.Go(a)
 }
 
 // Serve implements [call.Server].

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"paddock/internal/base/crew"
+	"paddock/internal/base/loop"
 )
 
 // The reasons for which a Queue turns a caller away.
@@ -109,6 +110,7 @@ func (q *Queue) enter(ctx context.Context, deadline time.Time, m manner) error {
 		return err
 	}
 	defer q.keep(w)
+	loop.Block()
 	for {
 		moves := q.moves.Load()
 		w.timer.Reset(min(time.Until(deadline), m.patience))

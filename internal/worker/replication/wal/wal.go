@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"paddock/internal/base/loop"
 	"paddock/internal/base/rawfile"
 	"paddock/internal/base/threads"
 )
@@ -31,7 +32,7 @@ var (
 	ErrCorrupt = errors.New("the log is corrupt")
 )
 
-// Config says where a log is and who hears of its progress. The callbacks run on goroutines of the log.
+// Config says where a log is and who hears of its progress. Synced and Timed run on the loop.
 type Config struct {
 	Dir string
 	// Secret is the same at each start, and unknown to whoever chooses the entries' bytes. With another, damage hides more.
@@ -45,6 +46,8 @@ type Config struct {
 	Failed func(error)
 	// Stuck reports that segments can't be made, recycled or erased any more. The process should close the log, and end.
 	Stuck func(error)
+
+	watch rawfile.Watch // in place of the loop, for tests on a clock of their own
 }
 
 // A Log is safe for concurrent use.
@@ -84,7 +87,10 @@ func Open(cfg Config, replay Replay) (*Log, error) {
 	l := &Log{cfg: cfg, segments: segments, end: end, before: before}
 	l.rested.L = &l.mu
 	l.flush = flush{pace: newPacer(threads.Cores()), segment: segmentOf(end), entered: time.Now()}
-	if l.flush.syncer, err = rawfile.NewSyncer(l.wrote); err != nil {
+	if cfg.watch == nil {
+		cfg.watch = loop.Watch
+	}
+	if l.flush.syncer, err = rawfile.NewSyncer(cfg.watch, l.wrote); err != nil {
 		return nil, errors.Join(err, segments.close())
 	}
 	return l, nil

@@ -8,8 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"paddock/internal/base/wire"
 )
@@ -48,7 +52,7 @@ func openLog(t *testing.T, dir string) *testLog {
 	l := &testLog{t: t, synced: make(chan uint64, 1<<16)}
 	var err error
 	fail := func(err error) { t.Error(err) }
-	l.Log, err = Open(Config{Dir: dir, Secret: testSecret, Synced: func(upTo uint64) { l.synced <- upTo }, Failed: fail, Stuck: fail}, l.replay())
+	l.Log, err = Open(Config{Dir: dir, Secret: testSecret, Synced: func(upTo uint64) { l.synced <- upTo }, Failed: fail, Stuck: fail, watch: watchHere}, l.replay())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -215,4 +219,18 @@ func TestADamagedHeaderHidesNoEntry(t *testing.T) {
 	if !slices.EqualFunc(l.found, written, stored.equal) {
 		t.Errorf("replayed %d entries of %d", len(l.found), len(written))
 	}
+}
+
+// watchHere keeps a log's callbacks on goroutines of the test, and so on its clock.
+func watchHere(fd int, do func()) (stop func(), _ error) {
+	var over atomic.Bool
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for !over.Load() {
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 10)
+			_, _ = unix.Read(fd, make([]byte, 8))
+			do()
+		}
+	})
+	return func() { over.Store(true); watcher.Wait() }, nil
 }
