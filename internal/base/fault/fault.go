@@ -14,6 +14,9 @@ const (
 	C4           Rule = "c4"            // answers wait for the commit
 	C5           Rule = "c5"            // reads wait for a standby's confirmation
 	C8           Rule = "c8"            // a standby holds a delegated answer until its condition is met
+	R1Round      Rule = "r1-round"      // a round confirms only the reads that arrived before it was asked
+	R1Repeat     Rule = "r1-repeat"     // a standby reports a closed replica until the writer says that it knows
+	R1Roll       Rule = "r1-roll"       // a round confirms only the replicas on the roll that answers it
 	T2Intact     Rule = "t2-intact"     // only intact members can end a takeover's fencing early
 	T2Lost       Rule = "t2-lost"       // a lease that has lost two members waits
 	T2Note       Rule = "t2-note"       // a log counts as lost until its note in storage has been read

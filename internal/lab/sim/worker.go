@@ -81,6 +81,8 @@ func (k *worker) boot() {
 	k.every(reviewEvery, func() { k.health.Review(k.clock()) })
 }
 
+func (k *worker) Gather() { k.after(k.world.upTo(time.Millisecond), k.node.Ask) }
+
 func (k *worker) clock() time.Duration { return k.world.now - k.epoch }
 
 func (k *worker) announcement() protocol.Worker {

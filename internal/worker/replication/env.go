@@ -166,4 +166,6 @@ func (h host) Answer(tenant string, t *protocol.Tenure, err error) {
 	h.notices.post(func() { close(o.done) })
 }
 
+func (h host) Gather() { h.ask.Defer() }
+
 func (h host) Count(e protocol.Event) { h.metrics.events[e].Inc() }

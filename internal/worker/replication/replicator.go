@@ -98,6 +98,7 @@ type Replicator struct {
 	readers     chan struct{} // a place for each read of the log that the protocol has under way
 	openings    sync.Map      // *opening, by tenant
 	sync        *loop.Task    // starts one fsync for all that a round of the loop has written
+	ask         *loop.Task    // likewise confirms all its reads
 	lastRecord  atomic.Uint64 // an offset within the log's last record
 	onDisk      atomic.Uint64 // the offset up to which the log is synced
 
@@ -143,6 +144,7 @@ func Start(cfg Config) (*Replicator, error) {
 	if err != nil {
 		return nil, errors.Join(err, r.witness.Close())
 	}
+	r.ask = loop.NewTask(func() { r.do(r.node.Ask) })
 	r.sync = loop.NewTask(func() {
 		select {
 		case <-r.started:

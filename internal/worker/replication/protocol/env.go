@@ -80,6 +80,8 @@ type Host interface {
 	Stopped(*Tenure)
 	// Answer ends the wait that Open or Take began.
 	Answer(tenant string, t *Tenure, err error)
+	// Gather asks for a call of [Node.Ask], once the requests that are at hand have run.
+	Gather()
 	// Count notes an event, for metrics.
 	Count(Event)
 }
@@ -95,7 +97,7 @@ const (
 	Repair       Event = "repair"     // took over from itself, to change standbys
 	Regroup      Event = "regroup"    // the same, only to have a buddy in a stranger's place
 	Abandoned    Event = "abandoned"  // gave up a takeover, to try again later
-	RefusedStale Event = "refused"    // refused a record, a confirmation or an attach from a superseded writer
+	RefusedStale Event = "refused"    // refused a record or an attach from a superseded writer
 	Unfinished   Event = "unfinished" // turned to the writer for a delegated answer
 	Fenced       Event = "fenced"     // stopped writing, because a later lease exists
 )

@@ -15,7 +15,7 @@ const (
 	Attach Kind = iota + 1
 	// Append carries the Records that follow Base (C1). With none, it asks how far the standby is.
 	Append
-	// Confirm asks whether the replica is open, for the reads up to Round (C5).
+	// Confirm names no replica. It asks which of those of the writer's start Asker have closed, beyond the first Known on Roll (R1).
 	Confirm
 	// Settled says that Tenant has a settled head with this Lease, Members and checkpoint Base.
 	// The members come without their directories.
@@ -26,11 +26,11 @@ const (
 
 // From a standby to its writer. To is the writer's replica, and From the standby's.
 const (
-	// Attached answers Attach: the new replica's log ends at End. Round is the standby's start.
+	// Attached answers Attach: the new replica's log ends at End. Round is the standby's start, and Roll has the replica.
 	Attached Kind = iota + Gone + 1
 	// Ack says that the log is on disk up to Base. Unless OK, records are missing after End.
 	Ack
-	// Confirmed answers Confirm, for Round.
+	// Confirmed answers the Confirm with that Round and Asker. Closed follows the first Known on Roll, which is 0 if none is open.
 	Confirmed
 	// Refused says that the standby has no open replica for this writer.
 	Refused
@@ -98,6 +98,9 @@ type Message struct {
 	Directory lease.DirectoryID // the sender's, in Attached and in the answers to Fence
 	Members   []lease.Member
 	Records   [][]byte
+
+	Asker, Roll, Known uint64
+	Closed             []lease.ReplicaID
 }
 
 // Append encodes the message onto b.
@@ -113,6 +116,10 @@ func (m *Message) Append(b []byte) []byte {
 	b = wire.Len(b, len(m.Records))
 	for _, record := range m.Records {
 		b = wire.Bytes(b, record)
+	}
+	b = wire.Len(wire.Uint(wire.Uint(wire.Uint(b, m.Asker), m.Roll), m.Known), len(m.Closed))
+	for _, id := range m.Closed {
+		b = wire.Fixed(b, id)
 	}
 	return b
 }
@@ -130,6 +137,10 @@ func (m *Message) Decode(b []byte) error {
 	}
 	for range r.Len() {
 		m.Records = append(m.Records, r.Bytes())
+	}
+	m.Asker, m.Roll, m.Known = r.Uint(), r.Uint(), r.Uint()
+	for range r.Len() {
+		m.Closed = append(m.Closed, lease.ReplicaID(r.Fixed()))
 	}
 	return r.Close()
 }

@@ -44,6 +44,10 @@ type Node struct {
 	relying  []*Tenure // those that have had an answer waiting since the last tick
 	waiting  []*tenant // those that had a loss at the last review, or have had one since
 
+	confirmers []*confirmer // by name
+	asking     []*confirmer // those that are due
+	rolls      map[partner]*roll
+
 	unfinished  []unfinished // answers that were delegated to this worker
 	serialSyncs bool
 
@@ -83,6 +87,7 @@ func (t *tenant) newest() *replica {
 // disk before it replaces the witness, or gives the node any work. The caller must also go on to [Node.CheckLog].
 func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 	n := &Node{regroups: newRegroups(), detours: map[string]*detour{}, cfg: cfg, env: env, tenants: map[string]*tenant{}, byID: map[lease.ReplicaID]*replica{}}
+	n.rolls = map[partner]*roll{}
 	n.locating = map[string][]func(lease.Route, error){}
 	n.log = logbook{disk: env.Disk, limit: Offset(cfg.LogLimit), end: logEnd, synced: logEnd, oldest: logEnd}
 	n.copying.window = usualCopyWindow
@@ -164,6 +169,9 @@ func (n *Node) drop(r *replica) {
 func (n *Node) fence(r *replica) {
 	if r.state == open {
 		r.state, r.closedAt = fenced, n.now
+		if !fault.Off(fault.StandbyFence) {
+			n.strikeOff(r)
+		}
 	}
 	if r.tenure != nil {
 		n.env.Host.Count(Fenced)
@@ -204,7 +212,9 @@ func (n *Node) Receive(from string, m *Message) {
 		n.onGone(m)
 	case Prepare:
 		n.onPrepare(from, m)
-	case Attached, Ack, Confirmed, Refused, Prepared:
+	case Confirmed:
+		n.onConfirmed(from, m)
+	case Attached, Ack, Refused, Prepared:
 		if r := n.byID[m.To]; r != nil && r.tenure != nil {
 			r.tenure.hear(from, m)
 		}

@@ -65,8 +65,8 @@ func TestZombieIsRefusedEverywhere(t *testing.T) {
 			t.Error("the zombie answered a client")
 		}
 	}
-	if got := b.counts[RefusedStale] + s.workers["c"].counts[RefusedStale]; got != 4 {
-		t.Errorf("its standbys counted %d refusals, want a record and a read each", got)
+	if got := b.counts[RefusedStale] + s.workers["c"].counts[RefusedStale]; got != 2 {
+		t.Errorf("its standbys counted %d refusals, want a record each", got)
 	}
 	expectRecords(t, b, "committed")
 }

@@ -59,6 +59,7 @@ type record struct {
 
 // A link is what a standby knows about its writer.
 type link struct {
+	roll        *roll // while it is open
 	writerID    lease.ReplicaID
 	heardAt     time.Duration // when the writer last showed that it still writes
 	closedAt    time.Duration // when the replica stopped being open

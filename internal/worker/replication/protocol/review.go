@@ -57,6 +57,7 @@ func (n *Node) startRound() {
 	}
 	n.round = round{left: len(n.replicas), pace: pace, startAt: n.now + reviewInterval}
 	n.reviewLosses()
+	n.reviewConfirmers()
 	n.reviewBuddies()
 	n.forgetDetours()
 	for _, r := range n.log.reclaim(n.replicas) {

@@ -203,6 +203,7 @@ func (w *scripted) Read(refs []Ref, done func([][]byte)) {
 func (w *scripted) Count(e Event)                         { w.counts[e]++ }
 func (w *scripted) Answer(_ string, t *Tenure, err error) { w.tenure, w.refusal = t, err }
 func (w *scripted) Endangered(string, lease.TXID)         { w.endangered = true }
+func (w *scripted) Gather()                               { w.later(w.Ask) }
 func (*scripted) Waits(*Loss)                             {}
 func (*scripted) Release(Offset)                          {}
 func (*scripted) Opened(*Tenure)                          {}

@@ -83,5 +83,6 @@ func (t *Tenure) rouseSpares() {
 			t.probe(s)
 		}
 	}
+	t.roused = t.confirmed < t.asked
 	t.askConfirmation()
 }

@@ -11,7 +11,7 @@ import (
 const quietLink = 10 * time.Second
 
 // admit is the fence: it returns the replica that a writer's message is for, if that is open and of
-// the message's lease (C2, C5). Otherwise it refuses the writer. Between terms it is silent, and the writer asks again.
+// the message's lease (C2). Otherwise it refuses the writer. Between terms it is silent, and the writer asks again.
 func (n *Node) admit(from string, m *Message) *replica {
 	r := n.byID[m.To]
 	if r != nil && r.lease == m.Lease && (r.state == open || fault.Off(fault.StandbyFence)) {
@@ -55,10 +55,11 @@ func (n *Node) onAttach(from string, m *Message) {
 		r = n.mint(t, m.Lease, from, m.Base, n.byID[m.To], m.End.TXID)
 		n.checkAdopted(r)
 		r.writerID, r.partners = m.From, []partner{{from, m.Round}}
+		n.enrol(r)
 		n.env.Health.Trust(from)
 		t.loss = nil // its writer has got past T2
 	}
-	n.send(from, Message{Kind: Attached, To: m.From, From: r.id, End: r.end(), Round: n.run, Directory: n.cfg.Directory})
+	n.send(from, Message{Kind: Attached, To: m.From, From: r.id, End: r.end(), Round: n.run, Roll: r.roll.id, Directory: n.cfg.Directory})
 }
 
 func (n *Node) onAppend(from string, m *Message) {
@@ -91,12 +92,6 @@ func (n *Node) onAppend(from string, m *Message) {
 
 func (n *Node) ack(r *replica, ok bool) {
 	n.send(r.writer, Message{Kind: Ack, OK: ok, Unhurried: ok && r.unhurried, To: r.writerID, From: r.id, Base: r.at(r.synced), End: r.end()})
-}
-
-func (n *Node) onConfirm(from string, m *Message) {
-	if r := n.admit(from, m); r != nil {
-		n.send(from, Message{Kind: Confirmed, Unhurried: m.Unhurried, To: m.From, From: r.id, Round: m.Round})
-	}
 }
 
 func (n *Node) onSettled(m *Message) {

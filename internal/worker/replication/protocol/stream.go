@@ -17,6 +17,9 @@ type stream struct {
 	replica     lease.ReplicaID   // 0 until it has attached
 	directory   lease.DirectoryID // that holds that replica
 	start       uint64            // of the process that holds that replica
+	roll        uint64            // that the replica is on
+	confirmer   *confirmer        // nil until it has attached
+	pleaded     uint64            // the last read for which it has been asked
 	sent, acked lease.TXID
 	reading     *tail         // set while a batch is being read for it
 	askedAt     time.Duration // when it was first asked to attach
@@ -113,12 +116,12 @@ func (t *Tenure) hear(from string, m *Message) {
 			break
 		}
 		s.replica, s.directory, s.start = m.From, m.Directory, m.Round
+		s.roll, s.confirmer = m.Roll, t.node.confirmer(from)
+		s.confirmer.attached = true
 		s.sent, s.heardAt = m.End.TXID, t.node.now
 		t.catchUp(s)
 	case m.From != s.replica:
 		return
-	case m.Kind == Confirmed:
-		t.confirmed, s.heardAt = max(t.confirmed, m.Round), t.node.now
 	case m.Kind == Ack:
 		t.onAck(s, m)
 	case m.Kind == Prepared:

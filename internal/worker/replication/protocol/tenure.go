@@ -7,7 +7,6 @@ import (
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
-	"paddock/internal/storage"
 )
 
 // maxWaiting bounds a tenure's uncommitted records, and its waiting answers.
@@ -41,7 +40,8 @@ type Tenure struct {
 	relying   bool          // it is in Node.relying
 	nudged    bool          // there has been a nudge since the waiters last moved
 
-	asked, confirmed uint64 // rounds of confirmation (C5)
+	asked, confirmed uint64 // the numbers of reads (C5)
+	roused           bool   // the spare has been called on since the last was confirmed
 	askingStorage    bool
 	doubted          bool // there is a sign that someone else has claimed the tenant
 }
@@ -223,32 +223,6 @@ func (t *Tenure) release() {
 		t.stuckAt, t.nudged = t.node.now, false
 		t.answer(w)
 		return true
-	})
-}
-
-func (t *Tenure) askConfirmation() {
-	if !t.serving() || t.confirmed == t.asked {
-		return
-	}
-	for _, s := range t.standbys {
-		t.tell(s, Message{Kind: Confirm, Unhurried: t.spare(s), Round: t.asked})
-	}
-	if len(t.standbys) > 0 || t.askingStorage {
-		return
-	}
-	own, round := t.own, t.asked
-	t.askingStorage = true
-	t.node.env.Heads.Read(t.tenant.name, func(state storage.State, err error) {
-		t.askingStorage = false
-		switch {
-		case err != nil || t.own != own: // the next review asks again
-		case state.Promised > own.lease:
-			t.Doubt()
-		default:
-			t.confirmed = max(t.confirmed, round)
-			t.release()
-			t.askConfirmation()
-		}
 	})
 }
 
