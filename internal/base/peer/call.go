@@ -22,6 +22,7 @@ type call struct {
 	room   []byte // for the last chunk
 	chunks [][]byte
 	end    error
+	notify func() // if set, hears of the first chunk or the end
 }
 
 var callPool = sync.Pool{New: func() any { return &call{arrived: make(chan struct{}, 1)} }}
@@ -48,7 +49,40 @@ func (t *Transport) CallWithin(ctx context.Context, room []byte, budget Budget, 
 	if err != nil {
 		return nil, err
 	}
-	reply, err := c.collect(ctx, room, budget)
+	return Pending{c}.Reply(ctx, budget)
+}
+
+// A Pending is a call that has been sent. Its caller must ask for its reply.
+type Pending struct{ call *call }
+
+// TryCall sends a small call, unless that would have to wait. ready, which must not block, is called once the call is [Pending.Ready].
+func (t *Transport) TryCall(room []byte, ready func(), to string, k Kind, parts ...[]byte) (_ Pending, sent bool) {
+	conn := t.link(to, k.lane()).current.Load()
+	if conn == nil || !conn.isOpen() || totalSize(parts) > bulkBody || t.Health().Silent(to) {
+		return Pending{}, false
+	}
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
+	if conn.cause != nil || conn.queued() > queueWait {
+		return Pending{}, false
+	}
+	c := conn.sendCall(header{typ: frameCall, kind: k}, room, parts)
+	c.notify = ready
+	return Pending{c}, true
+}
+
+// Ready says whether the reply has begun to come, and whether the call has ended, so that Reply needs no wait.
+func (p Pending) Ready() (begun, ended bool) {
+	c := p.call
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	return c.notify == nil, c.end != nil
+}
+
+// Reply returns what [Transport.CallWithin] would, and is the call's last use.
+func (p Pending) Reply(ctx context.Context, budget Budget) ([]byte, error) {
+	c := p.call
+	reply, err := c.collect(ctx, c.room, budget)
 	if err != nil {
 		c.abandon()
 		return nil, err
@@ -95,19 +129,21 @@ func (t *Transport) begin(ctx context.Context, room []byte, to string, k Kind, p
 	}
 
 	conn.mu.Lock()
+	defer conn.mu.Unlock()
 	if err := conn.awaitRoom(ctx, true); err != nil {
-		conn.mu.Unlock()
 		return nil, notSent(to, err)
 	}
-	conn.lastCall++
-	c := callPool.Get().(*call)
-	c.conn, c.id, c.room = conn, conn.lastCall, room
-	conn.calls[c.id] = c
-	h.call = c.id
-	conn.hold(h, parts)
-	conn.flush()
-	conn.mu.Unlock()
-	return c, nil
+	return conn.sendCall(h, room, parts), nil
+}
+
+// sendCall is called with mu held.
+func (c *conn) sendCall(h header, room []byte, parts [][]byte) *call {
+	c.lastCall++
+	sent := callPool.Get().(*call)
+	sent.conn, sent.id, sent.room = c, c.lastCall, room
+	c.calls[sent.id], h.call = sent, sent.id
+	c.enqueue(h, parts...)
+	return sent
 }
 
 func notSent(to string, cause error) error { return fmt.Errorf("%w to %s: %w", ErrNotSent, to, cause) }
@@ -143,7 +179,7 @@ func (c *conn) answer(h header, p payload) {
 		call.finish(io.EOF)
 	default:
 		call.chunks = append(call.chunks, p.keep(nil))
-		signal(call.arrived)
+		call.announce()
 		return
 	}
 	delete(c.calls, h.call)
@@ -151,7 +187,15 @@ func (c *conn) answer(h header, p payload) {
 
 func (c *call) finish(end error) {
 	c.end = end
+	c.announce()
+}
+
+func (c *call) announce() {
 	signal(c.arrived)
+	if c.notify != nil {
+		c.notify()
+		c.notify = nil
+	}
 }
 
 // next waits for the next chunk of the reply. The last one comes with io.EOF.

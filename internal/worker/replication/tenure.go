@@ -163,14 +163,16 @@ func (t *Tenure) Renew(ctx context.Context, refused lease.Number) bool {
 // Stop ends the tenure. The next Open takes the tenant over afresh.
 func (t *Tenure) Stop() { t.replicator.do(t.core.Stop) }
 
-// Finish returns once an answer that its writer has delegated to this worker may be shown (C8). After an
-// error, the request's outcome is unknown.
-func (r *Replicator) Finish(ctx context.Context, tenant, writer string, c lease.Condition) error {
+// Finish calls done once an answer that its writer has delegated to this worker may be shown (C8). After an
+// error, the request's outcome is unknown. done must neither block nor call the replicator.
+func (r *Replicator) Finish(tenant, writer string, c lease.Condition, done func(error)) {
 	r.metrics.delegated.Inc()
-	return r.wait(ctx, func(done func(error)) {
+	if !r.do(func() {
 		r.node.Finish(tenant, writer, c, done)
 		r.armNudge()
-	})
+	}) {
+		done(ErrStopped)
+	}
 }
 
 // wait starts something under the mutex, and returns its outcome.

@@ -54,10 +54,7 @@ func (r *Router) exchange(ctx context.Context, node string, m routing.Mode, req 
 	header := req.AppendHeader(append(make([]byte, 0, headerRoom), byte(m)))
 	if !streams(req.Op) {
 		reply, err := r.Peers.CallWithin(ctx, req.Room, budget, node, peer.Forward, header, req.Body)
-		if err != nil {
-			return call.Answer{}, unanswered(node, err)
-		}
-		answer, err := call.DecodeReply(reply, expected)
+		answer, err := decodeReply(node, reply, expected, err)
 		if answer.Condition.Lease == 0 || err != nil {
 			return answer, err
 		}
@@ -75,9 +72,27 @@ func (r *Router) exchange(ctx context.Context, node string, m routing.Mode, req 
 	return then(answer, func() { _ = stream.Close() }), err
 }
 
+func decodeReply(node string, reply []byte, expected lease.Route, err error) (call.Answer, error) {
+	if err != nil {
+		return call.Answer{}, unanswered(node, err)
+	}
+	return call.DecodeReply(reply, expected)
+}
+
 // finish does this worker's part of the wait for an answer that the writer has delegated to it (C8).
 func (r *Router) finish(ctx context.Context, writer, tenant string, answer call.Answer) (call.Answer, error) {
-	if err := r.Finish(ctx, tenant, writer, answer.Condition); err != nil {
+	proof := make(chan error, 1)
+	r.Finish(tenant, writer, answer.Condition, func(err error) { proof <- err })
+	select {
+	case err := <-proof:
+		return finished(writer, answer, err)
+	case <-ctx.Done():
+		return finished(writer, answer, ctx.Err())
+	}
+}
+
+func finished(writer string, answer call.Answer, err error) (call.Answer, error) {
+	if err != nil {
 		return call.Answer{}, call.Refuse(api.OutcomeUnknown, "no proof of the answer from %s: %v", writer, err)
 	}
 	answer.Condition = lease.Condition{}

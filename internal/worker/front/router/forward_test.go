@@ -32,7 +32,7 @@ func TestOnlyTheWriterCanSayThatASentRequestNeverRan(t *testing.T) {
 		"a proof that can't be asked": {call.Answer{Route: onB, Condition: lease.Condition{Lease: 1}}, peer.ErrNotSent},
 	} {
 		f := newFleet(t, onB, time.Minute)
-		f.routers["a"].Finish = func(context.Context, string, string, lease.Condition) error { return c.finish }
+		f.routers["a"].Finish = func(_, _ string, _ lease.Condition, done func(error)) { done(c.finish) }
 		f.on("b", func(context.Context, *call.Request) (call.Answer, error) { return c.answer, nil })
 		req := request()
 		req.Escort = starvedEscort{}

@@ -85,10 +85,8 @@ func (g *guest) consider(answer call.Answer, err error) {
 		return
 	}
 	g.relays.Inc()
-	g.slowly(func() (call.Answer, error) {
-		g.req.Patience, g.req.Sender = g.deadline-g.Peers.Now(), ""
-		return g.attemptElsewhere(g.in.Context(), routing.Attempt{Node: route.Writer, Mode: routing.Direct, Route: route, Deadline: g.deadline}, &g.req)
-	})
+	g.req.Patience, g.req.Sender = g.deadline-g.Peers.Now(), ""
+	g.attempt(g.in.Context(), routing.Attempt{Node: route.Writer, Mode: routing.Direct, Route: route, Deadline: g.deadline}, &g.req, g.reply)
 }
 
 // reply never blocks.

@@ -43,8 +43,8 @@ type Config struct {
 	Locate func(ctx context.Context, tenant string) (lease.Route, error)
 	// Member, if set, returns the route of a tenant that this worker writes or stands by for, or else none.
 	Member func(tenant string) lease.Route
-	// Finish returns once an answer that its writer has delegated to this worker may be shown (C8).
-	Finish  func(ctx context.Context, tenant, writer string, c lease.Condition) error
+	// Finish calls done once an answer that its writer has delegated to this worker may be shown (C8).
+	Finish  func(tenant, writer string, c lease.Condition, done func(error))
 	Hold    time.Duration // how long a request may wait in all; 0 is 9 s
 	Clock   *clock.Clock  // for stamps
 	Metrics prometheus.Registerer

@@ -11,35 +11,43 @@ import (
 	"paddock/internal/worker/front/router/routing"
 )
 
-// attempt sends the request to one worker, under a [routing.Watch] unless that is this one.
+// attempt sends the request to one worker, under a [routing.Watch] unless that is this one. It never blocks.
 func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Request, done func(call.Answer, error)) {
 	if a.Node == r.table.Self {
 		r.Local.Start(ctx, req, done)
-	} else {
-		go func() { done(r.attemptElsewhere(ctx, a, req)) }()
+		return
 	}
-}
-
-func (r *Router) attemptElsewhere(ctx context.Context, a routing.Attempt, req *call.Request) (call.Answer, error) {
+	r.forwards.Inc()
 	w := r.newWatch()
 	w.caller, w.node, w.tenant, w.deadline = ctx, a.Node, req.Tenant, a.Deadline
-	w.key, w.escort, w.report = req.Key.ID, req.Escort, req.Report
+	w.key, w.escort, w.report, w.done = req.Key.ID, req.Escort, req.Report, done
 	w.answering.Store(false)
 	w.decider = r.table.NewWatch(a.Node, req, a.Route, r.Peers.Now(), a.Deadline)
 	w.timer.Reset(w.decider.FirstLook())
-	answer, err := r.forward(w.ctx, a.Node, a.Mode, req, a.Route, w)
+	w.courier.start(a, req)
+}
+
+// end takes in what the courier has brought.
+func (w *watch) end(answer call.Answer, err error) {
+	done := w.done
 	if w.timer.Stop() && answer.Rest == nil {
-		r.watches.Put(w)
-		return answer, err
+		w.watches.Put(w)
+		done(answer, err)
+		return
 	}
-	req.Ran = time.Duration(w.ran.Load())
+	go func() { done(w.endLate(answer, err)) }()
+}
+
+// endLate is end for a watch that has begun to look, or must outlast the attempt.
+func (w *watch) endLate(answer call.Answer, err error) (call.Answer, error) {
+	w.courier.req.Ran = time.Duration(w.ran.Load())
 	if w.over.CompareAndSwap(false, true) {
-		if err != nil && r.table.Peers.KnownLate(a.Node) { // the transport fails all its calls to a silent worker at once
+		if err != nil && w.table.Peers.KnownLate(w.node) { // the transport fails all its calls to a silent worker at once
 			w.cancel()
-			r.crowd.Wait(ctx, r.due(a.Deadline))
-			r.crowd.noteLeaving()
+			w.crowd.Wait(w.caller, w.due(w.deadline))
+			w.crowd.noteLeaving()
 		}
-		unlink := context.AfterFunc(ctx, w.cancel)
+		unlink := context.AfterFunc(w.caller, w.cancel)
 		return then(answer, func() { unlink(); w.cancel() }), err
 	}
 	w.cancel()
@@ -51,10 +59,12 @@ func (r *Router) attemptElsewhere(ctx context.Context, a routing.Attempt, req *c
 // then used again with its context and timer. So the caller's context counts only once the attempt is slow.
 type watch struct {
 	*Router
-	ctx    context.Context
-	cancel context.CancelFunc
-	timer  *time.Timer
+	ctx     context.Context
+	cancel  context.CancelFunc
+	timer   *time.Timer
+	courier *courier
 
+	done      func(call.Answer, error)
 	caller    context.Context
 	node      string
 	tenant    string
@@ -74,6 +84,7 @@ func (r *Router) newWatch() *watch {
 	}
 	w := &watch{Router: r}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
+	w.courier = newCourier(w)
 	w.timer = time.AfterFunc(time.Hour, w.run)
 	return w
 }
@@ -89,6 +100,7 @@ func (w *watch) Reserve(ctx context.Context, bytes int) error {
 
 func (w *watch) run() {
 	defer context.AfterFunc(w.caller, w.cancel)()
+	context.AfterFunc(w.ctx, w.courier.wake)
 	id := attemptID{w.node, w.tenant, w.key}
 	w.slowAttempts.Store(id, w)
 	defer w.slowAttempts.CompareAndDelete(id, w)
