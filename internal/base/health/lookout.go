@@ -46,6 +46,9 @@ func (l Lookout) KnownLate(node string) bool {
 // Congested is [Table.Congested].
 func (l Lookout) Congested() bool { return l.Table.Congested(l.Clock()) }
 
+// Lagging says whether there is any [Table.Lag].
+func (l Lookout) Lagging() bool { return l.Table.Lag() > 0 }
+
 // Together says whether two nodes may fail together, while this one goes on.
 func (l Lookout) Together(a, b string) bool {
 	domainOf := l.Table.domainOf

@@ -28,6 +28,8 @@ type Peers interface {
 	// Congested says that many workers are late at once, so that it is the network that is slow. To ask
 	// others would then start connections, heartbeats and reads of heads, and slow it more.
 	Congested() bool
+	// Lagging says that round trips to most nodes take longer than on a healthy network.
+	Lagging() bool
 	// Together says whether two workers may fail together, while this one goes on.
 	Together(a, b string) bool
 }

@@ -19,12 +19,14 @@ import (
 type fakePeers struct {
 	late, dead string
 	congested  bool
+	lagging    bool
 }
 
 func (p fakePeers) Reachable(node string) bool { return node != p.dead }
 func (p fakePeers) Late(node string) bool      { return node == p.late }
 func (p fakePeers) KnownLate(node string) bool { return node == p.late }
 func (p fakePeers) Congested() bool            { return p.congested }
+func (p fakePeers) Lagging() bool              { return p.lagging }
 func (fakePeers) Together(a, b string) bool    { return a[0] == b[0] }
 
 func newTable(peers fakePeers, homes ...string) *Table {
@@ -216,14 +218,19 @@ func TestOnlyRunningTimeIsGivenBackAndOnlyTwice(t *testing.T) {
 func TestARequestThatWasDelayedOnItsWayEndsInTime(t *testing.T) {
 	for name, c := range map[string]struct {
 		silentFrom, silentUntil, ran time.Duration
+		lagUntil                     time.Duration
 		body                         int
 		want                         ActionKind
 	}{
-		"delayed, and still waiting": {silentUntil: 1200 * time.Millisecond, want: GiveUp},
-		"hardly delayed":             {silentUntil: 300 * time.Millisecond, want: Trust},
-		"a later hiccup":             {silentFrom: time.Second, silentUntil: 2200 * time.Millisecond, want: Trust},
-		"delayed, and then run":      {silentUntil: 1200 * time.Millisecond, ran: time.Second, want: Trust},
-		"a large body":               {silentUntil: 1200 * time.Millisecond, body: 1 << 20, want: Trust},
+		"delayed, and still waiting":       {silentUntil: 1200 * time.Millisecond, want: GiveUp},
+		"hardly delayed":                   {silentUntil: 300 * time.Millisecond, want: Trust},
+		"a later hiccup":                   {silentFrom: time.Second, silentUntil: 2200 * time.Millisecond, want: Trust},
+		"delayed, and then run":            {silentUntil: 1200 * time.Millisecond, ran: time.Second, want: Trust},
+		"a large body":                     {silentUntil: 1200 * time.Millisecond, body: 1 << 20, want: Trust},
+		"lagging links":                    {lagUntil: time.Minute, want: GiveUp},
+		"links that lagged at first":       {lagUntil: time.Second, want: GiveUp},
+		"lagging links, and SQL that runs": {lagUntil: time.Minute, ran: time.Second, want: Trust},
+		"lagging links, and a large body":  {lagUntil: time.Minute, body: 1 << 20, want: Trust},
 	} {
 		table, req := newTable(fakePeers{}), request()
 		req.Body = make([]byte, c.body)
@@ -231,7 +238,7 @@ func TestARequestThatWasDelayedOnItsWayEndsInTime(t *testing.T) {
 		w.Ran(c.ran)
 		now, action := time.Duration(0), Action{Kind: Wait, Time: w.FirstLook()}
 		for action.Kind == Wait {
-			now, table.Peers = now+action.Time, fakePeers{}
+			now, table.Peers = now+action.Time, fakePeers{lagging: now < c.lagUntil}
 			if now >= c.silentFrom && now < c.silentUntil {
 				table.Peers = fakePeers{late: "b"}
 			}

@@ -41,17 +41,20 @@ type Watch struct {
 }
 
 // An arrival is what probes have shown of when an attempt reached its worker, which counts the patience from then.
+// On lagging links the attempt and its refusal may each queue for seconds, while answers to earlier probes keep coming.
 type arrival byte
 
 const (
 	unprobed arrival = iota
 	probed
 	onTime
-	delayed // by more than overrun
+	delayed // by more than overrun, or perhaps so
 )
 
 func (w *Watch) noteArrival(now time.Duration) {
 	switch {
+	case w.table.Peers.Lagging():
+		w.arrival = delayed
 	case w.arrival == unprobed:
 		w.arrival = probed
 	case w.arrival != probed:
@@ -113,7 +116,7 @@ func (w *Watch) Look(now time.Duration) Action {
 	case w.silent && left <= 0 && !w.answering:
 		return Action{Kind: GiveUp}
 	case left < -overrun && w.arrival == delayed && w.smallSQL && w.ran == 0 && !w.answering:
-		return Action{Kind: GiveUp} // it still waits there, by a deadline that is as much later
+		return Action{Kind: GiveUp} // it still waits there, by a deadline that is as much later, or its refusal is on its way
 	case left < -overrun:
 		return Action{Kind: Trust}
 	case left <= 0, !w.silent && (!w.needsLease || now-w.askedAt < timing.Deposed), peers.Congested():
