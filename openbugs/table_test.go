@@ -20,7 +20,6 @@ const (
 var open = []bug{
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"distant-stores-fail-imports", always, 1, 25},
-	{"full-links-delay-refusals", sometimes, 2, 90},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"slow-fsyncs-prolong-rivalry", sometimes, 2, 25},
 	{"unbounded-wait-standby-restarted", always, 1, 35},

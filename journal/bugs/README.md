@@ -17,7 +17,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [storage](#storage) | 14 | 1 | 4 | 24 | 3 | 3 | 3 |
 | [cluster](#cluster) | 4 | 3 | 0 | 13 | 1 | 4 | 3 |
 | [access](#access) | 0 | 1 | 18 | 2 | 1 | 5 | 0 |
-| [overload](#overload) | 0 | 0 | 0 | 19 | 7 | 2 | 2 |
+| [overload](#overload) | 0 | 0 | 0 | 19 | 7 | 2 | 1 |
 | [clients](#clients) | 10 | 8 | 2 | 9 | 17 | 6 | 0 |
 | [operations](#operations) | 0 | 21 | 0 | 9 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
@@ -475,7 +475,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A tenant's cursors wait for each other for two minutes, and its reads are refused](cursors-wait-for-each-other.md) |
 | outage | [A short SELECT of text with control characters takes a worker past `--memory`, and can fail over its neighbours](escaped-text-passes-memory.md) |
 | outage | [A worker that forwards cursors to slow clients passes `--memory`](forwarded-cursors-pass-memory.md) |
-| outage, **open** | [On saturated links, a failover keeps small requests for 12 to 40 s](full-links-delay-refusals.md) |
+| outage | [On saturated links, a failover keeps small requests for 12 to 40 s](full-links-delay-refusals.md) |
 | outage | [Large answers that are kept for a resend can fill the memory for transactions](held-answers-refuse-transactions.md) |
 | outage | [One batch within `request_bytes` takes a worker far past `--memory`](large-batch-passes-memory.md) |
 | outage | [Some memory is outside any budget](memory-outside-the-budget.md) |

@@ -27,6 +27,10 @@ Only answering without the turn escapes this. A developer (a model) worked three
 
 A second developer (a model) looked for a sign of a vanished client other than its silence, and found none. A closed connection is no sign, since a baton works on any connection, and through any worker.
 
+**No order of admission can mend it.** A third developer (a model) looked again when [all work got its ranks](../order.md). A client that hangs up while it queues already costs nothing, since a new stream whose baton
+would reach nobody is dropped. What remains is clients that take their answer and fall silent. Until then each sends the same bytes as a live one, so for any rule of ordering, some arrival puts the live one last.
+Each before it must hold the lock for as long as a live client may be silent. So N of them cost N times that silence, and 9 s hold at most 36 at 250 ms, even if the first lost its 5 s. The case has 61.
+
 The expected failure [`abandoned_transactions_refuse_writes.py`](../../openbugs/cases/abandoned_transactions_refuse_writes.py) shows it.
 
 **Checked** by a developer who did not write the change (a model). From reading, the test is stricter: both times are exact, and the old one is still required.

@@ -1,6 +1,6 @@
 # On saturated links, a failover keeps small requests for 12 to 40 s
 
-Status: open
+Status: fixed
 Area: overload
 Severity: outage
 
@@ -22,5 +22,8 @@ against 4 to 16 in each of 3 before. But it [cut off SQL that was reading pages]
 **What is left of it.** A writer reports, twice a second, a request that waits for a core or for memory, or whose commit is large enough to be uploaded. That spares such a request after a delayed arrival, and earns it no time.
 `TestAnUploadIsReportedButEarnsNoTime` in `tenant` and `TestOneCallClaimsItsMemoryBeforeItTakesIt` in `engine` cover two of the three.
 
-**What a fix needs.** The writer must report every request that it has admitted and whose deadline no longer binds, whatever that waits for. A timer for each request would do so, at a cost on the commit path.
-It must leave out those that queue for the write turn, or their late refusals come back. We had no time to build and test that.
+**Fix.** The rule is back. It had been undone because SQL that was reading pages sent no report, and since [another fix](pause-cuts-off-page-reads.md) it does, as a rehearsal does.
+We had thought that a fix needed a timer for each request at its writer. The four rows of `TestARequestThatWasDelayedOnItsWayEndsInTime` are back too, and
+`TestSQLThatReadsFewPagesSlowlySaysThatItIsAtWork` holds the reports. In the tester's case, none of 1,459 requests took over 10.5 s, and the slowest got 504 after 10.1 s.
+
+**Cost.** While links lag, a small request that does nothing that is reported for all of 9.5 s gets 504, though its writer may still run it.

@@ -19,10 +19,23 @@ At first a request counted as light by what its tenant had sent before it. A flo
 
 With links of 1 Mbit/s at ten times their capacity, none of about 100 was refused in each of ten runs. With two cores full, 0 of 500 were, against 22 before, in one run each.
 
+## It was the flood's start, and not the failure
+
+With a worker killed half-way through, 10 to 25 of 700 were still refused, and we blamed the failure. A trace of each refusal showed that nearly all came before the kill, in the flood's first five seconds.
+
+| Cause | Fix | Refused, of 700 |
+|---|---|---|
+| | Before | 14, 16, 18 |
+| Each tenant's first 16 requests passed each worker uncounted, and their forwards filled the links for seconds. A flood's first requests kept the good class that they had come with. Each of a client's gates had its own tallies | One passes. A request is classed again when its turn comes. The gates share their tallies | 9, 13 |
+| Those first requests counted towards the 256 | Only those whose tenants are still light count | 45, 57 |
+| A refusal gave back more than was left of its charge, so thousands of refusals made the heavy tenants light | It gives back what is left | 0, 0, 0 |
+
+Those runs are `paddock bench overload --tenants 250 --duration 14s --mbit 4 --peak 1400 --kill --times 10`, with the Go client. `TestAFloodDoesNotPassForLightTenants` shows the classes and the charge.
+
 ## Left
 
-- If a worker dies or pauses in an overload of the links, 10 to 25 of 700 are still refused. Those that were traced, at 1 Mbit/s, had waited 5 s in the line of a client that they shared with the heavy tenants.
-  With stock clients and no fault, 1 of 700 was refused.
+- With `--via any`, where 8,192 connections of stock clients make the flood, 16 to 23 are refused, against 44 before. Each heavy tenant then gets only a few requests a second to each worker, so in the first seconds
+  the workers can hardly tell them from the light ones. Sparing only the lightest, when over 256 wait, took it down from 52.
 - Idle connections are still closed at the limit. Keeping them would shut new clients out.
 
 The expected failure [`overload_harms_light_tenants.py`](../../openbugs/cases/overload_harms_light_tenants.py) shows the first.

@@ -24,8 +24,8 @@ type Config struct {
 	// Overdue is the wait after which work is bound only by the ceiling, so that work which must keep up does.
 	Overdue time.Duration
 
-	Tallies    int // how many counters the tenants are hashed to; with none, each rank goes in order of arrival
-	LightLimit int // the least limit for light tenants, while heavy ones ask for too much
+	Tallies    *Tallies // with none, each rank goes in order of arrival
+	LightLimit int      // the least limit for light tenants, while heavy ones ask for too much
 }
 
 // A Gate keeps as much work under way as its [Window] allows. The rest waits in its queue. It is safe for concurrent use.

@@ -29,7 +29,7 @@ func crowd(g *Gate, prefix string, tenants, each int) (admitted, refused *atomic
 }
 
 func narrowGate() *Gate {
-	return NewGate(Config{Limits: Fixed(1), Length: 4, Span: time.Second / 2, Standing: time.Second, Tallies: 1 << 16, LightLimit: 16})
+	return NewGate(Config{Limits: Fixed(1), Length: 4, Span: time.Second / 2, Standing: time.Second, Tallies: NewTallies(1 << 16), LightLimit: 16})
 }
 
 func TestLightTenantsPassAGateThatHeavyOnesHaveClosed(t *testing.T) {
@@ -150,4 +150,24 @@ func BenchmarkOpenGate(b *testing.B) {
 		turn, _ := g.TryEnter()
 		turn.End(Unfelt)
 	}
+}
+
+// A flood's first requests came when their tenants had had nothing, and its refusals must not give back more than is left of their charge.
+func TestAFloodDoesNotPassForLightTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate(Config{Limits: Fixed(1), Tallies: NewTallies(1 << 16)})
+		turn, _ := g.TryEnter()
+		crowd(g, "heavy", 300, 100)
+		light, _ := crowd(g, "light", 1, 1)
+		if turn.Leave(); light.Load() != 1 {
+			t.Error("the light tenant waits behind the first of the flood")
+		}
+		time.Sleep(halfLife)
+		g.Resize(1, 0, 4)
+		_, refused := crowd(g, "later", 10, 1)
+		if _, heavy := crowd(g, "heavy", 300, 1); refused.Load() > 0 || heavy.Load() < 300 {
+			t.Errorf("of the next requests, %d light tenants' were refused, and %d of the flood's", refused.Load(), heavy.Load())
+		}
+		time.Sleep(2 * MaxWait)
+	})
 }

@@ -36,12 +36,12 @@ func TestTheEarliestDeadlineGoesFirst(t *testing.T) {
 	deadlines := []time.Duration{3 * time.Hour, time.Hour, 4 * time.Hour, 2 * time.Hour}
 	join(&l, &all, deadlines, func(d time.Duration) { went <- d })
 	for _, want := range slices.Sorted(slices.Values(deadlines)) {
-		l.release(1)
+		l.release()
 		if got := <-went; got != want {
 			t.Errorf("%v went before %v", got, want)
 		}
 	}
-	if l.release(1) {
+	if l.release() {
 		t.Error("the line is still being served")
 	}
 }
@@ -53,29 +53,11 @@ func TestTheLineHurriesAsItAgesAndKeepsNobodyPastTheirTime(t *testing.T) {
 		for range crowd {
 			l.waiting = append(l.waiting, spot{time.Now().Add(left - time.Millisecond), func() bool { went++; return true }})
 		}
-		l.release(1)
+		l.release()
 		if went != want {
 			t.Errorf("with %v left, %d went on, want %d", left, went, want)
 		}
 	}
-}
-
-// With one thread, a goroutine that is woken has the thread before most of a crowd that was there first.
-func TestACrowdInLineLetsOthersPass(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	const crowd = 2000
-	var l Line
-	var all sync.WaitGroup
-	turns := make(chan struct{}, crowd)
-	join(&l, &all, slices.Repeat([]time.Duration{time.Hour}, crowd), func(time.Duration) { turns <- struct{}{} })
-	go l.serve()
-	for range 10 {
-		<-turns
-	}
-	if ahead := len(turns); ahead > crowd/10 {
-		t.Errorf("%d of the crowd went ahead", ahead)
-	}
-	all.Wait()
 }
 
 func TestAGapSpacesTheTurnsOfThoseWhoStillWait(t *testing.T) {
@@ -86,7 +68,7 @@ func TestAGapSpacesTheTurnsOfThoseWhoStillWait(t *testing.T) {
 	gone, cancel := context.WithCancel(t.Context())
 	cancel()
 	l.Wait(gone, time.Now().Add(time.Minute))
-	l.release(1)
+	l.release()
 	if len(l.waiting) != turns-1 {
 		t.Errorf("%d wait, so one that had gone took a turn", len(l.waiting))
 	}

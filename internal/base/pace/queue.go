@@ -28,7 +28,7 @@ const (
 	underWayBonus = 4
 
 	// Up to lightTally, a tenant has had a request or two a second. Its requests aren't refused to make room or
-	// to warn their clients, as long as at most fewLight wait in their class and those ahead of it.
+	// to warn their clients, as long as that spares at most fewLight.
 	lightTally, fewLight = 8 * admittedWeight, 256
 	heavyTally           = 4 * lightTally
 	// throttledWait is how long a request waits whose client sends fewer when it is refused.
@@ -53,14 +53,16 @@ type Work struct {
 type queue struct {
 	*Config
 
-	waiting    int
-	ranks      [ranks]ranked
-	last       *waiter
-	lastHash   uint64
-	emptyAt    time.Duration // when it last was
-	tallies    tallies
-	heavyUntil time.Duration // a heavy tenant has lately had to wait
-	sweepAt    time.Duration
+	waiting     int
+	ranks       [ranks]ranked
+	last        *waiter
+	lastHash    uint64
+	emptyAt     time.Duration // when it last was
+	heavyUntil  time.Duration // a heavy tenant has lately had to wait
+	strictness  int           // how often lightTally is halved for sparing
+	strictUntil time.Duration
+	spared      int // in this trim
+	sweepAt     time.Duration
 }
 
 // ranked is the work of one rank.
@@ -72,12 +74,14 @@ type ranked struct {
 type waiter struct {
 	Work
 	hash       uint64 // of the tenant
+	charged    int64  // the half-life in which its tenant was
 	since, due time.Duration
 	verdict    func(Turn, bool)
 	turn       Turn
 
 	line  *list.List // nil once it has left
 	place *list.Element
+	light bool // its tenant was, when it took that place
 }
 
 var seed = maphash.MakeSeed()
@@ -96,13 +100,21 @@ func (q *queue) push(work Work, now time.Duration, verdict func(Turn, bool)) *wa
 	} else if q.Overdue > 0 {
 		w.due = now + q.Overdue
 	}
-	q.tallies.forget(q.Tallies, now)
-	tally := q.tallies.of(w.hash)
-	if tally > heavyTally {
+	w.charged = q.Tallies.forget()
+	if q.Tallies.of(w.hash) > heavyTally {
 		q.heavyUntil = now + MaxWait
 	}
-	q.tallies.add(w.hash, admittedWeight)
-	class, kind := bits.Len16(tally), 1
+	if w.hash != q.lastHash {
+		q.last, q.lastHash = w, w.hash
+	}
+	q.insert(w)
+	q.Tallies.add(w.hash, admittedWeight)
+	return w
+}
+
+// insert puts w at the back of its tenant's class.
+func (q *queue) insert(w *waiter) {
+	class, kind := bits.Len16(q.Tallies.of(w.hash)), 1
 	if w.UnderWay {
 		class = max(0, class-underWayBonus)
 	} else if w.Throttled {
@@ -112,13 +124,10 @@ func (q *queue) push(work Work, now time.Duration, verdict func(Turn, bool)) *wa
 	if r.classes == nil {
 		r.classes = new([classes][2]list.List)
 	}
-	w.line = &r.classes[class][kind]
-	if w.place = w.line.PushBack(w); w.hash != q.lastHash {
-		q.last, q.lastHash = w, w.hash
-	}
+	w.line, w.light = &r.classes[class][kind], q.isLight(w)
+	w.place = w.line.PushBack(w)
 	r.waiting++
 	q.waiting++
-	return w
 }
 
 // remove says whether w was still waiting.
@@ -163,6 +172,11 @@ func (q *queue) next() (w *waiter) {
 			w = r.first()
 		}
 	}
+	if w != nil && w.light && !q.isLight(w) { // it was among the first of a flood
+		q.remove(w)
+		q.insert(w)
+		return q.next()
+	}
 	return w
 }
 
@@ -195,7 +209,9 @@ func (q *queue) admit(w *waiter) {
 	q.ranks[w.Rank].passedOver = 0
 }
 
-func (q *queue) isLight(w *waiter) bool { return q.Tallies > 0 && q.tallies.of(w.hash) <= lightTally }
+func (q *queue) isLight(w *waiter) bool {
+	return q.Tallies != nil && q.Tallies.of(w.hash) <= lightTally
+}
 
 // favours says whether w is a light tenant's, and it is heavy ones that keep it waiting.
 func (q *queue) favours(w *waiter, now time.Duration) bool { return now < q.heavyUntil && q.isLight(w) }
@@ -210,22 +226,20 @@ func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
 	if q.Standing > 0 && now-q.emptyAt > MaxWait {
 		waits[1] = q.Standing
 	}
-	upTo := q.waiting // in this class and those ahead of it
+	period := q.Tallies.forget() // only what is left of a charge is given back, or a flood's refusals would make its tenants light
+	q.spared = 0
 	for _, r := range q.ranks {
 		for class := classes - 1; r.waiting > 0 && class >= 0; class-- {
-			spares := upTo <= fewLight
 			for kind, wait := range waits {
-				line := &r.classes[class][kind]
-				upTo -= line.Len()
-				for place := line.Front(); place != nil; {
+				for place := r.classes[class][kind].Front(); place != nil; {
 					w := place.Value.(*waiter)
 					place = place.Next()
 					surplus := q.Length > 0 && q.waiting > q.Length || now-w.since > wait
-					if surplus && (!spares || !q.isLight(w)) || w.Patience != 0 && now-w.since >= min(w.Patience, MaxWait) {
+					if surplus && !q.spares(w, now) || w.Patience != 0 && now-w.since >= min(w.Patience, MaxWait) {
 						q.remove(w)
-						q.tallies.add(w.hash, refusedWeight-admittedWeight)
+						q.Tallies.add(w.hash, -((admittedWeight - refusedWeight) >> max(period-w.charged, 0)))
 						refused = append(refused, w)
-					} else if !sweeps {
+					} else if !surplus && !sweeps {
 						break
 					}
 				}
@@ -233,4 +247,18 @@ func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
 		}
 	}
 	return refused
+}
+
+// spares says whether w is a light tenant's. While many such wait, only the lightest of them count.
+func (q *queue) spares(w *waiter, now time.Duration) bool {
+	if now >= q.strictUntil {
+		q.strictness = 0
+	}
+	if q.Tallies == nil || q.Tallies.of(w.hash) >= (lightTally+1)>>q.strictness {
+		return false
+	}
+	if q.spared++; q.spared%fewLight == 0 {
+		q.strictness, q.strictUntil = q.strictness+1, now+halfLife
+	}
+	return true
 }

@@ -2,48 +2,56 @@ package pace
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 )
 
 const halfLife = 2 * time.Second
 
-// tallies say how much each tenant has lately had. A tenant's hash picks two counters, and the lower one
-// speaks, so that a light tenant is rarely taken for a heavy one with which it shares a counter.
-type tallies struct {
-	counters []uint16 // made when first needed; with none, no tenant has had anything
-	halvedAt time.Duration
+// Tallies say how much each tenant has lately had, at the gates that share them. A tenant's hash picks two counters, and the lower one
+// speaks, so that a light tenant is rarely taken for a heavy one with which it shares a counter. Of two changes at the same
+// instant, one may be lost. With nil, no tenant has had anything.
+type Tallies struct {
+	counters []atomic.Int32
+	halvedIn atomic.Int64 // the number of that halfLife
 }
 
-func (t *tallies) pair(hash uint64) [2]*uint16 {
-	return [2]*uint16{&t.counters[hash%uint64(len(t.counters))], &t.counters[hash>>32%uint64(len(t.counters))]}
+// NewTallies returns so many counters.
+func NewTallies(size int) *Tallies { return &Tallies{counters: make([]atomic.Int32, size)} }
+
+func (t *Tallies) pair(hash uint64) [2]*atomic.Int32 {
+	return [2]*atomic.Int32{&t.counters[hash%uint64(len(t.counters))], &t.counters[hash>>32%uint64(len(t.counters))]}
 }
 
-func (t *tallies) of(hash uint64) uint16 {
-	if len(t.counters) == 0 {
+func (t *Tallies) of(hash uint64) uint16 {
+	if t == nil {
 		return 0
 	}
 	pair := t.pair(hash)
-	return min(*pair[0], *pair[1])
+	return uint16(min(pair[0].Load(), pair[1].Load()))
 }
 
-func (t *tallies) add(hash uint64, weight int) {
-	if len(t.counters) == 0 {
+func (t *Tallies) add(hash uint64, weight int32) {
+	if t == nil {
 		return
 	}
 	for _, counter := range t.pair(hash) {
-		*counter = uint16(min(max(int(*counter)+weight, 0), math.MaxUint16))
+		counter.Store(min(max(counter.Load()+weight, 0), math.MaxUint16))
 	}
 }
 
-// forget must come before any other use.
-func (t *tallies) forget(size int, now time.Duration) {
-	if t.counters == nil {
-		t.counters, t.halvedAt = make([]uint16, size), now
+// forget halves the counters as is due, and returns the number of this half-life.
+func (t *Tallies) forget() int64 {
+	if t == nil {
+		return 0
 	}
-	if halvings := (now - t.halvedAt) / halfLife; halvings > 0 {
+	now := time.Now().UnixNano() / int64(halfLife)
+	if halvings := now - t.halvedIn.Swap(now); halvings > 0 {
 		for i := range t.counters {
-			t.counters[i] >>= halvings
+			if had := t.counters[i].Load(); had > 0 {
+				t.counters[i].Store(had >> halvings)
+			}
 		}
-		t.halvedAt = now
 	}
+	return now
 }

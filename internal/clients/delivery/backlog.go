@@ -15,6 +15,7 @@ var epoch = time.Now()
 // A backlog tells callers that wait for their answers, such as a batch job's, from a flood that comes however it
 // is answered. Waiting slows the first down to what the cluster serves. Only refusing bounds the second.
 type backlog struct {
+	tallies      *pace.Tallies // of all its gates, so that a tenant is known for heavy wherever it turns up
 	requests     atomic.Int64
 	floodedUntil atomic.Int64 // since epoch
 }

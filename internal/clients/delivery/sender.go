@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"paddock/internal/base/pace"
 	"paddock/internal/base/rawconn"
 	"paddock/internal/clients/picker"
 )
@@ -66,7 +67,8 @@ func New(config Config) (*Sender, error) {
 		}
 	}
 	return &Sender{
-		config: config, http: config.newHTTP(max(config.MaxConns, 2)), spare: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
+		backlog: backlog{tallies: pace.NewTallies(1 << 15)},
+		config:  config, http: config.newHTTP(max(config.MaxConns, 2)), spare: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
 	}, nil
 }
 

@@ -72,7 +72,7 @@ func (s *Sender) throttle(w way) *throttle {
 func newThrottle(limit int, b *backlog) *throttle {
 	t := &throttle{backlog: b, most: float64(limit), limit: float64(limit), resends: float64(limit)}
 	t.gate = pace.NewGate(pace.Config{
-		Limits: pace.Fixed(limit), Span: slowAfter, Length: t.length(), Standing: standingWait, Tallies: 1 << 12, LightLimit: lightLimit,
+		Limits: pace.Fixed(limit), Span: slowAfter, Length: t.length(), Standing: standingWait, Tallies: b.tallies, LightLimit: lightLimit,
 	})
 	return t
 }

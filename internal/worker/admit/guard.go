@@ -40,7 +40,7 @@ type Guard struct {
 	// Closed, if set, gives any reason to refuse every call.
 	Closed func() error
 	// Held, if set, says whether a request for the tenant would now wait for a failover or a wake. Such a request would only
-	// keep others from its place, so it passes HeldGate instead, if there is one.
+	// keep others from its place, so it passes HeldGate instead, if there is one. While the worker is calm, a tenant's first few pass none.
 	Held     func(tenant string) bool
 	HeldGate *pace.Gate
 	// Sightings, if set, has a request count as held if its tenant has had no answer lately.
@@ -77,12 +77,8 @@ func (g *Guard) Admit(req *call.Request, p *Pass, later func(refusal error)) (no
 	if err := g.charge(req, p); err != nil {
 		return false, err
 	}
-	p.gate, p.hash, p.began = g.Gate, xxhash.Sum64String(req.Tenant), time.Now()
-	if g.Sightings != nil && !g.Sightings.has(p.hash, p.began) || g.Held != nil && g.Held(req.Tenant) {
-		if p.held = g.held.of(p.hash); p.held.Add(1) <= mostHeld {
-			p.gate = g.HeldGate
-		}
-	}
+	p.hash, p.began = xxhash.Sum64String(req.Tenant), time.Now()
+	p.gate = g.choose(req.Tenant, p)
 	if p.gate == nil {
 		return true, nil
 	}
@@ -90,6 +86,20 @@ func (g *Guard) Admit(req *call.Request, p *Pass, later func(refusal error)) (no
 		g.queue(req, p, later)
 	}
 	return now, nil
+}
+
+// choose returns the request's gate, or nil if it needs none.
+func (g *Guard) choose(tenant string, p *Pass) *pace.Gate {
+	free := int32(freeHeld)
+	if g.Sightings != nil && !g.Sightings.has(p.hash, p.began) {
+		free = freeUnseen
+	} else if g.Held == nil || !g.Held(tenant) {
+		return g.Gate
+	}
+	if p.held = g.held.of(p.hash); p.held.Add(1) <= free && g.Throttle.isCalm(p.began) {
+		return nil
+	}
+	return g.HeldGate
 }
 
 func (g *Guard) charge(req *call.Request, p *Pass) error {
@@ -110,7 +120,8 @@ func (g *Guard) queue(req *call.Request, p *Pass, later func(error)) {
 	}
 	g.Throttle.refresh()
 	since, patience := p.began, cmp.Or(req.Patience, g.Patience, pace.MaxWait)
-	work := pace.Work{Rank: pace.Open, Tenant: req.Tenant, Patience: patience, UnderWay: hrana.InTransaction(req.Body), Throttled: req.Throttled}
+	work := pace.Work{Rank: pace.Open, Tenant: req.Tenant, Patience: patience, UnderWay: hrana.InTransaction(req.Body)}
+	work.Throttled = req.Throttled && (p.gate == g.Gate || !g.Throttle.isCalm(since)) // or its client would hold back open tenants too
 	p.gate.Queue(work, func(turn pace.Turn, admitted bool) {
 		if !admitted {
 			p.release()
@@ -134,7 +145,7 @@ func (g *Guard) Leave(p *Pass, standbyWait time.Duration, answered bool) {
 	case standbyWait == 0 && p.gate == g.Gate:
 		g.Throttle.noteOther(p.began)
 	}
-	if answered && g.Sightings != nil && p.gate != nil {
+	if answered && g.Sightings != nil && !p.began.IsZero() {
 		g.Sightings.add(p.hash, p.began)
 	}
 	p.release()

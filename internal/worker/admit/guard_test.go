@@ -222,3 +222,21 @@ func TestALightTenantIsNotShedToWarnItsClient(t *testing.T) {
 		time.Sleep(10 * time.Second)
 	})
 }
+
+// Their routes have outlived them, so nothing else says that they will be held.
+func TestAStormOfSleepingTenantsLeavesThePlacesToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGuard(new(server))
+		g.Sightings = NewSightings(time.Minute)
+		submit(g, call.Request{Tenant: "open"})
+		time.Sleep(time.Second)
+		for i := range 1000 {
+			submit(g, call.Request{Tenant: fmt.Sprint("held", i)})
+		}
+		start := time.Now()
+		if err := <-submit(g, call.Request{Tenant: "open"}); err != nil || time.Since(start) > time.Millisecond {
+			t.Errorf("the open tenant got %v after %v", err, time.Since(start))
+		}
+		time.Sleep(10 * time.Second)
+	})
+}

@@ -5,11 +5,12 @@ import (
 	"time"
 )
 
-// mostHeld is how many of one tenant's requests may be held apart from the rest. Any more take their place among those.
-const mostHeld = 16
+// While the worker is calm, so many of a tenant's requests may be held with no place at any gate. One that has had no answer lately
+// gets fewer, since every flood begins with such tenants.
+const freeHeld, freeUnseen = 16, 1
 
 // heldCounts are the requests that wait for a failover or a wake, by their tenants' hashes.
-type heldCounts [1 << 13]atomic.Int32
+type heldCounts [1 << 16]atomic.Int32
 
 func (h *heldCounts) of(hash uint64) *atomic.Int32 { return &h[hash%uint64(len(h))] }
 

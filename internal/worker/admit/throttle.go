@@ -17,8 +17,7 @@ const (
 	writingFactor = 2
 	// lengthFactor is how many requests may wait for each that may be under way at most.
 	lengthFactor = 32
-	// heldFactor is how many requests may be in search of a writer for each other one, while
-	// commits wait too long. In a large fleet, most routes are unknown.
+	// heldFactor is how many requests may be in search of a writer for each other one. In a large fleet, most routes are unknown.
 	heldFactor = 2
 	// staleAfter is for how long a commit speaks for the worker.
 	staleAfter = time.Second
@@ -36,6 +35,7 @@ type Throttle struct {
 
 	congested func(delay time.Duration)
 	lag       func() time.Duration
+	cutAt     atomic.Int64 // the law's
 	notedAt   atomic.Int64 // about when the last commit ended
 
 	mu  sync.Mutex
@@ -47,8 +47,11 @@ type Throttle struct {
 // nodes take, if that is unusually long. Neither may block.
 func NewThrottle(most int, congested func(delay time.Duration), lag func() time.Duration) *Throttle {
 	t := &Throttle{congested: congested, lag: lag, law: delayLaw{most: float64(most), limit: float64(min(most, restingLimit))}}
-	config := pace.Config{Limits: pace.Fixed(1), Span: leastSpan, LongSpan: longSpan, Standing: standingWait, Tallies: 1 << 17}
-	t.Receiving, t.Searching, t.Writing = pace.NewGate(config), pace.NewGate(config), pace.NewGate(config)
+	newGate := func(tallies *pace.Tallies) *pace.Gate {
+		return pace.NewGate(pace.Config{Limits: pace.Fixed(1), Span: leastSpan, LongSpan: longSpan, Standing: standingWait, Tallies: tallies})
+	}
+	clients := pace.NewTallies(1 << 16)
+	t.Receiving, t.Searching, t.Writing = newGate(clients), newGate(clients), newGate(pace.NewTallies(1<<16))
 	t.law.beginRound(unixNow())
 	t.resize()
 	return t
@@ -92,13 +95,10 @@ func (t *Throttle) refresh() {
 func unixNow() time.Duration { return time.Duration(time.Now().UnixNano()) }
 
 func (t *Throttle) resize() {
-	limit, searching, length := int(t.law.limit), int(t.law.limit), lengthFactor*int(t.law.most)
-	if unixNow()-t.law.cutAt > overloadLasts && t.lag() == 0 {
-		searching = length
-	}
+	limit, length := int(t.law.limit), lengthFactor*int(t.law.most)
 	span := max(spanFactor*max(t.law.delay, t.lag()), leastSpan)
 	t.Receiving.Resize(limit, span, length)
-	t.Searching.Resize(heldFactor*searching, span, length)
+	t.Searching.Resize(heldFactor*limit, span, length)
 	t.Writing.Resize(writingFactor*limit, span, writingFactor*length)
 }
 
@@ -113,8 +113,14 @@ func (t *Throttle) add(wait, at time.Duration) {
 	t.law.endRound(max(float64(t.Receiving.Busiest()), float64(t.Writing.Busiest())/writingFactor), at)
 	t.resize()
 	if t.law.cutAt == at {
+		t.cutAt.Store(int64(at))
 		t.congested(t.law.delay)
 	}
+}
+
+// isCalm says that no commit has lately waited too long.
+func (t *Throttle) isCalm(now time.Time) bool {
+	return time.Duration(now.UnixNano()-t.cutAt.Load()) > overloadLasts && t.lag() == 0
 }
 
 // Report adds the throttle and its gates to the metrics.

@@ -67,10 +67,10 @@ func (d disk) Release(before protocol.Offset) { d.log.Release(uint64(before)) }
 
 type heads struct{ *Replicator }
 
-func callStorage[T any](r *Replicator, tenant string, call func(context.Context) (T, error), done func(T, error)) {
+// callStorage makes a call with the rank of whoever waits for the tenant, if anyone does.
+func callStorage[T any](r *Replicator, tenant string, rank pace.Rank, call func(context.Context) (T, error), done func(T, error)) {
 	go func() {
 		stack.Grow()
-		rank := pace.Failover
 		if o, asked := r.openings.Load(tenant); asked {
 			rank = o.(*opening).rank
 		}
@@ -82,13 +82,13 @@ func callStorage[T any](r *Replicator, tenant string, call func(context.Context)
 }
 
 func (h heads) Read(tenant string, done func(storage.State, error)) {
-	callStorage(h.Replicator, tenant, func(ctx context.Context) (storage.State, error) {
+	callStorage(h.Replicator, tenant, pace.Wake, func(ctx context.Context) (storage.State, error) {
 		return h.cfg.Storage.Read(storage.Deferrable(ctx), tenant)
 	}, done)
 }
 
 func (h heads) Claim(tenant string, n lease.Number, done func(lease.Head, error)) {
-	callStorage(h.Replicator, tenant, func(ctx context.Context) (lease.Head, error) { return h.cfg.Storage.Claim(ctx, tenant, n) }, done)
+	callStorage(h.Replicator, tenant, pace.Failover, func(ctx context.Context) (lease.Head, error) { return h.cfg.Storage.Claim(ctx, tenant, n) }, done)
 }
 
 func (h heads) Publish(tenant string, head lease.Head, done func(error)) {
@@ -100,7 +100,7 @@ func (h heads) Reopen(tenant string, cold lease.Version, head lease.Head, done f
 }
 
 func (h heads) write(tenant string, call func(context.Context) error, done func(error)) {
-	callStorage(h.Replicator, tenant, func(ctx context.Context) (struct{}, error) { return struct{}{}, call(ctx) }, func(_ struct{}, err error) { done(err) })
+	callStorage(h.Replicator, tenant, pace.Failover, func(ctx context.Context) (struct{}, error) { return struct{}{}, call(ctx) }, func(_ struct{}, err error) { done(err) })
 }
 
 type host struct{ *Replicator }

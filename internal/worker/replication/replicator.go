@@ -29,7 +29,6 @@ import (
 	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/pulse"
-	"paddock/internal/base/timing"
 	"paddock/internal/base/witness"
 	"paddock/internal/storage"
 	"paddock/internal/worker/replication/protocol"
@@ -372,9 +371,8 @@ func (r *Replicator) Status() Status {
 	if !r.do(func() { census = r.node.Census() }) {
 		return Status{}
 	}
-	var line pace.Line
 	for more := true; more && r.do(func() { more = census.Count(step) }); {
-		line.Wait(r.ctx, time.Now().Add(timing.Hold))
+		time.Sleep(time.Millisecond / 2)
 	}
 	return census.Status
 }

@@ -9,9 +9,9 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/hint"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
-	"paddock/internal/storage"
 )
 
 // A tenant that isn't open here takes milliseconds of CPU to become so, and thousands may ask at once. So each passes
@@ -20,10 +20,12 @@ import (
 const (
 	// After arrivalSpan a tenant is mostly waiting for storage, so the gates bound a rate, however distant that is.
 	arrivalSpan = 25 * time.Millisecond
-	// mostWakes may be under way, however long they have taken, before their gate narrows.
-	mostWakes = 256
-	// lookAfter is how long a tenant waits as a wake before its head is read, in case it isn't cold.
-	lookAfter = 100 * time.Millisecond
+	// So many wakes for each core may be under way, however long they have taken, before their gate narrows. More
+	// would only queue in storage, ahead of failovers.
+	wakesPerCore = 32
+	// lookAfter is how long a tenant waits as a wake before its head is read, in case it isn't cold. One that went to
+	// sleep here nearly always is, so its read comes later, and gives way to the others'.
+	lookAfter, lookWidth = 100 * time.Millisecond, 64
 )
 
 var (
@@ -33,6 +35,9 @@ var (
 
 type arrivals struct {
 	failovers, wakes *pace.Gate
+	slept            *hint.Cache[string, struct{}] // tenants that went cold here
+	looks            *pace.Gate                    // at the heads of tenants that wait as wakes
+	mostWakes        int64
 	waking           atomic.Int64
 	firsts           sync.Map // tenant's name → a channel that is closed once its first request is past the gate, or has left
 }
@@ -40,6 +45,9 @@ type arrivals struct {
 func newArrivals(cores int) *arrivals {
 	n := float64(cores)
 	return &arrivals{
+		looks:     pace.NewGate(pace.Config{Limits: pace.Fixed(lookWidth)}),
+		mostWakes: int64(wakesPerCore * min(cores, 16)),
+		slept:     hint.New[string, struct{}](1 << 16),
 		failovers: pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 16 * n, Usual: 32 * n, Ceiling: 128 * n}, Span: arrivalSpan, Overdue: pace.MaxWait / 2}),
 		wakes:     pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 0.5 * n, Usual: 2 * n, Ceiling: 64 * n}, Span: arrivalSpan}),
 	}
@@ -99,11 +107,19 @@ func (a *arrival) queue(ctx context.Context) (err error) {
 
 // queueAsWake is for a tenant of which this worker knows nothing. Nearly all such are cold.
 func (a *arrival) queueAsWake(ctx context.Context) (err error) {
-	h, name := a.host, a.Tenant
-	ctx, cancel := context.WithCancelCause(pace.WithRank(ctx, pace.Wake))
+	h, name, seen := a.host, a.Tenant, a.Seen
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer time.AfterFunc(lookAfter, func() {
-		if h.hasWriter(ctx, name) {
+	wait, rank := lookAfter, pace.Wake
+	if _, slept := h.arrivals.slept.Get(name); slept {
+		wait, rank = pace.MaxWait/2, pace.Background
+	}
+	defer time.AfterFunc(wait, func() {
+		switch route := h.lookUp(ctx, rank, name); {
+		case route.Writer == "":
+		case route.Lease > seen && route.Writer != h.cfg.Node:
+			cancel(call.Elsewhere(route))
+		default:
 			cancel(errNotCold)
 		}
 	}).Stop()
@@ -119,20 +135,24 @@ func (a *arrival) queueAsWake(ctx context.Context) (err error) {
 			pace.Clients.Raise(a.rank)
 		}
 		return nil
-	case errors.Is(context.Cause(ctx), errNotCold):
-		return errNotCold
+	case errors.Is(err, context.Canceled):
+		return context.Cause(ctx)
 	}
 	return errTooManyWakes
 }
 
-// hasWriter reads a tenant's head, behind the wakes that are under way. It says no once ctx ends.
-func (h *Host) hasWriter(ctx context.Context, name string) bool {
-	for {
-		state, err := h.cfg.Storage.Read(storage.Deferrable(pace.WithRank(ctx, pace.Background)), name)
-		if err == nil || !ctxtime.Sleep(ctx, lookAfter) {
-			return err == nil && !state.Head.Cold()
-		}
+// lookUp returns the route in a tenant's head, or none if that can't be read.
+func (h *Host) lookUp(ctx context.Context, rank pace.Rank, name string) lease.Route {
+	turn, err := h.arrivals.looks.Await(ctx, pace.Work{Rank: rank})
+	if err != nil {
+		return lease.Route{}
 	}
+	defer turn.Leave()
+	state, err := h.cfg.Storage.Read(pace.WithRank(ctx, rank), name)
+	if err != nil {
+		return lease.Route{}
+	}
+	return state.Head.Route()
 }
 
 // end gives up the turn.
@@ -142,7 +162,7 @@ func (a *arrival) end() {
 	}
 	all := a.host.arrivals
 	all.firsts.Delete(a.Tenant)
-	if a.rank == pace.Wake && all.waking.Add(-1) > mostWakes {
+	if a.rank == pace.Wake && all.waking.Add(-1) > all.mostWakes {
 		a.turn.End(pace.Felt)
 	}
 	a.turn.End(pace.Clients.Outcome(a.rank))

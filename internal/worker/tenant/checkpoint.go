@@ -114,6 +114,13 @@ func dueBytes(tenants []*tenant, excess int64) int64 {
 	return max(size, 1)
 }
 
+// newSleeps returns the queue of tenants that are only idle. They can wait, and after a storm there are
+// thousands. If memory runs short, they count as urgent chores.
+func newSleeps(cores int) *queue {
+	n := float64(cores)
+	return newQueue(pace.NewGate(pace.Config{Limits: pace.Limits{Floor: n / 8, Usual: n / 4, Ceiling: n}, Span: arrivalSpan}), (*tenant).tend)
+}
+
 // tend is the job of the host's chores.
 func (t *tenant) tend() {
 	t.dateBacklog()
@@ -243,7 +250,11 @@ func (t *tenant) uploadOnce(ctx context.Context, d *data, cold bool) (lease.Cont
 
 // sleep makes the tenant cold (F3), and returns a head like the one that it published.
 func (t *tenant) sleep(ctx context.Context, onlyIfIdle bool) (lease.Head, error) {
-	return t.retire(ctx, onlyIfIdle, t.tenure.Sleep)
+	head, err := t.retire(ctx, onlyIfIdle, t.tenure.Sleep)
+	if err == nil {
+		t.host.arrivals.slept.Put(t.name, struct{}{})
+	}
+	return head, err
 }
 
 // retire stops the tenant's requests, stores all its commits, and has last publish that checkpoint (F3).

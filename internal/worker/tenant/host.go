@@ -44,9 +44,6 @@ const (
 // Checkpoints give way to clients, but not for long: what they leave in the log makes a failover longer.
 var choreLimits = pace.Limits{Floor: 0.25, Usual: 0.5, Ceiling: saveWidth}
 
-// A tenant that is only idle can wait, and after a storm thousands are. If memory runs short, they count as urgent chores.
-var sleepLimits = pace.Limits{Floor: 0.25, Usual: 0.5, Ceiling: saveWidth}
-
 const chorePatience = 2 * time.Second
 
 // Config is what a Host needs.
@@ -133,7 +130,7 @@ func New(cfg Config) *Host {
 		arrivals:  newArrivals(threads.Cores()),
 		cramped:   make(semaphore, 1),
 		chores:    newQueue(pace.NewGate(pace.Config{Limits: choreLimits, Overdue: chorePatience}), (*tenant).tend),
-		sleeps:    newQueue(pace.NewGate(pace.Config{Limits: sleepLimits}), (*tenant).tend),
+		sleeps:    newSleeps(threads.Cores()),
 		migrating: newRollout(threads.Cores()),
 		tenants:   map[string]*tenant{},
 		failures:  map[string]uint64{},
@@ -175,6 +172,7 @@ func (h *Host) SetFleet(workers []replication.Worker) { h.fleet.Store(&workers) 
 // Opened takes in a new tenure. Its data is opened only when something needs it.
 func (h *Host) Opened(tenure *replication.Tenure) {
 	t := newTenant(h, tenure)
+	h.arrivals.slept.Delete(t.name)
 	h.handovers.add(t.name, tenure.Route())
 	h.mu.Lock()
 	defer h.mu.Unlock()
