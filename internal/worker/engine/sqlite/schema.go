@@ -9,8 +9,10 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 
+	"paddock/internal/base/sqltext"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/sqlitefile"
@@ -96,7 +98,7 @@ func ReadSchema(ctx context.Context, pages Pages) (*Schema, error) {
 		file.scan(1, allRowids, func(_ int64, row []byte) {
 			columns := decode(row)
 			rows = append(rows, columns)
-			understood = s.add(columns) && understood
+			understood = s.add(columns) && namesItsObject(columns) && understood
 			said = said[:0]
 			for _, i := range []int{kindColumn, nameColumn, tableColumn, sqlColumn} {
 				said = append(wire.Len(said, len(columns[i])), columns[i]...)
@@ -149,4 +151,20 @@ func (s *Schema) add(row record) bool {
 		return root == 0
 	}
 	return (kind == "table" || kind == "index") && root > 1 && root <= math.MaxUint32
+}
+
+// namesItsObject says whether parsing a row can affect only the table that it names. Shared statements rely on that.
+// SQLite itself checks the names against the SQL, but only up to a NUL, and it would obey a TEMP.
+func namesItsObject(row record) bool {
+	name, table, sql := row[nameColumn], row[tableColumn], row[sqlColumn]
+	if strings.IndexByte(name, 0) >= 0 || strings.IndexByte(table, 0) >= 0 {
+		return false
+	}
+	if sql == "" {
+		return core.Fold(strings.TrimRight(name, "0123456789")) == "sqlite_autoindex_"+core.Fold(table)+"_"
+	}
+	start := []byte(sql[:min(len(sql), 32)])
+	return slices.ContainsFunc([]string{"table", "index", "unique", "trigger", "view", "virtual"}, func(word string) bool {
+		return sqltext.Starts(start, "create", word)
+	})
 }

@@ -31,24 +31,32 @@ func ask(t *testing.T, p *Pool, pages Pages, sql string) string {
 }
 
 func askOn(t *testing.T, p *Pool, on Binding, sql string) string {
-	schema, err := ReadSchema(on.Ctx, on.Pages)
+	rows, err := tryOn(p, on, sql)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return rows
+}
+
+func tryOn(p *Pool, on Binding, sql string) (string, error) {
+	schema, err := ReadSchema(on.Ctx, on.Pages)
+	if err != nil {
+		return "", err
+	}
 	c, err := p.Get(on, schema)
 	if err != nil {
-		t.Fatal(err)
+		return "", err
 	}
 	defer p.Put(c)
 	defer c.Detach(Version{})
 	if err := c.Attach(on, schema); err != nil {
-		t.Fatal(err)
+		return "", err
 	}
 	var rows texts
 	if _, err := c.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql)}}, &rows); err != nil {
-		t.Fatal(err)
+		return "", err
 	}
-	return strings.Join(rows, " ")
+	return strings.Join(rows, " "), nil
 }
 
 func TestCollationsOfASchemaStayWithIt(t *testing.T) {
@@ -110,6 +118,32 @@ func TestARightGuessIsNoCheaperThanAWrongOne(t *testing.T) {
 		}
 		if right, wrong := cost("alice"), cost("carol"); right != wrong {
 			t.Errorf("%s: %d and %d compilations", sql, right, wrong)
+		}
+	}
+}
+
+// An imported file may have rows in sqlite_schema that SQLite would never write. None may reach another tenant's statements.
+func TestARowThatMisnamesItsObjectStaysWithItsDatabase(t *testing.T) {
+	const (
+		tables  = `CREATE TABLE t(a UNIQUE); CREATE TABLE other(b UNIQUE); INSERT INTO t VALUES ('right');`
+		query   = `SELECT a FROM t WHERE a > ''`
+		indexed = `'CREATE INDEX i ON t(a, a) WHERE a > '''''`
+	)
+	for _, row := range []string{
+		`('view', 't', 't', 0, 'CREATE TEMP VIEW t AS SELECT ''wrong'' AS a')`,
+		`('index', 'sqlite_autoindex_t_1', 'other', 5, NULL)`,
+		`('index', 'i', 'other', 5, ` + indexed + `)`,
+		`('index', 'i', 't' || char(0), 5, ` + indexed + `)`,
+	} {
+		p, limits := NewPool(t.TempDir(), 1<<30), Limits{}.WithDefaults()
+		odd := fileOf(t, tables+`PRAGMA writable_schema = ON; INSERT INTO sqlite_schema VALUES `+row)
+		on := Binding{Ctx: t.Context(), Pages: odd, Limits: &limits, TempBytes: new(atomic.Int64), Session: new(Session), Watcher: patient{}}
+		for _, sql := range []string{`SELECT a FROM t, other`, `SELECT a FROM t, t AS u`, query} {
+			_, _ = tryOn(p, on, sql) // SQLite may call the schema malformed
+		}
+		on.Pages = fileOf(t, tables)
+		if got, err := tryOn(p, on, query); got != "right" {
+			t.Errorf("after a database with %s, another got %q, %v", row, got, err)
 		}
 	}
 }

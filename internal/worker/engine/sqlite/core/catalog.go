@@ -36,6 +36,7 @@ type Object struct {
 	owner      string // table, folded
 	references string // a table's SQL from its first foreign key on, folded
 	virtual    bool
+	counts     bool // it may be a table with AUTOINCREMENT
 }
 
 // A Definition is an Object as it is written.
@@ -53,8 +54,9 @@ func IsVirtual(kind, sql string) bool {
 func NewObject(kind, name, table, sql string) unique.Handle[Object] {
 	o := Object{kind: kind, name: name, table: table, sql: sql, folded: Fold(name), owner: Fold(table)}
 	if kind == "table" {
-		_, o.references, _ = strings.Cut(Fold(sql), "references")
-		o.virtual = IsVirtual(kind, sql)
+		folded := Fold(sql)
+		_, o.references, _ = strings.Cut(folded, "references")
+		o.virtual, o.counts = IsVirtual(kind, sql), strings.Contains(folded, "autoincrement")
 	}
 	return unique.Make(o)
 }
@@ -216,7 +218,7 @@ func (m *machine) findTable(hash, name int32) int32 {
 
 func (m *machine) parseIndex(name string) {
 	for _, handle := range m.parsed.Objects {
-		if o := handle.Value(); o.kind == "index" && Fold(o.name) == name {
+		if o := handle.Value(); o.kind == "index" && o.folded == name {
 			m.parseTable(o.owner)
 		}
 	}
@@ -249,7 +251,7 @@ func (m *machine) parseTable(name string) {
 			continue
 		}
 		m.parseObject(&o, position)
-		counts = counts || o.kind == "table" && strings.Contains(Fold(o.sql), "autoincrement")
+		counts = counts || o.counts
 	}
 	if counts {
 		m.parseTable("sqlite_sequence") // which SQLite never looks up by name

@@ -98,6 +98,11 @@ func (e *Edition) digest(n needs) Digest {
 			names[holderOf(name)] = true
 		}
 	}
+	for _, handle := range e.Objects {
+		if o := handle.Value(); o.counts && names[o.owner] {
+			names["sqlite_sequence"] = true
+		}
+	}
 	var said []byte
 	for _, handle := range e.Objects {
 		if o := handle.Value(); names[o.owner] || o.kind == "index" && names[o.folded] {
