@@ -65,6 +65,19 @@ func (r *clientRig) killWriter() {
 	r.awaitStatus(true, "")
 }
 
+func (r *clientRig) moveAndBack() {
+	for _, to := range []string{"worker-2", "worker-1"} {
+		move := func() siteReply {
+			return r.admin(fmt.Sprintf("POST /v1/tenants/books-%d/move", r.tenants), `{"to": "`+to+`"}`)
+		}
+		moved := move()
+		for start := time.Now(); moved.status == http.StatusConflict && time.Since(start) < time.Minute; moved = move() {
+			time.Sleep(100 * time.Millisecond) // a worker that has just come back takes no tenant
+		}
+		moved.is(http.StatusOK)
+	}
+}
+
 func (r *clientRig) command(dir string, env []string, argv ...string) {
 	cmd := exec.CommandContext(r.t.Context(), argv[0], argv[1:]...)
 	cmd.Dir, cmd.Env = dir, append(os.Environ(), env...)
@@ -105,6 +118,13 @@ func (r *clientRig) runJavaScript(env []string, tests ...string) {
 		switch req.URL.Path {
 		case "/kill":
 			r.killWriter()
+		case "/pause":
+			r.Node("worker-1").Pause()
+			time.Sleep(3 * time.Second)
+			r.Node("worker-1").Resume()
+			r.awaitStatus(true, "")
+		case "/move":
+			r.moveAndBack()
 		case "/concurrent":
 			r.admin(fmt.Sprintf("PUT /v1/tenants/books-%d/limits", r.tenants), `{"concurrent": true}`).is(http.StatusOK)
 		default:

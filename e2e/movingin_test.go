@@ -111,8 +111,5 @@ func TestMovingIn(t *testing.T) {
 		if !strings.Contains(preflight.Get("Access-Control-Allow-Headers"), "Authorization") || preflight.Get(allow) != "*" || refusal.Get(allow) != "*" || admin.Get(allow) != "" {
 			s.t.Fatal(preflight, refusal, admin)
 		}
-		for _, path := range []string{"/", "/db/d1/"} {
-			s.send("", "GET "+path, "", "Connection", "Upgrade", "Upgrade", "websocket").refused(api.NotFound).has("http://")
-		}
 	})
 }

@@ -1,7 +1,19 @@
 package e2e
 
 import (
+	"cmp"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
@@ -26,5 +38,55 @@ func TestStockClientsThroughTheProxy(t *testing.T) {
 	terminal.Prints("3000000", "shell second", "SELECT length(scan) FROM t")
 	if err := proxy.Stop(); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAProxyOnSystemdsSocketRestartsWithNoError(t *testing.T) {
+	t.Parallel()
+	var answered atomic.Int64
+	worker := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "{}") }))
+	defer worker.Close()
+	port := httptest.NewUnstartedServer(nil).Listener.(*net.TCPListener)
+	defer port.Close()
+	socket, err := port.File()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	binary := devtest.Binary(t)
+
+	var over atomic.Bool
+	var clients sync.WaitGroup
+	for range 4 {
+		clients.Go(func() {
+			for web := (&http.Client{Transport: new(http.Transport), Timeout: time.Minute}); !over.Load(); answered.Add(1) {
+				body := io.MultiReader(strings.NewReader("{}")) // which net/http can't send again
+				req, _ := http.NewRequest(http.MethodPost, "http://"+port.Addr().String()+"/v2/pipeline", body)
+				req.ContentLength, req.Header["Authorization"] = 2, []string{"Bearer token"}
+				resp, err := web.Do(req)
+				if err != nil || resp.StatusCode != http.StatusOK {
+					t.Errorf("got %v, %v", resp, err)
+					return
+				}
+				_, _ = io.Copy(io.Discard, resp.Body)
+				resp.Body.Close()
+			}
+		})
+	}
+	for restarts := 2; restarts >= 0; restarts-- {
+		proxy := exec.CommandContext(t.Context(), "sh", "-c", `LISTEN_PID=$$ LISTEN_FDS=1 exec "$@"`, "sh", binary, "proxy", "--url", worker.URL)
+		proxy.ExtraFiles, proxy.Stderr = []*os.File{socket}, t.Output()
+		if err := proxy.Start(); err != nil {
+			t.Fatal(err)
+		}
+		for goal := answered.Load() + 100; answered.Load() < goal && !t.Failed(); {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if over.Store(restarts == 0); restarts == 0 {
+			clients.Wait()
+		}
+		if err := cmp.Or(proxy.Process.Signal(syscall.SIGTERM), proxy.Wait()); err != nil {
+			t.Error(err)
+		}
 	}
 }

@@ -44,6 +44,8 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [When a client leaves a worker](client-retries.md) | It asks the worker, and leaves only for a better one |
 | [A lean fetch](lean-fetch.md) | undici's dispatcher, and a response that makes no stream unless asked |
 | [The proxy](proxy.md) | A process beside the application, on the Go client's logic |
+| [A proxy on the loop](proxy-loop.md) | Plain requests are read on the loop and answered by callback, and all others keep fasthttp |
+| [WebSocket](websocket.md) | The server that holds a socket keeps its batons, and sends pipelines |
 | [Confirming reads](confirming-reads.md) | Proposed and modelled, but not built: shared rounds, earlier versions, and a proxy that confirms beside the request |
 | [The HTTP server](http-server.md) | fasthttp, which saves a tenth of all CPU |
 | [The transport](transport.md) | Frames of our own over TLS, in batches |

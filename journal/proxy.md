@@ -63,7 +63,7 @@ two proxies ran at once on one machine, each with a random half of 4,000 request
   is less than one other for it to replace.
 
 So the goal is missed on busy hosts, where a relay that parses nothing already takes 78 µs. The other 60 are spread over some hundred functions that each run on cold caches: HTTP's parsing has 4%,
-allocation 4% and the hand-overs between goroutines 5%. One event loop with its own HTTP might halve that. It wasn't built, since it would be a second copy of the client's logic.
+allocation 4% and the hand-overs between goroutines 5%. One event loop with its own HTTP might halve that. It wasn't built then, since it seemed to need a second copy of the client's logic. [It since has been](proxy-loop.md), with one copy.
 
 ## A lost machine
 

@@ -11,7 +11,7 @@ import * as libsql from "./libsql.js";
 import * as postgres from "./postgres.js";
 
 interface Job {
-  client: "node" | "fetch" | "drizzle";
+  client: "node" | "ws" | "fetch" | "drizzle";
   work: "point" | "orm";
   warmupS: number;
   measureS: number;
@@ -37,7 +37,8 @@ const onPostgres = (address: Address) => address.url.startsWith("postgres:");
 
 async function open(address: Address): Promise<Books> {
   const kind = job.client === "drizzle" ? "withDrizzle" : "plain";
-  return onPostgres(address) ? postgres[kind](await postgres.connect(address.url), address.tenant) : libsql[kind](libsql.connect(address, fetch));
+  const url = job.client === "ws" ? address.url.replace(/^http/, "ws") : address.url;
+  return onPostgres(address) ? postgres[kind](await postgres.connect(url), address.tenant) : libsql[kind](libsql.connect({ ...address, url }, fetch));
 }
 
 async function checkBalance(db: Statements, caller: Caller, account: number): Promise<void> {

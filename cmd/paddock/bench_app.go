@@ -21,6 +21,7 @@ const loadsHelp = `Each load is measured in turn. Without any, they are mix and 
   mix@800        any of those in an open loop, at so many commits a second, or reads for point
   mix@50%        the same, at a share of what it made flat out
   node:point     point or orm, from @libsql/client in one Node.js process
+  ws:point       the same, over WebSocket
   fetch:point    the same, with paddock-fetch
   drizzle:point  the same, from Drizzle`
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime/debug"
 
+	"github.com/coreos/go-systemd/v22/activation"
 	"github.com/spf13/cobra"
 
 	"paddock/internal/base/fsutil"
@@ -41,7 +42,7 @@ It needs no secret. Only unread answers past 256 MiB go to the disk, in $TMPDIR.
 	f.StringSliceVar(&cluster.urls, "url", nil, "some workers' `URLs`, with commas; it learns of the others from their answers")
 	f.StringVar(&cluster.dir, "cluster", "", "without --url, use the cluster in this `folder` of 'paddock dev' or 'paddock fleet plan'")
 	f.StringVar(&cluster.ca, "ca", "", "trust the authority in this PEM `file` for https URLs")
-	listen := f.String("listen", "127.0.0.1:7100", "the address to listen on for clients")
+	listen := f.String("listen", "127.0.0.1:7100", "the address to listen on for clients, unless systemd passes a socket")
 	cert := f.String("tls-cert", "", "a PEM certificate chain, to serve clients with TLS; a renewed file is picked up within a minute")
 	key := f.String("tls-key", "", "the PEM key of that certificate")
 	public := f.String("public-url", "", publicURLUsage)
@@ -63,7 +64,7 @@ It needs no secret. Only unread answers past 256 MiB go to the disk, in $TMPDIR.
 		if err := metrics.serve(registry, config.Logger); err != nil {
 			return err
 		}
-		listener, err := net.Listen("tcp", *listen)
+		listener, err := proxyListener(*listen)
 		if err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
@@ -75,4 +76,13 @@ It needs no secret. Only unread answers past 256 MiB go to the disk, in $TMPDIR.
 		return p.Serve(cmd.Context(), listener)
 	}
 	return cmd
+}
+
+// proxyListener prefers a socket that systemd holds. That takes connections even while the proxy restarts.
+func proxyListener(address string) (net.Listener, error) {
+	if passed := activation.Files(true); len(passed) > 0 {
+		defer passed[0].Close()
+		return net.FileListener(passed[0])
+	}
+	return net.Listen("tcp", address)
 }

@@ -7,6 +7,10 @@ export interface Tenant {
   writerUrl: string;
   /** Kills the writer with SIGKILL, and starts it again. */
   killWriter(): Promise<void>;
+  /** Stops the writer for long enough to lose its tenants. */
+  pauseWriter(): Promise<void>;
+  /** Moves it to a third worker, and then to its first writer. */
+  moveAndBack(): Promise<void>;
   /** Makes its transactions concurrent. */
   makeConcurrent(): Promise<void>;
 }
@@ -19,14 +23,11 @@ async function control(path: string): Promise<Response> {
 }
 
 export async function newTenant(): Promise<Tenant> {
-  const tenant = (await (await control("/tenant")).json()) as Omit<Tenant, "killWriter" | "makeConcurrent">;
-  return {
-    ...tenant,
-    async killWriter() {
-      await control("/kill");
-    },
-    async makeConcurrent() {
-      await control("/concurrent");
-    },
+  const tenant = (await (await control("/tenant")).json()) as Pick<Tenant, "url" | "authToken" | "writerUrl">;
+  const order = (path: string) => async () => {
+    await control(path);
   };
+  return { ...tenant, killWriter: order("/kill"), pauseWriter: order("/pause"), moveAndBack: order("/move"), makeConcurrent: order("/concurrent") };
 }
+
+export const socketUrl = (tenant: Tenant) => tenant.url.replace(/^http/, "ws");

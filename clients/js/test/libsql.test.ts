@@ -2,19 +2,33 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createClient, type Client, type Config } from "@libsql/client";
 import { retryingFetch } from "../src/index.js";
-import { newTenant } from "./cluster.js";
+import { newTenant, socketUrl, type Tenant } from "./cluster.js";
 
-async function start(config: Partial<Config> = {}) {
-  const tenant = await newTenant();
+async function start(config: Partial<Config> = {}, urlOf = (tenant: Tenant) => tenant.url) {
+  const created = await newTenant();
+  const tenant = { ...created, url: urlOf(created) };
   const db = createClient({ url: tenant.url, authToken: tenant.authToken, ...config });
   await db.executeMultiple("CREATE TABLE t(id INTEGER PRIMARY KEY, a UNIQUE); CREATE TABLE child(t REFERENCES t ON DELETE CASCADE);");
   return { tenant, db };
 }
 
+/** Runs a test over HTTP, and over WebSocket. */
+function testBoth(name: string, run: (begin: typeof start) => Promise<void>) {
+  test(name, () => run(start));
+  test(`${name}, over WebSocket`, (t) =>
+    run(async (config) => {
+      const started = await start(config, socketUrl);
+      t.after(() => {
+        started.db.close();
+      });
+      return started;
+    }));
+}
+
 const column = async (db: Pick<Client, "execute">, sql = "SELECT a FROM t ORDER BY id") => (await db.execute(sql)).rows.map((row) => row[0]);
 const insert = (a: string | number) => ({ sql: "INSERT INTO t(a) VALUES (?)", args: [a] });
 
-test("values and arguments", async () => {
+testBoth("values and arguments", async (start) => {
   const { db } = await start({ intMode: "bigint" });
   const values = [2n ** 63n - 1n, 1.5, "", "é\0😀", new Uint8Array([1]).buffer, new ArrayBuffer(0), null];
   for (const value of values) assert.deepEqual((await db.execute("SELECT ?", [value])).rows[0]?.[0], value);
@@ -25,7 +39,7 @@ test("values and arguments", async () => {
   assert.deepEqual((await db.execute("SELECT id FROM t WHERE 0")).columnTypes, ["INTEGER"]);
 });
 
-test("errors keep their codes, and a failed batch changes nothing", async () => {
+testBoth("errors keep their codes, and a failed batch changes nothing", async (start) => {
   const { tenant, db } = await start();
   await assert.rejects(db.batch([insert(1), insert(1)], "write"), { code: "SQLITE_CONSTRAINT", message: /UNIQUE constraint failed: t.a/ });
   await assert.rejects(db.batch([insert(1)], "read"), { code: "SQLITE_READONLY" });
@@ -34,14 +48,14 @@ test("errors keep their codes, and a failed batch changes nothing", async () => 
   assert.deepEqual(await column(db), []);
 });
 
-test("migrate() rebuilds a table without losing its children", async () => {
+testBoth("migrate() rebuilds a table without losing its children", async (start) => {
   const { db } = await start();
   await db.batch([insert(1), "INSERT INTO child VALUES (1)"]);
   await db.migrate(["CREATE TABLE u(id INTEGER PRIMARY KEY, a)", "INSERT INTO u SELECT * FROM t", "DROP TABLE t", "ALTER TABLE u RENAME TO t"]);
   assert.deepEqual(await column(db, "SELECT count(*) FROM child, pragma_foreign_keys WHERE foreign_keys"), [1]);
 });
 
-test("deferred transactions that read and then write wait their turn", async () => {
+testBoth("deferred transactions that read and then write wait their turn", async (start) => {
   const { db } = await start();
   await Promise.all(
     Array.from({ length: 8 }, async () => {
@@ -53,7 +67,7 @@ test("deferred transactions that read and then write wait their turn", async () 
   assert.deepEqual(await column(db), [0, 1, 2, 3, 4, 5, 6, 7]);
 });
 
-test("nothing commits after close() or after SQLite's own rollback", async () => {
+testBoth("nothing commits after close() or after SQLite's own rollback", async (start) => {
   const { db } = await start();
   const closed = await db.transaction("write");
   await closed.execute(insert(1));
@@ -64,6 +78,23 @@ test("nothing commits after close() or after SQLite's own rollback", async () =>
   await assert.rejects(tx.execute(insert(3)), { code: "STREAM_EXPIRED" });
   await tx.rollback();
   assert.deepEqual(await column(db), []);
+});
+
+testBoth("a call that its own end would undo is refused", async (start) => {
+  const { db } = await start();
+  for (let i = 0; i < 50; i++) await assert.rejects(db.execute("BEGIN"), { code: "SQLITE_MISUSE" });
+  await assert.rejects(db.executeMultiple("BEGIN; INSERT INTO t(a) VALUES (1);"), { code: "SQLITE_MISUSE" });
+  await assert.rejects(db.execute("CREATE TEMP TABLE t(a)"), { code: "SQLITE_MISUSE" });
+});
+
+testBoth("long requests and answers arrive whole, among short ones", async (start) => {
+  const { db } = await start();
+  const padded = (a: number) => ({ sql: `INSERT INTO t(a) VALUES (?) /* ${"-".repeat(4000)} */`, args: [a] });
+  const numbers = Array.from({ length: 10_000 }, (_, i) => i);
+  await db.batch(numbers.map(padded), "write");
+  assert.deepEqual(await column(db), numbers);
+  const texts = [600_000, 1, 5000, 200_000, 2].map((n) => '"é}'.repeat(n));
+  assert.deepEqual(await Promise.all(texts.map(async (text) => (await db.execute("SELECT ?", [text])).rows[0]?.[0])), texts);
 });
 
 test("nothing commits after a statement that is refused unread", async () => {

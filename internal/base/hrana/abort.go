@@ -41,6 +41,7 @@ const (
 )
 
 // Turnless is the sign with which a writer says that nobody waits for the transaction, since it lacks the write turn.
+// Outside a transaction, the baton of a stream that the writer holds begins with it.
 const Turnless = "."
 
 // CutSpoilt takes what [CutMark] has left, and says whether a request that no writer saw has changed the stored SQL, or may have.
@@ -374,27 +375,16 @@ func countRequests(body []byte, rest io.Reader) int {
 
 // A requestCounter counts the objects that begin two levels down in the JSON written to it.
 type requestCounter struct {
-	requests, depth   int
-	inString, escaped bool
+	nesting
+	requests int
 }
 
 func (c *requestCounter) Write(p []byte) (int, error) {
 	for _, b := range p {
-		switch {
-		case c.escaped:
-			c.escaped = false
-		case c.inString:
-			c.inString, c.escaped = b != '"', b == '\\'
-		case b == '"':
-			c.inString = true
-		case b == '{' || b == '[':
-			if b == '{' && c.depth == 2 {
-				c.requests++
-			}
-			c.depth++
-		case b == '}' || b == ']':
-			c.depth--
+		if b == '{' && c.depth == 2 && !c.inString {
+			c.requests++
 		}
+		c.follow(b)
 	}
 	return len(p), nil
 }

@@ -2,11 +2,13 @@ package httpconn
 
 import (
 	"encoding/json"
+	"net/http"
 	"strconv"
 
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
+	"paddock/internal/base/mux"
 )
 
 // WriteJSON answers with a value of one of package api's types.
@@ -18,15 +20,33 @@ func WriteJSON(x *fasthttp.RequestCtx, status int, value any) {
 
 // WriteRefusal answers with a refusal. clock is the tenant's, which goes with a key that has expired.
 func WriteRefusal(x *fasthttp.RequestCtx, refusal *api.Error, clock int64) {
-	switch h := &x.Response.Header; refusal.Code {
-	case api.Unavailable, api.Overloaded:
-		h.Set("Retry-After", "1")
-	case api.Unauthorized:
-		h.Set("WWW-Authenticate", "Bearer")
-	case api.KeyExpired:
-		WriteClock(x, clock)
+	a := mux.Refuse(refusal, clock)
+	WriteHead(x, &a)
+	x.SetBody(append(a.Body, '\n'))
+}
+
+// WriteHead gives an answer all but its body.
+func WriteHead(x *fasthttp.RequestCtx, a *mux.Answer) {
+	x.SetStatusCode(a.Status)
+	x.SetContentType(api.ContentJSON)
+	WriteClock(x, a.Stamp)
+	if a.Writer != "" {
+		WriteRoute(x, a.Writer, a.Lease, a.TXID)
 	}
-	WriteJSON(x, refusal.Code.Status(), refusal)
+	if name, value := headerFor(a.Status); name != "" {
+		x.Response.Header.Set(name, value)
+	}
+}
+
+// headerFor returns the header that goes with a refusal's status, if any.
+func headerFor(status int) (name, value string) {
+	switch status {
+	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
+		return "Retry-After", "1"
+	case http.StatusUnauthorized:
+		return "WWW-Authenticate", "Bearer"
+	}
+	return "", ""
 }
 
 // WriteClock adds the tenant's clock, unless that is 0. On a 200 it says that the answer stands in for KEY_EXPIRED.

@@ -1,7 +1,6 @@
 package httpconn
 
 import (
-	"bytes"
 	"net/http"
 	"strings"
 
@@ -13,12 +12,6 @@ import (
 var exposedHeaders = []byte(strings.Join([]string{
 	api.HeaderTXID, api.HeaderLease, api.HeaderWriter, api.HeaderWriterURL, api.HeaderStamp, "Retry-After",
 }, ", "))
-
-var errWebSocket = api.Errorf(api.NotFound, "Paddock has no WebSocket: use an http:// or https:// URL in place of ws:// or wss://")
-
-func asksForWebSocket(x *fasthttp.RequestCtx) bool {
-	return x.IsGet() && bytes.EqualFold(x.Request.Header.Peek("Upgrade"), []byte("websocket"))
-}
 
 // allowOrigin lets a page of any origin call the SQL paths, and reports whether that has answered the
 // request. It gives a page nothing without a token, since no browser adds one by itself.

@@ -1,13 +1,18 @@
 package httpconn
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"paddock/internal/base/duplex"
+	"paddock/internal/base/loop"
 )
 
 const (
@@ -22,17 +27,23 @@ const (
 // nobody waits for. fasthttp itself doesn't notice until it next reads.
 type conn struct {
 	net.Conn
-	socket   syscall.RawConn
+	socket   *loop.Socket
+	raw      syscall.RawConn
 	from     *listener
 	ctx      context.Context
 	cancel   context.CancelFunc
 	body     Body        // of the current request
 	unread   atomic.Bool // the last request's body wasn't read to its end
 	leaving  atomic.Bool // it is to free its place, after any answer
-	handling atomic.Bool // its handler runs, and may read for further calls while some are under way
+	handling atomic.Bool // its handler runs, or its plain request is under way
 	writing  atomic.Bool
+	between  atomic.Bool // nothing of its next request has been seen
 
-	reads           atomic.Uint64 // begun, plus those ended: so it is odd during one
+	ahead  []byte                          // read already, by fasthttp for the loop or the other way round
+	next   func(*duplex.Conn) duplex.Guest // takes it over when fasthttp closes it
+	onLoop atomic.Pointer[tenancy]
+
+	reads           atomic.Uint64 // begun, plus those ended: so it is odd while the client is awaited
 	patience        time.Duration // of the next read
 	readBy, writeBy deadline
 }
@@ -49,16 +60,54 @@ func (d *deadline) move(after time.Duration) (moved bool) {
 	return moved
 }
 
+// serve gives the connection to fasthttp, until it closes or moves to the loop.
+func (c *conn) serve() {
+	c.between.Store(len(c.ahead) == 0)
+	_ = c.from.server.http.ServeConn(lent{c}) // its client has been told, if it could be
+	if next := c.next; next != nil {
+		c.next = nil
+		c.moveToLoop(next)
+	} else {
+		_ = c.Close()
+	}
+}
+
+// lent is a connection as fasthttp has it.
+type lent struct{ *conn }
+
+func (l lent) Close() error { return nil }
+
 func (c *conn) Read(p []byte) (int, error) {
+	if len(c.ahead) > 0 {
+		return c.readAhead(p), nil
+	}
 	if c.readBy.move(c.patience) {
 		_ = c.SetReadDeadline(c.readBy.Time) // if it fails, so will the read
 	}
 	c.reads.Add(1)
 	defer c.reads.Add(1)
-	return c.Conn.Read(p)
+	n, err := c.Conn.Read(p)
+	if n > 0 && c.between.Swap(false) && c.from.server.config.Start != nil {
+		if _, size := readPlain(p[:n]); size > 0 {
+			c.ahead, c.next = bytes.Clone(p[:n]), c.newPlainGuest
+			return 0, io.EOF
+		}
+	}
+	return n, err
+}
+
+func (c *conn) readAhead(p []byte) int {
+	n := copy(p, c.ahead)
+	if c.ahead = c.ahead[n:]; len(c.ahead) == 0 {
+		c.ahead = nil
+	}
+	return n
 }
 
 func (c *conn) Write(p []byte) (int, error) {
+	if c.next != nil {
+		return len(p), nil // an upgrade has its own response
+	}
 	if c.writeBy.move(c.from.stall) {
 		_ = c.SetWriteDeadline(c.writeBy.Time) // the listener moves it on while the client takes bytes
 	}
@@ -67,19 +116,23 @@ func (c *conn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-func connOf(x *fasthttp.RequestCtx) *conn { return x.Conn().(*conn) }
+func connOf(x *fasthttp.RequestCtx) *conn { return x.Conn().(lent).conn }
 
 // Context returns a context that ends when the request's client hangs up.
 func Context(x *fasthttp.RequestCtx) context.Context { return connOf(x).ctx }
 
-// Client returns a way to ask whether it has done so by now. That stays valid after the request.
-func Client(x *fasthttp.RequestCtx) interface{ HungUp() bool } { return connOf(x) }
+// A Peer is the client at the other end of a connection. It stays valid after its request.
+type Peer interface {
+	HungUp() bool
+	RemoteAddr() net.Addr
+}
+
+// Client returns the request's.
+func Client(x *fasthttp.RequestCtx) Peer { return connOf(x) }
 
 func (c *conn) Close() error {
 	c.cancel()
-	if _, open := c.from.open.LoadAndDelete(c); open {
-		<-c.from.places
-	}
+	c.from.forget(c)
 	if c.unread.Load() {
 		time.AfterFunc(lingerTime, func() { _ = c.Conn.Close() })
 		return nil

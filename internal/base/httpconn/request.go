@@ -58,6 +58,17 @@ func ParseTarget(uri *fasthttp.URI) (Target, error) {
 	return target, nil
 }
 
+// socketTenant returns the tenant in a WebSocket's URL, which is its database's, with or without the last slash.
+func socketTenant(uri *fasthttp.URI) ([]byte, error) {
+	var pipeline fasthttp.URI
+	pipeline.SetPath(string(bytes.TrimSuffix(uri.PathOriginal(), []byte("/"))) + suffixes[PipelineV2])
+	target, err := ParseTarget(&pipeline)
+	if err == nil && (!target.RunsSQL() || len(target.Transaction) > 0) {
+		err = api.Errorf(api.NotFound, "a WebSocket's path is /db/TENANT/, or / for the token's tenant")
+	}
+	return bytes.Clone(target.Tenant), err
+}
+
 func parsePath(path []byte) (t Target) {
 	path, t.Endpoint = cutEndpoint(path)
 	if bytes.HasPrefix(path, []byte("/v1/")) {

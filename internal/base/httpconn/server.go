@@ -1,7 +1,7 @@
 // Package httpconn is the HTTP server that workers and the proxy share: its connections, bodies that
 // may take any time, the paths of SQL, and the form of a refusal.
 //
-// The server is fasthttp, for the CPU that it saves on each SQL request.
+// Plain requests for SQL and upgraded connections are served on the loop, with no goroutine. All else is fasthttp's.
 package httpconn
 
 import (
@@ -12,11 +12,15 @@ import (
 	"log/slog"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/mux"
+	"paddock/internal/base/websocket"
 )
 
 const (
@@ -25,6 +29,10 @@ const (
 
 	idleTimeout = 5 * time.Minute // also before the first request, since pools dial ahead
 	maxHeader   = 8 << 10
+
+	// WebSockets share so much memory for each connection that the server may have, within these bounds.
+	// That is less than they save by having no goroutines and buffers.
+	socketMemory, leastSocketMemory, mostSocketMemory = 16 << 10, 2*api.MaxRequestBytes + 8<<20, 256 << 20
 )
 
 // Config is what a Server needs.
@@ -32,9 +40,14 @@ type Config struct {
 	// Handle answers a request. If it returns an error, it has written nothing, and Refuse gets the error.
 	Handle func(*fasthttp.RequestCtx, *Body) error
 	Refuse func(*fasthttp.RequestCtx, error)
-	TLS    *tls.Config   // nil for plain HTTP
-	Idle   time.Duration // after which a quiet connection is closed; 0 for the default
-	Stall  time.Duration // after which a body or an answer that stands still is cut; 0 for the default
+	// Start begins a plain request for SQL, or a WebSocket's, as a [mux.Handler] does. Without it, Handle gets all requests.
+	Start func(context.Context, Peer, mux.Request[[]byte], mux.Answerer)
+	TLS   *tls.Config   // nil for plain HTTP
+	Idle  time.Duration // after which a quiet connection is closed; 0 for the default
+	Stall time.Duration // after which a body or an answer that stands still is cut; 0 for the default
+	// Grace is how long a server that stops leaves idle connections open, so that it can tell each in an answer that it closes.
+	// A client that sends just as its connection closes can't know that nothing ran.
+	Grace  time.Duration
 	Logger *slog.Logger
 	// Connections is how many clients it takes at once, up to MaxConnections, which 0 stands for. Further ones wait.
 	Connections int
@@ -45,12 +58,14 @@ type Server struct {
 	config Config
 	http   *fasthttp.Server
 
-	clients atomic.Pointer[listener]
+	clients      atomic.Pointer[listener]
+	socketMemory *websocket.Memory
 }
 
 // NewServer returns a server that isn't listening yet.
 func NewServer(config Config) *Server {
-	s := &Server{config: config}
+	config.Connections = min(cmp.Or(config.Connections, MaxConnections), MaxConnections)
+	s := &Server{config: config, socketMemory: websocket.NewMemory(min(max(config.Connections*socketMemory, leastSocketMemory), mostSocketMemory))}
 	s.http = &fasthttp.Server{
 		Handler:                      s.handle,
 		ErrorHandler:                 s.malformed,
@@ -61,40 +76,73 @@ func NewServer(config Config) *Server {
 		DisablePreParseMultipartForm: true,
 		NoDefaultServerHeader:        true,
 		NoDefaultContentType:         true,
-		CloseOnShutdown:              true,
+		ConnState:                    noteState,
 		SecureErrorLogMessage:        true, // keeps tokens out of errors
 		Logger:                       slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 	return s
 }
 
+func noteState(c net.Conn, state fasthttp.ConnState) {
+	c.(lent).between.Store(state == fasthttp.StateIdle)
+}
+
 // Serve answers requests until [Server.Shutdown].
 func (s *Server) Serve(l net.Listener) error {
-	ctx, stop := context.WithCancel(context.Background())
-	defer stop()
-	accepting, stopAccepting := context.WithCancel(ctx)
+	accepting, stopAccepting := context.WithCancel(context.Background())
 	clients := &listener{
-		Listener: l, tls: s.config.TLS, idle: cmp.Or(s.config.Idle, idleTimeout), stall: cmp.Or(s.config.Stall, stallTimeout),
-		closed: accepting.Done(), close: stopAccepting,
-		places: make(chan struct{}, min(cmp.Or(s.config.Connections, MaxConnections), MaxConnections)),
+		Listener: l, server: s, tls: s.config.TLS, idle: cmp.Or(s.config.Idle, idleTimeout), stall: cmp.Or(s.config.Stall, stallTimeout),
+		accepting: accepting, close: stopAccepting, places: make(chan struct{}, s.config.Connections),
 	}
+	defer stopAccepting()
+	clients.serving.Store(true)
+	defer clients.serving.Store(false)
 	s.clients.Store(clients)
-	go clients.watch(ctx)
-	return s.http.Serve(clients)
+	go clients.watch()
+	for {
+		switch c, err := clients.accept(); {
+		case err == nil:
+			go c.serve()
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+			s.config.Logger.Warn("new clients must wait, since the process has as many open files as it may", "error", err)
+			time.Sleep(hangUpPoll)
+		default:
+			return err
+		}
+	}
 }
 
 // Shutdown stops listening, and waits for the requests under way until ctx ends.
-func (s *Server) Shutdown(ctx context.Context) error { return s.http.ShutdownWithContext(ctx) }
+func (s *Server) Shutdown(ctx context.Context) error {
+	clients := s.clients.Load()
+	if clients == nil {
+		return nil
+	}
+	_ = clients.Close() // it fails only if it is closed already
+	for began := time.Now(); clients.serving.Load() || len(clients.places) > 0; {
+		clients.dismiss(time.Since(began) >= s.config.Grace)
+		if !ctxtime.Sleep(ctx, 20*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
 
 // Interrupt makes it look to every handler as if its client had hung up, and says whether any is still running.
 func (s *Server) Interrupt() (running bool) {
-	if clients := s.clients.Load(); clients != nil {
-		for key := range clients.open.Range {
-			c := key.(*conn)
-			c.cancel()
-			c.evict()
-			running = running || c.handling.Load()
-		}
+	clients := s.clients.Load()
+	if clients == nil {
+		return false
+	}
+	for c := range suspects(&clients.lodgers) {
+		c.evict()
+	}
+	for c := range suspects(&clients.open) {
+		c.cancel()
+		c.evict()
+		running = running || c.handling.Load()
 	}
 	return running
 }
@@ -105,8 +153,8 @@ func (s *Server) handle(x *fasthttp.RequestCtx) {
 	defer c.handling.Store(false)
 	var err error
 	switch body := newBody(x); {
-	case asksForWebSocket(x):
-		err = errWebSocket
+	case asksForWebSocket(x) && s.config.Start != nil:
+		err = s.serveWebSocket(x)
 	case !allowOrigin(x):
 		err = s.config.Handle(x, body)
 	}
@@ -121,7 +169,7 @@ func (s *Server) handle(x *fasthttp.RequestCtx) {
 
 func (s *Server) malformed(x *fasthttp.RequestCtx, err error) {
 	if _, quiet := errors.AsType[*net.OpError](err); quiet {
-		_ = x.Conn().Close() // or the client could take the refusal for the answer to its next request
+		_ = connOf(x).Close() // or the client could take the refusal for the answer to its next request
 		return
 	}
 	s.config.Refuse(x, api.Errorf(api.BadRequest, "the request isn't HTTP/1.1 with at most %d bytes of headers: %v", maxHeader, err))

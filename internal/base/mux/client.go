@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"paddock/internal/base/duplex"
 	"paddock/internal/base/wire"
 )
 
@@ -24,57 +25,77 @@ const maxQuiet = 250 * time.Millisecond
 
 // A Client is the client's end of a connection. It is safe for concurrent use.
 type Client struct {
-	link
+	conn  *duplex.Conn
 	limit int
 	spare sync.Pool // of *Call
+	born  time.Time
 
-	// Guarded by the link's mutex.
-	slots   []*Call   // nil if free
-	free    []int     // the latest last
-	heard   time.Time // when the worker last sent a frame, or last owed no answer
+	mu      sync.Mutex
+	slots   []*Call       // nil if free
+	free    []int         // the latest last
+	heard   time.Duration // since born: when the worker last sent a frame, or last owed no answer
+	last    Answer        // only its writer
+	ticks   uint
+	ticking bool
 	retired bool
 }
 
-// A Call is a request that has been sent. Its answer belongs to the reading goroutine until done is signalled.
+// Options are those of one call. Each may be nil.
+type Options struct {
+	// Room is memory that the answer may use.
+	Room []byte
+	// Tail gets all but the first part of a long answer that is no refusal. It should neither fail nor block.
+	Tail io.Writer
+	// Caller stands in for a goroutine that would wait from the start.
+	Caller Caller
+}
+
+// A Caller hears once that it is time to wait for its call. That has ended, or has taken between one and two
+// halves of [maxQuiet]. answer is nil unless that has come. Wake must not block.
+type Caller interface {
+	Wake(call *Call, answer *Answer)
+}
+
+// A Call is a request that has been sent. It is guarded by its client's mutex until done is signalled.
 type Call struct {
 	client *Client
 	slot   int
-	answer []byte
-	tail   io.Writer // for all of the answer but its first part, or nil
+	with   Options // whose Room holds the answer's bytes so far
+	tick   uint    // the client's, at the start
+	answer Answer
 	err    error
 	done   chan struct{}
-	follow func(ran time.Duration) // guarded by the link's mutex
-	ended  bool                    // its caller has seen that signal
+	follow func(ran time.Duration)
+	ended  bool // its caller knows
 }
 
 // NewClient starts to use an upgraded connection, for at most limit calls at a time.
-func NewClient(socket io.ReadWriteCloser, limit int) *Client {
-	c := &Client{limit: min(limit, maxSlots)}
+func NewClient(conn *duplex.Conn, limit int) *Client {
+	c := &Client{conn: conn, limit: min(limit, maxSlots), born: time.Now()}
 	c.spare.New = func() any { return &Call{client: c, done: make(chan struct{}, 1)} }
-	c.open(socket)
-	go c.listen()
+	conn.Start((*listener)(c))
 	return c
 }
 
 // Call is [Client.Start] and then [Call.Wait].
 func (c *Client) Call(ctx context.Context, r Request[string]) (Answer, error) {
-	call, err := c.Start(r, nil, nil)
+	call, err := c.Start(r, Options{})
 	if err != nil {
 		return Answer{}, err
 	}
 	return call.Wait(ctx)
 }
 
-// Start sends a request, or fails with [ErrNotSent]. Its answer may use room, which may be nil. The caller must wait for it.
-// Unless tail is nil, it gets all but the first part of a long answer that is no refusal. It should neither fail nor block.
-func (c *Client) Start(r Request[string], room []byte, tail io.Writer) (*Call, error) {
+// Start sends a request, or fails with [ErrNotSent]. It never blocks. Somebody must wait for the call.
+func (c *Client) Start(r Request[string], with Options) (*Call, error) {
 	k, head := r.appendHead(make([]byte, 0, headRoom))
+	now := time.Since(c.born)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.inUse() == 0 {
-		c.heard = time.Now()
+		c.heard = now
 	}
-	if c.retired || c.inUse() == c.limit || len(head)+len(r.Body) > maxPayload || time.Since(c.heard) > maxQuiet {
+	if c.retired || c.inUse() == c.limit || len(head)+len(r.Body) > maxPayload || now-c.heard > maxQuiet {
 		return nil, ErrNotSent
 	}
 	if len(c.free) == 0 {
@@ -82,9 +103,30 @@ func (c *Client) Start(r Request[string], room []byte, tail io.Writer) (*Call, e
 	}
 	call := c.spare.Get().(*Call)
 	call.slot, c.free = c.free[len(c.free)-1], c.free[:len(c.free)-1]
-	call.answer, call.tail, c.slots[call.slot] = room[:0], tail, call
-	c.send(k, call.slot, head, r.Body)
+	with.Room = with.Room[:0]
+	call.with, call.tick, c.slots[call.slot] = with, c.ticks, call
+	if with.Caller != nil && !c.ticking {
+		c.ticking = true
+		time.AfterFunc(maxQuiet/2, c.wakeSlow)
+	}
+	send(c.conn, k, call.slot, head, r.Body)
 	return call, nil
+}
+
+// wakeSlow wakes the callers that were waiting at its last run already.
+func (c *Client) wakeSlow() {
+	c.mu.Lock()
+	for _, call := range c.slots {
+		if call != nil && call.with.Caller != nil && call.tick != c.ticks {
+			defer call.with.Caller.Wake(call, nil)
+			call.with.Caller = nil
+		}
+	}
+	c.ticks++
+	if c.ticking = c.inUse() > 0; c.ticking {
+		time.AfterFunc(maxQuiet/2, c.wakeSlow)
+	}
+	c.mu.Unlock()
 }
 
 // EndsBefore waits until the call has ended, or ctx has, or late is closed. It says whether the call has.
@@ -114,80 +156,101 @@ func (call *Call) Wait(ctx context.Context) (Answer, error) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.slots[call.slot] == call {
-			call.answer, call.tail = nil, io.Discard // the room is the caller's again
-			c.send(kindCancel, call.slot, nil, nil)
+			call.with = Options{Tail: io.Discard} // the room is the caller's again
+			send(c.conn, kindCancel, call.slot, nil, nil)
 		}
 		return Answer{}, context.Cause(ctx)
 	}
 	answer, err := call.answer, call.err
 	*call = Call{client: c, done: call.done}
 	c.spare.Put(call)
-	if err != nil {
-		return Answer{}, err
-	}
-	return readAnswer(answer)
+	return answer, err
 }
 
 func (c *Client) inUse() int { return len(c.slots) - len(c.free) }
 
-func (c *Client) listen() {
-	var err error
-	for err == nil {
-		var f frame
-		if f, err = c.read(); err == nil {
-			err = c.take(f)
-		}
+// A listener is a Client as a [duplex.Receiver].
+type listener Client
+
+func (l *listener) Receive(in []byte) int {
+	c := (*Client)(l)
+	now := time.Since(c.born)
+	used, err := eachFrame(in, func(f frame) error { return c.take(f, now) })
+	if err != nil {
+		l.Ended(err)
+		return len(in)
 	}
-	c.close(err)
+	return used
+}
+
+func (l *listener) Ended(cause error) {
+	c := (*Client)(l)
+	c.conn.Close(cause)
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.retired = true
 	for _, call := range c.slots {
 		if call != nil {
-			call.err = fmt.Errorf("the shared connection broke: %w", c.cause)
-			c.finish(call)
+			call.err = fmt.Errorf("the shared connection broke: %w", cause)
+			defer call.wake(c.finish(call))
 		}
 	}
+	c.mu.Unlock()
 }
 
-func (c *Client) take(f frame) error {
+func (c *Client) take(f frame, now time.Duration) (err error) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.heard = time.Now()
+	c.heard = now
 	switch {
 	case f.kind == kindRetire:
 		c.retired = true
 	case f.kind != kindPart && f.kind != kindAnswer && f.kind != kindRunning, f.slot >= len(c.slots), c.slots[f.slot] == nil:
-		return errProtocol
+		err = errProtocol
 	case f.kind == kindRunning:
 		if hear := c.slots[f.slot].follow; hear != nil {
 			hear(time.Duration(wire.NewReader(f.payload).Uint()) * time.Millisecond)
 		}
 	default:
 		call := c.slots[f.slot]
-		call.add(f.payload)
+		call.with.add(f.payload)
 		if f.kind == kindAnswer {
-			c.finish(call)
+			call.answer, call.err = readAnswer(call.with.Room, &c.last)
+			defer call.wake(c.finish(call))
 		}
 	}
 	if c.retired && c.inUse() == 0 {
-		return errRetired
+		err = errRetired
 	}
-	return nil
+	c.mu.Unlock()
+	return err
 }
 
-func (call *Call) add(part []byte) {
-	if call.tail == io.Discard || call.tail != nil && len(call.answer) > 0 && wire.NewReader(call.answer).Int() == http.StatusOK {
-		_, _ = call.tail.Write(part)
+func (o *Options) add(part []byte) {
+	if o.Tail == io.Discard || o.Tail != nil && len(o.Room) > 0 && wire.NewReader(o.Room).Int() == http.StatusOK {
+		_, _ = o.Tail.Write(part)
 	} else {
-		call.answer = append(call.answer, part...)
+		o.Room = append(o.Room, part...)
 	}
 }
 
-// finish frees a call's slot, and hands it back to its caller.
-func (c *Client) finish(call *Call) {
+// finish frees a call's slot, and hands it back. It returns whom to wake, if anybody, once the mutex is released.
+func (c *Client) finish(call *Call) Caller {
 	c.slots[call.slot], c.free = nil, append(c.free, call.slot)
-	call.done <- struct{}{}
+	caller := call.with.Caller
+	if caller == nil {
+		call.done <- struct{}{}
+	}
+	return caller
+}
+
+func (call *Call) wake(caller Caller) {
+	if caller == nil {
+		return
+	}
+	if call.ended = true; call.err != nil {
+		caller.Wake(call, nil)
+	} else {
+		caller.Wake(call, &call.answer)
+	}
 }
 
 // Retired says whether the connection will take no more calls.
@@ -204,9 +267,9 @@ func (c *Client) Retire() {
 	c.retired = true
 	c.mu.Unlock()
 	if idle {
-		c.close(errRetired)
+		c.conn.Close(errRetired)
 	}
 }
 
 // Break closes the connection now, and fails its calls.
-func (c *Client) Break(cause error) { c.close(cause) }
+func (c *Client) Break(cause error) { c.conn.Close(cause) }

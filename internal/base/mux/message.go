@@ -2,9 +2,12 @@ package mux
 
 import (
 	"bytes"
+	"encoding/json"
+	"io"
 	"math"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/wire"
 )
 
@@ -18,11 +21,12 @@ type Request[Text string | []byte] struct {
 	Key, Stamp    Text
 	Patience      time.Duration // in whole milliseconds; 0 for the usual
 	Body          []byte
+	Cursor        bool // it stands for a POST to v3/cursor, which no shared connection carries
 }
 
 // Clone returns a request that is still valid after its handler has returned.
 func Clone(r Request[[]byte]) Request[[]byte] {
-	return Request[[]byte]{bytes.Clone(r.Tenant), bytes.Clone(r.Token), bytes.Clone(r.Key), bytes.Clone(r.Stamp), r.Patience, bytes.Clone(r.Body)}
+	return Request[[]byte]{bytes.Clone(r.Tenant), bytes.Clone(r.Token), bytes.Clone(r.Key), bytes.Clone(r.Stamp), r.Patience, bytes.Clone(r.Body), r.Cursor}
 }
 
 func (r *Request[Text]) appendHead(b []byte) (kind, []byte) {
@@ -58,9 +62,39 @@ func (a *Answer) appendHead(b []byte) []byte {
 	return wire.Bytes(wire.Bytes(b, a.Writer), a.WriterURL)
 }
 
-func readAnswer(b []byte) (Answer, error) {
+// readAnswer takes the writer's name and URL from the last answer if they are the same, as they nearly always are.
+func readAnswer(b []byte, last *Answer) (Answer, error) {
 	r := wire.NewReader(b)
 	return Answer{
-		Status: int(r.Int()), Stamp: r.Int(), TXID: r.Uint(), Lease: r.Uint(), Writer: r.Text(), WriterURL: r.Text(), Body: r.Rest(),
+		Status: int(r.Int()), Stamp: r.Int(), TXID: r.Uint(), Lease: r.Uint(),
+		Writer: reuse(&last.Writer, r.Bytes()), WriterURL: reuse(&last.WriterURL, r.Bytes()), Body: r.Rest(),
 	}, r.Close()
+}
+
+func reuse(last *string, text []byte) string {
+	if *last != string(text) {
+		*last = string(text)
+	}
+	return *last
+}
+
+// MaxCopied is the largest body that [Answerer.Answer] is sure to copy.
+const MaxCopied = 16 << 10
+
+// An Answerer is where the answer to a Request goes, whichever way that has come. It takes one answer.
+type Answerer interface {
+	// Answer never blocks.
+	Answer(a Answer)
+	// AnswerFrom reads the body as the client takes it, and returns once that is done. If it can't be read,
+	// the client gets no whole answer. Only a cursor's length may be unknown, and is then negative.
+	AnswerFrom(a Answer, body io.Reader, length int64)
+}
+
+// Refuse returns the answer for a refusal. clock is the tenant's, which goes with a key that has expired.
+func Refuse(refusal *api.Error, clock int64) Answer {
+	body, _ := json.Marshal(refusal) // package api's types always encode
+	if refusal.Code != api.KeyExpired {
+		clock = 0
+	}
+	return Answer{Status: refusal.Code.Status(), Stamp: clock, Body: body}
 }

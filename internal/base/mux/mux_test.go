@@ -12,23 +12,35 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"paddock/internal/base/duplex"
 )
 
-// serve returns the client's end of a connection, and a channel that is closed when Serve has returned.
+// serve returns the client's end of a connection, and a channel that is closed when the worker's end is.
 func serve(stopping context.Context, t *testing.T, handle Handler) (net.Conn, chan struct{}) {
 	near, far := net.Pipe()
 	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		Serve(stopping, far, handle)
-	}()
+	conn := duplex.New(watchedConn{far, ended}, nil)
+	server := NewServer(conn, handle)
+	conn.Start(server)
+	context.AfterFunc(stopping, func() { server.Leave(duplex.Stopping) })
 	t.Cleanup(func() { near.Close(); <-ended })
 	return near, ended
 }
 
+type watchedConn struct {
+	net.Conn
+	closed chan struct{}
+}
+
+func (c watchedConn) Close() error {
+	close(c.closed)
+	return c.Conn.Close()
+}
+
 func connect(t *testing.T, limit int, handle Handler) *Client {
 	socket, _ := serve(context.Background(), t, handle)
-	return NewClient(socket, limit)
+	return NewClient(duplex.New(socket, nil), limit)
 }
 
 // holding echoes each call, but keeps one whose key is "hold" until it is cancelled or release ends.
@@ -170,7 +182,7 @@ func TestAStoppingWorkerAnswersWhatItHas(t *testing.T) {
 		stopping, stop := context.WithCancel(t.Context())
 		release, let := context.WithCancel(t.Context())
 		socket, ended := serve(stopping, t, holding(release))
-		c := NewClient(socket, 10)
+		c := NewClient(duplex.New(socket, nil), 10)
 		held := start(t.Context(), c)
 		stop()
 		synctest.Wait()
@@ -186,9 +198,8 @@ func TestAStoppingWorkerAnswersWhatItHas(t *testing.T) {
 }
 
 func rawFrame(k kind, slot int, payload string) []byte {
-	l := &link{}
-	l.send(k, slot, nil, []byte(payload))
-	return l.queue
+	h := header(k, slot, len(payload))
+	return append(h[:], payload...)
 }
 
 const emptyRequest = "\x00\x00\x00\x00"
@@ -220,7 +231,7 @@ func TestAClientThatDoesNotReadIsHeldBack(t *testing.T) {
 		})
 		go func() { _, _ = socket.Write(bytes.Repeat(rawFrame(kindRequest, 0, emptyRequest), 10_000)) }()
 		synctest.Wait()
-		if calls.Load() > 3*roomyQueue/1000 {
+		if calls.Load() > 3*(256<<10)/1000 {
 			t.Fatalf("%d answers are waiting", calls.Load())
 		}
 	})
@@ -230,7 +241,7 @@ func TestTheRoomOfACallThatWasGivenUpStaysUntouched(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := connect(t, 2, holding(t.Context()))
 		room := make([]byte, 100)
-		call, err := c.Start(Request[string]{Key: "hold"}, room, nil)
+		call, err := c.Start(Request[string]{Key: "hold"}, Options{Room: room})
 		late := make(chan struct{})
 		close(late)
 		if err != nil || call.EndsBefore(t.Context(), late) {

@@ -5,72 +5,82 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
+	"sync"
 	"time"
 
+	"paddock/internal/base/duplex"
 	"paddock/internal/base/wire"
 )
-
-// MaxCopied is the largest body that [Slot.Answer] is sure to copy.
-const MaxCopied = 16 << 10
 
 // A Handler starts a call, and sees to it that the slot gets one answer. The next call waits for it to
 // return, and the request is valid only until then. ctx ends if the client cancels or hangs up.
 type Handler func(ctx context.Context, r Request[[]byte], s *Slot)
 
-// A Slot is where a call's answer goes.
+// A Slot is the [Answerer] of a call on a shared connection.
 type Slot struct {
 	server *server
 	number int
 	ctx    context.Context // serves call after call, until one is cancelled
 	cancel context.CancelFunc
-	inUse  bool // guarded by the link's mutex
+	inUse  bool // guarded by the server's mutex
 
 	// Report tells the client how long the call's SQL has run. It never blocks.
 	Report func(ran time.Duration)
 }
 
 type server struct {
-	link
-	ctx   context.Context
-	slots map[int]*Slot
-	inUse int // guarded by the link's mutex
+	conn   *duplex.Conn
+	handle Handler
+	ctx    context.Context
+	cancel context.CancelFunc
+	slots  map[int]*Slot
+
+	mu      sync.Mutex
+	inUse   int
+	retired bool
 }
 
-// Serve takes calls until the client hangs up, or a read times out with none under way. Once stopping
-// has ended, it asks the client to finish its calls and hang up.
-func Serve(stopping context.Context, socket io.ReadWriteCloser, handle Handler) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(stopping))
-	defer cancel()
-	s := &server{ctx: ctx, slots: map[int]*Slot{}}
-	s.open(socket)
-	defer s.writer.Wait()
-	defer context.AfterFunc(stopping, s.retire)()
-	for {
-		f, err := s.read()
-		if err == nil {
-			err = s.take(f, handle)
-		}
-		if err != nil && (!errors.Is(err, os.ErrDeadlineExceeded) || s.idle()) {
-			s.close(err)
-			return
-		}
+// NewServer returns the worker's end of a connection, for the caller to start that with.
+func NewServer(conn *duplex.Conn, handle Handler) duplex.Guest {
+	s := &server{conn: conn, handle: handle, slots: map[int]*Slot{}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// errCrowded holds back a client that doesn't read its answers.
+var errCrowded = errors.New("too many answers are unsent")
+
+func (s *server) Receive(in []byte) int {
+	used, err := eachFrame(in, s.take)
+	if errors.Is(err, errProtocol) {
+		s.Ended(err)
+		return len(in)
+	}
+	return used
+}
+
+func (s *server) Ended(cause error) {
+	s.cancel()
+	s.conn.Close(cause)
+}
+
+// Leave asks the client of a worker that stops to finish its calls and hang up.
+func (s *server) Leave(why duplex.Notice) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case why == duplex.Stalled, why == duplex.Idle && s.inUse == 0:
+		s.conn.Close(errRetired)
+	case why != duplex.Idle && !s.retired:
+		s.retired = true
+		send(s.conn, kindRetire, 0, nil, nil)
 	}
 }
 
-func (s *server) retire() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.send(kindRetire, 0, nil, nil)
-}
-
-func (s *server) idle() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.inUse == 0 || s.cause != nil
-}
-
-func (s *server) take(f frame, handle Handler) error {
+func (s *server) take(f frame) error {
+	if s.ctx.Err() != nil || s.conn.Crowded() {
+		return errCrowded
+	}
 	slot := s.slots[f.slot]
 	if f.kind == kindCancel && slot != nil {
 		slot.cancel()
@@ -85,7 +95,7 @@ func (s *server) take(f frame, handle Handler) error {
 	if err != nil || !s.occupy(slot) {
 		return errProtocol
 	}
-	handle(slot.ctx, r, slot)
+	s.handle(slot.ctx, r, slot)
 	return nil
 }
 
@@ -95,11 +105,9 @@ func (s *server) free(slot *Slot) bool {
 	return !slot.inUse
 }
 
-// occupy also holds back a client that doesn't read its answers.
 func (s *server) occupy(slot *Slot) (wasFree bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.awaitRoom()
 	wasFree, slot.inUse = !slot.inUse, true
 	s.inUse++
 	return wasFree
@@ -108,51 +116,40 @@ func (s *server) occupy(slot *Slot) (wasFree bool) {
 func (s *Slot) report(ran time.Duration) {
 	s.server.mu.Lock()
 	defer s.server.mu.Unlock()
-	if s.inUse && len(s.server.queue) <= roomyQueue {
-		s.server.send(kindRunning, s.number, wire.Uint(nil, uint64(ran.Milliseconds())), nil)
+	if s.inUse && !s.server.conn.Crowded() {
+		send(s.server.conn, kindRunning, s.number, wire.Uint(nil, uint64(ran.Milliseconds())), nil)
 	}
 }
 
-// Answer ends the call. It never blocks. A long answer goes in parts, so that others can pass it.
+// Answer implements [Answerer]. A long answer goes in parts, so that others can pass it.
 func (s *Slot) Answer(a Answer) {
 	if len(a.Body) > MaxCopied {
-		go s.AnswerFrom(a, bytes.NewReader(a.Body))
-		return
+		go s.AnswerFrom(a, bytes.NewReader(a.Body), int64(len(a.Body)))
+	} else {
+		s.finish(a.appendHead(make([]byte, 0, headRoom)), a.Body)
 	}
-	head := a.appendHead(make([]byte, 0, headRoom))
-	s.server.mu.Lock()
-	defer s.server.mu.Unlock()
-	s.finish(head, a.Body)
 }
 
-// AnswerFrom is Answer with a body that it reads as the client takes it. It returns once that is done.
-// If the body can't be read, it ends the connection.
-func (s *Slot) AnswerFrom(a Answer, body io.Reader) {
-	head, part := a.appendHead(nil), make([]byte, MaxCopied)
-	for ended := false; !ended; head = nil {
+// AnswerFrom implements [Answerer].
+func (s *Slot) AnswerFrom(a Answer, body io.Reader, _ int64) {
+	conn, part := s.server.conn, make([]byte, MaxCopied)
+	for head := a.appendHead(nil); ; head = nil {
 		n, err := body.Read(part)
 		if err != nil && err != io.EOF {
-			s.server.close(err)
+			conn.Close(err)
 		}
-		ended = err != nil
-		s.sendPart(head, part[:n], ended)
+		if !conn.AwaitRoom() || err != nil {
+			s.finish(head, part[:n])
+			return
+		}
+		send(conn, kindPart, s.number, head, part[:n])
 	}
 }
 
-func (s *Slot) sendPart(head, part []byte, last bool) {
+func (s *Slot) finish(head, body []byte) {
 	s.server.mu.Lock()
 	defer s.server.mu.Unlock()
-	s.server.awaitRoom()
-	if last {
-		s.finish(head, part)
-	} else {
-		s.server.send(kindPart, s.number, head, part)
-	}
-}
-
-// finish is called with the link's mutex held.
-func (s *Slot) finish(head, body []byte) {
-	s.server.send(kindAnswer, s.number, head, body)
+	send(s.server.conn, kindAnswer, s.number, head, body)
 	s.inUse = false
 	s.server.inUse--
 }

@@ -39,7 +39,7 @@ func (k Kind) streams() bool { return k != Call && k != Pipeline }
 // A Request may take several attempts.
 type Request struct {
 	Kind         Kind
-	Method, Path string
+	Method, Path string // SQL needs no path
 	Token        string
 	Header       http.Header // further ones, which override the usual
 	Body         []byte
@@ -62,9 +62,11 @@ type Request struct {
 	Tail Tail
 
 	// Set by the Sender.
+	Arrived  time.Time
 	Attempts int
 	Lent     bool // net/http has had Body, and may go on reading it, so its memory must not be used again
 
+	head      headStart
 	began     time.Time     // and later by the time for which failed attempts have run
 	ran       time.Duration // the SQL of the last attempt, as far as is known
 	reruns    timing.Reruns
@@ -109,7 +111,11 @@ func (r *Request) build(ctx context.Context, base string) (*http.Request, error)
 			contentType = api.ContentSQLite
 		}
 	}
-	req, err := http.NewRequestWithContext(ctx, r.Method, base+r.Path, body)
+	path := r.Path
+	if r.Kind.sql() && path == "" {
+		path = SQLPath(r.Tenant, r.Kind)
+	}
+	req, err := http.NewRequestWithContext(ctx, r.Method, base+path, body)
 	if err != nil {
 		return nil, err
 	}

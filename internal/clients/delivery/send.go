@@ -3,21 +3,18 @@ package delivery
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
 	"strconv"
-	"strings"
 	"time"
 
 	"paddock/api"
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/hrana"
-	"paddock/internal/base/mux"
 	"paddock/internal/base/timing"
 	"paddock/internal/clients/picker"
 )
@@ -37,9 +34,20 @@ var ErrUnsendable = errors.New("the request can't be sent")
 // promptly is how soon after a request an attempt must begin, to be allowed all of a worker's hold.
 const promptly = timing.Promise / 100
 
-func (s *Sender) makeKey(r *Request) {
-	stamp := max(time.Now().UnixMilli()+s.skewMS.Load(), 1) // a lower one is no time, and its refusal would correct nothing
-	r.Key, r.Stamp, r.ownKey = rand.Text(), strconv.FormatInt(stamp, 10), true
+// makeKey counts on from the Sender's random prefix, and puts the key and its stamp into one string.
+func (s *Sender) makeKey(r *Request, now time.Time) {
+	stamp := max(now.UnixMilli()+s.skewMS.Load(), 1) // a lower one is no time, and its refusal would correct nothing
+	key := strconv.AppendUint(append(make([]byte, 0, 64), s.keyPrefix...), s.keys.Add(1), 32)
+	both := string(strconv.AppendInt(key, stamp, 10))
+	r.Key, r.Stamp, r.ownKey = both[:len(key)], both[len(key):], true
+}
+
+// prepare comes before a request's first attempt.
+func (s *Sender) prepare(r *Request) {
+	if r.Kind.sql() && r.Key == "" {
+		s.makeKey(r, r.began)
+	}
+	r.urgent = r.Kind.sql() && hrana.InTransaction(r.Body)
 }
 
 // correctClock gives a request a new key, if the reply has refused the stamp of one that we made. No attempt
@@ -49,14 +57,19 @@ func (s *Sender) correctClock(r *Request, reply Reply) bool {
 		return false
 	}
 	s.skewMS.Store(reply.Stamp - time.Now().UnixMilli())
-	s.makeKey(r)
+	s.makeKey(r, time.Now())
 	return true
 }
 
 // Send makes attempts until one succeeds, one fails for good, or time runs out. With a refusal's
 // error it also returns that refusal's reply.
 func (s *Sender) Send(ctx context.Context, r *Request) (Reply, error) {
-	r.began = time.Now()
+	r.Arrived = time.Now()
+	r.began = r.Arrived
+	return s.send(ctx, r)
+}
+
+func (s *Sender) send(ctx context.Context, r *Request) (Reply, error) {
 	if r.mayReachNamesake() {
 		return s.sendToOneTenant(ctx, r)
 	}
@@ -64,18 +77,19 @@ func (s *Sender) Send(ctx context.Context, r *Request) (Reply, error) {
 }
 
 func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
-	if r.Kind.sql() && r.Key == "" {
-		s.makeKey(r)
+	to := r.head.to
+	if to == nil {
+		s.prepare(r)
+		to = s.wayTo(s.workers.Pick(r.Writer), r)
 	}
 	defer s.backlog.leave(r)
-	r.urgent = r.Kind.sql() && hrana.InTransaction(r.Body)
 	repeatable := (r.Repeatable || r.Kind.sql()) && r.Upload == nil
-	inDoubt, corrected, to := false, false, s.workers.Pick(r.Writer)
+	inDoubt, corrected := false, false
 	var untrusted []*picker.Worker
 	for failures := 1; ; failures++ {
 		r.Attempts++
 		reply, failed := s.throttled(ctx, to, r, inDoubt)
-		if failed == nil {
+		if r.head.to = nil; failed == nil {
 			// Inside a transaction, KEY_EXPIRED is an answer with a stamp. The writer still has the transaction.
 			if inDoubt || reply.Stamp != 0 && strconv.FormatInt(reply.Stamp, 10) == r.Stamp { // a gateway may echo ours
 				reply.Stamp = 0 // or our caller might correct its own clock, and send a new key
@@ -91,7 +105,7 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 		code := api.CodeOf(failed.err)
 		switch {
 		case failed.untrusted: // final once every worker is, as with the wrong authority
-			untrusted = append(untrusted, to)
+			untrusted = append(untrusted, to.worker)
 			failed.transient = s.workers.HasOtherThan(untrusted)
 		case inDoubt:
 		case code == api.KeyExpired && s.correctClock(r, reply):
@@ -107,7 +121,7 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 		}
 		if failed.transient && (repeatable || !inDoubt) && left > 0 {
 			if ctxtime.Sleep(ctx, min(pauses(code, inDoubt).Pause(failures), left)) {
-				to = s.next(r, code, reply)
+				to = s.wayTo(s.next(r, code, reply), r)
 				continue
 			}
 			err = fmt.Errorf("%w, after: %w", ctx.Err(), err)
@@ -132,14 +146,14 @@ func (s *Sender) next(r *Request, code api.Code, last Reply) *picker.Worker {
 }
 
 // allot gives an attempt what is left of its request's time, and returns when that request is due, if it ever is.
-func (s *Sender) allot(r *Request) (due time.Time) {
+func (s *Sender) allot(r *Request, now time.Time) (due time.Time) {
 	r.patience = r.Patience
 	if !s.promises(r) {
 		return due
 	}
 	held := r.within(timing.Hold)
-	if r.Patience != 0 || time.Since(r.began) > promptly {
-		r.patience = max(time.Until(held), time.Millisecond)
+	if r.Patience != 0 || now.Sub(r.began) > promptly {
+		r.patience = max(held.Sub(now), time.Millisecond)
 	}
 	return held.Add(timing.Promise - timing.Hold)
 }
@@ -156,7 +170,7 @@ func (r *Request) within(limit time.Duration) time.Time {
 // SendTo makes one attempt, at the worker with that URL.
 func (s *Sender) SendTo(ctx context.Context, workerURL string, r *Request) (Reply, error) {
 	r.began = time.Now()
-	reply, failed := s.attempt(ctx, s.workers.Worker(workerURL), r)
+	reply, failed := s.attempt(ctx, s.wayTo(s.workers.Worker(workerURL), r), r)
 	if failed != nil {
 		return Reply{}, failed.err
 	}
@@ -164,14 +178,15 @@ func (s *Sender) SendTo(ctx context.Context, workerURL string, r *Request) (Repl
 }
 
 // attempt sends r to one worker, once.
-func (s *Sender) attempt(ctx context.Context, w *picker.Worker, r *Request) (Reply, *failure) {
-	if err := ctx.Err(); err != nil {
-		return Reply{}, &failure{err: err}
+func (s *Sender) attempt(ctx context.Context, to *way, r *Request) (Reply, *failure) {
+	if r.head.to == nil && ctx.Err() != nil {
+		return Reply{}, &failure{err: ctx.Err()}
 	}
-	reply, err := s.exchange(ctx, w, r)
+	reply, err := s.exchange(ctx, to, r)
+	w := to.worker
 	if err == nil && reply.Writer != "" {
 		w.Served()
-		if w.URL == strings.TrimSuffix(r.Writer, "/") && reply.WriterURL != r.Writer {
+		if to.direct && reply.WriterURL != r.Writer {
 			w.Doubt() // it has lost this tenant
 		}
 	}
@@ -221,38 +236,44 @@ func (s *Sender) probe(r *Request) picker.Probe {
 	}
 }
 
+// atOnce is closed.
+var atOnce = func() <-chan struct{} {
+	closed := make(chan struct{})
+	close(closed)
+	return closed
+}()
+
 // exchange sends r on the writer's shared connection if it can, and else as an HTTP request.
-func (s *Sender) exchange(ctx context.Context, w *picker.Worker, r *Request) (Reply, error) {
-	if r.Tail != nil {
-		r.Tail.Reset()
+func (s *Sender) exchange(ctx context.Context, to *way, r *Request) (Reply, error) {
+	f, w := r.head.flight, to.worker
+	late := atOnce
+	if r.head.to == nil {
+		if r.Tail != nil {
+			r.Tail.Reset()
+		}
+		if to.shares(r) {
+			to.shared.calls.Add(1)
+			defer to.shared.calls.Add(-1)
+		}
+		now := time.Now()
+		f.times = picker.Times{Sent: now, Due: s.allot(r, now)}
+		if f.call = s.share(to, r, &f, nil); f.call == nil {
+			return s.postWatched(ctx, w, r, f.times)
+		}
+		late = s.workers.NextTick()
 	}
-	times := picker.Times{Sent: time.Now(), Due: s.allot(r)}
-	if r.Kind != Pipeline || r.Upload != nil || w.URL != strings.TrimSuffix(r.Writer, "/") {
-		return s.postWatched(ctx, w, r, times)
-	}
-	shared, token := s.sharedConn(w.URL), r.Token
-	shared.calls.Add(1)
-	defer shared.calls.Add(-1)
-	conn := shared.get(s.config.ShareAt, func() *mux.Client { return s.upgrade(w.URL, token) })
-	if conn == nil {
-		return s.postWatched(ctx, w, r, times)
-	}
-	call, err := conn.Start(mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body}, r.Room, r.Tail)
-	if err != nil {
-		return s.postWatched(ctx, w, r, times)
-	}
-	if !call.EndsBefore(ctx, s.workers.NextTick()) { // nearly all do, and so cost no watch
+	if !f.call.EndsBefore(ctx, late) { // nearly all do, and so cost no watch
 		var watch *picker.Watch
-		ctx, watch = w.Watch(ctx, s.probe(r), times)
-		call.Follow(watch.Running)
+		ctx, watch = w.Watch(ctx, s.probe(r), f.times)
+		f.call.Follow(watch.Running)
 		defer func() { watch.Stop(); r.ran = watch.Ran() }()
 	}
-	answer, err := call.Wait(ctx)
+	answer, err := f.call.Wait(ctx)
 	switch {
 	case err == nil:
 		w.Answered()
 	case errors.Is(err, picker.ErrSilent):
-		conn.Break(err)
+		f.conn.Break(err)
 	}
 	return Reply{Answer: answer}, err
 }
@@ -293,7 +314,7 @@ func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (reply 
 		if err := conns.await(ctx, deadline); err != nil {
 			return Reply{}, err
 		}
-		s.allot(r) // the worker may hold it only for what is left now
+		s.allot(r, time.Now()) // the worker may hold it only for what is left now
 	} else if r.isProbe || conns.reserveTaken() {
 		web = s.spare
 	}

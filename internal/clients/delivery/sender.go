@@ -8,6 +8,7 @@ package delivery
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type Config struct {
 	// KeepPromise makes all attempts at an SQL request share the time that one worker may hold it, so that
 	// it ends within [timing.Promise], apart from the time that its SQL runs.
 	KeepPromise bool
+	// OnLoop has the process's loop drive the shared connections, as suits a program whose clients are served there too.
+	OnLoop bool
 }
 
 // A Sender talks to one cluster. It is safe for concurrent use.
@@ -48,8 +51,9 @@ type Sender struct {
 	http      *http.Client
 	spare     *http.Client // has no bound on its connections
 	conns     sync.Map     // *conns, by worker
-	shared    sync.Map     // *sharedConn, by writer's URL
-	throttles sync.Map     // *throttle, by way
+	ways      sync.Map     // *ways, by worker
+	keyPrefix string
+	keys      atomic.Uint64 // that it has made
 	backlog   backlog
 	workers   *picker.Picker
 	skewMS    atomic.Int64 // the cluster's clock minus ours, learned from a refused stamp
@@ -69,6 +73,7 @@ func New(config Config) (*Sender, error) {
 	return &Sender{
 		backlog: backlog{tallies: pace.NewTallies(1 << 15)},
 		config:  config, http: config.newHTTP(max(config.MaxConns, 2)), spare: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
+		keyPrefix: rand.Text(),
 	}, nil
 }
 
@@ -107,7 +112,7 @@ func (s *Sender) Close() {
 	s.http.CloseIdleConnections()
 	s.spare.CloseIdleConnections()
 	s.workers.Close()
-	for _, shared := range s.shared.Range {
-		shared.(*sharedConn).close()
+	for _, both := range s.ways.Range {
+		both.(*ways).direct.shared.close()
 	}
 }

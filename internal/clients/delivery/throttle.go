@@ -57,16 +57,31 @@ type throttle struct {
 // A way has a throttle of its own. Requests that have to find their writer are slow and dear, and
 // must not take the places of those that go straight to it.
 type way struct {
+	*throttle
 	worker *picker.Worker
 	direct bool
+	shared sharedConn // of a direct way
 }
 
-func (s *Sender) throttle(w way) *throttle {
-	t, ok := s.throttles.Load(w)
+// ways are the two to one worker.
+type ways struct{ direct, indirect way }
+
+func (s *Sender) waysTo(w *picker.Worker) *ways {
+	both, ok := s.ways.Load(w)
 	if !ok {
-		t, _ = s.throttles.LoadOrStore(w, newThrottle(2*max(s.config.MaxConns, 1), &s.backlog)) // as many again share a connection
+		limit := 2 * max(s.config.MaxConns, 1) // as many again share a connection
+		both, _ = s.ways.LoadOrStore(w, &ways{
+			way{throttle: newThrottle(limit, &s.backlog), worker: w, direct: true}, way{throttle: newThrottle(limit, &s.backlog), worker: w},
+		})
 	}
-	return t.(*throttle)
+	return both.(*ways)
+}
+
+func (s *Sender) wayTo(w *picker.Worker, r *Request) *way {
+	if w.URL == strings.TrimSuffix(r.Writer, "/") {
+		return &s.waysTo(w).direct
+	}
+	return &s.waysTo(w).indirect
 }
 
 func newThrottle(limit int, b *backlog) *throttle {
@@ -137,15 +152,17 @@ func (t *throttle) resize(limit float64) {
 }
 
 // throttled is [Sender.attempt] behind the worker's throttle. inDoubt says that an earlier attempt is.
-func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, inDoubt bool) (Reply, *failure) {
+func (s *Sender) throttled(ctx context.Context, to *way, r *Request, inDoubt bool) (Reply, *failure) {
 	if !r.Kind.sql() {
-		return s.attempt(ctx, w, r)
+		return s.attempt(ctx, to, r)
 	}
 	r.throttled = r.Upload == nil
-	direct := w.URL == strings.TrimSuffix(r.Writer, "/")
-	t := s.throttle(way{w, direct})
+	t, w := to.throttle, to.worker
 	if !r.urgent {
-		turn, entered := t.gate.TryEnter()
+		turn, entered := r.head.turn, r.head.to != nil
+		if !entered {
+			turn, entered = t.gate.TryEnter()
+		}
 		if !entered {
 			var err error
 			work := pace.Work{Rank: pace.Open, Tenant: cmp.Or(r.Tenant, r.Token), Patience: s.joinLine(r, inDoubt), UnderWay: inDoubt}
@@ -158,15 +175,15 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 			return Reply{}, &failure{err: errWorkerFailed, transient: true}
 		}
 	}
-	reply, failed := s.attempt(ctx, w, r)
+	reply, failed := s.attempt(ctx, to, r)
 	switch {
 	case failed == nil:
 		t.served()
 	case isShed(failed.err):
 		w.Shedding()
 		resend := t.shed()
-		if direct {
-			s.throttle(way{w, false}).follow(t)
+		if to.direct {
+			s.waysTo(w).indirect.follow(t)
 		}
 		s.noteShed(r)
 		failed.transient = failed.transient && (resend || inDoubt)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/duplex"
 	"paddock/internal/base/mux"
 )
 
@@ -33,10 +34,11 @@ func startLongWriter(t *testing.T, shares bool) (url string, shared *atomic.Int6
 		case r.URL.Path == mux.Path && shares:
 			socket, _, _ := w.(http.Hijacker).Hijack()
 			fmt.Fprintf(socket, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", mux.Protocol)
-			mux.Serve(context.Background(), socket, func(_ context.Context, _ mux.Request[[]byte], s *mux.Slot) {
+			conn := duplex.New(socket, nil)
+			conn.Start(mux.NewServer(conn, func(_ context.Context, _ mux.Request[[]byte], s *mux.Slot) {
 				shared.Add(1)
-				go s.AnswerFrom(mux.Answer{Status: http.StatusOK, Writer: "w", WriterURL: url}, strings.NewReader(longAnswer))
-			})
+				go s.AnswerFrom(mux.Answer{Status: http.StatusOK, Writer: "w", WriterURL: url}, strings.NewReader(longAnswer), int64(len(longAnswer)))
+			}))
 		}
 	})
 	server.Start()

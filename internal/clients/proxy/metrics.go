@@ -35,9 +35,11 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 }
 
-func (m *metrics) observe(r *delivery.Request, took time.Duration) {
-	m.latency.Observe(took.Seconds())
-	m.resends.Add(float64(max(r.Attempts-1, 0)))
+func (m *metrics) observe(r *delivery.Request) {
+	m.latency.Observe(time.Since(r.Arrived).Seconds())
+	if r.Attempts > 1 {
+		m.resends.Add(float64(r.Attempts - 1))
+	}
 	if r.Upload != nil {
 		m.unkept.Inc()
 	}

@@ -30,6 +30,7 @@ const (
 	maxRoutes  = 1 << 18
 	bodyMemory = 256 << 20 // for the large requests that are kept to be sent again
 	readyWait  = time.Second
+	stopGrace  = 500 * time.Millisecond
 	stopWait   = 45 * time.Second // more than a request's default limit on SQL time
 )
 
@@ -70,7 +71,7 @@ func New(config Config) (*Proxy, error) {
 		return nil, err
 	}
 	sender, err := delivery.New(delivery.Config{
-		URLs: config.Workers, TLS: config.WorkerTLS, RetryFor: retryFor, MaxConns: maxConns, ShareAt: 1, PassOverload: true, KeepPromise: true,
+		URLs: config.Workers, TLS: config.WorkerTLS, RetryFor: retryFor, MaxConns: maxConns, ShareAt: 1, PassOverload: true, KeepPromise: true, OnLoop: true,
 	})
 	if err != nil {
 		return nil, err
@@ -78,7 +79,7 @@ func New(config Config) (*Proxy, error) {
 	p := &Proxy{site: site, sender: sender, routes: hint.New[tenantKey, route](maxRoutes), metrics: newMetrics(config.Metrics)}
 	p.bodyRoom.Store(bodyMemory)
 	p.answers = newAnswers(answerMemory, os.TempDir(), min(room.FreeIn(os.TempDir())/4, maxSpool))
-	p.server = httpconn.NewServer(httpconn.Config{Handle: p.dispatch, Refuse: p.refuse, TLS: config.TLS, Logger: config.Logger})
+	p.server = httpconn.NewServer(httpconn.Config{Handle: p.dispatch, Refuse: p.refuse, Start: p.start, Grace: stopGrace, TLS: config.TLS, Logger: config.Logger})
 	return p, nil
 }
 

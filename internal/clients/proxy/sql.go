@@ -7,8 +7,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -16,6 +14,7 @@ import (
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/httpconn"
+	"paddock/internal/base/mux"
 	"paddock/internal/clients/delivery"
 )
 
@@ -23,31 +22,27 @@ const (
 	// smallBody is the size up to which a body is outside the budget of memory.
 	smallBody = 64 << 10
 	// answerRoom holds a usual answer.
-	answerRoom = 4 << 10
+	answerRoom = 8 << 10
 )
 
+// serveSQL is start for a request that isn't plain.
 func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *httpconn.Body) error {
 	token, _ := httpconn.BearerToken(x) // a worker says what is wrong without one
-	r := &delivery.Request{
-		Kind: delivery.Pipeline, Method: http.MethodPost, Tenant: string(target.Tenant), Token: string(token),
-		Key: string(x.Request.Header.Peek(api.HeaderKey)), Stamp: string(x.Request.Header.Peek(api.HeaderStamp)),
-	}
-	if target.Endpoint == httpconn.Cursor {
-		r.Kind = delivery.Cursor
-	}
-	r.Path = delivery.SQLPath(r.Tenant, r.Kind)
-	sentBefore := r.Key != ""
+	e, h := new(errand), &x.Request.Header
+	p.prepare(e, mux.Request[[]byte]{
+		Tenant: target.Tenant, Token: token, Key: h.Peek(api.HeaderKey), Stamp: h.Peek(api.HeaderStamp), Cursor: target.Endpoint == httpconn.Cursor,
+	})
 
 	body.Reattach(target)
 	memory := buffer.Get(int(min(sizeOf(body), smallBody)) + bytes.MinRead) // any more follows the bytes that come
 	read := bytes.NewBuffer((*memory)[:0])
 	reserved, err := p.keep(read, body)
 	defer p.bodyRoom.Add(reserved)
-	r.Body = read.Bytes()
+	e.Body = read.Bytes()
 	if err != nil {
 		return api.Errorf(api.BadRequest, "reading the request: %v", err)
 	}
-	if answer := p.site.Vet(x, &target, r.Body); answer != nil {
+	if answer := p.site.Vet(x, &target, e.Body); answer != nil {
 		x.Success(api.ContentJSON, answer)
 		return nil
 	}
@@ -55,74 +50,39 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 	if !body.Ended() {
 		rest := &loan{reader: body}
 		defer rest.end()
-		r.Upload, unread = io.MultiReader(bytes.NewReader(r.Body), rest), rest
+		e.Upload, unread = io.MultiReader(bytes.NewReader(e.Body), rest), rest
 	}
 
-	var tenant tenantKey
-	tenant.name, _, _ = strings.Cut(r.Tenant, api.LeaseSeparator)
-	if tenant.name == "" {
-		tenant.token = r.Token
-	}
-	known, _ := p.routes.Get(tenant)
-	r.Writer, r.Lease = known.writerURL, known.lease
 	room := buffer.Get(answerRoom)
 	defer buffer.Put(room)
-	r.Room = *room
-	reply, err := p.send(x, r, target, tenant)
-	if err == nil {
-		if now := (route{reply.WriterURL, reply.Lease}); reply.Writer != "" && now != known {
-			p.routes.Put(tenant, now)
-		}
-		writeAnswer(x, reply)
-		if !r.Lent {
-			buffer.Put(memory)
-		}
-		return nil
+	e.Room = *room
+	reply, err := p.send(x, e)
+	if err != nil {
+		reply = delivery.Reply{Answer: e.refuse(err, reply.Stamp, unread)}
 	}
-
-	refusal, maybeApplied := refusalFor(err)
-	// It refuses mostly for want of a worker, so it doesn't ask for a rollback, and claims none.
-	why := hrana.Refusal{Code: string(refusal.Code), Message: refusal.Message, MaybeApplied: maybeApplied || sentBefore}
-	p.metrics.refusals.WithLabelValues(why.Code).Inc()
-	if answer, ok := hrana.Abort(r.Body, unread, r.Kind == delivery.Cursor, why); ok {
-		x.SetContentType(api.ContentJSON)
-		x.SetBody(p.rebased(x, target, answer))
-		return nil
+	if reply.Status == http.StatusOK {
+		reply = p.rebase(x, target, reply, &e.rest)
 	}
-	httpconn.WriteRefusal(x, refusal, reply.Stamp)
+	httpconn.WriteHead(x, &reply.Answer)
+	writeBody(x, reply)
+	if !e.Lent {
+		buffer.Put(memory)
+	}
 	return nil
 }
 
-func (p *Proxy) send(x *fasthttp.RequestCtx, r *delivery.Request, target httpconn.Target, tenant tenantKey) (reply delivery.Reply, err error) {
-	if r.Patience, err = httpconn.Patience(x); err != nil {
+func (p *Proxy) send(x *fasthttp.RequestCtx, e *errand) (reply delivery.Reply, err error) {
+	if e.Patience, err = httpconn.Patience(x); err == nil {
+		err = e.check(httpconn.Client(x))
+	}
+	if err != nil {
 		return reply, err
 	}
-	// No worker could tell that the request is stale, as all are that a paused proxy finds when it wakes.
-	// A client with no key may have closed only its own half, as netcat does.
-	if r.Key != "" && httpconn.Client(x).HungUp() {
-		return reply, api.Errorf(api.Unavailable, "the client has closed its connection, so this send wasn't passed on")
+	reply, err = p.sender.Send(httpconn.Context(x), &e.Request)
+	if err = e.settle(&reply, err); err == nil {
+		err = deliverable(x, reply)
 	}
-	if err := p.answers.check(tenant); err != nil && !hrana.InTransaction(r.Body) {
-		return reply, err
-	}
-	rest := &tail{answers: p.answers, tenant: tenant}
-	r.Tail = rest
-	began := time.Now()
-	reply, err = p.sender.Send(httpconn.Context(x), r)
-	p.metrics.observe(r, time.Since(began))
-	switch {
-	case err != nil:
-		rest.Reset()
-		return reply, err
-	case rest.dropped:
-		return reply, fmt.Errorf("%w: %w", delivery.ErrOutcomeUnknown, errDropped)
-	case rest.size() > 0:
-		reply.Stream, reply.Length = rest.after(reply.Body), int64(len(reply.Body))+rest.size()
-	}
-	if err := deliverable(x, reply); err != nil {
-		return reply, err
-	}
-	return p.rebase(x, target, reply, rest), nil
+	return reply, err
 }
 
 // rebase gives an answer the base_url for the proxy's own client, in place of any that would lead that past it.
@@ -202,16 +162,6 @@ func (p *Proxy) takeRoom(size int64) bool {
 		return false
 	}
 	return true
-}
-
-// writeAnswer leaves out the writer's URL, so that a client that would go there stays with the proxy.
-func writeAnswer(x *fasthttp.RequestCtx, reply delivery.Reply) {
-	x.SetContentType(api.ContentJSON)
-	httpconn.WriteClock(x, reply.Stamp)
-	if reply.Writer != "" {
-		httpconn.WriteRoute(x, reply.Writer, reply.Lease, reply.TXID)
-	}
-	writeBody(x, reply)
 }
 
 func writeBody(x *fasthttp.RequestCtx, reply delivery.Reply) {

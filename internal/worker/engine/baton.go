@@ -78,9 +78,9 @@ func (s *signer) encode(tenant string, b *baton) []byte {
 	var text []byte
 	if b.inTransaction {
 		text = []byte{byte(hrana.Open)}
-		if b.turnless {
-			text = append(text, hrana.Turnless...)
-		}
+	}
+	if b.inTransaction && b.turnless || !b.inTransaction && b.stream != 0 {
+		text = append(text, hrana.Turnless...)
 	}
 	text = base64.RawURLEncoding.AppendEncode(text, s.sign(tenant, raw))
 	if b.inTransaction {

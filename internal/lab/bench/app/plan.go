@@ -21,7 +21,7 @@ type Load struct {
 	Share  float64 // of the rate that the work last made flat out, in place of Rate
 }
 
-var loadName = regexp.MustCompile(`^(?:(mix|point|posting|orm)(?:@(\d+(?:\.\d+)?)(%?))?|(node|fetch|drizzle):(point|orm))$`)
+var loadName = regexp.MustCompile(`^(?:(mix|point|posting|orm)(?:@(\d+(?:\.\d+)?)(%?))?|(node|ws|fetch|drizzle):(point|orm))$`)
 
 // ParseLoads reads the names of loads that are to run in this order.
 func ParseLoads(names []string) (loads []Load, err error) {

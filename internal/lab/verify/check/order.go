@@ -92,7 +92,7 @@ func checkTXIDs(r *Report, ops []*history.Op) {
 			if step == history.Reread {
 				step = history.Begin
 			}
-			if !s.OK() || !slices.Contains([]history.Step{history.Read, history.Queried, history.Begin, history.Write, history.Commit}, step) {
+			if !s.OK() || s.Socket || !slices.Contains([]history.Step{history.Read, history.Queried, history.Begin, history.Write, history.Commit}, step) {
 				continue
 			}
 			// A hot statement takes its transaction to the latest pages, if that changes nothing that it has seen.

@@ -17,6 +17,7 @@ type Report struct {
 	Ops      int                  `json:"ops"`
 	Requests int                  `json:"requests"`
 	Shared   int                  `json:"shared"` // the requests that went on shared connections
+	Socket   int                  `json:"socket"` // and over WebSocket
 	Kinds    map[string]Tally     `json:"kinds"`
 	Answers  map[string]int       `json:"answers"` // requests by status and code
 	Leases   int                  `json:"leases"`  // distinct tenants and lease numbers that answered
@@ -65,6 +66,9 @@ func newReport(h *history.History) *Report {
 		tally := r.Kinds[kind]
 		for i, s := range op.Sends {
 			r.Answers[answer(s)]++
+			if s.Socket {
+				r.Socket++
+			}
 			if s.Shared {
 				r.Shared++
 			}
@@ -196,7 +200,7 @@ func (r *Report) String() string {
 	if !r.OK() {
 		verdict = "FAIL"
 	}
-	fmt.Fprintf(&b, "%s seed=%d ops=%d requests=%d shared=%d faults=%d leases=%d episodes=%d longest_outage=%s\n",
-		verdict, r.Seed, r.Ops, r.Requests, r.Shared, len(r.Faults), r.Leases, r.Episodes, r.LongestOutage.Round(time.Millisecond))
+	fmt.Fprintf(&b, "%s seed=%d ops=%d requests=%d shared=%d socket=%d faults=%d leases=%d episodes=%d longest_outage=%s\n",
+		verdict, r.Seed, r.Ops, r.Requests, r.Shared, r.Socket, len(r.Faults), r.Leases, r.Episodes, r.LongestOutage.Round(time.Millisecond))
 	return b.String()
 }

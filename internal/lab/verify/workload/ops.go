@@ -85,6 +85,7 @@ type op struct {
 	later   func() // what it does some seconds after its client has moved on
 
 	shares, storesSQL bool
+	socket            *socketStream // nil unless it goes over WebSocket
 	patience          time.Duration // see request
 	holdMS            uint64        // likewise
 }
@@ -102,6 +103,9 @@ func (o *op) do(to Worker, req request) reply {
 // vary gives the op a manner of sending. That goes by its id, so it changes nothing that a seed draws.
 func (o *op) vary() {
 	o.shares, o.storesSQL = o.ID%2 == 0, o.ID%3 == 0
+	if slices.Contains([]Kind{Read, Write, Transaction, ReadTransaction, Glance, Concurrent}, Kind(o.Kind)) && o.episode == nil && o.ID%7 < 2 && o.ID%25 != 0 && o.ID%26 != 1 {
+		o.shares, o.socket = false, &socketStream{tenant: o.tenant}
+	}
 	if Kind(o.Kind) == Write && o.episode == nil && o.ID%25 == 0 {
 		o.patience = time.Duration(1+o.ID%59) * 50 * time.Microsecond
 	}
@@ -115,7 +119,7 @@ func (o *op) send(to Worker, req request) reply {
 	if path, pipeline := strings.CutSuffix(req.path, "v2/pipeline"); pipeline && o.shares {
 		req.path, req.shared = path+"v3/pipeline", rand.IntN(4) > 0
 	}
-	req.patience, req.holdMS = o.patience, o.holdMS
+	req.stream, req.patience, req.holdMS = o.socket, o.patience, o.holdMS
 	return o.Workload.send(to, req)
 }
 

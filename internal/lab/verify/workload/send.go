@@ -31,6 +31,8 @@ type request struct {
 	lengthy      bool
 	linger       time.Duration // between the answer's headers and reading its body
 	shared       bool          // it goes on the worker's shared connection, if there is one
+	stream       *socketStream // if not nil, it goes there
+	requests     []object      // of a pipeline
 	patience     time.Duration // if not 0, the client hangs up or interrupts it after this long
 	holdMS       uint64        // if not 0, its Paddock-Patience
 	sights       int           // how many a successful answer holds
@@ -41,7 +43,9 @@ func (t *tenant) pipeline(step history.Step, baton string, sights int, requests 
 	if baton != "" {
 		body["baton"] = baton
 	}
-	return t.sql(step, "v2/pipeline", sights, body)
+	req := t.sql(step, "v2/pipeline", sights, body)
+	req.requests = requests
+	return req
 }
 
 func (t *tenant) cursor(step history.Step, sights int, steps []object) request {
@@ -79,7 +83,9 @@ func (w *Workload) send(to Worker, req request) (r reply) {
 	r.Step, r.Lengthy, r.Worker, r.Start = req.step, req.lengthy, to.Name, w.History.Now()
 	status, header, body, err := w.share(to, req)
 	r.Shared = !errors.Is(err, errNotShared)
-	if !r.Shared {
+	if r.Socket = req.stream != nil; r.Socket {
+		status, header, body, err = w.converse(to, req)
+	} else if !r.Shared {
 		status, header, body, err = w.exchange(to, req)
 	}
 	r.End, r.Lingered, r.Impatient = w.History.Now(), req.linger, req.patience > 0 || req.holdMS > 0

@@ -133,12 +133,12 @@ func (s *stream) slip(part int) reply {
 func (s *stream) end() {
 	o := s.op
 	commit := []object{execute(statement("COMMIT")), closeStream}
-	switch o.random.IntN(10) {
-	case 0:
+	switch n := o.random.IntN(10); {
+	case n == 0:
 		s.step(history.Rollback, 0, execute(statement("ROLLBACK")), closeStream)
-	case 1:
+	case n == 1:
 		s.step(history.Rollback, 0, closeStream)
-	case 2, 3, 4, 5:
+	case n <= 5, o.socket != nil: // which has no place for a key
 		s.step(history.Commit, 0, commit...)
 	default:
 		req := o.keyed(o.tenant.pipeline(history.Commit, s.baton, 0, commit...))

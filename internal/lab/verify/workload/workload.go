@@ -54,6 +54,7 @@ type Workload struct {
 	freedNames chan string // of copies that were deleted
 	lastID     atomic.Uint64
 	links      sync.Map // a *link for each Worker
+	sockets    sync.Map // a *socket for each socketKey
 
 	ctx     context.Context // ends when no more ops should start
 	stop    context.CancelFunc
@@ -192,4 +193,5 @@ func (w *Workload) Pause(d time.Duration) bool {
 func (w *Workload) Stop() {
 	w.stop()
 	w.running.Wait()
+	w.closeSockets()
 }

@@ -8,6 +8,7 @@ import (
 
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/timing"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/admit"
@@ -87,6 +88,10 @@ func (r *request) start(c *Call, claims token.Claims, err error) {
 
 // dispatch sends on a request that has been let in and read.
 func (r *request) dispatch(vet func([]byte) []byte) {
+	if string(r.body) == hrana.TokenCheck && r.Op != call.Cursor {
+		r.end(call.Answer{Body: []byte(hrana.TokenAccepted)}, nil)
+		return
+	}
 	if vet != nil {
 		if answer := vet(r.body); answer != nil {
 			r.end(call.Answer{Body: answer}, nil)

@@ -19,6 +19,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/duplex"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/receipt"
@@ -46,7 +47,7 @@ func (r rig) share() *mux.Client {
 	if status != http.StatusSwitchingProtocols {
 		r.t.Fatalf("the upgrade gave %d", status)
 	}
-	return mux.NewClient(c, 100)
+	return mux.NewClient(duplex.New(c, nil), 100)
 }
 
 // overHTTP makes the POST that a shared call stands for.
@@ -208,7 +209,7 @@ func TestAKeyedRequestSeesAHangUpBeforeItsConnectionIsRead(t *testing.T) {
 		},
 		"shared": func() func() {
 			c := r.share()
-			_, _ = c.Start(mux.Request[string]{Tenant: "acme", Token: token.Admin(secret), Key: "k"}, nil, nil)
+			_, _ = c.Start(mux.Request[string]{Tenant: "acme", Token: token.Admin(secret), Key: "k"}, mux.Options{})
 			return func() { c.Break(io.EOF) }
 		},
 	} {

@@ -48,18 +48,14 @@ type Server struct {
 	SQL  *entry.Entry
 	http *httpconn.Server
 	mux  *http.ServeMux
-
-	running context.Context // until Shutdown
-	stop    context.CancelFunc
 }
 
 // New returns a server that isn't listening yet.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux(), SQL: entry.New(cfg.Config)}
-	s.running, s.stop = context.WithCancel(context.Background())
 	s.routes()
 	s.http = httpconn.NewServer(httpconn.Config{
-		Handle: s.dispatch, Refuse: s.refuse, TLS: cfg.TLS, Idle: cfg.Idle, Connections: cfg.Connections, Logger: cfg.Logger,
+		Handle: s.dispatch, Refuse: s.refuse, Start: s.start, TLS: cfg.TLS, Idle: cfg.Idle, Connections: cfg.Connections, Logger: cfg.Logger,
 	})
 	return s
 }
@@ -70,7 +66,6 @@ func (s *Server) Serve(l net.Listener) error { return s.http.Serve(l) }
 // Shutdown stops listening, and waits for the requests under way until ctx ends. It then interrupts the rest,
 // which may have taken effect, so that they reach the audit log.
 func (s *Server) Shutdown(ctx context.Context) {
-	s.stop()
 	if err := s.http.Shutdown(ctx); err != nil {
 		s.Logger.Warn("some requests are still under way", "error", err)
 	}

@@ -1,0 +1,65 @@
+package duplex
+
+import (
+	"cmp"
+	"sync"
+
+	"paddock/internal/base/loop"
+)
+
+// MaxHeld is how much a receiver may leave unused. Nothing more is read until it has used some.
+const MaxHeld = 64 << 10
+
+var readRooms = sync.Pool{New: func() any { return new([MaxHeld]byte) }}
+
+// Again has the receiver look once more at what it has left, if anything. It never blocks.
+func (c *Conn) Again() {
+	if c.pending.Load() {
+		c.offer()
+	}
+}
+
+// Arrivals counts the reads that have brought something.
+func (c *Conn) Arrivals() uint64 { return c.arrivals.Load() }
+
+// read runs on the loop.
+func (c *Conn) read() {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	if c.receiver == nil {
+		return
+	}
+	room := readRooms.Get().(*[MaxHeld]byte)
+	defer readRooms.Put(room)
+	filled, err := copy(room[:], c.held), c.ended
+	for filled < MaxHeld && err == nil {
+		var n int
+		n, err = c.stream.Read(room[filled:])
+		filled += n
+	}
+	if filled > len(c.held) {
+		c.arrivals.Add(1)
+	}
+	if err != loop.ErrEmpty { //nolint:errorlint // nothing wraps it
+		c.ended = cmp.Or(c.closed(), err)
+	}
+	if c.pass(room[:filled]); err == nil && len(c.held) < MaxHeld {
+		c.offer() // after the other connections' turns
+	}
+}
+
+// pass is called with the reading mutex held.
+func (c *Conn) pass(in []byte) {
+	c.pending.Store(true)
+	used := c.receiver.Receive(in)
+	if in = in[used:]; len(in) > 0 {
+		c.held = append(c.held[:0], in...)
+	} else {
+		c.held = nil
+	}
+	if c.ended == nil {
+		c.pending.Store(len(in) > 0)
+	} else if c.receiver != nil {
+		c.receiver.Ended(c.ended)
+	}
+}

@@ -1,0 +1,86 @@
+// Package mux carries many pipelines at once over one connection, from a proxy or the Go client to a worker.
+//
+// Over HTTP, each request costs the worker a read, a write and its headers. Here all that are ready
+// share one read or write. docs/reference/api.md has the frames.
+//
+// A call has a slot, which its client chooses. The slot is in use from the call's request until the
+// end of its answer, even if it was cancelled. That bounds what either side holds for the other.
+package mux
+
+import (
+	"encoding/binary"
+	"errors"
+	"strings"
+
+	"paddock/internal/base/duplex"
+)
+
+const (
+	// Path is where a client asks to upgrade a connection.
+	Path = "/v1/mux"
+	// Protocol is what it asks for, with the version.
+	Protocol = "paddock-mux/1"
+
+	maxSlots   = 1024
+	headerSize = 5
+	maxPayload = 32 << 10
+)
+
+// Offered says whether a client's Upgrade header lists [Protocol]. Clients and proxies are outside the cluster's level,
+// so one that speaks a later version offers both, and the worker's answer names the one to use.
+func Offered(header string) bool {
+	for offer := range strings.SplitSeq(header, ",") {
+		if strings.TrimSpace(offer) == Protocol {
+			return true
+		}
+	}
+	return false
+}
+
+type kind byte
+
+const (
+	kindRequest kind = iota + 1
+	kindCancel
+	kindPart    // of an answer, with more to come
+	kindAnswer  // a whole answer, or its last part
+	kindRetire  // the worker wants no more requests here
+	kindUrgent  // a request that begins with its patience
+	kindRunning // for how long the slot's SQL has run
+)
+
+var errProtocol = errors.New("the other side broke the rules of " + Protocol)
+
+type frame struct {
+	kind    kind
+	slot    int
+	payload []byte // valid until the next read
+}
+
+// eachFrame passes on the whole frames at the front of in, until take returns an error. It returns how many bytes it has used.
+func eachFrame(in []byte, take func(frame) error) (used int, _ error) {
+	for b := in; len(b) >= headerSize; b = in[used:] {
+		size, slot := int(binary.LittleEndian.Uint16(b[1:])), int(binary.LittleEndian.Uint16(b[3:]))
+		if size > maxPayload || slot >= maxSlots {
+			return used, errProtocol
+		}
+		if len(b) < headerSize+size {
+			break
+		}
+		if err := take(frame{kind(b[0]), slot, b[headerSize : headerSize+size]}); err != nil {
+			return used, err
+		}
+		used += headerSize + size
+	}
+	return used, nil
+}
+
+func header(k kind, slot, size int) [headerSize]byte {
+	return [...]byte{byte(k), byte(size), byte(size >> 8), byte(slot), byte(slot >> 8)}
+}
+
+// send queues a frame whose payload is head and then body.
+func send(conn *duplex.Conn, k kind, slot int, head, body []byte) {
+	h := header(k, slot, len(head)+len(body))
+	conn.Send(h[:], head, body)
+}

@@ -1,0 +1,61 @@
+package websocket
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"paddock/api"
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/mux"
+)
+
+// A greeting is one hello, and the [mux.Answerer] of its check. Nothing that follows it is read until that has ended.
+type greeting struct {
+	socket   *socket
+	token    []byte
+	accepted bool
+}
+
+func (s *socket) greet(token []byte) {
+	if s.greeting == nil {
+		s.helloTimer.Stop()
+		name, _, _ := bytes.Cut(s.Tenant, []byte(api.LeaseSeparator))
+		s.Memory.change(s.owner, -s.claimed)
+		s.owner, s.claimed, s.helloTimer = cmp.Or(string(name), string(token)), 0, nil
+	}
+	s.greeting = &greeting{socket: s, token: token}
+	s.calls++
+	go s.Start(s.ctx, mux.Request[[]byte]{Tenant: s.Tenant, Token: token, Body: []byte(hrana.TokenCheck)}, s.greeting)
+}
+
+func (g *greeting) Answer(a mux.Answer) {
+	s := g.socket
+	s.mu.Lock()
+	defer s.conn.Again()
+	defer s.unlock()
+	s.calls--
+	if g.accepted = a.Status == http.StatusOK; g.accepted {
+		s.send([]byte(`{"type":"hello_ok"}`))
+		return
+	}
+	refusal := refusalIn(a)
+	if refusal.Code == api.OutcomeUnknown {
+		refusal.Code = api.Unavailable // nothing was to be applied
+	}
+	s.send(append(hrana.AppendRefusal([]byte(`{"type":"hello_error","error":`), string(refusal.Code), refusal.Message), '}'))
+	s.leave(closing(codePolicy, "the hello was refused with %s", refusal.Code))
+}
+
+func (g *greeting) AnswerFrom(a mux.Answer, _ io.Reader, _ int64) { g.Answer(a) }
+
+// refusalIn takes an answer that has no results.
+func refusalIn(a mux.Answer) *api.Error {
+	var refusal api.Error
+	if a.Status == http.StatusOK || json.Unmarshal(a.Body, &refusal) != nil || refusal.Code == "" {
+		return api.Errorf(api.OutcomeUnknown, "the request's answer was lost, or isn't Paddock's")
+	}
+	return &refusal
+}

@@ -1,0 +1,131 @@
+package websocket
+
+import (
+	"time"
+
+	"paddock/internal/base/duplex"
+)
+
+const (
+	helloWait = 10 * time.Second
+	// A socket with open streams is pinged within two ticks of silence. Gateways commonly close one after 60 s.
+	tickEvery = 20 * time.Second
+	// cancelAfter lets the calls of a client that has gone end by themselves, since only their batons can close their streams.
+	cancelAfter = 500 * time.Millisecond
+	// linger lets a client that is still sending read why it was closed, before the reset.
+	linger = 500 * time.Millisecond
+
+	// When the server stops, a socket is closed once it has been quiet for drainStep. After drainFreely
+	// only its open transactions go on, and after drainAtMost they are rolled back.
+	drainStep, drainFreely, drainAtMost = 100 * time.Millisecond, time.Second, 4 * time.Second
+)
+
+const notRun = ". Requests that got no answer were not run"
+
+var (
+	closeStopping = &closure{codeGoingAway, "the server is stopping" + notRun}
+	closeIdle     = &closure{codeGoingAway, "the socket was idle, and the server needs its room" + notRun}
+	closeFull     = &closure{codeTryLater, "the tenant has its share of the memory for WebSockets" + notRun}
+	closeUnread   = &closure{codePolicy, "the client doesn't read its answers, so the rest were dropped. Their requests may have been applied"}
+	closeBroken   = &closure{codeFailure, "an answer was cut short. Requests that got no answer may have been applied"}
+)
+
+// life is how near a socket is to its end.
+type life struct {
+	helloTimer *time.Timer
+	ticking    bool
+	spoke      bool     // since the last tick
+	draining   bool     // the server is stopping
+	finishing  bool     // and so only open transactions go on
+	leaving    *closure // once set, no further request runs
+	over       bool     // nothing more is sent
+}
+
+func (s *socket) keepTicking() {
+	if s.ticking {
+		return
+	}
+	s.ticking = true
+	s.after(tickEvery, func() {
+		if len(s.streams)+s.calls > 0 && !s.spoke {
+			s.control(opPing, nil)
+		}
+		s.ticking, s.spoke = false, false
+		if len(s.streams)+s.calls > 0 || s.conn.Unsent() > 0 { // whose memory is given back at a tick
+			s.keepTicking()
+		}
+	})
+}
+
+func (s *socket) Leave(why duplex.Notice) {
+	s.mu.Lock()
+	defer s.unlock()
+	switch {
+	case why == duplex.Stalled:
+		s.hangUp(closeUnread)
+	case why == duplex.Stopping && !s.draining:
+		s.draining = true
+		s.drain(0, s.conn.Arrivals())
+	case why == duplex.Full && s.atRest(), why == duplex.Idle && s.claimed > 0 && len(s.streams)+s.calls == 0:
+		s.leave(closeIdle)
+	}
+}
+
+// atRest says whether the socket has no call under way, and no open transaction.
+func (s *socket) atRest() bool {
+	for _, st := range s.streams {
+		if st.inTransaction() {
+			return false
+		}
+	}
+	return s.calls == 0
+}
+
+func (s *socket) drain(waited time.Duration, arrivals uint64) {
+	s.after(drainStep, func() {
+		s.finishing = waited >= drainFreely
+		if s.atRest() && (s.finishing || s.conn.Arrivals() == arrivals) || waited >= drainAtMost {
+			s.leave(closeStopping)
+		} else {
+			s.drain(waited+drainStep, s.conn.Arrivals())
+		}
+	})
+}
+
+// leave drops the requests that haven't begun, and closes the streams. The client is told why once the others have their answers.
+func (s *socket) leave(why *closure) {
+	if s.leaving != nil {
+		return
+	}
+	s.leaving, s.frames = why, assembler{}
+	for id := range s.texts {
+		s.closeText(id)
+	}
+	for id := range s.cursors {
+		s.closeCursor(id)
+	}
+	s.passEcho(s.asked)
+	for _, st := range s.streams {
+		st.wake()
+	}
+	s.streams = nil
+}
+
+// hangUp is leave, but sends no more answers.
+func (s *socket) hangUp(why *closure) {
+	if s.over {
+		return
+	}
+	s.leave(why)
+	s.control(opClose, why.payload())
+	s.over, s.behind = true, nil
+	time.AfterFunc(cancelAfter, s.cancel)
+	time.AfterFunc(linger, s.conn.Finish)
+}
+
+func (s *socket) Ended(error) {
+	s.mu.Lock()
+	defer s.unlock()
+	s.hangUp(&closure{code: codeGoingAway})
+	s.conn.Finish()
+}

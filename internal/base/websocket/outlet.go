@@ -1,0 +1,70 @@
+package websocket
+
+import (
+	"strconv"
+
+	"paddock/api"
+	"paddock/internal/base/hrana"
+)
+
+// An outlet keeps a socket's messages apart. A long one leaves in fragments, between which no other may come.
+type outlet struct {
+	taken  bool   // by a long answer
+	behind []byte // the frames that wait for its end
+}
+
+// send queues a whole message.
+func (s *socket) send(message []byte) { s.sendBoth(message, nil) }
+
+func (s *socket) sendBoth(head, rest []byte) {
+	if !s.taken {
+		s.frame(opText, true, head, rest)
+	} else if !s.over {
+		s.behind = append(append(appendHeader(s.behind, opText, true, len(head)+len(rest)), head...), rest...)
+	}
+}
+
+func (s *socket) control(op opcode, payload []byte) { s.frame(op, true, payload, nil) }
+
+func (s *socket) frame(op opcode, final bool, head, rest []byte) {
+	if !s.over {
+		s.spoke = true
+		s.conn.Send(appendHeader(make([]byte, 0, maxHeader), op, final, len(head)+len(rest)), head, rest)
+	}
+}
+
+// takeOutlet waits for the end of any other long answer.
+func (s *socket) takeOutlet() {
+	for s.taken {
+		s.changed.Wait()
+	}
+	s.taken = true
+}
+
+func (s *socket) leaveOutlet() {
+	if len(s.behind) > 0 && !s.over {
+		s.conn.Send(s.behind)
+	}
+	s.outlet = outlet{}
+	s.changed.Broadcast()
+}
+
+// headRoom holds a response with no result.
+const headRoom = 96
+
+// appendHead appends the beginning of a response, up to where its type goes on with "ok" or "error".
+func appendHead(b []byte, id int32) []byte {
+	return append(strconv.AppendInt(append(b, `{"request_id":`...), int64(id), 10), `,"type":"response_`...)
+}
+
+func appendSuccess(b []byte, id int32, t hrana.MessageType) []byte {
+	return append(append(append(appendHead(b, id), `ok","response":{"type":"`...), t.String()...), '"')
+}
+
+func (s *socket) succeed(id int32, t hrana.MessageType) {
+	s.send(append(appendSuccess(make([]byte, 0, headRoom), id, t), "}}"...))
+}
+
+func (s *socket) fail(id int32, why *api.Error) {
+	s.send(append(hrana.AppendRefusal(append(appendHead(nil, id), `error","error":`...), string(why.Code), why.Message), '}'))
+}

@@ -1,0 +1,235 @@
+package websocket
+
+import (
+	"context"
+
+	"paddock/api"
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/mux"
+)
+
+// A pipeline takes further requests up to these, so that it still fits a shared connection.
+const maxJoined, maxJoinedBytes = 64, 16 << 10
+
+var (
+	errNoStream    = api.Errorf(api.BadRequest, "the stream isn't open")
+	errManyStreams = api.Errorf(api.Overloaded, "a socket can have %d open streams", maxStreams)
+	errHasCursor   = api.Errorf(api.BadRequest, "the stream has an open cursor: close that first")
+	errExpired     = api.Errorf("STREAM_EXPIRED", "the stream has ended, with whatever it held: open a new one")
+)
+
+// A request is one that must reach the writer.
+type request struct {
+	id      int32
+	json    []byte
+	padding int // see [socket.encode]
+	by      *greeting
+	cursor  *cursor // that it opens, if any
+}
+
+// A stream has one call at a time.
+type stream struct {
+	*socket
+	baton  []byte
+	by     *greeting // its last request's
+	queue  []request
+	sent   int  // how many of those the call has
+	busy   bool // with a call
+	listed bool // among those that wait
+	cursor *cursor
+
+	closing, closeSent, closed bool
+	closeID                    int32
+	expired                    bool
+
+	// Until the echo of that number, requests wait. If there is a refusal they fail, since they were sent behind the refused one.
+	echo    uint64
+	refusal *api.Error
+}
+
+func (s *socket) openStream(m *hrana.Message) *closure {
+	switch {
+	case s.streams[m.Stream] != nil:
+		return closing(codeViolation, "the stream %d is already open", m.Stream)
+	case len(s.streams) == maxStreams:
+		s.fail(m.ID, errManyStreams)
+		return nil
+	case s.streams == nil:
+		s.streams = map[int32]*stream{}
+	}
+	s.streams[m.Stream] = &stream{socket: s}
+	s.held += streamOverhead
+	s.keepTicking()
+	s.succeed(m.ID, m.Type)
+	return nil
+}
+
+func (s *socket) closeStream(m *hrana.Message) {
+	st := s.streams[m.Stream]
+	if st == nil {
+		s.succeed(m.ID, m.Type) // its opening may have failed
+		return
+	}
+	delete(s.streams, m.Stream)
+	if st.cursor != nil {
+		s.closeCursor(st.cursor.id)
+	}
+	st.closing, st.closeID, st.by = true, m.ID, s.greeting
+	st.wake()
+}
+
+func (s *socket) enqueue(m *hrana.Message) (bad *closure) {
+	r, st := request{id: m.ID, by: s.greeting}, s.streams[m.Stream]
+	if r.json, r.padding, bad = s.encode(m); bad == nil && m.Type == hrana.OpenCursor {
+		r.cursor, bad = s.newCursor(m.Cursor, st)
+	}
+	switch {
+	case bad != nil:
+	case st == nil:
+		s.refuse(r, errNoStream)
+	case st.cursor != nil:
+		s.refuse(r, errHasCursor)
+	case st.refusal != nil && s.heard < st.echo:
+		s.refuse(r, st.refusal)
+	default:
+		if st.by == nil && s.setsUp(m) {
+			st.echo = s.askEcho() // the writer must know whether a close follows, which would undo it
+		}
+		st.queue, st.by, st.cursor = append(st.queue, r), r.by, r.cursor
+		s.held += len(r.json) + requestOverhead
+		st.wake()
+	}
+	return bad
+}
+
+func (s *socket) refuse(r request, why *api.Error) {
+	s.fail(r.id, why)
+	if r.cursor != nil {
+		r.cursor.end(why)
+	}
+}
+
+// wake has the stream looked at when the socket is unlocked.
+func (st *stream) wake() {
+	if len(st.due) == 0 || st.due[len(st.due)-1] != st {
+		st.due = append(st.due, st)
+	}
+}
+
+func (st *stream) inTransaction() bool {
+	mark, _ := hrana.CutMark(st.baton)
+	return mark == hrana.Open
+}
+
+// nextCall returns no call if the stream has nothing to send now.
+func (st *stream) nextCall() call {
+	if st.busy || st.closed {
+		return call{}
+	}
+	closing := st.closing || st.leaving != nil
+	switch {
+	case st.leaving != nil:
+		st.drop(len(st.queue), nil)
+	case st.expired:
+		st.drop(len(st.queue), errExpired)
+	}
+	switch {
+	case len(st.queue) == 0 && !closing:
+	case len(st.queue) == 0 && (st.closeSent || !hrana.Held(st.baton)):
+		st.end()
+	case len(st.queue) > 0 && (st.heard < st.echo && !closing || st.finishing && !hrana.Held(st.baton)):
+		if !st.listed {
+			st.listed, st.waiting = true, append(st.waiting, st)
+		}
+	default:
+		st.busy = true
+		st.calls++
+		return st.compose(closing)
+	}
+	return call{}
+}
+
+// compose makes a call of the front of the queue.
+func (st *stream) compose(closing bool) call {
+	c, size := call{ctx: st.ctx, request: mux.Request[[]byte]{Tenant: st.Tenant, Token: st.by.token}, to: st}, 0
+	for st.sent = 0; st.sent < min(len(st.queue), maxJoined); st.sent++ {
+		first, r := &st.queue[0], &st.queue[st.sent]
+		if r != first && (size+len(r.json) > maxJoinedBytes || r.by != first.by || r.cursor != nil || first.cursor != nil) {
+			break
+		}
+		c.request.Token, size = r.by.token, size+len(r.json)+1
+	}
+	body := append(make([]byte, 0, len(st.baton)+size+64), '{')
+	if len(st.baton) > 0 {
+		body = append(append(append(body, `"baton":"`...), st.baton...), `",`...)
+	}
+	if st.sent == 0 {
+		c.ctx = context.WithoutCancel(c.ctx) // it rolls back for a client that may have gone
+	} else if r := st.queue[0]; r.cursor != nil {
+		c.request.Body, c.request.Cursor, c.to = append(append(append(body, `"batch":`...), r.json...), '}'), true, r.cursor
+		return c
+	}
+	body = append(body, `"requests":[`...)
+	for _, r := range st.queue[:st.sent] {
+		body = append(append(body, r.json...), ',')
+	}
+	if st.closeSent = closing && st.sent == len(st.queue); st.closeSent {
+		body = append(body, `{"type":"close"},`...)
+	}
+	body = append(body[:len(body)-1], "]}"...)
+	c.request.Body = body
+	return c
+}
+
+// drop takes requests off the front of the queue. They fail, unless why is nil.
+func (st *stream) drop(n int, why *api.Error) {
+	for _, r := range st.queue[:n] {
+		st.held -= len(r.json) + requestOverhead
+		if why != nil {
+			st.refuse(r, why)
+		} else if r.cursor != nil {
+			r.cursor.end(nil)
+		}
+	}
+	clear(st.queue[:n])
+	if n == len(st.queue) {
+		st.queue = st.queue[:0]
+	} else {
+		st.queue = st.queue[n:]
+	}
+}
+
+func (st *stream) setBaton(baton []byte) {
+	st.held += len(baton) - len(st.baton)
+	st.baton, st.expired = baton, len(baton) == 0
+}
+
+// endCall lets the stream go on.
+func (st *stream) endCall() {
+	st.busy, st.sent = false, 0
+	st.calls--
+	st.wake()
+}
+
+// refused ends a call that has no results. Inside a transaction that happens only if it may have committed.
+func (st *stream) refused(why *api.Error) {
+	if st.inTransaction() {
+		st.baton[0] = byte(hrana.Aborted)
+	}
+	// It may have had the BEGIN on which those behind it count. The ping comes first, so that its pong is ahead of any retry.
+	if !st.closing {
+		st.echo = st.askEcho()
+	}
+	st.refusal = api.Errorf(api.Unavailable, "the request was not run, since an earlier one of its stream was refused with %v", why)
+	st.drop(st.sent, why)
+	st.drop(len(st.queue), st.refusal)
+	st.endCall()
+}
+
+func (st *stream) end() {
+	st.setBaton(nil)
+	st.held -= streamOverhead
+	if st.closed = true; st.closing {
+		st.succeed(st.closeID, hrana.CloseStream)
+	}
+}

@@ -1,0 +1,124 @@
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+
+	"paddock/api"
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/httpconn"
+	"paddock/internal/base/mux"
+	"paddock/internal/clients/delivery"
+)
+
+// An errand is one request for SQL on its way through the proxy, however it has come.
+type errand struct {
+	delivery.Request
+	proxy      *Proxy
+	tenant     tenantKey
+	known      route
+	sentBefore bool // the client has given it a key
+	rest       tail
+	to         mux.Answerer
+}
+
+func (p *Proxy) prepare(e *errand, in mux.Request[[]byte]) {
+	e.proxy, e.Kind, e.Method, e.Patience = p, delivery.Pipeline, http.MethodPost, in.Patience
+	e.Token, e.Key, e.Stamp, e.sentBefore = string(in.Token), string(in.Key), string(in.Stamp), len(in.Key) > 0
+	if e.Tenant = string(in.Tenant); in.Cursor {
+		e.Kind = delivery.Cursor
+	}
+	if e.tenant.name, _, _ = strings.Cut(e.Tenant, api.LeaseSeparator); e.tenant.name == "" {
+		e.tenant.token = e.Token
+	}
+	e.known, _ = p.routes.Get(e.tenant)
+	e.Writer, e.Lease = e.known.writerURL, e.known.lease
+	e.rest, e.Tail = tail{answers: p.answers, tenant: e.tenant}, &e.rest
+}
+
+// check says why a request that has been read isn't to be passed on.
+func (e *errand) check(from httpconn.Peer) error {
+	// No worker could tell that the request is stale, as all are that a paused proxy finds when it wakes.
+	// A client with no key may have closed only its own half, as netcat does.
+	if e.sentBefore && from.HungUp() {
+		return api.Errorf(api.Unavailable, "the client has closed its connection, so this send wasn't passed on")
+	}
+	if err := e.proxy.answers.check(e.tenant); err != nil && !hrana.InTransaction(e.Body) {
+		return err
+	}
+	return nil
+}
+
+// settle takes what came of sending the request. Every answer passes here before its client sees any of it.
+func (e *errand) settle(reply *delivery.Reply, err error) error {
+	e.proxy.metrics.observe(&e.Request)
+	switch {
+	case err != nil:
+		e.rest.Reset()
+		return err
+	case e.rest.dropped:
+		return fmt.Errorf("%w: %w", delivery.ErrOutcomeUnknown, errDropped)
+	case e.rest.size() > 0:
+		reply.Stream, reply.Length = e.rest.after(reply.Body), int64(len(reply.Body))+e.rest.size()
+	}
+	if now := (route{reply.WriterURL, reply.Lease}); reply.Writer != "" && now != e.known {
+		e.proxy.routes.Put(e.tenant, now)
+	}
+	reply.WriterURL = "" // so that a client that would go there stays with the proxy
+	return nil
+}
+
+// refuse returns the answer to a request that has failed. unread, if not nil, follows its Body.
+func (e *errand) refuse(err error, clock int64, unread io.Reader) mux.Answer {
+	refusal, maybeApplied := refusalFor(err)
+	// It refuses mostly for want of a worker, so it doesn't ask for a rollback, and claims none.
+	why := hrana.Refusal{Code: string(refusal.Code), Message: refusal.Message, MaybeApplied: maybeApplied || e.sentBefore}
+	e.proxy.metrics.refusals.WithLabelValues(why.Code).Inc()
+	if answer, ok := hrana.Abort(e.Body, unread, e.Kind == delivery.Cursor, why); ok {
+		return mux.Answer{Status: http.StatusOK, Body: answer}
+	}
+	return mux.Refuse(refusal, clock)
+}
+
+var errands = sync.Pool{New: func() any { return &errand{Request: delivery.Request{Room: make([]byte, answerRoom)}} }}
+
+// start begins a request that has arrived whole. It never blocks.
+func (p *Proxy) start(ctx context.Context, from httpconn.Peer, in mux.Request[[]byte], to mux.Answerer) {
+	e := errands.Get().(*errand)
+	p.prepare(e, in)
+	e.Body, e.to = append(e.Body, in.Body...), to
+	if err := e.check(from); err != nil {
+		to.Answer(e.refuse(err, 0, nil))
+	} else {
+		p.sender.Start(ctx, &e.Request, e)
+	}
+}
+
+// Delivered implements [delivery.Recipient].
+func (e *errand) Delivered(reply delivery.Reply, err error) {
+	switch err = e.settle(&reply, err); {
+	case err != nil:
+		e.to.Answer(e.refuse(err, reply.Stamp, nil))
+	case reply.Stream != nil:
+		go stream(reply, e.to)
+	default:
+		e.to.Answer(reply.Answer)
+		if !e.Lent && cap(e.Body) <= smallBody {
+			*e = errand{Request: delivery.Request{Body: e.Body[:0], Room: e.Room}}
+			errands.Put(e)
+		}
+	}
+}
+
+// An answer that may be in its errand's room must be copied before that is used again.
+const _ = uint(mux.MaxCopied - answerRoom)
+
+func stream(reply delivery.Reply, to mux.Answerer) {
+	defer reply.Stream.Close()
+	reply.Body = nil
+	to.AnswerFrom(reply.Answer, reply.Stream, reply.Length)
+}
