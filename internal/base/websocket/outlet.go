@@ -2,6 +2,7 @@ package websocket
 
 import (
 	"strconv"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/base/hrana"
@@ -11,7 +12,13 @@ import (
 type outlet struct {
 	taken  bool   // by a long answer
 	behind []byte // the frames that wait for its end
+
+	receipts     []byte // frames that come before any other
+	receiptTimer *time.Timer
 }
+
+// Receipts wait for so long, or until they have so many bytes.
+const receiptWait, maxReceipts = 5 * time.Millisecond, 512
 
 // send queues a whole message.
 func (s *socket) send(message []byte) { s.sendBoth(message, nil) }
@@ -27,10 +34,34 @@ func (s *socket) sendBoth(head, rest []byte) {
 func (s *socket) control(op opcode, payload []byte) { s.frame(op, true, payload, nil) }
 
 func (s *socket) frame(op opcode, final bool, head, rest []byte) {
+	s.transmit(appendHeader(make([]byte, 0, maxHeader), op, final, len(head)+len(rest)), head, rest)
+}
+
+// transmit takes the receipts along.
+func (s *socket) transmit(header, head, rest []byte) {
 	if !s.over {
 		s.spoke = true
-		s.conn.Send(appendHeader(make([]byte, 0, maxHeader), op, final, len(head)+len(rest)), head, rest)
+		s.conn.Send(s.receipts, header, head, rest)
 	}
+	if len(s.receipts) > 0 {
+		s.receipts = s.receipts[:0]
+		s.receiptTimer.Stop()
+	}
+}
+
+// acknowledge is succeed for a request that stock clients don't wait for. Its response waits to share the next one's packet.
+func (s *socket) acknowledge(id int32, t hrana.MessageType) {
+	if s.taken || len(s.receipts) > maxReceipts {
+		s.succeed(id, t)
+		return
+	}
+	if s.receiptTimer == nil {
+		s.receiptTimer = s.after(receiptWait, func() { s.transmit(nil, nil, nil) })
+	} else if len(s.receipts) == 0 {
+		s.receiptTimer.Reset(receiptWait)
+	}
+	message := append(appendSuccess(make([]byte, 0, headRoom), id, t), "}}"...)
+	s.receipts = append(appendHeader(s.receipts, opText, true, len(message)), message...)
 }
 
 // takeOutlet waits for the end of any other long answer.
@@ -42,10 +73,8 @@ func (s *socket) takeOutlet() {
 }
 
 func (s *socket) leaveOutlet() {
-	if len(s.behind) > 0 && !s.over {
-		s.conn.Send(s.behind)
-	}
-	s.outlet = outlet{}
+	s.transmit(nil, nil, s.behind)
+	s.taken, s.behind = false, nil
 	s.changed.Broadcast()
 }
 

@@ -183,7 +183,7 @@ func (s *socket) obey(m *hrana.Message) *closure {
 		return s.storeText(m)
 	case hrana.CloseText:
 		s.closeText(m.TextID)
-		s.succeed(m.ID, m.Type)
+		s.acknowledge(m.ID, m.Type)
 	case hrana.FetchCursor:
 		s.fetchCursor(m)
 	case hrana.CloseCursor:

@@ -32,7 +32,7 @@ func (s *socket) storeText(m *hrana.Message) *closure {
 		s.texts = map[int32]*text{}
 	}
 	s.texts[m.TextID], s.textBytes = s.Memory.share(m.JSON, m.SQL), s.textBytes+len(m.JSON)
-	s.succeed(m.ID, m.Type)
+	s.acknowledge(m.ID, m.Type)
 	return nil
 }
 

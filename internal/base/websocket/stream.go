@@ -60,7 +60,7 @@ func (s *socket) openStream(m *hrana.Message) *closure {
 	s.streams[m.Stream] = &stream{socket: s}
 	s.held += streamOverhead
 	s.keepTicking()
-	s.succeed(m.ID, m.Type)
+	s.acknowledge(m.ID, m.Type)
 	return nil
 }
 
