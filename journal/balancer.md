@@ -68,6 +68,13 @@ and the order for quiet tenants then took the other hot one. So such a giver onl
 In `TestStandbysEvenOutAfterAFleetHasGrown`, with 24 to 150 workers, the busiest ends at 1.17 to 1.22 times an even share, after 2.04 to 2.13 swaps for each tenant.
 We compare with the mean and not with the least loaded, or a worker that is few writers' buddy would draw all their tenants, and inherit them all at a failover.
 
+| On eight cores, three runs each, in turn | The busiest writer, where 150 is even | The busiest standby, where 300 is | p99 meanwhile, and before |
+|---|---|---|---|
+| Before (a7f178bd), after about a minute, in the two runs that told | 972, 980 | 2,436, 2,808 | 29 and 29 ms, 17 and 14 ms |
+| After, within 48, 32 and 31 s | 196, 187, 195 | 397, 409, 401 | 62 and 45 ms, 36 and 19 ms, 32 and 17 ms |
+
+The host was busy during the run of 48 s. In a run on twelve cores, the writers were even after 20 s, and the standbys after 29 s. The price is a p99 of nearly twice the calm one for that half minute.
+
 ## Known limits
 
 The planner doesn't know which tenants are pinned, so it may repeat an order that moves nothing until a pin ends. It takes

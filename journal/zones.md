@@ -58,8 +58,35 @@ Claiming blindly would let any cut-off standby disturb a healthy writer. Hence t
 The worker then goes out as a [slow one](slow-machines.md) does, which already hands tenants over and turns homes, the balancer and the proxy away. Two things differ. It is no spare standby, since each flap would cost every tenant two repairs.
 And the cap of a tenth of the fleet doesn't hold, but only for the one zone in which most flap: lapses all over the fleet are likelier to be overload.
 
+We thought that taking the workers out would be enough. Two more things had to learn of it:
+
+- **Wakes** ask a store, and stores send no heartbeats. A worker now asks a zone's stores last while all its partners there flap.
+- **Clients.** With silences of 1 s only 0.4 s apart, some requests waited 7.6 and 7.9 s, long after their tenants had moved. The proxy left a worker only after 1.25 s of silence, and its health checks got through in between.
+  A client now counts lapses too. With 0.3, 0.4 and 0.6 s between silences, the longest waits went from 3.6, 7.9 and 4.3 s to 2.9, 4.5 and 3.0 s, in one run each.
+
+## Measured
+
+The tester's fleet, on eight cores with its generator, before (a7f178bd, with zones as flat domains) and after, in turn. The host was busy during the first pair of runs.
+The zone flapped for 1 s in every 2, and 100 cold tenants woke each second from 11 s on. No acknowledged row was lost or doubled in any run that reached its audit.
+
+| | Before | After |
+|---|---|---|
+| Flapping: calm p99, ms | 125, 18, 8 | 43, 19, 9 |
+| Its p99 after 10 s | 228, 101, 70 | 46, 14, 10 |
+| The p99 of its wakes | 2,064, 1,695, 857 | 116, 32, 25 |
+| Its longest wait after 10 s, in s | 1.7, 1.4, 1.2 | 0.1 or less |
+| Its longest wait of all | Cut short, 2.0, 1.9 | 3.2, 1.9, 1.9 |
+| Silence: calm p99, ms | 314, 16, 8 | 46, 17, 8 |
+| Its p99 from 10 to 37 s, which now includes making third copies | 54, 17, 14 | 35, 11, 8 |
+| A cut link, and then a dead worker: the longest wait | Cut short, and twice 2% of tenants without end | 0.2, 0.2, 0.1 s |
+
+In a longer run, all 1,500 sampled leases had a third copy 50 s after the zone went silent. 20 s after its return 93% spanned three zones again, and nobody had waited over 0.1 s.
+With 24 workers and 14,000 open tenants on a crowded machine, flapping gave a longest wait of 4.7 s, at the second or third silence, and a p99 of 24 ms after 10 s. That is close to the bound of 5 s, and nothing larger was run.
+A zone that loses a fifth of its packets gave longest waits of 2.2, 2.8 and once 4.7 s, on a crowded machine. The worst was before clients counted lapses.
+
 ## Known limits
 
+- Paddock can't find zones that nobody names. With the default domains, a zone's loss strands tenants as before, and the status now says that it promises nothing.
 - The status takes up to three single names for zones. Three hosts in one zone therefore pass, under their own names.
 - While one zone is down, the status looks for only half a second for tenants that had all their members there.
 - A flapping zone in a cluster of two isn't noticed, since there is no third to compare with. With `--balance=false` its workers stop standing by, but aren't taken out of service.
