@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	tick = 200 * time.Millisecond
+	tick      = 200 * time.Millisecond
+	busyReads = 300
 
 	callTicks   = 2   // until a connection on which a call waits, and no echo comes, is probed
 	otherTicks  = 10  // the same, if it has only sent messages, or serves the peer's calls
@@ -34,8 +35,10 @@ type activity struct {
 	cancelled atomic.Bool // a call has been given up since the last echo
 	messaged  atomic.Bool // a message has gone since the last echo
 	retired   atomic.Bool
+	busy      atomic.Bool // it had busyReads in the tick before
 
 	// Since the last tick.
+	reads        atomic.Int32
 	echoed       atomic.Bool
 	used         atomic.Bool // real traffic came
 	transferring atomic.Bool // a large transfer moved, in either direction
@@ -99,6 +102,7 @@ func (c *conn) tick() error {
 	c.written = false
 	c.seekTwin(now)
 	a := &c.activity
+	a.busy.Store(a.reads.Swap(0) >= busyReads)
 	transferring := a.transferring.Swap(false)
 	if transferring {
 		table.Transferring(node, now)

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"paddock/internal/base/loop"
+	"paddock/internal/base/rawconn"
 )
 
 // A connection's read buffer starts small, and grows only if its traffic fills it.
@@ -116,6 +117,8 @@ func newInbox(c *conn) *inbox {
 
 // read takes all that the socket has.
 func (in *inbox) read() {
+	in.activity.reads.Add(1)
+	rawconn.SetBusy(in.socket.Conn, in.activity.busy.Load())
 	if in.taken = 0; !isClosed(in.closed) {
 		err := in.frames.run()
 		if errors.Is(err, loop.ErrEmpty) {

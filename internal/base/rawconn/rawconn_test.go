@@ -68,6 +68,9 @@ func TestThriftyReadsOfAnySizeLoseNothingAndNeverStall(t *testing.T) {
 	must(t, reader.SetDeadline(time.Now().Add(time.Minute)))
 	var got []byte
 	for buf := make([]byte, 1<<17); ; {
+		if random.IntN(50) == 0 {
+			rawconn.SetBusy(reader, random.IntN(4) == 0)
+		}
 		n, err := reader.Read(buf[:1+random.IntN(1<<random.IntN(17))])
 		got = append(got, buf[:n]...)
 		if errors.Is(err, io.EOF) {

@@ -39,6 +39,7 @@ func WrapThrifty(c net.Conn) net.Conn {
 
 type thrifty struct {
 	*conn
+	busy bool
 
 	mu      sync.Mutex // not the reading half's, which a read holds while it waits
 	kept    uintptr    // bytes at the front of the socket that were read already: 0 or 1
@@ -63,6 +64,24 @@ func Relax(c net.Conn) {
 		_ = t.raw.Control(t.release) // which fails only if the socket is closed
 	}
 	t.fresh = false
+}
+
+// SetBusy says whether a thrifty connection should read as any other does. One that is read thousands of times a
+// second spends more on the further system calls than it saves. It is for the connection's reader.
+func SetBusy(c net.Conn, busy bool) {
+	if t, ok := c.(*thrifty); ok && t.busy != busy {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.busy = busy
+		_ = t.raw.Control(t.release) // which fails only if the socket is closed
+	}
+}
+
+func (t *thrifty) Read(b []byte) (int, error) {
+	if t.busy {
+		return t.Conn.Read(b)
+	}
+	return t.conn.Read(b)
 }
 
 // read is the reading half's try.
