@@ -71,7 +71,7 @@ It needs no secret. Only unread answers past 256 MiB go to the disk, in $TMPDIR.
 		fsutil.GrowFileTable()
 		debug.SetGCPercent(proxyGCPercent)
 		debug.SetMemoryLimit(proxyMemory)
-		threads.FollowLoad(cmd.Context(), threads.Cores())
+		threads.Keep(threads.Cores())
 		config.Logger.Info("serving", "address", listener.Addr(), "workers", len(config.Workers))
 		return p.Serve(cmd.Context(), listener)
 	}

@@ -100,7 +100,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	fsutil.GrowFileTable()
 	w.ctx, w.fail = context.WithCancelCause(context.Background())
 	defer func() { err = errors.Join(err, w.close()) }()
-	threads.FollowLoad(w.ctx, w.budget.cores)
+	threads.Keep(w.budget.cores)
 
 	for _, step := range []func(context.Context) error{w.join, w.openData, w.startTenants, w.serveClients, w.startChores} {
 		if err := step(ctx); err != nil {

@@ -43,12 +43,6 @@ func Block() {
 	}
 }
 
-// InRound says whether a round is under way, so that what is deferred now will wake nobody. It is only a hint.
-func InRound() bool {
-	l := started.Load()
-	return l != nil && l.active.Load() > 0
-}
-
 var (
 	started atomic.Pointer[loop]
 	process = sync.OnceValue(func() *loop {

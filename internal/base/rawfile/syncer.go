@@ -10,8 +10,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"paddock/internal/base/threads"
 )
 
 // linger is how long a Syncer keeps its thread with nothing to do.
@@ -39,8 +37,7 @@ type Syncer struct {
 	fd      uintptr
 	data    []byte
 	at      int64
-	used    time.Duration // of the CPU, since the job before
-	outcome uint64        // 1 + the errno of a job that has yet to be reported
+	outcome uint64 // 1 + the errno of a job that has yet to be reported
 
 	mu      sync.Mutex
 	pending bool // a job has yet to be reported
@@ -115,7 +112,6 @@ func (s *Syncer) report(errno syscall.Errno) {
 	if errno != 0 {
 		err = &os.PathError{Op: "write and sync", Path: s.file.Name(), Err: errno}
 	}
-	threads.Discount(s.used)
 	s.file, s.data, s.pending = nil, nil, false
 	s.mu.Unlock()
 	s.done(err)
@@ -129,10 +125,8 @@ func (s *Syncer) report(errno syscall.Errno) {
 //go:nocheckptr
 func (s *Syncer) serve() {
 	entersyscallblock()
-	for before := threadTime(); s.awaitRequest(); {
+	for s.awaitRequest() {
 		errno := s.work()
-		now := threadTime()
-		s.used, before = now-before, now
 		s.outcome = 1 + uint64(errno) // not by package atomic, which calls the race detector; the bell publishes it
 		ring(uintptr(s.bell))
 	}
@@ -172,15 +166,6 @@ func (s *Syncer) work() syscall.Errno {
 			return errno
 		}
 	}
-}
-
-//go:nosplit
-//go:norace
-//go:nocheckptr
-func threadTime() time.Duration {
-	var t unix.Timespec
-	_, _, _ = syscall.RawSyscall6(unix.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, uintptr(unsafe.Pointer(&t)), 0, 0, 0, 0)
-	return time.Duration(t.Sec*1e9 + t.Nsec)
 }
 
 //go:nosplit

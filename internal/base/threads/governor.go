@@ -32,25 +32,20 @@ type sample struct {
 
 // A governor decides how many threads to run.
 type governor struct {
-	cores    int
-	steady   int           // the threads that the average load needs
-	load     float64       // in cores
-	quiet    time.Duration // for how long fewer would have done
-	wide     time.Duration // for how much longer it runs all
-	longWork bool
+	cores  int
+	steady int           // the threads that the average load needs
+	load   float64       // in cores
+	quiet  time.Duration // for how long fewer would have done
+	wide   time.Duration // for how much longer it runs all
 }
 
 func newGovernor(cores int) governor { return governor{cores: cores, steady: 1} }
 
 func (g *governor) threads() int {
-	switch {
-	case g.longWork:
-		return 2 * g.cores
-	case g.wide > 0:
+	if g.wide > 0 {
 		return g.cores
-	default:
-		return g.steady
 	}
+	return g.steady
 }
 
 func (g *governor) sampleEvery() time.Duration {

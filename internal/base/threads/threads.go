@@ -20,10 +20,9 @@ import (
 
 // process is the governor of this process, since there is only one GOMAXPROCS.
 var process struct {
-	cores      atomic.Int64
-	discounted atomic.Int64 // CPU time
-	narrow     atomic.Bool  // it runs fewer threads than cores
-	period     atomic.Int64 // of samples
+	cores  atomic.Int64
+	narrow atomic.Bool  // it runs fewer threads than cores
+	period atomic.Int64 // of samples
 
 	mu        sync.Mutex
 	following bool
@@ -54,29 +53,31 @@ func Samples(ctx context.Context) iter.Seq[time.Time] {
 	return pulse.Varying(ctx, func() time.Duration { return cmp.Or(time.Duration(process.period.Load()), sampleEvery) })
 }
 
-// Crowded says that work is piling up. It is [Widen], but costs nothing once every core has a thread.
+// Crowded says that work is piling up. Every core then gets a thread for a moment. It doesn't wait,
+// since the change must wait for a collection under way.
 func Crowded() {
 	if process.narrow.Load() && process.narrow.Swap(false) {
-		Widen()
+		go change(func(g *governor) { g.widen(wideFor) })
+		runtime.Gosched()
 	}
 }
 
-// Widen gives the process a thread for each core, for a moment. It is for work that would otherwise
-// keep the only thread from the network. It doesn't wait, since the change must wait for a collection under way.
-func Widen() { WidenFor(wideFor) }
-
-// WidenFor is [Widen] for at least so long.
-func WidenFor(length time.Duration) {
-	go change(func(g *governor) { g.widen(length) })
-	runtime.Gosched()
+// Keep is for a process whose requests run on package loop, which wakes no thread that it doesn't need.
+// It gets one for each core, and one more for the loop to wait on.
+func Keep(cores int) {
+	process.cores.Store(int64(cores))
+	LongWork(false)
 }
 
-// LongWork says whether there is work that could fill every core for long. It gets threads of its own:
+// LongWork says whether a process that keeps its threads has work that could fill every core for long. That gets threads of its own:
 // Go's scheduler looks at the network only when a thread has nothing to run, but the kernel's interrupts at once.
-func LongWork(busy bool) { change(func(g *governor) { g.longWork = busy }) }
-
-// Discount leaves out of the load some CPU time that none of Go's threads had to give.
-func Discount(used time.Duration) { process.discounted.Add(int64(used)) }
+func LongWork(busy bool) {
+	if busy {
+		runtime.GOMAXPROCS(2*Cores() + 1)
+	} else {
+		runtime.GOMAXPROCS(Cores() + 1)
+	}
+}
 
 func change(edit func(*governor)) {
 	process.mu.Lock()
@@ -92,5 +93,5 @@ func change(edit func(*governor)) {
 func cpuTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for other arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano() - process.discounted.Load())
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

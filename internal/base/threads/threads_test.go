@@ -77,11 +77,8 @@ func TestTheRuntimeFollowsAndCoresStay(t *testing.T) {
 			{func() { FollowLoad(ctx, 3) }, 1},
 			{Crowded, 3},
 			{func() { time.Sleep(2 * wideFor) }, 1},
-			{Widen, 3},
-			{func() { LongWork(true) }, 6},
-			{func() { LongWork(false) }, 3},
+			{Crowded, 3},
 			{stop, 3},
-			{func() { LongWork(true) }, 3},
 		} {
 			step.do()
 			synctest.Wait()
@@ -99,5 +96,16 @@ func TestAnIdleProcessSamplesRarely(t *testing.T) {
 		if got := g.sampleEvery(); got != want {
 			t.Errorf("at %v of a core it samples every %v, want %v", demand, got, want)
 		}
+	}
+}
+
+func TestLongWorkGetsThreadsOfItsOwn(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	Keep(3)
+	for i, want := range []int{4, 7, 4} {
+		if runtime.GOMAXPROCS(0) != want || Cores() != 3 {
+			t.Errorf("step %d leaves %d threads and %d cores", i, runtime.GOMAXPROCS(0), Cores())
+		}
+		LongWork(i == 0)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"paddock/internal/base/threads"
+	"paddock/internal/base/loop"
 )
 
 const (
@@ -93,7 +93,7 @@ func (t *Task) Yield(clock func() time.Duration, stop func() error) error {
 	if j == nil {
 		j = &job{share: t.share, left: allotments[0], granted: make(chan struct{}, 1)}
 		t.job.Store(j)
-		threads.WidenFor(calmAfter) // more are likely to follow, and each would hold up the only thread for a quantum
+		loop.Block()
 	}
 	c.mu.Lock()
 	// Without a slot it may have been waiting, for storage or for its client.

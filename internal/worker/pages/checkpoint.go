@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/base/threads"
 	"paddock/internal/worker/pages/pagefile"
 )
 
@@ -211,18 +210,10 @@ func (db *DB) Untidy(retention time.Duration) bool {
 	return failed || a.swept < a.manifest.Oldest.Number || a.expires(db.cache.clock.Passed(), retention)
 }
 
-// longWorkPages take about 10 ms to store. Commits must not wait behind more for a quiet worker's only thread.
-const longWorkPages = 256
-
 func (s *Snapshot) writeImage(ctx context.Context, builder *pagefile.Builder, changed []uint32, patch, pack bool) (*pagefile.Image, error) {
-	var read int
 	image, err := builder.Rewrite(s.base.image, pagefile.Edit{
 		Size: s.Size(), Changed: below(changed, s.Size()), Patch: patch, Pack: pack,
 		Read: func(number uint32, dst *page) error {
-			read++
-			if read%longWorkPages == 0 {
-				threads.Widen()
-			}
 			return s.read(ctx, number, dst, false)
 		},
 	})

@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"paddock/internal/base/threads"
 	"paddock/internal/worker/pages/pagefile"
 )
 
@@ -71,9 +70,6 @@ func (s *stream) fill(first uint32) error {
 		}
 	}
 
-	if first > 0 {
-		threads.Widen()
-	}
 	defer pagefile.Waiting(s.ctx)()
 	group, ctx := errgroup.WithContext(WithWait(s.ctx, nil))
 	for part := range streamWidth {

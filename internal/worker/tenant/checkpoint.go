@@ -169,9 +169,6 @@ func same(a, b lease.Content) bool {
 	return a.TXID == b.TXID && bytes.Equal(a.Manifest, b.Manifest) && bytes.Equal(a.Settings, b.Settings)
 }
 
-// longCheckpoint is the size of log from which a checkpoint computes for milliseconds on end.
-const longCheckpoint = 64 << 10
-
 // whileSaving runs save as the tenant's only checkpoint. The backlog counts as cleared if it succeeds.
 func (t *tenant) whileSaving(ctx context.Context, save func(*data) error) error {
 	d, err := t.open(ctx)
@@ -189,9 +186,6 @@ func (t *tenant) whileSaving(ctx context.Context, save func(*data) error) error 
 	defer t.saving.release()
 
 	start, unsaved := time.Now(), t.unsaved.Load()
-	if unsaved >= longCheckpoint {
-		threads.Widen()
-	}
 	t.saved.set(t.host.now())
 	t.due.set(0) // before the snapshot, so that any commit which misses it sets a new time
 	err = save(d)

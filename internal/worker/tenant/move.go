@@ -12,7 +12,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/threads"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/replication"
 )
@@ -94,7 +93,6 @@ func (t *tenant) move(ctx context.Context, to string, pin, patience time.Duratio
 	if ended(t.tenure) {
 		return answer, replication.ErrStopped
 	}
-	threads.Widen()
 	start := time.Now()
 	t.moving.Store(true)
 	defer t.moving.Store(false)
@@ -246,7 +244,6 @@ func (h *Host) receive(ctx context.Context, a *attempt) (call.Answer, error) {
 	}
 	ctx, cancel := context.WithDeadline(ctx, a.deadline)
 	defer cancel()
-	threads.Widen() // every step is a burst of work that commits would wait behind
 	if o.follow {
 		progress, err := h.follow(ctx, a.Tenant, o)
 		return call.Answer{Body: progress}, err

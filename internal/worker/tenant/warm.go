@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/base/threads"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/pages"
 )
@@ -44,7 +43,6 @@ func (t *tenant) lead(ctx context.Context, d *data, l *leader, upTo lease.TXID, 
 		upTo = 0
 	}
 	l.sentAt = time.Now()
-	threads.Widen() // a lead, and the checkpoints between them, would keep a lone thread from the commits
 	lead, err := d.db.Lead(l.progress.TXID, max(upTo, l.progress.TXID))
 	if err != nil && !l.follows(t.tenure.Head()) {
 		return t.lead(ctx, d, l, upTo, patience) // a checkpoint has trimmed the log meanwhile

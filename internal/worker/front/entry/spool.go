@@ -79,7 +79,6 @@ func (e *Entry) newSpoolFile(tenant string) (*spoolFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	threads.Widen()
 	return &spoolFile{file: f, claim: e.Spool.Claim(tenant)}, nil
 }
 

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/pace"
-	"paddock/internal/base/threads"
 	"paddock/internal/base/wire"
 )
 
@@ -110,7 +109,6 @@ func (f *Files) fetchWhole(id FileID, whole extent) {
 		f.store.inBulk.RLock()
 		go func() {
 			defer f.store.inBulk.RUnlock()
-			threads.Widen()
 			_ = f.prefetch(ctx, id, piece, piece)
 			if f.store.latency.lag() > feltLag {
 				turn.End(pace.Felt)
