@@ -22,9 +22,7 @@ type greeting struct {
 func (s *socket) greet(token []byte) {
 	if s.greeting == nil {
 		s.helloTimer.Stop()
-		name, _, _ := bytes.Cut(s.Tenant, []byte(api.LeaseSeparator))
-		s.Memory.change(s.owner, -s.claimed)
-		s.owner, s.claimed, s.helloTimer = cmp.Or(string(name), string(token)), 0, nil
+		s.helloTimer = nil
 	}
 	s.greeting = &greeting{socket: s, token: token}
 	s.calls++
@@ -38,6 +36,7 @@ func (g *greeting) Answer(a mux.Answer) {
 	defer s.unlock()
 	s.calls--
 	if g.accepted = a.Status == http.StatusOK; g.accepted {
+		s.own(g.token)
 		s.send([]byte(`{"type":"hello_ok"}`))
 		return
 	}
@@ -47,6 +46,13 @@ func (g *greeting) Answer(a mux.Answer) {
 	}
 	s.send(append(hrana.AppendRefusal([]byte(`{"type":"hello_error","error":`), string(refusal.Code), refusal.Message), '}'))
 	s.leave(closing(codePolicy, "the hello was refused with %s", refusal.Code))
+}
+
+// own has the socket's memory count as its tenant's from now on.
+func (s *socket) own(token []byte) {
+	name, _, _ := bytes.Cut(s.Tenant, []byte(api.LeaseSeparator))
+	s.Memory.change(s.owner, -s.claimed)
+	s.owner, s.claimed = cmp.Or(string(name), string(token)), 0
 }
 
 func (g *greeting) AnswerFrom(a mux.Answer, _ io.Reader, _ int64) { g.Answer(a) }

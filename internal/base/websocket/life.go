@@ -27,7 +27,7 @@ var (
 	closeIdle     = &closure{codeGoingAway, "the socket was idle, and the server needs its room" + notRun}
 	closeFull     = &closure{codeTryLater, "the tenant has its share of the memory for WebSockets" + notRun}
 	closeUnread   = &closure{codePolicy, "the client doesn't read its answers, so the rest were dropped. Their requests may have been applied"}
-	closeBroken   = &closure{codeFailure, "an answer was cut short. Requests that got no answer may have been applied"}
+	closeBroken   = &closure{codeFailure, "the connection or an answer was cut short. Requests that got no answer may have been applied"}
 )
 
 // life is how near a socket is to its end.
@@ -126,6 +126,6 @@ func (s *socket) hangUp(why *closure) {
 func (s *socket) Ended(error) {
 	s.mu.Lock()
 	defer s.unlock()
-	s.hangUp(&closure{code: codeGoingAway})
+	s.hangUp(closeBroken)
 	s.conn.Finish()
 }

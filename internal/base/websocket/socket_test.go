@@ -263,3 +263,20 @@ func TestAViolationGetsAClearClose(t *testing.T) {
 		})
 	}
 }
+
+func TestAStrangerHoldsNoMemoryInATenantsName(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		stranger := newRig(r.T, r.memory, "acme")
+		defer stranger.Close()
+		for range 300 {
+			stranger.write(clientFrame(opPing, true, strings.Repeat("p", maxControl)))
+		}
+		stranger.say(`{"type":"hello"}`)
+		stranger.call(hrana.TokenCheck).to.Answer(mux.Refuse(api.Errorf(api.Unauthorized, "no"), 0))
+		r.memory.mu.Lock()
+		defer r.memory.mu.Unlock()
+		if held := r.memory.held; held["acme"] > 0 || len(held) == 0 {
+			r.Errorf("the unread pongs count as %v", held)
+		}
+	})
+}
