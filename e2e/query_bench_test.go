@@ -45,35 +45,49 @@ func BenchmarkQueriesAcrossTenants(b *testing.B) {
 		{"old row", "SELECT entry_id FROM lines WHERE id = 4000", 2000},
 		{"sum", "SELECT sum(amount) FROM lines", 0},
 	} {
-		ask := func(b *testing.B) {
-			for r, err := range c.QueryTenants(b.Context(), api.Query{Selector: api.Selector{Prefix: "cold"}, SQL: q.sql}) {
-				if err != nil || r.Rows[0].Values[0] != q.want {
-					b.Fatalf("got %+v: %v", r, err)
+		// ask repeats the query for so long, or with 0 runs it once, and returns how many tenants answered.
+		ask := func(b *testing.B, length time.Duration) (tenants float64) {
+			for end := time.Now().Add(length); ; {
+				for r, err := range c.QueryTenants(b.Context(), api.Query{Selector: api.Selector{Prefix: "cold"}, SQL: q.sql}) {
+					if err != nil || r.Rows[0].Values[0] != q.want {
+						b.Fatalf("got %+v: %v", r, err)
+					}
+					if tenants++; length > 0 && time.Now().After(end) {
+						return tenants
+					}
+				}
+				if length == 0 {
+					return tenants
 				}
 			}
 		}
 		b.Run(q.name, func(b *testing.B) {
-			before := cluster.CPU()
+			before, tenants := cluster.CPU(), 0.0
 			for b.Loop() {
-				ask(b)
+				tenants += ask(b, 0)
 			}
-			tenants := float64(b.N * *queriedTenants)
 			b.ReportMetric(float64((cluster.CPU()-before).Microseconds())/tenants, "cpu-µs/tenant")
 			b.ReportMetric(tenants/b.Elapsed().Seconds(), "tenants/s")
 		})
 		b.Run(q.name+" beside postings", func(b *testing.B) {
-			postWhile(b, c, func() { time.Sleep(time.Second) })
-			calm := postWhile(b, c, func() { time.Sleep(5 * time.Second) })
-			beside := postWhile(b, c, func() {
-				for b.Loop() {
-					ask(b)
-				}
-			})
-			b.ReportMetric(calm.Seconds()*1000, "calm-p99-ms")
-			b.ReportMetric(beside.Seconds()*1000, "p99-ms")
-			b.ReportMetric(float64(b.N**queriedTenants)/b.Elapsed().Seconds(), "tenants/s")
+			const round = 1500 * time.Millisecond
+			var calm, beside []time.Duration
+			var tenants float64
+			postWhile(b, c, func() { time.Sleep(round) })
+			for b.Loop() {
+				calm = append(calm, postWhile(b, c, func() { time.Sleep(round) }))
+				beside = append(beside, postWhile(b, c, func() { tenants += ask(b, round) }))
+			}
+			b.ReportMetric(quantile(calm, 0.5).Seconds()*1000, "calm-p99-ms")
+			b.ReportMetric(quantile(beside, 0.5).Seconds()*1000, "p99-ms")
+			b.ReportMetric(tenants/round.Seconds()/float64(b.N), "tenants/s")
 		})
 	}
+}
+
+func quantile(waits []time.Duration, share float64) time.Duration {
+	slices.Sort(waits)
+	return waits[int(float64(len(waits))*share)]
 }
 
 const busyLedgers = 100
@@ -127,6 +141,5 @@ func postWhile(b *testing.B, c *client.Client, work func()) time.Duration {
 	work()
 	stop()
 	posting.Wait()
-	slices.Sort(waits)
-	return waits[len(waits)*99/100]
+	return quantile(waits, 0.99)
 }
