@@ -11,8 +11,9 @@ import (
 func (w *worker) newQueries() *query.Fleet {
 	return query.New(query.Config{
 		Peers: w.node.Peers(), Workers: w.inService, Life: w.ctx, Records: w.records,
-		Unfit:   func() error { return cmp.Or(w.withoutStorage(), w.node.Lapsed()) },
-		Storage: w.storage, Distant: w.stores == nil || w.StorageDelay > 0, Cores: w.budget.cores, Memory: w.budget.heap / 12, Engine: w.engine,
+		HasClients: func() bool { return w.host.Load().Serving },
+		Unfit:      func() error { return cmp.Or(w.withoutStorage(), w.node.Lapsed()) },
+		Storage:    w.storage, Latency: w.pages.StorageLatency, Cores: w.budget.cores, Memory: w.budget.heap / 12, Engine: w.engine,
 		Cold: cold.NewReader(w.pages, w.provisioner, w.budget.heap/8), RunCold: w.host.QueryCold,
 		Membership: w.host.Membership, Router: w.router, Metrics: w.Node.Metrics,
 	})

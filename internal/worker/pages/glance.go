@@ -2,6 +2,7 @@ package pages
 
 import (
 	"context"
+	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages/pagefile"
@@ -31,6 +32,9 @@ func (c *Cache) Glance(ctx context.Context, name string, head lease.Head, scans 
 	own := pagefile.Owner{Name: name, ID: head.Tenant, Born: head.Born}
 	return c.openFiles(ctx, source, c.store.PassingFiles(own, m.Template, int(GlanceBytes(head)), scans), m)
 }
+
+// StorageLatency returns how long a read from storage takes, or 0 if that isn't known yet.
+func (c *Cache) StorageLatency() time.Duration { return c.store.Latency() }
 
 // Scanned says whether so many of a glance's pages were read that it was best to fetch its files whole.
 func (db *DB) Scanned() bool {

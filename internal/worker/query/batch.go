@@ -16,7 +16,7 @@ import (
 	"paddock/internal/worker/query/job"
 )
 
-// A batch is some of a run's tenants, for one worker. That answers with each one's line, behind its length.
+// A batch is some of a run's tenants, for one worker. That answers whether it has clients, and then with each one's line, behind its length.
 type batch struct {
 	terms
 	items []item
@@ -24,10 +24,11 @@ type batch struct {
 
 // terms are what all of a run's batches share.
 type terms struct {
-	Job    *job.Job    `json:"job"`
-	Filter filter      `json:"filter"`
-	Source call.Source `json:"source"`
-	Record uint64      `json:"record"` // the version of the cluster record when the run began
+	Job     *job.Job    `json:"job"`
+	Filter  filter      `json:"filter"`
+	Source  call.Source `json:"source"`
+	Record  uint64      `json:"record"`  // the version of the cluster record when the run began
+	Clients bool        `json:"clients"` // some worker had them when the batch was dealt
 }
 
 // An item is a name, and its head if that was listed as settled.
@@ -62,6 +63,7 @@ func decodeBatch(data []byte) (*batch, error) {
 
 // send has a worker run a batch, and adds the lines that arrive whole to a deal.
 func (f *Fleet) send(ctx context.Context, worker string, b *batch, to *deal) error {
+	b.Clients = f.besideClients()
 	if worker == f.Peers.Name() {
 		return f.work(ctx, b, func(line []byte) error {
 			return to.add(ctx, len(line), func() ([]byte, error) { return line, nil })
@@ -73,6 +75,11 @@ func (f *Fleet) send(ctx context.Context, worker string, b *batch, to *deal) err
 	}
 	defer reply.Close()
 	in := bufio.NewReaderSize(reply, 16<<10)
+	var clients bool
+	if err := binary.Read(in, binary.LittleEndian, &clients); err != nil {
+		return err
+	}
+	f.noteClients(clients)
 	for range b.items {
 		var size uint32
 		if err := binary.Read(in, binary.LittleEndian, &size); err != nil {
@@ -95,6 +102,7 @@ func (f *Fleet) serveBatch(req *peer.Request) error {
 		return err
 	}
 	out, flushed := bufio.NewWriterSize(req, 16<<10), time.Now()
+	_, _ = out.Write(wire.Bool(nil, f.HasClients())) // into its buffer
 	err = f.work(req.Context(), b, func(line []byte) error {
 		_, _ = out.Write(binary.LittleEndian.AppendUint32(out.AvailableBuffer(), uint32(len(line)))) // the next has the same error
 		_, err := out.Write(line)

@@ -44,14 +44,15 @@ func tries(ctx context.Context) iter.Seq[int] {
 
 // Config is what a Fleet needs.
 type Config struct {
-	Peers   *peer.Transport
-	Workers func() []string // that may be dealt a batch
+	Peers      *peer.Transport
+	Workers    func() []string // that may be dealt a batch
+	HasClients func() bool
 	// Unfit says why this worker should leave queries to others, if it should.
 	Unfit   func() error
 	Life    context.Context // ends when the worker stops
 	Records *cluster.Records
 	Storage storage.Storage
-	Distant bool // storage takes long to answer, as S3 does
+	Latency func() time.Duration // of storage
 	Cores   int
 	Memory  int64 // for the results of one query that wait for those before them
 	Engine  *engine.Engine
@@ -67,7 +68,7 @@ type Config struct {
 // A Fleet is one worker's share in queries across tenants.
 type Fleet struct {
 	Config
-	gates
+	*gates
 	runs               chan struct{}
 	coldReads, written prometheus.Counter
 }
@@ -78,7 +79,7 @@ func New(cfg Config) *Fleet {
 		Name: "paddock_query_tenants_total", Help: "Tenants' results for queries and fixes across tenants, by where they came from: storage or writer.",
 	}, []string{"from"})
 	f := &Fleet{
-		Config: cfg, gates: newGates(cfg.Cores, cfg.Distant), runs: make(chan struct{}, maxRuns),
+		Config: cfg, gates: newGates(float64(cfg.Cores)), runs: make(chan struct{}, maxRuns),
 		coldReads: tenants.WithLabelValues("storage"), written: tenants.WithLabelValues("writer"),
 	}
 	f.Peers.Handle(peer.Query, f.serveBatch)

@@ -20,7 +20,7 @@ import (
 
 const (
 	listPage = 1000
-	maxBatch = 128
+	maxBatch = listPage / 8
 	// A run has so many batches under way for each worker, and in all.
 	batchesPerWorker, maxBatches = 3, 64
 	// reportEvery is how often a client hears how far its query has come, which also shows gateways that it is alive.

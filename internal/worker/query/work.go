@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/base/call"
@@ -140,7 +141,7 @@ func (s *shift) readCold(ctx context.Context, it item, order job.Order) (line []
 	if err != nil {
 		return nil, err
 	}
-	defer turn.Leave()
+	defer s.leave(turn, time.Now())
 	err = s.Cold.Read(ctx, it.name, it.head, s.scans.Load(), func(head lease.Head, content *pages.DB) error {
 		fields, err := s.RunCold(ctx, it.name, head, content, order)
 		if s.scans.Store(content.Scanned()); err == nil {

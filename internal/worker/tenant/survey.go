@@ -61,9 +61,10 @@ func (t *tenant) sleepSoonIfUnused() {
 
 // Load is what a host is doing, as of a moment ago.
 type Load struct {
-	Open               int // tenants
-	Moving             int // tenants being handed over
-	FailingCheckpoints int // tenants whose last checkpoint failed
+	Open               int  // tenants
+	Moving             int  // tenants being handed over
+	FailingCheckpoints int  // tenants whose last checkpoint failed
+	Serving            bool // some tenant has had SQL from a client in the last second
 	BacklogBytes       int64
 	CommitsPerS        float64
 	Hottest            []api.HotTenant
@@ -107,6 +108,7 @@ func (h *Host) survey(now, elapsed time.Duration) {
 		if t.moving.Load() {
 			load.Moving++
 		}
+		load.Serving = load.Serving || t.served.Load() && now-t.used.get() < time.Second
 		load.BacklogBytes += t.unsaved.Load()
 		load.count(t.name, t.sample(elapsed, weight))
 	}
