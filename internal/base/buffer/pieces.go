@@ -51,6 +51,13 @@ func Regrow(b []byte, n int) []byte {
 
 // Append is append for slices that may be large.
 func Append(b, more []byte) []byte {
+	if len(more) <= min(cap(b)-len(b), Piece) {
+		return append(b, more...)
+	}
+	return appendInPieces(b, more)
+}
+
+func appendInPieces(b, more []byte) []byte {
 	b = Grow(b, len(more))
 	for piece := range Pieces(more) {
 		b = append(b, piece...)

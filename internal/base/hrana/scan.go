@@ -179,6 +179,10 @@ func (s *scanner) escapedString() []byte {
 		n := plainRun(s.in[s.pos:])
 		s.text = buffer.Append(s.text, s.in[s.pos:s.pos+n])
 		s.pos += n
+		if s.word(`\"`) { // as around each name in an ORM's SQL
+			s.text = append(s.text, '"')
+			continue
+		}
 		r, size := utf8.DecodeRune(s.in[s.pos:])
 		if r < ' ' || (r == utf8.RuneError && size <= 1) {
 			s.fail("a string is unfinished, or holds a control character or invalid UTF-8")

@@ -74,7 +74,7 @@ type span struct{ from, to int }
 
 // shapeKey hashes what comes before the first argument. Shapes may share a key, and then take turns.
 func shapeKey(data []byte) (key uint32, ok bool) {
-	if len(data) > maxShapeBytes {
+	if len(data) > maxShapeBytes || bytes.HasPrefix(data, []byte(`{"baton":"`)) { // a baton never comes twice
 		return 0, false
 	}
 	head, _, ok := bytes.Cut(data, []byte(`args":[{`))
@@ -91,7 +91,7 @@ func (b *Body) decodePipeline(data []byte, known *Shapes) error {
 		return nil
 	}
 	err := b.decode(data, false, nil)
-	if err == nil && b.Baton == nil && rand.N(learnOneIn) == 0 { // a baton never comes twice
+	if err == nil && b.Baton == nil && rand.N(learnOneIn) == 0 {
 		known.learn(key, shapeOf(data))
 	}
 	return err
