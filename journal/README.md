@@ -67,6 +67,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Math functions](math.md) | Correctly rounded, by pairs of floats and then by long numbers |
 | [Stale indexes](stale-indexes.md) | Rebuilt at first use, by the version in SQLite's own header |
 | [Schemas](schemas.md) | Tenants share by what their schemas say: root pages, statistics and tables are looked up on demand |
+| [Statements](statements.md) | One connection serves all schemas, statements are kept by their form, and plans by classes of arguments |
 | [Taking turns](sharing-sql.md) | A deferred transaction takes the turn at its first read, and gives it up when that hurts |
 | [ORMs' transactions](transactions.md) | A snapshot is proved once, and concurrent transactions catch up at their commit |
 | [Floats as text](float-digits.md) | Each database keeps its writer's 15 or 17 digits, in a field of its header that every copy carries |

@@ -1,5 +1,7 @@
 # Sharing by what a schema says
 
+Connections and plans have since been shared further: see [statements.md](statements.md).
+
 ## The problem
 
 [Connections belong to schemas](connections.md), and a schema's key included its root page numbers, its statistics and, with a virtual
