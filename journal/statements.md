@@ -49,6 +49,22 @@ The last row gains nothing measurable on the mix.
 We also ran Prisma 6.19 and Drizzle against a cluster, with eight tenants of different schemas, half of them analysed, and the same calls on local files. All 4,400 answers agreed.
 Of 11 kinds of call, the first 200 of each caused 3 to 97 compilations, and the next 200 caused 0 to 7.
 
+### Other work, against release 0.3.0
+
+These are the engine's own benchmarks at e346665 and 122b8b69, side by side, in µs.
+
+| | e346665 | 122b8b69 |
+|---|---|---|
+| A report on 5,000 entries | 5,845, 6,173, 5,876 | 6,102, 4,330, 5,181 |
+| 5,000 rows out | 1,649, 1,576, 1,117 | 1,274, 1,260, 1,302 |
+| A bank feed of 500 rows | 1,258, 1,284, 1,276 | 1,446, 1,388, 1,279 |
+| A posting's CPU over 2,000 different schemas of 60 tables, one run | 82 | 60 |
+| The same over 2,000 tenants with a full-text index | 227 | 204 |
+| The same on one tenant, from four threads | 54 | 61 |
+
+The feed and the single tenant gained nothing, and may have lost a tenth. The feed's profile showed two older costs. Its body was measured twice, at 6% each time.
+And while any long query was known, each of its statements was masked to see whether it was that query, at 8%. Now the body is measured once, and a repeated statement is masked once. We didn't time that on idle cores.
+
 ## What we left out
 
 These were weighed on paper, unless they have figures.

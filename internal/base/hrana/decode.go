@@ -18,8 +18,8 @@ func (b *Body) Decode(data []byte, cursor bool, known *Shapes) error {
 
 // decode also notes where each argument's value stands, if values isn't nil.
 func (b *Body) decode(data []byte, cursor bool, values *[]span) error {
-	if len(data) > measuredFrom {
-		b.makeRoom(measure(data))
+	if len(data) > measuredFrom && !b.roomy {
+		b.MakeRoom(Measure(data))
 	}
 	d := b.newDecoder(data)
 	d.values = values
@@ -33,11 +33,11 @@ var errLongOutline = errors.New("the request has too many statements to be read 
 
 // outline is decode, but it drops the arguments.
 func (b *Body) outline(data []byte, cursor bool) error {
-	n := measure(data)
-	if n.args = 0; n.lists() > maxOutline {
+	n := Measure(data)
+	if n.args = 0; n.Memory() > maxOutline {
 		return errLongOutline
 	}
-	b.makeRoom(n)
+	b.MakeRoom(n)
 	d := b.newDecoder(data)
 	d.dropsArgs = true
 	return d.whole(cursor)
@@ -49,8 +49,9 @@ func Invalid(body []byte, cursor bool) bool {
 	return err != nil && !errors.Is(err, errLongOutline)
 }
 
-// makeRoom matters since what is decoded points into the lists, and so would keep every array that they outgrew.
-func (b *Body) makeRoom(n size) {
+// MakeRoom saves the next decoding from measuring a large body itself. Room matters since what is decoded points into the lists, and so would keep every array that they outgrew.
+func (b *Body) MakeRoom(n Size) {
+	b.roomy = true
 	b.Requests, b.steps = roomFor(b.Requests, n.requests+1), roomFor(b.steps, n.steps+1)
 	b.args, b.conds, b.text = roomFor(b.args, n.args+1), roomFor(b.conds, n.conds+1), buffer.Grow(b.text[:0], n.text)
 }

@@ -79,7 +79,7 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte, cursor bool) {
 		var b, again Body
 		err := b.Decode(data, cursor, nil)
-		if n := measure(data); len(b.Requests) > n.requests+1 || len(b.steps) > n.steps+1 || len(b.args) > n.args+1 ||
+		if n := Measure(data); len(b.Requests) > n.requests+1 || len(b.steps) > n.steps+1 || len(b.args) > n.args+1 ||
 			len(b.conds) > n.conds+maxDepth || err == nil && len(b.text) > n.text {
 			t.Fatalf("measured %+v, and decoded %+v", n, b)
 		}

@@ -2,23 +2,20 @@ package hrana
 
 import "unsafe"
 
-// A size is at least what decoding a body makes.
-type size struct{ requests, steps, args, conds, text int }
+// A Size is at least what decoding a body makes.
+type Size struct{ requests, steps, args, conds, text int }
 
 // measuredFrom is the size of body from which it is measured before it is decoded, so that each list is made only once.
 const measuredFrom = 64 << 10
 
-// Memory returns how many bytes the lists of a decoded body take, without decoding it. Its values take at
-// most the body's own size again.
-func Memory(body []byte) int64 { return measure(body).lists() }
-
-func (n size) lists() int64 {
+// Memory returns how many bytes the lists of the decoded body take. Its values take at most the body's own size again.
+func (n Size) Memory() int64 {
 	return int64(n.requests)*int64(unsafe.Sizeof(Request{})) + int64(n.steps)*int64(unsafe.Sizeof(Step{})) +
 		int64(n.args)*int64(unsafe.Sizeof(Arg{})) + int64(n.conds)*int64(unsafe.Sizeof(Cond{}))
 }
 
-// measure goes by the names of fields, wherever they stand. It counts up to the first error, as far as the decoder could come.
-func measure(body []byte) size {
+// Measure returns the size of a body without decoding it. It goes by the names of fields, wherever they stand. It counts up to the first error, as far as the decoder could come.
+func Measure(body []byte) Size {
 	m := measurer{scanner: scanner{in: body}}
 	m.word("\uFEFF")
 	m.value(nil, false)
@@ -27,7 +24,7 @@ func measure(body []byte) size {
 
 type measurer struct {
 	scanner
-	found size
+	found Size
 }
 
 // value takes any value. Each object in it, or in its arrays, adds one to count, which may be nil.

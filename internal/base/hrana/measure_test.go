@@ -29,7 +29,7 @@ func TestDecodingTakesNoMoreThanWasMeasured(t *testing.T) {
 		"requests":      []byte(`{"requests":` + arrayOf(`{"type":"execute","stmt":{"sql":"SELECT 1"}}`, 50000) + `}`),
 	} {
 		var err error
-		took, claimed := allocated(func() { err = new(Body).Decode(body, false, nil) }), Memory(body)
+		took, claimed := allocated(func() { err = new(Body).Decode(body, false, nil) }), Measure(body).Memory()
 		if err != nil || took > claimed+int64(len(body)) || took < claimed {
 			t.Errorf("%s: a body of %d bytes was measured at %d, and took %d: %v", name, len(body), claimed, took, err)
 		}

@@ -16,6 +16,7 @@ type Body struct {
 	values []Value
 	conds  []Cond
 	text   []byte // strings that had escapes, and blobs
+	roomy  bool   // the lists have room for the next body
 }
 
 // Release empties a body, and gives up its memory for others' use.

@@ -60,7 +60,7 @@ func (s *signer) sign(tenant string, content []byte) []byte {
 }
 
 func (s *signer) encode(tenant string, b *baton) []byte {
-	raw := append(append(make([]byte, 0, 96), batonVersion), b.tenant[:]...)
+	raw := append(append(make([]byte, 0, 128+b.stored.size()), batonVersion), b.tenant[:]...)
 	raw = wire.Bool(wire.Bool(wire.Bool(raw, b.inTransaction), b.lost), b.needsWriter)
 	raw = wire.Uint(wire.Uint(raw, b.stream), b.seq)
 	raw = wire.Uint(raw, b.session.Settings)
@@ -75,9 +75,9 @@ func (s *signer) encode(tenant string, b *baton) []byte {
 	if b.sender != 0 {
 		raw = wire.Uint(raw, b.sender)
 	}
-	var text []byte
+	text := make([]byte, 0, len(raw)*4/3+64)
 	if b.inTransaction {
-		text = []byte{byte(hrana.Open)}
+		text = append(text, byte(hrana.Open))
 	}
 	if b.inTransaction && b.turnless || !b.inTransaction && b.stream != 0 {
 		text = append(text, hrana.Turnless...)
@@ -93,9 +93,13 @@ func (s *signer) decode(tenant string, text []byte) (b baton, err error) {
 	text, _ = hrana.CutName(text)
 	mark, signed := hrana.CutMark(text)
 	signed, spoilt, mayBeSpoilt := hrana.CutSpoilt(signed)
-	raw, err := base64.RawURLEncoding.AppendDecode(nil, signed)
+	raw, err := base64.RawURLEncoding.AppendDecode(make([]byte, 0, len(signed)*3/4+sha256.Size), signed)
 	size := len(raw) - signatureBytes
-	if err != nil || size < 0 || !hmac.Equal(s.sign(tenant, raw[:size:size]), raw) {
+	if err != nil || size < 0 {
+		return b, errBaton
+	}
+	given := [signatureBytes]byte(raw[size:]) // a copy, since signing overwrites it
+	if !hmac.Equal(s.sign(tenant, raw[:size])[size:], given[:]) {
 		return b, errBaton
 	}
 	r := wire.NewReader(raw[:size])

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/threads"
 	"paddock/internal/base/txn"
@@ -75,6 +76,7 @@ type Request struct {
 
 	// Of a large body: what its decoded lists take, and the least that it claims.
 	decoded, bodyMemory int64
+	measured            *hrana.Size
 }
 
 // A Log is the tenant's log and receipts, as one request sees them.

@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"bytes"
 	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
 )
 
@@ -40,10 +42,18 @@ func (r *run) sumSQL() (sum uint64) {
 		return 0
 	}
 	var room [maskedBytes]byte
-	add := func(sql []byte) uint64 { return xxh3.HashSeed(sqltext.AppendMasked(room[:0], sql, maskedBytes), sum) }
+	var last, masked []byte
+	add := func(sql []byte) uint64 {
+		if !bytes.Equal(sql, last) { // a feed repeats one statement
+			last, masked = sql, sqltext.AppendMasked(room[:0], sql, maskedBytes)
+		}
+		return xxh3.HashSeed(masked, sum)
+	}
 	for i := range r.body.Requests {
 		req := &r.body.Requests[i]
-		sum = add(req.SQL.Text)
+		if req.Type != hrana.StoreSQL { // whose text counts where it is used
+			sum = add(req.SQL.Text)
+		}
 		for j := range req.Steps {
 			sum = add(req.Steps[j].SQL.Text)
 		}

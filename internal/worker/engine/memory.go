@@ -38,14 +38,16 @@ func (*restartError) Error() string { return "the request needs more memory than
 // measureBody works out what a large body will take once it is decoded, and refuses one that can never have that.
 func (e *Engine) measureBody(req *Request) error {
 	if len(req.Body) <= admit.SmallBody {
+		req.measured = nil
 		return nil
 	}
-	lists, size := hrana.Memory(req.Body), int64(len(req.Body))
+	measured := hrana.Measure(req.Body)
+	lists, size := measured.Memory(), int64(len(req.Body))
 	if most := e.cfg.StatementMemory; most > 0 && lists > most {
 		return call.Refuse(api.TooLarge, "the request has so many statements and arguments that they take %d bytes, and its writer's "+
 			"--memory allows one request %d; send it in parts", lists, most)
 	}
-	req.decoded, req.bodyMemory = lists, max(bodyCopies*size, lists+size)
+	req.measured, req.decoded, req.bodyMemory = &measured, lists, max(bodyCopies*size, lists+size)
 	return nil
 }
 

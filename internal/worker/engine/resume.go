@@ -25,6 +25,9 @@ type standing struct {
 
 // read decodes the request, and takes on the part of its stream that the baton carries.
 func (r *run) read(tenant string, known *hrana.Shapes) (b baton, err error) {
+	if r.req.measured != nil {
+		r.body.MakeRoom(*r.req.measured)
+	}
 	if err := r.body.Decode(r.req.Body, r.req.Cursor, known); err != nil {
 		return b, fmt.Errorf("%w: %w", ErrBadRequest, err)
 	}
