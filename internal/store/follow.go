@@ -55,13 +55,20 @@ func (n *node) follow(l *link) {
 		}
 		l.taken.Store(&latest.Offer)
 		signal(n.heard)
-		if n.links[1-l.index].taken.Load() != nil && n.caughtUp.CompareAndSwap(false, true) {
-			n.Logger.Info("caught up with both peers")
-			n.metrics.catchingUp.Set(0)
-			if n.CaughtUp != nil {
-				n.CaughtUp()
-			}
+		if n.links[1-l.index].taken.Load() != nil {
+			n.count("caught up with both peers")
 		}
 		ctxtime.Sleep(n.ctx, passPause)
+	}
+}
+
+// count notes that the store has every head and file that it has ever confirmed, and how it knows.
+func (n *node) count(how string) {
+	if n.caughtUp.CompareAndSwap(false, true) {
+		n.Logger.Info(how)
+		n.metrics.catchingUp.Set(0)
+		if n.CaughtUp != nil {
+			n.CaughtUp()
+		}
 	}
 }

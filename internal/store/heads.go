@@ -180,7 +180,8 @@ type place struct {
 	*slots.Map
 	version  lease.Version
 	group    int
-	sealedAt time.Time // when this store first saw the slots that are now arriving, if any are
+	sealedAt time.Time   // when this store first saw the slots that are now arriving, if any are
+	durable  atomic.Bool // it is known to be on disk, and witnessed
 }
 
 func (p *place) sealedFor() time.Duration {

@@ -59,9 +59,9 @@ func (l *link) tookAll(r *report) bool {
 }
 
 // watch follows the peer's reports, and calls heard after each.
-func (l *link) watch(ctx context.Context, peers *caller, period func() time.Duration, heard func()) {
+func (l *link) watch(ctx context.Context, ask func(peer string) (*report, error), period func() time.Duration, heard func()) {
 	look := func() {
-		r, err := askReport(ctx, peers, l.name)
+		r, err := ask(l.name)
 		ready := err == nil
 		if ready {
 			l.latest.Store(r)

@@ -30,6 +30,7 @@ type node struct {
 	seating
 	heard      chan struct{}   // the roster wants a review
 	ctx        context.Context // ends when the node stops
+	stop       context.CancelCauseFunc
 	disk       *disk.Disk
 	metrics    *metrics
 	heads      *heads
@@ -47,20 +48,20 @@ func newNode(ctx context.Context, cfg Config, d *disk.Disk, m *metrics, rebuildi
 		return nil, fmt.Errorf("%s belongs to the cluster whose id ends in %v, and holds its data, but this store's id ends in %v: correct that id, or --dir", cfg.Dir, own, cfg.Cluster)
 	}
 	cfg.seated = new(atomic.Bool)
-	n = &node{Config: cfg, ctx: ctx, disk: d, metrics: m, rebuilding: rebuilding, heard: make(chan struct{}, 1)}
+	n = &node{Config: cfg, disk: d, metrics: m, rebuilding: rebuilding, heard: make(chan struct{}, 1)}
 	cfg.calls.bound.Store(uint64(d.Storage()))
 	for i, name := range cfg.peers() {
 		n.links[i] = newLink(i, name, cfg.Peers.Health())
 	}
-	if err := n.loadRoster(); err != nil {
-		return nil, err
-	}
 	n.recallStarts()
 	n.mover = newMover(n)
 	n.files = newFiles(cfg, d, n.links, m)
-	n.heads, err = newHeads(cfg, d, m)
+	if n.heads, err = newHeads(cfg, d, m); err != nil {
+		return nil, err
+	}
 	m.catchingUp.Set(1)
-	return n, err
+	n.ctx, n.stop = context.WithCancelCause(ctx)
+	return n, n.loadSeat()
 }
 
 // start begins the work that no call asks for.
@@ -74,7 +75,7 @@ func (n *node) start(work *sync.WaitGroup) {
 	work.Go(n.keepRoster)
 	for _, l := range n.links {
 		work.Go(func() {
-			l.watch(n.ctx, n.calls, untilSet(n.seated), func() {
+			l.watch(n.ctx, n.greet, untilSet(n.seated), func() {
 				n.Peers.Health().SetTrouble(health.NoQuorum, !n.able())
 				n.mover.believe(l.report())
 				signal(n.heard)
@@ -168,7 +169,7 @@ func (n *node) dispatch(from string, q *request) ([]byte, error) {
 	case opAcceptLoss:
 		return n.acceptLoss()
 	default:
-		return n.encodeReport(from)
+		return n.encodeReport(from, q.data)
 	}
 }
 
@@ -278,6 +279,11 @@ func (n *node) holds(q query) error {
 		if q.sealed && place.Serves(place.group, slot) {
 			return fmt.Errorf("%w: it has not heard of the seal", errUnavailable)
 		}
+	}
+	if q.sealed && !place.durable.Load() { // P8: or this store could crash, be proved without the seal, and take a write that the mover has missed
+		err := n.disk.Sync()
+		place.durable.Store(err == nil)
+		return err
 	}
 	return nil
 }

@@ -99,6 +99,7 @@ func decodeRequest(b []byte) (*request, error) {
 	case opScan, opPeerScan, opScanBehind:
 		q.query = readQuery(r)
 	case opStatus, opAcceptLoss:
+		q.data = r.Rest()
 	default:
 		q.name, q.lease, q.moving = r.Text(), lease.Number(r.Uint()), r.Bool()
 		for range r.Len() {

@@ -6,10 +6,9 @@ import (
 	"errors"
 	"fmt"
 
+	"paddock/internal/base/olddisk"
 	"paddock/internal/base/timing"
-	"paddock/internal/storage"
 	"paddock/internal/store/disk"
-	"paddock/internal/store/quorum"
 )
 
 // A report is a store's account of itself.
@@ -29,12 +28,11 @@ type report struct {
 	LostOwn       string   `json:"lost_own,omitempty"`
 	LostTemplates []string `json:"lost_templates,omitempty"`
 
-	Storage storage.ID `json:"storage,omitempty"`
-	Emptied bool       `json:"emptied,omitempty"` // its whole group has lost its slots
+	Emptied     bool   `json:"emptied,omitempty"`     // its whole group has lost its slots
+	Prompt      bool   `json:"prompt,omitempty"`      // its disk finishes fsyncs in time
+	Unwitnessed string `json:"unwitnessed,omitempty"` // why a crash would leave it with no proof of its disk
 
-	Directory uint64        `json:"directory,omitempty"`
-	Roster    quorum.Roster `json:"roster,omitempty"`
-	Awaited   []string      `json:"awaited,omitempty"` // the stores for whose directories it waits (S4)
+	olddisk.Card
 }
 
 // An offer changes whenever a store may have something that the peer who asks has not been sent.
@@ -43,13 +41,16 @@ type offer struct {
 	Missed uint64 `json:"missed"`
 }
 
-// encodeReport saves a peer's start before it answers that peer.
-func (n *node) encodeReport(to string) ([]byte, error) {
+// encodeReport saves a peer's start, and takes its card if it has sent one, before it answers that peer.
+func (n *node) encodeReport(to string, card []byte) ([]byte, error) {
 	for _, l := range n.links {
 		if l.name != to {
 			continue
 		}
 		if err := n.saveStart(l); err != nil {
+			return nil, err
+		}
+		if err := n.hearCard(to, card); err != nil {
 			return nil, err
 		}
 	}
@@ -71,8 +72,12 @@ func (n *node) fit() bool {
 func (n *node) report(to string) report {
 	r := report{
 		First: n.First, Group: n.Group, Rebuilding: n.rebuilding && !n.caughtUp.Load(),
-		Storage: n.calls.storage(), Directory: n.directory, Roster: *n.roster.Load(), Awaited: *n.lost.Load(),
+		Card: *n.card.Load(), Prompt: !n.disk.Stalled(),
 	}
+	if n.unwitnessed != nil {
+		r.Unwitnessed = n.unwitnessed.Error()
+	}
+	r.Storage = uint64(n.calls.storage())
 	r.Emptied = r.Storage == 0 && n.emptied.Load()
 	r.Offer.Start = n.heads.start
 	for _, l := range n.links {
@@ -117,7 +122,7 @@ func (n *node) trouble() (what, remedy string) {
 			return "copying from store " + l.name, ""
 		}
 	}
-	if !n.caughtUp.Load() || n.roster.Load().Behind(n.Peers.Name(), n.directory) {
+	if card := n.card.Load(); !n.caughtUp.Load() || !card.Sure || card.Roster.Behind(n.Peers.Name(), card.Directory) {
 		return "catching up", ""
 	}
 	if doubt != nil {
@@ -143,9 +148,18 @@ func (n *node) lostFiles(own bool) string {
 }
 
 func askReport(ctx context.Context, peers *caller, store string) (*report, error) {
+	return tradeCard(ctx, peers, store, nil)
+}
+
+// tradeCard returns the report that a store gives once it has taken the card, if there is one.
+func tradeCard(ctx context.Context, peers *caller, store string, card *olddisk.Card) (*report, error) {
+	body, err := json.Marshal(card)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	reply, err := ask(ctx, peers, store, &request{op: opStatus})
+	reply, err := ask(ctx, peers, store, &request{op: opStatus, data: body})
 	if err != nil {
 		return nil, err
 	}

@@ -40,13 +40,14 @@ type rig struct {
 	addrs   map[string]string
 	stops   map[string]func() error
 
-	consent    string // for the stores that start from now on
+	cleanStops map[string]func() error // which leave the store its peers until it has stopped
+	consent    string                  // for the stores that start from now on
 	registries map[string]*prometheus.Registry
 }
 
 func newRig(t testing.TB, groups ...[]string) *rig {
 	r := &rig{TB: t, atOnce: 256, dir: t.TempDir(), network: peertest.New(t), addrs: map[string]string{}, stops: map[string]func() error{}}
-	r.registries = map[string]*prometheus.Registry{}
+	r.registries, r.cleanStops = map[string]*prometheus.Registry{}, map[string]func() error{}
 	for _, name := range slices.Concat(groups...) {
 		r.start(name)
 	}
@@ -102,6 +103,7 @@ func (r *rig) run(peers *peer.Transport) {
 		cancel()
 		return running.Wait()
 	}
+	r.cleanStops[name] = func() error { cancel(); return running.Wait() }
 	r.stops[name], r.addrs[name] = stop, cfg.Peers.Addr()
 	r.Cleanup(func() { _ = stop() })
 }

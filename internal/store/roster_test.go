@@ -13,11 +13,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"paddock/internal/base/olddisk"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/peer/peertest"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/disk"
-	"paddock/internal/store/quorum"
 )
 
 // newFoundedRig has a storage identity, which all its stores have recorded with their roster.
@@ -139,7 +139,7 @@ func TestConsentIsNeverSaidToBeNeedlessWhileAGroupWaits(t *testing.T) {
 				switch q, err := decodeRequest(body); {
 				case err == nil && q.op == opStatus:
 					time.Sleep(c.delay)
-					return r.Reply(encodeReply(json.Marshal(report{Trouble: "it waits", Awaited: first[:2]}))...)
+					return r.Reply(encodeReply(json.Marshal(report{Trouble: "it waits", Card: olddisk.Card{Awaited: first[:2]}}))...)
 				case err == nil && q.op == opAcceptLoss:
 					return r.Reply(encodeReply(json.Marshal(c.accepted))...)
 				}
@@ -167,7 +167,7 @@ func TestAStoreTakesConsentToOneLossAtItsStart(t *testing.T) {
 		r.wipe("a")
 		r.wipe("b")
 		r.mustWaitFor("a", "b")
-		now := quorum.Directories{}
+		now := olddisk.Directories{}
 		for _, store := range first {
 			r.await("a report", func() bool {
 				now[store] = r.report(store).Directory
@@ -176,7 +176,7 @@ func TestAStoreTakesConsentToOneLossAtItsStart(t *testing.T) {
 		}
 		r.stop("c")
 		r.start("c")
-		var roster quorum.Roster
+		var roster olddisk.Roster
 		r.await("c to wait too", func() bool {
 			got := r.report("c")
 			roster = got.Roster

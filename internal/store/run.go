@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"paddock/internal/base/olddisk"
 	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
@@ -31,7 +32,7 @@ type Config struct {
 	Group    []string // this store's group, if that is another
 	Dir      string
 	Peers    *peer.Transport
-	CaughtUp func() // optional: the store has all its peers' heads and files
+	CaughtUp func() // optional: the store has every head and file that it has confirmed
 	// AcceptLoss, if set, is the operator's consent to the one loss of directories that has this code (S4).
 	AcceptLoss string
 	Metrics    prometheus.Registerer
@@ -51,9 +52,13 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Peers.Handle(peer.Store, door.handle)
 	cfg.Peers.Handle(peer.StoreBulk, door.handle)
 	metrics := newMetrics(cfg.Metrics)
-	for rebuilding := false; ; rebuilding = true {
+	for rebuilding := false; ; {
 		err := runOnce(ctx, cfg, &door, metrics, rebuilding)
-		if !errors.Is(err, disk.ErrIndexDamaged) {
+		if errors.Is(err, olddisk.ErrOutdated) {
+			cfg.Logger.Warn("starting again, to catch up with both peers", "error", err)
+			continue
+		}
+		if rebuilding = errors.Is(err, disk.ErrIndexDamaged); !rebuilding {
 			return err
 		}
 		cfg.Logger.Error("the index will be rebuilt as soon as both peers answer", "error", err)
@@ -95,20 +100,23 @@ func runOnce(ctx context.Context, cfg Config, door *door, metrics *metrics, rebu
 	if err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
 	n, err := newNode(ctx, cfg, d, metrics, rebuilding)
 	if err == nil {
 		var work sync.WaitGroup
 		door.open(n)
 		n.start(&work)
 		select {
-		case <-ctx.Done():
+		case <-n.ctx.Done():
 		case <-d.Failed():
 		}
-		stop()
+		n.stop(nil)
 		door.close()
 		work.Wait()
+		defer n.witness.Close() // after the disk, which may write to it until then
+		if err = context.Cause(n.ctx); ctx.Err() != nil {
+			n.leave()
+			err = nil
+		}
 	}
 	closeErr := d.Close()
 	return cmp.Or(d.Err(), err, closeErr)

@@ -36,10 +36,15 @@ func (n *node) saveStart(l *link) error {
 }
 
 // learnStarts takes each peer's word for the other's former starts, which a new directory has never met.
-// It says whether both peers are still in touch.
-func (n *node) learnStarts(reports [2]*report) bool {
+// It returns the reports of the peers that are still in touch after that.
+func (n *node) learnStarts(reports [2]*report) (inTouch [2]*report) {
 	for i, l := range n.links {
-		n.Peers.Recall(l.name, peer.Lineage{Former: reports[1-i].Former})
+		if other := reports[1-i]; other != nil {
+			n.Peers.Recall(l.name, peer.Lineage{Former: other.Former})
+		}
+		if n.Peers.Lineage(l.name).Current != 0 {
+			inTouch[i] = reports[i]
+		}
 	}
-	return n.Peers.Lineage(n.links[0].name).Current != 0 && n.Peers.Lineage(n.links[1].name).Current != 0
+	return inTouch
 }

@@ -23,6 +23,9 @@ const (
 	P2Offset     Rule = "p2-offset"     // a log is proved only if it reaches its witness's offset
 	P2Start      Rule = "p2-start"      // a witness proves only the replicas of its own start
 	P3           Rule = "p3"            // a replica that is only whole doesn't end a takeover's fencing alone
+	P4           Rule = "p4"            // a store is proved only if its disk reaches its witness or its ticket
+	P5           Rule = "p5"            // and only if a peer knows no later sitting of it
+	P7           Rule = "p7"            // a ticket is redeemed only once
 	Term         Rule = "term"          // a worker whose term has ended answers and confirms nothing
 	MissingHead  Rule = "missing-head"  // a missing head frees no replica
 	T7           Rule = "t7"            // a cold open in one write is conditional on the head that was read

@@ -44,7 +44,7 @@ func (w *world) heads(tenant string) (heads []lease.Head) {
 		return []lease.Head{w.bucket[tenant].Head}
 	}
 	for _, s := range w.stores {
-		heads = append(heads, s.table.Get(tenant).Head)
+		heads = append(heads, s.disk.table.Get(tenant).Head)
 	}
 	return heads
 }

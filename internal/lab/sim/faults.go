@@ -200,8 +200,8 @@ func (w *world) loseLaggard(d time.Duration) {
 
 // loseDiskOf takes a worker's disk if it may, and one store's at a time.
 func (w *world) loseDiskOf(p *process, d time.Duration) {
-	isStore, merging := p.name[0] == 's', func(s *store) bool { return !s.up || !s.core.Merged() }
-	if !p.up || isStore && slices.ContainsFunc(w.stores, merging) || !isStore && !w.spoil() {
+	isStore, aged := p.name[0] == 's', func(s *store) bool { return s.aged }
+	if !p.up || isStore && slices.ContainsFunc(w.stores, aged) || !isStore && !w.spoil() {
 		return
 	}
 	w.restartAfter(p, min(d, time.Second))

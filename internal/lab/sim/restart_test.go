@@ -19,8 +19,10 @@ func (w *world) overlap(three []*process) {
 	w.victims = []string{three[0].name, three[1].name, three[2].name}
 	oneOf(w.rand, three[0].pause, three[0].crash)()
 	for at := w.upTo(20 * time.Millisecond); at < w.Duration; at += 4 * time.Second {
-		for _, p := range three[1 : 2+w.rand.IntN(2)] {
-			w.after(at, func() { oneOf(w.rand, w.restartAfter, w.reboot)(p, w.upTo(500*time.Millisecond)) })
+		first := 1 + w.rand.IntN(2)
+		w.after(at, func() { oneOf(w.rand, w.restartAfter, w.reboot)(three[first], w.upTo(500*time.Millisecond)) })
+		if w.chance(0.5) { // once any ticket has arrived
+			w.after(at+5*time.Millisecond, func() { w.restartAfter(three[3-first], w.upTo(500*time.Millisecond)) })
 		}
 	}
 }
@@ -29,9 +31,13 @@ func (w *world) overlapMembers() {
 	w.withMembers(func(m []*worker) { w.overlap([]*process{&m[0].process, &m[1].process, &m[2].process}) })
 }
 
+func (w *world) overlapStores() {
+	w.after(time.Second, func() { w.overlap(w.processes()[w.Workers:]) })
+}
+
 func TestRestartsBesideASilentNodeHoldUpNoTenant(t *testing.T) {
 	t.Parallel()
-	for name, faults := range map[string]func(*world){"workers": (*world).overlapMembers} {
+	for name, faults := range map[string]func(*world){"workers": (*world).overlapMembers, "stores": (*world).overlapStores} {
 		waits := false
 		for seed := range *seeds / 10 {
 			weather := withWitnesses()
@@ -82,9 +88,28 @@ var aloneAndWhole = witnessed(func(w *world, members []*worker) {
 	w.after(300*time.Millisecond, func() { w.moveTo(k, w.tenants[0].name) })
 })
 
+// copyAndReturn ends a store, copies its disk, lets it serve again, ends it again, and starts it on the copy.
+func copyAndReturn(end, endAgain func(*world, *process, time.Duration)) scenario {
+	return witnessed(func(w *world, members []*worker) {
+		s := oneOf(w.rand, w.stores...)
+		end(w, &s.process, 100*time.Millisecond)
+		copied := s.disk.durable()
+		w.after(time.Second, func() { w.moveTo(members[1], w.tenants[0].name) })
+		w.after(2*time.Second, func() {
+			endAgain(w, &s.process, 0)
+			s.disk = copied
+		})
+	})
+}
+
+var (
+	backOnFirstHost = copyAndReturn((*world).rehost, (*world).rehost)
+	copiedAtAStop   = copyAndReturn((*world).reboot, (*world).cutPower)
+)
+
 func TestAProofCoversNoMoreThanItShould(t *testing.T) {
 	t.Parallel()
-	for i, s := range []scenario{restartedTwice, aloneAndWhole} {
+	for i, s := range []scenario{restartedTwice, aloneAndWhole, backOnFirstHost, copiedAtAStop} {
 		for seed := range *seeds / 30 {
 			if _, err := s.run(seed, nil); err != nil {
 				t.Errorf("script %d, timing %d: %v", i, seed, err)

@@ -136,8 +136,8 @@ func (w *world) build() {
 		created := storage.State{Promised: 1, Head: lease.Head{Version: lease.Version{Lease: 1}}}
 		w.bucket[h.name] = object{State: created}
 		for _, s := range w.stores {
-			s.table.Put(h.name, storage.State{}, created)
-			s.table.Sync()
+			s.disk.table.Put(h.name, storage.State{}, created)
+			s.disk.table.Sync()
 		}
 	}
 	for _, s := range w.stores {

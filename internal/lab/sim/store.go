@@ -7,6 +7,7 @@ import (
 
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/storage"
 	"paddock/internal/store/quorum"
 	"paddock/internal/store/quorum/quorumtest"
@@ -16,47 +17,80 @@ type store struct {
 	process
 	index   int
 	core    *quorum.Store
-	table   *quorumtest.Table
-	old     *quorumtest.Table // an earlier state of its disk
+	disk    storeDisk
+	old     storeDisk // an earlier state of it
 	syncing bool
+	seating
+}
+
+// A storeDisk is a store's directory. Only its table has writes that await an fsync.
+type storeDisk struct {
+	table     *quorumtest.Table
+	directory uint64
+	minutes   olddisk.Minutes
+	stamp     olddisk.Stamp
+}
+
+func (d storeDisk) durable() storeDisk {
+	d.table = d.table.Durable()
+	return d
 }
 
 func newStore(w *world, i int) *store {
-	s := &store{index: i, table: quorumtest.NewTable(), old: quorumtest.NewTable()}
-	s.process = process{world: w, name: fmt.Sprint("s", i), start: s.boot, stop: func() {}}
+	s := &store{index: i}
+	for _, d := range []*storeDisk{&s.disk, &s.old} {
+		*d = storeDisk{table: quorumtest.NewTable(), directory: uint64(w.newDirectory())}
+	}
+	s.process = process{world: w, name: fmt.Sprint("s", i), start: s.boot, stop: s.leave}
 	s.crash = func() {
 		s.end()
-		s.table = s.table.Durable()
+		if s.disk = s.disk.durable(); s.seat.Seated() && s.relied == nil {
+			s.relied = s.disk.table.Durable()
+		}
+		if w.chance(0.3) {
+			s.old = s.disk.durable()
+		}
 	}
-	s.ageDisk = func() { s.table = s.old.Durable() }
+	s.ageDisk = func() { s.disk, s.aged = s.old.durable(), true }
 	w.byName[s.name] = &s.process
 	return s
 }
 
+func (s *store) peer(i int) *store { return s.world.stores[(s.index+1+i)%3] }
+
 func (s *store) boot() {
-	w := s.world
+	w, peers := s.world, [2]string{s.peer(0).name, s.peer(1).name}
 	s.begin()
 	s.syncing = false
+	s.seekSeat(peers)
 	s.core = quorum.New(quorum.Config{
-		Peers: [2]string{w.stores[(s.index+1)%3].name, w.stores[(s.index+2)%3].name},
-		Start: w.rand.Uint64(), Table: s.table,
+		Peers: peers, Start: w.rand.Uint64(), Table: s.disk.table,
 		Send: func(to string, msg []byte) {
+			if !s.seat.Seated() {
+				return
+			}
 			peer := w.stores[to[1]-'0']
-			w.send(s.name, to, msg, func() {
-				if err := peer.core.Receive(s.name, msg); err != nil {
-					w.fail("%s: %v", to, err)
-				}
-				peer.sync()
-			})
+			w.send(s.name, to, msg, func() { peer.receive(s.name, msg) })
 		},
 	})
 	s.every(quorum.TickEvery, func() {
 		s.core.Tick()
 		s.sync()
+		s.greet()
 		if w.chance(0.002) {
-			s.old = s.table.Durable()
+			s.old = s.disk.durable()
 		}
 	})
+}
+
+func (s *store) receive(from string, msg []byte) {
+	if !s.seat.Seated() {
+		return
+	}
+	if err := s.core.Receive(from, msg); err != nil {
+		s.world.fail("%s: %v", s.name, err)
+	}
+	s.sync()
 }
 
 func (s *store) sync() {
@@ -67,10 +101,24 @@ func (s *store) sync() {
 	s.syncing = true
 	s.after(s.syncTime(), func() {
 		s.syncing = false
-		s.table.Sync()
+		if table := s.disk.table; s.mayCrash(0.003) { // after the fsync, and before the witness
+			s.disk.table = table
+			s.fsync()
+			return
+		}
+		s.fsync()
 		s.core.Synced(mark)
 		s.sync()
 	})
+}
+
+func (s *store) fsync() {
+	if s.disk.table.Sync(); !s.stamping {
+		return
+	}
+	if s.disk.stamp.At.Count++; s.up {
+		s.witness(s.disk.directory, s.disk.stamp.At)
+	}
 }
 
 // heads is a worker's client of the stores. It asks one, and then the others if that one is slow.

@@ -44,7 +44,7 @@ const (
 func (t Table) key(k string) []byte { return append(append(make([]byte, 0, 1+len(k)), byte(t)), k...) }
 
 const (
-	directoryFormat = 1
+	directoryFormat = 2 // 1 had no stamp, and a release that wrote it would let one go stale
 	indexDir        = "index"
 	packsDir        = "packs"
 )
@@ -68,6 +68,7 @@ type Disk struct {
 	fail   context.CancelCauseFunc
 
 	indexSyncs, packSyncs stall
+	stamper               stamper
 
 	holesOrdered atomic.Bool // since the last round of holes
 	stopHoles    func()
@@ -133,9 +134,12 @@ func (d *Disk) claim(owner string) error {
 		return d.Sync()
 	}
 	r := wire.NewReader(value)
-	r.Version("the store's directory", directoryFormat)
+	version := r.VersionUpTo("the store's directory", directoryFormat)
 	if was := r.Text(); r.Err() == nil && was != owner {
 		return fmt.Errorf("%s belongs to %s, and can't be used by %s: start the store with its old name and lists of stores", d.dir, was, owner)
+	}
+	if r.Close() == nil && version < directoryFormat {
+		d.write(func(b *pebble.Batch) { _ = b.Set(identity.key(""), wire.Bytes([]byte{directoryFormat}, owner), nil) })
 	}
 	return r.Close()
 }
@@ -165,8 +169,9 @@ func (d *Disk) Failed() <-chan struct{} { return d.failed.Done() }
 // Sync makes all writes so far durable. Calls at the same time share one fsync.
 func (d *Disk) Sync() error {
 	defer d.indexSyncs.watch()()
-	if d.check(fault.Disk(fault.Sync)) {
-		d.check(d.db.LogData(nil, pebble.Sync))
+	count, witness := d.stamper.shown()
+	if d.check(fault.Disk(fault.Sync)) && d.check(d.db.LogData(nil, pebble.Sync)) {
+		witness.Raise(count)
 	}
 	return d.Err()
 }
@@ -205,7 +210,7 @@ func (d *Disk) write(fill func(*pebble.Batch)) {
 	b := d.db.NewBatch()
 	defer b.Close()
 	fill(b)
-	d.check(b.Commit(pebble.NoSync))
+	d.check(d.stamper.commit(b))
 }
 
 // check fails the disk if err is set, and says whether all is well.

@@ -38,8 +38,12 @@ func (d *Disk) id(key string) uint64 {
 // A Note is something small that a store keeps about its group, as JSON.
 type Note string
 
-// RosterNote holds the group's roster.
-const RosterNote Note = "roster"
+// The notes that hold the parts of [olddisk.Minutes].
+const (
+	RosterNote   Note = "roster"
+	SittingsNote Note = "sittings"
+	TicketsNote  Note = "tickets"
+)
 
 // StartsNote holds the starts of a peer.
 func StartsNote(peer string) Note { return Note("starts " + peer) }
@@ -51,13 +55,22 @@ func (d *Disk) Note(name Note, v any) bool {
 }
 
 // SetNote returns once the note is durable.
-func (d *Disk) SetNote(name Note, v any) error {
-	value, err := json.Marshal(v)
-	if err != nil {
-		return err
-	}
-	d.write(func(b *pebble.Batch) { _ = b.Set(identity.key(string(name)), value, nil) })
+func (d *Disk) SetNote(name Note, v any) error { return d.SetNotes(map[Note]any{name: v}) }
+
+// SetNotes is [Disk.SetNote] for several, of which a crash leaves all or none.
+func (d *Disk) SetNotes(notes map[Note]any) error {
+	d.write(func(b *pebble.Batch) {
+		for name, v := range notes {
+			d.putNote(b, name, v)
+		}
+	})
 	return d.Sync()
+}
+
+func (d *Disk) putNote(b *pebble.Batch, name Note, v any) {
+	if value, err := json.Marshal(v); d.check(err) {
+		_ = b.Set(identity.key(string(name)), value, nil)
+	}
 }
 
 // SetStorage records it. No later write becomes durable before this one.

@@ -49,7 +49,7 @@ type scan struct {
 	mergedAll   bool
 }
 
-// Merged says whether S2 is done for every name, those that don't exist yet included.
+// Merged says whether S2 is done for every name, those that don't exist yet included, or is needless.
 func (s *Store) Merged() bool { return s.merge.done }
 
 // Scanning says whether the store is still going through a peer's table.
@@ -217,12 +217,15 @@ func (s *Store) takeInPage(after string, theirs []entry) {
 }
 
 func (s *Store) finishMerge() {
-	m := &s.merge
-	if m.done || !m.scans[0].mergedAll || !m.scans[1].mergedAll {
-		return
+	if s.merge.scans[0].mergedAll && s.merge.scans[1].mergedAll {
+		s.Trust()
 	}
-	names := m.names
-	m.done, m.names = true, nil
+}
+
+// Trust lets the store answer about every name, for its table has all that it ever acknowledged (P5). Any scans go on.
+func (s *Store) Trust() {
+	names := s.merge.names
+	s.merge.done, s.merge.names = true, nil
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		s.release(names[name])
 	}

@@ -1,15 +1,15 @@
 package main
 
-// Proposed: how a worker proves that a replica on its disk is whole (P1, P2). One worker, on either of two hosts.
+// How a worker proves that a replica on its disk is whole (P1, P2). One worker, on either of two hosts.
 //
 // Each start mints one replica, which takes records only while that start runs. The process may crash at any step, and a host may reboot.
 // The disk may be copied at any time, and changed for that copy and back, any number of times. Once, damage may cut any start's records short.
 //
-// The invariants are what proposed_whole.go builds on:
+// The invariants are what whole.go builds on:
 //   - A replica that the log calls whole has all that it acknowledged.
 //   - After nothing but crashes and clean stops, every replica is whole.
 
-// The zero value of each switch is the rule in journal/overlapping-failures.md.
+// The zero value of each switch is the rule in docs/internals/protocol.md.
 type workerProofModel struct {
 	starts, records uint8 // bounds: the records are for each start
 

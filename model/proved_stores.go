@@ -1,11 +1,11 @@
 package main
 
-// Proposed: stores that serve at once after a proof (P5, P8), as more steps of the store group in store.go.
+// Stores that serve at once after a proof (P5, P8), as more steps of the store group in store.go.
 //
-// It takes from proposed_store_proof.go that a proved store has all that it acknowledged. Here every such store
+// It takes from store_proof.go that a proved store has all that it acknowledged. Here every such store
 // may be proved, also one that had begun to catch up, or is back on its own directory.
 
-// But for proofs, the zero value of each switch is the rule in journal/overlapping-failures.md.
+// But for proofs, the zero value of each switch is the rule in docs/internals/protocol.md.
 type provedStores struct {
 	proofs bool
 

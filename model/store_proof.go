@@ -1,53 +1,55 @@
 package main
 
-// Proposed: how a store proves that its disk is current (P4-P7). One store, on either of two hosts, and what its two peers keep about it.
+// How a store proves that its disk is current (P4-P7). One store, on either of two hosts, and what its two peers keep about it.
 //
 // The store may crash at any step, a host may reboot, and the peers restart with or without a proof. Any one of the three at a
 // time may come back with any disk that it ever had, until it has caught up or is proved. Catching up brings back all that the store had
 // acknowledged, as store.go shows. A ticket may reach its holder late, and more than once.
 //
-// The invariant is that a store which serves has all that it ever acknowledged. proposed_proved_stores.go builds on that.
+// The invariant is that a store which serves has all that it ever acknowledged. proved_stores.go builds on that.
 
-// But for the first three, the zero value of each switch is the rule in journal/overlapping-failures.md.
+// But for the first three, the zero value of each switch is the rule in docs/internals/protocol.md.
 type storeProofModel struct {
-	writes, seats uint8 // bounds
-	oneDown       bool  // peer 1 is silent, and the only faults are crashes and planned reboots
+	writes, sittings uint8 // bounds
+	oneDown          bool  // peer 1 is silent, and the only faults are crashes and planned reboots
 
-	noProofs        bool // S2 alone
-	ackFirst        bool // P4 off: acknowledge, then write the witness
-	byOffset        bool // P4, naive: any disk with as many writes passes
-	witnessUnproved bool // P4, naive: a store writes the witness before it has caught up
-	noPeer          bool // P5, naive: the witness is proof enough
-	anySeat         bool // P5 off: the disk may have a later seat than the witness
-	seatAtOnePeer   bool // P6 off: one peer has the new seat
-	cleanStopMark   bool // P7, naive: the ticket is on the store's own disk
-	keepWitness     bool // P7 off: a store that leaves a ticket keeps its witness
-	bothHolders     bool // P7, naive: it tries the other peer too
-	spendLazily     bool // P7 off: the holder answers before it has fsynced the ticket's end
-	keepTickets     bool // P7, naive: a holder keeps its tickets through a start with no proof
-	lateTicket      bool // P7 off: it takes a ticket from a former start
+	noProofs         bool // S2 alone
+	ackFirst         bool // P4 off: acknowledge, then write the witness
+	byOffset         bool // P4, naive: any disk with as many writes passes
+	witnessUnproved  bool // P4, naive: a store writes the witness before it has caught up
+	noPeer           bool // P5, naive: the witness is proof enough
+	anySitting       bool // P5 off: the disk may have a later sitting than the witness
+	sittingAtOnePeer bool // P6 off: one peer has the new sitting
+	sittingInTurn    bool // P6, naive: a peer that has restarted since it took the sitting still counts
+	cleanStopMark    bool // P7, naive: the ticket is on the store's own disk
+	keepWitness      bool // P7 off: a store that leaves a ticket keeps its witness
+	bothHolders      bool // P7, naive: it tries the other peer too
+	spendLazily      bool // P7 off: the holder answers before it has fsynced the ticket's end
+	keepTickets      bool // P7, naive: a holder keeps its tickets through a start with no proof
+	lateTicket       bool // P7 off: it takes a ticket from a former start
 }
 
 // A position names all that a disk has. As a witness or a ticket, the zero value is none.
 type position struct {
-	seat   uint8 // rises whenever the store catches up
-	writes uint8 // a set
+	sitting uint8 // rises whenever the store starts with no proof
+	writes  uint8 // a set
 }
 
 const (
 	storeDown = iota
 	storeStarted
-	storeSeating  // it has merged from both peers
-	storeRedeemed // it has spent its ticket, and has no witness yet
+	storeSeating    // it has heard from both peers, and has a new sitting on its own disk
+	storeCatchingUp // both peers have that sitting. It serves what it has merged, with no witness
+	storeRedeemed   // it has spent its ticket, and has no witness yet
 	storeServing
 	storeStopping
 )
 
 type proofPeer struct {
-	seat          uint8
-	ticket, spent position
-	need          uint8 // as it catches up: 1 for the store, 2 for the other peer
-	bad           bool
+	sitting, witnessed uint8 // the second is the sitting that its own witness covers
+	ticket, spent      position
+	need               uint8 // as it catches up: 1 for the store, 2 for the other peer
+	bad                bool
 }
 
 type storeProofState struct {
@@ -55,7 +57,7 @@ type storeProofState struct {
 	disk          position
 	bad           bool
 	witness, away position // on this host, and on the other
-	done, seat    uint8    // the peers that it has merged from, or told, and the highest seat that they had
+	done, sitting uint8    // the peers that it has heard from, or told, and the highest sitting that they had
 	sent          position // a ticket on its way
 	holder        uint8
 	peer          [2]proofPeer
@@ -65,8 +67,8 @@ type storeProofState struct {
 }
 
 func (m *storeProofModel) initial() []storeProofState {
-	first := position{seat: 1}
-	return []storeProofState{{phase: storeServing, disk: first, witness: first, peer: [2]proofPeer{{seat: 1}, {seat: 1}}, had: 1}}
+	first := position{sitting: 1}
+	return []storeProofState{{phase: storeServing, disk: first, witness: first, peer: [2]proofPeer{{sitting: 1, witnessed: 1}, {sitting: 1, witnessed: 1}}, had: 1}}
 }
 
 // A proofStep builds the successors of state s, one at a time, in t.
@@ -78,7 +80,12 @@ type proofStep struct {
 
 func (x proofStep) do(text string, n uint8) {
 	if x.t.had |= 1 << x.t.disk.writes; x.t.phase != x.s.phase {
-		x.t.done, x.t.seat = 0, 0
+		x.t.done, x.t.sitting = 0, 0
+	}
+	for p := range x.t.peer {
+		if peer := &x.t.peer[p]; peer.need == 0 {
+			peer.witnessed = peer.sitting
+		}
 	}
 	x.emit(step{text: text, a: n}, x.t)
 	*x.t = *x.s
@@ -92,6 +99,14 @@ func (m *storeProofModel) next(s *storeProofState, emit func(step, *storeProofSt
 		x.whileDown()
 	case storeServing:
 		x.whileServing()
+	case storeCatchingUp:
+		if s.written < m.writes {
+			t.disk.writes, t.acked, t.written = s.disk.writes|1<<s.written, s.acked|1<<s.written, s.written+1
+			x.do("the store fsyncs and acknowledges write %d", s.written)
+		}
+		t.disk.writes |= s.acked
+		t.phase, t.bad, t.witness = storeServing, false, t.disk
+		x.do("the store has caught up, and writes the witness", 0)
 	case storeRedeemed:
 		t.phase, t.witness = storeServing, s.disk
 		x.do("the store writes the witness, and serves", 0)
@@ -110,7 +125,7 @@ func (m *storeProofModel) next(s *storeProofState, emit func(step, *storeProofSt
 	for p := range uint8(2) {
 		if p == 0 || !m.oneDown {
 			x.prove(p)
-			x.catchUp(p)
+			x.sit(p)
 			x.hold(p)
 			x.peerFaults(p)
 		}
@@ -152,8 +167,8 @@ func (x proofStep) whileDown() {
 	t.witness, t.away = s.away, s.witness
 	x.do("the disk goes to the other host", 0)
 	for writes := range uint8(8) {
-		for seat := uint8(1); seat <= x.seats && has(s.had, writes) && !s.peer[0].bad && !s.peer[1].bad; seat++ {
-			if old := (position{seat, writes}); old != s.disk && seat <= max(s.disk.seat, s.peer[0].seat, s.peer[1].seat) {
+		for sitting := uint8(1); sitting <= x.sittings && has(s.had, writes) && !s.peer[0].bad && !s.peer[1].bad; sitting++ {
+			if old := (position{sitting, writes}); old != s.disk && sitting <= max(s.disk.sitting, s.peer[0].sitting, s.peer[1].sitting) {
 				t.disk, t.bad = old, true
 				x.do("the store gets an old disk, with writes %03b", writes)
 			}
@@ -165,7 +180,7 @@ func (x proofStep) whileDown() {
 func (x proofStep) matches(proof position) bool {
 	disk := x.s.disk
 	reached := proof.writes&^disk.writes == 0 || x.byOffset && count(disk.writes) >= count(proof.writes)
-	return !x.noProofs && proof.seat != 0 && reached && (proof.seat == disk.seat || x.anySeat)
+	return !x.noProofs && proof.sitting != 0 && reached && (proof.sitting == disk.sitting || x.anySitting)
 }
 
 // prove is P5, and the second half of P7.
@@ -174,11 +189,11 @@ func (x proofStep) prove(p uint8) {
 	if s.phase != storeStarted {
 		return
 	}
-	if w := s.witness; x.matches(w) && (peer.seat <= w.seat || x.noPeer) {
+	if w := s.witness; x.matches(w) && (peer.sitting <= w.sitting || x.noPeer) {
 		t.phase, t.bad, t.witness = storeServing, false, s.disk
-		x.do("peer %d knows no later seat than the witness, so the store serves", p)
+		x.do("peer %d knows no later sitting than the witness, so the store serves", p)
 	}
-	if x.matches(peer.ticket) && peer.need == 0 && peer.seat <= peer.ticket.seat {
+	if x.matches(peer.ticket) && peer.need == 0 && peer.sitting <= peer.ticket.sitting {
 		t.phase, t.bad, t.peer[p].ticket, t.peer[p].spent = storeRedeemed, false, position{}, peer.ticket
 		if !x.lateTicket {
 			t.sent, t.holder = position{}, 0 // S5 refuses the start that sent it
@@ -191,29 +206,29 @@ func (x proofStep) prove(p uint8) {
 	}
 }
 
-// catchUp is S2 and P6.
-func (x proofStep) catchUp(p uint8) {
+// sit is P6.
+func (x proofStep) sit(p uint8) {
 	s, t := x.s, x.t
 	switch t.done |= 1 << p; s.phase {
 	case storeStarted:
-		if t.seat = max(s.seat, s.peer[p].seat); t.done == 0b11 {
-			t.phase, t.disk = storeSeating, position{max(t.seat, s.disk.seat) + 1, s.disk.writes | s.acked}
+		if t.sitting = max(s.sitting, s.peer[p].sitting); t.done == 0b11 {
+			t.phase, t.disk = storeSeating, position{max(t.sitting, s.disk.sitting) + 1, s.disk.writes}
 		}
-		if t.disk.seat <= x.seats {
-			x.do("the store merges from peer %d", p)
+		if t.disk.sitting <= x.sittings {
+			x.do("the store hears from peer %d", p)
 		}
 	case storeSeating:
-		if t.peer[p].seat = max(s.peer[p].seat, s.disk.seat); t.done == 0b11 || x.seatAtOnePeer {
-			t.phase, t.bad, t.witness = storeServing, false, s.disk
+		if t.peer[p].sitting = max(s.peer[p].sitting, s.disk.sitting); t.done == 0b11 || x.sittingAtOnePeer {
+			t.phase = storeCatchingUp
 		}
-		x.do("peer %d fsyncs the store's new seat", p)
+		x.do("peer %d fsyncs the store's new sitting", p)
 	}
 	*t = *s
 }
 
 // hold is the first half of P7.
 func (x proofStep) hold(p uint8) {
-	if x.s.sent.seat != 0 && x.s.peer[p].need == 0 && (p == x.s.holder || x.bothHolders) {
+	if x.s.sent.sitting != 0 && x.s.peer[p].need == 0 && (p == x.s.holder || x.bothHolders) {
 		x.t.peer[p].ticket = x.s.sent
 		x.do("peer %d fsyncs the ticket", p)
 	}
@@ -228,25 +243,35 @@ func (x proofStep) peerFaults(p uint8) {
 	if x.oneDown {
 		return
 	}
-	restart := func(text string, seat uint8, ticket position, bad bool) {
-		if *pt = (proofPeer{seat: seat, spent: peer.spent, need: 0b11, bad: bad}); x.keepTickets {
-			pt.ticket = ticket
+	restarted := func(text string) {
+		if s.phase == storeSeating && !x.sittingInTurn {
+			x.t.done &^= 1 << p
 		}
 		x.do(text, p)
 	}
-	restart("peer %d restarts with no proof", peer.seat, peer.ticket, peer.bad)
-	for seat := uint8(1); seat <= peer.seat && !s.bad && !s.peer[1-p].bad; seat++ {
-		restart("peer %d restarts with an old disk", seat, peer.spent, true)
+	restart := func(text string, sitting uint8, ticket position, bad bool) {
+		if *pt = (proofPeer{sitting: sitting, witnessed: peer.witnessed, spent: peer.spent, need: 0b11, bad: bad}); x.keepTickets {
+			pt.ticket = ticket
+		}
+		restarted(text)
 	}
-	merge := func(text string, from, seat uint8) {
-		pt.seat, pt.need = max(peer.seat, seat), peer.need&^from
+	if peer.need != 0 && !s.bad && !s.peer[1-p].bad {
+		*pt = proofPeer{sitting: max(peer.witnessed, s.peer[1-p].sitting), spent: peer.spent}
+		restarted("peer %d goes back to the disk that it last witnessed, and the other peer vouches for it")
+	}
+	restart("peer %d restarts with no proof", peer.sitting, peer.ticket, peer.bad)
+	for sitting := uint8(1); sitting <= peer.sitting && !s.bad && !s.peer[1-p].bad; sitting++ {
+		restart("peer %d restarts with an old disk", sitting, peer.spent, true)
+	}
+	merge := func(text string, from, sitting uint8) {
+		pt.sitting, pt.need = max(peer.sitting, sitting), peer.need&^from
 		pt.bad = peer.bad && pt.need != 0
 		x.do(text, p)
 	}
 	if s.phase != storeDown {
-		merge("peer %d merges from the store", 1, s.disk.seat)
+		merge("peer %d merges from the store", 1, s.disk.sitting)
 	}
-	merge("peer %d merges from the other peer", 2, s.peer[1-p].seat)
+	merge("peer %d merges from the other peer", 2, s.peer[1-p].sitting)
 }
 
 func (m *storeProofModel) broken(s *storeProofState) string {

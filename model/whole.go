@@ -2,13 +2,13 @@ package main
 
 import "math/bits"
 
-// Proposed: a takeover counts replicas that are proved whole (P3), as a part of worker.go's model.
+// A takeover counts replicas that are proved whole (P3), as a part of worker.go's model.
 //
-// It takes from proposed_worker_proof.go that a replica is called whole only if it has all that it acknowledged.
+// It takes from worker_proof.go that a replica is called whole only if it has all that it acknowledged.
 // Here every such replica is proved, on an old disk too, and whether or not its worker has read its note.
 // So is one that it has dropped, which then counts as empty. To prove fewer would only make a takeover wait.
 
-// But for proofs, the zero value of each switch is the rule in journal/overlapping-failures.md.
+// But for proofs, the zero value of each switch is the rule in docs/internals/protocol.md.
 type wholeness struct {
 	proofs bool
 
