@@ -1,6 +1,9 @@
 package trials
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -33,6 +36,7 @@ func TestCheckerNoticesEachMissingSafeguard(t *testing.T) {
 		{"deposed-writer-flushes", deposedWriterFlushes, "200ms", []fault.Rule{fault.Marks}, map[fault.Rule][]check.Promise{fault.StoreFence: {check.Durable}}},
 		{"standby-forgets", standbyForgets, "1h", nil, map[fault.Rule][]check.Promise{fault.T2Intact: {check.Durable}}},
 		{"store-forgets", storeForgets, "1h", []fault.Rule{fault.S4, fault.Marks}, map[fault.Rule][]check.Promise{fault.S2: {check.Durable}}},
+		{"standby-goes-back", standbyGoesBack, "1h", nil, map[fault.Rule][]check.Promise{fault.P2Offset: {check.Durable}}},
 		{"deposed-writer-gives-snapshot", deposedWriterGivesSnapshot, "1h", nil, map[fault.Rule][]check.Promise{fault.C5: {check.Fenced}}},
 		{"transactions-overlap", transactionsOverlap, "1h", nil, map[fault.Rule][]check.Promise{fault.Conflicts: {check.Serializable}}},
 		{"keys-repeat", keysRepeat, "1h", nil, map[fault.Rule][]check.Promise{fault.Receipts: {check.Once}}},
@@ -174,6 +178,24 @@ func standbyForgets(tr *trial) {
 		tr.succeeds(tr.Client(0, firstWriter).Write())
 		healWriter := tr.n.Isolate(firstWriter)
 		tr.restartEmpty("worker-1")
+		defer tr.tempt(tr.Client(0, "worker-2").Write)()
+		healLagging()
+		healWriter()
+	})
+}
+
+// standbyGoesBack is standbyForgets with a copy from a moment before, beside which the standby still has its witness.
+func standbyGoesBack(tr *trial) {
+	tr.switchOff()
+	tr.script(func() {
+		standby, copied := tr.n.Node("worker-1"), tr.TempDir()
+		log := filepath.Join(standby.Dir, "log") // which is idle
+		tr.check(os.CopyFS(copied, os.DirFS(log)))
+		healLagging := tr.n.Network.Split([]string{firstWriter}, tr.n.Names("", standby.Name)) // without storage, it keeps its lease
+		tr.succeeds(tr.Client(0, firstWriter).Write())
+		healWriter := tr.n.Isolate(firstWriter)
+		standby.Kill()
+		tr.check(errors.Join(os.RemoveAll(log), os.CopyFS(log, os.DirFS(copied)), standby.Start()))
 		defer tr.tempt(tr.Client(0, "worker-2").Write)()
 		healLagging()
 		healWriter()

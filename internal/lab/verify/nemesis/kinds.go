@@ -210,14 +210,21 @@ func (s *strike) emptyDisk() {
 
 // oldDisk takes a snapshot of the disk, lets the node work on, and then brings the snapshot back.
 func (s *strike) oldDisk() {
+	defer s.copyDisk()()
+	s.hold()
+}
+
+// copyDisk takes a snapshot, and lets the node work on for a second. To restore it kills the node.
+func (s *strike) copyDisk() (restore func()) {
 	snapshot := filepath.Join(s.n.dir, s.victim.Name+"-old")
 	s.victim.Pause()
 	ctxtime.Sleep(s.ctx, 50*time.Millisecond) // for its system calls under way
 	s.n.must(os.CopyFS(snapshot, os.DirFS(s.victim.Dir)))
 	s.victim.Resume()
 	ctxtime.Sleep(s.ctx, time.Second)
-	s.hold()
-	s.victim.Kill()
-	s.n.must(os.RemoveAll(s.victim.Dir))
-	s.n.must(os.Rename(snapshot, s.victim.Dir))
+	return func() {
+		s.victim.Kill()
+		s.n.must(os.RemoveAll(s.victim.Dir))
+		s.n.must(os.Rename(snapshot, s.victim.Dir))
+	}
 }

@@ -27,7 +27,7 @@ func Kinds() []string {
 	for _, k := range kinds {
 		names = append(names, k.name)
 	}
-	names = append(names, blackout, storm, emptyStorage)
+	names = append(names, blackout, storm, emptyStorage, overlap, overlapOldDisk)
 	for _, s := range stops {
 		names = append(names, s.name)
 	}
@@ -61,16 +61,17 @@ func (n *Nemesis) Run(ctx context.Context, s Schedule) error {
 	if err != nil {
 		return err
 	}
-	// Changes of membership and stops draw from streams of their own, so they leave a seed its other faults.
+	// Changes of membership, stops and overlaps draw from streams of their own, so they leave a seed its other faults.
 	var growing sync.WaitGroup
 	defer growing.Wait()
 	growing.Go(func() { n.addGroups(ctx, s, rand.New(rand.NewPCG(s.Seed, 1<<62))) })
 	removals := rand.New(rand.NewPCG(s.Seed, 1<<61))
 	stopping := rand.New(rand.NewPCG(s.Seed, 1<<60))
+	overlaps := rand.New(rand.NewPCG(s.Seed, 1<<58))
 
 	for end := time.Now().Add(s.For); time.Now().Before(end) && ctx.Err() == nil; {
 		ctxtime.Sleep(ctx, time.Duration(d.random.Int64N(int64(time.Second))))
-		if !d.next(ctx) || !n.removeSome(ctx, s, removals) || !d.stopSometimes(ctx, stopping) {
+		if !d.next(ctx) || !n.removeSome(ctx, s, removals) || !d.stopSometimes(ctx, stopping) || !d.overlapSometimes(ctx, overlaps) {
 			return nil
 		}
 	}
@@ -129,6 +130,10 @@ func (n *Nemesis) newDrawer(s Schedule) (*drawer, error) {
 	}
 	add(blackout, 2)
 	add(storm, 6)
+	if len(s.Kinds) > 0 {
+		add(overlap, 2)
+		add(overlapOldDisk, 2)
+	}
 	if len(n.Role("store")) > 0 {
 		add(emptyStorage, 1)
 	}
@@ -163,6 +168,8 @@ func (d *drawer) next(ctx context.Context) bool {
 		return d.n.Record(ctx, history.Fault{Kind: blackout, Victims: d.n.Names(""), Silences: true, Compound: true}, func(*history.Fault) { d.n.Kill() })
 	case storm:
 		return d.storm(ctx)
+	case overlap, overlapOldDisk:
+		return d.overlap(ctx, name == overlapOldDisk, d.random)
 	case emptyStorage:
 		return d.n.EmptyStorage(ctx, d.random.IntN(2) == 0, time.Duration(d.random.Int64N(int64(d.Longest)+1)))
 	default:
