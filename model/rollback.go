@@ -1,6 +1,6 @@
 package main
 
-// The first group goes back to a copy during a move (M4): one slot, two movers that may stop between any two
+// The first group goes back to a copy during a move (M4, M5): one slot, two movers that may stop between any two
 // calls, a client, and an operator. Each group is one register, which store.go justifies.
 //
 // The invariant: the group that the first group's map names has the latest write that was confirmed, unless the
@@ -11,6 +11,7 @@ type rollbackModel struct {
 	plainPublish bool // off: a publish of the map outlives the start that granted its claim
 	plainSettle  bool // off: the first group settles a map that it doesn't have
 	checkEarly   bool // naive: the mover reads the new group's copy before it claims
+	reopenAny    bool // M5, naive: a group that is ahead takes back a slot that its old group serves
 	anyCopy      bool // off: the new group takes any map of a later lease
 }
 
@@ -64,6 +65,7 @@ type moverState struct {
 	call    uint8
 	goal    uint8 // the stage that it is making
 	theirs  uint8 // that of the new group's copy
+	ahead   bool  // its group has the slot, and the first group has forgotten that (M5)
 	granted bool  // the first group's present start knows its claim
 	head    mapHead
 	carried slotHead
@@ -91,7 +93,7 @@ func (m *rollbackModel) next(s *rollbackState, emit func(step, *rollbackState)) 
 		do("the operator copies the first group", 0)
 	case !s.putBack:
 		t.putBack, t.first, t.movers[0].granted, t.movers[1].granted = true, s.copy, false, false
-		if s.copy.stores.stage != slotOpen {
+		if s.copy.stores.stage == slotServed {
 			t.latest = s.latestInCopy
 		}
 		do("the operator puts the copy back", 0)
@@ -123,6 +125,8 @@ func (m *rollbackModel) call(t *rollbackState, v *moverState) (text string) {
 	case moverReads:
 		text, v.head = "mover %d reads the maps", t.first.stores
 		switch own := t.later.stores.stage; {
+		case own == slotOpen && v.head.stage != slotOpen:
+			v.call, v.goal, v.ahead = moverClaims, slotOpen, true
 		case own > v.head.stage || own == slotOpen:
 			ok = false
 		case own < v.head.stage:
@@ -147,7 +151,10 @@ func (m *rollbackModel) call(t *rollbackState, v *moverState) (text string) {
 			v.theirs = t.later.stores.stage
 		}
 		ok = v.theirs <= v.head.stage && (v.head.stage != slotOpen || v.goal == slotOpen)
-		if v.head.stage+1 == v.goal {
+		if v.ahead {
+			ok = v.head.stage == slotSealed || m.reopenAny
+		}
+		if v.head.stage+1 == v.goal || v.ahead {
 			v.head.stage = v.goal
 		}
 	case moverPublishes:
@@ -171,7 +178,7 @@ func (m *rollbackModel) call(t *rollbackState, v *moverState) (text string) {
 	case v.call == moverCopies:
 		*v = moverState{call: v.call}
 	case v.call == moverClaims:
-		*v = moverState{call: v.call, goal: v.goal, theirs: v.theirs}
+		*v = moverState{call: v.call, goal: v.goal, theirs: v.theirs, ahead: v.ahead}
 	case v.call == moverAnnounces:
 		v.granted = false
 	}

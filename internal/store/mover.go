@@ -106,7 +106,7 @@ func (m *mover) step(ctx context.Context) (more bool, err error) {
 		return false, err
 	}
 	if m.ahead.Store(!now.Covers(own.Map)); m.ahead.Load() {
-		return false, errAhead
+		return false, errors.Join(errAhead, m.reopen(ctx, now.Map, to))
 	}
 	if !own.Covers(now.Map) { // not by version, or each group's settling would make work for all the others
 		if err := m.updateCopy(ctx, now); err != nil {

@@ -85,6 +85,33 @@ func (m *mover) explainCopy(ctx context.Context, group []string, theirs *slots.M
 	}
 }
 
+// reopen is M5, for a group that is ahead. The first group may have gone back to before it had opened some slots to this one, while
+// their old group keeps their seal. Nobody else has served those since, so their leases weren't used again, and this group has their latest heads.
+func (m *mover) reopen(ctx context.Context, now *slots.Map, to int) error {
+	change := func(old *slots.Map) (*slots.Map, error) {
+		own, err := m.client.readMapAt(ctx, m.node.Group)
+		if err != nil {
+			return nil, err
+		}
+		next := old
+		for from := range min(to, len(old.Groups)) {
+			source := &knownMap{Map: old}
+			if from > 0 {
+				if source, err = m.client.readMapAt(ctx, old.Groups[from]); err != nil {
+					return nil, err
+				}
+			}
+			next = next.Reopen(own.Map, source.Map, from, to)
+		}
+		return next, nil
+	}
+	next, err := change(now)
+	if err == nil && !now.Covers(next) {
+		_, err = m.client.updateMap(ctx, change) // which reads the copies again, after its claim (M4)
+	}
+	return err
+}
+
 // refuseEarlierMap keeps a later group's copy of the map from going back, whatever lease is offered.
 // The first group can't do so: a head that it hasn't settled may rightly be undone.
 func (n *node) refuseEarlierMap(q quorum.Request) error {

@@ -150,6 +150,50 @@ func TestALaterGroupTakesNoMapThatGoesBack(t *testing.T) {
 	}
 }
 
+func TestABatchThatACopyHasSealedStaysWithTheGroupThatGotIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first)
+	batch, numbers := firstBatch(t, 1)
+	name := tenant(numbers[0])
+	r.seal(batch)
+	putBack := r.copyGroup(first)
+	for _, store := range second {
+		r.start(store)
+	}
+	r.awaitUp()
+	must(t, r.Publish(t.Context(), name, storagetest.Head(9, 0)))
+	putBack()
+	if state, err := r.Read(t.Context(), name); err != nil || state.Head.Lease != 9 {
+		t.Fatalf("a tenant of the batch has %+v: %v", state, err)
+	}
+	if must(t, r.ReadMap(t.Context())); !slices.Equal(r.known.Load().Owned(1), batch) {
+		t.Error("the second group has taken back slots that the first serves")
+	}
+}
+
+func TestSlotsThatWentFromOneLaterGroupToAnotherStayThere(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first, second)
+	must(t, r.AddGroup(t.Context(), second))
+	r.awaitUp()
+	_, err := r.updateMap(t.Context(), func(m *slots.Map) (*slots.Map, error) { return m.With(third) })
+	must(t, errors.Join(err, r.ReadMap(t.Context())))
+	i := 0
+	for owed := r.known.Load().Owed(2); r.GroupOf(tenant(i)) != 1 || !slices.Contains(owed, slots.Of(tenant(i))); {
+		i++
+	}
+	putBack := r.copyGroup(first)
+	for _, store := range third {
+		r.start(store)
+	}
+	r.awaitUp()
+	must(t, r.Publish(t.Context(), tenant(i), storagetest.Head(9, 0)))
+	putBack()
+	if state, err := r.Read(t.Context(), tenant(i)); err != nil || state.Head.Lease != 9 {
+		t.Fatalf("the tenant has %+v: %v", state, err)
+	}
+}
+
 // If a third group took those slots, the second would seem to be an old copy, and stop serving.
 func TestAThirdGroupTakesNoSlotThatAGroupWhichIsAheadServes(t *testing.T) {
 	t.Parallel()

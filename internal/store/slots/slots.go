@@ -137,6 +137,21 @@ func (m *Map) Open(slots []int, to int) *Map {
 	return &next
 }
 
+// Reopen gives a group the slots that it has got by its own copy of the map, and that an older group no longer serves by its copy.
+func (m *Map) Reopen(own, older *Map, from, to int) *Map {
+	if to >= min(len(m.Groups), len(own.Groups)) || !slices.EqualFunc(m.Groups[:to+1], own.Groups[:to+1], slices.Equal) {
+		return m
+	}
+	next := *m
+	for _, slot := range m.Owned(from) {
+		has := int(own.Owner[slot]) == to && int(m.Next[slot]) == from || int(own.Owner[slot]) >= to && int(m.Next[slot]) == to
+		if has && int(older.Next[slot]) > from {
+			next.Owner[slot], next.Next[slot] = uint8(to), uint8(to)
+		}
+	}
+	return &next
+}
+
 // target is where a slot belongs once all moves are done. It is a jump consistent hash, so a new
 // group takes an even share from each older one, and nothing else moves.
 func (m *Map) target(slot int) int {
