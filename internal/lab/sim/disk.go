@@ -50,7 +50,7 @@ func (d *disk) sync() {
 	d.syncing = true
 	upTo := d.end
 	d.worker.after(d.worker.syncTime(), func() {
-		d.syncing, d.synced = false, upTo
+		d.syncing, d.synced = false, max(d.synced, upTo) // a start syncs at once
 		if d.worker.world.chance(0.01) {
 			d.old = slices.Clone(d.entries[:d.from(upTo)])
 		}

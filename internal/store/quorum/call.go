@@ -66,6 +66,7 @@ type calls struct {
 	running      map[uint64]*call
 	oldest, next uint64
 	missed       [2]uint64
+	starts       [2]uint64 // of the peers, as last heard
 }
 
 type call struct {
@@ -246,6 +247,18 @@ func (s *Store) advance(c *call) {
 		}
 	}
 	delete(s.calls.running, c.id)
+}
+
+// meet hears which start a peer is. A new one hasn't got the calls that were forwarded so far. If the other peer is down, those would
+// wait in vain, so their clients are told to send them again. The store can't do that for them (M4).
+func (s *Store) meet(p int, start uint64) {
+	restarted := s.calls.starts[p] != 0 && s.calls.starts[p] != start
+	s.calls.starts[p] = start
+	for id := s.calls.oldest; restarted && id < s.calls.next; id++ {
+		if c := s.calls.running[id]; c != nil && c.applied && !c.agreed && !c.replied[p] {
+			c.finish(Answer{Result: Unavailable})
+		}
+	}
 }
 
 func (s *Store) miss(c *call, p int) {

@@ -91,6 +91,7 @@ func (s *Store) Receive(from string, msg []byte) error {
 	case nameReply:
 		s.onNameReply(p, m)
 	case askPage:
+		s.meet(p, m.start) // this is the first thing that any start sends
 		s.onAskPage(p, m)
 	case pageReply:
 		s.onPageReply(p, m)

@@ -310,3 +310,19 @@ func TestALatePageIsAskedForEverMoreSeldom(t *testing.T) {
 		t.Errorf("each peer was asked %d times in 20 s", asked)
 	}
 }
+
+func TestACallThatARestartedPeerHasMissedDoesNotWaitForItsTimeout(t *testing.T) {
+	g := newGroup()
+	g.settle(5)
+	var answers []quorum.Result
+	g.stores[0].Call(quorum.PublishOf("t", head(1, 1)), func(a quorum.Answer) { answers = append(answers, a.Result) })
+	g.settle(2, 1, 2)
+	g.start(1, g.tables[1])
+	g.stores[1].Trust()
+	if g.settle(1, 2); !slices.Equal(answers, []quorum.Result{quorum.Unavailable}) {
+		t.Errorf("the call got %v", answers)
+	}
+	if got := g.call(0, quorum.PublishOf("t", head(1, 1)), 2).Result; got != quorum.OK {
+		t.Errorf("sent again, it got %d", got)
+	}
+}
