@@ -106,6 +106,47 @@ func TestAReplacedStoreThatWakesUpStops(t *testing.T) {
 	s.sql(token, "SELECT * FROM t").gives("1")
 }
 
+func TestAWokenProcessStopsAndItsReplacementStaysThoughOthersHaveRestarted(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	for _, name := range []string{"worker-2", "store-2"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startSite(t, devcluster.Config{Coordinators: 1})
+			old, addr := s.Node(name), s.SpareAddr()
+			elsewhere := []string{"--dir", t.TempDir(), "--peer-listen", addr, "--peer-advertise", addr}
+			if clients := s.SpareAddr(); old.Role == "worker" {
+				elsewhere = append(elsewhere, "--listen", clients, "--url", "http://"+clients)
+			} else {
+				elsewhere = append(elsewhere, "--metrics-listen=")
+			}
+			awaitRedundancy := func() {
+				waitUntil(t, "the cluster is redundant, with every node up", func() bool {
+					status := s.sendTo(s.Node("worker-0").URL, s.AdminToken, "GET /v1/status", "")
+					return bodyOf[api.Status](status).Redundant && len(bodyOf[api.Status](status).Problems) == 0
+				})
+			}
+			old.Pause()
+			replacement := startProgram(t, slices.Concat(old.Argv, elsewhere)...)
+			waitUntil(t, "the replacement serves", func() bool {
+				log := replacement.LogTail(50)
+				return strings.Contains(log, "caught up") || strings.Contains(log, "msg=serving")
+			})
+			awaitRedundancy()
+			for _, other := range []string{"coordinator-0", "worker-1", "store-0"} {
+				s.Node(other).Kill()
+				s.must(s.Node(other).Start())
+				awaitRedundancy()
+			}
+			old.Resume()
+			waitUntil(t, "the old process stops", func() bool { return !old.Running() })
+			if awaitRedundancy(); !replacement.Running() {
+				t.Fatal("the replacement has stopped too:", replacement.LogTail(3))
+			}
+		})
+	}
+}
+
 func TestTheBalancerFillsANewWorker(t *testing.T) {
 	const tenants = 120
 	s := startSite(t, devcluster.Config{Workers: 2, Coordinators: 1})

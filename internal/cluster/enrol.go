@@ -117,6 +117,7 @@ func (r *Records) tryEnrol(ctx context.Context) error {
 	}
 	by.start = &start{head.Lease, true} // only now, since another try would pass for a later start
 	n.term.start.Store(by.start)
+	n.peers.SetOrdinal(uint64(head.Lease))
 	_ = n.heed(ctx, by, head) // or else a later renewal begins the term
 	return nil
 }

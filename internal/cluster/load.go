@@ -43,6 +43,7 @@ type Load struct {
 
 	WrongStorage string `json:"wrong_storage,omitempty"` // why the worker takes its storage for another's
 	Disk         string `json:"disk,omitempty"`          // what is wrong with the worker's disk
+	Unwitnessed  string `json:"unwitnessed,omitempty"`   // why a crash would leave the worker with no proof of its disk
 	Certificate  string `json:"certificate,omitempty"`   // why the one that the worker shows its clients is out of date
 
 	Directory lease.DirectoryID `json:"directory,omitempty"` // a worker's

@@ -169,6 +169,7 @@ type NodeStatus struct {
 	Slots   int      // that its group has
 	Owed    int      // that are still to move to its group
 
+	Unwitnessed   string   // why a crash would leave it with no proof of its disk
 	LostTemplates []string // the names in storage of those templates
 	Losses        uint64   // 0 until a loss is accepted in its group, and changes with each
 }
@@ -205,6 +206,7 @@ func (c *Client) statusWithin(ctx context.Context, patience time.Duration) ([]No
 				s.State, s.Detail, s.Remedy, s.Awaited = CatchingUp, r.Trouble, r.Remedy, r.Awaited
 			default:
 				s.LostOwn, s.LostTemplates, s.Losses = r.LostOwn, r.LostTemplates, r.Roster.Losses()
+				s.Unwitnessed = r.Unwitnessed
 			}
 		})
 	}

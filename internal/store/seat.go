@@ -94,6 +94,7 @@ func (n *node) decide(ctx context.Context, input func() error) error {
 	if !n.seat.Seated() || n.seated.Swap(true) {
 		return nil
 	}
+	n.Peers.SetOrdinal(n.seat.Sitting())
 	n.heads.with((*quorum.Store).AskAgain)
 	if n.seat.Proved() {
 		n.heads.with((*quorum.Store).Trust)

@@ -123,6 +123,9 @@ func (w *worker) load(clientTLS *tls.Config) cluster.Load {
 	if err := w.disk.err(); err != nil {
 		load.Disk = err.Error()
 	}
+	if err := w.replicator.Unwitnessed(); err != nil {
+		load.Unwitnessed = err.Error()
+	}
 	load.P50Ms, load.P99Ms = w.server.SQL.Latency()
 	for _, hot := range tenants.Hottest {
 		load.Hottest = append(load.Hottest, cluster.TenantLoad{Name: hot.Name, CommitsPerS: hot.CommitsPerS})

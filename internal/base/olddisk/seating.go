@@ -122,6 +122,9 @@ func (s *Seating) Card() Card {
 // Seated says whether the store may send and take messages about its data.
 func (s *Seating) Seated() bool { return s.seated }
 
+// Sitting returns the one under which it is seated. An earlier start that may still run has a lower one.
+func (s *Seating) Sitting() uint64 { return s.sitting }
+
 // Proved says whether its disk has all that it ever acknowledged, so that it needn't wait for S2.
 func (s *Seating) Proved() bool { return s.proved }
 

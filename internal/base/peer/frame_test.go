@@ -60,7 +60,7 @@ func FuzzFrames(f *testing.F) {
 }
 
 func FuzzHello(f *testing.F) {
-	f.Add(hello{level.Own.Range, level.First.Stamp(), 9, bulkLane, 7, "worker-1"}.encode())
+	f.Add(hello{level.Own.Range, level.First.Stamp(), 9, bulkLane, 7, "worker-1", 7}.encode())
 	f.Add([]byte{1, helloFormat + 1})
 	f.Fuzz(func(t *testing.T, b []byte) {
 		h, err := readHello(bytes.NewReader(b))
@@ -102,7 +102,7 @@ func TestALateHandshakeSupersedesNobody(t *testing.T) {
 		began, ended int64
 		want         error
 	}{{2, 5, 6, nil}, {1, 4, 7, errRestarted}, {2, 8, 9, nil}, {3, 10, 11, nil}, {2, 12, 13, errSuperseded}} {
-		if _, err := s.admit(c.start, at(c.began), at(c.ended)); !errors.Is(err, c.want) {
+		if _, err := s.admit(c.start, 0, at(c.began), at(c.ended)); !errors.Is(err, c.want) {
 			t.Errorf("handshake %d gave %v, want %v", i, err, c.want)
 		}
 	}

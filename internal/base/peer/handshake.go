@@ -29,6 +29,7 @@ type hello struct {
 	lane    lane
 	start   uint64 // random for each start of a process
 	name    string
+	ordinal uint64 // see [Transport.SetOrdinal]
 }
 
 var (
@@ -42,6 +43,7 @@ func (h hello) encode() []byte {
 	b := wire.Uint(wire.Uint([]byte{0, helloFormat}, h.levels.Oldest), h.levels.Newest)
 	b = wire.Fixed(appendStamp(b, h.level), h.cluster)
 	b = wire.Bytes(wire.Fixed(append(b, byte(h.lane)), h.start), h.name)
+	b = wire.Uint(b, h.ordinal)
 	b[0] = byte(len(b) - 1)
 	return b
 }
@@ -71,7 +73,7 @@ func readHello(from io.Reader) (h hello, err error) {
 	if r.Version("the peer's greeting", helloFormat); errors.Is(r.Err(), wire.ErrVersion) {
 		return h, fmt.Errorf("%w: %w", ErrOtherEdition, r.Err())
 	}
-	h = hello{level.Range{Oldest: level.Level(r.Uint()), Newest: level.Level(r.Uint())}, readStamp(r), r.Fixed(), lane(r.Byte()), r.Fixed(), r.Text()}
+	h = hello{level.Range{Oldest: level.Level(r.Uint()), Newest: level.Level(r.Uint())}, readStamp(r), r.Fixed(), lane(r.Byte()), r.Fixed(), r.Text(), r.Uint()}
 	if h.lane >= laneCount {
 		r.Fail(wire.ErrMalformed)
 	}
@@ -94,7 +96,7 @@ func (t *Transport) handshake(ctx context.Context, raw net.Conn, role func(net.C
 
 	ch.socket, ch.began = &socket{Conn: raw}, time.Now()
 	ch.tls = role(ch.socket, t.tls)
-	ch.local = hello{t.level.Range, t.level.Stamp(), t.cluster, l, t.start, t.name}
+	ch.local = hello{t.level.Range, t.level.Stamp(), t.cluster, l, t.start, t.name, t.ordinal.Load()}
 	if _, err = ch.tls.Write(ch.local.encode()); err == nil {
 		ch.remote, err = readHello(ch.tls)
 	}

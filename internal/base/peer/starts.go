@@ -17,15 +17,19 @@ var (
 // A store that was replaced, and then wakes up, could otherwise vote beside its replacement.
 type starts struct {
 	current uint64
+	ordinal uint64 // of current, or 0 if it has told none
 	since   time.Time
 	former  []uint64
 }
 
 // admit decides about a handshake that began at the given time, and has just finished.
-func (s *starts) admit(start uint64, began, now time.Time) (replaces bool, err error) {
+func (s *starts) admit(start, ordinal uint64, began, now time.Time) (replaces bool, err error) {
 	switch {
 	case start == s.current:
+		s.ordinal = max(s.ordinal, ordinal)
 		return false, nil
+	case s.ordinal != 0 && ordinal > s.ordinal: // it is the later one, even if it was met first: the other may have woken from a pause
+		s.former = slices.DeleteFunc(s.former, func(former uint64) bool { return former == start })
 	case slices.Contains(s.former, start):
 		return false, errSuperseded
 	case began.Before(s.since):
@@ -36,7 +40,7 @@ func (s *starts) admit(start uint64, began, now time.Time) (replaces bool, err e
 	if replaces {
 		s.retire(s.current)
 	}
-	s.current, s.since = start, now
+	s.current, s.ordinal, s.since = start, ordinal, now
 	return replaces, nil
 }
 
@@ -45,6 +49,10 @@ func (s *starts) retire(start uint64) {
 		s.former = append(s.former[max(len(s.former)-maxFormerStarts+1, 0):], start)
 	}
 }
+
+// SetOrdinal gives this process a number that is higher than that of any earlier one of its name that may still run.
+// Until then, a peer takes it for later than those that it has met before, and for earlier than those that it meets afterwards.
+func (t *Transport) SetOrdinal(ordinal uint64) { t.ordinal.Store(ordinal) }
 
 // A Lineage is the processes that a node has met under one name.
 type Lineage struct {

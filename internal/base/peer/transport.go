@@ -67,6 +67,7 @@ type Transport struct {
 	name     string
 	start    uint64
 	cluster  uint64
+	ordinal  atomic.Uint64
 	level    *level.Tracker
 	tls      *tls.Config
 	listener net.Listener
@@ -232,7 +233,7 @@ func (t *Transport) admit(raw net.Conn) {
 func (t *Transport) track(c *conn) (outdated []*conn, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	replaces, err := t.remotes[c.link.node].starts.admit(c.remote.start, c.began, time.Now())
+	replaces, err := t.remotes[c.link.node].starts.admit(c.remote.start, c.remote.ordinal, c.began, time.Now())
 	if err := cmp.Or(err, t.ctx.Err()); err != nil {
 		return nil, err
 	}

@@ -323,6 +323,31 @@ func TestAReplacedProcessIsShutOut(t *testing.T) {
 	}
 }
 
+func TestAWokenProcessDoesNotShutOutItsReplacement(t *testing.T) {
+	network := peertest.New(t)
+	network.Start("a").Handle(peer.Forward, echo)
+	old, replacement := network.Start("b"), network.Start("b")
+	old.SetOrdinal(1)
+	replacement.SetOrdinal(2)
+	getsThrough := func(b *peer.Transport) bool {
+		for range 50 { // the first may meet a connection that has just been broken
+			if _, err := b.Call(t.Context(), "a", peer.Forward); err == nil {
+				return true
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+		return false
+	}
+	getsThrough(replacement)
+	getsThrough(old) // which it does, unless the replacement dials again first
+	if !getsThrough(replacement) || getsThrough(old) {
+		t.Error("the peer has kept the old process")
+	}
+	if next := network.Start("b"); !getsThrough(next) || getsThrough(replacement) {
+		t.Error("a new process, which has no number yet, doesn't replace the last")
+	}
+}
+
 func TestASlowHandlerIsNotSilence(t *testing.T) {
 	t.Parallel()
 	_, a, b := pair(t)

@@ -141,6 +141,7 @@ func (s survey) judge() api.Status {
 	s.damage.judge(&f)
 	s.judgeWorkers(&f)
 	s.judgeCertificates(&f)
+	s.judgeWitnesses(&f)
 	s.judgeTenants(&f)
 	s.judgeLinks(&f)
 	s.judgeCoordinators(&f)
@@ -260,6 +261,21 @@ func (s survey) judgeWorkers(f *findings) {
 	}
 	if len(full) > 0 {
 		f.note("Check that storage keeps up. A worker whose log is full refuses writes.", "Workers whose logs are nearly full: %s.", names(full))
+	}
+}
+
+func (s survey) judgeWitnesses(f *findings) {
+	lacking := map[string]string{}
+	for name, load := range s.loads {
+		lacking[name] = load.Unwitnessed
+	}
+	for _, node := range s.stores {
+		lacking[node.Name] = node.Unwitnessed
+	}
+	maps.DeleteFunc(lacking, func(_, why string) bool { return why == "" })
+	if nodes := slices.Sorted(maps.Keys(lacking)); len(nodes) > 0 {
+		f.note("Give each a tmpfs at /dev/shm that outlasts its process, and restart it.",
+			"Nodes that couldn't prove their disks after a crash, and would wait for all their peers: %s (%s).", names(nodes), lacking[nodes[0]])
 	}
 }
 
