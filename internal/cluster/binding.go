@@ -104,7 +104,7 @@ func (b *Binding) guard(ctx context.Context, call storage.Call, run func(context
 			return err
 		}
 	}
-	err := b.seek(ctx, b.landmarks.before(call.Name))
+	err := b.seek(ctx, b.landmarks.Before(b.landmarks.groupOf(call.Name)))
 	writes := call.Kind == "publish" || call.Kind == "reopen"
 	// On an old copy it would replace a sound head with one whose files are missing, or delete the files of a sound one.
 	// It might overwrite the evidence too.

@@ -5,23 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
-	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 )
 
 // Enrolments are all in the first group of stores, and a later group can be restored by itself. So a worker's
 // mark also has a landmark for each later group: the last head that it published there.
-
-type landmark struct {
-	Name    string        `json:"name"`
-	Version lease.Version `json:"version"`
-}
 
 // grouped is storage whose parts can go back separately.
 type grouped interface {
@@ -36,14 +29,11 @@ type oneGroup struct{}
 func (oneGroup) GroupOf(string) int            { return 0 }
 func (oneGroup) ReadMap(context.Context) error { return nil }
 
+// landmarks holds storage to [olddisk.Landmarks].
 type landmarks struct {
+	*olddisk.Landmarks
 	grouped
 	proofs sync.Map // of *rounds, by group
-
-	mu      sync.Mutex
-	own     map[int]landmark  // by group
-	newest  map[int]sighting  // of any worker's. The first group's is an enrolment
-	doubted map[landmark]bool // no call goes to their groups until they have been found
 }
 
 // marking is storage that leaves landmarks.
@@ -62,14 +52,10 @@ func (m marking) Read(ctx context.Context, name string) (storage.State, error) {
 }
 
 func (m marking) Publish(ctx context.Context, name string, head lease.Head) error {
-	began := time.Now()
+	l, began := &m.binding.landmarks, m.binding.node.peers.Now()
 	err := m.Storage.Publish(ctx, name, head)
-	l, left := &m.binding.landmarks, landmark{name, head.Version}
-	if group := l.GroupOf(name); err == nil && group > 0 {
-		l.sight(group, sighting{left, began})
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.own[group] = left
+	if err == nil && l.GroupOf(name) > 0 {
+		l.Leave(olddisk.Landmark{Name: name, Version: head.Version}, began)
 	}
 	return err
 }
@@ -77,33 +63,11 @@ func (m marking) Publish(ctx context.Context, name string, head lease.Head) erro
 // groupOf takes a listing to be of the first group, since it may need no other.
 func (l *landmarks) groupOf(name string) int { return l.GroupOf(cmp.Or(name, storage.IdentityName)) }
 
-func (l *landmarks) latest() map[int]landmark {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return maps.Clone(l.own)
-}
-
-// known returns all that a look seeks.
-func (l *landmarks) known() []landmark {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	all := maps.Clone(l.doubted)
-	for _, one := range l.own {
-		all[one] = true
-	}
-	for group, s := range l.newest {
-		if group > 0 {
-			all[s.landmark] = true
-		}
-	}
-	return slices.Collect(maps.Keys(all))
-}
-
 // borrow returns other workers' landmarks, but none of a group that has enough in doubt already.
-func (l *landmarks) borrow(from []mark) (these []landmark) {
+func (l *landmarks) borrow(from []mark) (these []olddisk.Landmark) {
 	for _, m := range from {
 		for _, one := range m.Landmarks {
-			if l.hasRoom(one.Name) {
+			if l.HasRoom(one) {
 				these = append(these, one)
 			}
 		}
@@ -111,30 +75,8 @@ func (l *landmarks) borrow(from []mark) (these []landmark) {
 	return these
 }
 
-// hasRoom keeps a long outage from putting every worker's landmark in doubt.
-func (l *landmarks) hasRoom(name string) bool { return len(l.before(name)) < 2*askedInDoubt }
-
-func (l *landmarks) doubt(these ...landmark) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, one := range these {
-		l.doubted[one] = true
-	}
-}
-
-func (l *landmarks) inDoubt() []landmark {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.Collect(maps.Keys(l.doubted))
-}
-
-// before returns the doubted landmarks of a name's group.
-func (l *landmarks) before(name string) []landmark {
-	return slices.DeleteFunc(l.inDoubt(), func(one landmark) bool { return l.GroupOf(one.Name) != l.groupOf(name) })
-}
-
 // seek looks for landmarks, and leaves in doubt those that it doesn't find.
-func (b *Binding) seek(ctx context.Context, these []landmark) error {
+func (b *Binding) seek(ctx context.Context, these []olddisk.Landmark) error {
 	if len(these) == 0 {
 		return nil
 	}
@@ -144,20 +86,18 @@ func (b *Binding) seek(ctx context.Context, these []landmark) error {
 		seeking.Go(func() { errs[i] = b.find(ctx, one) })
 	}
 	seeking.Wait()
-	l := &b.landmarks
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	for i, one := range these {
-		delete(l.doubted, one)
-		if errs[i] != nil {
-			l.doubted[one] = true
+		if errs[i] == nil {
+			b.landmarks.Found(one)
+		} else {
+			b.landmarks.Doubt(one)
 		}
 	}
 	return gravest(errs)
 }
 
 // find makes one read for all the calls that wait, since a group may be in doubt only for being overloaded.
-func (b *Binding) find(ctx context.Context, one landmark) error {
+func (b *Binding) find(ctx context.Context, one olddisk.Landmark) error {
 	select {
 	case result := <-b.checks.DoChan(fmt.Sprint(one), func() (any, error) {
 		ctx, cancel := context.WithTimeout(b.node.ctx, timing.StorageCall)
@@ -174,16 +114,16 @@ func unanswered(ctx context.Context) error {
 	return fmt.Errorf("storage gave no answer about how far it has got: %w", ctx.Err())
 }
 
-func (b *Binding) read(ctx context.Context, one landmark) error {
+func (b *Binding) read(ctx context.Context, one olddisk.Landmark) error {
 	state, err := b.storage.Read(ctx, one.Name)
-	if err == nil && fallsShort(state.Head, one.Version) {
+	if err == nil && one.Exposes(state.Head) {
 		return &wrongStorage{fmt.Sprintf("the storage is an old copy: its head %s has been seen in a later state", one.Name)}
 	}
 	return err
 }
 
 // seekBriefly fails only if a group is old. One that is down must hold up no other.
-func (b *Binding) seekBriefly(ctx context.Context, these []landmark) error {
+func (b *Binding) seekBriefly(ctx context.Context, these []olddisk.Landmark) error {
 	ctx, cancel := context.WithTimeout(ctx, markWait)
 	defer cancel()
 	if wrong, old := errors.AsType[*wrongStorage](b.seek(ctx, these)); old {
@@ -194,7 +134,7 @@ func (b *Binding) seekBriefly(ctx context.Context, these []landmark) error {
 
 // checkGroups is the part of a check that is about later groups.
 func (b *Binding) checkGroups(ctx context.Context) error {
-	doubted := b.landmarks.inDoubt()
+	doubted := b.landmarks.InDoubt()
 	if len(doubted) == 0 {
 		return nil
 	}

@@ -95,7 +95,7 @@ func TestAnOutageOfTheFirstGroupHoldsUpOnlyItsOwnCalls(t *testing.T) {
 	must(t, err)
 
 	down[0].Store(true)
-	for start := time.Now(); len(b.landmarks.inDoubt()) == 0; time.Sleep(10 * time.Millisecond) {
+	for start := time.Now(); len(b.landmarks.InDoubt()) == 0; time.Sleep(10 * time.Millisecond) {
 		if time.Since(start) > time.Minute {
 			t.Fatal("the outage went unnoticed")
 		}
@@ -131,7 +131,7 @@ func TestAnIdleWorkerGoesByOthersMarksAfterAnOutage(t *testing.T) {
 	nodes[0].rebuild()
 
 	down[0].Store(true)
-	for start := time.Now(); len(bindings[0].landmarks.inDoubt()) < 2; time.Sleep(10 * time.Millisecond) {
+	for start := time.Now(); len(bindings[0].landmarks.InDoubt()) < 2; time.Sleep(10 * time.Millisecond) {
 		if time.Since(start) > time.Minute {
 			t.Fatal("the other worker's mark was never put in doubt")
 		}

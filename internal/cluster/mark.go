@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"paddock/internal/base/ctxtime"
-	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 )
@@ -35,9 +35,9 @@ const (
 
 // A mark is what a worker keeps on its disk, and tells others.
 type mark struct {
-	lease.Version                  // of its enrolment
-	Landmarks     map[int]landmark `json:"landmarks,omitempty"`
-	Rumours       map[int]rumour   `json:"rumours,omitempty"` // only between workers
+	lease.Version                          // of its enrolment
+	Landmarks     map[int]olddisk.Landmark `json:"landmarks,omitempty"`
+	Rumours       map[int]olddisk.Rumour   `json:"rumours,omitempty"` // only between workers
 }
 
 type marks struct {
@@ -66,22 +66,14 @@ func (b *Binding) loadMark(caches []string) error {
 	if !ok {
 		groups = oneGroup{}
 	}
-	b.landmarks = landmarks{grouped: groups, own: map[int]landmark{}, newest: map[int]sighting{}, doubted: map[landmark]bool{}}
-	maps.Copy(b.landmarks.own, own.Landmarks)
-	longAgo := time.Now().AddDate(-10, 0, 0) // any that a running worker has left is newer
-	for group, one := range own.Landmarks {
-		b.landmarks.sight(group, sighting{one, longAgo})
-	}
-	if own.Lease != 0 {
-		b.landmarks.sight(0, sighting{landmark{enrolmentName(n.config.Name), own.Version}, longAgo})
-	}
-	b.landmarks.doubt(b.landmarks.known()...)
+	enrolment := olddisk.Landmark{Name: enrolmentName(n.config.Name), Version: own.Version}
+	b.landmarks = landmarks{Landmarks: olddisk.NewLandmarks(groups.GroupOf, enrolment, own.Landmarks), grouped: groups}
 	n.peers.Handle(peer.Mark, b.tellMark)
 	return nil
 }
 
 func (b *Binding) ownMark() mark {
-	return mark{Version: b.marks.all()[b.node.config.Name], Landmarks: b.landmarks.latest()}
+	return mark{Version: b.marks.all()[b.node.config.Name], Landmarks: b.landmarks.Own()}
 }
 
 func (m *marks) all() map[string]lease.Version {
@@ -132,11 +124,12 @@ func (b *Binding) compare(ctx context.Context, marks map[string]lease.Version) (
 	reading.Go(func() { errs[len(workers)] = b.prove(ctx, storage.IdentityName) })
 	for i, worker := range workers {
 		reading.Go(func() {
-			state, err := b.storage.Read(ctx, enrolmentName(worker))
+			one := olddisk.Landmark{Name: enrolmentName(worker), Version: marks[worker]}
+			state, err := b.storage.Read(ctx, one.Name)
 			switch self := worker == b.node.config.Name; {
 			case err != nil:
 				errs[i] = err
-			case fallsShort(state.Head, marks[worker]):
+			case one.Exposes(state.Head):
 				if !self {
 					b.marks.keep(worker, marks[worker])
 				}
@@ -148,11 +141,6 @@ func (b *Binding) compare(ctx context.Context, marks map[string]lease.Version) (
 	}
 	reading.Wait()
 	return own, gravest(errs)
-}
-
-// fallsShort says whether a head shows that storage has gone back.
-func fallsShort(head lease.Head, seen lease.Version) bool {
-	return head.Compare(seen) < 0 && !fault.Off(fault.Marks)
 }
 
 // gravest returns a proof that storage is wrong, or else the first error.
@@ -171,7 +159,7 @@ func (b *Binding) checkMarks(others int) error {
 	if _, err := b.compare(ctx, marks); err != nil {
 		return err
 	}
-	b.landmarks.doubt(b.landmarks.borrow(heard)...)
+	b.landmarks.Doubt(b.landmarks.borrow(heard)...)
 	return b.checkGroups(ctx)
 }
 
@@ -220,18 +208,18 @@ func (b *Binding) watch() {
 func (b *Binding) doubtFirstGroup() {
 	marks, _ := b.askMarks(b.node.ctx, askedInDoubt)
 	for worker, version := range marks {
-		if name := enrolmentName(worker); worker == b.node.config.Name || b.landmarks.hasRoom(name) {
-			b.landmarks.doubt(landmark{name, version})
+		if one := (olddisk.Landmark{Name: enrolmentName(worker), Version: version}); worker == b.node.config.Name || b.landmarks.HasRoom(one) {
+			b.landmarks.Doubt(one)
 		}
 	}
 }
 
 func (b *Binding) look(ctx context.Context, others int, raise bool) error {
 	n := b.node
-	if err := b.seekBriefly(ctx, b.landmarks.known()); err != nil {
+	if err := b.seekBriefly(ctx, b.landmarks.Sought()); err != nil {
 		return err
 	}
-	if len(b.landmarks.inDoubt()) > 0 {
+	if len(b.landmarks.InDoubt()) > 0 {
 		others *= askedInDoubt
 	}
 	marks, heard := b.askMarks(ctx, others)
@@ -258,14 +246,14 @@ func (b *Binding) look(ctx context.Context, others int, raise bool) error {
 func (b *Binding) raise(ctx context.Context, head lease.Head) error {
 	name := b.node.config.Name
 	head.Seq++
-	began := time.Now()
+	began := b.node.peers.Now()
 	err := b.storage.Publish(ctx, enrolmentName(name), head)
 	if errors.Is(err, storage.ErrStale) { // whoever claimed it may never finish
 		head, err = storage.Update(ctx, b.storage, enrolmentName(name), func(_ lease.Number, same lease.Head) (lease.Head, error) { return same, nil })
 	}
 	if err == nil {
 		b.marks.keep(name, head.Version)
-		b.landmarks.sight(0, sighting{landmark{enrolmentName(name), head.Version}, began})
+		b.landmarks.Leave(olddisk.Landmark{Name: enrolmentName(name), Version: head.Version}, began)
 		b.tellFirst(ctx)
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 )
@@ -115,7 +116,7 @@ func TestComparingManyMarksTakesAsLongAsOneRead(t *testing.T) {
 			return run(ctx)
 		})
 		b := &Binding{node: &Node{config: Config{Name: "a"}}, storage: unchecked{slow}, marks: marks{known: map[string]lease.Version{}}}
-		b.landmarks.grouped = oneGroup{}
+		b.landmarks.grouped, b.landmarks.Landmarks = oneGroup{}, olddisk.NewLandmarks(oneGroup{}.GroupOf, olddisk.Landmark{}, nil)
 		began := time.Now()
 		_, err := b.compare(t.Context(), map[string]lease.Version{"a": {}, "b": {}, "c": {Lease: 1}, "d": {}})
 		if took := time.Since(began); took != time.Second || !errors.Is(err, storage.ErrWrongStorage) {

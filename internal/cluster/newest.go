@@ -24,67 +24,25 @@ const (
 	roundWait    = 25 * time.Millisecond
 )
 
-// A sighting is a landmark, and when it was left, by this process's monotonic clock.
-type sighting struct {
-	landmark
-	at time.Time
-}
-
-// A rumour is a sighting between workers, whose clocks may differ.
-type rumour struct {
-	landmark
-	Age time.Duration `json:"age"`
-}
-
-// sight keeps a landmark if it is its group's newest.
-func (l *landmarks) sight(group int, s sighting) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	old, known := l.newest[group]
-	newer := !known || s.at.After(old.at)
-	if old.Name == s.Name { // or one would get younger with each journey
-		newer = s.Version.Compare(old.Version) > 0
-	}
-	if newer {
-		l.newest[group] = s
-	}
-}
-
-func (l *landmarks) hear(rumours map[int]rumour, asOf time.Time) {
-	for group, r := range rumours {
-		l.sight(group, sighting{r.landmark, asOf.Add(-r.Age)})
-	}
-}
-
-func (l *landmarks) rumours() map[int]rumour {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	all := map[int]rumour{}
-	for group, s := range l.newest {
-		all[group] = rumour{s.landmark, time.Since(s.at)}
-	}
-	return all
-}
-
 // tellMark answers another worker, and takes its rumours.
 func (b *Binding) tellMark(r *peer.Request) error {
 	var told mark
 	if decode("a worker's mark", r.Body, &told) == nil {
-		b.landmarks.hear(told.Rumours, time.Now())
+		b.landmarks.Hear(told.Rumours, b.node.peers.Now())
 	}
 	own := b.ownMark()
-	own.Rumours = b.landmarks.rumours()
+	own.Rumours = b.landmarks.Rumours(b.node.peers.Now())
 	return r.Reply(encode(own))
 }
 
 // exchange returns another worker's mark, or the zero mark, and trades rumours with it.
 func (b *Binding) exchange(ctx context.Context, worker string) (heard mark) {
-	asked := time.Now()
-	reply, err := b.node.peers.Call(ctx, worker, peer.Mark, encode(mark{Rumours: b.landmarks.rumours()}))
+	asked := b.node.peers.Now()
+	reply, err := b.node.peers.Call(ctx, worker, peer.Mark, encode(mark{Rumours: b.landmarks.Rumours(b.node.peers.Now())}))
 	if err != nil || decode("a worker's mark", reply, &heard) != nil {
 		return mark{}
 	}
-	b.landmarks.hear(heard.Rumours, asked)
+	b.landmarks.Hear(heard.Rumours, asked)
 	return heard
 }
 
@@ -115,17 +73,15 @@ func (b *Binding) prove(ctx context.Context, name string) error {
 	group := l.groupOf(name)
 	proofs, _ := l.proofs.LoadOrStore(group, &rounds{running: make(chan struct{}, proofsAtOnce)})
 	return proofs.(*rounds).join(ctx, func() error {
-		l.mu.Lock()
-		newest, known := l.newest[group]
-		l.mu.Unlock()
-		if !known || l.GroupOf(newest.Name) != group { // its slot may have moved
+		newest, known := l.Newest(group)
+		if !known {
 			return nil
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), proofTimeout) // the last mark is left as the node closes
 		defer cancel()
-		err := b.read(ctx, newest.landmark)
+		err := b.read(ctx, newest)
 		if errors.Is(err, storage.ErrWrongStorage) {
-			l.doubt(newest.landmark)
+			l.Doubt(newest)
 		}
 		return err
 	})

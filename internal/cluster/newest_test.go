@@ -79,7 +79,7 @@ func TestIdleWorkersKnowTheNewestMarkOfOneThatTheyNeverAsk(t *testing.T) {
 	}
 	busy, idle := bindings[1], bindings[2]
 	must(t, busy.raise(t.Context(), storagetest.Head(1, 1)))
-	for start := time.Now(); len(idle.landmarks.rumours()) == 0; time.Sleep(10 * time.Millisecond) {
+	for start := time.Now(); len(idle.landmarks.Rumours(0)) == 0; time.Sleep(10 * time.Millisecond) {
 		if time.Since(start) > time.Minute {
 			t.Fatal("the mark didn't spread")
 		}

@@ -28,6 +28,7 @@ type weather struct {
 	Strangers                                    bool // any workers may start with other directories, and later with their own
 	Bucket                                       bool // storage is like S3
 	Notes                                        bool // workers note in storage how far their logs are
+	Marks                                        bool // workers hold a bucket to their landmarks
 	Witnesses                                    bool // machines keep witnesses, by which a start can prove its disk
 	Lapses                                       bool // workers' terms end now and then
 	LargeRecords                                 bool // some records fill a message

@@ -25,7 +25,7 @@ func TestCatchesEachRuleOfAScriptSwitchedOff(t *testing.T) {
 	defer fault.Set(fault.Plan{})
 	for rule, s := range map[fault.Rule]scenario{
 		fault.T2Note: copies, fault.Term: abandoned, fault.P2Start: restartedTwice, fault.P3: aloneAndWhole,
-		fault.P5: backOnFirstHost, fault.P7: copiedAtAStop,
+		fault.P5: backOnFirstHost, fault.P7: copiedAtAStop, fault.Marks: oldBucket,
 	} {
 		fault.Set(fault.Plan{Off: []fault.Rule{rule}})
 		var err error

@@ -144,10 +144,12 @@ func (h heads) call(request headCall, done func(storage.State, error)) {
 		return
 	}
 	hear := func(a quorum.Answer) {
-		switch a.Result {
-		case quorum.OK:
+		switch {
+		case h.onOldStorage():
+			finish(storage.State{}, storage.ErrWrongStorage)
+		case a.Result == quorum.OK:
 			finish(a.State, nil)
-		case quorum.Stale:
+		case a.Result == quorum.Stale:
 			finish(a.State, storage.ErrStale)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 // A worker is a [protocol.Node] with its environment.
 type worker struct {
 	process
+	marks
 	domain      string
 	draining    bool
 	refuses     bool // while it is down, its machine refuses connections instead of ignoring them
@@ -61,6 +62,7 @@ func (k *worker) boot() {
 	k.waiting = map[string][]func(*ledger, error){}
 	k.held = map[string][]func(){}
 	k.minted = map[lease.ReplicaID]bool{}
+	k.keepMarks()
 	found := k.disk.recover()
 	k.node = protocol.New(protocol.Config{
 		Name: k.name, Domain: k.domain, Directory: k.disk.id, Standbys: w.Standbys, LogLimit: w.LogLimit,
