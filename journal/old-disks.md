@@ -64,7 +64,7 @@ The two standbys and storage are the same in both runs. Run A has one bad disk, 
 The shortest trace has worker 0 take over without hearing from its own replica, which comes to the same as its silence. Its fsync of txid 1 has no step, since the model takes a replica that no
 takeover will read to acknowledge all it can. A log whose last entries are damaged is such an old disk too, so run A needs no operator's mistake.
 
-The first two ways out above would end this wait, at the same price. So T2 stays. The operator, who can know that the writer is gone for good, ends the wait with `paddock node remove`.
+The first two ways out above would end this wait, at the same price. So T2 stays after a power cut. After a crash or a clean stop, [a proof](overlapping-failures.md) now ends the wait. The operator, who can know that the writer is gone for good, ends the wait with `paddock node remove`.
 
 ## Review
 

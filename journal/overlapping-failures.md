@@ -1,14 +1,15 @@
 # Serving when failures overlap
 
-**Everything here is proposed. It is modelled, but not built and not measured.** [The protocol](../docs/internals/protocol.md) has the rules in force.
-`go run ./model -run ^proposed` checks these, and `-trace` prints each counterexample in full. The cases below are named without that prefix.
+**The proofs (P1 to P8) are built,** and [the protocol](../docs/internals/protocol.md#restarts) has them as they are in force. Their sections here give them as they were first modelled, and [what building them changed](#building-the-proofs).
+**The rules for power cuts (W and V) are only proposed.** They are modelled, but not built and not measured.
+`go run ./model -run ^proposed` checks those, and `-trace` prints each counterexample in full. Their cases below are named without that prefix.
 
 ## The problem
 
 A restarted node may be on [an old disk](old-disks.md), so it counts for nothing until all its peers answer (T2, S2). In a large fleet some node is always away.
 An independent tester (a model) ran 18 workers in three zones:
 
-| What happens | Today | Rules that end it |
+| What happens | In 0.3.0 | Rules that end it |
 |---|---|---|
 | One worker hangs, and another restarts | 4% of tenants wait without end | P1 to P3 |
 | A store restarts while another is down | Nothing opens or fails over | P4 to P8 |
@@ -74,7 +75,7 @@ P8 came from running the cases of moves with proofs. Under S2 a restart merges t
 
 | Case | Bounds | States |
 |---|---|---|
-| `store-proof/ok` | 2 hosts; 2 writes and 2 seats, or 1 write and 3 seats; any earlier disk for the store or a peer; late and repeated tickets | 18 and 17 million |
+| `store-proof/ok` | 2 hosts; 2 writes and 2 seats, or 1 write and 3 seats; any earlier disk for the store or a peer; late and repeated tickets | 29 and 64 million, as built |
 | `store/ok/publish-claim`, `rival-claims`, `hedged-rivals`, `new-directories` | The group of S1 to S4, with proofs | 3.1, 23, 2.0 and 66 million |
 | `store/ok/move-publish`, `move-claim`, `move-file` | The same in a move | 4.9, 5.6 and 11 million |
 | `store-proof/ok/restart-while-one-down` | After any crashes and planned reboots, the store can serve while one peer is silent. By S2 it can't | 490 |
@@ -86,12 +87,43 @@ A crash still loses the proof in two short spans: between erasing the witness an
 | `P4-ack-first`, `P4-restart-twice` | As for a worker |
 | `P4-by-offset` | A write is fsynced but not witnessed, so a copy without it rightly passes, and takes another write. The first disk returns, and is as long |
 | `P5-no-peer` | The store catches up on another host, and acknowledges there. An old copy starts on the first host |
-| `P5-any-seat` | A peer on an old disk vouches for the first host's stale witness, beside a current disk. Now both hosts have one that counts |
+| `P5-any-sitting` | A peer on an old disk vouches for the first host's stale witness, beside a current disk. Now both hosts have one that counts |
 | `P6-one-peer` | The other peer vouches for the stale witness |
 | `P7-clean-stop-mark` | A copy from the stop has the mark, however much followed |
 | `P7-keep-witness`, `P7-both-holders` | There are two proofs. The real disk uses one, and later a copy uses the other |
 | `P7-spend-lazily`, `P7-keep-tickets`, `P7-late-ticket` | A spent ticket comes back, by the holder's crash, its old disk, or a delayed message. Later a copy redeems it |
 | `P8-seal-in-memory` | The mover reads a store that has the seal only in memory. It crashes, is proved, and acknowledges a publish that the new group lacks |
+
+## Building the proofs
+
+The fleet had 9 workers in three zones, 1,000 open tenants and 300 requests a second, on a busy machine. Each scenario ran once or twice, and no acknowledged row was lost or doubled in any.
+
+| Scenario | Before | With proofs |
+|---|---|---|
+| A worker hangs, and another crashes and restarts | 11.7% of tenants still waited after 30 s | The longest wait was 1.7 to 1.8 s, with no error |
+| A store is down, and another stops and starts. 500 tenants wake, and then a worker dies | Nothing opened or failed over | The longest wait was 0.4 to 0.6 s, with no error |
+
+The figures were the same when a survivor had gone back to an old disk 5 s before. When it did so at the very moment, 9% and 41% of tenants waited until the silent node returned.
+They must: [the survivors can't know](old-disks.md) whether the old disk had acknowledged one more commit.
+
+A worker pays one compare-and-swap for each fsync, which is 8 ns. A store pays two more keys for each write to its index: 7.0 µs for a head, against 5.3. The simulation ran 20,000 seeds with 53,000 proofs, and lost nothing.
+
+| What changed | Why |
+|---|---|
+| There is no closing entry. Each replica's mark says that it is whole, and where it ends | An offset means nothing once the log is trimmed and rewritten, which the model left out. A mark is carried forward already, and its chain of hashes checks it. So damage to one replica voids no other's proof |
+| "Whole and empty" covers only the ids that were unused at the witness's offset | "No trace of it in the log" would also be true after the loss of the log's first files, which a start can miss |
+| The witness is in `/dev/shm`, and not `/run` | It needs no root and no setting in the unit. On the development machine `/run` wasn't in memory at all |
+| A node whose witness is locked runs without one, where the plan had it refuse to start | That is as safe as another host, and a paused process must not keep its replacement from starting |
+| A store's seat didn't become the counter. It has a separate one, its *sitting*, and takes that **before** it merges | S2 serves each name as soon as it is merged, and a large store would otherwise serve nothing for minutes. A seat also says which directory has caught up (S4), which isn't so yet |
+| Both peers must have had the sitting **at one time** | A peer that is itself starting has no witness of what it fsyncs. It can go back to its last witnessed disk, be proved by the other peer, and later vouch for a stale witness. The first model let no peer do that. `P6-in-turn` shows it |
+| A store counts writes in a chain of keys, and not fsyncs in one | Pebble takes a damaged end of its manifest for a torn write. It then opens without its last tables but with its latest log, and so with the latest count. `TestAnIndexThatHasLostEarlierWritesHasNoStamp` builds such an index |
+| A store that has heard one peer gives the other 250 ms | With both, S4 still notices two lost directories, which are beyond the faults that the proofs cover |
+| A store fails the calls that a restarted peer has missed, so that clients send them again | Nothing forwards a call twice. With the third store down, opens during the restart waited for their timeout, 3.3 s |
+
+A ticket has a cost that a witness lacks. If its holder dies before the store is back, the store waits, though it would have been proved after a crash. A store can't know whether a reboot follows its stop, and `P7-keep-witness` shows that it can't keep both.
+
+The decisions about old disks are now in `base/olddisk`: the proofs, the note of a log, the roster and seating of stores (S4), and the landmarks by which workers know an old copy of storage. The simulation runs them all, but it makes the calls to storage around the note and the landmarks itself.
+It has no moves of slots, so M4, M5, P8 and the check of a later group's age stay in `store`, with the model and tests on real stores.
 
 ## A power cut, for workers
 
@@ -170,20 +202,14 @@ While a zone is dark nobody finishes catching up, so the group bears one old dis
 
 ## What to build
 
-| Package | For proofs (P) | For full leases (W) |
-|---|---|---|
-| A new one with no I/O, for all checks of old disks | Decides whole, proved or neither, from the witness, what the disk has, and a peer's answer. The other checks move here | |
-| A new one for the witness | Maps and locks one file for each directory's id. It uses none unless the file system is in memory and the boot's id matches. A torn page is no witness. If the lock is held, the node doesn't start | |
-| `worker/replication` | Writes the witness between the fsync and telling the protocol of it, which is the one place that P1 needs. Writes the closing entry at a clean stop | Publishes and reads the record of drops |
-| `worker/replication/protocol` | `logbook` and `Recovery` get the closing entry, and carry it forward as they do the series. Damage before its offset voids it. `fenceReply` says whole, and then neither unchecked nor owing. `CheckLog` skips whole replicas. `superseded` gets P3, and `weighAnswers` then tells of no loss. `policy` and `status` count whole members | `quorum` counts all members, for T4 too. `delegate` and `spare` are off. `superseded` gets W2, with a step for W4's read, which many takeovers may share if it began after their answers |
-| `base/lease`, `cluster` | | The head's mark, which is a new format. The record names the writer's start, the standby, and the last replica that it covers. It may go once none of those leases is any tenant's settled head |
-| `store/disk` | Each fsync, of files too, records the position. A damaged or rebuilt index proves nothing | |
-| `store/quorum`, `store` | P5 to P7 beside `Roster`, whose `Seat.Version` rises at each catch-up. A store that waits (S4) still answers P5's question. `pages` and `copier` wait for P8 | |
-| `deploy`, packaging | The witness's folder must outlive the service and its container: `RuntimeDirectoryPreserve=yes`, or a volume in memory. The status says when there is none | |
+| Package | For full leases (W) |
+|---|---|
+| `worker/replication` | Publishes and reads the record of drops |
+| `worker/replication/protocol` | `quorum` counts all members, for T4 too. `delegate` and `spare` are off. `superseded` gets W2, with a step for W4's read, which many takeovers may share if it began after their answers |
+| `base/lease`, `cluster` | The head's mark, which is a new format. The record names the writer's start, the standby, and the last replica that it covers. It may go once none of those leases is any tenant's settled head |
 
 For six voters, `store/quorum` takes its peers and its quorum as parameters, and gets V3. Whatever reads two stores must then go through a leader: `Read`, and so C5 with no standby, the cluster record and the notes;
 `twoPages` and its users in `list.go`; the mover's copy of heads and of the map; and `heads.admit`, where `node.lets` now only looks at its own store. `tidy` and `run` wait for "both peers", which for files means the other holders.
 
-`lab/sim` must get a witness that a crash keeps and a reboot clears, a crash between fsync, witness and acknowledgement, and disks that move between hosts. It needs old copies from any moment, also from a clean stop,
-and restarts in pairs. With one node silent for good, it must demand that tenants serve again: after crashes under P, and after a power cut under W and V.
+With one node silent for good, `lab/sim` must demand that tenants serve again after a power cut, as it does after crashes.
 Each wrong form above that is one line of production should get a switch in `base/fault`, and a seed that it fails.

@@ -22,14 +22,11 @@ var open = []bug{
 	{"distant-stores-fail-imports", always, 1, 25},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"slow-fsyncs-prolong-rivalry", sometimes, 2, 25},
-	{"unbounded-wait-standby-restarted", always, 1, 35},
-	{"woken-process-ends-replacement", always, 1, 15},
 }
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"deaf-writer-holds-fork-and-move":     "it was seen once, when a fork began just before the fault",
-	"forwarding-collapses-at-size":        "it needs about 1,000 workers",
-	"lagging-machines-stall-tenants":      "it was seen only on fleets of many machines",
-	"restored-group-strands-sealed-batch": "the copy must fall within a seal, which so far happened only by chance",
+	"deaf-writer-holds-fork-and-move": "it was seen once, when a fork began just before the fault",
+	"forwarding-collapses-at-size":    "it needs about 1,000 workers",
+	"lagging-machines-stall-tenants":  "it was seen only on fleets of many machines",
 }

@@ -1,6 +1,6 @@
 # A sealed batch's tenants stay refused after the first group of stores is put back
 
-Status: open
+Status: fixed
 Area: storage
 Severity: outage
 
@@ -10,6 +10,13 @@ Severity: outage
 
 **Cause** The copy's seal refuses those slots until the move goes on. But a move stops when a group is ahead of the first, so that [an older map can't bring back lost history](late-map-brings-back-lost-history.md). So nothing ends the seal.
 
-**Not fixed** No fix was tried, for lack of time.
+Slots that had moved from one later group to another after the copy were stranded too. The restored map named their old group, which had given them up.
 
-**No case** The copy must be taken while a batch is sealed, and no seal lasted 2 s. The tester's runs met that by chance, and there was no time to make it steady.
+**The fix** is rule M5. A group that is ahead opens, in the first group's map, the slots that it has got and that their old group doesn't serve. Nobody else has served those since the copy, so no lease number of theirs was used twice, and they lose nothing.
+The model checks it, and `rollback/naive/M5-served-too` shows that to take back the other slots as well loses writes.
+
+To unseal the batch at the first group was rejected. It gives up commits that need not be lost, makes a map that doesn't cover the one before it, and does nothing for slots between two later groups.
+
+**Not covered** If the new group hadn't opened the batch either, and is ahead only by another group's moves, the batch stays sealed. That needs one seal to last from the copy until the restore. It was read, and not run.
+
+**Tests** `TestABatchThatACopyHasSealedStaysWithTheGroupThatGotIt` and `TestSlotsThatWentFromOneLaterGroupToAnotherStayThere`.

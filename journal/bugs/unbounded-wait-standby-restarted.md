@@ -1,6 +1,6 @@
 # A tenant waits without bound when its writer is gone and a standby has restarted
 
-Status: open
+Status: fixed
 Area: replication
 Severity: outage
 
@@ -18,13 +18,15 @@ T2 needs the writer intact, every standby intact, or all three members (`interna
 
 The tenant is served within a bound, with every acknowledged commit.
 
-## Why it stays
+## The fix
 
-No rule can give that while a commit needs only one standby and one disk may be old. The survivors look the same whether or not the writer and the restarted standby had acknowledged one more commit.
-[The argument](../old-disks.md#a-tenant-waits-when-its-writer-is-gone-and-a-standby-has-restarted) has the model's trace of the loss, in 11 steps. It is the case `worker/naive/T2b-one-restarted`, which the model's ordinary test runs.
+We had [argued](../old-disks.md#a-tenant-waits-when-its-writer-is-gone-and-a-standby-has-restarted) that no rule could give that, since the survivors' disks look the same whether or not one more commit was acknowledged.
+That is true of the disks, but a crash leaves the host's memory too. A worker now [proves its replicas whole](../overlapping-failures.md) by a page there, or by its clean stop (P1 to P3), and then counts at once.
+
+After a power cut nothing is left to prove with, so the tenant still waits. That is a limit in [the guarantees](../../docs/guarantees.md#where-availability-ends).
 
 ## Of the same kind
 
 A silent writer whose standbys' logs were both full made its tenants wait too. That is [fixed](full-standby-logs-block-failover.md).
 
-The expected failure [`unbounded_wait_standby_restarted.py`](../../openbugs/cases/unbounded_wait_standby_restarted.py) shows it.
+`TestRestartsBesideASilentNodeHoldUpNoTenant` in the simulation and `TestARestartBesideASilentNode` in the trials show the fix.

@@ -1,6 +1,6 @@
 # A replaced process that wakes makes its replacement exit
 
-Status: open
+Status: fixed
 Area: cluster
 Severity: outage
 
@@ -10,7 +10,7 @@ Severity: outage
 
 **Cause** A node takes the process that it meets last for the later one (`starts.admit` in `internal/base/peer`). One that started during the pause has met only the replacement. So it takes the old process for newer, retires the replacement, and sends that `frameSuperseded`, which ends it. [The earlier fix](replaced-node-is-accepted-again.md) ends the old process, but doesn't protect the new one.
 
-**Not fixed** A node sees the same handshakes whether it meets the old process first or last, so it needs the order from elsewhere.
+**What was tried first** A node sees the same handshakes whether it meets the old process first or last, so it needs the order from elsewhere.
 
 A developer (a model) built one way, in about 70 lines and with no clock. Each node told a process which starts of its name it had retired. That process passed them on to all its peers, which then refused them.
 The case passed 3 runs of 3. It was dropped, for two reasons:
@@ -23,6 +23,12 @@ The case passed 3 runs of 3. It was dropped, for two reasons:
 |---|---|
 | Compare start times, or ages | A wrong clock, or one that stood still with its machine, makes the old process the later |
 | Keep the process that still answers, or have the replacement ignore `frameSuperseded` | The first keeps a replaced process that runs. With the second, the node that retired the replacement still refuses it |
-| Compare workers' enrolments | That is the true order, and the likeliest fix. But a worker enrols only after its handshakes with the stores, the hello has no field for it, and stores don't enrol |
 
-**Case** `openbugs/cases/woken_process_ends_replacement.py`. Without the restarts, only the old process exits.
+**The fix** The greeting now carries the process's place in the true order, once it has one. That is a worker's enrolment, or a store's [sitting](../overlapping-failures.md#a-store-proves-its-disk-current).
+A node takes back a process that it had retired if its number is higher than that of the one it has now, and retires that one. A new process has no number yet, and replaces any other as before.
+So a woken process is admitted for a moment, until the replacement dials again.
+
+To refuse the lower number at once was rejected. After storage is restored the numbers go back, and a dead process that a peer remembers would then shut out a live one.
+One case is left: a process that was paused in its first moments, before it had a number, can't be told from one that has just started.
+
+**Tests** `TestAWokenProcessDoesNotShutOutItsReplacement`, and `TestAWokenProcessStopsAndItsReplacementStaysThoughOthersHaveRestarted` for a real worker and a real store.

@@ -53,5 +53,5 @@ With no new directories, the model of stores takes the same steps as before.
 ## Earlier bugs' scripts, after the redesigns
 
 An independent tester (a model) ran 187 scripts, each of which shows one earlier bug on real processes, after founding, transactions, migrations, imports, terms and upgrades had changed. No bug had come back.
-The one that shows is [still open](../bugs/unbounded-wait-standby-restarted.md). Nine that start nodes by hand needed `paddock init`.
+The one that shows was [still open then](../bugs/unbounded-wait-standby-restarted.md). Nine that start nodes by hand needed `paddock init`.
 One, which kills a store while slots are sealed, missed the seal in 2 runs of 32, and on 0.3.0 in 2 of 27. In its other runs the tenant was served within 3 s.
