@@ -112,6 +112,7 @@ A worker pays one compare-and-swap for each fsync, which is 8 ns. A store pays t
 |---|---|
 | There is no closing entry. Each replica's mark says that it is whole, and where it ends | An offset means nothing once the log is trimmed and rewritten, which the model left out. A mark is carried forward already, and its chain of hashes checks it. So damage to one replica voids no other's proof |
 | "Whole and empty" covers only the ids that were unused at the witness's offset | "No trace of it in the log" would also be true after the loss of the log's first files, which a start can miss |
+| A start keeps the part of the log on which its proof rests, until its marks are on disk | It released that at once, so two starts that crashed in a row lost the proof. One timing in about a thousand of the simulation showed it |
 | The witness is in `/dev/shm`, and not `/run` | It needs no root and no setting in the unit. On the development machine `/run` wasn't in memory at all |
 | A node whose witness is locked runs without one, where the plan had it refuse to start | That is as safe as another host, and a paused process must not keep its replacement from starting |
 | A store's seat didn't become the counter. It has a separate one, its *sitting*, and takes that **before** it merges | S2 serves each name as soon as it is merged, and a large store would otherwise serve nothing for minutes. A seat also says which directory has caught up (S4), which isn't so yet |

@@ -13,9 +13,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [imports](#imports) | 7 | 4 | 0 | 1 | 6 | 1 | 0 |
 | [tenants](#tenants) | 2 | 12 | 11 | 0 | 6 | 3 | 1 |
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
-| [replication](#replication) | 11 | 0 | 0 | 18 | 2 | 1 | 1 |
-| [storage](#storage) | 14 | 1 | 4 | 24 | 3 | 3 | 3 |
-| [cluster](#cluster) | 4 | 3 | 0 | 13 | 1 | 4 | 3 |
+| [replication](#replication) | 11 | 0 | 0 | 18 | 2 | 1 | 0 |
+| [storage](#storage) | 14 | 1 | 4 | 24 | 3 | 3 | 2 |
+| [cluster](#cluster) | 4 | 3 | 0 | 13 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 18 | 2 | 1 | 5 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 19 | 7 | 2 | 1 |
 | [clients](#clients) | 10 | 8 | 2 | 9 | 17 | 6 | 0 |
@@ -346,7 +346,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [With the coordinators down, standbys that know nothing of each other never take over](standbys-that-never-met.md) |
 | outage | [On a tight disk the cache evicts what it has just fetched ahead, and a failover takes 20 to 40 s, while the status is well](tight-cache-evicts-its-prefetch.md) |
 | outage | [A standby with under 704 MiB free caches nothing, and a failover to it takes 40 s, while the status is well](tight-disk-stalls-failover.md) |
-| outage, **open** | [A tenant waits without bound when its writer is gone and a standby has restarted](unbounded-wait-standby-restarted.md) |
+| outage | [A tenant waits without bound when its writer is gone and a standby has restarted](unbounded-wait-standby-restarted.md) |
 | refusal | [After a writer's short pause, a SELECT that is reading pages gets 504](pause-cuts-off-page-reads.md) |
 | refusal | [The death of a standby failed a large commit](standby-crash-fails-large-commit.md) |
 | minor | [Each move restarts the checkpoint timer, so a commit may never reach storage](moves-postpone-checkpoint.md) |
@@ -387,7 +387,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Some workers that lack storage don't step aside](marooning-has-gaps.md) |
 | outage | [A new group's own fetches overload an idle old group, and each refusal starts the batch again](move-overloads-itself.md) |
 | outage | [A worker's own uploads maroon it, on a link that carried them before](own-upload-maroons-worker.md) |
-| outage, **open** | [A sealed batch's tenants stay refused after the first group of stores is put back](restored-group-strands-sealed-batch.md) |
+| outage | [A sealed batch's tenants stay refused after the first group of stores is put back](restored-group-strands-sealed-batch.md) |
 | outage | [On slow storage, rival changes of one head undo each other for as long as they last](rival-updates-undo-each-other.md) |
 | outage | [On S3, enough deleted tenants made every listing and backup fail](s3-deletions-end-backups.md) |
 | outage | [If the moving store dies, its successor copies the whole batch again while it is sealed](sealed-batch-copied-again.md) |
@@ -428,7 +428,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [After a clean stop, workers that start without coordinators take each other for drained](restarted-workers-stay-drained.md) |
 | outage | [After your own etcd is restored from a backup, running nodes see no change of membership](restored-etcd-freezes-membership.md) |
 | outage | [A worker didn't start if the first copy of its label couldn't be read](unreadable-label-stops-worker.md) |
-| outage, **open** | [A replaced process that wakes makes its replacement exit](woken-process-ends-replacement.md) |
+| outage | [A replaced process that wakes makes its replacement exit](woken-process-ends-replacement.md) |
 | refusal | [A stopping worker could refuse a request while other workers were serving](stopping-worker-gave-up-with-workers-left.md) |
 | minor | [The balancer gives a worker a tenant a round for many minutes, while an emptier one waits](balancer-trickles-to-a-full-worker.md) |
 | minor | [After a slow start, a worker gives up the first tenants that it opens](first-opening-has-no-time.md) |

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"paddock/internal/worker/replication/protocol"
 )
 
 func withWitnesses() weather {
@@ -106,6 +108,28 @@ var (
 	backOnFirstHost = copyAndReturn((*world).rehost, (*world).rehost)
 	copiedAtAStop   = copyAndReturn((*world).reboot, (*world).cutPower)
 )
+
+func TestStartsThatCrashBeforeTheirFirstFsyncLoseNoProof(t *testing.T) {
+	t.Parallel()
+	s := witnessed(func(w *world, members []*worker) {
+		w.victims = []string{members[0].name, members[1].name}
+		members[0].pause()
+		k := members[1]
+		k.crash()
+		for range 4 {
+			found := k.disk.recover()
+			protocol.New(protocol.Config{Rand: w.rand}, protocol.Env{Disk: &k.disk}, found, k.disk.end)
+			k.disk.crash()
+		}
+		k.start()
+	})
+	s.script.weather.SingleFault = true
+	for seed := range *seeds / 60 {
+		if _, err := s.run(seed, nil); err != nil {
+			t.Errorf("timing %d: %v", seed, err)
+		}
+	}
+}
 
 func TestAProofCoversNoMoreThanItShould(t *testing.T) {
 	t.Parallel()

@@ -24,7 +24,7 @@ type Recovery struct {
 	order   []*foundReplica
 
 	series   []olddisk.Series // by series entry
-	seriesAt Offset           // of the last
+	seriesAt Offset           // of the last, or of the one on which a proof rests
 	damages  int              // so far
 	doubted  int              // how many series entries came before the last damage
 }
@@ -60,7 +60,10 @@ func (c *Recovery) Damage() {
 func (c *Recovery) Add(ref Ref, entry []byte) error {
 	r := wire.NewReader(entry)
 	if kind := r.Byte(); kind == seriesEntry {
-		c.series, c.seriesAt = append(c.series, olddisk.ReadSeries(r)), ref.Offset
+		if !c.inquest.Proves(c.inquest.Witness.Start) { // a start that crashes must leave the next the same proof
+			c.seriesAt = ref.Offset
+		}
+		c.series = append(c.series, olddisk.ReadSeries(r))
 		c.inquest.Lineage(olddisk.ReadLineage(r))
 	} else {
 		c.addToReplica(ref, kind, r)
