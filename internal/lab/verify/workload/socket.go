@@ -15,6 +15,7 @@ import (
 // refusalStatuses are those that HTTP gives to the refusals that a WebSocket reports as errors.
 var refusalStatuses = map[string]int{
 	"UNAVAILABLE": http.StatusServiceUnavailable, "OVERLOADED": http.StatusTooManyRequests, "OUTCOME_UNKNOWN": http.StatusGatewayTimeout,
+	"CONFLICT": http.StatusConflict,
 }
 
 // A socket is a WebSocket, which all of a tenant's clients of one server share for as long as it lasts.
