@@ -18,6 +18,7 @@ const (
 	// helpAfter is how long a job waits before another runner is called.
 	helpAfter = 250 * time.Microsecond
 	// stint is for how long a runner keeps its thread from other goroutines.
+	stint   = 2 * time.Millisecond
 	maxIdle = 64
 )
 

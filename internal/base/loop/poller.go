@@ -112,8 +112,8 @@ func (p *poller) Run() {
 // poll fills the batch, and says whether there was any event.
 func (p *poller) poll(b *batch, millis int) bool {
 	var n int
-	if millis == 0 || xraw {
-		count, _, _ := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.set), uintptr(unsafe.Pointer(&b.events)), uintptr(len(b.events)), uintptr(millis), 0, 0)
+	if millis == 0 {
+		count, _, _ := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.set), uintptr(unsafe.Pointer(&b.events)), uintptr(len(b.events)), 0, 0, 0)
 		n = int(count)
 	} else {
 		n, _ = unix.EpollWait(p.set, b.events[:], millis) // only a signal makes it fail
@@ -137,12 +137,7 @@ func (p *poller) await(rest func()) (ready []*Task, parked bool) {
 			p.setRelay(false)
 			runtime.Gosched() // which wakes another thread, to take this one's place at Go's poller
 		}
-		if left := xlast + xnap - clock(); left > 0 {
-			ts := unix.NsecToTimespec(int64(left))
-			syscall.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&ts)), 0, 0)
-		}
 		if p.poll(&p.batch, lingerMillis) {
-			xlast = clock()
 			return p.ready, false
 		}
 	}
@@ -176,13 +171,3 @@ func (p *poller) setRelay(on bool) {
 	}
 	_ = unix.EpollCtl(p.relay, unix.EPOLL_CTL_MOD, p.set, &event) // it fails only for other arguments
 }
-
-var xraw = os.Getenv("RAW") != ""
-var xnap, _ = time.ParseDuration(os.Getenv("NAP"))
-var xlast time.Duration
-var stint = func() time.Duration {
-	if xraw {
-		return time.Hour
-	}
-	return 2 * time.Millisecond
-}()
