@@ -18,15 +18,16 @@ const (
 	ScopeBackup  Scope = "backup" // reading everything, for a backup
 	ScopeNodes   Scope = "nodes"  // drain and undrain
 	ScopeAudit   Scope = "audit"
-	ScopeQuery   Scope = "query" // reading across tenants
-	ScopeFix     Scope = "fix"   // writing across tenants
+	ScopeQuery   Scope = "query"   // reading across tenants
+	ScopeFix     Scope = "fix"     // writing across tenants
+	ScopeChanges Scope = "changes" // both change feeds, and so all tenants' data and history
 )
 
 // Scopes lists them all.
 func Scopes() []Scope {
 	return []Scope{
 		ScopeMonitor, ScopeCreate, ScopeTokens, ScopeTenants, ScopeSQL, ScopeData, ScopeDelete, ScopeMigrate, ScopeBackup, ScopeNodes, ScopeAudit,
-		ScopeQuery, ScopeFix,
+		ScopeQuery, ScopeFix, ScopeChanges,
 	}
 }
 

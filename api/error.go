@@ -33,9 +33,10 @@ const (
 	Conflict         Code = "CONFLICT"        // the cluster's state doesn't allow this now
 	WouldLoseData    Code = "WOULD_LOSE_DATA" // see [RemoveNode]
 	TooLarge         Code = "TOO_LARGE"
-	KeyReused        Code = "KEY_REUSED"  // the same key came with a different body
-	AnswerLost       Code = "ANSWER_LOST" // an earlier send of this key ran, and its answer was too large to keep
-	KeyExpired       Code = "KEY_EXPIRED" // an earlier send of this key may have been applied
+	KeyReused        Code = "KEY_REUSED"   // the same key came with a different body
+	AnswerLost       Code = "ANSWER_LOST"  // an earlier send of this key ran, and its answer was too large to keep
+	KeyExpired       Code = "KEY_EXPIRED"  // an earlier send of this key may have been applied
+	StartAfresh      Code = "START_AFRESH" // a feed can't go on from that cursor
 )
 
 // Status returns the HTTP status that goes with the code.
@@ -57,6 +58,8 @@ func (c Code) Status() int {
 		return http.StatusMethodNotAllowed
 	case AlreadyExists, Conflict, WouldLoseData:
 		return http.StatusConflict
+	case StartAfresh:
+		return http.StatusGone
 	case TooLarge:
 		return http.StatusRequestEntityTooLarge
 	case KeyReused:

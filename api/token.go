@@ -6,6 +6,7 @@ import "strings"
 // every token that the tenant has so far.
 type CreateToken struct {
 	ReadOnly   bool  `json:"read_only,omitempty"`
+	Changes    bool  `json:"changes,omitempty"`      // it may read the tenant's history, which shows deleted rows
 	ExpiresInS int64 `json:"expires_in_s,omitempty"` // 0 means never
 }
 

@@ -19,7 +19,7 @@ func (conn *connection) printToken(cmd *cobra.Command, token string) error {
 }
 
 func (conn *connection) tenantToken() *cobra.Command {
-	var readOnly bool
+	var readOnly, changes bool
 	var lifetime time.Duration
 	cmd := conn.command(&cobra.Command{
 		Use:   "token TENANT",
@@ -30,13 +30,14 @@ func (conn *connection) tenantToken() *cobra.Command {
 		if cmd.Flag("expires-in").Changed && lifetime < time.Second {
 			return errors.New("--expires-in must be at least 1s")
 		}
-		token, err := c.CreateToken(cmd.Context(), args[0], api.CreateToken{ReadOnly: readOnly, ExpiresInS: int64(lifetime.Seconds())})
+		token, err := c.CreateToken(cmd.Context(), args[0], api.CreateToken{ReadOnly: readOnly, Changes: changes, ExpiresInS: int64(lifetime.Seconds())})
 		if err != nil {
 			return err
 		}
 		return conn.printToken(cmd, token)
 	})
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "the token can't write")
+	cmd.Flags().BoolVar(&changes, "changes", false, "the token can also read the change feed, which shows deleted rows")
 	cmd.Flags().DurationVar(&lifetime, "expires-in", 0, "the token stops working after this long, such as 720h for 30 days (default never)")
 	return cmd
 }

@@ -287,7 +287,7 @@ func (w *worker) serveClients(context.Context) error {
 	}
 	w.server = httpapi.New(httpapi.Config{
 		Config: sql, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
-		Site: site, Tenants: w.tenants, Queries: w.newQueries(), TLS: tlsConfig, Connections: w.budget.connections(tlsConfig != nil),
+		Site: site, Tenants: w.tenants, Queries: w.newQueries(), Feeds: w.newFeeds(), TLS: tlsConfig, Connections: w.budget.connections(tlsConfig != nil),
 	})
 
 	// Listen last: until now a client is better off refused, and trying another worker.

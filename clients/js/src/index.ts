@@ -4,6 +4,7 @@ import { dispatch } from "./dispatch.js";
 import { retryingFetch as portable, type RetryOptions } from "./retry.js";
 
 export type { RetryOptions };
+export * from "./changes.js";
 export * from "./transaction.js";
 
 /**

@@ -40,6 +40,7 @@ const (
 	ChangeLimits                // the body has some of the fields of an api.Limits
 	RollBack                    // the body is a transaction's baton, whose signature stands in for a grant; it opens nothing, and its answer is empty
 	Query                       // one tenant's part of a query or a fix across tenants; the body and the answer are package job's
+	Tail                        // the body is a txid, and the answer package commits' Tail after it
 )
 
 // SQL says whether the operation is one of Hrana's.
@@ -58,6 +59,18 @@ type Grant struct {
 	Epoch    uint64         // must be the tenant's
 	ReadOnly bool
 	Source   Source `json:"-"`
+}
+
+// Check says why a tenant's token is no longer valid for the tenant that has its name now. Any administrator's is.
+func (g Grant) Check(id lease.TenantID, epoch uint64) error {
+	switch {
+	case g.Admin:
+	case g.ID != id:
+		return Refuse(api.Unauthorized, "the token is for an earlier tenant of this name, which was deleted; make a new token")
+	case g.Epoch != epoch:
+		return Refuse(api.Unauthorized, "the token was revoked; make a new one")
+	}
+	return nil
 }
 
 // A Source names what a token depends on in the cluster record, so that the writer can tell whether it has

@@ -29,6 +29,7 @@ const (
 	Progress
 	Pledge
 	Query
+	AwaitRecord
 
 	kindCount
 )

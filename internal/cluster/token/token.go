@@ -41,6 +41,7 @@ type Claims struct {
 	call.Grant
 	Monitor bool // may read metrics and the fleet's state
 	Tenant  string
+	Changes bool // may read that tenant's history
 	Named   *Named
 	Expires int64 // Unix seconds, or 0 for never
 }
@@ -51,6 +52,7 @@ type payload struct {
 	Access               string `json:"a"`
 	TenantID             []byte `json:"tid,omitempty"`
 	Epoch                uint64 `json:"epoch,omitempty"`
+	Changes              bool   `json:"changes,omitempty"`
 }
 
 // The values of payload.Access.
@@ -113,7 +115,7 @@ func (a *Authority) Admin(generation int) string { return AdminAt(a.secret, gene
 func (a *Authority) Issue(key int, c Claims) (string, error) {
 	p := payload{Access: monitor}
 	if !c.Monitor {
-		p.Access, p.Subject, p.TenantID, p.Epoch = readWrite, c.Tenant, c.ID[:], c.Epoch
+		p.Access, p.Subject, p.TenantID, p.Epoch, p.Changes = readWrite, c.Tenant, c.ID[:], c.Epoch, c.Changes
 		if c.ReadOnly {
 			p.Access = readOnly
 		}
@@ -267,6 +269,7 @@ func (p *payload) claims() (c Claims, err error) {
 		c.Monitor = true
 	case (p.Access == readWrite || p.Access == readOnly) && lease.ValidName(p.Subject) && len(p.TenantID) == len(c.ID):
 		c.Tenant, c.ID, c.Epoch, c.ReadOnly = p.Subject, lease.TenantID(p.TenantID), p.Epoch, p.Access == readOnly
+		c.Changes = p.Changes
 	default:
 		return c, errors.New("it names no tenant")
 	}

@@ -156,6 +156,7 @@ func (r *Run) Suffer(d time.Duration) {
 func (r *Run) Finish(ctx context.Context) (*check.Report, error) {
 	r.Stop()
 	r.RecordBooks(ctx)
+	r.RecordFeeds(ctx)
 	harmErr := r.closeCluster()
 	if err := r.History.Close(); err != nil {
 		return nil, err

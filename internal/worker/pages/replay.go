@@ -130,7 +130,7 @@ func (r *replay) flush(ctx context.Context) error {
 		return err
 	}
 	numbers, s := slices.Sorted(maps.Keys(r.touched)), r.db.Snapshot()
-	err := r.db.files.Prefetch(ctx, s.base.image, below(numbers, s.base.image.Size))
+	err := r.db.files.Prefetch(ctx, s.base.image, r.db.lacking(below(numbers, s.base.image.Size)))
 	s.Release()
 	if err != nil {
 		return err
@@ -151,6 +151,16 @@ func (r *replay) flush(ctx context.Context) error {
 		return err
 	}
 	return r.apply(ctx, numbers, h)
+}
+
+// lacking returns those of the pages that have no version here.
+func (db *DB) lacking(numbers []uint32) []uint32 {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(numbers), func(number uint32) bool {
+		_, held := db.current.get(number)
+		return held
+	})
 }
 
 // makeRoom comes before each batch. The log's writer may have had far more room than this worker has.

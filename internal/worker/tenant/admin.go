@@ -59,6 +59,8 @@ func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
 		return a.detach(ctx, withBody(restore))
 	case call.Migrate:
 		return a.detach(ctx, obey)
+	case call.Tail:
+		return a.tail()
 	case call.Query:
 		return a.query(ctx)
 	}

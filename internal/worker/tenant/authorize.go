@@ -28,12 +28,8 @@ func (a *attempt) authorize() error {
 		return replication.ErrNoTenant
 	case !a.Op.SQL():
 		return call.Refuse(api.Forbidden, "this call needs the admin token")
-	case g.ID != a.t.id:
-		return call.Refuse(api.Unauthorized, "the token is for an earlier tenant of this name, which was deleted; make a new token")
-	case g.Epoch != a.t.settings.Load().Epoch:
-		return call.Refuse(api.Unauthorized, "the token was revoked; make a new one")
 	}
-	return nil
+	return a.Grant.Check(a.t.id, a.t.settings.Load().Epoch)
 }
 
 // checkSource refuses a named token, an admin token or a key that has ended since a worker took the request.

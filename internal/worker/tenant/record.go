@@ -196,6 +196,7 @@ func (t *tenant) appendLocked(d *data, record []byte, r receipt.Receipt, sender 
 	t.host.metrics.commits.Inc()
 	t.host.metrics.logBytes.Add(float64(len(record)))
 	t.changed(len(record))
+	t.appended.ring()
 	return txid, nil
 }
 

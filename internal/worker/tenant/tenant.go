@@ -51,6 +51,7 @@ type tenant struct {
 	backlog
 	pasts
 	activity
+	appended bell                         // for the readers of its commits
 	migrated atomic.Pointer[migrate.Plan] // the plan that it was last brought up to
 	planned  atomic.Bool                  // the worker's plan has been found recent in this tenure
 	pin      atomic.Uint64                // for its first write to log: see [migrate.Progress.Pinned]

@@ -44,6 +44,7 @@ const (
 	Migrates     Promise = "every tenant takes each migration once, whole, in order and on time"
 	Listed       Promise = "a listing has every lasting tenant, once and in order"
 	Reaches      Promise = "a query or a fix across tenants has each lasting one, once and in order"
+	Fed          Promise = "a tenant's feed has each commit once, whole and in order"
 	OnTime       Promise = "a time names the last commit at or before it"
 	Scoped       Promise = "a named token allows only its scopes, until it is revoked"
 	Audited      Promise = "the audit log has each refusal once"
@@ -64,7 +65,7 @@ const (
 var (
 	Safety = []Promise{
 		Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, Serializable, SameAnswer, TXIDRises, TXIDExact, OneWriter, Fenced, OwnData, StaysDeleted, Whole,
-		Documented, Restores, Reborn, Revives, BackedUp, Revokes, Limited, Migrates, Listed, Reaches, OnTime, Scoped, Audited, UsageRises, Cancels, NoPanic,
+		Documented, Restores, Reborn, Revives, BackedUp, Revokes, Limited, Migrates, Listed, Reaches, Fed, OnTime, Scoped, Audited, UsageRises, Cancels, NoPanic,
 	}
 	Timing = []Promise{Answers, Served, NoError, Recovered}
 )
@@ -109,6 +110,11 @@ func History(h *history.History) *Report {
 		}
 		checkBook(r, book, ops)
 		checkTimes(r, book, ops, faults)
+		for _, feed := range h.Feeds {
+			if feed.Tenant == book.Tenant {
+				checkFeed(r, feed, book, ops)
+			}
+		}
 	}
 	for tenant := range byTenant {
 		r.failf(Durable, "the run ended before the book of %s was read", tenant)

@@ -102,6 +102,9 @@ func unjudged(h *history.History) []Promise {
 	if !slices.ContainsFunc(h.Ops, func(op history.Op) bool { return op.Revives && op.Sends[0].Succeeded() }) {
 		promises = append(promises, Revives)
 	}
+	if len(h.Feeds) == 0 {
+		promises = append(promises, Fed)
+	}
 	if len(h.Logs) == 0 {
 		promises = append(promises, NoPanic)
 	}

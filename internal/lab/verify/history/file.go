@@ -20,6 +20,7 @@ type line struct {
 	Op    *Op    `json:"op,omitempty"`
 	Fault *Fault `json:"fault,omitempty"`
 	Book  *Book  `json:"book,omitempty"`
+	Feed  *Feed  `json:"feed,omitempty"`
 	Log   *Log   `json:"log,omitempty"`
 }
 
@@ -59,6 +60,9 @@ func (r *Recorder) Fault(f Fault) { r.write(line{Fault: &f}) }
 
 // Book records a tenant's final content.
 func (r *Recorder) Book(b Book) { r.write(line{Book: &b}) }
+
+// Feed records what a follower of a tenant got.
+func (r *Recorder) Feed(f Feed) { r.write(line{Feed: &f}) }
 
 // Log records what a node's log showed.
 func (r *Recorder) Log(l Log) { r.write(line{Log: &l}) }
@@ -122,6 +126,8 @@ func decode(text io.Reader) (*History, error) {
 			h.Faults = append(h.Faults, *l.Fault)
 		case l.Book != nil:
 			h.Books = append(h.Books, *l.Book)
+		case l.Feed != nil:
+			h.Feeds = append(h.Feeds, *l.Feed)
 		case l.Log != nil:
 			h.Logs = append(h.Logs, *l.Log)
 		}

@@ -17,6 +17,7 @@ type History struct {
 	Ops    []Op
 	Faults []Fault
 	Books  []Book
+	Feeds  []Feed
 	Logs   []Log
 }
 

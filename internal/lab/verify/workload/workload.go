@@ -51,6 +51,7 @@ type Workload struct {
 	prefix     string // of the names of this run's tenants and migrations
 	tenants    []*tenant
 	origins    []*origin
+	followers  []*follower
 	freedNames chan string // of copies that were deleted
 	lastID     atomic.Uint64
 	links      sync.Map // a *link for each Worker
@@ -73,7 +74,7 @@ func New(ctx context.Context, c Config) (*Workload, error) {
 	transport := &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 5 * time.Second}
 	w := &Workload{Config: c, freedNames: make(chan string, 16), http: &http.Client{Transport: transport}}
 	w.prefix = fmt.Sprintf("verify-%08x", rand.Uint32())
-	for _, prepare := range []func(context.Context) error{w.findWorkers, w.addFirstMigration, w.createTenants, w.addPayments, w.makeConcurrent, w.createOrigins} {
+	for _, prepare := range []func(context.Context) error{w.findWorkers, w.addFirstMigration, w.createTenants, w.addPayments, w.makeConcurrent, w.createOrigins, w.findCursors} {
 		if err := prepare(ctx); err != nil {
 			return nil, err
 		}
@@ -110,6 +111,9 @@ func (w *Workload) Start(t Traffic) {
 			w.running.Go(func() { w.client(home, stream(-2-i), watchGap, watching, nil) })
 		}
 		w.running.Go(func() { w.workAcross(stream(-1 << 17)) })
+		for _, f := range w.followers {
+			w.running.Go(func() { w.follow(f) })
+		}
 	}
 }
 

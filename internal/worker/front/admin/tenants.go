@@ -164,7 +164,7 @@ func (t *Tenants) CreateToken(ctx context.Context, name string, options api.Crea
 		return api.Token{}, err
 	}
 	grant.ReadOnly = options.ReadOnly
-	claims := token.Claims{Tenant: name, Grant: grant}
+	claims := token.Claims{Tenant: name, Grant: grant, Changes: options.Changes}
 	if options.ExpiresInS > 0 {
 		claims.Expires = t.Fleet.Tokens.Clock.Now().Add(time.Second-1).Unix() + options.ExpiresInS
 	}

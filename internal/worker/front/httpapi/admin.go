@@ -158,8 +158,8 @@ func (s *Server) guard(scope api.Scope, h handler) handler {
 				claims, err = old, nil
 			}
 		}
-		if err == nil && !claims.Allows(scope) {
-			err = token.ErrNeeds(scope)
+		if err == nil {
+			err = permit(claims, scope, r)
 		}
 		if err == nil && r.URL.Query().Has("limits") && !claims.Allows(api.ScopeTenants) { // an import's
 			err = token.ErrNeeds(api.ScopeTenants)

@@ -11,6 +11,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/timing"
+	"paddock/internal/worker/feed/commits"
 	"paddock/internal/worker/front/audit"
 )
 
@@ -22,12 +23,16 @@ func audited(r *http.Request) bool {
 	if strings.Contains(r.Pattern, " /v1/backup/") {
 		return r.PathValue("stored") == "" && r.URL.Query().Get("after") == ""
 	}
+	if readsRows(r) { // likewise, by its start
+		_, resumes := commits.ParsePosition(cursorOf(r, "after"))
+		return !resumes
+	}
 	return r.Method != http.MethodGet || strings.HasSuffix(r.Pattern, "/export") || strings.Contains(r.Pattern, "/debug/")
 }
 
 func callEvent(c audit.Caller, w *exchange, r *http.Request, status int) api.AuditEvent {
 	tenant, body := "", string(w.body[:min(len(w.body), audit.MaxDetail)])
-	if strings.Contains(r.Pattern, " /v1/tenants/") {
+	if strings.Contains(r.Pattern, " /v1/tenants/") || r.Pattern == rowsRoute {
 		tenant = r.PathValue("name")
 	}
 	var named struct{ Tenant string } // as by a skip or a release of migrations

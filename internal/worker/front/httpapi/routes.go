@@ -76,6 +76,7 @@ func (s *Server) routes() {
 	s.groupRoutes()
 	s.migrationRoutes()
 	s.queryRoutes()
+	s.feedRoutes()
 	s.backupRoutes()
 	s.upgradeRoutes()
 

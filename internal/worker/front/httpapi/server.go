@@ -19,6 +19,7 @@ import (
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
 	"paddock/internal/cluster/token"
+	"paddock/internal/worker/feed"
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/front/entry"
 	"paddock/internal/worker/query"
@@ -36,6 +37,7 @@ type Config struct {
 	Fleet      *admin.Fleet
 	Migrations *migrate.Fleet
 	Queries    *query.Fleet
+	Feeds      *feed.Feeds
 
 	Connections int           // that it takes at once; 0 for the default
 	TLS         *tls.Config   // nil for plain HTTP
@@ -48,11 +50,15 @@ type Server struct {
 	SQL  *entry.Entry
 	http *httpconn.Server
 	mux  *http.ServeMux
+
+	running context.Context // until Shutdown, which ends the feeds
+	stop    context.CancelFunc
 }
 
 // New returns a server that isn't listening yet.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux(), SQL: entry.New(cfg.Config)}
+	s.running, s.stop = context.WithCancel(context.Background())
 	s.routes()
 	s.http = httpconn.NewServer(httpconn.Config{
 		Handle: s.dispatch, Refuse: s.refuse, Start: s.start, TLS: cfg.TLS, Idle: cfg.Idle, Connections: cfg.Connections, Logger: cfg.Logger,
@@ -66,6 +72,7 @@ func (s *Server) Serve(l net.Listener) error { return s.http.Serve(l) }
 // Shutdown stops listening, and waits for the requests under way until ctx ends. It then interrupts the rest,
 // which may have taken effect, so that they reach the audit log.
 func (s *Server) Shutdown(ctx context.Context) {
+	s.stop()
 	if err := s.http.Shutdown(ctx); err != nil {
 		s.Logger.Warn("some requests are still under way", "error", err)
 	}

@@ -2,6 +2,7 @@ package pagefile
 
 import (
 	"fmt"
+	"math"
 
 	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
@@ -44,6 +45,11 @@ func (m Manifest) Extend(txid lease.TXID, time clock.Date, catalog Block, preloa
 	}
 	m.Latest, m.Preload = Link{Number: m.Latest.Number + 1, TXID: txid, Time: time, Catalog: catalog}, preload
 	return m.Before(time)
+}
+
+// At returns a manifest for reading one of m's checkpoints.
+func (m Manifest) At(checkpoint Link) Manifest {
+	return Manifest{Template: m.Template, Latest: checkpoint, Preload: math.MaxUint32, Oldest: checkpoint}
 }
 
 // Before returns the manifest with less doubt, given that all its checkpoints were no later than now.

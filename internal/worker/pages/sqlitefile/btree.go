@@ -67,33 +67,11 @@ func (p *btreePage) parse(page []byte, header int) bool {
 
 // cell returns the size of the cell at the start of b, and notes its overflow.
 func (p *btreePage) cell(kind byte, b []byte, usable int) (size int, ok bool) {
-	if kind == indexInterior || kind == tableInterior {
-		size = 4 // the child
+	var c Cell
+	if size, ok = c.read(kind, b, usable); c.Size > len(c.Local) {
+		p.overflows = append(p.overflows, overflow{c.Overflow, int64(c.Size - len(c.Local))})
 	}
-	payload, n := varint(b[size:])
-	size += n
-	if kind == tableInterior {
-		return size, size <= len(b) // that was the rowid
-	}
-	maxLocal, minLocal := (usable-12)*64/255-23, (usable-12)*32/255-23
-	if kind == tableLeaf {
-		_, n := varint(b[min(size, len(b)):])
-		size, maxLocal = size+n, usable-35
-	}
-	if payload <= uint64(maxLocal) {
-		size += int(payload)
-		return size, size <= len(b)
-	}
-	local := minLocal + int((payload-uint64(minLocal))%uint64(usable-4))
-	if local > maxLocal {
-		local = minLocal
-	}
-	size += local + 4
-	if size > len(b) || payload > 1<<31 {
-		return 0, false
-	}
-	p.overflows = append(p.overflows, overflow{binary.BigEndian.Uint32(b[size-4:]), int64(payload) - int64(local)})
-	return size, true
+	return size, ok
 }
 
 // varint reads one of SQLite's. If b ends first, n is beyond its length.

@@ -91,7 +91,7 @@ func At(ctx context.Context, cache *pages.Cache, name string, head lease.Head, p
 		return nil, err
 	}
 	head.TXID = checkpoint.TXID
-	head.Manifest = pagefile.Manifest{Template: manifest.Template, Latest: checkpoint, Preload: math.MaxUint32, Oldest: checkpoint}.Bytes()
+	head.Manifest = manifest.At(checkpoint).Bytes()
 	return cache.Open(ctx, pages.Source{Name: name, Head: head, Last: txid, Log: log})
 }
 

@@ -18,7 +18,7 @@ func Restore(ctx context.Context, w *pages.Writer, past *pages.Snapshot) error {
 		return err
 	}
 	for number := range pagefile.Count(past.Size()) {
-		if same, err := samePage(ctx, past, present, number); err != nil {
+		if same, err := past.SamePage(ctx, present, number); err != nil {
 			return err
 		} else if !same {
 			if err := w.Copy(ctx, past, number); err != nil {
@@ -34,18 +34,6 @@ func Restore(ctx context.Context, w *pages.Writer, past *pages.Snapshot) error {
 	}
 	w.Commit()
 	return nil
-}
-
-func samePage(ctx context.Context, past, present *pages.Snapshot, number uint32) (bool, error) {
-	if number >= pagefile.Count(present.Size()) {
-		return false, nil
-	}
-	was, err := past.PageHash(ctx, number)
-	if err != nil {
-		return false, err
-	}
-	is, err := present.PageHash(ctx, number)
-	return was == is, err
 }
 
 // supersede makes the restored file look to SQLite like the next version of the present one.

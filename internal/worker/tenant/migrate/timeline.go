@@ -128,3 +128,14 @@ func (p *Plan) Rewound(at Progress, txid lease.TXID, why api.Hold) Progress {
 	}
 	return then.held(why, until)
 }
+
+// Restores returns the source of each restore that the timeline still has, by the txid of its commit.
+func (at Progress) Restores() map[lease.TXID]lease.TXID {
+	sources := map[lease.TXID]lease.TXID{}
+	for _, e := range at.past.entries() {
+		if e.restored {
+			sources[e.from] = e.source
+		}
+	}
+	return sources
+}

@@ -1,0 +1,216 @@
+package commits
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagefile"
+)
+
+// shedBytes is how much more of changed pages a reader holds, each time, before it looks for a later checkpoint that has them.
+const shedBytes = 2 << 20
+
+// A Commit is all that one request changed. Its snapshots last until the reader's next call.
+type Commit struct {
+	Position
+	Time          time.Time
+	Restored      *lease.TXID // if it is a restore, the txid whose content it brought back
+	Before, After *pages.Snapshot
+	Pages         []uint32 // those of After that may differ from Before's, or are new: ascending from 0, of [pages.PageSize] bytes
+}
+
+// A Reader goes through one tenant's commits, in order. One goroutine at a time may use it, and only to close it after an error.
+//
+// If a position has expired or isn't in the tenant's history, the error's code is api.StartAfresh. If the tenant
+// has been deleted, it is api.TenantNotFound. After most other errors, a new reader may go on from the last position.
+type Reader struct {
+	log log
+	at  Position
+
+	db, former      *pages.DB // former holds the last commit's Before, if db doesn't
+	content, before *pages.Snapshot
+	base            lease.TXID // of the stored image beneath db
+	oldest          uint64     // the checkpoint at which history began when that was chosen
+	shedAt          int64
+}
+
+// Open returns a reader at a txid of the tail's tenant. It keeps the tail.
+func (h *History) Open(ctx context.Context, t *Tail, txid lease.TXID) (*Reader, error) {
+	if txid > t.Last {
+		return nil, startAfresh("the tenant has only come to txid %d, and not %d, as after a restore of the cluster", t.Last, txid)
+	}
+	r := &Reader{log: log{history: h}, at: Position{ID: t.Head.Tenant, TXID: txid}}
+	if err := r.log.adopt(t, nil); err != nil {
+		return nil, err
+	}
+	r.log.rewind(txid)
+	if err := r.rebase(ctx); err != nil {
+		return nil, err
+	}
+	r.at.Sum = r.content.Sum()
+	return r, nil
+}
+
+// Resume is [History.Open] at a position that an earlier reader gave.
+func (h *History) Resume(ctx context.Context, t *Tail, at Position) (*Reader, error) {
+	if at.ID != t.Head.Tenant {
+		return nil, errNamesake
+	}
+	manifest, err := pagefile.ParseManifest(t.Head.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	r, err := h.Open(ctx, t, max(at.TXID, manifest.Oldest.TXID)) // the records that have expired may have changed nothing
+	if err != nil || r.at.Sum == at.Sum {
+		return r, err
+	}
+	r.Close()
+	if _, _, err := r.log.around(ctx, at.TXID); err != nil {
+		return nil, err
+	}
+	return nil, errOtherContent
+}
+
+var errOtherContent = startAfresh("the tenant had other content at that txid, as after a restore of the cluster")
+
+// Position returns how far the reader has come.
+func (r *Reader) Position() Position { return r.at }
+
+// Content returns the tenant at that position. It lasts until the next call of Next.
+func (r *Reader) Content() *pages.Snapshot { return r.content }
+
+// Tail returns the latest that the reader knows of the tenant. Next goes no further than its Last.
+func (r *Reader) Tail() *Tail { return r.log.tail }
+
+// Adopt gives the reader a later tail of its tenant, and says whether it can go on with that. If not, [History.Resume] may.
+func (r *Reader) Adopt(t *Tail) bool { return r.log.adopt(t, nil) == nil && !r.mayHaveExpired() }
+
+// Refresh brings the reader's tail up to date.
+func (r *Reader) Refresh(ctx context.Context) error {
+	after := r.log.fetched
+	if after < r.log.tail.Last {
+		after = None // it has enough to go on with
+	}
+	return r.log.adopt(r.log.history.renew(ctx, r.log.tail, after))
+}
+
+// Await is Refresh, once there may be more than its tail has, or after so long.
+func (r *Reader) Await(ctx context.Context, most time.Duration) error {
+	return r.log.adopt(r.log.history.Await(ctx, r.log.tail, most))
+}
+
+// Next returns the next commit that changed any page, or nil if the tail has no more.
+func (r *Reader) Next(ctx context.Context) (*Commit, error) {
+	r.forgetBefore()
+	last := r.log.tail.Last
+	e, err := r.log.next(ctx, last)
+	switch {
+	case err != nil:
+		return nil, err
+	case e.change == nil && last < r.log.tail.Last: // it has fetched a later tail
+		return r.Next(ctx)
+	case e.change == nil:
+		r.at.TXID = last
+		return nil, nil
+	}
+	if r.mayHaveExpired() || r.db.DirtyBytes() > r.shedAt {
+		r.at.TXID = e.txid - 1
+		if err := r.rebase(ctx); err != nil {
+			return nil, err
+		}
+		if r.content.Sum() != r.at.Sum {
+			return nil, errOtherContent
+		}
+	}
+	return r.step(ctx, e)
+}
+
+func (r *Reader) step(ctx context.Context, e entry) (*Commit, error) {
+	numbers, uploaded, err := pages.Patched(e.change)
+	switch {
+	case err != nil:
+	case uploaded:
+		if err = r.open(ctx, pagefile.Link{}, e.txid, pages.Only(e.txid, e.change)); err == nil {
+			r.base = e.txid
+			numbers, err = differing(ctx, r.before, r.content)
+		}
+	default:
+		if err = r.db.Step(ctx, e.txid, e.change); err == nil {
+			r.before, r.content = r.content, r.db.Snapshot()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	old, _ := slices.BinarySearch(numbers, pagefile.Count(r.before.Size()))
+	numbers = numbers[:old]
+	for n := pagefile.Count(r.before.Size()); n < pagefile.Count(r.content.Size()); n++ {
+		numbers = append(numbers, n)
+	}
+	made, err := pages.ChangeTime(e.change)
+	r.at.TXID, r.at.Sum = e.txid, r.content.Sum()
+	c := &Commit{Position: r.at, Time: time.UnixMicro(made.Earliest).UTC(), Before: r.before, After: r.content, Pages: numbers}
+	if source, ok := r.log.tail.Restores[e.txid]; ok {
+		c.Restored = &source
+	}
+	return c, err
+}
+
+// differing compares the pages that both have, by the index alone.
+func differing(ctx context.Context, a, b *pages.Snapshot) (numbers []uint32, _ error) {
+	for n := range pagefile.Count(min(a.Size(), b.Size())) {
+		if same, err := a.SamePage(ctx, b, n); err != nil {
+			return nil, err
+		} else if !same {
+			numbers = append(numbers, n)
+		}
+	}
+	return numbers, nil
+}
+
+func (r *Reader) mayHaveExpired() bool { return r.oldest != r.log.manifest.Oldest.Number }
+
+// rebase puts the reader's pages on the last checkpoint before its position, unless they are there already.
+func (r *Reader) rebase(ctx context.Context) error {
+	checkpoint, _, err := r.log.around(ctx, r.at.TXID)
+	if err == nil && (r.db == nil || checkpoint.TXID > r.base || r.mayHaveExpired()) {
+		r.base, r.oldest = checkpoint.TXID, r.log.manifest.Oldest.Number
+		err = r.open(ctx, checkpoint, r.at.TXID, r.log.replay(ctx))
+	}
+	if err != nil {
+		return err
+	}
+	r.forgetBefore()
+	r.shedAt = r.db.DirtyBytes() + shedBytes
+	return nil
+}
+
+// open gives the reader new content, and keeps the present as its before.
+func (r *Reader) open(ctx context.Context, checkpoint pagefile.Link, txid lease.TXID, log pages.Log) error {
+	head := r.log.tail.Head
+	head.TXID, head.Manifest = checkpoint.TXID, r.log.manifest.At(checkpoint).Bytes()
+	db, err := r.log.history.Pages.Open(ctx, pages.Source{Name: r.log.tail.Name, Head: head, Last: txid, Log: log})
+	if err == nil {
+		r.former, r.before, r.db, r.content = r.db, r.content, db, db.Snapshot()
+	}
+	return err
+}
+
+func (r *Reader) forgetBefore() {
+	if r.before != nil {
+		r.before.Release()
+	}
+	if r.former != nil {
+		r.former.Close()
+	}
+	r.former, r.before = nil, nil
+}
+
+// Close frees the reader's pages.
+func (r *Reader) Close() {
+	r.forgetBefore()
+	r.db.Close()
+}

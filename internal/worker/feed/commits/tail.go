@@ -1,0 +1,68 @@
+package commits
+
+import (
+	"math"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+)
+
+// None asks for a tail with no records, in place of the txid after which they are wanted.
+const None = lease.TXID(math.MaxUint64)
+
+// A Tail is a tenant's checkpoint and some of the log after it. All of it is committed (C4), and Last is
+// no earlier than any commit that was acknowledged before it was asked for (C5).
+type Tail struct {
+	Name    string
+	Head    lease.Head
+	Last    lease.TXID
+	After   lease.TXID // the txid that was asked for, or the head's if that is later
+	Records []Record   // those right after it. They may end before Last
+	Facts
+}
+
+// A Record is one of the log's, as its members hold it. So it has its receipt, and continues the head's hash.
+type Record struct {
+	Bytes  []byte
+	Change []byte // the end of Bytes, which is empty if no page changed
+}
+
+// Facts are what readers need of the tenant's settings, as of the tail's Last or later.
+type Facts struct {
+	Epoch       uint64 // of its tokens
+	ResultBytes int64
+	Restores    map[lease.TXID]lease.TXID // for each commit that was one, the txid whose content it brought back
+}
+
+const tailFormat = 1
+
+// Append encodes the tail onto b.
+func (t *Tail) Append(b []byte) []byte {
+	b = t.Head.Append(wire.Bytes(append(b, tailFormat), t.Name))
+	b = wire.Int(wire.Uint(wire.Uint(wire.Uint(b, t.Last), t.After), t.Epoch), t.ResultBytes)
+	b = wire.Len(b, len(t.Restores))
+	for txid, source := range t.Restores {
+		b = wire.Uint(wire.Uint(b, txid), source)
+	}
+	b = wire.Len(b, len(t.Records))
+	for _, r := range t.Records {
+		b = wire.Len(wire.Bytes(b, r.Bytes), len(r.Bytes)-len(r.Change))
+	}
+	return b
+}
+
+func parseTail(b []byte) (*Tail, error) {
+	r := wire.NewReader(b)
+	r.Version("a tenant's tail", tailFormat)
+	t := &Tail{Name: r.Text(), Head: lease.ReadHead(r), Last: lease.TXID(r.Uint()), After: lease.TXID(r.Uint())}
+	t.Facts = Facts{Epoch: r.Uint(), ResultBytes: r.Int(), Restores: map[lease.TXID]lease.TXID{}}
+	for range r.Len() {
+		txid := lease.TXID(r.Uint())
+		t.Restores[txid] = lease.TXID(r.Uint())
+	}
+	for range r.Len() {
+		whole := r.Bytes()
+		t.Records = append(t.Records, Record{whole, whole[min(r.Uint(), uint64(len(whole))):]})
+	}
+	return t, r.Close()
+}

@@ -1,0 +1,110 @@
+// Package feed serves the change feeds: a tenant's rows, and which tenants changed. Any worker serves either,
+// and a cursor is all that it takes to go on at another.
+package feed
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
+	"paddock/internal/worker/admit"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/feed/commits"
+	"paddock/internal/worker/feed/rows"
+)
+
+// stalled is how long work counts at the gate. Whatever takes longer between two pauses is waiting for storage or a writer.
+const stalled = 50 * time.Millisecond
+
+// Config is what Feeds need.
+type Config struct {
+	History *commits.History
+	Engine  *engine.Engine
+	Cores   int
+	Memory  *admit.Pool
+	Metrics prometheus.Registerer
+}
+
+// Feeds are one worker's. They are safe for concurrent use.
+type Feeds struct {
+	Config
+	describer *rows.Describer
+	gate      *pace.Gate // keeps all deriving of rows below the tenants' own traffic
+	ofRows    counts
+
+	mu     sync.Mutex
+	parked map[commits.Position]*follower
+}
+
+// New returns feeds that nobody follows, and that cost nothing until someone does.
+func New(cfg Config) *Feeds {
+	cores, metrics := float64(cfg.Cores), promauto.With(cfg.Metrics)
+	streams := metrics.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "paddock_feed_streams", Help: "Change feeds that are being sent, by feed: rows or tenants.",
+	}, []string{"feed"})
+	events := metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "paddock_feed_events_total", Help: "Changes of rows and notices of tenants that were sent, by feed.",
+	}, []string{"feed"})
+	countsOf := func(feed string) counts { return counts{streams.WithLabelValues(feed), events.WithLabelValues(feed)} }
+	return &Feeds{
+		Config: cfg, describer: rows.NewDescriber(cfg.Engine), parked: map[commits.Position]*follower{}, ofRows: countsOf("rows"),
+		gate: pace.NewGate(pace.Config{
+			Limits: pace.Limits{Floor: max(cores/4, 1), Usual: cores, Ceiling: 2 * cores}, Span: stalled, Tallies: pace.NewTallies(1024),
+		}),
+	}
+}
+
+// counts are one feed's metrics.
+type counts struct {
+	streams prometheus.Gauge
+	events  prometheus.Counter
+}
+
+// Rows accepts a request for a tenant's rows. after is a cursor, or one of package api's starting points.
+func (f *Feeds) Rows(ctx context.Context, tenant string, grant call.Grant, after string) (Stream, error) {
+	s := &rowStream{feeds: f, tenant: tenant, grant: grant, whole: after == api.AfterSnapshot || after == api.AfterBirth}
+	if err := s.open(ctx, after); err != nil {
+		return nil, refusal(err)
+	}
+	return s, nil
+}
+
+func (s *rowStream) open(ctx context.Context, after string) error {
+	at, resumes := commits.ParsePosition(after)
+	if !resumes && !s.whole && after != api.AfterNow {
+		return api.Errorf(api.BadRequest, "after must be a cursor from this feed, or %s, %s or %s", api.AfterSnapshot, api.AfterNow, api.AfterBirth)
+	}
+	wanted := commits.None
+	if resumes {
+		wanted = at.TXID
+	}
+	s.checked = time.Now()
+	tail, err := s.feeds.History.Tail(ctx, s.tenant, wanted)
+	if err != nil {
+		return err
+	}
+	if err := s.grant.Check(tail.Head.Tenant, tail.Epoch); err != nil {
+		return err
+	}
+	if s.follower = s.feeds.unpark(tail, at); s.follower != nil {
+		return nil
+	}
+	s.follower, err = s.feeds.follow(ctx, s.tenant, func() (*commits.Reader, error) {
+		var txid lease.TXID
+		switch {
+		case resumes:
+			return s.feeds.History.Resume(ctx, tail, at)
+		case after != api.AfterBirth:
+			txid = tail.Last
+		}
+		return s.feeds.History.Open(ctx, tail, txid)
+	})
+	return err
+}

@@ -1,0 +1,167 @@
+package rows
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"paddock/internal/base/hint"
+	"paddock/internal/base/hrana"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/pages/sqlitefile"
+)
+
+// The layouts of so many tables are remembered, if their SQL has no more bytes than this.
+const knownLayouts, knownSQL = 2048, 8 << 10
+
+// A Describer asks SQLite how tables are laid out, so that no SQL is parsed here. Tenants mostly have the same
+// tables, so it seldom has to. It is safe for concurrent use.
+type Describer struct {
+	engine *engine.Engine
+	known  *hint.Cache[[sha256.Size]byte, *layout]
+}
+
+// NewDescriber returns a describer that knows no table yet.
+func NewDescriber(e *engine.Engine) *Describer {
+	return &Describer{e, hint.New[[sha256.Size]byte, *layout](knownLayouts)}
+}
+
+type query = func(sql string) ([][]any, error)
+
+func quote(name string) string { return "'" + strings.ReplaceAll(name, "'", "''") + "'" }
+
+// describe gives each of a file's tables its layout.
+func (d *Describer) describe(f *file, tables []*Object) error {
+	var unknown []*Object
+	for _, t := range tables {
+		if t.layout, _ = d.known.Get(sha256.Sum256([]byte(t.SQL))); t.layout == nil {
+			unknown = append(unknown, t)
+		}
+	}
+	if len(unknown) == 0 {
+		return nil
+	}
+	var defaults []declared
+	_, err := d.engine.Edit(f.ctx, f.whole(), func(ask query) (err error) {
+		for i := 0; i < len(unknown) && err == nil; i++ {
+			unknown[i].layout, err = readLayout(ask, unknown[i].Name, &defaults)
+		}
+		return err
+	})
+	for some := range slices.Chunk(defaults, 64) {
+		if err == nil {
+			err = d.evaluate(f.ctx, some)
+		}
+	}
+	for _, t := range unknown {
+		if err == nil && len(t.SQL) <= knownSQL {
+			d.known.Put(sha256.Sum256([]byte(t.SQL)), t.layout)
+		}
+	}
+	return err
+}
+
+// declared is a column's default, as SQL.
+type declared struct {
+	column         *Column
+	affinity, expr string
+}
+
+func readLayout(ask query, table string, defaults *[]declared) (*layout, error) {
+	columns, err1 := ask("PRAGMA table_xinfo(" + quote(table) + ")")
+	clustered, err2 := ask("PRAGMA index_xinfo(" + quote(table) + ")") // which is empty if it has rowids
+	indexes, err3 := ask("PRAGMA index_list(" + quote(table) + ")")
+	listed, err4 := ask("PRAGMA table_list(" + quote(table) + ")")
+	if err := errors.Join(err1, err2, err3, err4); err != nil {
+		return nil, fmt.Errorf("describe the table %q: %w", table, err)
+	}
+	if len(listed) == 0 {
+		return nil, fmt.Errorf("%w: SQLite doesn't know the table %q", sqlitefile.ErrDamaged, table)
+	}
+	const virtual = 2
+	l := &layout{alias: -1, Columns: make([]Column, 0, len(columns))}
+	places, key := map[int64]int{}, map[int64]int{}
+	for _, c := range columns { // cid, name, type, notnull, dflt_value, pk, hidden
+		if number(c[6]) == virtual {
+			continue
+		}
+		at, kind := len(l.Columns), affinity(text(c[2]), number(listed[0][5]) != 0)
+		name, _ := json.Marshal(text(c[1]))
+		l.Columns = append(l.Columns, Column{Name: text(c[1]), JSON: string(name), real: kind == "REAL"})
+		if places[number(c[0])] = at; len(clustered) == 0 {
+			l.stored = append(l.stored, at)
+		}
+		if c[4] != nil {
+			*defaults = append(*defaults, declared{&l.Columns[at], kind, text(c[4])})
+		}
+		if number(c[5]) > 0 {
+			key[number(c[5])] = at
+		}
+	}
+	for _, place := range slices.Sorted(maps.Keys(key)) {
+		l.Key = append(l.Key, l.Columns[key[place]].Name)
+	}
+	for _, c := range clustered { // seqno, cid, name, desc, coll, key
+		if l.stored = append(l.stored, places[number(c[1])]); number(c[5]) != 0 {
+			l.order = append(l.order, keyPart{places[number(c[1])], foldCase(text(c[4])), number(c[3]) != 0})
+		}
+	}
+	if len(key) == 1 && !slices.ContainsFunc(indexes, func(index []any) bool { return index[3] == "pk" }) {
+		l.alias = key[1]
+	}
+	return l, nil
+}
+
+// affinity follows https://sqlite.org/datatype3.html.
+func affinity(declared string, strict bool) string {
+	declared = foldCase(declared)
+	has := func(parts ...string) bool {
+		return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(declared, part) })
+	}
+	switch {
+	case has("int"):
+		return "INTEGER"
+	case has("char", "clob", "text"):
+		return "TEXT"
+	case has("blob") || declared == "" || strict && declared == "any":
+		return "BLOB"
+	case has("real", "floa", "doub"): //nolint:misspell // of DOUBLE
+		return "REAL"
+	}
+	return "NUMERIC"
+}
+
+// evaluate adds each column to a table with one row, and reads that. A default that SQLite refuses there isn't constant, so no row lacks its column.
+func (d *Describer) evaluate(ctx context.Context, defaults []declared) error {
+	_, err := d.engine.Edit(ctx, io.NewSectionReader(strings.NewReader(""), 0, 0), func(ask query) error {
+		_, err := ask("CREATE TABLE t AS SELECT 1")
+		for i := 0; i < len(defaults) && err == nil; i++ {
+			defaults[i].column.Default, err = defaults[i].evaluate(ask, fmt.Sprint("c", i))
+		}
+		return err
+	})
+	return err
+}
+
+func (d declared) evaluate(ask query, name string) (any, error) {
+	for _, expr := range []string{"(" + d.expr + "\n)", d.expr} { // a bare word is text only without the brackets
+		_, err := ask("ALTER TABLE t ADD " + name + " " + d.affinity + " DEFAULT " + expr)
+		if refusal, ok := errors.AsType[*hrana.Error](err); ok && (refusal.Code == "SQLITE_ERROR" || refusal.Code == "SQL_PARSE_ERROR") {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		rows, err := ask("SELECT " + name + " FROM t")
+		if err != nil {
+			return nil, err
+		}
+		return rows[0][0], nil
+	}
+	return nil, nil
+}

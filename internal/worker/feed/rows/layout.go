@@ -1,0 +1,143 @@
+package rows
+
+import (
+	"bytes"
+	"cmp"
+	"math/big"
+	"slices"
+	"strings"
+)
+
+// A layout is all that it takes to read a table's records. It follows from the table's SQL alone, and never changes.
+type layout struct {
+	Columns []Column // without the virtual ones, which aren't stored
+	Key     []string // the primary key, if it has one
+
+	stored []int     // the column of each of a record's values
+	alias  int       // the column that is the rowid, or -1
+	order  []keyPart // of the first of those values, in a table without rowids
+}
+
+// A Column is one of a table's.
+type Column struct {
+	Name    string
+	JSON    string // the name, quoted
+	Default any    // its value in the rows from before it was added
+	real    bool   // whole numbers are stored as integers, and read as floats
+}
+
+type keyPart struct {
+	column     int
+	collation  string
+	descending bool
+}
+
+// HasRowID says whether the table's rows are known by their rowids, and not by their key.
+func (l *layout) HasRowID() bool { return l.order == nil }
+
+// extends says whether a record of the old layout means the same in this one.
+func (l *layout) extends(old *layout) bool {
+	return l.alias == old.alias && slices.Equal(l.order, old.order) && slices.Equal(l.Key, old.Key) && len(l.Columns) >= len(old.Columns) &&
+		slices.EqualFunc(l.Columns[:len(old.Columns)], old.Columns, func(a, b Column) bool {
+			return a.Name == b.Name && a.real == b.real && identical(a.Default, b.Default)
+		})
+}
+
+// appendValues appends a value for each column to an empty list.
+func (l *layout) appendValues(values []any, rowID int64, stored []any) []any {
+	for i := range l.Columns {
+		values = append(values, l.Columns[i].Default)
+	}
+	for i, v := range stored {
+		if n, ok := v.(int64); ok && l.Columns[l.stored[i]].real {
+			v = float64(n)
+		}
+		values[l.stored[i]] = v
+	}
+	if l.alias >= 0 {
+		values[l.alias] = rowID
+	}
+	return values
+}
+
+// compareKeys orders two records as their b-tree does.
+func (l *layout) compareKeys(a, b []any) int {
+	for i, part := range l.order {
+		if order := compareValues(a[i], b[i], part.collation); order != 0 && part.descending {
+			return -order
+		} else if order != 0 {
+			return order
+		}
+	}
+	return 0
+}
+
+// compareValues follows https://sqlite.org/datatype3.html. Tenants have only the three built-in collations.
+func compareValues(a, b any, collation string) int {
+	if order := cmp.Compare(class(a), class(b)); order != 0 {
+		return order
+	}
+	switch a := a.(type) {
+	case nil:
+		return 0
+	case string:
+		return compareText(a, b.(string), collation)
+	case []byte:
+		return bytes.Compare(a, b.([]byte))
+	case int64:
+		if b, ok := b.(int64); ok {
+			return cmp.Compare(a, b)
+		}
+	}
+	return exact(a).Cmp(exact(b))
+}
+
+func class(v any) int {
+	switch v.(type) {
+	case nil:
+		return 0
+	case string:
+		return 2
+	case []byte:
+		return 3
+	}
+	return 1
+}
+
+func exact(v any) *big.Float {
+	if f, ok := v.(float64); ok {
+		return big.NewFloat(f)
+	}
+	return new(big.Float).SetInt64(v.(int64))
+}
+
+func compareText(a, b, collation string) int {
+	switch collation {
+	case "rtrim":
+		a, b = strings.TrimRight(a, " "), strings.TrimRight(b, " ")
+	case "nocase": // which after a NUL goes by the length alone
+		throughNUL := func(s string) string { return foldCase(s[:cmp.Or(strings.IndexByte(s, 0)+1, len(s))]) }
+		return cmp.Or(strings.Compare(throughNUL(a), throughNUL(b)), cmp.Compare(len(a), len(b)))
+	}
+	return strings.Compare(a, b)
+}
+
+// foldCase knows only ASCII, as SQLite does.
+func foldCase(s string) string {
+	b := []byte(s)
+	for i, c := range b {
+		if 'A' <= c && c <= 'Z' {
+			b[i] += 'a' - 'A'
+		}
+	}
+	return string(b)
+}
+
+// identical tells 1 from 1.0, which SQL doesn't.
+func identical(a, b any) bool {
+	if a, ok := a.([]byte); ok {
+		b, ok := b.([]byte)
+		return ok && bytes.Equal(a, b)
+	}
+	return a == b
+}

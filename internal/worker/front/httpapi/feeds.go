@@ -1,0 +1,95 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/httpconn"
+	"paddock/internal/cluster/token"
+	"paddock/internal/worker/feed"
+)
+
+const (
+	rowsRoute, ownRowsRoute = "GET /db/{name}/changes", "GET /changes"
+	maxWait                 = 5 * time.Minute
+)
+
+func (s *Server) feedRoutes() {
+	s.admin(rowsRoute, s.serveFeed(s.beginRows), "after", "wait")
+	s.admin(ownRowsRoute, s.serveFeed(s.beginRows), "after", "wait")
+}
+
+func readsRows(r *http.Request) bool { return r.Pattern == rowsRoute || r.Pattern == ownRowsRoute }
+
+func (s *Server) beginRows(r *http.Request, claims token.Claims) (feed.Stream, error) {
+	tenant, grant := claims.Tenant, claims.Grant
+	if tenant == "" {
+		tenant, grant = subject(r), call.Grant{Admin: true}
+	}
+	if tenant == "" {
+		return nil, api.Errorf(api.BadRequest, "the token names no tenant: use /db/TENANT/changes")
+	}
+	return s.Feeds.Rows(r.Context(), tenant, grant, cmp.Or(cursorOf(r, "after"), api.AfterSnapshot))
+}
+
+// permit says why a token may not make a call other than SQL. A tenant's can only be allowed that tenant's feed.
+func permit(claims token.Claims, scope api.Scope, r *http.Request) error {
+	switch {
+	case claims.Allows(scope):
+		return nil
+	case !readsRows(r) || claims.Tenant == "":
+		return token.ErrNeeds(scope)
+	case claims.Tenant != cmp.Or(subject(r), claims.Tenant):
+		return api.Errorf(api.Forbidden, "the token is for another tenant")
+	case !claims.Changes:
+		return api.Errorf(api.Forbidden, "history shows deleted rows, so it needs a token that was made with `paddock tenant token %s --changes`", claims.Tenant)
+	}
+	return nil
+}
+
+// cursorOf prefers the header, with which a client of server-sent events asks for the same URL again.
+func cursorOf(r *http.Request, parameter string) string {
+	return cmp.Or(r.Header.Get("Last-Event-ID"), strings.TrimSpace(r.FormValue(parameter)))
+}
+
+func (s *Server) serveFeed(begin func(*http.Request, token.Claims) (feed.Stream, error)) handler {
+	return func(w *exchange, r *http.Request) error {
+		wait, err := time.ParseDuration(cmp.Or(r.FormValue("wait"), "0"))
+		if err != nil || wait < 0 || wait > maxWait {
+			return api.Errorf(api.BadRequest, "wait must be a time like 30s, and at most 5m")
+		}
+		claims, err := s.authenticate(w.x)
+		if err = cmp.Or(err, httpconn.CanStream(w.x)); err != nil {
+			return err
+		}
+		stream, err := begin(r, claims)
+		if err != nil {
+			return err
+		}
+		text, _ := httpconn.BearerToken(w.x)
+		text = bytes.Clone(text)
+		terms := feed.Terms{Events: strings.Contains(r.Header.Get("Accept"), api.ContentEvents), Wait: wait, InForce: func(ctx context.Context) error {
+			_, err := s.Tokens.Check(ctx, text)
+			return err
+		}}
+		if w.Header().Set("Content-Type", api.ContentLines); terms.Events {
+			w.Header().Set("Content-Type", api.ContentEvents)
+		}
+		w.Header().Set("X-Accel-Buffering", "no") // or nginx holds the events back
+		connected := httpconn.Context(w.x)
+		httpconn.Stream(w.x, func(to io.Writer) error { // which outlasts the handler
+			ctx, cancel := context.WithCancel(connected)
+			defer cancel()
+			defer context.AfterFunc(s.running, cancel)()
+			return stream.Run(ctx, to, terms)
+		}, stream.Abandon)
+		return nil
+	}
+}

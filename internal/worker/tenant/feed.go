@@ -1,0 +1,106 @@
+package tenant
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+	"paddock/internal/worker/feed/commits"
+)
+
+// This file is the writer's part in reading a tenant's commits.
+
+// tailBytes of records end a tail.
+const tailBytes = 256 << 10
+
+var errTailFull = errors.New("the tail has enough records")
+
+// tail carries out a call.Tail request. Like any answer, it leaves only once all that it has is committed.
+func (a *attempt) tail() (call.Answer, error) {
+	in := wire.NewReader(a.Body)
+	after := lease.TXID(in.Uint())
+	if err := in.Close(); err != nil {
+		return call.Answer{}, call.Refuse(api.BadRequest, "the body isn't a txid: %v", err)
+	}
+	if !a.t.tenure.Inherited() {
+		defer a.t.sleepSoonIfUnused()
+	}
+	for {
+		head := a.t.tenure.Head()
+		t := commits.Tail{Name: a.Tenant, Head: head, Last: a.t.tenure.Last(), After: max(after, head.TXID)}
+		t.Facts = a.host.facts(a.t.settingsApplied(a.d))
+		err := a.t.fill(&t)
+		if err == nil || errors.Is(err, errTailFull) {
+			return call.Answer{TXID: t.Last, Route: a.t.tenure.Route(), Body: t.Append(nil)}, nil
+		}
+		if a.t.tenure.Head().TXID == head.TXID { // or else a checkpoint has taken the records
+			return call.Answer{}, err
+		}
+	}
+}
+
+func (t *tenant) fill(tail *commits.Tail) error {
+	var size int
+	return t.tenure.Records(tail.After, tail.Last, func(_ lease.TXID, b []byte) error {
+		b = bytes.Clone(b)
+		r, err := readRecord(b)
+		tail.Records = append(tail.Records, commits.Record{Bytes: b, Change: r.change})
+		if size += len(b); err == nil && size >= tailBytes {
+			return errTailFull
+		}
+		return err
+	})
+}
+
+// Facts returns what readers of a cold tenant's commits need of its settings.
+func (h *Host) Facts(head lease.Head) (commits.Facts, error) {
+	settings, err := ReadSettings(head.Settings)
+	return h.facts(&settings), err
+}
+
+func (h *Host) facts(s *Settings) commits.Facts {
+	limits := s.EngineLimits(h.group(s.Group).plan.Load().Limits).WithDefaults()
+	return commits.Facts{Epoch: s.Epoch, ResultBytes: limits.ResultBytes, Restores: s.Migration.Restores()}
+}
+
+// AwaitRecord waits until the log of a tenant that is written here goes beyond a txid. That doesn't keep it from sleeping or moving.
+func (h *Host) AwaitRecord(ctx context.Context, name string, last lease.TXID) commits.News {
+	t := h.lookup(name)
+	if t == nil {
+		return commits.Gone
+	}
+	if rung := t.appended.listen(); t.tenure.Last() == last {
+		select {
+		case <-rung:
+		case <-t.tenure.Done():
+			return commits.Gone
+		case <-ctx.Done():
+			return commits.Quiet
+		}
+	}
+	return commits.Appended
+}
+
+// A bell wakes those who listen. While nobody does, to ring it costs one load.
+type bell struct{ next atomic.Pointer[chan struct{}] }
+
+func (b *bell) listen() <-chan struct{} {
+	for {
+		if next := b.next.Load(); next != nil {
+			return *next
+		}
+		b.next.CompareAndSwap(nil, new(make(chan struct{})))
+	}
+}
+
+// ring is for one goroutine at a time.
+func (b *bell) ring() {
+	if b.next.Load() != nil {
+		close(*b.next.Swap(nil))
+	}
+}
