@@ -13,3 +13,54 @@ A request passed three goroutines, and each socket was read once more only to fi
   After a refusal, a break, or 125 to 250 ms, a goroutine runs that same code from there. So retries, throttles and watches exist once.
 - **One write for each socket and round.** `base/duplex` queues, and the loop sends at the round's end. An idle connection has no goroutine and no buffer.
 - **TLS is `crypto/tls`,** which can be read again after a temporary error. Handshakes run on a goroutine.
+
+## The result
+
+**The goal is missed: the proxy takes 0.55 to 0.66 times its old CPU.** These are the proxies' µs for a request, as the median and range of three runs in turn, on twelve reserved cores of a busy machine. The new build is 10c17d96, whose workers differ too.
+
+```sh
+paddock bench app --binary BUILD --cores 8 --tenants 300 --large-mb 3 --warmup 2s --duration 4s mix mix@1400 point
+```
+
+| | 0.3.0 | Now | Ratio |
+|---|---|---|---|
+| The mix flat out | 72 (61 to 81) | 48 (38 to 66) | 0.66 |
+| The mix at 1,400 commits a second | 101 (100 to 103) | 56 (52 to 71) | 0.55 |
+| Point reads flat out | 41 (41 to 49) | 27 (24 to 32) | 0.65 |
+
+In a profile of the mix, system calls have 64%: sends 37%, waiting and waking 13%, and receives 7%. On loopback a send also delivers, and wakes its receiver. The proxy's own code for a request has 22%, and no function of it over 2%.
+There is little to batch: three proxies and three workers make nine connections, and each has a request only every 300 to 550 µs.
+
+## What each choice gains
+
+Runs differed by more than most changes gain. So the benchmark's three proxies were three different builds, each with a random third of the same traffic. Only figures in one row compare. Each row is one run of 4 s, flat out and then at the middle load.
+
+| Compared, µs a request | Flat out | Middle load | |
+|---|---|---|---|
+| 0.3.0; the loop beneath fasthttp and goroutines; plain requests by callback | 71; 74; 40 | 111; 115; 64 | The callbacks are all of the gain |
+| 0.3.0; this proxy; a bare one on epoll | 73; 43; 29 | 102; 61; 41 | The floor |
+| 0.3.0; the bare one on epoll; the same on gnet 2.10 | 104; 37; 50 | 164; 57; 86 | gnet lost |
+| Rounds at once; at least 300 µs apart | 49; 51 | 67; 61 | Dropped |
+| Rounds at once; at least 1 ms apart | 44; 44 | 60; 49 | Dropped |
+| Ordinary scheduling; `SCHED_BATCH` | 49; 49 | 67; 67 | No gain |
+| The loop as it is; with no second runner for 5 ms; and also waiting unknown to Go's scheduler | 37; 36; 36 | 54; 55; 51 | Too little for a second mode |
+
+- **The floor is the goal.** The bare proxy trusts its input, and has no retries, limits, health, metrics or TLS. It takes 0.35 to 0.40 times the old CPU, so the goal leaves nothing for those.
+  We had guessed from point reads, where a prototype took 16 µs in place of 42, that there was room.
+- **gnet** took a third to a half more than the same code on plain epoll, with more context switches. It has no hook at the end of a round, so we flushed through its queue of tasks, which may be part of that.
+  It has no TLS either, and can't lend a connection to fasthttp. We didn't try nbio or netpoll.
+- **Pacing** saves a fifth at the middle load only by adding up to 1 ms each way, to reads that take 1 ms. Waits count for more than CPU.
+- **Requests that aren't plain gain nothing,** and may cost 4% more. Those are cursors, version 3, bodies over 30 KiB, and requests from browsers.
+
+The bare proxy, its form on gnet, and pacing are in 6e1ec921.
+
+## Restarting with no error
+
+A restarting proxy refused connections for about 0.2 s, and closed idle ones at once, so that a client might send just as its connection closed.
+
+| Option | Outcome |
+|---|---|
+| `SO_REUSEPORT`, with the new proxy beside the old | Rejected on paper. A second proxy that is started by mistake, perhaps for another cluster, would silently get half of the connections. systemd doesn't overlap two either |
+| **systemd holds the port** | Chosen. Connections wait in the kernel. A stopping proxy also leaves idle connections open for half a second, and tells each in its next answer that it closes |
+
+The test passes the socket as systemd would, and restarts the proxy twice under load. It hasn't run under systemd itself.

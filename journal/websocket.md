@@ -39,12 +39,28 @@ Over HTTP, what a client sends in one breath is one pipeline. Here it is several
 | An application stores the same 100 texts on each of 50,000 sockets | That would be over 1 GB, so sockets share one copy |
 | A socket that closes with a call under way | The call gets half a second before it is interrupted, since only its answer's baton can roll its transaction back at once |
 
+## The result
+
+**The goal is missed: one process makes 7.8 times the transactions.** These are three pairs of runs in turn, of 4 s each, with `paddock bench app --cores 8 --tenants 300` and a disk in memory.
+
+| | 0.3.0, `node:orm` | Now, `ws:orm` |
+|---|---|---|
+| Transactions a second | 362, 430, 397 | 3,088, 3,324, 2,889 |
+| Node's own CPU for a round trip, µs | 515, 458, 493 | 49, 46, 53 |
+
+Node's one thread is then full, so the limit is the client. Its CPU is a tenth of what it was. The rate rose less since Node had spread `fetch` over 1.3 to 1.4 cores.
+The server can only send fewer packets. Holding the responses to `open_stream` and `store_sql` for the next one raised transactions from 3,082 and 3,163 to 3,285 and 3,242 a second, and reads from 11,892 and 12,564 to 14,348 and 13,420.
+
 ## What was tried on it
 
 - `@libsql/client` through moves, a pause and a kill of the writer: at a worker, at a proxy with TLS, and behind nginx with TLS. Every acknowledged row was there once, and the only errors were `STREAM_EXPIRED`.
 - Python's `libsql-client`, from its repository, through the same faults at a proxy: 18,530 rows were right, and 3 transactions were lost whole. All of 100 lone `BEGIN`s were refused, and its DB-API kept a PRAGMA. This was by hand, and no test repeats it.
 - 50,100 idle sockets, on three proxies since a process could have only 20,000 files there. Together they took 0.7% of a core. Each added 3 to 11 kB of resident memory, which includes the garbage of its opening.
+- Reading the code found that a socket's memory counted as that of the tenant in its URL before its token was accepted. So a stranger's unread pongs could have filled that tenant's share.
+- `paddock verify` first recorded a `CONFLICT` over WebSocket as an answer, and failed it as undocumented. That was the checker's mistake: it now takes it for the 409 that it is over HTTP.
 
 ## What is left
+
+`batch()` closes its stream only after its answer. So a temporary table that it makes last is dropped without the error that HTTP gives.
 
 A busy socket loses a few calls when its server stops. The protocol has no way to say "open another socket", so the client learns of the end only by failing. Those calls were not run, and the close says so.
