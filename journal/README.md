@@ -78,6 +78,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Migrations](migrations.md) | Listed in the tenant's own database, and taken when it is next used |
 | [The count of migrations](levels.md) | One record that commits with the pages, with a history by txid. A doubt holds the tenant |
 | [Groups and branches](groups.md) | A plan for each group, and a tenant's group never changes. A branch follows none, and a reminder in storage's index of due heads expires it |
+| [Queries and fixes across tenants](queries.md) | Cold tenants are read with no lease, lines leave in order of name, and a fix keeps its key in the tenant |
 | [A tenant's change feed](change-feed.md) | Rows are derived from pages when someone asks, on any worker and with no lease |
 | [Which tenants may write without a migration](behind.md) | None that lacks one on which its application may count, until it has caught up or an operator says that it stays behind |
 

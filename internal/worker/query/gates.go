@@ -12,7 +12,7 @@ import (
 // journal/queries.md has the figures.
 const (
 	// For each core, so many cold tenants may be under way.
-	leastWidth, widthBesideClients, widthAlone = 1.0 / 16, 0.5, 32
+	leastWidth, widthBesideClients, widthAlone = 1.0 / 16, 0.25, 32
 	// clientsStay is how long after a sign of clients more are expected.
 	clientsStay = 2 * time.Second
 	// A read that takes slowRead, beside its waits for storage, gains nothing from company.
@@ -51,7 +51,7 @@ func (f *Fleet) besideClients() bool {
 func width(clients, scanned bool, took, latency time.Duration) float64 {
 	distance := max(1, float64(latency)/float64(nearStorage))
 	if scanned { // which keeps its core for several times as long
-		distance = max(1, distance/4) / 2
+		distance = max(1, distance/4)
 	}
 	switch {
 	case took > slowRead+20*latency:

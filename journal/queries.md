@@ -1,0 +1,61 @@
+# Queries and fixes across tenants
+
+## The problem
+
+Nothing could be asked of all tenants. A model that tried Paddock as a bookkeeping company would wrote its own fan-out. That did 178 cold tenants a second,
+took 5 to 13 ms of CPU for each, and woke and billed them all. Fixes had to be migrations, which report no rows and hold up later ones.
+
+The targets were 0.3 ms of CPU for a cold tenant's point query and 3 ms for a sum over 1 MB, a million tenants in a minute on 8 cores, and others' p99 within 1.5 times the calm one.
+
+## The choices
+
+**Cold tenants are read with no lease.** A commit needs a settled head with members (C3), so a settled head with none has every acknowledged commit. Package `cold` is only that.
+A head with members always goes through the router, even if its writer is long dead, since the latest commits are in logs.
+Up to 16 MB, a tenant is read past the worker's caches, so it evicts nothing and leaves nothing for a purge to miss. A larger one needs the disk cache and its reading ahead.
+
+**Lines leave in order of name.** Then the last name is the whole state of a query, any worker can resume it, and a batch can be dealt again with no duplicates.
+The other way, lines as they finish, needs a set of finished tenants somewhere durable. The price is that one slow tenant holds up the stream, once three batches for each worker are done behind it.
+A result that is too large to wait in memory is dropped, and made again when it is next.
+
+**A tenant must have exactly the migrations that there were when the query began.** We first meant to flag only tenants with a step due. But a canary, a pause or a migration added
+mid-query mixes cents and euros just as well. So the position carries each group's count, and any other count fails unless `--any-schema` is given.
+
+**A fix's key is a row of the tenant.** In the head it would outlive a restore that undid the fix, and exports would lack it. As a receipt it would expire. It is stored even if no row changed,
+or a late rerun would change rows that came after the fix. The receipt is used too, so a resend after a failover gets the first attempt's rows.
+
+## Measured
+
+`go test ./e2e -run '^$' -bench QueriesAcross` has three workers, three stores and 2,000 imported ledgers of 1 MB, each with three later postings. The stores' files were in the kernel's cache.
+All nodes and the client shared 8 virtual cores of an AMD EPYC. Each cell is one run, and repeats of the old row differed by up to 9%.
+
+| CPU µs for a tenant, all nodes | Recent row | Old row | Sum of 11,650 lines |
+|---|---|---|---|
+| 12 under way on each worker, first reads of 16 KiB | 467, 482 | 628, 629 | 3,015 |
+| The same, 4 KiB | 546 | 703 | |
+| 96 under way, 4 KiB | 429 | 532 | |
+| 96, 8 KiB | 413 | 505 | |
+| **96, 16 KiB, as built** | **376** | **435** | **2,950** |
+| 192, with grown stacks and fewer system calls at the stores | | 421, 435 | |
+
+That is 16,400, 14,800 and 2,500 tenants a second. **The sum meets its target, and the point query misses it:** a million would take 61 to 68 s, if the rate holds. We didn't run a million, nor time S3.
+The profile is flat. A recent row takes two calls to storage, and with 12 under way the stores spent 185 µs on those. Zstandard was a sixth of the workers' share, and SQLite itself under a tenth.
+What is left to try is one call for many tenants' files. We had guessed that smaller reads would help, but a call costs more than 12 KiB does.
+
+| p99 in ms of 2,000 postings a second on 12 cores: calm, and beside the query | Point query | Sum |
+|---|---|---|
+| Widen until clients feel it, as other background work does (one round) | 5.9, 33 | 20, 63 |
+| One under way for each core (disks in memory, median of 3 rounds) | 4.9, 5.3 | 3.7, 12.1 |
+| A half for each core (likewise) | 3.4, 4.3 | 2.9, 6.3 |
+| **A quarter for each core, as built** (likewise) | 3.7, 5.2 | 8.1, 11.5 |
+| A half, and a quarter for scans (real disk, median of 11 rounds) | 5.0, 8.8 | 7.8, 8.9 |
+| A quarter (real disk, while others saturated it) | 72, 54 | |
+
+The disk was shared with other work, so these are rough. The usual gate narrows only after clients have waited, which is too late for a p99. So the queue is deep only while no worker has clients.
+A quarter gave 1.4 times the calm p99, at 3,600 and 800 tenants a second. A half missed the target on a real disk, and **a quarter has yet to be shown on a quiet one.**
+
+A fix of one row took 1.5 s for 2,100 tenants on 12 cores, its dry run 0.39 s, and a rerun 0.16 s. Large results are bound by the client's JSON decoding, at 300,000 to 570,000 rows a second.
+
+## Checked
+
+`paddock verify` judges each tenant's line against its book. Runs of 2 and 5 minutes, with 59 faults and an added group of stores, kept every promise. So did one on a flaky S3 server.
+A build that read open tenants' heads as if they were cold, and ignored keys, broke "agrees with real time" 112 times and "applied twice" 120 times in 15 s.
