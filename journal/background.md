@@ -1,5 +1,7 @@
 # Background work
 
+Its lanes have since become gates, in [one order of importance](order.md).
+
 ## The problem
 
 0.1.0 had eight pacers for work that no client waits for, and later changes added three more. Each had its own law, and only one looked at clients at all.

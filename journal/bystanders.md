@@ -83,6 +83,8 @@ A standby for 4,000 tenants so takes about 900 MB where it took 260, and no more
 
 ### A priority that Go doesn't have
 
+[Gates with ranks](order.md) have since replaced this.
+
 A window that follows clients' waits reacts within tenths of a second, and a failover is over in two. It must also leave cores idle to be safe. `pace.Line` instead signals itself through the network poller,
 which a thread asks only when its own queue is empty. Windows still pace the takeovers that nobody waits for.
 
