@@ -258,7 +258,7 @@ measured on 0.1.0.
 | None: a budget of 4 GiB | 8,000 tenants in 2 GB | **2,063 to 2,095** | 131 to 156 | 3 |
 | `--tenants 30000` | No failure | 3,172 to 3,255 | 220 to 228 | 2 |
 
-A standby now also [keeps memory ready](../docs/internals/admission.md#failovers) for the tenants that it would take over: about 900 MB in all for 4,000 busy ones, where it had 260.
+A standby now also [keeps memory ready](../docs/internals/admission.md#failovers-and-wakes) for the tenants that it would take over: about 900 MB in all for 4,000 busy ones, where it had 260.
 
 A worker that is allowed 4 GiB keeps all its changed pages in memory, and so passes 2 GB. With 2 GB it keeps some on its disk until their checkpoint:
 0.3 GB for 8,000 tenants, and 1.3 GB for 30,000.
@@ -289,7 +289,7 @@ a pause, and 25 ms for the others' p99. This build and 0.1.0 ran in turn on an o
 Figures in **bold** miss their targets. All books were correct, and tenants were redundant again within 9 s. This build failed no request, and 0.1.0 refused 1,058 in one pause.
 On a busy machine, two more runs of each of the first two rows gave 1.2 to 1.6 s and 49 to 69 ms after a kill, and 2.4 to 3.1 s and 16 to 47 ms after a pause.
 
-**On 6 cores the bottleneck is CPU.** Each survivor has thousands of connections, tokens, takeovers and first requests beside its usual load, and [gives them only what that leaves](../docs/internals/admission.md#failovers).
+**On 6 cores the bottleneck is CPU.** Each survivor has thousands of connections, tokens, takeovers and first requests beside its usual load, and [gives them only what that leaves](../docs/internals/admission.md#failovers-and-wakes).
 
 One run each with four workers on 6 cores, under the office's mix, on busy machines:
 

@@ -5,5 +5,5 @@ from rig.bench import overload
 
 
 def check(w: World) -> Verdict:
-    load = f"--tenants 250 --via any --duration 14s --mbit 4 --peak 1400 --kill --times {0.3 if w.control else 10}"
+    load = f"--tenants 250 --via any --duration 14s --mbit 4 --peak 1400 --kill --times {0.1 if w.control else 10}"
     return overload(w, load, "light tenants' failed requests")

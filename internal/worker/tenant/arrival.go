@@ -123,7 +123,7 @@ func (a *arrival) queueAsWake(ctx context.Context) (err error) {
 			cancel(errNotCold)
 		}
 	}).Stop()
-	work := pace.Work{Rank: pace.Wake, Patience: max(pace.MaxWait-time.Since(a.arrived), 1)}
+	work := pace.Work{Rank: pace.Wake, Patience: max(pace.MaxWait-time.Since(a.arrived), pace.MaxWait/5)}
 	if !a.Op.SQL() {
 		work = pace.Work{} // of a sweep, or of a fix across tenants
 	}
