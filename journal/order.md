@@ -69,7 +69,18 @@ cost about twice as much each. Where cores are plenty, the gate gained nothing. 
 
 Not swamped, that fleet woke 25,000 tenants at 1,720 a second. After the first 1.5 s, no open tenant waited over 78 ms.
 
-STAMPEDE
+Those runs refused a wake after 5 s. `paddock bench stampede --fault cold` then had 1,414 of its 8,000 refused, and stock clients don't retry. So a wake may now wait for 7.5 s.
+
+The gate for failovers was sized with `paddock bench stampede --cores 8 --large-mb 20 --tenants 5000`. The request's path changed between these runs too.
+
+| Its least and usual size, for each core | Longest wait, ms | Others' p99, ms |
+|---|---|---|
+| The old line | 1,103, 1,110 | 38, 26 |
+| 2 and 4 | 2,427 | 38 |
+| 8 and 16 | 1,681, 1,976 | 32, 25 |
+| 12 and 16 | 797 | 36 |
+| **16 and 32** | 771, 580 | 188, 27 |
+| After a pause: the old line, and 16 and 32 | 1,871, and 1,419 | 233, and 68 |
 
 At ten times the peak on capped links, with a worker killed, goodput went from 74 and 75% to 82, 83 and 86%. No wait was over 5.4 s, and [no light tenant was refused](bugs/overload-harms-light-tenants.md).
 
@@ -81,7 +92,7 @@ At ten times the peak on capped links, with a worker killed, goodput went from 7
 
 ## Left
 
-- **A storm's first second.** When 8,000 callers connect at once, open tenants wait up to 1.1 s in the fleet. In the flood their p99 is 280 ms, of which 70 to 180 are the generator's own. Accepting connections and checking new tokens come before any gate.
+- **A storm's first second.** When 8,000 callers connect at once, open tenants wait up to 1.1 s in the fleet, or 0.7 s with a proxy of their own. That makes their p99 over the whole storm 320 to 800 ms. In the flood their p99 is 280 ms, of which 70 to 180 are the generator's own. Accepting connections and checking new tokens come before any gate.
 - **A proxy that the storm shares with open tenants.** It can't tell them apart, and has 2,048 places for each worker. With three fleets on one machine and one disk, wakes fell to about 300 a second, and half of the open tenants waited over 1 s. We take those places for the cause, and didn't trace it. One or two requests of the swamped fleets failed.
 - **Ten times the peak with the cores full** wasn't measured. The generator fell behind at five times, with both builds, and goodput was 33 and 43% now, against 40 and 33 before.
 - **It is no less code.** Packages `pace` and `admit` with the gates of stores and tenants have about 2,600 lines, against 2,350, and about 100 went elsewhere. The line that paces searches for a silent writer's successor remains, as do the

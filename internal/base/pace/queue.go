@@ -10,7 +10,7 @@ import (
 	"paddock/internal/base/timing"
 )
 
-// MaxWait is the longest that work with a patience waits at a gate. It holds a failover's burst.
+// MaxWait is the longest that a request waits at a worker's or a client's gate for requests. It holds a failover's burst.
 const MaxWait = timing.Promise / 2
 
 // ErrRefused means that a gate has turned the work away.
@@ -235,7 +235,7 @@ func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
 					w := place.Value.(*waiter)
 					place = place.Next()
 					surplus := q.Length > 0 && q.waiting > q.Length || now-w.since > wait
-					if surplus && !q.spares(w, now) || w.Patience != 0 && now-w.since >= min(w.Patience, MaxWait) {
+					if surplus && !q.spares(w, now) || w.Patience != 0 && now-w.since >= w.Patience {
 						q.remove(w)
 						q.Tallies.add(w.hash, -((admittedWeight - refusedWeight) >> max(period-w.charged, 0)))
 						refused = append(refused, w)

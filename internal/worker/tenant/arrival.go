@@ -123,7 +123,7 @@ func (a *arrival) queueAsWake(ctx context.Context) (err error) {
 			cancel(errNotCold)
 		}
 	}).Stop()
-	work := pace.Work{Rank: pace.Wake, Patience: max(pace.MaxWait-time.Since(a.arrived), pace.MaxWait/5)}
+	work := pace.Work{Rank: pace.Wake, Patience: max(time.Until(a.deadline)*5/6, 1)} // the rest is for the wake and the commit
 	if !a.Op.SQL() {
 		work = pace.Work{} // of a sweep, or of a fix across tenants
 	}
