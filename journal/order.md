@@ -69,7 +69,7 @@ cost about twice as much each. Where cores are plenty, the gate gained nothing. 
 
 Not swamped, that fleet woke 25,000 tenants at 1,720 a second. After the first 1.5 s, no open tenant waited over 78 ms.
 
-Those runs refused a wake after 5 s. `paddock bench stampede --fault cold` then had 1,414 of its 8,000 refused, and stock clients don't retry. So a wake may now wait for 7.5 s.
+Those runs refused a wake after 5 s. `paddock bench stampede --fault cold` then had 1,414 of its 8,000 refused, and stock clients don't retry. So a wake may now wait for 7.5 s. In the next run all were served within 3.5 s, so that owed nothing to the longer wait: the run, or other changes meanwhile, made the difference. The swamped fleet again had no error, and no open tenant waited over 1.9 s.
 
 The gate for failovers was sized with `paddock bench stampede --cores 8 --large-mb 20 --tenants 5000`. The request's path changed between these runs too.
 
