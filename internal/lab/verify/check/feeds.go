@@ -34,7 +34,7 @@ func checkFeed(r *Report, feed history.Feed, book history.Book, ops []*history.O
 	}
 	for _, op := range ops {
 		for _, s := range op.Sends {
-			if !s.OK() || len(s.Saw) == 0 || s.Step != history.Read && s.Step != history.Write {
+			if !s.OK() || s.Socket || len(s.Saw) == 0 || s.Step != history.Read && s.Step != history.Write {
 				continue
 			}
 			at := states[sort.Search(len(states), func(i int) bool { return states[i].TXID > s.TXID })-1]
