@@ -1,6 +1,9 @@
 package pages
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+)
 
 // A table holds versions by page number. The lock of its DB guards it, and their frames. The zero table is empty.
 //
@@ -19,10 +22,12 @@ const (
 	filled
 )
 
+// home is where the search for a page starts. Four in a row lie side by side, as they may be one of SQLite's.
+func home(number uint32) int { return int(uint64(number/4)*0x9e3779b97f4a7c15>>32)*4 + int(number%4) }
+
 // slot returns the one that has a page, or else the vacant one where its search ends. There must be slots.
 func (t *table) slot(number uint32) *version {
-	// Four pages in a row lie side by side, as they may be one of SQLite's.
-	for i := int(uint64(number/4)*0x9e3779b97f4a7c15>>32)*4 + int(number%4); ; i++ {
+	for i := home(number); ; i++ {
 		if v := &t.slots[i&(len(t.slots)-1)]; v.slot == vacant || v.number == number {
 			return v
 		}
@@ -67,9 +72,12 @@ func (t *table) remove(number uint32) {
 }
 
 // all yields each page, in no order. Meanwhile versions may be removed, but not put.
+//
+// It leaps about, since in the order of their slots the pages would pile up in one part of a smaller table that they are put into.
 func (t *table) all(yield func(uint32, version) bool) {
+	leap := int(float64(len(t.slots))/math.Phi) | 1
 	for i := 0; i < len(t.slots) && t.count > 0; i++ {
-		if v := &t.slots[i]; v.slot == filled && !yield(v.number, *v) {
+		if v := &t.slots[i*leap&(len(t.slots)-1)]; v.slot == filled && !yield(v.number, *v) {
 			return
 		}
 	}
@@ -77,10 +85,12 @@ func (t *table) all(yield func(uint32, version) bool) {
 
 // fit gives t the room that its versions need, with some to spare.
 func (t *table) fit() {
-	old := *t
+	old := t.slots
 	t.slots, t.taken = make([]version, max(stagedPages, 1<<bits.Len(uint(t.count+t.count/2)))), t.count
-	for number, v := range old.all {
-		*t.slot(number) = v
+	for _, v := range old {
+		if v.slot == filled {
+			*t.slot(v.number) = v
+		}
 	}
 }
 

@@ -39,3 +39,23 @@ func TestATableBehavesLikeAMap(t *testing.T) {
 		}
 	}
 }
+
+// A large transaction's pages go from one table to another, under the tenant's lock.
+func TestCopyingATableTakesFewStepsForEachPage(t *testing.T) {
+	t.Parallel()
+	const pages = 75_000
+	var from, to table
+	for number := range uint32(pages) {
+		from.put(number, version{})
+	}
+	steps := 0
+	for number, v := range from.all {
+		to.put(number, v)
+		for i := home(number); to.slots[i&(len(to.slots)-1)].number != number; i++ {
+			steps++
+		}
+	}
+	if to.count != pages || steps > 20*pages {
+		t.Fatalf("%d pages took %d steps each", to.count, steps/pages)
+	}
+}
