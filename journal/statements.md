@@ -22,6 +22,7 @@ If SQLite refuses the form, the original is prepared, so errors are SQLite's own
 **Plans are remembered by classes of arguments** (`core/arguments.go`, `sqlite/plans.go`). Hooks note why the compiler looked at an argument. If it only judged costs, the program is right for any value.
 If it built the value in, as for a partial index or a pattern's prefix, the program gets a guard that is checked on each use. A reason that the hooks don't know gets a guard too, so a new release of SQLite can cost speed but not answers.
 A class is the size of a limit, whether a pattern has a prefix, and how many rows the tenant's own samples promise, within a factor of two. The tenant keeps a hash of the plan for each class, and connections keep the programs.
+A class that has had a long run is planned each time, since [classes alone made some searches a thousand times slower](bugs/narrow-search-inherits-a-scan.md).
 
 **Editions that crowd a connection are set apart** (`sqlite/edition.go`). A connection keeps at most 2 MB of statements with the default pool, since an open transaction holds them all.
 With everyone on one connection, 30 unlike applications of 50 statements each would not fit. So an edition that keeps missing moves to connections that it shares with few.
@@ -82,6 +83,35 @@ These were weighed on paper, unless they have figures.
 - That SQLite checks each row of `sqlite_schema` against its SQL. An automatic index has none. An imported file could list one under another table, and the next tenant's statement then failed at the backstop. Such a schema is no longer shared.
 - That random tests would cover the rules. We broke six of them on purpose, and the tests noticed four. A child table that SQLite reaches only through its key now has a test of its own.
   The sixth keeps a pattern's guard if any partial index names a collation. We found no case that needs it, and kept it since it costs only speed.
+
+## An independent test
+
+A tester (a model) read the code and compared it with plain SQLite. It found no wrong row, and no write that reached a neighbour. It did find these:
+
+- [Searches kept a scan's plan](bugs/narrow-search-inherits-a-scan.md).
+- [Statements on views filled the memory](bugs/view-statements-hold-every-name.md).
+- [Timing could confirm a literal](bugs/timing-confirms-a-full-text-query.md). By reading, it now tells only what the guarantees admit.
+- [Large commits took quadratic time](bugs/large-commit-piles-up-pages.md).
+- [A virtual table could hide `sqlite_sequence`](bugs/virtual-table-hides-sqlite-sequence.md).
+
+`TestOneDifferenceInASchemaIsEnough` and `TestLiteralsMeanWhatTheyDoInPlainSQLite` keep what held. Those schemas were also imported into a cluster of 512 MB workers, with other page sizes, `auto_vacuum` and the legacy format.
+With sleeps, read-only tokens and `BEGIN CONCURRENT`, all 9,234 answers agreed. A worker of that size holds about 90 of a tenant's open transactions, where 0.3.0 held 68. The tests that the author changed are as strict as before.
+
+One difference stays. Plain SQLite drops `f(x)` from `WHERE f(x) OR 5`, and we evaluate it, so its error shows. `OR 1` is unchanged.
+
+These are µs in the engine, with the two builds side by side on four cores each. The searches ran in turn.
+
+| | e346665 | After the fixes |
+|---|---|---|
+| A bank feed of 500 rows | 2,811, 2,945, 3,077, 2,732 | 2,623, 2,776, 2,869, 2,925 |
+| A cursor over the lines of 5,000 entries | 3,647, 3,706, 4,225, 3,060 | 2,847, 3,551, 3,287, 3,282 |
+| A posting on one tenant, from 96 clients | 58, 53, 62, 62 | 52, 50, 58, 52 |
+| The same from four threads that never pause | 54, 54, 56, 61 | 56, 60, 60, 65 |
+| A full-text search with `LIMIT 20`, on one tenant | 14, 15, 15 | 14, 16, 16 |
+| The same over 100 tenants | 104, 98, 96 | 102, 99, 112 |
+
+The searches had taken 31 and 130 µs (`BenchmarkSearch`). Their form can't be shared, so SQLite prepared it again for each value of the limit. Such a query now keeps its literals.
+The posting from four threads may still be a tenth slower, but a pair of runs with profiles went the other way, 70 against 58, and showed no cause.
 
 ## What is left
 

@@ -7,17 +7,17 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 17 | 13 | 0 | 4 | 9 | 0 | 0 |
+| [sql](#sql) | 17 | 13 | 0 | 4 | 10 | 1 | 0 |
 | [transactions](#transactions) | 19 | 23 | 0 | 5 | 10 | 0 | 1 |
 | [migrations](#migrations) | 47 | 8 | 0 | 13 | 3 | 3 | 0 |
-| [imports](#imports) | 7 | 4 | 0 | 1 | 6 | 1 | 0 |
+| [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 2 | 12 | 11 | 0 | 6 | 3 | 1 |
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
 | [replication](#replication) | 11 | 0 | 0 | 18 | 2 | 1 | 0 |
-| [storage](#storage) | 14 | 1 | 4 | 24 | 3 | 3 | 2 |
+| [storage](#storage) | 14 | 1 | 4 | 24 | 3 | 4 | 2 |
 | [cluster](#cluster) | 4 | 3 | 0 | 13 | 1 | 4 | 2 |
-| [access](#access) | 0 | 1 | 18 | 2 | 1 | 5 | 0 |
-| [overload](#overload) | 0 | 0 | 0 | 19 | 7 | 2 | 1 |
+| [access](#access) | 0 | 1 | 19 | 2 | 1 | 5 | 0 |
+| [overload](#overload) | 0 | 0 | 0 | 20 | 7 | 2 | 1 |
 | [clients](#clients) | 10 | 8 | 2 | 9 | 17 | 6 | 0 |
 | [operations](#operations) | 0 | 21 | 0 | 9 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
@@ -69,6 +69,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A cursor that only reads gets RESPONSE_TOO_LARGE if its batch has BEGIN, COMMIT or a PRAGMA](read-only-cursor-hits-result-limit.md) |
 | refusal | [On a stream with a temporary table, `PRAGMA defer_foreign_keys` before BEGIN does nothing](temp-table-cancels-defer-foreign-keys.md) |
 | refusal | [Some valid drops of a table that refers to itself failed](unenforced-drop-fails-commit.md) |
+| refusal | [A virtual table named `sqlite` made inserts with AUTOINCREMENT fail as corrupt](virtual-table-hides-sqlite-sequence.md) |
+| minor | [A search for a few rows kept the plan of a search for all of them](narrow-search-inherits-a-scan.md) |
 
 ## transactions
 
@@ -231,6 +233,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A dump of DB Browser's failed on a foreign key](dump-with-drops-is-refused.md) |
 | refusal | [A file that needed a missing function or module imported silently](import-needs-missing-function.md) |
 | refusal | [A file that libSQL's ALTER COLUMN had changed was refused as damaged](libsql-altered-file-is-refused.md) |
+| refusal | [An imported file with a misnamed index made a neighbour's query fail](misnamed-index-fails-a-neighbour.md) |
 | refusal | [A file that needed its own tokenizer was called unusable, or imported silently](missing-tokenizer-is-not-named.md) |
 | refusal | [A template was refused with advice to use an option that it lacked](template-lacks-import-options.md) |
 | minor | [Watching temporary files made a large import five times slower](watched-reads-slow-imports.md) |
@@ -403,6 +406,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Throttling with status 400 failed a request to S3](throttled-request-is-not-retried.md) |
 | minor | [A store's daily check could read the kernel's cache, and not its disk](daily-check-reads-the-cache.md) |
 | minor | [The files of a large transaction that failed stay until the tenant is written again](failed-upload-stays.md) |
+| minor | [Moving a large transaction's pages between tables took quadratic time](large-commit-piles-up-pages.md) |
 | minor | [A mover that was paused leaves a file on one store](paused-mover-counts-on-dropped-copies.md) |
 
 ## cluster
@@ -456,6 +460,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A revocation through a cut-off worker succeeds, and healthy workers go on taking the token](revoke-through-cut-off-worker.md) |
 | leak | [A worker without storage and coordinators takes a revoked token for as long as that lasts](revoked-token-on-cut-off-worker.md) |
 | leak | [A waiting write still applies after its named token, admin token or key has been ended](revoked-token-writes-while-waiting.md) |
+| leak | [Timing could confirm a guess at the literals in a neighbour's full-text query](timing-confirms-a-full-text-query.md) |
 | leak | [A tenant could confirm a guess at another's SQL literals by timing](timing-confirms-anothers-literals.md) |
 | leak | [One worker's wrong clock let expired tokens write, and gave new ones the wrong life](token-expiry-trusts-one-clock.md) |
 | outage | [A worker that restarts while the stores are full refuses every token](full-stores-lock-out-restarted-workers.md) |
@@ -490,6 +495,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [An export that is read slowly stops its tenant's commits, and its neighbours'](slow-export-stops-commits.md) |
 | outage | [One tenant's sort fills its worker's disk, and the worker exits](sort-fills-disk-worker-exits.md) |
 | outage | [Sixteen cursors that nobody reads refuse all of a tenant's reads](unread-cursors-hold-all-reads.md) |
+| outage | [Statements on a view filled the worker's memory with other statements' names](view-statements-hold-every-name.md) |
 | refusal | [Requests fail or run late at the edges of their 9 s](edges-of-the-time-bound.md) |
 | refusal | [A writer with a full disk keeps its tenants, and fails their larger statements](full-disk-keeps-its-tenants.md) |
 | refusal | [One long read, or a cursor that is read slowly, gets its tenant's writes refused](long-read-refuses-writes.md) |

@@ -21,7 +21,7 @@ type Form struct {
 // A Slot says where a parameter's value comes from.
 type Slot struct {
 	Arg     int    // the statement's argument, if there is no literal
-	Literal []byte // digits, or a string with its quotes
+	Literal []byte // an integer, or a string with its quotes
 }
 
 // CommentMark is what a form has in place of a comment that follows its last column. If SQLite puts that into
@@ -76,6 +76,9 @@ func (f *Form) Take(sql []byte, keep map[string]bool) bool {
 			f.Text = append(f.Text, ' ')
 		}
 		token := sql[:wholeToken(sql)]
+		if token[0] == '-' && startsNumber(sql[1:]) && precedesOperand(last) { // the planner makes nothing of a negated parameter
+			token = sql[:1+wholeToken(sql[1:])]
+		}
 		if !f.add(at, last, token, keep) {
 			return false
 		}
@@ -102,11 +105,20 @@ func blanks(sql []byte) []byte {
 	return sql[:n]
 }
 
+// precedesOperand is true only of tokens after which a minus is a sign.
+func precedesOperand(token []byte) bool {
+	return len(token) == 1 && bytes.ContainsAny(token, "(,=<>") || is(token, "between") || is(token, "and")
+}
+
 func hasComment(gap []byte) bool { return len(gap) > 1 && bytes.ContainsAny(gap, "-/") }
 
 // add takes a token, unless it is a parameter with a name or a number: the others' numbers depend on those.
 func (f *Form) add(at *place, last, token []byte, keep map[string]bool) bool {
 	startsItem := len(last) == 1 && (last[0] == '(' || last[0] == ',')
+	unsigned := token
+	if len(token) > 1 && token[0] == '-' {
+		unsigned = token[1:]
+	}
 	switch c := token[0]; {
 	case c == ':' || c == '@' || c == '$' || c == '#' || c == '?' && len(token) > 1:
 		return false
@@ -114,7 +126,8 @@ func (f *Form) add(at *place, last, token []byte, keep map[string]bool) bool {
 		f.Slots, f.Text, f.Args = append(f.Slots, Slot{Arg: f.Args}), append(f.Text, '?'), f.Args+1
 		at.list = at.list && startsItem
 		return true
-	case at.clause == open && bindable(token) && (at.list || !commonplace(token)) && !keep[string(token)]:
+	case at.clause == open && bindable(unsigned) && (at.list || !commonplace(unsigned)) && !keep[string(unsigned)] &&
+		!is(last, "escape"): // with a parameter there, LIKE uses no index
 		f.Slots, f.Text = append(f.Slots, Slot{Literal: token}), append(f.Text, '?')
 		at.list = at.list && startsItem
 		return true

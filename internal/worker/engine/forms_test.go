@@ -242,3 +242,16 @@ func plainFloats(rows string) string {
 		return number
 	})
 }
+
+// A statement that also depended on those would serve fewer tenants, and hold a copy of them all.
+func TestAStatementOnAViewDoesNotDependOnOtherStatementsNames(t *testing.T) {
+	t.Parallel()
+	const schema = `CREATE TABLE t(a); CREATE VIEW v AS SELECT * FROM t;`
+	e := newEngine(t)
+	first, second := newTenant(t, e, schema+ownTable(1)), newTenant(t, e, schema)
+	first.stream().want(`SELECT a FROM own1`, "")
+	first.stream().want(`SELECT a FROM v`, "")
+	before := e.Prepares()
+	second.stream().want(`SELECT a FROM v`, "")
+	equal(t, e.Prepares()-before, 0)
+}

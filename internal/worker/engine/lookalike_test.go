@@ -104,7 +104,7 @@ func TestLookAlikeTenantsBehaveLikePlainSQLite(t *testing.T) {
 			random, e := rand.New(rand.NewPCG(seed, 0)), newEngine(t)
 			var all []*lookAlike
 			for i := range 3 {
-				l := &lookAlike{tenant: newTenant(t, e, shifted(i, library)), plain: enginetest.NewPlain(t), random: random}
+				l := &lookAlike{tenant: newTenant(t, e, strings.Repeat(ownTable(i), i/2)+shifted(i, library)), plain: enginetest.NewPlain(t), random: random}
 				l.plain.Exec(library)
 				l.client = l.stream()
 				all = append(all, l)

@@ -18,8 +18,8 @@ const (
 // A stmtCache holds a connection's prepared statements.
 type stmtCache struct {
 	texts    map[textKey]*text
-	own      []*text    // that have a statement for the attached database alone
-	private  [32]uint64 // hashes of texts that couldn't be shared
+	own      []*text // that have a statement for the attached database alone
+	private  textSet // those that couldn't be shared
 	count    int
 	bytes    int64
 	maxBytes int64
@@ -31,6 +31,19 @@ type textKey struct {
 	sql string
 	// owner is 0, unless the text has values. To find that prepared would confirm a guess at another tenant's.
 	owner uint64
+}
+
+// A textSet has hashes of the last few texts that were added, with their owners as in a [textKey].
+type textSet [32]uint64
+
+func (s *textSet) add(sql []byte, owner uint64) {
+	sum := xxh3.HashSeed(sql, owner)
+	s[sum%uint64(len(s))] = sum
+}
+
+func (s *textSet) has(sql []byte, owner uint64) bool {
+	sum := xxh3.HashSeed(sql, owner)
+	return s[sum%uint64(len(s))] == sum
 }
 
 // A text is some SQL, with a statement for each way in which schemas define what it uses.
@@ -72,17 +85,14 @@ func (c *Conn) cached(sql []byte) *stmt {
 }
 
 // cache keeps a statement that has just been prepared, and for which cached has returned nil.
-func (c *Conn) cache(sql []byte, s *stmt) {
-	sc, key := &c.stmts, textKey{sql: string(sql)}
-	if sqltext.HasValues(sql, c.indexed()) {
-		key.owner = c.on.Owner
-	}
+func (c *Conn) cache(key textKey, s *stmt) {
+	sc := &c.stmts
 	if sc.admit(s); sc.crowded {
 		c.schema.edition.charge(missDebt)
 	}
 	t := sc.texts[key]
 	if t == nil {
-		t = &text{textKey: key, sum: xxh3.Hash(sql), shared: map[footing]*stmt{}}
+		t = &text{textKey: key, sum: xxh3.HashString(key.sql), shared: map[footing]*stmt{}}
 		sc.texts[key] = t
 	}
 	if s.text = t; !s.Shared() {
@@ -93,6 +103,14 @@ func (c *Conn) cache(sql []byte, s *stmt) {
 	if t.shared[s.footing] = s; !slices.Contains(t.needs, s.Needs) {
 		t.needs = append(t.needs, s.Needs)
 	}
+}
+
+// ownerOf returns that of a [textKey].
+func (c *Conn) ownerOf(sql []byte) uint64 {
+	if len(sql) > maxCachedSQLBytes || sqltext.HasValues(sql, c.indexed()) {
+		return c.on.Owner
+	}
+	return 0
 }
 
 // indexed returns the literals that are part of the schema's indexes.

@@ -98,7 +98,7 @@ type Conn struct {
 	form           sqltext.Form // of the running statement
 	args           []hrana.Arg  // likewise, unless they are the request's own
 	statisticsRoom statisticsRoom
-	progresses     uint8
+	progresses     uint64 // each is about a thousand steps of SQLite's machine
 	pageRoom       []byte
 	row            []hrana.Value
 

@@ -77,6 +77,7 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	if args == nil {
 		args, err = c.arguments(s, step)
 	}
+	text := s.text
 	if err == nil {
 		s, err = c.planned(s, args)
 	}
@@ -100,7 +101,11 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 		defer c.db.LimitAttached(0)
 	}
 	s.BarKeyActions(c.on.Session.SparesChildren)
+	before := c.progresses
 	err = c.run(s, rows, step.SkipRows)
+	if s.Planned && c.progresses-before > longRun {
+		c.schema.choices.noteLong(text.sum, args)
+	}
 	if s.TriedKeyAction() {
 		c.broken, err = true, ErrKeyAction
 	}

@@ -18,7 +18,7 @@ func (c *Conn) statement(step *hrana.Step) (_ *stmt, filled []hrana.Arg, _ error
 		return s, nil, nil
 	}
 	if kind := sqltext.Classify(sql); (kind == sqltext.Query || kind == sqltext.Insert || kind == sqltext.Modify) && c.mayShare(sql) &&
-		len(step.NamedArgs) == 0 && c.form.Take(sql, c.indexed()) && c.form.Args == len(step.Args) && !bytes.Equal(c.form.Text, sql) {
+		len(step.NamedArgs) == 0 && c.form.Take(sql, c.indexed()) && c.form.Args == len(step.Args) && c.formPays(sql, kind) {
 		s, err := c.prepare(c.form.Text)
 		if err == nil && !s.namesComment && s.limited == nil && len(s.params) == len(c.form.Slots) {
 			return s, c.fillSlots(step.Args), nil
@@ -30,6 +30,15 @@ func (c *Conn) statement(step *hrana.Step) (_ *stmt, filled []hrana.Arg, _ error
 	}
 	s, err := c.prepare(sql)
 	return s, nil, err
+}
+
+// formPays says whether the form is cheaper to run than sql. That of a query on a virtual table isn't shared, and
+// SQLite would prepare it again for each run if a literal such as its LIMIT were taken out.
+func (c *Conn) formPays(sql []byte, kind sqltext.Kind) bool {
+	if bytes.Equal(c.form.Text, sql) {
+		return false
+	}
+	return !c.schema.virtual || kind != sqltext.Query || len(c.form.Slots) == c.form.Args || !c.stmts.private.has(c.form.Text, c.ownerOf(c.form.Text))
 }
 
 // fillSlots returns the form's arguments. The result isn't nil.

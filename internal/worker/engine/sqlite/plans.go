@@ -17,11 +17,15 @@ import (
 // has it planned once for each class of arguments, and remembers only a hash of the result. Connections keep the
 // programs, of which tenants have few between them. A wrong class or hash costs time, but never a right answer:
 // a program that is right only for some arguments has guards.
+//
+// Classes only approximate the planner's estimates. So once a run has been long, the statement is planned anew
+// for all arguments of its class. That costs little beside such a run, and a search for a few rows never inherits a scan.
 
 const (
 	maxPlans         = 8   // of one statement, on a connection
 	maxClasses       = 48  // of one statement, for a tenant
 	maxPlannedByEach = 512 // statements, for a tenant
+	longRun          = 16  // thousands of steps, which take about half a millisecond
 )
 
 // choices are the plans that one database's statements have got.
@@ -36,7 +40,10 @@ type choice struct {
 	plans  []chosen
 }
 
-type chosen struct{ class, plan uint64 }
+type chosen struct {
+	class, plan uint64
+	long        bool // a run with arguments of this class was
+}
 
 // planned returns s or another plan of it, as suits the database and the arguments, and makes that the running statement.
 func (c *Conn) planned(s *stmt, args []hrana.Arg) (*stmt, error) {
@@ -108,17 +115,33 @@ func (c *Conn) replan(s *stmt, args []hrana.Arg) (*stmt, error) {
 func (all *choices) recall(text uint64, args []hrana.Arg) (plan uint64, known bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	c := all.byText[text]
-	if c == nil {
-		return 0, false
-	}
-	class := c.classOf(args)
-	for _, p := range c.plans {
-		if p.class == class {
-			return p.plan, true
-		}
+	if p := all.byText[text].find(args); p != nil {
+		return p.plan, !p.long
 	}
 	return 0, false
+}
+
+// noteLong follows a long run.
+func (all *choices) noteLong(text uint64, args []hrana.Arg) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if p := all.byText[text].find(args); p != nil {
+		p.long = true
+	}
+}
+
+// find returns what was chosen for such arguments, or nil. c may be nil too.
+func (c *choice) find(args []hrana.Arg) *chosen {
+	if c == nil {
+		return nil
+	}
+	class := c.classOf(args)
+	for i := range c.plans {
+		if c.plans[i].class == class {
+			return &c.plans[i]
+		}
+	}
+	return nil
 }
 
 func (all *choices) note(text uint64, args []hrana.Arg, compiled *core.Compiled) {
@@ -133,10 +156,10 @@ func (all *choices) note(text uint64, args []hrana.Arg, compiled *core.Compiled)
 		all.byText[text] = c
 	}
 	c.learn(&compiled.Weighed)
-	made := chosen{c.classOf(args), compiled.Plan}
-	switch i := slices.IndexFunc(c.plans, func(p chosen) bool { return p.class == made.class }); {
-	case i >= 0:
-		c.plans[i] = made
+	made := chosen{class: c.classOf(args), plan: compiled.Plan}
+	switch known := c.find(args); {
+	case known != nil:
+		known.plan = made.plan
 	case len(c.plans) < maxClasses:
 		c.plans = append(c.plans, made)
 	default:

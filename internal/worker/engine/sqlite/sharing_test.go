@@ -102,10 +102,10 @@ func TestNoStatementWithValuesServesAnotherDatabase(t *testing.T) {
 
 // A tenant that guesses another's literal or argument must need as many compilations as one that guesses wrong.
 func TestARightGuessIsNoCheaperThanAWrongOne(t *testing.T) {
-	pages, limits := fileOf(t, `CREATE TABLE t(a TEXT); CREATE INDEX i ON t(a COLLATE NOCASE)`), Limits{}.WithDefaults()
+	pages, limits := fileOf(t, `CREATE TABLE t(a TEXT); CREATE INDEX i ON t(a COLLATE NOCASE); CREATE VIRTUAL TABLE words USING fts5(a)`), Limits{}.WithDefaults()
 	for _, sql := range []string{
 		`SELECT a FROM t WHERE a = 'WHO'`, `SELECT a FROM t WHERE a LIKE 'WHO%'`, `SELECT a || 'WHO' FROM t`, `SELECT a FROM t /* WHO */`,
-		`SELECT a || a /* WHO */ FROM t`, `SELECT 1 -- WHO`, `SELECT a FROM t ORDER BY a = 'WHO'`,
+		`SELECT a || a /* WHO */ FROM t`, `SELECT 1 -- WHO`, `SELECT a FROM t ORDER BY a = 'WHO'`, `SELECT a = 'WHO' FROM words`,
 	} {
 		cost := func(guess string) int64 {
 			p := NewPool(t.TempDir(), 1<<30)

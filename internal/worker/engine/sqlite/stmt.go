@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/zeebo/xxh3"
-
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -80,11 +78,10 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 	}
 	kind := sqltext.Classify(first)
 	c.guard.marked = c.guard.marked || !sharedKind(kind)
-	sum := xxh3.Hash(sql)
-	private := &c.stmts.private[sum%uint64(len(c.stmts.private))]
-	s, err := c.compile(first, kind, c.mayShare(sql) && kind != sqltext.Pragma && (*private != sum || !c.schema.virtual))
+	owner := c.ownerOf(sql)
+	s, err := c.compile(first, kind, c.mayShare(sql) && kind != sqltext.Pragma && (!c.schema.virtual || !c.stmts.private.has(sql, owner)))
 	if errors.Is(err, core.ErrPrivate) && !c.broken {
-		*private = sum
+		c.stmts.private.add(sql, owner)
 		s, err = c.compile(first, kind, false)
 	}
 	if c.marked() && !c.whole && !c.broken { // only compiling it has shown that
@@ -104,7 +101,7 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 	}
 	// The others run seldom, or do their work while they are prepared, or may mean something else to the next stream.
 	if s.limited == nil && sharedKind(kind) && kind != sqltext.Pragma && c.quoting != TextAnywhere && len(sql) <= maxCachedSQLBytes {
-		c.cache(sql, s)
+		c.cache(textKey{string(sql), owner}, s)
 	}
 	return s, nil
 }

@@ -92,10 +92,10 @@ const (
 type parse struct {
 	*Edition
 	slot    int32
-	names   map[string]bool // that SQLite has looked for, whether or not they exist
+	names   map[string]bool // of the tables and views that it has
 	parents map[string]bool // whose foreign keys it has looked for
 	tables  map[int32]*estimates
-	views   []string
+	views   []int32
 	virtual []int32 // tables, which only a database's own parse has
 
 	// These are for the shared ones.
@@ -222,7 +222,6 @@ func (m *machine) parseIndex(name string) {
 			m.parseTable(o.owner)
 		}
 	}
-	m.parseTable(name) // which notes the name
 }
 
 // parseTable parses the table or view of this name, if there is one, with its indexes and triggers.
@@ -235,12 +234,11 @@ func (m *machine) parseTable(name string) {
 		panic(&Error{Code: interrupted})
 	}
 	// SQLite protects the tables that hold a virtual table's data only if it knows the virtual table.
-	holds := slices.Contains(p.Edition.virtual, holderOf(name))
+	holds := slices.Contains(p.Edition.virtual, holderOf(name)) && name != "sqlite_sequence"
 	if p.slot != ownSlot && (holds || slices.Contains(p.Edition.virtual, name)) {
 		m.compiled.private = true
 		return
 	}
-	p.names[name] = true
 	if holds {
 		m.parseTable(holderOf(name))
 	}
@@ -250,6 +248,7 @@ func (m *machine) parseTable(name string) {
 		if o.owner != name {
 			continue
 		}
+		p.names[name] = true
 		m.parseObject(&o, position)
 		counts = counts || o.counts
 	}
@@ -273,7 +272,7 @@ func (m *machine) noteTable(name string) {
 	case m.memory[table+tableKind] == ordinaryTable:
 		p.tables[table] = m.defaultEstimates(table)
 	default:
-		p.views = append(p.views, name)
+		p.views = append(p.views, table)
 	}
 }
 

@@ -3,7 +3,6 @@ package core
 import (
 	"encoding/binary"
 	"errors"
-	"maps"
 	"slices"
 	"unique"
 
@@ -75,6 +74,9 @@ func (m *machine) prepareShared(sql []byte, bound int32, args []hrana.Arg) (s *S
 	m.compiled = c
 	s, rest, err = m.prepare(sql, bound)
 	m.compiled = nil
+	for _, view := range p.views { // so that the next statement looks up what the columns come from, and needs that too
+		m._sqlite3DeleteColumnNames(m.db, view)
+	}
 	m.swap(p)
 	if c.private {
 		if s != nil {
@@ -85,9 +87,6 @@ func (m *machine) prepareShared(sql []byte, bound int32, args []hrana.Arg) (s *S
 	if s == nil {
 		return nil, 0, err
 	}
-	if slices.ContainsFunc(c.names, p.isView) { // whose columns SQLite may have learnt for an earlier statement
-		c.names = slices.AppendSeq(c.names, maps.Keys(p.names))
-	}
 	if c.hasText || p.collates { // or else no pattern's prefix can have had a say in what it does
 		c.Guards = append(c.Guards, c.prefixes...)
 	}
@@ -96,8 +95,6 @@ func (m *machine) prepareShared(sql []byte, bound int32, args []hrana.Arg) (s *S
 	p.statements++
 	return s, rest, nil
 }
-
-func (p *parse) isView(name string) bool { return slices.Contains(p.views, name) }
 
 // need notes a name that SQLite looks up, or a parent whose foreign keys it does.
 func (m *machine) need(key int32, parent bool) {
