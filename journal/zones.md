@@ -24,7 +24,7 @@ A takeover needs the writer, or else both standbys (T2). With zone C away and th
 Our first thought was "any free host in the two zones". But a third copy beside the writer is worse than none. So all standbys are as far from the writer as any worker is, and a tenant does with one sooner than take a nearer second.
 When the two share a zone, a commit needs the writer's fsync. That only takes quorums away from C3, so the model's result stands.
 
-Standbys do go beside the writer when no other zone has a worker to offer. The alternative, a checkpoint for each commit, would have hit a cluster in one zone as soon as its first worker in a second went down. The status counts such tenants.
+With two zones, standbys do go beside the writer when the other has no worker to offer. [With three they never do](bugs/three-zones-kept-all-copies-in-one.md). The alternative, a checkpoint for each commit, would have hit a cluster in one zone as soon as its first worker in a second went down. The status counts such tenants.
 
 Spreading has a bound. Read for its worst case, our first rule gave every standby of a fleet in one zone to the first worker of a second, or to one with a misspelt domain.
 So workers that would get over four even shares are no buddies, if the others can hold two copies.

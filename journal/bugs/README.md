@@ -15,7 +15,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
 | [replication](#replication) | 11 | 0 | 0 | 18 | 2 | 1 | 0 |
 | [storage](#storage) | 14 | 1 | 4 | 24 | 3 | 4 | 2 |
-| [cluster](#cluster) | 4 | 3 | 0 | 13 | 1 | 4 | 2 |
+| [cluster](#cluster) | 4 | 3 | 0 | 14 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 19 | 2 | 1 | 5 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 20 | 7 | 2 | 1 |
 | [clients](#clients) | 10 | 8 | 2 | 9 | 17 | 6 | 0 |
@@ -431,6 +431,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [With storage and the coordinators down, an open tenant that has had no SQL since its move gets 503](moved-tenant-needs-a-plan.md) |
 | outage | [After a clean stop, workers that start without coordinators take each other for drained](restarted-workers-stay-drained.md) |
 | outage | [After your own etcd is restored from a backup, running nodes see no change of membership](restored-etcd-freezes-membership.md) |
+| outage | [A cluster of three zones kept all of a tenant's copies in one](three-zones-kept-all-copies-in-one.md) |
 | outage | [A worker didn't start if the first copy of its label couldn't be read](unreadable-label-stops-worker.md) |
 | outage | [A replaced process that wakes makes its replacement exit](woken-process-ends-replacement.md) |
 | refusal | [A stopping worker could refuse a request while other workers were serving](stopping-worker-gave-up-with-workers-left.md) |

@@ -17,14 +17,19 @@ const maxBurden = 4
 
 // Buddies returns the workers that self takes its standbys from: those that are up before the others, the
 // farthest first, and spread over their domains. A change of one worker affects only those whose buddy it is.
+//
+// Where two other zones can bear its standbys, it takes none in its own, even while those zones are down. No one failure
+// silences both, and a commit that waits for storage is better than one that a single zone could take with it.
 func Buddies(self Worker, fleet []Worker) (buddies []string) {
+	others := apartFrom(self, fleet)
+	if all := bearable(self.Domain, rings(self.Domain, others)); len(all) > 0 && branching(self.Domain, all[0]) {
+		others = all[0]
+	}
 	var up, down []Worker
-	for _, w := range fleet {
-		switch {
-		case w.Name == self.Name || Together(w.Domain, self.Domain) || w.Draining:
-		case w.Up:
+	for _, w := range others {
+		if w.Up {
 			up = append(up, w)
-		default:
+		} else {
 			down = append(down, w)
 		}
 	}
@@ -34,6 +39,21 @@ func Buddies(self Worker, fleet []Worker) (buddies []string) {
 		}
 	}
 	return buddies
+}
+
+// Confined says whether self takes its standbys in its own zone, since too few of the fleet are in others.
+func Confined(self Worker, fleet []Worker) bool {
+	all := bearable(self.Domain, rings(self.Domain, apartFrom(self, fleet)))
+	return len(all) > 0 && Nearness(self.Domain, all[0][0].Domain) > 0
+}
+
+func apartFrom(self Worker, fleet []Worker) []Worker {
+	return slices.DeleteFunc(slices.Clone(fleet), func(w Worker) bool { return w.Name == self.Name || Together(w.Domain, self.Domain) || w.Draining })
+}
+
+// branching says whether some of a ring would outlast any one failure that spares self.
+func branching(self string, ring []Worker) bool {
+	return slices.ContainsFunc(ring, func(w Worker) bool { return !Paired(self, ring[0].Domain, w.Domain) })
 }
 
 // byScore shuffles workers by a score that is the same from both sides, so most buddies are mutual and share a connection.
@@ -54,7 +74,7 @@ func domainOf(w Worker) string { return w.Domain }
 
 // rings groups the workers by how far they are from the domain self, the farthest first.
 func rings(self string, workers []Worker) (all [][]Worker) {
-	for len(workers) > 0 {
+	for workers = slices.Clone(workers); len(workers) > 0; {
 		far := Farthest(self, workers, domainOf)
 		all = append(all, far)
 		workers = slices.DeleteFunc(workers, func(w Worker) bool { return Nearness(self, w.Domain) == Nearness(self, far[0].Domain) })

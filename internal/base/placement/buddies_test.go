@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -9,7 +10,7 @@ func TestBuddiesAreInOtherZonesIfThoseCanBearIt(t *testing.T) {
 	t.Parallel()
 	for sizes, want := range map[[3]int][3]int{ // by zone, of which the worker is in the first
 		{30, 30, 30}: {0, 4, 4},
-		{2, 2, 2}:    {1, 2, 2},
+		{2, 2, 2}:    {0, 2, 2},
 		{30, 30, 0}:  {0, 8, 0},
 		{30, 30, 7}:  {0, 8, 0},
 		{30, 30, 8}:  {0, 4, 4},
@@ -18,20 +19,39 @@ func TestBuddiesAreInOtherZonesIfThoseCanBearIt(t *testing.T) {
 		{4, 1, 0}:    {3, 1, 0},
 		{1, 30, 0}:   {0, 8, 0},
 	} {
-		var names []string
-		for zone, size := range sizes {
-			for i := range size {
-				names = append(names, fmt.Sprintf("%d/h%d", zone, i))
-			}
-		}
-		var got [3]int
-		for _, name := range Buddies(Apart(names[0])[0], Apart(names...)) {
-			got[name[0]-'0']++
-		}
-		if got != want {
+		if got := buddiesByZone(sizes, ""); got != want {
 			t.Errorf("in zones of %v, the buddies are %v", sizes, got)
 		}
 	}
+}
+
+func TestAWorkerInOneOfThreeZonesHasNoBuddyThereWhateverIsDown(t *testing.T) {
+	t.Parallel()
+	for _, sizes := range [][3]int{{2, 2, 2}, {3, 3, 3}, {9, 2, 2}, {30, 7, 7}, {30, 30, 30}} {
+		for _, down := range []string{"", "2", "12"} {
+			if got := buddiesByZone(sizes, down); got[0] > 0 || got[1] < 2 {
+				t.Errorf("in zones of %v, with %q down, the buddies are %v", sizes, down, got)
+			}
+		}
+	}
+	if got := buddiesByZone([3]int{30, 30}, "1"); got[0] != MaxBuddies {
+		t.Errorf("with the only other zone down, the buddies are %v", got)
+	}
+}
+
+// buddiesByZone counts those of a worker in zone 0. down has the digits of the zones that are.
+func buddiesByZone(sizes [3]int, down string) (counts [3]int) {
+	var fleet []Worker
+	for zone, size := range sizes {
+		for i := range size {
+			name := fmt.Sprintf("%d/h%d", zone, i)
+			fleet = append(fleet, Worker{Name: name, Domain: name, Up: !strings.Contains(down, name[:1])})
+		}
+	}
+	for _, name := range Buddies(fleet[0], fleet) {
+		counts[name[0]-'0']++
+	}
+	return counts
 }
 
 func BenchmarkBuddies(b *testing.B) {

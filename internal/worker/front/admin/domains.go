@@ -58,10 +58,30 @@ const flatZones = 3
 
 func zoneOf(m cluster.Member) string { return placement.Zone(m.Domain) }
 
+// outsizedZone returns the zone, if any, whose workers keep their standbys in it. That shows in no load while no tenant is open.
+func outsizedZone(workers []placement.Worker) string {
+	beside := map[string]int{}
+	for _, w := range workers {
+		beside[w.Domain]++
+	}
+	// In each zone, a worker of the smallest host has the most neighbours to choose from.
+	slices.SortFunc(workers, func(a, b placement.Worker) int { return beside[a.Domain] - beside[b.Domain] })
+	asked := map[string]bool{}
+	for _, w := range workers {
+		zone := placement.Zone(w.Domain)
+		if zone != w.Domain && !asked[zone] && placement.Confined(w, workers) {
+			return zone
+		}
+		asked[zone] = asked[zone] || zone != w.Domain
+	}
+	return ""
+}
+
 // judgeZones says whether any one whole zone may fail now, with a sentence that says why.
 func (s survey) judgeZones(redundant bool) (mayFail bool, summary string) {
 	zones, working := map[string]bool{}, map[string]bool{} // the latter says whether some worker there is steady
-	var flat []string
+	var flat, unknown []string
+	var workers []placement.Worker
 	beside, all := 0, s.expected()
 	for _, name := range all {
 		m, known := s.view.Member(name)
@@ -70,9 +90,12 @@ func (s survey) judgeZones(redundant bool) (mayFail bool, summary string) {
 		}
 		if known {
 			zones[zoneOf(m)] = true
+		} else if !slices.Contains(s.unannounced, name) { // which are workers that are down
+			unknown = append(unknown, name)
 		}
 		if m.Role == cluster.Worker && s.serves(name) && !m.Draining() {
 			working[zoneOf(m)] = working[zoneOf(m)] || !m.Flapping
+			workers = append(workers, placement.Worker{Name: name, Domain: m.Domain})
 		}
 		for _, tenants := range s.loads[name].Beside {
 			beside += tenants
@@ -80,7 +103,7 @@ func (s survey) judgeZones(redundant bool) (mayFail bool, summary string) {
 	}
 	flapping := slices.DeleteFunc(slices.Sorted(maps.Keys(working)), func(zone string) bool { return working[zone] })
 	const no = "The loss of a whole zone could stop tenants now."
-	switch majorities := s.majorities("zone", zoneOf); {
+	switch majorities, outsized := s.majorities("zone", zoneOf), outsizedZone(workers); {
 	case len(zones) > flatZones && len(flat) == len(all):
 		return false, "No --domain names a zone, so nothing is promised for the loss of one."
 	case len(zones) > flatZones && len(flat) > 0:
@@ -91,10 +114,14 @@ func (s survey) judgeZones(redundant bool) (mayFail bool, summary string) {
 		return false, fmt.Sprintf("%s Zones that keep falling silent: %s.", no, names(flapping))
 	case len(majorities) > 0:
 		return false, no + " " + majorities[0]
+	case outsized != "":
+		return false, fmt.Sprintf("%s The other zones have too few workers to stand by for those of %s.", no, outsized)
 	case beside > 0:
 		return false, fmt.Sprintf("%s A standby is in its writer's zone for %s.", no, count(beside, "tenant"))
 	case !redundant:
 		return false, no
+	case len(unknown) > 0:
+		return false, fmt.Sprintf("%s Some nodes haven't told the coordinators their zone: %s.", no, names(unknown))
 	}
 	return true, fmt.Sprintf("Any one of these zones may fail as a whole: %s.", names(slices.Sorted(maps.Keys(zones))))
 }

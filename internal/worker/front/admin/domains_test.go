@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +13,16 @@ import (
 func inZone(m *cluster.Member) { m.Domain = fmt.Sprintf("z%d/%s", (m.Name[1]-'0')%3, m.Name) }
 
 const everyNode = "c0 c1 c2 s0 s1 s2 w0 w1 w2 w3"
+
+func growFirstZone(workers int) func(*survey) {
+	return func(s *survey) {
+		for i := range workers {
+			m, _ := s.view.Member("w0")
+			m.Name, m.Domain = fmt.Sprint("x", i), fmt.Sprint("z0/x", i)
+			s.view.Members, s.loads[m.Name] = append(s.view.Members, m), cluster.Load{}
+		}
+	}
+}
 
 func TestTheStatusSaysWhetherAZoneMayFail(t *testing.T) {
 	t.Parallel()
@@ -36,6 +47,11 @@ func TestTheStatusSaysWhetherAZoneMayFail(t *testing.T) {
 		{func(s *survey) { s.loads["w0"] = cluster.Load{Beside: map[string]int{"z0": 7}} }, true, false, "7 tenants"},
 		{func(s *survey) { s.change("w0", func(m *cluster.Member) { m.Flapping = true }) }, true, true, "z0, z1, z2"},
 		{func(s *survey) { s.change("w0 w3", func(m *cluster.Member) { m.Flapping = true }) }, true, false, "falling silent: z0"},
+		{growFirstZone(6), true, true, "z0, z1, z2"},
+		{growFirstZone(7), true, false, "too few workers to stand by for those of z0"},
+		{func(s *survey) {
+			s.view.Members = slices.DeleteFunc(s.view.Members, func(m cluster.Member) bool { return m.Name == "s1" })
+		}, true, false, "their zone: s1"},
 		{func(s *survey) { s.lose("c1") }, false, false, "could stop tenants now"},
 	} {
 		s := healthy()

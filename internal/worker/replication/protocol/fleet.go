@@ -92,7 +92,9 @@ func (n *Node) pick(tenant string, before []lease.Member, except []string) (pick
 	return picked
 }
 
-// paired says whether two standbys could be lost with a domain that this worker isn't in.
-func (n *Node) paired(standbys []lease.Member) bool {
-	return len(standbys) == 2 && placement.Paired(n.cfg.Domain, n.fleet.workers[standbys[0].Node].Domain, n.fleet.workers[standbys[1].Node].Domain)
+// notePaired finds out whether both standbys could be lost with a domain that this worker isn't in. Each review asks
+// again, since one that restarts under a new domain may be picked before the coordinator has told of that.
+func (t *Tenure) notePaired() {
+	workers := t.node.fleet.workers
+	t.paired = len(t.standbys) == 2 && placement.Paired(t.node.cfg.Domain, workers[t.standbys[0].node].Domain, workers[t.standbys[1].node].Domain)
 }

@@ -257,6 +257,7 @@ func (t *Tenure) review() {
 	for _, s := range t.standbys {
 		t.reviewStream(s)
 	}
+	t.notePaired()
 	t.release() // what waited only for a new term
 	t.askConfirmation()
 	if len(t.standbys) == 0 && t.head.TXID < t.own.last() {
