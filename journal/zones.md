@@ -90,3 +90,18 @@ A zone that loses a fifth of its packets gave longest waits of 2.2, 2.8 and once
 - The status takes up to three single names for zones. Three hosts in one zone therefore pass, under their own names.
 - While one zone is down, the status looks for only half a second for tenants that had all their members there.
 - A flapping zone in a cluster of two isn't noticed, since there is no third to compare with. With `--balance=false` its workers stop standing by, but aren't taken out of service.
+
+## What a second tester tried
+
+An independent tester (a model) used 9 to 13 workers on a crowded host, and found [copies that gathered in one zone](bugs/three-zones-kept-all-copies-in-one.md). No run lost or doubled a row. These held, in one run each:
+
+- Relabelling all 15 nodes under load, one at a time, held nobody for over 0.1 s. The status said no until the last, and a zone that was lost right after its yes cost 2.1 s.
+- A plan of 0.3.0 came out the same when planned again, and its stores and coordinators stayed when the list was reversed and given zones.
+- A writer was killed after eight commits of 12 MB, with its standbys' zones parted and one behind a thin link. The longest wait was 0.2 s. How much the relay carried wasn't counted.
+- With all nodes on one core, and asked for 6,000 requests a second, none was said to flap. The p99 reached only 150 ms, so that was a mild overload.
+
+The writes that wait 5 s and more in a silent zone under `paddock verify` wait for their tenant's write turn, by the writers' logs, and in those runs no read waited over 2 s.
+That fits an interactive transaction whose client was talking to the silent zone, which [keeps the turn for 5 s](bugs/abandoned-transactions-refuse-writes.md). The longest in 15 faults was 5.3 s.
+
+**The changed tests** are as strict as before. The list "a,c,d" now moves only one store, and "a,d,e" still shows the refusal.
+The balancer's tests keep their assertions, and their fake giver moves as many tenants for an order as `Shed` does. Its 250 moves a round are an assumption, which slow storage may not meet.

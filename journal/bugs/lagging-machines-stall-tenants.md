@@ -34,6 +34,23 @@ The list of faults has grown since, so those seeds no longer give their old runs
 - **The proxy compared a cut-off worker with one other,** and waited 5 s if that was its neighbour. It now asks up to three: `TestAComparisonDoesNotWaitForAnotherWorkerThatIsCutOffToo`.
 - **Each 128 KiB of a cursor waited a round trip** for its lease. After a slow one, parts are of 1 MiB, which costs that much memory: `TestACursorWhoseProofsAreSlowNeedsFewOfThem`. The verifier's run was not repeated.
 
+## Two more causes, found on one machine
+
+An independent tester (a model) stopped and continued workers among nine in three zones, with 250 requests a second. All books were right. Both causes kept tenants on a lagging machine, but neither gave one request a wait of over 4.6 s.
+
+**A slow worker gave its tenants away slowly.** It slept between two moves, and on such a machine each sleep ends late. So the 2 s that all should take grew with the lag, to 80 s for 3,000 tenants in `TestEvictionsMakeUpForTheTimeThatTheMachineStoodStill`.
+The moves' times are now set at the start. Here one worker ran for 15 ms at a time, with 1,800 tenants in all. Each pair ran at once, on a crowded host.
+
+| It stood still for | p99 from 20 to 30 s, before | After |
+|---|---|---|
+| 600 ms | 350, 535, 529 ms | 33, 520, 20 ms |
+| 400 ms | 1,050 ms | 140 ms |
+
+Only the first pair shows this change by itself. In the runs of over 500 ms the worker wasn't out of service at the end, perhaps since the shared host left its peers no room.
+
+**Three that crawled excused each other.** With one in each zone, each saw a third of its peers as slow as itself. None went out, and the p99 was still 1,067 ms after 20 s.
+Up to a third of the peers are now left out of the comparison if they crawl, and the rest count as busy with their work too. All three then went out, and that p99 was 45 ms, in one run. `TestDiagnosis` has the cases.
+
 ## What is left
 
 The waits of 15 to 24 s and the stalled connections didn't show at this size, so nobody knows whether they are gone.

@@ -34,3 +34,8 @@ These are suspicions and oddities that are still open. The trials of [disks](../
 - By reading, `meet` takes any connected peer's word while the coordinators are away. That wasn't tried with a removed or replaced worker.
 - By reading, the coordinator's etcd writes its panics straight to standard error, so a full pipe may keep it from exiting.
 - By reading, all of a new worker's looks at a store share 1 s, so a wrong `--stores` may go unnoticed if the stores are far away.
+
+## Zones
+
+- While a writer replaces a standby, `paddock tenant show` lists none, since it reads the new lease before its head has settled. Just after a zone's return, that was a tenth of the tenants.
+- A worker that stood still for 600 ms at a time, which is too short for a lapse, often stayed in service on a crowded host.

@@ -32,8 +32,20 @@ type Peers struct {
 	Extra float64
 }
 
-// Summarize takes each figure over the nodes that have it.
-func Summarize(nodes []Vitals) (p Peers) {
+// Summarize leaves out up to a third of the nodes, if they crawl beside the typical one. Otherwise they would excuse each
+// other, and all stay at work. The rest then count as busy with their work too.
+func Summarize(nodes []Vitals) Peers {
+	p := summarize(nodes)
+	rest := slices.DeleteFunc(slices.Clone(nodes), Peers{Upper: p.Typical}.crawls)
+	if len(rest) < len(nodes) && 3*len(rest) >= 2*len(nodes) {
+		p = summarize(rest)
+		p.Upper.Busy *= float64(len(nodes)) / float64(len(rest))
+	}
+	return p
+}
+
+// summarize takes each figure over the nodes that have it.
+func summarize(nodes []Vitals) (p Peers) {
 	if len(nodes) < 2 {
 		return p // of two nodes that differ, either may be the odd one
 	}

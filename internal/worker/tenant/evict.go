@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -33,17 +34,13 @@ func (h *Host) Evict(ctx context.Context) (moved int) {
 	for _, r := range tenants {
 		commitsPerS += r.score
 	}
-	for _, r := range tenants {
+	for r := range spaced(ctx, slices.DeleteFunc(tenants, func(r ranked) bool { return r.t.pinned.get() > h.now()+pinByHand })) {
 		// A tenant that makes most of the commits may be the cause, in some way that the vitals miss.
 		// If the next worker turns slow too, the tenant stays there, and its neighbours leave.
 		var pin time.Duration
 		if r.score > max(commitsPerS/2, suspectRate) {
 			pin = pinAsSuspect
 		}
-		if ctx.Err() != nil || r.t.pinned.get() > h.now()+pinByHand {
-			continue
-		}
-		ctxtime.Sleep(ctx, min(evictGap, evictWithin/time.Duration(len(tenants))))
 		moves.Go(func() error {
 			heirs := r.t.heirs()
 			i := slices.IndexFunc(heirs, func(name string) bool { return !h.isSlow(name) })
@@ -61,6 +58,20 @@ func (h *Host) Evict(ctx context.Context) (moved int) {
 		h.cfg.Logger.Info("a move away from this slow worker failed", "err", err)
 	}
 	return int(count.Load())
+}
+
+// spaced yields each tenant when its move is due, until ctx ends. All the times are set at the start: a slow
+// machine wakes late from every sleep, and that must not add up.
+func spaced(ctx context.Context, tenants []ranked) iter.Seq[ranked] {
+	return func(yield func(ranked) bool) {
+		due := time.Now()
+		for _, r := range tenants {
+			due = due.Add(min(evictGap, evictWithin/time.Duration(len(tenants))))
+			if ctxtime.Sleep(ctx, time.Until(due)); ctx.Err() != nil || !yield(r) {
+				return
+			}
+		}
+	}
 }
 
 func (h *Host) isSlow(worker string) bool {

@@ -3,6 +3,7 @@ package tenant
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"paddock/internal/base/call"
@@ -62,4 +63,24 @@ func (f *fleet) expectPin(name string, want time.Duration, since time.Time) {
 	if left := open.pinned.get() - w.now(); left > want || left < want-time.Since(since) {
 		f.Errorf("%s is pinned to %s for %v more, want %v", name, writer, left, want)
 	}
+}
+
+func TestEvictionsMakeUpForTheTimeThatTheMachineStoodStill(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const runs, stands = 15 * time.Millisecond, 600 * time.Millisecond
+		for _, count := range []int{1, 60, 3000} {
+			start, woke, moved := time.Now(), time.Now(), 0
+			for range spaced(t.Context(), make([]ranked, count)) {
+				if moved++; time.Since(woke) >= runs {
+					time.Sleep(stands)
+					woke = time.Now()
+				}
+			}
+			planned := min(time.Duration(count)*evictGap, evictWithin)
+			if took := time.Since(start); moved != count || took < planned-time.Millisecond || took > planned+2*stands {
+				t.Errorf("%d of %d moves began in %v", moved, count, took)
+			}
+		}
+	})
 }
