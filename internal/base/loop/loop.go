@@ -143,6 +143,7 @@ func (l *loop) run(wake chan struct{}) {
 
 // work returns once another runner can do all that there is. The caller holds mu, which is released meanwhile.
 func (l *loop) work() {
+	listened := l.epoch - 1 // the epoch in which it last waited for the poller
 	for stintEnd := clock() + stint; ; {
 		now := clock()
 		if now > stintEnd {
@@ -155,10 +156,13 @@ func (l *loop) work() {
 		switch job := l.next(now); {
 		case job != nil:
 			l.do(job, now)
-		case l.active.Load() > 0 || l.waiting:
+		case l.waiting, l.active.Load() > 0 && listened != l.epoch: // a helper leaves, so that the work stays with the warm caches
 			return
-		case l.await():
-			stintEnd = clock() + stint
+		default:
+			if l.await() {
+				stintEnd = clock() + stint
+			}
+			listened = l.epoch
 		}
 	}
 }

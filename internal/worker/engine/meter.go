@@ -55,7 +55,7 @@ const longBytes = 2 << 20
 func (r *run) repeatable() bool { return r.req.Log != nil && r.stream == nil && !r.flushed }
 
 // shortTime is for how long a run may hold up the loop.
-const shortTime = 250 * time.Microsecond
+const shortTime = 500 * time.Microsecond
 
 // Tick stops a statement that has to stop, and lets others run beside a long one.
 func (r *run) Tick() error {

@@ -15,15 +15,20 @@ import (
 	"paddock/internal/worker/front/audit"
 )
 
-// AnswerRoom holds a usual answer without growing. One that is longer doesn't lie in its request's memory.
-const AnswerRoom = 2 << 10
+const (
+	// AnswerRoom is the longest answer that may lie in its request's memory.
+	AnswerRoom = 16 << 10
+	// A request starts with firstRoom. It gets the rest once it has lacked that, unless manyUnderWay would each have as much.
+	firstRoom    = 2 << 10
+	manyUnderWay = 1024
+)
 
 // A request is a call on its way. Later ones use its memory again.
 type request struct {
 	progress
 	body   []byte
 	routed func(call.Answer, error) // request.conclude, made once
-	room   *[AnswerRoom]byte
+	room   []byte
 }
 
 type progress struct {
@@ -50,7 +55,7 @@ var requests sync.Pool
 func (e *Entry) newRequest(ctx context.Context, c *Call, done func(*Reply)) *request {
 	r, ok := requests.Get().(*request)
 	if !ok {
-		r = &request{room: new([AnswerRoom]byte)}
+		r = &request{room: make([]byte, 0, firstRoom)}
 		r.routed = r.conclude
 	}
 	r.entry, r.ctx, r.done, r.resendable, r.noStream = e, ctx, done, len(c.Key) > 0, c.NoStream
@@ -99,7 +104,7 @@ func (r *request) dispatch(vet func([]byte) []byte) {
 		}
 	}
 	r.escort, r.Escort = admit.Escort{Pool: r.entry.Answers, Tenant: r.Tenant}, &r.escort
-	r.Body, r.Room, r.began = r.body, r.room[:0], time.Now()
+	r.Body, r.Room, r.began = r.body, r.room, time.Now()
 	if r.caller.Admin {
 		go func() {
 			r.beginAudit()
@@ -119,10 +124,10 @@ func (r *request) conclude(answer call.Answer, err error) {
 	case err != nil:
 		r.refuse(err)
 	case answer.Rest != nil && r.noStream != nil: // only requests that change nothing have a rest
-		go func() {
+		go func(answer call.Answer) {
 			answer.Abandon()
 			r.refuse(r.noStream)
-		}()
+		}(answer)
 	case answer.Rest == nil && len(answer.Body) > SmallAnswer && r.entry.Spool.Check(r.Tenant) != nil:
 		r.refuse(errNoRoomForAnswer)
 	default:
@@ -164,6 +169,9 @@ func (p *Reply) Release() {
 	case cap(r.body) > 2*admit.SmallBody:
 		buffer.Release(r.body)
 	default:
+		if cap(r.room) < min(len(p.Body), AnswerRoom) && r.counted && r.entry.underWay.Load() < manyUnderWay {
+			r.room = make([]byte, 0, AnswerRoom)
+		}
 		r.progress, r.body = progress{}, r.body[:0]
 		requests.Put(r)
 	}
