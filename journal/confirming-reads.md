@@ -1,10 +1,10 @@
 # Confirming reads with less waiting
 
-**Everything here is proposed. It is modelled, but not built and not measured.** `go run ./model -trace -run 'proposed/(rounds|earlier|beside)'` checks it, and prints each counterexample.
+**R1 is built. The rest is proposed: it is modelled, but not built and not measured.** `go run ./model -trace -run 'rounds|earlier|beside'` checks it, and prints each counterexample.
 
 ## The problem
 
-A read waits until all that it may reflect is committed (C4), and until a standby confirms the lease (C5). Today each tenant has confirmations of its own. A read on a busy tenant
+A read waits until all that it may reflect is committed (C4), and until a standby confirms the lease (C5). In 0.3.0 each tenant has confirmations of its own. A read on a busy tenant
 waits for fsyncs that it needn't see. And through the proxy a read can cross between zones twice, first to the writer and then to a standby. Reads must stay linearizable, and trust no clock.
 
 ## One round for all the tenants that two workers share
@@ -21,6 +21,19 @@ waits for fsyncs that it needn't see. And through the proxy a read can cross bet
 | `R1-any-start` | A restart closes every replica, and leaves nothing to report |
 | `R1-before-attach` | The standby doesn't have the replica, so it reports nothing |
 | `R1-only-fences` | The replica was dropped (F2) with no fence, as after a takeover that didn't need this standby |
+
+### As it was built
+
+`protocol/confirm.go` is the writer's part, and `roll.go` the standby's. Three things were settled while building it.
+
+- **The model's "start" became a roll.** A standby can't tell when a writer's start has ended, so it couldn't know when to forget that start's list. It now keeps a list only while one of its replicas is open,
+  under a random id that `Attached` carries. To the writer, a roll that has ended looks exactly like a restart, which the model covers. No list is ever cut short.
+- **A list stays short without reads.** The writer asks one unhurried round within half a second of any attach, and its next question lets the standby forget what was reported.
+- **A question leaves at the end of the [loop's round](one-loop.md#the-second-round-a-loop-of-our-own), and never waits for an earlier answer.** One question at a time would save packets, but would add
+  up to a round trip between zones to each read. Either standby will do, so a read relies on one that is about to be asked anyway. The other is asked unhurried, as before.
+
+The switches `r1-round`, `r1-repeat` and `r1-roll` are the first three wrong forms. A script in `confirm_test.go` gets a stale read with each, and the random simulation finds the first and the last by itself.
+A standby no longer counts a stale read as a refusal, since it can't know that there was one.
 
 ## Reading an earlier version
 
@@ -69,8 +82,7 @@ A later lease can have served before the read arrived only if the writer had sto
 
 | Package | |
 |---|---|
-| `worker/replication/protocol` | R1: `Confirm` and `Confirmed` go between workers, and `asked` and `confirmed` move from the tenure to the peer. Every way of closing a replica passes one place, which lists it for its writer's start. `Attached` already has the standby's start. The list ends with that writer's start, and a standby that would have to cut it short answers no round |
-| | R2: the tenure gives the earliest version that a read may see, and keeps it through T6. R3: a question that lists a tenant's open replicas, for many tenants at once. R4: a wait for C4 alone, which returns the standbys' replicas |
+| `worker/replication/protocol` | R2: the tenure gives the earliest version that a read may see, and keeps it through T6. R3: a question that lists a tenant's open replicas, for many tenants at once. R4: a wait for C4 alone, which returns the standbys' replicas |
 | `worker/tenant`, `worker/pages` | R2 keeps the pages of each version from that one on. The schema, the count of migrations and the txid that the answer names are those of the version read. `exit.go` lets an unconfirmed answer out only to a caller with the credential, and marks it |
 | `worker/front` | The route for R3's question, and a credential that permits only that and R4 |
 | `clients/proxy` | Closes a batch before it sends its question. A marked answer never reaches the client, nor any cache, without its match. That decision is a function with no I/O |

@@ -127,20 +127,12 @@ func voterCases() []testCase {
 }
 
 func readCases() []testCase {
-	round := func(name string, m roundModel) testCase { return caseOf("rounds/"+name, 22, &m) }
 	beside := func(name string, m besideModel) testCase { return caseOf("beside/"+name, 21, &m) }
 	earlier := func(name string, bits int, leases, records, checkpoints uint8, e earlierVersions) testCase {
 		e.earlier = true
 		return under("earlier", proposals{earlierVersions: e}, name, bits, leases, records, checkpoints, delegating)
 	}
 	return []testCase{
-		round("ok", roundModel{}),
-		round("naive/R1-round-in-flight", roundModel{joinInFlight: true}),
-		round("naive/R1-report-once", roundModel{reportOnce: true}),
-		round("naive/R1-any-start", roundModel{anyStart: true}),
-		round("naive/R1-before-attach", roundModel{beforeAttach: true}),
-		round("naive/R1-only-fences", roundModel{onlyFences: true}),
-
 		earlier("ok", 20, 2, 1, 0, earlierVersions{}),
 		earlier("ok", 25, 2, 2, 2, earlierVersions{}),
 		earlier("ok/big", 26, 3, 1, 0, earlierVersions{}),

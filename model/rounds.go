@@ -1,6 +1,6 @@
 package main
 
-// Proposed: one round of confirmation for all the tenants that a writer and a standby share (R1).
+// One round of confirmation for all the tenants that a writer and a standby share (R1).
 //
 // Two tenants, one read of each, three rounds, and one restart of the standby. Questions and answers may be lost, delayed,
 // repeated or overtaken. A replica may be attached late, and may be fenced or dropped at any time.
@@ -114,4 +114,16 @@ func (m *roundModel) broken(s *roundState) string {
 		return "a read is confirmed by a replica that wasn't open"
 	}
 	return ""
+}
+
+func roundCases() []testCase {
+	round := func(name string, m roundModel) testCase { return caseOf("rounds/"+name, 22, &m) }
+	return []testCase{
+		round("ok", roundModel{}),
+		round("naive/R1-round-in-flight", roundModel{joinInFlight: true}),
+		round("naive/R1-report-once", roundModel{reportOnce: true}),
+		round("naive/R1-any-start", roundModel{anyStart: true}),
+		round("naive/R1-before-attach", roundModel{beforeAttach: true}),
+		round("naive/R1-only-fences", roundModel{onlyFences: true}),
+	}
 }
