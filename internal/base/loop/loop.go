@@ -18,8 +18,10 @@ const (
 	// helpAfter is how long a job waits before another runner is called.
 	helpAfter = 250 * time.Microsecond
 	// stint is for how long a runner keeps its thread from other goroutines.
-	stint   = 2 * time.Millisecond
-	maxIdle = 64
+	stint = 5 * time.Millisecond
+	// maxPasses lets a deferred task defer another, but not for ever.
+	maxPasses = 3
+	maxIdle   = 64
 )
 
 // A Job is a piece of work that should take microseconds. See [Block] for any other.
@@ -30,6 +32,14 @@ func Go(job Job) {
 	l := process()
 	l.mu.Lock()
 	l.jobs.push(job, clock())
+	l.unlockAndSummon()
+}
+
+// Hurry is Go for a job that others wait for. It starts ahead of those that came by Go.
+func Hurry(job Job) {
+	l := process()
+	l.mu.Lock()
+	l.tasks.push(job, clock())
 	l.unlockAndSummon()
 }
 
@@ -68,8 +78,8 @@ type loop struct {
 	tasks    queue // come before any job
 	jobs     queue
 	deferred []*Task
-	roundEnd time.Duration // 0 until the round's first job starts
-	polledAt time.Duration
+	roundEnd time.Duration // 0 unless it is the jobs' turn
+	passes   int           // over the deferred tasks, since the sockets were last looked at
 
 	// active counts the runners that can be relied on to come back soon. Nobody can tell which runner
 	// is held up, so a doubt begins a new epoch, in which each must be counted anew.
@@ -180,33 +190,30 @@ func (l *loop) giveWay() (goOn bool) {
 	return true
 }
 
-// next returns what to run now, or nil.
+// next returns what to run now, or nil. The sockets are read before anything is written, so that one
+// write has both what the jobs have made and the replies to what has come meanwhile.
 func (l *loop) next(now time.Duration) Job {
-	if l.tasks.empty() && (l.jobs.empty() || l.roundEnd != 0 && now > l.roundEnd) {
-		l.endRound(now)
-	}
 	switch {
 	case !l.tasks.empty():
 		return l.tasks.pop()
-	case l.jobs.empty():
-		return nil
-	case l.roundEnd == 0:
+	case now <= l.roundEnd && !l.jobs.empty():
+		return l.jobs.pop()
+	case l.roundEnd != 0, l.passes == maxPasses && l.jobs.empty():
+		l.roundEnd, l.passes = 0, 0
+		return l.poller
+	case len(l.deferred) > 0 && l.passes < maxPasses:
+		for _, t := range l.deferred {
+			l.tasks.push(t, now)
+		}
+		clear(l.deferred)
+		l.deferred = l.deferred[:0]
+		l.passes++
+		return l.tasks.pop()
+	case !l.jobs.empty():
 		l.roundEnd = now + roundLength
+		return l.jobs.pop()
 	}
-	return l.jobs.pop()
-}
-
-// endRound queues what was deferred. Unless the runner will soon wait for events, it also has them looked for.
-func (l *loop) endRound(now time.Duration) {
-	for _, t := range l.deferred {
-		l.tasks.push(t, now)
-	}
-	if !l.jobs.empty() || len(l.deferred) > 0 && now > l.polledAt+2*roundLength {
-		l.tasks.push(l.poller, now)
-		l.polledAt = now
-	}
-	clear(l.deferred)
-	l.deferred, l.roundEnd = l.deferred[:0], 0
+	return nil
 }
 
 func (l *loop) do(job Job, now time.Duration) {
@@ -230,7 +237,7 @@ func (l *loop) await() (parked bool) {
 	l.mu.Unlock()
 	ready, parked := l.poller.await(l.rest)
 	l.mu.Lock()
-	l.waiting, l.rung, l.polledAt = false, false, clock()
+	l.waiting, l.rung, l.passes = false, false, 0
 	l.schedule(ready)
 	return parked
 }
