@@ -99,6 +99,8 @@ An independent tester (a model) used 9 to 13 workers on a crowded host, and foun
 - A plan of 0.3.0 came out the same when planned again, and its stores and coordinators stayed when the list was reversed and given zones.
 - A writer was killed after eight commits of 12 MB, with its standbys' zones parted and one behind a thin link. The longest wait was 0.2 s. How much the relay carried wasn't counted.
 - With all nodes on one core, and asked for 6,000 requests a second, none was said to flap. The p99 reached only 150 ms, so that was a mild overload.
+- On a local S3 server, 1,000 tenants had a third copy 50 s after a zone was killed, and spanned three zones 12 s after its return. No swap held anyone for over 0.1 s.
+  The failover itself took 2.9 s in one run, but 23 s in another, while the host had six runnable threads for each core.
 
 The writes that wait 5 s and more in a silent zone under `paddock verify` wait for their tenant's write turn, by the writers' logs, and in those runs no read waited over 2 s.
 That fits an interactive transaction whose client was talking to the silent zone, which [keeps the turn for 5 s](bugs/abandoned-transactions-refuse-writes.md). The longest in 15 faults was 5.3 s.

@@ -49,7 +49,8 @@ The moves' times are now set at the start. Here one worker ran for 15 ms at a ti
 Only the first pair shows this change by itself. In the runs of over 500 ms the worker wasn't out of service at the end, perhaps since the shared host left its peers no room.
 
 **Three that crawled excused each other.** With one in each zone, each saw a third of its peers as slow as itself. None went out, and the p99 was still 1,067 ms after 20 s.
-Up to a third of the peers are now left out of the comparison if they crawl, and the rest count as busy with their work too. All three then went out, and that p99 was 45 ms, in one run. `TestDiagnosis` has the cases.
+Up to a third of the peers are now left out of the comparison if they crawl, and the rest count as busy with their work too. All three then went out, and that p99 was 5 ms, in one run. `TestDiagnosis` has the cases.
+Our first form of this also left out peers whose links were slow. Healthy workers have such links to a lossy zone, and in two of three runs one of them then called itself slow. Now only waits for cores and disks count.
 
 ## What is left
 

@@ -24,6 +24,8 @@ func TestDiagnosis(t *testing.T) {
 	farAway := well.with(func(v *Vitals) { v.Wait[Links] = 22 * ms })
 	hot := func(v *Vitals) { v.Cores, v.Wait[CPU] = 1.2, 3*ms }
 	full := well.with(func(v *Vitals) { v.Busy = 0.85 })
+	busy := well.with(func(v *Vitals) { v.Busy = 0.7 })
+	badLink := well.with(func(v *Vitals) { v.Wait[Links] = 90 * ms })
 	halfFull := well.with(func(v *Vitals) { v.Busy = 0.6 })
 	for name, c := range map[string]struct {
 		own   Vitals
@@ -40,6 +42,8 @@ func TestDiagnosis(t *testing.T) {
 		"all are slow":                     {slowDisk, all(slowDisk), ""},
 		"over a quarter are slow":          {slowDisk, Summarize([]Vitals{well, well, well, well, slowDisk, slowDisk}), ""},
 		"a third crawl":                    {crawling, Summarize([]Vitals{well, well, well, well, crawling, crawling}), "fsyncs"},
+		"a quarter crawl in a busy fleet":  {crawling, Summarize([]Vitals{busy, busy, busy, crawling}), "fsyncs"},
+		"a third share its bad link":       {badLink, Summarize([]Vitals{well, well, badLink}), ""},
 		"half crawl":                       {crawling, Summarize([]Vitals{well, well, crawling, crawling}), ""},
 		"two thirds would be full":         {crawling, Summarize([]Vitals{halfFull, halfFull, crawling}), ""},
 		"all are lossy":                    {well.with(func(v *Vitals) { v.Loss = 0.05 }), all(well.with(func(v *Vitals) { v.Loss = 0.02 })), ""},

@@ -32,12 +32,18 @@ type Peers struct {
 	Extra float64
 }
 
-// Summarize leaves out up to a third of the nodes, if they crawl beside the typical one. Otherwise they would excuse each
-// other, and all stay at work. The rest then count as busy with their work too.
+// Summarize leaves out up to a third of the nodes, if so many crawl that the upper quartile does. Otherwise they would
+// excuse each other, and all stay at work. The rest then count as busy with their work too.
 func Summarize(nodes []Vitals) Peers {
 	p := summarize(nodes)
-	rest := slices.DeleteFunc(slices.Clone(nodes), Peers{Upper: p.Typical}.crawls)
-	if len(rest) < len(nodes) && 3*len(rest) >= 2*len(nodes) {
+	crawls := func(v Vitals) bool {
+		v.Wait[Links] = 0 // the other end may be to blame
+		return Peers{Upper: p.Typical}.crawls(v)
+	}
+	if !crawls(p.Upper) {
+		return p
+	}
+	if rest := slices.DeleteFunc(slices.Clone(nodes), crawls); 3*len(rest) >= 2*len(nodes) {
 		p = summarize(rest)
 		p.Upper.Busy *= float64(len(nodes)) / float64(len(rest))
 	}
