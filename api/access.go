@@ -21,13 +21,14 @@ const (
 	ScopeQuery   Scope = "query"   // reading across tenants
 	ScopeFix     Scope = "fix"     // writing across tenants
 	ScopeChanges Scope = "changes" // both change feeds, and so all tenants' data and history
+	ScopeProxy   Scope = "proxy"   // confirming leases beside requests, which still need their own tokens
 )
 
 // Scopes lists them all.
 func Scopes() []Scope {
 	return []Scope{
 		ScopeMonitor, ScopeCreate, ScopeTokens, ScopeTenants, ScopeSQL, ScopeData, ScopeDelete, ScopeMigrate, ScopeBackup, ScopeNodes, ScopeAudit,
-		ScopeQuery, ScopeFix, ScopeChanges,
+		ScopeQuery, ScopeFix, ScopeChanges, ScopeProxy,
 	}
 }
 

@@ -74,7 +74,7 @@ func (s site) startNginx(dir, address, path, location string) {
 }
 
 func (s site) startProxy() *devcluster.Proxy {
-	proxy, err := devcluster.StartProxy(s.t.Context(), devcluster.Config{Binary: devtest.Binary(s.t)}, s.URLs()[:1])
+	proxy, err := devcluster.StartProxy(s.t.Context(), devcluster.Config{Binary: devtest.Binary(s.t)}, s.URLs()[:1], "")
 	s.must(err)
 	s.t.Cleanup(proxy.Close)
 	return proxy
@@ -117,7 +117,7 @@ func TestStockClientsBehindNginx(t *testing.T) {
 			idle := httptest.NewServer(http.NotFoundHandler())
 			defer idle.Close()
 			// A proxy that has been killed still holds its claim on a port.
-			spare, err := devcluster.StartProxy(t.Context(), devcluster.Config{Binary: devtest.Binary(t)}, []string{idle.URL})
+			spare, err := devcluster.StartProxy(t.Context(), devcluster.Config{Binary: devtest.Binary(t)}, []string{idle.URL}, "")
 			if err != nil {
 				t.Fatal(err)
 			}

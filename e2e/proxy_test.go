@@ -23,7 +23,7 @@ import (
 func TestStockClientsThroughTheProxy(t *testing.T) {
 	devtest.Long(t)
 	s := startSite(t, devcluster.Config{Coordinators: 1})
-	proxy, err := devcluster.StartProxy(t.Context(), devcluster.Config{Binary: devtest.Binary(t), Dir: s.Dir}, s.URLs()[:1])
+	proxy, err := devcluster.StartProxy(t.Context(), devcluster.Config{Binary: devtest.Binary(t), Dir: s.Dir}, s.URLs()[:1], s.ProxyToken)
 	if err != nil {
 		t.Fatal(err)
 	}

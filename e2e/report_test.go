@@ -19,7 +19,7 @@ import (
 func TestAReportOutlivesItsWriterHoweverLongItHasRun(t *testing.T) {
 	devtest.Long(t)
 	s := startSite(t, devcluster.Config{Coordinators: 1})
-	proxy, err := devcluster.StartProxy(t.Context(), devcluster.Config{Binary: devtest.Binary(t), Dir: s.Dir}, s.URLs())
+	proxy, err := devcluster.StartProxy(t.Context(), devcluster.Config{Binary: devtest.Binary(t), Dir: s.Dir}, s.URLs(), s.ProxyToken)
 	if err != nil {
 		t.Fatal(err)
 	}

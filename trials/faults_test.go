@@ -118,17 +118,21 @@ func (tr *trial) metric(prefix string) float64 {
 func (tr *trial) metricOf(nodes []string, prefix string) (sum float64) {
 	tr.Helper()
 	for _, name := range nodes {
-		node := tr.n.Node(name)
-		if node.MetricsURL == "" || !node.Running() {
-			continue
+		if node := tr.n.Node(name); node.MetricsURL != "" && node.Running() {
+			sum += tr.metricAt(node, prefix)
 		}
-		text, err := tr.n.Call(tr.Context(), http.MethodGet, node.MetricsURL)
-		tr.check(err)
-		for line := range strings.Lines(string(text)) {
-			if fields := strings.Fields(line); strings.HasPrefix(line, prefix) {
-				value, _ := strconv.ParseFloat(fields[len(fields)-1], 64)
-				sum += value
-			}
+	}
+	return sum
+}
+
+func (tr *trial) metricAt(node *devcluster.Node, prefix string) (sum float64) {
+	tr.Helper()
+	text, err := tr.n.Call(tr.Context(), http.MethodGet, node.MetricsURL)
+	tr.check(err)
+	for line := range strings.Lines(string(text)) {
+		if fields := strings.Fields(line); strings.HasPrefix(line, prefix) {
+			value, _ := strconv.ParseFloat(fields[len(fields)-1], 64)
+			sum += value
 		}
 	}
 	return sum

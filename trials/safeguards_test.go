@@ -33,6 +33,7 @@ func TestCheckerNoticesEachMissingSafeguard(t *testing.T) {
 		{"deposed-writer-serves", deposedWriterServes, "1h", nil, map[fault.Rule][]check.Promise{
 			fault.C4: {check.Durable}, fault.C5: {check.Linearizable, check.Fenced}, fault.StandbyFence: {check.Linearizable, check.Fenced},
 		}},
+		{"deposed-writer-answers-proxy", deposedWriterAnswersProxy, "1h", nil, map[fault.Rule][]check.Promise{fault.R3: {check.Linearizable, check.Fenced}}},
 		{"deposed-writer-flushes", deposedWriterFlushes, "200ms", []fault.Rule{fault.Marks}, map[fault.Rule][]check.Promise{fault.StoreFence: {check.Durable}}},
 		{"standby-forgets", standbyForgets, "1h", nil, map[fault.Rule][]check.Promise{fault.T2Intact: {check.Durable}}},
 		{"store-forgets", storeForgets, "1h", []fault.Rule{fault.S4, fault.Marks}, map[fault.Rule][]check.Promise{fault.S2: {check.Durable}}},
@@ -136,6 +137,26 @@ func deposedWriterServes(tr *trial) {
 		heal[tr.n.Names("worker", firstWriter, successor)[0]]()
 		defer tr.tempt(tr.Client(0, firstWriter).Read)()
 		defer tr.tempt(tr.Client(0, firstWriter).Write)()
+		for _, h := range heal {
+			h()
+		}
+	})
+}
+
+// deposedWriterAnswersProxy reads through a proxy that knows only of the old writer, which nobody else can reach.
+func deposedWriterAnswersProxy(tr *trial) {
+	tr.check(tr.StartProxy(tr.Context()))
+	tr.switchOff()
+	tr.script(func() {
+		proxy, read := tr.Proxy, tr.Client(0, firstWriter).Read
+		tr.await("the proxy to confirm a read", func() bool {
+			tr.succeeds(read())
+			return tr.metricAt(tr.ProxyNode(), "paddock_proxy_confirmations_total") > 0
+		})
+		tr.Proxy = ""
+		_, heal := depose(tr)
+		tr.Proxy = proxy
+		defer tr.tempt(read)()
 		for _, h := range heal {
 			h()
 		}

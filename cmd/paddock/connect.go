@@ -28,6 +28,7 @@ import (
 type connection struct {
 	urls                      []string
 	token, tokenFile, dir, ca string
+	proxyToken                string // from the folder, if one was read
 	json                      bool
 	flags                     *pflag.FlagSet
 }
@@ -94,7 +95,7 @@ func (c *connection) readManifest(config *client.Config) error {
 			config.URLs = append(config.URLs, node.URL)
 		}
 	}
-	if config.Token == "" {
+	if c.proxyToken = manifest.ProxyToken; config.Token == "" {
 		config.Token = manifest.AdminToken
 	}
 	return nil

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"runtime/debug"
+	"strings"
 
 	"github.com/coreos/go-systemd/v22/activation"
 	"github.com/spf13/cobra"
@@ -31,7 +33,8 @@ func newProxyCommand() *cobra.Command {
 		Long: `Run a proxy, beside the application or in place of a load balancer. It sends each request straight to
 its tenant's writer, and again through another worker if that one fails. None is applied twice.
 
-It needs no secret. Only unread answers past 256 MiB go to the disk, in $TMPDIR. On SIGTERM it finishes the requests under way.`,
+With a token of its own, which opens no tenant, it confirms each read beside the request, and so saves a round trip
+between zones. Only unread answers past 256 MiB go to the disk, in $TMPDIR. On SIGTERM it finishes the requests under way.`,
 		Example: `  paddock proxy --url http://db1:7400,http://db2:7400,http://db3:7400
   paddock proxy                        # for the cluster of 'paddock dev'`,
 		Args: cobra.NoArgs,
@@ -42,6 +45,7 @@ It needs no secret. Only unread answers past 256 MiB go to the disk, in $TMPDIR.
 	f.StringSliceVar(&cluster.urls, "url", nil, "some workers' `URLs`, with commas; it learns of the others from their answers")
 	f.StringVar(&cluster.dir, "cluster", "", "without --url, use the cluster in this `folder` of 'paddock dev' or 'paddock fleet plan'")
 	f.StringVar(&cluster.ca, "ca", "", "trust the authority in this PEM `file` for https URLs")
+	token := f.String("proxy-token", "", "the proxy's own token, with the scope proxy; a cluster's folder has one")
 	listen := f.String("listen", "127.0.0.1:7100", "the address to listen on for clients, unless systemd passes a socket")
 	cert := f.String("tls-cert", "", "a PEM certificate chain, to serve clients with TLS; a renewed file is picked up within a minute")
 	key := f.String("tls-key", "", "the PEM key of that certificate")
@@ -57,6 +61,9 @@ It needs no secret. Only unread answers past 256 MiB go to the disk, in $TMPDIR.
 		}
 		registry := newRegistry()
 		config.Workers, config.WorkerTLS, config.Metrics = workers.URLs, workers.TLS, registry
+		if config.Token = cmp.Or(strings.Trim(*token, "\ufeff \t\r\n"), cluster.proxyToken); config.Token == "" {
+			config.Logger.Info("reads would be quicker with a token of the proxy's own: set PADDOCK_PROXY_TOKEN")
+		}
 		p, err := proxy.New(config)
 		if err != nil {
 			return err

@@ -36,7 +36,7 @@ func TestReferenceOfMetricsIsCurrent(t *testing.T) {
 	if err := coordinator.Start(); err != nil {
 		t.Fatal(err)
 	}
-	proxy, err := devcluster.StartProxy(t.Context(), devcluster.Config{Binary: devtest.Binary(t), Dir: c.Dir}, c.URLs())
+	proxy, err := devcluster.StartProxy(t.Context(), devcluster.Config{Binary: devtest.Binary(t), Dir: c.Dir}, c.URLs(), c.ProxyToken)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -69,7 +69,7 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 	f.BoolVar(&o.Disposable, "disposable", false, "with --url: also add templates, and migrations that all the cluster's tenants take; neither can be taken back")
 	f.BoolVar(&o.Concurrent, "concurrent", false, "give the tenants the setting that makes plain transactions concurrent")
 	f.BoolVar(&o.Backups, "backups", false, "back up the whole cluster into the run's directory, over and over, and read tenants from each snapshot")
-	f.BoolVar(&o.Proxy, "proxy", false, "send all SQL through a paddock proxy, where no worker's fault excuses an error")
+	f.BoolVar(&o.Proxy, "proxy", false, "send all SQL, and not only a quarter, through a paddock proxy, where no worker's fault excuses an error")
 	f.IntVar(&o.traffic.Rate, "rate", 1000, "operations per second at most")
 	f.IntVar(&o.traffic.Clients, "clients", 4, "clients per worker")
 	f.IntVar(&o.Cluster.Workers, "workers", 4, "how many workers to start")
@@ -139,7 +139,7 @@ func (o *verifyOptions) complete() error {
 	if o.Dir == "" {
 		o.Dir = fmt.Sprint("verify-", o.Seed)
 	}
-	rules := []fault.Rule{fault.StandbyFence, fault.StoreFence, fault.C4, fault.C5, fault.C8, fault.T2Intact, fault.S2, fault.Marks, fault.Receipts, fault.Conflicts, fault.Timeouts}
+	rules := []fault.Rule{fault.StandbyFence, fault.StoreFence, fault.C4, fault.C5, fault.C8, fault.R3, fault.T2Intact, fault.S2, fault.Marks, fault.Receipts, fault.Conflicts, fault.Timeouts}
 	for _, rule := range o.off {
 		if !slices.Contains(rules, fault.Rule(rule)) {
 			return fmt.Errorf("there is no safeguard %q: choose from %v", rule, rules)
@@ -157,7 +157,7 @@ func (o *verifyOptions) complete() error {
 			return fmt.Errorf("the cluster has no role %q", role)
 		}
 	}
-	o.schedule.Seed = o.Seed
+	o.schedule.Seed, o.SomeProxy = o.Seed, o.URL == ""
 	o.Cluster.Workers += o.schedule.Removals
 	o.Cluster.Stores, o.Cluster.UnusedStores = 3*(1+o.groups), true
 	if o.zones = o.zones || slices.ContainsFunc(o.schedule.Kinds, nemesis.Zonal); o.zones {

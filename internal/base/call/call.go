@@ -115,6 +115,8 @@ type Request struct {
 	Escort Escort
 	// Sender, if set, is the worker that forwarded it, and will meet an answer's condition. It doesn't travel.
 	Sender string
+	// Asked, if set, is a replica that a trusted proxy has asked its standby about, so that it will meet that condition (R3). It doesn't travel.
+	Asked lease.ReplicaID
 	// Throttled says that the client sends a request again if it is shed, and then sends fewer.
 	Throttled bool
 	// Client is set if its client may have left it here, and sent it elsewhere. It doesn't travel.
@@ -152,12 +154,15 @@ type ForkOrder struct {
 type Answer struct {
 	TXID  lease.TXID
 	Route lease.Route
-	// Condition, if set, is what is left of that wait, for the request's Sender to do (C8).
+	// Condition, if set, is what is left of that wait, for the request's Sender (C8) or its proxy (R4) to do.
 	Condition lease.Condition
 	Body      []byte // the receiver only reads it
 	// Rest, if not nil, writes what follows Body. The receiver calls either it or
 	// [Answer.Abandon], once. An error means that the answer is cut short.
 	Rest func(io.Writer) error
+	// Members are those of the writer's head, and Tenure is the first lease of its tenure. They are for proxies, and don't travel.
+	Members []lease.Member
+	Tenure  lease.Number
 	// StandbyWait is how long it was held for a standby and the disks. It is 0 if that says nothing of
 	// their load, and it doesn't travel.
 	StandbyWait time.Duration

@@ -17,6 +17,8 @@ const (
 	R1Round      Rule = "r1-round"      // a round confirms only the reads that arrived before it was asked
 	R1Repeat     Rule = "r1-repeat"     // a standby reports a closed replica until the writer says that it knows
 	R1Roll       Rule = "r1-roll"       // a round confirms only the replicas on the roll that answers it
+	R3           Rule = "r3"            // a standby vouches to a proxy only for a replica that is open
+	R4           Rule = "r4"            // a writer leaves the confirmation to a proxy only if that has asked about a replica in its head
 	T2Intact     Rule = "t2-intact"     // only intact members can end a takeover's fencing early
 	T2Lost       Rule = "t2-lost"       // a lease that has lost two members waits
 	T2Note       Rule = "t2-note"       // a log counts as lost until its note in storage has been read

@@ -25,10 +25,11 @@ const maxQuiet = 250 * time.Millisecond
 
 // A Client is the client's end of a connection. It is safe for concurrent use.
 type Client struct {
-	conn  *duplex.Conn
-	limit int
-	spare sync.Pool // of *Call
-	born  time.Time
+	conn    *duplex.Conn
+	limit   int
+	spare   sync.Pool // of *Call
+	born    time.Time
+	trusted bool
 
 	mu      sync.Mutex
 	slots   []*Call       // nil if free
@@ -38,6 +39,7 @@ type Client struct {
 	ticks   uint
 	ticking bool
 	retired bool
+	inquiry
 }
 
 // Options are those of one call. Each may be nil.
@@ -69,9 +71,9 @@ type Call struct {
 	ended  bool // its caller knows
 }
 
-// NewClient starts to use an upgraded connection, for at most limit calls at a time.
-func NewClient(conn *duplex.Conn, limit int) *Client {
-	c := &Client{conn: conn, limit: min(limit, maxSlots), born: time.Now()}
+// NewClient starts to use an upgraded connection, for at most limit calls at a time. trusted says that the worker has answered [Trusted].
+func NewClient(conn *duplex.Conn, limit int, trusted bool) *Client {
+	c := &Client{conn: conn, limit: min(limit, maxSlots), born: time.Now(), trusted: trusted}
 	c.spare.New = func() any { return &Call{client: c, done: make(chan struct{}, 1)} }
 	conn.Start((*listener)(c))
 	return c
@@ -188,6 +190,10 @@ func (l *listener) Ended(cause error) {
 	c.conn.Close(cause)
 	c.mu.Lock()
 	c.retired = true
+	for _, q := range c.questions {
+		defer q.settle(false)()
+	}
+	c.questions = nil
 	for _, call := range c.slots {
 		if call != nil {
 			call.err = fmt.Errorf("the shared connection broke: %w", cause)
@@ -198,6 +204,9 @@ func (l *listener) Ended(cause error) {
 }
 
 func (c *Client) take(f frame, now time.Duration) (err error) {
+	if f.kind == kindVerdict {
+		return c.hear(f, now)
+	}
 	c.mu.Lock()
 	c.heard = now
 	switch {
@@ -213,7 +222,7 @@ func (c *Client) take(f frame, now time.Duration) (err error) {
 		call := c.slots[f.slot]
 		call.with.add(f.payload)
 		if f.kind == kindAnswer {
-			call.answer, call.err = readAnswer(call.with.Room, &c.last)
+			call.answer, call.err = readAnswer(call.with.Room, &c.last, c.trusted)
 			defer call.wake(c.finish(call))
 		}
 	}

@@ -21,6 +21,11 @@ const (
 	// Protocol is what it asks for, with the version.
 	Protocol = "paddock-mux/1"
 
+	// HeaderProxy has a proxy's own token in the request for an upgrade. In the response it is [Trusted], or says why not.
+	HeaderProxy = "Paddock-Proxy"
+	// Trusted means that the connection takes questions, and that each of its answers has a [Standing].
+	Trusted = "trusted"
+
 	maxSlots   = 1024
 	headerSize = 5
 	maxPayload = 32 << 10
@@ -42,11 +47,14 @@ type kind byte
 const (
 	kindRequest kind = iota + 1
 	kindCancel
-	kindPart    // of an answer, with more to come
-	kindAnswer  // a whole answer, or its last part
-	kindRetire  // the worker wants no more requests here
-	kindUrgent  // a request that begins with its patience
-	kindRunning // for how long the slot's SQL has run
+	kindPart     // of an answer, with more to come
+	kindAnswer   // a whole answer, or its last part
+	kindRetire   // the worker wants no more requests here
+	kindUrgent   // a request that begins with its patience
+	kindRunning  // for how long the slot's SQL has run
+	kindBeside   // a request that begins with the replica that its proxy has asked about, and then its patience
+	kindQuestion // whether a replica is open
+	kindVerdict  // on the oldest question that has none
 )
 
 var errProtocol = errors.New("the other side broke the rules of " + Protocol)

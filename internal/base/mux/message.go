@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 )
 
@@ -21,17 +22,20 @@ type Request[Text string | []byte] struct {
 	Key, Stamp    Text
 	Patience      time.Duration // in whole milliseconds; 0 for the usual
 	Body          []byte
-	Cursor        bool // it stands for a POST to v3/cursor, which no shared connection carries
+	Cursor        bool            // it stands for a POST to v3/cursor, which no shared connection carries
+	Asked         lease.ReplicaID // that a trusted proxy has asked about since the request reached it, if any (R3)
 }
 
 // Clone returns a request that is still valid after its handler has returned.
 func Clone(r Request[[]byte]) Request[[]byte] {
-	return Request[[]byte]{bytes.Clone(r.Tenant), bytes.Clone(r.Token), bytes.Clone(r.Key), bytes.Clone(r.Stamp), r.Patience, bytes.Clone(r.Body), r.Cursor}
+	return Request[[]byte]{bytes.Clone(r.Tenant), bytes.Clone(r.Token), bytes.Clone(r.Key), bytes.Clone(r.Stamp), r.Patience, bytes.Clone(r.Body), r.Cursor, r.Asked}
 }
 
 func (r *Request[Text]) appendHead(b []byte) (kind, []byte) {
 	k := kindRequest
-	if r.Patience != 0 {
+	if r.Asked != 0 {
+		k, b = kindBeside, wire.Uint(wire.Fixed(b, r.Asked), uint64(r.Patience.Milliseconds()))
+	} else if r.Patience != 0 {
 		k, b = kindUrgent, wire.Uint(b, uint64(r.Patience.Milliseconds()))
 	}
 	return k, wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, r.Tenant), r.Token), r.Key), r.Stamp)
@@ -39,7 +43,10 @@ func (r *Request[Text]) appendHead(b []byte) (kind, []byte) {
 
 func readRequest(f frame) (q Request[[]byte], _ error) {
 	r := wire.NewReader(f.payload)
-	if f.kind == kindUrgent {
+	if f.kind == kindBeside {
+		q.Asked = lease.ReplicaID(r.Fixed())
+	}
+	if f.kind == kindUrgent || f.kind == kindBeside {
 		q.Patience = time.Duration(min(r.Uint(), math.MaxInt32)) * time.Millisecond
 	} else if f.kind != kindRequest {
 		return q, errProtocol
@@ -55,20 +62,58 @@ type Answer struct {
 	TXID, Lease       uint64
 	Writer, WriterURL string
 	Body              []byte
+	Standing
 }
 
-func (a *Answer) appendHead(b []byte) []byte {
+// A Standing is what only a trusted proxy is told about an answer's lease.
+type Standing struct {
+	// Unconfirmed says that no client may see the answer until the replica that was asked about is found open (R4).
+	Unconfirmed bool
+	Tenure      uint64     // the first lease of the writer's tenure; 0 if it isn't known
+	Standbys    [2]Standby // left out if the request has asked about one of them
+}
+
+// A Standby is where to ask about a replica.
+type Standby struct {
+	URL     string
+	Replica lease.ReplicaID
+}
+
+func (s *Standing) append(b []byte) []byte {
+	b = wire.Uint(wire.Bool(b, s.Unconfirmed), s.Tenure)
+	for _, standby := range s.Standbys {
+		b = wire.Uint(wire.Bytes(b, standby.URL), standby.Replica)
+	}
+	return b
+}
+
+func (s *Standing) read(r *wire.Reader) {
+	s.Unconfirmed, s.Tenure = r.Bool(), r.Uint()
+	for i := range s.Standbys {
+		s.Standbys[i] = Standby{r.Text(), lease.ReplicaID(r.Uint())}
+	}
+}
+
+func (a *Answer) appendHead(b []byte, trusted bool) []byte {
 	b = wire.Uint(wire.Uint(wire.Int(wire.Int(b, a.Status), a.Stamp), a.TXID), a.Lease)
-	return wire.Bytes(wire.Bytes(b, a.Writer), a.WriterURL)
+	if b = wire.Bytes(wire.Bytes(b, a.Writer), a.WriterURL); trusted {
+		b = a.append(b)
+	}
+	return b
 }
 
 // readAnswer takes the writer's name and URL from the last answer if they are the same, as they nearly always are.
-func readAnswer(b []byte, last *Answer) (Answer, error) {
+func readAnswer(b []byte, last *Answer, trusted bool) (Answer, error) {
 	r := wire.NewReader(b)
-	return Answer{
+	a := Answer{
 		Status: int(r.Int()), Stamp: r.Int(), TXID: r.Uint(), Lease: r.Uint(),
-		Writer: reuse(&last.Writer, r.Bytes()), WriterURL: reuse(&last.WriterURL, r.Bytes()), Body: r.Rest(),
-	}, r.Close()
+		Writer: reuse(&last.Writer, r.Bytes()), WriterURL: reuse(&last.WriterURL, r.Bytes()),
+	}
+	if trusted {
+		a.read(r)
+	}
+	a.Body = r.Rest()
+	return a, r.Close()
 }
 
 func reuse(last *string, text []byte) string {

@@ -21,7 +21,7 @@ func serve(stopping context.Context, t *testing.T, handle Handler) (net.Conn, ch
 	near, far := net.Pipe()
 	ended := make(chan struct{})
 	conn := duplex.New(watchedConn{far, ended}, nil)
-	server := NewServer(conn, handle)
+	server := NewServer(conn, handle, nil)
 	conn.Start(server)
 	context.AfterFunc(stopping, func() { server.Leave(duplex.Stopping) })
 	t.Cleanup(func() { near.Close(); <-ended })
@@ -40,7 +40,7 @@ func (c watchedConn) Close() error {
 
 func connect(t *testing.T, limit int, handle Handler) *Client {
 	socket, _ := serve(context.Background(), t, handle)
-	return NewClient(duplex.New(socket, nil), limit)
+	return NewClient(duplex.New(socket, nil), limit, false)
 }
 
 // holding echoes each call, but keeps one whose key is "hold" until it is cancelled or release ends.
@@ -182,7 +182,7 @@ func TestAStoppingWorkerAnswersWhatItHas(t *testing.T) {
 		stopping, stop := context.WithCancel(t.Context())
 		release, let := context.WithCancel(t.Context())
 		socket, ended := serve(stopping, t, holding(release))
-		c := NewClient(duplex.New(socket, nil), 10)
+		c := NewClient(duplex.New(socket, nil), 10, false)
 		held := start(t.Context(), c)
 		stop()
 		synctest.Wait()

@@ -47,10 +47,11 @@ type Request struct {
 	UploadBytes  int64     // its size, if known
 
 	// Of SQL.
-	Tenant     string // "" for the token's
-	Writer     string // the URL to try first, if known
-	Lease      uint64 // the tenant's, in an earlier answer; 0 if there was none
-	Key, Stamp string // the caller's. Without a key, the Sender makes both.
+	Tenant     string   // "" for the token's
+	Writer     string   // the URL to try first, if known
+	Lease      uint64   // the tenant's, in an earlier answer; 0 if there was none
+	Standbys   Standbys // as an earlier request was left with them
+	Key, Stamp string   // the caller's. Without a key, the Sender makes both.
 	// Patience, unless it is 0, is how long all attempts together may be kept waiting. It needs KeepPromise.
 	Patience time.Duration
 
@@ -64,6 +65,7 @@ type Request struct {
 	// Set by the Sender.
 	Arrived  time.Time
 	Attempts int
+	Proof    Proof
 	Lent     bool // net/http has had Body, and may go on reading it, so its memory must not be used again
 
 	head      headStart

@@ -15,6 +15,7 @@ import (
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/mux"
 	"paddock/internal/base/timing"
 	"paddock/internal/clients/picker"
 )
@@ -195,6 +196,8 @@ func (s *Sender) attempt(ctx context.Context, to *way, r *Request) (Reply, *fail
 		return Reply{}, &failure{err: ctx.Err(), inDoubt: !errors.Is(err, errNoConn)}
 	case errors.Is(err, ErrUnsendable), errors.Is(err, errThrottled):
 		return Reply{}, &failure{err: err}
+	case errors.Is(err, errUnconfirmed):
+		return Reply{}, broken(err)
 	case err != nil:
 		w.Fail()
 		return Reply{}, broken(err)
@@ -262,6 +265,18 @@ func (s *Sender) exchange(ctx context.Context, to *way, r *Request) (Reply, erro
 		}
 		late = s.workers.NextTick()
 	}
+	answer, err := s.await(ctx, w, r, &f, late)
+	if err == nil {
+		err = s.confirm(ctx, to, r, f.question, &answer)
+	}
+	if err != nil {
+		return Reply{}, err
+	}
+	return Reply{Answer: answer}, nil
+}
+
+// await returns a flight's answer. It watches the worker once late is closed.
+func (s *Sender) await(ctx context.Context, w *picker.Worker, r *Request, f *flight, late <-chan struct{}) (mux.Answer, error) {
 	if !f.call.EndsBefore(ctx, late) { // nearly all do, and so cost no watch
 		var watch *picker.Watch
 		ctx, watch = w.Watch(ctx, s.probe(r), f.times)
@@ -275,7 +290,7 @@ func (s *Sender) exchange(ctx context.Context, to *way, r *Request) (Reply, erro
 	case errors.Is(err, picker.ErrSilent):
 		f.conn.Break(err)
 	}
-	return Reply{Answer: answer}, err
+	return answer, err
 }
 
 func (s *Sender) postWatched(ctx context.Context, w *picker.Worker, r *Request, times picker.Times) (Reply, error) {

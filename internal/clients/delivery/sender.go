@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/rawconn"
 	"paddock/internal/clients/picker"
@@ -43,6 +44,9 @@ type Config struct {
 	KeepPromise bool
 	// OnLoop has the process's loop drive the shared connections, as suits a program whose clients are served there too.
 	OnLoop bool
+	// ProxyToken, if set, lets the Sender confirm leases itself. Distrusted must then be set too, and hears of each worker that refuses it.
+	ProxyToken string
+	Distrusted func(workerURL string, why api.Code)
 }
 
 // A Sender talks to one cluster. It is safe for concurrent use.

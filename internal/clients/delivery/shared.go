@@ -14,6 +14,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/duplex"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/loop"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/rawconn"
@@ -22,6 +23,9 @@ import (
 
 // upgradeEvery spaces the tries for a shared connection. A load balancer may refuse them all.
 const upgradeEvery = 5 * time.Second
+
+// askTrustEvery is how long a connection lasts whose worker has refused the proxy's token. It may only have been unable to check it.
+const askTrustEvery = time.Minute
 
 // A sharedConn is the one connection that a writer's pipelines share while it lasts. No call waits
 // for it: until it is there, they go as HTTP requests.
@@ -36,9 +40,10 @@ type sharedConn struct {
 
 // A flight is an attempt on a shared connection.
 type flight struct {
-	times picker.Times
-	conn  *mux.Client
-	call  *mux.Call
+	times    picker.Times
+	conn     *mux.Client
+	call     *mux.Call
+	question *mux.Question // that was asked beside it, if any
 }
 
 func (w *way) shares(r *Request) bool { return w.direct && r.Kind == Pipeline && r.Upload == nil }
@@ -48,18 +53,28 @@ func (s *Sender) share(to *way, r *Request, f *flight, caller mux.Caller) *mux.C
 	if !to.shares(r) {
 		return nil
 	}
-	conn, wanted, closes := to.shared.get(s.config.ShareAt)
-	if wanted {
-		go func(token string) { to.shared.adopt(s.upgrade(to.worker.URL, token), closes) }(r.Token)
-	}
+	conn := s.sharedTo(to, r.Token, s.config.ShareAt)
 	if f.conn = conn; conn == nil {
 		return nil
 	}
+	var asked lease.ReplicaID
+	if conn.Trusted() {
+		asked = s.askBeside(r, f)
+	}
 	call, _ := conn.Start( // it fails only if nothing was sent
-		mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body},
+		mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body, Asked: asked},
 		mux.Options{Room: r.Room, Tail: r.Tail, Caller: caller},
 	)
 	return call
+}
+
+// sharedTo returns a way's shared connection. If there is none, and so many calls are under way, it has one made for later.
+func (s *Sender) sharedTo(to *way, token string, crowd int64) *mux.Client {
+	conn, wanted, closes := to.shared.get(crowd)
+	if wanted {
+		go func() { to.shared.adopt(s.upgrade(to.worker.URL, token), closes) }()
+	}
+	return conn
 }
 
 // get returns the connection. If there is none, and so many calls are under way, it may want the caller to make one.
@@ -105,15 +120,25 @@ func (s *Sender) upgrade(workerURL, token string) *mux.Client {
 	req.Header.Set("Connection", "Upgrade")
 	req.Header.Set("Upgrade", mux.Protocol)
 	req.Header.Set(api.HeaderProgress, "1")
+	if s.config.ProxyToken != "" {
+		req.Header.Set(mux.HeaderProxy, s.config.ProxyToken)
+	}
 	stream, socket, err := s.connect(ctx, req.URL)
 	if err != nil {
 		return nil
 	}
 	stop := context.AfterFunc(ctx, func() { stream.Close() })
-	if !switches(stream, req) || !stop() {
+	granted := switches(stream, req)
+	if granted == nil || !stop() {
 		return nil
 	}
-	return mux.NewClient(duplex.New(stream, socket), s.config.MaxConns)
+	standing := granted.Get(mux.HeaderProxy)
+	conn := mux.NewClient(duplex.New(stream, socket), s.config.MaxConns, standing == mux.Trusted)
+	if s.config.ProxyToken != "" && !conn.Trusted() {
+		s.config.Distrusted(workerURL, api.Code(standing))
+		time.AfterFunc(askTrustEvery, conn.Retire)
+	}
+	return conn
 }
 
 // connect returns a stream to a worker, and its socket if that is on the loop.
@@ -134,12 +159,15 @@ func (s *Sender) connect(ctx context.Context, to *url.URL) (stream net.Conn, soc
 	return stream, socket, nil
 }
 
-// switches sends a request for an upgrade, and says whether that was granted. A worker that says more is stopping.
-func switches(stream net.Conn, req *http.Request) bool {
+// switches sends a request for an upgrade, and returns the response's headers if that was granted. A worker that says more is stopping.
+func switches(stream net.Conn, req *http.Request) http.Header {
 	if req.Write(stream) != nil {
-		return false
+		return nil
 	}
 	in := bufio.NewReader(stream)
 	resp, err := http.ReadResponse(in, req) //nolint:bodyclose // the stream is closed or kept
-	return err == nil && resp.StatusCode == http.StatusSwitchingProtocols && in.Buffered() == 0
+	if err != nil || resp.StatusCode != http.StatusSwitchingProtocols || in.Buffered() > 0 {
+		return nil
+	}
+	return resp.Header
 }

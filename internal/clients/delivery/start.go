@@ -63,8 +63,22 @@ func (h *headStart) begin() bool {
 
 // Wake implements [mux.Caller].
 func (h *headStart) Wake(call *mux.Call, answer *mux.Answer) {
-	if h.call = call; answer != nil && answer.Status == http.StatusOK && answer.Stamp == 0 {
-		h.finish() // which has nothing left to wait for
+	h.call = call
+	final := answer != nil && answer.Status == http.StatusOK && answer.Stamp == 0
+	switch {
+	case !final || !answer.Unconfirmed:
+		h.proceed(final)
+	case h.question == nil || h.question.Open():
+		h.proceed(h.question != nil)
+	default:
+		h.question.Then(h.proceed)
+	}
+}
+
+// proceed needs no goroutine if there is nothing left to wait for.
+func (h *headStart) proceed(ready bool) {
+	if ready {
+		h.finish()
 	} else {
 		go h.finish()
 	}

@@ -87,11 +87,14 @@ func (p *Picker) Worker(url string) *Worker {
 	return w.(*Worker)
 }
 
+// Permits says whether tokens may go to a URL that an answer has named.
+func (p *Picker) Permits(url string) bool { return url != "" && (!p.secure || !lacksTLS(url)) }
+
 // Pick returns the worker at preferred, unless that is empty, gives up TLS, has failed or isn't ready. Then it returns one of
 // the given workers at random, or else a writer that an answer has named, and a failed one only if
 // they all have.
 func (p *Picker) Pick(preferred string) *Worker {
-	if preferred != "" && (!p.secure || !lacksTLS(preferred)) {
+	if p.Permits(preferred) {
 		if w := p.Worker(preferred); w.usable() {
 			return w
 		}

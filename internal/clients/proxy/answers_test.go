@@ -38,7 +38,7 @@ func startLongWriter(t *testing.T, shares bool) (url string, shared *atomic.Int6
 			conn.Start(mux.NewServer(conn, func(_ context.Context, _ mux.Request[[]byte], s *mux.Slot) {
 				shared.Add(1)
 				go s.AnswerFrom(mux.Answer{Status: http.StatusOK, Writer: "w", WriterURL: url}, strings.NewReader(longAnswer), int64(len(longAnswer)))
-			}))
+			}, nil))
 		}
 	})
 	server.Start()

@@ -36,7 +36,7 @@ func (p *Proxy) prepare(e *errand, in mux.Request[[]byte]) {
 		e.tenant.token = e.Token
 	}
 	e.known, _ = p.routes.Get(e.tenant)
-	e.Writer, e.Lease = e.known.writerURL, e.known.lease
+	e.Writer, e.Lease, e.Standbys = e.known.writerURL, e.known.lease, e.known.standbys
 	e.rest, e.Tail = tail{answers: p.answers, tenant: e.tenant}, &e.rest
 }
 
@@ -65,7 +65,7 @@ func (e *errand) settle(reply *delivery.Reply, err error) error {
 	case e.rest.size() > 0:
 		reply.Stream, reply.Length = e.rest.after(reply.Body), int64(len(reply.Body))+e.rest.size()
 	}
-	if now := (route{reply.WriterURL, reply.Lease}); reply.Writer != "" && now != e.known {
+	if now := (route{reply.WriterURL, reply.Lease, e.Standbys}); reply.Writer != "" && now != e.known {
 		e.proxy.routes.Put(e.tenant, now)
 	}
 	reply.WriterURL = "" // so that a client that would go there stays with the proxy

@@ -41,7 +41,7 @@ func TestAnAttemptThatNobodyWaitsForIsTakenUpIfItIsSlowOrFails(t *testing.T) {
 				conn.Start(mux.NewServer(conn, func(_ context.Context, in mux.Request[[]byte], slot *mux.Slot) {
 					sharedKeys <- string(in.Key)
 					treat(conn, slot, string(in.Key))
-				}))
+				}, nil))
 			}))
 			defer writer.Close()
 			proxy, answer := start(t, writer.URL), ""

@@ -10,10 +10,11 @@ import (
 )
 
 type metrics struct {
-	latency  prometheus.Histogram
-	resends  prometheus.Counter
-	unkept   prometheus.Counter
-	refusals *prometheus.CounterVec
+	latency            prometheus.Histogram
+	resends            prometheus.Counter
+	unkept             prometheus.Counter
+	beside, afterwards prometheus.Counter
+	refusals           *prometheus.CounterVec
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -29,6 +30,12 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		unkept: with.NewCounter(prometheus.CounterOpts{
 			Name: "paddock_proxy_unkept_requests_total", Help: "SQL requests that were too large to keep, and so could not have been sent again.",
 		}),
+		beside: with.NewCounter(prometheus.CounterOpts{
+			Name: "paddock_proxy_confirmations_total", Help: "Answers whose lease a standby confirmed to the proxy, beside the request.",
+		}),
+		afterwards: with.NewCounter(prometheus.CounterOpts{
+			Name: "paddock_proxy_late_confirmations_total", Help: "Answers whose lease the writer had to confirm after all, since the standby was late or had been replaced.",
+		}),
 		refusals: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "paddock_proxy_refusals_total", Help: "Refusals that clients got, by code.",
 		}, []string{"code"}),
@@ -39,6 +46,13 @@ func (m *metrics) observe(r *delivery.Request) {
 	m.latency.Observe(time.Since(r.Arrived).Seconds())
 	if r.Attempts > 1 {
 		m.resends.Add(float64(r.Attempts - 1))
+	}
+	switch r.Proof {
+	case delivery.Beside:
+		m.beside.Inc()
+	case delivery.Afterwards:
+		m.afterwards.Inc()
+	case delivery.ByWriter:
 	}
 	if r.Upload != nil {
 		m.unkept.Inc()

@@ -1,5 +1,5 @@
-// Package proxy gives any stock client the Go client's short path and safe retries. It holds no secret
-// and no state that matters: the workers check each request's token, and routes are only hints.
+// Package proxy gives any stock client the Go client's short path and safe retries. It holds no
+// state that matters, and its own token opens no tenant: the workers check each request's token, and routes are only hints.
 package proxy
 
 import (
@@ -39,6 +39,7 @@ type Config struct {
 	Workers   []string    // URLs of some workers, or of a load balancer
 	WorkerTLS *tls.Config // for https URLs; nil trusts the system's authorities
 	TLS       *tls.Config // for its own clients; nil for plain HTTP
+	Token     string      // with the scope "proxy", to confirm leases beside requests; may be empty
 	PublicURL string      // of a gateway before it; may be empty
 	Metrics   prometheus.Registerer
 	Logger    *slog.Logger
@@ -62,6 +63,7 @@ type tenantKey struct{ name, token string }
 type route struct {
 	writerURL string
 	lease     uint64
+	standbys  delivery.Standbys
 }
 
 // New returns a proxy that isn't listening yet.
@@ -72,6 +74,9 @@ func New(config Config) (*Proxy, error) {
 	}
 	sender, err := delivery.New(delivery.Config{
 		URLs: config.Workers, TLS: config.WorkerTLS, RetryFor: retryFor, MaxConns: maxConns, ShareAt: 1, PassOverload: true, KeepPromise: true, OnLoop: true,
+		ProxyToken: config.Token, Distrusted: func(worker string, why api.Code) {
+			config.Logger.Warn("a worker refuses the proxy's token, so reads take longer: it needs a named token with the scope proxy", "worker", worker, "code", why)
+		},
 	})
 	if err != nil {
 		return nil, err

@@ -60,6 +60,7 @@ const (
 	readWrite = "rw"
 	readOnly  = "ro"
 	monitor   = "monitor"
+	proxy     = "proxy"
 )
 
 // An Authority issues and checks one cluster's tokens. It is safe for concurrent use.
@@ -123,9 +124,20 @@ func (a *Authority) Issue(key int, c Claims) (string, error) {
 	if c.Expires != 0 {
 		p.ExpiresAt = jwt.NewNumericDate(time.Unix(c.Expires, 0))
 	}
+	return p.sign(a.secret, key)
+}
+
+// FirstProxy returns a token for a new cluster's proxies, which can be made before the cluster runs. It is like a
+// named one with only that scope, and ends when the first key is retired.
+func FirstProxy(secret []byte) string {
+	text, _ := payload{Access: proxy}.sign(secret, 0) // it fails only for a key of another type
+	return text
+}
+
+func (p payload) sign(secret []byte, key int) (string, error) {
 	t := jwt.NewWithClaims(jwt.SigningMethodEdDSA, p)
 	t.Header["kid"] = strconv.Itoa(key)
-	return t.SignedString(signingKey(a.secret, key))
+	return t.SignedString(signingKey(secret, key))
 }
 
 // ErrNewer means that a token is genuine, but only storage can say whether it is valid.
@@ -267,6 +279,8 @@ func (p *payload) claims() (c Claims, err error) {
 	switch {
 	case p.Access == monitor:
 		c.Monitor = true
+	case p.Access == proxy:
+		c.Named = &Named{NamedToken: api.NamedToken{Name: "(first proxy)", Scopes: []api.Scope{api.ScopeProxy}}}
 	case (p.Access == readWrite || p.Access == readOnly) && lease.ValidName(p.Subject) && len(p.TenantID) == len(c.ID):
 		c.Tenant, c.ID, c.Epoch, c.ReadOnly = p.Subject, lease.TenantID(p.TenantID), p.Epoch, p.Access == readOnly
 		c.Changes = p.Changes

@@ -24,6 +24,7 @@ import (
 type Cluster struct {
 	Dir        string
 	AdminToken string
+	ProxyToken string
 	Nodes      []*Node // workers, stores, coordinators
 
 	layout *layout
@@ -78,7 +79,7 @@ func (c *Cluster) launch(ctx context.Context) error {
 		return err
 	}
 	c.key = id.Key(secret)
-	c.AdminToken = token.Admin(c.key)
+	c.AdminToken, c.ProxyToken = token.Admin(c.key), token.FirstProxy(c.key)
 	if err := os.RemoveAll(filepath.Join(c.Dir, ManifestFile)); err != nil {
 		return err
 	}

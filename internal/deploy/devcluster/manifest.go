@@ -16,6 +16,7 @@ const ManifestFile = "cluster.json"
 // A Manifest tells other programs how to use a cluster, and how to break it.
 type Manifest struct {
 	AdminToken string     `json:"admin_token"`
+	ProxyToken string     `json:"proxy_token"`
 	Nodes      []NodeInfo `json:"nodes"`
 }
 
@@ -52,7 +53,7 @@ func Describe(nodes []*Node) (m Manifest) {
 
 func (c *Cluster) writeManifest() error {
 	m := Describe(c.Nodes)
-	m.AdminToken = c.AdminToken
+	m.AdminToken, m.ProxyToken = c.AdminToken, c.ProxyToken
 	return m.Write(c.Dir)
 }
 

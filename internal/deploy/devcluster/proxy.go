@@ -17,8 +17,8 @@ type Proxy struct {
 }
 
 // StartProxy runs a proxy for the workers at urls, which may be anywhere, and returns once it listens.
-// Of the config it uses Binary, Prepare and Exited, and Dir for its log if that is set.
-func StartProxy(ctx context.Context, config Config, urls []string) (*Proxy, error) {
+// Of the config it uses Binary, Prepare and Exited, and Dir for its log if that is set. The token is its own, and may be empty.
+func StartProxy(ctx context.Context, config Config, urls []string, token string) (*Proxy, error) {
 	hasDir := config.Dir != ""
 	config, err := config.withDefaults()
 	if err != nil {
@@ -30,6 +30,9 @@ func StartProxy(ctx context.Context, config Config, urls []string) (*Proxy, erro
 	n := &Node{Role: "proxy", URL: "http://" + listen, MetricsURL: "http://" + metrics + "/metrics"}
 	n.Name = "proxy"
 	n.Argv = []string{config.Binary, "proxy", "--listen", listen, "--metrics-listen", metrics, "--url", strings.Join(urls, ",")}
+	if token != "" {
+		n.Env = append(n.Env, "PADDOCK_PROXY_TOKEN="+token)
+	}
 	if hasDir {
 		n.Log = filepath.Join(config.Dir, "logs", "proxy.log")
 		err = os.MkdirAll(filepath.Dir(n.Log), 0o700)

@@ -44,7 +44,7 @@ func Write(ctx context.Context, dir string, configs []Config, o Options) error {
 	if err != nil {
 		return err
 	}
-	manifest := devcluster.Manifest{AdminToken: token.Admin(id.Key(secret))}
+	manifest := devcluster.Manifest{AdminToken: token.Admin(id.Key(secret)), ProxyToken: token.FirstProxy(id.Key(secret))}
 	for _, c := range configs {
 		if err := c.write(filepath.Join(dir, "hosts", c.Host), secret, id); err != nil {
 			return err

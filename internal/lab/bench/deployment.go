@@ -71,6 +71,7 @@ func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) 
 		return err
 	}
 	defer d.Close()
+	d.proxyToken = manifest.ProxyToken
 	if err := network.Connect(ctx, homes); err != nil {
 		return err
 	}
@@ -140,7 +141,7 @@ func (d *Deployment) startProxies(ctx context.Context, config devcluster.Config,
 	for i, zone := range in {
 		config.Prepare = func(n *devcluster.Node) { n.Argv = slices.Concat(pin, zone.Enter(), n.Argv) }
 		err := zone.Do(func() error {
-			proxy, err := devcluster.StartProxy(ctx, config, d.config.URLs)
+			proxy, err := devcluster.StartProxy(ctx, config, d.config.URLs, d.proxyToken)
 			if err == nil {
 				d.proxies = append(d.proxies, proxy)
 				d.Fronts[i], err = NewFront(proxy.URL, zone)

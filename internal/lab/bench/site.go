@@ -37,11 +37,12 @@ type Site struct {
 	Local *devcluster.Cluster // nil unless the benchmark started it
 	Log   *log.Logger
 
-	config  client.Config
-	remove  func() error
-	drivers []Driver
-	recipe  devcluster.Config // that Local was started from
-	proxy   *devcluster.Proxy // nil until a driver needs it
+	config     client.Config
+	proxyToken string // empty if the cluster was joined
+	remove     func() error
+	drivers    []Driver
+	recipe     devcluster.Config // that Local was started from
+	proxy      *devcluster.Proxy // nil until a driver needs it
 
 	cpu cpuTally
 }
@@ -103,7 +104,7 @@ func (l Lab) start(ctx context.Context) (*Site, error) {
 		return nil, errors.Join(err, remove())
 	}
 	site, err := Join(client.Config{URLs: local.URLs(), Token: local.AdminToken}, l.Log)
-	site.Local, site.recipe, site.remove = local, config, remove
+	site.Local, site.recipe, site.remove, site.proxyToken = local, config, remove, local.ProxyToken
 	if err == nil {
 		err = site.Admin.SetSettings(ctx, api.Settings{RetentionS: retentionS})
 	}
@@ -129,7 +130,7 @@ func (s *Site) Avoid(workerURL string) (err error) {
 // benchmark's own, that runs on the servers' cores.
 func (s *Site) throughProxy() (d Driver, err error) {
 	if s.proxy == nil {
-		s.proxy, err = devcluster.StartProxy(context.Background(), s.recipe, s.config.URLs)
+		s.proxy, err = devcluster.StartProxy(context.Background(), s.recipe, s.config.URLs, s.proxyToken)
 		if err != nil {
 			return nil, err
 		}

@@ -24,6 +24,8 @@ type history struct {
 	settled lease.Version  // the latest head whose publish has succeeded
 	ledger  *ledger        // of the writer that opened it last
 
+	standbys []lease.Member // that proxies may ask
+
 	doomed, gone     bool // its deletion has been tried; someone has been told that it is deleted
 	accepted         bool // the operator has accepted a loss
 	endangered, lost bool // a worker has said that commits may be missing; and some were
@@ -95,7 +97,8 @@ func (w *world) attempt(op *operation, name string) {
 		}
 	}
 	w.after(250*time.Millisecond, func() { retry("") })
-	answer := func(postings []uint64, err error) {
+	beside := w.askBeside(op)
+	answer := func(postings []uint64, condition lease.Condition, err error) {
 		w.send(k.name, "", nil, func() {
 			if elsewhere, ok := errors.AsType[*protocol.Elsewhere](err); ok {
 				w.after(w.upTo(20*time.Millisecond), func() { retry(elsewhere.Route.Writer) })
@@ -103,16 +106,16 @@ func (w *world) attempt(op *operation, name string) {
 				op.history.gone = true
 				w.finish(op, k)
 			} else if err == nil {
-				w.answered(op, k, postings)
+				beside.pass(condition, func() { w.answered(op, k, postings) })
 			}
 		})
 	}
 	w.send("", k.name, nil, func() {
 		k.open(op.history.name, func(l *ledger, err error) {
 			if err != nil {
-				answer(nil, err)
+				answer(nil, lease.Condition{}, err)
 			} else {
-				l.serve(op, "", func(postings []uint64, _ lease.Condition, err error) { answer(postings, err) })
+				l.serve(op, "", beside.replica, answer)
 			}
 		})
 	})

@@ -69,8 +69,8 @@ func (l *ledger) apply(record []byte) {
 }
 
 // serve runs one attempt at an operation. It answers with the list as the operation left it, and with
-// a condition if the sender is a worker that must finish the wait.
-func (l *ledger) serve(op *operation, sender string, answer func([]uint64, lease.Condition, error)) {
+// a condition if the sender is a worker that must finish the wait, or a proxy that has asked about a replica.
+func (l *ledger) serve(op *operation, sender string, asked lease.ReplicaID, answer func([]uint64, lease.Condition, error)) {
 	l.usedAt = l.worker.world.now
 	upTo := l.txid()
 	if op.posting != 0 {
@@ -82,7 +82,12 @@ func (l *ledger) serve(op *operation, sender string, answer func([]uint64, lease
 	}
 	postings := l.postings[:upTo]
 	var condition lease.Condition
-	l.tenure.Delegate(sender, upTo, op.posting == 0, &condition, func(err error) { answer(postings, condition, err) })
+	done := func(err error) { answer(postings, condition, err) }
+	if op.history.hint(l.tenure.Head()); asked != 0 {
+		l.tenure.Entrust(asked, upTo, &condition, done)
+	} else {
+		l.tenure.Delegate(sender, upTo, op.posting == 0, &condition, done)
+	}
 }
 
 // post returns the txid of the operation's posting, which it makes unless there is a receipt.

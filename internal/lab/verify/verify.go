@@ -42,6 +42,7 @@ type Config struct {
 	Concurrent bool
 	Backups    bool // keep backing the cluster up, into Dir
 	Proxy      bool // send all SQL through a `paddock proxy`, which the run starts
+	SomeProxy  bool // or else only a part, so that the proxy can be behind other clients
 
 	// Either the run starts its own cluster, with some rules perhaps switched off,
 	Cluster devcluster.Config
@@ -61,9 +62,9 @@ func Restless(c devcluster.Config) devcluster.Config {
 // A Run is a cluster under observation.
 type Run struct {
 	*workload.Workload
-	Nemesis *nemesis.Nemesis // nil if the cluster was joined
-	dir     string
-	proxy   *devcluster.Proxy // or nil
+	Nemesis     *nemesis.Nemesis // nil if the cluster was joined
+	dir, binary string
+	proxy       *devcluster.Proxy // or nil
 }
 
 // Start starts or joins a cluster, and creates the tenants. It starts no clients and no faults.
@@ -84,7 +85,7 @@ func Start(ctx context.Context, c Config) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Run{dir: c.Dir}
+	r := &Run{dir: c.Dir, binary: c.Cluster.Binary}
 	clients := workload.Config{
 		URL: c.URL, AdminToken: c.AdminToken, Seed: c.Seed, History: recorder,
 		Tenants: c.Tenants, LargeMB: c.LargeMB, Episodes: c.Episodes, Disposable: c.Disposable, Concurrent: c.Concurrent, SameClock: c.URL == "",
@@ -98,8 +99,8 @@ func Start(ctx context.Context, c Config) (*Run, error) {
 	if err == nil {
 		r.Workload, err = workload.New(ctx, clients)
 	}
-	if err == nil && c.Proxy {
-		err = r.startProxy(ctx, c)
+	if err == nil && (c.Proxy || c.SomeProxy) {
+		r.SomeProxy, err = !c.Proxy, r.StartProxy(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.closeCluster(), recorder.Close())
@@ -117,17 +118,25 @@ func (r *Run) startCluster(ctx context.Context, c Config, clients *workload.Conf
 	return nil
 }
 
-func (r *Run) startProxy(ctx context.Context, c Config) (err error) {
+// StartProxy has SQL go through a proxy from now on. That has a token of its own, unless the cluster was joined.
+func (r *Run) StartProxy(ctx context.Context) (err error) {
 	var urls []string
 	for _, w := range r.Workers {
 		urls = append(urls, w.URL)
 	}
-	r.proxy, err = devcluster.StartProxy(ctx, devcluster.Config{Binary: c.Cluster.Binary, Dir: filepath.Join(c.Dir, ClusterDir)}, urls)
+	var token string
+	if r.Nemesis != nil {
+		token = r.Nemesis.ProxyToken
+	}
+	r.proxy, err = devcluster.StartProxy(ctx, devcluster.Config{Binary: r.binary, Dir: filepath.Join(r.dir, ClusterDir)}, urls, token)
 	if err == nil {
 		r.Proxy = r.proxy.URL
 	}
 	return err
 }
+
+// ProxyNode returns the process that [Run.StartProxy] has started.
+func (r *Run) ProxyNode() *devcluster.Node { return r.proxy.Node }
 
 func (r *Run) closeCluster() error {
 	if r.proxy != nil {

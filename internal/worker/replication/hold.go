@@ -8,11 +8,23 @@ import (
 	"paddock/internal/base/lease"
 )
 
+// A Recipient is whoever may finish an answer's wait. The zero value can do none of it.
+type Recipient struct {
+	Worker string          // that forwarded the request (C8)
+	Asked  lease.ReplicaID // that a proxy has asked a standby about (R3)
+}
+
+// Vouches says whether this worker has that replica open, as a standby (R3).
+func (r *Replicator) Vouches(id lease.ReplicaID) (open bool) {
+	r.do(func() { open = r.node.Vouches(id) })
+	return open
+}
+
 // Then is [Tenure.Await] with no goroutine to park and wake. It calls done once, perhaps before it
 // returns. done runs on whichever goroutine learns the outcome, so it must not block.
 //
-// If the answer goes to the worker of that name, done may get a condition, which must go with it (C8).
-func (t *Tenure) Then(worker string, txid lease.TXID, confirm bool, timeout time.Duration, done func(lease.Condition, error)) {
+// done may get a condition, which must go with the answer to its recipient.
+func (t *Tenure) Then(to Recipient, txid lease.TXID, confirm bool, timeout time.Duration, done func(lease.Condition, error)) {
 	if t.replicator.closed.Load() {
 		done(lease.Condition{}, ErrStopped)
 		return
@@ -21,7 +33,7 @@ func (t *Tenure) Then(worker string, txid lease.TXID, confirm bool, timeout time
 	if !ok {
 		h = newHold()
 	}
-	h.tenure, h.worker, h.txid, h.confirm, h.done = t, worker, txid, confirm, done
+	h.tenure, h.to, h.txid, h.confirm, h.done = t, to, txid, confirm, done
 	h.timer.Reset(timeout)
 	t.replicator.post(h.begin)
 }
@@ -29,7 +41,7 @@ func (t *Tenure) Then(worker string, txid lease.TXID, confirm bool, timeout time
 // A hold is one call of Then. Every commit needs one, so they are reused with their timers and closures.
 type hold struct {
 	tenure    *Tenure
-	worker    string
+	to        Recipient
 	txid      lease.TXID
 	confirm   bool
 	done      func(lease.Condition, error) // for the timer to call, or for whoever stops it
@@ -59,7 +71,11 @@ func newHold() *hold {
 	}
 	h.begin = func() {
 		t := h.tenure // h may be in use again once Delegate returns
-		t.core.Delegate(h.worker, h.txid, h.confirm, &h.condition, settled)
+		if h.confirm && h.to.Asked != 0 {
+			t.core.Entrust(h.to.Asked, h.txid, &h.condition, settled)
+		} else {
+			t.core.Delegate(h.to.Worker, h.txid, h.confirm, &h.condition, settled)
+		}
 		t.replicator.armNudge()
 	}
 	return h

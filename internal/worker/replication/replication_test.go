@@ -60,7 +60,7 @@ func TestAnAnswerLeavesOutsideTheMutex(t *testing.T) {
 	must(t, err)
 	must(t, tenure.Append(1, []byte("one")))
 	writing := make(chan int)
-	tenure.Then("", 1, true, time.Minute, func(lease.Condition, error) {
+	tenure.Then(Recipient{}, 1, true, time.Minute, func(lease.Condition, error) {
 		status := a.Status() // which takes the mutex
 		go func() { writing <- status.Writing }()
 	})

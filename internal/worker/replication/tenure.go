@@ -39,6 +39,12 @@ func (t *Tenure) Inherited() bool { return t.core.Inherited() }
 // Head returns the current lease number and members, with the last settled content.
 func (t *Tenure) Head() lease.Head { return t.view.Load().head }
 
+// Members returns those of the current head. The caller only reads them.
+func (t *Tenure) Members() []lease.Member { return t.view.Load().head.Members }
+
+// First returns the first of its leases.
+func (t *Tenure) First() lease.Number { return t.core.First() }
+
 // Route returns the lease's members.
 func (t *Tenure) Route() lease.Route { return t.view.Load().route }
 

@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/loop"
 	"paddock/internal/base/pace"
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/replication"
 )
 
 // This file is the only way out of an attempt. Every answer, each later part of a cursor and every
@@ -37,6 +38,7 @@ type outcome struct {
 
 func (a *attempt) outcomeOf(body []byte, basis engine.Basis) outcome {
 	out := outcome{answer: call.Answer{TXID: basis.Shown(), Route: a.t.tenure.Route(), Body: body}, upTo: basis.TXID}
+	out.answer.Members, out.answer.Tenure = a.t.tenure.Members(), a.t.tenure.First()
 	switch {
 	case basis.Vouched:
 		out.proof = byCommit
@@ -93,7 +95,7 @@ func (a *attempt) leave(out outcome, err error) {
 		a.settle(lease.Condition{}, nil)
 	default:
 		a.confirms = out.proof == byStandby && !a.provedByLog()
-		a.t.tenure.Then(a.Sender, out.upTo, a.confirms, a.patience(), a.release)
+		a.t.tenure.Then(replication.Recipient{Worker: a.Sender, Asked: a.Asked}, out.upTo, a.confirms, a.patience(), a.release)
 	}
 }
 

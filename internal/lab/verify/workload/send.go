@@ -75,9 +75,14 @@ func encode(body object) []byte {
 	return b
 }
 
+// proxies says whether a request goes through the proxy. A WebSocket can't change its way.
+func (w *Workload) proxies(req request) bool {
+	return w.Proxy != "" && !strings.HasPrefix(req.path, "/v1/") && (!w.SomeProxy || req.stream == nil && w.sends.Add(1)%4 == 0)
+}
+
 // send sends a request exactly once.
 func (w *Workload) send(to Worker, req request) (r reply) {
-	if w.Proxy != "" && !strings.HasPrefix(req.path, "/v1/") {
+	if w.proxies(req) {
 		to, req.shared = Worker{history.Proxy, w.Proxy}, false
 	}
 	r.Step, r.Lengthy, r.Worker, r.Start = req.step, req.lengthy, to.Name, w.History.Now()

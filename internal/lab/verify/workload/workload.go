@@ -23,6 +23,7 @@ type Worker struct{ Name, URL string }
 type Config struct {
 	URL        string // of any worker
 	Proxy      string // if set, the URL of a proxy, to which all SQL goes in place of a worker
+	SomeProxy  bool   // only one send in four goes there
 	AdminToken string
 	Tenants    int
 	LargeMB    int64   // the first tenant also has so much of indexed payments, the second half of it, and the third a third
@@ -60,6 +61,7 @@ type Workload struct {
 	ctx     context.Context // ends when no more ops should start
 	stop    context.CancelFunc
 	running sync.WaitGroup
+	sends   atomic.Uint64 // that could have gone through the proxy
 }
 
 type tenant struct {

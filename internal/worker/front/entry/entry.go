@@ -16,6 +16,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/audit"
@@ -70,6 +71,7 @@ type Call struct {
 
 	// The rest are optional.
 	Report   func(ran time.Duration)
+	Asked    lease.ReplicaID          // as in [call.Request]
 	Invalid  error                    // why the transport refuses it, if its token is good
 	NoStream error                    // why its client can't take an answer that has a rest
 	Vet      func(body []byte) []byte // may return an answer to give without running it

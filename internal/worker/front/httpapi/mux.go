@@ -14,7 +14,7 @@ import (
 	"paddock/internal/worker/front/entry"
 )
 
-const upgraded = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + mux.Protocol + "\r\n\r\n"
+const upgraded = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + mux.Protocol + "\r\n"
 
 // serveMux turns a connection over to package mux. Its token only opens the door: each call has its own.
 func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
@@ -28,13 +28,28 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 		return err
 	}
 	from, follows := originOf(x), len(x.Request.Header.Peek(api.HeaderProgress)) > 0
+	proxy, greeting := s.admitProxy(x)
 	handle := func(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot) {
 		c := callOf(in, from)
 		if follows {
 			c.Report = slot.Report
 		}
-		s.SQL.Start(ctx, c, func(reply *entry.Reply) { s.answer(slot, reply) })
+		if proxy != nil && s.Tokens.Recheck(*proxy) == nil {
+			c.Asked = in.Asked
+		}
+		asked := c.Asked
+		s.SQL.Start(ctx, c, func(reply *entry.Reply) {
+			var standing mux.Standing
+			if proxy != nil {
+				standing = s.standingOf(&reply.Answer, asked)
+			}
+			s.answer(slot, reply, standing)
+		})
 	}
-	httpconn.Upgrade(x, upgraded, func(conn *duplex.Conn) duplex.Guest { return mux.NewServer(conn, handle) })
+	vouches := s.Vouches
+	if proxy == nil {
+		vouches = nil
+	}
+	httpconn.Upgrade(x, upgraded+greeting+"\r\n", func(conn *duplex.Conn) duplex.Guest { return mux.NewServer(conn, handle, vouches) })
 	return nil
 }

@@ -1,0 +1,98 @@
+package delivery
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/mux"
+)
+
+// A Sender with a proxy's token asks a standby for the lease's confirmation while the writer runs the request (R3).
+// Every answer that comes on a shared connection passes [Sender.confirm], so none leaves this package unconfirmed.
+
+var errUnconfirmed = errors.New("the writer's lease could not be confirmed")
+
+// Standbys say where a tenant's lease can be confirmed. They are only a hint, and the zero value knows of none.
+type Standbys [2]struct {
+	way     *way
+	replica lease.ReplicaID
+}
+
+// A Proof says how the lease behind an answer was confirmed.
+type Proof byte
+
+// The proofs.
+const (
+	ByWriter   Proof = iota // or by the request's own commit
+	Beside                  // by a standby, while the request ran
+	Afterwards              // by the writer, since that standby was late or had closed its replica
+)
+
+// askBeside puts the question to the standby that should answer soonest, which is one in this zone if there is any.
+func (s *Sender) askBeside(r *Request, f *flight) (asked lease.ReplicaID) {
+	var nearest *mux.Client
+	var least time.Duration
+	for _, standby := range r.Standbys {
+		if standby.way == nil {
+			continue
+		}
+		if conn := s.sharedTo(standby.way, r.Token, 0); conn != nil {
+			if distance, worth := conn.Distance(f.times.Sent); worth && (nearest == nil || distance < least) {
+				nearest, least, asked = conn, distance, standby.replica
+			}
+		}
+	}
+	if nearest != nil {
+		f.question = nearest.Ask(asked, f.times.Sent)
+	}
+	return asked
+}
+
+func (s *Sender) learnStandbys(r *Request, answer *mux.Answer) {
+	if answer.Standbys[0].Replica == 0 {
+		return
+	}
+	r.Standbys = Standbys{}
+	for i, standby := range answer.Standbys {
+		if s.workers.Permits(standby.URL) {
+			r.Standbys[i].way, r.Standbys[i].replica = &s.waysTo(s.workers.Worker(standby.URL)).direct, standby.Replica
+		}
+	}
+}
+
+// confirm returns once an answer may be shown. After an error it never may, and its request is in doubt.
+func (s *Sender) confirm(ctx context.Context, to *way, r *Request, question *mux.Question, answer *mux.Answer) error {
+	s.learnStandbys(r, answer)
+	switch {
+	case !answer.Unconfirmed:
+		r.Proof = ByWriter
+	case question != nil && vouched(question):
+		r.Proof = Beside
+	case s.stillWrites(ctx, to, r, answer.Tenure):
+		r.Proof = Afterwards
+	default:
+		return errUnconfirmed
+	}
+	answer.Unconfirmed = false
+	return nil
+}
+
+func vouched(question *mux.Question) bool {
+	if question.Open() {
+		return true
+	}
+	verdict := make(chan bool, 1)
+	question.Then(func(open bool) { verdict <- open })
+	return <-verdict
+}
+
+// stillWrites has the writer confirm its own lease, with a pipeline that runs nothing. Sending r again would cost more,
+// and a transaction can't repeat a long answer.
+func (s *Sender) stillWrites(ctx context.Context, to *way, r *Request, tenure uint64) bool {
+	empty := &Request{Kind: Pipeline, Method: http.MethodPost, Tenant: r.Tenant, Token: r.Token, Body: noStatements, Patience: r.Patience, began: r.began.Add(r.ran)}
+	reply, err := s.exchange(ctx, to, empty)
+	return err == nil && reply.Status == http.StatusOK && reply.Tenure == tenure
+}

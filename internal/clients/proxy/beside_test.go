@@ -1,0 +1,88 @@
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/base/duplex"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/mux"
+)
+
+// trusting returns the URL of a worker that names itself as the writer, and trusts any proxy.
+func trusting(t *testing.T, serve func(*duplex.Conn)) string {
+	worker := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != mux.Path {
+			w.Header().Set(api.HeaderWriter, "w")
+			w.Header().Set(api.HeaderWriterURL, "http://"+r.Host)
+			fmt.Fprint(w, "confirmed")
+			return
+		}
+		socket, _, _ := w.(http.Hijacker).Hijack()
+		t.Cleanup(func() { socket.Close() })
+		fmt.Fprintf(socket, "HTTP/1.1 101 Switching Protocols\r\n%s: %s\r\n\r\n", mux.HeaderProxy, mux.Trusted)
+		serve(duplex.New(socket, nil))
+	}))
+	t.Cleanup(worker.Close)
+	return worker.URL
+}
+
+func TestAnUnconfirmedAnswerLeavesOnlyWithAProof(t *testing.T) {
+	t.Parallel()
+	const replica, tenure = 77, 5
+	standbys := map[string]func(*duplex.Conn){
+		"open": func(c *duplex.Conn) {
+			c.Start(mux.NewServer(c, nil, func(id lease.ReplicaID) bool { return id == replica }))
+		},
+		"closed": func(c *duplex.Conn) {
+			c.Start(mux.NewServer(c, nil, func(id lease.ReplicaID) bool { return id != replica }))
+		},
+		"silent": func(*duplex.Conn) {},
+	}
+	for _, test := range []struct {
+		standby string
+		tenure  uint64 // of the writer, when it is asked to confirm by itself
+		shown   bool
+	}{{"open", tenure + 1, true}, {"closed", tenure, true}, {"closed", tenure + 1, false}, {"closed", 0, false}, {"silent", tenure, true}, {"silent", tenure + 1, false}} {
+		for _, unconfirmed := range []string{"unconfirmed", strings.Repeat("long ", mux.MaxCopied)} {
+			t.Run(fmt.Sprint(test, len(unconfirmed)), func(t *testing.T) {
+				t.Parallel()
+				var entrusted atomic.Bool
+				var writer string
+				standby := trusting(t, standbys[test.standby])
+				answer := func(_ context.Context, in mux.Request[[]byte], slot *mux.Slot) {
+					a := mux.Answer{Status: http.StatusOK, Writer: "w", WriterURL: writer, Body: []byte("confirmed")}
+					a.Tenure, a.Standbys[0] = test.tenure, mux.Standby{URL: standby, Replica: replica}
+					if in.Asked == replica && !entrusted.Swap(true) {
+						a.Unconfirmed, a.Tenure, a.Body = true, tenure, []byte(unconfirmed)
+					}
+					slot.Answer(a)
+				}
+				writer = trusting(t, func(c *duplex.Conn) { c.Start(mux.NewServer(c, answer, func(lease.ReplicaID) bool { return false })) })
+				var body []byte
+				web := &http.Client{Transport: new(http.Transport)}
+				defer web.CloseIdleConnections()
+				for proxy := start(t, writer); !entrusted.Load(); {
+					req, _ := http.NewRequest(http.MethodPost, proxy.url+"/db/acme/v2/pipeline", strings.NewReader("{}"))
+					req.Header.Set("Authorization", "Bearer token")
+					resp, err := web.Do(req)
+					if err != nil {
+						t.Fatal(err)
+					}
+					body, _ = io.ReadAll(resp.Body)
+					resp.Body.Close()
+				}
+				if want := map[bool]string{true: unconfirmed, false: "confirmed"}[test.shown]; string(body) != want {
+					t.Errorf("the client got %.30q, and not %.30q", body, want)
+				}
+			})
+		}
+	}
+}
