@@ -21,8 +21,8 @@ The hook misses `CREATE TABLE AS` and the rowids that `VACUUM` renumbers, and ne
 The prototype gathered all of a commit's cells, and paired those of `WITHOUT ROWID` tables in a map. That can't bear a 1 GB transaction. The product walks both trees side by side in order of key, which needs SQLite's three collations, and holds two rows.
 An update of 1.2 million rows in 1 GB gave 3 GB of events in 6 s, and 9 s without rowids. The heap grew by 34 and 52 MB, which includes the worker's bounded caches.
 
-It is slower than the prototype: 50 to 60 µs for a posting on a loaded machine (`BenchmarkPostings`). That includes what the prototype left out, which is the checksum of each step, pages that are copied from the shared cache, and JSON.
-It was 80 µs until a replay stopped prefetching pages that it already held, which started goroutines at every step.
+It is slower than the prototype: 51 to 76 µs for a posting, in six runs on a shared machine (`BenchmarkPostings`). That includes what the prototype left out, which is the checksum of each step, pages that are copied from the shared cache, and JSON.
+At first a fifth of its profile was a replay's prefetching of pages that it already held, which started goroutines at every step.
 
 SQLite overwrites a long row in place, and may leave its cell as it was. To find the row of such a page takes a read of every table. Three cheaper explanations come first: the page doesn't begin like one of a chain,
 it was free, or it belongs to a leaf that changed anyway. The first of those also makes it needless to follow indexes, as the prototype did.
@@ -57,3 +57,5 @@ To do that for `ADD COLUMN` too would be simpler, but one migration would then s
 
 200 seeds of the property test apply the feed to plain SQLite, through four page sizes, restores, uploaded changes and checkpoints, and found nothing. So parts were removed to see whether its usual 12 seeds notice.
 They failed without the tracing of chains, and without either way of keeping that up. They didn't notice a missing `NOCASE`, or a reader that stayed on an expired checkpoint, until a check was added for each.
+
+`paddock verify` compares the feed with the txid of each read and write. It once failed 2,713 times because answers over WebSocket name no txid, and it took theirs for 0. It now leaves those out, as its other check of txids does.

@@ -16,19 +16,33 @@ import (
 
 func init() {
 	cmd := &cobra.Command{
-		Use:   "changes TENANT",
-		Short: "Print a tenant's changes",
+		Use:   "changes [TENANT]",
+		Short: "Print a tenant's changes, or which tenants have changed",
 		Long: `Print a tenant's commits as lines of JSON, with the rows before and after. With no --after, it starts with all the rows that the tenant has now.
+With --all, print which tenants are created, changed and deleted instead. With no --after, that starts by naming every tenant.
 
 To go on later, pass the last cursor that was printed to --after.`,
 		Example: `  paddock changes acme --after 0
-  paddock changes acme --after now --follow`,
+  paddock changes acme --after now --follow
+  paddock changes --all --follow`,
 	}
-	var o client.ChangeOptions
-	cmd.Flags().StringVar(&o.After, "after", "", "start after this `cursor`, or now, or 0 for the very beginning")
+	var o client.NoticeOptions
+	var all bool
+	cmd.Flags().StringVar(&o.After, "after", "", "start after this `cursor`; for one tenant, also now, or 0 for its creation")
 	cmd.Flags().BoolVar(&o.Follow, "follow", false, "keep waiting for more")
+	cmd.Flags().BoolVar(&all, "all", false, "name the tenants that change, in place of one tenant's rows")
+	cmd.Flags().StringVar(&o.Part, "part", "", "with --all, take one `share` of the tenants, such as 2/8 for the second of eight")
 	root.AddCommand(addConnectFlags(cmd).command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		return printFeed(cmd.OutOrStdout(), o.Follow, c.Tenant(args[0]).Changes(cmd.Context(), o), func(e api.Change) string { return e.Cursor })
+		switch {
+		case all == (len(args) == 1):
+			return errors.New("give either a tenant or --all")
+		case all:
+			return printFeed(cmd.OutOrStdout(), o.Follow, c.ChangedTenants(cmd.Context(), o), func(n api.Notice) string { return n.Cursor })
+		case o.Part != "":
+			return errors.New("--part divides the tenants, so it goes with --all")
+		}
+		rows := c.Tenant(args[0]).Changes(cmd.Context(), client.ChangeOptions{After: o.After, Follow: o.Follow})
+		return printFeed(cmd.OutOrStdout(), o.Follow, rows, func(e api.Change) string { return e.Cursor })
 	}))
 }
 

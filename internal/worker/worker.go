@@ -27,6 +27,7 @@ import (
 	"paddock/internal/store"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/feed/notices"
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/front/audit"
 	"paddock/internal/worker/front/entry"
@@ -64,6 +65,7 @@ type worker struct {
 	records *cluster.Records
 	clock   *clock.Clock
 	tokens  *token.Authority
+	ledger  *notices.Ledger
 
 	pages       *pages.Cache
 	engine      *engine.Engine
@@ -142,7 +144,8 @@ func (w *worker) join(ctx context.Context) (err error) {
 		Storage: metered.New(w.binding.Storage(), w.StorageDelay, w.Node.Metrics), Peers: w.node.Peers(), Witnesses: w.witnesses,
 		Uploader: shared, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
-	w.storage = w.maroon.Storage()
+	w.ledger = notices.NewLedger(int(w.budget.heap / heapPerNotice))
+	w.storage = w.ledger.Watch(w.maroon.Storage())
 	if w.records, err = w.node.OpenRecord(ctx, w.storage); err != nil {
 		return err
 	}
@@ -184,7 +187,7 @@ func (w *worker) openData(context.Context) (err error) {
 func (w *worker) startTenants(ctx context.Context) (err error) {
 	w.host = tenant.New(tenant.Config{
 		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Clock: w.clock, Recheck: w.tokens.Recheck, While: w.tokens.While,
-		ReceiptMemory: w.budget.receipts, TempDir: w.tempDir(), Crowded: w.budget.crowded,
+		ReceiptMemory: w.budget.receipts, TempDir: w.tempDir(), Crowded: w.budget.crowded, Note: w.ledger.Note,
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 			return w.router.Ask(ctx, node, req)
 		},

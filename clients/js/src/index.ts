@@ -5,6 +5,7 @@ import { retryingFetch as portable, type RetryOptions } from "./retry.js";
 
 export type { RetryOptions };
 export * from "./changes.js";
+export * from "./notices.js";
 export * from "./transaction.js";
 
 /**

@@ -2,4 +2,5 @@
 
 export { retryingFetch, type RetryOptions } from "./retry.js";
 export * from "./changes.js";
+export * from "./notices.js";
 export * from "./transaction.js";

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { changes, FeedError } from "../src/index.js";
+import { changedTenants, changes, FeedError } from "../src/index.js";
 
 /** Returns options whose workers give these answers in turn, a few bytes at a time. */
 function serving(...answers: (string | Response)[]) {
@@ -58,4 +58,12 @@ test("a refusal ends the feed, and so does a cluster that stays away", async () 
   const { options } = serving(Response.json({ code: "START_AFRESH", message: "expired" }, { status: 410 }));
   await assert.rejects(all(changes(options)), (error) => error instanceof FeedError && error.code === "START_AFRESH");
   await assert.rejects(all(changes({ ...options, giveUpAfterMs: 50 })), /refused/);
+});
+
+test("notices resume at the last position, until that is no longer behind", async () => {
+  const changed = (tenant: string) => `{"type":"changed","tenant":"${tenant}","id":"1","txid":1}\n`;
+  const { asked, options } = serving(changed("x") + '{"type":"position","cursor":"c1","behind":true}\n' + changed("y"), changed("y") + position);
+  const events = await all(changedTenants({ ...options, url: "http://a", part: "1/2" }));
+  assert.deepEqual(events.map((e) => (e.type === "position" ? e.cursor : e.tenant)), ["x", "c1", "y", "y", "c2"]);
+  assert.deepEqual(asked, ["http://a/v1/changes?cursor=&part=1%2F2", "http://b/v1/changes?cursor=c1&part=1%2F2"]);
 });

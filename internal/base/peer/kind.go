@@ -30,6 +30,7 @@ const (
 	Pledge
 	Query
 	AwaitRecord
+	Notices
 
 	kindCount
 )
@@ -49,7 +50,7 @@ func (k Kind) lane() lane {
 	switch k {
 	case Heartbeat:
 		return heartbeatLane
-	case ReplicationBulk, ForwardBulk, StoreBulk, StorePeerBulk, Query:
+	case ReplicationBulk, ForwardBulk, StoreBulk, StorePeerBulk, Query, Notices:
 		return bulkLane
 	default:
 		return mainLane

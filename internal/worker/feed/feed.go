@@ -17,6 +17,7 @@ import (
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/feed/commits"
+	"paddock/internal/worker/feed/notices"
 	"paddock/internal/worker/feed/rows"
 )
 
@@ -26,6 +27,7 @@ const stalled = 50 * time.Millisecond
 // Config is what Feeds need.
 type Config struct {
 	History *commits.History
+	Notices *notices.Fleet
 	Engine  *engine.Engine
 	Cores   int
 	Memory  *admit.Pool
@@ -37,7 +39,8 @@ type Feeds struct {
 	Config
 	describer *rows.Describer
 	gate      *pace.Gate // keeps all deriving of rows below the tenants' own traffic
-	ofRows    counts
+
+	ofRows, ofTenants counts
 
 	mu     sync.Mutex
 	parked map[commits.Position]*follower
@@ -54,7 +57,7 @@ func New(cfg Config) *Feeds {
 	}, []string{"feed"})
 	countsOf := func(feed string) counts { return counts{streams.WithLabelValues(feed), events.WithLabelValues(feed)} }
 	return &Feeds{
-		Config: cfg, describer: rows.NewDescriber(cfg.Engine), parked: map[commits.Position]*follower{}, ofRows: countsOf("rows"),
+		Config: cfg, describer: rows.NewDescriber(cfg.Engine), parked: map[commits.Position]*follower{}, ofRows: countsOf("rows"), ofTenants: countsOf("tenants"),
 		gate: pace.NewGate(pace.Config{
 			Limits: pace.Limits{Floor: max(cores/4, 1), Usual: cores, Ceiling: 2 * cores}, Span: stalled, Tallies: pace.NewTallies(1024),
 		}),

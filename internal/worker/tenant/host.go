@@ -27,6 +27,7 @@ import (
 	"paddock/internal/storage"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/feed/notices"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/replication"
 	"paddock/internal/worker/tenant/migrate"
@@ -68,6 +69,8 @@ type Config struct {
 	Recheck func(call.Source) error
 	// While, if set, returns a context that ends with the token.
 	While func(context.Context, call.Source) (context.Context, context.CancelFunc)
+	// Note, if set, is given the last state of a tenant that leaves, unless [Host.Changed] has told of it.
+	Note func(notices.State)
 
 	IdleAfter       time.Duration // without a request until a tenant goes cold; 0 is 2 minutes
 	CheckpointAfter time.Duration // from a commit until its checkpoint, on average; 0 is 10 minutes

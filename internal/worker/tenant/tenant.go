@@ -52,6 +52,8 @@ type tenant struct {
 	pasts
 	activity
 	appended bell                         // for the readers of its commits
+	openedAt lease.TXID                   // the checkpoint that the tenure began with
+	told     atomic.Uint64                // one more than the last txid in a notice, or 0
 	migrated atomic.Pointer[migrate.Plan] // the plan that it was last brought up to
 	planned  atomic.Bool                  // the worker's plan has been found recent in this tenure
 	pin      atomic.Uint64                // for its first write to log: see [migrate.Progress.Pinned]
@@ -78,7 +80,7 @@ type data struct {
 func newTenant(h *Host, tenure *replication.Tenure) *tenant {
 	head := tenure.Head()
 	t := &tenant{
-		host: h, tenure: tenure, name: tenure.Tenant(), id: head.Tenant, born: head.Born,
+		host: h, tenure: tenure, name: tenure.Tenant(), id: head.Tenant, born: head.Born, openedAt: head.TXID,
 		moves: make(semaphore, 1), leaving: make(semaphore, 1), saving: make(semaphore, 1),
 	}
 	t.member = h.Membership(head)
@@ -199,6 +201,9 @@ func (d *data) hold() (release func(), _ error) {
 // close stops the tenure first, so that the log takes nothing from a request whose data is gone.
 func (t *tenant) close() {
 	t.tenure.Stop()
+	if note := t.host.cfg.Note; note != nil {
+		t.tell(note)
+	}
 	t.mu.Lock()
 	t.closed = true
 	t.mu.Unlock()

@@ -45,6 +45,7 @@ const (
 	Listed       Promise = "a listing has every lasting tenant, once and in order"
 	Reaches      Promise = "a query or a fix across tenants has each lasting one, once and in order"
 	Fed          Promise = "a tenant's feed has each commit once, whole and in order"
+	Noticed      Promise = "the feed of all tenants tells of each one's last change"
 	OnTime       Promise = "a time names the last commit at or before it"
 	Scoped       Promise = "a named token allows only its scopes, until it is revoked"
 	Audited      Promise = "the audit log has each refusal once"
@@ -65,7 +66,7 @@ const (
 var (
 	Safety = []Promise{
 		Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, Serializable, SameAnswer, TXIDRises, TXIDExact, OneWriter, Fenced, OwnData, StaysDeleted, Whole,
-		Documented, Restores, Reborn, Revives, BackedUp, Revokes, Limited, Migrates, Listed, Reaches, Fed, OnTime, Scoped, Audited, UsageRises, Cancels, NoPanic,
+		Documented, Restores, Reborn, Revives, BackedUp, Revokes, Limited, Migrates, Listed, Reaches, Fed, Noticed, OnTime, Scoped, Audited, UsageRises, Cancels, NoPanic,
 	}
 	Timing = []Promise{Answers, Served, NoError, Recovered}
 )
@@ -98,6 +99,9 @@ func History(h *history.History) *Report {
 	}
 	checkMigrations(r, h.Ops)
 	checkUsage(r, h.Ops, h.Books)
+	if h.Notices != nil {
+		checkNotices(r, h.Notices)
+	}
 	for _, book := range h.Books {
 		ops := byTenant[book.Tenant]
 		delete(byTenant, book.Tenant)

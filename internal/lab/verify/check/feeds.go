@@ -44,3 +44,19 @@ func checkFeed(r *Report, feed history.Feed, book history.Book, ops []*history.O
 		}
 	}
 }
+
+func checkNotices(r *Report, n *history.Notices) {
+	for _, missed := range n.Missed() {
+		r.failf(Noticed, "no notice told of %+v", missed)
+	}
+	if n.Error != "" {
+		r.failf(Noticed, "the feed of all tenants: %s", n.Error)
+	}
+	parts := map[string]int{}
+	for _, got := range n.Got {
+		if part, named := parts[got.Tenant]; named && part != got.Part {
+			r.failf(Noticed, "%s is in parts %d and %d", got.Tenant, part, got.Part)
+		}
+		parts[got.Tenant] = got.Part
+	}
+}

@@ -29,3 +29,20 @@ func TestAFeedIsJudgedByTheBook(t *testing.T) {
 		}
 	}
 }
+
+func TestNoticesAreJudgedByTheFinalStates(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func([]history.Notice){
+		"sound":             func([]history.Notice) {},
+		"an earlier commit": func(got []history.Notice) { got[0].TXID = 7 },
+		"a namesake":        func(got []history.Notice) { got[0].ID = "old" },
+		"no deletion":       func(got []history.Notice) { got[2].Deleted = false },
+		"two parts":         func(got []history.Notice) { got[2].Part = 1 },
+	} {
+		h, final := sound(), history.Notice{Tenant: tenant, ID: "a", TXID: 30}
+		h.Notices = &history.Notices{Final: []history.Notice{final}, Got: []history.Notice{final, {Tenant: "b", ID: "b"}, {Tenant: "b", ID: "b", Deleted: true}}}
+		if spoil(h.Notices.Got); (History(h).Broken[Noticed].Count == 0) != (name == "sound") {
+			t.Errorf("%s: %v", name, History(h).Broken)
+		}
+	}
+}

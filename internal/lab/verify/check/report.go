@@ -105,6 +105,9 @@ func unjudged(h *history.History) []Promise {
 	if len(h.Feeds) == 0 {
 		promises = append(promises, Fed)
 	}
+	if h.Notices == nil {
+		promises = append(promises, Noticed)
+	}
 	if len(h.Logs) == 0 {
 		promises = append(promises, NoPanic)
 	}

@@ -16,12 +16,13 @@ const version = 1
 
 // A line of a history file, which is JSON lines under zstd. One field is set, and a Run comes first.
 type line struct {
-	Run   *Run   `json:"run,omitempty"`
-	Op    *Op    `json:"op,omitempty"`
-	Fault *Fault `json:"fault,omitempty"`
-	Book  *Book  `json:"book,omitempty"`
-	Feed  *Feed  `json:"feed,omitempty"`
-	Log   *Log   `json:"log,omitempty"`
+	Run     *Run     `json:"run,omitempty"`
+	Op      *Op      `json:"op,omitempty"`
+	Fault   *Fault   `json:"fault,omitempty"`
+	Book    *Book    `json:"book,omitempty"`
+	Feed    *Feed    `json:"feed,omitempty"`
+	Notices *Notices `json:"notices,omitempty"`
+	Log     *Log     `json:"log,omitempty"`
 }
 
 // A Recorder writes a history to a file as it happens. It is safe for concurrent use.
@@ -63,6 +64,9 @@ func (r *Recorder) Book(b Book) { r.write(line{Book: &b}) }
 
 // Feed records what a follower of a tenant got.
 func (r *Recorder) Feed(f Feed) { r.write(line{Feed: &f}) }
+
+// Notices records what the feed of all tenants told.
+func (r *Recorder) Notices(n Notices) { r.write(line{Notices: &n}) }
 
 // Log records what a node's log showed.
 func (r *Recorder) Log(l Log) { r.write(line{Log: &l}) }
@@ -128,6 +132,8 @@ func decode(text io.Reader) (*History, error) {
 			h.Books = append(h.Books, *l.Book)
 		case l.Feed != nil:
 			h.Feeds = append(h.Feeds, *l.Feed)
+		case l.Notices != nil:
+			h.Notices = l.Notices
 		case l.Log != nil:
 			h.Logs = append(h.Logs, *l.Log)
 		}

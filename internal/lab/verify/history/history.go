@@ -19,6 +19,8 @@ type History struct {
 	Books  []Book
 	Feeds  []Feed
 	Logs   []Log
+
+	Notices *Notices // nil if nobody followed them
 }
 
 // A Run says how to repeat a history.

@@ -23,6 +23,7 @@ var errLater = errors.New("the feed was unavailable")
 // An event is one of either feed's.
 type event struct {
 	Type, Cursor, Code, Message, Table string
+	Tenant, ID                         string
 	TXID                               uint64
 	Behind                             bool
 	Before, After                      json.RawMessage
@@ -121,6 +122,9 @@ func (w *Workload) pollRows(f *follower, wait string) error {
 
 // RecordFeeds comes after [Workload.RecordBooks].
 func (w *Workload) RecordFeeds(ctx context.Context) {
+	if len(w.consumers) > 0 {
+		w.recordNotices(ctx)
+	}
 	for _, f := range w.followers {
 		if f.failure == nil {
 			f.failure = catchUp(ctx, func() error { return w.pollRows(f, "0s") })

@@ -53,6 +53,7 @@ type Workload struct {
 	tenants    []*tenant
 	origins    []*origin
 	followers  []*follower
+	consumers  []*consumer
 	freedNames chan string // of copies that were deleted
 	lastID     atomic.Uint64
 	links      sync.Map // a *link for each Worker
@@ -113,6 +114,9 @@ func (w *Workload) Start(t Traffic) {
 			w.running.Go(func() { w.client(home, stream(-2-i), watchGap, watching, nil) })
 		}
 		w.running.Go(func() { w.workAcross(stream(-1 << 17)) })
+		if w.SameClock { // a cluster that was joined may have millions of heads to go over
+			w.startConsumers()
+		}
 		for _, f := range w.followers {
 			w.running.Go(func() { w.follow(f) })
 		}

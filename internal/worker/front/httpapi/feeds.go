@@ -18,12 +18,16 @@ import (
 
 const (
 	rowsRoute, ownRowsRoute = "GET /db/{name}/changes", "GET /changes"
+	noticesRoute            = "GET /v1/changes"
 	maxWait                 = 5 * time.Minute
 )
 
 func (s *Server) feedRoutes() {
 	s.admin(rowsRoute, s.serveFeed(s.beginRows), "after", "wait")
 	s.admin(ownRowsRoute, s.serveFeed(s.beginRows), "after", "wait")
+	s.admin(noticesRoute, s.serveFeed(func(r *http.Request, _ token.Claims) (feed.Stream, error) {
+		return s.Feeds.Tenants(r.Context(), cursorOf(r, "cursor"), r.FormValue("part"))
+	}), "cursor", "part", "wait")
 }
 
 func readsRows(r *http.Request) bool { return r.Pattern == rowsRoute || r.Pattern == ownRowsRoute }

@@ -139,3 +139,13 @@ func (at Progress) Restores() map[lease.TXID]lease.TXID {
 	}
 	return sources
 }
+
+// LastRestore returns the txid of the latest of those, or 0.
+func (at Progress) LastRestore() (txid lease.TXID) {
+	for _, e := range at.past.entries() {
+		if e.restored {
+			txid = e.from
+		}
+	}
+	return txid
+}

@@ -1,0 +1,67 @@
+package notices
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/pace"
+)
+
+const (
+	// After a pass, the census rests for restFactor times as long, within these bounds.
+	restFactor       = 50
+	minRest, maxRest = 5 * time.Second, 10 * time.Minute
+	retryRest        = time.Second
+)
+
+// A Census goes over all the heads again and again, on one worker, for as long as anybody follows the feed.
+type Census struct {
+	Config
+	gate   *pace.Gate
+	wanted chan struct{}
+
+	published atomic.Uint64
+	fresh     atomic.Bool
+}
+
+func newCensus(cfg Config) *Census {
+	return &Census{Config: cfg, wanted: make(chan struct{}, 1), gate: pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 0.25, Usual: 0.5, Ceiling: 1}})}
+}
+
+// report is for a consumer, and so asks for another pass. It is zero on all workers but one.
+func (c *Census) report() report {
+	if !c.Elected() {
+		return report{}
+	}
+	fresh := c.fresh.Load() // first, since it vouches for the stamp
+	select {
+	case c.wanted <- struct{}{}:
+	default:
+	}
+	return report{stamp(c.published.Load()), fresh}
+}
+
+// Run returns when ctx ends.
+func (c *Census) Run(ctx context.Context) {
+	for failing := false; ; {
+		select {
+		case <-c.wanted:
+		case <-ctx.Done():
+			return
+		}
+		began := time.Now()
+		err := c.passOver(pace.WithRank(ctx, pace.Background))
+		rest := retryRest
+		if err == nil {
+			rest = min(max(restFactor*time.Since(began), minRest), maxRest)
+			c.fresh.Store(true)
+		} else if !failing && ctx.Err() == nil {
+			c.Logger.Warn("can't look for changed tenants in storage, and will try again", "err", err)
+		}
+		if failing = err != nil; ctxtime.Sleep(ctx, rest) && len(c.wanted) == 0 {
+			c.fresh.Store(false)
+		}
+	}
+}

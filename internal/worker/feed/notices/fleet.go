@@ -1,0 +1,108 @@
+package notices
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+// askFor is how long a poll waits for a worker. One that is later is asked again in the next.
+const askFor = 500 * time.Millisecond
+
+// Config is what a Fleet needs.
+type Config struct {
+	Ledger *Ledger
+	// Survey passes note the state of each tenant that is open here, and has changed since the last call.
+	Survey  func(note func(State))
+	Workers func() []string
+	// Ask returns what [Fleet.Answer] does on a worker.
+	Ask func(ctx context.Context, worker string, question []byte) ([]byte, error)
+
+	Storage storage.Storage
+	// Settled returns a name's head, which is settled unless it has members.
+	Settled  func(ctx context.Context, name string) (lease.Head, error)
+	Restored func(lease.Head) lease.TXID // the txid of its last restore
+	Elected  func() bool                 // to take the census
+	Now      func() time.Time
+	Logger   *slog.Logger
+}
+
+// A Fleet is one worker's part in the feed. It is safe for concurrent use.
+type Fleet struct {
+	Config
+	Census *Census
+	shelf  shelf
+}
+
+// New returns a fleet, whose caller runs its census.
+func New(cfg Config) *Fleet {
+	return &Fleet{Config: cfg, Census: newCensus(cfg), shelf: shelf{Config: cfg}}
+}
+
+// Answer gives another worker the news from this one.
+func (f *Fleet) Answer(question []byte) ([]byte, error) {
+	q, err := decodeQuestion(question)
+	if err != nil {
+		return nil, err
+	}
+	p := f.Ledger.answer(q, f.Survey)
+	p.report = f.Census.report()
+	return p.encode(), nil
+}
+
+// Check fails with api.StartAfresh if a cursor isn't of this cluster's census.
+func (f *Fleet) Check(ctx context.Context, c *Cursor) error {
+	_, err := f.shelf.registerFor(ctx, c, 0)
+	return err
+}
+
+// Poll passes emit some notices, and moves the cursor past them. behind says that there are more, or that the census
+// has yet to show whether there are. After an error the cursor is of no use.
+func (f *Fleet) Poll(ctx context.Context, c *Cursor, emit func(api.Notice) error) (behind bool, _ error) {
+	upTo := max(f.Ledger.raise(0), stamp(f.Now().UnixNano()))
+	pages := f.askAll(ctx, c, upTo)
+	var census report
+	for worker, p := range pages {
+		if p == nil {
+			continue
+		}
+		since := c.sinceAt(worker)
+		for _, e := range p.entries {
+			if err := emit(e.notice(since)); err != nil {
+				return false, err
+			}
+		}
+		f.Ledger.raise(p.clock) // or a worker whose stamps are ahead would repeat its entries until the time caught up
+		behind, census = behind || p.more, report{max(census.published, p.published), census.fresh || p.fresh}
+	}
+	c.advance(upTo, pages)
+	err := f.shelf.read(ctx, c, census.published, emit)
+	return behind || !census.fresh || c.seen < census.published, err
+}
+
+// askAll has nil for a worker that didn't answer.
+func (f *Fleet) askAll(ctx context.Context, c *Cursor, upTo stamp) map[string]*page {
+	ctx, cancel := context.WithTimeout(ctx, askFor)
+	defer cancel()
+	var asking sync.WaitGroup
+	var mu sync.Mutex
+	pages := map[string]*page{}
+	for _, worker := range f.Workers() {
+		asking.Go(func() {
+			var p *page
+			if reply, err := f.Ask(ctx, worker, question{c.part, c.sinceAt(worker), upTo}.encode()); err == nil {
+				p, _ = decodePage(reply)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			pages[worker] = p
+		})
+	}
+	asking.Wait()
+	return pages
+}

@@ -1,0 +1,202 @@
+package notices
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages/pagefile"
+)
+
+const (
+	// A sheet that would have maxSheet names keeps three quarters, and leaves the rest to a new one.
+	maxSheet  = 4096
+	listNames = 512
+	// publishEvery is how often a long pass shows what it has found.
+	publishEvery = 2 * time.Second
+	stepTimeout  = 2 * time.Minute
+)
+
+var errOvertaken = errors.New("another worker has taken the census meanwhile")
+
+// A pass brings the register up to the heads, a sheet at a time. It claims the register only once it has something to store.
+// So any number may run at once: storage fences all but the last.
+type pass struct {
+	*Census
+	register *register
+	head     lease.Head
+	claimed  bool
+	files    int   // written so far
+	next     stamp // of the changes that await publishing, or 0
+	since    time.Time
+}
+
+// passOver first finishes a pass that was cut short, so that the last names get their turn however often that happens.
+func (c *Census) passOver(ctx context.Context) error {
+	p := &pass{Census: c}
+	err := p.step(ctx, p.begin)
+	for whole := false; err == nil && (!whole || p.register.resume != ""); {
+		whole = whole || p.register.resume == ""
+		err = p.step(ctx, p.reviseSheet)
+	}
+	if err != nil || !p.claimed {
+		return err
+	}
+	return p.step(ctx, p.sweep)
+}
+
+func (p *pass) step(ctx context.Context, work func(context.Context) error) error {
+	turn, err := p.gate.Enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer turn.Leave()
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return work(ctx)
+}
+
+func (p *pass) begin(ctx context.Context) (err error) {
+	if p.head, err = p.Settled(ctx, registerName); err != nil {
+		return err
+	}
+	if p.register, err = readRegister(p.head); err == nil {
+		p.published.Store(uint64(p.register.published))
+	}
+	return err
+}
+
+func (p *pass) reviseSheet(ctx context.Context) error {
+	g := p.register
+	i := g.sheetAfter(g.resume)
+	old, err := g.sheets[i].read(ctx, p.Storage)
+	lost := errors.Is(err, storage.ErrNoFile) // so all its names count as changed
+	if err != nil && !lost {
+		return err
+	}
+	states, last, err := p.list(ctx, g.resume, g.sheets[i].last)
+	if err != nil {
+		return err
+	}
+	now := max(p.next, g.published+1, stamp(p.Now().UnixNano()))
+	cut := sort.Search(len(old), func(i int) bool { return old[i].Name > last })
+	if entries, changed := revise(old[:cut], states, now); changed || lost || last != g.sheets[i].last || g.id == 0 {
+		if err := p.replace(ctx, i, last, entries, old[cut:]); err != nil {
+			return err
+		}
+		p.next = now
+	}
+	if g.resume = last; last == lastName {
+		g.resume = ""
+	}
+	if p.claimed && (g.resume == "" || time.Since(p.since) > publishEvery) {
+		return p.publish(ctx)
+	}
+	return nil
+}
+
+// list returns the states of the names after one and up to another, or up to an earlier last if they are too many for a sheet.
+func (p *pass) list(ctx context.Context, after, upTo string) (states []State, last string, _ error) {
+	for page, err := range storage.Pages(ctx, p.Storage, "", after, listNames) {
+		if err != nil {
+			return nil, "", err
+		}
+		for _, e := range page.Entries {
+			if e.Name > upTo {
+				return states, upTo, nil
+			}
+			if e.Doubt != storage.Settled { // and so may be a creation or a deletion that comes to nothing
+				if e.Head, err = p.Settled(ctx, e.Name); err != nil {
+					return nil, "", err
+				}
+			}
+			if states = p.appendState(states, e.Name, e.Head); len(states) == maxSheet {
+				states = states[:maxSheet*3/4]
+				return states, states[len(states)-1].Name, nil
+			}
+		}
+	}
+	return states, upTo, nil
+}
+
+func (p *pass) appendState(states []State, name string, head lease.Head) []State {
+	switch {
+	case head.Exists():
+		return append(states, State{Name: name, ID: head.Tenant, Born: head.Born, TXID: head.TXID, Restored: p.Restored(head)})
+	case head.Tenant != lease.TenantID{}:
+		return append(states, State{Name: name, ID: head.Tenant, Deleted: true})
+	}
+	return states
+}
+
+// replace stores a sheet's entries up to last, and any later names as another sheet.
+func (p *pass) replace(ctx context.Context, i int, last string, entries, later []entry) error {
+	if err := p.claim(ctx); err != nil {
+		return err
+	}
+	var sheets []sheet
+	for _, last := range slices.Compact([]string{last, p.register.sheets[i].last}) {
+		p.files++
+		s, data := newSheet(last, fmt.Sprintf("%d-%d", p.head.Lease, p.files), entries)
+		if err := p.Storage.PutFile(ctx, registerName, p.head.Lease, s.file, data); err != nil {
+			return err
+		}
+		sheets, entries = append(sheets, s), later
+	}
+	p.register.sheets = slices.Replace(p.register.sheets, i, i+1, sheets...)
+	return nil
+}
+
+func (p *pass) claim(ctx context.Context) (err error) {
+	if p.claimed {
+		return nil
+	}
+	read := p.head.Settings
+	p.head, err = storage.Update(ctx, p.Storage, registerName, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		if !bytes.Equal(head.Settings, read) {
+			return head, errOvertaken
+		}
+		return lease.Head{Content: head.Content}, nil
+	})
+	if p.claimed, p.since = true, time.Now(); p.register.id == 0 {
+		p.register.id = rand.Uint64() | 1
+	}
+	return err
+}
+
+func (p *pass) publish(ctx context.Context) error {
+	p.register.published, p.next, p.since = max(p.register.published, p.next), 0, time.Now()
+	p.head.Seq++
+	p.head.Settings = p.register.encode()
+	err := p.Storage.Publish(ctx, registerName, p.head)
+	if err == nil {
+		p.published.Store(uint64(p.register.published))
+	}
+	return err
+}
+
+// sweep deletes the files of this lease and earlier ones that the settled register doesn't name (F4).
+func (p *pass) sweep(ctx context.Context) error {
+	files, err := p.Storage.ListFiles(ctx, registerName)
+	named := map[string]bool{}
+	for _, s := range p.register.sheets {
+		named[s.file] = true
+	}
+	var doomed []string
+	for _, f := range files {
+		if !named[f.Name] && pagefile.WrittenBy(f.Name) <= p.head.Lease {
+			doomed = append(doomed, f.Name)
+		}
+	}
+	for batch := range slices.Chunk(doomed, 1000) {
+		err = errors.Join(err, p.Storage.DeleteFiles(ctx, registerName, p.head.Lease, batch))
+	}
+	return err
+}

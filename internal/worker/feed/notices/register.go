@@ -1,0 +1,109 @@
+package notices
+
+import (
+	"context"
+	"fmt"
+	"sort"
+
+	"github.com/zeebo/xxh3"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+	"paddock/internal/storage"
+)
+
+// The census keeps its register in the settings of this head, and its entries in the files beneath.
+const (
+	registerName   = ".changes"
+	registerFormat = 1
+)
+
+// A register lists the sheets that hold an entry for every name.
+type register struct {
+	id        uint64 // drawn at random, so that a cursor from before a restore of the cluster shows; 0 if there is none yet
+	published stamp  // no entry is later, and every later change of one is
+	resume    string // the last name of a pass that hasn't finished
+	sheets    []sheet
+}
+
+// A sheet has the entries, in order of name, after the last of the sheet before.
+type sheet struct {
+	last    string // lastName in the final one
+	changed stamp  // the latest of its entries
+	file    string // none if it has no entries
+	size    int
+	hash    uint64
+}
+
+// lastName comes after any tenant's.
+const lastName = "~"
+
+// sheetAfter returns the index of the sheet with the names that follow one.
+func (g *register) sheetAfter(name string) int {
+	return sort.Search(len(g.sheets), func(i int) bool { return g.sheets[i].last > name })
+}
+
+func (g *register) encode() []byte {
+	b := wire.Bytes(wire.Uint(wire.Fixed([]byte{registerFormat}, g.id), g.published), g.resume)
+	for _, s := range g.sheets {
+		b = wire.Fixed(wire.Len(wire.Bytes(wire.Uint(wire.Bytes(b, s.last), s.changed), s.file), s.size), s.hash)
+	}
+	return b
+}
+
+func readRegister(head lease.Head) (*register, error) {
+	if len(head.Settings) == 0 {
+		return &register{sheets: []sheet{{last: lastName}}}, nil
+	}
+	r := wire.NewReader(head.Settings)
+	r.Version("the register of changed tenants", registerFormat)
+	g := &register{id: r.Fixed(), published: stamp(r.Uint()), resume: r.Text()}
+	for r.More() {
+		g.sheets = append(g.sheets, sheet{r.Text(), stamp(r.Uint()), r.Text(), int(min(r.Uint(), storage.MaxFile)), r.Fixed()})
+	}
+	return g, r.Close()
+}
+
+// read fails with [storage.ErrNoFile] if the sheet is damaged, too.
+func (s sheet) read(ctx context.Context, from storage.Storage) ([]entry, error) {
+	if s.file == "" {
+		return nil, nil
+	}
+	data := make([]byte, s.size)
+	if err := from.ReadFile(ctx, registerName, s.file, 0, data); err != nil {
+		return nil, err
+	}
+	if xxh3.Hash(data) != s.hash {
+		return nil, fmt.Errorf("%w: %s of %s is damaged", storage.ErrNoFile, s.file, registerName)
+	}
+	r := wire.NewReader(data)
+	r.Version("a sheet of changed tenants", registerFormat)
+	return readEntries(r)
+}
+
+func newSheet(last, file string, entries []entry) (s sheet, data []byte) {
+	data = []byte{registerFormat}
+	for _, e := range entries {
+		data, s.changed = e.append(data), max(s.changed, e.changed)
+	}
+	return sheet{last, s.changed, file, len(data), xxh3.Hash(data)}, data
+}
+
+// revise returns a sheet's entries, given the present state of each of its names, in order. A name that storage has lost counts as deleted.
+func revise(old []entry, states []State, now stamp) (entries []entry, changed bool) {
+	for len(old) > 0 || len(states) > 0 {
+		var e entry
+		if len(states) == 0 || len(old) > 0 && old[0].Name <= states[0].Name {
+			e, old = old[0], old[1:]
+		}
+		s := State{Name: e.Name, ID: e.ID, Deleted: true}
+		if len(states) > 0 && (e.Name == "" || e.Name == states[0].Name) {
+			s, states = states[0], states[1:]
+		}
+		if s != e.State {
+			e, changed = e.then(s, now), true
+		}
+		entries = append(entries, e)
+	}
+	return entries, changed
+}
