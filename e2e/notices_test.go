@@ -137,3 +137,29 @@ func TestTheSearchExampleKeepsItsIndex(t *testing.T) {
 	s.script("c", "UPDATE t SET amount = 'new rent'")
 	finds("a t 3: late rent\nc t 1: new rent\n")
 }
+
+func TestCursorsNoticeARestoreOfTheCluster(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, place := startQuerySite(t, devcluster.Config{}), t.TempDir()
+	s.addOpen("acme", 1)
+	live := s.changes(s.c.Tenant("acme"), "").gives("snapshot create insert:1 commit")
+	kept := live.cursor
+	s.restoreTerminal().Prints("", "backup run", place)
+	s.script("acme", "UPDATE t SET amount = 2")
+	lost := live.gives("begin update:1:2 commit").cursor
+	var old, early client.NoticeOptions
+	s.notices(s.c, &old, "acme:2")
+
+	s.must(s.StartAfresh(t.Context()))
+	s.notices(s.clientOf(s.URLs()...), &early, "")
+	if complaint := s.restoreCluster(place); complaint != "" {
+		t.Fatal(complaint)
+	}
+	s.c, early.Follow = s.clientOf(s.URLs()...), true
+	s.notices(s.c, &early, "acme:1")
+	s.script("acme", "UPDATE t SET amount = 3") // which has the lost commit's txid
+	s.changes(s.c.Tenant("acme"), lost).gives("START_AFRESH")
+	s.changes(s.c.Tenant("acme"), kept).gives("begin update:1:3 commit")
+	s.admin("GET /v1/changes?cursor="+old.After, "").is(http.StatusGone)
+}
