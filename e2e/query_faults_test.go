@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
+	"paddock/client"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
 )
@@ -100,6 +102,8 @@ func TestEveryTenantAppearsOnceWhateverHappensDuringAQuery(t *testing.T) {
 	check()
 }
 
+const countUp = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n, t WHERE i < amount) SELECT max(i) AS i FROM n"
+
 func TestAnInterruptedQueryResumesIntoItsFile(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
@@ -108,7 +112,6 @@ func TestAnInterruptedQueryResumesIntoItsFile(t *testing.T) {
 		s.addOpen(name, amount)
 	}
 	s.admin("PUT /v1/tenants/b/limits", `{"sql_time_ms": 600000}`).is(http.StatusOK)
-	const countUp = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n, t WHERE i < amount) SELECT max(i) AS i FROM n"
 	cli := s.terminal()
 	path, notes := filepath.Join(cli.Dir, "all.db"), filepath.Join(cli.Dir, "notes")
 	said := func(text string) bool {
@@ -135,4 +138,72 @@ func TestAnInterruptedQueryResumesIntoItsFile(t *testing.T) {
 	if got := valueIn(t, path, "SELECT group_concat(tenant || i) FROM results"); got != "a1,b2,c3" {
 		t.Fatalf("the file has %s", got)
 	}
+}
+
+func TestASlowTenantDoesNotHoldUpTheWorkOnOthers(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startQuerySite(t, devcluster.Config{Workers: 1})
+	s.addCold(800)
+	s.addOpen("a", 1e15)
+	s.admin("PUT /v1/tenants/a/limits", `{"sql_time_ms": 600000}`).is(http.StatusOK)
+	results := s.c.QueryTenants(t.Context(), onAll(countUp))
+	go results(func(client.TenantResult, error) bool { return false })
+	waitUntil(t, "the batches after the slow tenant's have been read", func() bool { return s.coldReads() >= 800-125 })
+}
+
+// Each result is so large that a tenant is asked only once the client has nearly come to it.
+func TestATenantThatFallsAsleepDuringAQueryStaysCold(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startQuerySite(t, devcluster.Config{Workers: 2})
+	s.addCold(120)
+	s.addOpen("z", 2)
+	var asleep api.Tenant
+	var total int64
+	for r, err := range s.c.QueryTenants(t.Context(), onAll("SELECT amount, hex(zeroblob(300000)) FROM t")) {
+		s.must(err)
+		if total == 0 {
+			s.putToSleep("z")
+			asleep = s.show("z")
+		}
+		total += r.Rows[0].Values[0].(int64)
+	}
+	if now := s.show("z"); total != 122 || !reflect.DeepEqual(now, asleep) {
+		t.Fatalf("the total is %d, and %+v became %+v", total, asleep, now)
+	}
+}
+
+// addCold adds tenants with the amount 1.
+func (s querySite) addCold(count int) {
+	var importing errgroup.Group
+	importing.SetLimit(8)
+	for i := range count {
+		importing.Go(func() error {
+			_, err := s.c.ImportTenant(s.t.Context(), fmt.Sprint("t", i), strings.NewReader("CREATE TABLE t AS SELECT 1 AS amount;"))
+			return err
+		})
+	}
+	s.must(importing.Wait())
+}
+
+func TestAQueryIsRefusedUntilARestoreOfTheClusterHasFinished(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	old, s := startQuerySite(t, devcluster.Config{Workers: 1}), startQuerySite(t, devcluster.Config{Workers: 1})
+	backup := string(old.admin("GET /v1/backup/cluster", "").body)
+	admin := bodyOf[api.Token](s.admin("PUT /v1/backup/restores/one", backup).is(http.StatusOK)).Token
+	const query = `{"all": true, "sql": "SELECT 1"}`
+	s.send(admin, "POST /v1/query", query).refused(api.Conflict)
+	s.send(admin, "POST /v1/fix", `{"prefix": "a", "key": "k", "sql": "DELETE FROM t"}`).refused(api.Conflict)
+	s.send(admin, "POST /v1/backup/restores/finish", "")
+	s.send(admin, "POST /v1/query", query).has(`{"done":true}`)
+}
+
+// coldReads is for a site with one worker.
+func (s querySite) coldReads() (count int) {
+	_, rest, _ := strings.Cut(string(s.admin("GET /metrics", "").body), `paddock_query_tenants_total{from="storage"}`)
+	_, err := fmt.Sscan(rest, &count)
+	s.must(err)
+	return count
 }

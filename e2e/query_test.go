@@ -203,6 +203,9 @@ func TestAFixAppliesOnceAndGoesWithTheContent(t *testing.T) {
 		fix.Args = api.Values{100, 4}
 		s.fixed(fix, "a KEY_REUSED; b KEY_REUSED")
 		s.fixed(api.Fix{Key: "forget", Query: onSome("DELETE FROM libsql_fixes", "a")}, "a CONFLICT")
+		s.fixed(api.Fix{Key: "forget", Query: onSome("UPDATE libsql_fixes SET key = 'other'", "a")}, "a CONFLICT")
+		s.script("a", "CREATE TRIGGER shout AFTER INSERT ON libsql_fixes BEGIN UPDATE libsql_fixes SET key = upper(key) WHERE key = new.key; END")
+		s.fixed(api.Fix{Key: "lost", Query: onSome("UPDATE t SET amount = 0", "a")}, "a CONFLICT")
 		if status := bodyOf[api.MigrationStatus](s.admin("GET /v1/migrations", "")); len(status.Migrations) > 0 {
 			s.t.Fatalf("the migrations are %+v", status)
 		}
@@ -237,6 +240,11 @@ func TestNoTenantAnswersAQueryFromAnotherSchemaUnnoticed(t *testing.T) {
 	repair := api.Fix{Key: "reopen", Query: onSome("DROP TRIGGER closed", "stuck")}
 	s.fixed(repair, "stuck WRONG_SCHEMA")
 	repair.AnySchema = true
+	fixer := bodyOf[api.Token](s.admin("PUT /v1/tokens/named/fixer", `{"scopes": ["fix"]}`)).Token
+	for _, dry := range []string{"true", "false"} { // only the admin token may repair
+		s.send(fixer, "POST /v1/fix", `{"tenants": ["stuck"], "key": "k", "sql": "DELETE FROM t", "any_schema": true, "dry_run": `+dry+`}`).has("CONFLICT")
+	}
+	s.fixed(api.Fix{Key: "k", DryRun: true, Query: api.Query{Selector: repair.Selector, SQL: "DELETE FROM t", AnySchema: true}}, "stuck changed 1 cents")
 	s.fixed(repair, "stuck cents")
 	s.admin("POST /v1/migrations/cents/retry", "").is(http.StatusOK)
 	s.queried(onAll(sumOfAmounts), "cold 100; open 200; stuck 300")
@@ -351,6 +359,10 @@ func TestTheQueryCommand(t *testing.T) {
 	cli.Prints(`b,1,applied\n$`, "query --all --write --key k", double)
 	cli.Prints(`"changes":1,"already":true}\n$`, "query --all --write --key k --json", double)
 	cli.Prints(`b,4\n$`, "query --all", sumOfAmounts)
+	cli.Prints(`^$`, "query --all --write --key k --into fix.db", double)
+	if got := valueIn(t, filepath.Join(cli.Dir, "fix.db"), "SELECT sum(already) || (SELECT count(*) FROM results) FROM tenants"); got != "20" {
+		t.Fatalf("the file has %s", got)
+	}
 
 	cli.Fails("exactly one of", "query", sumOfAmounts)
 	cli.Fails("exactly one of", "query --all --prefix a", sumOfAmounts)

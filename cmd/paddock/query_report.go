@@ -59,6 +59,9 @@ func (q *queryFlags) run(cmd *cobra.Command, c *client.Client, json bool) error 
 	if unfinished != nil && ctx.Err() != nil {
 		unfinished = errors.New("interrupted")
 	}
+	if code := client.Code(unfinished); unfinished != nil && q.write && !q.DryRun && (code == "" || report.answered.Load() > 0) {
+		unfinished = fmt.Errorf("%w\nTenants that weren't reported may have had the fix too. Running it again is safe", unfinished)
+	}
 	return report.conclude(unfinished)
 }
 
@@ -86,6 +89,7 @@ func (p *queryReport) open(stdout io.Writer) error {
 			fmt.Fprintf(p.notes, "Resuming the query that began at %s, after %d tenants.\n", file.Began, file.Answered+file.Failed)
 		}
 		p.out, p.After, p.columns = file, file.After, file.Columns
+		p.already, p.changed, p.changes = file.Already, file.Changed, file.Changes
 		p.answered.Store(file.Answered)
 		p.failed.Store(file.Failed)
 	}

@@ -27,15 +27,16 @@ const saveEvery = time.Second
 
 const schema = `
 CREATE TABLE IF NOT EXISTS query(request TEXT NOT NULL, began_at TEXT NOT NULL, after TEXT NOT NULL, columns TEXT NOT NULL);
-CREATE TABLE IF NOT EXISTS tenants(tenant TEXT PRIMARY KEY, txid INTEGER, changes INTEGER, lacks TEXT, error TEXT) WITHOUT ROWID;`
+CREATE TABLE IF NOT EXISTS tenants(tenant TEXT PRIMARY KEY, txid INTEGER, changes INTEGER, already INTEGER, lacks TEXT, error TEXT) WITHOUT ROWID;`
 
 // A File has the tables results, with each row behind its tenant's name, tenants, with each one's txid or error, and query.
 type File struct {
 	// What an interrupted run of the same query has left.
-	Began            string
-	After            string
-	Columns          []string
-	Answered, Failed int64
+	Began                     string
+	After                     string
+	Columns                   []string
+	Answered, Failed          int64
+	Already, Changed, Changes int64 // the tenants that had a fix, those that it changed, and their rows
 
 	path              string
 	db                *sql.DB
@@ -97,6 +98,10 @@ func (f *File) resume(request api.Fix) error {
 		err = f.tx.QueryRow(`SELECT request, began_at || ' UTC', after, columns, (SELECT count(txid) FROM tenants), (SELECT count(error) FROM tenants) FROM query`).
 			Scan(&found, &f.Began, &f.After, &columns, &f.Answered, &f.Failed)
 	}
+	if err == nil {
+		err = f.tx.QueryRow(`SELECT (SELECT count(*) FROM tenants WHERE already), count(*), coalesce(sum(changes), 0) FROM tenants WHERE changes AND NOT already`).
+			Scan(&f.Already, &f.Changed, &f.Changes)
+	}
 	if err == nil && string(found) != string(wanted) {
 		err = errors.New("another query left this file unfinished: run that one again, or delete the file")
 	}
@@ -120,17 +125,17 @@ func (f *File) Add(r client.TenantResult, failure error) error {
 
 func (f *File) add(r client.TenantResult, failure error) (err error) {
 	if f.addTenant == nil {
-		if f.addTenant, err = f.tx.Prepare(`INSERT INTO tenants VALUES (?, ?, ?, nullif(?, ''), ?)`); err != nil {
+		if f.addTenant, err = f.tx.Prepare(`INSERT INTO tenants VALUES (?, ?, ?, ?, nullif(?, ''), ?)`); err != nil {
 			return err
 		}
 	}
 	if f.After = r.After; failure != nil {
 		f.Failed++
-		_, err = f.addTenant.Exec(r.Tenant, nil, nil, nil, failure.Error())
+		_, err = f.addTenant.Exec(r.Tenant, nil, nil, nil, nil, failure.Error())
 		return err
 	}
 	f.Answered++
-	_, err = f.addTenant.Exec(r.Tenant, int64(r.TXID), r.RowsAffected, r.Lacks, nil)
+	_, err = f.addTenant.Exec(r.Tenant, int64(r.TXID), r.RowsAffected, r.Already, r.Lacks, nil)
 	if err == nil && f.addRow == nil && len(r.Columns) > 0 {
 		err = f.prepareRows(r.Columns)
 	}
@@ -182,7 +187,13 @@ func (f *File) Close(done bool) error {
 	if f.tx == nil { // Add has said why
 		return nil
 	}
-	err := f.save()
+	var err error
+	if done {
+		err = f.prepareRows(f.Columns) // in case no tenant gave any
+	}
+	if err == nil {
+		err = f.save()
+	}
 	f.release()
 	switch {
 	case err != nil:

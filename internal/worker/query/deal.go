@@ -14,16 +14,17 @@ type deal struct {
 	items []item
 	upTo  string        // the last name that was looked at for it
 	due   chan struct{} // closed once the deals before it have left
+	gone  chan struct{} // closed once it has left too
 	lines chan []byte   // one for each item, which is empty if that is left out
 	held  *semaphore.Weighted
 
 	// These belong to whoever sends the lines, until it closes them.
-	got int
-	err error // why there are no more
+	got, bytes int
+	err        error // why there are no more
 }
 
 func newDeal(items []item) *deal {
-	return &deal{items: items, due: make(chan struct{}), lines: make(chan []byte, len(items)), held: semaphore.NewWeighted(heldBytes)}
+	return &deal{items: items, due: make(chan struct{}), gone: make(chan struct{}), lines: make(chan []byte, len(items)), held: semaphore.NewWeighted(heldBytes)}
 }
 
 // add calls read for the next line, once there is room for its size. So a large one stays with its worker until it is due.
@@ -44,8 +45,14 @@ func (d *deal) add(ctx context.Context, size int, read func() ([]byte, error)) e
 		return err
 	}
 	d.lines <- line
-	d.got++
+	d.got, d.bytes = d.got+1, d.bytes+size
 	return nil
+}
+
+// weight returns about how much memory a finished deal holds.
+func (d *deal) weight() int64 {
+	const itemBytes = 1 << 10 // with its head
+	return int64(d.bytes + len(d.items)*itemBytes)
 }
 
 func (d *deal) release(line []byte) { d.held.Release(int64(min(len(line), heldBytes))) }

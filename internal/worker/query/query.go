@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"paddock/api"
 	"paddock/internal/base/backoff"
@@ -70,6 +71,7 @@ type Fleet struct {
 	Config
 	*gates
 	runs               chan struct{}
+	backlog            *semaphore.Weighted // bytes of finished deals that wait behind a slow one
 	coldReads, written prometheus.Counter
 }
 
@@ -79,7 +81,7 @@ func New(cfg Config) *Fleet {
 		Name: "paddock_query_tenants_total", Help: "Tenants' results for queries and fixes across tenants, by where they came from: storage or writer.",
 	}, []string{"from"})
 	f := &Fleet{
-		Config: cfg, gates: newGates(float64(cfg.Cores)), runs: make(chan struct{}, maxRuns),
+		Config: cfg, gates: newGates(float64(cfg.Cores)), runs: make(chan struct{}, maxRuns), backlog: semaphore.NewWeighted(cfg.Memory),
 		coldReads: tenants.WithLabelValues("storage"), written: tenants.WithLabelValues("writer"),
 	}
 	f.Peers.Handle(peer.Query, f.serveBatch)
@@ -150,7 +152,7 @@ func (f *Fleet) begin(ctx context.Context, q api.Query, j *job.Job) (*Run, error
 // final says whether an error is about the query or its tenant, and not about the moment.
 func final(err error) bool {
 	switch api.CodeOf(err) {
-	case "", api.Unavailable, api.Overloaded, api.OutcomeUnknown, api.KeyExpired:
+	case "", api.Unavailable, api.Overloaded, api.OutcomeUnknown, api.KeyExpired, job.ErrAsleep.Code:
 		return false
 	}
 	return true

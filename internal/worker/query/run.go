@@ -2,6 +2,7 @@ package query
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -23,6 +24,8 @@ const (
 	maxBatch = listPage / 8
 	// A run has so many batches under way for each worker, and in all.
 	batchesPerWorker, maxBatches = 3, 64
+	// maxDeals bounds those together with the finished ones that wait behind them.
+	maxDeals = 8192
 	// reportEvery is how often a client hears how far its query has come, which also shows gateways that it is alive.
 	reportEvery = 500 * time.Millisecond
 	// shunFor is how long a run deals nothing to a worker that has failed it.
@@ -38,8 +41,9 @@ type Run struct {
 	chosen choice
 	at     position // only Stream's goroutine changes it
 
-	dealt  atomic.Uint64
-	failed sync.Map // when each worker last did
+	underWay chan struct{} // has a place for each batch that may be
+	dealt    atomic.Uint64
+	failed   sync.Map // when each worker last did
 }
 
 // Abandon ends a run that hasn't begun.
@@ -53,7 +57,8 @@ func (r *Run) Stream(ctx context.Context, w io.Writer) error {
 	defer context.AfterFunc(r.fleet.Life, func() { stop(errStopping) })()
 
 	r.dealt.Store(rand.Uint64N(1 << 32))
-	deals := make(chan *deal, min(batchesPerWorker*len(r.workers()), maxBatches)-1)
+	r.underWay = make(chan struct{}, min(batchesPerWorker*len(r.workers()), maxBatches))
+	deals := make(chan *deal, maxDeals)
 	var unlisted error
 	go func(after string) {
 		defer close(deals)
@@ -147,7 +152,7 @@ func persist[T any](ctx context.Context, f *Fleet, try func(context.Context) (T,
 	return result, err
 }
 
-// dealOut starts batches of the items, as fast as earlier ones are collected. Names up to next have been looked at.
+// dealOut starts batches of the items, as fast as earlier ones make way. Names up to next have been looked at.
 func (r *Run) dealOut(ctx context.Context, items []item, next string, deals chan<- *deal) error {
 	size := min(len(items)/len(r.workers())+1, maxBatch)
 	for more := true; more; more = len(items) > 0 {
@@ -156,14 +161,39 @@ func (r *Run) dealOut(ctx context.Context, items []item, next string, deals chan
 		if items = items[n:]; len(items) == 0 {
 			d.upTo = next
 		}
-		select {
-		case deals <- d:
-			go r.see(ctx, d)
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := cmp.Or(put(ctx, r.underWay, struct{}{}), put(ctx, deals, d)); err != nil {
+			return err
 		}
+		go func() {
+			r.see(ctx, d)
+			r.makeWay(ctx, d)
+		}()
 	}
 	return nil
+}
+
+func put[T any](ctx context.Context, to chan<- T, v T) error {
+	select {
+	case to <- v:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// makeWay lets the next deal begin as soon as one has finished, if there is memory for that to wait in. So a slow tenant holds up only
+// the output, and not the work. But a fix stays close to what its operator has been shown, who may want to interrupt it.
+func (r *Run) makeWay(ctx context.Context, d *deal) {
+	if !r.terms.Job.Writes() && r.fleet.backlog.TryAcquire(d.weight()) {
+		defer r.fleet.backlog.Release(d.weight())
+		<-r.underWay
+	} else {
+		defer func() { <-r.underWay }()
+	}
+	select {
+	case <-d.gone:
+	case <-ctx.Done():
+	}
 }
 
 // see sees a deal through. What one worker leaves undone goes to another.
@@ -204,6 +234,7 @@ func (r *Run) workers() []string {
 
 func (r *Run) collect(ctx context.Context, out *output, d *deal) error {
 	close(d.due)
+	defer close(d.gone)
 	next := 0
 	err := each(ctx, out, d.lines, func(line []byte) error {
 		defer d.release(line)

@@ -101,6 +101,7 @@ func (s *shift) answer(ctx context.Context, it item, order job.Order) (out outco
 		if failures > 0 {
 			it.head = lease.Head{}
 		}
+		order.IfOpen = failures == 0 // or a store that lags could keep calling an open tenant cold
 		out.line, out.err = s.try(ctx, it, order)
 		if out.err == nil || final(out.err) || errors.Is(out.err, pages.ErrCorrupt) || s.Unfit() != nil {
 			return out
@@ -132,6 +133,7 @@ func (s *shift) try(ctx context.Context, it item, order job.Order) (line []byte,
 		if line, err = s.readCold(ctx, it, order); !errors.Is(err, cold.ErrOpen) {
 			return line, err
 		}
+		order.IfOpen = false
 	}
 	return s.askWriter(ctx, it, order)
 }

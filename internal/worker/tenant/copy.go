@@ -155,10 +155,13 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 	return describe(f.Name, head)
 }
 
-// awaitMigrations waits as a request's SQL does, no longer than its patience.
+// awaitMigrations takes as long as they do, since they are part of the call's own work.
 func (a *attempt) awaitMigrations(ctx context.Context) error {
-	ctx, cancel := context.WithDeadline(ctx, a.deadline)
+	planning, cancel := context.WithDeadline(ctx, a.deadline)
 	defer cancel()
+	if _, err := a.t.plan(planning); err != nil {
+		return err
+	}
 	return a.t.migrate(ctx, nil)
 }
 

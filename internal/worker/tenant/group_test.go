@@ -48,3 +48,16 @@ func TestABranchOfAColdTenantHasTheMigrationsThatItWasDue(t *testing.T) {
 	f.admin("a", call.Fork, `{"name":"branch","branch":true}`)
 	f.expect("branch", "SELECT n FROM sums", "700")
 }
+
+func TestABranchWaitsForAMigrationThatOutlastsItsPatience(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.admin("a", call.SetLimits, `{"sql_time_ms":150}`) // which gives a migration 3 s
+	f.planEndless()
+	fork := request("a", call.Fork, `{"name":"branch","branch":true}`)
+	fork.Patience = 2 * time.Second
+	if _, err := f.send(fork); err != nil {
+		t.Fatal(err)
+	}
+	f.expect("branch", "SELECT 1", "1")
+}

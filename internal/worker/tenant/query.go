@@ -44,6 +44,8 @@ func (a *attempt) query(ctx context.Context) (answer call.Answer, err error) {
 	var commit func(*pages.Writer) (lease.TXID, error)
 	if order.Writes() {
 		commit = func(w *pages.Writer) (lease.TXID, error) { return a.Commit(ctx, w, answer.Body, 0) }
+	} else if order.DryRun {
+		commit = func(*pages.Writer) (lease.TXID, error) { return 0, a.mayWrite() }
 	}
 	answer.TXID, err = a.d.sql.Errand(ctx, &a.sql, func(s *engine.Script) (err error) {
 		a.Begin()
@@ -55,6 +57,16 @@ func (a *attempt) query(ctx context.Context) (answer call.Answer, err error) {
 	}
 	answer.Route = a.t.tenure.Route()
 	return answer, nil
+}
+
+// findsAsleep says whether a query would wake a tenant which its sender took for open.
+func (a *attempt) findsAsleep(ctx context.Context) bool {
+	var order job.Order
+	if json.Unmarshal(a.Body, &order) != nil || !order.IfOpen {
+		return false
+	}
+	state, err := a.host.cfg.Storage.Read(ctx, a.Tenant)
+	return err == nil && state.Head.Cold()
 }
 
 // migrateFor brings the tenant as far as it can come. Only if that isn't far enough does it matter how old this worker's plan is.
@@ -101,7 +113,8 @@ func (h *Host) QueryCold(ctx context.Context, name string, head lease.Head, cont
 		if settings.Migration, err = locate(plan, name, &settings, s); err != nil {
 			return err
 		}
-		if !order.Writes() {
+		mayBeRefused := order.DryRun && order.AnySchema && !settings.Branch && plan.Behind(name, settings.Migration) // which its writer knows
+		if !order.Writes() && !mayBeRefused {
 			body, err = order.Run(s, h.schemaOf(name, &settings))
 		} else if body, err = order.Recall(s); body == nil && err == nil {
 			err = cold.ErrOpen

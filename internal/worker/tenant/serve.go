@@ -14,6 +14,7 @@ import (
 	"paddock/internal/base/stack"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/query/job"
 	"paddock/internal/worker/replication"
 )
 
@@ -132,6 +133,9 @@ func (a *attempt) wake(ctx context.Context) (err error) {
 		}
 		if route, moved := h.successors.Load(a.Tenant); moved {
 			return call.Elsewhere(*route.(*lease.Route))
+		}
+		if a.Op == call.Query && a.findsAsleep(ctx) {
+			return job.ErrAsleep
 		}
 		if err := h.awaitPlace(ctx, a.Tenant); err != nil {
 			return err

@@ -50,6 +50,7 @@ func (s *Server) serveQuery(w *exchange, r *http.Request, fix *api.Fix, body any
 	}
 	connected, source := httpconn.Context(w.x), call.SourceOf(r.Context())
 	w.Header().Set("Content-Type", api.ContentLines)
+	w.Header().Set("X-Accel-Buffering", "no")       // or nginx spools tenants' rows to its disk, and lets a fix run far ahead of its reader
 	httpconn.Stream(w.x, func(to io.Writer) error { // which outlasts the handler
 		ctx, stop := s.Tokens.While(connected, source)
 		defer stop()

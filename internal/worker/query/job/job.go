@@ -53,6 +53,8 @@ type Order struct {
 	*Job
 	// Room, unless it is 0, is how large a result its sender can hold for now. A larger one gets [ErrNeedsRoom].
 	Room int `json:"room"`
+	// IfOpen says that its sender can read a cold tenant itself. One that has gone to sleep then gets [ErrAsleep].
+	IfOpen bool `json:"if_open"`
 }
 
 // Writes says whether the job may commit.

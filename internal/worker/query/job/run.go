@@ -13,6 +13,9 @@ import (
 // ErrNeedsRoom means that the result is over [Order.Room]. Nothing was changed.
 var ErrNeedsRoom = &api.Error{Code: "NEEDS_ROOM", Message: "the result must wait for those before it"}
 
+// ErrAsleep answers [Order.IfOpen]. Nothing was done.
+var ErrAsleep = &api.Error{Code: "ASLEEP", Message: "the tenant has gone to sleep"}
+
 // A Schema is how one tenant stands to its group's migrations.
 type Schema struct {
 	Group string
@@ -101,26 +104,27 @@ func (j *Job) fix(s *engine.Script, schema Schema, r *result) ([]byte, error) {
 	if err == nil {
 		err = j.admit(schema)
 	}
-	do := func(sql string, args ...any) (first int64) {
+	do := func(sql string, args ...any) (first any) {
 		var rows [][]any
 		if err == nil {
 			rows, err = s.Query(sql, args...)
 		}
 		if len(rows) > 0 {
-			first, _ = rows[0][0].(int64)
+			first = rows[0][0]
 		}
 		return first
 	}
-	const countKeys = `SELECT count(*) FROM main.` + keyTable
+	const otherKeys = `SELECT json_group_object(quote(key), quote(digest) ORDER BY key) FROM main.` + keyTable + ` WHERE key IS NOT ?`
+	const ownKey = `SELECT CAST(digest AS TEXT) FROM main.` + keyTable + ` WHERE key = ?`
 	var changes int64
 	do(`BEGIN IMMEDIATE`)
 	do(createKeys)
-	before := do(countKeys)
+	before := do(otherKeys, j.Key)
 	if err == nil {
 		changes, err = j.execute(s, r)
 	}
 	do(`INSERT INTO main.`+keyTable+`(key, digest, changes, applied_at) VALUES (?, ?, ?, datetime())`, j.Key, j.Digest, changes)
-	if do(countKeys) != before+1 && err == nil {
+	if (do(otherKeys, j.Key) != before || do(ownKey, j.Key) != j.Digest) && err == nil {
 		err = api.Errorf(api.Conflict, "neither a fix nor a trigger may change the table %s", keyTable)
 	}
 	do(`COMMIT`)
