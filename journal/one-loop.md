@@ -67,3 +67,51 @@ a request that waits for its turn, for storage or for a core holds up all else o
 - That hand-overs were most of what several threads cost at 5,000 a second. Without them two threads still take 18% more than one. Two events at once
   are common there, one thread batches more, and a request's memory moves between cores.
 - That the prototype's gain at the peak was the loop's. One thread, with no hand-over between cores at all, saves only 8% here. The scheduler is 3% of the profile.
+
+## The second round: a loop of our own
+
+[An application's traffic](app-baseline.md) showed what the posting had hidden. At half of its peak a worker used nearly two cores on three threads, and each request was handed between them four times.
+The scheduler and its wake-ups were only a tenth of the profile. But the same SQL took three times as long as it does alone, since it always began on a core with cold caches.
+
+### The options
+
+| | Why, or why not |
+|---|---|
+| One thread for Go, and more only for long work | Go then wakes nobody. But every checkpoint and collection shares that thread, a change of their number stops the world, and a worker needs more than one core |
+| A few loops, each owning tenants and sockets | A proxy's connection and a peer's carry every tenant, so most requests would cross between loops, or each loop would need connections and fsyncs of its own. Batches would shrink, and a busy tenant's neighbours would wait while other loops idle. Not built |
+| An event-loop library | Those that we know run callbacks that must never block, and SQLite may block in the middle of a statement, for a cold page |
+| **One loop that any goroutine can run** | It needs no ownership, so the locks and the blocking code stay as they are. One thread does all the work until there is a queue |
+
+`base/loop` has its own epoll set. Jobs and sockets share one queue, and writes, the fsync and the confirmation are deferred to the end of a round.
+
+- **A job that blocks keeps its goroutine, and the loop moves to another.** That is what made inline SQL unsafe in the first round. About ten places call `loop.Block`: the write turn, storage, the disk, memory, and SQL past 0.5 ms.
+  A watchdog covers the rest, so a forgotten call costs a millisecond and never a deadlock. It is a timerfd that running jobs keep pushing back, so it wakes nobody until it is needed.
+- **A helper joins when a job has waited 0.25 ms,** and leaves when the queue is empty. So a worker still uses all its cores at the peak.
+- **Workers and proxies no longer change their number of threads with the load,** since an idle thread is now never woken. Ten calls that asked for more are gone. Stores and coordinators keep the governor.
+- **There is one entry, and nothing waits for an answer.** `front/entry` replaced two copies of tokens, memory and auditing. The router's blocking form went too, so a forwarded request needs no goroutine either.
+
+### What each part gains
+
+Separate runs of one build differed by up to a half, as the host's load changed. So up to four clusters stayed up on the same 8 cores, with 600 tenants each, and took turns under `bench app` for 2 s each.
+The figures are the workers' CPU in µs a request, for each turn. Compare only within a row.
+
+| Change | Load | Without | With | |
+|---|---|---|---|---|
+| The loop, shared rounds, and a first part of the new statement cache, which was about a tenth | `mix@1000` | 325, 316, 269 | 194, 187, 179 | Reads' p99 fell from 3.7 to 3.3 ms |
+| The same | `posting@600` | 874, 723 | 998, 674 | Nothing, since that load already ran on one thread |
+| A busy loop waits in the kernel, and not through Go's poller | `mix@1400` | 216, 196 | 200, 172 | |
+| [Shared rounds](confirming-reads.md), once writes are batched | `point` | 58, 54 | 48, 54 | |
+| The same | `mix@1400` | 191, 175 | 200, 172 | Nothing: the packets were already shared |
+| Fixed threads | `mix@1000` | 194, 187 | 198, 175 | Reads' p99 fell from 3.3 to 2.9 ms |
+| No [kept byte](packets.md) on a busy link | `mix@1000` | 198, 175 | 191, 165 | On loopback, where a bare acknowledgement is cheap. Quiet links keep it |
+| The first runner stays, and its helper leaves | `mix` | 191, 168 | 189, 152 | Near the noise |
+| Sockets are read before a round's writes | `mix@1400` | 207, 186 | 206, 190 | A transaction's p99 fell from 36 to 27 ms |
+
+### What gained nothing
+
+| Tried | Result |
+|---|---|
+| A nap, so that rounds are at least 0.15 or 0.4 ms apart (a scratch build) | 163 and 150 µs against 159. A transaction's p50 rose from 12.3 ms to 13.4 and 17.7 |
+| Helpers after 0.6 ms | 3% less CPU, and a read's p50 6% longer |
+| Helpers after 0.08 ms, and rounds of 0.12 | 12% more CPU, and no shorter waits |
+| A request whose transaction holds the write turn goes first (0eb85c58) | The same peak and the same waits. It waits for sockets and wake-ups, and hardly for other jobs |
