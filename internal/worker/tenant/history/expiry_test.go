@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,9 +22,12 @@ func TestAReminderLastsUntilItsBranchIsDeleted(t *testing.T) {
 	}
 	defer cache.Close()
 	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
 		visits := map[string]int{}
 		j := &Janitor{Storage: s, Cache: cache, Retention: func() time.Duration { return time.Hour }, Logger: slog.New(slog.DiscardHandler)}
 		j.Expire = func(_ context.Context, name string, _ time.Time) (bool, error) {
+			mu.Lock()
+			defer mu.Unlock()
 			if visits[name]++; visits[name] == 2 {
 				return false, errors.New("its writer is down")
 			}
