@@ -19,6 +19,7 @@ const (
 	recordEntry = 2 // id, the position before it, payload: a replica took a record
 	eraseEntry  = 3 // id: a replica was dropped
 	seriesEntry = 4 // first ids, the log's lineage: replicas of these series may be missing from the log's end
+	copyEntry   = 5 // as a record: one was written again, and so says nothing of where its replica ends
 )
 
 const (
@@ -124,7 +125,7 @@ func (l *logbook) take(r *replica, payload []byte) {
 	l.await(r)
 }
 
-// IsRecord says whether a log entry that begins with this header holds a record.
+// IsRecord says whether a log entry that begins with this header holds a record that was just taken.
 func IsRecord(header []byte) bool { return header[0] == recordEntry }
 
 // Payload returns the record inside a log entry that [Tenure.Refs] pointed to.
@@ -287,7 +288,7 @@ func (l *logbook) rewrite(r *replica, after lease.TXID, before Offset) {
 		}
 		for _, payload := range payloads {
 			if txid >= r.base.TXID { // otherwise it was trimmed meanwhile
-				r.after(txid)[0].ref = l.write(appendPos(l.begin(recordEntry, r), r.at(txid)), payload)
+				r.after(txid)[0].ref = l.write(appendPos(l.begin(copyEntry, r), r.at(txid)), payload)
 			}
 			txid++
 		}

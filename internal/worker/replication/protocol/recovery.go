@@ -97,11 +97,11 @@ func (c *Recovery) addToReplica(ref Ref, kind byte, r *wire.Reader) {
 		if r.More() { // not in version 2
 			f.replica.start, f.replica.whole = r.Fixed(), r.Bool()
 		}
-	case recordEntry:
+	case recordEntry, copyEntry:
 		before := readPos(r)
 		end := next(before, r.Rest())
 		c.records[end] = foundRecord{ref, before.Sum}
-		if f.reach(end) { // otherwise it was only rewritten
+		if f.reach(end) && kind == recordEntry { // in version 2 a copy has that kind too
 			f.damages = c.damages
 		}
 	case eraseEntry:

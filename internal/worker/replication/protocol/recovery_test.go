@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"paddock/internal/base/olddisk"
 )
 
 // spoil has the worker's next start find damage in place of these records.
@@ -43,12 +45,16 @@ func (s *script) mustServe(records ...string) {
 }
 
 func TestADamagedLogNeverCountsAsMerelyShort(t *testing.T) {
-	for _, marked := range []bool{false, true} {
+	markAll := func(w *scripted) {
+		for _, r := range w.replicas {
+			w.log.mark(r)
+		}
+	}
+	for _, end := range []func(*scripted){func(*scripted) {}, markAll, (*scripted).Stop} {
 		s, a, b, _ := withCommit(t)
 		for _, w := range []*scripted{a, b} {
-			if w.spoil("3"); marked {
-				w.Stop()
-			}
+			w.spoil("3")
+			end(w)
 		}
 		s.run()
 		s.restartAll()
@@ -109,6 +115,34 @@ func TestARewrittenRecordDoesNotSayWhereItsReplicaEnded(t *testing.T) {
 	}
 	s.restartAll()
 	s.mustWait()
+}
+
+func TestARewrittenRecordWhoseOriginalIsDamagedProvesNothing(t *testing.T) {
+	s, a, b, _ := withCommit(t)
+	r := b.replicas[0]
+	b.ids.write() // as it does every few seconds
+	b.log.rewrite(r, r.base.TXID, r.records[1].ref.Offset)
+	s.run()
+	b.synced = int(r.records[0].ref.End()) // it crashes after the first batch
+	b.witness = olddisk.Position{Start: b.Start(), Count: uint64(b.synced)}
+	for i, entry := range b.entries[:b.synced-1] {
+		if entry[0] == recordEntry {
+			b.entries[i] = nil
+		}
+	}
+	s.restart("b")
+	s.restart("a")
+	a.held = true
+	c := s.workers["c"]
+	s.lose("c")
+	c.held = false
+	if s.take("c"); c.tenure != nil {
+		t.Fatalf("without the writer, the takeover went on with %q", c.records())
+	}
+	a.held = false
+	if s.run(); c.tenure == nil || !slices.Equal(c.records(), []string{"1", "2", "3"}) {
+		t.Fatalf("with the writer, the takeover gave %v, or lacks a record", c.refusal)
+	}
 }
 
 func TestOldDamageDoesNotMakeALaterPowerCutALoss(t *testing.T) {

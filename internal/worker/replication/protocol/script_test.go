@@ -10,6 +10,7 @@ import (
 
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 )
@@ -42,7 +43,8 @@ type scripted struct {
 	directory  lease.DirectoryID
 	entries    [][]byte
 	synced     int
-	hurried    []string // the receivers of its messages that weren't unhurried
+	witness    olddisk.Position // that its next start finds
+	hurried    []string         // the receivers of its messages that weren't unhurried
 	counts     map[Event]int
 	tenure     *Tenure
 	endangered bool
@@ -73,7 +75,7 @@ func (s *script) restartUnchecked(name string) {
 	w := s.workers[name]
 	s.lose(name)
 	w.entries, w.held, w.noSync, w.tenure = w.entries[:w.synced], false, false, nil
-	var found Recovery
+	found := NewRecovery(w.witness)
 	for i, entry := range w.entries {
 		if entry == nil {
 			found.Damage()
@@ -83,7 +85,7 @@ func (s *script) restartUnchecked(name string) {
 	}
 	s.starts++
 	w.Node = New(Config{Name: name, Domain: name, Directory: w.directory, Standbys: 2, LogLimit: 1 << 20, Rand: rand.New(rand.NewPCG(s.starts, 0))},
-		Env{w, w, scriptedHeads{w}, w, health.New(name, nil)}, &found, Offset(len(w.entries)))
+		Env{w, w, scriptedHeads{w}, w, health.New(name, nil)}, found, Offset(len(w.entries)))
 	w.synced = len(w.entries)
 	w.Synced(Offset(w.synced))
 	var fleet []Worker
