@@ -5,6 +5,7 @@ package witness
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,10 +16,12 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"paddock/internal/base/backoff"
 	"paddock/internal/base/olddisk"
 )
 
@@ -37,6 +40,9 @@ const Lacking = "after a crash this node will count only once all its peers answ
 // Folder is where this user's nodes keep their witnesses.
 var Folder = fmt.Sprintf("/dev/shm/paddock-%d", os.Getuid())
 
+// whileDying waits for a process that was killed. The kernel drops its locks one by one, so the next may have its directory already.
+var whileDying = backoff.Policy{First: time.Millisecond, Last: 50 * time.Millisecond}.Within(time.Second)
+
 // A File is a witness that this process has locked. A nil File is a witness that remembers nothing.
 type File struct {
 	file  *os.File
@@ -50,7 +56,13 @@ func Open(node string, directory uint64) (*File, error) {
 	if err = cmp.Or(err, prepare(Folder)); err != nil {
 		return nil, err
 	}
-	file, err := lock(filepath.Join(Folder, fmt.Sprintf("%s-%016x-%s%s", node, directory, bytes.TrimSpace(boot), suffix)), os.O_CREATE)
+	path := filepath.Join(Folder, fmt.Sprintf("%s-%016x-%s%s", node, directory, bytes.TrimSpace(boot), suffix))
+	var file *os.File
+	for range whileDying.Tries(context.Background()) {
+		if file, err = lock(path, os.O_CREATE); !errors.Is(err, unix.EWOULDBLOCK) {
+			break
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +108,13 @@ func (w *File) load() error {
 	if err != nil {
 		return err
 	}
-	page, err := unix.Mmap(int(w.file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	// A mapping would keep the lock until the process's memory is freed, which can be long after its death. So the file is opened again.
+	again, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", w.file.Fd()), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer again.Close()
+	page, err := unix.Mmap(int(again.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return err
 	}
@@ -165,5 +183,5 @@ func (w *File) Close() error {
 	if w == nil {
 		return nil
 	}
-	return errors.Join(unix.Flock(int(w.file.Fd()), unix.LOCK_UN), w.file.Close()) // the mapping would keep the lock
+	return w.file.Close()
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"paddock/internal/base/olddisk"
@@ -41,6 +42,19 @@ func TestOnlyTheNextProcessReadsAWitness(t *testing.T) {
 	if found := mustOpen(t, directory).Found(); found != (olddisk.Position{}) {
 		t.Errorf("an erased witness has %v", found)
 	}
+}
+
+func TestAStartGetsTheWitnessOfAProcessThatIsStillDying(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		directory := rand.Uint64()
+		dying := mustOpen(t, directory)
+		dying.Raise(7)
+		time.AfterFunc(100*time.Millisecond, func() { _ = dying.file.Close() }) // and its page stays mapped
+		if found := mustOpen(t, directory).Found(); found.Count != 7 {
+			t.Errorf("the next process found %v", found)
+		}
+	})
 }
 
 func TestAFolderThatOthersCanWriteOrThatIsNotInMemoryHoldsNoWitness(t *testing.T) {
