@@ -11,6 +11,7 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"
@@ -35,14 +36,17 @@ type mover struct {
 	transfers transfers
 	droppedAt time.Time // see [mover.dropStrays]
 
-	failing    atomic.Bool           // the latest step
-	ahead      atomic.Bool           // its own group is, as in errAhead
-	age        atomic.Pointer[error] // see [mover.doubt]
+	failing    atomic.Bool // the latest step
+	ahead      atomic.Bool // its own group is, as in errAhead
+	age        olddisk.Age
 	advancedAt atomic.Pointer[time.Time]
 }
 
 func newMover(n *node) *mover {
 	m := &mover{node: n, client: newClient(n.calls, n.First), transfers: newTransfers(2 * storage.MaxFile)}
+	if slices.Equal(n.Group, n.First) {
+		m.age.Clear()
+	}
 	m.advance()
 	return m
 }
@@ -58,7 +62,7 @@ func (m *mover) getsOn() bool {
 
 func (m *mover) run() {
 	rest := func() time.Duration {
-		if m.age.Load() == nil && !m.failing.Load() {
+		if !m.age.Judged() && !m.failing.Load() {
 			return followEvery
 		}
 		return moveEvery
@@ -95,7 +99,7 @@ func (m *mover) step(ctx context.Context) (more bool, err error) {
 	to := now.Group(m.node.Peers.Name())
 	if to < 0 {
 		m.node.emptied.Store(false) // the first group may have gone back to before it was added
-		m.age.Store(new(error))
+		m.age.Clear()
 		return false, nil
 	}
 	joined, err := m.joinFirstGroup(ctx, len(now.Owned(to)))

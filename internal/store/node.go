@@ -77,7 +77,9 @@ func (n *node) start(work *sync.WaitGroup) {
 		work.Go(func() {
 			l.watch(n.ctx, n.greet, untilSet(n.seated), func() {
 				n.Peers.Health().SetTrouble(health.NoQuorum, !n.able())
-				n.mover.believe(l.report())
+				if r := l.report(); r != nil && r.Current {
+					n.mover.age.Believe()
+				}
 				signal(n.heard)
 			})
 		})

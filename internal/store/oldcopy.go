@@ -10,22 +10,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/storage"
 	"paddock/internal/store/quorum"
 )
 
-// Workers know an old copy of a later group by the heads that they have published there, but a move brings and takes heads
-// without them. So the group holds itself to the first group's map, which opens a slot only once its old group has
-// settled the seal, and its new group has noted that it has the slot's data. Until it has done so, a start serves nothing.
-
-var (
-	errUnchecked = errors.New("it has not yet heard from the first group, so it can't tell whether its own is an old copy")
-	errLacksSeal = errors.New("its group has yet to take a seal")
-	errOldCopy   = errors.New("its group is an old copy, from before a move of slots that the first group has recorded")
-)
-
 // filledPrefix, with a slot's number, names an empty head. It says that the group has all of that slot.
 const filledPrefix = ".filled-"
+
+var errUnfilled = errors.New("the group has not noted that it has all of a slot")
 
 func filledName(slot int) string { return filledPrefix + strconv.Itoa(slot) }
 
@@ -47,10 +40,11 @@ func (m *mover) noteFilled(ctx context.Context, batch []int) error {
 	})
 }
 
-// checkAge returns [errOldCopy] if the group lacks something that it had before the map came so far.
-func (m *mover) checkAge(ctx context.Context, now *knownMap, group int) error {
+// judgeAge reads what [olddisk.Age.Judge] needs.
+func (m *mover) judgeAge(ctx context.Context, now *knownMap, group int) error {
 	heads := m.node.heads
 	if heads.table.place.Load().Covers(now.Map) {
+		m.age.Clear()
 		return nil
 	}
 	state, err := heads.call(ctx, quorum.Request{Op: quorum.Read, Name: quorum.MapName}) // this store's own may be behind the group's
@@ -61,57 +55,22 @@ func (m *mover) checkAge(ctx context.Context, now *knownMap, group int) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(own.Owned(group), func(slot int) bool { return own.Serves(group, slot) && now.Gone(group, slot) }) {
-		return errOldCopy
-	}
-	arrived := slices.DeleteFunc(now.Owned(group), func(slot int) bool { return int(own.Owner[slot]) >= group })
-	err = eachSlot(ctx, arrived, func(ctx context.Context, slot int) error {
+	err = eachSlot(ctx, olddisk.Arrived(own, now.Map, group), func(ctx context.Context, slot int) error {
 		state, err := heads.call(ctx, quorum.Request{Op: quorum.Read, Name: filledName(slot)})
 		if err == nil && state.Head.Lease == 0 {
-			return errOldCopy
+			return errUnfilled
 		}
 		return err
 	})
-	if err == nil && slices.ContainsFunc(own.Owned(group), func(slot int) bool { return own.Serves(group, slot) && !now.Serves(group, slot) }) {
-		return errLacksSeal
+	if err != nil && !errors.Is(err, errUnfilled) {
+		return err
 	}
-	return err
-}
-
-// judgeAge keeps the verdict of checkAge, if that has one. A group that lacks a seal may have had it before it went
-// back, and a mover may count on that. So a start gets no verdict until the group has taken the seal.
-func (m *mover) judgeAge(ctx context.Context, now *knownMap, group int) error {
-	err := m.checkAge(ctx, now, group)
-	if err == nil || errors.Is(err, errOldCopy) {
-		m.age.Store(&err)
-	}
-	if errors.Is(err, errLacksSeal) {
-		return nil
-	}
-	return err
-}
-
-// believe takes a peer's word, if there is one, until the store has a verdict of its own.
-func (m *mover) believe(peer *report) {
-	if peer != nil && peer.Current {
-		m.age.CompareAndSwap(nil, new(error))
-	}
-}
-
-// doubt returns why the store's group may be an old copy, or nil.
-func (m *mover) doubt() error {
-	if verdict := m.age.Load(); verdict != nil {
-		return *verdict
-	}
-	if slices.Equal(m.node.Group, m.node.First) {
-		return nil
-	}
-	return errUnchecked
+	return m.age.Judge(own, now.Map, group, err == nil)
 }
 
 // refuseInDoubt lets others only read the map of a group in doubt. A later map would hide that it is old.
 func (n *node) refuseInDoubt(from string, q *request) error {
-	doubt := n.mover.doubt()
+	doubt := n.mover.age.Doubt()
 	if doubt == nil || slices.Contains(n.Group, from) || q.op == opHead && q.head.Op == quorum.Read && q.head.Name == quorum.MapName {
 		return nil
 	}

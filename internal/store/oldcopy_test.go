@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"paddock/internal/base/olddisk"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/quorum"
 	"paddock/internal/store/slots"
@@ -29,7 +30,7 @@ func (r *rig) wantRefused() {
 	}
 	r.await("the status to name the old copy", func() bool {
 		all, err := r.Status(r.Context())
-		return err == nil && all[3].Detail == errOldCopy.Error()
+		return err == nil && all[3].Detail == olddisk.ErrOldCopy.Error()
 	})
 	if accepted, err := r.AcceptLoss(r.Context()); err != nil || !slices.Equal(accepted, second) {
 		r.Fatalf("accepting the loss gave %q: %v", accepted, err)

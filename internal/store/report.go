@@ -88,7 +88,7 @@ func (n *node) report(to string) report {
 	}
 	r.Trouble, r.Remedy = n.trouble()
 	r.LostOwn, r.LostTemplates = n.lostFiles(true), n.files.damage.lostTemplates()
-	r.Able, r.Leads, r.Current = n.able(), n.fit() && n.mover.getsOn(), n.mover.doubt() == nil
+	r.Able, r.Leads, r.Current = n.able(), n.fit() && n.mover.getsOn(), n.mover.age.Doubt() == nil
 	return r
 }
 
@@ -100,8 +100,8 @@ func (n *node) trouble() (what, remedy string) {
 	if room, _ := n.disk.Room(); !room {
 		return "its disk is full", "Free space, purge tenants, or add a group of stores."
 	}
-	doubt := n.mover.doubt()
-	if errors.Is(doubt, errOldCopy) {
+	doubt := n.mover.age.Doubt()
+	if errors.Is(doubt, olddisk.ErrOldCopy) {
 		return doubt.Error(), "Put back the group's latest directories. If those are gone for good, `paddock accept-loss --stores` goes on without what it lacks."
 	}
 	if n.mover.ahead.Load() {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/disk"
@@ -210,7 +211,7 @@ func TestAThirdGroupTakesNoSlotThatAGroupWhichIsAheadServes(t *testing.T) {
 	r.await("the move to be refused, or to harm the second group", func() bool {
 		all, _ = r.Status(t.Context())
 		g := r.report("g")
-		return len(all) == 9 && (all[3].Detail == errOldCopy.Error() || all[3].Detail == errAhead.Error() && g.Trouble == "" && g.Storage != 0 && !g.Leads)
+		return len(all) == 9 && (all[3].Detail == olddisk.ErrOldCopy.Error() || all[3].Detail == errAhead.Error() && g.Trouble == "" && g.Storage != 0 && !g.Leads)
 	})
 	kept, err := r.readMapAt(t.Context(), second)
 	must(t, err)

@@ -188,7 +188,7 @@ func (n *node) keepRoster() {
 }
 
 func (n *node) acceptLoss() ([]byte, error) {
-	if errors.Is(n.mover.doubt(), errOldCopy) {
+	if errors.Is(n.mover.age.Doubt(), olddisk.ErrOldCopy) {
 		if err := n.mover.acceptOldCopy(n.ctx); err != nil {
 			return nil, err
 		}
@@ -203,7 +203,7 @@ func (c *Client) AcceptLoss(ctx context.Context) (accepted []string, err error) 
 	all, err := c.statusWithin(ctx, 2*reportTimeout) // or a store that is only slow would pass for one that doesn't wait
 	done := map[int]bool{}
 	for _, s := range all {
-		if len(s.Awaited) == 0 && s.Detail != errOldCopy.Error() || done[s.Group] {
+		if len(s.Awaited) == 0 && s.Detail != olddisk.ErrOldCopy.Error() || done[s.Group] {
 			continue
 		}
 		done[s.Group] = true
