@@ -13,9 +13,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 2 | 12 | 11 | 0 | 6 | 3 | 1 |
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
-| [replication](#replication) | 11 | 0 | 0 | 18 | 2 | 1 | 0 |
+| [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 1 | 0 |
 | [storage](#storage) | 14 | 1 | 4 | 24 | 3 | 4 | 2 |
-| [cluster](#cluster) | 4 | 3 | 0 | 14 | 1 | 4 | 2 |
+| [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 19 | 2 | 1 | 5 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 20 | 7 | 2 | 1 |
 | [clients](#clients) | 10 | 8 | 2 | 9 | 17 | 6 | 0 |
@@ -330,6 +330,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A log's first segment could go missing unnoticed, and its tenants' commits with it](lost-first-segment-passes-unnoticed.md) |
 | loss | [Two workers that go back to recent copies of their disks lose commits unnoticed](recent-copies-lose-commits.md) |
 | loss | [`node remove` gave up a tenant's last copy without consent](remove-misses-emptied-member.md) |
+| loss | [A rewritten record lets a damaged replica pass for whole](rewritten-record-proves-damaged-replica.md) |
 | loss | [A worker that stopped on SIGTERM could commit a receipt without its rows](sigterm-commits-receipt-without-data.md) |
 | loss | [A takeover counted damaged logs as copies, and the one sound copy was dropped](takeover-trusts-unread-log.md) |
 | outage | [A writer's standbys don't take over once their logs are full](full-standby-logs-block-failover.md) |
@@ -429,6 +430,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A restarted coordinator waited 30 s for an etcd cluster that was gone](learner-waits-for-a-dissolved-cluster.md) |
 | outage | [A worker that is upgraded alone serves, if the coordinators are silent for 3 s as it starts](lone-upgrade-serves-without-coordinators.md) |
 | outage | [With storage and the coordinators down, an open tenant that has had no SQL since its move gets 503](moved-tenant-needs-a-plan.md) |
+| outage | [A node that is restarted at once runs without its witness](quick-restart-runs-without-witness.md) |
 | outage | [After a clean stop, workers that start without coordinators take each other for drained](restarted-workers-stay-drained.md) |
 | outage | [After your own etcd is restored from a backup, running nodes see no change of membership](restored-etcd-freezes-membership.md) |
 | outage | [A cluster of three zones kept all of a tenant's copies in one](three-zones-kept-all-copies-in-one.md) |
