@@ -105,23 +105,16 @@ func (b *Binding) guard(ctx context.Context, call storage.Call, run func(context
 		}
 	}
 	err := b.seek(ctx, b.landmarks.Before(b.landmarks.groupOf(call.Name)))
-	writes := call.Kind == "publish" || call.Kind == "reopen"
-	// On an old copy it would replace a sound head with one whose files are missing, or delete the files of a sound one.
-	// It might overwrite the evidence too.
-	if err == nil && (call.Kind == "publish" || call.Kind == "delete_files") {
-		err = b.prove(ctx, call.Name)
-	}
 	if err == nil {
-		err = run(ctx)
+		err = b.runProved(ctx, call, run)
 	}
-	if writes {
+	if writes(call) {
 		signal(b.marks.written)
-	}
-	if err == nil && (writes || call.Kind == "claim" || call.Kind == "list") {
-		err = b.prove(ctx, call.Name)
 	}
 	return b.recheck(ctx, err)
 }
+
+func writes(call storage.Call) bool { return call.Kind == "publish" || call.Kind == "reopen" }
 
 // recheck returns a call's error, after a check if it says that storage is wrong.
 func (b *Binding) recheck(ctx context.Context, err error) error {

@@ -23,6 +23,11 @@ type grouped interface {
 	ReadMap(context.Context) error
 }
 
+// holdable is storage that looks for the newest landmark as part of a call, which saves the calls of [Binding.prove].
+type holdable interface {
+	Holding(context.Context, *olddisk.Landmarks) context.Context
+}
+
 // oneGroup describes S3.
 type oneGroup struct{}
 
@@ -45,7 +50,7 @@ type marking struct {
 // Read proves only that a head is missing. One that is there is a mere hint (S3).
 func (m marking) Read(ctx context.Context, name string) (storage.State, error) {
 	state, err := m.Storage.Read(ctx, name)
-	if err == nil && !state.Head.Exists() {
+	if _, held := m.binding.storage.(holdable); err == nil && !held && !state.Head.Exists() {
 		err = m.binding.recheck(ctx, m.binding.prove(ctx, name))
 	}
 	return state, err
@@ -117,7 +122,7 @@ func unanswered(ctx context.Context) error {
 func (b *Binding) read(ctx context.Context, one olddisk.Landmark) error {
 	state, err := b.storage.Read(ctx, one.Name)
 	if err == nil && one.Exposes(state.Head) {
-		return &wrongStorage{fmt.Sprintf("the storage is an old copy: its head %s has been seen in a later state", one.Name)}
+		return &wrongStorage{olddisk.Exposure{Landmark: one}.Error()}
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 )
@@ -65,6 +66,30 @@ func (b *Binding) tellFirst(ctx context.Context) {
 // others returns the other workers that are up, in order of name.
 func (b *Binding) others() []Member {
 	return slices.DeleteFunc(b.node.View().Workers(), func(m Member) bool { return m.Name == b.node.config.Name || !m.Up() })
+}
+
+// runProved makes a call, and holds storage to its newest landmark if anything may come to depend on that call.
+func (b *Binding) runProved(ctx context.Context, call storage.Call, run func(context.Context) error) (err error) {
+	if s, ok := b.storage.(holdable); ok && call.Kind != "list" {
+		err = run(s.Holding(ctx, b.landmarks.Landmarks))
+		if exposure, old := errors.AsType[olddisk.Exposure](err); old {
+			b.landmarks.Doubt(exposure.Landmark)
+			return &wrongStorage{exposure.Error()}
+		}
+		return err
+	}
+	// On an old copy it would replace a sound head with one whose files are missing, or delete the files of a sound one.
+	// It might overwrite the evidence too.
+	if call.Kind == "publish" || call.Kind == "delete_files" {
+		err = b.prove(ctx, call.Name)
+	}
+	if err == nil {
+		err = run(ctx)
+	}
+	if err == nil && (writes(call) || call.Kind == "claim" || call.Kind == "list") {
+		err = b.prove(ctx, call.Name)
+	}
+	return err
 }
 
 // prove has a name's group show its newest landmark, to a read that begins after the call.

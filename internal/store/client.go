@@ -14,6 +14,7 @@ import (
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
 	"paddock/internal/storage"
@@ -74,7 +75,7 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *slots.Map
 
 // final says whether asking again, or asking another store, would be of no use.
 func final(err error) bool {
-	return err == nil || errors.Is(err, storage.ErrStale) || errors.Is(err, errInvalid) ||
+	return err == nil || errors.Is(err, storage.ErrStale) || errors.Is(err, errInvalid) || errors.Is(err, errLacksLandmark) ||
 		errors.Is(err, storage.ErrNoFile) || errors.Is(err, disk.ErrDeleted) || errors.Is(err, storage.ErrWrongStorage)
 }
 
@@ -83,9 +84,14 @@ func (c *Client) call(ctx context.Context, q *request) (reply []byte, err error)
 		return nil, err
 	}
 	err = c.retry(ctx, func(ctx context.Context, m *slots.Map) error {
-		reply, err = c.stores.race(ctx, m.Groups[m.Owner[slots.Of(q.name)]], q)
+		group := int(m.Owner[slots.Of(q.name)])
+		q.landmark = landmarkFor(ctx, group)
+		reply, err = c.stores.race(ctx, m.Groups[group], q)
 		return err
 	})
+	if errors.Is(err, errLacksLandmark) {
+		err = olddisk.Exposure{Landmark: q.landmark}
+	}
 	return reply, err
 }
 

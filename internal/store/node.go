@@ -135,16 +135,13 @@ func (n *node) awaitDisk(caller context.Context) error {
 func (n *node) dispatch(from string, q *request) ([]byte, error) {
 	switch q.op {
 	case opHead:
-		if err := n.refuseEarlierMap(q.head); err != nil {
-			return nil, err
-		}
-		state, err := n.heads.call(n.ctx, q.head)
+		state, err := n.head(q)
 		return state.Append(nil), err
 	case opPut:
 		return nil, n.fenced(q, func() error { return n.files.put(n.ctx, *q) })
 	case opDelete:
 		// A deletion spreads from one store, so two must allow it before this one makes it.
-		if err := n.heads.admit(n.ctx, quorum.Read, q.name, q.lease); err != nil {
+		if err := cmp.Or(n.show(q.landmark), n.heads.admit(n.ctx, quorum.Read, q.name, q.lease)); err != nil {
 			return nil, err
 		}
 		return nil, n.fenced(q, func() error { return n.files.delete(n.ctx, *q) })
@@ -173,6 +170,20 @@ func (n *node) dispatch(from string, q *request) ([]byte, error) {
 	default:
 		return n.encodeReport(from, q.data)
 	}
+}
+
+func (n *node) head(q *request) (state storage.State, err error) {
+	reads := q.head.Op == quorum.Read
+	if err = n.refuseEarlierMap(q.head); err == nil && !reads {
+		err = n.show(q.landmark)
+	}
+	if err == nil {
+		state, err = n.heads.call(n.ctx, q.head)
+	}
+	if err == nil && reads && !state.Head.Exists() { // a head that is there is a mere hint (S3)
+		err = n.show(q.landmark)
+	}
+	return state, err
 }
 
 // fenced changes files if this store lets the caller's lease. It looks again afterwards: if the slot

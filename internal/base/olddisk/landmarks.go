@@ -28,6 +28,13 @@ func (l Landmark) Exposes(head lease.Head) bool {
 	return head.Compare(l.Version) < 0 && !fault.Off(fault.Marks)
 }
 
+// An Exposure is the error of storage that lacks a landmark.
+type Exposure struct{ Landmark }
+
+func (e Exposure) Error() string {
+	return "the storage is an old copy: its head " + e.Name + " has been seen in a later state"
+}
+
 // A Rumour is a landmark on its way between workers, whose clocks may differ.
 type Rumour struct {
 	Landmark

@@ -26,8 +26,8 @@ type Wakes struct {
 	IdleAfter time.Duration
 }
 
-// stormAt is the second of the first wake.
-const stormAt = 8
+// The seconds at which the calm begins to count, and at which the first tenant wakes.
+const calmAt, stormAt = 2, 8
 
 // Run implements Scenario.
 func (c Wakes) Run(ctx context.Context, lab bench.Lab) (Report, error) {
@@ -71,24 +71,27 @@ func (c Wakes) play(ctx context.Context, s *stage, cold, open []*bench.Tenant) e
 	}
 	s.Open("post", c.OpenRate, postUnevenly(ctx, others, open))
 	s.Open("nothing", 500, func() load.Outcome { return load.Outcome{} })
+	s.Await(ctx, calmAt)
+	calmCPU := s.Local.CPU()
 	s.Await(ctx, stormAt)
 
-	began, cpu := time.Now(), s.Local.CPU()
+	began, before := time.Now(), s.Local.CPU()
+	calmCores := (before - calmCPU).Seconds() / (stormAt - calmAt)
 	var sends sendLog
 	c.storm(s, cold, func(t *bench.Tenant) load.Outcome {
 		return sends.around(func() load.Outcome { return jobs.Post(ctx, t) })()
 	})
 	took, woken := time.Since(began), s.Second()+1
-	cpu = s.Local.CPU() - cpu
+	cpu := s.Local.CPU() - before
 	if err := s.awaitSleep(ctx, len(open)); err != nil {
 		return err
 	}
-	end := s.Second() + 1
+	end, extra := s.Second()+1, (s.Local.CPU()-before).Seconds()-calmCores*time.Since(began).Seconds()
 	s.Await(ctx, end)
 
 	s.logSeconds(0, end, "post")
 	s.logSeconds(stormAt, woken, "wake")
-	calm, wakes := s.waits(2, stormAt, "post").P99, s.waits(0, math.MaxInt, "wake")
+	calm, wakes := s.waits(calmAt, stormAt, "post").P99, s.waits(0, math.MaxInt, "wake")
 	s.note("others' p99 in the calm, ms", calm)
 	s.note("while tenants wake, ms", s.waits(stormAt, woken, "post").P99)
 	s.note("until the last is asleep again, ms", s.waits(woken, end, "post").P99)
@@ -99,6 +102,7 @@ func (c Wakes) play(ctx context.Context, s *stage, cold, open []*bench.Tenant) e
 	s.note("first answers' p99, ms", wakes.P99)
 	s.note("tenants woken a second", float64(len(cold)-int(wakes.Failed))/took.Seconds())
 	s.note("cores used meanwhile", cpu.Seconds()/took.Seconds())
+	s.note("CPU to wake, migrate, commit and sleep, µs", extra*1e6/float64(len(cold)))
 	refused := s.Stop().Errors[string(api.Overloaded)].Count
 	s.note("refused with 429", float64(refused))
 	s.atMost("errors other than 429", float64(s.waits(0, math.MaxInt).Failed-refused), 0)
