@@ -74,6 +74,8 @@ type Request struct {
 	tab    tab
 	memory *admit.Claim // nil until it needs one
 
+	onlyLooks bool // see [Script.OnlyLooks]
+
 	// Of a large body: what its decoded lists take, and the least that it claims.
 	decoded, bodyMemory int64
 	measured            *hrana.Size

@@ -78,6 +78,10 @@ func (r *run) script(timeFactor time.Duration, fn func(*Script) error) error {
 	return err
 }
 
+// OnlyLooks says, before the first statement, that the script isn't expected to change the schema. It then
+// gets a connection that has its statements prepared, and not a new one. A wrong guess costs only time.
+func (s *Script) OnlyLooks() { s.run.req.onlyLooks = true }
+
 // Changed says whether the script has changed any page so far, outside a transaction that is still open.
 func (s *Script) Changed() bool { return s.run.db.pages.Writer().Drafted() }
 

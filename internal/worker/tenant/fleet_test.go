@@ -118,7 +118,7 @@ func (f *fleet) start(i int, network *peertest.Network, cfg Config) *worker {
 	peers := network.Start(name)
 	cfg.Node, cfg.Storage, cfg.Logger = name, f.storage, slog.New(slog.DiscardHandler)
 	cfg.Pages = must(pages.NewCache(pages.Config{Storage: f.storage, Dir: f.TempDir(), MemoryBytes: 32 << 20, DiskBytes: 64 << 20}))
-	cfg.Engine = must(engine.New(engine.Config{BatonKey: make([]byte, 32), TempDir: dir}))
+	cfg.Engine = must(engine.New(engine.Config{BatonKey: make([]byte, 32), TempDir: dir, Metrics: cfg.Metrics}))
 	w.provisioner = provision.New(f.storage, cfg.Pages, dir, cfg.Engine.Check)
 	if cfg.Retention == nil {
 		cfg.Retention = func() time.Duration { return time.Hour }

@@ -210,6 +210,9 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 		default:
 		}
 		plan = t.currentPlan() // only now, since a step may be paused or amended while the turn is awaited
+		if _, expected := plan.For(t.name).Next(t.settings.Load().Migration); !expected {
+			s.OnlyLooks()
+		}
 		at, err = t.look(d, s, plan)
 		step, due = plan.For(t.name).Next(at)
 		if _, spoilt := errors.AsType[*hrana.Error](err); !due && (err == nil || spoilt) {

@@ -299,7 +299,11 @@ func (c *Conn) Close() {
 	}
 	c.on, c.main.lock = Binding{}, core.Unlocked
 	c.pool.leashes.Delete(&c.leash)
-	if c.db != nil {
+	switch {
+	case c.db == nil:
+	case c.broken || c.leash.wasPulled():
 		c.db.Close()
+	default:
+		c.db.Retire()
 	}
 }

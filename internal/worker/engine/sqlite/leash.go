@@ -20,6 +20,7 @@ type leash struct {
 	memory  []byte       // all that the sandbox may grow into
 	stuck   func() error // says why to pull it
 	why     error        // it was pulled
+	used    bool         // it has ever been pulled
 	seen    int64        // the state that the watchdog last saw
 }
 
@@ -121,7 +122,14 @@ func (l *leash) watch() {
 		l.state.Add(state - pulled) // with any step that it has taken meanwhile
 		return
 	}
+	l.used = true
 	_ = unix.Mprotect(l.memory, unix.PROT_NONE) // at worst, the call runs to its end
+}
+
+func (l *leash) wasPulled() bool {
+	l.pulling.Lock()
+	defer l.pulling.Unlock()
+	return l.used
 }
 
 // attachLeash finds the sandbox's memory, which never moves.

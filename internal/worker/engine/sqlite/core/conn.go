@@ -98,13 +98,18 @@ func Open(host Host) (*Conn, error) {
 
 // Close frees the connection, in whatever state it is. It runs none of SQLite's code, so nothing is
 // committed or rolled back.
-func (c *Conn) Close() {
+func (c *Conn) Close() { c.close(false) }
+
+// Retire is Close for a connection whose [Conn.AddressSpace] has never had its protection changed. Its memory may be used again.
+func (c *Conn) Retire() { c.close(true) }
+
+func (c *Conn) close(sound bool) {
 	for _, f := range c.m.files {
 		if f != nil {
 			_ = f.Close() // nobody needs its content
 		}
 	}
-	c.m.stop()
+	c.m.stop(sound)
 }
 
 // Memory returns the bytes that the connection has used so far. That never falls.

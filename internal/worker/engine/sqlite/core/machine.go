@@ -4,7 +4,6 @@ import (
 	_ "embed"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +20,7 @@ import (
 type machine struct {
 	base         unsafe.Pointer // of memory, which never moves
 	memory       []byte         // its capacity is all that is reserved
+	accessible   int64          // of those bytes: more than its length, if it was a spare
 	stackPointer int32
 	stackMark    int32 // the stack has never been below this
 	table        []any // what function pointers index
@@ -69,13 +69,13 @@ var initialData string
 var ErrTooDeep = errors.New("SQLite's stack is full")
 
 func (m *machine) start() error {
-	reserved, err := unix.Mmap(-1, 0, reach, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	reserved, err := reserve()
 	if err != nil {
-		return fmt.Errorf("reserving memory for SQLite: %w", err)
+		return err
 	}
-	m.base, m.memory = unsafe.Pointer(&reserved[0]), reserved[:0]
+	m.base, m.memory, m.accessible = unsafe.Pointer(unsafe.SliceData(reserved)), reserved[:0], int64(len(reserved))
 	if m.grow(heapAt/wasmPage) < 0 {
-		m.stop()
+		m.stop(false)
 		return errors.New("the system has no memory for SQLite")
 	}
 	copy(m.memory[dataAt:], initialData)
@@ -85,9 +85,11 @@ func (m *machine) start() error {
 	return nil
 }
 
-func (m *machine) stop() {
-	_ = unix.Munmap(m.memory[:cap(m.memory)]) // fails only for a range that isn't mapped
-	*m = machine{}                            // so that a late call fails on nil, and reaches no other connection's memory
+func (m *machine) stop(sound bool) {
+	if !sound || !spare(m.memory[:m.accessible]) {
+		_ = unix.Munmap(m.memory[:cap(m.memory)]) // fails only for a range that isn't mapped
+	}
+	*m = machine{} // so that a late call fails on nil, and reaches no other connection's memory
 }
 
 // grow adds to the memory, and returns how many pages it had, or -1.
@@ -97,10 +99,10 @@ func (m *machine) grow(pages int64) int64 {
 	if old > 0 && pages > 0 && size <= MaxMemory && !m.host.Grow(size-old) {
 		panic(ErrNoMemory) // SQLite would go on without some of what it asks for
 	}
-	if size > MaxMemory || unix.Mprotect(m.memory[old:size], unix.PROT_READ|unix.PROT_WRITE) != nil {
+	if size > MaxMemory || size > m.accessible && unix.Mprotect(m.memory[old:size], unix.PROT_READ|unix.PROT_WRITE) != nil {
 		return -1
 	}
-	m.memory = m.memory[:size]
+	m.memory, m.accessible = m.memory[:size], max(m.accessible, size)
 	if old > 0 {
 		populate(m.memory[old:])
 	}
