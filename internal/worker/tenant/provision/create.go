@@ -32,14 +32,14 @@ const (
 // Allowance returns the time that storing a database of so many bytes may take.
 func Allowance(size int64) time.Duration { return time.Duration(size/slowestRate) * time.Second }
 
-// vacant returns the name's latest lease, if it has no tenant. It claims nothing as a rule, so a name
+// vacant returns the name's state, if it has no tenant. It claims nothing as a rule, so a name
 // that is taken disturbs no writer.
-func (p *Provisioner) vacant(ctx context.Context, name string) (lease.Number, error) {
+func (p *Provisioner) vacant(ctx context.Context, name string) (storage.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	state, err := p.storage.Read(ctx, name)
 	if err != nil {
-		return 0, fmt.Errorf("%w: %w", ErrNoStorage, err)
+		return state, fmt.Errorf("%w: %w", ErrNoStorage, err)
 	}
 	head := state.Head
 	if head.Exists() {
@@ -47,7 +47,7 @@ func (p *Provisioner) vacant(ctx context.Context, name string) (lease.Number, er
 			err = ErrExists
 		}
 	}
-	return max(state.Promised, head.Lease), err
+	return storage.State{Promised: max(state.Promised, head.Lease), Head: head}, err
 }
 
 // A source has the bytes of a new database.
@@ -58,16 +58,16 @@ type source struct {
 
 // create publishes a first head with the content. If from isn't nil, the content has no manifest yet.
 func (p *Provisioner) create(ctx context.Context, name string, content lease.Content, from *source) (lease.Head, error) {
-	since, err := p.vacant(ctx, name)
+	seen, err := p.vacant(ctx, name)
 	if err != nil {
 		return lease.Head{}, err
 	}
-	return p.contend(ctx, name, since, content, from)
+	return p.contend(ctx, name, seen, seen.Promised, content, from)
 }
 
 // contend creates the tenant unless another was born under the name after the lease since. So a
-// creation whose tenant has been deleted is never made again.
-func (p *Provisioner) contend(ctx context.Context, name string, since lease.Number, content lease.Content, from *source) (lease.Head, error) {
+// creation whose tenant has been deleted is never made again. seen is what [Provisioner.vacant] has just found.
+func (p *Provisioner) contend(ctx context.Context, name string, seen storage.State, since lease.Number, content lease.Content, from *source) (lease.Head, error) {
 	wait := patience
 	if from != nil {
 		wait += Allowance(content.Size)
@@ -76,7 +76,13 @@ func (p *Provisioner) contend(ctx context.Context, name string, since lease.Numb
 	defer cancel()
 	fresh := lease.Head{Tenant: lease.NewTenantID(), Content: content}
 	for try := 1; ; try++ {
-		head, err := p.try(ctx, name, since, fresh, from)
+		if try > 1 || due(seen) > 0 {
+			var err error
+			if seen, err = p.awaitRivals(ctx, name); err != nil {
+				return fresh, err
+			}
+		}
+		head, err := p.try(ctx, name, seen, since, fresh, from)
 		switch {
 		case errors.Is(err, storage.ErrStale) && try < maxTries: // the next try sees whether a refused Publish won after all
 		case errors.Is(err, storage.ErrStale):
@@ -96,12 +102,8 @@ func contested(name string, err error) error {
 }
 
 // try returns a settled head of whichever tenant got the name.
-func (p *Provisioner) try(ctx context.Context, name string, since lease.Number, fresh lease.Head, from *source) (lease.Head, error) {
+func (p *Provisioner) try(ctx context.Context, name string, state storage.State, since lease.Number, fresh lease.Head, from *source) (lease.Head, error) {
 	taken := func(head lease.Head) bool { return head.Exists() || head.Born > since }
-	state, err := p.awaitRivals(ctx, name)
-	if err != nil {
-		return lease.Head{}, err
-	}
 	if taken(state.Head) {
 		if head, err := p.Settled(ctx, name); err != nil || taken(head) {
 			return head, err

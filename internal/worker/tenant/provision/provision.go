@@ -155,10 +155,11 @@ func (p *Provisioner) receive(ctx context.Context, name string, body io.Reader, 
 // Fork creates a tenant with a scrubbed copy of a snapshot, which owes nothing to its source afterwards.
 // The name counts as taken if a tenant was born under it after the lease since, even a deleted one.
 func (p *Provisioner) Fork(ctx context.Context, name string, since lease.Number, from *pages.Snapshot, settings []byte) (lease.Head, error) {
-	if _, err := p.vacant(ctx, name); err != nil {
+	seen, err := p.vacant(ctx, name)
+	if err != nil {
 		return lease.Head{}, err
 	}
-	return p.contend(ctx, name, since, lease.Content{Size: from.Size(), Settings: settings}, &source{
+	return p.contend(ctx, name, seen, since, lease.Content{Size: from.Size(), Settings: settings}, &source{
 		open:    func() io.Reader { return sqlitefile.Scrubbed(from.Reader(ctx), from.Size()) },
 		verdict: ctx.Err,
 	})
