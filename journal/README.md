@@ -57,6 +57,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Large requests](large-requests.md) | Their neighbours waited for the collector, which waited for large copies |
 | [Background work](background.md) | One law: a window that halves when clients feel it |
 | [One order of importance](order.md) | Open tenants, failovers, wakes and background work queue at one kind of gate, in that order |
+| [Cheaper wakes](wakes.md) | Fewer calls to the stores, shared fsyncs, sleeps in batches, and no new connection where none is needed |
 
 ## SQL
 

@@ -25,7 +25,7 @@ func TestMain(m *testing.M) { devtest.Main(m) }
 // Each case has its cores to itself, so that it meets the same machine wherever it runs, and beside whatever.
 func TestOpenBugsStillShow(t *testing.T) {
 	devtest.Need(t, "root, for namespaces", exec.Command(isolate[0], append(isolate[1:], "true")...).Run())
-	for _, program := range []string{"python3", "ip", "nft", "tc", "strace"} {
+	for _, program := range []string{"python3", "ip", "nft", "tc"} {
 		_, err := exec.LookPath(program)
 		devtest.Need(t, program, err)
 	}

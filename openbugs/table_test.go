@@ -19,9 +19,7 @@ const (
 
 var open = []bug{
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
-	{"distant-stores-fail-imports", always, 1, 25},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
-	{"slow-fsyncs-prolong-rivalry", sometimes, 2, 25},
 }
 
 // untested are the open bugs that have no case, with the reason.

@@ -12,6 +12,9 @@ import (
 // Admits says whether a write that carries lease number n gets past the fence.
 func (s State) Admits(n lease.Number) bool { return n >= s.Promised || fault.Off(fault.StoreFence) }
 
+// Asleep says whether the name has a cold tenant, which nobody has claimed since.
+func (s State) Asleep() bool { return s.Head.Exists() && s.Head.Cold() && s.Promised <= s.Head.Lease }
+
 // Claim returns the state after a claim of n, and whether the claim is allowed.
 func (s State) Claim(n lease.Number) (State, bool) {
 	if n <= s.Promised {

@@ -104,3 +104,11 @@ func Deferrable(ctx context.Context) context.Context {
 
 // IsDeferrable says whether ctx comes from [Deferrable].
 func IsDeferrable(ctx context.Context) bool { return ctx.Value(deferrable{}) != nil }
+
+type glance struct{}
+
+// Glance marks a read that only finds the number to claim. It may return an earlier state, but only one that is [State.Asleep].
+func Glance(ctx context.Context) context.Context { return context.WithValue(ctx, glance{}, true) }
+
+// IsGlance says whether ctx comes from [Glance].
+func IsGlance(ctx context.Context) bool { return ctx.Value(glance{}) != nil }

@@ -34,6 +34,7 @@ type Client struct {
 	first      []string
 	known      atomic.Pointer[knownMap]
 	refreshing singleflight.Group
+	crowd      crowd
 }
 
 var _ storage.Bindable = (*Client)(nil)
@@ -109,6 +110,12 @@ func (c *Client) headVia(ctx context.Context, req quorum.Request, via *string) (
 	return disk.DecodeState(reply)
 }
 
+func (c *Client) write(ctx context.Context, req quorum.Request) (storage.State, error) {
+	req.Unhurried = c.crowd.enter(ctx, c.stores.peers.Now())
+	defer c.crowd.leave()
+	return c.head(ctx, req)
+}
+
 // Read implements [storage.Storage].
 func (c *Client) Read(ctx context.Context, name string) (storage.State, error) {
 	if storage.IsDeferrable(ctx) {
@@ -119,13 +126,13 @@ func (c *Client) Read(ctx context.Context, name string) (storage.State, error) {
 
 // Claim implements [storage.Storage].
 func (c *Client) Claim(ctx context.Context, name string, n lease.Number) (lease.Head, error) {
-	state, err := c.head(ctx, quorum.ClaimOf(name, n, rand.Uint64()))
+	state, err := c.write(ctx, quorum.ClaimOf(name, n, rand.Uint64()))
 	return state.Head, err
 }
 
 // Publish implements [storage.Storage].
 func (c *Client) Publish(ctx context.Context, name string, head lease.Head) error {
-	_, err := c.head(ctx, quorum.PublishOf(name, head))
+	_, err := c.write(ctx, quorum.PublishOf(name, head))
 	return err
 }
 
@@ -140,9 +147,11 @@ func (c *Client) PutFile(ctx context.Context, name string, n lease.Number, file 
 	if err := q.check(); err != nil {
 		return err
 	}
+	q.unhurried = c.crowd.enter(ctx, c.stores.peers.Now()) && len(data) <= unhurriedBytes
+	defer c.crowd.leave()
 	return c.retry(ctx, func(patience context.Context, m *slots.Map) error {
 		group := m.Groups[m.Owner[slots.Of(name)]]
-		gate := c.stores.uploads.of(group, newUploadGate)
+		gate := c.stores.uploadGate(group, q)
 		turn, err := gate.Await(patience, pace.Work{Rank: pace.RankOf(ctx)})
 		if err != nil {
 			return fmt.Errorf("%w: earlier uploads are slow", errUnavailable)

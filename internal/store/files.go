@@ -46,7 +46,7 @@ func newFiles(cfg Config, d *disk.Disk, links [2]*link, m *metrics) *files {
 // put returns once this store and a peer have the file on disk. As in S1, this store has it first:
 // a peer that takes it and then loses its disk finds it here.
 func (f *files) put(ctx context.Context, q request) error {
-	err := f.disk.PutFile(q.key(), q.data)
+	err := f.disk.Put(q.key(), q.data, disk.Manner{Unhurried: q.unhurried})
 	if errors.Is(err, disk.ErrDeleted) {
 		return fmt.Errorf("%w: a file of that name was deleted, and names are never used again", errInvalid)
 	} else if err != nil {
@@ -69,11 +69,18 @@ func (f *files) erase(name string, files []string) {
 }
 
 // keep stores a peer's file, unless it has been deleted since. It is durable after the next sync.
-func (f *files) keep(key string, data []byte) error {
-	if err := f.disk.PutUncached(key, data); !errors.Is(err, disk.ErrDeleted) {
+func (f *files) keep(key string, data []byte, unhurried bool) error {
+	if err := f.disk.Put(key, data, disk.Manner{Uncached: true, Unhurried: unhurried}); !errors.Is(err, disk.ErrDeleted) {
 		return err
 	}
 	return nil
+}
+
+func (f *files) sync(q *request) error {
+	if q.unhurried {
+		return f.disk.SyncUnhurried()
+	}
+	return f.disk.Sync()
 }
 
 // share sends a change to both peers, and waits for the own disk and the quicker of them.
@@ -82,7 +89,7 @@ func (f *files) share(ctx context.Context, q *request) error {
 	for _, l := range f.links {
 		go func() { replies <- l.tell(ctx, f.peers, q) }()
 	}
-	if err := f.disk.Sync(); err != nil {
+	if err := f.sync(q); err != nil {
 		return err
 	}
 	first := <-replies
@@ -177,7 +184,7 @@ func (f *files) copyFromPeer(ctx context.Context, key string, firstPeer int) (da
 		switch data, err := ask(ctx, f.peers, l.name, fileRequest(opFetch, key, nil)); {
 		case err == nil:
 			f.metrics.fetched.Add(float64(len(data)))
-			return damaged, f.keep(key, data)
+			return damaged, f.keep(key, data, false)
 		case errors.Is(err, disk.ErrDeleted):
 			f.disk.DeleteFile(key, 0)
 			return damaged, nil

@@ -174,7 +174,7 @@ type NodeStatus struct {
 	Losses        uint64   // 0 until a loss is accepted in its group, and changes with each
 }
 
-// Status asks every store how it is, for a second at most. Its error is always ctx's.
+// Status asks every store how it is, for two seconds at most. Its error is always ctx's.
 func (c *Client) Status(ctx context.Context) ([]NodeStatus, error) {
 	return c.statusWithin(ctx, statusTimeout)
 }
@@ -185,7 +185,7 @@ func (c *Client) statusWithin(ctx context.Context, patience time.Duration) ([]No
 	_, _ = c.refreshTogether(short) // without the first group, the last known map must do
 	m := c.known.Load()
 
-	short, cancel = context.WithTimeout(ctx, patience/2)
+	short, cancel = context.WithTimeout(ctx, max(patience/2, timing.GiveUp)) // a store that calls wait for isn't down
 	defer cancel()
 	var all []NodeStatus
 	for g, group := range m.Groups {

@@ -36,8 +36,11 @@ type heads struct {
 	merged atomic.Bool
 	missed [2]atomic.Uint64
 
-	mu   sync.Mutex
-	core *quorum.Store
+	mu        sync.Mutex
+	core      *quorum.Store
+	syncing   uint64 // the mark of the last fsync that began
+	lingering bool   // unhurried writes have come since, and lingered is set
+	lingered  *time.Timer
 }
 
 func newHeads(cfg Config, d *disk.Disk, m *metrics) (*heads, error) {
@@ -46,6 +49,7 @@ func newHeads(cfg Config, d *disk.Disk, m *metrics) (*heads, error) {
 		return nil, err
 	}
 	h := &heads{table: t, start: rand.Uint64(), metrics: m, health: cfg.Peers.Health(), dirty: make(chan struct{}, 1), roused: make(chan struct{}, 1)}
+	h.lingered = time.NewTimer(disk.Linger)
 	h.core = quorum.New(quorum.Config{
 		Peers: cfg.peers(), Start: h.start, Table: t, Refused: m.fenced.Inc,
 		Send: func(to string, msg []byte) {
@@ -66,8 +70,11 @@ func (h *heads) with(input func(*quorum.Store)) {
 	for peer := range h.missed {
 		h.missed[peer].Store(h.core.Missed(peer))
 	}
-	if _, needed := h.core.Unsynced(); needed {
+	if h.core.Hurried() {
 		signal(h.dirty)
+	} else if mark, _ := h.core.Unsynced(); mark > h.syncing && !h.lingering {
+		h.lingering = true
+		h.lingered.Reset(disk.Linger)
 	}
 	if !h.core.Idle() {
 		signal(h.roused)
@@ -86,11 +93,14 @@ func (h *heads) sync(ctx context.Context) {
 	for {
 		select {
 		case <-h.dirty:
+		case <-h.lingered.C:
 		case <-ctx.Done():
 			return
 		}
 		h.mu.Lock()
 		mark, needed := h.core.Unsynced()
+		h.syncing, h.lingering = mark, false
+		h.lingered.Stop()
 		h.mu.Unlock()
 		began := time.Now()
 		if needed && h.table.disk.Sync() == nil {

@@ -30,9 +30,9 @@ const (
 
 // stores sends calls to whichever store of a group is quick to answer.
 type stores struct {
-	peers   *caller
-	uploads perGroup[pace.Gate]
-	reads   perGroup[readGate]
+	peers              *caller
+	uploads, unhurried perGroup[pace.Gate]
+	reads              perGroup[readGate]
 }
 
 // perGroup holds one kind of call's gate for each group, by its first store.

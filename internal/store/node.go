@@ -154,7 +154,7 @@ func (n *node) dispatch(from string, q *request) ([]byte, error) {
 	case opPeerScan:
 		return n.peerScan(q.query)
 	case opCopy:
-		if err := n.files.keep(q.key(), q.data); err != nil {
+		if err := n.files.keep(q.key(), q.data, q.unhurried); err != nil {
 			return nil, err
 		}
 		return nil, n.second(q)
@@ -201,7 +201,7 @@ func (n *node) fenced(q *request, change func() error) error {
 // second syncs a peer's change, and says whether this store confirms it. The change stays even if the
 // lease is stale: the peer has made it, so a refusal would only leave it to a pass over all its files.
 func (n *node) second(q *request) error {
-	if err := n.disk.Sync(); err != nil {
+	if err := n.files.sync(q); err != nil {
 		return err
 	}
 	return n.lets(q)

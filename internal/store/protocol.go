@@ -54,6 +54,7 @@ type request struct {
 	query          query            // for the scans
 	name           string           // the rest is for calls about files
 	lease          lease.Number
+	unhurried      bool     // as in a quorum.Request
 	moving         bool     // the change comes from the slot's old group, and passed the fence there
 	files          []string // one, except for opDelete and opErase
 	offset, length int64
@@ -82,7 +83,7 @@ func (q *request) parts(rank pace.Rank) [][]byte {
 		b = q.query.append(b)
 	case opStatus, opAcceptLoss:
 	default:
-		b = wire.Len(wire.Bool(wire.Uint(wire.Bytes(b, q.name), q.lease), q.moving), len(q.files))
+		b = wire.Len(wire.Bool(wire.Bool(wire.Uint(wire.Bytes(b, q.name), q.lease), q.moving), q.unhurried), len(q.files))
 		for _, file := range q.files {
 			b = wire.Bytes(b, file)
 		}
@@ -105,7 +106,7 @@ func decodeRequest(b []byte) (*request, error) {
 	case opStatus, opAcceptLoss:
 		q.data = r.Rest()
 	default:
-		q.name, q.lease, q.moving = r.Text(), lease.Number(r.Uint()), r.Bool()
+		q.name, q.lease, q.moving, q.unhurried = r.Text(), lease.Number(r.Uint()), r.Bool(), r.Bool()
 		for range r.Len() {
 			q.files = append(q.files, r.Text())
 		}

@@ -64,6 +64,7 @@ func (d *distance) judge(took time.Duration, answered, few bool) (_ pace.Outcome
 type readGate struct {
 	*pace.Gate
 	distance
+	glances distance // that one store has answered
 	running atomic.Int64
 }
 
@@ -80,9 +81,17 @@ func (c *Client) readInTurn(ctx context.Context, name string) (storage.State, er
 		return storage.State{}, fmt.Errorf("%w: its group is overloaded", errUnavailable)
 	}
 	began, few := time.Now(), float64(gate.running.Add(1)) <= readLimits.Floor
-	state, err := c.head(ctx, quorum.Request{Op: quorum.Read, Name: name})
+	op := quorum.Read
+	if storage.IsGlance(ctx) {
+		op = quorum.Glance
+	}
+	state, err := c.head(ctx, quorum.Request{Op: op, Name: name})
 	gate.running.Add(-1)
-	outcome, proved := gate.judge(time.Since(began), err == nil, few)
+	usual := &gate.distance
+	if op == quorum.Glance && state.Asleep() {
+		usual = &gate.glances
+	}
+	outcome, proved := usual.judge(time.Since(began), err == nil, few)
 	if proved {
 		gate.Widen(readLimits.Usual / 4) // it was narrowed for nothing
 	}

@@ -11,7 +11,18 @@ import (
 // With a thousand workers, even one upload each can be too many.
 var uploadLimits = pace.Limits{Floor: 1.0 / 16, Usual: 2, Ceiling: 64}
 
-func newUploadGate() *pace.Gate { return pace.NewGate(pace.Config{Limits: uploadLimits}) }
+// Unhurried uploads are small, and spend their time waiting for each other. So they have a gate of their own.
+var unhurriedLimits = pace.Limits{Floor: 1.0 / 4, Usual: 16, Ceiling: 64}
+
+const unhurriedBytes = 64 << 10
+
+func (s *stores) uploadGate(group []string, q *request) *pace.Gate {
+	gates, limits := &s.uploads, uploadLimits
+	if q.unhurried {
+		gates, limits = &s.unhurried, unhurriedLimits
+	}
+	return gates.of(group, func() *pace.Gate { return pace.NewGate(pace.Config{Limits: limits}) })
+}
 
 const congestedPatience = 4 * time.Second
 

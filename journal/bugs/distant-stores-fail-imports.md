@@ -1,6 +1,6 @@
 # With stores 200 ms away or more, small imports fail, and from 300 ms so do cold tenants' requests
 
-Status: open
+Status: fixed
 Area: storage
 Severity: outage
 
@@ -20,15 +20,19 @@ A relay delayed all that went to a store or came from it. Each row is one run.
 | `backup run` | Succeeds | Succeeds. The tester saw an open tenant make no checkpoint for it |
 | The status | All is well | All three stores are down |
 
-[The case](../../openbugs/cases/distant_stores_fail_imports.py) shows the small import, at 250 ms.
-
 ## Cause
 
 A publish takes three round trips and a claim two, since a worker proves before and after that storage is no old copy (`Binding.guard` in internal/cluster/binding.go). An import makes a dozen and more
 within a fixed 8 s, plus a second for each 256 KiB (`contend` in internal/worker/tenant/provision/create.go). That is why a larger file succeeds.
 A failover's times, and the verdict that a node is down, are fixed shares of the promise of 10 s too (internal/base/timing).
 
-## Why it is open
+## The fix
 
-No fix was built. An import could end only after a time without progress (`ctxtime.WithStall`). But rivals for one name would then keep each other waiting past the 10 s, and it would mend one row of the table.
-A sleep or an opening must be answered within 10 s, so those need fewer round trips, which means a change to the protection from old copies.
+A call to a store now carries the landmark, and the store looks for it itself ([the journal](../wakes.md#the-proof-travels-with-the-call)). So a claim, a publish and a read of a missing head each take one round trip.
+A creation also reads its name once and not twice, which makes three calls in all where there were nine. The status waits for a store as long as any call does, 1.25 s, where it gave up after 0.5 s.
+
+Ending an import only after a time without progress was rejected. Rivals for one name would keep each other waiting past the 10 s, and it would mend one row of the table.
+
+`TestATenantLivesItsWholeLifeOnDistantStores` imports, creates, wakes, sleeps and asks for the status at 300 ms each way.
+
+There is still a limit. An import makes five calls within its 8 s, and each takes two round trips if the stores are as far from each other as from the workers. By that count, imports fail from about 400 ms each way.

@@ -106,6 +106,9 @@ func (l *ledger) post(op *operation, sender string) (lease.TXID, error) {
 		padding = make([]byte, 70<<10)
 	}
 	record := receipt.New(op.key, 0, wire.Fixed(nil, txid), nil).Append(wire.Bytes(wire.Uint(nil, op.posting), padding))
+	if op.posting%8 == 7 { // as if it were a migration, which a read then waits for
+		sender = protocol.Nobody
+	}
 	if err := l.tenure.AppendFor(sender, txid, record); err != nil {
 		return 0, err
 	}

@@ -191,6 +191,14 @@ func (h heads) Read(tenant string, done func(storage.State, error)) {
 	h.call(headCall{Request: quorum.Request{Op: quorum.Read, Name: tenant}}, done)
 }
 
+func (h heads) Glance(tenant string, done func(storage.State, error)) {
+	op := quorum.Glance
+	if h.world.Bucket || h.astray {
+		op = quorum.Read
+	}
+	h.call(headCall{Request: quorum.Request{Op: op, Name: tenant}}, done)
+}
+
 func (h heads) Claim(tenant string, n lease.Number, done func(lease.Head, error)) {
 	h.call(headCall{Request: quorum.ClaimOf(tenant, n, h.world.rand.Uint64())}, func(state storage.State, err error) { done(state.Head, err) })
 }

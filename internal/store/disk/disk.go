@@ -69,6 +69,8 @@ type Disk struct {
 
 	indexSyncs, packSyncs stall
 	stamper               stamper
+	syncs                 batcher[struct{}]
+	parcels               batcher[parcel]
 
 	holesOrdered atomic.Bool // since the last round of holes
 	stopHoles    func()
@@ -174,6 +176,11 @@ func (d *Disk) Sync() error {
 		witness.Raise(count)
 	}
 	return d.Err()
+}
+
+// SyncUnhurried is Sync after a wait for others to share it.
+func (d *Disk) SyncUnhurried() error {
+	return d.syncs.do(struct{}{}, func([]struct{}) error { return d.Sync() })
 }
 
 // Scan yields a table's keys from the given one on, as they were when it began. A value is valid

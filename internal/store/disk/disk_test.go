@@ -52,7 +52,7 @@ func TestAReadIsRightOrSaysThatTheFileIsDamaged(t *testing.T) {
 func TestReclaimFreesOnlyWhatNoFileUses(t *testing.T) {
 	d, data := open(t), storagetest.Bytes(2*packSlack+1)
 	var strays []extent
-	stray := func() { must(t, d.writePacked(data, false, func(e extent) { strays = append(strays, e) })) }
+	stray := func() { must(t, d.writePacked(data, Manner{}, func(e extent) { strays = append(strays, e) })) }
 	keys := []string{FileKey("t", "1-a"), FileKey("t", "1-b")}
 	for _, key := range keys {
 		stray()
@@ -63,7 +63,7 @@ func TestReclaimFreesOnlyWhatNoFileUses(t *testing.T) {
 	stray()
 	d.packs.last = extent{}
 	late := FileKey("t", "1-late")
-	must(t, d.writePacked(data, false, func(e extent) { // a file that is not listed yet, in a pack that is full
+	must(t, d.writePacked(data, Manner{}, func(e extent) { // a file that is not listed yet, in a pack that is full
 		d.packs.last = extent{}
 		must(t, d.Reclaim())
 		must(t, d.db.Set(Files.key(late), FileInfo{0, e.size, e.pack, e.offset, checksums(data)}.encode(), nil))
@@ -88,7 +88,7 @@ func TestADeletedFileLeavesAHoleAndItsNeighboursWhole(t *testing.T) {
 	var extents []extent
 	key := func(i int) string { return FileKey("t", fmt.Sprint("1-", i)) }
 	for i := range 20 {
-		must(t, d.PutUncached(key(i), data))
+		must(t, d.Put(key(i), data, Manner{Uncached: true}))
 		info, err := d.Stat(key(i))
 		must(t, err)
 		extents = append(extents, info.extent())
@@ -127,7 +127,7 @@ func TestACheckReadsTheDiskAndNotTheKernelsCache(t *testing.T) {
 		return after.Inblock - before.Inblock
 	}
 	d, cold, cached, data := open(t), FileKey("t", "1-a"), FileKey("t", "1-b"), storagetest.Bytes(4<<20)
-	must(t, d.PutUncached(cold, data))
+	must(t, d.Put(cold, data, Manner{Uncached: true}))
 	whole := blocksRead(func() error { _, err := d.ReadFile(cold, 0, Whole); return err }) // none, if the disk is in memory
 	must(t, d.PutFile(cached, data))
 	if got := blocksRead(func() error { return d.CheckFile(cached) }); got < whole/2 {

@@ -31,7 +31,7 @@ func TestNothingOfADeletedFileOutlastsARestart(t *testing.T) {
 		must(t, d.PutFile(key+"-next", []byte("kept")))
 		d.DeleteFile(key, 0) // the store stops before it has made the hole
 	}
-	must(t, d.writePacked([]byte(secret), false, func(extent) {})) // and before it has listed this one
+	must(t, d.writePacked([]byte(secret), Manner{}, func(extent) {})) // and before it has listed this one
 	d = reopen(t, d)
 	defer d.Close()
 	d.makeHoles(t.Context())

@@ -110,13 +110,18 @@ func (d *Disk) Stat(key string) (FileInfo, error) {
 }
 
 // PutFile stores a file. If the file is there already, it repairs the copy if that is damaged.
-func (d *Disk) PutFile(key string, data []byte) error { return d.put(key, data, false) }
+func (d *Disk) PutFile(key string, data []byte) error { return d.Put(key, data, Manner{}) }
 
-// PutUncached is PutFile for a file that is read from another store while that is well. It takes no
-// room in the kernel's cache, so the three stores of a group cache different files.
-func (d *Disk) PutUncached(key string, data []byte) error { return d.put(key, data, true) }
+// A Manner is how a file is stored.
+type Manner struct {
+	// Uncached is for a file that is read from another store while that is well. It takes no
+	// room in the kernel's cache, so the three stores of a group cache different files.
+	Uncached  bool
+	Unhurried bool // it waits for others to share its fsync
+}
 
-func (d *Disk) put(key string, data []byte, uncached bool) error {
+// Put is PutFile in a given manner.
+func (d *Disk) Put(key string, data []byte, how Manner) error {
 	info := FileInfo{Size: int64(len(data)), sums: checksums(data)}
 	defer d.lock(key)()
 	old, err := d.Stat(key)
@@ -137,7 +142,7 @@ func (d *Disk) put(key string, data []byte, uncached bool) error {
 		d.replace(old, 0, func(b *pebble.Batch) { _ = b.Set(Files.key(key), info.encode(), nil) })
 		return d.Err()
 	}
-	err = d.writePacked(data, uncached, func(e extent) {
+	err = d.writePacked(data, how, func(e extent) {
 		info.pack, info.offset = e.pack, e.offset
 		d.replace(old, info.Size, func(b *pebble.Batch) { _ = b.Set(Files.key(key), info.encode(), nil) })
 	})

@@ -113,7 +113,7 @@ func (p *packs) uncache(e extent) {
 }
 
 // writePacked puts data on disk, and only then has list record where it is.
-func (d *Disk) writePacked(data []byte, uncached bool, list func(extent)) (err error) {
+func (d *Disk) writePacked(data []byte, how Manner, list func(extent)) (err error) {
 	defer d.packSyncs.watch()()
 	e, err := d.packs.reserve(len(data))
 	if err != nil {
@@ -123,28 +123,62 @@ func (d *Disk) writePacked(data []byte, uncached bool, list func(extent)) (err e
 	if e.offset == 0 {
 		d.write(func(b *pebble.Batch) { _ = b.Set(unsearched.key(e.key()), nil, nil) })
 	}
-	f, err := os.OpenFile(d.packs.path(e.pack), os.O_RDWR, 0)
+	if own := (parcel{e, data, how.Uncached}); how.Unhurried {
+		err = d.parcels.do(own, d.writeParcels)
+	} else {
+		err = d.writeParcels([]parcel{own})
+	}
+	if err == nil {
+		list(e)
+	}
+	return err
+}
+
+// A parcel is a file on its way into a pack.
+type parcel struct {
+	extent
+	data     []byte
+	uncached bool
+}
+
+// writeParcels makes one fsync for each of their packs.
+func (d *Disk) writeParcels(all []parcel) (err error) {
+	byPack := map[uint64][]parcel{}
+	for _, p := range all {
+		byPack[p.pack] = append(byPack[p.pack], p)
+	}
+	for pack, parcels := range byPack {
+		err = cmp.Or(err, d.writePack(pack, parcels))
+	}
+	return err
+}
+
+func (d *Disk) writePack(pack uint64, parcels []parcel) error {
+	f, err := os.OpenFile(d.packs.path(pack), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	// Padded, or the next file's write would read this one's last block and write it again.
-	_, err = f.WriteAt(data, e.offset)
-	if err == nil {
-		_, err = f.WriteAt(padding[:e.end()-e.offset-e.size], e.offset+e.size)
+	for _, p := range parcels {
+		// Padded, or the next file's write would read this one's last block and write it again.
+		if err == nil {
+			_, err = f.WriteAt(p.data, p.offset)
+		}
+		if err == nil {
+			_, err = f.WriteAt(padding[:p.end()-p.offset-p.size], p.offset+p.size)
+		}
 	}
 	if err == nil {
 		err = d.syncPack(f)
 	}
-	if err != nil {
-		_ = fsutil.Punch(f, e.offset, e.end()-e.offset) // or else Reclaim finds it: the pack is finished, and unsearched
-		return err
+	for _, p := range parcels {
+		if err != nil {
+			_ = fsutil.Punch(f, p.offset, p.end()-p.offset) // or else Reclaim finds it: the pack is finished, and unsearched
+		} else if p.uncached {
+			fsutil.Uncache(f, p.offset, p.end()-p.offset)
+		}
 	}
-	if uncached {
-		fsutil.Uncache(f, e.offset, e.end()-e.offset)
-	}
-	list(e)
-	return nil
+	return err
 }
 
 // syncPack fails the disk if the fsync fails. A second one could succeed without having written anything.

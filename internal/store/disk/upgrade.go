@@ -37,7 +37,7 @@ func (d *Disk) unload(keys []string, data []byte) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	err := d.writePacked(data, true, func(e extent) {
+	err := d.writePacked(data, Manner{Uncached: true}, func(e extent) {
 		d.write(func(b *pebble.Batch) {
 			for _, key := range keys {
 				file, _ := d.get(smallFiles, key)

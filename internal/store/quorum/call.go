@@ -10,13 +10,14 @@ import (
 // An Op is what a call does.
 type Op byte
 
-// The calls. Each but Look succeeds once two stores have done it.
+// The calls. Each but the last two succeeds once two stores have done it.
 const (
 	Read    Op = iota // returns the merged state of two stores
 	Claim             // promises State.Promised
 	Publish           // publishes State.Head
 	Adopt             // merges State, which another group has handed over
 	Look              // returns this store's state, for a caller that itself goes to two stores
+	Glance            // is a Look if this store has the name asleep, and otherwise a Read
 	ops
 )
 
@@ -28,6 +29,8 @@ type Request struct {
 	// Claimant is random for each claim. With it, the same claim may be sent to several stores.
 	// A Publish that has one is bound to this history of the group (M4).
 	Claimant uint64
+	// Unhurried says that its fsyncs may wait a moment, to be shared.
+	Unhurried bool
 }
 
 // A Result is how a call ended.
@@ -102,6 +105,14 @@ func (s *Store) begin(c *call) {
 	if c.done == nil {
 		return
 	}
+	if c.Op == Glance {
+		if own := s.apply(Request{Op: Look, Name: c.Name}); own.State.Asleep() {
+			c.finish(own)
+			delete(s.calls.running, c.id)
+			return
+		}
+		c.Op = Read
+	}
 	switch {
 	case !s.foreign(c.Request):
 		c.answer = s.apply(c.Request)
@@ -120,7 +131,7 @@ func (s *Store) begin(c *call) {
 	for _, peer := range s.cfg.Peers {
 		s.cfg.Send(peer, msg)
 	}
-	s.whenDurable(c.Op, func() {
+	s.whenDurable(c.Request, c.answer.State, func() {
 		c.synced = true
 		s.advance(c)
 	})
@@ -180,10 +191,15 @@ func (s *Store) claim(old storage.State, req Request) (storage.State, bool) {
 	return next, ok
 }
 
-func (s *Store) whenDurable(op Op, run func()) {
-	if op == Read {
+// whenDurable waits for no other name's writes, so a head that is on disk already is settled at once. A read waits only
+// for a claim that has no head: its reader gives that claimant a turn, which mustn't pass while the claimant itself still waits here.
+func (s *Store) whenDurable(req Request, found storage.State, run func()) {
+	switch {
+	case s.disk.latest[req.Name] == 0 && s.disk.latest[MapName] == 0, req.Op == Read && found.Promised <= found.Head.Lease:
 		run()
-	} else {
+	case req.Op == Read, req.Unhurried:
+		s.disk.afterAnySync(run)
+	default:
 		s.disk.afterSync(run)
 	}
 }
@@ -193,7 +209,7 @@ func (s *Store) onForward(p int, m message) {
 		answer := s.apply(m.request)
 		reply := func() { s.send(p, message{kind: forwardReply, start: m.start, id: m.id, answer: answer}) }
 		if answer.Result == OK {
-			s.whenDurable(m.request.Op, reply)
+			s.whenDurable(m.request, answer.State, reply)
 			return
 		}
 		if answer.Result == Stale && s.cfg.Refused != nil {

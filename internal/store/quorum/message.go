@@ -71,12 +71,12 @@ func decode(b []byte) (m message, err error) {
 
 // Append encodes the request onto b.
 func (q Request) Append(b []byte) []byte {
-	return q.State.Append(wire.Uint(wire.Bytes(append(b, byte(q.Op)), q.Name), q.Claimant))
+	return q.State.Append(wire.Bool(wire.Uint(wire.Bytes(append(b, byte(q.Op)), q.Name), q.Claimant), q.Unhurried))
 }
 
 // ReadRequest decodes what [Request.Append] wrote.
 func ReadRequest(r *wire.Reader) Request {
-	return Request{Op: readBelow(r, ops), Name: r.Text(), Claimant: r.Uint(), State: storage.ReadState(r)}
+	return Request{Op: readBelow(r, ops), Name: r.Text(), Claimant: r.Uint(), Unhurried: r.Bool(), State: storage.ReadState(r)}
 }
 
 // Append encodes the answer onto b.

@@ -5,6 +5,7 @@ package quorum
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -59,6 +60,7 @@ type Store struct {
 // New starts a store, which at once begins to merge from its peers.
 func New(cfg Config) *Store {
 	s := &Store{cfg: cfg, claims: [2]map[string]claimant{{}, {}}}
+	s.disk.latest = map[string]uint64{}
 	s.calls.running = map[uint64]*call{}
 	s.merge.names = map[string]*demand{}
 	s.merge.done = fault.Off(fault.S2)
@@ -120,6 +122,9 @@ func (s *Store) Unsynced() (mark uint64, needed bool) {
 	return s.disk.written, s.disk.written > s.disk.synced
 }
 
+// Hurried says whether anything but unhurried calls waits for that fsync.
+func (s *Store) Hurried() bool { return s.disk.hurried > s.disk.synced }
+
 // Synced says that an fsync begun after [Store.Unsynced] returned mark has finished.
 func (s *Store) Synced(mark uint64) { s.disk.reach(mark) }
 
@@ -133,13 +138,16 @@ func (s *Store) put(name string, old, next storage.State) {
 	if next.Promised != old.Promised || next.Head.Version != old.Head.Version {
 		s.cfg.Table.Put(name, old, next)
 		s.disk.written++
+		s.disk.latest[name] = s.disk.written
 	}
 }
 
 // A syncer holds work back until all that was written before it is on disk.
 type syncer struct {
 	written, synced uint64
-	waiting         []waiter // in order of mark
+	latest          map[string]uint64 // the mark of each name whose state isn't on disk
+	hurried         uint64            // the last mark that is wanted at once
+	waiting         []waiter          // in order of mark
 }
 
 type waiter struct {
@@ -148,6 +156,11 @@ type waiter struct {
 }
 
 func (d *syncer) afterSync(run func()) {
+	d.hurried = d.written
+	d.afterAnySync(run)
+}
+
+func (d *syncer) afterAnySync(run func()) {
 	if d.synced == d.written {
 		run()
 		return
@@ -157,6 +170,7 @@ func (d *syncer) afterSync(run func()) {
 
 func (d *syncer) reach(mark uint64) {
 	d.synced = max(d.synced, mark)
+	maps.DeleteFunc(d.latest, func(_ string, at uint64) bool { return at <= d.synced })
 	for len(d.waiting) > 0 && d.waiting[0].mark <= d.synced {
 		run := d.waiting[0].run
 		d.waiting[0], d.waiting = waiter{}, d.waiting[1:]

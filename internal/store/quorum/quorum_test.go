@@ -326,3 +326,76 @@ func TestACallThatARestartedPeerHasMissedDoesNotWaitForItsTimeout(t *testing.T) 
 		t.Errorf("sent again, it got %d", got)
 	}
 }
+
+// ask makes a call, and delivers all that follows from it, but syncs no disk.
+func (g *group) ask(i int, req quorum.Request) *quorum.Answer {
+	answer := &quorum.Answer{Result: quorum.Unavailable}
+	g.stores[i].Call(req, func(a quorum.Answer) { *answer = a })
+	for ; len(g.network) > 0; g.network = g.network[1:] {
+		g.deliver(g.network[0])
+	}
+	return answer
+}
+
+func TestACallWaitsOnlyForItsOwnNamesFsync(t *testing.T) {
+	g := newGroup()
+	g.call(0, quorum.PublishOf("old", head(1, 1)))
+	for i := range g.stores {
+		if got := g.ask(i, quorum.PublishOf("new", head(1, 1))); got.Result == quorum.OK {
+			t.Errorf("store %d settled a head that is on no disk", i)
+		}
+		if got := g.ask(i, quorum.PublishOf("old", head(1, 1))); got.Result != quorum.OK {
+			t.Errorf("store %d hasn't settled a head that is on all disks", i)
+		}
+	}
+}
+
+func TestARivalsTurnBeginsOnlyOnceItsClaimIsOnDisk(t *testing.T) {
+	g := newGroup()
+	g.call(0, quorum.PublishOf("t", head(1, 1)))
+	g.ask(0, quorum.ClaimOf("t", 2, 7))
+	read := g.ask(1, quorum.Request{Name: "t"})
+	if read.Result == quorum.OK {
+		t.Error("a read has shown a claim whose claimant still waits")
+	}
+	if g.settle(1); read.State.Promised != 2 {
+		t.Errorf("after the fsync, the read has %+v", read)
+	}
+	g.ask(0, quorum.PublishOf("t", head(2, 1)))
+	if got := g.ask(1, quorum.Request{Name: "t"}); got.State.Head.Lease != 2 {
+		t.Errorf("a read during a publish has %+v", got)
+	}
+}
+
+func TestOnlyUnhurriedCallsLetAnFsyncWait(t *testing.T) {
+	g := newGroup()
+	g.settle(5)
+	for _, unhurried := range []bool{true, false} {
+		claim := quorum.ClaimOf(fmt.Sprint(unhurried), 1, 7)
+		claim.Unhurried = unhurried
+		if g.ask(0, claim).Result == quorum.OK {
+			t.Error("a claim has won with no fsync")
+		}
+		for i, s := range g.stores {
+			if _, needed := s.Unsynced(); !needed || s.Hurried() == unhurried {
+				t.Errorf("unhurried %v: store %d needs an fsync: %v, and at once: %v", unhurried, i, needed, s.Hurried())
+			}
+		}
+	}
+}
+
+func TestAGlanceNeedsAPeerUnlessTheTenantIsAsleep(t *testing.T) {
+	g, glance := newGroup(), quorum.Request{Op: quorum.Glance, Name: "t"}
+	g.settle(5)
+	g.call(0, quorum.PublishOf("t", head(1, 1)), 2)
+	if got := g.call(2, glance); !got.State.Asleep() {
+		t.Errorf("a store that has missed the tenant's creation says %+v", got)
+	}
+	if got := g.call(0, glance, 1, 2); !got.State.Asleep() {
+		t.Errorf("a store by itself says %+v", got)
+	}
+	g.call(0, quorum.ClaimOf("t", 2, 7))
+	if got := g.call(0, glance, 1, 2); got.Result == quorum.OK {
+		t.Errorf("after a claim, a store by itself says %+v", got)
+	}
+}

@@ -87,6 +87,12 @@ func (h heads) Read(tenant string, done func(storage.State, error)) {
 	}, done)
 }
 
+func (h heads) Glance(tenant string, done func(storage.State, error)) {
+	callStorage(h.Replicator, tenant, pace.Wake, func(ctx context.Context) (storage.State, error) {
+		return h.cfg.Storage.Read(storage.Glance(storage.Deferrable(ctx)), tenant)
+	}, done)
+}
+
 func (h heads) Claim(tenant string, n lease.Number, done func(lease.Head, error)) {
 	callStorage(h.Replicator, tenant, pace.Failover, func(ctx context.Context) (lease.Head, error) { return h.cfg.Storage.Claim(ctx, tenant, n) }, done)
 }

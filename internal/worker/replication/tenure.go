@@ -59,6 +59,9 @@ func (t *Tenure) Done() <-chan struct{} { return t.done }
 // nothing was appended.
 func (t *Tenure) Append(txid lease.TXID, record []byte) error { return t.AppendFor("", txid, record) }
 
+// Nobody is [protocol.Nobody].
+const Nobody = protocol.Nobody
+
 // AppendFor is Append for a record whose answer will go to [Tenure.Then] with that worker's name.
 func (t *Tenure) AppendFor(worker string, txid lease.TXID, record []byte) error {
 	err := ErrStopped

@@ -10,6 +10,7 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/pulse"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/threads"
 	"paddock/internal/worker/pages"
@@ -25,6 +26,8 @@ const (
 	// From busyRate commits a second for each core, a worker's CPU is worth more than storage. Compressing
 	// less then saves about 10 µs of each commit, and stores a third more.
 	busyRate = 1500
+	// sleepEvery is the time between two batches of tenants that go to sleep.
+	sleepEvery = 100 * time.Millisecond
 	// retryPause is about how long a tenant waits after a failed checkpoint.
 	retryPause = 2 * time.Second
 	// tidyPause is the least time from a checkpoint to one that only deletes files, since that may fail or have to wait.
@@ -116,9 +119,16 @@ func dueBytes(tenants []*tenant, excess int64) int64 {
 
 // newSleeps returns the queue of tenants that are only idle. They can wait, and after a storm there are
 // thousands. If memory runs short, they count as urgent chores.
+// They go in batches, since one that shares no packet or fsync costs three times as much.
 func newSleeps(cores int) *queue {
 	n := float64(cores)
-	return newQueue(pace.NewGate(pace.Config{Limits: pace.Limits{Floor: n / 8, Usual: n / 4, Ceiling: n}, Span: arrivalSpan}), (*tenant).tend)
+	gate := pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 4 * n, Usual: 4 * n, Ceiling: 8 * n}, Span: sleepEvery})
+	return newQueue(gate, func(t *tenant) {
+		t.tend()
+		for range pulse.Every(t.host.ctx, sleepEvery) {
+			break // so all the turns end, and the next begin, together
+		}
+	})
 }
 
 // tend is the job of the host's chores.

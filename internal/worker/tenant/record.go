@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/replication"
 	"paddock/internal/worker/tenant/migrate"
 )
 
@@ -176,7 +177,7 @@ func (t *tenant) append(d *data, record []byte, r receipt.Receipt, by *attempt, 
 // mayAppend also returns the worker that waits for the request's record. A nil request is the writer's own.
 func (a *attempt) mayAppend() (sender string, _ error) {
 	if a == nil {
-		return "", nil
+		return replication.Nobody, nil
 	}
 	return a.Sender, cmp.Or(a.recheck(), a.mayWrite())
 }

@@ -57,6 +57,8 @@ type Disk interface {
 // Heads is [storage.Storage] without waiting: each call ends, some time later, by calling done.
 type Heads interface {
 	Read(tenant string, done func(storage.State, error))
+	// Glance is a Read that may return an earlier state, if that is asleep. A claim that goes by such a one is refused.
+	Glance(tenant string, done func(storage.State, error))
 	Claim(tenant string, n lease.Number, done func(lease.Head, error))
 	Publish(tenant string, head lease.Head, done func(error))
 	Reopen(tenant string, cold lease.Version, head lease.Head, done func(error))

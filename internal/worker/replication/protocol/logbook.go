@@ -101,15 +101,20 @@ func (l *logbook) await(r *replica) {
 
 // mark writes down what the replica is and holds.
 func (l *logbook) mark(r *replica) {
+	l.markUnhurried(r)
+	l.disk.Sync()
+}
+
+func (l *logbook) markUnhurried(r *replica) {
 	b := appendPos(appendPos(wire.Uint(l.begin(markEntry, r), r.lease), r.base), r.end())
 	b = wire.Bytes(wire.Bytes(b, r.tenant.name), r.writer)
-	r.marked = l.write(wire.Bool(wire.Fixed(wire.Uint(b, r.owes), r.start), r.whole), nil)
+	r.marked = l.writeUnhurried(wire.Bool(wire.Fixed(wire.Uint(b, r.owes), r.start), r.whole), nil)
 	l.await(r)
 }
 
 func (l *logbook) erase(r *replica) {
 	r.erased = true
-	l.write(l.begin(eraseEntry, r), nil)
+	l.writeUnhurried(l.begin(eraseEntry, r), nil)
 }
 
 // take adds the next record to a replica.

@@ -147,7 +147,11 @@ func (n *Node) mint(t *tenant, number lease.Number, writer string, base lease.Po
 		r.adopt(prior, upTo)
 	}
 	n.add(t.name, r)
-	n.log.mark(r)
+	if prior == nil { // as in a wake, whose first record will bring an fsync
+		n.log.markUnhurried(r)
+	} else {
+		n.log.mark(r)
+	}
 	return r
 }
 

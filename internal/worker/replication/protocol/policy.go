@@ -217,7 +217,7 @@ func (k *takeover) decide(state storage.State) {
 		n.finish(k, n.jitter(timing.Heartbeat))
 	case v == act && k.yields(promised, head):
 		n.finish(k, n.jitter(min(n.now-t.rivalAt+TickInterval, timing.Heartbeat)))
-	case v == act && n.cfg.Reopens && head.Exists() && head.Cold() && promised == head.Lease && len(t.replicas) == 0:
+	case v == act && n.cfg.Reopens && state.Asleep() && len(t.replicas) == 0:
 		k.reopen(head)
 	case v == act:
 		k.prepare(max(promised, k.known.highest, t.claimed) + 1)

@@ -219,6 +219,10 @@ func (h scriptedHeads) Read(tenant string, done func(storage.State, error)) {
 	h.w.later(func() { done(h.w.script.storage.Read(context.Background(), tenant)) })
 }
 
+func (h scriptedHeads) Glance(tenant string, done func(storage.State, error)) {
+	h.w.later(func() { done(h.w.script.storage.Read(storage.Glance(context.Background()), tenant)) })
+}
+
 func (h scriptedHeads) Claim(tenant string, n lease.Number, done func(lease.Head, error)) {
 	h.w.later(func() { done(h.w.script.storage.Claim(context.Background(), tenant, n)) })
 }

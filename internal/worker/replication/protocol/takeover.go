@@ -72,8 +72,11 @@ func (k *takeover) claiming() bool { return k != nil && k.step == claiming }
 func (k *takeover) current() bool { return k.tenant.takeover == k }
 
 func (k *takeover) read() {
-	began := k.node.now
-	k.node.env.Heads.Read(k.tenant.name, func(state storage.State, err error) {
+	began, read := k.node.now, k.node.env.Heads.Read
+	if t := k.tenant; t.wanted && len(t.replicas) == 0 && t.claimed == 0 && t.contested == 0 && t.loss == nil {
+		read = k.node.env.Heads.Glance // it knows nothing with which an earlier state could be at odds
+	}
+	read(k.tenant.name, func(state storage.State, err error) {
 		k.readTook = k.node.now - began
 		switch {
 		case !k.current():

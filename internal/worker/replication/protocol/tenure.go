@@ -97,6 +97,10 @@ func (t *Tenure) Refs(after, upTo lease.TXID) ([]Ref, error) {
 // Append gives the next record to the writer's own replica, and then to its standbys (C1).
 func (t *Tenure) Append(txid lease.TXID, payload []byte) error { return t.AppendFor("", txid, payload) }
 
+// Nobody is the worker's name for a record that no answer waits for, such as a migration's. It then shares
+// the packets and the fsyncs of the next.
+const Nobody = "(nobody)"
+
 // AppendFor is Append for a record whose answer will go to [Tenure.Delegate] with that worker's name.
 func (t *Tenure) AppendFor(worker string, txid lease.TXID, payload []byte) error {
 	switch {
@@ -110,11 +114,13 @@ func (t *Tenure) AppendFor(worker string, txid lease.TXID, payload []byte) error
 		return ErrBacklog
 	}
 	before, delegate := t.own.end(), t.delegate(worker)
+	unhurried := worker == Nobody && t.serving() && len(t.standbys) > 0
 	if delegate != nil {
 		t.lead = delegate
-	} else {
+	} else if !unhurried {
 		t.expected = txid
 	}
+	t.own.unhurried = unhurried
 	t.node.log.take(t.own, payload)
 	t.earnCopying(len(payload))
 	records := [][]byte{payload}
@@ -123,7 +129,7 @@ func (t *Tenure) AppendFor(worker string, txid lease.TXID, payload []byte) error
 		case s == delegate:
 			t.ship(s, Message{Delegated: true, Unhurried: t.node.serialSyncs, Records: records})
 		case s.replica != 0 && s.sent == before.TXID:
-			t.ship(s, Message{Unhurried: t.spare(s), Records: records})
+			t.ship(s, Message{Unhurried: unhurried || t.spare(s), Records: records})
 		case s.reading != nil:
 			s.reading.offer(txid, payload)
 		}
@@ -153,6 +159,10 @@ func (t *Tenure) await(w waiter) {
 		w.txid = 0
 	}
 	w.confirm = w.confirm && !fault.Off(fault.C5)
+	if t.own.unhurried {
+		t.own.unhurried = false
+		t.node.env.Disk.Sync()
+	}
 	if w.delegate == nil {
 		t.ask(&w)
 	}

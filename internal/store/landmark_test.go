@@ -1,0 +1,47 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"paddock/internal/base/olddisk"
+	"paddock/internal/storage/storagetest"
+)
+
+func TestAGroupThatLacksACallsLandmarkChangesNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first)
+	r.fill(0, 2)
+	missing := olddisk.Landmark{Name: tenant(1), Version: storagetest.Head(2, 1).Version}
+	ctx := r.Holding(t.Context(), olddisk.NewLandmarks(r.GroupOf, missing, nil))
+	_, claim := r.Claim(ctx, tenant(0), 5)
+	_, read := r.Read(ctx, "absent")
+	for call, err := range map[string]error{
+		"claim": claim, "read of no tenant": read,
+		"publish":  r.Publish(ctx, tenant(0), storagetest.Head(5, 1)),
+		"deletion": r.DeleteFiles(ctx, tenant(0), 5, []string{"1-a"}),
+	} {
+		if !errors.Is(err, olddisk.Exposure{Landmark: missing}) {
+			t.Errorf("a %s got %v", call, err)
+		}
+	}
+	if state, err := r.Read(ctx, tenant(0)); err != nil || state.Promised != 1 {
+		t.Errorf("the tenant has %+v, %v", state, err)
+	}
+	r.check(2)
+}
+
+func TestALandmarkThatOneStoreHasMissedExposesNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first)
+	must(t, r.cleanStops[first[0]]())
+	r.stop(first[0])
+	head := storagetest.Head(2, 1)
+	must(t, r.Publish(t.Context(), "landmark", head))
+	r.start(first[0])
+	ctx := r.Holding(t.Context(), olddisk.NewLandmarks(r.GroupOf, olddisk.Landmark{Name: "landmark", Version: head.Version}, nil))
+	fresh := r.newClient("fresh") // which has nothing against that store
+	for i := range 30 {
+		must(t, fresh.Publish(ctx, tenant(i), head))
+	}
+}
