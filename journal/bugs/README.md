@@ -14,7 +14,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [tenants](#tenants) | 2 | 12 | 11 | 0 | 6 | 3 | 1 |
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
 | [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 1 | 0 |
-| [storage](#storage) | 14 | 1 | 4 | 24 | 3 | 4 | 2 |
+| [storage](#storage) | 14 | 1 | 4 | 24 | 3 | 4 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 19 | 2 | 1 | 5 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 20 | 7 | 2 | 1 |
@@ -380,7 +380,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A purged tenant stays on the new group's stores for as long as its batch is stuck](purge-misses-waiting-batch.md) |
 | outage | [After the loss of two stores is accepted, tenants whose files are missing never open, and the status says that all is well](accepted-store-loss-strands-tenants.md) |
 | outage | [A new store that is cut from the old group keeps slots sealed for as long as the cut lasts](cut-mover-keeps-slots-sealed.md) |
-| outage, **open** | [With stores 200 ms away or more, small imports fail, and from 300 ms so do cold tenants' requests](distant-stores-fail-imports.md) |
+| outage | [With stores 200 ms away or more, small imports fail, and from 300 ms so do cold tenants' requests](distant-stores-fail-imports.md) |
 | outage | [While the first group of stores is down, no other group's tenants open or fail over](first-group-outage-stops-all-groups.md) |
 | outage | [Adding a group, the remedy for full stores, trips over files that only one store took](full-group-cannot-move.md) |
 | outage | [One full store of the first group stalls a move of slots, and keeps slots sealed](full-store-stalls-move.md) |
@@ -397,7 +397,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [If the moving store dies, its successor copies the whole batch again while it is sealed](sealed-batch-copied-again.md) |
 | outage | [A worker whose clock S3 refused didn't start](skewed-clock-stops-s3.md) |
 | outage | [While storage is slow, a restarted worker serves nothing, and the status says "All is well"](slow-bucket-stops-starts.md) |
-| outage, **open** | [With slow fsyncs on the stores, rivals for a deleted tenant's name undo each other](slow-fsyncs-prolong-rivalry.md) |
+| outage | [With slow fsyncs on the stores, rivals for a deleted tenant's name undo each other](slow-fsyncs-prolong-rivalry.md) |
 | outage | [The loss of two stores can't be accepted if no worker has its directory](store-loss-cannot-be-accepted.md) |
 | outage | [After one burst, a group of stores stays swamped by a load that it carried before](swamped-group-stays-down.md) |
 | outage | [A new group with one store that was started on 0.2.0 takes its other two for lost](upgraded-spare-store-accuses-peers.md) |

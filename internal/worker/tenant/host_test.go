@@ -83,7 +83,8 @@ func TestALateAttemptOfAFinishedRequestNeverRuns(t *testing.T) {
 
 func TestAnIdleTenantGoesColdAndLeavesNothing(t *testing.T) {
 	f := newFleet(t, 3, Config{IdleAfter: 50 * time.Millisecond})
-	f.create("a")
+	must(f.workers[0].provisioner.Empty(f.Context(), "a", nil)) // not by create, which would have to see it before it sleeps
+	f.expect("a", "CREATE TABLE t(n)", "")
 	f.expect("a", "INSERT INTO t VALUES (7)", "")
 	f.eventually("it is cold everywhere", func() bool {
 		return f.head("a").Cold() && !slices.ContainsFunc(f.workers, func(w *worker) bool {
