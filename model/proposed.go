@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// Rules that are proposed, and not in force. journal/overlapping-failures.md has W and V, and
-// journal/confirming-reads.md has R. Once a rule is built, its file loses the prefix, and its cases go to main.go.
+// Rules that are proposed, and not in force. journal/overlapping-failures.md has W and V.
+// Once a rule is built, its file loses the prefix, and its cases go to main.go.
 
 // proposals are the switches that proposed rules add to worker.go's model. With the zero value it has none of them.
 type proposals struct {
@@ -47,7 +47,7 @@ func caseOf[S any](name string, bits int, m model[S]) testCase {
 }
 
 func proposedCases() []testCase {
-	all := slices.Concat(fullCases(), voterCases(), readCases())
+	all := slices.Concat(fullCases(), voterCases())
 	for i := range all {
 		all[i].name = "proposed/" + all[i].name
 	}
@@ -123,29 +123,5 @@ func voterCases() []testCase {
 		files("naive/V5-own-look", fileModel{ownLook: true}),
 		files("off/V5-look-first", fileModel{lookFirst: true}),
 		files("naive/V5-any-two", fileModel{listAnyTwo: true}),
-	}
-}
-
-func readCases() []testCase {
-	beside := func(name string, m besideModel) testCase { return caseOf("beside/"+name, 21, &m) }
-	earlier := func(name string, bits int, leases, records, checkpoints uint8, e earlierVersions) testCase {
-		e.earlier = true
-		return under("earlier", proposals{earlierVersions: e}, name, bits, leases, records, checkpoints, delegating)
-	}
-	return []testCase{
-		earlier("ok", 20, 2, 1, 0, earlierVersions{}),
-		earlier("ok", 25, 2, 2, 2, earlierVersions{}),
-		earlier("ok/big", 26, 3, 1, 0, earlierVersions{}),
-		earlier("naive/R2-only-committed", 20, 2, 1, 0, earlierVersions{skipDelegated: true}),
-		earlier("naive/R2-not-recovered", 20, 2, 1, 0, earlierVersions{skipRecovered: true}),
-
-		beside("ok", besideModel{}),
-		beside("naive/R3-lease-number", besideModel{byLeaseNumber: true}),
-		beside("naive/R3-any-replica", besideModel{anyReplica: true}),
-		beside("naive/R3-asked-before", besideModel{askedBefore: true}),
-		beside("naive/R3-writer-vouches", besideModel{writerVouches: true}),
-		beside("off/R4-unsettled", besideModel{unsettled: true}),
-		beside("off/R4-stopped-writer", besideModel{stoppedAnswers: true}),
-		beside("naive/R4-proxy-knows-token", besideModel{proxyKnowsToken: true}),
 	}
 }

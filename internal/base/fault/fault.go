@@ -17,6 +17,8 @@ const (
 	R1Round      Rule = "r1-round"      // a round confirms only the reads that arrived before it was asked
 	R1Repeat     Rule = "r1-repeat"     // a standby reports a closed replica until the writer says that it knows
 	R1Roll       Rule = "r1-roll"       // a round confirms only the replicas on the roll that answers it
+	R2Delegated  Rule = "r2-delegated"  // a read sees all that was delegated
+	R2Recovered  Rule = "r2-recovered"  // and all that its lease took over
 	R3           Rule = "r3"            // a standby vouches to a proxy only for a replica that is open
 	R4           Rule = "r4"            // a writer leaves the confirmation to a proxy only if that has asked about a replica in its head
 	T2Intact     Rule = "t2-intact"     // only intact members can end a takeover's fencing early

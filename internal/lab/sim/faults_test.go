@@ -11,7 +11,7 @@ import (
 
 func TestCatchesEachRuleSwitchedOff(t *testing.T) {
 	defer fault.Set(fault.Plan{})
-	for _, rule := range []fault.Rule{fault.StandbyFence, fault.StoreFence, fault.C4, fault.C5, fault.C8, fault.R1Round, fault.R1Roll, fault.R3, fault.R4, fault.T2Intact, fault.T2Lost, fault.P2Offset, fault.P4, fault.MissingHead, fault.T7, fault.S2, fault.Receipts, fault.E4} {
+	for _, rule := range []fault.Rule{fault.StandbyFence, fault.StoreFence, fault.C4, fault.C5, fault.C8, fault.R1Round, fault.R1Roll, fault.R2Delegated, fault.R2Recovered, fault.R3, fault.R4, fault.T2Intact, fault.T2Lost, fault.P2Offset, fault.P4, fault.MissingHead, fault.T7, fault.S2, fault.Receipts, fault.E4} {
 		fault.Set(fault.Plan{Off: []fault.Rule{rule}})
 		if _, failures := search(5000, 1, func(err error) bool { return errors.Is(err, ErrWrong) }); len(failures) == 0 {
 			t.Errorf("no client was given a wrong answer with %s off", rule)

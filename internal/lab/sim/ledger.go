@@ -79,6 +79,8 @@ func (l *ledger) serve(op *operation, sender string, asked lease.ReplicaID, answ
 			answer(nil, lease.Condition{}, err)
 			return
 		}
+	} else if op.client%4 != 0 { // the others read the latest version, as a transaction does
+		upTo = l.tenure.Earliest()
 	}
 	postings := l.postings[:upTo]
 	var condition lease.Condition

@@ -23,7 +23,7 @@ func (r *run) attach() error {
 		r.dropSnapshot()
 	case !hasRead:
 		r.dropSnapshot()
-		r.snapshot = r.db.pages.Snapshot()
+		r.snapshot = r.takeSnapshot()
 		r.txid = r.snapshot.TXID()
 	}
 	return r.bind()

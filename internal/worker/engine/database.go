@@ -38,6 +38,7 @@ type Database struct {
 	habits   habits
 	hotspots hotspots
 	rowIDs   *rowIDs
+	earlier  earlier
 
 	turn        fair.Queue // its holder alone uses pages.Writer
 	abandoned   abandoned

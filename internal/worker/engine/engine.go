@@ -61,6 +61,7 @@ type Request struct {
 	Deadline   time.Time   // for waiting in queues; 8 s from now if zero
 	Client     call.Client // may be nil
 	Log        Log
+	Horizon    Horizon // without one, every read sees the latest version
 
 	// Flush, if set, takes the leading chunks of a large cursor that only reads.
 	Flush func(chunk []byte, basis Basis) error

@@ -237,6 +237,7 @@ type stream struct {
 	party      txn.Party
 	concurrent bool   // by the tenant's setting
 	key        string // of the next request only
+	horizon    engine.Horizon
 	patience   time.Duration
 	basis      engine.Basis // of the last answer
 }
@@ -255,7 +256,7 @@ func (s *stream) try(requests ...object) ([]result, error) {
 	if s.patience != 0 {
 		req.Deadline = time.Now().Add(s.patience)
 	}
-	req.Concurrent = s.concurrent
+	req.Concurrent, req.Horizon = s.concurrent, s.horizon
 	answer, basis, err := s.tn.Serve(context.Background(), req, nil)
 	if err != nil {
 		return nil, err

@@ -29,6 +29,7 @@ type run struct {
 	chance   chance
 	forecast forecast
 	reading  bool // it is one of the tenant's reads
+	glances  bool // and may see an earlier version
 	queued   queuedRun
 
 	migrating bool // it is in [Script.Exec]

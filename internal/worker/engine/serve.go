@@ -122,7 +122,9 @@ func (r *run) perform(dst []byte) (reply, error) {
 		w := r.db.pages.Writer()
 		changes := w.Drafted()
 		out.Basis = Basis{Vouched: true}
+		r.db.keepEarlier()
 		if out.TXID, err = r.req.Log.Commit(r.ctx, w, out.body[len(dst):], r.pagesAt); err != nil {
+			r.db.DropEarlier()
 			r.abandon()
 			return reply{}, err
 		}

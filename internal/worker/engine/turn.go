@@ -45,6 +45,7 @@ func (r *run) admit() error {
 		return d.refusal(&d.reads, err)
 	}
 	r.reading = true
+	r.glances = r.req.Horizon != nil && !r.req.Cursor && r.stream == nil && !r.state.Inside() && !p.Open() && !p.Writes && !p.Drafts
 	return nil
 }
 

@@ -148,7 +148,12 @@ func (m *machine) discard(t *rapid.T) {
 	m.pending, m.draft = m.latest(), m.latest()
 }
 
-func (m *machine) pin(*rapid.T) { m.snapshots = append(m.snapshots, m.tenant.Snapshot()) }
+func (m *machine) pin(t *rapid.T) {
+	m.snapshots = append(m.snapshots, m.tenant.Snapshot())
+	if rapid.Bool().Draw(t, "clone") {
+		m.snapshots = append(m.snapshots, m.snapshots[rapid.IntRange(0, len(m.snapshots)-1).Draw(t, "original")].Clone())
+	}
+}
 
 func (m *machine) release(t *rapid.T) {
 	if len(m.snapshots) > 0 {

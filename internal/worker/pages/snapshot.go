@@ -32,6 +32,16 @@ func (db *DB) Snapshot() *Snapshot {
 	return s
 }
 
+// Clone returns another snapshot of the same txid. s must not have been released.
+func (s *Snapshot) Clone() *Snapshot {
+	db := s.db
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	clone := &Snapshot{db: db, state: s.state, base: s.base}
+	db.pins = slices.Insert(db.pins, slices.Index(db.pins, s), clone) // before s, so that it finds what s has saved
+	return clone
+}
+
 // pin is called with db.mu held.
 func (s *Snapshot) pin() {
 	s.state, s.base = s.db.state, s.db.base

@@ -22,6 +22,7 @@ type Tenure struct {
 	unclaimed  bool // when it began
 	view       atomic.Pointer[view]
 	last       atomic.Uint64
+	offered    lease.TXID  // the last in any head that was sent, which others may read at once; guarded by the replicator's mutex
 	hurried    atomic.Bool // a Hurry notice is waiting
 }
 
@@ -51,6 +52,13 @@ func (t *Tenure) Route() lease.Route { return t.view.Load().route }
 // Last returns the txid of the last record. The tenant's state is Head's content, and then the
 // records up to Last.
 func (t *Tenure) Last() lease.TXID { return lease.TXID(t.last.Load()) }
+
+// Earliest returns the first version that a read may see, if it has already arrived (R2).
+func (t *Tenure) Earliest() lease.TXID {
+	earliest := t.Last()
+	t.replicator.do(func() { earliest = max(t.core.Earliest(), t.offered) })
+	return earliest
+}
 
 // Done is closed when the tenure has stopped.
 func (t *Tenure) Done() <-chan struct{} { return t.done }
@@ -130,7 +138,10 @@ func (t *Tenure) Claimed() time.Time {
 
 // Publish settles a head with new content. One at a time. After an error it may still win (F4).
 func (t *Tenure) Publish(ctx context.Context, content lease.Content) error {
-	return t.replicator.wait(ctx, func(done func(error)) { t.core.Publish(content, done) })
+	return t.replicator.wait(ctx, func(done func(error)) {
+		t.offered = max(t.offered, content.TXID)
+		t.core.Publish(content, done)
+	})
 }
 
 // Sleep stops serving for good, and settles a head with no members (F3). The content must hold

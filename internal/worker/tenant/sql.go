@@ -24,7 +24,7 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 	a.sql = engine.Request{
 		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly, Migrated: a.settings.Migration.Level > 0,
 		// A key that stands for a whole transaction would keep a conflict as its answer for good.
-		Deadline: a.deadline, Client: a.Client, Notes: a.settings.Notes, Party: partyOf(a.Grant), Log: a, Flush: flush,
+		Deadline: a.deadline, Client: a.Client, Notes: a.settings.Notes, Party: partyOf(a.Grant), Log: a, Horizon: a.t.tenure, Flush: flush,
 		Concurrent: a.settings.Limits.ConcurrentUnder(*a.t.defaults()) && !bytes.HasPrefix(body, []byte(receipt.TransactionMark)),
 	}
 	if a.Escort != nil && flush == nil {
@@ -40,6 +40,9 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 	a.t.changed(0) // its usage
 	if err != nil {
 		return outcome{}, cmp.Or(context.Cause(stall), err)
+	}
+	if committed := a.t.committed.get(); !basis.Vouched && committed != 0 && basis.TXID > committed {
+		a.d.sql.WantEarlier()
 	}
 	return a.outcomeOf(answer, basis), nil
 }

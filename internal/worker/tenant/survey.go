@@ -99,8 +99,11 @@ func (h *Host) survey(now, elapsed time.Duration) {
 		if t.awaitsMigration() {
 			h.migrating.push(t, routine)
 		}
-		if d := t.data.Load(); d != nil && now-t.used.get() <= elapsed {
-			t.isDemanding(d)
+		if d := t.data.Load(); d != nil {
+			d.sql.DropEarlier()
+			if now-t.used.get() <= elapsed {
+				t.isDemanding(d)
+			}
 		}
 		if retry != 0 {
 			load.FailingCheckpoints++

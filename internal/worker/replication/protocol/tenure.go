@@ -79,6 +79,18 @@ func (t *Tenure) Last() lease.TXID {
 	return t.own.last()
 }
 
+// Earliest returns the first version that a read may see, if it has already arrived. No later commit can have been shown (R2).
+func (t *Tenure) Earliest() lease.TXID {
+	earliest := max(t.committed, t.head.TXID)
+	if !fault.Off(fault.R2Delegated) {
+		earliest = max(earliest, t.delegated)
+	}
+	if !fault.Off(fault.R2Recovered) {
+		earliest = max(earliest, t.floor)
+	}
+	return earliest
+}
+
 // Refs locates the records after one txid and up to another. See [Payload].
 func (t *Tenure) Refs(after, upTo lease.TXID) ([]Ref, error) {
 	if t.own == nil {

@@ -1,6 +1,6 @@
 package main
 
-// Proposed: the proxy confirms the lease beside a read, and not after it (R3, R4). One tenant, one read, and two standbys.
+// The proxy confirms the lease beside a read, and not after it (R3, R4). One tenant, one read, and two standbys.
 //
 // Two rivals reopen the tenant under lease 2 (T7), and attach replicas of their own. The first wins. A third writer takes over
 // from it with the same standbys, by T2(a), as in a move, or by T2(b). A write and a revocation of the read's token each commit
@@ -8,7 +8,7 @@ package main
 //
 // It takes from worker.go that a takeover keeps every commit, and that an answer waits for C4.
 
-// The zero value of each switch is the rule in journal/confirming-reads.md.
+// The zero value of each switch is the rule in docs/internals/protocol.md.
 type besideModel struct {
 	byLeaseNumber   bool // R3, naive: the standby vouches for a lease's number
 	anyReplica      bool // R3, naive: or for any open replica of the tenant
