@@ -63,6 +63,8 @@ type Status struct {
 	Redundant bool      `json:"redundant"` // any one more node may fail
 	Summary   string    `json:"summary"`
 	Problems  []Problem `json:"problems"`
+	// Hints are ways to serve tenants better. They are no faults.
+	Hints []Problem `json:"hints,omitempty"`
 	// ZoneRedundant says that any one whole zone may fail now, and ZoneSummary why or why not.
 	ZoneRedundant bool   `json:"zone_redundant"`
 	ZoneSummary   string `json:"zone_summary"`
@@ -85,6 +87,9 @@ type Time struct {
 // Settings is the body and the answer of PUT /v1/settings, and the answer of GET.
 type Settings struct {
 	RetentionS int64 `json:"retention_s"` // how far back a tenant can be forked or restored
+	// Concurrent is [Limits.Concurrent] for every tenant, unless it or its group says otherwise. A PUT that leaves it out
+	// keeps it, and one that has it may leave out the retention.
+	Concurrent *bool `json:"concurrent,omitempty"`
 }
 
 // StoreGroup is the body of POST /v1/store-groups, which adds three running stores to the cluster.

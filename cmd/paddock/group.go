@@ -90,7 +90,9 @@ at once, also to the tenants that exist. A value of 0 brings back Paddock's defa
 		if len(g.Silent) > 0 {
 			cmd.PrintErrf("These workers didn't answer, and keep the old limits until they reach storage: %s\n", strings.Join(g.Silent, ", "))
 		}
-		return conn.print(cmd, g.Limits, func(w io.Writer) { printLimits(w, g.Limits, api.Limits{}) })
+		return conn.print(cmd, g.Limits, func(w io.Writer) {
+			printLimits(w, g.Limits, api.Limits{}, concurrentText(cmd, c, g.Limits, api.Limits{}))
+		})
 	})
 }
 

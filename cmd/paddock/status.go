@@ -44,6 +44,9 @@ func init() {
 			for _, problem := range status.Problems {
 				fmt.Fprintf(w, "\n- %s\n  %s\n", problem.What, problem.Do)
 			}
+			for _, hint := range status.Hints {
+				fmt.Fprintf(w, "\nHint: %s\n  %s\n", hint.What, hint.Do)
+			}
 		})
 		if (cmd.Flag("wait").Changed || *redundant) && !reached(status) {
 			return errors.Join(err, fmt.Errorf("the cluster still has problems after %s", wait))

@@ -104,7 +104,7 @@ func addLimitFlags(cmd *cobra.Command) func() (map[string]any, error) {
 	}
 }
 
-func printLimits(w io.Writer, own, ofGroup api.Limits) {
+func printLimits(w io.Writer, own, ofGroup api.Limits, concurrent string) {
 	const inherited = " (its group's)"
 	for _, l := range limits {
 		text := "default"
@@ -115,11 +115,7 @@ func printLimits(w io.Writer, own, ofGroup api.Limits) {
 		}
 		fmt.Fprintf(w, "%s\t%s\n", l.flag, text)
 	}
-	if own.ConcurrentUnder(ofGroup) != own.Concurrent {
-		fmt.Fprintln(w, "concurrent\ttrue"+inherited)
-	} else {
-		fmt.Fprintf(w, "concurrent\t%t\n", own.Concurrent)
-	}
+	fmt.Fprintf(w, "concurrent\t%s\n", concurrent)
 }
 
 func (conn *connection) tenantLimits() *cobra.Command {
@@ -147,6 +143,6 @@ func (conn *connection) tenantLimits() *cobra.Command {
 		if err != nil {
 			cmd.PrintErrf("Its group's limits can't be read, so they are left out: %v\n", err)
 		}
-		return conn.print(cmd, t.Limits, func(w io.Writer) { printLimits(w, t.Limits, g.Limits) })
+		return conn.print(cmd, t.Limits, func(w io.Writer) { printLimits(w, t.Limits, g.Limits, concurrentText(cmd, c, t.Limits, g.Limits)) })
 	})
 }

@@ -39,7 +39,8 @@ type Load struct {
 	CommitsPerS float64      `json:"commits_per_s,omitempty"`
 	P50Ms       float64      `json:"p50_ms,omitempty"`
 	P99Ms       float64      `json:"p99_ms,omitempty"`
-	Hottest     []TenantLoad `json:"hottest,omitempty"` // the busiest few, the busiest first
+	Contended   []string     `json:"contended,omitempty"` // some tenants whose transactions queue for the write turn
+	Hottest     []TenantLoad `json:"hottest,omitempty"`   // the busiest few, the busiest first
 
 	WrongStorage string `json:"wrong_storage,omitempty"` // why the worker takes its storage for another's
 	Disk         string `json:"disk,omitempty"`          // what is wrong with the worker's disk

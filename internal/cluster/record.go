@@ -28,6 +28,7 @@ type Record struct {
 	Draining   []string      `json:"draining,omitempty"`   // nodes that are to have no work
 	Retention  time.Duration `json:"retention,omitempty"`  // of tenants' history; 0 for the default
 	Lowerings  uint64        `json:"lowerings,omitempty"`  // of the retention, so far
+	Concurrent bool          `json:"concurrent,omitempty"` // transactions, where neither a tenant nor its group says otherwise
 	Keys       []byte        `json:"keys,omitempty"`       // encoded by package token
 	Migrations []byte        `json:"migrations,omitempty"` // of the default group; encoded by package migrate
 	// Groups has the like for each other group of tenants.

@@ -86,6 +86,8 @@ func (w *worker) elected(chore string) func() bool {
 
 func (w *worker) retention() time.Duration { return admin.Retention(w.records.Current()) }
 
+func (w *worker) concurrent() bool { return w.records.Current().Concurrent }
+
 func (w *worker) urlOf(node string) string {
 	m, _ := w.node.View().Member(node)
 	return m.URL
@@ -116,7 +118,7 @@ func (w *worker) load(clientTLS *tls.Config) cluster.Load {
 		Repairing: replicas.Repairing, Unprotected: replicas.Unprotected, Start: replicas.Start, Needs: replicas.Needs, Unheard: replicas.Unheard,
 		LogUsed: float64(replicas.LogBytes) / float64(max(replicas.LogLimit, 1)), // a closed log has no limit
 		Moving:  tenants.Moving, Unsaved: tenants.FailingCheckpoints, CommitsPerS: tenants.CommitsPerS,
-		Marooned: w.withoutStorage() != nil, WrongStorage: w.binding.Reason(),
+		Contended: tenants.Contended, Marooned: w.withoutStorage() != nil, WrongStorage: w.binding.Reason(),
 		Unchecked: !w.binding.Serves(), FailedMigrations: w.host.Failures(), Certificate: httpconn.OutOfDate(clientTLS, w.clock.Now()),
 		Directory: w.node.Directory(), Waiting: replicas.Waiting[:min(len(replicas.Waiting), maxWaitingNamed)],
 	}

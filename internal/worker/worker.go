@@ -191,7 +191,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 			return w.router.Ask(ctx, node, req)
 		},
-		Retention: w.retention, Reread: w.records.Reread, Planned: w.records.Enrolled(), Replan: w.records.CatchUp,
+		Concurrent: w.concurrent, Retention: w.retention, Reread: w.records.Reread, Planned: w.records.Enrolled(), Replan: w.records.CatchUp,
 		IdleAfter: w.IdleAfter, CheckpointAfter: w.CheckpointAfter, Promised: migrate.Promised(w.records),
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})

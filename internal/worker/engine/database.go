@@ -49,6 +49,7 @@ type Database struct {
 	watch       watch
 	active      atomic.Int32 // requests in Serve
 	idleCursors atomic.Int32
+	contention  atomic.Int64 // see TakeContention
 	tempBytes   atomic.Int64
 	memory      atomic.Int64 // what its connections take beyond the ordinary
 

@@ -35,6 +35,7 @@ func (r *run) admit() error {
 		err := d.turn.EnterIfMoving(r.ctx, r.deadline(), reservedIdle)
 		if err == nil {
 			r.turn, r.turnAt = reserved, r.engine.now()
+			r.noteContention()
 			return nil
 		}
 		if !errors.Is(err, fair.ErrTimeout) {
@@ -48,6 +49,20 @@ func (r *run) admit() error {
 	r.glances = r.req.Horizon != nil && !r.req.Cursor && r.stream == nil && !r.state.Inside() && !p.Open() && !p.Writes && !p.Drafts
 	return nil
 }
+
+// maxContention is the most that one wait counts for, so that a single slow transaction doesn't pass for a queue.
+const maxContention = 100 * time.Millisecond
+
+// noteContention follows a wait for the write turn.
+func (r *run) noteContention() {
+	if r.plan.Open() && !r.req.Concurrent {
+		r.db.contention.Add(int64(min(r.turnAt-r.req.tab.opened, maxContention)))
+	}
+}
+
+// TakeContention returns for how long interactive transactions have waited for the write turn since the last call,
+// while the tenant's weren't concurrent.
+func (d *Database) TakeContention() time.Duration { return time.Duration(d.contention.Swap(0)) }
 
 // whileNotReading lends out the run's turn to read during a wait for its client.
 func (r *run) whileNotReading(wait func() error) error {
@@ -119,6 +134,7 @@ type queuedRun struct {
 
 func (q *queuedRun) Do() {
 	q.run.turn, q.run.turnAt = writing, q.run.engine.now()
+	q.run.noteContention()
 	q.reply, q.err = q.run.proceed(q.reply.body)
 }
 

@@ -55,8 +55,10 @@ type Config struct {
 	Engine  *engine.Engine
 	Clock   *clock.Clock
 	// Ask makes one attempt of a request at the given worker.
-	Ask       func(ctx context.Context, node string, req *call.Request) (call.Answer, error)
-	Retention func() time.Duration // of history
+	Ask func(ctx context.Context, node string, req *call.Request) (call.Answer, error)
+	// Concurrent, if set, returns the cluster's setting for concurrent transactions.
+	Concurrent func() bool
+	Retention  func() time.Duration // of history
 	// Reread, if set, returns once Retention has every change from before the call. No history expires without that.
 	Reread func(context.Context) error
 	// Planned, if set, is closed once the plan of migrations can be trusted. No SQL runs before that.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"iter"
 
+	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
@@ -25,7 +26,7 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly, Migrated: a.settings.Migration.Level > 0,
 		// A key that stands for a whole transaction would keep a conflict as its answer for good.
 		Deadline: a.deadline, Client: a.Client, Notes: a.settings.Notes, Party: partyOf(a.Grant), Log: a, Horizon: a.t.tenure, Flush: flush,
-		Concurrent: a.settings.Limits.ConcurrentUnder(*a.t.defaults()) && !bytes.HasPrefix(body, []byte(receipt.TransactionMark)),
+		Concurrent: a.concurrent() && !bytes.HasPrefix(body, []byte(receipt.TransactionMark)),
 	}
 	if a.Escort != nil && flush == nil {
 		a.Escort.Keep(nil) // an earlier attempt's, which this one might otherwise wait for
@@ -45,6 +46,12 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 		a.d.sql.WantEarlier()
 	}
 	return a.outcomeOf(answer, basis), nil
+}
+
+// concurrent goes by the tenant's own setting, or else its group's, or else the cluster's.
+func (a *attempt) concurrent() bool {
+	ofCluster := api.Limits{Concurrent: a.host.cfg.Concurrent != nil && a.host.cfg.Concurrent()}
+	return a.settings.Limits.ConcurrentUnder(a.t.defaults().Or(ofCluster))
 }
 
 func (a *attempt) rollBack(ctx context.Context) (call.Answer, error) {

@@ -25,16 +25,17 @@ const (
 
 // activity is how much a tenant is used.
 type activity struct {
-	used      moment
-	working   atomic.Int32  // openings, migrations and operations under way; the engine counts SQL
-	dozing    atomic.Bool   // it is about to sleep for being idle, and no operation may begin
-	served    atomic.Bool   // it has had SQL from a client
-	commits   atomic.Uint64 // since the last survey
-	rate      atomic.Uint64 // commits per second, as the bits of a float64
-	pinned    moment        // until when the balancer leaves it here
-	moving    atomic.Bool
-	demanding atomic.Bool // its standbys are kept warm
-	committed highWater   // of the answers that waited here for their commit
+	used       moment
+	working    atomic.Int32  // openings, migrations and operations under way; the engine counts SQL
+	dozing     atomic.Bool   // it is about to sleep for being idle, and no operation may begin
+	served     atomic.Bool   // it has had SQL from a client
+	commits    atomic.Uint64 // since the last survey
+	rate       atomic.Uint64 // commits per second, as the bits of a float64
+	pinned     moment        // until when the balancer leaves it here
+	moving     atomic.Bool
+	demanding  atomic.Bool // its standbys are kept warm
+	contention contention
+	committed  highWater // of the answers that waited here for their commit
 }
 
 func (a *activity) touch(now time.Duration) {
@@ -67,6 +68,7 @@ type Load struct {
 	Serving            bool // some tenant has had SQL from a client in the last second
 	BacklogBytes       int64
 	CommitsPerS        float64
+	Contended          []string // some tenants whose transactions queue for the write turn
 	Hottest            []api.HotTenant
 }
 
@@ -101,6 +103,9 @@ func (h *Host) survey(now, elapsed time.Duration) {
 		}
 		if d := t.data.Load(); d != nil {
 			d.sql.DropEarlier()
+			if t.contention.sample(d.sql.TakeContention(), elapsed, weight) && len(load.Contended) < maxContended {
+				load.Contended = append(load.Contended, t.name)
+			}
 			if now-t.used.get() <= elapsed {
 				t.isDemanding(d)
 			}

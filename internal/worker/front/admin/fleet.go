@@ -231,22 +231,29 @@ func (f *Fleet) Settings(ctx context.Context) (api.Settings, error) {
 	if err != nil {
 		return api.Settings{}, err
 	}
-	return api.Settings{RetentionS: int64(Retention(record).Seconds())}, nil
+	return settingsOf(record), nil
 }
 
-// SetSettings replaces the cluster's settings.
+func settingsOf(r *cluster.Record) api.Settings {
+	return api.Settings{RetentionS: int64(Retention(r).Seconds()), Concurrent: new(r.Concurrent)}
+}
+
+// SetSettings changes those of the cluster's settings that are given.
 func (f *Fleet) SetSettings(ctx context.Context, _ string, s api.Settings) (api.Settings, error) {
-	if limit := int64(maxRetention.Seconds()); s.RetentionS < 1 || s.RetentionS > limit {
+	if limit := int64(maxRetention.Seconds()); s.RetentionS < 0 || s == (api.Settings{}) || s.RetentionS > limit {
 		return s, api.Errorf(api.BadRequest, "retention_s must be from 1 to %d", limit)
 	}
-	return s, f.update(ctx, func(r *cluster.Record) error {
-		retention := time.Duration(s.RetentionS) * time.Second
+	var changed api.Settings
+	err := f.update(ctx, func(r *cluster.Record) error {
+		retention := cmp.Or(time.Duration(s.RetentionS)*time.Second, Retention(r))
 		if retention < Retention(r) {
 			r.Lowerings++
 		}
-		r.Retention = retention
+		r.Retention, r.Concurrent = retention, *cmp.Or(s.Concurrent, &r.Concurrent)
+		changed = settingsOf(r)
 		return nil
 	})
+	return changed, err
 }
 
 // update changes the cluster record, and returns once the workers that answer know of it.

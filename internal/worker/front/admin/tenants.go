@@ -233,10 +233,15 @@ func (t *Tenants) ChangeLimits(ctx context.Context, name string, some map[string
 func (t *Tenants) limit(ctx context.Context, name string, op call.Op, limits map[string]json.RawMessage) (api.Tenant, error) {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
+	return described(t.change(ctx, time.Now(), name, op, SpellOutLimits(limits)))
+}
+
+// SpellOutLimits makes a request's "concurrent" override what would be inherited, also if it is false.
+func SpellOutLimits(limits map[string]json.RawMessage) map[string]json.RawMessage {
 	if opposite := map[string]string{"true": "false", "false": "true"}[string(limits["concurrent"])]; opposite != "" && limits["not_concurrent"] == nil {
 		limits["not_concurrent"] = json.RawMessage(opposite)
 	}
-	return described(t.change(ctx, time.Now(), name, op, limits))
+	return limits
 }
 
 // Time returns the time by which history goes.

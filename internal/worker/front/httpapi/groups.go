@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"paddock/api"
+	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/tenant"
 )
 
@@ -18,10 +19,11 @@ func (s *Server) groupRoutes() {
 }
 
 func (s *Server) limitGroup(w *exchange, r *http.Request) error {
-	body := json.RawMessage("{}")
-	if err := w.decode(r, &body); err != nil {
+	given := map[string]json.RawMessage{}
+	if err := w.decode(r, &given); err != nil {
 		return err
 	}
+	body, _ := json.Marshal(admin.SpellOutLimits(given)) // it has just been JSON
 	if _, err := tenant.ParseLimits(body); err != nil {
 		return err
 	}
