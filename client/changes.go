@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"net/url"
+	"time"
 
 	"paddock/api"
 )
@@ -39,6 +40,7 @@ type changeReader struct {
 
 	// A commit's events are the same each time that they are sent. These count those since the cursor.
 	yielded, received int
+	began             time.Time // the time of that commit
 }
 
 func (r *changeReader) resume() string {
@@ -59,6 +61,10 @@ func (r *changeReader) handle(event []byte) (more bool, _ error) {
 		return false, r.failure(c.Code, c.Message)
 	case c.Snapshot:
 		r.yielded = 0
+	case r.received == 0 && r.yielded > 0 && !c.Time.Equal(r.began):
+		return false, r.failure(api.StartAfresh, "the commit that was cut short is no longer in the tenant's history")
+	case c.Type == api.ChangeBegin:
+		r.began = c.Time
 	}
 	if r.received++; r.received <= r.yielded {
 		return true, nil

@@ -45,6 +45,7 @@ A cold tenant's head is read every 400 ms. That is simple and misses nothing, bu
 Txids are used again after a cluster is restored, so a cursor needs a hash. The plan was the log's chained hash. But that covers receipts, which history leaves out, so it can't be worked out for any txid between two checkpoints.
 The cursor has the checksum of the whole database instead, which every change and checkpoint already holds. It needs no new format, and proves what a consumer relies on, which is that the content is the same.
 It also lets a cursor outlive expired records that changed nothing.
+That [wasn't enough](bugs/feed-takes-another-history-for-its-own.md) for a consumer of the commits themselves, so the cursor now has the time of the last one too.
 
 `after=0` fails for any tenant that is older than the retention. So an order to start afresh needs somewhere to start: a snapshot, which is the same comparison against no content.
 

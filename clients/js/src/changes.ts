@@ -1,4 +1,4 @@
-import { type FeedOptions, type Position, read, type Value } from "./feed.js";
+import { FeedError, type FeedOptions, type Position, read, type Value } from "./feed.js";
 
 export { FeedError, type FeedOptions, type Position, type Value } from "./feed.js";
 
@@ -39,6 +39,7 @@ export function changes(options: FeedOptions): AsyncGenerator<Change, void> {
   // A commit's events are the same each time that they are sent. These count those since the cursor.
   let yielded = 0;
   let received = 0;
+  let began: string | undefined;
   return read<Change>(options, {
     resume() {
       received = 0;
@@ -47,6 +48,11 @@ export function changes(options: FeedOptions): AsyncGenerator<Change, void> {
     },
     take(event) {
       if (event.type === "begin" && event.snapshot) [inSnapshot, yielded] = [true, 0];
+      if (received === 0) {
+        const time = event.type === "begin" ? event.time : undefined;
+        if (yielded > 0 && time !== began) throw new FeedError("START_AFRESH", "the commit that was cut short is no longer in the tenant's history");
+        began = time;
+      }
       if (++received <= yielded) return "repeated";
       yielded++;
       if ("cursor" in event) [after, inSnapshot, yielded, received] = [event.cursor, false, 0, 0];

@@ -41,6 +41,12 @@ test("a commit that is cut short goes on at another worker, with no event twice"
   assert.deepEqual(asked, ["a/db/acme/changes?after=c1", "b/db/acme/changes?after=c1", "a/db/acme/changes?after=c1", "b/db/acme/changes?after=c2"].map((url) => `http://${url}`));
 });
 
+test("a commit that is cut short never goes on as another", async () => {
+  const made = (time: string) => `{"type":"begin","txid":2,"time":"${time}"}\n`;
+  const { options } = serving(made("Monday") + insert(1), made("Tuesday") + insert(7) + insert(8) + commit + position);
+  await assert.rejects(all(changes({ ...options, after: "c1" })), /START_AFRESH/);
+});
+
 test("a snapshot that is cut short starts again", async () => {
   const snapshot = '{"type":"begin","txid":2,"snapshot":true}\n';
   const events = await all(changes(serving(snapshot + insert(1), snapshot + insert(7) + commit + position).options));

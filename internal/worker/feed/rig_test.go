@@ -56,6 +56,14 @@ func newRig(t testing.TB, file []byte) *rig {
 	return r
 }
 
+// loseLog gives the tenant a new writer, which has only its last checkpoint.
+func (r *rig) loseLog() {
+	r.sql.Close()
+	r.tenant.Close()
+	r.tenant = pagestest.Open(r.t, pagestest.NewCache(r.t, r.Storage), r.Storage, "acme")
+	r.sql = r.feeds.Engine.Open("acme", lease.TenantID{1}, r.tenant.DB, engine.Limits{})
+}
+
 // head has a writer while the log goes beyond it.
 func (r *rig) head() lease.Head {
 	source := r.tenant.Source()

@@ -255,3 +255,41 @@ func BenchmarkPostings(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/postings/float64(b.N), "µs/posting")
 }
+
+// After a loss was accepted, or the cluster restored, other commits take the same txids.
+func TestAnotherHistoryNeverPassesForTheOneThatWasRead(t *testing.T) {
+	t.Parallel()
+	for name, last := range map[string]string{"other content": "6", "the same content": "5"} {
+		r := newRig(t, nil)
+		r.exec("CREATE TABLE t AS SELECT 9 AS x")
+		r.checkpoint(time.Hour)
+		_, kept := r.poll(api.AfterNow)
+		r.exec("UPDATE t SET x = 2")
+		r.exec("UPDATE t SET x = 5")
+		_, lost := r.poll(kept.Cursor)
+
+		r.loseLog()
+		r.exec("UPDATE t SET x = 3")
+		r.exec("UPDATE t SET x = " + last)
+		for _, follower := range []string{"parked", "new"} {
+			var answer bytes.Buffer
+			if err := r.send(lost.Cursor, &answer); !strings.Contains(answer.String()+string(api.CodeOf(err)), string(api.StartAfresh)) {
+				t.Errorf("with %s, a %s follower gave %s and %v", name, follower, &answer, err)
+			}
+		}
+		if events, _ := r.poll(kept.Cursor); len(events) != 6 || events[1].After["x"] != int64(3) {
+			t.Errorf("after a cursor that both histories have: %v", events)
+		}
+	}
+}
+
+func TestAZeroThatChangesItsSignIsAnUpdate(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	r.exec("CREATE TABLE t(x)", "INSERT INTO t VALUES (0.0)")
+	_, start := r.poll(api.AfterNow)
+	r.exec("UPDATE t SET x = -0.0")
+	if events, _ := r.poll(start.Cursor); fmt.Sprint(events[1].After["x"]) != "-0" {
+		t.Errorf("got %v", events)
+	}
+}

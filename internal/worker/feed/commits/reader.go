@@ -1,10 +1,12 @@
 package commits
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
@@ -33,8 +35,11 @@ type Reader struct {
 	db, former      *pages.DB // former holds the last commit's Before, if db doesn't
 	content, before *pages.Snapshot
 	base            lease.TXID // of the stored image beneath db
-	oldest          uint64     // the checkpoint at which history began when that was chosen
 	shedAt          int64
+
+	// When the reader was opened, history began at this checkpoint, and the tenant had this lease.
+	oldest uint64
+	lease  lease.Number
 }
 
 // Open returns a reader at a txid of the tail's tenant. It keeps the tail.
@@ -46,6 +51,7 @@ func (h *History) Open(ctx context.Context, t *Tail, txid lease.TXID) (*Reader, 
 	if err := r.log.adopt(t, nil); err != nil {
 		return nil, err
 	}
+	r.oldest, r.lease = r.log.manifest.Oldest.Number, t.Head.Lease
 	r.log.rewind(txid)
 	if err := r.rebase(ctx); err != nil {
 		return nil, err
@@ -64,14 +70,35 @@ func (h *History) Resume(ctx context.Context, t *Tail, at Position) (*Reader, er
 		return nil, err
 	}
 	r, err := h.Open(ctx, t, max(at.TXID, manifest.Oldest.TXID)) // the records that have expired may have changed nothing
-	if err != nil || r.at.Sum == at.Sum {
-		return r, err
-	}
-	r.Close()
-	if _, _, err := r.log.around(ctx, at.TXID); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	return nil, errOtherContent
+	if err := r.confirm(ctx, at); err != nil {
+		r.Close()
+		return nil, err
+	}
+	r.at.commit, r.at.made = at.commit, at.made
+	return r, nil
+}
+
+// confirm fails unless a new reader's history is the one that led to a position.
+func (r *Reader) confirm(ctx context.Context, at Position) error {
+	if r.at.Sum != at.Sum {
+		_, _, err := r.log.around(ctx, at.TXID)
+		return cmp.Or(err, errOtherContent)
+	}
+	if at.commit <= r.log.manifest.Oldest.TXID {
+		return nil
+	}
+	var made clock.Date
+	err := r.log.replay(ctx)(at.commit-1, at.commit, func(_ lease.TXID, change []byte) (err error) {
+		made, err = pages.ChangeTime(change)
+		return err
+	})
+	if err == nil && uint64(made.Earliest) != at.made {
+		return startAfresh("another commit now has txid %d, as after a restore of the cluster", at.commit)
+	}
+	return err
 }
 
 var errOtherContent = startAfresh("the tenant had other content at that txid, as after a restore of the cluster")
@@ -86,7 +113,7 @@ func (r *Reader) Content() *pages.Snapshot { return r.content }
 func (r *Reader) Tail() *Tail { return r.log.tail }
 
 // Adopt gives the reader a later tail of its tenant, and says whether it can go on with that. If not, [History.Resume] may.
-func (r *Reader) Adopt(t *Tail) bool { return r.log.adopt(t, nil) == nil && !r.mayHaveExpired() }
+func (r *Reader) Adopt(t *Tail) bool { return r.log.adopt(t, nil) == nil && !r.outdated() }
 
 // Refresh brings the reader's tail up to date.
 func (r *Reader) Refresh(ctx context.Context) error {
@@ -105,18 +132,26 @@ func (r *Reader) Await(ctx context.Context, most time.Duration) error {
 // Next returns the next commit that changed any page, or nil if the tail has no more.
 func (r *Reader) Next(ctx context.Context) (*Commit, error) {
 	r.forgetBefore()
+	if r.outdated() {
+		fresh, err := r.log.history.Resume(ctx, r.log.tail, r.at)
+		if err != nil {
+			return nil, err
+		}
+		r.Close()
+		*r = *fresh
+	}
 	last := r.log.tail.Last
 	e, err := r.log.next(ctx, last)
 	switch {
 	case err != nil:
 		return nil, err
-	case e.change == nil && last < r.log.tail.Last: // it has fetched a later tail
+	case r.outdated() || e.change == nil && last < r.log.tail.Last: // it has fetched a later tail
 		return r.Next(ctx)
 	case e.change == nil:
 		r.at.TXID = last
 		return nil, nil
 	}
-	if r.mayHaveExpired() || r.db.DirtyBytes() > r.shedAt {
+	if r.db.DirtyBytes() > r.shedAt {
 		r.at.TXID = e.txid - 1
 		if err := r.rebase(ctx); err != nil {
 			return nil, err
@@ -151,7 +186,7 @@ func (r *Reader) step(ctx context.Context, e entry) (*Commit, error) {
 		numbers = append(numbers, n)
 	}
 	made, err := pages.ChangeTime(e.change)
-	r.at.TXID, r.at.Sum = e.txid, r.content.Sum()
+	r.at = Position{ID: r.at.ID, TXID: e.txid, Sum: r.content.Sum(), commit: e.txid, made: uint64(made.Earliest)}
 	c := &Commit{Position: r.at, Time: time.UnixMicro(made.Earliest).UTC(), Before: r.before, After: r.content, Pages: numbers}
 	if source, ok := r.log.tail.Restores[e.txid]; ok {
 		c.Restored = &source
@@ -171,13 +206,16 @@ func differing(ctx context.Context, a, b *pages.Snapshot) (numbers []uint32, _ e
 	return numbers, nil
 }
 
-func (r *Reader) mayHaveExpired() bool { return r.oldest != r.log.manifest.Oldest.Number }
+// outdated says whether the reader's files may have expired, or a later writer may have gone on without commits that it has read.
+func (r *Reader) outdated() bool {
+	return r.oldest != r.log.manifest.Oldest.Number || r.lease != r.log.tail.Head.Lease
+}
 
 // rebase puts the reader's pages on the last checkpoint before its position, unless they are there already.
 func (r *Reader) rebase(ctx context.Context) error {
 	checkpoint, _, err := r.log.around(ctx, r.at.TXID)
-	if err == nil && (r.db == nil || checkpoint.TXID > r.base || r.mayHaveExpired()) {
-		r.base, r.oldest = checkpoint.TXID, r.log.manifest.Oldest.Number
+	if err == nil && (r.db == nil || checkpoint.TXID > r.base) {
+		r.base = checkpoint.TXID
 		err = r.open(ctx, checkpoint, r.at.TXID, r.log.replay(ctx))
 	}
 	if err != nil {

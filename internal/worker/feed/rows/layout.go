@@ -3,6 +3,7 @@ package rows
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"math/big"
 	"slices"
 	"strings"
@@ -133,11 +134,15 @@ func foldCase(s string) string {
 	return string(b)
 }
 
-// identical tells 1 from 1.0, which SQL doesn't.
+// identical tells 1 from 1.0, and 0.0 from -0.0, which SQL doesn't.
 func identical(a, b any) bool {
-	if a, ok := a.([]byte); ok {
+	switch a := a.(type) {
+	case []byte:
 		b, ok := b.([]byte)
 		return ok && bytes.Equal(a, b)
+	case float64:
+		b, ok := b.(float64)
+		return ok && math.Float64bits(a) == math.Float64bits(b)
 	}
 	return a == b
 }
