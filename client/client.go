@@ -30,7 +30,7 @@ type Config struct {
 	RetryFor time.Duration
 	// MaxConns bounds the connections to each worker. Calls wait for one, apart from as many again
 	// that share a further connection to a busy writer. A sixteenth, and at least one, are kept for
-	// transactions that have a write turn, so 1 allows two. The default is 256.
+	// transactions that have a write turn, so 1 allows two. Change feeds don't count. The default is 256.
 	MaxConns int
 }
 

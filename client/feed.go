@@ -51,7 +51,7 @@ func (f *feed) run(ctx context.Context) error {
 func (f *feed) request(ctx context.Context) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	req := &delivery.Request{Method: http.MethodGet, Path: f.path(), Token: f.token, Repeatable: true, Kind: delivery.Download}
+	req := &delivery.Request{Method: http.MethodGet, Path: f.path(), Token: f.token, Repeatable: true, Endless: true, Kind: delivery.Download}
 	if f.follow {
 		req.Header = http.Header{"Accept": {api.ContentEvents}}
 	}

@@ -165,3 +165,26 @@ func TestATenantsFeedMissesNothingWhenWorkersDie(t *testing.T) {
 		s.awaitStatus(true, "")
 	}
 }
+
+func TestAFeedIsReachedLikeItsTenantsSQL(t *testing.T) {
+	t.Parallel()
+	s := startQuerySite(t, devcluster.Config{})
+	s.addOpen("acme", 1)
+	s.addOpen("changes", 2)
+	token, page := s.token("acme", `{"changes": true}`), []string{"Origin", "https://app.example"}
+	for _, url := range []string{s.url(), s.startProxy().URL} {
+		for _, path := range []string{"/db/acme/changes", "/changes", "/a/gateway/db/acme/changes?after=0"} {
+			asked := s.sendTo(url, "", "OPTIONS "+path, "", page...).is(http.StatusNoContent)
+			got := s.sendTo(url, token, "GET "+path, "", page...).is(http.StatusOK).has(`{"amount":1}`)
+			for _, reply := range []siteReply{asked, got} {
+				if allowed := reply.header.Values("Access-Control-Allow-Origin"); len(allowed) != 1 {
+					t.Errorf("%s allows the origins %q", reply.what, allowed)
+				}
+			}
+		}
+		s.sendTo(url, s.token("acme", ""), "GET /gateway/db/acme/changes", "").is(http.StatusForbidden)
+		s.sendTo(url, token, "GET /gateway/db/changes/changes", "").is(http.StatusForbidden)
+		s.sendTo(url, token, "GET /db/other/db/acme/changes", "").is(http.StatusNotFound)
+		s.sendTo(url, s.AdminToken, "GET /v1/tenants/changes", "").is(http.StatusOK).has(`"name":"changes"`)
+	}
+}

@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 19 | 2 | 1 | 5 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 20 | 7 | 2 | 1 |
-| [clients](#clients) | 10 | 8 | 2 | 9 | 17 | 6 | 0 |
+| [clients](#clients) | 10 | 9 | 2 | 10 | 18 | 7 | 0 |
 | [operations](#operations) | 0 | 21 | 0 | 9 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
 
@@ -524,6 +524,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Text that was pasted at the shell's prompt was stored altered](shell-paste-alters-text.md) |
 | loss | [After a `COMMIT` statement, a Go transaction's later statements committed one by one](tx-goes-on-after-its-commit.md) |
 | wrong | [The shell's CSV printed NULL and the empty text alike](csv-null-and-empty-alike.md) |
+| wrong | [A tenant's feed took another history for the one that it had read](feed-takes-another-history-for-its-own.md) |
 | wrong | [The Go client and the proxy took a gateway's error for "not applied"](gateway-error-taken-as-refusal.md) |
 | wrong | [The Go client's times sorted and compared wrongly, and some didn't come back](go-times.md) |
 | wrong | [`retryingFetch` took a gateway's `UNAVAILABLE` for "not applied"](js-believes-gateway.md) |
@@ -536,6 +537,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Eight small requests in chunks left the proxy unable to retry large ones](chunked-requests-take-proxys-room.md) |
 | outage | [With a cursor open, the Go client's transactions starve each other again](cursor-starves-transactions.md) |
 | outage | [With `MaxConns` 2, a call that is made while a cursor is open waits for ever](cursor-takes-last-connection.md) |
+| outage | [Change feeds took the connections of other calls, and kept a proxy from stopping](feeds-take-the-connections.md) |
 | outage | [retryingFetch never resent a large request that a gateway had swallowed](js-swallowed-request-is-never-resent.md) |
 | outage | [On Node 20, `sendTimeoutMs` never fired once garbage had been collected](js-timeout-never-fires.md) |
 | outage | [One worker's bad certificate failed requests that the others would have served](one-bad-certificate-fails-requests.md) |
@@ -547,6 +549,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Deno could begin no transaction with `@tursodatabase/serverless`](deno-is-taken-for-a-gateway.md) |
 | refusal | [After a `Commit` that fails, a `sql.Conn` fails every statement](failed-commit-ends-conn.md) |
 | refusal | [A client whose clock is wrong fails every deferred transaction that has a savepoint](fast-clock-fails-nested-transactions.md) |
+| refusal | [A tenant's feed couldn't be read from a web page, or through the manual's own gateway](feed-unreachable-from-pages-and-gateways.md) |
 | refusal | [An HTTP/1.0 request for an export or a long cursor got a chunked body](http10-gets-chunks.md) |
 | refusal | [A gateway's echo of the stamp leaves a JavaScript client with a wrong clock refused for good](joined-stamps-break-js-clock.md) |
 | refusal | [`retryingFetch` gave up a send that was still moving after 45 s, and repeated it](js-send-timeout.md) |
@@ -562,6 +565,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [An oversized chunk size may get its 400 only after a minute](bad-chunk-size-waits-a-minute.md) |
 | minor | [`retryingFetch` sends a slow query again after its event loop has stood still](blocked-event-loop-resends-query.md) |
 | minor | [A request whose token or tenant had ended stayed on a cut-off worker for 9 s](ended-token-waits-on-cut-off-worker.md) |
+| minor | [A tenant's feed missed an update from 0.0 to -0.0](feed-misses-the-sign-of-zero.md) |
 | minor | [The proxy dropped `Paddock-Patience`](proxy-ignores-patience.md) |
 | minor | [`Transact` repeated a transaction whose statement was too large](transact-repeats-large-statement.md) |
 | minor | [Open transactions passed the Go client's `MaxConns`](transactions-pass-max-conns.md) |

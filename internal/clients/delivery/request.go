@@ -57,6 +57,8 @@ type Request struct {
 
 	// Repeatable says of a request other than SQL that a copy does no harm, however late it arrives.
 	Repeatable bool
+	// Endless says that the answer may never end. So it has a connection of its own, beyond MaxConns.
+	Endless bool
 	// Room is memory that the reply's body may use. It may be nil.
 	Room []byte
 	// Tail, unless it is nil, gets what follows the reply's Body, if that is a long answer and isn't streamed.

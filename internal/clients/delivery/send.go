@@ -320,7 +320,7 @@ func followProgress(ctx context.Context, watch *picker.Watch) context.Context {
 
 func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (reply Reply, err error) {
 	web, conns := s.http, s.connsTo(w)
-	needsPlace := !r.isProbe && (!r.urgent || !hrana.HasTurn(r.Body))
+	needsPlace := !r.isProbe && !r.Endless && (!r.urgent || !hrana.HasTurn(r.Body))
 	if needsPlace {
 		var deadline time.Time
 		if s.promises(r) {
@@ -330,11 +330,11 @@ func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (reply 
 			return Reply{}, err
 		}
 		s.allot(r, time.Now()) // the worker may hold it only for what is left now
-	} else if r.isProbe || conns.reserveTaken() {
+	} else if r.isProbe || r.Endless || conns.reserveTaken() {
 		web = s.spare
 	}
 	defer func() {
-		if reply.Stream != nil {
+		if reply.Stream != nil && !r.Endless {
 			reply.Stream = conns.follow(reply.Stream, needsPlace)
 		} else if needsPlace {
 			conns.leave()

@@ -54,6 +54,7 @@ type Proxy struct {
 	bodyRoom atomic.Int64 // what is left of bodyMemory
 	answers  *answers
 	metrics  *metrics
+	running  context.Context // until it is told to stop, which ends the change feeds
 }
 
 // A tenantKey stands for a tenant: by its name, or by the token if the path has none.
@@ -88,9 +89,10 @@ func New(config Config) (*Proxy, error) {
 	return p, nil
 }
 
-// Serve answers requests until ctx ends, and then finishes those under way.
+// Serve answers requests until ctx ends, and then finishes those under way, apart from change feeds.
 func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	defer p.sender.Close()
+	p.running = ctx
 	failed := make(chan error, 1)
 	go func() { failed <- p.server.Serve(listener) }()
 	select {

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -23,7 +24,7 @@ var ownHeaders = map[string]bool{
 func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 	r := &delivery.Request{
 		Kind: delivery.Relay, Method: string(x.Method()), Path: string(x.URI().RequestURI()),
-		Header: http.Header{}, Repeatable: x.IsGet() || x.IsHead(),
+		Header: http.Header{}, Repeatable: x.IsGet() || x.IsHead(), Endless: httpconn.IsFeed(x.Path()),
 	}
 	for name, value := range x.Request.Header.All() {
 		if !ownHeaders[string(name)] {
@@ -55,8 +56,24 @@ func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 			x.Response.Header.Add(name, value)
 		}
 	}
+	if feed := reply.Stream; r.Endless && feed != nil {
+		reply.Stream = stoppable{feed, context.AfterFunc(p.running, func() { feed.Close() })}
+	}
 	writeBody(x, reply)
 	return nil
+}
+
+// A stoppable stream is closed when the proxy stops, unless that has happened before.
+type stoppable struct {
+	io.ReadCloser
+	spare func() bool
+}
+
+func (s stoppable) Close() error {
+	if !s.spare() {
+		return nil
+	}
+	return s.ReadCloser.Close()
 }
 
 // refusalFor returns what a client should hear of an error. It says "not applied" only if no attempt

@@ -78,3 +78,22 @@ func TestHTTP10GetsALongAnswerOnlyIfItsLengthIsKnown(t *testing.T) {
 		}
 	}
 }
+
+func TestStoppingEndsTheFeeds(t *testing.T) {
+	t.Parallel()
+	p := start(t, startWorker(t, func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, ":\n\n")
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	}).URL)
+	for _, path := range []string{"/db/acme/changes?after=now", "/changes", "/v1/changes", "/paddock/db/acme/changes"} {
+		feed, err := http.Get(p.url + path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer feed.Body.Close()
+	}
+	if err := p.stop(); err != nil {
+		t.Errorf("the proxy waited for them: %v", err)
+	}
+}
