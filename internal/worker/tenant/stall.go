@@ -10,8 +10,8 @@ import (
 
 var errStalled = errors.New("storage didn't answer in time")
 
-// A stallContext is the context of one request's SQL. It ends with the caller's, or when one wait for
-// storage has lasted too long. Few requests wait for anything, so until one does it costs nothing.
+// A stallContext is the context of one request's SQL. It ends with the caller's, or when storage
+// has kept it waiting too long. Few requests wait for anything, so until one does it costs nothing.
 type stallContext struct {
 	caller  context.Context
 	request *attempt
@@ -22,6 +22,8 @@ type stallContext struct {
 	timer *time.Timer // runs while there are any
 	since time.Time   // when the first of them began
 	over  bool        // the request is, and may have been reused
+
+	stalled time.Duration // the sum of the long waits that have ended
 }
 
 type cancellable struct {
@@ -51,8 +53,16 @@ func (s *stallContext) derive() *cancellable {
 	return s.derived.Load()
 }
 
-// waiting gives each wait for storage the request's patience. Once the SQL has begun, waits that end
-// count as its own time, so a long scan or upload may take what it needs.
+// shortWait is the longest wait for storage that counts as the SQL's own time, so that a long scan may take what it needs.
+const shortWait = time.Second
+
+// allowed returns how long the next wait may last. The long ones share the request's patience.
+func (s *stallContext) allowed() time.Duration {
+	patience := s.request.patience()
+	return max(patience-s.stalled, min(patience, shortWait))
+}
+
+// waiting notes that a wait for storage begins or ends.
 func (s *stallContext) waiting(begins bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -73,14 +83,17 @@ func (s *stallContext) waiting(begins bool) {
 		}
 	case s.timer == nil:
 		c := s.derive()
-		s.timer = time.AfterFunc(s.request.patience(), func() { c.cancel(errStalled) })
+		s.timer = time.AfterFunc(s.allowed(), func() { c.cancel(errStalled) })
 	default:
-		s.timer.Reset(s.request.patience())
+		s.timer.Reset(s.allowed())
 	}
 }
 
 func (s *stallContext) noteWait() {
 	waited := time.Since(s.since)
+	if waited > shortWait {
+		s.stalled += waited
+	}
 	s.request.sql.Waited(waited)
 	s.request.trace.storage.Add(int64(waited))
 }

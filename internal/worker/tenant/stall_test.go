@@ -21,3 +21,25 @@ func TestAWaitThatEndsDoesNotExcuseAnother(t *testing.T) {
 		}
 	})
 }
+
+func TestLongWaitsForStorageShareThePatienceAndShortOnesAreFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const patience = 9 * time.Second
+		s := &stallContext{caller: t.Context(), request: &attempt{allowance: allowance{left: patience}}}
+		defer s.end()
+		wait := func(d time.Duration) {
+			s.waiting(true)
+			time.Sleep(d)
+			s.waiting(false)
+		}
+		for range 100 {
+			wait(600 * time.Millisecond)
+		}
+		began := time.Now()
+		wait(5 * time.Second)
+		s.waiting(true)
+		if <-s.Done(); time.Since(began) != patience {
+			t.Errorf("it was refused %v after storage first stalled", time.Since(began))
+		}
+	})
+}
