@@ -54,6 +54,11 @@ Runs differed by more than most changes gain. So the benchmark's three proxies w
 
 The bare proxy, its form on gnet, and pacing are in 6e1ec921.
 
+## What was tried on it
+
+An independent tester (a model) sent about 30,000 requests to a worker and to proxies with and without TLS, a third of them under the race detector, and checked each answer against its request. Connections mixed plain requests with chunks, `Expect`, cursors, HTTP/1.0,
+and refused bodies that looked like requests. They were pipelined, split at random, half-closed and reset. No answer went astray, and no write was lost or doubled. A slow request whose client has closed its half is given up, with 503 or 504.
+
 ## Restarting with no error
 
 A restarting proxy refused connections for about 0.2 s, and closed idle ones at once, so that a client might send just as its connection closed.
@@ -64,3 +69,5 @@ A restarting proxy refused connections for about 0.2 s, and closed idle ones at 
 | **systemd holds the port** | Chosen. Connections wait in the kernel. A stopping proxy also leaves idle connections open for half a second, and tells each in its next answer that it closes |
 
 The test passes the socket as systemd would, and restarts the proxy twice under load. It hasn't run under systemd itself.
+
+That was [not enough for transactions](bugs/proxy-restart-strands-transaction.md), so a proxy can now also start its own successor.

@@ -35,10 +35,14 @@ func addMetricsFlag(cmd *cobra.Command) *metricsAddress {
 
 // serve answers until the process ends.
 func (a metricsAddress) serve(metrics *prometheus.Registry, logger *slog.Logger) error {
+	return a.serveWith(net.Listen, metrics, logger)
+}
+
+func (a metricsAddress) serveWith(listen func(network, address string) (net.Listener, error), metrics *prometheus.Registry, logger *slog.Logger) error {
 	if a == "" {
 		return nil
 	}
-	listener, err := net.Listen("tcp", string(a))
+	listener, err := listen("tcp", string(a))
 	if err != nil {
 		return fmt.Errorf("--metrics-listen: %w", err)
 	}

@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"runtime/debug"
 	"strings"
 
-	"github.com/coreos/go-systemd/v22/activation"
 	"github.com/spf13/cobra"
 
 	"paddock/internal/base/fsutil"
@@ -34,7 +32,8 @@ func newProxyCommand() *cobra.Command {
 its tenant's writer, and again through another worker if that one fails. None is applied twice.
 
 With a token of its own, which opens no tenant, it confirms each read beside the request, and so saves a round trip
-between zones. Only unread answers past 256 MiB go to the disk, in $TMPDIR. On SIGTERM it finishes the requests under way.`,
+between zones. Only unread answers past 256 MiB go to the disk, in $TMPDIR. On SIGTERM it finishes the requests under way.
+On SIGUSR2 it first starts a new proxy in its place, on the same ports, as for an upgrade.`,
 		Example: `  paddock proxy --url http://db1:7400,http://db2:7400,http://db3:7400
   paddock proxy                        # for the cluster of 'paddock dev'`,
 		Args: cobra.NoArgs,
@@ -68,12 +67,16 @@ between zones. Only unread answers past 256 MiB go to the disk, in $TMPDIR. On S
 		if err != nil {
 			return err
 		}
-		if err := metrics.serve(registry, config.Logger); err != nil {
-			return err
-		}
-		listener, err := proxyListener(*listen)
+		var ports proxyPorts
+		listener, err := ports.listen("tcp", *listen)
 		if err != nil {
 			return fmt.Errorf("--listen: %w", err)
+		}
+		if err := metrics.serveWith(ports.listen, registry, config.Logger); err != nil {
+			return err
+		}
+		if err := ports.takeOver(config.Logger); err != nil {
+			return err
 		}
 		fsutil.GrowFileTable()
 		debug.SetGCPercent(proxyGCPercent)
@@ -83,13 +86,4 @@ between zones. Only unread answers past 256 MiB go to the disk, in $TMPDIR. On S
 		return p.Serve(cmd.Context(), listener)
 	}
 	return cmd
-}
-
-// proxyListener prefers a socket that systemd holds. That takes connections even while the proxy restarts.
-func proxyListener(address string) (net.Listener, error) {
-	if passed := activation.Files(true); len(passed) > 0 {
-		defer passed[0].Close()
-		return net.FileListener(passed[0])
-	}
-	return net.Listen("tcp", address)
 }

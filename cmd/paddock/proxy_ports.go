@@ -1,0 +1,97 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"os/signal"
+	"strconv"
+	"syscall"
+
+	"github.com/coreos/go-systemd/v22/activation"
+	"github.com/coreos/go-systemd/v22/daemon"
+	"golang.org/x/sys/unix"
+)
+
+// A proxy that stops waits for its requests. Those may wait for a transaction, whose next request only the next proxy can take.
+// So a restart causes no error only if the two overlap. On SIGUSR2 a proxy starts its successor, and that stops it once it is ready.
+
+// predecessorVariable tells a successor the process id of the proxy whose ports it has inherited.
+const predecessorVariable = "PREDECESSOR_PID"
+
+// firstPassedFile follows the standard streams.
+const firstPassedFile = 3
+
+// proxyPorts are a proxy's listeners, in the order in which each proxy opens them.
+type proxyPorts struct{ listeners []net.Listener }
+
+// predecessor returns 0 if there is none.
+func predecessor() int {
+	pid, _ := strconv.Atoi(os.Getenv(predecessorVariable))
+	return pid
+}
+
+// listen is [net.Listen], but prefers a socket that the predecessor or systemd has passed.
+func (p *proxyPorts) listen(network, address string) (listener net.Listener, err error) {
+	passed := activation.Files(true)
+	if predecessor() != 0 {
+		passed = []*os.File{os.NewFile(uintptr(firstPassedFile+len(p.listeners)), address)}
+	}
+	if len(passed) > 0 {
+		defer passed[0].Close()
+		listener, err = net.FileListener(passed[0])
+	} else {
+		listener, err = net.Listen(network, address)
+	}
+	p.listeners = append(p.listeners, listener)
+	return listener, err
+}
+
+// takeOver stops any predecessor, and has each SIGUSR2 from now on start a successor.
+func (p *proxyPorts) takeOver(logger *slog.Logger) error {
+	asked := make(chan os.Signal, 1)
+	signal.Notify(asked, syscall.SIGUSR2)
+	go func() {
+		for range asked {
+			logger.Warn("the proxy that was to take this one's place has ended", "error", p.runSuccessor())
+		}
+	}()
+	if predecessor() == 0 || predecessor() != os.Getppid() {
+		return nil
+	}
+	if _, err := daemon.SdNotify(false, fmt.Sprint("MAINPID=", os.Getpid())); err != nil {
+		return fmt.Errorf("telling systemd of the new proxy: %w", err)
+	}
+	return syscall.Kill(predecessor(), syscall.SIGTERM)
+}
+
+// runSuccessor runs the program as it is on the disk now.
+func (p *proxyPorts) runSuccessor() error {
+	cmd := exec.Command(os.Args[0], os.Args[1:]...)
+	cmd.Env = append(os.Environ(), fmt.Sprint(predecessorVariable, "=", os.Getpid()))
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	for _, listener := range p.listeners {
+		file, err := fileOf(listener)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		cmd.ExtraFiles = append(cmd.ExtraFiles, file)
+	}
+	return cmd.Run()
+}
+
+// fileOf is the listener's own method File, except that passing the result on doesn't make the socket block.
+func fileOf(listener net.Listener) (*os.File, error) {
+	raw, err := listener.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	copied := -1
+	if closed := raw.Control(func(fd uintptr) { copied, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); closed != nil {
+		return nil, closed
+	}
+	return os.NewFile(uintptr(copied), listener.Addr().String()), err
+}
