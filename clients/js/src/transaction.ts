@@ -35,9 +35,7 @@ export async function transaction<Tx, T>(db: Client<Tx> | Orm<Tx>, work: (tx: Tx
         return result;
       })) as T;
     } catch (error) {
-      // A gateway may have sent a COMMIT twice, so only a conflict proves that one didn't apply.
-      const again = hasCode(error, "SQLITE_BUSY") || (!run.committing && hasCode(error, "STREAM_EXPIRED"));
-      if (!again || performance.now() >= deadline) throw error;
+      if (!mayRunAgain(error, run.committing) || performance.now() >= deadline) throw error;
     }
     await new Promise((resolve) => setTimeout(resolve, pauseMs * Math.random()));
   }
@@ -58,7 +56,15 @@ function asOrm<Tx>(client: Client<Tx>): Orm<Tx> {
   };
 }
 
-/** Looks at an error's causes too, where ORMs put the client's. It reads no message, since those can quote the application's values. */
-function hasCode(error: unknown, code: string): boolean {
-  return error instanceof Error && (("code" in error && error.code === code) || hasCode(error.cause, code));
+/** How Paddock ends its reason for closing a socket, if it has answered all that it ran. */
+const notRun = "Requests that got no answer were not run";
+
+/** Looks at an error's causes too, where ORMs put the client's. It reads no message of a statement, since those can quote the application's values. */
+function mayRunAgain(error: unknown, committing: boolean): boolean {
+  if (!(error instanceof Error)) return false;
+  const code = "code" in error && error.code;
+  if (code === "SQLITE_BUSY") return true;
+  if (code === "STREAM_EXPIRED") return !committing; // a gateway may have sent the COMMIT twice
+  if (code === "HRANA_WEBSOCKET_ERROR") return error.message.endsWith(notRun) || (!committing && /closed with code 100[16]/.test(error.message));
+  return mayRunAgain(error.cause, committing);
 }
