@@ -111,5 +111,10 @@ func TestMovingIn(t *testing.T) {
 		if !strings.Contains(preflight.Get("Access-Control-Allow-Headers"), "Authorization") || preflight.Get(allow) != "*" || refusal.Get(allow) != "*" || admin.Get(allow) != "" {
 			s.t.Fatal(preflight, refusal, admin)
 		}
+		for _, path := range []string{"/", "/db/d1/"} {
+			offer := []string{"Sec-WebSocket-Key", strings.Repeat("A", 22) + "==", "Sec-WebSocket-Version", "13", "Sec-WebSocket-Protocol", "hrana1"}
+			s.send("", "GET "+path, "", offer...).refused(api.BadRequest).has("set the gateway")
+			s.send("", "GET "+path, "", append(offer, "Connection", "Upgrade", "Upgrade", "websocket")...).refused(api.BadRequest).has("http://")
+		}
 	})
 }

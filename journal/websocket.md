@@ -22,7 +22,7 @@ Over HTTP, what a client sends in one breath is one pipeline. Here it is several
 - **A lone `BEGIN`.** `execute("BEGIN")` is refused because its own close would undo it, and the application's next writes would commit one by one. Over WebSocket that close may come after the answer.
   Waiting a fixed time for it would be a guess that decides about data. So the server sends a ping. JavaScript answers that only after it has finished what it was sending, and so the close or the pong arrives first.
   That costs one round trip, and only when a stream's *first* request is a script or no plain statement. An ORM's transaction begins with a batch, and never pays it.
-  A gateway that answers pings by itself makes this a race again. nginx passes them on.
+  A gateway that answers pings by itself makes this [a race again](bugs/late-message-passes-socket-guards.md). nginx passes them on.
 - **Requests behind a refused one.** If a `BEGIN` gets `OVERLOADED`, an `INSERT` that was sent behind it must not commit alone. Ending the stream for good would break clients that keep one, as Python's DB-API does.
   So a ping goes out ahead of the error, and whatever arrives before its pong fails.
 - **A stream whose baton is null** stays failed. Starting afresh would send what was meant for a temporary table to the real one.
@@ -59,8 +59,13 @@ The server can only send fewer packets. Holding the responses to `open_stream` a
 - Reading the code found that a socket's memory counted as that of the tenant in its URL before its token was accepted. So a stranger's unread pongs could have filled that tenant's share.
 - `paddock verify` first recorded a `CONFLICT` over WebSocket as an answer, and failed it as undocumented. That was the checker's mistake: it now takes it for the 409 that it is over HTTP.
 
-## What is left
+An independent tester (a model) then ran 24 scenarios over both HTTP and WebSocket, at a proxy and at a worker, and compared errors and data. They had lone statements, rebuilds through Drizzle, Kysely and Prisma's adapter,
+lost transactions, stored SQL, limits, and tokens that expired or were revoked. They differed only in [a batch's last statement](bugs/socket-batch-drops-its-setup.md), and in the error for a message over 32 MiB.
+Cursors came whole or failed when their writer was killed. No call ran that a stopping proxy had said wasn't run.
 
-`batch()` closes its stream only after its answer. So a temporary table that it makes last is dropped without the error that HTTP gives.
+**A verdict on the changed tests,** by that tester. Those of `mux`, `httpapi` and the proxy only follow new signatures, and are as strict. `TestMovingIn` rightly stopped asking that every WebSocket be refused,
+but nothing checked the advice in a refused upgrade any more. It does so again.
+
+## What is left
 
 A busy socket loses a few calls when its server stops. The protocol has no way to say "open another socket", so the client learns of the end only by failing. Those calls were not run, and the close says so.

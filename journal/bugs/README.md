@@ -8,18 +8,18 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 17 | 13 | 0 | 4 | 10 | 1 | 0 |
-| [transactions](#transactions) | 19 | 23 | 0 | 5 | 10 | 0 | 1 |
+| [transactions](#transactions) | 20 | 24 | 0 | 5 | 10 | 0 | 1 |
 | [migrations](#migrations) | 47 | 8 | 0 | 13 | 3 | 3 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 2 | 12 | 11 | 0 | 6 | 3 | 1 |
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
 | [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 1 | 0 |
-| [storage](#storage) | 14 | 1 | 4 | 24 | 3 | 4 | 0 |
+| [storage](#storage) | 14 | 1 | 4 | 24 | 3 | 5 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 19 | 2 | 1 | 5 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 20 | 7 | 2 | 1 |
-| [clients](#clients) | 10 | 9 | 2 | 10 | 18 | 7 | 0 |
-| [operations](#operations) | 0 | 21 | 0 | 9 | 2 | 10 | 0 |
+| [clients](#clients) | 10 | 9 | 2 | 10 | 19 | 7 | 0 |
+| [operations](#operations) | 0 | 21 | 0 | 10 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
 
 ## sql
@@ -84,6 +84,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A write that is refused because the answer is full leaves its transaction open, and COMMIT stores the other half](full-answer-keeps-half-a-transaction.md) |
 | loss | [Behind a gateway, a dropped baton still committed half a transaction](gateway-hides-dropped-baton.md) |
 | loss | [A keyed transaction's COMMIT is answered "ok" but never runs, if its BEGIN's request released a savepoint](keyed-commit-answered-without-committing.md) |
+| loss | [Over WebSocket, a late message lets half a transaction commit](late-message-passes-socket-guards.md) |
 | loss | [A BEGIN that came with a close succeeded, and a later ROLLBACK undid nothing](lone-begin-does-nothing.md) |
 | loss | [After a lone PRAGMA or temporary table, a statement deleted rows that it should have kept](lone-pragma-is-dropped.md) |
 | loss | [After a failed script with nested savepoints, later statements committed one by one](nested-savepoints-commit-half.md) |
@@ -111,6 +112,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [After a nested transaction's RELEASE, a concurrent transaction gets the same rowid, even with AUTOINCREMENT](release-repeats-autoincrement-id.md) |
 | wrong | [A resent statement that rolled back its transaction doesn't get its first answer](resend-in-transaction-changes-answer.md) |
 | wrong | [A COMMIT that is resent without a key is told "rolled back, run it again", though it committed](resent-commit-says-rolled-back.md) |
+| wrong | [Over WebSocket, a batch that ends with a temporary table or a PRAGMA loses it without an error](socket-batch-drops-its-setup.md) |
 | wrong | [After `SQLITE_BUSY`, the rest of the request reads the old snapshot, even outside the transaction](stale-read-after-busy.md) |
 | wrong | [A stream that loses a transaction also loses its stored SQL, and goes on](stored-sql-lost.md) |
 | wrong | [A subquery in a concurrent write to a temporary table takes another's rowid, with no conflict](temp-write-takes-anothers-rowid.md) |
@@ -409,6 +411,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [The files of a large transaction that failed stay until the tenant is written again](failed-upload-stays.md) |
 | minor | [Moving a large transaction's pages between tables took quadratic time](large-commit-piles-up-pages.md) |
 | minor | [A mover that was paused leaves a file on one store](paused-mover-counts-on-dropped-copies.md) |
+| minor | [A request that waits for storage twice is refused after up to 18 s](waits-for-storage-add-up.md) |
 
 ## cluster
 
@@ -550,6 +553,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [After a `Commit` that fails, a `sql.Conn` fails every statement](failed-commit-ends-conn.md) |
 | refusal | [A client whose clock is wrong fails every deferred transaction that has a savepoint](fast-clock-fails-nested-transactions.md) |
 | refusal | [A tenant's feed couldn't be read from a web page, or through the manual's own gateway](feed-unreachable-from-pages-and-gateways.md) |
+| refusal | [The JavaScript `transaction` fails when its WebSocket's server restarts](helper-gives-up-on-closed-socket.md) |
 | refusal | [An HTTP/1.0 request for an export or a long cursor got a chunked body](http10-gets-chunks.md) |
 | refusal | [A gateway's echo of the stamp leaves a JavaScript client with a wrong clock refused for good](joined-stamps-break-js-clock.md) |
 | refusal | [`retryingFetch` gave up a send that was still moving after 45 s, and repeated it](js-send-timeout.md) |
@@ -603,6 +607,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A worker's own cache takes its log's room, and then keeps it from starting](own-cache-fills-disk-for-good.md) |
 | outage | [A plan may move two stores of a group, if it is to hosts that they once had](plan-forgets-where-stores-are.md) |
 | outage | [A plan took workers' flags that overrode it, or with which no worker starts](plan-takes-any-workers-flags.md) |
+| outage | [Restarting a proxy stops its application for 5 s, and loses a transaction](proxy-restart-strands-transaction.md) |
 | outage | [An upgrade from 0.2.0 by the manual fails requests, while the status says that all is well](rolling-upgrade-stops-tenants.md) |
 | refusal | [`paddock dev` never started once its workers' and stores' directories were emptied](dev-takes-id-from-coordinator.md) |
 | refusal | [Without its `temp/` folder, a worker failed larger statements until it was restarted](lost-temp-folder-is-not-remade.md) |

@@ -84,7 +84,12 @@ testBoth("a call that its own end would undo is refused", async (start) => {
   const { db } = await start();
   for (let i = 0; i < 50; i++) await assert.rejects(db.execute("BEGIN"), { code: "SQLITE_MISUSE" });
   await assert.rejects(db.executeMultiple("BEGIN; INSERT INTO t(a) VALUES (1);"), { code: "SQLITE_MISUSE" });
-  await assert.rejects(db.execute("CREATE TEMP TABLE t(a)"), { code: "SQLITE_MISUSE" });
+  for (const sql of ["CREATE TEMP TABLE t(a)", "PRAGMA recursive_triggers=ON"]) {
+    await assert.rejects(db.execute(sql), { code: "SQLITE_MISUSE" });
+    await assert.rejects(db.batch([insert(1), sql]), { code: "SQLITE_MISUSE" });
+  }
+  await db.batch(["CREATE TEMP TABLE t(a)", insert(1), "PRAGMA user_version=1"]);
+  assert.deepEqual(await column(db), []);
 });
 
 testBoth("long requests and answers arrive whole, among short ones", async (start) => {

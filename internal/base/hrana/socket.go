@@ -42,7 +42,8 @@ type Message struct {
 	Field string
 	JSON  []byte
 	Uses  []Use  // of stored SQL, in that JSON
-	SQL   []byte // the last text in it
+	SQL   []byte // the text to store
+	Last  [3]SQL // its last statements, backwards
 }
 
 // A Use is where the id of stored SQL stands.
@@ -176,15 +177,16 @@ func (d *messageDecoder) findSQL() {
 	for name := range d.fields {
 		switch string(name) {
 		case "sql":
-			d.m.SQL, sql.HasText = d.string(), true
+			sql.Text, sql.HasText = d.string(), true
 		case "sql_id":
 			d.use()
-			sql.HasID = true
+			sql.ID, sql.HasID = d.m.Uses[len(d.m.Uses)-1].ID, true
 		default:
 			d.skip()
 		}
 	}
 	d.requireOneSQL(sql)
+	d.m.Last = [...]SQL{sql, d.m.Last[0], d.m.Last[1]}
 }
 
 func (d *messageDecoder) findSteps() {

@@ -1,10 +1,6 @@
 package websocket
 
-import (
-	"sync"
-
-	"paddock/internal/base/sqltext"
-)
+import "sync"
 
 // Memory is what the sockets of one server share for their streams, stored SQL, requests and unread answers.
 // A tenant may hold as much of it as it leaves free. It is safe for concurrent use.
@@ -37,18 +33,18 @@ func (m *Memory) change(owner string, bytes int) bool {
 // A text is stored SQL. An application stores the same on the socket of each of its tenants, so they share one copy.
 // Each socket counts it in full, and what that overstates is added to the free memory.
 type text struct {
-	json  string
-	plain bool // see isPlain
-	users int  // guarded by the Memory's mutex
+	json string
+	nature
+	users int // guarded by the Memory's mutex
 }
 
 func (m *Memory) share(json, sql []byte) *text {
-	plain := isPlain(sql)
+	nature := natureOf(sql)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	t := m.texts[string(json)]
 	if t == nil {
-		t = &text{json: string(json), plain: plain}
+		t = &text{json: string(json), nature: nature}
 		m.texts[t.json] = t
 	} else {
 		m.free += len(json)
@@ -65,10 +61,4 @@ func (m *Memory) drop(t *text) {
 	} else {
 		m.free -= len(t.json)
 	}
-}
-
-// isPlain says whether a statement sets nothing up on its stream.
-func isPlain(sql []byte) bool {
-	kind := sqltext.Classify(sql)
-	return kind == sqltext.Query || kind == sqltext.Insert || kind == sqltext.Modify
 }

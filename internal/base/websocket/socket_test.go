@@ -36,7 +36,9 @@ func TestStreamsKeepTheirOrderAndOvertakeEachOther(t *testing.T) {
 func TestALoneBeginWaitsToSeeWhetherACloseFollows(t *testing.T) {
 	onSocket(t, func(r *rig) {
 		for stream, then := range []func(pong []byte){
-			func([]byte) { r.say(ask(2, "close_stream", 0, "")) }, r.write, func([]byte) { time.Sleep(echoWait) },
+			func([]byte) { r.say(ask(2, "close_stream", 0, "")) },
+			r.write,
+			func([]byte) { time.Sleep(5 * time.Second); r.say(ask(2, "close_stream", 2, "")) }, // as after lost packets
 		} {
 			r.open(stream)
 			r.say(execute(1, stream, "BEGIN"))
@@ -44,11 +46,53 @@ func TestALoneBeginWaitsToSeeWhetherACloseFollows(t *testing.T) {
 			r.noCall()
 			then(pong)
 			c := r.call("BEGIN")
-			if closes := strings.Contains(string(c.request.Body), "close"); closes != (stream == 0) {
+			if closes := strings.Contains(string(c.request.Body), "close"); closes != (stream != 1) {
 				r.Fatalf("stream %d sent %s", stream, c.request.Body)
 			}
 			c.answer("", "1", "0")
-			r.hear([]string{"result", "close_stream"}[:2-min(stream, 1)]...)
+			r.hear([]string{"result", "close_stream"}[:2-stream%2]...)
+		}
+	})
+}
+
+func TestAClientThatAnswersNoPingIsToldSo(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		r.open(1)
+		r.say(execute(1, 1, "BEGIN"))
+		r.hearClose(codePolicy, "pings")
+	})
+}
+
+func TestNoWriteFollowsALoneBeginThatAGatewaysPongHasLetPass(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		beginAndClose := func(stmt string) {
+			r.open(1)
+			r.say(ask(1, "execute", 1, `,"stmt":`+stmt))
+			r.write(r.hearPing())
+			r.call("BEGIN").answer("+tx/1", "1")
+			r.say(ask(2, "close_stream", 1, ""))
+			r.call("close").answer("", "0")
+			r.hear("result", "close_stream")
+		}
+		alone := func(sql string) {
+			r.say(ask(0, "open_stream", 1, ""), execute(1, 1, sql), ask(2, "close_stream", 1, ""))
+		}
+
+		beginAndClose(`{"sql":"BEGIN"}`) // a client's own empty transaction
+		alone("INSERT 1")
+		r.call("INSERT 1").answer("", "1", "0")
+		r.say(ask(3, "store_sql", 0, `,"sql_id":0,"sql":"BEGIN"`))
+		r.hear("open_stream", "result", "close_stream", "store_sql")
+
+		beginAndClose(`{"sql_id":0}`)
+		for _, sql := range []string{"INSERT 2", "COMMIT", "UPDATE 3"} {
+			alone(sql)
+			r.noCall()
+			r.hear("open_stream", "sent by itself", "close_stream")
+		}
+		for _, sql := range []string{"SELECT 4", "ROLLBACK", "INSERT 5"} {
+			alone(sql)
+			r.call(sql).answer("", "1", "0")
 		}
 	})
 }
@@ -60,10 +104,15 @@ func TestWhatWasSentBehindARefusedRequestDoesNotRun(t *testing.T) {
 		r.write(r.hearPing())
 		r.say(execute(2, 1, "INSERT 2"))
 		r.call("BEGIN").to.Answer(mux.Refuse(api.Errorf(api.Overloaded, "no"), 0))
-		r.say(execute(3, 1, "INSERT 3"))
-		r.write(r.hearPing())
-		r.hear(`"OVERLOADED"`, "not run", "not run")
+		pong := r.hearPing()
+		r.hear(`"OVERLOADED"`, "not run")
+		for _, b := range clientFrame(opText, true, execute(3, 1, "INSERT 3")) { // on a slow link
+			time.Sleep(100 * time.Millisecond)
+			r.write([]byte{b})
+		}
+		r.write(pong)
 		r.noCall()
+		r.hear("not run")
 		r.say(execute(4, 1, "BEGIN"))
 		r.call("BEGIN").answer("", "4")
 	})

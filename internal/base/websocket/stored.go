@@ -104,15 +104,3 @@ func (s *socket) appendFilled(b []byte, m *hrana.Message, lent map[int32]bool) [
 	}
 	return append(b, m.JSON[at:]...)
 }
-
-// setsUp says whether a request may set something up on its stream, of a kind that stock clients send just before they close that.
-func (s *socket) setsUp(m *hrana.Message) bool {
-	if m.Type != hrana.ExecuteOn {
-		return m.Type == hrana.SequenceOn
-	}
-	if len(m.Uses) == 0 {
-		return !isPlain(m.SQL)
-	}
-	t := s.texts[m.Uses[0].ID]
-	return t != nil && !t.plain
-}

@@ -41,6 +41,8 @@ type stream struct {
 	closing, closeSent, closed bool
 	closeID                    int32
 	expired                    bool
+	onlyBegun                  bool // its one request is an application's BEGIN
+	oneCall                    bool // its one request takes a close along
 
 	// Until the echo of that number, requests wait. If there is a refusal they fail, since they were sent behind the refused one.
 	echo    uint64
@@ -74,6 +76,7 @@ func (s *socket) closeStream(m *hrana.Message) {
 	if st.cursor != nil {
 		s.closeCursor(st.cursor.id)
 	}
+	s.misled = s.misled || st.onlyBegun && (st.busy || st.inTransaction())
 	st.closing, st.closeID, st.by = true, m.ID, s.greeting
 	st.wake()
 }
@@ -91,10 +94,9 @@ func (s *socket) enqueue(m *hrana.Message) (bad *closure) {
 		s.refuse(r, errHasCursor)
 	case st.refusal != nil && s.heard < st.echo:
 		s.refuse(r, st.refusal)
+	case !st.vet(m):
+		s.refuse(r, errMisled)
 	default:
-		if st.by == nil && s.setsUp(m) {
-			st.echo = s.askEcho() // the writer must know whether a close follows, which would undo it
-		}
 		st.queue, st.by, st.cursor = append(st.queue, r), r.by, r.cursor
 		s.held += len(r.json) + requestOverhead
 		st.wake()
@@ -144,7 +146,7 @@ func (st *stream) nextCall() call {
 	default:
 		st.busy = true
 		st.calls++
-		return st.compose(closing)
+		return st.compose(closing || st.oneCall)
 	}
 	return call{}
 }
