@@ -59,3 +59,28 @@ A fix of one row took 1.5 s for 2,100 tenants on 12 cores, its dry run 0.39 s, a
 
 `paddock verify` judges each tenant's line against its book. Runs of 2 and 5 minutes, with 59 faults and an added group of stores, kept every promise. So did one on a flaky S3 server.
 A build that read open tenants' heads as if they were cold, and ignored keys, broke "agrees with real time" 112 times and "applied twice" 120 times in 15 s.
+
+## What an independent tester found
+
+The tester was a model. It found [a fix that could erase another's key](bugs/fix-renames-earlier-key.md), [a dry run that passed where the fix would fail](bugs/dry-run-passes-on-frozen-tenant.md),
+[gaps in a fix's report](bugs/fix-report-has-gaps.md), and [a branch that gave up on a slow migration](bugs/branch-gives-up-on-slow-migration.md). Two things changed in the design:
+
+- **A finished batch makes way for the next.** It waits in memory, of which a worker's queries share a twelfth of its heap. With one worker and a first tenant that never ends, all batches of 800 tenants are now read, where three were.
+  A fix that writes keeps the short lead. Otherwise it would change thousands of tenants while its operator sees no progress, and thinks that there is still time to interrupt it.
+- **A tenant that has gone to sleep since it was listed stays cold.** The worker that would wake it reads its head first, and sends the query back. Reading the head again at the sender would have cost a read for every open tenant, and left a gap.
+
+Each resumption is still an audit event of its own, with its `after`. It reads data anew, perhaps days later, and any caller can make up a position. Leaving it out would let a token read everything unrecorded.
+
+An application can still change `libsql_fixes`. Refusing that would break tools that drop or empty every table, after which the keys should be gone too.
+
+With 100,000 imported tenants of 16 KB, three workers, three stores and the client on 8 cores, a point query took 2.55, 2.59 and 2.47 s, and every tenant came once.
+That is 0.16 ms of the nodes' CPU for each, and 25 s for a million if the rate holds. Such a tenant is one small file, which was in the kernel's cache, so this shows that the listing scales, and doesn't replace the figures for ledgers of 1 MB.
+
+These held:
+
+- Results of 28 MB, and dry runs that write 30 MB, for each of 40 cold tenants on workers with `--memory 256MiB`. The workers' peak resident size was 252 MiB, and 266 MiB after a query that built a text of 24 MB in each.
+- A token that was revoked during a query through the proxy, which ended it at once. Lines came unbuffered through the proxy, and through nginx with HTTP/1.1. With HTTP/1.0 the refusal names the cause.
+- Tenants that 0.3.0 stored with indexes on expressions, which passed `integrity_check` and took a fix.
+- 25 races of a fix with a restore. Each left both the key and the change, or neither.
+- Floats, 64-bit integers, empty text, NULL, line ends and NUL, in CSV and JSON.
+- `group delete` beside a create and an import. The delete won all six races, and the tenants worked with an empty plan, [as designed](groups.md).
