@@ -26,6 +26,8 @@ const (
 	batchesPerWorker, maxBatches = 3, 64
 	// maxDeals bounds those together with the finished ones that wait behind them.
 	maxDeals = 8192
+	// stallAfter is how long no line must have left before a run reads further ahead. Doing so always only delays the first deal.
+	stallAfter = time.Second
 	// reportEvery is how often a client hears how far its query has come, which also shows gateways that it is alive.
 	reportEvery = 500 * time.Millisecond
 	// shunFor is how long a run deals nothing to a worker that has failed it.
@@ -42,6 +44,8 @@ type Run struct {
 	at     position // only Stream's goroutine changes it
 
 	underWay chan struct{} // has a place for each batch that may be
+	began    time.Time
+	moved    atomic.Int64 // how long after that the last line left
 	dealt    atomic.Uint64
 	failed   sync.Map // when each worker last did
 }
@@ -56,6 +60,7 @@ func (r *Run) Stream(ctx context.Context, w io.Writer) error {
 	defer stop(nil)
 	defer context.AfterFunc(r.fleet.Life, func() { stop(errStopping) })()
 
+	r.began = time.Now()
 	r.dealt.Store(rand.Uint64N(1 << 32))
 	r.underWay = make(chan struct{}, min(batchesPerWorker*len(r.workers()), maxBatches))
 	deals := make(chan *deal, maxDeals)
@@ -181,18 +186,25 @@ func put[T any](ctx context.Context, to chan<- T, v T) error {
 	}
 }
 
-// makeWay lets the next deal begin as soon as one has finished, if there is memory for that to wait in. So a slow tenant holds up only
-// the output, and not the work. But a fix stays close to what its operator has been shown, who may want to interrupt it.
+// makeWay lets the next deal begin once a finished one has left. If the output has stalled, it does so at once, as long as there is memory to wait in.
+// So a slow tenant doesn't hold up the work on others. But a fix stays close to what its operator has been shown, who may want to interrupt it.
 func (r *Run) makeWay(ctx context.Context, d *deal) {
-	if !r.terms.Job.Writes() && r.fleet.backlog.TryAcquire(d.weight()) {
-		defer r.fleet.backlog.Release(d.weight())
-		<-r.underWay
-	} else {
-		defer func() { <-r.underWay }()
-	}
-	select {
-	case <-d.gone:
-	case <-ctx.Done():
+	leave := sync.OnceFunc(func() { <-r.underWay })
+	defer leave()
+	for looks := time.Tick(stallAfter / 4); ; {
+		stalled := time.Since(r.began)-time.Duration(r.moved.Load()) > stallAfter
+		if looks != nil && stalled && !r.terms.Job.Writes() && r.fleet.backlog.TryAcquire(d.weight()) {
+			defer r.fleet.backlog.Release(d.weight())
+			leave()
+			looks = nil
+		}
+		select {
+		case <-looks:
+		case <-d.gone:
+			return
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
@@ -238,6 +250,7 @@ func (r *Run) collect(ctx context.Context, out *output, d *deal) error {
 	next := 0
 	err := each(ctx, out, d.lines, func(line []byte) error {
 		defer d.release(line)
+		r.moved.Store(int64(time.Since(r.began)))
 		r.at.after, next = d.items[next].name, next+1
 		_, err := out.Write(line)
 		return err
