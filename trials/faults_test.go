@@ -304,7 +304,7 @@ func TestFaultsOnAFlakyS3Server(t *testing.T) {
 	cluster := restless(4)
 	cluster.Storage = s3test.Location(s3test.Proxy(t, s3test.Start(t), s3test.Sometimes(20, 1)), "verify")
 	cluster.Prepare = func(n *devcluster.Node) { n.Env = append(n.Env, s3test.Env...) }
-	tr := startTrial(t, verify.Config{Tenants: 6, Cluster: cluster})
+	tr := startTrial(t, verify.Config{Tenants: 6, Episodes: 1, Cluster: cluster})
 	tr.Start(lightTraffic)
 	tr.check(tr.n.Run(t.Context(), nemesis.Schedule{Seed: 1, Roles: []string{"worker"}, For: *s3Duration, Longest: 3 * time.Second}))
 	report := tr.report()
