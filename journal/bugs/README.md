@@ -9,9 +9,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 17 | 13 | 0 | 4 | 10 | 1 | 0 |
 | [transactions](#transactions) | 20 | 24 | 0 | 5 | 10 | 0 | 1 |
-| [migrations](#migrations) | 47 | 8 | 0 | 13 | 3 | 3 | 0 |
+| [migrations](#migrations) | 47 | 8 | 0 | 13 | 4 | 3 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 2 | 12 | 11 | 0 | 6 | 3 | 1 |
+| [tenants](#tenants) | 3 | 12 | 11 | 0 | 6 | 5 | 1 |
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
 | [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 1 | 0 |
 | [storage](#storage) | 14 | 1 | 4 | 24 | 3 | 5 | 0 |
@@ -209,6 +209,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A migration that outgrows its writer's free disk starts again for ever, and its tenant stays down](tight-disk-loops-migration.md) |
 | outage | [A typing mistake in a migration stopped every tenant's writes](typo-stops-every-tenant.md) |
 | refusal | [Files that were named in their order were refused, with the advice to name them in their order](advice-on-order-leads-nowhere.md) |
+| refusal | [A branch gave up on a source with a slow migration](branch-gives-up-on-slow-migration.md) |
 | refusal | [A migration with no BEGIN had its deferred foreign keys checked after each statement](deferred-keys-in-migration.md) |
 | refusal | [`backup restore` holds a template's tenant that had never run SQL](restore-holds-unused-tenant.md) |
 | minor | [A migration stayed stuck after its only stuck tenant was deleted](deleted-tenant-keeps-migration-stuck.md) |
@@ -244,6 +245,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| loss | [A fix could erase an earlier fix's key](fix-renames-earlier-key.md) |
 | loss | [A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile](janitor-goes-by-old-retention.md) |
 | loss | [A template rebuilt an FTS5 index from any table named NAME_content](template-reindexes-search.md) |
 | wrong | [A time up to a minute ahead meant now](future-time-means-now.md) |
@@ -277,6 +279,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A fork that outlasted its source's idle time got 504](slow-fork-of-idle-tenant-gets-504.md) |
 | minor | [A creation that died hid the name's deleted tenant from the listing for six hours](dead-creation-hides-deleted-tenant.md) |
 | minor, **open** | [A fork and a move hang on a writer that has just gone deaf](deaf-writer-holds-fork-and-move.md) |
+| minor | [A dry run passed on a tenant that takes no write](dry-run-passes-on-frozen-tenant.md) |
+| minor | [A fix's report had gaps](fix-report-has-gaps.md) |
 | minor | [A write that its request undid keeps the tenant awake](undone-write-keeps-tenant-awake.md) |
 
 ## backups
