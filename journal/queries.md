@@ -65,7 +65,7 @@ A build that read open tenants' heads as if they were cold, and ignored keys, br
 The tester was a model. It found [a fix that could erase another's key](bugs/fix-renames-earlier-key.md), [a dry run that passed where the fix would fail](bugs/dry-run-passes-on-frozen-tenant.md),
 [gaps in a fix's report](bugs/fix-report-has-gaps.md), and [a branch that gave up on a slow migration](bugs/branch-gives-up-on-slow-migration.md). Two things changed in the design:
 
-- **A finished batch makes way for the next.** It waits in memory, of which a worker's queries share a twelfth of its heap. With one worker and a first tenant that never ends, all batches of 800 tenants are now read, where three were.
+- **Once the output has stalled for a second, a finished batch makes way for the next.** It waits in memory, of which a worker's queries share a twelfth of its heap. With one worker and a first tenant that never ends, all batches of 800 tenants are now read, where three were.
   A fix that writes keeps the short lead. Otherwise it would change thousands of tenants while its operator sees no progress, and thinks that there is still time to interrupt it.
 - **A tenant that has gone to sleep since it was listed stays cold.** The worker that would wake it reads its head first, and sends the query back. Reading the head again at the sender would have cost a read for every open tenant, and left a gap.
 
@@ -84,3 +84,23 @@ These held:
 - 25 races of a fix with a restore. Each left both the key and the change, or neither.
 - Floats, 64-bit integers, empty text, NULL, line ends and NUL, in CSV and JSON.
 - `group delete` beside a create and an import. The delete won all six races, and the tenants worked with an empty plan, [as designed](groups.md).
+- Three `kill -9` of one `--into` over the 100,000 tenants. It resumed each time, and the file had each tenant once.
+
+The S3 trial now plays episodes, and so sends queries and fixes. The tester changed no other existing test, but for adding cases.
+
+### Others' p99 on a quiet disk
+
+These runs had 12 cores of an idle machine, with ext4 and 2,000 postings a second. Each figure is one run: the median p99 of three rounds beside the query, over that of three calm ones.
+
+| Design | Point query | Sum | Tenants a second for that sum |
+|---|---|---|---|
+| No reading ahead | 1.12, 1.28, 1.15 | 1.67, 1.39, 1.58 | 549, 672, 689 |
+| Always reading ahead (ec1b089b) | 1.11, 1.24, 1.17 | 1.43, 1.96, 1.97 | 150, 543, 526 |
+| **Reading ahead once the output has stalled for 1 s, as built** | | 1.81, 1.04, 1.33 | 688, 670, 686 |
+| The same, with an eighth of a scan for each core (7219b196, reverted) | | 1.20, 1.14, 1.15 | 23, 27, 20 |
+
+**A point query meets the target of 1.5. A sum doesn't reliably:** it missed in three of the six runs of the first and third rows. The tester guessed that half the width would halve the rate,
+but a gate narrower than one turn gave a twenty-fifth. Why it did wasn't traced.
+
+With no clients, that machine took 0.73 to 0.89 ms of CPU for an old row, and 4.8 to 5.6 ms for a sum, with or without reading ahead. So there **both miss their targets for CPU.**
+Whether the machine or the 12 cores explain the difference from the figures above wasn't found out. One call for many tenants' files is still untried.
