@@ -3,6 +3,11 @@ package disk
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -89,15 +94,9 @@ func (d *Disk) Witness(ctx context.Context, stamp olddisk.Stamp, w *witness.File
 	d.check(b.Commit(pebble.NoSync))
 	s.mu.Unlock()
 
-	// The writes before the stamp have no links. Once it is in a table, they can't go missing without it.
-	flushed, err := d.db.AsyncFlush()
-	if !d.check(err) {
-		return d.Err()
-	}
-	select {
-	case <-flushed:
-	case <-ctx.Done():
-		return ctx.Err()
+	// The writes before the stamp have no links. Once it is only in a table, they can't go missing without it.
+	if err := d.retireLogs(ctx); err != nil {
+		return err
 	}
 	// The store may be serving. So no write may come between this fsync and the witness's taking over.
 	s.mu.Lock()
@@ -106,6 +105,32 @@ func (d *Disk) Witness(ctx context.Context, stamp olddisk.Stamp, w *witness.File
 		s.witness = w
 	}
 	return d.Err()
+}
+
+// retireLogs flushes until all of Pebble's present logs are gone. It keeps a few flushed ones for reuse, and would replay
+// them after damage to its manifest. Each flush reuses the oldest.
+func (d *Disk) retireLogs(ctx context.Context) error {
+	index := os.DirFS(filepath.Join(d.dir, indexDir))
+	files, err := fs.ReadDir(index, ".")
+	if !d.check(err) {
+		return d.Err()
+	}
+	remains := func(file fs.DirEntry) bool {
+		_, err := fs.Stat(index, file.Name())
+		return strings.HasSuffix(file.Name(), ".log") && !errors.Is(err, fs.ErrNotExist)
+	}
+	for slices.ContainsFunc(files, remains) {
+		flushed, err := d.db.AsyncFlush()
+		if !d.check(err) {
+			return d.Err()
+		}
+		select {
+		case <-flushed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // Unwitness erases the witness, and returns a position that has all that the store has acknowledged. It must acknowledge no more.

@@ -28,6 +28,8 @@ func TestAnIndexThatHasLostEarlierWritesHasNoStamp(t *testing.T) {
 	must(t, errors.Join(d.Sync(), d.Close()))
 
 	// A manifest that has lost its last entry leaves the earlier tables, and the latest log.
+	unfinished, _ := filepath.Glob(filepath.Join(torn, indexDir, "*.log"))
+	must(t, os.Remove(unfinished[len(unfinished)-1]))
 	logs, _ := filepath.Glob(filepath.Join(sound, indexDir, "*.log"))
 	latest, err := os.ReadFile(logs[len(logs)-1])
 	must(t, errors.Join(err, os.WriteFile(filepath.Join(torn, indexDir, filepath.Base(logs[len(logs)-1])), latest, 0o600)))
@@ -39,6 +41,31 @@ func TestAnIndexThatHasLostEarlierWritesHasNoStamp(t *testing.T) {
 			t.Errorf("an index that is whole: %v, has the earlier write: %v, and is proved: %v", whole, has, proved)
 		}
 		must(t, d.Close())
+	}
+}
+
+func TestLogsBringBackNoStampWithoutTheTablesBeforeIt(t *testing.T) {
+	t.Parallel()
+	must, log, dir := storagetest.Must, slog.New(slog.DiscardHandler), t.TempDir()
+	open := func() *Disk {
+		d, err := Open(dir, "a", log)
+		must(t, err)
+		return d
+	}
+	d := open()
+	d.PutState("early", storage.State{}, storage.State{Promised: 1})
+	must(t, errors.Join(d.Sync(), d.Close()))
+	d = open()
+	must(t, d.Witness(t.Context(), olddisk.Stamp{At: olddisk.Position{Sitting: 1, Start: 7}}, nil))
+	ticket, err := d.Unwitness()
+	must(t, errors.Join(err, d.Close()))
+
+	markers, _ := filepath.Glob(filepath.Join(dir, indexDir, "marker.manifest.*"))
+	must(t, os.Remove(markers[0]))
+	d = open()
+	defer d.Close()
+	if has, proved := d.State("early").Promised == 1, d.Stamp().At.Reaches(ticket); has || proved {
+		t.Errorf("an index with no manifest has the early write: %v, and is proved: %v", has, proved)
 	}
 }
 
