@@ -124,7 +124,19 @@ A worker pays one compare-and-swap for each fsync, which is 8 ns. A store pays t
 A ticket has a cost that a witness lacks. If its holder dies before the store is back, the store waits, though it would have been proved after a crash. A store can't know whether a reboot follows its stop, and `P7-keep-witness` shows that it can't keep both.
 
 The decisions about old disks are now in `base/olddisk`: the proofs, the note of a log, the roster and seating of stores (S4), and the landmarks by which workers know an old copy of storage. The simulation runs them all, but it makes the calls to storage around the note and the landmarks itself.
-It has no moves of slots, so M4, M5, P8 and the check of a later group's age stay in `store`, with the model and tests on real stores.
+It has no moves of slots, so it doesn't run the check of a later group's age, which is in that package too. M4, M5, P8 and the check of a store's identity stay in `store`, with the model and tests on real stores.
+
+## Testing the proofs
+
+An independent tester (a model) put a commit on just two nodes, killed both, spoiled one, and started it beside the node that lagged. There were 15 ways for a worker and 18 for a store.
+They included whole and partial copies, a copy that restarted twice, flipped bits, missing files, and a `/dev/shm` that was full or emptied. Each either served every commit, or waited for the third node and then did.
+Nearly full disks, a reboot of everything and the directories of 0.3.0 held too. On reading, every acknowledgement follows one of two calls that raise the witness first: `Replicator.synced` and `Disk.Sync`. The systemd units were only read.
+
+It found two false proofs after damage, [one for a worker](bugs/rewritten-record-proves-damaged-replica.md) and [one for a store](bugs/kept-log-proves-empty-index.md). Both lay in how a log is reused, which the model leaves out.
+[Stores that stop together](bugs/stores-that-stop-together-lose-proofs.md) can also lose their proofs.
+
+The tester also checked two changed tests. With `Stop` in place of `MarkAll`, no test of recovery had an ordinary mark right after damage, so that case is back.
+The simulation's disk was rightly changed: an earlier fsync that ended late had lowered its synced offset, which no real disk does.
 
 ## A power cut, for workers
 

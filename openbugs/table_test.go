@@ -20,6 +20,7 @@ const (
 var open = []bug{
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
+	{"stores-that-stop-together-lose-proofs", sometimes, 2, 25},
 }
 
 // untested are the open bugs that have no case, with the reason.
@@ -27,4 +28,5 @@ var untested = map[string]string{
 	"deaf-writer-holds-fork-and-move": "it was seen once, when a fork began just before the fault",
 	"forwarding-collapses-at-size":    "it needs about 1,000 workers",
 	"lagging-machines-stall-tenants":  "it was seen only on fleets of many machines",
+	"lasting-seal-outlives-restore":   "it was shown only with a seal that was written by hand",
 }
