@@ -11,7 +11,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/duplex"
-	"paddock/internal/base/lease"
 	"paddock/internal/base/mux"
 	"paddock/internal/deploy/devcluster"
 )
@@ -51,22 +50,22 @@ func TestOnlyAProxysTokenGetsUnconfirmedAnswersAndItGetsNothingElse(t *testing.T
 		}
 		conn := s.asProxy(writer, token, proxyToken)
 		read := func(asked mux.Standby) mux.Answer {
-			answer, err := conn.Call(t.Context(), mux.Request[string]{Token: token, Offer: lease.Offer{Replica: asked.Replica}, Body: []byte(statements(nil, "SELECT * FROM t"))})
+			answer, err := conn.Call(t.Context(), mux.Request[string]{Token: token, Asked: asked.Replica, Body: []byte(statements(nil, "SELECT * FROM t"))})
 			if err != nil || answer.Status != http.StatusOK {
 				t.Fatal(answer.Status, err)
 			}
 			return answer
 		}
 		var standby mux.Standby
-		for began := time.Now(); !read(standby).Condition.Open; { // the writer may be changing its standbys
+		for began := time.Now(); !read(standby).Unconfirmed; { // the writer may be changing its standbys
 			stranger := read(mux.Standby{Replica: 1})
-			if standby = stranger.Standbys[0]; stranger.Condition.Open || time.Since(began) > time.Minute {
+			if standby = stranger.Standbys[0]; stranger.Unconfirmed || time.Since(began) > time.Minute {
 				t.Fatalf("for a replica that isn't the tenant's, the writer says %+v", stranger.Standing)
 			}
 		}
 		if proxyToken == named {
 			s.admin("DELETE /v1/tokens/named/proxies", "")
-			if read(standby).Condition.Open {
+			if read(standby).Unconfirmed {
 				t.Error("a proxy is still trusted after its token was revoked")
 			}
 		}

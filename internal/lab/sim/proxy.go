@@ -6,10 +6,9 @@ import (
 	"paddock/internal/base/lease"
 )
 
-// A confirmation is a proxy's question to a standby, beside one attempt (R3).
+// A confirmation is a proxy's question to a standby, beside one attempt at a read (R3).
 type confirmation struct {
-	lease.Offer
-	standby string
+	replica lease.ReplicaID
 	vouched bool
 	held    []func() // the answers that wait for it
 }
@@ -17,13 +16,13 @@ type confirmation struct {
 // askBeside has some clients act as proxies. Their hint is from any head that a writer has held lately, settled or not.
 func (w *world) askBeside(op *operation) *confirmation {
 	c, hints := new(confirmation), op.history.standbys
-	if op.client%2 == 0 || len(hints) == 0 {
+	if op.posting != 0 || op.client%2 == 0 || len(hints) == 0 {
 		return c
 	}
 	standby := oneOf(w.rand, hints...)
-	c.standby, c.Offer = standby.Node, lease.Offer{Replica: standby.Replica, Near: w.chance(0.5)}
+	c.replica = standby.Replica
 	w.send("", standby.Node, nil, func() {
-		if w.worker(standby.Node).node.Vouches(c.Replica) {
+		if w.worker(standby.Node).node.Vouches(c.replica) {
 			w.send(standby.Node, "", nil, c.vouch)
 		}
 	})
@@ -39,19 +38,10 @@ func (c *confirmation) vouch() {
 }
 
 // pass shows an answer once its condition is met.
-func (c *confirmation) pass(w *world, condition lease.Condition, show func()) {
-	switch {
-	case condition.Stored.TXID != 0:
-		w.send("", c.standby, nil, func() {
-			w.worker(c.standby).node.FinishFor(condition, func(err error) {
-				if err == nil {
-					w.send(c.standby, "", nil, show)
-				}
-			})
-		})
-	case condition.Open && !c.vouched:
+func (c *confirmation) pass(condition lease.Condition, show func()) {
+	if condition.Open && !c.vouched {
 		c.held = append(c.held, show)
-	default:
+	} else {
 		show()
 	}
 }

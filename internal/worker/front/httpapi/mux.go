@@ -35,9 +35,9 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 			c.Report = slot.Report
 		}
 		if proxy != nil && s.Tokens.Recheck(*proxy) == nil {
-			c.Offer = in.Offer
+			c.Asked = in.Asked
 		}
-		asked := c.Offer.Replica
+		asked := c.Asked
 		s.SQL.Start(ctx, c, func(reply *entry.Reply) {
 			var standing mux.Standing
 			if proxy != nil {
@@ -46,10 +46,10 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 			s.answer(slot, reply, standing)
 		})
 	}
-	vouch := s.Vouch
+	vouches := s.Vouches
 	if proxy == nil {
-		vouch = nil
+		vouches = nil
 	}
-	httpconn.Upgrade(x, upgraded+greeting+"\r\n", func(conn *duplex.Conn) duplex.Guest { return mux.NewServer(conn, handle, vouch) })
+	httpconn.Upgrade(x, upgraded+greeting+"\r\n", func(conn *duplex.Conn) duplex.Guest { return mux.NewServer(conn, handle, vouches) })
 	return nil
 }
