@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"paddock/internal/base/fault"
 	"paddock/internal/lab/verify"
+	"paddock/internal/lab/verify/workload"
 )
 
 // The checker excuses no send through the proxy, whichever worker the fault hits.
@@ -20,5 +22,23 @@ func TestNoFaultOfAWorkerShowsThroughTheProxy(t *testing.T) {
 			break
 		}
 	}
+	tr.keptEveryPromise()
+}
+
+// With slow fsyncs and one tenant, many reads arrive while a commit is under way.
+func TestReadsThatPassCommitsOrAreConfirmedByAProxyAreNeverStale(t *testing.T) {
+	t.Parallel()
+	cluster := restless(3)
+	cluster.Coordinators = 1
+	tr := startTrial(t, verify.Config{Tenants: 1, SomeProxy: true, Cluster: cluster})
+	for _, worker := range tr.n.Names("worker") {
+		tr.n.Plan(worker, func(p *fault.Plan) { p.SyncDelay = 10 * time.Millisecond })
+	}
+	traffic := lightTraffic
+	traffic.Only = []workload.Kind{workload.Read, workload.Write}
+	tr.Start(traffic)
+	tr.await("both kinds of read", func() bool {
+		return tr.metric("paddock_sql_earlier_reads_total") >= 50 && tr.metricAt(tr.ProxyNode(), "paddock_proxy_confirmations_total") >= 10
+	})
 	tr.keptEveryPromise()
 }

@@ -92,7 +92,10 @@ func vouched(question *mux.Question) bool {
 // stillWrites has the writer confirm its own lease, with a pipeline that runs nothing. Sending r again would cost more,
 // and a transaction can't repeat a long answer.
 func (s *Sender) stillWrites(ctx context.Context, to *way, r *Request, tenure uint64) bool {
-	empty := &Request{Kind: Pipeline, Method: http.MethodPost, Tenant: r.Tenant, Token: r.Token, Body: noStatements, Patience: r.Patience, began: r.began.Add(r.ran)}
-	reply, err := s.exchange(ctx, to, empty)
-	return err == nil && reply.Status == http.StatusOK && reply.Tenure == tenure
+	empty := &Request{
+		Kind: Pipeline, Method: http.MethodPost, Tenant: r.Tenant, Token: r.Token, Writer: r.Writer,
+		Body: noStatements, Patience: r.Patience, began: r.began.Add(r.ran),
+	}
+	reply, failed := s.attempt(ctx, to, empty)
+	return failed == nil && reply.Tenure == tenure
 }

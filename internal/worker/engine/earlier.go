@@ -92,5 +92,6 @@ func (r *run) takeSnapshot() *pages.Snapshot {
 	}
 	e.drop(first)
 	d.WantEarlier()
+	r.engine.metrics.earlier.Inc()
 	return e.versions[0].Clone()
 }

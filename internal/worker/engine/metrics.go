@@ -8,8 +8,8 @@ import (
 )
 
 type metrics struct {
-	errors              *prometheus.CounterVec
-	expired, rehearsals prometheus.Counter
+	errors                       *prometheus.CounterVec
+	expired, rehearsals, earlier prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, e *Engine) *metrics {
@@ -43,6 +43,9 @@ func newMetrics(registry prometheus.Registerer, e *Engine) *metrics {
 		errors: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "paddock_sql_errors_total", Help: "Statements that failed, by Hrana code.",
 		}, []string{"code"}),
+		earlier: with.NewCounter(prometheus.CounterOpts{
+			Name: "paddock_sql_earlier_reads_total", Help: "Reads that saw the version before a commit that was under way, and so didn't wait for it.",
+		}),
 		rehearsals: with.NewCounter(prometheus.CounterOpts{
 			Name: "paddock_sql_rehearsals_total", Help: "Writes that first ran on a snapshot, to fetch their pages outside the write turn.",
 		}),
