@@ -35,14 +35,6 @@ func Go(job Job) {
 	l.unlockAndSummon()
 }
 
-// Hurry is Go for a job that others wait for. It starts ahead of those that came by Go.
-func Hurry(job Job) {
-	l := process()
-	l.mu.Lock()
-	l.tasks.push(job, clock())
-	l.unlockAndSummon()
-}
-
 // Block says that the caller is about to wait, or to run for long. If it is on the loop, another runner then carries on.
 // One that doesn't say so holds the loop up for about a millisecond. Any goroutine may call it.
 func Block() {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/loop"
 )
 
@@ -26,11 +25,7 @@ func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answ
 	}
 	a.Request, a.host, a.caller, a.done = req, h, ctx, done
 	a.arrived, a.allowance = now, allowance{deadline: now.Add(req.Patience)}
-	if hrana.HasTurn(req.Body) {
-		loop.Hurry(a)
-	} else {
-		loop.Go(a)
-	}
+	loop.Go(a)
 }
 
 // Serve implements [call.Server].
