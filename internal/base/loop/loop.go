@@ -14,9 +14,9 @@ import (
 
 const (
 	// roundLength is for how long jobs may run before the sockets are served again.
-	roundLength = 250 * time.Microsecond
+	roundLength = 500 * time.Microsecond
 	// helpAfter is how long a job waits before another runner is called.
-	helpAfter = 250 * time.Microsecond
+	helpAfter = 400 * time.Microsecond
 	// stint is for how long a runner keeps its thread from other goroutines.
 	stint = 5 * time.Millisecond
 	// maxPasses lets a deferred task defer another, but not for ever.
@@ -53,13 +53,16 @@ var (
 		defer l.mu.Unlock()
 		l.watchdog = newWatchdog(l.bark)
 		started.Store(l)
-		go l.run(make(chan struct{}, 1))
+		go l.run(make(runner, 1))
 		return l
 	})
 	born = time.Now()
 )
 
 func clock() time.Duration { return time.Since(born) }
+
+// A runner is a goroutine that works for the loop, by the channel that calls it.
+type runner chan struct{}
 
 // A loop always has a runner that is active, waits for the poller, or has been called.
 type loop struct {
@@ -78,9 +81,10 @@ type loop struct {
 	active atomic.Int32
 	epoch  uint64
 
-	waiting, rung bool            // a runner waits for the poller; and it has been woken
-	called        bool            // a runner is on its way
-	idle          []chan struct{} // the latest last
+	leader        runner   // serves the sockets; nil until the next runner comes by
+	waiting, rung bool     // the leader waits for the poller; and it has been woken
+	called        bool     // a runner is on its way
+	idle          []runner // the latest last
 }
 
 // bark is Block for a job that hasn't called it.
@@ -94,6 +98,9 @@ func (l *loop) bark() {
 func (l *loop) doubt() {
 	l.epoch++
 	l.active.Store(0)
+	if !l.waiting {
+		l.leader = nil
+	}
 }
 
 // unlockAndSummon sees to it that somebody looks after the work and the sockets.
@@ -123,16 +130,16 @@ func (l *loop) call() {
 }
 
 // run is a runner that has been called.
-func (l *loop) run(wake chan struct{}) {
+func (l *loop) run(wake runner) {
 	for {
 		l.mu.Lock()
 		if len(l.idle) == 0 { // only runners make runners, so that none belongs to a caller's test bubble or profile
-			next := make(chan struct{}, 1)
+			next := make(runner, 1)
 			l.idle = append(l.idle, next)
 			go func() { <-next; l.run(next) }()
 		}
 		l.called = false
-		l.work()
+		l.work(wake)
 		if len(l.idle) >= maxIdle {
 			l.mu.Unlock()
 			return
@@ -144,33 +151,52 @@ func (l *loop) run(wake chan struct{}) {
 }
 
 // work returns once another runner can do all that there is. The caller holds mu, which is released meanwhile.
-func (l *loop) work() {
-	listened := l.epoch - 1 // the epoch in which it last waited for the poller
+func (l *loop) work(self runner) {
 	for stintEnd := clock() + stint; ; {
 		now := clock()
 		if now > stintEnd {
-			if !l.giveWay() {
+			if !l.giveWay(self) {
 				return
 			}
 			now = clock()
 			stintEnd = now + stint
 		}
-		switch job := l.next(now); {
+		if l.leader == nil {
+			l.leader = self
+		}
+		var job Job
+		if l.leader == self || l.waiting {
+			job = l.next(now)
+		} else {
+			job = l.surplus(now)
+		}
+		switch {
 		case job != nil:
 			l.do(job, now)
-		case l.waiting, l.active.Load() > 0 && listened != l.epoch: // a helper leaves, so that the work stays with the warm caches
+		case l.leader != self:
 			return
-		default:
-			if l.await() {
-				stintEnd = clock() + stint
-			}
-			listened = l.epoch
+		case l.await():
+			stintEnd = clock() + stint
 		}
 	}
 }
 
+// surplus returns what a helper should run. It leaves the sockets to the leader, whose caches have them, unless that is behind.
+func (l *loop) surplus(now time.Duration) Job {
+	switch {
+	case !l.jobs.empty():
+		return l.jobs.pop()
+	case l.tasks.waited(now) > helpAfter/2:
+		return l.tasks.pop()
+	}
+	return nil
+}
+
 // giveWay lets other goroutines have the thread. It returns false if the runner should rest, since another has yet to find one.
-func (l *loop) giveWay() (goOn bool) {
+func (l *loop) giveWay(self runner) (goOn bool) {
+	if l.leader == self {
+		l.leader = nil
+	}
 	if l.called {
 		return false
 	}
