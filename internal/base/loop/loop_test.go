@@ -19,13 +19,14 @@ type jobFunc func()
 func (f jobFunc) Run() { f() }
 
 func TestJobsThatWaitForLaterOnesAllEnd(*testing.T) {
-	for _, announce := range []func(){Block, func() {}} {
+	for i, start := range []func(Job){Go, Go, new(Lane).Go, new(Lane).Go} {
+		announce := []func(){Block, func() {}}[i%2]
 		var begun, ended sync.WaitGroup
 		const jobs = 2 * maxIdle
 		begun.Add(jobs)
 		ended.Add(jobs)
 		for range jobs {
-			Go(jobFunc(func() {
+			start(jobFunc(func() {
 				begun.Done()
 				announce()
 				begun.Wait()

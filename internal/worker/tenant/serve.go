@@ -52,7 +52,11 @@ func (a *attempt) Run() {
 	if a.Key.Class != receipt.Made {
 		a.hash = receipt.Hash(a.Body)
 	}
-	a.leave(a.runReindexed(a.caller))
+	out, err := a.runReindexed(a.caller)
+	if a.t != nil {
+		a.t.writing.Store(a.doubt)
+	}
+	a.leave(out, err)
 }
 
 func (a *attempt) run(ctx context.Context) (outcome, error) {
