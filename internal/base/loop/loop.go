@@ -7,7 +7,6 @@ package loop
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,7 +73,6 @@ type loop struct {
 	tasks    queue // come before any job
 	jobs     queue
 	deferred []*Task
-	lanes    []*Lane       // that have a job running
 	roundEnd time.Duration // 0 unless it is the jobs' turn
 	passes   int           // over the deferred tasks, since the sockets were last looked at
 
@@ -100,10 +98,6 @@ func (l *loop) bark() {
 func (l *loop) doubt() {
 	l.epoch++
 	l.active.Store(0)
-	for _, n := range l.lanes {
-		l.release(n)
-	}
-	l.lanes = slices.Delete(l.lanes, 0, len(l.lanes))
 	if !l.waiting {
 		l.leader = nil
 	}

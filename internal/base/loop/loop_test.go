@@ -19,14 +19,13 @@ type jobFunc func()
 func (f jobFunc) Run() { f() }
 
 func TestJobsThatWaitForLaterOnesAllEnd(*testing.T) {
-	for i, start := range []func(Job){Go, Go, new(Lane).Go, new(Lane).Go} {
-		announce := []func(){Block, func() {}}[i%2]
+	for _, announce := range []func(){Block, func() {}} {
 		var begun, ended sync.WaitGroup
 		const jobs = 2 * maxIdle
 		begun.Add(jobs)
 		ended.Add(jobs)
 		for range jobs {
-			start(jobFunc(func() {
+			Go(jobFunc(func() {
 				begun.Done()
 				announce()
 				begun.Wait()

@@ -1,10 +1,6 @@
 package loop
 
-import (
-	"cmp"
-	"slices"
-	"time"
-)
+import "time"
 
 // A queue holds jobs in order of arrival.
 type queue struct {
@@ -39,10 +35,4 @@ func (q *queue) pop() Job {
 		q.places, q.next = q.places[:left], 0
 	}
 	return job
-}
-
-// insert is push for a job that may have arrived before others.
-func (q *queue) insert(job Job, since time.Duration) {
-	i, _ := slices.BinarySearchFunc(q.places[q.next:], since, func(p place, since time.Duration) int { return cmp.Compare(p.since, since) })
-	q.places = slices.Insert(q.places, q.next+i, place{job, since})
 }

@@ -52,11 +52,7 @@ func (a *attempt) Run() {
 	if a.Key.Class != receipt.Made {
 		a.hash = receipt.Hash(a.Body)
 	}
-	out, err := a.runReindexed(a.caller)
-	if a.t != nil {
-		a.t.writing.Store(a.doubt)
-	}
-	a.leave(out, err)
+	a.leave(a.runReindexed(a.caller))
 }
 
 func (a *attempt) run(ctx context.Context) (outcome, error) {

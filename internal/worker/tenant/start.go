@@ -25,11 +25,7 @@ func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answ
 	}
 	a.Request, a.host, a.caller, a.done = req, h, ctx, done
 	a.arrived, a.allowance = now, allowance{deadline: now.Add(req.Patience)}
-	if t := h.lookup(req.Tenant); t != nil && t.writing.Load() {
-		t.lane.Go(a)
-	} else {
-		loop.Go(a)
-	}
+	loop.Go(a)
 }
 
 // Serve implements [call.Server].

@@ -12,7 +12,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/loop"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/stack"
@@ -48,10 +47,6 @@ type tenant struct {
 	inherited api.Usage
 	data      atomic.Pointer[data]     // nil until it is needed
 	settings  atomic.Pointer[Settings] // set with data; in force, but perhaps not published yet
-
-	// While its requests commit, two that ran at once would only meet at the write turn.
-	writing atomic.Bool // its last one did
-	lane    loop.Lane
 
 	backlog
 	pasts
