@@ -81,10 +81,10 @@ type loop struct {
 	active atomic.Int32
 	epoch  uint64
 
-	leader        runner   // serves the sockets; nil until the next runner comes by
-	waiting, rung bool     // the leader waits for the poller; and it has been woken
-	called        bool     // a runner is on its way
-	idle          []runner // the latest last
+	leader  runner   // serves the sockets; nil until the next runner comes by
+	waiting bool     // the leader waits for the poller
+	called  bool     // a runner is on its way
+	idle    []runner // the latest last
 }
 
 // bark is Block for a job that hasn't called it.
@@ -103,21 +103,18 @@ func (l *loop) doubt() {
 	}
 }
 
-// unlockAndSummon sees to it that somebody looks after the work and the sockets.
+// unlockAndSummon sees to it that somebody looks after the work and the sockets. A leader that waits is left
+// alone: a new runner can have the caller's own thread, as soon as the caller waits for its answer.
 func (l *loop) unlockAndSummon() {
-	ring := false
 	switch {
-	case l.active.Load() > 0:
+	case l.active.Load() > 0 || l.called:
 	case !l.waiting:
 		l.call()
-	case !l.rung:
-		l.rung = !l.tasks.empty() || !l.jobs.empty() || len(l.deferred) > 0
-		ring = l.rung
+	case !l.tasks.empty() || !l.jobs.empty() || len(l.deferred) > 0:
+		l.poller.summons.Add(1)
+		l.call()
 	}
 	l.mu.Unlock()
-	if ring {
-		l.poller.ring()
-	}
 }
 
 // call has one more runner come, unless one is coming.
@@ -255,7 +252,7 @@ func (l *loop) await() (parked bool) {
 	l.mu.Unlock()
 	ready, parked := l.poller.await(l.rest)
 	l.mu.Lock()
-	l.waiting, l.rung, l.passes = false, false, 0
+	l.waiting, l.passes = false, 0
 	l.schedule(ready)
 	return parked
 }

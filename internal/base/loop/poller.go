@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -16,6 +17,8 @@ const (
 	// A loop that has waited busyWaits times within busyWindow is busy for the next.
 	busyWaits  = 150
 	busyWindow = 100 * time.Millisecond
+	// It needs waitsPerSummons for each time that a goroutine brought it work. Those that it answers want its thread.
+	waitsPerSummons = 10
 	// lingerMillis is less than the 10 ms after which Go would give the thread's place away.
 	lingerMillis = 5
 )
@@ -26,8 +29,9 @@ const (
 // Go's poller, which lets the runtime's monitor sleep. The set reaches that poller through a relay, which is cut while
 // the loop is busy, or each packet would wake the thread that waits there.
 type poller struct {
-	set, bell, relay int
-	relayed          syscall.RawConn
+	set, relay int
+	summons    atomic.Int64 // of runners by other goroutines, in this window
+	relayed    syscall.RawConn
 
 	mu       sync.RWMutex
 	watchers map[int32]watcher
@@ -58,9 +62,8 @@ func must[T any](value T, err error) T {
 func newPoller() *poller {
 	p := &poller{
 		set: must(unix.EpollCreate1(unix.EPOLL_CLOEXEC)), relay: must(unix.EpollCreate1(unix.EPOLL_CLOEXEC)),
-		bell: must(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)), watchers: map[int32]watcher{},
+		watchers: map[int32]watcher{},
 	}
-	must(0, p.watch(p.bell, unix.EPOLLIN, func(_ uint32, ready []*Task) []*Task { return ready }))
 	must(0, unix.EpollCtl(p.relay, unix.EPOLL_CTL_ADD, p.set, new(unix.EpollEvent)))
 	must(0, unix.SetNonblock(p.relay, true))
 	p.relayed = must(os.NewFile(uintptr(p.relay), "loop").SyscallConn())
@@ -90,12 +93,6 @@ func (p *poller) unwatch(fd int) {
 	delete(p.watchers, int32(fd))
 }
 
-// ring ends the wait that is under way, or else the next.
-func (p *poller) ring() {
-	one := uint64(1)
-	_, _, _ = syscall.RawSyscall(unix.SYS_WRITE, uintptr(p.bell), uintptr(unsafe.Pointer(&one)), 8) // the count can't overflow in any lifetime
-}
-
 var batches = sync.Pool{New: func() any { return new(batch) }}
 
 // Run looks for events between two rounds.
@@ -106,7 +103,6 @@ func (p *poller) Run() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.schedule(b.ready)
-	l.rung = false // it may have taken the ring that was meant for a runner that waits
 }
 
 // poll fills the batch, and says whether there was any event.
@@ -158,7 +154,8 @@ func (p *poller) await(rest func()) (ready []*Task, parked bool) {
 func (p *poller) isBusy() bool {
 	p.waits++
 	if now := clock(); now > p.windowEnd {
-		p.busy = p.waits >= busyWaits && now < p.windowEnd+busyWindow && runtime.GOMAXPROCS(0) > 1
+		alone := p.summons.Swap(0)*waitsPerSummons < int64(p.waits)
+		p.busy = alone && p.waits >= busyWaits && now < p.windowEnd+busyWindow && runtime.GOMAXPROCS(0) > 1
 		p.waits, p.windowEnd = 0, now+busyWindow
 	}
 	return p.busy
