@@ -98,6 +98,8 @@ without the fsync failed that check.
 
 ## Threads
 
+Workers have since left the governor for [a loop of their own](one-loop.md#the-second-round-a-loop-of-our-own).
+
 `internal/base/threads` now governs every role. It samples every 25 ms, doubles the threads when they are 80% busy, and halves them after a quiet second. An average is too slow for
 four things, which get every core at once: a sample that is 8 ms late, 32 goroutines waiting for each thread, bulk work such as a checkpoint of over 64 KB of log,
 and a statement past its first 2 ms. The first also keeps a single thread from looking like a slow machine for long.

@@ -86,7 +86,7 @@ The scheduler and its wake-ups were only a tenth of the profile. But the same SQ
 
 - **A job that blocks keeps its goroutine, and the loop moves to another.** That is what made inline SQL unsafe in the first round. About ten places call `loop.Block`: the write turn, storage, the disk, memory, and SQL past 0.5 ms.
   A watchdog covers the rest, so a forgotten call costs a millisecond and never a deadlock. It is a timerfd that running jobs keep pushing back, so it wakes nobody until it is needed.
-- **A helper joins when a job has waited 0.25 ms,** and leaves when the queue is empty. So a worker still uses all its cores at the peak.
+- **A helper joins when a job has waited 0.4 ms,** and leaves when the queue is empty. So a worker still uses all its cores at the peak. The sockets stay with the first runner, the leader.
 - **Workers and proxies no longer change their number of threads with the load,** since an idle thread is now never woken. Ten calls that asked for more are gone. Stores and coordinators keep the governor.
 - **There is one entry, and nothing waits for an answer.** `front/entry` replaced two copies of tokens, memory and auditing. The router's blocking form went too, so a forwarded request needs no goroutine either.
 
@@ -106,6 +106,9 @@ The figures are the workers' CPU in µs a request, for each turn. Compare only w
 | No [kept byte](packets.md) on a busy link | `mix@1000` | 198, 175 | 191, 165 | On loopback, where a bare acknowledgement is cheap. Quiet links keep it |
 | The first runner stays, and its helper leaves | `mix` | 191, 168 | 189, 152 | Near the noise |
 | Sockets are read before a round's writes | `mix@1400` | 207, 186 | 206, 190 | A transaction's p99 fell from 36 to 27 ms |
+| Helpers take only jobs | `posting`; `mix` | 180, 180; 129, 130 | 174, 170; 125, 126 | |
+| Rounds of 1 ms and helpers after 1 ms, against 0.25 | `point`; `mix` | 41, 36; 125, 126 | 33, 34; 117, 112 | At `mix@1400` reads' p99 rose from 3.0 to 3.8 ms. So we took 0.5 and 0.4, which weren't measured |
+| Work from another goroutine gets a runner on that goroutine's thread, in place of an eventfd that woke the leader | The posting with the Go client, in separate runs on a busy machine: commits a second | 31,006; 37,066 | 42,033; 44,892 | It is also less code |
 
 ### What gained nothing
 
@@ -115,3 +118,4 @@ The figures are the workers' CPU in µs a request, for each turn. Compare only w
 | Helpers after 0.6 ms | 3% less CPU, and a read's p50 6% longer |
 | Helpers after 0.08 ms, and rounds of 0.12 | 12% more CPU, and no shorter waits |
 | A request whose transaction holds the write turn goes first (0eb85c58) | The same peak and the same waits. It waits for sockets and wake-ups, and hardly for other jobs |
+| Lanes, which start a tenant's commits one after the other, so that none blocks for the write turn ("Try keeping a tenant's commits apart on the loop") | One tenant made 16,796 and 16,977 commits a second, against 18,390 and 17,283. We take it that one stall lets them all queue for the turn, and that queue then never empties |
