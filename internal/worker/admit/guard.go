@@ -40,7 +40,7 @@ type Guard struct {
 	// Closed, if set, gives any reason to refuse every call.
 	Closed func() error
 	// Held, if set, says whether a request for the tenant would now wait for a failover or a wake. Such a request would only
-	// keep others from its place, so it passes HeldGate instead, if there is one. While the worker is calm, a tenant's first few pass none.
+	// keep others from its place, so a tenant's first few pass HeldGate instead, if there is one. While the worker is calm, those pass none.
 	Held     func(tenant string) bool
 	HeldGate *pace.Gate
 	// Sightings, if set, has a request count as held if its tenant has had no answer lately.
@@ -96,7 +96,10 @@ func (g *Guard) choose(tenant string, p *Pass) *pace.Gate {
 	} else if g.Held == nil || !g.Held(tenant) {
 		return g.Gate
 	}
-	if p.held = g.held.of(p.hash); p.held.Add(1) <= free && g.Throttle.isCalm(p.began) {
+	switch p.held = g.held.of(p.hash); {
+	case p.held.Add(1) > free:
+		return g.Gate // or a flood would get in uncounted, and all commit at once when its tenant opens
+	case g.Throttle.isCalm(p.began):
 		return nil
 	}
 	return g.HeldGate

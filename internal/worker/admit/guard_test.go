@@ -240,3 +240,18 @@ func TestAStormOfSleepingTenantsLeavesThePlacesToOthers(t *testing.T) {
 		time.Sleep(10 * time.Second)
 	})
 }
+
+// Or they would all commit at once when it opens, however slow the links are.
+func TestAFloodForATenantThatIsOpeningStaysAtTheGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGuard(new(server))
+		g.Held, g.HeldGate = func(string) bool { return true }, nil
+		for range 1000 {
+			submit(g, call.Request{Tenant: "held"})
+		}
+		if passed := 1000 - g.Gate.Waiting(); passed > freeHeld+int(g.Gate.Size())+1 {
+			t.Errorf("%d passed a gate of %v", passed, g.Gate.Size())
+		}
+		time.Sleep(10 * time.Second)
+	})
+}

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// While the worker is calm, so many of a tenant's requests may be held with no place at any gate. One that has had no answer lately
+// So many of a tenant's requests may be held apart from open tenants'. One that has had no answer lately
 // gets fewer, since every flood begins with such tenants.
 const freeHeld, freeUnseen = 16, 1
 
