@@ -92,7 +92,7 @@ type Settings struct {
 	Concurrent *bool `json:"concurrent,omitempty"`
 }
 
-// StoreGroup is the body of POST /v1/store-groups, which adds three running stores to the cluster.
+// StoreGroup is the body of POST /v1/store-groups, which adds three or six running stores to the cluster. The first three hold the files.
 type StoreGroup struct {
 	Stores []string `json:"stores"`
 }

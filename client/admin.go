@@ -131,7 +131,7 @@ func (c *Client) SetSettings(ctx context.Context, settings api.Settings) error {
 	return c.Call(ctx, http.MethodPut, "/v1/settings", settings, nil)
 }
 
-// AddStoreGroup adds three running stores as a group. Tenants then move to it in the background.
+// AddStoreGroup adds three or six running stores as a group. Tenants then move to it in the background.
 func (c *Client) AddStoreGroup(ctx context.Context, stores []string) error {
 	return c.Call(ctx, http.MethodPost, "/v1/store-groups", api.StoreGroup{Stores: stores}, nil)
 }

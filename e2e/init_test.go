@@ -61,7 +61,7 @@ func TestOnlyInitFoundsAClusterAndEachIDOnce(t *testing.T) {
 		s.refusesToStart(s.Node(name), "run `paddock init`")
 	}
 	interrupted := startProgram(t, append([]string{devtest.Binary(t), "init"}, s.initArgs()...)...)
-	s.soon("init waits", func() bool { return strings.Contains(interrupted.LogTail(5), "Waiting for all three stores") })
+	s.soon("init waits", func() bool { return strings.Contains(interrupted.LogTail(5), "Waiting for all the stores") })
 	interrupted.Kill()
 	s.startAll(s.Nodes)
 	s.logs(s.Node("worker-0"), "waiting for storage")

@@ -1,7 +1,7 @@
 # Serving when failures overlap
 
 **The proofs (P1 to P8) are built,** and [the protocol](../docs/internals/protocol.md#restarts) has them as they are in force. Their sections here give them as they were first modelled, and [what building them changed](#building-the-proofs).
-**The rules for power cuts (W and V) are only proposed.** They are modelled, but not built and not measured.
+[Six voters](six-voters.md) (V) are built too. **The workers' rules for power cuts (W) are only proposed.** They are modelled, but not built and not measured.
 `go run ./model -run ^proposed` checks those, and `-trace` prints each counterexample in full. Their cases below are named without that prefix.
 
 ## The problem
@@ -208,10 +208,7 @@ While a zone is dark nobody finishes catching up, so the group bears one old dis
 - Time. Its liveness says only that a way to serve stays open. For stores it is checked up to the proved store's serving, and for six voters not at all, since no rule there waits.
 - The log's segments, its trimming and the rewriting of entries. A replica is on disk once attached, so "whole and empty" is checked only for dropped ones.
 - Full leases with delegation, since W1 forbids it. A drop is checked for one tenant, and its record is never pruned. All the workers' rules together are checked with two leases only: with three the search outgrew 16 GB.
-- For six voters: the gap between applying and fsync, S4, S5, M4, deletions of files, and changing a group from three to six. A move is checked only for its file. **Model those before building them.**
-  We expect that a voter on a directory that has never caught up must not vote, since any number may start on empty ones.
-- When a listing may call a head settled. Even with three stores, [none may restart between the two reads](bugs/listing-settles-too-soon.md).
-  With six, take a head for settled only if the leader and three others have it and none has promised a later lease, and model that too.
+- For six voters, see [their own entry](six-voters.md#what-is-checked).
 
 ## What to build
 
@@ -220,9 +217,6 @@ While a zone is dark nobody finishes catching up, so the group bears one old dis
 | `worker/replication` | Publishes and reads the record of drops |
 | `worker/replication/protocol` | `quorum` counts all members, for T4 too. `delegate` and `spare` are off. `superseded` gets W2, with a step for W4's read, which many takeovers may share if it began after their answers |
 | `base/lease`, `cluster` | The head's mark, which is a new format. The record names the writer's start, the standby, and the last replica that it covers. It may go once none of those leases is any tenant's settled head |
-
-For six voters, `store/quorum` takes its peers and its quorum as parameters, and gets V3. Whatever reads two stores must then go through a leader: `Read`, and so C5 with no standby, the cluster record and the notes;
-`twoPages` and its users in `list.go`; the mover's copy of heads and of the map; and `heads.admit`, where `node.lets` now only looks at its own store. `tidy` and `run` wait for "both peers", which for files means the other holders.
 
 With one node silent for good, `lab/sim` must demand that tenants serve again after a power cut, as it does after crashes.
 Each wrong form above that is one line of production should get a switch in `base/fault`, and a seed that it fails.

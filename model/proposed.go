@@ -2,10 +2,9 @@ package main
 
 import (
 	"math/bits"
-	"slices"
 )
 
-// Rules that are proposed, and not in force. journal/overlapping-failures.md has W and V.
+// Rules that are proposed, and not in force. journal/overlapping-failures.md has W.
 // Once a rule is built, its file loses the prefix, and its cases go to main.go.
 
 // proposals are the switches that proposed rules add to worker.go's model. With the zero value it has none of them.
@@ -47,7 +46,7 @@ func caseOf[S any](name string, bits int, m model[S]) testCase {
 }
 
 func proposedCases() []testCase {
-	all := slices.Concat(fullCases(), voterCases())
+	all := fullCases()
 	for i := range all {
 		all[i].name = "proposed/" + all[i].name
 	}
@@ -99,29 +98,5 @@ func fullCases() []testCase {
 		c("naive/W4-read-first", 20, 2, 1, 0, fullCommits{drops: true, readBeforeFence: true}, plain),
 		c("off/W4-unsettled", 20, 2, 1, 0, fullCommits{drops: true, dropUnsettled: true}, plain),
 		c("naive/W4-unconfirmed", 20, 2, 1, 0, fullCommits{drops: true, dropUnconfirmed: true}, plain),
-	}
-}
-
-func voterCases() []testCase {
-	c := func(name string, m voterModel, calls ...call) testCase {
-		m.calls = [2]call(calls)
-		return caseOf("voters/"+name, 20, &m)
-	}
-	files := func(name string, m fileModel) testCase { return caseOf("voters/"+name, 21, &m) }
-	read := call{kind: readCall}
-	return []testCase{
-		c("ok/publish-claim", voterModel{}, race...),
-		c("ok/rival-claims", voterModel{}, rival...),
-		c("ok/publish-read", voterModel{}, publish(1, 1), read),
-		c("ok/claim-read", voterModel{}, claim(2), read),
-		c("off/V1-read-three", voterModel{readThree: true}, publish(1, 1), read),
-		c("naive/V2-never-catches-up", voterModel{skipPeers: 5}, race...),
-		c("naive/V2-four-peers", voterModel{skipPeers: 1}, race...),
-		c("naive/V3-answers-stand", voterModel{answersStand: true}, race...),
-		c("naive/V4-client-gathers", voterModel{clientGathers: true}, publish(1, 1), read),
-		files("ok/files", fileModel{}),
-		files("naive/V5-own-look", fileModel{ownLook: true}),
-		files("off/V5-look-first", fileModel{lookFirst: true}),
-		files("naive/V5-any-two", fileModel{listAnyTwo: true}),
 	}
 }

@@ -39,6 +39,9 @@ starts it again.`,
 			config.Exited = func(n *devcluster.Node, how string) {
 				cmd.PrintErrf("%s has ended (%s). Its log is %s\n", n.Name, how, n.Log)
 			}
+			if !cmd.Flags().Changed("stores") {
+				config.Stores = max(config.Stores, config.GroupSize)
+			}
 			c, err := devcluster.Start(cmd.Context(), config)
 			if err != nil {
 				return err
@@ -52,7 +55,8 @@ starts it again.`,
 	f := cmd.Flags()
 	f.StringVar(&config.Dir, "dir", devcluster.DefaultDir, "the directory for all data, keys and logs")
 	f.IntVar(&config.Workers, "workers", 3, "how many workers")
-	f.IntVar(&config.Stores, "stores", 3, "how many stores, three to a group")
+	f.IntVar(&config.Stores, "stores", 3, "how many stores, in whole groups; one group if only --group-size is given")
+	f.IntVar(&config.GroupSize, "group-size", 3, groupSizeHelp)
 	f.IntVar(&config.Coordinators, "coordinators", 3, "how many coordinators")
 	f.IntVar(&config.Port, "port", 7400, "the first worker's port, which all others follow; 0 picks free ones")
 	f.DurationVar(&config.IdleAfter, "idle-after", devcluster.DefaultIdleAfter, "how long a tenant goes unused before it goes cold")

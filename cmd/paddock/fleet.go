@@ -32,8 +32,9 @@ func newFleetPlanCommand() *cobra.Command {
 
 A domain such as zone-a/host-7 puts the host in a zone. If no host is marked as a coordinator, or as a store,
 the first three that are farthest apart are. Marked stores are put in groups that span the zones.
+With --group-size 6 each group has two stores in each zone, and serves after a power cut even if a store stays off.
 Planning again into the same directory keeps the cluster's secret and id, and the hosts of its stores and coordinators.
-It also keeps --storage, --workers and each of the workers' flags, unless it is given again.`,
+It also keeps --storage, --group-size, --workers and each of the workers' flags, unless it is given again.`,
 		Example: `  paddock fleet plan hosts.txt --out fleet --workers 4
   paddock fleet plan hosts.txt --storage s3://books/paddock -- --idle-after 10m`,
 	}
@@ -41,6 +42,7 @@ It also keeps --storage, --workers and each of the workers' flags, unless it is 
 	out := cmd.Flags().String("out", "fleet", "the directory to write; it holds the cluster's secret")
 	workers := cmd.Flags().Int("workers", 1, "workers on each host that doesn't say")
 	cmd.Flags().StringVar(&options.Storage, "storage", "", "an s3://BUCKET/PREFIX URL to use in place of stores")
+	cmd.Flags().IntVar(&options.GroupSize, "group-size", 0, groupSizeHelp+" (default 3)")
 	unset := cmd.Flags().StringSlice("unset", nil, "workers' flags of the earlier plan to drop, such as idle-after")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if dash := cmd.ArgsLenAtDash(); dash != 1 && (dash != -1 || len(args) != 1) {
@@ -53,7 +55,7 @@ It also keeps --storage, --workers and each of the workers' flags, unless it is 
 		if options.WorkerArgs, err = mergeWorkerFlags(earlier.WorkerArgs, args[1:], *unset); err != nil {
 			return err
 		}
-		options.Storage = cmp.Or(options.Storage, earlier.Storage)
+		options.Storage, options.GroupSize = cmp.Or(options.Storage, earlier.Storage), cmp.Or(options.GroupSize, earlier.GroupSize)
 		if options.Storage != "" && !strings.HasPrefix(options.Storage, "s3://") {
 			return fmt.Errorf("--storage %q should be s3://BUCKET/PREFIX", options.Storage)
 		}

@@ -54,7 +54,7 @@ An id is founded only once, so it is safe to interrupt this command, or to run i
 	var output connection
 	flags.SortFlags = false
 	flags.StringVar(&f.secretFile, "secret-file", "", "the file that holds the cluster's secret, or is to")
-	flags.StringSliceVar(&f.stores, "stores", nil, "the three stores of the first group, as NAME=HOST:PORT,...")
+	flags.StringSliceVar(&f.stores, "stores", nil, firstGroupHelp)
 	flags.StringVar(&f.bucket, "storage", "", "s3://BUCKET/PREFIX, in place of --stores")
 	flags.StringVar(&f.plan, "plan", "", "the `folder` of 'paddock fleet plan', in place of those three flags")
 	flags.BoolVar(&f.adopt, "adopt", false, "found nothing, but write the id of the cluster that the bucket holds beside the secret")
@@ -202,7 +202,7 @@ func (f *founder) foundOnStores(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f.cmd.PrintErrln("Waiting for all three stores to start.")
+	f.cmd.PrintErrln("Waiting for all the stores to start.")
 	for {
 		if err = f.files().Found(ctx, stores); ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
 			return err

@@ -112,8 +112,9 @@ Bring the node back if you can. Otherwise add --accept-loss.`,
 
 func (conn *connection) nodeAddStores() *cobra.Command {
 	return conn.command(&cobra.Command{
-		Use:     "add-stores NODE NODE NODE",
-		Short:   "Add three running stores as a group, which takes its share of the tenants",
+		Use:     "add-stores NODE NODE NODE [NODE] [NODE] [NODE]",
+		Short:   "Add running stores as a group, which takes its share of the tenants",
+		Long:    "Add three or six running stores as a group, which takes its share of the tenants. Of six, name the three that hold the files first.",
 		Example: "  paddock node add-stores store-3 store-4 store-5",
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		if err := c.AddStoreGroup(cmd.Context(), args); err != nil {

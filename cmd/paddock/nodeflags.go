@@ -41,7 +41,7 @@ func addNodeFlags(cmd *cobra.Command, role cluster.Role) *nodeFlags {
 	f.StringSliceVar(&n.coordinators, "coordinators", nil, "every coordinator, as NAME=HOST:PORT,...")
 	if role != cluster.Coordinator {
 		f.StringSliceVar(&n.node.Etcd, "etcd", nil, "URLs of your own etcd, in place of --coordinators")
-		f.StringSliceVar(&n.stores, "stores", nil, "the three stores of the first group, as NAME=HOST:PORT,...")
+		f.StringSliceVar(&n.stores, "stores", nil, firstGroupHelp)
 	}
 	f.StringVar(&n.node.TLS.CA, "peer-ca", "", "your own authority's PEM certificate, in place of the one derived from the secret")
 	f.StringVar(&n.node.TLS.Cert, "peer-cert", "", "this node's PEM certificate from that authority, issued to its name")

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"paddock/internal/base/fault"
+	"paddock/internal/base/voting"
 	"paddock/internal/lab/verify"
 	"paddock/internal/lab/verify/check"
 	"paddock/internal/lab/verify/nemesis"
@@ -75,6 +76,7 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 	f.IntVar(&o.Cluster.Workers, "workers", 4, "how many workers to start")
 	f.BoolVar(&o.zones, "zones", false, "put the nodes in three zones, and draw the faults of a zone too; naming such a fault implies this")
 	f.IntVar(&o.schedule.Removals, "remove-workers", 0, "how many further workers to start, and to remove for good between the faults")
+	f.IntVar(&o.Cluster.GroupSize, "group-size", 3, groupSizeHelp)
 	f.IntVar(&o.groups, "add-groups", 0, "how many further groups of stores to start, and to add during the faults")
 	f.StringArrayVar(&o.Cluster.WorkerArgs, "worker-arg", nil, "a flag for every worker, such as --worker-arg=--standbys=1")
 	f.StringVar(&o.Cluster.Storage, "storage", "", "an s3:// URL to use in place of stores")
@@ -116,6 +118,9 @@ it judge the bounds on time too. Give one JSON object for each fault, with times
 func (o *verifyOptions) complete() error {
 	if min(o.Tenants, o.traffic.Rate, o.traffic.Clients, o.Cluster.Workers) < 1 || o.schedule.Longest <= 0 {
 		return errors.New("--tenants, --rate, --clients, --workers and --longest-fault must be positive")
+	}
+	if err := voting.CheckSize(o.Cluster.GroupSize); err != nil {
+		return fmt.Errorf("--group-size: %w", err)
 	}
 	if o.schedule.Shortest < 0 || o.schedule.Shortest > o.schedule.Longest {
 		return errors.New("--shortest-fault must be from 0 to --longest-fault")
@@ -159,15 +164,15 @@ func (o *verifyOptions) complete() error {
 	}
 	o.schedule.Seed, o.SomeProxy = o.Seed, o.URL == ""
 	o.Cluster.Workers += o.schedule.Removals
-	o.Cluster.Stores, o.Cluster.UnusedStores = 3*(1+o.groups), true
+	o.Cluster.Stores, o.Cluster.UnusedStores = o.Cluster.GroupSize*(1+o.groups), true
 	if o.zones = o.zones || slices.ContainsFunc(o.schedule.Kinds, nemesis.Zonal); o.zones {
 		if o.URL != "" || o.Cluster.Workers < 3*(1+o.schedule.Removals) {
 			return errors.New("zones need a cluster that verify starts, with enough --workers to leave one in each of three")
 		}
 		o.Cluster = nemesis.InZones(o.Cluster)
 	}
-	o.Setup = fmt.Sprintf("%d workers %v, zones %t, %d added groups, %d tenants of up to %d MB, %d episodes, disposable %t, proxy %t, concurrent %t, backups %t, %+v, %+v, off %v",
-		o.Cluster.Workers, o.Cluster.WorkerArgs, o.zones, o.groups, o.Tenants, o.LargeMB, o.Episodes, o.Disposable, o.Proxy, o.Concurrent, o.Backups, o.traffic, o.schedule, o.Off)
+	o.Setup = fmt.Sprintf("%d workers %v, zones %t, %d added groups, %d stores to a group, %d tenants of up to %d MB, %d episodes, disposable %t, proxy %t, concurrent %t, backups %t, %+v, %+v, off %v",
+		o.Cluster.Workers, o.Cluster.WorkerArgs, o.zones, o.groups, o.Cluster.GroupSize, o.Tenants, o.LargeMB, o.Episodes, o.Disposable, o.Proxy, o.Concurrent, o.Backups, o.traffic, o.schedule, o.Off)
 	o.Cluster = verify.Restless(o.Cluster)
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"paddock/internal/base/olddisk"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/voting"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"
@@ -41,10 +42,10 @@ var _ storage.Bindable = (*Client)(nil)
 
 // NewClient needs only the names of the first group, where it finds the others when it needs them.
 func NewClient(peers *peer.Transport, first []string) (*Client, error) {
-	if err := slots.CheckGroup(first); err != nil {
+	if err := voting.Check(first); err != nil {
 		return nil, err
 	}
-	return newClient(&caller{Transport: peers}, sorted(first)), nil
+	return newClient(&caller{Transport: peers}, voting.Holders(voting.Sorted(first))), nil
 }
 
 func newClient(peers *caller, first []string) *Client {
@@ -76,7 +77,7 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *slots.Map
 
 // final says whether asking again, or asking another store, would be of no use.
 func final(err error) bool {
-	return err == nil || errors.Is(err, storage.ErrStale) || errors.Is(err, errInvalid) || errors.Is(err, errLacksLandmark) ||
+	return err == nil || errors.Is(err, storage.ErrStale) || errors.Is(err, errInvalid) || errors.Is(err, errLacksLandmark) || errors.Is(err, errUnlisted) ||
 		errors.Is(err, storage.ErrNoFile) || errors.Is(err, disk.ErrDeleted) || errors.Is(err, storage.ErrWrongStorage)
 }
 

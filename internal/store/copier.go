@@ -47,7 +47,7 @@ func (c *copier) findCopied(ctx context.Context) error {
 	c.starts = starts
 	c.copied.Clear()
 	var asking sync.WaitGroup
-	for _, l := range c.node.links {
+	for _, l := range c.node.files.links {
 		if l.report() != nil {
 			asking.Go(func() { c.findCopiedAt(ctx, l.name) })
 		}

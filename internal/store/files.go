@@ -25,7 +25,7 @@ var repairLimits = pace.Limits{Floor: 1, Usual: 4, Ceiling: 4}
 type files struct {
 	disk    *disk.Disk
 	peers   *caller
-	links   [2]*link
+	links   []*link // to the two other holders, or none if the store only votes
 	seated  *atomic.Bool
 	metrics *metrics
 	log     *slog.Logger
@@ -36,7 +36,7 @@ type files struct {
 	taking   sync.Map // the keys that a pass is fetching
 }
 
-func newFiles(cfg Config, d *disk.Disk, links [2]*link, m *metrics) *files {
+func newFiles(cfg Config, d *disk.Disk, links []*link, m *metrics) *files {
 	return &files{
 		disk: d, peers: cfg.calls, links: links, seated: cfg.seated, metrics: m, log: cfg.Logger,
 		wanted: make(chan string, 1024), damage: damage{beyondRepair: map[string]bool{}},

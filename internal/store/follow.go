@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -50,17 +51,24 @@ func (n *node) follow(l *link) {
 		if l.taken.Load() != nil { // the core starts the first scan by itself
 			n.heads.with(func(core *quorum.Store) { core.Rescan(l.index) })
 		}
-		if !n.heads.awaitScan(n.ctx, l.index) || !newPass(n, l).run() {
+		if !n.heads.awaitScan(n.ctx, l.index) || slices.Contains(n.files.links, l) && !newPass(n, l).run() {
 			return
 		}
 		l.taken.Store(&latest.Offer)
 		signal(n.heard)
-		if n.links[1-l.index].taken.Load() != nil {
-			n.count("caught up with both peers")
+		if passedAll(n.links) {
+			n.count("caught up with its peers")
 		}
 		ctxtime.Sleep(n.ctx, passPause)
 	}
 }
+
+func passedAll(links []*link) bool {
+	return !slices.ContainsFunc(links, func(l *link) bool { return l.taken.Load() == nil })
+}
+
+// hasAllFiles says whether a holder has every file that it has ever confirmed. That takes none of the stores that only vote.
+func (n *node) hasAllFiles() bool { return n.caughtUp.Load() || passedAll(n.files.links) }
 
 // count notes that the store has every head and file that it has ever confirmed, and how it knows.
 func (n *node) count(how string) {

@@ -10,6 +10,7 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/timing"
+	"paddock/internal/base/voting"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"
@@ -94,7 +95,7 @@ func (c *Client) updateMap(ctx context.Context, change func(*slots.Map) (*slots.
 // ErrBadGroup means that stores can't be added as a group, as they are.
 var ErrBadGroup = errors.New("can't add the store group")
 
-// AddGroup records a new group of three running stores, which then fetch their share of the slots
+// AddGroup records a new group of running stores, which then fetch their share of the slots
 // by themselves. Adding a group again changes nothing.
 func (c *Client) AddGroup(ctx context.Context, stores []string) error {
 	var known *knownMap
@@ -105,7 +106,7 @@ func (c *Client) AddGroup(ctx context.Context, stores []string) error {
 	if err != nil {
 		return err
 	}
-	stores = sorted(stores)
+	stores = voting.Sorted(stores)
 	if _, err := known.With(stores); err != nil {
 		return fmt.Errorf("%w: %w", ErrBadGroup, err)
 	}
@@ -113,14 +114,14 @@ func (c *Client) AddGroup(ctx context.Context, stores []string) error {
 	for _, store := range stores {
 		r, err := c.awaitReport(ctx, store)
 		if err != nil {
-			return fmt.Errorf("%w: start all three stores first: %w", ErrBadGroup, err)
+			return fmt.Errorf("%w: start all its stores first: %w", ErrBadGroup, err)
 		}
-		if r.Emptied && known.Group(store) < 0 {
+		if r.Emptied && known.Group(stores[0]) < 0 {
 			return fmt.Errorf("%w: the directory of store %s belongs to other storage", ErrBadGroup, store)
 		}
-		if !slices.Equal(r.Group, stores) || !slices.Equal(r.First, known.Groups[0]) {
+		if !slices.Equal(r.Voters, stores) || !slices.Equal(r.First, known.Groups[0]) {
 			return fmt.Errorf("%w: store %s was started with group %q and first group %q, not %q and %q",
-				ErrBadGroup, store, r.Group, r.First, stores, known.Groups[0])
+				ErrBadGroup, store, r.Voters, r.First, stores, known.Groups[0])
 		}
 		if r.Storage != 0 {
 			used = append(used, store)
@@ -129,7 +130,7 @@ func (c *Client) AddGroup(ctx context.Context, stores []string) error {
 	_, err = c.updateMap(ctx, func(m *slots.Map) (*slots.Map, error) {
 		if len(used) > 0 && m.Group(stores[0]) < 0 {
 			return nil, fmt.Errorf("%w: the directories of %q hold data from before storage went back, which would replace newer commits. "+
-				"Stop all three stores, and start them on empty directories", ErrBadGroup, used)
+				"Stop all its stores, and start them on empty directories", ErrBadGroup, used)
 		}
 		return m.With(stores)
 	})
@@ -187,29 +188,52 @@ func (c *Client) statusWithin(ctx context.Context, patience time.Duration) ([]No
 
 	short, cancel = context.WithTimeout(ctx, max(patience/2, timing.GiveUp)) // a store that calls wait for isn't down
 	defer cancel()
-	var all []NodeStatus
-	for g, group := range m.Groups {
-		for _, store := range group {
-			all = append(all, NodeStatus{Name: store, Group: g, State: Up, Slots: len(m.Owned(g)), Owed: len(m.Owed(g)) + len(m.Arriving(g))})
-		}
-	}
+	groups := make([][]NodeStatus, len(m.Groups))
 	var asking sync.WaitGroup
-	for i := range all {
+	for g, holders := range m.Groups {
 		asking.Go(func() {
-			s := &all[i]
-			switch r, err := askReport(short, c.stores.peers, s.Name); {
-			case err != nil:
-				s.State, s.Detail = Down, "doesn't answer"
-			case r.Emptied:
-				s.State = Misplaced
-			case r.Trouble != "":
-				s.State, s.Detail, s.Remedy, s.Awaited = CatchingUp, r.Trouble, r.Remedy, r.Awaited
-			default:
-				s.LostOwn, s.LostTemplates, s.Losses = r.LostOwn, r.LostTemplates, r.Roster.Losses()
-				s.Unwitnessed = r.Unwitnessed
-			}
+			groups[g] = c.askGroup(short, holders, NodeStatus{Group: g, State: Up, Slots: len(m.Owned(g)), Owed: len(m.Owed(g)) + len(m.Arriving(g))})
 		})
 	}
 	asking.Wait()
-	return all, ctx.Err()
+	return slices.Concat(groups...), ctx.Err()
+}
+
+// askGroup describes a group's holders, and then any other voters that one of those names.
+func (c *Client) askGroup(ctx context.Context, holders []string, common NodeStatus) []NodeStatus {
+	all := make([]NodeStatus, voting.Wide)
+	var asking sync.WaitGroup
+	var widen sync.Once
+	var ask func(stores []string, from int)
+	ask = func(stores []string, from int) {
+		for i := from; i < len(stores); i++ {
+			asking.Go(func() {
+				r, err := askReport(ctx, c.stores.peers, stores[i])
+				all[i] = common.with(r)
+				all[i].Name = stores[i]
+				if err == nil && len(r.Voters) == voting.Wide {
+					widen.Do(func() { ask(r.Voters, voting.Holding) })
+				}
+			})
+		}
+	}
+	ask(holders, 0)
+	asking.Wait()
+	return slices.DeleteFunc(all, func(s NodeStatus) bool { return s.Name == "" })
+}
+
+// with adds a store's report, which is nil if it gave none.
+func (s NodeStatus) with(r *report) NodeStatus {
+	switch {
+	case r == nil:
+		s.State, s.Detail = Down, "doesn't answer"
+	case r.Emptied:
+		s.State = Misplaced
+	case r.Trouble != "":
+		s.State, s.Detail, s.Remedy, s.Awaited = CatchingUp, r.Trouble, r.Remedy, r.Awaited
+	default:
+		s.LostOwn, s.LostTemplates, s.Losses = r.LostOwn, r.LostTemplates, r.Roster.Losses()
+		s.Unwitnessed = r.Unwitnessed
+	}
+	return s
 }

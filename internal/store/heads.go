@@ -33,8 +33,8 @@ type heads struct {
 	roused  chan struct{} // the core wants ticks
 
 	// Copies of what the core knows, so that a probe never waits behind calls.
-	merged atomic.Bool
-	missed [2]atomic.Uint64
+	merged, caughtUp atomic.Bool
+	missed           []atomic.Uint64
 
 	mu        sync.Mutex
 	core      *quorum.Store
@@ -44,12 +44,13 @@ type heads struct {
 }
 
 func newHeads(cfg Config, d *disk.Disk, m *metrics) (*heads, error) {
-	t := &table{disk: d, store: cfg.Peers.Name(), first: cfg.First, log: cfg.Logger}
+	t := &table{disk: d, holder: cfg.Group[0], first: cfg.First, log: cfg.Logger}
 	if err := t.setPlace(d.State(quorum.MapName).Head); err != nil {
 		return nil, err
 	}
 	h := &heads{table: t, start: rand.Uint64(), metrics: m, health: cfg.Peers.Health(), dirty: make(chan struct{}, 1), roused: make(chan struct{}, 1)}
 	h.lingered = time.NewTimer(disk.Linger)
+	h.missed = make([]atomic.Uint64, len(cfg.peers()))
 	h.core = quorum.New(quorum.Config{
 		Peers: cfg.peers(), Start: h.start, Table: t, Refused: m.fenced.Inc,
 		Send: func(to string, msg []byte) {
@@ -67,6 +68,7 @@ func (h *heads) with(input func(*quorum.Store)) {
 	defer h.mu.Unlock()
 	input(h.core)
 	h.merged.Store(h.core.Merged())
+	h.caughtUp.Store(h.core.CaughtUp())
 	for peer := range h.missed {
 		h.missed[peer].Store(h.core.Missed(peer))
 	}
@@ -148,7 +150,7 @@ var resultErrors = [...]error{
 	quorum.OK: nil, quorum.Stale: storage.ErrStale, quorum.Unavailable: errUnavailable, quorum.Elsewhere: errElsewhere,
 }
 
-// admit is the fence for files: this store, or for a Read two stores, must serve name, and have
+// admit is the fence for files: this store, or for a Read a quorum, must serve name, and have
 // promised no more than n.
 func (h *heads) admit(ctx context.Context, op quorum.Op, name string, n lease.Number) error {
 	state, err := h.call(ctx, quorum.Request{Op: op, Name: name})
@@ -169,6 +171,11 @@ func (h *heads) awaitScan(ctx context.Context, peer int) bool {
 	return true
 }
 
+func (h *heads) reseated() (count uint64) {
+	h.with(func(core *quorum.Store) { count = core.Reseated() })
+	return count
+}
+
 // forget drops a name that has left the group.
 func (h *heads) forget(name string) {
 	h.mu.Lock()
@@ -178,11 +185,11 @@ func (h *heads) forget(name string) {
 
 // A table is the core's view of the disk.
 type table struct {
-	disk  *disk.Disk
-	store string
-	first []string
-	log   *slog.Logger
-	place atomic.Pointer[place]
+	disk   *disk.Disk
+	holder string // by which the map knows the group
+	first  []string
+	log    *slog.Logger
+	place  atomic.Pointer[place]
 }
 
 // A place is a store's own copy of the map, and its group in that map, or -1.
@@ -209,7 +216,7 @@ func (t *table) setPlace(head lease.Head) error {
 		t.place.Store(&place{Map: slots.First(t.first), version: head.Version, group: -1})
 		return err
 	}
-	next := &place{Map: m, version: head.Version, group: m.Group(t.store)}
+	next := &place{Map: m, version: head.Version, group: m.Group(t.holder)}
 	if arriving := m.Arriving(next.group); len(arriving) > 0 {
 		next.sealedAt = time.Now()
 		if old := t.place.Load(); old != nil && slices.Contains(old.Arriving(next.group), arriving[0]) {

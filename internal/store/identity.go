@@ -54,7 +54,7 @@ func (n *node) receive(from string, batch [][]byte) {
 	var heard [][]byte
 	for _, b := range batch {
 		id, msg := cutLabel(b)
-		if slices.Contains(n.Group, from) && n.join(id) {
+		if n.isPeer(from) && n.join(id) {
 			heard = append(heard, msg)
 		}
 	}
@@ -69,7 +69,7 @@ func (n *node) admit(from string, id storage.ID) error {
 		return nil
 	case own != 0 || n.emptied.Load():
 		return storage.ErrWrongStorage
-	case slices.Contains(n.Group, from):
+	case n.isPeer(from):
 	case !slices.Equal(n.Group, n.First):
 		return fmt.Errorf("%w: it has not reached the first group yet", errUnavailable)
 	default:

@@ -24,7 +24,7 @@ const (
 	backlogBytes  = 4 * storage.MaxFile // of changes that one peer has not yet confirmed
 )
 
-// A link is what a store knows of one of its two peers.
+// A link is what a store knows of one of its peers.
 type link struct {
 	index   int
 	name    string
@@ -32,6 +32,7 @@ type link struct {
 	missed  atomic.Uint64 // changes to files that the peer may not have got
 	health  *health.Table
 	latest  atomic.Pointer[report] // read it through [link.report]
+	differs atomic.Bool            // it was started with another list of the group
 	taken   atomic.Pointer[offer]  // as of the start of the last finished pass over the peer's data
 
 	saving sync.Mutex
@@ -59,9 +60,9 @@ func (l *link) tookAll(r *report) bool {
 }
 
 // watch follows the peer's reports, and calls heard after each.
-func (l *link) watch(ctx context.Context, ask func(peer string) (*report, error), period func() time.Duration, heard func()) {
+func (l *link) watch(ctx context.Context, ask func(*link) (*report, error), period func() time.Duration, heard func()) {
 	look := func() {
-		r, err := ask(l.name)
+		r, err := ask(l)
 		ready := err == nil
 		if ready {
 			l.latest.Store(r)

@@ -14,7 +14,7 @@ import (
 	"paddock/internal/store/slots"
 )
 
-// List implements [storage.Storage]. It settles a head that only one of two stores has, where it can, so
+// List implements [storage.Storage]. It settles a head that only part of a quorum has, where it can, so
 // that no later listing shows an earlier one.
 func (c *Client) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
 	all, err := gather(ctx, c, func(ctx context.Context, group []string, owned []int) (heads []listed, err error) {
@@ -23,9 +23,9 @@ func (c *Client) List(ctx context.Context, prefix, after string, limit int) (sto
 		}
 		q := prefixQuery(disk.Heads, prefix, owned)
 		q.from, q.limit = max(q.from, disk.After(storage.ListAfter(prefix, after))), max(limit+1, 64)
-		err = c.eachState(ctx, group, q, func(name string, a, b storage.State) bool {
-			if state := a.Merge(b); state.Head.Lease != 0 {
-				heads = append(heads, listed{name, state, a.Head.Version == b.Head.Version})
+		err = c.eachState(ctx, group, q, func(l listed) bool {
+			if l.Head.Lease != 0 {
+				heads = append(heads, l)
 			}
 			return len(heads) <= limit
 		})
@@ -57,17 +57,17 @@ func (c *Client) firstPage(ctx context.Context, all []listed, limit int) (storag
 
 const settledAtOnce = 32
 
-// listed is what two stores have under a name.
+// listed is what a quorum has under a name.
 type listed struct {
 	name string
 	storage.State
-	onBoth bool // the head
+	onAll bool // the head
 }
 
-// doubt counts a head as settled if both stores took it before they promised a later lease, as a Publish would.
+// doubt counts a head as settled if all those stores took it before they promised a later lease, as a Publish would.
 func (l listed) doubt() storage.Doubt {
 	switch {
-	case !l.onBoth:
+	case !l.onAll:
 		return storage.Lone
 	case l.Promised > l.Head.Lease:
 		return storage.Contested
@@ -90,10 +90,9 @@ func (c *Client) Due(ctx context.Context, now int64, limit int) ([]string, error
 	keys, err := gather(ctx, c, func(ctx context.Context, group []string, owned []int) (keys []string, err error) {
 		var readErr error
 		q := query{table: disk.Due, to: disk.DueKey(max(now, 0)+1, ""), limit: max(limit, 64), slots: owned}
-		err = c.eachRow(ctx, group, q, func(copies []row) bool {
+		err = c.eachRow(ctx, group, q, func(copies []row, due bool) bool {
 			key := copies[0].key
-			due := len(copies) == 2
-			if !due { // one of the two stores is behind
+			if !due { // one of the stores is behind
 				var state storage.State
 				state, readErr = c.Read(ctx, disk.Due.Name(key))
 				due = key == disk.DueKey(state.Head.SweepAt, disk.Due.Name(key))
@@ -154,22 +153,24 @@ func prefixQuery(t disk.Table, prefix string, owned []int) query {
 	return query{table: t, from: prefix, to: prefix + "\xff", limit: pageRows, slots: owned}
 }
 
-// eachState yields what each of two stores has under a name, which for one of them may be nothing.
-func (c *Client) eachState(ctx context.Context, group []string, q query, yield func(name string, a, b storage.State) bool) error {
+// eachState yields what a quorum has under each name.
+func (c *Client) eachState(ctx context.Context, group []string, q query, yield func(listed) bool) error {
 	var bad error
-	err := c.eachRow(ctx, group, q, func(copies []row) bool {
-		var states [2]storage.State
-		for i := 0; i < len(copies) && bad == nil; i++ {
-			states[i], bad = disk.DecodeState(copies[i].value)
+	err := c.eachRow(ctx, group, q, func(copies []row, onAll bool) bool {
+		l := listed{name: copies[0].key, onAll: onAll}
+		for i, row := range copies {
+			state, err := disk.DecodeState(row.value)
+			l.onAll = l.onAll && (i == 0 || state.Head.Version == l.Head.Version)
+			l.State, bad = l.Merge(state), cmp.Or(bad, err)
 		}
-		return bad == nil && yield(copies[0].key, states[0], states[1])
+		return bad == nil && yield(l)
 	})
 	return cmp.Or(err, bad)
 }
 
 func (c *Client) eachFile(ctx context.Context, group []string, q query, yield func(string, disk.FileInfo)) error {
 	var bad error
-	err := c.eachRow(ctx, group, q, func(copies []row) bool {
+	err := c.eachRow(ctx, group, q, func(copies []row, _ bool) bool {
 		var merged disk.FileInfo
 		for _, row := range copies {
 			info, err := disk.DecodeFileInfo(row.value)

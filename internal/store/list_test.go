@@ -1,14 +1,11 @@
 package store
 
 import (
-	"encoding/json"
-	"sync/atomic"
 	"testing"
 
-	"paddock/internal/base/peer"
-	"paddock/internal/base/peer/peertest"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
+	"paddock/internal/store/disk"
 )
 
 func TestAListingSettlesAHeadOrSaysThatItCannot(t *testing.T) {
@@ -36,33 +33,38 @@ func TestAListingSettlesAHeadOrSaysThatItCannot(t *testing.T) {
 	}
 }
 
-// The stores follow the trace of the model's store/off/S3-two-reads.
-func TestAListingSettlesNoHeadThatAStoreLostBetweenItsReads(t *testing.T) {
+// In the model's store/off/S3-two-reads, a store shows a head and loses it before a second takes it. The store that leads a listing
+// can't do that without ending the listing, so its page must come first.
+func TestAListingAsksNoPeerUntilItsLeaderHasGivenItsOwnPage(t *testing.T) {
 	t.Parallel()
-	stray, claimed := storage.State{Promised: 1, Head: storagetest.Head(1, 2)}, storage.State{Promised: 2, Head: storagetest.Head(1, 1)}
-	var restarts atomic.Uint64 // of a, which goes back just after it has shown the stray head. Then it and c grant a claim
-	network := peertest.New(t)
-	for store, start := range map[string]*atomic.Uint64{"a": &restarts, "b": {}} {
-		network.Start(store).Handle(peer.Store, func(r *peer.Request) error {
-			_, body := cutLabel(r.Body)
-			switch q, err := decodeRequest(body); {
-			case err == nil && q.op == opStatus:
-				return r.Reply(encodeReply(json.Marshal(report{Offer: offer{Start: start.Load()}}))...)
-			case err == nil && q.op == opScan:
-				p, state := page{start: start.Load()}, stray
-				if store == "a" && !restarts.CompareAndSwap(0, 1) {
-					state = claimed
-				}
-				p.rows = []row{{"acme", state.Append(nil)}}
-				return r.Reply(encodeReply(p.encode(), nil)...)
+	r := newRig(t, first)
+	r.stop("c")
+	scans := func() float64 { return r.calls("b", opScan) }
+	before := scans()
+	for _, refused := range []bool{true, false} {
+		q := query{table: disk.Heads, limit: 1, slots: []int{0}, sealed: refused}
+		if _, err := ask(t.Context(), r.stores.peers, "a", &request{op: opGather, query: q}); (err != nil) != refused {
+			t.Fatalf("sealed %t: %v", refused, err)
+		}
+	}
+	if got := scans() - before; got != 1 {
+		t.Errorf("the peer was asked %v times, for one page of the leader's", got)
+	}
+	_, err := r.List(t.Context(), "", "", 10)
+	if must(t, err); r.calls("a", opGather)+r.calls("b", opGather) < 3 {
+		t.Error("no store led the client's listing")
+	}
+}
+
+func (r *rig) calls(store string, op op) float64 {
+	families, err := r.registries[store].Gather()
+	must(r, err)
+	for _, family := range families {
+		for _, m := range family.GetMetric() {
+			if family.GetName() == "paddock_store_calls_total" && m.GetLabel()[0].GetValue() == opNames[op] {
+				return m.GetCounter().GetValue()
 			}
-			return r.Reply(encodeReply(nil, errUnavailable)...)
-		})
+		}
 	}
-	client, err := NewClient(network.Start("client"), first)
-	must(t, err)
-	got, err := client.List(t.Context(), "", "", 10)
-	if must(t, err); len(got.Entries) != 1 || got.Entries[0].Doubt != storage.Lone {
-		t.Errorf("the listing is %+v", got)
-	}
+	return 0
 }

@@ -81,7 +81,7 @@ func (m *mover) run() {
 
 // leads says whether this store should do the work: no earlier one does, or a seal has lasted too long.
 func (m *mover) leads() bool {
-	another := slices.ContainsFunc(m.node.links[:], func(l *link) bool {
+	another := slices.ContainsFunc(m.node.links, func(l *link) bool {
 		r := l.report()
 		return r != nil && r.Leads && l.name < m.node.Peers.Name()
 	})
@@ -96,7 +96,7 @@ func (m *mover) step(ctx context.Context) (more bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	to := now.Group(m.node.Peers.Name())
+	to := now.Group(m.node.Group[0])
 	if to < 0 {
 		m.node.emptied.Store(false) // the first group may have gone back to before it was added
 		m.age.Clear()
@@ -207,10 +207,9 @@ func (m *mover) copyHeads(ctx context.Context, source []string, batch []int) err
 	adopts, ctx := errgroup.WithContext(ctx)
 	adopts.SetLimit(adoptsAtOnce)
 	q := query{table: disk.Heads, limit: pageRows, slots: batch, sealed: true}
-	err := m.client.eachState(ctx, source, q, func(name string, a, b storage.State) bool {
-		state := a.Merge(b)
+	err := m.client.eachState(ctx, source, q, func(l listed) bool {
 		adopts.Go(func() error {
-			_, err := m.node.heads.call(ctx, quorum.Request{Op: quorum.Adopt, Name: name, State: state})
+			_, err := m.node.heads.call(ctx, quorum.Request{Op: quorum.Adopt, Name: l.name, State: l.State})
 			return err
 		})
 		return true

@@ -12,6 +12,7 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
+	"paddock/internal/base/voting"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"
@@ -35,7 +36,7 @@ type node struct {
 	metrics    *metrics
 	heads      *heads
 	files      *files
-	links      [2]*link
+	links      []*link
 	mover      *mover
 	rebuilding bool // it started with no index, since the last one was damaged
 	caughtUp   atomic.Bool
@@ -51,11 +52,15 @@ func newNode(ctx context.Context, cfg Config, d *disk.Disk, m *metrics, rebuildi
 	n = &node{Config: cfg, disk: d, metrics: m, rebuilding: rebuilding, heard: make(chan struct{}, 1)}
 	cfg.calls.bound.Store(uint64(d.Storage()))
 	for i, name := range cfg.peers() {
-		n.links[i] = newLink(i, name, cfg.Peers.Health())
+		n.links = append(n.links, newLink(i, name, cfg.Peers.Health()))
 	}
 	n.recallStarts()
 	n.mover = newMover(n)
-	n.files = newFiles(cfg, d, n.links, m)
+	var holders []*link
+	if cfg.holdsFiles() {
+		holders = n.links[:voting.Holding-1]
+	}
+	n.files = newFiles(cfg, d, holders, m)
 	if n.heads, err = newHeads(cfg, d, m); err != nil {
 		return nil, err
 	}
@@ -98,14 +103,11 @@ func (n *node) serve(caller context.Context, from string, id storage.ID, q *requ
 		}
 	}
 	if q.op != opStatus && q.op != opAcceptLoss {
-		if err := cmp.Or(n.admit(from, id), n.refuseInDoubt(from, q)); err != nil {
+		if err := cmp.Or(n.admit(from, id), n.refuseInDoubt(from, q), n.refuseAsVoter(from)); err != nil {
 			return nil, err
 		}
 	}
-	result, err := n.dispatch(from, q)
-	if err == nil && q.op == opScan && q.query.table == disk.Heads { // a listing may take them for settled (S3)
-		err = n.awaitDisk(caller)
-	}
+	result, err := n.dispatch(caller, from, q)
 	if failure := n.disk.Err(); failure != nil {
 		return nil, failure
 	}
@@ -117,6 +119,14 @@ func (n *node) serve(caller context.Context, from string, id storage.ID, q *requ
 		err = fmt.Errorf("%w: %w", errInvalid, err)
 	}
 	return result, err
+}
+
+// refuseAsVoter turns away a client that takes this store for one with files.
+func (n *node) refuseAsVoter(from string) error {
+	if n.holdsFiles() || n.isPeer(from) {
+		return nil
+	}
+	return fmt.Errorf("%w: it only votes, so the list of stores must begin with %q", errUnavailable, n.Group)
 }
 
 // awaitDisk returns once every state that the store has shown is on its disk.
@@ -132,7 +142,7 @@ func (n *node) awaitDisk(caller context.Context) error {
 	return fmt.Errorf("%w: it is waiting for its disk", errUnavailable)
 }
 
-func (n *node) dispatch(from string, q *request) ([]byte, error) {
+func (n *node) dispatch(caller context.Context, from string, q *request) ([]byte, error) {
 	switch q.op {
 	case opHead:
 		state, err := n.head(q)
@@ -148,11 +158,10 @@ func (n *node) dispatch(from string, q *request) ([]byte, error) {
 	case opRead:
 		return n.read(q)
 	case opScan, opScanBehind:
-		p, err := n.scan(q.query, slices.Contains(n.Group, from), q.op == opScanBehind)
-		p.start = n.heads.start
+		p, err := n.scan(caller, q.query, n.isPeer(from), q.op == opScanBehind)
 		return p.encode(), err
-	case opPeerScan:
-		return n.peerScan(q.query)
+	case opGather:
+		return n.gather(caller, q.query)
 	case opCopy:
 		if err := n.files.keep(q.key(), q.data, q.unhurried); err != nil {
 			return nil, err
@@ -164,7 +173,7 @@ func (n *node) dispatch(from string, q *request) ([]byte, error) {
 	case opFetch:
 		return n.fetch(q.key(), n.seated.Load())
 	case opHandOver:
-		return n.fetch(q.key(), n.caughtUp.Load())
+		return n.fetch(q.key(), n.hasAllFiles())
 	case opAcceptLoss:
 		return n.acceptLoss()
 	default:
@@ -195,7 +204,10 @@ func (n *node) fenced(q *request, change func() error) error {
 	if err := change(); err != nil {
 		return err
 	}
-	return n.lets(q)
+	if n.holdersDecide() {
+		return n.lets(q)
+	}
+	return n.heads.admit(n.ctx, quorum.Read, q.name, q.lease)
 }
 
 // second syncs a peer's change, and says whether this store confirms it. The change stays even if the
@@ -217,7 +229,7 @@ func (n *node) lets(q *request) error {
 // read serves a file whether or not the store has caught up, since files never change. What it
 // lacks, the client gets from a peer, and the store then fetches ahead of its other work.
 func (n *node) read(q *request) ([]byte, error) {
-	caughtUp := n.caughtUp.Load()
+	caughtUp := n.hasAllFiles()
 	data, err := n.disk.ReadFile(q.key(), q.offset, q.length)
 	missing := errors.Is(err, storage.ErrNoFile)
 	if missing && !n.heads.table.Serves(q.name) {
@@ -228,6 +240,10 @@ func (n *node) read(q *request) ([]byte, error) {
 	}
 	if missing && !caughtUp {
 		return nil, fmt.Errorf("%w: it is catching up", errUnavailable)
+	}
+	if missing && !n.holdersDecide() {
+		_, moved := n.heads.call(n.ctx, quorum.Request{Op: quorum.Read, Name: q.name})
+		err = cmp.Or(moved, err)
 	}
 	return data, err
 }
@@ -243,7 +259,7 @@ func (n *node) fetch(key string, mayDeny bool) ([]byte, error) {
 }
 
 // scan returns a page. A peer that is catching up gets whatever the store has.
-func (n *node) scan(q query, forPeer, evenBehind bool) (page, error) {
+func (n *node) scan(caller context.Context, q query, forPeer, evenBehind bool) (page, error) {
 	if forPeer && len(q.slots) == 0 && n.seated.Load() {
 		p := n.page(q, func(string) bool { return true })
 		if q.sealed {
@@ -254,10 +270,10 @@ func (n *node) scan(q query, forPeer, evenBehind bool) (page, error) {
 	switch {
 	case !n.heads.merged.Load() || !n.able(): // a process that was replaced has no peers (S5)
 		return page{}, fmt.Errorf("%w: it needs its peers", errUnavailable)
-	case q.table == disk.Files && !evenBehind && !n.caughtUp.Load():
-		return page{}, fmt.Errorf("%w: it is catching up", errUnavailable)
+	case q.table == disk.Files && !evenBehind && !n.hasAllFiles():
+		return page{}, n.whyBehind()
 	}
-	if err := n.holds(q); err != nil {
+	if err := cmp.Or(n.holds(q), n.ownsFiles(q, forPeer)); err != nil {
 		return page{}, err
 	}
 	var wanted [slots.Count]bool
@@ -265,22 +281,10 @@ func (n *node) scan(q query, forPeer, evenBehind bool) (page, error) {
 		wanted[slot] = true
 	}
 	p := n.page(q, func(key string) bool { return wanted[slots.Of(q.table.Name(key))] })
-	return p, n.holds(q) // slots that have left meanwhile may be half forgotten
-}
-
-// peerScan returns the page of whichever peer first has one.
-func (n *node) peerScan(q query) ([]byte, error) {
-	ctx, cancel := context.WithCancel(n.ctx)
-	defer cancel()
-	replies := make(chan scanned, len(n.links))
-	for _, l := range n.links {
-		go func() { replies <- askPage(ctx, n.calls, l.name, opScan, q) }()
+	if err := n.holds(q); err != nil || q.table != disk.Heads { // slots that have left meanwhile may be half forgotten
+		return p, err
 	}
-	got := <-replies
-	if got.err != nil {
-		got = <-replies
-	}
-	return got.encode(), got.err
+	return p, n.awaitDisk(caller) // a listing may take them for settled (S3)
 }
 
 func (n *node) holds(q query) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
@@ -71,7 +70,7 @@ func (m *mover) judgeAge(ctx context.Context, now *knownMap, group int) error {
 // refuseInDoubt lets others only read the map of a group in doubt. A later map would hide that it is old.
 func (n *node) refuseInDoubt(from string, q *request) error {
 	doubt := n.mover.age.Doubt()
-	if doubt == nil || slices.Contains(n.Group, from) || q.op == opHead && q.head.Op == quorum.Read && q.head.Name == quorum.MapName {
+	if doubt == nil || n.isPeer(from) || q.op == opHead && q.head.Op == quorum.Read && q.head.Name == quorum.MapName {
 		return nil
 	}
 	return fmt.Errorf("%w: %s", errUnavailable, doubt.Error())

@@ -6,19 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"paddock/internal/base/wire"
 	"paddock/internal/store/disk"
 )
 
 // eachRow yields each key's rows from enough stores of a group to have every write that has succeeded:
-// two, or for files perhaps all three.
-func (c *Client) eachRow(ctx context.Context, group []string, q query, yield func(copies []row) bool) error {
+// a quorum, or for files perhaps all three holders.
+func (c *Client) eachRow(ctx context.Context, group []string, q query, yield func(copies []row, onAll bool) bool) error {
 	for {
-		a, b, err := c.twoPages(ctx, group, q)
-		pages := []page{a, b}
+		pages, err := c.quorumPages(ctx, group, q)
 		if q.table == disk.Files && errors.Is(err, errUnavailable) && !errors.Is(err, errElsewhere) {
 			pages, err = c.allPages(ctx, group, q)
 		}
@@ -36,7 +35,7 @@ func (c *Client) eachRow(ctx context.Context, group []string, q query, yield fun
 			for n < len(rows) && rows[n].key == rows[0].key {
 				n++
 			}
-			if !yield(rows[:n]) {
+			if !yield(rows[:n], n == len(pages)) {
 				return nil
 			}
 			rows = rows[n:]
@@ -48,54 +47,21 @@ func (c *Client) eachRow(ctx context.Context, group []string, q query, yield fun
 	}
 }
 
-// twoPages asks all three stores, and takes the first two answers. If only one store answers, it
-// asks that one for a peer's page, so that a listing, like any other call, needs to reach only one.
-func (c *Client) twoPages(ctx context.Context, group []string, q query) (a, b page, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	replies, running := make(chan scanned, len(group)+1), 0
-	start := func(store string, op op) {
-		running++
-		go func() { replies <- askPage(ctx, c.stores.peers, store, op, q) }()
+// quorumPages has one store gather them, so that a listing, like any other call, needs to reach only one.
+func (c *Client) quorumPages(ctx context.Context, group []string, q query) (pages []page, _ error) {
+	reply, err := c.stores.race(ctx, group, &request{op: opGather, name: q.from, query: q})
+	if err != nil {
+		return nil, err
 	}
-	for _, store := range group {
-		start(store, opScan)
-	}
-	var first scanned
-	var alone <-chan time.Time // set from the first page until its store has been asked for a second
-	for running > 0 || alone != nil {
-		if running == 0 {
-			alone = time.After(0)
+	r := wire.NewReader(reply)
+	for r.More() {
+		p, err := decodePage(r.Bytes())
+		if err != nil {
+			return nil, err
 		}
-		select {
-		case <-alone:
-			alone = nil
-			start(first.store, opPeerScan)
-		case got := <-replies:
-			running--
-			switch {
-			case got.err != nil:
-				err = errors.Join(err, got.err)
-			case first.store != "":
-				return first.page, got.page, c.overlap(ctx, q, first, got)
-			default:
-				first, alone = got, time.After(slowAfter)
-			}
-		}
+		pages = append(pages, p)
 	}
-	return a, b, err
-}
-
-// overlap fails unless two stores had their pages' heads at one time (S3). The one that was read first might have gone back
-// to an old disk before the other took a head. Answers may pass each other, so each must still be the start that was read.
-func (c *Client) overlap(ctx context.Context, q query, a, b scanned) error {
-	if q.table != disk.Heads || len(a.rows) == 0 || len(b.rows) == 0 {
-		return nil
-	}
-	if b.op == opPeerScan { // which was surely read last
-		return c.stillRun(ctx, []string{a.store}, []uint64{a.start})
-	}
-	return c.stillRun(ctx, []string{a.store, b.store}, []uint64{a.start, b.start})
+	return pages, r.Close()
 }
 
 // stillRun fails if any of the stores has restarted since it had these starts.
@@ -118,8 +84,6 @@ func (c *Client) starts(ctx context.Context, stores []string) ([]uint64, error) 
 }
 
 type scanned struct {
-	store string
-	op    op
 	page
 	err error
 }
@@ -130,7 +94,7 @@ func askPage(ctx context.Context, peers *caller, store string, op op, q query) s
 		return scanned{err: err}
 	}
 	p, err := decodePage(data)
-	return scanned{store, op, p, err}
+	return scanned{p, err}
 }
 
 // allPages is for a group in which two stores haven't caught up, as when they are full. At most one of the

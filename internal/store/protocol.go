@@ -35,7 +35,7 @@ const (
 	opCopy       // from a peer: store a file
 	opErase      // from a peer: delete files
 	opFetch      // from another store: a whole file
-	opPeerScan   // opScan at one of the store's peers, for a client that can't reach those
+	opGather     // opScan at a quorum, which this store leads
 	opAcceptLoss // the operator's consent (S4)
 	opScanBehind // opScan, even of the files of a store that hasn't caught up
 	opHandOver   // opFetch for another group: only a store that has caught up says that the file is missing
@@ -43,7 +43,7 @@ const (
 )
 
 var opNames = [ops]string{
-	"head", "put", "delete", "read", "scan", "status", "copy", "erase", "fetch", "peer_scan", "accept_loss", "scan_behind", "hand_over",
+	"head", "put", "delete", "read", "scan", "status", "copy", "erase", "fetch", "gather", "accept_loss", "scan_behind", "hand_over",
 }
 
 type request struct {
@@ -79,7 +79,7 @@ func (q *request) parts(rank pace.Rank) [][]byte {
 	switch q.op {
 	case opHead:
 		b = q.head.Append(b)
-	case opScan, opPeerScan, opScanBehind:
+	case opScan, opGather, opScanBehind:
 		b = q.query.append(b)
 	case opStatus, opAcceptLoss:
 	default:
@@ -101,7 +101,7 @@ func decodeRequest(b []byte) (*request, error) {
 	case opHead:
 		q.head = quorum.ReadRequest(r)
 		q.name = q.head.Name
-	case opScan, opPeerScan, opScanBehind:
+	case opScan, opGather, opScanBehind:
 		q.query = readQuery(r)
 	case opStatus, opAcceptLoss:
 		q.data = r.Rest()
@@ -123,7 +123,7 @@ func (q *request) check() error {
 		return (c < 'a' || c > 'z') && (c < '0' || c > '9') && !strings.ContainsRune("-_.", c)
 	}
 	switch head := q.head.State.Head; {
-	case q.op == opScan || q.op == opPeerScan || q.op == opScanBehind || q.op == opStatus || q.op == opAcceptLoss:
+	case q.op == opScan || q.op == opGather || q.op == opScanBehind || q.op == opStatus || q.op == opAcceptLoss:
 		return nil
 	case q.op >= ops || q.op != opHead && q.op != opDelete && q.op != opErase && len(q.files) != 1:
 		return wire.ErrMalformed
@@ -175,9 +175,8 @@ func readQuery(r *wire.Reader) query {
 
 // A page answers a query. It has every row before next, and next is empty at the end.
 type page struct {
-	rows  []row
-	next  string
-	start uint64 // of the store that read it
+	rows []row
+	next string
 }
 
 type row struct {
@@ -186,7 +185,7 @@ type row struct {
 }
 
 func (p page) encode() []byte {
-	b := wire.Fixed(wire.Bytes(nil, p.next), p.start)
+	b := wire.Bytes(nil, p.next)
 	for _, row := range p.rows {
 		b = wire.Bytes(wire.Bytes(b, row.key), row.value)
 	}
@@ -195,7 +194,7 @@ func (p page) encode() []byte {
 
 func decodePage(b []byte) (page, error) {
 	r := wire.NewReader(b)
-	p := page{next: r.Text(), start: r.Fixed()}
+	p := page{next: r.Text()}
 	for r.More() {
 		p.rows = append(p.rows, row{r.Text(), r.Bytes()})
 	}
@@ -206,12 +205,13 @@ var (
 	errUnavailable = errors.New("the store can't answer now")
 	errElsewhere   = errors.New("the store's group doesn't serve that slot")
 	errInvalid     = errors.New("the store can't take that call")
+	errUnlisted    = errors.New("files can't be listed while one store that holds them is down, since another has restarted")
 )
 
 // A reply is a version, an index into replyErrors, and then the result or the error's text.
 var replyErrors = []error{
 	nil, errUnavailable, storage.ErrStale, errElsewhere, errInvalid, storage.ErrNoFile, disk.ErrDeleted, disk.ErrDamaged,
-	storage.ErrWrongStorage, errLacksLandmark,
+	storage.ErrWrongStorage, errLacksLandmark, errUnlisted,
 }
 
 func encodeReply(result []byte, err error) [][]byte {

@@ -8,21 +8,23 @@ import (
 
 	"paddock/internal/base/olddisk"
 	"paddock/internal/base/timing"
+	"paddock/internal/base/voting"
 	"paddock/internal/store/disk"
 )
 
 // A report is a store's account of itself.
 type report struct {
-	First      []string `json:"first"`
-	Group      []string `json:"group"`
-	Able       bool     `json:"able"`              // it has the peers that it needs to answer a call
-	Leads      bool     `json:"leads"`             // it is fit to move slots, and gets on with that
-	Current    bool     `json:"current,omitempty"` // it knows that its group is no old copy
-	Rebuilding bool     `json:"rebuilding,omitempty"`
-	Trouble    string   `json:"trouble,omitempty"` // why it would be unwise to lose another store now
-	Remedy     string   `json:"remedy,omitempty"`  // if waiting is none
-	Offer      offer    `json:"offer"`             // Missed is only for a peer
-	Former     []uint64 `json:"former,omitempty"`  // for a peer: the former starts of the third store
+	First      []string            `json:"first"`
+	Group      []string            `json:"group"`
+	Voters     []string            `json:"voters"`            // Group, and any stores that only vote
+	Able       bool                `json:"able"`              // it has the peers that it needs to answer a call
+	Leads      bool                `json:"leads"`             // it is fit to move slots, and gets on with that
+	Current    bool                `json:"current,omitempty"` // it knows that its group is no old copy
+	Rebuilding bool                `json:"rebuilding,omitempty"`
+	Trouble    string              `json:"trouble,omitempty"` // why it would be unwise to lose another store now
+	Remedy     string              `json:"remedy,omitempty"`  // if waiting is none
+	Offer      offer               `json:"offer"`             // Missed is only for a peer
+	Former     map[string][]uint64 `json:"former,omitempty"`  // for a peer: the former starts of the other stores
 
 	// LostOwn names lost files of the audit log or of templates. Nobody can purge those, so they are no trouble.
 	LostOwn       string   `json:"lost_own,omitempty"`
@@ -59,22 +61,27 @@ func (n *node) encodeReport(to string, card []byte) ([]byte, error) {
 
 // able says whether the store has the peers that it needs to answer a call.
 func (n *node) able() bool {
-	a, b := n.links[0].report() != nil, n.links[1].report() != nil
-	return a && b && n.seated.Load() || (a || b) && n.heads.merged.Load()
+	heard := 1
+	for _, l := range n.links {
+		if l.report() != nil {
+			heard++
+		}
+	}
+	return heard == len(n.voters) && n.seated.Load() || heard >= voting.Quorum(len(n.voters)) && n.heads.merged.Load()
 }
 
 // fit says whether the store could move slots.
 func (n *node) fit() bool {
 	room, _ := n.disk.Room()
-	return n.able() && room && !n.disk.Stalled()
+	return n.holdsFiles() && n.able() && room && !n.disk.Stalled()
 }
 
 func (n *node) report(to string) report {
 	r := report{
-		First: n.First, Group: n.Group, Rebuilding: n.rebuilding && !n.caughtUp.Load(),
+		First: n.First, Group: n.Group, Voters: n.voters, Rebuilding: n.rebuilding && !n.caughtUp.Load(),
 		Card: *n.card.Load(), Prompt: !n.disk.Stalled(),
 	}
-	if n.unwitnessed != nil {
+	if n.unwitnessed != nil && !voting.OutvotesOldDisk(len(n.voters)) {
 		r.Unwitnessed = n.unwitnessed.Error()
 	}
 	r.Storage = uint64(n.calls.storage())
@@ -83,7 +90,7 @@ func (n *node) report(to string) report {
 	for _, l := range n.links {
 		if l.name == to {
 			r.Offer.Missed = n.heads.missed[l.index].Load() + l.missed.Load()
-			r.Former = n.Peers.Lineage(n.links[1-l.index].name).Former
+			r.Former = n.formerStarts(to)
 		}
 	}
 	r.Trouble, r.Remedy = n.trouble()
@@ -111,6 +118,11 @@ func (n *node) trouble() (what, remedy string) {
 	if place := n.heads.table.place.Load(); place.sealedFor() > timing.Hold {
 		return fmt.Sprintf("%d slots stay sealed on their way to its group, so their tenants can't open", len(place.Arriving(place.group))),
 			"Read the logs of its group's stores, and check that they reach the other groups."
+	}
+	for _, l := range n.links {
+		if l.differs.Load() {
+			return "store " + l.name + " was started with another list of the group", "Start all the stores of the group with the same list. In one of six, the same three must come first."
+		}
 	}
 	for _, l := range n.links {
 		if l.report() == nil {

@@ -17,6 +17,7 @@ import (
 	"paddock/internal/base/clusterid"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/peer/peertest"
+	"paddock/internal/base/voting"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 )
@@ -34,6 +35,7 @@ const rigID storage.ID = 0x1234
 type rig struct {
 	testing.TB
 	*Client
+	groups  [][]string // those of six must be among them
 	atOnce  int
 	dir     string
 	network *peertest.Network
@@ -46,7 +48,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB, groups ...[]string) *rig {
-	r := &rig{TB: t, atOnce: 256, dir: t.TempDir(), network: peertest.New(t), addrs: map[string]string{}, stops: map[string]func() error{}}
+	r := &rig{TB: t, groups: groups, atOnce: 256, dir: t.TempDir(), network: peertest.New(t), addrs: map[string]string{}, stops: map[string]func() error{}}
 	r.registries, r.cleanStops = map[string]*prometheus.Registry{}, map[string]func() error{}
 	for _, name := range slices.Concat(groups...) {
 		r.start(name)
@@ -90,8 +92,8 @@ func (r *rig) run(peers *peer.Transport) {
 	r.registries[name] = prometheus.NewRegistry()
 	cfg := Config{Cluster: rigID, First: first, Dir: r.path(name), Peers: peers, Metrics: r.registries[name], AcceptLoss: r.consent}
 	cfg.Logger = slog.New(slog.NewTextHandler(r.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("store", name)
-	for _, group := range [][]string{second, third} {
-		if slices.Contains(group, name) {
+	for _, group := range append([][]string{second, third}, r.groups...) {
+		if slices.Contains(group, name) && len(group) >= voting.Holding {
 			cfg.Group = group
 		}
 	}

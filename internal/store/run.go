@@ -1,4 +1,4 @@
-// Package store is Paddock's own shared storage: the store node, which runs in groups of three,
+// Package store is Paddock's own shared storage: the store node, which runs in groups of three or six,
 // and the client that makes any number of groups one storage.Storage. docs/internals/storage.md describes it.
 //
 // The decisions about heads are in package quorum, the directory in package disk, and the map from
@@ -20,6 +20,7 @@ import (
 
 	"paddock/internal/base/olddisk"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/voting"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/slots"
@@ -28,7 +29,7 @@ import (
 // Config describes one store. Its name is that of Peers.
 type Config struct {
 	Cluster  storage.ID
-	First    []string // the cluster's first group
+	First    []string // the cluster's first group. In a list of six, the first three hold the files
 	Group    []string // this store's group, if that is another
 	Dir      string
 	Peers    *peer.Transport
@@ -38,6 +39,7 @@ type Config struct {
 	Metrics    prometheus.Registerer
 	Logger     *slog.Logger
 
+	voters []string     // all the stores of its group. [Config.complete] leaves only the holders in First and Group
 	calls  *caller      // over Peers
 	seated *atomic.Bool // this start takes part in its group (S4)
 }
@@ -55,13 +57,13 @@ func Run(ctx context.Context, cfg Config) error {
 	for rebuilding := false; ; {
 		err := runOnce(ctx, cfg, &door, metrics, rebuilding)
 		if errors.Is(err, olddisk.ErrOutdated) {
-			cfg.Logger.Warn("starting again, to catch up with both peers", "error", err)
+			cfg.Logger.Warn("starting again, to catch up with all its peers", "error", err)
 			continue
 		}
 		if rebuilding = errors.Is(err, disk.ErrIndexDamaged); !rebuilding {
 			return err
 		}
-		cfg.Logger.Error("the index will be rebuilt as soon as both peers answer", "error", err)
+		cfg.Logger.Error("the index will be rebuilt as soon as all its peers answer", "error", err)
 		if !awaitSoundPeers(ctx, cfg) {
 			return nil
 		}
@@ -75,20 +77,26 @@ func (cfg *Config) complete() error {
 	if len(cfg.Group) == 0 {
 		cfg.Group = cfg.First
 	}
-	cfg.First, cfg.Group = sorted(cfg.First), sorted(cfg.Group)
+	first := voting.Sorted(cfg.First)
+	cfg.voters = voting.Sorted(cfg.Group)
+	cfg.First, cfg.Group = voting.Holders(first), voting.Holders(cfg.voters)
 	cfg.calls = &caller{Transport: cfg.Peers}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	if name := cfg.Peers.Name(); !slices.Contains(cfg.Group, name) {
-		return fmt.Errorf("store %s is not in its own group %q", name, cfg.Group)
+	if name := cfg.Peers.Name(); !slices.Contains(cfg.voters, name) {
+		return fmt.Errorf("store %s is not in its own group %q", name, cfg.voters)
 	}
-	_, err := slots.First(cfg.First).With(cfg.Group)
-	return cmp.Or(slots.CheckGroup(cfg.First), err)
+	_, err := slots.First(cfg.First).With(cfg.voters)
+	return cmp.Or(voting.Check(first), err)
 }
 
-func (cfg *Config) peers() [2]string {
-	i := slices.Index(cfg.Group, cfg.Peers.Name())
-	return [2]string{cfg.Group[(i+1)%3], cfg.Group[(i+2)%3]}
-}
+func (cfg *Config) peers() []string { return voting.Peers(cfg.voters, cfg.Peers.Name()) }
+
+func (cfg *Config) isPeer(node string) bool { return slices.Contains(cfg.voters, node) }
+
+func (cfg *Config) holdsFiles() bool { return slices.Contains(cfg.Group, cfg.Peers.Name()) }
+
+// holdersDecide says whether two holders are a quorum for heads too. If not, both may have missed a claim or a seal (V5).
+func (cfg *Config) holdersDecide() bool { return len(cfg.voters) == len(cfg.Group) }
 
 // owner is recorded in the directory. With other lists of stores, tenants would seem not to exist.
 func (cfg *Config) owner() string {
@@ -124,13 +132,12 @@ func runOnce(ctx context.Context, cfg Config, door *door, metrics *metrics, rebu
 
 // awaitSoundPeers keeps two stores from giving up their indexes at once, which could lose heads.
 func awaitSoundPeers(ctx context.Context, cfg Config) bool {
-	sound := func(store string) bool {
+	unsound := func(store string) bool {
 		r, err := askReport(ctx, cfg.calls, store)
-		return err == nil && !r.Rebuilding
+		return err != nil || r.Rebuilding
 	}
-	peers := cfg.peers()
 	for range passRetries.Tries(ctx) {
-		if sound(peers[0]) && sound(peers[1]) {
+		if !slices.ContainsFunc(cfg.peers(), unsound) {
 			return true
 		}
 	}

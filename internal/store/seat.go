@@ -20,7 +20,7 @@ import (
 	"paddock/internal/store/quorum"
 )
 
-// hearOutFor is how long a store that has heard one peer waits for the other, which may know better.
+// hearOutFor is how long a store that has heard enough peers waits for the others, which may know better.
 const hearOutFor = 250 * time.Millisecond
 
 // seating runs an [olddisk.Seating] on a real disk, network and clock.
@@ -55,6 +55,9 @@ func (n *node) loadSeat() (err error) {
 	var m olddisk.Minutes
 	self, directory := n.Peers.Name(), n.disk.Directory()
 	n.disk.Note(disk.SittingsNote, &m.Sittings)
+	if others := m.Strangers(n.voters); len(others) > 0 {
+		return fmt.Errorf("the group of %s also has the stores %q, and can't give them up: list all six, with the three that hold files first", n.Dir, others)
+	}
 	n.disk.Note(disk.TicketsNote, &m.Tickets)
 	switch {
 	case n.disk.Note(disk.RosterNote, &m.Roster) || directory != disk.EarlierDirectory:
@@ -72,7 +75,7 @@ func (n *node) loadSeat() (err error) {
 	}
 	n.began, n.deciding = time.Now(), semaphore.NewWeighted(1)
 	n.seat = olddisk.NewSeating(olddisk.SeatingConfig{
-		Name: self, Peers: n.peers(), Start: rand.Uint64() | 1, Directory: directory,
+		Name: self, Group: n.voters, Start: rand.Uint64() | 1, Directory: directory,
 		Minutes: m, Stamp: n.disk.Stamp(), Witness: n.witness.Found(), Disk: seatDisk{n},
 	})
 	n.card.Store(new(n.seat.Card()))
@@ -96,8 +99,10 @@ func (n *node) decide(ctx context.Context, input func() error) error {
 	}
 	n.Peers.SetOrdinal(n.seat.Sitting())
 	n.heads.with((*quorum.Store).AskAgain)
-	if n.seat.Proved() {
+	if n.seat.VotesAtOnce() {
 		n.heads.with((*quorum.Store).Trust)
+	}
+	if n.seat.Proved() {
 		n.count("proved that its disk is current, and serves at once")
 	}
 	return nil
@@ -106,17 +111,21 @@ func (n *node) decide(ctx context.Context, input func() error) error {
 // reviewRoster acts on the peers' latest reports. It returns the stores whose loss it has accepted.
 func (n *node) reviewRoster(acceptLoss bool) (accepted []string) {
 	_ = n.decide(n.ctx, func() error { // a failure stops the node
-		reports := [2]*report{n.links[0].report(), n.links[1].report()}
+		var reports []*report
+		for _, l := range n.links {
+			reports = append(reports, l.report())
+		}
 		if !n.seated.Load() {
-			if reports = n.learnStarts(reports); slices.Contains(reports[:], nil) && time.Since(n.began) < hearOutFor {
+			if reports = n.learnStarts(reports); slices.Contains(reports, nil) && time.Since(n.began) < hearOutFor {
 				return nil
 			}
 		}
 		view := olddisk.View{
-			CaughtUp: n.links[0].tookAll(reports[0]) && n.links[1].tookAll(reports[1]),
+			Cards: make([]*olddisk.Card, len(reports)), CaughtUp: n.heads.caughtUp.Load(),
 			Consents: func(code string) bool { return acceptLoss || n.AcceptLoss == code },
 		}
 		for i, r := range reports {
+			view.CaughtUp = view.CaughtUp && n.links[i].tookAll(r)
 			if r != nil {
 				view.Cards[i] = &r.Card
 			}
@@ -138,11 +147,21 @@ func (n *node) reviewRoster(acceptLoss bool) (accepted []string) {
 }
 
 // greet asks a peer for its report. A store that has no seat yet hands it its own card first.
-func (n *node) greet(peer string) (*report, error) {
-	if n.seated.Load() {
-		return askReport(n.ctx, n.calls, peer)
+// A store that counts other quorums is no peer (V7).
+func (n *node) greet(l *link) (*report, error) {
+	var card *olddisk.Card
+	if !n.seated.Load() {
+		card = n.card.Load()
 	}
-	return tradeCard(n.ctx, n.calls, peer, n.card.Load())
+	r, err := tradeCard(n.ctx, n.calls, l.name, card)
+	differs := err == nil && !slices.Equal(r.Voters, n.voters)
+	if known := l.differs.Swap(differs); differs && !known {
+		n.Logger.Warn("ignoring a store that was started with another list of the group", "peer", l.name, "its", r.Voters, "own", n.voters)
+	}
+	if differs {
+		return nil, errUnavailable
+	}
+	return r, err
 }
 
 func (n *node) hearCard(from string, body []byte) error {

@@ -35,12 +35,26 @@ func (n *node) saveStart(l *link) error {
 	return nil
 }
 
-// learnStarts takes each peer's word for the other's former starts, which a new directory has never met.
+// formerStarts returns those of all peers but one.
+func (n *node) formerStarts(but string) map[string][]uint64 {
+	former := map[string][]uint64{}
+	for _, l := range n.links {
+		if l.name != but {
+			former[l.name] = n.Peers.Lineage(l.name).Former
+		}
+	}
+	return former
+}
+
+// learnStarts takes each peer's word for the others' former starts, which a new directory has never met.
 // It returns the reports of the peers that are still in touch after that.
-func (n *node) learnStarts(reports [2]*report) (inTouch [2]*report) {
+func (n *node) learnStarts(reports []*report) []*report {
+	inTouch := make([]*report, len(reports))
 	for i, l := range n.links {
-		if other := reports[1-i]; other != nil {
-			n.Peers.Recall(l.name, peer.Lineage{Former: other.Former})
+		for j, other := range reports {
+			if other != nil && j != i {
+				n.Peers.Recall(l.name, peer.Lineage{Former: other.Former[l.name]})
+			}
 		}
 		if n.Peers.Lineage(l.name).Current != 0 {
 			inTouch[i] = reports[i]

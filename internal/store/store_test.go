@@ -221,7 +221,7 @@ func FuzzDecode(f *testing.F) {
 	} {
 		f.Add(bytes.Join(q.parts(0), nil))
 	}
-	f.Add(page{[]row{{"k", []byte("v")}}, "n", 1}.encode())
+	f.Add(page{[]row{{"k", []byte("v")}}, "n"}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if q, err := decodeRequest(b); err == nil {
 			_, err := decodeRequest(bytes.Join(q.parts(0), nil))

@@ -21,7 +21,7 @@ func TestAMarkGoesOnceItIsOldAndBothPeersAreWell(t *testing.T) {
 	d.DeleteFile(old, time.Now().Add(-2*markLife).Unix())
 	d.DeleteFile(recent, 0)
 	table := health.New("a", nil)
-	n := &node{ctx: t.Context(), disk: d, links: [2]*link{newLink(0, "b", table), newLink(1, "c", table)}}
+	n := &node{ctx: t.Context(), disk: d, links: []*link{newLink(0, "b", table), newLink(1, "c", table)}}
 	n.links[0].latest.Store(&report{})
 	for _, step := range []struct {
 		peer *report

@@ -20,4 +20,6 @@ Reading the code showed an easier way, which repeated on real stores with slow f
 | Wait for the disk with a `Look` | A wrong guess, which the test caught: a `Look` is answered from memory |
 | Put the start in the page, and ask both afterwards | **Chosen.** It costs one more round trip for a page that isn't empty, and the wait for any fsync under way. A store that hangs just between the two costs 2 s |
 
-**Tests** `TestAListingSettlesNoHeadThatAStoreLostBetweenItsReads` and `TestAListingSettlesNoHeadThatAwaitsItsFsyncs` in `internal/store`, and `store/ok/listing` in the model.
+Since [six voters](../six-voters.md#listings), a store leads each listing and reads its own page first. Its restart ends the listing, so the client asks for no starts.
+
+**Tests** `TestAListingAsksNoPeerUntilItsLeaderHasGivenItsOwnPage` and `TestAListingSettlesNoHeadThatAwaitsItsFsyncs` in `internal/store`, and `store/ok/listing` in the model.

@@ -35,6 +35,9 @@ const (
 	T7           Rule = "t7"            // a cold open in one write is conditional on the head that was read
 	S2           Rule = "s2"            // a store merges from both peers after every start
 	S4           Rule = "s4"            // a store that starts waits to hear from both peers; off with S2 too
+	V1           Rule = "v1"            // a call needs four of six voters, and not three
+	V3           Rule = "v3"            // a voter that has caught up ends the calls that may count its earlier answers
+	V6           Rule = "v6"            // only a directory that has caught up before votes at once
 	Marks        Rule = "marks"         // workers refuse storage that they have seen in a later state
 	Receipts     Rule = "receipts"      // a repeated key is answered, not run
 	E4           Rule = "e4"            // after an attempt that may commit, no refusal says "not applied"

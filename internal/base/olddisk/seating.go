@@ -3,8 +3,10 @@ package olddisk
 import (
 	"errors"
 	"maps"
+	"slices"
 
 	"paddock/internal/base/fault"
+	"paddock/internal/base/voting"
 )
 
 // ErrOutdated means that another start has served under the store's name since this one took its seat. The store must start again.
@@ -20,6 +22,11 @@ type Minutes struct {
 
 func (m Minutes) equal(other Minutes) bool {
 	return maps.Equal(m.Roster, other.Roster) && maps.Equal(m.Sittings, other.Sittings) && maps.Equal(m.Tickets, other.Tickets)
+}
+
+// Strangers returns the stores that have sat in the group, and are not among these. Quorums without them could miss a write (V7).
+func (m Minutes) Strangers(group []string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.Sittings)), func(store string) bool { return slices.Contains(group, store) })
 }
 
 func (m *Minutes) mergeSittings(theirs map[string]uint64) {
@@ -45,6 +52,8 @@ type Stamp struct {
 	At Position `json:"at"`
 	// From is the proof that the disk had passed when that start began. A crash may have come before the start replaced that witness.
 	From Position `json:"from,omitzero"`
+	// Voter says that the disk had caught up in a group of six (V6).
+	Voter bool `json:"voter,omitempty"`
 }
 
 func (s Stamp) has(proof Position) bool {
@@ -60,7 +69,7 @@ type Card struct {
 	Sure      bool     `json:"sure,omitempty"`    // it is proved or has caught up, and so takes and redeems tickets
 	Awaited   []string `json:"awaited,omitempty"` // the stores for whose directories it waits (S4)
 
-	Asks   uint64            `json:"asks,omitempty"`   // a number for both peers to repeat (P6)
+	Asks   uint64            `json:"asks,omitempty"`   // a number for all peers to repeat (P6)
 	Echoes map[string]uint64 `json:"echoes,omitempty"` // by the peer that asked
 
 	Leaves   Position          `json:"leaves,omitzero"`    // a ticket
@@ -85,7 +94,7 @@ type StoreDisk interface {
 // SeatingConfig is what one start of a store finds.
 type SeatingConfig struct {
 	Name             string
-	Peers            [2]string
+	Group            []string
 	Start, Directory uint64 // the first is random, and never 0
 	Minutes          Minutes
 	Stamp            Stamp
@@ -95,13 +104,17 @@ type SeatingConfig struct {
 
 // A Seating decides when one start of a store takes part in its group. With a proof of its disk, that needs one peer (P5).
 // With none it needs both, and waits while two of the three are on directories that haven't caught up (S4, P6).
+// One of six has no use for a proof: it needs a quorum if its directory has caught up before, and otherwise all five (V6).
 // It is not safe for concurrent use.
 type Seating struct {
 	cfg     SeatingConfig
+	peers   []string
+	voter   bool // its group outvotes an old disk
 	card    Card
 	sitting uint64 // that it has taken, or has been proved to have
 	seated  bool
 	proved  bool
+	resumed bool                // by V6
 	offered map[string]Position // by peer: the last ticket that this start has taken
 }
 
@@ -109,6 +122,7 @@ type Seating struct {
 func NewSeating(cfg SeatingConfig) *Seating {
 	return &Seating{
 		cfg: cfg, card: Card{Minutes: cfg.Minutes, Start: cfg.Start, Directory: cfg.Directory}, offered: map[string]Position{},
+		peers: voting.Peers(cfg.Group, cfg.Name), voter: voting.OutvotesOldDisk(len(cfg.Group)),
 		seated: fault.Off(fault.S4) || fault.Off(fault.S2),
 	}
 }
@@ -125,8 +139,11 @@ func (s *Seating) Seated() bool { return s.seated }
 // Sitting returns the one under which it is seated. An earlier start that may still run has a lower one.
 func (s *Seating) Sitting() uint64 { return s.sitting }
 
-// Proved says whether its disk has all that it ever acknowledged, so that it needn't wait for S2.
+// Proved says whether its disk has all that it ever acknowledged.
 func (s *Seating) Proved() bool { return s.proved }
+
+// VotesAtOnce says whether the store needn't wait for S2.
+func (s *Seating) VotesAtOnce() bool { return s.proved || s.resumed }
 
 func (s *Seating) save(next Minutes) error {
 	if !next.equal(s.card.Minutes) {
@@ -140,13 +157,13 @@ func (s *Seating) save(next Minutes) error {
 
 // A View is what a store knows at one moment.
 type View struct {
-	Cards    [2]*Card // the latest that each peer has given this start, or nil while it doesn't answer
-	CaughtUp bool     // the store has on disk all that both peers had when they gave those
+	Cards    []*Card // the latest that each of [voting.Peers] has given this start, or nil while it doesn't answer
+	CaughtUp bool    // the store has on disk all that its peers had when they gave those
 	// Consents says whether the operator accepts the loss of directories that has this code.
 	Consents func(code string) bool
 }
 
-// A Loss is two directories of a group, or all three.
+// A Loss is two directories of a group, or more.
 type Loss struct {
 	Stores   []string
 	Code     string
@@ -160,11 +177,11 @@ func (s *Seating) Review(v View) (loss Loss, _ error) {
 	for i, c := range v.Cards {
 		if c != nil {
 			next.mergeSittings(c.Sittings)
-			roster, theirs, now[s.cfg.Peers[i]] = roster.Merge(c.Roster), max(theirs, c.Storage), c.Directory
+			roster, theirs, now[s.peers[i]] = roster.Merge(c.Roster), max(theirs, c.Storage), c.Directory
 		}
 	}
-	both := len(now) > len(v.Cards)
-	if s.card.Awaited = nil; both && !s.seated {
+	all := len(now) > len(v.Cards)
+	if s.card.Awaited = nil; all && !s.seated {
 		loss = Loss{Stores: roster.Lost(now), Code: roster.LossCode(now)}
 		if loss.Accepted = len(loss.Stores) > 0 && v.Consents(loss.Code); loss.Accepted {
 			roster = roster.Accept(now)
@@ -178,7 +195,7 @@ func (s *Seating) Review(v View) (loss Loss, _ error) {
 	}
 	// Three empty directories are no group yet. A roster of theirs could pass for that of the real ones.
 	// Directories of 0.1.0 have a roster before they have an identity.
-	if own := s.cfg.Disk.Storage(); both && (own != 0 && theirs == own || theirs == 0 && len(roster) > 0) {
+	if own := s.cfg.Disk.Storage(); all && (own != 0 && theirs == own || theirs == 0 && len(roster) > 0) {
 		if next.Roster = roster.Found(now); v.CaughtUp {
 			next.Roster = next.Roster.CaughtUp(self, s.cfg.Directory)
 		}
@@ -196,12 +213,29 @@ func (s *Seating) Review(v View) (loss Loss, _ error) {
 	return loss, nil
 }
 
+// resume is V6. The disk may be an old copy, but it is no empty directory, and no other has served in its place.
+func (s *Seating) resume(cards []*Card) bool {
+	votes := 1
+	for _, c := range cards {
+		if s.cfg.Stamp.Voter && s.vouches(c) || fault.Off(fault.V6) {
+			votes++
+		}
+	}
+	if votes >= voting.Quorum(len(s.cfg.Group)) {
+		s.sitting, s.seated, s.resumed = s.cfg.Stamp.At.Sitting, true, true
+	}
+	return s.resumed
+}
+
 // seek looks for a proof first, and takes a new sitting only if there is none to be had.
-func (s *Seating) seek(cards [2]*Card) error {
+func (s *Seating) seek(cards []*Card) error {
+	if s.voter && s.resume(cards) {
+		return nil
+	}
 	self, stamp := s.cfg.Name, s.cfg.Stamp
 	for _, c := range cards {
 		switch {
-		case !s.vouches(c):
+		case s.voter || !s.vouches(c): // a voter may have served elsewhere with no new sitting, so its witness proves nothing
 		case stamp.has(s.cfg.Witness):
 			return s.prove(s.cfg.Witness)
 		case c.Redeemed[self] == s.cfg.Start:
@@ -211,10 +245,10 @@ func (s *Seating) seek(cards [2]*Card) error {
 			return nil
 		}
 	}
-	if cards[0] == nil || cards[1] == nil {
+	if slices.Contains(cards, nil) {
 		return nil
 	}
-	return s.sit(cards[0], cards[1])
+	return s.sit(cards)
 }
 
 // vouches is P5. A disk may have gone to another host and come back as a copy, and the first host's witness then matches it exactly.
@@ -233,24 +267,29 @@ func (s *Seating) prove(by Position) error {
 }
 
 func (s *Seating) witness(from Position) error {
-	err := s.cfg.Disk.Witness(Stamp{At: Position{Sitting: s.sitting, Start: s.cfg.Start}, From: from})
+	err := s.cfg.Disk.Witness(Stamp{At: Position{Sitting: s.sitting, Start: s.cfg.Start}, From: from, Voter: s.voter})
 	s.card.Sure = err == nil
 	return err
 }
 
 // sit is P6. A peer that is itself starting has no witness of the sitting, so it could lose that and still be proved.
-// It would then learn it again from the other. So both must have had it at one time, which their echoes show.
-func (s *Seating) sit(a, b *Card) error {
+// It would then learn it again from another. So all must have had it at one time, which their echoes show.
+func (s *Seating) sit(cards []*Card) error {
 	self, next := s.cfg.Name, s.card.Minutes
 	if s.sitting == 0 || next.Sittings[self] > s.sitting {
 		s.sitting, s.card.Asks, s.card.Redeems = next.Sittings[self]+1, 0, Position{}
 		next.Sittings, next.Tickets = with(next.Sittings, self, s.sitting), nil // an old disk may have tickets that were spent
 		return s.save(next)
 	}
-	if a.Sittings[self] == s.sitting && b.Sittings[self] == s.sitting {
-		s.card.Asks = (s.cfg.Start ^ a.Start ^ b.Start ^ s.sitting<<1) | 1
-		s.seated = a.Echoes[self] == s.card.Asks && b.Echoes[self] == s.card.Asks
+	asks := s.cfg.Start ^ s.sitting<<1
+	for _, c := range cards {
+		if c.Sittings[self] != s.sitting {
+			return nil
+		}
+		asks ^= c.Start
 	}
+	s.card.Asks = asks | 1
+	s.seated = !slices.ContainsFunc(cards, func(c *Card) bool { return c.Echoes[self] != s.card.Asks })
 	return nil
 }
 
@@ -278,7 +317,7 @@ func (s *Seating) Hear(from string, c Card) error {
 
 // Takes says whether a peer would hold a ticket for this store (P7).
 func (s *Seating) Takes(holder Card) bool {
-	return s.card.Sure && holder.Sure && holder.Storage != 0 && holder.Storage == s.cfg.Disk.Storage()
+	return !s.voter && s.card.Sure && holder.Sure && holder.Storage != 0 && holder.Storage == s.cfg.Disk.Storage()
 }
 
 // Leave returns the card that leaves a ticket with one peer. The store must have stopped serving, and have erased its witness.

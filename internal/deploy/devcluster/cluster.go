@@ -25,6 +25,7 @@ type Cluster struct {
 	Dir        string
 	AdminToken string
 	ProxyToken string
+	GroupSize  int     // of its stores
 	Nodes      []*Node // workers, stores, coordinators
 
 	layout *layout
@@ -42,7 +43,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err := errors.Join(config.checkReuse(), os.MkdirAll(filepath.Join(config.Dir, "logs"), 0o700)); err != nil {
 		return nil, err
 	}
-	c := &Cluster{Dir: config.Dir, layout: &layout{Config: config}, lock: flock.New(filepath.Join(config.Dir, "lock"))}
+	c := &Cluster{GroupSize: config.GroupSize, Dir: config.Dir, layout: &layout{Config: config}, lock: flock.New(filepath.Join(config.Dir, "lock"))}
 	if locked, err := c.lock.TryLock(); !locked {
 		return nil, errors.Join(err, fmt.Errorf("a cluster is already running in %s: stop it, or use another directory", c.Dir))
 	}

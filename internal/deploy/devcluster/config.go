@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"paddock/internal/base/voting"
 )
 
 // Defaults of `paddock dev`.
@@ -17,15 +19,14 @@ const (
 	DefaultIdleAfter = 2 * time.Minute
 )
 
-const groupSize = 3
-
 // Config describes a cluster. Only Dir is required.
 type Config struct {
 	Binary string // the paddock program; by default, this one
 	Dir    string
 
-	Workers, Stores, Coordinators int // 3 each by default; stores come in threes
-	// UnusedStores keeps the stores after the first three out of the cluster until [Cluster.AddStoreGroups].
+	Workers, Stores, Coordinators int // by default 3, one group and 3
+	GroupSize                     int // of the stores: 3 by default, or 6
+	// UnusedStores keeps the stores after the first group out of the cluster until [Cluster.AddStoreGroups].
 	UnusedStores bool
 
 	Port       int    // the first worker's; 0 picks free ports
@@ -44,13 +45,17 @@ type Config struct {
 }
 
 func (c Config) withDefaults() (_ Config, err error) {
-	c.Workers, c.Stores, c.Coordinators = cmp.Or(c.Workers, 3), cmp.Or(c.Stores, groupSize), cmp.Or(c.Coordinators, 3)
+	c.GroupSize = cmp.Or(c.GroupSize, voting.Holding)
+	if err := voting.CheckSize(c.GroupSize); err != nil {
+		return c, err
+	}
+	c.Workers, c.Stores, c.Coordinators = cmp.Or(c.Workers, 3), cmp.Or(c.Stores, c.GroupSize), cmp.Or(c.Coordinators, 3)
 	c.IdleAfter = cmp.Or(c.IdleAfter, DefaultIdleAfter)
 	if c.Storage != "" {
 		c.Stores = 0
 	}
-	if c.Stores%groupSize != 0 {
-		return c, fmt.Errorf("stores come in groups of %d, so there can't be %d", groupSize, c.Stores)
+	if c.Stores%c.GroupSize != 0 {
+		return c, fmt.Errorf("stores come in groups of %d, so there can't be %d", c.GroupSize, c.Stores)
 	}
 	if slices.ContainsFunc(c.WorkerArgs, func(arg string) bool { return strings.HasPrefix(arg, "--tls-cert") }) {
 		return c, errors.New("a local cluster's workers serve plain HTTP: to try TLS, put `paddock proxy --tls-cert` in front of it")

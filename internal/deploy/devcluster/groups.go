@@ -8,7 +8,7 @@ import (
 	"paddock/client"
 )
 
-// AddStoreGroups makes the cluster use the stores after the first three. Their slots move to them in
+// AddStoreGroups makes the cluster use the stores after the first group. Their slots move to them in
 // the background.
 func (c *Cluster) AddStoreGroups(ctx context.Context) error {
 	admin, err := client.New(client.Config{URLs: c.URLs(), Token: c.AdminToken})
@@ -20,7 +20,7 @@ func (c *Cluster) AddStoreGroups(ctx context.Context) error {
 	for _, n := range c.Role("store") {
 		names = append(names, n.Name)
 	}
-	for group := range slices.Chunk(names[min(groupSize, len(names)):], groupSize) {
+	for group := range slices.Chunk(names[min(c.GroupSize, len(names)):], c.GroupSize) {
 		if err := admin.AddStoreGroup(ctx, group); err != nil {
 			return fmt.Errorf("adding stores %v: %w", group, err)
 		}

@@ -99,14 +99,14 @@ func (l *layout) nodes() (_ []*Node, err error) {
 	l.common = []string{"--secret-file", l.secretFile(), "--coordinators", list(coordinators)}
 	l.storage = []string{"--storage", l.Storage}
 	if l.Storage == "" {
-		l.storage = []string{"--stores", list(stores[:groupSize])}
+		l.storage = []string{"--stores", list(stores[:l.GroupSize])}
 	}
 
 	var nodes []*Node
 	for i, addr := range clientAddrs {
 		nodes = append(nodes, l.worker(i, addr))
 	}
-	for group := range slices.Chunk(stores, groupSize) {
+	for group := range slices.Chunk(stores, l.GroupSize) {
 		for _, n := range group {
 			nodes = append(nodes, l.finish(n, append([]string{"--group", list(group)}, l.storage...)...))
 		}

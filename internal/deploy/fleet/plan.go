@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"strings"
 
 	"paddock/internal/base/placement"
+	"paddock/internal/base/voting"
 	"paddock/internal/cluster"
 )
 
@@ -21,14 +23,18 @@ const (
 	metricsOffset    = 90
 )
 
-const groupSize = 3
+// spread is over how many zones each three nodes of a role go.
+const spread = 3
 
 // Options are the choices that hold for all hosts.
 type Options struct {
 	Storage    string   `json:"storage,omitempty"` // an S3 URL, in place of stores
 	WorkerArgs []string `json:"worker_args,omitempty"`
-	Workers    *int     `json:"workers,omitempty"` // that the hosts were parsed with, for the next plan
+	Workers    *int     `json:"workers,omitempty"`    // that the hosts were parsed with, for the next plan
+	GroupSize  int      `json:"group_size,omitempty"` // of the stores, if not 3
 }
+
+func (o Options) groupSize() int { return cmp.Or(o.GroupSize, voting.Holding) }
 
 // A Config is all that one host needs, apart from the secret and the cluster's id.
 type Config struct {
@@ -49,17 +55,17 @@ type NodeSpec struct {
 }
 
 // Plan returns each host's configuration. If no host is marked as a coordinator, or as a store, three that are
-// far apart are. Both stay where the earlier plan has them, as long as that host may have one.
+// far apart are, or six stores. Both stay where the earlier plan has them, as long as that host may have one.
 func (e Earlier) Plan(hosts []Host, o Options) ([]Config, error) {
-	coordinators := e.pick(hosts, cluster.Coordinator, coordinatorPort, func(h Host) bool { return h.Coordinator })
-	var stores []post
+	coordinators := e.pick(hosts, cluster.Coordinator, spread, coordinatorPort, func(h Host) bool { return h.Coordinator })
+	var groups [][]post
 	storage := []string{"--storage", o.Storage}
 	if o.Storage == "" {
-		stores = e.pick(hosts, cluster.Store, storePort, func(h Host) bool { return h.Store })
-		if err := checkGroups(stores, hosts); err != nil {
+		var err error
+		if groups, err = e.groupStores(hosts, o.groupSize()); err != nil {
 			return nil, err
 		}
-		storage = []string{"--stores", list(stores[:groupSize])}
+		storage = []string{"--stores", list(groups[0][:voting.Holding])}
 	} else if slices.ContainsFunc(hosts, func(h Host) bool { return h.Store }) {
 		return nil, errors.New("a cluster on S3 has no stores: unmark them, or leave out --storage")
 	}
@@ -70,9 +76,10 @@ func (e Earlier) Plan(hosts []Host, o Options) ([]Config, error) {
 		if i := find(coordinators, h); i >= 0 {
 			c.Nodes = append(c.Nodes, coordinators[i].spec())
 		}
-		if i := find(stores, h); i >= 0 {
-			group := stores[i-i%groupSize:][:groupSize]
-			c.Nodes = append(c.Nodes, stores[i].spec(append([]string{"--group", list(group)}, storage...)...))
+		for _, group := range groups {
+			if i := find(group, h); i >= 0 {
+				c.Nodes = append(c.Nodes, group[i].spec(append([]string{"--group", list(group)}, storage...)...))
+			}
 		}
 		for i := range h.Workers {
 			c.Nodes = append(c.Nodes, workerSpec(h, i, slices.Concat(storage, o.WorkerArgs)))
@@ -91,9 +98,9 @@ type post struct {
 	kept bool // from the earlier plan
 }
 
-// pick puts the nodes of a role on the marked hosts, spreading each three of them.
-func (e Earlier) pick(hosts []Host, role cluster.Role, port int, marked func(Host) bool) []post {
-	free, count := slices.Clone(hosts), min(groupSize, len(hosts))
+// pick puts the nodes of a role on the marked hosts, or else on so many, spreading each three of them.
+func (e Earlier) pick(hosts []Host, role cluster.Role, usual, port int, marked func(Host) bool) []post {
+	free, count := slices.Clone(hosts), min(usual, len(hosts))
 	if slices.ContainsFunc(hosts, marked) {
 		free = slices.DeleteFunc(free, func(h Host) bool { return !marked(h) })
 		count = len(free)
@@ -113,7 +120,7 @@ func (e Earlier) pick(hosts []Host, role cluster.Role, port int, marked func(Hos
 			continue
 		}
 		var group []Host
-		for _, p := range placed[i-i%groupSize : min(i-i%groupSize+groupSize, count)] {
+		for _, p := range placed[i-i%spread : min(i-i%spread+spread, count)] {
 			group = append(group, p.host)
 		}
 		put(i, placement.Spread(free, group, 1, func(h Host) string { return h.Domain })[0], false)
@@ -122,29 +129,6 @@ func (e Earlier) pick(hosts []Host, role cluster.Role, port int, marked func(Hos
 }
 
 func nodeName(role cluster.Role, i int) string { return fmt.Sprintf("%s-%d", role, i) }
-
-// checkGroups wants the stores of a group in different failure domains, and those of a new group in different zones if there are three.
-func checkGroups(stores []post, hosts []Host) error {
-	if len(stores)%groupSize != 0 {
-		return fmt.Errorf("stores come in groups of %d, each on a host of its own, so there can't be %d", groupSize, len(stores))
-	}
-	zones := map[string]bool{}
-	for _, h := range hosts {
-		zones[placement.Zone(h.Domain)] = true
-	}
-	for i, s := range stores {
-		isNew := !slices.ContainsFunc(stores[i-i%groupSize:][:groupSize], func(p post) bool { return p.kept })
-		for _, earlier := range stores[i-i%groupSize : i] {
-			if placement.Together(earlier.host.Domain, s.host.Domain) {
-				return fmt.Errorf("the stores on %s and %s would be in one group and one failure domain: reorder the hosts", earlier.host.Addr, s.host.Addr)
-			}
-			if isNew && len(zones) >= groupSize && placement.Nearness(earlier.host.Domain, s.host.Domain) > 0 {
-				return fmt.Errorf("the stores on %s and %s would be in one group and one zone: mark as many hosts in each zone", earlier.host.Addr, s.host.Addr)
-			}
-		}
-	}
-	return nil
-}
 
 func find(placed []post, h Host) int {
 	return slices.IndexFunc(placed, func(p post) bool { return p.host == h })

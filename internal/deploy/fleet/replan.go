@@ -20,10 +20,9 @@ func checkReplan(dir string, configs []Config, storage string) error {
 		return fmt.Errorf("the plan in %s has --storage %q, and the cluster's data is there. %s", dir, was, anew)
 	}
 	before, after := hostsOf(cluster.Store, earlier), hostsOf(cluster.Store, configs)
-	for first := 0; first < len(before); first += groupSize {
+	for _, group := range groupsOf(earlier) {
 		var moved []string
-		for i := first; i < first+groupSize; i++ {
-			name := nodeName(cluster.Store, i)
+		for _, name := range group {
 			if len(after[name]) == 0 || !slices.Contains(before[name], after[name][0]) {
 				moved = append(moved, name)
 			}

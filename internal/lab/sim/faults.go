@@ -183,16 +183,22 @@ func (w *world) spoil() bool {
 
 func (w *world) loseDisk(d time.Duration) { w.loseDiskOf(w.victim("lose the disk of"), d) }
 
-// loseLaggard lets one store fall behind. Then a second loses its disk, and the third pauses.
+// loseLaggard lets one zone's stores fall behind. Then a store of a second loses its disk, and those of the third pause.
 func (w *world) loseLaggard(d time.Duration) {
 	i := w.rand.IntN(3)
-	behind, lost, paused := &w.stores[i].process, &w.stores[(i+1)%3].process, &w.stores[(i+2)%3].process
-	w.logf("FAULT %s lags, and then %s loses its disk and %s pauses", behind.name, lost.name, paused.name)
-	w.sever(behind, lost, 3, d)
-	w.sever(behind, paused, 3, d)
+	lost := &w.stores[(i+1)%3].process
+	w.logf("FAULT the stores of zone %d lag, and then %s loses its disk and those of zone %d pause", i, lost.name, (i+2)%3)
+	for _, behind := range w.storesIn(i) {
+		for _, other := range slices.Concat(w.storesIn(i+1), w.storesIn(i+2)) {
+			w.sever(behind, other, 3, d)
+		}
+	}
 	w.after(d, func() {
-		if !w.calm {
-			w.loseDiskOf(lost, 0)
+		if w.calm {
+			return
+		}
+		w.loseDiskOf(lost, 0)
+		for _, paused := range w.storesIn(i + 2) {
 			paused.pause()
 			w.after(d, paused.resume)
 		}

@@ -13,7 +13,7 @@ func TestCatchesEachRuleSwitchedOff(t *testing.T) {
 	defer fault.Set(fault.Plan{})
 	for _, rule := range []fault.Rule{fault.StandbyFence, fault.StoreFence, fault.C4, fault.C5, fault.C8, fault.R1Round, fault.R1Roll, fault.R2Delegated, fault.R2Recovered, fault.R3, fault.R4, fault.T2Intact, fault.T2Lost, fault.P2Offset, fault.P4, fault.MissingHead, fault.T7, fault.S2, fault.Receipts, fault.E4} {
 		fault.Set(fault.Plan{Off: []fault.Rule{rule}})
-		if _, failures := search(5000, 1, func(err error) bool { return errors.Is(err, ErrWrong) }); len(failures) == 0 {
+		if _, failures := (scenario{}).search(5000, 1, func(err error) bool { return errors.Is(err, ErrWrong) }); len(failures) == 0 {
 			t.Errorf("no client was given a wrong answer with %s off", rule)
 		} else {
 			t.Logf("%s off: %v", rule, failures[0])
@@ -25,7 +25,7 @@ func TestCatchesEachRuleOfAScriptSwitchedOff(t *testing.T) {
 	defer fault.Set(fault.Plan{})
 	for rule, s := range map[fault.Rule]scenario{
 		fault.T2Note: copies, fault.Term: abandoned, fault.P2Start: restartedTwice, fault.P3: aloneAndWhole,
-		fault.P5: backOnFirstHost, fault.P7: copiedAtAStop, fault.Marks: oldBucket,
+		fault.P5: backOnFirstHost, fault.P7: copiedAtAStop, fault.Marks: oldBucket, fault.V6: emptied, fault.V1: halved,
 	} {
 		fault.Set(fault.Plan{Off: []fault.Rule{rule}})
 		var err error

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"paddock/internal/base/olddisk"
@@ -17,8 +18,8 @@ const (
 
 type seating struct {
 	seat      *olddisk.Seating
-	cards     [2]*olddisk.Card
-	heardAt   [2]time.Duration
+	cards     []*olddisk.Card
+	heardAt   []time.Duration
 	greetedAt time.Duration
 	stamping  bool
 
@@ -52,15 +53,15 @@ func (d seatDisk) Witness(stamp olddisk.Stamp) error {
 	return nil
 }
 
-func (s *store) seekSeat(peers [2]string) {
-	s.cards, s.stamping = [2]*olddisk.Card{}, false
+func (s *store) seekSeat() {
+	s.cards, s.heardAt, s.stamping = make([]*olddisk.Card, len(s.peers)), make([]time.Duration, len(s.peers)), false
 	s.seat = olddisk.NewSeating(olddisk.SeatingConfig{
-		Name: s.name, Peers: peers, Start: s.world.rand.Uint64() | 1, Directory: s.disk.directory,
+		Name: s.name, Group: s.world.group(), Start: s.world.rand.Uint64() | 1, Directory: s.disk.directory,
 		Minutes: s.disk.minutes, Stamp: s.disk.stamp, Witness: s.machine[s.disk.directory], Disk: seatDisk{s},
 	})
 }
 
-// greet asks both peers for their cards, if that is due.
+// greet asks the peers for their cards, if that is due.
 func (s *store) greet() {
 	w, life, seated, own := s.world, s.life, s.seat.Seated(), s.seat.Card()
 	if own.Sure && w.now-s.greetedAt < greetEvery {
@@ -91,7 +92,7 @@ func (s *store) reviewSeat() {
 			s.cards[i] = nil
 		}
 	}
-	_, err := s.seat.Review(olddisk.View{Cards: s.cards, CaughtUp: seated && s.core.Merged() && s.cards[0] != nil && s.cards[1] != nil, Consents: func(string) bool { return false }})
+	_, err := s.seat.Review(olddisk.View{Cards: s.cards, CaughtUp: seated && s.core.CaughtUp() && !slices.Contains(s.cards, nil), Consents: func(string) bool { return w.consents }})
 	if err != nil {
 		w.logf("%s: %v", s.name, err)
 		w.restartAfter(&s.process, 0)
@@ -102,6 +103,8 @@ func (s *store) reviewSeat() {
 	w.logf("%s takes its seat; proved: %v", s.name, s.seat.Proved())
 	if s.core.AskAgain(); s.seat.Proved() {
 		s.checkProof()
+	}
+	if s.seat.VotesAtOnce() {
 		s.core.Trust()
 		s.sync()
 	}

@@ -4,6 +4,7 @@
 package sim
 
 import (
+	"cmp"
 	"container/heap"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/voting"
 	"paddock/internal/storage"
 	"paddock/internal/worker/replication/protocol"
 )
@@ -70,6 +72,10 @@ type scenario struct {
 	unannounced bool
 	// A start notices the holes in its log, and takes them for damage.
 	noticed bool
+	// The number of stores, if that is not three.
+	groupSize int
+	// The operator accepts any loss of stores' directories.
+	consents bool
 	// A script sets the weather and schedules the faults, which leaves the seed only the timing.
 	script *script
 }
@@ -123,7 +129,7 @@ func (s scenario) run(seed uint64, trace io.Writer) (Result, error) {
 }
 
 func (w *world) build() {
-	for i := range 3 {
+	for i := range cmp.Or(w.groupSize, voting.Holding) {
 		w.stores = append(w.stores, newStore(w, i))
 	}
 	for i := range w.Workers {

@@ -17,6 +17,7 @@ var (
 	trace = flag.Uint64("trace", 0, "replay this seed alone, and print what happens")
 
 	unannounced = flag.Bool("unannounced", false, "don't tell workers of those that start after them")
+	groupSize   = flag.Int("stores", 3, "how many stores the group has: 3 or 6")
 	noticed     = flag.Bool("noticed", false, "with -trace, let a start notice the holes in its log")
 )
 
@@ -41,14 +42,14 @@ func runBothWays(s scenario, seed uint64) (Result, error) {
 }
 
 // search runs count seeds on all cores, until limit of them have failed.
-func search(count uint64, limit int, counts func(error) bool) (total Result, failures []error) {
+func (s scenario) search(count uint64, limit int, counts func(error) bool) (total Result, failures []error) {
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	var next atomic.Uint64
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
 			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
-				r, err := runBothWays(scenario{unannounced: *unannounced}, *first+i)
+				r, err := runBothWays(s, *first+i)
 				mu.Lock()
 				total.Operations, total.Faults, total.Takeovers = total.Operations+r.Operations, total.Faults+r.Faults, total.Takeovers+r.Takeovers
 				total.Swaps, total.Losses, total.Returns = total.Swaps+r.Swaps, total.Losses+r.Losses, total.Returns+r.Returns
@@ -70,12 +71,12 @@ func search(count uint64, limit int, counts func(error) bool) (total Result, fai
 
 func TestPromisesHold(t *testing.T) {
 	if *trace != 0 {
-		if _, err := (scenario{unannounced: *unannounced, noticed: *noticed}).run(*trace, os.Stdout); err != nil {
+		if _, err := (scenario{unannounced: *unannounced, noticed: *noticed, groupSize: *groupSize}).run(*trace, os.Stdout); err != nil {
 			t.Fatal(err)
 		}
 		return
 	}
-	total, failures := search(*seeds, 10, func(err error) bool { return err != nil })
+	total, failures := scenario{unannounced: *unannounced, groupSize: *groupSize}.search(*seeds, 10, func(err error) bool { return err != nil })
 	t.Logf("%d seeds: %d operations, %d faults, %d takeovers, %d swaps, %d relays, %d proofs, %d holes, %d accepted losses, %d directories brought back",
 		*seeds, total.Operations, total.Faults, total.Takeovers, total.Swaps, total.Relays, total.Proofs, total.Holes, total.Losses, total.Returns)
 	if len(failures) == 0 && *seeds >= 600 && (total.Swaps == 0 || total.Relays == 0 || total.Delegations == 0 || total.Proofs == 0 || total.Holes == 0 || total.Losses == 0 || total.Returns == 0) {

@@ -8,6 +8,7 @@ import (
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/olddisk"
+	"paddock/internal/base/voting"
 	"paddock/internal/storage"
 	"paddock/internal/store/quorum"
 	"paddock/internal/store/quorum/quorumtest"
@@ -15,7 +16,7 @@ import (
 
 type store struct {
 	process
-	index   int
+	peers   []string
 	core    *quorum.Store
 	disk    storeDisk
 	old     storeDisk // an earlier state of it
@@ -37,7 +38,7 @@ func (d storeDisk) durable() storeDisk {
 }
 
 func newStore(w *world, i int) *store {
-	s := &store{index: i}
+	s := new(store)
 	for _, d := range []*storeDisk{&s.disk, &s.old} {
 		*d = storeDisk{table: quorumtest.NewTable(), directory: uint64(w.newDirectory())}
 	}
@@ -56,20 +57,29 @@ func newStore(w *world, i int) *store {
 	return s
 }
 
-func (s *store) peer(i int) *store { return s.world.stores[(s.index+1+i)%3] }
+func (w *world) store(name string) *store { return w.stores[name[1]-'0'] }
+
+func (w *world) group() (names []string) {
+	for _, s := range w.stores {
+		names = append(names, s.name)
+	}
+	return names
+}
+
+func (s *store) peer(i int) *store { return s.world.store(s.peers[i]) }
 
 func (s *store) boot() {
-	w, peers := s.world, [2]string{s.peer(0).name, s.peer(1).name}
+	w := s.world
 	s.begin()
-	s.syncing = false
-	s.seekSeat(peers)
+	s.peers, s.syncing = voting.Peers(w.group(), s.name), false
+	s.seekSeat()
 	s.core = quorum.New(quorum.Config{
-		Peers: peers, Start: w.rand.Uint64(), Table: s.disk.table,
+		Peers: s.peers, Start: w.rand.Uint64(), Table: s.disk.table,
 		Send: func(to string, msg []byte) {
 			if !s.seat.Seated() {
 				return
 			}
-			peer := w.stores[to[1]-'0']
+			peer := w.store(to)
 			w.send(s.name, to, msg, func() { peer.receive(s.name, msg) })
 		},
 	})
@@ -163,7 +173,7 @@ func (h heads) call(request headCall, done func(storage.State, error)) {
 		if over {
 			return
 		}
-		s := w.stores[i%3]
+		s := w.stores[i%voting.Holding]
 		w.send(h.name, s.name, nil, func() {
 			s.serve(request, func(a quorum.Answer) {
 				if tenant, head := w.history(request.Name), request.State.Head; a.Result == quorum.OK && head.Compare(tenant.settled) > 0 {
@@ -174,7 +184,7 @@ func (h heads) call(request headCall, done func(storage.State, error)) {
 		})
 		h.after(50*time.Millisecond, func() { ask(i + 1) })
 	}
-	first := w.rand.IntN(3)
+	first := w.rand.IntN(voting.Holding)
 	h.after(w.upTo(w.StorageDelay), func() { ask(first) })
 }
 

@@ -16,9 +16,16 @@ func (w *world) domainOf(worker int) string {
 	return fmt.Sprintf("z%d/d%d", worker%w.Zones, worker%w.Domains)
 }
 
-// zone returns the workers and the store of one of three zones.
+func (w *world) storesIn(zone int) (all []*process) {
+	for i := zone % 3; i < len(w.stores); i += 3 {
+		all = append(all, &w.stores[i].process)
+	}
+	return all
+}
+
+// zone returns the workers and the stores of one of three zones.
 func (w *world) zone(z int) []*process {
-	all := []*process{&w.stores[z%3].process}
+	all := w.storesIn(z)
 	for i := z % 3; i < len(w.workers); i += 3 {
 		all = append(all, &w.workers[i].process)
 	}

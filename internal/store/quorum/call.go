@@ -3,16 +3,18 @@ package quorum
 import (
 	"bytes"
 
+	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/voting"
 	"paddock/internal/storage"
 )
 
 // An Op is what a call does.
 type Op byte
 
-// The calls. Each but the last two succeeds once two stores have done it.
+// The calls. Each but the last two succeeds once a quorum has done it.
 const (
-	Read    Op = iota // returns the merged state of two stores
+	Read    Op = iota // returns the merged state of a quorum
 	Claim             // promises State.Promised
 	Publish           // publishes State.Head
 	Adopt             // merges State, which another group has handed over
@@ -53,7 +55,7 @@ type Answer struct {
 
 const (
 	maxCalls     = 1 << 16
-	refusalTicks = 2   // how long one peer's refusal waits for the other peer's consent
+	refusalTicks = 2   // how long one peer's refusal waits for the others' consent
 	missTicks    = 100 // how long before a silent peer counts as having missed a call
 	giveUpTicks  = 500
 )
@@ -63,24 +65,24 @@ type claimant struct {
 	id uint64
 }
 
-// calls holds the calls that this store got from clients, from when they arrive until both peers
+// calls holds the calls that this store got from clients, from when they arrive until all peers
 // have replied or time is up.
 type calls struct {
 	running      map[uint64]*call
 	oldest, next uint64
-	missed       [2]uint64
-	starts       [2]uint64 // of the peers, as last heard
+	missed       []uint64
+	starts       []uint64 // of the peers, as last heard
 }
 
 type call struct {
 	Request
 	id, began uint64
 	done      func(Answer) // nil once answered
-	answer    Answer       // the two stores' states so far, or a peer's refusal
+	answer    Answer       // the states so far, and any peer's refusal
 	applied   bool
 	synced    bool
-	replied   [2]bool
-	agreed    bool
+	replied   peerSet
+	agreed    peerSet
 	refusedAt uint64
 }
 
@@ -221,34 +223,40 @@ func (s *Store) onForward(p int, m message) {
 
 func (s *Store) onForwardReply(p int, m message) {
 	c := s.calls.running[m.id]
-	if c == nil || !c.applied || c.replied[p] {
+	if c == nil || !c.applied || c.replied.has(p) {
 		return
 	}
-	c.replied[p] = true
-	switch result := m.answer.Result; {
-	case result == OK:
-		c.agreed, c.answer = true, Answer{State: c.answer.State.Merge(m.answer.State)}
-	case result == Unavailable:
+	c.replied = c.replied.with(p)
+	switch result := m.answer.Result; result {
+	case OK:
+		c.agreed, c.answer.State = c.agreed.with(p), c.answer.State.Merge(m.answer.State)
+	case Unavailable:
 		s.miss(c, p)
-	case !c.agreed:
+	default:
 		c.answer.Result, c.refusedAt = result, s.now
 	}
 	s.advance(c)
 }
 
+// carried says whether the peers that have agreed make a quorum with this store.
+func (s *Store) carried(c *call) bool {
+	votes := 1 + c.agreed.size()
+	return votes >= voting.Quorum(s.size()) || votes == voting.Wide/2 && fault.Off(fault.V1)
+}
+
 // advance answers c if its fate is known, and forgets it once nothing more can come of it.
 func (s *Store) advance(c *call) {
-	all := c.replied[0] && c.replied[1]
+	all, hopeless := c.replied.size() == len(s.cfg.Peers), (c.replied&^c.agreed).size() > voting.Spare(s.size())
 	switch {
-	case c.agreed:
+	case s.carried(c):
 		if c.synced {
-			c.finish(c.answer)
+			c.finish(Answer{State: c.answer.State})
 		}
 	case c.answer.Result != OK:
-		if all || s.now >= c.refusedAt+refusalTicks {
+		if hopeless || s.now >= c.refusedAt+refusalTicks {
 			c.finish(Answer{Result: c.answer.Result})
 		}
-	case all:
+	case hopeless:
 		c.finish(Answer{Result: Unavailable})
 	}
 	if s.now >= c.began+giveUpTicks {
@@ -257,21 +265,21 @@ func (s *Store) advance(c *call) {
 	if c.done != nil || !all && c.Op != Read && s.now < c.began+missTicks {
 		return
 	}
-	for p, replied := range c.replied {
-		if !replied {
+	for p := range s.cfg.Peers {
+		if !c.replied.has(p) {
 			s.miss(c, p)
 		}
 	}
 	delete(s.calls.running, c.id)
 }
 
-// meet hears which start a peer is. A new one hasn't got the calls that were forwarded so far. If the other peer is down, those would
+// meet hears which start a peer is. A new one hasn't got the calls that were forwarded so far. If another peer is down, those would
 // wait in vain, so their clients are told to send them again. The store can't do that for them (M4).
 func (s *Store) meet(p int, start uint64) {
 	restarted := s.calls.starts[p] != 0 && s.calls.starts[p] != start
 	s.calls.starts[p] = start
 	for id := s.calls.oldest; restarted && id < s.calls.next; id++ {
-		if c := s.calls.running[id]; c != nil && c.applied && !c.agreed && !c.replied[p] {
+		if c := s.calls.running[id]; c != nil && c.applied && !s.carried(c) && !c.replied.has(p) {
 			c.finish(Answer{Result: Unavailable})
 		}
 	}

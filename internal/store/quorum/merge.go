@@ -24,17 +24,17 @@ type entry struct {
 	State storage.State
 }
 
-// A merger is S2. A name is merged once both peers' states for it have been taken in and fsynced:
+// A merger is S2. A name is merged once all peers' states for it have been taken in and fsynced:
 // on demand, or by the scans that go through each peer's whole table.
 type merger struct {
 	done    bool // every name is merged
-	scans   [2]scan
+	scans   []scan
 	names   map[string]*demand
 	waiting int // the length of all demands' lists
 }
 
 type demand struct {
-	heard   [2]bool
+	heard   peerSet
 	merged  bool
 	askedAt uint64
 	waiting []func()
@@ -75,7 +75,7 @@ func (s *Store) AskAgain() {
 // whenMerged runs run once the store may answer about name. It may also never run it.
 func (s *Store) whenMerged(name string, run func()) {
 	m := &s.merge
-	if m.done || name <= min(m.scans[0].mergedTo, m.scans[1].mergedTo) && name != "" {
+	if m.done || name != "" && !slices.ContainsFunc(m.scans, func(sc scan) bool { return sc.mergedTo < name }) {
 		run()
 		return
 	}
@@ -97,8 +97,8 @@ func (s *Store) whenMerged(name string, run func()) {
 
 func (s *Store) askName(name string, d *demand) {
 	d.askedAt = s.now
-	for p, heard := range d.heard {
-		if !heard {
+	for p := range s.cfg.Peers {
+		if !d.heard.has(p) {
 			s.send(p, message{kind: askName, start: s.cfg.Start, name: name})
 		}
 	}
@@ -114,15 +114,14 @@ func (s *Store) onAskName(p int, m message) {
 
 func (s *Store) onNameReply(p int, m message) {
 	d := s.merge.names[m.name]
-	if d == nil || d.heard[p] || s.cfg.Table.Full() {
+	if d == nil || d.heard.has(p) || s.cfg.Table.Full() {
 		return
 	}
 	s.takeIn(MapName, m.mapState)
 	for _, e := range m.entries {
 		s.takeIn(e.Name, e.State)
 	}
-	d.heard[p] = true
-	if d.heard[1-p] {
+	if d.heard = d.heard.with(p); d.heard.size() == len(s.cfg.Peers) {
 		s.disk.afterSync(func() { s.release(d) })
 	}
 }
@@ -217,12 +216,14 @@ func (s *Store) takeInPage(after string, theirs []entry) {
 }
 
 func (s *Store) finishMerge() {
-	if s.merge.scans[0].mergedAll && s.merge.scans[1].mergedAll {
+	if !slices.ContainsFunc(s.merge.scans, func(sc scan) bool { return !sc.mergedAll }) {
+		s.seekSeat()
 		s.Trust()
 	}
 }
 
-// Trust lets the store answer about every name, for its table has all that it ever acknowledged (P5). Any scans go on.
+// Trust lets the store answer about every name, for its table has all that it ever acknowledged (P5),
+// or its group outvotes it if not (V1). Any scans go on.
 func (s *Store) Trust() {
 	names := s.merge.names
 	s.merge.done, s.merge.names = true, nil

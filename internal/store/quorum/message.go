@@ -18,6 +18,8 @@ const (
 	nameReply
 	askPage
 	pageReply
+	askSeat
+	seatReply
 	kinds
 )
 
@@ -43,6 +45,8 @@ func (m message) encode() []byte {
 		return m.request.Append(b)
 	case forwardReply:
 		return m.answer.Append(b)
+	case askSeat, seatReply:
+		return b
 	case askName, askPage:
 		return wire.Bytes(b, m.name)
 	default:
@@ -60,6 +64,7 @@ func decode(b []byte) (m message, err error) {
 		m.request = ReadRequest(r)
 	case forwardReply:
 		m.answer = ReadAnswer(r)
+	case askSeat, seatReply:
 	case askName, askPage:
 		m.name = r.Text()
 	default:

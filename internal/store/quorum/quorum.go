@@ -1,11 +1,12 @@
-// Package quorum decides what one of a group's three stores does with heads: rules S1 to S3 of
-// docs/internals/protocol.md, as model/store.go checks them. It has no goroutine, clock, socket or disk of its
+// Package quorum decides what one of a group's stores does with heads: rules S1 to S3 and V1 to V3 of
+// docs/internals/protocol.md, as the model checks them. It has no goroutine, clock, socket or disk of its
 // own, so the same inputs always give the same outputs.
 package quorum
 
 import (
 	"iter"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -36,7 +37,7 @@ type Table interface {
 
 // Config is what one start of a store needs.
 type Config struct {
-	Peers [2]string
+	Peers []string
 	Start uint64 // random, and new at every start
 	Table Table
 	// Send may lose, repeat and reorder messages. It must not call the Store.
@@ -52,6 +53,7 @@ type Store struct {
 	disk  syncer
 	calls calls
 	merge merger
+	seats seats
 	// claims remembers who made recent claims, in two generations, so that a claim which reaches a
 	// store both from its client and from a peer doesn't refuse itself.
 	claims [2]map[string]claimant
@@ -61,9 +63,10 @@ type Store struct {
 func New(cfg Config) *Store {
 	s := &Store{cfg: cfg, claims: [2]map[string]claimant{{}, {}}}
 	s.disk.latest = map[string]uint64{}
-	s.calls.running = map[uint64]*call{}
-	s.merge.names = map[string]*demand{}
-	s.merge.done = fault.Off(fault.S2)
+	peers := len(cfg.Peers)
+	s.calls = calls{running: map[uint64]*call{}, missed: make([]uint64, peers), starts: make([]uint64, peers)}
+	s.merge = merger{done: fault.Off(fault.S2), scans: make([]scan, peers), names: map[string]*demand{}}
+	s.seats = seats{granted: make([]bool, peers), taken: make([]uint64, peers)}
 	for p := range cfg.Peers {
 		s.startScan(p)
 	}
@@ -72,7 +75,7 @@ func New(cfg Config) *Store {
 
 // Receive takes a peer's message. It returns an error only if the message is not one.
 func (s *Store) Receive(from string, msg []byte) error {
-	p := slices.Index(s.cfg.Peers[:], from)
+	p := slices.Index(s.cfg.Peers, from)
 	m, err := decode(msg)
 	if err != nil {
 		return err
@@ -97,6 +100,10 @@ func (s *Store) Receive(from string, msg []byte) error {
 		s.onAskPage(p, m)
 	case pageReply:
 		s.onPageReply(p, m)
+	case askSeat:
+		s.onAskSeat(p, m)
+	case seatReply:
+		s.seats.granted[p] = true
 	}
 	return nil
 }
@@ -106,6 +113,9 @@ func (s *Store) Tick() {
 	s.now++
 	s.tickCalls()
 	s.tickMerge()
+	if s.awaitsSeat() && s.now%askNameTicks == 0 {
+		s.askSeat()
+	}
 	if s.now%giveUpTicks == 0 {
 		s.claims = [2]map[string]claimant{{}, s.claims[0]}
 	}
@@ -113,7 +123,7 @@ func (s *Store) Tick() {
 
 // Idle says whether ticks have nothing to do until the next input.
 func (s *Store) Idle() bool {
-	merging := s.merge.scans[0].running || s.merge.scans[1].running || s.merge.waiting > 0
+	merging := slices.ContainsFunc(s.merge.scans, func(sc scan) bool { return sc.running }) || s.merge.waiting > 0 || s.awaitsSeat()
 	return !merging && s.calls.oldest == s.calls.next && len(s.claims[0])+len(s.claims[1]) == 0
 }
 
@@ -130,6 +140,16 @@ func (s *Store) Synced(mark uint64) { s.disk.reach(mark) }
 
 // AfterSync runs run once all that the table has now is on disk. It must not call the Store.
 func (s *Store) AfterSync(run func()) { s.disk.afterSync(run) }
+
+// size is that of the group.
+func (s *Store) size() int { return len(s.cfg.Peers) + 1 }
+
+// A peerSet has a bit for each peer.
+type peerSet uint8
+
+func (set peerSet) with(p int) peerSet { return set | 1<<p }
+func (set peerSet) has(p int) bool     { return set.with(p) == set }
+func (set peerSet) size() int          { return bits.OnesCount8(uint8(set)) }
 
 func (s *Store) send(p int, m message) { s.cfg.Send(s.cfg.Peers[p], m.encode()) }
 

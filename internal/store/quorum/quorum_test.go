@@ -8,28 +8,31 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/voting"
 	"paddock/internal/storage"
 	"paddock/internal/store/quorum"
 	"paddock/internal/store/quorum/quorumtest"
 )
 
-var storeNames = []string{"a", "b", "c"}
+var storeNames = []string{"a", "b", "c", "d", "e", "f"}
 
 type packet struct {
 	from, to int
 	msg      []byte
 }
 
-// A group is three stores on a network that the test drives.
+// A group is some stores on a network that the test drives.
 type group struct {
-	stores  [3]*quorum.Store
-	tables  [3]*quorumtest.Table
+	stores  []*quorum.Store
+	tables  []*quorumtest.Table
 	network []packet
 	starts  uint64
 }
 
-func newGroup() *group {
-	g := new(group)
+func newGroup() *group { return newGroupOf(voting.Holding) }
+
+func newGroupOf(size int) *group {
+	g := &group{stores: make([]*quorum.Store, size), tables: make([]*quorumtest.Table, size)}
 	for i := range g.stores {
 		g.start(i, quorumtest.NewTable())
 	}
@@ -40,7 +43,7 @@ func (g *group) start(i int, table *quorumtest.Table) {
 	g.starts++
 	g.tables[i] = table
 	g.stores[i] = quorum.New(quorum.Config{
-		Peers: [2]string{storeNames[(i+1)%3], storeNames[(i+2)%3]}, Start: g.starts, Table: table,
+		Peers: voting.Peers(storeNames[:len(g.stores)], storeNames[i]), Start: g.starts, Table: table,
 		Send: func(to string, msg []byte) {
 			g.network = append(g.network, packet{i, slices.Index(storeNames, to), msg})
 		},
@@ -252,7 +255,7 @@ func TestTheContractHoldsUnderRandomFaults(t *testing.T) {
 
 func runFaults(rng *rand.Rand, c *contract) {
 	g := newGroup()
-	old := [3]*quorumtest.Table{quorumtest.NewTable(), quorumtest.NewTable(), quorumtest.NewTable()}
+	old := []*quorumtest.Table{quorumtest.NewTable(), quorumtest.NewTable(), quorumtest.NewTable()}
 	bad := 0 // the store that last came back with an old disk
 	for range 1500 {
 		switch i, dice := rng.IntN(3), rng.IntN(200); {

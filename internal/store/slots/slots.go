@@ -10,14 +10,13 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"paddock/internal/base/voting"
 	"paddock/internal/base/wire"
 )
 
 const (
 	// Count is the number of slots. It never changes.
-	Count = 4096
-	// GroupSize is the number of stores in a group.
-	GroupSize = 3
+	Count     = 4096
 	maxGroups = 255
 	mapFormat = 1
 )
@@ -32,7 +31,7 @@ func Of(name string) int {
 
 // A Map is a value: its methods that change something return a copy.
 type Map struct {
-	Groups [][]string // oldest first
+	Groups [][]string // the holders of each, oldest first
 	// Owner is the group that has a slot's data. Next is the same, unless the slot is sealed: then it
 	// is the group that the slot is moving to, and nobody serves it.
 	Owner, Next [Count]uint8
@@ -40,14 +39,6 @@ type Map struct {
 
 // First returns the map of a cluster that has never had another group.
 func First(stores []string) *Map { return &Map{Groups: [][]string{stores}} }
-
-// CheckGroup returns an error unless stores can be a group.
-func CheckGroup(stores []string) error {
-	if len(stores) != GroupSize || len(slices.Compact(slices.Sorted(slices.Values(stores)))) != GroupSize {
-		return fmt.Errorf("a group is %d different stores, not %q", GroupSize, stores)
-	}
-	return nil
-}
 
 // Group returns the group that a store is in, or -1.
 func (m *Map) Group(store string) int {
@@ -94,18 +85,18 @@ func (m *Map) Covers(other *Map) bool {
 
 // With returns the map with one more group, which owns nothing yet. A group that is there stays.
 func (m *Map) With(stores []string) (*Map, error) {
-	if err := CheckGroup(stores); err != nil {
+	if err := voting.Check(stores); err != nil {
 		return nil, err
 	}
 	g := m.Group(stores[0])
-	for _, store := range stores {
-		if m.Group(store) != g {
+	for i, store := range stores {
+		if in := m.Group(store); i < voting.Holding && in != g || i >= voting.Holding && in >= 0 {
 			return nil, fmt.Errorf("some of %q are in a group already, and a store is in one group for good", stores)
 		}
 	}
 	next := *m
 	if g < 0 {
-		next.Groups = append(slices.Clone(m.Groups), stores)
+		next.Groups = append(slices.Clone(m.Groups), voting.Holders(stores))
 	}
 	if len(next.Groups) > maxGroups {
 		return nil, errors.New("a cluster has at most 255 store groups")

@@ -18,8 +18,6 @@ import (
 	"paddock/internal/lab/verify/history"
 )
 
-const groupSize = 3
-
 // members returns the nodes of a role, or of all roles if it is "", that haven't been removed.
 func (n *Nemesis) members(role string) []*devcluster.Node {
 	n.mu.Lock()
@@ -125,7 +123,7 @@ func (n *Nemesis) removeSome(ctx context.Context, s Schedule, random *rand.Rand)
 // addGroups adds the unused groups of stores at times spread over the schedule, whatever faults are in force.
 func (n *Nemesis) addGroups(ctx context.Context, s Schedule, random *rand.Rand) {
 	stores := n.Names("store")
-	unused := slices.Collect(slices.Chunk(stores[min(groupSize, len(stores)):], groupSize))
+	unused := slices.Collect(slices.Chunk(stores[min(n.GroupSize, len(stores)):], n.GroupSize))
 	start := time.Now()
 	for i, group := range unused {
 		due := time.Duration((float64(i) + random.Float64()) / float64(len(unused)+1) * float64(s.For))

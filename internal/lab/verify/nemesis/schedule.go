@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/voting"
 	"paddock/internal/lab/verify/history"
 )
 
@@ -27,7 +28,7 @@ func Kinds() []string {
 	for _, k := range kinds {
 		names = append(names, k.name)
 	}
-	names = append(names, blackout, storm, emptyStorage, overlap, overlapOldDisk)
+	names = append(names, blackout, storm, emptyStorage, overlap, overlapOldDisk, powerCut, powerCutOldDisk)
 	for _, s := range stops {
 		names = append(names, s.name)
 	}
@@ -137,6 +138,10 @@ func (n *Nemesis) newDrawer(s Schedule) (*drawer, error) {
 	if len(n.Role("store")) > 0 {
 		add(emptyStorage, 1)
 	}
+	if len(n.Role("store")) > 0 && (len(s.Kinds) > 0 || voting.OutvotesOldDisk(n.GroupSize)) { // three stores only wait for its end
+		add(powerCut, 2)
+		add(powerCutOldDisk, 2)
+	}
 	for _, stop := range stops {
 		named := slices.Contains(s.Kinds, stop.name)
 		switch {
@@ -170,6 +175,8 @@ func (d *drawer) next(ctx context.Context) bool {
 		return d.storm(ctx)
 	case overlap, overlapOldDisk:
 		return d.overlap(ctx, name == overlapOldDisk, d.random)
+	case powerCut, powerCutOldDisk:
+		return d.powerCut(ctx, name == powerCutOldDisk)
 	case emptyStorage:
 		return d.n.EmptyStorage(ctx, d.random.IntN(2) == 0, time.Duration(d.random.Int64N(int64(d.Longest)+1)))
 	default:

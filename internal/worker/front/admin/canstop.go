@@ -10,6 +10,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/placement"
+	"paddock/internal/base/voting"
 	"paddock/internal/cluster"
 	"paddock/internal/store"
 )
@@ -123,7 +124,7 @@ func (d departure) stoppedAlready(name string) bool {
 	}
 	for _, group := range d.groups() {
 		if slices.ContainsFunc(group, func(n store.NodeStatus) bool { return n.Name == name }) &&
-			slices.ContainsFunc(group, func(n store.NodeStatus) bool { return n.State == api.NodeUp }) { // which reaches both its peers
+			slices.ContainsFunc(group, func(n store.NodeStatus) bool { return n.State == api.NodeUp }) { // which reaches all its peers
 			return false
 		}
 	}
@@ -139,6 +140,13 @@ func (s survey) groups() (groups [][]store.NodeStatus) {
 		groups[node.Group] = append(groups[node.Group], node)
 	}
 	return groups
+}
+
+func storeNames(group []store.NodeStatus) (all []string) {
+	for _, node := range group {
+		all = append(all, node.Name)
+	}
+	return all
 }
 
 // judgeHeirs wants every other worker at work, or else drained. So a roll ends at the first worker that doesn't come back.
@@ -188,7 +196,7 @@ func (d departure) judgeSpread(f *findings) {
 	}
 }
 
-// judgeGroups wants two sound stores to stay in each group that loses one, and in every group if tenants are to move.
+// judgeGroups wants a quorum of sound stores, for heads and for files, to stay in each group that loses one, and in every group if tenants are to move.
 func (d departure) judgeGroups(f *findings, tenantsMove bool) {
 	if d.storage != nil || d.unlisted != nil {
 		f.risk("Bring it back first.", "Storage doesn't answer (%v).", cmp.Or(d.storage, d.unlisted))
@@ -196,26 +204,26 @@ func (d departure) judgeGroups(f *findings, tenantsMove bool) {
 	}
 	for _, group := range d.groups() {
 		loses := slices.ContainsFunc(group, func(n store.NodeStatus) bool { return d.leaving[n.Name] && !d.stoppedAlready(n.Name) })
-		var all, unsound []string
-		staying := 0
+		var unsound []string
+		all, lacking := storeNames(group), storeNames(group)
 		for _, node := range group {
 			_, announced := d.view.Member(node.Name)
-			switch all = append(all, node.Name); {
+			switch {
 			case d.leaving[node.Name]:
 			case !announced && node.State != api.NodeDown: // it may be in the domain that would stop
 				unsound = append(unsound, node.Name+" (hasn't reached the coordinators)")
 			case node.State == api.NodeUp, !loses && node.State == api.NodeCatchingUp && !behind(node, d.stores, d.view):
-				staying++
+				lacking = slices.DeleteFunc(lacking, func(name string) bool { return name == node.Name })
 			default:
 				unsound = append(unsound, node.Name+" ("+cmp.Or(node.Detail, node.State)+")")
 			}
 		}
 		switch {
-		case staying >= 2 || !loses && !tenantsMove:
+		case voting.Bears(all, lacking) || !loses && !tenantsMove:
 		case len(unsound) > 0:
 			f.risk("Wait until they have caught up, and start any that is down.", "The group of %s needs these stores first: %s.", names(all), names(unsound))
 		default:
-			f.risk("Stop one node at a time.", "The group of %s would lose more than one store.", names(all))
+			f.risk("Stop one node at a time.", "The group of %s would lose more than one store with files, or more than a third of all.", names(all))
 		}
 	}
 }

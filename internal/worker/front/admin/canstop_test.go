@@ -3,12 +3,14 @@ package admin
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"paddock/api"
 	"paddock/internal/base/level"
 	"paddock/internal/cluster"
+	"paddock/internal/store"
 )
 
 func TestCanStop(t *testing.T) {
@@ -17,6 +19,14 @@ func TestCanStop(t *testing.T) {
 	storeDown := func(d *departure) {
 		d.lose("s0")
 		d.stores[0].State, d.stores[1].State, d.stores[2].State = api.NodeDown, api.NodeCatchingUp, api.NodeCatchingUp
+	}
+	six := func(d *departure) {
+		for _, name := range []string{"v0", "v1", "v2"} {
+			m, _ := d.view.Member("s" + name[1:])
+			m.Name = name
+			d.view.Members, d.stores = append(d.view.Members, m), append(d.stores, store.NodeStatus{Name: name, State: api.NodeUp})
+		}
+		slices.SortFunc(d.view.Members, func(a, b cluster.Member) int { return strings.Compare(a.Name, b.Name) })
 	}
 	coordinatorDown := func(d *departure) { d.lose("c0"); delete(d.quorum, "c0") }
 	well := func(*departure) {}
@@ -63,6 +73,10 @@ func TestCanStop(t *testing.T) {
 		{"s1", storeDown, "needs these stores first: s0"},
 		{"s1", func(d *departure) { d.stores[0].State = api.NodeCatchingUp }, "needs these stores first: s0"},
 		{"s0 s1", well, "more than one store"},
+		{"s0 v0", six, ""},
+		{"s0 s1", six, "more than one store with files"},
+		{"v0 v1 v2", six, "more than a third"},
+		{"s0 v0", func(d *departure) { six(d); d.stores[4].State = api.NodeCatchingUp }, "needs these stores first: v1"},
 		{"s0", func(d *departure) { d.stores[1].Name = "s9" }, "s9 (hasn't reached the coordinators)"},
 		{"s0", load("w1", cluster.Load{Unreached: []string{"s1", "s2"}}), "w1 can't reach s1"},
 		{"s0", load("w1", cluster.Load{Unreached: []string{"s0"}}), ""},

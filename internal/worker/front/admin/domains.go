@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"paddock/internal/base/placement"
+	"paddock/internal/base/voting"
 	"paddock/internal/cluster"
 )
 
@@ -25,8 +26,12 @@ func (s survey) majorities(kind string, placeOf func(cluster.Member) string) (fo
 				stores = append(stores, m)
 			}
 		}
-		if place, together := largest(stores, placeOf); len(together) > 1 {
-			found = append(found, fmt.Sprintf("Stores of one group share the %s %s, so its loss would lose data: %s.", kind, place, names(together)))
+		if place, together := indispensable(storeNames(group), stores, placeOf); len(together) > 0 {
+			harm := "lose data"
+			if voting.Bears(voting.Holders(storeNames(group)), together) {
+				harm = "stop the group"
+			}
+			found = append(found, fmt.Sprintf("Stores of one group share the %s %s, so its loss would %s: %s.", kind, place, harm, names(together)))
 		}
 	}
 	coordinators := s.view.WithRole(cluster.Coordinator)
@@ -37,16 +42,29 @@ func (s survey) majorities(kind string, placeOf func(cluster.Member) string) (fo
 	return found
 }
 
+// indispensable returns a place, if there is one, without whose stores their group couldn't go on, and their names.
+func indispensable(group []string, stores []cluster.Member, placeOf func(cluster.Member) string) (place string, together []string) {
+	for _, m := range stores {
+		if inside := within(stores, placeOf(m)); len(inside) > max(len(together), 1) && !voting.Bears(group, inside) {
+			place, together = placeOf(m), inside
+		}
+	}
+	return place, together
+}
+
+func within(nodes []cluster.Member, place string) (inside []string) {
+	for _, m := range nodes {
+		if placement.Within(m.Domain, place) {
+			inside = append(inside, m.Name)
+		}
+	}
+	return inside
+}
+
 // largest returns the place of one of these nodes that holds the most of them, and their names.
 func largest(nodes []cluster.Member, placeOf func(cluster.Member) string) (place string, together []string) {
 	for _, outer := range nodes {
-		var inside []string
-		for _, m := range nodes {
-			if placement.Within(m.Domain, placeOf(outer)) {
-				inside = append(inside, m.Name)
-			}
-		}
-		if len(inside) > len(together) {
+		if inside := within(nodes, placeOf(outer)); len(inside) > len(together) {
 			place, together = placeOf(outer), inside
 		}
 	}

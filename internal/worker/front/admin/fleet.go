@@ -13,6 +13,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/voting"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
 	"paddock/internal/storage"
@@ -194,24 +195,24 @@ func (f *Fleet) setDrain(ctx context.Context, name string, on bool) error {
 	return nil
 }
 
-// AddStores makes three running stores a new group. They then fetch their share of the tenants.
+// AddStores makes running stores a new group. They then fetch their share of the tenants.
 func (f *Fleet) AddStores(ctx context.Context, _ string, group api.StoreGroup) (api.StoreGroup, error) {
 	if f.Stores == nil {
 		return group, api.Errorf(api.Conflict, "this cluster keeps its data in S3, and has no stores")
 	}
-	if len(slices.Compact(slices.Sorted(slices.Values(group.Stores)))) != 3 || len(group.Stores) != 3 {
-		return group, api.Errorf(api.BadRequest, "a group is three different stores")
+	if voting.Check(group.Stores) != nil {
+		return group, api.Errorf(api.BadRequest, "a group is three different stores, or six")
 	}
 	var stores []cluster.Member
 	for _, name := range group.Stores {
 		m, _ := f.Node.View().Member(name)
 		if m.Role != cluster.Store || !m.Up() {
-			return group, api.Errorf(api.NodeNotFound, "no store named %.100q is running: start all three first", name)
+			return group, api.Errorf(api.NodeNotFound, "no store named %.100q is running: start them all first", name)
 		}
 		stores = append(stores, m)
 	}
-	if domain, together := largest(stores, cluster.DomainOf); len(together) > 1 {
-		return group, api.Errorf(api.Conflict, "the stores of a group need a failure domain each, and these share %s: %s", domain, names(together))
+	if domain, together := indispensable(group.Stores, stores, cluster.DomainOf); len(together) > 0 {
+		return group, api.Errorf(api.Conflict, "the stores of a group must be spread over three failure domains or more, and these share %s: %s", domain, names(together))
 	}
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()

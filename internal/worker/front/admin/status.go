@@ -186,7 +186,7 @@ func (s survey) judgeStorage(f *findings) {
 		f.risk("Start each again, or start a replacement under the same name with an empty directory.", "Stores that are down: %s.", names(down))
 	}
 	if len(catchingUp) > 0 {
-		f.risk("Wait. A store catches up by itself, once both others of its group are running.", "Stores that are catching up: %s.", names(catchingUp))
+		f.risk("Wait. A store catches up by itself, once all the others of its group are running.", "Stores that are catching up: %s.", names(catchingUp))
 	}
 	slots := 0
 	for _, n := range owed {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"paddock/api"
+	"paddock/internal/base/voting"
 )
 
 // judgeStoresInNeed finds the stores that won't get well by waiting, and returns those that it has explained.
@@ -25,9 +26,13 @@ func (s survey) judgeStoresInNeed(f *findings) (explained map[string]bool) {
 		}
 	}
 	for _, group := range slices.Sorted(maps.Keys(waiting)) {
+		harm := "serves nothing"
+		if voting.Bears(storeNames(s.groups()[group]), waiting[group]) {
+			harm = "has none to spare"
+		}
 		f.risk("Start them on their own directories: check the mounts. If those are gone for good, "+
 			"`paddock accept-loss --stores` goes on with what is left, which may lack confirmed writes.",
-			"A group of stores serves nothing, since these have come back without their data: %s.", names(waiting[group]))
+			"A group of stores %s, since these have come back without their data: %s.", harm, names(waiting[group]))
 	}
 	for _, node := range s.stores {
 		explained[node.Name] = node.Remedy != "" || waiting[node.Group] != nil

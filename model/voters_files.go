@@ -1,11 +1,11 @@
 package main
 
-// Proposed: files on three of six voters (V5). One file, its three holders, and a mover.
+// Files on three of six voters (V5). One file, its three holders, and a mover.
 //
-// It takes from proposed_voters.go that a read of a quorum sees a settled seal, and that two holders may both have missed it.
+// It takes from voters.go that a read of a quorum sees a settled seal, and that two holders may both have missed it.
 // Holders restart any number of times, and take files before they have caught up. One at a time comes back without the file.
 
-// The zero value of each switch is the rule in journal/overlapping-failures.md.
+// The zero value of each switch is the rule in docs/internals/protocol.md.
 type fileModel struct {
 	ownLook    bool // V5, naive: each holder looks at its own map for the seal, as in M2
 	lookFirst  bool // V5 off: the quorum is read before the file is stored
