@@ -8,7 +8,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 17 | 13 | 0 | 4 | 10 | 1 | 0 |
-| [transactions](#transactions) | 20 | 24 | 0 | 5 | 10 | 0 | 1 |
+| [transactions](#transactions) | 20 | 25 | 0 | 5 | 10 | 0 | 1 |
 | [migrations](#migrations) | 47 | 8 | 0 | 13 | 4 | 3 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 3 | 12 | 11 | 0 | 6 | 5 | 1 |
@@ -109,6 +109,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [With `--concurrent`, a transaction that reads back its own new id gets another's, and commits](hot-select-reads-anothers-rowid.md) |
 | wrong | [A read that opens a transaction doesn't ignore its key, and gets an old answer under a new txid](keyed-read-gets-old-answer.md) |
 | wrong | [A note of foreign_keys=OFF bound statements after the PRAGMA was over](note-binds-the-wrong-statements.md) |
+| wrong | [A pipeline could go back to an earlier version, and show a write that wasn't committed](pipeline-goes-back-a-version.md) |
 | wrong | [After a nested transaction's RELEASE, a concurrent transaction gets the same rowid, even with AUTOINCREMENT](release-repeats-autoincrement-id.md) |
 | wrong | [A resent statement that rolled back its transaction doesn't get its first answer](resend-in-transaction-changes-answer.md) |
 | wrong | [A COMMIT that is resent without a key is told "rolled back, run it again", though it committed](resent-commit-says-rolled-back.md) |

@@ -24,7 +24,7 @@ func (r *run) attach() error {
 	case !hasRead:
 		r.dropSnapshot()
 		r.snapshot = r.takeSnapshot()
-		r.txid = r.snapshot.TXID()
+		r.txid, r.took = r.snapshot.TXID(), r.snapshot.TXID()
 	}
 	return r.bind()
 }

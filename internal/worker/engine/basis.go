@@ -29,6 +29,7 @@ type exposure struct {
 	shown   bool       // it may show something of the database
 	txid    lease.TXID // the last that it may have seen
 	pagesAt lease.TXID // that of the pages that it was last on
+	took    lease.TXID // that of the last snapshot that it took, behind which no later one may lie
 	exposed bool       // it came to a write outside any transaction
 	flushed bool       // part of the answer has left
 }

@@ -82,7 +82,7 @@ func (r *run) takeSnapshot() *pages.Snapshot {
 	if !r.glances || !e.any.Load() {
 		return d.pages.Snapshot()
 	}
-	earliest := max(r.req.Horizon.Earliest(), 1) // a [Basis] can't name txid 0
+	earliest := max(r.req.Horizon.Earliest(), r.took, 1) // a [Basis] can't name txid 0
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	first := slices.IndexFunc(e.versions, func(s *pages.Snapshot) bool { return s.TXID() >= earliest })

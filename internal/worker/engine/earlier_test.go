@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"paddock/internal/base/lease"
@@ -65,4 +67,31 @@ func TestOnlyPlainReadsLookBehindOnlyPlainCommits(t *testing.T) {
 			equal(t, reader.send(execute("SELECT n FROM t"), execute("UPDATE t SET n = 5"))[0].String(), "1")
 		})
 	}
+}
+
+// A pipeline takes a new snapshot after a concurrent transaction.
+func TestAPipelineNeverGoesBackInTime(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), "CREATE TABLE t AS SELECT 1000000 AS n")
+	var clients sync.WaitGroup
+	var over atomic.Bool
+	for range 8 {
+		clients.Go(func() {
+			for !over.Load() {
+				reader := &stream{tn: tn, horizon: new(horizon), concurrent: true}
+				got, err := reader.try(execute("BEGIN"), execute("SELECT n FROM t"), execute("COMMIT"), execute("SELECT n FROM t"))
+				if err != nil || got[3].String() < got[1].String() {
+					t.Errorf("one pipeline read %v (%v)", got, err)
+					over.Store(true)
+				}
+			}
+		})
+	}
+	for i := 0; i < 6000 && !over.Load(); i++ {
+		tn.DropEarlier()
+		tn.WantEarlier()
+		tn.stream().run("UPDATE t SET n = n + 1")
+	}
+	over.Store(true)
+	clients.Wait()
 }
