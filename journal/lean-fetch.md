@@ -20,6 +20,7 @@ One process on Node 20 ran 32 callers of `execute` against a server with a fixed
 | Node's own | 1,304 |
 
 We had expected bare sockets to win, and they came last. We didn't find out why, since nothing then argued for a parser of our own. We chose undici, and its global dispatcher, so that an application's proxy and TLS settings still apply.
+At first we depended on the undici package. But the release says that ours has no dependencies, and scripts that copied its source broke. Node has undici built in, and every copy of it keeps the global dispatcher under one versioned symbol, so we take it from there.
 The retries know only a `Transport`, so other runtimes, and anyone who passes a `fetch`, run the same logic.
 
 A real `Response` costs 18 µs before its headers, nearly all for a stream that nobody wants. Ours is a subclass that makes one only on demand. The price is that `text()` and `json()` don't mark the body as used.

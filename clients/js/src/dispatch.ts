@@ -1,7 +1,11 @@
-import { getGlobalDispatcher } from "undici";
-
 import type { Answer, Transport } from "./transport.js";
 import { WholeResponse } from "./whole.js";
+
+const shared = globalThis as Record<symbol, RequestInit["dispatcher"]>;
+const dispatcherKey = Symbol.for("undici.globalDispatcher.1"); // the number is the version of its interface
+
+/** Returns the dispatcher that all copies of undici share, Node's own included. Other runtimes have none. */
+export const nodesDispatcher = (): RequestInit["dispatcher"] => shared[dispatcherKey];
 
 /** Sends on the connections that Node's `fetch` uses, without the web streams and signals that take most of its time. */
 export const dispatch: Transport = (send, progress) => {
@@ -16,7 +20,7 @@ export const dispatch: Transport = (send, progress) => {
     };
     let head = { status: 0, statusText: "", fields: [] as Buffer[] };
     const parts: Buffer[] = [];
-    getGlobalDispatcher().dispatch(send, {
+    nodesDispatcher()?.dispatch(send, {
       onConnect(cancel) {
         hangUp = cancel;
         if (aborted) cancel(aborted);

@@ -1,3 +1,4 @@
+import { dispatch, nodesDispatcher } from "./dispatch.js";
 import { type Answer, over } from "./transport.js";
 import { remember, Workers } from "./workers.js";
 
@@ -37,9 +38,17 @@ function clusterTime(answer: Answer, sent: Fields): number | undefined {
   return stamp === undefined ? undefined : Number(stamp);
 }
 
-/** Is the `retryingFetch` that index.ts describes, over any transport. */
-export function retryingFetch(options: RetryOptions = {}, transport = over(options.fetch ?? fetch)): typeof fetch {
+/**
+ * Returns a `fetch` that gives each SQL request an idempotency key, and sends it to the tenant's
+ * writer, or else through other workers, until it is answered.
+ * Paddock applies it at most once. Other requests pass through.
+ *
+ * If it gives up, the answer is a 503 or a 4xx only if no send can have applied, and otherwise a 504
+ * with the code `OUTCOME_UNKNOWN`.
+ */
+export function retryingFetch(options: RetryOptions = {}): typeof fetch {
   const { giveUpAfterMs = 60_000, sendTimeoutMs = 45_000, fetch: send = fetch } = options;
+  const transport = options.fetch || !nodesDispatcher() ? over(send) : dispatch;
   let skewMs = 0; // the cluster's clock minus ours
   const others = (options.workers ?? []).map((url) => new URL(url));
   const clusters = new Map<string, Workers>();
