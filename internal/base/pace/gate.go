@@ -86,6 +86,9 @@ func (g *Gate) Size() float64 {
 // Waiting returns how much work waits.
 func (g *Gate) Waiting() int { return int(g.waiting.Load()) }
 
+// UnderWay returns how much work counts now.
+func (g *Gate) UnderWay() int { return g.count.load().total() }
+
 // Busiest returns the most work that has been under way since it was last called.
 func (g *Gate) Busiest() int { return int(g.busiest.Swap(int64(g.count.load().total()))) }
 

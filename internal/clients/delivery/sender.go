@@ -59,6 +59,7 @@ type Sender struct {
 	keyPrefix string
 	keys      atomic.Uint64 // that it has made
 	backlog   backlog
+	answered  *pace.Sightings
 	workers   *picker.Picker
 	skewMS    atomic.Int64 // the cluster's clock minus ours, learned from a refused stamp
 }
@@ -77,7 +78,7 @@ func New(config Config) (*Sender, error) {
 	return &Sender{
 		backlog: backlog{tallies: pace.NewTallies(1 << 15)},
 		config:  config, http: config.newHTTP(max(config.MaxConns, 2)), spare: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
-		keyPrefix: rand.Text(),
+		keyPrefix: rand.Text(), answered: pace.NewSightings(atWorkFor),
 	}, nil
 }
 
@@ -116,7 +117,8 @@ func (s *Sender) Close() {
 	s.http.CloseIdleConnections()
 	s.spare.CloseIdleConnections()
 	s.workers.Close()
-	for _, both := range s.ways.Range {
-		both.(*ways).direct.shared.close()
+	for _, all := range s.ways.Range {
+		all.(*ways).direct.shared.close()
+		all.(*ways).waking.shared.close()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/maphash"
 	"strings"
 	"sync"
 	"time"
@@ -25,6 +26,8 @@ const (
 	standingWait = 2 * time.Second
 	// A worker that sheds gets directShare direct requests for each other one, but leastIndirect of those.
 	directShare, leastIndirect = 8, 4
+	// From crowdedAt requests under way, the direct way is only for tenants that have had an answer within about atWorkFor.
+	crowdedAt, atWorkFor = 512, 15 * time.Second
 	// lightLimit keeps a window that heavy tenants have closed open for light ones, which the worker serves first.
 	lightLimit = 16
 	// So many requests may wait for each place, and at least so many in all. That holds a burst or a failover.
@@ -63,26 +66,40 @@ type way struct {
 	shared sharedConn // of a direct way
 }
 
-// ways are the two to one worker.
-type ways struct{ direct, indirect way }
+// ways are those to one worker. Wakes may queue there by the thousand, for seconds. So once the direct way is
+// getting full, tenants that may be asleep take another.
+type ways struct{ direct, waking, indirect way }
 
 func (s *Sender) waysTo(w *picker.Worker) *ways {
-	both, ok := s.ways.Load(w)
+	all, ok := s.ways.Load(w)
 	if !ok {
 		limit := 2 * max(s.config.MaxConns, 1) // as many again share a connection
-		both, _ = s.ways.LoadOrStore(w, &ways{
-			way{throttle: newThrottle(limit, &s.backlog), worker: w, direct: true}, way{throttle: newThrottle(limit, &s.backlog), worker: w},
+		all, _ = s.ways.LoadOrStore(w, &ways{
+			direct:   way{throttle: newThrottle(limit, &s.backlog), worker: w, direct: true},
+			waking:   way{throttle: newThrottle(limit/2, &s.backlog), worker: w, direct: true},
+			indirect: way{throttle: newThrottle(limit, &s.backlog), worker: w},
 		})
 	}
-	return both.(*ways)
+	return all.(*ways)
 }
 
 func (s *Sender) wayTo(w *picker.Worker, r *Request) *way {
-	if w.URL == strings.TrimSuffix(r.Writer, "/") {
-		return &s.waysTo(w).direct
+	to := s.waysTo(w)
+	if w.URL != strings.TrimSuffix(r.Writer, "/") {
+		return &to.indirect
 	}
-	return &s.waysTo(w).indirect
+	if crowd := to.direct.gate.UnderWay(); crowd >= crowdedAt/4 && !s.answered.Has(r.tenantHash(), r.began) {
+		s.sharedTo(&to.waking, r.Token, 0) // in good time, or each request would make a connection of its own
+		if crowd >= crowdedAt {
+			return &to.waking
+		}
+	}
+	return &to.direct
 }
+
+var tenantSeed = maphash.MakeSeed()
+
+func (r *Request) tenantHash() uint64 { return maphash.String(tenantSeed, cmp.Or(r.Tenant, r.Token)) }
 
 func newThrottle(limit int, b *backlog) *throttle {
 	t := &throttle{backlog: b, most: float64(limit), limit: float64(limit), resends: float64(limit)}
@@ -179,6 +196,7 @@ func (s *Sender) throttled(ctx context.Context, to *way, r *Request, inDoubt boo
 	switch {
 	case failed == nil:
 		t.served()
+		s.answered.Add(r.tenantHash(), r.began)
 	case isShed(failed.err):
 		w.Shedding()
 		resend := t.shed()

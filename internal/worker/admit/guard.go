@@ -44,7 +44,7 @@ type Guard struct {
 	Held     func(tenant string) bool
 	HeldGate *pace.Gate
 	// Sightings, if set, has a request count as held if its tenant has had no answer lately.
-	Sightings *Sightings
+	Sightings *pace.Sightings
 	// Overloaded, if set, is called for each open tenant's request that has to wait.
 	Overloaded func()
 
@@ -91,7 +91,7 @@ func (g *Guard) Admit(req *call.Request, p *Pass, later func(refusal error)) (no
 // choose returns the request's gate, or nil if it needs none.
 func (g *Guard) choose(tenant string, p *Pass) *pace.Gate {
 	free := int32(freeHeld)
-	if g.Sightings != nil && !g.Sightings.has(p.hash, p.began) {
+	if g.Sightings != nil && !g.Sightings.Has(p.hash, p.began) {
 		free = freeUnseen
 	} else if g.Held == nil || !g.Held(tenant) {
 		return g.Gate
@@ -149,7 +149,7 @@ func (g *Guard) Leave(p *Pass, standbyWait time.Duration, answered bool) {
 		g.Throttle.noteOther(p.began)
 	}
 	if answered && g.Sightings != nil && !p.began.IsZero() {
-		g.Sightings.add(p.hash, p.began)
+		g.Sightings.Add(p.hash, p.began)
 	}
 	p.release()
 	p.turn.End(outcome)

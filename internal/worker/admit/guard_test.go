@@ -12,6 +12,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/pace"
 )
 
 // A server answers one request a millisecond, in order. Those of the tenants "held…" wait 3 s for something else.
@@ -227,7 +228,7 @@ func TestALightTenantIsNotShedToWarnItsClient(t *testing.T) {
 func TestAStormOfSleepingTenantsLeavesThePlacesToOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGuard(new(server))
-		g.Sightings = NewSightings(time.Minute)
+		g.Sightings = pace.NewSightings(time.Minute)
 		submit(g, call.Request{Tenant: "open"})
 		time.Sleep(time.Second)
 		for i := range 1000 {
