@@ -27,7 +27,7 @@ const (
 	// less then saves about 10 µs of each commit, and stores a third more.
 	busyRate = 1500
 	// sleepEvery is the time between two batches of tenants that go to sleep.
-	sleepEvery = 100 * time.Millisecond
+	sleepEvery = 50 * time.Millisecond
 	// retryPause is about how long a tenant waits after a failed checkpoint.
 	retryPause = 2 * time.Second
 	// tidyPause is the least time from a checkpoint to one that only deletes files, since that may fail or have to wait.
@@ -122,7 +122,7 @@ func dueBytes(tenants []*tenant, excess int64) int64 {
 // They go in batches, since one that shares no packet or fsync costs three times as much.
 func newSleeps(cores int) *queue {
 	n := float64(cores)
-	gate := pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 4 * n, Usual: 4 * n, Ceiling: 8 * n}, Span: sleepEvery})
+	gate := pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 2 * n, Usual: 2 * n, Ceiling: 4 * n}, Span: sleepEvery})
 	return newQueue(gate, func(t *tenant) {
 		t.tend()
 		for range pulse.Every(t.host.ctx, sleepEvery) {
