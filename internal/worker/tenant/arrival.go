@@ -3,7 +3,6 @@ package tenant
 import (
 	"context"
 	"errors"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,7 +49,7 @@ func newArrivals(cores int) *arrivals {
 		mostWakes: int64(wakesPerCore * min(cores, 16)),
 		slept:     hint.New[string, struct{}](1 << 16),
 		failovers: pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 16 * n, Usual: 32 * n, Ceiling: 128 * n}, Span: arrivalSpan, Overdue: pace.MaxWait / 2}),
-		wakes:     pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 4 * n, Usual: 4 * n, Ceiling: 64 * n}, Span: arrivalSpan}),
+		wakes:     pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 2 * n, Usual: 4 * n, Ceiling: 64 * n}, Span: arrivalSpan}),
 	}
 }
 
@@ -132,9 +131,6 @@ func (a *arrival) queueAsWake(ctx context.Context) (err error) {
 	switch {
 	case err == nil:
 		a.rank = pace.Wake
-		if beat, _ := time.ParseDuration(os.Getenv("WAKE_BEAT")); beat > 0 {
-			time.Sleep(time.Until(time.Now().Truncate(beat).Add(beat)))
-		}
 		if h.arrivals.waking.Add(1); h.arrivals.wakes.Waiting() > 0 {
 			pace.Clients.Raise(a.rank)
 		}
