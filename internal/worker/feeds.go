@@ -17,7 +17,7 @@ const heapPerNotice = 8 << 10
 func (w *worker) newFeeds() *feed.Feeds {
 	heads := cold.NewReader(w.pages, w.provisioner, 0)
 	history := &commits.History{
-		Pages: w.pages, Storage: w.storage, Settled: heads.Head, Facts: w.host.Facts, Router: w.router,
+		Pages: w.pages, Storage: w.storage, Settled: heads.Head, Facts: w.host.Facts, Router: w.router, Home: w.router.Home,
 		Listen: commits.NewListener(w.node.Peers(), w.host.AwaitRecord).Listen,
 	}
 	return feed.New(feed.Config{

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
@@ -69,12 +71,23 @@ func (h *Host) facts(s *Settings) commits.Facts {
 }
 
 // AwaitRecord waits until the log of a tenant that is written here goes beyond a txid. That doesn't keep it from sleeping or moving.
-func (h *Host) AwaitRecord(ctx context.Context, name string, last lease.TXID) commits.News {
-	t := h.lookup(name)
+func (h *Host) AwaitRecord(ctx context.Context, w commits.Wait) commits.News {
+	for w.Cold {
+		rung := h.opened.of(w.Name).listen()
+		if h.lookup(w.Name) != nil {
+			break
+		}
+		select {
+		case <-rung:
+		case <-ctx.Done():
+			return commits.Quiet
+		}
+	}
+	t := h.lookup(w.Name)
 	if t == nil {
 		return commits.Gone
 	}
-	if rung := t.appended.listen(); t.tenure.Last() == last {
+	if rung := t.appended.listen(); t.tenure.Last() == w.Last {
 		select {
 		case <-rung:
 		case <-t.tenure.Done():
@@ -88,6 +101,11 @@ func (h *Host) AwaitRecord(ctx context.Context, name string, last lease.TXID) co
 
 // A bell wakes those who listen. While nobody does, to ring it costs one load.
 type bell struct{ next atomic.Pointer[chan struct{}] }
+
+// bells has one for any name, which it shares with others.
+type bells [4096]bell
+
+func (b *bells) of(name string) *bell { return &b[xxh3.HashString(name)%uint64(len(b))] }
 
 func (b *bell) listen() <-chan struct{} {
 	for {

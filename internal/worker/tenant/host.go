@@ -118,6 +118,7 @@ type Host struct {
 	mu       sync.RWMutex
 	tenants  map[string]*tenant
 	failures map[string]uint64 // see [Host.Failures]
+	opened   bells             // for those who follow cold tenants
 }
 
 // New returns a host. Give its methods Opened, Stopped and Hurry to a replicator, and that to Attach.
@@ -185,6 +186,7 @@ func (h *Host) Opened(tenure *replication.Tenure) {
 		go old.close()
 	}
 	h.tenants[t.name] = t
+	h.opened.of(t.name).ring()
 }
 
 // Stopped frees all that belongs to a tenure that has ended.

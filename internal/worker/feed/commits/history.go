@@ -9,21 +9,15 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/timing"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
-)
-
-const (
-	// headPoll is how often the head of a tenant that has no writer is read.
-	headPoll = 400 * time.Millisecond
-	// departure is how long a writer that has stopped is given to go cold or be replaced. Asking for the tenant sooner would wake it.
-	departure = time.Second
 )
 
 // A History is one worker's way to all tenants' commits. It is safe for concurrent use.
@@ -34,8 +28,11 @@ type History struct {
 	Settled func(ctx context.Context, name string) (lease.Head, error)
 	Facts   func(lease.Head) (Facts, error) // of a cold tenant
 	Router  call.Server
+	Home    func(name string) string // the worker that opens it when it is cold
 	// Listen waits at a worker, for so long at most, until the tenant's log there goes beyond a txid.
-	Listen func(ctx context.Context, worker, name string, last lease.TXID, most time.Duration) News
+	Listen func(ctx context.Context, worker string, w Wait, most time.Duration) News
+
+	waits singleflight.Group
 }
 
 // Tail returns a tenant's tail, with some of the records after a txid that no checkpoint has yet.
@@ -89,32 +86,4 @@ func (h *History) renew(ctx context.Context, t *Tail, after lease.TXID) (*Tail, 
 		}
 	}
 	return h.Tail(ctx, t.Name, after)
-}
-
-// Await returns the tail that follows t, as soon as there may be one. If nothing has happened for so long, it returns t.
-// The tail is of whichever tenant has the name by then.
-func (h *History) Await(ctx context.Context, t *Tail, most time.Duration) (*Tail, error) {
-	if !t.Head.Cold() {
-		switch h.Listen(ctx, t.Head.Route().Writer, t.Name, t.Last, most) {
-		case Appended:
-			return h.askWriter(ctx, t.Name, t.Head.Tenant, t.Last)
-		case Quiet:
-			if h.stands(ctx, t) { // or else that writer has yet to hear of its successor
-				return t, nil
-			}
-		}
-		most = departure
-	}
-	for end := time.Now().Add(most); ctxtime.Sleep(ctx, min(headPoll, time.Until(end))); {
-		if time.Now().After(end) || !h.stands(ctx, t) {
-			return h.renew(ctx, t, t.Last)
-		}
-	}
-	return nil, ctx.Err()
-}
-
-// stands says whether storage shows the tenant with the same writer as t does, or likewise with none.
-func (h *History) stands(ctx context.Context, t *Tail) bool {
-	head, err := h.peek(ctx, t.Name)
-	return err == nil && head.Lease == t.Head.Lease && head.Cold() == t.Head.Cold()
 }
