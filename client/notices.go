@@ -12,7 +12,7 @@ import (
 
 // NoticeOptions say which notices to read.
 type NoticeOptions struct {
-	// After is an earlier position's cursor. With none, the feed starts by naming every tenant.
+	// After is an earlier position's cursor, or [api.AfterNow]. With none, the feed starts by naming every tenant.
 	After string
 	// Part, such as "2/8", takes the second of eight shares of the tenants. Empty means all.
 	Part string

@@ -79,7 +79,7 @@ func TestNoticesNameEachKindOfChangeAtOnce(t *testing.T) {
 			s.t.Errorf("the feed has woken %+v", now)
 		}
 		s.send(s.token("new", `{"changes": true}`), "GET /v1/changes", "").is(http.StatusForbidden)
-		for _, query := range []string{"cursor=now", "cursor=" + o.After[1:], "part=0/2", "part=3/2", "part=2"} {
+		for _, query := range []string{"cursor=snapshot", "cursor=" + o.After[1:], "part=0/2", "part=3/2", "part=2"} {
 			s.admin("GET /v1/changes?"+query, "").is(http.StatusBadRequest)
 		}
 	})
@@ -162,4 +162,20 @@ func TestCursorsNoticeARestoreOfTheCluster(t *testing.T) {
 	s.changes(s.c.Tenant("acme"), lost).gives("START_AFRESH")
 	s.changes(s.c.Tenant("acme"), kept).gives("begin update:1:3 commit")
 	s.admin("GET /v1/changes?cursor="+old.After, "").is(http.StatusGone)
+}
+
+func TestNoticesCanStartNow(t *testing.T) {
+	t.Parallel()
+	s := startQuerySite(t, devcluster.Config{})
+	s.addOpen("cold", 1)
+	s.putToSleep("cold")
+	s.addOpen("open", 1)
+	s.notices(s.c, new(client.NoticeOptions), "cold:1") // for which a slow machine might not wait below
+	s.script("open", "INSERT INTO t VALUES (2)")
+	o := client.NoticeOptions{After: api.AfterNow}
+	if got := s.notices(s.c, &o, ""); len(got) > 0 {
+		t.Errorf("earlier changes are told: %v", got)
+	}
+	s.script("open", "DELETE FROM t")
+	s.notices(s.c, &o, "open:3")
 }

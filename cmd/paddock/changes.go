@@ -28,7 +28,7 @@ To go on later, pass the last cursor that was printed to --after.`,
 	}
 	var o client.NoticeOptions
 	var all bool
-	cmd.Flags().StringVar(&o.After, "after", "", "start after this `cursor`; for one tenant, also now, or 0 for its creation")
+	cmd.Flags().StringVar(&o.After, "after", "", "start after this `cursor`, or now; for one tenant, also 0 for its creation")
 	cmd.Flags().BoolVar(&o.Follow, "follow", false, "keep waiting for more")
 	cmd.Flags().BoolVar(&all, "all", false, "name the tenants that change, in place of one tenant's rows")
 	cmd.Flags().StringVar(&o.Part, "part", "", "with --all, take one `share` of the tenants, such as 2/8 for the second of eight")

@@ -10,7 +10,7 @@ export interface FeedOptions {
   authToken: string;
   /** Other workers' URLs, for when that one doesn't answer. */
   workers?: string[];
-  /** An earlier event's cursor, or for a tenant's changes `"now"` or `"0"`. With none, the feed starts with all that there is. */
+  /** An earlier event's cursor, or `"now"`, or for a tenant's changes `"0"`. With none, the feed starts with all that there is. */
   after?: string;
   /** Wait for more until `signal` aborts. Otherwise the feed ends once it has caught up. */
   follow?: boolean;

@@ -21,9 +21,13 @@ type noticeStream struct {
 
 // Tenants accepts a request for notices. part is like "2/8", or empty for all tenants.
 func (f *Feeds) Tenants(ctx context.Context, cursor, part string) (Stream, error) {
+	place := f.Notices.Check
+	if cursor == api.AfterNow {
+		cursor, place = "", f.Notices.Skip
+	}
 	c, err := notices.ParseCursor(cursor, part)
 	if err == nil {
-		err = f.Notices.Check(ctx, c)
+		err = place(ctx, c)
 	}
 	if err != nil {
 		return nil, refusal(err)

@@ -2,6 +2,7 @@ package notices
 
 import (
 	"context"
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +52,7 @@ func (c *Census) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		roll := c.callRoll(ctx)
 		began := time.Now()
 		err := c.passOver(pace.WithRank(ctx, pace.Background))
 		rest := retryRest
@@ -60,8 +62,18 @@ func (c *Census) Run(ctx context.Context) {
 		} else if !failing && ctx.Err() == nil {
 			c.Logger.Warn("can't look for changed tenants in storage, and will try again", "err", err)
 		}
-		if failing = err != nil; ctxtime.Sleep(ctx, rest) && len(c.wanted) == 0 {
+		if failing = err != nil; !c.rest(ctx, rest, roll) || len(c.wanted) == 0 {
 			c.fresh.Store(false)
 		}
 	}
+}
+
+// rest returns false, and early, if the workers' ledgers are no longer those of the roll. Only a pass can find what a lost one had.
+func (c *Census) rest(ctx context.Context, most time.Duration, roll map[string]string) bool {
+	for end := time.Now().Add(most); time.Now().Before(end); {
+		if !ctxtime.Sleep(ctx, min(minRest, time.Until(end))) || !maps.Equal(roll, c.callRoll(ctx)) {
+			return false
+		}
+	}
+	return true
 }

@@ -79,7 +79,7 @@ func ParseCursor(text, partText string) (*Cursor, error) {
 		c.lags[worker] = stamp(r.Uint())
 	}
 	if r.Err() != nil || c.String() != text {
-		return nil, api.Errorf(api.BadRequest, "that is no cursor from the feed of all tenants; to start, give none")
+		return nil, api.Errorf(api.BadRequest, "that is no cursor from the feed of all tenants; to start, give none, or now")
 	}
 	if !own.within(c.part) {
 		return nil, api.Errorf(api.BadRequest, "the cursor is of part %s, which doesn't have all of part %s", c.part, own)

@@ -3,16 +3,20 @@ package notices
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
 
-// askFor is how long a poll waits for a worker. One that is later is asked again in the next.
-const askFor = 500 * time.Millisecond
+const (
+	// askFor is how long a poll waits for a worker. One that is later is asked again in the next.
+	askFor = 500 * time.Millisecond
+	// skipFor is how long a consumer that wants no earlier changes waits for the census to find them.
+	skipFor, skipEvery = 2 * time.Second, 20 * time.Millisecond
+)
 
 // Config is what a Fleet needs.
 type Config struct {
@@ -44,8 +48,12 @@ func New(cfg Config) *Fleet {
 	return &Fleet{Config: cfg, Census: newCensus(cfg), shelf: shelf{Config: cfg}}
 }
 
-// Answer gives another worker the news from this one.
+// Answer gives another worker the news from this one. An empty question is a roll call.
 func (f *Fleet) Answer(question []byte) ([]byte, error) {
+	if len(question) == 0 {
+		f.Ledger.raise(1) // so that it notes all from now on
+		return []byte(f.Ledger.id), nil
+	}
 	q, err := decodeQuestion(question)
 	if err != nil {
 		return nil, err
@@ -59,6 +67,24 @@ func (f *Fleet) Answer(question []byte) ([]byte, error) {
 func (f *Fleet) Check(ctx context.Context, c *Cursor) error {
 	_, err := f.shelf.registerFor(ctx, c, 0)
 	return err
+}
+
+// Skip moves a new cursor past all that is known to have changed. Whatever the census finds later is told, though
+// it may have come before: only a clock could say, and a wrong one would lose notices.
+func (f *Fleet) Skip(ctx context.Context, c *Cursor) error {
+	for began := time.Now(); ; {
+		g, err := f.shelf.registerFor(ctx, c, 0)
+		if err != nil {
+			return err
+		}
+		c.census, c.seen, c.aim, c.after = g.id, g.published, 0, ""
+		if behind, err := f.Poll(ctx, c, func(api.Notice) error { return nil }); err != nil || !behind || time.Since(began) > skipFor {
+			return err
+		}
+		if !ctxtime.Sleep(ctx, skipEvery) {
+			return ctx.Err()
+		}
+	}
 }
 
 // Poll passes emit some notices, and moves the cursor past them. behind says that there are more, or that the census
@@ -87,22 +113,10 @@ func (f *Fleet) Poll(ctx context.Context, c *Cursor, emit func(api.Notice) error
 
 // askAll has nil for a worker that didn't answer.
 func (f *Fleet) askAll(ctx context.Context, c *Cursor, upTo stamp) map[string]*page {
-	ctx, cancel := context.WithTimeout(ctx, askFor)
-	defer cancel()
-	var asking sync.WaitGroup
-	var mu sync.Mutex
-	pages := map[string]*page{}
-	for _, worker := range f.Workers() {
-		asking.Go(func() {
-			var p *page
-			if reply, err := f.Ask(ctx, worker, question{c.part, c.sinceAt(worker), upTo}.encode()); err == nil {
-				p, _ = decodePage(reply)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			pages[worker] = p
-		})
-	}
-	asking.Wait()
-	return pages
+	return askEach(ctx, f.Workers(), askFor, func(ctx context.Context, worker string) (p *page) {
+		if reply, err := f.Ask(ctx, worker, question{c.part, c.sinceAt(worker), upTo}.encode()); err == nil {
+			p, _ = decodePage(reply)
+		}
+		return p
+	})
 }

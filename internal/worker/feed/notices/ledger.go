@@ -2,6 +2,7 @@ package notices
 
 import (
 	"container/list"
+	"crypto/rand"
 	"sync"
 	"time"
 )
@@ -17,6 +18,7 @@ const (
 // One stamp serves a consumer for all workers' ledgers. Each that it asks raises its own clock to that stamp, so all that it notes afterwards has a later one.
 type Ledger struct {
 	size int
+	id   string // differs after a restart
 
 	surveying sync.Mutex
 	surveyed  time.Time
@@ -28,7 +30,9 @@ type Ledger struct {
 }
 
 // NewLedger returns a ledger that forgets all but the latest so many names.
-func NewLedger(size int) *Ledger { return &Ledger{size: size, byName: map[string]*list.Element{}} }
+func NewLedger(size int) *Ledger {
+	return &Ledger{size: size, id: rand.Text(), byName: map[string]*list.Element{}}
+}
 
 // Note takes a tenant's state, unless the ledger knows of its deletion or its successor. The same txid may be news again, after a takeover.
 func (l *Ledger) Note(s State) {

@@ -31,7 +31,7 @@ type page struct {
 // A report says how far the census has come.
 type report struct {
 	published stamp
-	fresh     bool // it has gone over all the heads since it last lay idle
+	fresh     bool // it has gone over all the heads since it last lay idle, or found a ledger lost
 }
 
 func (p *page) encode() []byte {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -231,4 +233,45 @@ func FuzzParsers(f *testing.F) {
 		_, _ = decodeQuestion([]byte(text))
 		_, _ = readRegister(lease.Head{Content: lease.Content{Settings: []byte(text)}})
 	})
+}
+
+func TestTheCensusEndsItsRestWhenALedgerIsLost(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*world){"restarts": func(w *world) { w.workers[1].Ledger = NewLedger(1) }, "dies": func(w *world) { w.silent[1] = true }} {
+		synctest.Test(t, func(t *testing.T) {
+			w, c := newWorld(t), &consumer{got: map[string]int{}}
+			var calls atomic.Int32
+			w.around = func(run func() error) error {
+				calls.Add(1)
+				time.Sleep(2 * time.Second) // so that it rests for ten minutes
+				return run()
+			}
+			var turn sync.Mutex
+			census := w.workers[0].Census
+			census.Ask = func(ctx context.Context, worker string, question []byte) ([]byte, error) {
+				turn.Lock()
+				defer turn.Unlock()
+				return w.workers[0].Ask(ctx, worker, question)
+			}
+			ctx, stop := context.WithCancel(t.Context())
+			go census.Run(ctx)
+			must(w.poll(0, c))
+			time.Sleep(time.Minute)
+			must(w.poll(0, c))
+			before := calls.Load()
+			if time.Sleep(time.Minute); calls.Load() != before {
+				t.Error("the census doesn't rest")
+			}
+
+			state := w.change(1, "acme", false)
+			turn.Lock()
+			lose(w)
+			turn.Unlock()
+			time.Sleep(30 * time.Second)
+			if must(w.poll(0, c)); c.got[state] == 0 {
+				t.Errorf("30 s after a worker %s, its news hasn't come", name)
+			}
+			stop()
+		})
+	}
 }
