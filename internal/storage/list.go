@@ -20,6 +20,20 @@ func ListAfter(prefix, after string) string {
 	return after
 }
 
+type knowing struct{}
+
+// Knowing marks a listing whose caller has some heads already, and knows them by their [Entry.Tag]. Storage
+// that pays for each head that it reads may leave those unread.
+func Knowing(ctx context.Context, tags map[string]uint64) context.Context {
+	return context.WithValue(ctx, knowing{}, tags)
+}
+
+// KnownTags returns what [Knowing] was given, by name.
+func KnownTags(ctx context.Context) (tags map[string]uint64, given bool) {
+	tags, given = ctx.Value(knowing{}).(map[string]uint64)
+	return tags, given
+}
+
 // FirstPage returns the first limit of some entries that are in order. If it leaves any, the page has a next.
 func FirstPage(entries []Entry, limit int) Page {
 	if len(entries) <= limit {

@@ -31,6 +31,10 @@ type Entry struct {
 	Name  string
 	Head  lease.Head
 	Doubt Doubt
+
+	// These are set only under [Knowing].
+	Tag   uint64 // changes whenever the head does; 0 if the storage has no tags
+	Known bool   // the head was left unread
 }
 
 // Doubt says how far a listed head is from being settled (S3).

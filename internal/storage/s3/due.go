@@ -54,8 +54,8 @@ func (s *Storage) Due(ctx context.Context, now int64, limit int) (names []string
 		}
 		var due []reminder
 		more := true
-		for _, key := range keys {
-			if r, ok := parseReminder(key); ok && r.at <= now {
+		for _, o := range keys {
+			if r, ok := parseReminder(o.key); ok && r.at <= now {
 				due = append(due, r)
 			} else if ok {
 				more = false

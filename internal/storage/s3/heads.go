@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/lease"
@@ -170,21 +172,18 @@ const shortenAfter = 2 * time.Second
 
 // List implements [storage.Storage].
 func (s *Storage) List(ctx context.Context, prefix, after string, limit int) (page storage.Page, _ error) {
-	names, next, err := s.firstNames(ctx, prefix, storage.ListAfter(prefix, after), limit)
+	tags := map[string]uint64{}
+	names, next, err := s.firstNames(ctx, prefix, storage.ListAfter(prefix, after), limit, tags)
 	if err != nil {
 		return page, err
 	}
 	began := time.Now()
 	for some := range slices.Chunk(names, 4*readsAtOnce) {
-		states, err := s.loadAll(ctx, some)
+		entries, err := s.entries(ctx, some, tags)
 		if err != nil {
 			return storage.Page{}, err
 		}
-		for i, name := range some {
-			if head := states[i].Head; head.Lease != 0 {
-				page.Entries = append(page.Entries, storage.Entry{Name: name, Head: head})
-			}
-		}
+		page.Entries = append(page.Entries, entries...)
 		if last := some[len(some)-1]; time.Since(began) > shortenAfter && last != names[len(names)-1] {
 			next = last
 			break
@@ -195,17 +194,47 @@ func (s *Storage) List(ctx context.Context, prefix, after string, limit int) (pa
 	return page, nil
 }
 
+// entries returns those of the names that have heads. It reads none whose tag in the bucket's listing is known.
+func (s *Storage) entries(ctx context.Context, names []string, tags map[string]uint64) ([]storage.Entry, error) {
+	known, tagged := storage.KnownTags(ctx)
+	entries := make([]storage.Entry, len(names))
+	err := inParallel(ctx, len(names), func(ctx context.Context, i int) error {
+		if tag := tags[names[i]]; tag != 0 && tag == known[names[i]] {
+			entries[i] = storage.Entry{Name: names[i], Tag: tag, Known: true}
+			return nil
+		}
+		o, err := s.load(ctx, names[i])
+		if entries[i] = (storage.Entry{Name: names[i], Head: o.Head}); tagged {
+			entries[i].Tag = tagOf(o.etag)
+		}
+		return err
+	})
+	return slices.DeleteFunc(entries, func(e storage.Entry) bool { return e.Head.Lease == 0 && !e.Known }), err
+}
+
+// tagOf passes over the quotes, which some servers leave out of listings.
+func tagOf(etag string) uint64 {
+	if etag = strings.Trim(etag, `"`); etag == "" {
+		return 0
+	}
+	return xxh3.HashString(etag)
+}
+
 // firstNames returns in order all the names from after up to last, with a few that may have no object.
-// If there are no more, last is "".
+// If there are no more, last is "". It notes their objects' tags.
 //
 // A server may list a key as if it had a suffix that starts with a dot, as SeaweedFS does in a bucket with versioning.
 // It then repeats the key that it was to start after, and puts "acme" behind "acme-eu".
-func (s *Storage) firstNames(ctx context.Context, prefix, after string, limit int) (names []string, last string, _ error) {
+func (s *Storage) firstNames(ctx context.Context, prefix, after string, limit int, tags map[string]uint64) (names []string, last string, _ error) {
 	for more, err := range s.pages(ctx, headsFolder, prefix, after, limit+1) {
 		if err != nil {
 			return nil, "", err
 		}
-		names = append(names, slices.DeleteFunc(more, func(name string) bool { return name <= after })...)
+		for _, o := range more {
+			if o.key > after {
+				names, tags[o.key] = append(names, o.key), tagOf(o.etag)
+			}
+		}
 		if slices.Sort(names); len(names) > limit {
 			names, last = names[:limit], names[limit-1]
 			break
@@ -218,15 +247,6 @@ func (s *Storage) firstNames(ctx context.Context, prefix, after string, limit in
 	}
 	slices.Sort(names)
 	return slices.Compact(names), last, nil
-}
-
-func (s *Storage) loadAll(ctx context.Context, names []string) ([]storage.State, error) {
-	states := make([]storage.State, len(names))
-	return states, inParallel(ctx, len(names), func(ctx context.Context, i int) error {
-		o, err := s.load(ctx, names[i])
-		states[i] = o.State
-		return err
-	})
 }
 
 func inParallel(ctx context.Context, n int, request func(context.Context, int) error) error {

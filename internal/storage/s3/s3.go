@@ -294,17 +294,20 @@ func (s *Storage) unlink(ctx context.Context, key string) error {
 	})
 }
 
+// A listed object is one of a page.
+type listed struct{ key, etag string }
+
 // pages yields, without the folder, the keys in it that start with prefix and follow after.
-func (s *Storage) pages(ctx context.Context, folder, prefix, after string, size int) iter.Seq2[[]string, error] {
-	return func(yield func([]string, error) bool) {
+func (s *Storage) pages(ctx context.Context, folder, prefix, after string, size int) iter.Seq2[[]listed, error] {
+	return func(yield func([]listed, error) bool) {
 		start := ""
 		if after >= prefix && after != "" {
 			start = folder + after
 		}
 		for page, err := range s.objects(ctx, folder+prefix, start, size) {
-			keys := make([]string, len(page))
+			keys := make([]listed, len(page))
 			for i, o := range page {
-				keys[i] = strings.TrimPrefix(aws.ToString(o.Key), *s.key(folder))
+				keys[i] = listed{strings.TrimPrefix(aws.ToString(o.Key), *s.key(folder)), aws.ToString(o.ETag)}
 			}
 			if !yield(keys, err) {
 				return

@@ -58,6 +58,23 @@ func TestOnARealServer(t *testing.T) {
 			}
 		}
 	})
+	t.Run("a listing reads only the heads that its caller doesn't know", func(t *testing.T) {
+		var reads atomic.Int32
+		s, ctx := open(t, s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {
+			if r.Method == http.MethodGet && strings.Contains(r.URL.Path, headsFolder) {
+				reads.Add(1)
+			}
+			return s3test.None
+		}), "tagged"), t.Context()
+		must(t, errors.Join(s.Publish(ctx, "a", storagetest.Head(1, 0)), s.Publish(ctx, "b", storagetest.Head(1, 0))))
+		first, err := s.List(storage.Knowing(ctx, nil), "", "", 10)
+		must(t, errors.Join(err, s.Publish(ctx, "b", storagetest.Head(2, 0))))
+		reads.Store(0)
+		page, err := s.List(storage.Knowing(ctx, map[string]uint64{"a": first.Entries[0].Tag, "b": first.Entries[1].Tag}), "", "", 10)
+		if must(t, err); !page.Entries[0].Known || page.Entries[1].Head.Lease != 2 || reads.Load() != 1 {
+			t.Errorf("%d reads gave %+v", reads.Load(), page)
+		}
+	})
 	t.Run("every upload has a checksum, as Object Lock demands", func(t *testing.T) {
 		locked := s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {
 			if r.Method == http.MethodPut && r.Header.Get("Content-MD5") == "" {

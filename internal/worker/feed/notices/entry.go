@@ -29,6 +29,7 @@ type stamp uint64
 type entry struct {
 	State
 	created, changed stamp
+	tag              uint64 // of the head in which the census found the state
 }
 
 // then returns the entry for a name's next state. e is zero if it had none.
@@ -36,7 +37,8 @@ func (e entry) then(s State, now stamp) entry {
 	if e.ID != s.ID || e.Deleted && !s.Deleted {
 		e.created = now
 	}
-	return entry{s, e.created, now}
+	e.State, e.changed = s, now
+	return e
 }
 
 // notice is for a consumer that has had all up to a stamp.
@@ -59,12 +61,15 @@ func (e entry) append(b []byte) []byte {
 }
 
 // readEntries reads to the end.
-func readEntries(r *wire.Reader) (entries []entry, _ error) {
+func readEntries(r *wire.Reader, tagged bool) (entries []entry, _ error) {
 	for r.More() {
 		e := entry{State: State{Name: r.Text()}}
 		copy(e.ID[:], r.Take(len(e.ID)))
 		e.Born, e.TXID, e.Restored, e.Deleted = lease.Number(r.Uint()), lease.TXID(r.Uint()), lease.TXID(r.Uint()), r.Bool()
 		e.created, e.changed = stamp(r.Fixed()), stamp(r.Fixed())
+		if tagged {
+			e.tag = r.Uint()
+		}
 		entries = append(entries, e)
 	}
 	return entries, r.Close()

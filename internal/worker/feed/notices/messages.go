@@ -46,7 +46,7 @@ func decodePage(b []byte) (_ *page, err error) {
 	r := wire.NewReader(b)
 	r.Version("a page of notices", messageFormat)
 	p := &page{more: r.Bool(), clock: stamp(r.Uint()), report: report{stamp(r.Uint()), r.Bool()}}
-	if p.entries, err = readEntries(r); err != nil {
+	if p.entries, err = readEntries(r, false); err != nil {
 		return nil, err
 	}
 	return p, nil

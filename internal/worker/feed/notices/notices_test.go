@@ -36,8 +36,26 @@ type world struct {
 	around  func(run func() error) error // each of the workers' calls to storage
 }
 
+// tagging gives tags to the heads of half of the names, as S3 does to all.
+type tagging struct{ storage.Storage }
+
+func (s tagging) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
+	known, _ := storage.KnownTags(ctx)
+	page, err := s.Storage.List(ctx, prefix, after, limit)
+	for i, e := range page.Entries {
+		if e.Name[len(e.Name)-1]%2 == 0 {
+			continue
+		}
+		if e.Tag = uint64(e.Head.Lease); e.Tag == known[e.Name] {
+			e.Head, e.Known = lease.Head{}, true
+		}
+		page.Entries[i] = e
+	}
+	return page, err
+}
+
 func newWorld(t *testing.T) *world {
-	w := &world{t: t, storage: memory.New(), around: func(run func() error) error { return run() }}
+	w := &world{t: t, storage: tagging{memory.New()}, around: func(run func() error) error { return run() }}
 	for i := range w.workers {
 		w.restart(i, 0)
 	}
@@ -273,5 +291,46 @@ func TestTheCensusEndsItsRestWhenALedgerIsLost(t *testing.T) {
 			}
 			stop()
 		})
+	}
+}
+
+func TestTheCensusReadsNoHeadThatItKnowsByItsTag(t *testing.T) {
+	t.Parallel()
+	w, reads := newWorld(t), 0
+	w.change(0, "acme", false)
+	for _, f := range w.workers {
+		f.Census.Restored = func(lease.Head) lease.TXID { reads++; return 0 }
+		must(0, f.Census.passOver(t.Context()))
+	}
+	if reads != 1 {
+		t.Errorf("three passes read the head %d times", reads)
+	}
+}
+
+func TestMoreWorkersMayLagThanACursorCanName(t *testing.T) {
+	t.Parallel()
+	ledgers, c, got := map[string]*Ledger{}, must(ParseCursor("", "")), map[State]bool{}
+	for i := range maxLags + 4 {
+		l := NewLedger(2 * pageEntries)
+		l.raise(stamp(1 + 100*i))
+		for n := range pageEntries + 1 {
+			l.Note(State{Name: strconv.Itoa(n), TXID: lease.TXID(i)})
+		}
+		ledgers[strconv.Itoa(i)] = l
+	}
+	for range 3 {
+		pages := map[string]*page{}
+		for worker, l := range ledgers {
+			pages[worker] = l.read(question{c.part, c.sinceAt(worker), 1e9})
+			for _, e := range pages[worker].entries {
+				got[e.State] = true
+			}
+		}
+		if c.advance(1e9, pages); len(c.lags) > maxLags {
+			t.Errorf("the cursor names %d workers", len(c.lags))
+		}
+	}
+	if want := len(ledgers) * (pageEntries + 1); len(got) != want {
+		t.Errorf("got %d of %d notices", len(got), want)
 	}
 }

@@ -81,13 +81,13 @@ func (p *pass) reviseSheet(ctx context.Context) error {
 	if err != nil && !lost {
 		return err
 	}
-	states, last, err := p.list(ctx, g.resume, g.sheets[i].last)
+	found, last, err := p.list(ctx, old, g.resume, g.sheets[i].last)
 	if err != nil {
 		return err
 	}
 	now := max(p.next, g.published+1, stamp(p.Now().UnixNano()))
 	cut := sort.Search(len(old), func(i int) bool { return old[i].Name > last })
-	if entries, changed := revise(old[:cut], states, now); changed || lost || last != g.sheets[i].last || g.id == 0 {
+	if entries, changed := revise(old[:cut], found, now); changed || lost || last != g.sheets[i].last || g.id == 0 {
 		if err := p.replace(ctx, i, last, entries, old[cut:]); err != nil {
 			return err
 		}
@@ -102,38 +102,49 @@ func (p *pass) reviseSheet(ctx context.Context) error {
 	return nil
 }
 
-// list returns the states of the names after one and up to another, or up to an earlier last if they are too many for a sheet.
-func (p *pass) list(ctx context.Context, after, upTo string) (states []State, last string, _ error) {
-	for page, err := range storage.Pages(ctx, p.Storage, "", after, listNames) {
+// list returns the states and tags of the names after one and up to another, or up to an earlier last if they are too many for a sheet.
+func (p *pass) list(ctx context.Context, old []entry, after, upTo string) (found []entry, last string, _ error) {
+	tags, states := map[string]uint64{}, map[string]State{}
+	for _, e := range old {
+		if e.tag != 0 {
+			tags[e.Name], states[e.Name] = e.tag, e.State
+		}
+	}
+	for page, err := range storage.Pages(storage.Knowing(ctx, tags), p.Storage, "", after, listNames) {
 		if err != nil {
 			return nil, "", err
 		}
 		for _, e := range page.Entries {
 			if e.Name > upTo {
-				return states, upTo, nil
+				return found, upTo, nil
 			}
-			if e.Doubt != storage.Settled { // and so may be a creation or a deletion that comes to nothing
-				if e.Head, err = p.Settled(ctx, e.Name); err != nil {
+			state := states[e.Name]
+			if !e.Known {
+				if state, err = p.stateOf(ctx, e); err != nil {
 					return nil, "", err
 				}
 			}
-			if states = p.appendState(states, e.Name, e.Head); len(states) == maxSheet {
-				states = states[:maxSheet*3/4]
-				return states, states[len(states)-1].Name, nil
+			if state.ID != (lease.TenantID{}) {
+				found = append(found, entry{State: state, tag: e.Tag})
+			}
+			if len(found) == maxSheet {
+				found = found[:maxSheet*3/4]
+				return found, found[len(found)-1].Name, nil
 			}
 		}
 	}
-	return states, upTo, nil
+	return found, upTo, nil
 }
 
-func (p *pass) appendState(states []State, name string, head lease.Head) []State {
-	switch {
-	case head.Exists():
-		return append(states, State{Name: name, ID: head.Tenant, Born: head.Born, TXID: head.TXID, Restored: p.Restored(head)})
-	case head.Tenant != lease.TenantID{}:
-		return append(states, State{Name: name, ID: head.Tenant, Deleted: true})
+func (p *pass) stateOf(ctx context.Context, e storage.Entry) (_ State, err error) {
+	head := e.Head
+	if e.Doubt != storage.Settled { // and so may be a creation or a deletion that comes to nothing
+		head, err = p.Settled(ctx, e.Name)
 	}
-	return states
+	if err != nil || !head.Exists() {
+		return State{Name: e.Name, ID: head.Tenant, Deleted: true}, err
+	}
+	return State{Name: e.Name, ID: head.Tenant, Born: head.Born, TXID: head.TXID, Restored: p.Restored(head)}, nil
 }
 
 // replace stores a sheet's entries up to last, and any later names as another sheet.

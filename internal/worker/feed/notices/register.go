@@ -16,6 +16,7 @@ import (
 const (
 	registerName   = ".changes"
 	registerFormat = 1
+	sheetFormat    = 2 // 1 has no tags
 )
 
 // A register lists the sheets that hold an entry for every name.
@@ -77,32 +78,32 @@ func (s sheet) read(ctx context.Context, from storage.Storage) ([]entry, error) 
 		return nil, fmt.Errorf("%w: %s of %s is damaged", storage.ErrNoFile, s.file, registerName)
 	}
 	r := wire.NewReader(data)
-	r.Version("a sheet of changed tenants", registerFormat)
-	return readEntries(r)
+	return readEntries(r, r.VersionUpTo("a sheet of changed tenants", sheetFormat) > 1)
 }
 
 func newSheet(last, file string, entries []entry) (s sheet, data []byte) {
-	data = []byte{registerFormat}
+	data = []byte{sheetFormat}
 	for _, e := range entries {
-		data, s.changed = e.append(data), max(s.changed, e.changed)
+		data, s.changed = wire.Uint(e.append(data), e.tag), max(s.changed, e.changed)
 	}
 	return sheet{last, s.changed, file, len(data), xxh3.Hash(data)}, data
 }
 
-// revise returns a sheet's entries, given the present state of each of its names, in order. A name that storage has lost counts as deleted.
-func revise(old []entry, states []State, now stamp) (entries []entry, changed bool) {
-	for len(old) > 0 || len(states) > 0 {
+// revise returns a sheet's entries, given the present state and tag of each of its names, in order. A name that storage has lost counts as deleted.
+func revise(old, found []entry, now stamp) (entries []entry, changed bool) {
+	for len(old) > 0 || len(found) > 0 {
 		var e entry
-		if len(states) == 0 || len(old) > 0 && old[0].Name <= states[0].Name {
+		if len(found) == 0 || len(old) > 0 && old[0].Name <= found[0].Name {
 			e, old = old[0], old[1:]
 		}
-		s := State{Name: e.Name, ID: e.ID, Deleted: true}
-		if len(states) > 0 && (e.Name == "" || e.Name == states[0].Name) {
-			s, states = states[0], states[1:]
+		is := entry{State: State{Name: e.Name, ID: e.ID, Deleted: true}}
+		if len(found) > 0 && (e.Name == "" || e.Name == found[0].Name) {
+			is, found = found[0], found[1:]
 		}
-		if s != e.State {
-			e, changed = e.then(s, now), true
+		if is.State != e.State {
+			e, changed = e.then(is.State, now), true
 		}
+		e.tag, changed = is.tag, changed || is.tag != e.tag
 		entries = append(entries, e)
 	}
 	return entries, changed
