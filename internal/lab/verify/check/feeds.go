@@ -32,13 +32,20 @@ func checkFeed(r *Report, feed history.Feed, book history.Book, ops []*history.O
 		r.failf(Fed, "the %d marks in the feed of %s aren't the %d of its book", len(marks), feed.Tenant, len(book.Marks))
 		return
 	}
+	fed := map[history.Sight]bool{}
+	for _, c := range states {
+		fed[c.After] = true
+	}
 	for _, op := range ops {
 		for _, s := range op.Sends {
-			if !s.OK() || s.Socket || len(s.Saw) == 0 || s.Step != history.Read && s.Step != history.Write {
+			if !s.OK() || len(s.Saw) == 0 || s.Step != history.Read && s.Step != history.Write {
 				continue
 			}
 			at := states[sort.Search(len(states), func(i int) bool { return states[i].TXID > s.TXID })-1]
-			if saw := s.Saw[len(s.Saw)-1]; saw != at.After {
+			switch saw := s.Saw[len(s.Saw)-1]; {
+			case !fed[saw]:
+				r.fail(Fed, op, "it saw %+v, to which no commit in the feed leads", saw)
+			case !s.Socket && saw != at.After: // answers over WebSocket name no txid
 				r.fail(Fed, op, "it saw %+v at txid %d, where the feed has %+v", saw, s.TXID, at.After)
 			}
 		}
