@@ -17,7 +17,7 @@ const rivalWait = timing.RivalTurn * 4 / 3
 var rivalPolls = backoff.Policy{First: 8 * time.Millisecond, Last: 125 * time.Millisecond}
 
 // Settled returns a name's head, after making sure that no later claim can miss it (S3). With
-// ErrUnsettled, it may return the head as it was read.
+// ErrUnsettled, it returns the head with members that it has found.
 func (p *Provisioner) Settled(ctx context.Context, name string) (lease.Head, error) {
 	for range rivalPolls.Within(rivalWait).Tries(ctx) { // a claim of ours would undo the rival's work
 		state, err := p.storage.Read(ctx, name)
@@ -33,11 +33,16 @@ func (p *Provisioner) Settled(ctx context.Context, name string) (lease.Head, err
 			return state.Head, ErrUnsettled
 		}
 	}
-	return storage.Update(ctx, p.storage, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
-		if !head.Cold() {
+	var found lease.Head
+	head, err := storage.Update(ctx, p.storage, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		if found = head; !head.Cold() {
 			return head, ErrUnsettled
 		}
 		head.Deleted = !head.Exists()
 		return head, nil
 	})
+	if errors.Is(err, ErrUnsettled) {
+		return found, err
+	}
+	return head, err
 }
