@@ -38,7 +38,11 @@ it was free, or it belongs to a leaf that changed anyway. The first of those als
 Waiting is kept apart from reading. A wait at the writer isn't a request, so it holds no place, and doesn't keep the tenant awake. A commit pays one atomic load for it.
 When that writer stops, the reader gives it a second to publish a cold head, since asking for the tenant at once would wake it again after every sleep.
 
-A cold tenant's head is read every 400 ms. That is simple and misses nothing, but on S3 each idle follower makes 6.5 million reads a month. To wait at the tenant's home would be cheaper, and wasn't tried.
+At first each follower read a cold tenant's head every 400 ms, which on S3 is 6.5 million reads a month. Now it waits at the tenant's home, which would open it, and reads the head only every 2 s, in case another worker has.
+A worker's followers that wait at the same point also share one wait. With 2,400 followers of one cold tenant, the two together took the workers from 0.58 cores to 0.09, and the stores from 0.55 to 0.03. An idle cluster used 0.05 and 0.03.
+That was one run of each, on a crowded machine, and the two changes weren't measured apart.
+
+Sharing did nothing measurable for a hot tenant, since each follower still derives its own rows. At 200 commits a second, 300 followers took 1.5 cores and kept up. With 2,400 they fell 10 s behind, and no write failed.
 
 ## The cursor
 
@@ -59,4 +63,17 @@ To do that for `ADD COLUMN` too would be simpler, but one migration would then s
 200 seeds of the property test apply the feed to plain SQLite, through four page sizes, restores, uploaded changes and checkpoints, and found nothing. So parts were removed to see whether its usual 12 seeds notice.
 They failed without the tracing of chains, and without either way of keeping that up. They didn't notice a missing `NOCASE`, or a reader that stayed on an expired checkpoint, until a check was added for each.
 
-`paddock verify` compares the feed with the txid of each read and write. It once failed 2,713 times because answers over WebSocket name no txid, and it took theirs for 0. It now leaves those out, as its other check of txids does.
+`paddock verify` compares the feed with the txid of each read and write. It once failed 2,713 times because answers over WebSocket name no txid, and it took theirs for 0. They were then left out.
+An independent tester (a model) judged that right as to txids, which the other check of txids also skips, but wider than needed. What such an answer saw must now be a state that the feed has.
+
+## What an independent tester tried
+
+These held on real clusters:
+
+- JavaScript followed both feeds, directly and through the proxy, through kills, pauses, moves, sleeps and restarts of the proxy. It had each of 9,185 commits once.
+- A commit of 1 GB came in 5 s, and rows of 30 MB came whole. History that expired in the middle of a commit gave `START_AFRESH`.
+- Both feeds kept their promises on a flaky S3 server while workers failed. Polls didn't keep a tenant awake.
+- Restores across changes of schema came right, and an undeleted tenant took neither an old cursor nor an old token.
+
+These didn't: [another history](bugs/feed-takes-another-history-for-its-own.md), [many feeds on one client or proxy](bugs/feeds-take-the-connections.md), [pages and gateways](bugs/feed-unreachable-from-pages-and-gateways.md),
+[a zero's sign](bugs/feed-misses-the-sign-of-zero.md), and [an unsettled head](bugs/one-unsettled-head-stops-the-census.md).

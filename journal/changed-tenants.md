@@ -22,7 +22,10 @@ The census has one entry for each name, and no log, so a cursor never expires an
 A first pass over 50,000 tenants on Paddock's stores took 1.7 s, on a loaded machine and with the printing of their names. To read them all again took 0.3 s.
 
 By extrapolation, a pass over two million takes about a minute, and the census then rests for ten. On S3 a listing reads every head, so that pass would take about an hour and cost $0.80.
-That is its weak spot. Comparing ETags from the bucket's own listing would cut it a thousandfold, and needs a new call in the storage contract. It delays only the news that a dead worker took with it.
+That delays only the news that a dead worker took with it. Two later changes shorten the delay:
+
+- The census keeps a hash of each head's ETag, and reads only the heads for which the bucket's listing shows another. A later pass over two million is then 4,000 listings, for $0.02. They go one after another, so by estimate it still takes a quarter of an hour.
+- While it rests, it calls the roll of the workers' ledgers every 5 s, and starts a pass if one is new or silent. To copy each ledger to a second worker would need no pass. It wasn't built: the copies would have to stay hidden until their owner died, or each notice would come twice.
 
 ## What makes it quick
 
@@ -48,4 +51,5 @@ A wrong clock can then repeat a notice, or after a restart leave one to the cens
 The delay is the 250 ms between polls. Coalescing only halved the stream, to 2,600 notices a second, which is why consumers must be able to divide it.
 The figures leave out a consumer's reading of the rows, and no large cluster was tried.
 
-There is no `now` for this feed. The first census finds every tenant new, and only a clock could tell which of them changed before the consumer came.
+The first census finds every tenant new, and only a clock could tell which of them changed before a consumer came. So `now` skips what the census has, after waiting up to 2 s for a pass, and tells whatever it finds later.
+To skip a whole pass while the feed is already running could swallow a dead worker's news.

@@ -272,7 +272,10 @@ func TestTheCensusEndsItsRestWhenALedgerIsLost(t *testing.T) {
 				return w.workers[0].Ask(ctx, worker, question)
 			}
 			ctx, stop := context.WithCancel(t.Context())
-			go census.Run(ctx)
+			var running sync.WaitGroup
+			running.Go(func() { census.Run(ctx) })
+			defer running.Wait()
+			defer stop()
 			must(w.poll(0, c))
 			time.Sleep(time.Minute)
 			must(w.poll(0, c))
@@ -289,7 +292,6 @@ func TestTheCensusEndsItsRestWhenALedgerIsLost(t *testing.T) {
 			if must(w.poll(0, c)); c.got[state] == 0 {
 				t.Errorf("30 s after a worker %s, its news hasn't come", name)
 			}
-			stop()
 		})
 	}
 }
