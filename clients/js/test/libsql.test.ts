@@ -87,6 +87,8 @@ testBoth("a call that its own end would undo is refused", async (start) => {
   for (const sql of ["CREATE TEMP TABLE t(a)", "PRAGMA recursive_triggers=ON"]) {
     await assert.rejects(db.execute(sql), { code: "SQLITE_MISUSE" });
     await assert.rejects(db.batch([insert(1), sql]), { code: "SQLITE_MISUSE" });
+    // So often that the writer comes to know the request's shape.
+    for (let i = 0; i < 100; i++) await assert.rejects(db.migrate([insert(i), sql]), { code: "SQLITE_MISUSE" });
   }
   await db.batch(["CREATE TEMP TABLE t(a)", insert(1), "PRAGMA user_version=1"]);
   assert.deepEqual(await column(db), []);

@@ -1,6 +1,8 @@
 package hrana
 
 import (
+	"slices"
+
 	"paddock/internal/base/sqltext"
 	"paddock/internal/base/txn"
 )
@@ -44,4 +46,18 @@ func (p *Planner) Add(plan *txn.Plan, index int, req *Request, hook func(*txn.St
 	case Close:
 		plan.Close()
 	}
+}
+
+// Foresee follows the last request. If a close may come next, it has the plan judged as if that were sure.
+//
+// The exception is a transaction that a client library begins for itself, and so means to go on with. Its BEGIN is in a batch,
+// or asks for no rows. SQL that an application hands to execute() always asks for rows, since the library doesn't read it.
+func (b *Body) Foresee(plan *txn.Plan) {
+	if b.MayClose && (plan.Autocommit() || !slices.ContainsFunc(b.Requests, mayBeLibrarys)) {
+		plan.MayClose()
+	}
+}
+
+func mayBeLibrarys(r Request) bool {
+	return r.Type == Batch || r.Type == Execute && r.Steps[0].SkipRows
 }

@@ -10,6 +10,7 @@ import "paddock/internal/base/buffer"
 type Body struct {
 	Baton    []byte // empty on a new stream
 	Requests []Request
+	MayClose bool // its sender can't tell yet whether a close comes next: see [Body.Foresee]
 
 	steps  []Step
 	args   []Arg

@@ -41,9 +41,7 @@ type Message struct {
 	// What there is to run or store: the value of the field "stmt", "batch", "sql" or "sql_id".
 	Field string
 	JSON  []byte
-	Uses  []Use  // of stored SQL, in that JSON
-	SQL   []byte // the text to store
-	Last  [3]SQL // its last statements, backwards
+	Uses  []Use // of stored SQL, in that JSON
 }
 
 // A Use is where the id of stored SQL stands.
@@ -110,7 +108,7 @@ func (d *messageDecoder) socketRequest() {
 		case "batch":
 			batch = d.spanOf(d.findSteps)
 		case "sql":
-			text = d.spanOf(func() { m.SQL = d.string() })
+			text = d.spanOf(func() { d.string() })
 		case "sql_id":
 			id = d.spanOf(d.use)
 		default:
@@ -180,13 +178,12 @@ func (d *messageDecoder) findSQL() {
 			sql.Text, sql.HasText = d.string(), true
 		case "sql_id":
 			d.use()
-			sql.ID, sql.HasID = d.m.Uses[len(d.m.Uses)-1].ID, true
+			sql.HasID = true
 		default:
 			d.skip()
 		}
 	}
 	d.requireOneSQL(sql)
-	d.m.Last = [...]SQL{sql, d.m.Last[0], d.m.Last[1]}
 }
 
 func (d *messageDecoder) findSteps() {

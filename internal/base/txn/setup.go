@@ -13,6 +13,7 @@ import (
 type Setup struct {
 	meant   State
 	closes  bool
+	final   bool     // it closes, or must be judged as if it did
 	runs    bool     // any statement
 	beganAt Position // that transaction, unless the pipeline inherited it
 
@@ -53,7 +54,13 @@ func (u *Setup) follow(s *Statement) {
 func (u *Setup) Autocommit() bool { return !u.meant.Inside() }
 
 // Close takes the pipeline's close, after which nothing runs.
-func (u *Setup) Close() { u.closes = true }
+func (u *Setup) Close() { u.closes, u.final = true, true }
+
+// MayClose says that a close may come right after the pipeline.
+func (u *Setup) MayClose() { u.final = true }
+
+// Final says whether the stream may end with the pipeline.
+func (u *Setup) Final() bool { return u.final }
 
 // Runs says whether it has any statement.
 func (u *Setup) Runs() bool { return u.runs }
@@ -67,7 +74,7 @@ func (u *Setup) Severs() bool { return u.closes && u.runs && u.meant.Inside() &&
 
 // Unended says whether a statement belongs to a transaction that the pipeline begins, and closes the stream without ending.
 func (u *Setup) Unended(at Position) bool {
-	return u.closes && u.meant.Inside() && u.beganAt != 0 && at >= u.beganAt
+	return u.final && u.meant.Inside() && u.beganAt != 0 && at >= u.beganAt
 }
 
 // Last says whether no later statement can use a temporary table that this one makes.

@@ -34,11 +34,12 @@ var (
 type life struct {
 	helloTimer *time.Timer
 	ticking    bool
-	spoke      bool     // since the last tick
-	draining   bool     // the server is stopping
-	finishing  bool     // and so only open transactions go on
-	leaving    *closure // once set, no further request runs
-	over       bool     // nothing more is sent
+	spoke      bool      // since the last tick
+	draining   bool      // the server is stopping
+	finishing  bool      // and so only open transactions go on
+	waiting    []*stream // whose requests are held back by that
+	leaving    *closure  // once set, no further request runs
+	over       bool      // nothing more is sent
 }
 
 func (s *socket) keepTicking() {
@@ -104,7 +105,7 @@ func (s *socket) leave(why *closure) {
 	for id := range s.cursors {
 		s.closeCursor(id)
 	}
-	s.passEcho(s.asked)
+	s.due, s.waiting = append(s.due, s.waiting...), nil
 	for _, st := range s.streams {
 		st.wake()
 	}

@@ -33,18 +33,16 @@ func (m *Memory) change(owner string, bytes int) bool {
 // A text is stored SQL. An application stores the same on the socket of each of its tenants, so they share one copy.
 // Each socket counts it in full, and what that overstates is added to the free memory.
 type text struct {
-	json string
-	nature
+	json  string
 	users int // guarded by the Memory's mutex
 }
 
-func (m *Memory) share(json, sql []byte) *text {
-	nature := natureOf(sql)
+func (m *Memory) share(json []byte) *text {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	t := m.texts[string(json)]
 	if t == nil {
-		t = &text{json: string(json), nature: nature}
+		t = &text{json: string(json)}
 		m.texts[t.json] = t
 	} else {
 		m.free += len(json)

@@ -43,7 +43,6 @@ type socket struct {
 	changed sync.Cond  // for the goroutines of long answers and cursors
 	frames  assembler
 	outlet
-	echoes
 	life
 
 	greeting *greeting // the last hello; nil before the first
@@ -153,8 +152,6 @@ func (s *socket) take(op opcode, payload []byte) *closure {
 	switch op {
 	case opPing:
 		s.control(opPong, payload)
-	case opPong:
-		s.hearEcho(payload)
 	case opClose:
 		s.hangUp(&closure{code: codeNormal})
 		s.conn.Finish()

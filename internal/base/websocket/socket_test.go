@@ -23,7 +23,7 @@ func TestStreamsKeepTheirOrderAndOvertakeEachOther(t *testing.T) {
 		slow := r.call(`{"baton":"+tx/1","requests":[{"type":"execute","stmt":{"sql":"SELECT 1"}}]}`)
 		r.say(execute(2, 1, "SELECT 2"), execute(3, 1, "COMMIT"), ask(4, "close_stream", 1, ""))
 		r.say(ask(5, "open_stream", 1, ""), execute(6, 1, "SELECT 6"))
-		r.call(`{"requests":[{"type":"execute","stmt":{"sql":"SELECT 6"}}]}`).answer("plain", "6")
+		r.call(`{"may_close":true,"requests":[{"type":"execute","stmt":{"sql":"SELECT 6"}}]}`).answer("plain", "6")
 		r.say(ask(7, "close_stream", 1, ""))
 		r.hear(`:5,`, `{"request_id":6,"type":"response_ok","response":{"type":"execute","result":6}}`, `:7,`)
 		r.noCall() // the writer holds nothing for that one
@@ -33,88 +33,41 @@ func TestStreamsKeepTheirOrderAndOvertakeEachOther(t *testing.T) {
 	})
 }
 
-func TestALoneBeginWaitsToSeeWhetherACloseFollows(t *testing.T) {
+func TestAStreamsFirstRequestIsJudgedAloneWhateverHasArrivedBehindIt(t *testing.T) {
 	onSocket(t, func(r *rig) {
-		for stream, then := range []func(pong []byte){
-			func([]byte) { r.say(ask(2, "close_stream", 0, "")) },
-			r.write,
-			func([]byte) { time.Sleep(5 * time.Second); r.say(ask(2, "close_stream", 2, "")) }, // as after lost packets
-		} {
-			r.open(stream)
-			r.say(execute(1, stream, "BEGIN"))
-			pong := r.hearPing()
-			r.noCall()
-			then(pong)
-			c := r.call("BEGIN")
-			if closes := strings.Contains(string(c.request.Body), "close"); closes != (stream != 1) {
-				r.Fatalf("stream %d sent %s", stream, c.request.Body)
-			}
-			c.answer("", "1", "0")
-			r.hear([]string{"result", "close_stream"}[:2-stream%2]...)
-		}
-	})
-}
+		const begin = `"requests":[{"type":"execute","stmt":{"sql":"BEGIN"}}`
+		r.open(1)
+		r.say(execute(1, 1, "BEGIN"), ask(2, "close_stream", 1, ""))
+		r.call(`{`+begin+`,{"type":"close"}]}`).answer("", "1", "0")
+		r.hear("result", "close_stream")
 
-func TestAClientThatAnswersNoPingIsToldSo(t *testing.T) {
-	onSocket(t, func(r *rig) {
 		r.open(1)
 		r.say(execute(1, 1, "BEGIN"))
-		r.hearClose(codePolicy, "pings")
-	})
-}
+		r.call(`{"may_close":true,`+begin+`]}`).answer("", "1")
+		r.hear("result")
 
-func TestNoWriteFollowsALoneBeginThatAGatewaysPongHasLetPass(t *testing.T) {
-	onSocket(t, func(r *rig) {
-		beginAndClose := func(stmt string) {
-			r.open(1)
-			r.say(ask(1, "execute", 1, `,"stmt":`+stmt))
-			r.write(r.hearPing())
-			r.call("BEGIN").answer("+tx/1", "1")
-			r.say(ask(2, "close_stream", 1, ""))
-			r.call("close").answer("", "0")
-			r.hear("result", "close_stream")
-		}
-		alone := func(sql string) {
-			r.say(ask(0, "open_stream", 1, ""), execute(1, 1, sql), ask(2, "close_stream", 1, ""))
-		}
-
-		beginAndClose(`{"sql":"BEGIN"}`) // a client's own empty transaction
-		alone("INSERT 1")
-		r.call("INSERT 1").answer("", "1", "0")
-		r.say(ask(3, "store_sql", 0, `,"sql_id":0,"sql":"BEGIN"`))
-		r.hear("open_stream", "result", "close_stream", "store_sql")
-
-		beginAndClose(`{"sql_id":0}`)
-		for _, sql := range []string{"INSERT 2", "COMMIT", "UPDATE 3"} {
-			alone(sql)
-			r.noCall()
-			r.hear("open_stream", "sent by itself", "close_stream")
-		}
-		for _, sql := range []string{"SELECT 4", "ROLLBACK", "INSERT 5"} {
-			alone(sql)
-			r.call(sql).answer("", "1", "0")
-		}
+		r.open(2)
+		r.say(execute(1, 2, "BEGIN"), execute(2, 2, "INSERT 2"), ask(3, "close_stream", 2, ""))
+		r.call(`{"may_close":true,`+begin+`]}`).answer("", "1")
+		r.hear("result", "STREAM_EXPIRED", "close_stream")
 	})
 }
 
 func TestWhatWasSentBehindARefusedRequestDoesNotRun(t *testing.T) {
 	onSocket(t, func(r *rig) {
 		r.open(1)
-		r.say(execute(1, 1, "BEGIN"))
-		r.write(r.hearPing())
+		r.say(execute(0, 1, "SELECT 0"), execute(1, 1, "BEGIN"))
+		r.call("SELECT 0").answer("plain", "0")
 		r.say(execute(2, 1, "INSERT 2"))
 		r.call("BEGIN").to.Answer(mux.Refuse(api.Errorf(api.Overloaded, "no"), 0))
-		pong := r.hearPing()
-		r.hear(`"OVERLOADED"`, "not run")
-		for _, b := range clientFrame(opText, true, execute(3, 1, "INSERT 3")) { // on a slow link
-			time.Sleep(100 * time.Millisecond)
-			r.write([]byte{b})
-		}
-		r.write(pong)
+		r.hear("result", `"OVERLOADED"`, "not run")
+		r.write(r.hearPing()) // much later, and perhaps by a gateway
+		r.say(execute(3, 1, "INSERT 3"))
 		r.noCall()
-		r.hear("not run")
-		r.say(execute(4, 1, "BEGIN"))
-		r.call("BEGIN").answer("", "4")
+		r.hear("STREAM_EXPIRED")
+		r.open(2)
+		r.say(execute(4, 2, "SELECT 4"))
+		r.call("SELECT 4").answer("plain", "4")
 	})
 }
 
@@ -123,7 +76,6 @@ func TestAStreamNeverStartsAfreshByItself(t *testing.T) {
 		r.begin(1)
 		r.say(execute(1, 1, "COMMIT"))
 		r.call("COMMIT").to.Answer(mux.Refuse(api.Errorf(api.OutcomeUnknown, "no"), 0))
-		r.write(r.hearPing())
 		r.say(execute(2, 1, "INSERT 2"))
 		r.call(`"baton":"!tx/1"`).answer("", "2")
 		r.say(execute(3, 1, "INSERT 3"))

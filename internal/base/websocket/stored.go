@@ -31,7 +31,7 @@ func (s *socket) storeText(m *hrana.Message) *closure {
 	case s.texts == nil:
 		s.texts = map[int32]*text{}
 	}
-	s.texts[m.TextID], s.textBytes = s.Memory.share(m.JSON, m.SQL), s.textBytes+len(m.JSON)
+	s.texts[m.TextID], s.textBytes = s.Memory.share(m.JSON), s.textBytes+len(m.JSON)
 	s.acknowledge(m.ID, m.Type)
 	return nil
 }

@@ -41,12 +41,6 @@ type stream struct {
 	closing, closeSent, closed bool
 	closeID                    int32
 	expired                    bool
-	onlyBegun                  bool // its one request is an application's BEGIN
-	oneCall                    bool // its one request takes a close along
-
-	// Until the echo of that number, requests wait. If there is a refusal they fail, since they were sent behind the refused one.
-	echo    uint64
-	refusal *api.Error
 }
 
 func (s *socket) openStream(m *hrana.Message) *closure {
@@ -76,7 +70,6 @@ func (s *socket) closeStream(m *hrana.Message) {
 	if st.cursor != nil {
 		s.closeCursor(st.cursor.id)
 	}
-	s.misled = s.misled || st.onlyBegun && (st.busy || st.inTransaction())
 	st.closing, st.closeID, st.by = true, m.ID, s.greeting
 	st.wake()
 }
@@ -92,10 +85,6 @@ func (s *socket) enqueue(m *hrana.Message) (bad *closure) {
 		s.refuse(r, errNoStream)
 	case st.cursor != nil:
 		s.refuse(r, errHasCursor)
-	case st.refusal != nil && s.heard < st.echo:
-		s.refuse(r, st.refusal)
-	case !st.vet(m):
-		s.refuse(r, errMisled)
 	default:
 		st.queue, st.by, st.cursor = append(st.queue, r), r.by, r.cursor
 		s.held += len(r.json) + requestOverhead
@@ -139,24 +128,27 @@ func (st *stream) nextCall() call {
 	case len(st.queue) == 0 && !closing:
 	case len(st.queue) == 0 && (st.closeSent || !hrana.Held(st.baton)):
 		st.end()
-	case len(st.queue) > 0 && (st.heard < st.echo && !closing || st.finishing && !hrana.Held(st.baton)):
+	case len(st.queue) > 0 && st.finishing && !hrana.Held(st.baton):
 		if !st.listed {
 			st.listed, st.waiting = true, append(st.waiting, st)
 		}
 	default:
 		st.busy = true
 		st.calls++
-		return st.compose(closing || st.oneCall)
+		return st.compose(closing)
 	}
 	return call{}
 }
 
 // compose makes a call of the front of the queue.
+//
+// The writer refuses what a pipeline's own close would undo, but here that close is a message of its own, and may come at any
+// later time. So a stream's first request goes by itself, and the writer is told that a close may follow.
 func (st *stream) compose(closing bool) call {
 	c, size := call{ctx: st.ctx, request: mux.Request[[]byte]{Tenant: st.Tenant, Token: st.by.token}, to: st}, 0
 	for st.sent = 0; st.sent < min(len(st.queue), maxJoined); st.sent++ {
 		first, r := &st.queue[0], &st.queue[st.sent]
-		if r != first && (size+len(r.json) > maxJoinedBytes || r.by != first.by || r.cursor != nil || first.cursor != nil) {
+		if r != first && (len(st.baton) == 0 || size+len(r.json) > maxJoinedBytes || r.by != first.by || r.cursor != nil || first.cursor != nil) {
 			break
 		}
 		c.request.Token, size = r.by.token, size+len(r.json)+1
@@ -171,11 +163,14 @@ func (st *stream) compose(closing bool) call {
 		c.request.Body, c.request.Cursor, c.to = append(append(append(body, `"batch":`...), r.json...), '}'), true, r.cursor
 		return c
 	}
+	if st.closeSent = closing && st.sent == len(st.queue); !st.closeSent && len(st.baton) == 0 {
+		body = append(body, `"may_close":true,`...)
+	}
 	body = append(body, `"requests":[`...)
 	for _, r := range st.queue[:st.sent] {
 		body = append(append(body, r.json...), ',')
 	}
-	if st.closeSent = closing && st.sent == len(st.queue); st.closeSent {
+	if st.closeSent {
 		body = append(body, `{"type":"close"},`...)
 	}
 	body = append(body[:len(body)-1], "]}"...)
@@ -214,17 +209,17 @@ func (st *stream) endCall() {
 }
 
 // refused ends a call that has no results. Inside a transaction that happens only if it may have committed.
+//
+// Requests that count on the call may still be on their way, and nothing tells those from a retry. So they find
+// their transaction lost, or else their stream ended.
 func (st *stream) refused(why *api.Error) {
 	if st.inTransaction() {
 		st.baton[0] = byte(hrana.Aborted)
+	} else {
+		st.expired = true
 	}
-	// It may have had the BEGIN on which those behind it count. The ping comes first, so that its pong is ahead of any retry.
-	if !st.closing {
-		st.echo = st.askEcho()
-	}
-	st.refusal = api.Errorf(api.Unavailable, "the request was not run, since an earlier one of its stream was refused with %v", why)
 	st.drop(st.sent, why)
-	st.drop(len(st.queue), st.refusal)
+	st.drop(len(st.queue), api.Errorf(api.Unavailable, "the request was not run, since an earlier one of its stream was refused with %v", why))
 	st.endCall()
 }
 

@@ -27,8 +27,8 @@ func (r *run) followDump(kind sqltext.Kind, sql []byte) error {
 	}
 	sql = bytes.TrimRight(sqltext.TrimStart(sql), "; \t\r\n")
 	switch row := kind == sqltext.Insert && sqltext.IsDumpRow(sql); {
-	case string(sql) == sqltext.DumpDeferral && r.req.Migrated && r.plan.Closes() && r.plan.Last(r.at):
-		return errDump // the rest would come on other streams, where nothing tells it from an application's SQL
+	case string(sql) == sqltext.DumpDeferral && r.req.Migrated && r.plan.Final() && r.plan.Last(r.at):
+		return r.undone(errDump) // the rest would come on other streams, where nothing tells it from an application's SQL
 	case string(sql) == sqltext.DumpDeferral, string(sql) == sqltext.DumpBegin && !r.session.ChecksKeys():
 		r.dump = dumpOpened
 	case bytes.HasPrefix(sql, []byte(sqltext.DumpTable)):

@@ -38,6 +38,7 @@ func (r *run) makePlan() error {
 		}
 		r.planner.Add(&p.Plan, i, &r.body.Requests[i], r.planStatement)
 	}
+	r.body.Foresee(&p.Plan)
 	if p.Open() && p.Concludes && r.req.keyedTransaction() {
 		return errKeyedInParts
 	}

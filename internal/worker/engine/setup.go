@@ -25,7 +25,7 @@ var (
 		"that counts on it would damage the schema. Send the whole rebuild on one connection, or first send PRAGMA legacy_alter_table=OFF")
 )
 
-func errLonePragma(name string) error {
+func errLonePragma(name string) *hrana.Error {
 	users := "the statements that need it"
 	if name == txn.LegacyAlter.Pragma() {
 		users = "the ALTER TABLE that needs it"
@@ -46,17 +46,28 @@ type setup struct {
 func (r *run) refuseSetup(kind sqltext.Kind, sql []byte) error {
 	switch {
 	case r.plan.Unended(r.at):
-		return errUnended
+		return r.undone(errUnended)
 	case kind != sqltext.Define:
 		return nil
-	case r.plan.Closes() && r.plan.Last(r.at) && sqltext.CreatesTemp(sql):
-		return errLoneTemp
+	case r.plan.Final() && r.plan.Last(r.at) && sqltext.CreatesTemp(sql):
+		return r.undone(errLoneTemp)
 	case r.lacks(txn.LegacyAlter):
 		if sql = sqltext.First(sql); alter.IsDrop(sql) || sqltext.Starts(sql, "alter", "table") {
 			return errLegacyExpected
 		}
 	}
 	return nil
+}
+
+// undone returns the error for a statement that a close would undo. If that close was only supposed, the stream ends all
+// the same, so that nothing runs which was sent behind the statement and counts on it.
+func (r *run) undone(why *hrana.Error) error {
+	if r.plan.Closes() {
+		return why
+	}
+	r.closed = true
+	return sqlite.NewError(why.Code, why.Message+" (Over WebSocket, a stream's first request is judged as if the stream closed after it. "+
+		"If you keep your stream or connection, open a new one, and begin it with another statement, such as SELECT 1.)")
 }
 
 // lacks says whether the statement's sender may count on a switch that its stream doesn't have.
@@ -69,9 +80,9 @@ func (r *run) judgePragma(sql []byte, before sqlite.Session) error {
 		return nil
 	}
 	changed, lone := r.session.Changed(name), r.plan.Lone(r.at, name)
-	if changed && lone && r.plan.Closes() && name != txn.KeysOff.Pragma() {
+	if changed && lone && r.plan.Final() && name != txn.KeysOff.Pragma() {
 		r.session = before
-		return errLonePragma(name)
+		return r.undone(errLonePragma(name))
 	}
 	for _, s := range []txn.Switch{txn.KeysOff, txn.LegacyAlter} {
 		switch {
