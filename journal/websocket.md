@@ -19,13 +19,30 @@ The tests and `paddock verify` use the first as their client, so that the two en
 
 Over HTTP, what a client sends in one breath is one pipeline. Here it is several messages, each in a TCP segment of its own, and the server often reads the first before the second is written.
 
-- **A lone `BEGIN`.** `execute("BEGIN")` is refused because its own close would undo it, and the application's next writes would commit one by one. Over WebSocket that close may come after the answer.
-  Waiting a fixed time for it would be a guess that decides about data. So the server sends a ping. JavaScript answers that only after it has finished what it was sending, and so the close or the pong arrives first.
-  That costs one round trip, and only when a stream's *first* request is a script or no plain statement. An ORM's transaction begins with a batch, and never pays it.
-  A gateway that answers pings by itself makes this [a race again](bugs/late-message-passes-socket-guards.md). nginx passes them on.
-- **Requests behind a refused one.** If a `BEGIN` gets `OVERLOADED`, an `INSERT` that was sent behind it must not commit alone. Ending the stream for good would break clients that keep one, as Python's DB-API does.
-  So a ping goes out ahead of the error, and whatever arrives before its pong fails.
+- **A lone `BEGIN`, PRAGMA or temporary table.** Such a request is [refused because its own close would undo it](closing-streams.md). Over WebSocket that close may come after the answer.
+  So the writer judges each stream's first request as if a close followed. If it refuses, it ends the stream, so that nothing runs which was sent behind. Otherwise the stream goes on.
+  A transaction that a library begins for itself is exempt. Both clients send that `BEGIN` in a batch or with `want_rows: false`, while their `execute()` always asks for rows.
+- **Requests behind a refused one.** If a `BEGIN` gets `OVERLOADED`, an `INSERT` that was sent behind it must not commit alone. So a refusal outside a transaction ends its stream.
 - **A stream whose baton is null** stays failed. Starting afresh would send what was meant for a temporary table to the real one.
+
+| Option | Outcome |
+|---|---|
+| Wait a fixed time for the close | A guess that decides about data |
+| Send a ping, and see whether the close or the pong comes first | Built first. [A gateway may answer the ping by itself](bugs/late-message-passes-socket-guards.md), and `batch()` and `migrate()` close only after their answer |
+| Also fail a socket's lone writes after a lone `BEGIN` has passed, and recognise the form of `batch()` | Built in b7faab90. It missed a `BEGIN` as text or in a script, a change of sockets, and `migrate()` |
+| Send a real close with every first request | Rejected on paper. It would end each kept stream after one statement |
+| **Judge the first request as if it closed** | Chosen by a second independent tester (a model). The socket no longer reads SQL or pongs, and Python's `transaction()` no longer waits for a ping |
+
+### What can't be told apart
+
+In each row, the server has received the same messages when it must answer.
+
+| Messages after `open_stream` | One history | The other | Choice |
+|---|---|---|---|
+| `sequence` of `BEGIN; INSERT …` | `executeMultiple()`, whose close is on its way | A kept stream, which will commit | Refuse both. The second can send `SELECT 1` first |
+| `execute` of a `BEGIN`, a PRAGMA or a `CREATE TEMP`, with `want_rows: true` | `execute()`, whose close is on its way | `stream.query()` on a kept stream | The same. Python's DB-API differs only by leaving out an empty `args`, which is too little to trust |
+| `execute` of `BEGIN`, with `want_rows: false`, then its answer and a close | A `transaction()` that is closed unused | A program on `hrana-client` that calls `stream.run("BEGIN")`, closes the stream, and writes on others | Accept both, or no transaction could begin. [The guarantees](../docs/guarantees.md#where-safety-ends) state it |
+| A `BEGIN` that gets 429, and then an `INSERT` | It was sent behind the `BEGIN`, and came late | The client saw the error, and went on | Refuse both. The second must open another stream |
 
 ## Smaller choices
 
@@ -66,6 +83,12 @@ Cursors came whole or failed when their writer was killed. No call ran that a st
 **A verdict on the changed tests,** by that tester. Those of `mux`, `httpapi` and the proxy only follow new signatures, and are as strict. `TestMovingIn` rightly stopped asking that every WebSocket be refused,
 but nothing checked the advice in a refused upgrade any more. It does so again.
 
+After the ping had gone, the second tester ran the 24 scenarios again at a proxy. Only the error for a message over 32 MiB differed. Python's client had all of 100 lone `BEGIN`s refused, and its DB-API still committed and kept a PRAGMA.
+In three alternating runs on a very busy machine, its transactions took 3.3, 2.5 and 3.5 ms with the ping, and 3.7, 2.2 and 1.5 ms without. That rules out only a large slowdown.
+
+The second tester judged the first one's change to `TestALoneBeginWaitsToSeeWhetherACloseFollows`. Its third case had required the bug: that a `BEGIN` run without its close after a second of silence.
+The new case required the opposite, and a new test covered a pong that never comes, so the change was right and stricter. Both tests have since gone with the ping.
+
 ## What is left
 
-A busy socket loses a few calls when its server stops. The protocol has no way to say "open another socket", so the client learns of the end only by failing. Those calls were not run, and the close says so.
+[A busy socket loses a few calls when its server stops](bugs/stopping-server-fails-busy-socket.md).

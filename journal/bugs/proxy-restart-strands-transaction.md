@@ -1,6 +1,6 @@
 # Restarting a proxy stops its application for 5 s, and loses a transaction
 
-Status: fixed
+Status: open
 Area: operations
 Severity: outage
 
@@ -17,6 +17,6 @@ The test of restarts had no transactions.
 | Keep the connections of open transactions | Rejected on paper. A client's pool sends the next statement on any connection |
 | **On SIGUSR2, start the next proxy on the same sockets, and let that stop the old one** | Chosen. A long query no longer holds up other clients either |
 
-**What is left.** A plain restart behaves as before, and the manual now says so. The reload hasn't run under systemd itself: the test stands in for its socket of notifications.
+**What is left.** A plain restart behaves as before, as the expected failure [`proxy_restart_strands_transaction.py`](../../openbugs/cases/proxy_restart_strands_transaction.py) shows. The reload hasn't run under systemd itself: the test stands in for its socket of notifications.
 
-**Test.** `TestAProxysSuccessorServesWhileItFinishes`.
+**The test of a reload** is `TestAProxysSuccessorServesWhileItFinishes`.

@@ -10,8 +10,6 @@ Its author had noted it, and an independent tester (a model) showed it by runnin
 
 **Cause.** The writer's guard needs the close in the same pipeline, and `batch()` sends that only after its answer.
 
-**Fix.** A stream's first batch takes a close along if it ends with such a statement, `COMMIT` and `ROLLBACK`. A client that wrote that form itself, and goes on, gets `STREAM_EXPIRED`. So the guess can refuse, but can't change data.
-
-**What is left.** `migrate()` ends with a PRAGMA of its own, and isn't recognised.
+**Fix.** The first fix recognised the form of `batch()`, and so missed `migrate()`, which ends with a PRAGMA of its own. Now the writer judges [every stream's first request](../websocket.md#what-http-gave-for-free) as if a close followed.
 
 **Test.** "a call that its own end would undo is refused, over WebSocket", in `clients/js`.
