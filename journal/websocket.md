@@ -85,6 +85,7 @@ but nothing checked the advice in a refused upgrade any more. It does so again.
 
 After the ping had gone, the second tester ran the 24 scenarios again at a proxy. Only the error for a message over 32 MiB differed. Python's client had all of 100 lone `BEGIN`s refused, and its DB-API still committed and kept a PRAGMA.
 In three alternating runs on a very busy machine, its transactions took 3.3, 2.5 and 3.5 ms with the ping, and 3.7, 2.2 and 1.5 ms without. That rules out only a large slowdown.
+`paddock verify` failed on the new rule, since it began some kept streams with a `BEGIN` that asked for rows. It now sends `BEGIN` as stock clients do, and its checks are unchanged.
 
 The second tester judged the first one's change to `TestALoneBeginWaitsToSeeWhetherACloseFollows`. Its third case had required the bug: that a `BEGIN` run without its close after a second of silence.
 The new case required the opposite, and a new test covered a pong that never comes, so the change was right and stricter. Both tests have since gone with the ping.

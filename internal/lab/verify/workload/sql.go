@@ -97,7 +97,7 @@ func statement(sql string, args ...uint64) object {
 	for _, a := range args {
 		values = append(values, value{Type: "integer", Value: strconv.FormatUint(a, 10)})
 	}
-	return object{"sql": sql, "args": values, "want_rows": true}
+	return object{"sql": sql, "args": values, "want_rows": !strings.HasPrefix(sql, "BEGIN")} // as stock clients send their own BEGIN
 }
 
 func execute(stmt object) object { return object{"type": "execute", "stmt": stmt} }
