@@ -110,6 +110,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Backups](backups.md) | Copies of storage's own heads and files |
 | [The manual](manual.md) | Facts are sorted by their reader, and tests generate the reference and run the quick start |
 | [A trial of the manual](manual-trial.md) | Single commands were right, and the gaps lay between pages |
+| [Installing](installing.md) | An image made with `tar`, and a Kubernetes example that restarts nothing by itself |
 | [Usage](usage.md) | Totals in the head, and the busiest tenants sampled on demand |
 
 ## Speed and checks
