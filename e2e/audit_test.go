@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/fault"
 	"paddock/internal/base/mux"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 func TestTheAuditLogHasEachStatementAndRefusalUnderItsTenant(t *testing.T) {
@@ -101,5 +102,21 @@ func TestACrashLosesNoAuditEvent(t *testing.T) {
 	s.must(s.WaitReady(t.Context()))
 	for _, text := range []string{"UPDATE salaries", "DELETE FROM salaries", "-77"} {
 		s.awaitAudited(text)
+	}
+}
+
+func TestOneStatementInTheShellIsOneAuditEvent(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1, Workers: 1})
+	s.create("acme", "")
+	devtest.Terminal{T: t}.Prints("^7\n$", "shell acme --url "+s.url()+" --token "+s.AdminToken, "SELECT abs(7)")
+	s.admin("POST /v1/tenants/acme/sleep", "").is(http.StatusOK) // the one worker's last event
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(auditOf(s, "tenant=acme"), "/sleep"); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the last event isn't stored")
+		}
+	}
+	if log := auditOf(s, "tenant=acme"); strings.Count(log, `"SQL"`) != 1 || !strings.Contains(log, "SELECT abs(?)") {
+		t.Errorf("the log is %s", log)
 	}
 }

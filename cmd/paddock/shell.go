@@ -50,15 +50,16 @@ func runShell(cmd *cobra.Command, db *client.DB, mode string, args []string) err
 	if err != nil {
 		return err
 	}
-	if _, err := db.Exec(ctx, "SELECT 1"); err != nil { // fail before anything is typed
-		return err
-	}
 	switch {
 	case len(args) == 2 && strings.HasSuffix(args[1], ".sql") && !strings.ContainsAny(args[1], " \n"):
 		return fmt.Errorf("to run a file, use `paddock shell %s < %s`", args[0], args[1])
 	case len(args) == 2:
 		return sh.Run(ctx, strings.NewReader(args[1]))
-	case isTerminal(os.Stdin):
+	}
+	if _, err := db.Exec(ctx, "SELECT 1"); err != nil { // fail before anything is typed
+		return err
+	}
+	if isTerminal(os.Stdin) {
 		return sh.Prompt(ctx, os.Stdin, cmd.ErrOrStderr(), args[0])
 	}
 	script, stop := showReading(cmd, "Read", cmd.InOrStdin(), 0)

@@ -16,7 +16,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 1 | 0 |
 | [storage](#storage) | 15 | 1 | 4 | 26 | 3 | 5 | 2 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
-| [access](#access) | 0 | 1 | 19 | 2 | 1 | 5 | 0 |
+| [access](#access) | 0 | 1 | 19 | 2 | 1 | 6 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 21 | 7 | 2 | 1 |
 | [clients](#clients) | 10 | 9 | 2 | 11 | 20 | 7 | 1 |
 | [operations](#operations) | 0 | 21 | 0 | 10 | 2 | 10 | 1 |
@@ -485,6 +485,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [The audit log didn't say which tenant a refused SQL request was for](audit-refusals-lack-tenant.md) |
 | minor | [The audit log's last day went by one machine's clock](audit-window-by-machine-clock.md) |
 | minor | [A worker's crash lost audit events](crash-loses-audit-events.md) |
+| minor | [One statement in the shell made five audit events](shell-makes-five-audit-events.md) |
 
 ## overload
 

@@ -16,8 +16,9 @@ import (
 
 // beginAudit comes before SQL with a token for all tenants runs. It waits for the disk.
 func (r *request) beginAudit() {
-	r.statements = statementsOf(r.body, r.Op == call.Cursor)
-	r.begun = r.entry.Audit.Begin(r.caller.Event("SQL", r.Tenant, r.statements, 0))
+	if statements, hasSQL := statementsOf(r.body, r.Op == call.Cursor); hasSQL {
+		r.statements, r.begun = statements, r.entry.Audit.Begin(r.caller.Event("SQL", r.Tenant, statements, 0))
+	}
 }
 
 // endAudit records SQL that came with a token for all tenants, or whose token was refused.
@@ -31,8 +32,9 @@ func (r *request) endAudit(err error) {
 		r.entry.Audit.End(r.begun, r.caller.Event("SQL", r.Tenant, "", status))
 	case r.begun != audit.Call{}:
 		r.entry.Audit.End(r.begun, r.caller.Event("SQL", r.Tenant, r.statements, status))
-	case r.caller.Admin:
-		r.entry.Audit.Add(r.caller.Event("SQL", r.Tenant, statementsOf(r.body, r.Op == call.Cursor), status))
+	case r.caller.Admin && err != nil:
+		statements, _ := statementsOf(r.body, r.Op == call.Cursor)
+		r.entry.Audit.Add(r.caller.Event("SQL", r.Tenant, statements, status))
 	}
 	r.begun = audit.Call{}
 }
@@ -40,14 +42,15 @@ func (r *request) endAudit(err error) {
 var decodedBodies = sync.Pool{New: func() any { return new(hrana.Body) }}
 
 // statementsOf returns the start of a request's statements, each once, without their values.
-func statementsOf(body []byte, cursor bool) string {
+// A request has no SQL if it only opens a stream, asks whether that is in a transaction, or closes it.
+func statementsOf(body []byte, cursor bool) (_ string, hasSQL bool) {
 	if len(body) > admit.SmallBody {
-		return "(a large request)"
+		return "(a large request)", true
 	}
 	decoded := decodedBodies.Get().(*hrana.Body)
 	defer decodedBodies.Put(decoded)
 	if decoded.Decode(body, cursor, nil) != nil {
-		return "(not Hrana)"
+		return "(not Hrana)", true
 	}
 	var text []byte
 	var listed [][]byte
@@ -64,10 +67,11 @@ func statementsOf(body []byte, cursor bool) string {
 		}
 	}
 	for _, request := range decoded.Requests {
+		hasSQL = hasSQL || request.Type != hrana.GetAutocommit && request.Type != hrana.Close
 		add(request.SQL)
 		for _, step := range request.Steps {
 			add(step.SQL)
 		}
 	}
-	return strings.TrimSuffix(string(text), "; ")
+	return strings.TrimSuffix(string(text), "; "), hasSQL
 }
