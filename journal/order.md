@@ -4,7 +4,7 @@ When 50,000 idle tenants woke at once, the p99 of those that were already open w
 fairness favoured whoever had had least, which is always the newcomer.
 
 All work now has one of four ranks, and queues at one kind of gate. [The manual](../docs/internals/admission.md#one-order-of-importance) has the rule.
-Open tenants now wait tens of milliseconds in a storm, and not seconds. **The target of twice their calm p99 is missed.**
+Open tenants now wait tens of milliseconds in a storm, and not seconds. **The target of twice their calm p99 is missed.** Wakes have since [become cheaper](wakes.md), and their gate wider.
 
 Two rigs gave the figures, each from one run on a shared host. The calm p99 alone ranged from 4 to 15 ms, so only large differences mean anything.
 

@@ -1,7 +1,89 @@
 # Cheaper wakes
 
+With [a gate for wakes](order.md), 400 wakes a second on 8 cores still raised the others' p99 from 7 to 27 ms, and first answers took a second. No setting of the gate met both goals, so the wake itself had to get cheaper.
+
+**First answers now meet their 100 ms. The others' p99 is about three times the calm one, and not twice. A wake with its sleep costs 0.63 of what it did in 0.3.0, and not a third.**
+
+These are from `paddock bench wakes --cores 8 --tenants 3000 --idle-after 9s`, in turn on an idle 32-core EPYC machine.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| Others' p99 in the calm, ms | 3.1, 3.2, 3.5 | 2.8, 3.0, (4.0) |
+| While tenants wake | 48, 35, 39 | 7.9, 9.5, (270) |
+| While they go back to sleep | 10.9, 12.4, 12.8 | 6.8, 6.3, (119) |
+| First answers' p99, ms | 139, 121, 137 | 28, 34, (520) |
+| CPU to wake, migrate, commit and sleep, ms | 9.4, 10.8, 9.9 | 6.6, 6.0, (11.3) |
+| Tenants created a second, each with a token | 1,815; 1,760; 1,824 | 2,262; 2,088; (1,734) |
+
+Around the run in brackets, the host kept the machine's cores waiting for 338 s in all, against 0.3 s at most in the others. That build had the larger batches of sleeps, and a gate for wakes of at least 4 for each core, where it is now 2.
+On a busy machine with a shared disk, the others' p99 while tenants woke was 11, 18 and 49 ms (calm: 2.4, 4.9 and 23), and the first answers' was 39, 67 and 811.
+
+## What it cost
+
+CPU is from `perf`, with no other traffic, for each of 3,000 tenants. It moves by a fifth from run to run. The counts are from reading the code. A call about a head is six messages: there and back, and the same to both peers.
+
+| Before, and now | Round trips in a row | Messages | Fsyncs | CPU, ms |
+|---|---|---|---|---|
+| Wake | 7, and 4 | 44, and 22 | 9, and 6 that are shared | About 5, and 4.4, with the messages and fsyncs of the next two rows |
+| Migration | None | 2, and none of its own | 2, and none | 2.1, and 1.3 |
+| Commit | 1 | 2 | 2 | 0.5, and 0.35 |
+| Sleep, which writes one file | 4, and 2 | 26, and 14 | 12, and 9 that are shared | 7.0, and 2.3 |
+
+The surprise was the sleep. Its compression takes 0.4 ms, and the rest was nine processes waking each other for one small step at a time. The gate had made that worse, by letting sleeps go singly.
+The second surprise was that a wake opened two new SQLite connections.
+
+**The roofline.** The work that no design avoids is about 1.8 ms here: 0.5 for the migration's SQL, 0.35 for the commit and its pages, 0.2 to check a new token and open the checkpoint, 0.45 to make the next one, and 0.3 to store it three times.
+All the rest is the price of a message or an fsync in a virtual machine, 50 to 150 µs each with the waking of threads. In a flood, where these are shared, a small tenant with no migration wakes and commits for 1.8 to 2.1 ms over all nodes.
+At 400 a second, each worker sees a wake every 6 ms even within a burst, and little can be shared without waiting.
+
+## What each change gained
+
+| Change | Gain for each tenant | From |
+|---|---|---|
+| The proof travels with the call | 14.5 ms in all, to 11.5, though only the first run was under `perf` | One run each |
+| A look at the migrations that expects no step takes a pooled connection | 0.36 ms, and 0.12 in the first request, which used to get the new connection and compile everything | The profile |
+| Closed connections' memories are wiped and used again | 0.3 ms | The profile |
+| In a crowd, writes wait 4 ms at a store to share an fsync | A wake's fsyncs at the stores went from 0.19 ms to 0.08 | The profile |
+| Sleeps go in batches, and a dropped replica asks for no fsync | With the first and the fourth change, 7.0 ms to 2.3 | The profile |
+| One store answers a glance at a cold head, and a migration's record travels with the next | 7.2 ms in all, to 5.1 and 6.4. They weren't measured apart | Runs under load |
+| Batches of 2 sleeps for each core every 50 ms, not 4 every 100 | Others' p99 meanwhile: 6.8 and 6.3 ms, to 5.3 and 4.9 | The idle machine |
+| A creation reads its name once | With the first change, three calls and not nine, at 1.2 times the rate | The idle machine |
+
+By that ratio, creation is at about 0.83 of 0.2.0's rate, from [0.69](cost-of-fixes.md). The audit log, with its fsyncs, is a sixth of what the workers still spend on it.
+
+Only a worker whose writes overlap marks them as unhurried, so a lone wake waits for nobody. Pacing all of a store's fsyncs was rejected on paper, since it would slow an operator who creates tenants one by one.
+
 ## The proof travels with the call
 
 A worker read its newest landmark before and after a publish, and after a claim, to prove that storage is no old copy. Now the call carries the landmark, and the store that gets it looks for that first: in its own table, and failing that with a peer.
 Within one start a store's heads never go back, so one look proves what the two reads did. A read through that same store would have passed whenever the look does, and a claim can no longer land on the copy before it is found out.
 The landmark is the newest as the attempt is sent, which is one round trip older than before, beside the 2 to 3 s that landmarks take to spread. Listings and S3 keep the separate read.
+
+This also mended [distant stores](bugs/distant-stores-fail-imports.md). With 400 ms of delay at each store, three round trips were more than the 3 s that a call about a head may take, so no takeover could finish.
+In `paddock verify --proxy --seed 264702116 --faults stop-slow-storage --duration 20s --rate 500`, the longest outage went from 37.5 s to 4.7 and 9.0 s, and answers of 503 or 504 from 2,812 to 73 and 167.
+
+## A storm through the proxy
+
+In [the fleet](order.md), 8,000 callers wake 25,000 tenants while 1,200 work. A quarter of the open tenants waited for over 1 s. We took the cause to be the proxy's places: callers collect at the slowest workers, and a request gives up its place only after 1.5 s.
+Now, once 512 requests are under way to a worker, tenants that have had no answer for about 15 s take a second shared connection, with places of its own. Then 1 and 5% waited that long, and 3,700 woke each second. The first run's machine was far busier, so not all of that is the change's.
+
+After the first 2 s, the open tenants' p99 is 20 to 50 ms, and 12 ms while the others go back to sleep. **In those 2 s it is about 1 s**, or 0.75 s with a proxy of their own. The 12 cores are then nearly full: the generator takes two or three to make its 8,000 connections, and the proxy up to two.
+The open tenants' callers are in that same generator. We didn't separate its share of the wait from Paddock's.
+
+At `--tenants 6000 --rate 15000`, 1,156 woke each second, against 490. None was refused, and none waited over 4.8 s. The others' p99 was 119 ms in the first second, and then 24 to 38, which is far from twice the calm one.
+
+## What lost
+
+| Option | Verdict |
+|---|---|
+| Admit wakes on a beat of 10 ms that all workers share, so that claims, attaches and publishes go in batches (commit c50d2747) | No CPU saved: 6.7 and 6.9 ms, though with the smaller batches of sleeps. Others' p99 rose to 11.5 and 10.4 ms, and the first answers' to 45. Two wakes seldom have the same store or standby, and a larger batch is itself a stall |
+| Answer a cold tenant's lone read with no lease | Not built. It should take under a millisecond, with no sleep to follow, but it does nothing for a wake that writes or is a migration behind. It needs a second path through the checks of tokens, limits, usage and migrations, and an application's first read is seldom its last, so the wake would usually follow anyway. [Queries across tenants](queries.md) already read that way |
+| Claim with no read before it | Not built. The glance saves four of the read's six messages, and changes no rule |
+| Replay one tenant's migration as pages in others | Rejected on paper. Tenants' headers and free pages differ, and one mistake writes into the wrong table |
+
+No rule of the protocol changed, so the model didn't. The simulation now glances, and appends records that nobody waits for.
+
+## Left
+
+- The migration's 1.3 ms is mostly compiling Paddock's own statements about the list of migrations, on a connection that is then thrown away.
+- Each call to a store crosses three goroutines, where a commit runs [on the loop](one-loop.md). The scheduler and its monitor are about 0.8 ms of a wake.

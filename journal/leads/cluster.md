@@ -40,3 +40,8 @@ These are suspicions and oddities that are still open. The trials of [disks](../
 - While a writer replaces a standby, `paddock tenant show` lists none, since it reads the new lease before its head has settled. Just after a zone's return, that was a tenth of the tenants.
 - In a zone that lost a fifth of its packets, one worker once counted as cut off from storage, but never as slow. Standbys were still being replaced after 30 s, with a p99 of 1.4 s. That was one run of twelve.
 - A worker that stood still for 600 ms at a time, which is too short for a lapse, often stayed in service on a crowded host.
+
+## A stop with distant stores
+
+In one of two runs of `paddock verify --proxy --seed 264702116 --faults stop-slow-storage --duration 20s --rate 500`, the stopping worker still had one tenant after 25 s, and a few requests of three tenants waited for their whole 9 s.
+Each call to storage takes 1.2 s there. The cause wasn't traced.
