@@ -41,7 +41,7 @@ We chose a stop of a few seconds instead (V7). Stores with different lists ignor
 ## What is checked
 
 The model has V1 to V6, where V3 is weaker than what was built: it forgets one voter's answers, and a store ends the whole call. It leaves out the gap between applying and fsync, S5, M4, deletions and V7. Tests on real stores cover V7 and moves between the two sizes.
-The simulation runs the seeds on six stores too (`-stores 6`), and fails with V1 or V6 switched off. A scripted test in `store/quorum` fails without V3.
+The simulation runs the seeds on six stores too (`-stores 6`), where 3,000 of them lost nothing. It fails with V1 or V6 switched off. A scripted test in `store/quorum` fails without V3.
 
 A fleet of 9 workers in three zones had 1,000 open tenants and 300 requests a second. Every node was killed and lost its witness, and one holder stayed off. Each case ran once, on a very busy machine, and none lost or doubled a row.
 
@@ -55,11 +55,17 @@ The last case can still leave a tenant waiting, if a file had reached only those
 
 ## What six cost
 
-Six workers, the stores and the load shared 12 cores and one disk, with no delay between zones.
+Six workers, the stores and the load shared 12 cores and one disk. The two sizes ran in turn, three times each. There was no delay between zones, so this leaves out what a real network adds.
 
 | | Three stores | Six stores |
 |---|---|---|
-| A lone wake with its first commit, p50 | 5.8 ms | 6.5 ms |
-| 4,200 wakes, 256 at a time | 6,000 a second | 3,800 a second |
-| All stores' CPU for each of those | 0.36 ms | 0.70 ms |
-| The longest wait after a worker with about 750 tenants is killed | 0.1 s | under 0.1 s |
+| A lone wake with its first commit, p50 | 5.8, 4.2 and 4.8 ms | 6.5, 3.9 and 3.5 ms |
+| The same, p99 of 300 | 16, 14 and 15 ms | 19, 20 and 30 ms |
+| Wakes a second, with 256 at a time | 6,000, 6,600 and 6,900 | 3,800, 6,600 and 6,600 |
+| All the stores' CPU for each of those | 0.36, 0.33 and 0.33 ms | 0.70, 0.48 and 0.50 ms |
+| The longest wait after a worker with about 750 tenants is killed | Up to 0.2 s | Up to 0.1 s |
+| The longest wait when a zone goes dark, in the fleet of 9 workers on shared cores | 2.5 and 2.0 s | 1.7 and 1.8 s |
+| Its p99 | 650 and 570 ms | 720 ms both times |
+
+So six take half as much CPU again or more, and lengthen the tail of wakes, probably because a call waits for three peers and not one. We didn't find out why the first run on six was slower.
+Three stay the default: six need three more hosts, and list no files in the case above.

@@ -124,6 +124,11 @@ func (n *node) trouble() (what, remedy string) {
 			return "store " + l.name + " was started with another list of the group", "Start all the stores of the group with the same list. In one of six, the same three must come first."
 		}
 	}
+	for _, l := range n.files.links {
+		if l.report() == nil && !n.holdersDecide() && !n.hasAllFiles() {
+			return "can't list files, for backups and purges, until it reaches store " + l.name, ""
+		}
+	}
 	for _, l := range n.links {
 		if l.report() == nil {
 			return "can't reach store " + l.name, ""

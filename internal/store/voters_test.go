@@ -81,6 +81,9 @@ func TestSixStoresServeAfterAPowerCutWithoutAZoneAndWithAnOldDisk(t *testing.T) 
 	if files, err := r.ListFiles(t.Context(), tenant(20)); !errors.Is(err, errUnlisted) {
 		t.Errorf("two holders that haven't caught up listed %v: %v", files, err)
 	}
+	if trouble := r.report("b").Trouble; !strings.Contains(trouble, "backups") {
+		t.Errorf("a holder that lists no files says %q", trouble)
+	}
 
 	must(t, os.RemoveAll(r.path("a")))
 	r.all([]string{"a", "u"}, r.start)
