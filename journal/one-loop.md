@@ -118,4 +118,52 @@ The figures are the workers' CPU in µs a request, for each turn. Compare only w
 | Helpers after 0.6 ms | 3% less CPU, and a read's p50 6% longer |
 | Helpers after 0.08 ms, and rounds of 0.12 | 12% more CPU, and no shorter waits |
 | A request whose transaction holds the write turn goes first (0eb85c58) | The same peak and the same waits. It waits for sockets and wake-ups, and hardly for other jobs |
-| Lanes, which start a tenant's commits one after the other, so that none blocks for the write turn ("Try keeping a tenant's commits apart on the loop") | One tenant made 16,796 and 16,977 commits a second, against 18,390 and 17,283. We take it that one stall lets them all queue for the turn, and that queue then never empties |
+| Lanes, which start a tenant's commits one after the other, so that none blocks for the write turn (273e4241) | One tenant made 16,796 and 16,977 commits a second, against 18,390 and 17,283. We take it that one stall lets them all queue for the turn, and that queue then never empties |
+
+### The result
+
+Two clusters took turns as above, on a machine whose other cores were busy. The generator had only four cores, which probably limited the loads flat out.
+"Now" is about ebdeec04, so it also has the new statement cache, the new proxy and its confirmations. Each figure is the median of three turns or more. No window was long enough for timed checkpoints.
+
+| Load | Workers' µs a request: e346665, now | With the proxies | p99 in ms of reads, commits and transactions: e346665 | Now |
+|---|---|---|---|---|
+| `mix@1400` | 243, 144 | 332, 225 | 6.1, 11, 27 | 2.8, 7.2, 17 |
+| `mix`, which made 2,498 and 3,230 commits a second | 160, 104 | 220, 148 | 13, 1,190, 1,180 | 6.9, 1,020, 1,020 |
+| `mix@1000`, with zones 1 ms apart | 276, 164 | 357, 255 | 5.6, 23, 43 | 4.7, 16, 36 |
+| `point` | 51, 27 | 88, 51 | 10 | 6.5 |
+| `posting` | 138, 136 | 192, 175 | 18 | 14 |
+| `posting@9000` | 328, 253 | 426, 348 | 5.7 | 5.9, and 28 in two earlier turns |
+| `posting@600`, with zones | 923, 1,063 | 1,323, 1,512 | 12 | 17 |
+
+**Every aim for CPU is missed.** We wanted a third at `mix@1400`, and have 0.68. Flat out we wanted 2.5 times the work for each CPU-second, and have 1.5. With zones, only the reads are within their p99.
+
+Two things got worse:
+
+- **A nearly idle worker takes about a tenth more CPU.** It ran on one thread before, and now also pays for a second epoll set and for setting the watchdog. Its time goes on fsyncs, packets and cold caches.
+- **A lone request that needs fasthttp waits 0.1 to 0.4 ms longer,** since it passes between the loop and its connection's goroutine. The Go client sends those until it has several calls under way.
+  In one run each of `bench office`, a balance took 0.49 ms before and 0.74 after, a report 23 and 33 ms, and a long cursor 147 and 178 ms. We haven't found why those last two slowed.
+  A stock client's lone commit got quicker, from 1.20 to 0.92 ms.
+
+When a worker with 8,000 tenants was killed, everyone else's p99 was 54 ms before and 33 after, in one run each. Tenants were created at about the same rate. A pause and a 5 GB tenant weren't timed.
+
+### What is left
+
+Shares of the workers' CPU at `mix@1400`, before the proxy confirmed reads itself:
+
+| | % |
+|---|---|
+| The engine, of which SQLite's steps are 18 | 43 |
+| Writing to peers and to proxies, nearly all in the kernel | 21 |
+| The log's thread, and waking it | 10 |
+| Reading sockets, and epoll | 9 |
+| Tokens, admission, routing and the way back | 7 |
+| Go's scheduler | 3 |
+
+At that load a round has only one or two requests, so there is little to batch, and to wait for more costs p99. Outside SQLite and the kernel no function has 2%.
+Flat out the cores are only 70% busy: the busiest tenant's write turn sets the rate, and it is held for seven round trips.
+
+### Wrong guesses
+
+- That the scheduler's share of the profile was what there was to gain. The larger part was in code that simply ran faster on one thread.
+- That one confirmation for all tenants would save packets. The loop had saved them already.
+- That it didn't matter whether a round writes before or after it reads. A reply to a peer then waited for a whole further round of SQL.
