@@ -15,8 +15,6 @@ These were only read.
 
 ## Requests that took long
 
-- `TestOverloadKeepsTheBooksAndTheWriters` can fail on a busy machine. In its case with `--mbit 1 --kill`, the longest wait was over 10 s in 3 runs of 16 at about ebdeec04, and up to 12.6 s.
-  It was in 5 of 6 at 122b8b69, which has the new gates but doesn't use the loop, and in none of 3 at 78ded8d2. The cause is unknown.
 None of these was traced.
 
 - With `--memory 128MiB` and `--cache-disk 4MiB`, six requests beside transactions of up to 15 MB took 18 s or more.
