@@ -16,7 +16,8 @@ These are from `paddock bench wakes --cores 8 --tenants 3000 --idle-after 9s`, i
 | Tenants created a second, each with a token | 1,815; 1,760; 1,824 | 2,262; 2,088; (1,734) |
 
 Around the run in brackets, the host kept the machine's cores waiting for 338 s in all, against 0.3 s at most in the others. That build had the larger batches of sleeps, and a gate for wakes of at least 4 for each core, where it is now 2.
-On a busy machine with a shared disk, the others' p99 while tenants woke was 11, 18 and 49 ms (calm: 2.4, 4.9 and 23), and the first answers' was 39, 67 and 811.
+On a busy machine with a shared disk, the others' p99 while tenants woke was 11, 18, 49 and 22 ms (calm: 2.4, 4.9, 23 and 21), and the first answers' was 39, 67, 811 and 71. The last had today's settings.
+Failovers share fsyncs in the same way, and are no slower: the longest wait in a stampede of 5,000 was 665 ms.
 
 ## What it cost
 

@@ -44,6 +44,7 @@ func TestBenchmarksRunAtASmallSize(t *testing.T) {
 		"large --runs 1 --size-mb 8 --steady 1s --gap 0s --events kill" + rate: clean,
 		"moves --runs 1 --moves 2" + rate:                                      clean,
 		"restart --runs 1 --tenants 50 --rate 100":                             clean,
+		"wakes --runs 1 --tenants 60 --open 10 --open-rate 50 --idle-after 1s": `errors other than 429 +≤ 0 +0\n(?s:.*)books +ok +ok`,
 		"office --engines sqlite,paddock --sizes-mb 1 --each 0":                `bank feed`,
 	} {
 		t.Run(command, func(t *testing.T) {
