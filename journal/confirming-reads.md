@@ -35,6 +35,8 @@ waits for fsyncs that it needn't see. And through the proxy a read can cross bet
 The switches `r1-round`, `r1-repeat` and `r1-roll` are the first three wrong forms. A script in `confirm_test.go` gets a stale read with each, and the random simulation finds the first and the last by itself.
 A standby no longer counts a stale read as a refusal, since it can't know that there was one.
 
+An independent reviewer (a model) found that `TestZombieIsRefusedEverywhere` rightly counts two refusals and not four, since a round isn't refused. It still requires that the read gets no answer, as does `TestNoRoundConfirmsAStaleRead`.
+
 ## Reading an earlier version
 
 - **R2.** A read outside a transaction may see any version from the highest of these, taken after it arrived: what the writer knows to be committed, what it has delegated, and what T4 had to cover for this lease.

@@ -90,6 +90,11 @@ At ten times the peak on capped links, with a worker killed, goodput went from 7
 - That a tenant of which a worker knows nothing is cold. After a failover its home knows nothing of it either, and it waited among the wakes.
 - That the migration ran on a thread that gives way, and so held up others. Only index builds do.
 
+## The changed tests
+
+An independent reviewer (a model) checked them. `TestACrowdInLineLetsOthersPass` went with the line's yielding to the poller, which ranks replace. `TestHigherRanksGoFirstAndEachKeepsAShare` and `TestWakesThatWaitHoldUpNoOtherTenant` now test who goes first.
+The ported tests of gates keep their assertions. `narrowGate`'s span had been halved, since work now counts for one to two spans. That made it easier for light tenants to get in, so their test now runs with both spans.
+
 ## Left
 
 - **A storm's first second.** When 8,000 callers connect at once, open tenants wait up to 1.1 s in the fleet, or 0.7 s with a proxy of their own. That makes their p99 over the whole storm 320 to 800 ms. In the flood their p99 is 280 ms, of which 70 to 180 are the generator's own. Accepting connections and checking new tokens come before any gate.

@@ -87,6 +87,7 @@ These held:
 - Three `kill -9` of one `--into` over the 100,000 tenants. It resumed each time, and the file had each tenant once.
 
 The S3 trial now plays episodes, and so sends queries and fixes. The tester changed no other existing test, but for adding cases.
+An independent reviewer (a model) found that trial stricter: its faults, seed, traffic and verdict are as before, and the episodes come on top.
 
 ### Others' p99 on a quiet disk
 

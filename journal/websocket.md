@@ -90,6 +90,9 @@ In three alternating runs on a very busy machine, its transactions took 3.3, 2.5
 The second tester judged the first one's change to `TestALoneBeginWaitsToSeeWhetherACloseFollows`. Its third case had required the bug: that a `BEGIN` run without its close after a second of silence.
 The new case required the opposite, and a new test covered a pong that never comes, so the change was right and stricter. Both tests have since gone with the ping.
 
+An independent reviewer (a model) judged the second tester's changes, which follow the new rule. `verify` had failed on a real refusal, which is deliberate and in the manual, and no release had WebSocket.
+Its checks are as strict, though its `BEGIN` now asks for no rows over HTTP too. The tests that went had tested the ping. The new ones demand more: a refusal with no close in sight, and that nothing behind it runs.
+
 ## What is left
 
 [A busy socket loses a few calls when its server stops](bugs/stopping-server-fails-busy-socket.md).

@@ -13,3 +13,5 @@ Severity: loss
 **The fix** A store flushes until every log from the stamp's time has been reused or deleted, and only then writes its witness. To turn reuse off would have slowed every fsync. To void the stamp of an index with no identity would have missed one that keeps its oldest tables.
 
 **Test** `TestLogsBringBackNoStampWithoutTheTablesBeforeIt`.
+
+An independent reviewer (a model) found `TestAnIndexThatHasLostEarlierWritesHasNoStamp` as strict with its new set-up. It still requires that the torn index has the later write, lacks the earlier one, and isn't proved.

@@ -22,4 +22,7 @@ Reading the code showed an easier way, which repeated on real stores with slow f
 
 Since [six voters](../six-voters.md#listings), a store leads each listing and reads its own page first. Its restart ends the listing, so the client asks for no starts.
 
-**Tests** `TestAListingAsksNoPeerUntilItsLeaderHasGivenItsOwnPage` and `TestAListingSettlesNoHeadThatAwaitsItsFsyncs` in `internal/store`, and `store/ok/listing` in the model.
+**Tests** `TestAListingAsksNoPeerUntilItsLeaderHasGivenItsOwnPage`, `TestAListingReadsItsPeersOnlyOnceItsLeadersPageIsOnDisk` and `TestAListingSettlesNoHeadThatAwaitsItsFsyncs` in `internal/store`, and `store/ok/listing` in the model.
+
+An independent reviewer (a model) read the new gathering, and found that the fix holds for three stores and for six. The first of those tests replaced one that scripted the client's two reads, and fails if peers are asked first.
+But it covered neither the leader's fsync nor six stores, so the reviewer added the second. No test in `internal/store` has a voter catch up during a listing (V4).

@@ -39,3 +39,5 @@ Those runs are `paddock bench overload --tenants 250 --duration 14s --mbit 4 --p
 - Idle connections are still closed at the limit. Keeping them would shut new clients out.
 
 The expected failure [`overload_harms_light_tenants.py`](../../openbugs/cases/overload_harms_light_tenants.py) shows the first.
+
+An independent reviewer (a model) found that the case rightly went from `--via writer` to `--via any`, which is what stays open, with the same load and target. The part that was fixed has its unit test, but no trial judges its figure.

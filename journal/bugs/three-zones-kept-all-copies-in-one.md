@@ -22,3 +22,5 @@ Three smaller faults were found by reading:
   Each review now asks again: `TestStandbysThatTurnOutToShareAZoneCommitNothingWithoutTheWritersDisk`.
 - With zones of 9, 1 and 1 workers, the loss of the first strands 80% of the tenants. The status said no only because it counted those tenants, so on an idle cluster it said that any zone may fail. It now asks `placement`, and names the cause.
 - It also said yes while a store had told the coordinators nothing, and so might be in any zone. `TestTheStatusSaysWhetherAZoneMayFail` has both cases.
+
+An independent reviewer (a model) found the changed row `{2, 2, 2}` of `TestBuddiesAreInOtherZonesIfThoseCanBearIt` as strict. It had required a buddy in the writer's zone, which was this bug.

@@ -28,25 +28,27 @@ func crowd(g *Gate, prefix string, tenants, each int) (admitted, refused *atomic
 	return admitted, refused
 }
 
-func narrowGate() *Gate {
-	return NewGate(Config{Limits: Fixed(1), Length: 4, Span: time.Second / 2, Standing: time.Second, Tallies: NewTallies(1 << 16), LightLimit: 16})
+func narrowGate(span time.Duration) *Gate {
+	return NewGate(Config{Limits: Fixed(1), Length: 4, Span: span, Standing: time.Second, Tallies: NewTallies(1 << 16), LightLimit: 16})
 }
 
 func TestLightTenantsPassAGateThatHeavyOnesHaveClosed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := narrowGate()
-		heavy, _ := crowd(g, "heavy", 2, 1000)
-		light, _ := crowd(g, "light", 40, 1)
-		time.Sleep(2 * MaxWait)
-		if light.Load() != 40 || heavy.Load() > 8 {
-			t.Errorf("%d of the 40 light tenants' requests went in, and %d of the heavy ones'", light.Load(), heavy.Load())
-		}
-	})
+	for _, span := range []time.Duration{time.Second / 2, time.Second} { // work counts for a second at most, and then at least
+		synctest.Test(t, func(t *testing.T) {
+			g := narrowGate(span)
+			heavy, _ := crowd(g, "heavy", 2, 1000)
+			light, _ := crowd(g, "light", 40, 1)
+			time.Sleep(2 * MaxWait)
+			if light.Load() != 40 || heavy.Load() > 8 {
+				t.Errorf("%d of the 40 light tenants' requests went in, and %d of the heavy ones'", light.Load(), heavy.Load())
+			}
+		})
+	}
 }
 
 func TestLightTenantsThatAreTheOverloadGetNoFavours(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := narrowGate()
+		g := narrowGate(time.Second)
 		admitted, refused := crowd(g, "light", 2000, 1)
 		if admitted.Load() != 1 || refused.Load() < 2000-1-fewLight {
 			t.Errorf("%d went in at once, and %d were refused", admitted.Load(), refused.Load())
