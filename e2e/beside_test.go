@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"net"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/duplex"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/mux"
 	"paddock/internal/deploy/devcluster"
 )
@@ -50,24 +52,56 @@ func TestOnlyAProxysTokenGetsUnconfirmedAnswersAndItGetsNothingElse(t *testing.T
 		}
 		conn := s.asProxy(writer, token, proxyToken)
 		read := func(asked mux.Standby) mux.Answer {
-			answer, err := conn.Call(t.Context(), mux.Request[string]{Token: token, Asked: asked.Replica, Body: []byte(statements(nil, "SELECT * FROM t"))})
+			answer, err := conn.Call(t.Context(), mux.Request[string]{Token: token, Offer: lease.Offer{Replica: asked.Replica}, Body: []byte(statements(nil, "SELECT * FROM t"))})
 			if err != nil || answer.Status != http.StatusOK {
 				t.Fatal(answer.Status, err)
 			}
 			return answer
 		}
 		var standby mux.Standby
-		for began := time.Now(); !read(standby).Unconfirmed; { // the writer may be changing its standbys
+		for began := time.Now(); !read(standby).Condition.Open; { // the writer may be changing its standbys
 			stranger := read(mux.Standby{Replica: 1})
-			if standby = stranger.Standbys[0]; stranger.Unconfirmed || time.Since(began) > time.Minute {
+			if standby = stranger.Standbys[0]; stranger.Condition.Open || time.Since(began) > time.Minute {
 				t.Fatalf("for a replica that isn't the tenant's, the writer says %+v", stranger.Standing)
 			}
 		}
 		if proxyToken == named {
 			s.admin("DELETE /v1/tokens/named/proxies", "")
-			if read(standby).Unconfirmed {
+			if read(standby).Condition.Open {
 				t.Error("a proxy is still trusted after its token was revoked")
 			}
 		}
 	}
+}
+
+func TestAStandbyVouchesForACommitThatWasLeftToAProxy(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	token := s.create("acme", "")
+	writer := s.asProxy(s.sql(token, "CREATE TABLE t (x)").header.Get(api.HeaderWriterURL), token, s.ProxyToken)
+	var standby mux.Standby
+	for began := time.Now(); time.Since(began) < time.Minute; { // the writer may be changing its standbys, or find one late
+		answer, err := writer.Call(t.Context(), mux.Request[string]{
+			Token: token, Offer: lease.Offer{Replica: standby.Replica, Near: true}, Body: []byte(statements(nil, "INSERT INTO t VALUES (1)")),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if standby = cmp.Or(answer.Standbys[1], standby); answer.Condition.Stored.TXID == 0 {
+			continue
+		}
+		conn, verdict := s.asProxy(standby.URL, token, s.ProxyToken), make(chan bool, 1)
+		vouches := func(c lease.Condition) bool {
+			conn.Ask(c, time.Now()).Then(func(met bool) { verdict <- met })
+			return <-verdict
+		}
+		met, later := vouches(answer.Condition), answer.Condition
+		if later.Stored.TXID++; vouches(later) || uint64(answer.Condition.Stored.TXID) != answer.TXID {
+			t.Fatalf("the standby vouches for a commit that nobody has made, or txid %d has the condition %+v", answer.TXID, answer.Condition)
+		}
+		if met {
+			return
+		}
+	}
+	t.Fatal("no commit was left to the proxy and vouched for")
 }

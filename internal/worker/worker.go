@@ -289,7 +289,7 @@ func (w *worker) serveClients(context.Context) error {
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	}
 	w.server = httpapi.New(httpapi.Config{
-		Config: sql, URLOf: w.urlOf, Ready: w.ready, Vouches: w.replicator.Vouches, Fleet: fleet, Migrations: w.migrations,
+		Config: sql, URLOf: w.urlOf, Ready: w.ready, Vouch: w.replicator.Vouch, Fleet: fleet, Migrations: w.migrations,
 		Site: site, Tenants: w.tenants, Queries: w.newQueries(), Feeds: w.newFeeds(), TLS: tlsConfig, Connections: w.budget.connections(tlsConfig != nil),
 	})
 

@@ -115,8 +115,8 @@ type Request struct {
 	Escort Escort
 	// Sender, if set, is the worker that forwarded it, and will meet an answer's condition. It doesn't travel.
 	Sender string
-	// Asked, if set, is a replica that a trusted proxy has asked its standby about, so that it will meet that condition (R3). It doesn't travel.
-	Asked lease.ReplicaID
+	// Offer, if set, is from a trusted proxy, which will meet an answer's condition. It doesn't travel.
+	Offer lease.Offer
 	// Throttled says that the client sends a request again if it is shed, and then sends fewer.
 	Throttled bool
 	// Client is set if its client may have left it here, and sent it elsewhere. It doesn't travel.

@@ -22,19 +22,19 @@ type Request[Text string | []byte] struct {
 	Key, Stamp    Text
 	Patience      time.Duration // in whole milliseconds; 0 for the usual
 	Body          []byte
-	Cursor        bool            // it stands for a POST to v3/cursor, which no shared connection carries
-	Asked         lease.ReplicaID // that a trusted proxy has asked about since the request reached it, if any (R3)
+	Cursor        bool // it stands for a POST to v3/cursor, which no shared connection carries
+	Offer         lease.Offer
 }
 
 // Clone returns a request that is still valid after its handler has returned.
 func Clone(r Request[[]byte]) Request[[]byte] {
-	return Request[[]byte]{bytes.Clone(r.Tenant), bytes.Clone(r.Token), bytes.Clone(r.Key), bytes.Clone(r.Stamp), r.Patience, bytes.Clone(r.Body), r.Cursor, r.Asked}
+	return Request[[]byte]{bytes.Clone(r.Tenant), bytes.Clone(r.Token), bytes.Clone(r.Key), bytes.Clone(r.Stamp), r.Patience, bytes.Clone(r.Body), r.Cursor, r.Offer}
 }
 
 func (r *Request[Text]) appendHead(b []byte) (kind, []byte) {
 	k := kindRequest
-	if r.Asked != 0 {
-		k, b = kindBeside, wire.Uint(wire.Fixed(b, r.Asked), uint64(r.Patience.Milliseconds()))
+	if r.Offer.Replica != 0 {
+		k, b = kindBeside, wire.Uint(wire.Bool(wire.Fixed(b, r.Offer.Replica), r.Offer.Near), uint64(r.Patience.Milliseconds()))
 	} else if r.Patience != 0 {
 		k, b = kindUrgent, wire.Uint(b, uint64(r.Patience.Milliseconds()))
 	}
@@ -44,7 +44,7 @@ func (r *Request[Text]) appendHead(b []byte) (kind, []byte) {
 func readRequest(f frame) (q Request[[]byte], _ error) {
 	r := wire.NewReader(f.payload)
 	if f.kind == kindBeside {
-		q.Asked = lease.ReplicaID(r.Fixed())
+		q.Offer = lease.Offer{Replica: lease.ReplicaID(r.Fixed()), Near: r.Bool()}
 	}
 	if f.kind == kindUrgent || f.kind == kindBeside {
 		q.Patience = time.Duration(min(r.Uint(), math.MaxInt32)) * time.Millisecond
@@ -67,10 +67,10 @@ type Answer struct {
 
 // A Standing is what only a trusted proxy is told about an answer's lease.
 type Standing struct {
-	// Unconfirmed says that no client may see the answer until the replica that was asked about is found open (R4).
-	Unconfirmed bool
-	Tenure      uint64     // the first lease of the writer's tenure; 0 if it isn't known
-	Standbys    [2]Standby // left out if the request has asked about one of them
+	// Condition, if set, is what the offered replica must vouch for before any client may see the answer (R4, R5).
+	Condition lease.Condition
+	Tenure    uint64     // the first lease of the writer's tenure; 0 if it isn't known
+	Standbys  [2]Standby // left out if the request has asked about one of them
 }
 
 // A Standby is where to ask about a replica.
@@ -80,7 +80,7 @@ type Standby struct {
 }
 
 func (s *Standing) append(b []byte) []byte {
-	b = wire.Uint(wire.Bool(b, s.Unconfirmed), s.Tenure)
+	b = wire.Uint(appendCondition(b, s.Condition), s.Tenure)
 	for _, standby := range s.Standbys {
 		b = wire.Uint(wire.Bytes(b, standby.URL), standby.Replica)
 	}
@@ -88,7 +88,7 @@ func (s *Standing) append(b []byte) []byte {
 }
 
 func (s *Standing) read(r *wire.Reader) {
-	s.Unconfirmed, s.Tenure = r.Bool(), r.Uint()
+	s.Condition, s.Tenure = readCondition(r), r.Uint()
 	for i := range s.Standbys {
 		s.Standbys[i] = Standby{r.Text(), lease.ReplicaID(r.Uint())}
 	}
@@ -142,4 +142,14 @@ func Refuse(refusal *api.Error, clock int64) Answer {
 		clock = 0
 	}
 	return Answer{Status: refusal.Code.Status(), Stamp: clock, Body: body}
+}
+
+func appendCondition(b []byte, c lease.Condition) []byte {
+	return wire.Bool(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.Replica), c.Lease), c.Stored.TXID), c.Stored.Sum), c.Open)
+}
+
+func readCondition(r *wire.Reader) lease.Condition {
+	return lease.Condition{
+		Replica: lease.ReplicaID(r.Uint()), Lease: lease.Number(r.Uint()), Stored: lease.Pos{TXID: lease.TXID(r.Uint()), Sum: r.Uint()}, Open: r.Bool(),
+	}
 }

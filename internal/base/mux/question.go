@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"slices"
 	"time"
 
 	"paddock/internal/base/lease"
@@ -19,9 +20,13 @@ const (
 	resurveyAfter = time.Second
 )
 
+// A Judge finds out whether a condition holds of one of a worker's replicas, and calls verdict once. Neither may block.
+type Judge func(c lease.Condition, verdict func(met bool))
+
 // An inquiry is a client's questions. It is guarded by the client's mutex.
 type inquiry struct {
 	questions      []*Question // that have no verdict yet, oldest first
+	asked          uint64
 	askedAt        time.Duration
 	nearest, usual time.Duration // round trips: one that follows the quickest, and the mean
 	watching       bool          // for late verdicts
@@ -30,6 +35,8 @@ type inquiry struct {
 // A Question has been sent to a standby.
 type Question struct {
 	client  *Client
+	number  uint64
+	timed   bool // it waits for no disk
 	askedAt time.Duration
 
 	// Guarded by the client's mutex.
@@ -52,49 +59,55 @@ func (c *Client) Distance(at time.Time) (time.Duration, bool) {
 	case len(c.questions) > 0:
 		distance = max(distance, now-c.questions[0].askedAt)
 	case now-c.askedAt > resurveyAfter:
-		c.ask(0, now)
+		c.ask(lease.Condition{}, now)
 	}
 	return distance, distance <= maxDistance
 }
 
 // Ask sends a question to a worker that [Client.Distance] has found worth it. It never blocks.
-func (c *Client) Ask(replica lease.ReplicaID, at time.Time) *Question {
+func (c *Client) Ask(about lease.Condition, at time.Time) *Question {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.ask(replica, at.Sub(c.born))
+	return c.ask(about, at.Sub(c.born))
 }
 
-func (c *Client) ask(replica lease.ReplicaID, now time.Duration) *Question {
-	q := &Question{client: c, askedAt: now, settled: c.retired}
+func (c *Client) ask(about lease.Condition, now time.Duration) *Question {
+	c.asked++
+	q := &Question{client: c, number: c.asked, timed: about.Stored.TXID == 0, askedAt: now, settled: c.retired}
 	if !q.settled {
 		c.questions, c.askedAt = append(c.questions, q), now
-		send(c.conn, kindQuestion, 0, wire.Fixed(make([]byte, 0, 8), replica), nil)
+		send(c.conn, kindQuestion, 0, appendCondition(wire.Uint(make([]byte, 0, 64), q.number), about), nil)
 	}
 	return q
 }
 
 func (s *server) judge(question frame) error {
 	r := wire.NewReader(question.payload)
-	replica := lease.ReplicaID(r.Fixed())
+	number, about := r.Uint(), readCondition(r)
 	if r.Close() != nil {
 		return errProtocol
 	}
-	send(s.conn, kindVerdict, 0, wire.Bool(make([]byte, 0, 1), s.vouches(replica)), nil)
+	s.vouch(about, func(met bool) {
+		send(s.conn, kindVerdict, 0, wire.Bool(wire.Uint(make([]byte, 0, 16), number), met), nil)
+	})
 	return nil
 }
 
 func (c *Client) hear(verdict frame, now time.Duration) error {
 	r := wire.NewReader(verdict.payload)
-	open := r.Bool()
+	number, open := r.Uint(), r.Bool()
 	c.mu.Lock()
-	if r.Close() != nil || len(c.questions) == 0 {
+	i := slices.IndexFunc(c.questions, func(q *Question) bool { return q.number == number })
+	if r.Close() != nil || i < 0 {
 		c.mu.Unlock()
 		return errProtocol
 	}
-	q := c.questions[0]
+	q := c.questions[i]
+	copy(c.questions[1:], c.questions[:i])
 	c.questions[0], c.questions = nil, c.questions[1:]
-	took := min(max(now-q.askedAt, 0), 2*maxDistance)
-	c.nearest, c.usual = min(took, c.nearest+(took-c.nearest)/16), c.usual+(took-c.usual)/16
+	if took := min(max(now-q.askedAt, 0), 2*maxDistance); q.timed {
+		c.nearest, c.usual = min(took, c.nearest+(took-c.nearest)/16), c.usual+(took-c.usual)/16
+	}
 	defer q.settle(open)()
 	c.mu.Unlock()
 	return nil

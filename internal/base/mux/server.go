@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"paddock/internal/base/duplex"
-	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 )
 
@@ -30,22 +29,22 @@ type Slot struct {
 }
 
 type server struct {
-	conn    *duplex.Conn
-	handle  Handler
-	vouches func(lease.ReplicaID) bool
-	ctx     context.Context
-	cancel  context.CancelFunc
-	slots   map[int]*Slot
+	conn   *duplex.Conn
+	handle Handler
+	vouch  Judge
+	ctx    context.Context
+	cancel context.CancelFunc
+	slots  map[int]*Slot
 
 	mu      sync.Mutex
 	inUse   int
 	retired bool
 }
 
-// NewServer returns the worker's end of a connection, for the caller to start that with. vouches answers the
+// NewServer returns the worker's end of a connection, for the caller to start that with. vouch answers the
 // questions of a [Trusted] proxy, and is nil for any other client.
-func NewServer(conn *duplex.Conn, handle Handler, vouches func(lease.ReplicaID) bool) duplex.Guest {
-	s := &server{conn: conn, handle: handle, vouches: vouches, slots: map[int]*Slot{}}
+func NewServer(conn *duplex.Conn, handle Handler, vouch Judge) duplex.Guest {
+	s := &server{conn: conn, handle: handle, vouch: vouch, slots: map[int]*Slot{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -84,7 +83,7 @@ func (s *server) take(f frame) error {
 	if s.ctx.Err() != nil || s.conn.Crowded() {
 		return errCrowded
 	}
-	if s.vouches == nil && (f.kind == kindQuestion || f.kind == kindBeside) {
+	if s.vouch == nil && (f.kind == kindQuestion || f.kind == kindBeside) {
 		return errProtocol
 	}
 	if f.kind == kindQuestion {
@@ -135,14 +134,14 @@ func (s *Slot) Answer(a Answer) {
 	if len(a.Body) > MaxCopied {
 		go s.AnswerFrom(a, bytes.NewReader(a.Body), int64(len(a.Body)))
 	} else {
-		s.finish(a.appendHead(make([]byte, 0, headRoom), s.server.vouches != nil), a.Body)
+		s.finish(a.appendHead(make([]byte, 0, headRoom), s.server.vouch != nil), a.Body)
 	}
 }
 
 // AnswerFrom implements [Answerer].
 func (s *Slot) AnswerFrom(a Answer, body io.Reader, _ int64) {
 	conn, part := s.server.conn, make([]byte, MaxCopied)
-	for head := a.appendHead(nil, s.server.vouches != nil); ; head = nil {
+	for head := a.appendHead(nil, s.server.vouch != nil); ; head = nil {
 		n, err := body.Read(part)
 		if err != nil && err != io.EOF {
 			conn.Close(err)

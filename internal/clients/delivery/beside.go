@@ -13,6 +13,9 @@ import (
 // A Sender with a proxy's token asks a standby for the lease's confirmation while the writer runs the request (R3).
 // Every answer that comes on a shared connection passes [Sender.confirm], so none leaves this package unconfirmed.
 
+// muchNearer is how much a standby must save on the round trip to the writer, to be worth a second question.
+const muchNearer = 400 * time.Microsecond
+
 var errUnconfirmed = errors.New("the writer's lease could not be confirmed")
 
 // Standbys say where a tenant's lease can be confirmed. They are only a hint, and the zero value knows of none.
@@ -32,7 +35,7 @@ const (
 )
 
 // askBeside puts the question to the standby that should answer soonest, which is one in this zone if there is any.
-func (s *Sender) askBeside(r *Request, f *flight) (asked lease.ReplicaID) {
+func (s *Sender) askBeside(r *Request, f *flight) (offer lease.Offer) {
 	var nearest *mux.Client
 	var least time.Duration
 	for _, standby := range r.Standbys {
@@ -41,14 +44,24 @@ func (s *Sender) askBeside(r *Request, f *flight) (asked lease.ReplicaID) {
 		}
 		if conn := s.sharedTo(standby.way, r.Token, 0); conn != nil {
 			if distance, worth := conn.Distance(f.times.Sent); worth && (nearest == nil || distance < least) {
-				nearest, least, asked = conn, distance, standby.replica
+				nearest, least, offer.Replica = conn, distance, standby.replica
 			}
 		}
 	}
 	if nearest != nil {
-		f.question = nearest.Ask(asked, f.times.Sent)
+		f.standby, f.question = nearest, nearest.Ask(lease.Condition{Replica: offer.Replica, Open: true}, f.times.Sent)
+		writer, _ := f.conn.Distance(f.times.Sent)
+		offer.Near = writer-least > max(least, muchNearer)
 	}
-	return asked
+	return offer
+}
+
+// questionFor returns the one that an answer with a condition must wait for. If that names a record, the standby is asked again (R5).
+func (f *flight) questionFor(c lease.Condition) *mux.Question {
+	if c.Stored.TXID != 0 && f.standby != nil {
+		f.standby, f.question = nil, f.standby.Ask(c, time.Now())
+	}
+	return f.question
 }
 
 func (s *Sender) learnStandbys(r *Request, answer *mux.Answer) {
@@ -64,19 +77,19 @@ func (s *Sender) learnStandbys(r *Request, answer *mux.Answer) {
 }
 
 // confirm returns once an answer may be shown. After an error it never may, and its request is in doubt.
-func (s *Sender) confirm(ctx context.Context, to *way, r *Request, question *mux.Question, answer *mux.Answer) error {
+func (s *Sender) confirm(ctx context.Context, to *way, r *Request, f *flight, answer *mux.Answer) error {
 	s.learnStandbys(r, answer)
 	switch {
-	case !answer.Unconfirmed:
+	case answer.Condition == lease.Condition{}:
 		r.Proof = ByWriter
-	case question != nil && vouched(question):
+	case f.question != nil && vouched(f.questionFor(answer.Condition)):
 		r.Proof = Beside
 	case s.stillWrites(ctx, to, r, answer.Tenure):
 		r.Proof = Afterwards
 	default:
 		return errUnconfirmed
 	}
-	answer.Unconfirmed = false
+	answer.Condition = lease.Condition{}
 	return nil
 }
 

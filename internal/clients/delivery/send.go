@@ -267,7 +267,7 @@ func (s *Sender) exchange(ctx context.Context, to *way, r *Request) (Reply, erro
 	}
 	answer, err := s.await(ctx, w, r, &f, late)
 	if err == nil {
-		err = s.confirm(ctx, to, r, f.question, &answer)
+		err = s.confirm(ctx, to, r, &f, &answer)
 	}
 	if err != nil {
 		return Reply{}, err

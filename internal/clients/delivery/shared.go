@@ -44,6 +44,7 @@ type flight struct {
 	conn     *mux.Client
 	call     *mux.Call
 	question *mux.Question // that was asked beside it, if any
+	standby  *mux.Client   // that was asked, until it has been asked again
 }
 
 func (w *way) shares(r *Request) bool { return w.direct && r.Kind == Pipeline && r.Upload == nil }
@@ -57,12 +58,12 @@ func (s *Sender) share(to *way, r *Request, f *flight, caller mux.Caller) *mux.C
 	if f.conn = conn; conn == nil {
 		return nil
 	}
-	var asked lease.ReplicaID
+	var offer lease.Offer
 	if conn.Trusted() {
-		asked = s.askBeside(r, f)
+		offer = s.askBeside(r, f)
 	}
 	call, _ := conn.Start( // it fails only if nothing was sent
-		mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body, Asked: asked},
+		mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body, Offer: offer},
 		mux.Options{Room: r.Room, Tail: r.Tail, Caller: caller},
 	)
 	return call

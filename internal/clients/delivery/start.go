@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/pace"
 	"paddock/internal/clients/picker"
@@ -66,9 +67,9 @@ func (h *headStart) Wake(call *mux.Call, answer *mux.Answer) {
 	h.call = call
 	final := answer != nil && answer.Status == http.StatusOK && answer.Stamp == 0
 	switch {
-	case !final || !answer.Unconfirmed:
+	case !final || answer.Condition == lease.Condition{}:
 		h.proceed(final)
-	case h.question == nil || h.question.Open():
+	case h.question == nil || h.questionFor(answer.Condition).Open():
 		h.proceed(h.question != nil)
 	default:
 		h.question.Then(h.proceed)

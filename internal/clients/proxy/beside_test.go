@@ -39,18 +39,23 @@ func TestAnUnconfirmedAnswerLeavesOnlyWithAProof(t *testing.T) {
 	const replica, tenure = 77, 5
 	standbys := map[string]func(*duplex.Conn){
 		"open": func(c *duplex.Conn) {
-			c.Start(mux.NewServer(c, nil, func(id lease.ReplicaID) bool { return id == replica }))
+			c.Start(mux.NewServer(c, nil, func(c lease.Condition, verdict func(bool)) { verdict(c.Replica == replica && c.Stored.TXID < 2) }))
 		},
 		"closed": func(c *duplex.Conn) {
-			c.Start(mux.NewServer(c, nil, func(id lease.ReplicaID) bool { return id != replica }))
+			c.Start(mux.NewServer(c, nil, func(c lease.Condition, verdict func(bool)) { verdict(c.Replica != replica) }))
 		},
 		"silent": func(*duplex.Conn) {},
 	}
 	for _, test := range []struct {
 		standby string
-		tenure  uint64 // of the writer, when it is asked to confirm by itself
+		tenure  uint64     // of the writer, when it is asked to confirm by itself
+		stored  lease.TXID // what the standby must have; the open one has only 1
 		shown   bool
-	}{{"open", tenure + 1, true}, {"closed", tenure, true}, {"closed", tenure + 1, false}, {"closed", 0, false}, {"silent", tenure, true}, {"silent", tenure + 1, false}} {
+	}{
+		{"open", tenure + 1, 0, true}, {"open", tenure + 1, 1, true}, {"open", tenure + 1, 2, false}, {"open", tenure, 2, true},
+		{"closed", tenure, 0, true}, {"closed", tenure + 1, 0, false}, {"closed", 0, 0, false},
+		{"silent", tenure, 0, true}, {"silent", tenure + 1, 0, false}, {"silent", tenure + 1, 1, false},
+	} {
 		for _, unconfirmed := range []string{"unconfirmed", strings.Repeat("long ", mux.MaxCopied)} {
 			t.Run(fmt.Sprint(test, len(unconfirmed)), func(t *testing.T) {
 				t.Parallel()
@@ -60,12 +65,15 @@ func TestAnUnconfirmedAnswerLeavesOnlyWithAProof(t *testing.T) {
 				answer := func(_ context.Context, in mux.Request[[]byte], slot *mux.Slot) {
 					a := mux.Answer{Status: http.StatusOK, Writer: "w", WriterURL: writer, Body: []byte("confirmed")}
 					a.Tenure, a.Standbys[0] = test.tenure, mux.Standby{URL: standby, Replica: replica}
-					if in.Asked == replica && !entrusted.Swap(true) {
-						a.Unconfirmed, a.Tenure, a.Body = true, tenure, []byte(unconfirmed)
+					if in.Offer.Replica == replica && !entrusted.Swap(true) {
+						a.Condition = lease.Condition{Lease: tenure, Replica: replica, Open: true, Stored: lease.Pos{TXID: test.stored}}
+						a.Tenure, a.Body = tenure, []byte(unconfirmed)
 					}
 					slot.Answer(a)
 				}
-				writer = trusting(t, func(c *duplex.Conn) { c.Start(mux.NewServer(c, answer, func(lease.ReplicaID) bool { return false })) })
+				writer = trusting(t, func(c *duplex.Conn) {
+					c.Start(mux.NewServer(c, answer, func(_ lease.Condition, verdict func(bool)) { verdict(false) }))
+				})
 				var body []byte
 				web := &http.Client{Transport: new(http.Transport)}
 				defer web.CloseIdleConnections()

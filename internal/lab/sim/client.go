@@ -106,7 +106,7 @@ func (w *world) attempt(op *operation, name string) {
 				op.history.gone = true
 				w.finish(op, k)
 			} else if err == nil {
-				beside.pass(condition, func() { w.answered(op, k, postings) })
+				beside.pass(w, condition, func() { w.answered(op, k, postings) })
 			}
 		})
 	}
@@ -115,7 +115,7 @@ func (w *world) attempt(op *operation, name string) {
 			if err != nil {
 				answer(nil, lease.Condition{}, err)
 			} else {
-				l.serve(op, "", beside.replica, answer)
+				l.serve(op, "", beside.Offer, answer)
 			}
 		})
 	})

@@ -69,12 +69,13 @@ func (l *ledger) apply(record []byte) {
 }
 
 // serve runs one attempt at an operation. It answers with the list as the operation left it, and with
-// a condition if the sender is a worker that must finish the wait, or a proxy that has asked about a replica.
-func (l *ledger) serve(op *operation, sender string, asked lease.ReplicaID, answer func([]uint64, lease.Condition, error)) {
+// a condition if the sender is a worker that must finish the wait, or a proxy that has offered to.
+func (l *ledger) serve(op *operation, sender string, offer lease.Offer, answer func([]uint64, lease.Condition, error)) {
 	l.usedAt = l.worker.world.now
 	upTo := l.txid()
 	if op.posting != 0 {
 		var err error
+		l.tenure.Favour(offer)
 		if upTo, err = l.post(op, sender); err != nil {
 			answer(nil, lease.Condition{}, err)
 			return
@@ -85,8 +86,8 @@ func (l *ledger) serve(op *operation, sender string, asked lease.ReplicaID, answ
 	postings := l.postings[:upTo]
 	var condition lease.Condition
 	done := func(err error) { answer(postings, condition, err) }
-	if op.history.hint(l.tenure.Head()); asked != 0 {
-		l.tenure.Entrust(asked, upTo, &condition, done)
+	if op.history.hint(l.tenure.Head()); offer.Replica != 0 {
+		l.tenure.Entrust(offer, upTo, op.posting == 0, &condition, done)
 	} else {
 		l.tenure.Delegate(sender, upTo, op.posting == 0, &condition, done)
 	}

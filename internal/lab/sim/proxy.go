@@ -6,9 +6,10 @@ import (
 	"paddock/internal/base/lease"
 )
 
-// A confirmation is a proxy's question to a standby, beside one attempt at a read (R3).
+// A confirmation is a proxy's question to a standby, beside one attempt (R3).
 type confirmation struct {
-	replica lease.ReplicaID
+	lease.Offer
+	standby string
 	vouched bool
 	held    []func() // the answers that wait for it
 }
@@ -16,13 +17,13 @@ type confirmation struct {
 // askBeside has some clients act as proxies. Their hint is from any head that a writer has held lately, settled or not.
 func (w *world) askBeside(op *operation) *confirmation {
 	c, hints := new(confirmation), op.history.standbys
-	if op.posting != 0 || op.client%2 == 0 || len(hints) == 0 {
+	if op.client%2 == 0 || len(hints) == 0 {
 		return c
 	}
 	standby := oneOf(w.rand, hints...)
-	c.replica = standby.Replica
+	c.standby, c.Offer = standby.Node, lease.Offer{Replica: standby.Replica, Near: w.chance(0.5)}
 	w.send("", standby.Node, nil, func() {
-		if w.worker(standby.Node).node.Vouches(c.replica) {
+		if w.worker(standby.Node).node.Vouches(c.Replica) {
 			w.send(standby.Node, "", nil, c.vouch)
 		}
 	})
@@ -38,10 +39,19 @@ func (c *confirmation) vouch() {
 }
 
 // pass shows an answer once its condition is met.
-func (c *confirmation) pass(condition lease.Condition, show func()) {
-	if condition.Open && !c.vouched {
+func (c *confirmation) pass(w *world, condition lease.Condition, show func()) {
+	switch {
+	case condition.Stored.TXID != 0:
+		w.send("", c.standby, nil, func() {
+			w.worker(c.standby).node.FinishFor(condition, func(err error) {
+				if err == nil {
+					w.send(c.standby, "", nil, show)
+				}
+			})
+		})
+	case condition.Open && !c.vouched:
 		c.held = append(c.held, show)
-	} else {
+	default:
 		show()
 	}
 }

@@ -223,7 +223,7 @@ func (r router) serve(op *operation, sender string, patience time.Duration, done
 			finish(outcome{err: refuse(err)})
 			return
 		}
-		l.serve(op, sender, 0, func(postings []uint64, condition lease.Condition, err error) {
+		l.serve(op, sender, lease.Offer{}, func(postings []uint64, condition lease.Condition, err error) {
 			if err != nil {
 				recorded = slices.Contains(l.postings, op.posting)
 				err = refuse(err)

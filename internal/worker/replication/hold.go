@@ -10,14 +10,23 @@ import (
 
 // A Recipient is whoever may finish an answer's wait. The zero value can do none of it.
 type Recipient struct {
-	Worker string          // that forwarded the request (C8)
-	Asked  lease.ReplicaID // that a proxy has asked a standby about (R3)
+	Worker string      // that forwarded the request (C8)
+	Offer  lease.Offer // of a proxy
 }
 
-// Vouches says whether this worker has that replica open, as a standby (R3).
-func (r *Replicator) Vouches(id lease.ReplicaID) (open bool) {
-	r.do(func() { open = r.node.Vouches(id) })
-	return open
+// Vouch tells a proxy whether this worker has a replica open as a standby (R3), once it has stored what the condition names (R5).
+// It calls verdict once, which must neither block nor call the replicator.
+func (r *Replicator) Vouch(c lease.Condition, verdict func(bool)) {
+	met := false
+	if c.Stored.TXID == 0 {
+		r.do(func() { met = r.node.Vouches(c.Replica) })
+	} else if r.do(func() {
+		r.node.FinishFor(c, func(err error) { verdict(err == nil) })
+		r.armNudge()
+	}) {
+		return
+	}
+	verdict(met)
 }
 
 // Then is [Tenure.Await] with no goroutine to park and wake. It calls done once, perhaps before it
@@ -71,8 +80,8 @@ func newHold() *hold {
 	}
 	h.begin = func() {
 		t := h.tenure // h may be in use again once Delegate returns
-		if h.confirm && h.to.Asked != 0 {
-			t.core.Entrust(h.to.Asked, h.txid, &h.condition, settled)
+		if h.to.Offer.Replica != 0 {
+			t.core.Entrust(h.to.Offer, h.txid, h.confirm, &h.condition, settled)
 		} else {
 			t.core.Delegate(h.to.Worker, h.txid, h.confirm, &h.condition, settled)
 		}

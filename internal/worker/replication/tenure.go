@@ -65,16 +65,19 @@ func (t *Tenure) Done() <-chan struct{} { return t.done }
 
 // Append adds the record with txid Last()+1. It copies the record and never waits. After an error,
 // nothing was appended.
-func (t *Tenure) Append(txid lease.TXID, record []byte) error { return t.AppendFor("", txid, record) }
+func (t *Tenure) Append(txid lease.TXID, record []byte) error {
+	return t.AppendFor(Recipient{}, txid, record)
+}
 
 // Nobody is [protocol.Nobody].
 const Nobody = protocol.Nobody
 
-// AppendFor is Append for a record whose answer will go to [Tenure.Then] with that worker's name.
-func (t *Tenure) AppendFor(worker string, txid lease.TXID, record []byte) error {
+// AppendFor is Append for a record whose answer will go to [Tenure.Then] with that recipient.
+func (t *Tenure) AppendFor(to Recipient, txid lease.TXID, record []byte) error {
 	err := ErrStopped
 	t.replicator.do(func() {
-		err = t.core.AppendFor(worker, txid, record)
+		t.core.Favour(to.Offer)
+		err = t.core.AppendFor(to.Worker, txid, record)
 		if err == nil {
 			t.last.Store(uint64(txid))
 		}

@@ -95,8 +95,12 @@ func (a *attempt) leave(out outcome, err error) {
 		a.settle(lease.Condition{}, nil)
 	default:
 		a.confirms = out.proof == byStandby && !a.provedByLog()
-		a.t.tenure.Then(replication.Recipient{Worker: a.Sender, Asked: a.Asked}, out.upTo, a.confirms, a.patience(), a.release)
+		a.t.tenure.Then(a.recipient(), out.upTo, a.confirms, a.patience(), a.release)
 	}
+}
+
+func (a *attempt) recipient() replication.Recipient {
+	return replication.Recipient{Worker: a.Sender, Offer: a.Offer}
 }
 
 // settle hears whether the held outcome may leave, and what its sender must still wait for (C8).

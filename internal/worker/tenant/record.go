@@ -156,7 +156,7 @@ func (t *tenant) appendSettings(d *data, r receipt.Receipt, change func(*Setting
 	defer d.appending.Unlock()
 	settings := *t.settings.Load()
 	change(&settings)
-	_, err := t.appendLocked(d, settings.record(r), r, "", func(txid lease.TXID) {
+	_, err := t.appendLocked(d, settings.record(r), r, replication.Recipient{}, func(txid lease.TXID) {
 		t.configure(func(s *Settings) { *s = settings }) // before any later record, and before any read shows this one
 		d.db.Advance(txid)
 	})
@@ -174,15 +174,15 @@ func (t *tenant) append(d *data, record []byte, r receipt.Receipt, by *attempt, 
 	return t.appendLocked(d, record, r, sender, apply)
 }
 
-// mayAppend also returns the worker that waits for the request's record. A nil request is the writer's own.
-func (a *attempt) mayAppend() (sender string, _ error) {
+// mayAppend also returns whoever waits for the request's record. A nil request is the writer's own.
+func (a *attempt) mayAppend() (replication.Recipient, error) {
 	if a == nil {
-		return replication.Nobody, nil
+		return replication.Recipient{Worker: replication.Nobody}, nil
 	}
-	return a.Sender, cmp.Or(a.recheck(), a.mayWrite())
+	return a.recipient(), cmp.Or(a.recheck(), a.mayWrite())
 }
 
-func (t *tenant) appendLocked(d *data, record []byte, r receipt.Receipt, sender string, apply func(lease.TXID)) (lease.TXID, error) {
+func (t *tenant) appendLocked(d *data, record []byte, r receipt.Receipt, sender replication.Recipient, apply func(lease.TXID)) (lease.TXID, error) {
 	if err := d.db.Err(); err != nil {
 		return 0, err
 	}

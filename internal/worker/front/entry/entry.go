@@ -71,7 +71,7 @@ type Call struct {
 
 	// The rest are optional.
 	Report   func(ran time.Duration)
-	Asked    lease.ReplicaID          // as in [call.Request]
+	Offer    lease.Offer              // as in [call.Request]
 	Invalid  error                    // why the transport refuses it, if its token is good
 	NoStream error                    // why its client can't take an answer that has a rest
 	Vet      func(body []byte) []byte // may return an answer to give without running it

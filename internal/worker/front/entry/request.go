@@ -59,7 +59,7 @@ func (e *Entry) newRequest(ctx context.Context, c *Call, done func(*Reply)) *req
 		r.routed = r.conclude
 	}
 	r.entry, r.ctx, r.done, r.resendable, r.noStream = e, ctx, done, len(c.Key) > 0, c.NoStream
-	r.Op, r.Throttled, r.Report, r.Asked = c.Op, c.Throttled, c.Report, c.Asked
+	r.Op, r.Throttled, r.Report, r.Offer = c.Op, c.Throttled, c.Report, c.Offer
 	if c.Patience < timing.Hold {
 		r.Patience = c.Patience
 	}

@@ -35,9 +35,9 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 			c.Report = slot.Report
 		}
 		if proxy != nil && s.Tokens.Recheck(*proxy) == nil {
-			c.Asked = in.Asked
+			c.Offer = in.Offer
 		}
-		asked := c.Asked
+		asked := c.Offer.Replica
 		s.SQL.Start(ctx, c, func(reply *entry.Reply) {
 			var standing mux.Standing
 			if proxy != nil {
@@ -46,10 +46,10 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 			s.answer(slot, reply, standing)
 		})
 	}
-	vouches := s.Vouches
+	vouch := s.Vouch
 	if proxy == nil {
-		vouches = nil
+		vouch = nil
 	}
-	httpconn.Upgrade(x, upgraded+greeting+"\r\n", func(conn *duplex.Conn) duplex.Guest { return mux.NewServer(conn, handle, vouches) })
+	httpconn.Upgrade(x, upgraded+greeting+"\r\n", func(conn *duplex.Conn) duplex.Guest { return mux.NewServer(conn, handle, vouch) })
 	return nil
 }

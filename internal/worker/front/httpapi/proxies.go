@@ -36,7 +36,7 @@ func (s *Server) admitProxy(x *fasthttp.RequestCtx) (_ *call.Source, header stri
 
 // standingOf returns what a trusted proxy is told with an answer, if it has asked about that replica.
 func (s *Server) standingOf(a *call.Answer, asked lease.ReplicaID) mux.Standing {
-	standing := mux.Standing{Unconfirmed: a.Condition.Open, Tenure: uint64(a.Tenure)}
+	standing := mux.Standing{Condition: a.Condition, Tenure: uint64(a.Tenure)}
 	if len(a.Members) > 0 && !slices.ContainsFunc(a.Members, func(m lease.Member) bool { return m.Replica == asked }) {
 		for i, m := range a.Members[1:] {
 			standing.Standbys[i] = mux.Standby{URL: s.URLOf(m.Node), Replica: m.Replica}

@@ -17,7 +17,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/httpconn"
-	"paddock/internal/base/lease"
 	"paddock/internal/base/mux"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/feed"
@@ -33,8 +32,7 @@ type Config struct {
 	Site  httpconn.Site
 	URLOf func(node string) string
 	Ready func() error // says why a load balancer should send nothing here
-	// Vouches says whether this worker has that replica open, as a standby (R3).
-	Vouches func(lease.ReplicaID) bool
+	Vouch mux.Judge
 
 	Tenants    *admin.Tenants
 	Fleet      *admin.Fleet

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 
 	"paddock/internal/base/fault"
@@ -10,15 +11,43 @@ import (
 // A proxy that the cluster trusts asks a standby about its replica while it sends the request to the writer. The writer
 // then leaves C5 to it, and a read takes one round trip between zones in place of two.
 
-// Entrust is [Tenure.Await] with confirm, for a proxy that has asked about that replica since the request arrived.
-// If the replica's word would do, done is called with no confirmation, and *condition then says so (R4).
-func (t *Tenure) Entrust(asked lease.ReplicaID, txid lease.TXID, condition *lease.Condition, done func(error)) {
+// Entrust is [Tenure.Await] for an answer that goes to a proxy. If the word of the replica that it offers would do,
+// done may be called early, and *condition then says what the proxy must hear from that replica (R4, R5).
+func (t *Tenure) Entrust(offer lease.Offer, txid lease.TXID, confirm bool, condition *lease.Condition, done func(error)) {
 	*condition = lease.Condition{}
-	named := func(m lease.Member) bool { return m.Replica == asked }
-	if t.own != nil && (t.serving() && slices.IndexFunc(t.head.Members, named) > 0 || fault.Off(fault.R4)) {
-		*condition = lease.Condition{Lease: t.own.lease, Replica: asked, Open: true}
+	standby := t.holder(offer.Replica)
+	if offer.Near && standby != "" && t.delegate(standby) != nil {
+		t.Delegate(standby, txid, confirm, condition, done)
+		return
 	}
-	t.Await(txid, !condition.Open, done)
+	if confirm && (standby != "" || fault.Off(fault.R4)) {
+		*condition, confirm = lease.Condition{Lease: t.head.Lease, Replica: offer.Replica, Open: true}, false
+	}
+	t.Await(txid, confirm, done)
+}
+
+// Favour has the next record go at once to the standby that a proxy will ask about it.
+func (t *Tenure) Favour(offer lease.Offer) {
+	if standby := t.holder(offer.Replica); offer.Near && standby != "" {
+		t.lead = cmp.Or(t.delegate(standby), t.lead)
+	}
+}
+
+// holder returns the standby that has a replica, if the tenure is serving under a head that says so.
+func (t *Tenure) holder(id lease.ReplicaID) string {
+	if i := slices.IndexFunc(t.head.Members, func(m lease.Member) bool { return m.Replica == id }); i > 0 && t.own != nil && t.serving() {
+		return t.head.Members[i].Node
+	}
+	return ""
+}
+
+// FinishFor is [Node.Finish] for an answer that a proxy holds (R5).
+func (n *Node) FinishFor(c lease.Condition, done func(error)) {
+	if r := n.byID[c.Replica]; r != nil && n.Vouches(r.id) {
+		n.Finish(r.tenant.name, r.writer, c, done)
+	} else {
+		done(ErrUnfinished)
+	}
 }
 
 // Vouches says whether this worker has that replica open, as a standby (R3). It lends its word to no writer that is
