@@ -47,7 +47,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [The proxy](proxy.md) | A process beside the application, on the Go client's logic |
 | [A proxy on the loop](proxy-loop.md) | Plain requests are read on the loop and answered by callback, and all others keep fasthttp |
 | [WebSocket](websocket.md) | The server that holds a socket keeps its batons, and sends pipelines |
-| [Confirming reads](confirming-reads.md) | One round for all the tenants that two workers share. Proposed and modelled, but not built: earlier versions, and a proxy that confirms beside the request |
+| [Confirming reads](confirming-reads.md) | One round for all the tenants that two workers share, reads of earlier versions, and a proxy that hears from a standby beside the request |
 | [The HTTP server](http-server.md) | fasthttp, which saves a tenth of all CPU |
 | [The transport](transport.md) | Frames of our own over TLS, in batches |
 | [Tokens](tokens.md) | Signed and checked by any worker, revoked by an epoch; named ones have scopes |

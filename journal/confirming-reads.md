@@ -1,6 +1,6 @@
 # Confirming reads with less waiting
 
-**R1 is built. The rest is proposed: it is modelled, but not built and not measured.** `go run ./model -trace -run 'rounds|earlier|beside'` checks it, and prints each counterexample.
+**All five rules are built. With zones 1 ms apart, reads meet their goal of 5 ms at the p99. Commits miss theirs: 17 ms for 10, and ORM transactions 32 for 25.** `go run ./model -trace -run 'rounds|earlier|beside'` checks the rules, and prints each counterexample.
 
 ## The problem
 
@@ -80,13 +80,66 @@ A later lease can have served before the read arrived only if the writer had sto
 - The proxy's credential, and tokens that aren't a tenant's. A lease with no standby takes today's path.
 - How the three combine. Each is checked against what the lease's model gives, and R2 inside it. A revocation is a record there, so R2 covers it if the token is checked against that version or a later one.
 
-## What to build
+## How R2 to R4 were built
 
-| Package | |
-|---|---|
-| `worker/replication/protocol` | R2: the tenure gives the earliest version that a read may see, and keeps it through T6. R3: a question that lists a tenant's open replicas, for many tenants at once. R4: a wait for C4 alone, which returns the standbys' replicas |
-| `worker/tenant`, `worker/pages` | R2 keeps the pages of each version from that one on. The schema, the count of migrations and the txid that the answer names are those of the version read. `exit.go` lets an unconfirmed answer out only to a caller with the credential, and marks it |
-| `worker/front` | The route for R3's question, and a credential that permits only that and R4 |
-| `clients/proxy` | Closes a batch before it sends its question. A marked answer never reaches the client, nor any cache, without its match. That decision is a function with no I/O |
-| `lab/sim` | A proxy that runs that function, rounds that are lost and overtaken, and rivals' leftover replicas. Each wrong form above gets a switch in `base/fault`, and a seed that it fails |
-| `lab/verify` | Cuts a writer off from everything but the proxy, writes through its successor, and reads through the proxy. It must fail with R3 off |
+[The protocol](../docs/internals/protocol.md#commit-and-read) has the rules as they are in force. They differ from the proposal in these ways.
+
+- **The proxy names the replica that it has asked about.** The writer leaves the answer unconfirmed only if its head has that replica, so a stale hint costs nothing but the old path. A replica's id is random and belongs to one tenant, so the tenant's id doesn't travel.
+- **Each request has a question of its own, and only the packet is shared.** The loop already sends all of a round's frames in one write. So there is no batch to close, and `R3-asked-before` can't be written by accident.
+- **The proxy is told nothing of zones.** It asks the standby with the shortest measured round trip, and counts the age of an unanswered question as one. So it leaves a paused standby within a millisecond or two.
+- **After a no, or a few round trips of silence, it doesn't send the request again.** A transaction can't repeat a long answer, and a standby says no whenever the writer replaces the other. The proxy sends an empty pipeline, and passes the held answer on if the same tenure confirms that.
+- **A standby doesn't vouch for a writer that it takes for down.** The simulation found the need at once: a removed writer whose clock stood still went on answering, with the word of a standby that it couldn't reach. The answers were fresh, but a removed worker must give none.
+- **The credential is a scope of named tokens.** A fleet's plan exists before its cluster, so it and `paddock dev` get a signed token with that one scope.
+- **Earlier versions are kept only where reads have met commits,** for 32 commits after the last such read, and never past the next survey. Only clients' own commits are passed over, so no read sees a schema from before a migration. A head that is being published counts as shown.
+
+The simulation gets a stale answer with each of `r2-delegated`, `r2-recovered`, `r3` and `r4` off, and `paddock verify`'s checker catches `r3`. A quarter of that command's SQL now goes through a proxy.
+An independent tester (a model) found that [a pipeline could go back a version](bugs/pipeline-goes-back-a-version.md). We had argued that the choice of version only rises, and were wrong.
+
+## The proxy waits for a commit's second fsync
+
+- **R5.** If the proxy's standby is much nearer than the writer, the writer answers after its own fsync. The proxy then asks that standby to meet the condition.
+
+This is C8 with the proxy holding the answer. The model already lets a writer delegate to any standby at any time, and lets the answer be shown at any time after that standby's fsync, so it needed no new case.
+
+## What each rule gains
+
+An idle machine with 32 cores ran the builds in turn, three times each, with fsync on a real disk. Each column adds one change to the one before it. The first is ad9fe1b1, and the others are one build with parts switched off. No request failed, and all books were correct.
+
+```sh
+run="taskset -c 0-19 paddock bench compare --cores 8 --dir /var/tmp --systems paddock --zones 1ms"
+$run --tenants 1000 --large-mb 10 --warmup 2s --duration 5s mix mix@1600
+$run --tenants 1 --large-mb 5 --clients 64 --warmup 1s --duration 2s orm    # and --concurrent orm orm@500
+```
+
+| Median (range) | R1 alone | R3 and R4 | And R2 | And R5 | Goal |
+|---|---|---|---|---|---|
+| **Flat out:** commits a second | 2,213 (2,096 to 2,275) | 2,905 (2,589 to 2,918) | 2,827 (2,738 to 2,914) | 2,874 (2,858 to 3,101) | |
+| CPU µs a request | 237 (236 to 254) | 197 (194 to 224) | 200 (200 to 207) | 198 (184 to 201) | |
+| **At 1,600 a second:** CPU µs a request | 255 (247 to 272) | 255 (250 to 266) | 253 (232 to 259) | 242 (237 to 242) | |
+| Reads' p50, ms | 4.1 (3.8 to 4.2) | 2.4 (2.4 to 2.6) | 2.4 (2.2 to 2.8) | 2.3 (2.2 to 2.3) | |
+| Reads' p99 | 9.0 (6.9 to 9.9) | 5.1 (4.6 to 6.6) | 4.9 (4.3 to 10.8) | **4.5** (4.3 to 4.7) | 5 |
+| One-request commits' p50 | 5.2 (4.9 to 5.6) | 4.8 (4.7 to 5.4) | 4.8 (4.5 to 5.6) | 4.0 (3.9 to 4.0) | |
+| Their p99 | 82 (56 to 124) | 19 (19 to 22) | 19 (18 to 38) | **17** (16 to 17) | 10 |
+| ORM transactions' p50 | 30 (28 to 31) | 18 (18 to 20) | 18 (17 to 20) | 17 (17 to 17) | |
+| Their p99 | 125 (89 to 156) | 35 (35 to 41) | 35 (32 to 72) | **32** (30 to 33) | 25 |
+| **One tenant:** ORM transactions a second | 58 (53 to 60) | | 84 (78 to 88) | **86** (85 to 91) | 118 |
+| The same, concurrent | 1,896 (1,886 to 1,970) | | 1,896 (1,548 to 1,980) | **1,974** (1,176 to 2,006) | 2,000 |
+| Their p99 at 500 a second | 34 (34 to 34) | | 34 (34 to 38) | **34** (30 to 39) | 25 |
+
+1,600 a second is 56% of the last column's peak, and 72% of the first's. The third round was disturbed, and has nearly all the worst figures. These runs are short, and have half of the baseline's tenants.
+
+R2 shows no clear gain on the mix, where few reads meet a commit. It does on one tenant: with `--concurrent mix@300` on a busy machine, reads' p50 fell from 3.0 ms (2.4 to 3.5) to 1.9 (1.9 to 2.0), and their p99 from 11 (5.9 to 12) to 4.4 (4.3 to 4.4).
+
+## What is left
+
+- **The write turn sets both commits' p99s.** Each is its own median plus about one transaction's hold on the turn, 13 to 15 ms. That hold is seven round trips, and each takes about 1.8 ms, of which 1.07 is the distance.
+  The rest is the relay, the generator, the proxy and the worker each waking and taking their turn. [Quicker helpers, and putting such requests first](one-loop.md#what-gained-nothing), didn't shorten it.
+- **Twice 0.3.0's rate on one tenant is close to the floor.** Seven bare round trips allow 133 a second. A proxy in the writer's zone gains nothing, since each statement still needs another zone's word.
+- **Concurrent transactions remove that wait, but we have only one quiet run of the mix with them.** At 1,500 a second, with the disk in memory and before R5, its p99s were 4.1, 6.5 and 22 ms.
+  The machine was busy for the other two. One had 8.6, 11 and 40. The other fell seconds behind, and about 300 requests were refused for want of memory for open transactions.
+- **A proxy's first two requests for a tenant take the old path,** since only a shared connection names the standbys. Cursors and requests over 32 KiB always do.
+
+## A wrong guess
+
+We first took R5 back (04067cba). In two runs on a busy machine, with the disk in memory, it took 7 to 8% more CPU and shortened no p99. On the idle machine it shortened commits in all three rounds, and cost no CPU.
+Those two runs also had R3 costing 5 to 8% more CPU than R1 alone, mostly at the proxy, which the idle machine didn't show either.
