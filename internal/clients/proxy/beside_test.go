@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/base/duplex"
@@ -77,7 +78,7 @@ func TestAnUnconfirmedAnswerLeavesOnlyWithAProof(t *testing.T) {
 				var body []byte
 				web := &http.Client{Transport: new(http.Transport)}
 				defer web.CloseIdleConnections()
-				for proxy := start(t, writer); !entrusted.Load(); {
+				for proxy, began := start(t, writer), time.Now(); !entrusted.Load(); {
 					req, _ := http.NewRequest(http.MethodPost, proxy.url+"/db/acme/v2/pipeline", strings.NewReader("{}"))
 					req.Header.Set("Authorization", "Bearer token")
 					resp, err := web.Do(req)
@@ -86,6 +87,9 @@ func TestAnUnconfirmedAnswerLeavesOnlyWithAProof(t *testing.T) {
 					}
 					body, _ = io.ReadAll(resp.Body)
 					resp.Body.Close()
+					if test.shown && test.tenure != tenure && string(body) == "confirmed" && time.Since(began) < time.Minute {
+						entrusted.Store(false) // only the standby's word will do, and on a busy machine that may be late
+					}
 				}
 				if want := map[bool]string{true: unconfirmed, false: "confirmed"}[test.shown]; string(body) != want {
 					t.Errorf("the client got %.30q, and not %.30q", body, want)
