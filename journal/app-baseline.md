@@ -68,6 +68,29 @@ Runs of one build differ by about a tenth, so compare with the old build in turn
 
 Two of the three runs with concurrent transactions were disturbed: the round trip between zones had a p99 of 6 and 16 ms flat out. The quiet one made 2,199 a second, and had a p99 of 33 ms at 500.
 
+## After the loop, the new proxy and shared statements
+
+This is 5e034cbc against e346665, in turn, three times each on an idle machine of the same kind. Each cell is the median and the range. No request failed, and all books were correct. PostgreSQL wasn't run again.
+
+```sh
+taskset -c 0-19 paddock bench app --binary BUILD --cores 8 --dir /var/tmp --warmup 3s --duration 6s mix mix mix@1400 point posting
+```
+
+| | e346665 | 5e034cbc | Ratio | Wanted |
+|---|---|---|---|---|
+| The mix flat out, commits a second | 3,016 (2,565 to 3,184) | 3,911 (3,820 to 4,120) | 1.30 | |
+| CPU µs a request | 204 (192 to 241) | 152 (144 to 155) | 0.74 | 0.4, and 56 µs |
+| Of which the proxies | 54 (51 to 64) | 40 (38 to 41) | 0.73 | 0.4 |
+| The mix at 1,400 a second, CPU µs a request | 370 (364 to 384) | 219 (217 to 230) | 0.59 | 0.33 |
+| Of which the proxies | 101 (99 to 104) | 71 (71 to 74) | 0.70 | 0.4 |
+| Reads' p99 there, ms | 3.5 (3.2 to 4.4) | 2.9 (2.9 to 3.4) | | |
+| One-request commits' | 5.9 (5.1 to 8.3) | 5.2 (5.0 to 6.7) | | |
+| ORM transactions' | 17 (16 to 24) | 15 (15 to 18) | | |
+| A point read, CPU µs | 94 (93 to 111) | 63 (62 to 68) | 0.67 | 30 µs |
+| The posting, CPU µs | 221 (217 to 239) | 205 (196 to 208) | 0.93 | 83 µs |
+
+Every aim for CPU is missed. The workers' part of a posting hasn't moved at all: it is 163 µs in both builds, though the engine alone now takes about 50.
+
 ## The roofline
 
 `go test ./internal/lab/bench/app -run xxx -bench Roofline` times the parts. These are from the same machine, at 2.6 GHz.
