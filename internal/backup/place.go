@@ -25,6 +25,8 @@ type Place interface {
 	Put(ctx context.Context, key string, data []byte) error
 	// Get returns [fs.ErrNotExist] for an object that is missing.
 	Get(ctx context.Context, key string) ([]byte, error)
+	// ReadAt fills dst from an object, starting at offset.
+	ReadAt(ctx context.Context, key string, offset int64, dst []byte) error
 	// Delete returns once no power cut can bring the object back.
 	Delete(ctx context.Context, key string) error
 	List(ctx context.Context, folder string, visit func(key string) error) error
@@ -74,6 +76,16 @@ func (d *directory) makeFolder(path string) error {
 
 func (d *directory) Get(_ context.Context, key string) ([]byte, error) {
 	return fs.ReadFile(os.DirFS(d.root), key)
+}
+
+func (d *directory) ReadAt(_ context.Context, key string, offset int64, dst []byte) error {
+	file, err := os.Open(filepath.Join(d.root, key))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(dst, offset)
+	return err
 }
 
 func (d *directory) Delete(_ context.Context, key string) error {

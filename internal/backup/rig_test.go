@@ -55,6 +55,14 @@ func (p *memoryPlace) Get(_ context.Context, key string) ([]byte, error) {
 	return nil, fs.ErrNotExist
 }
 
+func (p *memoryPlace) ReadAt(ctx context.Context, key string, offset int64, dst []byte) error {
+	data, err := p.Get(ctx, key)
+	if err == nil {
+		_, err = bytes.NewReader(data).ReadAt(dst, offset)
+	}
+	return err
+}
+
 func (p *memoryPlace) Delete(_ context.Context, key string) error {
 	p.objects.Delete(key)
 	return nil

@@ -38,6 +38,15 @@ func (b Bucket) Get(ctx context.Context, key string) ([]byte, error) {
 	return data, err
 }
 
+// ReadAt fills dst from an object, or returns [fs.ErrNotExist].
+func (b Bucket) ReadAt(ctx context.Context, key string, offset int64, dst []byte) error {
+	err := b.s.getRange(ctx, key, offset, dst)
+	if missing(err) {
+		return fmt.Errorf("%s: %w", key, fs.ErrNotExist)
+	}
+	return err
+}
+
 // Delete removes an object. A bucket with versioning keeps its versions.
 func (b Bucket) Delete(ctx context.Context, key string) error { return b.s.unlink(ctx, key) }
 

@@ -38,24 +38,33 @@ func (s *Storage) PutFile(ctx context.Context, name string, n lease.Number, file
 
 // ReadFile implements [storage.Storage].
 func (s *Storage) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
+	err := s.getRange(ctx, filesFolder(name)+file, offset, dst)
+	if missing(err) {
+		err = cmp.Or(s.confirm(ctx), storage.ErrNoFile)
+	}
+	if err != nil {
+		return fmt.Errorf("reading file %s of %s: %w", file, name, err)
+	}
+	return nil
+}
+
+// getRange fills dst from an object.
+func (s *Storage) getRange(ctx context.Context, key string, offset int64, dst []byte) error {
 	if offset < 0 {
-		return fmt.Errorf("file %s of %s has nothing at offset %d", file, name, offset)
+		return fmt.Errorf("it has nothing at offset %d", offset)
 	}
 	if len(dst) == 0 {
 		return nil // HTTP has no empty range
 	}
-	byteRange := aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(dst))-1))
-	data, _, err := s.get(ctx, filesFolder(name)+file, byteRange, dst)
-	switch {
-	case missing(err):
-		err = cmp.Or(s.confirm(ctx), storage.ErrNoFile)
-	case err == nil && len(data) != len(dst):
-		err = fmt.Errorf("it has %d bytes at offset %d, not %d", len(data), offset, len(dst))
-	case err == nil:
-		copy(dst, data)
-		return nil
+	data, _, err := s.get(ctx, key, aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(dst))-1)), dst)
+	if err != nil {
+		return err
 	}
-	return fmt.Errorf("reading file %s of %s: %w", file, name, err)
+	if len(data) != len(dst) {
+		return fmt.Errorf("it has %d bytes at offset %d, not %d", len(data), offset, len(dst))
+	}
+	copy(dst, data)
+	return nil
 }
 
 // DeleteFiles implements [storage.Storage].

@@ -1,0 +1,43 @@
+// Package restore lets a new cluster serve a backup's tenants while its workers copy them.
+package restore
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+// ErrDamaged means that the place answers, but lacks something that the backup needs, or has it wrong.
+var ErrDamaged = errors.New("the backup is damaged")
+
+// A Backup is one state of a lost cluster. It gives the same answers on every worker, for as long as the restore runs.
+type Backup interface {
+	// Find looks for a tenant or a template, by its name in storage.
+	Find(ctx context.Context, name string) (_ Found, ok bool, _ error)
+	// After yields the tenants, or the templates, that follow a name, in order. An error ends it.
+	After(ctx context.Context, templates bool, name string) iter.Seq2[Found, error]
+	// Splits returns names, in order, that cut the tenants into ranges of about the same length.
+	Splits() []string
+}
+
+// Found is a tenant or a template as a backup has it.
+type Found struct {
+	Name  string
+	Head  lease.Head     // its last checkpoint
+	Last  lease.TXID     // its last record, or the head's txid if none follows that
+	Files []storage.File // all that the head and the records name
+	Data
+}
+
+// Data reads what a backup has beneath one name.
+type Data interface {
+	// ReadFile returns a whole file, once it has matched its checksum.
+	ReadFile(ctx context.Context, file string) ([]byte, error)
+	// ReadAt fills dst from a file. The blocks of a file have checksums of their own.
+	ReadAt(ctx context.Context, file string, offset int64, dst []byte) error
+	// Records passes visit each log record after the head's checkpoint, in order and with no gap. It may keep the bytes.
+	Records(ctx context.Context, visit func(txid lease.TXID, record []byte) error) error
+}
