@@ -103,14 +103,19 @@ func (h *Host) relieveReceipts(tenants []*tenant) {
 	}
 }
 
+// openBook returns the receipts in a database's checkpoint.
+func openBook(ctx context.Context, db *pages.DB) (*receipt.Book, error) {
+	if !slices.Contains(db.Sections(), receipt.IndexSection) {
+		return receipt.NewBook(db.ReadSection), nil
+	}
+	return receipt.OpenBook(ctx, db.ReadSection)
+}
+
 // readReceipts opens the checkpoint's book, and adds the receipts of the log up to last. It shows each record to see.
 // The writer before may have had more room, so whatever doesn't fit is stored on the way.
 func (t *tenant) readReceipts(ctx context.Context, d *data, last lease.TXID, see func(record)) (err error) {
-	d.book = receipt.NewBook(d.db.ReadSection)
-	if slices.Contains(d.db.Sections(), receipt.IndexSection) {
-		if d.book, err = receipt.OpenBook(ctx, d.db.ReadSection); err != nil {
-			return err
-		}
+	if d.book, err = openBook(ctx, d.db); err != nil {
+		return err
 	}
 	d.book.KeepWith(t.host.keys.For(t.name))
 	err = t.records(d.booked, last, func(txid lease.TXID, r record) error {
