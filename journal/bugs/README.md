@@ -13,7 +13,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 3 | 12 | 11 | 0 | 6 | 5 | 1 |
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
-| [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 1 | 0 |
+| [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 2 | 0 |
 | [storage](#storage) | 15 | 1 | 4 | 26 | 3 | 5 | 2 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 19 | 2 | 1 | 6 | 0 |
@@ -361,6 +361,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [After a writer's short pause, a SELECT that is reading pages gets 504](pause-cuts-off-page-reads.md) |
 | refusal | [The death of a standby failed a large commit](standby-crash-fails-large-commit.md) |
 | minor | [Each move restarts the checkpoint timer, so a commit may never reach storage](moves-postpone-checkpoint.md) |
+| minor | [After a swap of standbys, the status could say "not redundant" though nothing had failed](swap-counts-as-repair.md) |
 
 ## storage
 

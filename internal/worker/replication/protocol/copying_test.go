@@ -70,3 +70,20 @@ func TestACopyWaitsForRoomInTheWindow(t *testing.T) {
 		t.Errorf("after a batch was lost: %+v, %+v", second, c)
 	}
 }
+
+func TestACopyThatWaitsItsTurnAfterASwapIsNoRepair(t *testing.T) {
+	s, writer, _, spare := withSpare(t)
+	opened := writer.tenure.Head().Lease
+	writer.tenure.regrouping = true
+	writer.consider(writer.tenure.tenant)
+	s.beats = true
+	s.tick(2)
+	writer.copying.inUse = writer.copying.window
+	writer.append("missed")
+	s.lose(spare.name)
+	writer.append("next")
+	s.run()
+	if writer.tenure.Head().Lease == opened || !writer.tenure.standby(spare.name).queued || writer.Status().Repairing != 0 {
+		t.Errorf("lease %d has the standby %+v, and the status is %+v", writer.tenure.Head().Lease, writer.tenure.standby(spare.name), writer.Status())
+	}
+}

@@ -31,7 +31,7 @@ type lineup struct {
 	paired      bool     // its standbys share a zone, so a commit needs the writer's disk (C3)
 	hasty       bool     // this lease went ahead without a standby that was only late, and was no repair
 	swapping    bool     // this lease only regroups, follows a hasty one or passes a stray claim: no member had failed
-	ordinary    bool     // this lease began with a move or a cold open
+	ordinary    bool     // this lease began with a move or a cold open, or only swaps have followed one
 	invited     []string // the workers that were asked to attach
 	former      []string // the workers to tell once a head is settled, so that they drop replicas
 
@@ -79,7 +79,7 @@ func (t *Tenure) install(own *replica, before []lease.Member) {
 	t.head.Version = lease.Version{Lease: own.lease}
 	t.head.Members = []lease.Member{{Node: t.node.cfg.Name, Directory: t.node.cfg.Directory, Replica: own.id}}
 	t.stage, t.standbys, t.invited = attaching, nil, nil
-	t.installedAt, t.regrouping, t.hasty, t.ordinary = t.node.now, false, false, false
+	t.installedAt, t.regrouping, t.hasty, t.ordinary = t.node.now, false, false, t.ordinary && t.swapping
 	for _, m := range before {
 		t.remember(m.Node)
 	}
