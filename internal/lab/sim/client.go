@@ -43,6 +43,7 @@ type operation struct {
 	key     receipt.Key
 	known   int  // how many postings had been shown to anyone when it began
 	gone    bool // the tenant was known to be deleted by then
+	proxied bool
 	began   time.Duration
 	tries   int
 	done    func()
@@ -65,6 +66,7 @@ func (w *world) newOperation(client int, h *history, write bool, done func()) *o
 	w.clients++
 	w.result.Operations++
 	op := &operation{client: client, history: h, known: len(h.shown), gone: h.gone, began: w.now, done: done}
+	op.proxied = w.result.Operations%5 < 2 // so that each kind of client, key and record takes both ways
 	if write {
 		op.posting = uint64(w.result.Operations)
 		op.key = receipt.ClientKey(receipt.Stamped, fmt.Sprint(op.posting), w.now.Milliseconds())

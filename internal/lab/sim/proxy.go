@@ -14,10 +14,10 @@ type confirmation struct {
 	held    []func() // the answers that wait for it
 }
 
-// askBeside has some clients act as proxies. Their hint is from any head that a writer has held lately, settled or not.
+// askBeside does nothing unless the operation comes through a proxy. Its hint is from any head that a writer has held lately, settled or not.
 func (w *world) askBeside(op *operation) *confirmation {
 	c, hints := new(confirmation), op.history.standbys
-	if op.client%2 == 0 || len(hints) == 0 {
+	if !op.proxied || len(hints) == 0 {
 		return c
 	}
 	standby := oneOf(w.rand, hints...)

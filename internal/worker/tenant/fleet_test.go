@@ -54,6 +54,7 @@ type flakyStorage struct {
 	unreadable  atomic.Bool  // its files
 	heads       sync.RWMutex // locked to hold back Publish
 	afterRead   sync.Map     // by name, a func() that is called once, with the next Read's result in hand
+	fullHeads   atomic.Int64 // how many were sent that name two standbys
 	beforePut   atomic.Pointer[func()]
 }
 
@@ -66,6 +67,9 @@ func (s *flakyStorage) Read(ctx context.Context, name string) (storage.State, er
 }
 
 func (s *flakyStorage) Publish(ctx context.Context, name string, head lease.Head) error {
+	if len(head.Members) == 3 {
+		s.fullHeads.Add(1)
+	}
 	s.heads.RLock()
 	defer s.heads.RUnlock()
 	return s.Storage.Publish(ctx, name, head)

@@ -86,6 +86,10 @@ func TestAnIdleTenantGoesColdAndLeavesNothing(t *testing.T) {
 	must(f.workers[0].provisioner.Empty(f.Context(), "a", nil)) // not by create, which would have to see it before it sleeps
 	f.expect("a", "CREATE TABLE t(n)", "")
 	f.expect("a", "INSERT INTO t VALUES (7)", "")
+	f.eventually("a lease has had both standbys", func() bool {
+		f.expect("a", "SELECT n FROM t", "7")
+		return f.storage.fullHeads.Load() > 0
+	})
 	f.eventually("it is cold everywhere", func() bool {
 		return f.head("a").Cold() && !slices.ContainsFunc(f.workers, func(w *worker) bool {
 			return len(w.all()) > 0 || w.replicator.Status().StandingBy > 0
