@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -62,6 +63,9 @@ func Disk(op DiskOp) error {
 
 // SlowReads says whether a test delays reads, so that none may pass for one from the kernel's cache.
 func SlowReads() bool { return plan.Load().ReadDelay > 0 }
+
+// Near says whether a proxy should take a standby for much nearer than the writer. On one machine none is, so R5 would go untested.
+func Near() bool { return rand.Float64() < plan.Load().Near }
 
 // FreeDisk returns the measured room on a disk, or what a test has put in its place.
 func FreeDisk(measured int64) int64 { return cmp.Or(plan.Load().FreeDisk, measured) }

@@ -68,4 +68,5 @@ type Plan struct {
 	DiskFull   bool          `json:"disk_full"`
 	FreeDisk   int64         `json:"free_disk"` // the bytes that a worker finds free, unless it is 0
 	ClockSkew  time.Duration `json:"clock_skew"`
+	Near       float64       `json:"near"` // the share of a proxy's requests that act as if a standby were in its zone
 }

@@ -16,6 +16,9 @@ func Disk(DiskOp) error { return nil }
 // SlowReads says whether a test delays reads, so that none may pass for one from the kernel's cache.
 func SlowReads() bool { return false }
 
+// Near says whether a proxy should take a standby for much nearer than the writer. On one machine none is, so R5 would go untested.
+func Near() bool { return false }
+
 // FreeDisk returns the measured room on a disk, or what a test has put in its place.
 func FreeDisk(measured int64) int64 { return measured }
 

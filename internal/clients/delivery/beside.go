@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/mux"
 )
@@ -51,7 +52,7 @@ func (s *Sender) askBeside(r *Request, f *flight) (offer lease.Offer) {
 	if nearest != nil {
 		f.standby, f.question = nearest, nearest.Ask(lease.Condition{Replica: offer.Replica, Open: true}, f.times.Sent)
 		writer, _ := f.conn.Distance(f.times.Sent)
-		offer.Near = writer-least > max(least, muchNearer)
+		offer.Near = writer-least > max(least, muchNearer) || fault.Near()
 	}
 	return offer
 }

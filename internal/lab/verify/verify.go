@@ -125,10 +125,11 @@ func (r *Run) StartProxy(ctx context.Context) (err error) {
 		urls = append(urls, w.URL)
 	}
 	var token string
+	config := devcluster.Config{Binary: r.binary, Dir: filepath.Join(r.dir, ClusterDir)}
 	if r.Nemesis != nil {
-		token = r.Nemesis.ProxyToken
+		token, config.Prepare = r.Nemesis.ProxyToken, r.Nemesis.PrepareProxy
 	}
-	r.proxy, err = devcluster.StartProxy(ctx, devcluster.Config{Binary: r.binary, Dir: filepath.Join(r.dir, ClusterDir)}, urls, token)
+	r.proxy, err = devcluster.StartProxy(ctx, config, urls, token)
 	if err == nil {
 		r.Proxy = r.proxy.URL
 	}

@@ -57,7 +57,7 @@ func Start(ctx context.Context, c devcluster.Config, off []fault.Rule, h *histor
 		if prepare != nil {
 			prepare(node)
 		}
-		node.Env = append(node.Env, "PADDOCK_FAULT_FILE="+n.planPath(node.Name))
+		n.givePlan(node)
 		switchOff(node)
 	}
 	var err error
@@ -111,6 +111,16 @@ func (n *Nemesis) must(err error) {
 }
 
 func (n *Nemesis) planPath(node string) string { return filepath.Join(n.dir, node+".json") }
+
+func (n *Nemesis) givePlan(node *devcluster.Node) {
+	node.Env = append(node.Env, "PADDOCK_FAULT_FILE="+n.planPath(node.Name))
+}
+
+// PrepareProxy has a test build's proxy send half of its requests as if a standby were in its zone (R5).
+func (n *Nemesis) PrepareProxy(proxy *devcluster.Node) {
+	n.givePlan(proxy)
+	n.Plan(proxy.Name, func(p *fault.Plan) { p.Near = 0.5 })
+}
 
 // Plan changes the faults that a node injects into itself. The node notices within 20 ms.
 func (n *Nemesis) Plan(node string, change func(*fault.Plan)) {
