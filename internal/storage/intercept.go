@@ -52,6 +52,10 @@ func (s intercepted) List(ctx context.Context, prefix, after string, limit int) 
 	return get(ctx, s, Call{Kind: "list"}, func(ctx context.Context) (Page, error) { return s.inner.List(ctx, prefix, after, limit) })
 }
 
+func (s intercepted) Leases(ctx context.Context) ([]Entry, error) {
+	return get(ctx, s, Call{Kind: "list"}, s.inner.Leases)
+}
+
 func (s intercepted) Due(ctx context.Context, now int64, limit int) ([]string, error) {
 	return get(ctx, s, Call{Kind: "due"}, func(ctx context.Context) ([]string, error) { return s.inner.Due(ctx, now, limit) })
 }

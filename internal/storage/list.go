@@ -73,3 +73,16 @@ func Scan(ctx context.Context, s Storage, prefix string) iter.Seq2[Entry, error]
 		}
 	}
 }
+
+// ScanLeases is [Storage.Leases] for storage that has no index of them.
+func ScanLeases(ctx context.Context, s Storage) (leases []Entry, _ error) {
+	for e, err := range Scan(ctx, s, "") {
+		if err != nil {
+			return leases, err
+		}
+		if !e.Head.Cold() {
+			leases = append(leases, Entry{Name: e.Name, Head: e.Head.Brief()})
+		}
+	}
+	return leases, nil
+}

@@ -87,6 +87,9 @@ type Storage interface {
 	// Due returns up to limit names, tombstones included, whose heads have 0 < SweepAt <= now.
 	// Its cost doesn't depend on how many names aren't due.
 	Due(ctx context.Context, now int64, limit int) ([]string, error)
+	// Leases returns, in order, the tenants whose heads have members, each with only its head's version and members. It shows at least
+	// what a listing would. On stores its cost doesn't depend on how many are cold. With an error it may still return some.
+	Leases(ctx context.Context) ([]Entry, error)
 
 	// PutFile stores a file durably. It is refused if n is below the promised number.
 	PutFile(ctx context.Context, name string, n lease.Number, file string, data []byte) error

@@ -75,6 +75,7 @@ func (n *node) start(work *sync.WaitGroup) {
 	work.Go(func() { n.heads.sync(n.ctx) })
 	work.Go(func() { n.files.repair(n.ctx) })
 	work.Go(n.tidy)
+	work.Go(n.keepLeases)
 	work.Go(n.scrub)
 	work.Go(n.probeDisk)
 	work.Go(n.keepRoster)
@@ -281,7 +282,7 @@ func (n *node) scan(caller context.Context, q query, forPeer, evenBehind bool) (
 		wanted[slot] = true
 	}
 	p := n.page(q, func(key string) bool { return wanted[slots.Of(q.table.Name(key))] })
-	if err := n.holds(q); err != nil || q.table != disk.Heads { // slots that have left meanwhile may be half forgotten
+	if err := n.holds(q); err != nil || q.table != disk.Heads && q.table != disk.Leases { // slots that have left meanwhile may be half forgotten
 		return p, err
 	}
 	return p, n.awaitDisk(caller) // a listing may take them for settled (S3)

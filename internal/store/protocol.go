@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"paddock/internal/base/lease"
@@ -167,7 +168,7 @@ func readQuery(r *wire.Reader) query {
 	for range r.Len() {
 		q.slots = append(q.slots, int(r.Uint()%slots.Count))
 	}
-	if q.limit < 1 || q.table != disk.Heads && q.table != disk.Due && q.table != disk.Files {
+	if q.limit < 1 || !slices.Contains([]disk.Table{disk.Heads, disk.Due, disk.Files, disk.Leases}, q.table) {
 		r.Fail(wire.ErrMalformed)
 	}
 	return q

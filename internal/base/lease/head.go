@@ -51,6 +51,9 @@ func (h Head) Exists() bool { return h.Lease != 0 && !h.Deleted }
 // Cold says whether no worker holds the tenant.
 func (h Head) Cold() bool { return len(h.Members) == 0 }
 
+// Brief returns the head with only its version and members.
+func (h Head) Brief() Head { return Head{Version: h.Version, Members: h.Members} }
+
 // Checkpoint returns the position up to which storage holds the tenant.
 func (h Head) Checkpoint() Pos { return Pos{h.TXID, h.Sum} }
 

@@ -81,6 +81,11 @@ func (s *Storage) List(ctx context.Context, prefix, after string, limit int) (st
 	return storage.FirstPage(entries, limit), ctx.Err()
 }
 
+// Leases implements [storage.Storage].
+func (s *Storage) Leases(ctx context.Context) ([]storage.Entry, error) {
+	return storage.ScanLeases(ctx, s)
+}
+
 // Due implements [storage.Storage].
 func (s *Storage) Due(ctx context.Context, now int64, limit int) (names []string, err error) {
 	s.mu.Lock()

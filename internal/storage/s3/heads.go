@@ -194,6 +194,11 @@ func (s *Storage) List(ctx context.Context, prefix, after string, limit int) (pa
 	return page, nil
 }
 
+// Leases implements [storage.Storage]. An index would cost every wake another write, and its wait.
+func (s *Storage) Leases(ctx context.Context) ([]storage.Entry, error) {
+	return storage.ScanLeases(ctx, s)
+}
+
 // entries returns those of the names that have heads. It reads none whose tag in the bucket's listing is known.
 func (s *Storage) entries(ctx context.Context, names []string, tags map[string]uint64) ([]storage.Entry, error) {
 	known, tagged := storage.KnownTags(ctx)

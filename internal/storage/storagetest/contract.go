@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,6 +26,7 @@ func Run(t *testing.T, s storage.Storage) {
 	t.Run("files", func(t *testing.T) { files(t, s) })
 	t.Run("file fencing", func(t *testing.T) { fileFencing(t, s) })
 	t.Run("due", func(t *testing.T) { due(t, s) })
+	t.Run("leases", func(t *testing.T) { leases(t, s) })
 }
 
 // Head returns a head of that version, with every field in use but Deleted and SweepAt.
@@ -242,4 +244,19 @@ func due(t *testing.T, s storage.Storage) {
 	publish("due-late", 1, 200)
 	want(t, []string{"due-late"})(s.Due(ctx, 299, 10))
 	want(t, []string{"due-late", "due-soon"})(sorted(s.Due(ctx, 3_000_000_000, 10)))
+}
+
+func leases(t *testing.T, s storage.Storage) {
+	ctx, cold := t.Context(), Head(1, 2)
+	cold.Members = nil
+	for name, heads := range map[string][]lease.Head{
+		"held-open": {Head(1, 1)}, "held-asleep": {Head(1, 1), cold}, "held-woken": {cold, Head(2, 1)}, ".held-own": {Head(1, 1)},
+	} {
+		for _, head := range heads {
+			Must(t, s.Publish(ctx, name, head))
+		}
+	}
+	all, err := s.Leases(ctx)
+	all = slices.DeleteFunc(all, func(e storage.Entry) bool { return !strings.Contains(e.Name, "held-") })
+	want(t, []storage.Entry{{Name: "held-open", Head: Head(1, 1).Brief()}, {Name: "held-woken", Head: Head(2, 1).Brief()}})(all, err)
 }

@@ -31,9 +31,10 @@ type Table byte
 
 // The tables.
 const (
-	Heads Table = 'h' // name: its storage.State
-	Due   Table = 's' // SweepAt, as eight big-endian bytes, and name: nothing
-	Files Table = 'f' // FileKey: its FileInfo
+	Heads  Table = 'h' // name: its storage.State
+	Due    Table = 's' // SweepAt, as eight big-endian bytes, and name: nothing
+	Files  Table = 'f' // FileKey: its FileInfo
+	Leases Table = 'l' // a tenant's name: its head in brief. It has every head but those that are cold and known to be settled (S6)
 
 	smallFiles  Table = 'd' // FileKey: the file's bytes; only release 0.1 wrote it
 	holesToMake Table = 'u' // a pack and an offset, as eight big-endian bytes each: the size of a deleted file
@@ -44,7 +45,7 @@ const (
 func (t Table) key(k string) []byte { return append(append(make([]byte, 0, 1+len(k)), byte(t)), k...) }
 
 const (
-	directoryFormat = 2 // 1 had no stamp, and a release that wrote it would let one go stale
+	directoryFormat = 3 // 1 had no stamp and 2 no Leases, and a release that wrote them would let those go stale
 	indexDir        = "index"
 	packsDir        = "packs"
 )
@@ -141,6 +142,7 @@ func (d *Disk) claim(owner string) error {
 		return fmt.Errorf("%s belongs to %s, and can't be used by %s: start the store with its old name and lists of stores", d.dir, was, owner)
 	}
 	if r.Close() == nil && version < directoryFormat {
+		d.indexAllHeads()
 		d.write(func(b *pebble.Batch) { _ = b.Set(identity.key(""), wire.Bytes([]byte{directoryFormat}, owner), nil) })
 	}
 	return r.Close()

@@ -3,9 +3,11 @@ package disk
 import (
 	"encoding/binary"
 	"iter"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 )
@@ -34,6 +36,9 @@ func (d *Disk) PutState(name string, old, next storage.State) {
 	d.write(func(b *pebble.Batch) {
 		_ = b.Set(Heads.key(name), next.Append(nil), nil)
 		moveDue(b, name, old.Head.SweepAt, next.Head.SweepAt)
+		if next.Head.Version != old.Head.Version {
+			indexHead(b, name, next.Head)
+		}
 	})
 }
 
@@ -41,8 +46,20 @@ func (d *Disk) PutState(name string, old, next storage.State) {
 func (d *Disk) ForgetState(name string, old storage.State) {
 	d.write(func(b *pebble.Batch) {
 		_ = b.Delete(Heads.key(name), nil)
+		_ = b.Delete(Leases.key(name), nil)
 		moveDue(b, name, old.Head.SweepAt, 0)
 	})
+}
+
+func indexHead(b *pebble.Batch, name string, head lease.Head) {
+	if head.Lease != 0 && !strings.HasPrefix(name, ".") {
+		_ = b.Set(Leases.key(name), storage.State{Head: head.Brief()}.Append(nil), nil)
+	}
+}
+
+// Unindex takes a name out of Leases until its head next changes.
+func (d *Disk) Unindex(name string) {
+	d.write(func(b *pebble.Batch) { _ = b.Delete(Leases.key(name), nil) })
 }
 
 func moveDue(b *pebble.Batch, name string, from, to int64) {
@@ -60,7 +77,7 @@ func (d *Disk) decodeState(value []byte) storage.State {
 	return state
 }
 
-// DecodeState decodes a value of the table Heads.
+// DecodeState decodes a value of Heads or Leases.
 func DecodeState(value []byte) (storage.State, error) {
 	r := wire.NewReader(value)
 	state := storage.ReadState(r)

@@ -52,3 +52,10 @@ func (d *Disk) unload(keys []string, data []byte) error {
 	})
 	return cmp.Or(err, d.Err())
 }
+
+// indexAllHeads fills Leases in a directory of an earlier format, which doesn't say which heads are settled. It may be repeated.
+func (d *Disk) indexAllHeads() {
+	for name, state := range d.States("") {
+		d.write(func(b *pebble.Batch) { indexHead(b, name, state.Head) })
+	}
+}

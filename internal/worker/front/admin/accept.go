@@ -167,7 +167,7 @@ func (f *Fleet) planAcceptance(ctx context.Context, which api.AcceptLoss) (accep
 		}
 	}
 	if which.All {
-		err := scan(ctx, f.Storage, "", consider)
+		err := eachLease(ctx, f.Storage, consider)
 		return plan, err
 	}
 	for _, tenant := range which.Tenants {

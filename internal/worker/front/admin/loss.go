@@ -15,7 +15,7 @@ import (
 )
 
 // A worker knows of a lease only if it has a replica of it. A new directory has none, and a power cut may take
-// those of a tenant that was just opening. To find such leases takes a scan of all heads. But one member that
+// those of a tenant that was just opening. To find such leases takes a scan of all leases. But one member that
 // still runs is enough to report a lease. So storage remembers with which starts of the workers every lease was
 // last known to be sound, and there is no scan until two workers differ from that.
 
@@ -154,11 +154,11 @@ func (f *Fleet) scanForLosses(ctx context.Context, s survey) (found losses, _ er
 		return found, err
 	}
 	var open []storage.Entry
-	err = scan(ctx, f.Storage, "", func(e storage.Entry) {
+	err = eachLease(ctx, f.Storage, func(e storage.Entry) {
 		if r.hasLostTwo(e.Head) {
 			found.waiting = append(found.waiting, e.Name)
 		} else if len(e.Head.Members) > 1 {
-			open = append(open, membersOf(e))
+			open = append(open, e)
 		}
 	})
 	if err == nil {
@@ -203,6 +203,6 @@ func (l losses) judge(f *findings) {
 			"These tenants were open, and no running worker has their logs: %s.", names(l.forgotten))
 	}
 	if l.searching && len(l.waiting)+len(l.forgotten) == 0 {
-		f.risk("Wait. It reads every tenant's head once.", "Workers have restarted or been removed, and the search for tenants that they have lost hasn't finished.")
+		f.risk("Wait. It looks at every open tenant once, and on S3 at every tenant.", "Workers have restarted or been removed, and the search for tenants that they have lost hasn't finished.")
 	}
 }

@@ -96,9 +96,16 @@ func (r roll) forgotten(head lease.Head) bool {
 	})
 }
 
-// membersOf keeps only what a roll needs of an entry, since a scan may find many.
-func membersOf(e storage.Entry) storage.Entry {
-	return storage.Entry{Name: e.Name, Head: lease.Head{Version: e.Head.Version, Members: e.Head.Members}}
+// eachLease visits the tenants whose heads have members. If it fails, it may have visited some.
+func eachLease(ctx context.Context, s storage.Storage, visit func(storage.Entry)) error {
+	leases, err := s.Leases(ctx)
+	for _, e := range leases {
+		visit(e)
+	}
+	if err != nil {
+		return noStorage(err)
+	}
+	return nil
 }
 
 // askForReplicas finds the replicas that a power cut or an old copy of a directory has taken. No head shows those.

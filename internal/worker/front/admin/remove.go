@@ -57,9 +57,9 @@ func (f *Fleet) checkRemoval(ctx context.Context, name string, options api.Remov
 		return nil
 	}
 	var named []storage.Entry
-	err := scan(ctx, f.Storage, "", func(e storage.Entry) {
+	err := eachLease(ctx, f.Storage, func(e storage.Entry) {
 		if e.Head.Rank(name) >= 0 {
-			named = append(named, membersOf(e))
+			named = append(named, e)
 		}
 	})
 	switch {

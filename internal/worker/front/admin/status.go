@@ -78,7 +78,7 @@ func (f *Fleet) survey(ctx context.Context, loads func(context.Context) map[stri
 	return s
 }
 
-// findStranded looks for the tenants that no running worker knows of. That takes a scan of all heads,
+// findStranded looks for the tenants that no running worker knows of. That takes a scan of all leases,
 // but there can be some only if workers of several failure domains are down. One that is merely late
 // with its answer doesn't count, nor does a lease without standbys, whose commits are all in storage.
 // Within one of several zones there are none unless its tenants hadn't spread yet, which is worth only a short look.
@@ -98,7 +98,7 @@ func (s *survey) findStranded(ctx context.Context, heads storage.Storage) {
 		ctx, cancel = context.WithTimeout(ctx, probeWait/6)
 		defer cancel()
 	}
-	err := scan(ctx, heads, "", func(e storage.Entry) {
+	err := eachLease(ctx, heads, func(e storage.Entry) {
 		if len(e.Head.Members) > 1 && !slices.ContainsFunc(e.Head.Members, func(m lease.Member) bool { return !s.out(m.Node) }) {
 			s.stranded = append(s.stranded, e.Name)
 		}
