@@ -62,6 +62,9 @@ type File struct {
 // TemplatePrefix is what a template's name starts with.
 const TemplatePrefix = ".template."
 
+// AuditPrefix is what the names of the audit log start with. Every worker writes there, so they are spread over the groups of stores as tenants are.
+const AuditPrefix = ".audit-"
+
 // Storage is safe for concurrent use. Any error other than those above leaves the outcome unknown.
 //
 // A name is a tenant's, or starts with a dot and belongs to Paddock: ".cluster", ".template.NAME".

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,8 +17,8 @@ import (
 // that no later listing shows an earlier one.
 func (c *Client) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
 	all, err := gather(ctx, c, func(ctx context.Context, group []string, owned []int) (heads []listed, err error) {
-		if strings.HasPrefix(prefix, ".") && !slices.Contains(owned, slots.Of(prefix)) {
-			return nil, nil // Paddock's own names share one slot, so they don't wait for the other groups
+		if slots.Pinned(prefix) && !slices.Contains(owned, slots.Of(prefix)) {
+			return nil, nil // those names share one slot, so they don't wait for the other groups
 		}
 		q := prefixQuery(disk.Heads, prefix, owned)
 		q.from, q.limit = max(q.from, disk.After(storage.ListAfter(prefix, after))), max(limit+1, 64)

@@ -12,6 +12,7 @@ import (
 
 	"paddock/internal/base/voting"
 	"paddock/internal/base/wire"
+	"paddock/internal/storage"
 )
 
 const (
@@ -21,9 +22,14 @@ const (
 	mapFormat = 1
 )
 
-// Of returns a name's slot. Paddock's own names share slot 0, which never leaves the first group.
+// Pinned says whether a name is one of Paddock's own that share slot 0, which never leaves the first group.
+func Pinned(name string) bool {
+	return strings.HasPrefix(name, ".") && !strings.HasPrefix(name, storage.AuditPrefix)
+}
+
+// Of returns a name's slot.
 func Of(name string) int {
-	if strings.HasPrefix(name, ".") {
+	if Pinned(name) {
 		return 0
 	}
 	return int(xxhash.Sum64String(name) % Count)

@@ -1,10 +1,11 @@
 // Package audit keeps, in storage, a record of what tokens did and were refused.
 //
-// A worker gathers its events on its own disk, and stores them as one file a second at most. The files lie beneath a name for
-// each hour, whose head is a tombstone, so the janitor deletes them when that is due.
+// A worker gathers its events on its own disk, and stores them as one file a second at most. The files lie beneath a few names for
+// each hour, whose heads are tombstones, so the janitor deletes them when that is due.
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
 
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
@@ -41,8 +43,20 @@ const (
 	maxRefusals = 200
 )
 
-// hourName is the name in storage for the hour that a time is in.
-func hourName(t time.Time) string { return ".audit." + t.UTC().Format("2006010215") }
+// shelves is how many names the workers' files of one hour are spread over.
+const shelves = 32
+
+const hourLayout = "2006010215"
+
+// hourPrefix begins the names for the hour that a time is in.
+func hourPrefix(t time.Time) string { return storage.AuditPrefix + t.UTC().Format(hourLayout) + "." }
+
+// formerName is the one name that releases up to 0.3 had for an hour.
+func formerName(t time.Time) string { return ".audit." + t.UTC().Format(hourLayout) }
+
+func (l *Log) shelf(t time.Time) string {
+	return fmt.Sprint(hourPrefix(t), xxh3.HashString(l.Worker)%shelves)
+}
 
 // Config is what a Log needs.
 type Config struct {
@@ -73,6 +87,7 @@ type batch struct {
 	Hour    time.Time `json:"hour"`
 	Name    string    `json:"name"`
 	Content []byte    `json:"content"`
+	Shelf   string    `json:"shelf,omitempty"` // the name that it goes beneath. Release 0.3 left that out
 }
 
 type tally struct {
@@ -250,7 +265,7 @@ func (l *Log) batchesOf(taken tallies) (batches []batch) {
 		// The name gives the span of the events' times, so that a reader can pass over it.
 		first, last := events[0].Time.Sub(hour)/time.Second, events[len(events)-1].Time.Sub(hour)/time.Second
 		text, _ := json.Marshal(file{format, events}) // package api's types always encode
-		batches = append(batches, batch{hour, fmt.Sprintf(fileName, first, last, rand.Int64N(1e10)), s2.Encode(nil, text)})
+		batches = append(batches, batch{hour, fmt.Sprintf(fileName, first, last, rand.Int64N(1e10)), s2.Encode(nil, text), l.shelf(hour)})
 	}
 	return batches
 }
@@ -270,8 +285,11 @@ func (l *Log) storeUnsent(ctx context.Context) error {
 
 func (l *Log) store(ctx context.Context, b batch) error {
 	const n = 1 // the lease of every file, and of the head until the janitor comes
-	name := hourName(b.Hour)
+	name := cmp.Or(b.Shelf, formerName(b.Hour))
 	if l.headed != name {
+		if _, err := l.Storage.Read(ctx, name); err != nil { // or a head that another worker left long ago would pass for storage's newest
+			return err
+		}
 		head := lease.Head{Version: lease.Version{Lease: n, Seq: 1}, Deleted: true, Content: lease.Content{SweepAt: b.Hour.Add(Retention).Unix()}}
 		if err := l.Storage.Publish(ctx, name, head); err != nil {
 			return err

@@ -19,6 +19,9 @@ import (
 	"paddock/internal/base/fsutil"
 )
 
+// The batches of format 1 name no shelf.
+const diaryFormat = 2
+
 // The diary is a file with all that storage doesn't have yet. It is pages of JSON in S2 streams, which have checksums:
 // one with everything, and then some with what has changed. A batch may stay there after it is stored, since to store it
 // again changes nothing.
@@ -148,7 +151,7 @@ func (l *Log) nextPage() (p page, whole bool, _ *write) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	d := &l.diary
-	if p.Format, whole = format, d.outdated; whole {
+	if p.Format, whole = diaryFormat, d.outdated; whole {
 		p.Batches, p.Pending, p.Running = l.unsent, l.pending.list(), l.running.list()
 	}
 	for e := range d.changed {
@@ -233,8 +236,8 @@ func (l *Log) loadDiary() error {
 	counted := map[entry]api.AuditEvent{}
 	for pages := json.NewDecoder(s2.NewReader(bytes.NewReader(content))); err == nil; {
 		var p page
-		if err = pages.Decode(&p); err == nil && p.Format != format {
-			err = fmt.Errorf("its format is %d, and not %d", p.Format, format)
+		if err = pages.Decode(&p); err == nil && p.Format != 1 && p.Format != diaryFormat {
+			err = fmt.Errorf("its format is %d, and not %d", p.Format, diaryFormat)
 		}
 		if err == nil {
 			l.unsent = append(l.unsent, p.Batches...)

@@ -33,6 +33,7 @@ type Query struct {
 // A span is a file, and the times of its events.
 type span struct {
 	storage.File
+	shelf      string
 	first, end time.Time
 }
 
@@ -54,7 +55,7 @@ func (l *Log) Read(ctx context.Context, q Query) (api.AuditPage, error) {
 		if err != nil {
 			return page, err
 		}
-		events, err := l.load(ctx, hourName(from), spans)
+		events, err := l.load(ctx, spans)
 		if err != nil {
 			return page, err
 		}
@@ -93,33 +94,58 @@ func (l *Log) choose(ctx context.Context, from, until time.Time) (chosen []span,
 	if end := hour.Add(time.Hour); until.After(end) {
 		until = end
 	}
-	files, err := l.Storage.ListFiles(ctx, hourName(hour))
-	slices.SortFunc(files, func(a, b storage.File) int { return strings.Compare(a.Name, b.Name) }) // by their first events
+	spans, err := l.spansOf(ctx, hour)
 	var bytes int64
-	for _, f := range files {
-		var first, last, random int64
-		if _, err := fmt.Sscanf(f.Name, fileName, &first, &last, &random); err != nil {
-			continue
-		}
-		s := span{f, hour.Add(time.Duration(first) * time.Second), hour.Add(time.Duration(last+1) * time.Second)}
+	for _, s := range spans {
 		if full := len(chosen) >= pageFiles || bytes >= pageBytes; full && s.first.After(from) && s.first.Before(until) {
 			until = s.first
 		}
 		if s.first.Before(until) && s.end.After(from) {
-			chosen, bytes = append(chosen, s), bytes+f.Size
+			chosen, bytes = append(chosen, s), bytes+s.Size
 		}
 	}
 	return chosen, until, err
 }
 
-func (l *Log) load(ctx context.Context, name string, spans []span) ([]api.AuditEvent, error) {
+// spansOf returns an hour's files, in the order of their first events.
+func (l *Log) spansOf(ctx context.Context, hour time.Time) ([]span, error) {
+	names := []string{formerName(hour)}
+	for page, err := range storage.Pages(ctx, l.Storage, hourPrefix(hour), "", shelves) {
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range page.Entries {
+			names = append(names, e.Name)
+		}
+	}
+	lists := make([][]span, len(names))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, name := range names {
+		group.Go(func() error {
+			files, err := l.Storage.ListFiles(ctx, name)
+			for _, f := range files {
+				var first, last, random int64
+				if _, err := fmt.Sscanf(f.Name, fileName, &first, &last, &random); err == nil {
+					lists[i] = append(lists[i], span{f, name, hour.Add(time.Duration(first) * time.Second), hour.Add(time.Duration(last+1) * time.Second)})
+				}
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	spans := slices.Concat(lists...)
+	slices.SortFunc(spans, func(a, b span) int { return strings.Compare(a.Name, b.Name) })
+	return spans, err
+}
+
+func (l *Log) load(ctx context.Context, spans []span) ([]api.AuditEvent, error) {
 	lists := make([][]api.AuditEvent, len(spans))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readsAtOnce)
 	for i, s := range spans {
 		group.Go(func() error {
 			data := make([]byte, s.Size)
-			if err := l.Storage.ReadFile(ctx, name, s.Name, 0, data); err != nil {
+			if err := l.Storage.ReadFile(ctx, s.shelf, s.Name, 0, data); err != nil {
 				return err
 			}
 			var f file
@@ -128,7 +154,7 @@ func (l *Log) load(ctx context.Context, name string, spans []span) ([]api.AuditE
 				err = json.Unmarshal(text, &f)
 			}
 			if err != nil || f.Format != format {
-				return fmt.Errorf("file %s of %s is damaged, or of format %d and not %d: %w", s.Name, name, f.Format, format, err)
+				return fmt.Errorf("file %s of %s is damaged, or of format %d and not %d: %w", s.Name, s.shelf, f.Format, format, err)
 			}
 			lists[i] = f.Events
 			return nil
