@@ -23,6 +23,9 @@ const (
 	cachedReadLimit = time.Second // how long to wait for storage if there may be a way without it
 )
 
+// RecentFor is how long after a change [Records.Recent] has it on every worker, even one that wasn't told.
+const RecentFor = 2 * time.Second
+
 var recordRetries = backoff.Policy{First: 100 * time.Millisecond, Last: 500 * time.Millisecond}
 
 // ErrRemoved means that the operator has removed this node from the cluster for good.
@@ -111,6 +114,14 @@ func (r *Records) Refresh(ctx context.Context) (*Record, error) {
 		r.readAt.Store(&began)
 	}
 	return r.Current(), nil
+}
+
+// Recent is [Records.Refresh] for calls that come by the thousand. It may lack the changes of the last [RecentFor].
+func (r *Records) Recent(ctx context.Context) (*Record, error) {
+	if began := r.readAt.Load(); began != nil && time.Since(*began) < RecentFor-RecentFor/16 { // clocks run at different rates
+		return r.Current(), nil
+	}
+	return r.Refresh(ctx)
 }
 
 // CatchUp returns once OnChange has shown every change that succeeded before the given moment. It reads storage

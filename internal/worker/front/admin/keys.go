@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/base/call"
@@ -24,10 +25,8 @@ func (f *Fleet) RotateKey(ctx context.Context) (api.KeyList, error) {
 	if err != nil {
 		return api.KeyList{}, err
 	}
-	var ring token.Ring
-	err = f.update(ctx, onRing(func(r *token.Ring) error {
+	ring, _, err := f.endTokens(ctx, onRing(func(r *token.Ring) error {
 		r.Rotate(before.Signing + 1)
-		ring = *r
 		return nil
 	}))
 	return ring.List(), err
@@ -59,7 +58,7 @@ func (f *Fleet) MonitoringToken(ctx context.Context) (api.Token, error) {
 }
 
 func (f *Fleet) issue(ctx context.Context, claims token.Claims) (api.Token, error) {
-	ring, err := f.ring(ctx)
+	ring, err := ringBy(ctx, f.Records.Recent)
 	if err != nil {
 		return api.Token{}, err
 	}
@@ -67,8 +66,11 @@ func (f *Fleet) issue(ctx context.Context, claims token.Claims) (api.Token, erro
 	return api.Token{Token: text}, err
 }
 
-func (f *Fleet) ring(ctx context.Context) (token.Ring, error) {
-	record, err := read(ctx, f.Records.Refresh)
+func (f *Fleet) ring(ctx context.Context) (token.Ring, error) { return ringBy(ctx, f.Records.Refresh) }
+
+// ringBy fails if that ring has ended the caller's token.
+func ringBy(ctx context.Context, source func(context.Context) (*cluster.Record, error)) (token.Ring, error) {
+	record, err := read(ctx, source)
 	if err != nil {
 		return token.Ring{}, err
 	}
@@ -110,7 +112,8 @@ func onRing(change func(*token.Ring) error) func(*cluster.Record) error {
 	}
 }
 
-// endTokens is update for a change that ends tokens. It returns the new ring, and the workers that may still take them.
+// endTokens is update for a change that ends tokens, or a key's signing. It returns the new ring, and the workers that may still take them.
+// By then even those issue no token by the old ring.
 func (f *Fleet) endTokens(ctx context.Context, change func(*cluster.Record) error) (ring token.Ring, untold []string, _ error) {
 	if ctx.Err() != nil {
 		return ring, nil, noStorage(context.Cause(ctx))
@@ -121,8 +124,12 @@ func (f *Fleet) endTokens(ctx context.Context, change func(*cluster.Record) erro
 	if err != nil {
 		return ring, nil, err
 	}
+	stored := time.Now()
 	if untold, err = f.announceToAll(ctx); err != nil {
 		untold = append(untold, "any that storage failed to list")
+	}
+	if len(untold) > 0 {
+		time.Sleep(cluster.RecentFor - time.Since(stored))
 	}
 	ring, err = token.ParseRing(record.Keys)
 	return ring, untold, err
