@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/storage"
 )
 
@@ -31,10 +32,19 @@ type Binding struct {
 	wrong     feed[wrongStorage]
 	marks     marks
 	landmarks landmarks
+
+	lastCircle atomic.Pointer[circle]
 }
 
 // wrongStorage is an error that says why storage isn't this worker's.
-type wrongStorage struct{ why string }
+type wrongStorage struct {
+	why   string
+	lacks olddisk.Landmark // if it is an old copy
+}
+
+func oldCopy(lacks olddisk.Landmark) *wrongStorage {
+	return &wrongStorage{olddisk.Exposure{Landmark: lacks}.Error(), lacks}
+}
 
 func (e *wrongStorage) Error() string { return e.why }
 func (e *wrongStorage) Unwrap() error { return storage.ErrWrongStorage }
@@ -109,7 +119,7 @@ func (b *Binding) guard(ctx context.Context, call storage.Call, run func(context
 		err = b.runProved(ctx, call, run)
 	}
 	if writes(call) {
-		signal(b.marks.written)
+		b.noteWrite(call.Name)
 	}
 	return b.recheck(ctx, err)
 }
@@ -193,7 +203,7 @@ func (b *Binding) checkIdentity(ctx context.Context) (lease.Head, error) {
 		} else if !b.labelled {
 			why += ". If that is new, it needs `paddock init` to finish"
 		}
-		err = &wrongStorage{why}
+		err = &wrongStorage{why: why}
 	}
 	return state.Head, err
 }
@@ -259,7 +269,7 @@ func (b *Binding) checkInherited(ctx context.Context, found storage.Identity) (e
 		fits = enrolment.Head.Exists()
 	}
 	if err == nil && !fits {
-		return &wrongStorage{fmt.Sprintf("%v: this worker has a log, and has never run on it", storage.ErrWrongStorage)}
+		return &wrongStorage{why: fmt.Sprintf("%v: this worker has a log, and has never run on it", storage.ErrWrongStorage)}
 	}
 	return err
 }

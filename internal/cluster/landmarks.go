@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 
+	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/olddisk"
 	"paddock/internal/base/timing"
@@ -14,13 +15,15 @@ import (
 )
 
 // Enrolments are all in the first group of stores, and a later group can be restored by itself. So a worker's
-// mark also has a landmark for each later group: the last head that it published there.
+// mark also has a landmark for each later group: the last new head that it published there.
 
 // grouped is storage whose parts can go back separately.
 type grouped interface {
 	// GroupOf goes by the map that ReadMap, or any other call, last found.
 	GroupOf(name string) int
 	ReadMap(context.Context) error
+	// MapVersion changes whenever that map does.
+	MapVersion() uint64
 }
 
 // holdable is storage that looks for the newest landmark as part of a call, which saves the calls of [Binding.prove].
@@ -32,13 +35,18 @@ type holdable interface {
 type oneGroup struct{}
 
 func (oneGroup) GroupOf(string) int            { return 0 }
+func (oneGroup) MapVersion() uint64            { return 0 }
 func (oneGroup) ReadMap(context.Context) error { return nil }
+
+// readsKept is far more than a worker makes between reading a head and settling it.
+const readsKept = 1 << 14
 
 // landmarks holds storage to [olddisk.Landmarks].
 type landmarks struct {
 	*olddisk.Landmarks
 	grouped
-	proofs sync.Map // of *rounds, by group
+	proofs sync.Map                           // of *rounds, by group
+	read   *hint.Cache[string, lease.Version] // to publish one of these only settles it (S3), and it may be of any age
 }
 
 // marking is storage that leaves landmarks.
@@ -50,6 +58,7 @@ type marking struct {
 // Read proves only that a head is missing. One that is there is a mere hint (S3).
 func (m marking) Read(ctx context.Context, name string) (storage.State, error) {
 	state, err := m.Storage.Read(ctx, name)
+	m.binding.landmarks.read.Put(name, state.Head.Version)
 	if _, held := m.binding.storage.(holdable); err == nil && !held && !state.Head.Exists() {
 		err = m.binding.recheck(ctx, m.binding.prove(ctx, name))
 	}
@@ -58,8 +67,9 @@ func (m marking) Read(ctx context.Context, name string) (storage.State, error) {
 
 func (m marking) Publish(ctx context.Context, name string, head lease.Head) error {
 	l, began := &m.binding.landmarks, m.binding.node.peers.Now()
+	read, _ := l.read.Get(name)
 	err := m.Storage.Publish(ctx, name, head)
-	if err == nil && l.GroupOf(name) > 0 {
+	if err == nil && read != head.Version && l.GroupOf(name) > 0 {
 		l.Leave(olddisk.Landmark{Name: name, Version: head.Version}, began)
 	}
 	return err
@@ -67,6 +77,10 @@ func (m marking) Publish(ctx context.Context, name string, head lease.Head) erro
 
 // groupOf takes a listing to be of the first group, since it may need no other.
 func (l *landmarks) groupOf(name string) int { return l.GroupOf(cmp.Or(name, storage.IdentityName)) }
+
+func (l *landmarks) trustsGroupOf(one olddisk.Landmark) bool {
+	return len(l.Before(l.groupOf(one.Name))) == 0
+}
 
 // borrow returns other workers' landmarks, but none of a group that has enough in doubt already.
 func (l *landmarks) borrow(from []mark) (these []olddisk.Landmark) {
@@ -122,7 +136,7 @@ func unanswered(ctx context.Context) error {
 func (b *Binding) read(ctx context.Context, one olddisk.Landmark) error {
 	state, err := b.storage.Read(ctx, one.Name)
 	if err == nil && one.Exposes(state.Head) {
-		return &wrongStorage{olddisk.Exposure{Landmark: one}.Error()}
+		return oldCopy(one)
 	}
 	return err
 }

@@ -25,6 +25,8 @@ type twoGroups struct {
 
 func (twoGroups) ReadMap(context.Context) error { return nil }
 
+func (twoGroups) MapVersion() uint64 { return 1 }
+
 func (twoGroups) GroupOf(name string) int { return strings.Count(name, "far") }
 
 func (g twoGroups) of(name string) storage.Storage {

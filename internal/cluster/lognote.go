@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"time"
 
@@ -62,9 +63,11 @@ func (b *Binding) NoteLog(ctx context.Context, log Log) {
 	if l.Branch != found.Branch {
 		noted = 0
 	}
+	var last lease.Head
 	for running := true; running; running = ctxtime.Sleep(ctx, logNoteEvery) {
-		if offset := log.Reached(); offset > noted && b.noteLog(ctx, l, offset) == nil {
-			noted = offset
+		if offset := log.Reached(); offset > noted {
+			last = b.noteLog(ctx, l, last, offset)
+			noted = max(noted, notedOffset(last))
 		}
 	}
 }
@@ -81,13 +84,25 @@ func (b *Binding) readNote(ctx context.Context, l label) (offset uint64, _ error
 	return 0, ctx.Err()
 }
 
-// noteLog never lowers a note, as a recent copy that has passed for the log would.
-func (b *Binding) noteLog(ctx context.Context, l label, offset uint64) error {
+// noteLog returns the note's new head, or none if it has failed. Given its last result it needs no claim.
+// It never lowers a note, as a recent copy that has passed for the log would.
+func (b *Binding) noteLog(ctx context.Context, l label, last lease.Head, offset uint64) lease.Head {
 	ctx, cancel := context.WithTimeout(ctx, 2*readTimeout)
 	defer cancel()
-	_, err := storage.Update(ctx, b.Storage(), l.noteName(), func(_ lease.Number, head lease.Head) (lease.Head, error) {
-		head.Settings = encode(logNote{l.Directory, l.Branch, max(offset, notedOffset(head))})
-		return head, nil
-	})
-	return err
+	raise := func(head lease.Head) lease.Head {
+		head.Seq, head.Settings = head.Seq+1, encode(logNote{l.Directory, l.Branch, max(offset, notedOffset(head))})
+		return head
+	}
+	var err error
+	if last.Exists() {
+		last = raise(last)
+		err = b.Storage().Publish(ctx, l.noteName(), last)
+	}
+	if !last.Exists() || errors.Is(err, storage.ErrStale) {
+		last, err = storage.Update(ctx, b.Storage(), l.noteName(), func(_ lease.Number, head lease.Head) (lease.Head, error) { return raise(head), nil })
+	}
+	if err != nil {
+		return lease.Head{}
+	}
+	return last
 }

@@ -7,26 +7,27 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/olddisk"
 	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 )
 
-// A copy of storage has its identity. So a worker that has changed a head goes on to raise the version of
+// A copy of storage has its identity. So a worker that has changed a head in the first group goes on to raise the version of
 // its enrolment, and keeps that version, its mark, on its disk. Heads never go back, so storage that
 // shows less than any worker's mark is an old copy.
 
 const (
-	lookEvery = 2 * time.Second // a worker reads its enrolment at least so often
-	raiseGap  = time.Second     // and raises it at most so often
+	lookEvery = 2 * time.Second // a worker asks a neighbour for its mark at least so often
+	raiseGap  = time.Second     // and raises its own at most so often
 	// A worker's own mark may be older than the copy. So it asks another at each look, and
 	// several when it starts, or while a group is out.
 	askedInDoubt = 8
@@ -38,10 +39,13 @@ type mark struct {
 	lease.Version                          // of its enrolment
 	Landmarks     map[int]olddisk.Landmark `json:"landmarks,omitempty"`
 	Rumours       map[int]olddisk.Rumour   `json:"rumours,omitempty"` // only between workers
+	Lacked        olddisk.Landmark         `json:"lacked,omitzero"`   // likewise: by which it has found its storage to be an old copy
 }
 
 type marks struct {
-	written chan struct{} // a head has changed since the last raise
+	written chan struct{} // a head has changed since the last look
+	owed    atomic.Bool   // a raise
+	mapSeen atomic.Uint64 // the version of the map of slots at the last write
 
 	mu    sync.Mutex
 	known map[string]lease.Version // this worker's, and those of others that storage has fallen short of
@@ -68,8 +72,17 @@ func (b *Binding) loadMark(caches []string) error {
 	}
 	enrolment := olddisk.Landmark{Name: enrolmentName(n.config.Name), Version: own.Version}
 	b.landmarks = landmarks{Landmarks: olddisk.NewLandmarks(groups.GroupOf, enrolment, own.Landmarks), grouped: groups}
+	b.landmarks.read = hint.New[string, lease.Version](readsKept)
 	n.peers.Handle(peer.Mark, b.tellMark)
 	return nil
+}
+
+// noteWrite leaves a later group to its landmark. But a write there relies on the map, which is in the first group.
+func (b *Binding) noteWrite(name string) {
+	if version := b.landmarks.MapVersion(); b.marks.mapSeen.Swap(version) != version || b.landmarks.groupOf(name) == 0 {
+		b.marks.owed.Store(true)
+	}
+	signal(b.marks.written)
 }
 
 func (b *Binding) ownMark() mark {
@@ -92,27 +105,20 @@ func (m *marks) keep(worker string, version lease.Version) {
 func (b *Binding) askMarks(ctx context.Context, most int) (map[string]lease.Version, []mark) {
 	ctx, cancel := context.WithTimeout(ctx, markWait)
 	defer cancel()
-	others := b.someOthers(most)
+	others := b.circle().some(most)
 	heard := make([]mark, len(others))
 	var asking sync.WaitGroup
-	for i, m := range others {
-		asking.Go(func() { heard[i] = b.exchange(ctx, m.Name) })
+	for i, worker := range others {
+		asking.Go(func() { heard[i] = b.exchange(ctx, worker) })
 	}
 	asking.Wait()
 	all := b.marks.all()
-	for i, m := range others {
-		if heard[i].Compare(all[m.Name]) > 0 {
-			all[m.Name] = heard[i].Version
+	for i, worker := range others {
+		if heard[i].Compare(all[worker]) > 0 {
+			all[worker] = heard[i].Version
 		}
 	}
 	return all, heard
-}
-
-// someOthers draws up to so many of [Binding.others].
-func (b *Binding) someOthers(most int) []Member {
-	others := b.others()
-	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	return others[:min(len(others), most)]
 }
 
 // compare holds storage to marks that were taken before the call and to the newest, and returns this worker's enrolment.
@@ -133,7 +139,7 @@ func (b *Binding) compare(ctx context.Context, marks map[string]lease.Version) (
 				if !self {
 					b.marks.keep(worker, marks[worker])
 				}
-				errs[i] = &wrongStorage{fmt.Sprintf("the storage is an old copy: the worker %s has seen it in a later state", worker)}
+				errs[i] = &wrongStorage{fmt.Sprintf("the storage is an old copy: the worker %s has seen it in a later state", worker), one}
 			case self:
 				own = state.Head
 			}
@@ -186,8 +192,12 @@ func (b *Binding) watch() {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(ctx, wait)
-		err := b.look(ctx, others, written)
+		owed := b.marks.owed.Swap(false)
+		err := b.look(ctx, others, b.circle().drawsLookout(), owed)
 		cancel()
+		if owed && err != nil {
+			b.marks.owed.Store(true)
+		}
 		if written { // with the latest landmarks, even if the first group is down
 			save()
 		}
@@ -214,17 +224,29 @@ func (b *Binding) doubtFirstGroup() {
 	}
 }
 
-func (b *Binding) look(ctx context.Context, others int, raise bool) error {
-	n := b.node
-	if err := b.seekBriefly(ctx, b.landmarks.Sought()); err != nil {
+// look holds storage to every mark and landmark at hand, if the worker is a lookout. Any other reads only what is in doubt,
+// and its own enrolment to raise that or to keep its term. Its calls are held to the newest landmarks all the same.
+func (b *Binding) look(ctx context.Context, others int, lookout, raise bool) error {
+	n, sought := b.node, b.landmarks.InDoubt
+	if lookout {
+		sought = b.landmarks.Sought
+	}
+	if err := b.seekBriefly(ctx, sought()); err != nil {
 		return err
 	}
 	if len(b.landmarks.InDoubt()) > 0 {
 		others *= askedInDoubt
 	}
 	marks, heard := b.askMarks(ctx, others)
-	if err := b.seekBriefly(ctx, b.landmarks.borrow(heard)); err != nil {
+	borrowed := b.landmarks.borrow(heard)
+	if !lookout {
+		marks, borrowed = nil, slices.DeleteFunc(borrowed, b.landmarks.trustsGroupOf)
+	}
+	if err := b.seekBriefly(ctx, borrowed); err != nil {
 		return err
+	}
+	if !lookout && !raise && n.term.sinceRead() < n.term.length/6 {
+		return nil
 	}
 	renewal := n.beginRenewal()
 	head, err := b.compare(ctx, b.marks.all())
@@ -254,7 +276,7 @@ func (b *Binding) raise(ctx context.Context, head lease.Head) error {
 	if err == nil {
 		b.marks.keep(name, head.Version)
 		b.landmarks.Leave(olddisk.Landmark{Name: enrolmentName(name), Version: head.Version}, began)
-		b.tellFirst(ctx)
+		b.tellParent(ctx)
 	}
 	return err
 }

@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 
 const (
 	spreadEvery = time.Second
+	relayEvery  = spreadEvery / 4 // so that each level of the tree adds half a second at most
 	// proofTimeout only frees what a lost read would hold. A call waits as long as its caller does.
 	proofTimeout = 30 * time.Second
 	// Calls share a read while so many are under way, but those may be lost, so none waits long for them.
@@ -25,47 +25,58 @@ const (
 	roundWait    = 25 * time.Millisecond
 )
 
-// tellMark answers another worker, and takes its rumours.
+// tellMark answers another worker, and takes its news.
 func (b *Binding) tellMark(r *peer.Request) error {
 	var told mark
 	if decode("a worker's mark", r.Body, &told) == nil {
-		b.landmarks.Hear(told.Rumours, b.node.peers.Now())
+		b.hear(told, b.node.peers.Now())
 	}
-	own := b.ownMark()
-	own.Rumours = b.landmarks.Rumours(b.node.peers.Now())
-	return r.Reply(encode(own))
+	return r.Reply(encode(b.withNews(b.ownMark())))
 }
 
-// exchange returns another worker's mark, or the zero mark, and trades rumours with it.
+// exchange returns another worker's mark, or the zero mark, and trades news with it.
 func (b *Binding) exchange(ctx context.Context, worker string) (heard mark) {
 	asked := b.node.peers.Now()
-	reply, err := b.node.peers.Call(ctx, worker, peer.Mark, encode(mark{Rumours: b.landmarks.Rumours(b.node.peers.Now())}))
+	reply, err := b.node.peers.Call(ctx, worker, peer.Mark, encode(b.withNews(mark{})))
 	if err != nil || decode("a worker's mark", reply, &heard) != nil {
 		return mark{}
 	}
-	b.landmarks.Hear(heard.Rumours, asked)
+	b.hear(heard, asked)
 	return heard
 }
 
-// spread trades rumours with the first worker by name, so that in a fleet of any size they reach all in two steps.
-// While that one is silent, they spread by the looks.
-func (b *Binding) spread() {
-	for n := b.node; ctxtime.Sleep(n.ctx, spreadEvery); {
-		b.tellFirst(n.ctx)
+func (b *Binding) withNews(m mark) mark {
+	m.Rumours = b.landmarks.Rumours(b.node.peers.Now())
+	if wrong := b.wrong.current(); wrong != nil {
+		m.Lacked = wrong.lacks
+	}
+	return m
+}
+
+// hear takes no worker's verdict, since that one may be alone on an old copy. The next look seeks what it has missed.
+func (b *Binding) hear(told mark, asOf time.Duration) {
+	b.landmarks.Hear(told.Rumours, asOf)
+	if told.Lacked.Name != "" && b.landmarks.HasRoom(told.Lacked) {
+		b.landmarks.Doubt(told.Lacked)
 	}
 }
 
-func (b *Binding) tellFirst(ctx context.Context) {
+// spread trades news along the tree of the workers' circles. While a parent is silent, the news spreads by the looks.
+func (b *Binding) spread() {
+	for n, pause := b.node, spreadEvery; ctxtime.Sleep(n.ctx, pause); {
+		b.tellParent(n.ctx)
+		if pause = spreadEvery; b.circle().relays {
+			pause = relayEvery
+		}
+	}
+}
+
+func (b *Binding) tellParent(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, markWait)
 	defer cancel()
-	if others := b.others(); len(others) > 0 && others[0].Name < b.node.config.Name {
-		b.exchange(ctx, others[0].Name)
+	if parent := b.circle().parent; parent != "" {
+		b.exchange(ctx, parent)
 	}
-}
-
-// others returns the other workers that are up, in order of name.
-func (b *Binding) others() []Member {
-	return slices.DeleteFunc(b.node.View().Workers(), func(m Member) bool { return m.Name == b.node.config.Name || !m.Up() })
 }
 
 // runProved makes a call, and holds storage to its newest landmark if anything may come to depend on that call.
@@ -74,7 +85,7 @@ func (b *Binding) runProved(ctx context.Context, call storage.Call, run func(con
 		err = run(s.Holding(ctx, b.landmarks.Landmarks))
 		if exposure, old := errors.AsType[olddisk.Exposure](err); old {
 			b.landmarks.Doubt(exposure.Landmark)
-			return &wrongStorage{exposure.Error()}
+			return oldCopy(exposure.Landmark)
 		}
 		return err
 	}

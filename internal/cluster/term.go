@@ -43,6 +43,8 @@ type term struct {
 	warrant atomic.Pointer[heldWarrant]
 }
 
+func (t *term) sinceRead() time.Duration { return clock.Uptime() - time.Duration(t.readAt.Load()) }
+
 // A heldWarrant is one that storage has taken.
 type heldWarrant struct {
 	warrant
@@ -162,7 +164,7 @@ func (r *Records) keepEnrolment() {
 	for pause := t.length / 200; ctxtime.Sleep(n.ctx, pause); pause = min(2*pause, t.length/40) {
 		switch own := t.start.Load(); {
 		case own == nil:
-		case t.pinned.Load() == nil || clock.Uptime()-time.Duration(t.readAt.Load()) > t.length/4:
+		case t.pinned.Load() == nil || t.sinceRead() > t.length/4:
 			_ = r.renewInStorage() // the next round tries again
 		case own.enrolled:
 			r.writeWarrant()

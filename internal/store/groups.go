@@ -28,6 +28,9 @@ type knownMap struct {
 // GroupOf returns the group that has a name, by the last map that was read.
 func (c *Client) GroupOf(name string) int { return int(c.known.Load().Owner[slots.Of(name)]) }
 
+// MapVersion returns the number of the last map that was read.
+func (c *Client) MapVersion() uint64 { return uint64(c.known.Load().head.Lease) }
+
 // ReadMap brings [Client.GroupOf] up to date.
 func (c *Client) ReadMap(ctx context.Context) error {
 	_, err := c.refresh(ctx)
