@@ -14,7 +14,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [tenants](#tenants) | 3 | 12 | 11 | 0 | 6 | 5 | 1 |
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
 | [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 2 | 0 |
-| [storage](#storage) | 15 | 1 | 4 | 26 | 3 | 5 | 2 |
+| [storage](#storage) | 16 | 1 | 4 | 26 | 3 | 5 | 2 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 19 | 2 | 1 | 6 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 21 | 7 | 2 | 1 |
@@ -378,6 +378,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Running workers serve an old copy of a later group of stores, and their writes end the alarm](old-later-group-is-served.md) |
 | loss | [A group that is added again, after storage has gone back, replaces new commits with those that were given up](readded-group-brings-back-lost-history.md) |
 | loss | [A later group that is put back to before a seal serves those slots for a moment](restored-group-serves-sealed-slots.md) |
+| loss | [A look at a cold tenant let an old copy of its group pass](settled-head-hides-an-old-group.md) |
 | loss | [When S3 hung up, a page read as zeros, and the zeros were committed](storage-eof-reads-as-zeros.md) |
 | loss | [A full store that gets room during a publish takes a map that it should refuse](store-with-new-room-takes-unclaimed-map.md) |
 | loss | [Two stores on empty directories serve on without confirmed writes](two-empty-stores-lose-writes.md) |
