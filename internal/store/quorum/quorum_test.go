@@ -353,6 +353,41 @@ func TestACallWaitsOnlyForItsOwnNamesFsync(t *testing.T) {
 	}
 }
 
+func TestAnFsyncCoversNoHeadThatCameWhileItRan(t *testing.T) {
+	g := newGroup()
+	g.settle(5)
+	g.ask(0, quorum.PublishOf("t", head(1, 1)))
+	marks := make([]uint64, len(g.stores))
+	for i, s := range g.stores {
+		marks[i], _ = s.Unsynced()
+	}
+	publish := quorum.PublishOf("t", head(1, 2))
+	first := g.ask(0, publish)
+	for i, s := range g.stores {
+		s.Synced(marks[i])
+	}
+	repeated := g.ask(1, publish)
+	if first.Result == quorum.OK || repeated.Result == quorum.OK {
+		t.Errorf("a head that is on no disk got %+v, and then %+v", first, repeated)
+	}
+	if g.settle(1); first.Result != quorum.OK || repeated.Result != quorum.OK {
+		t.Errorf("after the next fsync, it got %+v and %+v", first, repeated)
+	}
+}
+
+func TestEveryPublishWaitsForTheMapsFsync(t *testing.T) {
+	g, publish := newGroup(), quorum.PublishOf("t", head(1, 1))
+	g.call(0, publish)
+	g.ask(0, quorum.ClaimOf(quorum.MapName, 1, 7))
+	repeated := g.ask(0, publish)
+	if repeated.Result == quorum.OK {
+		t.Error("a head was settled under a map that is on no disk")
+	}
+	if g.settle(1); repeated.Result != quorum.OK {
+		t.Errorf("after the fsync, it got %+v", repeated)
+	}
+}
+
 func TestARivalsTurnBeginsOnlyOnceItsClaimIsOnDisk(t *testing.T) {
 	g := newGroup()
 	g.call(0, quorum.PublishOf("t", head(1, 1)))
