@@ -1,6 +1,6 @@
 # Confirming reads with less waiting
 
-**All five rules are built. With zones 1 ms apart, reads meet their goal of 5 ms at the p99. Commits miss theirs: 17 ms for 10, and ORM transactions 32 for 25.** `go run ./model -trace -run 'rounds|earlier|beside'` checks the rules, and prints each counterexample.
+**All five rules are built. With zones 1 ms apart, reads meet their goal of 5 ms at the p99. Commits miss theirs: 17 ms for 10, and ORM transactions 32 for 25.** `go run ./model -trace -run 'rounds|earlier|beside|entrust'` checks the rules, and prints each counterexample.
 
 ## The problem
 
@@ -99,7 +99,25 @@ An independent tester (a model) found that [a pipeline could go back a version](
 
 - **R5.** If the proxy's standby is much nearer than the writer, the writer answers after its own fsync. The proxy then asks that standby to meet the condition.
 
-This is C8 with the proxy holding the answer. The model already lets a writer delegate to any standby at any time, and lets the answer be shown at any time after that standby's fsync, so it needed no new case.
+This is C8 with the proxy holding the answer, so we first gave it no case in the model. But the proxy's second question and its last resort are new, and an independent tester (a model) added one.
+`entrust/ok` holds in 22,000 states: one record, a takeover, any number of power cuts, and one old disk. Each wrong form loses an acknowledged commit.
+
+| Wrong form | What happens |
+|---|---|
+| `R5-first-verdict` | The standby was open when the request left, but is fenced before the record reaches it |
+| `R5-writer-fsync`, `R5-standby-fsync` | The member that hadn't fsynced loses its power, and the other comes back with an old disk |
+| `R5-by-txid` | The standby has the next lease's record under the same txid |
+| `R5-any-tenure` | The last resort reaches a successor that never had the record |
+| `R5-only-confirmed` | The last resort's answer proves the lease, but doesn't wait for the record. So an empty pipeline must rest on the writer's last txid |
+
+### What the tester tried
+
+No wrong answer was found. But on one machine no standby is nearer than the writer, so `paddock verify` reached R5 only by chance. A test build's proxy can now be told to act as if one were, and that command has it do so for half of its requests.
+
+- With seven in eight requests sent that way, seed 501 kept every promise through 53 faults of workers and 2,030 leases. It had delayed links, slow and failing disks, repeated keys, transactions and WebSockets.
+- `TestAProxyShowsNoCommitBeforeItsSecondFsync` slows all disks but one. It fails without the second question, without either fsync, or if the last resort doesn't wait for the record.
+- With zones really 4 ms apart and no fault, the benchmark's mix had no failure, and its books were correct.
+- Only the simulation drops all unsynced writes in a power cut, or has rivals under one lease number. It held for 8,000 seeds.
 
 ## What each rule gains
 

@@ -79,3 +79,14 @@ One of those logs shows 1.7 ms of CPU for a commit of `large`, at which two core
 With two stampedes at once on two busy cores, all four at 500 had 6,660 to 10,973 refusals, and the bystanders' p99 before the kill was 0.5 to 1.2 s. All four at 125 had none. The test then passed nine times of nine on two busy cores.
 Some overloaded runs also had requests end with EOF, which looked like a worker closing connections. The generator's own balancer had given up on a starved worker, and the error now says so.
 An independent tester (a model) read the change. Its checks are the same, and so is its load on eight cores or more. On fewer it is lighter, so only the wide shard tests the full rate.
+
+## A review of the changed fault tests
+
+An independent reader (a model) went through the fault tests that had changed since 0.3.0, and found them as strict as before, apart from two. Both are mended.
+
+| What was lost | Now |
+|---|---|
+| The simulation's odd clients had all become proxies, so stamped keys and the reads from a deposed writer hardly took the plain path | Two in five of all operations go through a proxy, whatever their client. That at once showed [a wrong status](bugs/swap-counts-as-repair.md) |
+| `TestAnIdleTenantGoesColdAndLeavesNothing` no longer saw both standbys attach | It waits for a head that names both |
+
+An independent tester (a model) read the changes to the model's existing files in the same span. No case was dropped, no bound was lowered, and no invariant was weakened. That of `rollback` is stricter, since it no longer excuses a loss while the slot is sealed.

@@ -84,6 +84,16 @@ At `--tenants 6000 --rate 15000`, 1,156 woke each second, against 490. None was 
 
 No rule of the protocol changed, so the model didn't. The simulation now glances, and appends records that nobody waits for.
 
+## What a tester tried
+
+An independent tester (a model) traced each acknowledgement back to its fsync, and read the glance, the landmark and the spare memories. It found no loss and no leak.
+
+- With fsyncs of 200 ms at two stores, 60 tenants were created, woken and put to sleep at once. No call ended in under 550 ms.
+- Nine times, the 60 woke into a migration that drew random values, and read them. At once a worker and a store lost their disks, in three rounds after every node was killed.
+  Each value was the same afterwards. In the five rounds with slow fsyncs at two workers, no read came before those.
+- `paddock verify` ran seed 502 on 150 tenants that slept after 400 ms, while a group of stores was added. It kept every promise through 47 faults and 14,520 leases.
+- No test noticed when a store was made to take a head for durable that had come during an fsync, or to ignore the map's fsync. The code was right, and two tests now hold it to that.
+
 ## Left
 
 - The migration's 1.3 ms is mostly compiling Paddock's own statements about the list of migrations, on a connection that is then thrown away.

@@ -93,6 +93,9 @@ The new case required the opposite, and a new test covered a pong that never com
 An independent reviewer (a model) judged the second tester's changes, which follow the new rule. `verify` had failed on a real refusal, which is deliberate and in the manual, and no release had WebSocket.
 Its checks are as strict, though its `BEGIN` now asks for no rows over HTTP too. The tests that went had tested the ping. The new ones demand more: a refusal with no close in sight, and that nothing behind it runs.
 
+A third tester (a model) sent 3,659 random calls of `@libsql/client` over both HTTP and WebSocket, at workers and at a proxy, with transactions, savepoints, PRAGMAs and temporary tables. All but 17 gave the same answers and rows.
+In each of those, a `transaction()` began with a batch that ended the transaction by its own SQL, and left a PRAGMA or a temporary object unused. WebSocket refuses that, since it looks like a plain `batch()`.
+
 ## What is left
 
 [A busy socket loses a few calls when its server stops](bugs/stopping-server-fails-busy-socket.md).
