@@ -29,8 +29,9 @@ var buildJSClients = sync.OnceValues(exec.Command("npm", "--prefix", jsClients, 
 // A clientRig gives a stock client tenants that worker-1 writes and worker-0 serves.
 type clientRig struct {
 	site
-	front   string // the URL of a proxy, in place of worker-0's
-	tenants int
+	restartFront func()
+	front        string // the URL of a proxy, in place of worker-0's
+	tenants      int
 }
 
 type rigTenant struct {
@@ -123,6 +124,8 @@ func (r *clientRig) runJavaScript(env []string, tests ...string) {
 			time.Sleep(3 * time.Second)
 			r.Node("worker-1").Resume()
 			r.awaitStatus(true, "")
+		case "/restart":
+			r.restartFront()
 		case "/move":
 			r.moveAndBack()
 		case "/concurrent":

@@ -67,6 +67,9 @@ func TestAProxysSuccessorServesWhileItFinishes(t *testing.T) {
 		t.Fatal(err)
 	}
 
+	webSocket := site{t: t}.openSocket("ws://" + port.Addr().String())
+	webSocket.hello("token", "hello_ok")
+
 	must(old.Process.Signal(syscall.SIGUSR2))
 	must(systemd.SetReadDeadline(time.Now().Add(time.Minute)))
 	notice, successor := make([]byte, 100), 0
@@ -78,6 +81,9 @@ func TestAProxysSuccessorServesWhileItFinishes(t *testing.T) {
 
 	must(send("COMMIT"))
 	must(<-begun)
+	time.Sleep(500 * time.Millisecond) // in which a proxy with no successor would close it
+	webSocket.ask(`"type":"open_stream"`, "response_ok")
+	must(webSocket.conn.CloseNow())
 	must(old.Wait())
 	must(send("SELECT"))
 }

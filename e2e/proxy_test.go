@@ -46,20 +46,15 @@ func TestAProxyOnSystemdsSocketRestartsWithNoError(t *testing.T) {
 	var answered atomic.Int64
 	worker := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "{}") }))
 	defer worker.Close()
-	port := httptest.NewUnstartedServer(nil).Listener.(*net.TCPListener)
-	defer port.Close()
-	socket, err := port.File()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer socket.Close()
-	binary := devtest.Binary(t)
+	port := holdPort(t)
 
 	var over atomic.Bool
 	var clients sync.WaitGroup
 	for range 4 {
 		clients.Go(func() {
-			for web := (&http.Client{Transport: new(http.Transport), Timeout: time.Minute}); !over.Load(); answered.Add(1) {
+			web := &http.Client{Transport: new(http.Transport), Timeout: time.Minute}
+			defer web.CloseIdleConnections()
+			for ; !over.Load(); answered.Add(1) {
 				body := io.MultiReader(strings.NewReader("{}")) // which net/http can't send again
 				req, _ := http.NewRequest(http.MethodPost, "http://"+port.Addr().String()+"/v2/pipeline", body)
 				req.ContentLength, req.Header["Authorization"] = 2, []string{"Bearer token"}
@@ -74,19 +69,54 @@ func TestAProxyOnSystemdsSocketRestartsWithNoError(t *testing.T) {
 		})
 	}
 	for restarts := 2; restarts >= 0; restarts-- {
-		proxy := exec.CommandContext(t.Context(), "sh", "-c", `LISTEN_PID=$$ LISTEN_FDS=1 exec "$@"`, "sh", binary, "proxy", "--url", worker.URL)
-		proxy.ExtraFiles, proxy.Stderr = []*os.File{socket}, t.Output()
-		if err := proxy.Start(); err != nil {
-			t.Fatal(err)
-		}
+		stop := port.startProxy(worker.URL)
 		for goal := answered.Load() + 100; answered.Load() < goal && !t.Failed(); {
 			time.Sleep(10 * time.Millisecond)
 		}
 		if over.Store(restarts == 0); restarts == 0 {
 			clients.Wait()
 		}
+		stop()
+	}
+}
+
+func TestRestartingTheOnlyProxyFailsNoTransactionAndNoSocket(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, port := startSite(t, devcluster.Config{Coordinators: 1}), holdPort(t)
+	stop := port.startProxy(s.URLs()[0])
+	defer func() { stop() }()
+	rig := &clientRig{site: s, front: "http://" + port.Addr().String(), restartFront: func() { stop(); stop = port.startProxy(s.URLs()[0]) }}
+	rig.runJavaScript(nil, "dist/test-long/restart.test.js")
+}
+
+// A heldPort stays open from one proxy to the next, as systemd's does.
+type heldPort struct {
+	*net.TCPListener
+	t    *testing.T
+	file *os.File
+}
+
+func holdPort(t *testing.T) heldPort {
+	port := httptest.NewUnstartedServer(nil).Listener.(*net.TCPListener)
+	file, err := port.File()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { port.Close(); file.Close() })
+	devtest.Binary(t) // before any client waits
+	return heldPort{port, t, file}
+}
+
+func (p heldPort) startProxy(workerURL string) (stop func()) {
+	proxy := exec.CommandContext(p.t.Context(), "sh", "-c", `LISTEN_PID=$$ LISTEN_FDS=1 exec "$@"`, "sh", devtest.Binary(p.t), "proxy", "--url", workerURL)
+	proxy.ExtraFiles, proxy.Stderr = []*os.File{p.file}, p.t.Output()
+	if err := proxy.Start(); err != nil {
+		p.t.Fatal(err)
+	}
+	return func() {
 		if err := cmp.Or(proxy.Process.Signal(syscall.SIGTERM), proxy.Wait()); err != nil {
-			t.Error(err)
+			p.t.Error(err)
 		}
 	}
 }

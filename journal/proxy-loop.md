@@ -70,4 +70,4 @@ A restarting proxy refused connections for about 0.2 s, and closed idle ones at 
 
 The test passes the socket as systemd would, and restarts the proxy twice under load. It hasn't run under systemd itself.
 
-That was [not enough for transactions](bugs/proxy-restart-strands-transaction.md), so a proxy can now also start its own successor.
+That was [not enough for transactions](bugs/proxy-restart-strands-transaction.md), so a proxy now winds down with its port open, and can also start its own successor.

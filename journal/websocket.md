@@ -96,6 +96,6 @@ Its checks are as strict, though its `BEGIN` now asks for no rows over HTTP too.
 A third tester (a model) sent 3,659 random calls of `@libsql/client` over both HTTP and WebSocket, at workers and at a proxy, with transactions, savepoints, PRAGMAs and temporary tables. All but 17 gave the same answers and rows.
 In each of those, a `transaction()` began with a batch that ended the transaction by its own SQL, and left a PRAGMA or a temporary object unused. WebSocket refuses that, since it looks like a plain `batch()`.
 
-## What is left
+## Stopping
 
-[A busy socket loses a few calls when its server stops](bugs/stopping-server-fails-busy-socket.md).
+[A busy socket used to lose calls when its server stopped](bugs/stopping-server-fails-busy-socket.md). That entry has the design, and the window that no server can close.

@@ -20,8 +20,6 @@ const (
 var open = []bug{
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
-	{"proxy-restart-strands-transaction", always, 1, 12},
-	{"stopping-server-fails-busy-socket", always, 1, 8},
 	{"stores-that-stop-together-lose-proofs", sometimes, 2, 25},
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -49,6 +50,10 @@ func (a metricsAddress) serveWith(listen func(network, address string) (net.List
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	go func() { logger.Error("no longer serving metrics", "error", server.Serve(listener)) }()
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, net.ErrClosed) {
+			logger.Error("no longer serving metrics", "error", err)
+		}
+	}()
 	return nil
 }

@@ -32,7 +32,7 @@ func newProxyCommand() *cobra.Command {
 its tenant's writer, and again through another worker if that one fails. None is applied twice.
 
 With a token of its own, which opens no tenant, it confirms each read beside the request, and so saves a round trip
-between zones. Only unread answers past 256 MiB go to the disk, in $TMPDIR. On SIGTERM it finishes the requests under way.
+between zones. Only unread answers past 256 MiB go to the disk, in $TMPDIR. On SIGTERM it stops once no request is under way.
 On SIGUSR2 it first starts a new proxy in its place, on the same ports, as for an upgrade.`,
 		Example: `  paddock proxy --url http://db1:7400,http://db2:7400,http://db3:7400
   paddock proxy                        # for the cluster of 'paddock dev'`,
@@ -51,7 +51,8 @@ On SIGUSR2 it first starts a new proxy in its place, on the same ports, as for a
 	public := f.String("public-url", "", publicURLUsage)
 	metrics := addMetricsFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		config := proxy.Config{PublicURL: *public, Logger: slog.New(slog.NewTextHandler(queuedStderr(), nil))}
+		var ports proxyPorts
+		config := proxy.Config{PublicURL: *public, Port: ports.leave, Logger: slog.New(slog.NewTextHandler(queuedStderr(), nil))}
 		workers, reachErr := cluster.reach()
 		var tlsErr error
 		config.TLS, tlsErr = httpconn.LoadTLS(*cert, *key, config.Logger)
@@ -67,7 +68,6 @@ On SIGUSR2 it first starts a new proxy in its place, on the same ports, as for a
 		if err != nil {
 			return err
 		}
-		var ports proxyPorts
 		listener, err := ports.listen("tcp", *listen)
 		if err != nil {
 			return fmt.Errorf("--listen: %w", err)

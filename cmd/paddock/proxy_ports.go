@@ -8,24 +8,48 @@ import (
 	"os/exec"
 	"os/signal"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/coreos/go-systemd/v22/activation"
 	"github.com/coreos/go-systemd/v22/daemon"
 	"golang.org/x/sys/unix"
+
+	"paddock/internal/clients/proxy"
 )
 
-// A proxy that stops waits for its requests. Those may wait for a transaction, whose next request only the next proxy can take.
-// So a restart causes no error only if the two overlap. On SIGUSR2 a proxy starts its successor, and that stops it once it is ready.
+// A proxy that overlaps with the next holds no client up, and can let WebSockets end by themselves.
+// On SIGUSR2 a proxy starts its successor, and that stops it once it is ready.
 
 // predecessorVariable tells a successor the process id of the proxy whose ports it has inherited.
 const predecessorVariable = "PREDECESSOR_PID"
+
+// keptVariable tells it whether systemd holds the first of those.
+const keptVariable = "PORT_IS_KEPT"
 
 // firstPassedFile follows the standard streams.
 const firstPassedFile = 3
 
 // proxyPorts are a proxy's listeners, in the order in which each proxy opens them.
-type proxyPorts struct{ listeners []net.Listener }
+type proxyPorts struct {
+	listeners []net.Listener
+	kept      bool        // systemd holds the first
+	succeeded atomic.Bool // a successor is running
+}
+
+// leave says what becomes of the clients' port. It leaves the others to any successor at once.
+func (p *proxyPorts) leave() proxy.Port {
+	switch {
+	case p.succeeded.Load():
+		for _, listener := range p.listeners[1:] {
+			_ = listener.Close()
+		}
+		return proxy.TakenOver
+	case p.kept:
+		return proxy.Kept
+	}
+	return proxy.Closed
+}
 
 // predecessor returns 0 if there is none.
 func predecessor() int {
@@ -36,6 +60,7 @@ func predecessor() int {
 // listen is [net.Listen], but prefers a socket that the predecessor or systemd has passed.
 func (p *proxyPorts) listen(network, address string) (listener net.Listener, err error) {
 	passed := activation.Files(true)
+	p.kept = p.kept || len(passed) > 0 || os.Getenv(keptVariable) == "true"
 	if predecessor() != 0 {
 		passed = []*os.File{os.NewFile(uintptr(firstPassedFile+len(p.listeners)), address)}
 	}
@@ -70,7 +95,7 @@ func (p *proxyPorts) takeOver(logger *slog.Logger) error {
 // runSuccessor runs the program as it is on the disk now.
 func (p *proxyPorts) runSuccessor() error {
 	cmd := exec.Command(os.Args[0], os.Args[1:]...)
-	cmd.Env = append(os.Environ(), fmt.Sprint(predecessorVariable, "=", os.Getpid()))
+	cmd.Env = append(os.Environ(), fmt.Sprint(predecessorVariable, "=", os.Getpid()), fmt.Sprint(keptVariable, "=", p.kept))
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	for _, listener := range p.listeners {
 		file, err := fileOf(listener)
@@ -80,6 +105,8 @@ func (p *proxyPorts) runSuccessor() error {
 		defer file.Close()
 		cmd.ExtraFiles = append(cmd.ExtraFiles, file)
 	}
+	p.succeeded.Store(true)
+	defer p.succeeded.Store(false)
 	return cmd.Run()
 }
 

@@ -18,8 +18,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 19 | 2 | 1 | 6 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 21 | 7 | 2 | 1 |
-| [clients](#clients) | 10 | 9 | 2 | 11 | 20 | 7 | 1 |
-| [operations](#operations) | 0 | 21 | 0 | 10 | 2 | 10 | 1 |
+| [clients](#clients) | 10 | 9 | 2 | 11 | 20 | 7 | 0 |
+| [operations](#operations) | 0 | 21 | 0 | 10 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
 
 ## sql
@@ -578,7 +578,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [`paddock shell` takes a script's own ROLLBACK for a lost transaction, and fails the script](shell-rollback.md) |
 | refusal | [A script failed on limits that none of its statements reached](shell-shares-limits.md) |
 | refusal | [A slow query on a healthy worker was given up and resent, again and again](slow-query-resent.md) |
-| refusal, **open** | [A busy WebSocket has calls fail when its server stops or reloads](stopping-server-fails-busy-socket.md) |
+| refusal | [A busy WebSocket has calls fail when its server stops or reloads](stopping-server-fails-busy-socket.md) |
 | refusal | [A keyed call with a time gets `KEY_REUSED` when the upgraded Go client repeats it](upgraded-client-respells-keyed-time.md) |
 | minor | [An oversized chunk size may get its 400 only after a minute](bad-chunk-size-waits-a-minute.md) |
 | minor | [`retryingFetch` sends a slow query again after its event loop has stood still](blocked-event-loop-resends-query.md) |
@@ -621,7 +621,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A worker's own cache takes its log's room, and then keeps it from starting](own-cache-fills-disk-for-good.md) |
 | outage | [A plan may move two stores of a group, if it is to hosts that they once had](plan-forgets-where-stores-are.md) |
 | outage | [A plan took workers' flags that overrode it, or with which no worker starts](plan-takes-any-workers-flags.md) |
-| outage, **open** | [Restarting a proxy stops its application for 5 s, and loses a transaction](proxy-restart-strands-transaction.md) |
+| outage | [Restarting a proxy stops its application for 5 s, and loses a transaction](proxy-restart-strands-transaction.md) |
 | outage | [An upgrade from 0.2.0 by the manual fails requests, while the status says that all is well](rolling-upgrade-stops-tenants.md) |
 | refusal | [`paddock dev` never started once its workers' and stores' directories were emptied](dev-takes-id-from-coordinator.md) |
 | refusal | [Without its `temp/` folder, a worker failed larger statements until it was restarted](lost-temp-folder-is-not-remade.md) |

@@ -16,7 +16,7 @@ spec:
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: {app: paddock-proxy}
-      terminationGracePeriodSeconds: 60
+      terminationGracePeriodSeconds: 180
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, seccompProfile: {type: RuntimeDefault}}
@@ -28,8 +28,8 @@ spec:
           ports: [{name: http, containerPort: 7100}, {name: metrics, containerPort: 7190}]
           livenessProbe: {httpGet: {path: /healthz, port: 7100}, timeoutSeconds: 10, failureThreshold: 6}
           readinessProbe: {httpGet: {path: /readyz, port: 7100}, periodSeconds: 2, timeoutSeconds: 2}
-          # A proxy takes no connections after SIGTERM, so the Service must drop it first.
-          lifecycle: {preStop: {sleep: {seconds: 5}}}
+          # The Service must drop a proxy before it stops. Within a minute of that, @libsql/client moves its busy WebSockets to the others.
+          lifecycle: {preStop: {sleep: {seconds: 75}}}
           resources:
             requests: {cpu: 500m, memory: 1Gi}
             limits: {memory: 1Gi}

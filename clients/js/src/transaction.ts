@@ -58,6 +58,8 @@ function asOrm<Tx>(client: Client<Tx>): Orm<Tx> {
 
 /** How Paddock ends its reason for closing a socket, if it has answered all that it ran. */
 const notRun = "Requests that got no answer were not run";
+/** What the client makes of the last message of a stopping server, which has answered all that it ran. */
+const stopping = "Received a duplicated hello response";
 
 /** Looks at an error's causes too, where ORMs put the client's. It reads no message of a statement, since those can quote the application's values. */
 function mayRunAgain(error: unknown, committing: boolean): boolean {
@@ -66,5 +68,6 @@ function mayRunAgain(error: unknown, committing: boolean): boolean {
   if (code === "SQLITE_BUSY") return true;
   if (code === "STREAM_EXPIRED") return !committing; // a gateway may have sent the COMMIT twice
   if (code === "HRANA_WEBSOCKET_ERROR") return error.message.endsWith(notRun) || (!committing && /closed with code 100[16]/.test(error.message));
+  if (code === "HRANA_PROTO_ERROR") return error.message.endsWith(stopping);
   return mayRunAgain(error.cause, committing);
 }

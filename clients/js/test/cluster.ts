@@ -30,4 +30,7 @@ export async function newTenant(): Promise<Tenant> {
   return { ...tenant, killWriter: order("/kill"), pauseWriter: order("/pause"), moveAndBack: order("/move"), makeConcurrent: order("/concurrent") };
 }
 
+/** Stops the proxy with SIGTERM, and starts the next once it has ended. */
+export const restartProxy = () => control("/restart");
+
 export const socketUrl = (tenant: Tenant) => tenant.url.replace(/^http/, "ws");

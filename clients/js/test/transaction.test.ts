@@ -70,16 +70,18 @@ test("transaction never repeats a COMMIT that may have applied, and gives up in 
 
 test("transaction starts again after its socket has closed, unless its COMMIT may have applied", async () => {
   const stopping = "was closed with code 1001: the server is stopping. Requests that got no answer were not run";
-  for (const [why, atCommit, want] of [
+  for (const [why, atCommit, want, code = "HRANA_WEBSOCKET_ERROR"] of [
     [stopping, false, 2],
     [stopping, true, 2],
+    ["Received a duplicated hello response", true, 2, "HRANA_PROTO_ERROR"],
+    ["Received unexpected OK response", true, 1, "HRANA_PROTO_ERROR"],
     ["was closed with code 1006", false, 2],
     ["was closed with code 1006", true, 1],
     ["was closed with code 1001: a gateway is going away", true, 1],
     ["was closed with code 1009: a message has over 33554432 bytes", false, 1],
   ] as const) {
     let runs = 0;
-    const failOnce = (now: boolean) => (now && runs === 1 ? Promise.reject(new LibsqlError(`WebSocket ${why}`, "HRANA_WEBSOCKET_ERROR")) : Promise.resolve());
+    const failOnce = (now: boolean) => (now && runs === 1 ? Promise.reject(new LibsqlError(`WebSocket ${why}`, code)) : Promise.resolve());
     const db = { transaction: (work: (tx: null) => Promise<unknown>) => work(null).then(() => failOnce(atCommit)) };
     await transaction(db, () => failOnce(++runs > 0 && !atCommit)).catch(() => undefined);
     assert.equal(runs, want, why);

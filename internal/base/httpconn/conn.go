@@ -39,6 +39,8 @@ type conn struct {
 	writing  atomic.Bool
 	between  atomic.Bool // nothing of its next request has been seen
 
+	dismissed atomic.Pointer[time.Time] // when a stopping server first saw it
+
 	ahead  []byte                          // read already, by fasthttp for the loop or the other way round
 	next   func(*duplex.Conn) duplex.Guest // takes it over when fasthttp closes it
 	onLoop atomic.Pointer[tenancy]
@@ -87,7 +89,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	c.reads.Add(1)
 	defer c.reads.Add(1)
 	n, err := c.Conn.Read(p)
-	if n > 0 && c.between.Swap(false) && c.from.server.config.Start != nil {
+	if n > 0 && c.between.Swap(false) && c.from.server.config.Start != nil && !c.from.stopping.Load() {
 		if _, size := readPlain(p[:n]); size > 0 {
 			c.ahead, c.next = bytes.Clone(p[:n]), c.newPlainGuest
 			return 0, io.EOF

@@ -67,7 +67,7 @@ func (g *plainGuest) Receive(in []byte) int {
 	r, size := readPlain(in)
 	g.between.Store(false)
 	switch {
-	case size == 0 || size > len(in) && g.impatient.Load():
+	case size == 0 || size > len(in) && g.impatient.Load(), g.from.stopping.Load(): // see Admit
 		g.loop.Release(g.goBack)
 		g.reads.Add(1)
 	case size <= len(in):

@@ -41,6 +41,7 @@ type listener struct {
 	serving   atomic.Bool   // it may yet accept a connection
 	accepting context.Context
 	close     context.CancelFunc
+	winding
 }
 
 func (l *listener) Close() error {
@@ -191,20 +192,6 @@ func (l *listener) lookAtLodgers(passed time.Duration, full bool) {
 		case s.quiet >= l.idle:
 			s.quiet = 0
 			t.guest.Leave(duplex.Idle)
-		}
-	}
-}
-
-// dismiss has every connection close after its next answer, and perhaps the idle ones now.
-func (l *listener) dismiss(idleToo bool) {
-	for c := range suspects(&l.open) {
-		if c.leaving.Store(true); idleToo && c.between.Load() {
-			c.evict()
-		}
-	}
-	for c := range suspects(&l.lodgers) {
-		if t := c.onLoop.Load(); t != nil && !t.dismissed.Swap(true) {
-			t.guest.Leave(duplex.Stopping)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -18,7 +19,6 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
-	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/websocket"
 )
@@ -41,13 +41,10 @@ type Config struct {
 	Handle func(*fasthttp.RequestCtx, *Body) error
 	Refuse func(*fasthttp.RequestCtx, error)
 	// Start begins a plain request for SQL, or a WebSocket's, as a [mux.Handler] does. Without it, Handle gets all requests.
-	Start func(context.Context, Peer, mux.Request[[]byte], mux.Answerer)
-	TLS   *tls.Config   // nil for plain HTTP
-	Idle  time.Duration // after which a quiet connection is closed; 0 for the default
-	Stall time.Duration // after which a body or an answer that stands still is cut; 0 for the default
-	// Grace is how long a server that stops leaves idle connections open, so that it can tell each in an answer that it closes.
-	// A client that sends just as its connection closes can't know that nothing ran.
-	Grace  time.Duration
+	Start  func(context.Context, Peer, mux.Request[[]byte], mux.Answerer)
+	TLS    *tls.Config   // nil for plain HTTP
+	Idle   time.Duration // after which a quiet connection is closed; 0 for the default
+	Stall  time.Duration // after which a body or an answer that stands still is cut; 0 for the default
 	Logger *slog.Logger
 	// Connections is how many clients it takes at once, up to MaxConnections, which 0 stands for. Further ones wait.
 	Connections int
@@ -105,6 +102,9 @@ func (s *Server) Serve(l net.Listener) error {
 			go c.serve()
 		case errors.Is(err, net.ErrClosed):
 			return nil
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			clients.paused.Lock()
+			clients.paused.Unlock() //nolint:staticcheck // it only waits
 		case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
 			s.config.Logger.Warn("new clients must wait, since the process has as many open files as it may", "error", err)
 			time.Sleep(hangUpPoll)
@@ -112,22 +112,6 @@ func (s *Server) Serve(l net.Listener) error {
 			return err
 		}
 	}
-}
-
-// Shutdown stops listening, and waits for the requests under way until ctx ends.
-func (s *Server) Shutdown(ctx context.Context) error {
-	clients := s.clients.Load()
-	if clients == nil {
-		return nil
-	}
-	_ = clients.Close() // it fails only if it is closed already
-	for began := time.Now(); clients.serving.Load() || len(clients.places) > 0; {
-		clients.dismiss(time.Since(began) >= s.config.Grace)
-		if !ctxtime.Sleep(ctx, 20*time.Millisecond) {
-			return ctx.Err()
-		}
-	}
-	return nil
 }
 
 // Interrupt makes it look to every handler as if its client had hung up, and says whether any is still running.
@@ -162,7 +146,7 @@ func (s *Server) handle(x *fasthttp.RequestCtx) {
 		s.config.Refuse(x, err)
 	}
 	// fasthttp may give up on the unread chunks of a body only after its answer has kept the connection open.
-	if c.leaving.Load() || !c.body.Ended() && x.Request.Header.ContentLength() < 0 {
+	if c.leaving.Load() || c.from.stopping.Load() || !c.body.Ended() && x.Request.Header.ContentLength() < 0 {
 		x.SetConnectionClose()
 	}
 }

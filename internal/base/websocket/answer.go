@@ -24,9 +24,11 @@ func (st *stream) Answer(a mux.Answer) {
 		st.refused(refusalIn(a))
 		return
 	}
-	r := results{stream: st}
-	r.write(a.Body)
-	r.end()
+	st.withhold(func() {
+		r := results{stream: st}
+		r.write(a.Body)
+		r.end()
+	})
 }
 
 // AnswerFrom implements [mux.Answerer].

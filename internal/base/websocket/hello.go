@@ -44,8 +44,12 @@ func (g *greeting) Answer(a mux.Answer) {
 	if refusal.Code == api.OutcomeUnknown {
 		refusal.Code = api.Unavailable // nothing was to be applied
 	}
-	s.send(append(hrana.AppendRefusal([]byte(`{"type":"hello_error","error":`), string(refusal.Code), refusal.Message), '}'))
+	s.send(helloError(refusal))
 	s.leave(closing(codePolicy, "the hello was refused with %s", refusal.Code))
+}
+
+func helloError(why *api.Error) []byte {
+	return append(hrana.AppendRefusal([]byte(`{"type":"hello_error","error":`), string(why.Code), why.Message), '}')
 }
 
 // own has the socket's memory count as its tenant's from now on.

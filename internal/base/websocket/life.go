@@ -14,10 +14,6 @@ const (
 	cancelAfter = 500 * time.Millisecond
 	// linger lets a client that is still sending read why it was closed, before the reset.
 	linger = 500 * time.Millisecond
-
-	// When the server stops, a socket is closed once it has been quiet for drainStep. After drainFreely
-	// only its open transactions go on, and after drainAtMost they are rolled back.
-	drainStep, drainFreely, drainAtMost = 100 * time.Millisecond, time.Second, 4 * time.Second
 )
 
 const notRun = ". Requests that got no answer were not run"
@@ -34,12 +30,9 @@ var (
 type life struct {
 	helloTimer *time.Timer
 	ticking    bool
-	spoke      bool      // since the last tick
-	draining   bool      // the server is stopping
-	finishing  bool      // and so only open transactions go on
-	waiting    []*stream // whose requests are held back by that
-	leaving    *closure  // once set, no further request runs
-	over       bool      // nothing more is sent
+	spoke      bool     // since the last tick, or step of a drain
+	leaving    *closure // once set, no further request runs
+	over       bool     // nothing more is sent
 }
 
 func (s *socket) keepTicking() {
@@ -66,7 +59,7 @@ func (s *socket) Leave(why duplex.Notice) {
 		s.hangUp(closeUnread)
 	case why == duplex.Stopping && !s.draining:
 		s.draining = true
-		s.drain(0, s.conn.Arrivals())
+		s.keepDraining(0)
 	case why == duplex.Full && s.atRest(), why == duplex.Idle && s.claimed > 0 && len(s.streams)+s.calls == 0:
 		s.leave(closeIdle)
 	}
@@ -74,23 +67,15 @@ func (s *socket) Leave(why duplex.Notice) {
 
 // atRest says whether the socket has no call under way, and no open transaction.
 func (s *socket) atRest() bool {
+	if s.calls > 0 {
+		return false
+	}
 	for _, st := range s.streams {
 		if st.inTransaction() {
 			return false
 		}
 	}
-	return s.calls == 0
-}
-
-func (s *socket) drain(waited time.Duration, arrivals uint64) {
-	s.after(drainStep, func() {
-		s.finishing = waited >= drainFreely
-		if s.atRest() && (s.finishing || s.conn.Arrivals() == arrivals) || waited >= drainAtMost {
-			s.leave(closeStopping)
-		} else {
-			s.drain(waited+drainStep, s.conn.Arrivals())
-		}
-	})
+	return true
 }
 
 // leave drops the requests that haven't begun, and closes the streams. The client is told why once the others have their answers.
@@ -118,8 +103,8 @@ func (s *socket) hangUp(why *closure) {
 		return
 	}
 	s.leave(why)
-	s.control(opClose, why.payload())
-	s.over, s.behind = true, nil
+	s.sendClose(why)
+	s.over, s.behind, s.withheld = true, nil, nil
 	time.AfterFunc(cancelAfter, s.cancel)
 	time.AfterFunc(linger, s.conn.Finish)
 }

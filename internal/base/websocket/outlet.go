@@ -24,11 +24,19 @@ const receiptWait, maxReceipts = 5 * time.Millisecond, 512
 func (s *socket) send(message []byte) { s.sendBoth(message, nil) }
 
 func (s *socket) sendBoth(head, rest []byte) {
-	if !s.taken {
+	switch {
+	case s.over:
+	case s.withholding:
+		s.withheld = appendMessage(s.withheld, head, rest)
+	case s.taken:
+		s.behind = appendMessage(s.behind, head, rest)
+	default:
 		s.frame(opText, true, head, rest)
-	} else if !s.over {
-		s.behind = append(append(appendHeader(s.behind, opText, true, len(head)+len(rest)), head...), rest...)
 	}
+}
+
+func appendMessage(frames, head, rest []byte) []byte {
+	return append(append(appendHeader(frames, opText, true, len(head)+len(rest)), head...), rest...)
 }
 
 func (s *socket) control(op opcode, payload []byte) { s.frame(op, true, payload, nil) }
@@ -60,8 +68,7 @@ func (s *socket) acknowledge(id int32, t hrana.MessageType) {
 	} else if len(s.receipts) == 0 {
 		s.receiptTimer.Reset(receiptWait)
 	}
-	message := append(appendSuccess(make([]byte, 0, headRoom), id, t), "}}"...)
-	s.receipts = append(appendHeader(s.receipts, opText, true, len(message)), message...)
+	s.receipts = appendMessage(s.receipts, appendSuccess(make([]byte, 0, headRoom), id, t), []byte("}}"))
 }
 
 // takeOutlet waits for the end of any other long answer.

@@ -44,6 +44,7 @@ type socket struct {
 	frames  assembler
 	outlet
 	life
+	drain
 
 	greeting *greeting // the last hello; nil before the first
 	owner    string    // of its memory

@@ -30,8 +30,9 @@ const (
 	maxRoutes  = 1 << 18
 	bodyMemory = 256 << 20 // for the large requests that are kept to be sent again
 	readyWait  = time.Second
-	stopGrace  = 500 * time.Millisecond
 	stopWait   = 45 * time.Second // more than a request's default limit on SQL time
+	// @libsql/client changes sockets by itself, with no error, at its first call after a socket's first minute.
+	socketWait = 75 * time.Second
 )
 
 // Config is what a Proxy needs.
@@ -41,9 +42,21 @@ type Config struct {
 	TLS       *tls.Config // for its own clients; nil for plain HTTP
 	Token     string      // with the scope "proxy", to confirm leases beside requests; may be empty
 	PublicURL string      // of a gateway before it; may be empty
-	Metrics   prometheus.Registerer
-	Logger    *slog.Logger
+	// Port says what will become of the port, once the proxy is told to stop. Nil stands for [Closed].
+	Port    func() Port
+	Metrics prometheus.Registerer
+	Logger  *slog.Logger
 }
+
+// A Port is what becomes of a stopping proxy's port.
+type Port int
+
+// The fates of a port.
+const (
+	Closed    Port = iota // it refuses connections
+	Kept                  // connections wait there for the next proxy, which starts when this one has ended
+	TakenOver             // the next proxy is serving it already
+)
 
 // A Proxy serves the clients of one cluster.
 type Proxy struct {
@@ -54,6 +67,7 @@ type Proxy struct {
 	bodyRoom atomic.Int64 // what is left of bodyMemory
 	answers  *answers
 	metrics  *metrics
+	port     func() Port
 	running  context.Context // until it is told to stop, which ends the change feeds
 }
 
@@ -82,10 +96,10 @@ func New(config Config) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Proxy{site: site, sender: sender, routes: hint.New[tenantKey, route](maxRoutes), metrics: newMetrics(config.Metrics)}
+	p := &Proxy{site: site, port: config.Port, sender: sender, routes: hint.New[tenantKey, route](maxRoutes), metrics: newMetrics(config.Metrics)}
 	p.bodyRoom.Store(bodyMemory)
 	p.answers = newAnswers(answerMemory, os.TempDir(), min(room.FreeIn(os.TempDir())/4, maxSpool))
-	p.server = httpconn.NewServer(httpconn.Config{Handle: p.dispatch, Refuse: p.refuse, Start: p.start, Grace: stopGrace, TLS: config.TLS, Logger: config.Logger})
+	p.server = httpconn.NewServer(httpconn.Config{Handle: p.dispatch, Refuse: p.refuse, Start: p.start, TLS: config.TLS, Logger: config.Logger})
 	return p, nil
 }
 
@@ -100,9 +114,28 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
 		return err
 	case <-ctx.Done():
 	}
+	p.leavePort(context.WithoutCancel(ctx))
 	stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopWait)
 	defer cancel()
 	return p.server.Shutdown(stopping)
+}
+
+// leavePort stops listening, in the way that costs clients least.
+func (p *Proxy) leavePort(ctx context.Context) {
+	port, wait := Closed, stopWait
+	if p.port != nil {
+		port = p.port()
+	}
+	if port == TakenOver {
+		wait = socketWait
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	if port == TakenOver {
+		p.server.Linger(ctx)
+	} else {
+		p.server.WindDown(ctx, port == Kept)
+	}
 }
 
 func (p *Proxy) dispatch(x *fasthttp.RequestCtx, body *httpconn.Body) error {
@@ -132,6 +165,9 @@ func healthy(x *fasthttp.RequestCtx) error {
 }
 
 func (p *Proxy) ready(x *fasthttp.RequestCtx) error {
+	if p.running.Err() != nil {
+		return api.Errorf(api.Unavailable, "this proxy is stopping")
+	}
 	ctx, cancel := context.WithTimeout(httpconn.Context(x), readyWait)
 	defer cancel()
 	if !p.sender.Reachable(ctx) {

@@ -250,19 +250,25 @@ func TestItIsReadyOnlyWhileAWorkerAnswers(t *testing.T) {
 	}
 }
 
-func TestAStopFinishesTheRequestsUnderWay(t *testing.T) {
+func TestAStopFinishesTheRequestsUnderWayAndTheTransactionsThatTheyWaitFor(t *testing.T) {
 	var p rig
 	w := startWorker(t, func(w http.ResponseWriter, r *http.Request) {
 		go func() { _ = p.stop() }()
-		for listening := true; listening; {
-			socket, err := net.Dial("tcp", strings.TrimPrefix(p.url, "http://"))
-			listening = err == nil && socket.Close() == nil
+		for p.do(http.MethodGet, "/readyz", "").status == http.StatusOK {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(time.Second) // past the grace of idle connections
+		if commit := p.post(`{"baton":"+tx/1"}`); commit.body != "answer" {
+			t.Errorf("%+v", commit)
 		}
 		answerFrom("")(w, r)
-	})
+	}, answerFrom(""))
 	p = start(t, w.URL)
 	if got := p.post("{}"); got.body != "answer" {
 		t.Fatalf("%+v", got)
+	}
+	if err := p.stop(); err != nil || p.post("{}").err == nil {
+		t.Errorf("the port is still open, after %v", err)
 	}
 }
 

@@ -46,6 +46,9 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 		x.Success(api.ContentJSON, answer)
 		return nil
 	}
+	if !httpconn.Admit(x, hrana.InTransaction(e.Body)) {
+		return nil
+	}
 	var unread io.Reader
 	if !body.Ended() {
 		rest := &loan{reader: body}
