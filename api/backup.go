@@ -11,12 +11,7 @@ import (
 type Stored struct {
 	Name  string       `json:"name"`
 	Head  []byte       `json:"head"`            // in the format of docs/internals/formats.md
-	Files []StoredFile `json:"files,omitempty"` // left out of a list; a restore sends only one of the highest lease
-}
-
-// A Reservation is a name that a restore may fill.
-type Reservation struct {
-	Lease uint64 `json:"lease"` // goes with the files and the head; 0 if the name is restored already
+	Files []StoredFile `json:"files,omitempty"` // left out of a list
 }
 
 // A StoredFile is one of the immutable files beneath a name.
@@ -36,13 +31,6 @@ type StoredCluster struct {
 	Storage string          `json:"storage"`       // its identity
 	Record  json.RawMessage `json:"record"`        // keys, migrations and settings; no secret
 	Time    time.Time       `json:"time,omitzero"` // by the cluster's clock, when it was asked
-}
-
-// A Rebuild begins the restore of a whole cluster.
-type Rebuild struct {
-	StoredCluster
-	// KeepTokens keeps the snapshot's signing keys, and so the tenants' and monitors' tokens that were valid then.
-	KeepTokens bool `json:"keep_tokens,omitempty"`
 }
 
 // A BackupNote tells the cluster of a backup that has finished, for its status.

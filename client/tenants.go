@@ -192,8 +192,10 @@ func (c *Client) ForkTenant(ctx context.Context, name string, fork api.Fork) (t 
 }
 
 // RestoreTenant makes one new commit that brings back the tenant's content at an earlier point.
+// Under [WithKey] it applies once, however often it is called.
 func (c *Client) RestoreTenant(ctx context.Context, name string, at api.Point) (t api.Tenant, err error) {
-	err = c.Call(ctx, http.MethodPost, tenantPath(name)+"/restore", at, &t)
+	key := keyOf(ctx)
+	err = c.call(ctx, &delivery.Request{Method: http.MethodPost, Path: tenantPath(name) + "/restore", Key: key, Repeatable: key != ""}, at, &t)
 	return t, err
 }
 

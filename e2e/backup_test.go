@@ -111,7 +111,6 @@ func testBackup(t *testing.T, place string) {
 	s.admin("POST /v1/tenants/open/restore", fmt.Sprintf(`{"at_txid": %s}`, early)).is(http.StatusOK)
 	s.sql(tokens["open"], rows).gives("10,3")
 	s.sql(s.create("new", `{"template": "ledger"}`), rows).gives("10")
-	s.admin("PUT /v1/backup/names/late/files/1-1", "data").refused(api.Conflict)
 
 	files, _ := filepath.Glob(filepath.Join(place, "files", "*", asleep.ID+"-*"))
 	if len(files) > 0 {

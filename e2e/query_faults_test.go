@@ -187,19 +187,6 @@ func (s querySite) addCold(count int) {
 	s.must(importing.Wait())
 }
 
-func TestAQueryIsRefusedUntilARestoreOfTheClusterHasFinished(t *testing.T) {
-	devtest.Long(t)
-	t.Parallel()
-	old, s := startQuerySite(t, devcluster.Config{Workers: 1}), startQuerySite(t, devcluster.Config{Workers: 1})
-	backup := string(old.admin("GET /v1/backup/cluster", "").body)
-	admin := bodyOf[api.Token](s.admin("PUT /v1/backup/restores/one", backup).is(http.StatusOK)).Token
-	const query = `{"all": true, "sql": "SELECT 1"}`
-	s.send(admin, "POST /v1/query", query).refused(api.Conflict)
-	s.send(admin, "POST /v1/fix", `{"prefix": "a", "key": "k", "sql": "DELETE FROM t"}`).refused(api.Conflict)
-	s.send(admin, "POST /v1/backup/restores/finish", "")
-	s.send(admin, "POST /v1/query", query).has(`{"done":true}`)
-}
-
 // coldReads is for a site with one worker.
 func (s querySite) coldReads() (count int) {
 	_, rest, _ := strings.Cut(string(s.admin("GET /metrics", "").body), `paddock_query_tenants_total{from="storage"}`)

@@ -24,15 +24,14 @@ func (s site) restoreSlowly(place string, pause time.Duration) {
 }
 
 // restoreNoFiles runs a restore that fails for each name that has files.
-func (s site) restoreNoFiles(place string) (complaint string) {
+func (s site) restoreNoFiles(place string) {
 	s.t.Helper()
 	files, away := filepath.Join(place, "files"), filepath.Join(place, "away")
 	s.must(os.Rename(files, away))
-	if complaint = s.restoreCluster(place); !strings.Contains(complaint, "all but") {
+	if complaint := s.restoreCluster(place); !strings.Contains(complaint, "all but") {
 		s.t.Fatalf("with no files, the restore said %q", complaint)
 	}
 	s.must(os.Rename(away, files))
-	return complaint
 }
 
 func TestASweepOfMigrationsGoesOnAfterARestore(t *testing.T) {
@@ -60,7 +59,8 @@ func TestASweepThatWaitsSaysWhy(t *testing.T) {
 	s.restoreTerminal().Prints("A sweep is waiting, since more is paused", "migrate sweep")
 	s.afterDisaster(place)
 	s.restoreNoFiles(place)
-	s.restoreTerminal().Prints("A sweep is waiting, since a restore of the cluster has not finished", "migrate resume more")
+	s.restoreTerminal().Prints("A sweep is waiting, since more is paused", "migrate status")
+	s.restoreTerminal().Prints("", "migrate resume more")
 	if complaint := s.restoreCluster(place); complaint != "" {
 		t.Fatal(complaint)
 	}
@@ -97,11 +97,12 @@ func TestARestoreLeavesOutOnlyNamesThatItHasAndHasNotRestored(t *testing.T) {
 	s.admin("GET /v1/tenants/acme", "").refused(api.TenantNotFound)
 
 	s.restoreNoFiles(place)
-	s.create("globex", "")
+	s.admin("PUT /v1/tenants/empty", "").refused(api.AlreadyExists)
 	said, ok := s.restoreClusterSays(place, "--without", "empty", "--without", "acme", "--without", "globex")
 	if !ok || !strings.Contains(said, "Restored 1 tenants") || !strings.Contains(said, "Left out: acme, globex.") {
 		t.Fatalf("the restore said %q", said)
 	}
 	s.admin("GET /v1/tenants/empty", "").is(http.StatusOK)
+	s.admin("GET /v1/tenants/acme", "").refused(api.TenantNotFound)
 	s.restoreTerminal().Fails("has finished", "backup restore-cluster", place) // as after a run that was killed at its end
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -13,7 +14,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
@@ -42,51 +42,62 @@ func (s site) restoreClusterSays(place string, flags ...string) (said string, ok
 	return stderr.String(), err == nil
 }
 
-// halfRestored returns a cluster in which no name of the snapshot is restored yet, and what a restore sends for each.
-func halfRestored(t *testing.T, names ...string) (_ site, place string, stored map[string]string) {
-	s, place, stored := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir(), map[string]string{}
+// halfRestored returns a cluster that has copied only the first file of each tenant, which has the tenant's secret,
+// since the place lacks the last. mend puts those back.
+func halfRestored(t *testing.T, names ...string) (_ site, place string, mend func()) {
+	s, place, away := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir(), t.TempDir()
+	ids := map[string]string{}
 	for _, name := range names {
-		s.sql(s.create(name, ""), "CREATE TABLE t AS SELECT 7").gives("")
-		stored[name] = string(s.admin("GET /v1/backup/names/"+name, "").is(http.StatusOK).body)
+		token := s.create(name, "")
+		s.sql(token, "CREATE TABLE t AS SELECT 7", fmt.Sprintf("CREATE TABLE scans AS SELECT CAST(randomblob(9000) || x'%x' || randomblob(9000) AS BLOB)", secretOf(name))).gives("")
+		ids[name] = bodyOf[api.Tenant](s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK)).ID
+		s.sql(token, "CREATE TABLE later(v)").gives("")
 	}
 	s.afterDisaster(place)
-	if complaint := s.restoreNoFiles(place); !strings.Contains(complaint, fmt.Sprint("all but ", len(names))) {
-		t.Fatalf("with no files, the restore said %q", complaint)
+	lost := map[string]string{}
+	for name, id := range ids {
+		files, _ := filepath.Glob(filepath.Join(place, "files", "*", id+"-*"))
+		lost[name] = files[len(files)-1]
+		s.must(os.Rename(lost[name], filepath.Join(away, name)))
 	}
-	return s, place, stored
+	if complaint := s.restoreCluster(place); !strings.Contains(complaint, fmt.Sprint("all but ", len(names))) {
+		t.Fatalf("with files missing, the restore said %q", complaint)
+	}
+	for _, name := range names {
+		if !s.storesHold(secretOf(name)) {
+			t.Fatalf("no store has the first file of %s", name)
+		}
+	}
+	return s, place, func() {
+		for name, path := range lost {
+			s.must(os.Rename(filepath.Join(away, name), path))
+		}
+	}
 }
 
-// reserve returns the query with which a restore goes on.
-func (s site) reserve(name, stored string) string {
-	s.t.Helper()
-	return fmt.Sprint("?lease=", bodyOf[api.Reservation](s.admin("POST /v1/backup/names/"+name, stored).is(http.StatusOK)).Lease)
+// secretOf returns bytes that no compression changes.
+func secretOf(name string) string {
+	sum := sha256.Sum256([]byte(name))
+	return string(sum[:])
 }
 
-func TestWhoeverTakesANameFencesItsRestore(t *testing.T) {
+func TestARestoreNeverBringsBackATenantThatWasPurgedMeanwhile(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
-	s, place, stored := halfRestored(t, "acme", "globex")
-	s.admin("POST /v1/tenants/globex/sleep", "").refused(api.TenantNotFound) // a mere request spoils nothing
-	under := s.reserve("acme", stored["acme"])
-	if late := s.reserve("acme", stored["acme"]); late != under {
-		t.Fatalf("a late copy of the call got %s, and so fenced %s", late, under)
+	s, place, mend := halfRestored(t, "acme", "globex", "initech")
+	for _, name := range []string{"acme", "initech"} {
+		s.admin("POST /v1/tenants/"+name+"/purge", "").is(http.StatusNoContent)
 	}
-	s.admin("PUT /v1/backup/names/acme/files/1-99", "data").refused(api.BadRequest)
-	s.admin("PUT /v1/backup/names/acme/files/1-99"+under, "a file of acme").is(http.StatusNoContent)
-
-	s.admin("POST /v1/tenants/acme/purge", "").refused(api.TenantNotFound) // which calls the janitor
-	s.admin("PUT /v1/backup/names/acme/files/1-98"+under, "data").refused(api.AlreadyExists)
-	s.admin("PUT /v1/backup/names/acme"+under, stored["acme"]).refused(api.AlreadyExists)
+	successor := s.create("initech", "")
+	s.sql(successor, "CREATE TABLE t AS SELECT 8").gives("")
+	erased := func() bool { return !s.storesHold(secretOf("acme")) && !s.storesHold(secretOf("initech")) }
+	s.soon("the janitor has come", erased)
+	mend()
+	if complaint := s.restoreCluster(place); complaint != "" || !erased() {
+		t.Fatalf("the restore said %q, and the purged files are erased: %v", complaint, erased())
+	}
 	s.admin("GET /v1/tenants/acme", "").refused(api.TenantNotFound)
-	s.soon("the janitor has come", func() bool { return !s.storesHold("a file of acme") })
-	for end := time.Now().Add(40 * time.Second); ; time.Sleep(time.Second) { // past its last visit
-		if complaint := s.restoreCluster(place); !strings.Contains(complaint, "all but 1 names") || !strings.Contains(complaint, "acme was purged") {
-			t.Fatalf("the restore said %q", complaint)
-		}
-		if time.Now().After(end) {
-			break
-		}
-	}
+	s.sql(successor, "SELECT * FROM t").gives("8")
 	s.sql(s.token("globex", ""), "SELECT * FROM t").gives("7")
 }
 
@@ -105,26 +116,21 @@ func (s site) storesHold(text string) bool {
 func TestARestoreFinishesWithoutANameAndLeavesNoFilesOfIt(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
-	s, place, stored := halfRestored(t, "acme", "globex", "initech")
-	const secret = "the books of the earlier acme"
-	for _, name := range []string{"acme", "initech"} {
-		s.admin("PUT /v1/backup/names/"+name+"/files/2-99"+s.reserve(name, stored[name]), secret).is(http.StatusNoContent)
-	}
-	if !s.storesHold(secret) {
-		t.Fatal("no store has the file as it was sent")
-	}
-	s.create("acme", "")
-	s.admin("POST /v1/tenants/initech/purge", "").refused(api.TenantNotFound)
-	if complaint := s.restoreCluster(place, "--without", "initech"); !strings.Contains(complaint, "another tenant named acme") {
+	s, place, _ := halfRestored(t, "acme", "globex", "initech")
+	s.admin("PUT /v1/tenants/globex", "").refused(api.AlreadyExists)
+	if complaint := s.restoreCluster(place, "--without", "initech"); !strings.Contains(complaint, "all but 2") || !strings.Contains(complaint, "restoring acme") {
 		t.Fatalf("the restore said %q", complaint)
 	}
+	s.sql(s.create("initech", ""), "CREATE TABLE t AS SELECT 8").gives("")
 	s.awaitStatus(true, "has not finished")
-	if complaint := s.restoreCluster(place, "--without", "initech", "--without", "acme"); complaint != "" {
-		t.Fatal(complaint)
+	said, ok := s.restoreClusterSays(place, "--without", "acme", "--without", "globex")
+	if !ok || !strings.Contains(said, "Left out: acme, initech.") || !strings.Contains(said, "such as: globex.") {
+		t.Fatalf("the restore said %q", said)
 	}
-	s.sql(s.token("globex", ""), "SELECT * FROM t").gives("7")
+	s.admin("GET /v1/tenants/acme", "").refused(api.TenantNotFound)
+	s.sql(s.token("initech", ""), "SELECT * FROM t").gives("8")
 	s.soon("the status clears", func() bool { return !bytes.Contains(s.admin("GET /v1/status", "").body, []byte("has not finished")) })
-	s.soon("the files are erased", func() bool { return !s.storesHold(secret) })
+	s.soon("the files are erased", func() bool { return !s.storesHold(secretOf("acme")) && !s.storesHold(secretOf("initech")) })
 }
 
 func TestAnImportHasItsLimitsFromTheStart(t *testing.T) {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -143,54 +141,5 @@ tenant, as after an import: it needs new tokens, and its history starts again.`,
 			return err
 		}
 		return conn.printLine(cmd, t, "Created %s, of %s.%s", t.Name, bytesText(t.SizeBytes), heldNote(t))
-	})
-}
-
-func (conn *connection) backupRestoreCluster() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "restore-cluster PLACE",
-		Short: "Fill a new, empty cluster from a snapshot",
-		Long: `Fill a new, empty cluster with a snapshot's tenants, templates, migrations and settings.
-It prints a new admin token. Every other token ends, since the snapshot can't know which were revoked after it.
-If it is interrupted, run it again with the new token.`,
-		Example: "  paddock backup restore-cluster s3://backups/books",
-	}
-	keep := cmd.Flags().Bool("keep-tokens", false, "with the old secret, keep the tenants' and monitors' tokens as at the snapshot, even those revoked since")
-	without := cmd.Flags().StringArray("without", nil, "finish without a `name` that can't be restored; may be repeated")
-	return conn.snapshotCommand(cmd, func(cmd *cobra.Command, place backup.Place, s *backup.Snapshot, _ []string) error {
-		cluster, err := conn.backupCluster()
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
-		stop := func() {}
-		var untold []string
-		left, err := backup.Restore(cmd.Context(), cluster, place, s, backup.RestoreOptions{KeepTokens: *keep, Without: *without}, func(admin api.Token) error {
-			untold = admin.Untold
-			cmd.PrintErrln("The admin token is now:")
-			err := conn.printToken(cmd, admin.Token)
-			stop = showWaiting(cmd, "Restoring")
-			return err
-		})
-		stop()
-		if len(untold) > 0 {
-			cmd.PrintErrf("Warning: these workers didn't answer, and any of them that is running may take the ended tokens until it reaches storage: %s.\n",
-				strings.Join(untold, ", "))
-		}
-		if err != nil {
-			return err
-		}
-		tenants, _ := s.Size()
-		cmd.PrintErrf("Restored %d tenants from snapshot %s. Back this cluster up to a new place.\n", tenants-len(left), s.ID)
-		if slices.Sort(left); len(left) > 0 {
-			cmd.PrintErrf("Left out: %s.\n", strings.Join(left, ", "))
-		}
-		if !*keep {
-			cmd.PrintErrln("Every earlier token has ended: make new ones with `paddock tenant token` and `paddock token create`.")
-		}
-		for _, name := range s.Missed {
-			err = errors.Join(err, warnIfStale(cmd, place, s, name))
-		}
-		return err
 	})
 }

@@ -255,28 +255,3 @@ With --branch it takes no migrations, so you can change its schema with any tool
 		return conn.printLine(cmd, t, "Created %s from %s.%s", t.Name, args[0], heldNote(t))
 	})
 }
-
-func (conn *connection) tenantRestore() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "restore TENANT",
-		Short: "Bring back a tenant's earlier content",
-		Long:  "Bring back a tenant's earlier content, as one new commit. Its name and tokens stay, and another restore can undo it.",
-		Example: `  paddock tenant restore acme --at-txid 1041
-  paddock tenant restore acme --at-time 2027-01-05T09:30:00Z`,
-	}
-	point := addPointFlags(cmd)
-	cmd.MarkFlagsOneRequired("at-txid", "at-time")
-	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		at, err := point(c)
-		if err != nil {
-			return err
-		}
-		stop := showWaiting(cmd, "Restoring")
-		t, err := c.RestoreTenant(cmd.Context(), args[0], at)
-		stop()
-		if err != nil {
-			return err
-		}
-		return conn.printLine(cmd, t, "Restored %s. It is now at txid %d.%s", t.Name, t.TXID, heldNote(t))
-	})
-}

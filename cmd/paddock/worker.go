@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"paddock/internal/backup"
 	"paddock/internal/base/clusterid"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
@@ -35,7 +36,7 @@ On SIGTERM it hands its tenants over before it stops.`,
     --coordinators c1=a:7200,c2=b:7200,c3=c:7200 --stores s1=a:7300,s2=b:7300,s3=c:7300`,
 		Args: cobra.NoArgs,
 	}
-	var config worker.Config
+	config := worker.Config{OpenBackup: backup.OpenForWorker}
 	node, f := addNodeFlags(cmd, cluster.Worker), cmd.Flags()
 	f.StringVar(&config.Storage, "storage", "", "s3://BUCKET/PREFIX, in place of --stores")
 	f.StringVar(&config.Listen, "listen", ":7400", "the address to listen on for clients")

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 
+	"paddock/api"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/storage/s3"
 )
@@ -34,8 +35,12 @@ type Place interface {
 
 // OpenPlace takes an s3:// URL, or a directory. That must exist: one that doesn't may be a disk that isn't mounted.
 func OpenPlace(ctx context.Context, location string) (Place, error) {
+	return openPlace(ctx, location, nil)
+}
+
+func openPlace(ctx context.Context, location string, keys *api.BucketKeys) (Place, error) {
 	if strings.Contains(location, "://") {
-		return s3.OpenBucket(ctx, location)
+		return s3.OpenBucketWith(ctx, location, keys)
 	}
 	if info, err := os.Stat(location); err != nil || !info.IsDir() {
 		return nil, fmt.Errorf("%s is not a directory: create or mount it, or give s3://BUCKET/PREFIX", location)

@@ -7,133 +7,153 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"net/http"
-	"net/url"
+	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
-	"paddock/internal/clients/delivery"
+	"paddock/internal/base/backoff"
 	"paddock/internal/storage"
-	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/storage/s3"
+	"paddock/internal/worker/restore"
 )
 
-// RestoreOptions are an operator's choices for [Restore].
-type RestoreOptions struct {
-	KeepTokens bool
-	Without    []string // names that are left out, as storage spells them; a template's tenants go with it
-}
+var progressPolls = backoff.Policy{First: 50 * time.Millisecond, Last: time.Second}
 
-// Restore fills a new cluster from a snapshot. Tenants keep their ids, limits, keys and history.
-// It first passes rotated the cluster's new admin token, with which it can be run again if it is interrupted.
-// A worker that wasn't told of that token stops nothing, since each tenant's writer checks tokens again.
-// It returns the tenants that it left out, apart from those that an earlier run restored.
-func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, o RestoreOptions, rotated func(admin api.Token) error) (left []string, _ error) {
-	for _, name := range o.Without {
-		if _, err := s.find(ctx, place, name); errors.Is(err, errNotListed) && !slices.Contains(s.Missed, name) {
-			return nil, fmt.Errorf("can't leave out %w (a template goes by %sNAME)", err, storage.TemplatePrefix)
-		}
+// OpenForWorker opens the backup that an [api.Rebuild] names.
+func OpenForWorker(ctx context.Context, location string, keys *api.BucketKeys, encodedCut []byte) (restore.Backup, error) {
+	var cut Cut
+	if err := json.Unmarshal(encodedCut, &cut); err != nil {
+		return nil, err
 	}
-	admin, err := exchange[api.Token](ctx, cluster, http.MethodPut, "restores/"+s.ID, api.Rebuild{StoredCluster: s.Cluster, KeepTokens: o.KeepTokens})
+	place, err := openPlace(ctx, location, keys)
 	if err != nil {
 		return nil, err
 	}
-	cluster.token = admin.Token
-	if err := rotated(admin); err != nil {
+	return OpenView(ctx, place, cut)
+}
+
+// RestoreOptions are an operator's choices for [BeginRestore].
+type RestoreOptions struct {
+	Location   string // of the place
+	Snapshot   string // with none, all that the place has
+	KeepTokens bool
+	Without    []string // names that are left out, as storage spells them; a template's tenants go with it
+	LendKeys   bool     // the workers read the bucket with this process's keys
+	NoFence    bool     // the old cluster may go on backing up to the place
+}
+
+// A Restore is one that a cluster's workers are carrying out.
+type Restore struct {
+	Cut      Cut
+	Snapshot *Snapshot
+	// Admin is the cluster's new admin token. A worker that wasn't told of it stops nothing, since each tenant's writer checks tokens again.
+	Admin api.Token
+	// Unheld is why pruning may not spare what the restore reads, or nil.
+	Unheld error
+
+	cluster *Cluster
+	place   Place
+	by      string
+}
+
+// BeginRestore has a new cluster serve a backup's tenants, and copy them. They keep their ids, limits, keys and history.
+// It may be repeated, with the new admin token.
+func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreOptions) (*Restore, error) {
+	into, err := get[api.StoredCluster](ctx, cluster, "cluster")
+	if err != nil {
 		return nil, err
 	}
-	budget := newBudget()
-	var mu sync.Mutex
-	problems := map[string]error{}
-	restore := func(ctx context.Context, e entry) (err error) {
-		template := e.template()
-		mu.Lock()
-		unwanted, orphan := slices.Contains(o.Without, e.Name) || template != "" && slices.Contains(o.Without, template), problems[template] != nil
-		mu.Unlock()
-		switch {
-		case unwanted && strings.HasPrefix(e.Name, storage.TemplatePrefix):
-			return nil
-		case unwanted:
-			has, err := cluster.has(ctx, e)
-			mu.Lock()
-			defer mu.Unlock()
-			if !has {
-				left = append(left, e.Name)
+	begun, err := get[api.RestoreProgress](ctx, cluster, "restores")
+	if err != nil {
+		return nil, err
+	}
+	r := &Restore{cluster: cluster, place: place, by: into.Storage}
+	if r.Snapshot, err = Load(ctx, place, cmp.Or(o.Snapshot, begun.Snapshot)); err != nil {
+		return nil, err
+	}
+	order, err := o.order(ctx, place)
+	if err != nil {
+		return nil, err
+	}
+	// The place is fenced only for a cluster that will take the restore, and so never for the one that it backs up.
+	order.StoredCluster, order.DryRun = r.Snapshot.Cluster, true
+	if _, err := r.send(ctx, Cut{Snapshot: r.Snapshot.ID}, order); err != nil {
+		return nil, err
+	}
+	if begun.Cut != nil {
+		err = json.Unmarshal(begun.Cut, &r.Cut)
+	} else if r.Cut, err = Freeze(ctx, place, o.Snapshot, r.by, !o.NoFence); err != nil && o.NoFence && r.Cut.Snapshot != "" {
+		r.Unheld, err = err, nil
+	} else if err != nil && !o.NoFence {
+		err = fmt.Errorf("can't fence the place against the old cluster (if it is read-only, add --no-fence): %w", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	view, err := OpenView(ctx, place, r.Cut)
+	if err != nil {
+		return nil, err
+	}
+	r.Snapshot = view.snapshot
+	for _, name := range o.Without {
+		if _, ok, err := view.Find(ctx, name); err == nil && !ok && !slices.Contains(r.Snapshot.Missed, name) {
+			return nil, fmt.Errorf("can't leave out %s: %w (a template goes by %sNAME)", name, errNotListed, storage.TemplatePrefix)
+		}
+	}
+	order.StoredCluster, order.DryRun = view.Cluster(), false
+	if r.Admin, err = r.send(ctx, r.Cut, order); err != nil {
+		return nil, err
+	}
+	cluster.token = r.Admin.Token
+	return r, nil
+}
+
+func (o RestoreOptions) order(ctx context.Context, place Place) (order api.Rebuild, err error) {
+	order = api.Rebuild{Place: o.Location, Without: o.Without, KeepTokens: o.KeepTokens}
+	bucket, isBucket := place.(s3.Bucket)
+	switch {
+	case o.LendKeys && !isBucket:
+		err = errors.New("--lend-keys is for a bucket")
+	case o.LendKeys:
+		order.Keys, err = bucket.Keys(ctx)
+	case !isBucket:
+		order.Place, err = filepath.Abs(o.Location)
+	}
+	return order, err
+}
+
+func (r *Restore) send(ctx context.Context, cut Cut, order api.Rebuild) (_ api.Token, err error) {
+	if order.Cut, err = json.Marshal(cut); err != nil {
+		return api.Token{}, err
+	}
+	return exchange[api.Token](ctx, r.cluster, http.MethodPut, "restores/"+cut.Snapshot, order)
+}
+
+// Await returns once the workers have copied everything, or all but what is damaged. It passes show their progress.
+func (r *Restore) Await(ctx context.Context, show func(api.RestoreProgress)) (p api.RestoreProgress, err error) {
+	for range progressPolls.Tries(ctx) {
+		if p, err = get[api.RestoreProgress](ctx, r.cluster, "restores"); err != nil {
+			return p, fmt.Errorf("the workers go on copying, but can't be asked how far they are, so run this again: %w", err)
+		}
+		switch show(p); {
+		case p.Snapshot == "":
+			return p, errors.New("the restore has finished, and another run of the command has reported it")
+		case p.Stuck:
+			return p, fmt.Errorf("all but %d names are restored; mend these and run it again, or give each up with --without NAME:\n%s", p.Failed, strings.Join(p.SomeProblems, "\n"))
+		case p.Done:
+			if err := Release(ctx, r.place, r.by); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return p, fmt.Errorf("all is restored, but the place can't be told so: %w", err)
 			}
-			return err
-		case orphan:
-			err = fmt.Errorf("it needs %s, and goes with that: %w", template, fs.ErrNotExist)
-		default:
-			if err = cluster.restore(ctx, place, budget, e); err == nil {
-				return nil
-			}
+			_, err = r.cluster.send(ctx, http.MethodPost, "restores/finish", nil)
+			return p, err
 		}
-		err = fmt.Errorf("restoring %s: %w", e.Name, err)
-		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) && api.CodeOf(err) != api.AlreadyExists {
-			return err
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		problems[e.Name] = err // it stops no name that doesn't need this one
-		return nil
 	}
-	if err := s.Templates.each(ctx, place, restore); err != nil { // first, since a tenant may be used as soon as it appears
-		return nil, err
-	}
-	if err := s.Tenants.each(ctx, place, restore); err != nil {
-		return nil, err
-	}
-	if len(problems) > 0 {
-		return nil, fmt.Errorf("all but %d names are restored; mend these and run it again, or give each up with --without NAME:\n%w", len(problems), errors.Join(slices.Collect(maps.Values(problems))...))
-	}
-	_, err = cluster.send(ctx, http.MethodPost, "restores/finish", nil)
-	return left, err
-}
-
-// template returns the name of the template whose files the tenant shares, or "".
-func (e entry) template() string {
-	manifest, _ := pagefile.ParseManifest(e.head.Manifest) // a tenant that has no data has none
-	return manifest.Template.Name
-}
-
-// has says whether the cluster has that very tenant.
-func (c *Cluster) has(ctx context.Context, e entry) (bool, error) {
-	reply, err := c.sender.Send(ctx, &delivery.Request{Method: http.MethodGet, Path: "/v1/tenants/" + url.PathEscape(e.Name), Token: c.token, Repeatable: true})
-	var now api.Tenant
-	if err == nil {
-		err = json.Unmarshal(reply.Body, &now)
-	}
-	if err != nil && api.CodeOf(err) != api.TenantNotFound {
-		return false, fmt.Errorf("can't tell whether %s is restored already: %w", e.Name, err)
-	}
-	return now.ID == e.head.Tenant.String(), nil
-}
-
-func (c *Cluster) restore(ctx context.Context, place Place, budget budget, e entry) error {
-	stored := api.Stored{Name: e.Name, Head: e.Head}
-	if len(e.Files) > 0 { // the cluster needs only the highest lease among them
-		newest := slices.MaxFunc(e.Files, func(a, b file) int { return cmp.Compare(pagefile.WrittenBy(a.Name), pagefile.WrittenBy(b.Name)) })
-		stored.Files = []api.StoredFile{newest.StoredFile}
-	}
-	reserved, err := exchange[api.Reservation](ctx, c, http.MethodPost, namePath(e.Name), stored)
-	if err != nil || reserved.Lease == 0 {
-		return err
-	}
-	under := fmt.Sprint("?lease=", reserved.Lease)
-	if err := budget.each(ctx, e.Files, func(ctx context.Context, f *file) error {
-		data, err := e.readFile(ctx, place, *f)
-		if err == nil {
-			_, err = c.send(ctx, http.MethodPut, filePath(e.Name, f.Name)+under, data)
-		}
-		return err
-	}); err != nil {
-		return err
-	}
-	return c.put(ctx, namePath(e.Name)+under, stored)
+	return p, ctx.Err()
 }
 
 // each runs visit for the index's names side by side, and stops at the first error.

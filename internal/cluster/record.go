@@ -39,6 +39,10 @@ type Record struct {
 	Backup    Backup `json:"backup,omitzero"`
 	Restoring string `json:"restoring,omitempty"` // the snapshot that is being restored into this cluster
 	Restored  string `json:"restored,omitempty"`  // the one whose restore has finished
+	// Restore says where that snapshot is.
+	Restore *Restore `json:"restore,omitempty"`
+	// Used says that a creation has begun, so that no restore can (B1).
+	Used bool `json:"used,omitempty"`
 
 	later map[string]json.RawMessage // the fields of a later release, which this one passes on
 }
@@ -91,7 +95,7 @@ func Found(ctx context.Context, s storage.Storage) error {
 // It keeps its level, which must be no lower.
 func (r *Record) Adopt(from Record) {
 	from.Version, from.Level, from.Removed, from.Draining = r.Version, r.Level, r.Removed, r.Draining
-	from.Backup, from.Restoring, from.Restored = r.Backup, r.Restoring, r.Restored
+	from.Backup, from.Restoring, from.Restored, from.Restore, from.Used = r.Backup, r.Restoring, r.Restored, r.Restore, r.Used
 	*r = from
 }
 

@@ -211,8 +211,14 @@ func (r *Records) Learn(record *Record) {
 // Update applies change to a copy of the latest record, and stores the result. If a rival gets in
 // between, change runs again, and may be shown its own earlier result.
 func (r *Records) Update(ctx context.Context, change func(*Record) error) (*Record, error) {
+	return r.update(ctx, func(storage.State) error { return nil }, change)
+}
+
+// update shows check the record's state before each claim, and stops at its error.
+func (r *Records) update(ctx context.Context, check func(storage.State) error, change func(*Record) error) (*Record, error) {
 	var refusal error
-	head, err := storage.Update(ctx, r.storage, recordName, func(n lease.Number, head lease.Head) (lease.Head, error) {
+	checked := func(state storage.State) (bool, error) { return false, check(state) }
+	head, err := storage.UpdateUnless(ctx, r.storage, recordName, checked, func(n lease.Number, head lease.Head) (lease.Head, error) {
 		record, err := readRecord(head)
 		if err != nil {
 			return head, err

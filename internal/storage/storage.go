@@ -15,6 +15,8 @@ var (
 	ErrStale = errors.New("storage has promised a later lease")
 	// ErrNoFile means that the file doesn't exist.
 	ErrNoFile = errors.New("no such file in storage")
+	// ErrDeleted means that a file can't be stored, since it was deleted lately. Not all storage remembers that.
+	ErrDeleted = errors.New("the file was deleted")
 )
 
 // MaxFile is the largest file, in bytes.

@@ -46,10 +46,7 @@ func newFiles(cfg Config, d *disk.Disk, links []*link, m *metrics) *files {
 // put returns once this store and a peer have the file on disk. As in S1, this store has it first:
 // a peer that takes it and then loses its disk finds it here.
 func (f *files) put(ctx context.Context, q request) error {
-	err := f.disk.Put(q.key(), q.data, disk.Manner{Unhurried: q.unhurried})
-	if errors.Is(err, disk.ErrDeleted) {
-		return fmt.Errorf("%w: a file of that name was deleted, and names are never used again", errInvalid)
-	} else if err != nil {
+	if err := f.disk.Put(q.key(), q.data, disk.Manner{Unhurried: q.unhurried}); err != nil {
 		return err
 	}
 	q.op = opCopy

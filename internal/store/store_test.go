@@ -206,7 +206,7 @@ func TestAFileNameIsNeverUsedAgain(t *testing.T) {
 	r.fill(0, 2)
 	must(t, r.DeleteFiles(ctx, tenant(1), 1, []string{"1-a"}))
 	for i := range 2 {
-		if err := r.PutFile(ctx, tenant(i), 1, "1-a", content(7)); !errors.Is(err, errInvalid) {
+		if err := r.PutFile(ctx, tenant(i), 1, "1-a", content(7)); !errors.Is(err, storage.ErrDeleted) {
 			t.Errorf("%s: %v", tenant(i), err)
 		}
 	}

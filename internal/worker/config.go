@@ -1,13 +1,16 @@
 package worker
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/cluster"
+	"paddock/internal/worker/restore"
 )
 
 // Config describes one worker.
@@ -29,6 +32,9 @@ type Config struct {
 
 	Memory, CacheDisk int64 // bytes; 0 is a share of the machine's
 	OnHost            int   // workers that share the machine, and so the defaults of those two
+
+	// OpenBackup opens the backup that a restore of the whole cluster names. Without keys it uses the worker's own.
+	OpenBackup func(ctx context.Context, place string, keys *api.BucketKeys, cut []byte) (restore.Backup, error)
 }
 
 func (c *Config) check() error {

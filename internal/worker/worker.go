@@ -35,6 +35,7 @@ import (
 	"paddock/internal/worker/front/router"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/replication"
+	"paddock/internal/worker/restore"
 	"paddock/internal/worker/slow"
 	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/balance"
@@ -66,6 +67,8 @@ type worker struct {
 	clock   *clock.Clock
 	tokens  *token.Authority
 	ledger  *notices.Ledger
+
+	restorer *restore.Restorer
 
 	pages       *pages.Cache
 	engine      *engine.Engine
@@ -145,10 +148,11 @@ func (w *worker) join(ctx context.Context) (err error) {
 		Uploader: shared, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 	w.ledger = notices.NewLedger(int(w.budget.heap / heapPerNotice))
-	w.storage = w.ledger.Watch(w.maroon.Storage())
-	if w.records, err = w.node.OpenRecord(ctx, w.storage); err != nil {
+	if w.records, err = w.node.OpenRecord(ctx, w.maroon.Storage()); err != nil {
 		return err
 	}
+	w.restorer = w.newRestorer(w.maroon.Storage())
+	w.storage = w.ledger.Watch(w.restorer)
 	w.clock = w.node.FollowTime()
 	w.tokens = w.followKeys()
 	return nil
@@ -237,6 +241,7 @@ func (w *worker) startChores(context.Context) error {
 	w.tasks.Go(func() { janitor.Run(w.ctx) })
 	w.tasks.Go(func() { w.migrations.Run(w.ctx) })
 	w.tasks.Go(func() { w.keepReserve(w.ctx) })
+	w.tasks.Go(w.runRestores)
 	w.watchDisk()
 	if w.Balance {
 		w.tasks.Go(func() {
@@ -270,8 +275,8 @@ func (w *worker) serveClients(context.Context) error {
 		return err
 	}
 	fleet := admin.NewFleet(admin.FleetConfig{
-		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Pages: w.pages, Tokens: w.tokens, Host: w.host,
-		Replicas: w.replicator,
+		Node: w.node, Records: w.records, Storage: w.restorer.OwnListings(), Stores: w.stores, Pages: w.pages, Tokens: w.tokens, Host: w.host,
+		Replicas: w.replicator, PlanRestore: w.planRestore,
 	})
 	w.events = audit.New(audit.Config{Worker: w.Node.Name, Dir: w.Node.Dir, Storage: w.storage, Now: w.clock.Now, Logger: w.Node.Logger})
 	w.runUntilClosed(w.events.Run) // and so until the server has answered its last request

@@ -29,3 +29,5 @@ The finder's case waits for a run that restores the name, so it now stops in its
 
 **Checked** by an independent checker (a model). The case ruled out a refusal, which its own right result allows. On real processes five runs over a minute refused the name. Brought back with `backup restore`, it was whole after a deletion and an undelete.
 A query, a deletion, a purge or a small bad import of a missing name stops no later restore.
+
+**Since then** [workers restore tenants themselves](../restore-on-demand.md), and that test went with the calls that it used. Its successor is `TestNothingIsLostOrRevivedWhateverHappensDuringARestore`, with `TestARestoreNeverBringsBackATenantThatWasPurgedMeanwhile`.

@@ -11,3 +11,5 @@ Severity: refusal
 **Fix** Only a file of the highest lease is named, which is all that the worker uses. A tenant whose own files are missing or damaged is reported at the end.
 
 **Test** `TestARestoreSendsNoListOfFilesAndOneBadTenantStopsNoOther`.
+
+**Since then** [workers restore tenants themselves](../restore-on-demand.md), and that test went with the calls that it used. Its successor is `TestARestoreFinishesWithoutANameAndLeavesNoFilesOfIt`, and no list of files is sent any more.

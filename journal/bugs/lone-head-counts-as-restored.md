@@ -16,3 +16,5 @@ That was mended with no test. A developer (a model) who wrote the test found tha
 **What is left** A head with members whose lease is being taken over can't be settled without disturbing that, and still counts. It would take both lone publishes, and a further claim during the rerun.
 
 **Test** `TestAHeadThatWasOnlyReadDoesNotCountAsRestored`, which fails without either part.
+
+**Since then** [workers restore tenants themselves](../restore-on-demand.md), and that test went with the calls that it used. Its successor is `TestNothingIsLostOrRevivedWhateverHappensDuringARestore`, whose storage has lone heads.

@@ -21,3 +21,5 @@ In 3 runs of 5, the command failed for 2 to 12 names: "another request is creati
 **Fix** A call that finds a reservation settles it and returns it, and one that loses its claim looks again. A name counts as restored only by the head that settling it gives.
 
 **Test** `TestWhoeverTakesANameFencesItsRestore` reserves twice.
+
+**Since then** [workers restore tenants themselves](../restore-on-demand.md), and that test went with the calls that it used. Its successor is `TestNothingIsLostOrRevivedWhateverHappensDuringARestore`, with `TestARestoreNeverBringsBackATenantThatWasPurgedMeanwhile`.

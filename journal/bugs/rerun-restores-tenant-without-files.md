@@ -32,3 +32,5 @@ The first idea was an import's own tombstone, which the janitor sweeps after six
 **Cost** One more call and one more publish for each name. The command must be of the nodes' release. A cluster on which one snapshot's restore has reserved a name refuses another snapshot.
 
 **Test** `TestWhoeverTakesANameFencesItsRestore`. It uses the new call, so the fix was undone in parts: it fails if a file is dropped in silence, if a head is published after a sweep, or if a repeated reservation fences the first. The finder's case no longer shows the bug.
+
+**Since then** [workers restore tenants themselves](../restore-on-demand.md), and that test went with the calls that it used. Its successor is `TestNothingIsLostOrRevivedWhateverHappensDuringARestore`, with `TestARestoreNeverBringsBackATenantThatWasPurgedMeanwhile`.

@@ -25,3 +25,5 @@ Not shown: the stores forget their marks at different times. If the first has an
 **Test** `TestWhoeverTakesANameFencesItsRestore`, which fails if a swept name counts as free.
 
 **Checked** by an independent checker (a model). The case asked for more than its own right result, which allows a name to be left out. On real processes the name is refused, its neighbour is restored, and `backup restore` brings back all its rows.
+
+**Since then** [workers restore tenants themselves](../restore-on-demand.md), and that test went with the calls that it used. Its successor is `TestNothingIsLostOrRevivedWhateverHappensDuringARestore`, with `TestARestoreNeverBringsBackATenantThatWasPurgedMeanwhile`.

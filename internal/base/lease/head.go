@@ -41,8 +41,11 @@ type Content struct {
 	SweepAt  int64  // Unix seconds at which a cold tenant has files to expire, or 0, or [Reserved]
 }
 
-// Reserved is the SweepAt of a tombstone whose files a restore from a backup is storing. No janitor comes for
-// them, since a later run needs the same names. A creation or a purge sweeps them.
+// SweepNow is the SweepAt of a head whose real time the janitor is to work out. It isn't 1, which marks a deletion.
+const SweepNow = 2
+
+// Reserved is the SweepAt of a tombstone under which a restore of release 0.3.0 stored files. No janitor comes for
+// them. A creation or a purge sweeps them.
 const Reserved = -1
 
 // Exists says whether the head describes a tenant, as opposed to nothing or a tombstone.

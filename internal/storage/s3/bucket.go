@@ -7,7 +7,10 @@ import (
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials"
 
+	"paddock/api"
 	"paddock/internal/storage"
 )
 
@@ -19,8 +22,23 @@ type Bucket struct{ s *Storage }
 
 // OpenBucket is [Open] for plain objects. It writes nothing, so keys that can only read will do for reading.
 func OpenBucket(ctx context.Context, location string) (Bucket, error) {
-	s, err := connect(ctx, location)
+	return OpenBucketWith(ctx, location, nil)
+}
+
+// OpenBucketWith uses the keys, if there are any, in place of those that the AWS SDK finds.
+func OpenBucketWith(ctx context.Context, location string, keys *api.BucketKeys) (Bucket, error) {
+	var options []func(*config.LoadOptions) error
+	if keys != nil {
+		options = append(options, config.WithCredentialsProvider(credentials.NewStaticCredentialsProvider(keys.ID, keys.Secret, keys.Session)))
+	}
+	s, err := connect(ctx, location, options...)
 	return Bucket{s}, err
+}
+
+// Keys returns those that the bucket is used with.
+func (b Bucket) Keys(ctx context.Context) (*api.BucketKeys, error) {
+	found, err := b.s.client.Options().Credentials.Retrieve(ctx)
+	return &api.BucketKeys{ID: found.AccessKeyID, Secret: found.SecretAccessKey, Session: found.SessionToken}, err
 }
 
 // Put stores an object.

@@ -69,7 +69,7 @@ func Open(ctx context.Context, location string) (*Storage, error) {
 	return s, nil
 }
 
-func connect(ctx context.Context, location string) (*Storage, error) {
+func connect(ctx context.Context, location string, options ...func(*config.LoadOptions) error) (*Storage, error) {
 	u, err := parse(location)
 	if err != nil {
 		return nil, err
@@ -77,7 +77,7 @@ func connect(ctx context.Context, location string) (*Storage, error) {
 	transport := awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
 		t.MaxConnsPerHost, t.MaxIdleConnsPerHost, t.MaxIdleConns = maxConnections, maxConnections, maxConnections
 	})
-	cfg, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(transport))
+	cfg, err := config.LoadDefaultConfig(ctx, append(options, config.WithHTTPClient(transport))...)
 	if err != nil {
 		return nil, fmt.Errorf("reading the AWS configuration: %w", err)
 	}

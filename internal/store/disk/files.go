@@ -27,7 +27,7 @@ const (
 
 var (
 	// ErrDeleted means that the file was deleted lately. Its name is never used again.
-	ErrDeleted = errors.New("the file was deleted")
+	ErrDeleted = storage.ErrDeleted
 	// ErrDamaged means that this store's copy is corrupt or gone.
 	ErrDamaged = errors.New("the store's copy of the file is damaged")
 	// ErrDifferent means that a file of that name exists, with other content.

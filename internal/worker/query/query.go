@@ -127,9 +127,6 @@ func (f *Fleet) begin(ctx context.Context, q api.Query, j *job.Job) (*Run, error
 	if err != nil {
 		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
-	if record.Restoring != "" && !chosen.Named {
-		return nil, api.Errorf(api.Conflict, "a restore of the cluster has not finished, so some tenants would be missed")
-	}
 	if q.Group != "" {
 		group, err := migrate.FindGroup(ctx, f.Records, q.Group)
 		if err != nil {

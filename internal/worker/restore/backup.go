@@ -1,4 +1,3 @@
-// Package restore lets a new cluster serve a backup's tenants while its workers copy them.
 package restore
 
 import (

@@ -155,7 +155,7 @@ func (f *Fleet) NoteBackup(ctx context.Context, note api.BackupNote) (api.Backup
 
 func (s survey) judgeBackup(f *findings) {
 	if s.record.Restoring != "" {
-		f.note("Let it finish. If it was interrupted, run the same `paddock backup restore-cluster` again.", "A restore from a backup has not finished.")
+		f.note("Keep its place readable until it has. The same `paddock backup restore-cluster` shows how far it is, and what holds it up.", "A restore from a backup has not finished.")
 	}
 	if age := s.now.Sub(s.record.Backup.Time); s.record.Backup.Due > 0 && age > s.record.Backup.Due {
 		f.note("Check that `paddock backup run --every` is running, and read its log. To stop backing up, run it once without --every.",

@@ -39,6 +39,8 @@ type FleetConfig struct {
 	Tokens   *token.Authority
 	Replicas Replicas
 	Host     Host
+	// PlanRestore opens the backup that an order names.
+	PlanRestore func(context.Context, api.Rebuild) (cluster.Restore, error)
 }
 
 // A Fleet administers nodes, keys and the cluster's settings.

@@ -11,6 +11,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
 	"paddock/internal/cluster/token"
 	"paddock/internal/storage"
 	"paddock/internal/worker/engine"
@@ -300,8 +301,19 @@ func (t *Tenants) Fork(ctx context.Context, name string, fork api.Fork) (api.Ten
 }
 
 // Restore brings back the tenant's content at an earlier point, as one new commit.
-func (t *Tenants) Restore(ctx context.Context, name string, at api.Point) (api.Tenant, error) {
-	return described(t.change(ctx, time.Now(), name, call.Restore, at))
+// With a client's key, it does so once however often it is asked.
+func (t *Tenants) Restore(ctx context.Context, name string, at api.Point, key string) (api.Tenant, error) {
+	if len(key) > api.MaxKey {
+		return api.Tenant{}, api.Errorf(api.BadRequest, "%s may have up to %d bytes", api.HeaderKey, api.MaxKey)
+	}
+	req, err := t.changeOrder(ctx, time.Now(), name, call.Restore, at)
+	if err != nil {
+		return api.Tenant{}, err
+	}
+	if key != "" {
+		req.Key = receipt.ClientKey(receipt.Plain, key, 0) // the router stamps it
+	}
+	return described(t.Router.Serve(ctx, req))
 }
 
 // Export returns an answer that is the tenant's SQLite file, as it is or was.
@@ -317,19 +329,27 @@ func (t *Tenants) send(ctx context.Context, name string, op call.Op, body any) (
 // change is for the tenant that has the name now. All the waits of a call share the storageWait since it
 // began, but the writer's work may take longer.
 func (t *Tenants) change(ctx context.Context, began time.Time, name string, op call.Op, body any) (call.Answer, error) {
+	req, err := t.changeOrder(ctx, began, name, op, body)
+	if err != nil {
+		return call.Answer{}, err
+	}
+	return t.Router.Serve(ctx, req)
+}
+
+func (t *Tenants) changeOrder(ctx context.Context, began time.Time, name string, op call.Op, body any) (*call.Request, error) {
 	by := began.Add(storageWait)
 	reading, cancel := context.WithDeadline(ctx, by)
 	defer cancel()
 	head, err := t.head(reading, name)
 	if err != nil && head.Tenant == (lease.TenantID{}) {
-		return call.Answer{}, err
+		return nil, err
 	}
 	req, err := order(ctx, name, head.Tenant, op, body)
 	if err != nil {
-		return call.Answer{}, err
+		return nil, err
 	}
 	req.Patience = max(time.Until(by), time.Millisecond)
-	return t.Router.Serve(ctx, req)
+	return req, nil
 }
 
 func (t *Tenants) sendTo(ctx context.Context, name string, id lease.TenantID, op call.Op, body any) (call.Answer, error) {

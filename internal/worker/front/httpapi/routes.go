@@ -56,7 +56,7 @@ func (s *Server) routes() {
 	s.admin("POST /v1/tenants/{name}/move", withBody(http.StatusOK, s.Tenants.Move))
 	s.admin("POST /v1/tenants/{name}/sleep", named(s.Tenants.Sleep))
 	s.admin("POST /v1/tenants/{name}/fork", withBody(http.StatusCreated, s.Tenants.Fork))
-	s.admin("POST /v1/tenants/{name}/restore", withBody(http.StatusOK, s.Tenants.Restore))
+	s.admin("POST /v1/tenants/{name}/restore", s.restoreTenant)
 	s.admin("GET /v1/tenants/{name}/export", s.exportTenant, "at_txid", "at_time")
 	s.admin("GET /v1/tenants/{name}/handovers", named(s.Tenants.Handovers))
 	s.admin("GET /v1/tenants/{name}/activity", named(s.Tenants.Activity))

@@ -67,7 +67,7 @@ func (f *Fleet) takeCensus(ctx context.Context, plan *Plan, after string) (*cens
 		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
 	c := newCensus(plan, f.templates(plan))
-	c.SweepWaits = sweepWaits(f.Records.Current(), plan)
+	c.SweepWaits = sweepWaits(plan)
 	c.Rollout, c.sightings = f.poll(ctx, workers, poll{Revision: plan.Revision, Details: true})
 	c.Next, err = f.each(ctx, after, within(surveyTime), func(e storage.Entry) { c.list(ctx, e, f.Local) })
 	if err != nil {

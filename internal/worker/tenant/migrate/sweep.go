@@ -11,7 +11,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/pulse"
-	"paddock/internal/cluster"
 	"paddock/internal/storage"
 )
 
@@ -59,11 +58,9 @@ func (f *Fleet) tend(ctx context.Context) {
 }
 
 // sweepWaits says why the plan's sweep makes no pass for now, or "".
-func sweepWaits(record *cluster.Record, plan *Plan) string {
+func sweepWaits(plan *Plan) string {
 	switch released := len(plan.Released()); {
 	case plan.SweepPerS == 0:
-	case record.Restoring != "": // a pass would miss the tenants that have yet to appear
-		return "a restore of the cluster has not finished"
 	case released < len(plan.Steps):
 		return plan.Steps[released].Name + " is paused"
 	}
@@ -74,7 +71,7 @@ func sweepWaits(record *cluster.Record, plan *Plan) string {
 func (f *Fleet) sweep(ctx context.Context) error {
 	record := f.Records.Current()
 	plan, err := PlanOf(record, f.group)
-	if err != nil || plan.SweepPerS == 0 || sweepWaits(record, plan) != "" {
+	if err != nil || plan.SweepPerS == 0 || sweepWaits(plan) != "" {
 		return err
 	}
 	unbroken := true // or else this pass has left tenants out

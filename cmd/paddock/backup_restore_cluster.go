@@ -1,0 +1,112 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"paddock/api"
+	"paddock/internal/backup"
+)
+
+func (conn *connection) backupRestoreCluster() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore-cluster PLACE",
+		Short: "Have a new, empty cluster serve a backup, and copy it",
+		Long: `Have a new, empty cluster serve a backup's tenants, templates, migrations and settings, while its workers copy them.
+Every worker must be able to read the place. The old cluster can no longer back up to it.
+The command prints a new admin token, and from then on every tenant is served. Every other token ends, since the backup can't
+know which were revoked after it. The command then waits for the copying. If it is interrupted, the copying goes on: run it
+again with the new token to see the end.`,
+		Example: "  paddock backup restore-cluster s3://backups/books",
+	}
+	var o backup.RestoreOptions
+	cmd.Flags().StringVar(&o.Snapshot, "snapshot", "", "restore only this snapshot, by its `id` from 'paddock backup list' (default all that the place has)")
+	cmd.Flags().BoolVar(&o.KeepTokens, "keep-tokens", false, "with the old secret, keep the tenants' and monitors' tokens as in the backup, even those revoked since")
+	cmd.Flags().StringArrayVar(&o.Without, "without", nil, "finish without a `name` that can't be restored; may be repeated")
+	cmd.Flags().BoolVar(&o.LendKeys, "lend-keys", false, "send this command's keys for the bucket to the workers, which keep them, encrypted, until all is copied")
+	cmd.Flags().BoolVar(&o.NoFence, "no-fence", false, "let the old cluster go on backing up to the place: for a rehearsal, or a place that is read-only")
+	cmd.PreRun = func(_ *cobra.Command, args []string) { o.Location = args[0] }
+	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, _ []string) error {
+		cluster, err := conn.backupCluster()
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		r, err := backup.BeginRestore(cmd.Context(), cluster, place, o)
+		if err != nil {
+			return err
+		}
+		cmd.PrintErrln("The admin token is now:")
+		if err := conn.printToken(cmd, r.Admin.Token); err != nil {
+			return err
+		}
+		reportServing(cmd, r, o)
+		if err := awaitCopying(cmd, r); err != nil {
+			return err
+		}
+		for _, name := range r.Snapshot.Missed {
+			err = errors.Join(err, warnIfStale(cmd, place, r.Snapshot, name))
+		}
+		return err
+	})
+}
+
+func reportServing(cmd *cobra.Command, r *backup.Restore, o backup.RestoreOptions) {
+	except := ""
+	if missed := r.Snapshot.Missed; len(missed) > 0 {
+		except = ", except of those that the backup couldn't read: " + someOf(missed, len(missed))
+	}
+	cmd.PrintErrf("Tenants are served from now on. The backup has every commit that was acknowledged before %s%s.\n", r.Cut.Until.UTC().Format(time.RFC3339Nano), except)
+	if !o.KeepTokens {
+		cmd.PrintErrln("Every earlier token has ended: make new ones with `paddock tenant token` and `paddock token create`.")
+	}
+	if len(r.Admin.Untold) > 0 {
+		cmd.PrintErrf("Warning: these workers didn't answer, and any of them that is running may take the ended tokens until it reaches storage: %s.\n",
+			strings.Join(r.Admin.Untold, ", "))
+	}
+	if r.Unheld != nil {
+		cmd.PrintErrf("Warning: the place can't be told of this restore, so let nothing prune it until all is copied: %v.\n", r.Unheld)
+	}
+}
+
+func awaitCopying(cmd *cobra.Command, r *backup.Restore) error {
+	tenants, bytes := r.Snapshot.Size()
+	var latest atomic.Pointer[api.RestoreProgress]
+	latest.Store(new(api.RestoreProgress))
+	stop := showProgress(cmd, func() string {
+		p := latest.Load()
+		line := fmt.Sprintf("Copied %d of about %d tenants, and %s of %s", p.Tenants, tenants, bytesText(p.Bytes), bytesText(bytes))
+		if p.Trouble != "" {
+			line += ". Waiting for " + p.Trouble
+		}
+		return line
+	})
+	p, err := r.Await(cmd.Context(), func(p api.RestoreProgress) { latest.Store(&p) })
+	stop()
+	if err != nil {
+		return err
+	}
+	cmd.PrintErrf("Restored %d tenants from snapshot %s. Back this cluster up to a new place.\n", p.Tenants, p.Snapshot)
+	if p.LeftOut > 0 {
+		cmd.PrintErrf("Left out: %s.\n", someOf(p.SomeLeftOut, p.LeftOut))
+	}
+	if len(p.SomeKept) > 0 {
+		cmd.PrintErrf("Tenants that had been copied or asked for stay, with the files that could be read. Purge any that you don't want, such as: %s.\n", someOf(p.SomeKept, 0))
+	}
+	return nil
+}
+
+// someOf lists a few names, of so many in all.
+func someOf(names []string, all int) string {
+	names = slices.Sorted(slices.Values(names[:min(len(names), 20)]))
+	if all > len(names) {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), all-len(names))
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/fsutil"
+)
+
+// resumeWithin is well inside the day for which tenants remember a key.
+const resumeWithin = 12 * time.Hour
+
+// A restoreOrder is the first line of a log.
+type restoreOrder struct {
+	Version int       `json:"version"`
+	Asked   string    `json:"asked"` // --at-time as it was typed, which may say how long ago
+	AtTime  time.Time `json:"at_time"`
+	Began   time.Time `json:"began"`
+	Key     string    `json:"key"` // by which a tenant that the log lacks knows that it was restored after all
+}
+
+type restoredLine struct {
+	Tenant   string   `json:"tenant"`
+	UndoTXID uint64   `json:"undo_txid"`
+	Held     api.Hold `json:"held,omitempty"`
+}
+
+// A restoreLog has a line of JSON for each tenant that is restored. A second restore would undo what the tenant has committed since.
+type restoreLog struct {
+	restoreOrder
+	earlier map[string]bool // the tenants of earlier runs, and whether each was held
+	file    *os.File
+}
+
+// openRestoreLog starts a log for the order, or goes on with one that has the same.
+func openRestoreLog(path string, order restoreOrder) (*restoreLog, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return nil, errors.New("it must be a plain file")
+	}
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0 {
+		order.Version, order.Key = 1, "restore-"+rand.Text()
+		if text, err = json.Marshal(order); err == nil {
+			text = append(text, '\n')
+			err = fsutil.Replace(path, bytes.NewReader(text))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	log := &restoreLog{earlier: map[string]bool{}}
+	first, rest, _ := bytes.Cut(text, []byte("\n"))
+	switch {
+	case json.Unmarshal(first, &log.restoreOrder) != nil || log.Version != 1 || log.Key == "":
+		return nil, errors.New("that file isn't the log of a restore: choose a new one")
+	case log.Asked != order.Asked && !log.AtTime.Equal(order.AtTime):
+		return nil, fmt.Errorf("that is the log of a restore to %s: give that time to go on with it, or choose a new file", log.AtTime.Format(time.RFC3339Nano))
+	case order.Began.Sub(log.Began) > resumeWithin:
+		return nil, fmt.Errorf("that restore began over %.0f hours ago, and tenants may have forgotten it: choose a new file, and leave out the tenants in this one", resumeWithin.Hours())
+	}
+	for line := range bytes.Lines(rest) {
+		var done restoredLine
+		if json.Unmarshal(line, &done) == nil { // or else it was cut short, and the key covers it
+			log.earlier[done.Tenant] = done.Held != ""
+		}
+	}
+	if log.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0); err == nil && !bytes.HasSuffix(text, []byte("\n")) {
+		_, err = log.file.WriteString("\n")
+	}
+	return log, err
+}
+
+func (l *restoreLog) add(t api.Tenant) error {
+	return json.NewEncoder(l.file).Encode(restoredLine{t.Name, t.UndoTXID, t.Held})
+}
+
+func (l *restoreLog) close() error { return errors.Join(l.file.Sync(), l.file.Close()) }

@@ -1,0 +1,65 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+
+	"paddock/internal/storage"
+)
+
+// A Source is a backup, as workers find it.
+type Source struct {
+	Place string          `json:"place"`
+	Keys  []byte          `json:"keys,omitempty"` // for a bucket, sealed with the cluster's secret; without them each worker uses its own
+	Cut   json.RawMessage `json:"cut"`            // encoded by package backup
+}
+
+// A Restore is the order to restore a backup. It stays in the record until the command has reported the end.
+type Restore struct {
+	Source
+	Shares  int      `json:"shares"`            // into which the copying is divided
+	Round   int      `json:"round"`             // how often the command has been run
+	Without []string `json:"without,omitempty"` // names that any of those runs gave up
+}
+
+// FromBackup says whether a restore into the cluster has ever begun.
+func (r *Record) FromBackup() bool { return r.Restoring != "" || r.Restored != "" }
+
+// Blank says whether a restore may yet begin.
+func (r *Record) Blank() bool { return !r.Used && !r.FromBackup() }
+
+// Copying says whether the backup may have tenants or files that storage lacks.
+func (r *Record) Copying() bool { return r.Restoring != "" && r.Restore != nil }
+
+// EndCopying notes that storage has all of the backup.
+func (r *Record) EndCopying() {
+	if r.Copying() {
+		order := *r.Restore
+		order.Keys = nil
+		r.Restoring, r.Restored, r.Restore = "", r.Restoring, &order
+		r.Lowerings++ // the heads' sweep times may go by a longer retention, and the janitor has yet to see them
+	}
+}
+
+// MarkUsed returns a record that isn't blank. Unless a restore has begun already, none can afterwards.
+// Workers that call it together wait for one of them.
+func (r *Records) MarkUsed(ctx context.Context) (*Record, error) {
+	marked := errors.New("another worker has marked it")
+	_, err := r.update(ctx, func(state storage.State) error {
+		if found, err := readRecord(state.Head); err != nil || found.Blank() {
+			return err
+		}
+		if settled, err := r.Refresh(ctx); err != nil || settled.Blank() {
+			return err
+		}
+		return marked
+	}, func(record *Record) error {
+		record.Used = true
+		return nil
+	})
+	if err != nil && !errors.Is(err, marked) {
+		return nil, err
+	}
+	return r.Current(), nil
+}

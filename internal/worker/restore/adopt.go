@@ -1,0 +1,96 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"paddock/internal/base/backoff"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
+	"paddock/internal/storage"
+)
+
+// adoptionsAtOnce bounds the tenants whose last records are in memory.
+const adoptionsAtOnce = 256
+
+var rivalPolls = backoff.Policy{First: 5 * time.Millisecond, Last: 200 * time.Millisecond}
+
+// errAdopted means that a claim has found a rival's head.
+var errAdopted = errors.New("the name has a head")
+
+// cold returns the name's head in the new cluster.
+func (f Found) cold(n lease.Number, content lease.Content) lease.Head {
+	head := f.Head
+	head.Version, head.Members, head.Content = lease.Version{Lease: n, Seq: 1}, nil, content
+	return head
+}
+
+// adopt gives a name of the backup a head in storage, unless it has one, and returns the head. It copies no file.
+func (r *Restorer) adopt(ctx context.Context, from *source, f Found) (storage.Entry, error) {
+	return share(ctx, &r.flights, f.Name, func(ctx context.Context) (storage.Entry, error) {
+		waiting, cancel := context.WithTimeout(ctx, timing.Hold) // or they would pile up while the place is away
+		defer cancel()
+		if err := r.adoptions.Acquire(waiting, 1); err != nil {
+			return storage.Entry{}, unread(err)
+		}
+		defer r.adoptions.Release(1)
+		return r.contend(ctx, from, f)
+	})
+}
+
+// contend leaves the work to a rival that has claimed the name. Each is given twice as long as the last, so that a slow one gets through.
+func (r *Restorer) contend(ctx context.Context, from *source, f Found) (storage.Entry, error) {
+	floor := f.floor()
+	rival, turnEnds := floor, time.Time{}
+	for range rivalPolls.Tries(ctx) {
+		state, err := r.Storage.Read(ctx, f.Name)
+		switch {
+		case err != nil || !state.Head.Cold():
+			return storage.Entry{Name: f.Name, Head: state.Head, Doubt: storage.Contested}, err
+		case state.Admits(state.Head.Lease) && storage.Settles(ctx, r.Storage, f.Name, state):
+			return storage.Entry{Name: f.Name, Head: state.Head}, nil
+		case state.Promised > rival:
+			rival, turnEnds = state.Promised, time.Now().Add(timing.RivalTurn<<min(state.Promised-floor, 6))
+		}
+		if time.Now().Before(turnEnds) {
+			continue
+		}
+		if head, err := r.publishFirst(ctx, from, f, rival+1); !errors.Is(err, storage.ErrStale) {
+			return storage.Entry{Name: f.Name, Head: head}, err
+		}
+	}
+	return storage.Entry{}, ctx.Err()
+}
+
+// publishFirst settles a head under the lease n. That is the backup's only if the claim finds no other (B3).
+// It claims as late as it can, since rivals wait from then on.
+func (r *Restorer) publishFirst(ctx context.Context, from *source, f Found, n lease.Number) (head lease.Head, err error) {
+	var found lease.Head
+	claim := sync.OnceValues(func() (_ lease.Number, err error) {
+		if found, err = r.Storage.Claim(ctx, f.Name, n); err == nil && found.Lease != 0 {
+			err = errAdopted
+		}
+		return n, err
+	})
+	if from.leavesOut(f) { // the janitor removes whatever was copied
+		head = lease.Head{Deleted: true, Content: lease.Content{SweepAt: 1}}
+	} else {
+		head.Content, err = r.cfg.Revive(ctx, f, claim)
+		head = f.cold(n, head.Content)
+	}
+	if err == nil {
+		_, err = claim()
+	}
+	switch {
+	case !found.Cold():
+		return found, storage.ErrStale
+	case errors.Is(err, errAdopted):
+		head = found
+	case err != nil:
+		return head, err
+	}
+	head.Version = lease.Version{Lease: n, Seq: 1}
+	return head, r.Publish(ctx, f.Name, head)
+}

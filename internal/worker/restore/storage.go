@@ -1,0 +1,189 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+// adoptionsInPage ends a page early, so that it takes no longer than about one adoption.
+const adoptionsInPage = 64
+
+// behind makes a call to storage, which says whether its answer depends on something being absent. If so, it returns the
+// backup that must be asked too, if any. It goes by the record from before the call, since the copying may end meanwhile (B2).
+func (r *Restorer) behind(ctx context.Context, name string, call func() (absent bool)) (*source, error) {
+	record := r.cfg.Records.Current()
+	if !call() || !restorable(name) {
+		return nil, nil
+	}
+	if record.Blank() { // a restore may have begun that this worker hasn't heard of
+		var err error
+		if record, err = r.cfg.Records.Refresh(ctx); err != nil || !record.FromBackup() || !call() {
+			return nil, err
+		}
+	}
+	return r.source(ctx, record)
+}
+
+// lookBehind is [Restorer.behind] for one name. It returns no source unless the backup has that.
+func (r *Restorer) lookBehind(ctx context.Context, name string, call func() (absent bool)) (*source, Found, error) {
+	from, err := r.behind(ctx, name, call)
+	if from == nil {
+		return nil, Found{}, err
+	}
+	f, ok, err := from.Find(ctx, name)
+	if !ok {
+		return nil, Found{}, unread(err)
+	}
+	return from, f, nil
+}
+
+// Read implements [storage.Storage]. It gives a name of the backup its first head.
+func (r *Restorer) Read(ctx context.Context, name string) (state storage.State, err error) {
+	from, f, failure := r.lookBehind(ctx, name, func() bool {
+		state, err = r.Storage.Read(ctx, name)
+		return err == nil && state.Head.Lease == 0
+	})
+	for err = cmp.Or(failure, err); from != nil && err == nil && state.Head.Lease == 0; {
+		if _, err = r.adopt(ctx, from, f); err == nil {
+			state, err = r.Storage.Read(ctx, name) // since the adoption may have begun before this call
+		}
+	}
+	return state, err
+}
+
+// Claim implements [storage.Storage]. A claim that finds no head may lead to a new tenant, so it loses if the backup has the name.
+func (r *Restorer) Claim(ctx context.Context, name string, n lease.Number) (lease.Head, error) {
+	record := r.cfg.Records.Current()
+	head, err := r.Storage.Claim(ctx, name, n)
+	if err != nil || head.Lease != 0 || !restorable(name) {
+		return head, err
+	}
+	if record.Blank() { // B1
+		if record, err = share(ctx, &r.flights, ".used", r.cfg.Records.MarkUsed); err == nil && record.FromBackup() {
+			err = storage.ErrStale
+		}
+		return head, err
+	}
+	from, err := r.source(ctx, record)
+	if from == nil {
+		return head, err
+	}
+	f, ok, err := from.Find(ctx, name)
+	if !ok {
+		return head, unread(err)
+	}
+	_, err = r.adopt(ctx, from, f) // the caller has read a head that only one store has, and might read it for ever
+	return head, cmp.Or(err, storage.ErrStale)
+}
+
+// List implements [storage.Storage].
+func (r *Restorer) List(ctx context.Context, prefix, after string, limit int) (page storage.Page, err error) {
+	from, failure := r.behind(ctx, prefix, func() bool {
+		page, err = r.Storage.List(ctx, prefix, after, limit)
+		return err == nil
+	})
+	if from == nil {
+		return page, cmp.Or(failure, err)
+	}
+	page, unfolded, err := from.complete(ctx, page, prefix, after, limit)
+	if err != nil {
+		return storage.Page{}, unread(err)
+	}
+	var adopting errgroup.Group
+	for i := range page.Entries {
+		if f, ok := unfolded[page.Entries[i].Name]; ok {
+			adopting.Go(func() (err error) {
+				page.Entries[i], err = r.adopt(ctx, from, f)
+				return err
+			})
+		}
+	}
+	if err := adopting.Wait(); err != nil {
+		return storage.Page{}, err
+	}
+	return page, nil
+}
+
+// complete adds to a page of storage's the names that only the backup has. It also returns those of them
+// whose heads lack their last records, and so must not be shown.
+func (s *source) complete(ctx context.Context, page storage.Page, prefix, after string, limit int) (_ storage.Page, unfolded map[string]Found, _ error) {
+	stored, unfolded := len(page.Entries), map[string]Found{}
+	if last := len(prefix) - 1; last >= 0 { // no name has a tilde
+		after = max(after, prefix[:last]+string(rune(prefix[last]-1))+"~")
+	}
+	for f, err := range s.After(ctx, isTemplate(prefix), after) {
+		if err != nil {
+			return page, nil, err
+		}
+		if f.Name > cmp.Or(page.Next, prefix+"~") {
+			break
+		}
+		_, has := slices.BinarySearchFunc(page.Entries[:stored], f.Name, func(e storage.Entry, name string) int { return cmp.Compare(e.Name, name) })
+		if has || s.leavesOut(f) {
+			continue
+		}
+		if f.Last > f.Head.TXID {
+			unfolded[f.Name] = f
+		}
+		page.Entries = append(page.Entries, storage.Entry{Name: f.Name, Head: f.cold(f.floor(), f.Head.Content)})
+		if len(page.Entries) == stored+limit || len(unfolded) == adoptionsInPage {
+			page.Next = f.Name
+			break
+		}
+	}
+	page.Entries = slices.DeleteFunc(page.Entries, func(e storage.Entry) bool { return page.Next != "" && e.Name > page.Next })
+	slices.SortFunc(page.Entries, func(a, b storage.Entry) int { return cmp.Compare(a.Name, b.Name) })
+	if len(page.Entries) > limit {
+		page = storage.FirstPage(page.Entries, limit)
+	}
+	return page, unfolded, nil
+}
+
+// ReadFile implements [storage.Storage]. What isn't copied yet comes from the place.
+func (r *Restorer) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) (err error) {
+	_, f, failure := r.lookBehind(ctx, name, func() bool {
+		err = r.Storage.ReadFile(ctx, name, file, offset, dst)
+		return errors.Is(err, storage.ErrNoFile)
+	})
+	i := slices.IndexFunc(f.Files, func(has storage.File) bool { return has.Name == file })
+	switch {
+	case i < 0:
+		return cmp.Or(failure, err)
+	case offset != 0 || int64(len(dst)) != f.Files[i].Size:
+		return unread(f.ReadAt(ctx, file, offset, dst))
+	}
+	data, err := f.ReadFile(ctx, file) // a backup of this cluster would give a damaged file a new checksum
+	copy(dst, data)
+	return unread(err)
+}
+
+// ListFiles implements [storage.Storage]. Until the copying ends, it goes on listing the backup's files that have been deleted.
+func (r *Restorer) ListFiles(ctx context.Context, name string) (files []storage.File, err error) {
+	from, f, failure := r.lookBehind(ctx, name, func() bool {
+		files, err = r.Storage.ListFiles(ctx, name)
+		return err == nil
+	})
+	if from == nil {
+		return files, cmp.Or(failure, err)
+	}
+	files = append(files, f.Files...)
+	slices.SortFunc(files, func(a, b storage.File) int { return cmp.Compare(a.Name, b.Name) })
+	return slices.Compact(files), nil
+}
+
+// OwnListings returns storage that lists only the heads that the cluster has of its own. It is for those who look for open
+// leases, which a backup has none of, and who must go on while the place is away.
+func (r *Restorer) OwnListings() storage.Storage { return ownListings{r} }
+
+type ownListings struct{ *Restorer }
+
+func (o ownListings) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
+	return o.Storage.List(ctx, prefix, after, limit)
+}
