@@ -90,6 +90,9 @@ type Settings struct {
 	// Concurrent is [Limits.Concurrent] for every tenant, unless it or its group says otherwise. A PUT that leaves it out
 	// keeps it, and one that has it may leave out the retention.
 	Concurrent *bool `json:"concurrent,omitempty"`
+	// CommitDisks is how many workers' disks a commit waits for: 2, or 3 so that tenants go on after a power cut from which
+	// one of their workers doesn't return. A PUT treats it as it does Concurrent.
+	CommitDisks int `json:"commit_disks,omitempty"`
 }
 
 // StoreGroup is the body of POST /v1/store-groups, which adds three or six running stores to the cluster. The first three hold the files.

@@ -1,8 +1,8 @@
 # Serving when failures overlap
 
 **The proofs (P1 to P8) are built,** and [the protocol](../docs/internals/protocol.md#restarts) has them as they are in force. Their sections here give them as they were first modelled, and [what building them changed](#building-the-proofs).
-[Six voters](six-voters.md) (V) are built too. **The workers' rules for power cuts (W) are only proposed.** They are modelled, but not built and not measured.
-`go run ./model -run ^proposed` checks those, and `-trace` prints each counterexample in full. Their cases below are named without that prefix.
+[Six voters](six-voters.md) (V) are built too. **The workers' rules for power cuts (W) were built in [another form](../docs/internals/protocol.md#full-heads).**
+Their section here has the first proposal, with its own numbers for the rules. At d6901765, `go run ./model -run ^proposed` checks it, and `-trace` prints each counterexample in full.
 
 ## The problem
 
@@ -209,14 +209,3 @@ While a zone is dark nobody finishes catching up, so the group bears one old dis
 - The log's segments, its trimming and the rewriting of entries. A replica is on disk once attached, so "whole and empty" is checked only for dropped ones.
 - Full leases with delegation, since W1 forbids it. A drop is checked for one tenant, and its record is never pruned. All the workers' rules together are checked with two leases only: with three the search outgrew 16 GB.
 - For six voters, see [their own entry](six-voters.md#what-is-checked).
-
-## What to build
-
-| Package | For full leases (W) |
-|---|---|
-| `worker/replication` | Publishes and reads the record of drops |
-| `worker/replication/protocol` | `quorum` counts all members, for T4 too. `delegate` and `spare` are off. `superseded` gets W2, with a step for W4's read, which many takeovers may share if it began after their answers |
-| `base/lease`, `cluster` | The head's mark, which is a new format. The record names the writer's start, the standby, and the last replica that it covers. It may go once none of those leases is any tenant's settled head |
-
-With one node silent for good, `lab/sim` must demand that tenants serve again after a power cut, as it does after crashes.
-Each wrong form above that is one line of production should get a switch in `base/fault`, and a seed that it fails.

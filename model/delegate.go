@@ -25,7 +25,8 @@ func (m *workerModel) delegateStep(s, t *workerState, n uint8, do doFunc) {
 		upTo = l.hist.len()
 	}
 	settled := l.phase >= serving || m.beforeSettled && l.phase == attaching
-	if m.delegates && settled && l.standbys() != 0 && upTo > l.delegated {
+	free := !l.variant.wanted && !l.variant.bound || m.delegatesWhileBound // W2
+	if m.delegates && settled && free && l.standbys() != 0 && upTo > l.delegated {
 		t.lease[n].delegated = upTo
 		do("lease %d leaves the answers up to txid %d to its standbys", n, upTo, 0)
 	}

@@ -38,7 +38,7 @@ func readCases() []testCase {
 	beside := func(name string, m besideModel) testCase { return caseOf("beside/"+name, 21, &m) }
 	earlier := func(name string, bits int, leases, records, checkpoints uint8, e earlierVersions) testCase {
 		e.earlier = true
-		return under("earlier", proposals{earlierVersions: e}, name, bits, leases, records, checkpoints, delegating)
+		return under("earlier", variants{earlierVersions: e}, name, bits, leases, records, checkpoints, delegating)
 	}
 	return []testCase{
 		earlier("ok", 20, 2, 1, 0, earlierVersions{}),

@@ -69,9 +69,9 @@ func storeProofCases() []testCase {
 func wholeCases() []testCase {
 	c := func(name string, bits int, leases, records, checkpoints uint8, w wholeness, m workerModel) testCase {
 		w.proofs = true
-		return under("whole", proposals{wholeness: w}, name, bits, leases, records, checkpoints, m)
+		return under("whole", variants{wholeness: w}, name, bits, leases, records, checkpoints, m)
 	}
-	proofs := proposals{wholeness: wholeness{proofs: true}}
+	proofs := variants{wholeness: wholeness{proofs: true}}
 	return []testCase{
 		c("ok/delegated", 21, 2, 1, 0, wholeness{}, delegating),
 		c("ok/delegated", 25, 2, 2, 2, wholeness{}, delegating),
@@ -81,7 +81,7 @@ func wholeCases() []testCase {
 		c("ok/strangers", 24, 2, 2, 2, wholeness{}, workerModel{strangers: true}),
 		oneSilent("whole/ok/hang-and-crash", 16, 2, proofs),
 		oneSilent("whole/ok/hang-and-crash-in-takeover", 24, 3, proofs),
-		oneSilent("whole/off/hang-and-crash", 16, 2, proposals{}),
+		oneSilent("whole/off/hang-and-crash", 16, 2, variants{}),
 		c("naive/P3-writer-alone", 20, 2, 1, 0, wholeness{writerAlone: true}, workerModel{}),
 		c("off/P3-one-standby", 20, 2, 1, 0, wholeness{oneWhole: true}, workerModel{}),
 		c("naive/P2-note-is-proof", 20, 2, 1, 0, wholeness{noteIsProof: true}, workerModel{}),

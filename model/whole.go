@@ -19,21 +19,21 @@ type wholeness struct {
 
 func (m *workerModel) isWhole(l *leaseState, w uint8) bool {
 	r := l.replica[w]
-	return m.proofs && (r.state == restarted || r.state == absent) && r.owes == 0 && (!has(l.proposed.short, w) || m.noteIsProof)
+	return m.proofs && (r.state == restarted || r.state == absent) && r.owes == 0 && (!has(l.variant.short, w) || m.noteIsProof)
 }
 
 // markShort notes the replicas that worker w has less of on its old disk, in aged, than on its own.
 func (m *workerModel) markShort(own, aged *workerState, w uint8) {
 	for n := range aged.lease {
 		if l := &aged.lease[n]; m.proofs && l.replica[w] != own.lease[n].replica[w] {
-			l.proposed.short |= 1 << w
+			l.variant.short |= 1 << w
 		}
 	}
 }
 
 // enoughWhole is P3, for the takeover l from the members of old.
 func (m *workerModel) enoughWhole(l, old *leaseState, members uint8) bool {
-	whole := l.proposed.answers.whole
+	whole := l.variant.answers.whole
 	return m.proofs && bits.OnesCount8(members&^(l.intact|whole)) <= 1 ||
 		m.writerAlone && has(whole, old.writer) ||
 		m.oneWhole && whole&old.standbys() != 0

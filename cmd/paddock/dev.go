@@ -57,6 +57,7 @@ starts it again.`,
 	f.IntVar(&config.Workers, "workers", 3, "how many workers")
 	f.IntVar(&config.Stores, "stores", 3, "how many stores, in whole groups; one group if only --group-size is given")
 	f.IntVar(&config.GroupSize, "group-size", 3, groupSizeHelp)
+	f.IntVar(&config.CommitDisks, "commit-disks", 0, commitDisksHelp)
 	f.IntVar(&config.Coordinators, "coordinators", 3, "how many coordinators")
 	f.IntVar(&config.Port, "port", 7400, "the first worker's port, which all others follow; 0 picks free ones")
 	f.DurationVar(&config.IdleAfter, "idle-after", devcluster.DefaultIdleAfter, "how long a tenant goes unused before it goes cold")

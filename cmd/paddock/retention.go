@@ -7,6 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"paddock/api"
 	"paddock/client"
 )
 
@@ -36,7 +37,7 @@ func init() {
 				}
 			}
 			settings.RetentionS = int64(retention.Seconds())
-			if err := c.SetSettings(cmd.Context(), settings); err != nil {
+			if err := c.SetSettings(cmd.Context(), api.Settings{RetentionS: settings.RetentionS}); err != nil {
 				return err
 			}
 		}

@@ -77,6 +77,7 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 	f.BoolVar(&o.zones, "zones", false, "put the nodes in three zones, and draw the faults of a zone too; naming such a fault implies this")
 	f.IntVar(&o.schedule.Removals, "remove-workers", 0, "how many further workers to start, and to remove for good between the faults")
 	f.IntVar(&o.Cluster.GroupSize, "group-size", 3, groupSizeHelp)
+	f.IntVar(&o.Cluster.CommitDisks, "commit-disks", 2, "how many disks a commit waits for: 2 or 3")
 	f.IntVar(&o.groups, "add-groups", 0, "how many further groups of stores to start, and to add during the faults")
 	f.StringArrayVar(&o.Cluster.WorkerArgs, "worker-arg", nil, "a flag for every worker, such as --worker-arg=--standbys=1")
 	f.StringVar(&o.Cluster.Storage, "storage", "", "an s3:// URL to use in place of stores")
@@ -171,8 +172,8 @@ func (o *verifyOptions) complete() error {
 		}
 		o.Cluster = nemesis.InZones(o.Cluster)
 	}
-	o.Setup = fmt.Sprintf("%d workers %v, zones %t, %d added groups, %d stores to a group, %d tenants of up to %d MB, %d episodes, disposable %t, proxy %t, concurrent %t, backups %t, %+v, %+v, off %v",
-		o.Cluster.Workers, o.Cluster.WorkerArgs, o.zones, o.groups, o.Cluster.GroupSize, o.Tenants, o.LargeMB, o.Episodes, o.Disposable, o.Proxy, o.Concurrent, o.Backups, o.traffic, o.schedule, o.Off)
+	o.Setup = fmt.Sprintf("%d workers %v, zones %t, %d added groups, %d stores to a group, %d disks to a commit, %d tenants of up to %d MB, %d episodes, disposable %t, proxy %t, concurrent %t, backups %t, %+v, %+v, off %v",
+		o.Cluster.Workers, o.Cluster.WorkerArgs, o.zones, o.groups, o.Cluster.GroupSize, o.Cluster.CommitDisks, o.Tenants, o.LargeMB, o.Episodes, o.Disposable, o.Proxy, o.Concurrent, o.Backups, o.traffic, o.schedule, o.Off)
 	o.Cluster = verify.Restless(o.Cluster)
 	return nil
 }

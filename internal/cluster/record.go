@@ -29,6 +29,7 @@ type Record struct {
 	Retention  time.Duration `json:"retention,omitempty"`  // of tenants' history; 0 for the default
 	Lowerings  uint64        `json:"lowerings,omitempty"`  // of the retention, so far
 	Concurrent bool          `json:"concurrent,omitempty"` // transactions, where neither a tenant nor its group says otherwise
+	FullHeads  bool          `json:"full_heads,omitempty"` // commits wait for all three members' disks
 	Keys       []byte        `json:"keys,omitempty"`       // encoded by package token
 	Migrations []byte        `json:"migrations,omitempty"` // of the default group; encoded by package migrate
 	// Groups has the like for each other group of tenants.

@@ -46,6 +46,7 @@ func (w *worker) followCluster() {
 			w.fail(cluster.ErrRemoved)
 		}
 		w.node.Peers().Health().SetTrouble(health.WrongStorage, w.binding.Wrong() != nil)
+		w.replicator.SetFullHeads(w.records.Current().FullHeads)
 		w.replicator.SetFleet(fleet, removed)
 		w.host.SetFleet(fleet)
 		w.router.SetHomes(homes)

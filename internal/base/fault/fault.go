@@ -30,6 +30,10 @@ const (
 	P4           Rule = "p4"            // a store is proved only if its disk reaches its witness or its ticket
 	P5           Rule = "p5"            // and only if a peer knows no later sitting of it
 	P7           Rule = "p7"            // a ticket is redeemed only once
+	W1           Rule = "w1"            // a head is marked full only once all three members have every commit
+	W2           Rule = "w2"            // commits wait for all three until a head without the mark is settled
+	W2Delegated  Rule = "w2-delegated"  // and none is delegated meanwhile
+	W3           Rule = "w3"            // two restarted members end a takeover's fencing only if the head is full
 	Term         Rule = "term"          // a worker whose term has ended answers and confirms nothing
 	MissingHead  Rule = "missing-head"  // a missing head frees no replica
 	T7           Rule = "t7"            // a cold open in one write is conditional on the head that was read

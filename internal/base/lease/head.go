@@ -16,6 +16,7 @@ type Head struct {
 	Born    Number   // the lease that created Tenant. A tombstone keeps both
 	Deleted bool     // a tombstone
 	Members []Member // the writer, then its standbys; empty when the tenant is cold
+	Full    bool     // every commit after the checkpoint is on all three members' disks (W1, W2)
 	Sum     uint64   // the chained hash at Content.TXID
 	Content
 }
@@ -78,12 +79,16 @@ func (h Head) Route() Route {
 	return r
 }
 
-// Format 1 lacks the members' directories.
-const headFormat = 2
+// The formats differ only in that the first lacks the members' directories, and the third is a full head's.
+const firstFormat, plainFormat, fullFormat = 1, 2, 3
 
 // Append encodes the head onto b.
 func (h Head) Append(b []byte) []byte {
-	b = append(b, headFormat)
+	if h.Full {
+		b = append(b, fullFormat)
+	} else {
+		b = append(b, plainFormat)
+	}
 	b = wire.Uint(wire.Uint(b, h.Lease), h.Seq)
 	b = wire.Bool(wire.Uint(append(b, h.Tenant[:]...), h.Born), h.Deleted)
 	b = wire.Len(b, len(h.Members))
@@ -97,9 +102,9 @@ func (h Head) Append(b []byte) []byte {
 
 // ReadHead decodes what [Head.Append] wrote. The head shares no memory with r.
 func ReadHead(r *wire.Reader) (h Head) {
-	first := r.Skip([]byte{1})
-	if !first {
-		r.Version("a tenant's head", headFormat)
+	first := r.Skip([]byte{firstFormat})
+	if h.Full = !first && !r.Skip([]byte{plainFormat}); h.Full {
+		r.Version("a tenant's head", fullFormat)
 	}
 	h.Lease, h.Seq = Number(r.Uint()), r.Uint()
 	copy(h.Tenant[:], r.Take(len(h.Tenant)))

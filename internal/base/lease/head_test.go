@@ -31,6 +31,12 @@ func TestHeadIsReadWholeOrRefused(t *testing.T) {
 			t.Errorf("its first %d bytes gave %v", cut, err)
 		}
 	}
+	full := sample
+	full.Full = true
+	b = full.Append(nil)
+	if got, err := decode(b); err != nil || !reflect.DeepEqual(got, full) {
+		t.Errorf("got %+v, %v", got, err)
+	}
 	b[0]++
 	if _, err := decode(b); !errors.Is(err, wire.ErrVersion) {
 		t.Errorf("a later version gave %v", err)

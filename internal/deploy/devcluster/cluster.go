@@ -22,11 +22,12 @@ import (
 
 // A Cluster is a set of nodes that share a directory.
 type Cluster struct {
-	Dir        string
-	AdminToken string
-	ProxyToken string
-	GroupSize  int     // of its stores
-	Nodes      []*Node // workers, stores, coordinators
+	Dir         string
+	AdminToken  string
+	ProxyToken  string
+	GroupSize   int     // of its stores
+	CommitDisks int     // as in [Config]
+	Nodes       []*Node // workers, stores, coordinators
 
 	layout *layout
 	lock   *flock.Flock
@@ -43,7 +44,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err := errors.Join(config.checkReuse(), os.MkdirAll(filepath.Join(config.Dir, "logs"), 0o700)); err != nil {
 		return nil, err
 	}
-	c := &Cluster{GroupSize: config.GroupSize, Dir: config.Dir, layout: &layout{Config: config}, lock: flock.New(filepath.Join(config.Dir, "lock"))}
+	c := &Cluster{GroupSize: config.GroupSize, CommitDisks: config.CommitDisks, Dir: config.Dir, layout: &layout{Config: config}, lock: flock.New(filepath.Join(config.Dir, "lock"))}
 	if locked, err := c.lock.TryLock(); !locked {
 		return nil, errors.Join(err, fmt.Errorf("a cluster is already running in %s: stop it, or use another directory", c.Dir))
 	}
@@ -95,6 +96,9 @@ func (c *Cluster) launch(ctx context.Context) error {
 		return err
 	}
 	if err := c.await(ctx, c.Nodes); err != nil {
+		return err
+	}
+	if err := c.setCommitDisks(ctx); err != nil {
 		return err
 	}
 	if !c.layout.UnusedStores {

@@ -26,6 +26,7 @@ type Config struct {
 
 	Workers, Stores, Coordinators int // by default 3, one group and 3
 	GroupSize                     int // of the stores: 3 by default, or 6
+	CommitDisks                   int // if not 0, the start sets [api.Settings.CommitDisks] to this
 	// UnusedStores keeps the stores after the first group out of the cluster until [Cluster.AddStoreGroups].
 	UnusedStores bool
 
@@ -50,6 +51,9 @@ func (c Config) withDefaults() (_ Config, err error) {
 		return c, err
 	}
 	c.Workers, c.Stores, c.Coordinators = cmp.Or(c.Workers, 3), cmp.Or(c.Stores, c.GroupSize), cmp.Or(c.Coordinators, 3)
+	if !slices.Contains([]int{0, 2, 3}, c.CommitDisks) {
+		return c, errors.New("--commit-disks must be 2 or 3")
+	}
 	c.IdleAfter = cmp.Or(c.IdleAfter, DefaultIdleAfter)
 	if c.Storage != "" {
 		c.Stores = 0

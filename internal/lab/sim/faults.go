@@ -31,6 +31,8 @@ type weather struct {
 	Marks                                        bool // workers hold a bucket to their landmarks
 	Witnesses                                    bool // machines keep witnesses, by which a start can prove its disk
 	Lapses                                       bool // workers' terms end now and then
+	FullHeads                                    bool // commits wait for all three members
+	Fickle                                       bool // and each worker is told otherwise now and then
 	LargeRecords                                 bool // some records fill a message
 }
 
@@ -94,6 +96,9 @@ func (w *world) scheduleFaults() {
 	}
 	if w.Lapses {
 		kinds = append(kinds, w.lapse, w.lapse)
+	}
+	if w.FullHeads {
+		kinds = append(kinds, w.blackOut, w.blackOut)
 	}
 	if w.Healthy {
 		kinds = []func(time.Duration){w.move}

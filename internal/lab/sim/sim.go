@@ -32,6 +32,7 @@ type Result struct {
 	Returns                       int    // of a directory that a tenant waited for
 	Holes                         int    // times that a log's loss was one that a start might notice
 	Proofs                        int    // times that a restarted node counted, because it had proved its disk
+	Fallbacks                     int    // from a full head to commits on two disks
 	Digest                        uint64 // of every message sent, to show that a run repeats
 }
 
@@ -76,6 +77,8 @@ type scenario struct {
 	groupSize int
 	// The operator accepts any loss of stores' directories.
 	consents bool
+	// Commits wait for all three members, unless the seed makes that fickle.
+	fullHeads bool
 	// A script sets the weather and schedules the faults, which leaves the seed only the timing.
 	script *script
 }
@@ -92,6 +95,7 @@ func (s scenario) run(seed uint64, trace io.Writer) (Result, error) {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, byName: map[string]*process{}, cut: map[[2]string]bool{}, bucket: bucket{}, elsewhere: bucket{}}
 	if s.script == nil {
 		s.script = &script{drawWeather(w.rand), (*world).scheduleFaults}
+		s.script.weather.FullHeads, s.script.weather.Fickle = s.fullHeads, s.fullHeads && seed%3 == 0
 	}
 	w.scenario, w.weather, w.notes = s, s.script.weather, map[noteName]protocol.Offset{}
 	w.logf("%+v", w.weather)

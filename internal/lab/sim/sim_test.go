@@ -18,6 +18,7 @@ var (
 
 	unannounced = flag.Bool("unannounced", false, "don't tell workers of those that start after them")
 	groupSize   = flag.Int("stores", 3, "how many stores the group has: 3 or 6")
+	fullHeads   = flag.Bool("full", false, "with -trace, let commits wait for all three members")
 	noticed     = flag.Bool("noticed", false, "with -trace, let a start notice the holes in its log")
 )
 
@@ -53,7 +54,7 @@ func (s scenario) search(count uint64, limit int, counts func(error) bool) (tota
 				mu.Lock()
 				total.Operations, total.Faults, total.Takeovers = total.Operations+r.Operations, total.Faults+r.Faults, total.Takeovers+r.Takeovers
 				total.Swaps, total.Losses, total.Returns = total.Swaps+r.Swaps, total.Losses+r.Losses, total.Returns+r.Returns
-				total.Relays, total.Holes = total.Relays+r.Relays, total.Holes+r.Holes
+				total.Relays, total.Holes, total.Fallbacks = total.Relays+r.Relays, total.Holes+r.Holes, total.Fallbacks+r.Fallbacks
 				total.Delegations, total.Proofs = total.Delegations+r.Delegations, total.Proofs+r.Proofs
 				if counts(err) {
 					failures = append(failures, fmt.Errorf("seed %d: %w", *first+i, err))
@@ -71,7 +72,7 @@ func (s scenario) search(count uint64, limit int, counts func(error) bool) (tota
 
 func TestPromisesHold(t *testing.T) {
 	if *trace != 0 {
-		if _, err := (scenario{unannounced: *unannounced, noticed: *noticed, groupSize: *groupSize}).run(*trace, os.Stdout); err != nil {
+		if _, err := (scenario{unannounced: *unannounced, noticed: *noticed, fullHeads: *fullHeads, groupSize: *groupSize}).run(*trace, os.Stdout); err != nil {
 			t.Fatal(err)
 		}
 		return

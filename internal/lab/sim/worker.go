@@ -77,6 +77,7 @@ func (k *worker) boot() {
 	k.disk.witness()
 	k.node.Synced(k.disk.end)
 	k.node.SetSerialSyncs(w.chance(0.5))
+	k.followSetting(w.FullHeads)
 	k.readFleet()
 	k.checkLog()
 	k.every(protocol.TickInterval, func() { k.node.Tick(k.clock()) })
@@ -239,6 +240,9 @@ func (k *worker) Answer(tenant string, t *protocol.Tenure, err error) {
 func (k *worker) Count(e protocol.Event) {
 	if e == protocol.Regroup {
 		k.world.result.Swaps++
+	}
+	if e == protocol.Unmarked {
+		k.world.result.Fallbacks++
 	}
 }
 

@@ -33,6 +33,9 @@ func newMetrics(reg prometheus.Registerer, status func() Status) *metrics {
 			protocol.Unfinished: with.NewCounter(prometheus.CounterOpts{
 				Name: "paddock_delegated_answers_late_total", Help: "Delegated answers for which this worker turned to the writer after all.",
 			}),
+			protocol.Unmarked: with.NewCounter(prometheus.CounterOpts{
+				Name: "paddock_two_disk_fallbacks_total", Help: "Times that a tenant went from committing on three disks to two, mostly since a member was late.",
+			}),
 			protocol.RefusedStale: fenced.WithLabelValues("standby"),
 			protocol.Fenced:       fenced.WithLabelValues("writer"),
 		},
@@ -60,6 +63,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	gauge("paddock_leases_standing_by", "Tenants that this worker stands by for.", int64(s.StandingBy))
 	gauge("paddock_leases_repairing", "Tenants whose writer or standbys must still be replaced.", int64(s.Repairing))
 	gauge("paddock_leases_unprotected", "Tenants written with no standby, whose every commit goes to storage.", int64(s.Unprotected))
+	gauge("paddock_leases_on_two_disks", "Tenants that commit on fewer disks than the three that the cluster is set to.", int64(s.OnTwo))
 	gauge("paddock_leases_waiting", "Tenants that wait for a lost directory or head to return, or for the operator.", int64(len(s.Waiting)))
 	gauge("paddock_heartbeat_peers", "Workers that this one exchanges heartbeats with.", int64(s.Peers))
 	gauge("paddock_log_bytes", "Bytes of the log that no checkpoint has made unnecessary.", s.LogBytes)

@@ -281,6 +281,9 @@ func (r *Replicator) SetFleet(workers []Worker, removed []string) {
 	})
 }
 
+// SetFullHeads says whether the tenants that this worker writes should commit on all three members.
+func (r *Replicator) SetFullHeads(on bool) { r.do(func() { r.node.SetFullHeads(on) }) }
+
 // Open returns this worker's tenure of the tenant, taking the tenant over if it is cold, or if its
 // writer has failed and this worker is next. Otherwise it fails with [*Elsewhere], [*Loss],
 // [ErrNoTenant] or [ErrUnavailable]. If ctx ends first, the work goes on.

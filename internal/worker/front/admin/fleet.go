@@ -238,13 +238,20 @@ func (f *Fleet) Settings(ctx context.Context) (api.Settings, error) {
 }
 
 func settingsOf(r *cluster.Record) api.Settings {
-	return api.Settings{RetentionS: int64(Retention(r).Seconds()), Concurrent: new(r.Concurrent)}
+	s := api.Settings{RetentionS: int64(Retention(r).Seconds()), Concurrent: new(r.Concurrent), CommitDisks: 2}
+	if r.FullHeads {
+		s.CommitDisks = 3
+	}
+	return s
 }
 
 // SetSettings changes those of the cluster's settings that are given.
 func (f *Fleet) SetSettings(ctx context.Context, _ string, s api.Settings) (api.Settings, error) {
 	if limit := int64(maxRetention.Seconds()); s.RetentionS < 0 || s == (api.Settings{}) || s.RetentionS > limit {
 		return s, api.Errorf(api.BadRequest, "retention_s must be from 1 to %d", limit)
+	}
+	if !slices.Contains([]int{0, 2, 3}, s.CommitDisks) {
+		return s, api.Errorf(api.BadRequest, "commit_disks must be 2 or 3")
 	}
 	var changed api.Settings
 	err := f.update(ctx, func(r *cluster.Record) error {
@@ -253,6 +260,7 @@ func (f *Fleet) SetSettings(ctx context.Context, _ string, s api.Settings) (api.
 			r.Lowerings++
 		}
 		r.Retention, r.Concurrent = retention, *cmp.Or(s.Concurrent, &r.Concurrent)
+		r.FullHeads = cmp.Or(s.CommitDisks, settingsOf(r).CommitDisks) == 3
 		changed = settingsOf(r)
 		return nil
 	})

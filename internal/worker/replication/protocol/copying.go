@@ -142,7 +142,7 @@ func (t *Tenure) stuck() bool {
 
 // commitsWithout says whether another standby has all of the log, or is an earlier member that soon will.
 func (t *Tenure) commitsWithout(s *stream) bool {
-	return !t.stuck() && slices.ContainsFunc(t.standbys, func(other *stream) bool {
+	return !t.stuck() && !t.needsAll() && slices.ContainsFunc(t.standbys, func(other *stream) bool {
 		returning := other.prior != 0 && !other.held && (other.replica == 0 || other.sent >= s.sent)
 		return other != s && (other.sent == t.own.last() || returning) && t.fit(other)
 	})

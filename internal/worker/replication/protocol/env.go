@@ -101,6 +101,7 @@ const (
 	Abandoned    Event = "abandoned"  // gave up a takeover, to try again later
 	RefusedStale Event = "refused"    // refused a record or an attach from a superseded writer
 	Unfinished   Event = "unfinished" // turned to the writer for a delegated answer
+	Unmarked     Event = "unmarked"   // settled a head that isn't full after one that was, and so commits on two disks
 	Fenced       Event = "fenced"     // stopped writing, because a later lease exists
 )
 

@@ -35,11 +35,13 @@ type lineup struct {
 	invited     []string // the workers that were asked to attach
 	former      []string // the workers to tell once a head is settled, so that they drop replicas
 
+	fullness
+
 	change     *change // what the host wants published
 	publishing bool
 	closing    bool // F3: it serves no more
 
-	unanswered []byte // the settings of the last head, if its Publish failed: it may still win
+	unanswered *lease.Head // the last with new content or members, if its Publish failed: it may still win
 }
 
 type stage byte
@@ -80,6 +82,7 @@ func (t *Tenure) install(own *replica, before []lease.Member) {
 	t.head.Members = []lease.Member{{Node: t.node.cfg.Name, Directory: t.node.cfg.Directory, Replica: own.id}}
 	t.stage, t.standbys, t.invited = attaching, nil, nil
 	t.installedAt, t.regrouping, t.hasty, t.ordinary = t.node.now, false, false, t.ordinary && t.swapping
+	t.fullness, t.head.Full = fullness{bareAt: t.node.now}, false
 	for _, m := range before {
 		t.remember(m.Node)
 	}
@@ -201,9 +204,13 @@ func (t *Tenure) endChange(err error) {
 	}
 }
 
-// publish sends the next head, if one is due: a lease's first (T5), or one that the host asked for.
+// publish sends the next head, if one is due: a lease's first (T5), one that the host asked for, or one for the mark.
 func (t *Tenure) publish() {
-	if t.publishing || t.serving() && t.change == nil || t.tenant.takeover.claiming() {
+	if t.publishing || t.tenant.takeover.claiming() {
+		return
+	}
+	if t.serving() && t.change == nil {
+		t.publishMark()
 		return
 	}
 	if t.stage < proposed {
@@ -217,6 +224,7 @@ func (t *Tenure) publish() {
 				t.own.partners = append(t.own.partners, partner{s.node, s.start})
 			}
 		}
+		t.weighFullness()
 	}
 	head, c := t.head, t.change
 	if !t.serving() && len(t.standbys) > 0 && !t.closing {
@@ -230,8 +238,8 @@ func (t *Tenure) publish() {
 			head.Members = nil
 		}
 	}
-	if carry := t.node.cfg.Carry; carry != nil && t.unanswered != nil && !head.Deleted {
-		head.Settings = carry(head.Settings, t.unanswered)
+	if carry := t.node.cfg.Carry; carry != nil && t.unanswered != nil && t.unanswered.Settings != nil && !head.Deleted {
+		head.Settings = carry(head.Settings, t.unanswered.Settings)
 	}
 	if !head.Cold() {
 		head.SweepAt = 0 // only a cold tenant is swept by others
@@ -247,14 +255,23 @@ func (t *Tenure) publish() {
 		}
 		return
 	}
-	t.head.Seq++
-	t.publishing = true
+	t.stamp(&head)
 	done := func(err error) { t.published(head, c, err) }
 	if t.Unclaimed() {
 		t.node.env.Heads.Reopen(t.tenant.name, t.reopens, head, done)
 	} else {
 		t.node.env.Heads.Publish(t.tenant.name, head, done)
 	}
+}
+
+// stamp marks a head full if it may be, and notes that it is on its way.
+func (t *Tenure) stamp(head *lease.Head) {
+	head.Full = !head.Cold() && t.mayMark()
+	if t.head.Full && !head.Full {
+		t.head.Full, t.bareAt = false, t.node.now
+	}
+	t.bound, t.publishing = t.bound || head.Full, true
+	t.head.Seq++
 }
 
 func (t *Tenure) published(head lease.Head, c *change, err error) {
@@ -266,7 +283,7 @@ func (t *Tenure) published(head lease.Head, c *change, err error) {
 		t.change = nil // before settle, which may publish again
 		defer c.done(err)
 	}
-	t.unanswered = head.Settings
+	t.unanswered = &head
 	if err == nil {
 		t.unanswered = nil
 		t.settle(head)
@@ -297,6 +314,7 @@ func (t *Tenure) settle(head lease.Head) {
 		return
 	}
 	first := !t.serving()
+	t.settleMark(head)
 	t.stage, t.served, t.committed = settled, true, max(t.committed, t.floor, head.TXID)
 	for _, s := range t.standbys {
 		t.remember(s.node)

@@ -58,6 +58,7 @@ type Node struct {
 	fleet    fleet
 	schedule schedule
 	copying  copying
+	filling  filling
 	round    round
 
 	regroups regroups
@@ -87,6 +88,7 @@ func (t *tenant) newest() *replica {
 // disk before it replaces the witness, or gives the node any work. The caller must also go on to [Node.CheckLog].
 func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 	n := &Node{regroups: newRegroups(), detours: map[string]*detour{}, cfg: cfg, env: env, tenants: map[string]*tenant{}, byID: map[lease.ReplicaID]*replica{}}
+	n.filling.late = map[string]time.Duration{}
 	n.rolls = map[partner]*roll{}
 	n.locating = map[string][]func(lease.Route, error){}
 	n.log = logbook{disk: env.Disk, limit: Offset(cfg.LogLimit), end: logEnd, synced: logEnd, oldest: logEnd}
@@ -297,6 +299,7 @@ func (n *Node) Tick(now time.Duration) {
 	n.beat()
 	n.rouseSpares(lastTick)
 	n.tickUnfinished(lastTick)
+	n.tickHeld()
 	n.tickCopying()
 	n.review()
 	n.tickTakeovers()

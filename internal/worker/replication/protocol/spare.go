@@ -23,7 +23,7 @@ func (t *Tenure) firstStandby() *stream {
 // spare says whether the tenure can expect to commit without s.
 func (t *Tenure) spare(s *stream) bool {
 	first := t.firstStandby()
-	return s != first && first.sent >= s.sent && t.prompt(first)
+	return s != first && !t.needsAll() && first.sent >= s.sent && t.prompt(first)
 }
 
 // prompt says whether this worker and s can be expected to commit at once.

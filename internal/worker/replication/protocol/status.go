@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"paddock/internal/base/placement"
+	"paddock/internal/base/timing"
 )
 
 // A tenant survives any one more failure while the members of each head that a claim can return are
@@ -27,6 +28,8 @@ type Status struct {
 	StandingBy  int   // tenants that it holds a replica of, but doesn't write
 	Repairing   int   // tenants whose standbys or writer must still be replaced
 	Unprotected int   // tenants that it writes with no standby, so that each commit goes to storage
+	OnTwo       int   // tenants that it writes without a full head, though it is set to have one
+	LongOnTwo   int   // those of them that have been so for longer than a repair takes
 	Peers       int   // workers that it exchanges heartbeats with
 	LogBytes    int64 // from the oldest entry still needed to the log's end
 	LogLimit    int64
@@ -106,6 +109,11 @@ func (c *Census) add(r *replica) {
 		c.Writing++
 		if t.served && len(t.standbys) == 0 {
 			c.Unprotected++
+		}
+		if c.node.filling.on && !t.head.Full && !t.closing {
+			if c.OnTwo++; c.node.now-t.bareAt > timing.Install {
+				c.LongOnTwo++
+			}
 		}
 		shared := ""
 		for _, s := range t.standbys {

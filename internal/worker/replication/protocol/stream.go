@@ -139,6 +139,7 @@ func (t *Tenure) onAck(s *stream, m *Message) {
 	}
 	if m.Base.TXID > s.acked {
 		t.node.env.Health.SetLagging(s.node, false)
+		delete(t.node.filling.late, s.node)
 	}
 	s.acked, s.heardAt = max(s.acked, m.Base.TXID), t.node.now
 	s.sent = max(s.sent, s.acked)

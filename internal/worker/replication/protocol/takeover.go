@@ -53,6 +53,7 @@ const (
 
 type answer struct {
 	heard, intact, whole, lost bool
+	own                        bool // it came from the directory that the head names
 	unchecked                  bool // it is lost only until its worker has read its note
 	end                        lease.Pos
 	owes                       lease.TXID
@@ -63,7 +64,7 @@ func answerOf(member lease.Member, m *Message) answer {
 	own := member.In(m.Directory)
 	return answer{
 		heard: true, intact: own && m.OK, lost: !own || m.Kind == NoReplica || m.Unchecked, unchecked: own && m.Unchecked,
-		whole: own && m.Whole, end: m.End, owes: m.Base.TXID,
+		own: own, whole: own && m.Whole, end: m.End, owes: m.Base.TXID,
 	}
 }
 
@@ -243,6 +244,9 @@ func superseded(answers []answer) bool {
 func (k *takeover) weighAnswers() {
 	switch {
 	case !superseded(k.answers):
+		if k.anyTwo() && !k.hopeful() { // a third answer is worth a wait, since it would mask a second bad disk
+			k.choose()
+		}
 	case len(k.lost()) >= 2 && !k.answers[0].intact && !fault.Off(fault.T2Lost):
 		if !k.askUncheckedAgain() {
 			k.confirmLoss()
@@ -343,9 +347,12 @@ func (k *takeover) tick() {
 			k.askToPrepare()
 		}
 	case fencing:
-		if late || resend && !k.hopeful() {
+		switch over := late || resend && !k.hopeful(); {
+		case over && k.anyTwo():
+			k.choose()
+		case over:
 			k.abandon()
-		} else if resend {
+		case resend:
 			k.sendFences()
 		}
 	case fetching:

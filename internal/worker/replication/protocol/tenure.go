@@ -38,6 +38,7 @@ type Tenure struct {
 	waiters   []waiter
 	stuckAt   time.Duration // when the waiters last moved
 	relying   bool          // it is in Node.relying
+	holding   bool          // it is in filling.held
 	nudged    bool          // there has been a nudge since the waiters last moved
 
 	asked, confirmed uint64 // the numbers of reads (C5)
@@ -126,6 +127,9 @@ func (t *Tenure) AppendFor(worker string, txid lease.TXID, payload []byte) error
 		return ErrBacklog
 	}
 	before, delegate := t.own.end(), t.delegate(worker)
+	if t.needsAll() {
+		delegate = nil
+	}
 	unhurried := worker == Nobody && t.serving() && len(t.standbys) > 0
 	if delegate != nil {
 		t.lead = delegate
@@ -175,9 +179,7 @@ func (t *Tenure) await(w waiter) {
 		t.own.unhurried = false
 		t.node.env.Disk.Sync()
 	}
-	if w.delegate == nil {
-		t.ask(&w)
-	}
+	t.ask(&w)
 	if t.satisfied(w) {
 		t.answer(w)
 		return
@@ -187,15 +189,22 @@ func (t *Tenure) await(w waiter) {
 	}
 	t.waiters = append(t.waiters, w)
 	t.rely()
+	if t.needsAll() && t.held() { // no further acknowledgement may come to notice that
+		t.advance()
+	}
 }
 
 // ask sends for what the waiter needs of the standbys, and they wouldn't soon send by themselves.
 func (t *Tenure) ask(w *waiter) {
 	if min(w.txid, t.own.last()) > max(t.committed, t.expected) && t.serving() && len(t.standbys) > 0 {
-		t.expected = t.own.last()
-		t.probe(t.firstStandby())
+		if t.needsAll() {
+			t.hurryAll()
+		} else if w.delegate == nil {
+			t.expected = t.own.last()
+			t.probe(t.firstStandby())
+		}
 	}
-	if w.confirm {
+	if w.confirm && w.delegate == nil {
 		t.asked++
 		w.round = t.asked
 		t.askConfirmation()
@@ -204,7 +213,7 @@ func (t *Tenure) ask(w *waiter) {
 
 func (t *Tenure) satisfied(w waiter) bool {
 	if w.delegate != nil { // so the lease has a settled head
-		return w.txid <= max(t.committed, t.own.synced) && t.node.inTerm()
+		return (w.txid <= t.committed || w.txid <= t.own.synced && (!t.needsAll() || fault.Off(fault.W2Delegated))) && t.node.inTerm()
 	}
 	return t.served && w.txid <= t.committed && w.round <= t.confirmed && t.node.inTerm()
 }
@@ -231,7 +240,12 @@ func (t *Tenure) quorum() lease.TXID {
 // advance does whatever the latest acknowledgement allows.
 func (t *Tenure) advance() {
 	if t.serving() {
-		t.committed = max(t.committed, t.quorum())
+		if t.weighFullness(); t.needsAll() {
+			t.commitOnAll()
+		}
+		if !t.needsAll() { // which may have just become so
+			t.committed = max(t.committed, t.quorum())
+		}
 	}
 	t.release()
 	t.publish()
@@ -280,6 +294,9 @@ func (t *Tenure) review() {
 		t.reviewStream(s)
 	}
 	t.notePaired()
+	if t.serving() {
+		t.advance() // the setting may have changed
+	}
 	t.release() // what waited only for a new term
 	t.askConfirmation()
 	if len(t.standbys) == 0 && t.head.TXID < t.own.last() {

@@ -5,13 +5,30 @@ import (
 	"fmt"
 	"slices"
 
+	"paddock/api"
 	"paddock/client"
 )
+
+func (c *Cluster) admin() (*client.Client, error) {
+	return client.New(client.Config{URLs: c.URLs(), Token: c.AdminToken})
+}
+
+func (c *Cluster) setCommitDisks(ctx context.Context) error {
+	if c.CommitDisks == 0 {
+		return nil
+	}
+	admin, err := c.admin()
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	return admin.SetSettings(ctx, api.Settings{CommitDisks: c.CommitDisks})
+}
 
 // AddStoreGroups makes the cluster use the stores after the first group. Their slots move to them in
 // the background.
 func (c *Cluster) AddStoreGroups(ctx context.Context) error {
-	admin, err := client.New(client.Config{URLs: c.URLs(), Token: c.AdminToken})
+	admin, err := c.admin()
 	if err != nil {
 		return err
 	}

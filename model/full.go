@@ -1,0 +1,126 @@
+package main
+
+// Full heads, under which a commit waits for all three members (W1-W3), as a part of worker.go's model.
+//
+// A lease may send any number of heads that only set or clear the mark. The model keeps just whether a claim could return a full one, and
+// lets a takeover assume the worst: that its own claim did, even if that head was sent after the claim.
+
+// But for the first two, the zero value of each switch is the rule in docs/internals/protocol.md.
+type fullHeads struct {
+	full     bool // lease 1 begins with a full head, and a later lease may send one
+	switches bool // and each writer changes its mind at any time, as when a standby is late or the setting changes
+
+	markAtOnce          bool // W1, naive: the mark doesn't wait for the third member to have what is committed
+	markSkipsFloor      bool // W1, naive: or what T4 had to cover
+	markSkipsDelegated  bool // W1, naive: or what was delegated
+	delegatesWhileBound bool // W2 off: C8 goes on as before
+	freeOnceSent        bool // W2, naive: two disks do again once the head without the mark is sent
+	anyAnswers          bool // W3, naive: a removed worker, or another directory, is one of the two
+	bothLost            bool // W3 off: both may be lost
+	bySetting           bool // W3, naive: a takeover goes by the cluster's setting, and not by the head
+}
+
+// fullness is a lease's state under those rules.
+type fullness struct {
+	wanted    bool  // its writer waits for all three, in order to send a full head or to keep one
+	bound     bool  // it must (W2)
+	cleared   bool  // the last head that it sent has no mark
+	claimable bool  // a claim may return a full head
+	onTwo     uint8 // what it had committed when it began to wait for all three
+}
+
+const everyone = 0b111
+
+// commitRule returns what the acknowledgements commit, given what two members and what all three have acknowledged.
+func (f fullness) commitRule(two, three uint8) uint8 {
+	if f.wanted || f.bound {
+		return max(three, f.onTwo)
+	}
+	return two
+}
+
+func (m *workerModel) underEachCommitRule(s workerState) []workerState {
+	if !m.full || s.lease[1].members != everyone {
+		return []workerState{s}
+	}
+	full := s
+	full.lease[1].variant.fullness = fullness{wanted: true, bound: true, claimable: true}
+	if m.switches {
+		return []workerState{s, full}
+	}
+	return []workerState{full}
+}
+
+// anyTwo is W3, for the takeover l from the members of old.
+func (m *workerModel) anyTwo(l, old *leaseState) bool {
+	two := l.variant.answers.own
+	if m.anyAnswers {
+		two = l.heard
+	}
+	return (old.variant.claimable || m.bySetting) && count(two) >= 2 && (two&^m.lostSoFar(l) != 0 || m.bothLost)
+}
+
+// mayMark is W1.
+func (m *workerModel) mayMark(l *leaseState) bool {
+	onAll := min(l.replica[0].acked, l.replica[1].acked, l.replica[2].acked)
+	if l.ownSettled != 0 {
+		onAll = max(onAll, l.checkpoint[l.ownSettled%2])
+	}
+	return (onAll >= l.variant.onTwo || m.markAtOnce) && (onAll >= l.floor || m.markSkipsFloor) && (onAll >= l.delegated || m.markSkipsDelegated)
+}
+
+func (m *workerModel) fullHeadSteps(s, t *workerState, n uint8, do doFunc) {
+	l, f, ft := &s.lease[n], s.lease[n].variant.fullness, &t.lease[n].variant.fullness
+	if !m.full || l.members != everyone || l.phase < attaching {
+		return
+	}
+	if !f.wanted {
+		if ft.wanted = true; l.phase >= serving {
+			ft.onTwo = m.committed(l)
+		}
+		do("lease %d begins to wait for all three", n, 0, 0)
+	} else if m.switches {
+		ft.wanted = false
+		do("lease %d would rather commit on two", n, 0, 0)
+	}
+	if f.wanted && m.mayMark(l) {
+		*ft = fullness{wanted: true, bound: true, claimable: true}
+		do("lease %d sends a full head", n, 0, 0)
+	}
+	if !f.wanted && f.bound {
+		ft.cleared, ft.bound = true, !m.freeOnceSent
+		do("lease %d sends a head without the mark", n, 0, 0)
+	}
+	if f.cleared && s.promised == n {
+		ft.cleared, ft.bound, ft.claimable = false, false, false
+		do("that head of lease %d is settled", n, 0, 0)
+	}
+}
+
+func fullCases() []testCase {
+	c := func(name string, bits int, leases, records, checkpoints uint8, f fullHeads, m workerModel) testCase {
+		f.full, f.switches = true, true
+		return under("full", variants{fullHeads: f}, name, bits, leases, records, checkpoints, m)
+	}
+	var plain workerModel
+	all := variants{wholeness{proofs: true}, fullHeads{full: true, switches: true}, earlierVersions{earlier: true}}
+	return []testCase{
+		c("ok", 24, 2, 1, 1, fullHeads{}, delegating),
+		c("ok/big", 27, 2, 2, 2, fullHeads{}, delegating),
+		c("ok/big", 29, 3, 1, 0, fullHeads{}, workerModel{droppedIsSilent: true}),
+		c("ok/unread-notes", 24, 2, 1, 1, fullHeads{}, unreadNotes),
+		c("ok/unread-notes/big", 27, 2, 2, 1, fullHeads{}, unreadNotes),
+		c("ok/strangers", 24, 2, 1, 1, fullHeads{}, workerModel{strangers: true}),
+		under("full", all, "ok/with-all-others", 24, 2, 1, 1, delegating),
+		under("full", all, "ok/with-all-others/big", 27, 2, 2, 1, delegating),
+		oneSilent("full/ok/power-one-worker", 16, 2, variants{fullHeads: fullHeads{full: true}}),
+		c("naive/W1-at-once", 22, 2, 1, 0, fullHeads{markAtOnce: true}, plain),
+		c("naive/W1-skips-delegated", 22, 2, 1, 0, fullHeads{markSkipsDelegated: true}, delegating),
+		under("full", variants{fullHeads: fullHeads{full: true, markSkipsFloor: true}}, "naive/W1-skips-recovered/big", 26, 3, 1, 0, plain),
+		c("off/W2-delegates", 22, 2, 1, 0, fullHeads{delegatesWhileBound: true}, delegating),
+		c("naive/W2-once-sent", 22, 2, 1, 0, fullHeads{freeOnceSent: true}, plain),
+		c("naive/W3-any-answers", 22, 2, 1, 0, fullHeads{anyAnswers: true}, plain),
+		c("off/W3-both-lost", 22, 2, 1, 0, fullHeads{bothLost: true}, unreadNotes),
+		c("naive/W3-by-setting", 22, 2, 1, 0, fullHeads{bySetting: true}, plain),
+	}
+}
