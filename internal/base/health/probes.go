@@ -76,6 +76,14 @@ func (t *Table) Answered(node string, roundTrip, now time.Duration) {
 	p.roundTrips.add(roundTrip)
 }
 
+// LastReached returns when the round trip to the node that last ended had begun.
+func (t *Table) LastReached(node string) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peer(node)
+	return p.answeredAt - p.roundTrip
+}
+
 // Transferring notes that a large transfer to or from the node has moved. An answer may be queued behind it.
 func (t *Table) Transferring(node string, now time.Duration) {
 	t.mu.Lock()

@@ -131,7 +131,7 @@ func (c *conn) tick() error {
 	a.silent = streak(a.silent, silent)
 	a.idle = streak(a.idle, !a.used.Swap(false) && !waiting)
 	switch {
-	case a.stuck >= stuckTicks+c.link.t.lagTicks():
+	case a.stuck >= stuckTicks+c.link.t.lagTicks() && a.overtaken(now-table.LastReached(node)):
 		return errStuck
 	case a.silent >= deadTicks, a.idle >= retireTicks && a.retired.Load():
 		return errSilent
@@ -142,6 +142,10 @@ func (c *conn) tick() error {
 	}
 	return nil
 }
+
+// overtaken says whether a ping that was sent so long ago, and answered, left well after the probe for which this connection waits.
+// A process that is short of CPU finds no peer silent, and would otherwise replace all its connections.
+func (a *activity) overtaken(ago time.Duration) bool { return int(ago/tick) < a.stuck-stuckTicks/2 }
 
 // lagTicks is how much later than usual an echo may come, for the queue that it stands in.
 func (t *Transport) lagTicks() int { return int(t.Health().Lag() / tick) }

@@ -11,6 +11,23 @@ import (
 	"paddock/internal/base/peer/peertest"
 )
 
+func TestAConnectionIsKeptWhileItsPeerAnswersOnNoOther(t *testing.T) {
+	t.Parallel()
+	network, a, b := pair(t)
+	addr, lock, connections := gate(t, b.Addr(), true)
+	network.Route("b", addr)
+	b.Handle(peer.Forward, echo)
+	if _, err := a.Call(t.Context(), "b", peer.Forward); err != nil {
+		t.Fatal(err)
+	}
+	a.Health().Transferring("b", a.Now()+time.Hour) // excuses its silence, as a's own stalls would
+	lock.Lock()
+	time.AfterFunc(5*time.Second, lock.Unlock)
+	if _, err := a.Call(t.Context(), "b", peer.Forward); err != nil || connections.Load() != 1 {
+		t.Errorf("the call ended with %v, after %d connections", err, connections.Load())
+	}
+}
+
 func processCPU() time.Duration {
 	var r syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &r) // fails only for a bad argument
