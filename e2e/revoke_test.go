@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/cluster"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
 )
@@ -37,7 +38,11 @@ func TestARevocationNamesAWorkerThatItCouldNotTell(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, what := range []string{"DELETE /v1/tokens/named/job", "DELETE /v1/tokens/named/job", "DELETE /v1/keys/0"} {
+		began := time.Now()
 		s.admin(what, "").refused(api.OutcomeUnknown).has(": worker-2")
+		if time.Since(began) < cluster.RecentFor {
+			t.Errorf("%s returned while that worker might still issue tokens by the old keys", what)
+		}
 	}
 	s.AdminToken = bodyOf[api.Token](s.admin("POST /v1/tokens/admin", "").is(http.StatusOK).has(`"untold":["worker-2"]`)).Token
 	s.sqlOnAcme(job, nil, "SELECT 1").refused(api.Unauthorized)

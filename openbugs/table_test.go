@@ -25,8 +25,7 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"deaf-writer-holds-fork-and-move": "it was seen once, when a fork began just before the fault",
-	"forwarding-collapses-at-size":    "it needs about 1,000 workers",
-	"lagging-machines-stall-tenants":  "it was seen only on fleets of many machines",
-	"lasting-seal-outlives-restore":   "it was shown only with a seal that was written by hand",
+	"forwarding-collapses-at-size":   "it needs about 1,000 workers",
+	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
+	"lasting-seal-outlives-restore":  "it was shown only with a seal that was written by hand",
 }

@@ -55,6 +55,9 @@ type heldWarrant struct {
 // InTerm says whether a worker may serve at this moment. It takes some nanoseconds.
 func (n *Node) InTerm() bool { return n.term.ends.Ahead() }
 
+// StorageSilence returns how long ago a worker last read its enrolment. While storage answers, that is about 8 s at most.
+func (n *Node) StorageSilence() time.Duration { return n.term.sinceRead() }
+
 // Lapsed says why the worker has no term, or returns nil.
 func (n *Node) Lapsed() error {
 	switch {

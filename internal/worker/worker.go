@@ -196,7 +196,8 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 			return w.router.Ask(ctx, node, req)
 		},
 		Concurrent: w.concurrent, Retention: w.retention, Reread: w.records.Reread, Planned: w.records.Enrolled(), Replan: w.records.CatchUp,
-		IdleAfter: w.IdleAfter, CheckpointAfter: w.CheckpointAfter, Promised: migrate.Promised(w.records),
+		StorageSilence: w.node.StorageSilence,
+		IdleAfter:      w.IdleAfter, CheckpointAfter: w.CheckpointAfter, Promised: migrate.Promised(w.records),
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 	_ = w.awaitTerm(ctx, termWaitAtStart) // without one it still answers fences

@@ -11,7 +11,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [transactions](#transactions) | 20 | 25 | 0 | 5 | 10 | 0 | 1 |
 | [migrations](#migrations) | 47 | 8 | 0 | 13 | 4 | 3 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 3 | 12 | 11 | 0 | 6 | 5 | 1 |
+| [tenants](#tenants) | 3 | 12 | 11 | 0 | 6 | 5 | 0 |
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
 | [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 2 | 0 |
 | [storage](#storage) | 16 | 1 | 4 | 26 | 3 | 5 | 2 |
@@ -279,7 +279,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [With slow storage, several undeletes of one name undo each other, and all fail](rival-undeletes-undo-each-other.md) |
 | refusal | [A fork that outlasted its source's idle time got 504](slow-fork-of-idle-tenant-gets-504.md) |
 | minor | [A creation that died hid the name's deleted tenant from the listing for six hours](dead-creation-hides-deleted-tenant.md) |
-| minor, **open** | [A fork and a move hang on a writer that has just gone deaf](deaf-writer-holds-fork-and-move.md) |
+| minor | [A fork and a move hang on a writer that has just gone deaf](deaf-writer-holds-fork-and-move.md) |
 | minor | [A dry run passed on a tenant that takes no write](dry-run-passes-on-frozen-tenant.md) |
 | minor | [A fix's report had gaps](fix-report-has-gaps.md) |
 | minor | [A write that its request undid keeps the tenant awake](undone-write-keeps-tenant-awake.md) |

@@ -11,8 +11,10 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	failover "paddock/internal/base/timing"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/tenant/provision"
 )
@@ -76,11 +78,8 @@ func (a *attempt) detach(ctx context.Context, op operation) (call.Answer, error)
 	req := *a.Request
 	req.Body = bytes.Clone(a.Body)
 	own := attempt{Request: &req, admission: a.admission, allowance: a.allowance}
-	if a.Op != call.Fork && a.Op != call.Restore && a.Op != call.Migrate && a.Op != call.Move {
-		var cancel context.CancelFunc // the others' time grows with the data, as SQL's does
-		ctx, cancel = context.WithDeadline(ctx, a.deadline)
-		defer cancel()
-	}
+	ctx, cancel := a.callersWait(ctx)
+	defer cancel()
 	name := fmt.Sprint(a.Op, a.Key.ID, a.hash)
 	if a.Key.Class == receipt.None {
 		name = rand.Text()
@@ -96,6 +95,24 @@ func (a *attempt) detach(ctx context.Context, op operation) (call.Answer, error)
 	})
 	a.doubt = err == nil || !final(classify(err))
 	return answer, err
+}
+
+// callersWait ends at the request's deadline, unless the operation's time grows with the data, as SQL's does. It then
+// goes on only while storage answers this worker, which may otherwise be deaf, and long since replaced.
+func (a *attempt) callersWait(ctx context.Context) (context.Context, context.CancelFunc) {
+	if a.Op != call.Fork && a.Op != call.Restore && a.Op != call.Migrate && a.Op != call.Move {
+		return context.WithDeadline(ctx, a.deadline)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	if silence, pause := a.host.cfg.StorageSilence, time.Until(a.deadline); silence != nil {
+		go func() {
+			for ctxtime.Sleep(ctx, pause) && silence() < failover.Hold {
+				pause = failover.Heartbeat
+			}
+			cancel()
+		}()
+	}
+	return ctx, cancel
 }
 
 // allow bounds a step that may have to move so many bytes. For a small tenant that is the request's patience.

@@ -69,6 +69,8 @@ type Config struct {
 	Promised func(ctx context.Context, group string) (*migrate.Plan, error)
 	// Recheck, if set, refuses a token that the cluster has ended. It must not block.
 	Recheck func(call.Source) error
+	// StorageSilence, if set, says how long this worker has been without an answer from storage.
+	StorageSilence func() time.Duration
 	// While, if set, returns a context that ends with the token.
 	While func(context.Context, call.Source) (context.Context, context.CancelFunc)
 	// Note, if set, is given the last state of a tenant that leaves, unless [Host.Changed] has told of it.
