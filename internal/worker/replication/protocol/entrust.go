@@ -16,7 +16,11 @@ import (
 func (t *Tenure) Entrust(offer lease.Offer, txid lease.TXID, confirm bool, condition *lease.Condition, done func(error)) {
 	*condition = lease.Condition{}
 	standby := t.holder(offer.Replica)
-	if offer.Near && standby != "" && t.delegate(standby) != nil {
+	if s := t.delegate(standby); offer.Near && s != nil {
+		// The record may be another request's, and be waiting for a packet to share. This answer goes another way.
+		if txid > max(t.committed, s.acked) && s.unhurried && s != t.firstStandby() {
+			t.probe(s)
+		}
 		t.Delegate(standby, txid, confirm, condition, done)
 		return
 	}
