@@ -5,7 +5,8 @@
  * @typedef {{name: string, role: string, state: string, slow?: string, url: string, domain: string,
  *   open_tenants: number, standing_by: number, commits_per_s: number, p50_ms: number, p99_ms: number,
  *   cpu_cores: number, repairing: number, moving: number, hottest?: HotTenant[]}} ClusterNode
- * @typedef {{redundant: boolean, summary: string, zone_summary: string, problems: {what: string, do: string}[]}} Status
+ * @typedef {{what: string, do: string}} Problem
+ * @typedef {{redundant: boolean, summary: string, zone_summary: string, problems: Problem[], hints?: Problem[]}} Status
  * @typedef {{name: string, migrations: number, stuck?: string[], limits: Record<string, number>}} Group
  * @typedef {{group: string, branch?: boolean, expires_at?: string}} Kind
  * @typedef {Kind & {name: string, id: string, state: string, lease: number, writer: string, standbys: string[],

@@ -40,8 +40,9 @@ const series = (label, field) => ({ label, points: samples.map((sample) => ({ ti
 const withCommands = (text) => text.split("`").map((part, i) => (i % 2 ? h("code", {}, part) : part));
 
 /** @param {Status} status */
-function banner({ redundant, summary, zone_summary, problems }) {
-  const items = problems.map((problem) => h("li", {}, h("b", {}, problem.what), " ", ...withCommands(problem.do)));
+function banner({ redundant, summary, zone_summary, problems, hints = [] }) {
+  const all = [...problems, ...hints.map((advice) => ({ ...advice, what: `Hint: ${advice.what}` }))];
+  const items = all.map((problem) => h("li", {}, h("b", {}, problem.what), " ", ...withCommands(problem.do)));
   return h("section", { className: `banner ${redundant ? "good" : "bad"}` }, h("h1", {}, summary), h("p", {}, zone_summary), h("ul", {}, ...items));
 }
 

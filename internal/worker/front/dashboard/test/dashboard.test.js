@@ -117,6 +117,14 @@ test("on a phone nothing overlaps, and the status stays text", async (t) => {
   assert.equal(width, 360);
 });
 
+test("a hint is shown, and is no fault", async (t) => {
+  const page = await open(t);
+  const hints = [{ what: "Transactions are waiting.", do: "Run `paddock concurrent on`." }];
+  await page.route("**/v1/status", (route) => route.fulfill({ json: { redundant: true, summary: "Fine", problems: [], hints } }));
+  await signIn(page, token);
+  assert.equal(await page.locator(".banner.good li").innerText(), "Hint: Transactions are waiting. Run paddock concurrent on.");
+});
+
 test("it says when its worker stops answering", async (t) => {
   const page = await open(t);
   await signIn(page, token);
