@@ -8,6 +8,7 @@ import (
 
 	"paddock/internal/base/loop"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/fair"
 )
 
@@ -154,9 +155,21 @@ func behindAbandoned(several bool) func(a, b fair.Job) int {
 	return func(a, b fair.Job) int { return cmp.Compare(rank(a), rank(b)) }
 }
 
+// right lets a small commit pass the transactions that wait to begin, since each of those keeps the turn for many round trips.
+// One that has read isn't passed, or it might meet a conflict for that.
+func (r *run) right() fair.Right {
+	switch p := &r.plan; {
+	case p.Open() && !r.hasRead():
+		return fair.Yield
+	case !p.Open() && !p.defining && len(r.req.Body) <= admit.SmallBody:
+		return fair.Pass
+	}
+	return fair.InOrder
+}
+
 func (r *run) queue(dst []byte) (reply, error) {
 	r.queued = queuedRun{run: r, reply: reply{body: dst}}
-	if refused := r.db.turn.Do(r.ctx, r.deadline(), &r.queued); refused != nil {
+	if refused := r.db.turn.Do(r.ctx, r.deadline(), r.right(), &r.queued); refused != nil {
 		r.leave()
 		return reply{}, r.db.refusal(&r.db.turn, refused)
 	}

@@ -2,6 +2,7 @@ package fair
 
 import (
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -62,9 +63,9 @@ func TestJobsRunOneAtATimeAndMayKeepTheirPlace(t *testing.T) {
 				var err error
 				switch i % 3 {
 				case 0:
-					err = q.Do(t.Context(), far, job(func() { count++; q.Leave() }))
+					err = q.Do(t.Context(), far, Pass, job(func() { count++; q.Leave() }))
 				case 1:
-					err = q.Do(t.Context(), far, job(runtime.Gosched))
+					err = q.Do(t.Context(), far, Yield, job(runtime.Gosched))
 				default:
 					err = q.Enter(t.Context(), far)
 				}
@@ -80,5 +81,50 @@ func TestJobsRunOneAtATimeAndMayKeepTheirPlace(t *testing.T) {
 	callers.Wait()
 	if count != 30*200 || !q.TryEnter() {
 		t.Fatalf("counted %d, or the place was never given back", count)
+	}
+}
+
+func TestPassingJobsKeepTheirOrderAndStarveNobody(t *testing.T) {
+	const long, brief = 10 * time.Millisecond, time.Millisecond
+	for seed := range uint64(50) {
+		synctest.Test(t, func(t *testing.T) {
+			q, random := Queue{Holders: 1, Waiters: 100, Crew: NewCrew()}, rand.New(rand.NewPCG(seed, 0))
+			defer q.Crew.Dismiss()
+			q.TryEnter()
+			start, inOrder, passes := time.Now(), long, 0
+			rights := []Right{Yield, Pass}
+			for range 98 {
+				rights = append(rights, []Right{InOrder, Yield, Yield, Yield, Pass}[min(random.IntN(40), 4)])
+			}
+			done := make([]bool, len(rights))
+			var callers sync.WaitGroup
+			for i, right := range rights {
+				takes, due := map[Right]time.Duration{InOrder: brief, Yield: long, Pass: brief}[right], inOrder*3/2+brief
+				inOrder += takes
+				callers.Go(func() {
+					_ = q.Do(t.Context(), start.Add(time.Hour), right, job(func() {
+						for j := range i {
+							if done[j] {
+								continue
+							}
+							if passes++; right != Pass || rights[j] != Yield {
+								t.Errorf("seed %d: %d has passed %d", seed, i, j)
+							}
+						}
+						if done[i] = true; time.Since(start) > due {
+							t.Errorf("seed %d: %d has waited %v, and was due after %v", seed, i, time.Since(start), due)
+						}
+						time.Sleep(takes)
+						q.Leave()
+					}))
+				})
+				synctest.Wait()
+			}
+			time.Sleep(long)
+			q.Leave()
+			if callers.Wait(); passes == 0 || slices.Contains(done, false) {
+				t.Errorf("seed %d: %d passes, and done are %v", seed, passes, done)
+			}
+		})
 	}
 }

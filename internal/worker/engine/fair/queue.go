@@ -21,7 +21,7 @@ var (
 	ErrClosed  = errors.New("the queue is closed")
 )
 
-// A Queue admits a fixed number of holders, in order of arrival.
+// A Queue admits a fixed number of holders, in order of arrival, but for the jobs that [Pass].
 type Queue struct {
 	Holders, Waiters int   // the most of each; set before use
 	Crew             *Crew // for Do
@@ -32,6 +32,7 @@ type Queue struct {
 	free    []*waiter
 	moves   atomic.Uint64 // places handed on
 	closed  bool
+	leeway  leeway
 
 	working *waiter // whose job the crew is doing
 	left    bool    // that job has called Leave
@@ -50,6 +51,7 @@ type waiter struct {
 	verdict chan error
 	timer   *time.Timer
 	job     Job
+	right   Right
 }
 
 // maxFree is how many waiters a queue keeps for its next callers.
@@ -60,6 +62,7 @@ type manner struct {
 	first    bool
 	patience time.Duration
 	job      Job
+	right    Right
 }
 
 // Enter waits until the caller is a holder. After any error it is not.
@@ -73,17 +76,17 @@ func (q *Queue) EnterFirst(ctx context.Context, deadline time.Time) error {
 }
 
 // EnterIfMoving is Enter, but also times out once the queue has stood still for between one and
-// two times patience.
+// two times patience. The caller must [Yield].
 func (q *Queue) EnterIfMoving(ctx context.Context, deadline time.Time, patience time.Duration) error {
-	return q.enter(ctx, deadline, manner{patience: patience})
+	return q.enter(ctx, deadline, manner{patience: patience, right: Yield})
 }
 
 // Do is Enter and then job, for a queue of one holder. The job may Leave, as its last act.
 //
 // Jobs that had to wait run back to back on one goroutine. Waking each caller in turn would leave
 // the place unused until it is scheduled, and move the work to a core with a cold cache.
-func (q *Queue) Do(ctx context.Context, deadline time.Time, job Job) error {
-	return q.enter(ctx, deadline, manner{patience: time.Hour, job: job})
+func (q *Queue) Do(ctx context.Context, deadline time.Time, right Right, job Job) error {
+	return q.enter(ctx, deadline, manner{patience: time.Hour, job: job, right: right})
 }
 
 // TryEnter is Enter if that needs no wait.
@@ -145,7 +148,10 @@ func (q *Queue) join(m manner) (w *waiter, err error) {
 		w = &waiter{verdict: make(chan error, 1), timer: time.NewTimer(m.patience)}
 	}
 	at := len(q.waiting)
-	w.job = m.job
+	if at == 0 {
+		q.leeway = leeway{since: time.Now()}
+	}
+	w.job, w.right = m.job, m.right
 	if m.first {
 		at = 0
 	}
@@ -195,7 +201,9 @@ func (q *Queue) handOn() {
 		return
 	}
 	q.moves.Add(1)
-	next := q.waiting[0]
+	at := q.leeway.choose(q.waiting, time.Now())
+	next := q.waiting[at]
+	copy(q.waiting[1:], q.waiting[:at])
 	q.waiting[0] = nil
 	if len(q.waiting) > 1 {
 		q.waiting = q.waiting[1:]
