@@ -1,6 +1,10 @@
 package engine
 
-import "paddock/internal/base/lease"
+import (
+	"sync/atomic"
+
+	"paddock/internal/base/lease"
+)
 
 // A Basis is what an answer rests on. The engine waits for none of it: its caller must, before the
 // answer leaves.
@@ -39,6 +43,30 @@ func (r *run) startExposure() {
 	r.pagesAt = r.version().TXID
 	r.txid = r.db.pages.TXID()
 	r.shown = r.snapshot != nil // every answer of a transaction names its snapshot
+	if r.snapshot != nil && r.turn != writing {
+		// It can't see later commits, and on a busy tenant one is always under way.
+		r.txid = r.db.plain.before(r.txid)
+	}
+}
+
+// plainCommits is the latest series of records that are all clients' own commits. Any other record may change the tenant's
+// settings, which an answer reflects whatever its snapshot.
+type plainCommits struct{ after, last atomic.Uint64 }
+
+// add follows such a commit, in the write turn.
+func (p *plainCommits) add(txid lease.TXID) {
+	if p.last.Load() != uint64(txid-1) {
+		p.after.Store(uint64(txid - 1))
+	}
+	p.last.Store(uint64(txid))
+}
+
+// before returns a txid from which only clients' own commits lead to the given one.
+func (p *plainCommits) before(txid lease.TXID) lease.TXID {
+	if p.last.Load() < uint64(txid) {
+		return txid
+	}
+	return min(txid, lease.TXID(p.after.Load()))
 }
 
 // look comes before anything that may show the database.

@@ -374,12 +374,29 @@ func TestEveryAnswerFromASnapshotNeedsProof(t *testing.T) {
 			s, snapshot := tn.stream().script(begin), tn.pages.TXID()
 			for _, sql := range []string{count, count, `ROLLBACK`} {
 				s.run(sql)
-				equal(t, s.basis, engine.Basis{TXID: tn.pages.TXID(), Unseen: tn.pages.TXID() - snapshot})
+				equal(t, s.basis, engine.Basis{TXID: snapshot})
 				if begin == `BEGIN TRANSACTION READONLY` || begin == `BEGIN CONCURRENT` { // neither holds the turn
 					tn.stream().script(increment)
 				}
 			}
 		}
+	})
+}
+
+func TestATransactionWaitsForLaterRecordsOnlyIfItCanTellOfThem(t *testing.T) {
+	atBank(t, func(t *testing.T, tn *tenant) {
+		s, snapshot := tn.concurrent().script(count), tn.pages.TXID()
+		tn.stream().script(increment)
+		equal(t, s.script(increment).basis, engine.Basis{TXID: snapshot})
+		tn.pages.Advance(snapshot + 2) // as a change of settings does
+		for range 3 {
+			equal(t, s.script(count).basis, engine.Basis{TXID: snapshot + 2, Unseen: 2})
+			tn.stream().script(increment)
+		}
+		s.want(count, "1")
+		s.want(`CREATE TABLE extra(a)`, "SQLITE_BUSY")
+		equal(t, s.basis.TXID >= snapshot+5, true)
+		s.want(`ROLLBACK`, "")
 	})
 }
 

@@ -39,6 +39,7 @@ type Database struct {
 	hotspots hotspots
 	rowIDs   *rowIDs
 	earlier  earlier
+	plain    plainCommits
 
 	turn        fair.Queue // its holder alone uses pages.Writer
 	abandoned   abandoned

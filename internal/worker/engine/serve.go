@@ -128,6 +128,7 @@ func (r *run) perform(dst []byte) (reply, error) {
 			r.abandon()
 			return reply{}, err
 		}
+		r.db.plain.add(out.TXID)
 		if !changes {
 			out.Unseen = out.TXID - r.pagesAt
 		} else if inherited {
