@@ -152,7 +152,10 @@ func (s *Sender) connect(ctx context.Context, to *url.URL) (stream net.Conn, soc
 	if err != nil {
 		return nil, nil, err
 	}
-	if stream = rawconn.Wrap(stream); to.Scheme == "https" {
+	if !loop.Trial("a") {
+		stream = rawconn.Wrap(stream)
+	}
+	if to.Scheme == "https" {
 		config := cmp.Or(s.config.TLS.Clone(), new(tls.Config))
 		config.ServerName = cmp.Or(config.ServerName, to.Hostname())
 		stream = tls.Client(stream, config)
