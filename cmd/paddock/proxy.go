@@ -12,7 +12,6 @@ import (
 
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/httpconn"
-	"paddock/internal/base/loop"
 	"paddock/internal/base/threads"
 	"paddock/internal/clients/proxy"
 )
@@ -80,9 +79,7 @@ On SIGUSR2 it first starts a new proxy in its place, on the same ports, as for a
 			return err
 		}
 		fsutil.GrowFileTable()
-		if !loop.Trial("g") {
-			debug.SetGCPercent(proxyGCPercent)
-		}
+		debug.SetGCPercent(proxyGCPercent)
 		debug.SetMemoryLimit(proxyMemory)
 		threads.Keep(threads.Cores())
 		config.Logger.Info("serving", "address", listener.Addr(), "workers", len(config.Workers))

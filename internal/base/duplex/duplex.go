@@ -42,8 +42,6 @@ type Conn struct {
 	stream       io.ReadWriteCloser
 	socket       *loop.Socket // beneath the stream; nil if goroutines drive that
 	receiver     Receiver
-	writing      sync.Mutex
-	later        func()
 	offer, flush func() // each has its work done soon
 
 	reading  sync.Mutex

@@ -8,9 +8,7 @@ const maxUnsent = 256 << 10
 var queues = sync.Pool{New: func() any { return new([]byte) }}
 
 // Send queues the parts in a row. It never blocks, so the caller must bound what is unsent.
-func (c *Conn) Send(parts ...[]byte) { c.add(parts); c.flush() }
-
-func (c *Conn) add(parts [][]byte) {
+func (c *Conn) Send(parts ...[]byte) {
 	c.mu.Lock()
 	first := c.queue == nil && c.cause == nil
 	if first {
@@ -22,6 +20,9 @@ func (c *Conn) add(parts [][]byte) {
 		}
 	}
 	c.mu.Unlock()
+	if first {
+		c.flush()
+	}
 }
 
 // Unsent returns how many bytes wait in this process.
@@ -66,8 +67,6 @@ func (c *Conn) AwaitRoom() (open bool) {
 
 // write never runs twice at once.
 func (c *Conn) write() {
-	c.writing.Lock()
-	defer c.writing.Unlock()
 	c.mu.Lock()
 	batch := c.queue
 	c.queue = nil

@@ -16,14 +16,13 @@ const (
 	// roundLength is for how long jobs may run before the sockets are served again.
 	roundLength = 500 * time.Microsecond
 	// helpAfter is how long a job waits before another runner is called.
+	helpAfter = 400 * time.Microsecond
 	// stint is for how long a runner keeps its thread from other goroutines.
 	stint = 5 * time.Millisecond
 	// maxPasses lets a deferred task defer another, but not for ever.
 	maxPasses = 3
 	maxIdle   = 64
 )
-
-var helpAfter = 400 * time.Microsecond
 
 // A Job is a piece of work that should take microseconds. See [Block] for any other.
 type Job interface{ Run() }

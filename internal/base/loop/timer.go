@@ -56,7 +56,7 @@ func (t *Timer) Close() error {
 }
 
 // A job that takes between these two times is taken for one that is held up.
-var (
+const (
 	leastPatience = 500 * time.Microsecond
 	mostPatience  = 1500 * time.Microsecond
 )

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"paddock/internal/base/duplex"
-	"paddock/internal/base/loop"
 	"paddock/internal/base/wire"
 )
 
@@ -41,9 +40,6 @@ type Client struct {
 	ticking bool
 	retired bool
 	inquiry
-	poke    *loop.Task
-	eager   bool
-	partial int
 }
 
 // Options are those of one call. Each may be nil.
@@ -79,10 +75,6 @@ type Call struct {
 func NewClient(conn *duplex.Conn, limit int, trusted bool) *Client {
 	c := &Client{conn: conn, limit: min(limit, maxSlots), born: time.Now(), trusted: trusted}
 	c.spare.New = func() any { return &Call{client: c, done: make(chan struct{}, 1)} }
-	if conn.Trials(); lazy {
-		conn.WakeAt(48)
-		c.poke = loop.NewTask(c.fetchVerdicts)
-	}
 	conn.Start((*listener)(c))
 	return c
 }
@@ -190,9 +182,6 @@ func (l *listener) Receive(in []byte) int {
 		l.Ended(err)
 		return len(in)
 	}
-	if lazy {
-		c.retune()
-	}
 	return used
 }
 
@@ -231,11 +220,6 @@ func (c *Client) take(f frame, now time.Duration) (err error) {
 		}
 	default:
 		call := c.slots[f.slot]
-		if f.kind == kindPart && len(call.with.Room) == 0 {
-			c.partial++
-		} else if f.kind == kindAnswer && len(call.with.Room) > 0 {
-			c.partial--
-		}
 		call.with.add(f.payload)
 		if f.kind == kindAnswer {
 			call.answer, call.err = readAnswer(call.with.Room, &c.last, c.trusted)

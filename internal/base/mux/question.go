@@ -2,11 +2,9 @@ package mux
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/base/loop"
 	"paddock/internal/base/wire"
 )
 
@@ -21,32 +19,6 @@ const (
 	// resurveyAfter is the age at which a round trip is measured again, though no request needs the standby.
 	resurveyAfter = time.Second
 )
-
-var lazy, oneTimer = loop.Trial("l"), loop.Trial("t")
-
-var watched struct {
-	sync.Mutex
-	timer   *loop.Timer
-	clients []*Client
-}
-
-// Sending says whether a packet is about to leave.
-func (c *Client) Sending() bool { return c.conn.Unsent() > 0 }
-
-func (c *Client) fetchVerdicts() { c.conn.ReadNow() }
-
-func (c *Client) retune() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	eager := c.partial > 0 || slices.ContainsFunc(c.questions, func(q *Question) bool { return q.then != nil })
-	if eager != c.eager {
-		if c.eager = eager; eager {
-			c.conn.WakeAt(1)
-		} else {
-			c.conn.WakeAt(48)
-		}
-	}
-}
 
 // A Judge finds out whether a condition holds of one of a worker's replicas, and calls verdict once. Neither may block.
 type Judge func(c lease.Condition, verdict func(met bool))
@@ -104,9 +76,7 @@ func (c *Client) ask(about lease.Condition, now time.Duration) *Question {
 	q := &Question{client: c, number: c.asked, timed: about.Stored.TXID == 0, askedAt: now, settled: c.retired}
 	if !q.settled {
 		c.questions, c.askedAt = append(c.questions, q), now
-		b := appendCondition(wire.Uint(make([]byte, 0, 64), q.number), about)
-		h := header(kindQuestion, 0, len(b))
-		c.conn.SendLater(h[:], b)
+		send(c.conn, kindQuestion, 0, appendCondition(wire.Uint(make([]byte, 0, 64), q.number), about), nil)
 	}
 	return q
 }
@@ -165,9 +135,6 @@ func (q *Question) Then(hear func(open bool)) {
 		return
 	}
 	q.then = hear
-	if lazy && !c.eager {
-		c.poke.Soon()
-	}
 	c.watch()
 	c.mu.Unlock()
 }
@@ -184,26 +151,7 @@ func (c *Client) patience() time.Duration { return leastPatience + patientFor*c.
 func (c *Client) watch() {
 	if !c.watching {
 		c.watching = true
-		if !oneTimer {
-			time.AfterFunc(c.patience(), c.giveUpLate)
-			return
-		}
-		watched.Lock()
-		defer watched.Unlock()
-		if watched.timer == nil {
-			watched.timer, _ = loop.NewTimer(func() {
-				watched.Lock()
-				all := watched.clients
-				watched.clients = nil
-				watched.Unlock()
-				for _, c := range all {
-					c.giveUpLate()
-				}
-			})
-		}
-		if watched.clients = append(watched.clients, c); len(watched.clients) == 1 {
-			watched.timer.Reset(c.patience())
-		}
+		time.AfterFunc(c.patience(), c.giveUpLate)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/loop"
 	"paddock/internal/base/mux"
 )
 
@@ -17,8 +16,6 @@ import (
 
 // muchNearer is how much a standby must save on the round trip to the writer, to be worth a second question.
 const muchNearer = 400 * time.Microsecond
-
-var ride = loop.Trial("q")
 
 var errUnconfirmed = errors.New("the writer's lease could not be confirmed")
 
@@ -47,11 +44,7 @@ func (s *Sender) askBeside(r *Request, f *flight) (offer lease.Offer) {
 			continue
 		}
 		if conn := s.sharedTo(standby.way, r.Token, 0); conn != nil {
-			distance, worth := conn.Distance(f.times.Sent)
-			if ride && !conn.Sending() {
-				distance += 200 * time.Microsecond
-			}
-			if worth && (nearest == nil || distance < least) {
+			if distance, worth := conn.Distance(f.times.Sent); worth && (nearest == nil || distance < least) {
 				nearest, least, offer.Replica = conn, distance, standby.replica
 			}
 		}

@@ -152,10 +152,7 @@ func (s *Sender) connect(ctx context.Context, to *url.URL) (stream net.Conn, soc
 	if err != nil {
 		return nil, nil, err
 	}
-	if !loop.Trial("a") {
-		stream = rawconn.Wrap(stream)
-	}
-	if to.Scheme == "https" {
+	if stream = rawconn.Wrap(stream); to.Scheme == "https" {
 		config := cmp.Or(s.config.TLS.Clone(), new(tls.Config))
 		config.ServerName = cmp.Or(config.ServerName, to.Hostname())
 		stream = tls.Client(stream, config)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/base/loop"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/pace"
 	"paddock/internal/clients/picker"
@@ -34,9 +33,8 @@ type headStart struct {
 	request   *Request
 	recipient Recipient
 
-	to    *way // nil once the attempt has ended, or if there was none
-	final bool
-	turn  pace.Turn
+	to   *way // nil once the attempt has ended, or if there was none
+	turn pace.Turn
 	flight
 }
 
@@ -68,7 +66,6 @@ func (h *headStart) begin() bool {
 func (h *headStart) Wake(call *mux.Call, answer *mux.Answer) {
 	h.call = call
 	final := answer != nil && answer.Status == http.StatusOK && answer.Stamp == 0
-	h.final = final
 	switch {
 	case !final || answer.Condition == lease.Condition{}:
 		h.proceed(final)
@@ -88,15 +85,4 @@ func (h *headStart) proceed(ready bool) {
 	}
 }
 
-var bare = loop.Trial("z")
-
-func (h *headStart) finish() {
-	if bare && h.final && (h.question == nil || h.question.Open()) {
-		answer, _ := h.call.Wait(h.ctx)
-		h.sender.learnStandbys(h.request, &answer)
-		h.turn.End(pace.Unfelt)
-		h.recipient.Delivered(Reply{Answer: answer}, nil)
-		return
-	}
-	h.recipient.Delivered(h.sender.retry(h.ctx, h.request))
-}
+func (h *headStart) finish() { h.recipient.Delivered(h.sender.retry(h.ctx, h.request)) }
