@@ -31,7 +31,12 @@ func (s site) asProxy(url, token, proxyToken string) *mux.Client {
 		s.t.Fatal(err)
 	}
 	defer resp.Body.Close()
-	return mux.NewClient(duplex.New(socket, nil), 1, resp.Header.Get(mux.HeaderProxy) == mux.Trusted)
+	var vigil *mux.Vigil
+	if resp.Header.Get(mux.HeaderProxy) == mux.Trusted {
+		vigil, err = mux.ProcessVigil()
+		s.must(err)
+	}
+	return mux.NewClient(duplex.New(socket, nil), 1, vigil)
 }
 
 func TestOnlyAProxysTokenGetsUnconfirmedAnswersAndItGetsNothingElse(t *testing.T) {

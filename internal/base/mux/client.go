@@ -25,11 +25,11 @@ const maxQuiet = 250 * time.Millisecond
 
 // A Client is the client's end of a connection. It is safe for concurrent use.
 type Client struct {
-	conn    *duplex.Conn
-	limit   int
-	spare   sync.Pool // of *Call
-	born    time.Time
-	trusted bool
+	conn  *duplex.Conn
+	limit int
+	spare sync.Pool // of *Call
+	born  time.Time
+	vigil *Vigil // nil unless it is trusted
 
 	mu      sync.Mutex
 	slots   []*Call       // nil if free
@@ -71,9 +71,9 @@ type Call struct {
 	ended  bool // its caller knows
 }
 
-// NewClient starts to use an upgraded connection, for at most limit calls at a time. trusted says that the worker has answered [Trusted].
-func NewClient(conn *duplex.Conn, limit int, trusted bool) *Client {
-	c := &Client{conn: conn, limit: min(limit, maxSlots), born: time.Now(), trusted: trusted}
+// NewClient starts to use an upgraded connection, for at most limit calls at a time. It takes a vigil if and only if the worker has answered [Trusted].
+func NewClient(conn *duplex.Conn, limit int, vigil *Vigil) *Client {
+	c := &Client{conn: conn, limit: min(limit, maxSlots), born: time.Now(), vigil: vigil}
 	c.spare.New = func() any { return &Call{client: c, done: make(chan struct{}, 1)} }
 	conn.Start((*listener)(c))
 	return c
@@ -222,7 +222,7 @@ func (c *Client) take(f frame, now time.Duration) (err error) {
 		call := c.slots[f.slot]
 		call.with.add(f.payload)
 		if f.kind == kindAnswer {
-			call.answer, call.err = readAnswer(call.with.Room, &c.last, c.trusted)
+			call.answer, call.err = readAnswer(call.with.Room, &c.last, c.Trusted())
 			defer call.wake(c.finish(call))
 		}
 	}

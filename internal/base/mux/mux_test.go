@@ -40,7 +40,7 @@ func (c watchedConn) Close() error {
 
 func connect(t *testing.T, limit int, handle Handler) *Client {
 	socket, _ := serve(context.Background(), t, handle)
-	return NewClient(duplex.New(socket, nil), limit, false)
+	return NewClient(duplex.New(socket, nil), limit, nil)
 }
 
 // holding echoes each call, but keeps one whose key is "hold" until it is cancelled or release ends.
@@ -182,7 +182,7 @@ func TestAStoppingWorkerAnswersWhatItHas(t *testing.T) {
 		stopping, stop := context.WithCancel(t.Context())
 		release, let := context.WithCancel(t.Context())
 		socket, ended := serve(stopping, t, holding(release))
-		c := NewClient(duplex.New(socket, nil), 10, false)
+		c := NewClient(duplex.New(socket, nil), 10, nil)
 		held := start(t.Context(), c)
 		stop()
 		synctest.Wait()

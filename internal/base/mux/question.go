@@ -14,7 +14,7 @@ import (
 const (
 	// maxDistance is the longest that a standby may be expected to take, and still be asked.
 	maxDistance = 50 * time.Millisecond
-	// A verdict is late after one or two times leastPatience and so many usual round trips.
+	// A verdict is late after so many usual round trips, and one or two times leastPatience.
 	leastPatience, patientFor = 3 * time.Millisecond, 3
 	// resurveyAfter is the age at which a round trip is measured again, though no request needs the standby.
 	resurveyAfter = time.Second
@@ -45,7 +45,7 @@ type Question struct {
 }
 
 // Trusted says whether the worker takes this client for a proxy.
-func (c *Client) Trusted() bool { return c.trusted }
+func (c *Client) Trusted() bool { return c.vigil != nil }
 
 // Distance returns how long a verdict can be expected to take, and whether the worker is worth asking.
 func (c *Client) Distance(at time.Time) (time.Duration, bool) {
@@ -54,7 +54,7 @@ func (c *Client) Distance(at time.Time) (time.Duration, bool) {
 	defer c.mu.Unlock()
 	distance := c.nearest
 	switch {
-	case !c.trusted || c.retired:
+	case !c.Trusted() || c.retired:
 		return 0, false
 	case len(c.questions) > 0:
 		distance = max(distance, now-c.questions[0].askedAt)
@@ -151,7 +151,7 @@ func (c *Client) patience() time.Duration { return leastPatience + patientFor*c.
 func (c *Client) watch() {
 	if !c.watching {
 		c.watching = true
-		time.AfterFunc(c.patience(), c.giveUpLate)
+		c.vigil.add(c)
 	}
 }
 

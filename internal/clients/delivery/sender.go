@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/mux"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/rawconn"
 	"paddock/internal/clients/picker"
@@ -61,6 +62,7 @@ type Sender struct {
 	backlog   backlog
 	answered  *pace.Sightings
 	workers   *picker.Picker
+	vigil     *mux.Vigil   // nil without a proxy's token
 	skewMS    atomic.Int64 // the cluster's clock minus ours, learned from a refused stamp
 }
 
@@ -75,10 +77,17 @@ func New(config Config) (*Sender, error) {
 			return nil, fmt.Errorf("%q is not a worker's URL: write it like http://127.0.0.1:7400", text)
 		}
 	}
+	var vigil *mux.Vigil
+	if config.ProxyToken != "" {
+		var err error
+		if vigil, err = mux.ProcessVigil(); err != nil {
+			return nil, err
+		}
+	}
 	return &Sender{
 		backlog: backlog{tallies: pace.NewTallies(1 << 15)},
 		config:  config, http: config.newHTTP(max(config.MaxConns, 2)), spare: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
-		keyPrefix: rand.Text(), answered: pace.NewSightings(atWorkFor),
+		keyPrefix: rand.Text(), answered: pace.NewSightings(atWorkFor), vigil: vigil,
 	}, nil
 }
 

@@ -134,7 +134,11 @@ func (s *Sender) upgrade(workerURL, token string) *mux.Client {
 		return nil
 	}
 	standing := granted.Get(mux.HeaderProxy)
-	conn := mux.NewClient(duplex.New(stream, socket), s.config.MaxConns, standing == mux.Trusted)
+	var vigil *mux.Vigil
+	if standing == mux.Trusted {
+		vigil = s.vigil
+	}
+	conn := mux.NewClient(duplex.New(stream, socket), s.config.MaxConns, vigil)
 	if s.config.ProxyToken != "" && !conn.Trusted() {
 		s.config.Distrusted(workerURL, api.Code(standing))
 		time.AfterFunc(askTrustEvery, conn.Retire)
@@ -148,11 +152,13 @@ func (s *Sender) connect(ctx context.Context, to *url.URL) (stream net.Conn, soc
 	if err == nil && s.config.OnLoop {
 		socket, err = loop.Adopt(stream)
 		stream = socket
+	} else {
+		stream = rawconn.Wrap(stream)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	if stream = rawconn.Wrap(stream); to.Scheme == "https" {
+	if to.Scheme == "https" {
 		config := cmp.Or(s.config.TLS.Clone(), new(tls.Config))
 		config.ServerName = cmp.Or(config.ServerName, to.Hostname())
 		stream = tls.Client(stream, config)

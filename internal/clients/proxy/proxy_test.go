@@ -85,7 +85,7 @@ type rig struct {
 func start(t *testing.T, workers ...string) rig { return startWith(t, func(*Proxy) {}, workers...) }
 
 func startWith(t *testing.T, prepare func(*Proxy), workers ...string) rig {
-	p, err := New(Config{Workers: workers, Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler)})
+	p, err := New(Config{Workers: workers, Token: "proxy", Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler)})
 	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil || listenErr != nil {
 		t.Fatal(err, listenErr)

@@ -47,7 +47,7 @@ func (r rig) share() *mux.Client {
 	if status != http.StatusSwitchingProtocols {
 		r.t.Fatalf("the upgrade gave %d", status)
 	}
-	return mux.NewClient(duplex.New(c, nil), 100, false)
+	return mux.NewClient(duplex.New(c, nil), 100, nil)
 }
 
 // overHTTP makes the POST that a shared call stands for.
