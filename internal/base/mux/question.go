@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -106,6 +107,7 @@ func (c *Client) hear(verdict frame, now time.Duration) error {
 	copy(c.questions[1:], c.questions[:i])
 	c.questions[0], c.questions = nil, c.questions[1:]
 	if took := min(max(now-q.askedAt, 0), 2*maxDistance); q.timed {
+		c.nearest = cmp.Or(c.nearest, took)
 		c.nearest, c.usual = min(took, c.nearest+(took-c.nearest)/16), c.usual+(took-c.usual)/16
 	}
 	defer q.settle(open)()
