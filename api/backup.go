@@ -28,9 +28,10 @@ type StoredList struct {
 
 // A StoredCluster is what a cluster keeps beside its tenants and templates.
 type StoredCluster struct {
-	Storage string          `json:"storage"`       // its identity
-	Record  json.RawMessage `json:"record"`        // keys, migrations and settings; no secret
-	Time    time.Time       `json:"time,omitzero"` // by the cluster's clock, when it was asked
+	Storage string          `json:"storage"`           // its identity
+	Record  json.RawMessage `json:"record"`            // keys, migrations and settings; no secret
+	Time    time.Time       `json:"time,omitzero"`     // by the cluster's clock, when it was asked
+	Version uint64          `json:"version,omitempty"` // of the record
 }
 
 // A BackupNote tells the cluster of a backup that has finished, for its status.
@@ -39,4 +40,6 @@ type BackupNote struct {
 	Time time.Time `json:"time"`
 	// DueS is how many seconds after Time the next should have finished, or 0 if none is planned.
 	DueS int64 `json:"due_s,omitempty"`
+	// Unfollowed says that it has taken the place of a continuous backup, whose lag no longer counts.
+	Unfollowed bool `json:"unfollowed,omitempty"`
 }

@@ -70,6 +70,8 @@ type Status struct {
 	ZoneSummary   string `json:"zone_summary"`
 	// LastBackup is when the latest backup began that has finished. It is zero if there is none.
 	LastBackup time.Time `json:"last_backup,omitzero"`
+	// BackupLag is set while a continuous backup follows the cluster, or should.
+	BackupLag *BackupLag `json:"backup_lag,omitempty"`
 }
 
 // A Problem is something that is wrong, or is being repaired.

@@ -116,6 +116,13 @@ groups:
         annotations:
           summary: "The last backup is {{ $value | humanizeDuration }} old, or there is none. Check `paddock backup run`."
 
+      - alert: PaddockBackupLagging
+        expr: min(paddock_backup_lag_seconds > 0) > 60
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The continuous backup is {{ $value | humanizeDuration }} behind, or hasn't finished its first copy. `paddock status` says which part."
+
       - alert: PaddockMigrationStuck
         expr: max(paddock_migrations_stuck) > 0
         for: 5m

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
 	"strconv"
 	"strings"
 	"time"
@@ -87,35 +88,46 @@ func newAuditCommand() *cobra.Command {
 		Example: `  paddock audit --tenant acme --since 720h
   paddock audit --by named:sign-ups --since 2027-01-05T00:00:00Z --until 2027-01-06T00:00:00Z`,
 	}
+	query := addAuditFlags(cmd)
+	conn := addConnectFlags(cmd)
+	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+		q, err := query(func() (time.Time, error) {
+			told, err := clusterTime(cmd.Context(), c)
+			return told.Time, err
+		})
+		if err != nil {
+			return err
+		}
+		return conn.printEvents(cmd, c.Audit(cmd.Context(), q))
+	})
+}
+
+func addAuditFlags(cmd *cobra.Command) func(now func() (time.Time, error)) (client.AuditQuery, error) {
 	var q client.AuditQuery
 	since := cmd.Flags().String("since", "24h", "from this `time`, or this long ago")
 	until := cmd.Flags().String("until", "", "up to this `time`, or this long ago (default now)")
 	cmd.Flags().StringVar(&q.Tenant, "tenant", "", "only what concerns this tenant")
 	cmd.Flags().StringVar(&q.Token, "by", "", "only this `token`: admin, named:NAME, tenant:NAME, monitoring or none")
-	conn := addConnectFlags(cmd)
-	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) (err error) {
-		now := func() (time.Time, error) {
-			told, err := clusterTime(cmd.Context(), c)
-			return told.Time, err
-		}
+	return func(now func() (time.Time, error)) (_ client.AuditQuery, err error) {
 		if q.Since, err = parseTime("--since", *since, now); err == nil && *until != "" {
 			q.Until, err = parseTime("--until", *until, now)
+		}
+		return q, err
+	}
+}
+
+func (conn *connection) printEvents(cmd *cobra.Command, events iter.Seq2[api.AuditEvent, error]) error {
+	for e, err := range events {
+		if err == nil && conn.json {
+			err = json.NewEncoder(cmd.OutOrStdout()).Encode(e)
+		} else if err == nil {
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), eventLine(e))
 		}
 		if err != nil {
 			return err
 		}
-		for e, err := range c.Audit(cmd.Context(), q) {
-			if err == nil && conn.json {
-				err = json.NewEncoder(cmd.OutOrStdout()).Encode(e)
-			} else if err == nil {
-				_, err = fmt.Fprintln(cmd.OutOrStdout(), eventLine(e))
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // eventLine quotes whatever a caller chose, so that it can't pass for another line or reach the terminal.

@@ -1,31 +1,41 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"paddock/internal/backup"
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/worker/feed/outbox"
+	"paddock/internal/worker/front/audit"
 )
 
-const defaultKeepDays = 7
+const (
+	defaultKeepDays = 7
+	// followedEvery is how often a continuous backup keeps a snapshot, unless it is told.
+	followedEvery = time.Hour
+)
 
 func init() {
 	cmd := &cobra.Command{
 		Use:   "backup",
 		Short: "Back up the whole cluster, check a backup, and restore from one",
 		Long:  "PLACE is a directory that exists, or s3://BUCKET/PREFIX. It holds the backups of one cluster.",
-		Example: `  paddock backup run /mnt/backups --every 15m
+		Example: `  paddock backup run /mnt/backups --follow
   paddock backup check /mnt/backups
   paddock backup restore /mnt/backups acme --as acme-rescued`,
 	}
 	conn := addConnectFlags(cmd)
-	root.AddCommand(group(cmd, conn.backupRun(), conn.backupList(), conn.backupCheck(), conn.backupPrune(),
+	root.AddCommand(group(cmd, conn.backupRun(), conn.backupList(), conn.backupCheck(), conn.backupPrune(), conn.backupAudit(),
 		conn.backupExport(), conn.backupRestore(), conn.backupRestoreCluster()))
 }
 
@@ -60,43 +70,119 @@ func (conn *connection) backupRun() *cobra.Command {
 		Use:   "run PLACE",
 		Short: "Copy what has changed, once or continuously",
 		Long: `Add a snapshot that has every commit acknowledged before the command began, with the tenants' history.
-It copies only what the place lacks, and wakes no tenant. It also prunes the snapshots of earlier days.`,
+It copies only what the place lacks, and wakes no tenant. It also prunes the snapshots of earlier days.
+
+With --follow it keeps the place within seconds of the cluster, until it is stopped, and adds a snapshot every hour.`,
 		Example: `  paddock backup run /mnt/backups
-  paddock backup run s3://backups/books --every 15m`,
+  paddock backup run s3://backups/books --every 15m
+  paddock backup run s3://backups/books --follow
+  paddock backup run s3://backups/books --follow --part 2/8`,
 	}
 	every := cmd.Flags().Duration("every", 0, "start a snapshot this often, until stopped; the status warns if one is overdue")
+	follow := cmd.Flags().Bool("follow", false, "copy each commit within seconds, and the audit log; the status gives the lag")
+	part := cmd.Flags().String("part", "1/1", "with --follow, copy one `share` of the tenants, such as 2/8 for the second of eight")
 	days := addKeepFlag(cmd)
 	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, _ []string) error {
-		if *every < 0 {
+		share, err := parseShare(*part)
+		switch {
+		case err != nil:
+			return err
+		case *every < 0:
 			return errors.New("--every can't be negative")
+		case share.Parts > 1 && !*follow:
+			return errors.New("--part divides a continuous backup, so it goes with --follow")
 		}
 		cluster, err := conn.backupCluster()
 		if err != nil {
 			return err
 		}
 		defer cluster.Close()
-		ctx, log := cmd.Context(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-		once := func() error {
-			r, err := backup.Run(ctx, cluster, place, *every, log)
-			if r.Snapshot == "" {
-				return err
-			}
-			if err == nil {
-				err = conn.printLine(cmd, r, "Snapshot %s has %d tenants. It read %d, and copied %s in %.1f s.", r.Snapshot, r.Tenants, r.Changed, bytesText(r.CopiedBytes), r.Seconds)
-			}
-			return errors.Join(err, backup.PruneIfDue(ctx, place, int(*days)))
+		job := backupJob{conn, cmd, cluster, place, int(*days), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
+		run := func(ctx context.Context) (backup.Result, error) {
+			return backup.Run(ctx, cluster, place, *every, job.log)
 		}
-		if *every == 0 {
-			return once()
+		switch {
+		case *follow:
+			return job.follow(share, cmp.Or(*every, followedEvery))
+		case *every == 0:
+			return job.once(cmd.Context(), run)
 		}
-		for wait := time.Duration(0); ctxtime.Sleep(ctx, wait); {
-			next := time.Now().Add(*every)
-			if err := once(); err != nil && ctx.Err() == nil {
-				log.Error("the backup failed, and will be tried again", "error", withFix(err))
-			}
-			wait = time.Until(next)
-		}
+		job.repeat(cmd.Context(), *every, run)
 		return nil
+	})
+}
+
+func parseShare(text string) (share backup.Share, _ error) {
+	_, _ = fmt.Sscanf(text, "%d/%d", &share.Part, &share.Parts) // it is spelled out again below
+	if share.Part--; !share.Valid() || share.String() != text {
+		return share, fmt.Errorf("--part %q must be like 2/8, for the second of eight, with at most %d parts", text, outbox.MaxParts)
+	}
+	return share, nil
+}
+
+type backupJob struct {
+	conn    *connection
+	cmd     *cobra.Command
+	cluster *backup.Cluster
+	place   backup.Place
+	days    int
+	log     *slog.Logger
+}
+
+type snapshotter func(context.Context) (backup.Result, error)
+
+func (j backupJob) once(ctx context.Context, snapshot snapshotter) error {
+	r, err := snapshot(ctx)
+	if r.Snapshot == "" {
+		return err
+	}
+	if err == nil && r.Followed {
+		err = j.conn.printLine(j.cmd, r, "Snapshot %s has %d tenants, as the continuous backup had copied them.", r.Snapshot, r.Tenants)
+	} else if err == nil {
+		err = j.conn.printLine(j.cmd, r, "Snapshot %s has %d tenants. It read %d, and copied %s in %.1f s.", r.Snapshot, r.Tenants, r.Changed, bytesText(r.CopiedBytes), r.Seconds)
+	}
+	return errors.Join(err, backup.PruneIfDue(ctx, j.place, j.days))
+}
+
+func (j backupJob) repeat(ctx context.Context, every time.Duration, snapshot snapshotter) {
+	for wait := time.Duration(0); ctxtime.Sleep(ctx, wait); {
+		next := time.Now().Add(every)
+		if err := j.once(ctx, snapshot); err != nil && ctx.Err() == nil {
+			j.log.Error("the backup failed, and will be tried again", "error", withFix(err))
+		}
+		wait = time.Until(next)
+	}
+}
+
+// follow leaves the snapshots, the pruning and the audit log to the first part.
+func (j backupJob) follow(share backup.Share, every time.Duration) error {
+	ctx, cancel := context.WithCancel(j.cmd.Context())
+	var chores sync.WaitGroup
+	defer chores.Wait()
+	defer cancel()
+	return backup.Follow(ctx, j.cluster, j.place, share, j.log, sync.OnceFunc(func() {
+		if share.Part == 0 {
+			chores.Go(func() { backup.FollowEvents(ctx, j.cluster, j.place, j.log) })
+			chores.Go(func() {
+				j.repeat(ctx, every, func(ctx context.Context) (backup.Result, error) { return backup.Keep(ctx, j.cluster, j.place) })
+			})
+		}
+	}))
+}
+
+func (conn *connection) backupAudit() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "audit PLACE",
+		Short:   "Show the audit log that a continuous backup has copied, with no cluster",
+		Example: "  paddock backup audit /mnt/backups --tenant acme --since 720h",
+	}
+	query := addAuditFlags(cmd)
+	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, _ []string) error {
+		q, err := query(func() (time.Time, error) { return time.Now(), nil })
+		if err != nil {
+			return err
+		}
+		return conn.printEvents(cmd, backup.Events(cmd.Context(), place, audit.Query{Since: q.Since, Until: q.Until, Tenant: q.Tenant, Token: q.Token}))
 	})
 }
 
@@ -120,28 +206,32 @@ func (conn *connection) backupList() *cobra.Command {
 	cmd := &cobra.Command{Use: "list PLACE", Short: "List the snapshots, the oldest first", Example: "  paddock backup list /mnt/backups"}
 	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, _ []string) error {
 		type listed struct {
-			ID      string   `json:"id"`
-			Tenants int      `json:"tenants"`
-			Bytes   int64    `json:"bytes"`
-			Missed  []string `json:"missed,omitempty"`
+			ID      string    `json:"id"`
+			Tenants int       `json:"tenants"`
+			Bytes   int64     `json:"bytes"`
+			Missed  []string  `json:"missed,omitempty"`
+			Until   time.Time `json:"until"`
 		}
 		ids, err := backup.IDs(cmd.Context(), place)
 		if err != nil {
 			return err
 		}
 		list := []listed{}
-		for _, id := range ids {
+		for _, id := range append(ids, backup.Newest) {
 			s, err := backup.Load(cmd.Context(), place, id)
+			if id == backup.Newest && (errors.Is(err, backup.ErrEmpty) || err == nil && slices.Contains(ids, s.ID)) {
+				break
+			}
 			if err != nil {
 				return err
 			}
 			tenants, bytes := s.Size()
-			list = append(list, listed{id, tenants, bytes, s.Missed})
+			list = append(list, listed{id, tenants, bytes, s.Missed, s.Time})
 		}
 		return conn.print(cmd, list, func(w io.Writer) {
-			fmt.Fprintln(w, "SNAPSHOT\tTENANTS\tSIZE\tMISSED")
+			fmt.Fprintln(w, "SNAPSHOT\tTENANTS\tSIZE\tMISSED\tHAS ALL BEFORE")
 			for _, s := range list {
-				fmt.Fprintf(w, "%s\t%d\t%s\t%d\n", s.ID, s.Tenants, bytesText(s.Bytes), len(s.Missed))
+				fmt.Fprintf(w, "%s\t%d\t%s\t%d\t%s\n", s.ID, s.Tenants, bytesText(s.Bytes), len(s.Missed), s.Until.Format(time.RFC3339))
 			}
 		})
 	})

@@ -17,10 +17,11 @@ import (
 func (conn *connection) snapshotCommand(cmd *cobra.Command, run func(*cobra.Command, backup.Place, *backup.Snapshot, []string) error) *cobra.Command {
 	id := cmd.Flags().String("snapshot", "", "the snapshot's `id`, from 'paddock backup list' (default the latest)")
 	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, args []string) error {
-		s, err := backup.Load(cmd.Context(), place, *id)
+		s, release, err := backup.Hold(cmd.Context(), place, *id)
 		if err != nil {
 			return err
 		}
+		defer release()
 		return run(cmd, place, s, args)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -40,6 +41,9 @@ func init() {
 			fmt.Fprintln(w, status.ZoneSummary)
 			if !status.LastBackup.IsZero() {
 				fmt.Fprintf(w, "The last backup is %s old.\n", time.Since(status.LastBackup).Round(time.Second))
+			}
+			if lag := status.BackupLag; lag != nil && !lag.Until.IsZero() {
+				fmt.Fprintf(w, "The continuous backup has every commit from before %s, %.0f s ago.\n", lag.Until.Format(time.RFC3339), math.Ceil(lag.Seconds))
 			}
 			for _, problem := range status.Problems {
 				fmt.Fprintf(w, "\n- %s\n  %s\n", problem.What, problem.Do)

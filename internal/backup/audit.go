@@ -26,12 +26,22 @@ type auditor struct {
 	open            sync.Map // *audited, by name
 }
 
+// fresh has some small files that were just copied, by name, so that an audit needn't fetch them back.
+type fresh map[string][]byte
+
+func (f fresh) offer(name string, data []byte) {
+	if len(f) < filesAtOnce && len(data) <= 1<<20 {
+		f[name] = data
+	}
+}
+
 // An audited entry keeps the last file that was read, since a checkpoint's catalog and log mostly share one.
 type audited struct {
 	entry
-	mu   sync.Mutex
-	last string
-	data []byte
+	fresh fresh
+	mu    sync.Mutex
+	last  string
+	data  []byte
 }
 
 func newAuditor(place Place) (_ *auditor, err error) {
@@ -55,7 +65,9 @@ func (a *auditor) ReadFile(ctx context.Context, name, file string, offset int64,
 	e := found.(*audited)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.last != file {
+	if data, ok := e.fresh[file]; ok {
+		e.last, e.data = file, data
+	} else if e.last != file {
 		e.last = ""
 		if e.data, err = e.readNamed(ctx, a.place, file); err != nil {
 			return err
@@ -75,7 +87,7 @@ type verdict struct {
 }
 
 // audit takes the history up to the checkpoint known for whole.
-func (a *auditor) audit(ctx context.Context, e entry, known pagefile.Link) verdict {
+func (a *auditor) audit(ctx context.Context, e entry, known pagefile.Link, fresh fresh) verdict {
 	v := verdict{needs: pagefile.Needs{}}
 	sizes, largest := make(map[string]int64, len(e.Files)), int64(0)
 	for _, f := range e.Files {
@@ -85,7 +97,7 @@ func (a *auditor) audit(ctx context.Context, e entry, known pagefile.Link) verdi
 		return v
 	}
 	defer a.budget.Release(largest)
-	a.open.Store(e.Name, &audited{entry: e})
+	a.open.Store(e.Name, &audited{entry: e, fresh: fresh})
 	defer a.open.Delete(e.Name)
 	lacking := func(err error) error {
 		for _, name := range slices.Sorted(maps.Keys(v.needs)) {

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -25,74 +26,105 @@ type placeError struct{ error }
 
 func (e placeError) Unwrap() error { return e.error }
 
+// A copier brings names from a cluster to a place.
+type copier struct {
+	cluster *Cluster
+	place   Place
+	log     *slog.Logger
+	budget  budget
+	auditor *auditor
+	present keySet // what the place had at the start; nil takes it to have all that its entries name
+	copied  atomic.Int64
+}
+
+func newCopier(cluster *Cluster, place Place, log *slog.Logger) (*copier, error) {
+	auditor, err := newAuditor(place)
+	return &copier{cluster: cluster, place: place, log: log, budget: newBudget(), auditor: auditor}, err
+}
+
+func (c *copier) lost(key string) bool { return c.present != nil && !c.present.has(key) }
+
+// stillThere returns those of an earlier entry's files that the place has.
+func (c *copier) stillThere(was entry) []file {
+	return slices.DeleteFunc(slices.Clone(was.Files), func(f file) bool { return c.lost(was.fileKey(f)) })
+}
+
+// blame returns nil if a capture has failed through its tenant's own fault. Otherwise no other would fare better.
+func (c *copier) blame(ctx context.Context, failure error) error {
+	if _, fatal := errors.AsType[placeError](failure); fatal || ctx.Err() != nil {
+		return failure
+	}
+	if api.CodeOf(failure) == api.TenantNotFound {
+		return nil
+	}
+	_, err := get[api.StoredCluster](ctx, c.cluster, "cluster")
+	return err
+}
+
 // A capture is the copying of one name.
 type capture struct {
-	*pass
+	*copier
 	name string
+	path string // of the call that gives its head
+	run  string
 	was  entry
+	gap  error // why it lacks part of its history
 
 	mu     sync.Mutex
 	tenant lease.TenantID
 	have   map[string]file // that tenant's files in the place
+	fresh  fresh
 }
 
-// capture copies one name. It returns the zero value if that has been deleted. One tenant's trouble
-// doesn't cost the others their backup.
-func (p *pass) capture(ctx context.Context, name string, was entry) (r record, err error) {
-	p.changed.Add(1)
-	c := &capture{pass: p, name: name, was: was, tenant: was.head.Tenant, have: map[string]file{}}
-	for _, f := range p.stillThere(was) {
-		c.have[f.Name] = f
+func (c *copier) newCapture(name, path, run string, was entry) *capture {
+	have := map[string]file{}
+	for _, f := range c.stillThere(was) {
+		have[f.Name] = f
 	}
+	return &capture{copier: c, name: name, path: path, run: run, was: was, tenant: was.head.Tenant, have: have, fresh: fresh{}}
+}
+
+func (c *capture) complete(ctx context.Context) (e entry, err error) {
 	for range captureTries {
-		r, err = c.try(ctx)
+		e, err = c.try(ctx)
 		if code := api.CodeOf(err); code != api.NotFound && code != api.Conflict {
 			break
 		}
 	}
-	if _, fatal := errors.AsType[placeError](err); fatal || ctx.Err() != nil {
-		return record{}, fmt.Errorf("backing up %s: %w", name, cmp.Or(err, ctx.Err()))
-	}
-	if err == nil || api.CodeOf(err) == api.TenantNotFound {
-		return r, nil
-	}
-	if _, err := get[api.StoredCluster](ctx, p.cluster, "cluster"); err != nil { // then no other would fare better
-		return record{}, err
-	}
-	return p.miss(name, was, err), nil
+	return e, err
 }
 
-func (c *capture) try(ctx context.Context) (record, error) {
-	stored, err := get[api.Stored](ctx, c.cluster, namePath(c.name))
+func (c *capture) try(ctx context.Context) (entry, error) {
+	stored, err := get[api.StoredTail](ctx, c.cluster, c.path)
 	if err != nil {
-		return record{}, err
+		return entry{}, err
 	}
-	e, err := newEntry(record{Name: c.name, Head: stored.Head, Checked: true})
+	e, err := newEntry(record{Name: c.name, Head: stored.Head, Log: stored.Log, Checked: true})
 	if err != nil {
-		return record{}, err
+		return entry{}, err
 	}
 	manifest, err := pagefile.ParseManifest(e.head.Manifest)
 	if err != nil {
-		return record{}, err
+		return entry{}, err
 	}
 	if e.head.Tenant != c.tenant {
-		c.tenant, c.have = e.head.Tenant, map[string]file{}
+		c.tenant, c.have, c.fresh = e.head.Tenant, map[string]file{}, fresh{}
 	}
 	listed, lacking := map[string]bool{}, []file(nil)
 	for _, f := range stored.Files {
 		if listed[f.Name] = true; c.have[f.Name].Name == "" || c.have[f.Name].Size != f.Size {
-			lacking = append(lacking, file{f, c.next.ID})
+			lacking = append(lacking, file{f, c.run})
 		}
 	}
 	if err := c.budget.each(ctx, lacking, func(ctx context.Context, f *file) error { return c.copy(ctx, e, *f) }); err != nil {
-		return record{}, err
+		return entry{}, err
 	}
 
 	// What storage no longer lists has mostly expired. But it may have been lost, and ours be the last copy.
 	e.Files = slices.SortedFunc(maps.Values(c.have), func(a, b file) int { return cmp.Compare(a.Name, b.Name) })
-	v := c.auditor.audit(ctx, e, c.known(e))
+	v := c.auditor.audit(ctx, e, c.known(e), c.fresh)
 	if v.content != nil {
-		return record{}, v.content
+		return entry{}, v.content
 	}
 	e.Files = slices.DeleteFunc(e.Files, func(f file) bool {
 		_, needed := v.needs[f.Name]
@@ -101,11 +133,11 @@ func (c *capture) try(ctx context.Context) (record, error) {
 		}
 		return !listed[f.Name] && !needed && !manifest.Retains(f.Name) && v.history == nil
 	})
-	if v.history != nil {
-		c.noteGap(v.history)
+	if c.gap = v.history; c.gap != nil {
+		c.log.Error("part of a tenant's history can't be backed up", "tenant", c.name, "error", c.gap)
 		e.Checked = errors.Is(v.history, storage.ErrNoFile) // anything else may pass
 	}
-	return e.record, nil
+	return e, nil
 }
 
 func (c *capture) copy(ctx context.Context, e entry, f file) error {
@@ -121,6 +153,7 @@ func (c *capture) copy(ctx context.Context, e entry, f file) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.have[f.Name] = f
+	c.fresh.offer(f.Name, data)
 	return nil
 }
 
@@ -131,11 +164,4 @@ func (c *capture) known(e entry) pagefile.Link {
 	}
 	m, _ := pagefile.ParseManifest(c.was.head.Manifest) // it has been checked
 	return m.Latest
-}
-
-func (c *capture) noteGap(why error) {
-	c.log.Error("part of a tenant's history can't be backed up", "tenant", c.name, "error", why)
-	c.pass.mu.Lock()
-	defer c.pass.mu.Unlock()
-	c.gaps = append(c.gaps, c.name)
 }

@@ -1,13 +1,17 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
 	"paddock/internal/worker/pages/pagefile"
@@ -35,14 +39,16 @@ func (r *Reader) Check(ctx context.Context, pages bool) (problems []Problem, err
 			return err
 		})
 		if err == nil {
-			v := auditor.audit(ctx, e, pagefile.Link{})
+			v := auditor.audit(ctx, e, pagefile.Link{}, nil)
 			if err = v.content; v.history != nil {
 				err = fmt.Errorf("part of its history: %w", v.history)
 			}
 		}
-		if isTemplate := strings.HasPrefix(e.Name, "."); err == nil && pages && !isTemplate {
-			err = r.read(ctx, e, api.Point{}, func(c Copy) error {
-				_, err := io.Copy(io.Discard, c)
+		if err == nil && (pages || len(e.Log) > 0) && !isTemplate(e.Name) { // only a replay checks a log
+			err = r.read(ctx, e, api.Point{}, func(c Copy) (err error) {
+				if pages {
+					_, err = io.Copy(io.Discard, c)
+				}
 				return err
 			})
 		}
@@ -53,7 +59,20 @@ func (r *Reader) Check(ctx context.Context, pages bool) (problems []Problem, err
 		}
 		return ctx.Err()
 	}
-	err = slices.Concat(r.snapshot.Templates, r.snapshot.Tenants).each(ctx, r.place, check)
+	err = cmp.Or(each(ctx, r.snapshot.Templates.entries(ctx, r.place), check), each(ctx, r.snapshot.tenants(ctx, r.place), check))
 	slices.SortFunc(problems, func(a, b Problem) int { return strings.Compare(a.Name, b.Name) })
 	return problems, err
+}
+
+// each runs visit for the entries side by side, and stops at the first error.
+func each(ctx context.Context, entries iter.Seq2[entry, error], visit func(context.Context, entry) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(namesAtOnce)
+	for e, err := range entries {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+		group.Go(func() error { return visit(ctx, e) })
+	}
+	return group.Wait()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"net/http"
 	"net/url"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"paddock/api"
 	"paddock/client"
 	"paddock/internal/clients/delivery"
 )
@@ -31,7 +33,7 @@ type Cluster struct {
 
 // Connect needs the admin token.
 func Connect(config client.Config) (*Cluster, error) {
-	sender, err := delivery.New(delivery.Config{URLs: config.URLs, TLS: config.TLS, RetryFor: retryFor, MaxConns: namesAtOnce * filesAtOnce})
+	sender, err := delivery.New(delivery.Config{URLs: config.URLs, TLS: config.TLS, RetryFor: retryFor, MaxConns: (fetchesAtOnce + namesAtOnce) * filesAtOnce})
 	return &Cluster{sender, config.Token}, err
 }
 
@@ -69,6 +71,19 @@ func (c *Cluster) put(ctx context.Context, path string, in any) error {
 		_, err = c.send(ctx, http.MethodPut, path, body)
 	}
 	return err
+}
+
+// names yields the pages of a listing of "tenants" or "templates", the last of which is empty. An error ends them.
+func (c *Cluster) names(ctx context.Context, of string) iter.Seq2[[]api.Stored, error] {
+	return func(yield func([]api.Stored, error) bool) {
+		for after := ""; ; {
+			page, err := get[api.StoredList](ctx, c, "names?of="+of+"&after="+url.QueryEscape(after))
+			if !yield(page.Names, err) || err != nil || len(page.Names) == 0 {
+				return
+			}
+			after = page.Names[len(page.Names)-1].Name
+		}
+	}
 }
 
 func namePath(name string) string { return "names/" + url.PathEscape(name) }

@@ -1,52 +1,171 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
+	"regexp"
+	"slices"
 	"time"
 )
 
-const restoresFolder = "restores"
+const (
+	restoresFolder = "restores"
+	fenceKey       = "fence"
+
+	// briefHold is how long the hold of a command lasts if that is killed.
+	briefHold = 48 * time.Hour
+)
 
 // A Cut names one state of a backup, which nothing that is written later can change.
 type Cut struct {
 	Snapshot string    `json:"snapshot"`
 	Until    time.Time `json:"until"` // it has every commit that was acknowledged before this
+	// The newest state of a continuous backup is no stored snapshot. It is the last of those, if any, and some tips.
+	Base string   `json:"base,omitempty"`
+	Tips []string `json:"tips,omitempty"`
+	By   string   `json:"by,omitempty"` // whose hold has a copy of it, since followers delete their old tips
 }
 
-// A hold is what a restore leaves in the place, under the id of its new cluster.
-type hold struct {
-	Cut      Cut  `json:"cut"`
-	Fence    bool `json:"fence,omitempty"`    // the old cluster may no longer change the place
-	Released bool `json:"released,omitempty"` // the restore has finished, and needs nothing any more
+// Cut returns the snapshot's name.
+func (s *Snapshot) Cut() Cut {
+	if s.held != nil {
+		return *s.held
+	}
+	cut := Cut{Snapshot: s.ID, Until: s.Time}
+	if s.unsaved {
+		cut.Base = s.Base
+		for _, t := range s.Tips {
+			cut.Tips = append(cut.Tips, t.key())
+		}
+	}
+	return cut
 }
+
+func (c Cut) load(ctx context.Context, place Place) (s *Snapshot, err error) {
+	if c.By != "" {
+		var h hold
+		if err := load(ctx, place, holdKey(c.By), &h); err == nil && h.Snapshot != nil && h.Cut.Snapshot == c.Snapshot && slices.Equal(h.Cut.Tips, c.Tips) {
+			return h.Snapshot, checkFormat(holdKey(c.By), h.Snapshot.Format)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	if len(c.Tips) == 0 {
+		return loadSnapshot(ctx, place, snapshotKey(c.Snapshot))
+	}
+	if s = new(Snapshot); c.Base != "" {
+		if s, err = loadSnapshot(ctx, place, snapshotKey(c.Base)); err != nil {
+			return nil, err
+		}
+	}
+	keys := slices.DeleteFunc(slices.Clone(c.Tips), func(key string) bool {
+		return slices.ContainsFunc(s.Tips, func(t *tip) bool { return t.key() == key })
+	})
+	tips, err := loadTips(ctx, place, keys)
+	if err != nil {
+		return nil, err
+	}
+	return s.with(tips), nil
+}
+
+// A hold is what a restore leaves in the place, under the id of its new cluster. Pruning spares all that it needs.
+type hold struct {
+	Cut      Cut       `json:"cut"`
+	Snapshot *Snapshot `json:"snapshot"`
+	Lapses   time.Time `json:"lapses,omitzero"`
+}
+
+var holdName = regexp.MustCompile(`^restores/[\w-]+$`)
 
 func holdKey(by string) string { return restoresFolder + "/" + by }
 
-// Freeze chooses what the cluster by will restore: a snapshot, or for "" all that the place has. Pruning then spares that.
-// If it is repeated it returns the same cut, unless it names another snapshot.
-func Freeze(ctx context.Context, place Place, snapshot, by string, fence bool) (Cut, error) {
-	var h hold
-	if err := load(ctx, place, holdKey(by), &h); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return Cut{}, err
+// holds returns the place's, by key.
+func holds(ctx context.Context, place Place) (map[string]hold, error) {
+	all := map[string]hold{}
+	return all, place.List(ctx, restoresFolder, func(key string) error {
+		if !holdName.MatchString(key) {
+			return nil
+		}
+		var h hold
+		err := load(ctx, place, key, &h)
+		if err == nil && h.Snapshot != nil {
+			all[key] = h
+		} else if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}
+
+// take holds a snapshot, or for "" all that the place has. It sets h even if only the writing fails.
+//
+// A prune deletes snapshots and tips before it reads the holds. So if those are still there after the hold is, nothing has been taken.
+func (h *hold) take(ctx context.Context, place Place, id, by string) (err error) {
+	for {
+		if h.Snapshot, err = Load(ctx, place, id); err != nil {
+			h.Cut = Cut{}
+			return err
+		}
+		unheld := h.Snapshot.Cut()
+		h.Cut, h.Cut.By = unheld, by
+		if err := save(ctx, place, holdKey(by), h); err != nil || h.Snapshot.held != nil {
+			return err
+		}
+		if _, err := unheld.load(ctx, place); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	if h.Cut.Snapshot == "" || h.Released || snapshot != "" && snapshot != h.Cut.Snapshot {
-		s, err := Load(ctx, place, snapshot)
-		if err != nil {
+}
+
+// Hold is [Load] for a command that will read the snapshot's files. Pruning spares them until release, unless the place can't be written.
+func Hold(ctx context.Context, place Place, id string) (_ *Snapshot, release func(), _ error) {
+	h, by := hold{Lapses: time.Now().Add(briefHold)}, "command-"+rand.Text()
+	release = func() { _ = place.Delete(context.WithoutCancel(ctx), holdKey(by)) } // or else it lapses
+	if err := h.take(ctx, place, id, by); h.Snapshot == nil {
+		return nil, nil, err
+	}
+	return h.Snapshot, release, nil
+}
+
+// Freeze chooses what the cluster by will restore: a snapshot, or for "" all that the place has. Pruning then spares that.
+// If it is repeated it returns the same cut, unless it names another snapshot. Without fence it returns the cut even if it can't write.
+//
+// The fence comes first. A follower looks for it after each tip and before it reports its lag, so the cut has all that was ever reported.
+func Freeze(ctx context.Context, place Place, snapshot, by string, fence bool) (Cut, error) {
+	if fence {
+		if err := place.Put(ctx, fenceKey, []byte(by)); err != nil {
 			return Cut{}, err
 		}
-		h.Cut = Cut{Snapshot: s.ID, Until: s.Time}
 	}
-	return h.Cut, save(ctx, place, holdKey(by), hold{Cut: h.Cut, Fence: fence})
+	var h hold
+	err := load(ctx, place, holdKey(by), &h)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && cmp.Or(snapshot, h.Cut.Snapshot) != h.Cut.Snapshot {
+		err = h.take(ctx, place, snapshot, by)
+	}
+	return h.Cut, err
 }
 
 // Release lets pruning take what the cluster by has restored. A fence stays.
 func Release(ctx context.Context, place Place, by string) error {
-	var h hold
-	if err := load(ctx, place, holdKey(by), &h); err != nil {
+	if _, err := place.Get(ctx, holdKey(by)); err != nil {
 		return err
 	}
-	h.Released = true
-	return save(ctx, place, holdKey(by), h)
+	return place.Delete(ctx, holdKey(by))
+}
+
+var errFenced = errors.New("a new cluster has been restored from that place, so nothing may change it")
+
+func checkFence(ctx context.Context, place Place) error {
+	switch by, err := place.Get(ctx, fenceKey); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	default:
+		return fmt.Errorf("%w: choose another, or if the cluster %.40q was only a drill, delete the place's object %q", errFenced, by, fenceKey)
+	}
 }

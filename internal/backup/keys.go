@@ -11,10 +11,19 @@ const (
 	snapshotsFolder = "snapshots"
 	partsFolder     = "index"
 	filesFolder     = "files"
+	layersFolder    = "layers"
+	tipsFolder      = "tips"
+	auditFolder     = "audit"
 	progressKey     = "progress"
 
-	idLayout = "20060102T150405.000Z"
+	idLayout  = "20060102T150405.000Z"
+	idPattern = `\d{8}T\d{6}\.\d{3}Z`
 )
+
+// dataFolders have what snapshots and tips lead to.
+var dataFolders = []string{layersFolder, partsFolder, filesFolder}
+
+func snapshotKey(id string) string { return snapshotsFolder + "/" + id }
 
 // withRun ends a key with the id of the run that stores the object. So no run writes a key that
 // a prune may be about to delete, and a prune can tell a run's objects without trusting any clock.
@@ -26,7 +35,7 @@ func withRun(key, run string) string {
 }
 
 // ownKey matches what a run writes, and what a write that was cut short leaves in a directory.
-var ownKey = regexp.MustCompile(`^(?:snapshots/|(?:index/[0-9a-f]{64}|files/[0-9a-f]{2}/[0-9a-f]{32}-\d+-\d+)\.?)(\d{8}T\d{6}\.\d{3}Z)?(?:\.?partial-\d+)?$`)
+var ownKey = regexp.MustCompile(`^(?:snapshots/|(?:index/[0-9a-f]{64}|layers/[0-9a-f]{16}-\d+|files/[0-9a-f]{2}/[0-9a-f]{32}-\d+-\d+)\.?)(` + idPattern + `)?(?:\.?partial-\d+)?$`)
 
 // runOf returns the id of the run that wrote a key, which is "" in format 1, and whether any did.
 func runOf(key string) (run string, ours bool) {
@@ -47,10 +56,10 @@ func (s keySet) has(key string) bool {
 	return ok
 }
 
-// contents returns the parts and files that a place has.
+// contents returns the layers, parts and files that a place has.
 func contents(ctx context.Context, place Place) (keySet, error) {
 	present := keySet{}
-	for _, folder := range []string{partsFolder, filesFolder} {
+	for _, folder := range dataFolders {
 		if err := place.List(ctx, folder, func(key string) error {
 			present.add(key)
 			return ctx.Err()

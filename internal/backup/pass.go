@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"iter"
 	"log/slog"
-	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,73 +32,85 @@ type Result struct {
 	Missed      []string `json:"missed,omitempty"`
 	Gaps        []string `json:"gaps,omitempty"` // tenants that are whole, but lack part of their history
 	Seconds     float64  `json:"seconds"`
+	Followed    bool     `json:"followed,omitempty"` // followers had done the copying
 }
 
 // A pass goes once over a cluster's names, and copies what the snapshot before it lacks.
 type pass struct {
-	cluster *Cluster
-	place   Place
-	log     *slog.Logger
-	budget  budget
-	next    *Snapshot
-	auditor *auditor
-	present keySet          // what the place had at the start
-	stored  map[string]part // the base's parts, by hash
+	*copier
+	next   *Snapshot
+	stored map[string]part // the base's parts, by hash
+	rest   index           // what its progress has after the parts that are done
 
-	changed, copied atomic.Int64
-	savedAt         time.Time
+	changed atomic.Int64
+	savedAt time.Time
 
 	mu   sync.Mutex // for next.Missed and gaps
 	gaps []string
 }
 
+func newPass(c *copier, next *Snapshot, base index) *pass {
+	p := &pass{copier: c, next: next, stored: map[string]part{}, savedAt: time.Now()}
+	for _, part := range base {
+		p.stored[part.Hash] = part
+	}
+	return p
+}
+
 // Run adds a snapshot to the place, and tells the cluster. If every isn't 0, the cluster expects the next
 // to start within that time. The result names the snapshot if one was saved, even with an error.
+// While followers keep the place up to date, it is [Keep].
 func Run(ctx context.Context, cluster *Cluster, place Place, every time.Duration, log *slog.Logger) (result Result, err error) {
 	start := time.Now()
 	source, err := get[api.StoredCluster](ctx, cluster, "cluster")
 	if err != nil {
 		return Result{}, err
 	}
-	ids, err := IDs(ctx, place)
+	if result, err := keep(ctx, cluster, place, source); !errors.Is(err, errUnfollowed) {
+		return result, err
+	}
+	found, err := surveyFor(ctx, place, source)
 	if err != nil {
 		return Result{}, err
 	}
-	base, last, err := loadBase(ctx, place, ids, source.Storage)
+	progress, err := loadProgress(ctx, place, found.newest.ID, source)
 	if err != nil {
 		return Result{}, err
 	}
-	p := &pass{cluster: cluster, place: place, log: log, budget: newBudget(), stored: map[string]part{}, savedAt: start}
-	began := cmp.Or(source.Time, start).UTC()
-	p.next = &Snapshot{Format: format, ID: idAfter(last, began), Base: base.ID, Time: began, Cluster: source}
-	if p.present, err = contents(ctx, place); err != nil {
+	c, err := newCopier(cluster, place, log)
+	if err != nil {
 		return Result{}, err
 	}
-	for _, part := range slices.Concat(base.Tenants, base.Templates) {
-		p.stored[part.Hash] = part
-	}
-	if p.auditor, err = newAuditor(place); err != nil {
+	defer func() { err = errors.Join(err, c.auditor.close()) }()
+	if c.present, err = contents(ctx, place); err != nil {
 		return Result{}, err
 	}
-	defer func() { err = errors.Join(err, p.auditor.close()) }()
-	if err := p.run(ctx, base, ids); errors.Is(err, fs.ErrNotExist) { // a rival's prune may have taken the base
-		return Result{}, cmp.Or(p.alone(ctx, ids), err)
+	base, began := found.newest, cmp.Or(source.Time, start).UTC()
+	next := &Snapshot{Format: format, ID: idAfter(max(found.lastID(), progress.ID), began), Base: base.ID, Time: began, Cluster: source}
+	p := newPass(c, next, slices.Concat(base.Tenants, base.Templates, progress.Tenants))
+	if err := p.run(ctx, found, progress.Tenants); errors.Is(err, fs.ErrNotExist) { // a rival's prune may have taken the base
+		return Result{}, cmp.Or(p.alone(ctx, found), err)
 	} else if err != nil {
 		return Result{}, err
 	}
 
 	took := time.Since(start)
-	result = Result{Snapshot: p.next.ID, Changed: p.changed.Load(), CopiedBytes: p.copied.Load(), Missed: p.next.Missed, Gaps: p.gaps, Seconds: took.Seconds()}
-	result.Tenants, _ = p.next.Size()
-	switch {
-	case len(result.Missed) > 0:
-		return result, fmt.Errorf("snapshot %s lacks the latest of %d tenants, the first being %s", p.next.ID, len(result.Missed), result.Missed[0])
-	case len(result.Gaps) > 0:
-		return result, fmt.Errorf("snapshot %s lacks part of the history of %d tenants, the first being %s", p.next.ID, len(result.Gaps), result.Gaps[0])
-	}
-	note := api.BackupNote{Time: began}
+	note := api.BackupNote{Time: began, Unfollowed: base.ID == "" || len(found.roll.leads) > 0} // and not one of a series in a second place
 	if every > 0 {
 		note.DueS = int64((2*(every+took) + time.Minute).Seconds()) // so that one pass may fail
+	}
+	return conclude(ctx, cluster, next, Result{Changed: p.changed.Load(), CopiedBytes: p.copied.Load(), Gaps: p.gaps, Seconds: took.Seconds()}, note)
+}
+
+// conclude completes the result for a snapshot that has been saved, and tells the cluster if that is whole.
+func conclude(ctx context.Context, cluster *Cluster, s *Snapshot, result Result, note api.BackupNote) (Result, error) {
+	result.Snapshot, result.Missed = s.ID, s.Missed
+	result.Tenants, _ = s.Size()
+	switch {
+	case len(result.Missed) > 0:
+		return result, fmt.Errorf("snapshot %s lacks the latest of %d tenants, the first being %s", s.ID, len(result.Missed), result.Missed[0])
+	case len(result.Gaps) > 0:
+		return result, fmt.Errorf("snapshot %s lacks part of the history of %d tenants, the first being %s", s.ID, len(result.Gaps), result.Gaps[0])
 	}
 	return result, cluster.put(ctx, "latest", note)
 }
@@ -112,50 +123,74 @@ func idAfter(last string, now time.Time) string {
 	return now.Format(idLayout)
 }
 
-var errStorage = errors.New("that place is a cluster's own storage: choose another bucket or prefix")
+var (
+	errStorage      = errors.New("that place is a cluster's own storage: choose another bucket or prefix")
+	errOtherCluster = errors.New("that place holds the backups of another cluster")
+)
 
-// loadBase returns the latest snapshot, with the tenants that an interrupted pass got through after it, and the
-// id of the later of those two.
-func loadBase(ctx context.Context, place Place, ids []string, from string) (base *Snapshot, last string, err error) {
+// surveyFor fails unless the cluster may be backed up to the place.
+func surveyFor(ctx context.Context, place Place, source api.StoredCluster) (survey, error) {
 	if _, err := place.Get(ctx, s3.IdentityKey); !errors.Is(err, fs.ErrNotExist) {
-		return nil, "", cmp.Or(err, errStorage)
+		return survey{}, cmp.Or(err, errStorage)
 	}
-	base = &Snapshot{Cluster: api.StoredCluster{Storage: from}}
-	if len(ids) > 0 {
-		if base, err = loadSnapshot(ctx, place, snapshotsFolder+"/"+ids[len(ids)-1]); err != nil {
-			return nil, "", err
+	found, err := surveyPlace(ctx, place)
+	if err != nil {
+		return found, err
+	}
+	return found, cmp.Or(sameCluster(cmp.Or(found.newest.Cluster.Storage, source.Storage), source), checkFence(ctx, place))
+}
+
+func sameCluster(backedUp string, source api.StoredCluster) error {
+	if backedUp != source.Storage {
+		return fmt.Errorf("%w (storage %s, not %s), which new ones would push out: choose an empty one", errOtherCluster, backedUp, source.Storage)
+	}
+	return nil
+}
+
+// loadProgress returns what an interrupted pass has done, which is nothing unless it was built on that base.
+func loadProgress(ctx context.Context, place Place, base string, source api.StoredCluster) (*Snapshot, error) {
+	progress, err := loadSnapshot(ctx, place, progressKey)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (progress.Format != format || progress.Base != base || progress.Cluster.Storage != source.Storage) {
+		return new(Snapshot), nil
+	}
+	return progress, err
+}
+
+// remaining returns an index without the parts that the place has lost, so that their names are copied afresh.
+func (p *pass) remaining(x index) index {
+	return slices.DeleteFunc(slices.Clone(x), func(part part) bool { return p.lost(part.key()) })
+}
+
+// earlier yields the tenants that the pass builds on: those of an interrupted one, and then the base's.
+func (p *pass) earlier(ctx context.Context, base Snapshot, progress index) iter.Seq2[entry, error] {
+	if p.rest = p.remaining(progress); len(base.Tips) == 0 {
+		if progress == nil {
+			p.rest = p.remaining(base.Tenants)
+		}
+		return p.rest.entries(ctx, p.place)
+	}
+	base.Tenants, base.Tips = p.remaining(base.Tenants), slices.Clone(base.Tips)
+	for i, t := range base.Tips {
+		if first := slices.IndexFunc(t.Layers, func(l *layer) bool { return slices.ContainsFunc(l.keys(), p.lost) }); first >= 0 {
+			base.Tips[i] = &tip{claim: t.claim, Layers: t.Layers[:first]}
 		}
 	}
-	if base.Cluster.Storage != from {
-		return nil, "", fmt.Errorf("that place holds the backups of another cluster (storage %s, not %s), which new ones would push out: choose an empty one", base.Cluster.Storage, from)
+	return func(yield func(entry, error) bool) {
+		for _, some := range []iter.Seq2[entry, error]{p.rest.entries(ctx, p.place), base.tenants(ctx, p.place)} {
+			for e, err := range some {
+				if !yield(e, err) || err != nil {
+					return
+				}
+			}
+		}
 	}
-	progress, err := loadProgress(ctx, place, base)
-	if progress == nil {
-		return base, base.ID, err
-	}
-	base.Tenants = progress.Tenants
-	return base, progress.ID, nil
 }
 
-// loadProgress returns what an interrupted pass has done, or nil unless it was built on that snapshot.
-func loadProgress(ctx context.Context, place Place, latest *Snapshot) (*Snapshot, error) {
-	progress, err := loadSnapshot(ctx, place, progressKey)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, nil
-	case err != nil:
-		return nil, err
-	case progress.Format != format || progress.Base != latest.ID || progress.Cluster.Storage != latest.Cluster.Storage:
-		return nil, nil
-	}
-	return progress, nil
-}
-
-func (p *pass) run(ctx context.Context, base *Snapshot, known []string) (err error) {
-	if err := p.scan(ctx, "tenants", base.Tenants, &p.next.Tenants); err != nil {
+func (p *pass) run(ctx context.Context, known survey, progress index) (err error) {
+	if err := p.scan(ctx, "tenants", p.earlier(ctx, *known.newest, progress), &p.next.Tenants); err != nil {
 		return err
 	}
-	if err := p.scan(ctx, "templates", base.Templates, &p.next.Templates); err != nil {
+	if err := p.scan(ctx, "templates", p.remaining(known.newest.Templates).entries(ctx, p.place), &p.next.Templates); err != nil {
 		return err
 	}
 	source, err := get[api.StoredCluster](ctx, p.cluster, "cluster")
@@ -172,10 +207,11 @@ func (p *pass) run(ctx context.Context, base *Snapshot, known []string) (err err
 	if err := p.alone(ctx, known); err != nil {
 		return err
 	}
-	if err := save(ctx, p.place, snapshotsFolder+"/"+p.next.ID, p.next); err != nil {
+	if err := save(ctx, p.place, snapshotKey(p.next.ID), p.next); err != nil {
 		return err
 	}
-	if err := p.alone(ctx, append(known, p.next.ID)); err != nil {
+	known.ids = append(known.ids, p.next.ID)
+	if err := p.alone(ctx, known); err != nil {
 		return fmt.Errorf("%w; snapshot %s may lack files, so run it again now", err, p.next.ID)
 	}
 	return p.place.Delete(ctx, progressKey)
@@ -183,29 +219,27 @@ func (p *pass) run(ctx context.Context, base *Snapshot, known []string) (err err
 
 var errRival = errors.New("another backup has written to that place meanwhile: run only one at a time")
 
-// alone fails if the place has any snapshot but those. A prune after that one may take files that this pass counts on.
-func (p *pass) alone(ctx context.Context, known []string) error {
-	ids, err := IDs(ctx, p.place)
-	if slices.ContainsFunc(ids, func(id string) bool { return !slices.Contains(known, id) }) {
+// alone fails if the place has any snapshot but those known, or a follower has written to it. A prune after that may take files that this pass counts on.
+func (p *pass) alone(ctx context.Context, known survey) error {
+	ids, idsErr := IDs(ctx, p.place)
+	roll, rollErr := callRoll(ctx, p.place)
+	if roll.lastID() > known.roll.lastID() || slices.ContainsFunc(ids, func(id string) bool { return !slices.Contains(known.ids, id) }) {
 		return errRival
 	}
-	return err
+	return errors.Join(idsErr, rollErr)
 }
 
 // scan walks the cluster's names beside the base's, and builds the new index.
-func (p *pass) scan(ctx context.Context, of string, base index, into *index) error {
-	// The names of a part that the place has lost are copied afresh.
-	base = slices.DeleteFunc(slices.Clone(base), func(part part) bool { return !p.present.has(part.key()) })
-	next, stop := iter.Pull2(base.entries(ctx, p.place))
+func (p *pass) scan(ctx context.Context, of string, base iter.Seq2[entry, error], into *index) error {
+	next, stop := iter.Pull2(base)
 	defer stop()
 	earlier := cursor{next: next}
 	var open []record // the names of the part that is being filled
-	for after := ""; ; {
-		page, err := get[api.StoredList](ctx, p.cluster, "names?of="+of+"&after="+url.QueryEscape(after))
+	for page, err := range p.cluster.names(ctx, of) {
 		if err != nil {
 			return err
 		}
-		current, err := p.update(ctx, page.Names, &earlier)
+		current, err := p.update(ctx, page, &earlier)
 		if err != nil {
 			return err
 		}
@@ -218,16 +252,13 @@ func (p *pass) scan(ctx context.Context, of string, base index, into *index) err
 				open = nil
 			}
 		}
-		if len(page.Names) == 0 {
-			return p.addPart(ctx, open, into)
-		}
-		after = page.Names[len(page.Names)-1].Name
-		if of == "tenants" && len(*into) > 0 && time.Since(p.savedAt) > progressEvery {
-			if err := p.saveProgress(ctx, base); err != nil {
+		if of == "tenants" && len(page) > 0 && len(*into) > 0 && time.Since(p.savedAt) > progressEvery {
+			if err := p.saveProgress(ctx); err != nil {
 				return err
 			}
 		}
 	}
+	return p.addPart(ctx, open, into)
 }
 
 func (p *pass) addPart(ctx context.Context, names []record, into *index) error {
@@ -246,10 +277,10 @@ func (p *pass) addPart(ctx context.Context, names []record, into *index) error {
 }
 
 // saveProgress notes the parts that are done, and then the rest of the base. A name may be in both.
-func (p *pass) saveProgress(ctx context.Context, base index) error {
+func (p *pass) saveProgress(ctx context.Context) error {
 	progress := *p.next
 	done := progress.Tenants
-	progress.Tenants = slices.Concat(done, base.from(done[len(done)-1].Last+"\x00"))
+	progress.Tenants = slices.Concat(done, p.rest.from(done[len(done)-1].Last+"\x00"))
 	p.savedAt = time.Now()
 	tenants, _ := p.next.Size()
 	p.log.Info("backing up", "tenants", tenants, "copied_mb", p.copied.Load()/1e6)
@@ -335,13 +366,28 @@ var errUnlisted = errors.New("storage has no trace of it: restore it, or to let 
 // unchanged is false for an open tenant, whose log may be ahead of its head.
 func (p *pass) unchanged(was, is entry) bool {
 	a, b := was.head, is.head
-	return was.Checked && b.Cold() && a.Tenant == b.Tenant && a.TXID == b.TXID && bytes.Equal(a.Manifest, b.Manifest) && bytes.Equal(a.Settings, b.Settings) &&
+	return was.Checked && len(was.Log) == 0 && b.Cold() && a.Tenant == b.Tenant && a.TXID == b.TXID && bytes.Equal(a.Manifest, b.Manifest) && bytes.Equal(a.Settings, b.Settings) &&
 		len(p.stillThere(was)) == len(was.Files)
 }
 
-// stillThere returns those of an earlier entry's files that the place has.
-func (p *pass) stillThere(was entry) []file {
-	return slices.DeleteFunc(slices.Clone(was.Files), func(f file) bool { return !p.present.has(was.fileKey(f)) })
+// capture copies one name. It returns the zero value if that has been deleted. One tenant's trouble
+// doesn't cost the others their backup.
+func (p *pass) capture(ctx context.Context, name string, was entry) (record, error) {
+	p.changed.Add(1)
+	c := p.newCapture(name, namePath(name), p.next.ID, was)
+	e, err := c.complete(ctx)
+	if c.gap != nil {
+		p.mu.Lock()
+		p.gaps = append(p.gaps, name)
+		p.mu.Unlock()
+	}
+	if err == nil || api.CodeOf(err) == api.TenantNotFound {
+		return e.record, ctx.Err()
+	}
+	if err := p.blame(ctx, err); err != nil {
+		return record{}, fmt.Errorf("backing up %s: %w", name, err)
+	}
+	return p.miss(name, was, err), nil
 }
 
 // miss notes that a name couldn't be copied, and returns what stands in for it.

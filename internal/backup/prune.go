@@ -1,14 +1,18 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"paddock/internal/worker/front/audit"
 )
 
 // A dated snapshot has the day on which it was taken. Its id may be later, after a clock that was ahead.
@@ -17,8 +21,8 @@ type dated struct{ id, day string }
 func dateAll(ctx context.Context, place Place) (all []dated, _ error) {
 	ids, err := IDs(ctx, place)
 	for _, id := range ids {
-		taken, _ := time.Parse(idLayout, id)                                        // it has been parsed before
-		if s, err := loadSnapshot(ctx, place, snapshotsFolder+"/"+id); err == nil { // it is read again if it is kept
+		taken, _ := time.Parse(idLayout, id)                                 // it has been parsed before
+		if s, err := loadSnapshot(ctx, place, snapshotKey(id)); err == nil { // it is read again if it is kept
 			taken = s.Time
 		} else if !errors.Is(err, errDamaged) && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -64,60 +68,167 @@ func Prune(ctx context.Context, place Place, days int) (deleted int, _ error) {
 	return prune(ctx, place, kept(all, days))
 }
 
+var errStarting = errors.New("nothing is pruned while `paddock backup run --follow` is starting: try again once that runs, or after a backup without it")
+
 func prune(ctx context.Context, place Place, keep []dated) (deleted int, _ error) {
-	needed, err := neededBy(ctx, place, keep)
-	if err != nil {
+	found, err := surveyPlace(ctx, place)
+	if err := cmp.Or(err, checkFence(ctx, place)); err != nil {
 		return 0, err
 	}
-	for _, folder := range []string{snapshotsFolder, partsFolder, filesFolder} { // so that no snapshot outlives its files
-		var group errgroup.Group
-		group.SetLimit(namesAtOnce)
-		err := place.List(ctx, folder, func(key string) error {
-			// A run with a later id may be under way. One with an earlier id can no longer succeed.
-			if run, ours := runOf(key); ours && run <= keep[0].id && !needed.has(key) {
-				deleted++
-				group.Go(func() error { return place.Delete(ctx, key) })
-			}
-			return ctx.Err()
-		})
-		if err := errors.Join(err, group.Wait()); err != nil {
-			return deleted, err
+	if found.starting() { // it may be building on an earlier tip than the last
+		return 0, errStarting
+	}
+	p := &pruning{place: place, needed: keySet{}, latest: keep[0].id, newest: found.newest}
+	if p.present, err = contents(ctx, place); err != nil {
+		return 0, err
+	}
+	if err := p.need(ctx, p.newest, true); err != nil {
+		return 0, err
+	}
+	for _, d := range keep {
+		if err := p.needSnapshot(ctx, d.id); err != nil {
+			return 0, err
 		}
 	}
-	return deleted, nil
+	// Snapshots and tips go first, so that none outlives its files. Whoever has taken hold of one by then is seen next.
+	if err := cmp.Or(p.sweep(ctx, snapshotsFolder, p.isSpent), p.sweep(ctx, tipsFolder, found.isOldTip)); err != nil {
+		return p.deleted, err
+	}
+	if err := p.needLatecomers(ctx); err != nil {
+		return p.deleted, err
+	}
+	for _, folder := range dataFolders {
+		if err := p.sweep(ctx, folder, p.isGarbage); err != nil {
+			return p.deleted, err
+		}
+	}
+	oldest := p.newest.Time.Add(-audit.Retention).Format(audit.HourLayout)
+	err = p.sweep(ctx, auditFolder, func(key string) bool {
+		match := bundleKey.FindStringSubmatch(key)
+		return match != nil && match[1] < oldest
+	})
+	return p.deleted, err
 }
 
-// neededBy returns the keys that the snapshots need. It fails unless the place has all of the first's,
-// since the others may then be all that is left of a tenant.
-func neededBy(ctx context.Context, place Place, keep []dated) (keySet, error) {
-	present, err := contents(ctx, place)
+// starting says whether a follower has claimed some names, and has yet to store a tip.
+func (v survey) starting() bool {
+	var claims []*tip
+	for _, l := range v.roll.leads {
+		if l.Start > v.newest.pass() {
+			claims = append(claims, &tip{claim: l.claim, Run: strings.Join(l.runs, "")})
+		}
+	}
+	weights := weigh(claims)
+	return slices.ContainsFunc(claims, func(t *tip) bool { return t.Run == "" && weights[t] > 0 })
+}
+
+// isOldTip says whether a key that the survey saw among the tips is of no further use.
+func (v survey) isOldTip(key string) bool {
+	_, seen := slices.BinarySearch(v.roll.keys, key)
+	return seen && key != withRun(wantedKey, v.roll.wanted.Format(idLayout)) &&
+		!slices.ContainsFunc(v.newest.Tips, func(t *tip) bool { return key == t.key() || key == t.claim.key() })
+}
+
+type pruning struct {
+	place           Place
+	present, needed keySet
+	latest          string // the id of the last snapshot, when the pruning began
+	newest          *Snapshot
+	deleted         int
+}
+
+func (p *pruning) sweep(ctx context.Context, folder string, goes func(key string) bool) error {
+	var group errgroup.Group
+	group.SetLimit(namesAtOnce)
+	err := p.place.List(ctx, folder, func(key string) error {
+		if goes(key) {
+			p.deleted++
+			group.Go(func() error { return p.place.Delete(ctx, key) })
+		}
+		return ctx.Err()
+	})
+	return errors.Join(err, group.Wait())
+}
+
+// isSpent spares the objects of a run with a later id, which may be under way. One with an earlier id can no longer succeed.
+func (p *pruning) isSpent(key string) bool {
+	run, ours := runOf(key)
+	return ours && run <= p.latest && !p.needed.has(key)
+}
+
+// isGarbage also spares what followers have stored for their next tips.
+func (p *pruning) isGarbage(key string) bool {
+	if !p.isSpent(key) {
+		return false
+	}
+	run, _ := runOf(key)
+	return !slices.ContainsFunc(p.newest.Tips, func(t *tip) bool { return run >= t.Horizon })
+}
+
+func (p *pruning) needSnapshot(ctx context.Context, id string) error {
+	p.needed.add(snapshotKey(id))
+	s, err := loadSnapshot(ctx, p.place, snapshotKey(id))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	needed := keySet{}
-	for i, d := range keep {
-		key := snapshotsFolder + "/" + d.id
-		s, err := loadSnapshot(ctx, place, key)
-		if err != nil {
-			return nil, err
-		}
-		needed.add(key)
-		unread := slices.DeleteFunc(slices.Concat(s.Tenants, s.Templates), func(p part) bool {
-			return needed.has(p.key()) || i > 0 && !present.has(p.key())
-		})
-		for _, p := range unread {
-			needed.add(p.key())
-		}
-		for e, err := range unread.entries(ctx, place) {
-			if err != nil {
-				return nil, err
-			}
-			for _, f := range e.Files {
-				if needed.add(e.fileKey(f)); i == 0 && !present.has(e.fileKey(f)) {
-					return nil, fmt.Errorf("nothing is pruned, since the latest snapshot has lost a file of %s: run a backup first", e.Name)
-				}
-			}
+	return p.need(ctx, s, false)
+}
+
+// needLatecomers spares what is held, and the snapshots that have been made from tips meanwhile.
+func (p *pruning) needLatecomers(ctx context.Context) error {
+	held, err := holds(ctx, p.place)
+	for key, h := range held {
+		if !h.Lapses.IsZero() && h.Lapses.Before(p.newest.Time) {
+			err = cmp.Or(err, p.place.Delete(ctx, key))
+		} else {
+			err = cmp.Or(err, p.need(ctx, h.Snapshot, false))
 		}
 	}
-	return needed, nil
+	ids, idsErr := IDs(ctx, p.place)
+	for _, id := range ids {
+		if id > p.latest {
+			err = cmp.Or(err, p.needSnapshot(ctx, id))
+		}
+	}
+	return cmp.Or(err, idsErr)
+}
+
+// need spares all that a snapshot leads to. If it must be whole, that fails unless the place has it all, since the
+// other snapshots may then be all that is left of a tenant.
+func (p *pruning) need(ctx context.Context, s *Snapshot, whole bool) error {
+	src, parts := &source{place: p.place}, slices.Concat(s.Tenants, s.Templates)
+	for _, t := range s.Tips {
+		parts = append(parts, t.Templates...)
+		for _, l := range t.Layers {
+			for _, key := range l.keys() {
+				p.needed.add(key)
+			}
+		}
+		if err := p.needFiles(merge(src.layers(ctx, t.Layers, "")), whole); err != nil {
+			return err
+		}
+	}
+	for _, part := range parts {
+		if !p.needed.has(part.key()) {
+			p.needed.add(part.key())
+			if err := p.needFiles(src.index(ctx, index{part}, ""), whole); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *pruning) needFiles(all pieces, whole bool) error {
+	for e, err := range entries(all) {
+		if err != nil && (whole || !errors.Is(err, fs.ErrNotExist)) {
+			return err
+		}
+		for _, f := range e.Files {
+			if p.needed.add(e.fileKey(f)); whole && !p.present.has(e.fileKey(f)) {
+				return fmt.Errorf("nothing is pruned, since the latest snapshot has lost a file of %s: run a backup first, while none runs with --follow", e.Name)
+			}
+		}
+	}
+	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
@@ -85,14 +86,39 @@ type Copy struct {
 
 // Read passes use a tenant as the snapshot has it, or as it was at an earlier point of its history.
 func (r *Reader) Read(ctx context.Context, name string, at api.Point, use func(Copy) error) error {
-	e, err := r.snapshot.Tenants.find(ctx, r.place, name)
-	if err != nil {
-		return err
+	e, err := r.snapshot.find(ctx, r.place, name)
+	if err != nil || isTemplate(name) {
+		return cmp.Or(err, fmt.Errorf("%s is no tenant", name))
 	}
 	return r.read(ctx, e, at, use)
 }
 
-func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy) error) error {
+// open makes an entry's files readable until they are removed. It returns a head that has the entry's log too.
+func (r *Reader) open(ctx context.Context, e entry) (head lease.Head, err error) {
+	r.files.add(e)
+	head, used := e.head, e.head.Lease
+	for _, f := range e.Files {
+		used = max(used, pagefile.WrittenBy(f.Name))
+	}
+	head.Content, err = tenant.Fold(ctx, r.cache, e.Name, head, e.records, func() (lease.Number, error) { return used + 1, nil })
+	return head, err
+}
+
+// records is the entry's [tenant.Tail].
+func (e entry) records(_ context.Context, visit func(lease.TXID, []byte) error) error {
+	for i, logged := range e.Log {
+		if err := visit(e.head.TXID+lease.TXID(i)+1, logged); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy) error) (err error) {
+	defer r.files.remove(e.Name)
+	if e.head, err = r.open(ctx, e); err != nil {
+		return err
+	}
 	settings, err := tenant.ReadSettings(e.head.Settings)
 	if err != nil {
 		return err
@@ -107,8 +133,6 @@ func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy)
 	if at.AtTime != nil && slices.Contains(r.snapshot.Missed, e.Name) && at.AtTime.After(e.asOf()) {
 		return errors.New(e.missed())
 	}
-	r.files.add(e)
-	defer r.files.remove(e.Name)
 	db, err := history.At(ctx, r.cache, e.Name, e.head, point, history.AnyAge)
 	if err != nil {
 		return err
@@ -196,6 +220,21 @@ func (f *files) fetch(ctx context.Context, e entry, file string) (path string, _
 	if err != nil {
 		return "", err
 	}
+	return f.keep(data)
+}
+
+// PutFile takes the checkpoint that a log is folded into.
+func (f *files) PutFile(_ context.Context, name string, _ lease.Number, file string, data []byte) error {
+	open, ok := f.names.Load(name)
+	if !ok {
+		return storage.ErrStale
+	}
+	path, err := f.keep(data)
+	open.(*openName).copies.Store(file, func() (string, error) { return path, err })
+	return err
+}
+
+func (f *files) keep(data []byte) (path string, _ error) {
 	local, err := os.CreateTemp(f.dir, "file-")
 	if err != nil {
 		return "", err

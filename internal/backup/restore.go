@@ -13,8 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"paddock/api"
 	"paddock/internal/base/backoff"
 	"paddock/internal/storage"
@@ -82,7 +80,7 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 	}
 	// The place is fenced only for a cluster that will take the restore, and so never for the one that it backs up.
 	order.StoredCluster, order.DryRun = r.Snapshot.Cluster, true
-	if _, err := r.send(ctx, Cut{Snapshot: r.Snapshot.ID}, order); err != nil {
+	if _, err := r.send(ctx, r.Snapshot.Cut(), order); err != nil {
 		return nil, err
 	}
 	if begun.Cut != nil {
@@ -154,17 +152,4 @@ func (r *Restore) Await(ctx context.Context, show func(api.RestoreProgress)) (p 
 		}
 	}
 	return p, ctx.Err()
-}
-
-// each runs visit for the index's names side by side, and stops at the first error.
-func (x index) each(ctx context.Context, place Place, visit func(context.Context, entry) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(namesAtOnce)
-	for e, err := range x.entries(ctx, place) {
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return cmp.Or(group.Wait(), err)
-		}
-		group.Go(func() error { return visit(ctx, e) })
-	}
-	return group.Wait()
 }

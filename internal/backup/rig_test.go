@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -106,7 +107,8 @@ type rig struct {
 	// Faults. Each names a tenant.
 	unreadable, unlisted atomic.Value
 	reads                atomic.Int64
-	ahead                atomic.Int64 // the cluster's clock
+	follow               func(req *http.Request, path []string) (any, error) // answers a follower's calls
+	ahead                atomic.Int64                                        // the cluster's clock
 }
 
 func newRig(t *testing.T) *rig {
@@ -126,10 +128,14 @@ func (r *rig) must(err error) {
 	}
 }
 
+func (r *rig) now() time.Time { return time.Now().Round(0).Add(time.Duration(r.ahead.Load())) }
+
 func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
-	var answer any = api.StoredCluster{Storage: "one", Record: []byte("{}"), Time: time.Now().Add(time.Duration(r.ahead.Load()))}
+	var answer any = api.StoredCluster{Storage: "one", Record: []byte("{}"), Time: r.now()}
 	var err error
 	switch path := strings.Split(strings.TrimPrefix(req.URL.Path, "/v1/backup/"), "/"); {
+	case path[0] == "follow" && path[1] != "cluster":
+		answer, err = r.follow(req, path[1:])
 	case path[0] != "names":
 	case len(path) == 1:
 		var list api.StoredList
@@ -143,15 +149,16 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	default:
 		r.reads.Add(1)
 		size, _ := strconv.Atoi(req.FormValue("size"))
-		var data []byte
-		if data, err = r.admin.ReadStored(req.Context(), path[1], path[3], size); err == nil {
-			_, _ = w.Write(data)
-			return
-		}
+		answer, err = r.admin.ReadStored(req.Context(), path[1], path[3], size)
 	}
-	if refusal, ok := errors.AsType[*api.Error](err); ok {
+	if err != nil {
+		refusal := api.Errorf(cmp.Or(api.CodeOf(err), api.BadRequest), "%v", err)
 		w.WriteHeader(refusal.Code.Status())
 		answer = refusal
+	}
+	if data, ok := answer.([]byte); ok {
+		_, _ = w.Write(data)
+		return
 	}
 	_ = json.NewEncoder(w).Encode(answer)
 }
@@ -253,11 +260,13 @@ func (r *rig) holds(id string, want map[string]books) error {
 		return fmt.Errorf("it has %d tenants, and not %d", tenants, len(want))
 	}
 	for name, b := range want {
-		e, err := reader.snapshot.Tenants.find(ctx, r.place, name)
+		e, err := reader.snapshot.find(ctx, r.place, name)
+		if err == nil {
+			e.head, err = reader.open(ctx, e)
+		}
 		if err != nil || e.head.Tenant != b.id || e.head.TXID != b.txid {
 			return fmt.Errorf("%s is %+v, and not at txid %d: %w", name, e.head, b.txid, err)
 		}
-		reader.files.add(e)
 		for txid, content := range b.past {
 			db, err := history.At(ctx, reader.cache, name, e.head, history.Point{TXID: &txid}, history.AnyAge)
 			if err != nil {

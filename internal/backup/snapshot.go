@@ -7,7 +7,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -23,12 +25,12 @@ import (
 )
 
 const (
-	// Format 1 has no run in its keys, and no entry of it is checked.
-	format = 2
+	// Format 1 has no run in its keys, and no entry of it is checked. Formats 1 and 2 have no tips, and no logs.
+	format = 3
 )
 
 // A Snapshot is the result of one pass over a cluster. Each tenant in it is as it was at some moment of
-// that pass, with its history.
+// that pass, with its history. Or it is what followers had copied at one moment.
 type Snapshot struct {
 	Format  int               `json:"format"`
 	ID      string            `json:"id"`
@@ -40,6 +42,21 @@ type Snapshot struct {
 	Templates index `json:"templates"`
 	// Missed are the tenants that couldn't be read. Each is as in the snapshot before, if it was in that.
 	Missed []string `json:"missed,omitempty"`
+
+	// Tips, of which the latest claim's comes first, take the place of Tenants for the names in their shares.
+	Tips []*tip `json:"tips,omitempty"`
+	Pass string `json:"pass,omitempty"` // with tips, the id of the last snapshot without any
+
+	unsaved bool // it isn't among the place's snapshots
+	held    *Cut // if it was read from a hold
+}
+
+// pass returns the id of the last pass over the cluster, which has made all earlier claims void.
+func (s *Snapshot) pass() string {
+	if len(s.Tips) > 0 {
+		return s.Pass
+	}
+	return s.ID
 }
 
 // An index lists names in order, in parts. A name decides by itself whether a part ends with it, so
@@ -58,15 +75,30 @@ func endsPart(name string) bool { return xxh3.HashString(name)%256 == 0 }
 
 func (p part) key() string { return withRun(partsFolder+"/"+p.Hash, p.Run) }
 
-// Size returns how many tenants the snapshot has, and the bytes of all its files.
+func (x index) names() (n int) {
+	for _, p := range x {
+		n += p.Names
+	}
+	return n
+}
+
+func (x index) bytes() (n int64) {
+	for _, p := range x {
+		n += p.Bytes
+	}
+	return n
+}
+
+// Size returns how many tenants the snapshot has, and the bytes of all its files. Those are estimates if shares overlap.
 func (s *Snapshot) Size() (tenants int, bytes int64) {
-	for _, p := range s.Tenants {
-		tenants += p.Names
+	for t, weight := range weigh(s.Tips) {
+		names, size := s.Tenants.names(), s.Tenants.bytes()
+		if t != nil {
+			names, size, weight = t.Tenants, t.Bytes, weight*float64(t.Parts)
+		}
+		tenants, bytes = tenants+int(math.Round(weight*float64(names))), bytes+int64(math.Round(weight*float64(size)))
 	}
-	for _, p := range slices.Concat(s.Tenants, s.Templates) {
-		bytes += p.Bytes
-	}
-	return tenants, bytes
+	return tenants, bytes + s.Templates.bytes()
 }
 
 // A record is one name in an index.
@@ -76,6 +108,8 @@ type record struct {
 	Files []file `json:"files,omitempty"`
 	// Checked says that its files were compared with what its head needs.
 	Checked bool `json:"checked,omitempty"`
+	// Log has the committed records after the head's checkpoint, with their receipts. Only a follower copies any.
+	Log [][]byte `json:"log,omitempty"`
 }
 
 type file struct {
@@ -128,6 +162,12 @@ func (e entry) readNamed(ctx context.Context, place Place, name string) ([]byte,
 
 func (e entry) lacks(file string) error {
 	return fmt.Errorf("%w: the snapshot lacks file %s of %s", storage.ErrNoFile, file, e.Name)
+}
+
+// template returns the name of the template whose files the tenant shares, or "".
+func (e entry) template() string {
+	manifest, _ := pagefile.ParseManifest(e.head.Manifest) // a tenant that has no data has none
+	return manifest.Template.Name
 }
 
 // asOf returns a time up to which the entry surely has every commit: that of its last.
@@ -183,22 +223,18 @@ func newPart(entries []record) (part, []byte, error) {
 	return p, data, err
 }
 
+func (p part) read(ctx context.Context, place Place) (listed []piece, _ error) {
+	var records []record
+	err := load(ctx, place, p.key(), &records)
+	for _, r := range records {
+		listed = append(listed, piece{record: r})
+	}
+	return listed, err
+}
+
 // entries yields an index's names in order. An error ends the sequence.
 func (x index) entries(ctx context.Context, place Place) iter.Seq2[entry, error] {
-	return func(yield func(entry, error) bool) {
-		for _, p := range x {
-			var listed []record
-			if err := load(ctx, place, p.key(), &listed); err != nil {
-				yield(entry{}, err)
-				return
-			}
-			for _, stored := range listed {
-				if e, err := newEntry(stored); !yield(e, err) || err != nil {
-					return
-				}
-			}
-		}
-	}
+	return entries((&source{place: place}).index(ctx, x, ""))
 }
 
 // from returns the parts that may hold the name or later ones.
@@ -209,24 +245,16 @@ func (x index) from(name string) index {
 
 var errNotListed = errors.New("it is not in that snapshot")
 
-func (x index) find(ctx context.Context, place Place, name string) (entry, error) {
-	for e, err := range x.from(name).entries(ctx, place) {
-		if err != nil || e.Name == name {
-			return e, err
-		}
-		if e.Name > name {
-			break
-		}
-	}
-	return entry{}, fmt.Errorf("%s: %w", name, errNotListed)
-}
+func isTemplate(name string) bool { return strings.HasPrefix(name, storage.TemplatePrefix) }
 
 // find returns the entry of a tenant or a template.
 func (s *Snapshot) find(ctx context.Context, place Place, name string) (entry, error) {
-	if strings.HasPrefix(name, storage.TemplatePrefix) {
-		return s.Templates.find(ctx, place, name)
-	}
-	return s.Tenants.find(ctx, place, name)
+	return (&source{place: place}).find(ctx, s, name)
+}
+
+// tenants yields them all in order. An error ends the sequence.
+func (s *Snapshot) tenants(ctx context.Context, place Place) iter.Seq2[entry, error] {
+	return (&source{place: place}).tenants(ctx, s, "")
 }
 
 // ErrEmpty means that a place has no snapshot.
@@ -245,20 +273,36 @@ func IDs(ctx context.Context, place Place) (ids []string, _ error) {
 	return ids, err
 }
 
-// Load returns a snapshot, or for the id "" the latest.
+// Newest stands in place of an id for the latest snapshot with all that followers have copied since.
+const Newest = "newest"
+
+// Load returns a snapshot. The id "" is [Newest].
 func Load(ctx context.Context, place Place, id string) (*Snapshot, error) {
-	ids, err := IDs(ctx, place)
-	switch {
+	if _, err := time.Parse(idLayout, id); err == nil {
+		if s, err := loadSnapshot(ctx, place, snapshotKey(id)); !errors.Is(err, fs.ErrNotExist) {
+			return s, err
+		}
+		held, err := holds(ctx, place)
+		if err != nil {
+			return nil, err
+		}
+		for _, h := range held {
+			if s := h.Snapshot; s.ID == id {
+				s.held = &h.Cut
+				return s, nil
+			}
+		}
+	}
+	switch found, err := surveyPlace(ctx, place); {
 	case err != nil:
 		return nil, err
-	case len(ids) == 0:
+	case found.newest.Time.IsZero():
 		return nil, ErrEmpty
-	case id == "":
-		id = ids[len(ids)-1]
-	case !slices.Contains(ids, id):
+	case id != "" && id != Newest && id != found.newest.ID:
 		return nil, fmt.Errorf("there is no snapshot %q: `paddock backup list` shows them", id)
+	default:
+		return found.newest, nil
 	}
-	return loadSnapshot(ctx, place, snapshotsFolder+"/"+id)
 }
 
 func loadSnapshot(ctx context.Context, place Place, key string) (*Snapshot, error) {
@@ -266,8 +310,12 @@ func loadSnapshot(ctx context.Context, place Place, key string) (*Snapshot, erro
 	if err := load(ctx, place, key, s); err != nil {
 		return nil, err
 	}
-	if s.Format < 1 || s.Format > format {
-		return nil, fmt.Errorf("%s has format %d, and this release reads formats up to %d", key, s.Format, format)
+	return s, checkFormat(key, s.Format)
+}
+
+func checkFormat(key string, found int) error {
+	if found < 1 || found > format {
+		return fmt.Errorf("%s has format %d, and this release reads formats up to %d", key, found, format)
 	}
-	return s, nil
+	return nil
 }

@@ -8,10 +8,9 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/singleflight"
+	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
@@ -19,27 +18,31 @@ import (
 	"paddock/internal/worker/restore"
 )
 
-const (
-	cachedParts = 256
-	partWait    = time.Minute
-)
+// cachedBlocks of layers, or parts of an index, are kept decoded.
+const cachedBlocks = 256
 
 // A View reads single names of a [Cut]. It is a [restore.Backup].
 type View struct {
-	place    Place
+	source
 	snapshot *Snapshot
-	parts    *lru.Cache[string, []entry]
-	loading  singleflight.Group
 }
 
-// OpenView reads only the snapshot's list of parts.
+// OpenView reads only the snapshot's list of parts, and its layers' lists of blocks.
 func OpenView(ctx context.Context, place Place, cut Cut) (*View, error) {
-	s, err := loadSnapshot(ctx, place, snapshotsFolder+"/"+cut.Snapshot)
+	s, err := cut.load(ctx, place)
 	if err != nil {
 		return nil, err
 	}
-	parts, err := lru.New[string, []entry](cachedParts)
-	return &View{place: place, snapshot: s, parts: parts}, err
+	var loading errgroup.Group
+	loading.SetLimit(namesAtOnce)
+	for _, l := range s.layers() {
+		loading.Go(func() error {
+			_, err := l.directory(ctx, place)
+			return forRestore(err)
+		})
+	}
+	cache, err := lru.New[string, []piece](cachedBlocks)
+	return &View{source{place: place, cache: cache}, s}, errors.Join(err, loading.Wait())
 }
 
 // Cluster returns what the cluster kept beside its tenants and templates.
@@ -47,78 +50,49 @@ func (v *View) Cluster() api.StoredCluster { return v.snapshot.Cluster }
 
 // Splits implements [restore.Backup].
 func (v *View) Splits() (names []string) {
+	var blocks []block
 	for _, p := range v.snapshot.Tenants {
-		names = append(names, p.Last)
+		blocks = append(blocks, block{last: p.Last, heads: blockNames})
 	}
-	return names
+	for _, l := range v.snapshot.layers() {
+		blocks = append(blocks, *l.blocks.Load()...)
+	}
+	slices.SortStableFunc(blocks, func(a, b block) int { return strings.Compare(a.last, b.last) })
+	heads := 0
+	for i, k := range blocks {
+		if heads += k.heads; heads >= blockNames || i == len(blocks)-1 {
+			names, heads = append(names, k.last), 0
+		}
+	}
+	return slices.Compact(names)
 }
 
 // Find implements [restore.Backup].
 func (v *View) Find(ctx context.Context, name string) (restore.Found, bool, error) {
-	parts := v.index(strings.HasPrefix(name, storage.TemplatePrefix)).from(name)
-	if len(parts) == 0 {
+	e, err := v.find(ctx, v.snapshot, name)
+	if errors.Is(err, errNotListed) {
 		return restore.Found{}, false, nil
 	}
-	entries, err := v.part(ctx, parts[0])
-	i, ok := slices.BinarySearchFunc(entries, name, func(e entry, name string) int { return strings.Compare(e.Name, name) })
-	if !ok {
-		return restore.Found{}, false, err
-	}
-	return v.found(entries[i]), true, nil
+	return v.found(e), err == nil, forRestore(err)
 }
 
 // After implements [restore.Backup].
 func (v *View) After(ctx context.Context, templates bool, name string) iter.Seq2[restore.Found, error] {
+	all := v.tenants(ctx, v.snapshot, name+"\x00")
+	if templates {
+		all = entries(v.index(ctx, v.snapshot.Templates, name+"\x00"))
+	}
 	return func(yield func(restore.Found, error) bool) {
-		for _, p := range v.index(templates).from(name + "\x00") {
-			entries, err := v.part(ctx, p)
-			if err != nil {
-				yield(restore.Found{}, err)
+		for e, err := range all {
+			if !yield(v.found(e), forRestore(err)) {
 				return
 			}
-			for _, e := range entries {
-				if e.Name > name && !yield(v.found(e), nil) {
-					return
-				}
-			}
 		}
-	}
-}
-
-func (v *View) index(templates bool) index {
-	if templates {
-		return v.snapshot.Templates
-	}
-	return v.snapshot.Tenants
-}
-
-// part goes on reading for a caller that gives up, so that a slow place is of use to the next.
-func (v *View) part(ctx context.Context, p part) ([]entry, error) {
-	if entries, ok := v.parts.Get(p.key()); ok {
-		return entries, nil
-	}
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case loaded := <-v.loading.DoChan(p.key(), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), partWait)
-		defer cancel()
-		var entries []entry
-		for e, err := range (index{p}).entries(ctx, v.place) {
-			if err != nil {
-				return []entry(nil), forRestore(err)
-			}
-			entries = append(entries, e)
-		}
-		v.parts.Add(p.key(), entries)
-		return entries, nil
-	}):
-		return loaded.Val.([]entry), loaded.Err
 	}
 }
 
 func (v *View) found(e entry) restore.Found {
-	f := restore.Found{Name: e.Name, Head: e.head, Last: e.head.TXID, Data: viewed{v.place, e}}
+	f := restore.Found{Name: e.Name, Head: e.head, Last: e.head.TXID + lease.TXID(len(e.Log)), Data: viewed{v.place, e}}
 	for _, file := range e.Files {
 		f.Files = append(f.Files, storage.File{Name: file.Name, Size: file.Size})
 	}
@@ -152,5 +126,6 @@ func (d viewed) ReadAt(ctx context.Context, name string, offset int64, dst []byt
 	return forRestore(d.place.ReadAt(ctx, d.entry.fileKey(d.entry.Files[i]), offset, dst))
 }
 
-// Records has none to pass, since a snapshot holds only checkpoints.
-func (viewed) Records(context.Context, func(lease.TXID, []byte) error) error { return nil }
+func (d viewed) Records(ctx context.Context, visit func(lease.TXID, []byte) error) error {
+	return d.entry.records(ctx, visit)
+}

@@ -14,6 +14,8 @@ import (
 type Backup struct {
 	Time time.Time     `json:"time"`          // when it began
 	Due  time.Duration `json:"due,omitempty"` // the age by which the next should have finished; 0 if none is planned
+	// Followers is how many parts a continuous backup has, or 0 if there is none.
+	Followers int `json:"followers,omitempty"`
 }
 
 // With returns the later of two backups, since a resent note may arrive after the next. A time that is yet to come was a wrong clock's.

@@ -28,6 +28,7 @@ import (
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/feed/notices"
+	"paddock/internal/worker/feed/outbox"
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/front/audit"
 	"paddock/internal/worker/front/entry"
@@ -66,6 +67,7 @@ type worker struct {
 	records *cluster.Records
 	clock   *clock.Clock
 	tokens  *token.Authority
+	outbox  *outbox.Outbox
 	ledger  *notices.Ledger
 
 	restorer *restore.Restorer
@@ -152,7 +154,8 @@ func (w *worker) join(ctx context.Context) (err error) {
 		return err
 	}
 	w.restorer = w.newRestorer(w.maroon.Storage())
-	w.storage = w.ledger.Watch(w.restorer)
+	w.outbox = outbox.New(w.budget.heap / heapPerOutboxByte)
+	w.storage = w.outbox.Watch(w.ledger.Watch(w.restorer))
 	w.clock = w.node.FollowTime()
 	w.tokens = w.followKeys()
 	return nil
@@ -191,7 +194,7 @@ func (w *worker) openData(context.Context) (err error) {
 func (w *worker) startTenants(ctx context.Context) (err error) {
 	w.host = tenant.New(tenant.Config{
 		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Clock: w.clock, Recheck: w.tokens.Recheck, While: w.tokens.While,
-		ReceiptMemory: w.budget.receipts, TempDir: w.tempDir(), Crowded: w.budget.crowded, Note: w.ledger.Note,
+		ReceiptMemory: w.budget.receipts, TempDir: w.tempDir(), Crowded: w.budget.crowded, Note: w.ledger.Note, Outbox: w.outbox,
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 			return w.router.Ask(ctx, node, req)
 		},
@@ -294,9 +297,11 @@ func (w *worker) serveClients(context.Context) error {
 		Spool:        w.pool("spool", "worker's disk for large requests and answers", w.budget.spoolDisk), SpoolDir: w.tempDir(),
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	}
+	feeds := w.newFeeds()
 	w.server = httpapi.New(httpapi.Config{
 		Config: sql, URLOf: w.urlOf, Ready: w.ready, Vouch: w.replicator.Vouch, Fleet: fleet, Migrations: w.migrations,
-		Site: site, Tenants: w.tenants, Queries: w.newQueries(), Feeds: w.newFeeds(), TLS: tlsConfig, Connections: w.budget.connections(tlsConfig != nil),
+		Site: site, Tenants: w.tenants, Queries: w.newQueries(), Feeds: feeds, Followers: w.newFollowers(feeds.History),
+		TLS: tlsConfig, Connections: w.budget.connections(tlsConfig != nil),
 	})
 
 	// Listen last: until now a client is better off refused, and trying another worker.

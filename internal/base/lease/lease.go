@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 )
 
 // A Number identifies one lease of one tenant name. It rises on every handover, and 0 is no lease.
@@ -20,6 +22,9 @@ type Pos struct {
 	TXID TXID
 	Sum  uint64
 }
+
+// Next returns the position of the record that follows p.
+func (p Pos) Next(record []byte) Pos { return Pos{p.TXID + 1, xxh3.HashSeed(record, p.Sum)} }
 
 // A TenantID tells a tenant from any earlier or later one of the same name.
 type TenantID [16]byte

@@ -31,6 +31,7 @@ const (
 	Query
 	AwaitRecord
 	Notices
+	Outbox
 
 	kindCount
 )
@@ -50,7 +51,7 @@ func (k Kind) lane() lane {
 	switch k {
 	case Heartbeat:
 		return heartbeatLane
-	case ReplicationBulk, ForwardBulk, StoreBulk, StorePeerBulk, Query, Notices:
+	case ReplicationBulk, ForwardBulk, StoreBulk, StorePeerBulk, Query, Notices, Outbox:
 		return bulkLane
 	default:
 		return mainLane

@@ -55,6 +55,11 @@ func readChangeHeader(r *wire.Reader) changeHeader {
 	return h
 }
 
+// Uploaded says whether a change is in files of its own, which it only names.
+func Uploaded(change []byte) bool {
+	return len(change) > 0 && readChangeHeader(wire.NewReader(change)).uploaded
+}
+
 // ChangeTime returns when a change was made.
 func ChangeTime(change []byte) (clock.Date, error) {
 	r := wire.NewReader(change)

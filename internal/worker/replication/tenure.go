@@ -24,6 +24,7 @@ type Tenure struct {
 	last       atomic.Uint64
 	offered    lease.TXID  // the last in any head that was sent, which others may read at once; guarded by the replicator's mutex
 	hurried    atomic.Bool // a Hurry notice is waiting
+	tap        func(end lease.Pos, record []byte)
 }
 
 type view struct {
@@ -81,8 +82,25 @@ func (t *Tenure) AppendFor(to Recipient, txid lease.TXID, record []byte) error {
 		if err == nil {
 			t.last.Store(uint64(txid))
 		}
+		if end, ok := t.core.End(); ok && err == nil && t.tap != nil {
+			t.tap(end, record)
+		}
 	})
 	return err
+}
+
+// Tap has see called with each record as it is appended. It comes before the first. see must neither block nor call the replicator.
+func (t *Tenure) Tap(see func(end lease.Pos, record []byte)) { t.tap = see }
+
+// End returns the position of the last record, unless the tenure has stopped.
+func (t *Tenure) End() (end lease.Pos, ok bool) {
+	t.replicator.do(func() { end, ok = t.core.End() })
+	return end, ok
+}
+
+// Committed is [Tenure.Then] for a caller that only needs to know that a record is committed.
+func (t *Tenure) Committed(txid lease.TXID, within time.Duration, done func(error)) {
+	t.Then(Recipient{}, txid, false, within, func(_ lease.Condition, err error) { done(err) })
 }
 
 // Records passes fn the records after one txid and up to another, in order. They must follow

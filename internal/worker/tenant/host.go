@@ -28,6 +28,7 @@ import (
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/feed/notices"
+	"paddock/internal/worker/feed/outbox"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/replication"
 	"paddock/internal/worker/tenant/migrate"
@@ -54,6 +55,7 @@ type Config struct {
 	Pages   *pages.Cache
 	Engine  *engine.Engine
 	Clock   *clock.Clock
+	Outbox  *outbox.Outbox // may be nil
 	// Ask makes one attempt of a request at the given worker.
 	Ask func(ctx context.Context, node string, req *call.Request) (call.Answer, error)
 	// Concurrent, if set, returns the cluster's setting for concurrent transactions.

@@ -87,6 +87,7 @@ func newTenant(h *Host, tenure *replication.Tenure) *tenant {
 	t.group = h.group(t.member.Group)
 	t.limit = jitter[int64](checkpointBytes)
 	t.used.set(h.now())
+	h.tap(tenure)
 	if tenure.Last() > head.TXID {
 		t.changed(0)
 		t.undated.Store(true)

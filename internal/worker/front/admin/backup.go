@@ -57,19 +57,12 @@ func (t *Tenants) Capture(ctx context.Context, name string) (api.Stored, error) 
 	defer cancel()
 	head, err := t.flushed(ctx, name)
 	for err == nil {
-		var files []storage.File
-		if files, err = t.Storage.ListFiles(ctx, name); err != nil { // it takes a call for each thousand
-			return api.Stored{}, noStorage(err)
-		}
 		listed := head
-		head, err = t.head(ctx, name)
-		if err == nil && keepsFilesOf(head, listed) {
-			stored := api.Stored{Name: name, Head: listed.Append(nil)}
-			for _, f := range files {
-				if pagefile.WrittenBy(f.Name) >= listed.Born { // or else it is a deleted namesake's
-					stored.Files = append(stored.Files, api.StoredFile{Name: f.Name, Size: f.Size})
-				}
-			}
+		stored, failure := t.withFiles(ctx, name, listed)
+		if failure != nil {
+			return api.Stored{}, failure
+		}
+		if head, err = t.head(ctx, name); err == nil && keepsFilesOf(head, listed) {
 			return stored, nil
 		}
 	}
@@ -79,6 +72,20 @@ func (t *Tenants) Capture(ctx context.Context, name string) (api.Stored, error) 
 		}
 	}
 	return api.Stored{}, err
+}
+
+func (t *Tenants) withFiles(ctx context.Context, name string, head lease.Head) (api.Stored, error) {
+	files, err := t.Storage.ListFiles(ctx, name) // it takes a call for each thousand
+	if err != nil {
+		return api.Stored{}, noStorage(err)
+	}
+	stored := api.Stored{Name: name, Head: head.Append(nil)}
+	for _, f := range files {
+		if pagefile.WrittenBy(f.Name) >= head.Born { // or else it is a deleted namesake's
+			stored.Files = append(stored.Files, api.StoredFile{Name: f.Name, Size: f.Size})
+		}
+	}
+	return stored, nil
 }
 
 // keepsFilesOf says whether no file that the earlier head names can have been deleted yet (F4).
@@ -138,7 +145,7 @@ func (t *Tenants) Stored(ctx context.Context) (api.StoredCluster, error) {
 			return api.StoredCluster{}, err
 		}
 		encoded, err := json.Marshal(record.Portable())
-		return api.StoredCluster{Storage: identity.Cluster.String(), Record: encoded, Time: now}, err
+		return api.StoredCluster{Storage: identity.Cluster.String(), Record: encoded, Time: now, Version: record.Version}, err
 	})
 }
 
@@ -148,7 +155,11 @@ func (f *Fleet) NoteBackup(ctx context.Context, note api.BackupNote) (api.Backup
 		return note, api.Errorf(api.BadRequest, "a backup needs a time, and due_s from 0 to %d", maxTokenLife)
 	}
 	return note, f.update(ctx, func(r *cluster.Record) error {
+		followers := r.Backup.Followers
 		r.Backup = r.Backup.With(cluster.Backup{Time: note.Time, Due: time.Duration(note.DueS) * time.Second}, f.Tokens.Clock.Now())
+		if r.Backup.Followers = followers; note.Unfollowed {
+			r.Backup.Followers = 0
+		}
 		return nil
 	})
 }

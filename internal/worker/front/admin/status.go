@@ -44,6 +44,7 @@ type survey struct {
 	losses   losses
 	damage   damage
 	record   cluster.Record
+	lag      *api.BackupLag
 	now      time.Time
 }
 
@@ -51,11 +52,15 @@ type survey struct {
 func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeWait)
 	defer cancel()
+	lag := make(chan *api.BackupLag, 1)
+	go func() { lag <- f.lag(ctx) }() // the survey may use up all the time
 	s := f.survey(ctx, f.loads)
 	s.findStranded(ctx, f.Storage)
 	s.losses = f.findLosses(ctx, s)
 	s.damage = f.findDamage(ctx, s.stores)
+	s.lag = <-lag
 	status := s.judge()
+	status.BackupLag = s.lag
 	status.LastBackup = s.record.Backup.Time
 	return status, nil
 }
@@ -148,6 +153,7 @@ func (s survey) judge() api.Status {
 	s.judgeDomains(&f)
 	s.judgeSpeed(&f)
 	s.judgeBackup(&f)
+	judgeLag(s.lag, &f)
 	s.judgeMigrations(&f)
 	status := api.Status{Redundant: len(f.risks) == 0, Problems: append(append([]api.Problem{}, f.risks...), f.notes...)}
 	status.Hints = s.hints()

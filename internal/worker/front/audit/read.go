@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
-	"paddock/internal/storage"
 )
 
 // One page covers at most so many hours, and about so many files and bytes of them.
@@ -32,14 +31,18 @@ type Query struct {
 
 // A span is a file, and the times of its events.
 type span struct {
-	storage.File
-	shelf      string
+	api.StoredFile
 	first, end time.Time
 }
 
 // Read returns the first page of all workers' events that match.
 func (l *Log) Read(ctx context.Context, q Query) (api.AuditPage, error) {
-	page, now := api.AuditPage{Events: []api.AuditEvent{}}, l.Now()
+	return Read(ctx, l, l.Now(), q)
+}
+
+// Read is [Log.Read] for any archive.
+func Read(ctx context.Context, archive Archive, now time.Time, q Query) (api.AuditPage, error) {
+	page := api.AuditPage{Events: []api.AuditEvent{}}
 	if oldest := now.Add(-Retention); q.Since.Before(oldest) {
 		q.Since = oldest
 	}
@@ -51,11 +54,11 @@ func (l *Log) Read(ctx context.Context, q Query) (api.AuditPage, error) {
 			page.Next = from
 			break
 		}
-		spans, until, err := l.choose(ctx, from, q.Until)
+		spans, until, err := choose(ctx, archive, from, q.Until)
 		if err != nil {
 			return page, err
 		}
-		events, err := l.load(ctx, spans)
+		events, err := load(ctx, archive, spans)
 		if err != nil {
 			return page, err
 		}
@@ -89,12 +92,12 @@ func concerns(e api.AuditEvent, tenant string) bool {
 }
 
 // choose returns every file with events from a time on, up to one within the same hour that keeps them few enough.
-func (l *Log) choose(ctx context.Context, from, until time.Time) (chosen []span, _ time.Time, _ error) {
+func choose(ctx context.Context, archive Archive, from, until time.Time) (chosen []span, _ time.Time, _ error) {
 	hour := from.Truncate(time.Hour)
 	if end := hour.Add(time.Hour); until.After(end) {
 		until = end
 	}
-	spans, err := l.spansOf(ctx, hour)
+	spans, err := spansOf(ctx, archive, hour)
 	var bytes int64
 	for _, s := range spans {
 		if full := len(chosen) >= pageFiles || bytes >= pageBytes; full && s.first.After(from) && s.first.Before(until) {
@@ -108,44 +111,27 @@ func (l *Log) choose(ctx context.Context, from, until time.Time) (chosen []span,
 }
 
 // spansOf returns an hour's files, in the order of their first events.
-func (l *Log) spansOf(ctx context.Context, hour time.Time) ([]span, error) {
-	names := []string{formerName(hour)}
-	for page, err := range storage.Pages(ctx, l.Storage, hourPrefix(hour), "", shelves) {
-		if err != nil {
-			return nil, err
-		}
-		for _, e := range page.Entries {
-			names = append(names, e.Name)
+func spansOf(ctx context.Context, archive Archive, hour time.Time) ([]span, error) {
+	files, err := archive.Files(ctx, hour.UTC().Format(HourLayout))
+	var spans []span
+	for _, f := range files {
+		var first, last, random int64
+		if _, err := fmt.Sscanf(f.Name, fileName, &first, &last, &random); err == nil {
+			spans = append(spans, span{f, hour.Add(time.Duration(first) * time.Second), hour.Add(time.Duration(last+1) * time.Second)})
 		}
 	}
-	lists := make([][]span, len(names))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, name := range names {
-		group.Go(func() error {
-			files, err := l.Storage.ListFiles(ctx, name)
-			for _, f := range files {
-				var first, last, random int64
-				if _, err := fmt.Sscanf(f.Name, fileName, &first, &last, &random); err == nil {
-					lists[i] = append(lists[i], span{f, name, hour.Add(time.Duration(first) * time.Second), hour.Add(time.Duration(last+1) * time.Second)})
-				}
-			}
-			return err
-		})
-	}
-	err := group.Wait()
-	spans := slices.Concat(lists...)
 	slices.SortFunc(spans, func(a, b span) int { return strings.Compare(a.Name, b.Name) })
 	return spans, err
 }
 
-func (l *Log) load(ctx context.Context, spans []span) ([]api.AuditEvent, error) {
+func load(ctx context.Context, archive Archive, spans []span) ([]api.AuditEvent, error) {
 	lists := make([][]api.AuditEvent, len(spans))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readsAtOnce)
 	for i, s := range spans {
 		group.Go(func() error {
-			data := make([]byte, s.Size)
-			if err := l.Storage.ReadFile(ctx, s.shelf, s.Name, 0, data); err != nil {
+			data, err := archive.ReadFile(ctx, s.first.UTC().Format(HourLayout), s.Name, int(s.Size))
+			if err != nil {
 				return err
 			}
 			var f file
@@ -154,7 +140,7 @@ func (l *Log) load(ctx context.Context, spans []span) ([]api.AuditEvent, error) 
 				err = json.Unmarshal(text, &f)
 			}
 			if err != nil || f.Format != format {
-				return fmt.Errorf("file %s of %s is damaged, or of format %d and not %d: %w", s.Name, s.shelf, f.Format, format, err)
+				return fmt.Errorf("file %s is damaged, or of format %d and not %d: %w", s.Name, f.Format, format, err)
 			}
 			lists[i] = f.Events
 			return nil

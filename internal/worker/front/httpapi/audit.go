@@ -21,7 +21,7 @@ const auditWait = 9 * time.Second
 // once, by its calls about the cluster, and not for each name.
 func audited(r *http.Request) bool {
 	if strings.Contains(r.Pattern, " /v1/backup/") {
-		return r.PathValue("stored") == "" && r.URL.Query().Get("after") == "" && r.Pattern != restoreProgressRoute
+		return r.PathValue("stored") == "" && r.URL.Query().Get("after") == "" && r.Pattern != restoreProgressRoute && !strings.Contains(r.Pattern, followPath)
 	}
 	if readsRows(r) { // likewise, by its start
 		_, resumes := commits.ParsePosition(cursorOf(r, "after"))

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"strconv"
 
@@ -13,6 +14,7 @@ func (s *Server) backupRoutes() {
 	s.admin("GET /v1/backup/names/{stored}", named(s.Tenants.Capture))
 	s.admin("GET /v1/backup/names/{stored}/files/{file}", s.readStored, "size")
 	s.admin("PUT /v1/backup/latest", withBody(http.StatusOK, unnamed(s.Fleet.NoteBackup)))
+	s.followRoutes()
 	s.restoreRoutes()
 }
 
@@ -22,11 +24,18 @@ func (s *Server) listStored(w *exchange, r *http.Request) error {
 }
 
 func (s *Server) readStored(w *exchange, r *http.Request) error {
+	return readFile(w, r, s.Tenants.ReadStored)
+}
+
+func readFile(w *exchange, r *http.Request, read func(ctx context.Context, name, file string, size int) ([]byte, error)) error {
 	size, err := strconv.Atoi(r.FormValue("size"))
 	if err != nil {
 		return api.Errorf(api.BadRequest, "size must be the file's, in bytes")
 	}
-	data, err := s.Tenants.ReadStored(r.Context(), subject(r), r.PathValue("file"), size)
+	return w.replyBytes(read(r.Context(), subject(r), r.PathValue("file"), size))
+}
+
+func (w *exchange) replyBytes(data []byte, err error) error {
 	if err == nil {
 		w.x.SetContentType("application/octet-stream")
 		w.x.Response.SetBodyRaw(data)

@@ -24,7 +24,7 @@ var scopes = map[api.Scope][]string{
 	},
 	api.ScopeDelete:  {"DELETE /v1/tenants/{name}"},
 	api.ScopeMigrate: {"/v1/migrations*", "PUT /v1/groups/{name}"},
-	api.ScopeBackup:  {"GET /v1/backup/*", "PUT /v1/backup/latest"},
+	api.ScopeBackup:  {"GET /v1/backup/*", "PUT /v1/backup/latest", "PUT /v1/backup/follow/*"},
 	api.ScopeNodes:   {"/v1/nodes/{node}/drain*"},
 	api.ScopeQuery:   {queryRoute},
 	api.ScopeFix:     {fixRoute},

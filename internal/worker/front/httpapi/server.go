@@ -39,6 +39,7 @@ type Config struct {
 	Migrations *migrate.Fleet
 	Queries    *query.Fleet
 	Feeds      *feed.Feeds
+	Followers  *admin.Followers
 
 	Connections int           // that it takes at once; 0 for the default
 	TLS         *tls.Config   // nil for plain HTTP

@@ -124,7 +124,7 @@ func (l *logbook) take(r *replica, payload []byte) {
 	}
 	before := r.end()
 	ref := l.writeUnhurried(appendPos(l.begin(recordEntry, r), before), payload)
-	rec := record{ref, next(before, payload).Sum}
+	rec := record{ref, before.Next(payload).Sum}
 	r.records = append(r.records, rec)
 	r.count(rec)
 	l.await(r)

@@ -99,7 +99,7 @@ func (c *Recovery) addToReplica(ref Ref, kind byte, r *wire.Reader) {
 		}
 	case recordEntry, copyEntry:
 		before := readPos(r)
-		end := next(before, r.Rest())
+		end := before.Next(r.Rest())
 		c.records[end] = foundRecord{ref, before.Sum}
 		if f.reach(end) && kind == recordEntry { // in version 2 a copy has that kind too
 			f.damages = c.damages

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"paddock/internal/base/lease"
 )
 
@@ -72,14 +70,17 @@ type link struct {
 
 func byLease(a, b *replica) int { return cmp.Compare(a.lease, b.lease) }
 
-// next returns the position of the record that follows p.
-func next(p lease.Pos, payload []byte) lease.Pos {
-	return lease.Pos{TXID: p.TXID + 1, Sum: xxh3.HashSeed(payload, p.Sum)}
-}
-
 func (r *replica) last() lease.TXID { return r.base.TXID + lease.TXID(len(r.records)) }
 
 func (r *replica) end() lease.Pos { return r.at(r.last()) }
+
+// End returns the position of the last record, unless the tenure has stopped.
+func (t *Tenure) End() (_ lease.Pos, ok bool) {
+	if t.own == nil {
+		return lease.Pos{}, false
+	}
+	return t.own.end(), true
+}
 
 // short says whether damage has taken some of the replica's records, or may have.
 func (r *replica) short() bool { return r.owes > r.last() }

@@ -1,0 +1,193 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/backoff"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/feed/outbox"
+)
+
+// This file fetches what news doesn't bring a follower: heads and their files, and records that it has missed.
+
+// Checkpoints, which can wait, get only some of the fetches.
+const fetchesAtOnce, lazyAtOnce = 3 * namesAtOnce, namesAtOnce
+
+var refetches = backoff.Policy{First: 500 * time.Millisecond, Last: 30 * time.Second}
+
+// dispatch starts fetches while there is room. The caller has the mutex.
+func (f *follower) dispatch(ctx context.Context) {
+	for f.fetching < fetchesAtOnce && ctx.Err() == nil {
+		name := f.begin(&f.urgent, f.run)
+		if name == "" && f.fetching < lazyAtOnce {
+			name = f.begin(&f.lazy, f.run)
+		}
+		if name == "" {
+			return
+		}
+		f.fetching++
+		run := f.run
+		f.tasks.Go(func() { f.fetch(ctx, name, run) })
+	}
+}
+
+// A haul is the result of a fetch. It has at most one of these.
+type haul struct {
+	entry *entry
+	news  []outbox.Item
+	gone  bool // the tenant that the place has. After an error, a namesake can't be read
+}
+
+func (f *follower) fetch(ctx context.Context, name, run string) {
+	var h haul
+	var err error
+	if isTemplate(name) {
+		err = f.fetchTemplate(ctx, name, run)
+	} else {
+		h, err = f.fetchTenant(ctx, name, run)
+	}
+	ownFault := err != nil && f.blame(ctx, err) == nil
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	defer f.dispatch(ctx)
+	f.fetching--
+	if c := f.copies[name]; api.CodeOf(err) == api.TenantNotFound {
+		if err = errUnlisted; !c.exists() || c.ended {
+			h.gone, err = true, nil
+		} else {
+			ownFault = c.round < f.lastListed // or else the news of its deletion is on its way
+		}
+	}
+	if h.gone {
+		f.remove(name)
+	} else if h.entry != nil {
+		f.replace(*h.entry, f.round)
+	}
+	if err == nil {
+		f.finish(name, h.news...)
+		return
+	}
+	failures := f.fail(name, ownFault)
+	if ownFault && failures == missedAfter {
+		f.log.Error("a tenant can't be backed up, and will be tried again", "tenant", name, "error", err)
+	}
+	f.tasks.Go(func() {
+		ctxtime.Sleep(ctx, refetches.Pause(failures+1))
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.enqueue(name) // for the next round
+	})
+}
+
+func (f *follower) fetchTenant(ctx context.Context, name, run string) (haul, error) {
+	f.mu.Lock()
+	c := *f.copy(name)
+	whole := f.needs[name].whole || !c.exists()
+	f.mu.Unlock()
+	path := "follow/" + namePath(name)
+	if !whole {
+		tail, err := get[api.StoredTail](ctx, f.cluster, fmt.Sprintf("%s?after=%d-%x", path, c.end.TXID, c.end.Sum))
+		if err != nil {
+			return haul{}, err
+		}
+		if tail.Continues {
+			e, err := newEntry(record{Name: name, Head: tail.Head})
+			c.extend(tail.Log)
+			return haul{news: []outbox.Item{{Name: name, Head: e.head, End: c.end, Records: tail.Log}}}, err
+		}
+	}
+	was, err := f.lookUp(ctx, name)
+	if err != nil {
+		return haul{}, placeError{err}
+	}
+	capture := f.newCapture(name, path, run, was)
+	e, err := capture.complete(ctx)
+	if err == nil && e.template() != "" { // the place must never have a tenant without it
+		err = f.fetchTemplate(ctx, e.template(), run)
+	}
+	if err != nil {
+		return haul{gone: capture.tenant != c.id}, err
+	}
+	return haul{entry: &e}, nil
+}
+
+// lookUp returns a tenant's head and files as the place has them, or will. It reads only the layer that has them.
+func (f *follower) lookUp(ctx context.Context, name string) (entry, error) {
+	f.mu.Lock()
+	c := *f.copy(name)
+	p, in := f.pending[name], f.stack.holding(c.batch)
+	if p.Head == nil {
+		p = f.unsent[name]
+	}
+	f.mu.Unlock()
+	switch {
+	case !c.exists():
+		return entry{}, nil
+	case p.Head != nil:
+		return newEntry(p.record)
+	}
+	for p, err := range (&source{place: f.place}).layer(ctx, in, name) {
+		if err != nil {
+			return entry{}, err
+		}
+		if p.Name == name {
+			return newEntry(p.record)
+		}
+		break
+	}
+	return entry{}, fmt.Errorf("%s %w: it lacks %s", in.key(0), errDamaged, name)
+}
+
+// sawTemplate takes news of a template. The caller has the mutex.
+func (f *follower) sawTemplate(name string, head lease.Head) {
+	if head.Exists() && !f.hasTemplate[name] {
+		f.want(name, wanting{true, true}, f.proved)
+	}
+}
+
+// fetchTemplate copies all templates as a pass does, unless the follower has that one. They never change.
+func (f *follower) fetchTemplate(ctx context.Context, name, run string) error {
+	look := func() (index, bool) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return f.templates, f.hasTemplate[name]
+	}
+	if _, has := look(); has {
+		return nil
+	}
+	f.scanning.Lock()
+	defer f.scanning.Unlock()
+	base, has := look()
+	if has {
+		return nil
+	}
+	p := newPass(f.copier, &Snapshot{ID: run}, base)
+	if err := p.scan(ctx, "templates", base.entries(ctx, f.place), &p.next.Templates); err != nil {
+		return err
+	}
+	if err := f.setTemplates(ctx, p.next.Templates); err != nil || !slices.Contains(p.next.Missed, name) {
+		return err
+	}
+	return errors.New(name + " can't be read")
+}
+
+func (f *follower) setTemplates(ctx context.Context, x index) error {
+	names := map[string]bool{}
+	for e, err := range x.entries(ctx, f.place) {
+		if err != nil {
+			return placeError{err}
+		}
+		names[e.Name] = true
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.templates, f.hasTemplate = x, names
+	return nil
+}

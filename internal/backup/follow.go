@@ -1,0 +1,324 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"paddock/api"
+	"paddock/internal/base/ctxtime"
+)
+
+// batchEvery is the time between two batches, which is most of the lag.
+const batchEvery = 2 * time.Second
+
+var (
+	errSucceeded = errors.New("another `paddock backup run --follow` has taken over these tenants: give each process its own --part")
+	errOvertaken = errors.New("the place has changed under this backup, which begins again from what is there")
+)
+
+// A follower keeps the place within seconds of the cluster, for one share of the names. Each round gathers the
+// workers' news, and stores one layer and one tip. Fetches, listings and merges run beside the rounds.
+type follower struct {
+	*copier
+	claim
+	storage string // the cluster's identity
+	tasks   sync.WaitGroup
+
+	// Only the rounds use these.
+	lines    map[string]*line // by worker
+	removed  int              // workers, so far
+	reach    reach            // once unsent is stored
+	snapshot string           // the latest that it has seen
+
+	scanning sync.Mutex // held to copy templates
+
+	mu sync.Mutex
+	tracker
+	round  uint64
+	run    string // the round's id
+	unsent map[string]piece
+	stack  stack
+	tidied time.Time
+
+	templates   index
+	hasTemplate map[string]bool
+	fetching    int
+
+	broken, lastListed uint64 // rounds: the last before which news may have been lost, and that of the last whole listing
+	listing            bool
+	listAfter          time.Time
+}
+
+// Follow keeps the place within seconds of the cluster, for one share of the tenants, until ctx ends. It outlasts the absence of
+// either, and returns an error only if it can't start, or must not go on. It calls started whenever it has claimed the share.
+func Follow(ctx context.Context, cluster *Cluster, place Place, share Share, log *slog.Logger, started func()) error {
+	began := false
+	for {
+		err := follow(ctx, cluster, place, share, log, func() {
+			began = true
+			started()
+		})
+		switch {
+		case ctx.Err() != nil:
+			return nil //nolint:nilerr // it was told to stop
+		case !began || final(err) || errors.Is(err, errDamaged):
+			return err
+		}
+		log.Warn("the backup will start again", "error", err)
+		ctxtime.Sleep(ctx, batchEvery)
+	}
+}
+
+// final says whether an error is one that only an operator can mend.
+func final(err error) bool {
+	code := api.CodeOf(err)
+	return code == api.Unauthorized || code == api.Forbidden ||
+		errors.Is(err, errSucceeded) || errors.Is(err, errFenced) || errors.Is(err, errStorage) || errors.Is(err, errOtherCluster)
+}
+
+func follow(ctx context.Context, cluster *Cluster, place Place, share Share, log *slog.Logger, started func()) (err error) {
+	f, err := newFollower(cluster, place, share, log)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		cancel()
+		err = errors.Join(err, f.close())
+	}()
+	if err := f.start(ctx); err != nil {
+		return err
+	}
+	log.Info("following the cluster", "part", share, "tenants_in_place", f.tenants)
+	started()
+	said := time.Now()
+	for caughtUp := false; ; {
+		next := time.Now().Add(batchEvery)
+		switch err := f.step(ctx); {
+		case final(err) || errors.Is(err, errOvertaken):
+			return err
+		case err != nil:
+			f.warn(ctx, "the backup is falling behind, and will catch up", err)
+			caughtUp = false
+		case !caughtUp && f.isCurrent():
+			log.Info("the backup has caught up", "until", f.reach.until)
+			caughtUp = true
+		case !caughtUp && time.Since(said) > progressEvery:
+			log.Info("catching up", "copied_mb", f.copied.Load()/1e6)
+			said = time.Now()
+		}
+		if !ctxtime.Sleep(ctx, time.Until(next)) {
+			return ctx.Err()
+		}
+	}
+}
+
+func newFollower(cluster *Cluster, place Place, share Share, log *slog.Logger) (*follower, error) {
+	c, err := newCopier(cluster, place, log)
+	return &follower{copier: c, claim: claim{Share: share}, tracker: newTracker(), lines: map[string]*line{}}, err
+}
+
+// close comes after the end of the context that its steps had.
+func (f *follower) close() error {
+	f.tasks.Wait()
+	return f.auditor.close()
+}
+
+func (f *follower) warn(ctx context.Context, what string, err error) {
+	if ctx.Err() == nil {
+		f.log.Warn(what, "error", err)
+	}
+}
+
+func (f *follower) isCurrent() bool {
+	return f.reach.until.Add(3*batchEvery).UTC().Format(idLayout) > f.run
+}
+
+// start claims the share, and only then reads the place. An earlier follower looks for claims after each tip, and before
+// it reports its lag. So this one inherits all that was ever reported.
+func (f *follower) start(ctx context.Context) error {
+	source, err := get[api.StoredCluster](ctx, f.cluster, "cluster")
+	if err != nil {
+		return err
+	}
+	found, err := surveyFor(ctx, f.place, source)
+	if err != nil {
+		return err
+	}
+	f.storage, f.run = source.Storage, idAfter(found.lastID(), source.Time.UTC())
+	f.Start = fmt.Sprintf("%s%08x", f.run, rand.Uint32())
+	if err := f.place.Put(ctx, f.key(), []byte(f.storage)); err != nil {
+		return err
+	}
+	if found, err = surveyFor(ctx, f.place, source); err != nil {
+		return err
+	}
+	if err := f.inherit(ctx, found.newest); errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
+		return fmt.Errorf("the backup %w, so run it once without --follow, or choose an empty place: %w", errDamaged, err)
+	} else if err != nil {
+		return err
+	}
+	return nil
+}
+
+// inherit makes one layer of all that the place has of the share, whoever put it there.
+func (f *follower) inherit(ctx context.Context, s *Snapshot) error {
+	own := *s
+	own.Tips = slices.DeleteFunc(slices.Clone(s.Tips), func(t *tip) bool { return !f.Overlaps(t.Share) })
+	all, err := writeLayer(ctx, f.place, f.run, func(yield func(piece, error) bool) {
+		for e, err := range (&source{place: f.place}).tenants(ctx, &own, "") {
+			if err == nil && !f.Has(e.Name) {
+				continue
+			}
+			if !yield(e.piece(), err) {
+				return
+			}
+			if f.has(e, 0); !e.Checked {
+				f.want(e.Name, wanting{whole: true}, time.Time{})
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	f.stack, f.batch, f.proved = stack{{layer: all, level: bottom}}, 1, s.Time
+	for _, name := range s.Missed {
+		if f.Has(name) || isTemplate(name) {
+			f.want(name, wanting{true, true}, time.Time{})
+			f.needs[name].failures = missedAfter
+		}
+	}
+	return f.setTemplates(ctx, s.Templates)
+}
+
+// step makes one round. While the place doesn't take a batch, no more news is gathered.
+func (f *follower) step(ctx context.Context) error {
+	if f.unsent == nil {
+		if err := f.gather(ctx); err != nil {
+			return err
+		}
+		f.mu.Lock()
+		f.unsent, f.reach = f.cut(f.run)
+		f.mu.Unlock()
+	}
+	var source api.StoredCluster // read after the batch, so that it has all that the batch needs
+	var storing errgroup.Group
+	storing.Go(func() (err error) {
+		ctx, cancel := context.WithTimeout(ctx, callWait)
+		defer cancel()
+		source, err = get[api.StoredCluster](ctx, f.cluster, "follow/cluster")
+		return cmp.Or(err, sameCluster(f.storage, source))
+	})
+	storing.Go(func() error { return f.storeBatch(ctx) })
+	if err := storing.Wait(); err != nil {
+		return err
+	}
+	t := f.tip(source)
+	if err := save(ctx, f.place, t.key(), t); err != nil {
+		return err
+	}
+	roll, err := f.stillInCharge(ctx)
+	if err != nil {
+		return err
+	}
+	f.tidy(ctx, roll.wanted, t.Time)
+	return cmp.Or(f.report(ctx), f.dropOldTips(ctx, roll))
+}
+
+func (f *follower) storeBatch(ctx context.Context) (err error) {
+	var stored *layer
+	if len(f.unsent) > 0 {
+		stored, err = writeLayer(ctx, f.place, f.run, func(yield func(piece, error) bool) {
+			for _, name := range slices.Sorted(maps.Keys(f.unsent)) {
+				if !yield(f.unsent[name], nil) {
+					return
+				}
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.unsent = nil; stored != nil {
+		f.stack = append(f.stack, &stacked{layer: stored, through: f.batch - 1})
+	}
+	return nil
+}
+
+func (f *follower) tip(source api.StoredCluster) *tip {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return &tip{
+		Format: format, claim: f.claim, Run: f.run, Time: f.reach.others, Missed: f.reach.missed, Tidied: f.tidied, Horizon: f.stack.horizon(f.reach.horizon),
+		Layers: f.stack.layers(), Tenants: f.reach.tenants, Bytes: f.reach.bytes, Cluster: source, Templates: f.templates,
+	}
+}
+
+// stillInCharge fails unless readers go by the tip that was just stored.
+func (f *follower) stillInCharge(ctx context.Context) (r roll, _ error) {
+	var looking errgroup.Group
+	looking.Go(func() error { return checkFence(ctx, f.place) })
+	looking.Go(func() (err error) {
+		r, err = callRoll(ctx, f.place)
+		switch {
+		case err != nil:
+			return err
+		case slices.ContainsFunc(r.leads, func(l lead) bool { return l.Start > f.Start && l.Overlaps(f.Share) }):
+			return errSucceeded
+		case !slices.Contains(r.keys, f.key()):
+			return errOvertaken
+		}
+		return nil
+	})
+	looking.Go(func() error {
+		ids, err := IDs(ctx, f.place)
+		if err != nil || len(ids) == 0 || ids[len(ids)-1] == f.snapshot {
+			return err
+		}
+		s, err := loadSnapshot(ctx, f.place, snapshotKey(ids[len(ids)-1]))
+		if err != nil {
+			return err
+		}
+		if s.pass() > f.Start {
+			return errOvertaken
+		}
+		f.snapshot = s.ID
+		return nil
+	})
+	err := looking.Wait()
+	return r, err
+}
+
+func (f *follower) report(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callWait)
+	defer cancel()
+	mark := api.BackupMark{Part: f.Part + 1, Parts: f.Parts, Until: f.reach.until}
+	if len(f.reach.missed) > 0 {
+		mark.Missed = f.reach.missed[0]
+	}
+	return f.cluster.put(ctx, "follow/mark", mark)
+}
+
+// tipsKept give a reader that has listed a tip the time to fetch it.
+const tipsKept = 16
+
+func (f *follower) dropOldTips(ctx context.Context, r roll) (err error) {
+	own := r.leads[slices.IndexFunc(r.leads, func(l lead) bool { return l.claim == f.claim })]
+	for _, run := range own.runs[:max(len(own.runs)-tipsKept, 0)] {
+		err = cmp.Or(err, f.place.Delete(ctx, withRun(f.key(), run)))
+	}
+	return err
+}

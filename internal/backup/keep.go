@@ -1,0 +1,87 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/backoff"
+	"paddock/internal/base/ctxtime"
+)
+
+// A follower that has stored no tip for stoppedAfter is taken to have stopped.
+const stoppedAfter = 20 * time.Second
+
+var keepPolls = backoff.Policy{First: 20 * time.Millisecond, Last: batchEvery}
+
+var (
+	errUnfollowed = errors.New("no `paddock backup run --follow` is keeping that place up to date")
+	errPartly     = errors.New("only some parts of `paddock backup run --follow` are running: start the others, or stop them all")
+)
+
+// Keep adds a snapshot of what followers have copied, once that has every commit that was acknowledged before the call.
+// It waits for any that aren't running.
+func Keep(ctx context.Context, cluster *Cluster, place Place) (Result, error) {
+	for {
+		source, err := get[api.StoredCluster](ctx, cluster, "follow/cluster")
+		if err != nil {
+			return Result{}, err
+		}
+		result, err := keep(ctx, cluster, place, source)
+		if !errors.Is(err, errUnfollowed) && !errors.Is(err, errPartly) || !ctxtime.Sleep(ctx, batchEvery) {
+			return result, err
+		}
+	}
+}
+
+func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredCluster) (Result, error) {
+	start := time.Now()
+	wanted := source.Time.UTC().Truncate(time.Millisecond).Add(time.Millisecond)
+	for polls := range keepPolls.Tries(ctx) {
+		found, err := surveyFor(ctx, place, source)
+		if err == nil {
+			err = found.followed(source.Time.Add(time.Since(start)))
+		}
+		if err == nil && polls == 0 {
+			err = place.Put(ctx, withRun(wantedKey, wanted.Format(idLayout)), nil)
+		}
+		if err != nil {
+			return Result{}, err
+		}
+		s := *found.newest
+		if !s.Time.Before(wanted) && !slices.ContainsFunc(s.Tips, func(t *tip) bool { return t.Tidied.Before(wanted) }) {
+			s.ID = idAfter(found.lastID(), s.Time)
+			if err := save(ctx, place, snapshotKey(s.ID), s); err != nil {
+				return Result{}, err
+			}
+			if _, err := found.newest.Cut().load(ctx, place); errors.Is(err, fs.ErrNotExist) { // as for a hold
+				return Result{}, errors.Join(errors.New("a prune has overtaken the snapshot: run it again"), place.Delete(ctx, snapshotKey(s.ID)))
+			} else if err != nil {
+				return Result{}, err
+			}
+			return conclude(ctx, cluster, &s, Result{Followed: true, Seconds: time.Since(start).Seconds()}, api.BackupNote{Time: s.Time})
+		}
+	}
+	return Result{}, ctx.Err()
+}
+
+// followed fails unless every name has a follower that has lately written to the place.
+func (v survey) followed(now time.Time) error {
+	var running []*tip
+	for _, l := range v.roll.leads {
+		last, _ := time.Parse(idLayout, roll{leads: []lead{l}}.lastID())
+		if l.Start > v.newest.pass() && now.Sub(last) < stoppedAfter {
+			running = append(running, &tip{claim: l.claim})
+		}
+	}
+	switch {
+	case len(running) == 0:
+		return errUnfollowed
+	case weigh(running)[nil] > 0:
+		return errPartly
+	}
+	return nil
+}

@@ -1,0 +1,184 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/worker/feed/outbox"
+)
+
+// This file is how a follower hears of everything that changes. Workers tell of what they do. Whenever some of that
+// may have been lost, or a worker is silent, a listing of storage's heads shows what else there was.
+
+const (
+	// After hearFor, a round asks a worker for no further page.
+	hearFor = 2 * time.Second
+	// callWait bounds a call that a round waits for, so that the next can go to another worker.
+	callWait = 5 * time.Second
+)
+
+// A line is a follower's box at one worker. It has all of that worker's news since the round in which it was opened.
+type line struct {
+	box, pages uint64
+	asked      uint64 // the round that first asked for the pages that are being read, or 0
+	opened     uint64
+	heard      uint64 // the tracker has all that happened there before this round began
+}
+
+// A hearing is what one round got from a worker.
+type hearing struct {
+	line  *line
+	items []outbox.Item
+	heard uint64
+}
+
+// ask reads pages until it has all that happened before the round began.
+func (f *follower) ask(ctx context.Context, worker string, l *line) (h hearing) {
+	h.line = cmp.Or(l, new(line))
+	for began := time.Now(); h.heard < f.round && time.Since(began) < hearFor; {
+		l := h.line
+		l.asked = cmp.Or(l.asked, f.round)
+		page, err := f.askPage(ctx, worker, l)
+		switch {
+		case err != nil:
+			return h
+		case page.Box == 0:
+			h = hearing{line: new(line)} // a listing finds what its items told of
+			continue
+		case l.box == 0:
+			l.box, l.opened, l.asked = page.Box, f.round, f.round
+		}
+		if h.items, l.pages = append(h.items, page.Items...), l.pages+1; !page.More {
+			h.heard, l.asked = l.asked, 0
+		}
+	}
+	return h
+}
+
+func (f *follower) askPage(ctx context.Context, worker string, l *line) (outbox.Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, callWait)
+	defer cancel()
+	question := outbox.Question{Follower: f.Start, Share: f.Share, Box: l.box, Page: l.pages}.Encode()
+	body, err := f.cluster.send(ctx, http.MethodGet, "follow/workers/"+url.PathEscape(worker)+"?question="+hex.EncodeToString(question), nil)
+	if err != nil {
+		return outbox.Page{}, err
+	}
+	return outbox.ReadPage(body) // which is empty if that worker is silent
+}
+
+// gather begins a round, and gives the tracker every worker's news.
+func (f *follower) gather(ctx context.Context) error {
+	asking, cancel := context.WithTimeout(ctx, callWait)
+	defer cancel()
+	roster, err := get[api.Roster](asking, f.cluster, "follow/workers")
+	if err != nil {
+		return err
+	}
+	f.mu.Lock()
+	f.round, f.run = f.round+1, idAfter(f.run, roster.Time.UTC())
+	f.mu.Unlock()
+	hearings := make([]hearing, len(roster.Workers))
+	var all sync.WaitGroup
+	for i, worker := range roster.Workers {
+		all.Go(func() { hearings[i] = f.ask(ctx, worker, f.lines[worker]) })
+	}
+	all.Wait()
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.hearAll(hearings)
+	if f.unbroken(roster, hearings) {
+		f.proved = roster.Time
+	} else if round := f.round; !f.listing && time.Now().After(f.listAfter) {
+		f.listing = true
+		f.tasks.Go(func() { f.list(ctx, round, roster.Time) })
+	}
+	f.dispatch(ctx)
+	return nil
+}
+
+// hearAll takes the news of earlier leases first, so that a tenant that has moved has no gap.
+func (f *follower) hearAll(hearings []hearing) {
+	type told struct {
+		*outbox.Item
+		by *line
+	}
+	var news []told
+	for _, h := range hearings {
+		for i := range h.items {
+			news = append(news, told{&h.items[i], h.line})
+		}
+		h.line.heard = max(h.line.heard, h.heard)
+	}
+	slices.SortStableFunc(news, func(a, b told) int { return cmp.Compare(a.Head.Lease, b.Head.Lease) })
+	for _, n := range news {
+		if isTemplate(n.Name) {
+			f.sawTemplate(n.Name, n.Head)
+		} else {
+			f.hear(*n.Item, n.by)
+		}
+	}
+}
+
+// unbroken says whether the workers have told of all that has happened since the last listing began.
+func (f *follower) unbroken(roster api.Roster, hearings []hearing) bool {
+	if roster.Removed != f.removed { // even one that came and went between two rounds
+		f.removed, f.broken = roster.Removed, f.round
+	}
+	clear(f.lines)
+	all := true
+	for i, worker := range roster.Workers {
+		l := hearings[i].line
+		f.lines[worker], f.broken, all = l, max(f.broken, l.opened), all && l.heard == f.round
+	}
+	return all && f.lastListed >= max(f.broken, 1)
+}
+
+// list proves the moment at which a round began. It then rests for as long as it took.
+func (f *follower) list(ctx context.Context, round uint64, at time.Time) {
+	began := time.Now()
+	err := cmp.Or(f.listNames(ctx, "templates", round), f.listNames(ctx, "tenants", round))
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.listing, f.listAfter = false, time.Now().Add(time.Since(began)); err != nil {
+		f.warn(ctx, "can't list the tenants", err)
+		return
+	}
+	if f.listedAll(round); f.lastListed < f.broken || at.After(f.proved) {
+		f.proved = at
+	}
+	f.lastListed = round
+	f.dispatch(ctx)
+}
+
+func (f *follower) listNames(ctx context.Context, of string, round uint64) error {
+	for page, err := range f.cluster.names(ctx, of) {
+		if err != nil {
+			return err
+		}
+		f.mu.Lock()
+		for _, stored := range page {
+			if !isTemplate(stored.Name) && !f.Has(stored.Name) {
+				continue
+			}
+			switch e, err := newEntry(record{Name: stored.Name, Head: stored.Head}); {
+			case err != nil:
+				f.want(e.Name, wanting{true, true}, f.proved) // which reports it
+			case isTemplate(e.Name):
+				f.sawTemplate(e.Name, e.head)
+			default:
+				f.listed(e.Name, e.head, round)
+			}
+		}
+		f.dispatch(ctx)
+		f.mu.Unlock()
+	}
+	return nil
+}

@@ -1,0 +1,247 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"paddock/api"
+	"paddock/internal/worker/feed/outbox"
+)
+
+// A Share is the names that one follower copies.
+type Share = outbox.Share
+
+// A claim is one start of a follower. Of those that have a name in their share, the latest with a tip speaks for it.
+type claim struct {
+	Start string `json:"start"` // an id, and some random digits
+	Share
+}
+
+func (c claim) key() string { return fmt.Sprintf("%s/%s-%d-%d", tipsFolder, c.Start, c.Part, c.Parts) }
+
+// A tip is all that a follower has of its share, after one batch. It needs no snapshot.
+type tip struct {
+	Format int `json:"format"`
+	claim
+	Run string `json:"run"`
+	// Time is a moment before which it has every acknowledged commit, but for those of the tenants that it has missed.
+	// It is zero during the first copy.
+	Time   time.Time `json:"time,omitzero"`
+	Missed []string  `json:"missed,omitempty"`
+	// Tidied is a moment before which no tenant that was deleted has left a trace in the layers.
+	Tidied time.Time `json:"tidied,omitzero"`
+	// Horizon is a run before which the follower will never need an object that this tip doesn't.
+	Horizon string   `json:"horizon"`
+	Layers  []*layer `json:"layers"` // the oldest first
+	Tenants int      `json:"tenants"`
+	Bytes   int64    `json:"bytes"` // of their files
+	// These are read after the tenants, as a snapshot's are.
+	Cluster   api.StoredCluster `json:"cluster"`
+	Templates index             `json:"templates"`
+}
+
+func (t *tip) key() string { return withRun(t.claim.key(), t.Run) }
+
+// A lead is a claim, and the runs of its tips in order.
+type lead struct {
+	claim
+	runs []string
+}
+
+// A roll is what the names in the folder of tips say.
+type roll struct {
+	leads  []lead    // the latest first
+	wanted time.Time // the followers are asked to tidy up to here
+	keys   []string
+}
+
+const wantedKey = tipsFolder + "/wanted"
+
+var tipKey = regexp.MustCompile(`^tips/(?:wanted|(` + idPattern + `[0-9a-f]{8})-(\d+)-(\d+))(?:\.(` + idPattern + `))?$`)
+
+func callRoll(ctx context.Context, place Place) (r roll, _ error) {
+	err := place.List(ctx, tipsFolder, func(key string) error {
+		if tipKey.MatchString(key) {
+			r.keys = append(r.keys, key)
+		}
+		return nil
+	})
+	slices.Sort(r.keys)
+	for _, key := range r.keys {
+		match := tipKey.FindStringSubmatch(key)
+		c, run := claim{Start: match[1]}, match[4]
+		c.Part, _ = strconv.Atoi(match[2])
+		c.Parts, _ = strconv.Atoi(match[3])
+		if c.Start == "" {
+			r.wanted, _ = time.Parse(idLayout, run)
+		}
+		if !c.Valid() {
+			continue
+		}
+		if len(r.leads) == 0 || r.leads[0].claim != c {
+			r.leads = slices.Insert(r.leads, 0, lead{claim: c})
+		}
+		if run != "" {
+			r.leads[0].runs = append(r.leads[0].runs, run)
+		}
+	}
+	return r, err
+}
+
+// lastID returns the latest id that any follower has used.
+func (r roll) lastID() (id string) {
+	for _, l := range r.leads {
+		id = slices.Max(append([]string{id, l.Start[:len(idLayout)]}, l.runs...))
+	}
+	return id
+}
+
+// newest returns the last tip of each claim that speaks for some name, and began after the pass with that id.
+func (r roll) newest(ctx context.Context, place Place, pass string) ([]*tip, error) {
+	var tips []*tip
+	for _, l := range r.leads {
+		if len(l.runs) > 0 && l.Start > pass {
+			tips = append(tips, &tip{claim: l.claim, Run: l.runs[len(l.runs)-1]})
+		}
+	}
+	weights := weigh(tips)
+	var keys []string
+	for _, t := range tips {
+		if weights[t] > 0 {
+			keys = append(keys, t.key())
+		}
+	}
+	return loadTips(ctx, place, keys)
+}
+
+func loadTips(ctx context.Context, place Place, keys []string) ([]*tip, error) {
+	tips := make([]*tip, len(keys))
+	var loading errgroup.Group
+	for i, key := range keys {
+		tips[i] = new(tip)
+		loading.Go(func() error {
+			if err := load(ctx, place, key, tips[i]); err != nil {
+				return err
+			}
+			return checkFormat(key, tips[i].Format)
+		})
+	}
+	return tips, loading.Wait()
+}
+
+// ownerOf returns the first of the tips whose share has a hash, or nil.
+func ownerOf(tips []*tip, hash uint64) *tip {
+	if i := slices.IndexFunc(tips, func(t *tip) bool { return t.Covers(hash) }); i >= 0 {
+		return tips[i]
+	}
+	return nil
+}
+
+// owner returns the tip that speaks for a name, or nil if the snapshot's own index does.
+func (s *Snapshot) owner(name string) *tip { return ownerOf(s.Tips, outbox.Hash(name)) }
+
+func (s *Snapshot) layers() (all []*layer) {
+	for _, t := range s.Tips {
+		all = append(all, t.Layers...)
+	}
+	return all
+}
+
+// weigh returns the fraction of all names that each tip speaks for, and under nil that for which none does.
+func weigh(tips []*tip) map[*tip]float64 {
+	bounds := []uint64{0}
+	for _, t := range tips {
+		first, next := t.Bounds()
+		bounds = append(bounds, first, next)
+	}
+	slices.Sort(bounds)
+	bounds = append(slices.Compact(bounds), math.MaxUint64)
+	weights := map[*tip]float64{}
+	for i, next := range bounds[1:] {
+		weights[ownerOf(tips, bounds[i])] += float64(next-bounds[i]) / math.MaxUint64
+	}
+	return weights
+}
+
+// with returns the snapshot as followers have carried it on. Its time is zero if some names have yet to be copied at all.
+func (s *Snapshot) with(tips []*tip) *Snapshot {
+	if len(tips) == 0 {
+		return s
+	}
+	tips = slices.Concat(s.Tips, tips)
+	slices.SortStableFunc(tips, func(a, b *tip) int { return strings.Compare(b.key(), a.key()) }) // the latest first
+	weights := weigh(tips)
+	if tips = slices.DeleteFunc(tips, func(t *tip) bool { return weights[t] == 0 }); slices.Equal(tips, s.Tips) {
+		return s
+	}
+	now := &Snapshot{Format: format, Base: s.ID, Pass: s.pass(), Time: tips[0].Time, Tips: tips, unsaved: true}
+	if weights[nil] > 0 {
+		now.Time, now.Cluster, now.Tenants, now.Templates = s.Time, s.Cluster, s.Tenants, s.Templates
+		now.miss(nil, s.Missed)
+	}
+	for _, t := range tips {
+		now.ID = max(now.ID, t.Run)
+		now.miss(t, t.Missed)
+		if t.Time.Before(now.Time) {
+			now.Time = t.Time
+		}
+		if t.Cluster.Version >= now.Cluster.Version {
+			now.Cluster = t.Cluster
+		}
+		if t.Templates.names() >= now.Templates.names() { // none is ever deleted
+			now.Templates = t.Templates
+		}
+	}
+	if now.ID <= s.ID {
+		now.ID = idAfter(s.ID, time.Time{})
+	}
+	return now
+}
+
+// miss takes those of a tip's missed names that it speaks for, and its templates.
+func (s *Snapshot) miss(by *tip, names []string) {
+	for _, name := range names {
+		if s.owner(name) == by || isTemplate(name) {
+			s.Missed = append(s.Missed, name)
+		}
+	}
+	slices.Sort(s.Missed)
+	s.Missed = slices.Compact(s.Missed)
+}
+
+// A survey is what a place had at one moment.
+type survey struct {
+	ids    []string
+	roll   roll
+	newest *Snapshot // all that it has. That has no id if the place is empty
+}
+
+func surveyPlace(ctx context.Context, place Place) (v survey, err error) {
+	if v.ids, err = IDs(ctx, place); err != nil {
+		return v, err
+	}
+	if v.newest = new(Snapshot); len(v.ids) > 0 {
+		if v.newest, err = loadSnapshot(ctx, place, snapshotKey(v.ids[len(v.ids)-1])); err != nil {
+			return v, err
+		}
+	}
+	if v.roll, err = callRoll(ctx, place); err != nil {
+		return v, err
+	}
+	tips, err := v.roll.newest(ctx, place, v.newest.pass())
+	if err == nil {
+		v.newest = v.newest.with(tips)
+	}
+	return v, err
+}
+
+// lastID returns the id that the next run, claim or snapshot must follow.
+func (v survey) lastID() string { return max(v.newest.ID, v.roll.lastID()) }

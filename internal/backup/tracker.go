@@ -1,0 +1,310 @@
+package backup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/feed/outbox"
+	"paddock/internal/worker/tenant"
+)
+
+// missedAfter so many failures, a tenant no longer holds back the time of the others. It still holds back the lag.
+const missedAfter = 3
+
+// A tracker decides what a follower does with news, and how far its copy has come. It does no I/O, and reads no clock.
+//
+// All that was acknowledged before the moment proved is in the place, or is pending, or has an urgent need.
+type tracker struct {
+	copies  map[string]*copied
+	pending map[string]piece // for the next batch
+	batch   uint64           // that batch's number
+	tenants int
+	bytes   int64
+
+	proved       time.Time
+	needs        map[string]*need
+	urgent, lazy []string // queues of needs. A name may be in both, or have none any more
+}
+
+// copied is what the place has of one name, or will have after the next batch.
+type copied struct {
+	id      lease.TenantID // zero if it has nothing
+	born    lease.Number
+	version lease.Version // of its head
+	content uint64        // a hash of that head's
+	// settings has hashes of the [tenant.PromisedSettings] of that head, and of the last that its log has.
+	settings [2]uint64
+	end      lease.Pos
+	lease    lease.Number // under which the log was last seen to end there
+	bytes    int64
+	batch    uint64 // that has its head
+	ended    bool   // a tombstone or a namesake has been seen
+
+	round uint64       // the last in which storage is known to have had it
+	told  lease.Number // by, as its writer, tells of every commit under this lease
+	by    *line
+}
+
+// A need is a name that must be fetched.
+type need struct {
+	whole  bool // its head and files too, and not only the end of its log
+	urgent bool // the place may lack something that was acknowledged after since
+	since  time.Time
+
+	run      string        // of the fetch that is under way, if one is
+	began    time.Time     // what was proved then
+	later    []outbox.Item // the news since
+	failures int
+	resting  bool // after a failure
+}
+
+// wanting is what some news leaves to be fetched, as in a need. The zero value is nothing.
+type wanting struct{ whole, urgent bool }
+
+func newTracker() tracker {
+	return tracker{copies: map[string]*copied{}, pending: map[string]piece{}, needs: map[string]*need{}}
+}
+
+func (t *tracker) copy(name string) *copied {
+	if t.copies[name] == nil {
+		t.copies[name] = new(copied)
+	}
+	return t.copies[name]
+}
+
+func contentHash(head lease.Head) uint64 {
+	return xxh3.HashSeed(head.Settings, xxh3.HashSeed(head.Manifest, uint64(head.TXID)))
+}
+
+// has notes that the place has an entry, in the next batch.
+func (t *tracker) has(e entry, round uint64) {
+	t.forget(e.Name)
+	c := t.copy(e.Name)
+	settings := xxh3.Hash(tenant.PromisedSettings(e.head))
+	*c = copied{
+		id: e.head.Tenant, born: e.head.Born, version: e.head.Version, content: contentHash(e.head), settings: [2]uint64{settings, settings},
+		end: e.head.Checkpoint(), lease: e.head.Lease, batch: t.batch, round: round, told: c.told, by: c.by,
+	}
+	c.extend(e.Log)
+	for _, f := range e.Files {
+		c.bytes += f.Size
+	}
+	t.tenants, t.bytes = t.tenants+1, t.bytes+c.bytes
+}
+
+func (t *tracker) forget(name string) {
+	if c := t.copies[name]; c.exists() {
+		t.tenants, t.bytes = t.tenants-1, t.bytes-c.bytes
+		*c = copied{told: c.told, by: c.by}
+	}
+}
+
+func (c *copied) exists() bool { return c != nil && c.id != lease.TenantID{} }
+
+// extend moves the end past some records, and says whether any of them names files.
+func (c *copied) extend(records [][]byte) (namesFiles bool) {
+	for _, r := range records {
+		files, settings := tenant.Skim(r)
+		if c.end, namesFiles = c.end.Next(r), namesFiles || files; settings != nil {
+			c.settings[1] = xxh3.Hash(settings)
+		}
+	}
+	return namesFiles
+}
+
+// replace puts a fetched entry in the next batch.
+func (t *tracker) replace(e entry, round uint64) {
+	t.has(e, round)
+	t.add(e.piece())
+}
+
+// remove notes that a tenant has been deleted.
+func (t *tracker) remove(name string) {
+	if t.copies[name].exists() {
+		t.forget(name)
+		t.add(piece{record: record{Name: name}, gone: true})
+	}
+	delete(t.copies, name)
+}
+
+func (t *tracker) add(p piece) {
+	t.pending[p.Name], _ = t.pending[p.Name].then(p) // it was checked against the copy's end
+}
+
+// hear takes news from a worker's line, or from elsewhere if that is nil.
+func (t *tracker) hear(news outbox.Item, from *line) {
+	if n := t.needs[news.Name]; n != nil && n.run != "" {
+		n.later = append(n.later, news)
+	}
+	if !news.Head.Exists() && !t.copies[news.Name].exists() {
+		return
+	}
+	c := t.copy(news.Name)
+	if from != nil && news.Open && (news.End.TXID >= c.end.TXID || news.Head.Tenant != c.id) {
+		c.told, c.by = news.Head.Lease, from
+	}
+	t.want(news.Name, t.judge(c, news), t.proved)
+}
+
+// listed takes a head from a listing that began after a round. An open tenant may have commits that nobody has told of,
+// unless its writer was heard in that round.
+func (t *tracker) listed(name string, head lease.Head, round uint64) {
+	c := t.copies[name]
+	told := c != nil && c.by != nil && c.by.heard >= round && c.told >= head.Lease
+	if c != nil {
+		c.round = max(c.round, round)
+	}
+	t.hear(outbox.Item{Name: name, Head: head, End: head.Checkpoint(), Doubt: !head.Cold() && !told}, nil)
+}
+
+// listedAll ends that listing. A name leaves the backup only for a tombstone, so one that it lacked will be missed.
+func (t *tracker) listedAll(round uint64) {
+	for name, c := range t.copies {
+		if c.exists() && c.round < round {
+			t.want(name, wanting{true, true}, t.proved)
+		}
+	}
+}
+
+func (t *tracker) judge(c *copied, news outbox.Item) (w wanting) {
+	head := news.Head
+	if !head.Exists() || head.Tenant != c.id || head.Born != c.born {
+		c.ended = true
+		return wanting{true, true}
+	}
+	if w.urgent = news.Doubt; !news.Doubt {
+		w = t.follow(c, news)
+	}
+	if (head.Cold() || head.Compare(c.version) > 0) && contentHash(head) != c.content {
+		// A checkpoint only repeats the log, unless it has settings that no record has.
+		w.whole, w.urgent = true, w.urgent || !slices.Contains(c.settings[:], xxh3.Hash(tenant.PromisedSettings(head)))
+	}
+	return w
+}
+
+// follow takes the records that continue the copy. Txids are used again after a loss, so it goes by the log's hash.
+func (t *tracker) follow(c *copied, news outbox.Item) wanting {
+	if news.End.TXID < c.end.TXID { // old news, unless the tenant has gone back
+		return wanting{urgent: news.Head.Cold() || news.Open && news.Head.Lease != c.lease}
+	}
+	lacking := news.End.TXID - c.end.TXID
+	if lacking > lease.TXID(len(news.Records)) || lacking > 0 && news.Head.Lease < c.lease { // a gap, or records that a later lease went on without
+		return wanting{urgent: true}
+	}
+	records, extended := news.Records[len(news.Records)-int(lacking):], *c
+	if namesFiles := extended.extend(records); namesFiles || extended.end != news.End {
+		return wanting{true, true}
+	}
+	if len(records) > 0 {
+		t.add(piece{record: record{Name: news.Name, Log: records}, after: c.end.TXID})
+	}
+	*c = extended
+	c.lease = max(c.lease, news.Head.Lease)
+	return wanting{}
+}
+
+func (t *tracker) want(name string, w wanting, since time.Time) {
+	if w == (wanting{}) {
+		return
+	}
+	n, known := t.needs[name]
+	if !known {
+		n = new(need)
+		t.needs[name] = n
+	}
+	hurried := w.urgent && !n.urgent
+	if n.whole = n.whole || w.whole; hurried {
+		n.urgent, n.since = true, since
+	}
+	if hurried || !known {
+		t.enqueue(name)
+	}
+}
+
+func (t *tracker) enqueue(name string) {
+	switch n := t.needs[name]; {
+	case n == nil:
+	case n.urgent:
+		n.resting, t.urgent = false, append(t.urgent, name)
+	default:
+		n.resting, t.lazy = false, append(t.lazy, name)
+	}
+}
+
+// begin returns the next name to fetch from a queue, or "".
+func (t *tracker) begin(queue *[]string, run string) string {
+	for len(*queue) > 0 {
+		name := (*queue)[0]
+		*queue = (*queue)[1:]
+		if n := t.needs[name]; n != nil && n.run == "" && !n.resting {
+			n.run, n.began = run, t.proved
+			return name
+		}
+	}
+	return ""
+}
+
+// finish ends a fetch, which has all that was told before it began. The news since then is heard again, after the fetch's own.
+func (t *tracker) finish(name string, fetched ...outbox.Item) {
+	n := t.needs[name]
+	delete(t.needs, name)
+	for _, news := range append(fetched, n.later...) {
+		t.hear(news, nil)
+	}
+	if again := t.needs[name]; again != nil {
+		if again.since = n.began; len(fetched) > 0 && again.whole && n.urgent { // the fetch's own records may be among those left
+			again.since = n.since
+		}
+	}
+}
+
+// fail ends a fetch that must be enqueued again, and returns how often it has failed through the tenant's own fault.
+func (t *tracker) fail(name string, ownFault bool) int {
+	n := t.needs[name]
+	if n.run, n.later, n.resting = "", nil, true; ownFault {
+		n.failures++
+	}
+	return n.failures
+}
+
+// A reach is how far a copy has come.
+type reach struct {
+	until   time.Time // all that was acknowledged before this is in it
+	others  time.Time // likewise, but for the missed
+	missed  []string
+	horizon string // the run of the oldest fetch under way
+	tenants int
+	bytes   int64
+}
+
+// cut returns the next batch, and how far the copy will have come once that is stored.
+func (t *tracker) cut(run string) (map[string]piece, reach) {
+	r := reach{until: t.proved, others: t.proved, horizon: run, tenants: t.tenants, bytes: t.bytes}
+	for name, n := range t.needs {
+		if n.run != "" {
+			r.horizon = min(r.horizon, n.run)
+		}
+		if !n.urgent {
+			continue
+		}
+		if r.until = earlier(r.until, n.since); n.failures >= missedAfter {
+			r.missed = append(r.missed, name)
+		} else {
+			r.others = earlier(r.others, n.since)
+		}
+	}
+	slices.Sort(r.missed)
+	batch := t.pending
+	t.pending, t.batch = map[string]piece{}, t.batch+1
+	return batch, r
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,86 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"paddock/api"
+	"paddock/internal/base/clock"
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+// Each part of a continuous backup has a head under this prefix, whose settings are its mark. Marks change every
+// few seconds, so they aren't in the record, which every worker follows.
+const markPrefix = ".followed."
+
+const lagWait = 2 * time.Second
+
+// NoteMark stores a part's mark, unless it has a later one, as it may after a restart. A time that is yet to come was a wrong clock's.
+func (r *Records) NoteMark(ctx context.Context, mark api.BackupMark, now time.Time) error {
+	_, err := storage.Update(ctx, r.storage, fmt.Sprint(markPrefix, mark.Part), func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		var was api.BackupMark
+		if decode("a backup's mark", head.Settings, &was) == nil && was.Parts == mark.Parts && was.Until.After(mark.Until) && !was.Until.After(now) {
+			mark.Until = was.Until
+		}
+		head.Settings = encode(mark)
+		return head, nil
+	})
+	return err
+}
+
+// LastMark returns the mark of the part that is furthest behind. It has no parts if no backup follows the cluster.
+func (r *Records) LastMark(ctx context.Context) (api.BackupMark, error) {
+	marks := make([]api.BackupMark, r.Current().Backup.Followers)
+	if len(marks) == 0 {
+		return api.BackupMark{}, nil
+	}
+	for entry, err := range storage.Scan(ctx, r.storage, markPrefix) {
+		var mark api.BackupMark
+		if err == nil {
+			err = decode("a backup's mark", entry.Head.Settings, &mark)
+		}
+		if err != nil {
+			return api.BackupMark{}, err
+		}
+		if mark.Parts == len(marks) {
+			marks[mark.Part-1] = mark
+		}
+	}
+	var last api.BackupMark
+	for i, mark := range marks {
+		if mark.Part, mark.Parts = i+1, len(marks); i == 0 || mark.Until.Before(last.Until) {
+			last = mark
+		}
+	}
+	return last, nil
+}
+
+// ReportLag adds the metric of a continuous backup. While storage doesn't answer, it goes by the last mark that it read.
+func (r *Records) ReportLag(registry prometheus.Registerer, c *clock.Clock) {
+	var known atomic.Pointer[api.BackupMark]
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "paddock_backup_lag_seconds",
+		Help: "Since the moment before which a continuous backup has every acknowledged commit; +Inf during its first copy, and 0 if none follows the cluster.",
+	}, func() float64 {
+		ctx, cancel := context.WithTimeout(context.Background(), lagWait)
+		defer cancel()
+		if mark, err := r.LastMark(ctx); err == nil {
+			known.Store(&mark)
+		}
+		switch mark := known.Load(); {
+		case r.Current().Backup.Followers == 0:
+			return 0
+		case mark == nil || mark.Until.IsZero():
+			return math.Inf(1)
+		default:
+			return max(c.Now().Sub(mark.Until), time.Millisecond).Seconds()
+		}
+	})
+}

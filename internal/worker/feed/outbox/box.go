@@ -1,0 +1,179 @@
+package outbox
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+)
+
+const (
+	runBytes  = 256 << 10
+	pageBytes = 4 << 20
+	itemBytes = 256 // about what an item takes beside its records, its manifest and its settings
+	// commitWait is how long a page waits for its records to be committed. Any that take longer are left for the follower to fetch.
+	commitWait = time.Second
+	// The replicator is asked about so many tenants at a time, so that commits pass between them.
+	askAtOnce, askEvery = 32, time.Millisecond
+)
+
+// A box has the news for one follower.
+type box struct {
+	Share
+	follower string
+	id       uint64
+	room     *atomic.Int64
+	expiry   *time.Timer
+
+	mu     sync.Mutex
+	news   news
+	held   int64 // of the room
+	closed bool
+
+	serving sync.Mutex
+	ready   []*run // taken from the news, for the next pages
+	pages   uint64 // so far
+	last    []byte // in case it doesn't arrive
+}
+
+type news struct {
+	runs   []*run
+	latest map[Log]*run
+	heads  map[string]lease.Head
+}
+
+func newNews() news { return news{latest: map[Log]*run{}, heads: map[string]lease.Head{}} }
+
+// A run is an item, with its records laid end to end.
+type run struct {
+	Item
+	log     Log
+	records []byte
+	dropped bool
+}
+
+func (r *run) size() int {
+	return itemBytes + len(r.records) + len(r.Head.Manifest) + len(r.Head.Settings)
+}
+
+func (b *box) addRecord(log Log, end lease.Pos, record []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r := b.news.latest[log]
+	if r == nil || len(r.records) >= runBytes {
+		r = &run{log: log}
+		b.news.latest[log], b.news.runs = r, append(b.news.runs, r)
+	}
+	before := len(r.records)
+	if r.End = end; r.dropped || b.room.Load() < int64(len(record)) {
+		r.records, r.dropped = nil, true
+	} else {
+		r.records = wire.Bytes(r.records, record)
+	}
+	b.hold(len(r.records) - before)
+}
+
+func (b *box) hold(bytes int) {
+	if !b.closed {
+		b.held += int64(bytes)
+		b.room.Add(int64(-bytes))
+	}
+}
+
+func (b *box) addHead(name string, head lease.Head) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if head.Compare(b.news.heads[name].Version) >= 0 {
+		b.news.heads[name] = head
+	}
+}
+
+func (b *box) close() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.hold(int(-b.held))
+	b.closed = true
+	b.expiry.Stop()
+}
+
+func (b *box) page(number uint64, open Logs) []byte {
+	b.serving.Lock()
+	defer b.serving.Unlock()
+	b.expiry.Reset(keepFor)
+	switch {
+	case number+1 == b.pages:
+		return b.last
+	case number != b.pages:
+		return lost()
+	case len(b.ready) == 0:
+		b.ready = b.take(open)
+	}
+	n, size, records := 0, 0, 0
+	for ; n < len(b.ready) && size < pageBytes; n++ {
+		size, records = size+b.ready[n].size(), records+len(b.ready[n].records)
+	}
+	page := beginPage(size, b.id, n < len(b.ready))
+	for _, r := range b.ready[:n] {
+		page = r.append(page, r.records)
+	}
+	clear(b.ready[:n])
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.hold(-records); b.closed {
+		page = lost()
+	}
+	b.ready, b.pages, b.last = b.ready[n:], b.pages+1, page
+	return page
+}
+
+// take empties the news. It looks at the heads before it takes the records, so that no head's log ends beyond those.
+func (b *box) take(open Logs) []*run {
+	fresh := newNews()
+	b.mu.Lock()
+	heads := b.news.heads
+	b.news.heads = fresh.heads
+	b.mu.Unlock()
+	var published []*run
+	for name, head := range heads {
+		if log, ok := open.Log(name); ok {
+			if end, ok := log.End(); ok {
+				own := log.Head()
+				published = append(published, &run{Item: Item{Name: name, Head: own, End: end, Open: true}})
+				if own.Compare(head.Version) >= 0 {
+					continue
+				}
+			}
+		}
+		published = append(published, &run{Item: Item{Name: name, Head: head, End: head.Checkpoint()}})
+	}
+
+	b.mu.Lock()
+	runs := b.news.runs
+	b.news.runs, b.news.latest = nil, fresh.latest
+	b.mu.Unlock()
+	awaitCommits(runs)
+	return append(runs, published...)
+}
+
+// awaitCommits marks the runs that may not be committed (C4). The writer doesn't hear of every commit unless it asks (C8).
+func awaitCommits(runs []*run) {
+	var waiting sync.WaitGroup
+	for i, r := range runs {
+		if (i+1)%askAtOnce == 0 {
+			time.Sleep(askEvery)
+		}
+		waiting.Add(1)
+		r.log.Committed(r.End.TXID, commitWait, func(err error) {
+			r.Doubt = err != nil
+			waiting.Done()
+		})
+	}
+	waiting.Wait()
+	for _, r := range runs {
+		r.Name, r.Head, r.Open = r.log.Tenant(), r.log.Head(), true
+		r.Doubt = r.Doubt && r.Head.TXID < r.End.TXID
+	}
+}
