@@ -1,0 +1,133 @@
+package e2e
+
+import (
+	"flag"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"paddock/client"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/deploy/process"
+	"paddock/internal/storage/s3/s3test"
+)
+
+var followedLoad = flag.String("followed-load", "--tenants 1000 mix@1000", "arguments of `paddock bench app`, for the benchmarks of a continuous backup")
+
+// A followedBench is a cluster under load, and a bucket that is 60 ms away.
+type followedBench struct {
+	*testing.B
+	cluster  *devcluster.Cluster
+	c        *client.Client
+	follower *process.Process
+	requests atomic.Int64
+}
+
+func startFollowedBench(b *testing.B, workers int) *followedBench {
+	f := &followedBench{B: b, cluster: devtest.Start(b, devcluster.Config{Workers: workers, Coordinators: 1})}
+	place := s3test.Location(s3test.Proxy(b, s3test.Start(b), func(*http.Request) s3test.Fault {
+		f.requests.Add(1)
+		time.Sleep(60 * time.Millisecond)
+		return s3test.None
+	}), "backups")
+	reach := []string{"--url", strings.Join(f.cluster.URLs(), ","), "--token", f.cluster.AdminToken}
+	f.follower = &process.Process{Argv: append([]string{devtest.Binary(b), "backup", "run", place, "--follow"}, reach...)}
+	b.Cleanup(f.follower.Kill)
+	load := exec.CommandContext(b.Context(), devtest.Binary(b), append(strings.Fields("bench app --large-mb 5 --warmup 1s --duration 10m "+*followedLoad), reach...)...)
+	load.Cancel = func() error { return load.Process.Signal(os.Interrupt) }
+	f.must(load.Start())
+	b.Cleanup(func() { _ = load.Wait() })
+	var err error
+	f.c, err = client.New(client.Config{URLs: f.cluster.URLs()[:1], Token: f.cluster.AdminToken})
+	f.must(err)
+	for began, steady := time.Now(), 0; steady < 8; time.Sleep(time.Second) {
+		if steady++; commitRate(b, f.c) < 50 {
+			steady = 0
+		}
+		if time.Since(began) > 10*time.Minute {
+			b.Fatal("the load hasn't begun")
+		}
+	}
+	return f
+}
+
+func (f *followedBench) must(err error) {
+	if f.Helper(); err != nil {
+		f.Fatal(err)
+	}
+}
+
+// until returns the moment that the status says the backup has reached.
+func (f *followedBench) until() (moment time.Time) {
+	status, err := f.c.Status(f.Context())
+	if f.must(err); status.BackupLag != nil {
+		moment = status.BackupLag.Until
+	}
+	return moment
+}
+
+func (f *followedBench) follow() {
+	began := time.Now()
+	for f.must(f.follower.Start()); f.until().Before(began); {
+		time.Sleep(250 * time.Millisecond)
+	}
+	f.ReportMetric(time.Since(began).Seconds(), "first-copy-s")
+}
+
+// worstLag takes the mark to have stood still between two readings.
+func (f *followedBench) worstLag(span time.Duration) (worst float64) {
+	for began, last := time.Now(), f.until(); time.Since(began) < span; time.Sleep(250 * time.Millisecond) {
+		next := f.until()
+		if worst = max(worst, time.Since(last).Seconds()); next.After(last) {
+			last = next
+		}
+	}
+	return worst
+}
+
+// BenchmarkFollowing compares the workers' CPU under a continuous backup with that before and after.
+func BenchmarkFollowing(b *testing.B) {
+	const span = 12 * time.Second
+	f := startFollowedBench(b, 3)
+	cores := func(span time.Duration) (used, lag float64) {
+		spent := func() (cpu time.Duration) {
+			for _, w := range f.cluster.Role("worker") {
+				cpu += w.CPU()
+			}
+			return cpu
+		}
+		began, before := time.Now(), spent()
+		lag = f.worstLag(span)
+		return (spent() - before).Seconds() / time.Since(began).Seconds(), lag
+	}
+	before, _ := cores(span)
+	f.follow()
+	time.Sleep(6 * time.Second) // for its first snapshot
+	requests, own := f.requests.Load(), f.follower.CPU()
+	during, lag := cores(2 * span)
+	b.ReportMetric(float64(f.requests.Load()-requests)/(2*span).Seconds(), "requests/s")
+	b.ReportMetric((f.follower.CPU()-own).Seconds()/(2*span).Seconds(), "follower-cores")
+	b.ReportMetric(commitRate(b, f.c), "commits/s")
+	f.follower.Kill()
+	after, _ := cores(span)
+	for unit, value := range map[string]float64{"cores-before": before, "cores-during": during, "cores-after": after, "worst-lag-s": lag} {
+		b.ReportMetric(value, unit)
+	}
+}
+
+// BenchmarkFollowingThroughFailovers gives the worst lag after a worker is killed, and after one hangs.
+func BenchmarkFollowingThroughFailovers(b *testing.B) {
+	const span = 16 * time.Second
+	f := startFollowedBench(b, 5)
+	f.follow()
+	workers := f.cluster.Role("worker")
+	workers[4].Kill()
+	b.ReportMetric(f.worstLag(span), "killed-lag-s")
+	workers[3].Pause()
+	b.ReportMetric(f.worstLag(span), "hung-lag-s")
+}
