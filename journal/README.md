@@ -82,6 +82,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Groups and branches](groups.md) | A plan for each group, and a tenant's group never changes. A branch follows none, and a reminder in storage's index of due heads expires it |
 | [Queries and fixes across tenants](queries.md) | Cold tenants are read with no lease, lines leave in order of name, and a fix keeps its key in the tenant |
 | [A tenant's change feed](change-feed.md) | Rows are derived from pages when someone asks, on any worker and with no lease |
+| [Embedded replicas](embedded-replicas.md) | Both protocols are served from the feed's reader, with scrubbed pages, and a generation for each checkpoint |
 | [Which tenants changed](changed-tenants.md) | Workers tell it quickly, and a census of the heads makes it complete |
 | [Which tenants may write without a migration](behind.md) | None that lacks one on which its application may count, until it has caught up or an operator says that it stays behind |
 

@@ -45,6 +45,9 @@ type Record struct {
 	// Used says that a creation has begun, so that no restore can (B1).
 	Used bool `json:"used,omitempty"`
 
+	// Losses has a random mark of the last that was accepted for a tenant, or under "" for all. See [Record.Era].
+	Losses map[string]uint32 `json:"losses,omitempty"`
+
 	later map[string]json.RawMessage // the fields of a later release, which this one passes on
 }
 

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"fmt"
 
 	"paddock/internal/base/peer"
 	"paddock/internal/worker/feed"
@@ -17,11 +18,12 @@ const heapPerNotice = 8 << 10
 func (w *worker) newFeeds() *feed.Feeds {
 	heads := cold.NewReader(w.pages, w.provisioner, 0)
 	history := &commits.History{
-		Pages: w.pages, Storage: w.storage, Settled: heads.Head, Facts: w.host.Facts, Router: w.router, Home: w.router.Home,
+		Pages: w.pages, Storage: w.storage, Settled: heads.Head, Facts: w.host.Facts, Due: w.host.MigrationDue, Router: w.router, Home: w.router.Home,
 		Listen: commits.NewListener(w.node.Peers(), w.host.AwaitRecord).Listen,
 	}
 	return feed.New(feed.Config{
 		History: history, Notices: w.startNotices(heads), Engine: w.engine, Cores: w.budget.cores, Metrics: w.Node.Metrics,
+		Era:    func(tenant string) string { return fmt.Sprint(w.Node.Cluster.Number) + w.records.Current().Era(tenant) },
 		Memory: w.pool("feeds", "worker's memory for change feeds", w.budget.heap/4),
 	})
 }

@@ -13,13 +13,13 @@ var exposedHeaders = []byte(strings.Join([]string{
 	api.HeaderTXID, api.HeaderLease, api.HeaderWriter, api.HeaderWriterURL, api.HeaderStamp, "Retry-After",
 }, ", "))
 
-// allowOrigin lets a page of any origin call a tenant's SQL and its feed, and reports whether that has answered the
+// allowOrigin lets a page of any origin call a tenant's SQL and its feeds, and reports whether that has answered the
 // request. It gives a page nothing without a token, since no browser adds one by itself.
 func allowOrigin(x *fasthttp.RequestCtx) (answered bool) {
 	if len(x.Request.Header.Peek("Origin")) == 0 {
 		return false
 	}
-	if _, feed := RowsFeed(x.Path()); !feed && parsePath(x.Path()).Endpoint == NotHrana {
+	if !isTenantFeed(x.Path()) && parsePath(x.Path()).Endpoint == NotHrana {
 		return false
 	}
 	h := &x.Response.Header

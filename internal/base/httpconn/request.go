@@ -46,10 +46,10 @@ var errLostTenant = api.Errorf(api.BadRequest, "this URL names no tenant. A clie
 	"write it as /db/TENANT/")
 
 // ParseTarget fails if tidying the path may have led to another tenant or call than was meant, as with
-// the names "x/../acme" and "". A doubled slash in a URL for SQL can't.
+// the names "x/../acme" and "". A doubled slash in a URL for SQL or for a tenant's feed can't.
 func ParseTarget(uri *fasthttp.URI) (Target, error) {
 	target, sent := parsePath(uri.Path()), uri.PathOriginal()
-	if len(sent) > 0 && !bytes.Equal(sent, uri.Path()) && (target.Endpoint == NotHrana || bytes.ContainsAny(sent, "%.")) {
+	if len(sent) > 0 && !bytes.Equal(sent, uri.Path()) && (target.Endpoint == NotHrana && !isTenantFeed(uri.Path()) || bytes.ContainsAny(sent, "%.")) {
 		return Target{}, api.Errorf(api.BadRequest, "the path %.200q has a name that is empty, or has characters that no name can have", sent)
 	}
 	if target.lostTenant && target.RunsSQL() {

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -34,7 +35,13 @@ func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 	// These calls take no key, and net/http would take one for leave to resend them.
 	r.Header.Del(api.HeaderKey)
 	r.Header.Del("X-Idempotency-Key")
-	if !body.Ended() {
+	switch left := body.Left(); {
+	case r.Endless && bytes.HasSuffix(x.Path(), []byte(httpconn.PullPath)) && left >= 0 && left <= httpconn.MaxPull:
+		r.Body, r.Repeatable = make([]byte, left), true
+		if _, err := io.ReadFull(body, r.Body); err != nil {
+			return api.Errorf(api.BadRequest, "reading the request: %v", err)
+		}
+	case !body.Ended():
 		upload := &loan{reader: body}
 		defer upload.end()
 		r.Upload, r.UploadBytes = upload, int64(body.Left())
@@ -42,6 +49,10 @@ func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 	reply, err := p.sender.Send(httpconn.Context(x), r)
 	if err == nil {
 		err = deliverable(x, reply)
+	}
+	if err != nil && r.Endless && bytes.HasSuffix(x.Path(), []byte(httpconn.InfoPath)) {
+		httpconn.WriteInfo(x, httpconn.NoGeneration)
+		return nil
 	}
 	if err != nil {
 		return err

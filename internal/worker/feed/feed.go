@@ -1,4 +1,4 @@
-// Package feed serves the change feeds: a tenant's rows, and which tenants changed. Any worker serves either,
+// Package feed serves the change feeds: a tenant's rows, its pages for embedded replicas, and which tenants changed. Any worker serves each,
 // and a cursor is all that it takes to go on at another.
 package feed
 
@@ -28,6 +28,8 @@ const stalled = 50 * time.Millisecond
 type Config struct {
 	History *commits.History
 	Notices *notices.Fleet
+	// Era changes whenever a tenant may have lost acknowledged commits.
+	Era     func(tenant string) string
 	Engine  *engine.Engine
 	Cores   int
 	Memory  *admit.Pool
@@ -40,24 +42,24 @@ type Feeds struct {
 	describer *rows.Describer
 	gate      *pace.Gate // keeps all deriving of rows below the tenants' own traffic
 
-	ofRows, ofTenants counts
+	ofRows, ofTenants, ofPages counts
 
 	mu     sync.Mutex
-	parked map[commits.Position]*follower
+	parked []*follower // the latest last
 }
 
 // New returns feeds that nobody follows, and that cost nothing until someone does.
 func New(cfg Config) *Feeds {
 	cores, metrics := float64(cfg.Cores), promauto.With(cfg.Metrics)
 	streams := metrics.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "paddock_feed_streams", Help: "Change feeds that are being sent, by feed: rows or tenants.",
+		Name: "paddock_feed_streams", Help: "Change feeds that are being sent, by feed: rows, tenants, or pages for embedded replicas.",
 	}, []string{"feed"})
 	events := metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "paddock_feed_events_total", Help: "Changes of rows and notices of tenants that were sent, by feed.",
+		Name: "paddock_feed_events_total", Help: "Changes of rows, notices of tenants and pages that were sent, by feed.",
 	}, []string{"feed"})
 	countsOf := func(feed string) counts { return counts{streams.WithLabelValues(feed), events.WithLabelValues(feed)} }
 	return &Feeds{
-		Config: cfg, describer: rows.NewDescriber(cfg.Engine), parked: map[commits.Position]*follower{}, ofRows: countsOf("rows"), ofTenants: countsOf("tenants"),
+		Config: cfg, describer: rows.NewDescriber(cfg.Engine), ofRows: countsOf("rows"), ofTenants: countsOf("tenants"), ofPages: countsOf("pages"),
 		gate: pace.NewGate(pace.Config{
 			Limits: pace.Limits{Floor: max(cores/4, 1), Usual: cores, Ceiling: 2 * cores}, Span: stalled, Tallies: pace.NewTallies(1024),
 		}),
@@ -72,7 +74,7 @@ type counts struct {
 
 // Rows accepts a request for a tenant's rows. after is a cursor, or one of package api's starting points.
 func (f *Feeds) Rows(ctx context.Context, tenant string, grant call.Grant, after string) (Stream, error) {
-	s := &rowStream{feeds: f, tenant: tenant, grant: grant, whole: after == api.AfterSnapshot || after == api.AfterBirth}
+	s := &rowStream{visit: visit{feeds: f, tenant: tenant, grant: grant}, whole: after == api.AfterSnapshot || after == api.AfterBirth}
 	if err := s.open(ctx, after); err != nil {
 		return nil, refusal(err)
 	}
@@ -96,7 +98,7 @@ func (s *rowStream) open(ctx context.Context, after string) error {
 	if err := s.grant.Check(tail.Head.Tenant, tail.Epoch); err != nil {
 		return err
 	}
-	if s.follower = s.feeds.unpark(tail, at); s.follower != nil {
+	if s.follower = s.feeds.unpark(tail, func(w *follower) bool { return w.differ != nil && w.reader.Position() == at }); s.follower != nil {
 		return nil
 	}
 	s.follower, err = s.feeds.follow(ctx, s.tenant, func() (*commits.Reader, error) {
@@ -109,5 +111,8 @@ func (s *rowStream) open(ctx context.Context, after string) error {
 		}
 		return s.feeds.History.Open(ctx, tail, txid)
 	})
+	if err == nil {
+		s.differ = rows.NewDiffer(s.feeds.describer)
+	}
 	return err
 }

@@ -2,12 +2,16 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/feed/commits"
+	"paddock/internal/worker/feed/replica"
 	"paddock/internal/worker/feed/rows"
+	"paddock/internal/worker/pages/sqlitefile"
 )
 
 const (
@@ -16,18 +20,26 @@ const (
 	// To start a follower costs as much as hundreds of commits. So between two polls, up to maxParked are kept for parkFor.
 	maxParked = 256
 	parkFor   = 15 * time.Second
+	// maxAlike of those may be at one position, since a tenant's replicas each take one and bring it back.
+	maxAlike = 8
 )
 
 // A follower is what a stream holds of its tenant.
 type follower struct {
 	reader *commits.Reader
-	differ *rows.Differ
 	memory *admit.Claim
 	expiry *time.Timer // while it is parked
+
+	differ *rows.Differ // for rows
+
+	// For replicas.
+	tracker sqlitefile.Tracker
+	frame   replica.Frame // the last before the reader's position, if they count frames
+	framed  lease.TXID    // of that frame's commit
 }
 
 func (f *Feeds) follow(ctx context.Context, tenant string, open func() (*commits.Reader, error)) (*follower, error) {
-	w := &follower{differ: rows.NewDiffer(f.describer), memory: f.Memory.Claim(tenant)}
+	w := &follower{memory: f.Memory.Claim(tenant)}
 	if err := w.memory.Share(followerBytes); err != nil {
 		return nil, err
 	}
@@ -48,34 +60,52 @@ func (w *follower) close() {
 }
 
 func (f *Feeds) park(w *follower) {
-	at := w.reader.Position()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if len(f.parked) >= maxParked || f.parked[at] != nil {
+	var alike int
+	for _, other := range f.parked {
+		if other.reader.Position() == w.reader.Position() {
+			alike++
+		}
+	}
+	if len(f.parked) >= maxParked || alike >= maxAlike {
 		w.close()
 		return
 	}
-	f.parked[at] = w
+	f.parked = append(f.parked, w)
 	w.expiry = time.AfterFunc(parkFor, func() {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		delete(f.parked, at)
+		f.parked = slices.DeleteFunc(f.parked, func(other *follower) bool { return other == w })
 		w.close()
 	})
 }
 
-// unpark returns the follower at a position of the tail's tenant, or nil.
-func (f *Feeds) unpark(tail *commits.Tail, at commits.Position) *follower {
+// unpark returns the last follower of the tail's tenant that fits, or nil.
+func (f *Feeds) unpark(tail *commits.Tail, fits func(*follower) bool) *follower {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	w := f.parked[at]
-	if w == nil || at.ID != tail.Head.Tenant || !w.expiry.Stop() {
-		return nil
-	}
-	delete(f.parked, at)
-	if !w.reader.Adopt(tail) {
+	for i, w := range slices.Backward(f.parked) {
+		if w.reader.Position().ID != tail.Head.Tenant || !fits(w) || !w.expiry.Stop() {
+			continue
+		}
+		if f.parked = slices.Delete(f.parked, i, i+1); w.reader.Adopt(tail) {
+			return w
+		}
 		w.close()
-		return nil
+		break
 	}
-	return w
+	return nil
+}
+
+// parkedAt returns the txid of the follower that unpark is likely to give, or 0, so that one tail can bring what it lacks.
+func (f *Feeds) parkedAt(fits func(*follower) bool) lease.TXID {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, w := range slices.Backward(f.parked) {
+		if fits(w) {
+			return w.reader.Position().TXID
+		}
+	}
+	return 0
 }

@@ -37,6 +37,9 @@ type rig struct {
 	sql         *engine.Database
 	feeds       *feed.Feeds
 	resultBytes int64
+	era         string
+	// unpublished, if set, is the tenant before a checkpoint that readers can't see yet.
+	unpublished *lease.Head
 }
 
 func newRig(t testing.TB, file []byte) *rig {
@@ -48,9 +51,10 @@ func newRig(t testing.TB, file []byte) *rig {
 	e := must(engine.New(engine.Config{BatonKey: []byte("k"), TempDir: t.TempDir()}))
 	r.sql = e.Open("acme", lease.TenantID{1}, r.tenant.DB, engine.Limits{})
 	t.Cleanup(func() { r.sql.Close(); e.Close() })
-	r.feeds = feed.New(feed.Config{Engine: e, Cores: 2, Memory: admit.NewPool("memory", 1<<30), History: &commits.History{
+	r.feeds = feed.New(feed.Config{Engine: e, Era: func(string) string { return r.era }, Cores: 2, Memory: admit.NewPool("memory", 1<<30), History: &commits.History{
 		Pages: pagestest.NewCache(t, s), Storage: r, Router: r,
 		Settled: func(context.Context, string) (lease.Head, error) { return r.head(), nil },
+		Due:     func(string, lease.Head) bool { return false },
 		Facts:   func(lease.Head) (commits.Facts, error) { return commits.Facts{ResultBytes: r.resultBytes}, nil },
 	}})
 	return r
@@ -67,6 +71,9 @@ func (r *rig) loseLog() {
 // head has a writer while the log goes beyond it.
 func (r *rig) head() lease.Head {
 	source := r.tenant.Source()
+	if r.unpublished != nil {
+		source.Head = *r.unpublished
+	}
 	if source.Last > source.Head.TXID {
 		source.Head.Members = []lease.Member{{Node: "writer"}}
 		source.Head.Lease++

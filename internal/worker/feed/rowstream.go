@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/base/call"
 	"paddock/internal/base/pace"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/feed/commits"
@@ -14,29 +13,19 @@ import (
 )
 
 const (
-	// recheckEvery is how long a stream that has much to send goes on, before it asks whether the tenant's tokens were revoked.
-	// It never sends a commit that came after a revocation.
-	recheckEvery = time.Second
-	// pausePages are read in one turn at the gate.
-	pausePages = 512
 	// A long row is held before and after, each as a record, as values and as JSON.
 	rowCopies = 8
 )
 
 // A rowStream sends one tenant's rows to one caller.
 type rowStream struct {
-	feeds  *Feeds
-	tenant string
-	grant  call.Grant
-	whole  bool // it begins with all the content at its position
-	*follower
+	visit
+	whole bool // it begins with all the content at its position
 
-	ctx            context.Context
-	out            output
-	turn           pace.Turn
-	rows           *admit.Claim // for long ones
-	pages, events  int
-	checked, wrote time.Time
+	out    output
+	rows   *admit.Claim // for long ones
+	events int
+	wrote  time.Time
 }
 
 func (s *rowStream) Abandon() { s.close() }
@@ -157,16 +146,6 @@ func (s *rowStream) pause() error {
 	return s.enter()
 }
 
-func (s *rowStream) enter() (err error) {
-	s.turn, err = s.feeds.gate.Await(s.ctx, pace.Work{Tenant: s.tenant})
-	return err
-}
-
-func (s *rowStream) leave() {
-	s.turn.Leave()
-	s.turn = pace.Turn{}
-}
-
 func (s *rowStream) flush() error {
 	if err := s.authorize(); err != nil {
 		return err
@@ -175,15 +154,4 @@ func (s *rowStream) flush() error {
 		s.out.keepAlive()
 	}
 	return s.out.flush(s.ctx)
-}
-
-// authorize goes by a tail that is no older than any commit that the reader has given.
-func (s *rowStream) authorize() error {
-	if time.Since(s.checked) > recheckEvery {
-		s.checked = time.Now()
-		if err := s.reader.Refresh(s.ctx); err != nil {
-			return err
-		}
-	}
-	return s.grant.Check(s.reader.Position().ID, s.reader.Tail().Epoch)
 }

@@ -62,7 +62,7 @@ func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
 	case call.Migrate:
 		return a.detach(ctx, obey)
 	case call.Tail:
-		return a.tail()
+		return a.tail(ctx)
 	case call.Query:
 		return a.query(ctx)
 	}

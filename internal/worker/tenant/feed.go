@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,18 +24,26 @@ const tailBytes = 256 << 10
 var errTailFull = errors.New("the tail has enough records")
 
 // tail carries out a call.Tail request. Like any answer, it leaves only once all that it has is committed.
-func (a *attempt) tail() (call.Answer, error) {
+func (a *attempt) tail(ctx context.Context) (call.Answer, error) {
 	in := wire.NewReader(a.Body)
-	after := lease.TXID(in.Uint())
+	after, migrating := lease.TXID(in.Uint()), time.Duration(in.Int())
 	if err := in.Close(); err != nil {
 		return call.Answer{}, call.Refuse(api.BadRequest, "the body isn't a txid: %v", err)
 	}
 	if !a.t.tenure.Inherited() {
 		defer a.t.sleepSoonIfUnused()
 	}
+	if migrating > 0 && a.host.migrationDue(a.Tenant, a.t.settings.Load()) {
+		ctx, cancel := context.WithTimeout(ctx, migrating)
+		_ = a.t.migrate(ctx, nil) // if it isn't done, the tail is of the tenant as it stands
+		cancel()
+	}
 	for {
 		head := a.t.tenure.Head()
 		t := commits.Tail{Name: a.Tenant, Head: head, Last: a.t.tenure.Last(), After: max(after, head.TXID)}
+		if a.t.tenure.Head().Version != head.Version { // replicas rely on those two being of one moment
+			continue
+		}
 		t.Facts = a.host.facts(a.t.settingsApplied(a.d))
 		err := a.t.fill(&t)
 		if err == nil || errors.Is(err, errTailFull) {
@@ -63,6 +72,17 @@ func (t *tenant) fill(tail *commits.Tail) error {
 func (h *Host) Facts(head lease.Head) (commits.Facts, error) {
 	settings, err := ReadSettings(head.Settings)
 	return h.facts(&settings), err
+}
+
+// MigrationDue says whether a cold tenant would run a migration if it woke.
+func (h *Host) MigrationDue(name string, head lease.Head) bool {
+	settings, err := ReadSettings(head.Settings)
+	return err == nil && h.migrationDue(name, &settings)
+}
+
+func (h *Host) migrationDue(name string, s *Settings) bool {
+	_, due := h.group(s.Group).plan.Load().For(name).Next(s.Migration)
+	return due && !s.Branch
 }
 
 func (h *Host) facts(s *Settings) commits.Facts {

@@ -1,6 +1,7 @@
 package sqlite
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -71,6 +72,9 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 	if s := c.cached(sql); s != nil {
 		c.guard.running = s
 		return s, nil
+	}
+	if bytes.HasSuffix(sql, []byte(pushProbe)) {
+		return nil, errPush
 	}
 	first, rest := sqltext.Cut(sql)
 	if sqltext.Classify(rest) != sqltext.Empty {

@@ -49,7 +49,7 @@ func (h *History) await(ctx context.Context, t *Tail, most time.Duration) (*Tail
 			return next, err
 		}
 	case news == Appended:
-		return h.askWriter(ctx, t.Name, t.Head.Tenant, t.Last)
+		return h.askWriter(ctx, t.Name, t.Head.Tenant, t.Last, 0)
 	case news == Quiet && h.stands(ctx, t): // or else that writer has yet to hear of its successor
 		return t, nil
 	}

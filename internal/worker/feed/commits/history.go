@@ -26,7 +26,8 @@ type History struct {
 	Storage storage.Storage
 	// Settled returns a name's head, which is settled unless it has members.
 	Settled func(ctx context.Context, name string) (lease.Head, error)
-	Facts   func(lease.Head) (Facts, error) // of a cold tenant
+	Facts   func(lease.Head) (Facts, error)         // of a cold tenant
+	Due     func(name string, cold lease.Head) bool // whether it has a migration to run
 	Router  call.Server
 	Home    func(name string) string // the worker that opens it when it is cold
 	// Listen waits at a worker, for so long at most, until the tenant's log there goes beyond a txid.
@@ -38,14 +39,30 @@ type History struct {
 // Tail returns a tenant's tail, with some of the records after a txid that no checkpoint has yet.
 // If its writer has failed, that starts the takeover.
 func (h *History) Tail(ctx context.Context, name string, after lease.TXID) (*Tail, error) {
+	return h.tail(ctx, name, after, false)
+}
+
+// migrationWait is how long an open tenant's migration is awaited. It may itself be waiting for the caller's transaction.
+const migrationWait = 250 * time.Millisecond
+
+// Migrated is [History.Tail] for a caller that will run SQL on the content. So the tenant first runs the migrations that are due, and wakes for that.
+func (h *History) Migrated(ctx context.Context, name string, after lease.TXID) (*Tail, error) {
+	return h.tail(ctx, name, after, true)
+}
+
+func (h *History) tail(ctx context.Context, name string, after lease.TXID, migrated bool) (*Tail, error) {
 	head, err := h.head(ctx, name)
 	switch {
 	case err != nil:
 		return nil, err
 	case !head.Exists():
 		return nil, api.Errorf(api.TenantNotFound, "there is no tenant %q", name)
+	case !head.Cold() && migrated:
+		return h.askWriter(ctx, name, head.Tenant, after, migrationWait)
 	case !head.Cold():
-		return h.askWriter(ctx, name, head.Tenant, after)
+		return h.askWriter(ctx, name, head.Tenant, after, 0)
+	case migrated && h.Due(name, head):
+		return h.askWriter(ctx, name, head.Tenant, after, timing.Hold/2)
 	}
 	facts, err := h.Facts(head)
 	return &Tail{Name: name, Head: head, Last: head.TXID, After: max(after, head.TXID), Facts: facts}, err
@@ -69,9 +86,10 @@ func (h *History) peek(ctx context.Context, name string) (lease.Head, error) {
 	return state.Head, err
 }
 
-func (h *History) askWriter(ctx context.Context, name string, id lease.TenantID, after lease.TXID) (*Tail, error) {
+// askWriter gives the tenant so long to run any migrations first.
+func (h *History) askWriter(ctx context.Context, name string, id lease.TenantID, after lease.TXID, migrating time.Duration) (*Tail, error) {
 	grant := call.Grant{Admin: true, ID: id, ReadOnly: true}
-	answer, err := h.Router.Serve(ctx, &call.Request{Tenant: name, Op: call.Tail, Grant: grant, Body: wire.Uint(nil, after)})
+	answer, err := h.Router.Serve(ctx, &call.Request{Tenant: name, Op: call.Tail, Grant: grant, Body: wire.Int(wire.Uint(nil, after), migrating)})
 	if err != nil {
 		return nil, err
 	}

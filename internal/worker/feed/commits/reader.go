@@ -130,7 +130,10 @@ func (r *Reader) Await(ctx context.Context, most time.Duration) error {
 }
 
 // Next returns the next commit that changed any page, or nil if the tail has no more.
-func (r *Reader) Next(ctx context.Context) (*Commit, error) {
+func (r *Reader) Next(ctx context.Context) (*Commit, error) { return r.NextUpTo(ctx, None) }
+
+// NextUpTo is Next, but goes no further than a txid either.
+func (r *Reader) NextUpTo(ctx context.Context, end lease.TXID) (*Commit, error) {
 	r.forgetBefore()
 	if r.outdated() {
 		fresh, err := r.log.history.Resume(ctx, r.log.tail, r.at)
@@ -140,13 +143,13 @@ func (r *Reader) Next(ctx context.Context) (*Commit, error) {
 		r.Close()
 		*r = *fresh
 	}
-	last := r.log.tail.Last
+	last := min(r.log.tail.Last, max(end, r.at.TXID))
 	e, err := r.log.next(ctx, last)
 	switch {
 	case err != nil:
 		return nil, err
-	case r.outdated() || e.change == nil && last < r.log.tail.Last: // it has fetched a later tail
-		return r.Next(ctx)
+	case r.outdated() || e.change == nil && last < min(r.log.tail.Last, end): // it has fetched a later tail
+		return r.NextUpTo(ctx, end)
 	case e.change == nil:
 		r.at.TXID = last
 		return nil, nil
@@ -170,7 +173,7 @@ func (r *Reader) step(ctx context.Context, e entry) (*Commit, error) {
 	case uploaded:
 		if err = r.open(ctx, pagefile.Link{}, e.txid, pages.Only(e.txid, e.change)); err == nil {
 			r.base = e.txid
-			numbers, err = differing(ctx, r.before, r.content)
+			numbers, err = Differing(ctx, r.before, r.content)
 		}
 	default:
 		if err = r.db.Step(ctx, e.txid, e.change); err == nil {
@@ -194,8 +197,8 @@ func (r *Reader) step(ctx context.Context, e entry) (*Commit, error) {
 	return c, err
 }
 
-// differing compares the pages that both have, by the index alone.
-func differing(ctx context.Context, a, b *pages.Snapshot) (numbers []uint32, _ error) {
+// Differing compares the pages that both have, by the index alone.
+func Differing(ctx context.Context, a, b *pages.Snapshot) (numbers []uint32, _ error) {
 	for n := range pagefile.Count(min(a.Size(), b.Size())) {
 		if same, err := a.SamePage(ctx, b, n); err != nil {
 			return nil, err

@@ -12,6 +12,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/replication"
 )
@@ -38,8 +39,11 @@ func (f *Fleet) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss) 
 	accepted, cleared := api.AcceptedLoss{Tenants: []string{}}, map[string]lease.Number{}
 	// A takeover with consent fences no process on a former directory, so those must end first. As they end
 	// one by one, the rest take over from them, so only a plan made afterwards holds.
-	for {
+	for first := true; ; first = false {
 		plan, err := f.planAcceptance(ctx, which)
+		if err == nil && first {
+			err = f.noteLoss(ctx, which.Tenants...)
+		}
 		if err != nil && len(cleared)+len(accepted.Tenants) == 0 {
 			return accepted, err
 		}
@@ -64,6 +68,11 @@ func (f *Fleet) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss) 
 		}
 		return accepted, nil
 	}
+}
+
+// noteLoss has the embedded replicas of some tenants start afresh, or with none of all.
+func (f *Fleet) noteLoss(ctx context.Context, tenants ...string) error {
+	return f.update(ctx, func(r *cluster.Record) error { r.NoteLoss(tenants...); return nil })
 }
 
 // An acceptance is what a call of [Fleet.AcceptLoss] has to do.

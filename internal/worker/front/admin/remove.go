@@ -36,6 +36,9 @@ func (f *Fleet) Remove(ctx context.Context, name string, options api.RemoveNode)
 		if !options.AcceptLoss && !slices.Equal(r.Removed, record.Removed) {
 			return api.Errorf(api.Unavailable, "another node was removed meanwhile: try again")
 		}
+		if options.AcceptLoss {
+			r.NoteLoss()
+		}
 		r.Removed = append(r.Removed, name)
 		r.Draining = slices.DeleteFunc(r.Draining, func(draining string) bool { return draining == name })
 		return nil

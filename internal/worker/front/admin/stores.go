@@ -48,9 +48,12 @@ func (f *Fleet) acceptLossOfStores(ctx context.Context, which api.AcceptLoss) (a
 	case f.Stores == nil:
 		return accepted, api.Errorf(api.Conflict, "this cluster keeps its data in S3, and has no stores")
 	}
-	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	asking, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	if accepted.Stores, err = f.Stores.AcceptLoss(ctx); err != nil {
+	if accepted.Stores, err = f.Stores.AcceptLoss(asking); err == nil {
+		err = f.noteLoss(ctx)
+	}
+	if err != nil {
 		return accepted, api.Errorf(api.OutcomeUnknown, "the loss may have been accepted, but %v. Look at the status, and try again", err)
 	}
 	return accepted, nil

@@ -45,7 +45,7 @@ func (s *Server) serveOther(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 	if err != nil {
 		return api.Errorf(api.BadRequest, "%v", err)
 	}
-	if path, ok := httpconn.RowsFeed(x.Path()); ok {
+	if path, ok := httpconn.TenantFeed(x.Path()); ok {
 		r.URL.Path = string(path)
 	}
 	for name, value := range x.Request.Header.All() {

@@ -27,12 +27,15 @@ func audited(r *http.Request) bool {
 		_, resumes := commits.ParsePosition(cursorOf(r, "after"))
 		return !resumes
 	}
+	if syncsReplica(r) { // its handler has it recorded if it copies the whole tenant
+		return false
+	}
 	return r.Method != http.MethodGet || strings.HasSuffix(r.Pattern, "/export") || strings.Contains(r.Pattern, "/debug/")
 }
 
 func callEvent(c audit.Caller, w *exchange, r *http.Request, status int) api.AuditEvent {
 	tenant, body := "", string(w.body[:min(len(w.body), audit.MaxDetail)])
-	if strings.Contains(r.Pattern, " /v1/tenants/") || r.Pattern == rowsRoute {
+	if strings.Contains(r.Pattern, " /v1/tenants/") || strings.Contains(r.Pattern, " /db/") {
 		tenant = r.PathValue("name")
 	}
 	var named struct{ Tenant string } // as by a skip or a release of migrations
@@ -62,7 +65,7 @@ func (s *Server) beginCall(c audit.Caller, w *exchange, r *http.Request) (err er
 // auditCall records a call other than SQL, before its answer leaves.
 func (s *Server) auditCall(c audit.Caller, w *exchange, r *http.Request, took time.Duration) {
 	status := w.x.Response.StatusCode()
-	if !audited(r) && !audit.Denied(status) {
+	if !audited(r) && w.begun == (audit.Call{}) && !audit.Denied(status) {
 		return
 	}
 	e := callEvent(c, w, r, status)

@@ -23,6 +23,7 @@ const (
 )
 
 func (s *Server) feedRoutes() {
+	s.replicaRoutes()
 	s.admin(rowsRoute, s.serveFeed(s.beginRows), "after", "wait")
 	s.admin(ownRowsRoute, s.serveFeed(s.beginRows), "after", "wait")
 	s.admin(noticesRoute, s.serveFeed(func(r *http.Request, _ token.Claims) (feed.Stream, error) {
@@ -32,30 +33,52 @@ func (s *Server) feedRoutes() {
 
 func readsRows(r *http.Request) bool { return r.Pattern == rowsRoute || r.Pattern == ownRowsRoute }
 
-func (s *Server) beginRows(r *http.Request, claims token.Claims) (feed.Stream, error) {
-	tenant, grant := claims.Tenant, claims.Grant
-	if tenant == "" {
-		tenant, grant = subject(r), call.Grant{Admin: true}
+// tenantOf returns the tenant that a call below a database's URL is for, and the caller's grant.
+func tenantOf(r *http.Request, claims token.Claims) (string, call.Grant, error) {
+	switch {
+	case claims.Tenant != "":
+		return claims.Tenant, claims.Grant, nil
+	case subject(r) == "":
+		return "", call.Grant{}, api.Errorf(api.BadRequest, "the token names no tenant: use /db/TENANT%.80s", r.URL.Path)
 	}
-	if tenant == "" {
-		return nil, api.Errorf(api.BadRequest, "the token names no tenant: use /db/TENANT/changes")
+	return subject(r), call.Grant{Admin: true}, nil
+}
+
+// inForce returns a check that the request's token is still valid, which outlasts the handler.
+func (s *Server) inForce(w *exchange) func(context.Context) error {
+	text, _ := httpconn.BearerToken(w.x)
+	text = bytes.Clone(text)
+	return func(ctx context.Context) error {
+		_, err := s.Tokens.Check(ctx, text)
+		return err
+	}
+}
+
+func (s *Server) beginRows(r *http.Request, claims token.Claims) (feed.Stream, error) {
+	tenant, grant, err := tenantOf(r, claims)
+	if err != nil {
+		return nil, err
 	}
 	return s.Feeds.Rows(r.Context(), tenant, grant, cmp.Or(cursorOf(r, "after"), api.AfterSnapshot))
 }
 
-// permit says why a token may not make a call other than SQL. A tenant's can only be allowed that tenant's feed.
+// permit says why a token may not make a call other than SQL. A tenant's can only be allowed that tenant's feeds.
 func permit(claims token.Claims, scope api.Scope, r *http.Request) error {
 	switch {
 	case claims.Allows(scope):
 		return nil
-	case !readsRows(r) || claims.Tenant == "":
+	case !readsRows(r) && !syncsReplica(r) || claims.Tenant == "":
 		return token.ErrNeeds(scope)
 	case claims.Tenant != cmp.Or(subject(r), claims.Tenant):
 		return api.Errorf(api.Forbidden, "the token is for another tenant")
-	case !claims.Changes:
-		return api.Errorf(api.Forbidden, "history shows deleted rows, so it needs a token that was made with `paddock tenant token %s --changes`", claims.Tenant)
+	case !claims.Changes && !showsOnlyThePresent(r):
+		return errNeedsChanges(claims.Tenant)
 	}
 	return nil
+}
+
+func errNeedsChanges(tenant string) error {
+	return api.Errorf(api.Forbidden, "this reads the tenant's history, which shows deleted rows, so it needs a token that was made with `paddock tenant token %s --changes`", tenant)
 }
 
 // cursorOf prefers the header, with which a client of server-sent events asks for the same URL again.
@@ -77,12 +100,7 @@ func (s *Server) serveFeed(begin func(*http.Request, token.Claims) (feed.Stream,
 		if err != nil {
 			return err
 		}
-		text, _ := httpconn.BearerToken(w.x)
-		text = bytes.Clone(text)
-		terms := feed.Terms{Events: strings.Contains(r.Header.Get("Accept"), api.ContentEvents), Wait: wait, InForce: func(ctx context.Context) error {
-			_, err := s.Tokens.Check(ctx, text)
-			return err
-		}}
+		terms := feed.Terms{Events: strings.Contains(r.Header.Get("Accept"), api.ContentEvents), Wait: wait, InForce: s.inForce(w)}
 		if w.Header().Set("Content-Type", api.ContentLines); terms.Events {
 			w.Header().Set("Content-Type", api.ContentEvents)
 		}

@@ -28,7 +28,7 @@ var scopes = map[api.Scope][]string{
 	api.ScopeNodes:   {"/v1/nodes/{node}/drain*"},
 	api.ScopeQuery:   {queryRoute},
 	api.ScopeFix:     {fixRoute},
-	api.ScopeChanges: {rowsRoute, ownRowsRoute, noticesRoute},
+	api.ScopeChanges: append(replicaPatterns(), rowsRoute, ownRowsRoute, noticesRoute),
 	api.ScopeAudit:   {"GET /v1/audit"},
 }
 

@@ -10,7 +10,7 @@ import (
 // It says how it spells floats, so that an import knows, whichever SQLite has written to it since.
 func Export(database io.ReaderAt, size int64) io.Reader {
 	if size > 0 {
-		return &scrubber{file: database, size: size, marks: true}
+		return &scrubber{layout: layout{file: io.NewSectionReader(database, 0, size)}, marks: true}
 	}
 	return bytes.NewReader(Empty())
 }

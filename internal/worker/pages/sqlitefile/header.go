@@ -102,6 +102,9 @@ func (h *Header) InWAL() bool { return startsWith(h[:], magic) && h[writeVersion
 // all that sets a file in WAL mode apart.
 func (h *Header) leaveWAL() { h[writeVersionAt], h[readVersionAt] = 1, 1 }
 
+// EnterWAL marks the file as being in WAL mode.
+func (h *Header) EnterWAL() { h[writeVersionAt], h[readVersionAt] = 2, 2 }
+
 // Supersede gives the header a change counter and a schema cookie beyond those of the file that it
 // replaces, so that open connections drop their caches and prepared statements.
 func (h *Header) Supersede(replaced *Header) {

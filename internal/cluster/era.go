@@ -1,0 +1,31 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+)
+
+// maxLosses is the most tenants that the record names.
+const maxLosses = 256
+
+// Era returns a text that changes whenever a tenant may have lost acknowledged commits, and so may use their txids again.
+// Embedded replicas store a hash of it, so its form must stay.
+func (r *Record) Era(tenant string) string {
+	return fmt.Sprintf("%s/%d/%d", cmp.Or(r.Restoring, r.Restored), r.Losses[""], r.Losses[tenant])
+}
+
+// NoteLoss starts a new era for some tenants, or with none for all. The mark is random, since the record may itself have gone back.
+func (r *Record) NoteLoss(tenants ...string) {
+	losses := map[string]uint32{}
+	if len(tenants) == 0 || len(r.Losses)+len(tenants) > maxLosses {
+		tenants = []string{""}
+	} else {
+		maps.Copy(losses, r.Losses)
+	}
+	for _, tenant := range tenants {
+		losses[tenant] = rand.Uint32()
+	}
+	r.Losses = losses
+}
