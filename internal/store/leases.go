@@ -3,7 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -65,45 +65,82 @@ func (c *Client) resolve(ctx context.Context, e *storage.Entry) error {
 }
 
 func (n *node) keepLeases() {
-	for ctxtime.Sleep(n.ctx, pruneEvery) {
+	for ctxtime.Sleep(n.ctx, pruneEvery/2+rand.N(pruneEvery)) { // so that the stores seldom do the same work
 		if n.able() && n.heads.merged.Load() {
-			_ = n.pruneLeases() // the next round tries again
+			n.pruneLeases()
 		}
 	}
 }
 
-// pruneLeases settles the cold heads in the index, and takes them out.
-func (n *node) pruneLeases() error {
-	pruning, ctx := errgroup.WithContext(n.ctx)
-	pruning.SetLimit(prunedAtOnce)
+// pruneLeases takes the cold heads out of the index. What it fails at is left to the next round.
+func (n *node) pruneLeases() {
+	var cold []string
 	for name, value := range n.walk(disk.Leases) {
-		if ctx.Err() != nil {
-			break
-		}
 		if brief, err := disk.DecodeState(value); err == nil && brief.Head.Cold() {
-			pruning.Go(func() error { return n.heads.prune(ctx, name) })
+			cold = append(cold, name)
+		}
+		if len(cold) == prunedAtOnce {
+			if !n.prune(cold) {
+				return
+			}
+			cold = nil
 		}
 	}
-	return pruning.Wait()
+	n.prune(cold)
 }
 
-// prune fails only if the group doesn't answer.
-func (h *heads) prune(ctx context.Context, name string) error {
-	state := h.table.Get(name)
-	if state.Head.Lease == 0 || !state.Head.Cold() || !state.Admits(state.Head.Lease) {
-		return nil
+// prune settles these heads, and tells the peers so. It says whether the group answered.
+func (n *node) prune(names []string) bool {
+	settled, answered := n.heads.settleCold(n.ctx, names)
+	if len(settled) > 0 {
+		n.heads.unindex(settled)
+		news := &request{op: opSettled, data: page{rows: settled}.encode()}
+		for _, l := range n.links {
+			go func() { _, _ = ask(n.ctx, n.calls, l.name, news) }() // one that misses it settles them itself
+		}
 	}
-	settle := quorum.PublishOf(name, state.Head)
-	settle.Unhurried = true
-	if _, err := h.call(ctx, settle); errors.Is(err, storage.ErrStale) || errors.Is(err, errElsewhere) {
-		return nil
-	} else if err != nil {
-		return err
+	return answered
+}
+
+// settleCold returns the index's rows for those of the names whose heads are cold, and now settled. The calls share their packets.
+func (h *heads) settleCold(ctx context.Context, names []string) (settled []row, answered bool) {
+	var calls []quorum.Request
+	for _, name := range names {
+		if state := h.table.Get(name); state.Head.Lease != 0 && state.Head.Cold() && state.Admits(state.Head.Lease) {
+			calls = append(calls, quorum.PublishOf(name, state.Head))
+		}
 	}
+	results, left, done := make([]quorum.Result, len(calls)), len(calls), make(chan struct{})
+	if left == 0 {
+		return nil, true
+	}
+	h.with(func(core *quorum.Store) {
+		for i, call := range calls {
+			call.Unhurried = true
+			core.Call(call, func(a quorum.Answer) {
+				if results[i], left = a.Result, left-1; left == 0 {
+					close(done)
+				}
+			})
+		}
+	})
+	select {
+	case <-done:
+	case <-ctx.Done():
+		return nil, false
+	}
+	for i, call := range calls {
+		if results[i] == quorum.OK {
+			settled = append(settled, row{call.Name, disk.LeaseValue(call.State.Head)})
+		}
+	}
+	return settled, !slices.Contains(results, quorum.Unavailable)
+}
+
+func (h *heads) unindex(settled []row) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.table.Get(name).Head.Version == state.Head.Version {
-		h.table.disk.Unindex(name)
+	for _, r := range settled {
+		h.table.disk.Unindex(r.key, r.value)
 	}
-	return nil
 }

@@ -175,6 +175,10 @@ func (n *node) dispatch(caller context.Context, from string, q *request) ([]byte
 		return n.fetch(q.key(), n.seated.Load())
 	case opHandOver:
 		return n.fetch(q.key(), n.hasAllFiles())
+	case opSettled:
+		settled, err := decodePage(q.data)
+		n.heads.unindex(settled.rows)
+		return nil, err
 	case opAcceptLoss:
 		return n.acceptLoss()
 	default:

@@ -40,11 +40,12 @@ const (
 	opAcceptLoss // the operator's consent (S4)
 	opScanBehind // opScan, even of the files of a store that hasn't caught up
 	opHandOver   // opFetch for another group: only a store that has caught up says that the file is missing
+	opSettled    // from a peer: a page of cold heads that it has settled (S6)
 	ops
 )
 
 var opNames = [ops]string{
-	"head", "put", "delete", "read", "scan", "status", "copy", "erase", "fetch", "gather", "accept_loss", "scan_behind", "hand_over",
+	"head", "put", "delete", "read", "scan", "status", "copy", "erase", "fetch", "gather", "accept_loss", "scan_behind", "hand_over", "settled",
 }
 
 type request struct {
@@ -82,7 +83,7 @@ func (q *request) parts(rank pace.Rank) [][]byte {
 		b = q.head.Append(b)
 	case opScan, opGather, opScanBehind:
 		b = q.query.append(b)
-	case opStatus, opAcceptLoss:
+	case opStatus, opAcceptLoss, opSettled:
 	default:
 		b = wire.Len(wire.Bool(wire.Bool(wire.Uint(wire.Bytes(b, q.name), q.lease), q.moving), q.unhurried), len(q.files))
 		for _, file := range q.files {
@@ -104,7 +105,7 @@ func decodeRequest(b []byte) (*request, error) {
 		q.name = q.head.Name
 	case opScan, opGather, opScanBehind:
 		q.query = readQuery(r)
-	case opStatus, opAcceptLoss:
+	case opStatus, opAcceptLoss, opSettled:
 		q.data = r.Rest()
 	default:
 		q.name, q.lease, q.moving, q.unhurried = r.Text(), lease.Number(r.Uint()), r.Bool(), r.Bool()
@@ -124,7 +125,7 @@ func (q *request) check() error {
 		return (c < 'a' || c > 'z') && (c < '0' || c > '9') && !strings.ContainsRune("-_.", c)
 	}
 	switch head := q.head.State.Head; {
-	case q.op == opScan || q.op == opGather || q.op == opScanBehind || q.op == opStatus || q.op == opAcceptLoss:
+	case q.op == opScan || q.op == opGather || q.op == opScanBehind || q.op == opStatus || q.op == opAcceptLoss || q.op == opSettled:
 		return nil
 	case q.op >= ops || q.op != opHead && q.op != opDelete && q.op != opErase && len(q.files) != 1:
 		return wire.ErrMalformed

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"strings"
@@ -53,13 +54,18 @@ func (d *Disk) ForgetState(name string, old storage.State) {
 
 func indexHead(b *pebble.Batch, name string, head lease.Head) {
 	if head.Lease != 0 && !strings.HasPrefix(name, ".") {
-		_ = b.Set(Leases.key(name), storage.State{Head: head.Brief()}.Append(nil), nil)
+		_ = b.Set(Leases.key(name), LeaseValue(head), nil)
 	}
 }
 
-// Unindex takes a name out of Leases until its head next changes.
-func (d *Disk) Unindex(name string) {
-	d.write(func(b *pebble.Batch) { _ = b.Delete(Leases.key(name), nil) })
+// LeaseValue returns what Leases has for a head.
+func LeaseValue(head lease.Head) []byte { return storage.State{Head: head.Brief()}.Append(nil) }
+
+// Unindex takes a name out of Leases, if it still has that value. It counts as a change of the name for [Disk.PutState].
+func (d *Disk) Unindex(name string, value []byte) {
+	if now, ok := d.get(Leases, name); ok && bytes.Equal(now, value) {
+		d.write(func(b *pebble.Batch) { _ = b.Delete(Leases.key(name), nil) })
+	}
 }
 
 func moveDue(b *pebble.Batch, name string, from, to int64) {

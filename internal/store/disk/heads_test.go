@@ -30,8 +30,10 @@ func TestEveryNewHeadOfATenantIsIndexedAndSoAreThoseOfAnEarlierFormat(t *testing
 	d.PutState(".own", storage.State{}, storage.State{Head: open})
 	check("cold", "open")
 	for format := range byte(2) {
-		d.Unindex("open")
-		d.Unindex("cold")
+		d.Unindex("open", LeaseValue(cold))
+		check("cold", "open")
+		d.Unindex("open", LeaseValue(open))
+		d.Unindex("cold", LeaseValue(cold))
 		d.PutState("cold", storage.State{Head: cold}, storage.State{Promised: 2, Head: cold})
 		check()
 		must(t, d.db.Set(identity.key(""), wire.Bytes([]byte{1 + format}, "a"), pebble.Sync))
