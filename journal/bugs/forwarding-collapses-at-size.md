@@ -13,4 +13,6 @@ But answers never stopped, none failed, and the books were right. That says litt
 [The fleet that never recovered on full links](../overload.md#copies-are-load-too) was run again at its own size: 40 workers in four domains, 20 Mbit/s out of each, 4,000 open tenants, one worker killed, and no client.
 It was redundant within 10 s, after 356 takeovers. At 1 Mbit/s for every four workers, with four killed, it was not: the stores seemed down, and 61,000 takeovers were begun in 80 s. The idle cluster sends nearly that much, so it may be more than such links can carry. Its recovery afterwards was not watched.
 
+[An imitation of that size](../fleet-size.md#the-mesh), in which 96 workers each made about as many handshakes, recovered by itself. A harsher one found that starved nodes replaced sound connections, which is mended. That entry has the commands for a run with 1,000.
+
 No test shows it: it needs about 1,000 workers.

@@ -4,9 +4,9 @@ Status: fixed
 Area: storage
 Severity: loss
 
-A developer (a model) found it by reading, and a unit test confirmed it. It wasn't tried on a running cluster.
+A developer (a model) found it by reading. On a running cluster, one of eight tenants then answered without its commit. With the fix, all eight got 503.
 
-**How it would show** A tenant in a later group of stores commits, and sleeps. Its worker then issues a token for another cold tenant of that group. The cluster stops, and that group is put back to a copy from before the commit.
+**How it showed** A tenant in a later group of stores commits, and sleeps. Its worker then issues a token for another cold tenant of that group. The cluster stops, and that group is put back to a copy from before the commit.
 No worker notices, and the first tenant is served without its commit.
 
 **Cause** A worker knows a later group by the last head that it published there. To settle a head is to publish it again (S3), however old it is. That head then replaced the worker's landmark, and spread to the others as the newest.
