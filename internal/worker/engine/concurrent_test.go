@@ -385,7 +385,9 @@ func TestEveryAnswerFromASnapshotNeedsProof(t *testing.T) {
 
 func TestATransactionWaitsForLaterRecordsOnlyIfItCanTellOfThem(t *testing.T) {
 	atBank(t, func(t *testing.T, tn *tenant) {
-		s, snapshot := tn.concurrent().script(count), tn.pages.TXID()
+		tn.readers(count)
+		s, deferred, snapshot := tn.concurrent().script(count), tn.stream().script(`BEGIN`), tn.pages.TXID()
+		deferred.want(count, "0")
 		tn.stream().script(increment)
 		equal(t, s.script(increment).basis, engine.Basis{TXID: snapshot})
 		tn.pages.Advance(snapshot + 2) // as a change of settings does
@@ -393,10 +395,10 @@ func TestATransactionWaitsForLaterRecordsOnlyIfItCanTellOfThem(t *testing.T) {
 			equal(t, s.script(count).basis, engine.Basis{TXID: snapshot + 2, Unseen: 2})
 			tn.stream().script(increment)
 		}
-		s.want(count, "1")
-		s.want(`CREATE TABLE extra(a)`, "SQLITE_BUSY")
-		equal(t, s.basis.TXID >= snapshot+5, true)
 		s.want(`ROLLBACK`, "")
+		deferred.want(increment, "SQLITE_BUSY")
+		equal(t, deferred.basis, engine.Basis{TXID: snapshot + 5, Unseen: 5})
+		deferred.want(`ROLLBACK`, "")
 	})
 }
 
