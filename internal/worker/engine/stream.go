@@ -56,10 +56,12 @@ type holdings struct {
 	tx      transaction
 	defines bool // it may have changed the schema or its statistics
 	dump    dumpStage
+
+	borrowed bool // the turn is another's
 }
 
 func (h *holdings) leaveTurn(d *Database) {
-	if h.turn != noTurn {
+	if h.turn != noTurn && !h.borrowed {
 		h.turn = noTurn
 		d.turn.Leave()
 	}
