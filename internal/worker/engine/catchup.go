@@ -23,7 +23,7 @@ func (r *run) mustCatchUp(kind sqltext.Kind) bool {
 	if t.transcript == nil || r.turn != writing {
 		return false
 	}
-	return kind.Writes() || t.overtaken || r.plan.hot && t.concurrent() || r.state.TriedToWrite() && kind != sqltext.Rollback && (kind == sqltext.Commit || t.transcript.full(r.limits))
+	return kind.Writes() || r.plan.hot && t.concurrent() || r.state.TriedToWrite() && kind != sqltext.Rollback && (kind == sqltext.Commit || t.transcript.full(r.limits))
 }
 
 // catchUp makes the transaction an ordinary one on the latest pages, by running it again there. That is

@@ -75,8 +75,6 @@ type Request struct {
 	tab    tab
 	memory *admit.Claim // nil until it needs one
 
-	triedToOvertake bool
-
 	onlyLooks bool // see [Script.OnlyLooks]
 
 	// Of a large body: what its decoded lists take, and the least that it claims.

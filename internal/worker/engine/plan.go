@@ -44,7 +44,7 @@ func (r *run) makePlan() error {
 	}
 	// A concurrent transaction gets the turn if it shouldn't go on without it.
 	p.hot = p.hot && p.Open()
-	p.Writes = p.Writes || p.hot || r.tx.overtaken || p.Drafts && r.tx.transcript != nil && r.tx.transcript.full(r.limits)
+	p.Writes = p.Writes || p.hot || p.Drafts && r.tx.transcript != nil && r.tx.transcript.full(r.limits)
 	return nil
 }
 

@@ -31,7 +31,6 @@ type run struct {
 	reading  bool // it is one of the tenant's reads
 	glances  bool // and may see an earlier version
 	queued   queuedRun
-	lender   *stream
 
 	migrating bool // it is in [Script.Exec]
 	sparing   bool // and no foreign key's action may change a row in its statement

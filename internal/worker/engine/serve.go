@@ -82,7 +82,7 @@ func (r *run) serve(dst []byte) (reply, error) {
 		err = r.admit()
 	}
 	if errors.Is(err, errMustQueue) {
-		return r.overtakeOrQueue(dst)
+		return r.queue(dst)
 	}
 	if last != nil || err != nil {
 		r.leave()
@@ -157,9 +157,6 @@ func (r *run) conclude() error {
 	r.heedCancel()
 	if r.open() && r.req.keyedTransaction() && r.needsReceipt() { // its COMMIT failed or was skipped
 		r.loseTransaction()
-	}
-	if err := r.askLender(); err != nil {
-		return err
 	}
 	if err := r.amendNotes(); err != nil {
 		return err

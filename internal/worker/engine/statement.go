@@ -25,7 +25,7 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 	r.heedCancel()
 	kind, session := sqltext.Classify(step.SQL.Text), r.session
 	concurrent := r.req.beginsConcurrent(kind, step.SQL.Text)
-	if concurrent || r.reservesOnly(kind, step.SQL.Text) || kind == sqltext.BeginWrite && r.tx.concurrent() {
+	if concurrent || kind == sqltext.BeginWrite && r.tx.concurrent() {
 		step = asDeferred(step)
 		kind = sqltext.Classify(step.SQL.Text)
 	}

@@ -56,12 +56,10 @@ type holdings struct {
 	tx      transaction
 	defines bool // it may have changed the schema or its statistics
 	dump    dumpStage
-
-	borrowed bool // the turn is another's
 }
 
 func (h *holdings) leaveTurn(d *Database) {
-	if h.turn != noTurn && !h.borrowed {
+	if h.turn != noTurn {
 		h.turn = noTurn
 		d.turn.Leave()
 	}

@@ -12,7 +12,6 @@ import (
 // A deferred transaction does that at its first write. A concurrent one writes to an overlay
 // meanwhile, and does it at its COMMIT.
 type transaction struct {
-	overtaken bool // it has the turn in reserve, but others have committed since its snapshot
 	keepsTurn bool // it was concurrent, and has caught up
 	// disorder is then the shape of the statement that gave a row a rowid out of order, if one did.
 	disorder uint64
