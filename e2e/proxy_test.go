@@ -42,6 +42,7 @@ func TestStockClientsThroughTheProxy(t *testing.T) {
 }
 
 func TestAProxyOnSystemdsSocketRestartsWithNoError(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	var answered atomic.Int64
 	worker := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "{}") }))
@@ -119,4 +120,24 @@ func (p heldPort) startProxy(workerURL string) (stop func()) {
 			p.t.Error(err)
 		}
 	}
+}
+
+func TestAStoppingProxyAnswersAPullThatWaitsForACommit(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startQuerySite(t, devcluster.Config{})
+	proxy := s.startProxy()
+	turso := s.replicas(proxy.URL, s.addPadded(1))[1:]
+	turso[0].More = map[string]any{"longPollTimeoutMs": 300000}
+	turso.do("open")
+	// A request that never ends keeps the port open, however late the pull comes.
+	unfinished, err := net.Dial("tcp", strings.TrimPrefix(proxy.URL, "http://"))
+	s.must(err)
+	_, err = io.WriteString(unfinished, "GET /healthz")
+	s.must(err)
+	stopped := make(chan error)
+	time.AfterFunc(200*time.Millisecond, func() { stopped <- proxy.Stop() })
+	turso.do("sync")
+	s.must(unfinished.Close())
+	s.must(<-stopped)
 }

@@ -38,6 +38,9 @@ CPU falls by more than the rate rises, because the stock client also keeps the c
 What is left is mostly not ours. In a profile on Node 20, our code had 10%, undici 6% and the socket's write 13%. The client makes a `Request` with a stream and a signal before it calls any `fetch`.
 By the first table, that and reading it back take about 80 µs, which is nearly all that five times the stock rate allows. A client that must go faster should use WebSocket, where it makes no `Request`.
 
+A second profile had the thread waiting for only 5%, and our code again at 10%, so neither a quicker server nor more tuning can close the gap. We rejected a `createClient` that turns an `http://` URL into a WebSocket by itself.
+It would keep a socket for each tenant, and lose the retries when a server dies. Those are the two reasons for this package, and whoever needs neither can write `ws://`.
+
 ## Running a transaction again
 
 `transaction` starts again after `SQLITE_BUSY`, and after `STREAM_EXPIRED` only if the `COMMIT` wasn't sent yet. A gateway that sends a `COMMIT` twice with no key can get that code for one that applied.

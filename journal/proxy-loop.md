@@ -54,6 +54,54 @@ Runs differed by more than most changes gain. So the benchmark's three proxies w
 
 The bare proxy, its form on gnet, and pacing are in 6e1ec921.
 
+## A second attempt, with a budget
+
+**The goal is still missed: the proxy takes 0.61 to 0.68 times 0.3.0's CPU.** It now also [confirms reads](confirming-reads.md), which 0.3.0 left to the workers.
+Three different proxies again shared one load, with 300 tenants and the disk in memory, on twelve reserved cores of a busy machine. These are three runs of 4.5 s, with the builds in each place once.
+
+| µs a request | 0.3.0 | Before this attempt | After it (22867782) |
+|---|---|---|---|
+| The mix flat out | 72, 68, 72 | 50, 48, 49 | 49, 46, 47 |
+| At 1,400 commits a second | 118, 108, 122 | 83, 72, 80 | 75, 65, 75 |
+
+This is where a request's time went before it, by `perf` with the kernel's frames. Profiling itself makes each sleep dearer.
+
+| | Flat out | At 1,400 a second |
+|---|---|---|
+| The answer's send, which on loopback also delivers it and wakes the client | 1 call, 23% | 1 call, 17% |
+| Sends of requests and questions to workers | 0.9 calls, 17% | 1.5 calls, 21% |
+| Receives | 1.9 calls, 9% | 3.3 calls, 9% |
+| Waiting for events, and waking | 0.75 calls, 10% | 1.7 calls, 23% |
+| Go's scheduler, for timers and second runners | 0.17 futex calls, 12% | 0.16, 8% |
+| Reading a request and sending it on, of which the question has 1.6% | 12% | 10% |
+| Taking the verdict and the answer, and making the response | 10% | 8% |
+| The loop, its queues and locks, and the rest | 7% | 4% |
+
+Allocations have 2% within those, and copies 4%. So the kernel's part alone is about all that the goal allows. A send costs 10 to 13 µs here, where [the roofline](app-baseline.md#the-roofline) counts 7.6 for a send and its receive together.
+That figure has nobody to wake, and warm caches.
+
+Each change below was compared within a run, where equal builds differ by about 2%. Each figure is one run. Those in the proxy's code are in d0e4ed3b, behind switches.
+
+| Change | Flat out | At 1,400 | |
+|---|---|---|---|
+| No second read of a shared connection, only to find it empty | −1% | 0% | Kept |
+| One timer on the loop for all late verdicts, in place of one of Go's for each connection | −1% | −5% | Kept |
+| A lone verdict wakes nobody (`SO_RCVLOWAT`), and is read when its answer comes | −1% | −1% | It saved a sixth of the sleeps, and hardly any CPU |
+| Ask the standby for which a packet is about to leave anyway | −1% | +3% | |
+| The same, with questions waiting while other sockets have something to read | 0% | +1% | |
+| All packets to workers wait so, for up to 150 µs | −3% | +2% | |
+| No second runner for 3 ms, and a slow watchdog | −1%, −3% | 0%, +1% | |
+| Huge pages for the heap | −4%, −2% | +2%, −5% | |
+| A small heap, which is collected often | +1% | +1% | |
+| An answer skips the retries, the throttle and the workers' health | −3% | 0% | The bound for removing those layers |
+| Six of those at once | −8% | −8% | Not worth their code, and the last is wrong |
+| The proxy is pinned to one core, by `taskset` | −13% | −12% | No safe default: it would wait whenever another process had that core |
+
+- **We had guessed that the flat profile hid a cost of layers.** It doesn't. The gain from pinning suggests that it is the cost of cold caches, in a thread that sleeps after every one or two requests.
+- **The questions cost the proxy less than they save the workers.** At 1,400 a second, proxies with no token took 65 µs in place of 74, and the workers 153 in place of 132. Reads' p50 was 1.9 ms in place of 1.0.
+  Flat out the figures were 53 for 56, and 135 for 127. That is one pair of runs.
+- **Only fewer packets would gain much.** A stock client fixes one each way, and the others can be shared only by waiting, which we dropped above.
+
 ## What was tried on it
 
 An independent tester (a model) sent about 30,000 requests to a worker and to proxies with and without TLS, a third of them under the race detector, and checked each answer against its request. Connections mixed plain requests with chunks, `Expect`, cursors, HTTP/1.0,

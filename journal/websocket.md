@@ -68,6 +68,9 @@ In each row, the server has received the same messages when it must answer.
 Node's one thread is then full, so the limit is the client. Its CPU is a tenth of what it was. The rate rose less since Node had spread `fetch` over 1.3 to 1.4 cores.
 The server can only send fewer packets. Holding the responses to `open_stream` and `store_sql` for the next one raised transactions from 3,082 and 3,163 to 3,285 and 3,242 a second, and reads from 11,892 and 12,564 to 14,348 and 13,420.
 
+A later profile of Node's thread found nothing more for the server to give. The socket's `writev` had 35%, the client's own code 35%, and the rest of Node 21%. The thread waited for only 9%, so a server that answered
+in no time would reach about 8.6 times. More needs a client of our own, which we didn't write.
+
 ## What was tried on it
 
 - `@libsql/client` through moves, a pause and a kill of the writer: at a worker, at a proxy with TLS, and behind nginx with TLS. Every acknowledged row was there once, and the only errors were `STREAM_EXPIRED`.

@@ -26,6 +26,8 @@ The test of restarts had no transactions.
 3. Otherwise it accepts again, but serves only open transactions, for as long as the requests under way become fewer. Once there are none it repeats step 2, and redirects the requests that it has held to their own URL.
    To run those would start a new queue. If the attempt fails they do run, and it begins again.
 
+Meanwhile each change feed is cut after 0.2 s, and a replica's pull waits only 0.1 s for a commit. Their clients ask again.
+
 The real `@libsql/client` wrote to one tenant through ten restarts, on a very busy machine:
 
 | Callers | Failed calls, before and after | Longest call in ms, before and after |

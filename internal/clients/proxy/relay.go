@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -35,9 +34,10 @@ func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 	// These calls take no key, and net/http would take one for leave to resend them.
 	r.Header.Del(api.HeaderKey)
 	r.Header.Del("X-Idempotency-Key")
+	send := p.sender.Send
 	switch left := body.Left(); {
 	case r.Endless && bytes.HasSuffix(x.Path(), []byte(httpconn.PullPath)) && left >= 0 && left <= httpconn.MaxPull:
-		r.Body, r.Repeatable = make([]byte, left), true
+		r.Body, r.Repeatable, send = make([]byte, left), true, p.pull
 		if _, err := io.ReadFull(body, r.Body); err != nil {
 			return api.Errorf(api.BadRequest, "reading the request: %v", err)
 		}
@@ -46,7 +46,7 @@ func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 		defer upload.end()
 		r.Upload, r.UploadBytes = upload, int64(body.Left())
 	}
-	reply, err := p.sender.Send(httpconn.Context(x), r)
+	reply, err := send(httpconn.Context(x), r)
 	if err == nil {
 		err = deliverable(x, reply)
 	}
@@ -67,24 +67,11 @@ func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 			x.Response.Header.Add(name, value)
 		}
 	}
-	if feed := reply.Stream; r.Endless && feed != nil {
-		reply.Stream = stoppable{feed, context.AfterFunc(p.running, func() { feed.Close() })}
+	if r.Endless && reply.Stream != nil && bytes.HasSuffix(x.Path(), []byte("/changes")) {
+		reply.Stream = p.endFeed(reply.Stream)
 	}
 	writeBody(x, reply)
 	return nil
-}
-
-// A stoppable stream is closed when the proxy stops, unless that has happened before.
-type stoppable struct {
-	io.ReadCloser
-	spare func() bool
-}
-
-func (s stoppable) Close() error {
-	if !s.spare() {
-		return nil
-	}
-	return s.ReadCloser.Close()
 }
 
 // refusalFor returns what a client should hear of an error. It says "not applied" only if no attempt
