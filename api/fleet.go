@@ -78,6 +78,8 @@ type Status struct {
 type Problem struct {
 	What string `json:"what"`
 	Do   string `json:"do"` // what the operator should do about it
+	// Tenants has all those that can't be served, or are being repaired, for this reason. What names only the first few.
+	Tenants []string `json:"tenants,omitempty"`
 }
 
 // Time answers GET /v1/time.

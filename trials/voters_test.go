@@ -19,9 +19,9 @@ func TestSixStoresServeAfterAPowerCutThatLeavesOneOff(t *testing.T) {
 	tr := startTrial(t, verify.Config{Tenants: 9, Cluster: cluster})
 	tr.Start(lightTraffic)
 	for _, cut := range []nemesis.PowerCut{
-		{Off: "store-0", OldDisk: "store-4", Length: pastThePromise},
-		{Off: "store-5", OldDisk: "store-1", Length: pastThePromise},
-		{Off: "store-1", OldDisk: "store-2", Length: 3 * time.Second},
+		{Off: []string{"store-0"}, OldDisks: []string{"store-4"}, Length: pastThePromise},
+		{Off: []string{"store-5"}, OldDisks: []string{"store-1"}, Length: pastThePromise},
+		{Off: []string{"store-1"}, OldDisks: []string{"store-2"}, Length: 3 * time.Second},
 	} {
 		tr.Pause(time.Second)
 		if !tr.n.CutPower(t.Context(), cut) {

@@ -135,16 +135,17 @@ func (c *connection) printDone(cmd *cobra.Command, format string, args ...any) e
 type action func(cmd *cobra.Command, c *client.Client, args []string) error
 
 // command completes cmd with an action. The capitalized words of its Use line are its arguments:
-// those in brackets are optional, and TENANT and NODE are completed from the cluster.
+// those in brackets are optional, one with dots may be repeated, and TENANT and NODE are completed from the cluster.
 func (c *connection) command(cmd *cobra.Command, run action) *cobra.Command {
-	names := strings.Fields(cmd.Use)[1:]
+	use, repeats := strings.CutSuffix(cmd.Use, "...")
+	names := strings.Fields(use)[1:]
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
-		if len(args) > len(names) || len(args) < len(names)-strings.Count(cmd.Use, "[") {
+		if len(args) > len(names) && !repeats || len(args) < len(names)-strings.Count(cmd.Use, "[") {
 			return fmt.Errorf("wrong number of arguments: use `%s`", cmd.UseLine())
 		}
 		for i, arg := range args {
-			if arg == "" && names[i] != "[SQL]" {
-				return fmt.Errorf("%s is empty: use `%s`", strings.Trim(names[i], "[]"), cmd.UseLine())
+			if name := names[min(i, len(names)-1)]; arg == "" && name != "[SQL]" {
+				return fmt.Errorf("%s is empty: use `%s`", strings.Trim(name, "[]"), cmd.UseLine())
 			}
 		}
 		return nil

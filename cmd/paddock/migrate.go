@@ -84,7 +84,6 @@ they are. Files and halves of files that undo a migration are left out.`,
 		}
 		return err
 	})
-	cmd.Args = cobra.MinimumNArgs(1)
 	audience = addAudienceFlags(cmd)
 	cmd.Flags().StringVar(&name, "name", "", "the migration's `name`, instead of its file's")
 	cmd.Flags().BoolVar(&paused, "paused", false, "hold it until 'paddock migrate resume'")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -86,24 +87,28 @@ func (conn *connection) nodeUndrain() *cobra.Command {
 func (conn *connection) nodeRemove() *cobra.Command {
 	var options api.RemoveNode
 	cmd := conn.command(&cobra.Command{
-		Use:   "remove NODE",
-		Short: "Declare a node gone for good",
-		Long: `Declare a node gone for good. Its name can never rejoin.
+		Use:   "remove NODE...",
+		Short: "Declare nodes gone for good",
+		Long: `Declare nodes gone for good, one after the other. Their names can never rejoin.
 
-If it may hold the last copy of some commits, the command names the tenants and stops.
+If one may hold the last copy of some commits, the command names the tenants and stops.
 Bring the node back if you can. Otherwise add --accept-loss.`,
 		Example: "  paddock node remove worker-2",
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		if err := confirm(cmd, "The node can never rejoin under this name.", args[0]); err != nil {
+		if err := confirm(cmd, "A node that is removed can never rejoin under its name.", strings.Join(args, " ")); err != nil {
 			return err
 		}
-		stop := showWaiting(cmd, "Removing")
-		err := c.RemoveNode(cmd.Context(), args[0], options)
-		stop()
-		if err != nil {
-			return err
+		for i, name := range args {
+			stop := showWaiting(cmd, "Removing")
+			err := c.RemoveNode(cmd.Context(), name, options)
+			stop()
+			if err != nil && i > 0 {
+				return fmt.Errorf("removed %s, but not %s: %w", strings.Join(args[:i], ", "), name, err)
+			} else if err != nil {
+				return err
+			}
 		}
-		return conn.printDone(cmd, "Removed %s.", args[0])
+		return conn.printDone(cmd, "Removed %s.", strings.Join(args, ", "))
 	})
 	cmd.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "go on even if acknowledged commits may be lost")
 	addYesFlag(cmd)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,7 @@ func init() {
 	}
 	cmd.Flags().DurationVar(&wait, "wait", 0, "wait this long until all is well, with every node up, and fail if it isn't")
 	redundant := cmd.Flags().Bool("redundant", false, "succeed only if one more node may fail, even if a worker is down")
+	all := cmd.Flags().Bool("all-tenants", false, "name every tenant that a problem concerns, and not only the first few")
 	conn := addConnectFlags(cmd)
 	root.AddCommand(conn.command(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		reached := func(s api.Status) bool { return s.Redundant && (*redundant || len(s.Problems) == 0) }
@@ -47,6 +49,9 @@ func init() {
 			}
 			for _, problem := range status.Problems {
 				fmt.Fprintf(w, "\n- %s\n  %s\n", problem.What, problem.Do)
+				if *all && len(problem.Tenants) > 0 {
+					fmt.Fprintf(w, "    %s\n", strings.Join(problem.Tenants, "\n    "))
+				}
 			}
 			for _, hint := range status.Hints {
 				fmt.Fprintf(w, "\nHint: %s\n  %s\n", hint.What, hint.Do)

@@ -28,6 +28,7 @@ const (
 type Load struct {
 	OpenTenants int          `json:"open_tenants,omitempty"`
 	StandingBy  int          `json:"standing_by,omitempty"`
+	OnTwoDisks  int          `json:"on_two_disks,omitempty"` // tenants that have long lacked the full head that the record asks for
 	Repairing   int          `json:"repairing,omitempty"`
 	Unprotected int          `json:"unprotected,omitempty"`
 	Moving      int          `json:"moving,omitempty"`

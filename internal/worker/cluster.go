@@ -115,7 +115,7 @@ const maxWaitingNamed = 100
 func (w *worker) load(clientTLS *tls.Config) cluster.Load {
 	replicas, tenants := w.replicator.Status(), w.host.Load()
 	load := cluster.Load{
-		OpenTenants: replicas.Writing, StandingBy: replicas.StandingBy, Beside: replicas.Beside,
+		OpenTenants: replicas.Writing, StandingBy: replicas.StandingBy, Beside: replicas.Beside, OnTwoDisks: replicas.LongOnTwo,
 		Repairing: replicas.Repairing, Unprotected: replicas.Unprotected, Start: replicas.Start, Needs: replicas.Needs, Unheard: replicas.Unheard,
 		LogUsed: float64(replicas.LogBytes) / float64(max(replicas.LogLimit, 1)), // a closed log has no limit
 		Moving:  tenants.Moving, Unsaved: tenants.FailingCheckpoints, CommitsPerS: tenants.CommitsPerS,

@@ -43,6 +43,8 @@ type (
 	Status = protocol.Status
 	// Elsewhere is the error for a tenant that another worker writes.
 	Elsewhere = protocol.Elsewhere
+	// Stall is why a tenant can't be taken over.
+	Stall = protocol.Stall
 	// Loss is the error for a tenant that waits, since to go on could lose commits.
 	Loss = protocol.Loss
 )

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"paddock/internal/base/ctxtime"
-	"paddock/internal/base/voting"
 	"paddock/internal/lab/verify/history"
 )
 
@@ -138,7 +137,7 @@ func (n *Nemesis) newDrawer(s Schedule) (*drawer, error) {
 	if len(n.Role("store")) > 0 {
 		add(emptyStorage, 1)
 	}
-	if len(n.Role("store")) > 0 && (len(s.Kinds) > 0 || voting.OutvotesOldDisk(n.GroupSize)) { // three stores only wait for its end
+	if len(s.Kinds) > 0 || n.outlastsPowerCut("store") || n.outlastsPowerCut("worker") { // any other cluster only waits for its end
 		add(powerCut, 2)
 		add(powerCutOldDisk, 2)
 	}

@@ -29,6 +29,7 @@ type question struct {
 
 	News *cluster.Record `json:"news,omitempty"` // the record itself, for a worker that may not reach storage
 
+	Repairs    bool   `json:"repairs,omitempty"`     // the tenants that need a takeover or a standby are wanted
 	Waiting    bool   `json:"waiting,omitempty"`     // the tenants that wait are wanted
 	Open       string `json:"open,omitempty"`        // a tenant that may turn out to wait
 	AcceptLoss bool   `json:"accept_loss,omitempty"` // of that tenant
@@ -45,6 +46,7 @@ type reply struct {
 	State     cluster.State            `json:"state"`
 	Start     lease.Number             `json:"start,omitempty"`
 	Handovers []api.Handover           `json:"handovers,omitempty"`
+	Repairs   repairs                  `json:"repairs,omitempty"`
 	Waiting   []string                 `json:"waiting,omitempty"`
 	Waited    bool                     `json:"waited,omitempty"`
 	Missing   map[lease.ReplicaID]bool `json:"missing,omitempty"`
@@ -80,6 +82,9 @@ func (f *Fleet) answer(in *peer.Request) error {
 	}
 	if q.Watch != "" {
 		r.Activity = f.Host.Activity(q.Watch, q.Cancel)
+	}
+	if q.Repairs {
+		r.Repairs = f.Replicas.Status().Repairs
 	}
 	if q.Waiting {
 		r.Waiting = f.Replicas.Status().Waiting

@@ -44,6 +44,7 @@ type lossSearch struct {
 type losses struct {
 	waiting   []string
 	forgotten []string // open by their heads, though no running worker holds them
+	absent    []string // those of their workers that are down
 	searching bool     // a scan is due, and has failed or not finished
 }
 
@@ -56,7 +57,7 @@ func (f *Fleet) findLosses(ctx context.Context, s survey) (l losses) {
 		if checked = f.search.checked.Load(); checked == nil || s.mayHaveLost(*checked) {
 			l.searching = s.storage == nil
 			if found := f.search.found.Load(); found != nil {
-				l.waiting, l.forgotten = slices.Clone(found.waiting), found.forgotten
+				l.waiting, l.forgotten, l.absent = slices.Clone(found.waiting), found.forgotten, found.absent
 			}
 		}
 	}
@@ -180,6 +181,7 @@ func (f *Fleet) scanForLosses(ctx context.Context, s survey) (found losses, _ er
 			continue
 		}
 		found.forgotten = append(found.forgotten, e.Name)
+		found.absent = union(found.absent, nodesOf(r.with(absent, e.Head)))
 		opener := s.self
 		if i := slices.IndexFunc(e.Head.Members, func(m lease.Member) bool { return s.serves(m.Node) }); i >= 0 {
 			opener = e.Head.Members[i].Node
@@ -194,13 +196,16 @@ func (f *Fleet) scanForLosses(ctx context.Context, s survey) (found losses, _ er
 
 func (l losses) judge(f *findings) {
 	if len(l.waiting) > 0 {
-		f.risk("Start their workers with their former directories, and the storage as it was. If those are lost, "+
+		f.riskFor(l.waiting, "Start their workers with their former directories, and the storage as it was. If those are lost, "+
 			"`paddock accept-loss --all` gives up the commits since each tenant's last checkpoint.",
 			"These tenants wait, since two of their workers have lost their directories, or storage their heads: %s.", names(l.waiting))
 	}
 	if len(l.forgotten) > 0 {
-		f.risk("Start the workers that are down, with their disks, or `paddock node remove` them. These tenants then go on by themselves.",
-			"These tenants were open, and no running worker has their logs: %s.", names(l.forgotten))
+		do := "Wait. They are being opened again."
+		if len(l.absent) > 0 {
+			do = startOrRemove(l.absent)
+		}
+		f.riskFor(l.forgotten, do, "These tenants were open, and no running worker has their logs: %s.", names(l.forgotten))
 	}
 	if l.searching && len(l.waiting)+len(l.forgotten) == 0 {
 		f.risk("Wait. It looks at every open tenant once, and on S3 at every tenant.", "Workers have restarted or been removed, and the search for tenants that they have lost hasn't finished.")

@@ -39,8 +39,9 @@ type survey struct {
 	unannounced  []string // the workers that only storage knows
 	unregistered error    // why those are unknown
 
-	stranded []string // tenants whose members are all down
-	unsure   bool     // the search for those didn't finish
+	repairs  repairs
+	stranded repairs // tenants whose members are all down
+	unsure   bool    // the search for those didn't finish
 	losses   losses
 	damage   damage
 	record   cluster.Record
@@ -55,6 +56,7 @@ func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 	lag := make(chan *api.BackupLag, 1)
 	go func() { lag <- f.lag(ctx) }() // the survey may use up all the time
 	s := f.survey(ctx, f.loads)
+	s.findRepairs(ctx, f.askAll)
 	s.findStranded(ctx, f.Storage)
 	s.losses = f.findLosses(ctx, s)
 	s.damage = f.findDamage(ctx, s.stores)
@@ -103,9 +105,10 @@ func (s *survey) findStranded(ctx context.Context, heads storage.Storage) {
 		ctx, cancel = context.WithTimeout(ctx, probeWait/6)
 		defer cancel()
 	}
+	s.stranded = repairs{}
 	err := eachLease(ctx, heads, func(e storage.Entry) {
 		if len(e.Head.Members) > 1 && !slices.ContainsFunc(e.Head.Members, func(m lease.Member) bool { return !s.out(m.Node) }) {
-			s.stranded = append(s.stranded, e.Name)
+			s.stranded.add(e.Name, nodesOf(e.Head.Members), true)
 		}
 	})
 	s.unsure = err != nil && !unlikely
@@ -130,7 +133,11 @@ func (s survey) answered(node string) bool {
 type findings struct{ risks, notes []api.Problem }
 
 func (f *findings) risk(do, format string, args ...any) {
-	f.risks = append(f.risks, api.Problem{What: fmt.Sprintf(format, args...), Do: do})
+	f.riskFor(nil, do, format, args...)
+}
+
+func (f *findings) riskFor(tenants []string, do, format string, args ...any) {
+	f.risks = append(f.risks, api.Problem{What: fmt.Sprintf(format, args...), Do: do, Tenants: tenants})
 }
 
 func (f *findings) note(do, format string, args ...any) {
@@ -316,27 +323,26 @@ func (s survey) judgeTenants(f *findings) {
 				missed[worker] = true
 			}
 		}
-		total.Repairing += load.Repairing
+		total.OnTwoDisks += load.OnTwoDisks
 		total.Unprotected += load.Unprotected
 		total.Unsaved += load.Unsaved
 	}
-	if len(s.stranded) > 0 {
-		f.risk("Start those workers with their disks. If they are gone for good, `paddock node remove` them, which loses the latest commits.",
-			"These tenants can't be served, since all their workers are down: %s.", names(s.stranded))
-	} else if s.unsure {
+	s.judgeRepairs(f)
+	if s.unsure && len(s.stranded) == 0 {
 		f.risk("Start them with their disks, or `paddock node remove` those that are gone for good. That says first whether it would lose anything.",
 			"Workers of several failure domains are down, and the search for tenants that had only those didn't finish.")
 	}
-	if total.Repairing > 0 {
-		f.risk("Wait. If it lasts over a minute, start the workers that are down, or remove those that are gone for good.",
-			"Taking over, or replacing a standby, for %s.", count(total.Repairing, "tenant"))
-	} else if len(missed) > 0 {
+	if len(missed) > 0 && s.leastRepairs() == 0 {
 		f.risk("Wait. The other workers notice within seconds, and replace them.",
 			"Workers that held tenants when they stopped or restarted: %s.", names(slices.Sorted(maps.Keys(missed))))
 	}
 	if total.Unprotected > 0 {
 		f.risk("Start a worker in another failure domain. Nothing is lost meanwhile, but each commit waits for storage.",
 			"There is no standby for %s.", count(total.Unprotected, "open tenant"))
+	}
+	if total.OnTwoDisks > 0 {
+		f.note("Mend or drain any worker that is slow, and run workers in three failure domains. Until then, those tenants would need all their workers after a power cut.",
+			"Commits are set to wait for three disks, but have only two for %s.", count(total.OnTwoDisks, "open tenant"))
 	}
 	if total.Unsaved > 0 {
 		f.note("Check storage, and the workers' logs. The commits are safe on the workers meanwhile.",

@@ -71,6 +71,7 @@ type tenant struct {
 	replicas []*replica // by rising lease
 	tenure   *Tenure
 	takeover *takeover
+	stall    Stall
 	lossState
 	turn
 }
@@ -149,6 +150,7 @@ func (n *Node) mint(t *tenant, number lease.Number, writer string, base lease.Po
 		r.adopt(prior, upTo)
 	}
 	n.add(t.name, r)
+	t.stall = Stall{}
 	if prior == nil { // as in a wake, whose first record will bring an fsync
 		n.log.markUnhurried(r)
 	} else {

@@ -202,6 +202,9 @@ func (k *takeover) decide(state storage.State) {
 	if t.tenure != nil && head.Lease > t.tenure.own.lease {
 		n.fence(t.tenure.own)
 	}
+	if head.Lease > t.stall.lease {
+		t.stall = Stall{}
+	}
 	outdated := false
 	for _, r := range t.replicas {
 		r.overtaken = r.outdatedBy(head)
@@ -260,6 +263,9 @@ func (k *takeover) weigh(state storage.State) verdict {
 		// A request that waited at an outsider would be unknown to the standbys, who would leave its tenant until last.
 		if v == leave || v == wait && head.Rank(n.cfg.Name) < 0 {
 			n.answer(t, nil, &Elsewhere{head.Route()})
+		}
+		if v == leave && n.silent(head.Members[0].Node) && slices.ContainsFunc(head.Route().Standbys, n.awaits) {
+			k.stall(head, func(i int) bool { return n.silent(head.Members[i].Node) })
 		}
 		if v == leave && stranded && !n.down(head.Members[0].Node) {
 			// Tell the writer that its number is stale. Its next head will free our replicas. If it

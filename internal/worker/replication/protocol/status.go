@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/base/placement"
 	"paddock/internal/base/timing"
 )
@@ -35,6 +36,8 @@ type Status struct {
 	LogLimit    int64
 
 	Waiting []string // tenants that wait because of a [Loss]
+	// Repairs has the tenants that Repairing counts, each with what holds it up.
+	Repairs map[string]Stall
 
 	// Start differs at each start of the worker, and is never 0. Needs has the Start of each worker that
 	// shares a lease with this one, or 0 if there are several. Unless those are the ones now running,
@@ -71,7 +74,7 @@ type Census struct {
 func (n *Node) Census() *Census {
 	c := &Census{node: n, left: slices.Clone(n.replicas), counted: map[*tenant]bool{}, Status: Status{
 		Peers: n.env.Health.Partners(), LogBytes: int64(n.log.end - n.log.oldest), LogLimit: n.cfg.LogLimit,
-		Start: n.run, Needs: map[string]uint64{}, Unheard: map[string]bool{}, Beside: map[string]int{},
+		Start: n.run, Needs: map[string]uint64{}, Unheard: map[string]bool{}, Beside: map[string]int{}, Repairs: map[string]Stall{},
 	}}
 	for _, t := range n.waiting {
 		if t.loss != nil {
@@ -134,8 +137,46 @@ func (c *Census) add(r *replica) {
 	}
 	if slices.ContainsFunc(r.tenant.replicas, c.node.ailing) {
 		c.Repairing++
+		c.Repairs[r.tenant.name] = c.node.stalled(r.tenant)
 	}
 }
+
+// A Stall is why a tenant's last takeover was given up, or not begun (T2). The zero value is no reason.
+type Stall struct {
+	Awaited []string `json:"awaited,omitempty"` // the members that are silent
+	Lossy   bool     `json:"lossy,omitempty"`   // without them, the lease would have lost two members
+
+	lease lease.Number
+}
+
+// stall notes the members of a head that haven't answered.
+func (k *takeover) stall(head lease.Head, unheard func(rank int) bool) {
+	if slices.ContainsFunc(k.answers, func(a answer) bool { return a.unchecked }) { // it is too early to tell
+		return
+	}
+	s, lost := Stall{lease: head.Lease}, len(k.lost())
+	for i, m := range head.Members {
+		switch {
+		case !unheard(i):
+		case k.node.fleet.removed[m.Node]:
+			lost++
+		default:
+			s.Awaited = append(s.Awaited, m.Node)
+		}
+	}
+	s.Lossy = lost+len(s.Awaited) > 1
+	k.tenant.stall = s
+}
+
+// stalled returns the tenant's stall, unless a member has returned or been removed since. Then only the next takeover can tell.
+func (n *Node) stalled(t *tenant) Stall {
+	if slices.ContainsFunc(t.stall.Awaited, func(w string) bool { return !n.awaits(w) }) {
+		return Stall{}
+	}
+	return t.stall
+}
+
+func (n *Node) awaits(worker string) bool { return !n.fleet.removed[worker] && n.silent(worker) }
 
 // Inheritance returns about how many tenants this worker would take over, at most, if one other failed.
 func (n *Node) Inheritance() int {

@@ -351,6 +351,7 @@ func (k *takeover) tick() {
 		case over && k.anyTwo():
 			k.choose()
 		case over:
+			k.stall(k.head, func(i int) bool { return !k.answers[i].heard })
 			k.abandon()
 		case resend:
 			k.sendFences()
