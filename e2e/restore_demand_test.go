@@ -87,3 +87,40 @@ func TestWorkersRestoreWithLentKeysAndCallNothingAbsentWhileThePlaceIsAway(t *te
 		t.Errorf("the next run said %q", said)
 	}
 }
+
+func TestTheOldRegionChangesNothingAndGivesUpWhatOnlyItHas(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	old, fresh, place := startSite(t, devcluster.Config{Coordinators: 1}), startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	tokens := map[string]string{}
+	for _, name := range []string{"acme", "gone", "idle", "reborn"} {
+		tokens[name] = old.create(name, "")
+		old.sql(tokens[name], "CREATE TABLE t AS SELECT 'both' AS v").gives("")
+	}
+	term := old.restoreTerminal()
+	term.Prints("", "backup run", place)
+	term.Fails("has tenants", "backup restore-cluster", place) // which fences nothing, and nor does a rehearsal
+	fresh.restoreTerminal().Prints("", "backup restore-cluster --no-fence", place)
+	term.Prints("", "backup run", place)
+	term.Fails("no cluster has been restored", "backup missing", place)
+
+	fresh.must(fresh.StartAfresh(t.Context()))
+	fresh.AdminToken = fresh.restoreTerminal().Prints("", "backup restore-cluster", place)
+	term.Prints("^$", "backup missing", place)
+	old.sql(tokens["acme"], "INSERT INTO t VALUES ('only here')").gives("")
+	old.admin("DELETE /v1/tenants/gone", "").is(http.StatusNoContent)
+	old.admin("DELETE /v1/tenants/reborn", "").is(http.StatusNoContent)
+	old.create("reborn", "")
+	old.create("young", "")
+	old.Kill()
+	old.must(old.Restart(t.Context()))
+	term.Fails("nothing may change it", "backup run", place)
+	term.Fails("nothing may change it", "backup prune --keep-days 0", place)
+	fresh.sql(fresh.token("acme", ""), "SELECT group_concat(v) FROM t").gives("both")
+
+	fresh.restoreTerminal().Fails("against the old cluster", "backup missing", place)
+	cursor := strings.Fields(term.Prints(`^acme changed \S+\ngone deleted\nreborn replaced\nyoung created\n?$`, "backup missing", place))[2]
+	if rows := term.Prints("only here", "changes acme --after", cursor); strings.Contains(rows, "both") {
+		t.Errorf("the feed also has what was restored: %s", rows)
+	}
+}

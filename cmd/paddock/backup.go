@@ -36,7 +36,7 @@ func init() {
 	}
 	conn := addConnectFlags(cmd)
 	root.AddCommand(group(cmd, conn.backupRun(), conn.backupList(), conn.backupCheck(), conn.backupPrune(), conn.backupAudit(),
-		conn.backupExport(), conn.backupRestore(), conn.backupRestoreCluster()))
+		conn.backupExport(), conn.backupRestore(), conn.backupRestoreCluster(), conn.backupMissing()))
 }
 
 // placeCommand completes a command whose first argument is a backup's place. It may need no cluster.

@@ -110,3 +110,30 @@ func someOf(names []string, all int) string {
 	}
 	return strings.Join(names, ", ")
 }
+
+func (conn *connection) backupMissing() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "missing PLACE",
+		Short: "List what the old cluster has, and its restored backup lacks",
+		Long: `Run this against the old cluster, if that comes back after its backup was restored into a new one. It lists each tenant
+that was changed, created, deleted or replaced after the backup. For a changed one it gives a cursor, from which
+'paddock changes TENANT --after CURSOR' prints the commits that only the old cluster has.`,
+		Example: "  paddock backup missing s3://backups/books",
+	}
+	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, _ []string) error {
+		old, err := conn.backupCluster()
+		if err != nil {
+			return err
+		}
+		defer old.Close()
+		none := true
+		err = backup.Missing(cmd.Context(), old, place, func(d backup.Difference) error {
+			none = false
+			return conn.printLine(cmd, d, "%s", strings.TrimSpace(d.Tenant+" "+d.What+" "+d.After))
+		})
+		if err == nil && none {
+			cmd.PrintErrln("Everything that this cluster's tenants have was restored.")
+		}
+		return err
+	})
+}

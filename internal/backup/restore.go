@@ -71,24 +71,14 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 		return nil, err
 	}
 	r := &Restore{cluster: cluster, place: place, by: into.Storage}
-	if r.Snapshot, err = Load(ctx, place, cmp.Or(o.Snapshot, begun.Snapshot)); err != nil {
-		return nil, err
-	}
 	order, err := o.order(ctx, place)
 	if err != nil {
 		return nil, err
 	}
-	// The place is fenced only for a cluster that will take the restore, and so never for the one that it backs up.
-	order.StoredCluster, order.DryRun = r.Snapshot.Cluster, true
-	if _, err := r.send(ctx, r.Snapshot.Cut(), order); err != nil {
-		return nil, err
-	}
-	if begun.Cut != nil {
+	if begun.Cut != nil && cmp.Or(o.Snapshot, begun.Snapshot) == begun.Snapshot {
 		err = json.Unmarshal(begun.Cut, &r.Cut)
-	} else if r.Cut, err = Freeze(ctx, place, o.Snapshot, r.by, !o.NoFence); err != nil && o.NoFence && r.Cut.Snapshot != "" {
-		r.Unheld, err = err, nil
-	} else if err != nil && !o.NoFence {
-		err = fmt.Errorf("can't fence the place against the old cluster (if it is read-only, add --no-fence): %w", err)
+	} else {
+		err = r.freeze(ctx, o, order)
 	}
 	if err != nil {
 		return nil, err
@@ -109,6 +99,37 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 	}
 	cluster.token = r.Admin.Token
 	return r, nil
+}
+
+// freeze chooses the cut. It fences the place only for a cluster that will take the restore, and so never for the one that is backed up there.
+func (r *Restore) freeze(ctx context.Context, o RestoreOptions, order api.Rebuild) error {
+	s, err := Load(ctx, r.place, o.Snapshot)
+	if err != nil {
+		return err
+	}
+	order.StoredCluster, order.DryRun = s.Cluster, true
+	if _, err := r.send(ctx, s.Cut(), order); err != nil {
+		return err
+	}
+	switch r.Cut, err = Freeze(ctx, r.place, o.Snapshot, r.by, !o.NoFence); {
+	case err != nil && !o.NoFence:
+		return fmt.Errorf("can't fence the place against the old cluster (if it is read-only, add --no-fence): %w", err)
+	case r.Cut.Snapshot != "":
+		r.Unheld, err = err, nil
+	}
+	return err
+}
+
+// release lets the place be pruned again, unless this restore has fenced it. [Missing] then needs the hold.
+func (r *Restore) release(ctx context.Context) error {
+	by, err := r.place.Get(ctx, fenceKey)
+	if string(by) != r.by && (err == nil || errors.Is(err, fs.ErrNotExist)) {
+		err = Release(ctx, r.place, r.by)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 func (o RestoreOptions) order(ctx context.Context, place Place) (order api.Rebuild, err error) {
@@ -144,7 +165,7 @@ func (r *Restore) Await(ctx context.Context, show func(api.RestoreProgress)) (p 
 		case p.Stuck:
 			return p, fmt.Errorf("all but %d names are restored; mend these and run it again, or give each up with --without NAME:\n%s", p.Failed, strings.Join(p.SomeProblems, "\n"))
 		case p.Done:
-			if err := Release(ctx, r.place, r.by); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if err := r.release(ctx); err != nil {
 				return p, fmt.Errorf("all is restored, but the place can't be told so: %w", err)
 			}
 			_, err = r.cluster.send(ctx, http.MethodPost, "restores/finish", nil)

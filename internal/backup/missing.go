@@ -1,0 +1,159 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"net/url"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/feed/commits"
+	"paddock/internal/worker/restore"
+	"paddock/internal/worker/tenant/history"
+)
+
+// A Difference is something that the old cluster has, and the one that was restored from its backup lacks.
+type Difference struct {
+	Tenant string `json:"tenant"`
+	What   string `json:"what"`            // changed, created, deleted or replaced
+	After  string `json:"after,omitempty"` // if it has changed, the cursor from which its feed gives the commits that weren't restored
+}
+
+// A comparison goes through the old cluster's names beside those that were restored.
+type comparison struct {
+	cluster *Cluster
+	view    *View
+	reader  *Reader
+}
+
+// Missing passes visit, in order, each tenant that differs between the old cluster and what was restored from its place.
+func Missing(ctx context.Context, old *Cluster, place Place, visit func(Difference) error) (err error) {
+	c := comparison{cluster: old}
+	if c.view, err = restoredView(ctx, place); err != nil {
+		return err
+	}
+	if asked, err := get[api.StoredCluster](ctx, old, "cluster"); err != nil || asked.Storage != c.view.Cluster().Storage {
+		return cmp.Or(err, fmt.Errorf("run this against the old cluster, %s, and not against %s", c.view.Cluster().Storage, asked.Storage))
+	}
+	if c.reader, err = NewReader(ctx, place, c.view.snapshot); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.reader.Close()) }()
+	for after := ""; ; {
+		page, err := get[api.StoredList](ctx, old, "names?of=tenants&after="+url.QueryEscape(after))
+		if err != nil {
+			return err
+		}
+		differences, err := c.page(ctx, page.Names, c.view.After(ctx, false, after))
+		for i := 0; i < len(differences) && err == nil; i++ {
+			err = visit(differences[i])
+		}
+		if err != nil || len(page.Names) == 0 {
+			return err
+		}
+		after = page.Names[len(page.Names)-1].Name
+	}
+}
+
+// restoredView opens what the restore that fenced the place has chosen.
+func restoredView(ctx context.Context, place Place) (*View, error) {
+	var h hold
+	by, err := place.Get(ctx, fenceKey)
+	if err == nil {
+		err = load(ctx, place, holdKey(string(by)), &h)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = errors.New("no cluster has been restored from that place, except perhaps with --no-fence")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return OpenView(ctx, place, h.Cut)
+}
+
+// page compares a page of the old cluster's names, which has its tombstones too.
+func (c comparison) page(ctx context.Context, names []api.Stored, restored iter.Seq2[restore.Found, error]) ([]Difference, error) {
+	found := map[string]restore.Found{}
+	for f, err := range restored {
+		if err != nil {
+			return nil, err
+		}
+		if len(names) == 0 || f.Name > names[len(names)-1].Name {
+			break
+		}
+		found[f.Name] = f
+	}
+	differences := make([]Difference, len(names))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(namesAtOnce)
+	for i, stored := range names {
+		group.Go(func() (err error) {
+			if differences[i], err = c.compare(ctx, stored, found[stored.Name]); err != nil {
+				return fmt.Errorf("comparing %s: %w", stored.Name, err)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.DeleteFunc(differences, func(d Difference) bool { return d.What == "" }), err
+}
+
+func (c comparison) compare(ctx context.Context, stored api.Stored, restored restore.Found) (Difference, error) {
+	d := Difference{Tenant: stored.Name}
+	old, err := newEntry(record{Name: stored.Name, Head: stored.Head})
+	switch has, had := old.head.Exists(), restored.Name != ""; {
+	case err != nil || !has && !had:
+	case !had:
+		d.What = "created"
+	case !has:
+		d.What = "deleted"
+	case old.head.Tenant != restored.Head.Tenant:
+		d.What = "replaced"
+	default:
+		var last lease.TXID
+		if last, err = c.last(ctx, old); err == nil && last > restored.Last {
+			d.What = "changed"
+			d.After, err = c.cursor(ctx, restored.Name)
+		}
+	}
+	return d, err
+}
+
+// last returns a tenant's last txid in the old cluster. An open tenant is asked for a checkpoint.
+func (c comparison) last(ctx context.Context, old entry) (lease.TXID, error) {
+	if old.head.Cold() {
+		return old.head.TXID, nil
+	}
+	stored, err := get[api.Stored](ctx, c.cluster, namePath(old.Name))
+	if err == nil {
+		old, err = newEntry(record{Name: old.Name, Head: stored.Head})
+	}
+	return old.head.TXID, err
+}
+
+func (c comparison) cursor(ctx context.Context, name string) (string, error) {
+	e, err := c.view.find(ctx, c.view.snapshot, name)
+	if err != nil {
+		return "", err
+	}
+	defer c.reader.files.remove(name)
+	head, err := c.reader.open(ctx, e)
+	if err != nil {
+		return "", err
+	}
+	db, err := history.At(ctx, c.reader.cache, name, head, history.Point{TXID: &head.TXID}, history.AnyAge)
+	if err != nil {
+		return "", err
+	}
+	defer db.Close()
+	content := db.Snapshot()
+	defer content.Release()
+	return commits.Position{ID: head.Tenant, TXID: head.TXID, Sum: content.Sum()}.String(), nil
+}

@@ -1,0 +1,95 @@
+package restore
+
+import (
+	"context"
+	"testing"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
+	"paddock/internal/storage"
+	"paddock/internal/storage/memory"
+	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant/provision"
+)
+
+// This file has the races that the simulation meets too rarely.
+
+// A stage has one tenant in its backup, and lets something happen just after one kind of call to storage.
+type stage struct {
+	Records
+	Backup
+	*Restorer
+	heads  storage.Storage
+	record *cluster.Record
+	acme   Found
+}
+
+func (s *stage) Current() *cluster.Record { return s.record }
+
+func (s *stage) Find(context.Context, string) (Found, bool, error) { return s.acme, true, nil }
+
+type someData struct{ Data }
+
+func (someData) ReadFile(context.Context, string) ([]byte, error) { return []byte("books"), nil }
+
+func newStage(after string, happen func(*stage) error) *stage {
+	s := &stage{heads: memory.New(), record: &cluster.Record{Restoring: "snapshot", Restore: &cluster.Restore{}}}
+	head := lease.Head{Version: lease.Version{Lease: 2}, Tenant: lease.NewTenantID(), Born: 1}
+	s.acme = Found{Name: "acme", Head: head, Files: []storage.File{{Name: "2-1", Size: 5}}, Data: someData{}}
+	s.Restorer = New(Config{
+		Storage: storage.Intercept(s.heads, func(ctx context.Context, call storage.Call, run func(context.Context) error) error {
+			err := run(ctx)
+			if err == nil && call.Kind == after {
+				after, err = "", happen(s)
+			}
+			return err
+		}),
+		Records: s, Settled: provision.New(s.heads, nil, "", nil).Settled,
+		Open: func(context.Context, cluster.Source) (Backup, error) { return s, nil },
+	})
+	return s
+}
+
+func (s *stage) copy(t *testing.T) {
+	if _, err := s.newCopier(&source{s, s.record.Restore}).restore(t.Context(), s.acme); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAReadThatOverlapsTheEndOfTheCopyingFindsItsTenant(t *testing.T) {
+	t.Parallel()
+	s := newStage("read", func(s *stage) error {
+		s.record = &cluster.Record{Restored: "snapshot"}
+		return s.heads.Publish(t.Context(), "acme", s.acme.cold(s.acme.floor()+1, lease.Content{}))
+	})
+	if state, err := s.Read(t.Context(), "acme"); err != nil || !state.Head.Exists() {
+		t.Errorf("the read gave %+v, %v", state, err)
+	}
+}
+
+// On S3 a file may land after the sweep that should have removed it.
+func TestAFileThatLandsAfterAPurgeIsDeleted(t *testing.T) {
+	t.Parallel()
+	s := newStage("put_file", func(s *stage) error {
+		tombstone := s.acme.cold(s.acme.floor()+3, lease.Content{})
+		tombstone.Deleted = true
+		return s.heads.Publish(t.Context(), "acme", tombstone)
+	})
+	s.copy(t)
+	if files, err := s.heads.ListFiles(t.Context(), "acme"); err != nil || len(files) > 0 {
+		t.Errorf("storage has %v, %v", files, err)
+	}
+}
+
+func TestAFileThatLandsAfterItHasExpiredCallsTheJanitor(t *testing.T) {
+	t.Parallel()
+	s := newStage("put_file", func(s *stage) error {
+		later := pagefile.Link{Number: 4}
+		swept := lease.Content{TXID: 9, Manifest: pagefile.Manifest{Oldest: later, Latest: later}.Bytes()}
+		return s.heads.Publish(t.Context(), "acme", s.acme.cold(s.acme.floor()+3, swept))
+	})
+	s.copy(t)
+	if state, err := s.heads.Read(t.Context(), "acme"); err != nil || state.Head.SweepAt != lease.SweepNow || state.Head.TXID != 9 {
+		t.Errorf("storage has %+v, %v", state, err)
+	}
+}
