@@ -205,8 +205,8 @@ func TestAFileNameIsNeverUsedAgain(t *testing.T) {
 	r.fill(0, 2)
 	r.fill(0, 2)
 	must(t, r.DeleteFiles(ctx, tenant(1), 1, []string{"1-a"}))
-	for i := range 2 {
-		if err := r.PutFile(ctx, tenant(i), 1, "1-a", content(7)); !errors.Is(err, storage.ErrDeleted) {
+	for i, want := range []error{errInvalid, storage.ErrDeleted} {
+		if err := r.PutFile(ctx, tenant(i), 1, "1-a", content(7)); !errors.Is(err, want) {
 			t.Errorf("%s: %v", tenant(i), err)
 		}
 	}
