@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -32,18 +33,18 @@ var regionTenants = flag.Int("region-tenants", 1000, "how many tenants the lost 
 type region struct {
 	*testing.T
 	*devcluster.Cluster
-	place     string
-	away      atomic.Bool
-	noCopying atomic.Bool // the place gives only parts of files
-	client    *client.Client
-	tenants   []*books
+	place    string
+	away     atomic.Bool
+	withheld sync.Map // the ids of tenants whose files the place doesn't give for now
+	client   *client.Client
+	tenants  []*books
 }
 
 // books is what a tenant's client has sent, and been told. Entry n has the key n.
 type books struct {
-	name  string
-	sent  int
-	acked []time.Time
+	name, id string
+	sent     int
+	acked    []time.Time
 }
 
 func (r *region) must(err error) {
@@ -109,7 +110,8 @@ func (r *region) fill() (own []*books) {
 		}
 	}
 	r.each(r.tenants, 64, func(b *books) error {
-		_, err := r.client.CreateTenantFrom(r.Context(), b.name, "ledger")
+		created, err := r.client.CreateTenantFrom(r.Context(), b.name, "ledger")
+		b.id = created.ID
 		return err
 	})
 	r.each(own, 32, func(b *books) error {
@@ -164,8 +166,9 @@ func TestARegionIsLostUnderLoadAndItsTenantsAreServedElsewhere(t *testing.T) {
 	devtest.Long(t)
 	r := &region{T: t}
 	r.place = s3test.Location(s3test.Proxy(t, s3test.Start(t), func(req *http.Request) s3test.Fault {
-		copies := strings.Contains(req.URL.Path, "/files/") && req.Header.Get("Range") == ""
-		if time.Sleep(60 * time.Millisecond); r.away.Load() || copies && r.noCopying.Load() {
+		id, _, _ := strings.Cut(path.Base(req.URL.Path), "-")
+		time.Sleep(60 * time.Millisecond)
+		if _, withheld := r.withheld.Load(id); withheld || r.away.Load() {
 			return s3test.SlowDown
 		}
 		return s3test.None
@@ -178,7 +181,10 @@ func TestARegionIsLostUnderLoadAndItsTenantsAreServedElsewhere(t *testing.T) {
 	lost := r.loseUnderLoad(busy)
 	r.must(r.StartAfresh(t.Context()))
 
-	r.noCopying.Store(len(r.tenants) < 10_000) // or it would be over before the faults
+	late := slices.Concat(busy[20:], idle[20:])
+	for _, b := range late { // so that they aren't copied before the faults
+		r.withheld.Store(b.id, true)
+	}
 	began := time.Now()
 	command := r.restore()
 	t.Logf("the command printed its token after %v", time.Since(began))
@@ -204,13 +210,13 @@ func TestARegionIsLostUnderLoadAndItsTenantsAreServedElsewhere(t *testing.T) {
 
 	// The rest are asked for while the command and a worker are dead, and at first the place is away too.
 	r.away.Store(true)
-	_ = command.Process.Kill() // it may have finished
-	finished := command.Wait() == nil
+	if r.must(command.Process.Kill()); command.Wait() == nil {
+		t.Fatal("the restore has finished, though it lacks files")
+	}
 	r.Node("worker-1").Kill()
-	time.AfterFunc(3*time.Second, func() { r.away.Store(false) })
-	ask("asked for during the faults", slices.Concat(busy[20:], idle[20:]))
+	time.AfterFunc(3*time.Second, func() { r.withheld.Clear(); r.away.Store(false) })
+	ask("asked for during the faults", late)
 	r.must(r.Restart(t.Context()))
-	r.noCopying.Store(false)
 
 	said := fmt.Sprint(command.Stderr)
 	until, err := time.Parse(time.RFC3339Nano, regexp.MustCompile(`before (\S+Z)|$`).FindStringSubmatch(said)[1])
@@ -227,11 +233,8 @@ func TestARegionIsLostUnderLoadAndItsTenantsAreServedElsewhere(t *testing.T) {
 		}
 		return err
 	})
-	var progress api.RestoreProgress
-	if r.must(r.client.Call(t.Context(), http.MethodGet, "/v1/backup/restores", nil, &progress)); !finished && progress.Snapshot != "" {
-		if command = r.restore(); command.Wait() != nil || !strings.Contains(fmt.Sprint(command.Stderr), fmt.Sprintf("Restored %d tenants", len(r.tenants))) {
-			t.Fatalf("the second run said: %s", command.Stderr)
-		}
+	if command = r.restore(); command.Wait() != nil || !strings.Contains(fmt.Sprint(command.Stderr), fmt.Sprintf("Restored %d tenants", len(r.tenants))) {
+		t.Fatalf("the second run said: %s", command.Stderr)
 	}
 	t.Logf("all was copied after %v", time.Since(began))
 
