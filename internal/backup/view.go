@@ -69,7 +69,14 @@ func (v *View) Splits() (names []string) {
 
 // Find implements [restore.Backup].
 func (v *View) Find(ctx context.Context, name string) (restore.Found, bool, error) {
-	e, err := v.find(ctx, v.snapshot, name)
+	// Long SQL reads its pages from a locked thread, on which the coroutines of a merge would end the process.
+	var e entry
+	var apart errgroup.Group
+	apart.Go(func() (err error) {
+		e, err = v.find(ctx, v.snapshot, name)
+		return err
+	})
+	err := apart.Wait()
 	if errors.Is(err, errNotListed) {
 		return restore.Found{}, false, nil
 	}
