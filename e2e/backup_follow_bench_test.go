@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"flag"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -10,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"paddock/client"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
@@ -17,7 +20,10 @@ import (
 	"paddock/internal/storage/s3/s3test"
 )
 
-var followedLoad = flag.String("followed-load", "--tenants 1000 mix@1000", "arguments of `paddock bench app`, for the benchmarks of a continuous backup")
+var (
+	followedLoad = flag.String("followed-load", "--tenants 1000 mix@1000", "arguments of `paddock bench app`, for the benchmarks of a continuous backup")
+	followedCold = flag.Int("followed-cold", 0, "how many empty, cold tenants those have besides")
+)
 
 // A followedBench is a cluster under load, and a bucket that is 60 ms away.
 type followedBench struct {
@@ -38,13 +44,22 @@ func startFollowedBench(b *testing.B, workers int) *followedBench {
 	reach := []string{"--url", strings.Join(f.cluster.URLs(), ","), "--token", f.cluster.AdminToken}
 	f.follower = &process.Process{Argv: append([]string{devtest.Binary(b), "backup", "run", place, "--follow"}, reach...)}
 	b.Cleanup(f.follower.Kill)
+	var err error
+	f.c, err = client.New(client.Config{URLs: f.cluster.URLs()[:1], Token: f.cluster.AdminToken})
+	f.must(err)
+	var creating errgroup.Group
+	creating.SetLimit(128)
+	for i := range *followedCold {
+		creating.Go(func() error {
+			_, err := f.c.CreateTenant(b.Context(), fmt.Sprint("cold-", i))
+			return err
+		})
+	}
+	f.must(creating.Wait())
 	load := exec.CommandContext(b.Context(), devtest.Binary(b), append(strings.Fields("bench app --large-mb 5 --warmup 1s --duration 10m "+*followedLoad), reach...)...)
 	load.Cancel = func() error { return load.Process.Signal(os.Interrupt) }
 	f.must(load.Start())
 	b.Cleanup(func() { _ = load.Wait() })
-	var err error
-	f.c, err = client.New(client.Config{URLs: f.cluster.URLs()[:1], Token: f.cluster.AdminToken})
-	f.must(err)
 	for began, steady := time.Now(), 0; steady < 8; time.Sleep(time.Second) {
 		if steady++; commitRate(b, f.c) < 50 {
 			steady = 0

@@ -74,16 +74,33 @@ func (c *Cluster) put(ctx context.Context, path string, in any) error {
 }
 
 // names yields the pages of a listing of "tenants" or "templates", the last of which is empty. An error ends them.
-func (c *Cluster) names(ctx context.Context, of string) iter.Seq2[[]api.Stored, error] {
+// Unless since is zero, it may leave out those whose heads haven't changed since then, by this process's clock.
+func (c *Cluster) names(ctx context.Context, of string, since time.Time) iter.Seq2[[]api.Stored, error] {
 	return func(yield func([]api.Stored, error) bool) {
 		for after := ""; ; {
-			page, err := get[api.StoredList](ctx, c, "names?of="+of+"&after="+url.QueryEscape(after))
+			page, err := c.page(ctx, "names?of="+of+"&after="+url.QueryEscape(after), since)
 			if !yield(page.Names, err) || err != nil || len(page.Names) == 0 {
 				return
 			}
 			after = page.Names[len(page.Names)-1].Name
 		}
 	}
+}
+
+// page asks for a span of time that is long enough however late the call is answered, so no two clocks need agree.
+func (c *Cluster) page(ctx context.Context, path string, since time.Time) (api.StoredList, error) {
+	if since.IsZero() {
+		return get[api.StoredList](ctx, c, path)
+	}
+	deadline := time.Now().Add(callWait)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	within := deadline.Sub(since)
+	list, err := get[api.StoredList](ctx, c, fmt.Sprintf("follow/%s&within=%dms", path, (within+within/16).Milliseconds()))
+	if time.Now().After(deadline) {
+		err = context.DeadlineExceeded
+	}
+	return list, err
 }
 
 func namePath(name string) string { return "names/" + url.PathEscape(name) }

@@ -62,7 +62,7 @@ func (f *follower) fetch(ctx context.Context, name, run string) {
 		if err = errUnlisted; !c.exists() || c.ended {
 			h.gone, err = true, nil
 		} else {
-			ownFault = c.round < f.lastListed // or else the news of its deletion is on its way
+			ownFault = c.round < f.allListed // or else the news of its deletion is on its way
 		}
 	}
 	if h.gone {

@@ -31,6 +31,8 @@ type fleet struct {
 	mu      sync.Mutex // held for each thing that happens, and for each answer that shows any
 	workers map[string]*worker
 	removed int
+	running sync.Map // has the followers as keys
+	changed sync.Map // when each name's head last did
 	open    map[string]*writer
 	states  map[string][]state // all that clients were told of each name
 	marks   map[Share]time.Time
@@ -66,10 +68,19 @@ type writer struct {
 func newFleet(r *rig) *fleet {
 	f := &fleet{rig: r, workers: map[string]*worker{}, open: map[string]*writer{}, states: map[string][]state{}, marks: map[Share]time.Time{}}
 	r.follow = f.answer
+	r.storage = storage.Intercept(r.storage, func(ctx context.Context, call storage.Call, run func(context.Context) error) error {
+		if call.Kind == "publish" {
+			defer func() { f.changed.Store(call.Name, time.Now()) }()
+		}
+		return run(ctx)
+	})
 	return f
 }
 
 func (f *fleet) answer(req *http.Request, path []string) (any, error) {
+	if req.FormValue("within") != "" {
+		return f.listChanged(req)
+	}
 	if path[0] == "names" {
 		known := new(lease.Pos)
 		if _, err := fmt.Sscanf(req.FormValue("after"), "%d-%x", &known.TXID, &known.Sum); err != nil {
@@ -94,6 +105,25 @@ func (f *fleet) answer(req *http.Request, path []string) (any, error) {
 	}
 	question, _ := hex.DecodeString(req.FormValue("question"))
 	return f.workers[path[1]].Answer(question, f.workers[path[1]])
+}
+
+// listChanged leaves out all that it may. It goes by what the followers have proved, since their margin is longer than a whole test.
+func (f *fleet) listChanged(req *http.Request) (api.StoredList, error) {
+	since := time.Now()
+	for running := range f.running.Range {
+		running := running.(*follower)
+		running.mu.Lock()
+		since = earlier(since, running.proof.changes)
+		running.mu.Unlock()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	list, err := f.admin.ListStored(req.Context(), req.FormValue("of") == "templates", req.FormValue("after"))
+	list.Names = slices.DeleteFunc(list.Names, func(s api.Stored) bool {
+		at, _ := f.changed.Load(s.Name)
+		return at.(time.Time).Before(since)
+	})
+	return list, err
 }
 
 // tail gives two records at a time.

@@ -55,8 +55,10 @@ type follower struct {
 	hasTemplate map[string]bool
 	fetching    int
 
-	broken, lastListed uint64 // rounds: the last before which news may have been lost, and that of the last whole listing
+	broken, lastListed uint64 // rounds: the last before which news may have been lost, and that of the last listing
 	listing            bool
+	listFailures       int
+	proof              moment // the latest; zero before the first listing
 	listAfter          time.Time
 }
 

@@ -53,7 +53,8 @@ func (c *chase) follow(share Share) *chaser {
 	ctx, cancel := context.WithCancel(c.Context())
 	c.Cleanup(func() { _ = f.close() })
 	c.must(f.start(ctx))
-	return &chaser{f, ctx, cancel}
+	c.running.Store(f, true)
+	return &chaser{f, ctx, func() { cancel(); c.running.Delete(f) }}
 }
 
 // divide kills the followers, and starts so many.
@@ -263,7 +264,7 @@ func TestCommitsCostNoRequestsOfTheirOwnAndLayersStayFew(t *testing.T) {
 	}
 	c.catchUp()
 	var writes atomic.Int64
-	c.place.before.Store(new(func(string) error { writes.Add(1); return nil }))
+	c.place.before.Store(new(func(string) error { writes.Add(1); return nil })) //nolint:unparam // it only counts
 	c.reads.Store(0)
 	const rounds = 100
 	for range rounds {
@@ -327,6 +328,43 @@ func TestATenantThatCantBeCopiedHoldsBackTheLagButNotTheOthers(t *testing.T) {
 	c.unreadable.Store("")
 	c.catchUp()
 	c.must(c.holds("", c.tenants))
+}
+
+func TestAllThatHappensWhileACheckpointIsCopiedIsKept(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*chase){
+		"commits": func(c *chase) { c.commits("a", 2); c.catchUp() },
+		"a prune": func(c *chase) { c.snapshot(); c.prune() },
+		"commits that nobody tells of": func(c *chase) {
+			c.mu.Lock()
+			c.open["a"].at.silent = true
+			c.mu.Unlock()
+			c.commits("a", 2)
+			f, now := c.followers[0], c.now()
+			c.roundsUntil(func() bool {
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				return f.proved.After(now) && !f.listing
+			})
+			f.listAfter = time.Now().Add(time.Hour)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChase(t, 0)
+			c.commits("a", 1)
+			c.catchUp()
+			c.place.slow.Lock()
+			c.mu.Lock()
+			c.checkpoint(c.writer("a"), false, false)
+			c.mu.Unlock()
+			c.roundsUntil(func() bool { return len(c.place.keys(filesFolder)) > 0 })
+			meanwhile(c)
+			c.place.slow.Unlock()
+			c.followers[0].tasks.Wait()
+			c.round()
+			c.must(c.holds("", c.tenants))
+		})
+	}
 }
 
 func TestPassesAndFollowersBuildOnEachOther(t *testing.T) {

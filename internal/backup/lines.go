@@ -15,13 +15,15 @@ import (
 )
 
 // This file is how a follower hears of everything that changes. Workers tell of what they do. Whenever some of that
-// may have been lost, or a worker is silent, a listing of storage's heads shows what else there was.
+// may have been lost, or a worker is silent, a listing of the heads that have changed in storage shows what else there was.
 
 const (
 	// After hearFor, a round asks a worker for no further page.
 	hearFor = 2 * time.Second
 	// callWait bounds a call that a round waits for, so that the next can go to another worker.
 	callWait = 5 * time.Second
+	// After so many failures to list what has changed, storage is taken to have forgotten that, and all is listed.
+	shortListings = 2
 )
 
 // A line is a follower's box at one worker. It has all of that worker's news since the round in which it was opened.
@@ -37,6 +39,20 @@ type hearing struct {
 	line  *line
 	items []outbox.Item
 	heard uint64
+	busy  time.Duration // as in a page
+}
+
+// A moment is the beginning of a round.
+type moment struct {
+	round   uint64
+	time    time.Time // by the cluster's clock
+	changes time.Time // by this process's: from when on storage may have heads that were acknowledged only after it
+}
+
+func (f *follower) prove(m moment) {
+	if m.round > f.proof.round {
+		f.proof, f.proved = m, m.time
+	}
 }
 
 // ask reads pages until it has all that happened before the round began.
@@ -55,6 +71,7 @@ func (f *follower) ask(ctx context.Context, worker string, l *line) (h hearing) 
 		case l.box == 0:
 			l.box, l.opened, l.asked = page.Box, f.round, f.round
 		}
+		h.busy = max(h.busy, page.Busy)
 		if h.items, l.pages = append(h.items, page.Items...), l.pages+1; !page.More {
 			h.heard, l.asked = l.asked, 0
 		}
@@ -75,6 +92,7 @@ func (f *follower) askPage(ctx context.Context, worker string, l *line) (outbox.
 
 // gather begins a round, and gives the tracker every worker's news.
 func (f *follower) gather(ctx context.Context) error {
+	began := time.Now()
 	asking, cancel := context.WithTimeout(ctx, callWait)
 	defer cancel()
 	roster, err := get[api.Roster](asking, f.cluster, "follow/workers")
@@ -94,11 +112,15 @@ func (f *follower) gather(ctx context.Context) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.hearAll(hearings)
+	now := moment{f.round, roster.Time, began}
+	for _, h := range hearings {
+		now.changes = earlier(now.changes, began.Add(-h.busy))
+	}
 	if f.unbroken(roster, hearings) {
-		f.proved = roster.Time
-	} else if round := f.round; !f.listing && time.Now().After(f.listAfter) {
+		f.prove(now)
+	} else if !f.listing && time.Now().After(f.listAfter) {
 		f.listing = true
-		f.tasks.Go(func() { f.list(ctx, round, roster.Time) })
+		f.tasks.Go(func() { f.list(ctx, now) })
 	}
 	f.dispatch(ctx)
 	return nil
@@ -141,25 +163,36 @@ func (f *follower) unbroken(roster api.Roster, hearings []hearing) bool {
 	return all && f.lastListed >= max(f.broken, 1)
 }
 
-// list proves the moment at which a round began. It then rests for as long as it took.
-func (f *follower) list(ctx context.Context, round uint64, at time.Time) {
-	began := time.Now()
-	err := cmp.Or(f.listNames(ctx, "templates", round), f.listNames(ctx, "tenants", round))
+// list proves a moment that is past. It then rests for as long as it took.
+func (f *follower) list(ctx context.Context, m moment) {
+	f.mu.Lock()
+	began, since := time.Now(), f.proof.changes
+	if f.listFailures >= shortListings {
+		since = time.Time{}
+	}
+	f.mu.Unlock()
+	err := f.listNames(ctx, "templates", m.round, since)
+	if err == nil {
+		err = f.listNames(ctx, "tenants", m.round, since)
+	}
+
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.listing, f.listAfter = false, time.Now().Add(time.Since(began)); err != nil {
-		f.warn(ctx, "can't list the tenants", err)
+	if f.listing = false; err != nil {
+		f.listFailures++
+		f.warn(ctx, "can't list the tenants, and will try again", err)
 		return
 	}
-	if f.listedAll(round); f.lastListed < f.broken || at.After(f.proved) {
-		f.proved = at
+	if f.doubtUntold(m.round); since.IsZero() {
+		f.listedAll(m.round)
 	}
-	f.lastListed = round
+	f.prove(m)
+	f.lastListed, f.listFailures, f.listAfter = m.round, 0, time.Now().Add(time.Since(began))
 	f.dispatch(ctx)
 }
 
-func (f *follower) listNames(ctx context.Context, of string, round uint64) error {
-	for page, err := range f.cluster.names(ctx, of) {
+func (f *follower) listNames(ctx context.Context, of string, round uint64, since time.Time) error {
+	for page, err := range f.cluster.names(ctx, of, since) {
 		if err != nil {
 			return err
 		}

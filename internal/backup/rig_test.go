@@ -36,6 +36,7 @@ import (
 // A memoryPlace calls before, if that is set, ahead of each write.
 type memoryPlace struct {
 	objects sync.Map
+	slow    sync.RWMutex // while it is locked, a file is stored but its write doesn't end
 	before  atomic.Pointer[func(key string) error]
 }
 
@@ -45,7 +46,10 @@ func (p *memoryPlace) Put(_ context.Context, key string, data []byte) error {
 			return err
 		}
 	}
-	p.objects.Store(key, data)
+	if p.objects.Store(key, data); strings.HasPrefix(key, filesFolder) {
+		p.slow.RLock()
+		defer p.slow.RUnlock()
+	}
 	return nil
 }
 

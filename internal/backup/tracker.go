@@ -24,6 +24,7 @@ type tracker struct {
 	tenants int
 	bytes   int64
 
+	allListed    uint64 // the round of the last listing of all names
 	proved       time.Time
 	needs        map[string]*need
 	urgent, lazy []string // queues of needs. A name may be in both, or have none any more
@@ -43,9 +44,27 @@ type copied struct {
 	batch    uint64 // that has its head
 	ended    bool   // a tombstone or a namesake has been seen
 
-	round uint64       // the last in which storage is known to have had it
-	told  lease.Number // by, as its writer, tells of every commit under this lease
-	by    *line
+	round uint64 // the last in which storage is known to have had it
+	tenure
+}
+
+// A tenure is what is known of a tenant's lease.
+type tenure struct {
+	seen lease.Version // of the latest head
+	open bool          // that head has members
+	told lease.Number  // by, as its writer, tells of every commit under this lease
+	by   *line
+}
+
+func (w *tenure) see(head lease.Head) {
+	if head.Compare(w.seen) >= 0 {
+		w.seen, w.open = head.Version, !head.Cold()
+	}
+}
+
+// untold says whether the tenant may have had commits before a round that nobody has told of.
+func (w *tenure) untold(round uint64) bool {
+	return w.open && (w.by == nil || w.by.heard < round || w.told < w.seen.Lease)
 }
 
 // A need is a name that must be fetched.
@@ -57,6 +76,7 @@ type need struct {
 	run      string        // of the fetch that is under way, if one is
 	began    time.Time     // what was proved then
 	later    []outbox.Item // the news since
+	doubted  bool          // since then, so that another fetch must follow
 	failures int
 	resting  bool // after a failure
 }
@@ -86,8 +106,9 @@ func (t *tracker) has(e entry, round uint64) {
 	settings := xxh3.Hash(tenant.PromisedSettings(e.head))
 	*c = copied{
 		id: e.head.Tenant, born: e.head.Born, version: e.head.Version, content: contentHash(e.head), settings: [2]uint64{settings, settings},
-		end: e.head.Checkpoint(), lease: e.head.Lease, batch: t.batch, round: round, told: c.told, by: c.by,
+		end: e.head.Checkpoint(), lease: e.head.Lease, batch: t.batch, round: round, tenure: c.tenure,
 	}
+	c.see(e.head)
 	c.extend(e.Log)
 	for _, f := range e.Files {
 		c.bytes += f.Size
@@ -98,7 +119,7 @@ func (t *tracker) has(e entry, round uint64) {
 func (t *tracker) forget(name string) {
 	if c := t.copies[name]; c.exists() {
 		t.tenants, t.bytes = t.tenants-1, t.bytes-c.bytes
-		*c = copied{told: c.told, by: c.by}
+		*c = copied{tenure: c.tenure}
 	}
 }
 
@@ -143,25 +164,33 @@ func (t *tracker) hear(news outbox.Item, from *line) {
 		return
 	}
 	c := t.copy(news.Name)
-	if from != nil && news.Open && (news.End.TXID >= c.end.TXID || news.Head.Tenant != c.id) {
+	if c.see(news.Head); from != nil && news.Open && (news.End.TXID >= c.end.TXID || news.Head.Tenant != c.id) {
 		c.told, c.by = news.Head.Lease, from
 	}
 	t.want(news.Name, t.judge(c, news), t.proved)
 }
 
-// listed takes a head from a listing that began after a round. An open tenant may have commits that nobody has told of,
-// unless its writer was heard in that round.
+// listed takes a head from a listing that began after a round.
 func (t *tracker) listed(name string, head lease.Head, round uint64) {
-	c := t.copies[name]
-	told := c != nil && c.by != nil && c.by.heard >= round && c.told >= head.Lease
-	if c != nil {
+	if c := t.copies[name]; c != nil {
 		c.round = max(c.round, round)
 	}
-	t.hear(outbox.Item{Name: name, Head: head, End: head.Checkpoint(), Doubt: !head.Cold() && !told}, nil)
+	t.hear(outbox.Item{Name: name, Head: head, End: head.Checkpoint()}, nil)
 }
 
-// listedAll ends that listing. A name leaves the backup only for a tombstone, so one that it lacked will be missed.
+// doubtUntold ends that listing, which shows nothing of the logs of open tenants.
+func (t *tracker) doubtUntold(round uint64) {
+	for name, c := range t.copies {
+		if c.untold(round) {
+			t.want(name, wanting{urgent: true}, t.proved)
+			t.needs[name].doubted = true
+		}
+	}
+}
+
+// listedAll ends a listing of all names. One leaves the backup only for a tombstone, so any that it lacked will be missed.
 func (t *tracker) listedAll(round uint64) {
+	t.allListed = round
 	for name, c := range t.copies {
 		if c.exists() && c.round < round {
 			t.want(name, wanting{true, true}, t.proved)
@@ -240,7 +269,7 @@ func (t *tracker) begin(queue *[]string, run string) string {
 		name := (*queue)[0]
 		*queue = (*queue)[1:]
 		if n := t.needs[name]; n != nil && n.run == "" && !n.resting {
-			n.run, n.began = run, t.proved
+			n.run, n.began, n.doubted = run, t.proved, false
 			return name
 		}
 	}
@@ -254,6 +283,7 @@ func (t *tracker) finish(name string, fetched ...outbox.Item) {
 	for _, news := range append(fetched, n.later...) {
 		t.hear(news, nil)
 	}
+	t.want(name, wanting{urgent: n.doubted}, t.proved)
 	if again := t.needs[name]; again != nil {
 		if again.since = n.began; len(fetched) > 0 && again.whole && n.urgent { // the fetch's own records may be among those left
 			again.since = n.since

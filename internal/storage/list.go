@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"iter"
+	"time"
 
 	"paddock/internal/base/timing"
 )
@@ -32,6 +33,20 @@ func Knowing(ctx context.Context, tags map[string]uint64) context.Context {
 func KnownTags(ctx context.Context) (tags map[string]uint64, given bool) {
 	tags, given = ctx.Value(knowing{}).(map[string]uint64)
 	return tags, given
+}
+
+type lately struct{}
+
+// Lately marks a listing that may leave out any tenant or template whose head hasn't changed within that time before it ends.
+// Storage that can tell which have is then quick, but fails if it doesn't remember that far back. A time of 0 leaves out none.
+func Lately(ctx context.Context, within time.Duration) context.Context {
+	return context.WithValue(ctx, lately{}, within)
+}
+
+// Within returns what [Lately] was given, or 0.
+func Within(ctx context.Context) time.Duration {
+	within, _ := ctx.Value(lately{}).(time.Duration)
+	return within
 }
 
 // FirstPage returns the first limit of some entries that are in order. If it leaves any, the page has a next.

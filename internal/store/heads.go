@@ -52,7 +52,7 @@ func newHeads(cfg Config, d *disk.Disk, m *metrics) (*heads, error) {
 	h.lingered = time.NewTimer(disk.Linger)
 	h.missed = make([]atomic.Uint64, len(cfg.peers()))
 	h.core = quorum.New(quorum.Config{
-		Peers: cfg.peers(), Start: h.start, Table: t, Refused: m.fenced.Inc,
+		Peers: cfg.peers(), Start: h.start, Table: t, Refused: m.fenced.Inc, Published: d.NoteChange,
 		Send: func(to string, msg []byte) {
 			if d.Err() == nil && cfg.seated.Load() {
 				cfg.Peers.Send(to, peer.StorePeer, cfg.calls.label(), msg)

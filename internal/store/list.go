@@ -10,6 +10,7 @@ import (
 
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
+	"paddock/internal/store/quorum"
 	"paddock/internal/store/slots"
 )
 
@@ -22,6 +23,9 @@ func (c *Client) List(ctx context.Context, prefix, after string, limit int) (sto
 		}
 		q := prefixQuery(disk.Heads, prefix, owned)
 		q.from, q.limit = max(q.from, disk.After(storage.ListAfter(prefix, after))), max(limit+1, 64)
+		if within := storage.Within(ctx); within != 0 { // a call that ended within that time may have reached some store earlier
+			q.within = within + quorum.LongestCall
+		}
 		err = c.eachState(ctx, group, q, func(l listed) bool {
 			if l.Head.Lease != 0 {
 				heads = append(heads, l)

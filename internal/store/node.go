@@ -6,9 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
@@ -266,7 +268,7 @@ func (n *node) fetch(key string, mayDeny bool) ([]byte, error) {
 // scan returns a page. A peer that is catching up gets whatever the store has.
 func (n *node) scan(caller context.Context, q query, forPeer, evenBehind bool) (page, error) {
 	if forPeer && len(q.slots) == 0 && n.seated.Load() {
-		p := n.page(q, func(string) bool { return true })
+		p := n.page(q)
 		if q.sealed {
 			return p, n.disk.Sync()
 		}
@@ -285,7 +287,13 @@ func (n *node) scan(caller context.Context, q query, forPeer, evenBehind bool) (
 	for _, slot := range q.slots {
 		wanted[slot] = true
 	}
-	p := n.page(q, func(key string) bool { return wanted[slots.Of(q.table.Name(key))] })
+	rows := n.disk.Scan(q.table, q.from)
+	if q.within > 0 {
+		if rows = n.disk.Changed(time.Now().Add(-q.within), q.from); rows == nil {
+			return page{}, fmt.Errorf("%w: it doesn't remember which heads changed so long ago", errUnavailable)
+		}
+	}
+	p := q.page(rows, func(key string) bool { return wanted[slots.Of(q.table.Name(key))] })
 	if err := n.holds(q); err != nil || q.table != disk.Heads && q.table != disk.Leases { // slots that have left meanwhile may be half forgotten
 		return p, err
 	}
@@ -310,9 +318,13 @@ func (n *node) holds(q query) error {
 	return nil
 }
 
-func (n *node) page(q query, wanted func(key string) bool) (p page) {
+func (n *node) page(q query) page {
+	return q.page(n.disk.Scan(q.table, q.from), func(string) bool { return true })
+}
+
+func (q query) page(rows iter.Seq2[string, []byte], wanted func(key string) bool) (p page) {
 	size, examined := 0, 0
-	for key, value := range n.disk.Scan(q.table, q.from) {
+	for key, value := range rows {
 		if q.to != "" && key >= q.to {
 			break
 		}

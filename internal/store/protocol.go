@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
@@ -71,7 +72,8 @@ type query struct {
 	from, to string // to is past the end; empty for no end
 	limit    int
 	slots    []int
-	sealed   bool // the slots must be sealed, so that the page is final. With no slots: it must be on disk
+	sealed   bool          // the slots must be sealed, so that the page is final. With no slots: it must be on disk
+	within   time.Duration // for heads, as in [storage.Lately]
 }
 
 // parts encodes the request without copying its data.
@@ -157,6 +159,7 @@ func fileRequest(op op, key string, data []byte) *request {
 
 func (q query) append(b []byte) []byte {
 	b = wire.Bytes(wire.Bytes(append(b, byte(q.table)), q.from), q.to)
+	b = wire.Int(b, q.within)
 	b = wire.Len(wire.Bool(wire.Int(b, q.limit), q.sealed), len(q.slots))
 	for _, slot := range q.slots {
 		b = wire.Uint(b, uint16(slot))
@@ -165,7 +168,7 @@ func (q query) append(b []byte) []byte {
 }
 
 func readQuery(r *wire.Reader) query {
-	q := query{table: disk.Table(r.Byte()), from: r.Text(), to: r.Text(), limit: int(r.Int()), sealed: r.Bool()}
+	q := query{table: disk.Table(r.Byte()), from: r.Text(), to: r.Text(), within: time.Duration(r.Int()), limit: int(r.Int()), sealed: r.Bool()}
 	for range r.Len() {
 		q.slots = append(q.slots, int(r.Uint()%slots.Count))
 	}

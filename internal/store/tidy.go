@@ -74,7 +74,7 @@ func (n *node) probeDisk() {
 func (n *node) walk(t disk.Table) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		for q := (query{table: t, limit: pageRows}); ; {
-			p := n.page(q, func(string) bool { return true })
+			p := n.page(q)
 			for _, row := range p.rows {
 				if n.ctx.Err() != nil || !yield(row.key, row.value) {
 					return

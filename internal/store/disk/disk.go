@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -58,15 +59,16 @@ var ErrIndexDamaged = errors.New("the store's index is damaged")
 // The first failure of the database is final: from then on [Disk.Err] is set, and reads may come
 // back empty. So nothing that was read may leave the store before a look at Err.
 type Disk struct {
-	dir    string
-	log    *slog.Logger
-	db     *pebble.DB
-	packs  packs
-	space  space
-	locks  [1024]sync.Mutex // by file; held while one is written or removed
-	growth atomic.Int64
-	failed context.Context
-	fail   context.CancelCauseFunc
+	dir     string
+	log     *slog.Logger
+	db      *pebble.DB
+	packs   packs
+	space   space
+	locks   [1024]sync.Mutex // by file; held while one is written or removed
+	growth  atomic.Int64
+	changes changes
+	failed  context.Context
+	fail    context.CancelCauseFunc
 
 	indexSyncs, packSyncs stall
 	stamper               stamper
@@ -80,7 +82,7 @@ type Disk struct {
 // Open opens or creates a store's directory. owner describes the store, and may never change.
 func Open(dir, owner string, log *slog.Logger) (*Disk, error) {
 	d := &Disk{dir: dir, log: log, space: space{dir: dir}, packs: packs{dir: filepath.Join(dir, packsDir), writing: map[uint64]int{}}}
-	d.stopHoles = func() {}
+	d.stopHoles, d.changes.began = func() {}, time.Now()
 	d.failed, d.fail = context.WithCancelCause(context.Background())
 	if err := cmp.Or(os.MkdirAll(d.packs.dir, 0o700), fsutil.SyncDir(dir), fsutil.SyncDir(filepath.Dir(dir))); err != nil {
 		return nil, err

@@ -175,6 +175,9 @@ func (s *Store) apply(req Request) Answer {
 	}
 	s.put(req.Name, old, next)
 	if req.Op == Publish || req.Op == Adopt {
+		if s.cfg.Published != nil {
+			s.cfg.Published(req.Name)
+		}
 		return Answer{}
 	}
 	return Answer{State: next}

@@ -18,6 +18,9 @@ import (
 // TickEvery is how often [Store.Tick] is due.
 const TickEvery = 25 * time.Millisecond
 
+// LongestCall is when a store gives up a call that it leads.
+const LongestCall = giveUpTicks * TickEvery
+
 // MapName is the name whose head says which names a group serves. S2 merges it along with every
 // other name, so a store with an old disk never serves a name that has left its group.
 const MapName = ".stores"
@@ -44,6 +47,8 @@ type Config struct {
 	Send func(to string, msg []byte)
 	// Refused, if set, hears of each forwarded call that the fence stops.
 	Refused func()
+	// Published, if set, hears of each name for which this store has taken a head, even one that it had.
+	Published func(name string)
 }
 
 // A Store is one start of one store. It is not safe for concurrent use.

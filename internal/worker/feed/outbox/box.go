@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"paddock/internal/base/lease"
@@ -24,7 +23,7 @@ type box struct {
 	Share
 	follower string
 	id       uint64
-	room     *atomic.Int64
+	outbox   *Outbox
 	expiry   *time.Timer
 
 	mu     sync.Mutex
@@ -33,9 +32,10 @@ type box struct {
 	closed bool
 
 	serving sync.Mutex
-	ready   []*run // taken from the news, for the next pages
-	pages   uint64 // so far
-	last    []byte // in case it doesn't arrive
+	ready   []*run        // taken from the news, for the next pages
+	busy    time.Duration // just before that
+	pages   uint64        // so far
+	last    []byte        // in case it doesn't arrive
 }
 
 type news struct {
@@ -67,7 +67,7 @@ func (b *box) addRecord(log Log, end lease.Pos, record []byte) {
 		b.news.latest[log], b.news.runs = r, append(b.news.runs, r)
 	}
 	before := len(r.records)
-	if r.End = end; r.dropped || b.room.Load() < int64(len(record)) {
+	if r.End = end; r.dropped || b.outbox.room.Load() < int64(len(record)) {
 		r.records, r.dropped = nil, true
 	} else {
 		r.records = wire.Bytes(r.records, record)
@@ -78,7 +78,7 @@ func (b *box) addRecord(log Log, end lease.Pos, record []byte) {
 func (b *box) hold(bytes int) {
 	if !b.closed {
 		b.held += int64(bytes)
-		b.room.Add(int64(-bytes))
+		b.outbox.room.Add(int64(-bytes))
 	}
 }
 
@@ -108,13 +108,14 @@ func (b *box) page(number uint64, open Logs) []byte {
 	case number != b.pages:
 		return lost()
 	case len(b.ready) == 0:
+		b.busy = b.outbox.busy()
 		b.ready = b.take(open)
 	}
 	n, size, records := 0, 0, 0
 	for ; n < len(b.ready) && size < pageBytes; n++ {
 		size, records = size+b.ready[n].size(), records+len(b.ready[n].records)
 	}
-	page := beginPage(size, b.id, n < len(b.ready))
+	page := beginPage(size, b.id, n < len(b.ready), b.busy)
 	for _, r := range b.ready[:n] {
 		page = r.append(page, r.records)
 	}

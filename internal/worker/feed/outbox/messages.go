@@ -3,6 +3,7 @@ package outbox
 import (
 	"fmt"
 	"math/bits"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -62,8 +63,10 @@ type Question struct {
 
 // A Page is some of a worker's news. The pages up to one without More have all that happened there before the first of them was asked for.
 type Page struct {
-	Box   uint64 // 0 if the worker no longer has it, so that news has been lost
-	More  bool
+	Box  uint64 // 0 if the worker no longer has it, so that news has been lost
+	More bool
+	// Busy is for how long the worker had been publishing a head that it has yet to tell of. Storage may have had it that early.
+	Busy  time.Duration
 	Items []Item
 }
 
@@ -97,8 +100,8 @@ func readQuestion(b []byte) (Question, error) {
 	return q, r.Close()
 }
 
-func beginPage(size int, box uint64, more bool) []byte {
-	return wire.Bool(wire.Fixed(append(make([]byte, 0, size), messageFormat), box), more)
+func beginPage(size int, box uint64, more bool, busy time.Duration) []byte {
+	return wire.Int(wire.Bool(wire.Fixed(append(make([]byte, 0, size), messageFormat), box), more), busy)
 }
 
 // append takes the records as they lie in a run.
@@ -114,7 +117,7 @@ func (i *Item) append(b, records []byte) []byte {
 func ReadPage(b []byte) (Page, error) {
 	r := wire.NewReader(b)
 	r.Version("a worker's news for a backup", messageFormat)
-	p := Page{Box: r.Fixed(), More: r.Bool()}
+	p := Page{Box: r.Fixed(), More: r.Bool(), Busy: time.Duration(r.Int())}
 	for r.More() && r.Err() == nil {
 		i := Item{Name: r.Text(), Head: lease.ReadHead(r), End: lease.Pos{TXID: lease.TXID(r.Uint()), Sum: r.Fixed()}, Open: r.Bool(), Doubt: r.Bool()}
 		records := wire.NewReader(r.Bytes())

@@ -38,11 +38,12 @@ type Logs interface {
 	Logs() []Log
 }
 
-// An Outbox is safe for concurrent use. While nobody follows, to tell it anything costs one load.
+// An Outbox is safe for concurrent use. While nobody follows, a record costs it one load.
 type Outbox struct {
-	room  atomic.Int64 // bytes
-	mu    sync.Mutex   // to replace boxes
-	boxes atomic.Pointer[[]*box]
+	room    atomic.Int64 // bytes
+	mu      sync.Mutex   // to replace boxes
+	boxes   atomic.Pointer[[]*box]
+	sending sync.Map // has a *time.Time as the key for each head that is being published
 }
 
 // New returns an outbox that keeps so many bytes of records.
@@ -76,13 +77,29 @@ type watched struct {
 }
 
 func (w watched) Publish(ctx context.Context, name string, head lease.Head) error {
-	defer w.outbox.published(name, head)
+	defer w.outbox.publish(name, head)()
 	return w.Storage.Publish(ctx, name, head)
 }
 
 func (w watched) Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error {
-	defer w.outbox.published(name, head)
+	defer w.outbox.publish(name, head)()
 	return w.Storage.Reopen(ctx, name, cold, head)
+}
+
+func (o *Outbox) publish(name string, head lease.Head) (done func()) {
+	began := new(time.Now())
+	o.sending.Store(began, nil)
+	return func() {
+		o.published(name, head)
+		o.sending.Delete(began)
+	}
+}
+
+func (o *Outbox) busy() (longest time.Duration) {
+	for began := range o.sending.Range {
+		longest = max(longest, time.Since(*began.(*time.Time)))
+	}
+	return longest
 }
 
 func (o *Outbox) published(name string, head lease.Head) {
@@ -115,11 +132,11 @@ func (o *Outbox) Answer(question []byte, open Logs) ([]byte, error) {
 	return lost(), nil
 }
 
-func lost() []byte { return beginPage(0, 0, false) }
+func lost() []byte { return beginPage(0, 0, false, 0) }
 
 // open returns a new box, in place of the follower's last. Its first news is of all the tenants that are open.
 func (o *Outbox) open(q Question, open Logs) *box {
-	b := &box{Share: q.Share, follower: q.Follower, id: rand.Uint64() | 1, room: &o.room, news: newNews()}
+	b := &box{Share: q.Share, follower: q.Follower, id: rand.Uint64() | 1, outbox: o, news: newNews()}
 	b.expiry = time.AfterFunc(keepFor, func() { o.replace(func(other *box) bool { return other == b }) })
 	o.replace(func(other *box) bool { return other.follower == q.Follower }, b)
 	for _, log := range open.Logs() {

@@ -4,9 +4,11 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/storage"
 )
 
 // followPath begins the calls that a continuous backup makes every few seconds.
@@ -15,6 +17,7 @@ const followPath = " /v1/backup/follow/"
 func (s *Server) followRoutes() {
 	s.admin("GET /v1/backup/follow/workers", whole(http.StatusOK, s.Followers.Roster))
 	s.admin("GET /v1/backup/follow/workers/{node}", s.readNews, "question")
+	s.admin("GET /v1/backup/follow/names", s.listChanged, "of", "after", "within")
 	s.admin("GET /v1/backup/follow/names/{stored}", s.captureTail, "after")
 	s.admin("GET /v1/backup/follow/cluster", whole(http.StatusOK, s.Tenants.Stored))
 	s.admin("GET /v1/backup/follow/audit", whole(http.StatusOK, s.Audit.Hours))
@@ -29,6 +32,14 @@ func (s *Server) readNews(w *exchange, r *http.Request) error {
 		return api.Errorf(api.BadRequest, "question must be in hexadecimal")
 	}
 	return w.replyBytes(s.Followers.News(r.Context(), subject(r), question), nil)
+}
+
+func (s *Server) listChanged(w *exchange, r *http.Request) error {
+	within, err := time.ParseDuration(r.FormValue("within"))
+	if err != nil || within <= 0 {
+		return api.Errorf(api.BadRequest, "within must be a duration, such as 10s")
+	}
+	return s.listStored(w, r.WithContext(storage.Lately(r.Context(), within)))
 }
 
 func (s *Server) captureTail(w *exchange, r *http.Request) error {

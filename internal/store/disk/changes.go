@@ -1,0 +1,72 @@
+package disk
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+	"time"
+
+	"paddock/internal/storage"
+)
+
+// changesKept is the least number of changes that a store remembers, once it has had them. It may have twice as many.
+const changesKept = 1 << 17
+
+// changes are the latest tenants and templates whose heads have changed in this process, the oldest first.
+type changes struct {
+	mu     sync.Mutex
+	began  time.Time
+	forgot time.Duration // it has all that came later than this, after it began
+	list   []change
+}
+
+type change struct {
+	name string
+	at   time.Duration
+}
+
+// NoteChange remembers that a head has been published.
+func (d *Disk) NoteChange(name string) {
+	c := &d.changes
+	if strings.HasPrefix(name, ".") && !strings.HasPrefix(name, storage.TemplatePrefix) {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.list) == 2*changesKept {
+		c.forgot, c.list = c.list[changesKept-1].at, slices.Clone(c.list[changesKept:])
+	}
+	c.list = append(c.list, change{strings.Clone(name), time.Since(c.began)})
+}
+
+// since returns a slice that nobody changes.
+func (c *changes) since(moment time.Time) (_ []change, known bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	at := moment.Sub(c.began)
+	return c.list[sort.Search(len(c.list), func(i int) bool { return c.list[i].at >= at }):], at > c.forgot
+}
+
+// Changed is a scan of Heads that has only the tenants and templates whose heads have changed since a moment. It is nil if the store doesn't remember that.
+func (d *Disk) Changed(since time.Time, from string) iter.Seq2[string, []byte] {
+	list, known := d.changes.since(since)
+	if !known {
+		return nil
+	}
+	var names []string
+	for _, c := range list {
+		if c.name >= from {
+			names = append(names, c.name)
+		}
+	}
+	slices.Sort(names)
+	return func(yield func(string, []byte) bool) {
+		for _, name := range slices.Compact(names) {
+			if value, ok := d.get(Heads, name); ok && !yield(name, value) {
+				return
+			}
+		}
+	}
+}

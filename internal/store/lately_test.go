@@ -1,0 +1,48 @@
+package store
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"paddock/internal/storage"
+	"paddock/internal/storage/storagetest"
+	"paddock/internal/store/quorum"
+)
+
+func TestAListingOfWhatHasChangedNeedsTwoStoresThatRemember(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first)
+	for _, name := range []string{"again", "old"} {
+		must(t, r.Publish(t.Context(), name, storagetest.Head(1, 1)))
+	}
+	const within = time.Second
+	time.Sleep(within)
+	restart := func(store string) {
+		r.stop(store)
+		r.start(store)
+		r.awaitUp()
+	}
+	restart("a")
+	ctx := storage.Lately(t.Context(), within-quorum.LongestCall)
+	r.await("only the heads that were just published", func() bool {
+		began := time.Now()
+		for _, name := range []string{"again", "new"} {
+			must(t, r.Publish(t.Context(), name, storagetest.Head(1, 1)))
+		}
+		page, err := r.List(ctx, "", "", 10)
+		if must(t, err); time.Since(began) >= within {
+			return false
+		}
+		if len(page.Entries) < 2 || page.Entries[0].Name != "again" || page.Entries[1].Name != "new" {
+			t.Fatalf("it lists %+v", page.Entries)
+		}
+		return len(page.Entries) == 2
+	})
+	restart("b")
+	ctx, cancel := context.WithTimeout(storage.Lately(t.Context(), time.Hour), time.Second)
+	defer cancel()
+	if page, err := r.List(ctx, "", "", 10); err == nil {
+		t.Errorf("stores that can't remember list %+v", page.Entries)
+	}
+}
