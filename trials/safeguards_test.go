@@ -37,7 +37,7 @@ func TestCheckerNoticesEachMissingSafeguard(t *testing.T) {
 		{"deposed-writer-flushes", deposedWriterFlushes, "200ms", []fault.Rule{fault.Marks}, map[fault.Rule][]check.Promise{fault.StoreFence: {check.Durable}}},
 		{"standby-forgets", standbyForgets, "1h", nil, map[fault.Rule][]check.Promise{fault.T2Intact: {check.Durable}}},
 		{"store-forgets", storeForgets, "1h", []fault.Rule{fault.S4, fault.Marks}, map[fault.Rule][]check.Promise{fault.S2: {check.Durable}}},
-		{"standby-goes-back", standbyGoesBack, "1h", nil, map[fault.Rule][]check.Promise{fault.P2Offset: {check.Durable}}},
+		{"standby-goes-back", standbyGoesBack, "1h", nil, map[fault.Rule][]check.Promise{fault.P2Offset: {check.Durable}, fault.W3: {check.Durable}}},
 		{"deposed-writer-gives-snapshot", deposedWriterGivesSnapshot, "1h", nil, map[fault.Rule][]check.Promise{fault.C5: {check.Fenced}}},
 		{"transactions-overlap", transactionsOverlap, "1h", nil, map[fault.Rule][]check.Promise{fault.Conflicts: {check.Serializable}}},
 		{"keys-repeat", keysRepeat, "1h", nil, map[fault.Rule][]check.Promise{fault.Receipts: {check.Once}}},

@@ -68,7 +68,10 @@ func (n *Node) candidates(workers []string, staying bool, except []string) (foun
 
 // placer returns what this worker now goes by in choosing standbys.
 func (n *Node) placer(except []string) placement.Writer {
-	return placement.Writer{Domain: n.cfg.Domain, Want: n.cfg.Standbys, Buddies: n.candidates(n.fleet.buddies, false, except), Pairs: n.now >= n.regroups.pairFrom}
+	return placement.Writer{
+		Domain: n.cfg.Domain, Want: n.cfg.Standbys, Buddies: n.candidates(n.fleet.buddies, false, except),
+		Pairs: n.now >= n.regroups.pairFrom, AwaitsAll: n.filling.on,
+	}
 }
 
 // holders returns those of a lease's members that could stand by under the next, its standbys before its writer.

@@ -62,6 +62,24 @@ func TestALateMemberHoldsCommitsOnlyUntilTheMarkIsCleared(t *testing.T) {
 	}
 }
 
+func TestASlowStandbyIsReplacedSoThatTheHeadCanBeFull(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, "a", "b", "c", "d")
+	s.beats = true
+	s.workers["a"].SetFullHeads(true)
+	a := s.open("a")
+	slow := s.head().Members[2].Node
+	var fleet []Worker
+	for name := range s.workers {
+		fleet = append(fleet, Worker{Name: name, Domain: name, Up: true, Slow: name == slow})
+	}
+	a.SetFleet(fleet, nil)
+	answer := a.append("1")
+	if s.tick(160); *answer != nil || !s.head().Full || s.head().Rank(slow) >= 0 {
+		t.Errorf("%v, under %+v, while %s is slow", *answer, s.head(), slow)
+	}
+}
+
 func TestWithoutStorageAFullHeadWaitsForItsLateStandby(t *testing.T) {
 	s, a := fullScript(t)
 	s.storage, s.workers["c"].held = unsureStorage{Storage: s.storage}, true
