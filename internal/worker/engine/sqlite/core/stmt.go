@@ -20,9 +20,10 @@ func (c *Conn) Prepare(sql []byte) (s *Stmt, rest int, err error) { return c.m.p
 
 // prepare lets the compiler see the arguments that are bound to another statement, if there is one.
 func (m *machine) prepare(sql []byte, bound int32) (s *Stmt, rest int, err error) {
-	const keepText = 0x80
+	// A statement that isn't called persistent keeps slots of SQLite's quick allocator, and a few such leave none for running any.
+	const persistent, keepText = 0x1, 0x80
 	text, out := m.newString(borrow(sql)), m.push()
-	code := m._sqlite3LockAndPrepare(m.db, text, int32(len(sql)+1), keepText, bound, out, out+4)
+	code := m._sqlite3LockAndPrepare(m.db, text, int32(len(sql)+1), persistent|keepText, bound, out, out+4)
 	at, tail := m.get32(out), m.get32(out+4)
 	m.pop()
 	m.Xsqlite3_free(text)
