@@ -41,7 +41,7 @@ func (r *run) bind() error {
 	d := r.db
 	on := sqlite.Binding{
 		Ctx: r.ctx, Owner: r.owner(), Limits: r.limits, TempBytes: &d.tempBytes, Session: &r.session, Watcher: r, Task: &r.req.task, Version: r.version(),
-		Chance: &r.chance, Defines: r.plan.defining || r.req.Log == nil && r.turn == writing && !r.req.onlyLooks,
+		Chance: &r.chance, Stays: r.plan.Open(), Defines: r.plan.defining || r.req.Log == nil && r.turn == writing && !r.req.onlyLooks,
 	}
 	switch w, o := d.pages.Writer(), r.tx.overlay; {
 	case r.snapshot == nil:

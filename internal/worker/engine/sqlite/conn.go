@@ -47,6 +47,7 @@ type Binding struct {
 	Ctx       context.Context
 	Owner     uint64 // tells the database from all others; may be 0 for a connection that isn't shared
 	Defines   bool   // the request may change the schema, after which the connection is closed
+	Stays     bool   // the request may leave a transaction open, which keeps the connection
 	Pages     Pages
 	Draft     Draft // nil if the connection may not write
 	Version   Version
@@ -111,7 +112,7 @@ type Conn struct {
 
 	idle      *list.Element // the rest belongs to the pool
 	idleAs    class
-	group     uint64
+	group     group
 	idleSince time.Time
 	idleBytes int64
 }

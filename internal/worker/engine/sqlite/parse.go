@@ -8,7 +8,7 @@ package sqlite
 type class struct {
 	layout   layout
 	extended bool
-	group    uint64      // of the editions that are set apart, or 0; only the pool heeds it
+	group    group       // only the pool heeds it
 	only     fingerprint // zero if it can serve any that has a catalog
 }
 

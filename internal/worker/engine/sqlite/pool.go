@@ -105,25 +105,35 @@ func (p *Pool) OpenAlone(on Binding) (*Conn, error) {
 	return c, nil
 }
 
+// A group is connections that are kept for some requests, so that they have fewer statements between them.
+type group struct {
+	apart uint64 // for some of the editions that are set apart, or 0
+	// Open transactions hold many connections, which so are seldom in the CPU's cache. If they took those of the other
+	// requests, these would get a cold one every few times, where one for each core will do.
+	stays bool
+}
+
 // latest is how many of the connections that were last put back are worth looking through.
 const latest = 8
 
 // find returns an idle connection for a schema, or nil, and the group that the connection belongs to.
-func (p *Pool) find(schema *Schema, on *Binding, near *Conn, room int64) (c *Conn, group uint64) {
+func (p *Pool) find(schema *Schema, on *Binding, near *Conn, room int64) (c *Conn, _ group) {
+	usual := schema.anyClass()
+	usual.group.stays = on.Stays
 	if p.particular > 0 {
 		c = p.choose(schema.ownClass(), on, near)
 	}
 	if c != nil || schema.catalog == nil {
-		return c, 0
+		return c, usual.group
 	}
-	if of := schema.anyClass(); schema.edition.apart() {
+	if of := usual; schema.edition.apart() {
 		groups := uint64(1) << bits.Len64(uint64(p.maxBytes/room/4)) // a power of two, so that few editions move when the pool is resized
-		of.group = 1 + schema.edition.Serial%groups
+		of.group = group{apart: 1 + schema.edition.Serial%groups}
 		if c = p.choose(of, on, near); c != nil || p.stats.IdleBytes < p.maxBytes/8*7 {
 			return c, of.group
 		}
 	}
-	return p.choose(schema.anyClass(), on, near), 0
+	return p.choose(usual, on, near), usual.group
 }
 
 // choose returns one of a class's connections, or nil. Preferring the latest keeps few in use, with all the statements.
