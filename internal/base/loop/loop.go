@@ -7,9 +7,12 @@ package loop
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"paddock/internal/base/threads"
 )
 
 const (
@@ -17,8 +20,9 @@ const (
 	roundLength = 500 * time.Microsecond
 	// helpAfter is how long a job waits before another runner is called.
 	helpAfter = 400 * time.Microsecond
-	// stint is for how long a runner keeps its thread from other goroutines.
-	stint = 5 * time.Millisecond
+	// stint is for how long a runner keeps its thread from other goroutines. Even with a wait in the kernel it is
+	// within the 10 ms after which Go's monitor would step in, and then wake every 20 µs for a while.
+	stint = 7 * time.Millisecond
 	// maxPasses lets a deferred task defer another, but not for ever.
 	maxPasses = 3
 	maxIdle   = 64
@@ -53,7 +57,7 @@ var (
 		defer l.mu.Unlock()
 		l.watchdog = newWatchdog(l.bark)
 		started.Store(l)
-		go l.run(make(runner, 1))
+		go l.run(newRunner())
 		return l
 	})
 	born = time.Now()
@@ -61,15 +65,13 @@ var (
 
 func clock() time.Duration { return time.Since(born) }
 
-// A runner is a goroutine that works for the loop, by the channel that calls it.
-type runner chan struct{}
-
 // A loop always has a runner that is active, waits for the poller, or has been called.
 type loop struct {
 	poller *poller
 
 	mu       sync.Mutex
 	watchdog *watchdog
+	load     load
 	tasks    queue // come before any job
 	jobs     queue
 	deferred []*Task
@@ -81,10 +83,10 @@ type loop struct {
 	active atomic.Int32
 	epoch  uint64
 
-	leader  runner   // serves the sockets; nil until the next runner comes by
-	waiting bool     // the leader waits for the poller
-	called  bool     // a runner is on its way
-	idle    []runner // the latest last
+	leader  *runner   // serves the sockets; nil until the next runner comes by
+	waiting bool      // the leader waits for the poller
+	called  bool      // a runner is on its way
+	idle    []*runner // the next to be called last
 }
 
 // bark is Block for a job that hasn't called it.
@@ -111,7 +113,7 @@ func (l *loop) unlockAndSummon() {
 	case !l.waiting:
 		l.call()
 	case !l.tasks.empty() || !l.jobs.empty() || len(l.deferred) > 0:
-		l.poller.summons.Add(1)
+		l.load.summons++
 		l.call()
 	}
 	l.mu.Unlock()
@@ -121,42 +123,55 @@ func (l *loop) unlockAndSummon() {
 func (l *loop) call() {
 	if !l.called {
 		last := len(l.idle) - 1
-		l.idle[last] <- struct{}{}
+		l.idle[last].call()
 		l.called, l.idle = true, l.idle[:last]
 	}
 }
 
 // run is a runner that has been called.
-func (l *loop) run(wake runner) {
+func (l *loop) run(self *runner) {
 	for {
 		l.mu.Lock()
 		if len(l.idle) == 0 { // only runners make runners, so that none belongs to a caller's test bubble or profile
-			next := make(runner, 1)
+			next := newRunner()
 			l.idle = append(l.idle, next)
-			go func() { <-next; l.run(next) }()
+			go func() { next.awaitCall(); l.run(next) }()
 		}
 		l.called = false
-		l.work(wake)
+		l.work(self)
 		if len(l.idle) >= maxIdle {
 			l.mu.Unlock()
 			return
 		}
-		l.idle = append(l.idle, wake)
+		l.retire(self)
 		l.mu.Unlock()
-		<-wake
+		self.awaitCall()
 	}
 }
 
+// retire makes a runner idle. One that lingers keeps one of Go's places for a thread, so it leaves one to other goroutines.
+func (l *loop) retire(r *runner) {
+	at := len(l.idle)
+	for at > 0 && l.idle[at-1].lingers() {
+		at--
+	}
+	if lingering := len(l.idle) - at; l.load.busy && lingering+max(1, int(l.active.Load())) < threads.Cores() && clock() < r.stintEnd {
+		at = len(l.idle)
+		r.lingering.Store(1)
+	}
+	l.idle = slices.Insert(l.idle, at, r)
+}
+
 // work returns once another runner can do all that there is. The caller holds mu, which is released meanwhile.
-func (l *loop) work(self runner) {
-	for stintEnd := clock() + stint; ; {
+func (l *loop) work(self *runner) {
+	for {
 		now := clock()
-		if now > stintEnd {
+		if now > self.stintEnd {
 			if !l.giveWay(self) {
 				return
 			}
+			self.beginStint()
 			now = clock()
-			stintEnd = now + stint
 		}
 		if l.leader == nil {
 			l.leader = self
@@ -173,7 +188,7 @@ func (l *loop) work(self runner) {
 		case l.leader != self:
 			return
 		case l.await():
-			stintEnd = clock() + stint
+			self.beginStint()
 		}
 	}
 }
@@ -190,7 +205,7 @@ func (l *loop) surplus(now time.Duration) Job {
 }
 
 // giveWay lets other goroutines have the thread. It returns false if the runner should rest, since another has yet to find one.
-func (l *loop) giveWay(self runner) (goOn bool) {
+func (l *loop) giveWay(self *runner) (goOn bool) {
 	if l.leader == self {
 		l.leader = nil
 	}
@@ -232,9 +247,10 @@ func (l *loop) next(now time.Duration) Job {
 }
 
 func (l *loop) do(job Job, now time.Duration) {
-	if max(l.tasks.waited(now), l.jobs.waited(now)) > helpAfter {
+	if max(l.tasks.waited(now), l.jobs.waited(now)) > helpAfter && int(l.active.Load())+1 < threads.Cores() {
 		l.call()
 	}
+	l.load.runs++
 	epoch := l.epoch
 	l.active.Add(1)
 	l.watchdog.feed(now)
@@ -249,8 +265,9 @@ func (l *loop) do(job Job, now time.Duration) {
 // await returns once there may be work, and says whether other goroutines have had the thread meanwhile.
 func (l *loop) await() (parked bool) {
 	l.waiting = true
+	busy := l.load.isBusy()
 	l.mu.Unlock()
-	ready, parked := l.poller.await(l.rest)
+	ready, parked := l.poller.await(busy, l.rest)
 	l.mu.Lock()
 	l.waiting, l.passes = false, 0
 	l.schedule(ready)

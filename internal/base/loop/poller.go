@@ -5,7 +5,6 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -13,15 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// A loop that has waited busyWaits times within busyWindow is busy for the next.
-	busyWaits  = 150
-	busyWindow = 100 * time.Millisecond
-	// It needs waitsPerSummons for each time that a goroutine brought it work. Those that it answers want its thread.
-	waitsPerSummons = 10
-	// lingerMillis is less than the 10 ms after which Go would give the thread's place away.
-	lingerMillis = 5
-)
+// lingerMillis is for how long a busy loop waits in the kernel.
+const lingerMillis = int(linger / time.Millisecond)
 
 // A poller is the loop's epoll set.
 //
@@ -30,7 +22,6 @@ const (
 // the loop is busy, or each packet would wake the thread that waits there.
 type poller struct {
 	set, relay int
-	summons    atomic.Int64 // of runners by other goroutines, in this window
 	relayed    syscall.RawConn
 
 	mu       sync.RWMutex
@@ -38,9 +29,7 @@ type poller struct {
 
 	// These belong to the runner that waits.
 	batch
-	relaying, busy bool
-	waits          int
-	windowEnd      time.Duration
+	relaying bool
 }
 
 // A watcher hears of a file's events, and appends the tasks that they call for.
@@ -127,8 +116,8 @@ func (p *poller) poll(b *batch, millis int) bool {
 }
 
 // await returns after some event. It calls rest before it parks the goroutine.
-func (p *poller) await(rest func()) (ready []*Task, parked bool) {
-	if p.isBusy() {
+func (p *poller) await(busy bool, rest func()) (ready []*Task, parked bool) {
+	if busy {
 		if p.relaying {
 			p.setRelay(false)
 			runtime.Gosched() // which wakes another thread, to take this one's place at Go's poller
@@ -148,17 +137,6 @@ func (p *poller) await(rest func()) (ready []*Task, parked bool) {
 		return done
 	})
 	return p.ready, parked
-}
-
-// isBusy counts a wait.
-func (p *poller) isBusy() bool {
-	p.waits++
-	if now := clock(); now > p.windowEnd {
-		alone := p.summons.Swap(0)*waitsPerSummons < int64(p.waits)
-		p.busy = alone && p.waits >= busyWaits && now < p.windowEnd+busyWindow && runtime.GOMAXPROCS(0) > 1
-		p.waits, p.windowEnd = 0, now+busyWindow
-	}
-	return p.busy
 }
 
 func (p *poller) setRelay(on bool) {
