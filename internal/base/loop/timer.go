@@ -30,15 +30,12 @@ type Timer struct {
 }
 
 // NewTimer returns a timer that isn't set, and must be closed.
-func NewTimer(do func()) (*Timer, error) { return NewTimerOn(Watch, do) }
-
-// NewTimerOn is NewTimer with another function in place of [Watch].
-func NewTimerOn(watch func(fd int, do func()) (stop func(), _ error), do func()) (*Timer, error) {
+func NewTimer(do func()) (*Timer, error) {
 	timer, err := newKernelTimer()
 	if err != nil {
 		return nil, err
 	}
-	unwatch, err := watch(int(timer), do)
+	unwatch, err := Watch(int(timer), do)
 	if err != nil {
 		_ = unix.Close(int(timer))
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"paddock/internal/base/fault"
+	"paddock/internal/base/loop"
 	"paddock/internal/base/rawfile"
 )
 
@@ -22,6 +23,7 @@ const (
 type flush struct {
 	syncer *rawfile.Syncer
 	pace   *pacer
+	timer  *loop.Timer // nil until the pacer first delays one
 
 	left  []*chunk // from the one that is being written
 	end   uint64
@@ -48,11 +50,22 @@ func (l *Log) unlockAndFlush() {
 	if !starts {
 		return
 	}
-	if wait := l.flush.pace.delay(time.Now(), l.entries.Load()); wait > 0 {
-		time.AfterFunc(wait, l.seal)
-	} else {
+	if wait := l.flush.pace.delay(time.Now(), l.entries.Load()); wait == 0 || !l.sealAfter(wait) {
 		l.seal()
 	}
+}
+
+// sealAfter says whether it has a timer for that. One of Go's would wake two threads for each fsync.
+func (l *Log) sealAfter(wait time.Duration) bool {
+	f := &l.flush
+	if f.timer == nil {
+		var err error
+		if f.timer, err = loop.NewTimer(l.seal); err != nil {
+			return false
+		}
+	}
+	f.timer.Reset(wait)
+	return true
 }
 
 func (l *Log) seal() {

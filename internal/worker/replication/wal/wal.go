@@ -186,5 +186,8 @@ func (l *Log) Close() error {
 	}
 	l.state = stopped
 	l.mu.Unlock()
+	if l.flush.timer != nil {
+		_ = l.flush.timer.Close() // it holds no data
+	}
 	return errors.Join(l.flush.syncer.Close(), l.segments.close())
 }
