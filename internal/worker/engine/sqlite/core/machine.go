@@ -44,6 +44,8 @@ type machine struct {
 	typingWalker  int32      // see addTypes
 	mergedNames   int32      // see mergedColumns
 	rangeStart    int32      // see beginRange
+
+	quick quickBlocks
 }
 
 const (

@@ -36,6 +36,9 @@ var hooks = map[string]string{
 	"_go_authorizer":             "authorize",
 	"_go_func":                   "callFunction",
 
+	"_malloc": "malloc",
+	"_free":   "free",
+
 	"_sqlite3HashFind":           "find",
 	"_sqlite3SchemaClear":        "clearSchema",
 	"_btreeCursor":               "openCursor",
