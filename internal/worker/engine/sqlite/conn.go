@@ -7,12 +7,10 @@
 package sqlite
 
 import (
-	"container/list"
 	"context"
 	"runtime"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
@@ -110,10 +108,8 @@ type Conn struct {
 	committed           bool  // the running statement has committed to the draft
 	cause               error // why we made the running statement fail
 
-	idle      *list.Element // the rest belongs to the pool
-	idleAs    class
+	idleAs    class // the rest belongs to the pool
 	group     group
-	idleSince time.Time
 	idleBytes int64
 }
 

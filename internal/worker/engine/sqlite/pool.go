@@ -1,12 +1,13 @@
 package sqlite
 
 import (
-	"container/list"
 	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"paddock/internal/base/threads"
 )
 
 const (
@@ -23,15 +24,28 @@ type Pool struct {
 	maxBytes int64
 	leashes  sync.Map // of all open connections, idle or not
 	prepares atomic.Int64
-	// nearby tells which connection this core last put back, and so may have in its cache. It is
-	// only a hint: that one may be in use again, or closed.
-	nearby sync.Pool
 
 	mu         sync.Mutex
-	byClass    map[class][]*Conn // latest last
-	byAge      list.List         // oldest first
+	byClass    map[class][]spare // latest last
 	particular int               // of those, that can serve only one schema
 	stats      PoolStats
+}
+
+// A spare is an idle connection, with all that choosing it depends on. The connection's own memory may be in another core's cache.
+type spare struct {
+	conn    *Conn
+	core    *int // that put it back
+	version Version
+	since   time.Time
+}
+
+var cores = sync.Pool{New: func() any { return new(int) }}
+
+// thisCore returns what usually stays the same for one of Go's threads, and differs between them.
+func thisCore() *int {
+	core := cores.Get().(*int)
+	cores.Put(core)
+	return core
 }
 
 // PoolStats counts a pool's idle connections, and how requests got theirs.
@@ -43,7 +57,7 @@ type PoolStats struct {
 
 // NewPool returns a pool whose idle connections take at most maxBytes.
 func NewPool(tempDir string, maxBytes int64) *Pool {
-	return &Pool{tempDir: tempDir, maxBytes: maxBytes, byClass: map[class][]*Conn{}}
+	return &Pool{tempDir: tempDir, maxBytes: maxBytes, byClass: map[class][]spare{}}
 }
 
 // Resize changes the most that the idle connections may take.
@@ -66,7 +80,7 @@ func (p *Pool) Prepares() int64 { return p.prepares.Load() }
 
 // Get returns the connection that is cheapest to attach to on, whose schema is given.
 func (p *Pool) Get(on Binding, schema *Schema) (_ *Conn, err error) {
-	near, _ := p.nearby.Get().(*Conn)
+	near := thisCore()
 	p.mu.Lock()
 	room := min(max(p.maxBytes/128, minStatementBytes), maxStatementBytes)
 	c, group := p.find(schema, &on, near, room)
@@ -117,7 +131,7 @@ type group struct {
 const latest = 8
 
 // find returns an idle connection for a schema, or nil, and the group that the connection belongs to.
-func (p *Pool) find(schema *Schema, on *Binding, near *Conn, room int64) (c *Conn, _ group) {
+func (p *Pool) find(schema *Schema, on *Binding, near *int, room int64) (c *Conn, _ group) {
 	usual := schema.anyClass()
 	usual.group.stays = on.Stays
 	if p.particular > 0 {
@@ -137,31 +151,34 @@ func (p *Pool) find(schema *Schema, on *Binding, near *Conn, room int64) (c *Con
 }
 
 // choose returns one of a class's connections, or nil. Preferring the latest keeps few in use, with all the statements.
-func (p *Pool) choose(of class, on *Binding, near *Conn) *Conn {
+func (p *Pool) choose(of class, on *Binding, near *int) *Conn {
 	same := p.byClass[of]
 	switch {
 	case len(same) == 0:
 		return nil
-	case on.Defines && same[0].stmts.count > latest: // its statements are worth more than a new connection
+	case on.Defines && same[0].conn.stmts.count > latest: // its statements are worth more than a new connection
 		return nil
 	case on.Defines:
-		return same[0]
+		return same[0].conn
 	}
-	for _, c := range slices.Backward(same[max(0, len(same)-latest):]) {
-		if c.version == on.Version { // its page cache is good too
-			return c
+	same = same[max(0, len(same)-max(latest, threads.Cores())):]
+	for _, s := range slices.Backward(same) {
+		if s.core == near {
+			return s.conn
 		}
 	}
-	if near != nil && near.idle != nil && near.idleAs == of {
-		return near
+	for _, s := range slices.Backward(same) {
+		if s.version == on.Version { // its page cache is good too
+			return s.conn
+		}
 	}
-	return same[len(same)-1]
+	return same[max(0, len(same)-threads.Cores())].conn // the later ones are other cores'
 }
 
 func (p *Pool) remove(c *Conn) {
 	same := p.byClass[c.idleAs]
 	i := len(same) - 1
-	for same[i] != c {
+	for same[i].conn != c {
 		i--
 	}
 	same = slices.Delete(same, i, i+1)
@@ -171,8 +188,6 @@ func (p *Pool) remove(c *Conn) {
 			delete(p.byClass, c.idleAs)
 		}
 	}
-	p.byAge.Remove(c.idle)
-	c.idle = nil
 	p.stats.Idle--
 	p.stats.IdleBytes -= c.idleBytes
 }
@@ -184,20 +199,19 @@ func (p *Pool) Put(c *Conn) {
 		c.Close()
 		return
 	}
-	c.idleAs, c.idleSince, c.idleBytes = c.class(), time.Now(), c.Memory()+connGoBytes
+	c.idleAs, c.idleBytes = c.class(), c.Memory()+connGoBytes
+	idle := spare{c, thisCore(), c.version, time.Now()}
 	p.mu.Lock()
 	if c.idleAs.only != (fingerprint{}) {
 		p.particular++
 	} else {
 		c.idleAs.group = c.group
 	}
-	c.idle = p.byAge.PushBack(c)
-	p.byClass[c.idleAs] = append(p.byClass[c.idleAs], c)
+	p.byClass[c.idleAs] = append(p.byClass[c.idleAs], idle)
 	p.stats.Idle++
 	p.stats.IdleBytes += c.idleBytes
 	full := p.full()
 	p.mu.Unlock()
-	p.nearby.Put(c)
 	if full {
 		p.Trim(time.Time{})
 	}
@@ -215,14 +229,15 @@ func (p *Pool) Trim(before time.Time) {
 func (p *Pool) takeOldest(before time.Time) *Conn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	oldest := p.byAge.Front()
-	if oldest == nil {
+	var oldest spare
+	for _, same := range p.byClass {
+		if len(same) > 0 && (oldest.conn == nil || same[0].since.Before(oldest.since)) {
+			oldest = same[0]
+		}
+	}
+	if oldest.conn == nil || !p.full() && oldest.since.After(before) {
 		return nil
 	}
-	c := oldest.Value.(*Conn)
-	if !p.full() && c.idleSince.After(before) {
-		return nil
-	}
-	p.remove(c)
-	return c
+	p.remove(oldest.conn)
+	return oldest.conn
 }
