@@ -48,7 +48,7 @@ func (w *worker) keepReserve(ctx context.Context) {
 			heap.Touch(hugeHeap.First(runtimeBytes("/gc/heap/goal:bytes"))) // with no reserve too, or a commit would take the fault
 		}
 		if calm {
-			pages.Touch(w.pages.NextMemory(tenants * pagesPerTakeover))
+			pages.Touch(w.pages.NextMemory(max(tenants*pagesPerTakeover, min(reserveStep, w.pages.Reach()/4))))
 		}
 	}
 }

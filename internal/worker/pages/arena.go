@@ -33,6 +33,7 @@ type arena struct {
 	inUse atomic.Int64
 	mu    sync.Mutex // also held while memory is unmapped
 	slots slotList
+	small uint32 // below this frame the kernel makes no further huge page, which would take back what was trimmed
 }
 
 // A frameTag tells the eviction clock whose page a frame holds, and whether it is wanted.
@@ -120,6 +121,10 @@ func (a *arena) trim() (trimmed bool) {
 	defer a.mu.Unlock()
 	ready := int(min(max(a.room()-a.inUse.Load(), 0), readySlots))
 	return a.memory != nil && a.slots.trim(ready, func(first, n uint32) {
+		if first+n > a.small {
+			a.small = a.slots.last + 1
+			_ = unix.Madvise(a.memory[:int(a.small)*PageSize], unix.MADV_NOHUGEPAGE) // it fails only where there are none
+		}
 		_ = unix.Madvise(a.memory[int(first)*PageSize:][:n*PageSize], unix.MADV_DONTNEED) // the memory just stays if this fails
 	})
 }
