@@ -14,6 +14,7 @@ type version struct {
 	frame frame
 	spill uint32
 
+	hole    hole
 	counted bool // as unsaved
 	loaded  bool // from an image, so whoever sees it also has it in their own
 
@@ -32,7 +33,7 @@ func (db *DB) newVersion(number uint32, txid lease.TXID, hash uint64, p *page) (
 	if hash == 0 {
 		return v, nil
 	}
-	v.frame = db.cache.frames.take(db.id, number)
+	v.frame, v.hole = db.cache.frames.take(db.id, number), holeIn(p)
 	if v.frame == 0 {
 		return v, ErrFull
 	}
@@ -61,7 +62,7 @@ func (db *DB) resident(v version) *page {
 // set, it comes back into memory.
 func (db *DB) copyVersion(t *table, number uint32, v version, dst *page, keep bool) error {
 	if p := db.resident(v); p != nil {
-		*dst = *p
+		v.hole.copy(dst, p)
 		return nil
 	}
 	db.cache.loads.Inc()

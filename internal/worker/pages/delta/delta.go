@@ -17,6 +17,7 @@ const MaxSize = 32 << 10
 
 const (
 	word   = 8
+	line   = 4 * word
 	stride = 256 // equal bytes are skipped this many at a time
 	// A run of differences shorter than minRun is always a literal.
 	minRun = 3 * word
@@ -30,9 +31,13 @@ var shifts = [...]int{2, -2, 4, -4}
 
 // Append appends a delta that turns old into next, which has the same length. The only moves that
 // it finds are those of a b-tree page's cell pointers after an insert or a delete.
-func Append(dst, old, next []byte) []byte {
+func Append(dst, old, next []byte) []byte { return AppendAround(dst, old, next, 0, 0) }
+
+// AppendAround is [Append] for versions that are known to be equal from one place up to another.
+func AppendAround(dst, old, next []byte, from, to int) []byte {
 	e := encoder{dst: dst, old: old, next: next}
-	return e.encode(nil)
+	e.encode(nil, 0, from)
+	return e.encode(nil, to, len(next))
 }
 
 // AppendThorough is a slower [Append] that finds bytes wherever they have moved. It is for pages
@@ -43,7 +48,7 @@ func AppendThorough(dst, old, next []byte) []byte {
 		positions[hash(old, at)] = uint16(at)
 	}
 	e := encoder{dst: dst, old: old, next: next}
-	return e.encode(&positions)
+	return e.encode(&positions, 0, len(next))
 }
 
 // An index leads from a word's hash to a place where the earlier version may have it.
@@ -56,9 +61,10 @@ type encoder struct {
 	last           int // where the last operation ended
 }
 
-func (e *encoder) encode(positions *index) []byte {
-	for start := firstDifference(e.old, e.next, 0); start < len(e.next); {
-		end := endOfDifference(e.old, e.next, start)
+func (e *encoder) encode(positions *index, from, to int) []byte {
+	old := e.old[:to]
+	for start := firstDifference(old, e.next, from); start < to; {
+		end := endOfDifference(old, e.next, start)
 		if end-start >= minRun {
 			start = e.shifted(start, end)
 			if positions != nil {
@@ -66,7 +72,7 @@ func (e *encoder) encode(positions *index) []byte {
 			}
 		}
 		e.literal(start, end)
-		start = firstDifference(e.old, e.next, end)
+		start = firstDifference(old, e.next, end)
 	}
 	return e.dst
 }
@@ -135,6 +141,9 @@ func firstDifference(a, b []byte, at int) int {
 	for at+stride <= len(a) && string(a[at:at+stride]) == string(b[at:at+stride]) {
 		at += stride
 	}
+	for at+line <= len(a) && sameLine((*[line]byte)(a[at:]), (*[line]byte)(b[at:])) {
+		at += line
+	}
 	for ; at+word <= len(a); at += word {
 		if x := load(a, at) ^ load(b, at); x != 0 {
 			return at + bits.TrailingZeros64(x)/8
@@ -144,6 +153,11 @@ func firstDifference(a, b []byte, at int) int {
 		at++
 	}
 	return at
+}
+
+func sameLine(a, b *[line]byte) bool {
+	return (load(a[:], 0)^load(b[:], 0))|(load(a[:], word)^load(b[:], word))|
+		(load(a[:], 2*word)^load(b[:], 2*word))|(load(a[:], 3*word)^load(b[:], 3*word)) == 0
 }
 
 // endOfDifference returns where the run of differences at start gives way to a whole equal word.
