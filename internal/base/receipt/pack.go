@@ -60,7 +60,7 @@ func pack(scratch, answer []byte) []byte {
 			packed = append(packed, escape)
 		}
 		for _, c := range starts[code] {
-			if p := phrases[c]; len(answer) >= len(p) && string(answer[:len(p)]) == p {
+			if p := phrases[c]; len(answer) >= len(p) && answer[len(p)-1] == p[len(p)-1] && string(answer[:len(p)]) == p {
 				code, length = c, len(p)
 				break
 			}

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"hash"
+	"slices"
 	"sync"
 
 	"paddock/internal/base/hrana"
@@ -49,18 +50,22 @@ func newSigner(key []byte) *signer {
 	return &signer{sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}}
 }
 
+// A batonRoom is memory for reading one baton and writing another. With stored SQL, each takes kilobytes.
+type batonRoom struct{ read, raw, text []byte }
+
 // sign appends the signature of content to it.
 func (s *signer) sign(tenant string, content []byte) []byte {
 	mac := s.macs.Get().(hash.Hash)
 	defer s.macs.Put(mac)
 	mac.Reset()
-	mac.Write(wire.Bytes(nil, tenant))
+	mac.Write(wire.Bytes(content[len(content):], tenant))
 	mac.Write(content)
 	return mac.Sum(content)[:len(content)+signatureBytes]
 }
 
-func (s *signer) encode(tenant string, b *baton) []byte {
-	raw := append(append(make([]byte, 0, 128+b.stored.size()), batonVersion), b.tenant[:]...)
+// encode returns text that lasts until the room is next used for that.
+func (s *signer) encode(room *batonRoom, tenant string, b *baton) []byte {
+	raw := append(append(room.raw[:0], batonVersion), b.tenant[:]...)
 	raw = wire.Bool(wire.Bool(wire.Bool(raw, b.inTransaction), b.lost), b.needsWriter)
 	raw = wire.Uint(wire.Uint(raw, b.stream), b.seq)
 	raw = wire.Uint(raw, b.session.Settings)
@@ -75,25 +80,29 @@ func (s *signer) encode(tenant string, b *baton) []byte {
 	if b.sender != 0 {
 		raw = wire.Uint(raw, b.sender)
 	}
-	text := make([]byte, 0, len(raw)*4/3+64)
+	room.raw = s.sign(tenant, raw)
+	text := room.text[:0]
 	if b.inTransaction {
 		text = append(text, byte(hrana.Open))
 	}
 	if b.inTransaction && b.turnless || !b.inTransaction && b.stream != 0 {
 		text = append(text, hrana.Turnless...)
 	}
-	text = base64.RawURLEncoding.AppendEncode(text, s.sign(tenant, raw))
+	text = base64.RawURLEncoding.AppendEncode(text, room.raw)
 	if b.inTransaction {
 		text = hrana.AppendName(text, b.stream)
 	}
+	room.text = text
 	return text
 }
 
-func (s *signer) decode(tenant string, text []byte) (b baton, err error) {
+// decode returns a baton whose stored SQL lasts until the room is next used for that.
+func (s *signer) decode(room *batonRoom, tenant string, text []byte) (b baton, err error) {
 	text, _ = hrana.CutName(text)
 	mark, signed := hrana.CutMark(text)
 	signed, spoilt, mayBeSpoilt := hrana.CutSpoilt(signed)
-	raw, err := base64.RawURLEncoding.AppendDecode(make([]byte, 0, len(signed)*3/4+sha256.Size), signed)
+	room.read = slices.Grow(room.read[:0], len(signed)*3/4+len(tenant)+sha256.Size)
+	raw, err := base64.RawURLEncoding.AppendDecode(room.read, signed)
 	size := len(raw) - signatureBytes
 	if err != nil || size < 0 {
 		return b, errBaton
@@ -108,7 +117,9 @@ func (s *signer) decode(tenant string, text []byte) (b baton, err error) {
 	b.inTransaction, b.lost, b.needsWriter = r.Bool(), r.Bool(), r.Bool()
 	b.stream, b.seq = r.Uint(), r.Uint()
 	b.session = sqlite.Session{Settings: sqlite.Settings(r.Uint()), LastRowID: r.Int(), Changes: r.Int(), TotalChanges: r.Int()}
-	for range r.Len() {
+	texts := r.Len()
+	b.stored = slices.Grow(b.stored, min(texts, maxStoredTexts))
+	for range texts {
 		b.stored = append(b.stored, storedText{int32(r.Int()), r.Bytes()})
 	}
 	if r.More() {

@@ -18,14 +18,14 @@ var errDropped = fmt.Errorf("%w: the client has dropped its transaction's baton"
 
 // Signed says whether this cluster has made the baton for a tenant of that name, whose writer held its transaction.
 func (e *Engine) Signed(tenant string, text []byte) bool {
-	b, err := e.batons.decode(tenant, text)
+	b, err := e.batons.decode(new(batonRoom), tenant, text)
 	return err == nil && b.inTransaction && b.stream != 0
 }
 
 // RollBack loses the transaction of a baton, unless a request has run on that baton. Whoever refused that request may
 // be late, and another may have delivered it. After a nil, no baton can commit the transaction.
 func (d *Database) RollBack(ctx context.Context, text []byte) error {
-	b, err := d.engine.batons.decode(d.name, text)
+	b, err := d.engine.batons.decode(new(batonRoom), d.name, text)
 	s := d.heldStream(b.stream)
 	if err != nil || b.tenant != d.id || !b.inTransaction || s == nil {
 		return ErrNotRolledBack

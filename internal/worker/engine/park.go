@@ -69,7 +69,7 @@ func (r *run) batonOf(inTransaction, held bool) []byte {
 	if r.stored.size() <= maxBatonSQL {
 		b.stored = r.stored
 	}
-	return r.engine.batons.encode(r.db.name, &b)
+	return r.engine.batons.encode(&r.batons, r.db.name, &b)
 }
 
 // leave gives up what the stream doesn't need until its next request.

@@ -32,7 +32,7 @@ func (r *run) read(tenant string, known *hrana.Shapes) (b baton, err error) {
 		return b, fmt.Errorf("%w: %w", ErrBadRequest, err)
 	}
 	if len(r.body.Baton) > 0 {
-		b, err = r.engine.batons.decode(tenant, r.body.Baton)
+		b, err = r.engine.batons.decode(&r.batons, tenant, r.body.Baton)
 	}
 	r.session, r.stored, r.dump = b.session, append(r.stored, b.stored...), b.dump
 	r.notes, r.sender = r.req.Notes.With(txn.Amendment{Withdraw: b.sender}), b.sender

@@ -45,6 +45,7 @@ type buffers struct {
 	outcomes []hrana.Outcome
 	probe    sqlite.Probe
 	floors   []row
+	batons   batonRoom
 }
 
 const maxPooledBodyBytes = 256 << 10

@@ -11,7 +11,6 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/worker/engine"
-	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/migrate"
 )
 
@@ -113,7 +112,7 @@ func (a *attempt) dryRun(ctx context.Context, sql string, then []string) (result
 	if result.Migration != "" {
 		return result, nil
 	}
-	_, err = a.d.sql.Update(pages.WithWait(stall, stall.waiting), func(s *engine.Script) error {
+	_, err = a.d.sql.Update(stall, func(s *engine.Script) error {
 		stall.waiting(false)
 		a.Begin()
 		start := time.Now()

@@ -39,7 +39,7 @@ func (a *attempt) query(ctx context.Context) (answer call.Answer, err error) {
 	a.sql = engine.Request{ReadOnly: order.Key == "", Deadline: a.deadline}
 	stall := &stallContext{caller: ctx, request: a}
 	defer stall.end()
-	ctx = pages.WithWait(stall, stall.waiting)
+	ctx = stall
 
 	var commit func(*pages.Writer) (lease.TXID, error)
 	if order.Writes() {

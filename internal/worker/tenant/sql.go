@@ -37,7 +37,7 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 	}
 	stall := &stallContext{caller: ctx, request: a}
 	defer stall.end()
-	answer, basis, err := a.d.sql.Serve(pages.WithWait(stall, stall.waiting), &a.sql, room)
+	answer, basis, err := a.d.sql.Serve(stall, &a.sql, room)
 	a.t.changed(0) // its usage
 	if err != nil {
 		return outcome{}, cmp.Or(context.Cause(stall), err)

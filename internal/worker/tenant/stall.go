@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"paddock/internal/worker/pages"
 )
 
 var errStalled = errors.New("storage didn't answer in time")
@@ -34,7 +36,9 @@ type cancellable struct {
 func (s *stallContext) Deadline() (time.Time, bool) { return s.caller.Deadline() }
 func (s *stallContext) Done() <-chan struct{}       { return s.derive().Done() }
 func (s *stallContext) Err() error                  { return s.current().Err() }
-func (s *stallContext) Value(key any) any           { return s.current().Value(key) }
+
+// Value also asks for word of waits for storage.
+func (s *stallContext) Value(key any) any { return pages.WithWait(s.current(), s.waiting).Value(key) }
 
 func (s *stallContext) current() context.Context {
 	if c := s.derived.Load(); c != nil {
