@@ -11,6 +11,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/prefetch"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/fair"
 	"paddock/internal/worker/engine/sqlite"
@@ -73,6 +74,16 @@ func (e *Engine) Open(name string, id lease.TenantID, db *pages.DB, limits Limit
 	}
 	d.SetLimits(limits)
 	return d
+}
+
+// ListMemory adds what nearly every request reads.
+func (d *Database) ListMemory(l *prefetch.List) {
+	prefetch.Add(l, d)
+	prefetch.Add(l, d.limits.Load())
+	prefetch.Add(l, d.rowIDs)
+	if schema := d.schema.Load(); schema != nil {
+		schema.ListMemory(l)
+	}
 }
 
 // SetLimits applies to the requests that arrive from now on.

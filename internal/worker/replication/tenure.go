@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/prefetch"
 	"paddock/internal/base/timing"
 	"paddock/internal/worker/replication/protocol"
 )
@@ -59,6 +60,14 @@ func (t *Tenure) Earliest() lease.TXID {
 	earliest := t.Last()
 	t.replicator.do(func() { earliest = max(t.core.Earliest(), t.offered) })
 	return earliest
+}
+
+// ListMemory adds what nearly every request reads.
+func (t *Tenure) ListMemory(l *prefetch.List) {
+	prefetch.Add(l, t)
+	prefetch.Add(l, t.core)
+	prefetch.Add(l, t.view.Load())
+	prefetch.AddSlice(l, t.Members())
 }
 
 // Done is closed when the tenure has stopped.

@@ -59,7 +59,9 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 	if a.Op == call.Take {
 		return a.take(ctx)
 	}
-	a.t = a.host.lookup(a.Tenant)
+	if a.t = a.host.lookup(a.Tenant); a.t != nil {
+		a.t.prefetch()
+	}
 	if a.t == nil || ended(a.t.tenure) || a.t.migrated.Load() == nil {
 		loop.Block()
 		if err := a.wake(ctx); err != nil {

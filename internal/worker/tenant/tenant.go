@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/prefetch"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/stack"
 	"paddock/internal/storage"
@@ -35,6 +36,7 @@ type tenant struct {
 	born   lease.Number
 	member migrate.Membership
 	group  *group
+	memory prefetch.List
 
 	flights singleflight.Group
 	moves   semaphore  // held for all of a move; taken before leaving

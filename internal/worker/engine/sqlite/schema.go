@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"paddock/internal/base/prefetch"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -78,6 +79,18 @@ func (s *Schema) Fits(ctx context.Context, pages Pages, room *Probe) (bool, erro
 	h := (*header)(room)
 	err := readHeader(ctx, pages, h)
 	return err == nil && h.cookie() == s.cookie && h.layout() == s.layout, err
+}
+
+// ListMemory adds what nearly every request reads.
+func (s *Schema) ListMemory(l *prefetch.List) {
+	prefetch.Add(l, s)
+	if s.catalog != nil {
+		prefetch.Add(l, s.catalog)
+		prefetch.Add(l, s.edition)
+		prefetch.Add(l, s.catalog.Edition)
+		prefetch.Add(l, s.choices)
+		prefetch.AddSlice(l, s.catalog.Roots[:min(len(s.catalog.Roots), 256)])
+	}
 }
 
 // ReadSchema reads the b-tree itself, as that is many times cheaper than having SQLite parse it.
