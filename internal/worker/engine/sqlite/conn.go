@@ -108,7 +108,7 @@ type Conn struct {
 	committed           bool  // the running statement has committed to the draft
 	cause               error // why we made the running statement fail
 
-	idleAs    class // the rest belongs to the pool
+	shelf     *shelf // that it is or was last on. This and the rest belong to the pool
 	group     group
 	idleBytes int64
 }

@@ -26,10 +26,18 @@ type Pool struct {
 	prepares atomic.Int64
 
 	mu         sync.Mutex
-	byClass    map[class][]spare // latest last
-	particular int               // of those, that can serve only one schema
+	byClass    map[class]*shelf
+	particular int // of those, that can serve only one schema
 	stats      PoolStats
 }
+
+// A shelf has the idle connections of one class.
+type shelf struct {
+	class
+	spares []spare // latest last
+}
+
+func (c class) particular() bool { return c.only != fingerprint{} }
 
 // A spare is an idle connection, with all that choosing it depends on. The connection's own memory may be in another core's cache.
 type spare struct {
@@ -57,7 +65,7 @@ type PoolStats struct {
 
 // NewPool returns a pool whose idle connections take at most maxBytes.
 func NewPool(tempDir string, maxBytes int64) *Pool {
-	return &Pool{tempDir: tempDir, maxBytes: maxBytes, byClass: map[class][]spare{}}
+	return &Pool{tempDir: tempDir, maxBytes: maxBytes, byClass: map[class]*shelf{}}
 }
 
 // Resize changes the most that the idle connections may take.
@@ -152,10 +160,12 @@ func (p *Pool) find(schema *Schema, on *Binding, near *int, room int64) (c *Conn
 
 // choose returns one of a class's connections, or nil. Preferring the latest keeps few in use, with all the statements.
 func (p *Pool) choose(of class, on *Binding, near *int) *Conn {
-	same := p.byClass[of]
-	switch {
-	case len(same) == 0:
+	shelf := p.byClass[of]
+	if shelf == nil || len(shelf.spares) == 0 {
 		return nil
+	}
+	same := shelf.spares
+	switch {
 	case on.Defines && same[0].conn.stmts.count > latest: // its statements are worth more than a new connection
 		return nil
 	case on.Defines:
@@ -176,17 +186,17 @@ func (p *Pool) choose(of class, on *Binding, near *int) *Conn {
 }
 
 func (p *Pool) remove(c *Conn) {
-	same := p.byClass[c.idleAs]
+	same := c.shelf.spares
 	i := len(same) - 1
 	for same[i].conn != c {
 		i--
 	}
-	same = slices.Delete(same, i, i+1)
-	p.byClass[c.idleAs] = same
-	if c.idleAs.only != (fingerprint{}) {
-		if p.particular--; len(same) == 0 {
-			delete(p.byClass, c.idleAs)
+	c.shelf.spares = slices.Delete(same, i, i+1)
+	if c.shelf.particular() {
+		if p.particular--; len(c.shelf.spares) == 0 {
+			delete(p.byClass, c.shelf.class)
 		}
+		c.shelf = nil // which may be gone when c comes back
 	}
 	p.stats.Idle--
 	p.stats.IdleBytes -= c.idleBytes
@@ -199,15 +209,18 @@ func (p *Pool) Put(c *Conn) {
 		c.Close()
 		return
 	}
-	c.idleAs, c.idleBytes = c.class(), c.Memory()+connGoBytes
-	idle := spare{c, thisCore(), c.version, time.Now()}
+	of, idle := c.class(), spare{c, thisCore(), c.version, time.Now()}
+	c.idleBytes = c.Memory() + connGoBytes
 	p.mu.Lock()
-	if c.idleAs.only != (fingerprint{}) {
+	if of.particular() {
 		p.particular++
 	} else {
-		c.idleAs.group = c.group
+		of.group = c.group
 	}
-	p.byClass[c.idleAs] = append(p.byClass[c.idleAs], idle)
+	if c.shelf == nil || c.shelf.class != of {
+		c.shelf = p.shelfOf(of)
+	}
+	c.shelf.spares = append(c.shelf.spares, idle)
 	p.stats.Idle++
 	p.stats.IdleBytes += c.idleBytes
 	full := p.full()
@@ -215,6 +228,13 @@ func (p *Pool) Put(c *Conn) {
 	if full {
 		p.Trim(time.Time{})
 	}
+}
+
+func (p *Pool) shelfOf(of class) *shelf {
+	if p.byClass[of] == nil {
+		p.byClass[of] = &shelf{class: of}
+	}
+	return p.byClass[of]
 }
 
 func (p *Pool) full() bool { return p.stats.Idle > maxIdleConns || p.stats.IdleBytes > p.maxBytes }
@@ -230,8 +250,8 @@ func (p *Pool) takeOldest(before time.Time) *Conn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var oldest spare
-	for _, same := range p.byClass {
-		if len(same) > 0 && (oldest.conn == nil || same[0].since.Before(oldest.since)) {
+	for _, shelf := range p.byClass {
+		if same := shelf.spares; len(same) > 0 && (oldest.conn == nil || same[0].since.Before(oldest.since)) {
 			oldest = same[0]
 		}
 	}
