@@ -21,9 +21,6 @@ type List struct {
 	spans [maxSpans]atomic.Uintptr // the address of a line, plus a number of lines
 }
 
-// Bytes fetches them now, and doesn't wait.
-func Bytes(b []byte) { fetch(uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b))/lineSize+1) }
-
 // Reset empties the list.
 func (l *List) Reset() { l.count.Store(0) }
 

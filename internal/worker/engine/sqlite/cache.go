@@ -74,15 +74,13 @@ func (c *Conn) cached(sql []byte) *stmt {
 	if s == nil {
 		s = c.search(c.stmts.texts[textKey{string(sql), c.on.Owner}])
 	}
-	if s == nil {
-		return nil
-	}
-	s.Prefetch()
-	if s.Shared() && s.Stale() {
+	if s != nil && s.Shared() && s.Stale() {
 		c.stmts.remove(s)
 		return nil
 	}
-	c.stmts.touch(s)
+	if s != nil {
+		c.stmts.touch(s)
+	}
 	return s
 }
 

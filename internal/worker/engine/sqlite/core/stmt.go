@@ -4,16 +4,14 @@ import (
 	"strings"
 
 	"paddock/internal/base/hrana"
-	"paddock/internal/base/prefetch"
 )
 
 // A Stmt is a prepared statement.
 type Stmt struct {
-	m            *machine
-	at           int32
-	ops, opBytes int32  // where its program was when it was prepared, usually with its registers
-	home         *parse // that its programs point into, if it is shared
 	Compiled
+	m    *machine
+	at   int32
+	home *parse // that its programs point into, if it is shared
 }
 
 // Prepare returns the first statement in sql, or nil if there is none, and how many bytes follow it.
@@ -32,17 +30,7 @@ func (m *machine) prepare(sql []byte, bound int32) (s *Stmt, rest int, err error
 	if code != ok || at == 0 {
 		return nil, 0, m.check(code)
 	}
-	const mostFetched = 2 << 10
-	ops := m.get32(at + stmtOps)
-	return &Stmt{m: m, at: at, ops: ops, opBytes: min(max(m.get32(at+stmtOpCount)*opSize, mostFetched/2), mostFetched)}, len(sql) - int(tail-text), nil
-}
-
-// Prefetch comes a little before the statement is used.
-func (s *Stmt) Prefetch() {
-	const stmtBytes = 192
-	memory := s.m.memory[:cap(s.m.memory)]
-	prefetch.Bytes(memory[s.at:][:stmtBytes])
-	prefetch.Bytes(memory[s.ops:][:s.opBytes])
+	return &Stmt{m: m, at: at}, len(sql) - int(tail-text), nil
 }
 
 // Close frees the statement.
