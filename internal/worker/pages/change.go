@@ -80,9 +80,8 @@ type groupCodec struct {
 var groupCodecs = sync.Pool{New: func() any { return new(groupCodec) }}
 
 // add appends a page to a change, or keeps it for a group that flush appends.
-func (g *groupCodec) add(change []byte, number uint32, old, next *page, inBoth hole) []byte {
-	from, to := inBoth.bounds()
-	g.delta = delta.AppendAround(g.delta[:0], old[:], next[:], from, to)
+func (g *groupCodec) add(change []byte, number uint32, old, next *page) []byte {
+	g.delta = delta.Append(g.delta[:0], old[:], next[:])
 	if len(g.delta) <= smallDelta {
 		return g.appendGroup(change, number)
 	}

@@ -86,9 +86,9 @@ func (w *Writer) appendDeltas(ctx context.Context, dst []byte, before state) (ch
 	defer groupCodecs.Put(groups)
 	groups.numbers = groups.numbers[:0]
 	for _, number := range w.sealed.numbers {
-		err := w.compare(ctx, number, before, func(old, page *page, was, is version) {
-			h.sum += pagefile.Term(number, is.hash-was.hash)
-			change = groups.add(change, number, old, page, is.hole.within(was.hole))
+		err := w.compare(ctx, number, before, func(old, page *page, oldHash, hash uint64) {
+			h.sum += pagefile.Term(number, hash-oldHash)
+			change = groups.add(change, number, old, page)
 		})
 		if err != nil || len(change)-len(dst) > MaxChange {
 			return change, err
@@ -116,7 +116,7 @@ func (db *DB) sumBelow(ctx context.Context, applied state, count uint32) (uint64
 }
 
 // compare shows fn a page as it was applied and as it is in the draft.
-func (w *Writer) compare(ctx context.Context, number uint32, before state, fn func(old, page *page, was, is version)) error {
+func (w *Writer) compare(ctx context.Context, number uint32, before state, fn func(old, page *page, oldHash, hash uint64)) error {
 	db, existed := w.db, number < pagefile.Count(before.size)
 	db.mu.Lock()
 	v, old, known := w.draft.at(number), version{}, true
@@ -124,7 +124,7 @@ func (w *Writer) compare(ctx context.Context, number uint32, before state, fn fu
 		old, known = db.current.get(number)
 	}
 	if known && db.err == nil && db.resident(old) != nil && db.resident(v) != nil {
-		fn(db.resident(old), db.resident(v), old, v)
+		fn(db.resident(old), db.resident(v), old.hash, v.hash)
 		db.mu.Unlock()
 		return nil
 	}
@@ -144,7 +144,7 @@ func (w *Writer) compare(ctx context.Context, number uint32, before state, fn fu
 	if err := w.readDraft(ctx, s, number, is); err != nil {
 		return err
 	}
-	fn(was, is, version{hash: pagefile.Hash(was)}, v)
+	fn(was, is, pagefile.Hash(was), v.hash)
 	return nil
 }
 

@@ -14,7 +14,6 @@ type version struct {
 	frame frame
 	spill uint32
 
-	hole    hole
 	counted bool // as unsaved
 	loaded  bool // from an image, so whoever sees it also has it in their own
 
@@ -33,7 +32,7 @@ func (db *DB) newVersion(number uint32, txid lease.TXID, hash uint64, p *page) (
 	if hash == 0 {
 		return v, nil
 	}
-	v.frame, v.hole = db.cache.frames.take(db.id, number), holeIn(p)
+	v.frame = db.cache.frames.take(db.id, number)
 	if v.frame == 0 {
 		return v, ErrFull
 	}
@@ -62,7 +61,7 @@ func (db *DB) resident(v version) *page {
 // set, it comes back into memory.
 func (db *DB) copyVersion(t *table, number uint32, v version, dst *page, keep bool) error {
 	if p := db.resident(v); p != nil {
-		v.hole.copy(dst, p)
+		*dst = *p
 		return nil
 	}
 	db.cache.loads.Inc()

@@ -53,7 +53,7 @@ func (w *Writer) stage(number uint32, hash uint64, p *page) bool {
 		return false
 	}
 	w.work.pages[f-1], w.work.staged = *p, max(w.work.staged, f)
-	w.db.set(&w.pending, number, version{txid: unapplied, hash: hash, frame: f, hole: holeIn(p)})
+	w.db.set(&w.pending, number, version{txid: unapplied, hash: hash, frame: f})
 	return true
 }
 
@@ -63,7 +63,7 @@ func (db *DB) unstage(number uint32, v version, old *version) version {
 	p := db.resident(v)
 	if n := len(db.pins); old.frame != 0 && (n == 0 || old.txid > db.pins[n-1].state.txid) {
 		v.frame, old.frame, v.counted, old.counted = old.frame, 0, old.counted, false
-		v.hole.within(old.hole).copyAround(db.resident(v), p)
+		*db.resident(v) = *p
 		return v
 	}
 	v, err := db.newVersion(number, v.txid, v.hash, p)

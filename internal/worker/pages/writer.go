@@ -54,7 +54,7 @@ func (w *Writer) Drafted() bool { return w.drafted }
 
 // ReadAt reads as [io.ReaderAt] does, and sees all that was written.
 func (w *Writer) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) {
-	if len(p) < PageSize && w.peek(p, offset) {
+	if w.peek(p, offset) {
 		return len(p), nil
 	}
 	return readAt(p, offset, w.size, func(number uint32, dst *page) error { return w.read(ctx, number, dst) })
@@ -147,7 +147,7 @@ func (w *Writer) has(number uint32, p *page) bool {
 	w.db.mu.Lock()
 	defer w.db.mu.Unlock()
 	_, v := w.find(number)
-	return v.frame != 0 && w.db.err == nil && v.hole.equal(p, w.db.resident(v))
+	return v.frame != 0 && w.db.err == nil && *w.db.resident(v) == *p
 }
 
 // Copy makes a page of the pending layer equal to a snapshot's. Once there are many it only notes where the page is, so

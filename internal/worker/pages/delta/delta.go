@@ -17,7 +17,6 @@ const MaxSize = 32 << 10
 
 const (
 	word   = 8
-	line   = 4 * word
 	stride = 256 // equal bytes are skipped this many at a time
 	// A run of differences shorter than minRun is always a literal.
 	minRun = 3 * word
@@ -31,13 +30,9 @@ var shifts = [...]int{2, -2, 4, -4}
 
 // Append appends a delta that turns old into next, which has the same length. The only moves that
 // it finds are those of a b-tree page's cell pointers after an insert or a delete.
-func Append(dst, old, next []byte) []byte { return AppendAround(dst, old, next, 0, 0) }
-
-// AppendAround is [Append] for versions that are known to be equal from one place up to another.
-func AppendAround(dst, old, next []byte, from, to int) []byte {
+func Append(dst, old, next []byte) []byte {
 	e := encoder{dst: dst, old: old, next: next}
-	e.encode(nil, 0, from)
-	return e.encode(nil, to, len(next))
+	return e.encode(nil)
 }
 
 // AppendThorough is a slower [Append] that finds bytes wherever they have moved. It is for pages
@@ -48,7 +43,7 @@ func AppendThorough(dst, old, next []byte) []byte {
 		positions[hash(old, at)] = uint16(at)
 	}
 	e := encoder{dst: dst, old: old, next: next}
-	return e.encode(&positions, 0, len(next))
+	return e.encode(&positions)
 }
 
 // An index leads from a word's hash to a place where the earlier version may have it.
@@ -61,10 +56,9 @@ type encoder struct {
 	last           int // where the last operation ended
 }
 
-func (e *encoder) encode(positions *index, from, to int) []byte {
-	old := e.old[:to]
-	for start := firstDifference(old, e.next, from); start < to; {
-		end := endOfDifference(old, e.next, start)
+func (e *encoder) encode(positions *index) []byte {
+	for start := firstDifference(e.old, e.next, 0); start < len(e.next); {
+		end := endOfDifference(e.old, e.next, start)
 		if end-start >= minRun {
 			start = e.shifted(start, end)
 			if positions != nil {
@@ -72,7 +66,7 @@ func (e *encoder) encode(positions *index, from, to int) []byte {
 			}
 		}
 		e.literal(start, end)
-		start = firstDifference(old, e.next, end)
+		start = firstDifference(e.old, e.next, end)
 	}
 	return e.dst
 }
@@ -141,9 +135,6 @@ func firstDifference(a, b []byte, at int) int {
 	for at+stride <= len(a) && string(a[at:at+stride]) == string(b[at:at+stride]) {
 		at += stride
 	}
-	for at+line <= len(a) && sameLine((*[line]byte)(a[at:]), (*[line]byte)(b[at:])) {
-		at += line
-	}
 	for ; at+word <= len(a); at += word {
 		if x := load(a, at) ^ load(b, at); x != 0 {
 			return at + bits.TrailingZeros64(x)/8
@@ -153,11 +144,6 @@ func firstDifference(a, b []byte, at int) int {
 		at++
 	}
 	return at
-}
-
-func sameLine(a, b *[line]byte) bool {
-	return (load(a[:], 0)^load(b[:], 0))|(load(a[:], word)^load(b[:], word))|
-		(load(a[:], 2*word)^load(b[:], 2*word))|(load(a[:], 3*word)^load(b[:], 3*word)) == 0
 }
 
 // endOfDifference returns where the run of differences at start gives way to a whole equal word.

@@ -18,9 +18,6 @@ func noise(seed uint64, n int) []byte {
 // roundTrip checks both encoders, and returns the lengths of their deltas.
 func roundTrip(t interface{ Fatalf(string, ...any) }, old, page []byte) (quick, thorough int) {
 	deltas := [][]byte{Append(nil, old, page), AppendThorough(nil, old, page)}
-	for from := 0; from <= len(old); from += 1 + len(old)/7 {
-		deltas = append(deltas, AppendAround(nil, old, page, from, firstDifference(old, page, from)))
-	}
 	for _, encoded := range deltas {
 		got := slices.Clone(old)
 		if err := Apply(got, encoded, make([]byte, len(got))); err != nil || !bytes.Equal(got, page) {
