@@ -21,14 +21,3 @@ func TestALoopIsBusyByWhatItRunsAndNotByHowOftenItWaits(t *testing.T) {
 		}
 	}
 }
-
-func TestARunnerHearsEveryCallWhetherOrNotItLingers(*testing.T) {
-	r, heard := newRunner(), make(chan struct{})
-	for i := range 200 {
-		r.lingering.Store(uint32(i % 2))
-		go func() { r.awaitCall(); heard <- struct{}{} }()
-		time.Sleep(time.Duration(i%5) * linger / 3)
-		r.call()
-		<-heard
-	}
-}

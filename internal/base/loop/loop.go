@@ -7,7 +7,6 @@ package loop
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,9 +19,8 @@ const (
 	roundLength = 500 * time.Microsecond
 	// helpAfter is how long a job waits before another runner is called.
 	helpAfter = 400 * time.Microsecond
-	// stint is for how long a runner keeps its thread from other goroutines. Even with a wait in the kernel it is
-	// within the 10 ms after which Go's monitor would step in, and then wake every 20 µs for a while.
-	stint = 7 * time.Millisecond
+	// stint is for how long a runner keeps its thread from other goroutines.
+	stint = 5 * time.Millisecond
 	// maxPasses lets a deferred task defer another, but not for ever.
 	maxPasses = 3
 	maxIdle   = 64
@@ -57,13 +55,16 @@ var (
 		defer l.mu.Unlock()
 		l.watchdog = newWatchdog(l.bark)
 		started.Store(l)
-		go l.run(newRunner())
+		go l.run(make(runner, 1))
 		return l
 	})
 	born = time.Now()
 )
 
 func clock() time.Duration { return time.Since(born) }
+
+// A runner is a goroutine that works for the loop, by the channel that calls it.
+type runner chan struct{}
 
 // A loop always has a runner that is active, waits for the poller, or has been called.
 type loop struct {
@@ -83,10 +84,10 @@ type loop struct {
 	active atomic.Int32
 	epoch  uint64
 
-	leader  *runner   // serves the sockets; nil until the next runner comes by
-	waiting bool      // the leader waits for the poller
-	called  bool      // a runner is on its way
-	idle    []*runner // the next to be called last
+	leader  runner   // serves the sockets; nil until the next runner comes by
+	waiting bool     // the leader waits for the poller
+	called  bool     // a runner is on its way
+	idle    []runner // the latest last
 }
 
 // bark is Block for a job that hasn't called it.
@@ -123,55 +124,42 @@ func (l *loop) unlockAndSummon() {
 func (l *loop) call() {
 	if !l.called {
 		last := len(l.idle) - 1
-		l.idle[last].call()
+		l.idle[last] <- struct{}{}
 		l.called, l.idle = true, l.idle[:last]
 	}
 }
 
 // run is a runner that has been called.
-func (l *loop) run(self *runner) {
+func (l *loop) run(wake runner) {
 	for {
 		l.mu.Lock()
 		if len(l.idle) == 0 { // only runners make runners, so that none belongs to a caller's test bubble or profile
-			next := newRunner()
+			next := make(runner, 1)
 			l.idle = append(l.idle, next)
-			go func() { next.awaitCall(); l.run(next) }()
+			go func() { <-next; l.run(next) }()
 		}
 		l.called = false
-		l.work(self)
+		l.work(wake)
 		if len(l.idle) >= maxIdle {
 			l.mu.Unlock()
 			return
 		}
-		l.retire(self)
+		l.idle = append(l.idle, wake)
 		l.mu.Unlock()
-		self.awaitCall()
+		<-wake
 	}
-}
-
-// retire makes a runner idle. One that lingers keeps one of Go's places for a thread, so it leaves one to other goroutines.
-func (l *loop) retire(r *runner) {
-	at := len(l.idle)
-	for at > 0 && l.idle[at-1].lingers() {
-		at--
-	}
-	if lingering := len(l.idle) - at; l.load.busy && lingering+max(1, int(l.active.Load())) < threads.Cores() && clock() < r.stintEnd {
-		at = len(l.idle)
-		r.lingering.Store(1)
-	}
-	l.idle = slices.Insert(l.idle, at, r)
 }
 
 // work returns once another runner can do all that there is. The caller holds mu, which is released meanwhile.
-func (l *loop) work(self *runner) {
-	for {
+func (l *loop) work(self runner) {
+	for stintEnd := clock() + stint; ; {
 		now := clock()
-		if now > self.stintEnd {
+		if now > stintEnd {
 			if !l.giveWay(self) {
 				return
 			}
-			self.beginStint()
 			now = clock()
+			stintEnd = now + stint
 		}
 		if l.leader == nil {
 			l.leader = self
@@ -188,7 +176,7 @@ func (l *loop) work(self *runner) {
 		case l.leader != self:
 			return
 		case l.await():
-			self.beginStint()
+			stintEnd = clock() + stint
 		}
 	}
 }
@@ -205,7 +193,7 @@ func (l *loop) surplus(now time.Duration) Job {
 }
 
 // giveWay lets other goroutines have the thread. It returns false if the runner should rest, since another has yet to find one.
-func (l *loop) giveWay(self *runner) (goOn bool) {
+func (l *loop) giveWay(self runner) (goOn bool) {
 	if l.leader == self {
 		l.leader = nil
 	}

@@ -6,14 +6,13 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// lingerMillis is for how long a busy loop waits in the kernel.
-const lingerMillis = int(linger / time.Millisecond)
+// lingerMillis is less than the 10 ms after which Go would give the thread's place away.
+const lingerMillis = 5
 
 // A poller is the loop's epoll set.
 //
