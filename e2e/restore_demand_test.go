@@ -104,7 +104,8 @@ func TestTheOldRegionChangesNothingAndGivesUpWhatOnlyItHas(t *testing.T) {
 	term.Prints("", "backup run", place)
 	term.Fails("no cluster has been restored", "backup missing", place)
 
-	fresh.must(fresh.StartAfresh(t.Context()))
+	fresh.Kill()
+	fresh = startSite(t, devcluster.Config{Coordinators: 1, Storage: s3test.Location(s3test.Start(t), "fresh")})
 	fresh.AdminToken = fresh.restoreTerminal().Prints("", "backup restore-cluster", place)
 	term.Prints("^$", "backup missing", place)
 	old.sql(tokens["acme"], "INSERT INTO t VALUES ('only here')").gives("")
