@@ -20,14 +20,35 @@ The two special cases went, with the three calls that the old command used and i
 Only the chosen one was built. Listings show the backup's head as it is for a tenant with no later records, and adopt the others, 64 to a page. At first a listing was to show a made-up head with the newest txid.
 But `query --all` reads pages from the heads that it lists, and would have answered from the older checkpoint.
 
-The status and `node remove` look only for open leases, so they list the cluster's own heads, and work while the place is away.
+The status and `node remove` ask storage only for its open leases, so they work while the place is away.
+
+One kind of listing may leave out the heads that haven't changed lately. The wrapper first took those for absent, and would have shown a follower the backup's old head for them, even for a purged tenant.
+I found that by reading. Such a listing now has the backup only just after the restore began, and is then a whole one. **Any new way to list less needs the same care.**
 
 ## The races
 
 The rules are [B1 to B6](../docs/internals/protocol.md#restoring-a-cluster). I worked them out on paper, and wrote the simulation along with the code, before any cluster ran it. It runs the real `Restorer`, creation and deletion on a simulated clock,
 with workers that hear of the record late or are killed, two copiers for one share, calls that fail after their effect, and heads that only one store has.
 
+Each of these weakenings, made one at a time, breaks a promise. Goroutines aren't scheduled by the seed, so the numbers only show how rare each race is.
+
+| Weakening | Shows as | At seed |
+|---|---|---|
+| A creation only reads the record, and doesn't mark it (B1) | A new tenant under one of the backup's names | 10 |
+| A worker trusts a blank record (B2) | A listing lacks tenants | 0 |
+| It goes by the record from after the call (B2) | The same, as the copying ends | 863 |
+| A claim that misses a lone head succeeds (B2) | The tenant is absent | 23 |
+| Adoption ignores what its claim found (B3) | An acknowledged commit is lost | 55 |
+| A listing shows a head without its later records (B3) | An old txid | 0 |
+| A deleted tenant's files aren't copied (B4) | It can't be brought back | 69 |
+| A head that was only read counts as settled (B6) | A purge fails | 5 |
+
+2,000 seeds didn't notice B5's absence, since the simulated storage fences files more strictly than S3. So B5 and the rarest race have tests of their own, in `late_test.go`.
+
 The simulation found one mistake: the final count could lack a share whose "done" only one store had. The worker that ends the copying now settles those.
+
+The trial on real processes found a crash that the simulation couldn't. Long SQL runs on a locked thread, and looking a name up used `iter.Pull`, which Go forbids there. One query that read an uncopied file ended all four workers in turn.
+At first the trial hid that, because its small cluster was copied before anyone asked. It now withholds some tenants' files until the faults are over.
 
 ## What it costs
 

@@ -279,7 +279,7 @@ func (w *worker) serveClients(context.Context) error {
 		return err
 	}
 	fleet := admin.NewFleet(admin.FleetConfig{
-		Node: w.node, Records: w.records, Storage: w.restorer.OwnListings(), Stores: w.stores, Pages: w.pages, Tokens: w.tokens, Host: w.host,
+		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Pages: w.pages, Tokens: w.tokens, Host: w.host,
 		Replicas: w.replicator, PlanRestore: w.planRestore,
 	})
 	w.events = audit.New(audit.Config{Worker: w.Node.Name, Dir: w.Node.Dir, Storage: w.storage, Now: w.clock.Now, Logger: w.Node.Logger})

@@ -2,7 +2,10 @@ package restore
 
 import (
 	"context"
+	"iter"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/cluster"
@@ -51,7 +54,7 @@ func newStage(after string, happen func(*stage) error) *stage {
 }
 
 func (s *stage) copy(t *testing.T) {
-	if _, err := s.newCopier(&source{s, s.record.Restore}).restore(t.Context(), s.acme); err != nil {
+	if _, err := s.newCopier(&source{&opened{Backup: s}, s.record.Restore}).restore(t.Context(), s.acme); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -92,4 +95,39 @@ func TestAFileThatLandsAfterItHasExpiredCallsTheJanitor(t *testing.T) {
 	if state, err := s.heads.Read(t.Context(), "acme"); err != nil || state.Head.SweepAt != lease.SweepNow || state.Head.TXID != 9 {
 		t.Errorf("storage has %+v, %v", state, err)
 	}
+}
+
+func (s *stage) After(context.Context, bool, string) iter.Seq2[Found, error] {
+	return func(yield func(Found, error) bool) { yield(s.acme, nil) }
+}
+
+// quiet is storage in which no head has changed lately.
+type quiet struct{ storage.Storage }
+
+func (q quiet) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
+	if storage.Within(ctx) > 0 {
+		return storage.Page{}, nil
+	}
+	return q.Storage.List(ctx, prefix, after, limit)
+}
+
+func TestAListingOfWhatChangedLatelyHasTheRestoreButRevivesNothing(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage("", nil)
+		s.Storage = quiet{s.heads}
+		expect := func(when string, alive bool) {
+			page, err := s.List(storage.Lately(t.Context(), time.Minute), "", "", 10)
+			if err != nil || alive != (len(page.Entries) > 0 && page.Entries[0].Head.Exists()) {
+				t.Errorf("%s, the listing is %+v, %v", when, page, err)
+			}
+		}
+		expect("at the start", true)
+		if err := s.heads.Publish(t.Context(), "acme", lease.Head{Version: lease.Version{Lease: s.acme.floor() + 3}, Deleted: true}); err != nil {
+			t.Fatal(err)
+		}
+		expect("after a purge", false)
+		time.Sleep(time.Hour)
+		expect("long after it", false)
+	})
 }

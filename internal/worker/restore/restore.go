@@ -66,6 +66,7 @@ type Restorer struct {
 type opened struct {
 	Backup
 	round int
+	since time.Time // by when the restore had begun
 }
 
 // New starts nothing: see [Restorer.Run].
@@ -75,7 +76,7 @@ func New(cfg Config) *Restorer {
 
 // A source is the backup, as one version of the cluster record has it restored.
 type source struct {
-	Backup
+	*opened
 	*cluster.Restore
 }
 
@@ -86,19 +87,20 @@ func (r *Restorer) source(ctx context.Context, record *cluster.Record) (*source,
 	}
 	order := record.Restore
 	if o := r.opened.Load(); o != nil && o.round >= order.Round { // a later round may name another place, but never another cut
-		return &source{o.Backup, order}, nil
+		return &source{o, order}, nil
 	}
-	b, err := share(ctx, &r.flights, fmt.Sprint(".open.", order.Round), func(ctx context.Context) (Backup, error) {
+	o, err := share(ctx, &r.flights, fmt.Sprint(".open.", order.Round), func(ctx context.Context) (*opened, error) {
 		b, err := r.cfg.Open(ctx, order.Source)
+		o := &opened{b, order.Round, time.Now()}
 		if err == nil {
-			r.opened.Store(&opened{b, order.Round})
+			r.opened.Store(o)
 		}
-		return b, err
+		return o, err
 	})
 	if err != nil {
 		return nil, unread(err)
 	}
-	return &source{b, order}, nil
+	return &source{o, order}, nil
 }
 
 func unread(err error) error {

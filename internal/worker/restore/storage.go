@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -83,12 +84,19 @@ func (r *Restorer) Claim(ctx context.Context, name string, n lease.Number) (leas
 	return head, cmp.Or(err, storage.ErrStale)
 }
 
-// List implements [storage.Storage].
+// List implements [storage.Storage]. Under [storage.Lately], the backup's names count as changed when the restore began.
 func (r *Restorer) List(ctx context.Context, prefix, after string, limit int) (page storage.Page, err error) {
+	began := time.Now()
 	from, failure := r.behind(ctx, prefix, func() bool {
 		page, err = r.Storage.List(ctx, prefix, after, limit)
 		return err == nil
 	})
+	if within := storage.Within(ctx); from != nil && within > 0 { // so a name that the page lacks may well have a head
+		if began.Sub(from.since) > within {
+			return page, nil
+		}
+		return r.List(storage.Lately(ctx, 0), prefix, after, limit)
+	}
 	if from == nil {
 		return page, cmp.Or(failure, err)
 	}
@@ -176,14 +184,4 @@ func (r *Restorer) ListFiles(ctx context.Context, name string) (files []storage.
 	files = append(files, f.Files...)
 	slices.SortFunc(files, func(a, b storage.File) int { return cmp.Compare(a.Name, b.Name) })
 	return slices.Compact(files), nil
-}
-
-// OwnListings returns storage that lists only the heads that the cluster has of its own. It is for those who look for open
-// leases, which a backup has none of, and who must go on while the place is away.
-func (r *Restorer) OwnListings() storage.Storage { return ownListings{r} }
-
-type ownListings struct{ *Restorer }
-
-func (o ownListings) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
-	return o.Storage.List(ctx, prefix, after, limit)
 }
