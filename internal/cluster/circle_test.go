@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/olddisk"
+	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/storage/storagetest"
@@ -114,13 +115,75 @@ func TestOnlyALookoutReadsWhatIsNotInDoubtAndItWarnsTheOthers(t *testing.T) {
 func TestSettlingAnOldHeadLeavesTheLandmarksAlone(t *testing.T) {
 	t.Parallel()
 	ctx, later := t.Context(), memory.New()
-	b := unwatched(t, "a", twoGroups{unchecked{founded(t)}, later, new([2]atomic.Bool)})
+	s := twoGroups{unchecked{founded(t)}, later, new([2]atomic.Bool)}
+	b := unwatched(t, "a", s)
 	must(t, later.Publish(ctx, "far-old", storagetest.Head(1, 1)))
 	must(t, b.Storage().Publish(ctx, "far-new", storagetest.Head(1, 1)))
-	state, err := b.Storage().Read(ctx, "far-old")
-	must(t, errors.Join(err, b.Storage().Publish(ctx, "far-old", state.Head)))
+	_, err := storage.SettledHead(ctx, b.Storage(), "far-old")
+	must(t, err)
+	s.down[1].Store(true) // another caller's read fails between a read and its settling
+	_, _ = b.Storage().Read(ctx, "far-old")
+	s.down[1].Store(false)
+	must(t, storage.Settle(ctx, b.Storage(), "far-old", storagetest.Head(1, 1)))
 	if sought := b.landmarks.Sought(); len(sought) != 1 || sought[0].Name != "far-new" {
 		t.Errorf("the landmarks are %v", sought)
+	}
+}
+
+func TestARumourThatWaitedOnItsWayDisplacesNoLaterLandmark(t *testing.T) {
+	t.Parallel()
+	ctx, s := t.Context(), twoGroups{unchecked{founded(t)}, memory.New(), new([2]atomic.Bool)}
+	parent, child := unwatched(t, "a", s), unwatched(t, "b", s)
+	child.node.change(func() { child.node.roster.announced(parent.node.member()) })
+	child.node.rebuild()
+	publish := func(b *Binding, name string) { must(t, b.Storage().Publish(ctx, name, storagetest.Head(1, 1))) }
+	newest := func() string {
+		one, _ := parent.landmarks.Newest(1)
+		return one.Name
+	}
+	publish(parent, "far-first")
+	for i, start := 0, time.Now(); newest() == "far-first"; i++ {
+		if time.Since(start) > time.Minute {
+			t.Fatal("the child's news never counted")
+		}
+		publish(child, fmt.Sprint("far-", i))
+		child.tellParent(ctx)
+	}
+
+	parent.node.peers.Handle(peer.Mark, func(r *peer.Request) error { // as if it were paused
+		publish(parent, "far-last")
+		time.Sleep(100 * time.Millisecond)
+		return parent.tellMark(r)
+	})
+	if child.exchange(ctx, "a"); newest() != "far-last" {
+		t.Errorf("the newest landmark is %s", newest())
+	}
+}
+
+func TestAWorkerThatOnlyHeardOfALandmarkStillKnowsItAfterRestarts(t *testing.T) {
+	t.Parallel()
+	ctx, dir, first, own := t.Context(), t.TempDir(), founded(t), memory.New()
+	run := func(later storage.Storage, use func(*Binding) error) error {
+		n, err := Join(config("a", dir))
+		must(t, err)
+		defer n.Close()
+		b, err := n.UseStorage(twoGroups{unchecked{first}, later, new([2]atomic.Bool)}, "")
+		must(t, err)
+		return use(b)
+	}
+	read := func(b *Binding) error {
+		_, err := b.Storage().Read(ctx, "far-other")
+		return err
+	}
+	head := storagetest.Head(2, 1)
+	must(t, own.Publish(ctx, "far", head))
+	must(t, run(own, func(b *Binding) error {
+		b.landmarks.Hear(map[int]olddisk.Rumour{1: {Landmark: olddisk.Landmark{Name: "far", Version: head.Version}}}, 0)
+		return read(b)
+	}))
+	must(t, run(own, read))
+	if err := run(memory.New(), read); !errors.Is(err, storage.ErrWrongStorage) {
+		t.Errorf("an old copy gave %v", err)
 	}
 }
 

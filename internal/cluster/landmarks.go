@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"sync"
 
-	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/olddisk"
 	"paddock/internal/base/timing"
@@ -38,15 +37,11 @@ func (oneGroup) GroupOf(string) int            { return 0 }
 func (oneGroup) MapVersion() uint64            { return 0 }
 func (oneGroup) ReadMap(context.Context) error { return nil }
 
-// readsKept is far more than a worker makes between reading a head and settling it.
-const readsKept = 1 << 14
-
 // landmarks holds storage to [olddisk.Landmarks].
 type landmarks struct {
 	*olddisk.Landmarks
 	grouped
-	proofs sync.Map                           // of *rounds, by group
-	read   *hint.Cache[string, lease.Version] // to publish one of these only settles it (S3), and it may be of any age
+	proofs sync.Map // of *rounds, by group
 }
 
 // marking is storage that leaves landmarks.
@@ -55,10 +50,9 @@ type marking struct {
 	binding *Binding
 }
 
-// Read proves only that a head is missing. One that is there is a mere hint (S3).
+// Read, where that takes another call, proves only that a head is missing. One that is there is a mere hint (S3).
 func (m marking) Read(ctx context.Context, name string) (storage.State, error) {
 	state, err := m.Storage.Read(ctx, name)
-	m.binding.landmarks.read.Put(name, state.Head.Version)
 	if _, held := m.binding.storage.(holdable); err == nil && !held && !state.Head.Exists() {
 		err = m.binding.recheck(ctx, m.binding.prove(ctx, name))
 	}
@@ -67,9 +61,8 @@ func (m marking) Read(ctx context.Context, name string) (storage.State, error) {
 
 func (m marking) Publish(ctx context.Context, name string, head lease.Head) error {
 	l, began := &m.binding.landmarks, m.binding.node.peers.Now()
-	read, _ := l.read.Get(name)
 	err := m.Storage.Publish(ctx, name, head)
-	if err == nil && read != head.Version && l.GroupOf(name) > 0 {
+	if err == nil && !storage.IsSettling(ctx) && l.GroupOf(name) > 0 {
 		l.Leave(olddisk.Landmark{Name: name, Version: head.Version}, began)
 	}
 	return err

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"paddock/internal/base/ctxtime"
-	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/olddisk"
 	"paddock/internal/base/peer"
@@ -38,13 +37,16 @@ const (
 type mark struct {
 	lease.Version                          // of its enrolment
 	Landmarks     map[int]olddisk.Landmark `json:"landmarks,omitempty"`
-	Rumours       map[int]olddisk.Rumour   `json:"rumours,omitempty"` // only between workers
-	Lacked        olddisk.Landmark         `json:"lacked,omitzero"`   // likewise: by which it has found its storage to be an old copy
+	Rumours       map[int]olddisk.Rumour   `json:"rumours,omitempty"`
+	Saved         time.Time                `json:"saved,omitzero"`  // only on the disk
+	Clock         time.Duration            `json:"clock,omitempty"` // only between workers: by the clock of the one that is asked, the rumours' ages were taken no earlier
+	Lacked        olddisk.Landmark         `json:"lacked,omitzero"` // likewise: by which it has found its storage to be an old copy
 }
 
 type marks struct {
 	written chan struct{} // a head has changed since the last look
 	owed    atomic.Bool   // a raise
+	clocks  sync.Map      // by worker: at least how far its clock is ahead of this one's
 	mapSeen atomic.Uint64 // the version of the map of slots at the last write
 
 	mu    sync.Mutex
@@ -72,7 +74,7 @@ func (b *Binding) loadMark(caches []string) error {
 	}
 	enrolment := olddisk.Landmark{Name: enrolmentName(n.config.Name), Version: own.Version}
 	b.landmarks = landmarks{Landmarks: olddisk.NewLandmarks(groups.GroupOf, enrolment, own.Landmarks), grouped: groups}
-	b.landmarks.read = hint.New[string, lease.Version](readsKept)
+	b.landmarks.Recall(own.Rumours, time.Since(own.Saved))
 	n.peers.Handle(peer.Mark, b.tellMark)
 	return nil
 }
@@ -87,6 +89,13 @@ func (b *Binding) noteWrite(name string) {
 
 func (b *Binding) ownMark() mark {
 	return mark{Version: b.marks.all()[b.node.config.Name], Landmarks: b.landmarks.Own()}
+}
+
+// markToSave has the fleet's newest landmarks too. After a restart of all workers, each would otherwise go by its own, until it was warned.
+func (b *Binding) markToSave() any {
+	own := b.ownMark()
+	own.Rumours, own.Saved = b.landmarks.Rumours(b.node.peers.Now()), time.Now()
+	return own
 }
 
 func (m *marks) all() map[string]lease.Version {
@@ -172,9 +181,11 @@ func (b *Binding) checkMarks(others int) error {
 // watch looks at storage until the node closes, and leaves a mark that covers all that the worker wrote.
 func (b *Binding) watch() {
 	n := b.node
-	save, finish := n.cache("mark").keep(func() any { return b.ownMark() })
+	save, finish := n.cache("mark").keep(b.markToSave)
 	defer finish()
+	defer save()
 	var written bool
+	var saved map[int]olddisk.Rumour
 	for closing := false; !closing; {
 		ctxtime.Sleep(n.ctx, raiseGap)
 		select {
@@ -198,7 +209,8 @@ func (b *Binding) watch() {
 		if owed && err != nil {
 			b.marks.owed.Store(true)
 		}
-		if written { // with the latest landmarks, even if the first group is down
+		if newest := b.landmarks.Rumours(0); written || !maps.Equal(newest, saved) { // even if the first group is down
+			saved = newest
 			save()
 		}
 		switch {

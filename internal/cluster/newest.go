@@ -29,24 +29,31 @@ const (
 func (b *Binding) tellMark(r *peer.Request) error {
 	var told mark
 	if decode("a worker's mark", r.Body, &told) == nil {
-		b.hear(told, b.node.peers.Now())
+		b.hear(told, min(told.Clock, b.node.peers.Now())) // the call may have waited, and that must make no rumour younger
 	}
-	return r.Reply(encode(b.withNews(b.ownMark())))
+	return r.Reply(encode(b.withNews(b.ownMark(), 0)))
 }
 
 // exchange returns another worker's mark, or the zero mark, and trades news with it.
 func (b *Binding) exchange(ctx context.Context, worker string) (heard mark) {
 	asked := b.node.peers.Now()
-	reply, err := b.node.peers.Call(ctx, worker, peer.Mark, encode(b.withNews(mark{})))
+	ahead, known := b.marks.clocks.Load(worker)
+	if !known {
+		ahead = -asked // as if it had only just started
+	}
+	reply, err := b.node.peers.Call(ctx, worker, peer.Mark, encode(b.withNews(mark{}, ahead.(time.Duration))))
 	if err != nil || decode("a worker's mark", reply, &heard) != nil {
 		return mark{}
 	}
+	b.marks.clocks.Store(worker, heard.Clock-b.node.peers.Now())
 	b.hear(heard, asked)
 	return heard
 }
 
-func (b *Binding) withNews(m mark) mark {
-	m.Rumours = b.landmarks.Rumours(b.node.peers.Now())
+// withNews dates the news by a clock that is so far ahead of this worker's.
+func (b *Binding) withNews(m mark, ahead time.Duration) mark {
+	now := b.node.peers.Now()
+	m.Rumours, m.Clock = b.landmarks.Rumours(now), now+ahead
 	if wrong := b.wrong.current(); wrong != nil {
 		m.Lacked = wrong.lacks
 	}
@@ -81,7 +88,7 @@ func (b *Binding) tellParent(ctx context.Context) {
 
 // runProved makes a call, and holds storage to its newest landmark if anything may come to depend on that call.
 func (b *Binding) runProved(ctx context.Context, call storage.Call, run func(context.Context) error) (err error) {
-	if s, ok := b.storage.(holdable); ok && call.Kind != "list" {
+	if s, ok := b.storage.(holdable); ok {
 		err = run(s.Holding(ctx, b.landmarks.Landmarks))
 		if exposure, old := errors.AsType[olddisk.Exposure](err); old {
 			b.landmarks.Doubt(exposure.Landmark)

@@ -84,8 +84,3 @@ func updateOnce(ctx context.Context, s Storage, name string, n lease.Number, cha
 	}
 	return lease.Head{}, err
 }
-
-// Settles says whether name has a head that could be settled with no claim (S3).
-func Settles(ctx context.Context, s Storage, name string, state State) bool {
-	return state.Head.Lease != 0 && s.Publish(ctx, name, state.Head) == nil
-}

@@ -14,7 +14,6 @@ import (
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/olddisk"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/voting"
@@ -86,14 +85,9 @@ func (c *Client) call(ctx context.Context, q *request) (reply []byte, err error)
 		return nil, err
 	}
 	err = c.retry(ctx, func(ctx context.Context, m *slots.Map) error {
-		group := int(m.Owner[slots.Of(q.name)])
-		q.landmark = landmarkFor(ctx, group)
-		reply, err = c.stores.race(ctx, m.Groups[group], q)
+		reply, err = c.held(ctx, m.Groups[m.Owner[slots.Of(q.name)]], q)
 		return err
 	})
-	if errors.Is(err, errLacksLandmark) {
-		err = olddisk.Exposure{Landmark: q.landmark}
-	}
 	return reply, err
 }
 

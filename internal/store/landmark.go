@@ -15,7 +15,7 @@ var errLacksLandmark = errors.New("the store's group lacks the call's landmark")
 
 type landmarksKey struct{}
 
-// Holding returns a context in which a claim, a publish, a deletion of files, and a read that finds no tenant
+// Holding returns a context in which every call about a head, every listing and a deletion of files
 // fail with an [olddisk.Exposure] at a group that lacks its newest landmark. They then change nothing there.
 func (*Client) Holding(ctx context.Context, to *olddisk.Landmarks) context.Context {
 	return context.WithValue(ctx, landmarksKey{}, to)
@@ -30,15 +30,24 @@ func landmarkFor(ctx context.Context, group int) olddisk.Landmark {
 	return olddisk.Landmark{}
 }
 
-// show looks for a landmark, if there is one. This store nearly always has it, and then needs no peer.
+// show looks for a landmark, if there is one. This store nearly always has it. It then needs no peer, and a seal on the landmark's slot holds up no other.
 func (n *node) show(l olddisk.Landmark) error {
-	if l.Name == "" {
+	if l.Name == "" || !l.Exposes(n.heads.table.Get(l.Name).Head) {
 		return nil
 	}
-	for _, op := range []quorum.Op{quorum.Look, quorum.Read} {
-		if state, err := n.heads.call(n.ctx, quorum.Request{Op: op, Name: l.Name}); err != nil || !l.Exposes(state.Head) {
-			return err
-		}
+	state, err := n.heads.call(n.ctx, quorum.Request{Op: quorum.Read, Name: l.Name})
+	if err == nil && l.Exposes(state.Head) {
+		return errLacksLandmark
 	}
-	return errLacksLandmark
+	return err
+}
+
+// held makes a call at a group, with its newest landmark if the context has one.
+func (c *Client) held(ctx context.Context, group []string, q *request) ([]byte, error) {
+	q.landmark = landmarkFor(ctx, c.known.Load().Group(group[0]))
+	reply, err := c.stores.race(ctx, group, q)
+	if errors.Is(err, errLacksLandmark) {
+		err = errors.Join(err, olddisk.Exposure{Landmark: q.landmark})
+	}
+	return reply, err
 }

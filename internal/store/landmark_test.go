@@ -16,8 +16,12 @@ func TestAGroupThatLacksACallsLandmarkChangesNothing(t *testing.T) {
 	ctx := r.Holding(t.Context(), olddisk.NewLandmarks(r.GroupOf, missing, nil))
 	_, claim := r.Claim(ctx, tenant(0), 5)
 	_, read := r.Read(ctx, "absent")
+	_, hint := r.Read(ctx, tenant(0))
+	_, list := r.List(ctx, "", "", 10)
+	_, leases := r.Leases(ctx)
+	_, files := r.ListFiles(ctx, tenant(0))
 	for call, err := range map[string]error{
-		"claim": claim, "read of no tenant": read,
+		"claim": claim, "read of no tenant": read, "read": hint, "listing": list, "listing of leases": leases, "listing of files": files,
 		"publish":  r.Publish(ctx, tenant(0), storagetest.Head(5, 1)),
 		"deletion": r.DeleteFiles(ctx, tenant(0), 5, []string{"1-a"}),
 	} {
@@ -25,7 +29,7 @@ func TestAGroupThatLacksACallsLandmarkChangesNothing(t *testing.T) {
 			t.Errorf("a %s got %v", call, err)
 		}
 	}
-	if state, err := r.Read(ctx, tenant(0)); err != nil || state.Promised != 1 {
+	if state, err := r.Read(t.Context(), tenant(0)); err != nil || state.Promised != 1 {
 		t.Errorf("the tenant has %+v, %v", state, err)
 	}
 	r.check(2)
@@ -44,4 +48,14 @@ func TestALandmarkThatOneStoreHasMissedExposesNothing(t *testing.T) {
 	for i := range 30 {
 		must(t, fresh.Publish(ctx, tenant(i), head))
 	}
+}
+
+func TestALandmarkInASealedSlotHoldsUpNoOtherTenant(t *testing.T) {
+	t.Parallel()
+	r, head := newRig(t, first), storagetest.Head(1, 1)
+	batch, numbers := firstBatch(t, 1)
+	sealed := olddisk.Landmark{Name: tenant(numbers[0]), Version: head.Version}
+	must(t, r.Publish(t.Context(), sealed.Name, head))
+	r.seal(batch)
+	must(t, r.Publish(r.Holding(t.Context(), olddisk.NewLandmarks(r.GroupOf, sealed, nil)), ".pinned", head))
 }

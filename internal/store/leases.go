@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -56,11 +57,10 @@ func (c *Client) leasesOf(ctx context.Context, group []string, owned []int) ([]s
 
 // resolve finds the head of a name on which the indexes differ. A store that doesn't list it may have a later head, or an earlier one.
 func (c *Client) resolve(ctx context.Context, e *storage.Entry) error {
-	state, err := c.Read(ctx, e.Name)
-	if e.Head = state.Head; err == nil && e.Head.Lease != 0 && state.Admits(e.Head.Lease) {
-		err = c.settle(ctx, e)
+	head, err := storage.SettledHead(ctx, c, e.Name) // a claim may have found the lease before a cold head that isn't settled
+	if e.Head = head.Brief(); errors.Is(err, storage.ErrUnsettled) {
+		return nil
 	}
-	*e = storage.Entry{Name: e.Name, Head: e.Head.Brief()}
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/bits"
 	"slices"
 	"testing"
 
@@ -19,12 +20,14 @@ func coldHead(seq uint64) lease.Head {
 	return head
 }
 
-// giveHeads gives a store that is stopped these heads of a name, in turn.
-func (r *rig) giveHeads(store, name string, heads ...lease.Head) {
+// giveStates gives a store that is stopped each name's states, in turn.
+func (r *rig) giveStates(store string, states map[string][]storage.State) {
 	d, err := disk.Open(r.path(store), "store "+store+" (group a,b,c; first group a,b,c)", slog.Default())
 	must(r, err)
-	for _, head := range heads {
-		d.PutState(name, d.State(name), storage.State{Promised: head.Lease, Head: head})
+	for name, each := range states {
+		for _, state := range each {
+			d.PutState(name, d.State(name), d.State(name).Merge(state))
+		}
 	}
 	must(r, errors.Join(d.Sync(), d.Close()))
 }
@@ -78,8 +81,8 @@ func TestALeaseThatIsNotListedIsFoundByNoLaterClaim(t *testing.T) {
 	for _, store := range first {
 		r.stop(store)
 	}
-	r.giveHeads("a", "t", open, coldHead(2))
-	r.giveHeads("b", "t", open)
+	r.giveStates("a", map[string][]storage.State{"t": {{Promised: 1, Head: open}, {Head: coldHead(2)}}})
+	r.giveStates("b", map[string][]storage.State{"t": {{Promised: 1, Head: open}}})
 	r.start("a")
 	r.start("c")
 	listed := slices.Contains(r.leased(), "t")
@@ -98,5 +101,49 @@ func TestALeaseThatOnlyAStoreWhichIsBehindListsIsLeftOut(t *testing.T) {
 	e := storage.Entry{Name: "t", Head: storagetest.Head(1, 1)}
 	if must(t, r.resolve(t.Context(), &e)); !e.Head.Cold() {
 		t.Errorf("got %+v", e)
+	}
+}
+
+// Each store may have missed a tenant's lease, its cold head, or a rival's claim, in every combination.
+func TestALeaseIsLeftOutOnlyOnceAQuorumHasItsColdHead(t *testing.T) {
+	t.Parallel()
+	r := newFoundedRig(t)
+	r.awaitUp()
+	r.all(first, r.stop)
+	calls := []storage.State{{Promised: 1, Head: storagetest.Head(1, 1)}, {Promised: 1, Head: coldHead(2)}, {Promised: 2}}
+	const tenants = 1 << 9
+	for s, store := range first {
+		states := map[string][]storage.State{}
+		for i := range tenants {
+			for c, call := range calls {
+				if i>>(3*s+c)&1 == 1 {
+					states[tenant(i)] = append(states[tenant(i)], call)
+				}
+			}
+		}
+		r.giveStates(store, states)
+	}
+	r.all([]string{"a", "c"}, r.start)
+	listed := r.leased()
+	r.stop("a")
+	r.start("b")
+	r.each(0, tenants, func(ctx context.Context, i int) error {
+		published := bits.OnesCount(uint(i&0o111)) >= 2
+		head, err := storage.Update(ctx, r.Client, tenant(i), func(_ lease.Number, found lease.Head) (lease.Head, error) { return found, nil })
+		if published && !head.Cold() && !slices.Contains(listed, tenant(i)) {
+			t.Errorf("combination %03o was left out, and a claim found %+v", i, head)
+		}
+		return err
+	})
+}
+
+func TestAColdHeadBehindARivalsClaimIsSettledBeforeItCounts(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first)
+	must(t, r.Publish(t.Context(), "t", coldHead(2)))
+	_, err := r.Claim(t.Context(), "t", 2)
+	must(t, errors.Join(err, r.resolve(t.Context(), &storage.Entry{Name: "t"})))
+	if err := r.Publish(t.Context(), "t", storagetest.Head(2, 1)); !errors.Is(err, storage.ErrStale) {
+		t.Errorf("the rival, which may have found the lease before that head, went on: %v", err)
 	}
 }

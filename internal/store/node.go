@@ -164,6 +164,9 @@ func (n *node) dispatch(caller context.Context, from string, q *request) ([]byte
 		p, err := n.scan(caller, q.query, n.isPeer(from), q.op == opScanBehind)
 		return p.encode(), err
 	case opGather:
+		if err := n.show(q.landmark); err != nil {
+			return nil, err
+		}
 		return n.gather(caller, q.query)
 	case opCopy:
 		if err := n.files.keep(q.key(), q.data, q.unhurried); err != nil {
@@ -188,18 +191,11 @@ func (n *node) dispatch(caller context.Context, from string, q *request) ([]byte
 	}
 }
 
-func (n *node) head(q *request) (state storage.State, err error) {
-	reads := q.head.Op == quorum.Read
-	if err = n.refuseEarlierMap(q.head); err == nil && !reads {
-		err = n.show(q.landmark)
+func (n *node) head(q *request) (storage.State, error) {
+	if err := cmp.Or(n.refuseEarlierMap(q.head), n.show(q.landmark)); err != nil {
+		return storage.State{}, err
 	}
-	if err == nil {
-		state, err = n.heads.call(n.ctx, q.head)
-	}
-	if err == nil && reads && !state.Head.Exists() { // a head that is there is a mere hint (S3)
-		err = n.show(q.landmark)
-	}
-	return state, err
+	return n.heads.call(n.ctx, q.head)
 }
 
 // fenced changes files if this store lets the caller's lease. It looks again afterwards: if the slot

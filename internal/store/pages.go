@@ -49,7 +49,7 @@ func (c *Client) eachRow(ctx context.Context, group []string, q query, yield fun
 
 // quorumPages has one store gather them, so that a listing, like any other call, needs to reach only one.
 func (c *Client) quorumPages(ctx context.Context, group []string, q query) (pages []page, _ error) {
-	reply, err := c.stores.race(ctx, group, &request{op: opGather, name: q.from, query: q})
+	reply, err := c.held(ctx, group, &request{op: opGather, name: q.from, query: q})
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [tenants](#tenants) | 3 | 12 | 11 | 0 | 6 | 5 | 0 |
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
 | [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 2 | 0 |
-| [storage](#storage) | 16 | 1 | 4 | 26 | 3 | 5 | 2 |
+| [storage](#storage) | 19 | 2 | 4 | 27 | 3 | 5 | 2 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 19 | 2 | 1 | 6 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 21 | 7 | 2 | 1 |
@@ -370,13 +370,16 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An old copy of storage that is swapped in quickly is served for some seconds](brief-swap-of-storage-is-served.md) |
 | loss | [A flipped bit in a worker's temporary files was served, committed and stored](damaged-journal-is-committed.md) |
 | loss | [One blank reply from S3 erased a deleted tenant that should have been kept](empty-listing-erases-deleted-tenant.md) |
+| loss | [The list of open tenants could leave out a lease that a claim had found](index-omits-a-claimed-lease.md) |
 | loss | [A log that Pebble kept for reuse proves an index that has lost its tables](kept-log-proves-empty-index.md) |
 | loss | [A mover's late publish of the map undoes the first group's return to a copy, and new commits are lost](late-map-brings-back-lost-history.md) |
 | loss | [An old copy of the bucket is taken for the original](old-copy-of-storage-accepted.md) |
 | loss | [After an outage, running workers take writes on an old copy of storage for seconds](old-copy-served-after-outage.md) |
 | loss | [After a move of slots, an old copy of a later group of stores is served, and the status is well](old-group-passes-after-move.md) |
+| loss | [An old landmark could still displace the newest](old-landmark-displaces-the-newest.md) |
 | loss | [Running workers serve an old copy of a later group of stores, and their writes end the alarm](old-later-group-is-served.md) |
 | loss | [A group that is added again, after storage has gone back, replaces new commits with those that were given up](readded-group-brings-back-lost-history.md) |
+| loss | [After a restart of all workers, an old copy of a later group was served](restarted-fleet-serves-an-old-group.md) |
 | loss | [A later group that is put back to before a seal serves those slots for a moment](restored-group-serves-sealed-slots.md) |
 | loss | [A look at a cold tenant let an old copy of its group pass](settled-head-hides-an-old-group.md) |
 | loss | [When S3 hung up, a page read as zeros, and the zeros were committed](storage-eof-reads-as-zeros.md) |
@@ -384,6 +387,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Two stores on empty directories serve on without confirmed writes](two-empty-stores-lose-writes.md) |
 | loss | [At the upgrade from 0.1.0, two stores on empty directories serve on without confirmed writes](upgrade-with-two-empty-stores.md) |
 | wrong | [A listing called a head settled that a later claim could miss](listing-settles-too-soon.md) |
+| wrong | [Listings and queries across tenants answered from an old copy of a later group](listing-shows-an-old-group.md) |
 | leak | [A store forgets a hole that it failed to punch, so purged bytes stay on its disk](failed-hole-is-forgotten.md) |
 | leak | [A new group that fills up during a move keeps its copies of purged tenants](full-group-keeps-purged-tenant.md) |
 | leak | [A purged tenant stays on a new group's stores if another group is added during a stuck move](purge-misses-passed-over-group.md) |
@@ -406,6 +410,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [On slow storage, rival changes of one head undo each other for as long as they last](rival-updates-undo-each-other.md) |
 | outage | [On S3, enough deleted tenants made every listing and backup fail](s3-deletions-end-backups.md) |
 | outage | [If the moving store dies, its successor copies the whole batch again while it is sealed](sealed-batch-copied-again.md) |
+| outage | [A landmark in a sealed slot held up every tenant of its group](sealed-landmark-stops-its-group.md) |
 | outage | [A worker whose clock S3 refused didn't start](skewed-clock-stops-s3.md) |
 | outage | [While storage is slow, a restarted worker serves nothing, and the status says "All is well"](slow-bucket-stops-starts.md) |
 | outage | [With slow fsyncs on the stores, rivals for a deleted tenant's name undo each other](slow-fsyncs-prolong-rivalry.md) |

@@ -12,4 +12,4 @@ No worker notices, and the first tenant is served without its commit.
 **Cause** A worker knows a later group by the last head that it published there. To settle a head is to publish it again (S3), however old it is. That head then replaced the worker's landmark, and spread to the others as the newest.
 
 **Fix** A publish of the very version that the worker has just read leaves no landmark. `TestSettlingAnOldHeadLeavesTheLandmarksAlone` shows it.
-The worker keeps its last 8,000 or so reads for that. If a settle is what makes a lone head count, that head gets no landmark either.
+The worker kept its latest reads for that, [which wasn't enough](old-landmark-displaces-the-newest.md). If a settle is what makes a lone head count, that head gets no landmark either.

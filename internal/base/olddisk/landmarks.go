@@ -99,6 +99,17 @@ func (l *Landmarks) Hear(rumours map[int]Rumour, asOf time.Duration) {
 	}
 }
 
+// Recall takes the [Landmarks.Rumours] that an earlier start saved so long ago, and doubts them. Only their order
+// among those that other workers recall depends on that time.
+func (l *Landmarks) Recall(rumours map[int]Rumour, ago time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for group, r := range rumours {
+		age := r.Age%longAgo + ago%longAgo // it may have been recalled before
+		l.newest[group], l.doubted[r.Landmark] = sighting{r.Landmark, longAgo - max(age, 0)}, true
+	}
+}
+
 // Rumours returns the newest of each group.
 func (l *Landmarks) Rumours(now time.Duration) map[int]Rumour {
 	l.mu.Lock()

@@ -217,6 +217,10 @@ func (h heads) Publish(tenant string, head lease.Head, done func(error)) {
 	h.Reopen(tenant, lease.Version{}, head, done)
 }
 
+func (h heads) Settle(tenant string, head lease.Head, done func(error)) {
+	h.Publish(tenant, head, done)
+}
+
 func (h heads) Reopen(tenant string, cold lease.Version, head lease.Head, done func(error)) {
 	h.call(headCall{quorum.PublishOf(tenant, head), cold}, func(_ storage.State, err error) { done(err) })
 }

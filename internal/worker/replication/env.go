@@ -101,6 +101,10 @@ func (h heads) Publish(tenant string, head lease.Head, done func(error)) {
 	h.write(tenant, func(ctx context.Context) error { return h.cfg.Storage.Publish(ctx, tenant, head) }, done)
 }
 
+func (h heads) Settle(tenant string, head lease.Head, done func(error)) {
+	h.write(tenant, func(ctx context.Context) error { return storage.Settle(ctx, h.cfg.Storage, tenant, head) }, done)
+}
+
 func (h heads) Reopen(tenant string, cold lease.Version, head lease.Head, done func(error)) {
 	h.write(tenant, func(ctx context.Context) error { return h.cfg.Storage.Reopen(ctx, tenant, cold, head) }, done)
 }

@@ -290,11 +290,8 @@ func (l *Log) store(ctx context.Context, b batch) error {
 	const n = 1 // the lease of every file, and of the head until the janitor comes
 	name := cmp.Or(b.Shelf, formerName(b.Hour))
 	if l.headed != name {
-		if _, err := l.Storage.Read(ctx, name); err != nil { // or a head that another worker left long ago would pass for storage's newest
-			return err
-		}
 		head := lease.Head{Version: lease.Version{Lease: n, Seq: 1}, Deleted: true, Content: lease.Content{SweepAt: b.Hour.Add(Retention).Unix()}}
-		if err := l.Storage.Publish(ctx, name, head); err != nil {
+		if err := storage.Settle(ctx, l.Storage, name, head); err != nil { // another worker may have left it long ago
 			return err
 		}
 		l.headed = name

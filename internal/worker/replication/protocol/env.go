@@ -61,6 +61,8 @@ type Heads interface {
 	Glance(tenant string, done func(storage.State, error))
 	Claim(tenant string, n lease.Number, done func(lease.Head, error))
 	Publish(tenant string, head lease.Head, done func(error))
+	// Settle is a Publish of a head that was read.
+	Settle(tenant string, head lease.Head, done func(error))
 	Reopen(tenant string, cold lease.Version, head lease.Head, done func(error))
 }
 

@@ -231,6 +231,10 @@ func (h scriptedHeads) Publish(tenant string, head lease.Head, done func(error))
 	h.w.later(func() { done(h.w.script.storage.Publish(context.Background(), tenant, head)) })
 }
 
+func (h scriptedHeads) Settle(tenant string, head lease.Head, done func(error)) {
+	h.Publish(tenant, head, done)
+}
+
 func (h scriptedHeads) Reopen(tenant string, cold lease.Version, head lease.Head, done func(error)) {
 	h.w.later(func() { done(h.w.script.storage.Reopen(context.Background(), tenant, cold, head)) })
 }

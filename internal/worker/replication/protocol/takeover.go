@@ -323,7 +323,7 @@ func (k *takeover) open() {
 // outdates (L4), or to be sure that a tenant is deleted.
 func (k *takeover) settle(head lease.Head) {
 	k.step = settling
-	k.node.env.Heads.Publish(k.tenant.name, head, func(err error) {
+	k.node.env.Heads.Settle(k.tenant.name, head, func(err error) {
 		if err != nil {
 			k.abandon()
 			return

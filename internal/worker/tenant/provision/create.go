@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -136,6 +137,8 @@ func (p *Provisioner) try(ctx context.Context, name string, state storage.State,
 	return p.replaceTombstone(ctx, name, head, unswept, fresh, from)
 }
 
+var rivalPolls = backoff.Policy{First: 8 * time.Millisecond, Last: 125 * time.Millisecond}
+
 // awaitRivals returns the name's state once it has a tenant, or nobody seems to be at work on it.
 // A claim undoes all that a rival has done, so creations that didn't wait might all fail.
 func (p *Provisioner) awaitRivals(ctx context.Context, name string) (storage.State, error) {
@@ -161,7 +164,7 @@ func (p *Provisioner) awaitRivals(ctx context.Context, name string) (storage.Sta
 func due(state storage.State) time.Duration {
 	switch head := state.Head; {
 	case state.Promised > head.Lease:
-		return rivalWait
+		return storage.RivalWait
 	case atWork(head):
 		return uploadWait
 	}

@@ -36,7 +36,7 @@ var (
 	// ErrUnsettled means that the name has an open tenant whose lease is being taken over, so that
 	// only its writer can say for sure that it exists. After a creation the outcome is unknown, and the
 	// head has the id that the new tenant would have.
-	ErrUnsettled = errors.New("the tenant is changing hands")
+	ErrUnsettled = storage.ErrUnsettled
 	// ErrNoStorage means that a creation didn't begin.
 	ErrNoStorage = errors.New("storage doesn't answer")
 	// ErrNoTemplate means that no template has the name.
@@ -209,4 +209,9 @@ func (p *Provisioner) template(ctx context.Context, template string) (lease.Head
 	}
 	p.templates[template] = head
 	return head, nil
+}
+
+// Settled is [storage.SettledHead].
+func (p *Provisioner) Settled(ctx context.Context, name string) (lease.Head, error) {
+	return storage.SettledHead(ctx, p.storage, name)
 }
