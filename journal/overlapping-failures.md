@@ -133,7 +133,7 @@ They included whole and partial copies, a copy that restarted twice, flipped bit
 Nearly full disks, a reboot of everything and the directories of 0.3.0 held too. On reading, every acknowledgement follows one of two calls that raise the witness first: `Replicator.synced` and `Disk.Sync`. The systemd units were only read.
 
 It found two false proofs after damage, [one for a worker](bugs/rewritten-record-proves-damaged-replica.md) and [one for a store](bugs/kept-log-proves-empty-index.md). Both lay in how a log is reused, which the model leaves out.
-[Stores that stop together](bugs/stores-that-stop-together-lose-proofs.md) can also lose their proofs.
+[Stores that stop together](bugs/stores-that-stop-together-lose-proofs.md) could also lose their proofs.
 
 The tester also checked two changed tests. With `Stop` in place of `MarkAll`, no test of recovery had an ordinary mark right after damage, so that case is back.
 The simulation's disk was rightly changed: an earlier fsync that ended late had lowered its synced offset, which no real disk does.

@@ -1,6 +1,6 @@
 package main
 
-// The first group goes back to a copy during a move (M4, M5): one slot, two movers that may stop between any two
+// The first group goes back to a copy during a move (M4 to M6): one slot, two movers that may stop between any two
 // calls, a client, and an operator. Each group is one register, which store.go justifies.
 //
 // The invariant: the group that the first group's map names has the latest write that was confirmed, unless the
@@ -12,6 +12,7 @@ type rollbackModel struct {
 	plainSettle  bool // off: the first group settles a map that it doesn't have
 	checkEarly   bool // naive: the mover reads the new group's copy before it claims
 	reopenAny    bool // M5, naive: a group that is ahead takes back a slot that its old group serves
+	noCopy       bool // M6 off: a group that is ahead opens a sealed batch as it is
 	anyCopy      bool // off: the new group takes any map of a later lease
 }
 
@@ -38,6 +39,7 @@ const (
 	moverAnnounces
 	moverCopies
 	moverAdopts
+	moverOpensOwn
 )
 
 type mapHead struct{ lease, stage uint8 }
@@ -66,6 +68,7 @@ type moverState struct {
 	goal    uint8 // the stage that it is making
 	theirs  uint8 // that of the new group's copy
 	ahead   bool  // its group has the slot, and the first group has forgotten that (M5)
+	alone   bool  // its group has seen other moves that the first has forgotten, so it changes only its own copy (M6)
 	granted bool  // the first group's present start knows its claim
 	head    mapHead
 	carried slotHead
@@ -114,6 +117,12 @@ func (m *rollbackModel) next(s *rollbackState, emit func(step, *rollbackState)) 
 		if s.movers[i].call == moverReads { // its store is behind its group, if only in other slots
 			t.movers[i] = moverState{call: moverSettles, head: s.first.stores}
 			do("mover %d reads the map, and finds its own behind", i)
+		}
+		if s.movers[i].call == moverReads && s.putBack && s.later.stores.stage == slotSealed && s.first.stores.stage == slotSealed {
+			if t.movers[i] = (moverState{call: moverCopies, alone: true}); m.noCopy {
+				t.movers[i].call = moverOpensOwn
+			}
+			do("mover %d finds its group ahead in other slots, and this one sealed in both maps", i)
 		}
 	}
 }
@@ -171,12 +180,17 @@ func (m *rollbackModel) call(t *rollbackState, v *moverState) (text string) {
 		if v.carried.lease > t.later.tenant.lease {
 			t.later.tenant = v.carried
 		}
+		if v.alone {
+			*v = moverState{call: moverOpensOwn}
+		}
+	case moverOpensOwn:
+		text, ok, t.later.stores.stage = "mover %d opens the slot in its group's copy", false, slotOpen
 	}
 	switch { // forgetting what it is done with saves states
 	case !ok:
 		*v = moverState{}
 	case v.call == moverCopies:
-		*v = moverState{call: v.call}
+		*v = moverState{call: v.call, alone: v.alone}
 	case v.call == moverClaims:
 		*v = moverState{call: v.call, goal: v.goal, theirs: v.theirs, ahead: v.ahead}
 	case v.call == moverAnnounces:

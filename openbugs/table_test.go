@@ -20,12 +20,10 @@ const (
 var open = []bug{
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
-	{"stores-that-stop-together-lose-proofs", sometimes, 2, 25},
 }
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
 	"forwarding-collapses-at-size":   "it needs about 1,000 workers",
 	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
-	"lasting-seal-outlives-restore":  "it was shown only with a seal that was written by hand",
 }

@@ -14,15 +14,19 @@ import (
 	"paddock/internal/store/disk"
 )
 
-func coldHead(seq uint64) lease.Head {
-	head := storagetest.Head(1, seq)
+func coldHead() lease.Head {
+	head := storagetest.Head(1, 2)
 	head.Members = nil
 	return head
 }
 
 // giveStates gives a store that is stopped each name's states, in turn.
 func (r *rig) giveStates(store string, states map[string][]storage.State) {
-	d, err := disk.Open(r.path(store), "store "+store+" (group a,b,c; first group a,b,c)", slog.Default())
+	group := "a,b,c"
+	if slices.Contains(second, store) {
+		group = "d,e,f"
+	}
+	d, err := disk.Open(r.path(store), "store "+store+" (group "+group+"; first group a,b,c)", slog.Default())
 	must(r, err)
 	for name, each := range states {
 		for _, state := range each {
@@ -56,7 +60,7 @@ func TestTheIndexComesToHoldOnlyOpenTenantsThroughAMoveAndALostDisk(t *testing.T
 	t.Parallel()
 	r := newRig(t, first, second)
 	r.each(0, 300, func(ctx context.Context, i int) error { return r.Publish(ctx, tenant(i), storagetest.Head(1, 1)) })
-	r.each(10, 300, func(ctx context.Context, i int) error { return r.Publish(ctx, tenant(i), coldHead(2)) })
+	r.each(10, 300, func(ctx context.Context, i int) error { return r.Publish(ctx, tenant(i), coldHead()) })
 	check := func() {
 		if got := r.leased(); len(got) != 10 || got[0] != tenant(0) || got[9] != tenant(9) {
 			t.Fatalf("the open tenants are %q", got)
@@ -81,7 +85,7 @@ func TestALeaseThatIsNotListedIsFoundByNoLaterClaim(t *testing.T) {
 	for _, store := range first {
 		r.stop(store)
 	}
-	r.giveStates("a", map[string][]storage.State{"t": {{Promised: 1, Head: open}, {Head: coldHead(2)}}})
+	r.giveStates("a", map[string][]storage.State{"t": {{Promised: 1, Head: open}, {Head: coldHead()}}})
 	r.giveStates("b", map[string][]storage.State{"t": {{Promised: 1, Head: open}}})
 	r.start("a")
 	r.start("c")
@@ -97,7 +101,7 @@ func TestALeaseThatIsNotListedIsFoundByNoLaterClaim(t *testing.T) {
 func TestALeaseThatOnlyAStoreWhichIsBehindListsIsLeftOut(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, first)
-	must(t, r.Publish(t.Context(), "t", coldHead(2)))
+	must(t, r.Publish(t.Context(), "t", coldHead()))
 	e := storage.Entry{Name: "t", Head: storagetest.Head(1, 1)}
 	if must(t, r.resolve(t.Context(), &e)); !e.Head.Cold() {
 		t.Errorf("got %+v", e)
@@ -110,7 +114,7 @@ func TestALeaseIsLeftOutOnlyOnceAQuorumHasItsColdHead(t *testing.T) {
 	r := newFoundedRig(t)
 	r.awaitUp()
 	r.all(first, r.stop)
-	calls := []storage.State{{Promised: 1, Head: storagetest.Head(1, 1)}, {Promised: 1, Head: coldHead(2)}, {Promised: 2}}
+	calls := []storage.State{{Promised: 1, Head: storagetest.Head(1, 1)}, {Promised: 1, Head: coldHead()}, {Promised: 2}}
 	const tenants = 1 << 9
 	for s, store := range first {
 		states := map[string][]storage.State{}
@@ -140,7 +144,7 @@ func TestALeaseIsLeftOutOnlyOnceAQuorumHasItsColdHead(t *testing.T) {
 func TestAColdHeadBehindARivalsClaimIsSettledBeforeItCounts(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, first)
-	must(t, r.Publish(t.Context(), "t", coldHead(2)))
+	must(t, r.Publish(t.Context(), "t", coldHead()))
 	_, err := r.Claim(t.Context(), "t", 2)
 	must(t, errors.Join(err, r.resolve(t.Context(), &storage.Entry{Name: "t"})))
 	if err := r.Publish(t.Context(), "t", storagetest.Head(2, 1)); !errors.Is(err, storage.ErrStale) {

@@ -35,6 +35,8 @@ type link struct {
 	differs atomic.Bool            // it was started with another list of the group
 	taken   atomic.Pointer[offer]  // as of the start of the last finished pass over the peer's data
 
+	ticketDue atomic.Int64 // until when, by the transport's clock, this store stays for a ticket that the peer has announced
+
 	saving sync.Mutex
 	saved  peer.Lineage // what the disk has of the peer's starts
 }

@@ -110,7 +110,7 @@ func (m *mover) step(ctx context.Context) (more bool, err error) {
 		return false, err
 	}
 	if m.ahead.Store(!now.Covers(own.Map)); m.ahead.Load() {
-		return false, errors.Join(errAhead, m.reopen(ctx, now.Map, to))
+		return false, errors.Join(errAhead, m.finishAlone(ctx, now.Map, to), m.reopen(ctx, now.Map, to))
 	}
 	if !own.Covers(now.Map) { // not by version, or each group's settling would make work for all the others
 		if err := m.updateCopy(ctx, now); err != nil {
@@ -179,13 +179,7 @@ func (m *mover) move(ctx context.Context, now *slots.Map, batch []int, from, to 
 	if err := m.changeMap(ctx, seal, source, m.node.Group); err != nil { // M1
 		return err
 	}
-	copies, copyCtx := errgroup.WithContext(ctx) // M2
-	copies.Go(func() error { return files.run(copyCtx, true) })
-	copies.Go(func() error { return m.copyHeads(copyCtx, source, batch) })
-	if err := copies.Wait(); err != nil {
-		return err
-	}
-	if err := m.noteFilled(ctx, batch); err != nil {
+	if err := m.fill(ctx, files); err != nil {
 		return err
 	}
 	open := func(old *slots.Map) (*slots.Map, error) { return old.Open(batch, to), nil }
@@ -195,6 +189,17 @@ func (m *mover) move(ctx context.Context, now *slots.Map, batch []int, from, to 
 	m.node.metrics.slotsMoved.Add(float64(len(batch)))
 	m.node.Logger.Info("moved slots", "slots", len(batch), "from_group", from, "sealed_for", time.Since(began))
 	return nil
+}
+
+// fill is M2.
+func (m *mover) fill(ctx context.Context, files *copier) error {
+	copies, copyCtx := errgroup.WithContext(ctx)
+	copies.Go(func() error { return files.run(copyCtx, true) })
+	copies.Go(func() error { return m.copyHeads(copyCtx, files.source, files.batch) })
+	if err := copies.Wait(); err != nil {
+		return err
+	}
+	return m.noteFilled(ctx, files.batch)
 }
 
 // announce settles a head of the map at a later group.

@@ -52,7 +52,7 @@ func (n *node) encodeReport(to string, card []byte) ([]byte, error) {
 		if err := n.saveStart(l); err != nil {
 			return nil, err
 		}
-		if err := n.hearCard(to, card); err != nil {
+		if err := n.hearCard(l, card); err != nil {
 			return nil, err
 		}
 	}

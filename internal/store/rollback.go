@@ -85,6 +85,32 @@ func (m *mover) explainCopy(ctx context.Context, group []string, theirs *slots.M
 	}
 }
 
+// finishAlone is M6, for a group that is ahead. No history has served a slot since its seal, if both maps have that. The group opens such
+// slots in its own copy, and M5 does the rest. It opens all at once, so that rival movers give the next version the same content.
+func (m *mover) finishAlone(ctx context.Context, now *slots.Map, to int) error {
+	own, err := m.client.readMapAt(ctx, m.node.Group)
+	if err != nil || !now.SharesGroups(own.Map, to) || !m.leads() {
+		return err
+	}
+	batches, next := map[uint8][]int{}, own.Map
+	for _, slot := range now.Arriving(to) {
+		if from := now.Owner[slot]; own.Owner[slot] == from && int(own.Next[slot]) == to {
+			batches[from] = append(batches[from], slot)
+		}
+	}
+	if len(batches) == 0 {
+		return nil
+	}
+	for from, batch := range batches {
+		if err := m.fill(ctx, &copier{mover: m, source: now.Groups[from], batch: batch}); err != nil {
+			return err
+		}
+		next = next.Open(batch, to)
+	}
+	own.head.Seq, own.head.Settings = own.head.Seq+1, next.Encode()
+	return m.announce(ctx, own.head, m.node.Group)
+}
+
 // reopen is M5, for a group that is ahead. The first group may have gone back to before it had opened some slots to this one, while
 // their old group keeps their seal. Nobody else has served those since, so their leases weren't used again, and this group has their latest heads.
 func (m *mover) reopen(ctx context.Context, now *slots.Map, to int) error {

@@ -172,6 +172,26 @@ func TestABatchThatACopyHasSealedStaysWithTheGroupThatGotIt(t *testing.T) {
 	}
 }
 
+func TestABatchThatWasSealedFromACopyUntilItsRestoreIsFinished(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRig(t, first), t.Context()
+	batch, numbers := firstBatch(t, 3)
+	r.fill(0, numbers[2]+1)
+	r.seal(batch)
+	putBack := r.copyGroup(first)
+	lost, err := r.updateMap(ctx, func(m *slots.Map) (*slots.Map, error) { return m.With(third) })
+	must(t, err)
+	putBack()
+	for _, store := range second { // which has heard of that map, and has got nowhere with its batch
+		r.giveStates(store, map[string][]storage.State{quorum.MapName: {{Promised: lost.Lease, Head: lost}}})
+	}
+	r.all(second, r.start)
+	r.check(numbers[2] + 1)
+	if must(t, r.ReadMap(ctx)); !slices.Equal(r.known.Load().Owned(1), batch) {
+		t.Error("the second group hasn't got just the batch")
+	}
+}
+
 func TestSlotsThatWentFromOneLaterGroupToAnotherStayThere(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, first, second)

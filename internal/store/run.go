@@ -118,6 +118,7 @@ func runOnce(ctx context.Context, cfg Config, door *door, metrics *metrics, rebu
 		case <-d.Failed():
 		}
 		n.stop(nil)
+		n.awaitTickets()
 		door.close()
 		work.Wait()
 		defer n.witness.Close() // after the disk, which may write to it until then

@@ -23,6 +23,9 @@ import (
 // hearOutFor is how long a store that has heard enough peers waits for the others, which may know better.
 const hearOutFor = 250 * time.Millisecond
 
+// stopTogether is how long a store that stops gives its peers to show that they are stopping too. A ticket with one of those may never come back.
+const stopTogether = 100 * time.Millisecond
+
 // seating runs an [olddisk.Seating] on a real disk, network and clock.
 type seating struct {
 	began       time.Time
@@ -164,21 +167,41 @@ func (n *node) greet(l *link) (*report, error) {
 	return r, err
 }
 
-func (n *node) hearCard(from string, body []byte) error {
+func (n *node) hearCard(from *link, body []byte) error {
 	var card *olddisk.Card
 	if err := json.Unmarshal(body, &card); err != nil || card == nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, reportTimeout)
+	if card.Stops {
+		earlier := from.ticketDue.Swap(int64(n.Peers.Now() + reportTimeout)) // first, so that a stop either sees it or is seen
+		err := n.ctx.Err()
+		if err != nil {
+			from.ticketDue.Store(earlier)
+		}
+		return err
+	}
+	defer from.ticketDue.Store(0)
+	ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
 	defer cancel()
-	return n.decide(ctx, func() error { return n.seat.Hear(from, *card) })
+	return n.decide(ctx, func() error { return n.seat.Hear(from.name, *card) })
+}
+
+// awaitTickets keeps a store that stops from leaving a peer, which has erased its witness on its word, with no proof.
+func (n *node) awaitTickets() {
+	for slices.ContainsFunc(n.links, func(l *link) bool { return int64(n.Peers.Now()) < l.ticketDue.Load() }) {
+		time.Sleep(followEvery)
+	}
 }
 
 // leave is P7, for a store that has stopped serving. Its host may reboot next, so it trades its witness for a ticket, if a peer is there to hold one.
 func (n *node) leave() {
+	if !n.seat.Takes(n.seat.Card()) { // then no peer would
+		return
+	}
+	time.Sleep(stopTogether)
 	for _, l := range n.links {
 		ctx, cancel := context.WithTimeout(context.Background(), statusTimeout/2)
-		holder, err := askReport(ctx, n.calls, l.name) // anew, since the peer may be stopping too
+		holder, err := tradeCard(ctx, n.calls, l.name, &olddisk.Card{Stops: true})
 		cancel()
 		if err != nil || !holder.Prompt || !n.seat.Takes(holder.Card) {
 			continue

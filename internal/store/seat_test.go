@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"paddock/internal/base/olddisk"
 	"paddock/internal/base/witness"
 	"paddock/internal/storage/storagetest"
 )
@@ -60,5 +61,27 @@ func TestAStoreThatRestartsWhileAnotherIsDownServesAtOnceOnlyOnItsOwnDisk(t *tes
 			r.check(5)
 			r.awaitUp()
 		})
+	}
+}
+
+func TestAStoreThatStopsStillTakesTheTicketThatItAgreedToHold(t *testing.T) {
+	t.Parallel()
+	r := newFoundedRig(t)
+	r.awaitUp()
+	r.stop("a")
+	a, ticket := &caller{Transport: r.network.Start("a")}, olddisk.Position{Sitting: 9, Start: 1, Count: 1}
+	a.bound.Store(uint64(rigID))
+	announce := func() (*report, error) { return tradeCard(t.Context(), a, "b", &olddisk.Card{Stops: true}) }
+	holder, err := announce()
+	must(t, err)
+	stopped := make(chan error, 1)
+	go func() { stopped <- r.cleanStops["b"]() }()
+	r.await("b to agree to no more tickets", func() bool {
+		_, err := announce()
+		return err != nil
+	})
+	holder, err = tradeCard(t.Context(), a, "b", &olddisk.Card{Leaves: ticket, With: holder.Start})
+	if must(t, errors.Join(err, <-stopped)); holder.Tickets["a"] != ticket {
+		t.Errorf("it holds %v", holder.Tickets)
 	}
 }

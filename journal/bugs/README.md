@@ -14,7 +14,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [tenants](#tenants) | 3 | 12 | 11 | 0 | 6 | 5 | 0 |
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
 | [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 2 | 0 |
-| [storage](#storage) | 19 | 2 | 4 | 27 | 3 | 5 | 2 |
+| [storage](#storage) | 19 | 2 | 4 | 27 | 3 | 5 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 19 | 2 | 1 | 6 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 21 | 7 | 2 | 1 |
@@ -400,7 +400,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [One full store of the first group stalls a move of slots, and keeps slots sealed](full-store-stalls-move.md) |
 | outage | [After a restart, full stores can neither delete nor give slots to a new group](full-stores-never-catch-up.md) |
 | outage | [An upgraded spare store that is killed as its group is added takes its peers for lost](killed-spare-store-accuses-peers.md) |
-| outage, **open** | [A batch that was sealed from a copy until its restore stays sealed](lasting-seal-outlives-restore.md) |
+| outage | [A batch that was sealed from a copy until its restore stays sealed](lasting-seal-outlives-restore.md) |
 | outage | [Lone PRAGMAs kept a tenant's checkpoint from finishing](lone-pragmas-starve-checkpoints.md) |
 | outage | [A worker that has heard of no other fails requests while it lacks storage](lone-worker-fails-requests.md) |
 | outage | [Some workers that lack storage don't step aside](marooning-has-gaps.md) |
@@ -415,7 +415,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [While storage is slow, a restarted worker serves nothing, and the status says "All is well"](slow-bucket-stops-starts.md) |
 | outage | [With slow fsyncs on the stores, rivals for a deleted tenant's name undo each other](slow-fsyncs-prolong-rivalry.md) |
 | outage | [The loss of two stores can't be accepted if no worker has its directory](store-loss-cannot-be-accepted.md) |
-| outage, **open** | [Stores that stop at the same moment can lose their proofs](stores-that-stop-together-lose-proofs.md) |
+| outage | [Stores that stop at the same moment can lose their proofs](stores-that-stop-together-lose-proofs.md) |
 | outage | [After one burst, a group of stores stays swamped by a load that it carried before](swamped-group-stays-down.md) |
 | outage | [A new group with one store that was started on 0.2.0 takes its other two for lost](upgraded-spare-store-accuses-peers.md) |
 | outage | [With storage in a versioned bucket of SeaweedFS, no backup ends, and listings repeat tenants](versioned-bucket-never-backs-up.md) |

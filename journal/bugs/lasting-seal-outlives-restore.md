@@ -1,6 +1,6 @@
 # A batch that was sealed from a copy until its restore stays sealed
 
-Status: open
+Status: fixed
 Area: storage
 Severity: outage
 
@@ -10,4 +10,7 @@ Severity: outage
 
 **Cause** The second group has seen the third's moves, so it is ahead, and moves nothing (M4). M5 gives it only the slots that it had opened.
 
-**A possible fix** Let a group finish a batch that both maps have sealed for it. That needs the model first.
+**Fix** Rule M6. If both maps have the seal, no history has served those slots since. So the group copies them as usual, and opens them in its own copy of the map, and M5 then gives them to it.
+Its own copy comes first, since it takes no map from the first group that has come less far. The model checks the rule.
+
+**Test** `TestABatchThatWasSealedFromACopyUntilItsRestoreIsFinished`.

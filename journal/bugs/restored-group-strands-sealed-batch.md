@@ -17,6 +17,6 @@ The model checks it, and `rollback/naive/M5-served-too` shows that to take back 
 
 To unseal the batch at the first group was rejected. It gives up commits that need not be lost, makes a map that doesn't cover the one before it, and does nothing for slots between two later groups.
 
-**Not covered** If the new group hadn't opened the batch either, and is ahead only by another group's moves, the batch stays sealed. That needs one seal to last from the copy until the restore. That is [an open bug](lasting-seal-outlives-restore.md).
+**Not covered** If the new group hadn't opened the batch either, and is ahead only by another group's moves, the batch stays sealed. That needs one seal to last from the copy until the restore. [Rule M6](lasting-seal-outlives-restore.md) has since closed that.
 
 **Tests** `TestABatchThatACopyHasSealedStaysWithTheGroupThatGotIt` and `TestSlotsThatWentFromOneLaterGroupToAnotherStayThere`.

@@ -1,6 +1,6 @@
 # Stores that stop at the same moment can lose their proofs
 
-Status: open
+Status: fixed
 Area: storage
 Severity: outage
 
@@ -10,4 +10,9 @@ Severity: outage
 
 **Cause** A store asks whether a peer would hold its ticket, erases its witness, and then sends the ticket (P7). A peer that stops between the two calls takes none, so the store has no proof.
 
-**A possible fix** Have a store wait, before it stops, for a ticket that it has just agreed to hold. Or write the witness again after a refusal that is certain, which needs the model first.
+**Fix** A store now announces its ticket. A peer that agrees stays for up to 2 s to take it, and one that is already stopping refuses. No rule changed.
+That alone would leave tickets with peers that stop a moment later, and may not return. So a store also waits 100 ms before it asks. Stores that get their signals together then all keep their witnesses.
+
+A ticket with the very peer that stays away is still no proof, and neither is a witness after a reboot. P7 allows only one proof.
+
+**Test** `TestAStoreThatStopsStillTakesTheTicketThatItAgreedToHold`.

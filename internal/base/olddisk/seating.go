@@ -72,6 +72,7 @@ type Card struct {
 	Asks   uint64            `json:"asks,omitempty"`   // a number for all peers to repeat (P6)
 	Echoes map[string]uint64 `json:"echoes,omitempty"` // by the peer that asked
 
+	Stops    bool              `json:"stops,omitempty"`    // it is about to leave a ticket, and the card says nothing else
 	Leaves   Position          `json:"leaves,omitzero"`    // a ticket
 	With     uint64            `json:"with,omitempty"`     // the one start of a peer that may take it
 	Redeems  Position          `json:"redeems,omitzero"`   // a ticket that it has seen on a peer's card

@@ -134,9 +134,14 @@ func (m *Map) Open(slots []int, to int) *Map {
 	return &next
 }
 
+// SharesGroups says whether two maps have the same groups, up to and including one.
+func (m *Map) SharesGroups(other *Map, last int) bool {
+	return last < min(len(m.Groups), len(other.Groups)) && slices.EqualFunc(m.Groups[:last+1], other.Groups[:last+1], slices.Equal)
+}
+
 // Reopen gives a group the slots that it has got by its own copy of the map, and that an older group no longer serves by its copy.
 func (m *Map) Reopen(own, older *Map, from, to int) *Map {
-	if to >= min(len(m.Groups), len(own.Groups)) || !slices.EqualFunc(m.Groups[:to+1], own.Groups[:to+1], slices.Equal) {
+	if !m.SharesGroups(own, to) {
 		return m
 	}
 	next := *m
