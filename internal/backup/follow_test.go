@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"paddock/internal/base/backoff"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/pages"
 )
@@ -433,6 +434,49 @@ func TestPruningSparesAHeldSnapshotUntilItIsReleased(t *testing.T) {
 	release()
 	if r.prune(); len(r.place.keys(filesFolder)) > 0 {
 		t.Errorf("the place still has %v", r.place.keys(filesFolder))
+	}
+}
+
+func TestMergedLayersOfManyPacksGiveEachNamesLatest(t *testing.T) {
+	t.Parallel()
+	r, dice := newRig(t), rand.New(rand.NewPCG(1, 1))
+	src, want := &source{place: r.place}, map[string]piece{}
+	var layers []*layer
+	for range 4 {
+		l, err := writeLayer(t.Context(), r.place, "", func(yield func(piece, error) bool) {
+			for i := dice.IntN(3); i < 3000; i += 1 + dice.IntN(3) {
+				p := piece{record: record{Name: fmt.Sprintf("t%04d", i), Log: [][]byte{make([]byte, dice.IntN(12<<10))}}}
+				_, _ = r.random.Read(p.Log[0]) // it never fails
+				switch was := want[p.Name]; {
+				case dice.IntN(20) == 0:
+					p.gone, p.Log = true, nil
+					want[p.Name] = p
+				case was.Head == nil || dice.IntN(10) == 0:
+					p.Head = []byte{byte(i)}
+					want[p.Name] = p
+				default:
+					p.after, was.Log = lease.TXID(len(was.Log)), slices.Concat(was.Log, p.Log)
+					want[p.Name] = was
+				}
+				yield(p, nil)
+			}
+		})
+		r.must(err)
+		layers = append(layers, l)
+	}
+	merged, err := writeLayer(t.Context(), r.place, "", merge(src.layers(t.Context(), layers, "")))
+	r.must(err)
+	for p, err := range src.layer(t.Context(), &layer{ID: merged.ID, Directory: merged.Directory}, "") {
+		if r.must(err); !bytes.Equal(p.append(nil), want[p.Name].append(nil)) {
+			t.Fatalf("%s differs", p.Name)
+		}
+		delete(want, p.Name)
+	}
+	if len(want) > 0 || len(merged.keys()) < 2 {
+		t.Errorf("its %d packs lack %d names", len(merged.keys()), len(want))
+	}
+	if _, err := writeLayer(t.Context(), r.place, "", merge(src.layers(t.Context(), slices.Delete(layers, 1, 2), ""))); !errors.Is(err, errDamaged) {
+		t.Errorf("a merge without one layer gave %v", err)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -17,9 +18,8 @@ import (
 )
 
 const (
-	// blocksAhead is how many blocks a long read fetches with one request.
-	blocksAhead = 32
-	cacheWait   = time.Minute
+	readAhead = 32
+	cacheWait = time.Minute
 )
 
 // pieces come in the order of their names. An error ends them.
@@ -102,13 +102,30 @@ func entries(all pieces) iter.Seq2[entry, error] {
 
 func (src *source) index(ctx context.Context, x index, from string) pieces {
 	return func(yield func(piece, error) bool) {
-		for _, p := range x.from(from) {
-			listed, err := src.cached(ctx, p.key(), func(ctx context.Context) ([]piece, error) { return p.read(ctx, src.place) })
-			if !yieldFrom(from, listed, err, yield) {
-				return
+		for parts := range slices.Chunk(x.from(from), src.ahead(from)) {
+			lists, errs := make([][]piece, len(parts)), make([]error, len(parts))
+			var reading sync.WaitGroup
+			for i, p := range parts {
+				reading.Go(func() {
+					lists[i], errs[i] = src.cached(ctx, p.key(), func(ctx context.Context) ([]piece, error) { return p.read(ctx, src.place) })
+				})
+			}
+			reading.Wait()
+			for i := range parts {
+				if !yieldFrom(from, lists[i], errs[i], yield) {
+					return
+				}
 			}
 		}
 	}
+}
+
+// ahead returns how many blocks or parts to fetch at once.
+func (src *source) ahead(from string) int {
+	if src.cache == nil && from == "" {
+		return readAhead
+	}
+	return 1
 }
 
 func (src *source) layers(ctx context.Context, layers []*layer, from string) (each []pieces) {
@@ -128,7 +145,7 @@ func (src *source) layer(ctx context.Context, l *layer, from string) pieces {
 		first, _ := slices.BinarySearchFunc(blocks, from, func(k block, name string) int { return strings.Compare(k.last, name) })
 		for blocks = blocks[first:]; len(blocks) > 0; {
 			n := 1
-			for src.cache == nil && from == "" && n < min(len(blocks), blocksAhead) && blocks[n].Pack == blocks[0].Pack {
+			for n < min(len(blocks), src.ahead(from)) && blocks[n].Pack == blocks[0].Pack {
 				n++
 			}
 			if !src.blocks(ctx, l, blocks[:n], from, yield) {

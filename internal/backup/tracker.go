@@ -56,8 +56,9 @@ type tenure struct {
 	by   *line
 }
 
+// see takes any sign that a cold tenant is open, since storage may have gone back to a copy.
 func (w *tenure) see(head lease.Head) {
-	if head.Compare(w.seen) >= 0 {
+	if head.Compare(w.seen) >= 0 || !w.open {
 		w.seen, w.open = head.Version, !head.Cold()
 	}
 }

@@ -1,14 +1,15 @@
 package outbox
 
 import (
+	"bytes"
 	"sync"
 	"time"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/base/wire"
 )
 
 const (
+	slabBytes = 32 << 10
 	runBytes  = 256 << 10
 	pageBytes = 4 << 20
 	itemBytes = 256 // about what an item takes beside its records, its manifest and its settings
@@ -28,7 +29,8 @@ type box struct {
 
 	mu     sync.Mutex
 	news   news
-	held   int64 // of the room
+	held   int64  // of the room
+	slab   []byte // what is left of it
 	closed bool
 
 	serving sync.Mutex
@@ -46,33 +48,46 @@ type news struct {
 
 func newNews() news { return news{latest: map[Log]*run{}, heads: map[string]lease.Head{}} }
 
-// A run is an item, with its records laid end to end.
+// A run is an item that is being gathered.
 type run struct {
 	Item
-	log     Log
-	records []byte
-	dropped bool
+	log   Log
+	bytes int // of its records. It has none if there was no room for the first
 }
 
 func (r *run) size() int {
-	return itemBytes + len(r.records) + len(r.Head.Manifest) + len(r.Head.Settings)
+	return itemBytes + r.bytes + 3*len(r.Records) + len(r.Head.Manifest) + len(r.Head.Settings)
 }
 
 func (b *box) addRecord(log Log, end lease.Pos, record []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	r := b.news.latest[log]
-	if r == nil || len(r.records) >= runBytes {
+	r, fits := b.news.latest[log], b.outbox.room.Load() >= int64(len(record))
+	if r != nil && r.bytes == 0 { // the follower will fetch the tenant anyway
+		r.End = end
+		return
+	}
+	if r == nil || r.bytes >= runBytes || !fits {
 		r = &run{log: log}
 		b.news.latest[log], b.news.runs = r, append(b.news.runs, r)
 	}
-	before := len(r.records)
-	if r.End = end; r.dropped || b.outbox.room.Load() < int64(len(record)) {
-		r.records, r.dropped = nil, true
-	} else {
-		r.records = wire.Bytes(r.records, record)
+	if r.End = end; fits {
+		r.Records, r.bytes = append(r.Records, b.copy(record)), r.bytes+len(record)
+		b.hold(len(record))
 	}
-	b.hold(len(r.records) - before)
+}
+
+// copy lets many records share one allocation.
+func (b *box) copy(record []byte) []byte {
+	if len(record) > slabBytes/8 {
+		return bytes.Clone(record)
+	}
+	if len(b.slab) < len(record) {
+		b.slab = make([]byte, slabBytes)
+	}
+	kept := b.slab[:copy(b.slab, record)]
+	b.slab = b.slab[len(kept):]
+	return kept
 }
 
 func (b *box) hold(bytes int) {
@@ -113,11 +128,11 @@ func (b *box) page(number uint64, open Logs) []byte {
 	}
 	n, size, records := 0, 0, 0
 	for ; n < len(b.ready) && size < pageBytes; n++ {
-		size, records = size+b.ready[n].size(), records+len(b.ready[n].records)
+		size, records = size+b.ready[n].size(), records+b.ready[n].bytes
 	}
 	page := beginPage(size, b.id, n < len(b.ready), b.busy)
 	for _, r := range b.ready[:n] {
-		page = r.append(page, r.records)
+		page = r.append(page)
 	}
 	clear(b.ready[:n])
 
@@ -159,7 +174,7 @@ func (b *box) take(open Logs) []*run {
 	return append(runs, published...)
 }
 
-// awaitCommits marks the runs that may not be committed (C4). The writer doesn't hear of every commit unless it asks (C8).
+// awaitCommits leaves only records that are committed (C4). The writer doesn't hear of every commit unless it asks (C8).
 func awaitCommits(runs []*run) {
 	var waiting sync.WaitGroup
 	for i, r := range runs {
@@ -175,6 +190,8 @@ func awaitCommits(runs []*run) {
 	waiting.Wait()
 	for _, r := range runs {
 		r.Name, r.Head, r.Open = r.log.Tenant(), r.log.Head(), true
-		r.Doubt = r.Doubt && r.Head.TXID < r.End.TXID
+		if r.Doubt = r.Doubt && r.Head.TXID < r.End.TXID; r.Doubt {
+			r.Records = nil
+		}
 	}
 }

@@ -104,13 +104,13 @@ func beginPage(size int, box uint64, more bool, busy time.Duration) []byte {
 	return wire.Int(wire.Bool(wire.Fixed(append(make([]byte, 0, size), messageFormat), box), more), busy)
 }
 
-// append takes the records as they lie in a run.
-func (i *Item) append(b, records []byte) []byte {
-	if i.Doubt {
-		records = nil
-	}
+func (i *Item) append(b []byte) []byte {
 	b = wire.Fixed(wire.Uint(i.Head.Append(wire.Bytes(b, i.Name)), i.End.TXID), i.End.Sum)
-	return wire.Bytes(wire.Bool(wire.Bool(b, i.Open), i.Doubt), records)
+	b = wire.Len(wire.Bool(wire.Bool(b, i.Open), i.Doubt), len(i.Records))
+	for _, record := range i.Records {
+		b = wire.Bytes(b, record)
+	}
+	return b
 }
 
 // ReadPage decodes what [Outbox.Answer] returned. Its records point into b.
@@ -120,12 +120,8 @@ func ReadPage(b []byte) (Page, error) {
 	p := Page{Box: r.Fixed(), More: r.Bool(), Busy: time.Duration(r.Int())}
 	for r.More() && r.Err() == nil {
 		i := Item{Name: r.Text(), Head: lease.ReadHead(r), End: lease.Pos{TXID: lease.TXID(r.Uint()), Sum: r.Fixed()}, Open: r.Bool(), Doubt: r.Bool()}
-		records := wire.NewReader(r.Bytes())
-		for records.More() && records.Err() == nil {
-			i.Records = append(i.Records, records.Bytes())
-		}
-		if err := records.Close(); err != nil {
-			return Page{}, err
+		for range r.Len() {
+			i.Records = append(i.Records, r.Bytes())
 		}
 		p.Items = append(p.Items, i)
 	}
