@@ -70,6 +70,7 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 	f.BoolVar(&o.Disposable, "disposable", false, "with --url: also add templates, and migrations that all the cluster's tenants take; neither can be taken back")
 	f.BoolVar(&o.Concurrent, "concurrent", false, "give the tenants the setting that makes plain transactions concurrent")
 	f.BoolVar(&o.Backups, "backups", false, "back up the whole cluster into the run's directory, over and over, and read tenants from each snapshot")
+	f.BoolVar(&o.Follow, "follow", false, "like --backups, but have two processes of a continuous backup do the copying, and kill them now and then")
 	f.BoolVar(&o.Proxy, "proxy", false, "send all SQL, and not only a quarter, through a paddock proxy, where no worker's fault excuses an error")
 	f.IntVar(&o.traffic.Rate, "rate", 1000, "operations per second at most")
 	f.IntVar(&o.traffic.Clients, "clients", 4, "clients per worker")
@@ -172,8 +173,8 @@ func (o *verifyOptions) complete() error {
 		}
 		o.Cluster = nemesis.InZones(o.Cluster)
 	}
-	o.Setup = fmt.Sprintf("%d workers %v, zones %t, %d added groups, %d stores to a group, %d disks to a commit, %d tenants of up to %d MB, %d episodes, disposable %t, proxy %t, concurrent %t, backups %t, %+v, %+v, off %v",
-		o.Cluster.Workers, o.Cluster.WorkerArgs, o.zones, o.groups, o.Cluster.GroupSize, o.Cluster.CommitDisks, o.Tenants, o.LargeMB, o.Episodes, o.Disposable, o.Proxy, o.Concurrent, o.Backups, o.traffic, o.schedule, o.Off)
+	o.Setup = fmt.Sprintf("%d workers %v, zones %t, %d added groups, %d stores to a group, %d disks to a commit, %d tenants of up to %d MB, %d episodes, disposable %t, proxy %t, concurrent %t, backups %t, follow %t, %+v, %+v, off %v",
+		o.Cluster.Workers, o.Cluster.WorkerArgs, o.zones, o.groups, o.Cluster.GroupSize, o.Cluster.CommitDisks, o.Tenants, o.LargeMB, o.Episodes, o.Disposable, o.Proxy, o.Concurrent, o.Backups, o.Follow, o.traffic, o.schedule, o.Off)
 	o.Cluster = verify.Restless(o.Cluster)
 	return nil
 }

@@ -41,6 +41,7 @@ type Config struct {
 	Disposable bool
 	Concurrent bool
 	Backups    bool // keep backing the cluster up, into Dir
+	Follow     bool // likewise, with a continuous backup
 	Proxy      bool // send all SQL through a `paddock proxy`, which the run starts
 	SomeProxy  bool // or else only a part, so that the proxy can be behind other clients
 
@@ -90,8 +91,8 @@ func Start(ctx context.Context, c Config) (*Run, error) {
 		URL: c.URL, AdminToken: c.AdminToken, Seed: c.Seed, History: recorder,
 		Tenants: c.Tenants, LargeMB: c.LargeMB, Episodes: c.Episodes, Disposable: c.Disposable, Concurrent: c.Concurrent, SameClock: c.URL == "",
 	}
-	if c.Backups {
-		clients.Backups = workload.Backups{Binary: c.Cluster.Binary, Dir: filepath.Join(c.Dir, backupDir)}
+	if c.Backups || c.Follow {
+		clients.Backups = workload.Backups{Binary: c.Cluster.Binary, Dir: filepath.Join(c.Dir, backupDir), Follow: c.Follow}
 	}
 	if c.URL == "" {
 		err = r.startCluster(ctx, c, &clients)

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -9,11 +10,15 @@ import (
 	"strings"
 	"time"
 
+	"paddock/internal/deploy/process"
 	"paddock/internal/lab/verify/history"
 )
 
 // Backups says with which program the run takes backups, and where it keeps them.
-type Backups struct{ Binary, Dir string }
+type Backups struct {
+	Binary, Dir string
+	Follow      bool // a continuous backup does the copying
+}
 
 const (
 	backingUp  Kind = "backup"
@@ -26,11 +31,22 @@ const readPerBackup = 4 // tenants
 func (w *Workload) backUp(random *rand.Rand) {
 	place := filepath.Join(w.Backups.Dir, "place")
 	_ = os.MkdirAll(place, 0o700) // if it is missing, every backup fails and the report shows that
+	followers, pruning := w.copiers(place), history.Unpack
+	for _, f := range followers {
+		defer f.Kill()
+		pruning = history.BackUp // one that is starting stops it
+	}
 	for w.Pause(time.Duration(random.Int64N(int64(2 * time.Second)))) {
+		for _, f := range followers {
+			if random.IntN(8) == 0 {
+				f.Kill()
+			}
+			_ = f.Start() // or else every backup fails, and the report shows that
+		}
 		start, sound := w.History.Now(), false
 		w.newOp(backingUp, w.tenants[0], Worker{}, 0).run(func(o *op) {
 			sound = o.command(history.BackUp, "run", place) &&
-				(random.IntN(2) == 0 || o.command(history.Unpack, "prune", place, "--keep-days", "0")) &&
+				(random.IntN(2) == 0 || o.command(pruning, "prune", place, "--keep-days", "0")) &&
 				(random.IntN(4) > 0 || o.command(history.Unpack, "check", place, "--pages"))
 		}, func() {})
 		for i := 0; sound && i < readPerBackup; i++ {
@@ -40,6 +56,25 @@ func (w *Workload) backUp(random *rand.Rand) {
 			<-exported
 		}
 	}
+}
+
+func (w *Workload) copiers(place string) (all []*process.Process) {
+	const parts = 2
+	for part := 1; w.Backups.Follow && part <= parts; part++ {
+		all = append(all, &process.Process{
+			Argv: []string{w.Backups.Binary, "backup", "run", place, "--follow", "--part", fmt.Sprint(part, "/", parts)},
+			Env:  w.backupEnv(), Log: filepath.Join(w.Backups.Dir, fmt.Sprint("follower-", part, ".log")),
+		})
+	}
+	return all
+}
+
+func (w *Workload) backupEnv() []string {
+	var urls []string
+	for _, worker := range w.Workers {
+		urls = append(urls, worker.URL)
+	}
+	return []string{"PADDOCK_URL=" + strings.Join(urls, ","), "PADDOCK_TOKEN=" + w.AdminToken}
 }
 
 // readBackup reads its tenant from the latest snapshot, whose backup began at start. It closes exported once it has left the place.
@@ -56,12 +91,8 @@ func (o *op) readBackup(place string, start time.Duration, exported chan<- struc
 
 // command runs and records a `paddock backup` command, and says whether it succeeded.
 func (o *op) command(step history.Step, args ...string) bool {
-	var urls []string
-	for _, w := range o.Workers {
-		urls = append(urls, w.URL)
-	}
 	cmd := exec.Command(o.Backups.Binary, append([]string{"backup"}, args...)...)
-	cmd.Env = append(os.Environ(), "PADDOCK_URL="+strings.Join(urls, ","), "PADDOCK_TOKEN="+o.AdminToken)
+	cmd.Env = append(os.Environ(), o.backupEnv()...)
 	s := history.Send{Step: step, Worker: "backup " + args[0], Start: o.History.Now(), Status: http.StatusOK}
 	output, err := cmd.CombinedOutput()
 	s.End = o.History.Now()
