@@ -54,12 +54,7 @@ type follower struct {
 	templates   index
 	hasTemplate map[string]bool
 	fetching    int
-
-	broken, lastListed uint64 // rounds: the last before which news may have been lost, and that of the last listing
-	listing            bool
-	listFailures       int
-	proof              moment // the latest; zero before the first listing
-	listAfter          time.Time
+	listings
 }
 
 // Follow keeps the place within seconds of the cluster, for one share of the tenants, until ctx ends. It outlasts the absence of

@@ -22,8 +22,8 @@ const (
 	hearFor = 2 * time.Second
 	// callWait bounds a call that a round waits for, so that the next can go to another worker.
 	callWait = 5 * time.Second
-	// After so many failures to list what has changed, storage is taken to have forgotten that, and all is listed.
-	shortListings = 2
+	// Storage may have forgotten what has changed. So all is listed once tries have failed for as long as that took, or for this long.
+	shortListingsFor = 20 * time.Second
 )
 
 // A line is a follower's box at one worker. It has all of that worker's news since the round in which it was opened.
@@ -47,6 +47,15 @@ type moment struct {
 	round   uint64
 	time    time.Time // by the cluster's clock
 	changes time.Time // by this process's: from when on storage may have heads that were acknowledged only after it
+}
+
+// listings says when the next listing is needed, and what it must cover.
+type listings struct {
+	proof              moment // the latest; zero before the first listing
+	broken, lastListed uint64 // rounds: the last before which news may have been lost, and that of the last listing
+	listing            bool
+	listAfter          time.Time
+	failedFor, allTook time.Duration // the tries since the last success, and the last listing of all names
 }
 
 func (f *follower) prove(m moment) {
@@ -167,7 +176,7 @@ func (f *follower) unbroken(roster api.Roster, hearings []hearing) bool {
 func (f *follower) list(ctx context.Context, m moment) {
 	f.mu.Lock()
 	began, since := time.Now(), f.proof.changes
-	if f.listFailures >= shortListings {
+	if f.failedFor > min(f.allTook, shortListingsFor) {
 		since = time.Time{}
 	}
 	f.mu.Unlock()
@@ -179,15 +188,16 @@ func (f *follower) list(ctx context.Context, m moment) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.listing = false; err != nil {
-		f.listFailures++
+		f.failedFor += time.Since(began)
 		f.warn(ctx, "can't list the tenants, and will try again", err)
 		return
 	}
 	if f.doubtUntold(m.round); since.IsZero() {
 		f.listedAll(m.round)
+		f.allTook = time.Since(began)
 	}
 	f.prove(m)
-	f.lastListed, f.listFailures, f.listAfter = m.round, 0, time.Now().Add(time.Since(began))
+	f.lastListed, f.failedFor, f.listAfter = m.round, 0, time.Now().Add(time.Since(began))
 	f.dispatch(ctx)
 }
 
