@@ -3,6 +3,7 @@ package e2e
 import (
 	"flag"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"os/exec"
@@ -105,34 +106,33 @@ func (f *followedBench) worstLag(span time.Duration) (worst float64) {
 	return worst
 }
 
-// BenchmarkFollowing compares the workers' CPU under a continuous backup with that before and after.
+// BenchmarkFollowing follows each of two like clusters in turn. Both run all the while, so the machine's noise cancels.
 func BenchmarkFollowing(b *testing.B) {
-	const span = 12 * time.Second
-	f := startFollowedBench(b, 3)
-	cores := func(span time.Duration) (used, lag float64) {
-		spent := func() (cpu time.Duration) {
-			for _, w := range f.cluster.Role("worker") {
-				cpu += w.CPU()
-			}
-			return cpu
-		}
-		began, before := time.Now(), spent()
-		lag = f.worstLag(span)
-		return (spent() - before).Seconds() / time.Since(began).Seconds(), lag
+	const span = 40 * time.Second
+	twins := []*followedBench{startFollowedBench(b, 3), startFollowedBench(b, 3)}
+	ratio, lag, means := 1.0, 0.0, map[string]float64{}
+	for i, f := range twins {
+		f.follow()
+		time.Sleep(6 * time.Second) // for its first snapshot
+		requests, own, followed, other := f.requests.Load(), f.follower.CPU(), f.workersCPU(), twins[1-i].workersCPU()
+		lag = max(lag, f.worstLag(span))
+		ratio *= float64(f.workersCPU()-followed) / float64(twins[1-i].workersCPU()-other)
+		means["requests/s"] += float64(f.requests.Load()-requests) / span.Seconds() / 2
+		means["follower-cores"] += (f.follower.CPU() - own).Seconds() / span.Seconds() / 2
+		means["commits/s"] += commitRate(b, f.c) / 2
+		f.follower.Kill()
 	}
-	before, _ := cores(span)
-	f.follow()
-	time.Sleep(6 * time.Second) // for its first snapshot
-	requests, own := f.requests.Load(), f.follower.CPU()
-	during, lag := cores(2 * span)
-	b.ReportMetric(float64(f.requests.Load()-requests)/(2*span).Seconds(), "requests/s")
-	b.ReportMetric((f.follower.CPU()-own).Seconds()/(2*span).Seconds(), "follower-cores")
-	b.ReportMetric(commitRate(b, f.c), "commits/s")
-	f.follower.Kill()
-	after, _ := cores(span)
-	for unit, value := range map[string]float64{"cores-before": before, "cores-during": during, "cores-after": after, "worst-lag-s": lag} {
+	means["%more-CPU"], means["worst-lag-s"] = 100*(math.Sqrt(ratio)-1), lag
+	for unit, value := range means {
 		b.ReportMetric(value, unit)
 	}
+}
+
+func (f *followedBench) workersCPU() (cpu time.Duration) {
+	for _, w := range f.cluster.Role("worker") {
+		cpu += w.CPU()
+	}
+	return cpu
 }
 
 // BenchmarkFollowingThroughFailovers gives the worst lag after a worker is killed, and after one hangs.
