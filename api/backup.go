@@ -12,6 +12,8 @@ type Stored struct {
 	Name  string       `json:"name"`
 	Head  []byte       `json:"head"`            // in the format of docs/internals/formats.md
 	Files []StoredFile `json:"files,omitempty"` // left out of a list
+	// Unsure says that a store which is down may have more files.
+	Unsure bool `json:"unsure,omitempty"`
 }
 
 // A StoredFile is one of the immutable files beneath a name.

@@ -45,7 +45,7 @@ What keeps a call off an old copy is the newest landmark, which travels with it.
 So a few *lookouts* do, if they warn the rest. A warning names the missing landmark, and each worker looks for that itself, since the one that warns may be alone on a wrong copy.
 
 With 70 running workers, we put the second group back to a copy. All of them had stopped serving 11 s after its stores were started, and each of eight requests then got 503.
-A listing isn't held to a later group's landmark, so in a fleet of over 32 it can show such a copy for those seconds, where it used to be 2.
+A tester then found that [listings and queries showed such a copy](bugs/listing-shows-an-old-group.md) for those seconds, and that [SQL did too after a full restart](bugs/restarted-fleet-serves-an-old-group.md). Both are fixed.
 
 Landmarks now spread along a tree, with 32 children to a worker. Those in the middle pass news on four times a second, so 1,000 workers hear it half a second later than from one hub. Each also has eight fixed neighbours.
 Reading this code found [a way to lose a landmark](bugs/settled-head-hides-an-old-group.md).
@@ -124,3 +124,19 @@ paddock bench fleet run --cluster fleet --shard I/11 --start T --via keyed --con
 Connections close after three idle minutes, and the run's own set-up opens some. For a wholly cold mesh, give the workers `--idle-after 20m`, and put `T` six minutes ahead.
 On a few hosts of each kind, run `results/nodes.py DATA 10` while the tokens are fetched, at `T`, and a minute later. End with `paddock bench fleet merge *.json.gz --every 5`, and count `replacing a connection` in the logs.
 It passes if answers never stop, none fails, and the p99 has settled within a minute.
+
+## What a tester tried
+
+An independent tester (a model) ran each of these once, on real processes.
+
+| Trial | Result |
+|---|---|
+| 48 workers and an old copy of the second group, after a full restart | 40 stale answers, and none after the fix |
+| The same beneath running workers | 22 listings and a query answered from the copy, and none after the fix |
+| A cluster of 0.3.0 with two groups was killed and upgraded. Its stores were killed again 0.4 s after their start. A third group was added, a store of the second was emptied, and all nodes lost their witnesses, with two workers left off | `node remove` named exactly the 13 tenants at risk. The audit log had all 220 earlier events, and the one from just before the kill once, also after the move |
+| A key and the admin token were rotated, and a named token ended, while a worker issued tokens and heard no other worker. It also lacked the coordinators, or else the stores | It issued no token by the old ring once the call had returned |
+| A fork and a move of 9 MB were sent to a writer that had just gone deaf | They got 503 and 504 after 9.0 s. The tenant was whole, and no fork appeared |
+
+`model/index.go` now has S6, for three stores and for six, with old disks. It confirmed [one gap](bugs/index-omits-a-claimed-lease.md). A claim that was already under way can still find a lease that a listing leaves out, as it could with the full scan.
+The simulation has no index, since that lies outside `store/quorum`. Instead a test gives real stores all 512 combinations of a missed lease, cold head and claim.
+Reading also found [two more ways to lose a landmark](bugs/old-landmark-displaces-the-newest.md), and [a seal that stopped a whole group](bugs/sealed-landmark-stops-its-group.md).

@@ -31,7 +31,7 @@ A voter on an empty directory must not vote, since any number may start on those
 
 Voters use no proofs. P5 rests on a new sitting at every start with no proof, and V6 starts without one.
 That has a price: a holder that restarts while another holder is down can't know that it has every file, so the group lists no files until that one is back or replaced. Three stores bear a *crash* there, by their witnesses.
-Such a listing fails at once. It would otherwise be retried for 30 s inside each checkpoint that expires history.
+[Backups now do without that](bugs/six-stores-make-no-backups.md). Any other such listing fails at once. It would otherwise be retried for 30 s inside each checkpoint that expires history.
 
 ## Growing a group
 
@@ -40,7 +40,7 @@ We chose a stop of a few seconds instead (V7). Stores with different lists ignor
 
 ## What is checked
 
-The model has V1 to V6, where V3 is weaker than what was built: it forgets one voter's answers, and a store ends the whole call. It leaves out the gap between applying and fsync, S5, M4, deletions and V7. Tests on real stores cover V7 and moves between the two sizes.
+The model has V1 to V6, where V3 is weaker than what was built: it forgets one voter's answers, and a store ends the whole call. It leaves out the gap between applying and fsync, S5, M4 and deletions. `model/growth.go` has V7, with a sitting, a merge and a call as one step each. It holds in 1.2 million states, and fails if lists may differ, a group may shrink, or a stamp from three counts. Tests on real stores cover V7 and moves between the two sizes.
 The simulation runs the seeds on six stores too (`-stores 6`), where 3,000 of them lost nothing. It fails with V1 or V6 switched off. A scripted test in `store/quorum` fails without V3.
 
 A fleet of 9 workers in three zones had 1,000 open tenants and 300 requests a second. Every node was killed and lost its witness, and one holder stayed off. Each case ran once, on a very busy machine, and none lost or doubled a row.
@@ -52,6 +52,12 @@ A fleet of 9 workers in three zones had 1,000 open tenants and 300 requests a se
 | A second holder is on such a copy | 6.9 s |
 
 The last case can still leave a tenant waiting, if a file had reached only those two holders. It is never called missing.
+
+An independent tester (a model) ran one cluster through the following, while 24 tenants committed, slept and woke, and checked each count. No answer was wrong.
+
+- The group grew from three to six, and one holder then went back to its disk from before the growth.
+- Every node was killed and lost its witness, twice. Each time a holder and a voter stayed off, and one store came back on an old disk: first a voter, and then a holder. A backup succeeded each time.
+- A holder restarted while another was off. A backup then passed `backup check --pages`, and three tenants that were restored from it had every commit.
 
 ## What six cost
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -237,6 +238,37 @@ func TestAFileThatNobodyHasIsReported(t *testing.T) {
 		t.Errorf("the run gave %+v, %v", result, err)
 	}
 	if problems, err := r.reader("").Check(t.Context(), false); err != nil || len(problems) != 1 || !strings.Contains(problems[0].What, "history") {
+		t.Errorf("the check gave %+v, %v", problems, err)
+	}
+}
+
+// unsure is a group of six in which some files are only on a holder that is down.
+type unsure struct {
+	storage.Storage
+	away map[string][]string
+}
+
+func (s unsure) ListFiles(ctx context.Context, name string) ([]storage.File, error) {
+	if !storage.IsAtHand(ctx) {
+		return nil, storage.ErrUnlisted
+	}
+	files, err := s.Storage.ListFiles(ctx, name)
+	return slices.DeleteFunc(files, func(f storage.File) bool { return slices.Contains(s.away[name], f.Name) }), err
+}
+
+func TestABackupGoesByTheFilesAtHandAndFetchesTheRestLater(t *testing.T) {
+	r := newRig(t)
+	r.commit("content", 0, 8*pages.PageSize, false)
+	r.touch("history", "history")
+	away := map[string][]string{"content": r.files("content"), "history": r.files("history")[:1]}
+	r.touch("content", "history", "whole")
+	r.admin.Storage = unsure{r.storage, away}
+	if result, err := r.run(); err == nil || !slices.Equal(result.Missed, []string{"content"}) || !slices.Equal(result.Gaps, []string{"history"}) {
+		t.Errorf("the run gave %+v, %v", result, err)
+	}
+	r.admin.Storage = r.storage
+	r.mustRun()
+	if problems, err := r.reader("").Check(t.Context(), true); err != nil || len(problems) > 0 {
 		t.Errorf("the check gave %+v, %v", problems, err)
 	}
 }

@@ -135,7 +135,7 @@ func (c *capture) try(ctx context.Context) (entry, error) {
 	})
 	if c.gap = v.history; c.gap != nil {
 		c.log.Error("part of a tenant's history can't be backed up", "tenant", c.name, "error", c.gap)
-		e.Checked = errors.Is(v.history, storage.ErrNoFile) // anything else may pass
+		e.Checked = errors.Is(v.history, storage.ErrNoFile) && !stored.Unsure // anything else may pass
 	}
 	return e, nil
 }

@@ -15,6 +15,8 @@ var (
 	ErrStale = errors.New("storage has promised a later lease")
 	// ErrNoFile means that the file doesn't exist.
 	ErrNoFile = errors.New("no such file in storage")
+	// ErrUnlisted means that a listing of files might lack some, until a store is back. See [AtHand].
+	ErrUnlisted = errors.New("files can't be listed while one store that holds them is down, since another has restarted")
 	// ErrDeleted means that a file can't be stored, since it was deleted lately. Not all storage remembers that.
 	ErrDeleted = errors.New("the file was deleted")
 )
@@ -116,6 +118,14 @@ func Deferrable(ctx context.Context) context.Context {
 
 // IsDeferrable says whether ctx comes from [Deferrable].
 func IsDeferrable(ctx context.Context) bool { return ctx.Value(deferrable{}) != nil }
+
+type atHand struct{}
+
+// AtHand marks a listing of files whose caller can bear, or will notice, that it lacks some. It doesn't fail with [ErrUnlisted].
+func AtHand(ctx context.Context) context.Context { return context.WithValue(ctx, atHand{}, true) }
+
+// IsAtHand says whether ctx comes from [AtHand].
+func IsAtHand(ctx context.Context) bool { return ctx.Value(atHand{}) != nil }
 
 type glance struct{}
 

@@ -76,7 +76,7 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *slots.Map
 
 // final says whether asking again, or asking another store, would be of no use.
 func final(err error) bool {
-	return err == nil || errors.Is(err, storage.ErrStale) || errors.Is(err, errInvalid) || errors.Is(err, errLacksLandmark) || errors.Is(err, errUnlisted) ||
+	return err == nil || errors.Is(err, storage.ErrStale) || errors.Is(err, errInvalid) || errors.Is(err, errLacksLandmark) || errors.Is(err, storage.ErrUnlisted) ||
 		errors.Is(err, storage.ErrNoFile) || errors.Is(err, disk.ErrDeleted) || errors.Is(err, storage.ErrWrongStorage)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"paddock/internal/base/voting"
 	"paddock/internal/base/wire"
+	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"
 )
@@ -45,7 +46,7 @@ func (n *node) gather(caller context.Context, q query) ([]byte, error) {
 		}
 		return pages, nil
 	}
-	for _, refusal := range []error{errElsewhere, errUnlisted} {
+	for _, refusal := range []error{errElsewhere, storage.ErrUnlisted} {
 		if errors.Is(err, refusal) {
 			return nil, refusal
 		}
@@ -57,7 +58,7 @@ func (n *node) gather(caller context.Context, q query) ([]byte, error) {
 // and a checkpoint that only tidies up must not wait for that.
 func (n *node) whyBehind() error {
 	if !n.holdersDecide() && slices.ContainsFunc(n.files.links, func(l *link) bool { return l.report() == nil }) {
-		return errUnlisted
+		return storage.ErrUnlisted
 	}
 	return fmt.Errorf("%w: it is catching up", errUnavailable)
 }

@@ -120,6 +120,7 @@ func (c *Client) ListFiles(ctx context.Context, name string) (files []storage.Fi
 	err = c.retry(ctx, func(ctx context.Context, m *slots.Map) error {
 		files = nil
 		q := prefixQuery(disk.Files, disk.FileKey(name, ""), []int{slot})
+		q.atHand = storage.IsAtHand(ctx)
 		return c.eachFile(ctx, m.Groups[m.Owner[slot]], q, func(key string, info disk.FileInfo) {
 			if _, file := disk.SplitFileKey(key); info.DeletedAt == 0 {
 				files = append(files, storage.File{Name: file, Size: info.Size})

@@ -273,7 +273,7 @@ func (n *node) scan(caller context.Context, q query, forPeer, evenBehind bool) (
 	switch {
 	case !n.heads.merged.Load() || !n.able(): // a process that was replaced has no peers (S5)
 		return page{}, fmt.Errorf("%w: it needs its peers", errUnavailable)
-	case q.table == disk.Files && !evenBehind && !n.hasAllFiles():
+	case q.table == disk.Files && !evenBehind && !q.atHand && !n.hasAllFiles():
 		return page{}, n.whyBehind()
 	}
 	if err := cmp.Or(n.holds(q), n.ownsFiles(q, forPeer)); err != nil {

@@ -73,6 +73,7 @@ type query struct {
 	limit    int
 	slots    []int
 	sealed   bool          // the slots must be sealed, so that the page is final. With no slots: it must be on disk
+	atHand   bool          // for files, as in [storage.AtHand]
 	within   time.Duration // for heads, as in [storage.Lately]
 }
 
@@ -159,7 +160,7 @@ func fileRequest(op op, key string, data []byte) *request {
 
 func (q query) append(b []byte) []byte {
 	b = wire.Bytes(wire.Bytes(append(b, byte(q.table)), q.from), q.to)
-	b = wire.Int(b, q.within)
+	b = wire.Bool(wire.Int(b, q.within), q.atHand)
 	b = wire.Len(wire.Bool(wire.Int(b, q.limit), q.sealed), len(q.slots))
 	for _, slot := range q.slots {
 		b = wire.Uint(b, uint16(slot))
@@ -168,7 +169,7 @@ func (q query) append(b []byte) []byte {
 }
 
 func readQuery(r *wire.Reader) query {
-	q := query{table: disk.Table(r.Byte()), from: r.Text(), to: r.Text(), within: time.Duration(r.Int()), limit: int(r.Int()), sealed: r.Bool()}
+	q := query{table: disk.Table(r.Byte()), from: r.Text(), to: r.Text(), within: time.Duration(r.Int()), atHand: r.Bool(), limit: int(r.Int()), sealed: r.Bool()}
 	for range r.Len() {
 		q.slots = append(q.slots, int(r.Uint()%slots.Count))
 	}
@@ -210,13 +211,12 @@ var (
 	errUnavailable = errors.New("the store can't answer now")
 	errElsewhere   = errors.New("the store's group doesn't serve that slot")
 	errInvalid     = errors.New("the store can't take that call")
-	errUnlisted    = errors.New("files can't be listed while one store that holds them is down, since another has restarted")
 )
 
 // A reply is a version, an index into replyErrors, and then the result or the error's text.
 var replyErrors = []error{
 	nil, errUnavailable, storage.ErrStale, errElsewhere, errInvalid, storage.ErrNoFile, disk.ErrDeleted, disk.ErrDamaged,
-	storage.ErrWrongStorage, errLacksLandmark, errUnlisted,
+	storage.ErrWrongStorage, errLacksLandmark, storage.ErrUnlisted,
 }
 
 func encodeReply(result []byte, err error) [][]byte {

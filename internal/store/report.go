@@ -126,7 +126,7 @@ func (n *node) trouble() (what, remedy string) {
 	}
 	for _, l := range n.files.links {
 		if l.report() == nil && !n.holdersDecide() && !n.hasAllFiles() {
-			return "can't list files, for backups and purges, until it reaches store " + l.name, ""
+			return "can't list files, for purges and the expiry of history, until it reaches store " + l.name, ""
 		}
 	}
 	for _, l := range n.links {

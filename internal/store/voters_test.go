@@ -78,10 +78,13 @@ func TestSixStoresServeAfterAPowerCutWithoutAZoneAndWithAnOldDisk(t *testing.T) 
 	r.check(30)
 	r.wantListed(30)
 	r.fill(30, 40)
-	if files, err := r.ListFiles(t.Context(), tenant(20)); !errors.Is(err, errUnlisted) {
+	if files, err := r.ListFiles(t.Context(), tenant(20)); !errors.Is(err, storage.ErrUnlisted) {
 		t.Errorf("two holders that haven't caught up listed %v: %v", files, err)
 	}
-	if trouble := r.report("b").Trouble; !strings.Contains(trouble, "backups") {
+	if files, err := r.ListFiles(storage.AtHand(t.Context()), tenant(20)); err != nil || len(files) != 1 {
+		t.Errorf("they have %v at hand: %v", files, err)
+	}
+	if trouble := r.report("b").Trouble; !strings.Contains(trouble, "purges") {
 		t.Errorf("a holder that lists no files says %q", trouble)
 	}
 

@@ -12,7 +12,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [migrations](#migrations) | 47 | 8 | 0 | 13 | 4 | 3 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 3 | 12 | 11 | 0 | 6 | 5 | 0 |
-| [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
+| [backups](#backups) | 14 | 4 | 1 | 6 | 7 | 4 | 0 |
 | [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 2 | 0 |
 | [storage](#storage) | 19 | 2 | 4 | 27 | 3 | 5 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
@@ -311,6 +311,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [An idle tenant whose lease nobody holds fails every backup](orphan-lease-fails-every-backup.md) |
 | outage | [A `restore-cluster` that can't restore one name never finishes, and the status never clears](restore-cluster-never-finishes.md) |
 | outage | [`restore-cluster` restores nothing while one worker is down](restore-needs-every-worker.md) |
+| outage | [A group of six made no backups after a holder restarted while another was down](six-stores-make-no-backups.md) |
 | outage | [Once a half restored name has been purged, it ends every run of `restore-cluster`](swept-name-stops-restore-cluster.md) |
 | refusal | [backup restore refused a tenant of over 10 GB](backup-restore-refuses-over-10-gb.md) |
 | refusal | [backup restore refused tenants that Paddock itself had made](backup-restore-refuses-sound-tenants.md) |

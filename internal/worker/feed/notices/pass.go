@@ -195,7 +195,7 @@ func (p *pass) publish(ctx context.Context) error {
 
 // sweep deletes the files of this lease and earlier ones that the settled register doesn't name (F4).
 func (p *pass) sweep(ctx context.Context) error {
-	files, err := p.Storage.ListFiles(ctx, registerName)
+	files, err := p.Storage.ListFiles(storage.AtHand(ctx), registerName) // a later pass finds any others
 	named := map[string]bool{}
 	for _, s := range p.register.sheets {
 		named[s.file] = true

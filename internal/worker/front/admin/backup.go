@@ -76,10 +76,14 @@ func (t *Tenants) Capture(ctx context.Context, name string) (api.Stored, error) 
 
 func (t *Tenants) withFiles(ctx context.Context, name string, head lease.Head) (api.Stored, error) {
 	files, err := t.Storage.ListFiles(ctx, name) // it takes a call for each thousand
+	unsure := errors.Is(err, storage.ErrUnlisted)
+	if unsure { // a backup compares the files with what the head needs
+		files, err = t.Storage.ListFiles(storage.AtHand(ctx), name)
+	}
 	if err != nil {
 		return api.Stored{}, noStorage(err)
 	}
-	stored := api.Stored{Name: name, Head: head.Append(nil)}
+	stored := api.Stored{Name: name, Head: head.Append(nil), Unsure: unsure}
 	for _, f := range files {
 		if pagefile.WrittenBy(f.Name) >= head.Born { // or else it is a deleted namesake's
 			stored.Files = append(stored.Files, api.StoredFile{Name: f.Name, Size: f.Size})
