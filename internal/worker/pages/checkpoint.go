@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"paddock/internal/base/lease"
@@ -25,9 +26,12 @@ type archive struct {
 
 	// Guarded by the turn. The manifest moves on when a checkpoint is uploaded, published or not.
 	manifest pagefile.Manifest
-	back     []pagefile.Link // of the latest checkpoint
-	littered bool            // a change has been uploaded since that checkpoint, and may never have been logged
-	spent    bool            // that checkpoint only ended all history, so there is nothing to gain by expiring the one before
+	back     []pagefile.Link  // of the latest checkpoint
+	littered bool             // a change has been uploaded since that checkpoint, and may never have been logged
+	spent    bool             // that checkpoint only ended all history, so there is nothing to gain by expiring the one before
+	span     []pagefile.Block // of that checkpoint, if it was made here
+
+	draft atomic.Bool // no head has that checkpoint, or can get it without [DB.Offer]
 
 	// Guarded by db.mu. The map is replaced, never changed.
 	sections map[string][]pagefile.Block
@@ -72,6 +76,8 @@ type CheckpointOptions struct {
 	Cold bool
 	// Busy says that the worker is short of CPU, so that the checkpoint compresses less.
 	Busy bool
+	// Draft promises a call of [DB.Offer] before the checkpoint goes into a head. Without one, the next takes its place in the history.
+	Draft bool
 	// Sections, if set, is called with the txid that the checkpoint holds, and returns named blobs
 	// to store with it. A nil blob drops that name, and names not mentioned are kept. It must not
 	// wait for a call to Seal to end, since a large one waits for the checkpoint.
@@ -103,6 +109,9 @@ func (db *DB) Checkpoint(ctx context.Context, o CheckpointOptions) (lease.Conten
 	}
 	return content, nil
 }
+
+// Offer gives the latest checkpoint its place in the history for good. No other may be under way.
+func (db *DB) Offer() { db.archive.draft.Store(false) }
 
 func (db *DB) beginCheckpoint() (*Snapshot, []uint32) {
 	s := &Snapshot{db: db}
@@ -146,9 +155,13 @@ func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32
 	defer builder.Close()
 	builder.Tight = !o.Busy
 	patch := !o.Cold || len(changed) > maxWholeAtSleep
-	catalog.Back = pagefile.BackLinks(m.Latest, a.back, m.Oldest.Number)
 	if catalog.Span, err = writeSpan(builder, a.log, m.Latest.TXID, s.TXID()); err != nil {
 		return catalog, err
+	}
+	if a.draft.Load() {
+		m.Latest, catalog.Back, catalog.Span = a.back[0], a.back, slices.Concat(a.span, catalog.Span)
+	} else {
+		catalog.Back = pagefile.BackLinks(m.Latest, a.back, m.Oldest.Number)
 	}
 	catalog.Sections = db.writeSections(builder, blobs)
 	if catalog.Image, err = s.writeImage(ctx, builder, changed, patch, pack); err != nil {
@@ -161,6 +174,8 @@ func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32
 	idle := s.TXID() == m.Latest.TXID && len(blobs) == 0 && !a.littered && slices.Equal(catalog.Image.Files(), s.base.image.Files())
 	a.spent, a.littered = idle && m.Oldest.Number == m.Latest.Number, false
 	a.manifest, a.back = m.Extend(s.TXID(), s.state.time.Before(db.cache.clock.Date()), block, preload), catalog.Back
+	a.span = catalog.Span
+	a.draft.Store(o.Draft)
 	return catalog, nil
 }
 
@@ -169,11 +184,11 @@ func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32
 const maxWholeAtSleep = 512
 
 // expired returns the manifest without the history that is due to go. If that can't be worked out
-// now, the next checkpoint tries again. A tenant that goes cold leaves it to the janitor.
+// now, the next checkpoint tries again. A tenant that goes cold leaves it to the janitor. History can't begin at a draft.
 func (db *DB) expired(ctx context.Context, o CheckpointOptions) pagefile.Manifest {
 	m := db.archive.manifest.Before(db.cache.clock.Date())
 	now := db.cache.clock.Passed() // first, so that a raise which Confirm misses came after it
-	if o.Cold || !db.archive.expires(now, o.Retention) {
+	if o.Cold || db.archive.draft.Load() || !db.archive.expires(now, o.Retention) {
 		return m
 	}
 	if o.Confirm != nil {

@@ -197,15 +197,15 @@ func (m *machine) read(t *rapid.T) {
 	}
 }
 
-// checkpoint makes one whose Publish is lost, or wins without its writer hearing so, or settles.
+// checkpoint makes one that is abandoned, or whose Publish is lost, or wins without its writer hearing so, or settles.
 func (m *machine) checkpoint(t *rapid.T) {
 	blobs := map[string][]byte{}
 	if name := rapid.SampledFrom([]string{"", "a", "b", "c"}).Draw(t, "section"); name != "" {
 		blobs[name] = rapid.SampledFrom([][]byte{nil, {}, noise(uint64(len(m.applied)), 999)}).Draw(t, "blob")
 	}
 	content, err := m.tenant.Checkpoint(m.ctx, pages.CheckpointOptions{
-		Retention: retention,
-		Sections:  func(lease.TXID) (map[string][]byte, error) { return blobs, nil },
+		Retention: retention, Draft: true,
+		Sections: func(lease.TXID) (map[string][]byte, error) { return blobs, nil },
 	})
 	must(t, err)
 	if held := m.cache.Unsaved(); held != 0 && len(m.snapshots) == 0 && !m.tenant.Writer().Drafted() && m.tenant.Writer().PendingBytes() == 0 {
@@ -214,8 +214,11 @@ func (m *machine) checkpoint(t *rapid.T) {
 	maps.Copy(m.sections, blobs)
 	maps.DeleteFunc(m.sections, func(_ string, blob []byte) bool { return blob == nil })
 
-	outcome := rapid.SampledFrom([]string{"settled", "settled", "settled", "won unheard", "lost"}).Draw(t, "outcome")
-	if outcome != "lost" {
+	outcome := rapid.SampledFrom([]string{"settled", "settled", "settled", "won unheard", "lost", "abandoned"}).Draw(t, "outcome")
+	if outcome == "abandoned" {
+		return
+	}
+	if m.tenant.Offer(); outcome != "lost" {
 		m.settled, err = m.tenant.Publish(m.ctx, content)
 		must(t, err)
 		m.published = maps.Clone(m.sections)

@@ -118,7 +118,7 @@ type host struct{ *Replicator }
 func tenureOf(t *protocol.Tenure) *Tenure { return t.Data.(*Tenure) }
 
 func (h host) Opened(t *protocol.Tenure) {
-	tenure := &Tenure{replicator: h.Replicator, core: t, unclaimed: t.Unclaimed(), began: time.Now(), done: make(chan struct{})}
+	tenure := &Tenure{replicator: h.Replicator, core: t, unclaimed: t.Unclaimed(), began: time.Now(), done: make(chan struct{}), publishing: make(chan struct{}, 1)}
 	t.Data = tenure
 	h.Changed(t)
 	h.notify(h.cfg.Opened, tenure)

@@ -19,6 +19,7 @@ type Tenure struct {
 	replicator *Replicator
 	core       *protocol.Tenure
 	done       chan struct{}
+	publishing chan struct{} // holds a value while a head of Publish is on its way
 	began      time.Time
 	unclaimed  bool // when it began
 	view       atomic.Pointer[view]
@@ -168,10 +169,42 @@ func (t *Tenure) Claimed() time.Time {
 
 // Publish settles a head with new content. One at a time. After an error it may still win (F4).
 func (t *Tenure) Publish(ctx context.Context, content lease.Content) error {
+	if err := t.awaitPublish(ctx); err != nil {
+		return err
+	}
+	t.publishing <- struct{}{}
 	return t.replicator.wait(ctx, func(done func(error)) {
 		t.offered = max(t.offered, content.TXID)
-		t.core.Publish(content, done)
+		t.core.Publish(content, func(err error) { <-t.publishing; done(err) })
 	})
+}
+
+// FinishPublish settles the head of an earlier Publish that gave an error, so that it can't win later.
+func (t *Tenure) FinishPublish(ctx context.Context) error {
+	if err := t.awaitPublish(ctx); err != nil {
+		return err
+	}
+	var content *lease.Content
+	if t.replicator.do(func() { content = t.core.InDoubt() }); content == nil {
+		return nil
+	}
+	return t.Publish(ctx, *content)
+}
+
+// awaitPublish waits for the outcome of one whose caller has given up.
+func (t *Tenure) awaitPublish(ctx context.Context) error {
+	if len(t.publishing) == 0 {
+		return nil
+	}
+	select {
+	case t.publishing <- struct{}{}:
+		<-t.publishing
+		return nil
+	case <-t.done:
+		return ErrStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // Sleep stops serving for good, and settles a head with no members (F3). The content must hold

@@ -162,6 +162,7 @@ func (t *tenant) checkpoint(ctx context.Context) (head lease.Head, err error) {
 		content, err := t.upload(ctx, d, false)
 		head = t.tenure.Head()
 		if err == nil && !same(head.Content, content) {
+			d.db.Offer()
 			head.Content, err = content, t.tenure.Publish(ctx, content)
 		}
 		if err != nil {
@@ -215,7 +216,13 @@ func (t *tenant) whileSaving(ctx context.Context, save func(*data) error) error 
 // upload writes pages, history and receipts to storage, and returns the content that names them.
 // It goes on until the settings have stood still, since they must be those of the content's txid.
 // The notes alone may be later ones, which at worst are those of a request in doubt. Clients may change them without a pause.
+//
+// Embedded replicas need each checkpoint in the history to have all that was committed before the previous one was published.
+// So none is cut while a head is on its way, and each is a draft until it is sent.
 func (t *tenant) upload(ctx context.Context, d *data, cold bool) (lease.Content, error) {
+	if err := t.tenure.FinishPublish(ctx); err != nil {
+		return lease.Content{}, err
+	}
 	for {
 		before := *t.settingsApplied(d)
 		content, err := t.uploadOnce(ctx, d, cold)
@@ -233,6 +240,7 @@ func (t *tenant) uploadOnce(ctx context.Context, d *data, cold bool) (lease.Cont
 		Retention: t.retention(),
 		Confirm:   t.confirmRetention,
 		Cold:      cold,
+		Draft:     true,
 		Busy:      t.host.Load().CommitsPerS > busyRate*float64(threads.Cores()),
 		Sections: func(txid lease.TXID) (_ map[string][]byte, err error) {
 			if txid == d.booked {
@@ -281,6 +289,7 @@ func (t *tenant) retire(ctx context.Context, onlyIfIdle bool, last func(context.
 		content, err := t.upload(ctx, d, true)
 		if err == nil {
 			head = lease.Head{Version: t.tenure.Head().Version, Tenant: t.id, Content: content}
+			d.db.Offer()
 			err = last(ctx, content)
 		}
 		if err != nil {

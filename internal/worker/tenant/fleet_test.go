@@ -51,6 +51,7 @@ type worker struct {
 type flakyStorage struct {
 	storage.Storage
 	down, hangs atomic.Bool
+	losesHeads  atomic.Bool
 	unreadable  atomic.Bool  // its files
 	heads       sync.RWMutex // locked to hold back Publish
 	afterRead   sync.Map     // by name, a func() that is called once, with the next Read's result in hand
@@ -69,6 +70,9 @@ func (s *flakyStorage) Read(ctx context.Context, name string) (storage.State, er
 func (s *flakyStorage) Publish(ctx context.Context, name string, head lease.Head) error {
 	if len(head.Members) == 3 {
 		s.fullHeads.Add(1)
+	}
+	if s.losesHeads.Load() {
+		return errors.New("storage is down")
 	}
 	s.heads.RLock()
 	defer s.heads.RUnlock()

@@ -131,7 +131,7 @@ func TestWritesGoOnAfterARefusedSleep(t *testing.T) {
 	a := f.workers[0].lookup("a")
 	_, _ = a.checkpoint(impatient) // leaves a head on its way
 	time.AfterFunc(time.Second, f.storage.heads.Unlock)
-	_, _ = a.sleep(t.Context(), false) // is refused, since that head is still on its way
+	_, _ = a.sleep(t.Context(), false) // waits for that head
 	must(f.send(insert("a", "")))
 }
 

@@ -139,14 +139,14 @@ func (t *tenant) readReceipts(ctx context.Context, d *data, last lease.TXID, see
 }
 
 // storeEarly uploads a checkpoint while the tenant is being opened, to free memory. It may lack receipts and pages,
-// and is never published. The next one builds on it.
+// and is never published. The next one builds on it, and takes its place.
 func (t *tenant) storeEarly(ctx context.Context, db *pages.DB, sections map[string][]byte) error {
 	if err := t.tenure.AwaitClaim(ctx); err != nil {
 		return err
 	}
 	t.due.set(t.host.now())
 	_, err := db.Checkpoint(ctx, pages.CheckpointOptions{
-		Retention: t.retention(), Confirm: t.confirmRetention, Busy: true,
+		Retention: t.retention(), Confirm: t.confirmRetention, Busy: true, Draft: true,
 		Sections: func(lease.TXID) (map[string][]byte, error) { return sections, nil },
 	})
 	return err

@@ -166,6 +166,14 @@ func (t *Tenure) Publish(content lease.Content, done func(error)) {
 	t.request(&change{content: content, done: done})
 }
 
+// InDoubt returns the content of a Publish that has failed and may still win, if there is one and the tenure serves.
+func (t *Tenure) InDoubt() *lease.Content {
+	if t.unanswered == nil || !t.serving() {
+		return nil
+	}
+	return &t.unanswered.Content
+}
+
 // Sleep stops serving for good, and settles a head with no members (F3).
 func (t *Tenure) Sleep(content lease.Content, done func(error)) {
 	t.request(&change{content: content, cold: true, done: done})
