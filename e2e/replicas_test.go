@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -227,7 +228,10 @@ func TestReplicasNeedTheirGrantsAndMayNotPush(t *testing.T) {
 	offline[0].More = map[string]any{"offline": true}
 	offline[1].More = map[string]any{"remoteWritesExperimental": false, "pullBytesThreshold": 50000}
 	before := s.show("acme").TXID
-	offline.do("open", "sync").total(300).do("exec DELETE FROM t").fail("push", "Paddock takes no")
+	offline.do("open", "sync").total(300)
+	offline[:1].fail("exec DELETE FROM t", "SQLITE_READONLY").do("push").total(300)
+	s.send(granted, "POST /sync/5/1/2", "frames").is(http.StatusForbidden).has("Paddock takes no")
+	offline[1:].do("exec DELETE FROM t").fail("push", "Paddock takes no")
 	if now := s.show("acme").TXID; now != before {
 		t.Errorf("a push took the tenant from txid %d to %d", before, now)
 	}
@@ -239,6 +243,19 @@ func TestReplicasNeedTheirGrantsAndMayNotPush(t *testing.T) {
 	s.send(granted, "GET /info", "").is(http.StatusUnauthorized)
 	for _, call := range []string{"GET /db/acme/sync/5/0/1", "GET /db/acme/export/99999999999", "POST /db/acme/pull-updates", "GET /export/5"} {
 		s.admin(call, "{").is(http.StatusBadRequest)
+	}
+}
+
+func TestAWriteThatLibSQLKeepsToItselfFails(t *testing.T) {
+	t.Parallel()
+	s := startQuerySite(t, devcluster.Config{})
+	token := s.addPadded(1)
+	s.putToSleep("acme")
+	libsql := s.replicas(s.url(), token)[:1].do("open")
+	for i, sql := range []string{"ANALYZE", "VACUUM"} { // with the export's first page, and then with a frame's
+		libsql.fail("exec "+sql, "SQLITE_READONLY")
+		s.addPadding(10)
+		libsql.do("sync").total(11 + 10*i)
 	}
 }
 
@@ -393,5 +410,39 @@ func TestReplicasStartAfreshOnceTheirCommitsAreLost(t *testing.T) {
 		both[0].URL, both[1].URL = s.url(), s.url()
 		both.do("open").fail("sync", "START_AFRESH")
 		s.replicas(s.url(), token).do("open", "sync")
+	}
+}
+
+func TestReplicasStartAfreshOnceAStoreHasAcceptedALoss(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startQuerySite(t, devcluster.Config{})
+	token, stores := s.addPadded(1), s.Role("store")
+	s.putToSleep("acme")
+	s.must(stores[2].Stop())
+	s.start(stores[2]) // so that it surely has every head
+	s.awaitStatus(true, "All is well")
+	s.must(stores[2].Stop())
+	s.sql(token, "UPDATE t SET amount = amount + 10").is(http.StatusOK)
+	both := s.replicas(s.url(), token).do("open", "sync").total(21).do("close")
+	s.putToSleep("acme")
+
+	s.Kill()
+	for _, n := range append(s.Role("worker"), stores[:2]...) {
+		s.must(n.Wipe())
+	}
+	s.startAll(append(s.Role("coordinator"), stores...))
+	s.logs(stores[2], "--accept-loss=")
+	log, err := os.ReadFile(stores[2].Log)
+	s.must(errors.Join(err, stores[2].Stop()))
+	stores[2].Argv = append(stores[2].Argv, string(regexp.MustCompile(`--accept-loss=\w+`).Find(log)))
+	s.startAll(append(s.Role("worker"), stores[2]))
+	s.must(s.WaitReady(t.Context()))
+	s.sql(token, "UPDATE t SET amount = amount + 20").is(http.StatusOK) // with as many frames as the lost one
+	both.do("open").fail("sync", "START_AFRESH")
+	fresh := s.replicas(s.url(), token)
+	for _, url := range s.URLs() { // and all workers agree on the new era
+		fresh[0].URL = url
+		fresh.do("open", "sync").total(41).do("close")
 	}
 }

@@ -22,9 +22,8 @@ All but the last were reasoned about, and not built.
 The first guess was that generations then follow each other cleanly. They overlap, because a checkpoint is published after its txid, and replicas are sent later commits meanwhile.
 Such a replica gets those commits again in the next generation, over its later content, and is damaged until it has them all. So each answer runs to the end of its generation, as one transaction.
 
-That is enough if each checkpoint is published before the next is cut. An abandoned sleep breaks this, and so does a takeover that runs out of memory. A replica that is beyond the next generation's end is told to start afresh.
-Marking such checkpoints in the catalog was worked through, and dropped: it moves the race without closing it. One window stays open, by reasoning. A replica has just entered a generation,
-the writer fails before its next call, and the takeover runs out of memory within the overlap. The replica is then wrong between two calls of one sync, and right after it.
+That is enough if each checkpoint is published before the next is cut. An abandoned sleep broke this, and so did a takeover that ran out of memory.
+Marking such checkpoints in the catalog was worked through, and dropped: it moves the race without closing it. They are now [kept out of the history](bugs/early-checkpoints-take-replicas-back.md).
 
 **A wrong guess that tests caught.** One transaction for many commits repeats pages, and SQLite then overwrites the earlier frame in its log. The client's count and its log drifted apart.
 After a crash before it had saved its count, it failed for ever with `WalConflict`. An offline client believed that it had nothing to push, and reported success.
@@ -34,7 +33,7 @@ Now a frame whose page comes again keeps its bytes, and gets a page number beyon
 
 After `accept-loss`, a new commit with as many frames as a lost one made the real client sync with no error, and keep the lost row. Two numbers have no room for a checksum.
 So a tenant's first generation is a hash of its id, the cluster's id, the snapshot that the cluster came from, and a mark in the cluster record that each accepted loss changes. That restarts some replicas needlessly, but only after a disaster.
-A store that is restarted with `--accept-loss=CODE` can't write the record, so the manual has the operator run the command afterwards.
+A store that is restarted with `--accept-loss=CODE` can't write the record, so [workers ask the stores](bugs/replicas-keep-rows-that-stores-lost.md).
 
 ## Scrubbing increments
 
@@ -66,3 +65,25 @@ Going by the connection is wrong behind a proxy. An uncommitted last frame would
 ## Oddities of the clients
 
 In `@tursodatabase/sync` 0.7.1, reads stopped showing later pulls after `SELECT * FROM pragma_integrity_check`. In 0.7.2, a tenant with `using fts5` in lower case didn't open at all.
+Turso runs a script on its own file if the first statement is a `SELECT`, and reports the writes in it as done. [The lock that stops libSQL](bugs/libsql-replicas-write-to-themselves.md) is of no use there, since Turso keeps tables of its own in that file.
+
+## What a tester found
+
+An independent tester (a model) ran the real clients through the proxy, on a machine that was heavily loaded. Beside the bugs that are linked above, and [the sync that never ends](bugs/libsql-sync-of-busy-tenant-never-ends.md), it found one waste.
+
+A worker counted a generation's frames from its start for every replica that had no follower parked. 1,000 syncs of one commit, 1,000 commits into a generation, took 31 to 33 s of the workers' CPU.
+A worker now remembers the txids of frames, and fetches no records before it has admitted the caller. Together, those two brought that to 2.8 s.
+
+These held:
+
+| Tried | Result |
+|---|---|
+| Six replicas under writes and `VACUUM`, with a checkpoint every 300 ms, sleeps, moves, pauses and kills. For two of them a fifth of the calls failed | In four runs, one with a retention of 1 s, about 10,000 states passed `integrity_check`, and none differed from the tenant's digest at its commit. None went back, or lacked an acknowledged commit after a sync |
+| Deleted rows in indexes, `WITHOUT ROWID` tables and overflow chains | No replica's file had one |
+| A write whose answer was cut off, or replaced by a 502 or a 503 | Neither client sent it again |
+| Failing batches, transactions that a sleep ended, `ATTACH` and writes to the schema's table | Nothing was half applied, and no guard was passed |
+| A revocation during a download of 50 MB | The sync failed, and the replica stayed as it was |
+| 20 clients that stopped reading | None held a stream of a worker after about 90 s, and others were served meanwhile |
+| 3,000 waiting pulls of one tenant, on four workers | All had the next commit within 0.7 s |
+| Pages of 1,024 and 8,192 bytes, from a mock server | Turso refused them, both whole and in pieces of 4,096. libSQL's size is a constant in its source |
+| `go-libsql` | It opened, wrote, and read its writes |

@@ -24,6 +24,7 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"forwarding-collapses-at-size":   "it needs about 1,000 workers",
-	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
+	"libsql-sync-of-busy-tenant-never-ends": "it needs libSQL's own client, which the cases lack",
+	"forwarding-collapses-at-size":          "it needs about 1,000 workers",
+	"lagging-machines-stall-tenants":        "it was seen only on fleets of many machines",
 }

@@ -29,3 +29,31 @@ func (r *Record) NoteLoss(tenants ...string) {
 	}
 	r.Losses = losses
 }
+
+// StoreLosses are those that groups of stores have accepted.
+type StoreLosses struct {
+	Map     uint64         `json:"map,omitempty"`    // the version of the map of slots at which all were last asked
+	ByGroup map[int]uint64 `json:"groups,omitempty"` // a number that changes with each loss, or 0
+}
+
+// Covers says whether there is nothing to note.
+func (s StoreLosses) Covers(now StoreLosses) bool { return now.Map <= s.Map && !s.lacksAny(now) }
+
+func (s StoreLosses) lacksAny(now StoreLosses) bool {
+	for group, losses := range now.ByGroup {
+		if s.ByGroup[group] != losses {
+			return true
+		}
+	}
+	return false
+}
+
+// NoteStoreLosses starts a new era for all tenants, if any of the losses is new.
+func (r *Record) NoteStoreLosses(now StoreLosses) {
+	noted := &r.StoreLosses
+	if noted.Map = max(noted.Map, now.Map); noted.lacksAny(now) {
+		noted.ByGroup = maps.Collect(maps.All(noted.ByGroup))
+		maps.Copy(noted.ByGroup, now.ByGroup)
+		r.NoteLoss()
+	}
+}

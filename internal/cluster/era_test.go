@@ -21,3 +21,22 @@ func TestAnEraEndsWithItsTenantsLossAndNeverReturns(t *testing.T) {
 		}
 	}
 }
+
+func TestEachLossOfStoresEndsOneEra(t *testing.T) {
+	var r Record
+	for i, c := range []struct {
+		now  StoreLosses
+		ends bool
+	}{
+		{StoreLosses{0, map[int]uint64{0: 0}}, false},
+		{StoreLosses{0, map[int]uint64{0: 7}}, true},
+		{StoreLosses{5, map[int]uint64{0: 7, 1: 0}}, false},
+		{StoreLosses{4, map[int]uint64{1: 9}}, true},
+		{StoreLosses{5, map[int]uint64{0: 7}}, false},
+	} {
+		before := r.Era("acme")
+		if r.NoteStoreLosses(c.now); (r.Era("acme") != before) != c.ends || !r.StoreLosses.Covers(c.now) {
+			t.Errorf("step %d went from era %q to %q, and noted %v", i, before, r.Era("acme"), r.StoreLosses)
+		}
+	}
+}

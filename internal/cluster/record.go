@@ -47,6 +47,8 @@ type Record struct {
 
 	// Losses has a random mark of the last that was accepted for a tenant, or under "" for all. See [Record.Era].
 	Losses map[string]uint32 `json:"losses,omitempty"`
+	// StoreLosses have all ended an era.
+	StoreLosses StoreLosses `json:"store_losses,omitzero"`
 
 	later map[string]json.RawMessage // the fields of a later release, which this one passes on
 }

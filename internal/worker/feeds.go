@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"fmt"
 
 	"paddock/internal/base/peer"
 	"paddock/internal/worker/feed"
@@ -23,7 +22,7 @@ func (w *worker) newFeeds() *feed.Feeds {
 	}
 	return feed.New(feed.Config{
 		History: history, Notices: w.startNotices(heads), Engine: w.engine, Cores: w.budget.cores, Metrics: w.Node.Metrics,
-		Era:    func(tenant string) string { return fmt.Sprint(w.Node.Cluster.Number) + w.records.Current().Era(tenant) },
+		Era:    w.newEras().of,
 		Memory: w.pool("feeds", "worker's memory for change feeds", w.budget.heap/4),
 	})
 }

@@ -29,3 +29,7 @@ These are suspicions and oddities that are still open. [The trials](../trials/cl
 - Under `stop-slow-storage` on a busy machine, three requests through the proxy were refused after 10.3 to 10.7 s. No worker logged a wait that long, so the time may have passed in the proxy's pool of connections.
 - A revoked tenant's token still passes a WebSocket's `hello`, since only the writer knows of the revocation. Its holder might fill the tenant's share of the memory for sockets.
 - A server with one file descriptor left accepts a connection, can't duplicate it for the loop, and so drops a client that should have waited.
+
+## Embedded replicas
+
+- After an old copy of storage is put back, only `paddock accept-loss` begins a new era, and it does so after storage serves again. By reasoning, a replica of libSQL that syncs in between can get frames of the new history over its lost rows. It must start afresh once the command has run.

@@ -12,6 +12,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
 	"paddock/internal/worker/admit"
@@ -28,8 +29,8 @@ const stalled = 50 * time.Millisecond
 type Config struct {
 	History *commits.History
 	Notices *notices.Fleet
-	// Era changes whenever a tenant may have lost acknowledged commits.
-	Era     func(tenant string) string
+	// Era changes whenever a tenant may have lost acknowledged commits. It is no older than the head.
+	Era     func(ctx context.Context, tenant string, head lease.Head) (string, error)
 	Engine  *engine.Engine
 	Cores   int
 	Memory  *admit.Pool
@@ -40,6 +41,7 @@ type Config struct {
 type Feeds struct {
 	Config
 	describer *rows.Describer
+	counted   *hint.Cache[countedFrame, lease.TXID]
 	gate      *pace.Gate // keeps all deriving of rows below the tenants' own traffic
 
 	ofRows, ofTenants, ofPages counts
@@ -60,6 +62,7 @@ func New(cfg Config) *Feeds {
 	countsOf := func(feed string) counts { return counts{streams.WithLabelValues(feed), events.WithLabelValues(feed)} }
 	return &Feeds{
 		Config: cfg, describer: rows.NewDescriber(cfg.Engine), ofRows: countsOf("rows"), ofTenants: countsOf("tenants"), ofPages: countsOf("pages"),
+		counted: hint.New[countedFrame, lease.TXID](maxCounted),
 		gate: pace.NewGate(pace.Config{
 			Limits: pace.Limits{Floor: max(cores/4, 1), Usual: cores, Ceiling: 2 * cores}, Span: stalled, Tallies: pace.NewTallies(1024),
 		}),

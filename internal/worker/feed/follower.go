@@ -98,7 +98,8 @@ func (f *Feeds) unpark(tail *commits.Tail, fits func(*follower) bool) *follower 
 	return nil
 }
 
-// parkedAt returns the txid of the follower that unpark is likely to give, or 0, so that one tail can bring what it lacks.
+// parkedAt returns the txid of the follower that unpark is likely to give, so that one tail can bring what it lacks.
+// With none it asks for no records, which a crowd of callers would hold before any was admitted.
 func (f *Feeds) parkedAt(fits func(*follower) bool) lease.TXID {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -107,5 +108,5 @@ func (f *Feeds) parkedAt(fits func(*follower) bool) lease.TXID {
 			return w.reader.Position().TXID
 		}
 	}
-	return 0
+	return commits.None
 }

@@ -15,7 +15,7 @@ import (
 //
 // A checkpoint is published some time after its txid, so a replica may have been sent later commits in the generation before.
 // It then gets those again, over its later content. That is right once it has them all, so every answer is one transaction,
-// which runs to the end of its generation. See journal/embedded-replicas.md.
+// which runs to the end of its generation. The writer sees to it that this end isn't before them. See journal/embedded-replicas.md.
 
 var errOtherHistory = api.Errorf(api.StartAfresh, "this replica is of another tenant, or of a history that the tenant no longer has, "+
 	"as after a restore of the cluster or `paddock accept-loss`: delete the replica's files, and open it again")
@@ -31,7 +31,11 @@ func (d *Download) generations(after lease.TXID) (g generations, err error) {
 	if g.tail, err = d.tail(after); err != nil {
 		return g, err
 	}
-	g.first = replica.FirstGeneration(g.tail.Head.Tenant, d.feeds.Era(d.tenant))
+	era, err := d.feeds.Era(d.ctx, d.tenant, g.tail.Head)
+	if err != nil {
+		return g, err
+	}
+	g.first = replica.FirstGeneration(g.tail.Head.Tenant, era)
 	g.Checkpoints, err = d.feeds.History.Checkpoints(g.tail)
 	return g, err
 }
@@ -74,7 +78,7 @@ func (f *Feeds) Export(ctx context.Context, c Caller, generation replica.Generat
 		if err := d.seek(g, replica.Frame{Generation: generation}); err != nil {
 			return err
 		}
-		d.encode = func(b []byte, _ uint32, page []byte) []byte { return append(b, page...) }
+		d.encode = func(b []byte, number uint32, page []byte) []byte { return append(b, replica.Lock(number, page)...) }
 		return d.sendAll()
 	})
 }
@@ -108,6 +112,19 @@ func (f *Feeds) Frames(ctx context.Context, c Caller, after replica.Frame) (*Dow
 	})
 }
 
+// A countedFrame is the last of a commit. A worker remembers the txids of many, or each replica would have it count from the generation's start.
+type countedFrame struct {
+	tenant lease.TenantID
+	lease  lease.Number
+	replica.Frame
+}
+
+const maxCounted = 1 << 16
+
+func frameOf(t *commits.Tail, frame replica.Frame) countedFrame {
+	return countedFrame{t.Head.Tenant, t.Head.Lease, frame}
+}
+
 func leadsTo(frame replica.Frame) func(*follower) bool {
 	return func(w *follower) bool {
 		return w.frame.Generation == frame.Generation && w.frame.Number <= frame.Number
@@ -120,11 +137,19 @@ func (d *Download) seek(g generations, to replica.Frame) error {
 	if err != nil {
 		return err
 	}
+	from, framed, fits := replica.Frame{Generation: to.Generation}, lease.TXID(0), leadsTo(to)
+	if txid, known := d.feeds.counted.Get(frameOf(g.tail, to)); known {
+		from, start, framed = to, txid, txid
+		fits = func(w *follower) bool { return leadsTo(to)(w) && w.framed+commitsPerOpen >= txid }
+	}
 	tail := new(*g.tail) // since a reader takes the records out of its tail
-	if err := d.follow(tail, leadsTo(to), func() (*commits.Reader, error) { return d.feeds.History.Open(d.ctx, tail, start) }); err != nil {
+	if err := d.follow(tail, fits, func() (*commits.Reader, error) { return d.feeds.History.Open(d.ctx, tail, start) }); err != nil {
 		return err
 	}
-	for d.frame.Generation = to.Generation; d.frame != to; {
+	if d.frame.Generation != to.Generation { // the follower is new
+		d.frame, d.framed = from, framed
+	}
+	for d.frame != to {
 		if needed, err := d.nextFrames(commits.None); err != nil {
 			return err
 		} else if needed == nil || d.frame.Number > to.Number {
@@ -143,6 +168,7 @@ func (d *Download) nextFrames(end lease.TXID) (*roaring.Bitmap, error) {
 	needed, err := d.step(c.Before, c.After, c.Pages)
 	if err == nil && !needed.IsEmpty() {
 		d.frame.Number, d.framed = d.frame.Number+needed.GetCardinality(), c.TXID
+		d.feeds.counted.Put(frameOf(d.reader.Tail(), d.frame), c.TXID)
 	}
 	return needed, err
 }
@@ -189,7 +215,7 @@ func (d *Download) sendFrames(g generations, end lease.TXID) error {
 	}
 	err = d.eachCommit(end, func(needed *roaring.Bitmap, frame uint64) error {
 		d.encode = func(b []byte, number uint32, page []byte) []byte {
-			if frame < last[number] {
+			if page = replica.Lock(number, page); frame < last[number] {
 				number = replica.Superseded(frame)
 			}
 			frame++
@@ -204,7 +230,7 @@ func (d *Download) sendFrames(g generations, end lease.TXID) error {
 }
 
 // endGeneration lets a replica go on to the next, unless it is beyond that one's end too, and so would be sent only earlier pages.
-// For that it must have synced while a checkpoint was being stored, and the one before must never have been published.
+// Writers make no such checkpoints, so this is a safeguard.
 func (d *Download) endGeneration(g generations) error {
 	next, err := g.start(d.ctx, d.frame.Generation+2)
 	switch {

@@ -23,6 +23,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/feed"
 	"paddock/internal/worker/feed/replica"
+	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagestest"
 	"paddock/internal/worker/pages/sqlitefile"
 )
@@ -59,6 +60,9 @@ type device struct {
 }
 
 func (d *device) put(number uint32, page []byte) {
+	if number == 1 {
+		(*sqlitefile.Header)(page).EnterWAL() // which takes off libSQL's lock
+	}
 	d.resize(max(number, uint32(len(d.file)/replica.PageSize)))
 	copy(d.file[(number-1)*replica.PageSize:], page)
 	if d.pages++; d.got != nil {
@@ -185,18 +189,18 @@ func TestAReplicaIsAlwaysTheTenantAtSomeCommitWithNothingInItsFreeSpace(t *testi
 			t.Parallel()
 			random := rand.New(rand.NewPCG(uint64(seed), 1))
 			r := newRig(t, nil)
-			states, pages := map[uint64]lease.TXID{}, map[uint64]bool{}
+			states, exported := map[uint64]lease.TXID{}, map[uint64]bool{}
 			note := func() {
 				file := r.essence()
 				states[xxh3.Hash(file)] = r.tenant.TXID()
 				for i := range len(file) / replica.PageSize {
-					pages[xxh3.HashSeed(file[i*replica.PageSize:][:replica.PageSize], uint64(i+1))] = true
+					exported[xxh3.HashSeed(file[i*replica.PageSize:][:replica.PageSize], uint64(i+1))] = true
 				}
 			}
 			note()
 			must(0, r.tenant.Write(t.Context(), newFile(t, fmt.Sprintf("PRAGMA auto_vacuum = %d;", []int{0, 0, 1, 2}[seed%4])+schema), 0))
 			fresh := device{got: func(number uint32, page []byte) {
-				if !pages[xxh3.HashSeed(page, uint64(number))] {
+				if !exported[xxh3.HashSeed(page, uint64(number))] {
 					t.Fatalf("page %d is in no export of the tenant", number)
 				}
 			}}
@@ -331,6 +335,54 @@ func TestAReplicaIsNeverSentPagesFromBeforeItsContent(t *testing.T) {
 	r.unpublished = nil
 	if err := frames.sync(d, r); api.CodeOf(err) != api.StartAfresh {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestATakeoverWithoutRoomNeverTakesAReplicaBack(t *testing.T) {
+	t.Parallel()
+	r, d, frames := newRig(t, nil), &device{}, protocols["frames"]
+	r.exec("CREATE TABLE t AS WITH s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 4000) SELECT 10 v, zeroblob(3000) FROM s")
+	r.exec("CREATE TABLE n AS SELECT 10 v")
+	r.storeUnpublished()
+	for i := range 40 {
+		r.exec(fmt.Sprint("UPDATE t SET v = 11 WHERE rowid / 100 = ", i), "UPDATE n SET v = v + 1")
+	}
+	must(0, frames.sync(d, r))
+	r.unpublished = nil
+	must(frames(d, r)) // it enters the next generation, with all those commits
+
+	var stored int
+	r.tenant.Store = func(ctx context.Context, db *pages.DB) error {
+		stored++
+		_, err := db.Checkpoint(ctx, pages.CheckpointOptions{Retention: time.Hour, Draft: true})
+		return err
+	}
+	small := must(pages.NewCache(pages.Config{Storage: r.Storage, Dir: t.TempDir(), MemoryBytes: 4 << 20, DiskBytes: 8 << 20}))
+	t.Cleanup(func() { must(0, small.Close()) })
+	must(0, r.tenant.Reopen(t.Context(), small))
+	r.checkpoint(time.Hour)
+	if must(frames(d, r)); stored == 0 || !bytes.Equal(essence(d.file), r.essence()) {
+		t.Errorf("after a takeover that stored %d times, the replica isn't the tenant", stored)
+	}
+}
+
+func TestReplicasAtOnePlaceDoNotEachGoThroughTheirGeneration(t *testing.T) { //nolint:paralleltest // it counts allocations
+	r, d, frames := newRig(t, nil), device{}, protocols["frames"]
+	r.exec("CREATE TABLE t AS SELECT 0 v")
+	for range 1000 {
+		r.exec("UPDATE t SET v = v + 1")
+	}
+	must(0, frames.sync(&d, r))
+	r.exec("UPDATE t SET v = 0")
+	r.checkpoint(time.Hour)
+	sync := func() {
+		twin := d
+		twin.file = bytes.Clone(d.file)
+		must(0, frames.sync(&twin, r))
+	}
+	later := testing.AllocsPerRun(3, sync)
+	if first := testing.AllocsPerRun(3, func() { r.feeds = feed.New(r.feeds.Config); sync() }); later > first/4 {
+		t.Errorf("a worker's first sync allocates %.0f times, and each later one %.0f", first, later)
 	}
 }
 

@@ -51,7 +51,8 @@ func newRig(t testing.TB, file []byte) *rig {
 	e := must(engine.New(engine.Config{BatonKey: []byte("k"), TempDir: t.TempDir()}))
 	r.sql = e.Open("acme", lease.TenantID{1}, r.tenant.DB, engine.Limits{})
 	t.Cleanup(func() { r.sql.Close(); e.Close() })
-	r.feeds = feed.New(feed.Config{Engine: e, Era: func(string) string { return r.era }, Cores: 2, Memory: admit.NewPool("memory", 1<<30), History: &commits.History{
+	era := func(context.Context, string, lease.Head) (string, error) { return r.era, nil }
+	r.feeds = feed.New(feed.Config{Engine: e, Era: era, Cores: 2, Memory: admit.NewPool("memory", 1<<30), History: &commits.History{
 		Pages: pagestest.NewCache(t, s), Storage: r, Router: r,
 		Settled: func(context.Context, string) (lease.Head, error) { return r.head(), nil },
 		Due:     func(string, lease.Head) bool { return false },

@@ -3,6 +3,7 @@ package commits
 import (
 	"context"
 
+	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages/pagefile"
 )
@@ -41,7 +42,7 @@ func (c Checkpoints) TXID(ctx context.Context, number uint64) (lease.TXID, error
 			return oldest.TXID, nil
 		}
 	}
-	return 0, startAfresh("that point has passed the retention, and the tenant's history now begins at txid %d", oldest.TXID)
+	return 0, api.Errorf(api.StartAfresh, "this replica has been away for longer than the retention: delete its files, and open it again")
 }
 
 // HasExpired says whether a position is of the tail's tenant, and from before its history now begins.

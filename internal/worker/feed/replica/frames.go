@@ -11,6 +11,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/lease"
+	"paddock/internal/worker/pages/sqlitefile"
 )
 
 // PageSize is the only one that either client takes.
@@ -59,6 +60,15 @@ func AppendFrame(b []byte, number uint32, page []byte) []byte {
 	var header [frameHeader]byte
 	binary.BigEndian.PutUint32(header[:], number)
 	return append(append(b, header[:]...), page...)
+}
+
+// Lock changes a page so that its file takes frames, but no writes by SQL, and returns it. libSQL runs on the replica itself any
+// script with a statement that it can't classify, such as ANALYZE. Its writes would never reach the tenant, and would damage the replica.
+func Lock(number uint32, page []byte) []byte {
+	if number == 1 {
+		(*sqlitefile.Header)(page).ForbidWrites()
+	}
+	return page
 }
 
 // Superseded returns the page number for a frame whose page comes again in the same transaction. It is beyond any database's end, so

@@ -123,3 +123,6 @@ func beyond(a, b uint32) uint32 {
 	}
 	return b + 1
 }
+
+// ForbidWrites gives the file a write version that no SQLite knows, so that SQL can only read it.
+func (h *Header) ForbidWrites() { h[writeVersionAt] = 3 }

@@ -1,0 +1,52 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/singleflight"
+
+	"paddock/internal/base/hint"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
+	"paddock/internal/cluster"
+)
+
+// eras tells apart the histories that a tenant has had, for embedded replicas. See [cluster.Record.Era].
+//
+// Stores can accept a loss with no worker's help. So they are asked, once for each head that a replica is served from.
+type eras struct {
+	*worker
+	checked *hint.Cache[xxh3.Uint128, struct{}]
+	noting  singleflight.Group
+}
+
+func (w *worker) newEras() *eras {
+	return &eras{worker: w, checked: hint.New[xxh3.Uint128, struct{}](1 << 14)}
+}
+
+func (e *eras) of(ctx context.Context, tenant string, head lease.Head) (string, error) {
+	key := xxh3.Hash128(head.Append(nil))
+	if _, checked := e.checked.Get(key); !checked && e.stores != nil {
+		if err := e.noteLossesOfStores(ctx, tenant); err != nil {
+			return "", fmt.Errorf("ask the stores for their losses: %w", err)
+		}
+		e.checked.Put(key, struct{}{})
+	}
+	return fmt.Sprint(e.Node.Cluster.Number) + e.records.Current().Era(tenant), nil
+}
+
+// noteLossesOfStores asks every group once slots have moved, since the tenant may have come from any.
+func (e *eras) noteLossesOfStores(ctx context.Context, tenant string) (err error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Hold) // others may share the change
+	defer cancel()
+	noted, now := e.records.Current().StoreLosses, cluster.StoreLosses{Map: e.stores.MapVersion()}
+	if now.ByGroup, err = e.stores.Losses(ctx, tenant, now.Map > noted.Map); err != nil || noted.Covers(now) {
+		return err
+	}
+	_, err, _ = e.noting.Do(fmt.Sprint(now), func() (any, error) {
+		return e.records.Update(ctx, func(r *cluster.Record) error { r.NoteStoreLosses(now); return nil })
+	})
+	return err
+}

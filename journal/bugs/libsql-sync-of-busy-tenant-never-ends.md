@@ -1,0 +1,11 @@
+# A sync of libSQL doesn't end while its tenant is busy
+
+Status: open
+Area: clients
+Severity: outage
+
+The author of [embedded replicas](../embedded-replicas.md#speed) saw syncs of 2.2 s on one machine. An independent tester (a model) added 20 ms to each call. At 20 commits a second a sync took 75 ms,
+and at 200 it hadn't ended after 20 s. Turso's took 0.2 s at both rates. The client syncs after each write, so writes wait too.
+
+**Cause** libSQL asks until it is told that there is nothing new. The server can't tell the second call of one sync from the first call of another, which must see every commit.
+The journal's entry has the two ways to tell them apart that were considered. Each can give a stale answer.
