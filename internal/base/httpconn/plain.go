@@ -5,12 +5,13 @@ import (
 	"encoding/binary"
 	"net/http"
 	"strconv"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/base/mux"
 )
 
-// A plain request is a POST of a small pipeline of version 2, in its usual form, with no header that asks for anything
+// A plain request is a POST of a small pipeline, in its usual form, that needs no base_url and has no header that asks for anything
 // special. That is nearly all of an application's traffic. It is read here, and all others by fasthttp, which also
 // judges whatever is malformed. So this reader has only to be sure of what it accepts.
 
@@ -20,13 +21,15 @@ const maxPlainBody = 30 << 10
 // A plainHead is all of a plain request but its body.
 type plainHead struct {
 	mux.Request[[]byte]
-	host, length []byte
+	host, length, publicURL []byte
+	version3                bool
+	report                  func(time.Duration)
 }
 
 // readPlain returns the request at the front of in, and its size, which is 0 unless it is plain and its headers have arrived.
-// It has a body only if all of that has too.
-func readPlain(in []byte) (_ mux.Request[[]byte], size int) {
-	var h plainHead
+// It has a body only if all of that has too, and report only if it asks for progress.
+func readPlain(in []byte, report func(time.Duration)) (_ mux.Request[[]byte], size int) {
+	h := plainHead{report: report}
 	head := in[:min(len(in), maxHeader)]
 	rest, ok := h.cutLine(head)
 	for ok && !bytes.HasPrefix(rest, []byte("\r\n")) {
@@ -34,7 +37,7 @@ func readPlain(in []byte) (_ mux.Request[[]byte], size int) {
 	}
 	length, err := strconv.ParseUint(string(h.length), 10, 16)
 	token, bearer := bytes.CutPrefix(h.Token, []byte("Bearer "))
-	if !ok || err != nil || length > maxPlainBody || !bearer || len(h.host) == 0 || token[0] == ' ' {
+	if !ok || err != nil || length > maxPlainBody || !bearer || len(h.host) == 0 || token[0] == ' ' || h.version3 && string(h.publicURL) != api.NoPublicURL {
 		return h.Request, 0
 	}
 	bodyAt := len(head) - len(rest) + len("\r\n")
@@ -64,6 +67,9 @@ func (h *plainHead) cutLine(in []byte) (rest []byte, ok bool) {
 		if h.Tenant, rest = name[:n], name[n:]; n == 0 {
 			return nil, false
 		}
+	}
+	if rest, h.version3 = bytes.CutPrefix(rest, []byte("/v3/pipeline HTTP/1.1\r\n")); h.version3 {
+		return rest, true
 	}
 	return bytes.CutPrefix(rest, []byte("/v2/pipeline HTTP/1.1\r\n"))
 }
@@ -112,9 +118,18 @@ func (h *plainHead) note(name, value []byte) (ok bool) {
 		field = &h.Key
 	case "paddock-stamp":
 		field = &h.Stamp
+	case "paddock-public-url":
+		field = &h.publicURL
+	case "paddock-throttled":
+		h.Throttled = true
+		return true
 	case "connection":
+		if string(value) == api.HeaderProgress {
+			h.Report = h.report
+			return true
+		}
 		return bytes.EqualFold(value, []byte("keep-alive"))
-	case "transfer-encoding", "expect", "origin", "upgrade", "paddock-patience", "paddock-throttled":
+	case "transfer-encoding", "expect", "origin", "upgrade", "paddock-patience":
 		return false
 	default:
 		return true

@@ -21,15 +21,37 @@ func post(headers, body string) string {
 	return fmt.Sprintf("POST /db/acme/v2/pipeline HTTP/1.1\r\nhost: a\r\nAuthorization: Bearer token\r\n%scontent-length: %d\r\n\r\n%s", headers, len(body), body)
 }
 
+func asGoClient(request string) string {
+	return strings.Replace(request, "v2/pipeline HTTP/1.1\r\n", "v3/pipeline HTTP/1.1\r\nPaddock-Public-Url: none\r\nPaddock-Throttled: 1\r\nConnection: Paddock-Progress\r\n", 1)
+}
+
+func TestTheGoClientsRequestIsPlainAndHearsOfProgressOnlyBeforeItsAnswer(t *testing.T) {
+	t.Parallel()
+	config := Config{Handle: echoing.Handle, Start: func(_ context.Context, _ Peer, r mux.Request[[]byte], to mux.Answerer) {
+		r.Report(time.Second)
+		to.Answer(mux.Answer{Status: http.StatusOK, Body: fmt.Append(nil, r.Throttled)})
+		r.Report(2 * time.Second)
+	}}
+	in := bufio.NewReader(dial(t, config, asGoClient(post("", ""))+strings.Replace(post("", ""), "v2", "v3", 1)))
+	interim, err := http.ReadResponse(in, nil)
+	if err != nil || interim.Body.Close() != nil || interim.Header.Get(api.HeaderProgress) != "1000" {
+		t.Fatalf("first came %v and %v", interim, err)
+	}
+	if answer, next := readAnswer(in), readAnswer(in); answer != "true" || next != "other" {
+		t.Errorf("then came %q and %q", answer, next)
+	}
+}
+
 func FuzzAPlainRequestMeansTheSameToFasthttp(f *testing.F) {
 	for _, headers := range []string{
 		"", "Idempotency-Key: k\r\nPaddock-Stamp: 1\r\nconnection: keep-alive\r\n", "Content-Length: 1\r\n", "Transfer-Encoding: chunked\r\n",
 		"Transfer-Encoding : chunked\r\n", "a: b\nContent-Length: 1\r\n", "Authorization: Bearer other\r\n", "Idempotency-Key: a\r\n b\r\n", "Connection: close\r\n",
 	} {
 		f.Add(post(headers, "{}") + "next")
+		f.Add(asGoClient(post(headers, "{}")))
 	}
 	f.Fuzz(func(t *testing.T, sent string) {
-		got, size := readPlain([]byte(sent))
+		got, size := readPlain([]byte(sent), nil)
 		if size == 0 || size > len(sent) {
 			return
 		}
@@ -43,7 +65,9 @@ func FuzzAPlainRequestMeansTheSameToFasthttp(f *testing.F) {
 		rest, _ := io.ReadAll(in)
 		h := &x.Request.Header
 		want := mux.Request[[]byte]{Tenant: target.Tenant, Token: token, Key: h.Peek(api.HeaderKey), Stamp: h.Peek(api.HeaderStamp), Body: x.PostBody()}
-		if fmt.Sprint(got) != fmt.Sprint(want) || string(rest) != sent[size:] || target.Endpoint != PipelineV2 || h.ConnectionClose() {
+		want.Throttled = len(h.Peek(api.HeaderThrottled)) > 0
+		needsNoURL := target.Endpoint == PipelineV2 || target.Endpoint == PipelineV3 && string(h.Peek(api.HeaderPublicURL)) == api.NoPublicURL
+		if fmt.Sprint(got) != fmt.Sprint(want) || string(rest) != sent[size:] || !needsNoURL || h.ConnectionClose() {
 			t.Fatalf("read %v, where fasthttp reads %v and leaves %q", got, want, rest)
 		}
 	})

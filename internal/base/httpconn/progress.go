@@ -24,8 +24,27 @@ func Progress(x *fasthttp.RequestCtx) (report func(ran time.Duration), stop func
 		if writing.TryLock() {
 			go func() {
 				defer writing.Unlock()
-				_, _ = fmt.Fprintf(c, "HTTP/1.1 102 Processing\r\n%s: %d\r\n\r\n", api.HeaderProgress, ran.Milliseconds()) // if it fails, so will the answer
+				_, _ = c.Write(interim(ran)) // if it fails, so will the answer
 			}()
 		}
 	}, writing.Lock
+}
+
+func interim(ran time.Duration) []byte {
+	return fmt.Appendf(nil, "HTTP/1.1 102 Processing\r\n%s: %d\r\n\r\n", api.HeaderProgress, ran.Milliseconds())
+}
+
+// tellProgress is what [Progress] returns, for a plain request.
+func (g *plainGuest) tellProgress(ran time.Duration) {
+	g.reporting.Lock()
+	defer g.reporting.Unlock()
+	if g.followed && !g.loop.Crowded() {
+		g.loop.Send(interim(ran))
+	}
+}
+
+func (g *plainGuest) follow(followed bool) {
+	g.reporting.Lock()
+	defer g.reporting.Unlock()
+	g.followed = followed
 }

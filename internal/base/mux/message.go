@@ -24,11 +24,16 @@ type Request[Text string | []byte] struct {
 	Body          []byte
 	Cursor        bool // it stands for a POST to v3/cursor, which no shared connection carries
 	Offer         lease.Offer
+
+	// These are for a POST. A shared connection asks for them once, as it opens.
+	Throttled bool
+	Report    func(ran time.Duration) // nil unless its client follows long SQL
 }
 
 // Clone returns a request that is still valid after its handler has returned.
 func Clone(r Request[[]byte]) Request[[]byte] {
-	return Request[[]byte]{bytes.Clone(r.Tenant), bytes.Clone(r.Token), bytes.Clone(r.Key), bytes.Clone(r.Stamp), r.Patience, bytes.Clone(r.Body), r.Cursor, r.Offer}
+	r.Tenant, r.Token, r.Key, r.Stamp, r.Body = bytes.Clone(r.Tenant), bytes.Clone(r.Token), bytes.Clone(r.Key), bytes.Clone(r.Stamp), bytes.Clone(r.Body)
+	return r
 }
 
 func (r *Request[Text]) appendHead(b []byte) (kind, []byte) {

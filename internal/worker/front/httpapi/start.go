@@ -36,7 +36,8 @@ func callOf(in mux.Request[[]byte], from entry.Origin) entry.Call {
 	if in.Cursor {
 		op = call.Cursor
 	}
-	return entry.Call{Op: op, Tenant: in.Tenant, Token: in.Token, Key: in.Key, Stamp: in.Stamp, Patience: in.Patience, Body: in.Body, Origin: from}
+	from.Throttled = from.Throttled || in.Throttled
+	return entry.Call{Op: op, Tenant: in.Tenant, Token: in.Token, Key: in.Key, Stamp: in.Stamp, Patience: in.Patience, Body: in.Body, Origin: from, Report: in.Report}
 }
 
 // An answer that may be in its request's memory must be copied before that is used again.
