@@ -154,7 +154,7 @@ R2 shows no clear gain on the mix, where few reads meet a commit. It does on one
   The rest is the relay, the generator, the proxy and the worker each waking and taking their turn. [Quicker helpers, and putting such requests first](one-loop.md#what-gained-nothing), didn't shorten it.
 - **Twice 0.3.0's rate on one tenant is close to the floor.** Seven bare round trips allow 133 a second. A proxy in the writer's zone gains nothing, since each statement still needs another zone's word.
 - **Concurrent transactions remove that wait, but we have only one quiet run of the mix with them.** At 1,500 a second, with the disk in memory and before R5, its p99s were 4.1, 6.5 and 22 ms.
-  The machine was busy for the other two. One had 8.6, 11 and 40. The other fell seconds behind, and about 300 requests were refused for want of memory for open transactions.
+  The machine was busy for the other two. One had 8.6, 11 and 40. The other fell seconds behind, and about 300 requests were refused for want of memory for open transactions, which [a later entry explains](write-turn.md#the-refusals-with-concurrent-transactions).
 - **A proxy's first two requests for a tenant take the old path,** since only a shared connection names the standbys. Cursors and requests over 32 KiB always do.
 
 ## A wrong guess
