@@ -116,6 +116,12 @@ Concurrent ones all begin, and an open loop goes on sending them while each take
 At 1,000 commits a second a worker had 1 to 16 open. A pause of 0.7 s took that to 91, and it was back at 6 a fifth of a second later. With `--memory 512MiB`, the same run filled the pool's 64 MB with 125 transactions, and 98 requests were refused.
 94 of those were a transaction's first, and the books were right. [The manual](../docs/internals/admission.md#memory-and-disk) now gives the number.
 
+## What is left
+
+Under the mix at 1,600 a second, a statement from another zone took 2.1 ms at the median and 2.4 on average, in one traced run on a busy machine. No one place has the excess.
+On average the two ways between proxy and writer took 1.57 ms, where the relay's own probe had a median of 1.2. The statement then waited 0.15 ms for the loop and ran for 0.07, and the client and its proxy took 0.33 between them. The rest is the `COMMIT`'s fsyncs.
+So putting the holder's requests first could save about a fifteenth, which agrees with [an earlier attempt](one-loop.md#what-gained-nothing).
+
 ## Wrong guesses
 
 - That the hand-over was slow because the next request passes between three goroutines. That takes 0.1 ms, and is over long before the fsyncs.
