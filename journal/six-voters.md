@@ -59,6 +59,8 @@ An independent tester (a model) ran one cluster through the following, while 24 
 - Every node was killed and lost its witness, twice. Each time a holder and a voter stayed off, and one store came back on an old disk: first a voter, and then a holder. A backup succeeded each time.
 - A holder restarted while another was off. A backup then passed `backup check --pages`, and three tenants that were restored from it had every commit.
 
+The same tester read the test that replaced `TestAListingSettlesNoHeadThatAStoreLostBetweenItsReads`. It follows the change to V4, and checks the order on which that rests.
+
 ## What six cost
 
 Six workers, the stores and the load shared 12 cores and one disk. The two sizes ran in turn, three times each. There was no delay between zones, so this leaves out what a real network adds.

@@ -17,6 +17,7 @@ Severity: outage
 | Do that only for callers that check the result, or can bear a gap | **Chosen** |
 
 **Fix** A backup takes the files that two holders have, since it compares them with what the head needs anyway. If content is lacking, it names the tenant as missed. If history is, it says so, and tries that tenant again in its next run.
-The sweep of notices takes the same listing. Purges, the expiry of history, reading the audit log, and using a name again still wait for the third holder.
+The sweep of notices takes the same listing. So does a creation under a name that was used before, since the janitor sweeps again later. In `paddock verify --group-size 6 --roles store --duration 3m --rate 100 --seed 163226249`, such a fork had got 504 after 11 s.
+The erasing of purged tenants, the expiry of history and reading the audit log still wait for the third holder.
 
-**Test** `TestABackupGoesByTheFilesAtHandAndFetchesTheRestLater`.
+**Tests** `TestABackupGoesByTheFilesAtHandAndFetchesTheRestLater` and `TestANameIsUsedAgainWhileFilesCannotBeListedAndTheJanitorComesLater`.

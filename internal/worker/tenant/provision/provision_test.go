@@ -414,3 +414,24 @@ func TestTheFilesOfAnAbandonedCreationGo(t *testing.T) {
 		s.wantFiles("a", 0)
 	})
 }
+
+// unlisted is a group of six that can't vouch for a listing of files.
+type unlisted struct{ storage.Storage }
+
+func (s unlisted) ListFiles(ctx context.Context, name string) ([]storage.File, error) {
+	if !storage.IsAtHand(ctx) {
+		return nil, storage.ErrUnlisted
+	}
+	return s.Storage.ListFiles(ctx, name)
+}
+
+func TestANameIsUsedAgainWhileFilesCannotBeListedAndTheJanitorComesLater(t *testing.T) {
+	t.Parallel()
+	s, ctx := newSite(t), t.Context()
+	abandoned := lease.Head{Version: lease.Version{Lease: 1, Seq: 1}, Deleted: true, Content: lease.Content{SweepAt: 1}}
+	s.ok(s.Publish(ctx, "a", abandoned))
+	s.must(provision.New(unlisted{s}, s.cache, "", nil).Empty(ctx, "a", nil))
+	if due, err := s.Due(ctx, 1, 10); err != nil || len(due) != 1 {
+		t.Errorf("the janitor is called to %q: %v", due, err)
+	}
+}
