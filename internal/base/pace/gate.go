@@ -217,7 +217,10 @@ func (g *Gate) next(now time.Duration) *waiter {
 	if now >= g.scoutAt() {
 		return g.queue.newest()
 	}
-	if w = g.queue.firstDue(); w.due <= now && g.window.OpenToUrgent() {
+	if w.due > now {
+		w = g.queue.firstDue()
+	}
+	if w.due <= now && g.window.OpenToUrgent() {
 		return w
 	}
 	return nil

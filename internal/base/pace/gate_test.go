@@ -173,3 +173,22 @@ func TestAFloodDoesNotPassForLightTenants(t *testing.T) {
 		time.Sleep(2 * MaxWait)
 	})
 }
+
+func TestUrgentWorkLeavesOverdueWorkItsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate(Config{Limits: Limits{Floor: 1, Usual: 1, Ceiling: 4}, Overdue: time.Second})
+		var done [ranks]atomic.Int64
+		for _, w := range []Work{{Rank: Open, Urgent: true}, {}} {
+			for range 2000 {
+				g.Queue(w, func(turn Turn, _ bool) {
+					time.AfterFunc(10*time.Millisecond, func() { done[w.Rank].Add(1); turn.End(Felt) })
+				})
+			}
+		}
+		time.Sleep(3 * time.Second)
+		if urgent, overdue := done[Open].Load(), done[Background].Load(); overdue < 90 || overdue > 110 {
+			t.Errorf("%d urgent steps are done, and %d overdue ones, which should have had an eighth of the last 800 turns", urgent, overdue)
+		}
+		time.Sleep(time.Minute)
+	})
+}

@@ -191,7 +191,7 @@ func (q *queue) newest() *waiter {
 // firstDue returns whichever rank's next waiter is overdue soonest. The queue must not be empty.
 func (q *queue) firstDue() (w *waiter) {
 	for i := range q.ranks {
-		if first := q.ranks[i].first(); first != nil && (w == nil || first.Urgent || first.due <= w.due) {
+		if first := q.ranks[i].first(); first != nil && (w == nil || first.due <= w.due) {
 			w = first
 		}
 	}
