@@ -224,9 +224,7 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 			if err != nil {
 				return err
 			}
-			t.pin.Store(pin)
-			t.catchingUp.Store(false)
-			t.migrated.Store(plan) // within the write turn, so that a restore can't come between the look and the note
+			t.noteCaughtUp(plan, pin)
 			return relisting
 		} else if err != nil {
 			return err
@@ -243,10 +241,14 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 			return t.commit(ctx, d, w, nil, nil, 0)
 		}
 		txid, err := t.commitProgress(ctx, d, w, nil, receipt.Receipt{}, at.Took)
-		if err == nil {
-			t.host.metrics.migrations.WithLabelValues("ok").Inc()
+		if err != nil {
+			return txid, err
 		}
-		return txid, err
+		t.host.metrics.migrations.WithLabelValues("ok").Inc()
+		if done = at.Level+1 == len(plan.Steps) && plan == t.currentPlan(); done { // another look could find nothing to do
+			t.noteCaughtUp(plan, 0)
+		}
+		return txid, nil
 	})
 	if lastTry {
 		err = failIfDiskIsFull(err)
@@ -267,7 +269,14 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 			return t.noteProgress(d, at.Fail(step, failure.Message))
 		})
 	}
-	return false, nil
+	return done, nil
+}
+
+// noteCaughtUp needs the write turn, so that a restore can't come between the look and the note.
+func (t *tenant) noteCaughtUp(plan *migrate.Plan, pin uint64) {
+	t.pin.Store(pin)
+	t.catchingUp.Store(false)
+	t.migrated.Store(plan)
 }
 
 func queryOf(s *engine.Script) migrate.Query {
