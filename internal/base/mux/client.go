@@ -262,6 +262,13 @@ func (call *Call) wake(caller Caller) {
 	}
 }
 
+// Room returns the share of its places for calls that are free.
+func (c *Client) Room() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return float64(c.limit-c.inUse()) / float64(c.limit)
+}
+
 // Retired says whether the connection will take no more calls.
 func (c *Client) Retired() bool {
 	c.mu.Lock()

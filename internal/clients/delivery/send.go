@@ -246,7 +246,7 @@ var atOnce = func() <-chan struct{} {
 	return closed
 }()
 
-// exchange sends r on the writer's shared connection if it can, and else as an HTTP request.
+// exchange sends r on a shared connection if it can, and else as an HTTP request.
 func (s *Sender) exchange(ctx context.Context, to *way, r *Request) (Reply, error) {
 	f, w := r.head.flight, to.worker
 	late := atOnce
@@ -254,7 +254,7 @@ func (s *Sender) exchange(ctx context.Context, to *way, r *Request) (Reply, erro
 		if r.Tail != nil {
 			r.Tail.Reset()
 		}
-		if to.shares(r) {
+		if to.direct && r.shares() {
 			to.shared.calls.Add(1)
 			defer to.shared.calls.Add(-1)
 		}

@@ -128,6 +128,5 @@ func (s *Sender) Close() {
 	s.workers.Close()
 	for _, all := range s.ways.Range {
 		all.(*ways).direct.shared.close()
-		all.(*ways).waking.shared.close()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,14 +28,15 @@ const upgradeEvery = 5 * time.Second
 // askTrustEvery is how long a connection lasts whose worker has refused the proxy's token. It may only have been unable to check it.
 const askTrustEvery = time.Minute
 
-// A sharedConn is the one connection that a writer's pipelines share while it lasts. No call waits
-// for it: until it is there, they go as HTTP requests.
-type sharedConn struct {
-	calls atomic.Int64 // that a goroutine waits for, on it or not
+// sharedConns are the connections that a worker's pipelines share while they last. One is enough, until it is half full.
+// No call waits for one: until it is there, they go as HTTP requests.
+type sharedConns struct {
+	calls atomic.Int64 // for the worker's own tenants that a goroutine waits for, on these or not
 
 	mu     sync.Mutex
-	conn   *mux.Client // nil if there is none
+	conns  []*mux.Client
 	tried  time.Time
+	got    bool // that try has succeeded
 	closes int
 }
 
@@ -47,11 +49,11 @@ type flight struct {
 	standby  *mux.Client   // that was asked, until it has been asked again
 }
 
-func (w *way) shares(r *Request) bool { return w.direct && r.Kind == Pipeline && r.Upload == nil }
+func (r *Request) shares() bool { return r.Kind == Pipeline && r.Upload == nil }
 
 // share sends r on a shared connection, which it notes in f, or else returns nil. caller may be nil.
 func (s *Sender) share(to *way, r *Request, f *flight, caller mux.Caller) *mux.Call {
-	if !to.shares(r) {
+	if !r.shares() {
 		return nil
 	}
 	conn := s.sharedTo(to, r.Token, s.config.ShareAt)
@@ -59,7 +61,7 @@ func (s *Sender) share(to *way, r *Request, f *flight, caller mux.Caller) *mux.C
 		return nil
 	}
 	var offer lease.Offer
-	if conn.Trusted() {
+	if conn.Trusted() && to.direct {
 		offer = s.askBeside(r, f)
 	}
 	call, _ := conn.Start( // it fails only if nothing was sent
@@ -69,44 +71,52 @@ func (s *Sender) share(to *way, r *Request, f *flight, caller mux.Caller) *mux.C
 	return call
 }
 
-// sharedTo returns a way's shared connection. If there is none, and so many calls are under way, it has one made for later.
+// sharedTo returns a shared connection to a way's worker. If there is none, and so many direct calls are under way, it has one made for later.
+// Any other way may lead to a load balancer, which must go on spreading the requests.
 func (s *Sender) sharedTo(to *way, token string, crowd int64) *mux.Client {
-	conn, wanted, closes := to.shared.get(crowd)
+	conn, wanted, closes := to.shared.get(to.direct && to.shared.calls.Load() >= crowd)
 	if wanted {
 		go func() { to.shared.adopt(s.upgrade(to.worker.URL, token), closes) }()
 	}
 	return conn
 }
 
-// get returns the connection. If there is none, and so many calls are under way, it may want the caller to make one.
-func (s *sharedConn) get(crowd int64) (_ *mux.Client, wanted bool, closes int) {
+// get returns the first connection that has room, if any. It may want the caller to make one.
+func (s *sharedConns) get(wantsFirst bool) (first *mux.Client, wanted bool, closes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.conn != nil && s.conn.Retired() {
-		s.conn = nil
+	s.conns = slices.DeleteFunc(s.conns, (*mux.Client).Retired)
+	var room float64
+	for _, conn := range s.conns {
+		if room += conn.Room(); room > 0 && first == nil {
+			first = conn
+		}
 	}
-	if wanted = s.conn == nil && s.calls.Load() >= crowd && time.Since(s.tried) > upgradeEvery; wanted {
-		s.tried = time.Now()
+	some := len(s.conns) > 0
+	if wanted = room < 0.5 && (some && s.got || (some || wantsFirst) && time.Since(s.tried) > upgradeEvery); wanted {
+		s.tried, s.got = time.Now(), false
 	}
-	return s.conn, wanted, s.closes
+	return first, wanted, s.closes
 }
 
-func (s *sharedConn) adopt(conn *mux.Client, closes int) {
+func (s *sharedConns) adopt(conn *mux.Client, closes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.closes == closes && s.conn == nil {
-		s.conn = conn
-	} else if conn != nil {
+	switch {
+	case conn == nil:
+	case s.closes == closes:
+		s.conns, s.got = append(s.conns, conn), true
+	default:
 		conn.Retire()
 	}
 }
 
-func (s *sharedConn) close() {
+func (s *sharedConns) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closes++
-	if s.conn != nil {
-		s.conn.Retire()
+	for _, conn := range s.conns {
+		conn.Retire()
 	}
 }
 
@@ -138,7 +148,7 @@ func (s *Sender) upgrade(workerURL, token string) *mux.Client {
 	if standing == mux.Trusted {
 		vigil = s.vigil
 	}
-	conn := mux.NewClient(duplex.New(stream, socket), s.config.MaxConns, vigil)
+	conn := mux.NewClient(duplex.New(stream, socket), max(s.config.MaxConns, 2), vigil)
 	if s.config.ProxyToken != "" && !conn.Trusted() {
 		s.config.Distrusted(workerURL, api.Code(standing))
 		time.AfterFunc(askTrustEvery, conn.Retire)

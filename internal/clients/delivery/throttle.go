@@ -63,7 +63,7 @@ type way struct {
 	*throttle
 	worker *picker.Worker
 	direct bool
-	shared sharedConn // of a direct way
+	shared *sharedConns // the same for all of the worker's ways
 }
 
 // ways are those to one worker. Wakes may queue there by the thousand, for seconds. So once the direct way is
@@ -73,11 +73,11 @@ type ways struct{ direct, waking, indirect way }
 func (s *Sender) waysTo(w *picker.Worker) *ways {
 	all, ok := s.ways.Load(w)
 	if !ok {
-		limit := 2 * max(s.config.MaxConns, 1) // as many again share a connection
+		limit, shared := 2*max(s.config.MaxConns, 1), new(sharedConns) // as many again share a connection
 		all, _ = s.ways.LoadOrStore(w, &ways{
-			direct:   way{throttle: newThrottle(limit, &s.backlog), worker: w, direct: true},
-			waking:   way{throttle: newThrottle(limit/2, &s.backlog), worker: w, direct: true},
-			indirect: way{throttle: newThrottle(limit, &s.backlog), worker: w},
+			direct:   way{throttle: newThrottle(limit, &s.backlog), worker: w, shared: shared, direct: true},
+			waking:   way{throttle: newThrottle(limit/2, &s.backlog), worker: w, shared: shared, direct: true},
+			indirect: way{throttle: newThrottle(limit, &s.backlog), worker: w, shared: shared},
 		})
 	}
 	return all.(*ways)
@@ -88,11 +88,8 @@ func (s *Sender) wayTo(w *picker.Worker, r *Request) *way {
 	if w.URL != strings.TrimSuffix(r.Writer, "/") {
 		return &to.indirect
 	}
-	if crowd := to.direct.gate.UnderWay(); crowd >= crowdedAt/4 && !s.answered.Has(r.tenantHash(), r.began) {
-		s.sharedTo(&to.waking, r.Token, 0) // in good time, or each request would make a connection of its own
-		if crowd >= crowdedAt {
-			return &to.waking
-		}
+	if to.direct.gate.UnderWay() >= crowdedAt && !s.answered.Has(r.tenantHash(), r.began) {
+		return &to.waking
 	}
 	return &to.direct
 }

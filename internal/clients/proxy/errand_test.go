@@ -39,8 +39,12 @@ func TestAnAttemptThatNobodyWaitsForIsTakenUpIfItIsSlowOrFails(t *testing.T) {
 				fmt.Fprint(socket, "HTTP/1.1 101 Switching Protocols\r\n\r\n")
 				conn := duplex.New(socket, nil)
 				conn.Start(mux.NewServer(conn, func(_ context.Context, in mux.Request[[]byte], slot *mux.Slot) {
-					sharedKeys <- string(in.Key)
-					treat(conn, slot, string(in.Key))
+					select {
+					case sharedKeys <- string(in.Key):
+						treat(conn, slot, string(in.Key))
+					default:
+						slot.Answer(mux.Answer{Status: http.StatusOK, Body: in.Key})
+					}
 				}, nil))
 			}))
 			defer writer.Close()
