@@ -38,6 +38,7 @@ type Client struct {
 	last    Answer        // only its writer
 	ticks   uint
 	ticking bool
+	served  bool // a call has succeeded since the last tick
 	retired bool
 	inquiry
 }
@@ -53,22 +54,23 @@ type Options struct {
 }
 
 // A Caller hears once that it is time to wait for its call. That has ended, or has taken between one and two
-// halves of [maxQuiet]. answer is nil unless that has come. Wake must not block.
+// halves of [maxQuiet], or up to 2 s in a crowd. answer is nil unless that has come. Wake must not block.
 type Caller interface {
 	Wake(call *Call, answer *Answer)
 }
 
 // A Call is a request that has been sent. It is guarded by its client's mutex until done is signalled.
 type Call struct {
-	client *Client
-	slot   int
-	with   Options // whose Room holds the answer's bytes so far
-	tick   uint    // the client's, at the start
-	answer Answer
-	err    error
-	done   chan struct{}
-	follow func(ran time.Duration)
-	ended  bool // its caller knows
+	client  *Client
+	slot    int
+	with    Options // whose Room holds the answer's bytes so far
+	tick    uint    // the client's, at the start
+	answer  Answer
+	err     error
+	done    chan struct{}
+	follow  func(ran time.Duration)
+	running bool // the worker has said so
+	ended   bool // its caller knows
 }
 
 // NewClient starts to use an upgraded connection, for at most limit calls at a time. It takes a vigil if and only if the worker has answered [Trusted].
@@ -115,16 +117,23 @@ func (c *Client) Start(r Request[string], with Options) (*Call, error) {
 	return call, nil
 }
 
-// wakeSlow wakes the callers that were waiting at its last run already.
+// wakeSlow wakes the callers that were waiting at its last run already. A crowd of them at a worker that serves others is
+// only a queue, and to watch over each would take the cores from serving it. So then it wakes a few, and leaves the rest for a while.
 func (c *Client) wakeSlow() {
+	const few, mostTicks = 32, 16
 	c.mu.Lock()
+	woken := 0
 	for _, call := range c.slots {
-		if call != nil && call.with.Caller != nil && call.tick != c.ticks {
+		if call == nil || call.with.Caller == nil || call.tick == c.ticks {
+			continue
+		}
+		if woken < few || !c.served || call.running || c.ticks-call.tick >= mostTicks {
 			defer call.with.Caller.Wake(call, nil)
 			call.with.Caller = nil
+			woken++
 		}
 	}
-	c.ticks++
+	c.ticks, c.served = c.ticks+1, false
 	if c.ticking = c.inUse() > 0; c.ticking {
 		time.AfterFunc(maxQuiet/2, c.wakeSlow)
 	}
@@ -215,6 +224,7 @@ func (c *Client) take(f frame, now time.Duration) (err error) {
 	case f.kind != kindPart && f.kind != kindAnswer && f.kind != kindRunning, f.slot >= len(c.slots), c.slots[f.slot] == nil:
 		err = errProtocol
 	case f.kind == kindRunning:
+		c.slots[f.slot].running = true
 		if hear := c.slots[f.slot].follow; hear != nil {
 			hear(time.Duration(wire.NewReader(f.payload).Uint()) * time.Millisecond)
 		}
@@ -223,6 +233,7 @@ func (c *Client) take(f frame, now time.Duration) (err error) {
 		call.with.add(f.payload)
 		if f.kind == kindAnswer {
 			call.answer, call.err = readAnswer(call.with.Room, &c.last, c.Trusted())
+			c.served = c.served || call.answer.Status == http.StatusOK
 			defer call.wake(c.finish(call))
 		}
 	}

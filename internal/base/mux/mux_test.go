@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -262,5 +263,42 @@ func TestAClientMayOfferLaterVersionsToo(t *testing.T) {
 		if Offered(header) != want {
 			t.Errorf("%q isn't %v", header, want)
 		}
+	}
+}
+
+type wakeCount struct{ atomic.Int64 }
+
+func (w *wakeCount) Wake(*Call, *Answer) { w.Add(1) }
+
+func TestACrowdOfSlowCallsIsWokenOnceItsWorkerStopsServing(t *testing.T) {
+	for _, servesFor := range []time.Duration{0, time.Second, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			const crowd = 1000
+			c := connect(t, maxSlots, func(_ context.Context, r Request[[]byte], s *Slot) {
+				switch string(r.Key) {
+				case "quick":
+					s.Answer(Answer{Status: http.StatusOK})
+				case "long":
+					s.Report(time.Millisecond)
+				}
+			})
+			var waiting, running wakeCount
+			for range crowd {
+				_, _ = c.Start(Request[string]{}, Options{Caller: &waiting})
+			}
+			_, _ = c.Start(Request[string]{Key: "long"}, Options{Caller: &running})
+			for began := time.Now(); time.Since(began) < min(servesFor, 2200*time.Millisecond); time.Sleep(10 * time.Millisecond) {
+				_, _ = c.Call(t.Context(), Request[string]{Key: "quick"})
+				if time.Since(began) == 500*time.Millisecond && (waiting.Load() == 0 || waiting.Load() > crowd/8 || running.Load() != 1) {
+					t.Errorf("%d calls that wait are woken, and %d that run", waiting.Load(), running.Load())
+				}
+			}
+			if servesFor < time.Minute {
+				time.Sleep(maxQuiet + 1)
+			}
+			if waiting.Load() != crowd {
+				t.Errorf("with a worker that serves for %v, only %d are woken", servesFor, waiting.Load())
+			}
+		})
 	}
 }

@@ -90,7 +90,7 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 	for failures := 1; ; failures++ {
 		r.Attempts++
 		reply, failed := s.throttled(ctx, to, r, inDoubt)
-		if r.head.to = nil; failed == nil {
+		if r.head.to, r.head.sent = nil, false; failed == nil {
 			// Inside a transaction, KEY_EXPIRED is an answer with a stamp. The writer still has the transaction.
 			if inDoubt || reply.Stamp != 0 && strconv.FormatInt(reply.Stamp, 10) == r.Stamp { // a gateway may echo ours
 				reply.Stamp = 0 // or our caller might correct its own clock, and send a new key
@@ -180,7 +180,7 @@ func (s *Sender) SendTo(ctx context.Context, workerURL string, r *Request) (Repl
 
 // attempt sends r to one worker, once.
 func (s *Sender) attempt(ctx context.Context, to *way, r *Request) (Reply, *failure) {
-	if r.head.to == nil && ctx.Err() != nil {
+	if !r.head.sent && ctx.Err() != nil {
 		return Reply{}, &failure{err: ctx.Err()}
 	}
 	reply, err := s.exchange(ctx, to, r)
@@ -250,7 +250,7 @@ var atOnce = func() <-chan struct{} {
 func (s *Sender) exchange(ctx context.Context, to *way, r *Request) (Reply, error) {
 	f, w := r.head.flight, to.worker
 	late := atOnce
-	if r.head.to == nil {
+	if !r.head.sent {
 		if r.Tail != nil {
 			r.Tail.Reset()
 		}
@@ -259,7 +259,7 @@ func (s *Sender) exchange(ctx context.Context, to *way, r *Request) (Reply, erro
 			defer to.shared.calls.Add(-1)
 		}
 		now := time.Now()
-		f.times = picker.Times{Sent: now, Due: s.allot(r, now)}
+		f = flight{times: picker.Times{Sent: now, Due: s.allot(r, now)}}
 		if f.call = s.share(to, r, &f, nil); f.call == nil {
 			return s.postWatched(ctx, w, r, f.times)
 		}

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"paddock/internal/base/duplex"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/timing"
 )
 
@@ -80,5 +82,36 @@ func TestSharedConnectionsAreAddedAsTheyFill(t *testing.T) {
 	}
 	if upgrades.Load() != 4 {
 		t.Errorf("7 calls took %d connections that hold 2 each", upgrades.Load())
+	}
+}
+
+type recipient chan error
+
+func (r recipient) Delivered(_ Reply, err error) { r <- err }
+
+// It counts the process's goroutines, and so runs alone.
+func TestARequestThatWaitsForAPlaceNeedsNoGoroutine(t *testing.T) {
+	const crowd = 500
+	s, to, _ := sharingWorker(t)
+	awaitShared(t, s, to)
+	var turns []pace.Turn
+	for turn, entered := to.direct.gate.TryEnter(); entered; turn, entered = to.direct.gate.TryEnter() {
+		turns = append(turns, turn)
+	}
+	ends, before := make(recipient, crowd), runtime.NumGoroutine()
+	for range crowd {
+		s.Start(t.Context(), &Request{Kind: Pipeline, Method: http.MethodPost, Path: SQLPath("acme", Pipeline), Tenant: "acme", Writer: to.direct.worker.URL}, ends)
+	}
+	if more := runtime.NumGoroutine() - before; more > crowd/10 {
+		t.Errorf("%d requests wait in %d goroutines", to.direct.gate.Waiting(), more)
+	}
+	turns[0].End(pace.Unfelt)
+	for range crowd {
+		if err := <-ends; err != nil {
+			t.Fatal(err)
+		}
+	}
+	if left := to.direct.gate.UnderWay(); left >= len(turns) {
+		t.Errorf("%d places are taken afterwards", left)
 	}
 }

@@ -14,52 +14,54 @@ import (
 // A Recipient hears how a request has ended. Delivered must not block.
 type Recipient interface{ Delivered(Reply, error) }
 
-// Start is [Sender.Send], but never blocks. Usually the first attempt goes straight to a shared connection, and is answered
+// Start is [Sender.Send] for SQL, but never blocks. Usually the first attempt goes straight to a shared connection, and is answered
 // there, so that no goroutine is needed. In any other case one takes over, from wherever the request has got to.
 func (s *Sender) Start(ctx context.Context, r *Request, to Recipient) {
 	r.Arrived = time.Now()
 	r.began = r.Arrived
-	r.head = headStart{sender: s, ctx: ctx, request: r, recipient: to}
-	if r.mayReachNamesake() || !r.head.begin() {
-		r.head = headStart{}
+	if r.mayReachNamesake() {
 		go func() { to.Delivered(s.send(ctx, r)) }()
+		return
+	}
+	s.prepare(r)
+	h := &r.head
+	*h = headStart{sender: s, ctx: ctx, request: r, recipient: to, to: s.wayTo(s.workers.Pick(r.Writer), r)}
+	if h.place = h.to.tryEnter(r); h.entered {
+		h.send(r.began)
+	} else {
+		h.to.gate.Queue(s.joinLine(r, false), h.decided)
 	}
 }
 
-// A headStart is a first attempt that was sent with nobody waiting for it.
+// A headStart is a first attempt that takes its place, and is sent, with nobody waiting for it.
 type headStart struct {
 	sender    *Sender
 	ctx       context.Context
 	request   *Request
 	recipient Recipient
 
-	to   *way // nil once the attempt has ended, or if there was none
-	turn pace.Turn
+	to *way // nil once the attempt has ended, or if there was none
+	place
+	sent bool
 	flight
 }
 
-// begin says whether it has sent the request.
-func (h *headStart) begin() bool {
-	s, r := h.sender, h.request
-	if h.to = s.wayTo(s.workers.Pick(r.Writer), r); !h.to.direct {
-		return false
+// decided ends its wait for a place.
+func (h *headStart) decided(turn pace.Turn, admitted bool) {
+	h.place = place{turn: turn, entered: admitted, waited: true}
+	if admitted && h.ctx.Err() == nil && !h.sender.hasFailed(h.to.worker) {
+		h.send(time.Now())
+	} else {
+		go h.finish()
 	}
-	s.prepare(r)
-	entered := r.urgent
-	if !entered {
-		h.turn, entered = h.to.gate.TryEnter()
+}
+
+func (h *headStart) send(now time.Time) {
+	h.sent, h.times = true, picker.Times{Sent: now, Due: h.sender.allot(h.request, now)}
+	if h.sender.share(h.to, h.request, &h.flight, h) == nil {
+		h.sent = false
+		go h.finish()
 	}
-	if !entered {
-		return false
-	}
-	h.times = picker.Times{Sent: r.began, Due: s.allot(r, r.began)}
-	if s.share(h.to, r, &h.flight, h) != nil {
-		return true
-	}
-	if !r.urgent {
-		h.turn.End(pace.Unfelt)
-	}
-	return false
 }
 
 // Wake implements [mux.Caller].

@@ -165,6 +165,22 @@ func (t *throttle) resize(limit float64) {
 	t.gate.Resize(int(t.limit), slowAfter, t.length())
 }
 
+// A place is what an attempt has got from a throttle.
+type place struct {
+	turn            pace.Turn
+	entered, waited bool
+}
+
+// tryEnter gives r a place, if that needs no wait.
+func (t *throttle) tryEnter(r *Request) (p place) {
+	if p.entered = r.urgent; !p.entered {
+		p.turn, p.entered = t.gate.TryEnter()
+	}
+	return p
+}
+
+func (s *Sender) hasFailed(w *picker.Worker) bool { return s.workers.Pick(w.URL) != w }
+
 // throttled is [Sender.attempt] behind the worker's throttle. inDoubt says that an earlier attempt is.
 func (s *Sender) throttled(ctx context.Context, to *way, r *Request, inDoubt bool) (Reply, *failure) {
 	if !r.Kind.sql() {
@@ -172,22 +188,19 @@ func (s *Sender) throttled(ctx context.Context, to *way, r *Request, inDoubt boo
 	}
 	r.throttled = r.Upload == nil
 	t, w := to.throttle, to.worker
-	if !r.urgent {
-		turn, entered := r.head.turn, r.head.to != nil
-		if !entered {
-			turn, entered = t.gate.TryEnter()
+	p := r.head.place
+	if r.head.to == nil {
+		if p = t.tryEnter(r); !p.entered {
+			turn, err := t.gate.Await(ctx, s.joinLine(r, inDoubt))
+			p = place{turn: turn, entered: err == nil, waited: true}
 		}
-		if !entered {
-			var err error
-			work := pace.Work{Rank: pace.Open, Tenant: cmp.Or(r.Tenant, r.Token), Patience: s.joinLine(r, inDoubt), UnderWay: inDoubt}
-			if turn, err = t.gate.Await(ctx, work); err != nil {
-				return Reply{}, s.turnedAway(ctx, w, t, r, inDoubt)
-			}
-		}
-		defer turn.End(pace.Unfelt)
-		if !entered && s.workers.Pick(w.URL) != w {
-			return Reply{}, &failure{err: errWorkerFailed, transient: true}
-		}
+	}
+	if !p.entered {
+		return Reply{}, s.turnedAway(ctx, w, t, r, inDoubt)
+	}
+	defer p.turn.End(pace.Unfelt)
+	if p.waited && !r.head.sent && s.hasFailed(w) {
+		return Reply{}, &failure{err: errWorkerFailed, transient: true}
 	}
 	reply, failed := s.attempt(ctx, to, r)
 	switch {
@@ -206,8 +219,8 @@ func (s *Sender) throttled(ctx context.Context, to *way, r *Request, inDoubt boo
 	return reply, failed
 }
 
-// joinLine notes that a request has to wait for a place, and returns for how long it may.
-func (s *Sender) joinLine(r *Request, inDoubt bool) time.Duration {
+// joinLine notes that a request has to wait for a place, and says for how long it may.
+func (s *Sender) joinLine(r *Request, inDoubt bool) pace.Work {
 	patience := pace.MaxWait
 	s.backlog.join(r)
 	if s.backlog.floodedSince(r.began) {
@@ -219,7 +232,7 @@ func (s *Sender) joinLine(r *Request, inDoubt bool) time.Duration {
 	if s.config.KeepPromise {
 		patience = min(patience, time.Until(r.within(s.config.RetryFor))/2)
 	}
-	return max(patience, 1)
+	return pace.Work{Rank: pace.Open, Tenant: cmp.Or(r.Tenant, r.Token), Patience: max(patience, 1), UnderWay: inDoubt}
 }
 
 // turnedAway decides about a request that got no place. A line also forms behind a slow link, with nothing
