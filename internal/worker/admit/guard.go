@@ -43,7 +43,7 @@ type Guard struct {
 	// keep others from its place, so a tenant's first few pass HeldGate instead, if there is one. While the worker is calm, those pass none.
 	Held     func(tenant string) bool
 	HeldGate *pace.Gate
-	// Sightings, if set, has a request count as held if its tenant has had no answer lately.
+	// Sightings, if set, has a request count as a wake if its tenant has had no answer lately. None of those passes Gate.
 	Sightings *pace.Sightings
 	// Overloaded, if set, is called for each open tenant's request that has to wait.
 	Overloaded func()
@@ -59,6 +59,7 @@ type Pass struct {
 	held  *atomic.Int32
 	began time.Time
 	gate  *pace.Gate
+	rank  pace.Rank
 	hash  uint64 // of its tenant
 }
 
@@ -78,7 +79,7 @@ func (g *Guard) Admit(req *call.Request, p *Pass, later func(refusal error)) (no
 		return false, err
 	}
 	p.hash, p.began = xxhash.Sum64String(req.Tenant), time.Now()
-	p.gate = g.choose(req.Tenant, p)
+	p.gate, p.rank = g.choose(req.Tenant, p)
 	if p.gate == nil {
 		return true, nil
 	}
@@ -88,21 +89,21 @@ func (g *Guard) Admit(req *call.Request, p *Pass, later func(refusal error)) (no
 	return now, nil
 }
 
-// choose returns the request's gate, or nil if it needs none.
-func (g *Guard) choose(tenant string, p *Pass) *pace.Gate {
-	free := int32(freeHeld)
+// choose returns the request's gate, or nil if it needs none, and its rank there.
+func (g *Guard) choose(tenant string, p *Pass) (*pace.Gate, pace.Rank) {
+	free, rank, rest := int32(freeHeld), pace.Failover, g.Gate
 	if g.Sightings != nil && !g.Sightings.Has(p.hash, p.began) {
-		free = freeUnseen
+		free, rank, rest = freeUnseen, pace.Wake, g.HeldGate
 	} else if g.Held == nil || !g.Held(tenant) {
-		return g.Gate
+		return g.Gate, pace.Open
 	}
 	switch p.held = g.held.of(p.hash); {
 	case p.held.Add(1) > free:
-		return g.Gate // or a flood would get in uncounted, and all commit at once when its tenant opens
+		return rest, rank // or a flood would get in uncounted, and all commit at once when its tenant opens
 	case g.Throttle.isCalm(p.began):
-		return nil
+		return nil, rank
 	}
-	return g.HeldGate
+	return g.HeldGate, rank
 }
 
 func (g *Guard) charge(req *call.Request, p *Pass) error {
@@ -123,7 +124,7 @@ func (g *Guard) queue(req *call.Request, p *Pass, later func(error)) {
 	}
 	g.Throttle.refresh()
 	since, patience := p.began, cmp.Or(req.Patience, g.Patience, pace.MaxWait)
-	work := pace.Work{Rank: pace.Open, Tenant: req.Tenant, Patience: min(patience, pace.MaxWait), UnderWay: hrana.InTransaction(req.Body)}
+	work := pace.Work{Rank: p.rank, Tenant: req.Tenant, Patience: min(patience, pace.MaxWait), UnderWay: hrana.InTransaction(req.Body)}
 	work.Throttled = req.Throttled && (p.gate == g.Gate || !g.Throttle.isCalm(since)) // or its client would hold back open tenants too
 	p.gate.Queue(work, func(turn pace.Turn, admitted bool) {
 		if !admitted {

@@ -256,3 +256,43 @@ func TestAFloodForATenantThatIsOpeningStaysAtTheGate(t *testing.T) {
 		time.Sleep(10 * time.Second)
 	})
 }
+
+// A page or a job seldom begins with just one request.
+func TestSleepingTenantsThatEachSendSeveralRequestsHoldUpNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGuard(new(server))
+		g.Sightings = pace.NewSightings(time.Minute)
+		var clients sync.WaitGroup
+		others := offer(&clients, g, "other", 20, 200, call.PipelineV2)
+		time.Sleep(time.Second)
+		for i := range 3 * 500 {
+			submit(g, call.Request{Tenant: fmt.Sprint("held", i/3)})
+			time.Sleep(100 * time.Microsecond)
+		}
+		clients.Wait()
+		if others.refused > 0 || others.longest > 5*time.Millisecond {
+			t.Errorf("the open tenants: %+v", others)
+		}
+		time.Sleep(10 * time.Second)
+	})
+}
+
+func TestAFailoversRequestsPassThoseOfSleepingTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGuard(new(server))
+		g.Sightings = pace.NewSightings(time.Minute)
+		g.Held = func(string) bool { return true }
+		submit(g, call.Request{Tenant: "failed"})
+		time.Sleep(time.Second)
+		g.Throttle.cutAt.Store(time.Now().UnixNano()) // so the worker isn't calm
+		for i := range 1000 {
+			submit(g, call.Request{Tenant: fmt.Sprint("held", i)})
+		}
+		began, failed := time.Now(), submit(g, call.Request{Tenant: "failed"})
+		submit(g, call.Request{Tenant: "held last"})
+		if err := <-failed; err != nil || time.Since(began) > 100*time.Millisecond {
+			t.Errorf("it got %v after %v", err, time.Since(began))
+		}
+		time.Sleep(10 * time.Second)
+	})
+}
