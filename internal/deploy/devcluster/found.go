@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -62,7 +63,9 @@ func (c *Cluster) runInit(ctx context.Context, running []*Node, args ...string) 
 	done := make(chan error, 1)
 	go func() {
 		out, err := cmd.CombinedOutput()
-		if err != nil {
+		if bytes.Contains(out, []byte(`unknown command "init"`)) {
+			err = nil // release 0.3.0, with which benchmarks compare, founds its cluster by itself
+		} else if err != nil {
 			err = fmt.Errorf("paddock init: %w\n%s", err, out)
 		}
 		done <- err
