@@ -280,23 +280,25 @@ func (f *follower) stillInCharge(ctx context.Context) (r roll, _ error) {
 		}
 		return nil
 	})
-	looking.Go(func() error {
-		ids, err := IDs(ctx, f.place)
-		if err != nil || len(ids) == 0 || ids[len(ids)-1] == f.snapshot {
-			return err
-		}
-		s, err := loadSnapshot(ctx, f.place, snapshotKey(ids[len(ids)-1]))
-		if err != nil {
-			return err
-		}
-		if s.pass() > f.Start {
-			return errOvertaken
-		}
-		f.snapshot = s.ID
-		return nil
-	})
+	looking.Go(func() error { return relisting(func() error { return f.noLaterPass(ctx) }) })
 	err := looking.Wait()
 	return r, err
+}
+
+func (f *follower) noLaterPass(ctx context.Context) error {
+	ids, err := IDs(ctx, f.place)
+	if err != nil || len(ids) == 0 || ids[len(ids)-1] == f.snapshot {
+		return err
+	}
+	s, err := loadSnapshot(ctx, f.place, snapshotKey(ids[len(ids)-1]))
+	if err != nil {
+		return err
+	}
+	if s.pass() > f.Start {
+		return errOvertaken
+	}
+	f.snapshot = s.ID
+	return nil
 }
 
 func (f *follower) report(ctx context.Context) error {

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -366,6 +367,31 @@ func TestAllThatHappensWhileACheckpointIsCopiedIsKept(t *testing.T) {
 			c.must(c.holds("", c.tenants))
 		})
 	}
+}
+
+// A dawdlingPlace has something happen once, right after it has listed the tips.
+type dawdlingPlace struct {
+	Place
+	meanwhile func()
+}
+
+func (p dawdlingPlace) List(ctx context.Context, folder string, visit func(string) error) error {
+	if folder == tipsFolder {
+		defer p.meanwhile()
+	}
+	return p.Place.List(ctx, folder, visit)
+}
+
+func TestAReaderOutlastsTheTipsThatItListed(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.catchUp()
+	_, err := Load(t.Context(), dawdlingPlace{c.place, sync.OnceFunc(func() {
+		for range tipsKept + 1 {
+			c.round()
+		}
+	})}, "")
+	c.must(err)
 }
 
 func TestPassesAndFollowersBuildOnEachOther(t *testing.T) {

@@ -58,7 +58,10 @@ func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredC
 				return Result{}, err
 			}
 			if _, err := found.newest.Cut().load(ctx, place); errors.Is(err, fs.ErrNotExist) { // as for a hold
-				return Result{}, errors.Join(errors.New("a prune has overtaken the snapshot: run it again"), place.Delete(ctx, snapshotKey(s.ID)))
+				if err := place.Delete(ctx, snapshotKey(s.ID)); err != nil {
+					return Result{}, err
+				}
+				continue
 			} else if err != nil {
 				return Result{}, err
 			}

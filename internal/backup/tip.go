@@ -2,7 +2,9 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"regexp"
 	"slices"
@@ -224,7 +226,25 @@ type survey struct {
 	newest *Snapshot // all that it has. That has no id if the place is empty
 }
 
+// relisting runs read again if an object that it has listed is deleted before it can fetch it.
+func relisting(read func() error) (err error) {
+	for range 10 {
+		if err = read(); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	return err
+}
+
 func surveyPlace(ctx context.Context, place Place) (v survey, err error) {
+	err = relisting(func() (err error) {
+		v, err = surveyOnce(ctx, place)
+		return err
+	})
+	return v, err
+}
+
+func surveyOnce(ctx context.Context, place Place) (v survey, err error) {
 	if v.ids, err = IDs(ctx, place); err != nil {
 		return v, err
 	}
