@@ -140,11 +140,30 @@ func (c *copier) wanted(ctx context.Context, f Found) (head lease.Head, _ bool, 
 	if err != nil || same && head.Exists() {
 		return head, true, err
 	}
-	record, err := c.cfg.Settled(ctx, deleted.Tenant{Name: f.Name, Head: f.Head}.Key())
+	record, err := c.settledRecord(ctx, deleted.Tenant{Name: f.Name, Head: f.Head}.Key())
 	if record.Tenant == f.Head.Tenant {
 		return head, record.Exists(), err
 	}
 	return head, same && deleted.Pending(head), err
+}
+
+var errNoRecord = errors.New("the deleted tenant has no record yet")
+
+// settledRecord returns a deleted tenant's record, or the zero head. Unlike the settling of a tenant, it leaves no
+// tombstone if its claim finds nothing, since the real record could then never be made.
+func (c *copier) settledRecord(ctx context.Context, key string) (lease.Head, error) {
+	record, err := storage.UpdateUnless(ctx, c.Storage, key, func(state storage.State) (bool, error) {
+		return state.Head.Lease == 0 || storage.Settles(ctx, c.Storage, key, state), nil
+	}, func(_ lease.Number, found lease.Head) (lease.Head, error) {
+		if found.Lease == 0 {
+			return found, errNoRecord
+		}
+		return found, nil
+	})
+	if errors.Is(err, errNoRecord) {
+		err = nil
+	}
+	return record, err
 }
 
 // putFiles stores files under the lease n, and takes those that are done from the list. Damage stops no other file, and is the last to be reported.

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant/deleted"
 	"paddock/internal/worker/tenant/provision"
 )
 
@@ -130,4 +132,36 @@ func TestAListingOfWhatChangedLatelyHasTheRestoreButRevivesNothing(t *testing.T)
 		time.Sleep(time.Hour)
 		expect("long after it", false)
 	})
+}
+
+// loneRecord is storage whose reads show a deleted tenant's record that its claims miss.
+type loneRecord struct {
+	storage.Storage
+	head lease.Head
+}
+
+func (l loneRecord) Read(ctx context.Context, name string) (storage.State, error) {
+	state, err := l.Storage.Read(ctx, name)
+	if deleted.IsKey(name) {
+		state = state.Merge(storage.State{Head: l.head})
+	}
+	return state, err
+}
+
+func TestTheCopierPutsNothingInThePlaceOfADeletedTenantsRecord(t *testing.T) {
+	t.Parallel()
+	s := newStage("", nil)
+	tombstone, key := s.acme.cold(s.acme.floor()+3, lease.Content{Manifest: []byte("kept")}), deleted.Tenant{Name: "acme", Head: s.acme.Head}.Key()
+	tombstone.Deleted = true
+	_, err := s.heads.Claim(t.Context(), key, 2)
+	if err := errors.Join(err, s.heads.Publish(t.Context(), "acme", tombstone)); err != nil {
+		t.Fatal(err)
+	}
+	s.Storage = loneRecord{s.heads, s.acme.cold(1, tombstone.Content)}
+	s.cfg.Settled = provision.New(s.Storage, nil, "", nil).Settled
+	s.copy(t)
+	files, _ := s.heads.ListFiles(t.Context(), "acme") // memory never fails
+	if state, _ := s.heads.Read(t.Context(), key); state.Head.Lease != 0 || len(files) != 1 {
+		t.Errorf("the record is %+v, and the files are %v", state.Head, files)
+	}
 }

@@ -289,6 +289,9 @@ func TestNothingIsLostOrRevivedWhateverHappensDuringARestore(t *testing.T) {
 		clients.Wait()
 		time.Sleep(time.Minute) // for a worker that was doing a share a second time
 		for _, o := range owners {
+			if o.purged && w.rivals { // the janitor's later visits are for a file of a rival that died once the share was done
+				w.surely(o.erase)
+			}
 			o.audit()
 		}
 		if p, err := Progress(ctx, w.heads.Storage, w.anyWorker().Current()); err != nil || !p.Done || p.Tenants != len(w.backup)-1 {

@@ -33,6 +33,7 @@ type world struct {
 	heads  *shaky
 	cache  *pages.Cache
 	backup []Found // in order
+	rivals bool    // two workers may copy one share at once
 
 	mu      sync.Mutex
 	dice    *rand.Rand
@@ -96,7 +97,7 @@ func (s *shaky) Publish(ctx context.Context, name string, head lease.Head) error
 }
 
 func newWorld(t *testing.T, seed uint64, tenants int, cache *pages.Cache) *world {
-	w := &world{T: t, dice: rand.New(rand.NewPCG(seed, 0)), record: &cluster.Record{}, cache: cache}
+	w := &world{T: t, dice: rand.New(rand.NewPCG(seed, 0)), record: &cluster.Record{}, cache: cache, rivals: seed%5 > 1}
 	w.heads = &shaky{Storage: memory.New(), w: w}
 	for i := range tenants + 1 {
 		f := Found{Name: fmt.Sprintf("t%03d", 2*i), Data: placed{w}}
@@ -186,7 +187,7 @@ func (w *world) start(ctx context.Context, number int) {
 			return f.Head.Content, cmp.Or(err, w.travel(ctx))
 		},
 		Settled: func(ctx context.Context, name string) (lease.Head, error) { return k.provisioner.Settled(ctx, name) },
-		Mine:    func(work string) bool { return int(xxh3.HashString(work)%3) == number || w.roll(4) == 0 },
+		Mine:    func(work string) bool { return int(xxh3.HashString(work)%3) == number || w.rivals && w.roll(4) == 0 },
 	})
 	k.provisioner = provision.New(k.Restorer, w.cache, "", nil)
 	w.mu.Lock()
