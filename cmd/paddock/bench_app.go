@@ -36,6 +36,7 @@ func (b *benchFlags) app() *cobra.Command {
 		Example: `  paddock bench app --cores 8
   paddock bench app --cores 8 --zones 1ms mix@800
   paddock bench app --cores 8 --binary ./paddock-0.3.0 point posting node:orm
+  paddock bench app --workers 6 --binary ./paddock-0.4.0 --upgrade-to ./paddock-0.5.0 mix@300
   paddock bench app --cluster .paddock --tenants 100`,
 		RunE: func(cmd *cobra.Command, loads []string) error {
 			if err := completePlan(&plan, loads); err != nil {
@@ -49,6 +50,9 @@ func (b *benchFlags) app() *cobra.Command {
 		},
 	}
 	addPlanFlags(cmd, &plan)
+	cmd.Flags().StringVar(&plan.Roll.To, "upgrade-to", "", "during the load, roll half-way to this `program`, back, and all the way")
+	cmd.Flags().BoolVar(&plan.Roll.ByNode, "by-node", false, "with --upgrade-to, restart one node at a time, in place of one zone")
+	cmd.Flags().BoolVar(&plan.Roll.Kill, "kill", false, "with --upgrade-to, kill a worker half-way")
 	return cmd
 }
 
@@ -60,8 +64,8 @@ func (b *benchFlags) runApp(cmd *cobra.Command, plan app.Plan) (report app.Repor
 		}
 		return plan.RunIn(cmd.Context(), lab)
 	}
-	if plan.RoundTrip != 0 {
-		return report, errors.New("--zones needs a cluster of the benchmark's own: leave out --url, PADDOCK_URL and --cluster")
+	if plan.RoundTrip != 0 || plan.Roll.To != "" {
+		return report, errors.New("--zones and --upgrade-to need a cluster of the benchmark's own: leave out --url, PADDOCK_URL and --cluster")
 	}
 	err = b.withSite(cmd, func(site *bench.Site) error {
 		return site.Deploy(cmd.Context(), b.own.Cluster.Binary, func(d *bench.Deployment) error {

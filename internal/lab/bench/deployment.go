@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"paddock/api"
@@ -31,9 +32,13 @@ type Deployment struct {
 	*Site
 	Fronts [zones.Count]*Front
 
-	nodes   []*devcluster.Node // none unless the benchmark started them
-	proxies []*devcluster.Proxy
-	tallies map[string]*cpuTally // by role, for nodes that it didn't start
+	// These three are empty unless the benchmark started the cluster.
+	dir, program string
+	nodes        []*devcluster.Node
+
+	proxies  []*devcluster.Proxy
+	reloaded []int                // the process groups in which proxies have started successors
+	tallies  map[string]*cpuTally // by role, for nodes that it didn't start
 }
 
 // Deploy runs fn on a new, empty cluster, whose nodes and proxies are dealt out to the network's zones. The
@@ -45,17 +50,27 @@ func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) 
 	}
 	defer func() { err = errors.Join(err, remove()) }()
 	l.Log.Printf("starting a cluster in %s", dir)
-	manifest, err := l.found(ctx, dir)
+	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	d := &Deployment{}
+	d := &Deployment{dir: dir}
+	if d.program, err = filepath.Abs(cmp.Or(l.Cluster.Binary, self)); err != nil {
+		return err
+	}
+	manifest, err := l.found(ctx, d.program, dir)
+	if err != nil {
+		return err
+	}
 	config, homes := client.Config{Token: manifest.AdminToken}, map[string]int{}
 	for i, info := range manifest.Nodes {
 		zone := i % zones.Count // a role's nodes follow each other
 		n := &devcluster.Node{Role: info.Role}
 		n.Name, n.Log = info.Name, filepath.Join(dir, "logs", info.Name+".log")
-		n.Argv = slices.Concat(l.Pin, network.Zones[zone].Enter(), info.Argv, []string{"--domain", fmt.Sprint("zone-", zone)})
+		n.Argv = slices.Concat(l.Pin, network.Zones[zone].Enter(), []string{d.link(n.Name)}, info.Argv[1:], []string{"--domain", zoneName(zone)})
+		if err := d.install(n.Name, d.program); err != nil {
+			return err
+		}
 		n.Exited = func(how string) { l.logExit(n, how) }
 		d.nodes = append(d.nodes, n)
 		for at, word := range info.Argv {
@@ -78,22 +93,17 @@ func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) 
 	if err := d.startNodes(ctx); err != nil {
 		return err
 	}
-	if err := d.startProxies(ctx, devcluster.Config{Binary: l.Cluster.Binary, Dir: dir, Exited: l.logExit}, l.Pin, network.Zones); err != nil {
+	if err := d.startProxies(ctx, devcluster.Config{Dir: dir, Exited: l.logExit}, l.Pin, network.Zones); err != nil {
 		return err
 	}
 	return fn(d)
 }
 
+func zoneName(zone int) string  { return fmt.Sprint("zone-", zone) }
+func proxyName(zone int) string { return fmt.Sprint("proxy-", zone) }
+
 // found lets `paddock dev` make a cluster in dir, and stops it again.
-func (l Lab) found(ctx context.Context, dir string) (devcluster.Manifest, error) {
-	self, err := os.Executable()
-	if err != nil {
-		return devcluster.Manifest{}, err
-	}
-	program, err := filepath.Abs(cmp.Or(l.Cluster.Binary, self))
-	if err != nil {
-		return devcluster.Manifest{}, err
-	}
+func (l Lab) found(ctx context.Context, program, dir string) (devcluster.Manifest, error) {
 	dev := &process.Process{Name: "paddock dev", Log: filepath.Join(dir, "dev.log"), Argv: slices.Concat(l.Pin, []string{
 		program, "dev", "--dir", dir, "--port", "0", "--workers", strconv.Itoa(cmp.Or(l.Cluster.Workers, zones.Count)),
 		"--idle-after", l.Cluster.IdleAfter.String(), "--",
@@ -139,6 +149,12 @@ func (s *Site) Deploy(ctx context.Context, binary string, fn func(*Deployment) e
 
 func (d *Deployment) startProxies(ctx context.Context, config devcluster.Config, pin []string, in [zones.Count]zones.Zone) error {
 	for i, zone := range in {
+		if d.dir != "" {
+			config.Binary = d.link(proxyName(i))
+			if err := d.install(proxyName(i), d.program); err != nil {
+				return err
+			}
+		}
 		config.Prepare = func(n *devcluster.Node) { n.Argv = slices.Concat(pin, zone.Enter(), n.Argv) }
 		err := zone.Do(func() error {
 			proxy, err := devcluster.StartProxy(ctx, config, d.config.URLs, d.proxyToken)
@@ -159,6 +175,9 @@ func (d *Deployment) closeProxies() {
 	for i, proxy := range d.proxies {
 		d.Fronts[i].Close()
 		proxy.Close()
+	}
+	for _, group := range d.reloaded {
+		_ = syscall.Kill(-group, syscall.SIGKILL) // fails only if the successor has ended
 	}
 }
 

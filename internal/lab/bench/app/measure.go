@@ -36,10 +36,14 @@ type Figures struct {
 	Errors map[string]load.Errors `json:"errors,omitempty"` // those of the warm-up too
 }
 
+// afterRoll is how many seconds a load goes on after a roll, at least.
+const afterRoll = 3
+
 // A meter reads what a stretch of traffic costs.
 type meter struct {
 	*Traffic
 	network *bench.Network
+	roll    func() error // nil unless the stretch begins with one
 }
 
 // A usage is what has been done and spent, in all or during a stretch.
@@ -89,6 +93,12 @@ func (p Plan) measure(ctx context.Context, m *meter, l Load) (Figures, error) {
 	to := from + bench.Seconds(p.Duration)
 	g.Await(ctx, from)
 	used, err := m.during(ctx, func() error {
+		if m.roll != nil {
+			if err := m.roll(); err != nil {
+				return err
+			}
+			to = max(to, g.Second()+afterRoll)
+		}
 		g.Await(ctx, to)
 		return ctx.Err()
 	})

@@ -111,7 +111,14 @@ func (p Plan) runNode(ctx context.Context, m *meter, job nodeJob) (used usage, o
 	lines := json.NewDecoder(output)
 	mark := func() error { return lines.Decode(new(string)) }
 	if err = mark(); err == nil {
-		used, err = m.during(ctx, mark)
+		used, err = m.during(ctx, func() (err error) {
+			if began := time.Now(); m.roll != nil {
+				if err = m.roll(); err == nil && time.Since(began) > p.Duration {
+					err = fmt.Errorf("the roll took %.0f s, and outlasted Node.js: raise --duration", time.Since(began).Seconds())
+				}
+			}
+			return errors.Join(err, mark())
+		})
 	}
 	err = errors.Join(err, lines.Decode(&outcome))
 	if failed := node.Wait(); failed != nil {

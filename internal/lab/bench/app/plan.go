@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
 	"regexp"
 	"strconv"
 	"time"
@@ -62,12 +63,25 @@ type Plan struct {
 	RoundTrip  time.Duration // between zones
 	Concurrent bool          // Paddock's tenants have concurrent transactions
 	NodeDir    string        // holds the program for Node.js
+	Roll       bench.Roll    // to make during the load, if it names a program
+
+	roll func() error
 }
 
 // Validate reports a plan that can't be carried out.
 func (p Plan) Validate() error {
 	if p.Clients < 1 || p.Duration < time.Second || p.Warmup < 0 || p.RoundTrip < 0 {
 		return errors.New("--clients must be at least 1 and --duration at least 1s, and --warmup and --zones can't be negative")
+	}
+	if p.Roll.To != "" {
+		if len(p.Loads) != 1 {
+			return errors.New("--upgrade-to takes one load, such as mix@300")
+		}
+		if _, err := os.Stat(p.Roll.To); err != nil {
+			return fmt.Errorf("--upgrade-to: %w", err)
+		}
+	} else if p.Roll != (bench.Roll{}) {
+		return errors.New("--by-node and --kill need --upgrade-to")
 	}
 	for _, l := range p.Loads {
 		if l.Client != "" {
@@ -104,7 +118,7 @@ func (p Plan) Run(ctx context.Context, db Database, tenants []*Tenant, network *
 		if l.Client != "" {
 			measure = p.measureNode
 		}
-		f, err := measure(ctx, &meter{tr, network}, l)
+		f, err := measure(ctx, &meter{tr, network, p.roll}, l)
 		if err != nil {
 			return report, fmt.Errorf("%s: %w", l.Name, err)
 		}
@@ -129,6 +143,9 @@ func (p Plan) RunOn(ctx context.Context, d *bench.Deployment, network *bench.Net
 	db, err := OnPaddock(ctx, d, tenants, p.Concurrent)
 	if err != nil {
 		return Report{}, err
+	}
+	if p.Roll.To != "" {
+		p.roll = func() error { return d.Roll(ctx, p.Roll) }
 	}
 	report, err := p.Run(ctx, db, tenants, network, d.Log)
 	report.System = "paddock"

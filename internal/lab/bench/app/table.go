@@ -26,7 +26,8 @@ func Rows(all []Figures) []Row {
 		rows = append(rows,
 			Row{title + ", p50 ms", "%.2f", func(f Figures) float64 { return of(f).P50 }},
 			Row{title + ", p99 ms", "%.2f", func(f Figures) float64 { return of(f).P99 }},
-			Row{title + ", p99.9 ms", "%.2f", func(f Figures) float64 { return of(f).P999 }})
+			Row{title + ", p99.9 ms", "%.2f", func(f Figures) float64 { return of(f).P999 }},
+			Row{title + ", longest ms", "%.2f", func(f Figures) float64 { return of(f).Max }})
 	}
 	waits("reads", func(f Figures) bench.Waits { return f.Reads })
 	waits("one-request commits", func(f Figures) bench.Waits { return f.Commits })
