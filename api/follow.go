@@ -27,6 +27,8 @@ type BackupMark struct {
 	Until time.Time `json:"until,omitzero"`
 	// Missed is a tenant that can't be copied, and so holds Until back.
 	Missed string `json:"missed,omitempty"`
+	// NewestLevel is the highest at which its release can follow a cluster.
+	NewestLevel int `json:"newest_level,omitempty"`
 }
 
 // A BackupLag says how far a continuous backup is behind.

@@ -149,3 +149,26 @@ func TestOnlyReleasesThatFitTheLevelRun(t *testing.T) {
 	term.Prints("1", "shell acme", "SELECT sum(v) FROM t")
 	term.Prints("at level 2", "upgrade status")
 }
+
+func TestABackupMustFitTheLevelAsANodeMust(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	term := s.operator()
+	follower := s.followInto(place, s.AdminToken, "1/1")
+	s.awaitCopied()
+	s.restartAs("1", s.Nodes...)
+	s.must(s.WaitReady(t.Context()))
+	term.Fails("continuous backup doesn't run the new release", "upgrade finish")
+
+	s.must(follower.Stop())
+	follower.Env = append(follower.Env, "PADDOCK_POSE_AS=1")
+	s.must(follower.Start())
+	s.awaitCopied()
+	term.Prints("at level 2", "upgrade finish")
+	s.sql(s.create("acme", ""), "CREATE TABLE t(v)")
+	for _, how := range []string{"", " --follow", " --every 1h"} {
+		term.Fails("too old: it runs at level 1, and the cluster is at level 2", "backup run "+place+how)
+	}
+	s.awaitCopied() // so none of those has taken the share
+}

@@ -107,8 +107,7 @@ With --follow it keeps the place within seconds of the cluster, until it is stop
 		case *every == 0:
 			return job.once(cmd.Context(), run)
 		}
-		job.repeat(cmd.Context(), *every, run)
-		return nil
+		return job.repeat(cmd.Context(), *every, run)
 	})
 }
 
@@ -144,14 +143,17 @@ func (j backupJob) once(ctx context.Context, snapshot snapshotter) error {
 	return errors.Join(err, backup.PruneIfDue(ctx, j.place, j.days))
 }
 
-func (j backupJob) repeat(ctx context.Context, every time.Duration, snapshot snapshotter) {
+func (j backupJob) repeat(ctx context.Context, every time.Duration, snapshot snapshotter) error {
 	for wait := time.Duration(0); ctxtime.Sleep(ctx, wait); {
 		next := time.Now().Add(every)
-		if err := j.once(ctx, snapshot); err != nil && ctx.Err() == nil {
+		if err := j.once(ctx, snapshot); errors.Is(err, backup.ErrRelease) {
+			return err
+		} else if err != nil && ctx.Err() == nil {
 			j.log.Error("the backup failed, and will be tried again", "error", withFix(err))
 		}
 		wait = time.Until(next)
 	}
+	return nil
 }
 
 // follow leaves the snapshots, the pruning and the audit log to the first part.
@@ -164,7 +166,8 @@ func (j backupJob) follow(share backup.Share, every time.Duration) error {
 		if share.Part == 0 {
 			chores.Go(func() { backup.FollowEvents(ctx, j.cluster, j.place, j.log) })
 			chores.Go(func() {
-				j.repeat(ctx, every, func(ctx context.Context) (backup.Result, error) { return backup.Keep(ctx, j.cluster, j.place) })
+				// What ends the snapshots ends the follower too.
+				_ = j.repeat(ctx, every, func(ctx context.Context) (backup.Result, error) { return backup.Keep(ctx, j.cluster, j.place) })
 			})
 		}
 	}))

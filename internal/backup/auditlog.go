@@ -133,7 +133,7 @@ type eventCopier struct {
 }
 
 func (c *eventCopier) copy(ctx context.Context) error {
-	source, err := get[api.StoredCluster](ctx, c.cluster, "follow/cluster")
+	source, err := c.cluster.describe(ctx, "follow/cluster")
 	if err != nil {
 		return err
 	}

@@ -57,7 +57,7 @@ func (c *copier) blame(ctx context.Context, failure error) error {
 	if api.CodeOf(failure) == api.TenantNotFound {
 		return nil
 	}
-	_, err := get[api.StoredCluster](ctx, c.cluster, "cluster")
+	_, err := c.cluster.describe(ctx, "cluster")
 	return err
 }
 

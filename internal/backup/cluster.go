@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 
 	"paddock/api"
 	"paddock/client"
+	"paddock/internal/base/level"
 	"paddock/internal/clients/delivery"
 )
 
@@ -52,6 +54,28 @@ func get[T any](ctx context.Context, c *Cluster, path string) (out T, _ error) {
 		return out, err
 	}
 	return out, json.Unmarshal(body, &out)
+}
+
+// ErrRelease means that this program can't run at the cluster's level.
+var ErrRelease = errors.New("a backup reads what the cluster stores")
+
+// describe also learns the cluster's level, as a node would.
+func (c *Cluster) describe(ctx context.Context, path string) (api.StoredCluster, error) {
+	source, err := get[api.StoredCluster](ctx, c, path)
+	if err != nil {
+		return source, err
+	}
+	record := struct {
+		Level level.Stamp `json:"level"`
+	}{level.First.Stamp()}
+	if err := json.Unmarshal(source.Record, &record); err != nil {
+		return source, fmt.Errorf("the cluster record: %w", err)
+	}
+	if err := level.Own.Check(record.Level); err != nil {
+		return source, fmt.Errorf("%w, and %w", ErrRelease, err)
+	}
+	level.Own.Learn(record.Level)
+	return source, nil
 }
 
 func exchange[T any](ctx context.Context, c *Cluster, method, path string, in any) (out T, _ error) {

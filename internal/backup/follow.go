@@ -17,6 +17,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/level"
 )
 
 // batchEvery is the time between two batches, which is most of the lag.
@@ -80,7 +81,7 @@ func Follow(ctx context.Context, cluster *Cluster, place Place, share Share, log
 // final says whether an error is one that only an operator can mend.
 func final(err error) bool {
 	code := api.CodeOf(err)
-	return code == api.Unauthorized || code == api.Forbidden ||
+	return code == api.Unauthorized || code == api.Forbidden || errors.Is(err, ErrRelease) ||
 		errors.Is(err, errSucceeded) || errors.Is(err, errFenced) || errors.Is(err, errStorage) || errors.Is(err, errOtherCluster)
 }
 
@@ -145,7 +146,7 @@ func (f *follower) isCurrent() bool {
 // start claims the share, and only then reads the place. An earlier follower looks for claims after each tip, and before
 // it reports its lag. So this one inherits all that was ever reported.
 func (f *follower) start(ctx context.Context) error {
-	source, err := get[api.StoredCluster](ctx, f.cluster, "cluster")
+	source, err := f.cluster.describe(ctx, "cluster")
 	if err != nil {
 		return err
 	}
@@ -214,7 +215,7 @@ func (f *follower) step(ctx context.Context) error {
 	storing.Go(func() (err error) {
 		ctx, cancel := context.WithTimeout(ctx, callWait)
 		defer cancel()
-		source, err = get[api.StoredCluster](ctx, f.cluster, "follow/cluster")
+		source, err = f.cluster.describe(ctx, "follow/cluster")
 		return cmp.Or(err, sameCluster(f.storage, source))
 	})
 	storing.Go(func() error { return f.storeBatch(ctx) })
@@ -304,7 +305,7 @@ func (f *follower) noLaterPass(ctx context.Context) error {
 func (f *follower) report(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callWait)
 	defer cancel()
-	mark := api.BackupMark{Part: f.Part + 1, Parts: f.Parts, Until: f.reach.until}
+	mark := api.BackupMark{Part: f.Part + 1, Parts: f.Parts, Until: f.reach.until, NewestLevel: int(level.Own.Newest)}
 	if len(f.reach.missed) > 0 {
 		mark.Missed = f.reach.missed[0]
 	}

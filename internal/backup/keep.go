@@ -26,7 +26,7 @@ var (
 // It waits for any that aren't running.
 func Keep(ctx context.Context, cluster *Cluster, place Place) (Result, error) {
 	for {
-		source, err := get[api.StoredCluster](ctx, cluster, "follow/cluster")
+		source, err := cluster.describe(ctx, "follow/cluster")
 		if err != nil {
 			return Result{}, err
 		}

@@ -39,7 +39,7 @@ func Missing(ctx context.Context, old *Cluster, place Place, visit func(Differen
 	if c.view, err = restoredView(ctx, place); err != nil {
 		return err
 	}
-	if asked, err := get[api.StoredCluster](ctx, old, "cluster"); err != nil || asked.Storage != c.view.Cluster().Storage {
+	if asked, err := old.describe(ctx, "cluster"); err != nil || asked.Storage != c.view.Cluster().Storage {
 		return cmp.Or(err, fmt.Errorf("run this against the old cluster, %s, and not against %s", c.view.Cluster().Storage, asked.Storage))
 	}
 	if c.reader, err = NewReader(ctx, place, c.view.snapshot); err != nil {

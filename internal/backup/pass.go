@@ -62,7 +62,7 @@ func newPass(c *copier, next *Snapshot, base index) *pass {
 // While followers keep the place up to date, it is [Keep].
 func Run(ctx context.Context, cluster *Cluster, place Place, every time.Duration, log *slog.Logger) (result Result, err error) {
 	start := time.Now()
-	source, err := get[api.StoredCluster](ctx, cluster, "cluster")
+	source, err := cluster.describe(ctx, "cluster")
 	if err != nil {
 		return Result{}, err
 	}
@@ -193,7 +193,7 @@ func (p *pass) run(ctx context.Context, known survey, progress index) (err error
 	if err := p.scan(ctx, "templates", p.remaining(known.newest.Templates).entries(ctx, p.place), &p.next.Templates); err != nil {
 		return err
 	}
-	source, err := get[api.StoredCluster](ctx, p.cluster, "cluster")
+	source, err := p.cluster.describe(ctx, "cluster")
 	if err != nil {
 		return err
 	}

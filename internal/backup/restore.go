@@ -62,7 +62,7 @@ type Restore struct {
 // BeginRestore has a new cluster serve a backup's tenants, and copy them. They keep their ids, limits, keys and history.
 // It may be repeated, with the new admin token.
 func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreOptions) (*Restore, error) {
-	into, err := get[api.StoredCluster](ctx, cluster, "cluster")
+	into, err := cluster.describe(ctx, "cluster")
 	if err != nil {
 		return nil, err
 	}

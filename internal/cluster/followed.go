@@ -35,11 +35,14 @@ func (r *Records) NoteMark(ctx context.Context, mark api.BackupMark, now time.Ti
 	return err
 }
 
-// LastMark returns the mark of the part that is furthest behind. It has no parts if no backup follows the cluster.
-func (r *Records) LastMark(ctx context.Context) (api.BackupMark, error) {
+// Marks returns the mark of each part of the continuous backup, if there is one.
+func (r *Records) Marks(ctx context.Context) ([]api.BackupMark, error) {
 	marks := make([]api.BackupMark, r.Current().Backup.Followers)
 	if len(marks) == 0 {
-		return api.BackupMark{}, nil
+		return nil, nil
+	}
+	for i := range marks {
+		marks[i].Part, marks[i].Parts = i+1, len(marks)
 	}
 	for entry, err := range storage.Scan(ctx, r.storage, markPrefix) {
 		var mark api.BackupMark
@@ -47,19 +50,24 @@ func (r *Records) LastMark(ctx context.Context) (api.BackupMark, error) {
 			err = decode("a backup's mark", entry.Head.Settings, &mark)
 		}
 		if err != nil {
-			return api.BackupMark{}, err
+			return nil, err
 		}
 		if mark.Parts == len(marks) {
 			marks[mark.Part-1] = mark
 		}
 	}
-	var last api.BackupMark
+	return marks, nil
+}
+
+// LastMark returns the mark of the part that is furthest behind. It has no parts if no backup follows the cluster.
+func (r *Records) LastMark(ctx context.Context) (last api.BackupMark, _ error) {
+	marks, err := r.Marks(ctx)
 	for i, mark := range marks {
-		if mark.Part, mark.Parts = i+1, len(marks); i == 0 || mark.Until.Before(last.Until) {
+		if i == 0 || mark.Until.Before(last.Until) {
 			last = mark
 		}
 	}
-	return last, nil
+	return last, err
 }
 
 // ReportLag adds the metric of a continuous backup. While storage doesn't answer, it goes by the last mark that it read.

@@ -119,7 +119,7 @@ func TestEveryNodeThatTheClusterCountsOnCanBlockAnUpgrade(t *testing.T) {
 			s.loads[name] = cluster.Load{Levels: level.Range{Oldest: 1, Newest: 2}}
 		}
 		change(s)
-		if got := s.upgrade(1); got.Target != 2 || fmt.Sprint(got.Blocking) != want {
+		if got := s.upgrade(1, nil); got.Target != 2 || fmt.Sprint(got.Blocking) != want {
 			t.Errorf("got %+v, want %s", got, want)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"paddock/api"
 	"paddock/internal/base/level"
@@ -16,7 +17,12 @@ import (
 func (f *Fleet) Upgrade(ctx context.Context) (api.Upgrade, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeWait)
 	defer cancel()
-	return f.survey(ctx, fresh(f.Node.Loads)).upgrade(f.Node.Level().Now()), nil
+	var marks []api.BackupMark
+	var reading sync.WaitGroup
+	reading.Go(func() { marks, _ = f.Records.Marks(ctx) }) // the nodes' releases are of use without storage too
+	s := f.survey(ctx, fresh(f.Node.Loads))
+	reading.Wait()
+	return s.upgrade(f.Node.Level().Now(), marks), nil
 }
 
 // FinishUpgrade raises the level, if every node says that it can run there. A node that is started with the earlier release
@@ -26,11 +32,12 @@ func (f *Fleet) FinishUpgrade(ctx context.Context) (api.Upgrade, error) {
 	defer cancel()
 	s := f.survey(asking, fresh(f.Node.Loads))
 	enrolled, unlisted := read(ctx, f.Records.Workers) // the survey's list may be an earlier one
-	if err := cmp.Or(s.storage, s.unlisted, unlisted); err != nil {
+	marks, unread := read(ctx, f.Records.Marks)
+	if err := cmp.Or(s.storage, s.unlisted, unlisted, unread); err != nil {
 		return api.Upgrade{}, api.Errorf(api.Unavailable, "the level wasn't raised, since storage doesn't say which nodes there are: %v", err)
 	}
 	s.unannounced = enrolled
-	u := s.upgrade(f.Node.Level().Now())
+	u := s.upgrade(f.Node.Level().Now(), marks)
 	if len(u.Blocking) > 0 {
 		return u, api.Errorf(api.Conflict, "%s", u.Summary)
 	}
@@ -50,7 +57,7 @@ func (f *Fleet) FinishUpgrade(ctx context.Context) (api.Upgrade, error) {
 	return f.Upgrade(ctx) // each question brings the news
 }
 
-func (s survey) upgrade(now level.Level) api.Upgrade {
+func (s survey) upgrade(now level.Level, backups []api.BackupMark) api.Upgrade {
 	u := api.Upgrade{Level: int(now), Target: int(now), Blocking: []string{}}
 	for _, name := range s.expected() {
 		load := s.loads[name]
@@ -68,9 +75,15 @@ func (s survey) upgrade(now level.Level) api.Upgrade {
 			old = append(old, n.Name)
 		}
 	}
+	var followers []string
+	for _, mark := range backups {
+		if mark.NewestLevel < u.Target && u.Level < u.Target {
+			followers = append(followers, fmt.Sprintf("backup %d/%d", mark.Part, mark.Parts))
+		}
+	}
 	if u.Target == u.Level {
 		u.Summary = fmt.Sprintf("The cluster is at level %d, and no node that answers has a release with a later one.", u.Level)
-	} else if u.Blocking = append(append(u.Blocking, old...), silent...); len(u.Blocking) == 0 {
+	} else if u.Blocking = append(u.Blocking, slices.Concat(old, silent, followers)...); len(u.Blocking) == 0 {
 		u.Summary = fmt.Sprintf("The cluster is at level %d, and every node can run at level %d. `paddock upgrade finish` raises it, and then no node can go back.", u.Level, u.Target)
 	} else {
 		u.Summary = fmt.Sprintf("The cluster is at level %d, and can't rise to %d yet.", u.Level, u.Target)
@@ -80,6 +93,10 @@ func (s survey) upgrade(now level.Level) api.Upgrade {
 	}
 	if len(silent) > 0 {
 		u.Summary += fmt.Sprintf(" These nodes don't answer: %s. Start them, or `paddock node remove` a worker that is gone for good.", strings.Join(silent, ", "))
+	}
+	if len(followers) > 0 {
+		u.Summary += fmt.Sprintf(" The continuous backup doesn't run the new release yet (%s). Restart each `paddock backup run --follow` with it. "+
+			"To stop following, end them and run one backup without --follow.", strings.Join(followers, ", "))
 	}
 	return u
 }
