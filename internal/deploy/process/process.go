@@ -119,6 +119,14 @@ func (p *Process) Pause() {
 	}
 }
 
+// Reload asks a proxy to start its successor, which stays in its process group, and then to end.
+func (p *Process) Reload() {
+	if r := p.current(); r != nil {
+		r.asked.Store(true)
+		r.signal(syscall.SIGUSR2)
+	}
+}
+
 // Resume wakes a paused process.
 func (p *Process) Resume() { p.current().signal(syscall.SIGCONT) }
 

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"paddock/api"
@@ -61,7 +60,11 @@ func (r Roll) steps(nodes []*devcluster.Node) (steps []step) {
 
 // Roll carries a roll out on a deployment of the benchmark's own. A continuous backup and a feed must outlast it.
 func (d *Deployment) Roll(ctx context.Context, r Roll) error {
-	backup := d.command("backup", "run", filepath.Join(d.dir, "backups"), "--follow")
+	place := filepath.Join(d.dir, "backups")
+	if err := os.Mkdir(place, 0o700); err != nil {
+		return err
+	}
+	backup := d.command("backup", "run", place, "--follow")
 	followers := []*process.Process{backup, d.command("changes", "--all", "--follow")}
 	for _, p := range followers {
 		if err := d.replace(p, d.program); err != nil {
@@ -114,7 +117,8 @@ func (d *Deployment) reload(zone int, program string) error {
 		return fmt.Errorf("the proxy of %s has ended", zoneName(zone))
 	}
 	d.reloaded = append(d.reloaded, pid)
-	return errors.Join(d.install(proxyName(zone), program), syscall.Kill(pid, syscall.SIGUSR2))
+	defer d.proxies[zone].Reload()
+	return d.install(proxyName(zone), program)
 }
 
 func (d *Deployment) crash(wanted bool) error {
