@@ -45,6 +45,8 @@ A node that starts with storage and the coordinators down goes by its file. With
 
 ### Backups
 
+The program that makes a backup [is held to the level too](bugs/backup-ignored-the-level.md).
+
 A snapshot's record is read after its tenants, so its level covers them all. A restore never changes the new cluster's level: lowering it would strand nodes that had seen it, and raising it would skip `finish`'s check.
 It refuses a snapshot of a higher one.
 

@@ -12,7 +12,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [migrations](#migrations) | 47 | 8 | 0 | 13 | 4 | 3 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 3 | 12 | 11 | 0 | 6 | 5 | 0 |
-| [backups](#backups) | 14 | 4 | 1 | 6 | 7 | 4 | 0 |
+| [backups](#backups) | 14 | 4 | 1 | 7 | 7 | 4 | 0 |
 | [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 2 | 0 |
 | [storage](#storage) | 19 | 2 | 4 | 27 | 3 | 5 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
@@ -307,6 +307,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [restore-cluster reported success and restored nothing, where the tenants had been deleted](restore-cluster-restores-nothing.md) |
 | wrong | [After an interrupted backup, the next snapshot had tenants twice](resumed-backup-doubles-tenants.md) |
 | leak | [A tenant that a backup missed was given its purged namesake's books](missed-tenant-keeps-purged-namesake.md) |
+| outage | [A backup's program ignored the cluster's level](backup-ignored-the-level.md) |
 | outage | [One tenant with a damaged file stopped the backup of every tenant](one-damaged-tenant-stops-all-backups.md) |
 | outage | [An idle tenant whose lease nobody holds fails every backup](orphan-lease-fails-every-backup.md) |
 | outage | [A `restore-cluster` that can't restore one name never finishes, and the status never clears](restore-cluster-never-finishes.md) |
