@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -120,6 +121,18 @@ func TestNodeNoticesAWrongBalance(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTheApplicationRunsThroughAnUpgrade(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	term := devtest.Terminal{T: t, Dir: t.TempDir()}
+	next := filepath.Join(term.Dir, "next")
+	if err := os.WriteFile(next, []byte("#!/bin/sh\nPADDOCK_POSE_AS=1 exec "+devtest.Binary(t)+` "$@"`), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	term.Fails("takes one load", "bench app --upgrade-to", next)
+	term.Prints(`(?s)reads, longest ms.*books=ok\n`, "bench app mix@10"+smallApp, "--upgrade-to", next)
 }
 
 func TestTheApplicationRunsOnAClusterThatHasItsTenants(t *testing.T) {
