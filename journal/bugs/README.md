@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 19 | 2 | 1 | 6 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 21 | 7 | 2 | 1 |
-| [clients](#clients) | 11 | 11 | 2 | 12 | 20 | 7 | 1 |
+| [clients](#clients) | 11 | 11 | 2 | 12 | 21 | 7 | 1 |
 | [operations](#operations) | 0 | 21 | 0 | 10 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
 
@@ -584,6 +584,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A Go client that has stood still for 15 s takes its healthy worker for silent](paused-client-cuts-its-cursor.md) |
 | refusal | [The proxy sent `Access-Control-Allow-Origin` twice on Hrana's version checks](proxy-doubles-cors-header.md) |
 | refusal | [A proxy that knew a deleted tenant loses the transactions of its namesake](proxy-old-lease-loses-transactions.md) |
+| refusal | [Each restart of a busy proxy failed a call of the `libsql` package](proxy-restart-redirects-rust-client.md) |
 | refusal | [After a refused upload, the next request on that connection fails, even another client's](refused-upload-breaks-next-request.md) |
 | refusal | [The shell's `.schema` failed on a schema that isn't UTF-8](shell-cant-show-latin-schema.md) |
 | refusal | [`paddock shell` takes a script's own ROLLBACK for a lost transaction, and fails the script](shell-rollback.md) |

@@ -38,7 +38,7 @@ The real `@libsql/client` wrote to one tenant through ten restarts, on a very bu
 With half a second's grace for idle connections, one call failed in about 80 restarts, with "fetch failed". We couldn't repeat that. Our guess is that Node took a spare connection just as the proxy closed it.
 A grace no longer makes anyone wait, so it is now 5 s, by when Node has closed such a connection itself.
 
-**What is left.** A client that follows no redirects sees step 3 as an error, which says that the request was not run. If nobody holds the port, it refuses connections between the two proxies.
+**What is left.** A client that follows no redirects sees step 3 as an error, so [it is spared at first](proxy-restart-redirects-rust-client.md). If nobody holds the port, it refuses connections between the two proxies.
 None of this has run under systemd itself: the tests pass the port as it would, and stand in for its socket of notifications.
 
 **The tests** are `TestRestartingTheOnlyProxyFailsNoTransactionAndNoSocket`, `TestAStopFinishesTheRequestsUnderWayAndTheTransactionsThatTheyWaitFor` and `TestAProxysSuccessorServesWhileItFinishes`.

@@ -1,6 +1,7 @@
 package httpconn
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"net/http"
@@ -31,6 +32,8 @@ const (
 	shortGrace, fullGrace = 500 * time.Millisecond, 5 * time.Second
 	// respite follows an attempt that has made clients wait in vain.
 	respite = 500 * time.Millisecond
+	// For gentleFor no client is held that may take a redirect for an error, as libSQL's in Rust does.
+	gentleFor = 20 * time.Second
 )
 
 var errStopping = api.Errorf(api.Unavailable, "the server is stopping, so the request was not run: send it again")
@@ -45,6 +48,7 @@ type winding struct {
 
 // A hold keeps new requests waiting.
 type hold struct {
+	gentle  bool
 	waiting atomic.Int64
 	passed  atomic.Bool // a request of a transaction has, since the last look
 	over    chan struct{}
@@ -62,16 +66,25 @@ func Admit(x *fasthttp.RequestCtx, inTransaction bool) bool {
 		h.passed.Store(true)
 		return true
 	}
+	retries := len(x.Request.Header.Peek(api.HeaderKey)) > 0
+	if h.gentle && !retries && !followsRedirects(&x.Request.Header) {
+		return true
+	}
 	h.waiting.Add(1)
 	if <-h.over; l.accepting.Err() == nil {
 		return true
 	}
-	if WriteRefusal(x, errStopping, 0); len(x.Request.Header.Peek(api.HeaderKey)) == 0 { // a client with a key retries by itself
+	if WriteRefusal(x, errStopping, 0); !retries {
 		x.SetStatusCode(http.StatusTemporaryRedirect)
 		x.Response.Header.Set("Location", path.Base(string(x.Path()))) // which is right behind any gateway
 	}
 	x.Response.Header.Del("Retry-After")
 	return false
+}
+
+// followsRedirects knows fetch and Go's client.
+func followsRedirects(h *fasthttp.RequestHeader) bool {
+	return len(h.Peek("Sec-Fetch-Mode")) > 0 || bytes.HasPrefix(h.UserAgent(), []byte("Go-http-client/"))
 }
 
 // WindDown goes on serving until no request is under way, or ctx ends, and closes the listener at that moment.
@@ -85,8 +98,9 @@ func (s *Server) WindDown(ctx context.Context, kept bool) {
 		l.grace = fullGrace
 	}
 	// Not every client follows a redirect, so a pause alone comes first.
+	began := time.Now()
 	for holding := !kept; l.outlast(ctx); holding = true {
-		h := &hold{over: make(chan struct{})}
+		h := &hold{gentle: kept && time.Since(began) < gentleFor, over: make(chan struct{})}
 		if (!holding || l.holdBack(ctx, h)) && (!kept || l.pause(ctx, h)) {
 			_ = l.Close() // it fails only if it is closed already
 			close(h.over)
