@@ -19,7 +19,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [access](#access) | 0 | 1 | 19 | 2 | 1 | 6 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 21 | 7 | 2 | 1 |
 | [clients](#clients) | 11 | 11 | 2 | 12 | 21 | 7 | 1 |
-| [operations](#operations) | 0 | 21 | 0 | 10 | 2 | 10 | 0 |
+| [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
 
 ## sql
@@ -635,6 +635,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A plan took workers' flags that overrode it, or with which no worker starts](plan-takes-any-workers-flags.md) |
 | outage | [Restarting a proxy stops its application for 5 s, and loses a transaction](proxy-restart-strands-transaction.md) |
 | outage | [An upgrade from 0.2.0 by the manual fails requests, while the status says that all is well](rolling-upgrade-stops-tenants.md) |
+| outage | [A stopping worker cut off its direct clients' transactions, and so stopped their tenants for 7 s](stopping-worker-strands-transaction.md) |
 | refusal | [`paddock dev` never started once its workers' and stores' directories were emptied](dev-takes-id-from-coordinator.md) |
 | refusal | [Without its `temp/` folder, a worker failed larger statements until it was restarted](lost-temp-folder-is-not-remade.md) |
 | minor | [After an old copy of storage, `accept-loss --all` seemed to name every tenant that had gone back](accept-loss-names-only-waiting-tenants.md) |

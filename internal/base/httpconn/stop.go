@@ -112,6 +112,20 @@ func (s *Server) WindDown(ctx context.Context, kept bool) {
 	}
 }
 
+// EndTransactions is a brief [Server.WindDown], for a server that has no successor. A transaction that it cut off
+// would keep its tenant's write turn from the clients of other servers.
+func (s *Server) EndTransactions(ctx context.Context) {
+	if l := s.clients.Load(); l != nil {
+		h := &hold{gentle: true, over: make(chan struct{})}
+		h.passed.Store(true) // one may be between two requests just now
+		l.grace = fullGrace
+		l.holdBack(ctx, h)
+		_ = l.Close() // it fails only if it is closed already
+		l.grace = 0
+		close(h.over)
+	}
+}
+
 // Linger stops listening, but serves upgraded connections until their clients close them, or ctx ends.
 func (s *Server) Linger(ctx context.Context) {
 	if l := s.clients.Load(); l != nil {

@@ -75,6 +75,7 @@ func (s *Server) Serve(l net.Listener) error { return s.http.Serve(l) }
 // which may have taken effect, so that they reach the audit log.
 func (s *Server) Shutdown(ctx context.Context) {
 	s.stop()
+	s.http.EndTransactions(ctx)
 	if err := s.http.Shutdown(ctx); err != nil {
 		s.Logger.Warn("some requests are still under way", "error", err)
 	}

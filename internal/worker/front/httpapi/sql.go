@@ -9,6 +9,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/worker/front/entry"
 )
@@ -23,9 +24,16 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *
 		return api.Errorf(api.MethodNotAllowed, "SQL is sent with POST")
 	}
 	from.Reattach(target)
+	admitted := true
 	c := entry.Call{
 		Op: ops[target.Endpoint], Tenant: target.Tenant, Key: x.Request.Header.Peek(api.HeaderKey), Stamp: x.Request.Header.Peek(api.HeaderStamp),
-		Origin: originOf(x), NoStream: httpconn.CanStream(x), Vet: func(body []byte) []byte { return s.Site.Vet(x, &target, body) },
+		Origin: originOf(x), NoStream: httpconn.CanStream(x),
+		Vet: func(body []byte) []byte {
+			if admitted = httpconn.Admit(x, hrana.InTransaction(body)); !admitted {
+				return []byte{} // so that nothing runs
+			}
+			return s.Site.Vet(x, &target, body)
+		},
 	}
 	c.Token, _ = httpconn.BearerToken(x)
 	c.Patience, c.Invalid = httpconn.Patience(x)
@@ -39,7 +47,7 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *
 	defer reply.Release()
 	if reply.Refusal != nil {
 		writeRefusal(x, reply.Refusal)
-	} else {
+	} else if admitted {
 		s.writeSQLAnswer(x, target, reply)
 	}
 	return nil
