@@ -109,17 +109,23 @@ func (b *Binding) seek(ctx context.Context, these []olddisk.Landmark) error {
 }
 
 // find makes one read for all the calls that wait, since a group may be in doubt only for being overloaded.
-func (b *Binding) find(ctx context.Context, one olddisk.Landmark) error {
-	select {
-	case result := <-b.checks.DoChan(fmt.Sprint(one), func() (any, error) {
-		ctx, cancel := context.WithTimeout(b.node.ctx, timing.StorageCall)
-		defer cancel()
-		return nil, b.read(ctx, one)
-	}):
-		return result.Err
-	case <-ctx.Done():
-		return unanswered(ctx)
+// A read that was already under way may have been lost in an outage that is now over, so a call that has time left waits for a second.
+func (b *Binding) find(ctx context.Context, one olddisk.Landmark) (err error) {
+	for range 2 {
+		select {
+		case result := <-b.checks.DoChan(fmt.Sprint(one), func() (any, error) {
+			ctx, cancel := context.WithTimeout(b.node.ctx, timing.StorageCall)
+			defer cancel()
+			return nil, b.read(ctx, one)
+		}):
+			if err = result.Err; !result.Shared || !errors.Is(err, context.DeadlineExceeded) {
+				return err
+			}
+		case <-ctx.Done():
+			return unanswered(ctx)
+		}
 	}
+	return err
 }
 
 func unanswered(ctx context.Context) error {

@@ -6,9 +6,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/storage/storagetest"
@@ -152,4 +154,22 @@ func readAfterOutage(t *testing.T, b *Binding, name string) error {
 			return err
 		}
 	}
+}
+
+func TestACallAfterAnOutageOutlastsASharedReadThatWasLostInIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var calls atomic.Int64
+		losesFirst := storage.Intercept(memory.New(), func(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
+			if calls.Add(1) == 1 {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			return run(ctx)
+		})
+		b, one := &Binding{node: &Node{ctx: t.Context()}, storage: unchecked{losesFirst}}, olddisk.Landmark{Name: "far"}
+		go func() { _ = b.find(t.Context(), one) }()
+		time.Sleep(time.Second)
+		must(t, b.find(t.Context(), one))
+	})
 }

@@ -14,7 +14,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [tenants](#tenants) | 3 | 12 | 11 | 0 | 6 | 5 | 0 |
 | [backups](#backups) | 14 | 4 | 1 | 7 | 7 | 4 | 0 |
 | [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 2 | 0 |
-| [storage](#storage) | 19 | 2 | 4 | 27 | 3 | 5 | 0 |
+| [storage](#storage) | 19 | 2 | 4 | 27 | 3 | 6 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 19 | 2 | 1 | 6 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 21 | 7 | 2 | 1 |
@@ -428,6 +428,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [The files of a large transaction that failed stay until the tenant is written again](failed-upload-stays.md) |
 | minor | [Moving a large transaction's pages between tables took quadratic time](large-commit-piles-up-pages.md) |
 | minor | [A mover that was paused leaves a file on one store](paused-mover-counts-on-dropped-copies.md) |
+| minor | [Calls failed just after an outage of storage had ended](shared-read-fails-calls-after-an-outage.md) |
 | minor | [A request that waits for storage twice is refused after up to 18 s](waits-for-storage-add-up.md) |
 
 ## cluster
