@@ -41,16 +41,47 @@ Each of these weakenings, made one at a time, breaks a promise. Goroutines aren'
 | Adoption ignores what its claim found (B3) | An acknowledged commit is lost | 55 |
 | A listing shows a head without its later records (B3) | An old txid | 0 |
 | A deleted tenant's files aren't copied (B4) | It can't be brought back | 69 |
-| A head that was only read counts as settled (B6) | A purge fails | 5 |
+| No second look (B5) | A purged tenant has a file | 1,725 |
+| A head that was only read counts as settled (B6) | A listing lacks a tenant | 13 |
 
-2,000 seeds didn't notice B5's absence, since the simulated storage fences files more strictly than S3. So B5 and the rarest race have tests of their own, in `late_test.go`.
+The usual run has 150 seeds, so the rarest races also have tests of their own, in `late_test.go`. The final code passed 15,000 seeds four times.
 
-The simulation found one mistake: the final count could lack a share whose "done" only one store had. The worker that ends the copying now settles those.
+The simulation found two mistakes of mine. The final count could lack a share whose "done" only one store had, so the worker that ends the copying now settles those.
+And about once in 20,000 runs, the copier settled a deleted tenant's record as it would a tenant's head. If its claim missed the record, that left a tombstone there, and the tenant could never have been brought back.
+
+It also showed a purged tenant's file that stayed. That went away once only one worker copied each share, so I take it for the last write of a second copier that then died. The janitor looks for such files for a day after a purge.
+The simulation now makes that visit too, but only in the runs that have rival copiers.
 
 The trial on real processes found a crash that the simulation couldn't. Long SQL runs on a locked thread, and looking a name up used `iter.Pull`, which Go forbids there. One query that read an uncopied file ended all four workers in turn.
 At first the trial hid that, because its small cluster was copied before anyone asked. It now withholds some tenants' files until the faults are over.
 
-## What it costs
+## Measured
+
+`go test -tags faults,long ./trials -v -run RegionIsLost -region-tenants N` has four workers and three stores, and SeaweedFS behind a proxy that adds 60 ms. A tenth of the tenants have a small file of their own, and 40 commit until every node is killed.
+During the restore, the command and a worker are killed, and the place is away for 3 s. Each size ran once, on a machine whose load average was about 100. Times are in seconds.
+
+| Tenants | 1,000 | 20,000 | 200,000 |
+|---|---|---|---|
+| From the command's start to the first answer | 1.7 | 1.7 | 1.8 |
+| First reading all of an idle tenant, median and longest | 0.3, 0.3 | 0.3, 0.4 | 0.3, 0.3 |
+| The same for one that was busy | 0.1, 0.5 | 0.5, 1.5 | 0.9, 1.2 |
+| Until all was copied | 8 | 19 | 38 |
+| From the reported moment to the loss | 2.4 | 0.3 | 0.6 |
+
+The first answer came 0.01 s later for 180,000 more tenants, which is within the noise. A straight line gives 3 s at 20 million, and ten times that slope would give 13 s.
+What does grow is the list of the index's parts. A made-up one for 20 million tenants has 3.5 MB and opens in 0.14 s, and it is read about seven times in a row.
+That is one tenant's wait. If all the active tenants come at once they also queue, as in any storm of wakes, and that wasn't measured.
+
+The next figures are from 12 quiet cores and one shared disk, with three workers, and 40,000 tenants of 1.1 GB in a directory. The load was 1,000 commits a second on 200 tenants, in an open loop.
+
+| The copier's writes at once: floor, usual, ceiling | Copying alone, s | Under load, s | Commits' p99 meanwhile, ms | And afterwards |
+|---|---|---|---|---|
+| **2, 16, 128** | 8.0, 8.7, 7.5 | 13, 14, 16 | 36, 27, 81 | 9, 12, 8 |
+| 0.5, 4, 32 | 10, 11 | 14, 19 | 22, 80 | 22, 18 |
+
+So the copying does give way, but commits still feel it, and narrower limits gained nothing that showed. I suspect the disk, which the stores and the logs share here, but didn't separate that.
+
+
 
 Workers must be able to read the place, where before only the command had to. `--lend-keys` covers a bucket. A directory has to be mounted on each. Relaying reads through the command would have kept the old way open,
 but every tenant would then depend on an operator's terminal.
@@ -62,7 +93,11 @@ A cluster's first creation writes the cluster record once (B1). Outside a restor
 The command makes the existing call for each tenant, 64 at a time. The danger is a second run, which would undo what tenants have committed since the first. A log alone can't prevent that, since a kill may come between a restore and its line.
 So the call now takes an idempotency key, which the log's first line holds. A job in the cluster would need no log, but would be a second sweeper.
 
+10,000 cold tenants of 50 KB took 5.6 s, on 12 cores, in one run.
+
 ## Left open
 
 - If a tenant's history expires on S3 while its files are being copied, and it is open just then but never writes again, those files stay until its next write.
 - A damaged part of the index can't be given up with `--without`, since nobody knows which names it had.
+- Each worker keeps 256 decoded parts of the index, whatever their size. Tenants with thousands of files each would make that large.
+- One tenant is copied by one worker, and starts again if that worker dies.

@@ -22,9 +22,7 @@ var errAdopted = errors.New("the name has a head")
 
 // cold returns the name's head in the new cluster.
 func (f Found) cold(n lease.Number, content lease.Content) lease.Head {
-	head := f.Head
-	head.Version, head.Members, head.Content = lease.Version{Lease: n, Seq: 1}, nil, content
-	return head
+	return lease.Head{Version: lease.Version{Lease: n, Seq: 1}, Tenant: f.Head.Tenant, Born: f.Head.Born, Sum: f.Head.Sum, Content: content}
 }
 
 // adopt gives a name of the backup a head in storage, unless it has one, and returns the head. It copies no file.
