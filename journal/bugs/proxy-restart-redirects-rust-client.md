@@ -14,6 +14,6 @@ An independent tester (a model) found it, with six stock clients on one tenant, 
 | Never hold it | Rejected on paper. A queue of such clients for one write turn never drains |
 | **For 20 s, hold only clients that are known to follow or to retry** | Chosen. Five restarts had no error. They took 2.8 to 6.5 s in place of 1.4 s, and the longest call was 0.6 s as before |
 
-The guess goes by `Sec-Fetch-Mode`, Go's `User-Agent` and the idempotency key. A wrong one costs time or an error, and never data.
+The guess goes by `Sec-Fetch-Mode`, the version header of `libsql-client-go` and the idempotency key. A wrong one costs time or an error, and never data.
 
 **The test** is `TestAStoppingServerFirstRedirectsOnlyClientsThatFollow`.

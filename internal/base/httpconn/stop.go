@@ -48,7 +48,7 @@ type winding struct {
 
 // A hold keeps new requests waiting.
 type hold struct {
-	gentle  bool
+	takes   func(*fasthttp.RequestHeader) bool // nil takes all
 	waiting atomic.Int64
 	passed  atomic.Bool // a request of a transaction has, since the last look
 	over    chan struct{}
@@ -66,15 +66,14 @@ func Admit(x *fasthttp.RequestCtx, inTransaction bool) bool {
 		h.passed.Store(true)
 		return true
 	}
-	retries := len(x.Request.Header.Peek(api.HeaderKey)) > 0
-	if h.gentle && !retries && !followsRedirects(&x.Request.Header) {
+	if h.takes != nil && !h.takes(&x.Request.Header) {
 		return true
 	}
 	h.waiting.Add(1)
 	if <-h.over; l.accepting.Err() == nil {
 		return true
 	}
-	if WriteRefusal(x, errStopping, 0); !retries {
+	if WriteRefusal(x, errStopping, 0); !retries(&x.Request.Header) {
 		x.SetStatusCode(http.StatusTemporaryRedirect)
 		x.Response.Header.Set("Location", path.Base(string(x.Path()))) // which is right behind any gateway
 	}
@@ -82,10 +81,14 @@ func Admit(x *fasthttp.RequestCtx, inTransaction bool) bool {
 	return false
 }
 
-// followsRedirects knows fetch and Go's client.
+func retries(h *fasthttp.RequestHeader) bool { return len(h.Peek(api.HeaderKey)) > 0 }
+
+// followsRedirects knows fetch and libsql-client-go.
 func followsRedirects(h *fasthttp.RequestHeader) bool {
-	return len(h.Peek("Sec-Fetch-Mode")) > 0 || bytes.HasPrefix(h.UserAgent(), []byte("Go-http-client/"))
+	return len(h.Peek("Sec-Fetch-Mode")) > 0 || bytes.HasPrefix(h.Peek("X-Libsql-Client-Version"), []byte("libsql-remote-go"))
 }
+
+func sendsAgain(h *fasthttp.RequestHeader) bool { return retries(h) || followsRedirects(h) }
 
 // WindDown goes on serving until no request is under way, or ctx ends, and closes the listener at that moment.
 // kept says that another process keeps the port, so that connections can wait there for the next server.
@@ -100,7 +103,10 @@ func (s *Server) WindDown(ctx context.Context, kept bool) {
 	// Not every client follows a redirect, so a pause alone comes first.
 	began := time.Now()
 	for holding := !kept; l.outlast(ctx); holding = true {
-		h := &hold{gentle: kept && time.Since(began) < gentleFor, over: make(chan struct{})}
+		h := &hold{over: make(chan struct{})}
+		if kept && time.Since(began) < gentleFor {
+			h.takes = sendsAgain
+		}
 		if (!holding || l.holdBack(ctx, h)) && (!kept || l.pause(ctx, h)) {
 			_ = l.Close() // it fails only if it is closed already
 			close(h.over)
@@ -116,7 +122,9 @@ func (s *Server) WindDown(ctx context.Context, kept bool) {
 // would keep its tenant's write turn from the clients of other servers.
 func (s *Server) EndTransactions(ctx context.Context) {
 	if l := s.clients.Load(); l != nil {
-		h := &hold{gentle: true, over: make(chan struct{})}
+		h := &hold{over: make(chan struct{})}
+		// A client that retries takes its transaction to another server.
+		h.takes = func(h *fasthttp.RequestHeader) bool { return !retries(h) && followsRedirects(h) }
 		h.passed.Store(true) // one may be between two requests just now
 		l.grace = fullGrace
 		l.holdBack(ctx, h)

@@ -23,6 +23,7 @@ func TestAStoppingWorkerLetsTransactionsEndAndRunsNothingThatItRedirects(t *test
 	serves := func(body string) bool {
 		req, _ := http.NewRequest(http.MethodPost, "http://"+r.addr+"/db/acme/v3/cursor", strings.NewReader(body))
 		req.Header.Set("Authorization", "Bearer "+token.Admin(secret))
+		req.Header.Set("Sec-Fetch-Mode", "cors")
 		req.Close = true
 		resp, err := http.DefaultTransport.RoundTrip(req)
 		if err != nil || resp.Body.Close() != nil || resp.StatusCode != http.StatusOK {
