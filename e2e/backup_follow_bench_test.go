@@ -139,7 +139,9 @@ func (f *followedBench) workersCPU() (cpu time.Duration) {
 func BenchmarkFollowingThroughFailovers(b *testing.B) {
 	const span = 16 * time.Second
 	f := startFollowedBench(b, 5)
-	f.follow()
+	if f.follow(); *followedCold > 0 {
+		time.Sleep(25 * time.Second) // the first copy has settled every cold head, which stores count as a change
+	}
 	workers := f.cluster.Role("worker")
 	workers[4].Kill()
 	b.ReportMetric(f.worstLag(span), "killed-lag-s")
