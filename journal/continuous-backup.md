@@ -44,7 +44,34 @@ A first version noted a name when its head changed. But a head can reach one sto
 
 ## Measured
 
-`BenchmarkFollowing` and `BenchmarkFollowingThroughFailovers`, in `e2e`, run `bench app` with 60 ms to SeaweedFS.
+`BenchmarkFollowing` and `BenchmarkFollowingThroughFailovers`, in `e2e`, run `bench app` with 60 ms to SeaweedFS. Each row is one run. "Quiet" is twelve cores of their own, with a shared disk. "Crowded" is twenty cores at a load of 60 to 120.
+
+| Commits a second | Cores | Worst lag, s | Requests a second | More CPU on workers |
+|---|---|---|---|---|
+| 1,000 postings | Quiet | 2.5 | 3.0 | |
+| 1,000 of the mix | Quiet | 2.5 | 3.0 | |
+| 5,000 postings | Quiet | 2.6 | 3.1 | |
+| 10,000 postings | Quiet | 2.7 | 4.7 | |
+| 400 of the mix | Crowded | 3.0 | 3.3 | 1.8% |
+| 5,000 postings | Crowded | 3.4 | 4.0 | 2.6% |
+| 10,000 postings | Crowded | 5.0 | 21 | 8.4% |
+| 10,000 postings asked for, and 6,800 made | At a load of 290 | 55 | 6.0 | 7.5% |
+
+CPU was first compared before, during and after, in the quiet runs. That gave from 11% less to 21% more, which was the machine's drift. So the benchmark now runs two like clusters at once, and follows each in turn.
+
+**At 10,000 postings a second the aim of 5% was missed.** The copy on the commit's path is only 0.7% of a profile. The likely cause is the checkpoints, whose files pass through workers: that run was long enough for them to begin, as its requests show.
+That wasn't separated. A follower that read files straight from storage would avoid it, but would need the cluster's secret.
+
+| Worst lag through a failover, s | A worker is killed | Then another hangs |
+|---|---|---|
+| The mix flat out, 1,000 tenants, quiet | 4.6 | 5.9 |
+| With 100,000 cold tenants, crowded, right after the first copy, in two runs | 8.3 and 12.3 | 5.3 and 9.6 |
+| The same, listing all heads | 10.3 | 10.4 |
+| 25 s after the first copy | 4.5 | 8.6 |
+| The same, listing all heads | 6.5 | 8.4 |
+
+The first of those runs seemed to show that the stores' memory gained nothing. But a fetch settles a cold head, which counts as a publish, so the first copy had just put every name there.
+At this size it gains one round at most. By the 17 µs that a listing takes for each tenant, it should save half a minute at two million, but no such size was tried. The follower was beside the cluster in all runs.
 
 ## What the tests can see
 
@@ -55,3 +82,6 @@ After each round it compares every tenant in the place with what clients were to
 - A new outbox told of open tenants outside its follower's share.
 
 Eleven safeguards were then removed one at a time. The usual ten seeds noticed eight. The other three matter only while a file is slow to copy, and got a test of their own.
+
+One seed in 400 later showed that a slow reader could list a tip that was deleted before it was fetched. Readers now list again.
+`paddock verify --follow` kept every promise through 21 faults in four minutes. Its log showed a follower asking for 12 s what restarted stores couldn't remember, so it now gives that up once it has taken as long as a listing of all heads.
