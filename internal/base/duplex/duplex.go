@@ -50,6 +50,7 @@ type Conn struct {
 	eased    sync.Cond   // held has shrunk
 	pending  atomic.Bool // the receiver has bytes or an end to look at, or is looking
 	arrivals atomic.Uint64
+	asked    atomic.Int64 // when the first write since the last arrival began, since born; 0 if none has
 
 	mu       sync.Mutex
 	queue    *[]byte   // nil while it is empty

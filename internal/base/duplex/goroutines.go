@@ -27,7 +27,7 @@ func (c *Conn) useGoroutines() {
 func (c *Conn) readOn() {
 	for room := make([]byte, MaxHeld); c.awaitUse(); {
 		n, err := c.stream.Read(room)
-		c.arrivals.Add(1)
+		c.noteArrival()
 		c.take(room[:n], err)
 	}
 }

@@ -3,6 +3,9 @@ package duplex
 import (
 	"cmp"
 	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"paddock/internal/base/loop"
 )
@@ -22,6 +25,27 @@ func (c *Conn) Again() {
 // Arrivals counts the reads that have brought something.
 func (c *Conn) Arrivals() uint64 { return c.arrivals.Load() }
 
+func (c *Conn) noteArrival() {
+	c.arrivals.Add(1)
+	c.asked.Store(0)
+}
+
+var born = time.Now()
+
+// Silent says whether the other end has sent nothing for so long after it was sent something. It isn't
+// blamed if this process is behind with writing or reading.
+func (c *Conn) Silent(long time.Duration) (silent bool) {
+	asked := time.Duration(c.asked.Load())
+	if silent = asked != 0 && time.Since(born)-asked > long; silent && c.socket != nil {
+		raw, _ := c.socket.SyscallConn() // it never fails
+		_ = raw.Control(func(fd uintptr) {
+			unread, _ := unix.IoctlGetInt(int(fd), unix.SIOCINQ)
+			silent = unread == 0
+		})
+	}
+	return silent
+}
+
 // read runs on the loop.
 func (c *Conn) read() {
 	c.reading.Lock()
@@ -38,7 +62,7 @@ func (c *Conn) read() {
 		filled += n
 	}
 	if filled > len(c.held) {
-		c.arrivals.Add(1)
+		c.noteArrival()
 	}
 	if err != loop.ErrEmpty { //nolint:errorlint // nothing wraps it
 		c.ended = cmp.Or(c.closed(), err)

@@ -1,6 +1,9 @@
 package duplex
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // maxUnsent is how much may wait to be sent before a connection is crowded.
 const maxUnsent = 256 << 10
@@ -72,6 +75,7 @@ func (c *Conn) write() {
 	c.queue = nil
 	c.mu.Unlock()
 	if batch != nil {
+		c.asked.CompareAndSwap(0, int64(time.Since(born)))
 		if _, err := c.stream.Write(*batch); err != nil {
 			c.Close(err)
 		}

@@ -62,6 +62,17 @@ func (d *deadline) move(after time.Duration) (moved bool) {
 	return moved
 }
 
+// begin puts a new connection straight on the loop, unless it needs a handshake. Thousands may come at once, and
+// fasthttp would give each a stack and two buffers, only to pass it on.
+func (c *conn) begin() {
+	if c.from.tls != nil || c.from.server.config.Start == nil {
+		go c.serve()
+		return
+	}
+	c.between.Store(true)
+	c.moveToLoop(c.newPlainGuest)
+}
+
 // serve gives the connection to fasthttp, until it closes or moves to the loop.
 func (c *conn) serve() {
 	c.between.Store(len(c.ahead) == 0)

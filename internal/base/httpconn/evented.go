@@ -16,7 +16,7 @@ import (
 	"paddock/internal/base/websocket"
 )
 
-// A connection leaves fasthttp and its goroutine for the loop when a plain request comes, or when it is upgraded.
+// A connection is on the loop while its requests are plain, and once it is upgraded. For any other request it goes to fasthttp, and a goroutine.
 
 // A tenancy is a connection's time on the loop.
 type tenancy struct {

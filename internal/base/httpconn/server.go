@@ -99,7 +99,7 @@ func (s *Server) Serve(l net.Listener) error {
 	for {
 		switch c, err := clients.accept(); {
 		case err == nil:
-			go c.serve()
+			c.begin()
 		case errors.Is(err, net.ErrClosed):
 			return nil
 		case errors.Is(err, os.ErrDeadlineExceeded):

@@ -31,15 +31,14 @@ type Client struct {
 	born  time.Time
 	vigil *Vigil // nil unless it is trusted
 
-	mu      sync.Mutex
-	slots   []*Call       // nil if free
-	free    []int         // the latest last
-	heard   time.Duration // since born: when the worker last sent a frame, or last owed no answer
-	last    Answer        // only its writer
-	ticks   uint
-	ticking bool
-	served  bool // a call has succeeded since the last tick
-	retired bool
+	mu       sync.Mutex
+	slots    []*Call // nil if free
+	free     []int   // the latest last
+	last     Answer  // only its writer
+	ticks    uint
+	ticking  bool
+	servedAt uint // the tick in which a call last succeeded
+	retired  bool
 	inquiry
 }
 
@@ -93,13 +92,9 @@ func (c *Client) Call(ctx context.Context, r Request[string]) (Answer, error) {
 // Start sends a request, or fails with [ErrNotSent]. It never blocks. Somebody must wait for the call.
 func (c *Client) Start(r Request[string], with Options) (*Call, error) {
 	k, head := r.appendHead(make([]byte, 0, headRoom))
-	now := time.Since(c.born)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.inUse() == 0 {
-		c.heard = now
-	}
-	if c.retired || c.inUse() == c.limit || len(head)+len(r.Body) > maxPayload || now-c.heard > maxQuiet {
+	if c.retired || c.inUse() == c.limit || len(head)+len(r.Body) > maxPayload || c.inUse() > 0 && c.conn.Silent(maxQuiet) {
 		return nil, ErrNotSent
 	}
 	if len(c.free) == 0 {
@@ -119,21 +114,22 @@ func (c *Client) Start(r Request[string], with Options) (*Call, error) {
 
 // wakeSlow wakes the callers that were waiting at its last run already. A crowd of them at a worker that serves others is
 // only a queue, and to watch over each would take the cores from serving it. So then it wakes a few, and leaves the rest for a while.
+// If those few give the worker up, they break the connection for all.
 func (c *Client) wakeSlow() {
-	const few, mostTicks = 32, 16
+	const few, unservedTicks, mostTicks = 32, 3, 16
 	c.mu.Lock()
 	woken := 0
 	for _, call := range c.slots {
 		if call == nil || call.with.Caller == nil || call.tick == c.ticks {
 			continue
 		}
-		if woken < few || !c.served || call.running || c.ticks-call.tick >= mostTicks {
+		if woken < few || c.ticks-c.servedAt >= unservedTicks || call.running || c.ticks-call.tick >= mostTicks {
 			defer call.with.Caller.Wake(call, nil)
 			call.with.Caller = nil
 			woken++
 		}
 	}
-	c.ticks, c.served = c.ticks+1, false
+	c.ticks++
 	if c.ticking = c.inUse() > 0; c.ticking {
 		time.AfterFunc(maxQuiet/2, c.wakeSlow)
 	}
@@ -217,7 +213,6 @@ func (c *Client) take(f frame, now time.Duration) (err error) {
 		return c.hear(f, now)
 	}
 	c.mu.Lock()
-	c.heard = now
 	switch {
 	case f.kind == kindRetire:
 		c.retired = true
@@ -233,7 +228,9 @@ func (c *Client) take(f frame, now time.Duration) (err error) {
 		call.with.add(f.payload)
 		if f.kind == kindAnswer {
 			call.answer, call.err = readAnswer(call.with.Room, &c.last, c.Trusted())
-			c.served = c.served || call.answer.Status == http.StatusOK
+			if call.answer.Status == http.StatusOK {
+				c.servedAt = c.ticks
+			}
 			defer call.wake(c.finish(call))
 		}
 	}

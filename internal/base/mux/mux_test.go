@@ -294,7 +294,7 @@ func TestACrowdOfSlowCallsIsWokenOnceItsWorkerStopsServing(t *testing.T) {
 				}
 			}
 			if servesFor < time.Minute {
-				time.Sleep(maxQuiet + 1)
+				time.Sleep(2*maxQuiet + 1)
 			}
 			if waiting.Load() != crowd {
 				t.Errorf("with a worker that serves for %v, only %d are woken", servesFor, waiting.Load())
