@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http/httptest"
+	"runtime"
 	"testing"
 	"time"
 
@@ -48,5 +49,27 @@ func TestAtItsLimitAServerMakesRoomAmongConnectionsOnTheLoop(t *testing.T) {
 	}
 	if err := <-closed; websocket.CloseStatus(err) != websocket.StatusGoingAway {
 		t.Errorf("the socket ended with %v", err)
+	}
+}
+
+// It counts the process's goroutines, and so runs alone.
+func TestANewConnectionNeedsNoGoroutine(t *testing.T) {
+	const crowd = 200
+	config, l := echoing, httptest.NewUnstartedServer(nil).Listener
+	config.Logger = slog.New(slog.DiscardHandler)
+	go NewServer(config).Serve(l) //nolint:errcheck // its clients would fail too
+	defer l.Close()
+	before := runtime.NumGoroutine()
+	var last net.Conn
+	for range crowd {
+		var err error
+		if last, err = net.Dial("tcp", l.Addr().String()); err != nil {
+			t.Fatal(err)
+		}
+		defer last.Close()
+	}
+	_, _ = io.WriteString(last, post("", ""))
+	if got, more := readAnswer(bufio.NewReader(last)), runtime.NumGoroutine()-before; got != "plain" || more > crowd/2 {
+		t.Errorf("the last got %q, and all have %d goroutines", got, more)
 	}
 }
