@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
+	"paddock/internal/storage"
 )
 
 // A tenant that isn't open here takes milliseconds of CPU to become so, and thousands may ask at once. So each passes
@@ -39,7 +40,7 @@ type arrivals struct {
 	looks            *pace.Gate                    // at the heads of tenants that wait as wakes
 	mostWakes        int64
 	waking           atomic.Int64
-	firsts           sync.Map // tenant's name → a channel that is closed once its first request is past the gate, or has left
+	firsts           sync.Map // party → a channel that is closed once its first request is past the gate, or has left
 }
 
 func newArrivals(cores int) *arrivals {
@@ -61,6 +62,14 @@ type arrival struct {
 	turn            pace.Turn
 }
 
+// A party is the requests that share a turn. Clients don't follow background work, or they would wait with its rank.
+type party struct {
+	tenant  string
+	clients bool
+}
+
+func (a *arrival) party() party { return party{a.Tenant, a.Op.SQL()} }
+
 // admit waits until the work may begin, and returns its context. Only the first call does anything.
 func (a *arrival) admit(ctx context.Context) (_ context.Context, err error) {
 	if a.admitted || !a.Op.SQL() && a.Op != call.Migrate && a.Op != call.Query { // any other call may be the cure
@@ -69,7 +78,7 @@ func (a *arrival) admit(ctx context.Context) (_ context.Context, err error) {
 	a.admitted = true
 	firsts, passed := &a.host.arrivals.firsts, make(chan struct{})
 	for {
-		first, follows := firsts.LoadOrStore(a.Tenant, passed)
+		first, follows := firsts.LoadOrStore(a.party(), passed)
 		if !follows {
 			break
 		}
@@ -78,13 +87,13 @@ func (a *arrival) admit(ctx context.Context) (_ context.Context, err error) {
 		case <-ctx.Done():
 			return ctx, ctx.Err()
 		}
-		if still, _ := firsts.Load(a.Tenant); still == first || !a.host.Opening(a.Tenant) {
+		if still, _ := firsts.Load(a.party()); still == first || !a.host.Opening(a.Tenant) {
 			return ctx, nil
 		}
 	}
 	defer close(passed)
 	if err = a.queue(ctx); err != nil {
-		firsts.Delete(a.Tenant)
+		firsts.Delete(a.party())
 	}
 	a.first = err == nil
 	return pace.WithRank(ctx, a.rank), err
@@ -148,7 +157,7 @@ func (h *Host) lookUp(ctx context.Context, rank pace.Rank, name string) lease.Ro
 		return lease.Route{}
 	}
 	defer turn.Leave()
-	state, err := h.cfg.Storage.Read(pace.WithRank(ctx, rank), name)
+	state, err := h.cfg.Storage.Read(storage.Glance(pace.WithRank(ctx, rank)), name)
 	if err != nil {
 		return lease.Route{}
 	}
@@ -161,7 +170,7 @@ func (a *arrival) end() {
 		return
 	}
 	all := a.host.arrivals
-	all.firsts.Delete(a.Tenant)
+	all.firsts.Delete(a.party())
 	if a.rank == pace.Wake && all.waking.Add(-1) > all.mostWakes {
 		a.turn.End(pace.Felt)
 	}

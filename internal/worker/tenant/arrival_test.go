@@ -70,3 +70,20 @@ func TestATenantsRequestsShareOneWake(t *testing.T) {
 	}
 	turns[0].Leave()
 }
+
+func TestAClientDoesNotWaitAsTheSweepThatCameFirstDoes(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	w := f.workers[0]
+	must(w.provisioner.Empty(t.Context(), "cold", nil))
+	turns := f.stopWakes()
+	w.arrivals.wakes.Queue(pace.Work{}, func(pace.Turn, bool) {}) // the sweep's last tenant, which takes for ever
+	w.Start(t.Context(), request("cold", call.Migrate, ""), func(call.Answer, error) {})
+	f.eventually("the sweep waits", func() bool { return w.arrivals.wakes.Waiting() == 2 })
+	answered := make(chan error, 1)
+	w.Start(t.Context(), selectOne("cold"), func(_ call.Answer, err error) { answered <- err })
+	f.eventually("the client has a place of its own", func() bool { return w.arrivals.wakes.Waiting() == 3 })
+	turns[0].Leave()
+	if err := <-answered; err != nil {
+		t.Error(err)
+	}
+}
