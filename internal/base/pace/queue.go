@@ -55,6 +55,7 @@ type queue struct {
 
 	waiting     int
 	ranks       [ranks]ranked
+	present     map[uint64]int // how many of each tenant's wait, by its hash, if there are tallies
 	last        *waiter
 	lastHash    uint64
 	emptyAt     time.Duration // when it last was
@@ -81,7 +82,7 @@ type waiter struct {
 
 	line  *list.List // nil once it has left
 	place *list.Element
-	light bool // its tenant was, when it took that place
+	class int // of its tenant, when it took that place
 }
 
 var seed = maphash.MakeSeed()
@@ -107,14 +108,18 @@ func (q *queue) push(work Work, now time.Duration, verdict func(Turn, bool)) *wa
 	if w.hash != q.lastHash {
 		q.last, q.lastHash = w, w.hash
 	}
-	q.insert(w)
 	q.Tallies.add(w.hash, admittedWeight)
+	q.insert(w)
 	return w
 }
 
 // insert puts w at the back of its tenant's class.
 func (q *queue) insert(w *waiter) {
-	class, kind := bits.Len16(q.Tallies.of(w.hash)), 1
+	if q.Tallies != nil {
+		q.present[w.hash]++
+	}
+	w.class = q.classOf(w)
+	class, kind := w.class, 1
 	if w.UnderWay {
 		class = max(0, class-underWayBonus)
 	} else if w.Throttled {
@@ -124,7 +129,7 @@ func (q *queue) insert(w *waiter) {
 	if r.classes == nil {
 		r.classes = new([classes][2]list.List)
 	}
-	w.line, w.light = &r.classes[class][kind], q.isLight(w)
+	w.line = &r.classes[class][kind]
 	w.place = w.line.PushBack(w)
 	r.waiting++
 	q.waiting++
@@ -137,6 +142,9 @@ func (q *queue) remove(w *waiter) bool {
 	}
 	w.line.Remove(w.place)
 	w.line = nil
+	if q.present[w.hash]--; q.present[w.hash] <= 0 {
+		delete(q.present, w.hash)
+	}
 	if q.last == w {
 		q.last = nil
 	}
@@ -172,10 +180,9 @@ func (q *queue) next() (w *waiter) {
 			w = r.first()
 		}
 	}
-	if w != nil && w.light && !q.isLight(w) { // it was among the first of a flood
+	for ; w != nil && w.class <= bits.Len(lightTally) && w.class < q.classOf(w); w = q.ranks[w.Rank].first() { // it was among the first of a flood
 		q.remove(w)
 		q.insert(w)
-		return q.next()
 	}
 	return w
 }
@@ -209,9 +216,18 @@ func (q *queue) admit(w *waiter) {
 	q.ranks[w.Rank].passedOver = 0
 }
 
-func (q *queue) isLight(w *waiter) bool {
-	return q.Tallies != nil && q.Tallies.of(w.hash) <= lightTally
+// demand is the tally of w's tenant, but what still waits doesn't fade. Stock clients send no more
+// until they are answered, so after a few seconds their flood would pass for light tenants.
+func (q *queue) demand(w *waiter) int {
+	return max(int(q.Tallies.of(w.hash)), admittedWeight*q.present[w.hash])
 }
+
+// classOf goes by the other requests of w's tenant.
+func (q *queue) classOf(w *waiter) int {
+	return min(bits.Len(uint(max(q.demand(w)-admittedWeight, 0))), classes-1)
+}
+
+func (q *queue) isLight(w *waiter) bool { return q.Tallies != nil && q.demand(w) <= lightTally }
 
 // favours says whether w is a light tenant's, and it is heavy ones that keep it waiting.
 func (q *queue) favours(w *waiter, now time.Duration) bool { return now < q.heavyUntil && q.isLight(w) }
@@ -254,7 +270,7 @@ func (q *queue) spares(w *waiter, now time.Duration) bool {
 	if now >= q.strictUntil {
 		q.strictness = 0
 	}
-	if q.Tallies == nil || q.Tallies.of(w.hash) >= (lightTally+1)>>q.strictness {
+	if q.Tallies == nil || q.demand(w) >= (lightTally+1)>>q.strictness {
 		return false
 	}
 	if q.spared++; q.spared%fewLight == 0 {
