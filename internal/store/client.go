@@ -116,7 +116,7 @@ func (c *Client) Read(ctx context.Context, name string) (storage.State, error) {
 	if storage.IsDeferrable(ctx) {
 		return c.readInTurn(ctx, name)
 	}
-	return c.head(ctx, quorum.Request{Op: quorum.Read, Name: name})
+	return c.readNow(ctx, name)
 }
 
 // Claim implements [storage.Storage].

@@ -28,6 +28,8 @@ const provesDistance = 4
 
 // A distance is how long a group's reads take however few of them this client makes. A narrower window gains nothing on that.
 type distance struct {
+	sooner time.Duration // than slowAfter, from which a read is slow
+
 	mu    sync.Mutex
 	least time.Duration
 	slow  []time.Duration // towards provesDistance
@@ -41,7 +43,7 @@ func (d *distance) judge(took time.Duration, answered, few bool) (_ pace.Outcome
 	if answered {
 		d.least = min(d.least, took)
 	}
-	if took <= max(slowAfter, d.least*3/2) {
+	if took <= max(slowAfter-d.sooner, d.least*3/2) {
 		d.slow = d.slow[:0]
 		return pace.Unfelt, false
 	}
@@ -68,7 +70,18 @@ type readGate struct {
 	running atomic.Int64
 }
 
-func newReadGate() *readGate { return &readGate{Gate: pace.NewGate(pace.Config{Limits: readLimits})} }
+// A glance passes the stores' queues once, where the claim and the publish that follow it each pass them three times.
+func newReadGate() *readGate {
+	return &readGate{Gate: pace.NewGate(pace.Config{Limits: readLimits}), glances: distance{sooner: slowAfter * 2 / 3}}
+}
+
+func (c *Client) readNow(ctx context.Context, name string) (storage.State, error) {
+	op := quorum.Read
+	if storage.IsGlance(ctx) {
+		op = quorum.Glance
+	}
+	return c.head(ctx, quorum.Request{Op: op, Name: name})
+}
 
 // readInTurn is for reads that are [storage.Deferrable].
 func (c *Client) readInTurn(ctx context.Context, name string) (storage.State, error) {
@@ -81,14 +94,10 @@ func (c *Client) readInTurn(ctx context.Context, name string) (storage.State, er
 		return storage.State{}, fmt.Errorf("%w: its group is overloaded", errUnavailable)
 	}
 	began, few := time.Now(), float64(gate.running.Add(1)) <= readLimits.Floor
-	op := quorum.Read
-	if storage.IsGlance(ctx) {
-		op = quorum.Glance
-	}
-	state, err := c.head(ctx, quorum.Request{Op: op, Name: name})
+	state, err := c.readNow(ctx, name)
 	gate.running.Add(-1)
 	usual := &gate.distance
-	if op == quorum.Glance && state.Asleep() {
+	if storage.IsGlance(ctx) && state.Asleep() {
 		usual = &gate.glances
 	}
 	outcome, proved := usual.judge(time.Since(began), err == nil, few)

@@ -109,3 +109,13 @@ func TestOnlyASteadyDelayIsADistanceAndOnlyUntilAQuickRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAGlanceFeelsAQueueSoonerThanAReadOfAQuorum(t *testing.T) {
+	t.Parallel()
+	g := newReadGate()
+	glance, _ := g.glances.judge(slowAfter/2, true, false)
+	read, _ := g.judge(slowAfter/2, true, false)
+	if glance != pace.Felt || read != pace.Unfelt {
+		t.Errorf("the glance's outcome is %v, and the read's %v", glance, read)
+	}
+}
