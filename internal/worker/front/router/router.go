@@ -141,7 +141,8 @@ func (r *Router) Stranded(tenant string, here func(string) bool) bool {
 	if route.Writer == r.table.Self {
 		return here(tenant)
 	}
-	return route.Writer == "" || !r.Peers.Reachable(route.Writer) || r.Peers.Health().Absent(route.Writer, timing.Probe, r.Peers.Now())
+	return route.Writer == "" || !r.Peers.Reachable(route.Writer) ||
+		r.Peers.Health().Absent(route.Writer, timing.Probe, r.Peers.Now()) && !r.Peers.Congested() // or a flood would rank as failovers
 }
 
 // recall returns the route that this worker knows without asking another, if any.
