@@ -200,13 +200,13 @@ func TestLightTenantsOutlastAFloodThatOnlyWaits(t *testing.T) {
 		g := NewGate(Config{Limits: Fixed(1), Standing: time.Second, Tallies: NewTallies(1 << 20)})
 		current, _ := g.TryEnter()
 		var first string
-		refused := map[string]int{}
+		refused := map[string]*atomic.Int64{"light": {}, "heavy": {}}
 		send := func(kind string, tenant int) {
 			g.Queue(Work{Tenant: fmt.Sprint(kind, tenant), Patience: 2 * MaxWait}, func(_ Turn, in bool) {
 				if in {
 					first = kind
 				} else {
-					refused[kind]++
+					refused[kind].Add(1)
 				}
 			})
 		}
@@ -220,8 +220,8 @@ func TestLightTenantsOutlastAFloodThatOnlyWaits(t *testing.T) {
 		current.End(Unfelt)
 		time.Sleep(MaxWait + time.Second)
 		synctest.Wait()
-		if first != "light" || refused["light"] > 0 || refused["heavy"] == 0 {
-			t.Errorf("a %s tenant went first, and these were refused: %v", first, refused)
+		if first != "light" || refused["light"].Load() > 0 || refused["heavy"].Load() == 0 {
+			t.Errorf("a %s tenant went first, and %d light ones were refused", first, refused["light"].Load())
 		}
 	})
 }
