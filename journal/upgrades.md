@@ -130,3 +130,39 @@ The rolls were then repeated with those fixes, on the same 600 tenants and load,
 
 An earlier run of each had no error either, but its longest waits weren't recorded. Their p99.9 for transactions was 713, 92 and 328 ms, against 81 ms with no roll. No worker logged a slow request in any run.
 A roll by zone with a killed worker again had one `STREAM_EXPIRED`, which is what a transaction that is open on that worker gets. The earlier waits of over a second didn't recur, and remain untraced.
+
+## A second test, before the base was named
+
+The release had since gained the event loop, WebSockets, confirmations at the proxy, disk proofs, feeds, replicas and the continuous backup. An independent tester (a model) checked that each can grow under a level.
+
+| Part | How it grows |
+|---|---|
+| The new messages and stored forms | Those of feeds, outboxes, layers, restores and heads each begin with a version, and a reader refuses a later one. A disk's witness has its version in its file's name |
+| The cluster record | An old node keeps unknown fields only at the top level. A new field in a plan of migrations, the keys, `backup` or `restore` must wait for a level |
+| A store's directory | It has format 3 at the first level, and Pebble's format is pinned. The conversion at start-up is only for 0.3.0, and `CONTRIBUTING.md` now says that the next must wait for a level |
+| The proxy | Its questions are part of `paddock-mux/1`, which a later worker must go on offering |
+| A backup | It [couldn't](bugs/backup-ignored-the-level.md), and now can |
+
+The rolls are now one command, `paddock bench app --upgrade-to`. Each goes half-way, back, all the way and through `finish`, with the proxies reloaded, beside a continuous backup and a feed. There were six workers, and each row is one run.
+
+| Roll | Cores | Requests a second | Longest read | Commit | ORM transaction | Failed |
+|---|---|---|---|---|---|---|
+| By zone | 8 quiet | 3,463 | 97 ms | 141 ms | 177 ms | 0 |
+| By node, with a worker killed | 8 quiet | 3,459 | 111 ms | 108 ms | 213 ms | 1 |
+| By zone, from `@libsql/client` on WebSockets, flat out | 8 quiet | 16,047 | | | 195 ms | 0 |
+| The same, until the old proxies had ended | Overloaded | 3,199 | | | 982 ms | 0 |
+| By node, with a worker killed, from the packaged program | Overloaded | 1,153 | 181 ms | 203 ms | 458 ms | 0 |
+| By zone, with concurrent transactions, flat out | Overloaded | 3,882 | 300 ms | 176 ms | 566 ms | 0 |
+
+Every audit passed. The one failure was `STREAM_EXPIRED`, which a transaction gets that is open on a killed worker. The loads on WebSockets are closed loops, since the generator has no open one for them.
+Twice in a roll, a listing of the backup's ran into its limit of 5 s, probably because restarted stores don't remember which heads have changed. The backup caught up, and `backup check` found it sound.
+
+**The full stop from 0.3.0** kept open, cold, forked and deleted tenants, a token and the audit log. The old backup restored whole, also after a continuous one had gone on in its place.
+The changelog didn't say which program takes the last backup. The new one fails at its last call to 0.3.0, and that release couldn't read its snapshot, so the step now names the old one.
+
+**The proxy's wind-down** met up to six stock clients on one tenant, through about 50 restarts: plain, with TLS, behind nginx with a prefix, with answers of 600 KB, and with transactions that pause for 150 ms.
+The rows always matched the calls that had succeeded, so no redirect lost a token or repeated a write. Its target is always a fixed word, relative to the request's own URL.
+It found that [the `libsql` package failed](bugs/proxy-restart-redirects-rust-client.md), and that [a worker's own stop stranded transactions](bugs/stopping-worker-strands-transaction.md).
+
+On the overloaded machine a restart's longest call was mostly 0.4 to 1.3 s. With large answers it was 0.9 s, against 0.5 s with no restart, and 2.8 s in a busier run.
+With 256 callers flat out on one tenant it was 3.0 s, and four restarts failed 20 calls of the 64 callers on one WebSocket. Those were not run. So at peak, reload a proxy rather than restart it.
