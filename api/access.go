@@ -56,6 +56,8 @@ type AuditEvent struct {
 	Tenant string `json:"tenant,omitempty"`
 	Detail string `json:"detail,omitempty"` // the start of the call's JSON, or of the statements without their values
 	Status int    `json:"status"`
+	// RequestIDs has the HeaderRequestID of each of the first 16, with spaces between them.
+	RequestIDs string `json:"request_ids,omitempty"`
 }
 
 // An AuditPage has events in order of time. Ask again from Next for more, unless that is zero.

@@ -26,6 +26,14 @@ const (
 	NoPublicURL = "none"
 )
 
+// These name a request in the logs.
+const (
+	// HeaderRequestID is on every answer. A request may choose its value, which is 16 hexadecimal digits.
+	HeaderRequestID = "Paddock-Request-Id"
+	// HeaderTraceParent is W3C's. The log of slow requests gives its trace and its span.
+	HeaderTraceParent = "Traceparent"
+)
+
 // Response headers.
 const (
 	HeaderWriter    = "Paddock-Writer"     // the name of the worker that writes the tenant

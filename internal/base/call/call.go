@@ -10,6 +10,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/trace"
 )
 
 // An Op is what a request asks of the writer.
@@ -97,6 +98,7 @@ type Request struct {
 	Op     Op
 	Grant  Grant
 	Key    receipt.Key // the router makes one up if the client sent none
+	Tag    trace.Tag
 	// Seen is a lease of the name that the router knew of before any attempt could have run. It keeps
 	// a request that names no tenant's id from a tenant that was created later.
 	Seen lease.Number

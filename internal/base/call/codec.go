@@ -6,14 +6,15 @@ import (
 	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/trace"
 	"paddock/internal/base/wire"
 )
 
-const format = 3
+const format = 4
 
 // AppendHeader encodes all of the request but its body, which must follow, onto b.
 func (q *Request) AppendHeader(b []byte) []byte {
-	b = wire.Bytes(append(b, format, byte(q.Op)), q.Tenant)
+	b = q.Tag.Append(wire.Bytes(append(b, format, byte(q.Op)), q.Tenant))
 	b = wire.Bool(wire.Bool(b, q.Grant.Admin), q.Grant.ReadOnly)
 	b = wire.Uint(append(b, q.Grant.ID[:]...), q.Grant.Epoch)
 	b = wire.Uint(wire.Int(append(b, byte(q.Grant.Source.Kind)), int64(q.Grant.Source.Number)), q.Grant.Source.Checked)
@@ -24,7 +25,7 @@ func (q *Request) AppendHeader(b []byte) []byte {
 func (q *Request) Decode(b []byte) error {
 	r := wire.NewReader(b)
 	r.Version("a forwarded request", format)
-	q.Op, q.Tenant = Op(r.Byte()), r.Text()
+	q.Op, q.Tenant, q.Tag = Op(r.Byte()), r.Text(), trace.Read(r)
 	q.Grant.Admin, q.Grant.ReadOnly = r.Bool(), r.Bool()
 	copy(q.Grant.ID[:], r.Take(len(q.Grant.ID)))
 	q.Grant.Epoch = r.Uint()

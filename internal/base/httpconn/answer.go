@@ -21,6 +21,7 @@ func WriteJSON(x *fasthttp.RequestCtx, status int, value any) {
 // WriteRefusal answers with a refusal. clock is the tenant's, which goes with a key that has expired.
 func WriteRefusal(x *fasthttp.RequestCtx, refusal *api.Error, clock int64) {
 	a := mux.Refuse(refusal, clock)
+	Tag(x) // for a request that no handler has seen
 	WriteHead(x, &a)
 	x.SetBody(append(a.Body, '\n'))
 }

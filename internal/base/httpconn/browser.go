@@ -10,7 +10,7 @@ import (
 )
 
 var exposedHeaders = []byte(strings.Join([]string{
-	api.HeaderTXID, api.HeaderLease, api.HeaderWriter, api.HeaderWriterURL, api.HeaderStamp, "Retry-After",
+	api.HeaderTXID, api.HeaderLease, api.HeaderWriter, api.HeaderWriterURL, api.HeaderStamp, api.HeaderRequestID, "Retry-After",
 }, ", "))
 
 // allowOrigin lets a page of any origin call a tenant's SQL and its feeds, and reports whether that has answered the

@@ -9,6 +9,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/trace"
 )
 
 // A plain request is a POST of a small pipeline, in its usual form, that needs no base_url and has no header that asks for anything
@@ -22,6 +23,7 @@ const maxPlainBody = 30 << 10
 type plainHead struct {
 	mux.Request[[]byte]
 	host, length, publicURL []byte
+	id, parent              []byte
 	version3                bool
 	report                  func(time.Duration)
 }
@@ -42,7 +44,7 @@ func readPlain(in []byte, report func(time.Duration)) (_ mux.Request[[]byte], si
 	}
 	bodyAt := len(head) - len(rest) + len("\r\n")
 	if h.Token, size = token, bodyAt+int(length); size <= len(in) {
-		h.Body = in[bodyAt:size]
+		h.Body, h.Tag = in[bodyAt:size], trace.Parse(h.id, h.parent)
 	}
 	return h.Request, size
 }
@@ -118,6 +120,10 @@ func (h *plainHead) note(name, value []byte) (ok bool) {
 		field = &h.Key
 	case "paddock-stamp":
 		field = &h.Stamp
+	case "paddock-request-id":
+		field = &h.id
+	case "traceparent":
+		field = &h.parent
 	case "paddock-public-url":
 		field = &h.publicURL
 	case "paddock-throttled":
@@ -142,6 +148,9 @@ func (h *plainHead) note(name, value []byte) (ok bool) {
 func appendPlainHead(b []byte, a *mux.Answer, length int64, last bool) []byte {
 	b = append(append(strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(a.Status), 10), ' '), http.StatusText(a.Status)...)
 	b = strconv.AppendInt(append(b, "\r\nContent-Type: "+api.ContentJSON+"\r\nContent-Length: "...), length, 10)
+	if a.ID != 0 {
+		b = a.ID.Append(append(b, "\r\n"+api.HeaderRequestID+": "...))
+	}
 	if a.Writer != "" {
 		b = strconv.AppendUint(append(b, "\r\n"+api.HeaderTXID+": "...), a.TXID, 10)
 		b = strconv.AppendUint(append(b, "\r\n"+api.HeaderLease+": "...), a.Lease, 10)

@@ -7,6 +7,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/trace"
 )
 
 // An Endpoint is one of Hrana's.
@@ -106,6 +107,16 @@ func cutEndpoint(path []byte) ([]byte, Endpoint) {
 		return path[:len(path)-len("/v2")], Version
 	}
 	return path, NotHrana
+}
+
+// Tag returns the request's, and puts its id on the answer. An id that it draws stays in the request's headers.
+func Tag(x *fasthttp.RequestCtx) trace.Tag {
+	h := &x.Request.Header
+	tag := trace.Parse(h.Peek(api.HeaderRequestID), h.Peek(api.HeaderTraceParent)).Named()
+	id := tag.ID.Append(make([]byte, 0, 16))
+	h.SetCanonical([]byte(api.HeaderRequestID), id)
+	x.Response.Header.SetCanonical([]byte(api.HeaderRequestID), id)
+	return tag
 }
 
 // BearerToken returns the request's token, if it has one.

@@ -19,7 +19,9 @@ const (
 	// Path is where a client asks to upgrade a connection.
 	Path = "/v1/mux"
 	// Protocol is what it asks for, with the version.
-	Protocol = "paddock-mux/1"
+	Protocol = "paddock-mux/2"
+	// untagged is the version that release 0.3 speaks. Its clients never set the flag tagged.
+	untagged = "paddock-mux/1"
 
 	// HeaderProxy has a proxy's own token in the request for an upgrade. In the response it is [Trusted], or says why not.
 	HeaderProxy = "Paddock-Proxy"
@@ -31,15 +33,15 @@ const (
 	maxPayload = 32 << 10
 )
 
-// Offered says whether a client's Upgrade header lists [Protocol]. Clients and proxies are outside the cluster's level,
+// Choose returns the latest version that a client's Upgrade header lists, or "". Clients and proxies are outside the cluster's level,
 // so one that speaks a later version offers both, and the worker's answer names the one to use.
-func Offered(header string) bool {
+func Choose(header string) (version string) {
 	for offer := range strings.SplitSeq(header, ",") {
-		if strings.TrimSpace(offer) == Protocol {
-			return true
+		if offer = strings.TrimSpace(offer); offer == Protocol || offer == untagged {
+			version = max(version, offer)
 		}
 	}
-	return false
+	return version
 }
 
 type kind byte
@@ -55,12 +57,15 @@ const (
 	kindBeside   // a request that begins with the replica that its proxy has asked about, and then its patience
 	kindQuestion // whether a replica is open
 	kindVerdict  // on the oldest question that has none
+
+	tagged kind = 0x80 // is added to the kind of a request that has its tag before all else
 )
 
 var errProtocol = errors.New("the other side broke the rules of " + Protocol)
 
 type frame struct {
 	kind    kind
+	tagged  bool
 	slot    int
 	payload []byte // valid until the next read
 }
@@ -75,7 +80,7 @@ func eachFrame(in []byte, take func(frame) error) (used int, _ error) {
 		if len(b) < headerSize+size {
 			break
 		}
-		if err := take(frame{kind(b[0]), slot, b[headerSize : headerSize+size]}); err != nil {
+		if err := take(frame{kind(b[0]) &^ tagged, kind(b[0])&tagged != 0, slot, b[headerSize : headerSize+size]}); err != nil {
 			return used, err
 		}
 		used += headerSize + size

@@ -9,6 +9,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/trace"
 	"paddock/internal/base/wire"
 )
 
@@ -24,6 +25,7 @@ type Request[Text string | []byte] struct {
 	Body          []byte
 	Cursor        bool // it stands for a POST to v3/cursor, which no shared connection carries
 	Offer         lease.Offer
+	Tag           trace.Tag
 
 	// These are for a POST. A shared connection asks for them once, as it opens.
 	Throttled bool
@@ -37,17 +39,23 @@ func Clone(r Request[[]byte]) Request[[]byte] {
 }
 
 func (r *Request[Text]) appendHead(b []byte) (kind, []byte) {
-	k := kindRequest
+	k, flags := kindRequest, kind(0)
+	if r.Tag.ID != 0 {
+		flags, b = tagged, r.Tag.Append(b)
+	}
 	if r.Offer.Replica != 0 {
 		k, b = kindBeside, wire.Uint(wire.Bool(wire.Fixed(b, r.Offer.Replica), r.Offer.Near), uint64(r.Patience.Milliseconds()))
 	} else if r.Patience != 0 {
 		k, b = kindUrgent, wire.Uint(b, uint64(r.Patience.Milliseconds()))
 	}
-	return k, wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, r.Tenant), r.Token), r.Key), r.Stamp)
+	return k | flags, wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, r.Tenant), r.Token), r.Key), r.Stamp)
 }
 
 func readRequest(f frame) (q Request[[]byte], _ error) {
 	r := wire.NewReader(f.payload)
+	if f.tagged {
+		q.Tag = trace.Read(r)
+	}
 	if f.kind == kindBeside {
 		q.Offer = lease.Offer{Replica: lease.ReplicaID(r.Fixed()), Near: r.Bool()}
 	}
@@ -67,6 +75,7 @@ type Answer struct {
 	TXID, Lease       uint64
 	Writer, WriterURL string
 	Body              []byte
+	ID                trace.ID // the request's. A shared connection leaves it out, since its client chose it
 	Standing
 }
 

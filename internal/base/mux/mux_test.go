@@ -259,8 +259,8 @@ func TestTheRoomOfACallThatWasGivenUpStaysUntouched(t *testing.T) {
 }
 
 func TestAClientMayOfferLaterVersionsToo(t *testing.T) {
-	for header, want := range map[string]bool{"paddock-mux/1": true, "paddock-mux/2, paddock-mux/1": true, "paddock-mux/10": false, "": false} {
-		if Offered(header) != want {
+	for header, want := range map[string]string{"paddock-mux/1": untagged, "paddock-mux/3, paddock-mux/2, paddock-mux/1": Protocol, "paddock-mux/10": "", "websocket": "", "": ""} {
+		if Choose(header) != want {
 			t.Errorf("%q isn't %v", header, want)
 		}
 	}

@@ -3,6 +3,7 @@
 package slowlog
 
 import (
+	"cmp"
 	"encoding/hex"
 	"log/slog"
 	"math/bits"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"paddock/internal/base/call"
+	"paddock/internal/base/trace"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 	classes = 4
 	burst   = 20
 	perSec  = 2
+	// searchedBytes is how far into a request a comment may name its trace.
+	searchedBytes = 64 << 10
 )
 
 // A Log is safe for concurrent use.
@@ -59,8 +63,11 @@ func (l *Log) Write(req *call.Request, took time.Duration, err error, details ..
 	if err != nil {
 		outcome = string(call.AsRefusal(err).Code)
 	}
-	args := []any{"request", hex.EncodeToString(req.Key.ID[:]), "tenant", req.Tenant, "took", Round(took), "outcome", outcome}
+	args := []any{"request_id", req.Tag.ID.String(), "request", hex.EncodeToString(req.Key.ID[:]), "tenant", req.Tenant, "took", Round(took), "outcome", outcome}
 	args = append(args, details...)
+	if p := cmp.Or(req.Tag.Parent, trace.ParentIn(req.Body[:min(len(req.Body), searchedBytes)])); p != (trace.Parent{}) {
+		args = append(args, "trace_id", hex.EncodeToString(p.Trace[:]), "span_id", hex.EncodeToString(p.Span[:]))
+	}
 	if n := l.unlogged.Swap(0); n > 0 {
 		args = append(args, "unlogged", n)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/trace"
 )
 
 // fragmentBytes is how much of a long answer is read and sent at a time.
@@ -21,23 +22,23 @@ func (st *stream) Answer(a mux.Answer) {
 	st.mu.Lock()
 	defer st.unlock()
 	if a.Status != http.StatusOK {
-		st.refused(refusalIn(a))
+		st.refused(a.ID, refusalIn(a))
 		return
 	}
 	st.withhold(func() {
-		r := results{stream: st}
+		r := results{stream: st, call: a.ID}
 		r.write(a.Body)
 		r.end()
 	})
 }
 
 // AnswerFrom implements [mux.Answerer].
-func (st *stream) AnswerFrom(_ mux.Answer, body io.Reader, _ int64) {
+func (st *stream) AnswerFrom(a mux.Answer, body io.Reader, _ int64) {
 	st.mu.Lock()
 	defer st.unlock()
 	st.takeOutlet()
 	defer st.leaveOutlet()
-	r, part := results{stream: st, long: true}, make([]byte, fragmentBytes)
+	r, part := results{stream: st, call: a.ID, long: true}, make([]byte, fragmentBytes)
 	for err := error(nil); err == nil; { // even if the client has gone, since the baton comes last
 		over := st.over
 		st.unlock()
@@ -58,6 +59,7 @@ const resultStart = `{"type":"`
 // results turns the answer to a stream's pipeline into responses.
 type results struct {
 	*stream
+	call     trace.ID
 	long     bool // it has the outlet
 	splitter hrana.Splitter
 	answered int // requests
@@ -92,9 +94,9 @@ func (r *results) respond(id int32, part []byte, ended bool) {
 	case skip < 0:
 		r.frame(opMore, ended, nil, part)
 	case r.long:
-		r.frame(opText, ended, appendHead(nil, id), part[skip:])
+		r.frame(opText, ended, appendHead(nil, id, r.call), part[skip:])
 	case ended:
-		r.sendBoth(appendHead(make([]byte, 0, headRoom), id), part[skip:])
+		r.sendBoth(appendHead(make([]byte, 0, headRoom), id, r.call), part[skip:])
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/trace"
 )
 
 // cursorIdle is how long a cursor waits for a fetch. Meanwhile it may hold a snapshot at the writer.
@@ -28,6 +29,7 @@ type cursor struct {
 	*socket
 	id      int32
 	stream  *stream // nil if that wasn't open
+	call    trace.ID
 	fetches []fetch
 	closed  bool
 	ended   bool
@@ -67,7 +69,7 @@ func (s *socket) closeCursor(id int32) {
 func (s *socket) fetchCursor(m *hrana.Message) {
 	c := s.cursors[m.Cursor]
 	if c == nil {
-		s.fail(m.ID, errNoCursor)
+		s.fail(m.ID, 0, errNoCursor)
 		return
 	}
 	c.fetches = append(c.fetches, fetch{m.ID, m.MaxCount})
@@ -93,11 +95,11 @@ func (c *cursor) respond(entries []byte) {
 	id := c.fetches[0].id
 	c.fetches, c.held = c.fetches[1:], c.held-requestOverhead
 	if c.err != nil {
-		c.fail(id, c.err)
+		c.fail(id, c.call, c.err)
 		return
 	}
 	entries = strconv.AppendBool(append(bytes.TrimSuffix(entries, []byte(",")), `],"done":`...), c.ended)
-	c.sendBoth(append(appendSuccess(nil, id, hrana.FetchCursor), `,"entries":[`...), append(entries, "}}"...))
+	c.sendBoth(append(appendSuccess(nil, id, c.call, hrana.FetchCursor), `,"entries":[`...), append(entries, "}}"...))
 }
 
 func (c *cursor) Answer(a mux.Answer) {
@@ -108,13 +110,13 @@ func (c *cursor) Answer(a mux.Answer) {
 	}
 }
 
-func (c *cursor) AnswerFrom(_ mux.Answer, body io.Reader, _ int64) {
+func (c *cursor) AnswerFrom(a mux.Answer, body io.Reader, _ int64) {
 	lines := bufio.NewReaderSize(body, mux.MaxCopied)
 	first, err := lines.ReadBytes('\n')
 	c.mu.Lock()
 	defer c.unlock()
-	if err != nil {
-		c.stream.refused(errCursorBroken)
+	if c.call = a.ID; err != nil {
+		c.stream.refused(a.ID, errCursorBroken)
 		return
 	}
 	var head hrana.Splitter

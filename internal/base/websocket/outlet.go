@@ -6,6 +6,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/trace"
 )
 
 // An outlet keeps a socket's messages apart. A long one leaves in fragments, between which no other may come.
@@ -68,7 +69,7 @@ func (s *socket) acknowledge(id int32, t hrana.MessageType) {
 	} else if len(s.receipts) == 0 {
 		s.receiptTimer.Reset(receiptWait)
 	}
-	s.receipts = appendMessage(s.receipts, appendSuccess(make([]byte, 0, headRoom), id, t), []byte("}}"))
+	s.receipts = appendMessage(s.receipts, appendSuccess(make([]byte, 0, headRoom), id, 0, t), []byte("}}"))
 }
 
 // takeOutlet waits for the end of any other long answer.
@@ -86,21 +87,26 @@ func (s *socket) leaveOutlet() {
 }
 
 // headRoom holds a response with no result.
-const headRoom = 96
+const headRoom = 128
 
 // appendHead appends the beginning of a response, up to where its type goes on with "ok" or "error".
-func appendHead(b []byte, id int32) []byte {
-	return append(strconv.AppendInt(append(b, `{"request_id":`...), int64(id), 10), `,"type":"response_`...)
+// call is the id of the call whose answer it is a part of, if any.
+func appendHead(b []byte, id int32, call trace.ID) []byte {
+	b = strconv.AppendInt(append(b, `{"request_id":`...), int64(id), 10)
+	if call != 0 {
+		b = append(call.Append(append(b, `,"paddock_request_id":"`...)), '"')
+	}
+	return append(b, `,"type":"response_`...)
 }
 
-func appendSuccess(b []byte, id int32, t hrana.MessageType) []byte {
-	return append(append(append(appendHead(b, id), `ok","response":{"type":"`...), t.String()...), '"')
+func appendSuccess(b []byte, id int32, call trace.ID, t hrana.MessageType) []byte {
+	return append(append(append(appendHead(b, id, call), `ok","response":{"type":"`...), t.String()...), '"')
 }
 
 func (s *socket) succeed(id int32, t hrana.MessageType) {
-	s.send(append(appendSuccess(make([]byte, 0, headRoom), id, t), "}}"...))
+	s.send(append(appendSuccess(make([]byte, 0, headRoom), id, 0, t), "}}"...))
 }
 
-func (s *socket) fail(id int32, why *api.Error) {
-	s.send(append(hrana.AppendRefusal(append(appendHead(nil, id), `error","error":`...), string(why.Code), why.Message), '}'))
+func (s *socket) fail(id int32, call trace.ID, why *api.Error) {
+	s.send(append(hrana.AppendRefusal(append(appendHead(nil, id, call), `error","error":`...), string(why.Code), why.Message), '}'))
 }

@@ -6,6 +6,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/trace"
 )
 
 // A pipeline takes further requests up to these, so that it still fits a shared connection.
@@ -21,6 +22,7 @@ var (
 // A request is one that must reach the writer.
 type request struct {
 	id      int32
+	call    trace.ID // that was refused, with this request in it
 	json    []byte
 	padding int // see [socket.encode]
 	by      *greeting
@@ -48,7 +50,7 @@ func (s *socket) openStream(m *hrana.Message) *closure {
 	case s.streams[m.Stream] != nil:
 		return closing(codeViolation, "the stream %d is already open", m.Stream)
 	case len(s.streams) == maxStreams:
-		s.fail(m.ID, errManyStreams)
+		s.fail(m.ID, 0, errManyStreams)
 		return nil
 	case s.streams == nil:
 		s.streams = map[int32]*stream{}
@@ -94,7 +96,7 @@ func (s *socket) enqueue(m *hrana.Message) (bad *closure) {
 }
 
 func (s *socket) refuse(r request, why *api.Error) {
-	s.fail(r.id, why)
+	s.fail(r.id, r.call, why)
 	if r.cursor != nil {
 		r.cursor.end(why)
 	}
@@ -212,7 +214,10 @@ func (st *stream) endCall() {
 //
 // Requests that count on the call may still be on their way, and nothing tells those from a retry. So they find
 // their transaction lost, or else their stream ended.
-func (st *stream) refused(why *api.Error) {
+func (st *stream) refused(call trace.ID, why *api.Error) {
+	for i := range st.sent {
+		st.queue[i].call = call
+	}
 	if st.inTransaction() {
 		st.baton[0] = byte(hrana.Aborted)
 	} else {

@@ -17,6 +17,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/timing"
+	"paddock/internal/base/trace"
 )
 
 // A Kind says what a request asks for.
@@ -47,11 +48,12 @@ type Request struct {
 	UploadBytes  int64     // its size, if known
 
 	// Of SQL.
-	Tenant     string   // "" for the token's
-	Writer     string   // the URL to try first, if known
-	Lease      uint64   // the tenant's, in an earlier answer; 0 if there was none
-	Standbys   Standbys // as an earlier request was left with them
-	Key, Stamp string   // the caller's. Without a key, the Sender makes both.
+	Tenant     string    // "" for the token's
+	Writer     string    // the URL to try first, if known
+	Lease      uint64    // the tenant's, in an earlier answer; 0 if there was none
+	Standbys   Standbys  // as an earlier request was left with them
+	Key, Stamp string    // the caller's. Without a key, the Sender makes both.
+	Tag        trace.Tag // with no id, each attempt gets its own from its worker
 	// Patience, unless it is 0, is how long all attempts together may be kept waiting. It needs KeepPromise.
 	Patience time.Duration
 
@@ -140,6 +142,12 @@ func (r *Request) build(ctx context.Context, base string) (*http.Request, error)
 	}
 	if r.Stamp != "" {
 		req.Header.Set(api.HeaderStamp, r.Stamp)
+	}
+	if r.Tag.ID != 0 {
+		req.Header.Set(api.HeaderRequestID, r.Tag.ID.String())
+	}
+	if r.Tag.Parent != (trace.Parent{}) {
+		req.Header.Set(api.HeaderTraceParent, r.Tag.Parent.String())
 	}
 	if r.throttled {
 		req.Header.Set(api.HeaderThrottled, "1")

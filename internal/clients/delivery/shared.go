@@ -65,7 +65,7 @@ func (s *Sender) share(to *way, r *Request, f *flight, caller mux.Caller) *mux.C
 		offer = s.askBeside(r, f)
 	}
 	call, _ := conn.Start( // it fails only if nothing was sent
-		mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body, Offer: offer},
+		mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body, Offer: offer, Tag: r.Tag},
 		mux.Options{Room: r.Room, Tail: r.Tail, Caller: caller},
 	)
 	return call

@@ -27,7 +27,7 @@ type errand struct {
 }
 
 func (p *Proxy) prepare(e *errand, in mux.Request[[]byte]) {
-	e.proxy, e.Kind, e.Method, e.Patience = p, delivery.Pipeline, http.MethodPost, in.Patience
+	e.proxy, e.Kind, e.Method, e.Patience, e.Tag = p, delivery.Pipeline, http.MethodPost, in.Patience, in.Tag.Named()
 	e.Token, e.Key, e.Stamp, e.sentBefore = string(in.Token), string(in.Key), string(in.Stamp), len(in.Key) > 0
 	if e.Tenant = string(in.Tenant); in.Cursor {
 		e.Kind = delivery.Cursor
@@ -68,6 +68,7 @@ func (e *errand) settle(reply *delivery.Reply, err error) error {
 	if now := (route{reply.WriterURL, reply.Lease, e.Standbys}); reply.Writer != "" && now != e.known {
 		e.proxy.routes.Put(e.tenant, now)
 	}
+	reply.ID = e.Tag.ID
 	reply.WriterURL = "" // so that a client that would go there stays with the proxy
 	return nil
 }
@@ -79,9 +80,11 @@ func (e *errand) refuse(err error, clock int64, unread io.Reader) mux.Answer {
 	why := hrana.Refusal{Code: string(refusal.Code), Message: refusal.Message, MaybeApplied: maybeApplied || e.sentBefore}
 	e.proxy.metrics.refusals.WithLabelValues(why.Code).Inc()
 	if answer, ok := hrana.Abort(e.Body, unread, e.Kind == delivery.Cursor, why); ok {
-		return mux.Answer{Status: http.StatusOK, Body: answer}
+		return mux.Answer{Status: http.StatusOK, Body: answer, ID: e.Tag.ID}
 	}
-	return mux.Refuse(refusal, clock)
+	answer := mux.Refuse(refusal, clock)
+	answer.ID = e.Tag.ID
+	return answer
 }
 
 var errands = sync.Pool{New: func() any { return &errand{Request: delivery.Request{Room: make([]byte, answerRoom)}} }}

@@ -139,12 +139,13 @@ func (p *Proxy) leavePort(ctx context.Context) {
 }
 
 func (p *Proxy) dispatch(x *fasthttp.RequestCtx, body *httpconn.Body) error {
+	tag := httpconn.Tag(x)
 	target, err := httpconn.ParseTarget(x.URI())
 	switch {
 	case err != nil:
 		return err
 	case target.RunsSQL() && x.IsPost():
-		return p.serveSQL(x, target, body)
+		return p.serveSQL(x, target, tag, body)
 	}
 	switch string(x.Path()) {
 	case "/healthz":

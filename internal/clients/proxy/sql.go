@@ -15,6 +15,7 @@ import (
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/trace"
 	"paddock/internal/clients/delivery"
 )
 
@@ -26,11 +27,11 @@ const (
 )
 
 // serveSQL is start for a request that isn't plain.
-func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *httpconn.Body) error {
+func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag trace.Tag, body *httpconn.Body) error {
 	token, _ := httpconn.BearerToken(x) // a worker says what is wrong without one
 	e, h := new(errand), &x.Request.Header
 	p.prepare(e, mux.Request[[]byte]{
-		Tenant: target.Tenant, Token: token, Key: h.Peek(api.HeaderKey), Stamp: h.Peek(api.HeaderStamp), Cursor: target.Endpoint == httpconn.Cursor,
+		Tenant: target.Tenant, Token: token, Key: h.Peek(api.HeaderKey), Stamp: h.Peek(api.HeaderStamp), Cursor: target.Endpoint == httpconn.Cursor, Tag: tag,
 	})
 
 	body.Reattach(target)

@@ -41,6 +41,8 @@ const (
 	maxCalls    = 50_000
 	maxSQL      = 2000
 	maxRefusals = 200
+
+	maxRequestIDs = 16 // of the events that are counted as one
 )
 
 // shelves is how many names the workers' files of one hour are spread over.
@@ -94,15 +96,30 @@ type batch struct {
 }
 
 type tally struct {
-	first time.Time
-	count int
+	first    time.Time
+	count    int
+	requests []string // the ids of some
 }
 
-// tallies count events by all but their time, count and worker.
+// tallies count events by all but their time, count, worker and requests.
 type tallies map[api.AuditEvent]tally
 
+// keyOf returns what an event has in common with those that it is counted with.
+func keyOf(e api.AuditEvent) api.AuditEvent {
+	e.Time, e.Count, e.RequestIDs = time.Time{}, 0, ""
+	return e
+}
+
 func (ts tallies) add(e api.AuditEvent, at time.Time, count int) {
-	t, known := ts[e]
+	t, known := ts[keyOf(e)]
+	for id := range strings.FieldsSeq(e.RequestIDs) {
+		if count > 0 && len(t.requests) < maxRequestIDs {
+			t.requests = append(t.requests, id)
+		} else if i := slices.Index(t.requests, id); count < 0 && i >= 0 {
+			t.requests = slices.Delete(t.requests, i, i+1)
+		}
+	}
+	e = keyOf(e)
 	if !known || at.Before(t.first) {
 		t.first = at
 	}
@@ -112,9 +129,10 @@ func (ts tallies) add(e api.AuditEvent, at time.Time, count int) {
 	}
 }
 
-// event returns e with its time and count.
+// event returns e with its time, count and requests.
 func (ts tallies) event(e api.AuditEvent) api.AuditEvent {
-	e.Time, e.Count = ts[e].first.UTC(), ts[e].count
+	t := ts[e]
+	e.Time, e.Count, e.RequestIDs = t.first.UTC(), t.count, strings.Join(t.requests, " ")
 	return e
 }
 
@@ -161,8 +179,12 @@ func (l *Log) Begin(e api.AuditEvent) Call {
 	e = plain(e)
 	now := l.Now()
 	l.mu.Lock()
-	l.running[e] = tally{now, l.running[e].count + 1} // the first of an unbroken run of them may have ended long ago
-	l.note(entry{e, true})
+	key := keyOf(e)
+	t := l.running[key]
+	t.first = now // the first of an unbroken run of them may have ended long ago
+	l.running[key] = t
+	l.running.add(e, now, 1)
+	l.note(entry{key, true})
 	l.mu.Unlock()
 	l.Sync()
 	return Call{e}
@@ -182,20 +204,20 @@ func (l *Log) End(c Call, e api.AuditEvent) {
 	defer l.mu.Unlock()
 	if c != (Call{}) {
 		l.running.add(c.event, now, -1)
-		l.note(entry{c.event, true})
+		l.note(entry{keyOf(c.event), true})
 	}
-	if _, known := l.pending[e]; !known {
+	if _, known := l.pending[keyOf(e)]; !known {
 		limit := limitOf(e)
 		l.classes[limit]++
 		if l.classes[limit] > limit {
-			e = api.AuditEvent{Token: e.Token, Action: "too many to list", Status: e.Status}
+			e = api.AuditEvent{Token: e.Token, Action: "too many to list", Status: e.Status, RequestIDs: e.RequestIDs}
 			if limit == maxRefusals {
 				e.Token = "" // there may be any number of tenants' tokens
 			}
 		}
 	}
 	l.pending.add(e, now, 1)
-	l.note(entry{e, false})
+	l.note(entry{keyOf(e), false})
 	signal(l.wake)
 }
 

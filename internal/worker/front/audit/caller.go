@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"paddock/api"
+	"paddock/internal/base/trace"
 	"paddock/internal/cluster/token"
 )
 
@@ -17,14 +18,15 @@ const (
 // A Caller is whoever sent a request.
 type Caller struct {
 	token.Claims
-	From net.Addr
+	From    net.Addr
+	Request trace.ID
 }
 
 // Event returns one that the caller has caused.
 func (c Caller) Event(action, tenant, detail string, status int) api.AuditEvent {
 	host, _, _ := net.SplitHostPort(c.From.String())
 	return api.AuditEvent{
-		Token: c.Who(), From: host, Status: status, Detail: detail,
+		Token: c.Who(), From: host, Status: status, Detail: detail, RequestIDs: c.Request.String(),
 		Action: action[:min(len(action), maxPath)], Tenant: tenant[:min(len(tenant), maxPath)],
 	}
 }

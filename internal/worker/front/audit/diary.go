@@ -242,16 +242,14 @@ func (l *Log) loadDiary() error {
 		if err == nil {
 			l.unsent = append(l.unsent, p.Batches...)
 			for i, e := range slices.Concat(p.Pending, p.Running) {
-				key := e
-				key.Time, key.Count = time.Time{}, 0
-				counted[entry{key, i >= len(p.Pending)}] = e
+				counted[entry{keyOf(e), i >= len(p.Pending)}] = e
 			}
 		}
 	}
 	left := tallies{}
-	for key, e := range counted {
+	for _, e := range counted {
 		if e.Count > 0 {
-			left.add(key.event, e.Time, e.Count)
+			left.add(e, e.Time, e.Count)
 		}
 	}
 	// Storage refuses an hour that the janitor has been to.

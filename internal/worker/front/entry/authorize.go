@@ -15,7 +15,7 @@ import (
 
 // authorize takes the token's check, and goes on to the tenant and the key. It needs no body.
 func (r *request) authorize(c *Call, claims token.Claims, err error) error {
-	r.caller = audit.Caller{Claims: claims, From: c.Addr}
+	r.caller = audit.Caller{Claims: claims, From: c.Addr, Request: r.Tag.ID}
 	name, meant, badLease := cutLease(c.Tenant)
 	if err == nil {
 		r.Tenant, r.Grant, r.Meant = claims.Tenant, claims.Grant, meant

@@ -17,6 +17,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/trace"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/audit"
@@ -70,6 +71,7 @@ type Call struct {
 	Origin
 
 	// The rest are optional.
+	Tag      trace.Tag
 	Report   func(ran time.Duration)
 	Offer    lease.Offer              // as in [call.Request]
 	Invalid  error                    // why the transport refuses it, if its token is good

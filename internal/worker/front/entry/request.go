@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/timing"
+	"paddock/internal/base/trace"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/audit"
@@ -59,7 +60,7 @@ func (e *Entry) newRequest(ctx context.Context, c *Call, done func(*Reply)) *req
 		r.routed = r.conclude
 	}
 	r.entry, r.ctx, r.done, r.resendable, r.noStream = e, ctx, done, len(c.Key) > 0, c.NoStream
-	r.Op, r.Throttled, r.Report, r.Offer = c.Op, c.Throttled, c.Report, c.Offer
+	r.Op, r.Throttled, r.Report, r.Offer, r.Tag = c.Op, c.Throttled, c.Report, c.Offer, c.Tag.Named()
 	if c.Patience < timing.Hold {
 		r.Patience = c.Patience
 	}
@@ -153,6 +154,9 @@ type Reply struct {
 	Refusal *call.Refusal
 	request *request
 }
+
+// ID returns its request's.
+func (p *Reply) ID() trace.ID { return p.request.Tag.ID }
 
 // Long says whether the body must be kept, as it is too much to count as a part of its client's connection.
 func (p *Reply) Long() bool { return p.Rest == nil && len(p.Body) > freeAnswer }

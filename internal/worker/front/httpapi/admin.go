@@ -171,7 +171,7 @@ func (s *Server) guard(scope api.Scope, h handler) handler {
 			err = checkSubject(r)
 		}
 		w.Header().Set("Cache-Control", "no-store")
-		by := audit.Caller{Claims: claims, From: w.x.RemoteAddr()}
+		by := callerOf(w.x, claims)
 		if err == nil {
 			err = s.beginCall(by, w, r)
 		}

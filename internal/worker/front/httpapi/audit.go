@@ -9,8 +9,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/valyala/fasthttp"
+
 	"paddock/api"
+	"paddock/internal/base/httpconn"
 	"paddock/internal/base/timing"
+	"paddock/internal/cluster/token"
 	"paddock/internal/worker/feed/commits"
 	"paddock/internal/worker/front/audit"
 )
@@ -31,6 +35,10 @@ func audited(r *http.Request) bool {
 		return false
 	}
 	return r.Method != http.MethodGet || strings.HasSuffix(r.Pattern, "/export") || strings.Contains(r.Pattern, "/debug/")
+}
+
+func callerOf(x *fasthttp.RequestCtx, claims token.Claims) audit.Caller {
+	return audit.Caller{Claims: claims, From: x.RemoteAddr(), Request: httpconn.Tag(x).ID}
 }
 
 func callEvent(c audit.Caller, w *exchange, r *http.Request, status int) api.AuditEvent {
@@ -74,7 +82,8 @@ func (s *Server) auditCall(c audit.Caller, w *exchange, r *http.Request, took ti
 		s.Audit.Sync()
 	}
 	if !audit.Denied(status) {
-		s.Logger.Info("admin action", "method", r.Method, "path", r.URL.Path, "body", e.Detail, "status", status, "by", c.Who(), "from", c.From.String(), "took", took)
+		s.Logger.Info("admin action", "method", r.Method, "path", r.URL.Path, "body", e.Detail, "status", status, "by", c.Who(), "from", c.From.String(), "took", took,
+			"request_id", e.RequestIDs)
 	}
 }
 

@@ -14,16 +14,17 @@ import (
 	"paddock/internal/worker/front/entry"
 )
 
-const upgraded = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + mux.Protocol + "\r\n"
+const upgraded = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "
 
 // serveMux turns a connection over to package mux. Its token only opens the door: each call has its own.
 func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
-	if !mux.Offered(string(x.Request.Header.Peek("Upgrade"))) {
+	version := mux.Choose(string(x.Request.Header.Peek("Upgrade")))
+	if version == "" {
 		return api.Errorf(api.BadRequest, "%s is only for upgrading to %s", mux.Path, mux.Protocol)
 	}
 	if claims, err := s.authenticate(x); err != nil {
 		if status := call.AsRefusal(err).Code.Status(); audit.Denied(status) {
-			s.Audit.Add(audit.Caller{Claims: claims, From: x.RemoteAddr()}.Event("GET "+mux.Path, "", "", status))
+			s.Audit.Add(callerOf(x, claims).Event("GET "+mux.Path, "", "", status))
 		}
 		return err
 	}
@@ -50,6 +51,6 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 	if proxy == nil {
 		vouch = nil
 	}
-	httpconn.Upgrade(x, upgraded+greeting+"\r\n", func(conn *duplex.Conn) duplex.Guest { return mux.NewServer(conn, handle, vouch) })
+	httpconn.Upgrade(x, upgraded+version+"\r\n"+greeting+"\r\n", func(conn *duplex.Conn) duplex.Guest { return mux.NewServer(conn, handle, vouch) })
 	return nil
 }

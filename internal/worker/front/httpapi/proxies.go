@@ -29,7 +29,7 @@ func (s *Server) admitProxy(x *fasthttp.RequestCtx) (_ *call.Source, header stri
 	}
 	code := call.AsRefusal(err).Code
 	if audit.Denied(code.Status()) {
-		s.Audit.Add(audit.Caller{Claims: claims, From: x.RemoteAddr()}.Event("GET "+mux.Path, "", "as a proxy", code.Status()))
+		s.Audit.Add(callerOf(x, claims).Event("GET "+mux.Path, "", "as a proxy", code.Status()))
 	}
 	return nil, mux.HeaderProxy + ": " + string(code) + "\r\n"
 }

@@ -57,7 +57,7 @@ func (s *Server) replicaOf(w *exchange, r *http.Request) (feed.Caller, audit.Cal
 	if err == nil {
 		caller.Tenant, caller.Grant, err = tenantOf(r, claims)
 	}
-	return caller, audit.Caller{Claims: claims, From: w.x.RemoteAddr()}, err
+	return caller, callerOf(w.x, claims), err
 }
 
 // info fails only for a bad token: see [httpconn.InfoPath].

@@ -86,11 +86,12 @@ func (s *Server) Shutdown(ctx context.Context) {
 }
 
 func (s *Server) dispatch(x *fasthttp.RequestCtx, body *httpconn.Body) error {
+	tag := httpconn.Tag(x)
 	switch target, err := httpconn.ParseTarget(x.URI()); {
 	case err != nil:
 		return err
 	case target.Endpoint != httpconn.NotHrana:
-		return s.serveSQL(x, target, body)
+		return s.serveSQL(x, target, tag, body)
 	case string(x.Path()) == mux.Path:
 		return s.serveMux(x)
 	default:

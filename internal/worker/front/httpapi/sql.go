@@ -11,12 +11,13 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/httpconn"
+	"paddock/internal/base/trace"
 	"paddock/internal/worker/front/entry"
 )
 
 var ops = [...]call.Op{httpconn.PipelineV2: call.PipelineV2, httpconn.PipelineV3: call.PipelineV3, httpconn.Cursor: call.Cursor}
 
-func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *httpconn.Body) error {
+func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag trace.Tag, from *httpconn.Body) error {
 	if !target.RunsSQL() {
 		return nil
 	}
@@ -27,7 +28,7 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *
 	admitted := true
 	c := entry.Call{
 		Op: ops[target.Endpoint], Tenant: target.Tenant, Key: x.Request.Header.Peek(api.HeaderKey), Stamp: x.Request.Header.Peek(api.HeaderStamp),
-		Origin: originOf(x), NoStream: httpconn.CanStream(x),
+		Tag: tag, Origin: originOf(x), NoStream: httpconn.CanStream(x),
 		Vet: func(body []byte) []byte {
 			if admitted = httpconn.Admit(x, hrana.InTransaction(body)); !admitted {
 				return []byte{} // so that nothing runs

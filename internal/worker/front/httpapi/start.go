@@ -37,7 +37,7 @@ func callOf(in mux.Request[[]byte], from entry.Origin) entry.Call {
 		op = call.Cursor
 	}
 	from.Throttled = from.Throttled || in.Throttled
-	return entry.Call{Op: op, Tenant: in.Tenant, Token: in.Token, Key: in.Key, Stamp: in.Stamp, Patience: in.Patience, Body: in.Body, Origin: from, Report: in.Report}
+	return entry.Call{Op: op, Tenant: in.Tenant, Token: in.Token, Key: in.Key, Stamp: in.Stamp, Patience: in.Patience, Body: in.Body, Tag: in.Tag, Origin: from, Report: in.Report}
 }
 
 // An answer that may be in its request's memory must be copied before that is used again.
@@ -45,13 +45,15 @@ const _ = uint(mux.MaxCopied - entry.AnswerRoom)
 
 // answer never blocks.
 func (s *Server) answer(to mux.Answerer, a *entry.Reply, standing mux.Standing) {
-	out := mux.Answer{Status: http.StatusOK, Stamp: a.Clock, Standing: standing}
+	out := mux.Answer{Status: http.StatusOK, Stamp: a.Clock, ID: a.ID(), Standing: standing}
 	if a.Route.Writer != "" {
 		out.TXID, out.Lease, out.Writer, out.WriterURL = uint64(a.TXID), uint64(a.Route.Lease), a.Route.Writer, s.URLOf(a.Route.Writer)
 	}
 	switch r := a.Refusal; {
 	case r != nil:
-		to.Answer(mux.Refuse(&api.Error{Code: r.Code, Message: r.Message, Shed: r.Shed}, r.Clock))
+		out = mux.Refuse(&api.Error{Code: r.Code, Message: r.Message, Shed: r.Shed}, r.Clock)
+		out.ID = a.ID()
+		to.Answer(out)
 	case a.Long():
 		go answerFromKept(to, a, out)
 		return
