@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -19,11 +20,12 @@ import (
 // A baton is what a client holds of its stream. Any worker can read one, at any later time.
 type baton struct {
 	tenant        lease.TenantID
-	inTransaction bool // as far as the client knows
-	lost          bool // the client's transaction has been rolled back
-	needsWriter   bool // it has temporary tables or much stored SQL, and so can't outlast the stream that the writer holds
-	spoilt        bool // see [hrana.CutSpoilt]
-	turnless      bool // see [hrana.Turnless]; it is only written
+	inTransaction bool  // as far as the client knows
+	lost          bool  // the client's transaction has been rolled back
+	needsWriter   bool  // it has temporary tables or much stored SQL, and so can't outlast the stream that the writer holds
+	cause         cause // of its loss, if it has had one
+	spoilt        bool  // see [hrana.CutSpoilt]
+	turnless      bool  // see [hrana.Turnless]; it is only written
 
 	// A stream that the writer holds, if any, and how many requests it has answered.
 	stream, seq uint64
@@ -66,7 +68,9 @@ func (s *signer) sign(tenant string, content []byte) []byte {
 // encode returns text that lasts until the room is next used for that.
 func (s *signer) encode(room *batonRoom, tenant string, b *baton) []byte {
 	raw := append(append(room.raw[:0], batonVersion), b.tenant[:]...)
-	raw = wire.Bool(wire.Bool(wire.Bool(raw, b.inTransaction), b.lost), b.needsWriter)
+	raw = wire.Bool(wire.Bool(raw, b.inTransaction), b.lost)
+	raw[len(raw)-1] |= byte(b.cause) << 1
+	raw = wire.Bool(raw, b.needsWriter)
 	raw = wire.Uint(wire.Uint(raw, b.stream), b.seq)
 	raw = wire.Uint(raw, b.session.Settings)
 	raw = wire.Int(wire.Int(wire.Int(raw, b.session.LastRowID), b.session.Changes), b.session.TotalChanges)
@@ -114,7 +118,9 @@ func (s *signer) decode(room *batonRoom, tenant string, text []byte) (b baton, e
 	r := wire.NewReader(raw[:size])
 	r.Version("a baton", batonVersion)
 	copy(b.tenant[:], r.Take(len(b.tenant)))
-	b.inTransaction, b.lost, b.needsWriter = r.Bool(), r.Bool(), r.Bool()
+	b.inTransaction = r.Bool()
+	loss := r.Byte()
+	b.lost, b.cause, b.needsWriter = loss&1 != 0, cause(loss>>1), r.Bool()
 	b.stream, b.seq = r.Uint(), r.Uint()
 	b.session = sqlite.Session{Settings: sqlite.Settings(r.Uint()), LastRowID: r.Int(), Changes: r.Int(), TotalChanges: r.Int()}
 	texts := r.Len()
@@ -135,7 +141,9 @@ func (s *signer) decode(room *batonRoom, tenant string, text []byte) (b baton, e
 		b.obey(mark)
 	}
 	b.spoilt = spoilt || mayBeSpoilt && (len(b.stored) > 0 || b.needsWriter)
-	b.needsWriter = b.needsWriter || b.spoilt
+	if b.spoilt {
+		b.needsWriter, b.cause = true, cmp.Or(b.cause, byRefusal)
+	}
 	return b, nil
 }
 
@@ -143,8 +151,8 @@ func (s *signer) decode(room *batonRoom, tenant string, text []byte) (b baton, e
 func (b *baton) obey(mark hrana.Mark) {
 	switch mark {
 	case hrana.Aborted:
-		b.lost = true
+		b.lost, b.cause = true, cmp.Or(b.cause, byRefusal)
 	case hrana.RolledBack:
-		b.inTransaction, b.lost, b.stream, b.seq = false, false, 0, 0
+		b.inTransaction, b.lost, b.stream, b.seq, b.cause = false, false, 0, 0, cmp.Or(b.cause, byRefusal)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ type Database struct {
 	name     string
 	id       lease.TenantID
 	serial   uint64 // tells it from every other Database of the engine, earlier ones too
+	idPrefix uint64 // see [ownIDBits]
 	pages    *pages.DB
 	limits   atomic.Pointer[Limits]
 	schema   atomic.Pointer[sqlite.Schema] // as last seen; may be nil
@@ -67,7 +69,7 @@ type Database struct {
 // Open returns a Database on a tenant's pages. It does no work and holds no connection.
 func (e *Engine) Open(name string, id lease.TenantID, db *pages.DB, limits Limits) *Database {
 	d := &Database{
-		engine: e, name: name, id: id, serial: e.opened.Add(1), pages: db, rowIDs: newRowIDs(),
+		engine: e, name: name, id: id, serial: e.opened.Add(1), idPrefix: rand.Uint64(), pages: db, rowIDs: newRowIDs(),
 		turn:       fair.Queue{Holders: 1, Waiters: maxWaitingWrites, Crew: e.crew},
 		rehearsals: fair.Queue{Holders: rehearsalsFor(db.StorageLatency()), Waiters: maxWaitingWrites},
 		reads:      fair.Queue{Holders: maxReads, Waiters: maxWaitingReads},

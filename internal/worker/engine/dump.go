@@ -35,7 +35,7 @@ func (r *run) followDump(kind sqltext.Kind, sql []byte) error {
 		r.dump = dumpHasTable
 	case row && r.dump == dumpHasTable && r.req.Migrated:
 		r.dump = noDump
-		r.loseTransaction() // so that a client that goes on after errors loads no later row
+		r.loseTransaction(byDump) // so that a client that goes on after errors loads no later row
 		return errDump
 	case !row && !sqltext.IsDumpChore(sql) && kind != sqltext.Define && kind != sqltext.Pragma && kind != sqltext.Begin && kind != sqltext.BeginWrite:
 		r.dump = noDump

@@ -120,6 +120,7 @@ type Engine struct {
 	crew    *fair.Crew
 	longSQL longSQL
 	spent   spentBatons
+	causes  lateCauses
 	shelf   shelf
 	batons  *signer
 	metrics *metrics

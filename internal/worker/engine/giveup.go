@@ -38,7 +38,7 @@ func (d *Database) RollBack(ctx context.Context, text []byte) error {
 		return ErrNotRolledBack
 	}
 	if s.inTransaction {
-		d.forfeit(s)
+		d.forfeit(s, byRefusal)
 	}
 	return nil
 }

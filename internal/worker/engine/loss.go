@@ -14,21 +14,20 @@ import (
 // A transaction that ends without its client's asking is lost. Its stream then fails every statement until
 // ROLLBACK, and goes on with all that it had before the transaction. If any of that is gone, it is closed instead.
 
-const whyLost = "a statement or a limit aborted it, an operator cancelled it, it was silent for 60 s (5 s while others wait), " +
-	"or the tenant was overloaded or changed its writer. Send ROLLBACK, then run it again"
+var errBatonSpent = sqlite.NewError("OUTCOME_UNKNOWN", "an earlier request with this baton may have committed the transaction, "+
+	"and this one did nothing. Send ROLLBACK, and read the data to find out. With an idempotency key, a resend gets the first answer")
 
-var (
-	errTransactionLost = sqlite.NewError("STREAM_EXPIRED", "the transaction was rolled back: "+whyLost)
-	errCommitTooLate   = sqlite.NewError("STREAM_EXPIRED", "the transaction is gone, and this request didn't commit it. "+
-		"Unless you have sent its COMMIT before, without this request's idempotency key, it was rolled back: "+whyLost)
-	errBatonSpent = sqlite.NewError("OUTCOME_UNKNOWN", "an earlier request with this baton may have committed the transaction, "+
-		"and this one did nothing. Send ROLLBACK, and read the data to find out. With an idempotency key, a resend gets the first answer")
-	errStreamGone = sqlite.NewError("STREAM_EXPIRED", "the stream's temporary tables or stored SQL are gone, because it was "+
-		"idle for 5 minutes, exceeded a limit, had a request refused, or the tenant changed its writer; start a new stream")
-)
+func (c cause) rolledBack(subject string) error {
+	return sqlite.NewError("STREAM_EXPIRED", subject+" was rolled back, because "+c.String()+". Send ROLLBACK, then run it again")
+}
+
+func (c cause) streamGone() error {
+	return sqlite.NewError("STREAM_EXPIRED", "the stream has lost its temporary tables or stored SQL, because "+c.String()+". Start a new stream")
+}
 
 // loseTransaction rolls back whatever is left of the client's transaction. Nothing else does so and keeps the stream.
-func (r *run) loseTransaction() {
+func (r *run) loseTransaction(why cause) {
+	r.cause = why
 	if r.open() && (!r.conn.Private() || r.attach() != nil || r.rewind() != nil) {
 		r.conn.Break() // closing it is the quickest rollback
 	}
@@ -38,21 +37,22 @@ func (r *run) loseTransaction() {
 }
 
 // forfeit is loseTransaction between requests.
-func (r *run) forfeit() {
-	r.loseTransaction()
+func (r *run) forfeit(why cause) {
+	r.loseTransaction(why)
 	r.detach()
 	r.shed()
 }
 
 // forfeit loses the transaction of a locked stream, and ends the stream if its baton has all the rest.
-func (d *Database) forfeit(s *stream) {
+func (d *Database) forfeit(s *stream, why cause) {
+	d.engine.causes.add(s, why)
 	ctx, cancel := context.WithTimeout(context.Background(), blockingIdle)
 	defer cancel()
 	r := d.newRun(ctx, &Request{})
 	defer r.free()
 	r.holdings, r.session, r.stored = s.holdings, s.session, append(r.stored, s.stored...)
 	needed := r.needsWriter() // as its client's baton says, even if the rollback ends the need
-	r.forfeit()
+	r.forfeit(why)
 	d.mu.Lock()
 	s.opener = nil // or the next run with its key would get the lost transaction's baton
 	d.mu.Unlock()
@@ -72,6 +72,9 @@ func (r *run) settle(kind sqltext.Kind, sql []byte, err error) txn.Change {
 	if own, is := errors.AsType[*hrana.Error](err); is {
 		result.CutShort = own.Imposed
 	}
+	if result.Failed && !r.state.Lost() && !r.gone {
+		r.cause = r.causeOfFailure(result)
+	}
 	r.closeIfBroken()
 	result.Open = r.open()
 	change := r.state.Settle(kind, sql, result)
@@ -79,9 +82,20 @@ func (r *run) settle(kind sqltext.Kind, sql []byte, err error) txn.Change {
 	case txn.Ends:
 		r.endTransaction()
 	case txn.Loses:
-		r.loseTransaction()
+		r.loseTransaction(r.cause)
 	}
 	return change
+}
+
+// causeOfFailure is the cause of whatever a failed statement takes with it.
+func (r *run) causeOfFailure(result txn.Result) cause {
+	switch {
+	case r.cancelled():
+		return byOperator
+	case result.CutShort:
+		return byLimit
+	}
+	return bySQLite
 }
 
 // lossError is what a statement of a lost transaction gets.
@@ -90,11 +104,12 @@ func (r *run) lossError() error {
 	case r.plan.Severs():
 		return hrana.ErrSevered
 	case !r.orphaned || !r.plan.Commits:
-		return errTransactionLost
+		return r.cause.rolledBack("the transaction")
 	case r.spent:
 		return errBatonSpent
 	}
-	return errCommitTooLate
+	return r.cause.rolledBack("the transaction is gone, and this request didn't commit it. " +
+		"Unless you have sent its COMMIT before, without this request's idempotency key, it")
 }
 
 // spentBatons remembers the batons on which transactions have lately committed. A stream is gone after

@@ -73,6 +73,34 @@ func afterEachLoss(t *testing.T, prepare func(*stream), check func(t *testing.T,
 	}
 }
 
+func TestEveryStatementOfALostTransactionNamesItsOneCause(t *testing.T) {
+	const limit, script = "met a limit", "a step of a batch failed"
+	wants := map[string]string{
+		"OR ROLLBACK": "OR ROLLBACK", "a failed script": script, "a failed script with a transaction of its own": script,
+		"silence": "for 60 s", "silence while a writer waits": "while other writers waited", "a cancel": "an operator", "a refusal": "was refused",
+		"a value over the limit": limit, "a query over the limit": limit, "a full answer": limit, "a write whose rows are over the limit": limit, "a move": "moved",
+	}
+	for name, loss := range losses {
+		for _, first := range []string{`SELECT 1`, `CREATE TEMP TABLE held(n)`} {
+			t.Run(name, func(t *testing.T) {
+				onFakeTime(t, func(t *testing.T, tn *tenant) {
+					tn.SetLimits(engine.Limits{ResultBytes: 1 << 20})
+					s := tn.stream().script(bank).script(first).script(`BEGIN;` + increment)
+					loss.lose(s)
+					for _, sql := range []string{`COMMIT`, count, count} {
+						got := s.send(execute(sql))[0].Error.Message
+						for _, words := range wants {
+							if strings.Contains(got, words) != (words == wants[name]) {
+								t.Fatalf("after %s, %s got %q", first, sql, got)
+							}
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
 func TestALostTransactionLeavesItsStreamAllThatABatonCarries(t *testing.T) {
 	afterEachLoss(t, func(s *stream) {
 		s.send(store(1, `SELECT last_insert_rowid(), * FROM pragma_recursive_triggers, pragma_defer_foreign_keys`))

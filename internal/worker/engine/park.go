@@ -60,6 +60,9 @@ func (r *run) nextBaton() []byte {
 func (r *run) batonOf(inTransaction, held bool) []byte {
 	b := baton{tenant: r.db.id, inTransaction: inTransaction, lost: r.state.Lost(), needsWriter: r.gone || r.needsWriter(), session: r.session}
 	b.turnless, b.sender = r.turn != writing, r.sender
+	if b.lost || r.gone {
+		b.cause = r.cause
+	}
 	if !inTransaction {
 		b.dump = r.dump
 	}

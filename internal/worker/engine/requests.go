@@ -100,7 +100,7 @@ func (r *run) steps(index int, req *hrana.Request) error {
 		}
 	}
 	if req.RolledBackUnasked(r.outcomes, inherited) {
-		r.loseTransaction()
+		r.loseTransaction(byScript)
 	}
 	r.answer.EndSteps()
 	return nil
@@ -135,7 +135,7 @@ func (r *run) unusable(sql hrana.SQL) error {
 		return r.lossError()
 	case r.gone:
 		r.closed = true // not before its client has had an error, as some take a missing baton for a new stream
-		return errStreamGone
+		return r.cause.streamGone()
 	case !sql.HasText:
 		return sqlite.NewError("SQL_NOT_FOUND", fmt.Sprintf("no SQL is stored as %d on this stream", sql.ID))
 	case int64(r.answer.Len()) > r.limits.ResultBytes && sqltext.Classify(sql.Text) != sqltext.Rollback:

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
@@ -15,12 +16,13 @@ import (
 type standing struct {
 	stream   *stream // locked, if the writer holds it
 	session  sqlite.Session
-	orphaned bool // the baton names a stream that the writer doesn't hold, or no longer in that state
-	spent    bool // and a transaction has committed on that baton
-	gone     bool // its temporary tables or stored SQL are, so its next statement outside that transaction closes it
-	closed   bool // the answer gets no baton
-	finished bool // the client has closed it
-	lingers  bool // see [run.linger]
+	orphaned bool  // the baton names a stream that the writer doesn't hold, or no longer in that state
+	spent    bool  // and a transaction has committed on that baton
+	gone     bool  // its temporary tables or stored SQL are, so its next statement outside that transaction closes it
+	cause    cause // of that, or of the transaction's loss
+	closed   bool  // the answer gets no baton
+	finished bool  // the client has closed it
+	lingers  bool  // see [run.linger]
 }
 
 // read decodes the request, and takes on the part of its stream that the baton carries.
@@ -46,7 +48,7 @@ func (r *run) read(tenant string, known *hrana.Shapes) (b baton, err error) {
 // again, it returns the answer instead.
 func (r *run) resume(b *baton) (*exchange, error) {
 	if b.stream == 0 {
-		r.state, r.gone = lostIf(b.lost), b.needsWriter
+		r.state, r.gone, r.cause = lostIf(b.lost), b.needsWriter, b.cause
 		return nil, nil
 	}
 	s, err := r.lockStream(b.stream)
@@ -64,7 +66,7 @@ func (r *run) resume(b *baton) (*exchange, error) {
 			r.stream, r.holdings, s.holdings = s, s.holdings, holdings{}
 			r.stored = append(r.stored[:0], s.stored...)
 			if b.lost || b.inTransaction && !r.open() {
-				r.forfeit()
+				r.forfeit(r.db.causeOf(b))
 			} else if !r.open() {
 				r.state = txn.State{}
 			}
@@ -76,13 +78,14 @@ func (r *run) resume(b *baton) (*exchange, error) {
 			}
 			// Its client got a refusal in place of the last answer, or is about to be told of a loss instead, or has given up waiting.
 			if b.lost || b.inTransaction && s.inTransaction && (s.last.request == xxh3.Hash(r.req.Body) || r.givesUp()) {
+				b.cause = cmp.Or(b.cause, byLostAnswer)
 				r.db.endStream(s)
 			}
 		}
 		s.mu.Unlock()
 	}
 	r.orphaned, r.spent = true, !b.lost && r.engine.spent.has(b.stream, b.seq)
-	r.state, r.gone = lostIf(b.inTransaction), b.needsWriter || !b.inTransaction
+	r.state, r.gone, r.cause = lostIf(b.inTransaction), b.needsWriter || !b.inTransaction, r.db.causeOf(b)
 	return nil, nil
 }
 

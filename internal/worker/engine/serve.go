@@ -77,7 +77,7 @@ func (r *run) serve(dst []byte) (reply, error) {
 	}
 	if last == nil && err == nil {
 		if r.plan.Severs() {
-			r.forfeit()
+			r.forfeit(bySevering)
 		}
 		err = r.admit()
 	}
@@ -156,7 +156,7 @@ func (r *run) perform(dst []byte) (reply, error) {
 func (r *run) conclude() error {
 	r.heedCancel()
 	if r.open() && r.req.keyedTransaction() && r.needsReceipt() { // its COMMIT failed or was skipped
-		r.loseTransaction()
+		r.loseTransaction(byFailedCommit)
 	}
 	if err := r.amendNotes(); err != nil {
 		return err

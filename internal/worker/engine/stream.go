@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -177,7 +176,7 @@ func (d *Database) newStream(req *Request, opener []byte) (*stream, error) {
 	if err := d.roomForStream(); err != nil {
 		return nil, err
 	}
-	s := &stream{id: rand.Uint64() | 1, opener: bytes.Clone(opener), readOnlyToken: req.ReadOnly, mu: make(latch, 1)}
+	s := &stream{id: d.newStreamID(), opener: bytes.Clone(opener), readOnlyToken: req.ReadOnly, mu: make(latch, 1)}
 	s.mu.Lock()
 	s.timer = time.AfterFunc(streamIdle, func() { d.check(s) })
 	if d.streams == nil {
@@ -252,6 +251,12 @@ func (d *Database) endStream(s *stream) {
 	d.engine.streams.Add(-1)
 }
 
+func (d *Database) expire(s *stream, why cause) {
+	d.engine.metrics.expired.Inc()
+	d.engine.causes.add(s, why)
+	d.endStream(s)
+}
+
 func (d *Database) inTransaction() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -303,14 +308,20 @@ func (d *Database) police(s *stream) {
 		d.abandoned = abandoned{} // nobody is left who waited for those
 	}
 	switch cancelled := s.cancelled.Swap(false); {
-	case d.closed.Load(), s.turn == writing && evicted, idle >= streamIdle, s.surplus.Swap(false) && s.repeatOnly:
+	case d.closed.Load(), s.turn == writing && evicted:
+		d.expire(s, byHandover)
+	case idle >= streamIdle:
+		d.expire(s, byIdleness)
+	case s.surplus.Swap(false) && s.repeatOnly:
+		d.expire(s, unknownCause) // its baton has the cause
+	case idle >= limit:
 		d.engine.metrics.expired.Inc()
-		d.endStream(s)
-	case idle >= limit, forsaken:
+		d.forfeit(s, bySilence)
+	case forsaken:
 		d.engine.metrics.expired.Inc()
-		d.forfeit(s)
+		d.forfeit(s, byBlocking)
 	case cancelled && s.inTransaction:
-		d.forfeit(s)
+		d.forfeit(s, byOperator)
 	case s.turn == noTurn:
 		s.timer.Reset(limit - idle)
 	default:

@@ -98,7 +98,7 @@ func (r *run) heedCancel() {
 		r.stream.cancelled.Store(false)
 	}
 	if r.open() {
-		r.loseTransaction()
+		r.loseTransaction(byOperator)
 	}
 }
 
