@@ -130,7 +130,8 @@ type MigrationResult struct {
 	Held      Hold    `json:"held,omitempty"`
 	Why       string  `json:"why,omitempty"` // what its tables leave in doubt, if they are why it is held
 	Error     string  `json:"error,omitempty"`
-	MS        float64 `json:"ms,omitempty"` // of a dry run: how long the tenant's writes would wait
+	MS        float64 `json:"ms,omitempty"`      // of a dry run: how long the tenant's writes would wait
+	Changes   int64   `json:"changes,omitempty"` // of a dry run: the rows that its statements would insert, update or delete
 	// RefusesWrites says that it lacks a migration on which its application may count, and won't take it unasked.
 	RefusesWrites bool `json:"refuses_writes,omitempty"`
 }

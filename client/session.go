@@ -83,13 +83,16 @@ func (s *Session) Run(ctx context.Context, statements ...Statement) ([]Result, e
 
 // InTransaction reports whether a transaction is open.
 func (s *Session) InTransaction(ctx context.Context) (bool, error) {
+	if s.baton != "" && s.autocommits() { // as its last answer has said
+		return false, nil
+	}
 	answer, _, err := s.run(ctx, autocommitRequest)
 	return err == nil && !answer.Autocommit, err
 }
 
 // Close ends the session, and rolls back any open transaction. Closing it again does nothing.
 func (s *Session) Close(ctx context.Context) (err error) {
-	if s.baton != "" {
+	if hrana.Held([]byte(s.baton)) {
 		_, _, err = s.db.send(WithKey(ctx, ""), ordinary, s.baton, closeRequest)
 	}
 	s.baton, s.ended = "", errSessionClosed

@@ -119,4 +119,7 @@ func TestOneStatementInTheShellIsOneAuditEvent(t *testing.T) {
 	if log := auditOf(s, "tenant=acme"); strings.Count(log, `"SQL"`) != 1 || !strings.Contains(log, "SELECT abs(?)") {
 		t.Errorf("the log is %s", log)
 	}
+	if billed := s.show("acme").Usage.Requests; billed != 2 {
+		t.Errorf("connecting and one statement were billed as %d requests", billed)
+	}
 }

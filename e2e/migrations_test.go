@@ -51,6 +51,7 @@ func TestMigrations(t *testing.T) {
 
 	unique := file("2-unique", "UPDATE t SET n = n + 10; CREATE UNIQUE INDEX u ON t(n);")
 	s.migrate(false, "would fail on 1 of 2", "dry-run", unique, "--tenant", "open,twins")
+	s.terminal().With("CREATE TABLE tried(n); INSERT INTO tried VALUES (1), (2); DELETE FROM tried WHERE n = 1").Prints(`open .* ms +3 +ok`, "migrate dry-run - --tenant open")
 	s.sql(tokens["open"], "SELECT n FROM t").gives("1")
 
 	// The failed tenants stay as they were, and take nothing later.

@@ -91,14 +91,14 @@ func (m migrator) reportDryRun(cmd *cobra.Command, report api.DryRunReport) erro
 		}
 	}
 	err := m.print(cmd, report, func(w io.Writer) {
-		fmt.Fprintln(w, "TENANT\tTIME\tRESULT")
+		fmt.Fprintln(w, "TENANT\tTIME\tROWS CHANGED\tRESULT")
 		for _, r := range report.Results {
 			if r.Held != "" {
 				r.Error = "not tried: held before " + r.Migration
 			} else if r.Migration != "" {
 				r.Error = "stuck at " + r.Migration + ": " + r.Error
 			}
-			fmt.Fprintf(w, "%s\t%.1f ms\t%s\n", r.Tenant, r.MS, cmp.Or(printable(r.Error), "ok"))
+			fmt.Fprintf(w, "%s\t%.1f ms\t%d\t%s\n", r.Tenant, r.MS, r.Changes, cmp.Or(printable(r.Error), "ok"))
 		}
 	})
 	if err == nil && failed > 0 {

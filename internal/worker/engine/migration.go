@@ -101,7 +101,8 @@ func (s *Script) commit() error {
 }
 
 func (s *Script) exec(stmt []byte) error {
-	_, err := s.run.statement(&hrana.Step{SQL: hrana.SQL{Text: stmt, HasText: true}, SkipRows: true}, noRows{})
+	effect, err := s.run.statement(&hrana.Step{SQL: hrana.SQL{Text: stmt, HasText: true}, SkipRows: true}, noRows{})
+	s.changes += effect.Affected
 	return err
 }
 

@@ -14,7 +14,10 @@ import (
 
 // A Script runs Paddock's own SQL, or an operator's, on one stream and in the tenant's sandbox.
 // SQL errors are *hrana.Error.
-type Script struct{ run *run }
+type Script struct {
+	run     *run
+	changes int64
+}
 
 // scriptTimeFactor is how many times a request's SQL time a script may take.
 const scriptTimeFactor = 20
@@ -70,7 +73,7 @@ func (r *run) script(timeFactor time.Duration, fn func(*Script) error) error {
 	err := r.metered(func() error {
 		r.timeUpAt += (timeFactor - 1) * r.limits.SQLTime
 		r.leftThen = timeFactor * r.limits.SQLTime
-		return fn(&Script{r})
+		return fn(&Script{run: r})
 	})
 	if err == nil && r.state.Inside() {
 		return errLeftOpen
@@ -84,6 +87,9 @@ func (s *Script) OnlyLooks() { s.run.req.onlyLooks = true }
 
 // Changed says whether the script has changed any page so far, outside a transaction that is still open.
 func (s *Script) Changed() bool { return s.run.db.pages.Writer().Drafted() }
+
+// Changes counts the rows that the statements of [Script.Exec] have changed themselves.
+func (s *Script) Changes() int64 { return s.changes }
 
 // Query runs one statement. Arguments and values are nil, int64, float64, string or []byte, and an
 // argument may be an int too.

@@ -120,7 +120,9 @@ func (a *attempt) dryRun(ctx context.Context, sql string, then []string) (result
 		for i := 0; i < len(then) && err == nil; i++ {
 			err = cmp.Or(s.Exec("PRAGMA foreign_keys = ON"), s.Exec(then[i])) // as each migration begins
 		}
-		result.MS = time.Since(start).Seconds() * 1000
+		if result.MS = time.Since(start).Seconds() * 1000; err == nil {
+			result.Changes = s.Changes()
+		}
 		return err
 	}, nil)
 	if failure, failed := errors.AsType[*hrana.Error](err); failed && stall.Err() == nil {
