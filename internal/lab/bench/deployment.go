@@ -90,7 +90,7 @@ func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) 
 	if err := network.Connect(ctx, homes); err != nil {
 		return err
 	}
-	if err := d.startNodes(ctx); err != nil {
+	if err := d.startNodes(ctx, api.Settings{RetentionS: retentionS, CommitDisks: l.Cluster.CommitDisks}); err != nil {
 		return err
 	}
 	if err := d.startProxies(ctx, devcluster.Config{Dir: dir, Exited: l.logExit}, l.Pin, network.Zones); err != nil {
@@ -120,7 +120,7 @@ func (l Lab) found(ctx context.Context, program, dir string) (devcluster.Manifes
 	return devcluster.Manifest{}, cmp.Or(ctx.Err(), fmt.Errorf("`%s dev` has ended:\n%s", program, dev.LogTail(20)))
 }
 
-func (d *Deployment) startNodes(ctx context.Context) error {
+func (d *Deployment) startNodes(ctx context.Context, settings api.Settings) error {
 	if err := process.Each(d.nodes, (*devcluster.Node).Start); err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func (d *Deployment) startNodes(ctx context.Context) error {
 	for {
 		nodes, err := d.Admin.Nodes(ctx)
 		if len(slices.DeleteFunc(nodes, func(n api.Node) bool { return n.State != api.NodeUp })) == len(d.nodes) {
-			return d.Admin.SetSettings(ctx, api.Settings{RetentionS: retentionS})
+			return d.Admin.SetSettings(ctx, settings)
 		}
 		if slices.ContainsFunc(d.nodes, func(n *devcluster.Node) bool { return !n.Running() }) || !ctxtime.Sleep(ctx, 100*time.Millisecond) {
 			return errors.Join(errors.New("the cluster's nodes didn't all come up"), err)
