@@ -16,7 +16,8 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [The log](log.md) | One for each worker, of entries that stand alone and are joined by a hash chain |
 | [Slow reads of the log](slow-reads.md) | No I/O under the protocol's mutex |
 | [Old disks](old-disks.md) | A recent copy looks like a power cut, so one loss can't be noticed and one wait can't be ended |
-| [Overlapping failures](overlapping-failures.md) | A restarted node proves that its disk is current. Commits on three disks are modelled, but not built |
+| [Overlapping failures](overlapping-failures.md) | A restarted node proves that its disk is current |
+| [Commits on three disks](three-disks.md) | They let tenants go on after a power cut that leaves a worker off. They lengthen waits, most of all under faults, so two stay the default |
 | [Six voters](six-voters.md) | A group of stores may have three more that keep only heads, and then outlasts a power cut with a store that stays off |
 | [Terms](terms.md) | A worker that was given up stops by its own clock, and so no outage of storage can be ridden out for ever |
 | [Lost directories](lost-directories.md) | A member is a directory, and a tenant that has lost two waits for the operator |

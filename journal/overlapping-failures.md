@@ -1,7 +1,7 @@
 # Serving when failures overlap
 
 **The proofs (P1 to P8) are built,** and [the protocol](../docs/internals/protocol.md#restarts) has them as they are in force. Their sections here give them as they were first modelled, and [what building them changed](#building-the-proofs).
-[Six voters](six-voters.md) (V) are built too. **The workers' rules for power cuts (W) were built in [another form](../docs/internals/protocol.md#full-heads).**
+[Six voters](six-voters.md) (V) are built too. **The workers' rules for power cuts (W) were built in [another form](three-disks.md).**
 Their section here has the first proposal, with its own numbers for the rules. At d6901765, `go run ./model -run ^proposed` checks it, and `-trace` prints each counterexample in full.
 
 ## The problem
@@ -125,6 +125,7 @@ A ticket has a cost that a witness lacks. If its holder dies before the store is
 
 The decisions about old disks are now in `base/olddisk`: the proofs, the note of a log, the roster and seating of stores (S4), and the landmarks by which workers know an old copy of storage. The simulation runs them all, but it makes the calls to storage around the note and the landmarks itself.
 It has no moves of slots, so it doesn't run the check of a later group's age, which is in that package too. M4, M5, P8 and the check of a store's identity stay in `store`, with the model and tests on real stores.
+We looked at moving those too, and left them. What M4 and M5 decide is already free of I/O, in `slots.Map` and `quorum`. The rest of them, and P8, is only an order of calls and fsyncs. The check of identity compares two ids around a read.
 
 ## Testing the proofs
 

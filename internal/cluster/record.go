@@ -29,9 +29,11 @@ type Record struct {
 	Retention  time.Duration `json:"retention,omitempty"`  // of tenants' history; 0 for the default
 	Lowerings  uint64        `json:"lowerings,omitempty"`  // of the retention, so far
 	Concurrent bool          `json:"concurrent,omitempty"` // transactions, where neither a tenant nor its group says otherwise
-	FullHeads  bool          `json:"full_heads,omitempty"` // commits wait for all three members' disks
-	Keys       []byte        `json:"keys,omitempty"`       // encoded by package token
-	Migrations []byte        `json:"migrations,omitempty"` // of the default group; encoded by package migrate
+	// FullHeads lets tenants go on after a power cut that leaves a worker off. It is off by default, since it lengthens
+	// commits, most of all under faults. Turn it on where no operator is at hand. See journal/three-disks.md.
+	FullHeads  bool   `json:"full_heads,omitempty"` // commits wait for all three members' disks
+	Keys       []byte `json:"keys,omitempty"`       // encoded by package token
+	Migrations []byte `json:"migrations,omitempty"` // of the default group; encoded by package migrate
 	// Groups has the like for each other group of tenants.
 	Groups map[string][]byte `json:"groups,omitempty"`
 	// SpentRevision is the highest that a deleted group's plan had. Workers would ignore a later namesake that began below it.

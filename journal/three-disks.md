@@ -1,0 +1,113 @@
+# Commits on three disks
+
+**Two disks stay the default, and `paddock commit-disks 3` is the setting.** With three, a power cut that leaves a worker off needs no operator. It takes no more CPU that we could measure.
+But commits' p99 is a tenth longer, everyone else's p99 doubles when a worker fails, and a worker that fails while storage is down stops three times as many tenants. [The protocol](../docs/internals/protocol.md#full-heads) has the rules, W1 to W3.
+
+## The problem
+
+After a power cut no worker can [prove its disk](overlapping-failures.md). A commit is on two disks, and one of those may be old, so a takeover [must hear from all three members](old-disks.md).
+We cut the power of nine workers with 1,000 open tenants, and left one off. 34% of the tenants waited for an operator. The status counted those 341 as 682, named none of them, and advised waiting.
+
+With commits on three disks, the longest wait in that run was 1.9 s, of which the power was off for one. No request failed, and no row was lost.
+
+## The options
+
+If every commit is on all three members, any two will do. The designs differ in how the writer goes on without a member that is late.
+
+| Design | How it goes on | Outcome |
+|---|---|---|
+| A lease is full for its whole life, as [first proposed](overlapping-failures.md#a-power-cut-for-workers) | By a takeover (T6), once the standby is taken for down | Its tenants wait a second for a paused standby. Each failover would also wait for a whole copy of the log to reach a new third member |
+| The same, with one record that drops a standby for all of a writer's tenants | One write to storage, and a confirmation | Modelled at d6901765, and not built. It needs a new stored record, a read of it in every takeover, and pruning. It also gives up the mark of idle tenants |
+| **The mark belongs to a head, and comes and goes within a lease** | One `Publish`, for each tenant that has a commit waiting | Built. A claim fences that head like any other, so takeovers need no new step |
+| Commit on two, and keep the third provably close | | Unsafe, however close. The model loses a commit with the third one record behind (`full/naive/W3-by-setting`) |
+| Mark only quiet tenants | As built, with another policy | Safe, since the model lets a writer set and clear the mark at will. Not built: it would strand just the busy tenants, cost two heads for each burst, and keep the costs under faults below |
+
+We had expected that a lease couldn't become full while it serves, since the first model showed that losing a commit. It can, if the writer first starts to wait for all three, and marks the head only once the third has what was committed or delegated before.
+So a failover, a move or a repair serves as soon as two disks have the log, and takes its mark a moment later.
+
+## What it costs
+
+An idle machine with 32 cores ran each setting in turn, with fsync on. All books were correct in every run.
+
+```sh
+taskset -c 0-19 paddock bench app --commit-disks N --cores 8 --dir /var/tmp --zones 1ms --tenants 1000 --large-mb 10 --warmup 2s --duration 4s mix mix@1600
+paddock bench app --commit-disks N --workers 12 --cores 20 --dir /var/tmp --zones 1ms --tenants 1000 --large-mb 10 --warmup 2s --duration 4s mix@1600 posting@3000
+```
+
+| Median of three runs, with the range | Two disks | Three |
+|---|---|---|
+| **Three workers, flat out:** commits a second | 3,000 (2,994 to 3,008) | 2,972 (2,907 to 3,056) |
+| CPU µs a request | 194 (193 to 196) | 188 (188 to 192) |
+| **At 1,600 a second:** CPU µs a request | 237 (234 to 266) | 230 (229 to 249) |
+| Reads' p99, ms | 5.1 (4.8 to 5.8) | 5.0 (4.9 to 5.3) |
+| One-request commits' p50 | 4.4 (4.4 to 4.9) | 5.3 (5.2 to 5.6) |
+| Their p99 | 16.9 (16.6 to 18.7) | 18.4 (18.2 to 18.9) |
+| ORM transactions' p99 | 40 (38 to 48) | 45 (41 to 47) |
+| **Twelve workers, at 1,600 a second:** CPU µs a request | 370 (354 to 401) | 364 (352 to 368) |
+| One-request commits' p99 | 16.3 (15.9 to 19.2) | 17.7 (17.7 to 18.2) |
+| The same, with one worker's fsyncs 20 ms slower from the start | 16.6 (16.0 to 16.9) | 18.2 (17.4 to 18.9) |
+| **Twelve workers, 3,000 postings a second:** CPU µs | 1,300 (1,269 to 1,360) | 1,278 (1,256 to 1,375) |
+| Their p99 | 4.9 (4.7 to 5.0) | 6.0 (5.9 to 6.3) |
+
+These runs are short, and the host disturbed the first one on two disks. The extra millisecond is about the round trip that R5 saves. We had expected a seventh more CPU too, going by [the spare standby](standbys.md).
+That was measured on separate machines with thin traffic, where a packet costs more, and we haven't repeated it there.
+
+Our first three comparisons showed no difference at all, because `bench app` wasn't passing the flag on. They did show that runs of one build differ by up to 18% in CPU, so a few percent here mean nothing.
+
+`bench app` can't tell a failed worker's tenants from the rest. So the faults ran on nine workers in three zones with no added delay, with 2,000 tenants and 2,000 small requests a second through a proxy, of which four in five were commits.
+Up to four such fleets shared the machine's disk. The figures are for tenants whose writer was unharmed, over the 3 s after the fault. They are medians of three runs, with the range.
+
+| Others' p99, and their longest wait, in ms | Two disks | Three |
+|---|---|---|
+| A worker is killed | 11 (9 to 11), and 29 (29 to 39) | 19 (19 to 40), and 67 (57 to 77) |
+| A worker is paused | 14 (9 to 17), and 43 (19 to 60) | 34 (24 to 43), and 82 (74 to 97) |
+| The same, if the writer waits 200 ms and not 50 | | 186 (186 to 190), and 233 (231 to 234) |
+| The same, if only T6 can drop the standby | | 880 (836 to 915), and 1,123 (1,084 to 1,231) |
+| A zone is paused | 40 (29 to 44), and 90 (61 to 92) | 62 (60 to 75), and 129 (118 to 133) |
+| A worker's fsyncs take 20 ms longer | 8 (8 to 8), and 10 (10 to 13) | 44 (44 to 44), and 49 (48 to 50) |
+| A worker is killed while storage is down | 3 (3 to 3), and 9 (7 to 10) | 26% (25 to 27) of them stop until storage is back |
+
+The failed workers' own tenants waited alike under both settings: 0.1 s after a kill, 1.3 to 2.2 s after a pause, and 2.5 to 2.8 s for a zone. The row for T6 is this build with `publishMark` never clearing the mark.
+
+A slow worker costs that much until it is [out of service](../docs/internals/health.md#slow-machines). Others' p99 was still 41 ms over the next 7 s, and the first table has it once that has happened.
+
+## What is left
+
+- **A tenant that is on two disks when the power fails still waits.** That is one that is just moving, or whose standby was late in the last second or so. The status names it.
+  On the idle machine, calm fleets had none. On a machine with several times as much work as cores, up to 5% were on two. There, with tenants moving all the time, 3 of 12 power cuts of `paddock verify` left one to four tenants waiting.
+  A longer patience would make that rarer, at the price in the table. Racks that lose power one after another have the same effect.
+- **A head could name the two members that stay.** Those two would then be enough if the late one is the machine that never returns. We haven't modelled it.
+- **Without storage, nothing can clear the mark.** All three members could note on their disks that it is void, while all three still run. That needs a new entry in the log, and isn't modelled either.
+- **An empty directory is a second lost worker.** Its real directory may still be running elsewhere, and confirming stale reads (`W3-any-answers`).
+- **A copy of a running writer's directory passes for the writer.** With one standby it can take over, while the other still confirms the old process's reads. [The guarantees](../docs/guarantees.md) list that.
+
+## What is checked
+
+`go run ./model -big -run ^full` checks the rules, with writers that set and clear the mark at any time. That covers a change of the setting, and workers that disagree on it.
+
+| Case | Bounds | States |
+|---|---|---|
+| `full/ok`, with C8 and R5, and an old, empty or removed member | 2 leases, 2 records and 2 checkpoints | 21 million |
+| The same without delegation | 3 leases and 1 record | 65 million |
+| `full/ok/unread-notes`, with two damaged logs | 2 leases, 2 records and 1 checkpoint | 25 million |
+| `full/ok/with-all-others`, with C8, P3 and R2 | The same | 19 million |
+
+| Wrong form | What happens |
+|---|---|
+| `W1-at-once`, `W1-skips-recovered` | A commit from before the mark is on two disks. One goes back, and is heard with the third |
+| `W1-skips-delegated`, `W2-delegates` | The same, for a commit that a standby or the proxy has answered |
+| `W2-once-sent` | A claim overtakes the head that clears the mark, and the writer commits on two disks meanwhile |
+| `W3-by-setting` | The tenant was on two disks, whatever the setting said |
+| `W3-both-lost` | Two damaged logs hide a commit that the third has |
+
+The proxy's confirmation (R3) needs only that a takeover has stopped the writer or closed both standbys, and any two members are one or the other. The change feed waits by C4 like any answer, so it follows W2 unchanged.
+
+The simulation ran 10,000 random seeds with full heads, and 8,000 timings of two scripted power cuts. It lost nothing, and it gets a wrong answer with each of `w1`, `w2`, `w2-delegated` and `w3` switched off.
+
+Two things came up that the model leaves out. A head that only changes the mark must repeat a checkpoint whose `Publish` went unanswered, since a standby may have settled that and trimmed its log.
+And a slow worker stays a spare standby, which left a quarter of the tenants on two disks for as long as it was slow. Under this setting writers now replace it.
+
+## Naming the tenants that wait
+
+Every member of a lease counted its tenant, and a member that has restarted doesn't know who the others are. So no rule could pick one of them to count it.
+Each worker now notes which silent members its last takeover lacked. When any worker reports repairs, the status asks all of them for the names, and joins their lists. That reads no heads.
