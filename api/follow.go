@@ -6,7 +6,8 @@ import "time"
 
 // A Roster names every worker that can have acknowledged anything before its time.
 type Roster struct {
-	Time    time.Time `json:"time"` // by the cluster's clock, at the earliest
+	Time    time.Time `json:"time"`   // by the cluster's clock, at the earliest
+	Latest  time.Time `json:"latest"` // and at the latest
 	Workers []string  `json:"workers"`
 	Removed int       `json:"removed,omitempty"` // how many others there once were
 }
@@ -23,6 +24,8 @@ type StoredTail struct {
 type BackupMark struct {
 	Part  int `json:"part"` // from 1
 	Parts int `json:"parts"`
+	// Place is the id of the place that it copies to.
+	Place uint64 `json:"place,omitempty,string"`
 	// Until is a moment before which every commit that was acknowledged to its tenants is in the place. It is zero while there is none.
 	Until time.Time `json:"until,omitzero"`
 	// Missed is a tenant that can't be copied, and so holds Until back.
@@ -35,4 +38,6 @@ type BackupMark struct {
 type BackupLag struct {
 	BackupMark         // of the part that is furthest behind
 	Seconds    float64 `json:"seconds,omitempty"` // since Until, if there is one
+	// Astray says that this part copies to another place than the first does, so that neither has every tenant.
+	Astray bool `json:"astray,omitempty"`
 }

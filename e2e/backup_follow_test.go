@@ -13,6 +13,7 @@ import (
 	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/deploy/process"
 	"paddock/internal/storage/s3/s3test"
+	"paddock/internal/store/quorum"
 )
 
 func (s site) followInto(place, token, part string) *process.Process {
@@ -129,4 +130,30 @@ func TestAContinuousBackupHasAllThatTheStatusSays(t *testing.T) {
 	s.admin("GET /v1/settings", "").has("99999")
 	s.admin("GET /v1/tenants/open", "").has("4321")
 	cli().Prints("other", "group list")
+}
+
+func TestAFollowerWhoseMachineWasSuspendedIsToldOfAllThatChangedMeanwhile(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	const margin = quorum.LongestCall + 2*time.Second // which stores add to any span
+	time.Sleep(margin)
+	suspended := bodyOf[api.Roster](s.admin("GET /v1/backup/follow/workers", "")).Time
+	s.create("meanwhile", "")
+	time.Sleep(margin)
+	s.admin("GET /v1/backup/follow/names?of=tenants&within=1ms&since="+suspended.Format(time.RFC3339), "").has("meanwhile")
+}
+
+func TestPartsThatCopyToDifferentPlacesHaveNoLag(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	s.followInto(place, s.AdminToken, "1/2")
+	astray := s.followInto(t.TempDir(), s.AdminToken, "2/2")
+	waitUntil(t, "the status names the part", func() bool {
+		return strings.Contains(string(s.admin("GET /v1/status", "").body), "Part 2 of the continuous backup copies to another place")
+	})
+	astray.Kill()
+	s.followInto(place, s.AdminToken, "2/2")
+	s.awaitCopied()
 }

@@ -98,8 +98,8 @@ func (c *Cluster) put(ctx context.Context, path string, in any) error {
 }
 
 // names yields the pages of a listing of "tenants" or "templates", the last of which is empty. An error ends them.
-// Unless since is zero, it may leave out those whose heads haven't changed since then, by this process's clock.
-func (c *Cluster) names(ctx context.Context, of string, since time.Time) iter.Seq2[[]api.Stored, error] {
+// Unless since is zero, it may leave out those whose heads haven't changed since then.
+func (c *Cluster) names(ctx context.Context, of string, since moment) iter.Seq2[[]api.Stored, error] {
 	return func(yield func([]api.Stored, error) bool) {
 		for after := ""; ; {
 			page, err := c.page(ctx, "names?of="+of+"&after="+url.QueryEscape(after), since)
@@ -112,15 +112,16 @@ func (c *Cluster) names(ctx context.Context, of string, since time.Time) iter.Se
 }
 
 // page asks for a span of time that is long enough however late the call is answered, so no two clocks need agree.
-func (c *Cluster) page(ctx context.Context, path string, since time.Time) (api.StoredList, error) {
-	if since.IsZero() {
+// But a machine that is suspended measures no time. So the worker also goes by the cluster's clock, and takes the longer span.
+func (c *Cluster) page(ctx context.Context, path string, since moment) (api.StoredList, error) {
+	if since.round == 0 {
 		return get[api.StoredList](ctx, c, path)
 	}
 	deadline := time.Now().Add(callWait)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	within := deadline.Sub(since)
-	list, err := get[api.StoredList](ctx, c, fmt.Sprintf("follow/%s&within=%dms", path, (within+within/16).Milliseconds()))
+	within := deadline.Sub(since.began) + since.busy
+	list, err := get[api.StoredList](ctx, c, fmt.Sprintf("follow/%s&within=%dms&since=%s", path, (within+within/16).Milliseconds(), since.time.Add(-since.busy).UTC().Format(time.RFC3339)))
 	if time.Now().After(deadline) {
 		err = context.DeadlineExceeded
 	}

@@ -99,7 +99,7 @@ func (f *fleet) answer(req *http.Request, path []string) (any, error) {
 		}
 		return mark, err
 	case len(path) == 1:
-		return api.Roster{Time: f.now(), Workers: slices.Collect(maps.Keys(f.workers)), Removed: f.removed}, nil
+		return api.Roster{Time: f.now(), Latest: f.now(), Workers: slices.Collect(maps.Keys(f.workers)), Removed: f.removed}, nil
 	case f.workers[path[1]] == nil || f.workers[path[1]].silent:
 		return []byte{}, nil
 	}
@@ -113,7 +113,7 @@ func (f *fleet) listChanged(req *http.Request) (api.StoredList, error) {
 	for running := range f.running.Range {
 		running := running.(*follower)
 		running.mu.Lock()
-		since = earlier(since, running.proof.changes)
+		since = earlier(since, running.proof.began.Add(-running.proof.busy))
 		running.mu.Unlock()
 	}
 	f.mu.Lock()

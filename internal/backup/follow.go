@@ -41,6 +41,7 @@ type follower struct {
 	removed  int              // workers, so far
 	reach    reach            // once unsent is stored
 	snapshot string           // the latest that it has seen
+	placeID  uint64           // as of the last tip
 
 	scanning sync.Mutex // held to copy templates
 
@@ -282,6 +283,10 @@ func (f *follower) stillInCharge(ctx context.Context) (r roll, _ error) {
 		return nil
 	})
 	looking.Go(func() error { return relisting(func() error { return f.noLaterPass(ctx) }) })
+	looking.Go(func() (err error) {
+		f.placeID, err = placeID(ctx, f.place)
+		return err
+	})
 	err := looking.Wait()
 	return r, err
 }
@@ -305,7 +310,7 @@ func (f *follower) noLaterPass(ctx context.Context) error {
 func (f *follower) report(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callWait)
 	defer cancel()
-	mark := api.BackupMark{Part: f.Part + 1, Parts: f.Parts, Until: f.reach.until, NewestLevel: int(level.Own.Newest)}
+	mark := api.BackupMark{Part: f.Part + 1, Parts: f.Parts, Place: f.placeID, Until: f.reach.until, NewestLevel: int(level.Own.Newest)}
 	if len(f.reach.missed) > 0 {
 		mark.Missed = f.reach.missed[0]
 	}

@@ -39,14 +39,14 @@ func Keep(ctx context.Context, cluster *Cluster, place Place) (Result, error) {
 
 func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredCluster) (Result, error) {
 	start := time.Now()
-	wanted := source.Time.UTC().Truncate(time.Millisecond).Add(time.Millisecond)
+	var wanted time.Time
 	for polls := range keepPolls.Tries(ctx) {
 		found, err := surveyFor(ctx, place, source)
 		if err == nil {
 			err = found.followed(source.Time.Add(time.Since(start)))
 		}
 		if err == nil && polls == 0 {
-			err = place.Put(ctx, withRun(wantedKey, wanted.Format(idLayout)), nil)
+			wanted, err = askToTidy(ctx, cluster, place)
 		}
 		if err != nil {
 			return Result{}, err
@@ -69,6 +69,16 @@ func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredC
 		}
 	}
 	return Result{}, ctx.Err()
+}
+
+// askToTidy returns a time that is after the call, and asks the followers to merge all their layers once they have come that far.
+func askToTidy(ctx context.Context, cluster *Cluster, place Place) (time.Time, error) {
+	roster, err := get[api.Roster](ctx, cluster, "follow/workers")
+	if err != nil {
+		return time.Time{}, err
+	}
+	wanted := roster.Latest.UTC().Truncate(time.Millisecond).Add(time.Millisecond)
+	return wanted, place.Put(ctx, withRun(wantedKey, wanted.Format(idLayout)), nil)
 }
 
 // followed fails unless every name has a follower that has lately written to the place.

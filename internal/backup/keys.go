@@ -14,6 +14,7 @@ const (
 	layersFolder    = "layers"
 	tipsFolder      = "tips"
 	auditFolder     = "audit"
+	placeIDKey      = "place"
 	progressKey     = "progress"
 
 	idLayout  = "20060102T150405.000Z"

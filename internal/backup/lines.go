@@ -44,9 +44,10 @@ type hearing struct {
 
 // A moment is the beginning of a round.
 type moment struct {
-	round   uint64
-	time    time.Time // by the cluster's clock
-	changes time.Time // by this process's: from when on storage may have heads that were acknowledged only after it
+	round uint64
+	time  time.Time     // by the cluster's clock
+	began time.Time     // by this process's
+	busy  time.Duration // for how long before it storage may have had heads that were acknowledged only after it
 }
 
 // listings says when the next listing is needed, and what it must cover.
@@ -121,9 +122,9 @@ func (f *follower) gather(ctx context.Context) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.hearAll(hearings)
-	now := moment{f.round, roster.Time, began}
+	now := moment{round: f.round, time: roster.Time, began: began}
 	for _, h := range hearings {
-		now.changes = earlier(now.changes, began.Add(-h.busy))
+		now.busy = max(now.busy, h.busy)
 	}
 	if f.unbroken(roster, hearings) {
 		f.prove(now)
@@ -175,9 +176,9 @@ func (f *follower) unbroken(roster api.Roster, hearings []hearing) bool {
 // list proves a moment that is past. It then rests for as long as it took.
 func (f *follower) list(ctx context.Context, m moment) {
 	f.mu.Lock()
-	began, since := time.Now(), f.proof.changes
+	began, since := time.Now(), f.proof
 	if f.failedFor > min(f.allTook, shortListingsFor) {
-		since = time.Time{}
+		since = moment{}
 	}
 	f.mu.Unlock()
 	err := f.listNames(ctx, "templates", m.round, since)
@@ -192,7 +193,7 @@ func (f *follower) list(ctx context.Context, m moment) {
 		f.warn(ctx, "can't list the tenants, and will try again", err)
 		return
 	}
-	if f.doubtUntold(m.round); since.IsZero() {
+	if f.doubtUntold(m.round); since.round == 0 {
 		f.listedAll(m.round)
 		f.allTook = time.Since(began)
 	}
@@ -201,7 +202,7 @@ func (f *follower) list(ctx context.Context, m moment) {
 	f.dispatch(ctx)
 }
 
-func (f *follower) listNames(ctx context.Context, of string, round uint64, since time.Time) error {
+func (f *follower) listNames(ctx context.Context, of string, round uint64, since moment) error {
 	for page, err := range f.cluster.names(ctx, of, since) {
 		if err != nil {
 			return err

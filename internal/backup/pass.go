@@ -235,7 +235,7 @@ func (p *pass) scan(ctx context.Context, of string, base iter.Seq2[entry, error]
 	defer stop()
 	earlier := cursor{next: next}
 	var open []record // the names of the part that is being filled
-	for page, err := range p.cluster.names(ctx, of, time.Time{}) {
+	for page, err := range p.cluster.names(ctx, of, moment{}) {
 		if err != nil {
 			return err
 		}

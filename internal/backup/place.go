@@ -7,13 +7,17 @@ package backup
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"paddock/api"
 	"paddock/internal/base/fsutil"
@@ -89,7 +93,9 @@ func (d *directory) ReadAt(_ context.Context, key string, offset int64, dst []by
 		return err
 	}
 	defer file.Close()
-	_, err = file.ReadAt(dst, offset)
+	if _, err = file.ReadAt(dst, offset); errors.Is(err, io.EOF) {
+		return fmt.Errorf("it %w: it ends too soon", errDamaged)
+	}
 	return err
 }
 
@@ -115,4 +121,18 @@ func (d *directory) List(_ context.Context, folder string, visit func(string) er
 		}
 		return err
 	})
+}
+
+// placeID tells the place from others, and from what it was before it lost something. If two callers draw one at once, the later write stands.
+func placeID(ctx context.Context, place Place) (uint64, error) {
+	id, err := place.Get(ctx, placeIDKey)
+	if errors.Is(err, fs.ErrNotExist) {
+		return newPlaceID(ctx, place)
+	}
+	return xxh3.Hash(id), err
+}
+
+func newPlaceID(ctx context.Context, place Place) (uint64, error) {
+	id := []byte(rand.Text())
+	return xxh3.Hash(id), place.Put(ctx, placeIDKey, id)
 }

@@ -50,6 +50,8 @@ type verdict struct {
 	// The right time is early or late, unless two clocks are wrong. Both are now, but in a tie.
 	early, late reading
 	settled     time.Time // when that was last known without the monotonic clock's help
+	// These are like early and late, but don't prefer this machine's clock where it is nearly right.
+	least, most reading
 }
 
 // A reading is a time of day, and when it held by the monotonic clock.
@@ -83,6 +85,18 @@ func (c *Clock) Latest() time.Time {
 		return time.UnixMicro(d.Latest)
 	}
 	return time.Time{}
+}
+
+// Between returns two times between which this moment lies, even if this machine's clock is off by less than a second, which
+// [Clock.Date] lets pass. So they may be compared with another machine's. Both are zero until another machine has answered.
+func (c *Clock) Between() (least, most time.Time) {
+	if c == nil {
+		return fault.Now(), fault.Now()
+	}
+	if v, instant := c.latest.Load(), time.Now(); v != nil {
+		least, most = v.least.at(instant), v.most.at(instant)
+	}
+	return least, most
 }
 
 // Passed returns a time that has come by at least two machines' clocks, and that is not after
@@ -131,6 +145,7 @@ func (c *Clock) Vote(own time.Time, others ...time.Time) {
 	if near(own, now) {
 		now = own
 	}
+	likely := []time.Time{early, late, now}
 	if near(early, late) {
 		early, late = now, now
 	}
@@ -139,6 +154,7 @@ func (c *Clock) Vote(own time.Time, others ...time.Time) {
 	}
 	read := func(wall time.Time) reading { return reading{wall.Round(0), taken} }
 	v.now, v.passed, v.early, v.late = read(now), read(passed), read(early), read(late)
+	v.least, v.most = read(slices.MinFunc(likely, time.Time.Compare)), read(slices.MaxFunc(likely, time.Time.Compare))
 	c.latest.Store(v)
 }
 

@@ -106,3 +106,21 @@ func TestADriftingClockDoesNotBreakTiesForEver(t *testing.T) {
 		}
 	})
 }
+
+func TestTheRightTimeIsBetweenTheBoundsThoughOneClockIsSlightlyOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if least, most := new(clock.Clock).Between(); !least.IsZero() || !most.IsZero() {
+			t.Errorf("with no vote it is between %s and %s", least, most)
+		}
+		for _, skew := range []time.Duration{900 * time.Millisecond, -900 * time.Millisecond, month, -month} {
+			for others := 1; others <= 3; others++ {
+				var c clock.Clock
+				c.Vote(time.Now().Add(skew), slices.Repeat([]time.Time{time.Now()}, others)...)
+				time.Sleep(time.Minute)
+				if least, most := c.Between(); least.After(time.Now()) || most.Before(time.Now()) || others > 1 && most.Sub(least) > time.Second {
+					t.Errorf("off by %s beside %d others, it is between %s and %s", skew, others, least, most)
+				}
+			}
+		}
+	})
+}

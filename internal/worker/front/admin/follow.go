@@ -30,12 +30,12 @@ type Followers struct {
 
 // Roster goes by storage, since a view of the members may be behind.
 func (f *Followers) Roster(ctx context.Context) (api.Roster, error) {
-	now := f.Pages.Clock().Now()
-	if earliest := f.Pages.Clock().Date().Earliest; earliest > 0 {
-		now = time.UnixMicro(earliest)
+	earliest, latest := f.Pages.Clock().Between()
+	if earliest.IsZero() {
+		return api.Roster{}, api.Errorf(api.Unavailable, "this worker has yet to hear the time from another machine")
 	}
 	enrolled, err := read(ctx, f.Fleet.Records.Directories)
-	roster := api.Roster{Time: now.UTC()}
+	roster := api.Roster{Time: earliest.UTC(), Latest: latest.UTC()}
 	for worker := range enrolled {
 		if slices.Contains(f.Fleet.Records.Current().Removed, worker) {
 			roster.Removed++
@@ -136,15 +136,9 @@ func (f *Fleet) NoteMark(ctx context.Context, mark api.BackupMark) (api.BackupMa
 
 // lag returns nil if no backup follows the cluster, or storage doesn't answer, which is a problem of its own.
 func (f *Fleet) lag(ctx context.Context) *api.BackupLag {
-	mark, err := f.Records.LastMark(ctx)
-	if err != nil || mark.Parts == 0 {
-		return nil
-	}
-	lag := &api.BackupLag{BackupMark: mark}
-	if !mark.Until.IsZero() {
-		lag.Seconds = max(f.Tokens.Clock.Now().Sub(mark.Until), time.Millisecond).Seconds()
-	}
-	return lag
+	marks, _ := f.Records.Marks(ctx)
+	_, now := f.Tokens.Clock.Between()
+	return cluster.Lag(marks, now)
 }
 
 func judgeLag(lag *api.BackupLag, f *findings) {
@@ -159,9 +153,13 @@ func judgeLag(lag *api.BackupLag, f *findings) {
 	if lag.Missed != "" {
 		do = "It can't copy " + lag.Missed + ": read the log of " + command + ", and mend, restore or delete that tenant."
 	}
-	if lag.Until.IsZero() {
+	switch {
+	case lag.Astray:
+		f.note("Give every part the same place. A directory must be one that all their machines share.",
+			"Part %d of the continuous backup copies to another place than part 1, so neither can be restored.", lag.Part)
+	case lag.Until.IsZero():
 		f.note(do, "The continuous backup hasn't finished its first copy.")
-	} else {
+	default:
 		f.note(do, "The continuous backup is %s behind.", time.Duration(lag.Seconds+1)*time.Second)
 	}
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"encoding/hex"
 	"fmt"
+	"math"
 	"net/http"
 	"time"
 
@@ -17,7 +18,7 @@ const followPath = " /v1/backup/follow/"
 func (s *Server) followRoutes() {
 	s.admin("GET /v1/backup/follow/workers", whole(http.StatusOK, s.Followers.Roster))
 	s.admin("GET /v1/backup/follow/workers/{node}", s.readNews, "question")
-	s.admin("GET /v1/backup/follow/names", s.listChanged, "of", "after", "within")
+	s.admin("GET /v1/backup/follow/names", s.listChanged, "of", "after", "within", "since")
 	s.admin("GET /v1/backup/follow/names/{stored}", s.captureTail, "after")
 	s.admin("GET /v1/backup/follow/cluster", whole(http.StatusOK, s.Tenants.Stored))
 	s.admin("GET /v1/backup/follow/audit", whole(http.StatusOK, s.Audit.Hours))
@@ -36,9 +37,11 @@ func (s *Server) readNews(w *exchange, r *http.Request) error {
 
 func (s *Server) listChanged(w *exchange, r *http.Request) error {
 	within, err := time.ParseDuration(r.FormValue("within"))
-	if err != nil || within <= 0 {
-		return api.Errorf(api.BadRequest, "within must be a duration, such as 10s")
+	since, sinceErr := time.Parse(time.RFC3339, r.FormValue("since"))
+	if err != nil || sinceErr != nil || within <= 0 {
+		return api.Errorf(api.BadRequest, "within must be a duration, such as 10s, and since a time")
 	}
+	within = min(max(within, s.Tenants.Pages.Clock().Now().Sub(since)), math.MaxInt64/2) // storage adds to it
 	return s.listStored(w, r.WithContext(storage.Lately(r.Context(), within)))
 }
 
