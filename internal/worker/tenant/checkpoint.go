@@ -27,7 +27,7 @@ const (
 	// less then saves about 10 µs of each commit, and stores a third more.
 	busyRate = 1500
 	// sleepEvery is the time between two batches of tenants that go to sleep.
-	sleepEvery = 50 * time.Millisecond
+	sleepEvery = 25 * time.Millisecond
 	// retryPause is about how long a tenant waits after a failed checkpoint.
 	retryPause = 2 * time.Second
 	// tidyPause is the least time from a checkpoint to one that only deletes files, since that may fail or have to wait.
@@ -119,10 +119,10 @@ func dueBytes(tenants []*tenant, excess int64) int64 {
 
 // newSleeps returns the queue of tenants that are only idle. They can wait, and after a storm there are
 // thousands. If memory runs short, they count as urgent chores.
-// They go in batches, since one that shares no packet or fsync costs three times as much.
+// They go in batches, since one that shares no packet or fsync costs three times as much. A larger batch would itself be a stall.
 func newSleeps(cores int) *queue {
-	n := float64(cores)
-	gate := pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 2 * n, Usual: 2 * n, Ceiling: 4 * n}, Span: sleepEvery})
+	half := float64((cores + 1) / 2)
+	gate := pace.NewGate(pace.Config{Limits: pace.Limits{Floor: half, Usual: half, Ceiling: 2 * half}, Span: sleepEvery})
 	return newQueue(gate, func(t *tenant) {
 		t.tend()
 		for range pulse.Every(t.host.ctx, sleepEvery) {
