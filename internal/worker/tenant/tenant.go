@@ -105,6 +105,7 @@ func share[T any](ctx context.Context, t *tenant, name string, work func(context
 	case <-ctx.Done():
 		return result, ctx.Err()
 	case r := <-t.flights.DoChan(name, func() (any, error) {
+		stack.Grow()
 		t.working.Add(1)
 		defer t.working.Add(-1)
 		return work(pace.WithRank(t.host.ctx, rank))
@@ -132,7 +133,6 @@ func (t *tenant) open(ctx context.Context) (*data, error) {
 		defer turn.Leave()
 		t.opening.Lock()
 		defer t.opening.Unlock()
-		stack.Grow()
 		d, err := t.read(ctx)
 		t.host.metrics.opens.observe(start, err)
 		if err != nil && !ended(t.tenure) {
