@@ -56,7 +56,7 @@ const never = time.Duration(math.MaxInt64)
 // NewGate returns a gate with nothing under way.
 func NewGate(c Config) *Gate {
 	g := &Gate{born: time.Now(), fixed: c.Limits == Fixed(int(c.Usual)), ages: c.Span > 0, config: c, window: NewWindow(c.Limits), ringAt: never}
-	g.queue.Config, g.queue.present = &g.config, map[uint64]int{}
+	g.queue.Config = &g.config
 	g.publish()
 	return g
 }

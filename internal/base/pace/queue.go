@@ -57,7 +57,6 @@ type queue struct {
 
 	waiting     int
 	ranks       [ranks]ranked
-	present     map[uint64]int // how many of each tenant's wait, by its hash, if there are tallies
 	last        *waiter
 	lastHash    uint64
 	emptyAt     time.Duration // when it last was
@@ -84,7 +83,7 @@ type waiter struct {
 
 	line  *list.List // nil once it has left
 	place *list.Element
-	class int // of its tenant, when it took that place
+	light bool // its tenant was, when it took that place
 }
 
 var seed = maphash.MakeSeed()
@@ -110,18 +109,14 @@ func (q *queue) push(work Work, now time.Duration, verdict func(Turn, bool)) *wa
 	if w.hash != q.lastHash {
 		q.last, q.lastHash = w, w.hash
 	}
-	q.Tallies.add(w.hash, admittedWeight)
 	q.insert(w)
+	q.Tallies.add(w.hash, admittedWeight)
 	return w
 }
 
 // insert puts w at the back of its tenant's class.
 func (q *queue) insert(w *waiter) {
-	if q.Tallies != nil {
-		q.present[w.hash]++
-	}
-	w.class = q.classOf(w)
-	class, kind := w.class, 1
+	class, kind := bits.Len16(q.Tallies.of(w.hash)), 1
 	if w.UnderWay {
 		class = max(0, class-underWayBonus)
 	} else if w.Throttled {
@@ -131,7 +126,7 @@ func (q *queue) insert(w *waiter) {
 	if r.classes == nil {
 		r.classes = new([classes][2]list.List)
 	}
-	w.line = &r.classes[class][kind]
+	w.line, w.light = &r.classes[class][kind], q.isLight(w)
 	w.place = w.line.PushBack(w)
 	r.waiting++
 	q.waiting++
@@ -144,9 +139,6 @@ func (q *queue) remove(w *waiter) bool {
 	}
 	w.line.Remove(w.place)
 	w.line = nil
-	if q.present[w.hash]--; q.present[w.hash] <= 0 {
-		delete(q.present, w.hash)
-	}
 	if q.last == w {
 		q.last = nil
 	}
@@ -182,9 +174,10 @@ func (q *queue) next() (w *waiter) {
 			w = r.first()
 		}
 	}
-	for ; w != nil && w.class <= bits.Len(lightTally) && w.class < q.classOf(w); w = q.ranks[w.Rank].first() { // it was among the first of a flood
+	if w != nil && w.light && !q.isLight(w) { // it was among the first of a flood
 		q.remove(w)
 		q.insert(w)
+		return q.next()
 	}
 	return w
 }
@@ -218,18 +211,9 @@ func (q *queue) admit(w *waiter) {
 	q.ranks[w.Rank].passedOver = 0
 }
 
-// demand is the tally of w's tenant, but what still waits doesn't fade. Stock clients send no more
-// until they are answered, so after a few seconds their flood would pass for light tenants.
-func (q *queue) demand(w *waiter) int {
-	return max(int(q.Tallies.of(w.hash)), admittedWeight*q.present[w.hash])
+func (q *queue) isLight(w *waiter) bool {
+	return q.Tallies != nil && q.Tallies.of(w.hash) <= lightTally
 }
-
-// classOf goes by the other requests of w's tenant.
-func (q *queue) classOf(w *waiter) int {
-	return min(bits.Len(uint(max(q.demand(w)-admittedWeight, 0))), classes-1)
-}
-
-func (q *queue) isLight(w *waiter) bool { return q.Tallies != nil && q.demand(w) <= lightTally }
 
 // favours says whether w is a light tenant's, and it is heavy ones that keep it waiting.
 func (q *queue) favours(w *waiter, now time.Duration) bool { return now < q.heavyUntil && q.isLight(w) }
@@ -275,7 +259,7 @@ func (q *queue) spares(w *waiter, full bool, now time.Duration) bool {
 	if now >= q.strictUntil {
 		q.strictness = 0
 	}
-	if q.Tallies == nil || q.demand(w) >= (lightTally+1)>>q.strictness {
+	if q.Tallies == nil || q.Tallies.of(w.hash) >= (lightTally+1)>>q.strictness {
 		return false
 	}
 	most := manyLight
