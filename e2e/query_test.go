@@ -204,6 +204,7 @@ func TestAFixAppliesOnceAndGoesWithTheContent(t *testing.T) {
 		s.fixed(fix, "a KEY_REUSED; b KEY_REUSED")
 		s.fixed(api.Fix{Key: "forget", Query: onSome("DELETE FROM libsql_fixes", "a")}, "a CONFLICT")
 		s.fixed(api.Fix{Key: "forget", Query: onSome("UPDATE libsql_fixes SET key = 'other'", "a")}, "a CONFLICT")
+		s.sql(s.token("a", "{}"), "DELETE FROM libsql_fixes").has("SQLITE_AUTH")
 		s.script("a", "CREATE TRIGGER shout AFTER INSERT ON libsql_fixes BEGIN UPDATE libsql_fixes SET key = upper(key) WHERE key = new.key; END")
 		s.fixed(api.Fix{Key: "lost", Query: onSome("UPDATE t SET amount = 0", "a")}, "a CONFLICT")
 		if status := bodyOf[api.MigrationStatus](s.admin("GET /v1/migrations", "")); len(status.Migrations) > 0 {

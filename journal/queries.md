@@ -71,7 +71,9 @@ The tester was a model. It found [a fix that could erase another's key](bugs/fix
 
 Each resumption is still an audit event of its own, with its `after`. It reads data anew, perhaps days later, and any caller can make up a position. Leaving it out would let a token read everything unrecorded.
 
-An application can still change `libsql_fixes`. Refusing that would break tools that drop or empty every table, after which the keys should be gone too.
+At first an application could change `libsql_fixes`, for the sake of tools that drop or empty every table. But a tool that drops only the tables it doesn't know would have had a fix apply twice, with no error.
+So the authorizer now refuses it, through triggers too, and the admin token is the way out. A dump is known by a fact, and not by how its text looks: its transaction has created the table.
+Prepared statements are shared, so each keeps a note of what the authorizer saw, and is checked again when it runs. Comparing the keys at each commit would have cost every request a read.
 
 With 100,000 imported tenants of 16 KB, three workers, three stores and the client on 8 cores, a point query took 2.55, 2.59 and 2.47 s, and every tenant came once.
 That is 0.16 ms of the nodes' CPU for each, and 25 s for a million if the rate holds. Such a tenant is one small file, which was in the kernel's cache, so this shows that the listing scales, and doesn't replace the figures for ledgers of 1 MB.
@@ -83,7 +85,7 @@ These held:
 - Tenants that 0.3.0 stored with indexes on expressions, which passed `integrity_check` and took a fix.
 - 25 races of a fix with a restore. Each left both the key and the change, or neither.
 - Floats, 64-bit integers, empty text, NULL, line ends and NUL, in CSV and JSON.
-- `group delete` beside a create and an import. The delete won all six races, and the tenants worked with an empty plan, [as designed](groups.md).
+- `group delete` beside a create and an import. The delete won all six races, and the tenants worked with an empty plan. [That race is now closed](groups.md#making-and-deleting-one).
 - Three `kill -9` of one `--into` over the 100,000 tenants. It resumed each time, and the file had each tenant once.
 
 The S3 trial now plays episodes, and so sends queries and fixes. The tester changed no other existing test, but for adding cases.

@@ -42,6 +42,7 @@ func (r *run) bind() error {
 	on := sqlite.Binding{
 		Ctx: r.ctx, Owner: r.owner(), Limits: r.limits, TempBytes: &d.tempBytes, Session: &r.session, Watcher: r, Task: &r.req.task, Version: r.version(),
 		Chance: &r.chance, Stays: r.plan.Open(), Defines: r.plan.defining || r.req.Log == nil && r.turn == writing && !r.req.onlyLooks,
+		GuardsFixes: !r.req.Operator && !r.req.tab.errand, // a fix checks the keys itself
 	}
 	switch w, o := d.pages.Writer(), r.tx.overlay; {
 	case r.snapshot == nil:

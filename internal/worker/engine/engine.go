@@ -53,6 +53,7 @@ type Request struct {
 	Body       []byte
 	Cursor     bool
 	ReadOnly   bool        // as the token says
+	Operator   bool        // it has the admin token
 	Migrated   bool        // the tenant has taken a migration
 	Notes      txn.Notes   // the lone switches that stand for the tenant
 	Party      txn.Party   // as the token says

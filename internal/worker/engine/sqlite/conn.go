@@ -42,19 +42,20 @@ type Version struct {
 
 // A Binding is what a connection works on.
 type Binding struct {
-	Ctx       context.Context
-	Owner     uint64 // tells the database from all others; may be 0 for a connection that isn't shared
-	Defines   bool   // the request may change the schema, after which the connection is closed
-	Stays     bool   // the request may leave a transaction open, which keeps the connection
-	Pages     Pages
-	Draft     Draft // nil if the connection may not write
-	Version   Version
-	Limits    *Limits
-	TempBytes *atomic.Int64 // in the temporary files of all the tenant's connections
-	Session   *Session
-	Watcher   Watcher
-	Task      interface{ HasThread() bool } // that the statements run as; may be nil
-	Chance    Chance                        // nil leaves the time, random numbers and new rowids to SQLite
+	Ctx         context.Context
+	Owner       uint64 // tells the database from all others; may be 0 for a connection that isn't shared
+	Defines     bool   // the request may change the schema, after which the connection is closed
+	Stays       bool   // the request may leave a transaction open, which keeps the connection
+	GuardsFixes bool   // see [FixTable]
+	Pages       Pages
+	Draft       Draft // nil if the connection may not write
+	Version     Version
+	Limits      *Limits
+	TempBytes   *atomic.Int64 // in the temporary files of all the tenant's connections
+	Session     *Session
+	Watcher     Watcher
+	Task        interface{ HasThread() bool } // that the statements run as; may be nil
+	Chance      Chance                        // nil leaves the time, random numbers and new rowids to SQLite
 }
 
 // A Chance decides what would otherwise differ between two runs of the same statements.

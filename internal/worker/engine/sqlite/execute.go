@@ -61,6 +61,7 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	if err := c.applySettings(); err != nil {
 		return hrana.Effect{}, c.abort(err)
 	}
+	c.guard.madeFixes = c.guard.madeFixes && c.InTransaction()
 	s, args, err := c.statement(step)
 	if err != nil {
 		return hrana.Effect{}, c.runDumped(step.SQL.Text, rows, err)
@@ -80,6 +81,9 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	text := s.text
 	if err == nil {
 		s, err = c.planned(s, args)
+	}
+	if err == nil {
+		err = c.admitFixes(s)
 	}
 	if err == nil {
 		err = s.Bind(args)

@@ -13,10 +13,11 @@ type guard struct {
 	running  *stmt     // the tenant's statement that is being prepared or run
 	selected Selection // of the last one that ran
 
-	marked   bool // it has done something that isn't on the list in sharing.go
-	usedTemp bool // something was created in the temporary database
-	hasTemp  bool // the temporary database isn't empty, or wasn't at some time in the open transaction
-	tuned    bool // FTS5 has taken a setting, which it keeps even after a rollback
+	marked    bool // it has done something that isn't on the list in sharing.go
+	usedTemp  bool // something was created in the temporary database
+	hasTemp   bool // the temporary database isn't empty, or wasn't at some time in the open transaction
+	tuned     bool // FTS5 has taken a setting, which it keeps even after a rollback
+	madeFixes bool // the open transaction has created [FixTable]
 }
 
 var (
@@ -35,6 +36,9 @@ func (h *host) Authorize(action core.Action, name, arg, database string) core.Ve
 		return core.Deny
 	}
 	c.guard.marked = c.guard.marked || !sharedAction(action, name, database)
+	if !c.authorizeFixes(s, action, name, arg, database) {
+		return core.Deny
+	}
 	switch action {
 	case core.Attach:
 		if !s.vacuums || name != "" { // plain VACUUM attaches a scratch file

@@ -8,6 +8,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/hrana"
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/engine/sqlite"
 )
 
 // ErrNeedsRoom means that the result is over [Order.Room]. Nothing was changed.
@@ -75,7 +76,7 @@ func asFailure(err error) error {
 
 // keyTable has the fixes that a database's content has had. So a key is committed with its changes, and goes where they go:
 // into forks, exports and backups, and away with a restore to before them. Tools that compare schemas leave libsql_* alone.
-const keyTable = "libsql_fixes"
+const keyTable = sqlite.FixTable
 
 const createKeys = `CREATE TABLE IF NOT EXISTS main.` + keyTable +
 	`(key TEXT PRIMARY KEY, digest TEXT NOT NULL, changes INTEGER NOT NULL, applied_at TEXT NOT NULL) WITHOUT ROWID`

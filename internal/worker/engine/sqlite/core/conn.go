@@ -44,7 +44,11 @@ type Action int32
 
 // The actions that Paddock tells apart.
 const (
+	CreateIndex        Action = 1
+	CreateTable        Action = 2
+	CreateTrigger      Action = 7
 	Delete             Action = 9
+	DropTable          Action = 11
 	Insert             Action = 18
 	Pragma             Action = 19
 	Read               Action = 20
@@ -52,6 +56,7 @@ const (
 	Transaction        Action = 22
 	Update             Action = 23
 	Attach             Action = 24
+	AlterTable         Action = 26
 	CreateVirtualTable Action = 29
 	Function           Action = 31
 	Savepoint          Action = 32

@@ -1,0 +1,49 @@
+package engine_test
+
+import (
+	"strings"
+	"testing"
+
+	"paddock/internal/worker/engine"
+)
+
+const (
+	fixTable = `CREATE TABLE IF NOT EXISTS libsql_fixes(key TEXT PRIMARY KEY, digest TEXT NOT NULL) WITHOUT ROWID;`
+	fixKeys  = `SELECT group_concat(key) FROM main.libsql_fixes`
+)
+
+func TestOnlyADumpOrAFixChangesTheKeysOfFixes(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), `CREATE TABLE t(n)`)
+	s := tn.stream().script(`BEGIN TRANSACTION;` + fixTable).script(`INSERT INTO libsql_fixes VALUES('dumped','')`).script(`COMMIT`)
+	const add = `INSERT OR IGNORE INTO libsql_fixes VALUES('fixed','')`
+	_, err := tn.Errand(t.Context(), new(engine.Request), func(s *engine.Script) error {
+		s.OnlyLooks() // so that its statement stays prepared
+		_, err := s.Query(add)
+		return err
+	}, tn.commit)
+	must(t, err)
+	tn.stream().want(add, "SQLITE_AUTH")
+
+	s.script(`CREATE TRIGGER tidy AFTER INSERT ON t BEGIN DELETE FROM libsql_fixes; END`)
+	for _, sql := range []string{
+		add, `DELETE FROM "LIBSQL_fixes"`, `DELETE FROM libsql_fixes LIMIT 1`, `UPDATE main.libsql_fixes SET key = key || 1`, `REPLACE INTO libsql_fixes VALUES ('dumped', 1)`,
+		`DROP TABLE libsql_fixes`, `ALTER TABLE libsql_fixes RENAME TO old`, `ALTER TABLE libsql_fixes RENAME key TO old`, `ALTER TABLE libsql_fixes DROP digest`,
+		`ALTER TABLE libsql_fixes ADD more`, `ALTER TABLE libsql_fixes ALTER COLUMN digest TO digest INTEGER`, `INSERT INTO t VALUES (1)`,
+		`CREATE UNIQUE INDEX one ON libsql_fixes(key)`, `CREATE TRIGGER lose BEFORE INSERT ON libsql_fixes BEGIN SELECT RAISE(IGNORE); END`,
+	} {
+		s.want(sql, "SQLITE_AUTH")
+		s.script(`BEGIN;` + fixTable).want(sql, "SQLITE_AUTH")
+		s.script(`COMMIT`)
+		if _, err := tn.Update(t.Context(), func(s *engine.Script) error { return s.Exec(sql) }, tn.commit); err == nil || !strings.Contains(err.Error(), "applying twice") {
+			t.Errorf("the migration %s got %v", sql, err)
+		}
+	}
+	s.script(`VACUUM; ANALYZE; REINDEX; ALTER TABLE t RENAME TO u; DROP TRIGGER tidy; INSERT INTO u VALUES (1)`)
+	s.script(`CREATE TEMP TABLE libsql_fixes(n); INSERT INTO libsql_fixes VALUES (1); DROP TABLE libsql_fixes`)
+	s.want(fixKeys, "dumped,fixed")
+
+	fresh := newTenant(t, newEngine(t), `CREATE TABLE t(n)`).stream()
+	equal(t, fresh.send(execute(`BEGIN`), execute(fixTable), execute(add), execute(`COMMIT`), execute(`DELETE FROM libsql_fixes`))[4].String(), "SQLITE_AUTH")
+	fresh.want(fixKeys, "fixed")
+}
