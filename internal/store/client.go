@@ -173,9 +173,14 @@ func trialUpload(name string, data []byte) quorum.Request {
 	return q
 }
 
+// replyHeader is room for what precedes the result in a reply.
+const replyHeader = 16
+
 // ReadFile implements [storage.Storage].
 func (c *Client) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
-	const replyHeader = 16
+	if parts := storage.PassingParts(ctx, dst); parts != nil && len(dst) <= maxPassingRead && c.readInPassing(name, file, offset, dst, parts) {
+		return nil
+	}
 	room := buffer.Get(len(dst) + replyHeader)
 	defer buffer.Put(room)
 	data, err := c.call(ctx, &request{op: opRead, name: name, files: []string{file}, offset: offset, length: int64(len(dst)), room: *room})

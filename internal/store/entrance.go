@@ -30,7 +30,7 @@ func newEntrances() [ops]*entrance {
 	return [ops]*entrance{
 		opHead: wide(1024), opRead: wide(64), opScan: wide(16), opStatus: wide(64), opFetch: wide(32),
 		opPut: writes, opDelete: writes, opCopy: peerWrites, opErase: peerWrites, opGather: wide(16),
-		opAcceptLoss: wide(1), opScanBehind: wide(16), opHandOver: wide(32), opSettled: wide(4),
+		opAcceptLoss: wide(1), opScanBehind: wide(16), opHandOver: wide(32), opSettled: wide(4), opReadMany: wide(16),
 	}
 }
 

@@ -33,6 +33,7 @@ type stores struct {
 	peers              *caller
 	uploads, unhurried perGroup[pace.Gate]
 	reads              perGroup[readGate]
+	depots             perGroup[depot] // by the store that a read tries first
 }
 
 // perGroup holds one kind of call's gate for each group, by its first store.

@@ -160,6 +160,8 @@ func (n *node) dispatch(caller context.Context, from string, q *request) ([]byte
 		return nil, n.fenced(q, func() error { return n.files.delete(n.ctx, *q) })
 	case opRead:
 		return n.read(q)
+	case opReadMany:
+		return n.readMany(q)
 	case opScan, opScanBehind:
 		p, err := n.scan(caller, q.query, n.isPeer(from), q.op == opScanBehind)
 		return p.encode(), err

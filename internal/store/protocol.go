@@ -42,11 +42,12 @@ const (
 	opScanBehind // opScan, even of the files of a store that hasn't caught up
 	opHandOver   // opFetch for another group: only a store that has caught up says that the file is missing
 	opSettled    // from a peer: a page of cold heads that it has settled (S6)
+	opReadMany   // a convoy
 	ops
 )
 
 var opNames = [ops]string{
-	"head", "put", "delete", "read", "scan", "status", "copy", "erase", "fetch", "gather", "accept_loss", "scan_behind", "hand_over", "settled",
+	"head", "put", "delete", "read", "scan", "status", "copy", "erase", "fetch", "gather", "accept_loss", "scan_behind", "hand_over", "settled", "read_many",
 }
 
 type request struct {
@@ -63,6 +64,7 @@ type request struct {
 	offset, length int64
 	data           []byte
 	room           []byte  // memory for the reply; it isn't sent
+	borrowed       *[]byte // at the store: what goes back to package buffer once the reply is sent
 	via            *string // if set, the store to try first, and afterwards the one that answered; it isn't sent
 }
 
@@ -86,7 +88,7 @@ func (q *request) parts(rank pace.Rank) [][]byte {
 		b = q.head.Append(b)
 	case opScan, opGather, opScanBehind:
 		b = q.query.append(b)
-	case opStatus, opAcceptLoss, opSettled:
+	case opStatus, opAcceptLoss, opSettled, opReadMany:
 	default:
 		b = wire.Len(wire.Bool(wire.Bool(wire.Uint(wire.Bytes(b, q.name), q.lease), q.moving), q.unhurried), len(q.files))
 		for _, file := range q.files {
@@ -108,7 +110,7 @@ func decodeRequest(b []byte) (*request, error) {
 		q.name = q.head.Name
 	case opScan, opGather, opScanBehind:
 		q.query = readQuery(r)
-	case opStatus, opAcceptLoss, opSettled:
+	case opStatus, opAcceptLoss, opSettled, opReadMany:
 		q.data = r.Rest()
 	default:
 		q.name, q.lease, q.moving, q.unhurried = r.Text(), lease.Number(r.Uint()), r.Bool(), r.Bool()
@@ -128,7 +130,7 @@ func (q *request) check() error {
 		return (c < 'a' || c > 'z') && (c < '0' || c > '9') && !strings.ContainsRune("-_.", c)
 	}
 	switch head := q.head.State.Head; {
-	case q.op == opScan || q.op == opGather || q.op == opScanBehind || q.op == opStatus || q.op == opAcceptLoss || q.op == opSettled:
+	case q.op == opScan || q.op == opGather || q.op == opScanBehind || q.op == opStatus || q.op == opAcceptLoss || q.op == opSettled || q.op == opReadMany:
 		return nil
 	case q.op >= ops || q.op != opHead && q.op != opDelete && q.op != opErase && len(q.files) != 1:
 		return wire.ErrMalformed

@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"paddock/internal/base/buffer"
 	"paddock/internal/base/olddisk"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/voting"
@@ -168,14 +169,20 @@ func (d *door) receive(from string, batch [][]byte) {
 	}
 }
 
-func (d *door) handle(r *peer.Request) error { return r.Reply(encodeReply(d.serve(r))...) }
-
-func (d *door) serve(r *peer.Request) ([]byte, error) {
+func (d *door) handle(r *peer.Request) error {
 	id, body := cutLabel(r.Body)
 	q, err := decodeRequest(body)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errInvalid, err)
+		return r.Reply(encodeReply(nil, fmt.Errorf("%w: %w", errInvalid, err))...)
 	}
+	err = r.Reply(encodeReply(d.serve(r, id, q))...)
+	if q.borrowed != nil {
+		buffer.Put(q.borrowed)
+	}
+	return err
+}
+
+func (d *door) serve(r *peer.Request, id storage.ID, q *request) ([]byte, error) {
 	return d.entrances[q.op].pass(r.Context(), q, func() ([]byte, error) {
 		d.mu.RLock()
 		defer d.mu.RUnlock()

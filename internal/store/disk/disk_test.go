@@ -74,11 +74,11 @@ func TestReclaimFreesOnlyWhatNoFileUses(t *testing.T) {
 		must(t, err)
 	}
 	for _, e := range strays[:3] {
-		if left, _ := d.packs.read(e); len(bytes.Trim(left, "\x00")) > 0 {
+		if left, _ := d.packs.read(e, nil); len(bytes.Trim(left, "\x00")) > 0 {
 			t.Errorf("%+v is still there", e)
 		}
 	}
-	if _, err := d.packs.read(strays[3]); !errors.Is(err, os.ErrNotExist) {
+	if _, err := d.packs.read(strays[3], nil); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the pack with no file: %v", err)
 	}
 }
@@ -102,7 +102,7 @@ func TestADeletedFileLeavesAHoleAndItsNeighboursWhole(t *testing.T) {
 		if i%2 == 0 {
 			want = make([]byte, len(data))
 		}
-		if got, err := d.packs.read(e); err != nil || !bytes.Equal(got, want) {
+		if got, err := d.packs.read(e, nil); err != nil || !bytes.Equal(got, want) {
 			t.Errorf("file %d has the wrong bytes in its place: %v", i, err)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"paddock/internal/base/buffer"
 	"paddock/internal/base/fault"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
@@ -131,7 +132,7 @@ func (d *Disk) Put(key string, data []byte, how Manner) error {
 	case err == nil && old.Differs(info):
 		return ErrDifferent
 	case err == nil:
-		if _, err := d.read(old, 0, old.Size); err == nil {
+		if _, err := d.read(old, 0, old.Size, nil); err == nil {
 			return nil
 		}
 	}
@@ -154,6 +155,21 @@ const Whole = -1
 
 // ReadFile returns a checked range of a file.
 func (d *Disk) ReadFile(key string, offset, length int64) ([]byte, error) {
+	return d.readFile(key, offset, length, nil)
+}
+
+// ViewFile shows what ReadFile would return, in memory that is then used again.
+func (d *Disk) ViewFile(key string, offset, length int64, view func([]byte)) error {
+	room := buffer.Get(int(length) + 2*blockSize)
+	defer buffer.Put(room)
+	data, err := d.readFile(key, offset, length, *room)
+	if err == nil {
+		view(data)
+	}
+	return err
+}
+
+func (d *Disk) readFile(key string, offset, length int64, room []byte) ([]byte, error) {
 	info, err := d.Stat(key)
 	if err != nil {
 		return nil, err
@@ -164,7 +180,7 @@ func (d *Disk) ReadFile(key string, offset, length int64) ([]byte, error) {
 	if offset < 0 || length < 0 || offset > info.Size-length {
 		return nil, fmt.Errorf("%w: %d bytes at %d of %d", ErrRange, length, offset, info.Size)
 	}
-	data, err := d.read(info, offset, length)
+	data, err := d.read(info, offset, length, room)
 	if err != nil {
 		if _, gone := d.Stat(key); gone != nil {
 			return nil, gone // deleted meanwhile, not damaged
@@ -182,14 +198,14 @@ func (d *Disk) CheckFile(key string) error {
 	return err
 }
 
-func (d *Disk) read(info FileInfo, offset, length int64) (data []byte, err error) {
+func (d *Disk) read(info FileInfo, offset, length int64, room []byte) (data []byte, err error) {
 	first, end := offset/blockSize, blocks(offset+length)
 	start := first * blockSize
 	size := min(end*blockSize, info.Size) - start
 	if length == 0 {
 		return nil, nil
 	}
-	data, err = d.packs.read(extent{info.pack, info.offset + start, size})
+	data, err = d.packs.read(extent{info.pack, info.offset + start, size}, room)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}

@@ -91,13 +91,14 @@ func (p *packs) finished() (map[uint64]int64, error) {
 	return used, err
 }
 
-func (p *packs) read(e extent) ([]byte, error) {
-	f, err := os.Open(p.path(e.pack))
+// read uses room if that is large enough.
+func (p *packs) read(e extent, room []byte) ([]byte, error) {
+	f, err := os.OpenFile(p.path(e.pack), os.O_RDONLY|syscall.O_NONBLOCK, 0) // which files ignore, and which saves Go four system calls
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	data := make([]byte, e.size)
+	data := slices.Grow(room[:0], int(e.size))[:e.size]
 	_, err = f.ReadAt(data, e.offset)
 	return data, errors.Join(err, fault.Disk(fault.Read))
 }

@@ -33,7 +33,7 @@ func TestOnlyADumpOrAFixChangesTheKeysOfFixes(t *testing.T) {
 		`CREATE UNIQUE INDEX one ON libsql_fixes(key)`, `CREATE TRIGGER lose BEFORE INSERT ON libsql_fixes BEGIN SELECT RAISE(IGNORE); END`,
 	} {
 		s.want(sql, "SQLITE_AUTH")
-		s.script(`BEGIN;` + fixTable).want(sql, "SQLITE_AUTH")
+		s.script(`BEGIN;`+fixTable).want(sql, "SQLITE_AUTH")
 		s.script(`COMMIT`)
 		if _, err := tn.Update(t.Context(), func(s *engine.Script) error { return s.Exec(sql) }, tn.commit); err == nil || !strings.Contains(err.Error(), "applying twice") {
 			t.Errorf("the migration %s got %v", sql, err)

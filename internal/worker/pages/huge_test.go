@@ -44,7 +44,9 @@ func TestNoHugePageTakesBackMemoryThatWasTrimmed(t *testing.T) {
 		for _, f := range frames {
 			a.free(f)
 		}
-		for a.lent.Store(a.limit); a.trim(); {
+		a.lent.Store(a.limit)
+		for more := true; more; {
+			more = a.trim()
 		}
 		if wantsHugePages(t, a.page(count)) {
 			t.Errorf("after %d frames were trimmed, the kernel may fill them again", count)

@@ -32,9 +32,12 @@ type scan struct {
 }
 
 type scans struct {
-	recent  [4]scan // the latest first; a join reads several tables by turns
-	passed  big.Int // a bit for each leaf that a scan has entered
-	passing uint32  // pages that a glance has loaded
+	recent   [4]scan  // the latest first; a join reads several tables by turns
+	passed   big.Int  // a bit for each leaf that a scan has entered
+	passing  uint32   // pages that a glance has loaded
+	expected bool     // by a glance, from its start
+	children []uint32 // of the last interior page that it has loaded, until they are fetched
+	siblings int      // how many of those it has loaded
 }
 
 func (s *scans) note(number uint32) *scan {

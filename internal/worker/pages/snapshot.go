@@ -189,6 +189,9 @@ func (s *Snapshot) load(ctx context.Context, number uint32, dst *page, keep bool
 	db.cache.loads.Inc()
 	keep = db.readAhead(s.base.image, number) && keep
 	hash, err := db.files.ReadPage(ctx, s.base.image, number, dst)
+	if err == nil && db.files.Passing() {
+		db.expectChildren(ctx, s.base.image, number, dst)
+	}
 	if err != nil || !keep || hash == 0 {
 		return err
 	}

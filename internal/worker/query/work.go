@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/stack"
 	"paddock/internal/base/timing"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/query/job"
@@ -52,6 +53,7 @@ func (f *Fleet) work(ctx context.Context, b *batch, emit func([]byte) error) err
 		outcomes[i] = make(chan outcome, 1)
 		next <- i
 		go func() {
+			stack.Grow()
 			for i := range next {
 				outcomes[i%aheadInBatch] <- s.ahead(ctx, b.items[i])
 			}

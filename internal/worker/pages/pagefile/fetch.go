@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/buffer"
+	"paddock/internal/storage"
 )
 
 const (
@@ -162,6 +163,11 @@ func (s *Store) board(ctx context.Context, key fileKey, at, wanted extent) (land
 
 // fetch reads an extent from storage, and caches it if keep says so. For the disk cache, it starts at a chunk's start.
 func (f *Files) fetch(ctx context.Context, id FileID, at extent, keep func([]byte) bool) error {
+	return f.fetchParts(ctx, id, at, []storage.Part{{End: at.len()}}, keep)
+}
+
+// fetchParts is fetch for a passing file of which only some parts are needed.
+func (f *Files) fetchParts(ctx context.Context, id FileID, at extent, parts []storage.Part, keep func([]byte) bool) error {
 	if err := f.reads.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
@@ -181,6 +187,9 @@ func (f *Files) fetch(ctx context.Context, id FileID, at extent, keep func([]byt
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	start, buf := time.Now(), buffer.Get(at.len())
+	if f.passes(id) && !f.passing.far {
+		ctx = storage.Passing(ctx, *buf, parts)
+	}
 	if err := f.store.storage.ReadFile(ctx, f.owner(id).Name, id.String(), int64(at.start), *buf); err != nil {
 		return fmt.Errorf("%w: read file %s of %s: %w", ErrUnavailable, id, f.owner(id).Name, err)
 	}
@@ -190,7 +199,7 @@ func (f *Files) fetch(ctx context.Context, id FileID, at extent, keep func([]byt
 	switch {
 	case !keep(*buf):
 	case f.passes(id):
-		f.passing.keep(id, at, buf)
+		f.passing.keep(id, at, buf, parts)
 		return nil
 	default:
 		f.store.disk.write(f.key(id), at.start, *buf)

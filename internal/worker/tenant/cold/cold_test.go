@@ -3,6 +3,7 @@ package cold
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"sync/atomic"
@@ -35,8 +36,16 @@ func (w *watched) ReadFile(ctx context.Context, name, file string, offset int64,
 	if w.expired.Load() {
 		return storage.ErrNoFile
 	}
-	w.bytes.Add(int64(len(dst)))
-	err := w.Storage.ReadFile(ctx, name, file, offset, dst)
+	parts := storage.PassingParts(ctx, dst)
+	if parts == nil {
+		parts = []storage.Part{{End: len(dst)}}
+	}
+	var err error
+	clear(dst)
+	for _, p := range parts {
+		w.bytes.Add(int64(p.End - p.Start))
+		err = errors.Join(err, w.Storage.ReadFile(ctx, name, file, offset+int64(p.Start), dst[p.Start:p.End]))
+	}
 	if w.reads.Add(1) == w.damage.Load() {
 		clear(dst)
 	}
@@ -107,8 +116,47 @@ func TestALookupFetchesLittleAndNothingIsKept(t *testing.T) {
 		}
 	}
 	r.storage.reads.Store(0)
-	if _, err := r.content("acme", head, true); err != nil || r.storage.reads.Load() != 1 {
+	err := r.Read(t.Context(), "acme", head, true, func(_ lease.Head, db *pages.DB) error {
+		_, err := db.Snapshot().ReadAt(t.Context(), make([]byte, 900_000), 0)
+		return err
+	})
+	if err != nil || r.storage.reads.Load() != 3 { // the index, the first page and the rest
 		t.Fatalf("a scan took %d calls: %v", r.storage.reads.Load(), err)
+	}
+}
+
+func TestAScanFetchesOnlyItsOwnTable(t *testing.T) {
+	t.Parallel()
+	const size, root, leaves = pages.PageSize, 1, 50
+	file := make([]byte, (4*leaves+4)*size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(file)
+	binary.BigEndian.PutUint16(file[16:], size)
+	interior, numbers := file[root*size:], []int{0, root}
+	copy(interior, []byte{5, 0, 0, 0, leaves - 1})
+	for i := range leaves { // every fourth page
+		numbers = append(numbers, 4*i+4)
+		binary.BigEndian.PutUint16(interior[12+2*i:], uint16(1000+8*i))
+		binary.BigEndian.PutUint32(interior[1000+8*i:], uint32(4*i+5))
+		binary.BigEndian.PutUint32(interior[8:], uint32(4*i+5))
+	}
+	r := newRig(t)
+	tenant := pagestest.Open(t, r.writers, r.storage.Storage, "acme")
+	storagetest.Must(t, tenant.Write(t.Context(), file, 0))
+	head, err := tenant.Save(t.Context(), pages.CheckpointOptions{})
+	storagetest.Must(t, err)
+	for expected, most := range map[bool]int64{true: 3, false: 6} {
+		storagetest.Must(t, r.Read(t.Context(), "acme", head, expected, func(_ lease.Head, db *pages.DB) error {
+			for _, n := range numbers {
+				got := make([]byte, size)
+				if _, err := db.Snapshot().ReadAt(t.Context(), got, int64(n*size)); err != nil || !bytes.Equal(got, file[n*size:][:size]) {
+					t.Errorf("page %d is wrong: %v", n, err)
+				}
+			}
+			return nil
+		}))
+		if calls, fetched := r.storage.reads.Swap(0), r.storage.bytes.Swap(0); calls > most || fetched > int64(len(file))*2/5 {
+			t.Errorf("a quarter of %d bytes took %d in %d calls, with expected=%v", len(file), fetched, calls, expected)
+		}
 	}
 }
 
