@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"io"
 	"net/http"
 	"strings"
 	"testing"
 
 	"paddock/api"
+	"paddock/client"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
 )
@@ -245,4 +247,42 @@ func restoreGroups(s site, place string) {
 		s.sql(s.token(name, ""), groupRows).gives(want)
 	}
 	s.awaitExpiry("open", "cold")
+}
+
+func TestNoTenantIsLeftInADeletedGroup(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	c, err := client.New(client.Config{URLs: s.URLs()[:1], Token: s.AdminToken})
+	s.must(err)
+	defer c.Close()
+	s.admin("PUT /v1/groups/directory", "")
+	s.admin("PATCH /v1/groups/directory/limits", `{"result_bytes": 123456}`).is(http.StatusOK)
+
+	// The import has found its group by the time that more of it has been taken than the network holds.
+	dump, upload := io.Pipe()
+	go func() {
+		_, _ = io.WriteString(upload, "PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\nCREATE TABLE t(n);\n"+strings.Repeat(strings.Repeat(" ", 1<<20)+"INSERT INTO t VALUES(1);\n", 16))
+		err := c.DeleteGroup(t.Context(), "directory")
+		_, _ = io.WriteString(upload, "COMMIT;\n")
+		upload.CloseWithError(err)
+	}()
+	req, err := http.NewRequestWithContext(t.Context(), http.MethodPut, s.URLs()[0]+"/v1/tenants/people?group=directory", dump)
+	s.must(err)
+	req.Header = http.Header{"Authorization": {"Bearer " + s.AdminToken}, "Content-Type": {api.ContentSQLite}}
+	resp, err := s.client.Do(req)
+	s.must(err)
+	s.must(resp.Body.Close())
+	if got := s.show("people").Group; got != "directory" {
+		t.Fatalf("the import got %s, and the group %q", resp.Status, got)
+	}
+	s.admin("GET /v1/groups/directory", "").is(http.StatusOK).has("123456")
+
+	s.admin("DELETE /v1/tenants/people", "").is(http.StatusNoContent)
+	deleted := make(chan error, 1)
+	go func() { deleted <- c.DeleteGroup(t.Context(), "directory") }()
+	s.admin("POST /v1/tenants/people/undelete", "")
+	if err := <-deleted; err != nil && api.CodeOf(err) != api.Conflict {
+		t.Fatal(err)
+	}
+	s.admin("GET /v1/groups/directory", "").is(http.StatusOK)
 }

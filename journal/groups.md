@@ -32,6 +32,17 @@ If the group is still unknown, as when a backup read its record before the group
 Only a group with no migrations can be deleted. A listing can't see an import that is under way, or a backup, and such a tenant's count would pass for one of a later namesake's plan. With no migrations there is no count.
 A namesake's revisions go on from the deleted group's, since workers ignore a plan whose revision is lower than one that they have.
 
+At first a delete could beat a creation, and leave a tenant in no group, without that group's limits. No write covers both a head and the record, so each side now writes first and looks second.
+
+| Option | Trouble |
+|---|---|
+| Each creation registers in the record first | All creations would queue at one head |
+| Remove, list again, and put back | Two listings, and a crash between them leaves the tenant with no group |
+| The creation deletes its tenant if the group has gone | The admin token may have written to it already, and an import of an hour is lost |
+| The delete marks, lists, and removes if still marked. A creation stores its head, and then clears the mark or makes the group again | **Chosen.** The delete waits out the record's cache, so creations read no more than before |
+
+A worker that dies between the head and that look still leaves such a tenant, if a delete has just missed it. Its client has had no answer, and `tenant create --group` makes the group when it is run again.
+
 ## Files
 
 The list in a file goes by names, and two groups will both have a `0001_init`. An import that left out `--group` would have counted the directory's first step as the ledger's, and run the ledger's second on it.

@@ -38,6 +38,8 @@ type Record struct {
 	Groups map[string][]byte `json:"groups,omitempty"`
 	// SpentRevision is the highest that a deleted group's plan had. Workers would ignore a later namesake that began below it.
 	SpentRevision uint64 `json:"spent_revision,omitempty"`
+	// Deleting has a random mark for each group whose deletion has begun, until that ends or the group gets a tenant.
+	Deleting map[string]uint64 `json:"deleting,omitempty"`
 
 	Backup    Backup `json:"backup,omitzero"`
 	Restoring string `json:"restoring,omitempty"` // the snapshot that is being restored into this cluster

@@ -48,13 +48,14 @@ type Tenants struct {
 }
 
 // Create makes an empty tenant, or a copy of a template.
-func (t *Tenants) Create(ctx context.Context, name string, options api.CreateTenant) (api.Tenant, error) {
+func (t *Tenants) Create(ctx context.Context, name string, options api.CreateTenant) (made api.Tenant, err error) {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	group, err := t.findGroup(ctx, options.Group)
 	if err != nil {
 		return api.Tenant{}, err
 	}
+	defer keepGroup(ctx, t.Migrations.KeepGroup(), &made, &err)
 	settings := tenant.FirstSettings(migrate.Membership{Group: group}, migrate.Progress{}, api.Limits{})
 	if options.Template == "" {
 		head, err := t.Provisioner.Empty(ctx, name, settings)
@@ -67,6 +68,16 @@ func (t *Tenants) Create(ctx context.Context, name string, options api.CreateTen
 	return t.created(ctx, name, head, err)
 }
 
+// keepGroup is deferred by all that makes a tenant, so that no tenant is left in a group that has been deleted.
+func keepGroup(ctx context.Context, keep func(context.Context, string) error, made *api.Tenant, failure *error) {
+	if *failure != nil {
+		return
+	}
+	if err := keep(ctx, made.Group); err != nil {
+		*failure = api.Errorf(api.OutcomeUnknown, "%s was made, but its group may have been deleted meanwhile, so run `paddock group create %s`: %v", made.Name, made.Group, err)
+	}
+}
+
 // findGroup returns the stored name of a group that a user may have named.
 func (t *Tenants) findGroup(ctx context.Context, name string) (string, error) {
 	if name == "" {
@@ -76,11 +87,12 @@ func (t *Tenants) findGroup(ctx context.Context, name string) (string, error) {
 }
 
 // Import makes a tenant of an SQLite file or a dump.
-func (t *Tenants) Import(ctx context.Context, name string, how api.Import, file io.Reader) (api.Tenant, error) {
+func (t *Tenants) Import(ctx context.Context, name string, how api.Import, file io.Reader) (made api.Tenant, err error) {
 	group, err := t.findGroup(ctx, how.Group)
 	if err != nil {
 		return api.Tenant{}, err
 	}
+	defer keepGroup(ctx, t.Migrations.KeepGroup(), &made, &err)
 	member := migrate.Membership{Group: group, Branch: how.Branch}
 	progress, err := t.Migrations.Import(ctx, member, how)
 	if err != nil {
@@ -278,7 +290,8 @@ func (t *Tenants) Sleep(ctx context.Context, name string) (api.Tenant, error) {
 }
 
 // Fork copies a tenant, as it is or was, to a new one.
-func (t *Tenants) Fork(ctx context.Context, name string, fork api.Fork) (api.Tenant, error) {
+func (t *Tenants) Fork(ctx context.Context, name string, fork api.Fork) (made api.Tenant, err error) {
+	defer keepGroup(ctx, t.Migrations.KeepGroup(), &made, &err)
 	if err := CheckName(fork.Name); err != nil {
 		return api.Tenant{}, err
 	}

@@ -10,7 +10,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/cluster"
-	"paddock/internal/storage"
 )
 
 // Each group of tenants has a plan of its own, and a tenant's count is of its group's plan. A tenant never changes
@@ -230,48 +229,6 @@ func (f *Fleet) CreateGroup(ctx context.Context, name string, how api.CreateGrou
 	}
 	plan, err := PlanOf(r, group)
 	return plan.describe(), err
-}
-
-// DeleteGroup removes a group that has no migration and no tenant. A tenant that joins it meanwhile, or is undeleted later,
-// follows an empty plan, as it would have anyway. With migrations, that tenant's count would pass for one of a later namesake.
-func (f *Fleet) DeleteGroup(ctx context.Context, name string) error {
-	f, err := f.Of(ctx, name)
-	if err != nil {
-		return err
-	}
-	if _, err := f.deletable(f.Records.Current()); err != nil {
-		return err
-	}
-	for e, err := range storage.Scan(ctx, f.Storage, "") {
-		if err != nil {
-			return api.Errorf(api.Unavailable, "listing tenants: %v", err)
-		}
-		if f.Local.Membership(e.Head).Group == f.group {
-			return api.Errorf(api.Conflict, "the group %s has tenants, such as %s: delete those first", name, e.Name)
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, storageWait)
-	defer cancel()
-	_, err = f.Records.Update(ctx, func(r *cluster.Record) error {
-		plan, err := f.deletable(r)
-		if err == nil {
-			r.SpentRevision = max(r.SpentRevision, plan.Revision)
-			delete(r.Groups, f.group)
-		}
-		return err
-	})
-	return err
-}
-
-func (f *Fleet) deletable(r *cluster.Record) (*Plan, error) {
-	plan, err := PlanOf(r, f.group)
-	switch {
-	case f.group == "":
-		err = api.Errorf(api.Conflict, "the default group can't be deleted")
-	case len(plan.Steps) > 0:
-		err = api.Errorf(api.Conflict, "the group %s can't be deleted, since it has migrations, which deleted tenants and backups may count on", f.group)
-	}
-	return plan, err
 }
 
 // ChangeLimits edits a group's default limits, and returns once the workers have them.
