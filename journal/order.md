@@ -97,6 +97,8 @@ The ported tests of gates keep their assertions. `narrowGate`'s span had been ha
 
 ## Left
 
+The first three have since [been traced](storms.md).
+
 - **A storm's first second.** When 8,000 callers connect at once, open tenants wait up to 1.1 s in the fleet, or 0.7 s with a proxy of their own. That makes their p99 over the whole storm 320 to 800 ms. In the flood their p99 is 280 ms, of which 70 to 180 are the generator's own. Accepting connections and checking new tokens come before any gate.
 - **A proxy that the storm shares with open tenants.** It can't tell them apart, and has 2,048 places for each worker. With three fleets on one machine and one disk, wakes fell to about 300 a second, and half of the open tenants waited over 1 s. We take those places for the cause, and didn't trace it. One or two requests of the swamped fleets failed.
 - **Ten times the peak with the cores full** wasn't measured. The generator fell behind at five times, with both builds, and goodput was 33 and 43% now, against 40 and 33 before.

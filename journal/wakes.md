@@ -69,7 +69,7 @@ In [the fleet](order.md), 8,000 callers wake 25,000 tenants while 1,200 work. A 
 Now, once 512 requests are under way to a worker, tenants that have had no answer for about 15 s take a second shared connection, with places of its own. Then 1 and 5% waited that long, and 3,700 woke each second. The first run's machine was far busier, so not all of that is the change's.
 
 After the first 2 s, the open tenants' p99 is 20 to 50 ms, and 12 ms while the others go back to sleep. **In those 2 s it is about 1 s**, or 0.75 s with a proxy of their own. The 12 cores are then nearly full: the generator takes two or three to make its 8,000 connections, and the proxy up to two.
-The open tenants' callers are in that same generator. We didn't separate its share of the wait from Paddock's.
+The open tenants' callers are in that same generator. Nearly all of that wait [proved to be its own](storms.md#the-first-two-seconds).
 
 At `--tenants 6000 --rate 15000`, 1,156 woke each second, against 490. None was refused, and none waited over 4.8 s. The others' p99 was 119 ms in the first second, and then 24 to 38, which is far from twice the calm one.
 

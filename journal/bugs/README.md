@@ -17,7 +17,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [storage](#storage) | 19 | 2 | 4 | 27 | 3 | 6 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 19 | 2 | 1 | 6 | 0 |
-| [overload](#overload) | 0 | 0 | 0 | 21 | 7 | 2 | 1 |
+| [overload](#overload) | 0 | 0 | 0 | 24 | 7 | 3 | 1 |
 | [clients](#clients) | 11 | 11 | 2 | 12 | 21 | 7 | 1 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
@@ -506,8 +506,10 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A short SELECT of text with control characters takes a worker past `--memory`, and can fail over its neighbours](escaped-text-passes-memory.md) |
 | outage | [A worker that forwards cursors to slow clients passes `--memory`](forwarded-cursors-pass-memory.md) |
 | outage | [On saturated links, a failover keeps small requests for 12 to 40 s](full-links-delay-refusals.md) |
+| outage | [Wakes keep swamped stores too slow for a failover](glances-hide-swamped-stores.md) |
 | outage | [Large answers that are kept for a resend can fill the memory for transactions](held-answers-refuse-transactions.md) |
 | outage | [A flood for tenants that seemed asleep or were opening went around the gate](held-floods-skip-the-gate.md) |
+| outage | [A proxy that lags leaves its shared connections, and so goes on lagging](lagging-proxy-leaves-shared-connections.md) |
 | outage | [One batch within `request_bytes` takes a worker far past `--memory`](large-batch-passes-memory.md) |
 | outage | [Some memory is outside any budget](memory-outside-the-budget.md) |
 | outage | [A transaction that outgrows the spill file crawls, passes `--memory`, and gets its neighbours refused](open-transaction-refuses-neighbours.md) |
@@ -515,6 +517,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Through the proxy, requests to an overloaded cluster wait for over 10 s](overloaded-proxy-passes-bound.md) |
 | outage | [On a busy worker, a tenant's own short queries keep its long statement from ever running](own-queries-starve-long-statement.md) |
 | outage | [While storage is down, receipts fill the writer's heap past `--memory`, and then its successor's](receipts-pass-memory.md) |
+| outage | [Requests queue without their ranks](requests-queue-without-ranks.md) |
 | outage | [On saturated links, requests wait for over 10 s](saturated-links-pass-bound.md) |
 | outage | [A few slow cursors of large rows hold up other tenants' large requests](slow-cursors-stall-neighbours.md) |
 | outage | [On a slow disk, a resend waits while other answers are erased](slow-disk-delays-resends.md) |
@@ -531,6 +534,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A writer whose links gain 400 ms sheds a steady load with 429](slow-link-gives-429.md) |
 | minor | [Tenants' shares of a busy CPU are only roughly equal](cpu-shares-are-unequal.md) |
 | minor | [At one load, a process goes back and forth between one thread and two](threads-flap-at-one-load.md) |
+| minor | [Urgent chores starve routine checkpoints](urgent-chores-starve-checkpoints.md) |
 
 ## clients
 

@@ -59,6 +59,9 @@ The waits of 15 to 24 s and the stalled connections didn't show at this size, so
 A Go client whose own machine lags can still fall far behind. With 48 workers and 2,500 commits a second, the generator stood still for 0.7 s in 0.8, for 30 s. A minute later it had not caught up: four in ten calls were refused, and others had waited 100 s.
 The generator never slows down, and had about one of the four cores, so this may be plain overload. Its log also shows it leaving healthy workers as silent, since it doesn't allow for its own stalls. That was not traced. With a core of its own, 24 workers and 2,000 commits a second, it grew to 950 MB, and had caught up 20 s after the lag ended.
 
+Later, 24 workers took 2,500 commits a second while their Go client stood still for 0.7 s in 0.8, for 20 s. It had not caught up 20 s afterwards, and 14,666 calls were refused. With [its requests kept on shared connections](lagging-proxy-leaves-shared-connections.md)
+it caught up in 16 s, and 739 were refused. Both ran at once on a crowded machine. Three calls still left a healthy worker as silent.
+
 A worker that stands still for over 750 ms again and again now also goes out [as one that flaps](../zones.md#flapping), on its partners' word. That was not tried at the size that showed these waits.
 Counting only the time in which a client runs against a silent worker was tried, and dropped: after one long stall the client then stays a second longer with a dead worker, which `TestTheFirstAnswerAfterASharedStallAbandonsNobody` forbids.
 

@@ -32,10 +32,24 @@ With a worker killed half-way through, 10 to 25 of 700 were still refused, and w
 
 Those runs are `paddock bench overload --tenants 250 --duration 14s --mbit 4 --peak 1400 --kill --times 10`, with the Go client. `TestAFloodDoesNotPassForLightTenants` shows the classes and the charge.
 
+## Stock clients with no proxy
+
+With `--via any`, 8,192 connections make the flood. Each waits for its answer, so a heavy tenant has only six to ten requests at each worker, and in the first seconds a light one collects two or three. The worker can hardly tell them apart then.
+
+| Each with those above it | Refused, of 700 |
+|---|---|
+| Before | 44 |
+| Only the lightest are spared when over 256 wait | 16 to 23, and later 34 |
+| A tenant's waiting requests count in full, and don't fade (commit 5dadddff) | 28, 23, 31 |
+| Light tenants' stock clients may wait for 7.5 s, and 1,024 of them are spared | 0, 2, 0, 0, 7, 0 |
+| Late probes on congested links don't make requests rank as a failover's | 1, 0, 0, 0, 0, 0, 1. With six runs at once on a starved machine, 0 to 21 |
+| **Without the counting in full,** under which a light tenant that had fallen behind stayed behind | 0, 0, 0, 1 |
+
+Through the proxy none was refused: once on these links, and in five runs [with the cores full](../storms.md#ten-times-the-peak-with-the-cores-full).
+
 ## Left
 
-- With `--via any`, where 8,192 connections of stock clients make the flood, 16 to 23 are refused, against 44 before. Each heavy tenant then gets only a few requests a second to each worker, so in the first seconds
-  the workers can hardly tell them from the light ones. Sparing only the lightest, when over 256 wait, took it down from 52.
+- With no proxy on saturated links, about one run in four still refuses one request.
 - Idle connections are still closed at the limit. Keeping them would shut new clients out.
 
 The expected failure [`overload_harms_light_tenants.py`](../../openbugs/cases/overload_harms_light_tenants.py) shows the first.
