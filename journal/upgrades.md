@@ -150,9 +150,12 @@ The rolls are now one command, `paddock bench app --upgrade-to`. Each goes half-
 | By zone | 8 quiet | 3,463 | 97 ms | 141 ms | 177 ms | 0 |
 | By node, with a worker killed | 8 quiet | 3,459 | 111 ms | 108 ms | 213 ms | 1 |
 | By zone, from `@libsql/client` on WebSockets, flat out | 8 quiet | 16,047 | | | 195 ms | 0 |
-| The same, until the old proxies had ended | Overloaded | 3,199 | | | 982 ms | 0 |
+| The same, past the minute at which clients change sockets | 8 quiet | 17,558 | | | 150 ms | 0 |
+| The same | Overloaded | 3,199 | | | 982 ms | 0 |
 | By node, with a worker killed, from the packaged program | Overloaded | 1,153 | 181 ms | 203 ms | 458 ms | 0 |
 | By zone, with concurrent transactions, flat out | Overloaded | 3,882 | 300 ms | 176 ms | 566 ms | 0 |
+| By zone, with a worker killed | Overloaded | 1,149 | 155 ms | 115 ms | 227 ms | 0 |
+| By zone, with commits on three disks | Overloaded | 1,148 | 88 ms | 159 ms | 216 ms | 0 |
 
 Every audit passed. The one failure was `STREAM_EXPIRED`, which a transaction gets that is open on a killed worker. The loads on WebSockets are closed loops, since the generator has no open one for them.
 Twice in a roll, a listing of the backup's ran into its limit of 5 s, probably because restarted stores don't remember which heads have changed. The backup caught up, and `backup check` found it sound.

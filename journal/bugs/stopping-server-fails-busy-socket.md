@@ -34,7 +34,7 @@ The real client sent transactions, statements and batches to one tenant, through
 | Ten callers on one socket | 10 restarts | 100 | 0 | 168 |
 | One socket with 200 calls a second, at random times | 10 restarts | 46 | 0 | 307 |
 | 20 sockets with 10 calls a second each, at random times | 10 restarts | 4 | 5 | 423 |
-| The same, with four busy callers beside them | 1 reload | 155 | 0 | 1,074 in a run of 61 s. We didn't find out why |
+| The same, with four busy callers beside them | 1 reload | 155 | 0 | 1,074 in a run of 61 s. That was probably the machine: [a later reload](../upgrades.md#a-second-test-before-the-base-was-named) had 982 there, and 150 on quiet cores |
 
 ## The window that stays
 
