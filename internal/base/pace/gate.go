@@ -215,7 +215,7 @@ func (g *Gate) next(now time.Duration) *waiter {
 		return w
 	}
 	if now >= g.scoutAt() {
-		return g.queue.newest()
+		return g.queue.newest(w)
 	}
 	if w.due > now {
 		w = g.queue.firstDue()

@@ -182,12 +182,12 @@ func (q *queue) next() (w *waiter) {
 	return w
 }
 
-// newest returns the last tenant to come if it still waits, and otherwise the next.
-func (q *queue) newest() *waiter {
-	if q.last != nil {
+// newest returns the last tenant to come if it still waits and has the rank of next, and otherwise next.
+func (q *queue) newest(next *waiter) *waiter {
+	if q.last != nil && q.last.Rank == next.Rank {
 		return q.last
 	}
-	return q.next()
+	return next
 }
 
 // firstDue returns whichever rank's next waiter is overdue soonest. The queue must not be empty.

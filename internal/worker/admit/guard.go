@@ -43,7 +43,7 @@ type Guard struct {
 	// keep others from its place, so a tenant's first few pass HeldGate instead, if there is one. While the worker is calm, those pass none.
 	Held     func(tenant string) bool
 	HeldGate *pace.Gate
-	// Sightings, if set, has a request count as a wake if its tenant has had no answer lately. None of those passes Gate.
+	// Sightings, if set, has a request count as a wake if its tenant has had no answer lately.
 	Sightings *pace.Sightings
 	// Overloaded, if set, is called for each open tenant's request that has to wait.
 	Overloaded func()
@@ -91,15 +91,15 @@ func (g *Guard) Admit(req *call.Request, p *Pass, later func(refusal error)) (no
 
 // choose returns the request's gate, or nil if it needs none, and its rank there.
 func (g *Guard) choose(tenant string, p *Pass) (*pace.Gate, pace.Rank) {
-	free, rank, rest := int32(freeHeld), pace.Failover, g.Gate
+	free, rank := int32(freeHeld), pace.Failover
 	if g.Sightings != nil && !g.Sightings.Has(p.hash, p.began) {
-		free, rank, rest = freeUnseen, pace.Wake, g.HeldGate
+		free, rank = freeUnseen, pace.Wake
 	} else if g.Held == nil || !g.Held(tenant) {
 		return g.Gate, pace.Open
 	}
 	switch p.held = g.held.of(p.hash); {
 	case p.held.Add(1) > free:
-		return rest, rank // or a flood would get in uncounted, and all commit at once when its tenant opens
+		return g.Gate, rank // or a flood would get in uncounted, and all commit at once when its tenant opens
 	case g.Throttle.isCalm(p.began):
 		return nil, rank
 	}
