@@ -1,7 +1,6 @@
 package devcluster
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -63,9 +62,7 @@ func (c *Cluster) runInit(ctx context.Context, running []*Node, args ...string) 
 	done := make(chan error, 1)
 	go func() {
 		out, err := cmd.CombinedOutput()
-		if bytes.Contains(out, []byte(`unknown command "init"`)) {
-			err = nil // release 0.3.0, with which benchmarks compare, founds its cluster by itself
-		} else if err != nil {
+		if err != nil {
 			err = fmt.Errorf("paddock init: %w\n%s", err, out)
 		}
 		done <- err
