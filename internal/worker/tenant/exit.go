@@ -146,15 +146,21 @@ func (a *attempt) noteWait(delegated bool) {
 	}
 }
 
-// After a proof that has taken slowProof, a cursor comes in larger parts, or it would crawl at one small part for each round trip.
 const slowProof = 100 * time.Millisecond
+
+// wantsLargeParts says whether a round trip for each small part would hold a cursor back: if the last proof was slow, or if
+// its client reads quickly. That shows only once it has been sent more than the sockets' buffers hold.
+func wantsLargeParts(proof time.Duration, sent int, since time.Duration) bool {
+	const buffered, quickPerSecond = 8 << 20, 20 << 20
+	return proof > slowProof || sent > buffered && float64(sent) > quickPerSecond*since.Seconds()
+}
 
 // stream writes the later parts of a cursor whose first part has left. Each needs the lease proved anew, since a
 // successor may have revoked the token meanwhile.
 func (a *attempt) stream(w io.Writer) error {
 	rest := a.held.rest
 	defer rest.stop()
-	for !rest.ended {
+	for began, sent := time.Now(), 0; !rest.ended; {
 		part, err := rest.next()
 		if err == nil {
 			err = a.mayShow()
@@ -162,7 +168,8 @@ func (a *attempt) stream(w io.Writer) error {
 		if err == nil {
 			asked := time.Now()
 			err = a.Confirm(a.caller, part.upTo)
-			a.sql.LargeChunks = time.Since(asked) > slowProof
+			a.sql.LargeChunks = wantsLargeParts(time.Since(asked), sent, time.Since(began))
+			sent += len(part.answer.Body)
 		}
 		if err != nil {
 			r := classify(err)
