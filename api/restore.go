@@ -8,10 +8,11 @@ type Rebuild struct {
 	Place string          `json:"place"`          // an s3:// URL, or a directory that every worker has at that path
 	Keys  *BucketKeys     `json:"keys,omitempty"` // for the workers to read the bucket with, in place of their own
 	Cut   json.RawMessage `json:"cut"`            // which state of the backup, in the format of docs/internals/storage.md
-	// Without are names to give up, as storage spells them. A template's tenants go with it.
+	// Without are names to give up, as storage spells them. A template's tenants go with it. One with a slash is a damaged part of the index.
 	Without []string `json:"without,omitempty"`
 	// KeepTokens keeps the snapshot's signing keys, and so the tenants' and monitors' tokens that were valid then.
-	KeepTokens bool `json:"keep_tokens,omitempty"`
+	// If it is absent, the first order keeps none, and a later one changes nothing.
+	KeepTokens *bool `json:"keep_tokens,omitempty"`
 	// DryRun only finds out whether the restore would be refused.
 	DryRun bool `json:"dry_run,omitempty"`
 }

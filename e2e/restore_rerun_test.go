@@ -47,7 +47,9 @@ func TestARestoreThatIsRunAgainLeavesRetiredAndNewKeysAlone(t *testing.T) {
 	restore("--keep-tokens")
 	s.sql(old, "SELECT 1").gives("1")
 	s.sql(fresh, "SELECT 1").gives("1")
-	restore()
+	restore() // as to see the end, while applications use the kept tokens
+	s.sql(old, "SELECT 1").gives("1")
+	restore("--keep-tokens=false")
 	s.sql(old, "SELECT 1").refused(api.Unauthorized)
 	s.sql(fresh, "SELECT 1").gives("1")
 	s.admin("DELETE /v1/keys/0", "").is(http.StatusOK)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,11 +28,15 @@ again with the new token to see the end.`,
 	}
 	var o backup.RestoreOptions
 	cmd.Flags().StringVar(&o.Snapshot, "snapshot", "", "restore only this snapshot, by its `id` from 'paddock backup list' (default all that the place has)")
-	cmd.Flags().BoolVar(&o.KeepTokens, "keep-tokens", false, "with the old secret, keep the tenants' and monitors' tokens as in the backup, even those revoked since")
+	keep := cmd.Flags().Bool("keep-tokens", false, "with the old secret, keep the tenants' and monitors' tokens as in the backup, even those revoked since")
 	cmd.Flags().StringArrayVar(&o.Without, "without", nil, "finish without a `name` that can't be restored; may be repeated")
 	cmd.Flags().BoolVar(&o.LendKeys, "lend-keys", false, "send this command's keys for the bucket to the workers, which keep them, encrypted, until all is copied")
 	cmd.Flags().BoolVar(&o.NoFence, "no-fence", false, "let the old cluster go on backing up to the place: for a rehearsal, or a place that is read-only")
-	cmd.PreRun = func(_ *cobra.Command, args []string) { o.Location = args[0] }
+	cmd.PreRun = func(cmd *cobra.Command, args []string) {
+		if o.Location = args[0]; cmd.Flag("keep-tokens").Changed {
+			o.KeepTokens = keep
+		}
+	}
 	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, _ []string) error {
 		cluster, err := conn.backupCluster()
 		if err != nil {
@@ -63,7 +68,12 @@ func reportServing(cmd *cobra.Command, r *backup.Restore, o backup.RestoreOption
 		except = ", except of those that the backup couldn't read: " + someOf(missed, len(missed))
 	}
 	cmd.PrintErrf("Tenants are served from now on. The backup has every commit that was acknowledged before %s%s.\n", r.Cut.Until.UTC().Format(time.RFC3339Nano), except)
-	if !o.KeepTokens {
+	if r.Rival != "" {
+		cmd.PrintErrf("Warning: the cluster %s was restored from this place before. If it has served anyone, its commits are not here, but in its own backups.\n", r.Rival)
+	} else if !r.Repeated && !o.NoFence {
+		cmd.PrintErrln("The old cluster can no longer back up to this place. If this is only a rehearsal, delete the place's object \"fence\" now.")
+	}
+	if !*cmp.Or(o.KeepTokens, &r.Repeated) {
 		cmd.PrintErrln("Every earlier token has ended: make new ones with `paddock tenant token` and `paddock token create`.")
 	}
 	if len(r.Admin.Untold) > 0 {

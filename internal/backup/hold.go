@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -72,7 +73,7 @@ func (c Cut) load(ctx context.Context, place Place) (s *Snapshot, err error) {
 	return s.with(tips), nil
 }
 
-// A hold is what a restore leaves in the place, under the id of its new cluster. Pruning spares all that it needs.
+// A hold is what a restore leaves in the place, under a name that starts with the id of its new cluster. Pruning spares all that it needs.
 type hold struct {
 	Cut      Cut       `json:"cut"`
 	Snapshot *Snapshot `json:"snapshot"`
@@ -131,8 +132,8 @@ func Hold(ctx context.Context, place Place, id string) (_ *Snapshot, release fun
 	return h.Snapshot, release, nil
 }
 
-// Freeze chooses what the cluster by will restore: a snapshot, or for "" all that the place has. Pruning then spares that.
-// If it is repeated it returns the same cut, unless it names another snapshot. Without fence it returns the cut even if it can't write.
+// Freeze chooses what will be restored: a snapshot, or for "" all that the place has. Pruning then spares that.
+// Each call needs a name of its own, by. Without fence it returns the cut even if it can't write.
 //
 // The fence comes first. A follower looks for it after each tip and before it reports its lag, so the cut has all that was ever reported.
 func Freeze(ctx context.Context, place Place, snapshot, by string, fence bool) (Cut, error) {
@@ -142,30 +143,36 @@ func Freeze(ctx context.Context, place Place, snapshot, by string, fence bool) (
 		}
 	}
 	var h hold
-	err := load(ctx, place, holdKey(by), &h)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && cmp.Or(snapshot, h.Cut.Snapshot) != h.Cut.Snapshot {
-		err = h.take(ctx, place, snapshot, by)
-	}
+	err := h.take(ctx, place, snapshot, by)
 	return h.Cut, err
 }
 
-// Release lets pruning take what the cluster by has restored. A fence stays.
+// Release ends the holds whose names start with by. A fence stays.
 func Release(ctx context.Context, place Place, by string) error {
-	if _, err := place.Get(ctx, holdKey(by)); err != nil {
-		return err
+	return place.List(ctx, restoresFolder, func(key string) error {
+		if !strings.HasPrefix(key, holdKey(by)) {
+			return nil
+		}
+		return place.Delete(ctx, key)
+	})
+}
+
+// fencedBy returns the id of the cluster whose restore has fenced the place, or "".
+func fencedBy(ctx context.Context, place Place) (string, error) {
+	by, err := place.Get(ctx, fenceKey)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
 	}
-	return place.Delete(ctx, holdKey(by))
+	cluster, _, _ := strings.Cut(string(by), "_")
+	return cmp.Or(cluster, "unknown"), err
 }
 
 var errFenced = errors.New("a new cluster has been restored from that place, so nothing may change it")
 
 func checkFence(ctx context.Context, place Place) error {
-	switch by, err := place.Get(ctx, fenceKey); {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
+	by, err := fencedBy(ctx, place)
+	if err != nil || by == "" {
 		return err
-	default:
-		return fmt.Errorf("%w: choose another, or if the cluster %.40q was only a drill, delete the place's object %q", errFenced, by, fenceKey)
 	}
+	return fmt.Errorf("%w: choose another, or if the cluster %.40q was only a drill, delete the place's object %q", errFenced, by, fenceKey)
 }

@@ -112,6 +112,8 @@ func (l *layer) key(pack int) string {
 	return withRun(fmt.Sprintf("%s/%016x-%d", layersFolder, l.ID, pack), l.Run)
 }
 
+func (l *layer) blockKey(k block) string { return fmt.Sprint(l.key(k.Pack), "@", k.Offset) }
+
 func (l *layer) keys() (keys []string) {
 	for pack := range l.Directory.Pack + 1 {
 		keys = append(keys, l.key(pack))

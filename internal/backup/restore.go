@@ -1,12 +1,11 @@
 package backup
 
 import (
-	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -15,7 +14,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/backoff"
-	"paddock/internal/storage"
 	"paddock/internal/storage/s3"
 	"paddock/internal/worker/restore"
 )
@@ -23,7 +21,7 @@ import (
 var progressPolls = backoff.Policy{First: 50 * time.Millisecond, Last: time.Second}
 
 // OpenForWorker opens the backup that an [api.Rebuild] names.
-func OpenForWorker(ctx context.Context, location string, keys *api.BucketKeys, encodedCut []byte) (restore.Backup, error) {
+func OpenForWorker(ctx context.Context, location string, keys *api.BucketKeys, encodedCut []byte, without []string) (restore.Backup, error) {
 	var cut Cut
 	if err := json.Unmarshal(encodedCut, &cut); err != nil {
 		return nil, err
@@ -32,15 +30,20 @@ func OpenForWorker(ctx context.Context, location string, keys *api.BucketKeys, e
 	if err != nil {
 		return nil, err
 	}
-	return OpenView(ctx, place, cut)
+	view, err := OpenView(ctx, place, cut)
+	if err != nil {
+		return nil, err
+	}
+	view.giveUp(without)
+	return view, nil
 }
 
 // RestoreOptions are an operator's choices for [BeginRestore].
 type RestoreOptions struct {
-	Location   string // of the place
-	Snapshot   string // with none, all that the place has
-	KeepTokens bool
-	Without    []string // names that are left out, as storage spells them; a template's tenants go with it
+	Location   string   // of the place
+	Snapshot   string   // with none, all that the place has
+	KeepTokens *bool    // as in [api.Rebuild]
+	Without    []string // likewise
 	LendKeys   bool     // the workers read the bucket with this process's keys
 	NoFence    bool     // the old cluster may go on backing up to the place
 }
@@ -53,6 +56,10 @@ type Restore struct {
 	Admin api.Token
 	// Unheld is why pruning may not spare what the restore reads, or nil.
 	Unheld error
+	// Repeated says that an earlier run began the restore.
+	Repeated bool
+	// Rival is the id of any other cluster whose restore had fenced the place.
+	Rival string
 
 	cluster *Cluster
 	place   Place
@@ -75,7 +82,7 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 	if err != nil {
 		return nil, err
 	}
-	if begun.Cut != nil && cmp.Or(o.Snapshot, begun.Snapshot) == begun.Snapshot {
+	if r.Repeated = begun.Cut != nil && slices.Contains([]string{"", Newest, begun.Snapshot}, o.Snapshot); r.Repeated {
 		err = json.Unmarshal(begun.Cut, &r.Cut)
 	} else {
 		err = r.freeze(ctx, o, order)
@@ -88,16 +95,15 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 		return nil, err
 	}
 	r.Snapshot = view.snapshot
-	for _, name := range o.Without {
-		if _, ok, err := view.Find(ctx, name); err == nil && !ok && !slices.Contains(r.Snapshot.Missed, name) {
-			return nil, fmt.Errorf("can't leave out %s: %w (a template goes by %sNAME)", name, errNotListed, storage.TemplatePrefix)
-		}
+	if err := view.checkWithout(ctx, o.Without); err != nil {
+		return nil, err
 	}
 	order.StoredCluster, order.DryRun = view.Cluster(), false
 	if r.Admin, err = r.send(ctx, r.Cut, order); err != nil {
 		return nil, err
 	}
 	cluster.token = r.Admin.Token
+	_, _ = r.renewFence(ctx) // the token must be shown whatever happens, and the end does this again
 	return r, nil
 }
 
@@ -111,7 +117,18 @@ func (r *Restore) freeze(ctx context.Context, o RestoreOptions, order api.Rebuil
 	if _, err := r.send(ctx, s.Cut(), order); err != nil {
 		return err
 	}
-	switch r.Cut, err = Freeze(ctx, r.place, o.Snapshot, r.by, !o.NoFence); {
+	view, err := viewOf(ctx, r.place, s)
+	if err == nil {
+		err = view.checkWithout(ctx, o.Without)
+	}
+	if err != nil {
+		return err
+	}
+	if by, err := fencedBy(ctx, r.place); err == nil && by != r.by {
+		r.Rival = by
+	}
+	// Of two runs at once only one begins the restore, and the other must not replace its hold.
+	switch r.Cut, err = Freeze(ctx, r.place, o.Snapshot, r.by+"_"+rand.Text(), !o.NoFence); {
 	case err != nil && !o.NoFence:
 		return fmt.Errorf("can't fence the place against the old cluster (if it is read-only, add --no-fence): %w", err)
 	case r.Cut.Snapshot != "":
@@ -120,16 +137,23 @@ func (r *Restore) freeze(ctx context.Context, o RestoreOptions, order api.Rebuil
 	return err
 }
 
+// renewFence makes the fence name the hold that the cluster goes by, if any run for this cluster has put it there.
+func (r *Restore) renewFence(ctx context.Context) (ours bool, _ error) {
+	if by, err := fencedBy(ctx, r.place); err != nil || by != r.by {
+		return false, err
+	}
+	if named, err := r.place.Get(ctx, fenceKey); err != nil || string(named) == r.Cut.By {
+		return true, err
+	}
+	return true, r.place.Put(ctx, fenceKey, []byte(r.Cut.By))
+}
+
 // release lets the place be pruned again, unless this restore has fenced it. [Missing] then needs the hold.
 func (r *Restore) release(ctx context.Context) error {
-	by, err := r.place.Get(ctx, fenceKey)
-	if string(by) != r.by && (err == nil || errors.Is(err, fs.ErrNotExist)) {
-		err = Release(ctx, r.place, r.by)
+	if fenced, err := r.renewFence(ctx); fenced || err != nil {
+		return err
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
+	return Release(ctx, r.place, r.by)
 }
 
 func (o RestoreOptions) order(ctx context.Context, place Place) (order api.Rebuild, err error) {

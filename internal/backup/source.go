@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
@@ -28,14 +27,15 @@ type pieces = iter.Seq2[piece, error]
 // A source reads names from indexes and layers. With a cache it suits many short reads, and without one a long read.
 type source struct {
 	place   Place
-	cache   *lru.Cache[string, []piece]
+	cache   *pieceCache
 	loading singleflight.Group
+	givenUp []stretch
 }
 
 // tenants yields the snapshot's tenants from a name on. An error ends the sequence.
 func (src *source) tenants(ctx context.Context, s *Snapshot, from string) iter.Seq2[entry, error] {
 	only := func(owner *tip, all pieces) pieces {
-		return filter(all, func(p piece) bool { return s.owner(p.Name) == owner })
+		return filter(all, func(p piece) bool { return s.owner(p.Name) == owner && !src.hides(s, p.Name) })
 	}
 	sources := []pieces{only(nil, src.index(ctx, s.Tenants, from))}
 	for _, t := range s.Tips {
@@ -52,6 +52,7 @@ func (src *source) find(ctx context.Context, s *Snapshot, name string) (entry, e
 	switch t := s.owner(name); {
 	case strings.HasPrefix(name, storage.TemplatePrefix):
 		sources = append(sources, src.index(ctx, s.Templates, name))
+	case src.hides(s, name):
 	case t == nil:
 		sources = append(sources, src.index(ctx, s.Tenants, name))
 	default:
@@ -160,7 +161,7 @@ func (src *source) layer(ctx context.Context, l *layer, from string) pieces {
 func (src *source) blocks(ctx context.Context, l *layer, blocks []block, from string, yield func(piece, error) bool) bool {
 	var stored []byte
 	for _, k := range blocks {
-		listed, err := src.cached(ctx, fmt.Sprint(l.key(k.Pack), "@", k.Offset), func(ctx context.Context) (_ []piece, err error) {
+		listed, err := src.cached(ctx, l.blockKey(k), func(ctx context.Context) (_ []piece, err error) {
 			if stored == nil {
 				if stored, err = l.fetch(ctx, src.place, blocks[0].extent, blocks[len(blocks)-1].extent); err != nil {
 					return nil, err
@@ -193,7 +194,7 @@ func (src *source) cached(ctx context.Context, key string, read func(context.Con
 	if src.cache == nil {
 		return read(ctx)
 	}
-	if listed, ok := src.cache.Get(key); ok {
+	if listed, ok := src.cache.get(key); ok || slices.ContainsFunc(src.givenUp, func(st stretch) bool { return st.key == key }) {
 		return listed, nil
 	}
 	select {
@@ -203,10 +204,11 @@ func (src *source) cached(ctx context.Context, key string, read func(context.Con
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cacheWait)
 		defer cancel()
 		listed, err := read(ctx)
-		if err == nil {
-			src.cache.Add(key, listed)
+		if err != nil {
+			return listed, stretchError{err, key}
 		}
-		return listed, err
+		src.cache.add(key, listed)
+		return listed, nil
 	}):
 		return loaded.Val.([]piece), loaded.Err
 	}

@@ -8,8 +8,9 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
@@ -18,13 +19,14 @@ import (
 	"paddock/internal/worker/restore"
 )
 
-// cachedBlocks of layers, or parts of an index, are kept decoded.
-const cachedBlocks = 256
+// cachedBytes of layers and indexes are kept decoded.
+const cachedBytes = 128 << 20
 
 // A View reads single names of a [Cut]. It is a [restore.Backup].
 type View struct {
 	source
 	snapshot *Snapshot
+	damage   sync.Map // for each key that was found damaged, a func() []stretch
 }
 
 // OpenView reads only the snapshot's list of parts, and its layers' lists of blocks.
@@ -33,6 +35,10 @@ func OpenView(ctx context.Context, place Place, cut Cut) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
+	return viewOf(ctx, place, s)
+}
+
+func viewOf(ctx context.Context, place Place, s *Snapshot) (*View, error) {
 	var loading errgroup.Group
 	loading.SetLimit(namesAtOnce)
 	for _, l := range s.layers() {
@@ -41,8 +47,7 @@ func OpenView(ctx context.Context, place Place, cut Cut) (*View, error) {
 			return forRestore(err)
 		})
 	}
-	cache, err := lru.New[string, []piece](cachedBlocks)
-	return &View{source{place: place, cache: cache}, s}, errors.Join(err, loading.Wait())
+	return &View{source: source{place: place, cache: newPieceCache(cachedBytes)}, snapshot: s}, loading.Wait()
 }
 
 // Cluster returns what the cluster kept beside its tenants and templates.
@@ -80,7 +85,7 @@ func (v *View) Find(ctx context.Context, name string) (restore.Found, bool, erro
 	if errors.Is(err, errNotListed) {
 		return restore.Found{}, false, nil
 	}
-	return v.found(e), err == nil, forRestore(err)
+	return v.found(e), err == nil, v.explain(err)
 }
 
 // After implements [restore.Backup].
@@ -91,7 +96,7 @@ func (v *View) After(ctx context.Context, templates bool, name string) iter.Seq2
 	}
 	return func(yield func(restore.Found, error) bool) {
 		for e, err := range all {
-			if !yield(v.found(e), forRestore(err)) {
+			if !yield(v.found(e), v.explain(err)) {
 				return
 			}
 		}
@@ -108,7 +113,7 @@ func (v *View) found(e entry) restore.Found {
 
 // forRestore marks an error that waiting won't mend.
 func forRestore(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) || errors.Is(err, syscall.EIO) {
 		return fmt.Errorf("%w: %w", restore.ErrDamaged, err)
 	}
 	return err

@@ -10,17 +10,17 @@ import (
 
 // A Source is a backup, as workers find it.
 type Source struct {
-	Place string          `json:"place"`
-	Keys  []byte          `json:"keys,omitempty"` // for a bucket, sealed with the cluster's secret; without them each worker uses its own
-	Cut   json.RawMessage `json:"cut"`            // encoded by package backup
+	Place   string          `json:"place"`
+	Keys    []byte          `json:"keys,omitempty"`    // for a bucket, sealed with the cluster's secret; without them each worker uses its own
+	Cut     json.RawMessage `json:"cut"`               // encoded by package backup
+	Without []string        `json:"without,omitempty"` // what any run of the command gave up
 }
 
 // A Restore is the order to restore a backup. It stays in the record until the command has reported the end.
 type Restore struct {
 	Source
-	Shares  int      `json:"shares"`            // into which the copying is divided
-	Round   int      `json:"round"`             // how often the command has been run
-	Without []string `json:"without,omitempty"` // names that any of those runs gave up
+	Shares int `json:"shares"` // into which the copying is divided
+	Round  int `json:"round"`  // how often the command has been run
 }
 
 // FromBackup says whether a restore into the cluster has ever begun.

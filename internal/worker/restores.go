@@ -39,7 +39,7 @@ func (w *worker) runRestores() {
 
 // planRestore returns what the cluster record is to say of an order, if this worker can read its backup.
 func (w *worker) planRestore(ctx context.Context, order api.Rebuild) (cluster.Restore, error) {
-	plan := cluster.Restore{Source: cluster.Source{Place: order.Place, Cut: order.Cut}, Without: order.Without}
+	plan := cluster.Restore{Source: cluster.Source{Place: order.Place, Cut: order.Cut, Without: order.Without}}
 	if order.Keys != nil {
 		text, err := json.Marshal(order.Keys)
 		if err != nil {
@@ -67,7 +67,7 @@ func (w *worker) openBackup(ctx context.Context, from cluster.Source) (restore.B
 			return nil, fmt.Errorf("the keys that were lent: %w", err)
 		}
 	}
-	return w.OpenBackup(ctx, from.Place, keys, from.Cut)
+	return w.OpenBackup(ctx, from.Place, keys, from.Cut, from.Without)
 }
 
 // revive returns the content with which a backup's tenant comes back.

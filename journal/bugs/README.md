@@ -12,11 +12,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [migrations](#migrations) | 47 | 8 | 0 | 13 | 4 | 3 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 3 | 12 | 11 | 0 | 6 | 5 | 0 |
-| [backups](#backups) | 14 | 4 | 1 | 7 | 7 | 4 | 0 |
+| [backups](#backups) | 16 | 4 | 1 | 11 | 7 | 5 | 0 |
 | [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 2 | 0 |
 | [storage](#storage) | 19 | 2 | 4 | 27 | 3 | 6 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
-| [access](#access) | 0 | 1 | 19 | 2 | 1 | 6 | 0 |
+| [access](#access) | 0 | 1 | 20 | 3 | 1 | 6 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 24 | 7 | 3 | 1 |
 | [clients](#clients) | 11 | 11 | 2 | 12 | 21 | 7 | 1 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
@@ -298,20 +298,26 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Pruning deleted files that Paddock never wrote](prune-deletes-foreign-files.md) |
 | loss | [Pruning a place that was also the cluster's storage deleted the live tenants' files](prune-deletes-live-storage.md) |
 | loss | [After a prune of a directory, a power cut can bring back a snapshot without its files](prune-syncs-no-deletion.md) |
+| loss | [A run of `restore-cluster` that was refused chooses the snapshot for the next](refused-restore-chooses-the-snapshot.md) |
 | loss | [After a failed import of a name, `restore-cluster` can succeed without that tenant's files](rerun-restores-tenant-without-files.md) |
 | loss | [After one blank listing, restore-cluster replaced a live cluster's keys](restore-cluster-overwrites-live-keys.md) |
 | loss | [A restore without a template counts its tenants as restored, and backups of them succeed](restore-without-template-breaks-tenants.md) |
 | loss | [A run that overlapped another left later snapshots naming files that were gone](second-run-poisons-backups.md) |
+| loss | [`--without` takes sound pages from a tenant that is in use](without-drops-what-a-tenant-uses.md) |
 | wrong | [A tenant that a run had missed was restored from an older state, without a word](missed-tenant-restored-stale.md) |
 | wrong | [`restore-cluster` restores a name that was misspelt in `--without`, and misreports what earlier runs did](restore-cluster-misreports.md) |
 | wrong | [restore-cluster reported success and restored nothing, where the tenants had been deleted](restore-cluster-restores-nothing.md) |
 | wrong | [After an interrupted backup, the next snapshot had tenants twice](resumed-backup-doubles-tenants.md) |
 | leak | [A tenant that a backup missed was given its purged namesake's books](missed-tenant-keeps-purged-namesake.md) |
 | outage | [A backup's program ignored the cluster's level](backup-ignored-the-level.md) |
+| outage | [A damaged part of the index keeps a restore from ever ending](damaged-index-never-ends-a-restore.md) |
+| outage | [One damaged tenant stops every listing during a restore](damaged-tenant-stops-listings-in-a-restore.md) |
+| outage | [A cluster with many migrations can't be restored](many-migrations-stop-restore-cluster.md) |
 | outage | [One tenant with a damaged file stopped the backup of every tenant](one-damaged-tenant-stops-all-backups.md) |
 | outage | [An idle tenant whose lease nobody holds fails every backup](orphan-lease-fails-every-backup.md) |
 | outage | [A `restore-cluster` that can't restore one name never finishes, and the status never clears](restore-cluster-never-finishes.md) |
 | outage | [`restore-cluster` restores nothing while one worker is down](restore-needs-every-worker.md) |
+| outage | [A restore can't be given new keys or another path once the workers have lost the place](restore-rerun-needs-the-old-keys.md) |
 | outage | [A group of six made no backups after a holder restarted while another was down](six-stores-make-no-backups.md) |
 | outage | [Once a half restored name has been purged, it ends every run of `restore-cluster`](swept-name-stops-restore-cluster.md) |
 | refusal | [backup restore refused a tenant of over 10 GB](backup-restore-refuses-over-10-gb.md) |
@@ -325,6 +331,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [One run with a clock that was ahead stopped pruning until that date](future-snapshot-ends-pruning.md) |
 | minor | [A resent note of a backup could put back an older time and schedule](late-note-ages-backup.md) |
 | minor | [If the day's first run missed a tenant, nothing was pruned that day](missed-tenant-stops-pruning.md) |
+| minor | [Any trouble in a batch makes the copying of a large tenant start again](restore-starts-large-tenants-again.md) |
 
 ## replication
 
@@ -473,6 +480,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [An empty token file ran as the admin, and some commands took an empty flag for none](empty-value-widens-command.md) |
 | leak | [A worker whose disk hangs goes on taking a token whose revocation it missed](hung-disk-keeps-revoked-token.md) |
 | leak | [A token that may only create tenants sets their limits](import-sets-limits-without-scope.md) |
+| leak | [`--lend-keys` writes the bucket's secret key to the logs](lent-keys-in-the-logs.md) |
 | leak | [After the secret was replaced, the next plan wrote the leaked one back](new-plan-writes-old-secret.md) |
 | leak | [A path could begin with one tenant's URL and reach another](prefix-hides-another-tenant.md) |
 | leak | [A replaced writer served a transaction's new reads, to a revoked token](replaced-writer-serves-reads.md) |
@@ -489,6 +497,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [One worker's wrong clock let expired tokens write, and gave new ones the wrong life](token-expiry-trusts-one-clock.md) |
 | outage | [A worker that restarts while the stores are full refuses every token](full-stores-lock-out-restarted-workers.md) |
 | outage | [A cluster started on its id without `pdk-`, and had other keys](id-passes-without-its-prefix.md) |
+| outage | [Running `restore-cluster` again ends the tokens that applications are using](restore-rerun-ends-kept-tokens.md) |
 | refusal | [A revocation fails while a later group of stores is down](revocation-needs-every-group.md) |
 | minor | [Requests that finished during a clean stop were missing from the audit log](audit-lost-on-sigterm.md) |
 | minor | [The audit log left out a statement that was the end of an earlier one](audit-omits-statement.md) |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"strings"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -11,6 +12,9 @@ import (
 
 // ErrDamaged means that the place answers, but lacks something that the backup needs, or has it wrong.
 var ErrDamaged = errors.New("the backup is damaged")
+
+// IsStretch says whether something that the operator gives up is a damaged part of the index, and no name. The Backup then hides its names.
+func IsStretch(without string) bool { return strings.Contains(without, "/") }
 
 // A Backup is one state of a lost cluster. It gives the same answers on every worker, for as long as the restore runs.
 type Backup interface {

@@ -39,6 +39,7 @@ type copier struct {
 	writes    *pace.Gate
 	memory    *semaphore.Weighted
 	templates sync.Map // for each that was copied, or is damaged, a func() error
+	lacking   sync.Map // for each name of a batch that isn't through, the []storage.File that are yet to be stored
 }
 
 func (r *Restorer) newCopier(from *source) *copier {
@@ -62,6 +63,10 @@ func (c *copier) restore(ctx context.Context, f Found) (result outcome, err erro
 		}
 	}
 	lacking := slices.Clone(f.Files)
+	if left, ok := c.lacking.LoadAndDelete(f.Name); ok { // or a place that often fails would never let a large tenant through
+		lacking = left.([]storage.File)
+	}
+	defer func() { c.lacking.Store(f.Name, lacking) }()
 	for failures := range nameTries.Tries(ctx) {
 		if result, err = c.try(ctx, f, &lacking); err == nil || errors.Is(err, ErrDamaged) || failures == 5 {
 			break
@@ -194,6 +199,10 @@ func (c *copier) putFile(ctx context.Context, f Found, n lease.Number, file stor
 	}
 	defer c.memory.Release(size)
 	data, err := f.ReadFile(ctx, file.Name)
+	if errors.Is(err, ErrDamaged) && c.from.leavesOut(f) { // it is in use, and its sound blocks may be all that it needs
+		data = make([]byte, file.Size)
+		err = f.ReadAt(ctx, file.Name, 0, data)
+	}
 	if err != nil {
 		return err
 	}

@@ -145,6 +145,7 @@ func (w *round) tend(ctx context.Context, share int, trouble error) error {
 func (w *round) batch(ctx context.Context, share int, before progress) (progress, error) {
 	var mu sync.Mutex
 	var tally api.RestoreTally
+	var names []string
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(namesAtOnce)
 	count := func(name string, one api.RestoreTally, err error) error {
@@ -159,11 +160,10 @@ func (w *round) batch(ctx context.Context, share int, before progress) (progress
 	p, began := progress{RestoreTally: before.RestoreTally, After: before.After, Passed: w.record.Restore.Round}, time.Now()
 	for f, err := range namesOf(ctx, w.copier.from, share, p.After) {
 		if err != nil {
-			group.Go(func() error {
-				return count(fmt.Sprintf("a part of the index, in share %d", share), api.RestoreTally{}, err)
-			})
+			group.Go(func() error { return count("a part of the index", api.RestoreTally{}, err) })
 			break
 		}
+		names = append(names, f.Name)
 		group.Go(func() error {
 			result, err := w.copier.restore(ctx, f)
 			return count(f.Name, result.tally(f), err)
@@ -175,6 +175,9 @@ func (w *round) batch(ctx context.Context, share int, before progress) (progress
 	}
 	if err := group.Wait(); err != nil {
 		return before, err
+	}
+	for _, name := range names {
+		w.copier.lacking.Delete(name)
 	}
 	add(&p.RestoreTally, tally)
 	return p, nil

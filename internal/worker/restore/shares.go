@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -119,7 +120,13 @@ func add(sum *api.RestoreTally, more api.RestoreTally) {
 	}
 	some(&sum.SomeLeftOut, more.SomeLeftOut)
 	some(&sum.SomeKept, more.SomeKept)
-	some(&sum.SomeProblems, more.SomeProblems)
+	for _, problem := range more.SomeProblems {
+		if slices.Contains(sum.SomeProblems, problem) { // several shares read one part of the index
+			sum.Failed--
+		} else {
+			some(&sum.SomeProblems, []string{problem})
+		}
+	}
 }
 
 // Progress adds up the shares of the record's restore.

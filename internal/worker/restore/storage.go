@@ -108,7 +108,9 @@ func (r *Restorer) List(ctx context.Context, prefix, after string, limit int) (p
 	for i := range page.Entries {
 		if f, ok := unfolded[page.Entries[i].Name]; ok {
 			adopting.Go(func() (err error) {
-				page.Entries[i], err = r.adopt(ctx, from, f)
+				if page.Entries[i], err = r.adopt(ctx, from, f); errors.Is(err, ErrDamaged) {
+					page.Entries[i], err = f.stranded(), nil
+				}
 				return err
 			})
 		}
@@ -117,6 +119,14 @@ func (r *Restorer) List(ctx context.Context, prefix, after string, limit int) (p
 		return storage.Page{}, err
 	}
 	return page, nil
+}
+
+// stranded lists a tenant whose last records can't be made into a checkpoint, so that it stops no listing. It looks open,
+// since nobody takes an open tenant's content from its head. Whoever then asks for the tenant gets the error.
+func (f Found) stranded() storage.Entry {
+	head := f.cold(f.floor(), f.Head.Content)
+	head.Members = []lease.Member{{Node: "(damaged)"}}
+	return storage.Entry{Name: f.Name, Head: head}
 }
 
 // complete adds to a page of storage's the names that only the backup has. It also returns those of them
@@ -161,15 +171,22 @@ func (r *Restorer) ReadFile(ctx context.Context, name, file string, offset int64
 		return errors.Is(err, storage.ErrNoFile)
 	})
 	i := slices.IndexFunc(f.Files, func(has storage.File) bool { return has.Name == file })
-	switch {
-	case i < 0:
+	if i < 0 {
 		return cmp.Or(failure, err)
-	case offset != 0 || int64(len(dst)) != f.Files[i].Size:
-		return unread(f.ReadAt(ctx, file, offset, dst))
 	}
-	data, err := f.ReadFile(ctx, file) // a backup of this cluster would give a damaged file a new checksum
-	copy(dst, data)
+	if err = f.read(ctx, f.Files[i], offset, dst); err == nil && isTemplate(name) {
+		_, err = r.Read(ctx, name) // a tenant now builds on it, so it must stay even if it is given up
+	}
 	return unread(err)
+}
+
+func (f Found) read(ctx context.Context, file storage.File, offset int64, dst []byte) error {
+	if offset != 0 || int64(len(dst)) != file.Size {
+		return f.ReadAt(ctx, file.Name, offset, dst)
+	}
+	data, err := f.ReadFile(ctx, file.Name) // a backup of this cluster would give a damaged file a new checksum
+	copy(dst, data)
+	return err
 }
 
 // ListFiles implements [storage.Storage]. Until the copying ends, it goes on listing the backup's files that have been deleted.

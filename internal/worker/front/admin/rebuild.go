@@ -21,7 +21,7 @@ import (
 // returns a new admin token, and ends every other token but those that the order keeps.
 func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuild) (api.Token, error) {
 	for _, name := range from.Without {
-		if err := checkStored(name); err != nil {
+		if err := checkStored(name); err != nil && !restore.IsStretch(name) {
 			return api.Token{}, err
 		}
 	}
@@ -47,15 +47,21 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 	if identity.Cluster == origin {
 		return api.Token{}, errNotNew
 	}
-	used, err := restore.EverUsed(ctx, f.Storage)
+	record, err := read(ctx, f.Records.Refresh)
 	if err != nil {
-		return api.Token{}, noStorage(err)
+		return api.Token{}, err
+	}
+	used := !record.Blank()
+	if !used { // or else a listing would need the place, which this order may be about to mend
+		if used, err = restore.EverUsed(ctx, f.Storage); err != nil {
+			return api.Token{}, noStorage(err)
+		}
 	}
 	plan, err := f.PlanRestore(ctx, from)
 	if err != nil {
 		return api.Token{}, err
 	}
-	restored := ring.Restored(origin, from.KeepTokens)
+	restored := ring.Restored(origin, from.KeepTokens != nil && *from.KeepTokens)
 	begin := func(r *cluster.Record) (err error) {
 		order := plan
 		if was := r.Restore; was != nil && cmp.Or(r.Restoring, r.Restored) == backup {
@@ -64,8 +70,11 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 				order.Without = slices.Compact(slices.Sorted(slices.Values(slices.Concat(was.Without, plan.Without))))
 				r.Restore = &order
 			}
-			return onRing(func(now *token.Ring) error { // the latest run says what is kept
-				now.KeepKeysOf(ring, from.KeepTokens)
+			if from.KeepTokens == nil { // applications may be using the kept tokens by now
+				return nil
+			}
+			return onRing(func(now *token.Ring) error {
+				now.KeepKeysOf(ring, *from.KeepTokens)
 				return nil
 			})(r)
 		}
@@ -78,10 +87,6 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 		return err
 	}
 	if from.DryRun {
-		record, err := read(ctx, f.Records.Refresh)
-		if err != nil {
-			return api.Token{}, err
-		}
 		return api.Token{}, begin(new(*record))
 	}
 	current, untold, err := f.endTokens(ctx, begin)

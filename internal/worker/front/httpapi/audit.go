@@ -63,7 +63,7 @@ func (s *Server) beginCall(c audit.Caller, w *exchange, r *http.Request) (err er
 		return api.Errorf(api.BadRequest, "reading the request: %v", err)
 	}
 	r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(start), r.Body))
-	if text := trimJSON(start); bytes.HasPrefix(text, []byte("{")) && r.Pattern != queryRoute && r.Pattern != fixRoute { // those hold values
+	if text := trimJSON(start); bytes.HasPrefix(text, []byte("{")) && r.Pattern != queryRoute && r.Pattern != fixRoute && r.Pattern != rebuildRoute { // those hold values, or keys
 		w.body = text
 	}
 	w.begun = s.Audit.Begin(callEvent(c, w, r, 0))

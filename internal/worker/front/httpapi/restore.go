@@ -1,18 +1,37 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"net/http"
 
 	"paddock/api"
 )
 
-// restoreProgressRoute is polled, and gives out no tenant's data.
-const restoreProgressRoute = "GET /v1/backup/restores"
+const (
+	// maxRebuild has room for the largest cluster record, whose migrations are in base64.
+	maxRebuild = 16 << 20
+
+	rebuildRoute = "PUT /v1/backup/restores/{id}"
+	// restoreProgressRoute is polled, and gives out no tenant's data.
+	restoreProgressRoute = "GET /v1/backup/restores"
+)
 
 func (s *Server) restoreRoutes() {
-	s.admin("PUT /v1/backup/restores/{id}", withBody(http.StatusOK, s.Fleet.BeginRebuild))
+	s.admin(rebuildRoute, s.beginRebuild)
 	s.admin(restoreProgressRoute, whole(http.StatusOK, s.Fleet.RebuildProgress))
 	s.admin("POST /v1/backup/restores/finish", done(s.Fleet.FinishRebuild))
+}
+
+func (s *Server) beginRebuild(w *exchange, r *http.Request) error {
+	var order api.Rebuild
+	err := w.decodeUpTo(r, &order, maxRebuild)
+	// This is what the logs keep, so it must never have the bucket's keys.
+	w.body, _ = json.Marshal(map[string]any{"place": order.Place, "without": order.Without, "keep_tokens": order.KeepTokens, "dry_run": order.DryRun}) // such values can't fail
+	if err != nil {
+		return err
+	}
+	token, err := s.Fleet.BeginRebuild(r.Context(), subject(r), order)
+	return w.reply(http.StatusOK, token, err)
 }
 
 func (s *Server) restoreTenant(w *exchange, r *http.Request) error {

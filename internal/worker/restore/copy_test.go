@@ -1,0 +1,62 @@
+package restore
+
+import (
+	"context"
+	"testing"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+// patchyData gives each file once, and one not at all until it is mended.
+type patchyData struct {
+	Data
+	left map[string]chan []byte
+}
+
+func (d patchyData) ReadFile(_ context.Context, file string) ([]byte, error) {
+	select {
+	case data := <-d.left[file]:
+		return data, nil
+	default:
+		return nil, ErrDamaged
+	}
+}
+
+func newQuietStage() *stage {
+	s := newStage("", nil)
+	s.cfg.Revive = func(_ context.Context, f Found, _ func() (lease.Number, error)) (lease.Content, error) {
+		return f.Head.Content, nil
+	}
+	return s
+}
+
+func TestANameThatIsTriedAgainKeepsTheFilesThatAreStored(t *testing.T) {
+	t.Parallel()
+	s, data := newQuietStage(), patchyData{left: map[string]chan []byte{"2-1": make(chan []byte, 1), "2-2": make(chan []byte, 1)}}
+	s.acme.Files, s.acme.Data = []storage.File{{Name: "2-1", Size: 5}, {Name: "2-2", Size: 5}}, data
+	c := s.newCopier(&source{&opened{Backup: s}, s.record.Restore})
+	for i, file := range s.acme.Files {
+		data.left[file.Name] <- []byte("books")
+		if _, err := c.restore(t.Context(), s.acme); (err == nil) != (i == 1) {
+			t.Fatalf("try %d gave %v", i, err)
+		}
+	}
+	if files, err := s.heads.ListFiles(t.Context(), "acme"); err != nil || len(files) != 2 {
+		t.Errorf("storage has %v, %v", files, err)
+	}
+}
+
+func TestATemplateThatATenantHasReadStaysWhenItIsGivenUp(t *testing.T) {
+	t.Parallel()
+	s := newQuietStage()
+	s.acme.Name = storage.TemplatePrefix + "ledger"
+	if err := s.ReadFile(t.Context(), s.acme.Name, "2-1", 0, make([]byte, 5)); err != nil {
+		t.Fatal(err)
+	}
+	s.record.Restore.Without = []string{s.acme.Name}
+	s.copy(t)
+	if err := s.heads.ReadFile(t.Context(), s.acme.Name, "2-1", 0, make([]byte, 5)); err != nil {
+		t.Errorf("the tenant has lost the pages that it shares: %v", err)
+	}
+}
