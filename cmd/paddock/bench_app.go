@@ -81,8 +81,8 @@ func addAppFlags(cmd *cobra.Command, p *app.Population, h *app.Habits, tenants i
 	flags.IntVar(&p.Tenants, "tenants", tenants, "how many tenants, most of them under 1 MB")
 	flags.Int64Var(&p.LargeMB, "large-mb", 50, "the size of the largest tenant; three more have a half, a third and a quarter of it")
 	flags.Uint64Var(&p.Seed, "seed", 1, "decides the tenants' schemas and rows, and the traffic")
-	flags.Float64Var(&h.Busiest, "busiest", 0.03, "the share of traffic for one tenant, which is another every 5 s")
-	flags.Float64Var(&h.Traced, "traced", 0.33, "the share of ORM transactions whose statements each carry another comment")
+	flags.Float64Var(&h.Busiest, "busiest", app.UsualHabits.Busiest, "the share of traffic for one tenant, which is another every 5 s")
+	flags.Float64Var(&h.Traced, "traced", app.UsualHabits.Traced, "the share of ORM transactions whose statements each carry another comment")
 }
 
 func addPlanFlags(cmd *cobra.Command, plan *app.Plan) {

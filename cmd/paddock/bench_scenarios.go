@@ -15,7 +15,7 @@ import (
 
 func (b *benchFlags) scenarios() []*cobra.Command {
 	var (
-		stampede scenario.Stampede
+		stampede = scenario.Stampede{Via: bench.ViaAny}
 		wakes    = scenario.Wakes{Via: bench.ViaAny}
 		moves    scenario.Moves
 		balance  scenario.Balance
@@ -32,6 +32,7 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 	const (
 		tenantsHelp = "how many tenants"
 		rateHelp    = "commits a second"
+		viaHelp     = "how requests reach tenants: any, keyed, proxy or writer"
 		delayHelp   = "make every call to storage take so much longer; S3 takes about 30ms"
 	)
 	return []*cobra.Command{
@@ -41,6 +42,8 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 			f.Int64Var(&stampede.LargeMB, "large-mb", 1000, "the size of the large hot tenant")
 			f.Float64Var(&stampede.Rate, "rate", scenario.HotRate, rateHelp+" of each of the three hot tenants")
 			f.Float64Var(&stampede.OfficeRate, "office-rate", 0, "also send the other workers so many requests a second of the office's mix")
+			f.Float64Var(&stampede.AppRate, "app-rate", 0, "also send them an application's traffic through a proxy, at so many "+rateHelp)
+			f.Var(&stampede.Via, "via", viaHelp)
 			f.DurationVar(&stampede.StorageDelay, "storage-delay", 0, delayHelp)
 		}),
 		b.scenario("wakes", "Wake cold tenants in bursts, each a migration behind, beside others that keep working", &wakes, func(f *pflag.FlagSet) {
@@ -48,7 +51,7 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 			f.Float64Var(&wakes.Rate, "rate", 400, "wakes a second, on average")
 			f.IntVar(&wakes.Burst, "burst", 1000, "how many wake together")
 			f.DurationVar(&wakes.Spread, "spread", time.Second, "the time over which a burst arrives")
-			f.Var(&wakes.Via, "via", "how requests reach tenants: any, keyed, proxy or writer")
+			f.Var(&wakes.Via, "via", viaHelp)
 			f.IntVar(&wakes.Open, "open", 600, "how many tenants keep working")
 			f.Float64Var(&wakes.OpenRate, "open-rate", 2000, "their "+rateHelp)
 			f.DurationVar(&wakes.IdleAfter, "idle-after", 10*time.Second, "how long an unused tenant stays open")

@@ -126,16 +126,29 @@ func (s *Site) Avoid(workerURL string) (err error) {
 	return err
 }
 
-// throughProxy returns a driver for stock clients that point at the site's proxy. With a cluster of the
-// benchmark's own, that runs on the servers' cores.
-func (s *Site) throughProxy() (d Driver, err error) {
+// startProxy starts the site's proxy, unless it has one. With a cluster of the benchmark's own, that runs on the servers' cores.
+func (s *Site) startProxy() (err error) {
 	if s.proxy == nil {
 		s.proxy, err = devcluster.StartProxy(context.Background(), s.recipe, s.config.URLs, s.proxyToken)
-		if err != nil {
-			return nil, err
-		}
+	}
+	return err
+}
+
+// throughProxy returns a driver for stock clients that point at the site's proxy.
+func (s *Site) throughProxy() (Driver, error) {
+	if err := s.startProxy(); err != nil {
+		return nil, err
 	}
 	return newStock(client.Config{URLs: []string{s.proxy.URL}, MaxConns: maxConns}, ViaAny)
+}
+
+// BehindProxy returns a deployment whose zones all use the site's proxy. It ends with the site, and must not be closed.
+func (s *Site) BehindProxy() (*Deployment, error) {
+	if err := s.startProxy(); err != nil {
+		return nil, err
+	}
+	front, err := NewFront(s.proxy.URL, "")
+	return &Deployment{Site: s, Fronts: [...]*Front{front, front, front}}, err
 }
 
 // ProxyCPU returns the processor time that the site's proxy has used, if it has one.

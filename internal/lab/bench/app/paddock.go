@@ -39,6 +39,14 @@ func OnPaddock(ctx context.Context, d *bench.Deployment, tenants []*Tenant, conc
 	return paddock{d}, err
 }
 
+// Remotes returns the tenants as [OnPaddock] has made them.
+func Remotes(tenants []*Tenant) (remotes []*bench.Tenant) {
+	for _, t := range tenants {
+		remotes = append(remotes, t.remote)
+	}
+	return remotes
+}
+
 func (t *Tenant) create(ctx context.Context, site *bench.Site, template bench.Template) error {
 	if t.imported {
 		return site.Import(ctx, t.name, t.ledgerSize, t.template()+t.life())

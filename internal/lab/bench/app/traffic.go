@@ -47,6 +47,9 @@ type Habits struct {
 	Traced  float64 // the share of ORM transactions whose statements each carry another comment
 }
 
+// UsualHabits are the defaults.
+var UsualHabits = Habits{Busiest: 0.03, Traced: 0.33}
+
 // Validate reports habits that make no sense.
 func (h Habits) Validate() error {
 	if !(0 <= min(h.Busiest, h.Traced) && max(h.Busiest, h.Traced) <= 1) {

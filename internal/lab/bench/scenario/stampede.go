@@ -14,6 +14,7 @@ import (
 	"paddock/internal/base/prefault"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/lab/bench"
+	"paddock/internal/lab/bench/app"
 	"paddock/internal/lab/bench/office"
 	"paddock/internal/lab/load"
 	"paddock/internal/lab/partition"
@@ -25,7 +26,7 @@ var longestWaitMS = map[string]float64{"kill": 1000, "pause": 2000, "partition":
 // A Stampede is the failure of a worker with many open tenants, three of them hot and one of those
 // large. Every tenant sends a request within the next second. For the fault "cold" nothing fails,
 // and the quiet tenants start cold. For "maroon" the worker loses only the stores, and the second
-// begins when it finds that out.
+// begins when it finds that out. Once the cluster is redundant again, the worker comes back.
 type Stampede struct {
 	Fault        string
 	Tenants      int
@@ -33,12 +34,20 @@ type Stampede struct {
 	Rate         float64 // commits a second, of each hot tenant
 	StorageDelay time.Duration
 	OfficeRate   float64 // requests a second of the office's mix, to more tenants of the other workers
+	AppRate      float64 // commits a second of an application's traffic, likewise, and always through the proxy
+	Via          bench.Via
 }
+
+const (
+	appTenants  = 200
+	afterReturn = 5 // seconds
+)
 
 // The tenants of a stampede. All but others are on the victim.
 type herd struct {
 	quiet, hot, others []*bench.Tenant
 	offices            office.Offices
+	app                *app.Traffic
 }
 
 // Run implements Scenario.
@@ -81,6 +90,11 @@ func (c Stampede) gather(ctx context.Context, s *stage, victim *devcluster.Node)
 			return h, err
 		}
 	}
+	if c.AppRate > 0 {
+		if h.app, err = s.application(ctx, min(appTenants, len(h.others)), s.workers()[1:]); err != nil {
+			return h, err
+		}
+	}
 	s.note("the worker's memory with all open, MB", float64(victim.RSS())/1e6)
 	if c.Fault == "cold" {
 		return h, s.Sleep(ctx, h.quiet)
@@ -89,13 +103,30 @@ func (c Stampede) gather(ctx context.Context, s *stage, victim *devcluster.Node)
 	return h, s.Avoid(victim.URL) // a stock client of the victim itself would just see an error
 }
 
+// application opens so many tenants of an application on the workers.
+func (s *stage) application(ctx context.Context, n int, workers []string) (*app.Traffic, error) {
+	d, err := s.BehindProxy()
+	if err != nil {
+		return nil, err
+	}
+	tenants := app.Population{Tenants: n, Seed: 1}.All()
+	db, err := app.OnPaddock(ctx, d, tenants, false)
+	if err == nil {
+		err = s.Place(ctx, app.Remotes(tenants), workers...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return app.Open(ctx, db, tenants, app.UsualHabits, 1)
+}
+
 func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster.Node, network *partition.Network) error {
 	defer steadyGenerator()()
-	d, err := s.begin(bench.ViaAny)
+	d, err := s.begin(c.Via)
 	if err != nil {
 		return err
 	}
-	bystanders, err := s.Driver(bench.ViaAny) // with connections of their own, as other applications have
+	bystanders, err := s.Driver(c.Via) // with connections of their own, as other applications have
 	if err != nil {
 		return err
 	}
@@ -103,6 +134,9 @@ func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster
 	s.Open("other", float64(len(h.others)), postToAny(ctx, bystanders, h.others))
 	s.Open("nothing", 500, func() load.Outcome { return load.Outcome{} })
 	h.offices.Offer(ctx, s.Site, s.Generator, c.OfficeRate)
+	if h.app != nil {
+		h.app.Send(ctx, s.Generator, app.Mix, c.AppRate, 0)
+	}
 	if c.Fault != "cold" {
 		s.Open("quiet", float64(len(h.quiet))/8, postToAny(ctx, d, h.quiet))
 	}
@@ -111,7 +145,6 @@ func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster
 	s.Log.Printf("the stampede begins: %s", c.Fault)
 	began, order := time.Now(), rand.Perm(len(h.quiet))
 	heal := c.strike(s, victim, network)
-	defer heal()
 	for marooned := 0.0; c.Fault == "maroon" && marooned == 0; time.Sleep(20 * time.Millisecond) {
 		if err := s.addMetrics(ctx, victim, map[string]*float64{"paddock_storage_marooned": &marooned}); err != nil {
 			return err
@@ -124,8 +157,12 @@ func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster
 	repair := time.Since(began)
 	end := s.Second() + 2
 	s.Await(ctx, end)
+	if err := heal(); err != nil {
+		return err
+	}
+	s.Await(ctx, end+afterReturn)
 
-	s.logSeconds(settle, end, "other")
+	s.logSeconds(settle, end+afterReturn, "other")
 	limit := longestWaitMS[c.Fault]
 	if c.StorageDelay > 0 {
 		limit = 10_000
@@ -137,17 +174,28 @@ func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster
 	s.note("others' p99 until redundant, ms", s.waits(settle, end, "other").P99)
 	s.note("the generator's own share of that, ms", s.waits(settle, served, "nothing").P99)
 	s.atMost("redundant again after, s", repair.Seconds(), 30)
+	s.note("others' p99 after the worker's return, ms", s.waits(end, end+afterReturn, "other").P99)
+	s.atMost("anyone's longest wait after it, ms", s.waits(end, end+afterReturn).Max, 1000)
 	s.noFailures()
-	return h.offices.Audit(ctx, s.Site)
+	if h.app != nil {
+		for _, class := range []string{app.Reads, app.Commits, app.Transactions} {
+			s.logSeconds(settle, end+afterReturn, class)
+			s.note("the application's p99 before, "+class+", ms", s.waits(2, settle, class).P99)
+			s.note("and until all are served, ms", s.waits(settle, served, class).P99)
+		}
+		err = h.app.Audit(ctx)
+	}
+	return errors.Join(err, h.offices.Audit(ctx, s.Site))
 }
 
-func (c Stampede) strike(s *stage, victim *devcluster.Node, network *partition.Network) (heal func()) {
+func (c Stampede) strike(s *stage, victim *devcluster.Node, network *partition.Network) (heal func() error) {
 	switch c.Fault {
 	case "kill":
 		go victim.Kill() // it returns only once the kernel has freed the process's memory
+		return func() error { victim.Kill(); return victim.Start() }
 	case "pause":
 		victim.Pause()
-		return victim.Resume
+		return func() error { victim.Resume(); return nil }
 	case "partition", "maroon":
 		var lost []string
 		for _, n := range s.Local.Nodes {
@@ -155,9 +203,10 @@ func (c Stampede) strike(s *stage, victim *devcluster.Node, network *partition.N
 				lost = append(lost, n.Name)
 			}
 		}
-		return network.Split([]string{victim.Name}, lost)
+		mend := network.Split([]string{victim.Name}, lost)
+		return func() error { mend(); return nil }
 	}
-	return func() {}
+	return func() error { return nil }
 }
 
 // steadyGenerator keeps this process's own memory out of the bystanders' waits, which would otherwise include
