@@ -81,7 +81,7 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 	to := r.head.to
 	if to == nil {
 		s.prepare(r)
-		to = s.wayTo(s.workers.Pick(r.Writer), r)
+		to = s.firstWay(r)
 	}
 	defer s.backlog.leave(r)
 	repeatable := (r.Repeatable || r.Kind.sql()) && r.Upload == nil
@@ -140,10 +140,13 @@ func (s *Sender) next(r *Request, code api.Code, last Reply) *picker.Worker {
 		return s.workers.Pick(r.Writer) // any other would only forward it there
 	}
 	r.Writer = ""
-	if last.Status == 0 {
-		return s.workers.Survivor()
+	if last.Status != 0 {
+		return s.workers.Pick("")
 	}
-	return s.workers.Pick("")
+	if heir := r.heir(); heir != nil && r.Attempts == 1 {
+		return heir
+	}
+	return s.workers.Survivor()
 }
 
 // allot gives an attempt what is left of its request's time, and returns when that request is due, if it ever is.

@@ -60,6 +60,7 @@ type Sender struct {
 	keyPrefix string
 	keys      atomic.Uint64 // that it has made
 	backlog   backlog
+	leaving   pace.Line
 	answered  *pace.Sightings
 	workers   *picker.Picker
 	vigil     *mux.Vigil   // nil without a proxy's token
@@ -85,7 +86,7 @@ func New(config Config) (*Sender, error) {
 		}
 	}
 	return &Sender{
-		backlog: backlog{tallies: pace.NewTallies(1 << 15)},
+		backlog: backlog{tallies: pace.NewTallies(1 << 15)}, leaving: pace.Line{Gap: func() time.Duration { return leavingGap }},
 		config:  config, http: config.newHTTP(max(config.MaxConns, 2)), spare: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
 		keyPrefix: rand.Text(), answered: pace.NewSightings(atWorkFor), vigil: vigil,
 	}, nil

@@ -25,7 +25,7 @@ func (s *Sender) Start(ctx context.Context, r *Request, to Recipient) {
 	}
 	s.prepare(r)
 	h := &r.head
-	*h = headStart{sender: s, ctx: ctx, request: r, recipient: to, to: s.wayTo(s.workers.Pick(r.Writer), r)}
+	*h = headStart{sender: s, ctx: ctx, request: r, recipient: to, to: s.firstWay(r)}
 	if h.place = h.to.tryEnter(r); h.entered {
 		h.send(r.began)
 	} else {

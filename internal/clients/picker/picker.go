@@ -52,7 +52,6 @@ type Picker struct {
 	suspicions *rate.Limiter
 
 	nextTick atomic.Pointer[chan struct{}]
-	watching atomic.Int64 // requests that have waited for a tick or more
 }
 
 // New returns a Picker over at least one URL.
@@ -105,7 +104,7 @@ func (p *Picker) Pick(preferred string) *Worker {
 // Survivor is Pick for a request whose last worker gave no answer. Others may have failed with that one, as on
 // a lost machine, and each would cost as long again. So it prefers a worker that has been heard since.
 func (p *Picker) Survivor() *Worker {
-	if w := p.find(func(w *Worker) bool { return w.news().Heard < health.Lately && w.usable() }); w != nil {
+	if w := p.find((*Worker).Survives); w != nil {
 		return w
 	}
 	return p.other(nil)
@@ -162,7 +161,8 @@ func (p *Picker) Reachable(ctx context.Context) bool {
 type Worker struct {
 	URL string // without a trailing slash
 
-	picker *Picker
+	picker  *Picker
+	watches watches
 
 	// Each is set while such a question is under way, or has just ended.
 	checking, comparing, askingReady atomic.Bool
@@ -186,6 +186,9 @@ func (w *Worker) Shedding() { w.picker.health.Shedding(w.URL, w.picker.now()) }
 
 // Fail makes the Picker avoid the worker until it answers again.
 func (w *Worker) Fail() { w.picker.health.DialFailed(w.URL) }
+
+// Survives says whether the worker is fit for requests, and has been heard lately.
+func (w *Worker) Survives() bool { return w.news().Heard < health.Lately && w.usable() }
 
 func (w *Worker) usable() bool {
 	news := w.news()

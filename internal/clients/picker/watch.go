@@ -3,7 +3,9 @@ package picker
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,10 +21,7 @@ const (
 	// shunFor is how long a worker that lost a comparison is avoided, unless it serves meanwhile.
 	shunFor = 5 * time.Second
 
-	// A watch looks every lookEvery, or less often if all together would then be under lookGap apart. Otherwise
-	// a client that has fallen behind spends its cores on looking, and never catches up.
 	lookEvery = tick / 5
-	lookGap   = 20 * time.Microsecond
 
 	// wayBack is how long before it is due a request is given up, so that its refusal arrives in time.
 	wayBack = 175 * time.Millisecond
@@ -42,8 +41,10 @@ type Probe func(context.Context, *Worker) bool
 // A Watch looks after one request at one worker.
 type Watch struct {
 	abandon   context.CancelCauseFunc
-	timer     *time.Timer
-	stopped   atomic.Bool
+	worker    *Worker
+	probe     Probe
+	sent      time.Time
+	clock     dueClock
 	answering atomic.Bool
 	ran       atomic.Int64
 }
@@ -66,28 +67,69 @@ func (p *Picker) NextTick() <-chan struct{} {
 // ends just before the request is due, unless only its SQL can be keeping it. probe may be nil.
 func (w *Worker) Watch(ctx context.Context, probe Probe, times Times) (context.Context, *Watch) {
 	ctx, abandon := context.WithCancelCause(ctx)
-	watch := &Watch{abandon: abandon}
-	watch.timer = time.AfterFunc(tick-time.Since(times.Sent), func() {
-		w.picker.watching.Add(1)
-		defer w.picker.watching.Add(-1)
-		for clock := (dueClock{due: times.Due}); !watch.stopped.Load(); time.Sleep(clock.rest(w.picker.watching.Load())) {
-			if !w.askingReady.Load() && w.suspect() {
-				w.Doubt()
-			}
-			clock.allow(watch.Ran())
-			waited, awaited := time.Since(times.Sent), !watch.answering.Load()
-			switch {
-			case w.silent(waited), awaited && probe != nil && w.cutOff(waited, probe):
-				abandon(ErrSilent)
-			case awaited && clock.overdue(w, waited):
-				abandon(ErrOverdue)
-			default:
-				continue
-			}
-			return
-		}
-	})
+	watch := &Watch{abandon: abandon, worker: w, probe: probe, sent: times.Sent, clock: dueClock{due: times.Due}}
+	w.watches.add(watch)
 	return ctx, watch
+}
+
+// watches are those of one worker. One timer looks after them all. A paused worker may hold thousands of requests,
+// and with a goroutine for each, other workers' requests would queue behind them for the cores and for the table of health.
+type watches struct {
+	mu      sync.Mutex
+	all     map[*Watch]struct{}
+	looking bool
+}
+
+func (ws *watches) add(watch *Watch) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if !ws.looking {
+		ws.all, ws.looking = map[*Watch]struct{}{}, true
+		time.AfterFunc(lookEvery, ws.look)
+	}
+	ws.all[watch] = struct{}{}
+}
+
+func (ws *watches) remove(watch *Watch) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	delete(ws.all, watch)
+}
+
+// look comes again for as long as any watch is left.
+func (ws *watches) look() {
+	ws.mu.Lock()
+	all := slices.AppendSeq(make([]*Watch, 0, len(ws.all)), maps.Keys(ws.all))
+	ws.looking = len(all) > 0
+	ws.mu.Unlock()
+	for _, watch := range all {
+		if why := watch.look(); why != nil {
+			ws.remove(watch)
+			watch.abandon(why)
+		}
+	}
+	if len(all) > 0 {
+		time.AfterFunc(lookEvery, ws.look)
+	}
+}
+
+// look returns any reason to abandon the request.
+func (w *Watch) look() error {
+	at, waited, awaited := w.worker, time.Since(w.sent), !w.answering.Load()
+	if waited < tick {
+		return nil
+	}
+	if !at.askingReady.Load() && at.suspect() {
+		at.Doubt()
+	}
+	w.clock.allow(w.Ran())
+	switch {
+	case at.silent(waited), awaited && w.probe != nil && at.cutOff(waited, w.probe):
+		return ErrSilent
+	case awaited && w.clock.overdue(at, waited):
+		return ErrOverdue
+	}
+	return nil
 }
 
 // A dueClock tells a request that is still waiting when it is due from one whose SQL is running. A worker
@@ -114,15 +156,6 @@ const (
 	later          // after the worker had the request
 	atFirst        // so it may have got the request late
 )
-
-// rest returns the time until the next look of one of so many watches. A crowd makes none late for its due time.
-func (c *dueClock) rest(watches int64) time.Duration {
-	rest := time.Duration(watches) * lookGap
-	if !c.due.IsZero() {
-		rest = min(rest, time.Until(c.due)-wayBack)
-	}
-	return max(rest, lookEvery)
-}
 
 func (c *dueClock) overdue(w *Worker, waited time.Duration) bool {
 	heard := w.news().Heard
@@ -151,8 +184,7 @@ func (w *Watch) Ran() time.Duration { return time.Duration(w.ran.Load()) }
 
 // Stop ends the watch, and its context.
 func (w *Watch) Stop() {
-	w.stopped.Store(true)
-	w.timer.Stop()
+	w.worker.watches.remove(w)
 	w.abandon(nil)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -181,16 +182,27 @@ func TestACheckThatSucceedsOnANewConnectionShowsAReboot(t *testing.T) {
 	}
 }
 
-func TestACrowdOfWatchesLooksSeldomButNeverPastItsDueTime(t *testing.T) {
-	const crowd = 1_000_000
-	var free dueClock
-	if few, many := free.rest(10), free.rest(crowd); few != lookEvery || many < 10*time.Second {
-		t.Errorf("ten watches rest for %v, and a million for %v", few, many)
-	}
-	due := dueClock{due: time.Now().Add(time.Second)}
-	if rest := due.rest(crowd); rest > time.Second-wayBack {
-		t.Errorf("a second before it is due, one of a million rests for %v", rest)
-	}
+func TestACrowdOfWatchesNeedsNoGoroutinesAndNoneIsLate(t *testing.T) {
+	onFakeTime(t, 1, func(t *testing.T, p *Picker) {
+		const crowd = 5000
+		before, times := runtime.NumGoroutine(), Times{time.Now(), time.Now().Add(time.Second)}
+		var requests []context.Context
+		for range crowd {
+			ctx, watch := p.given[0].Watch(context.Background(), nil, times)
+			defer watch.Stop()
+			requests = append(requests, ctx)
+		}
+		time.Sleep(2 * tick)
+		if more := runtime.NumGoroutine() - before; more > crowd/10 {
+			t.Errorf("%d watches have %d goroutines", crowd, more)
+		}
+		time.Sleep(time.Until(times.Due) - wayBack + lookEvery)
+		for _, ctx := range requests {
+			if why := context.Cause(ctx); !errors.Is(why, ErrOverdue) {
+				t.Fatalf("just before it is due, a request has ended with %v", why)
+			}
+		}
+	})
 }
 
 func TestSQLThatIsReportedToRunOutlastsItsWorkersHiccups(t *testing.T) {
