@@ -30,9 +30,9 @@ type Line struct {
 	serving bool // a goroutine runs serve
 }
 
-// do calls start when nobody in the line has an earlier deadline. The
+// Do calls start when nobody in the line has an earlier deadline. The
 // first of a crowd starts at once. start must not block, and says whether its turn was still of use.
-func (l *Line) do(deadline time.Time, start func() (used bool)) {
+func (l *Line) Do(deadline time.Time, start func() (used bool)) {
 	if time.Until(deadline) < lastChance {
 		start()
 		return
@@ -53,7 +53,7 @@ func (l *Line) do(deadline time.Time, start func() (used bool)) {
 // Wait returns at the caller's turn, or when ctx ends.
 func (l *Line) Wait(ctx context.Context, deadline time.Time) {
 	turn := make(chan struct{})
-	l.do(deadline, func() bool {
+	l.Do(deadline, func() bool {
 		close(turn)
 		return ctx.Err() == nil
 	})

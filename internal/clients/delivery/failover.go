@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"paddock/internal/base/pace"
 	"paddock/internal/base/timing"
 	"paddock/internal/clients/picker"
 )
@@ -15,7 +16,23 @@ const leavingGap = 400 * time.Microsecond
 // awaitLeaving holds a request whose worker has failed until its turn. A worker that was silent has thousands. If they all
 // went on at once, they would fill the shared connections, and other tenants' requests would wait for new ones.
 func (s *Sender) awaitLeaving(ctx context.Context, r *Request) {
-	s.leaving.Wait(ctx, r.within(min(s.config.RetryFor, timing.Hold)))
+	if !r.hasLeft {
+		r.hasLeft = true
+		s.leaving.Wait(ctx, s.leavesBy(r))
+	}
+}
+
+func (s *Sender) leavesBy(r *Request) time.Time { return r.within(min(s.config.RetryFor, timing.Hold)) }
+
+// leave is [Sender.awaitLeaving] for a request that has waited for a place at that worker, and so has no goroutine yet.
+func (h *headStart) leave() {
+	turn := h.turn
+	h.turn, h.request.hasLeft = pace.Turn{}, true
+	h.sender.leaving.Do(h.sender.leavesBy(h.request), func() bool {
+		go h.finish()
+		return true
+	})
+	turn.End(pace.Unfelt)
 }
 
 // heir returns the standby that is next in line for a request's tenant, or nil if none is known to be well.

@@ -78,6 +78,7 @@ type Request struct {
 	reruns    timing.Reruns
 	patience  time.Duration // how long this attempt's worker may hold it; 0 for as long as usual
 	urgent    bool          // it skips the throttle, since its transaction is under way
+	hasLeft   bool          // it has had its turn to leave a failed worker
 	isProbe   bool          // it has a connection whatever the bound
 	throttled bool          // it will be sent again if it is shed
 	heldUp    bool          // it is in the backlog

@@ -121,6 +121,9 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 			left = time.Until(r.shedUntil)
 		}
 		if failed.transient && (repeatable || !inDoubt) && left > 0 {
+			if code == "" && reply.Status == 0 {
+				s.awaitLeaving(ctx, r)
+			}
 			if ctxtime.Sleep(ctx, min(pauses(code, inDoubt).Pause(failures), left)) {
 				to = s.wayTo(s.next(r, code, reply), r)
 				continue

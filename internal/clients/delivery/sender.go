@@ -87,7 +87,7 @@ func New(config Config) (*Sender, error) {
 	}
 	return &Sender{
 		backlog: backlog{tallies: pace.NewTallies(1 << 15)}, leaving: pace.Line{Gap: func() time.Duration { return leavingGap }},
-		config:  config, http: config.newHTTP(max(config.MaxConns, 2)), spare: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
+		config: config, http: config.newHTTP(max(config.MaxConns, 2)), spare: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
 		keyPrefix: rand.Text(), answered: pace.NewSightings(atWorkFor), vigil: vigil,
 	}, nil
 }

@@ -49,10 +49,13 @@ type headStart struct {
 // decided ends its wait for a place.
 func (h *headStart) decided(turn pace.Turn, admitted bool) {
 	h.place = place{turn: turn, entered: admitted, waited: true}
-	if admitted && h.ctx.Err() == nil && !h.sender.hasFailed(h.to.worker) {
-		h.send(time.Now())
-	} else {
+	switch {
+	case !admitted || h.ctx.Err() != nil:
 		go h.finish()
+	case h.sender.hasFailed(h.to.worker):
+		go h.leave() // which decides about the next in the queue
+	default:
+		h.send(time.Now())
 	}
 }
 

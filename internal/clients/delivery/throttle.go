@@ -200,7 +200,6 @@ func (s *Sender) throttled(ctx context.Context, to *way, r *Request, inDoubt boo
 	}
 	defer p.turn.End(pace.Unfelt)
 	if p.waited && !r.head.sent && s.hasFailed(w) {
-		s.awaitLeaving(ctx, r) // with its place, so that those behind it go on waiting without a goroutine
 		return Reply{}, &failure{err: errWorkerFailed, transient: true}
 	}
 	reply, failed := s.attempt(ctx, to, r)
@@ -208,8 +207,6 @@ func (s *Sender) throttled(ctx context.Context, to *way, r *Request, inDoubt boo
 	case failed == nil:
 		t.served()
 		s.answered.Add(r.tenantHash(), r.began)
-	case failed.transient && reply.Status == 0:
-		s.awaitLeaving(ctx, r)
 	case isShed(failed.err):
 		w.Shedding()
 		resend := t.shed()

@@ -117,6 +117,9 @@ func (p *Picker) HasOtherThan(those []*Worker) bool {
 
 // other is Pick with no preference, for a worker other than not if there is one.
 func (p *Picker) other(not *Worker) *Worker {
+	if w := p.find(func(w *Worker) bool { return w != not && !w.checkHangs(timing.Probe) && w.usable() }); w != nil {
+		return w
+	}
 	return cmp.Or(p.find(func(w *Worker) bool { return w != not && w.usable() }), p.given[rand.IntN(len(p.given))])
 }
 
@@ -236,8 +239,14 @@ func (w *Worker) Doubt() {
 // mayHaveRebooted says whether, within so long, a question has found its connection broken, or one still hangs.
 // A worker that only stood still answers on the connections that it had.
 func (w *Worker) mayHaveRebooted(within time.Duration) bool {
-	broke, began := w.brokeAt.Load(), w.checkBegan.Load()
-	return broke != nil && time.Since(*broke) < within || began != nil && time.Since(*began) >= lapse
+	broke := w.brokeAt.Load()
+	return broke != nil && time.Since(*broke) < within || w.checkHangs(lapse)
+}
+
+// checkHangs says whether a health check has gone unanswered for so long.
+func (w *Worker) checkHangs(long time.Duration) bool {
+	began := w.checkBegan.Load()
+	return began != nil && time.Since(*began) >= long
 }
 
 // head returns the status of a path, or 0 if there is no answer.

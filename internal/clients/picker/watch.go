@@ -22,6 +22,8 @@ const (
 	shunFor = 5 * time.Second
 
 	lookEvery = tick / 5
+	// abandonTogether is how many requests leave a silent worker in one millisecond. Each may have a connection to close.
+	abandonTogether = 8
 
 	// wayBack is how long before it is due a request is given up, so that its refusal arrives in time.
 	wayBack = 175 * time.Millisecond
@@ -102,10 +104,17 @@ func (ws *watches) look() {
 	all := slices.AppendSeq(make([]*Watch, 0, len(ws.all)), maps.Keys(ws.all))
 	ws.looking = len(all) > 0
 	ws.mu.Unlock()
+	slices.SortFunc(all, func(a, b *Watch) int { return a.sent.Compare(b.sent) })
+	abandoned := 0
 	for _, watch := range all {
-		if why := watch.look(); why != nil {
-			ws.remove(watch)
-			watch.abandon(why)
+		why := watch.look()
+		if why == nil {
+			continue
+		}
+		ws.remove(watch)
+		watch.abandon(why)
+		if abandoned++; abandoned%abandonTogether == 0 && errors.Is(why, ErrSilent) {
+			time.Sleep(time.Millisecond)
 		}
 	}
 	if len(all) > 0 {
