@@ -46,9 +46,27 @@ type admission struct {
 
 // Run implements [loop.Job].
 func (a *attempt) Run() {
+	if a.Op != call.Take {
+		a.t = a.host.lookup(a.Tenant)
+	}
+	if a.t != nil {
+		a.t.prefetch()
+	}
+	if !a.t.serves() {
+		// With loop.Block the loop would change threads for each of a failover's thousands, and queue behind their work each time.
+		go a.serve()
+		return
+	}
 	if !a.Op.Pipeline() || len(a.Body) > admit.SmallBody {
 		loop.Block()
 	}
+	a.serve()
+}
+
+// serves says whether the tenant, which may be nil, has its lease, its data and its migrations.
+func (t *tenant) serves() bool { return t != nil && !ended(t.tenure) && t.migrated.Load() != nil }
+
+func (a *attempt) serve() {
 	if a.Key.Class != receipt.Made {
 		a.hash = receipt.Hash(a.Body)
 	}
@@ -59,11 +77,7 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 	if a.Op == call.Take {
 		return a.take(ctx)
 	}
-	if a.t = a.host.lookup(a.Tenant); a.t != nil {
-		a.t.prefetch()
-	}
-	if a.t == nil || ended(a.t.tenure) || a.t.migrated.Load() == nil {
-		loop.Block()
+	if !a.t.serves() {
 		if err := a.wake(ctx); err != nil {
 			return outcome{}, err
 		}
