@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,7 +42,7 @@ type arrivals struct {
 	mostWakes        int64
 	burstWidth       float64 // the least size of the gate for wakes, unless there is a flood
 	waking           atomic.Int64
-	firsts           sync.Map // party → a channel that is closed once its first request is past the gate, or has left
+	firsts           sync.Map // party → *envoy
 }
 
 func newArrivals(cores int) *arrivals {
@@ -70,6 +71,12 @@ type party struct {
 	clients bool
 }
 
+// An envoy is the request that queues for its party.
+type envoy struct {
+	decided chan struct{} // closed once it is past the gate, or has left
+	passed  bool
+}
+
 func (a *arrival) party() party { return party{a.Tenant, a.Op.SQL()} }
 
 // admit waits until the work may begin, and returns its context. Only the first call does anything.
@@ -78,38 +85,45 @@ func (a *arrival) admit(ctx context.Context) (_ context.Context, err error) {
 		return ctx, nil
 	}
 	a.admitted = true
-	firsts, passed := &a.host.arrivals.firsts, make(chan struct{})
+	firsts, self := &a.host.arrivals.firsts, &envoy{decided: make(chan struct{})}
 	for {
-		first, follows := firsts.LoadOrStore(a.party(), passed)
+		first, follows := firsts.LoadOrStore(a.party(), self)
 		if !follows {
 			break
 		}
 		select {
-		case <-first.(chan struct{}):
+		case <-first.(*envoy).decided:
 		case <-ctx.Done():
 			return ctx, ctx.Err()
 		}
-		if still, _ := firsts.Load(a.party()); still == first || !a.host.Opening(a.Tenant) {
+		if first.(*envoy).passed || !a.host.Opening(a.Tenant) {
 			return ctx, nil
 		}
 	}
-	defer close(passed)
+	defer close(self.decided)
 	if err = a.queue(ctx); err != nil {
 		firsts.Delete(a.party())
 	}
-	a.first = err == nil
+	a.first, self.passed = err == nil, err == nil
 	return pace.WithRank(ctx, a.rank), err
 }
 
 func (a *arrival) queue(ctx context.Context) (err error) {
-	h := a.host
-	if a.t == nil && h.replicator.Route(a.Tenant).Writer == "" {
-		if err := a.queueAsWake(ctx); !errors.Is(err, errNotCold) {
-			return err
+	// A failover's crowd queues at each tenant's first standby. Any other request goes ahead: it has most
+	// likely queued there already, or is only to be told where to go.
+	h, place := a.host, pace.Open
+	if a.t == nil {
+		switch route := h.replicator.Route(a.Tenant); {
+		case route.Writer == "":
+			if err := a.queueAsWake(ctx); !errors.Is(err, errNotCold) {
+				return err
+			}
+		case slices.Index(route.Standbys, h.cfg.Node) == 0:
+			place = pace.Failover
 		}
 	}
 	a.rank = pace.Failover
-	a.turn, err = h.arrivals.failovers.Await(ctx, pace.Work{Rank: a.rank})
+	a.turn, err = h.arrivals.failovers.Await(ctx, pace.Work{Rank: place})
 	if h.arrivals.failovers.Waiting() > 0 {
 		pace.Clients.Raise(a.rank)
 	}

@@ -1,6 +1,8 @@
 package tenant
 
 import (
+	"regexp"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -70,6 +72,36 @@ func TestATenantsRequestsShareOneWake(t *testing.T) {
 	}
 	turns[0].Leave()
 }
+
+func TestRequestsThatOnlyNeedDirectionsShareOneTurnAheadOfAFailoversCrowd(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("acme")
+	route, second := f.head("acme").Route(), f.workers[1]
+	if second.cfg.Node != route.Standbys[1] {
+		second = f.workers[2]
+	}
+	f.eventually("it knows the route", func() bool { return second.replicator.Route("acme").Lease == route.Lease })
+	gate := pace.NewGate(pace.Config{Limits: pace.Fixed(1)})
+	second.arrivals.failovers = gate
+	turn, _ := gate.TryEnter()
+	gate.Queue(pace.Work{Rank: pace.Failover}, func(pace.Turn, bool) {}) // the crowd, which takes for ever
+	const requests = 200
+	refusals, stacks := make(chan error, requests), make([]byte, 8<<20)
+	for range requests {
+		second.Start(t.Context(), selectOne("acme"), func(_ call.Answer, err error) { refusals <- err })
+	}
+	f.eventually("they wait", func() bool {
+		return gate.Waiting() == 2 && len(awaitsEnvoy.FindAll(stacks[:runtime.Stack(stacks, true)], -1)) >= requests-1
+	})
+	turn.Leave()
+	for range requests {
+		if err := <-refusals; err == nil || call.AsRefusal(err).Route.Writer != route.Writer {
+			t.Fatalf("a request got %v", err)
+		}
+	}
+}
+
+var awaitsEnvoy = regexp.MustCompile(`\[select\]:\n\S+\(\*arrival\)\.admit\(`)
 
 func TestAClientDoesNotWaitAsTheSweepThatCameFirstDoes(t *testing.T) {
 	f := newFleet(t, 3, Config{})

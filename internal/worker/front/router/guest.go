@@ -63,7 +63,9 @@ func (r *Router) accept(in *peer.Request) {
 		return
 	case routing.Relay:
 		g.deadline = r.Peers.Now() + g.req.Patience
-	case routing.First, routing.Direct:
+	case routing.First:
+		r.recall(g.req.Tenant) // for Redirect
+	case routing.Direct:
 	default:
 		g.reply(call.Answer{}, call.Refuse(api.Unavailable, "%s runs a release that doesn't know forwarding mode %d", r.table.Self, g.mode))
 		return

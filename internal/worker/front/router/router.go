@@ -141,16 +141,24 @@ func (r *Router) Stranded(tenant string, here func(string) bool) bool {
 	if route.Writer == r.table.Self {
 		return here(tenant)
 	}
+	return r.lacksWriter(route)
+}
+
+// lacksWriter says whether a route names no writer, or another worker that doesn't answer.
+func (r *Router) lacksWriter(route lease.Route) bool {
 	return route.Writer == "" || !r.Peers.Reachable(route.Writer) ||
 		r.Peers.Health().Absent(route.Writer, timing.Probe, r.Peers.Now()) && !r.Peers.Congested() // or a flood would rank as failovers
 }
 
-// recall returns the route that this worker knows without asking another, if any.
+// recall returns the route that this worker knows without asking another, if any. A failed writer's tenant may have been
+// taken over with no request, and then only the lease's members know.
 func (r *Router) recall(tenant string) lease.Route {
-	route, ok := r.table.Routes.Get(tenant)
-	if !ok && r.Member != nil {
-		route = r.Member(tenant)
-		r.table.Learn(tenant, route)
+	route, _ := r.table.Routes.Get(tenant)
+	if route.Writer != r.table.Self && r.Member != nil && r.lacksWriter(route) {
+		if own := r.Member(tenant); own.Lease > route.Lease {
+			r.table.Learn(tenant, own)
+			return own
+		}
 	}
 	return route
 }

@@ -100,6 +100,37 @@ func TestMemberNeedsNoHome(t *testing.T) {
 	}
 }
 
+func TestAMemberThatKnowsADeadWritersSuccessorSendsNobodyElsewhere(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, onC, 0)
+	f.routers["c"].Member = func(string) lease.Route { return onC }
+	f.sever("c", "b")
+	f.routers["a"].table.Learn("acme", onC)
+	f.routers["c"].table.Learn("acme", onB)
+	if visits := f.expect(t, "c"); len(visits) != 1 {
+		t.Fatalf("the request visited %v", visits)
+	}
+}
+
+func TestARequestLeavesASilentHomeAheadOfTheCrowd(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, onB, 0)
+	a := f.routers["a"]
+	a.SetHomes(placement.Apart("c"))
+	a.crowd.Gap = func() time.Duration { <-t.Context().Done(); return 0 }
+	a.crowd.Wait(t.Context(), time.Now().Add(time.Hour)) // after which the line stands still
+	f.on("c", func(ctx context.Context, _ *call.Request) (call.Answer, error) {
+		f.pause("c")
+		<-ctx.Done()
+		return call.Answer{}, ctx.Err()
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), timing.Hold)
+	defer cancel()
+	if answer, err := a.Serve(ctx, request()); err != nil || string(answer.Body) != "b" {
+		t.Fatalf("got %q, %v", answer.Body, err)
+	}
+}
+
 func TestSilentHomeIsPassedOver(t *testing.T) {
 	f := newFleet(t, onB, 0)
 	a := f.routers["a"]

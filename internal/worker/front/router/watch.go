@@ -22,6 +22,7 @@ func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Reque
 	w.caller, w.node, w.tenant, w.deadline = ctx, a.Node, req.Tenant, a.Deadline
 	w.key, w.escort, w.report, w.done = req.Key.ID, req.Escort, req.Report, done
 	w.answering.Store(false)
+	w.atHome = a.Route.Writer == ""
 	w.decider = r.table.NewWatch(a.Node, req, a.Route, r.Peers.Now(), a.Deadline)
 	w.timer.Reset(w.decider.FirstLook())
 	w.courier.start(a, req)
@@ -42,7 +43,7 @@ func (w *watch) end(answer call.Answer, err error) {
 func (w *watch) endLate(answer call.Answer, err error) (call.Answer, error) {
 	w.courier.req.Ran = time.Duration(w.ran.Load())
 	if w.over.CompareAndSwap(false, true) {
-		if err != nil && w.table.Peers.KnownLate(w.node) { // the transport fails all its calls to a silent worker at once
+		if err != nil && !w.atHome && w.table.Peers.KnownLate(w.node) { // the transport fails all its calls to a silent worker at once
 			w.cancel()
 			w.crowd.Wait(w.caller, w.due(w.deadline))
 			w.crowd.noteLeaving()
@@ -67,6 +68,7 @@ type watch struct {
 	done      func(call.Answer, error)
 	caller    context.Context
 	node      string
+	atHome    bool // node is asked only to find the writer, which is most likely well. So the request is none of the crowd
 	tenant    string
 	key       receipt.ID
 	deadline  time.Duration
@@ -104,8 +106,8 @@ func (w *watch) run() {
 	id := attemptID{w.node, w.tenant, w.key}
 	w.slowAttempts.Store(id, w)
 	defer w.slowAttempts.CompareAndDelete(id, w)
-	for !w.over.Load() {
-		if w.table.Peers.KnownLate(w.node) {
+	for queues := !w.atHome; !w.over.Load(); {
+		if queues && w.table.Peers.KnownLate(w.node) {
 			w.crowd.Wait(w.ctx, w.due(w.deadline))
 		}
 		if w.over.Load() {
@@ -117,7 +119,7 @@ func (w *watch) run() {
 		w.decider.Ran(time.Duration(w.ran.Load()))
 		action := w.decider.Look(w.Peers.Now())
 		if action.Kind == routing.Locate {
-			action = w.decider.Located(w.locate(action.Node, action.Time))
+			action, queues = w.decider.Located(w.locate(action.Node, action.Time)), true
 		}
 		switch action.Kind {
 		case routing.Trust:
