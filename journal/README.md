@@ -139,6 +139,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [The office](office.md) | Why reads and reports trail PostgreSQL's |
 | [A real fleet](fleet.md) | A message costs more than a commit |
 | [What grows with the fleet](fleet-size.md) | Every worker polled every group of stores, and a few lookouts do as well |
+| [The grown fleet](grown-fleet.md) | What an application's traffic meets on many real machines |
 | [The simulation](simulation.md) | The deciding code runs from a seed |
 | [The checker](checker.md) | A chained hash makes the order of writes exact |
 | [Earlier runs of the verifier](verify-runs.md) | Its long runs up to release 0.3.0, with every failure |
