@@ -2,6 +2,7 @@ package pages
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -125,8 +126,17 @@ func (a *arena) trim() (trimmed bool) {
 			a.small = a.slots.last + 1
 			_ = unix.Madvise(a.memory[:int(a.small)*PageSize], unix.MADV_NOHUGEPAGE) // it fails only where there are none
 		}
-		_ = unix.Madvise(a.memory[int(first)*PageSize:][:n*PageSize], unix.MADV_DONTNEED) // the memory just stays if this fails
+		discard(a.memory, int(first)*PageSize, int(first+n)*PageSize)
 	})
+}
+
+// discard gives back the kernel's pages that lie wholly within a part of a mapping. On arm64 one of those may hold
+// 4 or 16 frames, and the kernel empties all of the last page that it is given a byte of.
+func discard(mapping []byte, from, to int) {
+	size := os.Getpagesize()
+	if from, to = (from+size-1)/size*size, to/size*size; from < to {
+		_ = unix.Madvise(mapping[from:to], unix.MADV_DONTNEED) // the memory just stays if this fails
+	}
 }
 
 // A slotList hands out the numbers from 1 to below its limit, the most recently freed first.

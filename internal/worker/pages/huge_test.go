@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"strings"
@@ -50,6 +51,30 @@ func TestNoHugePageTakesBackMemoryThatWasTrimmed(t *testing.T) {
 		}
 		if wantsHugePages(t, a.page(count)) {
 			t.Errorf("after %d frames were trimmed, the kernel may fill them again", count)
+		}
+	}
+}
+
+// A part of one of the kernel's pages here is what a frame is where those have 64 KiB.
+func TestGivingMemoryBackEmptiesNothingBesideIt(t *testing.T) {
+	t.Parallel()
+	const parts = 12
+	part := os.Getpagesize() / 4
+	a, err := newArena(int64(parts * part))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = a.close() }()
+	for to := range parts {
+		for from := range to {
+			copy(a.memory, bytes.Repeat([]byte{1}, parts*part))
+			discard(a.memory, from*part, to*part)
+			for i := range parts {
+				whole := from <= i-i%4 && i-i%4+4 <= to
+				if emptied := a.memory[i*part] == 0; emptied != whole {
+					t.Fatalf("after giving back parts %d to %d, part %d is emptied: %t", from, to-1, i, emptied)
+				}
+			}
 		}
 	}
 }
