@@ -167,7 +167,7 @@ func (j backupJob) follow(share backup.Share, every time.Duration) error {
 			chores.Go(func() { backup.FollowEvents(ctx, j.cluster, j.place, j.log) })
 			chores.Go(func() {
 				// What ends the snapshots ends the follower too.
-				_ = j.repeat(ctx, every, func(ctx context.Context) (backup.Result, error) { return backup.Keep(ctx, j.cluster, j.place) })
+				_ = j.repeat(ctx, every, func(ctx context.Context) (backup.Result, error) { return backup.Keep(ctx, j.cluster, j.place, j.log) })
 			})
 		}
 	}))

@@ -77,6 +77,9 @@ func (f *follower) fetch(ctx context.Context, name, run string) {
 	failures := f.fail(name, ownFault)
 	if ownFault && failures == missedAfter {
 		f.log.Error("a tenant can't be backed up, and will be tried again", "tenant", name, "error", err)
+	} else if !ownFault && time.Since(f.complained) > progressEvery && !errors.Is(err, errUnlisted) {
+		f.warn(ctx, "can't copy a tenant, and will try again", fmt.Errorf("%s: %w", name, err))
+		f.complained = time.Now()
 	}
 	f.tasks.Go(func() {
 		ctxtime.Sleep(ctx, refetches.Pause(failures+1))
@@ -135,6 +138,9 @@ func (f *follower) lookUp(ctx context.Context, name string) (entry, error) {
 	}
 	for p, err := range (&source{place: f.place}).layer(ctx, in, name) {
 		if err != nil {
+			if f.stacks(in) { // or else it has been merged, and may have been pruned
+				f.resignIf(ctx, err)
+			}
 			return entry{}, err
 		}
 		if p.Name == name {

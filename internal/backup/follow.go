@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -56,6 +55,7 @@ type follower struct {
 	templates   index
 	hasTemplate map[string]bool
 	fetching    int
+	complained  time.Time // of a fetch
 	listings
 }
 
@@ -113,9 +113,9 @@ func follow(ctx context.Context, cluster *Cluster, place Place, share Share, log
 		case !caughtUp && f.isCurrent():
 			log.Info("the backup has caught up", "until", f.reach.until)
 			caughtUp = true
-		case !caughtUp && time.Since(said) > progressEvery:
+		case !f.isCurrent() && time.Since(said) > progressEvery:
 			log.Info("catching up", "copied_mb", f.copied.Load()/1e6)
-			said = time.Now()
+			caughtUp, said = false, time.Now()
 		}
 		if !ctxtime.Sleep(ctx, time.Until(next)) {
 			return ctx.Err()
@@ -163,22 +163,29 @@ func (f *follower) start(ctx context.Context) error {
 	if found, err = surveyFor(ctx, f.place, source); err != nil {
 		return err
 	}
-	if err := f.inherit(ctx, found.newest); errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
-		return fmt.Errorf("the backup %w, so run it once without --follow, or choose an empty place: %w", errDamaged, err)
-	} else if err != nil {
-		return err
+	own := *found.newest
+	own.Tips = slices.DeleteFunc(slices.Clone(own.Tips), func(t *tip) bool { return !f.Overlaps(t.Share) })
+	if !slices.ContainsFunc(own.Tips, found.roll.disowns) {
+		if err := f.inherit(ctx, &own); !ruined(err) {
+			return err
+		}
 	}
-	return nil
+	if err = f.inheritRemains(ctx, &own); ruined(err) {
+		return fmt.Errorf("the backup %w, so choose an empty place if this happens again: %w", errDamaged, err)
+	}
+	return err
 }
 
 // inherit makes one layer of all that the place has of the share, whoever put it there.
 func (f *follower) inherit(ctx context.Context, s *Snapshot) error {
-	own := *s
-	own.Tips = slices.DeleteFunc(slices.Clone(s.Tips), func(t *tip) bool { return !f.Overlaps(t.Share) })
+	missed := slices.Clone(s.Missed)
 	all, err := writeLayer(ctx, f.place, f.run, func(yield func(piece, error) bool) {
-		for e, err := range (&source{place: f.place}).tenants(ctx, &own, "") {
+		for e, err := range (&source{place: f.place}).tenants(ctx, s, "") {
 			if err == nil && !f.Has(e.Name) {
 				continue
+			}
+			if left := f.stillThere(e); len(left) < len(e.Files) {
+				e.Files, e.Checked, missed = left, false, append(missed, e.Name)
 			}
 			if !yield(e.piece(), err) {
 				return
@@ -192,7 +199,7 @@ func (f *follower) inherit(ctx context.Context, s *Snapshot) error {
 		return err
 	}
 	f.stack, f.batch, f.proved = stack{{layer: all, level: bottom}}, 1, s.Time
-	for _, name := range s.Missed {
+	for _, name := range missed {
 		if f.Has(name) || isTemplate(name) {
 			f.want(name, wanting{true, true}, time.Time{})
 			f.needs[name].failures = missedAfter

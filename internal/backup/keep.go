@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -24,21 +26,21 @@ var (
 
 // Keep adds a snapshot of what followers have copied, once that has every commit that was acknowledged before the call.
 // It waits for any that aren't running.
-func Keep(ctx context.Context, cluster *Cluster, place Place) (Result, error) {
+func Keep(ctx context.Context, cluster *Cluster, place Place, log *slog.Logger) (Result, error) {
 	for {
 		source, err := cluster.describe(ctx, "follow/cluster")
 		if err != nil {
 			return Result{}, err
 		}
-		result, err := keep(ctx, cluster, place, source)
+		result, err := keep(ctx, cluster, place, source, log)
 		if !errors.Is(err, errUnfollowed) && !errors.Is(err, errPartly) || !ctxtime.Sleep(ctx, batchEvery) {
 			return result, err
 		}
 	}
 }
 
-func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredCluster) (Result, error) {
-	start := time.Now()
+func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredCluster, log *slog.Logger) (Result, error) {
+	start, said := time.Now(), time.Now()
 	var wanted time.Time
 	for polls := range keepPolls.Tries(ctx) {
 		found, err := surveyFor(ctx, place, source)
@@ -52,23 +54,46 @@ func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredC
 			return Result{}, err
 		}
 		s := *found.newest
-		if !s.Time.Before(wanted) && !slices.ContainsFunc(s.Tips, func(t *tip) bool { return t.Tidied.Before(wanted) }) {
-			s.ID = idAfter(found.lastID(), s.Time)
-			if err := save(ctx, place, snapshotKey(s.ID), s); err != nil {
-				return Result{}, err
+		if late := slices.IndexFunc(s.Tips, func(t *tip) bool { return t.Tidied.Before(wanted) || found.roll.disowns(t) }); late >= 0 || s.Time.Before(wanted) {
+			if late >= 0 && time.Since(said) > progressEvery {
+				log.Warn("waiting for `paddock backup run --follow` to catch up, whose log says what holds it up", "part", s.Tips[late].Share, "until", s.Tips[late].Time)
+				said = time.Now()
 			}
-			if _, err := found.newest.Cut().load(ctx, place); errors.Is(err, fs.ErrNotExist) { // as for a hold
-				if err := place.Delete(ctx, snapshotKey(s.ID)); err != nil {
-					return Result{}, err
-				}
-				continue
-			} else if err != nil {
-				return Result{}, err
-			}
+			continue
+		}
+		s.ID = idAfter(found.lastID(), s.Time)
+		if err := save(ctx, place, snapshotKey(s.ID), s); err != nil {
+			return Result{}, err
+		}
+		whole, err := isWhole(ctx, place, &s, found.newest.Cut(), log)
+		if whole {
 			return conclude(ctx, cluster, &s, Result{Followed: true, Seconds: time.Since(start).Seconds()}, api.BackupNote{Time: s.Time})
+		}
+		if err := cmp.Or(err, place.Delete(ctx, snapshotKey(s.ID))); err != nil {
+			return Result{}, err
 		}
 	}
 	return Result{}, ctx.Err()
+}
+
+// isWhole says whether the place has all of a snapshot that was just made of a cut. If it has lost anything, followers copy that again.
+func isWhole(ctx context.Context, place Place, s *Snapshot, of Cut, log *slog.Logger) (bool, error) {
+	_, err := of.load(ctx, place) // as for a hold
+	var losses map[*tip]error
+	if err == nil {
+		losses, err = ruinedTips(ctx, place, s)
+	}
+	if len(losses) > 0 { // a prune takes the snapshot before its files
+		_, err = place.Get(ctx, snapshotKey(s.ID))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	for t, loss := range losses {
+		log.Error("the place has lost part of the backup, so earlier snapshots may not restore", "error", loss)
+		err = cmp.Or(err, place.Delete(ctx, t.claim.key()))
+	}
+	return err == nil && len(losses) == 0, err
 }
 
 // askToTidy returns a time that is after the call, and asks the followers to merge all their layers once they have come that far.

@@ -66,7 +66,7 @@ func Run(ctx context.Context, cluster *Cluster, place Place, every time.Duration
 	if err != nil {
 		return Result{}, err
 	}
-	if result, err := keep(ctx, cluster, place, source); !errors.Is(err, errUnfollowed) {
+	if result, err := keep(ctx, cluster, place, source, log); !errors.Is(err, errUnfollowed) {
 		return result, err
 	}
 	found, err := surveyFor(ctx, place, source)
@@ -156,24 +156,13 @@ func loadProgress(ctx context.Context, place Place, base string, source api.Stor
 	return progress, err
 }
 
-// remaining returns an index without the parts that the place has lost, so that their names are copied afresh.
-func (p *pass) remaining(x index) index {
-	return slices.DeleteFunc(slices.Clone(x), func(part part) bool { return p.lost(part.key()) })
-}
-
 // earlier yields the tenants that the pass builds on: those of an interrupted one, and then the base's.
-func (p *pass) earlier(ctx context.Context, base Snapshot, progress index) iter.Seq2[entry, error] {
+func (p *pass) earlier(ctx context.Context, base *Snapshot, progress index) iter.Seq2[entry, error] {
 	if p.rest = p.remaining(progress); len(base.Tips) == 0 {
 		if progress == nil {
-			p.rest = p.remaining(base.Tenants)
+			p.rest = base.Tenants
 		}
 		return p.rest.entries(ctx, p.place)
-	}
-	base.Tenants, base.Tips = p.remaining(base.Tenants), slices.Clone(base.Tips)
-	for i, t := range base.Tips {
-		if first := slices.IndexFunc(t.Layers, func(l *layer) bool { return slices.ContainsFunc(l.keys(), p.lost) }); first >= 0 {
-			base.Tips[i] = &tip{claim: t.claim, Layers: t.Layers[:first]}
-		}
 	}
 	return func(yield func(entry, error) bool) {
 		for _, some := range []iter.Seq2[entry, error]{p.rest.entries(ctx, p.place), base.tenants(ctx, p.place)} {
@@ -187,7 +176,11 @@ func (p *pass) earlier(ctx context.Context, base Snapshot, progress index) iter.
 }
 
 func (p *pass) run(ctx context.Context, known survey, progress index) (err error) {
-	if err := p.scan(ctx, "tenants", p.earlier(ctx, *known.newest, progress), &p.next.Tenants); err != nil {
+	base, err := p.salvage(ctx, *known.newest)
+	if err != nil {
+		return err
+	}
+	if err := p.scan(ctx, "tenants", p.earlier(ctx, base, progress), &p.next.Tenants); err != nil {
 		return err
 	}
 	if err := p.scan(ctx, "templates", p.remaining(known.newest.Templates).entries(ctx, p.place), &p.next.Templates); err != nil {

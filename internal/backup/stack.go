@@ -95,6 +95,7 @@ func (f *follower) merge(ctx context.Context, inputs stack, run string, reached 
 	}
 	var err error
 	merged.layer, err = writeLayer(ctx, f.place, run, all)
+	f.resignIf(ctx, err)
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -109,4 +110,10 @@ func (f *follower) merge(ctx context.Context, inputs stack, run string, reached 
 	if f.stack = slices.Replace(f.stack, first, first+len(inputs), merged); merged.level == bottom {
 		f.tidied = reached
 	}
+}
+
+func (f *follower) stacks(l *layer) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Contains(f.stack.layers(), l)
 }

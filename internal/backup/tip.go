@@ -98,6 +98,9 @@ func callRoll(ctx context.Context, place Place) (r roll, _ error) {
 	return r, err
 }
 
+// disowns says whether a tip's claim has been deleted.
+func (r roll) disowns(t *tip) bool { return !slices.Contains(r.keys, t.claim.key()) }
+
 // lastID returns the latest id that any follower has used.
 func (r roll) lastID() (id string) {
 	for _, l := range r.leads {

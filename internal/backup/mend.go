@@ -1,0 +1,113 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"slices"
+	"time"
+)
+
+// This file deals with objects that the place has lost. Whoever finds that a tip needs one deletes that tip's claim.
+// Its follower then starts again, from what is left.
+
+// ruined says whether an error shows that an object is lost or damaged.
+func ruined(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) }
+
+// hasAll fails unless the entries can be read, and the set has their files.
+func (s keySet) hasAll(all ...iter.Seq2[entry, error]) error {
+	for _, some := range all {
+		for e, err := range some {
+			if err != nil {
+				return err
+			}
+			if i := slices.IndexFunc(e.Files, func(f file) bool { return !s.has(e.fileKey(f)) }); i >= 0 {
+				return fmt.Errorf("%s, of %s: %w", e.fileKey(e.Files[i]), e.Name, fs.ErrNotExist)
+			}
+		}
+	}
+	return nil
+}
+
+// ruinedTips returns those of a snapshot's tips that lead to anything lost, each with the reason.
+func ruinedTips(ctx context.Context, place Place, s *Snapshot) (map[*tip]error, error) {
+	present, err := contents(ctx, place)
+	if err != nil {
+		return nil, err
+	}
+	found := map[*tip]error{}
+	for _, t := range s.Tips {
+		own := filter(merge((&source{place: place}).layers(ctx, t.Layers, "")), func(p piece) bool { return s.owner(p.Name) == t })
+		if err := present.hasAll(entries(own), t.Templates.entries(ctx, place)); ruined(err) {
+			found[t] = err
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+// remaining returns an index without the parts that the place has lost, so that their names are copied afresh.
+func (c *copier) remaining(x index) index {
+	return slices.DeleteFunc(slices.Clone(x), func(part part) bool { return c.lost(part.key()) })
+}
+
+// salvage returns a snapshot with only those of its tenants' parts and layers that can be built on. If that isn't all, it has no time.
+func (c *copier) salvage(ctx context.Context, s Snapshot) (*Snapshot, error) {
+	if left := c.remaining(s.Tenants); len(left) < len(s.Tenants) {
+		s.Tenants, s.Time = left, time.Time{}
+	}
+	s.Tips = slices.Clone(s.Tips)
+	for i, t := range s.Tips {
+		n, err := c.soundLayers(ctx, t.Layers)
+		if ruined(err) {
+			s.Tips[i], s.Time = &tip{claim: t.claim, Layers: t.Layers[:n]}, time.Time{}
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return &s, nil
+}
+
+// soundLayers counts those before the first that can't be read.
+func (c *copier) soundLayers(ctx context.Context, layers []*layer) (int, error) {
+	for n, all := range (&source{place: c.place}).layers(ctx, layers, "") {
+		for _, err := range all {
+			if err != nil {
+				return n, err
+			}
+		}
+	}
+	return len(layers), nil
+}
+
+// inheritRemains is [follower.inherit] for a place that has lost something. That is copied again, and no earlier mark counts.
+func (f *follower) inheritRemains(ctx context.Context, s *Snapshot) (err error) {
+	f.log.Warn("the place has lost part of the backup, which will be copied again")
+	if _, err := newPlaceID(ctx, f.place); err != nil {
+		return err
+	}
+	if f.present, err = contents(ctx, f.place); err != nil {
+		return err
+	}
+	defer func() { f.present = nil }() // it lacks what is stored from now on
+	if s, err = f.salvage(ctx, *s); err != nil {
+		return err
+	}
+	if err := f.present.hasAll(s.Templates.entries(ctx, f.place)); ruined(err) {
+		s.Templates, s.Time = nil, time.Time{}
+	} else if err != nil {
+		return err
+	}
+	f.tracker = newTracker()
+	return f.inherit(ctx, s)
+}
+
+// resignIf makes the next round start the follower again, if one of its tip's layers gave an error that won't pass.
+func (f *follower) resignIf(ctx context.Context, err error) {
+	if ruined(err) {
+		_ = f.place.Delete(ctx, f.key()) // or else the error comes again
+	}
+}

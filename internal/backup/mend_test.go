@@ -1,0 +1,122 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// supervised makes rounds until done, and starts a follower again as [Follow] would.
+func (c *chase) supervised(done func() bool) {
+	c.Helper()
+	for began := time.Now(); !done(); time.Sleep(time.Millisecond) {
+		if err := c.followers[0].step(c.followers[0].ctx); errors.Is(err, errOvertaken) {
+			c.divide(1)
+		} else if c.must(err); time.Since(began) > time.Minute {
+			c.Fatal("the follower doesn't get there")
+		}
+	}
+}
+
+func (c *chase) withColdAndOpen() {
+	c.commits("cold", 2)
+	c.checkpoint(c.writer("cold"), true, false)
+	for range 2 { // so that the bottom layer has some
+		c.divide(1)
+		c.commits("open", 2)
+		c.catchUp()
+	}
+}
+
+func TestWhatThePlaceLosesIsCopiedAgainBeforeASnapshotIsCalledGood(t *testing.T) {
+	t.Parallel()
+	top := func(c *chase) string {
+		layers := c.reader("").snapshot.layers()
+		return layers[len(layers)-1].key(0)
+	}
+	for name, lose := range map[string]func(*chase){
+		"a file":           func(c *chase) { c.place.objects.Delete(c.place.keys(filesFolder)[0]) },
+		"the bottom layer": func(c *chase) { c.place.objects.Delete(c.reader("").snapshot.layers()[0].key(0)) },
+		"the top layer":    func(c *chase) { c.place.objects.Delete(top(c)) },
+		"a layer's bytes, before a restart": func(c *chase) {
+			data, _ := c.place.Get(c.Context(), top(c))
+			c.place.objects.Store(top(c), slices.Concat([]byte{^data[0]}, data[1:]))
+			c.divide(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newChase(t, 0)
+			c.withColdAndOpen()
+			before := c.followers[0].placeID
+			lose(c)
+			failure := make(chan error, 1)
+			go func() {
+				result, err := c.run()
+				for len(result.Missed) > 0 { // while its file is on its way
+					result, err = c.run()
+				}
+				failure <- err
+			}()
+			c.supervised(func() bool { return len(failure) > 0 })
+			c.must(<-failure)
+			if c.must(c.holds("", c.tenants)); c.followers[0].placeID == before {
+				t.Error("marks from before the loss still count")
+			}
+		})
+	}
+}
+
+func TestAFollowerThatCantMergeItsLayersStartsAgain(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.withColdAndOpen()
+	first := c.followers[0]
+	c.place.objects.Delete(c.reader("").snapshot.layers()[1].key(0))
+	c.supervised(func() bool {
+		c.commits("open", 1)
+		return c.followers[0] != first
+	})
+	c.catchUp()
+	c.must(c.holds("", c.tenants))
+}
+
+// A diary is a log that a test can wait for.
+type diary struct{ lines sync.Map }
+
+func (d *diary) Write(line []byte) (int, error) {
+	d.lines.Store(string(line), nil)
+	return len(line), nil
+}
+
+func (d *diary) has(text string) bool {
+	for line := range d.lines.Range {
+		if strings.Contains(line.(string), text) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAPlaceThatRefusesFilesIsNamedInTheLogAndARunSaysWhatItWaitsFor(t *testing.T) {
+	usual := progressEvery
+	t.Cleanup(func() { progressEvery = usual })
+	progressEvery = 0
+	c, d := newChase(t, 0), new(diary)
+	log := slog.New(slog.NewTextHandler(d, nil))
+	c.followers[0].log = log
+	c.place.before.Store(new(func(key string) error { return map[bool]error{true: errFull}[strings.HasPrefix(key, filesFolder)] }))
+	c.commits("a", 1)
+	c.checkpoint(c.writer("a"), true, false)
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	running.Go(func() { _, _ = Run(ctx, c.cluster, c.place, 0, log) })
+	c.roundsUntil(func() bool { return d.has(errFull.Error()) && d.has("waiting for") })
+}
