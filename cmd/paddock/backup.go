@@ -197,11 +197,18 @@ func (conn *connection) backupPrune() *cobra.Command {
 	}
 	days := addKeepFlag(cmd)
 	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, _ []string) error {
-		deleted, err := backup.Prune(cmd.Context(), place, int(*days))
+		pruned, err := backup.Prune(cmd.Context(), place, int(*days))
 		if err != nil {
 			return err
 		}
-		return conn.printLine(cmd, map[string]int{"deleted": deleted}, "Deleted %d objects.", deleted)
+		said := fmt.Sprintf("Deleted %d objects.", pruned.Deleted)
+		if pruned.Spared > 0 {
+			said += fmt.Sprintf("\nKept %d more, since the continuous backup is still copying a tenant. To erase them, prune again later.", pruned.Spared)
+		}
+		for _, hold := range pruned.Holds {
+			said += fmt.Sprintf("\nKept all that a restore or a command holds. If that has ended, delete the place's object %s, and prune again.", hold)
+		}
+		return conn.printLine(cmd, pruned, "%s", said)
 	})
 }
 

@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -514,4 +516,55 @@ func FuzzPiece(f *testing.F) {
 			t.Errorf("%x changes when it is read again", once)
 		}
 	})
+}
+
+func TestAPruneSaysWhatItCouldNotErase(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.commits("slow", 1)
+	c.commits("erased", 1)
+	c.catchUp()
+	_, release, err := Hold(t.Context(), c.place, "")
+	c.must(err)
+	c.place.slow.Lock()
+	c.checkpoint(c.writer("slow"), false, false)
+	c.roundsUntil(func() bool { return len(c.place.keys(filesFolder)) > 0 })
+	c.commits("erased", 1)
+	c.catchUp()
+	c.delete("erased", c.worker())
+	c.snapshot()
+	if pruned, err := Prune(t.Context(), c.place, 0); err != nil || pruned.Spared == 0 || len(pruned.Holds) != 1 {
+		t.Errorf("beside a copy and a hold it gave %+v, %v", pruned, err)
+	}
+	c.place.slow.Unlock()
+	release()
+	c.followers[0].tasks.Wait()
+	c.round()
+	if pruned, err := Prune(t.Context(), c.place, 0); err != nil || pruned.Spared+len(pruned.Holds) > 0 {
+		t.Errorf("afterwards it gave %+v, %v", pruned, err)
+	}
+}
+
+func TestALayerWithAnyByteChangedOrCutOffIsCalledDamaged(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	dir := t.TempDir()
+	place, err := OpenPlace(t.Context(), dir)
+	r.must(err)
+	l, err := writeLayer(t.Context(), place, "", func(yield func(piece, error) bool) {
+		for i := range blockNames + 1 {
+			yield(piece{record: record{Name: fmt.Sprintf("t%04d", i), Head: []byte{1}}}, nil)
+		}
+	})
+	r.must(err)
+	whole, err := place.Get(t.Context(), l.key(0))
+	r.must(err)
+	for i := range whole {
+		for _, damaged := range [][]byte{whole[:i], slices.Concat(whole[:i], []byte{whole[i] ^ 1}, whole[i+1:])} {
+			r.must(errors.Join(os.Remove(filepath.Join(dir, l.key(0))), os.WriteFile(filepath.Join(dir, l.key(0)), damaged, 0o600)))
+			if _, err := (&copier{place: place}).soundLayers(t.Context(), []*layer{{ID: l.ID, Directory: l.Directory}}); !errors.Is(err, errDamaged) {
+				t.Fatalf("at byte %d of %d it gave %v", i, len(damaged), err)
+			}
+		}
+	}
 }

@@ -58,48 +58,56 @@ func PruneIfDue(ctx context.Context, place Place, days int) error {
 	return err
 }
 
+// Pruned says what a prune did, and what of deleted tenants it may have left.
+type Pruned struct {
+	Deleted int `json:"deleted"` // objects
+	// Spared counts the old objects that nothing leads to, but that a follower's copy under way may yet need.
+	Spared int      `json:"spared,omitempty"`
+	Holds  []string `json:"holds,omitempty"` // their keys
+}
+
 // Prune deletes all snapshots but the latest and one for each of so many days before it, and then
-// whatever runs have written that those don't need. It returns how many objects it deleted.
-func Prune(ctx context.Context, place Place, days int) (deleted int, _ error) {
+// whatever runs have written that those don't need.
+func Prune(ctx context.Context, place Place, days int) (Pruned, error) {
 	all, err := dateAll(ctx, place)
 	if err != nil || len(all) == 0 {
-		return 0, err
+		return Pruned{}, err
 	}
 	return prune(ctx, place, kept(all, days))
 }
 
 var errStarting = errors.New("nothing is pruned while `paddock backup run --follow` is starting: try again once that runs, or after a backup without it")
 
-func prune(ctx context.Context, place Place, keep []dated) (deleted int, _ error) {
+func prune(ctx context.Context, place Place, keep []dated) (Pruned, error) {
 	found, err := surveyPlace(ctx, place)
 	if err := cmp.Or(err, checkFence(ctx, place)); err != nil {
-		return 0, err
+		return Pruned{}, err
 	}
 	if found.starting() { // it may be building on an earlier tip than the last
-		return 0, errStarting
+		return Pruned{}, errStarting
 	}
 	p := &pruning{place: place, needed: keySet{}, latest: keep[0].id, newest: found.newest}
 	if p.present, err = contents(ctx, place); err != nil {
-		return 0, err
+		return Pruned{}, err
 	}
 	if err := p.need(ctx, p.newest, true); err != nil {
-		return 0, err
+		return Pruned{}, err
 	}
 	for _, d := range keep {
 		if err := p.needSnapshot(ctx, d.id); err != nil {
-			return 0, err
+			return Pruned{}, err
 		}
 	}
 	// Snapshots and tips go first, so that none outlives its files. Whoever has taken hold of one by then is seen next.
 	if err := cmp.Or(p.sweep(ctx, snapshotsFolder, p.isSpent), p.sweep(ctx, tipsFolder, found.isOldTip)); err != nil {
-		return p.deleted, err
+		return p.Pruned, err
 	}
 	if err := p.needLatecomers(ctx); err != nil {
-		return p.deleted, err
+		return p.Pruned, err
 	}
 	for _, folder := range dataFolders {
 		if err := p.sweep(ctx, folder, p.isGarbage); err != nil {
-			return p.deleted, err
+			return p.Pruned, err
 		}
 	}
 	oldest := p.newest.Time.Add(-audit.Retention).Format(audit.HourLayout)
@@ -107,7 +115,7 @@ func prune(ctx context.Context, place Place, keep []dated) (deleted int, _ error
 		match := bundleKey.FindStringSubmatch(key)
 		return match != nil && match[1] < oldest
 	})
-	return p.deleted, err
+	return p.Pruned, err
 }
 
 // starting says whether a follower has claimed some names, and has yet to store a tip.
@@ -134,7 +142,7 @@ type pruning struct {
 	present, needed keySet
 	latest          string // the id of the last snapshot, when the pruning began
 	newest          *Snapshot
-	deleted         int
+	Pruned
 }
 
 func (p *pruning) sweep(ctx context.Context, folder string, goes func(key string) bool) error {
@@ -142,7 +150,7 @@ func (p *pruning) sweep(ctx context.Context, folder string, goes func(key string
 	group.SetLimit(namesAtOnce)
 	err := p.place.List(ctx, folder, func(key string) error {
 		if goes(key) {
-			p.deleted++
+			p.Deleted++
 			group.Go(func() error { return p.place.Delete(ctx, key) })
 		}
 		return ctx.Err()
@@ -162,7 +170,11 @@ func (p *pruning) isGarbage(key string) bool {
 		return false
 	}
 	run, _ := runOf(key)
-	return !slices.ContainsFunc(p.newest.Tips, func(t *tip) bool { return run >= t.Horizon })
+	spared := slices.ContainsFunc(p.newest.Tips, func(t *tip) bool { return run >= t.Horizon })
+	if spared && slices.ContainsFunc(p.newest.Tips, func(t *tip) bool { return run <= t.Layers[0].Run }) { // from before it was tidied
+		p.Spared++
+	}
+	return !spared
 }
 
 func (p *pruning) needSnapshot(ctx context.Context, id string) error {
@@ -181,7 +193,7 @@ func (p *pruning) needLatecomers(ctx context.Context) error {
 		if !h.Lapses.IsZero() && h.Lapses.Before(p.newest.Time) {
 			err = cmp.Or(err, p.place.Delete(ctx, key))
 		} else {
-			err = cmp.Or(err, p.need(ctx, h.Snapshot, false))
+			p.Holds, err = append(p.Holds, key), cmp.Or(err, p.need(ctx, h.Snapshot, false))
 		}
 	}
 	ids, idsErr := IDs(ctx, p.place)
