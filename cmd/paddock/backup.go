@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -205,8 +206,8 @@ func (conn *connection) backupPrune() *cobra.Command {
 		if pruned.Spared > 0 {
 			said += fmt.Sprintf("\nKept %d more, since the continuous backup is still copying a tenant. To erase them, prune again later.", pruned.Spared)
 		}
-		for _, hold := range pruned.Holds {
-			said += fmt.Sprintf("\nKept all that a restore or a command holds. If that has ended, delete the place's object %s, and prune again.", hold)
+		if len(pruned.Holds) > 0 {
+			said += "\nKept all that restores or commands hold. If those have ended, delete these objects and prune again: " + strings.Join(pruned.Holds, ", ")
 		}
 		return conn.printLine(cmd, pruned, "%s", said)
 	})

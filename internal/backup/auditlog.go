@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -65,11 +66,11 @@ func (s *eventShelf) hour(ctx context.Context, hour string) (bundle, error) {
 	})
 }
 
-// gatherAll joins the bundles that read returns, side by side.
+// gatherAll joins the bundles that read returns, side by side, even if some of its calls fail.
 func gatherAll[T any](ctx context.Context, from []T, read func(context.Context, T) (bundle, error)) (bundle, error) {
 	var mu sync.Mutex
 	all := bundle{}
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	group.SetLimit(namesAtOnce)
 	for _, one := range from {
 		group.Go(func() error {
@@ -129,6 +130,7 @@ type eventCopier struct {
 	place   Place
 	shelf   *eventShelf
 	swept   time.Time
+	owed    []string                   // hours that failed
 	names   map[string]map[string]bool // of the files that the place has, for the hours that were lately copied
 }
 
@@ -149,24 +151,21 @@ func (c *eventCopier) copy(ctx context.Context) error {
 		if hours, err = get[[]string](ctx, c.cluster, "follow/audit"); err != nil {
 			return err
 		}
-		c.names = map[string]map[string]bool{}
+		c.names, c.swept = map[string]map[string]bool{}, time.Now()
 	}
-	swept := c.swept
-	c.swept = time.Time{} // after a failure, the hours that were due may no longer be the latest
-	for _, hour := range slices.Backward(hours) {
-		if err := c.copyHour(ctx, hour, now.Format(idLayout)); err != nil {
-			return err
-		}
-		if all {
+	hours, c.owed = slices.Concat(hours, c.owed), nil
+	slices.Sort(hours)
+	for _, hour := range slices.Backward(slices.Compact(hours)) {
+		if failure := c.copyHour(ctx, hour, now.Format(idLayout)); failure != nil {
+			c.owed, err = append(c.owed, hour), failure
+		} else if all {
 			delete(c.names, hour)
 		}
 	}
-	if c.swept = swept; all {
-		c.swept = time.Now()
-	}
-	return nil
+	return err
 }
 
+// copyHour copies all the files that can be read, even if it fails.
 func (c *eventCopier) copyHour(ctx context.Context, hour, run string) error {
 	files, err := get[[]api.StoredFile](ctx, c.cluster, "follow/audit/"+hour)
 	if err != nil || len(files) == c.shelf.counts[hour] {
@@ -185,15 +184,18 @@ func (c *eventCopier) copyHour(ctx context.Context, hour, run string) error {
 		c.names[hour] = has
 	}
 	for some := range slices.Chunk(slices.DeleteFunc(files, func(f api.StoredFile) bool { return has[f.Name] }), bundleFiles) {
-		b, err := gatherAll(ctx, some, func(ctx context.Context, f api.StoredFile) (bundle, error) {
+		b, unread := gatherAll(ctx, some, func(ctx context.Context, f api.StoredFile) (bundle, error) {
 			data, err := c.cluster.send(ctx, http.MethodGet, fmt.Sprintf("follow/audit/%s/%s?size=%d", hour, f.Name, f.Size), nil)
-			return bundle{f.Name: data}, err
+			if err != nil {
+				return nil, err
+			}
+			return bundle{f.Name: data}, nil
 		})
-		key := withRun(fmt.Sprintf("%s/%s-%d", auditFolder, hour, len(has)+len(b)), run)
-		if err == nil {
-			err = save(ctx, c.place, key, b)
+		if err = cmp.Or(err, unread); len(b) == 0 {
+			continue
 		}
-		if err != nil {
+		key := withRun(fmt.Sprintf("%s/%s-%d", auditFolder, hour, len(has)+len(b)), run)
+		if err := save(ctx, c.place, key, b); err != nil {
 			return err
 		}
 		c.shelf.add(key)
@@ -201,5 +203,5 @@ func (c *eventCopier) copyHour(ctx context.Context, hour, run string) error {
 			has[name] = true
 		}
 	}
-	return nil
+	return err
 }
