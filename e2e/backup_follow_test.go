@@ -144,7 +144,7 @@ func TestAFollowerWhoseMachineWasSuspendedIsToldOfAllThatChangedMeanwhile(t *tes
 	s.admin("GET /v1/backup/follow/names?of=tenants&within=1ms&since="+suspended.Format(time.RFC3339), "").has("meanwhile")
 }
 
-func TestPartsThatCopyToDifferentPlacesHaveNoLag(t *testing.T) {
+func TestTheStatusNamesAPartThatCopiesToAnotherPlace(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
 	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()

@@ -85,3 +85,22 @@ Eleven safeguards were then removed one at a time. The usual ten seeds noticed e
 
 One seed in 400 later showed that a slow reader could list a tip that was deleted before it was fetched. Readers now list again.
 `paddock verify --follow` kept every promise through 21 faults in four minutes. Its log showed a follower asking for 12 s what restarted stores couldn't remember, so it now gives that up once it has taken as long as a listing of all heads.
+
+## A second test
+
+An independent tester (a model) read the code against each promise. That found six bugs, in [the index](bugs/README.md): a suspended follower, marks of other places, one wrong clock, lost objects, a silent prune, and an unreadable file of the audit log.
+
+Faults found none. Beside `paddock verify`, a script created, wrote, forked, imported, vacuumed, restored, deleted, undeleted, purged and put to sleep tenants of its own, while it pruned, killed followers and divided them anew.
+Whenever the status said that an operation was copied, it exported that tenant and compared its rows. The machine's load was 70 to 200.
+
+| Cluster | Faults | Comparisons | Median and worst lag, s |
+|---|---|---|---|
+| Three stores, with a group added and a worker removed | 28 | 942 | 3.6 and 18 |
+| Six voters in three zones, commits on three disks, checkpoints every 6 s | 38 | 1,187 | 4.0 and 25 |
+| Storage on S3 | 29 | 815 | 4.1 and 18 |
+
+Two comparisons differed, both of one tenant. The audit log showed that the script had restored it to another txid than it meant, which it had read just as a worker was killed, without looking at `stale`. The backup had what that txid held.
+The faults overlap, and include power cuts. For 20 s after two stores restart, each short listing waits 5 s before the follower lists all.
+
+These held too: a transaction of 300 MB, its VACUUM and its restore, byte for byte; a follower paused for longer than the retention; erasure, by a search of every unpacked object; a revoked token; two followers; and a bucket with Object Lock.
+Reading found nothing wrong in checkpoints that replace a draft, or in how `Lately` meets restarts, old disks and moves of slots.

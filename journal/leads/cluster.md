@@ -45,3 +45,10 @@ These are suspicions and oddities that are still open. The trials of [disks](../
 
 In one of two runs of `paddock verify --proxy --seed 264702116 --faults stop-slow-storage --duration 20s --rate 500`, the stopping worker still had one tenant after 25 s, and a few requests of three tenants waited for their whole 9 s.
 Each call to storage takes 1.2 s there. The cause wasn't traced.
+
+## Seen once, on a crowded machine
+
+Both runs had other tenants and a continuous backup beside them, at a load of 100 to 200.
+
+- In `verify --seed 274832833 --group-size 6 --commit-disks 3 --workers 6 --zones`, the feed of all tenants hadn't caught up a minute after the last fault. The census rests 50 times as long as its pass took, so a pass of 1.2 s might explain that.
+- In `verify --seed 673597677` on S3, three calls took over 10 s. The first was a fork at a time, of 11.6 s, across a pause and then a partial cut.

@@ -34,4 +34,5 @@ These were only read:
 
 - By reading, one tenant whose takeover is stuck, with its head on one store, fails its page of the listing and so the whole backup. A listing writes to settle heads, so it may also fail on full stores.
 - With several URLs, `backup restore` once ended with an unknown outcome, when a worker on saturated cores was silent.
+- A follower that is killed leaves its folder in the temporary directory. It doesn't try again to copy a history that had a gap until the tenant's next checkpoint, and a snapshot beside it doesn't report that gap.
 - A backup's `known` checkpoint, and its failing once for a gap, weren't tried across an interrupted run.
