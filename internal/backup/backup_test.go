@@ -246,9 +246,13 @@ func TestAFileThatNobodyHasIsReported(t *testing.T) {
 type unsure struct {
 	storage.Storage
 	away map[string][]string
+	back *atomic.Bool
 }
 
 func (s unsure) ListFiles(ctx context.Context, name string) ([]storage.File, error) {
+	if s.back.Load() {
+		return s.Storage.ListFiles(ctx, name)
+	}
 	if !storage.IsAtHand(ctx) {
 		return nil, storage.ErrUnlisted
 	}
@@ -262,11 +266,12 @@ func TestABackupGoesByTheFilesAtHandAndFetchesTheRestLater(t *testing.T) {
 	r.touch("history", "history")
 	away := map[string][]string{"content": r.files("content"), "history": r.files("history")[:1]}
 	r.touch("content", "history", "whole")
-	r.admin.Storage = unsure{r.storage, away}
+	var back atomic.Bool
+	r.admin.Storage = unsure{r.storage, away, &back}
 	if result, err := r.run(); err == nil || !slices.Equal(result.Missed, []string{"content"}) || !slices.Equal(result.Gaps, []string{"history"}) {
 		t.Errorf("the run gave %+v, %v", result, err)
 	}
-	r.admin.Storage = r.storage
+	back.Store(true)
 	r.mustRun()
 	if problems, err := r.reader("").Check(t.Context(), true); err != nil || len(problems) > 0 {
 		t.Errorf("the check gave %+v, %v", problems, err)
