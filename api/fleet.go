@@ -86,6 +86,7 @@ type Problem struct {
 type Time struct {
 	Time    time.Time `json:"time"`
 	InDoubt bool      `json:"in_doubt,omitempty"` // no two machines agree on it
+	Cluster string    `json:"cluster,omitempty"`  // a hash of its id
 }
 
 // Settings is the body and the answer of PUT /v1/settings, and the answer of GET.

@@ -3,6 +3,7 @@ package e2e
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,7 +18,7 @@ func TestATenantThatIsNotCopiedYetIsAbsentToNobody(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
 	s, place, next := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir(), t.TempDir()
-	names := []string{"created", "deleted", "forked", "idle", "imported", "source", "written"}
+	names := []string{"created", "deleted", "fixed", "forked", "idle", "imported", "source", "written"}
 	for _, name := range names {
 		s.sql(s.create(name, ""), "CREATE TABLE t AS SELECT 7 AS v").gives("")
 	}
@@ -38,10 +39,11 @@ func TestATenantThatIsNotCopiedYetIsAbsentToNobody(t *testing.T) {
 	s.importFile("imported", file).refused(api.AlreadyExists)
 	s.admin("POST /v1/tenants/source/fork", `{"name": "forked"}`).refused(api.AlreadyExists)
 	s.admin("POST /v1/tenants/source/fork", `{"name": "twin"}`).is(http.StatusCreated)
+	s.restoreTerminal().Prints("", "query --prefix fixed --any-schema --write --key k", "UPDATE t SET v = 9")
 	s.sql(s.token("written", ""), "UPDATE t SET v = 8").gives("")
 	s.admin("DELETE /v1/tenants/deleted", "").is(http.StatusNoContent)
 	s.restoreTerminal().Prints("", "backup run", next)
-	s.restoreTerminal().Prints("sound: 7 tenants", "backup check --pages", next)
+	s.restoreTerminal().Prints("sound: 8 tenants", "backup check --pages", next)
 
 	if complaint := s.restoreCluster(place); complaint != "" {
 		t.Fatal(complaint)
@@ -51,7 +53,7 @@ func TestATenantThatIsNotCopiedYetIsAbsentToNobody(t *testing.T) {
 	s.emptyWorkers() // and so their caches
 	s.admin("GET /v1/tenants/deleted", "").refused(api.TenantNotFound)
 	s.restoreTerminal().Prints("", "tenant undelete deleted")
-	s.restoreTerminal().Prints("created,7\ndeleted,7\nforked,7\nidle,7\nimported,7\nsource,7\ntwin,7\nwritten,8", "query --all --any-schema", "SELECT v FROM t")
+	s.restoreTerminal().Prints("created,7\ndeleted,7\nfixed,9\nforked,7\nidle,7\nimported,7\nsource,7\ntwin,7\nwritten,8", "query --all --any-schema", "SELECT v FROM t")
 }
 
 func TestWorkersRestoreWithLentKeysAndCallNothingAbsentWhileThePlaceIsAway(t *testing.T) {
@@ -124,4 +126,9 @@ func TestTheOldRegionChangesNothingAndGivesUpWhatOnlyItHas(t *testing.T) {
 	if rows := term.Prints("only here", "changes acme --after", cursor); strings.Contains(rows, "both") {
 		t.Errorf("the feed also has what was restored: %s", rows)
 	}
+
+	old.must(os.Remove(filepath.Join(place, "fence"))) // as if that had been a rehearsal
+	old.followInto(place, old.AdminToken, "1/1")
+	old.awaitCopied()
+	term.Prints("sound: 4 tenants", "backup check --pages", place)
 }

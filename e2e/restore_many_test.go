@@ -41,6 +41,9 @@ func TestManyTenantsAreRestoredOnceHoweverOftenTheCommandIsRun(t *testing.T) {
 		term.Prints("eu-1,11\neu-2,1\nus-1,2", "query --all", "SELECT v FROM t")
 	}
 	term.Fails("log of a restore to", "tenant restore --all --at-time 1s --log", log)
+	other := startSite(t, devcluster.Config{Workers: 1, Coordinators: 1}) // as if that had been a rehearsal
+	other.restoreTerminal().With("eu-1").Fails("in another cluster", restore+" --tenants -")
+	term.Prints("had 2 of them already", restore+" --prefix eu-")
 
 	text, err = os.ReadFile(log)
 	s.must(err)

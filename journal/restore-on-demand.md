@@ -81,7 +81,7 @@ The next figures are from 12 quiet cores and one shared disk, with three workers
 
 So the copying does give way, but commits still feel it, and narrower limits gained nothing that showed. I suspect the disk, which the stores and the logs share here, but didn't separate that.
 
-
+## What it costs
 
 Workers must be able to read the place, where before only the command had to. `--lend-keys` covers a bucket. A directory has to be mounted on each. Relaying reads through the command would have kept the old way open,
 but every tenant would then depend on an operator's terminal.
@@ -95,9 +95,34 @@ So the call now takes an idempotency key, which the log's first line holds. A jo
 
 10,000 cold tenants of 50 KB took 5.6 s, on 12 cores, in one run.
 
+## An independent test
+
+An independent tester (a model) read the code against the manual, and then followed the manual on real clusters. The rules B1 to B6 held. All ten bugs were in what surrounds them: running a command a second time, damage to the backup, and secrets.
+
+- [Lent keys went to the logs](bugs/lent-keys-in-the-logs.md), and [expired ones couldn't be renewed](bugs/restore-rerun-needs-the-old-keys.md).
+- A second run [ended the kept tokens](bugs/restore-rerun-ends-kept-tokens.md), or [took a refused run's snapshot](bugs/refused-restore-chooses-the-snapshot.md). `tenant restore` [trusted another cluster's log](bugs/restore-log-passes-for-another-cluster.md).
+- Damage [stopped all listings](bugs/damaged-tenant-stops-listings-in-a-restore.md), [cost sound pages](bugs/without-drops-what-a-tenant-uses.md), or [couldn't be given up](bugs/damaged-index-never-ends-a-restore.md).
+- [Many migrations barred the restore](bugs/many-migrations-stop-restore-cluster.md), and [large tenants began again](bugs/restore-starts-large-tenants-again.md).
+
+These things held for tenants that weren't copied yet, both on S3 and on stores that gained a group meanwhile: `group delete`, templates, deleting a tenant and reusing its name, undeleting, purging, a branch's expiry,
+a migration's sweep, a tenant's feed, going back to an earlier time, three runs of the command at once, and killing every node. A follower that was paused during the restore stopped at the fence, and `backup missing` was right.
+On stores, a second loss of the region in mid-restore lost nothing that the new place had, and a key was applied once across both restores.
+
+Three suspicions were wrong. A follower that starts before the restore would hear of no adoption, but the restore ends its token. Two clusters from one snapshot would share an era, but a replica's era has the cluster's id too.
+And no request for a missing tenant marks a new cluster as used.
+
+[The manual](../docs/performance.md#backups) has the times of a storm of first requests, and of a tenant of 1 GB. Each ran once, on the trial's set-up, with a load average of 50 to 250.
+The storm was served at about 430 tenants a second by four workers, with no failure that the Go client didn't outlast. The index's cache is now bounded by bytes.
+
+**The tests that went with the old restore.** `WhoeverTakesANameFencesItsRestore`, `AHeadThatWasOnlyRead…` and a line of `testBackup` tested calls that are gone, and their successors are as strict.
+`ARestoreLeavesOutOnly…` and `ASweepThatWaitsSaysWhy` follow deliberate changes, and `AFileNameIsNeverUsedAgain` now tells its two errors apart.
+Three checks had been lost, and are back: that a fix misses no tenant (from `AQueryIsRefusedUntilARestore…`), that one damaged tenant stops no other of its batch (from `ARestoreSendsNoList…`), and that a tenant which stays can be read (from `ARestoreFinishesWithoutAName…`).
+
 ## Left open
 
 - If a tenant's history expires on S3 while its files are being copied, and it is open just then but never writes again, those files stay until its next write.
-- A damaged part of the index can't be given up with `--without`, since nobody knows which names it had.
-- Each worker keeps 256 decoded parts of the index, whatever their size. Tenants with thousands of files each would make that large.
-- One tenant is copied by one worker, and starts again if that worker dies.
+- One tenant is copied by one worker, and starts again if that worker dies. The progress counts its bytes only at its end.
+- Tenants are copied in the order of their names. A large one that is in use stays slow until its turn, which may be hours away.
+- The new cluster's commits are safe from a second loss only once its own backup has a whole copy.
+- A restore can't end if the place loses the snapshot itself, or a layer's directory.
+- The fence is a rule that Paddock's commands follow, and no lock. A follower or a pass that is under way may add its batch or its snapshot.

@@ -112,7 +112,7 @@ func (m manyTenants) restore(cmd *cobra.Command, conn *connection, c *client.Cli
 	if err := confirm(cmd, "Every chosen tenant goes back to that time.", "restore"); err != nil {
 		return err
 	}
-	log, err := openRestoreLog(m.log, restoreOrder{Asked: cmd.Flag("at-time").Value.String(), AtTime: at.UTC(), Began: now.Time.UTC()})
+	log, err := openRestoreLog(m.log, restoreOrder{Cluster: now.Cluster, Asked: cmd.Flag("at-time").Value.String(), AtTime: at.UTC(), Began: now.Time.UTC()})
 	if err != nil {
 		return fmt.Errorf("--log %s: %w", m.log, err)
 	}
@@ -130,8 +130,11 @@ func (m manyTenants) restore(cmd *cobra.Command, conn *connection, c *client.Cli
 		return fmt.Errorf("%d tenants are restored, and the same command goes on with the others: %w", restored, err)
 	}
 	note := ""
+	if earlier := run.earlier.Load(); earlier > 0 {
+		note = fmt.Sprintf(" The log had %d of them already, which were left as they are.", earlier)
+	}
 	if held > 0 {
-		note = fmt.Sprintf(" %d of them went back to before a migration, and are held: see `paddock migrate status`.", held)
+		note += fmt.Sprintf(" %d of them went back to before a migration, and are held: see `paddock migrate status`.", held)
 	}
 	return conn.printLine(cmd, map[string]any{"restored": restored, "held": held, "at_time": log.AtTime},
 		"Restored %d tenants to %s.%s", restored, log.AtTime.Format(time.RFC3339Nano), note)
@@ -139,9 +142,9 @@ func (m manyTenants) restore(cmd *cobra.Command, conn *connection, c *client.Cli
 
 // manyRestores is one run of the command.
 type manyRestores struct {
-	client         *client.Client
-	log            *restoreLog
-	restored, held atomic.Int64
+	client                  *client.Client
+	log                     *restoreLog
+	restored, held, earlier atomic.Int64
 
 	mu             sync.Mutex
 	complain       func(...any)
@@ -163,7 +166,9 @@ func (r *manyRestores) each(ctx context.Context, names iter.Seq2[string, error])
 // one returns an error only if the whole run had better stop.
 func (r *manyRestores) one(ctx context.Context, name string) error {
 	held, done := r.log.earlier[name]
-	if !done {
+	if done {
+		r.earlier.Add(1)
+	} else {
 		t, err := r.client.RestoreTenant(ctx, name, api.Point{AtTime: &r.log.AtTime})
 		r.mu.Lock()
 		defer r.mu.Unlock()

@@ -20,7 +20,8 @@ const resumeWithin = 12 * time.Hour
 // A restoreOrder is the first line of a log.
 type restoreOrder struct {
 	Version int       `json:"version"`
-	Asked   string    `json:"asked"` // --at-time as it was typed, which may say how long ago
+	Cluster string    `json:"cluster"` // as in [api.Time]
+	Asked   string    `json:"asked"`   // --at-time as it was typed, which may say how long ago
 	AtTime  time.Time `json:"at_time"`
 	Began   time.Time `json:"began"`
 	Key     string    `json:"key"` // by which a tenant that the log lacks knows that it was restored after all
@@ -60,6 +61,8 @@ func openRestoreLog(path string, order restoreOrder) (*restoreLog, error) {
 	switch {
 	case json.Unmarshal(first, &log.restoreOrder) != nil || log.Version != 1 || log.Key == "":
 		return nil, errors.New("that file isn't the log of a restore: choose a new one")
+	case log.Cluster != order.Cluster:
+		return nil, errors.New("that is the log of a restore in another cluster: choose a new file")
 	case log.Asked != order.Asked && !log.AtTime.Equal(order.AtTime):
 		return nil, fmt.Errorf("that is the log of a restore to %s: give that time to go on with it, or choose a new file", log.AtTime.Format(time.RFC3339Nano))
 	case order.Began.Sub(log.Began) > resumeWithin:

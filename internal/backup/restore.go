@@ -92,7 +92,7 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 	}
 	view, err := OpenView(ctx, place, r.Cut)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("this cluster's restore needs snapshot %s, which can't be read from that place: %w", r.Cut.Snapshot, err)
 	}
 	r.Snapshot = view.snapshot
 	if err := view.checkWithout(ctx, o.Without); err != nil {

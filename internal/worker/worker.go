@@ -286,7 +286,7 @@ func (w *worker) serveClients(context.Context) error {
 	w.runUntilClosed(w.events.Run) // and so until the server has answered its last request
 	w.tenants = &admin.Tenants{
 		Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations,
-		Pages: w.pages, Retention: w.retention, Reread: w.records.Reread,
+		Pages: w.pages, Retention: w.retention, Reread: w.records.Reread, Cluster: w.Node.Cluster,
 	}
 	sql := entry.Config{
 		Router: w.guardFront(w.router), Tokens: w.tokens, Signed: w.engine.Signed, Audit: w.events,

@@ -11,7 +11,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [transactions](#transactions) | 20 | 25 | 0 | 5 | 10 | 0 | 1 |
 | [migrations](#migrations) | 47 | 8 | 0 | 13 | 4 | 3 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 3 | 12 | 11 | 0 | 6 | 5 | 0 |
+| [tenants](#tenants) | 3 | 13 | 11 | 0 | 6 | 5 | 0 |
 | [backups](#backups) | 19 | 6 | 2 | 11 | 7 | 5 | 0 |
 | [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 2 | 0 |
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
@@ -257,6 +257,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [One worker's wrong clock misdates commits, so a restore to a time gives wrong data](one-wrong-clock-misdates-history.md) |
 | wrong | [--at-txid 0100 restored txid 64](padded-txid-is-octal.md) |
 | wrong | [A restore that had applied could be answered `OUT_OF_RANGE`](resent-restore-is-refused.md) |
+| wrong | [The log of a rehearsal makes `tenant restore` skip the real tenants](restore-log-passes-for-another-cluster.md) |
 | wrong | [After a restore, a tenant whose schema cookie had wrapped kept its later schema](restore-wraps-schema-cookie.md) |
 | wrong | [The first attempt of a resent admin call landed late, and undid a newer call](stale-admin-resend.md) |
 | wrong | [`--at-time 90m` counts back from the caller's clock](time-ago-goes-by-callers-clock.md) |

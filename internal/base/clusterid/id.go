@@ -41,6 +41,9 @@ func Parse(text string) (ID, error) {
 	return ID{number, !founded}, nil
 }
 
+// Hash tells clusters apart for anyone who isn't to know their ids.
+func (id ID) Hash() string { return fmt.Sprintf("%.6x", sha256.Sum256([]byte(id.String()))) }
+
 func (id ID) String() string {
 	if id.Adopted {
 		return fmt.Sprintf("%016x", id.Number)

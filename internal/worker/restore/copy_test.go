@@ -2,7 +2,10 @@ package restore
 
 import (
 	"context"
+	"fmt"
+	"iter"
 	"testing"
+	"testing/synctest"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -59,4 +62,42 @@ func TestATemplateThatATenantHasReadStaysWhenItIsGivenUp(t *testing.T) {
 	if err := s.heads.ReadFile(t.Context(), s.acme.Name, "2-1", 0, make([]byte, 5)); err != nil {
 		t.Errorf("the tenant has lost the pages that it shares: %v", err)
 	}
+}
+
+// A row is a backup with one share of names.
+type row struct {
+	Backup
+	names []Found
+}
+
+func (r row) After(context.Context, bool, string) iter.Seq2[Found, error] {
+	return func(yield func(Found, error) bool) {
+		for _, f := range r.names {
+			if !yield(f, nil) {
+				return
+			}
+		}
+	}
+}
+
+func TestOneDamagedNameStopsNoOtherOfItsShare(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, backup := newQuietStage(), row{}
+		for i := range 2 * namesAtOnce {
+			s.acme.Name = fmt.Sprintf("t%03d", i)
+			backup.names = append(backup.names, s.acme)
+		}
+		backup.names[0].Data = patchyData{}
+		w := &round{Restorer: s.Restorer, record: s.record, copier: s.newCopier(&source{&opened{Backup: backup}, s.record.Restore})}
+		p, err := w.batch(t.Context(), 0, progress{})
+		if err != nil || p.Failed != 1 || p.Tenants != len(backup.names)-1 {
+			t.Errorf("the batch gave %+v, %v", p, err)
+		}
+		for i, f := range backup.names {
+			if state, err := s.heads.Read(t.Context(), f.Name); err != nil || state.Head.Exists() != (i > 0) {
+				t.Errorf("%s has %+v, %v", f.Name, state, err)
+			}
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/clusterid"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/cluster/token"
@@ -36,6 +37,7 @@ var maxImport = engine.Limits{}.WithDefaults().DatabaseBytes
 
 // Tenants administers tenants and templates.
 type Tenants struct {
+	Cluster     clusterid.ID
 	Storage     storage.Storage
 	Router      *router.Router
 	Provisioner *provision.Provisioner
@@ -260,7 +262,7 @@ func SpellOutLimits(limits map[string]json.RawMessage) map[string]json.RawMessag
 // Time returns the time by which history goes.
 func (t *Tenants) Time(context.Context) (api.Time, error) {
 	clock := t.Pages.Clock()
-	return api.Time{Time: clock.Now().UTC(), InDoubt: !clock.Date().Sure()}, nil
+	return api.Time{Time: clock.Now().UTC(), InDoubt: !clock.Date().Sure(), Cluster: t.Cluster.Hash()}, nil
 }
 
 // Move returns once the given worker is the tenant's writer.
