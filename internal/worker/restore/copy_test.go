@@ -54,6 +54,7 @@ func TestATemplateThatATenantHasReadStaysWhenItIsGivenUp(t *testing.T) {
 	t.Parallel()
 	s := newQuietStage()
 	s.acme.Name = storage.TemplatePrefix + "ledger"
+	s.adoptions.TryAcquire(adoptionsAtOnce) // as by tenants that all need its pages for their first checkpoints
 	if err := s.ReadFile(t.Context(), s.acme.Name, "2-1", 0, make([]byte, 5)); err != nil {
 		t.Fatal(err)
 	}
