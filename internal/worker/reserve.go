@@ -15,7 +15,7 @@ import (
 
 // In a failover, a standby's memory grows by thousands of tenants within a second. First touches of that memory,
 // and the collections that its growth set off, took a third of the time and stalled everyone else. So a standby
-// has the memory ready. A flood of wakes puts collections off likewise. journal/bystanders.md has the figures.
+// has the memory ready. journal/bystanders.md has the figures.
 const (
 	// What one tenant takes until its first answer, its client's connection and garbage included.
 	heapPerTakeover  = 96 << 10
@@ -35,7 +35,7 @@ func (w *worker) keepReserve(ctx context.Context) {
 	pages := prefault.Cursor{Step: reserveStep}
 	var room int64
 	for range pulse.Every(ctx, reserveEvery) {
-		tenants := int64(w.replicator.Inheritance() + w.host.WaitingWakes())
+		tenants := int64(w.replicator.Inheritance())
 		if tenants < fewTakeovers {
 			tenants = 0
 		}

@@ -40,7 +40,6 @@ type arrivals struct {
 	slept            *hint.Cache[string, struct{}] // tenants that went cold here
 	looks            *pace.Gate                    // at the heads of tenants that wait as wakes
 	mostWakes        int64
-	burstWidth       float64 // the least size of the gate for wakes, unless there is a flood
 	waking           atomic.Int64
 	firsts           sync.Map // party → *envoy
 }
@@ -48,12 +47,11 @@ type arrivals struct {
 func newArrivals(cores int) *arrivals {
 	n := float64(cores)
 	return &arrivals{
-		looks:      pace.NewGate(pace.Config{Limits: pace.Fixed(lookWidth)}),
-		mostWakes:  int64(wakesPerCore * min(cores, 16)),
-		burstWidth: 2 * n,
-		slept:      hint.New[string, struct{}](1 << 16),
-		failovers:  pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 16 * n, Usual: 32 * n, Ceiling: 128 * n}, Span: arrivalSpan, Overdue: pace.MaxWait / 2}),
-		wakes:      pace.NewGate(pace.Config{Limits: pace.Limits{Floor: n / 2, Usual: 4 * n, Ceiling: 64 * n}, Span: arrivalSpan}),
+		looks:     pace.NewGate(pace.Config{Limits: pace.Fixed(lookWidth)}),
+		mostWakes: int64(wakesPerCore * min(cores, 16)),
+		slept:     hint.New[string, struct{}](1 << 16),
+		failovers: pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 16 * n, Usual: 32 * n, Ceiling: 128 * n}, Span: arrivalSpan, Overdue: pace.MaxWait / 2}),
+		wakes:     pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 2 * n, Usual: 4 * n, Ceiling: 64 * n}, Span: arrivalSpan}),
 	}
 }
 
@@ -191,11 +189,4 @@ func (a *arrival) end() {
 		a.turn.End(pace.Felt)
 	}
 	a.turn.End(pace.Clients.Outcome(a.rank))
-	// A burst is soon over, and its first answers can still be quick. A flood's are late anyway, so it gives way further.
-	if int64(all.wakes.Waiting()) < all.mostWakes {
-		all.wakes.Widen(all.burstWidth)
-	}
 }
-
-// WaitingWakes returns how many cold tenants wait for their turn.
-func (h *Host) WaitingWakes() int { return h.arrivals.wakes.Waiting() }

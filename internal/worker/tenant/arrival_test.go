@@ -119,24 +119,3 @@ func TestAClientDoesNotWaitAsTheSweepThatCameFirstDoes(t *testing.T) {
 		t.Error(err)
 	}
 }
-
-func TestAFloodOfWakesGivesWayFurtherThanABurst(t *testing.T) {
-	const cores = 2
-	for waiting, want := range map[int]float64{wakesPerCore: 2 * cores, 10 * wakesPerCore: cores / 2} {
-		all := newArrivals(cores)
-		all.waking.Store(1000) // so each that ends is felt
-		turns := make(chan pace.Turn, 1000)
-		come := func() { all.wakes.Queue(pace.Work{Rank: pace.Wake}, func(turn pace.Turn, _ bool) { turns <- turn }) }
-		for range 100 {
-			for all.wakes.Waiting() < waiting {
-				come()
-			}
-			a := arrival{attempt: &attempt{Request: selectOne("cold")}, first: true, rank: pace.Wake, turn: <-turns}
-			a.host = &Host{arrivals: all}
-			a.end()
-		}
-		if size := all.wakes.Size(); size != want {
-			t.Errorf("with %d waiting, the gate has the size %v, want %v", waiting, size, want)
-		}
-	}
-}
