@@ -59,7 +59,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Large requests](large-requests.md) | Their neighbours waited for the collector, which waited for large copies |
 | [Background work](background.md) | One law: a window that halves when clients feel it |
 | [One order of importance](order.md) | Open tenants, failovers, wakes and background work queue at one kind of gate, in that order |
-| [What open tenants wait for in a storm](storms.md) | They wait for cores, so sleeps go in small batches and a flood gives way further. A proxy that lags keeps its shared connections |
+| [What open tenants wait for in a storm](storms.md) | They wait for cores, so sleeps go in small batches. A proxy that lags keeps its shared connections |
 | [Cheaper wakes](wakes.md) | Fewer calls to the stores, shared fsyncs, sleeps in batches, and no new connection where none is needed |
 
 ## SQL

@@ -49,8 +49,14 @@ A commit wakes a thread five times or more, and at that load one of those often 
 | More threads for each worker | Nothing: 9.0 ms, against 8.6 |
 | Slices of 0.1 or 0.7 ms for a worker's threads or only its log's, and `SCHED_BATCH` for the stores, in seven combinations that took turns within one run | Nothing: that stage's p99 was 5.8 to 7.2 ms, against 6.0 |
 | **Sleeps in batches of half a tenant for each core every 25 ms, not two every 50** | The p99 meanwhile went from 5.5 ms (calm: 2.0) to 2.1 (1.9), 3.4 (3.0), 4.4 (2.4), and in a slow run 10.2 (2.8). At most 40 a second now go to sleep for each core, not 80 |
-| **In a flood, a gate of at least 1/2 for each core, not 2** | The others' p99 went from 68 ms to 40, and wakes from 1,210 a second to 1,118. A burst keeps the wider gate, since its first answers can still be quick |
-| **Waiting wakes put collections off, as tenants to inherit do** | In a flood, collections had raised the p99 of the first stage from 2 ms to 25. With this and the row above, the others' p99 was 37 ms: 59 in the first second, and then 15 to 22. Its own gain is within the noise |
+| In a flood, a gate of at least 1/2 for each core, not 2 (commit c14232fe) | The others' p99 went from 68 ms to 40, and wakes from 1,210 a second to 1,118. **Reverted:** on a real, shared disk, `paddock bench stampede --fault cold` then had 354 of its 8,000 refused, and stock clients don't retry |
+| Waiting wakes put collections off, as tenants to inherit do (the same commit) | In a flood, collections had raised the p99 of the first stage from 2 ms to 25. With this and the row above, the others' p99 was 37 ms: 59 in the first second, and then 15 to 22. Its own gain is within the noise, so it went too |
+
+One run of that commit on the shared disk went far worse. The others' p99 was 3 s, and 1,726 of their requests were refused as wakes. We take the disk for the cause of the waits, but don't know why open tenants counted as cold.
+
+## Growth
+
+From 3 workers to 24, with 3,600 tenants and 600 requests a second, the busiest writer and the busiest standby were within 1.5 times an even share after 32 s. No request failed, or waited over 0.3 s, then or on the way back to 3.
 
 ## A wake's budget
 

@@ -41,15 +41,18 @@ With `--via any`, 8,192 connections make the flood. Each waits for its answer, s
 | Before | 44 |
 | Only the lightest are spared when over 256 wait | 16 to 23, and later 34 |
 | A tenant's waiting requests count in full, and don't fade (commit 5dadddff) | 28, 23, 31 |
-| Light tenants' stock clients may wait for 7.5 s, and 1,024 of them are spared | 0, 2, 0, 0, 7, 0 |
+| Light tenants' stock clients may wait for 7.5 s, and 1,024 of them are spared (commit d7c1a3e1, with the next row) | 0, 2, 0, 0, 7, 0 |
 | Late probes on congested links don't make requests rank as a failover's | 1, 0, 0, 0, 0, 0, 1. With six runs at once on a starved machine, 0 to 21 |
-| **Without the counting in full,** under which a light tenant that had fallen behind stayed behind | 0, 0, 0, 1 |
+| Without the counting in full, under which a light tenant that had fallen behind stayed behind | 0, 0, 0, 1 |
+
+**None of the last four stayed.** They were measured while a cold tenant's further requests took the wider gate. That [filled thinner links](requests-queue-without-ranks.md), and without it 7 to 26 were refused.
+And after a wait of 7.5 s, so little time was left that at 1 Mbit/s some requests ended in doubt: 5 and 366, in two runs of six. That is worse than a refusal.
 
 Through the proxy none was refused: once on these links, and in five runs [with the cores full](../storms.md#ten-times-the-peak-with-the-cores-full).
 
 ## Left
 
-- With no proxy on saturated links, about one run in four still refuses one request.
+- With no proxy on saturated links, about 25 of 700 are refused, and on a starved machine up to 100.
 - Idle connections are still closed at the limit. Keeping them would shut new clients out.
 
 The expected failure [`overload_harms_light_tenants.py`](../../openbugs/cases/overload_harms_light_tenants.py) shows the first.

@@ -8,9 +8,11 @@ Severity: outage
 
 | What happened | Cause | Fix | Test |
 |---|---|---|---|
-| Open tenants waited 318 ms while 500 cold ones each sent three requests | Only a cold tenant's first request stayed out of the open tenants' gate | None passes it | `TestSleepingTenantsThatEachSendSeveralRequestsHoldUpNobody` |
+| Open tenants waited 318 ms while 500 cold ones each sent three requests | Only a cold tenant's first request stayed out of the open tenants' gate | The others rank as wakes there, unless the worker is overloaded | `TestSleepingTenantsThatEachSendSeveralRequestsHoldUpNobody` |
 | On a strained worker, a failover's request got 429 after 5 s behind wakes | All requests had the rank of open tenants | Each has its own | `TestAFailoversRequestsPassThoseOfSleepingTenants` |
 | The same order in the proxy's line for requests with no route | The same | The same | `TestAFailoverPassesTheWakesThatHaveNoRouteEither` |
 | A client waited as background work if a sweep had asked for its tenant first | It followed the sweep's request | Clients take a turn of their own | `TestAClientDoesNotWaitAsTheSweepThatCameFirstDoes` |
+
+At first those other requests took the gate for held ones. That is wider, and sheds later, so a flood's start filled links of 1 Mbit/s. `TestOverloadKeepsTheBooksAndTheWriters` failed with a wait of 10.2 s.
 
 A worker still takes a failover for a wake if it has never answered that tenant, as when the proxy turns to it from a dead writer. While the worker is calm, that tenant's first request passes uncounted.

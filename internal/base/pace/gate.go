@@ -19,7 +19,7 @@ type Config struct {
 	Span, LongSpan time.Duration
 
 	Length int // how many may wait
-	// Standing is the longest wait in a queue that hasn't been empty for [MaxWait], which is the longest until then. Neither binds light tenants.
+	// Standing is the longest wait in a queue that hasn't been empty for [MaxWait].
 	Standing time.Duration
 	// Overdue is the wait after which work is bound only by the ceiling, so that work which must keep up does.
 	Overdue time.Duration

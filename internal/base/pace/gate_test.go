@@ -192,36 +192,3 @@ func TestUrgentWorkLeavesOverdueWorkItsShare(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
-
-// Each connection of a stock client sends one request and waits, so after a while the tallies say little.
-func TestLightTenantsOutlastAFloodThatOnlyWaits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const light = 2 * fewLight
-		g := NewGate(Config{Limits: Fixed(1), Standing: time.Second, Tallies: NewTallies(1 << 20)})
-		current, _ := g.TryEnter()
-		var first string
-		refused := map[string]*atomic.Int64{"light": {}, "heavy": {}}
-		send := func(kind string, tenant int) {
-			g.Queue(Work{Tenant: fmt.Sprint(kind, tenant), Patience: 2 * MaxWait}, func(_ Turn, in bool) {
-				if in {
-					first = kind
-				} else {
-					refused[kind].Add(1)
-				}
-			})
-		}
-		for i := range 1000 {
-			send("heavy", i%100)
-		}
-		time.Sleep(MaxWait - time.Second/2)
-		for i := range light {
-			send("light", i)
-		}
-		current.End(Unfelt)
-		time.Sleep(MaxWait + time.Second)
-		synctest.Wait()
-		if first != "light" || refused["light"].Load() > 0 || refused["heavy"].Load() == 0 {
-			t.Errorf("a %s tenant went first, and %d light ones were refused", first, refused["light"].Load())
-		}
-	})
-}

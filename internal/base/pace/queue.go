@@ -10,7 +10,7 @@ import (
 	"paddock/internal/base/timing"
 )
 
-// MaxWait is the longest that a heavy tenant's request waits at a worker's or a client's gate for requests. It holds a failover's burst.
+// MaxWait is the longest that a request waits at a worker's or a client's gate for requests. It holds a failover's burst.
 const MaxWait = timing.Promise / 2
 
 // ErrRefused means that a gate has turned the work away.
@@ -31,8 +31,6 @@ const (
 	// to warn their clients, as long as that spares at most fewLight.
 	lightTally, fewLight = 8 * admittedWeight, 256
 	heavyTally           = 4 * lightTally
-	// While there is room, manyLight are spared whose clients would learn nothing from a refusal.
-	manyLight = 4 * fewLight
 	// throttledWait is how long a request waits whose client sends fewer when it is refused.
 	throttledWait = 150 * time.Millisecond
 	// sweepGap is how late a refusal may come.
@@ -225,9 +223,6 @@ func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
 		q.sweepAt = now + sweepGap
 	}
 	waits := [2]time.Duration{throttledWait, never}
-	if q.Standing > 0 {
-		waits[1] = MaxWait
-	}
 	if q.Standing > 0 && now-q.emptyAt > MaxWait {
 		waits[1] = q.Standing
 	}
@@ -239,12 +234,12 @@ func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
 				for place := r.classes[class][kind].Front(); place != nil; {
 					w := place.Value.(*waiter)
 					place = place.Next()
-					full := q.Length > 0 && q.waiting > q.Length
-					if (full || now-w.since > wait) && !q.spares(w, full, now) || w.Patience != 0 && now-w.since >= w.Patience {
+					surplus := q.Length > 0 && q.waiting > q.Length || now-w.since > wait
+					if surplus && !q.spares(w, now) || w.Patience != 0 && now-w.since >= w.Patience {
 						q.remove(w)
 						q.Tallies.add(w.hash, -((admittedWeight - refusedWeight) >> max(period-w.charged, 0)))
 						refused = append(refused, w)
-					} else if !full && !sweeps {
+					} else if !surplus && !sweeps {
 						break
 					}
 				}
@@ -255,18 +250,14 @@ func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
 }
 
 // spares says whether w is a light tenant's. While many such wait, only the lightest of them count.
-func (q *queue) spares(w *waiter, full bool, now time.Duration) bool {
+func (q *queue) spares(w *waiter, now time.Duration) bool {
 	if now >= q.strictUntil {
 		q.strictness = 0
 	}
 	if q.Tallies == nil || q.Tallies.of(w.hash) >= (lightTally+1)>>q.strictness {
 		return false
 	}
-	most := manyLight
-	if full || w.Throttled {
-		most = fewLight
-	}
-	if q.spared++; q.spared%most == 0 {
+	if q.spared++; q.spared%fewLight == 0 {
 		q.strictness, q.strictUntil = q.strictness+1, now+halfLife
 	}
 	return true

@@ -97,10 +97,14 @@ func (g *Guard) choose(tenant string, p *Pass) (*pace.Gate, pace.Rank) {
 	} else if g.Held == nil || !g.Held(tenant) {
 		return g.Gate, pace.Open
 	}
-	switch p.held = g.held.of(p.hash); {
-	case p.held.Add(1) > free:
-		return g.Gate, rank // or a flood would get in uncounted, and all commit at once when its tenant opens
-	case g.Throttle.isCalm(p.began):
+	p.held = g.held.of(p.hash)
+	// The surplus counts, or a flood would all commit at once when its tenant opens.
+	switch surplus, calm := p.held.Add(1) > free, g.Throttle.isCalm(p.began); {
+	case surplus && calm:
+		return g.Gate, rank
+	case surplus:
+		return g.Gate, pace.Open // in an overload, a light tenant may have had no answer for that reason alone
+	case calm:
 		return nil, rank
 	}
 	return g.HeldGate, rank
@@ -124,8 +128,7 @@ func (g *Guard) queue(req *call.Request, p *Pass, later func(error)) {
 	}
 	g.Throttle.refresh()
 	since, patience := p.began, cmp.Or(req.Patience, g.Patience, pace.MaxWait)
-	work := pace.Work{Rank: p.rank, Tenant: req.Tenant, UnderWay: hrana.InTransaction(req.Body)}
-	work.Patience = max(patience*5/6, 1)                                              // the rest is for the request itself
+	work := pace.Work{Rank: p.rank, Tenant: req.Tenant, Patience: min(patience, pace.MaxWait), UnderWay: hrana.InTransaction(req.Body)}
 	work.Throttled = req.Throttled && (p.gate == g.Gate || !g.Throttle.isCalm(since)) // or its client would hold back open tenants too
 	p.gate.Queue(work, func(turn pace.Turn, admitted bool) {
 		if !admitted {
