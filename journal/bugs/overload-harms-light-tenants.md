@@ -45,7 +45,7 @@ With `--via any`, 8,192 connections make the flood. Each waits for its answer, s
 | Late probes on congested links don't make requests rank as a failover's | 1, 0, 0, 0, 0, 0, 1. With six runs at once on a starved machine, 0 to 21 |
 | Without the counting in full, under which a light tenant that had fallen behind stayed behind | 0, 0, 0, 1 |
 
-**None of the last four stayed.** They were measured while a cold tenant's further requests took the wider gate. That [filled thinner links](requests-queue-without-ranks.md), and without it 7 to 26 were refused.
+**Of the last four, only the rule on late probes stayed.** They were measured while a cold tenant's further requests took the wider gate. That [filled thinner links](requests-queue-without-ranks.md), and without it 7 to 26 were refused.
 And after a wait of 7.5 s, so little time was left that at 1 Mbit/s some requests ended in doubt: 5 and 366, in two runs of six. That is worse than a refusal.
 
 Through the proxy none was refused: once on these links, and in five runs [with the cores full](../storms.md#ten-times-the-peak-with-the-cores-full).

@@ -4,7 +4,7 @@ Status: fixed
 Area: overload
 Severity: outage
 
-**Found** by an independent tester (a model), by reading, and shown on simulated time. The benchmarks send one request for each cold tenant, and so missed these.
+**Found** by an independent tester (a model), by reading, and shown in tests. The benchmarks send one request for each cold tenant, and so missed these.
 
 | What happened | Cause | Fix | Test |
 |---|---|---|---|
@@ -12,6 +12,7 @@ Severity: outage
 | On a strained worker, a failover's request got 429 after 5 s behind wakes | All requests had the rank of open tenants | Each has its own | `TestAFailoversRequestsPassThoseOfSleepingTenants` |
 | The same order in the proxy's line for requests with no route | The same | The same | `TestAFailoverPassesTheWakesThatHaveNoRouteEither` |
 | A client waited as background work if a sweep had asked for its tenant first | It followed the sweep's request | Clients take a turn of their own | `TestAClientDoesNotWaitAsTheSweepThatCameFirstDoes` |
+| An open tenant got 429 as a wake, at a worker that didn't know it | Its head was read only once, and that had failed | It is read again | `TestAnOpenTenantLeavesTheWakesThoughTheFirstLookFails` |
 
 At first those other requests took the gate for held ones. That is wider, and sheds later, so a flood's start filled links of 1 Mbit/s. `TestOverloadKeepsTheBooksAndTheWriters` failed with a wait of 10.2 s.
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/backoff"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
@@ -164,18 +165,19 @@ func (a *arrival) queueAsWake(ctx context.Context) (err error) {
 	return errTooManyWakes
 }
 
-// lookUp returns the route in a tenant's head, or none if that can't be read.
+// lookUp returns the route in a tenant's head, or none if ctx ends before that can be read.
 func (h *Host) lookUp(ctx context.Context, rank pace.Rank, name string) lease.Route {
-	turn, err := h.arrivals.looks.Await(ctx, pace.Work{Rank: rank})
-	if err != nil {
-		return lease.Route{}
+	for range (backoff.Policy{First: lookAfter, Last: time.Second}).Tries(ctx) {
+		turn, err := h.arrivals.looks.Await(ctx, pace.Work{Rank: rank})
+		if err != nil {
+			break
+		}
+		state, err := h.cfg.Storage.Read(storage.Glance(pace.WithRank(ctx, rank)), name)
+		if turn.Leave(); err == nil {
+			return state.Head.Route()
+		}
 	}
-	defer turn.Leave()
-	state, err := h.cfg.Storage.Read(storage.Glance(pace.WithRank(ctx, rank)), name)
-	if err != nil {
-		return lease.Route{}
-	}
-	return state.Head.Route()
+	return lease.Route{}
 }
 
 // end gives up the turn.

@@ -119,3 +119,16 @@ func TestAClientDoesNotWaitAsTheSweepThatCameFirstDoes(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAnOpenTenantLeavesTheWakesThoughTheFirstLookFails(t *testing.T) {
+	f := newFleet(t, 4, Config{})
+	f.create("open")
+	f.settle("open")
+	f.stopWakes()
+	for _, w := range f.workers { // one of which has never heard of it
+		f.storage.failsGlance.Store(true)
+		if _, err := call.Wait(t.Context(), w, selectOne("open")); api.CodeOf(err) == api.Overloaded {
+			t.Errorf("at %s, it got %v", w.cfg.Node, err)
+		}
+	}
+}

@@ -50,6 +50,8 @@ type worker struct {
 
 type flakyStorage struct {
 	storage.Storage
+	failsGlance atomic.Bool // the next one
+
 	down, hangs atomic.Bool
 	losesHeads  atomic.Bool
 	unreadable  atomic.Bool  // its files
@@ -60,6 +62,9 @@ type flakyStorage struct {
 }
 
 func (s *flakyStorage) Read(ctx context.Context, name string) (storage.State, error) {
+	if storage.IsGlance(ctx) && s.failsGlance.Swap(false) {
+		return storage.State{}, errors.New("storage is down")
+	}
 	state, err := s.Storage.Read(ctx, name)
 	if after, set := s.afterRead.LoadAndDelete(name); set {
 		after.(func())()
