@@ -43,6 +43,7 @@ func BenchmarkQueriesAcrossTenants(b *testing.B) {
 	}{
 		{"recent row", "SELECT length(ref) FROM entries ORDER BY id DESC LIMIT 1", 32},
 		{"old row", "SELECT entry_id FROM lines WHERE id = 4000", 2000},
+		{"join", "SELECT e.id FROM lines l JOIN entries e ON e.id = l.entry_id WHERE l.id = 4000 AND e.ref NOT LIKE ''", 2000},
 		{"sum", "SELECT sum(amount) FROM lines", 0},
 	} {
 		// ask repeats the query for so long, or with 0 runs it once, and returns how many tenants answered.

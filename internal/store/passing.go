@@ -21,7 +21,7 @@ import (
 const (
 	// With so many calls under way to a store, further reads wait for company, unless they fill a call.
 	convoysAtOnce = 1
-	convoyBytes   = 192 << 10
+	convoyBytes   = 96 << 10
 	convoyReads   = 64
 	// maxPassingRead bounds one read, with the gaps between its parts.
 	maxPassingRead = 2 << 20

@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	// passingGrain is what the first misses in a file fetch. A lookup needs a few pages that lie far apart.
-	passingGrain = 16 << 10
+	// A lookup needs a few pages that lie far apart, so a miss fetches no more, except within passingEdge of a file's ends.
+	// The schema and the tables' roots lie at its start, and the index at its end.
+	passingEdge = 8 << 10
 	// passingMisses in one file show that it is being scanned. Later ones fetch up to wholeFile.
-	passingMisses = 5
+	passingMisses = 12
 )
 
 // A passing stands in for the worker's caches, for a tenant that is read once and has no writer here. So
@@ -76,15 +77,17 @@ func (p *passing) read(id FileID, at extent, accept func([]byte) error) bool {
 func (p *passing) widen(id FileID, at, around extent) extent {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	grain := uint32(passingGrain)
-	if p.misses[id]++; p.far || p.whole || p.misses[id] > passingMisses {
-		grain = wholeFile
-	}
+	p.misses[id]++
 	around = extent{min(at.start, around.start), max(at.end, around.end)}
-	if around.len() <= 2*int(grain) {
+	grain := uint32(passingEdge)
+	if p.far || p.whole || p.misses[id] > passingMisses {
+		grain = wholeFile
+	} else if around.len() > 4*passingEdge && at.start >= around.start+grain && at.end <= around.end-grain {
+		return at
+	}
+	if around.len() <= max(2*int(grain), 4*passingEdge) {
 		return around
 	}
-	// The index lies at a file's end, just before the catalog.
 	start := max(around.start, min(at.start/grain*grain, around.end-grain))
 	return extent{start, min(max(at.end, at.start/grain*grain+grain), around.end)}
 }

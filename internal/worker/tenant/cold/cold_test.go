@@ -144,7 +144,7 @@ func TestAScanFetchesOnlyItsOwnTable(t *testing.T) {
 	storagetest.Must(t, tenant.Write(t.Context(), file, 0))
 	head, err := tenant.Save(t.Context(), pages.CheckpointOptions{})
 	storagetest.Must(t, err)
-	for expected, most := range map[bool]int64{true: 3, false: 6} {
+	for expected, most := range map[bool]int64{true: 4, false: 7} {
 		storagetest.Must(t, r.Read(t.Context(), "acme", head, expected, func(_ lease.Head, db *pages.DB) error {
 			for _, n := range numbers {
 				got := make([]byte, size)
