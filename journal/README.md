@@ -47,6 +47,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [A lean fetch](lean-fetch.md) | undici's dispatcher, and a response that makes no stream unless asked |
 | [The proxy](proxy.md) | A process beside the application, on the Go client's logic |
 | [A proxy on the loop](proxy-loop.md) | Plain requests are read on the loop and answered by callback, and all others keep fasthttp |
+| [Request ids](request-ids.md) | An id is 64 random bits, and a baton carries the cause of its transaction's loss |
 | [WebSocket](websocket.md) | The server that holds a socket keeps its batons, and sends pipelines |
 | [Confirming reads](confirming-reads.md) | One round for all the tenants that two workers share, reads of earlier versions, and a proxy that hears from a standby beside the request |
 | [The HTTP server](http-server.md) | fasthttp, which saves a tenth of all CPU |
