@@ -136,12 +136,19 @@ func TestAFollowerWhoseMachineWasSuspendedIsToldOfAllThatChangedMeanwhile(t *tes
 	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
-	const margin = quorum.LongestCall + 2*time.Second // which stores add to any span
-	time.Sleep(margin)
-	suspended := bodyOf[api.Roster](s.admin("GET /v1/backup/follow/workers", "")).Time
-	s.create("meanwhile", "")
-	time.Sleep(margin)
-	s.admin("GET /v1/backup/follow/names?of=tenants&within=1ms&since="+suspended.Format(time.RFC3339), "").has("meanwhile")
+	time.Sleep(quorum.LongestCall + 2*time.Second) // stores add that to any span, and must remember it all
+	now := func() time.Time { return bodyOf[api.Roster](s.admin("GET /v1/backup/follow/workers", "")).Time }
+	listed := func(since time.Time) bool {
+		path := "GET /v1/backup/follow/names?of=tenants&within=1ms&since=" + since.Format(time.RFC3339)
+		return len(bodyOf[api.StoredList](s.admin(path, "").is(http.StatusOK)).Names) > 0
+	}
+	suspended := now()
+	s.admin("PUT /v1/tenants/meanwhile", "").is(http.StatusCreated)
+	time.Sleep(quorum.LongestCall)
+	waitUntil(t, "the span alone no longer covers the creation", func() bool { return !listed(now()) })
+	if !listed(suspended) {
+		t.Error("the listing lacks the tenant")
+	}
 }
 
 func TestTheStatusNamesAPartThatCopiesToAnotherPlace(t *testing.T) {
