@@ -12,7 +12,7 @@ Each figure is one run on twelve cores of a shared host, with the data in memory
 | Promise | What broke it | Test |
 |---|---|---|
 | Checkpoints never starve | [Urgent chores took every turn](bugs/urgent-chores-starve-checkpoints.md) | `TestUrgentWorkLeavesOverdueWorkItsShare` |
-| Open tenants, then failovers, then wakes | [Requests had no ranks at their own gates](bugs/requests-queue-without-ranks.md) | Five, which that file names |
+| Open tenants, then failovers, then wakes | [Requests had no ranks at their own gates](bugs/requests-queue-without-ranks.md) | Four, which that file names |
 | Failovers end within 10 s | [Wakes kept the stores' queues long](bugs/glances-hide-swamped-stores.md) | `TestAGlanceFeelsAQueueSoonerThanAReadOfAQuorum` |
 
 It read the turns' paths in `pace`, the guard, the arrivals and the clients for a leak or a lost wake-up, and found none.
@@ -53,6 +53,7 @@ A commit wakes a thread five times or more, and at that load one of those often 
 | Waiting wakes put collections off, as tenants to inherit do (the same commit) | In a flood, collections had raised the p99 of the first stage from 2 ms to 25. With this and the row above, the others' p99 was 37 ms: 59 in the first second, and then 15 to 22. Its own gain is within the noise, so it went too |
 
 One run of that commit on the shared disk went far worse. The others' p99 was 3 s, and 1,726 of their requests were refused as wakes. We take the disk for the cause of the waits, but didn't trace why open tenants counted as cold. A failed read of their heads would do that, and is now repeated.
+After the revert, a run on that disk had no failure. The others' p99 was 7.9 ms in the calm, 32 while tenants woke and 8.5 while they slept. The first answers' was 129.
 
 ## Growth
 

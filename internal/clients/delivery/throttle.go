@@ -191,7 +191,7 @@ func (s *Sender) throttled(ctx context.Context, to *way, r *Request, inDoubt boo
 	p := r.head.place
 	if r.head.to == nil {
 		if p = t.tryEnter(r); !p.entered {
-			turn, err := t.gate.Await(ctx, s.joinLine(to, r, inDoubt))
+			turn, err := t.gate.Await(ctx, s.joinLine(r, inDoubt))
 			p = place{turn: turn, entered: err == nil, waited: true}
 		}
 	}
@@ -220,7 +220,7 @@ func (s *Sender) throttled(ctx context.Context, to *way, r *Request, inDoubt boo
 }
 
 // joinLine notes that a request has to wait for a place, and says for how long it may.
-func (s *Sender) joinLine(to *way, r *Request, inDoubt bool) pace.Work {
+func (s *Sender) joinLine(r *Request, inDoubt bool) pace.Work {
 	patience := pace.MaxWait
 	s.backlog.join(r)
 	if s.backlog.floodedSince(r.began) {
@@ -232,11 +232,7 @@ func (s *Sender) joinLine(to *way, r *Request, inDoubt bool) pace.Work {
 	if s.config.KeepPromise {
 		patience = min(patience, time.Until(r.within(s.config.RetryFor))/2)
 	}
-	rank := pace.Open
-	if !to.direct && !inDoubt && !s.answered.Has(r.tenantHash(), r.began) {
-		rank = pace.Wake // which shares this way with failovers
-	}
-	return pace.Work{Rank: rank, Tenant: cmp.Or(r.Tenant, r.Token), Patience: max(patience, 1), UnderWay: inDoubt}
+	return pace.Work{Rank: pace.Open, Tenant: cmp.Or(r.Tenant, r.Token), Patience: max(patience, 1), UnderWay: inDoubt}
 }
 
 // turnedAway decides about a request that got no place. A line also forms behind a slow link, with nothing

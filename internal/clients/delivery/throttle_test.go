@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"paddock/internal/base/pace"
 	"paddock/internal/base/timing"
 )
 
@@ -35,21 +34,5 @@ func TestACrowdedWayIsKeptForTenantsThatAreAtWork(t *testing.T) {
 	}
 	if s.wayTo(w, request("cold")) == direct || s.wayTo(w, request("busy")) != direct {
 		t.Error("the rest of the direct way should be for the busy tenant alone")
-	}
-}
-
-func TestAFailoverPassesTheWakesThatHaveNoRouteEither(t *testing.T) {
-	t.Parallel()
-	s, to, _ := sharingWorker(t)
-	to.indirect.gate.Resize(1, time.Hour, 10)
-	turn, _ := to.indirect.gate.TryEnter()
-	cold, failed := &Request{Tenant: "cold", began: time.Now()}, &Request{Tenant: "failed", began: time.Now()}
-	s.answered.Add(failed.tenantHash(), failed.began)
-	next := make(chan string, 2)
-	for _, r := range []*Request{cold, failed} {
-		to.indirect.gate.Queue(s.joinLine(&to.indirect, r, false), func(pace.Turn, bool) { next <- r.Tenant })
-	}
-	if turn.End(pace.Unfelt); <-next != "failed" {
-		t.Error("the cold tenant went first")
 	}
 }
