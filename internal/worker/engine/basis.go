@@ -61,12 +61,13 @@ func (p *plainCommits) add(txid lease.TXID) {
 	p.last.Store(uint64(txid))
 }
 
-// before returns a txid from which only clients' own commits lead to the given one.
+// before returns a txid from which only clients' own commits lead to the given one. It is 0 only if that one is,
+// since a [Basis] of 0 shows nothing.
 func (p *plainCommits) before(txid lease.TXID) lease.TXID {
 	if p.last.Load() < uint64(txid) {
 		return txid
 	}
-	return min(txid, lease.TXID(p.after.Load()))
+	return min(txid, lease.TXID(max(p.after.Load(), 1)))
 }
 
 // look comes before anything that may show the database.

@@ -47,6 +47,17 @@ func TestATransactionsAnswersNameItsSnapshot(t *testing.T) {
 	}
 }
 
+func TestASnapshotFromBeforeTheFirstCommitNamesNone(t *testing.T) {
+	const tables = "SELECT count(*) FROM sqlite_schema"
+	f := newFleet(t, 3, Config{})
+	must(f.workers[0].provisioner.Empty(t.Context(), "a", nil))
+	first := must(f.send(request("a", call.PipelineV2, pipeline("", false, "BEGIN TRANSACTION READONLY", tables))))
+	must(f.send(request("a", call.PipelineV2, pipeline("", true, "CREATE TABLE t(n)"))))
+	if second := must(f.send(request("a", call.PipelineV2, pipeline(parse(first).Baton, false, tables)))); first.TXID != 0 || second.TXID != 0 {
+		t.Errorf("the answers name txids %d and %d", first.TXID, second.TXID)
+	}
+}
+
 // Such a request leaves a receipt, in a record that comes after commits which it never saw.
 func TestAFailedWriteNamesItsSnapshotEveryTime(t *testing.T) {
 	const read, write = "SELECT count(*) FROM t", "INSERT INTO t VALUES (1)"
