@@ -1,7 +1,7 @@
 # Commits on three disks
 
 **Two disks stay the default, and `paddock commit-disks 3` is the setting.** With three, a power cut that leaves a worker off needs no operator. It takes no more CPU that we could measure.
-But commits' p99 is a tenth longer, everyone else's p99 doubles when a worker fails, and a worker that fails while storage is down stops three times as many tenants. [The protocol](../docs/internals/protocol.md#full-heads) has the rules, W1 to W3.
+But commits' p99 is a tenth longer, everyone else's p99 doubles when a worker fails, and a worker that fails while storage is down stops three times as many tenants. [The protocol](../docs/internals/protocol.md#full-heads) has the rules, W1 to W4.
 
 ## The problem
 
@@ -79,7 +79,26 @@ A slow worker costs that much until it is [out of service](../docs/internals/hea
 - **A head could name the two members that stay.** Those two would then be enough if the late one is the machine that never returns. We haven't modelled it.
 - **Without storage, nothing can clear the mark.** All three members could note on their disks that it is void, while all three still run. That needs a new entry in the log, and isn't modelled either.
 - **An empty directory is a second lost worker.** Its real directory may still be running elsewhere, and confirming stale reads (`W3-any-answers`).
-- **A copy of a running writer's directory passes for the writer.** With one standby it can take over, while the other still confirms the old process's reads. [The guarantees](../docs/guarantees.md) list that.
+
+## Copies of running workers
+
+A copy of a member's directory passes for that member, so at first it [allowed stale reads](bugs/copy-of-running-worker-allows-stale-reads.md). A takeover hears any two of three, and either may be the copy.
+So with no clock, only a read that all three members confirm is sure to meet a replica that was really closed.
+
+| Option | Outcome |
+|---|---|
+| Both standbys confirm each read | Exact, and not built. Every read would wait for the farther standby, the proxy would lose R3's saved round trip, and a late standby would stop reads as it does commits |
+| Storage confirms each read | Exact, and not built, since reads outnumber all other calls to storage by far |
+| The takeover ends the old start's term (A3, A4) | Not built. It waits 32 s, and up to an hour if the coordinators are lost too |
+| A restarted worker shows that it is on the same machine, after another boot | Not built. A cloned machine has the same ids, and a volume that has rightly moved has none |
+| **One standby confirms each read, and the other must have done so in the last 3 s** | Built, as W4. One round serves all the tenants of two workers (R1), so it costs each pair two small exchanges a second, and each read a look at the clock |
+
+A restarted member's replicas have been closed since it started, so after a power cut the wait is paid once, and not for each tenant. When the other standby's word has run out, the writer asks storage, as a writer with no standby does.
+So a tenant that lacks both a standby and storage now loses its reads too, after 3 s. No commit depends on the clock. A writer whose clock stands still can be stale for 3 s beside such a copy, and [the guarantees](../docs/guarantees.md) say so.
+
+Our first takeover kept its claim while it waited. The other survivor then outbid it, and both installed a lease at the same moment. It now gives up, and starts again when the time has passed.
+
+The model has the copies (`full/ok/twins`), and gives a stale read without the wait (`off/W4`), or if one standby's recent word is enough (`W4-any-standby`). The simulation runs W4, but starts no copy beside a running worker. A scripted test of the same code does.
 
 ## What is checked
 

@@ -1,14 +1,16 @@
 package main
 
-// Full heads, under which a commit waits for all three members (W1-W3), as a part of worker.go's model.
+// Full heads, under which a commit waits for all three members (W1-W4), as a part of worker.go's model.
 //
 // A lease may send any number of heads that only set or clear the mark. The model keeps just whether a claim could return a full one, and
 // lets a takeover assume the worst: that its own claim did, even if that head was sent after the claim.
+// It has no time. W4's wait means that the writer no longer relies on what a standby said before its replica closed.
 
-// But for the first two, the zero value of each switch is the rule in docs/internals/protocol.md.
+// But for the first three, the zero value of each switch is the rule in docs/internals/protocol.md.
 type fullHeads struct {
 	full     bool // lease 1 begins with a full head, and a later lease may send one
 	switches bool // and each writer changes its mind at any time, as when a standby is late or the setting changes
+	twins    bool // the old disk may be a copy that answers a fence while its worker runs on elsewhere
 
 	markAtOnce          bool // W1, naive: the mark doesn't wait for the third member to have what is committed
 	markSkipsFloor      bool // W1, naive: or what T4 had to cover
@@ -18,6 +20,8 @@ type fullHeads struct {
 	anyAnswers          bool // W3, naive: a removed worker, or another directory, is one of the two
 	bothLost            bool // W3 off: both may be lost
 	bySetting           bool // W3, naive: a takeover goes by the cluster's setting, and not by the head
+	noWait              bool // W4 off: a takeover that has heard two goes on at once
+	anyAttests          bool // W4, naive: one standby's recent word is enough
 }
 
 // fullness is a lease's state under those rules.
@@ -26,6 +30,7 @@ type fullness struct {
 	bound     bool  // it must (W2)
 	cleared   bool  // the last head that it sent has no mark
 	claimable bool  // a claim may return a full head
+	lapsed    bool  // a takeover has waited out the last word of a standby (W4)
 	onTwo     uint8 // what it had committed when it began to wait for all three
 }
 
@@ -60,6 +65,33 @@ func (m *workerModel) anyTwo(l, old *leaseState) bool {
 	return (old.variant.claimable || m.bySetting) && count(two) >= 2 && (two&^m.lostSoFar(l) != 0 || m.bothLost)
 }
 
+// twinSteps has a copy of member w's directory answer the takeover n, with any part of its log. That fences nothing.
+func (m *workerModel) twinSteps(s, t *workerState, n, w uint8, do doFunc) {
+	l, lt := &s.lease[n], &t.lease[n]
+	r := s.at(l.from).replica[w]
+	for end := r.base; m.twins && !s.badUsed && end <= r.end; end++ {
+		t.badUsed, lt.heard, lt.variant.answers.own = true, l.heard|1<<w, l.variant.answers.own|1<<w
+		if r.base <= s.at(l.from).checkpoint[l.from%2] {
+			lt.longest, lt.readable = max(l.longest, end), max(l.readable, end)
+		}
+		do("lease %d hears from a copy of worker %d, whose log ends at txid %d", n, w, end)
+	}
+}
+
+// waitOut is the takeover's part of W4.
+func (m *workerModel) waitOut(old *leaseState) {
+	var closed uint8
+	for w := range uint8(3) {
+		if has(old.standbys(), w) && old.replica[w].state != open {
+			closed |= 1 << w
+		}
+	}
+	old.variant.lapsed = m.twins && !m.noWait && (closed == old.standbys() || closed != 0 && !m.anyAttests)
+}
+
+// attested is the writer's part: whether a standby's word may confirm a read.
+func (f fullness) attested() bool { return !f.bound || !f.lapsed }
+
 // mayMark is W1.
 func (m *workerModel) mayMark(l *leaseState) bool {
 	onAll := min(l.replica[0].acked, l.replica[1].acked, l.replica[2].acked)
@@ -84,7 +116,7 @@ func (m *workerModel) fullHeadSteps(s, t *workerState, n uint8, do doFunc) {
 		do("lease %d would rather commit on two", n, 0, 0)
 	}
 	if f.wanted && m.mayMark(l) {
-		*ft = fullness{wanted: true, bound: true, claimable: true}
+		*ft = fullness{wanted: true, bound: true, claimable: true, lapsed: f.lapsed}
 		do("lease %d sends a full head", n, 0, 0)
 	}
 	if !f.wanted && f.bound {
@@ -114,6 +146,11 @@ func fullCases() []testCase {
 		under("full", all, "ok/with-all-others", 24, 2, 1, 1, delegating),
 		under("full", all, "ok/with-all-others/big", 27, 2, 2, 1, delegating),
 		oneSilent("full/ok/power-one-worker", 16, 2, variants{fullHeads: fullHeads{full: true}}),
+		c("ok/twins", 24, 2, 1, 1, fullHeads{twins: true}, delegating),
+		c("ok/twins/big", 29, 3, 1, 0, fullHeads{twins: true}, workerModel{droppedIsSilent: true}),
+		c("off/W4", 22, 2, 1, 0, fullHeads{twins: true, noWait: true}, plain),
+		c("naive/W4-any-standby", 22, 2, 1, 0, fullHeads{twins: true, anyAttests: true}, plain),
+		under("full", variants{wholeness{proofs: true}, fullHeads{twins: true, noWait: true}, earlierVersions{}}, "ok/twins-on-two-disks", 24, 2, 1, 1, delegating),
 		c("naive/W1-at-once", 22, 2, 1, 0, fullHeads{markAtOnce: true}, plain),
 		c("naive/W1-skips-delegated", 22, 2, 1, 0, fullHeads{markSkipsDelegated: true}, delegating),
 		under("full", variants{fullHeads: fullHeads{full: true, markSkipsFloor: true}}, "naive/W1-skips-recovered/big", 26, 3, 1, 0, plain),

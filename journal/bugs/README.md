@@ -8,12 +8,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 17 | 13 | 0 | 4 | 10 | 1 | 0 |
-| [transactions](#transactions) | 20 | 25 | 0 | 5 | 10 | 0 | 1 |
+| [transactions](#transactions) | 20 | 26 | 0 | 5 | 10 | 0 | 1 |
 | [migrations](#migrations) | 47 | 8 | 0 | 13 | 4 | 3 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 3 | 13 | 11 | 0 | 6 | 5 | 0 |
 | [backups](#backups) | 19 | 6 | 2 | 11 | 7 | 5 | 0 |
-| [replication](#replication) | 12 | 0 | 0 | 18 | 2 | 2 | 0 |
+| [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 2 | 0 |
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 6 | 0 |
@@ -106,6 +106,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A resent COMMIT whose body was cut was told "rolled back", though it had committed](cut-commit-says-rolled-back.md) |
 | wrong | [A `COMMIT` that had been applied could fail with `SQLITE_IOERR`](failed-commit-is-applied.md) |
 | wrong | [After a failed write, `Paddock-Txid` names a later commit than the transaction's read shows](failed-write-moves-txid.md) |
+| wrong | [A snapshot from before a tenant's first commit names a later txid](first-snapshot-names-later-txid.md) |
 | wrong | [With `--concurrent`, a transaction that reads back its own new id gets another's, and commits](hot-select-reads-anothers-rowid.md) |
 | wrong | [A read that opens a transaction doesn't ignore its key, and gets an old answer under a new txid](keyed-read-gets-old-answer.md) |
 | wrong | [A note of foreign_keys=OFF bound statements after the PRAGMA was over](note-binds-the-wrong-statements.md) |
@@ -356,6 +357,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A rewritten record lets a damaged replica pass for whole](rewritten-record-proves-damaged-replica.md) |
 | loss | [A worker that stopped on SIGTERM could commit a receipt without its rows](sigterm-commits-receipt-without-data.md) |
 | loss | [A takeover counted damaged logs as copies, and the one sound copy was dropped](takeover-trusts-unread-log.md) |
+| wrong | [With commits on three disks, a copy of a running worker allows stale reads](copy-of-running-worker-allows-stale-reads.md) |
 | outage | [A writer's standbys don't take over once their logs are full](full-standby-logs-block-failover.md) |
 | outage | [A request that meets its own worker's disk just after it has hung may get no answer](hung-disk-holds-large-requests.md) |
 | outage | [A worker whose disk hangs stays ready, and leaves requests unanswered](hung-disk-stays-ready.md) |

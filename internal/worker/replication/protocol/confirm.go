@@ -17,8 +17,9 @@ type confirmer struct {
 	asked       uint64 // the last round
 	roll, known uint64 // its roll, and how many of that one's closed replicas have been heard of
 	due         urgency
-	attached    bool   // a replica, since the last review
-	pleas       []plea // by rising round
+	routine     urgency // at the next review
+	pleas       []plea  // by rising round
+	attestation attestation
 }
 
 // An urgency says how soon a confirmer is to be asked.
@@ -55,7 +56,7 @@ func (n *Node) confirmer(name string) *confirmer {
 func (t *Tenure) askConfirmation() {
 	switch {
 	case !t.serving() || t.confirmed == t.asked:
-	case len(t.standbys) == 0:
+	case !t.trustsOneStandby():
 		t.askStorage()
 	default:
 		t.askStandbys()
@@ -121,6 +122,7 @@ func (n *Node) onConfirmed(from string, m *Message) {
 		c.roll, c.known = m.Roll, 0
 	}
 	c.known = max(c.known, m.Known+uint64(len(m.Closed)))
+	c.attestation.hear(m)
 
 	answered := 0
 	for ; answered < len(c.pleas) && (c.pleas[answered].round <= m.Round || fault.Off(fault.R1Round)); answered++ {
@@ -146,17 +148,21 @@ func (p plea) settle(roll uint64) {
 }
 
 // reviewConfirmers bounds what either side keeps: the pleas to a standby that is silent, and the roll of one that no read asks.
+// It also renews their word for W4.
 func (n *Node) reviewConfirmers() {
 	for _, c := range n.confirmers {
 		c.pleas = slices.DeleteFunc(c.pleas, func(p plea) bool { return !p.stands() })
-		if c.attached {
-			c.attached = false
-			n.want(c, withCompany)
+		if c.routine != notDue {
+			if c.attestation.timed == 0 {
+				c.attestation.timed, c.attestation.timedAt = c.asked+1, n.clock()
+			}
+			n.want(c, c.routine)
+			c.routine = notDue
 		}
 	}
 }
 
-// askStorage is for a lease with no standby.
+// askStorage is for a lease with no standby whose word would do.
 func (t *Tenure) askStorage() {
 	if t.askingStorage {
 		return

@@ -33,7 +33,7 @@ func (t *Tenure) delegate(name string) *stream {
 func (t *Tenure) Delegate(to string, txid lease.TXID, confirm bool, condition *lease.Condition, done func(error)) {
 	*condition = lease.Condition{}
 	w := waiter{txid: txid, confirm: confirm, done: done}
-	if t.own != nil {
+	if t.own != nil && (!confirm || t.trustsOneStandby()) {
 		w.delegate, w.condition = t.delegate(to), condition
 	}
 	t.await(w)

@@ -24,7 +24,7 @@ func (t *Tenure) Entrust(offer lease.Offer, txid lease.TXID, confirm bool, condi
 		t.Delegate(standby, txid, confirm, condition, done)
 		return
 	}
-	if confirm && (standby != "" || fault.Off(fault.R4)) {
+	if confirm && (standby != "" && t.trustsOneStandby() || fault.Off(fault.R4)) {
 		*condition, confirm = lease.Condition{Lease: t.head.Lease, Replica: offer.Replica, Open: true}, false
 	}
 	t.Await(txid, confirm, done)

@@ -12,7 +12,7 @@ import (
 )
 
 // A full head promises that every commit is on all three members' disks, so after a power cut any two of them can take
-// over (W1-W3). The mark comes and goes within a lease, at the price of one head each time. So a late member holds commits
+// over (W1-W4). The mark comes and goes within a lease, at the price of one head each time. So a late member holds commits
 // up only for a moment, and a takeover never waits for a third copy.
 
 const (
@@ -79,7 +79,7 @@ func (t *Tenure) weighFullness() {
 		return
 	}
 	behind := func(s *stream) bool { return s.replica == 0 || s.sent < t.own.last() }
-	if t.wanted = !slices.ContainsFunc(t.standbys, behind) && !t.tardy() && t.allFit(); t.wanted {
+	if t.wanted = !slices.ContainsFunc(t.standbys, behind) && !t.tardy() && t.allFit() && t.attested(); t.wanted {
 		t.hurryAll()
 	}
 }

@@ -117,6 +117,21 @@ func TestClearingTheMarkTakesNoCheckpointBack(t *testing.T) {
 	}
 }
 
+// awaitWriter ticks until some worker has taken the tenant over from its first writer, and returns it, or nil after 10 s.
+func (s *script) awaitWriter(meanwhile func()) *scripted {
+	for range 400 {
+		meanwhile()
+		s.tick(1)
+		for _, w := range s.workers {
+			if t := w.tenants[testTenant]; t != nil && t.tenure != nil && t.tenure.Inherited() {
+				w.tenure = t.tenure
+				return w
+			}
+		}
+	}
+	return nil
+}
+
 func TestTwoRestartedMembersTakeOverOnlyFromAFullHead(t *testing.T) {
 	t.Parallel()
 	forget := func(w *scripted) { w.entries, w.synced = nil, 0 }
@@ -139,7 +154,7 @@ func TestTwoRestartedMembersTakeOverOnlyFromAFullHead(t *testing.T) {
 			s.restart("c")
 			s.workers["b"].SetFullHeads(true)
 			b := s.take("b")
-			if s.tick(100); (b.tenure != nil) != c.serves || c.serves && !slices.Equal(b.records(), []string{"1"}) {
+			if w := s.awaitWriter(func() {}); (w != nil) != c.serves || c.serves && !slices.Equal(w.records(), []string{"1"}) {
 				t.Errorf("the takeover ended with %v, under %+v", b.refusal, s.head())
 			}
 		})

@@ -294,6 +294,7 @@ func (t *Tenure) review() {
 		t.reviewStream(s)
 	}
 	t.notePaired()
+	t.keepAttested()
 	if t.serving() {
 		t.advance() // the setting may have changed
 	}
