@@ -13,8 +13,9 @@ func (c *Cluster) admin() (*client.Client, error) {
 	return client.New(client.Config{URLs: c.URLs(), Token: c.AdminToken})
 }
 
-func (c *Cluster) setCommitDisks(ctx context.Context) error {
-	if c.CommitDisks == 0 {
+// SetCommitDisks changes that setting, unless disks is 0.
+func (c *Cluster) SetCommitDisks(ctx context.Context, disks int) error {
+	if disks == 0 {
 		return nil
 	}
 	admin, err := c.admin()
@@ -22,7 +23,7 @@ func (c *Cluster) setCommitDisks(ctx context.Context) error {
 		return err
 	}
 	defer admin.Close()
-	return admin.SetSettings(ctx, api.Settings{CommitDisks: c.CommitDisks})
+	return admin.SetSettings(ctx, api.Settings{CommitDisks: disks})
 }
 
 // AddStoreGroups makes the cluster use the stores after the first group. Their slots move to them in

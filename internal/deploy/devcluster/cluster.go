@@ -98,7 +98,7 @@ func (c *Cluster) launch(ctx context.Context) error {
 	if err := c.await(ctx, c.Nodes); err != nil {
 		return err
 	}
-	if err := c.setCommitDisks(ctx); err != nil {
+	if err := c.SetCommitDisks(ctx, c.CommitDisks); err != nil {
 		return err
 	}
 	if !c.layout.UnusedStores {
