@@ -344,7 +344,7 @@ Lost, repeated or wrong writes:
 - A migration could run twice: after a restore, a fork of the past, a skip, an import, a renamed file or a dropped `libsql_migrations`.
 - `migrate add` ran down files and down halves, took 10 before 2, and counted a file with CR line ends as applied. It now reads
   [the common tools' layouts](../docs/tenants/migrations.md#files), and refuses what is unclear.
-- One worker's wrong clock could erase tenants' history, or misdate commits. Workers now [agree on the time](../docs/tenants/data.md#time).
+- One worker's wrong clock could erase tenants' history, or misdate commits. Workers now [agree on the time](../docs/internals/fine-rules/tenants.md#time).
 - `PRAGMA foreign_keys = 1.0` or `= 0x1` turned them off. Other switches misread such values too.
 - `changes()` could be wrong in triggers, views and defaults, and after a write to FTS5.
 - `paddock shell` dropped the CR of a CRLF inside text, in a file whose lines end in LF.
