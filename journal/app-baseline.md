@@ -1,6 +1,6 @@
 # The application's traffic: baseline and roofline
 
-Our headline used to be the posting alone, on which Paddock beats PostgreSQL. On [an application's traffic](../docs/benchmarks.md#an-applications-traffic) it loses:
+Our headline used to be the posting alone, on which Paddock beats PostgreSQL. On [an application's traffic](../docs/internals/benchmarks.md#an-applications-traffic) it loses:
 **release 0.3.0 (e346665) takes 1.9 times PostgreSQL's CPU flat out, and twice as much at half of its own peak.** That is about five times the least that the work allows.
 These figures are what later work on speed is measured against. [The method](benchmark-method.md#an-applications-traffic) has its own entry, and [results/app.md](../results/app.md) has every run.
 

@@ -100,7 +100,7 @@ paddock bench compare --cores 8 --runs 1 --schema plain --settle 3s --peak 6s --
 
 ## Scenarios: conditions
 
-[benchmarks.md](../docs/benchmarks.md) describes each scenario, and [scale.md](../docs/scale.md) has the figures for many machines. A range covers all the runs, and a figure
+[benchmarks.md](../docs/internals/benchmarks.md) describes each scenario, and [scale.md](../docs/scale.md) has the figures for many machines. A range covers all the runs, and a figure
 in **bold** misses its target. Every run ended with correct books, and no request failed, except where the text says so.
 
 - *A small machine* is a shared virtual one of 8 cores, which holds all nodes and the generator. Its speed varies, so 0.1.0 ran in turn on the same one.
@@ -407,7 +407,7 @@ A rollout slows down when commits do. The noisy tenant's queries fail with `OVER
 
 ## Month-end
 
-`paddock bench month-end --cores 6 --case CASE`: three workers of 512 MB share six cores. [The cases](../docs/benchmarks.md) are heavy work within every limit,
+`paddock bench month-end --cores 6 --case CASE`: three workers of 512 MB share six cores. [The cases](../docs/internals/benchmarks.md) are heavy work within every limit,
 beside neighbours that post 300 times a second. Three runs each, on an AMD EPYC machine of 32 virtual cores that ran four such clusters side by side, with their data in memory.
 
 | Case | Finished | Neighbours' p99, ms (target 20) | A worker's peak memory, MB (target 512) |
@@ -515,3 +515,108 @@ One machine of 8 cores held three workers, three stores, the generator and the b
 | `restore-cluster`, after every disk was emptied | 92 | |
 
 During the passes under load, the p99 of commits was 42 to 45 ms, and otherwise 7 to 9. The backup shared the logs' disk.
+
+## Fleets
+
+[results/fleet.md](../results/fleet.md) has the commands and their output, and [deploy.md](../docs/operating/deploy.md) says how to plan a fleet.
+Each run was made once. A figure in **bold** misses its target.
+
+### The machines
+
+Shared virtual machines: 50 or 84 of 7 cores for workers, 18 of 3 cores for six groups of stores, three of 2 cores for coordinators, and 11 or 21 of 6 cores for generators.
+The workers measured a typical round trip of about 3 ms, and an fsync of about 1 ms. Traffic passes through a tunnel that runs on each machine's own cores, and takes about
+half as much of them as Paddock does, or more. A few machines were slow by themselves at any time, with up to 63% of their CPU stolen.
+
+### Two million tenants
+
+All were created from one 1 MB template of 60 tables, at about 18,000 a second. The first 104,000 then took 20 migrations, and got entries of their own.
+Every third of those also has a table with six indexes on random keys, and adds two rows to it with each posting. The largest has about 465 MB.
+
+These were measured on 0.1.0: with 20,000 tenants and with 2,000,000, an idle worker used the same 0.03 cores, 83 MB and 0.14 storage calls a second. A store holds 58 bytes
+for a tenant that has only its template. An emptied store caught up with 667,000 tenants and 11.6 GB in 139 s, while the cluster served.
+
+### 300 workers
+
+Six to a machine. 40,000 tenants were active, with 100 a second waking and as many going cold. The 36 largest made 500 commits a second each.
+In all there were 60,000 commits and 6,000 reads a second, as stock clients send them. No request failed, and all books were right.
+
+| Commits | p50, ms | p99 | Cores that Paddock's nodes used | The workers' machines were busy |
+|---|---|---|---|---|
+| Through the proxy, 80 s with no fault | 6.7 | 22 | 77 | 41% |
+| Through any worker, two minutes before the faults | 12.8 | **44** | 106 | |
+| Through any worker, all ten minutes | 12.5 | **54** | 106 | 54% |
+| A bare program, to the writer | 5 to 8 | 42 to 48 | | |
+| A bare program, through any node | 8 to 10 | 38 to 41 | | |
+
+The bare program makes a commit's messages and fsyncs, and nothing else. Its p99 is the target. It ran for 15 s at the same rate between the other two runs, and its ranges are over the generators.
+It uses the slow machines like any other, which is the likely reason why the proxy beats it: Paddock had taken those [out of service](../docs/operating/operate.md#slow-machines).
+
+Through any worker, clients sent a request again with its key if their own worker failed. The proxy's column is from an earlier build, on 100 machines of 5 cores, with a calm p99 of 23 ms.
+The targets are 2.5 s for the longest wait of those affected, and 1.5 times the calm p99 for everyone else.
+
+| Fault | Any worker: longest wait, s | Others' p99, ms | The proxy: longest wait, s | Others' p99, ms |
+|---|---|---|---|---|
+| A worker with 8,000 more open tenants is killed; they post 1,000 times a second in all | 1.2 | 56 | 1.3 | 23 |
+| A hot tenant's writer is paused for 20 s | 1.8 | 50 | 2.0 | 20 |
+| A store and all the coordinators are killed, and come back | 1.2, of anyone | **84** | 0.2, of anyone | 23 |
+| A machine is lost | 1.9 | 53 | **2.7** | 23 |
+| A machine is cut off for 20 s | 2.3 | 54 | 1.6 | 25 |
+| A twentieth of the machines get 20 ms of delay, a capped disk or 3% loss, for 90 s | **3.6** | 55 | 0.7 | 26 |
+| 400 tenants are moved in a minute, and a hot one 20 times | 1.6, of anyone | 49 | 0.2, of anyone | 27 |
+
+Through any worker, the slowed machines kept most of their tenants. A tenth of the workers were out already, because of their hosts, and no more may be.
+
+**Random keys fill stores.** Each of those postings stores [about 7 kB](../docs/performance.md#bytes-stored). With all 36 hot tenants on random keys, a quarter of an hour filled disks of 24 GB.
+
+### 1,000 workers
+
+1,008 workers, twelve to a machine, with 133,000 migrated tenants, all active. Checkpoints came every 3 minutes, which is three times the default's rate, and history was kept for 2 minutes.
+21 generators offered 300,000 commits a second through the Go client, for ten minutes.
+
+| | |
+|---|---|
+| Commits | 171 million from 20 generators, at their full 285,800 a second. Their books were right |
+| Waits | p50 18 ms, and p99 143. Paddock used 233 cores, or 0.8 ms a commit, and the workers' machines were 69% busy |
+| A machine was lost | The longest wait was **3.2 s**, and everyone else's p99 94 ms |
+| Errors | **9,913 calls** got `OVERLOADED` from one generator's own client, in the last half minute, while its machine was slow |
+| The 21st generator | Fell behind after 280 s, when its host stole a third of its time, and **never recovered**. Its books weren't audited. The Go client has [since been mended](fleet.md#a-client-that-fell-behind), but not tried again at this size |
+| The longest wait | **24 s**, with retries. It came from one of two workers' machines that lagged by seconds without falling silent |
+
+**Forwarding through any worker from a cold start is unproven at this size.** An earlier build collapsed under it at 60,000 commits a second. 240 workers took it without an error, on machines that were 85% busy.
+
+**The first group of stores was swamped.** After the run, the generators asked for 133,000 new tokens at once. In that build each read the cluster record, which that group holds. Its three stores filled their cores,
+and workers kept retrying reads of heads. Calls to that group were still failing three minutes later, when we stopped. A token no longer needs that read, and workers [hold new work back](../docs/operating/storage.md#stores) from a slow group, but neither has been run at this size.
+The first group still takes [about one call a second](fleet-size.md) from each busy worker, so give it more cores than the others.
+
+### What stops 600,000 commits a second
+
+| Limit | Evidence | Remedy |
+|---|---|---|
+| CPU: at 300 commits a second a worker little batches, so a commit costs five times what it does at peak | 4.8 cores of each machine's 7, for 3,600 a second | Twice the machines, or fewer and busier workers: one to a machine |
+| Stores don't shed load, and every worker retries for itself | The first group, above | More groups, and more cores for each. Not measured |
+| Forwarding makes a full mesh: a million connections for 1,000 workers | The earlier build's collapse. A worker's 1,000 connections cost it about 13 MB, and a CPU-second to make | The proxy, or the Go client |
+| Every node hears of every other's change of state | A start of 1,000 nodes takes [about 15 CPU-seconds](coordinator.md#what-grew-with-the-number-of-nodes) of the coordinators | Nothing, below a few thousand nodes |
+
+Nothing measured stands in the way of 20 million tenants: their heads would take 1.2 GB over all groups, and no worker or coordinator grows with
+them. A store's catch-up does, so [add groups](../docs/operating/storage.md#adding-a-group).
+
+### On S3
+
+`paddock node remove`, `accept-loss --all`, and the status after several failures read every tenant's head on S3. Stores have an index of the open tenants instead.
+
+Requests depend on how many tenants are active or waking, and little on the rate of commits. These are for 40,000 active tenants, with 100 a
+second waking. They assume that peak lasts all month, and prices of $5 for a million writes or listings, $0.40 for a million reads and $0.023 for a GB-month.
+
+| | A second | A month |
+|---|---|---|
+| Writes: 3 for a wake and a sleep, 2 for each of 72 checkpoints, and 2 for each of 14 other takeovers | 472 | $6,200 |
+| Expiring cold tenants' history, from the second week: 5 writes and listings for a tenant, at most once in 21 hours | Up to 130 | Up to $1,700 |
+| Reads of heads and files | About 400 | $420 |
+| Seven days of history at 60,000 commits a second, and 0.6 kB each | 22 TB | $500 |
+
+All four are worked out. Counted at an S3 server, with tenants that stay active for 400 s on average and with no hot tenant or fault, there
+were 362 to 389 writes and 229 to 246 reads a second, in three runs. Those had a 200th of the tenants, at 30 times the speed:
+
+```sh
+go test -tags faults ./e2e -run '^$' -bench WritesToS3 -benchtime 1x
+```

@@ -1,5 +1,5 @@
 // Package bench measures a cluster with the ledger workload, and audits the books afterwards.
-// docs/benchmarks.md says how to run each benchmark.
+// docs/internals/benchmarks.md says how to run each benchmark.
 package bench
 
 import (
