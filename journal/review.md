@@ -18,7 +18,7 @@ of another.
 | After a refused sleep, every write got 429 for as long as the tenant had traffic | That a failed `Sleep` ends the tenure. It is also refused while an abandoned checkpoint's head is on its way | `TestWritesGoOnAfterARefusedSleep` |
 | `PRAGMA integrity_check` called a sound FTS5 index damaged | That FTS5 drops its cache after another connection's commit. This check doesn't, in plain SQLite either | `TestIntegrityCheckSeesOthersChangesToFullTextIndex` |
 | A request could name a stored text of 1 MiB a million times, before the limit on time began | That planning costs no more than the request's size | `TestStoredSQLDoesNotMultiplyARequestWithoutEnd` |
-| `Paddock-Txid` went down on a repeat inside a transaction | That only receipts repeat answers. Streams do too | `TestRepeatInsideATransactionShowsTheFirstTXID`, since [the header names what an answer shows](../docs/guarantees.md#safety) |
+| `Paddock-Txid` went down on a repeat inside a transaction | That only receipts repeat answers. Streams do too | `TestRepeatInsideATransactionShowsTheFirstTXID`, since [the header names what an answer shows](../docs/internals/promises.md#safety) |
 | The Go client reported `ANSWER_LOST` as not applied, and the JavaScript wrapper a 401 that followed a lost send | That a refusal speaks for earlier sends | Both clients' tests of unknown outcomes |
 
 A wrong guess: the FTS5 failure looked like the sandbox's doing, as it kept `PRAGMA data_version` from FTS5 during

@@ -41,7 +41,7 @@ In each row, the server has received the same messages when it must answer.
 |---|---|---|---|
 | `sequence` of `BEGIN; INSERT …` | `executeMultiple()`, whose close is on its way | A kept stream, which will commit | Refuse both. The second can send `SELECT 1` first |
 | `execute` of a `BEGIN`, a PRAGMA or a `CREATE TEMP`, with `want_rows: true` | `execute()`, whose close is on its way | `stream.query()` on a kept stream | The same. Python's DB-API differs only by leaving out an empty `args`, which is too little to trust |
-| `execute` of `BEGIN`, with `want_rows: false`, then its answer and a close | A `transaction()` that is closed unused | A program on `hrana-client` that calls `stream.run("BEGIN")`, closes the stream, and writes on others | Accept both, or no transaction could begin. [The guarantees](../docs/guarantees.md#where-safety-ends) state it |
+| `execute` of `BEGIN`, with `want_rows: false`, then its answer and a close | A `transaction()` that is closed unused | A program on `hrana-client` that calls `stream.run("BEGIN")`, closes the stream, and writes on others | Accept both, or no transaction could begin. [The guarantees](../docs/internals/promises.md#where-safety-ends) state it |
 | A `BEGIN` that gets 429, and then an `INSERT` | It was sent behind the `BEGIN`, and came late | The client saw the error, and went on | Refuse both. The second must open another stream |
 
 ## Smaller choices

@@ -15,6 +15,6 @@ A script that is just like a dump is refused too, and the error says how to send
 
 A dump whose statements each come with a close now stops at its opening. The `BEGIN` of `sqlite3`'s and Python's [fails anywhere](../closing-streams.md), and D1's first PRAGMA fails on a tenant that has taken a migration. The same test shows it.
 
-**What is left is no bug, but [a limit](../../docs/guarantees.md#where-safety-ends).** A loader may ignore those errors, or close its streams apart. The writer then gets `CREATE TABLE IF NOT EXISTS "Entry"(amount)`, and from some client later
+**What is left is no bug, but [a limit](../../docs/internals/promises.md#where-safety-ends).** A loader may ignore those errors, or close its streams apart. The writer then gets `CREATE TABLE IF NOT EXISTS "Entry"(amount)`, and from some client later
 `INSERT INTO "Entry" VALUES(5)`. An application that makes sure of its tables when it starts, and then books 5 cents, sends the very same bytes, and must be served. The same goes for a dump of rows alone, or one without its opening.
 Refusing or holding would stop every such application, and converting the row would multiply its cents by 100.

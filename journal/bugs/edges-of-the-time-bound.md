@@ -22,7 +22,7 @@ To the proxy the reports go as frames on a shared connection, and otherwise as i
 
 **Rejected.** Giving back all the time spent at a live writer needs no message, but a request that had waited 8 s would then wait 9 more. Giving up every request that isn't reported to run would end those that rightly wait for memory.
 
-**What is not changed.** A fork's time grows with the history that it reads, and [the guarantees](../../docs/guarantees.md#where-availability-ends) have never bounded it. Behind a gateway the proxy gets no reports for cursors and large pipelines,
+**What is not changed.** A fork's time grows with the history that it reads, and [the guarantees](../../docs/internals/promises.md#where-availability-ends) have never bounded it. Behind a gateway the proxy gets no reports for cursors and large pipelines,
 and guesses as before. A request that is delayed on its way to a standby during a failover, which takes two faults, may not be noticed.
 
 **Cost.** Two small messages a second for each long request, and nothing for the others.

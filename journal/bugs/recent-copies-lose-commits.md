@@ -48,7 +48,7 @@ An independent tester (a model) added `TestACopyOfACopyIsFoundOutWheneverItWasTa
 
 ## What no rule can notice
 
-These are [limits of the guarantees](../../docs/guarantees.md#where-safety-ends).
+These are [limits of the guarantees](../../docs/internals/promises.md#where-safety-ends).
 
 | Copies | Why |
 |---|---|

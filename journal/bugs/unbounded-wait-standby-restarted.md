@@ -23,7 +23,7 @@ The tenant is served within a bound, with every acknowledged commit.
 We had [argued](../old-disks.md#a-tenant-waits-when-its-writer-is-gone-and-a-standby-has-restarted) that no rule could give that, since the survivors' disks look the same whether or not one more commit was acknowledged.
 That is true of the disks, but a crash leaves the host's memory too. A worker now [proves its replicas whole](../overlapping-failures.md) by a page there, or by its clean stop (P1 to P3), and then counts at once.
 
-After a power cut nothing is left to prove with, so the tenant still waits. That is a limit in [the guarantees](../../docs/guarantees.md#where-availability-ends).
+After a power cut nothing is left to prove with, so the tenant still waits. That is a limit in [the guarantees](../../docs/internals/promises.md#where-availability-ends).
 
 ## Of the same kind
 

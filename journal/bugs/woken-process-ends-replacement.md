@@ -30,6 +30,6 @@ So a woken process is admitted for a moment, until the replacement dials again.
 
 To refuse the lower number at once was rejected. After storage is restored the numbers go back, and a dead process that a peer remembers would then shut out a live one.
 One case is left: a process that was paused in its first moments, before it had a number, can't be told from one that has just started.
-An independent tester (a model) tried that twice with a store, and only the old process exited. It stays a limit in [the guarantees](../../docs/guarantees.md#where-safety-ends).
+An independent tester (a model) tried that twice with a store, and only the old process exited. It stays a limit in [the guarantees](../../docs/internals/promises.md#where-safety-ends).
 
 **Tests** `TestAWokenProcessDoesNotShutOutItsReplacement`, and `TestAWokenProcessStopsAndItsReplacementStaysThoughOthersHaveRestarted` for a real worker and a real store.
