@@ -76,7 +76,7 @@ tenant could test a guess at another's request by timing its own. The table has 
 | **Shared memory, but each tenant must teach a shape before it is compared with it** | 6.6, 6.5 | About 1 µs more, or 0.8%, over each tenant's first 300 requests. Half of that is the teaching |
 
 Prepared statements tell the same, among tenants of one schema. Keeping those with literals apart would also catch `LIMIT 1` and
-`status = 'open'`, and have most applications prepare on every request. They stay shared, and [guarantees.md](../docs/guarantees.md) says so.
+`status = 'open'`, and have most applications prepare on every request. They stay shared, and [guarantees.md](../docs/internals/promises.md) says so.
 
 ## More schemas than fit
 

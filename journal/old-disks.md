@@ -1,6 +1,6 @@
 # What an old disk can hide
 
-Two limits in [the guarantees](../docs/guarantees.md) look like bugs. Both arguments were checked against the rules and the model, and both hold.
+Two limits in [the guarantees](../docs/internals/promises.md) look like bugs. Both arguments were checked against the rules and the model, and both hold.
 They rest on one fact: a recent copy of a worker's directory is, byte for byte, what a power cut at that moment would have left.
 
 ## Two members restored from recent copies lose commits unnoticed

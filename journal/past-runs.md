@@ -566,7 +566,7 @@ The targets are 2.5 s for the longest wait of those affected, and 1.5 times the 
 
 Through any worker, the slowed machines kept most of their tenants. A tenth of the workers were out already, because of their hosts, and no more may be.
 
-**Random keys fill stores.** Each of those postings stores [about 7 kB](../docs/performance.md#bytes-stored). With all 36 hot tenants on random keys, a quarter of an hour filled disks of 24 GB.
+**Random keys fill stores.** Each of those postings stores [about 7 kB](../docs/performance.md#from-earlier-releases). With all 36 hot tenants on random keys, a quarter of an hour filled disks of 24 GB.
 
 ### 1,000 workers
 

@@ -1,6 +1,6 @@
 # What is promised, and what judges it
 
-An independent check of all that was added since release 0.1.0, by someone who wrote none of it. [The guarantees](../docs/guarantees.md) list
+An independent check of all that was added since release 0.1.0, by someone who wrote none of it. [The guarantees](../docs/internals/promises.md) list
 the promises. This entry asks of each whether anything judges it *under random faults and load*, since scripted tests had passed
 for every feature in which a bug was then found.
 

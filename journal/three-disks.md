@@ -94,7 +94,7 @@ So with no clock, only a read that all three members confirm is sure to meet a r
 | **One standby confirms each read, and the other must have done so in the last 3 s** | Built, as W4. One round serves all the tenants of two workers (R1), so it costs each pair two small exchanges a second, and each read a look at the clock |
 
 A restarted member's replicas have been closed since it started, so after a power cut the wait is paid once, and not for each tenant. When the other standby's word has run out, the writer asks storage, as a writer with no standby does.
-So a tenant that lacks both a standby and storage now loses its reads too, after 3 s. No commit depends on the clock. A writer whose clock stands still can be stale for 3 s beside such a copy, and [the guarantees](../docs/guarantees.md) say so.
+So a tenant that lacks both a standby and storage now loses its reads too, after 3 s. No commit depends on the clock. A writer whose clock stands still can be stale for 3 s beside such a copy, and [the guarantees](../docs/internals/promises.md) say so.
 
 Our first takeover kept its claim while it waited. The other survivor then outbid it, and both installed a lease at the same moment. It now gives up, and starts again when the time has passed.
 

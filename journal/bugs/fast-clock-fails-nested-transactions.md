@@ -6,7 +6,7 @@ Severity: refusal
 
 Found by an independent tester (a model), from a lead. Nothing is lost.
 
-**Promise** "No single wrong clock ... leaves a tenant refusing keys" (docs/guarantees.md). The clients correct a clock whose stamp is refused (docs/applications/go-client.md).
+**Promise** "No single wrong clock ... leaves a tenant refusing keys" (docs/internals/promises.md). The clients correct a clock whose stamp is refused (docs/applications/go-client.md).
 
 **Steps** With `@libsql/client` over `retryingFetch`, and a clock that is two days ahead, run `transaction("deferred")`, `SAVEPOINT`, an `INSERT`, `RELEASE` and `commit()`. That is an ORM's nested transaction.
 

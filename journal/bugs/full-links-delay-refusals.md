@@ -10,7 +10,7 @@ An independent tester (a model) found it, on real processes.
 Between 7 and 29 requests a minute then take over 10.5 s. The slowest of each run took 12 to 16 s, and in one run it had no answer when its client left at 40 s. It showed in 5 runs of 5, and through the proxy in a recorded history.
 That history lost and doubled nothing. With no kill the slowest took 9.4 s, and with free links 0.1 s. No worker's `/healthz` took over 0.1 s, so the machine didn't stall.
 
-**The promise.** Every SQL request is answered within 10 s, under several faults too, and one that is held up on its way "gets 504 at 9.5 s" ([guarantees.md](../../docs/guarantees.md)).
+**The promise.** Every SQL request is answered within 10 s, under several faults too, and one that is held up on its way "gets 504 at 9.5 s" ([guarantees.md](../../docs/internals/promises.md)).
 
 **Cause.** At 9.5 s, `Watch.Look` in `router/routing/watch.go` trusts a worker that is alive to be running the SQL, and from then on waits without a limit. It gives up only if the first probes
 showed a [delayed arrival](edges-of-the-time-bound.md). In the workers' logs, the late requests were refusals: a last attempt that left at 8.9 s ended 3 s later. Probes judge a worker by the time since its last answer,

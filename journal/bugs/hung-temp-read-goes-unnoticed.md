@@ -14,7 +14,7 @@ When the files were four spooled answers, other tenants' large bodies got no ans
 **Fix.** `Disk.AwaitRead` does both, for temporary files, the disk cache and the spill file. The tenant's next write then got 200 after 5 s. A large body got 503 from that worker after 6 s, as with any hung disk, and 200 from another.
 The tester's script asked for 200 from the sick worker, which is not promised. We ran a copy that asks for a refusal in time, a failed `/readyz` and 200 elsewhere.
 
-**A second verdict.** Another independent tester (a model) agrees that the first script rejects a right fix. The hang lasts, so the worker stays failed, and [the guarantees](../../docs/guarantees.md) let a client's own failed worker refuse it.
+**A second verdict.** Another independent tester (a model) agrees that the first script rejects a right fix. The hang lasts, so the worker stays failed, and [the guarantees](../../docs/internals/promises.md) let a client's own failed worker refuse it.
 With the fix, that script still fails, on 503s that begin after 6 s. The copy passes, and still fails on the commit before the fix, with no answer for 67 s. Each ran once.
 Neither script checks what becomes of the four spooled answers.
 

@@ -6,7 +6,7 @@ Severity: outage
 
 Found by an independent tester (a model), who was trying to break [the fix for a returning worker](returning-worker-wakes-old-schema.md).
 
-**Promise** With storage down, open tenants keep committing, and they need no coordinator. [The guarantees](../../docs/guarantees.md) now say that no tenant *opens* when both are down, but this one is open.
+**Promise** With storage down, open tenants keep committing, and they need no coordinator. [The guarantees](../../docs/internals/promises.md) now say that no tenant *opens* when both are down, but this one is open.
 
 **Steps** Add no migration. Write to a tenant, and move it. Three seconds later kill the stores and the coordinator, and wait 11 s. Its writes and its reads get 503 after 9 s:
 "the tenant's writer hasn't heard of the latest migrations yet". Its neighbours commit. Two runs of two. By reading, a failover does what the move does, and two hosts that each have a store and a coordinator are enough.

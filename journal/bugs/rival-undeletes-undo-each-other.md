@@ -6,7 +6,7 @@ Severity: refusal
 
 Found by an independent tester (a model), from a lead. Nothing is lost, and each call is answered in time. An undelete that is sent alone succeeds.
 
-**Promise** "A deleted tenant can be brought back" (docs/guarantees.md). Of rivals, one should get 201 and the others 409.
+**Promise** "A deleted tenant can be brought back" (docs/internals/promises.md). Of rivals, one should get 201 and the others 409.
 
 **Steps**
 

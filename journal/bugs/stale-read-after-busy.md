@@ -6,7 +6,7 @@ Severity: wrong
 
 Found by an independent tester (a model), with random requests against [the fix of `Paddock-Txid`](failed-write-moves-txid.md). It needs no fault, and 0.2.0 has it too.
 
-**Promise** "A client sees every write that was acknowledged before it asked", and `Paddock-Txid` "never goes down from one transaction to a later one" (docs/guarantees.md).
+**Promise** "A client sees every write that was acknowledged before it asked", and `Paddock-Txid` "never goes down from one transaction to a later one" (docs/internals/promises.md).
 
 **Steps**
 

@@ -6,7 +6,7 @@ Severity: outage
 
 Found by an independent tester (a model), in plain use of SeaweedFS 4.18, the server that the tests run on. The fault is that server's, but Paddock neither refuses it nor copes.
 
-**Promise** "A bucket may have versioning" (docs/operating/storage.md). A run adds a snapshot, and a listing has each tenant once (docs/guarantees.md).
+**Promise** "A bucket may have versioning" (docs/operating/storage.md). A run adds a snapshot, and a listing has each tenant once (docs/internals/promises.md).
 
 **Steps** Switch versioning on in a bucket, start a cluster on it, and create `alpha`, `beta` and `gamma`.
 

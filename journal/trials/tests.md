@@ -33,7 +33,7 @@ A developer looped `trials` on 7 cores of a shared machine, and logged each faul
 | 20, of the scripted tests | 4 | All passed. The longest answer took 7.5 s, beside a worker without storage |
 | 10, of the tests with the most traffic | 4 | All failed on a bound on time. No promise of safety broke |
 
-In the last row a create with no rival took over a second. The [guarantees](../../docs/guarantees.md) don't hold on a machine so starved, but what gave way first is worth a look:
+In the last row a create with no rival took over a second. The [guarantees](../../docs/internals/promises.md) don't hold on a machine so starved, but what gave way first is worth a look:
 
 - **A name that is created, forked to and deleted at once.** Those calls got 504, and SQL for the name 503 in place of 404. A creation gives a rival's claim only 0.5 to 1 s to get its head, however slow storage is,
   where a takeover and an update give up to 3 s. So they probably undo each other. That was neither confirmed nor changed.
