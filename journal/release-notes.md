@@ -1,6 +1,48 @@
-# The full notes of releases 0.1.0 to 0.3.0
+# The full notes of each release
 
 These are the notes as each release had them, with every fix, and how to look for the damage that its bug may have done. [The changelog](../CHANGELOG.md) has what someone who upgrades today needs.
+
+## After 0.3.0
+
+These bugs could lose or alter data. Where you can check for damage, the line says how.
+
+- A tenant that was stuck, held or paused before a migration took writes, which the migration later converted a second time.
+- A migration's cascade could delete rows that the tool which wrote it would have kept.
+- On an arm64 kernel whose `getconf PAGESIZE` is over 4096, a worker that gave memory back could turn other cached pages into zeros. If you ran workers there, run `PRAGMA integrity_check` on your tenants. That may miss zeros at the end of a long value.
+- With several groups of stores, an old copy of a later group could go unnoticed if a cold tenant there had been shown, or given a token, after the last change. Listings could show such a copy for some seconds, and so could SQL after a restart of a large fleet.
+- On Paddock's own stores, a listing of tenants could show a change that a power cut or an old disk then undid.
+- An export, or a tenant from a backup, could skip or repeat the cluster's first migration.
+- SQLite could corrupt a table on an upsert whose trigger deletes rows, and in a few rarer cases. An upgrade doesn't repair that: [check your tenants, and rebuild such a table](../docs/reference/sql.md#repairing-a-damaged-table).
+  It also kept some rows of a statement that failed inside a transaction, and answered some joins, subqueries and aggregates wrongly. Paddock now has SQLite 3.55.0, with fixes of its own.
+- A stored generated column such as `json_object('a', doc)` took a new row's `doc` for JSON if it came from `json()`, and for a string after any update. It is now always a string, so write `json(doc)` there if you want JSON. Existing rows keep their values.
+- `RETURNING` on FTS5 and R\*Tree tables gave the rowid -1. `REGEXP` misread lazy quantifiers and a `-` at the end of a class. An index on `jsonb(x)` could lose rows after `json_set`.
+- A trigger's `SELECT` ignored its `ORDER BY`, so with a `LIMIT` it tested the wrong row. If that `SELECT` has a `RAISE`, [move the order into a subquery](../docs/reference/sql.md#raise-in-a-sorted-select).
+- In concurrent transactions, the rows of one `INSERT` could get rowids with gaps, so Sequelize's `bulkCreate` and TypeORM's `insert` returned other rows' ids. Check what you wrote with such ids.
+- A transaction that a refusal had called rolled back could still commit.
+- Imports from libSQL or an older SQLite could lose sight of rows, because of how floats are spelled. A file whose tables were all still in its `-wal` became an empty tenant, and a dump from D1 that was cut short loaded in part.
+- In the shell, a comment that ended in CR could hide part of a `CREATE`.
+- A backup that began while an earlier one's checkpoint was still uploading could lack acknowledged commits.
+- Workers that were only cut off could go on acknowledging commits after `accept-loss`, and those commits vanished. Two workers that started on old copies of their disks while storage was down also lost commits unnoticed.
+- A new worker could found a second cluster on stores that lacked their mounts, or join another cluster through a wrong address.
+- If stores were put back to copies during a move of slots, a file could end up on only one store, and a group could briefly serve tenants that it shouldn't.
+
+These concerned tokens and erasure:
+
+- A worker that was cut off took revoked tokens for as long as that lasted. A first admin token that had been rotated out worked again on empty storage.
+- A template could keep the words or coordinates of deleted rows in its FTS5 indexes and R\*Trees. Make such a template again, under a new name.
+- A new group of stores whose disks filled during a move kept its copies of purged tenants.
+
+These caused failures or wrong reports:
+
+- A replaced process that woke from a pause could make its replacement exit.
+- Some tenants stayed refused after the first group of stores was put back to a copy from the middle of a move.
+- goose and Atlas couldn't rebuild a parent table through `libsql-client-go`, and a rebuild by Prisma or Kysely didn't outlast a failover.
+- Sound files from libSQL or an older SQLite were refused as damaged, and an imported FTS4 table couldn't be dropped.
+- A worker with very many idle tenants and a small disk could fill its log, and refuse writes.
+- Requests that S3 throttles with status 400 weren't retried. Stopping all workers under load took 10 s too long.
+- A lagging worker could take far too long to hand its tenants over, and several at once could all stay in service.
+- `paddock status` went on failing after the only tenant that was stuck on a migration had been deleted. A creation that died could keep the name's deleted tenant out of the listing for six hours.
+- `node list` showed a full store as `up`, and the status could say `redundant` when only one failure domain had a valid certificate.
 
 ## 0.3.0
 
