@@ -24,7 +24,7 @@ var (
 	checkpointAfter = flag.Duration("checkpoint-after", 10*time.Minute, "its setting, in real time")
 )
 
-// BenchmarkWritesToS3 counts what Tallybook's 40,000 active tenants, of which 100 wake and 100 go cold
+// BenchmarkWritesToS3 counts what a fleet's 40,000 active tenants, of which 100 wake and 100 go cold
 // each second, would ask of a bucket. It has a 200th of the tenants, and runs 30 times as fast.
 func BenchmarkWritesToS3(b *testing.B) {
 	const fewer, faster = 200, 30

@@ -128,7 +128,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [The application's traffic](app-baseline.md) | Release 0.3.0 takes twice PostgreSQL's CPU, and five times the roofline |
 | [CPU for a commit](speed.md) | No single peak: many small gains |
 | [Past runs](past-runs.md) | Every run behind the manual's figures, for releases 0.1.0 to 0.3.0 |
-| [Release notes](release-notes.md) | Every fix of releases 0.1.0 to 0.3.0, and how to look for its damage |
+| [Release notes](release-notes.md) | Every release's fixes, and how to look for their bugs' damage |
 | [What the fixes cost](cost-of-fixes.md) | Nothing that shows in the posting; 8% and 23% of ORMs' immediate and concurrent transactions. Since 0.3.0, about 3% more CPU on the mix flat out |
 | [CPU at light load](light-load.md) | Most of it was threads waking each other, so their number follows the load |
 | [One I/O loop](one-loop.md) | Requests and sockets run in rounds on one loop, which moves to another goroutine when a request blocks |

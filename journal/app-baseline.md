@@ -89,7 +89,7 @@ taskset -c 0-19 paddock bench app --binary BUILD --cores 8 --dir /var/tmp --warm
 | A point read, CPU µs | 94 (93 to 111) | 63 (62 to 68) | 0.67 | 30 µs |
 | The posting, CPU µs | 221 (217 to 239) | 205 (196 to 208) | 0.93 | 83 µs |
 
-Every aim for CPU is missed. The workers' part of a posting hasn't moved at all: it is 163 µs in both builds, though the engine alone now takes about 50. [A later round](request-path.md) accounts for that time, and has newer figures.
+Every aim for CPU is missed. The workers' part of a posting hasn't moved at all: it is 163 µs in both builds, though the engine alone now takes about 50. [Later work](request-path.md) accounts for that time, and has newer figures.
 
 ## The roofline
 

@@ -172,4 +172,4 @@ To wait in the kernel even then cost 6% more at that load, and 16% more for 1,00
 
 - That the commit's side hid a peak. Hashes are 1 µs of a posting, allocation 3, and both standbys' decisions about 4.
 - That the scheduler's wake-ups were the cost of a helper. With fewer of them the total rose. We take it that a helper which comes sooner gets more of the work, and does it on cold caches.
-- That a cold page costs its bytes. It costs its first line, as [an earlier round](engine-speed.md#wrong-guesses) had found with smaller pages.
+- That a cold page costs its bytes. It costs its first line, as [earlier work](engine-speed.md#wrong-guesses) had found with smaller pages.

@@ -2,10 +2,10 @@
 
 ## The problem
 
-Writes and listings were 90% of Tallybook's bill on S3: about 1,300 a second, estimated from the calls of a fleet that ran on
+Writes and listings were 90% of a large fleet's bill on S3: about 1,300 a second, estimated from the calls of a fleet that ran on
 Paddock's own stores. The aim was 500.
 
-`BenchmarkWritesToS3` now counts the requests that reach a real S3 server. It has Tallybook's 40,000 active tenants and 100 wakes a
+`BenchmarkWritesToS3` now counts the requests that reach a real S3 server. It has that fleet's 40,000 active tenants and 100 wakes a
 second, with a 200th of the tenants at 30 times the speed. Sessions last 400 s on average, drawn from an exponential distribution.
 
 | A second | Heads | Files | Reminders | All writes | Reads | Runs |
