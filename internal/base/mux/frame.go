@@ -1,7 +1,7 @@
 // Package mux carries many pipelines at once over one connection, from a proxy or the Go client to a worker.
 //
 // Over HTTP, each request costs the worker a read, a write and its headers. Here all that are ready
-// share one read or write. docs/reference/api.md has the frames.
+// share one read or write. docs/internals/client-protocol.md has the frames.
 //
 // A call has a slot, which its client chooses. The slot is in use from the call's request until the
 // end of its answer, even if it was cancelled. That bounds what either side holds for the other.

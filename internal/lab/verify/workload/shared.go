@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// The frames of a shared connection, as docs/reference/api.md gives them.
+// The frames of a shared connection, as docs/internals/client-protocol.md gives them.
 const (
 	requestFrame = 1 + iota
 	interruptFrame
