@@ -307,7 +307,7 @@ Bugs that are still open are in the [known issues](../README.md#known-issues).
 - The tokens of a tenant with damaged files couldn't be revoked.
 - On saturated links, resends and needless takeovers kept the network full after the load had gone, and requests for a dead writer's tenants didn't find its successor. The Go client retried what was left of a flood for all of `RetryFor`.
 - Under overload a request could wait at a worker's gate, or for one of the proxy's connections, past its time. Light tenants' requests were shed as early as others'.
-- Unread answers could fill the proxy's memory. Past 256 MiB they now go to [files in `$TMPDIR`](../docs/applications/proxy.md#limits): give a read-only container a writable one. A small worker no longer stands by for more tenants than its memory holds.
+- Unread answers could fill the proxy's memory. Past 256 MiB they now go to [files in `$TMPDIR`](../docs/internals/fine-rules/applications.md#the-proxy): give a read-only container a writable one. A small worker no longer stands by for more tenants than its memory holds.
 - A tenant whose writer stopped or failed during a rollout answered no read until its migration had run again. It now serves with its old schema, and `migrate add` waits for it.
 - After your own etcd was restored from a backup, running nodes saw no change of membership.
 - `accept-loss --stores` could answer that no group was waiting when the stores were only slow.

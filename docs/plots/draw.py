@@ -13,7 +13,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 PAGES = [HERE.parent.parent / "README.md", HERE.parent / "performance.md"]
 COLOURS = ["#1a7f5a", "#336791", "#a9b8b1"]
-WIDTH, MARGIN, BARS_FROM, LONGEST_BAR, LINE = 680, 16, 130, 470, 22
+WIDTH, MARGIN, BARS_FROM, LONGEST_BAR, LINE = 680, 16, 170, 490, 22
 
 
 @dataclass
@@ -35,7 +35,7 @@ class Figures:
                     f'<text x="{MARGIN}" y="{y + 13}">{escape(name)}</text>',
                     f'<path d="M{BARS_FROM} {y + 8}H{median}" stroke="{COLOURS[i]}" stroke-width="16"/>',
                     f'<path d="M{low} {y + 4}v8m0 -4H{high}m0 -4v8" stroke="black"/>',
-                    f'<text x="{high + 8}" y="{y + 13}">{cell[0]:,}</text>',
+                    f'<text x="{BARS_FROM - 8}" y="{y + 13}" text-anchor="end">{cell[0]:,}</text>',
                 ]
             y += LINE + MARGIN
         legend = "A bar is the median of the runs, and its line is their range. Each group has its own scale."
