@@ -46,7 +46,7 @@ func (s querySite) replicas(url, token string) (both replicas) {
 		s.t.Fatalf("%v\n%s", err, out)
 	}
 	for _, client := range []string{"libsql", "turso"} {
-		node := exec.CommandContext(s.t.Context(), "node", jsClients+"/dist/test/replica.js")
+		node := exec.CommandContext(s.t.Context(), "node", jsClients+"/dist/test-long/replica.js")
 		node.Stderr = os.Stderr
 		in, err := node.StdinPipe()
 		s.must(err)
