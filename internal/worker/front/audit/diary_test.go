@@ -132,3 +132,20 @@ func TestADiskThatFailsStopsNoCallAndNoStore(t *testing.T) {
 		t.Errorf("the log has %+v", events)
 	}
 }
+
+func TestAnOldDiskRepeatsNoEvent(t *testing.T) {
+	r := newRig(t)
+	start, config := r.now, r.logs[0].Config
+	config.Dir = t.TempDir()
+	l := New(config)
+	l.Add(api.AuditEvent{RequestIDs: "first"})
+	r.settle(l)
+	r.logs[0] = r.crash(l, nil)
+	l.Add(api.AuditEvent{RequestIDs: "second"})
+	l.flush(t.Context(), time.Minute)
+	if events := r.read(Query{Since: start}); len(events) != 1 || events[0].Count != 2 {
+		t.Errorf("two calls came back as %+v", events)
+	}
+	r.settle(l)
+	r.settle(r.logs[0])
+}

@@ -72,8 +72,25 @@ func Read(ctx context.Context, archive Archive, now time.Time, q Query) (api.Aud
 			hours = pageHours - 1
 		}
 	}
+	page.Events = once(page.Events)
 	slices.SortStableFunc(page.Events, byTime)
 	return page, nil
+}
+
+// once drops what a worker has stored again after it came back with an old disk. That disk may have had a lower count.
+func once(events []api.AuditEvent) []api.AuditEvent {
+	kept, places := events[:0], map[api.AuditEvent]int{}
+	for _, e := range events {
+		first := e
+		first.Count = 1
+		first.RequestIDs, _, _ = strings.Cut(e.RequestIDs, " ")
+		if i, seen := places[first]; !seen || first.RequestIDs == "" {
+			places[first], kept = len(kept), append(kept, e)
+		} else if e.Count > kept[i].Count {
+			kept[i] = e
+		}
+	}
+	return kept
 }
 
 // concerns says whether an event is the tenant's own, or that of a call that made it from another, or tried SQL on it.
