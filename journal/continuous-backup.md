@@ -59,7 +59,7 @@ A first version noted a name when its head changed. But a head can reach one sto
 
 CPU was first compared before, during and after, in the quiet runs. That gave from 11% less to 21% more, which was the machine's drift. So the benchmark now runs two like clusters at once, and follows each in turn.
 
-**At 10,000 postings a second the aim of 5% was missed.** The copy on the commit's path is only 0.7% of a profile. The likely cause is the checkpoints, whose files pass through workers: that run was long enough for them to begin, as its requests show.
+**At 10,000 postings a second the aim of 5% was missed** in that run, though [not on an idle machine](#a-second-test). The copy on the commit's path is only 0.7% of a profile. The likely cause is the checkpoints, whose files pass through workers: that run was long enough for them to begin, as its requests show.
 That wasn't separated. A follower that read files straight from storage would avoid it, but would need the cluster's secret.
 
 | Worst lag through a failover, s | A worker is killed | Then another hangs |
@@ -104,3 +104,6 @@ The faults overlap, and include power cuts. For 20 s after two stores restart, e
 
 These held too: a transaction of 300 MB, its VACUUM and its restore, byte for byte; a follower paused for longer than the retention; erasure, by a search of every unpacked object; a revoked token; two followers; and a bucket with Object Lock.
 Reading found nothing wrong in checkpoints that replace a draft, or in how `Lately` meets restarts, old disks and moves of slots.
+
+`BenchmarkFollowing` was run three times at 10,000 postings a second on 32 idle cores. That machine had no S3 server, so the place was a directory. Workers took 0.6, 2.1 and 1.7% more CPU, and the worst lag was 2.5 s.
+In a profile at 5,000 postings, outboxes and their answers were 1.3% of workers' time, and checkpoints' files 0.1%. So the 8.4% above was more likely the crowded machine than the files.
