@@ -16,7 +16,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 2 | 0 |
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
-| [access](#access) | 0 | 1 | 20 | 3 | 1 | 6 | 0 |
+| [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 24 | 7 | 3 | 1 |
 | [clients](#clients) | 11 | 11 | 2 | 12 | 21 | 7 | 1 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
@@ -514,6 +514,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [The audit log didn't say which tenant a refused SQL request was for](audit-refusals-lack-tenant.md) |
 | minor | [The audit log's last day went by one machine's clock](audit-window-by-machine-clock.md) |
 | minor | [A worker's crash lost audit events](crash-loses-audit-events.md) |
+| minor | [A worker with an old disk put events in the audit log twice](old-disk-repeats-audit-events.md) |
 | minor | [One statement in the shell made five audit events](shell-makes-five-audit-events.md) |
 
 ## overload
