@@ -99,7 +99,7 @@ func (g *Generator) OpenActs(class string, rate float64, act Act) {
 	}
 	random := rand.New(rand.NewPCG(g.Seed, g.streams.Add(1)))
 	g.running.Go(func() {
-		g.dispatch(class, func() (time.Duration, Act) {
+		g.dispatch(class, g.Go, func() (time.Duration, Act) {
 			return time.Duration(random.ExpFloat64() / (rate * g.level()) * float64(time.Second)), act
 		})
 	})
@@ -119,7 +119,8 @@ func (g *Generator) Each(class string, n int, gap time.Duration, request func(i 
 	done, next := make(chan struct{}), 0
 	g.running.Go(func() {
 		defer close(done)
-		g.dispatch(class, func() (time.Duration, Act) {
+		// The senders start each other in turn, which is too slow for a burst whose requests all wait, and would delay every other stream.
+		g.dispatch(class, (*sync.WaitGroup).Go, func() (time.Duration, Act) {
 			i := next
 			next++
 			if i == n {
@@ -132,7 +133,7 @@ func (g *Generator) Each(class string, n int, gap time.Duration, request func(i 
 }
 
 // dispatch starts the acts that next returns, each a gap after the last, until one is nil.
-func (g *Generator) dispatch(class string, next func() (time.Duration, Act)) {
+func (g *Generator) dispatch(class string, start func(*sync.WaitGroup, func()), next func() (time.Duration, Act)) {
 	inFlight := make(chan struct{}, g.Outstanding)
 	var sending sync.WaitGroup
 	defer sending.Wait()
@@ -152,7 +153,7 @@ func (g *Generator) dispatch(class string, next func() (time.Duration, Act)) {
 		}
 		inFlight <- struct{}{}
 		at := due
-		g.Go(&sending, func() {
+		start(&sending, func() {
 			act(at)
 			<-inFlight
 		})
