@@ -51,7 +51,7 @@ func newArrivals(cores int) *arrivals {
 		looks:     pace.NewGate(pace.Config{Limits: pace.Fixed(lookWidth)}),
 		mostWakes: int64(wakesPerCore * min(cores, 16)),
 		slept:     hint.New[string, struct{}](1 << 16),
-		failovers: pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 10 * n, Usual: 12 * n, Ceiling: 128 * n}, Span: arrivalSpan, Overdue: pace.MaxWait / 2}),
+		failovers: pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 16 * n, Usual: 32 * n, Ceiling: 128 * n}, Span: arrivalSpan, Overdue: pace.MaxWait / 2}),
 		wakes:     pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 2 * n, Usual: 4 * n, Ceiling: 64 * n}, Span: arrivalSpan}),
 	}
 }
