@@ -8,7 +8,7 @@ But commits' p99 is a tenth longer, everyone else's p99 doubles when a worker fa
 After a power cut no worker can [prove its disk](overlapping-failures.md). A commit is on two disks, and one of those may be old, so a takeover [must hear from all three members](old-disks.md).
 We cut the power of nine workers with 1,000 open tenants, and left one off. 34% of the tenants waited for an operator. The status counted those 341 as 682, named none of them, and advised waiting.
 
-With commits on three disks, the longest wait in that run was 1.9 s, of which the power was off for one. No request failed, and no row was lost.
+With commits on three disks, the longest wait in that run was 1.9 s, of which the power was off for one. [W4](#copies-of-running-workers) has since added 3 s. No request failed, and no row was lost.
 
 ## The options
 
@@ -91,14 +91,14 @@ So with no clock, only a read that all three members confirm is sure to meet a r
 | Storage confirms each read | Exact, and not built, since reads outnumber all other calls to storage by far |
 | The takeover ends the old start's term (A3, A4) | Not built. It waits 32 s, and up to an hour if the coordinators are lost too |
 | A restarted worker shows that it is on the same machine, after another boot | Not built. A cloned machine has the same ids, and a volume that has rightly moved has none |
-| **One standby confirms each read, and the other must have done so in the last 3 s** | Built, as W4. One round serves all the tenants of two workers (R1), so it costs each pair two small exchanges a second, and each read a look at the clock |
+| **One standby confirms each read, and the other must have done so in the last 3 s** | Built, as W4. One round serves all the tenants of two workers (R1), so it costs each pair two small exchanges a second, and each read a look at the clock. We haven't timed that |
 
 A restarted member's replicas have been closed since it started, so after a power cut the wait is paid once, and not for each tenant. When the other standby's word has run out, the writer asks storage, as a writer with no standby does.
 So a tenant that lacks both a standby and storage now loses its reads too, after 3 s. No commit depends on the clock. A writer whose clock stands still can be stale for 3 s beside such a copy, and [the guarantees](../docs/internals/promises.md) say so.
 
 Our first takeover kept its claim while it waited. The other survivor then outbid it, and both installed a lease at the same moment. It now gives up, and starts again when the time has passed.
 
-The model has the copies (`full/ok/twins`), and gives a stale read without the wait (`off/W4`), or if one standby's recent word is enough (`W4-any-standby`). The simulation runs W4, but starts no copy beside a running worker. A scripted test of the same code does.
+The model has the copies (`full/ok/twins`, with up to 3 leases and 93 million states), and gives a stale read without the wait (`off/W4`), or if one standby's recent word is enough (`W4-any-standby`). The simulation runs W4, but starts no copy beside a running worker. A scripted test of the same code does.
 
 ## What is checked
 
@@ -130,3 +130,25 @@ And a slow worker stays a spare standby, which left a quarter of the tenants on 
 
 Every member of a lease counted its tenant, and a member that has restarted doesn't know who the others are. So no rule could pick one of them to count it.
 Each worker now notes which silent members its last takeover lacked. When any worker reports repairs, the status asks all of them for the names, and joins their lists. That reads no heads.
+
+## What a second tester tried
+
+An independent tester (a model) added W4, and ran nine workers in three zones with 1,000 open tenants and 300 requests a second. No run lost or doubled a row. Each row is one run, unless it says otherwise.
+
+| The power cut | Result |
+|---|---|
+| One worker stays off | The longest wait was 4.9 s. It was 2.2 s before W4 |
+| One store of six stays off | 2.1 s |
+| A whole zone stays off, with six stores | 7.5 s |
+| The same three times, on a host with about ten runnable threads for each core | 0.7%, none and 0.4% of the tenants waited for the operator. In the second, the longest wait was 12.8 s |
+| One worker stays off, and its zone was killed 0.3 s early | 3.4% waited for the operator |
+| One worker stays off, and another zone fell silent 0.3 s early | 6.7% |
+| The same, but that zone was killed, 0.3 s or 3 s early | 26% and 35%, which is as many as with two disks |
+
+The last three rows ran on the crowded host too. **So the setting helps little if machines fail one after another.** Whatever commits without the early machines has only two copies, and one of those may never return.
+Only a writer that stops for a late standby could avoid that. A kill is worse than silence, since refused connections start the repairs at once.
+
+`paddock verify` kept every promise with three disks, backups, concurrent transactions and the proxy, under power cuts, partitions and old or empty disks.
+On a flaky S3 server, with the setting changing every few seconds, it kept every promise of safety, and two forks took just over 10 s. The trial of power cuts failed once on the crowded host, since each of its cuts found tenants on two disks. It passed three times with a third of that load.
+
+`TestTwoRestartedMembersTakeOverOnlyFromAFullHead` now runs for 10 s of its own clock, and accepts either survivor as the new writer, since W4 has both start again.

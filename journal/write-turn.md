@@ -127,3 +127,14 @@ So putting the holder's requests first could save about a fifteenth, which agree
 - That the hand-over was slow because the next request passes between three goroutines. That takes 0.1 ms, and is over long before the fsyncs.
 - That R5 could only help. Mending the proxy's estimate by itself cost a tenth of one tenant's rate.
 - That overtaking two round trips in seven would gain little. Only about 3% of commits wait at all, so a shorter hold also takes many of them out of the worst hundredth.
+
+## What a second tester checked
+
+An independent tester (a model) read the code, and ran `paddock verify --concurrent --proxy` under faults. It found [one wrong txid](bugs/first-snapshot-names-later-txid.md). The rest is from reading.
+
+- Only a rowid can tell of a later commit, and only as a gap. Other open transactions leave such gaps anyway. Conflicts and repeated answers wait for the latest commit.
+- A revocation or a new limit is checked before each answer and each record, and the refusal of a token waits for the whole log.
+- A WebSocket's stream has one call at a time, so nothing in it is reordered. Separate streams never had an order.
+- A small request that runs for seconds may pass once, and the transactions that it passed may then get 429. Those that arrive behind it would in any order, so we left that.
+
+`TestEveryAnswerFromASnapshotNeedsProof` follows the deliberate change, and is as strict. It still compares the whole basis, so each answer needs proof and names its snapshot.

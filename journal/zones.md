@@ -87,6 +87,7 @@ A zone that loses a fifth of its packets gave longest waits of 2.2, 2.8 and once
 ## Known limits
 
 - Paddock can't find zones that nobody names. With the default domains, a zone's loss strands tenants as before, and the status now says that it promises nothing.
+- A zone that loses a fifth of its packets stays in service. After 25 s the p99 was still 0.6 and 0.8 s in two runs with nine workers, and 0.5 s with release 0.3.0.
 - The status takes up to three single names for zones. Three hosts in one zone therefore pass, under their own names.
 - While one zone is down, the status looks for only half a second for tenants that had all their members there.
 - A flapping zone in a cluster of two isn't noticed, since there is no third to compare with. With `--balance=false` its workers stop standing by, but aren't taken out of service.
