@@ -73,17 +73,30 @@ func BenchmarkQueriesAcrossTenants(b *testing.B) {
 		b.Run(q.name+" beside postings", func(b *testing.B) {
 			const round = 1500 * time.Millisecond
 			var calm, beside []time.Duration
-			var tenants float64
+			before := coldReads(b, c, cluster.URLs()) // a round is too short for most of their lines to leave in order
 			postWhile(b, c, func() { time.Sleep(round) })
 			for b.Loop() {
 				calm = append(calm, postWhile(b, c, func() { time.Sleep(round) }))
-				beside = append(beside, postWhile(b, c, func() { tenants += ask(b, round) }))
+				beside = append(beside, postWhile(b, c, func() { ask(b, round) }))
 			}
 			b.ReportMetric(quantile(calm, 0.5).Seconds()*1000, "calm-p99-ms")
 			b.ReportMetric(quantile(beside, 0.5).Seconds()*1000, "p99-ms")
-			b.ReportMetric(tenants/round.Seconds()/float64(b.N), "tenants/s")
+			b.ReportMetric((coldReads(b, c, cluster.URLs())-before)/round.Seconds()/float64(b.N), "tenants/s")
 		})
 	}
+}
+
+func coldReads(b *testing.B, c *client.Client, workers []string) (all float64) {
+	for _, url := range workers {
+		text, err := c.Metrics(b.Context(), url)
+		storagetest.Must(b, err)
+		_, value, _ := bytes.Cut(text, []byte(`paddock_query_tenants_total{from="storage"}`))
+		var reads float64
+		_, err = fmt.Sscan(string(value), &reads)
+		storagetest.Must(b, err)
+		all += reads
+	}
+	return all
 }
 
 func quantile(waits []time.Duration, share float64) time.Duration {

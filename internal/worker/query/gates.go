@@ -51,7 +51,7 @@ func (f *Fleet) besideClients() bool {
 func width(clients, scanned bool, took, latency time.Duration) float64 {
 	distance := max(1, float64(latency)/float64(nearStorage))
 	if scanned { // which keeps its core for several times as long
-		distance = max(1, distance/4)
+		distance = max(0.5, distance/4)
 	}
 	switch {
 	case took > slowRead+20*latency:
