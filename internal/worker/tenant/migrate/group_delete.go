@@ -87,7 +87,7 @@ func (f *Fleet) KeepGroup() (keep func(ctx context.Context, name string) error) 
 }
 
 func (f *Fleet) keep(ctx context.Context, before *cluster.Record) error {
-	if f.group == "" {
+	if f.group == "" || hasSteps(before.Groups[f.group]) { // so it stays, and the record needn't be in reach
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storageWait) // the tenant exists, even if its client has gone

@@ -63,6 +63,9 @@ func ReadPlan(b []byte) (*Plan, error) {
 	return p, decode(b, "the plan of migrations", p)
 }
 
+// hasSteps says whether an encoded plan has any, without decoding what may be megabytes.
+func hasSteps(b []byte) bool { return bytes.Contains(b, []byte(`"steps":[{`)) }
+
 // Released returns the steps that tenants may take: those before the first paused one.
 func (p *Plan) Released() []Step {
 	if i := slices.IndexFunc(p.Steps, func(s Step) bool { return s.Paused }); i >= 0 {

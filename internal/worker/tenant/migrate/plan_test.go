@@ -77,6 +77,15 @@ func TestNext(t *testing.T) {
 	}
 }
 
+func TestAnEncodedPlanShowsWhetherItHasSteps(t *testing.T) {
+	t.Parallel()
+	for _, p := range []*Plan{{}, {Steps: []Step{}}, {Steps: []Step{{}}}} {
+		if hasSteps(encode(p)) != (len(p.Steps) > 0) {
+			t.Errorf("it is wrong about %s", encode(p))
+		}
+	}
+}
+
 func FuzzReadPlan(f *testing.F) {
 	f.Add(encode(Plan{Revision: 2, Steps: []Step{{Migration: api.Migration{Name: "a", SQL: "SELECT 1"}}}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
