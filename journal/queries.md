@@ -106,4 +106,38 @@ These runs had 12 cores of an idle machine, with ext4 and 2,000 postings a secon
 but a gate narrower than one turn gave a twenty-fifth. Why it did wasn't traced.
 
 With no clients, that machine took 0.73 to 0.89 ms of CPU for an old row, and 4.8 to 5.6 ms for a sum, with or without reading ahead. So there **both miss their targets for CPU.**
-Whether the machine or the 12 cores explain the difference from the figures above wasn't found out. One call for many tenants' files is still untried.
+Whether the machine or the 12 cores explain the difference from the figures above wasn't found out.
+
+## Fewer calls and bytes
+
+`perf` over all nodes, with 1,500 such ledgers, gave this budget.
+
+| For one tenant | Old row | Sum |
+|---|---|---|
+| Calls to storage, and their bytes | 3, with 52 KB | 3, with 710 KB |
+| SQLite | 3% | 24% |
+| Decompressing | 6% | 4% |
+| The stores, in all | 41% | 39% |
+| The rest of the workers, mostly their half of those calls: TLS, copies, goroutines and timers | 50% | 33% |
+
+So the SQL was not the cost. A sum fetched every table and index of its tenant, to read one table.
+
+- **A scan fetches only its own table.** An interior page of a b-tree names its children, and one read asks for just those parts of the file. That happens at once if the tenant before was scanned, and otherwise after three children.
+  We didn't reuse the last tenant's page numbers, which would be right only for a benchmark's equal copies. S3 still sends the whole range.
+- **Reads share calls.** While one call to a store is under way, later reads gather for the next. Whatever that doesn't bring is read in the usual way, so hedging and repair needed no second version.
+- **A lookup fetches only its pages,** except near a file's ends.
+
+| CPU µs for a tenant, all nodes on 12 cores, one run each | Old row | Sum |
+|---|---|---|
+| Before | 561 | 3,387 |
+| Only the scanned table, and one unhedged call for each read, with reused buffers | 502 | 1,892 |
+| And shared calls | 469 | 1,986 |
+| And first reads of 4 KiB, in place of 16 | 418 | 1,888 |
+| Or of only the page | 393 | 2,030 |
+| 4 KiB, and the small latest file in pieces too | 497 | 2,036 |
+
+We had expected most from sharing calls, and it gave 7%. The transport already put the calls of one moment into one packet.
+
+On an idle machine, with 12 cores and three runs of each build in turn, an old row went from 707, 961 and 668 µs to 586, 534 and 547. A sum went from 5,296, 5,057 and 4,147 µs to 2,733, 2,458 and 2,427.
+**The sum meets its target of 3 ms, and the point query still misses its 0.3 ms.** No part of it is over 8% now. It is three dependent reads, each through the store's index, a file, TLS, and the timers of every layer around storage.
+To halve it, the SQL would have to run at the stores, or a cold tenant would need a layout that one read can answer.
