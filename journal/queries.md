@@ -103,7 +103,7 @@ These runs had 12 cores of an idle machine, with ext4 and 2,000 postings a secon
 | The same, with an eighth of a scan for each core (7219b196, reverted) | | 1.20, 1.14, 1.15 | 23, 27, 20 |
 
 **A point query meets the target of 1.5. A sum doesn't reliably:** it missed in three of the six runs of the first and third rows. The tester guessed that half the width would halve the rate,
-but a gate narrower than one turn gave a twenty-fifth. Why it did wasn't traced.
+but a gate narrower than one turn gave a twenty-fifth. That was [a mistake in counting](#fewer-calls-and-bytes).
 
 With no clients, that machine took 0.73 to 0.89 ms of CPU for an old row, and 4.8 to 5.6 ms for a sum, with or without reading ahead. So there **both miss their targets for CPU.**
 Whether the machine or the 12 cores explain the difference from the figures above wasn't found out.
@@ -141,3 +141,8 @@ We had expected most from sharing calls, and it gave 7%. The transport already p
 On an idle machine, with 12 cores and three runs of each build in turn, an old row went from 707, 961 and 668 µs to 586, 534 and 547. A sum went from 5,296, 5,057 and 4,147 µs to 2,733, 2,458 and 2,427.
 **The sum meets its target of 3 ms, and the point query still misses its 0.3 ms.** No part of it is over 8% now. It is three dependent reads, each through the store's index, a file, TLS, and the timers of every layer around storage.
 To halve it, the SQL would have to run at the stores, or a cold tenant would need a layout that one read can answer.
+On 8 cores, as in the first table, one run gave 365 µs for a recent row, 397 for an old one and 1,949 for the sum. That is 16,600, 12,600 and 3,800 tenants a second.
+
+Beside that cheaper sum, others' p99 on the idle machine was still 1.30, 1.51 and 1.51 times the calm one. So scans now get an eighth of a turn for each core, which had given 1.14 to 1.20 above.
+Its rate of 23 tenants a second was the benchmark's mistake: it counted only the lines that had left in order within a round of 1.5 s. By the workers' own counters it is 570 to 700.
+Three runs as built gave 1.00, 1.12 and 0.22, but on a shared disk whose calm p99 was 11 to 110 ms. **This build has yet to be timed on a quiet one.**

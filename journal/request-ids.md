@@ -18,6 +18,7 @@ A WebSocket has no headers, but tracing libraries put `traceparent` in a comment
 The audit log counts equal events as one, which bounds a flood. An id in the event's key would have ended that, so an event lists the first 16.
 
 `BenchmarkTag` draws, encodes, decodes and prints an id in 70 to 79 ns on a busy machine, or 111 to 129 ns with a trace, and allocates nothing. An answer grows by 38 bytes, and each hop's request by 9.
+In `bench app point`, run in turn, proxies and workers took 45.6, 47.4 and 58.7 µs a request without ids, and 48.2, 53.7 and 46.0 with them. That noise is far above what the ids should cost.
 
 ## The cause
 
