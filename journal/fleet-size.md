@@ -2,7 +2,7 @@
 
 At [1,000 workers](fleet.md#the-first-group-of-stores), the first group of stores was swamped, and forwarding collapsed. The status and `node remove` also read every tenant's head.
 
-**Later groups of stores no longer feel the fleet's size, and cold tenants no longer slow those commands on stores. The first group still takes about one call a second from each busy worker. The mesh held in an imitation of 1,000 workers, and hasn't been run at that size.**
+**Later groups of stores no longer feel the fleet's size, and cold tenants no longer slow those commands on stores. The first group still takes about one call a second from each busy worker. The mesh held in an imitation of 1,000 workers, and [took over a minute to settle](grown-fleet.md#a-thousand-workers) at that size.**
 
 All figures are from one machine that other work kept at a load of 20 to 400, with the nodes' data in memory. Each run was made once. Counts can be trusted, and times much less.
 

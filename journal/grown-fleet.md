@@ -9,3 +9,64 @@ These were written down before any machine was borrowed.
 1. **Do CPU for a request and p99 stay level up to a tenth of that load?** On one machine each proxy talks to three workers, so requests share packets. With 30 workers they share almost none, and loopback can't show what that costs.
 2. **What do tenants see there when a zone goes silent,** and when it returns?
 3. **Does forwarding through any worker hold at 1,000 workers?** [Its own entry](fleet-size.md#the-question-for-more-machines) has the recipe.
+
+## The machines
+
+All runs are of dca2097f, once each, on 72 virtual machines with 261 cores. Three coordinators had a core each, and nine stores two. Thirty workers and thirty generators had four each, and each generator ran three proxies.
+A third of each kind was in each zone. There were 40,000 tenants, and the largest had 20 MB.
+
+The machines' traffic passes through tunnels, which took as much CPU as a worker did. We added no delay, since a round trip already took 1 ms or more, inside a zone too.
+At 5,000 commits a second, a TCP handshake from a generator to a worker took a median of 1.8 ms, with a p99 of 13. Some machines lost up to 39% of their time to other guests. **So these machines can't show a p99 of 5 ms.**
+
+```sh
+paddock bench fleet app --cluster fleet --shard I/30 --tenants 40000 --large-mb 20 --start T --commits 15000 --duration 60s --ramp 30s --out I.json.gz
+```
+
+## A tenth of the load
+
+**It is carried with no error, but misses every aim for p99.** So we didn't go on to the whole load. Every run began with all tenants asleep, and the figures are from the 25 or 30 s after its ramp. All books were correct.
+
+| Commits a second | CPU µs a request | Of which the proxies | Reads, p50 and p99 in ms | One-request commits | ORM transactions |
+|---|---|---|---|---|---|
+| 5,000, with no token for the proxies | 474 | 145 | 6.4, 26 | 8.1, 35 | 48, 160 |
+| 5,000 | 486 | 167 | 4.0, 29 | 7.4, 40 | 29, 150 |
+| 15,000 | 270 | 94 | 5.2, 65 | 11, 107 | 43, 430 |
+
+- **CPU is nearly level.** At 15,000 each worker has 500 commits a second. On one machine, three workers with 470 each took 230 µs a request. What decides it is each worker's own load.
+- **The proxy's confirmation saves a round trip on a real network too,** for about the same CPU. The first row was an accident: `bench fleet app` didn't pass the plan's token to its proxies.
+- Three workers on starved machines handed their tenants to the others by themselves.
+- The longest wait at 15,000 was 5.5 s, for a transaction. We didn't trace it.
+
+## A silent zone
+
+One zone's coordinator, three stores and ten workers were cut off for 40 s, at 8,300 commits a second. That was meant to be 10,000, but five generators failed in their set-up. All books were correct. **The aims are missed.**
+
+| | Aim | Measured |
+|---|---|---|
+| The longest wait | 5 s | 7.2 s for a read, and 9.1 s for a whole transaction |
+| p99 after 10 s, where the calm one was about 40 ms | Twice that | 65 to 140 ms, and up to 2.3 s for 6 s while two slow workers handed their tenants over |
+| The longest wait after its return | 1 s | 5.1 s |
+| Errors | | 3,312 requests were refused as overloaded, and one more had an unknown outcome. 143 transactions were rolled back |
+
+- For the first 4 s the median of *all* requests was 0.3 to 0.5 s. The survivors' cores were about two thirds busy under the load alone, and the failovers filled them.
+- After the return, while tenants moved back, some requests waited exactly 5.03 s for their tenant's write turn. That is how long an abandoned transaction holds it.
+
+Two floods of administration calls also met timeouts of 9 s: 30 generators creating tenants faster than the stores could take them, and putting 40,000 to sleep while the balancer moved them.
+
+## A thousand workers
+
+The same machines then ran 20 workers on each of 50, with ten generators. These sent 15,000 postings and 1,500 reads a second through any worker, with no ramp, to 40,000 tenants and eight hot ones.
+That rate had [collapsed an earlier fleet](fleet.md#a-thousand-workers-are-a-million-connections) of this size within 20 s. The recipe's 60,000 wasn't tried, since this didn't pass.
+
+```sh
+paddock bench fleet run --cluster fleet --shard I/10 --start T --via keyed --conns 4 --duration 100s --active 40000 --commits 15000 --reads 1500 --hot 8 --out I.json.gz
+```
+
+| Seconds | p50, ms | p99, ms | Failed |
+|---|---|---|---|
+| 0 to 30 | 100 to 590 | 12,000 to 27,000 | 2,665, all of hot tenants |
+| 30 to 70 | 27 to 105 | 20,000, falling to 2,100 | 0 |
+| 70 to 100 | 19 to 31 | 190 to 720 | 0 |
+
+**It no longer collapses, but a cold mesh takes over a minute to settle.** Answers never stopped, no connection was replaced, and all books were correct. Ordinary tenants waited up to 17 s, and hot ones 45 s.
+Every worker must dial a hot tenant's writer within the first seconds, and that had a fifth of a core. The first group of stores was no limit: the fleet issued 4,700 tokens a second, and under the load one of that group's stores used 0.4 cores.

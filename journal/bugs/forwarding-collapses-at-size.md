@@ -15,4 +15,6 @@ It was redundant within 10 s, after 356 takeovers. At 1 Mbit/s for every four wo
 
 [An imitation of that size](../fleet-size.md#the-mesh), in which 96 workers each made about as many handshakes, recovered by itself. A harsher one found that starved nodes replaced sound connections, which is mended. That entry has the commands for a run with 1,000.
 
+[A run with 1,000 workers](../grown-fleet.md#a-thousand-workers) at 15,000 commits a second then recovered by itself. But it took 70 s, with waits of up to 45 s, and hot tenants' requests were refused. So this stays open.
+
 No test shows it: it needs about 1,000 workers.
