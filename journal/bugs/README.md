@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 24 | 7 | 4 | 1 |
-| [clients](#clients) | 11 | 11 | 2 | 12 | 21 | 7 | 1 |
+| [clients](#clients) | 11 | 11 | 2 | 13 | 21 | 7 | 1 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
 
@@ -591,6 +591,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Change feeds took the connections of other calls, and kept a proxy from stopping](feeds-take-the-connections.md) |
 | outage | [retryingFetch never resent a large request that a gateway had swallowed](js-swallowed-request-is-never-resent.md) |
 | outage | [On Node 20, `sendTimeoutMs` never fired once garbage had been collected](js-timeout-never-fires.md) |
+| outage | [Long after a partition has healed, tenants' writes stop for 5 s](late-begin-holds-the-turn.md) |
 | outage, **open** | [A sync of libSQL doesn't end while its tenant is busy](libsql-sync-of-busy-tenant-never-ends.md) |
 | outage | [One worker's bad certificate failed requests that the others would have served](one-bad-certificate-fails-requests.md) |
 | outage | [One tenant whose opening was cut short stopped the census of all](one-unsettled-head-stops-the-census.md) |

@@ -114,8 +114,18 @@ var dialer = net.Dialer{
 	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 15},
 }
 
-func dial(ctx context.Context, network, address string) (net.Conn, error) {
-	socket, err := dialer.DialContext(ctx, network, address)
+// dialSocket returns a connection whose close discards what it hasn't delivered. The kernel would otherwise go on
+// sending for minutes, and a BEGIN that arrived after a partition would hold the write turn for nobody.
+func dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if err == nil {
+		_ = socket.(*net.TCPConn).SetLinger(0) // it fails only if the connection has closed
+	}
+	return socket, err
+}
+
+func dial(ctx context.Context, _, address string) (net.Conn, error) {
+	socket, err := dialSocket(ctx, address)
 	return rawconn.Wrap(socket), err
 }
 

@@ -158,7 +158,7 @@ func (s *Sender) upgrade(workerURL, token string) *mux.Client {
 
 // connect returns a stream to a worker, and its socket if that is on the loop.
 func (s *Sender) connect(ctx context.Context, to *url.URL) (stream net.Conn, socket *loop.Socket, err error) {
-	stream, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), to.Scheme)))
+	stream, err = dialSocket(ctx, net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), to.Scheme)))
 	if err == nil && s.config.OnLoop {
 		socket, err = loop.Adopt(stream)
 		stream = socket
