@@ -13,7 +13,7 @@ The cause was a budget on length together with a rule to lose no fact. Each fix 
 |---|---|
 | Delete the rare cases | It is the shortest, but testers check the program against these rules, and they are written nowhere else |
 | Keep them at the end of each page | The page still looks as hard as its hardest rule, and the next fix adds to it |
-| **Sort by reader** | Chosen. A task's page has what a user does and sees. `reference/` has what a user looks up after an error. `internals/` has what a user can neither see nor act on, and `internals/fine-rules.md` has a section for each page's leftovers |
+| **Sort by reader** | Chosen. A task's page has what a user does and sees. `reference/` has what a user looks up after an error. `internals/` has what a user can neither see nor act on, and the fine rules have a section for each page's leftovers |
 
 Plain sentences are longer. So the hand-written part of `docs/` is as long as it was, and the gain is in what a newcomer must read. These are words, by `wc -w`:
 
@@ -28,7 +28,31 @@ Plain sentences are longer. So the hand-written part of `docs/` is as long as it
 | Storage | 2,900 | 1,000 |
 | Performance | 7,200 | 1,500 |
 
-The goal for the manual without its internals is 20,000 words. It has about 49,000, of which 9,000 are generated. The guarantees, the API, the benchmarks and the page on scale are still to be rewritten.
+That left about 40,000 hand-written words outside the internals, against a goal of 20,000.
+
+## After twenty more features
+
+Each feature then came with a page, written by its author, and each tester's fix added a sentence to that page. The guides, without the reference, grew to 46,000 words. The sorting above hadn't held, since nothing told an author where a rare case belongs. `CONTRIBUTING.md` now does.
+
+We sorted again, by one question: would a reader who does this job for the first time do it wrong without this sentence? If not, it went to the fine rules, which now have a page for each part of the manual.
+The guarantees became two pages, since a table of test names can't tell a newcomer whether to trust the system.
+
+| Words | Before | After |
+|---|---|---|
+| The guides | 46,000 | 25,500 |
+| Of which the guarantees | 5,200 | 900 |
+| The hand-written reference | 8,800 | 10,700 |
+| The changelog | 4,000 | 2,900 |
+
+**The goal is still missed.** The guides cover about thirty jobs, at some 800 words each. What could still go is their examples and warnings.
+
+Reading the pages in order found contradictions that no test could. One page said that backups lack the audit log, and another that a continuous one copies it. The limit of 1 MiB on migrations was the cluster's on one page, and a group's on another.
+Two neighbouring sentences gave different fates to a tenant whose group is deleted. In each case a later change had added its sentence, and left the earlier one.
+
+## Plots
+
+Figures had been copied between the README and the page on performance, and both had gone stale. One script now writes the plots and their tables from one file.
+It needs only Python's own library, since a bar with a range is two lines of SVG. At first each number stood beyond its range's line, where it read as the highest run, so it now stands before its bar.
 
 ## Keeping it true
 
