@@ -77,6 +77,9 @@ It is a real trade. We kept the wide gate, since the longest wait comes first, a
 A takeover with its first request costs its new writer about 0.9 ms, and no part of that is much over a tenth. So 8,000 of them keep three workers of two cores busy for nearly 2 s, and another tenant's commit waits 2 to 3 ms at each of its hops.
 The worst moment is the first 0.2 s, when the hot tenants replay their logs and work off their backlogs. The proxy also collects its garbage once, for 30 to 90 ms, as its 8,000 new connections arrive.
 
+**A pause through the proxy sometimes still costs far more.** In two of five runs on the busy machine, everyone waited up to 0.4 s, from 1.4 to 1.8 s after the pause, just as the proxy sent its backlog on. The others' p99 was then 160 and 230 ms.
+Neither run was traced. The second had `--app-rate 200`, and that traffic's p99 was 250 ms for reads and 750 for transactions. After a kill, in one run, it was 44 and 245.
+
 ## A silent zone
 
 Nine workers in three zones served 3,000 tenants, at 1,500 requests a second through a proxy. One zone then went silent for 16 s, with its store and its coordinator. In one run, the longest wait was 1.5 s.
@@ -112,7 +115,7 @@ A tenant of 4.7 GB ran only on the overloaded cores, in memory, at 100 commits a
 
 ## Wrong guesses
 
-- That a proxy's questions to a paused standby would hold reads up. They don't: in the first 0.8 s of the pause no read took over 15 ms.
+- That a proxy's questions to a paused standby would hold reads up. They don't: in the first 0.8 s of the pause no read of the first run took over 15 ms.
 - That importing had become slow, since the 4.7 GB took 150 s. Most of the check's CPU went on handing each page's read to another goroutine. But that happens only where the kernel can't promise a read without waiting, and this data was on tmpfs, which makes no such promise.
 
 ## The changed test
