@@ -101,7 +101,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	defer c.reads.Add(1)
 	n, err := c.Conn.Read(p)
 	if n > 0 && c.between.Swap(false) && c.from.server.config.Start != nil && !c.from.stopping.Load() {
-		if _, size := readPlain(p[:n], nil); size > 0 {
+		if _, size, _ := readPlain(p[:n]); size > 0 {
 			c.ahead, c.next = bytes.Clone(p[:n]), c.newPlainGuest
 			return 0, io.EOF
 		}

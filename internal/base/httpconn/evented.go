@@ -55,23 +55,20 @@ type plainGuest struct {
 	finished  atomic.Bool
 	owes      bool // an answer, as of the last Receive, which will then be called again
 
-	report    func(time.Duration) // tellProgress, made once
 	reporting sync.Mutex
-	followed  bool // the request has asked for progress, and its answer hasn't begun; guarded by reporting
+	answers   uint64 // that have begun; guarded by reporting
 }
 
 func (c *conn) newPlainGuest(d *duplex.Conn) duplex.Guest {
 	c.reads.Add(1)
-	g := &plainGuest{conn: c, loop: d}
-	g.report = g.tellProgress
-	return g
+	return &plainGuest{conn: c, loop: d}
 }
 
 func (g *plainGuest) Receive(in []byte) int {
 	if g.owes = g.handling.Load() || g.loop.Crowded(); g.owes || len(in) == 0 || g.finished.Load() {
 		return 0
 	}
-	r, size := readPlain(in, g.report)
+	r, size, wantsProgress := readPlain(in)
 	g.between.Store(false)
 	switch {
 	case size == 0 || size > len(in) && g.impatient.Load(), g.from.stopping.Load(): // see Admit
@@ -81,7 +78,9 @@ func (g *plainGuest) Receive(in []byte) int {
 		g.reads.Add(1)
 		g.handling.Store(true)
 		g.owes = true
-		g.follow(r.Report != nil)
+		if wantsProgress {
+			r.Report = g.progress()
+		}
 		g.from.server.config.Start(g.ctx, g.conn, r, g)
 		return size
 	}
@@ -114,14 +113,14 @@ func (g *plainGuest) Answer(a mux.Answer) {
 		go g.AnswerFrom(a, bytes.NewReader(a.Body), int64(len(a.Body)))
 		return
 	}
-	g.follow(false)
+	g.endProgress()
 	last := g.leaving.Load()
 	g.loop.Send(appendPlainHead(make([]byte, 0, 256), &a, int64(len(a.Body)), last), a.Body)
 	g.answered(last)
 }
 
 func (g *plainGuest) AnswerFrom(a mux.Answer, body io.Reader, length int64) {
-	g.follow(false)
+	g.endProgress()
 	last := g.leaving.Load()
 	part := make([]byte, min(length, 64<<10))
 	for head := appendPlainHead(nil, &a, length, last); (head != nil || length > 0) && g.loop.AwaitRoom(); head = nil {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"net/http"
 	"strconv"
-	"time"
 
 	"paddock/api"
 	"paddock/internal/base/mux"
@@ -23,15 +22,14 @@ const maxPlainBody = 30 << 10
 type plainHead struct {
 	mux.Request[[]byte]
 	host, length, publicURL []byte
-	id, parent              []byte
+	id, parent, connection  []byte
 	version3                bool
-	report                  func(time.Duration)
 }
 
 // readPlain returns the request at the front of in, and its size, which is 0 unless it is plain and its headers have arrived.
-// It has a body only if all of that has too, and report only if it asks for progress.
-func readPlain(in []byte, report func(time.Duration)) (_ mux.Request[[]byte], size int) {
-	h := plainHead{report: report}
+// It has a body only if all of that has too.
+func readPlain(in []byte) (_ mux.Request[[]byte], size int, wantsProgress bool) {
+	var h plainHead
 	head := in[:min(len(in), maxHeader)]
 	rest, ok := h.cutLine(head)
 	for ok && !bytes.HasPrefix(rest, []byte("\r\n")) {
@@ -40,13 +38,13 @@ func readPlain(in []byte, report func(time.Duration)) (_ mux.Request[[]byte], si
 	length, err := strconv.ParseUint(string(h.length), 10, 16)
 	token, bearer := bytes.CutPrefix(h.Token, []byte("Bearer "))
 	if !ok || err != nil || length > maxPlainBody || !bearer || len(h.host) == 0 || token[0] == ' ' || h.version3 && string(h.publicURL) != api.NoPublicURL {
-		return h.Request, 0
+		return h.Request, 0, false
 	}
 	bodyAt := len(head) - len(rest) + len("\r\n")
 	if h.Token, size = token, bodyAt+int(length); size <= len(in) {
 		h.Body, h.Tag = in[bodyAt:size], trace.Parse(h.id, h.parent)
 	}
-	return h.Request, size
+	return h.Request, size, string(h.connection) == api.HeaderProgress
 }
 
 // lowered has the small form of each byte that the name of a tenant or a header may have here, and otherwise 0.
@@ -130,11 +128,10 @@ func (h *plainHead) note(name, value []byte) (ok bool) {
 		h.Throttled = true
 		return true
 	case "connection":
-		if string(value) == api.HeaderProgress {
-			h.Report = h.report
-			return true
+		if string(value) != api.HeaderProgress && !bytes.EqualFold(value, []byte("keep-alive")) {
+			return false
 		}
-		return bytes.EqualFold(value, []byte("keep-alive"))
+		field = &h.connection
 	case "transfer-encoding", "expect", "origin", "upgrade", "paddock-patience":
 		return false
 	default:

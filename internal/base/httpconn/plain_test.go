@@ -15,6 +15,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/trace"
 )
 
 func post(headers, body string) string {
@@ -42,16 +43,33 @@ func TestTheGoClientsRequestIsPlainAndHearsOfProgressOnlyBeforeItsAnswer(t *test
 	}
 }
 
+func TestARequestHearsOfNoProgressOfTheOneBefore(t *testing.T) {
+	t.Parallel()
+	reports := make(chan func(time.Duration), 2)
+	reports <- func(time.Duration) {}
+	config := Config{Handle: echoing.Handle, Start: func(_ context.Context, _ Peer, r mux.Request[[]byte], to mux.Answerer) {
+		reports <- r.Report
+		(<-reports)(time.Minute)
+		to.Answer(mux.Answer{Status: http.StatusOK, Body: r.Body})
+	}}
+	in := bufio.NewReader(dial(t, config, asGoClient(post("", "first"))+asGoClient(post("", "second"))))
+	if answer, next := readAnswer(in), readAnswer(in); answer != "first" || next != "second" {
+		t.Errorf("there came %q and %q", answer, next)
+	}
+}
+
 func FuzzAPlainRequestMeansTheSameToFasthttp(f *testing.F) {
 	for _, headers := range []string{
 		"", "Idempotency-Key: k\r\nPaddock-Stamp: 1\r\nconnection: keep-alive\r\n", "Content-Length: 1\r\n", "Transfer-Encoding: chunked\r\n",
 		"Transfer-Encoding : chunked\r\n", "a: b\nContent-Length: 1\r\n", "Authorization: Bearer other\r\n", "Idempotency-Key: a\r\n b\r\n", "Connection: close\r\n",
+		"Connection: keep-alive\r\nConnection: Paddock-Progress\r\n", "Paddock-Request-Id: 00000000000000ff\r\n",
+		"traceparent: 00-" + strings.Repeat("a", 32) + "-" + strings.Repeat("b", 16) + "-01\r\n",
 	} {
 		f.Add(post(headers, "{}") + "next")
 		f.Add(asGoClient(post(headers, "{}")))
 	}
 	f.Fuzz(func(t *testing.T, sent string) {
-		got, size := readPlain([]byte(sent), nil)
+		got, size, wantsProgress := readPlain([]byte(sent))
 		if size == 0 || size > len(sent) {
 			return
 		}
@@ -66,6 +84,10 @@ func FuzzAPlainRequestMeansTheSameToFasthttp(f *testing.F) {
 		h := &x.Request.Header
 		want := mux.Request[[]byte]{Tenant: target.Tenant, Token: token, Key: h.Peek(api.HeaderKey), Stamp: h.Peek(api.HeaderStamp), Body: x.PostBody()}
 		want.Throttled = len(h.Peek(api.HeaderThrottled)) > 0
+		want.Tag = trace.Parse(h.Peek(api.HeaderRequestID), h.Peek("traceparent"))
+		if wantsProgress != asksForProgress(h) {
+			t.Fatalf("that it asks for progress is %t, but not to fasthttp", wantsProgress)
+		}
 		needsNoURL := target.Endpoint == PipelineV2 || target.Endpoint == PipelineV3 && string(h.Peek(api.HeaderPublicURL)) == api.NoPublicURL
 		if fmt.Sprint(got) != fmt.Sprint(want) || string(rest) != sent[size:] || !needsNoURL || h.ConnectionClose() {
 			t.Fatalf("read %v, where fasthttp reads %v and leaves %q", got, want, rest)

@@ -15,7 +15,7 @@ import (
 //
 // It asks in the header Connection, which gateways don't pass on: some would take a 102 for the answer.
 func Progress(x *fasthttp.RequestCtx) (report func(ran time.Duration), stop func()) {
-	if string(x.Request.Header.Peek(fasthttp.HeaderConnection)) != api.HeaderProgress {
+	if !asksForProgress(&x.Request.Header) {
 		return nil, nil
 	}
 	var writing sync.Mutex // which stop keeps for good
@@ -30,21 +30,30 @@ func Progress(x *fasthttp.RequestCtx) (report func(ran time.Duration), stop func
 	}, writing.Lock
 }
 
+func asksForProgress(h *fasthttp.RequestHeader) bool {
+	return string(h.Peek(fasthttp.HeaderConnection)) == api.HeaderProgress
+}
+
 func interim(ran time.Duration) []byte {
 	return fmt.Appendf(nil, "HTTP/1.1 102 Processing\r\n%s: %d\r\n\r\n", api.HeaderProgress, ran.Milliseconds())
 }
 
-// tellProgress is what [Progress] returns, for a plain request.
-func (g *plainGuest) tellProgress(ran time.Duration) {
+// progress is [Progress] for a plain request. A report may come after the answer, and must not pass for the next request's.
+func (g *plainGuest) progress() func(ran time.Duration) {
 	g.reporting.Lock()
 	defer g.reporting.Unlock()
-	if g.followed && !g.loop.Crowded() {
-		g.loop.Send(interim(ran))
+	before := g.answers
+	return func(ran time.Duration) {
+		g.reporting.Lock()
+		defer g.reporting.Unlock()
+		if g.answers == before && !g.loop.Crowded() {
+			g.loop.Send(interim(ran))
+		}
 	}
 }
 
-func (g *plainGuest) follow(followed bool) {
+func (g *plainGuest) endProgress() {
 	g.reporting.Lock()
 	defer g.reporting.Unlock()
-	g.followed = followed
+	g.answers++
 }
