@@ -246,16 +246,28 @@ func (p *Pool) Trim(before time.Time) {
 	}
 }
 
+// takeOldest settles for the oldest of a random sample of the classes, since each of thousands of connections may have its own.
 func (p *Pool) takeOldest(before time.Time) *Conn {
+	const sample = 32
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var oldest spare
+	if before.IsZero() && !p.full() { // as after each request of a transaction
+		return nil
+	}
+	oldest, seen := spare{}, 0
+	found := func() bool { return oldest.conn != nil && (p.full() || !oldest.since.After(before)) }
 	for _, shelf := range p.byClass {
-		if same := shelf.spares; len(same) > 0 && (oldest.conn == nil || same[0].since.Before(oldest.since)) {
-			oldest = same[0]
+		if len(shelf.spares) == 0 {
+			continue
+		}
+		if first := shelf.spares[0]; seen == 0 || first.since.Before(oldest.since) {
+			oldest = first
+		}
+		if seen++; seen >= sample && found() {
+			break
 		}
 	}
-	if oldest.conn == nil || !p.full() && oldest.since.After(before) {
+	if !found() {
 		return nil
 	}
 	p.remove(oldest.conn)

@@ -1,6 +1,7 @@
 package sqlite
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 )
@@ -48,5 +49,54 @@ func TestTheConnectionThatIsIdleLongestGoesFirstWhateverItsClass(t *testing.T) {
 			t.Errorf("connection %d was closed before an older one", 2+i)
 		}
 		p.Put(c)
+	}
+}
+
+// withOwnClasses returns a pool whose idle connections can each serve only one schema.
+func withOwnClasses(tb testing.TB, count int) (p *Pool, putAnother func()) {
+	p = NewPool(tb.TempDir(), 1<<40)
+	tb.Cleanup(func() { p.Resize(0) })
+	on, made := Binding{Ctx: tb.Context(), Pages: fileOf(tb, `CREATE TABLE t(a)`)}, uint64(0)
+	schema, err := ReadSchema(on.Ctx, on.Pages)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	putAnother = func() {
+		c, err := p.Get(on, schema)
+		if err != nil {
+			tb.Fatal(err)
+		}
+		made++
+		c.whole = true
+		binary.BigEndian.PutUint64(c.schema.sum[:], made)
+		p.Put(c)
+	}
+	for range count {
+		putAnother()
+	}
+	return p, putAnother
+}
+
+func TestAmongManyClassesATrimClosesExactlyThoseThatHaveIdledTooLong(t *testing.T) {
+	t.Parallel()
+	p, putAnother := withOwnClasses(t, 5)
+	before := time.Now()
+	time.Sleep(time.Microsecond)
+	for range 64 {
+		putAnother()
+	}
+	if p.Trim(before); p.Stats().Idle != 64 {
+		t.Errorf("%d connections are left, of 5 old and 64 new ones", p.Stats().Idle)
+	}
+}
+
+func BenchmarkAFullPoolOfSchemasThatShareNothing(b *testing.B) {
+	p, putAnother := withOwnClasses(b, maxIdleConns)
+	for name, do := range map[string]func(){"put": putAnother, "resize": func() { p.Resize(1 << 40) }} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				do()
+			}
+		})
 	}
 }
