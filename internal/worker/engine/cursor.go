@@ -11,12 +11,14 @@ import (
 // The baton leads a cursor. So a cursor can start early only once its remaining steps tell what they will
 // make of the stream, and it fails if they then do otherwise.
 
-// chunkBytes returns how much of a cursor is sent at a time.
-func (req *Request) chunkBytes() int64 {
-	if req.LargeChunks {
-		return 1 << 20
+// A cursor is sent in chunks of these sizes.
+const smallChunk, largeChunk = 128 << 10, 1 << 20
+
+func (r *run) chunkBytes() int64 {
+	if r.largeChunks {
+		return largeChunk
 	}
-	return 128 << 10
+	return smallChunk
 }
 
 var errNotAsForeseen = fmt.Errorf("%w: a BEGIN, COMMIT or ROLLBACK of this cursor failed or was skipped after its baton was sent, "+
@@ -88,7 +90,9 @@ func (r *run) flush() error {
 		if r.stream != nil {
 			r.stream.sending.Store(true)
 		}
-		return r.whileNotReading(func() error { return r.req.Flush(chunk, r.basis()) })
+		err = r.whileNotReading(func() error { return r.req.Flush(chunk, r.basis()) })
+		r.largeChunks = r.req.LargeChunks && r.kept.Share(r.cursorMemory(largeChunk)) == nil // speed is no reason to overdraw
+		return err
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -136,6 +137,48 @@ func TestACursorSendsWhatItHasBeforeThatPassesTheLimit(t *testing.T) {
 	wide := `SELECT n AS "` + strings.Repeat("x", 600_000) + `" FROM counter WHERE n < 0`
 	want(0, true, wide, `BEGIN`)
 	want(0, false, wide, `COMMIT`)
+}
+
+func TestCursorsGetLargePartsOnlyFromMemoryThatIsFree(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		e := newSmallEngine(t, 64<<20)
+		body, err := json.Marshal(object{"batch": object{"steps": []object{{"stmt": stmt(`SELECT zeroblob(1000) FROM generate_series(1, 1000)`)}}}})
+		must(t, err)
+		named := func(name string) *tenant {
+			tn := newTenant(t, e, counter)
+			tn.name = name
+			tn.moveTo(e)
+			return tn
+		}
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		var large atomic.Int64
+		for i := range 18 {
+			tn := named(strconv.Itoa(i))
+			req := tn.request("", body)
+			req.Cursor, req.Flush = true, func(part []byte, _ engine.Basis) error {
+				if req.LargeChunks = true; len(part) > 1e6 {
+					large.Add(1)
+				}
+				time.Sleep(2 * time.Second)
+				return nil
+			}
+			clients.Go(func() {
+				if _, _, err := tn.Serve(t.Context(), req, nil); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(3 * time.Second)                             // until all wait with their second parts
+		for _, name := range []string{"neighbour", "another"} { // the first may overdraw any pool
+			s := named(name).stream()
+			s.want(`BEGIN`, "")
+			s.want(`UPDATE counter SET n = 7 RETURNING n`, "7")
+		}
+		if large.Load() == 0 {
+			t.Error("no cursor got a large part")
+		}
+	})
 }
 
 func TestSlowCursorsOfLargeRowsAreBoundedAndHoldUpNobody(t *testing.T) {

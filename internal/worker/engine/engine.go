@@ -66,7 +66,7 @@ type Request struct {
 
 	// Flush, if set, takes the leading chunks of a large cursor that only reads.
 	Flush func(chunk []byte, basis Basis) error
-	// LargeChunks is for a cursor whose every chunk waits long. Flush may change it.
+	// LargeChunks asks for those, as far as memory is free. Flush sets it for a cursor that small ones would hold back.
 	LargeChunks bool
 
 	// Keep, if set, takes over the claim on memory under which a large answer was made.

@@ -124,6 +124,11 @@ func (r *run) keptMemory() int64 {
 	return bytes
 }
 
+// cursorMemory is keptMemory for a cursor whose chunk has so many bytes.
+func (r *run) cursorMemory(chunk int) int64 {
+	return r.keptMemory() + 2*int64(chunk) + r.req.bodyMemory
+}
+
 // keepStream claims the memory of a stream that the writer is about to hold.
 func (r *run) keepStream() error {
 	defer r.engine.makeRoom()
@@ -135,7 +140,7 @@ func (r *run) keepStream() error {
 // would hold up others. A later chunk can't wait for room, since it would keep that memory meanwhile.
 func (r *run) keepCursor() (err error) {
 	defer r.engine.makeRoom()
-	switch bytes := r.keptMemory() + 2*int64(r.answer.Len()) + r.req.bodyMemory; {
+	switch bytes := r.cursorMemory(r.answer.Len()); {
 	case r.flushed:
 		err = r.kept.Stretch(bytes)
 	case r.kept.Keep(bytes) != nil:

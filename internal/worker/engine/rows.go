@@ -31,7 +31,7 @@ func (r *run) Row(values []hrana.Value) error {
 	switch size := int64(r.answer.Len()); {
 	case size > r.limits.ResultBytes:
 		return r.limits.ResultError()
-	case size >= min(r.req.chunkBytes(), r.limits.ResultBytes/2) && r.streams():
+	case size >= min(r.chunkBytes(), r.limits.ResultBytes/2) && r.streams():
 		return r.flush()
 	}
 	return nil

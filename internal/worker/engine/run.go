@@ -26,11 +26,12 @@ type run struct {
 	meter
 	watched
 
-	chance   chance
-	forecast forecast
-	reading  bool // it is one of the tenant's reads
-	glances  bool // and may see an earlier version
-	queued   queuedRun
+	chance      chance
+	forecast    forecast
+	largeChunks bool // its cursor has the memory for those
+	reading     bool // it is one of the tenant's reads
+	glances     bool // and may see an earlier version
+	queued      queuedRun
 
 	migrating bool // it is in [Script.Exec]
 	sparing   bool // and no foreign key's action may change a row in its statement
