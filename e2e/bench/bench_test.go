@@ -123,6 +123,17 @@ func TestNodeNoticesAWrongBalance(t *testing.T) {
 	}
 }
 
+func TestABenchmarkLeavesTheFoundingToAnotherRelease(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	term := devtest.Terminal{T: t, Dir: t.TempDir()}
+	withoutInit := filepath.Join(term.Dir, "earlier")
+	if err := os.WriteFile(withoutInit, []byte("#!/bin/sh\n[ $1 != init ] && exec "+devtest.Binary(t)+` "$@"`), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	term.Prints("books=ok", "bench --tenants 2 --clients 1 --warmup 0s --duration 1s --binary", withoutInit)
+}
+
 func TestTheApplicationRunsThroughAnUpgrade(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()

@@ -17,8 +17,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
-| [overload](#overload) | 0 | 0 | 0 | 24 | 7 | 4 | 1 |
-| [clients](#clients) | 11 | 11 | 2 | 13 | 21 | 7 | 1 |
+| [overload](#overload) | 0 | 0 | 0 | 24 | 8 | 4 | 1 |
+| [clients](#clients) | 11 | 11 | 2 | 13 | 21 | 8 | 1 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
 
@@ -547,6 +547,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Statements on a view filled the worker's memory with other statements' names](view-statements-hold-every-name.md) |
 | refusal | [Requests fail or run late at the edges of their 9 s](edges-of-the-time-bound.md) |
 | refusal | [A writer with a full disk keeps its tenants, and fails their larger statements](full-disk-keeps-its-tenants.md) |
+| refusal | [Cursors' large parts take the memory of other tenants' transactions](large-parts-take-transactions-memory.md) |
 | refusal | [One long read, or a cursor that is read slowly, gets its tenant's writes refused](long-read-refuses-writes.md) |
 | refusal | [A neighbour's arguments count against a tenant's `memory_bytes`, so its tiny statements fail](neighbour-uses-up-memory-limit.md) |
 | refusal | [A forwarded answer that was still arriving over a slow link got 504 at 9 s](slow-answer-gets-504.md) |
@@ -623,6 +624,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [`retryingFetch` sends a slow query again after its event loop has stood still](blocked-event-loop-resends-query.md) |
 | minor | [A request whose token or tenant had ended stayed on a cut-off worker for 9 s](ended-token-waits-on-cut-off-worker.md) |
 | minor | [A tenant's feed missed an update from 0.0 to -0.0](feed-misses-the-sign-of-zero.md) |
+| minor | [A late report of progress goes to the connection's next request](late-progress-goes-to-next-request.md) |
 | minor | [The proxy dropped `Paddock-Patience`](proxy-ignores-patience.md) |
 | minor | [`Transact` repeated a transaction whose statement was too large](transact-repeats-large-statement.md) |
 | minor | [Open transactions passed the Go client's `MaxConns`](transactions-pass-max-conns.md) |

@@ -15,8 +15,6 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"paddock/internal/cluster/founding"
-	"paddock/internal/cluster/token"
 	"paddock/internal/deploy/process"
 )
 
@@ -72,16 +70,9 @@ func (c *Cluster) StartAfresh(ctx context.Context) error {
 }
 
 func (c *Cluster) launch(ctx context.Context) error {
-	secret, err := founding.Files(c.layout.secretFile()).KeepSecret(ctx)
-	if err != nil {
+	if err := c.keepTokens(ctx); err != nil {
 		return err
 	}
-	id, err := c.keepID(ctx, secret)
-	if err != nil {
-		return err
-	}
-	c.key = id.Key(secret)
-	c.AdminToken, c.ProxyToken = token.Admin(c.key), token.FirstProxy(c.key)
 	if err := os.RemoveAll(filepath.Join(c.Dir, ManifestFile)); err != nil {
 		return err
 	}

@@ -35,6 +35,8 @@ type Config struct {
 	IdleAfter  time.Duration
 	WorkerArgs []string
 	InitArgs   []string // for `paddock init`
+	// Founded is what [Found] has returned, if Binary may be a release that makes its tokens in another way.
+	Founded *Manifest
 
 	// Advertise is called once for each address at which a node listens for other nodes, and returns
 	// the one that they should dial, such as a proxy's.

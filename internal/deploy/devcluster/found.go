@@ -1,19 +1,67 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"paddock/internal/base/clusterid"
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/founding"
+	"paddock/internal/cluster/token"
+	"paddock/internal/deploy/process"
 )
+
+// Found has the program's own `paddock dev` make a cluster in the directory, and stops it again. So the program may be
+// of another release. Of the config it uses Binary, Dir, Workers, IdleAfter and WorkerArgs, and pin goes before the command.
+func Found(ctx context.Context, config Config, pin []string) (*Manifest, error) {
+	config, err := config.withDefaults()
+	if err != nil {
+		return nil, err
+	}
+	dev := &process.Process{Name: "paddock dev", Log: filepath.Join(config.Dir, "dev.log"), Argv: slices.Concat(pin, []string{
+		config.Binary, "dev", "--dir", config.Dir, "--port", "0", "--workers", strconv.Itoa(config.Workers),
+		"--idle-after", config.IdleAfter.String(), "--",
+	}, config.WorkerArgs)}
+	if err := dev.Start(); err != nil {
+		return nil, err
+	}
+	defer dev.Kill()
+	for dev.Running() && ctxtime.Sleep(ctx, 20*time.Millisecond) {
+		if manifest, err := ReadManifest(config.Dir); err == nil {
+			return &manifest, dev.Stop()
+		}
+	}
+	return nil, cmp.Or(ctx.Err(), fmt.Errorf("`%s dev` has ended:\n%s", config.Binary, dev.LogTail(20)))
+}
+
+// keepTokens sets the cluster's tokens, and first makes its secret and its id if it is new.
+func (c *Cluster) keepTokens(ctx context.Context) error {
+	if m := c.layout.Founded; m != nil {
+		c.AdminToken, c.ProxyToken = m.AdminToken, m.ProxyToken
+		return nil
+	}
+	secret, err := founding.Files(c.layout.secretFile()).KeepSecret(ctx)
+	if err != nil {
+		return err
+	}
+	id, err := c.keepID(ctx, secret)
+	if err != nil {
+		return err
+	}
+	c.key = id.Key(secret)
+	c.AdminToken, c.ProxyToken = token.Admin(c.key), token.FirstProxy(c.key)
+	return nil
+}
 
 // keepID returns the id of the cluster that the directory or the bucket holds, or else draws one.
 func (c *Cluster) keepID(ctx context.Context, secret []byte) (id clusterid.ID, _ error) {
@@ -46,6 +94,9 @@ func (c *Cluster) keepID(ctx context.Context, secret []byte) (id clusterid.ID, _
 
 // found finishes the founding, if that is due. It gives up if one of the running nodes ends.
 func (c *Cluster) found(ctx context.Context, running []*Node) error {
+	if c.layout.Founded != nil {
+		return nil
+	}
 	if unfounded, err := founding.Files(c.layout.secretFile()).Unfounded(); !unfounded {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -58,7 +57,8 @@ func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) 
 	if d.program, err = filepath.Abs(cmp.Or(l.Cluster.Binary, self)); err != nil {
 		return err
 	}
-	manifest, err := l.found(ctx, d.program, dir)
+	l.Cluster.Dir = dir
+	manifest, err := devcluster.Found(ctx, l.Cluster, l.Pin)
 	if err != nil {
 		return err
 	}
@@ -101,24 +101,6 @@ func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) 
 
 func zoneName(zone int) string  { return fmt.Sprint("zone-", zone) }
 func proxyName(zone int) string { return fmt.Sprint("proxy-", zone) }
-
-// found lets `paddock dev` make a cluster in dir, and stops it again.
-func (l Lab) found(ctx context.Context, program, dir string) (devcluster.Manifest, error) {
-	dev := &process.Process{Name: "paddock dev", Log: filepath.Join(dir, "dev.log"), Argv: slices.Concat(l.Pin, []string{
-		program, "dev", "--dir", dir, "--port", "0", "--workers", strconv.Itoa(cmp.Or(l.Cluster.Workers, zones.Count)),
-		"--idle-after", l.Cluster.IdleAfter.String(), "--",
-	}, l.Cluster.WorkerArgs)}
-	if err := dev.Start(); err != nil {
-		return devcluster.Manifest{}, err
-	}
-	defer dev.Kill()
-	for dev.Running() && ctxtime.Sleep(ctx, 20*time.Millisecond) {
-		if manifest, err := devcluster.ReadManifest(dir); err == nil {
-			return manifest, dev.Stop()
-		}
-	}
-	return devcluster.Manifest{}, cmp.Or(ctx.Err(), fmt.Errorf("`%s dev` has ended:\n%s", program, dev.LogTail(20)))
-}
 
 func (d *Deployment) startNodes(ctx context.Context, settings api.Settings) error {
 	if err := process.Each(d.nodes, (*devcluster.Node).Start); err != nil {

@@ -99,6 +99,11 @@ func (l Lab) start(ctx context.Context) (*Site, error) {
 	}
 	config.Exited = l.logExit
 	l.Log.Printf("starting a cluster in %s", dir)
+	if config.Binary != "" {
+		if config.Founded, err = devcluster.Found(ctx, config, l.Pin); err != nil {
+			return nil, errors.Join(err, remove())
+		}
+	}
 	local, err := devcluster.Start(ctx, config)
 	if err != nil {
 		return nil, errors.Join(err, remove())
