@@ -110,6 +110,8 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 			if facts.LastAudited != "" {
 				s.awaitAudited(facts.LastAudited)
 			}
+			s.operator().Prints("at level 1, and every node can run at level 2", "upgrade status")
+			s.operator().Prints("at level 2", "upgrade finish")
 			// Again from storage alone, now that this version has written on top of the old one.
 			for name := range facts.Tenants {
 				s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK)

@@ -75,7 +75,7 @@ They now end as soon as no other worker takes tenants and over a third of the st
 ## The proof
 
 With the tag `faults`, `PADDOCK_POSE_AS=1` makes a node the next release, and `2` the one after it. At their level, log records, manifests, replication's messages and stores' replies begin with a mark that other nodes can't read.
-`TestAFleetOfTwoReleasesRollsBackAndForwardUnderFaults` runs the verifier through a half roll, faults, a roll-back, a whole roll, `finish`, and a zone of the release after that. No base commit is named yet.
+`TestAFleetOfTwoReleasesRollsBackAndForwardUnderFaults` runs the verifier through a half roll, faults, a roll-back, a whole roll, `finish`, and a zone of the release after that.
 
 As a check of the trial itself, a build that wrote the mark before the level had risen failed it within 4 s.
 
@@ -169,3 +169,44 @@ It found that [the `libsql` package failed](bugs/proxy-restart-redirects-rust-cl
 
 On the overloaded machine a restart's longest call was mostly 0.4 to 1.3 s. With large answers it was 0.9 s, against 0.5 s with no restart, and 2.8 s in a busier run.
 With 256 callers flat out on one tenant it was 3.0 s, and four restarts failed 20 calls of the 64 callers on one WebSocket. Those were not run. So at peak, reload a proxy rather than restart it.
+
+## The base
+
+Base: b26b9e85da0b7948315624a70dd4adebabe4186c
+
+That commit runs only at level 1. Every later one must roll from it until 0.4 is released, which will have both levels. All the rolls above went to a posed level.
+
+### What level 2 changes
+
+We wanted a change that users gain from, in both a stored format and a message. Traffic between zones is usually paid for by the byte, so we looked at what replication sends.
+
+**Messages.** Each had all its fields, about 50 bytes, though a confirmation needs a quarter of that. At level 2, a varint says which groups of fields follow. Level 1 is the same code with every group present.
+
+**Log records.** These are the last 400 of one worker's log, from the first seconds of `bench app`, when many pages split. The times are from a busy machine.
+
+| | Bytes a record | µs a record |
+|---|---|---|
+| As they were | 858 | |
+| **S2** | 763 | 0.9 |
+| S2, only from 1 KiB | 803 | 0.5 |
+| S2's "better" mode | 783 | 1.8 |
+| Zstandard, fastest | 751 | 14 |
+
+More phrases for receipts were the first idea, but a posting's answer has only 76 bytes left. To compress the change in place of the record would have put S2's output into checkpoints, which then use Zstandard on it.
+Checkpoints, a feed's batches and a backup's folds still count a record's full length, since that is what a replay costs. Records over 64 KiB stay as they are, so that none holds up the loop.
+
+The gain was measured on three workers under `mix@300`, from their counters over 14 s, with both builds running at once on a busy machine.
+
+| Bytes for each commit and its seven reads, in three runs | Level 1 | Level 2 |
+|---|---|---|
+| The record | 657, 656, 652 | 610, 610, 619 |
+| All that workers send to other nodes | 3,057, 3,153, 3,603 | 2,122, 2,163, 2,392 |
+
+So that traffic fell by nearly a third. A record is sent twice, so compression saves about 85 of those bytes, and the shorter messages the other 850 or more. The generator's keys are random, and rows of text or JSON should gain more.
+
+One rule didn't fit: that the reader of a new format calls `level.Saw`. The same reader takes a backup's records, which prove nothing about the cluster that reads them. So only a tenant's own log counts.
+
+### The guard in CI
+
+No test needs the repository's history, and an archive of the source has none, so CI doesn't build the base. `TestTheOldestLevelKeepsItsForms` has a digest of each of 35 encodings instead, over values whose every field is filled in by reflection.
+`TestRecordsAreCompressedOnlyOnceTheUpgradeIsFinished` rolls from nodes that pose as the base, or with `-earlier` from the real one. Neither sees a change in JSON or in a field's meaning, so `CONTRIBUTING.md` has the commands for a real roll.

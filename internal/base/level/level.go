@@ -6,6 +6,8 @@ package level
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"paddock/api"
 )
@@ -17,14 +19,17 @@ type Level uint32
 const (
 	// First is also that of a cluster or a backup from before there were levels.
 	First Level = 1
+	// Second compresses log records, and leaves the empty fields out of replication's messages.
+	Second Level = 2
 )
 
 // This release runs at the levels from oldest, which is the newest of the release before it, to newest.
-const oldest, newest = First, First
+const oldest, newest = First, Second
 
 // releases has the release that brought each level. No row is ever deleted, since errors name them.
 var releases = map[Level]string{
-	First: "0.4",
+	First:  "0.4",
+	Second: "0.4",
 }
 
 // Own is this process's tracker.
@@ -84,8 +89,9 @@ func (r Range) Check(cluster Stamp) error {
 		return fmt.Errorf("this release is too old: it runs at %v, and the cluster is at level %d. Run release %s, or the one after it",
 			r, cluster.Level, cluster.Release)
 	case cluster.Level < r.Oldest:
-		return fmt.Errorf("this release is too new: it runs at %v, and the cluster is at level %d. Run release %s or %s, "+
-			"and go on only after `paddock upgrade finish` on the latter", r, cluster.Level, cluster.Release, releases[cluster.Level+1])
+		next := releases[cluster.Level+1]
+		return fmt.Errorf("this release is too new: it runs at %v, and the cluster is at level %d. Run release %s, and go on only after `paddock upgrade finish` on %s",
+			r, cluster.Level, strings.Join(slices.Compact([]string{cluster.Release, next}), " or "), next)
 	}
 	return nil
 }

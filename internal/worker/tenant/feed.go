@@ -12,6 +12,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/squeeze"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/feed/commits"
 )
@@ -61,7 +62,7 @@ func (t *tenant) fill(tail *commits.Tail) error {
 		b = bytes.Clone(b)
 		r, err := readRecord(b)
 		tail.Records = append(tail.Records, commits.Record{Bytes: b, Change: r.change})
-		if size += len(b); err == nil && size >= tailBytes {
+		if size += squeeze.Len(b); err == nil && size >= tailBytes {
 			return errTailFull
 		}
 		return err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/squeeze"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/history"
 )
@@ -30,7 +31,7 @@ func Fold(ctx context.Context, cache *pages.Cache, name string, head lease.Head,
 			return fmt.Errorf("%w: record %d of %s comes in place of %d", pages.ErrCorrupt, txid, name, next)
 		}
 		r, err := readRecord(raw)
-		if batch, bytes = append(batch, r), bytes+len(raw); err != nil || bytes < checkpointBytes {
+		if batch, bytes = append(batch, r), bytes+squeeze.Len(raw); err != nil || bytes < checkpointBytes {
 			return err
 		}
 		return flush()

@@ -8,6 +8,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/squeeze"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/replication"
@@ -29,7 +30,7 @@ const progressRecord = 0x82
 // maxScratch is the largest buffer that is kept for reuse.
 const maxScratch = 64 << 10
 
-type scratch struct{ packed, record []byte }
+type scratch struct{ packed, record, squeezed []byte }
 
 var scratches = sync.Pool{New: func() any { return &scratch{packed: make([]byte, 4<<10)} }}
 
@@ -41,6 +42,10 @@ type record struct {
 }
 
 func readRecord(b []byte) (record, error) {
+	b, err := squeeze.Expand(b)
+	if err != nil {
+		return record{}, err
+	}
 	b = level.Unpose(b)
 	if len(b) > 0 && (b[0] == settingsRecord || b[0] == progressRecord) {
 		in := wire.NewReader(b[1:])
@@ -81,7 +86,19 @@ func (t *tenant) commit(ctx context.Context, d *data, w *pages.Writer, by *attem
 	if cap(record) <= maxScratch {
 		s.record = record
 	}
-	return t.append(d, record, r, by, w.Apply)
+	return t.append(d, s.squeeze(record), r, by, w.Apply)
+}
+
+// squeeze returns the shortest form of a record that the cluster's level allows.
+func (s *scratch) squeeze(record []byte) []byte {
+	if !level.Has(level.Second) {
+		return record
+	}
+	var shorter bool
+	if s.squeezed, shorter = squeeze.Append(s.squeezed[:0], record); shorter {
+		return s.squeezed
+	}
+	return record
 }
 
 // commitFirst commits the first write of a tenant's own SQL, with the pin of the list of migrations that it had before.
@@ -196,7 +213,7 @@ func (t *tenant) appendLocked(d *data, record []byte, r receipt.Receipt, sender 
 	t.commits.Add(1)
 	t.host.metrics.commits.Inc()
 	t.host.metrics.logBytes.Add(float64(len(record)))
-	t.changed(len(record))
+	t.changed(squeeze.Len(record)) // which is what a replay costs
 	t.appended.ring()
 	return txid, nil
 }
@@ -204,6 +221,9 @@ func (t *tenant) appendLocked(d *data, record []byte, r receipt.Receipt, sender 
 // records calls fn for the log records in (after, upTo].
 func (t *tenant) records(after, upTo lease.TXID, fn func(lease.TXID, record) error) error {
 	return t.tenure.Records(after, upTo, func(txid lease.TXID, b []byte) error {
+		if squeeze.Is(b) { // not in readRecord, since a backup's records prove nothing about this cluster
+			level.Saw(level.Second)
+		}
 		r, err := readRecord(b)
 		if err != nil {
 			return err

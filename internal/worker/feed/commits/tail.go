@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/squeeze"
 	"paddock/internal/base/wire"
 )
 
@@ -24,7 +25,7 @@ type Tail struct {
 // A Record is one of the log's, as its members hold it. So it has its receipt, and continues the head's hash.
 type Record struct {
 	Bytes  []byte
-	Change []byte // the end of Bytes, which is empty if no page changed
+	Change []byte // the end of Bytes, once those are expanded. It is empty if no page changed
 }
 
 // Facts are what readers need of the tenant's settings, as of the tail's Last or later.
@@ -46,7 +47,7 @@ func (t *Tail) Append(b []byte) []byte {
 	}
 	b = wire.Len(b, len(t.Records))
 	for _, r := range t.Records {
-		b = wire.Len(wire.Bytes(b, r.Bytes), len(r.Bytes)-len(r.Change))
+		b = wire.Len(wire.Bytes(b, r.Bytes), squeeze.Len(r.Bytes)-len(r.Change))
 	}
 	return b
 }
@@ -61,8 +62,12 @@ func parseTail(b []byte) (*Tail, error) {
 		t.Restores[txid] = lease.TXID(r.Uint())
 	}
 	for range r.Len() {
-		whole := r.Bytes()
-		t.Records = append(t.Records, Record{whole, whole[min(r.Uint(), uint64(len(whole))):]})
+		held := r.Bytes()
+		whole, err := squeeze.Expand(held)
+		if err != nil {
+			return nil, err
+		}
+		t.Records = append(t.Records, Record{held, whole[min(r.Uint(), uint64(len(whole))):]})
 	}
 	return t, r.Close()
 }

@@ -1,9 +1,6 @@
 package protocol
 
-import (
-	"paddock/internal/base/lease"
-	"paddock/internal/base/wire"
-)
+import "paddock/internal/base/lease"
 
 // A Kind says what a Message means, and which of its fields are set.
 type Kind byte
@@ -102,49 +99,3 @@ type Message struct {
 	Asker, Roll, Known uint64
 	Closed             []lease.ReplicaID
 }
-
-// Append encodes the message onto b.
-func (m *Message) Append(b []byte) []byte {
-	b = wire.Bool(wire.Bool(wire.Bool(append(b, byte(m.Kind)), m.OK), m.Unhurried), m.Delegated)
-	b = wire.Uint(wire.Bytes(wire.Bool(wire.Bool(b, m.Unchecked), m.Whole), m.Tenant), m.Lease)
-	b = wire.Fixed(wire.Fixed(b, m.To), m.From)
-	b = wire.Uint(appendPos(appendPos(b, m.Base), m.End), m.Round)
-	b = wire.Len(wire.Uint(b, m.Directory), len(m.Members))
-	for _, member := range m.Members {
-		b = wire.Fixed(wire.Bytes(b, member.Node), member.Replica)
-	}
-	b = wire.Len(b, len(m.Records))
-	for _, record := range m.Records {
-		b = wire.Bytes(b, record)
-	}
-	b = wire.Len(wire.Uint(wire.Uint(wire.Uint(b, m.Asker), m.Roll), m.Known), len(m.Closed))
-	for _, id := range m.Closed {
-		b = wire.Fixed(b, id)
-	}
-	return b
-}
-
-// Decode replaces m with the message in b. Its records point into b.
-func (m *Message) Decode(b []byte) error {
-	r := wire.NewReader(b)
-	*m = Message{
-		Kind: Kind(r.Byte()), OK: r.Bool(), Unhurried: r.Bool(), Delegated: r.Bool(), Unchecked: r.Bool(), Whole: r.Bool(),
-		Tenant: r.Text(), Lease: lease.Number(r.Uint()), To: lease.ReplicaID(r.Fixed()), From: lease.ReplicaID(r.Fixed()),
-		Base: readPos(r), End: readPos(r), Round: r.Uint(), Directory: lease.DirectoryID(r.Uint()), Records: m.Records[:0],
-	}
-	for range r.Len() {
-		m.Members = append(m.Members, lease.Member{Node: r.Text(), Replica: lease.ReplicaID(r.Fixed())})
-	}
-	for range r.Len() {
-		m.Records = append(m.Records, r.Bytes())
-	}
-	m.Asker, m.Roll, m.Known = r.Uint(), r.Uint(), r.Uint()
-	for range r.Len() {
-		m.Closed = append(m.Closed, lease.ReplicaID(r.Fixed()))
-	}
-	return r.Close()
-}
-
-func appendPos(b []byte, p lease.Pos) []byte { return wire.Fixed(wire.Uint(b, p.TXID), p.Sum) }
-
-func readPos(r *wire.Reader) lease.Pos { return lease.Pos{TXID: lease.TXID(r.Uint()), Sum: r.Fixed()} }

@@ -1,0 +1,171 @@
+package protocol
+
+import (
+	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
+	"paddock/internal/base/wire"
+)
+
+// parts has a bit for each of a message's flags that is set, and for each group of its fields that is encoded.
+type parts uint32
+
+const (
+	hasTo parts = 1 << iota // the commonest come first, since the bits are sent as a varint
+	hasFrom
+	hasBase
+	hasRecords
+	hasRound
+	hasRoll
+	isOK
+	isUnhurried
+	isDelegated
+	hasEnd
+	hasLease
+	hasDirectory
+	hasMembers
+	isUnchecked
+	isWhole
+
+	allFields = hasTo | hasFrom | hasBase | hasRecords | hasRound | hasRoll | hasEnd | hasLease | hasDirectory | hasMembers
+)
+
+// withParts is added to the kind if parts come next. At the first level a byte for each of firstFlags does, and then all fields.
+const withParts = 0x80
+
+var firstFlags = [...]parts{isOK, isUnhurried, isDelegated, isUnchecked, isWhole}
+
+func (p parts) when(so bool) parts {
+	if so {
+		return p
+	}
+	return 0
+}
+
+func (m *Message) parts() parts {
+	return isOK.when(m.OK) | isUnhurried.when(m.Unhurried) | isDelegated.when(m.Delegated) | isUnchecked.when(m.Unchecked) | isWhole.when(m.Whole) |
+		hasLease.when(m.Tenant != "" || m.Lease != 0) | hasTo.when(m.To != 0) | hasFrom.when(m.From != 0) |
+		hasBase.when(m.Base != lease.Pos{}) | hasEnd.when(m.End != lease.Pos{}) | hasRound.when(m.Round != 0) |
+		hasDirectory.when(m.Directory != 0) | hasMembers.when(len(m.Members) > 0) | hasRecords.when(len(m.Records) > 0) |
+		hasRoll.when(m.Asker|m.Roll|m.Known != 0 || len(m.Closed) > 0)
+}
+
+// Append encodes the message onto b, in the form of the cluster's level.
+func (m *Message) Append(b []byte) []byte { return m.appendAt(level.Own.Now(), b) }
+
+func (m *Message) appendAt(l level.Level, b []byte) []byte {
+	p := m.parts()
+	if l >= level.Second {
+		return m.appendFields(wire.Uint(append(b, byte(m.Kind)|withParts), p), p)
+	}
+	b = append(b, byte(m.Kind))
+	for _, flag := range firstFlags {
+		b = wire.Bool(b, p&flag != 0)
+	}
+	return m.appendFields(b, allFields)
+}
+
+func (m *Message) appendFields(b []byte, p parts) []byte {
+	if p&hasLease != 0 {
+		b = wire.Uint(wire.Bytes(b, m.Tenant), m.Lease)
+	}
+	if p&hasTo != 0 {
+		b = wire.Fixed(b, m.To)
+	}
+	if p&hasFrom != 0 {
+		b = wire.Fixed(b, m.From)
+	}
+	if p&hasBase != 0 {
+		b = appendPos(b, m.Base)
+	}
+	if p&hasEnd != 0 {
+		b = appendPos(b, m.End)
+	}
+	if p&hasRound != 0 {
+		b = wire.Uint(b, m.Round)
+	}
+	if p&hasDirectory != 0 {
+		b = wire.Uint(b, m.Directory)
+	}
+	if p&hasMembers != 0 {
+		b = wire.Len(b, len(m.Members))
+		for _, member := range m.Members {
+			b = wire.Fixed(wire.Bytes(b, member.Node), member.Replica)
+		}
+	}
+	if p&hasRecords != 0 {
+		b = wire.Len(b, len(m.Records))
+		for _, record := range m.Records {
+			b = wire.Bytes(b, record)
+		}
+	}
+	if p&hasRoll != 0 {
+		b = wire.Len(wire.Uint(wire.Uint(wire.Uint(b, m.Asker), m.Roll), m.Known), len(m.Closed))
+		for _, id := range m.Closed {
+			b = wire.Fixed(b, id)
+		}
+	}
+	return b
+}
+
+// Decode replaces m with the message in b, of either level. Its records point into b.
+func (m *Message) Decode(b []byte) error {
+	r := wire.NewReader(b)
+	kind, p := r.Byte(), allFields
+	if kind&withParts != 0 {
+		p = parts(r.Uint())
+	} else {
+		for _, flag := range firstFlags {
+			p |= flag.when(r.Bool())
+		}
+	}
+	*m = Message{
+		Kind: Kind(kind &^ withParts), Records: m.Records[:0],
+		OK: p&isOK != 0, Unhurried: p&isUnhurried != 0, Delegated: p&isDelegated != 0, Unchecked: p&isUnchecked != 0, Whole: p&isWhole != 0,
+	}
+	m.readFields(r, p)
+	return r.Close()
+}
+
+func (m *Message) readFields(r *wire.Reader, p parts) {
+	if p&hasLease != 0 {
+		m.Tenant, m.Lease = r.Text(), lease.Number(r.Uint())
+	}
+	if p&hasTo != 0 {
+		m.To = lease.ReplicaID(r.Fixed())
+	}
+	if p&hasFrom != 0 {
+		m.From = lease.ReplicaID(r.Fixed())
+	}
+	if p&hasBase != 0 {
+		m.Base = readPos(r)
+	}
+	if p&hasEnd != 0 {
+		m.End = readPos(r)
+	}
+	if p&hasRound != 0 {
+		m.Round = r.Uint()
+	}
+	if p&hasDirectory != 0 {
+		m.Directory = lease.DirectoryID(r.Uint())
+	}
+	if p&hasMembers != 0 {
+		for range r.Len() {
+			m.Members = append(m.Members, lease.Member{Node: r.Text(), Replica: lease.ReplicaID(r.Fixed())})
+		}
+	}
+	if p&hasRecords != 0 {
+		for range r.Len() {
+			m.Records = append(m.Records, r.Bytes())
+		}
+	}
+	if p&hasRoll != 0 {
+		m.Asker, m.Roll, m.Known = r.Uint(), r.Uint(), r.Uint()
+		for range r.Len() {
+			m.Closed = append(m.Closed, lease.ReplicaID(r.Fixed()))
+		}
+	}
+}
+
+func appendPos(b []byte, p lease.Pos) []byte { return wire.Fixed(wire.Uint(b, p.TXID), p.Sum) }
+
+func readPos(r *wire.Reader) lease.Pos { return lease.Pos{TXID: lease.TXID(r.Uint()), Sum: r.Fixed()} }
