@@ -7,7 +7,7 @@ Transactions that send a statement at a time do: concurrent ones make 0.77 times
 
 ## Method
 
-A fresh sandbox of 32 cores (AMD EPYC, on a shared host) held all nodes and the generator, with their data on one ext4 disk. The two builds took turns, three times,
+An idle virtual machine of 32 cores (AMD EPYC, on a shared host) held all nodes and the generator, with their data on one ext4 disk. The two builds took turns, three times,
 0.2.0 first, with no warm-up round. Each ran its own generator, whose benchmark code is the same in both. A run was:
 
 ```sh
@@ -53,7 +53,7 @@ Runs are in order, and the ratio is of the medians, after over before. No reques
 - **Concurrent transactions are clearly slower.** The ranges are far apart.
 - **Immediate ones are probably slower.** They lost in each round, by 3 to 10%, but the ranges overlap.
 - **The posting's ratios are no gain.** At peak, one build's runs differ by up to a quarter, and the ranges overlap. There the first round was the slowest for both builds, and in it the
-  sandbox's cores waited longest for the host: 2.9 and 2.0 s, against at most 0.7 s later. A cost of a few percent would not show.
+  machine's cores waited longest for the host: 2.9 and 2.0 s, against at most 0.7 s later. A cost of a few percent would not show.
 
 ## Which fix costs what
 

@@ -4,7 +4,7 @@ The aim is 150,000 commits a second of [an application's traffic](app-baseline.m
 
 ## The questions
 
-These were written down before any machine was borrowed.
+These were written down before the runs.
 
 1. **Do CPU for a request and p99 stay level up to a tenth of that load?** On one machine each proxy talks to three workers, so requests share packets. With 30 workers they share almost none, and loopback can't show what that costs.
 2. **What do tenants see there when a zone goes silent,** and when it returns?
