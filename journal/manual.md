@@ -39,7 +39,7 @@ The guarantees became two pages, since a table of test names can't tell a newcom
 
 | Words | Before | After |
 |---|---|---|
-| The guides | 46,000 | 25,500 |
+| The guides | 46,000 | 26,000 |
 | Of which the guarantees | 5,200 | 900 |
 | The hand-written reference | 8,800 | 10,700 |
 | The changelog | 4,000 | 2,900 |
