@@ -17,8 +17,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
-| [overload](#overload) | 0 | 0 | 0 | 24 | 8 | 4 | 1 |
-| [clients](#clients) | 11 | 11 | 2 | 13 | 21 | 8 | 1 |
+| [overload](#overload) | 0 | 0 | 0 | 24 | 8 | 5 | 1 |
+| [clients](#clients) | 11 | 11 | 2 | 13 | 21 | 9 | 1 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
 
@@ -554,6 +554,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A cursor or an export that is read slowly, but steadily, is cut off](slow-cursor-cut.md) |
 | refusal | [A writer whose links gain 400 ms sheds a steady load with 429](slow-link-gives-429.md) |
 | minor | [Tenants' shares of a busy CPU are only roughly equal](cpu-shares-are-unequal.md) |
+| minor | [A worker that fails for a moment gets the proxy's whole queue at once](leaving-requests-skip-the-throttle.md) |
 | minor | [Requests queue again and again in a failover](requests-queue-twice-in-a-failover.md) |
 | minor | [At one load, a process goes back and forth between one thread and two](threads-flap-at-one-load.md) |
 | minor | [Urgent chores starve routine checkpoints](urgent-chores-starve-checkpoints.md) |
@@ -622,6 +623,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A keyed call with a time gets `KEY_REUSED` when the upgraded Go client repeats it](upgraded-client-respells-keyed-time.md) |
 | minor | [An oversized chunk size may get its 400 only after a minute](bad-chunk-size-waits-a-minute.md) |
 | minor | [`retryingFetch` sends a slow query again after its event loop has stood still](blocked-event-loop-resends-query.md) |
+| minor | [A request waits past 10 s while a crowd leaves a silent worker](due-request-waits-behind-a-leaving-crowd.md) |
 | minor | [A request whose token or tenant had ended stayed on a cut-off worker for 9 s](ended-token-waits-on-cut-off-worker.md) |
 | minor | [A tenant's feed missed an update from 0.0 to -0.0](feed-misses-the-sign-of-zero.md) |
 | minor | [A late report of progress goes to the connection's next request](late-progress-goes-to-next-request.md) |

@@ -25,9 +25,10 @@ func (s *Sender) awaitLeaving(ctx context.Context, r *Request) {
 func (s *Sender) leavesBy(r *Request) time.Time { return r.within(min(s.config.RetryFor, timing.Hold)) }
 
 // leave is [Sender.awaitLeaving] for a request that has waited for a place at that worker, and so has no goroutine yet.
+// It gives up its place, and so must choose a way and queue afresh: the worker may have recovered by then.
 func (h *headStart) leave() {
 	turn := h.turn
-	h.turn, h.request.hasLeft = pace.Turn{}, true
+	h.to, h.place, h.request.hasLeft = nil, place{}, true
 	h.sender.leaving.Do(h.sender.leavesBy(h.request), func() bool {
 		go h.finish()
 		return true

@@ -1,16 +1,23 @@
 package delivery
 
 import (
+	"context"
+	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"paddock/internal/base/pace"
 	"paddock/internal/base/timing"
 )
+
+// No port has such a number, so the health checks dial nothing.
+const writer, standby, other = "http://127.0.0.1:70001", "http://127.0.0.1:70002", "http://127.0.0.1:70003"
 
 type fakeWorkers func(url string) error
 
@@ -28,8 +35,6 @@ func TestAFailedWorkersRequestsGoToItsStandbyAFewAtATime(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const crowd = 1000
-		// No port has such a number, so the health checks dial nothing.
-		const writer, standby, other = "http://127.0.0.1:70001", "http://127.0.0.1:70002", "http://127.0.0.1:70003"
 		s, _ := New(Config{URLs: []string{writer, standby, other}, RetryFor: timing.Hold, MaxConns: crowd / 4})
 		var mu sync.Mutex
 		arrivals, byTime := map[string]int{}, map[time.Duration]int{}
@@ -71,5 +76,117 @@ func TestAFailedWorkersRequestsGoToItsStandbyAFewAtATime(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Minute)
+	})
+}
+
+// A queuedCrowd has waited for places at a writer, which has just failed. None of it has been sent.
+type queuedCrowd struct {
+	*Sender
+	ends recipient
+
+	mu       sync.Mutex
+	arrivals map[string][]time.Time
+}
+
+const queued, places = 500, 40
+
+func withQueuedCrowd(t *testing.T, answerTakes time.Duration, test func(t *testing.T, c *queuedCrowd, hangUp func())) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := New(Config{URLs: []string{writer, standby, other}, RetryFor: timing.Hold, KeepPromise: true, MaxConns: queued, ShareAt: 2 * queued})
+		c := &queuedCrowd{Sender: s, ends: make(recipient, 2*queued), arrivals: map[string][]time.Time{}}
+		s.http.Transport = fakeWorkers(func(url string) error {
+			c.mu.Lock()
+			c.arrivals[url] = append(c.arrivals[url], time.Now())
+			c.mu.Unlock()
+			time.Sleep(answerTakes)
+			return nil
+		})
+		s.workers.Worker(standby).Answered()
+		s.workers.Worker(other).Answered()
+		to := &s.waysTo(s.workers.Worker(writer)).direct
+		to.throttle = newThrottle(places, &s.backlog)
+		turns := make([]pace.Turn, places)
+		for i := range turns {
+			turns[i], _ = to.gate.TryEnter()
+		}
+		ctx, hangUp := context.WithCancel(t.Context())
+		defer hangUp()
+		for range queued {
+			r := &Request{Kind: Pipeline, Method: http.MethodPost, Tenant: "acme", Writer: writer}
+			r.Standbys[0].way = &s.waysTo(s.workers.Worker(standby)).direct
+			s.Start(ctx, r, c.ends)
+		}
+		to.worker.Fail()
+		for i := range turns {
+			turns[i].End(pace.Unfelt)
+		}
+		synctest.Wait()
+		test(t, c, hangUp)
+		time.Sleep(time.Minute)
+		if len(c.ends) > 0 || to.gate.UnderWay() > 0 || s.backlog.requests.Load() != 0 {
+			t.Errorf("%d ended twice, %d kept their places, and %d count as held up", len(c.ends), to.gate.UnderWay(), s.backlog.requests.Load())
+		}
+	})
+}
+
+// await returns once all have succeeded, each after one attempt.
+func (c *queuedCrowd) await(t *testing.T) {
+	t.Helper()
+	for range queued {
+		if err := <-c.ends; err != nil {
+			t.Error(err)
+		}
+	}
+	if sent := len(c.arrivals[writer]) + len(c.arrivals[standby]); sent != queued || len(c.arrivals[other]) > 0 {
+		t.Errorf("%d requests were sent %d times to their tenant's members, and %d times elsewhere", queued, sent, len(c.arrivals[other]))
+	}
+}
+
+// densest returns the most requests that came to a worker in less than the span.
+func (c *queuedCrowd) densest(url string, span time.Duration) (most int) {
+	for i, at := range c.arrivals[url] {
+		end, _ := slices.BinarySearchFunc(c.arrivals[url], at.Add(span), time.Time.Compare)
+		most = max(most, end-i)
+	}
+	return most
+}
+
+func TestRequestsThatQueuedForAFailedWorkerGoToItsStandbyAFewAtATime(t *testing.T) {
+	t.Parallel()
+	withQueuedCrowd(t, time.Millisecond, func(t *testing.T, c *queuedCrowd, _ func()) {
+		start := time.Now()
+		c.await(t)
+		if took, most := time.Since(start), c.densest(standby, 10*time.Millisecond); took > time.Second || most > queued/10 || len(c.arrivals[writer]) > 0 {
+			t.Errorf("they took %v, %d came within 10 ms, and %d went to the failed worker", took, most, len(c.arrivals[writer]))
+		}
+	})
+}
+
+func TestRequestsThatWereLeavingAWorkerThatRecoversStillPassItsThrottle(t *testing.T) {
+	t.Parallel()
+	const answerTakes = 100 * time.Millisecond
+	withQueuedCrowd(t, answerTakes, func(t *testing.T, c *queuedCrowd, _ func()) {
+		c.workers.Worker(writer).Answered()
+		c.await(t)
+		if most := c.densest(writer, answerTakes); most == 0 || most > places {
+			t.Errorf("a worker with %d places had %d requests at once", places, most)
+		}
+	})
+}
+
+func TestARequestThatIsGivenUpAsItLeavesIsInDoubtOnlyIfItWasSent(t *testing.T) {
+	t.Parallel()
+	withQueuedCrowd(t, time.Millisecond, func(t *testing.T, c *queuedCrowd, hangUp func()) {
+		time.Sleep(queued / 2 * leavingGap)
+		hangUp()
+		unapplied := 0
+		for range queued {
+			if err := <-c.ends; err != nil && !errors.Is(err, ErrOutcomeUnknown) {
+				unapplied++
+			}
+		}
+		if sent := len(c.arrivals[standby]); unapplied == 0 || sent+unapplied != queued {
+			t.Errorf("of %d, %d were sent, and %d are said not to have been applied", queued, sent, unapplied)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package picker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"paddock/internal/base/health"
+	"paddock/internal/base/timing"
 )
 
 const (
@@ -98,14 +100,14 @@ func (ws *watches) remove(watch *Watch) {
 	delete(ws.all, watch)
 }
 
-// look comes again for as long as any watch is left.
+// look comes again for as long as any watch is left. Requests leave in the order in which they are due, and only those that have time are paced.
 func (ws *watches) look() {
 	ws.mu.Lock()
 	all := slices.AppendSeq(make([]*Watch, 0, len(ws.all)), maps.Keys(ws.all))
 	ws.looking = len(all) > 0
 	ws.mu.Unlock()
-	slices.SortFunc(all, func(a, b *Watch) int { return a.sent.Compare(b.sent) })
-	abandoned := 0
+	slices.SortFunc(all, func(a, b *Watch) int { return a.due().Compare(b.due()) })
+	abandoned, rested := 0, time.Duration(0)
 	for _, watch := range all {
 		why := watch.look()
 		if why == nil {
@@ -113,14 +115,20 @@ func (ws *watches) look() {
 		}
 		ws.remove(watch)
 		watch.abandon(why)
-		if abandoned++; abandoned%abandonTogether == 0 && errors.Is(why, ErrSilent) {
+		if abandoned++; abandoned%abandonTogether == 0 && errors.Is(why, ErrSilent) && time.Until(watch.due()) > wayBack {
 			time.Sleep(time.Millisecond)
+			if rested += time.Millisecond; rested == lookEvery {
+				break // those that it has passed need their next look
+			}
 		}
 	}
 	if len(all) > 0 {
-		time.AfterFunc(lookEvery, ws.look)
+		time.AfterFunc(lookEvery-rested, ws.look)
 	}
 }
+
+// due returns when the request is due, or would be if it had been promised a time.
+func (w *Watch) due() time.Time { return cmp.Or(w.clock.due, w.sent.Add(timing.Promise)) }
 
 // look returns any reason to abandon the request.
 func (w *Watch) look() error {

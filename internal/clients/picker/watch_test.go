@@ -3,9 +3,11 @@ package picker
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,6 +17,7 @@ import (
 	"time"
 
 	"paddock/internal/base/health"
+	"paddock/internal/base/timing"
 )
 
 func TestTheFirstAnswerAfterASharedStallAbandonsNobody(t *testing.T) {
@@ -242,4 +245,67 @@ func TestAComparisonDoesNotWaitForAnotherWorkerThatIsCutOffToo(t *testing.T) {
 			time.Sleep(tick)
 		})
 	}
+}
+
+// Such requests have come from another worker that failed, so they are the last to have been sent.
+func TestRequestsThatAreDueDoNotWaitForACrowdToLeaveASilentWorker(t *testing.T) {
+	onFakeTime(t, 2, func(t *testing.T, p *Picker) {
+		const crowd = 5000
+		watch := func(left time.Duration) (requests []context.Context) {
+			for range crowd {
+				ctx, _ := p.given[0].Watch(context.Background(), nil, Times{time.Now(), time.Now().Add(left)})
+				requests = append(requests, ctx)
+			}
+			return requests
+		}
+		waiting := func(requests []context.Context) int {
+			return len(slices.DeleteFunc(slices.Clone(requests), func(ctx context.Context) bool { return ctx.Err() != nil }))
+		}
+		pass := func(length time.Duration) {
+			for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(time.Millisecond) {
+				p.given[1].Answered()
+			}
+		}
+		p.given[0].Answered()
+		fresh := watch(10 * time.Second)
+		pass(tick)
+		old := watch(health.ClientSilence)
+		pass(health.ClientSilence - wayBack + lookEvery)
+		if late, paced := waiting(old), waiting(fresh); late > 0 || paced < crowd/2 {
+			t.Errorf("%d that are due still wait, and %d that have time", late, paced)
+		}
+		if pass(2 * time.Second); waiting(fresh) > 0 {
+			t.Errorf("%d never left", waiting(fresh))
+		}
+	})
+}
+
+func TestAWorkerWhoseCheckHangsGetsOnlyRequestsThatHaveNoOtherWay(t *testing.T) {
+	onFakeTime(t, 2, func(t *testing.T, p *Picker) {
+		picked := func(when, preferred, want string) {
+			t.Helper()
+			urls := map[string]bool{}
+			for range 100 {
+				urls[p.Pick(preferred).URL] = true
+			}
+			if got := strings.Join(slices.Sorted(maps.Keys(urls)), ""); got != want {
+				t.Errorf("%s, requests go to %q, want %q", when, got, want)
+			}
+		}
+		answer := make(chan struct{})
+		p.checks.Transport = scripted(func(*http.Request) error { <-answer; return nil })
+		p.given[0].checking.Store(false)
+		p.given[0].check()
+		time.Sleep(timing.Probe - time.Millisecond)
+		picked("while a check is young", "", "ab")
+		time.Sleep(time.Millisecond)
+		picked("once it hangs", "", "b")
+		picked("for its own tenants", "a", "a")
+		p.given[1].Fail()
+		picked("when the other has failed", "", "a")
+		p.given[1].Answered()
+		close(answer)
+		time.Sleep(2 * tick)
+		picked("after its answer", "", "ab")
+	})
 }
