@@ -19,12 +19,13 @@ const (
 
 var open = []bug{
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
+	{"libsql-sync-of-busy-tenant-never-ends", always, 1, 8},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
+	{"stop-fails-socket-call-on-its-way", always, 1, 5},
 }
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"libsql-sync-of-busy-tenant-never-ends": "it needs libSQL's own client, which the cases lack",
-	"forwarding-collapses-at-size":          "it needs about 1,000 workers",
-	"lagging-machines-stall-tenants":        "it was seen only on fleets of many machines",
+	"forwarding-collapses-at-size":   "it needs about 1,000 workers",
+	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
 }

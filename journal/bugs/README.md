@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 24 | 8 | 5 | 1 |
-| [clients](#clients) | 11 | 11 | 2 | 13 | 21 | 9 | 1 |
+| [clients](#clients) | 11 | 11 | 2 | 13 | 22 | 9 | 2 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
 
@@ -619,6 +619,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [`paddock shell` takes a script's own ROLLBACK for a lost transaction, and fails the script](shell-rollback.md) |
 | refusal | [A script failed on limits that none of its statements reached](shell-shares-limits.md) |
 | refusal | [A slow query on a healthy worker was given up and resent, again and again](slow-query-resent.md) |
+| refusal, **open** | [A stop fails a WebSocket's call that is on its way](stop-fails-socket-call-on-its-way.md) |
 | refusal | [A busy WebSocket has calls fail when its server stops or reloads](stopping-server-fails-busy-socket.md) |
 | refusal | [A keyed call with a time gets `KEY_REUSED` when the upgraded Go client repeats it](upgraded-client-respells-keyed-time.md) |
 | minor | [An oversized chunk size may get its 400 only after a minute](bad-chunk-size-waits-a-minute.md) |

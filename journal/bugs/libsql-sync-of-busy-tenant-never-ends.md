@@ -9,3 +9,5 @@ and at 200 it hadn't ended after 20 s. Turso's took 0.2 s at both rates. The cli
 
 **Cause** libSQL asks until it is told that there is nothing new. The server can't tell the second call of one sync from the first call of another, which must see every commit.
 The journal's entry has the two ways to tell them apart that were considered. Each can give a stale answer.
+
+Its case makes the client's calls itself, and commits once between any two.

@@ -38,7 +38,7 @@ The real client sent transactions, statements and batches to one tenant, through
 
 ## The window that stays
 
-The third row shows it. A client with a free place may send a call at any time, for reasons of its own. Whenever the server writes its last bytes, such a call may be sent before the client has read them, and it can then get no answer.
+The third row shows it, and it is [an open bug](stop-fails-socket-call-on-its-way.md). A client with a free place may send a call at any time, for reasons of its own. Whenever the server writes its last bytes, such a call may be sent before the client has read them, and it can then get no answer.
 So a stop fails about as many calls as such sockets send in one round trip and one turn of the application's event loop. It was not run, `transaction` sends it again, and [the manual](../../docs/applications/websocket.md#when-the-server-stops) says so.
 After a reload this can only hit a socket that has had no call for 15 s, or a client that never changes sockets.
 
