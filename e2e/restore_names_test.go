@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
@@ -43,8 +44,8 @@ func (s site) restoreClusterSays(place string, flags ...string) (said string, ok
 }
 
 // halfRestored returns a cluster that has copied only the first file of each tenant, which has the tenant's secret,
-// since the place lacks the last. mend puts those back.
-func halfRestored(t *testing.T, names ...string) (_ site, place string, mend func()) {
+// since the place lacks the last. mend puts those of some tenants back.
+func halfRestored(t *testing.T, names ...string) (_ site, place string, mend func(names ...string)) {
 	s, place, away := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir(), t.TempDir()
 	ids := map[string]string{}
 	for _, name := range names {
@@ -68,9 +69,9 @@ func halfRestored(t *testing.T, names ...string) (_ site, place string, mend fun
 			t.Fatalf("no store has the first file of %s", name)
 		}
 	}
-	return s, place, func() {
-		for name, path := range lost {
-			s.must(os.Rename(filepath.Join(away, name), path))
+	return s, place, func(names ...string) {
+		for _, name := range names {
+			s.must(os.Rename(filepath.Join(away, name), lost[name]))
 		}
 	}
 }
@@ -92,7 +93,14 @@ func TestARestoreNeverBringsBackATenantThatWasPurgedMeanwhile(t *testing.T) {
 	s.sql(successor, "CREATE TABLE t AS SELECT 8").gives("")
 	erased := func() bool { return !s.storesHold(secretOf("acme")) && !s.storesHold(secretOf("initech")) }
 	s.soon("the janitor has come", erased)
-	mend()
+	mend("acme", "initech")
+	for end := time.Now().Add(40 * time.Second); time.Now().Before(end); time.Sleep(time.Second) { // past its last visit
+		if complaint := s.restoreCluster(place); !strings.Contains(complaint, "all but 1 ") {
+			t.Fatalf("the restore said %q", complaint)
+		}
+		s.admin("GET /v1/tenants/acme", "").refused(api.TenantNotFound)
+	}
+	mend("globex")
 	if complaint := s.restoreCluster(place); complaint != "" || !erased() {
 		t.Fatalf("the restore said %q, and the purged files are erased: %v", complaint, erased())
 	}

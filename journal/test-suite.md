@@ -90,3 +90,26 @@ An independent reader (a model) went through the fault tests that had changed si
 | `TestAnIdleTenantGoesColdAndLeavesNothing` no longer saw both standbys attach | It waits for a head that names both |
 
 An independent tester (a model) read the changes to the model's existing files in the same span. No case was dropped, no bound was lowered, and no invariant was weakened. That of `rollback` is stricter, since it no longer excuses a loss while the slot is sealed.
+
+### The tests that changed after that review
+
+Another independent tester (a model) read every line that was changed or deleted in the tests, the simulation, the model and the verifier from d6901765 to e4ffcf52. Three had lost something, and are mended.
+
+| What was lost | Now |
+|---|---|
+| After a power cut, the verifier excused any tenant that the status named as waiting, and then judged no bound on time. That also eased the trial in which only a store stays off | A tenant may wait only if a worker stays off |
+| `TestWritesGoOnAfterARefusedSleep` no longer had its sleep refused, so it didn't show that writes resume | `TestWritesGoOnAfterASleepThatStoppedThemAndThenFailed` |
+| The test of a purge during a restore no longer went on past the janitor's last visit | It runs the restore again for 40 s |
+
+The others stand. No seed was changed, and no skip was added, apart from one move to the tag `long`.
+
+| Verdict | Tests |
+|---|---|
+| As strict, or stricter | The two mends above this section, and `fault.Near`, which leaves half of the proxy's requests on the old path. `TestAStopFinishesTheRequestsUnderWay…` needs the port open during the stop, and closed after it. `TestAFileNameIsNeverUsedAgain` expects each refusal's own error. The stores' tests of voters, landmarks and leases check more calls |
+| The same checks on more kinds of input | The pages' model also abandons a draft, one time in six. The restore's simulation runs two seeds in five with no rival copiers |
+| Only the mock changed | That of `TestAnAttemptThatNobodyWaitsFor…` answers a resend on the shared connection, and the key must still be the same. The feed's replica takes off the read-only mark before it compares pages, and the real client's test checks that mark |
+| They follow a deliberate change | A snapshot's answer names its own txid, and a new test has the cases that must wait for more. libSQL's replica refuses a local write, and a push is still refused. A restore that is run again keeps tokens unless told not to. Queries and fixes run during a restore. A takeover from two members first waits (W4). A crowd of calls is woken after 0.5 s with no success, not 0.25 |
+| Deleted with their code, and replaced | Those of the restore's old calls, by the tests in `worker/restore`, whose storage also shows lone heads. The model's proposed rules, by `full.go`. Three open bugs' cases, by the tests that their entries name. [What is left of one](bugs/stop-fails-socket-call-on-its-way.md) has a case again |
+| Now long, so only CI runs it | `TestAProxyOnSystemdsSocketRestartsWithNoError` |
+
+With `--follow`, the verifier doesn't judge a prune that fails, since a follower that is starting stops one. With `--backups` it still does.

@@ -122,7 +122,22 @@ func TestAnAbandonedSleepLeavesAColdTenantCold(t *testing.T) {
 	}
 }
 
-func TestWritesGoOnAfterARefusedSleep(t *testing.T) {
+func TestWritesGoOnAfterASleepThatStoppedThemAndThenFailed(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	f.storage.beforePut.Store(new(func() {
+		f.storage.beforePut.Store(new(func() { f.storage.down.Store(true); giveUp() }))
+		must(f.send(insert("a", ""))) // which the sleep must store once it has stopped the writes
+	}))
+	if _, err := f.workers[0].lookup("a").sleep(ctx, false); err == nil {
+		t.Fatal("it went to sleep")
+	}
+	must(f.send(insert("a", "")))
+}
+
+func TestWritesGoOnAfterASleepThatMetAnEarlierHead(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.create("a")
 	f.storage.heads.Lock()

@@ -33,7 +33,7 @@ type PowerCut struct {
 }
 
 // CutPower inflicts and records one, and says whether the cluster recovered. If storage can do without what is off, the workers must
-// become ready, and serve or name every tenant. From then on the promises of time hold, unless some are named.
+// become ready, and serve every tenant, or name it if a worker is off. From then on the promises of time hold, unless some are named.
 func (n *Nemesis) CutPower(ctx context.Context, p PowerCut) bool {
 	cut := history.Fault{Kind: powerCut, Victims: n.Names(""), Silences: true, Compound: true, Start: n.history.Now()}
 	var restores []func()
@@ -57,6 +57,9 @@ func (n *Nemesis) CutPower(ctx context.Context, p PowerCut) bool {
 		var waiting []string
 		if err == nil {
 			waiting, err = n.awaitTakeovers(ctx, n.Node(workers[0]))
+		}
+		if len(waiting) > 0 && len(workers) == len(n.Names("worker")) {
+			err = fmt.Errorf("every worker is back, and yet %v wait", waiting)
 		}
 		if err != nil {
 			cut.Error = fmt.Sprintf("without %v: %v", p.Off, err)
