@@ -28,8 +28,8 @@ type Config struct {
 	// RetryFor is how long a call keeps trying. The default is 30 seconds. It doesn't cut short
 	// a slow query: use the context for that.
 	RetryFor time.Duration
-	// MaxConns bounds the connections to each worker. Calls wait for one, apart from as many again
-	// that share a further connection to a busy writer. A sixteenth, and at least one, are kept for
+	// MaxConns bounds the connections to each worker. Calls wait for one, apart from those
+	// that share further connections to a busy writer. A sixteenth, and at least one, are kept for
 	// transactions that have a write turn, so 1 allows two. Change feeds don't count. The default is 256.
 	MaxConns int
 }

@@ -17,7 +17,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
-| [overload](#overload) | 0 | 0 | 0 | 24 | 8 | 5 | 1 |
+| [overload](#overload) | 0 | 0 | 0 | 24 | 9 | 5 | 1 |
 | [clients](#clients) | 11 | 11 | 2 | 13 | 22 | 9 | 2 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
@@ -550,6 +550,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Cursors' large parts take the memory of other tenants' transactions](large-parts-take-transactions-memory.md) |
 | refusal | [One long read, or a cursor that is read slowly, gets its tenant's writes refused](long-read-refuses-writes.md) |
 | refusal | [A neighbour's arguments count against a tenant's `memory_bytes`, so its tiny statements fail](neighbour-uses-up-memory-limit.md) |
+| refusal | [Open tenants are refused as if they were cold](open-tenants-are-refused-as-cold.md) |
 | refusal | [A forwarded answer that was still arriving over a slow link got 504 at 9 s](slow-answer-gets-504.md) |
 | refusal | [A cursor or an export that is read slowly, but steadily, is cut off](slow-cursor-cut.md) |
 | refusal | [A writer whose links gain 400 ms sheds a steady load with 429](slow-link-gives-429.md) |

@@ -370,6 +370,12 @@ func (r *Replicator) Route(tenant string) (route lease.Route) {
 	return route
 }
 
+// Holds is [protocol.Node.Holds].
+func (r *Replicator) Holds(tenant string) (holds bool) {
+	r.do(func() { holds = r.node.Holds(tenant) })
+	return holds
+}
+
 // Status counts what the worker holds. Ten thousand tenants take 10 ms, so it lets commits pass meanwhile.
 func (r *Replicator) Status() Status {
 	const step = 512

@@ -26,8 +26,8 @@ const (
 	// So many wakes for each core may be under way, however long they have taken, before their gate narrows. More
 	// would only queue in storage, ahead of failovers.
 	wakesPerCore = 32
-	// lookAfter is how long a tenant waits as a wake before its head is read, in case it isn't cold. One that went to
-	// sleep here nearly always is, so its read comes later, and gives way to the others'.
+	// lookAfter is how long a tenant waits as a wake before a glance at its head, in case it isn't cold. One that went to sleep
+	// here nearly always is, and gets none. Both hints can be stale, so a read of a quorum follows after a third of its time.
 	lookAfter, lookWidth = 100 * time.Millisecond, 64
 )
 
@@ -113,11 +113,11 @@ func (a *arrival) queue(ctx context.Context) (err error) {
 	h, place := a.host, pace.Open
 	if a.t == nil {
 		switch route := h.replicator.Route(a.Tenant); {
-		case route.Writer == "":
+		case route.Writer == "" && !h.replicator.Holds(a.Tenant):
 			if err := a.queueAsWake(ctx); !errors.Is(err, errNotCold) {
 				return err
 			}
-		case slices.Index(route.Standbys, h.cfg.Node) == 0:
+		case route.Writer == "", slices.Index(route.Standbys, h.cfg.Node) == 0:
 			place = pace.Failover
 		}
 	}
@@ -131,22 +131,9 @@ func (a *arrival) queue(ctx context.Context) (err error) {
 
 // queueAsWake is for a tenant of which this worker knows nothing. Nearly all such are cold.
 func (a *arrival) queueAsWake(ctx context.Context) (err error) {
-	h, name, seen := a.host, a.Tenant, a.Seen
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	wait, rank := lookAfter, pace.Wake
-	if _, slept := h.arrivals.slept.Get(name); slept {
-		wait, rank = pace.MaxWait/2, pace.Background
-	}
-	defer time.AfterFunc(wait, func() {
-		switch route := h.lookUp(ctx, rank, name); {
-		case route.Writer == "":
-		case route.Lease > seen && route.Writer != h.cfg.Node:
-			cancel(call.Elsewhere(route))
-		default:
-			cancel(errNotCold)
-		}
-	}).Stop()
+	h := a.host
+	ctx, stop := a.whileCold(ctx)
+	defer stop()
 	work := pace.Work{Rank: pace.Wake, Patience: max(time.Until(a.deadline)*5/6, 1)} // the rest is for the wake and the commit
 	if !a.Op.SQL() {
 		work = pace.Work{} // of a sweep, or of a fix across tenants
@@ -165,6 +152,29 @@ func (a *arrival) queueAsWake(ctx context.Context) (err error) {
 	return errTooManyWakes
 }
 
+// whileCold returns a context for a wait that only a cold tenant should have. If the tenant turns out to have a
+// writer, it ends with a cause that names that, or else with errNotCold.
+func (a *arrival) whileCold(ctx context.Context) (_ context.Context, stop func()) {
+	h, name, seen := a.host, a.Tenant, a.Seen
+	ctx, cancel := context.WithCancelCause(ctx)
+	look := func(ctx context.Context, rank pace.Rank) {
+		switch route := h.lookUp(ctx, rank, name); {
+		case route.Writer == "":
+		case route.Lease > seen && route.Writer != h.cfg.Node:
+			cancel(call.Elsewhere(route))
+		default:
+			cancel(errNotCold)
+		}
+	}
+	quick := time.AfterFunc(lookAfter, func() {
+		if _, slept := h.arrivals.slept.Get(name); !slept {
+			look(storage.Glance(ctx), pace.Wake)
+		}
+	})
+	sure := time.AfterFunc(time.Until(a.deadline)/3, func() { look(ctx, pace.Background) })
+	return ctx, func() { quick.Stop(); sure.Stop(); cancel(nil) }
+}
+
 // lookUp returns the route in a tenant's head, or none if ctx ends before that can be read.
 func (h *Host) lookUp(ctx context.Context, rank pace.Rank, name string) lease.Route {
 	for range (backoff.Policy{First: lookAfter, Last: time.Second}).Tries(ctx) {
@@ -172,7 +182,7 @@ func (h *Host) lookUp(ctx context.Context, rank pace.Rank, name string) lease.Ro
 		if err != nil {
 			break
 		}
-		state, err := h.cfg.Storage.Read(storage.Glance(pace.WithRank(ctx, rank)), name)
+		state, err := h.cfg.Storage.Read(pace.WithRank(ctx, rank), name)
 		if turn.Leave(); err == nil {
 			return state.Head.Route()
 		}

@@ -3,6 +3,7 @@ package tenant
 import (
 	"regexp"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/pace"
+	"paddock/internal/storage"
 )
 
 // stopWakes fills every worker's gate for wakes, until the turns end.
@@ -130,5 +132,70 @@ func TestAnOpenTenantLeavesTheWakesThoughTheFirstLookFails(t *testing.T) {
 		if _, err := call.Wait(t.Context(), w, selectOne("open")); api.CodeOf(err) == api.Overloaded {
 			t.Errorf("at %s, it got %v", w.cfg.Node, err)
 		}
+	}
+}
+
+// stranger returns a worker that is no member of the tenant's lease.
+func (f *fleet) stranger(tenant string) *worker {
+	route := f.head(tenant).Route()
+	return f.workers[slices.IndexFunc(f.workers, func(w *worker) bool {
+		return w.cfg.Node != route.Writer && !slices.Contains(route.Standbys, w.cfg.Node)
+	})]
+}
+
+func TestNoOpenTenantIsRefusedAsAColdOne(t *testing.T) {
+	for name, mislead := range map[string]func(f *fleet, w *worker, asleep storage.State, req *call.Request){
+		"a store is behind": func(f *fleet, _ *worker, asleep storage.State, _ *call.Request) { f.storage.behind.Store(&asleep) },
+		"it once slept here, and little time is left": func(_ *fleet, w *worker, _ storage.State, req *call.Request) {
+			w.arrivals.slept.Put(req.Tenant, struct{}{})
+			req.Patience = pace.MaxWait / 2
+		},
+		"the worker is full": func(f *fleet, w *worker, _ storage.State, _ *call.Request) {
+			for _, name := range []string{"one", "two"} {
+				must(w.provisioner.Empty(f.Context(), name, nil))
+				must(w.Serve(f.Context(), selectOne(name)))
+				w.lookup(name).working.Add(1) // so it keeps its place
+			}
+			f.eventually("it is full", func() bool { return !w.hasPlace() })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 4, Config{Crowded: func(open int) bool { return open >= 2 }})
+			f.create("open")
+			f.admin("open", call.Sleep, "")
+			asleep := must(f.storage.Read(t.Context(), "open"))
+			must(f.workers[0].Serve(t.Context(), selectOne("open")))
+			f.settle("open")
+			w, req := f.stranger("open"), selectOne("open")
+			mislead(f, w, asleep, req)
+			f.stopWakes()
+			if _, err := w.Serve(t.Context(), req); err != nil && call.AsRefusal(err).Route.Writer != "w0" {
+				t.Errorf("it got %v", err)
+			}
+		})
+	}
+}
+
+func TestATenantThatIsBeingTakenOverIsNoWake(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	route := f.head("a").Route()
+	heir := f.workers[slices.IndexFunc(f.workers, func(w *worker) bool { return w.cfg.Node == route.Standbys[0] })]
+	f.stopWakes()
+	heir.arrivals.looks = heir.arrivals.wakes // as when thousands of wakes' heads are to be read first
+	f.storage.heads.Lock()
+	publish := sync.OnceFunc(f.storage.heads.Unlock)
+	defer publish()
+	f.kill(0)
+	go func() { _, _ = heir.replicator.Open(t.Context(), "a") }()
+	f.eventually("it has fenced its replica", func() bool {
+		return must(f.storage.Read(t.Context(), "a")).Promised > route.Lease && heir.replicator.Route("a").Writer == ""
+	})
+	answered := make(chan error, 1)
+	heir.Start(t.Context(), selectOne("a"), func(_ call.Answer, err error) { answered <- err })
+	f.eventually("the request is at a gate", func() bool { return heir.arrivals.wakes.Waiting()+heir.arrivals.failovers.Busiest() > 0 })
+	publish()
+	if err := <-answered; api.CodeOf(err) == api.Overloaded {
+		t.Error(err)
 	}
 }

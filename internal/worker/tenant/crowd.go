@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -56,13 +57,22 @@ func (h *Host) hasPlace() bool {
 }
 
 // awaitPlace comes before a request opens a tenant.
-func (h *Host) awaitPlace(ctx context.Context, name string) error {
-	if h.hasPlace() || h.replicator.Route(name).Writer != "" {
+func (a *arrival) awaitPlace(ctx context.Context) error {
+	h := a.host
+	if h.hasPlace() || h.replicator.Holds(a.Tenant) {
 		return nil
 	}
-	for !h.hasPlace() && h.lookup(name) == nil {
-		if !ctxtime.Sleep(ctx, surveyEvery/5) {
+	cold, stop := a.whileCold(ctx)
+	defer stop()
+	for !h.hasPlace() && h.lookup(a.Tenant) == nil {
+		switch {
+		case ctxtime.Sleep(cold, surveyEvery/5):
+		case ctx.Err() != nil:
 			return call.Refuse(api.Overloaded, "the worker has as many tenants open and in use as its --memory holds")
+		case errors.Is(context.Cause(cold), errNotCold):
+			return nil
+		default:
+			return context.Cause(cold)
 		}
 	}
 	return nil

@@ -50,7 +50,8 @@ type worker struct {
 
 type flakyStorage struct {
 	storage.Storage
-	failsGlance atomic.Bool // the next one
+	failsGlance atomic.Bool                   // the next one
+	behind      atomic.Pointer[storage.State] // what every glance finds, if set
 
 	down, hangs atomic.Bool
 	losesHeads  atomic.Bool
@@ -64,6 +65,9 @@ type flakyStorage struct {
 func (s *flakyStorage) Read(ctx context.Context, name string) (storage.State, error) {
 	if storage.IsGlance(ctx) && s.failsGlance.Swap(false) {
 		return storage.State{}, errors.New("storage is down")
+	}
+	if old := s.behind.Load(); old != nil && storage.IsGlance(ctx) {
+		return *old, nil
 	}
 	state, err := s.Storage.Read(ctx, name)
 	if after, set := s.afterRead.LoadAndDelete(name); set {

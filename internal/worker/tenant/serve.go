@@ -153,7 +153,7 @@ func (a *attempt) wake(ctx context.Context) (err error) {
 		if a.Op == call.Query && a.findsAsleep(ctx) {
 			return job.ErrAsleep
 		}
-		if err := h.awaitPlace(ctx, a.Tenant); err != nil {
+		if err := arrival.awaitPlace(ctx); err != nil {
 			return err
 		}
 		if ctx, err = arrival.admit(ctx); err != nil {

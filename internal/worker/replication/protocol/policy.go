@@ -160,6 +160,12 @@ func (n *Node) Route(name string) lease.Route {
 	return lease.Route{}
 }
 
+// Holds says whether this node has a replica of the tenant. One that is fenced, or was read from disk, gives no route.
+func (n *Node) Holds(name string) bool {
+	t := n.tenants[name]
+	return t != nil && t.newest() != nil
+}
+
 // asked raises a need to request if someone is waiting.
 func (n *Node) asked(t *tenant, otherwise need) need {
 	if t.wanted {
