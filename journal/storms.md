@@ -92,3 +92,23 @@ The workers were partly idle, and the proxy took 100 µs for each commit, agains
 
 The last runs were longer, so the failure weighs less in them, and their peaks were measured while the host was slow. The run of 50 s served about 14,000 a second before the kill, 5,400 in its second, and 11,700 afterwards.
 Our first guess was the second row, and by itself it gained nothing, since the requests weren't using those connections at all.
+
+## A second test
+
+An independent tester (a model) woke 4,000 tenants at once through the proxy, on six workers, while 400 open ones took 500 writes a second. One caller in 30 had a timeout of under a second.
+Every write had a mark of its own. Of 143,400, none was applied twice or after a 429 or 503, and no answer was another request's. After each storm every tenant slept, and goroutines and open files came back to their earlier numbers.
+
+| During the storm, one run each | Longest wait of an open tenant, and of a cold one, s | Open tenants' failures, of 9,000 |
+|---|---|---|
+| No fault | 1.1, 3.8 | 0 |
+| A worker is killed | 0.3, 3.2 | 0 |
+| A worker is paused | 0.3, 2.3 | 0 |
+| A worker is restarted | 0.5, 7.6 | 0 |
+| Every fsync takes 0.4 s | 8.9, 9.3 | 1,627 |
+| That, and a store has missed the open tenants' wakes | 9.1, 10.2 | 2,764 |
+| That, and a worker is killed, at a load of about 200 on 20 cores | 9.3, 11.9 | 2,669 |
+| A restart, at a load of about 300 | 9.3, 10.8 | 1,666 |
+| The same build and restart, on quiet cores | 0.2, 2.6 | 0 |
+
+No open tenant was refused as a wake in these runs. But reading found [four ways to that](bugs/open-tenants-are-refused-as-cold.md), and the last three rows have their fix.
+The refusals on slow disks aren't the storm's: 1,705 failed with no storm at all, and 1,781 at d6901765, before this entry's changes. [That is a lead](leads/load.md#requests-that-took-long).
