@@ -14,6 +14,7 @@ func TestADryRunTakesAFolderOrTheStoredMigrations(t *testing.T) {
 	cli := s.terminal()
 	write := func(name, sql string) { s.must(os.WriteFile(filepath.Join(folder, name), []byte(sql), 0o600)) }
 	write("1_users.sql", `CREATE TABLE "users"("name")`)
+	cli.Prints("no tenant to try it on", "migrate dry-run", folder)
 	cli.Prints("", "migrate add", folder)
 	acme := s.create("acme", "")
 	cli.Prints("nothing to try", "migrate dry-run", folder)

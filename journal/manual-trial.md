@@ -15,3 +15,33 @@ All five were finished, and no row was lost. The quick start and the imports wor
 | Replacing a host | The steps were spread over two pages, by kind of node, and the table of disasters had no row for it |
 | No systemd | Only the output of `fleet plan` and the reference named `fleet run` |
 | The id of an upgraded cluster | The log has two different values after `cluster=`, and one of them is etcd's |
+
+## A second trial
+
+Another tester (a model) who had not read the code did five other jobs, on `paddock dev`:
+
+1. It built a Drizzle application with two tenants, through the proxy and over WebSocket.
+2. It ran a query and a fix on all tenants, and tried a migration on a branch.
+3. It kept a copy of one table from the change feed, and opened an embedded replica with `@libsql/client`.
+4. It backed up continuously into a directory, killed and deleted the cluster, and served from a new one.
+5. It undid a `DELETE`, and replaced a worker whose disk it had deleted. The `DELETE` was under a minute old, and from before both a migration and the restore of the cluster.
+
+All five were finished, and Paddock lost no row. Tenants' tokens, their history and the feed's cursor all worked in the new cluster. Most refusals said what to do next. These places stopped or misled the tester:
+
+| Where | What happened | What changed |
+|---|---|---|
+| Undoing a bad write | The table of mistakes said that nothing is lost, but the restore also undid a good commit that came later | Both pages say so, and how to keep the later writes |
+| Finding the bad commit | The manual said to guess times and fork. `paddock changes --after 0` showed the commit at once | The manual gives that first |
+| `migrate dry-run` before the first tenant | It printed an empty table and succeeded, which looks like a pass | It says that it ran nothing. It still exits with 0, so that a first deploy goes through |
+| A migration on a branch | The shell commits each statement. Drizzle's file failed after its `DROP INDEX`, so the second try failed there. A rebuild that passes as a migration was refused for its foreign keys | The page on migrations says both |
+| A script over WebSocket | It printed its rows, and was still running when it was stopped 6 s later | The page says to close the client |
+| The replica's file | Its example used `acme.db`, which the quick start's export had just made, and the client failed with `InvalidLocalState`. The application's `ws://` URL failed too | The file has another name, and the page rules out that URL |
+| A copy from the feed | Only the reference said that a snapshot or a dropped table comes without deletes | The guide says so |
+| "Keep the cluster's secret" | The page didn't say which file that is, and the tester had to guess that `paddock dev` would take an old one | Both are stated |
+| After restoring the cluster | The proxy's token was refused and the replica got `START_AFRESH`. The steps mentioned neither | Step 5 has both |
+| "There is no hurry" to replace a worker | With three workers, the status said "Not redundant". The row had no link to how a worker is started | The row is corrected |
+| A write to a tenant that is behind | The manual promised `CONFLICT`, but a transaction's `COMMIT` gets `STREAM_EXPIRED` | The manual names that code |
+| Drizzle's dialect, and the proxy's `--url` beside `paddock dev` | Both had to be guessed | Both are stated |
+
+Three rough edges remain. That `STREAM_EXPIRED` begins with "run it again", which can't help, and only then gives the cause. `paddock changes --after` takes no time or txid, so it can't start just before a mistake.
+And no command puts back only the deleted rows.

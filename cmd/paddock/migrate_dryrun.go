@@ -84,6 +84,9 @@ func (m migrator) newScripts(cmd *cobra.Command, c *client.Client, path string) 
 }
 
 func (m migrator) reportDryRun(cmd *cobra.Command, report api.DryRunReport) error {
+	if len(report.Results) == 0 {
+		return m.printLine(cmd, report, "The SQL wasn't run, because there is no tenant to try it on. Create one first if you want it checked.")
+	}
 	failed := 0
 	for _, r := range report.Results {
 		if r.Error != "" {
