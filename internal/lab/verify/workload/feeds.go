@@ -18,7 +18,7 @@ import (
 const followedTenants = 6
 
 // errLater means that a poll of a feed may succeed if it is sent again.
-var errLater = errors.New("the feed was unavailable")
+var errLater = errors.New("the feed hasn't given all yet")
 
 // An event is one of either feed's.
 type event struct {

@@ -61,7 +61,7 @@ func (w *Workload) recordNotices(ctx context.Context) {
 		}
 		if err == nil && len(n.Missed()) > 0 {
 			time.Sleep(time.Second)
-			return errLater
+			return fmt.Errorf("%w: it says that it has caught up, but lacks notices", errLater)
 		}
 		return err
 	}); err != nil {

@@ -41,18 +41,19 @@ type Fleet struct {
 	Config
 	Census *Census
 	shelf  shelf
+	began  stamp
 }
 
 // New returns a fleet, whose caller runs its census.
 func New(cfg Config) *Fleet {
-	return &Fleet{Config: cfg, Census: newCensus(cfg), shelf: shelf{Config: cfg}}
+	return &Fleet{Config: cfg, Census: newCensus(cfg), shelf: shelf{Config: cfg}, began: stamp(max(cfg.Now().UnixNano(), 1))}
 }
 
 // Answer gives another worker the news from this one. An empty question is a roll call.
 func (f *Fleet) Answer(question []byte) ([]byte, error) {
+	f.Ledger.raise(f.began) // so that it notes all from now on, and as later than what any consumer had before a restart
 	if len(question) == 0 {
-		f.Ledger.raise(1) // so that it notes all from now on
-		return []byte(f.Ledger.id), nil
+		return []byte(f.Ledger.identity()), nil
 	}
 	q, err := decodeQuestion(question)
 	if err != nil {

@@ -18,13 +18,13 @@ const (
 // One stamp serves a consumer for all workers' ledgers. Each that it asks raises its own clock to that stamp, so all that it notes afterwards has a later one.
 type Ledger struct {
 	size int
-	id   string // differs after a restart
 
 	surveying sync.Mutex
 	surveyed  time.Time
 
 	mu     sync.Mutex
-	clock  stamp // 0 until it is asked
+	id     string // differs after a restart, or a miss
+	clock  stamp  // 0 until it is asked
 	order  list.List
 	byName map[string]*list.Element // of *entry
 }
@@ -57,9 +57,22 @@ func (l *Ledger) Note(s State) {
 	}
 }
 
+// miss is for a change that may have happened, but can't be noted. The census then takes the ledger for lost, and looks.
+func (l *Ledger) miss() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.id = rand.Text()
+}
+
+func (l *Ledger) identity() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.id
+}
+
 // answer has all that happened before the call. survey passes it the open tenants that have changed since the last.
 func (l *Ledger) answer(q question, survey func(note func(State))) *page {
-	l.raise(max(min(q.since, q.upTo), 1)) // so that what the survey finds is new to this consumer
+	l.raise(min(q.since, q.upTo)) // so that what the survey finds is new to this consumer
 	asked := time.Now()
 	l.surveying.Lock()
 	if l.surveyed.Before(asked) {
