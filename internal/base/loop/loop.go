@@ -19,6 +19,8 @@ const (
 	roundLength = 500 * time.Microsecond
 	// helpAfter is how long a job waits before another runner is called.
 	helpAfter = 400 * time.Microsecond
+	// behindAfter is how long a job waits before no round is cut short any more.
+	behindAfter = 2 * roundLength
 	// stint is for how long a runner keeps its thread from other goroutines.
 	stint = 5 * time.Millisecond
 	// maxPasses lets a deferred task defer another, but not for ever.
@@ -232,6 +234,12 @@ func (l *loop) next(now time.Duration) Job {
 		return l.jobs.pop()
 	}
 	return nil
+}
+
+func (l *loop) cutRound(now time.Duration) {
+	if l.jobs.waited(now) < behindAfter {
+		l.roundEnd = min(l.roundEnd, now-1)
+	}
 }
 
 func (l *loop) do(job Job, now time.Duration) {

@@ -24,12 +24,20 @@ func (t *Task) Soon() {
 }
 
 // Defer has the task run at the end of the round. It never blocks.
-func (t *Task) Defer() {
+func (t *Task) Defer() { t.atRoundEnd(false) }
+
+// Hurry is Defer, and ends the round after the job that is running. A loop that is behind keeps its rounds, which save it work.
+func (t *Task) Hurry() { t.atRoundEnd(true) }
+
+func (t *Task) atRoundEnd(hurried bool) {
 	if !t.wanted.Load() {
 		l := process()
 		l.mu.Lock()
 		if t.want() {
 			l.deferred = append(l.deferred, t)
+		}
+		if hurried {
+			l.cutRound(clock())
 		}
 		l.unlockAndSummon()
 	}

@@ -54,7 +54,8 @@ func (d disk) Write(header, payload []byte) protocol.Ref {
 	return ref(offset, len(header)+len(payload))
 }
 
-func (d disk) Sync() { d.sync.Defer() }
+// Sync hurries, since a commit would otherwise wait for a round before its record leaves for the disk or a standby.
+func (d disk) Sync() { d.sync.Hurry() }
 
 func (d disk) Read(refs []protocol.Ref, done func([][]byte)) {
 	go func() {
