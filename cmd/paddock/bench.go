@@ -122,7 +122,9 @@ func (b *benchFlags) join(cmd *cobra.Command, conns int) (*bench.Site, error) {
 		return nil, err
 	}
 	config.RetryFor, config.MaxConns = 0, conns
-	return bench.Join(config, becomeGenerator(cmd))
+	site, err := bench.Join(config, becomeGenerator(cmd))
+	site.ProxyToken = b.proxyToken
+	return site, err
 }
 
 // withSite runs fn on the cluster that the flags name, or else on a new one.

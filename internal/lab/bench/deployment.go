@@ -86,7 +86,7 @@ func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) 
 		return err
 	}
 	defer d.Close()
-	d.proxyToken = manifest.ProxyToken
+	d.ProxyToken = manifest.ProxyToken
 	if err := network.Connect(ctx, homes); err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (d *Deployment) startProxies(ctx context.Context, config devcluster.Config,
 		}
 		config.Prepare = func(n *devcluster.Node) { n.Argv = slices.Concat(pin, zone.Enter(), n.Argv) }
 		err := zone.Do(func() error {
-			proxy, err := devcluster.StartProxy(ctx, config, d.config.URLs, d.proxyToken)
+			proxy, err := devcluster.StartProxy(ctx, config, d.config.URLs, d.ProxyToken)
 			if err == nil {
 				d.proxies = append(d.proxies, proxy)
 				d.Fronts[i], err = NewFront(proxy.URL, zone)

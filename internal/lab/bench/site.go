@@ -36,13 +36,14 @@ type Site struct {
 	Admin *client.Client
 	Local *devcluster.Cluster // nil unless the benchmark started it
 	Log   *log.Logger
+	// ProxyToken is for the proxies that the benchmark starts. Without it they confirm no read.
+	ProxyToken string
 
-	config     client.Config
-	proxyToken string // empty if the cluster was joined
-	remove     func() error
-	drivers    []Driver
-	recipe     devcluster.Config // that Local was started from
-	proxy      *devcluster.Proxy // nil until a driver needs it
+	config  client.Config
+	remove  func() error
+	drivers []Driver
+	recipe  devcluster.Config // that Local was started from
+	proxy   *devcluster.Proxy // nil until a driver needs it
 
 	cpu cpuTally
 }
@@ -109,7 +110,7 @@ func (l Lab) start(ctx context.Context) (*Site, error) {
 		return nil, errors.Join(err, remove())
 	}
 	site, err := Join(client.Config{URLs: local.URLs(), Token: local.AdminToken}, l.Log)
-	site.Local, site.recipe, site.remove, site.proxyToken = local, config, remove, local.ProxyToken
+	site.Local, site.recipe, site.remove, site.ProxyToken = local, config, remove, local.ProxyToken
 	if err == nil {
 		err = site.Admin.SetSettings(ctx, api.Settings{RetentionS: retentionS})
 	}
@@ -134,7 +135,7 @@ func (s *Site) Avoid(workerURL string) (err error) {
 // startProxy starts the site's proxy, unless it has one. With a cluster of the benchmark's own, that runs on the servers' cores.
 func (s *Site) startProxy() (err error) {
 	if s.proxy == nil {
-		s.proxy, err = devcluster.StartProxy(context.Background(), s.recipe, s.config.URLs, s.proxyToken)
+		s.proxy, err = devcluster.StartProxy(context.Background(), s.recipe, s.config.URLs, s.ProxyToken)
 	}
 	return err
 }
