@@ -156,10 +156,64 @@ These are one client's medians in ms, from `paddock bench office --cores 8 --eng
 - **The report shows no regression** beyond the noise, which is large: the last two columns have the same code for it.
 - **The cursor took no more CPU than in e346665,** at either end. But it waits for a standby's word after every 128 kB, and that wait now passes through the loop. So a client that has read 8 MB quickly gets parts of 1 MB. Some of the last column's gain may be that noise.
 - **Plain lone requests** took a balance from 0.52 to 0.43 ms and a posting from 1.01 to 0.85, in one run side by side. e346665 had 0.34 and 0.69 there.
-  The slow postings on the shared disk are unexplained. On the idle machine's own disk 55d48883 took 1.0 to 1.2 ms, but e346665 wasn't timed there.
+  The slow postings on the shared disk [didn't recur on an idle one](#where-a-commit-waits).
 
 **A nearly idle worker still takes more CPU.** Side by side at 600 postings a second, the workers took 1,242 µs against 1,137. Most of the difference is the second epoll set, the watchdog's timer, and Go's other threads being woken.
 To wait in the kernel even then cost 6% more at that load, and 16% more for 1,000 point reads a second. We take it that Go's monitor thread is the cause, since it then can't sleep.
+
+## Where a commit waits
+
+An independent tester (a model) timed the steps of a commit in a scratch build, on the idle machine. These are one worker's medians in µs, with the range of three runs.
+
+| Step | A lone posting | The mix at 1,400 a second, 500 tenants |
+|---|---|---|
+| From arriving until its SQL has run | 96 to 110 | 230 to 266 |
+| From wanting an fsync until it is started | 16 to 18 | 70 to 128 |
+| Waking the log's thread | 54 to 60 | 47 to 50 |
+| The write and the fsync | 232 to 273 | 315 to 324 |
+| Until the loop hears of that | 16 to 17 | 79 to 130 |
+| **All of the wait after its SQL** | **458 to 523** | **1,253 to 1,344** |
+
+**A lone posting has hardly regressed.** Its wait has room for one fsync and the messages, so the two fsyncs overlap. Neither load is near the rate at which they are paced.
+In turn, `bench office` took 1.18, 0.86 and 0.99 ms with e346665, and 0.98, 1.12 and 1.01 now. With `bench --clients 1 --tenants 1 --via writer` it was 0.87, 0.78 and 0.86 against 0.91, 0.84 and 0.92.
+So about 0.05 ms is real, and we take the rest for the shared disk's other users.
+
+**On the mix, the disk is only a quarter of the wait.** The record, the standby's fsync and the acknowledgement each wait for a loop to end its round. Each row below is one switch, with three runs.
+
+| | One-request commits' p50, ms | Their p99 | Reads' p50 | The workers' µs a request |
+|---|---|---|---|---|
+| e346665 | 2.53, 2.72, 2.50 | 11.7, 12.8, 10.5 | 1.65, 1.76, 1.61 | 274, 275, 271 |
+| No switch | 2.72, 2.69, 2.69 | 8.8, 8.7, 8.7 | 1.39, 1.41, 1.39 | 157, 155, 155 |
+| The proxy never awaits the second fsync (R5) | 2.69, 2.72, 2.69 | 8.3, 9.6, 8.5 | 1.39, 1.42, 1.39 | 153, 154, 154 |
+| Rounds of 0.12 ms | 2.56, 2.40, 2.53 | 8.7, 7.3, 8.1 | 1.34, 1.25, 1.31 | 168, 159, 166 |
+| A round ends when an fsync is wanted, or has ended | 2.50, 2.37, 2.62 | 8.3, 7.3, 8.8 | 1.33, 1.28, 1.39 | 155, 151, 161 |
+
+We kept the first half of the last row, which needs no word from the log's thread: **a commit ends the round,** unless a request has already waited 1 ms. Four pairs of runs, on a machine that grew quicker meanwhile:
+
+| | Before | After |
+|---|---|---|
+| At 1,400 a second: one-request commits' p50, ms | 2.94, 2.78, 2.56, 2.50 | 2.88, 2.53, 2.59, 2.37 |
+| Their p99 | 10.1, 9.2, 8.3, 8.1 | 9.6, 8.5, 8.3, 7.3 |
+| At 2,800: their p50 | 4.80, 3.74, 3.77, 3.33 | 4.35, 3.58, 3.55, 3.46 |
+| Flat out: commits a second | 3,156, 3,546, 3,584, 3,768 | 3,068, 3,678, 3,751, 3,668 |
+| Their p99 | 24.6, 21.0, 20.5, 19.5 | 24.3, 20.5, 20.0, 20.0 |
+| The workers' µs a request | 114, 102, 104, 99 | 122, 103, 102, 107 |
+| Postings flat out: the workers' µs | 168, 153, 146, 144 | 180, 156, 143, 161 |
+
+On average that is 0.1 ms, or about half of the regression, and it may cost 3 to 5% of the workers' CPU flat out. Both are smaller than the range of the runs. We kept it because both experiments point the same way, and waits come before CPU.
+
+**No flag spares the log's thread a sleep.** It sleeps for its next job, for the write, and for the flush of the disk's cache. On a file system with no journal it also sleeps for the inode, whenever the file's time has changed.
+A write of 4 KiB with `fdatasync` slept 2.05 times back to back, and 2.3 times at 1 ms apart. `O_DSYNC` slept as often, with or without `O_DIRECT`, since these disks can't write past their cache in one command. Only AIO is left, [which can stall](light-load.md#the-log).
+
+## What the tester tried
+
+It found [memory that is given back beyond its end](bugs/large-kernel-pages-empty-cached-pages.md), [large parts that overdraw](bugs/large-parts-take-transactions-memory.md) and [a stray report of progress](bugs/late-progress-goes-to-next-request.md).
+
+- **Thousands of classes.** With 4,096 connections that share nothing, every request of an open transaction scanned them all under the pool's mutex, for 110 to 136 µs. That now takes 0.04 µs, and an eviction takes the oldest of 32 classes.
+- **The Go client.** Six clients sent about 1,100 writes to nodes built with `-race`. A fifth were timed to end at about their first 102, a tenth hung up, and one worker was paused and another killed. No answer was wrong, no write was lost or doubled, and there was no race.
+- **The changed fuzz test** was as strict as before, but didn't compare who asks for progress. It does now, and so found that two `Connection` headers were read differently.
+- **Prefetching** holds only numbers, which neither the collector nor the race detector follows. Its tests, the loop's and the log thread's pass for arm64 under QEMU.
+- **Memory.** An idle worker has 79 MB of its own against e346665's 74. One of 256 MiB stayed within that under stalled cursors and a large statement, though with only 1 MB to spare. Three seconds after its tenants were deleted it still had 197 MB, against 148.
 
 ## What is left
 
