@@ -212,7 +212,7 @@ It found [memory that is given back beyond its end](bugs/large-kernel-pages-empt
 - **Thousands of classes.** With 4,096 connections that share nothing, every request of an open transaction scanned them all under the pool's mutex, for 110 to 136 µs. That now takes 0.04 µs, and an eviction takes the oldest of 32 classes.
 - **The Go client.** Six clients sent about 1,100 writes to nodes built with `-race`. A fifth were timed to end at about their first 102, a tenth hung up, and one worker was paused and another killed. No answer was wrong, no write was lost or doubled, and there was no race.
 - **The changed fuzz test** was as strict as before, but didn't compare who asks for progress. It does now, and so found that two `Connection` headers were read differently.
-- **Prefetching** holds only numbers, which neither the collector nor the race detector follows. Its tests, the loop's and the log thread's pass for arm64 under QEMU.
+- **Prefetching** holds only numbers, which neither the collector nor the race detector follows. Its tests, the loop's and the log thread's pass for arm64 under QEMU, where three workers also served those six clients correctly.
 - **Memory.** An idle worker has 79 MB of its own against e346665's 74. One of 256 MiB stayed within that under stalled cursors and a large statement, though with only 1 MB to spare. Three seconds after its tenants were deleted it still had 197 MB, against 148.
 
 ## What is left
