@@ -75,7 +75,7 @@ func FuzzAPlainRequestMeansTheSameToFasthttp(f *testing.F) {
 		}
 		var x fasthttp.RequestCtx
 		in := bufio.NewReaderSize(strings.NewReader(sent), maxHeader)
-		if x.Request.Read(in) != nil {
+		if x.Request.Read(in) != nil || new(fasthttp.URI).Parse(x.Request.Header.Host(), []byte("/")) != nil {
 			return // over a value that means nothing here, such as an odd Host
 		}
 		target, _ := ParseTarget(x.URI())
