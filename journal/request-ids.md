@@ -25,3 +25,10 @@ In `bench app point`, run in turn, proxies and workers took 45.6, 47.4 and 58.7 
 A lost transaction holds nothing at its writer, so its baton carries the cause, in spare bits. A loss between two requests has no baton to tell. To keep the stream for that would have kept its tenant awake,
 so the cause goes into a fixed table of 16,384 entries, where a later one may replace it. A writer tells another writer's streams by 12 bits of their ids.
 That says only that the tenant has been opened again since, and not whether it moved, slept or failed over. If nothing is known, the message says so.
+
+## What an independent tester (a model) found
+
+One bug: [a transaction that had committed was called rolled back](bugs/committed-transaction-called-rolled-back.md).
+
+Thirteen values of both headers, most of them malformed or huge, went with twelve kinds of HTTP request to a worker and a proxy. None reached a header or a log as text. The Go client and the proxy of 0.3.0 still work.
+The two changed tests of `mux`'s versions are as strict as before: one now checks which version is chosen, and the other still offers the first unknown one.

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 )
 
-// A cause is why a stream has lost its transaction, or what only its writer could hold. It decides nothing but the words
-// of the error. Batons carry its number, so add new ones at the end.
+// A cause is why a stream has lost its transaction, or what only its writer could hold. It decides nothing but
+// the error. Batons carry its number, so add new ones at the end.
 type cause uint8
 
 const (
@@ -25,6 +25,7 @@ const (
 	byScript
 	byFailedCommit
 	byLostAnswer
+	byCommit // of an earlier request with the same baton
 	causes
 )
 
@@ -44,6 +45,12 @@ var causeTexts = [causes]string{
 	byScript:       "a step of a batch failed, and the batch's own ROLLBACK then ran",
 	byFailedCommit: "the COMMIT that had its idempotency key failed or was skipped",
 	byLostAnswer:   "its client never got the answer to an earlier request",
+	byCommit:       "an earlier request has used its baton",
+}
+
+// witnessed says whether the writer saw the rollback. If not, the client may have missed the answer to its COMMIT.
+func (c cause) witnessed() bool {
+	return c != unknownCause && c != byNewWriter && c != byRefusal && c < causes
 }
 
 func (c cause) String() string {

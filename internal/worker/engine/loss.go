@@ -17,10 +17,6 @@ import (
 var errBatonSpent = sqlite.NewError("OUTCOME_UNKNOWN", "an earlier request with this baton may have committed the transaction, "+
 	"and this one did nothing. Send ROLLBACK, and read the data to find out. With an idempotency key, a resend gets the first answer")
 
-func (c cause) rolledBack(subject string) error {
-	return sqlite.NewError("STREAM_EXPIRED", subject+" was rolled back, because "+c.String()+". Send ROLLBACK, then run it again")
-}
-
 func (c cause) streamGone() error {
 	return sqlite.NewError("STREAM_EXPIRED", "the stream has lost its temporary tables or stored SQL, because "+c.String()+". Start a new stream")
 }
@@ -100,16 +96,19 @@ func (r *run) causeOfFailure(result txn.Result) cause {
 
 // lossError is what a statement of a lost transaction gets.
 func (r *run) lossError() error {
+	const gone = "the transaction is gone, and this request didn't commit it. Unless you have sent its COMMIT before, "
+	subject := "the transaction"
 	switch {
-	case r.plan.Severs():
-		return hrana.ErrSevered
-	case !r.orphaned || !r.plan.Commits:
-		return r.cause.rolledBack("the transaction")
-	case r.spent:
+	case r.cause == byCommit:
 		return errBatonSpent
+	case r.cause == bySevering && r.plan.Severs():
+		return hrana.ErrSevered
+	case r.orphaned && r.plan.Commits:
+		subject = gone + "without this request's idempotency key, it"
+	case !r.cause.witnessed():
+		subject = gone + "it"
 	}
-	return r.cause.rolledBack("the transaction is gone, and this request didn't commit it. " +
-		"Unless you have sent its COMMIT before, without this request's idempotency key, it")
+	return sqlite.NewError("STREAM_EXPIRED", subject+" was rolled back, because "+r.cause.String()+". Send ROLLBACK, then run it again")
 }
 
 // spentBatons remembers the batons on which transactions have lately committed. A stream is gone after

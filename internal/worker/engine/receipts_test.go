@@ -89,6 +89,28 @@ func TestACommitThatIsResentWithoutAKeyIsNotCalledRolledBack(t *testing.T) {
 	equal(t, strings.Contains(s.want(`COMMIT`, "STREAM_EXPIRED").Error.Message, "Unless you have sent its COMMIT before"), true)
 }
 
+func TestNoStatementAfterAnUnansweredCommitIsToldOfARollback(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), counter)
+	s := tn.stream().script(`BEGIN IMMEDIATE;` + increment)
+	s.fork("").want(`COMMIT`, "")
+	goOn := func(code, words string) {
+		again := s.fork("")
+		for _, sql := range []string{count, increment, `COMMIT`} {
+			if got := again.want(sql, code).Error.Message; !strings.Contains(got, words) {
+				t.Errorf("%s got %q", sql, got)
+			}
+		}
+		again.script(`ROLLBACK`).want(count, "1")
+		if got := s.fork("").send(execute(increment), closeStream)[0].Error.Message; !strings.Contains(got, words) {
+			t.Errorf("a write that closes its stream got %q", got)
+		}
+	}
+	goOn("OUTCOME_UNKNOWN", "may have committed")
+	tn.moveTo(newEngine(t))
+	goOn("STREAM_EXPIRED", "Unless you have sent its COMMIT before")
+}
+
 func TestAResendLeavesItsFirstSendsTransactionOpen(t *testing.T) {
 	onFakeTime(t, func(t *testing.T, tn *tenant) {
 		tn.stream().script(lineage)

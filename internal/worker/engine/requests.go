@@ -64,7 +64,7 @@ func (r *run) request(index int, req *hrana.Request) error {
 	case hrana.Close:
 		r.finished = true
 		if r.plan.Severs() {
-			return hrana.ErrSevered
+			return r.lossError()
 		}
 		r.closed = true
 	}

@@ -17,7 +17,6 @@ type standing struct {
 	stream   *stream // locked, if the writer holds it
 	session  sqlite.Session
 	orphaned bool  // the baton names a stream that the writer doesn't hold, or no longer in that state
-	spent    bool  // and a transaction has committed on that baton
 	gone     bool  // its temporary tables or stored SQL are, so its next statement outside that transaction closes it
 	cause    cause // of that, or of the transaction's loss
 	closed   bool  // the answer gets no baton
@@ -84,8 +83,11 @@ func (r *run) resume(b *baton) (*exchange, error) {
 		}
 		s.mu.Unlock()
 	}
-	r.orphaned, r.spent = true, !b.lost && r.engine.spent.has(b.stream, b.seq)
+	r.orphaned = true
 	r.state, r.gone, r.cause = lostIf(b.inTransaction), b.needsWriter || !b.inTransaction, r.db.causeOf(b)
+	if !b.lost && r.engine.spent.has(b.stream, b.seq) {
+		r.cause = byCommit
+	}
 	return nil, nil
 }
 

@@ -77,7 +77,10 @@ func (r *run) serve(dst []byte) (reply, error) {
 	}
 	if last == nil && err == nil {
 		if r.plan.Severs() {
-			r.forfeit(bySevering)
+			if !r.state.Lost() {
+				r.cause = bySevering
+			}
+			r.forfeit(r.cause)
 		}
 		err = r.admit()
 	}
