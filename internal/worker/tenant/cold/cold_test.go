@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -25,6 +26,7 @@ type watched struct {
 	storage.Storage
 	reads, bytes, damage atomic.Int64
 	expired              atomic.Bool // no file is found until a head has been read
+	delay                time.Duration
 }
 
 func (w *watched) Read(ctx context.Context, name string) (storage.State, error) {
@@ -36,6 +38,7 @@ func (w *watched) ReadFile(ctx context.Context, name, file string, offset int64,
 	if w.expired.Load() {
 		return storage.ErrNoFile
 	}
+	time.Sleep(w.delay)
 	parts := storage.PassingParts(ctx, dst)
 	if parts == nil {
 		parts = []storage.Part{{End: len(dst)}}
@@ -122,6 +125,21 @@ func TestALookupFetchesLittleAndNothingIsKept(t *testing.T) {
 	})
 	if err != nil || r.storage.reads.Load() != 3 { // the index, the first page and the rest
 		t.Fatalf("a scan took %d calls: %v", r.storage.reads.Load(), err)
+	}
+}
+
+func TestAScanTakesOneCallToDistantStorage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.storage.delay = 20 * time.Millisecond
+	head := r.write(pagestest.Open(t, r.writers, r.storage.Storage, "acme"), 900_000, 0)
+	for range 10 { // the first ones show how far it is
+		r.storage.reads.Store(0)
+		_, err := r.content("acme", head, true)
+		storagetest.Must(t, err)
+	}
+	if calls := r.storage.reads.Load(); calls != 1 {
+		t.Fatalf("a scan took %d calls", calls)
 	}
 }
 
