@@ -146,3 +146,13 @@ On 8 cores, as in the first table, one run gave 365 µs for a recent row, 397 fo
 Beside that cheaper sum, others' p99 on the idle machine was still 1.30, 1.51 and 1.51 times the calm one. So scans now get an eighth of a turn for each core, which had given 1.14 to 1.20 above.
 Its rate of 23 tenants a second was the benchmark's mistake: it counted only the lines that had left in order within a round of 1.5 s. By the workers' own counters it is 570 to 700.
 Three runs as built gave 1.00, 1.12 and 0.22, but on a shared disk whose calm p99 was 11 to 110 ms. **This build has yet to be timed on a quiet one.**
+
+### What a second independent tester (a model) found
+
+No answer was wrong. Six queries over 90 different tenants of up to 20 MB, with pages of 512 bytes to 64 KiB, matched plain SQLite. They did so on S3, during a move of slots and a restore on demand, with uncached stores,
+and with one store paused, dead, emptied, or holding its files in each other's places. `paddock verify` kept every promise that it judged, for 4 minutes on stores with an added group (seed 4301), and for 2 on S3 (seed 4302).
+
+After a fix, these still worked with a tenant's own token: Drizzle's push and migrate, three kinds of dump, `VACUUM`, `ANALYZE`, `REINDEX`, renames, and both kinds of replica. So did imports and the feed.
+[Prisma's push doesn't](bugs/prisma-push-fails-after-fix.md), and [an application can invent keys](bugs/application-invents-fix-keys.md) before its first fix.
+
+`TestALookupFetchesLittleAndNothingIsKept` now expects exactly three calls for a scan, which follows the design. But nothing checked any more that distant storage gets just one, so `TestAScanTakesOneCallToDistantStorage` does.

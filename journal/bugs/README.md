@@ -8,10 +8,10 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 17 | 13 | 0 | 4 | 10 | 1 | 0 |
-| [transactions](#transactions) | 20 | 26 | 0 | 5 | 10 | 0 | 1 |
-| [migrations](#migrations) | 47 | 8 | 0 | 13 | 4 | 3 | 0 |
+| [transactions](#transactions) | 20 | 27 | 0 | 5 | 10 | 0 | 1 |
+| [migrations](#migrations) | 47 | 8 | 0 | 13 | 5 | 3 | 1 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 3 | 13 | 11 | 0 | 6 | 5 | 0 |
+| [tenants](#tenants) | 3 | 13 | 11 | 0 | 6 | 7 | 2 |
 | [backups](#backups) | 19 | 6 | 2 | 11 | 7 | 5 | 0 |
 | [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 2 | 0 |
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
@@ -99,6 +99,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A lone `BEGIN` may name a txid that a failover takes back](begin-names-uncommitted-txid.md) |
 | wrong | [A cancel during a long `COMMIT` was reported for a transaction that could commit](cancel-reported-during-commit.md) |
 | wrong | [`cancel --all` spares a transaction that is running a query, and it commits](cancelled-transaction-commits.md) |
+| wrong | [A transaction that had committed was called rolled back](committed-transaction-called-rolled-back.md) |
 | wrong | [A write that had committed got 429, when its answer found no memory at the forwarding worker](committed-write-gets-429.md) |
 | wrong | [Two committed rows get the same AUTOINCREMENT id, when one comes from a concurrent transaction](concurrent-reuses-autoincrement-id.md) |
 | wrong | [After a conflict, a stream's PRAGMAs are as they were in the middle of the transaction](conflict-leaves-pragma-on.md) |
@@ -213,6 +214,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Files that were named in their order were refused, with the advice to name them in their order](advice-on-order-leads-nowhere.md) |
 | refusal | [A branch gave up on a source with a slow migration](branch-gives-up-on-slow-migration.md) |
 | refusal | [A migration with no BEGIN had its deferred foreign keys checked after each statement](deferred-keys-in-migration.md) |
+| refusal, **open** | [Prisma's push fails on a tenant that has had a fix](prisma-push-fails-after-fix.md) |
 | refusal | [`backup restore` holds a template's tenant that had never run SQL](restore-holds-unused-tenant.md) |
 | minor | [A migration stayed stuck after its only stuck tenant was deleted](deleted-tenant-keeps-migration-stuck.md) |
 | minor | [A rollback's dry run succeeded with a token that couldn't roll back](narrow-token-passes-roll-back-dry-run.md) |
@@ -280,10 +282,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A restore that differs in more pages than its writer has room for never succeeds](large-restore-never-succeeds.md) |
 | refusal | [With slow storage, several undeletes of one name undo each other, and all fail](rival-undeletes-undo-each-other.md) |
 | refusal | [A fork that outlasted its source's idle time got 504](slow-fork-of-idle-tenant-gets-504.md) |
+| minor, **open** | [An application can store the key of a fix that it never had](application-invents-fix-keys.md) |
 | minor | [A creation that died hid the name's deleted tenant from the listing for six hours](dead-creation-hides-deleted-tenant.md) |
 | minor | [A fork and a move hang on a writer that has just gone deaf](deaf-writer-holds-fork-and-move.md) |
 | minor | [A dry run passed on a tenant that takes no write](dry-run-passes-on-frozen-tenant.md) |
 | minor | [A fix's report had gaps](fix-report-has-gaps.md) |
+| minor, **open** | [A worker that dies as it makes a tenant can leave it in a deleted group](killed-creation-leaves-no-group.md) |
 | minor | [A write that its request undid keeps the tenant awake](undone-write-keeps-tenant-awake.md) |
 
 ## backups
