@@ -121,3 +121,19 @@ A tenant of 4.7 GB ran only on the overloaded cores, in memory, at 100 commits a
 ## The changed test
 
 `TestACrowdOfWatchesLooksSeldomButNeverPastItsDueTime` tested the rule by which a crowd of watches slowed down, which is gone. `TestACrowdOfWatchesNeedsNoGoroutinesAndNoneIsLate` runs 5,000 real watches, and checks both of its aims.
+An independent tester (a model) judged it stricter than the old one, which only did sums. But its one worker is never given up as silent, so it missed the first bug below.
+
+## The second test
+
+That tester found two bugs, both fixed: [a request that was due could wait behind the leaving crowd](bugs/due-request-waits-behind-a-leaving-crowd.md), and [those that had queued could skip a recovered worker's throttle](bugs/leaving-requests-skip-the-throttle.md).
+The line for queued requests and the rule for hanging health checks now have tests. The race detector found nothing in the clients, `pace` or `mux`.
+
+Five workers then served 100 tenants through a proxy, at 500 uneven writes a second, on overloaded cores. In no run was a row lost or doubled, or there after a refusal. These crowds were of hundreds, so only the package's tests have thousands.
+
+| Trial | Runs | Outcome |
+|---|---|---|
+| Two workers pause, 1.3 or 4 s apart | 3 | No error. The longest wait was 1.6 s |
+| One worker after another pauses for about as long as it takes to give it up | 1 | No error. The longest wait was 1.5 s |
+| Two pause in turn, while three tenants ask for more than they can get. The first is the busiest tenant's writer | 4 | The other tenants had no error, and waited up to 1.8 s. Those three were answered or refused within 9.3 s, up to 231 times with an unknown outcome |
+| The same, with any two workers | 2 | The longest waits were 9.3 and 10.4 s. We didn't trace the second, which the generator measured at a load average of well over 100 |
+| Three reports run for 27 s, while each worker twice pauses for 0.4 s | 1 | All were answered, and none was sent again |

@@ -48,7 +48,7 @@ One zone's coordinator, three stores and ten workers were cut off for 40 s, at 8
 | The longest wait after its return | 1 s | 5.1 s |
 | Errors | | 3,312 requests were refused as overloaded, and one more had an unknown outcome. 143 transactions were rolled back |
 
-- For the first 4 s the median of *all* requests was 0.3 to 0.5 s. The survivors' cores were about two thirds busy under the load alone, and the failovers filled them.
+- For the first 4 s the median of *all* requests was 0.3 to 0.5 s. The survivors' cores were about two thirds busy under the load alone, and the failovers filled them. That is [an open bug](bugs/silent-zone-overloads-survivors.md).
 - The waits of 5 s after the return were [a bug, since fixed](bugs/late-begin-holds-the-turn.md). Apart from those, the longest was 1.9 s.
 
 Two floods of administration calls also met timeouts of 9 s: 30 generators creating tenants faster than the stores could take them, and putting 40,000 to sleep while the balancer moved them.

@@ -15,7 +15,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [backups](#backups) | 19 | 6 | 2 | 11 | 7 | 5 | 0 |
 | [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 2 | 0 |
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
-| [cluster](#cluster) | 4 | 3 | 0 | 15 | 1 | 4 | 2 |
+| [cluster](#cluster) | 4 | 3 | 0 | 16 | 1 | 4 | 3 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 24 | 9 | 5 | 1 |
 | [clients](#clients) | 11 | 11 | 2 | 14 | 22 | 9 | 2 |
@@ -475,6 +475,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A node that is restarted at once runs without its witness](quick-restart-runs-without-witness.md) |
 | outage | [After a clean stop, workers that start without coordinators take each other for drained](restarted-workers-stay-drained.md) |
 | outage | [After your own etcd is restored from a backup, running nodes see no change of membership](restored-etcd-freezes-membership.md) |
+| outage, **open** | [A silent zone costs a busy fleet waits of 7 to 9 s, and refusals](silent-zone-overloads-survivors.md) |
 | outage | [A cluster of three zones kept all of a tenant's copies in one](three-zones-kept-all-copies-in-one.md) |
 | outage | [A worker didn't start if the first copy of its label couldn't be read](unreadable-label-stops-worker.md) |
 | outage | [A replaced process that wakes makes its replacement exit](woken-process-ends-replacement.md) |

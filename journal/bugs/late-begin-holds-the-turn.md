@@ -15,3 +15,11 @@ On one machine, with one writer cut off for 15 s, a transaction waited 5.00 s at
 
 The proxy and the Go client now discard what is undelivered when they close a connection, and the same trial had no such wait. `TestAClosedConnectionDeliversNothingMore` covers it. Connections between nodes already broke after 3 s.
 A stock client that goes straight to a worker can still send a late `BEGIN`, and the limit on idle transactions ends that.
+
+## The second reading
+
+An independent tester (a model) found nothing that the reset loses. The proxy and the Go client wait for the answer to whatever they mean to deliver, a stream's close included.
+A `ROLLBACK` freed the turn at once when its client hung up straight after sending it, and when the proxy was stopped then. An upload of 30 MB arrived whole, the tests of TLS and of restarting a proxy passed, and no worker logged a reset.
+
+The reset doesn't take back what a *paused* worker's kernel has already received. But such a worker asks whether the client has hung up before it forwards a request, and before it keeps a new stream.
+In two trials, 31 tenants began a transaction while their writer was paused. None waited for its turn after that worker woke.

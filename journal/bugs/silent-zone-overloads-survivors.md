@@ -1,0 +1,36 @@
+# A silent zone costs a busy fleet waits of 7 to 9 s, and refusals
+
+Status: open
+Area: cluster
+Severity: outage
+
+A developer (a model) saw it in [one run on 30 real workers](../grown-fleet.md#a-silent-zone), at 8,300 commits a second. When ten of them were cut off, a read waited up to 7.2 s and a transaction 9.1 s, where the aim is 5 s.
+3,312 requests were refused as overloaded. All books were correct.
+
+The load alone kept the survivors' cores about two thirds busy, and the failovers filled them. Many requests also [queued several times](requests-queue-twice-in-a-failover.md), which has since been fixed. The run wasn't repeated.
+Over half of the logged waits of 2 s or more ended at one survivor, which had taken over 1,212 tenants, twice the mean.
+
+## Why a zone's failovers fall unevenly
+
+An independent tester (a model) found that the placement alone gives such a share. A tenant fails over to its first standby, which is one of its writer's eight buddies. Each worker draws its buddies by a hash, with no regard to who else has drawn them.
+So a survivor is the buddy of four of the lost zone's ten workers on average, but some survivor is the buddy of about seven.
+
+We placed 15,000 tenants on each of 40 fleets of 30 workers in three zones, which differed only in their names.
+
+| The busiest worker of a fleet | Least | Median | Most |
+|---|---|---|---|
+| Is the buddy of so many of the lost zone's workers | 6 | 7 | 9 |
+| Stands by for so many times the mean, if writers ignore how many tenants each stands by for | 1.4 | 1.6 | 2.1 |
+| The same, when they heed that, as they do | 1.1 | 1.2 | 1.2 |
+| Inherits so many times the mean, if they ignore it | 1.5 | 1.8 | 2.3 |
+| **The same, when they heed it** | 1.4 | 1.7 | 2.3 |
+
+So the balancing of standbys doesn't help here. It evens out each worker's total, and doesn't know which zone a tenant's writer is in, or which of its standbys is the first.
+`TestNoSurvivorInheritsThreeSharesOfAZone` prints the fourth row for 20 other fleets. We haven't shown that an even share would meet the aim.
+
+## What might mend it
+
+Neither of these is small, and neither has been tried.
+
+- Deal out the buddies so that each worker is drawn equally often from each zone. But one worker's arrival would then change many others' buddies, and so move their standbys.
+- Have heartbeats count first standbys by their writer's zone, and order each tenant's two standbys by that. This changes a message between nodes, and so needs a level.
