@@ -3,6 +3,7 @@ package protocol
 import (
 	"context"
 	"slices"
+	"strconv"
 	"testing"
 
 	"paddock/internal/base/lease"
@@ -95,4 +96,30 @@ func (absentStorage) Claim(context.Context, string, lease.Number) (lease.Head, e
 
 func (absentStorage) Publish(context.Context, string, lease.Head) error {
 	return context.DeadlineExceeded
+}
+
+// Each gives its takeover up and starts again, so they might outbid each other for ever.
+func TestSurvivorsThatAreBothAskedTakeOverSoonAfterTheLaterStart(t *testing.T) {
+	t.Parallel()
+	for apart := 0; apart < ticksToLapse-4; apart += 5 {
+		t.Run(strconv.Itoa(apart), func(t *testing.T) {
+			s, a := fullScript(t)
+			a.held = true
+			s.restart("b")
+			s.restart("c")
+			ticks := -apart
+			ask := func() {
+				if ticks == 0 {
+					s.restart("c")
+				}
+				ticks++
+				s.workers["b"].Open(testTenant)
+				s.workers["c"].Open(testTenant)
+			}
+			w := s.awaitWriter(ask)
+			if w == nil || ticks < ticksToLapse || ticks > ticksToLapse+100 || !slices.Equal(w.records(), []string{"1"}) {
+				t.Errorf("with starts %d ticks apart, %d more ended under %+v", apart, ticks, s.head())
+			}
+		})
+	}
 }

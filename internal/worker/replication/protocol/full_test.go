@@ -154,8 +154,20 @@ func TestTwoRestartedMembersTakeOverOnlyFromAFullHead(t *testing.T) {
 			s.restart("c")
 			s.workers["b"].SetFullHeads(true)
 			b := s.take("b")
-			if w := s.awaitWriter(func() {}); (w != nil) != c.serves || c.serves && !slices.Equal(w.records(), []string{"1"}) {
-				t.Errorf("the takeover ended with %v, under %+v", b.refusal, s.head())
+			ticks := 0
+			w := s.awaitWriter(func() { ticks++ })
+			if (w != nil) != c.serves || c.serves && !slices.Equal(w.records(), []string{"1"}) {
+				t.Fatalf("the takeover ended with %v, under %+v", b.refusal, s.head())
+			}
+			if !c.serves {
+				return
+			}
+			if ticks < ticksToLapse || ticks > ticksToLapse+100 {
+				t.Errorf("the takeover took %d ticks, and W4's wait is %d", ticks, ticksToLapse)
+			}
+			s.tick(ticksToLapse + 100 - ticks)
+			if other, sent := errors.AsType[*Elsewhere](b.refusal); b.tenants[testTenant].wanted || w != b && (!sent || other.Route.Writer != w.name) {
+				t.Errorf("%s took over, and the request at b ended with %v", w.name, b.refusal)
 			}
 		})
 	}
