@@ -152,3 +152,20 @@ Only a writer that stops for a late standby could avoid that. A kill is worse th
 On a flaky S3 server, with the setting changing every few seconds, it kept every promise of safety, and two forks took just over 10 s. The trial of power cuts failed once on the crowded host, since each of its cuts found tenants on two disks. It passed three times with a third of that load.
 
 `TestTwoRestartedMembersTakeOverOnlyFromAFullHead` now runs for 10 s of its own clock, and accepts either survivor as the new writer, since W4 has both start again.
+
+## What a third tester found
+
+Another independent tester (a model) read W4 against the model and the protocol's document, and found no bug.
+
+- **On two disks it decides nothing.** The writer's part needs a head that binds it, or the setting, and the takeover's part needs a full head. Two harmless things did change: an answer to a fence is a few bytes longer, and a resting tenant with a request waiting is looked at on each tick.
+- **It can lose no commit,** since it only delays a takeover that W3 allows, or has storage confirm a read.
+- **Its wait ends,** since it counts from when each replica closed, and a new attempt doesn't reset that. Only a survivor that restarts every 3 s would prolong it. A new test asks both survivors on every tick, with their starts up to 3 s apart.
+- The shortened manual no longer told of the frozen writer, and said that only a lead of a few seconds defeats the setting. The guide, the guarantees and the command's help now state both limits.
+
+**The change to `TestTwoRestartedMembersTakeOverOnlyFromAFullHead` was right, but looser than W4 needs.** Either survivor may win, and the cases that must not serve are now watched for longer.
+But it allowed 10 s where it had allowed 2.5 s, and no longer checked that the request was answered. It now allows W4's wait plus those 2.5 s, and no less than the wait. The request must be served or sent to the winner.
+
+**The trial of power cuts depended on speed,** since it wanted one cut under load to leave no tenant waiting. It now reads each tenant's head from the stores' directories while the power is off.
+A tenant that was on two disks and lacks a worker must be named by the status, and every other must take a write while that worker is still off. If the power failed as the mark changed, either will do.
+The three cuts, their traffic and the history's check are as before. A fourth cut, of a quiet cluster, waits until every head is full, so the trial can't pass for want of marks.
+It passed with over ten runnable threads for each core. It fails if marks are never set, and if takeovers ignore them.

@@ -30,6 +30,9 @@ type PowerCut struct {
 	Off      []string // at most one store and one worker
 	OldDisks []string // likewise. They come back on copies from just before
 	Length   time.Duration
+
+	// Inspect, if set, is called while no node runs. What it returns is called once all but Off are back.
+	Inspect func() (afterwards func())
 }
 
 // CutPower inflicts and records one, and says whether the cluster recovered. If storage can do without what is off, the workers must
@@ -47,6 +50,10 @@ func (n *Nemesis) CutPower(ctx context.Context, p PowerCut) bool {
 	n.must(n.PowerOff())
 	for _, restore := range restores {
 		restore()
+	}
+	afterwards := func() {}
+	if p.Inspect != nil {
+		afterwards = p.Inspect()
 	}
 	for _, name := range n.Names("", p.Off...) {
 		n.must(n.Node(name).Start())
@@ -68,7 +75,10 @@ func (n *Nemesis) CutPower(ctx context.Context, p PowerCut) bool {
 	}
 	cut.End = n.history.Now()
 	n.history.Fault(cut)
-	return n.Record(ctx, stays, func(*history.Fault) { ctxtime.Sleep(ctx, p.Length) })
+	return n.Record(ctx, stays, func(*history.Fault) {
+		afterwards()
+		ctxtime.Sleep(ctx, p.Length)
+	})
 }
 
 // storageBears says whether every group serves after the cut. One of six doesn't if it lacks a holder, and a second

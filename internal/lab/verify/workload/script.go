@@ -19,6 +19,9 @@ func (w *Workload) Client(tenant int, via string) Client {
 	return Client{w, w.tenants[tenant], w.worker(via)}
 }
 
+// TenantName returns the name of the tenant with that number.
+func (w *Workload) TenantName(tenant int) string { return w.tenants[tenant].name }
+
 func (w *Workload) worker(name string) Worker {
 	return w.Workers[slices.IndexFunc(w.Workers, func(x Worker) bool { return x.Name == name })]
 }
