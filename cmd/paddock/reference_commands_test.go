@@ -19,7 +19,7 @@ This page has the text of ` + "`paddock COMMAND --help`" + ` for every command. 
 `
 
 // laboratory are the commands that test Paddock. They are only named, since they have pages of their own.
-var laboratory = map[string]string{"bench": "../benchmarks.md", "verify": "../internals/verify.md"}
+var laboratory = map[string]string{"bench": "../internals/benchmarks.md", "verify": "../internals/verify.md"}
 
 func TestReferenceOfCommandsIsCurrent(t *testing.T) {
 	t.Parallel()
