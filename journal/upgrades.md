@@ -204,9 +204,38 @@ The gain was measured on three workers under `mix@300`, from their counters over
 
 So that traffic fell by nearly a third. A record is sent twice, so compression saves about 85 of those bytes, and the shorter messages the other 850 or more. The generator's keys are random, and rows of text or JSON should gain more.
 
+It saves no CPU. Flat out on eight idle cores, for 6 s a run, the base made 3,125, 3,293 and 3,322 commits a second of the mix, and 36e44cc5 made 3,217, 3,200 and 3,164.
+With postings alone those were 32,636, 33,177 and 35,636, against 33,508, 33,175 and 33,073. The mix's median is 3% lower, which is within the base's range, and a few other commits lie between the two.
+
+It also costs some coverage. The verifier's rows of several pages repeat eight bytes, so their records are now short. We didn't change its workload.
+
 One rule didn't fit: that the reader of a new format calls `level.Saw`. The same reader takes a backup's records, which prove nothing about the cluster that reads them. So only a tenant's own log counts.
+
+### The real rolls
+
+These went from the base to 36e44cc5, which added level 2: half-way, back, all the way and through `finish`. There were six workers, 300 tenants and 3,460 requests a second.
+Two clusters rolled at once on 12 cores of their own, with a disk that other work kept busy. Every audit passed.
+
+| Roll | Longest read | Commit | Whole ORM transaction | Failed |
+|---|---|---|---|---|
+| By zone | 277 ms | 226 ms | 389 ms | 0 |
+| Again | 228 ms | 288 ms | 482 ms | 0 |
+| And again | 222 ms | 209 ms | 548 ms | 0 |
+| By node, with a worker killed | 208 ms | 146 ms | 197 ms | 0 |
+| Again | 155 ms | 161 ms | 325 ms | 0 |
+| And again | 144 ms | 188 ms | 403 ms | 0 |
+| By zone, with a group of six stores | 234 ms | 444 ms | 934 ms | 0 |
+| By zone, on a bucket (SeaweedFS on the same cores) | 762 ms | 928 ms | 1,568 ms | 0 |
+
+So on the bucket a transaction took over a second in all, and we didn't trace it. For the last two rows, `--binary` was a script that adds `--group-size` or `--storage` to `paddock dev`.
+
+Three rehearsals from a slightly earlier commit ran on shared cores, at a load of 150 to 240: on three stores, on six and on a bucket, each by zone with a worker killed. Their audits passed, but their longest
+transactions took 4.6, 1.5 and 3.2 s, and each had one `STREAM_EXPIRED`. Two of those named a move as the cause, and not the kill, so on starved cores a roll can still end a transaction.
+
+After `finish`, the base's program exited as a worker, a store and a coordinator, and named release 0.4. A snapshot of the base's cluster restored into a new one of level 2, and so did a continuous backup with records of both levels.
+Every earlier release's archive now opens at level 1, and goes through `finish`.
 
 ### The guard in CI
 
-No test needs the repository's history, and an archive of the source has none, so CI doesn't build the base. `TestTheOldestLevelKeepsItsForms` has a digest of each of 35 encodings instead, over values whose every field is filled in by reflection.
+No test needs the repository's history, and an archive of the source has none, so CI doesn't build the base. `TestTheOldestLevelKeepsItsForms` has a digest of each of 35 encodings instead, over values whose every field is filled in by reflection. The base's own code gives the same digests.
 `TestRecordsAreCompressedOnlyOnceTheUpgradeIsFinished` rolls from nodes that pose as the base, or with `-earlier` from the real one. Neither sees a change in JSON or in a field's meaning, so `CONTRIBUTING.md` has the commands for a real roll.
