@@ -21,7 +21,9 @@ None of these was traced.
 - With about 300 MiB of disk free, scans of tenants of some tens of MB met `SQL_TIMEOUT` on a busy machine. So did six sorts of 400,000 rows.
 - While disks hung, three large transactions ended after 21 to 28 s with 504 or 429, for lack of room for unsaved pages.
 - When every node's fsyncs went to 0.4 s for 14 s, six workers refused a fifth of only 500 writes a second. They had had that load for just 4 s. We suspect that admission takes the delay for a queue, and narrows its gates in vain.
-- `paddock verify --proxy --seed 270108411 --duration 6m` failed on starved cores, since a `VACUUM` got its 503 after 10.3 s while storage was down. That tenant's last two had run for 1.8 and 1.4 s. So this one probably waited the allowed 9 s, and the verifier also counted its SQL's own time, which the promise doesn't.
+- `paddock verify --proxy --seed 270108411 --duration 6m` failed on starved cores, since a `VACUUM` got its 503 after 10.3 s while storage was down. That tenant's last two had run for 1.8 and 1.4 s. So this one probably waited the allowed 9 s, and the verifier also counted its SQL's own time, which the promise doesn't. The next run had another, of 10.7 s.
+- That run, with `--proxy --concurrent --seed 270108977` at a load of 200 to 300 on 20 cores, also failed in two other ways. Two forks took 10.3 and 14 s. And 113 requests failed under single faults, mostly with the proxy's 429, about 10 to 20 s after a worker had shed a few.
+  On quiet cores its first 12 faults, which include those, passed. By reading, only answers widen a way that shedding has narrowed, and time doesn't. So four requests that wait for a writer may hold up all others with no route.
 - Under several faults, a few requests took 10 to 13 s: through the proxy, to a tenant of 600 MB, and on links of 8 Mbit/s.
 - A request that has waited over 9 s for memory gets 504 at once when its writer dies (4 of 4), though it had not begun. By reading, waits for a core or for memory after SQL has begun are reported as running time.
 - On saturated cores, the `stampede` and `large` benchmarks got `OVERLOADED`, a few tests timed out once each, and one worker took 60 s to write its first line. [What gives way first](../trials/tests.md#how-near-the-trials-come-to-their-bounds) was measured.
