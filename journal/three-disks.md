@@ -169,3 +169,5 @@ But it allowed 10 s where it had allowed 2.5 s, and no longer checked that the r
 A tenant that was on two disks and lacks a worker must be named by the status, and every other must take a write while that worker is still off. If the power failed as the mark changed, either will do.
 The three cuts, their traffic and the history's check are as before. A fourth cut, of a quiet cluster, waits until every head is full, so the trial can't pass for want of marks.
 It passed with over ten runnable threads for each core. It fails if marks are never set, and if takeovers ignore them.
+
+A developer (a model) who wrote neither form read the trial that now judges each tenant by its stored head. It is stricter than the one that it replaced: it keeps the three busy cuts, and holds every tenant to every cut.
