@@ -48,7 +48,10 @@ Each call to storage takes 1.2 s there. The cause wasn't traced.
 
 ## Seen once, on a crowded machine
 
-Both runs had other tenants and a continuous backup beside them, at a load of 100 to 200.
+Two runs of `paddock verify` failed at a load of 100 to 300 on 20 cores.
 
-- In `verify --seed 274832833 --group-size 6 --commit-disks 3 --workers 6 --zones`, the feed of all tenants hadn't caught up a minute after the last fault. The census rests 50 times as long as its pass took, so a pass of 1.2 s might explain that.
-- In `verify --seed 673597677` on S3, three calls took over 10 s. The first was a fork at a time, of 11.6 s, across a pause and then a partial cut.
+- With `--seed 673597677` on S3, three calls took over 10 s. The first was a fork at a time, of 11.6 s, across a pause and then a partial cut. We don't know what the other two were.
+  A fork may wait 9 s for a writer, do its work, and then wait 3 s for the new tenant's writer. The manual allows that, but the checker does so only during a compound fault.
+- With `--seed 274832833 --group-size 6 --commit-disks 3 --workers 6 --zones --rate 200 --large-mb 1`, forks at a time and a move took 15 to 21 s, while one store was paused and another had restarted. An audit event also wasn't in the log after 8 s.
+  One fork failed with "earlier uploads are slow". By reading, uploads that take over 500 ms narrow a worker's window until it rests 2 s after each, even for a call that somebody waits for.
+  That fits, but wasn't measured. The same seed passed once more on crowded cores, and once on quiet ones.
