@@ -201,6 +201,6 @@ Tried with no find: after a rebuild under new workers' names the status names th
 By an independent tester (a model).
 
 We ran the reproductions of 163 earlier bugs again, after the request's path, the proxy, wakes, the stores and the restore had been redesigned. None of those bugs is back.
-Five failed or ran out of time at a load of 200 on 20 cores, and passed when the machine was quieter. One of them was the 2,000 `Transact` calls at once on one tenant, of which 590 then got `OVERLOADED`.
+Four failed or ran out of time at a load of 200 on 20 cores, and passed when the machine was quieter. One of them was the 2,000 `Transact` calls at once on one tenant, of which 590 then got `OVERLOADED`.
 
 Not tried: `backup restore` of a tenant of over 10 GB.
