@@ -145,7 +145,11 @@ On 8 cores, as in the first table, one run gave 365 µs for a recent row, 397 fo
 
 Beside that cheaper sum, others' p99 on the idle machine was still 1.30, 1.51 and 1.51 times the calm one. So scans now get an eighth of a turn for each core, which had given 1.14 to 1.20 above.
 Its rate of 23 tenants a second was the benchmark's mistake: it counted only the lines that had left in order within a round of 1.5 s. By the workers' own counters it is 570 to 700.
-Three runs as built gave 1.00, 1.12 and 0.22, but on a shared disk whose calm p99 was 11 to 110 ms. **This build has yet to be timed on a quiet one.**
+Three runs as built gave 1.00, 1.12 and 0.22, but on a shared disk whose calm p99 was 11 to 110 ms.
+
+A tester then made six runs on the idle machine's 12 cores, of 5fe64653 and 63609d0f in turn. **Others' p99 met its target in all:** it was 1.12 to 1.43 times the calm one beside the point query, and 1.12 to 1.34 beside the sum.
+An old row took 487 to 627 µs, at 11,900 to 14,100 tenants a second. **The sum took 2,918 to 3,509 µs, and so missed its target in five runs.**
+It did only 1,100 to 1,400 tenants a second. It ran just after the postings, and may still have been giving way to them, but that wasn't checked.
 
 ### What a second independent tester (a model) found
 
