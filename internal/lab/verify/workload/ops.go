@@ -150,9 +150,9 @@ func (o *op) append(part int, size, failure uint64) object {
 
 func (o *op) fillerSize() uint64 {
 	if o.oneIn(20) {
-		return o.random.Uint64N(3000) // several pages
+		return o.random.Uint64N(longFiller)
 	}
-	return o.random.Uint64N(30)
+	return o.random.Uint64N(shortFiller)
 }
 
 // appends returns the op's statements. In a few ops, the last one may fail.

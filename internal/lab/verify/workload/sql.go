@@ -23,7 +23,7 @@ CREATE INDEX IF NOT EXISTS marks_by_chain ON marks(chain);
 CREATE TRIGGER IF NOT EXISTS append AFTER INSERT ON marks BEGIN
   UPDATE book SET length = length + 1, chain = new.chain;
   DELETE FROM fillers WHERE slot = new.place % 16;
-  INSERT INTO fillers VALUES(new.place % 16, new.mark, new.size, replace(hex(zeroblob(new.size)), '00', printf('%08x', new.mark)));
+  INSERT INTO fillers VALUES(new.place % 16, new.mark, new.size, ` + fillerOf("new") + `);
 END;
 CREATE TABLE IF NOT EXISTS slips(id INTEGER PRIMARY KEY, mark INTEGER NOT NULL, size INTEGER NOT NULL,
   luck TEXT DEFAULT (random() || strftime(' %f', 'now')), signed TEXT);
@@ -33,8 +33,21 @@ END;`
 
 var chainFactor, chainModulus = strconv.Itoa(history.ChainFactor), strconv.Itoa(history.ChainModulus)
 
-const (
-	soundFiller = `body = replace(hex(zeroblob(fillers.size)), '00', printf('%08x', fillers.mark))`
+// The sizes that most fillers stay below, and that those of several pages do.
+const shortFiller, longFiller = 30, 3000
+
+// fillerOf returns an expression for the filler of a row that has a mark and a size. One of several pages is noise, so that its
+// log record is long in spite of compression. The others repeat the mark, which is quicker, and so a log has records of both forms.
+func fillerOf(row string) string {
+	return fmt.Sprintf(`CASE WHEN %[1]s.size BETWEEN %[2]d AND %[3]d THEN (
+		WITH RECURSIVE noise(i, x) AS (SELECT 1, %[1]s.mark & 0xffffffff
+			UNION ALL SELECT i + 1, (x * 1103515245 + 12345) & 0xffffffff FROM noise WHERE i < %[1]s.size)
+		SELECT group_concat(printf('%%08x', x), '') FROM noise
+	) ELSE replace(hex(zeroblob(%[1]s.size)), '00', printf('%%08x', %[1]s.mark)) END`, row, shortFiller, longFiller)
+}
+
+var (
+	soundFiller = `body = ` + fillerOf("fillers")
 
 	// Each of these answers with the columns of a history.Sight.
 	readSQL = `SELECT owner, length, chain, length != (SELECT coalesce(max(place), 0) FROM marks) OR length > 0 AND NOT EXISTS(
@@ -46,7 +59,9 @@ const (
 
 	// glanceSQL is readSQL in another shape, with which nearly all transactions only read.
 	glanceSQL = readSQL + ` LIMIT 1`
+)
 
+const (
 	slipSQL     = `INSERT INTO slips(mark, size) VALUES (?, ?) RETURNING id, luck`
 	signSQL     = `UPDATE slips SET signed = ?2 || ' ' || ?3 WHERE id = ?1`
 	misfiledSQL = `SELECT count(*) FROM slips WHERE signed IS NOT mark || ' ' || luck`

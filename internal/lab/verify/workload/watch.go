@@ -23,12 +23,11 @@ var watching = []choice{
 
 const watchGap = 100 * time.Millisecond
 
+const paddingRows = 128
+
 // scanSQL answers with the book, then more than the sockets on its way can hold, and the book again.
-const (
-	paddingRows = 128
-	scanSQL     = `WITH RECURSIVE padding(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM padding WHERE n < ?) ` +
-		readSQL + ` UNION ALL SELECT hex(zeroblob(32768)), n, 0, 0 FROM padding UNION ALL ` + readSQL
-)
+var scanSQL = `WITH RECURSIVE padding(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM padding WHERE n < ?) ` +
+	readSQL + ` UNION ALL SELECT hex(zeroblob(32768)), n, 0, 0 FROM padding UNION ALL ` + readSQL
 
 // scan reads a streamed answer slowly, so that faults find it half-sent.
 func (o *op) scan() {

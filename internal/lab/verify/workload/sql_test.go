@@ -1,0 +1,23 @@
+package workload
+
+import (
+	"fmt"
+	"testing"
+
+	"paddock/internal/base/squeeze"
+	"paddock/internal/worker/engine/enginetest"
+)
+
+func TestOnlyShortFillersCompress(t *testing.T) {
+	t.Parallel()
+	db := enginetest.NewPlain(t)
+	for _, size := range []int{shortFiller - 1, longFiller / 4, longFiller - 1} {
+		body, err := db.Run(fmt.Sprintf("SELECT %s FROM (SELECT 123456 AS mark, %d AS size) AS one", fillerOf("one"), size))
+		if err != nil || len(body) < 8*size {
+			t.Fatalf("size %d gave %d bytes, %v", size, len(body), err)
+		}
+		if squeezed, _ := squeeze.Append(nil, []byte(body)); (len(squeezed) < 8*size) != (size < shortFiller) {
+			t.Errorf("a filler of size %d compresses to %d bytes", size, len(squeezed))
+		}
+	}
+}
