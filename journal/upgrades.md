@@ -207,7 +207,8 @@ So that traffic fell by nearly a third. A record is sent twice, so compression s
 It saves no CPU. Flat out on eight idle cores, for 6 s a run, the base made 3,125, 3,293 and 3,322 commits a second of the mix, and 36e44cc5 made 3,217, 3,200 and 3,164.
 With postings alone those were 32,636, 33,177 and 35,636, against 33,508, 33,175 and 33,073. The mix's median is 3% lower, which is within the base's range, and a few other commits lie between the two.
 
-It also costs some coverage. The verifier's rows of several pages repeat eight bytes, so their records are now short. We didn't change its workload.
+It also cost some coverage at first. The verifier's rows of several pages repeated eight bytes, so their records became short. They are now noise that SQL computes from the mark, with the same sizes and frequency.
+`randomblob` wouldn't do, since each read recomputes the row. Short rows still repeat, so logs have both forms.
 
 One rule didn't fit: that the reader of a new format calls `level.Saw`. The same reader takes a backup's records, which prove nothing about the cluster that reads them. So only a tenant's own log counts.
 
@@ -239,3 +240,15 @@ Every earlier release's archive now opens at level 1, and goes through `finish`.
 
 No test needs the repository's history, and an archive of the source has none, so CI doesn't build the base. `TestTheOldestLevelKeepsItsForms` has a digest of each of 35 encodings instead, over values whose every field is filled in by reflection. The base's own code gives the same digests.
 `TestRecordsAreCompressedOnlyOnceTheUpgradeIsFinished` rolls from nodes that pose as the base, or with `-earlier` from the real one. Neither sees a change in JSON or in a field's meaning, so `CONTRIBUTING.md` has the commands for a real roll.
+
+### An independent test of level 2
+
+An independent tester (a model) found no bug in it.
+
+`TestEveryReaderGetsTheRowsWrittenWhileTheLevelRose` passed from the real base and from a posed one. Four clients write repetitive rows of up to 72 KB, through a killed writer, a crash back to the base, `finish`, and more kills.
+A feed, both embedded replicas and a restored continuous backup then have every row. The trial of two releases also passed once with its levels lowered by one, so that the verifier saw the real rise under faults. 400,000 fuzzed records broke nothing.
+
+The rest was only read. Hashes cover a record as it is held, and no reader encodes one again. Each expansion has a buffer of its own. The limits that count compressed bytes guard only memory and disk that hold those bytes.
+A backup reads the cluster's level after its records, so it never understates it. The tests of erasure in `e2e` search stores and exports, which have no log records, and the log's own test writes beneath the compression.
+
+The changed tests are as strict as before. In `e2e/upgrade_test.go` and `trials/upgrade_test.go` only the levels' numbers rose, and `e2e/released_test.go` gained a `finish`.
