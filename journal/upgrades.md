@@ -252,3 +252,5 @@ The rest was only read. Hashes cover a record as it is held, and no reader encod
 A backup reads the cluster's level after its records, so it never understates it. The tests of erasure in `e2e` search stores and exports, which have no log records, and the log's own test writes beneath the compression.
 
 The changed tests are as strict as before. In `e2e/upgrade_test.go` and `trials/upgrade_test.go` only the levels' numbers rose, and `e2e/released_test.go` gained a `finish`.
+
+A developer (a model) who didn't write it read the verifier's new filler. Its sizes and frequency are as before, and each body is still checked against its mark.
