@@ -91,6 +91,41 @@ taskset -c 0-19 paddock bench app --binary BUILD --cores 8 --dir /var/tmp --warm
 
 Every aim for CPU is missed. The workers' part of a posting hasn't moved at all: it is 163 µs in both builds, though the engine alone now takes about 50. [Later work](request-path.md) accounts for that time, and has newer figures.
 
+## All three in turn
+
+The manual set newer builds beside PostgreSQL's runs above, which were from another machine. So e346665, PostgreSQL 18 and f541f3cb took turns in that order, three times, on one idle machine of the same kind.
+The generator was f541f3cb's. No request failed, and all books were correct.
+
+```sh
+echo 7000 >/proc/sys/vm/nr_hugepages
+for systems in ./paddock-0.3.0 postgres,paddock; do    # three times
+  taskset -c 0-19 paddock bench compare --runs 1 --systems $systems --postgres-bin DIR --cores 8 --dir /var/tmp --warmup 3s --duration 6s mix mix mix@1400 point posting
+done
+```
+
+| The three runs, in order | f541f3cb | PostgreSQL | e346665 |
+|---|---|---|---|
+| The first `mix`, which fills the caches: commits a second | 3,873 / 3,890 / 3,997 | 5,470 / 5,764 / 6,636 | 2,474 / 2,630 / 2,622 |
+| CPU µs a request | 156.0 / 153.6 / 150.0 | 123.9 / 116.7 / 102.2 | 253.4 / 236.5 / 237.0 |
+| **The mix flat out:** commits a second | 4,274 / 4,245 / 4,322 | 5,626 / 5,228 / 6,397 | 2,928 / 2,808 / 2,710 |
+| CPU µs a request | 140.1 / 139.6 / 139.1 | 120.5 / 130.2 / 105.0 | 209.5 / 219.2 / 227.6 |
+| Of which the proxies | 37.7 / 37.4 / 37.0 |  | 52.7 / 59.1 / 61.4 |
+| Reads' p99, ms | 7.55 / 7.42 / 7.17 | 16.38 / 18.18 / 14.97 | 13.31 / 14.08 / 14.21 |
+| One-request commits' | 28 / 28 / 26 | 68 / 62 / 62 | 1,556 / 1,458 / 1,393 |
+| ORM transactions' | 2,490 / 2,654 / 1,540 | 82 / 79 / 77 | 1,589 / 1,704 / 1,704 |
+| **At 1,400 a second:** CPU µs a request | 222.3 / 213.1 / 233.3 | 192.4 / 199.7 / 175.1 | 370.1 / 370.4 / 387.2 |
+| Of which the proxies | 70.2 / 67.2 / 72.7 |  | 101.2 / 101.9 / 105.9 |
+| Reads' p99, ms | 3.13 / 2.98 / 3.29 | 1.42 / 1.34 / 1.14 | 3.65 / 4.06 / 5.82 |
+| One-request commits' | 5.63 / 5.05 / 5.95 | 2.78 / 2.72 / 2.43 | 5.95 / 7.29 / 9.98 |
+| ORM transactions' | 15.74 / 15.23 / 16.89 | 5.7 / 5.63 / 4.93 | 18.43 / 19.71 / 34.81 |
+| **A point read:** CPU µs | 59.2 / 56.8 / 62.7 | 48.8 / 46.9 / 38.0 | 96.9 / 98.2 / 112.6 |
+| **The posting:** commits a second | 33,910 / 35,771 / 32,433 | 21,381 / 20,387 / 24,536 | 31,017 / 29,221 / 30,579 |
+| CPU µs | 205.9 / 192.2 / 214.1 | 329.2 / 341.2 / 283.3 | 230.8 / 248.7 / 236.1 |
+
+By the medians, f541f3cb takes 1.16 times PostgreSQL's CPU on the mix, both flat out and at 1,400 a second, 1.26 times on a point read, and 0.63 times on the posting. Against e346665 those are 0.64, 0.60, 0.60 and 0.87. The goal of half of PostgreSQL's CPU is missed.
+
+The ratio on the mix was 1.07 to 1.33 in single rounds, and flat out nearly all of that spread is PostgreSQL's. The manual's earlier figures gave 1.32. More of the fall to 1.16 comes from PostgreSQL's slower runs here than from Paddock's faster ones, so it isn't evidence of a gain.
+
 ## The roofline
 
 `go test ./internal/lab/bench/app -run xxx -bench Roofline` times the parts. These are from the same machine, at 2.6 GHz.
