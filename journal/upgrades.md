@@ -254,3 +254,5 @@ A backup reads the cluster's level after its records, so it never understates it
 The changed tests are as strict as before. In `e2e/upgrade_test.go` and `trials/upgrade_test.go` only the levels' numbers rose, and `e2e/released_test.go` gained a `finish`.
 
 A developer (a model) who didn't write it read the verifier's new filler. Its sizes and frequency are as before, and each body is still checked against its mark.
+
+The roll by zone from the base to 8ac109cf was run three more times, with 600 tenants and 3,450 requests a second. No request failed, and the longest whole transaction took 203 to 247 ms.
