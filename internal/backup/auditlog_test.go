@@ -11,7 +11,7 @@ import (
 func TestAFileOfTheAuditLogThatCantBeReadHoldsUpNoOther(t *testing.T) {
 	t.Parallel()
 	r, hours := newRig(t), []string{"2020010100", "2020010101"}
-	r.follow = func(_ *http.Request, path []string) (any, error) {
+	r.follow.Store(func(_ *http.Request, path []string) (any, error) {
 		switch {
 		case len(path) == 1:
 			return hours, nil
@@ -21,7 +21,7 @@ func TestAFileOfTheAuditLogThatCantBeReadHoldsUpNoOther(t *testing.T) {
 			return nil, errors.New("the file is damaged")
 		}
 		return []byte("events"), nil
-	}
+	})
 	c := &eventCopier{cluster: r.cluster, place: r.place}
 	for i, unreadable := range []string{"a", ""} {
 		r.unreadable.Store(unreadable)

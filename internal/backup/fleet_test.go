@@ -67,7 +67,7 @@ type writer struct {
 
 func newFleet(r *rig) *fleet {
 	f := &fleet{rig: r, workers: map[string]*worker{}, open: map[string]*writer{}, states: map[string][]state{}, marks: map[Share]time.Time{}}
-	r.follow = f.answer
+	r.follow.Store(f.answer)
 	r.storage = storage.Intercept(r.storage, func(ctx context.Context, call storage.Call, run func(context.Context) error) error {
 		if call.Kind == "publish" {
 			defer func() { f.changed.Store(call.Name, time.Now()) }()

@@ -111,8 +111,8 @@ type rig struct {
 	// Faults. Each names a tenant.
 	unreadable, unlisted atomic.Value
 	reads                atomic.Int64
-	follow               func(req *http.Request, path []string) (any, error) // answers a follower's calls
-	ahead                atomic.Int64                                        // the cluster's clock
+	follow               atomic.Value // answers a follower's calls
+	ahead                atomic.Int64 // the cluster's clock
 }
 
 func newRig(t *testing.T) *rig {
@@ -139,7 +139,7 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	var err error
 	switch path := strings.Split(strings.TrimPrefix(req.URL.Path, "/v1/backup/"), "/"); {
 	case path[0] == "follow" && path[1] != "cluster":
-		answer, err = r.follow(req, path[1:])
+		answer, err = r.follow.Load().(func(*http.Request, []string) (any, error))(req, path[1:])
 	case path[0] != "names":
 	case len(path) == 1:
 		var list api.StoredList
