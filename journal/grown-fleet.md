@@ -9,6 +9,8 @@ These were written down before the runs.
 1. **Do CPU for a request and p99 stay level up to a tenth of that load?** On one machine each proxy talks to three workers, so requests share packets. With 30 workers they share almost none, and loopback can't show what that costs.
 2. **What do tenants see there when a zone goes silent,** and when it returns?
 3. **Does forwarding through any worker hold at 1,000 workers?** [Its own entry](fleet-size.md#the-question-for-more-machines) has the recipe.
+4. **Does a real loss of power lose nothing, when a machine stays off?** A killed process keeps the kernel's cache, so one machine can't tell whether every acknowledged commit had reached a disk. Six small machines and one for the clients are enough.
+5. **What do tenants see at a tenth of the load when idle tenants wake together, and during an upgrade?** And did the mending after the first silent zone help?
 
 ## The machines
 
