@@ -23,7 +23,7 @@ Each machine runs one shard with the same flags. Numbers are for all shards toge
   paddock bench fleet run --shard 0/8 --start 1799150400 --out shard-0.json.gz
   paddock bench fleet merge shard-*.json.gz --every 10 --fault kill:120:30:worker-7`,
 	}
-	return group(cmd, b.fleetCreate(), b.fleetRun(), b.fleetApp(), b.fleetMerge())
+	return group(cmd, b.fleetCreate(), b.fleetRun(), b.fleetApp(), b.fleetWakes(), b.fleetMerge())
 }
 
 // shardCommand completes cmd with the work of one shard.
@@ -116,6 +116,31 @@ func (b *benchFlags) fleetApp() *cobra.Command {
 			result, err := a.Run(cmd.Context(), d, shard, start, run.save)
 			return errors.Join(err, b.printShard(cmd, result))
 		})
+	})
+}
+
+func (b *benchFlags) fleetWakes() *cobra.Command {
+	var w fleet.Wakes
+	cmd := &cobra.Command{Use: "wakes", Short: "Wake this shard's idle tenants, each a migration behind, and save the waits of their first answers"}
+	flags := cmd.Flags()
+	flags.IntVar(&w.Tenants, "tenants", 50_000, "how many wake")
+	flags.Float64Var(&w.Rate, "rate", 2000, "wakes a second")
+	flags.DurationVar(&w.After, "after", 0, "how long after the start the first one wakes")
+	flags.DurationVar(&w.Duration, "duration", 10*time.Minute, "how long after the start the audit begins, which wakes them all again")
+	create := flags.Bool("create", false, "only create the tenants and put them to sleep, which each run needs first")
+	via := addViaFlag(cmd, bench.ViaProxy)
+	run := addRunFlags(cmd)
+	return b.shardCommand(cmd, func(site *bench.Site, shard fleet.Shard) error {
+		if *create {
+			return w.Create(cmd.Context(), site, shard)
+		}
+		start, err := run.start(shard)
+		if err != nil {
+			return err
+		}
+		w.Via = *via
+		result, err := w.Run(cmd.Context(), site, shard, start, run.save)
+		return errors.Join(err, b.printShard(cmd, result))
 	})
 }
 

@@ -156,3 +156,15 @@ func TestTheApplicationRunsOnAClusterThatHasItsTenants(t *testing.T) {
 	term.Prints("", "bench fleet app --tenants 14 --large-mb 1 --commits 30 --duration 2s --out shard.gz", "--cluster", c.Dir)
 	term.Prints(`(?s)\norm +[1-9]\d* +0 .*requests a second took.*errors=0 books=ok\n`, "bench fleet merge shard.gz")
 }
+
+func TestAFleetsIdleTenantsWakeIntoAMigration(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Config{})
+	term := devtest.Terminal{T: t, Dir: t.TempDir()}
+	term.Prints("", "bench fleet wakes --tenants 10 --create", "--cluster", c.Dir)
+	term.Prints("cold", "tenant show idle-9", "--cluster", c.Dir)
+	term.Prints("", "bench fleet wakes --tenants 10 --rate 100 --duration 3s --out shard.gz", "--cluster", c.Dir)
+	term.Prints(`(?s)\nwake +10 +0 .*errors=0 books=ok\n`, "bench fleet merge shard.gz")
+	term.Prints(`due_\d+`, "migrate status --group bench-idle", "--cluster", c.Dir)
+}

@@ -17,6 +17,7 @@ import (
 
 	"paddock/api"
 	"paddock/client"
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/lab/ledger"
 )
 
@@ -67,12 +68,21 @@ func ForEach(ctx context.Context, n int, fn func(ctx context.Context, i int) err
 	return group.Wait()
 }
 
-// Step is ForEach with progress reports. It returns how long the work took.
+// Step is ForEach with progress reports. It returns how long the work took. On a cluster that other generators may share,
+// fn is called through [Persist], and so must bear being called again.
 func (s *Site) Step(ctx context.Context, what string, n int, fn func(context.Context, int) error) (time.Duration, error) {
-	var done, reported atomic.Int64
+	var done, attempts, reported atomic.Int64
 	start := time.Now()
-	err := ForEach(ctx, n, func(ctx context.Context, i int) error {
-		err := fn(ctx, i)
+	err := ForEach(ctx, n, func(ctx context.Context, i int) (err error) {
+		attempt := func() error {
+			attempts.Add(1)
+			return fn(ctx, i)
+		}
+		if s.Local != nil {
+			err = attempt()
+		} else {
+			err = Persist(ctx, attempt)
+		}
 		count, period := done.Add(1), int64(time.Since(start)/(5*time.Second))
 		if last := reported.Load(); period > last && reported.CompareAndSwap(last, period) {
 			s.Log.Printf("%s: %d of %d", what, count, n)
@@ -84,6 +94,9 @@ func (s *Site) Step(ctx context.Context, what string, n int, fn func(context.Con
 		return took, fmt.Errorf("%s: %w", what, err)
 	}
 	s.Log.Printf("%s: %d in %.1f s, %.0f a second", what, n, took.Seconds(), float64(n)/took.Seconds())
+	if again := attempts.Load() - int64(n); again > 0 {
+		s.Log.Printf("%s: %d attempts were refused or timed out, and were made again", what, again)
+	}
 	return took, nil
 }
 
@@ -96,12 +109,16 @@ type Template struct {
 // Template stores a ledger of about size bytes, changed by the extra SQL, unless the cluster has it.
 func (s *Site) Template(ctx context.Context, size int64, extra string) (Template, error) {
 	t := Template{fmt.Sprintf("ledger-%d-%x", size, uint32(xxhash.Sum64String(extra))), ledger.EntriesIn(size)}
-	stored, err := s.Admin.Templates(ctx)
+	var stored []api.Template
+	err := Persist(ctx, func() (err error) {
+		stored, err = s.Admin.Templates(ctx)
+		return err
+	})
 	if err != nil || slices.ContainsFunc(stored, func(other api.Template) bool { return other.Name == t.Name }) {
 		return t, err
 	}
 	s.Log.Printf("making a ledger of %.1f MB", float64(size)/1e6)
-	return t, upload(size, extra, func(file io.Reader) error {
+	return t, upload(ctx, size, extra, func(file io.Reader) error {
 		_, err := s.Admin.PutTemplate(ctx, t.Name, file)
 		return err
 	})
@@ -109,8 +126,13 @@ func (s *Site) Template(ctx context.Context, size int64, extra string) (Template
 
 // Create creates a tenant from the template, unless it exists.
 func (s *Site) Create(ctx context.Context, name string, from Template) error {
-	return ensure(func() error {
-		_, err := s.Admin.CreateTenantFrom(ctx, name, from.Name)
+	return s.CreateIn(ctx, "", name, from)
+}
+
+// CreateIn is [Site.Create] for a tenant of a group.
+func (s *Site) CreateIn(ctx context.Context, group, name string, from Template) error {
+	return ensure(ctx, func() error {
+		_, err := s.Admin.CreateTenantWith(ctx, name, api.CreateTenant{Template: from.Name, Group: group})
 		return err
 	})
 }
@@ -120,14 +142,14 @@ func (s *Site) Import(ctx context.Context, name string, size int64, extra string
 	if _, err := s.Admin.ShowTenant(ctx, name); err == nil {
 		return nil
 	}
-	return upload(size, extra, func(file io.Reader) error {
+	return upload(ctx, size, extra, func(file io.Reader) error {
 		_, err := s.Admin.ImportTenant(ctx, name, file)
 		return err
 	})
 }
 
 // upload makes a ledger file, and has it sent until it is stored.
-func upload(size int64, extra string, send func(io.Reader) error) error {
+func upload(ctx context.Context, size int64, extra string, send func(io.Reader) error) error {
 	dir, err := os.MkdirTemp("", "paddock-ledger-")
 	if err != nil {
 		return err
@@ -137,7 +159,7 @@ func upload(size int64, extra string, send func(io.Reader) error) error {
 	if err := ledger.WriteFile(path, size, extra); err != nil {
 		return err
 	}
-	return ensure(func() error {
+	return ensure(ctx, func() error {
 		file, err := os.Open(path)
 		if err != nil {
 			return err
@@ -148,18 +170,26 @@ func upload(size int64, extra string, send func(io.Reader) error) error {
 }
 
 // ensure tries create until the thing exists, whoever made it: generators may race to.
-func ensure(create func() error) (err error) {
-	for range 10 {
-		err = create()
-		switch code := client.Code(err); {
-		case code == api.AlreadyExists:
-			return nil
-		case code != api.Unavailable && code != api.Overloaded && !errors.Is(err, client.ErrOutcomeUnknown):
+func ensure(ctx context.Context, create func() error) error {
+	if err := Persist(ctx, create); client.Code(err) != api.AlreadyExists {
+		return err
+	}
+	return nil
+}
+
+// Persist makes a call of a benchmark's set-up or audit, and repeats it while the cluster is too busy for it, since many
+// generators together can ask for more than that can do.
+func Persist(ctx context.Context, call func() error) error {
+	const patience, longestPause = 3 * time.Minute, 8 * time.Second
+	start := time.Now()
+	for pause := time.Second; ; pause = min(2*pause, longestPause) {
+		err := call()
+		code := client.Code(err)
+		busy := code == api.Unavailable || code == api.Overloaded || code == api.OutcomeUnknown || errors.Is(err, client.ErrOutcomeUnknown)
+		if !busy || time.Since(start) > patience || !ctxtime.Sleep(ctx, rand.N(pause)) {
 			return err
 		}
-		time.Sleep(rand.N(time.Second))
 	}
-	return err
 }
 
 // Tenant gets a token for an existing tenant, without waking it.

@@ -116,9 +116,15 @@ func (g *Generator) level() float64 {
 
 // Each starts n requests that are due one gap apart. The channel is closed once all are answered.
 func (g *Generator) Each(class string, n int, gap time.Duration, request func(i int) Outcome) <-chan struct{} {
+	return g.EachAfter(0, class, n, gap, request)
+}
+
+// EachAfter is [Generator.Each] for requests that begin no sooner than so long after the start.
+func (g *Generator) EachAfter(delay time.Duration, class string, n int, gap time.Duration, request func(i int) Outcome) <-chan struct{} {
 	done, next := make(chan struct{}), 0
 	g.running.Go(func() {
 		defer close(done)
+		g.waitUntil(g.start.Add(delay))
 		// The senders start each other in turn, which is too slow for a burst whose requests all wait, and would delay every other stream.
 		g.dispatch(class, (*sync.WaitGroup).Go, func() (time.Duration, Act) {
 			i := next

@@ -73,7 +73,9 @@ type Traffic struct {
 // Open reads the tenants' books as they are now. From then on nothing else may write to them.
 func Open(ctx context.Context, db Database, tenants []*Tenant, habits Habits, seed uint64) (*Traffic, error) {
 	tr := &Traffic{Habits: habits, db: db, tenants: tenants, seed: seed}
-	return tr, tr.each(ctx, func(ctx context.Context, t *Tenant) error { return t.open(ctx, db.Query(t)) })
+	return tr, tr.each(ctx, func(ctx context.Context, t *Tenant) error {
+		return bench.Persist(ctx, func() error { return t.open(ctx, db.Query(t)) })
+	})
 }
 
 // Audit checks every tenant's books against what its commits were told.

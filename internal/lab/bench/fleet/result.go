@@ -60,13 +60,15 @@ func newResult(ctx context.Context, site *bench.Site, shard Shard, d time.Durati
 		Version: resultVersion, Shards: []int{shard.Index}, Of: shard.Count,
 		Seconds: bench.Seconds(d), Workers: map[string]string{}, Books: "unchecked",
 	}
-	nodes, err := site.Admin.Nodes(ctx)
-	for _, n := range nodes {
-		if n.URL != "" {
-			r.Workers[n.URL] = n.Name
+	return r, bench.Persist(ctx, func() error {
+		nodes, err := site.Admin.Nodes(ctx)
+		for _, n := range nodes {
+			if n.URL != "" {
+				r.Workers[n.URL] = n.Name
+			}
 		}
-	}
-	return r, err
+		return err
+	})
 }
 
 // begin returns a generator that starts at start, or now if that is zero.
