@@ -29,13 +29,7 @@ func (s *Sender) sendToOneTenant(ctx context.Context, r *Request) (Reply, error)
 	send := func() (Reply, error) {
 		r.Tenant = name + api.LeaseSeparator + strconv.FormatUint(r.Lease, 10)
 		r.Path = SQLPath(r.Tenant, r.Kind)
-		reply, err := s.retry(ctx, r)
-		if api.CodeOf(err) == api.BadRequest && strings.Contains(err.Error(), "is not a valid name") && !errors.Is(err, ErrOutcomeUnknown) {
-			// Release 0.1 takes no lease there, and the benchmarks run this client against it.
-			r.Tenant, r.Path = name, SQLPath(name, r.Kind)
-			return s.retry(ctx, r)
-		}
-		return reply, err
+		return s.retry(ctx, r)
 	}
 	if r.Lease != 0 {
 		reply, err := send()
