@@ -2,7 +2,7 @@
 
 These are the notes as each release had them, with every fix, and how to look for the damage that its bug may have done. [The changelog](../CHANGELOG.md) has what someone who upgrades today needs.
 
-## After 0.3.0
+## 0.4.0
 
 These bugs could lose or alter data. Where you can check for damage, the line says how.
 

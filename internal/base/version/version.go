@@ -6,13 +6,23 @@ import (
 	"sync"
 )
 
+// number is that of the latest release. packaging/build reads this line.
+const number = "0.4.0"
+
 // release is set by packaging/build.
 var release string
 
-// String returns the release's version, or for any other build what the Go toolchain recorded.
+// String returns a package's version. For any other build it returns the latest release's, with the commit if Go recorded that.
 var String = sync.OnceValue(func() string {
-	if build, ok := debug.ReadBuildInfo(); ok && release == "" {
-		return build.Main.Version
+	if release != "" {
+		return release
 	}
-	return release
+	if build, ok := debug.ReadBuildInfo(); ok {
+		for _, s := range build.Settings {
+			if s.Key == "vcs.revision" {
+				return number + "+" + s.Value[:min(8, len(s.Value))]
+			}
+		}
+	}
+	return number
 })
