@@ -96,7 +96,7 @@ func (db *DB) Transact(ctx context.Context, fn func(*Tx) error) error {
 
 // worthRepeating says whether a transaction applied nothing, and may succeed if it is run again.
 func worthRepeating(err error) bool {
-	lost := Code(err) == TransactionLost && !hrana.LostToRefusal(err.Error(), string(api.TooLarge))
+	lost := Code(err) == TransactionLost && !hrana.LostToRefusal(err.Error(), api.TooLarge, api.Conflict)
 	return (lost || Code(err) == TransactionConflict) && !errors.Is(err, ErrOutcomeUnknown)
 }
 

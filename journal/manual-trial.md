@@ -43,5 +43,5 @@ All five were finished, and Paddock lost no row. Tenants' tokens, their history 
 | A write to a tenant that is behind | The manual promised `CONFLICT`, but a transaction's `COMMIT` gets `STREAM_EXPIRED` | The manual names that code |
 | Drizzle's dialect, and the proxy's `--url` beside `paddock dev` | Both had to be guessed | Both are stated |
 
-Three rough edges remain. That `STREAM_EXPIRED` begins with "run it again", which can't help, and only then gives the cause. `paddock changes --after` takes no time or txid, so it can't start just before a mistake.
+That `STREAM_EXPIRED` also began with "run it again", which can't help, and [no longer does](bugs/refused-commit-says-run-again.md). Two rough edges remain. `paddock changes --after` takes no time or txid, so it can't start just before a mistake.
 And no command puts back only the deleted rows.

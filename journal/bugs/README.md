@@ -9,7 +9,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 17 | 13 | 0 | 4 | 10 | 1 | 0 |
 | [transactions](#transactions) | 20 | 27 | 0 | 5 | 10 | 0 | 1 |
-| [migrations](#migrations) | 47 | 8 | 0 | 13 | 5 | 3 | 1 |
+| [migrations](#migrations) | 47 | 8 | 0 | 13 | 5 | 4 | 1 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 3 | 13 | 11 | 0 | 6 | 7 | 2 |
 | [backups](#backups) | 19 | 6 | 2 | 11 | 7 | 5 | 0 |
@@ -218,6 +218,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [`backup restore` holds a template's tenant that had never run SQL](restore-holds-unused-tenant.md) |
 | minor | [A migration stayed stuck after its only stuck tenant was deleted](deleted-tenant-keeps-migration-stuck.md) |
 | minor | [A rollback's dry run succeeded with a token that couldn't roll back](narrow-token-passes-roll-back-dry-run.md) |
+| minor | [A `COMMIT` on a tenant that is behind says "run it again"](refused-commit-says-run-again.md) |
 | minor | [`restore-cluster` ends the snapshot's sweep of migrations before its tenants are there](restore-cluster-drops-sweep.md) |
 
 ## imports

@@ -3,9 +3,11 @@ package hrana
 import (
 	"bytes"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 
+	"paddock/api"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/base/txn"
 )
@@ -115,14 +117,18 @@ func (why *Refusal) loss(baton []byte) *Error {
 	if mark, _ := CutMark(baton); mark == Open && why.RollBack != nil && why.RollBack(baton) {
 		return ownError("STREAM_EXPIRED", "the transaction was rolled back, since this request"+refusedWith+cause)
 	}
-	return ownError("STREAM_EXPIRED", "the transaction can't go on: send ROLLBACK, then run it again. This request"+refusedWith+cause)
+	advice := "send ROLLBACK"
+	if code := api.Code(why.Code); code == api.Overloaded || code.Status() >= http.StatusInternalServerError { // any other would meet the next run too
+		advice += ", then run it again"
+	}
+	return ownError("STREAM_EXPIRED", "the transaction can't go on: "+advice+". This request"+refusedWith+cause)
 }
 
 const refusedWith = " was refused with "
 
-// LostToRefusal says whether the message of a lost transaction blames a refusal with that code.
-func LostToRefusal(message, code string) bool {
-	return strings.Contains(message, refusedWith+code+": ")
+// LostToRefusal says whether the message of a lost transaction blames a refusal with one of those codes.
+func LostToRefusal(message string, codes ...api.Code) bool {
+	return slices.ContainsFunc(codes, func(code api.Code) bool { return strings.Contains(message, refusedWith+string(code)+": ") })
 }
 
 var errDropped = ownError("STREAM_EXPIRED", "the client dropped its transaction's baton, after a timeout or a broken connection, so this "+
