@@ -1,10 +1,11 @@
 # The journal
 
 One file for each decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures here are
-those of their day. [The manual](../docs/performance.md) has the current ones.
+those of their day. [The manual](../docs/performance.md) has the current ones. An entry may also name a test or a file that has gone since, which `git log -S NAME` finds.
 
 [`bugs/`](bugs/README.md) has an index by area and severity, and a file for each bug, open or fixed: who found it, how it showed, its cause, and its fix with the cost. The open ones are the
 [known issues](../README.md#known-issues). [`leads/`](leads) has what is suspected and still open, by area. [`trials/`](trials) has what testers tried, how, and what held.
+[`results/`](../results) has the full output of the longer runs.
 
 ## Leases and failures
 

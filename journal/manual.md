@@ -49,6 +49,15 @@ The guarantees became two pages, since a table of test names can't tell a newcom
 Reading the pages in order found contradictions that no test could. One page said that backups lack the audit log, and another that a continuous one copies it. The limit of 1 MiB on migrations was the cluster's on one page, and a group's on another.
 Two neighbouring sentences gave different fates to a tenant whose group is deleted. In each case a later change had added its sentence, and left the earlier one.
 
+## A last reading
+
+Before release 0.4.0 we read every page once more, in order. Most of what could still go was said twice. Four pages each had a table of what an application sees when a worker fails, or of what stops when a role is down.
+Two tables listed the same limits. Tables that a reader only looks things up in, such as the scopes and the ports, went to the reference. The guides fell from 26,400 words to 24,300, of which 3,600 are the pages of figures.
+
+We kept the rest, and so **the goal of 20,000 is missed.** We considered moving the rare disasters and Kubernetes to the reference. That would have lowered the count, but it takes nothing from anyone's reading, and an operator in trouble would have had one more link to follow.
+
+The least readable sentences were in the reference's tables, where one cell had grown to hold a whole procedure. Those are now sections. A script also compared all 351 `paddock` commands in the pages with the program's help, and found none that was wrong.
+
 ## Plots
 
 Figures had been copied between the README and the page on performance, and both had gone stale. One script now writes the plots and their tables from one file.
