@@ -156,7 +156,7 @@ takeover. A fault shorter than 10 s can't break a bound of 10 s, either. The sin
 ## The checks on thirteen machines
 
 With one worker to a machine, and more cuts from the stores, no run broke a promise of safety. Five of the seven runs of single faults
-broke a bound on time. [The earlier runs](verify-runs.md#earlier-runs-on-separate-machines) are all listed. The first three of those showed slow forks
+broke a bound on time. [The list of earlier runs](verify-runs.md#earlier-runs-on-separate-machines) has them all. The first three of those showed slow forks
 and moves, and errors through healthy workers, and were fixed by `f5cca5b`. The later runs found these:
 
 | What clients saw | How it was found | Cause | Outcome |
