@@ -56,7 +56,8 @@ func (m *workerModel) answeredByStandbys(l *leaseState, unread bool) (last uint8
 func (m *workerModel) staleAtStandby(s *workerState, n uint8) bool {
 	l := &s.lease[n]
 	runs := l.phase == serving || m.standbyReadsAlone && l.phase == stopped
-	if !m.delegates || !runs || !l.variant.attested() || l.hist.extends(s.shown) || max(m.committed(l), l.delegated) < l.hist.len() {
+	free := m.wordsNeeded(l) == 1 || m.delegatesReads
+	if !m.delegates || !runs || !free || l.hist.extends(s.shown) || max(m.committed(l), l.delegated) < l.hist.len() {
 		return false
 	}
 	for w := range uint8(3) {

@@ -4,7 +4,6 @@ package main
 //
 // A lease may send any number of heads that only set or clear the mark. The model keeps just whether a claim could return a full one, and
 // lets a takeover assume the worst: that its own claim did, even if that head was sent after the claim.
-// It has no time. W4's wait means that the writer no longer relies on what a standby said before its replica closed.
 
 // But for the first three, the zero value of each switch is the rule in docs/internals/protocol.md.
 type fullHeads struct {
@@ -17,11 +16,11 @@ type fullHeads struct {
 	markSkipsDelegated  bool // W1, naive: or what was delegated
 	delegatesWhileBound bool // W2 off: C8 goes on as before
 	freeOnceSent        bool // W2, naive: two disks do again once the head without the mark is sent
-	anyAnswers          bool // W3, naive: a removed worker, or another directory, is one of the two
+	anyAnswers          bool // W3, wider than it is built: a removed worker, or another directory, is one of the two
 	bothLost            bool // W3 off: both may be lost
 	bySetting           bool // W3, naive: a takeover goes by the cluster's setting, and not by the head
-	noWait              bool // W4 off: a takeover that has heard two goes on at once
-	anyAttests          bool // W4, naive: one standby's recent word is enough
+	oneConfirms         bool // W4 off: one standby's word confirms a read
+	delegatesReads      bool // W4, naive: the writer asks both, but still leaves a read to a standby or the proxy
 }
 
 // fullness is a lease's state under those rules.
@@ -30,7 +29,6 @@ type fullness struct {
 	bound     bool  // it must (W2)
 	cleared   bool  // the last head that it sent has no mark
 	claimable bool  // a claim may return a full head
-	lapsed    bool  // a takeover has waited out the last word of a standby (W4)
 	onTwo     uint8 // what it had committed when it began to wait for all three
 }
 
@@ -78,19 +76,13 @@ func (m *workerModel) twinSteps(s, t *workerState, n, w uint8, do doFunc) {
 	}
 }
 
-// waitOut is the takeover's part of W4.
-func (m *workerModel) waitOut(old *leaseState) {
-	var closed uint8
-	for w := range uint8(3) {
-		if has(old.standbys(), w) && old.replica[w].state != open {
-			closed |= 1 << w
-		}
+// wordsNeeded is W4: how many standbys must confirm a read.
+func (m *workerModel) wordsNeeded(l *leaseState) int {
+	if l.variant.bound && !m.oneConfirms {
+		return 2
 	}
-	old.variant.lapsed = m.twins && !m.noWait && (closed == old.standbys() || closed != 0 && !m.anyAttests)
+	return 1
 }
-
-// attested is the writer's part: whether a standby's word may confirm a read.
-func (f fullness) attested() bool { return !f.bound || !f.lapsed }
 
 // mayMark is W1.
 func (m *workerModel) mayMark(l *leaseState) bool {
@@ -116,7 +108,7 @@ func (m *workerModel) fullHeadSteps(s, t *workerState, n uint8, do doFunc) {
 		do("lease %d would rather commit on two", n, 0, 0)
 	}
 	if f.wanted && m.mayMark(l) {
-		*ft = fullness{wanted: true, bound: true, claimable: true, lapsed: f.lapsed}
+		*ft = fullness{wanted: true, bound: true, claimable: true}
 		do("lease %d sends a full head", n, 0, 0)
 	}
 	if !f.wanted && f.bound {
@@ -148,15 +140,15 @@ func fullCases() []testCase {
 		oneSilent("full/ok/power-one-worker", 16, 2, variants{fullHeads: fullHeads{full: true}}),
 		c("ok/twins", 24, 2, 1, 1, fullHeads{twins: true}, delegating),
 		c("ok/twins/big", 29, 3, 1, 0, fullHeads{twins: true}, workerModel{droppedIsSilent: true}),
-		c("off/W4", 22, 2, 1, 0, fullHeads{twins: true, noWait: true}, plain),
-		c("naive/W4-any-standby", 22, 2, 1, 0, fullHeads{twins: true, anyAttests: true}, plain),
-		under("full", variants{wholeness{proofs: true}, fullHeads{twins: true, noWait: true}, earlierVersions{}}, "ok/twins-on-two-disks", 24, 2, 1, 1, delegating),
+		c("off/W4", 22, 2, 1, 0, fullHeads{twins: true, oneConfirms: true}, plain),
+		c("naive/W4-delegates", 22, 2, 1, 0, fullHeads{twins: true, delegatesReads: true}, delegating),
+		under("full", variants{wholeness{proofs: true}, fullHeads{twins: true}, earlierVersions{}}, "ok/twins-on-two-disks", 24, 2, 1, 1, delegating),
 		c("naive/W1-at-once", 22, 2, 1, 0, fullHeads{markAtOnce: true}, plain),
 		c("naive/W1-skips-delegated", 22, 2, 1, 0, fullHeads{markSkipsDelegated: true}, delegating),
 		under("full", variants{fullHeads: fullHeads{full: true, markSkipsFloor: true}}, "naive/W1-skips-recovered/big", 26, 3, 1, 0, plain),
 		c("off/W2-delegates", 22, 2, 1, 0, fullHeads{delegatesWhileBound: true}, delegating),
 		c("naive/W2-once-sent", 22, 2, 1, 0, fullHeads{freeOnceSent: true}, plain),
-		c("naive/W3-any-answers", 22, 2, 1, 0, fullHeads{anyAnswers: true}, plain),
+		c("ok/any-answers", 22, 2, 1, 0, fullHeads{anyAnswers: true}, plain),
 		c("off/W3-both-lost", 22, 2, 1, 0, fullHeads{bothLost: true}, unreadNotes),
 		c("naive/W3-by-setting", 22, 2, 1, 0, fullHeads{bySetting: true}, plain),
 	}

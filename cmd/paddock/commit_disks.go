@@ -18,9 +18,8 @@ func init() {
 		Short: "Show or set how many workers' disks a commit waits for",
 		Long: `Show or set how many of a tenant's three workers must have a commit on disk before it is answered.
 With 2, the default, a tenant waits after a power cut until all three are back or removed. With 3, any two of them
-carry on by themselves. Commits then take longer, and stop if a standby is lost while storage is down.
-This covers only workers that lose power at the same moment. And if a copy of a worker's directory is started while
-a writer is frozen with its clock stopped, that writer may answer stale reads for up to 3 s after it thaws.`,
+carry on by themselves. Commits and reads then take longer, and stop if a standby is lost while storage is down.
+This covers only workers that lose power at the same moment.`,
 		Example: "  paddock commit-disks\n  paddock commit-disks 3",
 	}
 	conn := addConnectFlags(cmd)

@@ -10,6 +10,6 @@ Severity: wrong
 
 **Cause** Under a full head a takeover needs any two members (W3), and a read needs the writer and one standby. Those sets share a member, but the takeover had heard its copy. With commits on two disks the takeover waits, so the default never had this bug (`full/ok/twins-on-two-disks`).
 
-**The fix** is rule W4. [The setting's entry](../three-disks.md#copies-of-running-workers) has the options.
+**The fix** is rule W4. Its first form went by the writer's clock, so a writer that was frozen meanwhile could still be stale for 3 s. Both standbys now confirm each read. [The setting's entry](../three-disks.md#copies-of-running-workers) has the options.
 
-**Test** `TestACopyOfARunningWorkerAllowsNoStaleRead`, which fails without either half of the rule.
+**Test** `TestACopyOfARunningWorkerAllowsNoStaleRead`, and the simulation's `TestAFrozenWriterAnswersNoStaleReadBesideACopyOfAMember`.

@@ -34,6 +34,7 @@ const (
 	W2           Rule = "w2"            // commits wait for all three until a head without the mark is settled
 	W2Delegated  Rule = "w2-delegated"  // and none is delegated meanwhile
 	W3           Rule = "w3"            // two restarted members end a takeover's fencing only if the head is full
+	W4           Rule = "w4"            // under a full head, a read needs the word of both standbys
 	Term         Rule = "term"          // a worker whose term has ended answers and confirms nothing
 	MissingHead  Rule = "missing-head"  // a missing head frees no replica
 	T7           Rule = "t7"            // a cold open in one write is conditional on the head that was read

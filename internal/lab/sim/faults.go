@@ -316,6 +316,17 @@ func (w *world) isolate(d time.Duration) {
 	}
 }
 
+// cutOffPair leaves two workers only each other and their clients.
+func (w *world) cutOffPair(pair []*worker, d time.Duration) {
+	for _, k := range pair {
+		for _, o := range w.processes() {
+			if o != &pair[0].process && o != &pair[1].process {
+				w.sever(&k.process, o, 3, d)
+			}
+		}
+	}
+}
+
 // cutOffStores leaves a worker in reach of the other workers, but of no store. Its health
 // table gets the evidence that package maroon would gather.
 func (w *world) cutOffStores(d time.Duration) { w.maroon(oneOf(w.rand, w.workers...), d) }

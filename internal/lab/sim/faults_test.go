@@ -26,7 +26,7 @@ func TestCatchesEachRuleOfAScriptSwitchedOff(t *testing.T) {
 	for rule, s := range map[fault.Rule]scenario{
 		fault.T2Note: copies, fault.Term: abandoned, fault.P2Start: restartedTwice, fault.P3: aloneAndWhole,
 		fault.P5: backOnFirstHost, fault.P7: copiedAtAStop, fault.Marks: oldBucket, fault.V6: emptied, fault.V1: halved,
-		fault.W1: blackedOut(false), fault.W2: blackedOut(true), fault.W2Delegated: blackedOut(false), fault.W3: blackedOut(false),
+		fault.W1: blackedOut(false), fault.W2: blackedOut(true), fault.W2Delegated: blackedOut(true), fault.W3: blackedOut(false), fault.W4: twinned(),
 	} {
 		fault.Set(fault.Plan{Off: []fault.Rule{rule}})
 		var err error

@@ -4,9 +4,11 @@ import (
 	"reflect"
 	"slices"
 	"time"
+
+	"paddock/internal/base/lease"
 )
 
-// This file has the faults that try full heads (W1-W3).
+// This file has the faults that try full heads (W1-W4).
 
 func (k *worker) followSetting(full bool) {
 	w := k.world
@@ -41,4 +43,45 @@ func (w *world) blackOut(d time.Duration) {
 			aged.disk.entries = copied
 		}
 	})
+}
+
+// startTwin cuts a writer and a standby off from all but each other and their clients, and starts a copy of either one's
+// directory beside the third member. The writer is paused until those two have taken over, and is then asked for reads.
+func (w *world) startTwin(members []*worker) {
+	const pausedFor, cutFor = 7 * time.Second, 9 * time.Second
+	writer, original := members[0], oneOf(w.rand, members[:2]...)
+	w.logf("FAULT a copy of %s starts, while %s is paused", original.name, writer.name)
+	w.cutOffPair(members[:2], cutFor)
+	writer.pause()
+
+	twin := &worker{domain: original.domain, disk: original.disk, acked: map[lease.ReplicaID]lease.TXID{}}
+	twin.process = process{world: w, name: original.name, start: twin.boot, crash: twin.end}
+	twin.disk.worker, twin.disk.entries = twin, slices.Clone(original.disk.entries)
+	original.twin, w.spoiled = twin, 1
+	twin.boot()
+	w.after(cutFor, twin.end)
+
+	w.after(pausedFor, func() {
+		writer.resume()
+		for _, h := range w.tenants {
+			for i := range 10 {
+				client := 200 + i
+				h.writer[client] = writer.name
+				w.startOperation(client, h, false, func() {})
+			}
+		}
+	})
+}
+
+// transmit sends a message or a heartbeat. A twin has no storage, and meets only the workers that its original is cut off from.
+func (k *worker) transmit(to string, content []byte, receive func(*worker)) {
+	w, peer := k.world, k.world.worker(to)
+	switch cut := w.cut[[2]string{k.name, to}]; {
+	case cut && peer.twin != nil:
+		w.send(k.name, "", content, func() { peer.twin.run(func() { receive(peer.twin) }) })
+	case k != w.worker(k.name).twin:
+		w.send(k.name, to, content, func() { receive(peer) })
+	case cut:
+		w.send("", to, content, func() { receive(peer) })
+	}
 }

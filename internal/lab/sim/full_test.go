@@ -77,3 +77,19 @@ func TestAMarkThatComesAndGoesHidesNoCommit(t *testing.T) {
 		}
 	}
 }
+
+// twinned starts a copy of a member that still runs. Its clients are slow, so that the old writer often has no record that holds reads up.
+func twinned() scenario {
+	weather := steady
+	weather.FullHeads, weather.Notes, weather.Tenants, weather.Think = true, false, 3, 300*time.Millisecond
+	return scenario{script: &script{weather, func(w *world) { w.withMembers(w.startTwin) }}}
+}
+
+func TestAFrozenWriterAnswersNoStaleReadBesideACopyOfAMember(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds / 10 {
+		if _, err := twinned().run(seed, nil); err != nil {
+			t.Errorf("timing %d: %v", seed, err)
+		}
+	}
+}

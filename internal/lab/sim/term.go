@@ -20,13 +20,7 @@ func (w *world) lapse(d time.Duration) {
 // The term of one has ended by then. The other's clock stands still, so its term never does.
 func (w *world) abandonPair(members []*worker) {
 	pair := members[:2]
-	for _, k := range pair {
-		for _, o := range w.processes() {
-			if o != &pair[0].process && o != &pair[1].process {
-				w.sever(&k.process, o, 3, w.Duration)
-			}
-		}
-	}
+	w.cutOffPair(pair, w.Duration)
 	oneOf(w.rand, pair...).lapsedUntil = w.now + w.Duration
 	w.spoiled = 2
 	w.after(time.Second, func() {

@@ -25,6 +25,7 @@ type worker struct {
 	router      router
 	disk        disk
 	unmounted   disk                              // a directory that isn't mounted
+	twin        *worker                           // runs on a copy of its directory
 	astray      bool                              // this start was given the wrong storage
 	lapsedUntil time.Duration                     // it has no term until then
 	waiting     map[string][]func(*ledger, error) // for Answer
@@ -66,7 +67,7 @@ func (k *worker) boot() {
 	found := k.disk.recover()
 	k.node = protocol.New(protocol.Config{
 		Name: k.name, Domain: k.domain, Directory: k.disk.id, Standbys: w.Standbys, LogLimit: w.LogLimit,
-		Reopens: w.Bucket, InTerm: k.inTerm, Clock: k.clock, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+		Reopens: w.Bucket, InTerm: k.inTerm, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}, protocol.Env{Network: k, Disk: &k.disk, Heads: heads{k}, Host: k, Health: k.health}, found, k.disk.end)
 	if !w.calm && w.chance(0.05) { // it loses power again, before its first fsync
 		k.crash()
@@ -128,7 +129,7 @@ func (w *world) worker(name string) *worker {
 }
 
 func (k *worker) Send(to string, m protocol.Message) bool {
-	w, peer, b := k.world, k.world.worker(to), m.Append(nil)
+	w, b := k.world, m.Append(nil)
 	if w.trace != nil {
 		w.logf("%s > %s %+v", k.name, to, m)
 	}
@@ -137,14 +138,14 @@ func (k *worker) Send(to string, m protocol.Message) bool {
 		k.disk.replicas = append(k.disk.replicas, m.From)
 	}
 	k.checkWhole(m)
-	receive := func() {
+	receive := func(peer *worker) {
 		var m protocol.Message
 		if err := m.Decode(b); err != nil {
 			w.fail("%s: %v", to, err)
 		}
 		peer.node.Receive(k.name, &m)
 	}
-	k.held[to] = append(k.held[to], func() { w.send(k.name, to, b, receive) })
+	k.held[to] = append(k.held[to], func() { k.transmit(to, b, receive) })
 	if m.Unhurried {
 		k.after(w.upTo(400*time.Millisecond), func() { k.flush(to) })
 	} else {
@@ -167,7 +168,7 @@ func (k *worker) Beat(to string, h health.Heartbeat) {
 		return
 	}
 	b := h.Append(nil)
-	w.send(k.name, to, b, func() {
+	k.transmit(to, b, func(peer *worker) {
 		var h health.Heartbeat
 		if err := h.Decode(b); err != nil {
 			w.fail("%s: %v", to, err)

@@ -20,7 +20,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"paddock/internal/base/clock"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
@@ -161,7 +160,7 @@ func Start(cfg Config) (*Replicator, error) {
 	_, _ = crand.Read(seed[:]) // documented never to fail
 	r.node = protocol.New(protocol.Config{
 		Name: cfg.Node, Domain: cfg.Domain, Directory: cfg.Directory, Standbys: cmp.Or(cfg.Standbys, 2), LogLimit: cfg.LogBytes,
-		Reopens: cfg.Reopens, MaxReplicas: cfg.MaxReplicas, Carry: cfg.Carry, InTerm: cfg.InTerm, Clock: clock.Uptime,
+		Reopens: cfg.Reopens, MaxReplicas: cfg.MaxReplicas, Carry: cfg.Carry, InTerm: cfg.InTerm,
 		Rand: rand.New(rand.NewChaCha8(seed)),
 	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}, Health: cfg.Peers.Health()}, found, protocol.Offset(r.log.End()))
 	r.node.GiveWayTo(func() pace.Outcome { return pace.Clients.Outcome(pace.Failover) })

@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"paddock/internal/base/fault"
 	"paddock/internal/storage"
@@ -17,9 +18,9 @@ type confirmer struct {
 	asked       uint64 // the last round
 	roll, known uint64 // its roll, and how many of that one's closed replicas have been heard of
 	due         urgency
-	routine     urgency // at the next review
-	pleas       []plea  // by rising round
-	attestation attestation
+	attached    bool          // a replica, since the last review
+	pleas       []plea        // by rising round
+	lateUntil   time.Duration // it has held up a read under a full head, and answered no round since
 }
 
 // An urgency says how soon a confirmer is to be asked.
@@ -56,14 +57,14 @@ func (n *Node) confirmer(name string) *confirmer {
 func (t *Tenure) askConfirmation() {
 	switch {
 	case !t.serving() || t.confirmed == t.asked:
-	case !t.trustsOneStandby():
+	case len(t.standbys) == 0:
 		t.askStorage()
 	default:
 		t.askStandbys()
 	}
 }
 
-// askStandbys hurries only one of them while that is prompt, and prefers one that is about to be asked anyway.
+// askStandbys hurries only one of them while that is prompt and enough, and prefers one that is about to be asked anyway.
 func (t *Tenure) askStandbys() {
 	relied := t.firstStandby()
 	for _, s := range t.standbys {
@@ -71,7 +72,7 @@ func (t *Tenure) askStandbys() {
 			relied = s
 		}
 	}
-	prompt := t.prompt(relied) && !t.roused
+	prompt := t.prompt(relied) && !t.roused && t.trustsOneStandby()
 	for _, s := range t.standbys {
 		c := s.confirmer
 		if c == nil { // only a cold head goes ahead without
@@ -122,7 +123,6 @@ func (n *Node) onConfirmed(from string, m *Message) {
 		c.roll, c.known = m.Roll, 0
 	}
 	c.known = max(c.known, m.Known+uint64(len(m.Closed)))
-	c.attestation.hear(m)
 
 	answered := 0
 	for ; answered < len(c.pleas) && (c.pleas[answered].round <= m.Round || fault.Off(fault.R1Round)); answered++ {
@@ -140,7 +140,7 @@ func (p plea) settle(roll uint64) {
 		t.lose(p.stream)
 	}
 	if !p.stream.lost {
-		t.confirmed, t.roused = p.read, false
+		p.stream.confirmed, t.roused = p.read, false
 	}
 	if t.own != nil {
 		t.advance()
@@ -148,21 +148,17 @@ func (p plea) settle(roll uint64) {
 }
 
 // reviewConfirmers bounds what either side keeps: the pleas to a standby that is silent, and the roll of one that no read asks.
-// It also renews their word for W4.
 func (n *Node) reviewConfirmers() {
 	for _, c := range n.confirmers {
 		c.pleas = slices.DeleteFunc(c.pleas, func(p plea) bool { return !p.stands() })
-		if c.routine != notDue {
-			if c.attestation.timed == 0 {
-				c.attestation.timed, c.attestation.timedAt = c.asked+1, n.clock()
-			}
-			n.want(c, c.routine)
-			c.routine = notDue
+		if c.attached {
+			c.attached = false
+			n.want(c, withCompany)
 		}
 	}
 }
 
-// askStorage is for a lease with no standby whose word would do.
+// askStorage is for a lease with no standby.
 func (t *Tenure) askStorage() {
 	if t.askingStorage {
 		return

@@ -16,9 +16,9 @@ import (
 // up only for a moment, and a takeover never waits for a third copy.
 
 const (
-	// lateAfter is how long a commit that two members have waits for the third.
+	// lateAfter is how long an answer waits for the third member alone.
 	lateAfter = 2 * TickInterval
-	// lateFor is how long that member then counts as late, unless it stores something.
+	// lateFor is how long that member then counts as late, unless it does what it was late for.
 	lateFor = timing.GiveUp
 	// refillAfter is how long a tenure that has met a late member commits on two, at least.
 	refillAfter = timing.Silence
@@ -37,11 +37,13 @@ type fullness struct {
 	wanted bool // commits wait for all three, so that a head can be full
 	bound  bool // they must, since a claim may return a full head (W2)
 
-	owed     lease.TXID // what two members had at owedAt
-	owedAt   time.Duration
-	refillAt time.Duration
-	retryAt  time.Duration // after storage has failed
-	bareAt   time.Duration // when its head last stopped being full
+	owed       lease.TXID // what two members had at owedAt
+	owedAt     time.Duration
+	owedRead   uint64 // what one standby had confirmed at owedReadAt
+	owedReadAt time.Duration
+	refillAt   time.Duration
+	retryAt    time.Duration // after storage has failed
+	bareAt     time.Duration // when its head last stopped being full
 }
 
 // SetFullHeads says whether the tenants that this worker writes should commit on all three members. No takeover goes by that.
@@ -68,7 +70,7 @@ func (t *Tenure) mayMark() bool {
 func (t *Tenure) tardy() bool {
 	n := t.node
 	return n.fleet.slow[n.cfg.Name] || n.now-n.log.progressAt > lateAfter ||
-		slices.ContainsFunc(t.standbys, func(s *stream) bool { return s.lost || n.fleet.slow[s.node] || n.now < n.filling.late[s.node] })
+		slices.ContainsFunc(t.standbys, func(s *stream) bool { return t.mute(s) || n.fleet.slow[s.node] || n.now < n.filling.late[s.node] })
 }
 
 // weighFullness follows the setting, and begins to wait for all three members once they keep up.
@@ -79,7 +81,7 @@ func (t *Tenure) weighFullness() {
 		return
 	}
 	behind := func(s *stream) bool { return s.replica == 0 || s.sent < t.own.last() }
-	if t.wanted = !slices.ContainsFunc(t.standbys, behind) && !t.tardy() && t.allFit() && t.attested(); t.wanted {
+	if t.wanted = !slices.ContainsFunc(t.standbys, behind) && !t.tardy() && t.allFit(); t.wanted {
 		t.hurryAll()
 	}
 }
@@ -104,15 +106,28 @@ func (t *Tenure) commitOnAll() {
 	if t.owed <= t.committed {
 		t.owed, t.owedAt = min(t.quorum(), t.expected), n.now
 	}
-	if t.wanted && t.tardy() {
-		t.wanted, t.refillAt = false, n.now+refillAfter
+	t.hold(t.tardy())
+}
+
+// hold has an answer watched that waits only for a third member, which may be known to be late.
+func (t *Tenure) hold(late bool) {
+	if t.wanted && late {
+		t.fallBack()
 	}
 	if !t.holding {
-		t.holding, n.filling.held = true, append(n.filling.held, t)
+		t.holding, t.node.filling.held = true, append(t.node.filling.held, t)
 	}
 }
 
-// held says whether an answer waits only for a third member.
+// fallBack has the mark cleared.
+func (t *Tenure) fallBack() { t.wanted, t.refillAt = false, t.node.now+refillAfter }
+
+// overdue says whether to give up on a third member that has been awaited since then.
+func (t *Tenure) overdue(since time.Duration) bool {
+	return t.node.now-since > lateAfter+t.node.lag(1) || !t.allFit()
+}
+
+// held says whether an answer waits only for a third member's disk.
 func (t *Tenure) held() bool {
 	return t.own != nil && t.serving() && len(t.waiters) > 0 && min(t.quorum(), t.expected) > t.committed
 }
@@ -120,18 +135,25 @@ func (t *Tenure) held() bool {
 // tickHeld finds the members that are late.
 func (n *Node) tickHeld() {
 	n.filling.held = slices.DeleteFunc(n.filling.held, func(t *Tenure) bool {
-		if t.held() && (n.now-t.owedAt > lateAfter+n.lag(1) || !t.allFit()) {
-			for _, s := range t.standbys {
-				if s.acked < t.owed {
-					n.filling.late[s.node] = n.now + lateFor
-				}
-			}
-			t.wanted, t.refillAt = false, n.now+refillAfter
-			t.advance()
-		}
-		t.holding = t.held()
+		t.findLateDisks()
+		t.findLateWords()
+		t.holding = t.held() || t.readHeld()
 		return !t.holding
 	})
+}
+
+// findLateDisks gives up on a member for which a commit has waited too long.
+func (t *Tenure) findLateDisks() {
+	if !t.held() || !t.overdue(t.owedAt) {
+		return
+	}
+	for _, s := range t.standbys {
+		if s.acked < t.owed {
+			t.node.filling.late[s.node] = t.node.now + lateFor
+		}
+	}
+	t.fallBack()
+	t.advance()
 }
 
 // publishMark sends a head that only sets or clears the mark, if one is due. The lease must be serving.

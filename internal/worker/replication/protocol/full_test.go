@@ -162,10 +162,10 @@ func TestTwoRestartedMembersTakeOverOnlyFromAFullHead(t *testing.T) {
 			if !c.serves {
 				return
 			}
-			if ticks < ticksToLapse || ticks > ticksToLapse+100 {
-				t.Errorf("the takeover took %d ticks, and W4's wait is %d", ticks, ticksToLapse)
+			if ticks > 100 {
+				t.Errorf("the takeover took %d ticks", ticks)
 			}
-			s.tick(ticksToLapse + 100 - ticks)
+			s.tick(100 - ticks)
 			if other, sent := errors.AsType[*Elsewhere](b.refusal); b.tenants[testTenant].wanted || w != b && (!sent || other.Route.Writer != w.name) {
 				t.Errorf("%s took over, and the request at b ended with %v", w.name, b.refusal)
 			}

@@ -97,7 +97,7 @@ func (t *Tenure) remember(node string) {
 
 func (t *Tenure) recruit(before []lease.Member) {
 	for _, m := range t.node.pick(t.tenant.name, before, t.invited) {
-		s := &stream{node: m.Node, prior: m.Replica, acked: t.own.base.TXID, askedAt: t.node.now, openAt: t.node.clock()}
+		s := &stream{node: m.Node, prior: m.Replica, acked: t.own.base.TXID, askedAt: t.node.now}
 		t.standbys, t.invited = append(t.standbys, s), append(t.invited, m.Node)
 		t.remember(m.Node)
 		t.askToAttach(s)

@@ -41,7 +41,7 @@ const (
 	// Fence closes replica To, and asks for its log after the checkpoint Base (T2).
 	Fence Kind = iota + Check + 1
 	// FenceReply says that replica From's log ends at End. OK says that it is intact. If Base is later, damage has
-	// taken records up to there, or may have. Round, as in NoReplica, is for how many nanoseconds it has been closed (W4).
+	// taken records up to there, or may have.
 	FenceReply
 	// Fetch asks replica To for the records that follow Base (T3).
 	Fetch

@@ -25,8 +25,6 @@ type Config struct {
 	Rand         *rand.Rand        // mints replica ids, so it must differ at each start
 	// InTerm, if set, says whether the worker's term lasts at this very moment. Without one it answers and confirms nothing (A1).
 	InTerm func() bool
-	// Clock, if set, tells the time between ticks, and goes on while the machine is suspended. Only W4 reads it.
-	Clock func() time.Duration
 	// Carry, if set, returns a head's settings with whatever must not fall below those of a head that may have been seen.
 	Carry func(settings, seen []byte) []byte
 }
@@ -37,8 +35,6 @@ type Node struct {
 	env Env
 	now time.Duration // as of the last tick
 	run uint64        // differs at each start, and is never 0
-
-	startedAt time.Duration // by [Node.clock]
 
 	tenants  map[string]*tenant
 	replicas []*replica // in an order that depends only on the inputs, unlike the maps
@@ -98,7 +94,7 @@ func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 	n.locating = map[string][]func(lease.Route, error){}
 	n.log = logbook{disk: env.Disk, limit: Offset(cfg.LogLimit), end: logEnd, synced: logEnd, oldest: logEnd}
 	n.copying.window = usualCopyWindow
-	n.run, n.startedAt = cfg.Rand.Uint64()|1, n.clock()
+	n.run = cfg.Rand.Uint64() | 1
 	n.log.Lineage = found.inquest.Resume(n.run)
 	for _, f := range found.replicas() {
 		n.add(f.tenant, f.replica)
@@ -180,7 +176,7 @@ func (n *Node) drop(r *replica) {
 // fence closes a replica. If it is the writer's, the writer stops in the same step (T2).
 func (n *Node) fence(r *replica) {
 	if r.state == open {
-		r.state, r.closedAt, r.fencedAt = fenced, n.now, n.clock()
+		r.state, r.closedAt = fenced, n.now
 		if !fault.Off(fault.StandbyFence) {
 			n.strikeOff(r)
 		}

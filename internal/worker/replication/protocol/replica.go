@@ -61,7 +61,6 @@ type link struct {
 	writerID    lease.ReplicaID
 	heardAt     time.Duration // when the writer last showed that it still writes
 	closedAt    time.Duration // when the replica stopped being open
-	fencedAt    time.Duration // the same by [Node.clock], if that was in this start
 	orphaned    bool          // the writer has said that it no longer writes
 	orphanedAt  time.Duration
 	unhurried   bool       // every record that awaits its acknowledgement came unhurried

@@ -144,7 +144,7 @@ func (n *Node) place(t *tenant, gather bool) {
 	s := &n.schedule
 	nd, again := n.assess(t)
 	switch {
-	case again || nd != none && n.now < t.notBefore && (t.wanted || t.notBefore < n.now+reviewInterval):
+	case again || nd != none && n.now < t.notBefore && t.notBefore < n.now+reviewInterval:
 		n.postpone(t)
 	case nd == none:
 		t.queued, t.failures, t.notBefore = none, 0, 0

@@ -152,7 +152,6 @@ func (n *Node) onFence(from string, m *Message) {
 func (n *Node) fenceReply(m *Message) Message {
 	reply := Message{Kind: NoReplica, Tenant: m.Tenant, Lease: m.Lease, From: m.To, End: m.Base, Directory: n.cfg.Directory}
 	r, unchecked := n.byID[m.To], n.log.Unchecked != 0 && !fault.Off(fault.T2Note)
-	reply.Round = uint64(n.closedFor(r))
 	if r == nil {
 		if n.ids.cutShort(m.To) { // it acknowledged nothing, so its log is empty rather than lost
 			reply.Kind, reply.Whole = FenceReply, n.log.Blank.Has(m.To)

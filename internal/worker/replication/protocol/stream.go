@@ -20,11 +20,11 @@ type stream struct {
 	roll        uint64            // that the replica is on
 	confirmer   *confirmer        // nil until it has attached
 	pleaded     uint64            // the last read for which it has been asked
+	confirmed   uint64            // and the last that it has confirmed
 	sent, acked lease.TXID
 	reading     *tail         // set while a batch is being read for it
 	askedAt     time.Duration // when it was first asked to attach
 	heardAt     time.Duration
-	openAt      time.Duration // see [stream.lastOpen]
 	busyAt      time.Duration // when it was last sent a record while it owed no acknowledgement
 	unhurried   bool          // it has been sent an unhurried message since the last probe
 	held        bool          // its next batch waits for [Tenure.mayCopy]
@@ -118,7 +118,7 @@ func (t *Tenure) hear(from string, m *Message) {
 		}
 		s.replica, s.directory, s.start = m.From, m.Directory, m.Round
 		s.roll, s.confirmer = m.Roll, t.node.confirmer(from)
-		s.confirmer.routine = max(s.confirmer.routine, withCompany)
+		s.confirmer.attached = true
 		s.sent, s.heardAt = m.End.TXID, t.node.now
 		t.catchUp(s)
 	case m.From != s.replica:

@@ -36,7 +36,6 @@ type takeover struct {
 
 	readTook           time.Duration // for the head
 	resendAt, deadline time.Duration
-	lapsesAt           time.Duration // when the word of all who have answered has run out, by [Node.clock] (W4)
 }
 
 type step byte
@@ -60,11 +59,10 @@ type answer struct {
 	owes                       lease.TXID
 }
 
-// note takes the answer that came under the name of member i. Another directory can't vouch for the member.
-func (k *takeover) note(i int, m *Message) {
-	own := k.head.Members[i].In(m.Directory)
-	k.lapsesAt = max(k.lapsesAt, k.node.clock()+lapsedAfter-time.Duration(m.Round))
-	k.answers[i] = answer{
+// answerOf reads the answer that came under a member's name. Another directory can't vouch for the member.
+func answerOf(member lease.Member, m *Message) answer {
+	own := member.In(m.Directory)
+	return answer{
 		heard: true, intact: own && m.OK, lost: !own || m.Kind == NoReplica || m.Unchecked, unchecked: own && m.Unchecked,
 		own: own, whole: own && m.Whole, end: m.End, owes: m.Base.TXID,
 	}
@@ -198,7 +196,7 @@ func (k *takeover) sendFences() {
 		case k.answers[i].heard:
 		case member.Node == n.cfg.Name:
 			reply := n.fenceReply(&m)
-			k.note(i, &reply)
+			k.answers[i] = answerOf(member, &reply)
 		case n.fleet.removed[member.Node]:
 			k.answers[i] = answer{heard: true, lost: true}
 		default:
@@ -213,7 +211,7 @@ func (k *takeover) hear(m *Message) {
 	case k.step == fencing && m.Kind != FetchReply:
 		i := slices.IndexFunc(k.head.Members, func(member lease.Member) bool { return member.Replica == m.From })
 		if i >= 0 && !k.answers[i].heard {
-			k.note(i, m)
+			k.answers[i] = answerOf(k.head.Members[i], m)
 			k.weighAnswers()
 		}
 	case k.step == fetching && m.Kind == NoReplica && m.From == k.head.Members[k.source].Replica:
@@ -247,7 +245,7 @@ func (k *takeover) weighAnswers() {
 	switch {
 	case !superseded(k.answers):
 		if k.anyTwo() && !k.hopeful() { // a third answer is worth a wait, since it would mask a second bad disk
-			k.chooseOnceLapsed()
+			k.choose()
 		}
 	case len(k.lost()) >= 2 && !k.answers[0].intact && !fault.Off(fault.T2Lost):
 		if !k.askUncheckedAgain() {
@@ -351,7 +349,7 @@ func (k *takeover) tick() {
 	case fencing:
 		switch over := late || resend && !k.hopeful(); {
 		case over && k.anyTwo():
-			k.chooseOnceLapsed()
+			k.choose()
 		case over:
 			k.stall(k.head, func(i int) bool { return !k.answers[i].heard })
 			k.abandon()

@@ -246,6 +246,7 @@ func (t *Tenure) advance() {
 		if !t.needsAll() { // which may have just become so
 			t.committed = max(t.committed, t.quorum())
 		}
+		t.countWords()
 	}
 	t.release()
 	t.publish()
@@ -294,7 +295,6 @@ func (t *Tenure) review() {
 		t.reviewStream(s)
 	}
 	t.notePaired()
-	t.keepAttested()
 	if t.serving() {
 		t.advance() // the setting may have changed
 	}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"testing"
@@ -9,8 +10,6 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
-
-const ticksToLapse = int(lapsedAfter/TickInterval) + 1
 
 // readEveryWay asks for a read directly, through a standby, and through a proxy near that standby or far from it.
 // It returns how many may be shown.
@@ -37,10 +36,11 @@ func readEveryWay(writer, standby *scripted) (shown int) {
 
 func TestACopyOfARunningWorkerAllowsNoStaleRead(t *testing.T) {
 	t.Parallel()
-	for _, copied := range []string{"a", "c"} {
-		t.Run(copied, func(t *testing.T) {
+	for name, pace := range map[string]int{"a": 1, "c": 1, "a, while their clocks stand still": 0, "c, while their clocks stand still": 0} {
+		copied := name[:1]
+		t.Run(name, func(t *testing.T) {
 			s, a := fullScript(t)
-			s.tick(2 * ticksToLapse)
+			s.tick(40)
 			b, c, original := s.workers["b"], s.workers["c"], s.workers[copied]
 
 			// From here on a and c hear only each other, and b only the copy.
@@ -53,7 +53,7 @@ func TestACopyOfARunningWorkerAllowsNoStaleRead(t *testing.T) {
 			beyond.restart(copied)
 
 			beyond.take("b")
-			successor := beyond.awaitWriter(func() { s.tick(1) })
+			successor := beyond.awaitWriter(func() { s.tick(pace) })
 			if successor == nil {
 				t.Fatal("no takeover: ", b.refusal)
 			}
@@ -68,18 +68,62 @@ func TestACopyOfARunningWorkerAllowsNoStaleRead(t *testing.T) {
 	}
 }
 
-func TestAFullHeadNeedsStorageForReadsOnlyOnceAStandbyIsLongSilent(t *testing.T) {
+func (w *scripted) askToRead() *error {
+	answer := new(errPending)
+	w.tenure.Await(w.tenure.Last(), true, func(err error) { *answer = err })
+	return answer
+}
+
+func TestReadsUnderAFullHeadNeedNoStorageAndNoDisk(t *testing.T) {
 	s, a := fullScript(t)
-	c, present := s.workers["c"], s.storage
-	s.storage = absentStorage{present}
-	s.tick(3 * ticksToLapse)
-	s.workers["b"].held = true
-	if s.tick(ticksToLapse / 2); readEveryWay(a, c) != 4 {
-		t.Error("reads need storage too soon")
+	present := s.storage
+	s.storage, s.workers["b"].noSync = absentStorage{present}, true
+	for range 200 {
+		if s.tick(1); readEveryWay(a, s.workers["c"]) != 4 {
+			t.Fatal("a read waits")
+		}
 	}
-	s.tick(ticksToLapse)
-	if s.storage = present; readEveryWay(a, c) != 4 {
-		t.Error("storage confirms no read")
+	s.storage = present
+	if s.tick(40); s.head().Seq != 0 {
+		t.Errorf("the head has changed to %+v", s.head())
+	}
+}
+
+func TestALateStandbyHoldsReadsOnlyUntilTheMarkIsCleared(t *testing.T) {
+	t.Parallel()
+	for _, late := range []string{"b", "c"} {
+		t.Run(late, func(t *testing.T) {
+			s, a := fullScript(t)
+			s.tick(40)
+			number := s.head().Lease
+			s.workers[late].held = true
+			answer := a.askToRead()
+			s.watch = func() {
+				if *answer == nil && s.head().Full && s.workers[late].held {
+					t.Fatal("one standby has confirmed a read under a full head")
+				}
+			}
+			if s.tick(4); *answer != nil {
+				t.Fatalf("after 100 ms: %v", *answer)
+			}
+			s.workers[late].held = false
+			if s.tick(80); !s.head().Full || s.head().Lease != number {
+				t.Errorf("once it is back, the head is %+v", s.head())
+			}
+		})
+	}
+}
+
+func TestWithoutStorageAReadWaitsForItsLateStandby(t *testing.T) {
+	s, a := fullScript(t)
+	s.storage, s.workers["c"].held = unsureStorage{s.storage, true}, true
+	answer := a.askToRead()
+	if s.tick(20); !errors.Is(*answer, errPending) {
+		t.Fatalf("without storage or the standby: %v", *answer)
+	}
+	s.workers["c"].held = false
+	if s.run(); *answer != nil {
+		t.Errorf("with the standby back: %v", *answer)
 	}
 }
 
@@ -98,10 +142,10 @@ func (absentStorage) Publish(context.Context, string, lease.Head) error {
 	return context.DeadlineExceeded
 }
 
-// Each gives its takeover up and starts again, so they might outbid each other for ever.
+// They might outbid each other for ever.
 func TestSurvivorsThatAreBothAskedTakeOverSoonAfterTheLaterStart(t *testing.T) {
 	t.Parallel()
-	for apart := 0; apart < ticksToLapse-4; apart += 5 {
+	for apart := 0; apart < 40; apart += 2 {
 		t.Run(strconv.Itoa(apart), func(t *testing.T) {
 			s, a := fullScript(t)
 			a.held = true
@@ -117,7 +161,7 @@ func TestSurvivorsThatAreBothAskedTakeOverSoonAfterTheLaterStart(t *testing.T) {
 				s.workers["c"].Open(testTenant)
 			}
 			w := s.awaitWriter(ask)
-			if w == nil || ticks < ticksToLapse || ticks > ticksToLapse+100 || !slices.Equal(w.records(), []string{"1"}) {
+			if w == nil || ticks < 0 || ticks > 100 || !slices.Equal(w.records(), []string{"1"}) {
 				t.Errorf("with starts %d ticks apart, %d more ended under %+v", apart, ticks, s.head())
 			}
 		})
