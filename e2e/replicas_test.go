@@ -19,6 +19,7 @@ import (
 
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/deploy/process"
 )
 
 // An embedded replica is a real client's, in a process of its own.
@@ -259,6 +260,19 @@ func TestAWriteThatLibSQLKeepsToItselfFails(t *testing.T) {
 	}
 }
 
+func TestAWriteThatTursoKeepsToItselfNeverReachesTheTenantAndFailsUnderTheManualsPragma(t *testing.T) {
+	t.Parallel()
+	s := startQuerySite(t, devcluster.Config{})
+	token := s.addPadded(1)
+	const local = "exec SELECT 1; UPDATE t SET amount = 50"
+	bare, guarded := s.replicas(s.url(), token)[1:], s.replicas(s.url(), token)[1:]
+	bare.do("open", local, "sync").fail("push", "Paddock takes no").do("exec INSERT INTO t VALUES (1, '')")
+	guarded[0].More = map[string]any{"remoteWritesExperimental": false}
+	guarded.do("open", "exec PRAGMA query_only = 1").total(2)
+	s.script("acme", "ALTER TABLE t ADD note; INSERT INTO t(amount) VALUES (1)")
+	guarded.do("sync").fail(local, "query_only").fail("exec DELETE FROM t", "query_only").total(3)
+}
+
 func TestAPullWaitsForACommitOrARevocation(t *testing.T) {
 	t.Parallel()
 	s := startQuerySite(t, devcluster.Config{})
@@ -444,5 +458,42 @@ func TestReplicasStartAfreshOnceAStoreHasAcceptedALoss(t *testing.T) {
 	for _, url := range s.URLs() { // and all workers agree on the new era
 		fresh[0].URL = url
 		fresh.do("open", "sync").total(41).do("close")
+	}
+}
+
+func TestReplicasStartAfreshOnAnOldCopyOfStorage(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	for name, forget := range map[string]func(*devcluster.Node) error{
+		"deleted marks":   func(n *devcluster.Node) error { return os.Remove(filepath.Join(n.Dir, "cluster", "mark")) },
+		"new directories": (*devcluster.Node).Wipe,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startQuerySite(t, devcluster.Config{})
+			token, stores, workers := s.addPadded(1), s.Role("store"), s.Role("worker")
+			whileStopped := func(do func() error) {
+				s.putToSleep("acme")
+				s.must(devcluster.StopInOrder(s.Nodes))
+				s.must(do())
+				s.must(s.Restart(t.Context()))
+			}
+			both := s.replicas(workers[0].URL, token).do("open", "sync", "close")
+			whileStopped(func() error { return errors.Join(copyDirs(stores, "", ".old"), forget(workers[0])) })
+			s.sql(token, "UPDATE t SET amount = amount + 10").is(http.StatusOK)
+			both.do("open", "sync").total(21).do("close") // since the other workers know this storage
+
+			whileStopped(func() error { return errors.Join(copyDirs(stores, ".old", ""), process.Each(workers, forget)) })
+			s.sql(token, "UPDATE t SET amount = amount + 20").is(http.StatusOK) // with as many frames as the lost one
+			whileStopped(func() error { return nil })
+			both.do("open").fail("sync", "START_AFRESH")
+			fresh := s.replicas(s.url(), token)
+			for _, url := range s.URLs() { // and all workers agree on the new era
+				fresh[0].URL = url
+				fresh.do("open", "sync").total(41).do("close")
+			}
+			whileStopped(func() error { return nil })
+			fresh.do("open", "sync")
+		})
 	}
 }

@@ -36,6 +36,7 @@ const (
 // A mark is what a worker keeps on its disk, and tells others.
 type mark struct {
 	lease.Version                          // of its enrolment
+	Stranger      bool                     `json:"stranger,omitempty"` // see stranger.go
 	Landmarks     map[int]olddisk.Landmark `json:"landmarks,omitempty"`
 	Rumours       map[int]olddisk.Rumour   `json:"rumours,omitempty"`
 	Saved         time.Time                `json:"saved,omitzero"`  // only on the disk
@@ -44,10 +45,11 @@ type mark struct {
 }
 
 type marks struct {
-	written chan struct{} // a head has changed since the last look
-	owed    atomic.Bool   // a raise
-	clocks  sync.Map      // by worker: at least how far its clock is ahead of this one's
-	mapSeen atomic.Uint64 // the version of the map of slots at the last write
+	written  chan struct{} // a head has changed since the last look
+	owed     atomic.Bool   // a raise
+	stranger atomic.Bool
+	clocks   sync.Map      // by worker: at least how far its clock is ahead of this one's
+	mapSeen  atomic.Uint64 // the version of the map of slots at the last write
 
 	mu    sync.Mutex
 	known map[string]lease.Version // this worker's, and those of others that storage has fallen short of
@@ -64,10 +66,12 @@ func (b *Binding) loadMark(caches []string) error {
 				return err
 			}
 		}
+		own.Stranger = true
 		file.save(own)
 	}
 	file.load(&own)
 	b.marks = marks{written: make(chan struct{}, 1), known: map[string]lease.Version{n.config.Name: own.Version}}
+	b.marks.stranger.Store(own.Stranger)
 	groups, ok := b.storage.(grouped)
 	if !ok {
 		groups = oneGroup{}
@@ -88,7 +92,7 @@ func (b *Binding) noteWrite(name string) {
 }
 
 func (b *Binding) ownMark() mark {
-	return mark{Version: b.marks.all()[b.node.config.Name], Landmarks: b.landmarks.Own()}
+	return mark{Version: b.marks.all()[b.node.config.Name], Stranger: b.marks.stranger.Load(), Landmarks: b.landmarks.Own()}
 }
 
 // markToSave has the fleet's newest landmarks too. After a restart of all workers, each would otherwise go by its own, until it was warned.
@@ -110,17 +114,23 @@ func (m *marks) keep(worker string, version lease.Version) {
 	m.known[worker] = version
 }
 
-// askMarks returns the marks that are known, and those of up to so many other workers, and the replies that they came in.
-func (b *Binding) askMarks(ctx context.Context, most int) (map[string]lease.Version, []mark) {
+// exchangeAll returns the marks of some workers, with the zero mark for each that doesn't answer in time.
+func (b *Binding) exchangeAll(ctx context.Context, workers []string) []mark {
 	ctx, cancel := context.WithTimeout(ctx, markWait)
 	defer cancel()
-	others := b.circle().some(most)
-	heard := make([]mark, len(others))
+	heard := make([]mark, len(workers))
 	var asking sync.WaitGroup
-	for i, worker := range others {
+	for i, worker := range workers {
 		asking.Go(func() { heard[i] = b.exchange(ctx, worker) })
 	}
 	asking.Wait()
+	return heard
+}
+
+// askMarks returns the marks that are known, and those of up to so many other workers, and the replies that they came in.
+func (b *Binding) askMarks(ctx context.Context, most int) (map[string]lease.Version, []mark) {
+	others := b.circle().some(most)
+	heard := b.exchangeAll(ctx, others)
 	all := b.marks.all()
 	for i, worker := range others {
 		if heard[i].Compare(all[worker]) > 0 {

@@ -1,0 +1,66 @@
+package cluster
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"paddock/internal/storage"
+)
+
+// withWorker runs a worker while it does something, and stops it cleanly.
+func withWorker(t *testing.T, name, dir string, s storage.Storage, do func(*Acquaintance, *Records)) {
+	t.Helper()
+	n, err := Join(config(name, dir))
+	must(t, err)
+	defer n.Close()
+	b, err := n.UseStorage(unchecked{s}, "")
+	must(t, err)
+	r := open(t, n, b.Storage())
+	a := b.Acquaint(r)
+	<-r.Enrolled()
+	<-a.enrolled
+	do(a, r)
+}
+
+func change(t *testing.T, r *Records, edit func(*Record)) {
+	t.Helper()
+	_, err := r.Update(t.Context(), func(r *Record) error { edit(r); return nil })
+	must(t, err)
+}
+
+func TestAnEraEndsOnceAfterTheMarksWereDeleted(t *testing.T) {
+	t.Parallel()
+	dir, s := t.TempDir(), founded(t)
+	era := func() (era string) {
+		withWorker(t, "a", dir, s, func(a *Acquaintance, r *Records) {
+			change(t, r, func(r *Record) { r.Used = true })
+			must(t, a.Ensure(t.Context()))
+			era = r.Current().Era("acme")
+		})
+		return era
+	}
+	first := new(Record).Era("acme")
+	if created, restarted := era(), era(); created != first || restarted != first {
+		t.Errorf("a new cluster went from era %q to %q and %q", first, created, restarted)
+	}
+	must(t, os.Remove(filepath.Join(dir, "cluster", "mark")))
+	work(t, dir, s, "x") // which serves no replica
+	if second, restarted := era(), era(); second == first || restarted != second {
+		t.Errorf("the era went from %q to %q and %q", first, second, restarted)
+	}
+}
+
+func TestAStrangerThatIsAloneNeitherServesReplicasNorEndsTheirEra(t *testing.T) {
+	t.Parallel()
+	s := founded(t)
+	withWorker(t, "a", t.TempDir(), s, func(_ *Acquaintance, r *Records) { change(t, r, func(r *Record) { r.Used = true }) })
+	withWorker(t, "b", t.TempDir(), s, func(a *Acquaintance, r *Records) {
+		if err := a.Ensure(t.Context()); err == nil || !strings.Contains(err.Error(), "accept-loss --all") || len(r.Current().Losses) > 0 {
+			t.Errorf("got %v, and the losses %v", err, r.Current().Losses)
+		}
+		change(t, r, func(r *Record) { r.NoteLoss() })
+		must(t, a.Ensure(t.Context()))
+	})
+}
