@@ -15,7 +15,7 @@ type Tenant struct {
 	State     string   `json:"state"`
 	Lease     uint64   `json:"lease"`
 	Writer    string   `json:"writer"`
-	Standbys  []string `json:"standbys"`
+	Standbys  []string `json:"standbys"` // none, for a moment, while the writer replaces one
 	TXID      uint64   `json:"txid"`
 	SizeBytes int64    `json:"size_bytes"`
 	Limits    Limits   `json:"limits"`              // only those that differ from the defaults

@@ -34,6 +34,7 @@ Now a frame whose page comes again keeps its bytes, and gets a page number beyon
 After `accept-loss`, a new commit with as many frames as a lost one made the real client sync with no error, and keep the lost row. Two numbers have no room for a checksum.
 So a tenant's first generation is a hash of its id, the cluster's id, the snapshot that the cluster came from, and a mark in the cluster record that each accepted loss changes. That restarts some replicas needlessly, but only after a disaster.
 A store that is restarted with `--accept-loss=CODE` can't write the record, so [workers ask the stores](bugs/replicas-keep-rows-that-stores-lost.md).
+An old copy of storage needs no command before it serves, so [workers that can't vouch for storage begin an era themselves](bugs/replicas-keep-rows-that-an-old-copy-lacks.md).
 
 ## Scrubbing increments
 
@@ -66,6 +67,22 @@ Going by the connection is wrong behind a proxy. An uncommitted last frame would
 
 In `@tursodatabase/sync` 0.7.1, reads stopped showing later pulls after `SELECT * FROM pragma_integrity_check`. In 0.7.2, a tenant with `using fts5` in lower case didn't open at all.
 Turso runs a script on its own file if the first statement is a `SELECT`, and reports the writes in it as done. [The lock that stops libSQL](bugs/libsql-replicas-write-to-themselves.md) is of no use there, since Turso keeps tables of its own in that file.
+
+### Turso's local writes
+
+A later trial of 0.7.1 and 0.7.2, with `remoteWritesExperimental`, found that this goes further than the manual had said.
+
+| Tried | Result |
+|---|---|
+| `batch()`, or a script that begins with `SELECT`. In 0.7.1, also one that begins with `EXPLAIN` or `PRAGMA foreign_keys=ON` | The writes stayed local, and the client's source shows that it sends nothing |
+| A debit by `exec`, and its credit by `batch()`, in one transaction | The tenant committed the debit alone |
+| A pull after a local write | The request had only the revision, as always, so the server can't notice then either |
+| The tenant then changed that row, and added one with the local row's id | The replica went on showing its own two rows, after pulls and a checkpoint |
+| `push()` | It was refused, and the tenant was unchanged |
+| `PRAGMA query_only = 1` | Each local write failed, and pulls still worked. Prepared writes fail too, since the client prepares them on its file first |
+
+So no local row reaches the tenant by itself, but half a transaction can, and so can whatever an application computes from the replica's wrong rows.
+The manual therefore no longer recommends that option. Its example sets the PRAGMA, and leaves writes to an ordinary client.
 
 ## What a tester found
 

@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 4 | 3 | 0 | 16 | 1 | 4 | 3 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 24 | 9 | 5 | 1 |
-| [clients](#clients) | 11 | 11 | 2 | 14 | 22 | 9 | 2 |
+| [clients](#clients) | 11 | 12 | 2 | 14 | 22 | 9 | 2 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
 
@@ -589,6 +589,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [`retryingFetch` took a gateway's `UNAVAILABLE` for "not applied"](js-believes-gateway.md) |
 | wrong | [The proxy resent an admin call that had an `Idempotency-Key` and no body](proxy-resends-admin-call.md) |
 | wrong | [The Go client didn't mark a RELEASE that may have committed as `ErrOutcomeUnknown`](release-unknown-unmarked.md) |
+| wrong | [An embedded replica keeps lost rows after storage has gone back to a copy](replicas-keep-rows-that-an-old-copy-lacks.md) |
 | wrong | [An embedded replica keeps lost rows after `store --accept-loss`](replicas-keep-rows-that-stores-lost.md) |
 | wrong | [`DB.Script` reported a rollback of a write that had applied](savepoint-name-cut-short.md) |
 | wrong | [A time that `database/sql` scanned into a string no longer found its row](scanned-time-misses-its-row.md) |

@@ -15,13 +15,11 @@ These are suspicions and oddities that are still open. [The trials](../trials/cl
 - After its stream has expired with temporary tables, or its baton was refused, the shell's prompt answers every statement by saying that the session has ended.
 - Ctrl-C waits behind a paste of over 4 KB that came while a statement ran, so it doesn't interrupt that statement.
 - The shell refuses a script that opens with `PRAGMA defer_foreign_keys=TRUE;` and has only `CREATE` and `INSERT`, if its last statement has no semicolon. It takes it for a dump that was cut. This was seen once.
-- A CRLF script with line ends inside quotes and one last LF fails, after its statements have applied. This was seen once, before the shell's reading of line ends last changed.
 
 ## Only read
 
 - In a nested Drizzle transaction, `STREAM_EXPIRED` from `ROLLBACK TO` may hide a conflict from the manual's `retrying` function.
 - The `ROLLBACK` after a refused statement waits for a place in the Go client, like any other call.
-- The shell knows a paste's opening mark only if its six bytes come in one read.
 - Transactions through the proxy have no bound on their connections, and might fill a worker's limit. Unread cursors can take all of a proxy's 1,024 connections to a worker.
 - A proxy whose clock is 23 hours ahead has its receipts kept for so long, which may fill a busy tenant's 8 GiB.
 - A forwarded answer that has begun, on a slow link that is then cut one way, may take over 10 s to fail.
@@ -29,7 +27,3 @@ These are suspicions and oddities that are still open. [The trials](../trials/cl
 - Under `stop-slow-storage` on a busy machine, three requests through the proxy were refused after 10.3 to 10.7 s. No worker logged a wait that long, so the time may have passed in the proxy's pool of connections.
 - A revoked tenant's token still passes a WebSocket's `hello`, since only the writer knows of the revocation. Its holder might fill the tenant's share of the memory for sockets.
 - A server with one file descriptor left accepts a connection, can't duplicate it for the loop, and so drops a client that should have waited.
-
-## Embedded replicas
-
-- After an old copy of storage is put back, only `paddock accept-loss` begins a new era, and it does so after storage serves again. By reasoning, a replica of libSQL that syncs in between can get frames of the new history over its lost rows. It must start afresh once the command has run.

@@ -6,19 +6,16 @@ These are suspicions and oddities that are still open. The trials of [disks](../
 
 - A worker whose every write to the cache takes 6 s fails and passes `/readyz` in turn. No insert failed.
 - With each read of the file of kept answers delayed by 500 ms, a resend of a large answer gets `STREAM_EXPIRED` after 9 s. Its transaction had rolled back, so only the answer is lost.
-- One failed call or damaged block in that file loses the kept answers of all tenants. The file also never shrinks while it holds any.
+- That file never shrinks while it holds any answer.
 - By reading, a start writes the log's last write again, which may keep a worker down on a full copy-on-write file system.
-- By reading, a hung disk may stall `readCached`, the loop that looks for a worker's replacement, and SQL with a named token for up to 400 ms. If it holds up the audit file's rewrite and the worker then crashes, stored events come again.
-- By reading, an `audit` file of a later format is removed like a damaged one. No release has a later format yet.
+- By reading, a hung disk may stall `readCached`, the loop that looks for a worker's replacement, and SQL with a named token for up to 400 ms.
 - The read-back of adopted records has 32 readers for all tenants. It wasn't tried with thousands of them and a cold cache.
 
 ## Stores
 
-- A damaged store logs "no store of the group has a sound copy" just after a group was added. The files are probably of slots that had moved, and no tenant lacked any.
 - If the first group goes back to the middle of a move, all tenants are served, but the status stays not redundant, and both its remedies need copies that may not exist.
 - If two groups each lose two stores and the workers restart, `accept-loss --stores` reaches only the first, and must be run again. The status says so. This was seen once.
 - After an old copy and `accept-loss --all`, the status once named a tenant as waiting 15 s later, which then went on unaided. Six repeats didn't show it.
-- Just after all workers restart, the status can say "Taking over, or replacing a standby, for 36 tenants" of 13. It probably counts a tenant once for each of its workers.
 - With two stores of a later group down, `token revoke` takes 10 s and gets 504.
 - Where a writer's packets of over 1,400 bytes to the stores are dropped, a write of 5 MB took 15 s once, and 35 s twice beside an import. Repeats of the fault took 3 s.
 - By reading, a writer with no standby reads a head from storage for each statement of a transaction and each 128 KiB of a cursor. Those reads share the window on opens, so a burst of opens could hold it up.
@@ -31,13 +28,11 @@ These are suspicions and oddities that are still open. The trials of [disks](../
 - A coordinator that is restarted twice within a second sometimes takes 7 to 10 s to return, probably since etcd dropped its change of members.
 - After a new secret, `--cluster DIR` has the old admin token until the plan is run again.
 - By reading, a drain of a dead worker never returns while the coordinators are down.
-- By reading, `meet` takes any connected peer's word while the coordinators are away. That wasn't tried with a removed or replaced worker.
 - By reading, the coordinator's etcd writes its panics straight to standard error, so a full pipe may keep it from exiting.
 - By reading, all of a new worker's looks at a store share 1 s, so a wrong `--stores` may go unnoticed if the stores are far away.
 
 ## Zones
 
-- While a writer replaces a standby, `paddock tenant show` lists none, since it reads the new lease before its head has settled. Just after a zone's return, that was a tenth of the tenants.
 - In a zone that lost a fifth of its packets, one worker once counted as cut off from storage, but never as slow. Standbys were still being replaced after 30 s, with a p99 of 1.4 s. That was one run of twelve.
 - A worker that stood still for 600 ms at a time, which is too short for a lapse, often stayed in service on a crowded host.
 

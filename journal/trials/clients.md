@@ -137,3 +137,13 @@ By an independent tester (a model), on the real program. It found one bug: [a sl
 | `retryingFetch` with wrong clocks, behind a gateway that drops answers and adds, repeats, replaces or strips the stamp | 240 calls. None applied twice or in part |
 
 Not tried: a real device that is slow, a purge's erasure of kept answers, page reads through the proxy, and a delayed rehearsal.
+
+## Suspicions of a wrong answer
+
+A developer (a model) read the code behind each lead that might have altered data or answered wrongly.
+
+| Suspicion | Verdict |
+|---|---|
+| A replica keeps rows that an old copy of storage lacks | [It did, and is fixed](../bugs/replicas-keep-rows-that-an-old-copy-lacks.md) |
+| The shell misses a paste whose opening mark comes in parts | It waits for the whole mark. `TestTheEditorRunsOnlyWhatWasTyped` gives it one byte at a time |
+| A CRLF script with one last LF fails after its statements have applied | It does, on purpose. They were stored as from any CRLF file, and the error says so, since the late LF puts that in doubt |

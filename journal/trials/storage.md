@@ -137,3 +137,17 @@ An independent tester (a model) tried the fixes since 677cc5f on real processes.
 - A second group added under load, with stores killed and restarted: no false alarm of an old copy, and no refusal.
 
 Untried: a real swap of storage, tied votes on the time, files of failed uploads, the time to a checkpoint across moves, the dashboard, and an upgrade a worker at a time.
+
+## Suspicions of a wrong answer
+
+A developer (a model) read the code behind each lead that might have lost data or answered wrongly. None can.
+
+| Suspicion | Why not |
+|---|---|
+| Damage to the file of kept answers loses those of all tenants | The file has checksums, and a resend then gets an error (`TestAKeptAnswerThatTheDiskHasDamagedIsNeverSent`). A commit's receipt is in the log, and not there |
+| After a hung disk and a crash, audit events are stored again | The reader drops the repeats, as it does for an old disk (`TestAnOldDiskRepeatsNoEvent`) |
+| An `audit` file of a later format is removed | A later format is written only at a level at which this release doesn't run |
+| A store logs that a file has no sound copy, just after slots have moved | It logs that even if its peers merely lack the file. The status counts a file as lost only if a peer's copy is damaged too, and the damaged one is never served |
+| The status counts a tenant once for each of its workers | It now joins their lists of names |
+| `meet` takes the word of a removed or replaced worker | The view leaves removed workers out, and peers refuse replaced ones. A view only says whom to try, and no answer relies on it |
+| `paddock tenant show` lists no standbys during a repair | It shows the new lease, which has none until its first head is sent |
