@@ -16,7 +16,7 @@ const MaxBuddies = 8
 const maxBurden = 4
 
 // Buddies returns the workers that self takes its standbys from: those that are up before the others, the
-// farthest first, and spread over their domains. A change of one worker affects only those whose buddy it is.
+// farthest first, and spread over their domains. A worker that fails or drains affects only those whose buddy it is.
 //
 // Where two other zones can bear its standbys, it takes none in its own, even while those zones are down. No one failure
 // silences both, and a commit that waits for storage is better than one that a single zone could take with it.
@@ -33,8 +33,10 @@ func Buddies(self Worker, fleet []Worker) (buddies []string) {
 			down = append(down, w)
 		}
 	}
+	dealt := dealtTo(self, fleet)
+	spreadBy := func(w Worker) string { return cmp.Or(dealt[w.Name], w.Domain) }
 	for _, ring := range slices.Concat(bearable(self.Domain, rings(self.Domain, up)), rings(self.Domain, down)) {
-		for _, w := range Spread(byScore(self.Name, ring), nil, MaxBuddies-len(buddies), domainOf) {
+		for _, w := range inTurn(self.Domain, Spread(byScore(self.Name, ring, dealt), nil, MaxBuddies-len(buddies), spreadBy)) {
 			buddies = append(buddies, w.Name)
 		}
 	}
@@ -57,10 +59,11 @@ func branching(self string, ring []Worker) bool {
 }
 
 // byScore shuffles workers by a score that is the same from both sides, so most buddies are mutual and share a connection.
-func byScore(self string, workers []Worker) []Worker {
+// Those that were dealt to self come first.
+func byScore(self string, workers []Worker, dealt map[string]string) []Worker {
 	order, scores := make([]int, len(workers)), make([]uint64, len(workers))
 	for i, w := range workers {
-		order[i], scores[i] = i, xxh3.HashString(min(self, w.Name)+" "+max(self, w.Name))
+		order[i], scores[i] = i, xxh3.HashString(min(self, w.Name)+" "+max(self, w.Name))>>1|uint64(count(dealt[w.Name] == ""))<<63
 	}
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(scores[a], scores[b]) })
 	shuffled := make([]Worker, len(workers))
@@ -68,6 +71,21 @@ func byScore(self string, workers []Worker) []Worker {
 		shuffled[i] = workers[from]
 	}
 	return shuffled
+}
+
+// inTurn orders buddies so that their branches always follow each other in the same way. A tenant's second standby
+// is the next buddy in another branch than its first, so each buddy is then second as often as any other.
+func inTurn(self string, buddies []Worker) []Worker {
+	var branches []string
+	turns, taken := map[string]int{}, map[string]int{}
+	for _, w := range buddies {
+		branch := Branch(self, w.Domain)
+		branches = append(branches, branch)
+		turns[w.Name] = taken[branch]*len(buddies) + slices.Index(branches, branch)
+		taken[branch]++
+	}
+	slices.SortFunc(buddies, func(a, b Worker) int { return turns[a.Name] - turns[b.Name] })
+	return buddies
 }
 
 func domainOf(w Worker) string { return w.Domain }

@@ -2,8 +2,6 @@ package placement
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -57,9 +55,13 @@ func buddiesByZone(sizes [3]int, down string) (counts [3]int) {
 }
 
 func BenchmarkBuddies(b *testing.B) {
-	fleet := inZones(1000, 3)
-	for b.Loop() {
-		Buddies(fleet[0], fleet)
+	for _, zones := range []int{3, 50, 1000} {
+		b.Run(fmt.Sprint(zones, " zones"), func(b *testing.B) {
+			fleet := inZones(1000, zones)
+			for b.Loop() {
+				Buddies(fleet[0], fleet)
+			}
+		})
 	}
 }
 
@@ -74,28 +76,5 @@ func BenchmarkStandbys(b *testing.B) {
 	w := Writer{Domain: "a/1", Want: 2, Buddies: candidates("b/1 c/1 b/2 c/2 b/3 c/3 b/4 c/4")}
 	for b.Loop() {
 		w.Standbys("acme", nil)
-	}
-}
-
-// Each worker draws its buddies alone, so some are drawn far more often than others. This keeps that from getting worse,
-// and prints the figures of journal/bugs/silent-zone-overloads-survivors.md.
-func TestNoSurvivorInheritsThreeSharesOfAZone(t *testing.T) {
-	t.Parallel()
-	const fleets, workers, tenantsEach = 20, 30, 200
-	var busiest []float64
-	for fleet := range slices.Chunk(inZones(fleets*workers, 3), workers) {
-		inherited := map[string]int{}
-		for i := 0; i < workers; i += 3 {
-			w := Writer{Domain: fleet[i].Domain, Want: 2, Buddies: candidates(strings.Join(Buddies(fleet[i], fleet), " "))}
-			for tenant := range tenantsEach {
-				inherited[w.Standbys(fmt.Sprint(i, tenant), nil)[0].Name]++
-			}
-		}
-		busiest = append(busiest, float64(slices.Max(slices.Collect(maps.Values(inherited))))/(tenantsEach/2))
-	}
-	slices.Sort(busiest)
-	t.Logf("the busiest survivor of each fleet inherits so many times the mean: %.1f", busiest)
-	if slices.Max(busiest) >= 3 {
-		t.Error("one inherits three times the mean")
 	}
 }

@@ -37,6 +37,10 @@ func (w Writer) Standbys(tenant string, holders []Candidate) (picked []Candidate
 		if len(best) == 0 {
 			break
 		}
+		// One that has too many gives way within its zone, if it can. Otherwise the next zone would inherit most tenants.
+		if beside := slices.DeleteFunc(slices.Clone(best), func(c Candidate) bool { return !Paired(w.Domain, best[0].Domain, c.Domain) }); len(beside) > 2 {
+			best = beside
+		}
 		i := slices.IndexFunc(best, func(c Candidate) bool { return has(holders, c) || surplus(c, best) <= 0 })
 		picked = append(picked, best[i])
 	}
