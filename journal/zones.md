@@ -82,12 +82,11 @@ The zone flapped for 1 s in every 2, and 100 cold tenants woke each second from 
 
 In a longer run, all 1,500 sampled leases had a third copy 50 s after the zone went silent. 20 s after its return 93% spanned three zones again, and nobody had waited over 0.1 s.
 With 24 workers and 14,000 open tenants on a crowded machine, flapping gave a longest wait of 4.7 s, at the second or third silence, and a p99 of 24 ms after 10 s. That is close to the bound of 5 s, and nothing larger was run.
-A zone that loses a fifth of its packets gave longest waits of 2.2, 2.8 and once 4.7 s, on a crowded machine. The worst was before clients counted lapses.
+A zone that loses a fifth of its packets gave longest waits of 2.2, 2.8 and once 4.7 s, on a crowded machine. The worst was before clients counted lapses. Such a zone [now goes out too](bugs/lossy-zone-stays-in-service.md).
 
 ## Known limits
 
 - Paddock can't find zones that nobody names. With the default domains, a zone's loss strands tenants as before, and the status now says that it promises nothing.
-- A zone that loses a fifth of its packets stays in service. After 25 s the p99 was still 0.6 and 0.8 s in two runs with nine workers, and 0.5 s with release 0.3.0.
 - The status takes up to three single names for zones. Three hosts in one zone therefore pass, under their own names.
 - While one zone is down, the status looks for only half a second for tenants that had all their members there.
 - A flapping zone in a cluster of two isn't noticed, since there is no third to compare with. With `--balance=false` its workers stop standing by, but aren't taken out of service.

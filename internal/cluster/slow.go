@@ -43,7 +43,7 @@ func (n *Node) judgeSelf(judge *health.Judge) {
 	why := judge.Observe(own, peers, n.peers.Now())
 	flapping := n.peers.Health().Flapping()
 	if flapping {
-		why = "it keeps falling silent"
+		why = "it keeps falling silent, or loses many packets"
 	}
 	n.announceSpeed(why, judge.Crawling() || flapping, flapping)
 	trial, due := judge.Trial(peers)

@@ -15,7 +15,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [backups](#backups) | 19 | 6 | 2 | 11 | 7 | 5 | 0 |
 | [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 2 | 0 |
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
-| [cluster](#cluster) | 4 | 3 | 0 | 16 | 1 | 4 | 3 |
+| [cluster](#cluster) | 4 | 3 | 0 | 17 | 1 | 4 | 3 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 24 | 9 | 5 | 1 |
 | [clients](#clients) | 11 | 12 | 2 | 14 | 22 | 9 | 2 |
@@ -472,6 +472,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage, **open** | [Machines that lag without falling silent stall their tenants](lagging-machines-stall-tenants.md) |
 | outage | [A restarted coordinator waited 30 s for an etcd cluster that was gone](learner-waits-for-a-dissolved-cluster.md) |
 | outage | [A worker that is upgraded alone serves, if the coordinators are silent for 3 s as it starts](lone-upgrade-serves-without-coordinators.md) |
+| outage | [A zone that loses a fifth of its packets stays in service](lossy-zone-stays-in-service.md) |
 | outage | [With storage and the coordinators down, an open tenant that has had no SQL since its move gets 503](moved-tenant-needs-a-plan.md) |
 | outage | [A node that is restarted at once runs without its witness](quick-restart-runs-without-witness.md) |
 | outage | [After a clean stop, workers that start without coordinators take each other for drained](restarted-workers-stay-drained.md) |

@@ -89,6 +89,7 @@ type partner struct {
 
 	watchedAt, watchingAt time.Duration // when we last cared about it, and it about us
 
+	losses
 	lapses       *lapses
 	lapsed       bool          // its present silence has been counted
 	blames       bool          // it says that this worker flaps

@@ -96,9 +96,8 @@ func (p Peers) crawls(own Vitals) bool {
 // its machine than its peers do. Its tenants would only slow down the next node.
 func (p Peers) excuse(own Vitals) Vitals {
 	const (
-		heavyWork    = 0.2      // cores
-		heavyTraffic = 16 << 20 // bytes a second
-		wakeUps      = 4        // that an fsync or a round trip may need
+		heavyWork = 0.2 // cores
+		wakeUps   = 4   // that an fsync or a round trip may need
 	)
 	if own.Busy > strained && own.Cores > 1.2*p.Typical.Cores {
 		return Vitals{}
@@ -107,7 +106,7 @@ func (p Peers) excuse(own Vitals) Vitals {
 	if own.DiskBytes > 2*p.Typical.DiskBytes+heavyTraffic || saturated && own.Syncs > 1.5*p.Typical.Syncs {
 		own.Wait[Disk] = 0
 	}
-	if own.NetBytes > 2*p.Typical.NetBytes+heavyTraffic {
+	if own.fillsLinks(p.Typical) {
 		own.Wait[Links], own.Loss = 0, 0
 	}
 	if own.Cores > 1.5*p.Typical.Cores+heavyWork {

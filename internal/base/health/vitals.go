@@ -43,6 +43,14 @@ type Vitals struct {
 // commitWait is about what a commit waits for in all.
 func (v Vitals) commitWait() time.Duration { return v.Wait[CPU] + v.Wait[Disk] + v.Wait[Links] }
 
+// heavyTraffic is so many bytes a second more than others that a node may have slowed its own disk or links.
+const heavyTraffic = 16 << 20
+
+// fillsLinks says whether the node has so much more traffic than another that it may be to blame for its slow links.
+func (v Vitals) fillsLinks(other Vitals) bool {
+	return v.NetBytes > 2*other.NetBytes+heavyTraffic
+}
+
 func (v *Vitals) rates() []*float64 {
 	return []*float64{&v.Loss, &v.Busy, &v.Cores, &v.Syncs, &v.DiskBytes, &v.NetBytes}
 }

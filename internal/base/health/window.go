@@ -21,6 +21,7 @@ func (t *Table) EndWindow(v Vitals, length time.Duration) {
 	v.Syncs = float64(t.own[Disk].count) / length.Seconds()
 	v.Wait[CPU], v.Wait[Disk] = t.own[CPU].take(fewestSamples), t.own[Disk].take(fewestSamples)
 	v.Wait[Links] = t.takeLinks()
+	t.noteLosses(v)
 	t.vitals.Store(&v)
 }
 

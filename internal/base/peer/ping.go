@@ -111,7 +111,7 @@ type Traffic struct {
 	Lost    int64  // of those. It falls when one turns out to have arrived
 }
 
-// Traffic asks the kernel about each connection. It is for one caller, about once a second.
+// Traffic asks the kernel about each connection, and tells the table of health. It is for one caller, about once a second.
 func (t *Transport) Traffic() Traffic {
 	for _, c := range t.connections() {
 		now, err := socketTraffic(c.socket.raw)
@@ -119,8 +119,10 @@ func (t *Transport) Traffic() Traffic {
 			continue // it has just closed
 		}
 		t.traffic.Bytes += now.Bytes - c.counted.Bytes
-		t.traffic.Packets += uint64(uint32(now.Packets - c.counted.Packets)) // the kernel's counters wrap
-		t.traffic.Lost += int64(int32(now.Lost - c.counted.Lost))
+		packets, lost := uint32(now.Packets-c.counted.Packets), int32(now.Lost-c.counted.Lost) // the kernel's counters wrap
+		t.traffic.Packets += uint64(packets)
+		t.traffic.Lost += int64(lost)
+		t.Health().Sent(c.link.node, int64(packets), int64(lost))
 		c.counted = now
 	}
 	return t.traffic
