@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 4 | 3 | 0 | 17 | 1 | 4 | 3 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 24 | 9 | 5 | 1 |
-| [clients](#clients) | 11 | 12 | 2 | 14 | 22 | 9 | 2 |
+| [clients](#clients) | 11 | 12 | 2 | 14 | 23 | 9 | 2 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
 
@@ -613,6 +613,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A client whose clock was decades ahead gets 400 for good once that is set right](clock-set-right-sends-negative-stamps.md) |
 | refusal | [The manual's `retrying` misses conflicts with `@tursodatabase/serverless`](conflict-message-lacks-its-code.md) |
 | refusal | [Deno could begin no transaction with `@tursodatabase/serverless`](deno-is-taken-for-a-gateway.md) |
+| refusal | [A stopping server closes a WebSocket before a slow caller's next call](drain-closes-before-next-call.md) |
 | refusal | [After a `Commit` that fails, a `sql.Conn` fails every statement](failed-commit-ends-conn.md) |
 | refusal | [A client whose clock is wrong fails every deferred transaction that has a savepoint](fast-clock-fails-nested-transactions.md) |
 | refusal | [A tenant's feed couldn't be read from a web page, or through the manual's own gateway](feed-unreachable-from-pages-and-gateways.md) |

@@ -12,6 +12,12 @@ Severity: refusal
 
 Its case makes that crossing certain. It sends its call when the close has arrived, but before it has read that.
 
-`TestRestartingTheOnlyProxyFailsNoTransactionAndNoSocket` met this error in one of four full runs, since it demanded that no call fail. We took that for this crossing, and didn't trace it.
-**The test was loosened:** over its two restarts, up to four of the WebSocket's calls may fail in this way, and each must prove not to have committed. Any other error still fails it, as does any over HTTP or inside an open transaction.
-An independent reader (a model) agreed that the old test overclaimed, and asked for that last condition. It found the new one less strict, and warns that the failure may have been a defect of the drain, since these callers await their answers.
+**No server can prevent it.** That follows from the code of `@libsql/client` 0.18 and `@libsql/hrana-client` 0.10.
+
+1. `#openStream` puts a call on the present socket unless that is marked as closed. It changes sockets by itself only after 60 s, by its own clock.
+2. Only `#setClosed` sets that mark, and it rejects every request that has no response yet. Nothing sends one again.
+3. So some last byte of the server's makes the client leave, and no response counts after it. A call that starts after that byte was written, and before it is read, must fail.
+
+The window is one round trip and one turn of the client's event loop. It was a round trip longer if the server had withheld no answer, since the client then learnt of the close only when TCP had ended. Now the `hello_error` always comes first.
+
+A call that follows an answer is another matter, because the server can foresee it. [Those failed too](drain-closes-before-next-call.md), and no longer do.

@@ -42,6 +42,6 @@ The third row shows it, and it is [an open bug](stop-fails-socket-call-on-its-wa
 So a stop fails about as many calls as such sockets send in one round trip and one turn of the application's event loop. It was not run, `transaction` sends it again, and [the manual](../../docs/applications/websocket.md#when-the-server-stops) says so.
 After a reload this can only hit a socket that has had no call for 15 s, or a client that never changes sockets.
 
-Three things widen the window again: answers over 16 KiB, which aren't withheld; withheld answers that reach the client in several reads, as over 16 KiB do with TLS; and a socket that has a transaction open at every moment for 2 s.
+Three things widen the window again: answers over 16 KiB, which aren't withheld; withheld answers that reach the client in several reads, as over 16 KiB do with TLS; and a socket that has a transaction open at every moment for 4 s. [Slow callers](drain-closes-before-next-call.md) no longer do.
 
 **The tests** are `TestAStoppingServerSendsItsLastAnswersWithTheClose`, `TestAProxysSuccessorServesWhileItFinishes`, and `TestRestartingTheOnlyProxyFailsNoTransactionAndNoSocket` with the real client.

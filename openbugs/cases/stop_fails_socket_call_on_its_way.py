@@ -1,7 +1,6 @@
 """A call that is on its way over a WebSocket fails when its proxy stops."""
 
 import json
-import select
 import socket
 
 from rig import Node, Verdict, World, hrana, until
@@ -23,12 +22,13 @@ def check(w: World) -> Verdict:
         texts = [json.dumps(message).encode().ljust(126) for message in messages]  # so that each length takes two bytes
         conn.sendall(b"".join(b"\x81\xfe" + len(text).to_bytes(2) + bytes(4) + text for text in texts))
         for _ in messages:
-            kind, size = incoming.read(2)
+            size = incoming.read(2)[1]
             payload = incoming.read(size if size < 126 else int.from_bytes(incoming.read(2)))
-            if kind == 0x88:
-                assert int.from_bytes(payload[:2]) == 1001, payload
-                return payload[2:].decode()
-            assert json.loads(payload)["type"].endswith("_ok"), payload
+            answer = json.loads(payload)
+            if answer["type"] == "hello_error":
+                assert "stopping" in answer["error"]["message"], payload
+                return str(answer["error"]["message"])
+            assert answer["type"].endswith("_ok"), payload
         return ""
 
     conn.sendall(
@@ -43,7 +43,10 @@ def check(w: World) -> Verdict:
 
     if not w.control:
         proxy.process.terminate()
-        select.select([conn], [], [], 30)  # stands for the next call's time on the network: the client has read nothing yet
+        # This wait stands for the next call's time on the network: the client has answered each ping, but not read the close yet.
+        while incoming.peek(1)[0] == 0x89:
+            ping = incoming.read(incoming.read(2)[1])
+            conn.sendall(bytes([0x8A, 0x80 | len(ping)]) + bytes(4) + ping)
     closed = ask(*call)
     assert t.do("SELECT count(*) FROM t") == [(1 if closed else 2,)], "the rows aren't those of the calls that were answered"
     return not closed, f"the second call got {closed or 'its answer'}"

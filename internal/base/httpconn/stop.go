@@ -25,6 +25,8 @@ const (
 	stopPoll = 10 * time.Millisecond
 	// New connections wait for at most pauseFor, and new requests until those under way have not become fewer for holdFor.
 	pauseFor, holdFor = 400 * time.Millisecond, 250 * time.Millisecond
+	// Each pause that only WebSockets outlast makes the next longer by pauseStep. Their clients come back, and would be as slow again.
+	pauseStep = 200 * time.Millisecond
 	// A transaction that is silent for thinkTime is taken to have ended.
 	thinkTime = 100 * time.Millisecond
 	// A client that sends just as its idle connection closes can't know that nothing ran. So such a connection gets a grace, in which
@@ -44,6 +46,7 @@ type winding struct {
 	paused   sync.Mutex  // held while no connection is to be accepted
 	hold     atomic.Pointer[hold]
 	grace    time.Duration
+	overtime time.Duration // of a pause
 }
 
 // A hold keeps new requests waiting.
@@ -190,11 +193,14 @@ func (l *listener) pause(ctx context.Context, h *hold) bool {
 	l.paused.Lock()
 	defer l.paused.Unlock()
 	_ = port.SetDeadline(time.Now()) // these fail only if it is closed
-	ctx, cancel := context.WithTimeout(ctx, pauseFor)
+	ctx, cancel := context.WithTimeout(ctx, pauseFor+l.overtime)
 	defer cancel()
 	if l.dismissUntil(ctx, func() bool { return l.vacate() == int(h.waiting.Load()) }) {
 		_ = l.Close()
 		return true
+	}
+	if l.count(func(*conn) bool { return true }) == int(h.waiting.Load()) {
+		l.overtime += pauseStep
 	}
 	_ = port.SetDeadline(time.Time{})
 	return false

@@ -2,14 +2,17 @@ package httpconn
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
+	"paddock/internal/base/duplex"
 )
 
 // admitLast sends a request that arrives during the hold with which the server stops.
@@ -63,5 +66,44 @@ func TestNoCallerChoosesWhereAStoppingServerRedirects(t *testing.T) {
 		if _, location := admitLast(t, nil, path, http.Header{}); location != "pipeline" {
 			t.Errorf("%s leads to %q", path, location)
 		}
+	}
+}
+
+// A slowGuest takes longer to leave than a server's first pause lasts.
+type slowGuest struct{ *duplex.Conn }
+
+func (slowGuest) Receive(in []byte) int { return len(in) }
+func (g slowGuest) Ended(error)         { g.Finish() }
+func (g slowGuest) Leave(duplex.Notice) { time.AfterFunc(pauseFor+pauseStep/2, g.Finish) }
+
+func TestAServerWindsDownThoughASlowSocketKeepsComingBack(t *testing.T) {
+	t.Parallel()
+	port, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer port.Close()
+	lodged, noteLodged := context.WithCancel(t.Context())
+	s := NewServer(Config{Logger: slog.New(slog.DiscardHandler), Handle: func(x *fasthttp.RequestCtx, _ *Body) error {
+		Upgrade(x, "welcome", func(c *duplex.Conn) duplex.Guest { noteLodged(); return slowGuest{c} })
+		return nil
+	}})
+	go func() { _ = s.Serve(port) }()
+	go func() {
+		for {
+			c, err := net.Dial("tcp", port.Addr().String())
+			if err != nil {
+				return
+			}
+			_, _ = io.WriteString(c, "GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+			_, _ = io.Copy(io.Discard, c)
+			c.Close()
+		}
+	}()
+	<-lodged.Done()
+	ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+	defer cancel()
+	if s.WindDown(ctx, true); ctx.Err() != nil {
+		t.Error("no pause was long enough")
 	}
 }

@@ -22,7 +22,7 @@ func (st *stream) Answer(a mux.Answer) {
 	st.mu.Lock()
 	defer st.unlock()
 	if a.Status != http.StatusOK {
-		st.refused(a.ID, refusalIn(a))
+		st.withhold(func() { st.refused(a.ID, refusalIn(a)) })
 		return
 	}
 	st.withhold(func() {

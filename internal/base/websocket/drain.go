@@ -9,16 +9,21 @@ import (
 
 // Hrana has no message that asks a client for another socket, and stock clients send nothing again. So a stopping server must
 // close a socket while no call is on its way. Most calls follow an answer. It therefore withholds each answer that leaves no
-// transaction open, and sends them all with the close. journal/bugs/stopping-server-fails-busy-socket.md has what that can't prevent.
+// transaction open, and sends them all with the close, once pongs have shown that no earlier answer will bring a call.
+// journal/bugs/stopping-server-fails-busy-socket.md has what that can't prevent.
 
 const (
-	// A socket is closed once it has been quiet for a step. After hasteAfter any moment at rest will do.
+	// A socket is closed once it has been quiet for a step. From hasteAfter into a round, any moment at rest will do.
 	// At the end of a round it gets its answers after all, since a transaction may be waiting for one.
 	drainStep, hasteAfter, drainRound = 50 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond
+	// No round ends after lastRoundAfter, so that callers come to rest even if their calls take longer than a round.
+	lastRoundAfter = 2 * time.Second
 	// After drainFreely only its open transactions go on, and after drainAtMost they are rolled back.
-	drainFreely, drainAtMost = 2 * time.Second, 5 * time.Second
+	drainFreely, drainAtMost = 4 * time.Second, 5 * time.Second
 	// maxWithheld is what Node.js takes in one read.
 	maxWithheld = 60 << 10
+	// drainPing tells a drain's pongs from others.
+	drainPing = "stopping"
 )
 
 // lastWord ends a client at once. @libsql/client would notice the close only after its callers had acted on their answers.
@@ -32,23 +37,69 @@ type drain struct {
 	withheld    []byte    // frames
 	finishing   bool      // only open transactions go on
 	waiting     []*stream // whose requests are held back by that
+
+	prompted time.Time
+	pongsDue int
+	pinged   bool // and the pong hasn't come
 }
 
-func (s *socket) keepDraining(waited time.Duration) {
+func (s *socket) beginDrain() {
+	if s.draining = true; time.Since(s.prompted) > drainAtMost {
+		s.pongsDue = 0 // so an idle client that has vanished holds up nobody
+	}
+	s.keepDraining(0, 0)
+}
+
+// keepDraining takes how long the drain has lasted, and its present round.
+func (s *socket) keepDraining(waited, round time.Duration) {
 	arrivals := s.conn.Arrivals()
 	s.spoke = false
 	s.after(drainStep, func() {
-		waited += drainStep
-		s.hasty, s.finishing = waited%drainRound >= hasteAfter, waited >= drainFreely
-		if s.leaving != nil || waited >= drainAtMost || s.mayStop() && (s.finishing || !s.spoke && s.conn.Arrivals() == arrivals) {
+		waited, round = waited+drainStep, round+drainStep
+		s.finishing = waited >= drainFreely
+		quiet := s.caughtUp() && !s.spoke && s.conn.Arrivals() == arrivals
+		if s.leaving != nil || waited >= drainAtMost || s.mayStop() && (s.finishing || quiet) {
 			s.leave(closeStopping)
 			return
 		}
-		if waited%drainRound == 0 {
+		if round >= drainRound && waited < lastRoundAfter && s.caughtUp() {
 			s.release(0)
+			round = 0
 		}
-		s.keepDraining(waited)
+		s.hasty = round >= hasteAfter
+		s.keepDraining(waited, round)
 	})
+}
+
+// prompt notes that the client has been sent something on which its callers may act.
+//
+// However slow it or its link is, their calls arrive before the second pong from now. One won't do: a client that
+// finds an answer and a ping in the same read sends the pong first.
+func (s *socket) prompt() {
+	if s.prompted, s.pongsDue = time.Now(), 2; s.pinged {
+		s.pongsDue++
+	}
+}
+
+func (s *socket) caughtUp() bool { return s.pongsDue == 0 }
+
+func (s *socket) takePong(payload []byte) {
+	if s.pinged && string(payload) == drainPing {
+		s.pinged = false
+		s.pongsDue--
+	}
+}
+
+// advanceDrain follows every change of a draining socket.
+func (s *socket) advanceDrain() {
+	switch {
+	case s.leaving != nil:
+	case s.hasty && s.caughtUp() && s.mayStop():
+		s.leave(closeStopping)
+	case !s.caughtUp() && !s.pinged:
+		s.pinged = true
+		s.control(opPing, []byte(drainPing))
+	}
 }
 
 // mayStop also waits for a stream that has had no request, since a client opens that of a transaction before its first statement.
@@ -71,14 +122,15 @@ func (st *stream) withhold(respond func()) {
 	respond()
 	if st.withholding = false; len(st.withheld) > before && (hrana.Held(st.baton) || len(st.withheld) > maxWithheld) {
 		st.release(before)
-	} else if st.hasty && st.mayStop() {
-		st.leave(closeStopping)
 	}
 }
 
 // release sends what is withheld, from that byte on.
 func (s *socket) release(from int) {
-	if s.taken {
+	if from == len(s.withheld) {
+		return
+	}
+	if s.prompt(); s.taken {
 		s.behind = append(s.behind, s.withheld[from:]...)
 	} else {
 		s.transmit(nil, nil, s.withheld[from:])
@@ -90,10 +142,9 @@ func (s *socket) release(from int) {
 func (s *socket) sendClose(why *closure) {
 	var answers []byte
 	if !s.taken { // else a long answer is being cut short
-		answers = s.withheld
-	}
-	if len(answers) > 0 && why == closeStopping {
-		answers = append(answers, lastWord...)
+		if answers = s.withheld; why == closeStopping && s.greeting != nil {
+			answers = append(answers, lastWord...)
+		}
 	}
 	payload := why.payload()
 	s.transmit(answers, appendHeader(nil, opClose, true, len(payload)), payload)

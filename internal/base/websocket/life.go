@@ -58,8 +58,7 @@ func (s *socket) Leave(why duplex.Notice) {
 	case why == duplex.Stalled:
 		s.hangUp(closeUnread)
 	case why == duplex.Stopping && !s.draining:
-		s.draining = true
-		s.keepDraining(0)
+		s.beginDrain()
 	case why == duplex.Full && s.atRest(), why == duplex.Idle && s.claimed > 0 && len(s.streams)+s.calls == 0:
 		s.leave(closeIdle)
 	}

@@ -43,6 +43,9 @@ func appendMessage(frames, head, rest []byte) []byte {
 func (s *socket) control(op opcode, payload []byte) { s.frame(op, true, payload, nil) }
 
 func (s *socket) frame(op opcode, final bool, head, rest []byte) {
+	if op < opClose {
+		s.prompt()
+	}
 	s.transmit(appendHeader(make([]byte, 0, maxHeader), op, final, len(head)+len(rest)), head, rest)
 }
 

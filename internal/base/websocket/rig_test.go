@@ -28,6 +28,7 @@ type rig struct {
 	guest  duplex.Guest
 	memory *Memory
 	calls  chan call
+	pongs  bool // it answers the pings that it reads
 }
 
 // onSocket runs a test on a socket that has been greeted, and then checks that it gives all of its memory back.
@@ -131,6 +132,10 @@ func (r *rig) next() (op opcode, message []byte) {
 			size = binary.BigEndian.Uint64(take(8))
 		}
 		this := opcode(head[0] &^ finalBit)
+		if this == opPing && r.pongs {
+			r.write(clientFrame(opPong, true, string(take(size))))
+			continue
+		}
 		if this >= opClose {
 			return this, take(size)
 		}

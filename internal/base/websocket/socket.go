@@ -64,6 +64,7 @@ func New(conn *duplex.Conn, config Config) duplex.Guest {
 	s := &socket{Config: config, conn: conn}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.changed.L = &s.mu
+	s.prompt() // with the upgrade
 	s.helloTimer = s.after(helloWait, func() {
 		if s.greeting == nil {
 			s.leave(closing(codePolicy, "no hello came within %v", helloWait))
@@ -84,14 +85,11 @@ func (s *socket) after(wait time.Duration, do func()) *time.Timer {
 // unlock ends every change of the socket. It settles the memory, and starts the calls that are due. Those may be answered at once.
 func (s *socket) unlock() {
 	s.claim()
-	calls := make([]call, 0, 4)
-	for _, st := range s.due {
-		if c := st.nextCall(); c.to != nil {
-			calls = append(calls, c)
-		}
+	calls := s.appendDue(make([]call, 0, 4))
+	if s.draining {
+		s.advanceDrain()
+		calls = s.appendDue(calls)
 	}
-	clear(s.due)
-	s.due = s.due[:0]
 	if s.leaving != nil && s.calls == 0 {
 		s.hangUp(s.leaving)
 		s.claim()
@@ -100,6 +98,17 @@ func (s *socket) unlock() {
 	for _, c := range calls {
 		s.Start(c.ctx, c.request, c.to)
 	}
+}
+
+func (s *socket) appendDue(calls []call) []call {
+	for _, st := range s.due {
+		if c := st.nextCall(); c.to != nil {
+			calls = append(calls, c)
+		}
+	}
+	clear(s.due)
+	s.due = s.due[:0]
+	return calls
 }
 
 // A call is ready to be started.
@@ -153,6 +162,8 @@ func (s *socket) take(op opcode, payload []byte) *closure {
 	switch op {
 	case opPing:
 		s.control(opPong, payload)
+	case opPong:
+		s.takePong(payload)
 	case opClose:
 		s.hangUp(&closure{code: codeNormal})
 		s.conn.Finish()

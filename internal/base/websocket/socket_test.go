@@ -131,38 +131,6 @@ func TestAClientThatGoesHasItsTransactionsRolledBack(t *testing.T) {
 	})
 }
 
-func TestAStoppingServerLetsTransactionsFinish(t *testing.T) {
-	onSocket(t, func(r *rig) {
-		r.begin(1)
-		r.open(2)
-		r.guest.Leave(duplex.Full)
-		r.guest.Leave(duplex.Stopping)
-		time.Sleep(2 * drainFreely)
-		r.say(execute(1, 2, "INSERT 1"), execute(2, 1, "COMMIT"))
-		r.call("COMMIT").answer("plain", "2")
-		r.hear(`"result":2`)
-		r.hearClose(codeGoingAway, "were not run")
-	})
-}
-
-func TestAStoppingServerSendsItsLastAnswersWithTheClose(t *testing.T) {
-	onSocket(t, func(r *rig) {
-		r.begin(1)
-		r.guest.Leave(duplex.Stopping)
-		r.open(2)
-		r.say(execute(1, 2, "SELECT 1"), execute(2, 1, "SELECT 2"))
-		r.call("SELECT 1").answer("plain", "1")
-		r.call("SELECT 2").answer("+tx/1", "2")
-		r.hear(`"result":2`, `"result":1`) // the transaction may be waiting for that too
-		r.say(execute(3, 1, "COMMIT"))
-		r.call("COMMIT").answer("plain", "3")
-		r.hear(`"result":3`)
-		if rest, _ := r.in.Peek(r.in.Buffered()); !strings.Contains(string(rest), "hello_error") || r.hearClose(codeGoingAway, "were not run") != 1 {
-			r.Errorf("the last answer came with %q", rest)
-		}
-	})
-}
-
 func TestLongAnswersStayApartAndOneThatIsCutShortClosesTheSocket(t *testing.T) {
 	onSocket(t, func(r *rig) {
 		var calls []call

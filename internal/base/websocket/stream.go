@@ -232,6 +232,6 @@ func (st *stream) end() {
 	st.setBaton(nil)
 	st.held -= streamOverhead
 	if st.closed = true; st.closing {
-		st.succeed(st.closeID, hrana.CloseStream)
+		st.withhold(func() { st.succeed(st.closeID, hrana.CloseStream) })
 	}
 }

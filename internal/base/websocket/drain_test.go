@@ -1,0 +1,119 @@
+package websocket
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"paddock/internal/base/duplex"
+	"paddock/internal/base/mux"
+)
+
+func TestAStoppingServerLetsTransactionsFinish(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		r.pongs = true
+		r.begin(1)
+		r.open(2)
+		r.guest.Leave(duplex.Full)
+		r.guest.Leave(duplex.Stopping)
+		time.Sleep(drainFreely + drainStep)
+		r.say(execute(1, 2, "INSERT 1"), execute(2, 1, "COMMIT"))
+		r.call("COMMIT").answer("plain", "2")
+		r.hear(`"result":2`)
+		r.hearClose(codeGoingAway, "were not run")
+	})
+}
+
+func TestAStoppingServerSendsItsLastAnswersWithTheClose(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		r.pongs = true
+		r.begin(1)
+		r.guest.Leave(duplex.Stopping)
+		r.open(2)
+		r.say(execute(1, 2, "SELECT 1"), execute(2, 1, "SELECT 2"))
+		r.call("SELECT 1").answer("plain", "1")
+		r.call("SELECT 2").answer("+tx/1", "2")
+		r.hear(`"result":2`, `"result":1`) // the transaction may be waiting for that too
+		r.say(execute(3, 1, "COMMIT"))
+		r.call("COMMIT").answer("plain", "3")
+		r.hear(`"result":3`)
+		if rest, _ := r.in.Peek(r.in.Buffered()); !strings.Contains(string(rest), "hello_error") || r.hearClose(codeGoingAway, "were not run") != 1 {
+			r.Errorf("the last answer came with %q", rest)
+		}
+	})
+}
+
+func TestAStoppingServerAwaitsTheCallThatFollowsAnAnswer(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		r.open(1)
+		r.say(execute(1, 1, "SELECT 1"))
+		r.call("SELECT 1").answer("plain", "1")
+		r.guest.Leave(duplex.Stopping)
+		time.Sleep(time.Second)
+		r.hear(`"result":1`)
+		r.write(r.hearPing())
+		r.write(clientFrame(opPong, true, "unasked"))
+		time.Sleep(time.Second)
+		r.say(execute(2, 1, "SELECT 2"))
+		r.call("SELECT 2").answer("plain", "2")
+		r.write(r.hearPing())
+		r.hear(`"result":2`, "hello_error")
+	})
+}
+
+func TestAPongSaysNothingOfTheAnswersThatFollowedItsPing(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		r.open(1)
+		r.guest.Leave(duplex.Stopping)
+		early := r.hearPing()
+		r.say(execute(1, 1, "SELECT 1"))
+		r.call("SELECT 1").answer("plain", strings.Repeat("1", mux.MaxCopied)) // too long to be withheld
+		r.hear(`"result":1`)
+		r.write(early)
+		r.write(r.hearPing())
+		time.Sleep(time.Second)
+		r.say(execute(2, 1, "SELECT 2"), ask(3, "close_stream", 1, ""))
+		r.call("SELECT 2").to.Answer(mux.Answer{Status: http.StatusTooManyRequests, Body: []byte(`{"code":"OVERLOADED"}`)})
+		r.write(r.hearPing())
+		r.hear("OVERLOADED", "close_stream", "hello_error")
+	})
+}
+
+func TestAStoppingServerBringsCallersToRestWhoseCallsOutlastARound(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		r.pongs = true
+		var calls [2]call
+		send := func(stream int) {
+			r.say(execute(stream, stream, "SELECT 1"))
+			calls[stream] = r.call("SELECT 1")
+		}
+		for stream := range calls {
+			r.open(stream)
+			send(stream)
+		}
+		r.guest.Leave(duplex.Stopping)
+		time.AfterFunc(drainRound-drainStep/2, func() { calls[0].answer("plain", "1") })
+		for stream := 0; ; stream = 1 - stream {
+			other := calls[1-stream]
+			time.AfterFunc(2*drainRound-drainStep/2, func() { other.answer("plain", "1") })
+			r.hear(`"result":1`)
+			if rest, _ := r.in.Peek(r.in.Buffered()); strings.Contains(string(rest), "hello_error") {
+				r.hear(`"result":1`, "hello_error")
+				return
+			}
+			send(stream)
+		}
+	})
+}
+
+func TestAStoppingServerDoesNotWaitForAnIdleClient(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		time.Sleep(2 * drainAtMost)
+		began := time.Now()
+		r.guest.Leave(duplex.Stopping)
+		if r.hear("hello_error"); time.Since(began) > drainStep {
+			r.Errorf("the close came after %v", time.Since(began))
+		}
+	})
+}
