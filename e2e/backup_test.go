@@ -19,7 +19,10 @@ import (
 func TestABackupSurvivesTheLossOfEveryDisk(t *testing.T) {
 	t.Parallel()
 	t.Run("in a directory", func(t *testing.T) { testBackup(t, t.TempDir()) })
-	t.Run("in a bucket", func(t *testing.T) { testBackup(t, s3test.Location(s3test.Start(t), "backups")) })
+	t.Run("in a bucket", func(t *testing.T) {
+		devtest.Long(t)
+		testBackup(t, s3test.Location(s3test.Start(t), "backups"))
+	})
 }
 
 func testBackup(t *testing.T, place string) {

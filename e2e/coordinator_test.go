@@ -148,6 +148,7 @@ func TestAWokenProcessStopsAndItsReplacementStaysThoughOthersHaveRestarted(t *te
 }
 
 func TestTheBalancerFillsANewWorker(t *testing.T) {
+	devtest.Long(t)
 	const tenants = 120
 	s := startSite(t, devcluster.Config{Workers: 2, Coordinators: 1})
 	var tokens []string

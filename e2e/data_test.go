@@ -213,6 +213,7 @@ func forkAndRestore(s site) {
 }
 
 func TestExpiryAndDeletionFreeStorage(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.admin("PUT /v1/settings", `{"retention_s": 1}`).is(http.StatusOK)

@@ -113,6 +113,7 @@ func TestAWorkerWhoseDiskHangsIsNotReady(t *testing.T) {
 }
 
 func TestAWorkerWhoseReadsHangGivesUpItsTenants(t *testing.T) {
+	devtest.Long(t)
 	s := startDiskSite(t)
 	sick, other := s.Node(s.writer), s.Node("worker-0")
 	if other == sick {
@@ -135,6 +136,7 @@ func TestAWorkerWhoseReadsHangGivesUpItsTenants(t *testing.T) {
 }
 
 func TestRequestsAtAWriterWhoseDiskHasJustHungAreAnswered(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	for name, sql := range map[string]string{
 		"a large change":   "INSERT INTO t VALUES (0, randomblob(1500000)) RETURNING 20000",

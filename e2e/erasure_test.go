@@ -11,10 +11,12 @@ import (
 
 	"paddock/internal/base/fault"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage/storagetest"
 )
 
 func TestWhatIsDeletedIsGone(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.run("a tenant", deletedTenantLeavesTheStores)
@@ -70,6 +72,7 @@ func deletedRowsReachNoCopy(s site) {
 }
 
 func TestOneWrongClockDestroysNoHistory(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	const month = 30 * 24 * time.Hour
 	plan := filepath.Join(t.TempDir(), "faults.json")

@@ -195,6 +195,7 @@ func rebuildFromStorage(t *testing.T, forgotten bool) {
 }
 
 func TestStatusNamesWhatIsDown(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{})
 	s.counters(4)

@@ -19,6 +19,7 @@ import (
 
 // Linux answers at every address in 127/8, so each can stand for a host.
 func TestAPlannedFleetServesAndSurvivesAHost(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	dir, binary, network := t.TempDir(), devtest.Binary(t), fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))
 	hosts, plan := []string{network + "1", network + "2", network + "3"}, filepath.Join(dir, "plan")

@@ -54,6 +54,7 @@ func killAll(nodes []*devcluster.Node) {
 }
 
 func TestStoresOnTheWrongDirectoriesLoseNothing(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	stores, token := s.Role("store"), s.withRow("acme")
@@ -118,6 +119,7 @@ func TestStoresOnTheWrongDirectoriesLoseNothing(t *testing.T) {
 
 // Nobody can tell the new worker of its cluster: the other workers are down, and the coordinator is down or knows nothing.
 func TestANewWorkerAloneFoundsNoSecondCluster(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	stores, coordinator, newcomer, token := s.Role("store"), s.Node("coordinator-0"), s.Node("worker-2"), s.withRow("acme")

@@ -139,6 +139,7 @@ func TestFilesFromLibSQL(t *testing.T) {
 }
 
 func TestDumps(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	cli := devtest.Terminal{T: t, Dir: t.TempDir(), Env: []string{"PADDOCK_URL=" + s.URLs()[0], "PADDOCK_TOKEN=" + s.AdminToken}}

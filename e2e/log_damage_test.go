@@ -60,6 +60,7 @@ func (s site) withLoggedRow(name, row string) (token string) {
 }
 
 func TestDamagedLogsLoseNoSoundRecord(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	const note, row = "a note that nobody needs", "a row that was acknowledged"
 	exit := func(s site) {

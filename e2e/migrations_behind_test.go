@@ -7,6 +7,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 const (
@@ -129,6 +130,7 @@ func TestAPauseAfterARolloutLetsNoTenantWriteInTheWrongUnits(t *testing.T) {
 }
 
 func TestAMigrationThatFailsEverywhereStopsNoWrites(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s, tokens := startInDollars(t, "acme", "cold", "twins")
 	cli := s.terminal()

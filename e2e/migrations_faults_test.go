@@ -92,6 +92,7 @@ func (s site) migrationNamesUntilRemoved(silent *devcluster.Node) {
 
 // The copy of the cluster record on a worker's disk may be older than what the worker has confirmed.
 func TestARestartedWorkerServesNoOldSchema(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	must := func(err error) {
@@ -145,6 +146,7 @@ func TestARestartedWorkerServesNoOldSchema(t *testing.T) {
 
 // The writer reaches its standbys, and so serves, but can't read the new migration.
 func TestAddingNeverSucceedsWhileAnOldSchemaIsServed(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s, network := startCuttableSite(t, devcluster.Config{Coordinators: 1})
 	token := s.create("a", "")
@@ -168,6 +170,7 @@ func TestAddingNeverSucceedsWhileAnOldSchemaIsServed(t *testing.T) {
 const endlessMigration = `{"name":"1","sql":"WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) INSERT INTO t SELECT count(*) FROM n"}`
 
 func TestTheTenantsOfAWorkerListedAsDownAreAwaited(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s, network := startCuttableSite(t, devcluster.Config{Coordinators: 1})
 	defer s.Kill()
@@ -192,6 +195,7 @@ func TestTheTenantsOfAWorkerListedAsDownAreAwaited(t *testing.T) {
 }
 
 func TestARollBackAwaitsAMigrationThatOnePollMissed(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	defer s.Kill()

@@ -20,6 +20,7 @@ var lifeSeeds = flag.Uint64("life-seeds", 2, "how many orders of an operator's a
 
 // Each migration appends its number to a text, so a tenant's content shows any that ran twice or never.
 func TestEachMigrationIsTakenOnceThroughTheWholeLifeCycle(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	for seed := range *lifeSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

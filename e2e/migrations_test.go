@@ -28,6 +28,7 @@ func (s site) migrate(succeeds bool, text string, args ...string) {
 }
 
 func TestMigrations(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s, dir := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
 	file := func(name, sql string) string {

@@ -11,11 +11,13 @@ import (
 
 	"paddock/client"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/lab/bench"
 )
 
 // Storage is slowed, and the moves start one after another, so one fault finds each at another step.
 func TestAFaultDuringMovesLosesAndStrandsNothing(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	const source, target, tenants, stagger = "worker-0", "worker-1", 16, 12 * time.Millisecond
 	s := startSite(t, devcluster.Config{Workers: 4, Coordinators: 1, WorkerArgs: []string{"--storage-delay", "20ms"}})

@@ -71,6 +71,7 @@ func TestRemovingAWorkerNeedsConsentIfAnotherHasLostItsReplica(t *testing.T) {
 }
 
 func TestAnOldCopyOfTheStoresServesNothing(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	stores, workers, token := s.Role(api.RoleStore), s.Role(api.RoleWorker), s.withRow("acme")
@@ -98,6 +99,7 @@ func TestAnOldCopyOfTheStoresServesNothing(t *testing.T) {
 }
 
 func TestAnOldCopyOfALaterGroupOfStoresServesNothing(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Workers: 1, Stores: 6, Coordinators: 1})
 	s.soon("the second group has its slots", func() bool {
@@ -118,6 +120,7 @@ func TestAnOldCopyOfALaterGroupOfStoresServesNothing(t *testing.T) {
 }
 
 func TestEveryRunningWorkerRefusesAnOldCopyOfALaterGroup(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Stores: 6, Coordinators: 1})
 	s.awaitStatus(true, "All is well")

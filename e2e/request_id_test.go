@@ -12,9 +12,11 @@ import (
 	"paddock/api"
 	"paddock/client"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 func TestEveryAnswerHasTheIDOfItsAuditEvent(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.create("acme", "")

@@ -181,6 +181,7 @@ func TestARestoreThatIsCutOffAfterItsUploadLeavesTheLimits(t *testing.T) {
 }
 
 func TestATenantIsNotRestoredWithoutItsTemplate(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
 	s.sql(s.create("model", ""), "CREATE TABLE t(v)").gives("")

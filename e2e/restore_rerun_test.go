@@ -26,6 +26,7 @@ func (s site) restoreTerminal() devtest.Terminal {
 }
 
 func TestARestoreThatIsRunAgainLeavesRetiredAndNewKeysAlone(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
 	old := s.create("acme", "")

@@ -9,9 +9,11 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 func TestARestoredTenantThatHadNoMigrationYetIsNoUnknownImport(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s, place, path := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir(), filepath.Join(t.TempDir(), "books.db")
 	const table = "CREATE TABLE t AS SELECT 1 AS v"

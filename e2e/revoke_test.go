@@ -29,6 +29,7 @@ func (s site) sqlOnAcme(token string, baton any, sql ...string) siteReply {
 }
 
 func TestARevocationNamesAWorkerThatItCouldNotTell(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.create("acme", "")
@@ -58,6 +59,7 @@ func TestARevocationNamesAWorkerThatItCouldNotTell(t *testing.T) {
 }
 
 func TestAWorkerThatStartsWithoutStorageTakesNoOldToken(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.create("acme", "")
@@ -108,6 +110,7 @@ func TestAWaitingWriteEndsWithItsToken(t *testing.T) {
 }
 
 func TestARestoredClusterTakesOnlyTheTokensThatItWasToldToKeep(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	for name, flag := range map[string]string{"by default": "", "kept": " --keep-tokens"} {
 		t.Run(name, func(t *testing.T) {
@@ -140,6 +143,7 @@ func TestARestoredClusterTakesOnlyTheTokensThatItWasToldToKeep(t *testing.T) {
 }
 
 func TestARevocationNeedsNoLaterGroupOfStores(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Stores: 6, Coordinators: 1})
 	s.awaitStatus(true, "All is well")

@@ -9,6 +9,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 const largeTable = "CREATE TABLE t AS SELECT randomblob(1 << 20) AS v"
@@ -32,6 +33,7 @@ func (s site) startAll(nodes []*devcluster.Node) {
 }
 
 func TestTheStatusNamesTheTenantsOfATemplateThatIsLost(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.sql(s.create("model", ""), largeTable).gives("")
@@ -53,6 +55,7 @@ func TestTheStatusNamesTheTenantsOfATemplateThatIsLost(t *testing.T) {
 }
 
 func TestAfterAnAcceptedLossTheStatusNamesTheTenantsThatLackFiles(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.sql(s.create("acme", ""), largeTable).gives("")
@@ -76,6 +79,7 @@ func TestAfterAnAcceptedLossTheStatusNamesTheTenantsThatLackFiles(t *testing.T) 
 }
 
 func TestTheStatusNamesAWorkerThatHasNotGotThroughItsChecksOfStorage(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.awaitStatus(true, "All is well")
@@ -90,6 +94,7 @@ func TestTheStatusNamesAWorkerThatHasNotGotThroughItsChecksOfStorage(t *testing.
 }
 
 func TestAfterARebuildUnderNewNamesTheStatusNamesTheTenantsThatWereOpen(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")

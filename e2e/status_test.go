@@ -14,6 +14,7 @@ import (
 )
 
 func TestWaitingForTheStatusGatesARollingUpgrade(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Workers: 4, Stores: 6, UnusedStores: true, Prepare: func(n *devcluster.Node) {
 		if n.Name == "store-4" {

@@ -84,6 +84,7 @@ func (s site) forgetAllButStorage() {
 }
 
 func TestAStoreGroupJoinsUnderLoad(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Stores: 6, UnusedStores: true})
 	tokens := s.counters(24)
@@ -109,6 +110,7 @@ func TestAStoreGroupJoinsUnderLoad(t *testing.T) {
 }
 
 func TestEveryStoreIsReplacedAtANewAddress(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{})
 	tokens := s.counters(8)
@@ -171,6 +173,7 @@ func TestANewClusterNeedsOnlyTheBucketAndTheKeys(t *testing.T) {
 }
 
 func TestAdministrationIsRefusedInTimeWhileStorageHangs(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")

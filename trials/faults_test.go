@@ -166,6 +166,7 @@ func TestEveryFaultOnEveryRole(t *testing.T) {
 }
 
 func TestStormsAndBlackouts(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	tr := startTrial(t, verify.Config{Tenants: 9, Episodes: 1, Disposable: true, Cluster: restless(4)})
 	tr.Start(lightTraffic)
@@ -181,6 +182,7 @@ func TestStormsAndBlackouts(t *testing.T) {
 
 // At least two of the three workers that are killed together share a lease, so one removal must be refused.
 func TestWorkersAreRemovedAndStoresAddedUnderFaults(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	cluster := restless(5)
 	cluster.Coordinators, cluster.Stores, cluster.UnusedStores, cluster.WorkerArgs = 1, 6, true, []string{"--checkpoint-after", "1h"}
@@ -317,6 +319,7 @@ func TestFaultsOnAFlakyS3Server(t *testing.T) {
 var s3Duration = flag.Duration("s3-faults-for", 20*time.Second, "how long TestFaultsOnAFlakyS3Server runs")
 
 func TestServesWithoutCoordinators(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	tr := startTrial(t, verify.Config{Tenants: 6, Cluster: restless(4)})
 	tr.Start(lightTraffic)
@@ -369,6 +372,7 @@ func TestWarmTenantsOutliveAMinuteWithoutStorage(t *testing.T) {
 
 // Run with -v, this prints the longest commit during each fault.
 func TestLosingAStandbyStoreOrCoordinatorFailsNoCommit(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	const writer = "worker-0"
 	tr := startTrial(t, verify.Config{Tenants: 2, Cluster: restless(3)})

@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/lab/verify"
 )
 
 func TestEmptyStorageUnderLoad(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	tr := startTrial(t, verify.Config{Tenants: 9, Cluster: restless(3)})
 	tr.Start(lightTraffic)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/lab/verify"
 	"paddock/internal/lab/verify/workload"
 )
@@ -30,6 +31,7 @@ func harmALargeTenant(t *testing.T) *trial {
 }
 
 func TestALargeTenantFailsOverWarm(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	tr := harmALargeTenant(t)
 	if tr.metric("paddock_pages_warm_opens_total") == 0 {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/lab/verify"
 	"paddock/internal/lab/verify/history"
 	"paddock/internal/lab/verify/workload"
@@ -14,6 +15,7 @@ import (
 // Large writes, forks and cold opens need storage at once, so they can't wait for this fault to heal.
 // The coordinators are out of reach too, as when they share the stores' machines.
 func TestAWorkerThatAloneLacksStorageGivesUpItsTenants(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	const marooned = "worker-0"
 	cluster := restless(4)

@@ -12,6 +12,7 @@ import (
 	"paddock/client"
 	"paddock/internal/base/fault"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/lab/verify"
 	"paddock/internal/lab/verify/check"
 	"paddock/internal/lab/verify/history"
@@ -22,6 +23,7 @@ import (
 // aims at with that one switched off, which the checker must notice. Where other safeguards would stop
 // the attack too, those are off as well, and one more run shows that it is withstood without them.
 func TestCheckerNoticesEachMissingSafeguard(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	attacks := []struct {
 		name            string

@@ -9,6 +9,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/lab/partition"
 	"paddock/internal/lab/verify"
 )
@@ -28,6 +29,7 @@ func (tr *trial) node(via, name string) (node api.Node) {
 }
 
 func TestASlowWorkerLosesItsTenants(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	const victim, other = "worker-1", "worker-0"
 	tr := startTrial(t, verify.Config{Tenants: 9, Cluster: devcluster.Config{Workers: 3, Coordinators: 1}})

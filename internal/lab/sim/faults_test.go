@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"paddock/internal/base/fault"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 func TestCatchesEachRuleSwitchedOff(t *testing.T) {
+	devtest.Long(t)
 	defer fault.Set(fault.Plan{})
 	for _, rule := range []fault.Rule{fault.StandbyFence, fault.StoreFence, fault.C4, fault.C5, fault.C8, fault.R1Round, fault.R1Roll, fault.R2Delegated, fault.R2Recovered, fault.R3, fault.R4, fault.T2Intact, fault.T2Lost, fault.P2Offset, fault.P4, fault.MissingHead, fault.T7, fault.S2, fault.Receipts, fault.E4} {
 		fault.Set(fault.Plan{Off: []fault.Rule{rule}})
