@@ -202,15 +202,60 @@ func TestAFixAppliesOnceAndGoesWithTheContent(t *testing.T) {
 		s.fixed(fix, "a 10 changed 2; b changed 2 already")
 		fix.Args = api.Values{100, 4}
 		s.fixed(fix, "a KEY_REUSED; b KEY_REUSED")
-		s.fixed(api.Fix{Key: "forget", Query: onSome("DELETE FROM libsql_fixes", "a")}, "a CONFLICT")
-		s.fixed(api.Fix{Key: "forget", Query: onSome("UPDATE libsql_fixes SET key = 'other'", "a")}, "a CONFLICT")
-		s.sql(s.token("a", "{}"), "DELETE FROM libsql_fixes").has("SQLITE_AUTH")
-		s.script("a", "CREATE TRIGGER shout AFTER INSERT ON libsql_fixes BEGIN UPDATE libsql_fixes SET key = upper(key) WHERE key = new.key; END")
+		s.fixed(api.Fix{Key: "forget", Query: onSome("DELETE FROM _cf_PADDOCK_fixes", "a")}, "a CONFLICT")
+		s.fixed(api.Fix{Key: "forget", Query: onSome("UPDATE _cf_PADDOCK_fixes SET key = 'other'", "a")}, "a CONFLICT")
+		s.sql(s.token("a", "{}"), "DELETE FROM _cf_PADDOCK_fixes").has("SQLITE_AUTH")
+		s.script("a", "CREATE TRIGGER shout AFTER INSERT ON _cf_PADDOCK_fixes BEGIN UPDATE _cf_PADDOCK_fixes SET key = upper(key) WHERE key = new.key; END")
 		s.fixed(api.Fix{Key: "lost", Query: onSome("UPDATE t SET amount = 0", "a")}, "a CONFLICT")
 		if status := bodyOf[api.MigrationStatus](s.admin("GET /v1/migrations", "")); len(status.Migrations) > 0 {
 			s.t.Fatalf("the migrations are %+v", status)
 		}
 	})
+}
+
+func TestAFixsKeyOutlastsToolsThatDropUnknownTablesAndGoesWithADump(t *testing.T) {
+	t.Parallel()
+	s := startQuerySite(t, devcluster.Config{})
+	s.addOpen("a", 1)
+	fix := api.Fix{Key: "cents", Query: onAll("UPDATE t SET amount = amount * 100")}
+	s.fixed(fix, "a changed 1")
+
+	const unknown = "SELECT group_concat(name) FROM sqlite_schema WHERE type = 'table' AND name != 't'"
+	own := s.token("a", "{}")
+	s.script("a", "CREATE VIEW broken AS SELECT * FROM gone")
+	s.sql(own, unknown).gives("_cf_PADDOCK_fixes") // Prisma and drizzle-kit pass over this name
+	s.sql(s.token("a", `{"read_only": true}`), "DROP TABLE _cf_PADDOCK_fixes").has("SQLITE_READONLY")
+	s.sql(own, "BEGIN", "DROP TABLE _cf_PADDOCK_fixes", "DELETE FROM libsql_fixes", "ROLLBACK").has("SQLITE_AUTH")
+	s.sql(own, unknown).gives("_cf_PADDOCK_fixes")
+	for i, names := range [][2]string{{"_cf_PADDOCK_fixes", "libsql_fixes"}, {"libsql_fixes", "_cf_PADDOCK_fixes"}} {
+		if drop := `DROP TABLE "` + names[0] + `"`; i == 0 {
+			s.sql(own, drop)
+		} else {
+			s.script("a", drop) // with the admin token
+		}
+		s.sql(own, unknown).gives(names[1])
+		s.sql(own, "DELETE FROM "+names[1]).has("SQLITE_AUTH")
+		s.putToSleep("a")
+		s.fixed(fix, "a changed 1 already")
+	}
+
+	dump := []string{"PRAGMA foreign_keys=OFF", "BEGIN TRANSACTION"}
+	for r, err := range s.c.QueryTenants(t.Context(), onAll(`SELECT sql FROM sqlite_schema WHERE type = 'table' UNION ALL SELECT format('INSERT INTO t VALUES(%d)', amount) FROM t
+		UNION ALL SELECT format('INSERT INTO _cf_PADDOCK_fixes VALUES(%Q,%Q,%d,%Q)', key, digest, changes, applied_at) FROM _cf_PADDOCK_fixes UNION ALL SELECT 'COMMIT;'`)) {
+		s.must(err)
+		for _, row := range r.Rows {
+			var sql string
+			s.must(row.Scan(&sql))
+			dump = append(dump, sql)
+		}
+	}
+	_, err := s.c.ImportTenant(t.Context(), "imported", strings.NewReader(strings.Join(dump, ";\n")))
+	s.must(err)
+	s.sql(s.create("loaded", ""), dump...)
+	s.addOpen("other", 2) // whose own row hasn't had the fix
+	s.sql(s.token("other", "{}"), "BEGIN", dump[3], dump[5], "COMMIT").has("SQLITE_AUTH")
+	s.fixed(fix, "a changed 1 already; imported changed 1 already; loaded changed 1 already; other changed 1")
+	s.queried(onAll(sumOfAmounts), "a 100; imported 100; loaded 100; other 200")
 }
 
 func TestNoTenantAnswersAQueryFromAnotherSchemaUnnoticed(t *testing.T) {

@@ -88,6 +88,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [The count of migrations](levels.md) | One record that commits with the pages, with a history by txid. A doubt holds the tenant |
 | [Groups and branches](groups.md) | A plan for each group, and a tenant's group never changes. A branch follows none, and a reminder in storage's index of due heads expires it |
 | [Queries and fixes across tenants](queries.md) | Cold tenants are read with no lease, lines leave in order of name, and a fix keeps its key in the tenant |
+| [Where a fix keeps its key](fix-keys.md) | In an ordinary table, so that dumps have it. Keys come only with all of a tenant's content, and a drop only renames the table |
 | [A tenant's change feed](change-feed.md) | Rows are derived from pages when someone asks, on any worker and with no lease |
 | [Embedded replicas](embedded-replicas.md) | Both protocols are served from the feed's reader, with scrubbed pages, and a generation for each checkpoint |
 | [Which tenants changed](changed-tenants.md) | Workers tell it quickly, and a census of the heads makes it complete |

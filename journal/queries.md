@@ -157,6 +157,6 @@ No answer was wrong. Six queries over 90 different tenants of up to 20 MB, with 
 and with one store paused, dead, emptied, or holding its files in each other's places. `paddock verify` kept every promise that it judged, for 4 minutes on stores with an added group (seed 4301), and for 2 on S3 (seed 4302).
 
 After a fix, these still worked with a tenant's own token: Drizzle's push and migrate, three kinds of dump, `VACUUM`, `ANALYZE`, `REINDEX`, renames, and both kinds of replica. So did imports and the feed.
-[Prisma's push doesn't](bugs/prisma-push-fails-after-fix.md), and [an application can invent keys](bugs/application-invents-fix-keys.md) before its first fix.
+[Prisma's push didn't](bugs/prisma-push-fails-after-fix.md), and [an application could invent keys](bugs/application-invents-fix-keys.md) before its first fix. [Both are fixed](fix-keys.md).
 
 `TestALookupFetchesLittleAndNothingIsKept` now expects exactly three calls for a scan, which follows the design. But nothing checked any more that distant storage gets just one, so `TestAScanTakesOneCallToDistantStorage` does.

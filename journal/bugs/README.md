@@ -9,9 +9,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 17 | 13 | 0 | 4 | 10 | 1 | 0 |
 | [transactions](#transactions) | 20 | 27 | 0 | 5 | 10 | 0 | 1 |
-| [migrations](#migrations) | 47 | 8 | 0 | 13 | 5 | 4 | 1 |
+| [migrations](#migrations) | 47 | 8 | 0 | 13 | 5 | 4 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 3 | 13 | 11 | 0 | 6 | 7 | 2 |
+| [tenants](#tenants) | 3 | 14 | 11 | 0 | 6 | 6 | 1 |
 | [backups](#backups) | 19 | 6 | 2 | 11 | 7 | 5 | 0 |
 | [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 2 | 0 |
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
@@ -214,7 +214,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Files that were named in their order were refused, with the advice to name them in their order](advice-on-order-leads-nowhere.md) |
 | refusal | [A branch gave up on a source with a slow migration](branch-gives-up-on-slow-migration.md) |
 | refusal | [A migration with no BEGIN had its deferred foreign keys checked after each statement](deferred-keys-in-migration.md) |
-| refusal, **open** | [Prisma's push fails on a tenant that has had a fix](prisma-push-fails-after-fix.md) |
+| refusal | [Prisma's push fails on a tenant that has had a fix](prisma-push-fails-after-fix.md) |
 | refusal | [`backup restore` holds a template's tenant that had never run SQL](restore-holds-unused-tenant.md) |
 | minor | [A migration stayed stuck after its only stuck tenant was deleted](deleted-tenant-keeps-migration-stuck.md) |
 | minor | [A rollback's dry run succeeded with a token that couldn't roll back](narrow-token-passes-roll-back-dry-run.md) |
@@ -253,6 +253,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A fix could erase an earlier fix's key](fix-renames-earlier-key.md) |
 | loss | [A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile](janitor-goes-by-old-retention.md) |
 | loss | [A template rebuilt an FTS5 index from any table named NAME_content](template-reindexes-search.md) |
+| wrong | [An application can store the key of a fix that it never had](application-invents-fix-keys.md) |
 | wrong | [A time up to a minute ahead meant now](future-time-means-now.md) |
 | wrong | [A large commit was dated before its upload, so a fork or restore to an earlier time contained it](large-commit-is-backdated.md) |
 | wrong | [Two `tenant limits` commands undo each other](limits-undo-each-other.md) |
@@ -283,7 +284,6 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A restore that differs in more pages than its writer has room for never succeeds](large-restore-never-succeeds.md) |
 | refusal | [With slow storage, several undeletes of one name undo each other, and all fail](rival-undeletes-undo-each-other.md) |
 | refusal | [A fork that outlasted its source's idle time got 504](slow-fork-of-idle-tenant-gets-504.md) |
-| minor, **open** | [An application can store the key of a fix that it never had](application-invents-fix-keys.md) |
 | minor | [A creation that died hid the name's deleted tenant from the listing for six hours](dead-creation-hides-deleted-tenant.md) |
 | minor | [A fork and a move hang on a writer that has just gone deaf](deaf-writer-holds-fork-and-move.md) |
 | minor | [A dry run passed on a tenant that takes no write](dry-run-passes-on-frozen-tenant.md) |

@@ -1,10 +1,12 @@
 package engine_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/engine/sqlite"
 )
 
 const (
@@ -14,8 +16,8 @@ const (
 
 func TestOnlyADumpOrAFixChangesTheKeysOfFixes(t *testing.T) {
 	t.Parallel()
-	tn := newTenant(t, newEngine(t), `CREATE TABLE t(n)`)
-	s := tn.stream().script(`BEGIN TRANSACTION;` + fixTable).script(`INSERT INTO libsql_fixes VALUES('dumped','')`).script(`COMMIT`)
+	tn := newTenant(t, newEngine(t), ``)
+	s := tn.stream().script(`BEGIN TRANSACTION; CREATE TABLE t(n);` + fixTable).script(`INSERT INTO libsql_fixes VALUES('dumped','')`).script(`COMMIT`)
 	const add = `INSERT OR IGNORE INTO libsql_fixes VALUES('fixed','')`
 	_, err := tn.Errand(t.Context(), new(engine.Request), func(s *engine.Script) error {
 		s.OnlyLooks() // so that its statement stays prepared
@@ -27,13 +29,13 @@ func TestOnlyADumpOrAFixChangesTheKeysOfFixes(t *testing.T) {
 
 	s.script(`CREATE TRIGGER tidy AFTER INSERT ON t BEGIN DELETE FROM libsql_fixes; END`)
 	for _, sql := range []string{
-		add, `DELETE FROM "LIBSQL_fixes"`, `DELETE FROM libsql_fixes LIMIT 1`, `UPDATE main.libsql_fixes SET key = key || 1`, `REPLACE INTO libsql_fixes VALUES ('dumped', 1)`,
+		fixTable, add, `DELETE FROM "LIBSQL_fixes"`, `DELETE FROM libsql_fixes LIMIT 1`, `UPDATE main.libsql_fixes SET key = key || 1`, `REPLACE INTO libsql_fixes VALUES ('dumped', 1)`,
 		`DROP TABLE libsql_fixes`, `ALTER TABLE libsql_fixes RENAME TO old`, `ALTER TABLE libsql_fixes RENAME key TO old`, `ALTER TABLE libsql_fixes DROP digest`,
 		`ALTER TABLE libsql_fixes ADD more`, `ALTER TABLE libsql_fixes ALTER COLUMN digest TO digest INTEGER`, `INSERT INTO t VALUES (1)`,
 		`CREATE UNIQUE INDEX one ON libsql_fixes(key)`, `CREATE TRIGGER lose BEFORE INSERT ON libsql_fixes BEGIN SELECT RAISE(IGNORE); END`,
 	} {
 		s.want(sql, "SQLITE_AUTH")
-		s.script(`BEGIN;`+fixTable).want(sql, "SQLITE_AUTH")
+		s.script(`BEGIN; CREATE TABLE IF NOT EXISTS other(n)`).want(sql, "SQLITE_AUTH")
 		s.script(`COMMIT`)
 		if _, err := tn.Update(t.Context(), func(s *engine.Script) error { return s.Exec(sql) }, tn.commit); err == nil || !strings.Contains(err.Error(), "applying twice") {
 			t.Errorf("the migration %s got %v", sql, err)
@@ -43,7 +45,30 @@ func TestOnlyADumpOrAFixChangesTheKeysOfFixes(t *testing.T) {
 	s.script(`CREATE TEMP TABLE libsql_fixes(n); INSERT INTO libsql_fixes VALUES (1); DROP TABLE libsql_fixes`)
 	s.want(fixKeys, "dumped,fixed")
 
-	fresh := newTenant(t, newEngine(t), `CREATE TABLE t(n)`).stream()
+	fresh := newTenant(t, newEngine(t), ``).stream()
 	equal(t, fresh.send(execute(`BEGIN`), execute(fixTable), execute(add), execute(`COMMIT`), execute(`DELETE FROM libsql_fixes`))[4].String(), "SQLITE_AUTH")
 	fresh.want(fixKeys, "fixed")
+}
+
+func TestKeysComeOnlyWithAllOfATenantsContent(t *testing.T) {
+	t.Parallel()
+	for _, table := range sqlite.FixTables {
+		tn := newTenant(t, newEngine(t), `CREATE TABLE t AS SELECT 'mend' AS key, '' AS digest, 1 AS changes`)
+		s := tn.stream()
+		for _, form := range []string{
+			`CREATE TABLE %s(key, digest, changes)`, `CREATE TABLE main.[%s] AS SELECT * FROM t`,
+			`ALTER TABLE t RENAME TO "%s"`, `CREATE VIRTUAL TABLE %s USING fts5(key, digest, changes, content=t)`,
+		} {
+			sql := fmt.Sprintf(form, strings.ToUpper(table))
+			s.want(sql, "SQLITE_AUTH")
+			for _, before := range []string{`CREATE TABLE u(n)`, `SAVEPOINT s; DROP TABLE t; CREATE TABLE u(n); ROLLBACK TO s`} {
+				s.script(`BEGIN;`+before).want(sql, "SQLITE_AUTH")
+				s.script(`ROLLBACK`)
+			}
+			if _, err := tn.Update(t.Context(), func(s *engine.Script) error { return s.Exec(sql) }, tn.commit); err == nil || !strings.Contains(err.Error(), "being skipped") {
+				t.Errorf("the migration %s got %v", sql, err)
+			}
+		}
+		s.want(`SELECT group_concat(name) FROM sqlite_schema`, "t")
+	}
 }

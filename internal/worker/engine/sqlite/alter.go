@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"paddock/internal/base/hrana"
@@ -49,9 +50,13 @@ func (c *Conn) asOne(statements func() error) error {
 
 // DropTable runs a DROP TABLE, and changes no row of another table: see [alter.JudgeDrop].
 func (c *Conn) DropTable(step *hrana.Step, rows Rows, keysExpectedOff bool) (hrana.Effect, error) {
-	stmt, _ := sqltext.Cut(step.SQL.Text)
+	stmt, rest := sqltext.Cut(step.SQL.Text)
 	effect, err := c.dropTable(step, stmt, rows, keysExpectedOff)
 	if failure, own := errors.AsType[*hrana.Error](err); own && !c.broken {
+		if i := slices.Index(errDropFixes, failure); i >= 0 && sqltext.Classify(rest) == sqltext.Empty {
+			rows.Begin(hrana.NoColumns)
+			return effect, c.moveFixes(FixTables[i], FixTables[1-i])
+		}
 		if _, module, missing := strings.Cut(failure.Message, "no such module: "); missing {
 			return effect, c.dropModuleless(stmt, module, rows, err)
 		}

@@ -46,7 +46,7 @@ type Binding struct {
 	Owner       uint64 // tells the database from all others; may be 0 for a connection that isn't shared
 	Defines     bool   // the request may change the schema, after which the connection is closed
 	Stays       bool   // the request may leave a transaction open, which keeps the connection
-	GuardsFixes bool   // see [FixTable]
+	GuardsFixes bool   // see [FixTables]
 	Pages       Pages
 	Draft       Draft // nil if the connection may not write
 	Version     Version

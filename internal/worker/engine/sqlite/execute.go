@@ -61,7 +61,7 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	if err := c.applySettings(); err != nil {
 		return hrana.Effect{}, c.abort(err)
 	}
-	c.guard.madeFixes = c.guard.madeFixes && c.InTransaction()
+	c.guard.ownsFixes = c.guard.ownsFixes && c.InTransaction()
 	s, args, err := c.statement(step)
 	if err != nil {
 		return hrana.Effect{}, c.runDumped(step.SQL.Text, rows, err)
@@ -83,7 +83,7 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 		s, err = c.planned(s, args)
 	}
 	if err == nil {
-		err = c.admitFixes(s)
+		err = c.admitFixes(s, step.SQL.Text)
 	}
 	if err == nil {
 		err = s.Bind(args)

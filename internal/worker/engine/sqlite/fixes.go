@@ -1,25 +1,54 @@
 package sqlite
 
 import (
+	"bytes"
+	"slices"
 	"strings"
 
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/level"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
-// FixTable has the keys of the fixes that a database has had. Without its key a fix would apply again, and with a false one
-// never. So under [Binding.GuardsFixes], only the transaction that creates the table may change it, as a dump's does.
-const FixTable = "libsql_fixes"
+// FixTables are the two names of the table with the keys of the fixes that a database has had. Tools that compare schemas
+// drop the tables that they don't know, and no name is spared by all: Atlas spares the first, Prisma the second, and
+// drizzle-kit both. Level 1 knows only the first. See journal/fix-keys.md.
+//
+// Without its key a fix would apply again, and with a false one never. So under [Binding.GuardsFixes], keys come only with
+// all of a database's content, as a dump's do, and never go. A table of keys that is dropped just takes its other name.
+var FixTables = [2]string{"libsql_fixes", "_cf_PADDOCK_fixes"}
 
-var errFixTable = NewError("SQLITE_AUTH", "the table "+FixTable+" keeps each fix from applying twice, so only the admin token can change or drop it. "+
-	"Have your tools leave it out")
+// NewFixTable returns the name that a database's first fix gives the table.
+func NewFixTable() string {
+	if level.Has(level.Second) {
+		return FixTables[1]
+	}
+	return FixTables[0]
+}
 
-// A fixUse is what a statement does to [FixTable].
-type fixUse struct{ creates, changes bool }
+// CreateFixTable returns the SQL that makes one of [FixTables].
+func CreateFixTable(name string) string {
+	return `CREATE TABLE IF NOT EXISTS main.` + name +
+		`(key TEXT PRIMARY KEY, digest TEXT NOT NULL, changes INTEGER NOT NULL, applied_at TEXT NOT NULL) WITHOUT ROWID`
+}
+
+var errFixTable = NewError("SQLITE_AUTH", "the table "+FixTables[1]+", or "+FixTables[0]+", keeps each fix from being skipped or applying twice, "+
+	"so only the admin token can create or change it. Have your tools leave it out. If this is a dump, import it, or load it in one transaction into a tenant with no tables")
+
+// errDropFixes tell [Conn.DropTable] which of [FixTables] to move.
+var errDropFixes = []*hrana.Error{new(*errFixTable), new(*errFixTable)}
+
+// A fixUse is what a statement does that concerns [FixTables].
+type fixUse struct {
+	creates, alters bool // any table
+	changes         bool // one of those
+}
 
 // authorizeFixes notes a part of s, and says whether it is allowed.
 func (c *Conn) authorizeFixes(s *stmt, action core.Action, name, arg, database string) bool {
 	switch action {
-	case core.Insert, core.Update, core.Delete, core.CreateTable, core.DropTable:
+	case core.Insert, core.Update, core.Delete, core.CreateTable, core.CreateVirtualTable, core.DropTable:
 	case core.CreateIndex, core.CreateTrigger:
 		name = arg
 	case core.AlterTable:
@@ -27,27 +56,55 @@ func (c *Conn) authorizeFixes(s *stmt, action core.Action, name, arg, database s
 	default:
 		return true
 	}
-	if !strings.EqualFold(name, FixTable) || database != "main" {
+	if database != "main" {
 		return true
 	}
-	s.fixes.creates = s.fixes.creates || action == core.CreateTable
-	s.fixes.changes = !s.fixes.creates // or it is the index of the table's own key
-	return c.fail(c.mayChangeFixes(s)) == nil
+	s.fixes.creates = s.fixes.creates || action == core.CreateTable || action == core.CreateVirtualTable
+	s.fixes.alters = s.fixes.alters || action == core.AlterTable
+	i := slices.IndexFunc(FixTables[:], func(table string) bool { return strings.EqualFold(name, table) })
+	s.fixes.changes = s.fixes.changes || i >= 0
+	switch {
+	case i < 0 || c.guard.ownsFixes || s.fixes.creates: // admitFixes judges the last
+		return true
+	case action == core.DropTable && level.Has(level.Second): // with any token, since tools are given the admin's too
+		return c.fail(errDropFixes[i]) == nil
+	}
+	return !c.on.GuardsFixes || c.fail(errFixTable) == nil
 }
 
-func (c *Conn) mayChangeFixes(s *stmt) error {
-	if s.fixes.changes && c.on.GuardsFixes && !c.guard.madeFixes {
+func (c *Conn) guardsFixes() bool { return c.on.GuardsFixes && !c.guard.ownsFixes }
+
+// admitFixes comes before each run of a statement, which may have been prepared for somebody with more rights.
+func (c *Conn) admitFixes(s *stmt, sql []byte) error {
+	if s.kind == sqltext.RollbackTo { // which may bring back tables
+		c.guard.ownsFixes = false
+	}
+	if s.fixes.creates && c.guardsFixes() {
+		found, err := c.query(`SELECT 1 FROM main.sqlite_schema WHERE rootpage > 0 AND name NOT LIKE 'sqlite\_%' ESCAPE '\' LIMIT 1`)
+		if err != nil {
+			return err
+		}
+		c.guard.ownsFixes = len(found) == 0
+	}
+	named := func(table string) bool { return bytes.Contains(bytes.ToLower(sql), []byte(strings.ToLower(table))) }
+	// The authorizer isn't told a table's new name.
+	if (s.fixes.changes || s.fixes.alters && slices.ContainsFunc(FixTables[:], named)) && c.guardsFixes() {
 		return errFixTable
 	}
 	return nil
 }
 
-// admitFixes comes before each run of a statement, which may have been prepared for somebody with more rights.
-func (c *Conn) admitFixes(s *stmt) error {
-	if !s.fixes.creates {
-		return c.mayChangeFixes(s)
-	}
-	found, err := c.query(`SELECT 1 FROM main.sqlite_schema WHERE name = '` + FixTable + `' COLLATE NOCASE`)
-	c.guard.madeFixes = c.guard.madeFixes || len(found) == 0 && err == nil
-	return err
+// moveFixes drops a table of keys, and keeps them in another. SQLite would refuse to rename it while any view is broken.
+func (c *Conn) moveFixes(from, to string) error {
+	return c.asOne(func() error {
+		c.guard.ownsFixes = true
+		defer func() { c.guard.ownsFixes = false }()
+		err := c.enforceForeignKeys(false) // so that no action or trigger of the tenant's runs unguarded
+		for _, sql := range []string{CreateFixTable(to), `INSERT OR IGNORE INTO main.` + to + ` SELECT * FROM main.` + from, `DROP TABLE main.` + from} {
+			if err == nil {
+				err = c.runText(sql, nil)
+			}
+		}
+		return err
+	})
 }

@@ -3,6 +3,7 @@ package job
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 
 	"paddock/api"
@@ -74,59 +75,78 @@ func asFailure(err error) error {
 	return err
 }
 
-// keyTable has the fixes that a database's content has had. So a key is committed with its changes, and goes where they go:
-// into forks, exports and backups, and away with a restore to before them. Tools that compare schemas leave libsql_* alone.
-const keyTable = sqlite.FixTable
+// A had is what a database's content remembers of a fix. It is committed with the fix's changes, and goes where they go:
+// into forks, exports, dumps and backups, and away with a restore to before them.
+type had struct {
+	digest  string
+	changes int64
+}
 
-const createKeys = `CREATE TABLE IF NOT EXISTS main.` + keyTable +
-	`(key TEXT PRIMARY KEY, digest TEXT NOT NULL, changes INTEGER NOT NULL, applied_at TEXT NOT NULL) WITHOUT ROWID`
+// readKeys returns the fixes that a database has had, by their keys, and the table for the next one.
+func readKeys(s *engine.Script) (keys map[string]had, table string, _ error) {
+	names := sqlite.FixTables
+	found, err := s.Query(`SELECT name FROM main.sqlite_schema WHERE type = 'table' AND name COLLATE NOCASE IN (?, ?)`, names[0], names[1])
+	keys, table = map[string]had{}, sqlite.NewFixTable()
+	for i := 0; err == nil && i < len(found); i++ {
+		var rows [][]any
+		table = fmt.Sprint(found[i][0])
+		rows, err = s.Query(`SELECT key, digest, CAST(changes AS INTEGER) FROM main.` + table)
+		for _, row := range rows {
+			changes, _ := row[2].(int64)
+			keys[fmt.Sprint(row[0])] = had{fmt.Sprint(row[1]), changes}
+		}
+	}
+	return keys, table, err
+}
 
 // Recall returns the fields for a tenant that has had the fix, or else nil. It only reads.
 func (j *Job) Recall(s *engine.Script) ([]byte, error) {
-	rows, err := s.Query(`SELECT 1 FROM main.sqlite_schema WHERE name = ? COLLATE NOCASE`, keyTable)
-	if len(rows) > 0 && err == nil {
-		rows, err = s.Query(`SELECT digest IS ?, CAST(changes AS INTEGER) FROM main.`+keyTable+` WHERE key = ?`, j.Digest, j.Key)
-	}
-	if len(rows) == 0 || err != nil {
+	keys, _, err := readKeys(s)
+	if err != nil {
 		return nil, asFailure(err)
 	}
-	if rows[0][0] != int64(1) {
+	return j.recall(keys)
+}
+
+func (j *Job) recall(keys map[string]had) ([]byte, error) {
+	earlier, found := keys[j.Key]
+	if !found {
+		return nil, nil
+	}
+	if earlier.digest != j.Digest {
 		return nil, api.Errorf(api.KeyReused, "the tenant has had a fix with the key %s, and other SQL or arguments. Give a new fix a new key", j.Key)
 	}
-	changes, _ := rows[0][1].(int64)
-	return fmt.Appendf(new(result).fields(), `,"changes":%d,"already":true`, changes), nil
+	return fmt.Appendf(new(result).fields(), `,"changes":%d,"already":true`, earlier.changes), nil
 }
 
 func (j *Job) fix(s *engine.Script, schema Schema, r *result) ([]byte, error) {
-	fields, err := j.Recall(s)
-	if fields != nil {
-		return fields, nil
+	keys, table, err := readKeys(s)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil {
-		err = j.admit(schema)
+	if fields, err := j.recall(keys); fields != nil || err != nil {
+		return fields, err
 	}
-	do := func(sql string, args ...any) (first any) {
-		var rows [][]any
+	err = j.admit(schema)
+	do := func(sql string, args ...any) {
 		if err == nil {
-			rows, err = s.Query(sql, args...)
+			_, err = s.Query(sql, args...)
 		}
-		if len(rows) > 0 {
-			first = rows[0][0]
-		}
-		return first
 	}
-	const otherKeys = `SELECT json_group_object(quote(key), quote(digest) ORDER BY key) FROM main.` + keyTable + ` WHERE key IS NOT ?`
-	const ownKey = `SELECT CAST(digest AS TEXT) FROM main.` + keyTable + ` WHERE key = ?`
 	var changes int64
 	do(`BEGIN IMMEDIATE`)
-	do(createKeys)
-	before := do(otherKeys, j.Key)
+	do(sqlite.CreateFixTable(table))
 	if err == nil {
 		changes, err = j.execute(s, r)
 	}
-	do(`INSERT INTO main.`+keyTable+`(key, digest, changes, applied_at) VALUES (?, ?, ?, datetime())`, j.Key, j.Digest, changes)
-	if (do(otherKeys, j.Key) != before || do(ownKey, j.Key) != j.Digest) && err == nil {
-		err = api.Errorf(api.Conflict, "neither a fix nor a trigger may change the table %s", keyTable)
+	do(`INSERT INTO main.`+table+`(key, digest, changes, applied_at) VALUES (?, ?, ?, datetime())`, j.Key, j.Digest, changes)
+	keys[j.Key] = had{j.Digest, changes}
+	var after map[string]had
+	if err == nil {
+		after, _, err = readKeys(s)
+	}
+	if err == nil && !maps.Equal(after, keys) {
+		err = api.Errorf(api.Conflict, "neither a fix nor a trigger may change the table %s", table)
 	}
 	do(`COMMIT`)
 	return fmt.Appendf(r.fields(), `,"changes":%d`, changes), err
