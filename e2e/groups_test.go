@@ -10,6 +10,12 @@ import (
 	"paddock/client"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/storage/s3"
+	"paddock/internal/storage/s3/s3test"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/tenant"
+	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/provision"
 )
 
 const groupRows = "SELECT group_concat(n) FROM t"
@@ -285,4 +291,33 @@ func TestNoTenantIsLeftInADeletedGroup(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.admin("GET /v1/groups/directory", "").is(http.StatusOK)
+}
+
+func TestAGroupComesBackForATenantWhoseCreationWasCutShort(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	location := newBucket(t)
+	s := startSite(t, devcluster.Config{Coordinators: 1, Storage: location, Prepare: func(n *devcluster.Node) { n.Env = append(n.Env, s3test.Env...) }})
+	shared, err := s3.Open(t.Context(), location)
+	s.must(err)
+	cache, err := pages.NewCache(pages.Config{Storage: shared, Dir: t.TempDir(), MemoryBytes: 4 << 20, DiskBytes: 8 << 20})
+	s.must(err)
+	defer cache.Close()
+	// orphan leaves what a worker does that dies just after storing a head, which the deletion of its group has missed.
+	orphan := func(name string) {
+		s.admin("PUT /v1/groups/"+name, "")
+		s.admin("PATCH /v1/groups/"+name+"/limits", `{"result_bytes": 1234}`).is(http.StatusOK)
+		s.admin("DELETE /v1/groups/"+name, "").is(http.StatusNoContent)
+		_, err := provision.New(shared, cache, "", nil).Empty(t.Context(), name, tenant.FirstSettings(migrate.Membership{Group: name}, migrate.Progress{}, api.Limits{}))
+		s.must(err)
+	}
+	orphan("opened")
+	orphan("listed")
+	s.Kill() // so that no worker remembers the limits
+	s.must(s.Restart(t.Context()))
+
+	s.sql(s.token("opened", "{}"), "SELECT zeroblob(2000)").has("RESPONSE_TOO_LARGE")
+	s.admin("GET /v1/groups/opened", "").is(http.StatusOK).has("1234")
+	s.admin("GET /v1/tenants", "").is(http.StatusOK).has("listed")
+	s.admin("GET /v1/groups/listed", "").is(http.StatusOK).has("1234")
 }

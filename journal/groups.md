@@ -41,7 +41,7 @@ At first a delete could beat a creation, and leave a tenant in no group, without
 | The creation deletes its tenant if the group has gone | The admin token may have written to it already, and an import of an hour is lost |
 | The delete marks, lists, and removes if still marked. A creation stores its head, and then clears the mark or makes the group again | **Chosen.** The delete waits out the record's cache, so creations read no more than before |
 
-A worker that dies between the head and that look still leaves such a tenant, if a delete has just missed it. Its client has had no answer, and `tenant create --group` makes the group when it is run again.
+A worker may die between the head and that look. Then [whoever next opens or lists the tenant](bugs/killed-creation-leaves-no-group.md) makes the group again, from the record's list of deleted groups.
 
 ## Files
 

@@ -40,6 +40,8 @@ type Record struct {
 	SpentRevision uint64 `json:"spent_revision,omitempty"`
 	// Deleting has a random mark for each group whose deletion has begun, until that ends or the group gets a tenant.
 	Deleting map[string]uint64 `json:"deleting,omitempty"`
+	// Retired has the latest deleted groups, oldest first, in case one gets a tenant whose creation was under way.
+	Retired []RetiredGroup `json:"retired,omitempty"`
 
 	Backup    Backup `json:"backup,omitzero"`
 	Restoring string `json:"restoring,omitempty"` // the snapshot that is being restored into this cluster
@@ -86,6 +88,12 @@ func (r Record) MarshalJSON() ([]byte, error) {
 		return nil, err
 	}
 	return json.Marshal(all)
+}
+
+// A RetiredGroup is a deleted group, with its entry of [Record.Groups].
+type RetiredGroup struct {
+	Name string `json:"name"`
+	Plan []byte `json:"plan"`
 }
 
 // Found gives a new cluster's record the newest level. It leaves a level that is there already.

@@ -198,6 +198,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 			return w.router.Ask(ctx, node, req)
 		},
+		Revive:     (&migrate.Fleet{Config: migrate.Config{Records: w.records}}).ReviveGroup, // a tenant may open before w.migrations is set
 		Concurrent: w.concurrent, Retention: w.retention, Reread: w.records.Reread, Planned: w.records.Enrolled(), Replan: w.records.CatchUp,
 		StorageSilence: w.node.StorageSilence,
 		IdleAfter:      w.IdleAfter, CheckpointAfter: w.CheckpointAfter, Promised: migrate.Promised(w.records),

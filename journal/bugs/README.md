@@ -11,7 +11,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [transactions](#transactions) | 20 | 27 | 0 | 5 | 10 | 0 | 1 |
 | [migrations](#migrations) | 47 | 8 | 0 | 13 | 5 | 4 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 3 | 14 | 11 | 0 | 6 | 6 | 1 |
+| [tenants](#tenants) | 3 | 14 | 11 | 0 | 6 | 6 | 0 |
 | [backups](#backups) | 19 | 6 | 2 | 11 | 7 | 5 | 0 |
 | [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 2 | 0 |
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
@@ -288,7 +288,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [A fork and a move hang on a writer that has just gone deaf](deaf-writer-holds-fork-and-move.md) |
 | minor | [A dry run passed on a tenant that takes no write](dry-run-passes-on-frozen-tenant.md) |
 | minor | [A fix's report had gaps](fix-report-has-gaps.md) |
-| minor, **open** | [A worker that dies as it makes a tenant can leave it in a deleted group](killed-creation-leaves-no-group.md) |
+| minor | [A worker that dies as it makes a tenant can leave it in a deleted group](killed-creation-leaves-no-group.md) |
 | minor | [A write that its request undid keeps the tenant awake](undone-write-keeps-tenant-awake.md) |
 
 ## backups

@@ -67,6 +67,8 @@ type Config struct {
 	Planned <-chan struct{}
 	// Replan, if set, returns once the plan in force has every change from before the given moment.
 	Replan func(context.Context, time.Time) error
+	// Revive, if set, makes a tenant's group again if it was deleted while the tenant was being made.
+	Revive func(ctx context.Context, group string) error
 	// Promised, if set, returns the plan that operators may by now have been told is in force everywhere.
 	Promised func(ctx context.Context, group string) (*migrate.Plan, error)
 	// Recheck, if set, refuses a token that the cluster has ended. It must not block.

@@ -155,7 +155,11 @@ func (t *tenant) plan(ctx context.Context) (*migrate.Plan, error) {
 		if t.member.Group != "" && t.group.plan.Load().Revision == 0 { // this worker has yet to hear of the group
 			since = time.Now()
 		}
-		if err := replan(ctx, since); err != nil {
+		err := replan(ctx, since)
+		if revive := t.host.cfg.Revive; revive != nil && err == nil {
+			err = revive(ctx, t.member.Group)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("%w: %v", errOldPlan, err) //nolint:errorlint // it says nothing about the tenant's own storage
 		}
 		t.planned.Store(true)

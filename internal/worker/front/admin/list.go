@@ -39,8 +39,10 @@ func (t *Tenants) List(ctx context.Context, only api.TenantFilter, limit int) (a
 		return only.Group == "" || t.Migrations.Local.Membership(head).Group == group
 	})
 	list := api.TenantList{Tenants: []api.TenantEntry{}, Next: page.Next}
+	revives := true
 	for _, e := range page.Entries {
-		d, _ := tenant.Describe(e.Name, e.Head) // one whose settings can't be read is still listed
+		d, _ := tenant.Describe(e.Name, e.Head)                            // one whose settings can't be read is still listed
+		revives = revives && t.Migrations.ReviveGroup(ctx, d.Group) == nil // or else a later listing does it
 		list.Tenants = append(list.Tenants, api.TenantEntry{
 			Name: d.Name, ID: d.ID, State: d.State, Writer: d.Writer, SizeBytes: d.SizeBytes, Usage: d.Usage, Kind: d.Kind,
 		})

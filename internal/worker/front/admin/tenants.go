@@ -57,7 +57,7 @@ func (t *Tenants) Create(ctx context.Context, name string, options api.CreateTen
 	if err != nil {
 		return api.Tenant{}, err
 	}
-	defer keepGroup(ctx, t.Migrations.KeepGroup(), &made, &err)
+	defer t.keepGroup(ctx, &made, &err)
 	settings := tenant.FirstSettings(migrate.Membership{Group: group}, migrate.Progress{}, api.Limits{})
 	if options.Template == "" {
 		head, err := t.Provisioner.Empty(ctx, name, settings)
@@ -71,11 +71,11 @@ func (t *Tenants) Create(ctx context.Context, name string, options api.CreateTen
 }
 
 // keepGroup is deferred by all that makes a tenant, so that no tenant is left in a group that has been deleted.
-func keepGroup(ctx context.Context, keep func(context.Context, string) error, made *api.Tenant, failure *error) {
+func (t *Tenants) keepGroup(ctx context.Context, made *api.Tenant, failure *error) {
 	if *failure != nil {
 		return
 	}
-	if err := keep(ctx, made.Group); err != nil {
+	if err := t.Migrations.KeepGroup(ctx, made.Group); err != nil {
 		*failure = api.Errorf(api.OutcomeUnknown, "%s was made, but its group may have been deleted meanwhile, so run `paddock group create %s`: %v", made.Name, made.Group, err)
 	}
 }
@@ -94,7 +94,7 @@ func (t *Tenants) Import(ctx context.Context, name string, how api.Import, file 
 	if err != nil {
 		return api.Tenant{}, err
 	}
-	defer keepGroup(ctx, t.Migrations.KeepGroup(), &made, &err)
+	defer t.keepGroup(ctx, &made, &err)
 	member := migrate.Membership{Group: group, Branch: how.Branch}
 	progress, err := t.Migrations.Import(ctx, member, how)
 	if err != nil {
@@ -293,7 +293,7 @@ func (t *Tenants) Sleep(ctx context.Context, name string) (api.Tenant, error) {
 
 // Fork copies a tenant, as it is or was, to a new one.
 func (t *Tenants) Fork(ctx context.Context, name string, fork api.Fork) (made api.Tenant, err error) {
-	defer keepGroup(ctx, t.Migrations.KeepGroup(), &made, &err)
+	defer t.keepGroup(ctx, &made, &err)
 	if err := CheckName(fork.Name); err != nil {
 		return api.Tenant{}, err
 	}
