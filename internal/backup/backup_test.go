@@ -360,6 +360,34 @@ func TestARunAfterAnInterruptedOneHasEachTenantOnce(t *testing.T) {
 	r.must(r.holds(r.mustRun().Snapshot, r.tenants))
 }
 
+func TestAGapThatAnInterruptedRunFoundIsReportedOnceByTheNext(t *testing.T) {
+	defer func(usual time.Duration) { progressEvery = usual }(progressEvery)
+	progressEvery = 0
+	r := newRig(t)
+	r.touch("a", "a")
+	lost := r.files("a")[0]
+	r.touch("a", "c", "d", someNames(1)[0], "y", "z")
+	r.lose("a", lost)
+	full := func(key string) error {
+		if strings.HasPrefix(key, snapshotsFolder) {
+			return errFull
+		}
+		return nil
+	}
+	r.place.before.Store(&full)
+	for range 2 {
+		if _, err := r.run(); !errors.Is(err, errFull) {
+			t.Fatal(err)
+		}
+	}
+	r.place.before.Store(nil)
+	r.touch("a")
+	if result, err := r.run(); err == nil || !slices.Equal(result.Gaps, []string{"a"}) {
+		t.Errorf("the run gave %+v, %v", result, err)
+	}
+	r.mustRun()
+}
+
 func TestABackupGoesOnAfterStorageHasGoneBackToACopy(t *testing.T) {
 	r, old := newRig(t), memory.New()
 	head, err := r.admin.Provisioner.Empty(t.Context(), "a", nil)

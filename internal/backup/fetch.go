@@ -72,6 +72,13 @@ func (f *follower) fetch(ctx context.Context, name, run string) {
 	}
 	if err == nil {
 		f.finish(name, h.news...)
+		if h.entry != nil && !h.entry.Checked { // some of its history was out of reach
+			idle := f.needs[name] == nil
+			if f.want(name, wanting{whole: true}, time.Time{}); idle {
+				f.fail(name, false)
+				f.enqueueAfter(ctx, name, refetches.Last)
+			}
+		}
 		return
 	}
 	failures := f.fail(name, ownFault)
@@ -81,8 +88,12 @@ func (f *follower) fetch(ctx context.Context, name, run string) {
 		f.warn(ctx, "can't copy a tenant, and will try again", fmt.Errorf("%s: %w", name, err))
 		f.complained = time.Now()
 	}
+	f.enqueueAfter(ctx, name, refetches.Pause(failures+1))
+}
+
+func (f *follower) enqueueAfter(ctx context.Context, name string, pause time.Duration) {
 	f.tasks.Go(func() {
-		ctxtime.Sleep(ctx, refetches.Pause(failures+1))
+		ctxtime.Sleep(ctx, pause)
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.enqueue(name) // for the next round

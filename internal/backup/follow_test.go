@@ -334,6 +334,21 @@ func TestATenantThatCantBeCopiedHoldsBackTheLagButNotTheOthers(t *testing.T) {
 	c.must(c.holds("", c.tenants))
 }
 
+func TestAFollowerFetchesHistoryThatWasOutOfReach(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.touch("a", "a")
+	var back atomic.Bool
+	c.admin.Storage = unsure{c.storage, map[string][]string{"a": c.files("a")[:1]}, &back}
+	c.touch("a")
+	c.catchUp()
+	if c.holds("", c.tenants) == nil {
+		t.Fatal("nothing was out of reach")
+	}
+	back.Store(true)
+	c.roundsUntil(func() bool { return c.holds("", c.tenants) == nil })
+}
+
 func TestAllThatHappensWhileACheckpointIsCopiedIsKept(t *testing.T) {
 	t.Parallel()
 	for name, meanwhile := range map[string]func(*chase){

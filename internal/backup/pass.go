@@ -45,8 +45,9 @@ type pass struct {
 	changed atomic.Int64
 	savedAt time.Time
 
-	mu   sync.Mutex // for next.Missed and gaps
+	mu   sync.Mutex // for next.Missed and what follows
 	gaps []string
+	gone []string // the gaps that are for good
 }
 
 func newPass(c *copier, next *Snapshot, base index) *pass {
@@ -88,6 +89,7 @@ func Run(ctx context.Context, cluster *Cluster, place Place, every time.Duration
 	base, began := found.newest, cmp.Or(source.Time, start).UTC()
 	next := &Snapshot{Format: format, ID: idAfter(max(found.lastID(), progress.ID), began), Base: base.ID, Time: began, Cluster: source}
 	p := newPass(c, next, slices.Concat(base.Tenants, base.Templates, progress.Tenants))
+	p.gaps, p.gone = slices.Clone(progress.Gaps), progress.Gaps
 	if err := p.run(ctx, found, progress.Tenants); errors.Is(err, fs.ErrNotExist) { // a rival's prune may have taken the base
 		return Result{}, cmp.Or(p.alone(ctx, found), err)
 	} else if err != nil {
@@ -195,7 +197,7 @@ func (p *pass) run(ctx context.Context, known survey, progress index) (err error
 	}
 	p.next.Cluster = source
 	slices.Sort(p.next.Missed)
-	slices.Sort(p.gaps)
+	p.gaps = slices.Compact(slices.Sorted(slices.Values(p.gaps)))
 
 	if err := p.alone(ctx, known); err != nil {
 		return err
@@ -272,6 +274,7 @@ func (p *pass) addPart(ctx context.Context, names []record, into *index) error {
 // saveProgress notes the parts that are done, and then the rest of the base. A name may be in both.
 func (p *pass) saveProgress(ctx context.Context) error {
 	progress := *p.next
+	progress.Gaps = p.gone
 	done := progress.Tenants
 	progress.Tenants = slices.Concat(done, p.rest.from(done[len(done)-1].Last+"\x00"))
 	p.savedAt = time.Now()
@@ -371,7 +374,9 @@ func (p *pass) capture(ctx context.Context, name string, was entry) (record, err
 	e, err := c.complete(ctx)
 	if c.gap != nil {
 		p.mu.Lock()
-		p.gaps = append(p.gaps, name)
+		if p.gaps = append(p.gaps, name); e.Checked {
+			p.gone = append(p.gone, name)
+		}
 		p.mu.Unlock()
 	}
 	if err == nil || api.CodeOf(err) == api.TenantNotFound {

@@ -42,6 +42,8 @@ type Snapshot struct {
 	Templates index `json:"templates"`
 	// Missed are the tenants that couldn't be read. Each is as in the snapshot before, if it was in that.
 	Missed []string `json:"missed,omitempty"`
+	// Gaps is only in the progress of a pass. It names tenants that have lost history, which no later pass would find again.
+	Gaps []string `json:"gaps,omitempty"`
 
 	// Tips, of which the latest claim's comes first, take the place of Tenants for the names in their shares.
 	Tips []*tip `json:"tips,omitempty"`
