@@ -98,3 +98,9 @@ func TestAlterColumnKeepsToTheTenantsLimits(t *testing.T) {
 	tn.stream().want(`ALTER TABLE t ALTER COLUMN n TO n CHECK (length(hex(zeroblob(100000 + n))))`, "SQL_TIMEOUT")
 	tn.stream().want(`SELECT max(rowid), (SELECT sql FROM sqlite_schema) FROM t`, "200000,CREATE TABLE t(n)")
 }
+
+func TestAlterColumnGivesAnUnusedTableNoCounter(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), `CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, n)`).stream()
+	s.script(`ALTER TABLE t ALTER COLUMN n TO n TEXT`).want(`SELECT count(*) FROM sqlite_sequence`, "0")
+}

@@ -146,9 +146,9 @@ func (j *job) counters() (statements []string) {
 	has := j.values("SELECT name FROM main.sqlite_schema WHERE name IN ('sqlite_sequence', 'sqlite_stat1')")
 	table := text(j.table)
 	if slices.Contains(has, "sqlite_sequence") {
+		statements = append(statements, "DELETE FROM main.sqlite_sequence WHERE name = "+table)
 		for _, row := range j.values("SELECT quote(seq) FROM main.sqlite_sequence WHERE name = %s", table) {
-			statements = append(statements, "DELETE FROM main.sqlite_sequence WHERE name = "+table,
-				"INSERT INTO main.sqlite_sequence VALUES ("+table+", "+row+")")
+			statements = append(statements, "INSERT INTO main.sqlite_sequence VALUES ("+table+", "+row+")")
 		}
 	}
 	if slices.Contains(has, "sqlite_stat1") {
