@@ -9,10 +9,10 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 17 | 13 | 0 | 4 | 10 | 1 | 0 |
 | [transactions](#transactions) | 20 | 27 | 0 | 5 | 10 | 0 | 1 |
-| [migrations](#migrations) | 47 | 8 | 0 | 13 | 5 | 4 | 0 |
+| [migrations](#migrations) | 48 | 8 | 0 | 13 | 5 | 4 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 3 | 14 | 11 | 0 | 6 | 6 | 0 |
-| [backups](#backups) | 19 | 6 | 2 | 11 | 7 | 5 | 0 |
+| [backups](#backups) | 20 | 7 | 2 | 11 | 7 | 5 | 0 |
 | [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 2 | 0 |
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 17 | 1 | 4 | 3 |
@@ -184,6 +184,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Rolling back one migration made a tenant take an earlier one twice](roll-back-repeats-earlier-migration.md) |
 | loss | [The skip of a later migration was forgotten with the list](skip-forgotten-with-list.md) |
 | loss | [A skip let a held import take writes, which a later migration would convert](skip-lets-import-take-writes.md) |
+| loss | [An old `release --has`, run again, lets a migration apply twice](stale-release-runs-doubted-migration.md) |
 | loss | [A tenant that was behind took writes, which its migration later converted](stuck-tenant-takes-writes.md) |
 | loss | [Flyway's and golang-migrate's tables were misread](tool-list-misread.md) |
 | loss | [The shell loads an old dump into a migrated tenant, if any other statement follows it](trailing-statement-passes-dump-guard.md) |
@@ -301,6 +302,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A backup left out a live tenant whose delete had reached one store](backup-omits-tenant-whose-delete-failed.md) |
 | loss | [One blank reply from S3 gave a hollow backup that passed its check](empty-listing-hollows-backup.md) |
 | loss | [After a failed import of a reserved name, the janitor erases the tenant that `restore-cluster` brings back](failed-import-erases-restored-tenant.md) |
+| loss | [A continuous backup never fetches history that was briefly out of reach](follower-never-fetches-missed-history.md) |
 | loss | [A continuous backup stayed healthy after its place had lost objects](follower-overlooks-lost-objects.md) |
 | loss | [A head that reached only one store counts as restored](lone-head-counts-as-restored.md) |
 | loss | [One unreadable file stopped the copy of the audit log](one-audit-file-stops-the-copy.md) |
@@ -316,6 +318,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [`--without` takes sound pages from a tenant that is in use](without-drops-what-a-tenant-uses.md) |
 | wrong | [A continuous backup's lag could be that of other places](backup-lag-of-another-place.md) |
 | wrong | [One wrong clock made a continuous backup's lag optimistic](backup-lag-trusts-one-clock.md) |
+| wrong | [An interrupted backup forgets that a tenant has lost history](interrupted-backup-forgets-gap.md) |
 | wrong | [A tenant that a run had missed was restored from an older state, without a word](missed-tenant-restored-stale.md) |
 | wrong | [`restore-cluster` restores a name that was misspelt in `--without`, and misreports what earlier runs did](restore-cluster-misreports.md) |
 | wrong | [restore-cluster reported success and restored nothing, where the tenants had been deleted](restore-cluster-restores-nothing.md) |

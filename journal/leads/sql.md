@@ -6,7 +6,6 @@ These are suspicions and oddities that are still open. None is known to lose dat
 
 - A tenant that was at its limit of 2 MB deleted all its rows and vacuumed, and FTS5 still held 1.6 MB. `optimize` would free that, but it is an `INSERT`, and got `SQLITE_FULL`.
 - A deletion at the limit fails at `COMMIT` if its transaction also has an `UPDATE` that needs no room.
-- `ALTER COLUMN` on an `AUTOINCREMENT` table that never had a row seems to leave a row with 0 in `sqlite_sequence`. The next id is 1 either way.
 - A rename is refused after another stream's lone `legacy_alter_table=ON`, even if its own stream has just turned that off. This was seen before the rules for lone PRAGMAs last changed.
 - `json_each("[1]")` in a trigger's `UPDATE … FROM` keeps any column from being dropped or renamed. It was seen once, in an imported schema.
 - One resend of a write in an open concurrent transaction got `STREAM_EXPIRED`, with no fault but a very busy machine. The same steps then passed 400 times.
@@ -17,5 +16,5 @@ These are suspicions and oddities that are still open. None is known to lose dat
 
 - Compiling a statement reads statistics from pages, so a pause of storage there may count against `sql_time_ms`.
 - A stream that is held only for a resend doesn't count towards the limit of 256, so a tenant may have 264. Their memory is counted.
-- A checkpoint drops merged sections of receipts just before the book of receipts hears of it, so a keyed request may fail one attempt.
+- A checkpoint drops merged sections of receipts just before the book of receipts hears of it, so a keyed request may fail one attempt. It never runs twice for that, as `TestAKeyWhoseSectionHasJustGoneNeverRunsAgain` shows.
 - A cursor that waited long for its writer has as little as 250 ms for each later proof of the lease.

@@ -9,7 +9,6 @@ These were seen:
 - A tenant of 0.2.0 whose list has a row that is none of the migrations is held as `unclear` at the first migration after the upgrade, and `release-all` refuses it. There was no control.
 - An import with `--has` of the last migration, whose list has `(perhaps more)`, was held at the next `add`. That was before copies carried their doubt, and wasn't tried again.
 - A migration that rebuilds a parent is blamed for old orphans if it first renames their table or column, rolls back to an early savepoint, or runs `ALTER COLUMN` after the drop. It fails, and harms nothing.
-- `release --has` with a name below the tenant's count succeeds, and doesn't say that it lowered nothing.
 - Three migrations at once on a worker with 600 MiB free all failed for lack of room, and needed `migrate retry`. Whether each fits alone wasn't tried.
 - With tenants of 20 MB, slow disks and restarts, one worker's open tenants were two migrations behind for over 15 s. `add` rightly said that they waited.
 
@@ -23,9 +22,7 @@ These were only read:
 
 ## Restores, forks and deletions
 
-- A restore is subject to neither `database_bytes` nor `transaction_bytes`: 80 MB came back under limits of 5 and 2 MB.
-- 23 of 67 slow exports of the past were cut while moves, sleeps, deletes and kills went on beside them. No cut was traced, and none happened without those.
-- Once, on starved cores, the first request to a new tenant got 504, "the tenant was deleted, and another has its name". An abandoned restore had probably reserved that name.
+- 23 of 67 slow exports of the past were cut while moves, sleeps, deletes and kills went on beside them. No cut was traced, and none happened without those. A cut export ends in an error, and the command writes no file.
 - A failed read of an import's temporary file gives `OUTCOME_UNKNOWN`, though nothing was created.
 - By reading, a fork, export or restore of the past on a worker that is short of disk may get 429 at every try.
 - A long import republishes its head twice a second. What that leaves in a bucket with versioning wasn't measured.
@@ -34,5 +31,5 @@ These were only read:
 
 - By reading, one tenant whose takeover is stuck, with its head on one store, fails its page of the listing and so the whole backup. A listing writes to settle heads, so it may also fail on full stores.
 - With several URLs, `backup restore` once ended with an unknown outcome, when a worker on saturated cores was silent.
-- A follower that is killed leaves its folder in the temporary directory. It doesn't try again to copy a history that had a gap until the tenant's next checkpoint, and a snapshot beside it doesn't report that gap.
-- A backup's `known` checkpoint, and its failing once for a gap, weren't tried across an interrupted run.
+- A follower that is killed leaves its folder in the temporary directory.
+- A snapshot beside a follower doesn't report a gap in a tenant's history. The follower's log and `backup check` do.

@@ -66,6 +66,22 @@ func TestBoundVolumesHoldEveryKeyAndNothingThatHasExpired(t *testing.T) {
 	}
 }
 
+func TestAKeyWhoseSectionHasJustGoneNeverRunsAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.busy(50)
+	for name, section := range maps.Clone(w.sections) {
+		w.reopen()
+		delete(w.sections, name)
+		for _, r := range w.log {
+			if _, ran, _ := w.send(r.Key); ran {
+				t.Fatalf("without %s, %v ran again", name, r.Key)
+			}
+		}
+		w.sections[name] = section
+	}
+}
+
 func TestANewKeyReadsNoReceipts(t *testing.T) {
 	w := newWorld(t)
 	w.busy(50)

@@ -158,6 +158,18 @@ func TestAfterItsFirstStepAToolsRowOnlyHoldsATenant(t *testing.T) {
 	}
 }
 
+func TestAReleaseThatIsRunAgainDoesNotSpeakForALaterStep(t *testing.T) {
+	p := planOf("own", first, "1_b", second)
+	db := withTable(t, "gorp_migrations(id)", "('1_b.sql')")
+	db.note(p.Release(db.at, api.HasNone))
+	db.catchUp(&Plan{Steps: p.Steps[:1]})
+	db.note(p.Release(db.at, api.HasNone)) // while it isn't held
+	db.catchUp(p)
+	if _, err := p.Release(db.at, api.HasNone); db.outcome() != "1held" || api.CodeOf(err) != api.Conflict {
+		t.Fatalf("got %q, and its release %v", db.outcome(), err)
+	}
+}
+
 func TestADoubtOutlastsTheTableThatCausedIt(t *testing.T) {
 	db, p := withTable(t, "schema_migrations(version, dirty)", "(1, 1)"), planOf("1_a.up", first)
 	db.catchUp(p)

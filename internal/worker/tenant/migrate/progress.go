@@ -149,6 +149,13 @@ func (p *Plan) Release(at Progress, has string) (Progress, error) {
 		}
 		level = i + 1
 	}
+	if counted := min(at.Level, len(p.Steps)); has != "" && level < counted { // as when an old command is run again, which says nothing of the next step
+		if at.Held() == "" {
+			return at, nil
+		}
+		return at, api.Errorf(api.Conflict, "the tenant counts as having %s, and --has never lowers a count: say --has %[1]s if it lacks all after that. "+
+			"If it has fewer, export it, and import that file with --has", p.Steps[counted-1].Name)
+	}
 	if level > at.Level {
 		at.past = at.past.doubted()
 	}

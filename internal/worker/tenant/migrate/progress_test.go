@@ -88,7 +88,13 @@ func TestAReleaseNeedsToKnowWhatTheTenantHas(t *testing.T) {
 		"restored to a change by hand":        {abc.Rewound(byHand.Since(110), 105, api.HeldRestore), api.Conflict},
 		"restored by 0.2.0":                   {secondProgress(1, api.HeldRestore, 2), api.Conflict},
 	} {
-		for has, want := range map[string]api.Code{"": c.plain, "typo": api.NotFound, "a": "", api.HasNone: ""} {
+		wants := map[string]api.Code{"": c.plain, "typo": api.NotFound}
+		for level, has := range []string{api.HasNone, "a", "b", "c"} {
+			if wants[has] = ""; level < c.at.Level {
+				wants[has] = api.Conflict
+			}
+		}
+		for has, want := range wants {
 			if at, err := abc.Release(c.at, has); api.CodeOf(err) != want || (err == nil) != (at.Held() == "") {
 				t.Errorf("%s: %q gave %+v, %v", name, has, at, err)
 			}
