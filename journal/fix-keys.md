@@ -57,6 +57,8 @@ Each tool had a tenant's own token, on a cluster of real processes. After every 
 | Atlas 0.38, as a library, inspects, compares and applies | It drops the table once, and succeeds. The next run finds nothing to do |
 | An export's dump by `sqlite3` is imported. It and Python's are loaded into empty tenants | All load |
 
+A cluster also went from b26b9e85 to this build, back, and on to level 2, with a full stop each time. At every stage each tenant had each fix once.
+
 ## Wrong guesses
 
 - That every tool spares `sqlite_*`. Prisma has a list of five.
