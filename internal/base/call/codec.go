@@ -44,9 +44,9 @@ func AppendReplyHeader(b []byte, a Answer, err error) []byte {
 	if err != nil {
 		r := AsRefusal(err)
 		b = wire.Bool(wire.Bytes(wire.Bytes(b, r.Code), r.Message), r.Shed)
-		return appendRoute(wire.Int(b, r.Clock), r.Route)
+		return AppendRoute(wire.Int(b, r.Clock), r.Route)
 	}
-	return appendRoute(appendCondition(wire.Uint(b, a.TXID), a.Condition), a.Route)
+	return AppendRoute(appendCondition(wire.Uint(b, a.TXID), a.Condition), a.Route)
 }
 
 // DecodeReply decodes a reply's header and its body. The body points into b. Knowing which route to
@@ -55,13 +55,13 @@ func DecodeReply(b []byte, expected lease.Route) (Answer, error) {
 	r := wire.NewReader(b)
 	r.Version("a forwarded answer", format)
 	if refused := r.Bool(); refused {
-		refusal := &Refusal{Code: api.Code(r.Text()), Message: r.Text(), Shed: r.Bool(), Clock: r.Int(), Route: readRoute(r, expected)}
+		refusal := &Refusal{Code: api.Code(r.Text()), Message: r.Text(), Shed: r.Bool(), Clock: r.Int(), Route: ReadRoute(r, expected)}
 		if err := r.Close(); err != nil {
 			return Answer{}, err
 		}
 		return Answer{}, refusal
 	}
-	a := Answer{TXID: lease.TXID(r.Uint()), Condition: readCondition(r), Route: readRoute(r, expected), Body: r.Rest()}
+	a := Answer{TXID: lease.TXID(r.Uint()), Condition: readCondition(r), Route: ReadRoute(r, expected), Body: r.Rest()}
 	return a, r.Close()
 }
 
@@ -82,7 +82,8 @@ func readCondition(r *wire.Reader) (c lease.Condition) {
 	return c
 }
 
-func appendRoute(b []byte, route lease.Route) []byte {
+// AppendRoute encodes a route onto b.
+func AppendRoute(b []byte, route lease.Route) []byte {
 	b = wire.Len(wire.Bytes(wire.Uint(b, route.Lease), route.Writer), len(route.Standbys))
 	for _, standby := range route.Standbys {
 		b = wire.Bytes(b, standby)
@@ -90,9 +91,10 @@ func appendRoute(b []byte, route lease.Route) []byte {
 	return b
 }
 
-func readRoute(r *wire.Reader, expected lease.Route) lease.Route {
+// ReadRoute decodes one. Knowing which to expect only saves memory.
+func ReadRoute(r *wire.Reader, expected lease.Route) lease.Route {
 	var room [64]byte
-	if expected.Writer != "" && r.Skip(appendRoute(room[:0], expected)) {
+	if expected.Writer != "" && r.Skip(AppendRoute(room[:0], expected)) {
 		return expected
 	}
 	route := lease.Route{Lease: lease.Number(r.Uint()), Writer: r.Text()}

@@ -43,6 +43,17 @@ type link struct {
 	retryAt  time.Time
 }
 
+// Linked says whether a small call to the node would find a connection open.
+func (t *Transport) Linked(node string) bool {
+	c := t.link(node, mainLane).current.Load()
+	return c != nil && c.isOpen()
+}
+
+// Dial starts to make that connection, unless there is one. It never blocks.
+func (t *Transport) Dial(node string) {
+	_, _ = t.link(node, mainLane).connection() // the health table hears of a failure
+}
+
 // connection returns the current connection, or starts to dial one. Soon after a failed dial it
 // returns that dial's error.
 func (l *link) connection() (*conn, error) {

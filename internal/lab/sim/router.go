@@ -33,6 +33,14 @@ func newRouter(k *worker) router {
 	c := newCalls(k)
 	return router{c, &routing.Table{
 		Self: k.name, Peers: c, Routes: hint.New[string, lease.Route](4096), Hold: timing.Hold, Random: k.world.rand.Int64N,
+		GoBetween: func(node string) string {
+			if w := k.world; w.goBetweens && w.chance(0.5) {
+				if via := oneOf(w.rand, w.workers...).name; via != k.name && via != node && c.Reachable(via) {
+					return via
+				}
+			}
+			return ""
+		},
 	}}
 }
 
@@ -118,7 +126,7 @@ func (r router) attempt(op *operation, a routing.Attempt, req call.Request, done
 			done(o)
 		}
 	}
-	r.call(a.Node, func(peer *worker, reply func(outcome)) { peer.router.accept(op, k.name, a.Mode, req, reply) }, func(o outcome) {
+	r.call(a.Node, func(peer *worker, reply func(outcome)) { peer.router.accept(op, k.name, a, req, reply) }, func(o outcome) {
 		if o.condition.Lease == 0 {
 			finish(o)
 			return
@@ -129,7 +137,7 @@ func (r router) attempt(op *operation, a routing.Attempt, req call.Request, done
 		})
 	})
 
-	watch := r.table.NewWatch(a.Node, &req, a.Route, w.now, a.Deadline)
+	watch := r.table.NewWatch(a, &req, w.now)
 	var act func(routing.Action)
 	act = func(action routing.Action) {
 		if over {
@@ -178,13 +186,17 @@ func (r router) within(d time.Duration, late func() error, done func(outcome)) f
 	return finish
 }
 
-func (r router) accept(op *operation, sender string, mode routing.Mode, req call.Request, reply func(outcome)) {
-	w := r.worker.world
+func (r router) accept(op *operation, sender string, a routing.Attempt, req call.Request, reply func(outcome)) {
+	w, mode := r.worker.world, a.Mode
+	deadline := w.now + req.Patience
+	if a.Target != "" {
+		r.attempt(op, routing.Attempt{Node: a.Target, Mode: mode, Route: a.Route, Deadline: deadline}, req, reply)
+		return
+	}
 	if refusal := r.table.Redirect(req.Tenant, mode); refusal != nil {
 		reply(outcome{err: refusal})
 		return
 	}
-	deadline := w.now + req.Patience
 	r.serve(op, sender, req.Patience, func(o outcome) {
 		route, relay := r.table.Tried(req.Tenant, mode, o.route, o.err)
 		if !relay {

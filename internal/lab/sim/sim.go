@@ -79,6 +79,8 @@ type scenario struct {
 	consents bool
 	// Commits wait for all three members, unless the seed makes that fickle.
 	fullHeads bool
+	// Half of the attempts go through another worker, as in a large fleet.
+	goBetweens bool
 	// A script sets the weather and schedules the faults, which leaves the seed only the timing.
 	script *script
 }

@@ -68,7 +68,7 @@ func (c *courier) proceed() {
 func (c *courier) send() {
 	w, quick := c.watch, false
 	if !streams(c.req.Op) {
-		header := c.req.AppendHeader(append(make([]byte, 0, headerRoom), byte(c.Mode)))
+		header := c.req.AppendHeader(appendAttempt(make([]byte, 0, headerRoom), c.Attempt))
 		c.pending, quick = w.Peers.TryCall(c.req.Room, c.wake, c.Node, peer.Forward, header, c.req.Body)
 	}
 	if quick {
@@ -76,7 +76,7 @@ func (c *courier) send() {
 		return
 	}
 	c.stage.Store(idle)
-	go func() { w.end(w.exchange(w.ctx, c.Node, c.Mode, c.req, c.Route, w)) }()
+	go func() { w.end(w.exchange(w.ctx, c.Attempt, c.req, w)) }()
 }
 
 func (c *courier) receive() {

@@ -14,8 +14,11 @@ import (
 	"paddock/internal/worker/front/router/routing"
 )
 
-// A forwarded message starts with a [routing.Mode], or else with locate, which only asks who writes the tenant.
-const locate routing.Mode = 0x80
+// A forwarded message starts with a [routing.Mode], or else with one of these.
+const (
+	locate routing.Mode = 0x80 + iota // only asks who writes the tenant
+	onward                            // is for a go-between: see [appendAttempt]
+)
 
 // headerRoom holds the header of most requests and replies.
 const headerRoom = 128
@@ -34,12 +37,6 @@ const (
 	freeReply = 256 << 10
 )
 
-// forward makes one attempt at another worker.
-func (r *Router) forward(ctx context.Context, node string, m routing.Mode, req *call.Request, expected lease.Route, budget peer.Budget) (call.Answer, error) {
-	r.forwards.Inc()
-	return r.exchange(ctx, node, m, req, expected, budget)
-}
-
 // unanswered is for a call that has brought no reply.
 func unanswered(node string, err error) *call.Refusal {
 	if errors.Is(err, peer.ErrNotSent) {
@@ -50,11 +47,11 @@ func unanswered(node string, err error) *call.Refusal {
 
 // exchange makes one call. Once that is sent, only the reply can say that it never ran (E4). So no error
 // of this worker's own keeps its chain, where a code would pass for such a promise.
-func (r *Router) exchange(ctx context.Context, node string, m routing.Mode, req *call.Request, expected lease.Route, budget peer.Budget) (call.Answer, error) {
-	header := req.AppendHeader(append(make([]byte, 0, headerRoom), byte(m)))
+func (r *Router) exchange(ctx context.Context, a routing.Attempt, req *call.Request, budget peer.Budget) (call.Answer, error) {
+	node, header := a.Node, req.AppendHeader(appendAttempt(make([]byte, 0, headerRoom), a))
 	if !streams(req.Op) {
 		reply, err := r.Peers.CallWithin(ctx, req.Room, budget, node, peer.Forward, header, req.Body)
-		answer, err := decodeReply(node, reply, expected, err)
+		answer, err := decodeReply(node, reply, a.Route, err)
 		if answer.Condition.Lease == 0 || err != nil {
 			return answer, err
 		}

@@ -1,12 +1,14 @@
 package router
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
 	"paddock/api"
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/call"
+	"paddock/internal/base/loop"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/admit"
@@ -21,7 +23,7 @@ const answerRoom = 2 << 10
 type guest struct {
 	*Router
 	in       *peer.Request
-	mode     routing.Mode
+	wanted   routing.Attempt // by its sender
 	req      call.Request
 	deadline time.Duration // of a relay
 	escort   admit.Escort
@@ -39,13 +41,9 @@ func (r *Router) newGuest() *guest {
 
 // accept serves what exchange sent. It never blocks.
 func (r *Router) accept(in *peer.Request) {
-	if len(in.Body) == 0 {
-		in.HandOver(fail(wire.ErrMalformed))
-		return
-	}
-	g := r.newGuest()
-	g.in, g.mode = in, routing.Mode(in.Body[0])
-	if err := g.req.Decode(in.Body[1:]); err != nil {
+	g, body := r.newGuest(), wire.NewReader(in.Body)
+	g.in, g.wanted = in, readAttempt(body)
+	if err := cmp.Or(body.Err(), g.req.Decode(body.Rest())); err != nil {
 		in.HandOver(fail(err))
 		return
 	}
@@ -54,7 +52,12 @@ func (r *Router) accept(in *peer.Request) {
 		g.req.Sender = in.From
 	}
 	g.req.Escort = &g.escort
-	switch g.mode {
+	if g.wanted.Node != "" {
+		g.deadline = r.Peers.Now() + g.req.Patience
+		loop.Go(g)
+		return
+	}
+	switch g.wanted.Mode {
 	case locate:
 		g.slowly(func() (call.Answer, error) {
 			route, err := r.Locate(in.Context(), g.req.Tenant)
@@ -67,10 +70,10 @@ func (r *Router) accept(in *peer.Request) {
 		r.recall(g.req.Tenant) // for Redirect
 	case routing.Direct:
 	default:
-		g.reply(call.Answer{}, call.Refuse(api.Unavailable, "%s runs a release that doesn't know forwarding mode %d", r.table.Self, g.mode))
+		g.reply(call.Answer{}, call.Refuse(api.Unavailable, "%s runs a release that doesn't know forwarding mode %d", r.table.Self, g.wanted.Mode))
 		return
 	}
-	if refusal := r.table.Redirect(g.req.Tenant, g.mode); refusal != nil {
+	if refusal := r.table.Redirect(g.req.Tenant, g.wanted.Mode); refusal != nil {
 		g.reply(call.Answer{}, refusal)
 		return
 	}
@@ -81,14 +84,19 @@ func fail(err error) func(*peer.Request) error { return func(*peer.Request) erro
 
 // consider takes in what this worker made of the request, and replies or relays. It never blocks.
 func (g *guest) consider(answer call.Answer, err error) {
-	route, relay := g.table.Tried(g.req.Tenant, g.mode, answer.Route, err)
+	route, relay := g.table.Tried(g.req.Tenant, g.wanted.Mode, answer.Route, err)
 	if !relay || g.in.Context().Err() != nil {
 		g.reply(answer, err)
 		return
 	}
+	g.relay(routing.Attempt{Node: route.Writer, Mode: routing.Direct, Route: route})
+}
+
+// relay makes an attempt on behalf of the sender. It never blocks.
+func (g *guest) relay(a routing.Attempt) {
 	g.relays.Inc()
-	g.req.Patience, g.req.Sender = g.deadline-g.Peers.Now(), ""
-	g.attempt(g.in.Context(), routing.Attempt{Node: route.Writer, Mode: routing.Direct, Route: route, Deadline: g.deadline}, &g.req, g.reply)
+	a.Deadline, g.req.Patience, g.req.Sender = g.deadline, g.deadline-g.Peers.Now(), ""
+	g.attempt(g.in.Context(), a, &g.req, g.reply)
 }
 
 // reply never blocks.

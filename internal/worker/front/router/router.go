@@ -63,6 +63,9 @@ type Router struct {
 	held     atomic.Int64
 	crowd    *crowd
 
+	goBetweens atomic.Pointer[placement.GoBetweens] // nil in a small fleet
+	passes     atomic.Uint64                        // attempts that were given to those
+
 	slowAttempts sync.Map // of *watch, by attemptID
 
 	forwards, relays, resends prometheus.Counter
@@ -83,9 +86,10 @@ func New(cfg Config) *Router {
 		crowd:    newCrowd(),
 		minter:   receipt.NewMinter(),
 		forwards: counter("paddock_router_forwards_total", "Attempts sent to another worker."),
-		relays:   counter("paddock_router_relays_total", "Attempts passed on for a worker that can't reach the writer."),
+		relays:   counter("paddock_router_relays_total", "Attempts passed on for a worker that can't reach the writer, or has yet to connect to it."),
 		resends:  counter("paddock_router_resends_total", "Attempts made after one whose outcome is unknown."),
 	}
+	r.table.GoBetween = r.goBetween
 	r.SetHomes(nil)
 	held := func() float64 { return float64(r.held.Load()) }
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
@@ -110,7 +114,9 @@ func (r *Router) Home(name string) string {
 }
 
 // SetHomes gives the workers that may open cold tenants: those that are up and not draining.
-func (r *Router) SetHomes(workers []placement.Worker) { r.table.SetHomes(workers) }
+func (r *Router) SetHomes(workers []placement.Worker) {
+	r.goBetweens.Store(placement.NewGoBetweens(r.table.Self, r.table.SetHomes(workers)))
+}
 
 // SetSlow gives the workers that are out of service for being slow.
 func (r *Router) SetSlow(workers []string) { r.table.SetSlow(workers) }
@@ -132,7 +138,8 @@ func (r *Router) Ask(ctx context.Context, node string, req *call.Request) (call.
 	// The worker keeps to the patience, if it hears of it. One that can only send never seems silent.
 	ctx, cancel := context.WithTimeout(ctx, req.Patience+r.Hold/20)
 	defer cancel()
-	return r.forward(ctx, node, routing.Direct, req, lease.Route{}, req.Escort)
+	r.forwards.Inc()
+	return r.exchange(ctx, routing.Attempt{Node: node, Mode: routing.Direct}, req, req.Escort)
 }
 
 // Stranded says whether a request for the tenant would first have to find a writer. If its route names this worker, here decides.

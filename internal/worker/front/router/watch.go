@@ -22,8 +22,8 @@ func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Reque
 	w.caller, w.node, w.tenant, w.deadline = ctx, a.Node, req.Tenant, a.Deadline
 	w.key, w.escort, w.report, w.done = req.Key.ID, req.Escort, req.Report, done
 	w.answering.Store(false)
-	w.atHome = a.Route.Writer == ""
-	w.decider = r.table.NewWatch(a.Node, req, a.Route, r.Peers.Now(), a.Deadline)
+	w.atHome = a.Route.Writer == "" || a.Target != ""
+	w.decider = r.table.NewWatch(a, req, r.Peers.Now())
 	w.timer.Reset(w.decider.FirstLook())
 	w.courier.start(a, req)
 }
@@ -68,7 +68,7 @@ type watch struct {
 	done      func(call.Answer, error)
 	caller    context.Context
 	node      string
-	atHome    bool // node is asked only to find the writer, which is most likely well. So the request is none of the crowd
+	atHome    bool // node is asked only to find or reach the writer, which is most likely well. So the request is none of the crowd
 	tenant    string
 	key       receipt.ID
 	deadline  time.Duration
@@ -147,6 +147,6 @@ func (w *watch) locate(node string, wait time.Duration) (lease.Route, error) {
 	if node == w.table.Self {
 		return w.Locate(ctx, w.tenant)
 	}
-	answer, err := w.exchange(ctx, node, locate, &call.Request{Tenant: w.tenant}, lease.Route{}, nil)
+	answer, err := w.exchange(ctx, routing.Attempt{Node: node, Mode: locate}, &call.Request{Tenant: w.tenant}, nil)
 	return answer.Route, err
 }

@@ -42,6 +42,8 @@ type Table struct {
 	Routes *hint.Cache[string, lease.Route]
 	Hold   time.Duration     // how long a request may wait in all
 	Random func(int64) int64 // like rand.Int64N
+	// GoBetween, if set, returns a worker that should pass an attempt on to node, or "" if it should go straight there.
+	GoBetween func(node string) string
 
 	homes    atomic.Pointer[placement.Homes]
 	slow     atomic.Pointer[[]string]
@@ -49,7 +51,11 @@ type Table struct {
 }
 
 // SetHomes gives the workers that may open cold tenants. It must come before any other call.
-func (t *Table) SetHomes(workers []placement.Worker) { t.homes.Store(placement.NewHomes(workers)) }
+func (t *Table) SetHomes(workers []placement.Worker) *placement.Homes {
+	homes := placement.NewHomes(workers)
+	t.homes.Store(homes)
+	return homes
+}
 
 // SetSlow gives the workers that are out of service for being slow.
 func (t *Table) SetSlow(workers []string) { t.slow.Store(&workers) }

@@ -128,7 +128,7 @@ func TestWhenAWatchGivesUp(t *testing.T) {
 		"a silent writer, and no time":     {peers: fakePeers{late: "b"}, now: timing.Hold, told: onB, want: GiveUp},
 		"a slow network":                   {peers: fakePeers{late: "b", congested: true}, told: onC, want: Wait},
 	} {
-		w := newTable(c.peers).NewWatch("b", request(), onB, 0, timing.Hold)
+		w := newTable(c.peers).NewWatch(Attempt{Node: "b", Route: onB, Deadline: timing.Hold}, request(), 0)
 		action := w.Look(c.now)
 		if action.Kind == Locate && action.Node == "c" {
 			action = w.Located(c.told, c.err)
@@ -141,7 +141,7 @@ func TestWhenAWatchGivesUp(t *testing.T) {
 
 func TestABusyStandbyKeepsItsRequestsUntilAnotherWrites(t *testing.T) {
 	for want, told := range map[ActionKind]lease.Route{Wait: {}, GiveUp: {Lease: 2, Writer: "d"}} {
-		w := newTable(fakePeers{late: "c"}).NewWatch("c", request(), onB, 0, timing.Hold)
+		w := newTable(fakePeers{late: "c"}).NewWatch(Attempt{Node: "c", Route: onB, Deadline: timing.Hold}, request(), 0)
 		if first := w.FirstLook(); first < timing.Silence || w.Look(first).Kind != Locate {
 			t.Fatalf("it first looks after %v, want a search after a second or more", first)
 		}
@@ -149,7 +149,7 @@ func TestABusyStandbyKeepsItsRequestsUntilAnotherWrites(t *testing.T) {
 			t.Errorf("told of %+v: got %+v, want kind %d", told, got, want)
 		}
 	}
-	if w := newTable(fakePeers{}).NewWatch("c", request(), onB, time.Second, 2*time.Second); w.FirstLook() != time.Second {
+	if w := newTable(fakePeers{}).NewWatch(Attempt{Node: "c", Route: onB, Deadline: 2 * time.Second}, request(), time.Second); w.FirstLook() != time.Second {
 		t.Errorf("with a second left, it first looks after %v", w.FirstLook())
 	}
 }
@@ -188,7 +188,7 @@ func TestAnAnswerAddsTheStandbysToARoute(t *testing.T) {
 
 func TestASilentWritersNeighboursAreAskedLast(t *testing.T) {
 	table, route := newTable(fakePeers{late: "b1"}, "b1", "b2", "b3"), lease.Route{Lease: 1, Writer: "b1"}
-	w := table.NewWatch("b1", request(), route, 0, timing.Hold)
+	w := table.NewWatch(Attempt{Node: "b1", Route: route, Deadline: timing.Hold}, request(), 0)
 	if action := w.Look(time.Second); action.Kind != Locate || action.Node != table.Self {
 		t.Errorf("the watch goes on with %+v", action)
 	}
@@ -234,7 +234,7 @@ func TestARequestThatWasDelayedOnItsWayEndsInTime(t *testing.T) {
 	} {
 		table, req := newTable(fakePeers{}), request()
 		req.Body = make([]byte, c.body)
-		w := table.NewWatch("b", req, onB, 0, timing.Hold)
+		w := table.NewWatch(Attempt{Node: "b", Route: onB, Deadline: timing.Hold}, req, 0)
 		w.Ran(c.ran)
 		now, action := time.Duration(0), Action{Kind: Wait, Time: w.FirstLook()}
 		for action.Kind == Wait {

@@ -45,11 +45,14 @@ type Trip struct {
 	relaying  bool   // a writer was out of reach, so whoever is asked may pass the request on
 	restamped bool
 	detoured  bool // see [Trip.detour]
+	passed    bool // the last attempt went through a go-between
+	straight  bool // one that did may have failed for that reason, so no other does
 }
 
 // An Attempt is one sending of a request.
 type Attempt struct {
 	Node     string
+	Target   string // if set, Node is only a go-between, and makes the attempt at this worker
 	Mode     Mode
 	Route    lease.Route // as far as it is known
 	Deadline time.Duration
@@ -83,7 +86,19 @@ func (t *Trip) Next(now time.Duration) Step {
 	if !t.doubt {
 		t.req.Seen = t.route.Lease
 	}
-	return Step{Attempt: Attempt{Node: t.asking, Mode: t.mode(t.asking), Route: t.route, Deadline: t.deadline}}
+	a := Attempt{Node: t.asking, Mode: t.mode(t.asking), Route: t.route, Deadline: t.deadline}
+	if via := t.goBetween(); via != "" {
+		a.Node, a.Target = via, t.asking
+	}
+	t.passed = a.Target != ""
+	return Step{Attempt: a}
+}
+
+func (t *Trip) goBetween() string {
+	if t.table.GoBetween == nil || t.asking == t.table.Self || t.straight || t.relaying || !t.req.Op.Pipeline() || len(t.req.Body) > smallBody {
+		return ""
+	}
+	return t.table.GoBetween(t.asking)
 }
 
 func (t *Trip) endRound() Step {
@@ -102,7 +117,11 @@ func (t *Trip) endRound() Step {
 func (t *Trip) Refused(r *call.Refusal) {
 	t.deadline += t.reruns.Refund(t.req.Ran)
 	t.req.Ran = 0
-	t.asked = append(t.asked, t.asking)
+	if t.passed && r.Route.Writer == "" && (r.Code == api.Unavailable || r.Code == api.OutcomeUnknown) {
+		t.straight = true
+	} else {
+		t.asked = append(t.asked, t.asking)
+	}
 	t.hopeless = !t.goOn(r)
 }
 

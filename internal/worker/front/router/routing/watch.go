@@ -31,6 +31,7 @@ type Watch struct {
 	deadline     time.Duration
 	needsLease   bool // node can't answer once another writes the tenant, and can't tell if it is cut off
 	standsIn     bool // node is asked because the route's writer hasn't answered
+	passes       bool // node is a go-between, which keeps a watch of its own
 	smallSQL     bool
 
 	sentAt, askedAt time.Duration
@@ -71,11 +72,12 @@ func (w *Watch) Ran(ran time.Duration) { w.ran = ran }
 // Answering notes that the answer has begun to arrive. Probes may then be late for being queued behind it.
 func (w *Watch) Answering() { w.answering = true }
 
-// NewWatch returns the watch of an attempt that goes to node, by the given route.
-func (t *Table) NewWatch(node string, req *call.Request, route lease.Route, now, deadline time.Duration) Watch {
+// NewWatch returns the watch of an attempt.
+func (t *Table) NewWatch(a Attempt, req *call.Request, now time.Duration) Watch {
+	node, route, passes := a.Node, a.Route, a.Target != ""
 	return Watch{
-		table: t, node: node, tenant: req.Tenant, route: route, deadline: deadline,
-		needsLease: req.Op.SQL() && node == route.Writer, standsIn: route.Writer != "" && node != route.Writer,
+		table: t, node: node, tenant: req.Tenant, route: route, deadline: a.Deadline, passes: passes,
+		needsLease: req.Op.SQL() && node == route.Writer, standsIn: route.Writer != "" && node != route.Writer && !passes,
 		smallSQL: req.Op.SQL() && len(req.Body) <= smallBody, sentAt: now, askedAt: now,
 	}
 }
@@ -119,7 +121,7 @@ func (w *Watch) Look(now time.Duration) Action {
 		return Action{Kind: GiveUp} // it still waits there, by a deadline that is as much later, or its refusal is on its way
 	case left < -overrun:
 		return Action{Kind: Trust}
-	case left <= 0, !w.silent && (!w.needsLease || now-w.askedAt < timing.Deposed), peers.Congested():
+	case left <= 0, w.passes, !w.silent && (!w.needsLease || now-w.askedAt < timing.Deposed), peers.Congested():
 		return Action{Kind: Wait, Time: lookEvery}
 	}
 	w.askedAt = now
