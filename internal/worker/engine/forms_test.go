@@ -231,6 +231,17 @@ func TestTenantsWithNothingInCommonKeepTheirStatements(t *testing.T) {
 	equal(t, e.Prepares()-before, 0)
 }
 
+func TestAMigrationLeavesOtherTenantsTheirStatements(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	busy, waking := newTenant(t, e, ownTable(0)), newTenant(t, e, ownTable(0))
+	busy.stream().want(`SELECT a FROM own0`, "")
+	waking.stream().script(`ALTER TABLE own0 ADD COLUMN due`)
+	before := e.Prepares()
+	busy.stream().want(`SELECT a FROM own0`, "")
+	equal(t, e.Prepares()-before, 0)
+}
+
 var wireFloat = regexp.MustCompile(`float:[^,;]*`)
 
 // plainFloats spells a result's floats as SQLite does.

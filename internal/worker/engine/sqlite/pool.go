@@ -168,6 +168,8 @@ func (p *Pool) choose(of class, on *Binding, near *int) *Conn {
 	switch {
 	case on.Defines && same[0].conn.stmts.count > latest: // its statements are worth more than a new connection
 		return nil
+	case on.Defines && same[0].conn.stmts.count > 0 && len(same) <= threads.Cores(): // the next request would open one, and compile them again
+		return nil
 	case on.Defines:
 		return same[0].conn
 	}

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -23,10 +24,21 @@ const (
 func (p *Plan) beforeRow() string { return beforeMark + p.Steps[0].Name + ")" }
 
 func (q Query) tables() ([]row, error) {
-	return q.rows(`SELECT lower(name), 1 FROM sqlite_schema WHERE type = 'table'`)
+	return q.keys(`lower(name)`, `sqlite_schema WHERE type = 'table'`)
 }
 
-func (q Query) list() ([]row, error) { return q.rows(`SELECT name, 1 FROM ` + listTable) }
+func (q Query) list() ([]row, error) { return q.keys(`name`, listTable) }
+
+// keys is [Query.rows] for rows that have all ended. Each tenant that migrates compiles it three times, so it has no subquery.
+func (q Query) keys(key, from string) ([]row, error) {
+	values, err := q(fmt.Sprintf(`SELECT substr(CAST(%s AS TEXT), 1, %d) FROM %s LIMIT %d`, key, maxKey, from, maxRows))
+	rows := make([]row, len(values))
+	for i, v := range values {
+		rows[i].key, _ = v[0].(string)
+		rows[i].ended = true
+	}
+	return rows, err
+}
 
 // listed returns the names in the database's list, if it has one.
 func (q Query) listed() (map[string]bool, error) {
