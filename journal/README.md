@@ -144,6 +144,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [The office](office.md) | Why reads and reports trail PostgreSQL's |
 | [A real fleet](fleet.md) | A message costs more than a commit |
 | [What grows with the fleet](fleet-size.md) | Every worker polled every group of stores, and a few lookouts do as well |
+| [Go-betweens, for a cold mesh](go-betweens.md) | In a large fleet, a request takes one more hop until its pair of workers has earned a connection |
 | [The grown fleet](grown-fleet.md) | What an application's traffic meets on many real machines |
 | [The simulation](simulation.md) | The deciding code runs from a seed |
 | [The checker](checker.md) | A chained hash makes the order of writes exact |

@@ -96,7 +96,7 @@ The index doesn't spare [the census](changed-tenants.md) its pass either: a dead
 
 ## The mesh
 
-A worker that forwards keeps one connection to each other worker. In `BenchmarkMesh`, one end costs 1.1 ms to make, 13 kB, and 7 microcores while idle. So 1,000 cost a worker 1.1 CPU-seconds once, 13 MB and 7 millicores. Relays would add two messages to every request to save that, and weren't built.
+A worker that forwards keeps one connection to each other worker. In `BenchmarkMesh`, one end costs 1.1 ms to make, 13 kB, and 7 microcores while idle. So 1,000 cost a worker 1.1 CPU-seconds once, 13 MB and 7 millicores. Relays would add two messages to every request to save that. They were later built [for the time until a pair has connected](go-betweens.md).
 
 Three runs, each on 12 cores of their own with the generator, tried to make it collapse:
 

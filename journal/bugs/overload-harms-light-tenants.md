@@ -50,6 +50,21 @@ And after a wait of 7.5 s, so little time was left that at 1 Mbit/s some request
 
 Through the proxy none was refused: once on these links, and in five runs [with the cores full](../storms.md#ten-times-the-peak-with-the-cores-full).
 
+## Why no fair order can mend the rest
+
+Another developer (a model) traced each refusal in that case. With no proxy, whole requests and answers cross the capped links too. The cluster then carries only about 450 commits a second, and 340 after the kill, where the Go client gets 1,400.
+Among 300 tenants, an equal share is 1.5 a second, and then 1.1. The "light" tenants ask for one a second, at random times, so they are hardly light.
+
+A model of a perfect gate, which gives each waiting tenant one turn in each round and refuses after 5 s, shows what that means. Each column is 100 runs of the case's traffic.
+
+| Commits a second that the links carry | 450, and then 340 | 500 | 600 | 700 | 1,400 |
+|---|---|---|---|---|---|
+| Light requests refused, of 700: the median | 33 | 7 | 1 | 0 | 0 |
+| The least and the most | 19, 59 | 0, 17 | 0, 7 | 0, 3 | 0, 0 |
+
+The real gate refused 7 and 14 in two runs, since it favours light tenants beyond an equal share. In the first run, all came 5 s into the flood. By then a worker had about ten requests of each heavy tenant, and up to five of a light one.
+So what is missing is room on the links, and the proxy makes that by going straight to the writer.
+
 ## Left
 
 - With no proxy on saturated links, about 25 of 700 are refused, and on a starved machine up to 100.
