@@ -115,8 +115,8 @@ func (m *marks) keep(worker string, version lease.Version) {
 }
 
 // exchangeAll returns the marks of some workers, with the zero mark for each that doesn't answer in time.
-func (b *Binding) exchangeAll(ctx context.Context, workers []string) []mark {
-	ctx, cancel := context.WithTimeout(ctx, markWait)
+func (b *Binding) exchangeAll(ctx context.Context, workers []string, wait time.Duration) []mark {
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	heard := make([]mark, len(workers))
 	var asking sync.WaitGroup
@@ -130,7 +130,7 @@ func (b *Binding) exchangeAll(ctx context.Context, workers []string) []mark {
 // askMarks returns the marks that are known, and those of up to so many other workers, and the replies that they came in.
 func (b *Binding) askMarks(ctx context.Context, most int) (map[string]lease.Version, []mark) {
 	others := b.circle().some(most)
-	heard := b.exchangeAll(ctx, others)
+	heard := b.exchangeAll(ctx, others, markWait)
 	all := b.marks.all()
 	for i, worker := range others {
 		if heard[i].Compare(all[worker]) > 0 {

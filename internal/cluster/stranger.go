@@ -68,10 +68,10 @@ func (a *Acquaintance) newEra(r *Record) bool { return r.Losses[""] != a.first.L
 
 // inquire settles the matter if one of those workers or the record allows that. It returns how many have said that they are strangers.
 func (a *Acquaintance) inquire(workers []string) (strangers int, _ error) {
-	ctx, cancel := context.WithTimeout(a.binding.node.ctx, markWait+readTimeout)
+	ctx, cancel := context.WithTimeout(a.binding.node.ctx, 2*readTimeout)
 	defer cancel()
 	var proof map[string]lease.Version
-	for i, heard := range a.binding.exchangeAll(ctx, workers) {
+	for i, heard := range a.binding.exchangeAll(ctx, workers, readTimeout) {
 		if heard.Stranger {
 			strangers++
 		} else if heard.Lease != 0 {
