@@ -1,14 +1,14 @@
 # Commits on three disks
 
-**Two disks stay the default, and `paddock commit-disks 3` is the setting.** With three, a power cut that leaves a worker off needs no operator. It takes no more CPU that we could measure.
-But commits' p99 is a tenth longer, everyone else's p99 doubles when a worker fails, and a worker that fails while storage is down stops three times as many tenants. [The protocol](../docs/internals/protocol.md#full-heads) has the rules, W1 to W4.
+**Two disks stay the default, and `paddock commit-disks 3` is the setting.** With three, a power cut that leaves a worker off needs no operator.
+But across zones [reads and transactions take two thirds longer](#copies-of-running-workers), everyone else's p99 doubles when a worker fails, and a worker that fails while storage is down stops three times as many tenants. [The protocol](../docs/internals/protocol.md#full-heads) has the rules, W1 to W4.
 
 ## The problem
 
 After a power cut no worker can [prove its disk](overlapping-failures.md). A commit is on two disks, and one of those may be old, so a takeover [must hear from all three members](old-disks.md).
 We cut the power of nine workers with 1,000 open tenants, and left one off. 34% of the tenants waited for an operator. The status counted those 341 as 682, named none of them, and advised waiting.
 
-With commits on three disks, the longest wait in that run was 1.9 s, of which the power was off for one. [W4](#copies-of-running-workers) has since added 3 s. No request failed, and no row was lost.
+With commits on three disks, the longest wait in that run was 1.9 s, of which the power was off for one. No request failed, and no row was lost.
 
 ## The options
 
@@ -27,7 +27,7 @@ So a failover, a move or a repair serves as soon as two disks have the log, and 
 
 ## What it costs
 
-An idle machine with 32 cores ran each setting in turn, with fsync on. All books were correct in every run.
+These figures are from when one standby confirmed a read, so [W4's cost](#copies-of-running-workers) comes on top. An idle machine with 32 cores ran each setting in turn, with fsync on. All books were correct in every run.
 
 ```sh
 taskset -c 0-19 paddock bench app --commit-disks N --cores 8 --dir /var/tmp --zones 1ms --tenants 1000 --large-mb 10 --warmup 2s --duration 4s mix mix@1600
@@ -76,9 +76,9 @@ A slow worker costs that much until it is [out of service](../docs/internals/hea
 - **A tenant that is on two disks when the power fails still waits.** That is one that is just moving, or whose standby was late in the last second or so. The status names it.
   On the idle machine, calm fleets had none. On a machine with several times as much work as cores, up to 5% were on two. There, with tenants moving all the time, 3 of 12 power cuts of `paddock verify` left one to four tenants waiting.
   A longer patience would make that rarer, at the price in the table. Racks that lose power one after another have the same effect.
-- **A head could name the two members that stay.** Those two would then be enough if the late one is the machine that never returns. We haven't modelled it.
+- **A head could name the two members that stay.** Those two would then be enough if the late one is the machine that never returns. We haven't modelled it. It needs a new format, and helps for one of the three machines that may stay off. For the other two, no rule can help.
 - **Without storage, nothing can clear the mark.** All three members could note on their disks that it is void, while all three still run. That needs a new entry in the log, and isn't modelled either.
-- **An empty directory is a second lost worker.** Its real directory may still be running elsewhere, and confirming stale reads (`W3-any-answers`).
+- **An empty directory is a second lost worker.** That was needed while one standby confirmed a read. The model now allows counting it (`full/ok/any-answers`), but we haven't built that.
 
 ## Copies of running workers
 
@@ -87,18 +87,35 @@ So with no clock, only a read that all three members confirm is sure to meet a r
 
 | Option | Outcome |
 |---|---|
-| Both standbys confirm each read | Exact, and not built. Every read would wait for the farther standby, the proxy would lose R3's saved round trip, and a late standby would stop reads as it does commits |
+| **Both standbys confirm each read** | Built, as W4. A late standby clears the mark, as it does for a commit |
 | Storage confirms each read | Exact, and not built, since reads outnumber all other calls to storage by far |
 | The takeover ends the old start's term (A3, A4) | Not built. It waits 32 s, and up to an hour if the coordinators are lost too |
 | A restarted worker shows that it is on the same machine, after another boot | Not built. A cloned machine has the same ids, and a volume that has rightly moved has none |
-| **One standby confirms each read, and the other must have done so in the last 3 s** | Built, as W4. One round serves all the tenants of two workers (R1), so it costs each pair two small exchanges a second, and each read a look at the clock. We haven't timed that |
+| One standby confirms each read, and the other must have done so in the last 3 s | Built at 39b9ef0f, and replaced at 94a02819. It cost reads nearly nothing, but a writer whose clock stood still could be stale for 3 s. Each recovery from a power cut also waited that long |
 
-A restarted member's replicas have been closed since it started, so after a power cut the wait is paid once, and not for each tenant. When the other standby's word has run out, the writer asks storage, as a writer with no standby does.
-So a tenant that lacks both a standby and storage now loses its reads too, after 3 s. No commit depends on the clock. A writer whose clock stands still can be stale for 3 s beside such a copy, and [the guarantees](../docs/internals/promises.md) say so.
+No read should trust a clock, so we pay for the exact rule. An idle machine ran the first command above on three disks, with each form of the rule in turn.
 
-Our first takeover kept its claim while it waited. The other survivor then outbid it, and both installed a lease at the same moment. It now gives up, and starts again when the time has passed.
+| Median of three runs, with the range | By the clock | Both standbys |
+|---|---|---|
+| **Flat out:** thousands of requests a second | 35.7 (34.9 to 36.9) | 29.3 (28.8 to 29.5) |
+| CPU µs a request | 175 (172 to 181) | 195 (191 to 200) |
+| **At 1,600 commits a second:** CPU µs a request | 221 (219 to 233) | 228 (227 to 231) |
+| Reads' p50, ms | 2.4 (2.3 to 2.4) | 4.2 (4.0 to 4.2) |
+| Their p99 | 4.9 (4.5 to 5.2) | 7.0 (6.9 to 7.7) |
+| One-request commits' p99 | 17 (17 to 20) | 30 (29 to 32) |
+| ORM transactions' p50 | 20 (19 to 20) | 33 (31 to 33) |
+| Their p99 | 44 (35 to 44) | 156 (152 to 174) |
 
-The model has the copies (`full/ok/twins`, with up to 3 leases and 93 million states), and gives a stale read without the wait (`off/W4`), or if one standby's recent word is enough (`W4-any-standby`). The simulation runs W4, but starts no copy beside a running worker. A scripted test of the same code does.
+The proxy can no longer ask a standby while the request is on its way (R3), so each read pays a second round trip. So does each statement of a transaction, while it holds the write turn, which is probably why the tails grow most.
+A proxy that asked both standbys at once would win that back. It needs a change to the proxy's messages, and isn't built. Tenants on two disks are confirmed as before.
+
+A tenant that lacks both a standby and storage now loses its reads at once, and not after 3 s. Reads clear the mark too, so more tenants are on two disks just after a standby was late. We didn't measure how many.
+We could have had storage confirm those reads, and kept the mark. But that is a call for each read until the standby is replaced, where clearing the mark is one for each tenant.
+
+The model has the copies (`full/ok/twins`), and gives a stale read if one standby's word is enough (`off/W4`), or if a read is still left to a standby or the proxy (`W4-delegates`).
+The simulation starts a copy beside a paused writer. It showed the stale read under the clock's rule, and none in 900 timings under this one.
+
+That change made the simulation miss `w2-delegated` in its 100 timings. It had caught that by luck: only 3 of 400 showed it before, and 1 after. It now tries that switch while storage is paused, where 32 of 400 show it.
 
 ## What is checked
 
@@ -133,7 +150,7 @@ Each worker now notes which silent members its last takeover lacked. When any wo
 
 ## What a second tester tried
 
-An independent tester (a model) added W4, and ran nine workers in three zones with 1,000 open tenants and 300 requests a second. No run lost or doubled a row. Each row is one run, unless it says otherwise.
+An independent tester (a model) added W4 in its first form, with the clock, and ran nine workers in three zones with 1,000 open tenants and 300 requests a second. No run lost or doubled a row. Each row is one run, unless it says otherwise.
 
 | The power cut | Result |
 |---|---|
@@ -155,7 +172,7 @@ On a flaky S3 server, with the setting changing every few seconds, it kept every
 
 ## What a third tester found
 
-Another independent tester (a model) read W4 against the model and the protocol's document, and found no bug.
+Another independent tester (a model) read that form of W4 against the model and the protocol's document, and found no bug.
 
 - **On two disks it decides nothing.** The writer's part needs a head that binds it, or the setting, and the takeover's part needs a full head. Two harmless things did change: an answer to a fence is a few bytes longer, and a resting tenant with a request waiting is looked at on each tick.
 - **It can lose no commit,** since it only delays a takeover that W3 allows, or has storage confirm a read.
