@@ -72,3 +72,23 @@ paddock bench fleet run --cluster fleet --shard I/10 --start T --via keyed --con
 
 **It no longer collapses, but a cold mesh takes over a minute to settle.** Answers never stopped, no connection was replaced, and all books were correct. Ordinary tenants waited up to 17 s, and hot ones 45 s.
 Every worker must dial a hot tenant's writer within the first seconds, and that had a fifth of a core. The first group of stores was no limit: the fleet issued 4,700 tokens a second, and under the load one of that group's stores used 0.4 cores.
+
+## A loss of power
+
+**Nothing was lost in twelve cuts of a whole cluster.** Six machines of two cores had a worker each, in three zones. A seventh ran `paddock verify --faults external --disposable --tenants 60`, at about 1,000 requests a second.
+A cut killed every process without closing its connections, and dropped whatever hadn't been fsynced. A control file that was rewritten with no fsync did come back with its old content.
+Each run had four cuts. One came 4 s into the recovery from the last, and after the fourth a machine stayed off.
+
+| Set-up | The machine that stayed off had | Tenants that were served with no operator | After `paddock node remove` |
+|---|---|---|---|
+| The defaults, at a6324652 | A worker | About 25 of 60. The status named the others | Every promise of safety was kept |
+| Six stores and three disks, at a6324652 | A worker, a store and a coordinator | 59 of 60, within 8 s of the restart. The status named the other | The same |
+| The same, at 7342846d | The same | 59 of 60, within 3 s | The same |
+
+We didn't trace the one tenant that waited. A tenant that is moving, or has just dropped a late standby, [is on two disks for a while](three-disks.md), and `verify` moves its tenants all the time.
+
+We made two mistakes in a first run, which isn't counted.
+
+- These cuts leave the kernel running, so the [proofs in memory](overlapping-failures.md) survived them, and nobody waited even under the defaults. A real cut would take those too. So in the counted runs we deleted them before each restart.
+- It reported "no acknowledged write is lost" as broken 28 times. Those were books that `verify` couldn't read, since [it kept asking the machine that was off](bugs/verify-calls-removed-worker.md).
+  The table's second run had that fault too. It read every book, but counted its own calls to the removed worker as two broken promises about answers.

@@ -20,7 +20,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [overload](#overload) | 0 | 0 | 0 | 24 | 9 | 5 | 1 |
 | [clients](#clients) | 11 | 12 | 2 | 14 | 23 | 9 | 2 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
-| [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
+| [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 9 | 0 |
 
 ## sql
 
@@ -707,3 +707,4 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [The simulation took a true "not redundant" for a false alarm](simulated-moves-skip-their-checkpoint.md) |
 | minor | [Three tests failed on a busy machine](three-tests-fail-under-load.md) |
 | minor | [The trial without the stores' fence sometimes never starts](unfenced-trial-never-starts.md) |
+| minor | [verify reports lost writes when somebody removes a worker from a cluster that it joined](verify-calls-removed-worker.md) |

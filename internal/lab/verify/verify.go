@@ -166,6 +166,10 @@ func (r *Run) Suffer(d time.Duration) {
 // It leaves the report beside the history.
 func (r *Run) Finish(ctx context.Context) (*check.Report, error) {
 	r.Stop()
+	var listErr error
+	if r.Nemesis == nil {
+		listErr = r.ForgetRemoved(ctx)
+	}
 	r.RecordBooks(ctx)
 	r.RecordFeeds(ctx)
 	harmErr := r.closeCluster()
@@ -179,7 +183,7 @@ func (r *Run) Finish(ctx context.Context) (*check.Report, error) {
 	if r.Nemesis == nil && report.Safe() { // otherwise the tenants are evidence
 		err = r.DeleteTenants(ctx)
 	}
-	return report, errors.Join(err, harmErr, os.WriteFile(filepath.Join(r.dir, ReportFile), []byte(report.String()), 0o644))
+	return report, errors.Join(err, listErr, harmErr, os.WriteFile(filepath.Join(r.dir, ReportFile), []byte(report.String()), 0o644))
 }
 
 // Check judges a saved history. If notes isn't empty, it is a file of the faults that others injected.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,26 +44,51 @@ func (w *Workload) forEachTenant(fn func(*tenant) error) error {
 	return group.Wait()
 }
 
-func (w *Workload) findWorkers(ctx context.Context) error {
+func (w *Workload) findWorkers(ctx context.Context) (err error) {
 	w.Workers = []Worker{{URL: strings.TrimSuffix(w.URL, "/")}}
+	w.Workers, err = w.listWorkers(ctx)
+	return err
+}
+
+func (w *Workload) listWorkers(ctx context.Context) ([]Worker, error) {
 	r, err := w.persist(ctx, w.admin(http.MethodGet, "nodes", nil))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var list struct {
 		Nodes []struct{ Name, Role, URL string }
 	}
 	if err := json.Unmarshal(r.body, &list); err != nil {
-		return err
+		return nil, err
 	}
-	w.Workers = nil
+	var workers []Worker
 	for _, node := range list.Nodes {
 		if node.Role == "worker" {
-			w.Workers = append(w.Workers, Worker{node.Name, node.URL})
+			workers = append(workers, Worker{node.Name, node.URL})
 		}
 	}
+	if len(workers) == 0 {
+		return nil, fmt.Errorf("%s lists no workers", w.URL)
+	}
+	return workers, nil
+}
+
+// ForgetRemoved stops calling the workers that somebody else has removed from the cluster, and notes them in the history.
+// Call it after [Workload.Stop].
+func (w *Workload) ForgetRemoved(ctx context.Context) error {
+	left, err := w.listWorkers(ctx)
+	if err != nil {
+		return err
+	}
+	w.Workers = slices.DeleteFunc(w.Workers, func(worker Worker) bool {
+		gone := !slices.ContainsFunc(left, func(l Worker) bool { return l.Name == worker.Name })
+		if gone {
+			w.History.Fault(history.Fault{Kind: history.Removed, Victims: []string{worker.Name}, Silences: true, End: w.History.Now()})
+		}
+		return gone
+	})
 	if len(w.Workers) == 0 {
-		return fmt.Errorf("%s lists no workers", w.URL)
+		w.Workers = left
 	}
 	return nil
 }
