@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"paddock/internal/worker/admit"
 	"time"
 
 	"paddock/api"
@@ -193,10 +192,6 @@ func (t *tenant) migrate(ctx context.Context, working chan<- struct{}) error {
 
 func (t *tenant) catchUp(ctx context.Context, working chan<- struct{}) error {
 	d, err := t.open(ctx)
-	if t.name[0] == 'c' {
-		admit.Note()
-	}
-	defer admit.G(1)()
 	for done := false; !done && err == nil; {
 		done, err = t.takeNextWithRoom(ctx, d, working)
 		err = t.reindexIfStale(ctx, err)
@@ -289,7 +284,7 @@ func (t *tenant) noteCaughtUp(plan *migrate.Plan, pin uint64) {
 }
 
 func queryOf(s *engine.Script) migrate.Query {
-	return func(sql string) ([][]any, error) { admit.Y(); defer admit.Y(); return s.Query(sql) }
+	return func(sql string) ([][]any, error) { return s.Query(sql) }
 }
 
 // inTurn calls fn in the write turn, with the plan of that moment, and keeps no change to the database.

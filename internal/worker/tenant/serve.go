@@ -81,7 +81,6 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 		if err := a.wake(ctx); err != nil {
 			return outcome{}, err
 		}
-		defer admit.G(2)()
 	}
 	a.d, a.settings = a.t.data.Load(), a.t.settings.Load()
 	if a.d != nil { // a deletion goes without, and so may a revocation
