@@ -64,6 +64,14 @@ So the whole should take about 16 minutes, which is a sum and not a run.
 One of those passes was narrow. `TestASlowWorkerLosesItsTenants` took 64 s in place of 9, with two waits of at most 60. As in its failure, it had been paired with the trial of every fault, which fills both cores.
 A worker is evicted only while the others have room, so that is the likely cause. The code that judges it is 0.3.0's, but we didn't try that pairing there.
 
+### The same command, after 0.4's features
+
+By then the tests took about 1,950 s of CPU, which is over 16 minutes on two cores even if nothing waits. Linking adds 95 s, and an empty build cache another 700.
+
+We first looked for a cheaper cluster. The smallest end-to-end test takes 2.1 s of CPU, but its profile is flat: the largest parts are zeroing huge pages, at 10%, and the packages' initialisation, at 7%.
+Fewer seeds or shorter faults would have eased the tests. So the slowest went under the tag `long`, unchanged. The quick suite keeps the main test of each kind, such as every fault on a worker, the zombie writer, the kill of every process, and the simulation's seeds.
+`devtest.Long` now skips nothing under `-race`, since CI's race suite would otherwise have lost the packages' slow tests.
+
 ### The benchmarks' shards
 
 A fifth run, on a slow host, failed in `e2e/bench`. With 12 copies at once on two cores each, `TestBenchmarksRunAtASmallSize` then failed 8 times, always in `stampede` and twice in `large` too.

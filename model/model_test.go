@@ -3,10 +3,15 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 // The cases with larger tables take minutes on two cores: go run ./model checks them.
 const quickBits = 23
+
+// The cases with larger tables take seconds each.
+const instantBits = 20
 
 func TestQuickCases(t *testing.T) {
 	for _, c := range allCases() {
@@ -14,6 +19,9 @@ func TestQuickCases(t *testing.T) {
 			continue
 		}
 		t.Run(c.name, func(t *testing.T) {
+			if c.bits > instantBits {
+				devtest.Long(t)
+			}
 			if r := c.run(); !c.passes(r) {
 				t.Errorf("after %d states: %s\n%s", r.states, r.verdict(), strings.Join(r.trace, "\n"))
 			}

@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/timing"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 )
@@ -25,6 +26,7 @@ func TestContractOnThreeGroups(t *testing.T) {
 }
 
 func TestSlotsMoveOnFromTheSecondGroupToTheThird(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	r := newRig(t, first, second, third)
 	r.fill(0, 200)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/disk"
@@ -110,6 +111,7 @@ func TestALeaseThatOnlyAStoreWhichIsBehindListsIsLeftOut(t *testing.T) {
 
 // Each store may have missed a tenant's lease, its cold head, or a rival's claim, in every combination.
 func TestALeaseIsLeftOutOnlyOnceAQuorumHasItsColdHead(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	r := newFoundedRig(t)
 	r.awaitUp()

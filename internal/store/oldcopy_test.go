@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"paddock/internal/base/olddisk"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/quorum"
 	"paddock/internal/store/slots"
@@ -92,6 +93,7 @@ func TestAGroupThatMissedOnlyTheOpeningOfItsSlotsServes(t *testing.T) {
 }
 
 func TestACopyOfAGroupFromBeforeSomeSlotsLeftIsRefused(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	r := newRig(t, first, second, third)
 	must(t, r.AddGroup(t.Context(), second))

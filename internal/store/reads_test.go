@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"paddock/internal/base/pace"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage"
 )
 
 func TestAGroupThatIsSlowIsSentLittleNewWork(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	r := newRig(t, first)
 	r.stop("b")

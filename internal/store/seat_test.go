@@ -11,6 +11,7 @@ import (
 
 	"paddock/internal/base/olddisk"
 	"paddock/internal/base/witness"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage/storagetest"
 )
 
@@ -25,6 +26,7 @@ func (r *rig) reboot(store string) {
 }
 
 func TestAStoreThatRestartsWhileAnotherIsDownServesAtOnceOnlyOnItsOwnDisk(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	for name, end := range map[string]func(*rig, string){"crash": (*rig).stop, "reboot": (*rig).reboot} {
 		t.Run(name, func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 )
@@ -62,6 +63,7 @@ func TestSixStoresKeepTheContract(t *testing.T) {
 }
 
 func TestSixStoresServeAfterAPowerCutWithoutAZoneAndWithAnOldDisk(t *testing.T) {
+	devtest.Long(t)
 	r := foundWide(t, wideFirst)
 	r.fill(0, 10)
 	r.stop("v")
@@ -146,6 +148,7 @@ func TestAGroupOfThreeGrowsToSixAndNeverShrinks(t *testing.T) {
 }
 
 func TestSlotsMoveBetweenGroupsOfSixAndOfThree(t *testing.T) {
+	devtest.Long(t)
 	r := foundWide(t, wideFirst, wideSecond, third)
 	r.fill(0, 100)
 	if err := r.AddGroup(t.Context(), second); !errors.Is(err, ErrBadGroup) {

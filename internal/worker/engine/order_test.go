@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/enginetest"
 )
@@ -116,6 +117,7 @@ func blindMix(rt *rapid.T) mix {
 
 // A transaction that commits has answered and written as SQLite would have, which gives new rows the highest rowids.
 func TestTransactionsWithNewRowIDsAreSerializable(t *testing.T) {
+	devtest.Long(t)
 	t.Run("with queries", func(t *testing.T) {
 		checkSerializable(t, func(rt *rapid.T) mix {
 			return mix{journal, addPost, rapid.Permutation(orderStatements).Draw(rt, "kinds")[:3]}

@@ -13,6 +13,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/worker/pages/pagefile"
 )
 
@@ -48,6 +49,7 @@ func TestMovesDoNotPutOffACheckpoint(t *testing.T) {
 }
 
 func TestAnOpenTenantExpiresItsHistoryWithoutWriting(t *testing.T) {
+	devtest.Long(t)
 	f, lower := retaining(t)
 	f.create("a")
 	tenant := f.workers[0].lookup("a")
@@ -107,6 +109,7 @@ func TestTheFilesOfAChangeThatWasNeverLoggedExpire(t *testing.T) {
 }
 
 func TestExpiryWaitsForAnExportOfThePast(t *testing.T) {
+	devtest.Long(t)
 	f, lower := retaining(t)
 	f.create("a")
 	tenant := f.workers[0].lookup("a")

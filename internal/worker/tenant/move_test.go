@@ -11,6 +11,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/worker/replication"
 )
 
@@ -27,6 +28,7 @@ func TestMovesUnderLoad(t *testing.T) {
 }
 
 func TestAFaultAtAnyStepOfAMoveStrandsNothing(t *testing.T) {
+	devtest.Long(t)
 	faults := map[string]func(f *fleet, send func()){
 		"the source dies before": func(f *fleet, _ func()) { f.kill(0) },
 		"the source dies after":  func(f *fleet, send func()) { send(); f.kill(0) },

@@ -17,7 +17,7 @@ func SetParallel(tests int) {
 var runLong bool
 
 // Long skips a test unless the tag "long" is set, as it is in CI. It is for those that would take the suite
-// past 15 minutes on two cores, or a package past Go's limit of 10.
+// past 15 minutes on two cores, or a package past Go's limit of 10. The race detector's suite, which lacks the tag, runs them too.
 func Long(t *testing.T) {
 	t.Helper()
 	if !runLong {
