@@ -83,6 +83,7 @@ func operate(t devtest.Terminal, _ *devcluster.Cluster) {
 	t.Prints("acme is cold", "tenant sleep acme")
 	t.Prints("database +50 GB", "tenant limits acme --database 50GB")
 	t.Prints("48h", "retention 48h")
+	t.Prints("720h", "retention 30d")
 	t.Fails("unknown command.* list, ", "tenant ls")
 	t.Fails("unknown command.* bash, ", "completion bsh")
 	t.Prints(`"name": "acme"`, "--json tenant list")

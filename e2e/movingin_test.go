@@ -101,6 +101,9 @@ func TestMovingIn(t *testing.T) {
 		cli.Fails("not a size", "tenant limits flags --database 1,5GB")
 		cli.Fails("not a size", "tenant limits flags --database 0.5")
 		cli.Fails("at least 1s", "tenant token flags --expires-in 0s")
+		cli.Prints("", "tenant token flags --expires-in 30d")
+		cli.Fails("like 90m", "tenant token flags --expires-in 30")
+		cli.Prints("", "audit --since 1d")
 		cli.Fails("holds no token", "shell flags --token-file "+os.DevNull, "DELETE FROM t")
 	})
 	s.run("browsers can call the SQL paths, and no others", func(s site) {

@@ -85,7 +85,7 @@ func newAuditCommand() *cobra.Command {
 		Use:   "audit",
 		Short: "Show which token did what, on the whole cluster",
 		Long:  "Show administration, exports, SQL sent with an admin or a named token, and refused tokens. With --json, each event is a line.",
-		Example: `  paddock audit --tenant acme --since 720h
+		Example: `  paddock audit --tenant acme --since 30d
   paddock audit --by named:sign-ups --since 2027-01-05T00:00:00Z --until 2027-01-06T00:00:00Z`,
 	}
 	query := addAuditFlags(cmd)

@@ -79,7 +79,7 @@ With --follow it keeps the place within seconds of the cluster, until it is stop
   paddock backup run s3://backups/books --follow
   paddock backup run s3://backups/books --follow --part 2/8`,
 	}
-	every := cmd.Flags().Duration("every", 0, "start a snapshot this often, until stopped; the status warns if one is overdue")
+	every := addLongDuration(cmd, "every", "start a snapshot this often, until stopped; the status warns if one is overdue")
 	follow := cmd.Flags().Bool("follow", false, "copy each commit within seconds, and the audit log; the status gives the lag")
 	part := cmd.Flags().String("part", "1/1", "with --follow, copy one `share` of the tenants, such as 2/8 for the second of eight")
 	days := addKeepFlag(cmd)
@@ -178,7 +178,7 @@ func (conn *connection) backupAudit() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "audit PLACE",
 		Short:   "Show the audit log that a continuous backup has copied, with no cluster",
-		Example: "  paddock backup audit /mnt/backups --tenant acme --since 720h",
+		Example: "  paddock backup audit /mnt/backups --tenant acme --since 30d",
 	}
 	query := addAuditFlags(cmd)
 	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, _ []string) error {

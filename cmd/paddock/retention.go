@@ -16,7 +16,7 @@ func init() {
 		Use:   "retention [DURATION]",
 		Short: "Show or set how far back tenants can be forked and restored",
 		Example: `  paddock retention
-  paddock retention 720h   # 30 days`,
+  paddock retention 30d`,
 	}
 	addYesFlag(cmd)
 	conn := addConnectFlags(cmd)
@@ -26,9 +26,9 @@ func init() {
 			return err
 		}
 		if len(args) == 1 {
-			retention, err := time.ParseDuration(args[0])
+			retention, err := parseDuration(args[0])
 			if err != nil || retention < time.Second {
-				return fmt.Errorf("%q is not a retention: write it in hours or minutes, like 168h for 7 days", args[0])
+				return fmt.Errorf("%q is not a retention: write it like 12h or 30d", args[0])
 			}
 			if retention < time.Duration(settings.RetentionS)*time.Second {
 				warning := fmt.Sprintf("This deletes every tenant's history from before %s, for good.", humanize.Time(time.Now().Add(-retention)))

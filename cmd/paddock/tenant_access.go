@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,17 +19,18 @@ func (conn *connection) printToken(cmd *cobra.Command, token string) error {
 
 func (conn *connection) tenantToken() *cobra.Command {
 	var readOnly, changes bool
-	var lifetime time.Duration
+	var lifetime func() (int64, error)
 	cmd := conn.command(&cobra.Command{
 		Use:   "token TENANT",
 		Short: "Print a new token that opens one tenant",
 		Example: `  TOKEN=$(paddock tenant token acme)
   paddock tenant token acme --read-only --expires-in 24h`,
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		if cmd.Flag("expires-in").Changed && lifetime < time.Second {
-			return errors.New("--expires-in must be at least 1s")
+		seconds, err := lifetime()
+		if err != nil {
+			return err
 		}
-		token, err := c.CreateToken(cmd.Context(), args[0], api.CreateToken{ReadOnly: readOnly, Changes: changes, ExpiresInS: int64(lifetime.Seconds())})
+		token, err := c.CreateToken(cmd.Context(), args[0], api.CreateToken{ReadOnly: readOnly, Changes: changes, ExpiresInS: seconds})
 		if err != nil {
 			return err
 		}
@@ -38,7 +38,7 @@ func (conn *connection) tenantToken() *cobra.Command {
 	})
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "the token can't write")
 	cmd.Flags().BoolVar(&changes, "changes", false, "the token can also read the change feed, which shows deleted rows")
-	cmd.Flags().DurationVar(&lifetime, "expires-in", 0, "the token stops working after this long, such as 720h for 30 days (default never)")
+	lifetime = addExpiryFlag(cmd, "the token stops working")
 	return cmd
 }
 

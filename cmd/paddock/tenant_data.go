@@ -14,7 +14,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
 	"paddock/api"
@@ -209,13 +208,13 @@ func clusterTime(ctx context.Context, c *client.Client) (now api.Time, err error
 
 // parseTime takes a time, or how long ago it was.
 func parseTime(flag, text string, now func() (time.Time, error)) (time.Time, error) {
-	if ago, err := time.ParseDuration(text); err == nil {
+	if ago, err := parseDuration(text); err == nil {
 		from, err := now()
 		return from.Add(-ago.Abs()), err
 	}
 	at, err := time.Parse(time.RFC3339, text)
 	if err != nil {
-		return at, fmt.Errorf("%s %q is neither a time with a zone, like 2027-01-05T09:30:00Z, nor a duration, like 90m", flag, text)
+		return at, fmt.Errorf("%s %q is neither a time with a zone, like 2027-01-05T09:30:00Z, nor a duration, like 90m or 7d", flag, text)
 	}
 	return at, nil
 }
@@ -232,7 +231,7 @@ With --branch it takes no migrations, so you can change its schema with any tool
   paddock tenant fork acme pr-142 --branch --expires-in 7d`,
 	}
 	branch := cmd.Flags().Bool("branch", false, "make a branch, which takes no migrations")
-	expiresIn := cmd.Flags().String("expires-in", "", "delete the branch after this `duration`, such as 12h or 7d (default never)")
+	lifetime := addExpiryFlag(cmd, "delete the branch")
 	point := addPointFlags(cmd)
 	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		at, err := point(c)
@@ -240,11 +239,8 @@ With --branch it takes no migrations, so you can change its schema with any tool
 			return err
 		}
 		fork := api.Fork{Name: args[1], Point: at, Branch: *branch}
-		if *expiresIn != "" {
-			life, err := model.ParseDuration(*expiresIn) // unlike Go's own, it knows days
-			if fork.ExpiresInS = int64(time.Duration(life).Seconds()); err != nil || fork.ExpiresInS < 1 {
-				return fmt.Errorf("--expires-in %q is not a duration of at least a second: write it like 90m, 12h or 7d", *expiresIn)
-			}
+		if fork.ExpiresInS, err = lifetime(); err != nil {
+			return err
 		}
 		stop := showWaiting(cmd, "Forking")
 		t, err := c.ForkTenant(cmd.Context(), args[0], fork)
