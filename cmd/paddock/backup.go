@@ -228,22 +228,24 @@ func (conn *connection) backupList() *cobra.Command {
 			return err
 		}
 		list := []listed{}
+		var unread error
 		for _, id := range append(ids, backup.Newest) {
 			s, err := backup.Load(cmd.Context(), place, id)
 			if id == backup.Newest && (errors.Is(err, backup.ErrEmpty) || err == nil && slices.Contains(ids, s.ID)) {
 				break
 			}
-			if err != nil {
-				return err
+			if err != nil { // the others are needed most then
+				unread = errors.Join(unread, fmt.Errorf("can't read snapshot %s: %w", id, err))
+				continue
 			}
 			tenants, bytes := s.Size()
 			list = append(list, listed{id, tenants, bytes, s.Missed, s.Time})
 		}
-		return conn.print(cmd, list, func(w io.Writer) {
+		return errors.Join(unread, conn.print(cmd, list, func(w io.Writer) {
 			fmt.Fprintln(w, "SNAPSHOT\tTENANTS\tSIZE\tMISSED\tHAS ALL BEFORE")
 			for _, s := range list {
 				fmt.Fprintf(w, "%s\t%d\t%s\t%d\t%s\n", s.ID, s.Tenants, bytesText(s.Bytes), len(s.Missed), s.Until.Format(time.RFC3339))
 			}
-		})
+		}))
 	})
 }

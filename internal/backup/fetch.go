@@ -118,6 +118,9 @@ func (f *follower) fetchTenant(ctx context.Context, name, run string) (haul, err
 		}
 	}
 	was, err := f.lookUp(ctx, name)
+	if err == nil && !was.Checked {
+		was.Files, err = was.filesIn(ctx, f.place)
+	}
 	if err != nil {
 		return haul{}, placeError{err}
 	}

@@ -184,8 +184,8 @@ func (f *follower) inherit(ctx context.Context, s *Snapshot) error {
 			if err == nil && !f.Has(e.Name) {
 				continue
 			}
-			if left := f.stillThere(e); len(left) < len(e.Files) {
-				e.Files, e.Checked, missed = left, false, append(missed, e.Name)
+			if len(f.stillThere(e)) < len(e.Files) { // it goes on naming the lost, so that a restore notices
+				e.Checked, missed = false, append(missed, e.Name)
 			}
 			if !yield(e.piece(), err) {
 				return

@@ -31,7 +31,20 @@ func (s keySet) hasAll(all ...iter.Seq2[entry, error]) error {
 	return nil
 }
 
-// ruinedTips returns those of a snapshot's tips that lead to anything lost, each with the reason.
+// filesIn returns those of the entry's files that the place has.
+func (e entry) filesIn(ctx context.Context, place Place) (left []file, _ error) {
+	for _, f := range e.Files {
+		if err := place.ReadAt(ctx, e.fileKey(f), 0, make([]byte, 1)); err == nil {
+			left = append(left, f)
+		} else if !ruined(err) {
+			return nil, err
+		}
+	}
+	return left, nil
+}
+
+// ruinedTips returns those of a snapshot's tips that lead to anything lost, each with the reason. It passes over the
+// tenants whose files a follower is about to look for.
 func ruinedTips(ctx context.Context, place Place, s *Snapshot) (map[*tip]error, error) {
 	present, err := contents(ctx, place)
 	if err != nil {
@@ -39,7 +52,9 @@ func ruinedTips(ctx context.Context, place Place, s *Snapshot) (map[*tip]error, 
 	}
 	found := map[*tip]error{}
 	for _, t := range s.Tips {
-		own := filter(merge((&source{place: place}).layers(ctx, t.Layers, "")), func(p piece) bool { return s.owner(p.Name) == t })
+		own := filter(merge((&source{place: place}).layers(ctx, t.Layers, "")), func(p piece) bool {
+			return s.owner(p.Name) == t && (p.Checked || !slices.Contains(t.Missed, p.Name))
+		})
 		if err := present.hasAll(entries(own), t.Templates.entries(ctx, place)); ruined(err) {
 			found[t] = err
 		} else if err != nil {

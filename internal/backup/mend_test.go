@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"paddock/internal/worker/restore"
 )
 
 // supervised makes rounds until done, and starts a follower again as [Follow] would.
@@ -119,4 +121,56 @@ func TestAPlaceThatRefusesFilesIsNamedInTheLogAndARunSaysWhatItWaitsFor(t *testi
 	defer cancel()
 	running.Go(func() { _, _ = Run(ctx, c.cluster, c.place, 0, log) })
 	c.roundsUntil(func() bool { return d.has(errFull.Error()) && d.has("waiting for") })
+}
+
+// mendInVain starts the follower again after a loss, with a place that takes no files.
+func (c *chase) mendInVain(lost string) {
+	c.place.before.Store(new(func(key string) error { return map[bool]error{true: errFull}[strings.HasPrefix(key, filesFolder)] }))
+	c.place.objects.Delete(lost)
+	c.place.objects.Delete(c.followers[0].key())
+	c.divide(1)
+	c.round()
+}
+
+func TestATenantWhoseLostFileIsNotBackYetCountsAsDamaged(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.withColdAndOpen()
+	c.snapshot()
+	c.mendInVain(c.place.keys(filesFolder)[0])
+	for range 2 { // and after a restart, which knows of no loss
+		view, err := viewOf(t.Context(), c.place, c.reader("").snapshot)
+		c.must(err)
+		found, _, err := view.Find(t.Context(), "cold")
+		for _, f := range found.Files {
+			_, unread := found.ReadFile(t.Context(), f.Name)
+			err = errors.Join(err, unread)
+		}
+		if !errors.Is(err, restore.ErrDamaged) {
+			t.Errorf("a restore that copies its files gets %v", err)
+		}
+		c.divide(1)
+		c.round()
+	}
+	c.place.before.Store(nil)
+	c.catchUp()
+	c.must(c.holds("", c.tenants))
+}
+
+func TestWhileALossIsBeingMendedTheLastWholeSnapshotIsKeptAndOffered(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.withColdAndOpen()
+	c.snapshot()
+	c.snapshot()
+	ids, err := IDs(t.Context(), c.place)
+	c.must(err)
+	c.mendInVain(c.reader(ids[1]).snapshot.layers()[0].key(0))
+	if _, err := Load(t.Context(), c.place, ""); err == nil || !strings.Contains(err.Error(), "--snapshot") {
+		t.Errorf("asking for the newest gave %v", err)
+	}
+	if pruned, err := Prune(t.Context(), c.place, 0); err == nil || !strings.Contains(err.Error(), "run a backup first") {
+		t.Errorf("a prune gave %+v, %v", pruned, err)
+	}
+	c.must(c.holds(ids[0], c.tenants))
 }

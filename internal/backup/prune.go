@@ -76,7 +76,10 @@ func Prune(ctx context.Context, place Place, days int) (Pruned, error) {
 	return prune(ctx, place, kept(all, days))
 }
 
-var errStarting = errors.New("nothing is pruned while `paddock backup run --follow` is starting: try again once that runs, or after a backup without it")
+var (
+	errStarting = errors.New("nothing is pruned while `paddock backup run --follow` is starting: try again once that runs, or after a backup without it")
+	errNotWhole = errors.New("nothing is pruned while the latest snapshot isn't whole, so run a backup first")
+)
 
 func prune(ctx context.Context, place Place, keep []dated) (Pruned, error) {
 	found, err := surveyPlace(ctx, place)
@@ -183,7 +186,7 @@ func (p *pruning) needSnapshot(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	return p.need(ctx, s, false)
+	return p.need(ctx, s, id == p.latest) // the newest has less than that, while a follower mends a loss
 }
 
 // needLatecomers spares what is held, and the snapshots that have been made from tips meanwhile.
@@ -233,12 +236,14 @@ func (p *pruning) need(ctx context.Context, s *Snapshot, whole bool) error {
 
 func (p *pruning) needFiles(all pieces, whole bool) error {
 	for e, err := range entries(all) {
-		if err != nil && (whole || !errors.Is(err, fs.ErrNotExist)) {
+		if whole && ruined(err) {
+			return fmt.Errorf("%w: %w", errNotWhole, err)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		for _, f := range e.Files {
 			if p.needed.add(e.fileKey(f)); whole && !p.present.has(e.fileKey(f)) {
-				return fmt.Errorf("nothing is pruned, since the latest snapshot has lost a file of %s: run a backup first, while none runs with --follow", e.Name)
+				return fmt.Errorf("%w: it has lost a file of %s", errNotWhole, e.Name)
 			}
 		}
 	}

@@ -262,6 +262,8 @@ func (s *Snapshot) tenants(ctx context.Context, place Place) iter.Seq2[entry, er
 // ErrEmpty means that a place has no snapshot.
 var ErrEmpty = errors.New("there is no finished backup there")
 
+var errMending = errors.New("the place lost part of the continuous backup, which isn't all copied again: choose a --snapshot from `paddock backup list`, and check it")
+
 // IDs returns the ids of the place's snapshots, the oldest first.
 func IDs(ctx context.Context, place Place) (ids []string, _ error) {
 	err := place.List(ctx, snapshotsFolder, func(key string) error {
@@ -298,10 +300,12 @@ func Load(ctx context.Context, place Place, id string) (*Snapshot, error) {
 	switch found, err := surveyPlace(ctx, place); {
 	case err != nil:
 		return nil, err
-	case found.newest.Time.IsZero():
+	case found.newest.Time.IsZero() && len(found.ids) == 0:
 		return nil, ErrEmpty
 	case id != "" && id != Newest && id != found.newest.ID:
 		return nil, fmt.Errorf("there is no snapshot %q: `paddock backup list` shows them", id)
+	case found.newest.Time.IsZero():
+		return nil, errMending
 	default:
 		return found.newest, nil
 	}
