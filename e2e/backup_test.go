@@ -69,6 +69,11 @@ func testBackup(t *testing.T, place string) {
 		return s.send(tokens["open"], "POST /v2/pipeline", statements(nil, "INSERT INTO t VALUES (4, '')"), api.HeaderKey, "once")
 	}
 	keyed().is(http.StatusOK) // only in the log when the backup begins
+	commit := statements(bodyOf[siteResults](s.sql(tokens["open"], "BEGIN", "UPDATE t SET scan = 'x' WHERE n = 4").gives("")).Baton, "COMMIT", "SELECT 'committed'")
+	committed := func() {
+		s.send(tokens["open"], "POST /v2/pipeline", commit, api.HeaderKey, "commit").gives("committed")
+	}
+	committed()
 	s.admin("DELETE /v1/tenants/gone", "").is(http.StatusNoContent)
 	if second := run(); second.Tenants != 3 || second.Changed != 1 || second.CopiedBytes > 100_000 {
 		t.Fatalf("the second snapshot: %+v", second)
@@ -100,6 +105,8 @@ func testBackup(t *testing.T, place string) {
 	s.AdminToken = cli().Prints("^paddock-admin-", "backup restore-cluster --keep-tokens", place)
 
 	keyed().is(http.StatusOK)
+	committed() // though its baton is the old cluster's
+	s.send(tokens["open"], "POST /v2/pipeline", commit, api.HeaderKey, "another").refused(api.BadRequest)
 	for name, want := range map[string]string{"cold": "10,2", "open": "10,3,4", "untouched": "10"} {
 		s.sql(tokens[name], rows).gives(want)
 		s.sql(tokens[name], "PRAGMA integrity_check").gives("ok")
@@ -121,5 +128,9 @@ func testBackup(t *testing.T, place string) {
 			t.Fatal(err)
 		}
 		cli().Fails("can't bring back 1 of", "backup check", place)
+		for _, year := range []string{"2001", "2002"} {
+			s.must(os.WriteFile(filepath.Join(place, "snapshots", year+"0101T000000.000Z"), []byte("damaged"), 0o600))
+		}
+		cli().Fails("(?s)can't read snapshot 2001.*can't read snapshot 2002", "backup list", place) // so it went on
 	}
 }

@@ -64,7 +64,7 @@ func (d *Database) finish(req *Request) {
 func (r *run) serve(dst []byte) (reply, error) {
 	b, err := r.read(r.db.name, &r.db.shapes)
 	if err != nil {
-		return reply{}, r.refuseBaton(err)
+		return r.refuse(dst, r.refuseBaton(err))
 	}
 	if len(r.body.Baton) > 0 && b.tenant != r.db.id {
 		return reply{}, errBaton
@@ -94,13 +94,32 @@ func (r *run) serve(dst []byte) (reply, error) {
 	return r.proceed(dst)
 }
 
+// refuse answers a request that can't be read. Its baton may be that of the cluster whose backup this one was
+// restored from, and it may have committed there.
+func (r *run) refuse(dst []byte, why error) (reply, error) {
+	if errors.Is(why, errBaton) {
+		if first, found, err := r.recall(dst); found || err != nil {
+			return first, err
+		}
+	}
+	return reply{}, why
+}
+
+// recall returns the answer that the request's receipt has.
+func (r *run) recall(dst []byte) (_ reply, found bool, _ error) {
+	answer, shown, found, err := r.req.Log.Recall(r.ctx)
+	if !found {
+		return reply{}, false, err
+	}
+	return reply{append(dst, answer...), basisOf(shown, r.db.pages.TXID())}, true, err
+}
+
 // proceed answers a request that has been admitted.
 func (r *run) proceed(dst []byte) (reply, error) {
 	defer r.leave()
 	if r.mayHaveReceipt() {
-		answer, shown, found, err := r.req.Log.Recall(r.ctx)
-		if found || err != nil {
-			return reply{append(dst, answer...), basisOf(shown, r.db.pages.TXID())}, err
+		if first, found, err := r.recall(dst); found || err != nil {
+			return first, err
 		}
 	}
 	r.req.Log.Begin()
