@@ -12,7 +12,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [migrations](#migrations) | 48 | 8 | 0 | 13 | 5 | 4 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 3 | 14 | 11 | 0 | 6 | 6 | 0 |
-| [backups](#backups) | 20 | 7 | 2 | 11 | 7 | 5 | 0 |
+| [backups](#backups) | 21 | 9 | 2 | 11 | 7 | 5 | 0 |
 | [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 2 | 0 |
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 17 | 1 | 4 | 3 |
@@ -309,6 +309,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Pruning deleted files that Paddock never wrote](prune-deletes-foreign-files.md) |
 | loss | [Pruning a place that was also the cluster's storage deleted the live tenants' files](prune-deletes-live-storage.md) |
 | loss | [After a prune of a directory, a power cut can bring back a snapshot without its files](prune-syncs-no-deletion.md) |
+| loss | [A prune deleted the last whole snapshot while a loss was being mended](prune-takes-last-whole-snapshot.md) |
 | loss | [A run of `restore-cluster` that was refused chooses the snapshot for the next](refused-restore-chooses-the-snapshot.md) |
 | loss | [After a failed import of a name, `restore-cluster` can succeed without that tenant's files](rerun-restores-tenant-without-files.md) |
 | loss | [After one blank listing, restore-cluster replaced a live cluster's keys](restore-cluster-overwrites-live-keys.md) |
@@ -319,7 +320,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A continuous backup's lag could be that of other places](backup-lag-of-another-place.md) |
 | wrong | [One wrong clock made a continuous backup's lag optimistic](backup-lag-trusts-one-clock.md) |
 | wrong | [An interrupted backup forgets that a tenant has lost history](interrupted-backup-forgets-gap.md) |
+| wrong | [A restore could report success for a tenant whose files the place had lost](mending-backup-hides-lost-files.md) |
 | wrong | [A tenant that a run had missed was restored from an older state, without a word](missed-tenant-restored-stale.md) |
+| wrong | [A restored cluster refused a resent COMMIT that it had](resent-commit-refused-after-restore.md) |
 | wrong | [`restore-cluster` restores a name that was misspelt in `--without`, and misreports what earlier runs did](restore-cluster-misreports.md) |
 | wrong | [restore-cluster reported success and restored nothing, where the tenants had been deleted](restore-cluster-restores-nothing.md) |
 | wrong | [After an interrupted backup, the next snapshot had tenants twice](resumed-backup-doubles-tenants.md) |
