@@ -132,6 +132,11 @@ func (f *follower) fetchTenant(ctx context.Context, name, run string) (haul, err
 	if err != nil {
 		return haul{gone: capture.tenant != c.id}, err
 	}
+	if capture.gap != nil && e.Checked {
+		f.mu.Lock()
+		f.gaps[name] = true
+		f.mu.Unlock()
+	}
 	return haul{entry: &e}, nil
 }
 

@@ -205,6 +205,11 @@ func (f *follower) inherit(ctx context.Context, s *Snapshot) error {
 			f.needs[name].failures = missedAfter
 		}
 	}
+	for _, name := range s.followedGaps() {
+		if f.Has(name) {
+			f.gaps[name] = true
+		}
+	}
 	return f.setTemplates(ctx, s.Templates)
 }
 
@@ -269,7 +274,7 @@ func (f *follower) tip(source api.StoredCluster) *tip {
 	defer f.mu.Unlock()
 	return &tip{
 		Format: format, claim: f.claim, Run: f.run, Time: f.reach.others, Missed: f.reach.missed, Tidied: f.tidied, Horizon: f.stack.horizon(f.reach.horizon),
-		Layers: f.stack.layers(), Tenants: f.reach.tenants, Bytes: f.reach.bytes, Cluster: source, Templates: f.templates,
+		Layers: f.stack.layers(), Tenants: f.reach.tenants, Bytes: f.reach.bytes, Cluster: source, Templates: f.templates, Gaps: slices.Sorted(maps.Keys(f.gaps)),
 	}
 }
 
@@ -311,6 +316,11 @@ func (f *follower) noLaterPass(ctx context.Context) error {
 		return errOvertaken
 	}
 	f.snapshot = s.ID
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, reported := range s.followedGaps() {
+		delete(f.gaps, reported)
+	}
 	return nil
 }
 

@@ -103,6 +103,13 @@ func (c *chase) catchUp() {
 
 // snapshot is `paddock backup run` beside the followers.
 func (c *chase) snapshot() {
+	result, err := c.trySnapshot()
+	if c.must(err); !result.Followed {
+		c.Fatal("it made a pass of its own")
+	}
+}
+
+func (c *chase) trySnapshot() (Result, error) {
 	c.round()
 	var result Result
 	failure := make(chan error, 1)
@@ -112,9 +119,8 @@ func (c *chase) snapshot() {
 		failure <- err
 	}()
 	c.roundsUntil(func() bool { return len(failure) > 0 })
-	if c.must(<-failure); !result.Followed {
-		c.Fatal("it made a pass of its own")
-	}
+	err := <-failure
+	return result, err
 }
 
 func (c *chase) name() string { return c.names[c.dice.IntN(len(c.names))] }
@@ -347,6 +353,23 @@ func TestAFollowerFetchesHistoryThatWasOutOfReach(t *testing.T) {
 	}
 	back.Store(true)
 	c.roundsUntil(func() bool { return c.holds("", c.tenants) == nil })
+}
+
+func TestASnapshotBesideAFollowerReportsLostHistoryOnce(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.touch("a", "a")
+	lost := c.files("a")[0]
+	c.touch("a", "b")
+	c.lose("a", lost)
+	c.catchUp()
+	c.divide(2)
+	if result, err := c.trySnapshot(); err == nil || !slices.Equal(result.Gaps, []string{"a"}) {
+		t.Errorf("the run gave %+v, %v", result, err)
+	}
+	c.snapshot()
+	c.divide(1)
+	c.snapshot()
 }
 
 func TestAllThatHappensWhileACheckpointIsCopiedIsKept(t *testing.T) {

@@ -67,7 +67,7 @@ func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredC
 		}
 		whole, err := isWhole(ctx, place, &s, found.newest.Cut(), log)
 		if whole {
-			return conclude(ctx, cluster, &s, Result{Followed: true, Seconds: time.Since(start).Seconds()}, api.BackupNote{Time: s.Time})
+			return conclude(ctx, cluster, &s, Result{Followed: true, Gaps: s.followedGaps(), Seconds: time.Since(start).Seconds()}, api.BackupNote{Time: s.Time})
 		}
 		if err := cmp.Or(err, place.Delete(ctx, snapshotKey(s.ID))); err != nil {
 			return Result{}, err

@@ -38,6 +38,8 @@ type tip struct {
 	// It is zero during the first copy.
 	Time   time.Time `json:"time,omitzero"`
 	Missed []string  `json:"missed,omitempty"`
+	// Gaps are the tenants that have lost history for good, until a snapshot has reported them.
+	Gaps []string `json:"gaps,omitempty"`
 	// Tidied is a moment before which no tenant that was deleted has left a trace in the layers.
 	Tidied time.Time `json:"tidied,omitzero"`
 	// Horizon is a run before which the follower will never need an object that this tip doesn't.
@@ -220,6 +222,15 @@ func (s *Snapshot) miss(by *tip, names []string) {
 	}
 	slices.Sort(s.Missed)
 	s.Missed = slices.Compact(s.Missed)
+}
+
+// followedGaps returns the gaps of all its tips.
+func (s *Snapshot) followedGaps() (names []string) {
+	for _, t := range s.Tips {
+		names = append(names, t.Gaps...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // A survey is what a place had at one moment.

@@ -27,7 +27,8 @@ type tracker struct {
 	allListed    uint64 // the round of the last listing of all names
 	proved       time.Time
 	needs        map[string]*need
-	urgent, lazy []string // queues of needs. A name may be in both, or have none any more
+	gaps         map[string]bool // as in a tip
+	urgent, lazy []string        // queues of needs. A name may be in both, or have none any more
 }
 
 // copied is what the place has of one name, or will have after the next batch.
@@ -86,7 +87,7 @@ type need struct {
 type wanting struct{ whole, urgent bool }
 
 func newTracker() tracker {
-	return tracker{copies: map[string]*copied{}, pending: map[string]piece{}, needs: map[string]*need{}}
+	return tracker{copies: map[string]*copied{}, pending: map[string]piece{}, needs: map[string]*need{}, gaps: map[string]bool{}}
 }
 
 func (t *tracker) copy(name string) *copied {
@@ -150,6 +151,7 @@ func (t *tracker) remove(name string) {
 		t.add(piece{record: record{Name: name}, gone: true})
 	}
 	delete(t.copies, name)
+	delete(t.gaps, name)
 }
 
 func (t *tracker) add(p piece) {

@@ -32,4 +32,3 @@ These were only read:
 - By reading, one tenant whose takeover is stuck, with its head on one store, fails its page of the listing and so the whole backup. A listing writes to settle heads, so it may also fail on full stores.
 - With several URLs, `backup restore` once ended with an unknown outcome, when a worker on saturated cores was silent.
 - A follower that is killed leaves its folder in the temporary directory.
-- A snapshot beside a follower doesn't report a gap in a tenant's history. The follower's log and `backup check` do.
