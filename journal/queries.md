@@ -160,3 +160,29 @@ After a fix, these still worked with a tenant's own token: Drizzle's push and mi
 [Prisma's push didn't](bugs/prisma-push-fails-after-fix.md), and [an application could invent keys](bugs/application-invents-fix-keys.md) before its first fix. [Both are fixed](fix-keys.md).
 
 `TestALookupFetchesLittleAndNothingIsKept` now expects exactly three calls for a scan, which follows the design. But nothing checked any more that distant storage gets just one, so `TestAScanTakesOneCallToDistantStorage` does.
+
+## The last figures
+
+These runs had 1,500 ledgers, with all nodes and the client on 8 cores of the idle machine, and no postings before them. The two commits ran in turn. They differ in [the keys of fixes](fix-keys.md), and in nothing that was meant for speed.
+
+| CPU µs for a tenant, all nodes | db6e2efd | 7342846d |
+|---|---|---|
+| Recent row | 410, 349, 362 | 367, 352, 370 |
+| Old row | 476, 413, 435 | 406, 429, 549 |
+| Sum | 2,085, 1,882, 1,922 | 1,887, 2,176, 2,309 |
+
+**The sum met its 3 ms in every run.** One run on 12 cores of the shared machine gave 1,904 µs. That supports the guess above, that its misses came from running just after the postings.
+
+**The point query still misses its 0.3 ms.** A million tenants would take 56 to 85 s at these rates. We profiled all nodes again for a plain gain, and found none.
+
+| Share of an old row's CPU | Where |
+|---|---|
+| 18% | Sending and receiving, at both ends, with TLS |
+| 17% | The stores' handling of reads. Their index is 4% of the whole, opening files 3% and reading them 3% |
+| 9% | Decompressing |
+| 8% | Allocating, which is spread over the other rows too |
+| 8% | Go's scheduler |
+| 5% | SQLite and its binding, apart from fetching pages |
+| 2% | Reading the schema, likewise |
+
+No function has over 6% by itself. Keeping files open at the stores would gain 3%, and a purge would have to know of it. A third has to go, which still takes one of [the two redesigns](#fewer-calls-and-bytes).
