@@ -17,8 +17,10 @@ const cutShort = () => new Response(new ReadableStream({ pull: drop }));
 async function post(replies: (() => Response)[], options: RetryOptions = {}, init: RequestInit = {}) {
   const sends: Request[] = [];
   const server: typeof fetch = (input, init) => {
+    const send = new Request(input, init);
+    if (send.url.endsWith("/healthz")) return new Promise(() => undefined); // which a stalled machine sets off
     const reply = replies[Math.min(sends.length, replies.length - 1)] ?? ok;
-    sends.push(new Request(input, init));
+    sends.push(send);
     return Promise.resolve().then(reply);
   };
   const response = await retryingFetch({ ...options, fetch: server })("http://a/db/acme/v2/pipeline", { method: "POST", body: "{}", ...init });
