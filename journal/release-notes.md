@@ -7,6 +7,7 @@ These are the notes as each release had them, with every fix, and how to look fo
 These bugs could lose or alter data. Where you can check for damage, the line says how.
 
 - A tenant that was stuck, held or paused before a migration took writes, which the migration later converted a second time.
+- Running an earlier `migrate release --has` again could end a later hold, so that a migration which another tool had applied ran a second time.
 - A migration's cascade could delete rows that the tool which wrote it would have kept.
 - On an arm64 kernel whose `getconf PAGESIZE` is over 4096, a worker that gave memory back could turn other cached pages into zeros. If you ran workers there, run `PRAGMA integrity_check` on your tenants. That may miss zeros at the end of a long value.
 - With several groups of stores, an old copy of a later group could go unnoticed if a cold tenant there had been shown, or given a token, after the last change. Listings could show such a copy for some seconds, and so could SQL after a restart of a large fleet.
@@ -34,6 +35,7 @@ These concerned tokens and erasure:
 
 These caused failures or wrong reports:
 
+- A backup that was interrupted could forget to report a gap in a tenant's history.
 - A replaced process that woke from a pause could make its replacement exit.
 - Some tenants stayed refused after the first group of stores was put back to a copy from the middle of a move.
 - goose and Atlas couldn't rebuild a parent table through `libsql-client-go`, and a rebuild by Prisma or Kysely didn't outlast a failover.
