@@ -61,7 +61,7 @@ func (f *changeFeed) gives(want string) *changeFeed {
 	return f
 }
 
-func (s querySite) clientOf(urls ...string) *client.Client {
+func (s site) clientOf(urls ...string) *client.Client {
 	c, err := client.New(client.Config{URLs: urls, Token: s.AdminToken})
 	s.must(err)
 	s.t.Cleanup(c.Close)

@@ -13,12 +13,17 @@ import (
 // bucketDir has an archive's objects as files, if its cluster had no stores.
 const bucketDir = "bucket"
 
-func newBucket(t *testing.T) (location string) { return s3test.Location(s3test.Start(t), "books") }
+// savedPrefix is the same for all archives, since their workers remember where their storage is.
+const savedPrefix = "books"
+
+var bucketFolders = []string{"heads", "files", "due"}
+
+func newBucket(t *testing.T) (location string) { return s3test.Location(s3test.Start(t), savedPrefix) }
 
 // saveBucket copies the objects to a directory.
 func saveBucket(t *testing.T, location, dir string) error {
 	bucket, err := s3.OpenBucket(t.Context(), location)
-	for _, folder := range []string{"heads", "files", "due"} {
+	for _, folder := range bucketFolders {
 		if err != nil {
 			break
 		}
@@ -37,11 +42,16 @@ func saveBucket(t *testing.T, location, dir string) error {
 	return err
 }
 
-// loadBucket undoes saveBucket.
+// loadBucket undoes saveBucket. It first deletes what another archive has left.
 func loadBucket(t *testing.T, location, dir string) error {
 	bucket, err := s3.OpenBucket(t.Context(), location)
 	if err != nil {
 		return err
+	}
+	for _, folder := range bucketFolders {
+		if err := bucket.List(t.Context(), folder, func(key string) error { return bucket.Delete(t.Context(), key) }); err != nil {
+			return err
+		}
 	}
 	return fs.WalkDir(os.DirFS(dir), ".", func(key string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {

@@ -1,21 +1,18 @@
 package e2e
 
 import (
-	"flag"
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"paddock/api"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 const migratedDir = "testdata/released/migrations"
-
-var migratedBy = flag.String("save-migrations", "", "save the migrated tenants of a release, given as `NAME=PROGRAM`")
 
 const takenSQL = "SELECT taken FROM books"
 
@@ -23,8 +20,8 @@ const takenSQL = "SELECT taken FROM books"
 // the fourth of five migrations was paused. They are never made again.
 func TestEveryReleaseKeepsItsLevelsAndHolds(t *testing.T) {
 	t.Parallel()
-	if release, program, saving := strings.Cut(*migratedBy, "="); saving {
-		saveArchive(t, filepath.Join(migratedDir, release+".tar.gz"), savingConfig(t, program), func(s site) releasedFacts { return s.fillMigrations(release, program) })
+	if *newRelease != "" {
+		saveArchive(t, migratedDir, savingConfig(t, ""), site.fillMigrations)
 	}
 	type state struct {
 		taken string
@@ -47,10 +44,13 @@ func TestEveryReleaseKeepsItsLevelsAndHolds(t *testing.T) {
 			// These are made here, from its backup and its deleted tenant.
 			"short-backup": {three, api.HeldRestore}, "restored-backup": {"0;1;", api.HeldImport}, "past-backup": {"0;1;", api.HeldRestore}, "deleted": {three, ""},
 		},
-		"0.3": third(), "0.3.0": third(),
+		"0.3": third(), "0.3.0": third(), "0.4.0": third(),
 	} {
 		t.Run(release, func(t *testing.T) {
-			s, facts := startReleased(t, filepath.Join(migratedDir, release+".tar.gz"))
+			if release != quickRelease {
+				devtest.Long(t)
+			}
+			s, facts := startReleased(t, filepath.Join(migratedDir, release+".tar.gz"), "")
 			cli, before, shortAt := s.terminal(), facts.History[0].TXID, facts.History[1].TXID
 			if place := filepath.Join(s.Dir, backupDir); release != "0.1" {
 				cli.Prints("", "backup restore --as short-backup", place, "short")
@@ -107,18 +107,14 @@ func TestEveryReleaseKeepsItsLevelsAndHolds(t *testing.T) {
 	}
 }
 
-// fillMigrations uses only what the release has.
-func (s site) fillMigrations(release, program string) releasedFacts {
+func (s site) fillMigrations() releasedFacts {
 	facts, tokens := releasedFacts{AdminToken: s.AdminToken}, map[string]string{}
 	add := func(step int, more string) {
 		s.admin("POST /v1/migrations", fmt.Sprintf(`{"name": %q, "sql": %q%s}`, stepName(step), stepSQL(step), more)).is(http.StatusCreated)
 	}
 	sleep := func(name string) { s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK) }
 	point := func(name string) releasedPoint { return releasedPoint{Tenant: name, TXID: s.show(name).TXID} }
-	names := []string{"cold", "tail", "behind", "skipper", "stuck", "short"}
-	if release != "0.1" {
-		names = append(names, "restored", "deleted")
-	}
+	names := []string{"cold", "tail", "behind", "skipper", "stuck", "short", "restored", "deleted"}
 	add(0, "")
 	add(1, "")
 	before := map[string]releasedPoint{}
@@ -139,11 +135,6 @@ func (s site) fillMigrations(release, program string) releasedFacts {
 	for _, name := range []string{"cold", "short", "stuck"} {
 		sleep(name)
 	}
-	place := filepath.Join(s.Dir, backupDir)
-	s.ok(os.Mkdir(place, 0o700))
-	if release == "0.1" {
-		return facts
-	}
 
 	s.admin("POST /v1/tenants/restored/restore", fmt.Sprintf(`{"at_txid": %d}`, before["restored"].TXID)).is(http.StatusOK)
 	s.admin("POST /v1/tenants/cold/fork", fmt.Sprintf(`{"name": "forked", "at_txid": %d}`, before["cold"].TXID)).is(http.StatusCreated)
@@ -154,7 +145,7 @@ func (s site) fillMigrations(release, program string) releasedFacts {
 	s.importFile("imported", file).is(http.StatusCreated)
 	s.sql(tokens["deleted"], shorten).gives("")
 	s.admin("DELETE /v1/tenants/deleted", "").is(http.StatusNoContent)
-	s.ok(exec.CommandContext(s.t.Context(), program, "backup", "run", place, "--cluster", s.Dir).Run())
+	s.terminal().Prints("Snapshot", "backup run", backupDir)
 
 	// A backup checkpoints the open tenants, so these are for the log alone.
 	s.admin("POST /v1/tenants/tail/restore", fmt.Sprintf(`{"at_txid": %d}`, before["tail"].TXID)).is(http.StatusOK)

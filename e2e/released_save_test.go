@@ -16,17 +16,18 @@ import (
 	"paddock/internal/deploy/devcluster"
 )
 
-var newRelease = flag.String("save-release", "", "save this version's data as testdata/released/`NAME`.tar.gz")
-
-// saveRelease makes the archives of a new release, one with stores and one with a bucket:
+// Each test of released data first saves its own archives of a new release:
 //
-//	go test -tags faults ./e2e -run TestDataOfEveryRelease -save-release NAME
+//	go test -tags faults,long ./e2e -run EveryRelease -save-release NAME
+var newRelease = flag.String("save-release", "", "save this version's data in testdata/released, as that of the release `NAME`")
+
+// saveRelease makes one archive with stores, and one with a bucket.
 func saveRelease(t *testing.T) {
-	for suffix, bucket := range map[string]string{"": "", "-bucket": newBucket(t)} {
-		config := savingConfig(t, "")
-		config.Storage, config.Stores, config.UnusedStores = bucket, 6, true
+	for _, bucket := range []string{"", newBucket(t)} {
+		config := savingConfig(t, bucket)
+		config.Stores, config.UnusedStores = 6, true
 		doubted := commitInDoubt(t, config)
-		saveArchive(t, filepath.Join(releasedDir, *newRelease+suffix+".tar.gz"), config, func(s site) releasedFacts {
+		saveArchive(t, releasedDir, config, func(s site) releasedFacts {
 			if bucket == "" {
 				s.loseStores()
 			}
@@ -35,21 +36,30 @@ func saveRelease(t *testing.T) {
 	}
 }
 
-// savingConfig describes a cluster of the program, by default this version, that leaves its commits in the logs.
-func savingConfig(t *testing.T, program string) devcluster.Config {
-	return devcluster.Config{Binary: program, Dir: t.TempDir(), Coordinators: 1, IdleAfter: time.Hour, WorkerArgs: []string{"--checkpoint-after=1h", "--balance=false"}}
+// savingConfig describes a cluster that leaves its commits in the logs. With no bucket, it has stores.
+func savingConfig(t *testing.T, bucket string) devcluster.Config {
+	return devcluster.Config{Storage: bucket, Dir: t.TempDir(), Coordinators: 1, IdleAfter: time.Hour, WorkerArgs: []string{"--checkpoint-after=1h", "--balance=false"}}
 }
 
-// saveArchive has fill use a cluster, and saves its disks after a kill.
-func saveArchive(t *testing.T, archive string, config devcluster.Config, fill func(site) releasedFacts) {
+// saveArchive has fill use a cluster, and saves its disks after a kill, unless its facts ask for a stop.
+func saveArchive(t *testing.T, dir string, config devcluster.Config, fill func(site) releasedFacts) {
+	archive := filepath.Join(dir, *newRelease+".tar.gz")
+	if config.Storage != "" {
+		archive = filepath.Join(dir, *newRelease+bucketSuffix)
+	}
 	if _, err := os.Stat(archive); err == nil {
 		t.Fatal(archive, " exists, and must never change")
 	}
 	s := startSite(t, config)
+	s.ok(os.Mkdir(filepath.Join(s.Dir, backupDir), 0o700))
 	facts := fill(s)
 	s.awaitStatus(true, "")
+	facts.Level = bodyOf[api.Upgrade](s.admin("GET /v1/upgrade", "")).Level
+	if facts.Stopped {
+		s.ok(s.Stop())
+	}
 	s.Kill()
-	facts.Saved = time.Now()
+	facts.Saved, facts.GroupSize = time.Now(), config.GroupSize
 	s.ok(writeJSON(filepath.Join(s.Dir, factsFile), facts))
 
 	// The coordinator's directory and the cached views hold only addresses, and pages/ is a cache.
@@ -127,9 +137,7 @@ func (s site) fillRelease(doubted time.Time) releasedFacts {
 		s.admin("POST /v1/tenants/cold/sleep", "").is(http.StatusOK)
 	}
 	facts.History = slices.Delete(facts.History, 8, len(facts.History)-2) // each costs the test a fork
-	place := filepath.Join(s.Dir, backupDir)
-	s.ok(os.Mkdir(place, 0o700))
-	s.terminal().Prints("Snapshot", "backup run", place)
+	s.terminal().Prints("Snapshot", "backup run", backupDir)
 	for _, name := range []string{"imported", "sparse", "held", "gone", doubtedTenant} { // so that none holds the logs' fronts
 		s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK)
 	}

@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,17 +17,23 @@ import (
 	"paddock/internal/base/fault"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/storage/s3/s3test"
 )
 
 const (
-	releasedDir = "testdata/released"
-	backupDir   = "backup"
-	factsFile   = "facts.json"
+	releasedDir  = "testdata/released"
+	backupDir    = "backup"
+	quickRelease = "0.3.0" // whose archives are opened even without the tag "long"
+	bucketSuffix = "-bucket.tar.gz"
+	factsFile    = "facts.json"
 )
 
 // releasedFacts is what clients knew of a saved cluster when its nodes were killed.
 type releasedFacts struct {
 	Saved      time.Time
+	Stopped    bool // cleanly, in place of the kill
+	Level      int  // 0 up to 0.3.0
+	GroupSize  int  // of its stores, or 0 for the default
 	AdminToken string
 	Tenants    map[string]releasedTenant
 	History    []releasedPoint
@@ -46,6 +54,8 @@ type releasedFacts struct {
 	Doubted        time.Time // which may be on either side of a commit of doubtedTenant
 	DeletedEarlier string    // a tenant that was as Template says
 	LastAudited    string    // part of an event that storage didn't have yet
+
+	Features *releasedFeatures `json:",omitempty"` // only in the archives of featuresDir
 }
 
 type releasedTenant struct {
@@ -99,63 +109,84 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 	if *newRelease != "" {
 		saveRelease(t)
 	}
-	archives, _ := filepath.Glob(releasedDir + "/*.tar.gz")
-	if len(archives) == 0 {
-		t.Fatal("there is no archive in ", releasedDir)
-	}
-	for _, archive := range archives {
-		t.Run(filepath.Base(archive), func(t *testing.T) {
-			s, facts := startReleased(t, archive)
-			s.holds(facts)
-			if facts.LastAudited != "" {
-				s.awaitAudited(facts.LastAudited)
-			}
-			s.operator().Prints("at level 1, and every node can run at level 2", "upgrade status")
-			s.operator().Prints("at level 2", "upgrade finish")
-			// Again from storage alone, now that this version has written on top of the old one.
-			for name := range facts.Tenants {
-				s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK)
-			}
-			for _, worker := range s.Role("worker") {
-				s.ok(worker.Wipe())
-			}
-			s.ok(s.Restart(t.Context()))
-			s.holds(facts)
+	onEachArchive(t, releasedDir, site.opensWhole)
+}
 
-			for i, point := range facts.History {
-				name := fmt.Sprint("past-", i)
-				s.admin("POST /v1/tenants/"+point.Tenant+"/fork", fmt.Sprintf(`{"name": %q, "at_txid": %d}`, name, point.TXID)).is(http.StatusCreated)
-				if s.content(s.token(name, "")) != point.Content {
-					t.Errorf("%s has changed at txid %d", point.Tenant, point.TXID)
+func onEachArchive(t *testing.T, dir string, test func(site, releasedFacts)) {
+	openAll := func(t *testing.T, endpoint string) {
+		archives, _ := filepath.Glob(dir + "/*.tar.gz")
+		archives = slices.DeleteFunc(archives, func(name string) bool { return strings.HasSuffix(name, bucketSuffix) != (endpoint != "") })
+		if len(archives) == 0 {
+			t.Fatal("there is no such archive in ", dir)
+		}
+		for _, archive := range archives {
+			t.Run(filepath.Base(archive), func(t *testing.T) {
+				if filepath.Base(archive) != quickRelease+".tar.gz" {
+					devtest.Long(t)
 				}
-			}
-			if s.content(s.create("new", `{"template": "ledger"}`)) != facts.Template {
-				t.Error("the template or the migration has changed")
-			}
-			if facts.Kept != "" {
-				s.holdsWhatTheSecondReleaseAdded(facts)
-			}
-			if !facts.Doubted.IsZero() {
-				s.holdsWhatTheThirdReleaseAdded(facts)
-			}
-			for _, tenant := range facts.Tenants {
-				s.sql(tenant.Token, "INSERT INTO t(v) VALUES ('new') RETURNING v").gives("new")
-			}
-			if facts.Kept != "" && len(s.Role("store")) > 0 { // a new cluster, whose id is not the release's, takes its backup and its tokens
-				s.ok(s.StartAfresh(t.Context()))
-				s.sql(facts.Tenants["cold"].Token, "SELECT 1").refused(api.Unauthorized)
-				s.terminal().Prints("^paddock-admin-", "backup restore-cluster --keep-tokens", filepath.Join(s.Dir, backupDir))
-				if cold := facts.Tenants["cold"]; s.content(cold.Token) != cold.Content {
-					t.Error("the restored cluster has other content")
-				}
-			}
-		})
+				test(startReleased(t, archive, endpoint))
+			})
+		}
+	}
+	t.Run("stores", func(t *testing.T) { openAll(t, "") })
+	t.Run("bucket", func(t *testing.T) {
+		devtest.Long(t)
+		openAll(t, s3test.Start(t)) // one server for all, since it is slow to start
+	})
+}
+
+func (s site) opensWhole(facts releasedFacts) {
+	t := s.t
+	s.holds(facts)
+	if facts.LastAudited != "" {
+		s.awaitAudited(facts.LastAudited)
+	}
+	if got := bodyOf[api.Upgrade](s.admin("GET /v1/upgrade", "")); got.Level != max(1, facts.Level) || got.Target != 2 || len(got.Blocking) > 0 {
+		t.Fatalf("got %+v, want level %d, and every node able to run at level 2", got, max(1, facts.Level))
+	}
+	s.operator().Prints("at level 2", "upgrade finish")
+	// Again from storage alone, now that this version has written on top of the old one.
+	for name := range facts.Tenants {
+		s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK)
+	}
+	for _, worker := range s.Role("worker") {
+		s.ok(worker.Wipe())
+	}
+	s.ok(s.Restart(t.Context()))
+	s.holds(facts)
+
+	for i, point := range facts.History {
+		name := fmt.Sprint("past-", i)
+		s.admin("POST /v1/tenants/"+point.Tenant+"/fork", fmt.Sprintf(`{"name": %q, "at_txid": %d}`, name, point.TXID)).is(http.StatusCreated)
+		if s.content(s.token(name, "")) != point.Content {
+			t.Errorf("%s has changed at txid %d", point.Tenant, point.TXID)
+		}
+	}
+	if s.content(s.create("new", `{"template": "ledger"}`)) != facts.Template {
+		t.Error("the template or the migration has changed")
+	}
+	if facts.Kept != "" {
+		s.holdsWhatTheSecondReleaseAdded(facts)
+	}
+	if !facts.Doubted.IsZero() {
+		s.holdsWhatTheThirdReleaseAdded(facts)
+	}
+	for _, tenant := range facts.Tenants {
+		s.sql(tenant.Token, "INSERT INTO t(v) VALUES ('new') RETURNING v").gives("new")
+	}
+	if facts.Kept != "" && len(s.Role("store")) > 0 { // a new cluster, whose id is not the release's, takes its backup and its tokens
+		s.ok(s.StartAfresh(t.Context()))
+		s.sql(facts.Tenants["cold"].Token, "SELECT 1").refused(api.Unauthorized)
+		s.terminal().Prints("^paddock-admin-", "backup restore-cluster --keep-tokens", filepath.Join(s.Dir, backupDir))
+		if cold := facts.Tenants["cold"]; s.content(cold.Token) != cold.Content {
+			t.Error("the restored cluster has other content")
+		}
 	}
 }
 
 // startReleased starts this version on an archive's disks, with the clocks set back to when it was
-// saved, so that no receipt and no history has expired.
-func startReleased(t *testing.T, archive string) (site, releasedFacts) {
+// saved, so that no receipt and no history has expired. Only an archive with no stores needs an S3 endpoint.
+func startReleased(t *testing.T, archive, endpoint string) (site, releasedFacts) {
 	dir := t.TempDir()
 	tar(t, "-xzf", archive, "-C", dir)
 	var facts releasedFacts
@@ -168,11 +199,11 @@ func startReleased(t *testing.T, archive string) (site, releasedFacts) {
 		err = writeJSON(plan, fault.Plan{ClockSkew: time.Until(facts.Saved.Add(time.Hour))})
 	}
 	stores, _ := filepath.Glob(filepath.Join(dir, "store-*"))
-	config := devcluster.Config{Dir: dir, Coordinators: 1, Stores: len(stores), UnusedStores: true, Prepare: func(n *devcluster.Node) {
+	config := devcluster.Config{Dir: dir, Coordinators: 1, Stores: len(stores), GroupSize: facts.GroupSize, UnusedStores: true, Prepare: func(n *devcluster.Node) {
 		n.Env = append(n.Env, "PADDOCK_FAULT_FILE="+plan)
 	}}
 	if err == nil && len(stores) == 0 {
-		config.Storage = newBucket(t)
+		config.Storage = s3test.Location(endpoint, savedPrefix)
 		err = loadBucket(t, config.Storage, filepath.Join(dir, bucketDir))
 	}
 	if err != nil {

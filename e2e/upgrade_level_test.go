@@ -74,7 +74,7 @@ func TestRecordsAreCompressedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 	s.Kill()
 	for _, name := range []string{"worker-0", "store-0", "coordinator-0"} {
 		s.install(*earlierProgram, s.Node(name))
-		s.refusesAs("-1", s.Node(name), "too old: it runs at level 1, and the cluster is at level 2. Run release 0.4,")
+		s.refusesAs("-1", s.Node(name), "too old: it runs at level 1, and the cluster is at level 2. Run release 0.4.0,")
 	}
 	roll("", "0", s.Nodes...)
 	s.sql(token, count).gives("4")

@@ -99,6 +99,7 @@ func TestInAFullStopNoWorkerWaitsForStoresThatHaveGone(t *testing.T) {
 }
 
 func TestOnlyReleasesThatFitTheLevelRun(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{})
 	term, before, after := s.operator(), t.TempDir(), t.TempDir()
@@ -106,7 +107,7 @@ func TestOnlyReleasesThatFitTheLevelRun(t *testing.T) {
 	term.Prints("at level 2", "upgrade finish")
 	term.Prints("", "backup run "+before)
 	worker := s.Node("worker-2")
-	s.refusesAs("2", worker, "too new: it runs at level 3, and the cluster is at level 2. Run release 0.4 or next")
+	s.refusesAs("2", worker, "too new: it runs at level 3, and the cluster is at level 2. Run release 0.4.0 or next")
 
 	s.restartAs("1", s.Nodes...)
 	s.must(s.WaitReady(t.Context()))

@@ -31,3 +31,26 @@ A tester listed what no archive had. Much of it is written only after trouble, o
 | A bound volume of receipts | Checkpoints 48 answers of 650 kB, which are too large to merge |
 
 The catalogs of those 48 checkpoints compress badly. With three stores' copies and the backup's, the archive had 1.8 MB, so only the bucket's has them.
+
+## The check before 0.4.0
+
+A tester (a model) built 0.1.0, 0.2.0 and 0.3.0, and upgraded each straight to 0.4.0 by the changelog's steps: on stores and on SeaweedFS, after a clean stop and after a kill under load. That made twelve runs.
+
+Each cluster had about 140 tenants, with pages of 512 bytes to 64 KiB, and one of over 100 MB. They had indexes on expressions, virtual tables, migrations, forks, a restore, deleted tenants, limits, rotated keys, revoked tokens and 300 receipts.
+Plain SQLite ran the same statements on a copy of each tenant, and was the judge. Rows, history, receipts and tokens were compared at level 1, and again after `upgrade finish`, feeds, a fix, a branch and a kill.
+They were compared a third time in a cluster restored from the continuous backup, and a fourth in one restored from the old release's snapshot, if it had backups. Nothing was lost or changed.
+
+Three first alarms were the tester's wrong guesses. Named tokens never outlast a restore, an export doesn't wait for migrations, and 0.3.0 hadn't yet listed a tenant that had just been deleted.
+
+| Of 0.3.0, against 0.4.0 | Result |
+|---|---|
+| The Go client's end-to-end tests, directly and through either release's proxy | All passed. Its examples compile against the new client |
+| The JavaScript and stock clients' tests, directly and through the new proxy | Two changes showed, and the changelog had both: a URL with no last slash, and infinite floats |
+| The proxy | Transactions of `@tursodatabase/serverless` are refused through it. The upgrade's steps had left the proxies out, and now have them |
+| `backup run` | It makes snapshots that only 0.4.0 can read, and refuses a place once 0.4.0 has written to it. So the steps now give the last old backup a place of its own |
+| Twenty tests of its commands and API | Only deliberate changes showed: tenants that are behind refuse writes, a dump can be imported, a WebSocket's path is no longer a 404, and that slash again |
+
+The archives had lacked small pages, indexes on expressions, virtual tables, a clean stop, and a bucket before 0.3.0. `shapes/` now has those, from each release's own program.
+`features/` has what came with 0.4.0. Its facts include what clients keep, such as feeds' cursors and a replica's frames, since those are formats too.
+
+The client had a retry for clusters of 0.1.0, which was deleted. Workers still take `paddock-mux/1`, which costs one constant, because 0.3.0's manual offered it to anyone who writes a client.

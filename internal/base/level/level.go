@@ -28,8 +28,8 @@ const oldest, newest = First, Second
 
 // releases has the release that brought each level. No row is ever deleted, since errors name them.
 var releases = map[Level]string{
-	First:  "0.4",
-	Second: "0.4",
+	First:  "0.4.0",
+	Second: "0.4.0",
 }
 
 // Own is this process's tracker.
