@@ -148,6 +148,8 @@ func fullCases() []testCase {
 		under("full", variants{fullHeads: fullHeads{full: true, markSkipsFloor: true}}, "naive/W1-skips-recovered/big", 26, 3, 1, 0, plain),
 		c("off/W2-delegates", 22, 2, 1, 0, fullHeads{delegatesWhileBound: true}, delegating),
 		c("naive/W2-once-sent", 22, 2, 1, 0, fullHeads{freeOnceSent: true}, plain),
+		c("ok/one-word-without-twins", 24, 2, 1, 1, fullHeads{oneConfirms: true}, delegating),
+		c("naive/W3-any-answers", 22, 2, 1, 0, fullHeads{anyAnswers: true, oneConfirms: true}, plain),
 		c("ok/any-answers", 22, 2, 1, 0, fullHeads{anyAnswers: true}, plain),
 		c("off/W3-both-lost", 22, 2, 1, 0, fullHeads{bothLost: true}, unreadNotes),
 		c("naive/W3-by-setting", 22, 2, 1, 0, fullHeads{bySetting: true}, plain),

@@ -122,7 +122,7 @@ func (n *Node) onConfirmed(from string, m *Message) {
 	if c.roll != m.Roll {
 		c.roll, c.known = m.Roll, 0
 	}
-	c.known = max(c.known, m.Known+uint64(len(m.Closed)))
+	c.known, c.lateUntil = max(c.known, m.Known+uint64(len(m.Closed))), 0
 
 	answered := 0
 	for ; answered < len(c.pleas) && (c.pleas[answered].round <= m.Round || fault.Off(fault.R1Round)); answered++ {

@@ -28,7 +28,7 @@ const (
 type filling struct {
 	on      bool
 	late    map[string]time.Duration // until when, by standby
-	held    []*Tenure                // those whose commits have waited for a third member since the last tick
+	held    []*Tenure                // those whose answers have waited for a third member since the last tick
 	marking int                      // how many heads are on their way that only set or clear the mark
 }
 
@@ -132,12 +132,15 @@ func (t *Tenure) held() bool {
 	return t.own != nil && t.serving() && len(t.waiters) > 0 && min(t.quorum(), t.expected) > t.committed
 }
 
+// awaitsThird says whether an answer waits only for a third member's disk or word.
+func (t *Tenure) awaitsThird() bool { return t.held() || t.readHeld() }
+
 // tickHeld finds the members that are late.
 func (n *Node) tickHeld() {
 	n.filling.held = slices.DeleteFunc(n.filling.held, func(t *Tenure) bool {
 		t.findLateDisks()
 		t.findLateWords()
-		t.holding = t.held() || t.readHeld()
+		t.holding = t.awaitsThird()
 		return !t.holding
 	})
 }
@@ -160,7 +163,7 @@ func (t *Tenure) findLateDisks() {
 func (t *Tenure) publishMark() {
 	n := t.node
 	due := t.bound && !t.wanted || !t.head.Full && t.mayMark()
-	if !due || n.now < t.retryAt || n.filling.marking >= slots[repair] && !t.held() {
+	if !due || n.now < t.retryAt || n.filling.marking >= slots[repair] && !t.awaitsThird() {
 		return
 	}
 	head := t.head

@@ -68,12 +68,6 @@ func TestACopyOfARunningWorkerAllowsNoStaleRead(t *testing.T) {
 	}
 }
 
-func (w *scripted) askToRead() *error {
-	answer := new(errPending)
-	w.tenure.Await(w.tenure.Last(), true, func(err error) { *answer = err })
-	return answer
-}
-
 func TestReadsUnderAFullHeadNeedNoStorageAndNoDisk(t *testing.T) {
 	s, a := fullScript(t)
 	present := s.storage
@@ -97,7 +91,7 @@ func TestALateStandbyHoldsReadsOnlyUntilTheMarkIsCleared(t *testing.T) {
 			s.tick(40)
 			number := s.head().Lease
 			s.workers[late].held = true
-			answer := a.askToRead()
+			answer := a.await(true)
 			s.watch = func() {
 				if *answer == nil && s.head().Full && s.workers[late].held {
 					t.Fatal("one standby has confirmed a read under a full head")
@@ -117,7 +111,7 @@ func TestALateStandbyHoldsReadsOnlyUntilTheMarkIsCleared(t *testing.T) {
 func TestWithoutStorageAReadWaitsForItsLateStandby(t *testing.T) {
 	s, a := fullScript(t)
 	s.storage, s.workers["c"].held = unsureStorage{s.storage, true}, true
-	answer := a.askToRead()
+	answer := a.await(true)
 	if s.tick(20); !errors.Is(*answer, errPending) {
 		t.Fatalf("without storage or the standby: %v", *answer)
 	}
@@ -165,5 +159,28 @@ func TestSurvivorsThatAreBothAskedTakeOverSoonAfterTheLaterStart(t *testing.T) {
 				t.Errorf("with starts %d ticks apart, %d more ended under %+v", apart, ticks, s.head())
 			}
 		})
+	}
+}
+
+func TestAReadThatWaitsClearsItsMarkAheadOfIdleTenants(t *testing.T) {
+	s, a := fullScript(t)
+	s.tick(40)
+	a.filling.marking, s.workers["c"].held = slots[repair], true
+	answer := a.await(true)
+	if s.tick(4); *answer != nil {
+		t.Errorf("after 100 ms: %v", *answer)
+	}
+}
+
+func TestAStandbyThatAnswersAgainCostsNoOtherTenantItsMark(t *testing.T) {
+	s, a := fullScript(t)
+	s.tick(40)
+	c := a.confirmer("c")
+	c.lateUntil = a.now + lateFor // for another tenant's read, whose round it now answers
+	a.want(c, atOnce)
+	s.run()
+	answer := a.await(true)
+	if s.run(); *answer != nil || !s.head().Full {
+		t.Errorf("%v, under %+v", *answer, s.head())
 	}
 }
