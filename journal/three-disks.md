@@ -188,3 +188,7 @@ The three cuts, their traffic and the history's check are as before. A fourth cu
 It passed with over ten runnable threads for each core. It fails if marks are never set, and if takeovers ignore them.
 
 A developer (a model) who wrote neither form read the trial that now judges each tenant by its stored head. It is stricter than the one that it replaced: it keeps the three busy cuts, and holds every tenant to every cut.
+
+## A test of the exact rule
+
+An independent tester (a model) found [two faults of timing](bugs/late-standby-holds-reads-too-long.md) in it, and no stale read.

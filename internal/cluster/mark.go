@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"slices"
@@ -51,27 +50,29 @@ type marks struct {
 	clocks   sync.Map      // by worker: at least how far its clock is ahead of this one's
 	mapSeen  atomic.Uint64 // the version of the map of slots at the last write
 
+	save, finishSaving func() // see [cache.keep]
+
 	mu    sync.Mutex
 	known map[string]lease.Version // this worker's, and those of others that storage has fallen short of
 }
 
-// loadMark takes a missing file for the operator's word that the storage is right. Whatever is cached may then
-// be from a history that storage lacks, and whose versions and file names it will use again.
+// loadMark takes a missing file for the operator's word that the storage is right, and a damaged one knows no better.
+// Whatever is cached may then be from a history that storage lacks, and whose versions and file names it will use again.
 func (b *Binding) loadMark(caches []string) error {
 	n, file := b.node, b.node.cache("mark")
 	var own mark
-	if _, err := os.Stat(file.path); errors.Is(err, fs.ErrNotExist) {
+	if !file.load(&own) {
 		for _, path := range append(caches, n.cache("record").path) {
 			if err := os.RemoveAll(path); err != nil {
 				return err
 			}
 		}
-		own.Stranger = true
+		own = mark{Stranger: true}
 		file.save(own)
 	}
-	file.load(&own)
 	b.marks = marks{written: make(chan struct{}, 1), known: map[string]lease.Version{n.config.Name: own.Version}}
 	b.marks.stranger.Store(own.Stranger)
+	b.marks.save, b.marks.finishSaving = file.keep(b.markToSave)
 	groups, ok := b.storage.(grouped)
 	if !ok {
 		groups = oneGroup{}
@@ -191,9 +192,8 @@ func (b *Binding) checkMarks(others int) error {
 // watch looks at storage until the node closes, and leaves a mark that covers all that the worker wrote.
 func (b *Binding) watch() {
 	n := b.node
-	save, finish := n.cache("mark").keep(b.markToSave)
-	defer finish()
-	defer save()
+	defer b.marks.finishSaving()
+	defer b.marks.save()
 	var written bool
 	var saved map[int]olddisk.Rumour
 	for closing := false; !closing; {
@@ -221,7 +221,7 @@ func (b *Binding) watch() {
 		}
 		if newest := b.landmarks.Rumours(0); written || !maps.Equal(newest, saved) { // even if the first group is down
 			saved = newest
-			save()
+			b.marks.save()
 		}
 		switch {
 		case err == nil:

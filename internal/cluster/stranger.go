@@ -10,6 +10,7 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/storage"
 )
 
 // A worker that starts without a mark is a stranger to its storage: it can't tell that from an old copy. Its mark says so until
@@ -47,7 +48,7 @@ func (a *Acquaintance) seek() {
 		return
 	}
 	a.first = a.records.Current()
-	if a.first.Blank() && !b.node.hadLog { // a new cluster has had no tenant to lose
+	if a.newCluster() {
 		a.settle()
 	}
 	close(a.enrolled)
@@ -57,9 +58,19 @@ func (a *Acquaintance) seek() {
 	}
 }
 
+// newCluster says whether there has surely been no tenant to lose. The record of an earlier release is blank even if there has.
+func (a *Acquaintance) newCluster() bool {
+	n := a.binding.node
+	if !a.first.Blank() || n.hadLog {
+		return false
+	}
+	used, err := storage.EverUsed(n.ctx, a.records.storage)
+	return err == nil && !used
+}
+
 func (a *Acquaintance) settle() {
 	a.binding.marks.stranger.Store(false)
-	signal(a.binding.marks.written) // which has the mark saved
+	a.binding.marks.save()
 	a.sure.Store(true)
 }
 
@@ -74,7 +85,7 @@ func (a *Acquaintance) inquire(workers []string) (strangers int, _ error) {
 	for i, heard := range a.binding.exchangeAll(ctx, workers, readTimeout) {
 		if heard.Stranger {
 			strangers++
-		} else if heard.Lease != 0 {
+		} else if answered := heard.Clock != 0; answered && (proof == nil || heard.Lease != 0) { // a new cluster's marks are 0 for a second
 			proof = map[string]lease.Version{workers[i]: heard.Version}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"paddock/internal/storage"
+	"paddock/internal/storage/storagetest"
 )
 
 // withWorker runs a worker while it does something, and stops it cleanly.
@@ -32,6 +33,16 @@ func change(t *testing.T, r *Records, edit func(*Record)) {
 
 func TestAnEraEndsOnceAfterTheMarksWereDeleted(t *testing.T) {
 	t.Parallel()
+	eraEndsOnceAfter(t, os.Remove)
+}
+
+func TestAnEraEndsOnceAfterTheMarksWereDamaged(t *testing.T) {
+	t.Parallel()
+	eraEndsOnceAfter(t, func(path string) error { return os.Truncate(path, 0) })
+}
+
+func eraEndsOnceAfter(t *testing.T, lose func(path string) error) {
+	t.Helper()
 	dir, s := t.TempDir(), founded(t)
 	era := func() (era string) {
 		withWorker(t, "a", dir, s, func(a *Acquaintance, r *Records) {
@@ -45,7 +56,7 @@ func TestAnEraEndsOnceAfterTheMarksWereDeleted(t *testing.T) {
 	if created, restarted := era(), era(); created != first || restarted != first {
 		t.Errorf("a new cluster went from era %q to %q and %q", first, created, restarted)
 	}
-	must(t, os.Remove(filepath.Join(dir, "cluster", "mark")))
+	must(t, lose(filepath.Join(dir, "cluster", "mark")))
 	work(t, dir, s, "x") // which serves no replica
 	if second, restarted := era(), era(); second == first || restarted != second {
 		t.Errorf("the era went from %q to %q and %q", first, second, restarted)
@@ -63,4 +74,32 @@ func TestAStrangerThatIsAloneNeitherServesReplicasNorEndsTheirEra(t *testing.T) 
 		change(t, r, func(r *Record) { r.NoteLoss() })
 		must(t, a.Ensure(t.Context()))
 	})
+}
+
+// The record of release 0.3 doesn't say that the cluster is used.
+func TestACopyFromBeforeTheUpgradeIsNoNewCluster(t *testing.T) {
+	t.Parallel()
+	s := founded(t)
+	must(t, s.Publish(t.Context(), "acme", storagetest.Head(1, 1)))
+	withWorker(t, "a", t.TempDir(), s, func(a *Acquaintance, r *Records) {
+		if must(t, a.Ensure(t.Context())); r.Current().Era("acme") == new(Record).Era("acme") {
+			t.Error("no era has begun")
+		}
+	})
+}
+
+func TestANewClustersWorkerVouchesBeforeItHasRaisedItsMark(t *testing.T) {
+	t.Parallel()
+	s := founded(t)
+	withWorker(t, "a", t.TempDir(), s, func(_ *Acquaintance, r *Records) { change(t, r, func(r *Record) { r.Used = true }) })
+	first := unwatched(t, "a", unchecked{s})
+	first.marks.stranger.Store(false)
+	late := dial(t, "b", Worker, first.node)
+	learnsOf(t, late, first.node)
+	b, err := late.UseStorage(unchecked{s}, "")
+	must(t, err)
+	r := open(t, late, b.Storage())
+	if err := b.Acquaint(r).Ensure(t.Context()); err != nil || len(r.Current().Losses) > 0 {
+		t.Errorf("got %v, and the losses %v", err, r.Current().Losses)
+	}
 }

@@ -101,3 +101,15 @@ func ScanLeases(ctx context.Context, s Storage) (leases []Entry, _ error) {
 	}
 	return leases, nil
 }
+
+// EverUsed says whether storage has had a tenant or a template, or the beginning of one.
+func EverUsed(ctx context.Context, s Storage) (bool, error) {
+	for _, prefix := range []string{"", TemplatePrefix} {
+		for page, err := range Pages(ctx, s, prefix, "", 1) {
+			if err != nil || len(page.Entries) > 0 {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}

@@ -13,12 +13,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 3 | 14 | 11 | 0 | 6 | 6 | 0 |
 | [backups](#backups) | 21 | 9 | 2 | 11 | 7 | 5 | 0 |
-| [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 2 | 0 |
+| [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 3 | 0 |
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 17 | 1 | 4 | 3 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 24 | 9 | 5 | 1 |
-| [clients](#clients) | 11 | 12 | 2 | 14 | 23 | 9 | 2 |
+| [clients](#clients) | 11 | 13 | 2 | 14 | 23 | 9 | 2 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 9 | 0 |
 
@@ -389,6 +389,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A tenant waits without bound when its writer is gone and a standby has restarted](unbounded-wait-standby-restarted.md) |
 | refusal | [After a writer's short pause, a SELECT that is reading pages gets 504](pause-cuts-off-page-reads.md) |
 | refusal | [The death of a standby failed a large commit](standby-crash-fails-large-commit.md) |
+| minor | [On three disks, a late standby held reads too long, and cost tenants their mark after it was back](late-standby-holds-reads-too-long.md) |
 | minor | [Each move restarts the checkpoint timer, so a commit may never reach storage](moves-postpone-checkpoint.md) |
 | minor | [After a swap of standbys, the status could say "not redundant" though nothing had failed](swap-counts-as-repair.md) |
 
@@ -598,6 +599,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The Go client didn't mark a RELEASE that may have committed as `ErrOutcomeUnknown`](release-unknown-unmarked.md) |
 | wrong | [An embedded replica keeps lost rows after storage has gone back to a copy](replicas-keep-rows-that-an-old-copy-lacks.md) |
 | wrong | [An embedded replica keeps lost rows after `store --accept-loss`](replicas-keep-rows-that-stores-lost.md) |
+| wrong | [An embedded replica keeps lost rows on a copy from before the upgrade, or beside a damaged mark](replicas-trust-storage-without-a-mark.md) |
 | wrong | [`DB.Script` reported a rollback of a write that had applied](savepoint-name-cut-short.md) |
 | wrong | [A time that `database/sql` scanned into a string no longer found its row](scanned-time-misses-its-row.md) |
 | leak | [One `retryingFetch` sent a cluster's token and SQL to another cluster, and from https to http](js-crosses-clusters.md) |

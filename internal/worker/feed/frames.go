@@ -17,8 +17,8 @@ import (
 // It then gets those again, over its later content. That is right once it has them all, so every answer is one transaction,
 // which runs to the end of its generation. The writer sees to it that this end isn't before them. See journal/embedded-replicas.md.
 
-var errOtherHistory = api.Errorf(api.StartAfresh, "this replica is of another tenant, or of a history that the tenant no longer has, "+
-	"as after a restore of the cluster or `paddock accept-loss`: delete the replica's files, and open it again")
+var errOtherHistory = api.Errorf(api.StartAfresh, "this replica is of another tenant, or of a history that the tenant may no longer have, "+
+	"as after a restore of the cluster, the loss of all workers' disks or `paddock accept-loss`: delete the replica's files, and open it again")
 
 // generations are one tenant's, as far as a tail shows them.
 type generations struct {

@@ -52,23 +52,11 @@ func (r *Restorer) noteEarlierUse(ctx context.Context) error {
 	if !r.cfg.Records.Current().Blank() {
 		return nil
 	}
-	used, err := EverUsed(ctx, r.Storage)
+	used, err := storage.EverUsed(ctx, r.Storage)
 	if used {
 		_, err = r.cfg.Records.MarkUsed(ctx)
 	}
 	return err
-}
-
-// EverUsed says whether storage has had a tenant or a template, or the beginning of one.
-func EverUsed(ctx context.Context, s storage.Storage) (bool, error) {
-	for _, prefix := range []string{"", storage.TemplatePrefix} {
-		for page, err := range storage.Pages(ctx, s, prefix, "", 1) {
-			if err != nil || len(page.Entries) > 0 {
-				return err == nil, err
-			}
-		}
-	}
-	return false, nil
 }
 
 // A round is a worker's work on a restore, until the command is run again.

@@ -53,7 +53,7 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 	}
 	used := !record.Blank()
 	if !used { // or else a listing would need the place, which this order may be about to mend
-		if used, err = restore.EverUsed(ctx, f.Storage); err != nil {
+		if used, err = storage.EverUsed(ctx, f.Storage); err != nil {
 			return api.Token{}, noStorage(err)
 		}
 	}

@@ -6,9 +6,9 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/storage/storagetest"
-	"paddock/internal/worker/restore"
 )
 
 func TestAClusterThatHasHadATenantTakesNoWholeBackup(t *testing.T) {
@@ -19,13 +19,13 @@ func TestAClusterThatHasHadATenantTakesNoWholeBackup(t *testing.T) {
 		t.Errorf("a restore into the backup's own storage gave %v", err)
 	}
 	_, _ = heads.Claim(t.Context(), "asked-for", 1) // which is all that a request for a missing name leaves
-	if used, err := restore.EverUsed(t.Context(), heads); err != nil || used {
+	if used, err := storage.EverUsed(t.Context(), heads); err != nil || used {
 		t.Errorf("after a mere request it counts as used: %v, %v", used, err)
 	}
 	for name, tenant := range map[string]lease.TenantID{"failed-import": {}, "purged": lease.NewTenantID()} {
 		heads := memory.New()
 		_ = heads.Publish(t.Context(), name, lease.Head{Version: lease.Version{Lease: 1}, Deleted: true, Tenant: tenant}) // memory never fails
-		if used, err := restore.EverUsed(t.Context(), heads); err != nil || !used {
+		if used, err := storage.EverUsed(t.Context(), heads); err != nil || !used {
 			t.Errorf("with %s it counts as used: %v, %v", name, used, err)
 		}
 	}
