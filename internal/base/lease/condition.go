@@ -2,7 +2,7 @@ package lease
 
 // An Offer is the part of an answer's wait that a trusted proxy will do. The zero value offers nothing.
 type Offer struct {
-	Replica ReplicaID // that it has asked a standby about, since the request reached it (R3)
+	Replica ReplicaID // that it asks a standby about, after the request has reached it (R3)
 	Near    bool      // that standby is much nearer to it than the writer is, so it would also ask about an fsync (R5)
 }
 

@@ -19,6 +19,8 @@ const (
 	leastPatience, patientFor = 3 * time.Millisecond, 3
 	// resurveyAfter is the age at which a round trip is measured again, though no request needs the standby.
 	resurveyAfter = time.Second
+	// resurveyEvery does the same among questions that wait for a disk, and so tell no distance.
+	resurveyEvery = 16
 )
 
 // A Judge finds out whether a condition holds of one of a worker's replicas, and calls verdict once. Neither may block.
@@ -69,7 +71,11 @@ func (c *Client) Distance(at time.Time) (time.Duration, bool) {
 func (c *Client) Ask(about lease.Condition, at time.Time) *Question {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.ask(about, at.Sub(c.born))
+	now := at.Sub(c.born)
+	if about.Stored.TXID != 0 && c.asked%resurveyEvery == 0 {
+		c.ask(lease.Condition{}, now)
+	}
+	return c.ask(about, now)
 }
 
 func (c *Client) ask(about lease.Condition, now time.Duration) *Question {

@@ -26,3 +26,23 @@ func TestOneVerdictTellsAWorkersDistance(t *testing.T) {
 		}
 	})
 }
+
+func TestTheDistanceIsFollowedAmongQuestionsAboutTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer near.Close()
+		roundTrip, worker := 5*time.Millisecond, duplex.New(far, nil)
+		worker.Start(NewServer(worker, nil, func(_ lease.Condition, verdict func(bool)) { time.AfterFunc(roundTrip, func() { verdict(true) }) }))
+		c := NewClient(duplex.New(near, nil), 1, new(Vigil))
+		for _, roundTrip = range []time.Duration{5 * time.Millisecond, time.Millisecond} {
+			for range resurveyEvery {
+				c.Ask(lease.Condition{Stored: lease.Pos{TXID: 1}}, time.Now())
+				time.Sleep(2 * roundTrip)
+			}
+			synctest.Wait()
+			if got, _ := c.Distance(time.Now()); got != roundTrip {
+				t.Errorf("the distance is %v, want %v", got, roundTrip)
+			}
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"paddock/internal/base/fault"
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/mux"
 )
@@ -36,6 +37,7 @@ const (
 )
 
 // askBeside puts the question to the standby that should answer soonest, which is one in this zone if there is any.
+// A commit proves the lease by itself, so for a likely one the standby is chosen, but not yet asked.
 func (s *Sender) askBeside(r *Request, f *flight) (offer lease.Offer) {
 	var nearest *mux.Client
 	var least time.Duration
@@ -50,16 +52,19 @@ func (s *Sender) askBeside(r *Request, f *flight) (offer lease.Offer) {
 		}
 	}
 	if nearest != nil {
-		f.standby, f.question = nearest, nearest.Ask(lease.Condition{Replica: offer.Replica, Open: true}, f.times.Sent)
+		if f.standby, f.question = nearest, nil; !hrana.LikelyCommits(r.Body) {
+			f.question = nearest.Ask(lease.Condition{Replica: offer.Replica, Open: true}, f.times.Sent)
+		}
 		writer, _ := f.conn.Distance(f.times.Sent)
 		offer.Near = writer-least > max(least, muchNearer) || fault.Near()
 	}
 	return offer
 }
 
-// questionFor returns the one that an answer with a condition must wait for. If that names a record, the standby is asked again (R5).
+// questionFor returns the one that an answer with a condition must wait for, or nil if no standby was offered.
+// The standby is asked now if it hasn't been, or if the condition names a record (R5).
 func (f *flight) questionFor(c lease.Condition) *mux.Question {
-	if c.Stored.TXID != 0 && f.standby != nil {
+	if f.standby != nil && (f.question == nil || c.Stored.TXID != 0) {
 		f.standby, f.question = nil, f.standby.Ask(c, time.Now())
 	}
 	return f.question
@@ -83,7 +88,7 @@ func (s *Sender) confirm(ctx context.Context, to *way, r *Request, f *flight, an
 	switch {
 	case answer.Condition == lease.Condition{}:
 		r.Proof = ByWriter
-	case f.question != nil && vouched(f.questionFor(answer.Condition)):
+	case f.questionFor(answer.Condition) != nil && vouched(f.question):
 		r.Proof = Beside
 	case s.stillWrites(ctx, to, r, answer.Tenure):
 		r.Proof = Afterwards

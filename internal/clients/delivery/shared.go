@@ -46,7 +46,7 @@ type flight struct {
 	conn     *mux.Client
 	call     *mux.Call
 	question *mux.Question // that was asked beside it, if any
-	standby  *mux.Client   // that was asked, until it has been asked again
+	standby  *mux.Client   // that was offered, until it has been asked about the answer
 }
 
 func (r *Request) shares() bool { return r.Kind == Pipeline && r.Upload == nil }

@@ -74,7 +74,7 @@ func (h *headStart) Wake(call *mux.Call, answer *mux.Answer) {
 	switch {
 	case !final || answer.Condition == lease.Condition{}:
 		h.proceed(final)
-	case h.question == nil || h.questionFor(answer.Condition).Open():
+	case h.questionFor(answer.Condition) == nil || h.question.Open():
 		h.proceed(h.question != nil)
 	default:
 		h.question.Then(h.proceed)

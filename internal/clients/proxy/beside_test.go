@@ -35,6 +35,48 @@ func trusting(t *testing.T, serve func(*duplex.Conn)) string {
 	return worker.URL
 }
 
+const likelyCommit = `{"requests":[{"type":"execute","stmt":{"sql":"DELETE FROM t"}},{"type":"close"}]}`
+
+func TestNoStandbyIsAskedAboutACommitThatProvesItself(t *testing.T) {
+	t.Parallel()
+	const replica = 77
+	var offers, questions atomic.Int32
+	standby := trusting(t, func(c *duplex.Conn) {
+		c.Start(mux.NewServer(c, nil, func(c lease.Condition, verdict func(bool)) {
+			if c.Replica == replica {
+				questions.Add(1)
+			}
+			verdict(true)
+		}))
+	})
+	var writer string
+	answer := func(_ context.Context, in mux.Request[[]byte], slot *mux.Slot) {
+		if in.Offer.Replica == replica {
+			offers.Add(1)
+		}
+		a := mux.Answer{Status: http.StatusOK, Writer: "w", WriterURL: writer}
+		a.Standbys[0] = mux.Standby{URL: standby, Replica: replica}
+		slot.Answer(a)
+	}
+	writer = trusting(t, func(c *duplex.Conn) {
+		c.Start(mux.NewServer(c, answer, func(_ lease.Condition, verdict func(bool)) { verdict(false) }))
+	})
+	web := &http.Client{Transport: new(http.Transport)}
+	defer web.CloseIdleConnections()
+	for proxy := start(t, writer); offers.Load() < 50; {
+		req, _ := http.NewRequest(http.MethodPost, proxy.url+"/db/acme/v2/pipeline", strings.NewReader(likelyCommit))
+		req.Header.Set("Authorization", "Bearer token")
+		resp, err := web.Do(req)
+		if err != nil {
+			t.Fatal(err)
+		}
+		resp.Body.Close()
+	}
+	if n := questions.Load(); n > 0 {
+		t.Errorf("the standby was asked %d times", n)
+	}
+}
+
 func TestAnUnconfirmedAnswerLeavesOnlyWithAProof(t *testing.T) {
 	t.Parallel()
 	const replica, tenure = 77, 5
@@ -57,8 +99,10 @@ func TestAnUnconfirmedAnswerLeavesOnlyWithAProof(t *testing.T) {
 		{"closed", tenure, 0, true}, {"closed", tenure + 1, 0, false}, {"closed", 0, 0, false},
 		{"silent", tenure, 0, true}, {"silent", tenure + 1, 0, false}, {"silent", tenure + 1, 1, false},
 	} {
-		for _, unconfirmed := range []string{"unconfirmed", strings.Repeat("long ", mux.MaxCopied)} {
-			t.Run(fmt.Sprint(test, len(unconfirmed)), func(t *testing.T) {
+		long := strings.Repeat("long ", mux.MaxCopied)
+		for _, exchange := range [][2]string{{"{}", "unconfirmed"}, {"{}", long}, {likelyCommit, "unconfirmed"}, {likelyCommit, long}} {
+			request, unconfirmed := exchange[0], exchange[1]
+			t.Run(fmt.Sprint(test, len(request), len(unconfirmed)), func(t *testing.T) {
 				t.Parallel()
 				var entrusted atomic.Bool
 				var writer string
@@ -79,7 +123,7 @@ func TestAnUnconfirmedAnswerLeavesOnlyWithAProof(t *testing.T) {
 				web := &http.Client{Transport: new(http.Transport)}
 				defer web.CloseIdleConnections()
 				for proxy, began := start(t, writer), time.Now(); !entrusted.Load(); {
-					req, _ := http.NewRequest(http.MethodPost, proxy.url+"/db/acme/v2/pipeline", strings.NewReader("{}"))
+					req, _ := http.NewRequest(http.MethodPost, proxy.url+"/db/acme/v2/pipeline", strings.NewReader(request))
 					req.Header.Set("Authorization", "Bearer token")
 					resp, err := web.Do(req)
 					if err != nil {

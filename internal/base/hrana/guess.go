@@ -1,0 +1,25 @@
+package hrana
+
+import (
+	"bytes"
+
+	"paddock/internal/base/sqltext"
+)
+
+// LikelyCommits guesses whether a pipeline commits a change: it closes its stream, and either holds the write turn or
+// begins with a write. It only glances at the body, so nothing but speed may depend on it.
+func LikelyCommits(body []byte) bool {
+	const glance, firstWord = 1 << 10, 16
+	if !bytes.HasSuffix(body, []byte(`{"type":"close"}]}`)) {
+		return false
+	}
+	head := body[:min(len(body), glance)]
+	rest := head
+	for range 2 { // the first may be a BEGIN
+		_, rest, _ = bytes.Cut(rest, []byte(`"sql":"`))
+		if kind := sqltext.Classify(rest[:min(len(rest), firstWord)]); kind == sqltext.Insert || kind == sqltext.Modify {
+			return true
+		}
+	}
+	return HasTurn(head)
+}
