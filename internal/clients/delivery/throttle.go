@@ -20,6 +20,9 @@ const (
 	answersPerRefusal = 8
 	// calmAfter is how long after a worker has last shed a request each answer earns a whole place.
 	calmAfter = 2 * time.Second
+	// A window also doubles in each widenEvery in which nothing is shed, which a worker does sooner than that. Its places may all
+	// belong to requests that wait for a failover or a write turn, and then no answer comes to widen it.
+	widenEvery = 250 * time.Millisecond
 	// slowAfter is longer than an overloaded worker keeps a request. One gives up its place after one or two times that.
 	slowAfter = 1500 * time.Millisecond
 	// standingWait is the longest wait for a place, once some requests have waited without a break for [pace.MaxWait].
@@ -55,6 +58,7 @@ type throttle struct {
 	limit, resends float64
 	shedding       bool      // until an answer comes calmAfter shedAt
 	since, shedAt  time.Time // when it first and last shed a request meanwhile
+	widening       bool      // a timer will call widen
 }
 
 // A way has a throttle of its own. Requests that have to find their writer are slow and dear, and
@@ -148,12 +152,15 @@ func (t *throttle) overloaded() bool {
 	return t.shedding && t.shedAt.Sub(t.since) > burstLasts && t.backlog.floodedSince(time.Now())
 }
 
-// follow narrows a worker's indirect way along with its direct one. Otherwise a failover in an overload would
+// follow narrows an overloaded worker's indirect way along with its direct one. Otherwise a failover in an overload would
 // send it a whole window of forwards, which are held, and so never shed.
 func (t *throttle) follow(direct *throttle) {
 	direct.mu.Lock()
-	limit, since, shedAt := direct.limit, direct.since, direct.shedAt
+	limit, since, shedAt, overloaded := direct.limit, direct.since, direct.shedAt, direct.overloaded()
 	direct.mu.Unlock()
+	if !overloaded {
+		return
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.shedding, t.since, t.shedAt = true, since, shedAt
@@ -163,6 +170,21 @@ func (t *throttle) follow(direct *throttle) {
 func (t *throttle) resize(limit float64) {
 	t.limit = min(max(limit, 1), t.most)
 	t.gate.Resize(int(t.limit), slowAfter, t.length())
+	if t.limit < t.most && !t.widening {
+		t.widening = true
+		time.AfterFunc(widenEvery, t.widen)
+	}
+}
+
+// widen leaves a flood's window alone until the worker is calm, since each place too many would cost that a refusal.
+func (t *throttle) widen() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.widening = false
+	if quiet := time.Since(t.shedAt); quiet >= calmAfter || quiet >= widenEvery && !t.overloaded() {
+		t.limit *= 2
+	}
+	t.resize(t.limit)
 }
 
 // A place is what an attempt has got from a throttle.

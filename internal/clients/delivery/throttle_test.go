@@ -1,11 +1,14 @@
 package delivery
 
 import (
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"paddock/internal/base/pace"
 	"paddock/internal/base/timing"
 )
 
@@ -35,4 +38,57 @@ func TestACrowdedWayIsKeptForTenantsThatAreAtWork(t *testing.T) {
 	if s.wayTo(w, request("cold")) == direct || s.wayTo(w, request("busy")) != direct {
 		t.Error("the rest of the direct way should be for the busy tenant alone")
 	}
+}
+
+// shedFor has a worker shed a request every 10 ms, with so many held up in all.
+func shedFor(long time.Duration, heldUp int, direct, indirect *throttle) {
+	for range heldUp {
+		direct.backlog.join(new(Request))
+	}
+	for range long / (10 * time.Millisecond) {
+		time.Sleep(10 * time.Millisecond)
+		direct.backlog.join(new(Request))
+		direct.shed()
+		indirect.follow(direct)
+	}
+}
+
+func newThrottles() (direct, indirect *throttle) {
+	b := new(backlog)
+	b.floodedUntil.Store(math.MinInt64) // a bubble's clock is behind the epoch
+	return newThrottle(2048, b), newThrottle(2048, b)
+}
+
+func TestRequestsThatWaitForFailoversDoNotKeepAWindowClosed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		direct, indirect := newThrottles()
+		shedFor(3*time.Second, 0, direct, indirect)
+		if direct.gate.Size() != 1 || indirect.gate.Size() != indirect.most {
+			t.Errorf("a burst has left windows of %v and %v", direct.gate.Size(), indirect.gate.Size())
+		}
+		began := time.Now()
+		for range 16 { // none is answered
+			if _, err := direct.gate.Await(t.Context(), pace.Work{Patience: pace.MaxWait}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if waited := time.Since(began); waited >= slowAfter {
+			t.Errorf("the last request waited %v for a worker that sheds nothing", waited)
+		}
+	})
+}
+
+func TestAFloodsWindowsStayNarrowUntilTheWorkerIsCalm(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		direct, indirect := newThrottles()
+		shedFor(3*time.Second, floodAt, direct, indirect)
+		if time.Sleep(calmAfter - widenEvery); direct.gate.Size() != 1 || indirect.gate.Size() != leastIndirect {
+			t.Errorf("a flood has windows of %v and %v", direct.gate.Size(), indirect.gate.Size())
+		}
+		if time.Sleep(2 * calmAfter); direct.gate.Size() != direct.most || indirect.gate.Size() != indirect.most {
+			t.Errorf("it has left windows of %v and %v", direct.gate.Size(), indirect.gate.Size())
+		}
+	})
 }
