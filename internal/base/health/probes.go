@@ -7,7 +7,7 @@ import (
 	"paddock/internal/base/timing"
 )
 
-// Whoever waits for a node probes it, and a node that nobody has probed isn't judged. An answer proves
+// Whoever waits for a node probes it, and one that is neither probed nor a partner isn't judged. An answer proves
 // that both directions work. One that is overdue makes the node first absent, and then silent.
 
 const (
@@ -44,7 +44,7 @@ type reach byte
 const (
 	reachable   reach = iota
 	unconnected       // a dial has failed, or is late
-	silent            // a probe has gone unanswered for [timing.GiveUp]
+	silent            // a probe has gone unanswered, or a partner unheard, for [timing.GiveUp]
 )
 
 // Probe says whether to send the node a probe now: not if it has answered, or been sent one, within
@@ -96,7 +96,7 @@ func (t *Table) Connected(node string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.peer(node)
-	p.owing, p.reach = false, reachable
+	p.owing, p.reach, p.excusedAt = false, reachable, max(p.excusedAt, t.reviewedAt)
 }
 
 // DialFailed notes that the connection for calls to the node couldn't be made, or takes too long.
@@ -122,6 +122,15 @@ func (c *contact) overdue(now time.Duration) time.Duration {
 		return 0
 	}
 	return now - c.askedAt
+}
+
+// unheard returns how long a partner that is down has given no sign of life, or else 0. Its heartbeats stand in for probes.
+// Behind proxies nobody probes it until its clients have given it up, and their requests would wait as long again.
+func (t *Table) unheard(p *peer, now time.Duration) time.Duration {
+	if p.partner == nil || !p.partner.Down || !t.watched(p.partner) {
+		return 0
+	}
+	return min(t.tickAt-max(p.partner.HeardAt, p.partner.expectedAt), now-p.answeredAt)
 }
 
 // Absent says whether the node has left a probe unanswered for longer than patience, or says that it
@@ -162,7 +171,7 @@ func (t *Table) Review(now time.Duration) (silenced int) {
 		case p.reach == silent:
 		case stalled:
 			p.excusedAt = now
-		case min(p.overdue(now), now-p.excusedAt) > timing.GiveUp+t.Lag():
+		case min(max(p.overdue(now), t.unheard(p, now)), now-p.excusedAt) > timing.GiveUp+t.Lag():
 			p.reach = silent
 			silenced++
 		}

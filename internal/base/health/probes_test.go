@@ -30,6 +30,29 @@ func TestOnlyAProbeThatGoesUnansweredMakesANodeSilent(t *testing.T) {
 	}
 }
 
+func TestAPartnerFallsSilentWithNoProbe(t *testing.T) {
+	table, now := New("self", nil), time.Duration(0)
+	run := func(long time.Duration) {
+		for end := now + long; now < end; now += 50 * time.Millisecond {
+			table.Beats(1, false, now)
+			table.Watch("paused")
+			table.Watch("unable")
+			table.Hear("unable", Heartbeat{})
+			table.Review(now)
+		}
+	}
+	if run(timing.GiveUp); table.Silent("paused") {
+		t.Error("it is silent too soon")
+	}
+	if run(timing.Probe); !table.Silent("paused") || table.Silent("unable") {
+		t.Error("only the partner that sends no heartbeats should be silent")
+	}
+	table.Connected("paused")
+	if run(timing.Silence); table.Silent("paused") {
+		t.Error("a partner that has come back gets no time for its first heartbeat")
+	}
+}
+
 func TestAProcessThatWasStalledBlamesNobody(t *testing.T) {
 	table := New("self", nil)
 	table.Probe("b", 0, 0)
