@@ -20,7 +20,7 @@ const (
 	// A rank that waits is due a turn after so many of the others.
 	mostPassedOver = 7
 
-	classes = 17
+	classes = 18 // the first is for blocking work
 	// What a request adds to its tenant's tally. One that is refused counts a little, which tells a
 	// tenant that asks for ten times its share from one that asks for just that.
 	admittedWeight, refusedWeight = 4, 1
@@ -33,6 +33,9 @@ const (
 	heavyTally           = 4 * lightTally
 	// throttledWait is how long a request waits whose client sends fewer when it is refused.
 	throttledWait = 150 * time.Millisecond
+	// That holds once the queue has stood for burstLasts, and until MaxWait has passed with no such refusal. A failover's burst is
+	// best kept here, in its order. Refusing it would add to the work, and leave its clients sending too few once it is over.
+	burstLasts = MaxWait / 2
 	// sweepGap is how late a refusal may come.
 	sweepGap = 50 * time.Millisecond
 )
@@ -44,6 +47,7 @@ type Work struct {
 	Patience  time.Duration // the longest that it may wait, if not 0
 	Urgent    bool          // it is overdue at once
 	UnderWay  bool          // refusing it would waste earlier work
+	Blocking  bool          // other work waits until it is done, so it goes first in its rank
 	Throttled bool          // its client had better hear of an overload soon
 }
 
@@ -59,6 +63,7 @@ type queue struct {
 	lastHash    uint64
 	emptyAt     time.Duration // when it last was
 	heavyUntil  time.Duration // a heavy tenant has lately had to wait
+	warnUntil   time.Duration // a throttled client has lately been refused
 	strictness  int           // how often lightTally is halved for sparing
 	strictUntil time.Duration
 	spared      int // in this trim
@@ -114,10 +119,13 @@ func (q *queue) push(work Work, now time.Duration, verdict func(Turn, bool)) *wa
 
 // insert puts w at the back of its tenant's class.
 func (q *queue) insert(w *waiter) {
-	class, kind := bits.Len16(q.Tallies.of(w.hash)), 1
-	if w.UnderWay {
-		class = max(0, class-underWayBonus)
-	} else if w.Throttled {
+	class, kind := 1+bits.Len16(q.Tallies.of(w.hash)), 1
+	switch {
+	case w.Blocking:
+		class = 0
+	case w.UnderWay:
+		class = max(1, class-underWayBonus)
+	case w.Throttled:
 		kind = 0
 	}
 	r := &q.ranks[w.Rank]
@@ -222,7 +230,10 @@ func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
 	if sweeps {
 		q.sweepAt = now + sweepGap
 	}
-	waits := [2]time.Duration{throttledWait, never}
+	waits := [2]time.Duration{never, never}
+	if now-q.emptyAt > burstLasts || now < q.warnUntil {
+		waits[0] = throttledWait
+	}
 	if q.Standing > 0 && now-q.emptyAt > MaxWait {
 		waits[1] = q.Standing
 	}
@@ -239,6 +250,9 @@ func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
 						q.remove(w)
 						q.Tallies.add(w.hash, -((admittedWeight - refusedWeight) >> max(period-w.charged, 0)))
 						refused = append(refused, w)
+						if w.Throttled {
+							q.warnUntil = now + MaxWait
+						}
 					} else if !surplus && !sweeps {
 						break
 					}

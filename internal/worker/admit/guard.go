@@ -129,6 +129,7 @@ func (g *Guard) queue(req *call.Request, p *Pass, later func(error)) {
 	g.Throttle.refresh()
 	since, patience := p.began, cmp.Or(req.Patience, g.Patience, pace.MaxWait)
 	work := pace.Work{Rank: p.rank, Tenant: req.Tenant, Patience: min(patience, pace.MaxWait), UnderWay: hrana.InTransaction(req.Body)}
+	work.Blocking = work.UnderWay && hrana.HasTurn(req.Body)
 	work.Throttled = req.Throttled && (p.gate == g.Gate || !g.Throttle.isCalm(since)) // or its client would hold back open tenants too
 	p.gate.Queue(work, func(turn pace.Turn, admitted bool) {
 		if !admitted {
