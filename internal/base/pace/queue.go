@@ -33,9 +33,6 @@ const (
 	heavyTally           = 4 * lightTally
 	// throttledWait is how long a request waits whose client sends fewer when it is refused.
 	throttledWait = 150 * time.Millisecond
-	// That holds once the queue has stood for burstLasts, and until MaxWait has passed with no such refusal. A failover's burst is
-	// best kept here, in its order. Refusing it would add to the work, and leave its clients sending too few once it is over.
-	burstLasts = MaxWait / 2
 	// sweepGap is how late a refusal may come.
 	sweepGap = 50 * time.Millisecond
 )
@@ -63,7 +60,6 @@ type queue struct {
 	lastHash    uint64
 	emptyAt     time.Duration // when it last was
 	heavyUntil  time.Duration // a heavy tenant has lately had to wait
-	warnUntil   time.Duration // a throttled client has lately been refused
 	strictness  int           // how often lightTally is halved for sparing
 	strictUntil time.Duration
 	spared      int // in this trim
@@ -230,10 +226,7 @@ func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
 	if sweeps {
 		q.sweepAt = now + sweepGap
 	}
-	waits := [2]time.Duration{never, never}
-	if now-q.emptyAt > burstLasts || now < q.warnUntil {
-		waits[0] = throttledWait
-	}
+	waits := [2]time.Duration{throttledWait, never}
 	if q.Standing > 0 && now-q.emptyAt > MaxWait {
 		waits[1] = q.Standing
 	}
@@ -250,9 +243,6 @@ func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
 						q.remove(w)
 						q.Tallies.add(w.hash, -((admittedWeight - refusedWeight) >> max(period-w.charged, 0)))
 						refused = append(refused, w)
-						if w.Throttled {
-							q.warnUntil = now + MaxWait
-						}
 					} else if !surplus && !sweeps {
 						break
 					}

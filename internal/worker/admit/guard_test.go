@@ -207,44 +207,6 @@ func TestARequestIsRefusedWhenItsOwnPatienceEnds(t *testing.T) {
 	}
 }
 
-// burst has a throttled client send so many milliseconds of work at once, and returns how many requests were shed.
-func burst(g *Guard, requests int) (shed int) {
-	var outcomes []chan error
-	for range requests {
-		outcomes = append(outcomes, submit(g, call.Request{Tenant: "burst", Throttled: true}))
-	}
-	for _, outcome := range outcomes {
-		if <-outcome != nil {
-			shed++
-		}
-	}
-	return shed
-}
-
-// overload has a throttled client send half as much again as is served, for three seconds. That doesn't fill the queue.
-func overload(g *Guard) {
-	for range 1500 {
-		for range 3 {
-			submit(g, call.Request{Tenant: "flood", Throttled: true})
-		}
-		time.Sleep(2 * time.Millisecond)
-	}
-	time.Sleep(2 * time.Second)
-}
-
-func TestABurstIsShedOnlyInAnOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := newGuard(new(server))
-		first := burst(g, 1500)
-		overload(g)
-		during := burst(g, 1500)
-		time.Sleep(2 * pace.MaxWait)
-		if after := burst(g, 1500); first > 0 || during < 1000 || after > 0 {
-			t.Errorf("of a burst, %d were shed before an overload, %d just after it, and %d later", first, during, after)
-		}
-	})
-}
-
 // Each round trip of a busy tenant's transaction would otherwise wait for the whole crowd, and all its other writes with it.
 func TestATransactionThatHasTheWriteTurnPassesACrowdOfLightTenants(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -264,7 +226,6 @@ func TestATransactionThatHasTheWriteTurnPassesACrowdOfLightTenants(t *testing.T)
 func TestALightTenantIsNotShedToWarnItsClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGuard(new(server))
-		overload(g)
 		var heavy chan error
 		for range 100 {
 			heavy = submit(g, call.Request{Tenant: "held", Throttled: true})
