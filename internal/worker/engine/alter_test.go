@@ -104,3 +104,13 @@ func TestAlterColumnGivesAnUnusedTableNoCounter(t *testing.T) {
 	s := newTenant(t, newEngine(t), `CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, n)`).stream()
 	s.script(`ALTER TABLE t ALTER COLUMN n TO n TEXT`).want(`SELECT count(*) FROM sqlite_sequence`, "0")
 }
+
+func TestAColumnThatBecomesAutoincrementReusesNoID(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), `CREATE TABLE other(id INTEGER PRIMARY KEY AUTOINCREMENT); CREATE TABLE t(id INTEGER PRIMARY KEY)`).stream()
+	for _, ids := range [][2]string{{"7", "8"}, {"20", "21"}} { // the second finds the counter that the first left
+		s.script(`INSERT INTO t VALUES (` + ids[0] + `); ALTER TABLE t ALTER COLUMN id TO id INTEGER PRIMARY KEY AUTOINCREMENT; DELETE FROM t`)
+		s.want(`INSERT INTO t VALUES (NULL) RETURNING id`, ids[1])
+		s.script(`ALTER TABLE t ALTER COLUMN id TO id INTEGER PRIMARY KEY`)
+	}
+}

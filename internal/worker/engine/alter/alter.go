@@ -146,9 +146,12 @@ func (j *job) counters() (statements []string) {
 	has := j.values("SELECT name FROM main.sqlite_schema WHERE name IN ('sqlite_sequence', 'sqlite_stat1')")
 	table := text(j.table)
 	if slices.Contains(has, "sqlite_sequence") {
-		statements = append(statements, "DELETE FROM main.sqlite_sequence WHERE name = "+table)
-		for _, row := range j.values("SELECT quote(seq) FROM main.sqlite_sequence WHERE name = %s", table) {
-			statements = append(statements, "INSERT INTO main.sqlite_sequence VALUES ("+table+", "+row+")")
+		// Copying the rows sets it to their highest id, or 0. That stays if it is higher, as when AUTOINCREMENT is new.
+		counter := "FROM main.sqlite_sequence WHERE name = " + table
+		statements = append(statements, "DELETE "+counter+" AND seq = 0")
+		for _, old := range j.values("SELECT quote(seq) %s", counter) {
+			statements = append(statements, "DELETE "+counter+" AND seq < "+old,
+				"INSERT INTO main.sqlite_sequence SELECT "+table+", "+old+" WHERE NOT EXISTS (SELECT 1 "+counter+")")
 		}
 	}
 	if slices.Contains(has, "sqlite_stat1") {
