@@ -7,11 +7,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 17 | 13 | 0 | 4 | 10 | 1 | 0 |
+| [sql](#sql) | 17 | 14 | 0 | 4 | 10 | 1 | 0 |
 | [transactions](#transactions) | 20 | 27 | 0 | 5 | 10 | 0 | 1 |
 | [migrations](#migrations) | 48 | 8 | 0 | 13 | 5 | 4 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 3 | 14 | 11 | 0 | 6 | 6 | 0 |
+| [tenants](#tenants) | 4 | 14 | 11 | 0 | 6 | 6 | 0 |
 | [backups](#backups) | 21 | 9 | 2 | 11 | 7 | 5 | 0 |
 | [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 3 | 0 |
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
@@ -50,6 +50,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [`pow`, `exp` and the logarithms answer otherwise than SQLite's](math-functions-are-inexact.md) |
 | wrong | [`max()` over a sorted CTE that was used twice gave its last stored row](max-of-sorted-cte-is-wrong.md) |
 | wrong | [One named argument overwrote another](named-arguments-overwrite.md) |
+| wrong | [A column that was altered to `AUTOINCREMENT` used its ids again](new-autoincrement-reuses-ids.md) |
 | wrong | [An FTS5 setting that was rolled back orders the searches of later streams](rolled-back-rank-serves-later-streams.md) |
 | wrong | [SQLite answered a few rare queries wrongly](sqlite-answers-rare-queries-wrongly.md) |
 | wrong | [A temporary FTS5 table doesn't find its transaction's own rows, and the COMMIT fails](temp-full-text-table-forgets-rows.md) |
@@ -253,6 +254,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|
 | loss | [A fix could erase an earlier fix's key](fix-renames-earlier-key.md) |
 | loss | [A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile](janitor-goes-by-old-retention.md) |
+| loss | [A view or a temporary trigger could swallow the keys of fixes](moved-keys-vanish.md) |
 | loss | [A template rebuilt an FTS5 index from any table named NAME_content](template-reindexes-search.md) |
 | wrong | [An application can store the key of a fix that it never had](application-invents-fix-keys.md) |
 | wrong | [A time up to a minute ahead meant now](future-time-means-now.md) |

@@ -33,9 +33,12 @@ func TestOnlyADumpOrAFixChangesTheKeysOfFixes(t *testing.T) {
 		`DROP TABLE libsql_fixes`, `ALTER TABLE libsql_fixes RENAME TO old`, `ALTER TABLE libsql_fixes RENAME key TO old`, `ALTER TABLE libsql_fixes DROP digest`,
 		`ALTER TABLE libsql_fixes ADD more`, `ALTER TABLE libsql_fixes ALTER COLUMN digest TO digest INTEGER`, `INSERT INTO t VALUES (1)`,
 		`CREATE UNIQUE INDEX one ON libsql_fixes(key)`, `CREATE TRIGGER lose BEFORE INSERT ON libsql_fixes BEGIN SELECT RAISE(IGNORE); END`,
+		`CREATE TEMP TRIGGER lose BEFORE INSERT ON main.libsql_fixes BEGIN SELECT RAISE(IGNORE); END`,
+		`CREATE TRIGGER temp.lose BEFORE INSERT ON libsql_fixes BEGIN SELECT RAISE(IGNORE); END`,
 	} {
 		s.want(sql, "SQLITE_AUTH")
-		s.script(`BEGIN; CREATE TABLE IF NOT EXISTS other(n)`).want(sql, "SQLITE_AUTH")
+		s.script(`BEGIN; CREATE TABLE IF NOT EXISTS other(n)`).want(fixTable, "SQLITE_AUTH")
+		s.want(sql, "SQLITE_AUTH")
 		s.script(`COMMIT`)
 		if _, err := tn.Update(t.Context(), func(s *engine.Script) error { return s.Exec(sql) }, tn.commit); err == nil || !strings.Contains(err.Error(), "applying twice") {
 			t.Errorf("the migration %s got %v", sql, err)
@@ -58,6 +61,8 @@ func TestKeysComeOnlyWithAllOfATenantsContent(t *testing.T) {
 		for _, form := range []string{
 			`CREATE TABLE %s(key, digest, changes)`, `CREATE TABLE main.[%s] AS SELECT * FROM t`,
 			`ALTER TABLE t RENAME TO "%s"`, `CREATE VIRTUAL TABLE %s USING fts5(key, digest, changes, content=t)`,
+			`CREATE VIEW %s AS SELECT * FROM t`, // which would swallow the keys when they move
+			`INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql)VALUES('table','x','x',0,'CREATE VIRTUAL TABLE %s USING fts5(key, digest, changes, content=t)')`,
 		} {
 			sql := fmt.Sprintf(form, strings.ToUpper(table))
 			s.want(sql, "SQLITE_AUTH")

@@ -60,6 +60,9 @@ func (c *Conn) declareVirtualTable(quoted []byte) error {
 	if s.virtualTable == "" || c.guard.usedTemp {
 		return NewError("SQLITE_ERROR", "this row of sqlite_schema declares no new virtual table")
 	}
+	if err := c.admitFixes(s, sql); err != nil {
+		return err
+	}
 	// The view makes SQLite raise the schema's cookie.
 	return c.define(fmt.Sprintf(`
 		CREATE VIEW %[1]s AS SELECT 1; DROP VIEW %[1]s; PRAGMA writable_schema = ON;

@@ -48,9 +48,11 @@ type fixUse struct {
 // authorizeFixes notes a part of s, and says whether it is allowed.
 func (c *Conn) authorizeFixes(s *stmt, action core.Action, name, arg, database string) bool {
 	switch action {
-	case core.Insert, core.Update, core.Delete, core.CreateTable, core.CreateVirtualTable, core.DropTable:
+	case core.Insert, core.Update, core.Delete, core.CreateTable, core.CreateVirtualTable, core.CreateView, core.DropTable:
 	case core.CreateIndex, core.CreateTrigger:
 		name = arg
+	case core.CreateTempTrigger: // the database is the trigger's, and its table may be in any
+		name, database = arg, "main"
 	case core.AlterTable:
 		name, database = arg, name
 	default:

@@ -46,7 +46,9 @@ type Action int32
 const (
 	CreateIndex        Action = 1
 	CreateTable        Action = 2
+	CreateTempTrigger  Action = 5
 	CreateTrigger      Action = 7
+	CreateView         Action = 8
 	Delete             Action = 9
 	DropTable          Action = 11
 	Insert             Action = 18
