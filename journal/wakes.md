@@ -2,7 +2,7 @@
 
 With [a gate for wakes](order.md), 400 wakes a second on 8 cores still raised the others' p99 from 7 to 27 ms, and first answers took a second. No setting of the gate met both goals, so the wake itself had to get cheaper.
 
-**First answers now meet their 100 ms. The others' p99 is about three times the calm one, and not twice. A wake with its sleep costs 0.63 of what it did in 0.3.0, and not a third.**
+**First answers now meet their 100 ms. The others' p99 is three to six times the calm one, and not twice. A wake with its sleep fell to 0.63 of its cost in 0.3.0, and not a third, and [at the release](#at-the-release) that gain is gone.**
 
 These are from `paddock bench wakes --cores 8 --tenants 3000 --idle-after 9s`, in turn on an idle 32-core EPYC machine.
 
@@ -94,7 +94,48 @@ An independent tester (a model) traced each acknowledgement back to its fsync, a
 - `paddock verify` ran seed 502 on 150 tenants that slept after 400 ms, while a group of stores was added. It kept every promise through 47 faults and 14,520 leases.
 - No test noticed when a store was made to take a head for durable that had come during an fsync, or to ignore the map's fsync. The code was right, and two tests now hold it to that.
 
+## At the release
+
+These are 0.3.0 and commit e4775b98 in turn, on the same idle machine with its real disk. During the third pair, in brackets, the host kept the cores waiting for 10 and 15 s in all.
+
+| `bench wakes --cores 8 --tenants 3000 --idle-after 9s` | 0.3.0 | Now | Aim |
+|---|---|---|---|
+| First answers' p99, ms | 336, 152, (133) | 52, 39, (174) | 100 |
+| Others' p99 in the calm, ms | 4.4, 3.6, (3.8) | 3.3, 3.3, (6.5) | |
+| While tenants wake | 103, 48, (38) | 19, 15, (38) | Twice the calm: **missed** |
+| While they go back to sleep | 18, 14, (12) | 4.7, 3.8, (7.7) | The same: met |
+| CPU to wake, migrate, commit and sleep, ms | 13.0, 9.3, (9.2) | 9.5, 9.3, (9.6) | A third: **missed** |
+
+| A flood: `--tenants 6000 --rate 15000 --idle-after 6s` | 0.3.0 | Now | Aim |
+|---|---|---|---|
+| Others' p99 in the calm, ms | 3.2, 3.1, (5.8) | 2.9, 3.6, (6.5) | |
+| While tenants wake | 166, 240, (340) | 55, 85, (252) | Twice the calm: **missed** |
+| While they go back to sleep | 68, 69, (121) | 4.2, 4.3, (7.2) | The same: met |
+| Tenants woken a second | 1,659; 1,744; (1,256) | 1,310; 1,281; (895) | |
+| The longest wait, s. None was refused | 3.2, 3.2, (4.5) | 4.2, 4.3, (6.6) | 10 |
+
+In a fleet of nine workers, 1,000 callers woke a tenant each at the same instant, through the proxy. The open tenants' p99 over those 0.3 s was 114, 70 and 115 ms, against an aim of 100. Their callers [shared the storm's process](storms.md#the-first-two-seconds).
+
+**We had expected the 0.63 to hold.** It was measured while sleeps went in batches eight times as large, and they were [made smaller](storms.md#why-the-p99-still-triples) for the others' sake with no new look at the CPU. A profile on a real disk, with almost no other traffic, now shows:
+
+| CPU for each tenant, beyond what idle nodes use, ms | Workers | Stores | No design avoids |
+|---|---|---|---|
+| Wake, migrate and commit | 4.2 | 1.0 | 1.05 |
+| Sleep | 1.8 | 1.9 | 0.75 |
+
+So a sleep takes 3.7 ms, where it took 2.3 in large batches. The largest single parts are the migration with 0.9 ms, the checkpoint with 0.6, and the first commit with 0.3. Sending packets and Go's scheduler take about 1 ms each, and the rest is in parts of under 0.3.
+Even the unavoidable 1.8 ms are a fifth of 0.3.0's cost. A third would leave 1.3 ms for 38 messages and 17 fsyncs, which only large batches can reach, and those are the stalls that the other aim forbids.
+
+| Tried last | Outcome |
+|---|---|
+| **A migration leaves the pool its last connections.** It took the one on which commits had their statements, and closed it. And Paddock's looks at the list have no subquery | Together, the migration and the first commit fell from 22% of the workers' CPU in a storm to 19%, which is about 0.25 ms. One profile each |
+| The migration's thread has a long time slice, so that others may interrupt it (commit 4de8145c) | Nothing beyond the noise: a burst's p99 was 4 to 12 ms, against 6 to 11 |
+| One migration at a time, so that the loop keeps a thread | Nothing: 17 to 25 ms, against 16 to 24 |
+| `sched_yield` around each of Paddock's statements in a migration (the same commit) | A burst's p99 fell by about a third in two runs (13 ms against 20, and 8 against 11), and not in a third. **Left out:** it helps only where nodes share cores, and beside a busy process each yield could lose a time slice, with the write turn held |
+
+In those trials, the bursts of one run took turns between the settings, since runs differ more than settings do.
+
 ## Left
 
-- The migration's 1.3 ms is mostly compiling Paddock's own statements about the list of migrations, on a connection that is then thrown away.
+- The migration's 0.9 ms is mostly compiling Paddock's own statements about the list of migrations, on a connection that is then thrown away.
 - Each call to a store crosses three goroutines, where a commit runs [on the loop](one-loop.md). The scheduler and its monitor are about 0.8 ms of a wake.
