@@ -34,3 +34,26 @@ Places were directories or buckets. One run had 3,000 further tenants, and a ret
 One rule was missing from the manual. If one part of a backup is behind, a tenant that was deleted since may come back though its group has gone, or take the migrations of a later group of that name. It now says so.
 
 These weren't tried: a tenant of several GB, a bucket that loses objects, and a kill in the middle of a large fork or restore, which were over too soon. Each cluster was copied in about 3 s, so few faults fell into that time.
+
+## Embedded replicas, restarts, old disks and power cuts
+
+Most of these ran on a machine whose load was 60 to 140. Each trial ran once, unless its row says otherwise.
+
+| Promise | Trial | Verdict |
+|---|---|---|
+| A replica equals its tenant at some commit, and a sync brings all that was acknowledged before it | Both clients made 1,373 syncs beside transfers, on two disks and on three. The 36 faults were kills, pauses, sleeps, full stops, power cuts, and old or empty disks at a worker or a store | Held, also after failed syncs. None had to start afresh |
+| A replica starts afresh on an old copy of storage | Deleted marks, new directories, a damaged mark, and a copy that 0.3.0 had written | [Broken in the last two](bugs/replicas-trust-storage-without-a-mark.md), and fixed |
+| The same, in a fleet that is half upgraded from the base | Deleted marks | Only once `accept-loss --all` had run, as on the base itself. Left, since no release has the base's behaviour |
+| Otherwise a replica goes on | Each worker replaced in turn, and one alone with its mark, on stores and on S3; a cluster of one worker; a new worker among the base's, and its roll back; a new cluster's first second | Held, but for that second, which is fixed |
+| A new worker that is alone serves no replica of libSQL | On stores and on S3 | Held. The client's error names the remedy, and it synced once another worker was back |
+| A restarted node counts at once while another is away | Nine workers and 1,000 tenants: one hangs while another crashes; a store restarts while one is down; two zones lose their link, and a worker dies | Held. The longest wait was 2.1 s |
+| One old, empty or damaged disk loses nothing | `paddock verify --seed 12`, with 21 faults drawn from those, overlapping restarts, full stops and power cuts | Every promise that it judged was kept |
+| On three disks, tenants go on after a power cut with a worker off | 450 tenants; and six cuts of [mixed fleets](three-disks.md#beside-an-older-worker) | Held. The longest wait was 3.8 s |
+| On two disks they wait, the status names them, and removing the worker loses nothing | 450 tenants | Held. 139 waited, and it counted 139 |
+| Six stores and three disks bear power cuts and silent zones, with old disks among the survivors | `paddock verify --seed 11 --commit-disks 3 --group-size 6 --proxy`, with 21 faults | Every promise of safety was kept. **The run failed,** since [one long cursor took 10.8 s](leads/clients.md). Two of its three cuts found five or six tenants on two disks, which waited and were named |
+| No read is stale on three disks | A paused zone under 20,000 requests a second, seven times | Held. Reads [waited too long](bugs/late-standby-holds-reads-too-long.md), which is fixed |
+
+The tester also read the reasons for which nine suspicions about [storage](trials/storage.md#suspicions-of-a-wrong-answer) and [the shell](trials/clients.md#suspicions-of-a-wrong-answer) were dropped, and found no fault in them.
+It checked six against the code or its tests. For `meet`, the standbys in `tenant show` and the CRLF script, it judged only the argument.
+
+No machine really lost power: its processes were killed, and their witnesses removed.

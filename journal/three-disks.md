@@ -192,3 +192,41 @@ A developer (a model) who wrote neither form read the trial that now judges each
 ## A test of the exact rule
 
 An independent tester (a model) found [two faults of timing](bugs/late-standby-holds-reads-too-long.md) in it, and no stale read.
+Six workers in three zones had 2,400 tenants and 20,000 requests a second, of which 98% were reads. Each read was checked against what had been acknowledged. The two builds ran in turn on 12 quiet cores.
+
+| Median of three runs, with the range | Before both fixes | After |
+|---|---|---|
+| A zone is paused: p99 over the next 0.9 s of tenants that are written elsewhere, in ms | 197 (184 to 220) | 98 (96 to 101) |
+| A worker is paused for 120 ms, three times a run: tenants that go to two disks | 870 (812 to 1,091) | 645 (532 to 698) |
+
+### Why transactions' tail grows
+
+A transaction's statements take nearly twice as long, so it holds its tenant's write turn for longer, and more of the others queue behind it. These are from `bench app --zones 1ms --tenants 1000 --large-mb 4 mix@1600`, for 6 s each, with a disk that other work shared.
+
+| ORM transactions, median of three runs with the range, in ms | p50 | p99 |
+|---|---|---|
+| Two disks | 16 (14 to 17) | 35 (32 to 76) |
+| Three | 29 (27 to 36) | 72 (69 to 141) |
+| Three, with `--busiest 0` | 28 (27 to 30) | 74 (53 to 91) |
+| Three, with `--concurrent`, so that none holds the turn between its statements | 28 (27 to 35) | 49 (42 to 60) |
+
+We had guessed that the one busiest tenant made the tail, and it doesn't. One standby's word for a transaction's later statements would win most of the time back.
+But a superseded writer could then answer those, also to a token that its successor has revoked. So we left the rule alone.
+
+### Beside an older worker
+
+The change has no level. [The base's](upgrades.md#the-base) writer still needs one standby's fresh word for each read, and its clock only adds a condition. With no copy, any two members that a takeover hears are both standbys, or include the writer itself.
+So it gives no stale read beside workers that don't wait (`full/ok/one-word-without-twins`). Beside a copy of a running worker it can, for up to 3 s, and now even with a sound clock.
+
+The messages keep their form. But a new worker's answer to a fence no longer says how long its replica has been closed, so an old survivor starts its wait anew each time, and the new one takes over instead.
+Mixed fleets of three and six workers had six power cuts, each with a worker left off. The longest wait was 3.8 s, and no read was stale.
+
+### The changed tests
+
+| Change | Verdict |
+|---|---|
+| The simulation tries `w2-delegated` with storage paused | Right. That test asks whether the checker can see the rule's absence, and the sound rules still run under both scripts |
+| `naive/W3-any-answers` became `ok/any-answers` | Right, but it dropped the reason why W3 must stay narrow beside an older writer. The old case is back, with one standby's word |
+| `W4-any-standby` became `W4-delegates` | Right. `off/W4` now covers what the old one did |
+| Three tests replace the one for reads with a long-silent standby | As strict. They follow the new behaviour, in which such reads wait at once if storage is down too |
+| Two takeover tests no longer expect a wait of 3 s | Stricter. The survivors' starts are now at most 1 s apart, since the takeover is over by then |

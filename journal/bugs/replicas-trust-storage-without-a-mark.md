@@ -15,4 +15,7 @@ In each, a worker that knew nothing of its storage didn't count as a stranger, a
 A worker also saved the end of its time as a stranger up to a second late. So a power cut in a new cluster's first second had its replicas start afresh for nothing. It now saves that at once.
 In that second, no worker vouched for one that had joined late either, so that one refused replicas (`TestANewClustersWorkerVouchesBeforeItHasRaisedItsMark`).
 
+A worker that [runs the base](../upgrades.md#the-base) knows nothing of strangers, so it still vouches after its mark was deleted. In a trial, a replica then kept its lost rows until `paddock accept-loss --all` had run.
+By reading, the same goes for a worker that was off since before the copy, and has kept its mark.
+
 `TestACopyFromBeforeTheUpgradeIsNoNewCluster` and `TestAnEraEndsOnceAfterTheMarksWereDamaged` show the two gaps.
