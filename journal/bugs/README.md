@@ -11,7 +11,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [transactions](#transactions) | 20 | 27 | 0 | 5 | 10 | 0 | 1 |
 | [migrations](#migrations) | 48 | 8 | 0 | 13 | 5 | 4 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 4 | 14 | 11 | 0 | 6 | 6 | 0 |
+| [tenants](#tenants) | 4 | 14 | 11 | 0 | 6 | 7 | 0 |
 | [backups](#backups) | 21 | 9 | 2 | 11 | 7 | 5 | 0 |
 | [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 3 | 0 |
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
@@ -290,6 +290,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [A creation that died hid the name's deleted tenant from the listing for six hours](dead-creation-hides-deleted-tenant.md) |
 | minor | [A fork and a move hang on a writer that has just gone deaf](deaf-writer-holds-fork-and-move.md) |
 | minor | [A dry run passed on a tenant that takes no write](dry-run-passes-on-frozen-tenant.md) |
+| minor | [A fork that was made in time waits past 10 s for its examination](examination-makes-fork-late.md) |
 | minor | [A fix's report had gaps](fix-report-has-gaps.md) |
 | minor | [A worker that dies as it makes a tenant can leave it in a deleted group](killed-creation-leaves-no-group.md) |
 | minor | [A write that its request undid keeps the tenant awake](undone-write-keeps-tenant-awake.md) |

@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/clusterid"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/timing"
 	"paddock/internal/cluster/token"
 	"paddock/internal/storage"
 	"paddock/internal/worker/engine"
@@ -90,6 +91,7 @@ func (t *Tenants) findGroup(ctx context.Context, name string) (string, error) {
 
 // Import makes a tenant of an SQLite file or a dump.
 func (t *Tenants) Import(ctx context.Context, name string, how api.Import, file io.Reader) (made api.Tenant, err error) {
+	began := time.Now()
 	group, err := t.findGroup(ctx, how.Group)
 	if err != nil {
 		return api.Tenant{}, err
@@ -103,16 +105,20 @@ func (t *Tenants) Import(ctx context.Context, name string, how api.Import, file 
 	how.MaxBytes = max(maxImport, how.MaxBytes)
 	head, err := t.Provisioner.FromFile(ctx, name, file, how, tenant.FirstSettings(member, progress, how.Limits))
 	imported, err := t.created(ctx, name, head, err)
-	return t.examined(ctx, imported), err
+	return t.examined(ctx, began, imported), err
 }
 
 // examined describes a new tenant, which counts as held, or as having no migration, until its writer has read its tables.
-// If that takes long or fails, the tenant's first request does it.
-func (t *Tenants) examined(ctx context.Context, created api.Tenant) api.Tenant {
+// If that takes long or fails, the tenant's first request does it. To count as held is safe, so that is no reason to make a call late.
+func (t *Tenants) examined(ctx context.Context, began time.Time, created api.Tenant) api.Tenant {
 	if created.Name == "" || created.Held == "" && (created.Migration > 0 || !t.Migrations.Any(created.Kind)) {
 		return created
 	}
-	ctx, cancel := context.WithTimeout(ctx, examineWait)
+	wait := examineWait
+	if took := time.Since(began); created.Held != "" && took < timing.Promise {
+		wait = min(wait, timing.Hold-took)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	if result, err := t.Migrations.Examine(ctx, created); err == nil {
 		created.Held = result.Held
@@ -312,7 +318,7 @@ func (t *Tenants) Fork(ctx context.Context, name string, fork api.Fork) (made ap
 		return api.Tenant{}, err
 	}
 	forked, err := described(t.change(ctx, began, name, call.Fork, call.ForkOrder{Fork: fork, Since: target.Promised, Expires: expires}))
-	return t.examined(ctx, forked), err
+	return t.examined(ctx, began, forked), err
 }
 
 // Restore brings back the tenant's content at an earlier point, as one new commit.

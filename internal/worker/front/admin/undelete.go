@@ -99,7 +99,7 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 	if api.CodeOf(err) == api.AlreadyExists {
 		err = api.Errorf(api.AlreadyExists, "there is a tenant named %s: bring the deleted one back under another name", as)
 	}
-	return t.examined(ctx, revived), err
+	return t.examined(ctx, began, revived), err
 }
 
 // erased says whether a tenant that was kept is known to be so no longer.
