@@ -22,9 +22,9 @@ func (l Lookout) Probe(node string, gap time.Duration) {
 	}
 }
 
-// Reachable is [Table.Reachable]. Asking about a node that isn't has it tried again.
+// Reachable is [Table.Reachable], unless the node's heartbeats have stopped. Asking about a node that isn't has it tried again.
 func (l Lookout) Reachable(node string) bool {
-	if l.Table.Reachable(node) {
+	if l.Table.worthAsking(node, l.Clock()) {
 		return true
 	}
 	l.Probe(node, timing.Probe)

@@ -7,7 +7,7 @@ import (
 	"paddock/internal/base/timing"
 )
 
-// Whoever waits for a node probes it, and one that is neither probed nor a partner isn't judged. An answer proves
+// Whoever waits for a node probes it, and a node that nobody has probed isn't judged. An answer proves
 // that both directions work. One that is overdue makes the node first absent, and then silent.
 
 const (
@@ -44,7 +44,7 @@ type reach byte
 const (
 	reachable   reach = iota
 	unconnected       // a dial has failed, or is late
-	silent            // a probe has gone unanswered, or a partner unheard, for [timing.GiveUp]
+	silent            // a probe has gone unanswered for [timing.GiveUp]
 )
 
 // Probe says whether to send the node a probe now: not if it has answered, or been sent one, within
@@ -96,7 +96,7 @@ func (t *Table) Connected(node string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.peer(node)
-	p.owing, p.reach, p.excusedAt = false, reachable, max(p.excusedAt, t.reviewedAt)
+	p.owing, p.reach = false, reachable
 }
 
 // DialFailed notes that the connection for calls to the node couldn't be made, or takes too long.
@@ -124,15 +124,6 @@ func (c *contact) overdue(now time.Duration) time.Duration {
 	return now - c.askedAt
 }
 
-// unheard returns how long a partner that is down has given no sign of life, or else 0. Its heartbeats stand in for probes.
-// Behind proxies nobody probes it until its clients have given it up, and their requests would wait as long again.
-func (t *Table) unheard(p *peer, now time.Duration) time.Duration {
-	if p.partner == nil || !p.partner.Down || !t.watched(p.partner) {
-		return 0
-	}
-	return min(t.tickAt-max(p.partner.HeardAt, p.partner.expectedAt), now-p.answeredAt)
-}
-
 // Absent says whether the node has left a probe unanswered for longer than patience, or says that it
 // can't do its job. Only more probes can end that.
 func (t *Table) Absent(node string, patience, now time.Duration) bool {
@@ -147,6 +138,16 @@ func (p *peer) absent(patience, now time.Duration) bool {
 
 // Reachable is false from when a dial to the node fails, or it falls silent, until it answers.
 func (t *Table) Reachable(node string) bool { return t.reachOf(node) == reachable }
+
+// worthAsking is Reachable, but also false for a partner that is down, and has given no sign of life meanwhile. Behind proxies
+// nobody probes it until its clients have given it up, and their requests would then wait for it again.
+func (t *Table) worthAsking(node string, now time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peer(node)
+	down := p.partner != nil && p.partner.Down && t.watched(p.partner)
+	return p.reach == reachable && (!down || min(t.tickAt-p.partner.HeardAt, now-p.answeredAt) < timing.Silence)
+}
 
 // Silent says whether the node has left a probe unanswered for so long that calls to it should fail.
 func (t *Table) Silent(node string) bool { return t.reachOf(node) == silent }
@@ -171,7 +172,7 @@ func (t *Table) Review(now time.Duration) (silenced int) {
 		case p.reach == silent:
 		case stalled:
 			p.excusedAt = now
-		case min(max(p.overdue(now), t.unheard(p, now)), now-p.excusedAt) > timing.GiveUp+t.Lag():
+		case min(p.overdue(now), now-p.excusedAt) > timing.GiveUp+t.Lag():
 			p.reach = silent
 			silenced++
 		}

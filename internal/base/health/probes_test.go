@@ -30,26 +30,25 @@ func TestOnlyAProbeThatGoesUnansweredMakesANodeSilent(t *testing.T) {
 	}
 }
 
-func TestAPartnerFallsSilentWithNoProbe(t *testing.T) {
-	table, now := New("self", nil), time.Duration(0)
+func TestAPartnerWhoseHeartbeatsHaveStoppedIsNotAsked(t *testing.T) {
+	table, now, pings := New("self", nil), time.Duration(0), 0
+	lookout := Lookout{table, func() time.Duration { return now }, func(string) { pings++ }}
 	run := func(long time.Duration) {
 		for end := now + long; now < end; now += 50 * time.Millisecond {
 			table.Beats(1, false, now)
 			table.Watch("paused")
 			table.Watch("unable")
 			table.Hear("unable", Heartbeat{})
-			table.Review(now)
 		}
 	}
-	if run(timing.GiveUp); table.Silent("paused") {
-		t.Error("it is silent too soon")
+	if run(timing.Silence); !lookout.Reachable("paused") {
+		t.Error("it is given up too soon")
 	}
-	if run(timing.Probe); !table.Silent("paused") || table.Silent("unable") {
-		t.Error("only the partner that sends no heartbeats should be silent")
+	if run(timing.Probe); lookout.Reachable("paused") || !lookout.Reachable("unable") || pings != 1 {
+		t.Error("only the partner that sends no heartbeats should be avoided, and probed")
 	}
-	table.Connected("paused")
-	if run(timing.Silence); table.Silent("paused") {
-		t.Error("a partner that has come back gets no time for its first heartbeat")
+	if table.Answered("paused", time.Millisecond, now); !lookout.Reachable("paused") {
+		t.Error("its answer changes nothing")
 	}
 }
 
