@@ -25,7 +25,9 @@ const (
 	stint = 5 * time.Millisecond
 	// maxPasses lets a deferred task defer another, but not for ever.
 	maxPasses = 3
-	maxIdle   = 64
+	// maxAhead bounds the jobs that go first, so that the sockets and the other jobs still get their turn.
+	maxAhead = 32
+	maxIdle  = 64
 )
 
 // A Job is a piece of work that should take microseconds. See [Block] for any other.
@@ -36,6 +38,14 @@ func Go(job Job) {
 	l := process()
 	l.mu.Lock()
 	l.jobs.push(job, clock())
+	l.unlockAndSummon()
+}
+
+// GoFirst is Go for a job that others wait for. It starts ahead of those that came by Go, and what it defers is done before their next round.
+func GoFirst(job Job) {
+	l := process()
+	l.mu.Lock()
+	l.putFirst(job, clock())
 	l.unlockAndSummon()
 }
 
@@ -234,6 +244,14 @@ func (l *loop) next(now time.Duration) Job {
 		return l.jobs.pop()
 	}
 	return nil
+}
+
+func (l *loop) putFirst(job Job, now time.Duration) {
+	if l.tasks.length() < maxAhead {
+		l.tasks.push(job, now)
+	} else {
+		l.jobs.push(job, now)
+	}
 }
 
 func (l *loop) cutRound(now time.Duration) {

@@ -15,6 +15,8 @@ type place struct {
 
 func (q *queue) empty() bool { return len(q.places) == 0 }
 
+func (q *queue) length() int { return len(q.places) - q.next }
+
 func (q *queue) push(job Job, now time.Duration) { q.places = append(q.places, place{job, now}) }
 
 // waited returns for how long the first job has waited, if there is one.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/loop"
 )
 
@@ -25,7 +26,11 @@ func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answ
 	}
 	a.Request, a.host, a.caller, a.done = req, h, ctx, done
 	a.arrived, a.allowance = now, allowance{deadline: now.Add(req.Patience)}
-	loop.Go(a)
+	if req.Op.SQL() && hrana.HasTurn(req.Body) { // the tenant's other writers wait for each of its round trips
+		loop.GoFirst(a)
+	} else {
+		loop.Go(a)
+	}
 }
 
 // Serve implements [call.Server].
