@@ -65,6 +65,9 @@ func (r *run) noteContention() {
 // while the tenant's weren't concurrent.
 func (d *Database) TakeContention() time.Duration { return time.Duration(d.contention.Swap(0)) }
 
+// Contended says whether any request waits for the write turn.
+func (d *Database) Contended() bool { return d.turn.Contended() }
+
 // whileNotReading lends out the run's turn to read during a wait for its client.
 func (r *run) whileNotReading(wait func() error) error {
 	d := r.db

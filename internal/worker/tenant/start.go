@@ -26,11 +26,24 @@ func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answ
 	}
 	a.Request, a.host, a.caller, a.done = req, h, ctx, done
 	a.arrived, a.allowance = now, allowance{deadline: now.Add(req.Patience)}
-	if req.Op.SQL() && hrana.HasTurn(req.Body) { // the tenant's other writers wait for each of its round trips
+	if h.holdsOthersUp(req) {
 		loop.GoFirst(a)
 	} else {
 		loop.Go(a)
 	}
+}
+
+// holdsOthersUp says whether a request continues a transaction for whose write turn others are queuing.
+func (h *Host) holdsOthersUp(req *call.Request) bool {
+	if !req.Op.SQL() || !hrana.HasTurn(req.Body) {
+		return false
+	}
+	t := h.lookup(req.Tenant)
+	if t == nil {
+		return false
+	}
+	d := t.data.Load()
+	return d != nil && d.sql.Contended()
 }
 
 // Serve implements [call.Server].
