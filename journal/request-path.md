@@ -161,6 +161,24 @@ These are one client's medians in ms, from `paddock bench office --cores 8 --eng
 **A nearly idle worker still takes more CPU.** Side by side at 600 postings a second, the workers took 1,242 µs against 1,137. Most of the difference is the second epoll set, the watchdog's timer, and Go's other threads being woken.
 To wait in the kernel even then cost 6% more at that load, and 16% more for 1,000 point reads a second. We take it that Go's monitor thread is the cause, since it then can't sleep.
 
+**Part of that was a needless question.** The proxy asked a standby to confirm every request (R3), though a commit proves the lease by itself. That woke a standby, and then the proxy, once more for each commit.
+It now glances at the body, and for a likely commit asks only if the answer needs it (9c4f1b63). Switched every 250 ms at 600 postings a second, the workers took 850 µs in place of 913. On the mix no difference shows.
+With the watchdog off as well they took 870, so we left that alone. In turn on the idle machine they now take 969, 924 and 751 µs, against e346665's 898, 870 and 738. **So about 5% remains,** which the profile puts in the loop's own code and in Go's poller.
+
+Later, a6324652 and e346665 ran `bench office --sizes-mb 20` side by side, on six cores each, and then swapped cores. Only the report may be slower, by about 5% at the median of these four pairs.
+
+| ms | e346665 | a6324652 |
+|---|---|---|
+| Creating a tenant and reading it | 21.5, 16.6 | 15.2, 12.9 |
+| A bank feed | 7.4, 7.9 | 7.5, 7.4 |
+| The month-end report | 19.5, 19.2 | 20.2, 25.1 |
+| The same at 100 MB, in turn on another machine | 34.3, 44.0 | 34.3, 46.6 |
+| All entries by cursor | 100, 98 | 96, 91 |
+| The same at 100 MB | 1,717, 1,238 | 894, 1,002 |
+| A transaction of 100 MB | 1,397, 1,183 | 1,363, 1,093 |
+
+One earlier pair of runs, in turn on the busy machine, had most rows slower by a third or more. That didn't recur. `bench app` created 149 to 175 of its tenants a second, against 145 to 179.
+
 ## Where a commit waits
 
 An independent tester (a model) timed the steps of a commit in a scratch build, on the idle machine. These are one worker's medians in µs, with the range of three runs.
@@ -220,6 +238,7 @@ It found [memory that is given back beyond its end](bugs/large-kernel-pages-empt
 - **Waits for memory, in a hundred places.** Prefetching pays only where many addresses are known at once. To gain much more, a request would have to touch far fewer objects: one struct for a tenant and one for a request, in place of a few for each layer.
 - **At half of the peak, waking and being woken.** A context switch costs about 18 µs on these machines, and there is one for each request. Half of them are the log's thread, which sleeps three or four times for each fsync.
   Only waiting for company would save those, and that costs p99.
+- **A last profile of the mix found no peak.** Outside the kernel, only copying and comparing memory, SQLite's interpreter and reading the clock have over 1% each. So the mix stays at about 140 µs, against PostgreSQL's 121.
 - **SQLite and its pages alone** take about as much as the whole cluster may for twice PostgreSQL's work.
 
 ## Wrong guesses

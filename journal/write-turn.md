@@ -122,8 +122,63 @@ Under the mix at 1,600 a second, a statement from another zone took 2.1 ms at th
 On average the two ways between proxy and writer took 1.57 ms, where the relay's own probe had a median of 1.2. The statement then waited 0.15 ms for the loop and ran for 0.07, and the client and its proxy took 0.33 between them. The rest is the `COMMIT`'s fsyncs.
 So putting the holder's requests first could save about a fifteenth, which agrees with [an earlier attempt](one-loop.md#what-gained-nothing).
 
+## At an equal rate
+
+Flat out, transactions' p99 is worse than e346665's. **At an equal offered rate it is far better.** The builds took turns three times on an idle machine, with one figure for each run. No request failed, and all books were correct.
+"Now" is a scratch build of a6324652 with the proxy's change of 9c4f1b63.
+
+```sh
+taskset -c 0-19 paddock bench app --binary BUILD --cores 8 --dir /var/tmp --large-mb 5 --warmup 1s --duration 4s mix mix@2000 mix@2500 posting@600
+```
+
+| p99, ms | ORM transactions: e346665 | Now | One-request commits: e346665 | Now |
+|---|---|---|---|---|
+| 2,000 commits a second | 217; 81; 45 | 27; 29; 22 | 184; 38; 26 | 10; 12; 8.8 |
+| 2,500, about e346665's peak | 2,720; 2,130; 250 | 36; 35; 26 | 2,654; 2,130; 223 | 15; 14; 11 |
+| Flat out, which was 2,096 to 2,390 and 3,332 to 4,027 | 1,769; 1,786; 1,753 | 1,933; 1,950; 1,884 | 1,802; 1,770; 1,720 | 45; 48; 36 |
+
+Flat out, that p99 is the number of clients in the busiest tenant's queue, divided by that tenant's rate of transactions. With passing switched off, both kinds had a p99 of 1.0 s in one run on a busy machine, in place of 25 ms and 1.9 s.
+So we could mend it only by having small commits wait as long again, and we left it.
+
+## What the slowest hundredth waits for
+
+A scratch generator noted whether each commit had met another client's open transaction on its tenant. These are two runs of 32 s on the idle machine, at 1,500 commits a second with zones 1 ms apart. They include all the variants that the next section tried there.
+
+| | One-request commits | ORM transactions |
+|---|---|---|
+| p99, ms | 15.4; 13.4 | 35; 30 |
+| The share that met a transaction, % | 2.7; 2.6 | 2.7; 2.4 |
+| Their share of the slowest hundredth | 98; 98 | 95; 90 |
+| The p99 of all the others, ms | 8.7; 7.4 | 29; 26 |
+| The goal | 10 | 25 |
+
+**Both goals are still missed.** Small commits miss theirs only for the turn. Transactions would miss theirs even without it, since each of their round trips takes about 2 ms where the distance is 1.
+
+## Putting the holder first
+
+One cluster changed between the variants every 250 ms, in random order, and each wait was filed under the variant in force when it was due. That removes the host's drift, but blurs a queue that lasts longer. There is one figure for each run.
+
+| With zones, as above; ms | Reads' p50 | Commits' p50 | Their p99 | Transactions' p50 | Their p99 | The workers' µs |
+|---|---|---|---|---|---|---|
+| In order of arrival | 2.50; 2.31 | 4.35; 3.90 | 14.7; 12.9 | 19.4; 17.8 | 36; 29 | 166; 152 |
+| Every holder goes first ("Run the requests of the write turn's holder first") | 2.63; 2.39 | 4.83; 4.18 | 16.8; 13.5 | 19.3; 17.4 | 35; 28 | 162; 150 |
+| Rounds a third as long | 2.43; 2.27 | 4.25; 3.82 | 16.2; 13.6 | 18.9; 17.5 | 35; 30 | 174; 160 |
+| Both, and a `BEGIN` ends the round | 2.59; 2.34 | 4.72; 4.06 | 13.6; 11.9 | 19.0; 17.1 | 35; 31 | 171; 156 |
+
+None of those is a clear gain. Nearly a third of all requests are a holder's, and we take it that acknowledgements and finished fsyncs then wait behind them.
+So **a holder goes first only while another request waits for its turn.** These two runs were flat out, with no zones, 500 tenants, `--busiest 0` and the disk in memory, beside other busy cores.
+
+| ms | Reads' p50 | Their p99 | Commits' p50 | Their p99 | Transactions' p95 | Their p99 | The workers' µs |
+|---|---|---|---|---|---|---|---|
+| In order of arrival | 1.79; 1.84 | 5.9; 5.6 | 3.32; 3.35 | 17.8; 17.0 | 32.6; 32.6 | 2,497; 2,552 | 92; 96 |
+| **A holder that others wait for goes first** | 1.87; 1.88 | 6.0; 5.6 | 3.46; 3.48 | **15.1; 14.6** | 30.6; 29.4 | 2,470; 2,562 | 92; 95 |
+
+The peak's rate didn't change. In one run each, commits' p99 went from 17.2 to 13.9 ms at 2,900 a second, and from 6.6 to 7.3 at 1,900. We didn't time this variant with zones.
+At most 32 jobs go ahead at a time, so that a flood of batons can't starve the sockets. The scratch build had no such bound.
+
 ## Wrong guesses
 
+- That the holder's round trip flat out was mostly its wait in the writer's queue. That was 0.5 of 1.9 ms, and 0.3 once it went first.
 - That the hand-over was slow because the next request passes between three goroutines. That takes 0.1 ms, and is over long before the fsyncs.
 - That R5 could only help. Mending the proxy's estimate by itself cost a tenth of one tenant's rate.
 - That overtaking two round trips in seven would gain little. Only about 3% of commits wait at all, so a shorter hold also takes many of them out of the worst hundredth.
