@@ -25,7 +25,7 @@ const (
 type Config struct {
 	Node *cluster.Node
 	// Evict hands the worker's tenants to others, and returns how many went.
-	Evict   func(_ context.Context, crawling func() bool) int
+	Evict   func(context.Context) int
 	TempDir string // on the disk of the log
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
@@ -42,11 +42,11 @@ func Run(ctx context.Context, c Config) {
 		spell, end := context.WithCancel(ctx)
 		var tasks sync.WaitGroup
 		tasks.Go(func() {
-			moves.Add(float64(c.Evict(spell, c.crawling)))
+			moves.Add(float64(c.Evict(spell)))
 			tasks.Go(func() { c.standTrials(spell) })
 			// A move may have failed, and a stale route or a failover may bring a tenant.
 			for ctxtime.Sleep(spell, evictEvery) {
-				moves.Add(float64(c.Evict(spell, c.crawling)))
+				moves.Add(float64(c.Evict(spell)))
 			}
 		})
 		c.await(ctx, false)
@@ -56,17 +56,10 @@ func Run(ctx context.Context, c Config) {
 	}
 }
 
-func (c Config) self() cluster.Member {
-	self, _ := c.Node.View().Member(c.Node.Peers().Name())
-	return self
-}
-
-func (c Config) crawling() bool { return c.self().SlowTurn == 0 }
-
 // await returns true once the worker is out or in, as asked, and false if ctx ends first.
 func (c Config) await(ctx context.Context, out bool) bool {
 	for range pulse.Every(ctx, lookEvery) {
-		if (c.self().State == cluster.Slow) == out {
+		if self, _ := c.Node.View().Member(c.Node.Peers().Name()); (self.State == cluster.Slow) == out {
 			return true
 		}
 	}

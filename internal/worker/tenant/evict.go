@@ -20,16 +20,13 @@ const (
 	// writes at once. They start closer together if that would take longer than evictWithin.
 	evictGap    = 10 * time.Millisecond
 	evictWithin = 2 * time.Second
-	// That rush costs the heirs as much as a failover. So a worker that only limps keeps limpingGap, unless that would take longer than limpingWithin.
-	limpingGap    = 4 * time.Millisecond
-	limpingWithin = 10 * time.Second
 	// suspectRate is the fewest commits a second for which a tenant is suspected of slowing its worker.
 	suspectRate = 50
 )
 
 // Evict tries once to hand each tenant to a worker that isn't slow, the busiest first. It leaves those
-// that came as suspects. Unlike a drain, it keeps a tenant that nobody takes. crawling says whether this worker is very slow.
-func (h *Host) Evict(ctx context.Context, crawling func() bool) (moved int) {
+// that came as suspects. Unlike a drain, it keeps a tenant that nobody takes.
+func (h *Host) Evict(ctx context.Context) (moved int) {
 	var count atomic.Int64
 	var moves errgroup.Group
 	moves.SetLimit(evictWidth)
@@ -37,7 +34,7 @@ func (h *Host) Evict(ctx context.Context, crawling func() bool) (moved int) {
 	for _, r := range tenants {
 		commitsPerS += r.score
 	}
-	for r := range spaced(ctx, crawling, slices.DeleteFunc(tenants, func(r ranked) bool { return r.t.pinned.get() > h.now()+pinByHand })) {
+	for r := range spaced(ctx, slices.DeleteFunc(tenants, func(r ranked) bool { return r.t.pinned.get() > h.now()+pinByHand })) {
 		// A tenant that makes most of the commits may be the cause, in some way that the vitals miss.
 		// If the next worker turns slow too, the tenant stays there, and its neighbours leave.
 		var pin time.Duration
@@ -65,15 +62,11 @@ func (h *Host) Evict(ctx context.Context, crawling func() bool) (moved int) {
 
 // spaced yields each tenant when its move is due, until ctx ends. All the times are set at the start: a slow
 // machine wakes late from every sleep, and that must not add up.
-func spaced(ctx context.Context, crawling func() bool, tenants []ranked) iter.Seq[ranked] {
+func spaced(ctx context.Context, tenants []ranked) iter.Seq[ranked] {
 	return func(yield func(ranked) bool) {
-		due, count := time.Now(), time.Duration(len(tenants))
+		due := time.Now()
 		for _, r := range tenants {
-			gap := min(evictGap, evictWithin/count)
-			if !crawling() {
-				gap = max(gap, min(limpingGap, limpingWithin/count))
-			}
-			due = due.Add(gap)
+			due = due.Add(min(evictGap, evictWithin/time.Duration(len(tenants))))
 			if ctxtime.Sleep(ctx, time.Until(due)); ctx.Err() != nil || !yield(r) {
 				return
 			}

@@ -32,7 +32,7 @@ func TestEvictGivesTenantsToFastWorkersOnly(t *testing.T) {
 		f.update(i, func(w *replication.Worker) { w.Slow = true })
 	}
 
-	if moved := f.workers[0].Evict(t.Context(), crawls); moved != len(names) {
+	if moved := f.workers[0].Evict(t.Context()); moved != len(names) {
 		t.Errorf("%d tenants moved", moved)
 	}
 	for _, name := range names {
@@ -71,7 +71,7 @@ func TestEvictionsMakeUpForTheTimeThatTheMachineStoodStill(t *testing.T) {
 		const runs, stands = 15 * time.Millisecond, 600 * time.Millisecond
 		for _, count := range []int{1, 60, 3000} {
 			start, woke, moved := time.Now(), time.Now(), 0
-			for range spaced(t.Context(), crawls, make([]ranked, count)) {
+			for range spaced(t.Context(), make([]ranked, count)) {
 				if moved++; time.Since(woke) >= runs {
 					time.Sleep(stands)
 					woke = time.Now()
@@ -80,21 +80,6 @@ func TestEvictionsMakeUpForTheTimeThatTheMachineStoodStill(t *testing.T) {
 			planned := min(time.Duration(count)*evictGap, evictWithin)
 			if took := time.Since(start); moved != count || took < planned-time.Millisecond || took > planned+2*stands {
 				t.Errorf("%d of %d moves began in %v", moved, count, took)
-			}
-		}
-	})
-}
-
-func crawls() bool { return true }
-
-func TestAWorkerThatOnlyLimpsGivesManyTenantsAwayWithNoRush(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		for count, want := range map[int]time.Duration{100: time.Second, 500: 2 * time.Second, 2000: 8 * time.Second, 10_000: 10 * time.Second} {
-			start := time.Now()
-			moved := slices.Collect(spaced(t.Context(), func() bool { return false }, make([]ranked, count)))
-			if took := time.Since(start); len(moved) != count || took != want {
-				t.Errorf("%d of %d moves began in %v", len(moved), count, took)
 			}
 		}
 	})
