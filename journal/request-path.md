@@ -179,6 +179,20 @@ Later, a6324652 and e346665 ran `bench office --sizes-mb 20` side by side, on si
 
 One earlier pair of runs, in turn on the busy machine, had most rows slower by a third or more. That didn't recur. `bench app` created 149 to 175 of its tenants a second, against 145 to 179.
 
+**A tenant of 5 GB is still not timed.** Both builds' runs were cut off after five minutes with no output, probably while `bench large` was making or importing its file.
+One of 284 MB shows no gap. The builds ran side by side as above, with the disk in memory: `bench large --size-mb 300 --runs 1 --events kill,move --gap 4s --steady 6s`. No request failed, and the books were correct.
+
+| | e346665 | a6324652 |
+|---|---|---|
+| p50, ms | 1.57, 1.66 | 1.71, 1.73 |
+| p99 | 7.0, 13.3 | 9.9, 5.8 |
+| CPU µs a commit | 2,105, 2,179 | 2,219, 2,131 |
+| The longest wait when cold, ms | 280, 97 | 109, 102 |
+| After a kill | 67, 48 | 32, 52 |
+| In a move | 20, 30 | 29, 13 |
+
+The p99 of 5.8 missed its target of twice a plain posting's, which was only 1.7 ms in that run.
+
 ## Where a commit waits
 
 An independent tester (a model) timed the steps of a commit in a scratch build, on the idle machine. These are one worker's medians in µs, with the range of three runs.
@@ -239,6 +253,7 @@ It found [memory that is given back beyond its end](bugs/large-kernel-pages-empt
 - **At half of the peak, waking and being woken.** A context switch costs about 18 µs on these machines, and there is one for each request. Half of them are the log's thread, which sleeps three or four times for each fsync.
   Only waiting for company would save those, and that costs p99.
 - **A last profile of the mix found no peak.** Outside the kernel, only copying and comparing memory, SQLite's interpreter and reading the clock have over 1% each. So the mix stays at about 140 µs, against PostgreSQL's 121.
+- **An import's full check is very slow on tmpfs.** Reads with `RWF_NOWAIT` gave nothing there, so each page went to another goroutine and back. That was two thirds of the CPU, and 150 MB hadn't finished after a minute on a very busy machine. e346665 has the same code.
 - **SQLite and its pages alone** take about as much as the whole cluster may for twice PostgreSQL's work.
 
 ## Wrong guesses

@@ -161,7 +161,7 @@ One cluster changed between the variants every 250 ms, in random order, and each
 | With zones, as above; ms | Reads' p50 | Commits' p50 | Their p99 | Transactions' p50 | Their p99 | The workers' µs |
 |---|---|---|---|---|---|---|
 | In order of arrival | 2.50; 2.31 | 4.35; 3.90 | 14.7; 12.9 | 19.4; 17.8 | 36; 29 | 166; 152 |
-| Every holder goes first ("Run the requests of the write turn's holder first") | 2.63; 2.39 | 4.83; 4.18 | 16.8; 13.5 | 19.3; 17.4 | 35; 28 | 162; 150 |
+| Every holder goes first (d250af11) | 2.63; 2.39 | 4.83; 4.18 | 16.8; 13.5 | 19.3; 17.4 | 35; 28 | 162; 150 |
 | Rounds a third as long | 2.43; 2.27 | 4.25; 3.82 | 16.2; 13.6 | 18.9; 17.5 | 35; 30 | 174; 160 |
 | Both, and a `BEGIN` ends the round | 2.59; 2.34 | 4.72; 4.06 | 13.6; 11.9 | 19.0; 17.1 | 35; 31 | 171; 156 |
 
