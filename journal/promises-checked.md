@@ -57,3 +57,32 @@ The tester also read the reasons for which nine suspicions about [storage](trial
 It checked six against the code or its tests. For `meet`, the standbys in `tenant show` and the CRLF script, it judged only the argument.
 
 No machine really lost power: its processes were killed, and their witnesses removed.
+
+## Queries, fixes, groups, branches, migrations, tokens and limits
+
+A script recorded 98,872 calls, while it killed, stopped, paused or cut off nodes 92 times, eight of them by killing all at once. Each write, fix and migration left a mark of its own in 24 tenants, half of them concurrent.
+Two of its four runs began at level 1, with nodes changing between b26b9e85 and this build, and finished the upgrade under load. All used own stores.
+
+| Promise | Trial | Verdict |
+|---|---|---|
+| A query has each tenant once, no branch, every earlier commit and one schema, or else fails | 948 commands | Held. One failed, rightly, for a migration that was added meanwhile |
+| Cold tenants stay cold and unbilled, and `--into` resumes | 1,100 tenants, with the command interrupted twice and no other fault | Held |
+| A stuck tenant is named, and SQL that writes or a wrong selector is refused | By hand | Held |
+| A fix applies once, and a dry run never | 202 fixes, with racing and later repeats, beside 6,041 `DROP TABLE IF EXISTS` of either table of keys, in savepoints and concurrent transactions | Held |
+| An application can't lose a key | Reading, and then both names at once, views, triggers and foreign keys | [Broken by a view or a temporary trigger](bugs/moved-keys-vanish.md), and fixed |
+| Keys go with the content | Exports dumped by `sqlite3` and Python, under each name, loaded in six ways. A feed and 3,221 syncs of a replica, during the drops | Held |
+| Each migration applies once, in order, and is in force after `add` | 74, of which those at level 2 also dropped the keys | Held |
+| A held tenant refuses writes, and too low a `--has` doesn't release it | 144 restores and repeated releases | Held once no node was of b26b9e85, which accepts such a release. No migration applied twice |
+| No tenant is left without its group or its limits | 318 creations raced a group's deletion | Held. But four times b26b9e85 deleted a group, and this build made it again without its limits. No release has that build's groups |
+| A branch takes no migration, expires, and can be undeleted | 165 branches, of which 117 were undeleted after their expiry | Held |
+| A deleted tenant comes back whole, with its limits and no old token, and a purged one never | 1,041 lives, with revoked, read-only and expired tokens | Held |
+| A named token keeps to its scope, and ends on every worker | 430 tokens | Held |
+| `ALTER COLUMN` keeps `AUTOINCREMENT` from using an id again | By hand | [Broken where it adds that](bugs/new-autoincrement-reuses-ids.md), and fixed |
+
+`paddock verify --seed 4601 --concurrent` kept every promise of safety that it judged, but failed: three forks of the past took 11 to 15 s. The load on its 18 cores reached 150 about then.
+The same command passed at a load of about 30. Starvation is the likely cause, but those forks weren't traced.
+
+The manual was wrong that a group loses its limits when an undelete brings it back. It also didn't say that keys outlast the dropping of every table, so that a fix passes over older rows that are loaded afterwards.
+
+Three tests had been changed. `TestAFixAppliesOnceAndGoesWithTheContent` only has the new name, and `TestAReleaseNeedsToKnowWhatTheTenantHas` follows the new rule with more cases.
+`TestOnlyADumpOrAFixChangesTheKeysOfFixes` had stopped checking that `CREATE TABLE IF NOT EXISTS` gives a transaction no right to the keys, and now does so again.
