@@ -2,7 +2,7 @@
 
 With [a gate for wakes](order.md), 400 wakes a second on 8 cores still raised the others' p99 from 7 to 27 ms, and first answers took a second. No setting of the gate met both goals, so the wake itself had to get cheaper.
 
-**First answers now meet their 100 ms. The others' p99 is three to six times the calm one, and not twice. A wake with its sleep fell to 0.63 of its cost in 0.3.0, and not a third, and [at the release](#at-the-release) that gain is gone.**
+**First answers now meet their 100 ms. The others' p99 is three to six times the calm one, and not twice. A wake with its sleep fell to 0.63 of its cost in 0.3.0, and not a third, and [at the release](#at-the-release) most of that gain is gone.**
 
 These are from `paddock bench wakes --cores 8 --tenants 3000 --idle-after 9s`, in turn on an idle 32-core EPYC machine.
 
@@ -129,6 +129,7 @@ Even the unavoidable 1.8 ms are a fifth of 0.3.0's cost. A third would leave 1.3
 | Tried last | Outcome |
 |---|---|
 | **A migration leaves the pool its last connections.** It took the one on which commits had their statements, and closed it. And Paddock's looks at the list have no subquery | Together, the migration and the first commit fell from 22% of the workers' CPU in a storm to 19%, which is about 0.25 ms. One profile each |
+| **Sleeps in batches of one tenant for each core every 50 ms,** not half of one every 25. This came after the tables above | In turn on the idle machine, with 2,000 tenants, CPU was 6.7, 6.8 and 7.4 ms, against 8.5, 7.8 and 7.4. The others' p99 during the sleeps was 1.3, 1.5 and 1.3 times the calm one, against 1.3, 1.3 and 1.2. That build also made every background write unhurried, which was left out, since a batch's writes overlap and so are unhurried anyway. One pair on a busy shared disk went the other way: 9.8 ms against 6.6 |
 | The migration's thread has a long time slice, so that others may interrupt it (commit 4de8145c) | Nothing beyond the noise: a burst's p99 was 4 to 12 ms, against 6 to 11 |
 | One migration at a time, so that the loop keeps a thread | Nothing: 17 to 25 ms, against 16 to 24 |
 | `sched_yield` around each of Paddock's statements in a migration (the same commit) | A burst's p99 fell by about a third in two runs (13 ms against 20, and 8 against 11), and not in a third. **Left out:** it helps only where nodes share cores, and beside a busy process each yield could lose a time slice, with the write turn held |

@@ -27,7 +27,7 @@ const (
 	// less then saves about 10 µs of each commit, and stores a third more.
 	busyRate = 1500
 	// sleepEvery is the time between two batches of tenants that go to sleep.
-	sleepEvery = 25 * time.Millisecond
+	sleepEvery = 50 * time.Millisecond
 	// retryPause is about how long a tenant waits after a failed checkpoint.
 	retryPause = 2 * time.Second
 	// tidyPause is the least time from a checkpoint to one that only deletes files, since that may fail or have to wait.
@@ -121,8 +121,8 @@ func dueBytes(tenants []*tenant, excess int64) int64 {
 // thousands. If memory runs short, they count as urgent chores.
 // They go in batches, since one that shares no packet or fsync costs three times as much. A larger batch would itself be a stall.
 func newSleeps(cores int) *queue {
-	half := float64((cores + 1) / 2)
-	gate := pace.NewGate(pace.Config{Limits: pace.Limits{Floor: half, Usual: half, Ceiling: 2 * half}, Span: sleepEvery})
+	n := float64(cores)
+	gate := pace.NewGate(pace.Config{Limits: pace.Limits{Floor: n, Usual: n, Ceiling: 2 * n}, Span: sleepEvery})
 	return newQueue(gate, func(t *tenant) {
 		t.tend()
 		for range pulse.Every(t.host.ctx, sleepEvery) {
