@@ -2,7 +2,7 @@
 
 When 15,000 commits a second began at once on [1,000 workers](grown-fleet.md#a-thousand-workers), through any worker, requests waited up to 45 s, and the fleet took 70 s to settle.
 
-**In a fleet of over 128 workers, a request for a worker to which there is no connection now takes one more hop, over a few lasting connections. That hasn't been run with 1,000 workers.**
+**In a fleet of over 128 workers, a request for a worker to which there is no connection now takes one more hop, over a few lasting connections. With 480 workers, that took the p99 of the first 10 s from 1 to 6 s to under half a second. It hasn't been run with 1,000.**
 
 ## The cause
 
@@ -42,6 +42,18 @@ Opening the tenants had already connected some of the pairs.
 | The hot tenant's p99, ms | 88 | 24 |
 | The median worker's open files near the end | 221 | 127 |
 | Cores in use | 9.7 | 8.6 |
+
+With 480 workers, an idle machine of 32 cores shows the bug itself. These runs of 10 s took turns, and had two hot tenants with 500 commits a second each. No request failed, and all books were correct.
+
+| 480 workers | Without go-betweens | With them |
+|---|---|---|
+| p99 of all, ms | 2,195; 1,098; 6,029 | 98, 406, 373 |
+| p99 in the third and fourth second, ms | 2,048; 721; 6,947 | 34, 37, 68 |
+| The hot tenants' p99, ms | 2,654; 1,360; 7,143 | 105, 557, 467 |
+| The longest wait, s | 3.0, 1.6, 9.0 | 1.5, 1.6, 1.9 |
+| One worker's open files at the end | 322, 274, 264 | 153, 157, 150 |
+
+The waits that remain are in the first two seconds, when the go-betweens' own connections are made. Those 480 workers took 47 GB of memory with their data. Two million tenants weren't tried on one machine, for want of time and disk. At the 2,200 to 3,200 a second seen here, creating them would take about 13 minutes.
 
 ## How it was tested
 

@@ -17,4 +17,6 @@ It was redundant within 10 s, after 356 takeovers. At 1 Mbit/s for every four wo
 
 [A run with 1,000 workers](../grown-fleet.md#a-thousand-workers) at 15,000 commits a second then recovered by itself. But it took 70 s, with waits of up to 45 s, and hot tenants' requests were refused. So this stays open.
 
+One machine with 480 workers then showed the same, with waits of up to 9 s. [Go-betweens](../go-betweens.md) now spare most of those handshakes, and there the longest wait fell to under 2 s. This stays open until a run with 1,000 workers has confirmed that.
+
 No test shows it: it needs about 1,000 workers.
