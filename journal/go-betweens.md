@@ -2,7 +2,7 @@
 
 When 15,000 commits a second began at once on [1,000 workers](grown-fleet.md#a-thousand-workers), through any worker, requests waited up to 45 s, and the fleet took 70 s to settle.
 
-**In a fleet of over 128 workers, a request for a worker to which there is no connection now takes one more hop, over a few lasting connections. With 480 workers, that took the p99 of the first 10 s from 1 to 6 s to under half a second. It hasn't been run with 1,000.**
+**In a fleet of over 128 workers, a request for a worker to which there is no connection now takes one more hop, over a few lasting connections. With 480 workers, that took the p99 of the first 10 s from 1 to 6 s to under half a second. In one run with [1,000](grown-fleet.md#a-thousand-workers), the longest wait fell to 2 s, and no request failed.**
 
 ## The cause
 

@@ -138,5 +138,6 @@ In those trials, the bursts of one run took turns between the settings, since ru
 
 ## Left
 
+- A lone wake is slower than in 0.3.0. In three pairs of `paddock bench cold`, the median first commit at 1 MB took 14 to 16 ms, against 8 to 10. Nobody has traced that.
 - The migration's 0.9 ms is mostly compiling Paddock's own statements about the list of migrations, on a connection that is then thrown away.
 - Each call to a store crosses three goroutines, where a commit runs [on the loop](one-loop.md). The scheduler and its monitor are about 0.8 ms of a wake.

@@ -26,7 +26,6 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"forwarding-collapses-at-size":    "it needs about 1,000 workers",
 	"lagging-machines-stall-tenants":  "it was seen only on fleets of many machines",
 	"silent-zone-overloads-survivors": "it was seen only on 30 busy machines",
 }

@@ -15,7 +15,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [backups](#backups) | 21 | 9 | 2 | 11 | 7 | 5 | 0 |
 | [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 3 | 0 |
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
-| [cluster](#cluster) | 4 | 3 | 0 | 17 | 1 | 4 | 3 |
+| [cluster](#cluster) | 4 | 3 | 0 | 17 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 24 | 9 | 5 | 1 |
 | [clients](#clients) | 11 | 13 | 2 | 14 | 23 | 9 | 2 |
@@ -477,7 +477,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A worker dropped its warrant before it had a new one](failed-write-drops-the-warrant.md) |
 | outage | [One node on another cluster's directory stops both clusters, if they share a secret](foreign-directory-joins-two-clusters.md) |
 | outage | [One store on another cluster's directory adds that cluster's workers to this one](foreign-store-adds-workers.md) |
-| outage, **open** | [Forwarding through any worker collapses at 1,000 workers](forwarding-collapses-at-size.md) |
+| outage | [Forwarding through any worker collapses at 1,000 workers](forwarding-collapses-at-size.md) |
 | outage | [A few seconds of connection resets stalled tenants for 30 s after the fault](half-open-handshake-stalls-tenants.md) |
 | outage, **open** | [Machines that lag without falling silent stall their tenants](lagging-machines-stall-tenants.md) |
 | outage | [A restarted coordinator waited 30 s for an etcd cluster that was gone](learner-waits-for-a-dissolved-cluster.md) |

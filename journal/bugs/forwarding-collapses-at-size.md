@@ -1,6 +1,6 @@
 # Forwarding through any worker collapses at 1,000 workers
 
-Status: open
+Status: fixed
 Area: cluster
 Severity: outage
 
@@ -15,8 +15,10 @@ It was redundant within 10 s, after 356 takeovers. At 1 Mbit/s for every four wo
 
 [An imitation of that size](../fleet-size.md#the-mesh), in which 96 workers each made about as many handshakes, recovered by itself. A harsher one found that starved nodes replaced sound connections, which is mended. That entry has the commands for a run with 1,000.
 
-[A run with 1,000 workers](../grown-fleet.md#a-thousand-workers) at 15,000 commits a second then recovered by itself. But it took 70 s, with waits of up to 45 s, and hot tenants' requests were refused. So this stays open.
+[A run with 1,000 workers](../grown-fleet.md#a-thousand-workers) at 15,000 commits a second then recovered by itself. But it took 70 s, with waits of up to 45 s, and hot tenants' requests were refused.
 
-One machine with 480 workers then showed the same, with waits of up to 9 s. [Go-betweens](../go-betweens.md) now spare most of those handshakes, and there the longest wait fell to under 2 s. This stays open until a run with 1,000 workers has confirmed that.
+One machine with 480 workers then showed the same, with waits of up to 9 s. [Go-betweens](../go-betweens.md) now spare most of those handshakes, and there the longest wait fell to under 2 s.
 
-No test shows it: it needs about 1,000 workers.
+The run with 1,000 workers was then made once more. No request failed, the p99 was 211 ms, and the longest wait 2.0 s. The 60,000 commits a second of the first sighting weren't tried, since those machines had too few cores.
+
+No test has that many workers. `TestAThousandWorkersReachEachOtherOverFewConnections` and `TestOnlySteadyTrafficConnectsTwoWorkersOfALargeFleet` cover the fix.
