@@ -12,6 +12,7 @@ These were written down before the runs.
 4. **Does a real loss of power lose nothing, when a machine stays off?** A killed process keeps the kernel's cache, so one machine can't tell whether every acknowledged commit had reached a disk. Six small machines and one for the clients are enough.
 5. **What do tenants see at a tenth of the load when idle tenants wake together, and during an upgrade?** And did the mending after the first silent zone help?
 6. **Does a silent zone meet its aims once requests are no longer forwarded into it?** The logs of the runs for the fifth question showed that a quarter of the slow requests were. One machine has too few cores for such a fleet at that load.
+7. **Were the bad runs for the sixth question the fault of their machines, or of the newer code?** Only the two builds in turn on one set of machines can tell.
 
 ## The machines
 
