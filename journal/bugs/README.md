@@ -17,7 +17,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 17 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
-| [overload](#overload) | 0 | 0 | 0 | 24 | 9 | 5 | 1 |
+| [overload](#overload) | 0 | 0 | 0 | 25 | 9 | 5 | 1 |
 | [clients](#clients) | 11 | 13 | 2 | 14 | 23 | 9 | 2 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 9 | 0 |
@@ -538,6 +538,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| outage | [One tenant's flood could take all of an overloaded worker, by claiming the write turn](claimed-turn-starves-other-tenants.md) |
 | outage | [Cursors that come to a large row take their writer far past `--memory`](cursors-pass-memory.md) |
 | outage | [A tenant's cursors wait for each other for two minutes, and its reads are refused](cursors-wait-for-each-other.md) |
 | outage | [A short SELECT of text with control characters takes a worker past `--memory`, and can fail over its neighbours](escaped-text-passes-memory.md) |

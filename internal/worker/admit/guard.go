@@ -48,7 +48,8 @@ type Guard struct {
 	// Overloaded, if set, is called for each open tenant's request that has to wait.
 	Overloaded func()
 
-	held    heldCounts
+	held    counts    // of the requests that wait for a failover or a wake
+	ahead   counts    // of those that go first, since they claim the write turn
 	started sync.Pool // of *started
 }
 
@@ -57,6 +58,7 @@ type Pass struct {
 	turn  pace.Turn
 	body  *Claim
 	held  *atomic.Int32
+	ahead *atomic.Int32
 	began time.Time
 	gate  *pace.Gate
 	rank  pace.Rank
@@ -129,7 +131,10 @@ func (g *Guard) queue(req *call.Request, p *Pass, later func(error)) {
 	g.Throttle.refresh()
 	since, patience := p.began, cmp.Or(req.Patience, g.Patience, pace.MaxWait)
 	work := pace.Work{Rank: p.rank, Tenant: req.Tenant, Patience: min(patience, pace.MaxWait), UnderWay: hrana.InTransaction(req.Body)}
-	work.Blocking = work.UnderWay && hrana.HasTurn(req.Body)
+	// Nobody has checked the baton yet. But a tenant has only one turn, whose holder sends one request at a time.
+	if ahead := g.ahead.of(p.hash); work.UnderWay && hrana.HasTurn(req.Body) && ahead.CompareAndSwap(0, 1) {
+		work.Blocking, p.ahead = true, ahead
+	}
 	work.Throttled = req.Throttled && (p.gate == g.Gate || !g.Throttle.isCalm(since)) // or its client would hold back open tenants too
 	p.gate.Queue(work, func(turn pace.Turn, admitted bool) {
 		if !admitted {
@@ -164,6 +169,9 @@ func (g *Guard) Leave(p *Pass, standbyWait time.Duration, answered bool) {
 func (p *Pass) release() {
 	if p.body.Release(); p.held != nil {
 		p.held.Add(-1)
+	}
+	if p.ahead != nil {
+		p.ahead.Store(0)
 	}
 }
 

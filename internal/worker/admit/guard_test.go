@@ -215,9 +215,28 @@ func TestATransactionThatHasTheWriteTurnPassesACrowdOfLightTenants(t *testing.T)
 			submit(g, call.Request{Tenant: fmt.Sprint("light", i)})
 			submit(g, call.Request{Tenant: "busy"})
 		}
-		start := time.Now()
-		if err := <-submit(g, call.Request{Tenant: "busy", Body: []byte(`{"baton":"+x","requests":[]}`)}); err != nil || time.Since(start) > 100*time.Millisecond {
-			t.Errorf("it got %v after %v", err, time.Since(start))
+		for trip := range 3 {
+			start := time.Now()
+			if err := <-submit(g, call.Request{Tenant: "busy", Body: []byte(`{"baton":"+x","requests":[]}`)}); err != nil || time.Since(start) > 100*time.Millisecond {
+				t.Errorf("round trip %d got %v after %v", trip, err, time.Since(start))
+			}
+		}
+		time.Sleep(10 * time.Second)
+	})
+}
+
+// A baton isn't checked before the gate, so any request can claim the turn.
+func TestAFloodThatClaimsTheWriteTurnStarvesNoOtherTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGuard(new(server))
+		var clients sync.WaitGroup
+		light := offer(&clients, g, "light", 200, 100, call.PipelineV2)
+		for range 50_000 {
+			time.Sleep(200 * time.Microsecond)
+			submit(g, call.Request{Tenant: "flood", Body: []byte(`{"baton":"+x","requests":[]}`)})
+		}
+		if clients.Wait(); light.refused > 0 || light.longest > 200*time.Millisecond {
+			t.Errorf("light tenants had %d requests served and %d refused, and waited up to %v", light.served, light.refused, light.longest)
 		}
 		time.Sleep(10 * time.Second)
 	})

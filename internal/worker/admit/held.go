@@ -6,7 +6,7 @@ import "sync/atomic"
 // gets fewer, since every flood begins with such tenants.
 const freeHeld, freeUnseen = 16, 1
 
-// heldCounts are the requests that wait for a failover or a wake, by their tenants' hashes.
-type heldCounts [1 << 16]atomic.Int32
+// counts are numbers of requests, by their tenants' hashes.
+type counts [1 << 16]atomic.Int32
 
-func (h *heldCounts) of(hash uint64) *atomic.Int32 { return &h[hash%uint64(len(h))] }
+func (c *counts) of(hash uint64) *atomic.Int32 { return &c[hash%uint64(len(c))] }
