@@ -149,6 +149,12 @@ func TestATenantWhoseLostFileIsNotBackYetCountsAsDamaged(t *testing.T) {
 		if !errors.Is(err, restore.ErrDamaged) {
 			t.Errorf("a restore that copies its files gets %v", err)
 		}
+		if result, _ := c.trySnapshot(); !slices.Contains(result.Missed, "cold") {
+			t.Errorf("a snapshot gave %+v", result)
+		}
+		if pruned, err := Prune(t.Context(), c.place, 0); !errors.Is(err, errNotWhole) {
+			t.Errorf("a prune gave %+v, %v", pruned, err)
+		}
 		c.divide(1)
 		c.round()
 	}
