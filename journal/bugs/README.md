@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 4 | 3 | 0 | 17 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 25 | 9 | 5 | 1 |
-| [clients](#clients) | 11 | 13 | 2 | 14 | 23 | 9 | 2 |
+| [clients](#clients) | 11 | 13 | 2 | 14 | 23 | 10 | 2 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 9 | 0 |
 
@@ -653,6 +653,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [A late report of progress goes to the connection's next request](late-progress-goes-to-next-request.md) |
 | minor | [The proxy dropped `Paddock-Patience`](proxy-ignores-patience.md) |
 | minor | [`Transact` repeated a transaction whose statement was too large](transact-repeats-large-statement.md) |
+| minor | [paddock-fetch's `transaction` sent a request that was too large for 30 s](transaction-repeats-too-large-request.md) |
 | minor | [Open transactions passed the Go client's `MaxConns`](transactions-pass-max-conns.md) |
 
 ## operations

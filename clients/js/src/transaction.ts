@@ -60,13 +60,15 @@ function asOrm<Tx>(client: Client<Tx>): Orm<Tx> {
 const notRun = "Requests that got no answer were not run";
 /** What the client makes of the last message of a stopping server, which has answered all that it ran. */
 const stopping = "Received a duplicated hello response";
+/** How Paddock blames a lost transaction on a refusal that the next run would meet too. */
+const lasting = / was refused with (TOO_LARGE|CONFLICT): /;
 
 /** Looks at an error's causes too, where ORMs put the client's. It reads no message of a statement, since those can quote the application's values. */
 function mayRunAgain(error: unknown, committing: boolean): boolean {
   if (!(error instanceof Error)) return false;
   const code = "code" in error && error.code;
   if (code === "SQLITE_BUSY") return true;
-  if (code === "STREAM_EXPIRED") return !committing; // a gateway may have sent the COMMIT twice
+  if (code === "STREAM_EXPIRED") return !lasting.test(error.message) && !committing; // a gateway may have sent the COMMIT twice
   if (code === "HRANA_WEBSOCKET_ERROR") return error.message.endsWith(notRun) || (!committing && /closed with code 100[16]/.test(error.message));
   if (code === "HRANA_PROTO_ERROR") return error.message.endsWith(stopping);
   return mayRunAgain(error.cause, committing);

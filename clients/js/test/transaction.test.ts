@@ -87,3 +87,13 @@ test("transaction starts again after its socket has closed, unless its COMMIT ma
     assert.equal(runs, want, why);
   }
 });
+
+test("transaction doesn't start again after a refusal that the next run would meet too", async () => {
+  for (const [code, want] of Object.entries({ TOO_LARGE: 1, CONFLICT: 1, OVERLOADED: 2, UNAVAILABLE: 2 })) {
+    let runs = 0;
+    const lost = new LibsqlError(`the transaction was rolled back, since this request was refused with ${code}: the cause`, "STREAM_EXPIRED");
+    const db = { transaction: (work: (tx: null) => Promise<unknown>) => work(null) };
+    await transaction(db, () => (++runs === 1 ? Promise.reject(lost) : Promise.resolve())).catch(() => undefined);
+    assert.equal(runs, want, code);
+  }
+});
