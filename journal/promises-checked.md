@@ -86,3 +86,27 @@ The manual was wrong that a group loses its limits when an undelete brings it ba
 
 Three tests had been changed. `TestAFixAppliesOnceAndGoesWithTheContent` only has the new name, and `TestAReleaseNeedsToKnowWhatTheTenantHas` follows the new rule with more cases.
 `TestOnlyADumpOrAFixChangesTheKeysOfFixes` had stopped checking that `CREATE TABLE IF NOT EXISTS` gives a transaction no right to the keys, and now does so again.
+
+## Requests, clients, the proxy and upgrades
+
+A script recorded each call of `@libsql/client` over HTTP and WebSocket, of paddock-fetch and of the Go client, through two proxies and straight to five workers. Three of its six tenants had concurrent transactions.
+It killed, stopped and paused workers and proxies, broke clients' connections, and moved tenants and put them to sleep. Three runs had 230,222 calls and 102,501 commits. The first was an upgrade from the base, and the others had 65 faults.
+
+| Promise | Trial | Verdict |
+|---|---|---|
+| An acknowledged write applies once, a refused one never, and no transaction by half | Each call against the final rows. Some callers ignored errors, and committed | Held |
+| A read shows all that was acknowledged before it, even if the proxy takes it for a commit | Every read, and 33,549 batches that began with a write which changed nothing | Held. After a wrong guess the proxy only asks the standby later |
+| A repeated key gets the first answer | Go's `Batch` and `Transact`, each called twice with one key | Held |
+| Concurrent transactions are serializable, and a report sees one snapshot | Transactions read a counter and wrote it back | Held |
+| Through a proxy or Paddock's clients, a worker's fault fails no single request | The same runs | Held. The longest took 9.7 s, on a link that was also broken many times a second |
+| A stopping proxy fails no caller that awaits its calls | The restart's four tests, and transactions that await a call outside themselves | [Broken for the last](bugs/drain-closes-before-next-call.md), which are rolled back. The manual now says so |
+| An upgrade and a roll back give no error, and no wait over 1 s | `bench app` from the base, once by zone, and once by node with a kill | Held. The longest waits were 193 and 272 ms |
+| The same for stock clients, also through the base's proxy | 23 restarts of nodes, one of them a kill | Held. The longest single request took 174 ms, and 1.3 s when a worker was paused half-way |
+| `upgrade finish` names old nodes, and afterwards an old worker exits | The same run | Held |
+| In an overload, the tenant that has had fewest goes first | Reading, and then a test | [Broken by a flood that claims the write turn](bugs/claimed-turn-starves-other-tenants.md), and fixed |
+| A transaction is run again only if that can help | A statement of 34 MB | [Broken in paddock-fetch](bugs/transaction-repeats-too-large-request.md), and fixed |
+
+Nodes were cut off only by `paddock verify --seed 46 --proxy --concurrent --zones --workers 6`. It kept every promise that it judged, through 50 faults and 256,353 requests, and its longest outage was 4.9 s.
+
+The tester only read the client's widening window and the resent `COMMIT` of a restored cluster, and found no fault. Nor did it find one in [the mending of a backup](bugs/mending-backup-hides-lost-files.md), whose test now also takes a snapshot and prunes.
+It judged the changed `restart.test.ts`, `fetch.test.ts` and `released_test.go` as strict as before. By CI's list of suites, each test that moved to the tag `long` still runs there, and under the race detector if it did before.

@@ -42,3 +42,6 @@ Calls at random times can still cross the close. Each of these runs has 15 resta
 **What is left.** A client that stalls for 4 s is closed all the same, and so is one whose calls take over 2 s together. The [other limits](stopping-server-fails-busy-socket.md#the-window-that-stays) are as before.
 
 **The tests** are those three, beside the restored one in `clients/js/test-long/restart.test.ts`, those in `websocket/drain_test.go`, and `TestAServerWindsDownThoughASlowSocketKeepsComingBack`.
+
+An independent tester (a model) found the restored test as strict as the first. It also found one more caller that is left: a transaction that awaits a call outside itself, on the same socket. The last round keeps that answer, so the transaction is rolled back at 5 s.
+One such caller came through a stop, and three that queued for one tenant all failed. The manual now says so.
