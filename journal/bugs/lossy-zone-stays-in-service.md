@@ -24,6 +24,6 @@ A worker already read the kernel's count of resent packets for each connection. 
 We didn't go by round trips, since a zone that is simply far away would then be out for ever. A partner that is down isn't counted, or one silence would keep a zone out for 30 s after its return.
 Nor is one with far more traffic than the others, whose tenants would only fill the next link.
 
-In one run on a crowded machine, the three workers went out within 2 s of each other, and the longest wait was 1.7 s. The p99 after 25 s was below the calm one. No row was lost or doubled.
+In one run on a crowded machine, the three workers went out within 2 s of each other, and the longest wait was 1.7 s. The p99 after 25 s was 132 ms, where the calm one had been 161. In one run on quiet cores, with the data in memory, those were 2 and 4 ms, but the longest wait was 4.0 s. No row was lost or doubled.
 
 `TestWhoLosesManyPacketsCountsAsFlapping` shows it. A zone that loses less than 8% still goes out only by the rules for slow workers.

@@ -10,9 +10,9 @@ A developer (a model) saw it in [one run on 30 real workers](../grown-fleet.md#a
 The load alone kept the survivors' cores about two thirds busy, and the failovers filled them. Many requests also [queued several times](requests-queue-twice-in-a-failover.md), which has since been fixed. The run wasn't repeated.
 Over half of the logged waits of 2 s or more ended at one survivor, which had taken over 1,212 tenants, twice the mean.
 
-## Why a zone's failovers fall unevenly
+## Why a zone's failovers fell unevenly
 
-An independent tester (a model) found that the placement alone gives such a share. A tenant fails over to its first standby, which is one of its writer's eight buddies. Each worker draws its buddies by a hash, with no regard to who else has drawn them.
+An independent tester (a model) found that the placement alone gives such a share. A tenant fails over to its first standby, which is one of its writer's eight buddies. Each worker drew its buddies by a hash, with no regard to who else has drawn them.
 So a survivor is the buddy of four of the lost zone's ten workers on average, but some survivor is the buddy of about seven.
 
 We placed 15,000 tenants on each of 40 fleets of 30 workers in three zones, which differed only in their names.
@@ -26,11 +26,9 @@ We placed 15,000 tenants on each of 40 fleets of 30 workers in three zones, whic
 | **The same, when they heed it** | 1.4 | 1.7 | 2.3 |
 
 So the balancing of standbys doesn't help here. It evens out each worker's total, and doesn't know which zone a tenant's writer is in, or which of its standbys is the first.
-`TestNoSurvivorInheritsThreeSharesOfAZone` prints the fourth row for 20 other fleets. We haven't shown that an even share would meet the aim.
 
-## What might mend it
+## What has been mended, and what is left
 
-Neither of these is small, and neither has been tried.
+[Buddies are now dealt out](../buddies.md), so the busiest survivor inherits about 1.2 shares. [Four other changes](../busy-survivors.md) removed needless waits and refusals, but the aim is still missed when the survivors' cores fill.
 
-- Deal out the buddies so that each worker is drawn equally often from each zone. But one worker's arrival would then change many others' buddies, and so move their standbys.
-- Have heartbeats count first standbys by their writer's zone, and order each tenant's two standbys by that. This changes a message between nodes, and so needs a level.
+In a later run on 30 workers, at 15,000 commits a second, the logged waits were spread over all survivors. The longest were in the queues of a few busy tenants, most likely for their write turns, and one such tenant had waited 6.7 s before the fault too.
