@@ -16,7 +16,7 @@ These were written down before the runs.
 
 ## The machines
 
-All runs are of dca2097f, once each, on 72 virtual machines with 261 cores. Three coordinators had a core each, and nine stores two. Thirty workers and thirty generators had four each, and each generator ran three proxies.
+The first runs are of dca2097f, once each, on 72 virtual machines with 261 cores. Three coordinators had a core each, and nine stores two. Thirty workers and thirty generators had four each, and each generator ran three proxies.
 A third of each kind was in each zone. There were 40,000 tenants, and the largest had 20 MB.
 
 The machines' traffic passes through tunnels, which took as much CPU as a worker did. We added no delay, since a round trip already took 1 ms or more, inside a zone too.
@@ -94,3 +94,50 @@ We made two mistakes in a first run, which isn't counted.
 - These cuts leave the kernel running, so the [proofs in memory](overlapping-failures.md) survived them, and nobody waited even under the defaults. A real cut would take those too. So in the counted runs we deleted them before each restart.
 - It reported "no acknowledged write is lost" as broken 28 times. Those were books that `verify` couldn't read, since [it kept asking the machine that was off](bugs/verify-calls-removed-worker.md).
   The table's second run had that fault too. It read every book, but counted its own calls to the removed worker as two broken promises about answers.
+
+## The second visit
+
+These runs are of 84dccb82, once each, on a new set of the same machines, but with four cores for each store. All books were correct in every run of this and the next section.
+
+**The calm p99s halved, and still miss.** At 15,000 commits a second they were 30, 48 and 211 ms, with medians of 4.1, 8.5 and 34, and no error. A request took 275 µs, of which the proxies had 97.
+We can't say how much of the gain is the code's, and how much the other machines'. An ORM's median is already over the aim for its p99, since it is eight round trips on this network. So again we didn't go on to the whole load.
+The longest wait was 6.5 s, in the queue of one busy tenant. Its transactions hold the write turn for all their round trips, so **on a slow network the next bottleneck is one tenant's write turn**, and not CPU. Concurrent transactions were off.
+
+**100,000 tenants woke in a minute,** each a migration behind, beside 10,000 commits a second. That is a tenth of the aim's storm, on a tenth of its workers.
+
+```sh
+paddock bench fleet wakes --cluster fleet --shard I/30 --tenants 100000 --rate 1667 --after 50s --start T --duration 120s --out I.json.gz
+```
+
+| | Aim | Measured |
+|---|---|---|
+| First answers' p99 | 100 ms | 99 ms, but 143 in the first 10 s. The longest took 261, and none failed |
+| Others' p99 for reads, commits and ORM transactions | Twice the calm 43, 72 and 279 ms | 39, 60 and 254 ms |
+
+These wakes came evenly, and the network's noise hides a few milliseconds. [Bursts on one machine](wakes.md) still miss. The run ended before the tenants fell asleep again.
+
+**An upgrade from b26b9e85, a zone at a time, took 65 s and gave no error,** at 10,000 commits a second. It misses the aim of no wait over 1 s. A read waited up to 1.2 s, a commit 1.4 s, and one whole transaction 6.1 s.
+The p99 of all requests rose from 50 ms to at most 274. The 20 s before the upgrade had a transaction of 3 s too.
+
+**A thousand workers no longer need to settle.** The same command had no failure, with a p99 of 164 ms in its first 5 s, and of 211 ms for all its commits. The longest wait was 2.0 s, where it had been 45. [Go-betweens](go-betweens.md) are the change.
+A commit took 5.0 ms of CPU, so 60,000 a second would need more cores than we had. The run had two groups of stores, since adding the third was refused 26 s after the start: a running store was said not to be. We didn't trace that.
+
+## The silent zone again, on three sets of machines
+
+| Machines | Build | Commits a second | Longest read, s | Longest transaction, s | Refused | Afterwards |
+|---|---|---|---|---|---|---|
+| The second set | 84dccb82 | 8,300 | 5.2 | 6.2 | 59 | After 10 s the p99 was 96 to 160 ms, against a calm 46. The zone's return gave waits of 2.0 s |
+| The same | 84dccb82 | 15,000 | 5.7 | 9.5 | 6,160 | After 11 s it was 94 to 137 ms, against 48. The return gave 3.6 s |
+| The third | 11e990df | 8,300 | 9.5 | 17 | 64,190 | **Overloaded before the cut,** and to the end |
+| The same | 11e990df | 15,000 | 16 | 22 | 297,535 | The same |
+| The fourth | 04b5277f | 8,300 | 7.0 | 15 | 80 | After 10 s it was 154 to 219 ms, against 100 to 168 |
+| The same | 84dccb82 | 8,300 | 15 | 15 | 392 | After 10 s it was 123 to 348 ms, against 139 to 158 |
+
+**The aims are still missed.** At the first visit's load the refusals fell from 3,312 to 59, and the longest read from 7.2 s to 5.2. At 15,000 the survivors' cores were over 90% busy, tunnels included, and the failovers had to wait for them.
+
+The third set looked like a regression. About 1,500 requests a second were refused before any fault, and one worker was the slowest writer from start to end. Its status had a complaint even while it was idle.
+**We gave those machines back without their logs or their stolen time,** which was a mistake, so we can't say why that worker kept its tenants. It counts towards [the open bug of lagging machines](bugs/lagging-machines-stall-tenants.md).
+
+So on a fourth set we ran the newer build and then the older, with a cut of 30 s. Twelve of those machines lost a quarter or more of their time to other guests, and one lost 59%.
+Both builds had transactions of 9 to 15 s before the cut, and neither collapsed. The newer refused no read, but the median of all requests in the cut's first 5 s was 620 ms, against 58.
+One pair of runs doesn't rule out a regression, but the machines differ far more than the builds do.

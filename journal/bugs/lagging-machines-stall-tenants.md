@@ -55,6 +55,7 @@ Our first form of this also left out peers whose links were slow. Healthy worker
 ## What is left
 
 The waits of 15 to 24 s and the stalled connections didn't show at this size, so nobody knows whether they are gone.
+Later, [30 workers on machines that were probably starved](../grown-fleet.md#the-silent-zone-again-on-three-sets-of-machines) refused thousands of requests with no fault, and one worker was the slowest throughout. Its logs weren't kept.
 
 A Go client whose own machine lags can still fall far behind. With 48 workers and 2,500 commits a second, the generator stood still for 0.7 s in 0.8, for 30 s. A minute later it had not caught up: four in ten calls were refused, and others had waited 100 s.
 The generator never slows down, and had about one of the four cores, so this may be plain overload. Its log also shows it leaving healthy workers as silent, since it doesn't allow for its own stalls. That was not traced. With a core of its own, 24 workers and 2,000 commits a second, it grew to 950 MB, and had caught up 20 s after the lag ended.

@@ -50,3 +50,4 @@ Two runs of `paddock verify` failed at a load of 100 to 300 on 20 cores.
 - With `--seed 274832833 --group-size 6 --commit-disks 3 --workers 6 --zones --rate 200 --large-mb 1`, forks at a time and a move took 15 to 21 s, while one store was paused and another had restarted. An audit event also wasn't in the log after 8 s.
   One fork failed with "earlier uploads are slow". By reading, uploads that take over 500 ms narrow a worker's window until it rests 2 s after each, even for a call that somebody waits for.
   That fits, but wasn't measured. The same seed passed once more on crowded cores, and once on quiet ones.
+- With 1,000 workers that had started 26 s before, `node add-stores` said that a running store wasn't running, while the status said that all was well. `node list` showed it as up three minutes later. It was seen once, and not tried again.
