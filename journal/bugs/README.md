@@ -17,7 +17,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [storage](#storage) | 20 | 2 | 4 | 27 | 3 | 6 | 0 |
 | [cluster](#cluster) | 4 | 3 | 0 | 17 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
-| [overload](#overload) | 0 | 0 | 0 | 25 | 9 | 5 | 1 |
+| [overload](#overload) | 0 | 0 | 0 | 25 | 9 | 6 | 1 |
 | [clients](#clients) | 11 | 13 | 2 | 14 | 23 | 10 | 2 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 9 | 0 |
@@ -573,6 +573,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A cursor or an export that is read slowly, but steadily, is cut off](slow-cursor-cut.md) |
 | refusal | [A writer whose links gain 400 ms sheds a steady load with 429](slow-link-gives-429.md) |
 | minor | [Tenants' shares of a busy CPU are only roughly equal](cpu-shares-are-unequal.md) |
+| minor | [A failed worker's requests could slip past their line](crowd-slips-past-its-line.md) |
 | minor | [A worker that fails for a moment gets the proxy's whole queue at once](leaving-requests-skip-the-throttle.md) |
 | minor | [Requests queue again and again in a failover](requests-queue-twice-in-a-failover.md) |
 | minor | [At one load, a process goes back and forth between one thread and two](threads-flap-at-one-load.md) |

@@ -64,7 +64,7 @@ func (l *Line) Wait(ctx context.Context, deadline time.Time) {
 }
 
 func (l *Line) serve() {
-	for due := time.Now(); ; {
+	for due := time.Now().Add(l.Gap()); ; { // the first has just had its turn
 		time.Sleep(time.Until(due))
 		due = due.Add(max(0, time.Since(due)-longestCatchUp) + l.Gap())
 		if !l.release() {

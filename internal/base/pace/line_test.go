@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"paddock/internal/base/timing"
@@ -80,4 +81,23 @@ func TestAGapSpacesTheTurnsOfThoseWhoStillWait(t *testing.T) {
 	if took := time.Since(began); gaps.Load() < 2 || took < time.Duration(gaps.Load()-1)*gap {
 		t.Errorf("%d gaps took %v", gaps.Load(), took)
 	}
+}
+
+// As when the line's goroutine gets a core sooner than the rest of the crowd.
+func TestACrowdThatComesOneByOneIsSpacedToo(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l, began := Line{Gap: func() time.Duration { return time.Millisecond }}, time.Now()
+		starts := make(chan time.Duration, 10)
+		for range cap(starts) {
+			l.Do(began.Add(time.Minute), func() bool { starts <- time.Since(began); return true })
+			synctest.Wait()
+		}
+		for i := range time.Duration(cap(starts)) {
+			if at := <-starts; at != i*time.Millisecond {
+				t.Errorf("turn %d came at %v", i, at)
+			}
+		}
+		time.Sleep(time.Second)
+	})
 }
