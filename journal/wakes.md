@@ -52,7 +52,7 @@ At 400 a second, each worker sees a wake every 6 ms even within a burst, and lit
 
 By that ratio, creation is at about 0.83 of 0.2.0's rate, from [0.69](cost-of-fixes.md). The audit log, with its fsyncs, is a sixth of what the workers still spend on it.
 
-Only a worker whose writes overlap marks them as unhurried, so a lone wake waits for nobody. Pacing all of a store's fsyncs was rejected on paper, since it would slow an operator who creates tenants one by one.
+Only a worker whose writes overlap marks them as unhurried, so a lone wake waits for nobody, unless it [follows a crowd](#a-lone-wake-after-a-crowd). Pacing all of a store's fsyncs was rejected on paper, since it would slow an operator who creates tenants one by one.
 
 ## The proof travels with the call
 
@@ -135,6 +135,19 @@ Even the unavoidable 1.8 ms are a fifth of 0.3.0's cost. A third would leave 1.3
 | `sched_yield` around each of Paddock's statements in a migration (the same commit) | A burst's p99 fell by about a third in two runs (13 ms against 20, and 8 against 11), and not in a third. **Left out:** it helps only where nodes share cores, and beside a busy process each yield could lose a time slice, with the write turn held |
 
 In those trials, the bursts of one run took turns between the settings, since runs differ more than settings do.
+
+## A lone wake after a crowd
+
+In `paddock bench cold`, a 1 MB tenant's first commit has a p50 of 15.9, 13.6 and 14.7 ms, against 7.9, 9.6 and 9.6 in 0.3.0, in turn on quiet cores. **That is the price of sharing fsyncs.**
+A worker's writes stay unhurried for 100 ms after two have overlapped (`crowdLasts`), and each then waits 4 ms at a store (`disk.Linger`). The benchmark wakes 30 tenants at once just before it times ten, one by one, so most of those should fall within the 100 ms.
+
+| `bench cold --runs 1 --rounds 2 --large-mb 200 --commits 100` | p50 at 1 MB, ms | p99 |
+|---|---|---|
+| Commit 11e990df | 13.6, 14.0 | 16.1, 15.5 |
+| The same, with no write ever unhurried | 7.6 | 9.4 |
+| 0.3.0 | 6.9 | 10.5 |
+
+Each figure is one run of 20 wakes, on busy cores. A wake long after a crowd wasn't timed. The wait stays: a shorter `crowdLasts` might share fewer fsyncs in a storm, which wasn't measured, and the p99 is within its 50 ms.
 
 ## Left
 
