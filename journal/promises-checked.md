@@ -110,3 +110,17 @@ Nodes were cut off only by `paddock verify --seed 46 --proxy --concurrent --zone
 
 The tester only read the client's widening window and the resent `COMMIT` of a restored cluster, and found no fault. Nor did it find one in [the mending of a backup](bugs/mending-backup-hides-lost-files.md), whose test now also takes a snapshot and prunes.
 It judged the changed `restart.test.ts`, `fetch.test.ts` and `released_test.go` as strict as before. By CI's list of suites, each test that moved to the tag `long` still runs there, and under the race detector if it did before.
+
+## Go-betweens, zones and failovers
+
+This check is partial. Its one run under faults was `paddock verify --seed 71`, on nine workers in three zones, for four minutes. That build was altered to use go-betweens in so small a fleet, also between connected workers. We didn't count how many requests took one.
+
+| Promise | Trial | Verdict |
+|---|---|---|
+| No request applies twice, applies after a refusal, escapes its token or reaches another tenant | 218,252 requests, with transactions and moves, under 35 kills, pauses, partitions and faults of a zone | Held. Cursors and bodies over 64 KiB never take a go-between |
+| Every tenant is served again within 10 s | The same run | Held. The longest outage was 5.1 s |
+| An earlier release is never asked to go between | We only read the code, which waits for level 2 | No fault found |
+| Each copy has a failure domain of its own | Placement alone, in 20,000 drawn fleets of 2 to 60 workers, with uneven zones, flat names and shared machines | Held. In about one fleet in 15,000, the buddies depend on the order in which the fleet is listed |
+| Lost packets or heartbeats never put every zone out | We only read the code, which keeps half of the running workers at work, in two domains | No fault found |
+
+These weren't tried: a lossy zone, coordinators that are away, workers with different views, the balancer, wake storms and overload.
