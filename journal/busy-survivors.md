@@ -23,7 +23,7 @@ Those waits are mostly of whole transactions. In the last two rows no single req
 2. **A transaction that has the write turn goes first at a worker's gates.** Each of its round trips had waited behind the whole crowd of light tenants: 717 ms in its test.
 3. **A worker forwards nothing to a partner whose heartbeats have stopped.** Behind proxies nobody probes a failed writer, so its own standbys sent its requests on to it, and waited a few tenths of a second more.
    One survivor resent 109 to 324 requests before, and 13 and 26 after. The first form, 557a1b2a, took such a partner for silent. That came up to 0.4 s too late, and also failed the calls that were under way.
-4. **With no flood, the proxy holds a shed request for 7.5 s, and not 5.** This trades refusals for longer waits, and in a lasting overload it only makes the refusals later.
+4. **With no flood, the proxy holds a shed request for 7.5 s, and not 5.** This trades refusals for longer waits, and in a lasting overload it only makes the refusals later. **We took it back** (it is 512fe854), since the longest wait counts for more than a refusal that can be retried, and [the real machines](grown-fleet.md#the-silent-zone-again-on-three-sets-of-machines) showed no clear gain.
 
 The first three have a price. In `bench overload --times 2 --mbit 4 --pause`, the worst second's goodput fell from 48 to 52% of the peak to 38 to 42%, in three runs each. The whole run's went from 83 to 87% to 80 to 83%, and once two requests of light tenants failed.
 

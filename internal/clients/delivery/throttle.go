@@ -11,7 +11,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/pace"
-	"paddock/internal/base/timing"
 	"paddock/internal/clients/picker"
 )
 
@@ -28,9 +27,6 @@ const (
 	slowAfter = 1500 * time.Millisecond
 	// standingWait is the longest wait for a place, once some requests have waited without a break for [pace.MaxWait].
 	standingWait = 2 * time.Second
-	// burstWait is how long a request that was promised a time goes on, if there is no flood. Busy workers take that long to
-	// work off a zone's failover, and a late answer is better than a refusal. The rest of its time is for its last attempt.
-	burstWait = timing.Hold * 5 / 6
 	// A worker that sheds gets directShare direct requests for each other one, but leastIndirect of those.
 	directShare, leastIndirect = 8, 4
 	// From crowdedAt requests under way, the direct way is only for tenants that have had an answer within about atWorkFor.
@@ -285,11 +281,7 @@ func (s *Sender) turnedAway(ctx context.Context, w *picker.Worker, t *throttle, 
 func (s *Sender) noteShed(r *Request) {
 	s.backlog.join(r)
 	patience := pace.MaxWait
-	switch {
-	case s.backlog.floodedSince(r.began):
-	case s.config.KeepPromise:
-		patience = burstWait
-	default:
+	if !s.config.KeepPromise && !s.backlog.floodedSince(r.began) {
 		patience = max(patience, s.config.RetryFor)
 	}
 	r.shedUntil = r.within(patience)

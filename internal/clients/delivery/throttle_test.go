@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"errors"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -90,22 +89,6 @@ func TestAFloodsWindowsStayNarrowUntilTheWorkerIsCalm(t *testing.T) {
 		}
 		if time.Sleep(2 * calmAfter); direct.gate.Size() != direct.most || indirect.gate.Size() != indirect.most {
 			t.Errorf("it has left windows of %v and %v", direct.gate.Size(), indirect.gate.Size())
-		}
-	})
-}
-
-func TestAProxysRequestOutlastsABurstButNotItsPromise(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		const url = "http://127.0.0.1:1" // nothing is sent
-		s, _ := New(Config{URLs: []string{url}, RetryFor: timing.Hold, MaxConns: 8, KeepPromise: true})
-		defer s.Close()
-		s.backlog.floodedUntil.Store(math.MinInt64)
-		s.waysTo(s.workers.Worker(url)).direct.gate = pace.NewGate(pace.Config{Limits: pace.Fixed(0)})
-		began := time.Now()
-		_, err := s.Send(t.Context(), &Request{Kind: Pipeline, Method: http.MethodPost, Tenant: "acme", Writer: url})
-		if waited := time.Since(began); !errors.Is(err, errThrottled) || waited < 7*time.Second || waited > timing.Hold {
-			t.Errorf("it ended after %v with %v", waited, err)
 		}
 	})
 }
