@@ -1,6 +1,6 @@
 # The runs of releases 0.1.0 to 0.3.0
 
-This is the full record behind [the manual's figures](../docs/performance.md): each run's conditions, the comparisons between builds, and the targets that were missed.
+This is the full record behind those releases' figures: each run's conditions, the comparisons between builds, and the targets that were missed.
 "Today" is release 0.3.0.
 
 The figures on this page, those marked "Now" included, are release 0.2.0's unless they name another build. In [three short runs of each](cost-of-fixes.md#all-fixes-against-020) on one machine,
@@ -566,7 +566,7 @@ The targets are 2.5 s for the longest wait of those affected, and 1.5 times the 
 
 Through any worker, the slowed machines kept most of their tenants. A tenth of the workers were out already, because of their hosts, and no more may be.
 
-**Random keys fill stores.** Each of those postings stores [about 7 kB](../docs/performance.md#from-earlier-releases). With all 36 hot tenants on random keys, a quarter of an hour filled disks of 24 GB.
+**Random keys fill stores.** Each of those postings stores [about 7 kB](#bytes-stored). With all 36 hot tenants on random keys, a quarter of an hour filled disks of 24 GB.
 
 ### 1,000 workers
 

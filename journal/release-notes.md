@@ -439,9 +439,9 @@ Others:
   together, and that wait no longer counts against `sql_time_ms`. Large bodies and answers pass through the worker's disk.
 - A cluster that is [offered more than it can serve](../docs/internals/admission.md#requests) keeps its rate and its writers, also when the network is what is full.
 - [Background work](../docs/internals/admission.md#background-work) slows down when clients feel it, and pages that nobody uses leave memory.
-- In a [failover of thousands of tenants](../docs/performance.md#from-earlier-releases), the others wait a fraction as long. Their standbys [keep memory ready](../docs/internals/admission.md#failovers-and-wakes) for it, within `--memory`.
-- Checkpoints store pages' changes, and [a third to a seventh of the bytes](../docs/performance.md#from-earlier-releases).
-- A commit at [light load](../docs/performance.md#light-load) takes 40% less CPU. Nodes run only as many threads as they need, and `GOMAXPROCS` is now the ceiling for ordinary load.
+- In a [failover of thousands of tenants](past-runs.md), the others wait a fraction as long. Their standbys [keep memory ready](../docs/internals/admission.md#failovers-and-wakes) for it, within `--memory`.
+- Checkpoints store pages' changes, and [a third to a seventh of the bytes](past-runs.md#bytes-stored).
+- A commit at [light load](past-runs.md#light-load) takes 40% less CPU. Nodes run only as many threads as they need, and `GOMAXPROCS` is now the ceiling for ordinary load.
 - Workers send a fifth fewer packets. A request that reaches one of its tenant's standbys, as most do in a small cluster, takes one round trip less.
 - Plain idempotency keys no longer slow a tenant as they pile up, and it may hold 50 million: a day of 500 a second.
 - Only a transaction's first read and its commit wait for a standby. One that has lost the write turn can still write if what it read is unchanged.
