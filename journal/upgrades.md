@@ -236,6 +236,9 @@ transactions took 4.6, 1.5 and 3.2 s, and each had one `STREAM_EXPIRED`. Two of 
 After `finish`, the base's program exited as a worker, a store and a coordinator, and named release 0.4. A snapshot of the base's cluster restored into a new one of level 2, and so did a continuous backup with records of both levels.
 Every earlier release's archive now opens at level 1, and goes through `finish`.
 
+At the release, six workers rolled by zone from the base to c8e8626c three times on an idle machine, with 600 tenants and 3,460 requests a second. Each roll finished at level 2, no request failed, and all books were correct.
+The longest waits were 107, 81 and 182 ms. The host held the cores back for 9, 3 and 2 core-seconds.
+
 ### The guard in CI
 
 No test needs the repository's history, and an archive of the source has none, so CI doesn't build the base. `TestTheOldestLevelKeepsItsForms` has a digest of each of 35 encodings instead, over values whose every field is filled in by reflection. The base's own code gives the same digests.
