@@ -124,3 +124,39 @@ This check is partial. Its one run under faults was `paddock verify --seed 71`, 
 | Lost packets or heartbeats never put every zone out | We only read the code, which keeps half of the running workers at work, in two domains | No fault found |
 
 These weren't tried: a lossy zone, coordinators that are away, workers with different views, the balancer, wake storms and overload.
+
+## The last check
+
+An independent tester (a model) repeated the check on 7ae0b688, built with `-tags faults`. Each run was made once, two at a time on 16 cores, at a load of about 6 to 23. **Two of the ten runs failed.** None lost a write or applied one twice.
+Each `verify` drew faults for three minutes. The scenarios had nine workers in three zones and 1,000 tenants.
+
+| Run | Verdict |
+|---|---|
+| `verify --seed 90401` | Passed, with 136,011 requests and 16 faults |
+| `verify --seed 90402 --zones --workers 6 --proxy --concurrent --follow` | Passed, with 309,306 requests and 18 faults |
+| `verify --seed 90403 --zones --workers 6 --group-size 6 --commit-disks 3` | **Failed,** with 215,488 requests and 12 faults. See below |
+| The scripts of 23 earlier bugs | All passed |
+| One worker hangs while another crashes | Passed. The longest wait was 1.7 s |
+| A store restarts while another is down | Passed, with 1.8 s |
+| Two zones lose their link, and a worker dies | Passed, with 0.3 s |
+| A zone loses packets | Passed, with 2.2 s. When the status was well again, every lease still had only two members |
+| A zone falls silent | Passed, with 1.3 s |
+| 1,000 tenants wake at once beside 1,200 open ones | **Failed.** The open tenants' p99 was 137 ms against a limit of 100, at a load of 9. No request failed or took over 0.2 s. We didn't trace it |
+
+The third run failed in one tenant, while no worker could reach storage. Three requests through the proxy took 10.8 to 12.4 s, which **breaks the promise of an answer within 10 s.** This is not fixed, and has no test.
+Ten statements also got `SQLITE_BUSY` after waiting for another that was adding rows. The manual has that error, but the checker doesn't allow it there, and reported nine of them under *half a transaction never commits* and one as an undocumented answer.
+None of the nine committed: each was rolled back, or got `STREAM_EXPIRED` for its `COMMIT`. The likely cause is that a statement waited for storage while it held the right to number rows, and that `awaitNumbering` waits off the request's clock. We didn't confirm that.
+
+The three runs' longest outages were 22.5, 37.1 and 37.9 s. Each fell in a time without storage, for which the bound on serving a tenant again doesn't hold.
+
+### What no check on this page covers
+
+`verify` judges each of the ten headline guarantees. These narrower promises rest on the project's own tests and earlier runs alone.
+
+- Fsync under a real loss of power, and anything at full size: a worker that dies with 8,000 tenants, a tenant that moves at 500 commits a second, a tenant of several GB, or the cost of millions of idle ones.
+- The lifetimes of keys, an hour without storage, and the erasure of a purged tenant from workers' disks within an hour.
+- The silence of workers whose loss was accepted, the loss of two disks, and service with every coordinator down.
+- That SQL can reach no file, and the rotation of keys and of the admin token.
+- Wrong clocks at workers. The last three runs drew one jump of a clock, at a store.
+
+None of the ten runs used S3, mixed releases or a deliberate overload.
