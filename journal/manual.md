@@ -58,6 +58,19 @@ We kept the rest, and so **the goal of 20,000 is missed.** We considered moving 
 
 The least readable sentences were in the reference's tables, where one cell had grown to hold a whole procedure. Those are now sections. A script also compared all 351 `paddock` commands in the pages with the program's help, and found none that was wrong.
 
+## A last trial, at 04b5277f
+
+An independent tester (a model) that had read no code ran the README's session and five jobs from the manual, once each, on a few small tenants with no load. Nothing stopped it.
+
+- The quick start's Drizzle program ran, and a second group's tenant got only its own migration.
+- An SQLite file was imported, and a bad `DELETE` was undone by time.
+- Three hosts that e346665 had planned and run were upgraded by the changelog's steps. Three tenants of 5,000 rows kept their checksums, and an old token worked.
+- One of those hosts was killed, and replaced at a new address.
+- The cluster and its continuous backup were killed, and restored into a new plan with the same checksums and that token.
+
+One message was untrue. Until the replaced host's worker was removed, `paddock status` said "No --domain names a zone", though before and afterwards it listed the three hosts as zones. That is not mended.
+The trial left out the README's test command, systemd, proxies, and a comparison of the manual before and after its last cut.
+
 ## Plots
 
 Figures had been copied between the README and the page on performance, and both had gone stale. One script now writes the plots and their tables from one file.
