@@ -121,3 +121,11 @@ The others stand. No seed was changed, and no skip was added, apart from one mov
 | Now long, so only CI runs it | `TestAProxyOnSystemdsSocketRestartsWithNoError` |
 
 With `--follow`, the verifier doesn't judge a prune that fails, since a follower that is starting stops one. With `--backups` it still does.
+
+## On two cores
+
+The README's tests passed in 14 minutes on two cores, from a fresh clone of b874ef89, with some of Go's cache warm.
+
+All of `.ci/run` took 133 minutes there, at a6324652, while other work shared the disk. **It failed two of its 3,800 tests,** and we haven't run it again.
+In `TestEveryFaultOnEveryRole`, a fork took 10.02 s, where 10 are allowed. Two trials' clusters share the two cores, and we left that so, since running them in turn would ease a fault test.
+In `TestEveryReaderGetsTheRowsWrittenWhileTheLevelRose`, a worker still hadn't reached its stores 4 s after all nodes were restarted together, and answered 503. That isn't traced.
