@@ -26,9 +26,7 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"alter-that-mentions-fix-keys":      "nobody has written one",
 	"inserts-wait-long-without-storage": "it was seen once, under random faults",
-	"worker-exceeds-its-memory":         "nobody has written one, but `paddock bench month-end` shows it",
 	"long-runs-stall":                   "it needs twelve minutes of load on eight cores",
 	"lagging-machines-stall-tenants":    "it was seen only on fleets of many machines",
 	"silent-zone-overloads-survivors":   "it was seen only on 30 busy machines",

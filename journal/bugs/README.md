@@ -7,7 +7,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 17 | 14 | 0 | 4 | 11 | 1 | 1 |
+| [sql](#sql) | 17 | 14 | 0 | 4 | 10 | 1 | 0 |
 | [transactions](#transactions) | 20 | 27 | 0 | 6 | 10 | 0 | 2 |
 | [migrations](#migrations) | 48 | 8 | 0 | 13 | 5 | 4 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
@@ -17,7 +17,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [storage](#storage) | 20 | 2 | 4 | 28 | 3 | 6 | 1 |
 | [cluster](#cluster) | 4 | 3 | 0 | 17 | 1 | 4 | 2 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
-| [overload](#overload) | 0 | 0 | 0 | 26 | 9 | 6 | 2 |
+| [overload](#overload) | 0 | 0 | 0 | 25 | 9 | 6 | 1 |
 | [clients](#clients) | 11 | 13 | 2 | 14 | 23 | 10 | 2 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 9 | 0 |
@@ -61,7 +61,6 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A rebuild that renames the old table first leaves its children referring to no table](lone-pragma-rename-strands-children.md) |
 | outage | [A rebuild was refused its last step, and left the table missing](rebuild-stops-after-its-drop.md) |
 | outage | [A view stops a rebuild at its last step, and the table is missing](view-stops-rebuild-after-its-drop.md) |
-| refusal, **open** | [An ALTER TABLE that only mentions the table of fixes' keys is refused](alter-that-mentions-fix-keys.md) |
 | refusal | [A reading cursor gets `RESPONSE_TOO_LARGE` though each row fits, and more often while standbys are slow](cursor-hits-result-limit.md) |
 | refusal | [A tenant at its size limit can't delete rows that have a full-text index](full-tenant-cannot-delete.md) |
 | refusal | [An answer within `result_bytes` but over 256 MiB gets 504 through any worker but the writer](large-answer-cannot-be-forwarded.md) |
@@ -566,7 +565,6 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [One tenant's sort fills its worker's disk, and the worker exits](sort-fills-disk-worker-exits.md) |
 | outage | [Sixteen cursors that nobody reads refuse all of a tenant's reads](unread-cursors-hold-all-reads.md) |
 | outage | [Statements on a view filled the worker's memory with other statements' names](view-statements-hold-every-name.md) |
-| outage, **open** | [A worker exceeds its memory under many kinds of heavy work at once](worker-exceeds-its-memory.md) |
 | refusal | [Requests fail or run late at the edges of their 9 s](edges-of-the-time-bound.md) |
 | refusal | [A writer with a full disk keeps its tenants, and fails their larger statements](full-disk-keeps-its-tenants.md) |
 | refusal | [Cursors' large parts take the memory of other tenants' transactions](large-parts-take-transactions-memory.md) |
