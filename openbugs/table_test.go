@@ -19,6 +19,7 @@ const (
 
 var open = []bug{
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
+	{"alter-that-mentions-fixes-is-refused", always, 1, 3},
 	{"libsql-sync-of-busy-tenant-never-ends", always, 1, 8},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"stop-fails-socket-call-on-its-way", always, 1, 5},
@@ -26,8 +27,10 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"inserts-wait-long-without-storage": "it was seen once, under random faults",
-	"long-runs-stall":                   "it needs twelve minutes of load on eight cores",
-	"lagging-machines-stall-tenants":    "it was seen only on fleets of many machines",
-	"silent-zone-overloads-survivors":   "it was seen only on 30 busy machines",
+	"restarted-worker-is-slow-to-reach-stores": "it is a rare race, which two tests have met once each",
+	"inserts-wait-long-without-storage":        "it was seen once, under random faults",
+	"long-runs-stall":                          "it needs twelve minutes of load on eight cores",
+	"lagging-machines-stall-tenants":           "it was seen only on fleets of many machines",
+	"silent-zone-overloads-survivors":          "it was seen only on 30 busy machines",
+	"heavy-work-passes-memory":                 "it was seen only in a minute of heavy load on six cores",
 }

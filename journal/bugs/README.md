@@ -7,7 +7,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 17 | 14 | 0 | 4 | 10 | 1 | 0 |
+| [sql](#sql) | 17 | 14 | 0 | 4 | 11 | 1 | 1 |
 | [transactions](#transactions) | 20 | 27 | 0 | 6 | 10 | 0 | 2 |
 | [migrations](#migrations) | 48 | 8 | 0 | 13 | 5 | 4 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
@@ -15,9 +15,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [backups](#backups) | 21 | 9 | 2 | 11 | 7 | 5 | 0 |
 | [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 3 | 0 |
 | [storage](#storage) | 20 | 2 | 4 | 28 | 3 | 6 | 1 |
-| [cluster](#cluster) | 4 | 3 | 0 | 17 | 1 | 4 | 2 |
+| [cluster](#cluster) | 4 | 3 | 0 | 18 | 1 | 4 | 3 |
 | [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
-| [overload](#overload) | 0 | 0 | 0 | 25 | 9 | 6 | 1 |
+| [overload](#overload) | 0 | 0 | 0 | 26 | 9 | 6 | 2 |
 | [clients](#clients) | 11 | 13 | 2 | 14 | 23 | 10 | 2 |
 | [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 9 | 0 |
@@ -61,6 +61,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A rebuild that renames the old table first leaves its children referring to no table](lone-pragma-rename-strands-children.md) |
 | outage | [A rebuild was refused its last step, and left the table missing](rebuild-stops-after-its-drop.md) |
 | outage | [A view stops a rebuild at its last step, and the table is missing](view-stops-rebuild-after-its-drop.md) |
+| refusal, **open** | [An `ALTER TABLE` that only mentions the table of fixes is refused](alter-that-mentions-fixes-is-refused.md) |
 | refusal | [A reading cursor gets `RESPONSE_TOO_LARGE` though each row fits, and more often while standbys are slow](cursor-hits-result-limit.md) |
 | refusal | [A tenant at its size limit can't delete rows that have a full-text index](full-tenant-cannot-delete.md) |
 | refusal | [An answer within `result_bytes` but over 256 MiB gets 504 through any worker but the writer](large-answer-cannot-be-forwarded.md) |
@@ -487,6 +488,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A zone that loses a fifth of its packets stays in service](lossy-zone-stays-in-service.md) |
 | outage | [With storage and the coordinators down, an open tenant that has had no SQL since its move gets 503](moved-tenant-needs-a-plan.md) |
 | outage | [A node that is restarted at once runs without its witness](quick-restart-runs-without-witness.md) |
+| outage, **open** | [A worker that restarts with its stores can be slow to reach them](restarted-worker-is-slow-to-reach-stores.md) |
 | outage | [After a clean stop, workers that start without coordinators take each other for drained](restarted-workers-stay-drained.md) |
 | outage | [After your own etcd is restored from a backup, running nodes see no change of membership](restored-etcd-freezes-membership.md) |
 | outage, **open** | [A silent zone costs a busy fleet waits of 7 to 9 s, and refusals](silent-zone-overloads-survivors.md) |
@@ -547,6 +549,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A worker that forwards cursors to slow clients passes `--memory`](forwarded-cursors-pass-memory.md) |
 | outage | [On saturated links, a failover keeps small requests for 12 to 40 s](full-links-delay-refusals.md) |
 | outage | [Wakes keep swamped stores too slow for a failover](glances-hide-swamped-stores.md) |
+| outage, **open** | [Many kinds of heavy work at once take a worker past its memory](heavy-work-passes-memory.md) |
 | outage | [Large answers that are kept for a resend can fill the memory for transactions](held-answers-refuse-transactions.md) |
 | outage | [A flood for tenants that seemed asleep or were opening went around the gate](held-floods-skip-the-gate.md) |
 | outage | [A proxy that lags leaves its shared connections, and so goes on lagging](lagging-proxy-leaves-shared-connections.md) |

@@ -51,5 +51,4 @@ Two runs of `paddock verify` failed at a load of 100 to 300 on 20 cores.
   One fork failed with "earlier uploads are slow". By reading, uploads that take over 500 ms narrow a worker's window until it rests 2 s after each, even for a call that somebody waits for.
   That fits, but wasn't measured. The same seed passed once more on crowded cores, and once on quiet ones.
 - With 1,000 workers that had started 26 s before, `node add-stores` said that a running store wasn't running, while the status said that all was well. `node list` showed it as up three minutes later. It was seen once, and not tried again.
-- After all nodes were restarted together, one worker [hadn't reached its running stores after 4 s](../test-suite.md#on-two-cores). Its first read may have been waiting for its timeout of 5 s.
 - While a host was being replaced, the status said that no `--domain` names a zone. The dead worker seems to count as a fourth zone.
