@@ -141,10 +141,10 @@ func (s site) opensWhole(facts releasedFacts) {
 	if facts.LastAudited != "" {
 		s.awaitAudited(facts.LastAudited)
 	}
-	if got := bodyOf[api.Upgrade](s.admin("GET /v1/upgrade", "")); got.Level != max(1, facts.Level) || got.Target != 2 || len(got.Blocking) > 0 {
-		t.Fatalf("got %+v, want level %d, and every node able to run at level 2", got, max(1, facts.Level))
+	if got := bodyOf[api.Upgrade](s.admin("GET /v1/upgrade", "")); got.Level != max(1, facts.Level) || got.Target != 3 || len(got.Blocking) > 0 {
+		t.Fatalf("got %+v, want level %d, and every node able to run at level 3", got, max(1, facts.Level))
 	}
-	s.operator().Prints("at level 2", "upgrade finish")
+	s.operator().Prints("at level 3", "upgrade finish")
 	// Again from storage alone, now that this version has written on top of the old one.
 	for name := range facts.Tenants {
 		s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK)

@@ -39,7 +39,7 @@ func TestRecordsAreCompressedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Binary: *earlierProgram, Coordinators: 1, Prepare: func(n *devcluster.Node) {
-		n.Env = append(n.Env, "PADDOCK_POSE_AS=-1")
+		n.Env = append(n.Env, "PADDOCK_POSE_AS=-2")
 	}})
 	term, before, during, token := s.operator(), t.TempDir(), t.TempDir(), s.create("acme", "")
 	roll := func(program, pose string, nodes ...*devcluster.Node) {
@@ -62,11 +62,11 @@ func TestRecordsAreCompressedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 	follower := s.followInto(during, s.AdminToken, "1/1")
 	roll("", "0", s.Nodes...)
 	insert(false)
-	roll(*earlierProgram, "-1", s.Nodes...)
+	roll(*earlierProgram, "-2", s.Nodes...)
 	insert(false)
 	roll("", "0", s.Nodes...)
 	s.awaitCopied()
-	term.Prints("at level 2", "upgrade finish")
+	term.Prints("at level 3", "upgrade finish")
 	insert(true)
 	s.awaitCopied()
 	follower.Kill()
@@ -74,7 +74,7 @@ func TestRecordsAreCompressedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 	s.Kill()
 	for _, name := range []string{"worker-0", "store-0", "coordinator-0"} {
 		s.install(*earlierProgram, s.Node(name))
-		s.refusesAs("-1", s.Node(name), "too old: it runs at level 1, and the cluster is at level 2. Run release 0.4.0,")
+		s.refusesAs("-2", s.Node(name), "too old: it runs at level 1, and the cluster is at level 3. Run release 0.5.0,")
 	}
 	roll("", "0", s.Nodes...)
 	s.sql(token, count).gives("4")

@@ -18,7 +18,7 @@ func TestEveryReaderGetsTheRowsWrittenWhileTheLevelRose(t *testing.T) {
 	t.Parallel()
 	const writers, each = 4, 15
 	s := startQuerySite(t, devcluster.Config{Binary: *earlierProgram, Coordinators: 1, Prepare: func(n *devcluster.Node) {
-		n.Env = append(n.Env, "PADDOCK_POSE_AS=-1")
+		n.Env = append(n.Env, "PADDOCK_POSE_AS=-2")
 	}})
 	s.sql(s.create("acme", ""), "CREATE TABLE t(amount, word, size, note)").gives("")
 	const sound = "SELECT count(*) FROM t WHERE note = replace(hex(zeroblob(size)), '00', word)"
@@ -58,7 +58,7 @@ func TestEveryReaderGetsTheRowsWrittenWhileTheLevelRose(t *testing.T) {
 	follower := s.followInto(place, s.AdminToken, "1/1")
 	both := s.replicas(s.url(), token).do("open", "sync").total(rows)
 	s.awaitCopied()
-	writeDuring(func() { term.Prints("at level 2", "upgrade finish") })
+	writeDuring(func() { term.Prints("at level 3", "upgrade finish") })
 	both.do("sync").total(rows)
 	writeDuring(killWriter)
 	s.must(s.Restart(t.Context()))
@@ -72,7 +72,7 @@ func TestEveryReaderGetsTheRowsWrittenWhileTheLevelRose(t *testing.T) {
 	s.Kill()
 
 	term.Prints("", "backup check "+place)
-	s.operator("PADDOCK_POSE_AS=-1").Fails("needs level 2", "backup check "+place)
+	s.operator("PADDOCK_POSE_AS=-2").Fails("needs level 3", "backup check "+place)
 	fresh := startSite(t, devcluster.Config{Coordinators: 1})
 	fresh.AdminToken = fresh.operator().Prints("", "backup restore-cluster "+place)
 	fresh.operator().Prints(fmt.Sprint(rows), "shell acme", sound)

@@ -21,15 +21,18 @@ const (
 	First Level = 1
 	// Second compresses log records, and leaves the empty fields out of replication's messages.
 	Second Level = 2
+	// Third has the fixes whose data or messages 0.4.0 would read otherwise.
+	Third Level = 3
 )
 
-// This release runs at the levels from oldest, which is the newest of the release before it, to newest.
-const oldest, newest = First, Second
+// This release runs at the levels from oldest, at which it opens what any earlier release stored, to newest.
+const oldest, newest = First, Third
 
 // releases has the release that brought each level. No row is ever deleted, since errors name them.
 var releases = map[Level]string{
 	First:  "0.4.0",
 	Second: "0.4.0",
+	Third:  "0.5.0",
 }
 
 // Own is this process's tracker.
