@@ -21,6 +21,7 @@ const (
 	R2Recovered  Rule = "r2-recovered"  // and all that its lease took over
 	R3           Rule = "r3"            // a standby vouches to a proxy only for a replica that is open
 	R4           Rule = "r4"            // a writer leaves the confirmation to a proxy only if that has asked about a replica in its head
+	R4Closing    Rule = "r4-closing"    // and only until it sends a cold head or a tombstone
 	T2Intact     Rule = "t2-intact"     // only intact members can end a takeover's fencing early
 	T2Lost       Rule = "t2-lost"       // a lease that has lost two members waits
 	T2Note       Rule = "t2-note"       // a log counts as lost until its note in storage has been read

@@ -56,7 +56,7 @@ func (n *Node) confirmer(name string) *confirmer {
 // askConfirmation sends for proof that no later lease has served (C5).
 func (t *Tenure) askConfirmation() {
 	switch {
-	case !t.serving() || t.confirmed == t.asked:
+	case !t.settled() || t.confirmed == t.asked:
 	case len(t.standbys) == 0:
 		t.askStorage()
 	default:

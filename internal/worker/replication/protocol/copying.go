@@ -137,7 +137,7 @@ func (n *Node) tickCopying() {
 
 // stuck says whether a lease that serves has long let no answer go.
 func (t *Tenure) stuck() bool {
-	return t.serving() && len(t.waiters) > 0 && t.node.now-t.stuckAt > 2*timing.Silence+t.node.lag(2)
+	return t.settled() && len(t.waiters) > 0 && t.node.now-t.stuckAt > 2*timing.Silence+t.node.lag(2)
 }
 
 // commitsWithout says whether another standby has all of the log, or is an earlier member that soon will.

@@ -32,11 +32,14 @@ func (t *Tenure) delegate(name string) *stream {
 // that is a standby, done may be called early, and *condition then says what is left for it to do.
 func (t *Tenure) Delegate(to string, txid lease.TXID, confirm bool, condition *lease.Condition, done func(error)) {
 	*condition = lease.Condition{}
-	w := waiter{txid: txid, confirm: confirm, done: done}
-	if t.own != nil && (!confirm || t.trustsOneStandby()) {
-		w.delegate, w.condition = t.delegate(to), condition
+	t.await(waiter{txid: txid, confirm: confirm, condition: condition, done: done}, finisher{worker: to})
+}
+
+// shareWithStandby leaves what it can of an admitted answer's wait to that standby, if there is one.
+func (t *Tenure) shareWithStandby(w *waiter, s *stream) {
+	if !w.confirm || t.trustsOneStandby() {
+		w.delegate = s
 	}
-	t.await(w)
 }
 
 // handOut fills in the condition of a satisfied waiter that has a delegate.
@@ -74,7 +77,7 @@ func (n *Node) onVouch(from string, m *Message) {
 		return
 	}
 	t := tenant.tenure
-	if s := t.standby(from); s != nil && t.serving() {
+	if s := t.standby(from); s != nil && t.settled() {
 		t.lead = s // so that it is this one that counts as late
 		t.rouseSpares()
 	}

@@ -116,13 +116,13 @@ func TestANewLeaseCoversWhatWasDelegated(t *testing.T) {
 	writer.tenure.regrouping = true
 	writer.consider(writer.tenure.tenant)
 	s.run()
-	if writer.tenure.Head().Lease == first || writer.tenure.serving() {
+	if writer.tenure.Head().Lease == first || writer.tenure.settled() {
 		t.Fatalf("lease %d serves, with the record on one of its disks", writer.tenure.Head().Lease)
 	}
 	standby.noSync = false
 	standby.Sync()
 	s.run()
-	if !writer.tenure.serving() {
+	if !writer.tenure.settled() {
 		t.Error("it doesn't serve once the record is on two")
 	}
 }

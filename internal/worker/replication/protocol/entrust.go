@@ -15,19 +15,22 @@ import (
 // done may be called early, and *condition then says what the proxy must hear from that replica (R4, R5).
 func (t *Tenure) Entrust(offer lease.Offer, txid lease.TXID, confirm bool, condition *lease.Condition, done func(error)) {
 	*condition = lease.Condition{}
+	t.await(waiter{txid: txid, confirm: confirm, condition: condition, done: done}, finisher{offer: offer})
+}
+
+// shareWithProxy leaves what it can of an admitted answer's wait to the proxy that made the offer.
+func (t *Tenure) shareWithProxy(w *waiter, offer lease.Offer) {
 	standby := t.holder(offer.Replica)
-	if s := t.delegate(standby); offer.Near && s != nil {
+	switch s := t.delegate(standby); {
+	case offer.Near && s != nil:
 		// The record may be another request's, and be waiting for a packet to share. This answer goes another way.
-		if txid > max(t.committed, s.acked) && s.unhurried && s != t.firstStandby() {
+		if w.txid > max(t.committed, s.acked) && s.unhurried && s != t.firstStandby() {
 			t.probe(s)
 		}
-		t.Delegate(standby, txid, confirm, condition, done)
-		return
+		t.shareWithStandby(w, s)
+	case w.confirm && (standby != "" && t.trustsOneStandby() || fault.Off(fault.R4)):
+		*w.condition, w.confirm = lease.Condition{Lease: t.head.Lease, Replica: offer.Replica, Open: true}, false
 	}
-	if confirm && (standby != "" && t.trustsOneStandby() || fault.Off(fault.R4)) {
-		*condition, confirm = lease.Condition{Lease: t.head.Lease, Replica: offer.Replica, Open: true}, false
-	}
-	t.Await(txid, confirm, done)
 }
 
 // Favour has the next record go at once to the standby that a proxy will ask about it.
@@ -37,9 +40,9 @@ func (t *Tenure) Favour(offer lease.Offer) {
 	}
 }
 
-// holder returns the standby that has a replica, if the tenure is serving under a head that says so.
+// holder returns the standby that has a replica, if the lease has a settled head that says so.
 func (t *Tenure) holder(id lease.ReplicaID) string {
-	if i := slices.IndexFunc(t.head.Members, func(m lease.Member) bool { return m.Replica == id }); i > 0 && t.own != nil && t.serving() {
+	if i := slices.IndexFunc(t.head.Members, func(m lease.Member) bool { return m.Replica == id }); i > 0 && t.own != nil && t.settled() {
 		return t.head.Members[i].Node
 	}
 	return ""

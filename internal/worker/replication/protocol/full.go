@@ -129,7 +129,7 @@ func (t *Tenure) overdue(since time.Duration) bool {
 
 // held says whether an answer waits only for a third member's disk.
 func (t *Tenure) held() bool {
-	return t.own != nil && t.serving() && len(t.waiters) > 0 && min(t.quorum(), t.expected) > t.committed
+	return t.own != nil && t.settled() && len(t.waiters) > 0 && min(t.quorum(), t.expected) > t.committed
 }
 
 // awaitsThird says whether an answer waits only for a third member's disk or word.

@@ -62,7 +62,8 @@ type change struct {
 	done            func(error)
 }
 
-func (l *lineup) serving() bool { return l.stage == settled }
+// settled says whether the lease has a settled head. That stays so while it closes, so it is no licence to answer.
+func (l *lineup) settled() bool { return l.stage == settled }
 
 func (l *lineup) standbyMembers() (members []lease.Member) {
 	for _, s := range l.standbys {
@@ -168,7 +169,7 @@ func (t *Tenure) Publish(content lease.Content, done func(error)) {
 
 // InDoubt returns the content of a Publish that has failed and may still win, if there is one and the tenure serves.
 func (t *Tenure) InDoubt() *lease.Content {
-	if t.unanswered == nil || !t.serving() {
+	if t.unanswered == nil || !t.settled() {
 		return nil
 	}
 	return &t.unanswered.Content
@@ -217,7 +218,7 @@ func (t *Tenure) publish() {
 	if t.publishing || t.tenant.takeover.claiming() {
 		return
 	}
-	if t.serving() && t.change == nil {
+	if t.settled() && t.change == nil {
 		t.publishMark()
 		return
 	}
@@ -235,7 +236,7 @@ func (t *Tenure) publish() {
 		t.weighFullness()
 	}
 	head, c := t.head, t.change
-	if !t.serving() && len(t.standbys) > 0 && !t.closing {
+	if !t.settled() && len(t.standbys) > 0 && !t.closing {
 		// A first head is sent again until it settles. If one try carried a checkpoint and the next
 		// didn't, a standby that settled the earlier one would have trimmed too much (F1).
 		c = nil
@@ -252,7 +253,7 @@ func (t *Tenure) publish() {
 	if !head.Cold() {
 		head.SweepAt = 0 // only a cold tenant is swept by others
 	}
-	if !t.serving() && max(head.TXID, t.quorum()) < t.floor {
+	if !t.settled() && max(head.TXID, t.quorum()) < t.floor {
 		switch {
 		case len(t.standbys) > 0:
 		case t.doubted && !t.served: // C6: storage has refused the checkpoint that it needs
@@ -303,10 +304,10 @@ func (t *Tenure) published(head lease.Head, c *change, err error) {
 			t.node.learn(t.tenant, head)
 		}
 	case !errors.Is(err, storage.ErrStale) || head.Lease != t.own.lease:
-		if err == nil || t.serving() {
+		if err == nil || t.settled() {
 			t.advance()
 		}
-	case t.serving():
+	case t.settled():
 		t.Doubt()
 		t.publish()
 	default: // this lease can never serve
@@ -321,7 +322,7 @@ func (t *Tenure) settle(head lease.Head) {
 		t.node.env.Host.Changed(t)
 		return
 	}
-	first := !t.serving()
+	first := !t.settled()
 	t.settleMark(head)
 	t.stage, t.served, t.committed = settled, true, max(t.committed, t.floor, head.TXID)
 	for _, s := range t.standbys {

@@ -29,7 +29,7 @@ func (t *Tenure) spare(s *stream) bool {
 // prompt says whether this worker and s can be expected to commit at once.
 func (t *Tenure) prompt(s *stream) bool {
 	n := t.node
-	return t.serving() && !n.fleet.slow[n.cfg.Name] && n.now-n.log.progressAt <= TickInterval*3/2 &&
+	return t.settled() && !n.fleet.slow[n.cfg.Name] && n.now-n.log.progressAt <= TickInterval*3/2 &&
 		!s.lost && s.watched && n.env.Health.Prompt(s.node)
 }
 

@@ -201,7 +201,7 @@ func (n *Node) ailing(r *replica) bool {
 
 // ailing says whether the tenure is replacing a standby, or must, for any reason but an ordinary one.
 func (t *Tenure) ailing() bool {
-	if !t.serving() {
+	if !t.settled() {
 		return t.served && !t.swapping
 	}
 	// Copies take turns after no failure too, and a move's fence may reach a standby before the writer.

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"paddock/internal/base/fault"
@@ -45,18 +44,6 @@ type Tenure struct {
 	roused           bool   // the spare has been called on since the last was confirmed
 	askingStorage    bool
 	doubted          bool // there is a sign that someone else has claimed the tenant
-}
-
-// A waiter is an answer that is held until txid is committed and round is confirmed, or until all that
-// is left of that is its delegate's part.
-type waiter struct {
-	txid    lease.TXID
-	confirm bool
-	round   uint64
-	done    func(error)
-
-	delegate  *stream
-	condition *lease.Condition
 }
 
 // Tenant returns the tenant's name.
@@ -130,7 +117,7 @@ func (t *Tenure) AppendFor(worker string, txid lease.TXID, payload []byte) error
 	if t.needsAll() {
 		delegate = nil
 	}
-	unhurried := worker == Nobody && t.serving() && len(t.standbys) > 0
+	unhurried := worker == Nobody && t.settled() && len(t.standbys) > 0
 	if delegate != nil {
 		t.lead = delegate
 	} else if !unhurried {
@@ -156,75 +143,6 @@ func (t *Tenure) AppendFor(worker string, txid lease.TXID, payload []byte) error
 	return nil
 }
 
-// Await calls done once txid is committed (C4), or the tenure has stopped. With confirm, it also
-// waits for proof, obtained after this call, that no later lease can have served (C5).
-func (t *Tenure) Await(txid lease.TXID, confirm bool, done func(error)) {
-	t.await(waiter{txid: txid, confirm: confirm, done: done})
-}
-
-func (t *Tenure) await(w waiter) {
-	switch {
-	case t.own == nil || t.closing && w.confirm: // once a cold head is sent, no standby can vouch
-		w.done(ErrStopped)
-		return
-	case len(t.waiters) >= maxWaiting:
-		w.done(ErrBacklog)
-		return
-	}
-	if fault.Off(fault.C4) {
-		w.txid = 0
-	}
-	w.confirm = w.confirm && !fault.Off(fault.C5)
-	if t.own.unhurried {
-		t.own.unhurried = false
-		t.node.env.Disk.Sync()
-	}
-	t.ask(&w)
-	if t.satisfied(w) {
-		t.answer(w)
-		return
-	}
-	if len(t.waiters) == 0 {
-		t.stuckAt, t.nudged = t.node.now, false
-	}
-	t.waiters = append(t.waiters, w)
-	t.rely()
-	if t.needsAll() && t.held() { // no further acknowledgement may come to notice that
-		t.advance()
-	}
-}
-
-// ask sends for what the waiter needs of the standbys, and they wouldn't soon send by themselves.
-func (t *Tenure) ask(w *waiter) {
-	if min(w.txid, t.own.last()) > max(t.committed, t.expected) && t.serving() && len(t.standbys) > 0 {
-		if t.needsAll() {
-			t.hurryAll()
-		} else if w.delegate == nil {
-			t.expected = t.own.last()
-			t.probe(t.firstStandby())
-		}
-	}
-	if w.confirm && w.delegate == nil {
-		t.asked++
-		w.round = t.asked
-		t.askConfirmation()
-	}
-}
-
-func (t *Tenure) satisfied(w waiter) bool {
-	if w.delegate != nil { // so the lease has a settled head
-		return (w.txid <= t.committed || w.txid <= t.own.synced && (!t.needsAll() || fault.Off(fault.W2Delegated))) && t.node.inTerm()
-	}
-	return t.served && w.txid <= t.committed && w.round <= t.confirmed && t.node.inTerm()
-}
-
-func (t *Tenure) answer(w waiter) {
-	if w.delegate != nil {
-		t.handOut(w)
-	}
-	w.done(nil)
-}
-
 // quorum returns the last txid that two members have on disk (C3).
 func (t *Tenure) quorum() lease.TXID {
 	best, second := t.own.synced, t.own.base.TXID
@@ -239,7 +157,7 @@ func (t *Tenure) quorum() lease.TXID {
 
 // advance does whatever the latest acknowledgement allows.
 func (t *Tenure) advance() {
-	if t.serving() {
+	if t.settled() {
 		if t.weighFullness(); t.needsAll() {
 			t.commitOnAll()
 		}
@@ -250,17 +168,6 @@ func (t *Tenure) advance() {
 	}
 	t.release()
 	t.publish()
-}
-
-func (t *Tenure) release() {
-	t.waiters = slices.DeleteFunc(t.waiters, func(w waiter) bool {
-		if !t.satisfied(w) {
-			return false
-		}
-		t.stuckAt, t.nudged = t.node.now, false
-		t.answer(w)
-		return true
-	})
 }
 
 // Doubt says that storage has refused this lease. The writer keeps serving while it finds out
@@ -295,7 +202,7 @@ func (t *Tenure) review() {
 		t.reviewStream(s)
 	}
 	t.notePaired()
-	if t.serving() {
+	if t.settled() {
 		t.advance() // the setting may have changed
 	}
 	t.release() // what waited only for a new term
@@ -303,7 +210,7 @@ func (t *Tenure) review() {
 	if len(t.standbys) == 0 && t.head.TXID < t.own.last() {
 		t.node.env.Host.Hurry(t)
 	}
-	if len(t.waiters) > 0 && t.serving() && t.node.now-t.stuckAt > stuckFor && !fault.Off(fault.Timeouts) {
+	if len(t.waiters) > 0 && t.settled() && t.node.now-t.stuckAt > stuckFor && !fault.Off(fault.Timeouts) {
 		t.doubted, t.stuckAt = true, t.node.now
 	}
 }
@@ -318,7 +225,7 @@ func (n *Node) onCheck(from string, m *Message) {
 	if t.own.lease < m.Lease {
 		t.Doubt()
 	}
-	if t.serving() {
+	if t.settled() {
 		t.announce(from, t.head)
 	}
 	if m.End.TXID > t.head.TXID {

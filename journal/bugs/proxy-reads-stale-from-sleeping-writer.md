@@ -1,0 +1,20 @@
+# A read through the proxy missed an acknowledged write while the old writer went to sleep
+
+Status: fixed
+Area: replication
+Severity: wrong
+
+An independent tester (a model) compared the guards of the ways by which an answer leaves a tenure, and then delayed storage's reply to a cold head by 400 ms.
+Meanwhile another worker woke the tenant and acknowledged a write. From 4 to 6 of 16 later reads through `paddock proxy` returned the value from before it.
+
+Whoever wakes a tenant fences nobody, so the old standbys stay open and vouch. `Tenure.await` knew that, and refused a read once a cold head was sent. But `Tenure.Entrust` first
+turned a proxy's read into an answer that needs no confirmation, so the guard never saw a read. Its own test was `serving()`, which only meant that the lease had a settled head.
+
+## The fix
+
+`Await`, `Delegate` and `Entrust` now only name who offers to finish the answer. `await` decides whether the tenure may answer, and only then what to leave to whom. `serving` is now `settled`.
+The refused read is sent again, as it always was without a proxy, so the fix costs nothing else.
+
+To make `serving()` false while closing would have been wrong: `publish` needs it to finish closing.
+
+`TestTheStateOfATenureDecidesAReadWhoeverFinishesIt` has every state against every finisher. Four of its 40 cells fail without the fix.
