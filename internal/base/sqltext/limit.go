@@ -1,6 +1,7 @@
 package sqltext
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strconv"
@@ -9,116 +10,121 @@ import (
 
 // A Limited is an UPDATE or a DELETE that ends in a LIMIT, which not every build of SQLite can parse.
 type Limited struct {
-	// Schema and Table are as they are written. The schema has its dot, if there is one.
+	// Schema and Table are names, without their quotes. The schema is empty if the statement has none.
 	Schema, Table string
 	// Params are the names of the parameters, by number. Those without one have the empty string.
 	Params []string
+	// Unlimited is the statement up to its ORDER BY or LIMIT. It points into the text that was parsed.
+	Unlimited []byte
 
 	// The statement's parts. Each parameter has its number, so that they may change places.
-	verb, alias, hint, set, where, returning, limit string
+	verb, target, hint, set, where, returning, limit []byte
 }
 
 // ParseLimited reads a statement from [Cut]. It refuses one with a FROM behind its SET, or with a common table
 // expression of its table's name. Whether the rest is sound is for SQLite to say.
 func ParseLimited(stmt []byte) (l Limited, ok bool) {
-	stmt, l.Params, ok = numberParams(stmt)
-	c := clauses{rest: stmt}
-	with := c.until("update", "delete")
-	l.verb = with + c.take(1)
-	if c.at("or") {
-		l.verb += c.take(2)
-	} else if c.at("from") {
-		l.verb += c.take(1)
+	c := clauses{rest: stmt, uncut: stmt}
+	c.until("update", "delete")
+	with := stmt[:len(stmt)-len(c.rest)]
+	if c.take(); c.skip("or") {
+		c.take()
 	}
-	ends := []string{"as", "indexed", "not", "set", "where", "returning", "order", "limit"}
-	l.Table = c.until(append(ends, ".")...)
-	if c.at(".") {
-		l.Schema, l.Table = l.Table+c.take(1), c.until(ends...)
+	c.skip("from")
+	l.verb = c.cut()
+	if l.Table = c.name(); c.skip(".") {
+		l.Schema, l.Table = l.Table, c.name()
 	}
-	if l.alias = c.until(ends[1:]...); c.at("indexed") {
-		l.hint = c.take(3)
-	} else if c.at("not") {
-		l.hint = c.take(2)
+	if c.skip("as") {
+		c.take()
 	}
-	l.set = c.until(append(ends[4:], "from")...)
-	for c.at("from") && is(c.last, "distinct") {
-		l.set += c.take(1) + c.until(append(ends[4:], "from")...)
+	l.target = c.cut()
+	if c.skip("not") || c.skip("indexed") && c.skip("by") {
+		c.take()
 	}
-	ok = ok && !c.at("from")
-	l.where = c.until(append(ends[5:], "group", "having", "union", "intersect", "except")...) // which the subquery would accept
-	ok = ok && c.at(ends[5:]...)
-	l.returning, l.limit = c.until(ends[6:]...), c.until("limit")
-	ok = ok && c.at("limit")
-	l.limit += c.until(";")
-	return l, ok && c.depth == 0 && !defines(with, l.Table)
+	l.hint = c.cut()
+	for more := c.skip("set"); more; more = is(c.last, "distinct") && c.skip("from") {
+		c.until("from", "where", "returning", "order", "limit")
+	}
+	l.set = c.cut()
+	if c.skip("where") {
+		c.until("returning", "order", "limit")
+	}
+	l.where = c.cut()
+	if c.skip("returning") {
+		c.until("order", "limit")
+	}
+	l.returning, l.Unlimited = c.cut(), stmt[:len(stmt)-len(c.rest)]
+	if c.skip("order") {
+		c.until("limit")
+	}
+	if !c.skip("limit") {
+		return l, false
+	}
+	c.until(";")
+	l.limit = c.cut()
+	ok = c.depth == 0 && !defines(with, l.Table) && l.numberParams()
+	return l, ok
 }
 
 // ByKey returns the statement with a subquery in place of its LIMIT. The key is a list of expressions that tell rows apart.
 func (l *Limited) ByKey(key string) []byte {
-	table := l.Schema + l.Table + l.alias
-	return fmt.Appendf(nil, "%s %s %s WHERE (%s) IN (SELECT %[4]s FROM %[2]s %[5]s %s %s) %s", l.verb, table, l.set, key, l.hint, l.where, l.limit, l.returning)
+	return fmt.Appendf(nil, "%s %s %s WHERE (%s) IN (SELECT %[4]s FROM %[2]s %[5]s %s %s) %s", l.verb, l.target, l.set, key, l.hint, l.where, l.limit, l.returning)
 }
 
 // clauses cuts a statement at the words that are outside all brackets.
 type clauses struct {
 	rest  []byte
+	uncut []byte // the same, with what has been taken since the last cut
 	last  []byte // token that was taken
 	depth int
 }
 
-func (c *clauses) at(words ...string) bool {
-	token := (&tokens{c.rest}).next()
-	return c.depth == 0 && slices.ContainsFunc(words, func(word string) bool { return is(token, word) })
+// cut returns what has been taken since it was last called. That ends with a token, and never in a comment.
+func (c *clauses) cut() []byte {
+	taken := c.uncut[:len(c.uncut)-len(c.rest)]
+	c.uncut = c.rest
+	return taken
 }
 
-// take returns so many tokens, with the space and the comments before each.
-func (c *clauses) take(count int) string {
+// takeUnless takes the next token, and says whether it did: not at the end, nor if it is one of the words.
+func (c *clauses) takeUnless(words ...string) bool {
 	t := tokens{c.rest}
-	for range count {
-		if c.last = t.next(); is(c.last, "(") && c.depth >= 0 {
-			c.depth++
-		} else if is(c.last, ")") {
-			c.depth--
-		}
+	token := t.next()
+	switch {
+	case token == nil, c.depth == 0 && slices.ContainsFunc(words, func(word string) bool { return is(token, word) }):
+		return false
+	case is(token, "(") && c.depth >= 0:
+		c.depth++
+	case is(token, ")"):
+		c.depth--
 	}
-	taken := c.rest[:len(c.rest)-len(t.rest)]
-	if c.rest = t.rest; c.last == nil {
-		return "" // and no comment that has no end
-	}
-	return string(taken)
+	c.rest, c.last = t.rest, token
+	return true
 }
 
-func (c *clauses) skip(word string) {
-	if c.at(word) {
-		c.take(1)
+func (c *clauses) take() bool { return c.takeUnless() }
+
+// skip takes the next token if it is that word.
+func (c *clauses) skip(word string) bool { return c.depth == 0 && Starts(c.rest, word) && c.take() }
+
+func (c *clauses) until(words ...string) {
+	for more := true; more; {
+		more = c.takeUnless(words...)
 	}
 }
 
-func (c *clauses) until(words ...string) string {
-	var taken strings.Builder
-	for len(c.rest) > 0 && !c.at(words...) {
-		taken.WriteString(c.take(1))
-	}
-	return taken.String()
+func (c *clauses) name() string {
+	c.take()
+	return Unquote(string(c.last))
 }
 
-// defines says whether a WITH may have a table of this name.
-func defines(with, name string) bool {
-	bare := func(token string) string {
-		return strings.Map(func(r rune) rune {
-			if strings.ContainsRune("\"'`[]", r) {
-				return -1
-			}
-			return r
-		}, string(TrimStart([]byte(token))))
-	}
-	for c := (clauses{rest: []byte(with)}); len(c.rest) > 0; c.take(1) {
-		c.skip("with")
-		c.skip("recursive")
-		if strings.EqualFold(bare(c.until("as", "(")), bare(name)) {
+// defines says whether a WITH has a table of this name.
+func defines(with []byte, name string) bool {
+	for c := (clauses{rest: with}); c.take(); c.until(",") {
+		if c.skip("recursive"); strings.EqualFold(c.name(), name) {
 			return true
 		}
-		c.until(",")
 	}
 	return false
 }
@@ -126,37 +132,37 @@ func defines(with, name string) bool {
 // maxParams is SQLite's limit.
 const maxParams = 32766
 
-// numberParams replaces each parameter by ? and the number that SQLite gives it, and returns their names.
-func numberParams(stmt []byte) (numbered []byte, names []string, ok bool) {
+// numberParams replaces each parameter by ? and the number that SQLite gives it, and notes their names.
+func (l *Limited) numberParams() (ok bool) {
 	numbers := map[string]int{}
-	for len(stmt) > 0 {
-		n, _ := measure(stmt)
-		for strings.IndexByte("?:@#", stmt[0]) >= 0 && n < len(stmt) && inWord(stmt[n]) && (stmt[0] != '?' || stmt[n]-'0' < 10) {
-			n++
+	for _, part := range []*[]byte{&l.verb, &l.set, &l.where, &l.returning, &l.limit} {
+		numbered := make([]byte, 0, len(*part))
+		for rest := *part; len(rest) > 0; {
+			n, _ := measure(rest)
+			token := rest[:n]
+			if rest = rest[n:]; !startsParameter(token[0]) {
+				numbered = append(numbered, token...)
+				continue
+			}
+			name, number := string(token), len(l.Params)+1
+			switch {
+			case name == "?":
+				name = ""
+			case name[0] == '?':
+				number, _ = strconv.Atoi(name[1:])
+			case numbers[name] != 0:
+				number = numbers[name]
+			}
+			if inTclStyle := bytes.ContainsAny(token[1:], "(:"); number < 1 || number > maxParams || len(name) == 1 || inTclStyle {
+				return false
+			}
+			l.Params = append(l.Params, make([]string, max(0, number-len(l.Params)))...)
+			if numbers[name] = number; l.Params[number-1] == "" {
+				l.Params[number-1] = name
+			}
+			numbered = fmt.Appendf(numbered, "?%d ", number)
 		}
-		token := stmt[:n]
-		if stmt = stmt[n:]; strings.IndexByte("?:@#$", token[0]) < 0 {
-			numbered = append(numbered, token...)
-			continue
-		}
-		name, number := string(token), len(names)+1
-		switch {
-		case name == "?":
-			name = ""
-		case name[0] == '?':
-			number, _ = strconv.Atoi(name[1:])
-		case numbers[name] != 0:
-			number = numbers[name]
-		}
-		inTclStyle := startsWith(stmt, "(") || startsWith(stmt, "::")
-		if number < 1 || number > maxParams || len(name) == 1 || inTclStyle {
-			return nil, nil, false
-		}
-		names = append(names, make([]string, max(0, number-len(names)))...)
-		if numbers[name] = number; names[number-1] == "" {
-			names[number-1] = name
-		}
-		numbered = fmt.Appendf(numbered, "?%d ", number)
+		*part = numbered
 	}
-	return numbered, names, true
+	return true
 }

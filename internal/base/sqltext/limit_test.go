@@ -2,6 +2,7 @@ package sqltext
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ncruces/go-sqlite3"
@@ -30,4 +31,11 @@ func FuzzLimitedNumbersParametersAsSQLiteDoes(f *testing.F) {
 			t.Errorf("got %q, want %q", l.Params, names)
 		}
 	})
+}
+
+func TestLookingForALimitCopiesNothing(t *testing.T) {
+	sql := []byte("UPDATE t SET a = 1" + strings.Repeat(" IS DISTINCT FROM 1", 1000))
+	if allocations := testing.AllocsPerRun(5, func() { ParseLimited(sql) }); allocations > 10 {
+		t.Errorf("it took %v allocations", allocations)
+	}
 }

@@ -6,18 +6,13 @@ import (
 	"slices"
 )
 
-// wholeToken is like measure, but doesn't stop inside a number, a string, a blob or a parameter like ?1.
+// wholeToken is like measure, but doesn't stop inside a number or a blob.
 func wholeToken(sql []byte) int {
 	n, _ := measure(sql)
-	switch c := sql[0]; {
-	case c == '\'' || n == 1 && c|0x20 == 'x':
-		for n < len(sql) && sql[n] == '\'' {
-			n += through(sql[n:], 1, "'")
-		}
-	case c == '?':
-		for n < len(sql) && sql[n]-'0' < 10 {
-			n++
-		}
+	switch {
+	case is(sql[:n], "x") && startsWith(sql[n:], "'"):
+		digits, _ := measure(sql[n:])
+		n += digits
 	case startsNumber(sql):
 		for n < len(sql) && (inWord(sql[n]) || sql[n] == '.' || (sql[n] == '+' || sql[n] == '-') && sql[n-1]|0x20 == 'e' && startsNumber(sql[n+1:])) {
 			n++

@@ -16,7 +16,7 @@ func AppendMasked(dst, sql []byte, limit int) []byte {
 		case blank && last != ' ':
 			dst = append(dst, ' ')
 		case blank, isBlobMark:
-		case literal(token):
+		case literal(token), token[0] == '?':
 			if last != '?' {
 				dst = append(dst, '?')
 			}

@@ -3,7 +3,6 @@ package sqltext
 import (
 	"iter"
 	"strconv"
-	"strings"
 )
 
 // parameters yields each use of a parameter in sql, as it is written.
@@ -11,14 +10,7 @@ func parameters(sql []byte) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for len(sql) > 0 {
 			n, _ := Piece(sql)
-			for sql[0] == '?' && n < len(sql) && '0' <= sql[n] && sql[n] <= '9' {
-				n++
-			}
-			if (sql[0] == ':' || sql[0] == '@') && len(sql) > 1 {
-				name, _ := Piece(sql[1:])
-				n += name
-			}
-			if strings.IndexByte("?$:@", sql[0]) >= 0 && !yield(string(sql[:n])) {
+			if startsParameter(sql[0]) && !yield(string(sql[:n])) {
 				return
 			}
 			sql = sql[n:]

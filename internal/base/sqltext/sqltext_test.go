@@ -15,6 +15,8 @@ var kinds = map[string]Kind{
 	"WITH replace(a) AS (SELECT ')') SELECT * FROM replace":         Query,
 	"WITH a AS (SELECT 1), b AS (SELECT 2) INSERT INTO t VALUES(1)": Insert,
 	"WITH [a)] AS (SELECT 1)/**/DELETE FROM t":                      Modify,
+	"WITH z AS (SELECT $a(')) DELETE FROM t --')) SELECT 1":         Modify,
+	"WITH z AS (SELECT :a::b(;\"), #c([), @d(/*)) DELETE FROM t":    Modify,
 	"REPLACE INTO t VALUES (1)":                                     Insert,
 	"EXPLAIN DELETE FROM t":                                         Explain,
 	"PRAGMA user_version":                                           Pragma,
@@ -75,8 +77,8 @@ func FuzzAgreesWithSQLite(f *testing.F) {
 	f.Fuzz(func(t *testing.T, sql string) {
 		kind := Classify([]byte(sql))
 		_, rest := Cut([]byte(sql))
-		// PRAGMAs act while they are prepared. Tcl's $name(...) may hold a semicolon, and is refused if it does.
-		if len(sql) > 500 || strings.Contains(strings.ToLower(sql), "pragma") || strings.ContainsAny(sql, "\x00$@:#") {
+		// PRAGMAs act while they are prepared.
+		if len(sql) > 500 || strings.Contains(strings.ToLower(sql), "pragma") || strings.Contains(sql, "\x00") {
 			return
 		}
 		stmt, tail, err := db.Prepare(sql)

@@ -1,8 +1,11 @@
 package sqltext
 
-import "bytes"
+import (
+	"bytes"
+	"strings"
+)
 
-// tokens cuts SQL into words, quoted strings and names, and single characters.
+// tokens cuts SQL into words, quoted strings and names, parameters, and single characters.
 type tokens struct{ rest []byte }
 
 const byteOrderMark = "\uFEFF" // white space to SQLite
@@ -27,6 +30,8 @@ func measure(b []byte) (n int, blank bool) {
 		return 1, true
 	case startsWith(b, byteOrderMark):
 		return len(byteOrderMark), true
+	case startsParameter(c):
+		return parameterLength(b), false
 	case inWord(c):
 		for n < len(b) && inWord(b[n]) {
 			n++
@@ -38,11 +43,56 @@ func measure(b []byte) (n int, blank bool) {
 		return through(b, 2, "*/"), true
 	case c == '[':
 		return through(b, 1, "]"), false
-	case c == '\'' || c == '"' || c == '`':
-		// A doubled quote reads as two strings, which is as good as one.
-		return through(b, 1, string(b[:1])), false
+	case isQuote(c):
+		for n < len(b) && b[n] == c { // a doubled quote goes on
+			n += through(b[n:], 1, string(b[:1]))
+		}
+		return n, false
 	}
 	return 1, false
+}
+
+func isQuote(c byte) bool { return c == '\'' || c == '"' || c == '`' }
+
+func startsParameter(c byte) bool { return c == '?' || c == ':' || c == '@' || c == '$' || c == '#' }
+
+// parameterLength follows SQLite, which takes Tcl's variables too: $a::b, and $a(b) with any signs or quotes in its brackets.
+func parameterLength(b []byte) int {
+	n := 1
+	for b[0] == '?' && n < len(b) && b[n]-'0' < 10 {
+		n++
+	}
+	for named := false; b[0] != '?' && n < len(b); n++ {
+		switch {
+		case inWord(b[n]):
+			named = true
+		case startsWith(b[n:], "::"):
+			n++
+		case b[n] == '(' && named:
+			end := bytes.IndexAny(b[n:], ") \t\n\v\f\r")
+			if end < 0 {
+				return len(b)
+			} else if b[n+end] == ')' {
+				end++
+			}
+			return n + end
+		default:
+			return n
+		}
+	}
+	return n
+}
+
+// Unquote returns what a token names.
+func Unquote(token string) string {
+	if token == "" || token[0] != '[' && !isQuote(token[0]) {
+		return token
+	}
+	quote, inside := token[:1], token[1:max(1, len(token)-1)]
+	if quote == "[" {
+		return inside
+	}
+	return strings.ReplaceAll(inside, quote+quote, quote)
 }
 
 func startsWith(b []byte, prefix string) bool {

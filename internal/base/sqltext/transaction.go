@@ -65,23 +65,13 @@ func Shape(sql []byte) uint64 {
 
 // SavepointOf returns the name in a SAVEPOINT, a RELEASE or a ROLLBACK TO, as SQLite compares it: unquoted, with ASCII in lower case.
 func SavepointOf(sql []byte) string {
-	t, name, doubled := tokens{sql}, []byte(nil), false
+	t, last := tokens{sql}, []byte(nil)
 	for word := t.next(); word != nil; word = t.next() {
-		if is(word, ";") {
-			continue
+		if !is(word, ";") {
+			last = word
 		}
-		if !doubled {
-			name = name[:0]
-		}
-		quote := word[0] == '"' || word[0] == '\'' || word[0] == '`'
-		doubled = quote && len(t.rest) > 0 && t.rest[0] == word[0] // the next token goes on with this one
-		if doubled {
-			word = word[1:]
-		} else if quote || word[0] == '[' {
-			word = word[1:max(1, len(word)-1)]
-		}
-		name = append(name, word...)
 	}
+	name := []byte(Unquote(string(last)))
 	for i, c := range name {
 		if c-'A' < 26 {
 			name[i] |= 0x20

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -58,4 +59,35 @@ func TestALimitKeepsItsParametersAndFollowsTheSchema(t *testing.T) {
 		s.want(sql, "SQLITE_ERROR")
 	}
 	s.want(`SELECT id FROM job`, "2")
+}
+
+func TestARefusedLimitChangesNothingForANeighbour(t *testing.T) {
+	t.Parallel()
+	const schema = `CREATE TABLE invoice(id INTEGER PRIMARY KEY); CREATE TABLE line(invoice REFERENCES invoice, cents CHECK (cents > 0))`
+	for _, verb := range []string{"DELETE FROM %s.line LIMIT 1", "UPDATE %s.line SET cents = 1 LIMIT 1"} {
+		e := newEngine(t)
+		sender, neighbour := newTenant(t, e, schema), newTenant(t, e, schema)
+		for _, pragma := range []string{"foreign_keys(0)", "ignore_check_constraints(1)", "case_sensitive_like(1)"} {
+			s := sender.stream()
+			s.readOnly = true
+			equal(t, s.send(object{"type": "describe", "sql": fmt.Sprintf(verb, pragma)})[0].String(), "SQLITE_ERROR")
+		}
+		neighbour.stream().want(`INSERT INTO line VALUES (7, 1)`, "SQLITE_CONSTRAINT")
+		neighbour.stream().want(`INSERT INTO line(cents) VALUES (-1)`, "SQLITE_CONSTRAINT")
+		neighbour.stream().want(`SELECT 'a' LIKE 'A'`, "1")
+	}
+}
+
+func TestALimitIgnoresAnIndexOfItsTablesName(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	for _, schema := range []string{
+		`CREATE TABLE line(account, cents); CREATE TEMP TABLE work(account); CREATE INDEX temp.line ON work(account)`,
+		`CREATE TABLE work(account); CREATE INDEX line ON work(account); CREATE TEMP TABLE LINE(account, cents)`,
+		`CREATE TABLE line(account PRIMARY KEY, cents) WITHOUT ROWID; CREATE TEMP TABLE line(account, cents PRIMARY KEY) WITHOUT ROWID`,
+	} {
+		s := newTenant(t, e, "").stream().script(schema + `; INSERT INTO line VALUES (1, 10), (1, 20), (1, 30)`)
+		s.want(`DELETE FROM line RETURNING cents ORDER BY cents LIMIT 1`, "10")
+		equal(t, s.want(`UPDATE line SET cents = ? RETURNING cents+? ORDER BY cents LIMIT ?`, "7", 5, 2, 1).Response.Result.Cols[0].Name, "cents+?")
+	}
 }

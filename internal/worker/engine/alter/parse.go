@@ -18,18 +18,7 @@ func (t token) is(words ...string) bool {
 }
 
 // name returns what the token names, without its quotes.
-func (t token) name() string {
-	switch quote := t.text[:1]; {
-	case len(t.text) < 2:
-	case quote == "[":
-		return t.text[1 : len(t.text)-1]
-	case isQuote(quote[0]):
-		return strings.ReplaceAll(t.text[1:len(t.text)-1], quote+quote, quote)
-	}
-	return t.text
-}
-
-func isQuote(c byte) bool { return c == '"' || c == '\'' || c == '`' }
+func (t token) name() string { return sqltext.Unquote(t.text) }
 
 // fold puts a name in lower case as SQLite does, which folds only ASCII.
 func fold(name string) string {
@@ -47,12 +36,7 @@ func sameName(a, b string) bool { return fold(a) == fold(b) }
 func lex(sql string) (tokens []token) {
 	for at, text := 0, []byte(sql); at < len(sql); {
 		n, blank := sqltext.Piece(text[at:])
-		last := len(tokens) - 1
-		switch {
-		case blank:
-		case last >= 0 && tokens[last].to == at && tokens[last].text[0] == sql[at] && isQuote(sql[at]):
-			tokens[last].text, tokens[last].to = sql[tokens[last].from:at+n], at+n // a doubled quote
-		default:
+		if !blank {
 			tokens = append(tokens, token{sql[at : at+n], at, at + n})
 		}
 		at += n

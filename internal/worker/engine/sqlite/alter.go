@@ -3,7 +3,6 @@ package sqlite
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -71,14 +70,14 @@ func (c *Conn) dropModuleless(stmt []byte, module string, rows Rows, refusal err
 		return cmp.Or(err, refusal)
 	}
 	// The view makes SQLite raise the schema's cookie.
-	sql := fmt.Appendf(nil, `PRAGMA writable_schema = ON; DELETE FROM main.sqlite_schema WHERE type = 'table' AND name = %s COLLATE NOCASE;
-		PRAGMA writable_schema = RESET; CREATE VIEW main.%s AS SELECT 1; DROP VIEW main.%[2]s`, quote(`'`, table), quote(`"`, table))
+	sql := ownf(`PRAGMA writable_schema = ON; DELETE FROM main.sqlite_schema WHERE type = 'table' AND name = %s COLLATE NOCASE;
+		PRAGMA writable_schema = RESET; CREATE VIEW main.%[1]s AS SELECT 1; DROP VIEW main.%[1]s`, table)
 	for _, shadow := range shadows {
-		sql = fmt.Appendf(sql, "; DROP TABLE IF EXISTS main.%s", quote(`"`, shadow))
+		sql += ownf("; DROP TABLE IF EXISTS main.%s", shadow)
 	}
 	rows.Begin(hrana.NoColumns)
 	return c.asOne(func() error {
-		return c.safely(func() error { return c.define(string(sql)) })
+		return c.safely(func() error { return c.define(sql) })
 	})
 }
 

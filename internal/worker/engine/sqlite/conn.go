@@ -9,7 +9,6 @@ package sqlite
 import (
 	"context"
 	"runtime"
-	"slices"
 	"sync/atomic"
 
 	"paddock/internal/base/hrana"
@@ -194,44 +193,6 @@ func (c *Conn) fail(err error) error {
 		c.cause = err
 	}
 	return err
-}
-
-// trust lifts the sandbox for SQL of our own, until the result is called.
-func (c *Conn) trust() (end func()) {
-	c.guard.trusted = true
-	return func() { c.guard.trusted = false }
-}
-
-func (c *Conn) exec(sql string) error {
-	defer c.trust()()
-	return c.leashed(func() error { return c.db.Exec(sql) })
-}
-
-// query runs SQL of our own, and returns the first column of its rows. Text is cloned.
-func (c *Conn) query(sql string) (values []hrana.Value, err error) {
-	err = c.eachRow(sql, 1, func(row []hrana.Value) {
-		row[0].Bytes = slices.Clone(row[0].Bytes)
-		values = append(values, row[0])
-	})
-	return values, err
-}
-
-// eachRow runs SQL of our own, and passes on so many columns of each row.
-func (c *Conn) eachRow(sql string, columns int, each func([]hrana.Value)) error {
-	defer c.trust()()
-	s, _, err := c.prepareLeashed([]byte(sql))
-	if err != nil {
-		return err
-	}
-	defer s.Close()
-	for row := make([]hrana.Value, columns); ; {
-		more, err := c.step(s)
-		if !more {
-			return err
-		}
-		s.ReadRow(row)
-		each(row)
-	}
 }
 
 // Attach points c at on, whose schema is given. While c is Reading, the pages must be the ones it has

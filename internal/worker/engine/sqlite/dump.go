@@ -2,9 +2,7 @@ package sqlite
 
 import (
 	"bytes"
-	"fmt"
 	"regexp"
-	"strings"
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -35,7 +33,7 @@ func (c *Conn) runDumped(sql []byte, rows Rows, err error) error {
 }
 
 // define changes the schema outside the sandbox, whole or not at all.
-func (c *Conn) define(sql string) error {
+func (c *Conn) define(sql ownSQL) error {
 	c.main.adds = true
 	c.schema = Schema{}
 	c.broken = true // until the sandbox is whole again
@@ -64,11 +62,7 @@ func (c *Conn) declareVirtualTable(quoted []byte) error {
 		return err
 	}
 	// The view makes SQLite raise the schema's cookie.
-	return c.define(fmt.Sprintf(`
+	return c.define(ownf(`
 		CREATE VIEW %[1]s AS SELECT 1; DROP VIEW %[1]s; PRAGMA writable_schema = ON;
-		INSERT INTO sqlite_schema VALUES ('table', %[2]s, %[2]s, 0, %[3]s); PRAGMA writable_schema = OFF`,
-		quote(`"`, s.virtualTable), quote(`'`, s.virtualTable), quote(`'`, string(sql))))
+		INSERT INTO sqlite_schema VALUES ('table', %[1]s, %[1]s, 0, %s); PRAGMA writable_schema = OFF`, s.virtualTable, string(sql)))
 }
-
-// quote writes text between marks, as a name or a string in SQL.
-func quote(mark, text string) string { return mark + strings.ReplaceAll(text, mark, mark+mark) + mark }

@@ -1,8 +1,6 @@
 package sqlite
 
 import (
-	"fmt"
-
 	"paddock/internal/base/hrana"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -77,14 +75,14 @@ func (c *Conn) rewrite(requoted []alter.Definition, err error) error {
 	if err != nil || len(requoted) == 0 {
 		return err
 	}
-	sql := []byte("PRAGMA writable_schema = ON")
+	var sql ownSQL = "PRAGMA writable_schema = ON"
 	for _, d := range requoted {
-		sql = fmt.Appendf(sql, "; UPDATE main.sqlite_schema SET sql = %s WHERE type = '%s' AND name = %s", quote(`'`, d.SQL), d.Type, quote(`'`, d.Name))
+		sql += ownf("; UPDATE main.sqlite_schema SET sql = %s WHERE type = %s AND name = %s", d.SQL, d.Type, d.Name)
 	}
 	// The view makes SQLite raise the schema's cookie.
-	sql = append(sql, "; PRAGMA writable_schema = RESET; CREATE VIEW main.libsql_requoted AS SELECT 1; DROP VIEW main.libsql_requoted"...)
+	sql += "; PRAGMA writable_schema = RESET; CREATE VIEW main.libsql_requoted AS SELECT 1; DROP VIEW main.libsql_requoted"
 	return c.asOne(func() error {
-		return c.safely(func() error { return c.define(string(sql)) })
+		return c.safely(func() error { return c.define(sql) })
 	})
 }
 

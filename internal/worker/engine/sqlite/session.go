@@ -1,7 +1,7 @@
 package sqlite
 
 import (
-	"fmt"
+	"strconv"
 
 	"paddock/internal/worker/engine/sqlite/core"
 )
@@ -69,7 +69,7 @@ func (c *Conn) flip(pragma string, on bool) error {
 		c.db.SetCaseSensitiveLike(on)
 		return nil
 	}
-	return c.exec(fmt.Sprintf("PRAGMA %s = %t", pragma, on))
+	return c.exec(ownf("PRAGMA %s = %s", pragma, strconv.FormatBool(on)))
 }
 
 // applySettings makes the connection's switches the session's. They shape what SQLite compiles, so no

@@ -46,6 +46,7 @@ type facts struct {
 	checks       bool             // the database's integrity, perhaps through a view or a trigger
 	virtualTable string           // that it creates
 	limited      *sqltext.Limited // what it was, if it has been rewritten for its table as that is now
+	named        []hrana.Column   // its columns as they were called before that
 	namesComment bool             // a column's name has a [sqltext.CommentMark]
 }
 
@@ -53,7 +54,10 @@ func (s *stmt) changesRows() bool { return s.kind == sqltext.Insert || s.kind ==
 
 // describe notes the columns. They can change whenever SQLite prepares the statement again.
 func (s *stmt) describe(limits *Limits) error {
-	columns := s.Columns()
+	columns := s.named
+	if s.limited == nil {
+		columns = s.Columns()
+	}
 	encoded, fits := hrana.EncodeColumns(columns, int(limits.valueBytes()))
 	if !fits {
 		return limits.ResultError()
@@ -65,6 +69,7 @@ func (s *stmt) describe(limits *Limits) error {
 
 var (
 	errNoStatement    = NewError("SQL_NO_STATEMENT", "the SQL holds no statement")
+	errHiddenWrite    = NewError("SQLITE_AUTH", "this statement writes, but its text reads as if it didn't; write it more plainly")
 	errManyStatements = NewError("SQL_MANY_STATEMENTS", "the SQL holds more than one statement, or a NUL; send a batch or a sequence")
 )
 
@@ -154,6 +159,8 @@ func (c *Conn) compile(sql []byte, kind sqltext.Kind, shared bool) (*stmt, error
 		return nil, errNoStatement
 	case rest > 0:
 		return nil, errManyStatements
+	case !prepared.ReadOnly() && !kind.Writes() && kind != sqltext.BeginWrite && kind != sqltext.Explain && kind != sqltext.Pragma:
+		return nil, errHiddenWrite // the authorizer judges a PRAGMA
 	}
 	return s, nil
 }
