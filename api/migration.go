@@ -2,14 +2,19 @@ package api
 
 import "time"
 
-// A Migration is a named SQL script that every tenant of a group takes once, in the order of adding. It is the
-// body of POST /v1/migrations. PUT /v1/migrations/{name} takes one too, and replaces only the SQL.
+// A Migration is a named SQL script that every tenant of a group takes once, in the order of adding.
 type Migration struct {
 	Name   string    `json:"name"`
 	SQL    string    `json:"sql"`
 	Paused bool      `json:"paused,omitempty"` // no tenant takes it, or any later one
-	Added  time.Time `json:"added,omitzero"`
-	Only   *Audience `json:"only,omitempty"` // if set, other tenants take neither it nor any later one
+	Added  time.Time `json:"added,omitzero"`   // only in answers
+	Only   *Audience `json:"only,omitempty"`   // if set, other tenants take neither it nor any later one
+}
+
+// An Amendment is the body of PUT /v1/migrations/{name}, which replaces a migration's SQL.
+type Amendment struct {
+	Name string  `json:"name,omitempty"` // if given, the same as in the path
+	SQL  *string `json:"sql"`            // required; an empty one withdraws the migration
 }
 
 // An Audience is the tenants that are listed, and a share of the others. It is the body of

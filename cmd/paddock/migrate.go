@@ -118,7 +118,7 @@ An empty file withdraws the migration. Tenants that have taken it stay as they a
 		if err != nil {
 			return err
 		}
-		return m.change(cmd, c, http.MethodPut, url.PathEscape(args[0]), api.Migration{SQL: sql})
+		return m.change(cmd, c, http.MethodPut, url.PathEscape(args[0]), api.Amendment{SQL: &sql})
 	})
 }
 

@@ -23,6 +23,9 @@ func (f *Fleet) NamedTokens(ctx context.Context) (api.NamedTokenList, error) {
 
 // CreateNamedToken makes a token with some of the admin token's rights.
 func (f *Fleet) CreateNamedToken(ctx context.Context, name string, wanted api.NamedToken) (api.Token, error) {
+	if wanted.Name != "" && wanted.Name != name || !wanted.Created.IsZero() {
+		return api.Token{}, api.Errorf(api.BadRequest, `a new token takes only "scopes": the path names it`)
+	}
 	t := token.Named{ID: 1 + rand.IntN(1<<52)} // which JSON's readers keep whole
 	t.Name, t.Scopes, t.Created = name, slices.Compact(slices.Sorted(slices.Values(wanted.Scopes))), f.Tokens.Clock.Now().UTC().Truncate(time.Second)
 	err := f.update(ctx, onRing(func(r *token.Ring) error { return r.Add(t) }))

@@ -24,6 +24,9 @@ const maxAdminBody = 2 << 20 // a migration is the largest
 // A handler serves one call other than SQL. If it returns an error, it has written nothing.
 type handler func(*exchange, *http.Request) error
 
+// A bodyHandler is a handler that reads the request's body itself.
+type bodyHandler handler
+
 // An exchange is an [http.ResponseWriter] on fasthttp. Unlike fasthttp's own adaptor, it streams the
 // request's body, which may be a whole database.
 type exchange struct {
@@ -109,8 +112,23 @@ func (s *Server) public(pattern string, h handler) {
 	})
 }
 
-// admin serves a call that needs the admin token, and takes only the given query parameters.
+// admin serves a call that needs the admin token, and takes only the given query parameters, and no body.
 func (s *Server) admin(pattern string, h handler, parameters ...string) {
+	s.adminReading(pattern, withNoBody(h), parameters...)
+}
+
+// withNoBody refuses every field: a purge that names a deleted tenant's id must not erase the live one.
+func withNoBody(h handler) bodyHandler {
+	return func(w *exchange, r *http.Request) error {
+		if err := w.decode(r, new(struct{})); err != nil {
+			return err
+		}
+		return h(w, r)
+	}
+}
+
+// adminReading is [Server.admin] for a call that has a body.
+func (s *Server) adminReading(pattern string, h bodyHandler, parameters ...string) {
 	s.adminTool(pattern, func(w *exchange, r *http.Request) error {
 		if err := checkQuery(r, "this call", parameters...); err != nil {
 			return err
@@ -124,10 +142,13 @@ func (s *Server) adminTool(pattern string, h handler) {
 	s.public(pattern, s.guard(scopeOf(pattern), h))
 }
 
+// onlyEmpty goes before a parameter that a call doesn't use, and that clients send all the same, with no value.
+const onlyEmpty = "an empty "
+
 // checkQuery refuses a parameter that would be ignored: a filter that doesn't exist must not list every tenant.
 func checkQuery(r *http.Request, taker string, known ...string) error {
 	for name, values := range r.URL.Query() {
-		if !slices.Contains(known, name) {
+		if !slices.Contains(known, name) && (values[0] != "" || !slices.Contains(known, onlyEmpty+name)) {
 			return api.Errorf(api.BadRequest, "%s has no parameter %.80q: it takes %s", taker, name, cmp.Or(strings.Join(known, ", "), "none"))
 		}
 		if name == "group" && values[0] == "" { // as from a script's unset variable

@@ -42,7 +42,7 @@ func callerOf(x *fasthttp.RequestCtx, claims token.Claims) audit.Caller {
 }
 
 func callEvent(c audit.Caller, w *exchange, r *http.Request, status int) api.AuditEvent {
-	tenant, body := "", string(w.body[:min(len(w.body), audit.MaxDetail)])
+	tenant, body := "", detailOf(w.body)
 	if strings.Contains(r.Pattern, " /v1/tenants/") || strings.Contains(r.Pattern, " /db/") {
 		tenant = r.PathValue("name")
 	}

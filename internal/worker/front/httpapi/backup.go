@@ -13,13 +13,17 @@ func (s *Server) backupRoutes() {
 	s.admin("GET /v1/backup/names", s.listStored, "of", "after")
 	s.admin("GET /v1/backup/names/{stored}", named(s.Tenants.Capture))
 	s.admin("GET /v1/backup/names/{stored}/files/{file}", s.readStored, "size")
-	s.admin("PUT /v1/backup/latest", withBody(http.StatusOK, unnamed(s.Fleet.NoteBackup)))
+	s.adminReading("PUT /v1/backup/latest", withBody(http.StatusOK, unnamed(s.Fleet.NoteBackup)))
 	s.followRoutes()
 	s.restoreRoutes()
 }
 
 func (s *Server) listStored(w *exchange, r *http.Request) error {
-	list, err := s.Tenants.ListStored(r.Context(), r.FormValue("of") == "templates", r.FormValue("after"))
+	of := r.FormValue("of")
+	if of != "" && of != "tenants" && of != "templates" {
+		return api.Errorf(api.BadRequest, "of must be tenants or templates")
+	}
+	list, err := s.Tenants.ListStored(r.Context(), of == "templates", r.FormValue("after"))
 	return w.reply(http.StatusOK, list, err)
 }
 

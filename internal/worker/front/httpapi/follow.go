@@ -24,7 +24,7 @@ func (s *Server) followRoutes() {
 	s.admin("GET /v1/backup/follow/audit", whole(http.StatusOK, s.Audit.Hours))
 	s.admin("GET /v1/backup/follow/audit/{id}", named(s.Audit.Files))
 	s.admin("GET /v1/backup/follow/audit/{id}/{file}", s.readAuditFile, "size")
-	s.admin("PUT /v1/backup/follow/mark", withBody(http.StatusOK, unnamed(s.Fleet.NoteMark)))
+	s.adminReading("PUT /v1/backup/follow/mark", withBody(http.StatusOK, unnamed(s.Fleet.NoteMark)))
 }
 
 func (s *Server) readNews(w *exchange, r *http.Request) error {

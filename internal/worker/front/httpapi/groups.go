@@ -12,10 +12,10 @@ import (
 func (s *Server) groupRoutes() {
 	s.admin("GET /v1/groups", whole(http.StatusOK, s.Migrations.Groups))
 	s.admin("GET /v1/groups/{name}", named(s.Migrations.Group))
-	s.admin("PUT /v1/groups/{name}", withBody(http.StatusOK, s.Migrations.CreateGroup))
+	s.adminReading("PUT /v1/groups/{name}", withBody(http.StatusOK, s.Migrations.CreateGroup))
 	s.admin("DELETE /v1/groups/{name}", done(s.Migrations.DeleteGroup))
-	s.admin("PUT /v1/groups/{name}/limits", s.limitGroup)
-	s.admin("PATCH /v1/groups/{name}/limits", s.limitGroup)
+	s.adminReading("PUT /v1/groups/{name}/limits", s.limitGroup)
+	s.adminReading("PATCH /v1/groups/{name}/limits", s.limitGroup)
 }
 
 func (s *Server) limitGroup(w *exchange, r *http.Request) error {

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"cmp"
+	"encoding/json"
 	"io"
 	"mime"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 
 	"paddock/api"
+	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/pages/sqlitefile"
 	"paddock/internal/worker/tenant"
 )
@@ -30,8 +32,6 @@ func (s *Server) importTenant(w *exchange, r *http.Request, body io.Reader) erro
 	return w.reply(http.StatusCreated, imported, err)
 }
 
-var importParameters = []string{"has", "hold", "allow_missing", "max_bytes", "float_digits", "limits"}
-
 func parseImport(query url.Values) (how api.Import, err error) {
 	how.Has, how.Group = query.Get("has"), query.Get("group")
 	for name, option := range map[string]*bool{"hold": &how.Hold, "branch": &how.Branch, "allow_missing": &how.AllowMissing} {
@@ -47,6 +47,11 @@ func parseImport(query url.Values) (how api.Import, err error) {
 			return how, api.Errorf(api.BadRequest, "float_digits must be %d or %d", api.ShortFloats, api.LongFloats)
 		}
 	}
-	how.Limits, err = tenant.ParseLimits([]byte(cmp.Or(query.Get("limits"), "{}")))
+	var given map[string]json.RawMessage
+	if err := json.Unmarshal([]byte(cmp.Or(query.Get("limits"), "{}")), &given); err != nil {
+		return how, api.Errorf(api.BadRequest, "the request doesn't give limits: %v", err)
+	}
+	limits, _ := json.Marshal(admin.SpellOutLimits(given)) // it has just been JSON
+	how.Limits, err = tenant.ParseLimits(limits)
 	return how, err
 }

@@ -8,34 +8,34 @@ import (
 )
 
 func (s *Server) migrationRoutes() {
-	s.inGroup("GET /v1/migrations", func(m *migrate.Fleet) handler {
-		return func(w *exchange, r *http.Request) error {
+	s.inGroup("GET /v1/migrations", func(m *migrate.Fleet) bodyHandler {
+		return withNoBody(func(w *exchange, r *http.Request) error {
 			status, err := m.Status(r.Context(), r.FormValue("after"))
 			return w.reply(http.StatusOK, status, err)
-		}
+		})
 	}, "after")
-	s.inGroup("POST /v1/migrations", func(m *migrate.Fleet) handler { return withBody(http.StatusCreated, unnamed(m.Add)) })
-	s.inGroup("POST /v1/migrations/dry-run", func(m *migrate.Fleet) handler { return withBody(http.StatusOK, unnamed(m.DryRun)) })
-	s.inGroup("POST /v1/migrations/sweep", func(m *migrate.Fleet) handler { return withBody(http.StatusOK, unnamed(m.Sweep)) })
-	s.inGroup("POST /v1/migrations/release", func(m *migrate.Fleet) handler { return withBody(http.StatusOK, unnamed(m.Release)) })
-	s.inGroup("PUT /v1/migrations/{id}", func(m *migrate.Fleet) handler { return withBody(http.StatusOK, m.Amend) })
-	s.inGroup("PUT /v1/migrations/{id}/audience", func(m *migrate.Fleet) handler { return withBody(http.StatusOK, m.SetAudience) })
-	s.inGroup("GET /v1/migrations/{id}/tenants", func(m *migrate.Fleet) handler {
-		return func(w *exchange, r *http.Request) error {
+	s.inGroup("POST /v1/migrations", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusCreated, unnamed(m.Add)) })
+	s.inGroup("POST /v1/migrations/dry-run", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, unnamed(m.DryRun)) })
+	s.inGroup("POST /v1/migrations/sweep", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, unnamed(m.Sweep)) })
+	s.inGroup("POST /v1/migrations/release", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, unnamed(m.Release)) })
+	s.inGroup("PUT /v1/migrations/{id}", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, m.Amend) })
+	s.inGroup("PUT /v1/migrations/{id}/audience", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, m.SetAudience) })
+	s.inGroup("GET /v1/migrations/{id}/tenants", func(m *migrate.Fleet) bodyHandler {
+		return withNoBody(func(w *exchange, r *http.Request) error {
 			takers, err := m.Takers(r.Context(), subject(r), r.FormValue("after"))
 			return w.reply(http.StatusOK, takers, err)
-		}
+		})
 	}, "after")
-	s.inGroup("POST /v1/migrations/{id}/pause", func(m *migrate.Fleet) handler { return named(m.Pause) })
-	s.inGroup("POST /v1/migrations/{id}/stay", func(m *migrate.Fleet) handler { return named(m.Stay) })
-	s.inGroup("POST /v1/migrations/{id}/resume", func(m *migrate.Fleet) handler { return named(m.Resume) })
-	s.inGroup("POST /v1/migrations/{id}/retry", func(m *migrate.Fleet) handler { return named(m.Retry) })
-	s.inGroup("POST /v1/migrations/{id}/skip", func(m *migrate.Fleet) handler { return withBody(http.StatusOK, m.Skip) })
+	s.inGroup("POST /v1/migrations/{id}/pause", func(m *migrate.Fleet) bodyHandler { return withNoBody(named(m.Pause)) })
+	s.inGroup("POST /v1/migrations/{id}/stay", func(m *migrate.Fleet) bodyHandler { return withNoBody(named(m.Stay)) })
+	s.inGroup("POST /v1/migrations/{id}/resume", func(m *migrate.Fleet) bodyHandler { return withNoBody(named(m.Resume)) })
+	s.inGroup("POST /v1/migrations/{id}/retry", func(m *migrate.Fleet) bodyHandler { return withNoBody(named(m.Retry)) })
+	s.inGroup("POST /v1/migrations/{id}/skip", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, m.Skip) })
 }
 
 // inGroup serves a call about the migrations of the group that ?group= names.
-func (s *Server) inGroup(pattern string, handlerOf func(*migrate.Fleet) handler, parameters ...string) {
-	s.admin(pattern, func(w *exchange, r *http.Request) error {
+func (s *Server) inGroup(pattern string, handlerOf func(*migrate.Fleet) bodyHandler, parameters ...string) {
+	s.adminReading(pattern, func(w *exchange, r *http.Request) error {
 		m, err := s.Migrations.Of(r.Context(), r.URL.Query().Get("group"))
 		if err != nil {
 			return err

@@ -25,11 +25,11 @@ const (
 )
 
 func (s *Server) queryRoutes() {
-	s.admin(queryRoute, func(w *exchange, r *http.Request) error {
+	s.adminReading(queryRoute, func(w *exchange, r *http.Request) error {
 		var fix api.Fix
 		return s.serveQuery(w, r, &fix, &fix.Query, func(ctx context.Context) (*query.Run, error) { return s.Queries.Query(ctx, fix.Query) })
 	})
-	s.admin(fixRoute, func(w *exchange, r *http.Request) error {
+	s.adminReading(fixRoute, func(w *exchange, r *http.Request) error {
 		var fix api.Fix
 		return s.serveQuery(w, r, &fix, &fix, func(ctx context.Context) (*query.Run, error) { return s.Queries.Fix(ctx, fix) })
 	})

@@ -40,12 +40,12 @@ func showsOnlyThePresent(r *http.Request) bool {
 }
 
 func (s *Server) replicaRoutes() {
-	for route, h := range map[string]handler{
+	for route, h := range map[string]bodyHandler{
 		exportRoute: s.serveDownload(s.beginExport), framesRoute: s.serveDownload(s.beginFrames), pullRoute: s.serveDownload(s.beginPull),
 		pushRoute: refusePush,
 	} {
-		s.admin(route, h)
-		s.admin(belowTenant(route), h)
+		s.adminReading(route, h)
+		s.adminReading(belowTenant(route), h)
 	}
 	s.public(infoRoute, s.info)
 	s.public(belowTenant(infoRoute), s.info)
@@ -121,7 +121,7 @@ func (s *Server) beginPull(ctx context.Context, c syncCall) (*feed.Download, err
 	return s.Feeds.Pull(ctx, c.caller, pull)
 }
 
-func (s *Server) serveDownload(begin func(context.Context, syncCall) (*feed.Download, error)) handler {
+func (s *Server) serveDownload(begin func(context.Context, syncCall) (*feed.Download, error)) bodyHandler {
 	return func(w *exchange, r *http.Request) error {
 		caller, by, err := s.replicaOf(w, r)
 		if err == nil {

@@ -17,7 +17,7 @@ const (
 )
 
 func (s *Server) restoreRoutes() {
-	s.admin(rebuildRoute, s.beginRebuild)
+	s.adminReading(rebuildRoute, s.beginRebuild)
 	s.admin(restoreProgressRoute, whole(http.StatusOK, s.Fleet.RebuildProgress))
 	s.admin("POST /v1/backup/restores/finish", done(s.Fleet.FinishRebuild))
 }

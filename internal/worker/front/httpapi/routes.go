@@ -34,33 +34,33 @@ func (s *Server) routes() {
 	s.admin("GET /v1/nodes", whole(http.StatusOK, s.Fleet.Nodes))
 	s.admin("POST /v1/nodes/{node}/drain", done(s.Fleet.Drain))
 	s.admin("DELETE /v1/nodes/{node}/drain", done(s.Fleet.Undrain))
-	s.admin("POST /v1/nodes/{node}/remove", withBody(http.StatusNoContent, s.Fleet.Remove))
-	s.admin(acceptLossRoute, withBody(http.StatusOK, s.Fleet.AcceptLoss))
-	s.admin("POST /v1/store-groups", withBody(http.StatusAccepted, s.Fleet.AddStores))
+	s.adminReading("POST /v1/nodes/{node}/remove", withBody(http.StatusNoContent, s.Fleet.Remove))
+	s.adminReading(acceptLossRoute, withBody(http.StatusOK, s.Fleet.AcceptLoss))
+	s.adminReading("POST /v1/store-groups", withBody(http.StatusAccepted, s.Fleet.AddStores))
 	s.admin("GET /v1/settings", whole(http.StatusOK, s.Fleet.Settings))
-	s.admin("PUT /v1/settings", withBody(http.StatusOK, s.Fleet.SetSettings))
+	s.adminReading("PUT /v1/settings", withBody(http.StatusOK, s.Fleet.SetSettings))
 
 	s.admin("GET /v1/templates", whole(http.StatusOK, s.Tenants.Templates))
-	s.admin("PUT /v1/templates/{name}", s.putTemplate, importParameters...)
+	s.adminReading("PUT /v1/templates/{name}", s.putTemplate, "allow_missing", "float_digits", onlyEmpty+"has")
 	s.admin("GET /v1/tenants", s.listTenants, "after", "limit", "group", "prefix")
-	s.admin("PUT /v1/tenants/{name}", s.createTenant, append([]string{"group", "branch"}, importParameters...)...)
+	s.adminReading("PUT /v1/tenants/{name}", s.createTenant, "group", "branch", "has", "hold", "allow_missing", "max_bytes", "float_digits", "limits")
 	s.admin("GET /v1/tenants/{name}", named(s.Tenants.Show))
 	s.admin("DELETE /v1/tenants/{name}", done(s.Tenants.Delete))
 	s.admin("POST /v1/tenants/{name}/purge", done(s.Tenants.Purge))
-	s.admin("POST /v1/tenants/{name}/undelete", withBody(http.StatusCreated, s.Tenants.Undelete))
+	s.adminReading("POST /v1/tenants/{name}/undelete", withBody(http.StatusCreated, s.Tenants.Undelete))
 	s.admin("GET /v1/deleted", s.listDeleted, "after")
-	s.admin("POST /v1/tenants/{name}/tokens", withBody(http.StatusOK, s.Tenants.CreateToken))
+	s.adminReading("POST /v1/tenants/{name}/tokens", withBody(http.StatusOK, s.Tenants.CreateToken))
 	s.admin("DELETE /v1/tenants/{name}/tokens", done(s.Tenants.Revoke))
-	s.admin("PUT /v1/tenants/{name}/limits", withBody(http.StatusOK, s.Tenants.SetLimits))
-	s.admin("PATCH /v1/tenants/{name}/limits", withBody(http.StatusOK, s.Tenants.ChangeLimits))
-	s.admin("POST /v1/tenants/{name}/move", withBody(http.StatusOK, s.Tenants.Move))
+	s.adminReading("PUT /v1/tenants/{name}/limits", withBody(http.StatusOK, s.Tenants.SetLimits))
+	s.adminReading("PATCH /v1/tenants/{name}/limits", withBody(http.StatusOK, s.Tenants.ChangeLimits))
+	s.adminReading("POST /v1/tenants/{name}/move", withBody(http.StatusOK, s.Tenants.Move))
 	s.admin("POST /v1/tenants/{name}/sleep", named(s.Tenants.Sleep))
-	s.admin("POST /v1/tenants/{name}/fork", withBody(http.StatusCreated, s.Tenants.Fork))
-	s.admin("POST /v1/tenants/{name}/restore", s.restoreTenant)
+	s.adminReading("POST /v1/tenants/{name}/fork", withBody(http.StatusCreated, s.Tenants.Fork))
+	s.adminReading("POST /v1/tenants/{name}/restore", s.restoreTenant)
 	s.admin("GET /v1/tenants/{name}/export", s.exportTenant, "at_txid", "at_time")
 	s.admin("GET /v1/tenants/{name}/handovers", named(s.Tenants.Handovers))
 	s.admin("GET /v1/tenants/{name}/activity", named(s.Tenants.Activity))
-	s.admin("POST /v1/tenants/{name}/cancel", withBody(http.StatusOK, s.Tenants.Cancel))
+	s.adminReading("POST /v1/tenants/{name}/cancel", withBody(http.StatusOK, s.Tenants.Cancel))
 	s.admin("GET /v1/top", whole(http.StatusOK, s.Fleet.Top))
 
 	s.admin("GET /v1/keys", whole(http.StatusOK, s.Fleet.Keys))
@@ -69,7 +69,7 @@ func (s *Server) routes() {
 	s.admin("POST /v1/tokens/admin", whole(http.StatusOK, s.Fleet.RotateAdmin))
 	s.admin("POST /v1/tokens/monitoring", whole(http.StatusOK, s.Fleet.MonitoringToken))
 	s.admin("GET /v1/tokens/named", whole(http.StatusOK, s.Fleet.NamedTokens))
-	s.admin("PUT /v1/tokens/named/{name}", withBody(http.StatusCreated, s.Fleet.CreateNamedToken))
+	s.adminReading("PUT /v1/tokens/named/{name}", withBody(http.StatusCreated, s.Fleet.CreateNamedToken))
 	s.admin("DELETE /v1/tokens/named/{name}", done(s.Fleet.RevokeNamedToken))
 	s.admin("GET /v1/audit", s.readAudit, "since", "until", "tenant", "token")
 
@@ -198,7 +198,7 @@ func done(f func(context.Context, string) error) handler {
 	}
 }
 
-func withBody[In, Out any](status int, f func(context.Context, string, In) (Out, error)) handler {
+func withBody[In, Out any](status int, f func(context.Context, string, In) (Out, error)) bodyHandler {
 	return func(w *exchange, r *http.Request) error {
 		var in In
 		if err := w.decode(r, &in); err != nil {

@@ -10,6 +10,9 @@ import (
 
 // Add appends a migration to the plan.
 func (f *Fleet) Add(ctx context.Context, m api.Migration) (api.Rollout, error) {
+	if !m.Added.IsZero() {
+		return api.Rollout{}, api.Errorf(api.BadRequest, `leave out "added", which the cluster sets`)
+	}
 	m.Added = fault.Now().UTC().Truncate(time.Second)
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
@@ -35,9 +38,15 @@ func (f *Fleet) Add(ctx context.Context, m api.Migration) (api.Rollout, error) {
 }
 
 // Amend replaces a migration's SQL for the tenants that haven't taken it, and retries those on
-// which it failed. With no SQL, they take it without any change.
-func (f *Fleet) Amend(ctx context.Context, name string, m api.Migration) (api.Rollout, error) {
-	sql, err := upHalf(m.SQL)
+// which it failed. With empty SQL, they take it without any change.
+func (f *Fleet) Amend(ctx context.Context, name string, m api.Amendment) (api.Rollout, error) {
+	switch {
+	case m.SQL == nil:
+		return api.Rollout{}, api.Errorf(api.BadRequest, `an amendment needs "sql", which is empty to withdraw the migration`)
+	case m.Name != "" && m.Name != name:
+		return api.Rollout{}, api.Errorf(api.BadRequest, "an amendment can't rename a migration")
+	}
+	sql, err := upHalf(*m.SQL)
 	if err != nil {
 		return api.Rollout{}, err
 	}

@@ -63,7 +63,7 @@ func TestAMigrationIsStuckFromAFailureUntilItsRetry(t *testing.T) {
 	stuckAfter("late news of the first attempt")
 	failAt(1)
 	stuckAfter("a failure of the retry", "b")
-	must(f.Amend(ctx, "b", api.Migration{SQL: "CREATE TABLE IF NOT EXISTS b(x)"}))
+	must(f.Amend(ctx, "b", api.Amendment{SQL: new("CREATE TABLE IF NOT EXISTS b(x)")}))
 	stuckAfter("an amendment")
 	failAt(2)
 	local.failed["a"] = 0
