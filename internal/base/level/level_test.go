@@ -13,8 +13,8 @@ func TestEveryLevelHasItsRelease(t *testing.T) {
 			t.Errorf("level %d has no row in releases", l)
 		}
 	}
-	if oldest > newest || oldest+1 < newest {
-		t.Errorf("a release adds at most one level, but this one runs at %v", Range{oldest, newest})
+	if oldest >= newest || releases[newest] == releases[newest-1] {
+		t.Errorf("a release adds at most one level, and keeps the one before, but %s runs at %v", releases[newest], Range{oldest, newest})
 	}
 }
 
