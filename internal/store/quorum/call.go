@@ -56,6 +56,7 @@ type Answer struct {
 const (
 	maxCalls     = 1 << 16
 	refusalTicks = 2   // how long one peer's refusal waits for the others' consent
+	resendTicks  = 20  // how long before a call that lacks its quorum is forwarded again. Each further wait is twice as long
 	missTicks    = 100 // how long before a silent peer counts as having missed a call
 	giveUpTicks  = 500
 )
@@ -84,6 +85,9 @@ type call struct {
 	replied   peerSet
 	agreed    peerSet
 	refusedAt uint64
+
+	forwards    int // so far
+	forwardedAt uint64
 }
 
 // Call starts a client's call. Unless the store crashes, done runs exactly once, perhaps before
@@ -129,21 +133,36 @@ func (s *Store) begin(c *call) {
 		return
 	}
 	c.applied = true
-	msg := message{kind: forward, start: s.cfg.Start, id: c.id, request: c.Request}.encode()
-	for _, peer := range s.cfg.Peers {
-		s.cfg.Send(peer, msg)
-	}
+	s.forward(c)
 	s.whenDurable(c.Request, c.answer.State, func() {
 		c.synced = true
 		s.advance(c)
 	})
 }
 
+// forward sends a call to the peers that haven't replied.
+func (s *Store) forward(c *call) {
+	c.forwards, c.forwardedAt = c.forwards+1, s.now
+	msg := message{kind: forward, start: s.cfg.Start, id: c.id, request: c.Request}.encode()
+	for p, peer := range s.cfg.Peers {
+		if !c.replied.has(p) {
+			s.cfg.Send(peer, msg)
+		}
+	}
+}
+
+// overdue says whether a call's forward or its reply may have been lost. A bound publish mustn't reach a later start of a peer (M4).
+func (s *Store) overdue(c *call) bool {
+	return c.applied && c.done != nil && !s.carried(c) && !c.bound() && s.now >= c.forwardedAt+resendTicks<<(c.forwards-1)
+}
+
+func (q Request) bound() bool { return q.Op == Publish && q.Claimant != 0 }
+
 // foreign is M4: a bound publish needs a claim that this start has granted, or a head that the store has already.
 // Peers don't ask again, since a forwarded call can't outlive the start that it was sent to.
 func (s *Store) foreign(req Request) bool {
 	head := req.State.Head
-	return req.Op == Publish && req.Claimant != 0 && !s.granted(req.Name, claimant{head.Lease, req.Claimant}) &&
+	return req.bound() && !s.granted(req.Name, claimant{head.Lease, req.Claimant}) &&
 		!bytes.Equal(s.cfg.Table.Get(req.Name).Head.Append(nil), head.Append(nil))
 }
 
@@ -277,7 +296,7 @@ func (s *Store) advance(c *call) {
 }
 
 // meet hears which start a peer is. A new one hasn't got the calls that were forwarded so far. If another peer is down, those would
-// wait in vain, so their clients are told to send them again. The store can't do that for them (M4).
+// wait in vain, so their clients are told to send them again. The store can't do that for a bound publish (M4).
 func (s *Store) meet(p int, start uint64) {
 	restarted := s.calls.starts[p] != 0 && s.calls.starts[p] != start
 	s.calls.starts[p] = start
@@ -304,7 +323,9 @@ func (c *call) finish(a Answer) {
 func (s *Store) tickCalls() {
 	for id := s.calls.oldest; id < s.calls.next; id++ {
 		if c := s.calls.running[id]; c != nil {
-			s.advance(c)
+			if s.advance(c); s.overdue(c) {
+				s.forward(c)
+			}
 		} else if id == s.calls.oldest {
 			s.calls.oldest++
 		}

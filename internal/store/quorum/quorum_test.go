@@ -27,6 +27,7 @@ type group struct {
 	tables  []*quorumtest.Table
 	network []packet
 	starts  uint64
+	lost    []byte // a message that settle never delivers
 }
 
 func newGroup() *group { return newGroupOf(voting.Holding) }
@@ -72,7 +73,7 @@ func (g *group) settle(ticks int, cutOff ...int) {
 		for len(g.network) > 0 {
 			p := g.network[0]
 			g.network = g.network[1:]
-			if !slices.Contains(cutOff, p.to) && !slices.Contains(cutOff, p.from) {
+			if !slices.Contains(cutOff, p.to) && !slices.Contains(cutOff, p.from) && !slices.Equal(p.msg, g.lost) {
 				g.deliver(p)
 			}
 		}
@@ -435,5 +436,28 @@ func TestAGlanceNeedsAPeerUnlessTheTenantIsAsleep(t *testing.T) {
 	g.call(0, quorum.ClaimOf("t", 2, 7))
 	if got := g.call(0, glance, 1, 2); got.Result == quorum.OK {
 		t.Errorf("after a claim, a store by itself says %+v", got)
+	}
+}
+
+func TestACallWhoseForwardWasLostIsForwardedAgain(t *testing.T) {
+	bound := quorum.PublishOf("t", head(1, 1))
+	bound.Claimant = 7
+	for name, c := range map[string]struct {
+		req  quorum.Request
+		want []quorum.Result
+	}{
+		"a read":               {quorum.Request{Op: quorum.Read, Name: "t"}, []quorum.Result{quorum.OK}},
+		"a claim":              {quorum.ClaimOf("t", 2, 8), []quorum.Result{quorum.OK}},
+		"a publish":            {quorum.PublishOf("t", head(1, 1)), []quorum.Result{quorum.OK}},
+		"a bound publish (M4)": {bound, nil},
+	} {
+		g := newGroup()
+		g.call(0, quorum.ClaimOf("t", 1, 7))
+		var answers []quorum.Result
+		g.stores[0].Call(c.req, func(a quorum.Answer) { answers = append(answers, a.Result) })
+		g.settle(10, 1, 2)
+		if g.settle(int(time.Second/quorum.TickEvery), 2); !slices.Equal(answers, c.want) {
+			t.Errorf("%s got %v within a second of a quorum, want %v", name, answers, c.want)
+		}
 	}
 }

@@ -60,7 +60,7 @@ func slowReadMissesTheHead(t *testing.T) bool {
 		pass(0, i)
 		pass(i, 0)
 	}
-	g.network = nil
+	g.network, g.lost = nil, late.msg // so the read stays slow, though it is forwarded again
 	if g.settle(30); !g.stores[2].CaughtUp() {
 		t.Fatal("the first store hasn't caught up")
 	}
