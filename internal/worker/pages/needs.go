@@ -28,13 +28,18 @@ func (c *Cache) AddHistory(ctx context.Context, needs pagefile.Needs, name strin
 	if _, err := addCatalog(ctx, needs, files, m.Oldest.Catalog); err != nil {
 		return err
 	}
-	for link := m.Latest; link.Number > m.Oldest.Number && link != known; {
+	return addCheckpoints(ctx, needs, files, m.Latest, func(l pagefile.Link) bool { return l.Number > m.Oldest.Number && l != known })
+}
+
+// addCheckpoints goes back from link while checkpoints are wanted, and adds their files and those of the changes that led to them.
+func addCheckpoints(ctx context.Context, needs pagefile.Needs, files *pagefile.Files, link pagefile.Link, wanted func(pagefile.Link) bool) error {
+	for wanted(link) {
 		catalog, err := addCatalog(ctx, needs, files, link.Catalog)
 		if err != nil {
 			return err
 		}
 		if len(catalog.Back) == 0 || catalog.Back[0].Number != link.Number-1 {
-			return fmt.Errorf("%w: checkpoint %d of %s doesn't lead to the one before", ErrCorrupt, link.Number, name)
+			return fmt.Errorf("%w: checkpoint %d doesn't lead to the one before", ErrCorrupt, link.Number)
 		}
 		for _, block := range catalog.Span {
 			needs.AddBlock(block)

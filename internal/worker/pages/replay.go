@@ -171,15 +171,11 @@ func (r *replay) makeRoom(ctx context.Context) error {
 	if short == nil || unsaved == 0 { // one batch may always be taken
 		return nil
 	}
-	// An uploaded change makes all before it unneeded. A checkpoint mustn't come before one: its image isn't built on that.
+	// An uploaded change makes all before it unneeded.
 	if !r.searched {
 		r.searched = true
-		if err := r.log(r.txid, r.last, func(txid lease.TXID, change []byte) error {
-			if len(change) > 0 && readChangeHeader(wire.NewReader(change)).uploaded {
-				r.skipTo = txid
-			}
-			return nil
-		}); err != nil || r.txid < r.skipTo {
+		var err error
+		if r.skipTo, err = r.log.LastUploaded(r.txid, r.last); err != nil || r.txid < r.skipTo {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"paddock/internal/base/lease"
@@ -14,9 +15,25 @@ import (
 // A Tail yields the log records that follow a checkpoint, in order. The caller may keep their bytes.
 type Tail func(ctx context.Context, visit func(lease.TXID, []byte) error) error
 
+func (tail Tail) changes(ctx context.Context) pages.Log {
+	return func(after, upTo lease.TXID, visit func(lease.TXID, []byte) error) error {
+		return tail(ctx, func(txid lease.TXID, raw []byte) error {
+			r, err := readRecord(raw)
+			if err != nil || txid <= after || txid > upTo {
+				return err
+			}
+			return visit(txid, r.change)
+		})
+	}
+}
+
 // Fold makes a checkpoint of a head and the records after it, with their receipts, settings and history, as the tenant's
 // writer would have. It stores files under the number that claim returns, and calls that only once it has some.
 func Fold(ctx context.Context, cache *pages.Cache, name string, head lease.Head, tail Tail, claim func() (lease.Number, error)) (lease.Content, error) {
+	uploaded, err := tail.changes(ctx).LastUploaded(head.TXID, math.MaxUint64)
+	if err != nil {
+		return head.Content, err
+	}
 	var batch []record
 	var bytes int
 	flush := func() (err error) {
@@ -26,12 +43,14 @@ func Fold(ctx context.Context, cache *pages.Cache, name string, head lease.Head,
 		batch, bytes = nil, 0
 		return err
 	}
-	err := tail(ctx, func(txid lease.TXID, raw []byte) error {
+	err = tail(ctx, func(txid lease.TXID, raw []byte) error {
 		if next := head.TXID + lease.TXID(len(batch)) + 1; txid != next {
 			return fmt.Errorf("%w: record %d of %s comes in place of %d", pages.ErrCorrupt, txid, name, next)
 		}
 		r, err := readRecord(raw)
-		if batch, bytes = append(batch, r), bytes+squeeze.Len(raw); err != nil || bytes < checkpointBytes {
+		batch, bytes = append(batch, r), bytes+squeeze.Len(raw)
+		// Only a change has a date. A checkpoint at any other record would get today's, ahead of the commits after it.
+		if err != nil || bytes < checkpointBytes || txid < uploaded || len(r.change) == 0 {
 			return err
 		}
 		return flush()

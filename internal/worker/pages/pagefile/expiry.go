@@ -64,39 +64,56 @@ func (f *Files) Expire(ctx context.Context, m Manifest, cutoff time.Time) (Manif
 // settled head of lease n or an earlier one.
 //
 // Each image of a tenant is built on the one before it, so a file that is older than m.Oldest and
-// that m.Oldest doesn't use is in no later image either.
-func (f *Files) Sweep(ctx context.Context, n lease.Number, m Manifest, inUse []FileID) error {
-	return f.sweep(ctx, n, m, m.boundary(), inUse)
+// that m.Oldest doesn't use should be in no later image either. But age alone deletes nothing: the sweep
+// also spares what the latest checkpoint names, and of an earlier lease's files, those that later returns.
+func (f *Files) Sweep(ctx context.Context, n lease.Number, m Manifest, inUse []FileID, later func() (Needs, error)) error {
+	return f.sweep(ctx, n, m, m.boundary(), inUse, later)
 }
 
 // SweepCold is [Files.Sweep] for a head with no members that lease n itself has settled. No log
 // follows such a head, so what a writer uploaded after the latest checkpoint can go as well.
-func (f *Files) SweepCold(ctx context.Context, n lease.Number, m Manifest) error {
+func (f *Files) SweepCold(ctx context.Context, n lease.Number, m Manifest, later func() (Needs, error)) error {
 	if m.Oldest.Number != m.Latest.Number {
-		return f.Sweep(ctx, n, m, nil)
+		return f.Sweep(ctx, n, m, nil, later)
 	}
-	return f.sweep(ctx, n, m, FileID{Lease: n}, nil)
+	return f.sweep(ctx, n, m, FileID{Lease: n}, nil, later)
 }
 
-func (f *Files) sweep(ctx context.Context, n lease.Number, m Manifest, boundary FileID, inUse []FileID) error {
-	c, err := f.Catalog(ctx, m.Oldest.Catalog)
+func (f *Files) sweep(ctx context.Context, n lease.Number, m Manifest, boundary FileID, inUse []FileID, later func() (Needs, error)) error {
+	needs := Needs{}
+	for _, k := range slices.Compact([]Block{m.Oldest.Catalog, m.Latest.Catalog}) {
+		c, err := f.Catalog(ctx, k)
+		if err != nil {
+			return err
+		}
+		needs.AddBlock(k)
+		needs.AddCatalog(c)
+	}
+	doomed, err := listFiles(ctx, f.store.storage, f.own.Name, func(id FileID) bool {
+		return id.Lease >= f.own.Born && id.Compare(boundary) < 0 && !needs.has(id) && !slices.Contains(inUse, id)
+	})
 	if err != nil {
 		return err
 	}
-	named := c.extents()
-	return deleteFiles(ctx, f.store.storage, f.own.Name, n, func(id FileID) bool {
-		_, used := named[id]
-		doomed := id.Lease >= f.own.Born && id.Compare(boundary) < 0 && !used && id != m.Oldest.Catalog.file && !slices.Contains(inUse, id)
-		if doomed { // a search of the history may have cached it again
-			f.store.disk.forget(f.key(id), extent{0, fileTarget + 2*BlockSize})
+	if slices.ContainsFunc(doomed, func(id FileID) bool { return id.Lease < boundary.Lease }) {
+		if needs, err = later(); err != nil {
+			return err
 		}
-		return doomed
-	})
+		doomed = slices.DeleteFunc(doomed, needs.has)
+	}
+	for _, id := range doomed { // a search of the history may have cached it again
+		f.store.disk.forget(f.key(id), extent{0, fileTarget + 2*BlockSize})
+	}
+	return deleteFiles(ctx, f.store.storage, f.own.Name, n, doomed)
 }
 
 // DeleteWrittenBy deletes, under lease n, every file whose writer's lease is doomed.
 func DeleteWrittenBy(ctx context.Context, s storage.Storage, name string, n lease.Number, doomed func(lease.Number) bool) error {
-	if err := deleteFiles(ctx, s, name, n, func(id FileID) bool { return doomed(id.Lease) }); err != nil {
+	files, err := listFiles(ctx, s, name, func(id FileID) bool { return doomed(id.Lease) })
+	if err != nil {
+		return err
+	}
+	if err := deleteFiles(ctx, s, name, n, files); err != nil {
 		return err
 	}
 	return s.DeleteFiles(ctx, name, n, nil) // finishes deletions that were cut short
@@ -104,16 +121,23 @@ func DeleteWrittenBy(ctx context.Context, s storage.Storage, name string, n leas
 
 const deleteBatch = 1000
 
-func deleteFiles(ctx context.Context, s storage.Storage, name string, n lease.Number, doomed func(FileID) bool) error {
+func listFiles(ctx context.Context, s storage.Storage, name string, wanted func(FileID) bool) (ids []FileID, _ error) {
 	listed, err := s.ListFiles(ctx, name)
 	if err != nil {
-		return fmt.Errorf("list the files of %s: %w", name, err)
+		return nil, fmt.Errorf("list the files of %s: %w", name, err)
 	}
-	var files []string
 	for _, file := range listed {
-		if id, ok := parseFileID(file.Name); ok && doomed(id) {
-			files = append(files, file.Name)
+		if id, ok := parseFileID(file.Name); ok && wanted(id) {
+			ids = append(ids, id)
 		}
+	}
+	return ids, nil
+}
+
+func deleteFiles(ctx context.Context, s storage.Storage, name string, n lease.Number, doomed []FileID) error {
+	var files []string
+	for _, id := range doomed {
+		files = append(files, id.String())
 	}
 	for batch := range slices.Chunk(files, deleteBatch) {
 		if err := s.DeleteFiles(ctx, name, n, batch); err != nil {

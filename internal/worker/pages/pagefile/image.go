@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 )
 
@@ -101,6 +100,27 @@ func (f *Files) PageHash(ctx context.Context, im *Image, number uint32) (uint64,
 	return r.hash, err
 }
 
+// An Origin is where the last piece of a page or a node is stored. Files never change, so it stands for one content, as no hash does.
+type Origin struct {
+	file  fileKey
+	start uint32
+	hash  uint64
+}
+
+// Origin returns that of a page, from the index alone. A page of zeros has the zero Origin.
+func (f *Files) Origin(ctx context.Context, im *Image, number uint32) (Origin, error) {
+	r, err := f.locate(ctx, im, number)
+	return f.origin(im, r), err
+}
+
+func (f *Files) origin(im *Image, r ref) Origin {
+	if r.hash == 0 || im.check(r) != nil {
+		return Origin{}
+	}
+	last := r.places[len(r.pieces())-1]
+	return Origin{f.key(im.files[last.slot()].file), last.extent().start, r.hash}
+}
+
 func (f *Files) locate(ctx context.Context, im *Image, number uint32) (ref, error) {
 	leaf, err := f.leaf(ctx, im, number/fanout)
 	if err != nil {
@@ -122,8 +142,8 @@ func (f *Files) node(ctx context.Context, im *Image, r ref) (node, error) {
 	if r.hash == 0 {
 		return emptyNode, nil
 	}
-	key, nodes := nodeKey{f.ownerOf(im, r), r.hash}, f.store.nodes
-	if f.passing != nil && key.tenant == f.own.ID {
+	key, nodes := f.origin(im, r), f.store.nodes // so a template's node is cached once for all its tenants
+	if f.passing != nil && key.file.owner == f.own.ID {
 		nodes = f.passing.nodes
 	}
 	if n := nodes.get(key); n != nil {
@@ -137,12 +157,4 @@ func (f *Files) node(ctx context.Context, im *Image, r ref) (node, error) {
 	n := slices.Clone(node(*buf).trimmed())
 	nodes.put(key, n)
 	return n, nil
-}
-
-// ownerOf returns whose node r is. One that lies wholly in a template's file is cached once for all its tenants.
-func (f *Files) ownerOf(im *Image, r ref) lease.TenantID {
-	if slot := r.places[0].slot(); len(r.pieces()) == 1 && slot < len(im.files) {
-		return f.owner(im.files[slot].file).ID
-	}
-	return f.own.ID
 }

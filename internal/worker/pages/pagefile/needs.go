@@ -1,5 +1,7 @@
 package pagefile
 
+import "paddock/internal/base/lease"
+
 // Needs are files of a tenant's own, by name, each with how many of its bytes are read.
 type Needs map[string]int64
 
@@ -19,8 +21,21 @@ func (n Needs) add(id FileID, end uint32) {
 	}
 }
 
+func (n Needs) has(id FileID) bool {
+	_, ok := n[id.String()]
+	return ok
+}
+
 // Shared says whether a block lies in a file of the tenant's template.
 func (k Block) Shared() bool { return k.file.Shared }
+
+// WrittenBy returns the lease that wrote a block, or 0 if it isn't the tenant's own.
+func (k Block) WrittenBy() lease.Number {
+	if k.file.Shared {
+		return 0
+	}
+	return k.file.Lease
+}
 
 // Retains says whether a file is no older than the oldest checkpoint, so that no sweep deletes it for its age (F4).
 func (m Manifest) Retains(file string) bool {

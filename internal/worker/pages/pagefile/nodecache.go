@@ -7,11 +7,6 @@ import (
 	"paddock/internal/base/lease"
 )
 
-type nodeKey struct {
-	tenant lease.TenantID
-	hash   uint64
-}
-
 // A nodeCache keeps recently used index nodes in two generations. When the young one is full, the
 // old one is dropped whole.
 type nodeCache struct {
@@ -19,14 +14,14 @@ type nodeCache struct {
 
 	mu         sync.Mutex
 	youngBytes int
-	young, old map[nodeKey]node
+	young, old map[Origin]node
 }
 
 func newNodeCache(bytes int64) *nodeCache {
-	return &nodeCache{limit: max(int(bytes/2), nodeSize), young: map[nodeKey]node{}}
+	return &nodeCache{limit: max(int(bytes/2), nodeSize), young: map[Origin]node{}}
 }
 
-func (c *nodeCache) get(key nodeKey) node {
+func (c *nodeCache) get(key Origin) node {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := c.young[key]
@@ -39,21 +34,21 @@ func (c *nodeCache) get(key nodeKey) node {
 	return n
 }
 
-func (c *nodeCache) put(key nodeKey, n node) {
+func (c *nodeCache) put(key Origin, n node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.add(key, n)
 }
 
-func (c *nodeCache) add(key nodeKey, n node) {
+func (c *nodeCache) add(key Origin, n node) {
 	if c.youngBytes >= c.limit {
-		c.young, c.old, c.youngBytes = map[nodeKey]node{}, c.young, 0
+		c.young, c.old, c.youngBytes = map[Origin]node{}, c.young, 0
 	}
 	c.youngBytes += cap(n) - cap(c.young[key])
 	c.young[key] = n
 }
 
-func (c *nodeCache) remove(key nodeKey) {
+func (c *nodeCache) remove(key Origin) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.youngBytes -= cap(c.young[key])
@@ -64,7 +59,7 @@ func (c *nodeCache) remove(key nodeKey) {
 func (c *nodeCache) purge(doomed func(lease.TenantID) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	belongs := func(key nodeKey, _ node) bool { return doomed(key.tenant) }
+	belongs := func(key Origin, _ node) bool { return doomed(key.file.owner) }
 	maps.DeleteFunc(c.young, belongs)
 	maps.DeleteFunc(c.old, belongs)
 }

@@ -9,6 +9,7 @@
 package pagefile
 
 import (
+	"bytes"
 	"errors"
 	"sync"
 
@@ -29,12 +30,22 @@ var (
 	ErrUnavailable = errors.New("storage is unavailable")
 	// ErrCorrupt means that stored bytes don't match their checksum.
 	ErrCorrupt = errors.New("stored data is corrupt")
+	// ErrUnstorable means that a page would be taken for one of zeros.
+	ErrUnstorable = errors.New("a page of this data has the checksum of an empty one, so it can't be stored")
 )
 
 var zeroHash = xxh3.Hash(make([]byte, PageSize))
 
 // Hash returns the page's checksum, which is 0 for a page of zeros. Such pages are never stored.
 func Hash(p *Page) uint64 { return xxh3.Hash(p[:]) ^ zeroHash }
+
+// CheckZeros is for a page or a node whose hash is 0. One that was made to have that hash can't be stored.
+func CheckZeros(b []byte) error {
+	if bytes.Count(b, []byte{0}) != len(b) {
+		return ErrUnstorable
+	}
+	return nil
+}
 
 // Term returns what a page adds to the checksum of its database. That checksum is the sum of all
 // terms, so a change updates it without reading the pages that it leaves alone.

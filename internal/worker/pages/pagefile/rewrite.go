@@ -1,6 +1,7 @@
 package pagefile
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -145,10 +146,12 @@ func (w *rewrite) rewriteNode(old ref, change func(node) error) (ref, error) {
 		return ref{}, err
 	}
 	r, err := w.replace(old, n)
-	if err == nil && r.hash != old.hash {
-		w.files.store.nodes.remove(nodeKey{w.files.own.ID, old.hash})
-		if w.wholePages != w.rest { // a large edit, so the tenant is busy and will soon read the node
-			w.files.store.nodes.put(nodeKey{w.files.own.ID, r.hash}, slices.Clone(n.trimmed()))
+	if err == nil && r != old {
+		if key := w.files.origin(w.base, old); key.file.owner == w.files.own.ID {
+			w.files.store.nodes.remove(key)
+		}
+		if w.wholePages != w.rest && r.hash != 0 { // a large edit, so the tenant is busy and will soon read the node
+			w.files.store.nodes.put(w.files.origin(w.next, r), slices.Clone(n.trimmed()))
 		}
 	}
 	w.release(old, r)
@@ -190,8 +193,8 @@ func (w *rewrite) replace(old ref, version []byte) (ref, error) {
 	r, p := ref{hash: hashOf(version)}, w.patcher
 	switch {
 	case r.hash == 0:
-		return r, nil
-	case r.hash == old.hash:
+		return r, CheckZeros(version)
+	case r.hash == old.hash && w.files.assembleCached(w.base, old, p.last[:len(version)], &p.assembly) && bytes.Equal(p.last[:len(version)], version):
 		return w.move(old, len(version))
 	case !w.edit.Patch || old.hash == 0 || w.victims[old.places[0].slot()]:
 		return w.storeWhole(r.hash, version), nil

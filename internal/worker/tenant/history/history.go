@@ -139,12 +139,7 @@ type commit struct {
 
 // around returns the last commit that isn't after a point, and the one that follows it, if any.
 func (p past) around(ctx context.Context, after func(clock.Date) bool) (last, next commit, _ error) {
-	checkpoint, log, err := p.search(ctx, func(l pagefile.Link) bool { return after(l.Time) })
-	if err != nil {
-		return last, next, err
-	}
-	last = commit{checkpoint.TXID, checkpoint.Time}
-	err = log(last.txid, math.MaxUint64, func(txid lease.TXID, change []byte) error {
+	visit := func(txid lease.TXID, change []byte) error {
 		made, err := pages.ChangeTime(change)
 		if !after(made) {
 			last, next = commit{txid, made}, commit{}
@@ -152,7 +147,17 @@ func (p past) around(ctx context.Context, after func(clock.Date) bool) (last, ne
 			next = commit{txid, made}
 		}
 		return err
-	})
+	}
+	checkpoint, log, err := p.search(ctx, func(l pagefile.Link) bool { return after(l.Time) })
+	last = commit{checkpoint.TXID, checkpoint.Time}
+	// A checkpoint's date says only where to begin. That of a restore by 0.4.0 may be later than the commits after it.
+	for err == nil {
+		if err = log(checkpoint.TXID, math.MaxUint64, visit); err != nil || next.txid != 0 || checkpoint.Number+1 >= p.manifest.Latest.Number {
+			break
+		}
+		following := checkpoint.Number + 1
+		checkpoint, log, err = p.search(ctx, func(l pagefile.Link) bool { return l.Number > following })
+	}
 	return last, next, err
 }
 

@@ -217,7 +217,7 @@ func (j *Janitor) sweep(ctx context.Context, name string, head lease.Head, reten
 	if err != nil {
 		return 0, err
 	}
-	return manifest.ExpiresAt(retention), files.SweepCold(ctx, head.Lease, manifest)
+	return manifest.ExpiresAt(retention), pages.SweepCold(ctx, files, head.Lease, manifest)
 }
 
 // nextVisit returns when to look again for what is left of a tenant that ended at the given time, or 0. Storage may take

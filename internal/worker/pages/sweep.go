@@ -1,0 +1,29 @@
+package pages
+
+import (
+	"context"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/pages/pagefile"
+)
+
+// maxFolded bounds the checkpoints that a sweep reads through. It covers a restore of 128 MiB of log, where a writer checkpoints 2 MiB.
+const maxFolded = 64
+
+// SweepCold is [pagefile.Files.SweepCold].
+func SweepCold(ctx context.Context, files *pagefile.Files, n lease.Number, m pagefile.Manifest) error {
+	return files.SweepCold(ctx, n, m, func() (pagefile.Needs, error) { return foldedNeeds(ctx, files, m) })
+}
+
+// foldedNeeds returns the files of the history that follows the oldest checkpoint, as far as that one's lease wrote it.
+// A restore by 0.4.0 could store, under its own lease, a checkpoint before a change that an earlier lease had uploaded.
+func foldedNeeds(ctx context.Context, files *pagefile.Files, m pagefile.Manifest) (pagefile.Needs, error) {
+	last, _, err := files.Search(ctx, m, func(l pagefile.Link) bool {
+		return l.Catalog.WrittenBy() > m.Oldest.Catalog.WrittenBy() || l.Number > m.Oldest.Number+maxFolded
+	})
+	if err != nil {
+		return nil, err
+	}
+	needs := pagefile.Needs{}
+	return needs, addCheckpoints(ctx, needs, files, last, func(l pagefile.Link) bool { return l.Number > m.Oldest.Number })
+}
