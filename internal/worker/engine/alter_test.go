@@ -1,11 +1,14 @@
 package engine_test
 
 import (
+	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/pages"
 )
 
 const family = `
@@ -112,5 +115,53 @@ func TestAColumnThatBecomesAutoincrementReusesNoID(t *testing.T) {
 		s.script(`INSERT INTO t VALUES (` + ids[0] + `); ALTER TABLE t ALTER COLUMN id TO id INTEGER PRIMARY KEY AUTOINCREMENT; DELETE FROM t`)
 		s.want(`INSERT INTO t VALUES (NULL) RETURNING id`, ids[1])
 		s.script(`ALTER TABLE t ALTER COLUMN id TO id INTEGER PRIMARY KEY`)
+	}
+}
+
+func TestAlterColumnMovesNoRowToAnotherParent(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	const child, parent = `entry ALTER COLUMN code TO code %s REFERENCES account`, `account ALTER COLUMN code TO code %s`
+	for _, kind := range []string{"", "WITHOUT ROWID"} {
+		for _, c := range []struct{ accounts, entry, change, to, want string }{
+			{`('007'), ('7')`, `'007'`, child, "INT", "SQLITE_CONSTRAINT"},
+			{`('1.10'), ('1.1')`, `'1.10'`, child, "REAL", "SQLITE_CONSTRAINT"},
+			{`('7')`, `'007'`, child, "INT", "SQLITE_CONSTRAINT"}, // an orphan
+			{`('a '), ('A')`, `'A '`, parent, "TEXT COLLATE rtrim", "SQLITE_CONSTRAINT"},
+			{`('007'), ('7')`, `'7'`, child, "INT", ""},
+			{`('007'), ('x')`, `'007'`, parent, "INT", ""},
+		} {
+			s := newTenant(t, e, `PRAGMA foreign_keys = off; CREATE TABLE account(code TEXT COLLATE nocase PRIMARY KEY)`+kind+`;
+				CREATE TABLE entry(code TEXT PRIMARY KEY REFERENCES account)`+kind+`;
+				INSERT INTO account VALUES `+c.accounts+`; INSERT INTO entry VALUES (`+c.entry+`); PRAGMA foreign_keys = on`).stream()
+			s.want("ALTER TABLE "+fmt.Sprintf(c.change, c.to), c.want)
+		}
+	}
+}
+
+// libSQL's ALTER COLUMN changes a definition, and no row.
+func TestAlterColumnChangesNoValueThatDoesNotFitItsDefinition(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	for _, c := range []struct{ was, is, mend string }{
+		{"amount varchar", "amount numeric", "ALTER TABLE t ALTER COLUMN amount TO amount text"},
+		{"code varchar", "code integer", "UPDATE t SET code = code"},
+		{"(rate * 2)", "(rate * 3)", "UPDATE t SET rate = rate"},
+	} {
+		content := newTenant(t, e, `CREATE TABLE t(amount varchar, code varchar, memo, rate, tax AS (rate * 2) STORED, kind AS (typeof(memo)), copy AS (kind) STORED);
+			INSERT INTO t VALUES ('12345678901234567.89', '007', 1, 5)`).file(t)
+		tn := newTenant(t, e, "SELECT 1")
+		must(t, tn.Exclusive(t.Context(), func(w *pages.Writer) error {
+			must(t, w.WriteAt(t.Context(), bytes.ReplaceAll(content, []byte(c.was), []byte(c.is)), 0))
+			w.Commit()
+			_, err := tn.commit(w)
+			return err
+		}))
+		const change = `ALTER TABLE t ALTER COLUMN memo TO memo text NOT NULL`
+		s := tn.stream()
+		s.want(change, "SQLITE_CONSTRAINT")
+		s.want(`ALTER TABLE t ALTER COLUMN amount TO amount numeric NOT NULL`, "SQLITE_CONSTRAINT")
+		s.want(`SELECT amount, code, tax FROM t`, "12345678901234567.89,007,10")
+		s.script(c.mend+";"+change).want(`SELECT amount, copy FROM t`, "12345678901234567.89,text")
 	}
 }

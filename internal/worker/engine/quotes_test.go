@@ -297,3 +297,48 @@ func TestADefinitionHasItsOwnTextAgainOnceItsTableIsThere(t *testing.T) {
 		}
 	}
 }
+
+func TestADefinitionThatIsBrokenAlreadyLosesNoNameInADrop(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	const schema = `CREATE TABLE clerk(id INTEGER PRIMARY KEY); CREATE TABLE rate(vat); CREATE VIEW rates AS SELECT * FROM rate;
+		CREATE TABLE sale(cents); CREATE TABLE tax(clerk REFERENCES clerk, cents);
+		CREATE TRIGGER book AFTER INSERT ON sale BEGIN INSERT INTO tax SELECT NULL, new.cents * "VAT" FROM rates; END`
+	const clerk, other = `CREATE TABLE clerk(id INTEGER PRIMARY KEY)`, `CREATE TABLE rate(percent)`
+	for _, scripts := range [][]string{
+		{`DROP TABLE clerk`, `DROP TABLE rate`, clerk, other},
+		{`ALTER TABLE tax ADD more`, `DROP TABLE rate`, other, `DROP TABLE tax`, `CREATE TABLE tax(clerk, cents)`},
+		{`DROP TABLE clerk`, `DROP VIEW rates`, `CREATE VIEW rates AS SELECT 1`, clerk},
+	} {
+		for _, migrating := range []bool{false, true} {
+			tn := newTenant(t, e, schema)
+			for _, sql := range scripts {
+				if migrating {
+					equal(t, tn.migrate(t, sql), "")
+				} else {
+					tn.stream().script(sql)
+				}
+			}
+			s := tn.stream()
+			s.want(`INSERT INTO sale VALUES (10)`, "SQLITE_ERROR")
+			s.script(`DROP VIEW rates; CREATE VIEW rates AS SELECT 2 AS vat; INSERT INTO sale VALUES (10)`).want(`SELECT cents FROM tax`, "20")
+		}
+	}
+	s := newTenant(t, e, `PRAGMA foreign_keys=OFF; BEGIN TRANSACTION; CREATE TABLE a(x); CREATE TABLE b(y); CREATE VIEW v AS SELECT "text", "y" FROM a, b; COMMIT`).stream()
+	s.script(`DROP TABLE a; DROP TABLE b; CREATE TABLE a AS SELECT 1 AS x; CREATE TABLE b AS SELECT 2 AS y`).want(`SELECT * FROM v`, "text,2")
+}
+
+func TestATriggersUpsertReadsNoNameAsTextBeforeItsTableHasAKey(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), `CREATE TABLE total(account, code UNIQUE, cents); CREATE TABLE plain(cents); CREATE TABLE sale(cents)`).stream()
+	const trigger = `CREATE TRIGGER book AFTER INSERT ON sale BEGIN INSERT INTO %s; END`
+	const twice = `"total" VALUES (1, NULL, new.cents) ON CONFLICT ("code") DO UPDATE SET cents = (SELECT 1 FROM sale JOIN plain ON "account") ` +
+		`ON CONFLICT DO UPDATE SET "cents" = "cents" + "excluded"."cents" WHERE `
+	for _, upsert := range []string{`plain VALUES (1) ON CONFLICT DO UPDATE SET cents = "amount" + new.cents`, twice + `"gone"`} {
+		s.want(fmt.Sprintf(trigger, upsert), "SQLITE_ERROR")
+	}
+	sound := fmt.Sprintf(trigger, twice+`"account"`)
+	s.script(sound + `; CREATE UNIQUE INDEX one ON total(account); INSERT INTO sale VALUES (100), (20)`)
+	s.want(`SELECT cents FROM total, sqlite_schema WHERE sql = ?`, "120", sound)
+	s.script(`DROP TABLE total; CREATE TABLE total(other UNIQUE, code UNIQUE, cents)`).want(`INSERT INTO sale VALUES (1)`, "SQLITE_ERROR")
+}

@@ -10,18 +10,19 @@ package alter
 
 import (
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"strings"
 )
 
 // Run changes the column. Foreign keys must be off, and after an error the caller undoes all that it did.
 func (s Statement) Run(conn Conn) error {
-	j := job{s, steps{conn: conn}}
+	j := job{s, steps{conn: conn}, maphash.MakeSeed()}
 	j.find()
 	if s.name != s.column {
 		j.run("ALTER TABLE main.%s RENAME COLUMN %s TO %s", name(j.table), name(s.column), name(s.name))
 	}
-	s.definition = j.judgeQuotes(s.definition, expressions(j.table, lex(s.definition)))
+	s.definition = j.judgeQuotes(s.definition, expressions(j.table, lex(s.definition)), everyWord)
 	create, found := s.redefine(j.value("SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND name = %s", text(j.table)))
 	if !found {
 		j.refuse("no such column: %s", name(s.column))
@@ -29,6 +30,7 @@ func (s Statement) Run(conn Conn) error {
 	keys := j.ownKeys()
 	const before census = "libsql_orphans_before_alter"
 	j.noteOrphans(before, keys)
+	links := j.noteLinks(keys)
 	enforced := slices.DeleteFunc(keys, func(k key) bool { return !sameName(k.parent, j.table) || !j.enforceable(k) })
 	j.rebuild(create)
 	keys = j.ownKeys()
@@ -38,6 +40,7 @@ func (s Statement) Run(conn Conn) error {
 			j.violate("FOREIGNKEY", "a foreign key of %s needs what it refers to in %s to stay unique; repeat UNIQUE", k.child, k.parent)
 		}
 	}
+	j.checkLinks(links, keys)
 	return j.err
 }
 
@@ -45,6 +48,7 @@ func (s Statement) Run(conn Conn) error {
 type job struct {
 	Statement
 	steps
+	seed maphash.Seed // of its tallies
 }
 
 // ownKeys returns the foreign keys from the table and to it.
@@ -75,26 +79,34 @@ type shape struct {
 	isRowid   bool     // the altered column is
 	typ       string   // the altered column's
 	generated bool     // likewise
+	identity  []string // what tells its rows apart: a name of the rowid, or else the primary key's columns, quoted
 }
 
-func (j *job) shape() (s shape) {
-	table := text(j.table)
+var rowidNames = []string{"rowid", "_rowid_", "oid"}
+
+func (j *job) shape(table string) (s shape) {
+	table = text(table)
 	keyIsRowid := j.value("SELECT 1 FROM pragma_index_list(%s, 'main') WHERE origin = 'pk'", table) == ""
 	hasRowid := j.value("SELECT wr FROM pragma_table_list(%s) WHERE schema = 'main'", table) == "0"
-	rowids := []string{"rowid", "_rowid_", "oid"}
+	rowids := slices.Clone(rowidNames)
 	for _, c := range j.run("SELECT name, type, hidden, pk FROM pragma_table_xinfo(%s, 'main')", table) {
-		generated, isRowid := c[2] != "0", c[3] != "0" && keyIsRowid
+		generated, inKey := c[2] != "0", c[3] != "0"
 		if !generated {
 			s.stored = append(s.stored, name(c[0]))
 		}
-		if sameName(c[0], j.name) {
-			s.typ, s.generated, s.isRowid = c[1], generated, isRowid
+		if inKey {
+			s.identity = append(s.identity, name(c[0]))
 		}
-		hasRowid = hasRowid && !isRowid
+		if sameName(c[0], j.name) {
+			s.typ, s.generated, s.isRowid = c[1], generated, inKey && keyIsRowid
+		}
 		rowids = slices.DeleteFunc(rowids, func(rowid string) bool { return sameName(rowid, c[0]) })
 	}
 	if hasRowid && len(rowids) > 0 {
-		s.rowid = rowids[0]
+		if s.identity == nil || !keyIsRowid {
+			s.rowid = rowids[0]
+		}
+		s.identity = rowids[:1]
 	}
 	return s
 }
@@ -102,9 +114,9 @@ func (j *job) shape() (s shape) {
 // rebuild drops the table and makes it again, with its rows, rowids, indexes, triggers and counters.
 func (j *job) rebuild(create string) {
 	const held = "temp.libsql_altered_rows"
-	table, old := name(j.table), j.shape()
+	table, old := name(j.table), j.shape(j.table)
 	dependents := j.values("SELECT sql FROM main.sqlite_schema WHERE type IN ('index', 'trigger') AND tbl_name = %s COLLATE NOCASE AND sql NOT NULL ORDER BY rowid", text(j.table))
-	counters := j.counters()
+	counters, kept := j.counters(), j.noteColumns(create)
 
 	// Columns without a type keep each value as it is.
 	holders := make([]string, len(old.stored))
@@ -122,12 +134,14 @@ func (j *job) rebuild(create string) {
 	j.run("DROP TABLE main.%s", table)
 	j.run("%s", create)
 
-	now := j.shape()
+	now := j.shape(j.table)
 	if now.generated != old.generated {
 		j.refuse("ALTER COLUMN can't make a column generated, or no longer so; drop it and add it again")
 	}
+	var values string
 	if i := slices.IndexFunc(old.stored, func(c string) bool { return sameName(c, name(j.name)) }); i >= 0 {
-		j.checkColumn(fmt.Sprintf("(SELECT id, %s AS old FROM %s)", holders[i], held), old, now)
+		values = fmt.Sprintf("(SELECT id, %s AS old FROM %s)", holders[i], held)
+		j.checkColumn(values, old, now)
 	}
 	columns := now.stored
 	if now.rowid != "" {
@@ -135,6 +149,9 @@ func (j *job) rebuild(create string) {
 	}
 	// OR ABORT, since a column's own ON CONFLICT could drop or replace rows.
 	j.run("INSERT OR ABORT INTO main.%s(%s) SELECT %s FROM %s", table, strings.Join(columns, ", "), strings.Join(holders, ", "), held)
+	if j.checkColumns(kept) && sameName(old.typ, now.typ) { // its values didn't fit the type that it had
+		j.checkValues(values, now.typ)
+	}
 	j.run("DROP TABLE %s", held)
 	for _, sql := range slices.Concat(dependents, counters) {
 		j.run("%s", sql)

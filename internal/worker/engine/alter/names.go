@@ -1,8 +1,10 @@
 package alter
 
 import (
+	"errors"
 	"slices"
 
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
 )
 
@@ -12,6 +14,9 @@ type Names struct {
 	conn       Conn
 	exempt     map[string]bool // the definitions that it can't affect, or that had strings already; nil if it takes nothing away
 	threatened bool            // there are others
+	// Those that didn't compile beforehand may have had strings or not. So only the words count there that may name what goes.
+	broken map[string]bool
+	going  func(word string) bool
 }
 
 // A Definition is a view's or a trigger's row of sqlite_schema.
@@ -31,7 +36,7 @@ func WatchNames(conn Conn, script []byte) (Names, error) {
 	if len(going) == 0 {
 		return n, nil
 	}
-	n.exempt = map[string]bool{}
+	n.exempt, n.broken = map[string]bool{}, map[string]bool{}
 	if s.value(`SELECT 1 FROM main.sqlite_schema WHERE type IN ('view', 'trigger') AND instr(sql, '"')`) == "" {
 		return n, s.err
 	}
@@ -43,11 +48,32 @@ func WatchNames(conn Conn, script []byte) (Names, error) {
 		judged, err := JudgeQuotes(conn, []byte(d.SQL))
 		if _, hasText := QuotedText(err); err != nil && !hasText {
 			return n, err
-		} else if err == nil && string(judged) == d.SQL {
+		} else if err == nil {
 			n.exempt[d.String()], n.threatened = false, n.threatened || QuotesWords(d.SQL)
+			if string(judged) != d.SQL {
+				n.broken[d.String()] = true
+			}
 		}
 	}
+	if len(n.broken) > 0 && s.err == nil {
+		n.going = s.columnsOf(going)
+	}
 	return n, s.err
+}
+
+// columnsOf returns a test of whether a word may name a column of the tables. Any may, if one is a view that doesn't compile.
+func (s *steps) columnsOf(tables []string) func(word string) bool {
+	columns := map[string]bool{}
+	for _, table := range tables {
+		for _, column := range append(s.values("SELECT name FROM pragma_table_xinfo(%s, 'main')", text(table)), rowidNames...) {
+			columns[fold(column)] = true
+		}
+	}
+	if failure, own := errors.AsType[*hrana.Error](s.err); own && !failure.Imposed {
+		s.err = nil
+		return everyWord
+	}
+	return func(word string) bool { return columns[fold(word)] }
 }
 
 // losing returns the table or view that a statement drops or renames, or whose column it does, or "".
@@ -77,7 +103,7 @@ func (s *steps) definitions(containing string) (all []Definition) {
 	return all
 }
 
-// users returns the definitions that have one of the names, or that of a view which does.
+// users returns the definitions that have one of the names, or that of another which does.
 func users(all []Definition, names []string) (found []Definition) {
 	having := map[string][]int{}
 	for i, d := range all {
@@ -91,7 +117,7 @@ func users(all []Definition, names []string) (found []Definition) {
 			if seen[i] {
 				continue
 			}
-			if seen[i], found = true, append(found, all[i]); all[i].Type == "view" {
+			if seen[i], found = true, append(found, all[i]); all[i].Type != "trigger" {
 				names = append(names, fold(all[i].Name))
 			}
 		}
@@ -113,12 +139,18 @@ func (n Names) Check() (requoted []Definition, _ error) {
 		if n.exempt[d.String()] {
 			continue
 		}
-		judged, err := JudgeQuotes(n.conn, []byte(d.SQL))
-		if word, hasText := QuotedText(err); hasText {
+		atRisk := everyWord
+		if n.broken[d.String()] {
+			atRisk = n.going
+		}
+		judged, err := judgeWords(n.conn, []byte(d.SQL), atRisk)
+		switch word, hasText := QuotedText(err); {
+		case hasText && atRisk(word):
 			s.refuse("the %s uses the column %s, which is gone; drop it or make it again", d, name(word))
-		} else if err != nil {
+		case hasText: // it had strings already
+		case err != nil:
 			return nil, err
-		} else if string(judged) != d.SQL {
+		case string(judged) != d.SQL:
 			requoted = append(requoted, Definition{d.Type, d.Name, string(judged)})
 		}
 	}

@@ -44,13 +44,16 @@ func lex(sql string) (tokens []token) {
 	return tokens
 }
 
-// item returns the tokens before the first comma or closing parenthesis that lies outside any
-// parentheses, and whether all that open among them close too.
-func item(tokens []token) (_ []token, balanced bool) {
+// item returns the tokens up to the end of one in a list.
+func item(tokens []token) (_ []token, balanced bool) { return upTo(tokens, ",", ")", ";") }
+
+// upTo returns the tokens before the first of the ends that lies outside any parentheses, and whether
+// all that open among them close too.
+func upTo(tokens []token, ends ...string) (_ []token, balanced bool) {
 	depth := 0
 	for i, t := range tokens {
 		switch {
-		case depth == 0 && t.is(",", ")", ";"):
+		case depth == 0 && t.is(ends...):
 			return tokens[:i], true
 		case t.is("("):
 			depth++
@@ -112,13 +115,7 @@ func primaryKey(definition []token) []token {
 // redefine returns a CREATE TABLE with the statement's definition in place of that column's. The
 // column stays the primary key if it was, since drizzle-kit never repeats that.
 func (s Statement) redefine(create string) (_ string, found bool) {
-	t := lex(create)
-	t = t[slices.IndexFunc(t, func(t token) bool { return t.is("(") })+1:]
-	for {
-		old, _ := item(t)
-		if len(old) == 0 || old[0].is(tableConstraints...) {
-			return "", false
-		}
+	for _, old := range columnsIn(create) {
 		if sameName(old[0].name(), s.name) {
 			definition := s.definition
 			if key := primaryKey(old); key != nil && !s.hasKey {
@@ -126,10 +123,19 @@ func (s Statement) redefine(create string) (_ string, found bool) {
 			}
 			return create[:old[0].from] + definition + create[old[len(old)-1].to:], true
 		}
-		t = t[len(old):]
-		if len(t) == 0 || !t[0].is(",") {
-			return "", false
+	}
+	return "", false
+}
+
+// columnsIn returns the definitions of a CREATE TABLE's columns.
+func columnsIn(create string) (columns [][]token) {
+	for t := after(lex(create), "("); ; t = t[1:] {
+		column, _ := item(t)
+		if len(column) == 0 || column[0].is(tableConstraints...) {
+			return columns
 		}
-		t = t[1:]
+		if columns, t = append(columns, column), t[len(column):]; len(t) == 0 || !t[0].is(",") {
+			return columns
+		}
 	}
 }

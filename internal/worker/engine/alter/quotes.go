@@ -47,7 +47,12 @@ func StoresExpressions(sql []byte) bool {
 // JudgeQuotes refuses such a statement if it has a word in double quotes that names no column.
 // Otherwise it returns the statement to run. A part that can't be compiled yet, as when its table doesn't exist,
 // gets backquotes, which are always names, until [Restored] takes them away.
-func JudgeQuotes(conn Conn, sql []byte) ([]byte, error) {
+func JudgeQuotes(conn Conn, sql []byte) ([]byte, error) { return judgeWords(conn, sql, everyWord) }
+
+func everyWord(string) bool { return true }
+
+// judgeWords is JudgeQuotes, but gives backquotes only to the words that are at risk.
+func judgeWords(conn Conn, sql []byte, atRisk func(word string) bool) ([]byte, error) {
 	first, rest := sqltext.Cut(sql)
 	if bytes.IndexByte(first, '"') < 0 || sqltext.Classify(rest) != sqltext.Empty {
 		return sql, nil
@@ -63,7 +68,7 @@ func JudgeQuotes(conn Conn, sql []byte) ([]byte, error) {
 	default:
 		parts = triggerParts(t)
 	}
-	stmt = s.judgeQuotes(stmt, parts)
+	stmt = s.judgeQuotes(stmt, parts, atRisk)
 	return []byte(stmt), s.err
 }
 
@@ -83,12 +88,12 @@ func (s *steps) changesNothing(t []token, isTrigger bool) bool {
 type part struct {
 	before, after string
 	tokens        []token
-	inTrigger     bool
+	rows          []string // that it may name only where it stands, in a trigger
 }
 
 func (t token) doubleQuoted() bool { return t.text[0] == '"' && len(t.text) > 1 }
 
-func (s *steps) judgeQuotes(sql string, parts []part) string {
+func (s *steps) judgeQuotes(sql string, parts []part, atRisk func(word string) bool) string {
 	var unchecked []token
 	for _, p := range parts {
 		probe, quoted := p.statement(sql)
@@ -107,7 +112,9 @@ func (s *steps) judgeQuotes(sql string, parts []part) string {
 			s.err = err
 		}
 	}
-	return requote(sql, unchecked, wasQuoted, "`")
+	unchecked = slices.DeleteFunc(unchecked, func(t token) bool { return !atRisk(t.name()) })
+	slices.SortFunc(unchecked, func(a, b token) int { return a.from - b.from })
+	return requote(sql, slices.Compact(unchecked), wasQuoted, "`") // parts may overlap
 }
 
 // meetsTemporary says whether a statement of those words may find a temporary table, which a stored definition wouldn't.
@@ -123,8 +130,8 @@ func (p part) statement(sql string) (_ string, quoted []token) {
 	for t := p.tokens; len(t) > 0; {
 		n, text := 1, t[0].text
 		switch {
-		case !p.inTrigger:
-		case len(t) > 2 && t[1].is(".") && !t[2].is("*") && (sameName(t[0].name(), "new") || sameName(t[0].name(), "old")):
+		case p.rows == nil:
+		case len(t) > 2 && t[1].is(".") && !t[2].is("*") && slices.Contains(p.rows, fold(t[0].name())):
 			n, text = 3, " NULL"
 		case len(t) > 3 && t[0].is("raise") && t[3].is(")"):
 			n, text = 4, " NULL"
@@ -174,14 +181,35 @@ func triggerParts(t []token) (parts []part) {
 	if begin+1 >= len(t) {
 		return nil
 	}
-	parts = []part{{before: "SELECT ", tokens: after(t[:begin], "when"), inTrigger: true}}
+	rows := []string{"new", "old"}
+	parts = []part{{before: "SELECT ", tokens: after(t[:begin], "when"), rows: rows}}
 	for t = t[begin+1:]; ; {
 		end := slices.IndexFunc(t, func(t token) bool { return t.is(";") })
 		if end < 0 {
 			return parts
 		}
-		parts, t = append(parts, part{tokens: t[:end], inTrigger: true}), t[end+1:]
+		parts = append(parts, part{tokens: t[:end], rows: rows})
+		parts, t = append(parts, upsertParts(t[:end])...), t[end+1:]
 	}
+}
+
+// upsertParts returns each DO UPDATE of a trigger's statement as an UPDATE. SQLite looks up no name in one until
+// its table has a key that could set it off.
+func upsertParts(t []token) (parts []part) {
+	target := after(t, "into")
+	n := 1
+	for n+1 < len(target) && target[n].is(".", "as") {
+		n += 2
+	}
+	for t = after(target, "set"); t != nil; t = after(t, "set") {
+		update := []string{"UPDATE"}
+		for _, word := range target[:n] {
+			update = append(update, word.text)
+		}
+		clause, _ := upTo(t, "on")
+		parts, t = append(parts, part{before: strings.Join(update, " ") + " SET ", tokens: clause, rows: []string{"new", "old", "excluded"}}), t[len(clause):]
+	}
+	return parts
 }
 
 // addedParts returns the expressions of the column or the constraint that the rest of an ALTER TABLE adds.
