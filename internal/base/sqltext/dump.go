@@ -20,6 +20,12 @@ func IsDumpChore(sql []byte) bool { return dumpChore.Match(sql) }
 // IsDumpRow says whether a statement inserts a row just as those dumps do.
 func IsDumpRow(sql []byte) bool { return dumpRow.Match(sql) }
 
+// IsStoredVirtualTable says whether a CREATE VIRTUAL TABLE has a bare name, as SQLite stores it. With a schema's, it can't be read back.
+func IsStoredVirtualTable(sql []byte) bool {
+	t := tokens{sql}
+	return is(t.next(), "create") && is(t.next(), "virtual") && is(t.next(), "table") && t.next() != nil && is(t.next(), "using")
+}
+
 // TrimStart returns a statement without the space and comments before it.
 func TrimStart(sql []byte) []byte {
 	t := tokens{sql}

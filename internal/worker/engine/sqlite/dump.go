@@ -5,6 +5,7 @@ import (
 	"regexp"
 
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
@@ -47,7 +48,8 @@ func (c *Conn) define(sql ownSQL) error {
 }
 
 // declareVirtualTable adds the row to sqlite_schema, once SQLite has agreed that it would create
-// such a table. As in SQLite, the connection doesn't see the table until it reloads the schema.
+// such a table. As in SQLite, the connection doesn't see the table until it reloads the schema. If it did,
+// it would refuse to create or fill the tables that hold its data.
 func (c *Conn) declareVirtualTable(quoted []byte) error {
 	sql := bytes.ReplaceAll(quoted, []byte("''"), []byte("'"))
 	c.cause = nil
@@ -58,11 +60,53 @@ func (c *Conn) declareVirtualTable(quoted []byte) error {
 	if s.virtualTable == "" || c.guard.usedTemp {
 		return NewError("SQLITE_ERROR", "this row of sqlite_schema declares no new virtual table")
 	}
+	if !sqltext.IsStoredVirtualTable(sql) {
+		return NewError("SQLITE_ERROR", "a row of sqlite_schema must have just the table's name between CREATE VIRTUAL TABLE and USING")
+	}
 	if err := c.admitFixes(s, sql); err != nil {
 		return err
 	}
+	if err := c.refuseTaken(ownf(`SELECT name FROM main.sqlite_schema WHERE type <> 'trigger' AND name = %s COLLATE NOCASE`, s.virtualTable)); err != nil {
+		return err
+	}
+	c.guard.declared = true
 	// The view makes SQLite raise the schema's cookie.
 	return c.define(ownf(`
 		CREATE VIEW %[1]s AS SELECT 1; DROP VIEW %[1]s; PRAGMA writable_schema = ON;
 		INSERT INTO sqlite_schema VALUES ('table', %[1]s, %[1]s, 0, %s); PRAGMA writable_schema = OFF`, s.virtualTable, string(sql)))
+}
+
+// refuseTaken fails if a query finds a name.
+func (c *Conn) refuseTaken(query ownSQL) error {
+	names, err := c.query(query)
+	if len(names) > 0 {
+		return NewError("SQLITE_ERROR", "table "+string(names[0].Bytes)+" already exists")
+	}
+	return err
+}
+
+// keepingDeclared wraps a statement that defines something, so that it can't take the name of a table which SQLite doesn't see yet.
+func (c *Conn) keepingDeclared(sql []byte, run func() (hrana.Effect, error)) func() (hrana.Effect, error) {
+	if stmt := sqltext.First(sql); !c.guard.declared || !sqltext.Starts(stmt, "create") && !sqltext.Starts(stmt, "alter") {
+		return run
+	}
+	return func() (hrana.Effect, error) {
+		return hrana.Effect{}, c.asOne(func() error {
+			if _, err := run(); err != nil {
+				return err
+			}
+			return c.safely(func() error {
+				return c.refuseTaken(`SELECT name FROM main.sqlite_schema WHERE type <> 'trigger' GROUP BY name COLLATE NOCASE HAVING count(*) > 1`)
+			})
+		})
+	}
+}
+
+// seeDeclared follows a COMMIT, which ends a dump.
+func (c *Conn) seeDeclared() error {
+	if !c.guard.declared || c.InTransaction() {
+		return nil
+	}
+	c.guard.declared = false
+	return c.exec(`PRAGMA writable_schema = RESET`)
 }

@@ -135,6 +135,11 @@ func (c *Conn) settle(s *stmt) error {
 			return cmp.Or(err, error(errBug))
 		}
 	}
+	if s.kind == sqltext.Commit {
+		if err := c.seeDeclared(); err != nil {
+			return err
+		}
+	}
 	if c.guard.usedTemp && s.kind != sqltext.Query {
 		return c.checkTemp()
 	}

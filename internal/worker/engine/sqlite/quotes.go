@@ -33,6 +33,7 @@ func (c *Conn) judgeQuotes(step *hrana.Step) (*hrana.Step, error) {
 // KeepingNames runs a statement that defines something. It lets that turn no stored name into text, unless the caller has a watch of its own:
 // see [alter.Names]. Afterwards it stores what is [alter.Restored].
 func (c *Conn) KeepingNames(stmt []byte, watched bool, run func() (hrana.Effect, error)) (effect hrana.Effect, _ error) {
+	run = c.keepingDeclared(stmt, run)
 	var names alter.Names
 	waiting, err := alter.Waiting(c.runText, stmt)
 	if err == nil && !watched {

@@ -17,6 +17,7 @@ type guard struct {
 	usedTemp  bool // something was created in the temporary database
 	hasTemp   bool // the temporary database isn't empty, or wasn't at some time in the open transaction
 	tuned     bool // FTS5 has taken a setting, which it keeps even after a rollback
+	declared  bool // sqlite_schema may have a dump's virtual table that SQLite doesn't see yet
 	ownsFixes bool // the open transaction may change [FixTables], as when it has made every table
 }
 
