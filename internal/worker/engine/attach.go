@@ -59,6 +59,7 @@ func (r *run) bind() error {
 		on.Pages = r.snapshot
 	}
 	r.pagesAt = r.version().TXID
+	on.TXID = r.pagesAt
 	r.chance.run, r.chance.numbers, r.chance.txid, r.chance.order = r, d.rowIDs, r.pagesAt, r.tx.order
 	if r.snapshot == nil && on.Version != (sqlite.Version{}) && (r.conn == nil || !r.conn.Writing()) {
 		r.chance.numbers.watch(r.chance.txid)
@@ -101,13 +102,7 @@ func (r *run) version() sqlite.Version {
 
 // detach ends the run's use of its connection, after its draft is applied.
 func (r *run) detach() {
-	if r.defines && (r.conn == nil || !r.conn.Writing()) {
-		r.defines = false
-		if r.turn == writing {
-			r.db.rowIDs.forgetIfStale()
-		}
-		r.db.schema.Store(nil)
-	}
+	r.settleSchema(r.db)
 	if r.attachment == detached {
 		return
 	}

@@ -112,6 +112,9 @@ func (r *run) rerun(t *transcript) (culprit uint64, err error) {
 	// But not if rowids are out of order: the highest would then be another's, where SQLite's is one's own.
 	decidedOtherwise := false
 	for _, e := range t.entries {
+		if e.cutOff.why != nil && e.cutOff.rows == 0 {
+			continue // its client has seen nothing of it
+		}
 		again := &take{entry: e, again: true, rows: noRows{}}
 		seen, wrote, _, err := r.play(again)
 		if _, own := errors.AsType[*hrana.Error](err); err != nil && !own || r.conn.Broken() {
@@ -160,6 +163,7 @@ func (r *run) record(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect, e
 	first := &take{entry: t.add(step), rows: rows, fresh: t.fresh}
 	first.spares = r.session.SparesChildren
 	first.entry.seen, first.entry.wrote, effect, err = r.play(first)
+	first.noteCutOff(err)
 	t.bytes, t.spent = t.bytes+8*first.newRows, t.spent+r.req.task.Ran()-start
 	return effect, err
 }

@@ -425,3 +425,21 @@ func TestATransactionThatCatchesUpForAHotStatementShowsAndNamesTheLatest(t *test
 		t.Error("it never caught up")
 	})
 }
+
+func TestALoneTransactionCommitsAfterAQueryWasCutOff(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), `CREATE TABLE t(n); INSERT INTO t VALUES (1)`)
+	tn.SetLimits(engine.Limits{ResultBytes: 1 << 20})
+	for query, refusal := range map[string]string{
+		`SELECT zeroblob(1000) FROM t, generate_series(1, 5000)`:   "RESPONSE_TOO_LARGE",
+		`SELECT CAST(x'ff' AS TEXT) FROM t, generate_series(1, 2)`: "SQLITE_MISMATCH",
+	} {
+		s := tn.stream().script(`BEGIN CONCURRENT`)
+		s.want(query, refusal)
+		s.script(`INSERT INTO t VALUES (2)`).want(`COMMIT`, "")
+	}
+	s := tn.stream().script(`BEGIN CONCURRENT`)
+	s.want(`SELECT CAST(x'ff' AS TEXT) FROM t WHERE n = 1`, "SQLITE_MISMATCH")
+	tn.stream().script(`DELETE FROM t`)
+	s.script(`INSERT INTO t VALUES (2)`).want(`COMMIT`, "SQLITE_BUSY")
+}

@@ -41,7 +41,9 @@ func (r *run) streams() bool {
 		r.foresee()
 	}
 	// A COMMIT of writes may fail, or never run. Its early baton would then let the client's next writes commit alone.
-	return r.forecast.unknown < r.stepNumber() && (r.forecast.boundary < r.stepNumber() || !r.state.TriedToWrite())
+	// Likewise only running the steps shows whether the transaction that they leave open is one that has deferred its keys.
+	unsure := r.state.TriedToWrite() || r.session.Defers() && r.plan.Open()
+	return r.forecast.unknown < r.stepNumber() && (r.forecast.boundary < r.stepNumber() || !unsure)
 }
 
 func (r *run) stepNumber() int { return len(r.outcomes) + 1 }

@@ -233,3 +233,18 @@ func TestALongCursorWithAConditionalRollbackLeavesItsTransactionWhole(t *testing
 		s.script(increment).script(`ROLLBACK`).want(`SELECT n FROM counter`, "0")
 	}
 }
+
+func TestALongCursorEndsTheDeferralOfKeysWithItsTransaction(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), counter)
+	for end, deferred := range map[string]string{"COMMIT": "0", "ROLLBACK": "0", "SELECT 1 WHERE 0": "1"} {
+		s := tn.stream().script(`BEGIN; PRAGMA defer_foreign_keys = on`)
+		rows, err := s.cursor(t, object{"batch": object{"steps": []object{
+			{"stmt": stmt(`SELECT value FROM generate_series(1, 9000)`)}, {"stmt": stmt(end)}, {"stmt": stmt(`BEGIN`)},
+		}}})
+		must(t, err)
+		equal(t, rows, 9000)
+		s.want(`PRAGMA defer_foreign_keys`, deferred)
+		s.send(closeStream)
+	}
+}

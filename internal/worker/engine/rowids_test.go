@@ -164,3 +164,16 @@ func TestAStatementsRowIDsAreConsecutive(t *testing.T) {
 		})
 	})
 }
+
+func TestAStreamThatEndsInATransactionAfterAVacuumGivesNoIDTwice(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), `CREATE TABLE users(id INTEGER PRIMARY KEY AUTOINCREMENT); CREATE TABLE old(x);
+		CREATE TABLE invoices(id INTEGER PRIMARY KEY, what); CREATE TABLE outbox(id INTEGER PRIMARY KEY AUTOINCREMENT, what);
+		CREATE TABLE chores(what); DROP TABLE old;
+		CREATE TRIGGER send AFTER INSERT ON invoices BEGIN INSERT INTO outbox(what) VALUES (new.what); END;
+		INSERT INTO outbox(what) VALUES ('a'), ('b'), ('c')`)
+	s := tn.stream().script(`DELETE FROM outbox`).script(`BEGIN CONCURRENT; INSERT INTO invoices(what) VALUES ('d')`)
+	tn.stream().send(object{"type": "sequence", "sql": `VACUUM; BEGIN; INSERT INTO chores VALUES (1); SELECT wrong; COMMIT`}, closeStream)
+	s.run(`COMMIT`) // which may have a conflict
+	tn.stream().want(`SELECT id FROM outbox WHERE id <= 3`, "")
+}

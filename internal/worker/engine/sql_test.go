@@ -277,3 +277,9 @@ COMMIT;`)
 	}
 	s.want(`PRAGMA integrity_check`, "ok")
 }
+
+func TestTheDataVersionOutlastsAWriteInItsRequest(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), `CREATE TABLE t(a)`).stream()
+	equal(t, s.send(execute(`INSERT INTO t VALUES (1)`), execute(`BEGIN`), execute(`PRAGMA data_version`))[2].String(), "1")
+}

@@ -57,7 +57,21 @@ type holdings struct {
 	dump    dumpStage
 }
 
+// settleSchema has the tenant forget what depends on its schema, once a change of that is committed or rolled back.
+func (h *holdings) settleSchema(d *Database) {
+	if h.defines && (h.conn == nil || !h.conn.Writing()) {
+		h.defines = false
+		if h.turn == writing {
+			d.rowIDs.forgetIfStale()
+		}
+		d.schema.Store(nil)
+	}
+}
+
 func (h *holdings) leaveTurn(d *Database) {
+	if h.turn == writing {
+		h.settleSchema(d)
+	}
 	if h.turn != noTurn {
 		h.turn = noTurn
 		d.turn.Leave()

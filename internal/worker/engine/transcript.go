@@ -41,6 +41,14 @@ type entry struct {
 	seen   digest             // a hash of its outcome
 	wrote  digest             // a hash of the rows that it wrote, if it has a subquery
 	spares bool               // no foreign key's action may change a row in it
+	cutOff cutOff
+}
+
+// A cutOff is a query's failure that its request caused, and not its data: the answer refused a row, or the time was up.
+// Later takes have no answer and another clock, so they are ended at the same row.
+type cutOff struct {
+	why  *hrana.Error // nil if there was none
+	rows int64        // that the query had found by then
 }
 
 type digest = xxh3.Uint128
@@ -85,6 +93,8 @@ type take struct {
 	stream      *mathrand.ChaCha8
 	used        map[uint32]int // of rowIDs, by table
 	newRows     int64
+	found       int64            // rows of its result
+	refusal     error            // of the last of them
 	latest      []row            // the last new row of each table that it has numbered rows in
 	gaps        int64            // between those rows
 	fresh       map[uint32]int64 // the transcript's
@@ -161,7 +171,18 @@ func (t *take) Row(values []hrana.Value) error {
 		_, _ = t.seen.Write(binary.LittleEndian.AppendUint64(t.scratch, math.Float64bits(v.Float)))
 		_, _ = t.seen.Write(v.Bytes)
 	}
-	return t.rows.Row(values)
+	if t.found++; t.found == t.cutOff.rows {
+		return t.cutOff.why
+	}
+	t.refusal = t.rows.Row(values)
+	return t.refusal
+}
+
+// noteCutOff follows a first take.
+func (t *take) noteCutOff(err error) {
+	if own, ok := errors.AsType[*hrana.Error](err); ok && (t.refusal != nil || own.Code == "SQL_TIMEOUT") {
+		t.cutOff = cutOff{own, t.found}
+	}
 }
 
 // finish returns the hashes of what the client sees of the statement, and of what a subquery may have decided.

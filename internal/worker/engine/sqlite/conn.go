@@ -49,6 +49,7 @@ type Binding struct {
 	Pages       Pages
 	Draft       Draft // nil if the connection may not write
 	Version     Version
+	TXID        lease.TXID // of the last commit in Pages, even where a draft makes Version zero
 	Limits      *Limits
 	TempBytes   *atomic.Int64 // in the temporary files of all the tenant's connections
 	Session     *Session

@@ -81,7 +81,7 @@ func (c *Conn) pragmaQuery(p pragma) string {
 	case p.name == "wal_checkpoint":
 		return `SELECT 0 AS busy, 0 AS log, 0 AS checkpointed`
 	case p.name == "data_version":
-		return fmt.Sprintf(`SELECT %d AS data_version`, c.on.Version.TXID)
+		return fmt.Sprintf(`SELECT %d AS data_version`, c.on.TXID)
 	case p.name == "hard_heap_limit", p.name == "soft_heap_limit": // SQLite's own would tell what others have left
 		return fmt.Sprintf(`SELECT %d AS %s`, c.limits.heapBytes(), p.name)
 	case p.name == "optimize":

@@ -43,6 +43,9 @@ const deferral = "defer_foreign_keys"
 
 var defers = Settings(1) << pragma{name: deferral}.switchIndex()
 
+// Defers says whether defer_foreign_keys is on.
+func (s *Session) Defers() bool { return s.Settings&defers != 0 }
+
 // StopDeferring turns off defer_foreign_keys, which lasts for one transaction, or outside any for one request.
 func (s *Session) StopDeferring() { s.Settings &^= defers }
 
