@@ -20,11 +20,8 @@ import (
 	"paddock/internal/worker/front/audit"
 )
 
-const (
-	defaultKeepDays = 7
-	// followedEvery is how often a continuous backup keeps a snapshot, unless it is told.
-	followedEvery = time.Hour
-)
+// followedEvery is how often a continuous backup keeps a snapshot, unless it is told.
+const followedEvery = time.Hour
 
 func init() {
 	cmd := &cobra.Command{
@@ -62,8 +59,23 @@ func (conn *connection) backupCluster() (*backup.Cluster, error) {
 	return backup.Connect(config)
 }
 
-func addKeepFlag(cmd *cobra.Command) *uint16 {
-	return cmd.Flags().Uint16("keep-days", defaultKeepDays, "beside the latest snapshot, keep the last of each of so many earlier days")
+// addKeepFlag returns a function that gives the flag's value, or nil if it wasn't set.
+func addKeepFlag(cmd *cobra.Command, lasts string) func() *int {
+	days := cmd.Flags().Uint16("keep-days", 0, fmt.Sprintf("beside the latest snapshot, keep the last of each of so many earlier days, %s (default what the place remembers, or %d)", lasts, backup.DefaultDays))
+	return func() *int {
+		if !cmd.Flag("keep-days").Changed {
+			return nil
+		}
+		return new(int(*days))
+	}
+}
+
+// keptDays returns the number that was given, or else the place's.
+func keptDays(ctx context.Context, place backup.Place, given *int, justMade string) (int, error) {
+	if given != nil {
+		return *given, nil
+	}
+	return backup.KeptDays(ctx, place, justMade)
 }
 
 func (conn *connection) backupRun() *cobra.Command {
@@ -82,7 +94,7 @@ With --follow it keeps the place within seconds of the cluster, until it is stop
 	every := addLongDuration(cmd, "every", "start a snapshot this often, until stopped; the status warns if one is overdue")
 	follow := cmd.Flags().Bool("follow", false, "copy each commit within seconds, and the audit log; the status gives the lag")
 	part := cmd.Flags().String("part", "1/1", "with --follow, copy one `share` of the tenants, such as 2/8 for the second of eight")
-	days := addKeepFlag(cmd)
+	days := addKeepFlag(cmd, "from now on")
 	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, _ []string) error {
 		share, err := parseShare(*part)
 		switch {
@@ -98,7 +110,7 @@ With --follow it keeps the place within seconds of the cluster, until it is stop
 			return err
 		}
 		defer cluster.Close()
-		job := backupJob{conn, cmd, cluster, place, int(*days), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
+		job := backupJob{conn, cmd, cluster, place, days(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
 		run := func(ctx context.Context) (backup.Result, error) {
 			return backup.Run(ctx, cluster, place, *every, job.log)
 		}
@@ -125,7 +137,7 @@ type backupJob struct {
 	cmd     *cobra.Command
 	cluster *backup.Cluster
 	place   backup.Place
-	days    int
+	days    *int // if they were given
 	log     *slog.Logger
 }
 
@@ -141,7 +153,33 @@ func (j backupJob) once(ctx context.Context, snapshot snapshotter) error {
 	} else if err == nil {
 		err = j.conn.printLine(j.cmd, r, "Snapshot %s has %d tenants. It read %d, and copied %s in %.1f s.", r.Snapshot, r.Tenants, r.Changed, bytesText(r.CopiedBytes), r.Seconds)
 	}
-	return errors.Join(err, backup.PruneIfDue(ctx, j.place, j.days))
+	return errors.Join(err, j.prune(ctx, r.Snapshot))
+}
+
+func (j backupJob) prune(ctx context.Context, justMade string) error {
+	days, err := keptDays(ctx, j.place, j.days, justMade)
+	if err == nil {
+		err = backup.RememberDays(ctx, j.place, days)
+	}
+	if err != nil {
+		return err
+	}
+	pruned, err := backup.PruneIfDue(ctx, j.place, days)
+	if pruned.Deleted > 0 {
+		j.log.Info(prunedText(pruned), "keep_days", days)
+	}
+	return err
+}
+
+func prunedText(p backup.Pruned) string {
+	said := fmt.Sprintf("Deleted %d objects.", p.Deleted)
+	if n := len(p.Snapshots); n > 0 {
+		said += fmt.Sprintf(" Among them were %d snapshots, from %s to %s.", n, slices.Min(p.Snapshots), slices.Max(p.Snapshots))
+	}
+	if p.Asides > 0 {
+		said += fmt.Sprintf(" The copies in %d snapshots that had been set aside are gone.", p.Asides)
+	}
+	return said
 }
 
 func (j backupJob) repeat(ctx context.Context, every time.Duration, snapshot snapshotter) error {
@@ -164,6 +202,11 @@ func (j backupJob) follow(share backup.Share, every time.Duration) error {
 	defer chores.Wait()
 	defer cancel()
 	return backup.Follow(ctx, j.cluster, j.place, share, j.log, sync.OnceFunc(func() {
+		if j.days != nil {
+			if err := backup.RememberDays(ctx, j.place, *j.days); err != nil && ctx.Err() == nil {
+				j.log.Error("the place can't be told of --keep-days", "error", err)
+			}
+		}
 		if share.Part == 0 {
 			chores.Go(func() { backup.FollowEvents(ctx, j.cluster, j.place, j.log) })
 			chores.Go(func() {
@@ -196,20 +239,24 @@ func (conn *connection) backupPrune() *cobra.Command {
 		Short:   "Delete old snapshots now, and the files that only they need",
 		Example: "  paddock backup prune /mnt/backups --keep-days 0   # after a snapshot, to erase a deleted tenant",
 	}
-	days := addKeepFlag(cmd)
+	days := addKeepFlag(cmd, "this once")
 	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, _ []string) error {
-		pruned, err := backup.Prune(cmd.Context(), place, int(*days))
+		days, err := keptDays(cmd.Context(), place, days(), "")
 		if err != nil {
 			return err
 		}
-		said := fmt.Sprintf("Deleted %d objects.", pruned.Deleted)
+		pruned, err := backup.Prune(cmd.Context(), place, days)
+		if err != nil && pruned.Deleted == 0 {
+			return err
+		}
+		said := prunedText(pruned)
 		if pruned.Spared > 0 {
 			said += fmt.Sprintf("\nKept %d more, since the continuous backup is still copying a tenant. To erase them, prune again later.", pruned.Spared)
 		}
 		if len(pruned.Holds) > 0 {
 			said += "\nKept all that restores or commands hold. If those have ended, delete these objects and prune again: " + strings.Join(pruned.Holds, ", ")
 		}
-		return conn.printLine(cmd, pruned, "%s", said)
+		return errors.Join(conn.printLine(cmd, pruned, "%s", said), err)
 	})
 }
 
@@ -222,13 +269,18 @@ func (conn *connection) backupList() *cobra.Command {
 			Bytes   int64     `json:"bytes"`
 			Missed  []string  `json:"missed,omitempty"`
 			Until   time.Time `json:"until"`
+			Aside   []string  `json:"aside,omitempty"`
 		}
 		ids, err := backup.IDs(cmd.Context(), place)
 		if err != nil {
 			return err
 		}
 		list := []listed{}
-		var unread error
+		asides, unread := backup.Asides(cmd.Context(), place)
+		for _, s := range asides {
+			tenants, bytes := s.Size()
+			list = append(list, listed{s.ID, tenants, bytes, nil, s.Time, s.Aside})
+		}
 		for _, id := range append(ids, backup.Newest) {
 			s, err := backup.Load(cmd.Context(), place, id)
 			if id == backup.Newest && (errors.Is(err, backup.ErrEmpty) || err == nil && slices.Contains(ids, s.ID)) {
@@ -239,11 +291,18 @@ func (conn *connection) backupList() *cobra.Command {
 				continue
 			}
 			tenants, bytes := s.Size()
-			list = append(list, listed{id, tenants, bytes, s.Missed, s.Time})
+			list = append(list, listed{id, tenants, bytes, s.Missed, s.Time, nil})
 		}
 		return errors.Join(unread, conn.print(cmd, list, func(w io.Writer) {
+			if len(asides) > 0 {
+				fmt.Fprintln(w, "SET ASIDE\tTENANTS\tSIZE\tNAMES")
+				for _, s := range list[:len(asides)] {
+					fmt.Fprintf(w, "%s\t%d\t%s\t%s\n", s.ID, s.Tenants, bytesText(s.Bytes), someOf(s.Aside, len(s.Aside)))
+				}
+				fmt.Fprintln(w)
+			}
 			fmt.Fprintln(w, "SNAPSHOT\tTENANTS\tSIZE\tMISSED\tHAS ALL BEFORE")
-			for _, s := range list {
+			for _, s := range list[len(asides):] {
 				fmt.Fprintf(w, "%s\t%d\t%s\t%d\t%s\n", s.ID, s.Tenants, bytesText(s.Bytes), len(s.Missed), s.Until.Format(time.RFC3339))
 			}
 		}))

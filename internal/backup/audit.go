@@ -1,47 +1,28 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
-	"sync"
 
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant"
 )
 
 const auditMemory = 32 << 20
 
-// An auditor compares entries' files with what their heads need. It reads their catalogs from the place.
+// An auditor says whether copies are whole, and whether one continues another.
 type auditor struct {
 	storage.Storage // only ReadFile is called
 	place           Place
 	budget          budget
 	dir             string
-	cache           *pages.Cache
-	open            sync.Map // *audited, by name
-}
-
-// fresh has some small files that were just copied, by name, so that an audit needn't fetch them back.
-type fresh map[string][]byte
-
-func (f fresh) offer(name string, data []byte) {
-	if len(f) < filesAtOnce && len(data) <= 1<<20 {
-		f[name] = data
-	}
-}
-
-// An audited entry keeps the last file that was read, since a checkpoint's catalog and log mostly share one.
-type audited struct {
-	entry
-	fresh fresh
-	mu    sync.Mutex
-	last  string
-	data  []byte
+	cache           *pages.Cache // for catalogs
 }
 
 func newAuditor(place Place) (_ *auditor, err error) {
@@ -57,27 +38,26 @@ func newAuditor(place Place) (_ *auditor, err error) {
 
 func (a *auditor) close() error { return errors.Join(a.cache.Close(), os.RemoveAll(a.dir)) }
 
-func (a *auditor) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) (err error) {
-	found, ok := a.open.Load(name)
-	if !ok {
-		return storage.ErrNoFile
-	}
-	e := found.(*audited)
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if data, ok := e.fresh[file]; ok {
-		e.last, e.data = file, data
-	} else if e.last != file {
-		e.last = ""
-		if e.data, err = e.readNamed(ctx, a.place, file); err != nil {
-			return err
-		}
-		e.last = file
-	}
-	if n, _ := bytes.NewReader(e.data).ReadAt(dst, offset); n < len(dst) {
-		return e.lacks(file)
-	}
-	return nil
+// A fileReader fills dst from one of a copy's files.
+type fileReader func(ctx context.Context, file string, offset int64, dst []byte) error
+
+type fileReaderKey struct{}
+
+// readingWith says where the auditor's cache finds files. Their name wouldn't do, since two copies of a tenant may be read at once.
+func readingWith(ctx context.Context, read fileReader) context.Context {
+	return context.WithValue(ctx, fileReaderKey{}, read)
+}
+
+func (*auditor) ReadFile(ctx context.Context, _, file string, offset int64, dst []byte) error {
+	return ctx.Value(fileReaderKey{}).(fileReader)(ctx, file, offset, dst)
+}
+
+// An audited copy comes with all that it takes to judge it.
+type audited struct {
+	entry
+	template entry       // as the place has it, if the copy names one
+	passed   entry       // an earlier copy that was found whole, if there is one
+	atHand   *smallFiles // of the copy
 }
 
 // A verdict says what of an entry can't be restored, and why.
@@ -86,29 +66,82 @@ type verdict struct {
 	content, history error
 }
 
-// audit takes the history up to the checkpoint known for whole.
-func (a *auditor) audit(ctx context.Context, e entry, known pagefile.Link, fresh fresh) verdict {
+// judge looks for the files that a copy's head and its log need, and for its template. It then compares their blocks and
+// pages with their checksums. It passes over what the copy shares with the one that has passed.
+func (a *auditor) judge(ctx context.Context, q audited) verdict {
 	v := verdict{needs: pagefile.Needs{}}
-	sizes, largest := make(map[string]int64, len(e.Files)), int64(0)
-	for _, f := range e.Files {
-		sizes[f.Name], largest = f.Size, min(max(largest, f.Size), bytesAtOnce)
+	files, largest := make(map[string]file, len(q.Files)), int64(0)
+	for _, f := range q.Files {
+		files[f.Name], largest = f, min(max(largest, f.Size), bytesAtOnce)
+	}
+	if !q.passed.Checked || q.passed.head.Tenant != q.head.Tenant ||
+		slices.ContainsFunc(q.passed.Files, func(f file) bool { return files[f.Name].StoredFile != f.StoredFile }) {
+		q.passed = entry{}
+	}
+	if v.content = q.checkTemplate(q.template); v.content != nil {
+		return v
 	}
 	if v.content = a.budget.Acquire(ctx, largest); v.content != nil {
 		return v
 	}
 	defer a.budget.Release(largest)
-	a.open.Store(e.Name, &audited{entry: e, fresh: fresh})
-	defer a.open.Delete(e.Name)
+	own, shared := q.reader(a.place, q.atHand), q.template.reader(a.place, newSmallFiles())
+	ctx = readingWith(ctx, own)
 	lacking := func(err error) error {
 		for _, name := range slices.Sorted(maps.Keys(v.needs)) {
-			if sizes[name] < v.needs[name] {
-				return e.lacks(name)
+			if files[name].Size < v.needs[name] {
+				return q.lacks(name)
 			}
 		}
 		return err
 	}
-	if v.content = lacking(a.cache.AddLatest(ctx, v.needs, e.Name, e.head)); v.content == nil {
-		v.history = lacking(a.cache.AddHistory(ctx, v.needs, e.Name, e.head, known))
+	known, uploads := q.passed.manifest().Latest, q.uploads()
+	verify := func(catalogs []pagefile.Block) error {
+		verifier := pagefile.NewVerifier(func(ctx context.Context, id pagefile.FileID, offset int64, dst []byte) error {
+			if id.Shared {
+				return shared(ctx, id.String(), offset, dst)
+			}
+			return own(ctx, id.String(), offset, dst)
+		})
+		err, trusted := verifier.Trust(ctx, known.Catalog), q.passed.uploads()
+		for _, k := range slices.Concat(catalogs, uploads) {
+			if err == nil && slices.Contains(trusted, k) {
+				err = verifier.Trust(ctx, k)
+			} else if err == nil {
+				err = verifier.Verify(ctx, k)
+			}
+		}
+		return err
+	}
+	if v.content = lacking(a.cache.AddLatest(ctx, v.needs, q.Name, q.head, uploads...)); v.content != nil {
+		return v
+	}
+	catalogs, err := a.cache.AddHistory(ctx, v.needs, q.Name, q.head, known)
+	if v.history = lacking(err); v.history == nil {
+		v.history = verify(catalogs)
+	}
+	if v.history != nil {
+		if v.content = verify([]pagefile.Block{q.manifest().Latest.Catalog}); v.content != nil {
+			v.history = nil
+		}
 	}
 	return v
+}
+
+// checkTemplate fails unless the entry needs no template, or that one.
+func (e entry) checkTemplate(template entry) error {
+	if needed := e.manifest().Template; needed.Name != "" && needed.ID != template.head.Tenant {
+		return fmt.Errorf("%w: the snapshot lacks %s, from which %s was made", storage.ErrNoFile, needed.Name, e.Name)
+	}
+	return nil
+}
+
+// uploads returns the catalogs of the large commits in the entry's log.
+func (e entry) uploads() (catalogs []pagefile.Block) {
+	for _, logged := range e.Log {
+		if k, ok := pages.UploadedCatalog(tenant.ChangeOf(logged)); ok {
+			catalogs = append(catalogs, k)
+		}
+	}
+	return catalogs
 }

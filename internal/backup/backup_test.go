@@ -320,7 +320,8 @@ func TestPruningGoesOnAfterAClockThatWasAhead(t *testing.T) {
 		r.ahead.Store(int64(day * 24 * time.Hour))
 		r.mustRun()
 	}
-	r.must(PruneIfDue(t.Context(), r.place, 2))
+	_, err := PruneIfDue(t.Context(), r.place, 2)
+	r.must(err)
 	if ids := r.place.keys(snapshotsFolder); len(ids) != 3 {
 		t.Errorf("the snapshots are %v", ids)
 	}

@@ -34,12 +34,16 @@ type copier struct {
 	budget  budget
 	auditor *auditor
 	present keySet // what the place had at the start; nil takes it to have all that its entries name
-	copied  atomic.Int64
+	shelf   shelf
+	// described is the cluster as of the copies that the place has, since a tenant's group may be deleted with it.
+	described api.StoredCluster
+
+	changed, copied atomic.Int64 // names that were read, and bytes
 }
 
 func newCopier(cluster *Cluster, place Place, log *slog.Logger) (*copier, error) {
 	auditor, err := newAuditor(place)
-	return &copier{cluster: cluster, place: place, log: log, budget: newBudget(), auditor: auditor}, err
+	return &copier{cluster: cluster, place: place, log: log, budget: newBudget(), auditor: auditor, shelf: shelf{lacked: map[string]string{}}}, err
 }
 
 func (c *copier) lost(key string) bool { return c.present != nil && !c.present.has(key) }
@@ -73,7 +77,8 @@ type capture struct {
 	mu     sync.Mutex
 	tenant lease.TenantID
 	have   map[string]file // that tenant's files in the place
-	fresh  fresh
+	atHand *smallFiles
+	again  map[string]bool // the files that were suspected of damage, and have been copied again
 }
 
 func (c *copier) newCapture(name, path, run string, was entry) *capture {
@@ -81,7 +86,7 @@ func (c *copier) newCapture(name, path, run string, was entry) *capture {
 	for _, f := range c.stillThere(was) {
 		have[f.Name] = f
 	}
-	return &capture{copier: c, name: name, path: path, run: run, was: was, tenant: was.head.Tenant, have: have, fresh: fresh{}}
+	return &capture{copier: c, name: name, path: path, run: run, was: was, tenant: was.head.Tenant, have: have, atHand: newSmallFiles(), again: map[string]bool{}}
 }
 
 func (c *capture) complete(ctx context.Context) (e entry, err error) {
@@ -108,21 +113,27 @@ func (c *capture) try(ctx context.Context) (entry, error) {
 		return entry{}, err
 	}
 	if e.head.Tenant != c.tenant {
-		c.tenant, c.have, c.fresh = e.head.Tenant, map[string]file{}, fresh{}
+		c.tenant, c.have, c.atHand = e.head.Tenant, map[string]file{}, newSmallFiles()
+	}
+	template, err := c.template(ctx, manifest.Template.Name, c.run) // the place must never have a tenant without it
+	if err != nil {
+		return entry{}, err
 	}
 	listed, lacking := map[string]bool{}, []file(nil)
 	for _, f := range stored.Files {
-		if listed[f.Name] = true; c.have[f.Name].Name == "" || c.have[f.Name].Size != f.Size {
+		if listed[f.Name] = true; c.have[f.Name].Name == "" || c.have[f.Name].Size < f.Size { // if ours is longer, storage's was cut short
 			lacking = append(lacking, file{f, c.run})
 		}
 	}
-	if err := c.budget.each(ctx, lacking, func(ctx context.Context, f *file) error { return c.copy(ctx, e, *f) }); err != nil {
-		return entry{}, err
+	var v verdict
+	for first := true; first || len(lacking) > 0; first, lacking = false, c.suspects(cmp.Or(v.content, v.history), stored.Files) {
+		if err := c.budget.each(ctx, lacking, func(ctx context.Context, f *file) error { return c.copy(ctx, e, *f) }); err != nil {
+			return entry{}, err
+		}
+		// What storage no longer lists has mostly expired. But it may have been lost, and ours be the last copy.
+		e.Files = slices.SortedFunc(maps.Values(c.have), func(a, b file) int { return cmp.Compare(a.Name, b.Name) })
+		v = c.auditor.judge(ctx, audited{e, template, c.was, c.atHand})
 	}
-
-	// What storage no longer lists has mostly expired. But it may have been lost, and ours be the last copy.
-	e.Files = slices.SortedFunc(maps.Values(c.have), func(a, b file) int { return cmp.Compare(a.Name, b.Name) })
-	v := c.auditor.audit(ctx, e, c.known(e), c.fresh)
 	if v.content != nil {
 		return entry{}, v.content
 	}
@@ -153,15 +164,24 @@ func (c *capture) copy(ctx context.Context, e entry, f file) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.have[f.Name] = f
-	c.fresh.offer(f.Name, data)
+	c.atHand.offer(f.Name, data)
 	return nil
 }
 
-// known returns the checkpoint up to which the tenant's history was checked before, if there is one.
-func (c *capture) known(e entry) pagefile.Link {
-	if !c.was.Checked || c.was.head.Tenant != e.head.Tenant || len(c.stillThere(c.was)) < len(c.was.Files) {
-		return pagefile.Link{}
+// suspects returns those of storage's files that may have caused an audit's error, and have yet to be copied a second time.
+func (c *capture) suspects(err error, stored []api.StoredFile) (files []file) {
+	var names []string
+	if damage, ok := errors.AsType[pagefile.DamageError](err); ok {
+		for _, id := range damage.Files {
+			names = append(names, id.String())
+		}
+	} else if unread, ok := errors.AsType[fileError](err); ok && ruined(err) {
+		names = []string{unread.file}
 	}
-	m, _ := pagefile.ParseManifest(c.was.head.Manifest) // it has been checked
-	return m.Latest
+	for _, f := range stored {
+		if slices.Contains(names, f.Name) && !c.again[f.Name] {
+			c.again[f.Name], files = true, append(files, file{f, c.run})
+		}
+	}
+	return files
 }

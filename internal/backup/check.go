@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
-	"paddock/internal/worker/pages/pagefile"
 )
 
 // A Problem is a tenant or a template that can't be restored whole.
@@ -23,8 +22,8 @@ type Problem struct {
 	What string `json:"what"`
 }
 
-// Check reads every file of the snapshot, compares it with its checksum, and looks for any that a head needs
-// and the snapshot lacks. With pages it also puts together each tenant's every page, as a restore would.
+// Check reads every file of the snapshot, compares it with its checksum, and judges each copy as a run does.
+// With pages it also puts together each tenant's every page, as a restore would.
 func (r *Reader) Check(ctx context.Context, pages bool) (problems []Problem, err error) {
 	auditor, err := newAuditor(r.place)
 	if err != nil {
@@ -34,12 +33,14 @@ func (r *Reader) Check(ctx context.Context, pages bool) (problems []Problem, err
 	var mu sync.Mutex
 	budget := newBudget()
 	check := func(ctx context.Context, e entry) error {
+		q := audited{entry: e, template: r.files.entry(e.templateName()), atHand: newSmallFiles()}
 		err := budget.each(ctx, e.Files, func(ctx context.Context, f *file) error {
-			_, err := e.readFile(ctx, r.place, *f)
+			data, err := e.readFile(ctx, r.place, *f)
+			q.atHand.offer(f.Name, data)
 			return err
 		})
 		if err == nil {
-			v := auditor.audit(ctx, e, pagefile.Link{}, nil)
+			v := auditor.judge(ctx, q)
 			if err = v.content; v.history != nil {
 				err = fmt.Errorf("part of its history: %w", v.history)
 			}

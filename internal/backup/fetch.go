@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"paddock/api"
@@ -37,18 +36,20 @@ func (f *follower) dispatch(ctx context.Context) {
 	}
 }
 
-// A haul is the result of a fetch. It has at most one of these.
+// A haul is the result of a fetch. It has at most one of the first three.
 type haul struct {
 	entry *entry
 	news  []outbox.Item
 	gone  bool // the tenant that the place has. After an error, a namesake can't be read
+
+	unchecked bool // after an error, the copy that stays isn't known to be whole
 }
 
 func (f *follower) fetch(ctx context.Context, name, run string) {
 	var h haul
 	var err error
 	if isTemplate(name) {
-		err = f.fetchTemplate(ctx, name, run)
+		_, err = f.template(ctx, name, run)
 	} else {
 		h, err = f.fetchTenant(ctx, name, run)
 	}
@@ -80,6 +81,9 @@ func (f *follower) fetch(ctx context.Context, name, run string) {
 			}
 		}
 		return
+	}
+	if n := f.needs[name]; ownFault && h.unchecked && !n.urgent {
+		n.urgent, n.since = true, time.Time{}
 	}
 	failures := f.fail(name, ownFault)
 	if ownFault && failures == missedAfter {
@@ -126,11 +130,8 @@ func (f *follower) fetchTenant(ctx context.Context, name, run string) (haul, err
 	}
 	capture := f.newCapture(name, path, run, was)
 	e, err := capture.complete(ctx)
-	if err == nil && e.template() != "" { // the place must never have a tenant without it
-		err = f.fetchTemplate(ctx, e.template(), run)
-	}
 	if err != nil {
-		return haul{gone: capture.tenant != c.id}, err
+		return haul{gone: capture.tenant != c.id, unchecked: !was.Checked}, err
 	}
 	if capture.gap != nil && e.Checked {
 		f.mu.Lock()
@@ -172,47 +173,7 @@ func (f *follower) lookUp(ctx context.Context, name string) (entry, error) {
 
 // sawTemplate takes news of a template. The caller has the mutex.
 func (f *follower) sawTemplate(name string, head lease.Head) {
-	if head.Exists() && !f.hasTemplate[name] {
+	if head.Exists() && !f.shelf.get(name).Checked {
 		f.want(name, wanting{true, true}, f.proved)
 	}
-}
-
-// fetchTemplate copies all templates as a pass does, unless the follower has that one. They never change.
-func (f *follower) fetchTemplate(ctx context.Context, name, run string) error {
-	look := func() (index, bool) {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		return f.templates, f.hasTemplate[name]
-	}
-	if _, has := look(); has {
-		return nil
-	}
-	f.scanning.Lock()
-	defer f.scanning.Unlock()
-	base, has := look()
-	if has {
-		return nil
-	}
-	p := newPass(f.copier, &Snapshot{ID: run}, base)
-	if err := p.scan(ctx, "templates", base.entries(ctx, f.place), &p.next.Templates); err != nil {
-		return err
-	}
-	if err := f.setTemplates(ctx, p.next.Templates); err != nil || !slices.Contains(p.next.Missed, name) {
-		return err
-	}
-	return errors.New(name + " can't be read")
-}
-
-func (f *follower) setTemplates(ctx context.Context, x index) error {
-	names := map[string]bool{}
-	for e, err := range x.entries(ctx, f.place) {
-		if err != nil {
-			return placeError{err}
-		}
-		names[e.Name] = true
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.templates, f.hasTemplate = x, names
-	return nil
 }

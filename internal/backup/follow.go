@@ -42,8 +42,6 @@ type follower struct {
 	snapshot string           // the latest that it has seen
 	placeID  uint64           // as of the last tip
 
-	scanning sync.Mutex // held to copy templates
-
 	mu sync.Mutex
 	tracker
 	round  uint64
@@ -52,10 +50,8 @@ type follower struct {
 	stack  stack
 	tidied time.Time
 
-	templates   index
-	hasTemplate map[string]bool
-	fetching    int
-	complained  time.Time // of a fetch
+	fetching   int
+	complained time.Time // of a fetch
 	listings
 }
 
@@ -180,7 +176,7 @@ func (f *follower) start(ctx context.Context) error {
 func (f *follower) inherit(ctx context.Context, s *Snapshot) error {
 	missed := slices.Clone(s.Missed)
 	all, err := writeLayer(ctx, f.place, f.run, func(yield func(piece, error) bool) {
-		for e, err := range (&source{place: f.place}).tenants(ctx, s, "") {
+		for e, err := range s.trusted(ctx, f.place) {
 			if err == nil && !f.Has(e.Name) {
 				continue
 			}
@@ -192,6 +188,7 @@ func (f *follower) inherit(ctx context.Context, s *Snapshot) error {
 			}
 			if f.has(e, 0); !e.Checked {
 				f.want(e.Name, wanting{whole: true}, time.Time{})
+				f.needs[e.Name].inherited = true
 			}
 		}
 	})
@@ -210,7 +207,12 @@ func (f *follower) inherit(ctx context.Context, s *Snapshot) error {
 			f.gaps[name] = true
 		}
 	}
-	return f.setTemplates(ctx, s.Templates)
+	f.described = s.Cluster
+	if err := f.shelve(ctx, s.Templates, s.verified()); err != nil || s.verified() || s.Templates == nil {
+		return err
+	}
+	_, err = f.scanTemplates(ctx, f.run) // before a tip vouches for them
+	return err
 }
 
 // step makes one round. While the place doesn't take a batch, no more news is gathered.
@@ -235,6 +237,7 @@ func (f *follower) step(ctx context.Context) error {
 	if err := storing.Wait(); err != nil {
 		return err
 	}
+	f.described = source
 	t := f.tip(source)
 	if err := save(ctx, f.place, t.key(), t); err != nil {
 		return err
@@ -248,6 +251,9 @@ func (f *follower) step(ctx context.Context) error {
 }
 
 func (f *follower) storeBatch(ctx context.Context) (err error) {
+	if err := f.keepDropped(ctx); err != nil {
+		return err
+	}
 	var stored *layer
 	if len(f.unsent) > 0 {
 		stored, err = writeLayer(ctx, f.place, f.run, func(yield func(piece, error) bool) {
@@ -274,7 +280,8 @@ func (f *follower) tip(source api.StoredCluster) *tip {
 	defer f.mu.Unlock()
 	return &tip{
 		Format: format, claim: f.claim, Run: f.run, Time: f.reach.others, Missed: f.reach.missed, Tidied: f.tidied, Horizon: f.stack.horizon(f.reach.horizon),
-		Layers: f.stack.layers(), Tenants: f.reach.tenants, Bytes: f.reach.bytes, Cluster: source, Templates: f.templates, Gaps: slices.Sorted(maps.Keys(f.gaps)),
+		Layers: f.stack.layers(), Tenants: f.reach.tenants, Bytes: f.reach.bytes, Cluster: source, Templates: f.shelf.all(),
+		Verified: true, Unjudged: f.reach.unjudged, Gaps: slices.Sorted(maps.Keys(f.gaps)),
 	}
 }
 

@@ -54,7 +54,7 @@ func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredC
 			return Result{}, err
 		}
 		s := *found.newest
-		if late := slices.IndexFunc(s.Tips, func(t *tip) bool { return t.Tidied.Before(wanted) || found.roll.disowns(t) }); late >= 0 || s.Time.Before(wanted) {
+		if late := slices.IndexFunc(s.Tips, func(t *tip) bool { return t.Tidied.Before(wanted) || t.Unjudged > 0 || found.roll.disowns(t) }); late >= 0 || s.Time.Before(wanted) {
 			if late >= 0 && time.Since(said) > progressEvery {
 				log.Warn("waiting for `paddock backup run --follow` to catch up, whose log says what holds it up", "part", s.Tips[late].Share, "until", s.Tips[late].Time)
 				said = time.Now()

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"regexp"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 )
@@ -14,6 +15,8 @@ const (
 	layersFolder    = "layers"
 	tipsFolder      = "tips"
 	auditFolder     = "audit"
+	asideFolder     = "aside"
+	daysKey         = "keep-days"
 	placeIDKey      = "place"
 	progressKey     = "progress"
 
@@ -24,7 +27,15 @@ const (
 // dataFolders have what snapshots and tips lead to.
 var dataFolders = []string{layersFolder, partsFolder, filesFolder}
 
-func snapshotKey(id string) string { return snapshotsFolder + "/" + id }
+// An aside's id is that of its run, and some random digits.
+var asideID = regexp.MustCompile(`^` + idPattern + `-[0-9a-f]{8}$`)
+
+func snapshotKey(id string) string {
+	if asideID.MatchString(id) {
+		return asideFolder + "/" + id
+	}
+	return snapshotsFolder + "/" + id
+}
 
 // withRun ends a key with the id of the run that stores the object. So no run writes a key that
 // a prune may be about to delete, and a prune can tell a run's objects without trusting any clock.
@@ -36,12 +47,12 @@ func withRun(key, run string) string {
 }
 
 // ownKey matches what a run writes, and what a write that was cut short leaves in a directory.
-var ownKey = regexp.MustCompile(`^(?:snapshots/|(?:index/[0-9a-f]{64}|layers/[0-9a-f]{16}-\d+|files/[0-9a-f]{2}/[0-9a-f]{32}-\d+-\d+)\.?)(` + idPattern + `)?(?:\.?partial-\d+)?$`)
+var ownKey = regexp.MustCompile(`^(?:snapshots/|aside/|(?:index/[0-9a-f]{64}|layers/[0-9a-f]{16}-\d+|files/[0-9a-f]{2}/[0-9a-f]{32}-\d+-\d+)\.?)(` + idPattern + `)?(?:-[0-9a-f]{8})?(?:\.?partial-\d+)?$`)
 
 // runOf returns the id of the run that wrote a key, which is "" in format 1, and whether any did.
 func runOf(key string) (run string, ours bool) {
 	match := ownKey.FindStringSubmatch(key)
-	if match == nil || key == snapshotsFolder+"/" {
+	if match == nil || strings.HasSuffix(key, "/") {
 		return "", false
 	}
 	return match[1], true

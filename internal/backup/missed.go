@@ -16,7 +16,7 @@ func (s *Snapshot) Stale(ctx context.Context, place Place, name string) (string,
 	if e, err := s.find(ctx, place, name); !errors.Is(err, errNotListed) {
 		return e.missed(), err
 	}
-	return "", fmt.Errorf("%s couldn't be read when the snapshot was taken, and has no earlier copy: %w", name, errNotListed)
+	return "", elsewhere(ctx, place, name, fmt.Errorf("%s couldn't be read when the snapshot was taken, and has no earlier copy: %w", name, errNotListed))
 }
 
 func (e entry) missed() string {

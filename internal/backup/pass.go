@@ -11,12 +11,12 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage/s3"
 )
 
@@ -42,12 +42,12 @@ type pass struct {
 	stored map[string]part // the base's parts, by hash
 	rest   index           // what its progress has after the parts that are done
 
-	changed atomic.Int64
 	savedAt time.Time
 
-	mu   sync.Mutex // for next.Missed and what follows
-	gaps []string
-	gone []string // the gaps that are for good
+	mu      sync.Mutex // for next.Missed and what follows
+	gaps    []string
+	gone    []string // the gaps that are for good
+	dropped []entry  // from the page at hand
 }
 
 func newPass(c *copier, next *Snapshot, base index) *pass {
@@ -87,7 +87,7 @@ func Run(ctx context.Context, cluster *Cluster, place Place, every time.Duration
 		return Result{}, err
 	}
 	base, began := found.newest, cmp.Or(source.Time, start).UTC()
-	next := &Snapshot{Format: format, ID: idAfter(max(found.lastID(), progress.ID), began), Base: base.ID, Time: began, Cluster: source}
+	next := &Snapshot{Format: format, ID: idAfter(max(found.lastID(), progress.ID), began), Base: base.ID, Time: began, Cluster: source, Verified: true}
 	p := newPass(c, next, slices.Concat(base.Tenants, base.Templates, progress.Tenants))
 	p.gaps, p.gone = slices.Clone(progress.Gaps), progress.Gaps
 	if err := p.run(ctx, found, progress.Tenants); errors.Is(err, fs.ErrNotExist) { // a rival's prune may have taken the base
@@ -152,7 +152,7 @@ func sameCluster(backedUp string, source api.StoredCluster) error {
 // loadProgress returns what an interrupted pass has done, which is nothing unless it was built on that base.
 func loadProgress(ctx context.Context, place Place, base string, source api.StoredCluster) (*Snapshot, error) {
 	progress, err := loadSnapshot(ctx, place, progressKey)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && (progress.Format != format || progress.Base != base || progress.Cluster.Storage != source.Storage) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (progress.Format != format || !progress.Verified || progress.Base != base || progress.Cluster.Storage != source.Storage) {
 		return new(Snapshot), nil
 	}
 	return progress, err
@@ -160,14 +160,14 @@ func loadProgress(ctx context.Context, place Place, base string, source api.Stor
 
 // earlier yields the tenants that the pass builds on: those of an interrupted one, and then the base's.
 func (p *pass) earlier(ctx context.Context, base *Snapshot, progress index) iter.Seq2[entry, error] {
-	if p.rest = p.remaining(progress); len(base.Tips) == 0 {
+	if p.rest = p.remaining(progress); len(base.Tips) == 0 && base.Verified {
 		if progress == nil {
 			p.rest = base.Tenants
 		}
 		return p.rest.entries(ctx, p.place)
 	}
 	return func(yield func(entry, error) bool) {
-		for _, some := range []iter.Seq2[entry, error]{p.rest.entries(ctx, p.place), base.tenants(ctx, p.place)} {
+		for _, some := range []iter.Seq2[entry, error]{p.rest.entries(ctx, p.place), base.trusted(ctx, p.place)} {
 			for e, err := range some {
 				if !yield(e, err) || err != nil {
 					return
@@ -178,16 +178,24 @@ func (p *pass) earlier(ctx context.Context, base *Snapshot, progress index) iter
 }
 
 func (p *pass) run(ctx context.Context, known survey, progress index) (err error) {
+	if p.described = known.newest.Cluster; known.newest.ID == "" {
+		p.described = p.next.Cluster
+	}
 	base, err := p.salvage(ctx, *known.newest)
 	if err != nil {
+		return err
+	}
+	if err := p.shelve(ctx, p.remaining(base.Templates), base.verified()); err != nil {
 		return err
 	}
 	if err := p.scan(ctx, "tenants", p.earlier(ctx, base, progress), &p.next.Tenants); err != nil {
 		return err
 	}
-	if err := p.scan(ctx, "templates", p.remaining(known.newest.Templates).entries(ctx, p.place), &p.next.Templates); err != nil {
+	missed, err := p.scanTemplates(ctx, p.next.ID)
+	if err != nil {
 		return err
 	}
+	p.next.Templates, p.next.Missed = p.shelf.all(), append(p.next.Missed, missed...)
 	source, err := p.cluster.describe(ctx, "cluster")
 	if err != nil {
 		return err
@@ -261,7 +269,7 @@ func (p *pass) addPart(ctx context.Context, names []record, into *index) error {
 		return nil
 	}
 	part, data, err := newPart(names)
-	if old, ok := p.stored[part.Hash]; ok && p.present.has(old.key()) {
+	if old, ok := p.stored[part.Hash]; ok && !p.lost(old.key()) {
 		part = old
 	} else if part.Run = p.next.ID; err == nil {
 		p.copied.Add(int64(len(data)))
@@ -325,7 +333,7 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 		unlisted[e.Name] = e
 	}
 	records := make([]record, len(names))
-	group, ctx := errgroup.WithContext(ctx)
+	group, copying := errgroup.WithContext(ctx)
 	group.SetLimit(namesAtOnce)
 	for i, stored := range names {
 		was := unlisted[stored.Name]
@@ -333,15 +341,23 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 		switch listed, unreadable := newEntry(record{Name: stored.Name, Head: stored.Head}); {
 		case unreadable != nil:
 			records[i] = p.miss(stored.Name, was, unreadable)
+		case neverHadTenant(listed.head):
+			if was.Name != "" {
+				unlisted[stored.Name] = was
+			}
+		case isTemplate(was.Name) && (was.head.Tenant != listed.head.Tenant || !listed.head.Exists()):
+			records[i] = p.miss(stored.Name, was, errOtherTemplate)
 		case !listed.head.Exists():
+			p.drop(was)
 		case p.unchanged(was, listed):
 			records[i] = was.record
 		default:
 			if was.head.Tenant != listed.head.Tenant { // that one has been deleted, and must never stand in for this
+				p.drop(was)
 				was = entry{}
 			}
 			group.Go(func() (err error) {
-				records[i], err = p.capture(ctx, stored.Name, was)
+				records[i], err = p.capture(copying, stored.Name, was)
 				return err
 			})
 		}
@@ -349,7 +365,15 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	if err := p.setAside(ctx, p.next.ID, p.dropped); err != nil {
+		return nil, err
+	}
+	p.dropped = nil
 	for name, was := range unlisted {
+		if isTemplate(name) && !was.Checked { // its tenants can be copied with ours
+			v := p.auditor.judge(ctx, audited{entry: was, atHand: newSmallFiles()})
+			was.Checked = v.content == nil && v.history == nil
+		}
 		records = append(records, p.miss(name, was, errUnlisted))
 	}
 	records = slices.DeleteFunc(records, func(r record) bool { return r.Name == "" })
@@ -357,7 +381,13 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 	return records, nil
 }
 
-var errUnlisted = errors.New("storage has no trace of it: restore it, or to let it go, create the name and delete it")
+var (
+	errUnlisted      = errors.New("storage has no trace of it: restore it, or to let it go, create the name and delete it")
+	errOtherTemplate = errors.New("the place has an earlier template of that name, which its tenants need: back up to a new, empty place")
+)
+
+// neverHadTenant says whether a head is the tombstone that a creation writes first. That shows no deletion.
+func neverHadTenant(head lease.Head) bool { return head.Tenant == lease.TenantID{} }
 
 // unchanged is false for an open tenant, whose log may be ahead of its head.
 func (p *pass) unchanged(was, is entry) bool {
@@ -379,13 +409,25 @@ func (p *pass) capture(ctx context.Context, name string, was entry) (record, err
 		}
 		p.mu.Unlock()
 	}
-	if err == nil || api.CodeOf(err) == api.TenantNotFound {
+	if err == nil || api.CodeOf(err) == api.TenantNotFound && !isTemplate(name) {
+		if p.auditor.drops(ctx, e, was) {
+			p.drop(was)
+		}
 		return e.record, ctx.Err()
 	}
 	if err := p.blame(ctx, err); err != nil {
 		return record{}, fmt.Errorf("backing up %s: %w", name, err)
 	}
 	return p.miss(name, was, err), nil
+}
+
+// drop notes that a copy, if there is one, must be set aside.
+func (p *pass) drop(was entry) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if was.Name != "" {
+		p.dropped = append(p.dropped, was)
+	}
 }
 
 // miss notes that a name couldn't be copied, and returns what stands in for it.

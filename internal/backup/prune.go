@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,17 +52,19 @@ func due(all []dated, days int) bool {
 }
 
 // PruneIfDue prunes about once a day, since that reads every index that is kept.
-func PruneIfDue(ctx context.Context, place Place, days int) error {
+func PruneIfDue(ctx context.Context, place Place, days int) (Pruned, error) {
 	all, err := dateAll(ctx, place)
-	if err == nil && due(all, days) {
-		_, err = prune(ctx, place, kept(all, days))
+	if err != nil || !due(all, days) {
+		return Pruned{}, err
 	}
-	return err
+	return prune(ctx, place, all, days)
 }
 
 // Pruned says what a prune did, and what of deleted tenants it may have left.
 type Pruned struct {
-	Deleted int `json:"deleted"` // objects
+	Deleted   int      `json:"deleted"`             // objects
+	Snapshots []string `json:"snapshots,omitempty"` // the ids of those among them
+	Asides    int      `json:"asides,omitempty"`    // how many others were snapshots of copies that had been set aside
 	// Spared counts the old objects that nothing leads to, but that a follower's copy under way may yet need.
 	Spared int      `json:"spared,omitempty"`
 	Holds  []string `json:"holds,omitempty"` // their keys
@@ -73,15 +77,17 @@ func Prune(ctx context.Context, place Place, days int) (Pruned, error) {
 	if err != nil || len(all) == 0 {
 		return Pruned{}, err
 	}
-	return prune(ctx, place, kept(all, days))
+	return prune(ctx, place, all, days)
 }
 
 var (
 	errStarting = errors.New("nothing is pruned while `paddock backup run --follow` is starting: try again once that runs, or after a backup without it")
+	errBlocked  = errors.New("no tenant's files were erased")
 	errNotWhole = errors.New("nothing is pruned while the latest snapshot isn't whole, so run a backup first")
 )
 
-func prune(ctx context.Context, place Place, keep []dated) (Pruned, error) {
+func prune(ctx context.Context, place Place, all []dated, days int) (Pruned, error) {
+	keep := kept(all, days)
 	found, err := surveyPlace(ctx, place)
 	if err := cmp.Or(err, checkFence(ctx, place)); err != nil {
 		return Pruned{}, err
@@ -93,7 +99,7 @@ func prune(ctx context.Context, place Place, keep []dated) (Pruned, error) {
 	if p.present, err = contents(ctx, place); err != nil {
 		return Pruned{}, err
 	}
-	if err := p.need(ctx, p.newest, true); err != nil {
+	if err := p.need(ctx, "", p.newest, true); err != nil {
 		return Pruned{}, err
 	}
 	for _, d := range keep {
@@ -102,13 +108,20 @@ func prune(ctx context.Context, place Place, keep []dated) (Pruned, error) {
 		}
 	}
 	// Snapshots and tips go first, so that none outlives its files. Whoever has taken hold of one by then is seen next.
-	if err := cmp.Or(p.sweep(ctx, snapshotsFolder, p.isSpent), p.sweep(ctx, tipsFolder, found.isOldTip)); err != nil {
+	isOldAside := func(key string) bool { // it goes with the last snapshot from before it
+		run, ours := runOf(key)
+		return ours && len(keep) > days && run <= keep[days].id
+	}
+	if err := cmp.Or(p.sweep(ctx, snapshotsFolder, p.isSpent), p.sweep(ctx, asideFolder, isOldAside), p.sweep(ctx, tipsFolder, found.isOldTip)); err != nil {
 		return p.Pruned, err
 	}
 	if err := p.needLatecomers(ctx); err != nil {
 		return p.Pruned, err
 	}
 	for _, folder := range dataFolders {
+		if folder == filesFolder && p.blocked != nil {
+			continue
+		}
 		if err := p.sweep(ctx, folder, p.isGarbage); err != nil {
 			return p.Pruned, err
 		}
@@ -118,7 +131,7 @@ func prune(ctx context.Context, place Place, keep []dated) (Pruned, error) {
 		match := bundleKey.FindStringSubmatch(key)
 		return match != nil && match[1] < oldest
 	})
-	return p.Pruned, err
+	return p.Pruned, errors.Join(err, p.blocked)
 }
 
 // starting says whether a follower has claimed some names, and has yet to store a tip.
@@ -146,6 +159,9 @@ type pruning struct {
 	latest          string // the id of the last snapshot, when the pruning began
 	newest          *Snapshot
 	Pruned
+
+	mu      sync.Mutex // for needed and blocked, while asides are read
+	blocked error      // why no file may go
 }
 
 func (p *pruning) sweep(ctx context.Context, folder string, goes func(key string) bool) error {
@@ -153,7 +169,11 @@ func (p *pruning) sweep(ctx context.Context, folder string, goes func(key string
 	group.SetLimit(namesAtOnce)
 	err := p.place.List(ctx, folder, func(key string) error {
 		if goes(key) {
-			p.Deleted++
+			if p.Deleted++; folder == snapshotsFolder {
+				p.Snapshots = append(p.Snapshots, path.Base(key))
+			} else if folder == asideFolder {
+				p.Asides++
+			}
 			group.Go(func() error { return p.place.Delete(ctx, key) })
 		}
 		return ctx.Err()
@@ -181,22 +201,44 @@ func (p *pruning) isGarbage(key string) bool {
 }
 
 func (p *pruning) needSnapshot(ctx context.Context, id string) error {
-	p.needed.add(snapshotKey(id))
+	p.spare(snapshotKey(id))
 	s, err := loadSnapshot(ctx, p.place, snapshotKey(id))
 	if err != nil {
-		return err
+		return p.unread(snapshotKey(id), err, id == p.latest)
 	}
-	return p.need(ctx, s, id == p.latest) // the newest has less than that, while a follower mends a loss
+	return p.need(ctx, snapshotKey(id), s, id == p.latest) // the newest has less than that, while a follower mends a loss
 }
 
-// needLatecomers spares what is held, and the snapshots that have been made from tips meanwhile.
+// spare says whether the key is new to the pruning.
+func (p *pruning) spare(key string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	defer p.needed.add(key)
+	return !p.needed.has(key)
+}
+
+// unread takes an error from reading what the object with that key leads to. If it is lost or damaged, any file may be one that it needs.
+func (p *pruning) unread(key string, err error, whole bool) error {
+	switch {
+	case !ruined(err):
+		return err
+	case whole:
+		return fmt.Errorf("%w: %w", errNotWhole, err)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.blocked = errors.Join(p.blocked, fmt.Errorf("%w, since %s is kept and can't be read whole (%w): put back what it lacks, or give it up by deleting that object, and run `paddock backup prune`", errBlocked, key, err))
+	return nil
+}
+
+// needLatecomers spares what is held or set aside, and the snapshots that have been made from tips meanwhile.
 func (p *pruning) needLatecomers(ctx context.Context) error {
 	held, err := holds(ctx, p.place)
 	for key, h := range held {
 		if !h.Lapses.IsZero() && h.Lapses.Before(p.newest.Time) {
 			err = cmp.Or(err, p.place.Delete(ctx, key))
 		} else {
-			p.Holds, err = append(p.Holds, key), cmp.Or(err, p.need(ctx, h.Snapshot, false))
+			p.Holds, err = append(p.Holds, key), cmp.Or(err, p.need(ctx, key, h.Snapshot, false))
 		}
 	}
 	ids, idsErr := IDs(ctx, p.place)
@@ -205,44 +247,45 @@ func (p *pruning) needLatecomers(ctx context.Context) error {
 			err = cmp.Or(err, p.needSnapshot(ctx, id))
 		}
 	}
-	return cmp.Or(err, idsErr)
+	asides, asidesErr := asideIDs(ctx, p.place)
+	var reading errgroup.Group
+	reading.SetLimit(namesAtOnce)
+	for _, id := range asides {
+		reading.Go(func() error { return p.needSnapshot(ctx, id) })
+	}
+	return cmp.Or(err, idsErr, asidesErr, reading.Wait())
 }
 
 // need spares all that a snapshot leads to. If it must be whole, that fails unless the place has it all, since the
 // other snapshots may then be all that is left of a tenant.
-func (p *pruning) need(ctx context.Context, s *Snapshot, whole bool) error {
+func (p *pruning) need(ctx context.Context, key string, s *Snapshot, whole bool) (err error) {
 	src, parts := &source{place: p.place}, slices.Concat(s.Tenants, s.Templates)
 	for _, t := range s.Tips {
 		parts = append(parts, t.Templates...)
 		for _, l := range t.Layers {
 			for _, key := range l.keys() {
-				p.needed.add(key)
+				p.spare(key)
 			}
 		}
-		if err := p.needFiles(merge(src.layers(ctx, t.Layers, "")), whole); err != nil {
-			return err
+		if err == nil {
+			err = p.needFiles(merge(src.layers(ctx, t.Layers, "")), whole)
 		}
 	}
 	for _, part := range parts {
-		if !p.needed.has(part.key()) {
-			p.needed.add(part.key())
-			if err := p.needFiles(src.index(ctx, index{part}, ""), whole); err != nil {
-				return err
-			}
+		if p.spare(part.key()) && err == nil {
+			err = p.needFiles(src.index(ctx, index{part}, ""), whole)
 		}
 	}
-	return nil
+	return p.unread(key, err, whole)
 }
 
 func (p *pruning) needFiles(all pieces, whole bool) error {
 	for e, err := range entries(all) {
-		if whole && ruined(err) {
-			return fmt.Errorf("%w: %w", errNotWhole, err)
-		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil {
 			return err
 		}
 		for _, f := range e.Files {
-			if p.needed.add(e.fileKey(f)); whole && !p.present.has(e.fileKey(f)) {
+			if p.spare(e.fileKey(f)); whole && !p.present.has(e.fileKey(f)) {
 				return fmt.Errorf("%w: it has lost a file of %s", errNotWhole, e.Name)
 			}
 		}

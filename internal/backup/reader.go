@@ -87,6 +87,9 @@ type Copy struct {
 // Read passes use a tenant as the snapshot has it, or as it was at an earlier point of its history.
 func (r *Reader) Read(ctx context.Context, name string, at api.Point, use func(Copy) error) error {
 	e, err := r.snapshot.find(ctx, r.place, name)
+	if errors.Is(err, errNotListed) {
+		return elsewhere(ctx, r.place, name, err)
+	}
 	if err != nil || isTemplate(name) {
 		return cmp.Or(err, fmt.Errorf("%s is no tenant", name))
 	}
@@ -132,6 +135,9 @@ func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy)
 	}
 	if at.AtTime != nil && slices.Contains(r.snapshot.Missed, e.Name) && at.AtTime.After(e.asOf()) {
 		return errors.New(e.missed())
+	}
+	if at.AtTime != nil && r.snapshot.Aside != nil && at.AtTime.After(e.asOf()) {
+		return fmt.Errorf("the last commit in that copy of %s is of %s, before that time: leave out --at-time to get all of it", e.Name, e.asOf().Format(time.RFC3339Nano))
 	}
 	db, err := history.At(ctx, r.cache, e.Name, e.head, point, history.AnyAge)
 	if err != nil {
@@ -185,6 +191,14 @@ type openName struct {
 }
 
 func (f *files) add(e entry) { f.names.Store(e.Name, &openName{entry: e}) }
+
+// entry returns that of a name which is open, or none.
+func (f *files) entry(name string) entry {
+	if open, ok := f.names.Load(name); ok {
+		return open.(*openName).entry
+	}
+	return entry{}
+}
 
 func (f *files) remove(name string) {
 	open, _ := f.names.LoadAndDelete(name)

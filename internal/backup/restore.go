@@ -113,6 +113,9 @@ func (r *Restore) freeze(ctx context.Context, o RestoreOptions, order api.Rebuil
 	if err != nil {
 		return err
 	}
+	if len(s.Aside) > 0 {
+		return fmt.Errorf("snapshot %s has only some tenants that were set aside: bring those back with `paddock backup restore`", s.ID)
+	}
 	order.StoredCluster, order.DryRun = s.Cluster, true
 	if _, err := r.send(ctx, s.Cut(), order); err != nil {
 		return err

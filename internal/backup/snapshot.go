@@ -21,7 +21,9 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
+	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant"
 )
 
 const (
@@ -44,6 +46,10 @@ type Snapshot struct {
 	Missed []string `json:"missed,omitempty"`
 	// Gaps is only in the progress of a pass. It names tenants that have lost history, which no later pass would find again.
 	Gaps []string `json:"gaps,omitempty"`
+	// Verified says that the entries of its indexes which are checked have passed [auditor.judge]. Up to release 0.4.0 they had passed less.
+	Verified bool `json:"verified,omitempty"`
+	// Aside names its tenants if it has only copies that were set aside, and not the whole cluster. Time is then when that was.
+	Aside []string `json:"aside,omitempty"`
 
 	// Tips, of which the latest claim's comes first, take the place of Tenants for the names in their shares.
 	Tips []*tip `json:"tips,omitempty"`
@@ -59,6 +65,25 @@ func (s *Snapshot) pass() string {
 		return s.Pass
 	}
 	return s.ID
+}
+
+// verified says whether all that has gone into it is.
+func (s *Snapshot) verified() bool {
+	return !slices.ContainsFunc(s.Tips, func(t *tip) bool { return !t.Verified }) && (s.Verified || weigh(s.Tips)[nil] == 0)
+}
+
+// trusted yields the tenants for a run to build on. Only those from a source that is verified count as checked.
+func (s *Snapshot) trusted(ctx context.Context, place Place) iter.Seq2[entry, error] {
+	return func(yield func(entry, error) bool) {
+		for e, err := range s.tenants(ctx, place) {
+			if t := s.owner(e.Name); t == nil && !s.Verified || t != nil && !t.Verified {
+				e.Checked = false
+			}
+			if !yield(e, err) {
+				return
+			}
+		}
+	}
 }
 
 // An index lists names in order, in parts. A name decides by itself whether a part ends with it, so
@@ -108,10 +133,17 @@ type record struct {
 	Name  string `json:"name"`
 	Head  []byte `json:"head"`
 	Files []file `json:"files,omitempty"`
-	// Checked says that its files were compared with what its head needs.
+	// Checked says that it was found whole, but for any history that is lost for good.
 	Checked bool `json:"checked,omitempty"`
 	// Log has the committed records after the head's checkpoint, with their receipts. Only a follower copies any.
 	Log [][]byte `json:"log,omitempty"`
+}
+
+func (r record) bytes() (n int64) {
+	for _, f := range r.Files {
+		n += f.Size
+	}
+	return n
 }
 
 type file struct {
@@ -166,16 +198,22 @@ func (e entry) lacks(file string) error {
 	return fmt.Errorf("%w: the snapshot lacks file %s of %s", storage.ErrNoFile, file, e.Name)
 }
 
-// template returns the name of the template whose files the tenant shares, or "".
-func (e entry) template() string {
-	manifest, _ := pagefile.ParseManifest(e.head.Manifest) // a tenant that has no data has none
-	return manifest.Template.Name
+func (e entry) manifest() pagefile.Manifest {
+	m, _ := pagefile.ParseManifest(e.head.Manifest) // opening it reports that
+	return m
 }
+
+// templateName returns that of the template whose files the tenant shares, or "".
+func (e entry) templateName() string { return e.manifest().Template.Name }
 
 // asOf returns a time up to which the entry surely has every commit: that of its last.
 func (e entry) asOf() time.Time {
-	m, _ := pagefile.ParseManifest(e.head.Manifest) // opening it reports that
-	return time.UnixMicro(m.Latest.Time.Earliest).UTC()
+	for _, logged := range slices.Backward(e.Log) {
+		if date, err := pages.ChangeTime(tenant.ChangeOf(logged)); err == nil { // a record that changes nothing has no time
+			return time.UnixMicro(date.Earliest).UTC()
+		}
+	}
+	return time.UnixMicro(e.manifest().Latest.Time.Earliest).UTC()
 }
 
 // Neither fails without options.
@@ -218,9 +256,7 @@ func newPart(entries []record) (part, []byte, error) {
 	sum := sha256.Sum256(data)
 	p := part{Hash: hex.EncodeToString(sum[:]), Last: entries[len(entries)-1].Name, Names: len(entries)}
 	for _, e := range entries {
-		for _, file := range e.Files {
-			p.Bytes += file.Size
-		}
+		p.Bytes += e.bytes()
 	}
 	return p, data, err
 }
@@ -282,7 +318,7 @@ const Newest = "newest"
 
 // Load returns a snapshot. The id "" is [Newest].
 func Load(ctx context.Context, place Place, id string) (*Snapshot, error) {
-	if _, err := time.Parse(idLayout, id); err == nil {
+	if _, err := time.Parse(idLayout, id); err == nil || asideID.MatchString(id) {
 		if s, err := loadSnapshot(ctx, place, snapshotKey(id)); !errors.Is(err, fs.ErrNotExist) {
 			return s, err
 		}

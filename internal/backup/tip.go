@@ -43,10 +43,13 @@ type tip struct {
 	// Tidied is a moment before which no tenant that was deleted has left a trace in the layers.
 	Tidied time.Time `json:"tidied,omitzero"`
 	// Horizon is a run before which the follower will never need an object that this tip doesn't.
-	Horizon string   `json:"horizon"`
-	Layers  []*layer `json:"layers"` // the oldest first
-	Tenants int      `json:"tenants"`
-	Bytes   int64    `json:"bytes"` // of their files
+	Horizon  string   `json:"horizon"`
+	Layers   []*layer `json:"layers"` // the oldest first
+	Tenants  int      `json:"tenants"`
+	Bytes    int64    `json:"bytes"`              // of their files
+	Verified bool     `json:"verified,omitempty"` // as in a snapshot
+	// Unjudged counts the copies that the follower has inherited, and has yet to judge. A snapshot waits for them.
+	Unjudged int `json:"unjudged,omitempty"`
 	// These are read after the tenants, as a snapshot's are.
 	Cluster   api.StoredCluster `json:"cluster"`
 	Templates index             `json:"templates"`
@@ -191,7 +194,7 @@ func (s *Snapshot) with(tips []*tip) *Snapshot {
 	}
 	now := &Snapshot{Format: format, Base: s.ID, Pass: s.pass(), Time: tips[0].Time, Tips: tips, unsaved: true}
 	if weights[nil] > 0 {
-		now.Time, now.Cluster, now.Tenants, now.Templates = s.Time, s.Cluster, s.Tenants, s.Templates
+		now.Time, now.Cluster, now.Tenants, now.Templates, now.Verified = s.Time, s.Cluster, s.Tenants, s.Templates, s.Verified
 		now.miss(nil, s.Missed)
 	}
 	for _, t := range tips {

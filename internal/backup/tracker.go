@@ -19,8 +19,9 @@ const missedAfter = 3
 // All that was acknowledged before the moment proved is in the place, or is pending, or has an urgent need.
 type tracker struct {
 	copies  map[string]*copied
-	pending map[string]piece // for the next batch
-	batch   uint64           // that batch's number
+	pending map[string]piece  // for the next batch
+	before  map[string]copied // what the place has of the names that are pending
+	batch   uint64            // that batch's number
 	tenants int
 	bytes   int64
 
@@ -75,6 +76,8 @@ type need struct {
 	urgent bool // the place may lack something that was acknowledged after since
 	since  time.Time
 
+	inherited bool // the place had a copy at the start that isn't known to be whole
+
 	run      string        // of the fetch that is under way, if one is
 	began    time.Time     // what was proved then
 	later    []outbox.Item // the news since
@@ -87,7 +90,7 @@ type need struct {
 type wanting struct{ whole, urgent bool }
 
 func newTracker() tracker {
-	return tracker{copies: map[string]*copied{}, pending: map[string]piece{}, needs: map[string]*need{}, gaps: map[string]bool{}}
+	return tracker{copies: map[string]*copied{}, pending: map[string]piece{}, before: map[string]copied{}, needs: map[string]*need{}, gaps: map[string]bool{}}
 }
 
 func (t *tracker) copy(name string) *copied {
@@ -140,6 +143,7 @@ func (c *copied) extend(records [][]byte) (namesFiles bool) {
 
 // replace puts a fetched entry in the next batch.
 func (t *tracker) replace(e entry, round uint64) {
+	t.touch(e.Name)
 	t.has(e, round)
 	t.add(e.piece())
 }
@@ -147,11 +151,32 @@ func (t *tracker) replace(e entry, round uint64) {
 // remove notes that a tenant has been deleted.
 func (t *tracker) remove(name string) {
 	if t.copies[name].exists() {
+		t.touch(name)
 		t.forget(name)
 		t.add(piece{record: record{Name: name}, gone: true})
 	}
 	delete(t.copies, name)
 	delete(t.gaps, name)
+}
+
+// touch comes before any change to a copy.
+func (t *tracker) touch(name string) {
+	if _, touched := t.before[name]; !touched {
+		t.before[name] = *t.copy(name)
+	}
+}
+
+// doubted returns the names whose pending pieces don't show by themselves that they keep every commit which the place has.
+func (t *tracker) doubted() (names []string) {
+	for name, was := range t.before {
+		if p := t.pending[name]; was.exists() && p.standsAlone() {
+			if e, err := newEntry(p.record); err != nil || !e.passes(was.id, was.end) {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 func (t *tracker) add(p piece) {
@@ -175,7 +200,7 @@ func (t *tracker) hear(news outbox.Item, from *line) {
 
 // listed takes a head from a listing that began after a round.
 func (t *tracker) listed(name string, head lease.Head, round uint64) {
-	if c := t.copies[name]; c != nil {
+	if c := t.copies[name]; c != nil && !neverHadTenant(head) {
 		c.round = max(c.round, round)
 	}
 	t.hear(outbox.Item{Name: name, Head: head, End: head.Checkpoint()}, nil)
@@ -203,6 +228,10 @@ func (t *tracker) listedAll(round uint64) {
 
 func (t *tracker) judge(c *copied, news outbox.Item) (w wanting) {
 	head := news.Head
+	if neverHadTenant(head) { // storage may have no trace of ours
+		c.round = 0
+		return wanting{true, true}
+	}
 	if !head.Exists() || head.Tenant != c.id || head.Born != c.born {
 		c.ended = true
 		return wanting{true, true}
@@ -231,6 +260,7 @@ func (t *tracker) follow(c *copied, news outbox.Item) wanting {
 		return wanting{true, true}
 	}
 	if len(records) > 0 {
+		t.touch(news.Name)
 		t.add(piece{record: record{Name: news.Name, Log: records}, after: c.end.TXID})
 	}
 	*c = extended
@@ -305,20 +335,25 @@ func (t *tracker) fail(name string, ownFault bool) int {
 
 // A reach is how far a copy has come.
 type reach struct {
-	until   time.Time // all that was acknowledged before this is in it
-	others  time.Time // likewise, but for the missed
-	missed  []string
-	horizon string // the run of the oldest fetch under way
-	tenants int
-	bytes   int64
+	until    time.Time // all that was acknowledged before this is in it
+	others   time.Time // likewise, but for the missed
+	missed   []string
+	unjudged int      // as in a tip
+	doubted  []string // the copies that may have to be set aside first
+	horizon  string   // the run of the oldest fetch under way
+	tenants  int
+	bytes    int64
 }
 
 // cut returns the next batch, and how far the copy will have come once that is stored.
 func (t *tracker) cut(run string) (map[string]piece, reach) {
-	r := reach{until: t.proved, others: t.proved, horizon: run, tenants: t.tenants, bytes: t.bytes}
+	r := reach{until: t.proved, others: t.proved, doubted: t.doubted(), horizon: run, tenants: t.tenants, bytes: t.bytes}
 	for name, n := range t.needs {
 		if n.run != "" {
 			r.horizon = min(r.horizon, n.run)
+		}
+		if n.inherited && n.failures < missedAfter {
+			r.unjudged++
 		}
 		if !n.urgent {
 			continue
@@ -331,7 +366,7 @@ func (t *tracker) cut(run string) (map[string]piece, reach) {
 	}
 	slices.Sort(r.missed)
 	batch := t.pending
-	t.pending, t.batch = map[string]piece{}, t.batch+1
+	t.pending, t.before, t.batch = map[string]piece{}, map[string]copied{}, t.batch+1
 	return batch, r
 }
 

@@ -3,60 +3,85 @@ package pages
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/pages/pagefile"
 )
 
-// AddLatest adds the files that it takes to open a head's checkpoint.
-func (c *Cache) AddLatest(ctx context.Context, needs pagefile.Needs, name string, head lease.Head) error {
+// AddLatest adds the files that it takes to open a head's checkpoint, and the catalogs of any large changes after it.
+func (c *Cache) AddLatest(ctx context.Context, needs pagefile.Needs, name string, head lease.Head, uploads ...pagefile.Block) error {
 	files, m, err := c.Files(name, head)
-	if err == nil {
-		_, err = addCatalog(ctx, needs, files, m.Latest.Catalog)
+	for _, catalog := range append([]pagefile.Block{m.Latest.Catalog}, uploads...) {
+		if err == nil {
+			_, err = addCatalog(ctx, needs, files, catalog)
+		}
 	}
 	return err
 }
 
 // AddHistory adds the files that it takes to open any earlier point. It leaves out the history up to the checkpoint
-// known, but for the oldest checkpoint. After an error it has added what it could.
-func (c *Cache) AddHistory(ctx context.Context, needs pagefile.Needs, name string, head lease.Head, known pagefile.Link) error {
+// known, but for the oldest checkpoint. It returns the catalogs of that history which follow known, the oldest first.
+// After an error it has added what it could.
+func (c *Cache) AddHistory(ctx context.Context, needs pagefile.Needs, name string, head lease.Head, known pagefile.Link) (catalogs []pagefile.Block, _ error) {
 	files, m, err := c.Files(name, head)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if _, err := addCatalog(ctx, needs, files, m.Oldest.Catalog); err != nil {
-		return err
+		return nil, err
 	}
-	return addCheckpoints(ctx, needs, files, m.Latest, func(l pagefile.Link) bool { return l.Number > m.Oldest.Number && l != known })
+	var last pagefile.Link
+	catalogs, err = addCheckpoints(ctx, needs, files, m.Latest, func(l pagefile.Link) bool {
+		last = l
+		return l.Number > m.Oldest.Number && l.Catalog != known.Catalog
+	})
+	if last.Catalog != known.Catalog {
+		catalogs = slices.Insert(catalogs, 0, last.Catalog)
+	}
+	return catalogs, err
 }
 
 // addCheckpoints goes back from link while checkpoints are wanted, and adds their files and those of the changes that led to them.
-func addCheckpoints(ctx context.Context, needs pagefile.Needs, files *pagefile.Files, link pagefile.Link, wanted func(pagefile.Link) bool) error {
+// It returns the catalogs of both, the oldest first.
+func addCheckpoints(ctx context.Context, needs pagefile.Needs, files *pagefile.Files, link pagefile.Link, wanted func(pagefile.Link) bool) (catalogs []pagefile.Block, _ error) {
 	for wanted(link) {
+		catalogs = append(catalogs, link.Catalog)
 		catalog, err := addCatalog(ctx, needs, files, link.Catalog)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if len(catalog.Back) == 0 || catalog.Back[0].Number != link.Number-1 {
-			return fmt.Errorf("%w: checkpoint %d doesn't lead to the one before", ErrCorrupt, link.Number)
+			return nil, fmt.Errorf("%w: checkpoint %d doesn't lead to the one before", ErrCorrupt, link.Number)
 		}
 		for _, block := range catalog.Span {
 			needs.AddBlock(block)
 		}
-		if err := SpanLog(ctx, files, catalog.Span)(0, link.TXID, func(_ lease.TXID, change []byte) error {
-			in := wire.NewReader(change)
-			if !readChangeHeader(in).uploaded {
-				return in.Err()
+		first := len(catalogs)
+		if err := SpanLog(ctx, files, catalog.Span)(0, link.TXID, func(_ lease.TXID, change []byte) (err error) {
+			if uploaded, ok := UploadedCatalog(change); ok {
+				catalogs = append(catalogs, uploaded)
+				_, err = addCatalog(ctx, needs, files, uploaded)
 			}
-			_, err := addCatalog(ctx, needs, files, pagefile.ReadBlock(in))
 			return err
 		}); err != nil {
-			return err
+			return nil, err
 		}
+		slices.Reverse(catalogs[first:])
 		link = catalog.Back[0]
 	}
-	return nil
+	slices.Reverse(catalogs)
+	return catalogs, nil
+}
+
+// UploadedCatalog returns the catalog that a large change names.
+func UploadedCatalog(change []byte) (_ pagefile.Block, ok bool) {
+	in := wire.NewReader(change)
+	if len(change) == 0 || !readChangeHeader(in).uploaded {
+		return pagefile.Block{}, false
+	}
+	return pagefile.ReadBlock(in), true
 }
 
 func addCatalog(ctx context.Context, needs pagefile.Needs, files *pagefile.Files, block pagefile.Block) (pagefile.Catalog, error) {

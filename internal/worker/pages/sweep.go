@@ -25,5 +25,6 @@ func foldedNeeds(ctx context.Context, files *pagefile.Files, m pagefile.Manifest
 		return nil, err
 	}
 	needs := pagefile.Needs{}
-	return needs, addCheckpoints(ctx, needs, files, last, func(l pagefile.Link) bool { return l.Number > m.Oldest.Number })
+	_, err = addCheckpoints(ctx, needs, files, last, func(l pagefile.Link) bool { return l.Number > m.Oldest.Number })
+	return needs, err
 }

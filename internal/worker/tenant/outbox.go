@@ -42,6 +42,12 @@ func Skim(record []byte) (namesFiles bool, settings []byte) {
 	return pages.Uploaded(r.change), settings
 }
 
+// ChangeOf returns what a log record does to the pages, which may be nothing.
+func ChangeOf(record []byte) []byte {
+	r, _ := readRecord(record) // whoever replays it reports that
+	return r.change
+}
+
 // PromisedSettings returns a head's settings without those that change with no word to any caller.
 func PromisedSettings(head lease.Head) []byte {
 	s, err := ReadSettings(head.Settings)

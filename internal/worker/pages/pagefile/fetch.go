@@ -83,7 +83,7 @@ func (f *Files) fetchFor(ctx context.Context, id FileID, at, wanted extent, acce
 		}
 		f.store.damaged.Inc()
 	}
-	return fmt.Errorf("%w: file %s of %s, at byte %d: %w", ErrCorrupt, id, f.owner(id).Name, at.start, rejected)
+	return fmt.Errorf("%w: file %s of %s, at byte %d: %w", DamageError{[]FileID{id}}, id, f.owner(id).Name, at.start, rejected)
 }
 
 func (f *Files) readCached(id FileID, at extent, accept func([]byte) error) bool {

@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Only a prune takes commits out of reach. So before a run or a follower drops a tenant's copy, or replaces it with one that
+// doesn't continue it, it sets that copy aside. An aside is a snapshot of only such copies. Nothing is ever built on one.
+
+// setAside stores copies as one aside. Their files are in the place, and their templates on the shelf.
+func (c *copier) setAside(ctx context.Context, run string, copies []entry) error {
+	if len(copies) == 0 {
+		return nil
+	}
+	slices.SortFunc(copies, func(a, b entry) int { return strings.Compare(a.Name, b.Name) })
+	t := &tip{Format: format, claim: claim{Share: Share{Parts: 1}}, Run: run, Tenants: len(copies)}
+	s := &Snapshot{Format: format, ID: fmt.Sprintf("%s-%08x", run, rand.Uint32()), Time: c.described.Time.UTC(), Cluster: c.described, Templates: c.shelf.all(), Tips: []*tip{t}}
+	for _, e := range copies {
+		s.Aside, t.Bytes = append(s.Aside, e.Name), t.Bytes+e.bytes()
+	}
+	l, err := writeLayer(ctx, c.place, run, func(yield func(piece, error) bool) {
+		for _, e := range copies {
+			if !yield(e.piece(), nil) {
+				return
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	t.Layers = []*layer{l}
+	if err := save(ctx, c.place, snapshotKey(s.ID), s); err != nil {
+		return err
+	}
+	c.log.Info("set aside the copies of tenants that were deleted or have gone back", "snapshot", s.ID, "tenants", len(copies), "first", copies[0].Name)
+	return nil
+}
+
+// asideIDs returns those of the place, the oldest first.
+func asideIDs(ctx context.Context, place Place) (ids []string, _ error) {
+	err := place.List(ctx, asideFolder, func(key string) error {
+		if id := strings.TrimPrefix(key, asideFolder+"/"); asideID.MatchString(id) {
+			ids = append(ids, id)
+		}
+		return nil
+	})
+	slices.Sort(ids)
+	return ids, err
+}
+
+// Asides returns the snapshots of copies that were set aside, the oldest first, without their cluster records.
+// After an error it has all that could be read.
+func Asides(ctx context.Context, place Place) ([]*Snapshot, error) {
+	ids, err := asideIDs(ctx, place)
+	all := make([]*Snapshot, len(ids))
+	var loading errgroup.Group
+	loading.SetLimit(namesAtOnce)
+	for i, id := range ids {
+		loading.Go(func() error {
+			s, err := loadSnapshot(ctx, place, snapshotKey(id))
+			if err == nil {
+				all[i], s.Cluster.Record = s, nil
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("can't read snapshot %s: %w", id, err)
+			}
+			return nil
+		})
+	}
+	err = errors.Join(err, loading.Wait())
+	return slices.DeleteFunc(all, func(s *Snapshot) bool { return s == nil }), err
+}
+
+// elsewhere adds to the refusal of a name how to get at the last copy that the place has of it, if it finds one.
+func elsewhere(ctx context.Context, place Place, name string, refusal error) error {
+	found := ""
+	asides, _ := Asides(ctx, place) // this is only advice
+	for _, s := range asides {
+		if slices.Contains(s.Aside, name) {
+			found = s.ID
+		}
+	}
+	ids, _ := IDs(ctx, place)
+	for i := len(ids) - 1; i >= 0 && ids[i] > found; i-- {
+		if s, err := loadSnapshot(ctx, place, snapshotKey(ids[i])); err == nil {
+			if _, err := s.find(ctx, place, name); err == nil {
+				found = s.ID
+			}
+		}
+	}
+	if found == "" {
+		return refusal
+	}
+	return fmt.Errorf("%w, but the place still has a copy: run the same command with --snapshot %s", refusal, found)
+}

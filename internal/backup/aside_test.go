@@ -1,0 +1,159 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/storage/memory"
+)
+
+func (r *rig) asides() []*Snapshot {
+	r.Helper()
+	all, err := Asides(r.Context(), r.place)
+	r.must(err)
+	return all
+}
+
+// hasAside fails unless the place has so many asides, of which the last gives exactly these tenants.
+func (r *rig) hasAside(count int, want map[string]books) string {
+	r.Helper()
+	all := r.asides()
+	if len(all) != count {
+		r.Fatalf("the place has %d asides, and not %d", len(all), count)
+	}
+	r.must(r.holds(all[count-1].ID, want))
+	return all[count-1].ID
+}
+
+func (c *chase) locked(do func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	do()
+}
+
+// acceptLoss sends an open tenant back to its checkpoint.
+func (c *chase) acceptLoss(name string) {
+	c.locked(func() {
+		c.drop(name)
+		c.acknowledge(c.take(name, c.worker()))
+	})
+}
+
+func (c *chase) sleep(name string) { c.locked(func() { c.checkpoint(c.writer(name), true, false) }) }
+
+// passInstead stops the followers, and makes a run without them.
+func (c *chase) passInstead() {
+	c.divide(0)
+	for _, name := range slices.Collect(maps.Keys(c.open)) {
+		c.sleep(name)
+	}
+	c.ahead.Add(int64(2 * stoppedAfter))
+	c.mustRun()
+}
+
+func TestWhateverTheClusterDoesItsCommitsStayInTheBackupUntilAPrune(t *testing.T) {
+	t.Parallel()
+	for what, befall := range map[string]func(*chase){
+		"an accepted loss":               func(c *chase) { c.acceptLoss("a") },
+		"a loss, and a longer log":       func(c *chase) { c.acceptLoss("a"); c.commits("a", 5) },
+		"a loss, and a later checkpoint": func(c *chase) { c.acceptLoss("a"); c.commits("a", 5); c.sleep("a") },
+		"a deletion":                     func(c *chase) { c.locked(func() { c.delete("a", c.worker()) }) },
+		"a namesake":                     func(c *chase) { c.locked(func() { c.delete("a", c.worker()) }); c.commits("a", 1) },
+	} {
+		for how, backUp := range map[string]func(*chase){
+			"a follower": (*chase).catchUp, "a pass": (*chase).passInstead, "new followers": func(c *chase) { c.divide(2); c.catchUp() },
+		} {
+			t.Run(what+", and "+how, func(t *testing.T) {
+				t.Parallel()
+				c := newChase(t, 0)
+				c.commits("a", 2)
+				c.sleep("a")
+				c.snapshot()
+				c.commits("a", 3)
+				c.catchUp()
+				had := maps.Clone(c.tenants)
+				befall(c)
+				backUp(c)
+				_, err := Prune(t.Context(), c.place, DefaultDays)
+				c.must(errors.Join(err, c.holds("", c.tenants)))
+				c.hasAside(1, had)
+				_, err = c.trySnapshot()
+				c.must(err)
+				if c.prune(); len(c.asides()) > 0 {
+					t.Error("a prune that keeps no earlier day has left the copy")
+				}
+			})
+		}
+	}
+}
+
+func TestACopyThatIsContinuedIsNotSetAside(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	for _, backUp := range []func(){c.catchUp, func() { c.divide(1); c.catchUp() }, c.passInstead} {
+		c.commits("a", 2)
+		c.catchUp()
+		for range 2 {
+			c.commits("a", 2)
+			c.sleep("a")
+		}
+		backUp()
+	}
+	for _, expire := range []bool{false, true, true} {
+		c.commit("a", 0, 4096, expire)
+		c.mustRun()
+	}
+	if all := c.asides(); len(all) > 0 {
+		t.Errorf("%d copies were set aside", len(all))
+	}
+}
+
+func TestARefusalNamesTheOneAsideOfAMassDeletion(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.touch("a", "b", "c")
+	r.mustRun()
+	had := maps.Clone(r.tenants)
+	for name := range had {
+		r.remove(name)
+	}
+	r.mustRun()
+	id := r.hasAside(1, had)
+	if err := r.reader("").Read(t.Context(), "b", api.Point{}, nil); !strings.HasSuffix(fmt.Sprint(err), "--snapshot "+id) {
+		t.Errorf("the refusal is %v", err)
+	}
+	for day := 1; day <= 3; day++ {
+		r.ahead.Add(int64(24 * time.Hour))
+		r.mustRun()
+		if _, err := PruneIfDue(t.Context(), r.place, 2); err != nil || day == 1 && len(r.asides()) != 1 || day == 3 && len(r.place.keys(filesFolder)) > 0 {
+			t.Errorf("after %d days the place has %v: %v", day, r.place.keys(""), err)
+		}
+	}
+}
+
+func TestTheTombstoneOfAFailedCreationIsNoDeletion(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.commits("a", 1)
+	c.sleep("a")
+	c.catchUp()
+	c.divide(0)
+	lost := memory.New()
+	c.must(lost.Publish(t.Context(), "a", lease.Head{Version: lease.Version{Lease: 1, Seq: 1}, Deleted: true}))
+	c.locked(func() { c.storage, c.admin.Storage = lost, lost })
+	for _, followers := range []int{1, 0} {
+		c.ahead.Add(int64(2 * stoppedAfter))
+		c.divide(followers)
+		if result, err := c.trySnapshot(); err == nil || !slices.Equal(result.Missed, []string{"a"}) {
+			t.Errorf("with %d followers the run gave %+v, %v", followers, result, err)
+		}
+		c.must(c.holds("", c.tenants))
+	}
+}

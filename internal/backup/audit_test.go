@@ -1,0 +1,152 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagefile"
+)
+
+// flipping is storage from which one bit of one file reads wrong, so many times.
+type flipping struct {
+	storage.Storage
+	file  string
+	at    int
+	times *atomic.Int64
+}
+
+func (s flipping) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
+	err := s.Storage.ReadFile(ctx, name, file, offset, dst)
+	if file == s.file && s.times.Add(-1) >= 0 {
+		dst[s.at%len(dst)] ^= 1
+	}
+	return err
+}
+
+func TestNoWrongBitGetsIntoASnapshotThatIsCalledGood(t *testing.T) {
+	t.Parallel()
+	r, dice, refused := newRig(t), rand.New(rand.NewPCG(1, 2)), 0
+	r.commit("a", 0, 6*pages.PageSize, false)
+	r.mustRun()
+	for step := range 40 {
+		old := r.files("a")
+		for i := range 1 + dice.IntN(3) {
+			r.commit("a", dice.IntN(6), []int{16, 2 * pages.PageSize}[dice.IntN(2)], i == 0 && step%4 == 0) // a patch, or whole pages
+		}
+		added := slices.DeleteFunc(r.files("a"), func(file string) bool { return slices.Contains(old, file) })
+		var times atomic.Int64
+		once := step%3 == 0
+		times.Store(map[bool]int64{true: 1, false: 100}[once])
+		r.admin.Storage = flipping{r.storage, added[dice.IntN(len(added))], dice.Int(), &times}
+		if _, err := r.run(); err != nil && !once {
+			refused++
+			times.Store(0)
+			r.mustRun()
+		} else {
+			r.must(err)
+		}
+		r.must(r.holds("", r.tenants))
+	}
+	if refused == 0 {
+		t.Error("no run met any damage")
+	}
+}
+
+// damageAsCopied makes the latest snapshot one of release 0.4.0, which has copied a wrong bit of its only tenant.
+func (r *rig) damageAsCopied() {
+	s := r.reader("").snapshot
+	e, err := s.find(r.Context(), r.place, "a")
+	r.must(err)
+	data, err := e.readFile(r.Context(), r.place, e.Files[0])
+	r.must(err)
+	data = bytes.Clone(data)
+	data[len(data)*3/4] ^= 1
+	e.Files[0].Hash = xxh3.Hash(data)
+	r.place.objects.Store(e.fileKey(e.Files[0]), data)
+	s.Verified = false
+	r.must(errors.Join(save(r.Context(), r.place, s.Tenants[0].key(), []record{e.record}), save(r.Context(), r.place, snapshotKey(s.ID), s)))
+}
+
+func TestDamageThatAnEarlierReleaseCopiedIsFoundAndCopiedAgain(t *testing.T) {
+	t.Parallel()
+	for followers := range 2 {
+		c := newChase(t, 0)
+		c.commit("a", 0, 8*pages.PageSize, false)
+		c.passInstead()
+		c.damageAsCopied()
+		if problems, err := c.reader("").Check(t.Context(), false); err != nil || len(problems) != 1 {
+			t.Errorf("the check gave %v, %v", problems, err)
+		}
+		c.divide(followers)
+		_, err := c.trySnapshot()
+		c.must(errors.Join(err, c.holds("", c.tenants)))
+	}
+}
+
+func TestACopyThatLacksALargeCommitsFileReplacesNoSoundOne(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.commits("a", 1)
+	c.sleep("a")
+	between := time.Now().Truncate(time.Microsecond)
+	c.commits("a", 1)
+	c.catchUp()
+	c.divide(0)
+	had, old := maps.Clone(c.tenants), c.files("a")
+	c.locked(func() { c.write(c.writer("a"), 0, 300*pages.PageSize) })
+	var back atomic.Bool
+	c.admin.Storage = unsure{c.storage, map[string][]string{"a": slices.DeleteFunc(c.files("a"), func(f string) bool { return slices.Contains(old, f) })}, &back}
+	c.divide(1)
+	if result, err := c.trySnapshot(); err == nil || !slices.Equal(result.Missed, []string{"a"}) {
+		t.Errorf("the run gave %+v, %v", result, err)
+	}
+	c.must(c.holds("", had))
+	if e, err := c.reader("").snapshot.find(t.Context(), c.place, "a"); err != nil || e.asOf().Before(between) {
+		t.Errorf("the copy has a commit from after %s, and is dated %s: %v", between, e.asOf(), err)
+	}
+	back.Store(true)
+	c.catchUp()
+	c.must(c.holds("", c.tenants))
+}
+
+func TestATenantIsNotCalledWholeWithoutItsTemplate(t *testing.T) {
+	t.Parallel()
+	r, template := newRig(t), storage.TemplatePrefix+"ledger"
+	r.commit(template, 0, 4*pages.PageSize, true)
+	delete(r.tenants, template)
+	state, err := r.storage.Read(t.Context(), template)
+	r.must(err)
+	head, err := storage.Update(t.Context(), r.storage, "a", func(n lease.Number, _ lease.Head) (lease.Head, error) {
+		m := entry{head: state.Head}.manifest().Instance(pagefile.Owner{Name: template, ID: state.Head.Tenant}, r.cache.Clock().Date())
+		return lease.Head{Tenant: lease.NewTenantID(), Born: n, Content: lease.Content{Size: state.Head.Size, Manifest: m.Bytes()}}, nil
+	})
+	r.must(err)
+	r.tenants["a"] = books{id: head.Tenant, past: map[lease.TXID][]byte{}}
+	r.commit("a", 1, 16, false)
+	r.unlisted.Store(template)
+	if result, err := r.run(); err == nil {
+		t.Errorf("the run gave %+v", result)
+	}
+	r.unlisted.Store("")
+	r.must(r.holds(r.mustRun().Snapshot, r.tenants))
+
+	s := r.reader("").snapshot
+	s.Templates = nil
+	r.must(save(t.Context(), r.place, snapshotKey(s.ID), s))
+	if problems, err := r.reader("").Check(t.Context(), false); err != nil || !bytes.Contains(fmt.Append(nil, problems), []byte(template)) {
+		t.Errorf("without the template the check gave %v, %v", problems, err)
+	}
+}

@@ -1,0 +1,88 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant"
+)
+
+// This file says whether one copy of a tenant has all the commits of another. Txids can't, since they are used again after a loss.
+
+// end returns the position of the entry's last record.
+func (e entry) end() lease.Pos { return e.at(e.head.TXID + lease.TXID(len(e.Log))) }
+
+// at returns the position in the entry's log that is nearest to a txid.
+func (e entry) at(txid lease.TXID) lease.Pos {
+	pos := e.head.Checkpoint()
+	for i := 0; i < len(e.Log) && pos.TXID < txid; i++ {
+		pos = pos.Next(e.Log[i])
+	}
+	return pos
+}
+
+// passes says whether the entry's log goes through a position of a tenant's.
+func (e entry) passes(id lease.TenantID, pos lease.Pos) bool {
+	return e.head.Tenant == id && e.at(pos.TXID) == pos
+}
+
+var errExpired = errors.New("the history that would tell has expired")
+
+// continues says whether the copy is, whose files read gives, has every commit of was.
+func (a *auditor) continues(ctx context.Context, is, was entry, read fileReader) (bool, error) {
+	end := was.end()
+	if is.head.Tenant != was.head.Tenant || is.head.TXID <= end.TXID {
+		return is.passes(was.head.Tenant, end), nil
+	}
+	files, m, err := a.cache.Files(is.Name, is.head)
+	if err != nil {
+		return false, err
+	}
+	ctx = readingWith(ctx, read)
+	for i, logged := range slices.Backward(was.Log) {
+		if change := tenant.ChangeOf(logged); len(change) > 0 {
+			return hasChange(ctx, files, m, was.head.TXID+lease.TXID(i)+1, change)
+		}
+	}
+	last := was.manifest().Latest
+	if last.Number < m.Oldest.Number {
+		return false, errExpired
+	}
+	found, _, err := files.Search(ctx, m, func(l pagefile.Link) bool { return l.Number > last.Number })
+	return err == nil && found.Catalog == last.Catalog, err
+}
+
+// hasChange looks in a history for a change, which has its time and the checksum of the whole database.
+func hasChange(ctx context.Context, files *pagefile.Files, m pagefile.Manifest, txid lease.TXID, change []byte) (has bool, _ error) {
+	if txid <= m.Oldest.TXID {
+		return false, errExpired
+	}
+	_, next, err := files.Search(ctx, m, func(l pagefile.Link) bool { return l.TXID >= txid })
+	if err != nil {
+		return false, err
+	}
+	catalog, err := files.Catalog(ctx, next.Catalog)
+	if err != nil {
+		return false, err
+	}
+	err = pages.SpanLog(ctx, files, catalog.Span)(txid-1, txid, func(_ lease.TXID, stored []byte) error {
+		has = bytes.Equal(stored, change)
+		return nil
+	})
+	return has, err
+}
+
+// drops says whether commits would go out of reach if the copy is, which may be none, took the place of was. In doubt they would.
+// But a checkpoint that has aged out of its tenant's history is no sign of a loss.
+func (a *auditor) drops(ctx context.Context, is, was entry) bool {
+	if was.Name == "" {
+		return false
+	}
+	continues, err := a.continues(ctx, is, was, is.reader(a.place, newSmallFiles()))
+	return !continues && (len(was.Log) > 0 || !errors.Is(err, errExpired))
+}

@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"errors"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAPruneErasesNoFileWhileASnapshotThatItKeepsCantBeRead(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.touch("a")
+	first, had, part := r.mustRun().Snapshot, maps.Clone(r.tenants), r.place.keys(partsFolder)[0]
+	for range 2 {
+		r.commit("a", 0, 4096, true)
+	}
+	r.lose("a", r.files("a")[0]) // which has expired
+	r.ahead.Add(int64(24 * time.Hour))
+	r.mustRun()
+	data, _ := r.place.objects.LoadAndDelete(part)
+	if _, err := Prune(t.Context(), r.place, 1); !errors.Is(err, errBlocked) || !strings.Contains(err.Error(), snapshotKey(first)) {
+		t.Errorf("the prune gave %v", err)
+	}
+	r.place.objects.Store(part, data)
+	r.must(r.holds(first, had))
+}
+
+func TestWithoutANumberOfDaysAPlaceKeepsTheSpanThatItHas(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for day := range 12 {
+		r.ahead.Add(int64(24 * time.Hour))
+		want := day
+		if day <= DefaultDays+1 { // as the default leaves it, and one new day
+			want = DefaultDays
+		}
+		if got, err := KeptDays(t.Context(), r.place, r.mustRun().Snapshot); got != want || err != nil {
+			t.Errorf("with %d earlier days it keeps %d: %v", day, got, err)
+		}
+	}
+	r.must(RememberDays(t.Context(), r.place, 30))
+	if got, err := KeptDays(t.Context(), r.place, ""); got != 30 || err != nil {
+		t.Errorf("it remembers %d: %v", got, err)
+	}
+}
