@@ -17,16 +17,9 @@ const maxBurden = 4
 
 // Buddies returns the workers that self takes its standbys from: those that are up before the others, the
 // farthest first, and spread over their domains. A worker that fails or drains affects only those whose buddy it is.
-//
-// Where two other zones can bear its standbys, it takes none in its own, even while those zones are down. No one failure
-// silences both, and a commit that waits for storage is better than one that a single zone could take with it.
 func Buddies(self Worker, fleet []Worker) (buddies []string) {
-	others := apartFrom(self, fleet)
-	if all := bearable(self.Domain, rings(self.Domain, others)); len(all) > 0 && branching(self.Domain, all[0]) {
-		others = all[0]
-	}
 	var up, down []Worker
-	for _, w := range others {
+	for _, w := range allowed(self, fleet) {
 		if w.Up {
 			up = append(up, w)
 		} else {
@@ -43,14 +36,34 @@ func Buddies(self Worker, fleet []Worker) (buddies []string) {
 	return buddies
 }
 
+// A Bound is the [Nearness] to a writer from which nobody may stand by for it. The zero value bars nobody.
+type Bound int
+
+func (b Bound) bars(writer, standby string) bool { return b > 0 && Nearness(writer, standby) >= int(b) }
+
+// TooNear returns the bound for self. Where two other zones can bear its standbys, it has none in its own, even while those zones are
+// down or draining. No one failure silences both, and a commit that waits for storage is better than one that a single zone could take with it.
+func TooNear(self Worker, fleet []Worker) Bound {
+	if all := bearable(self.Domain, rings(self.Domain, apartFrom(self, fleet))); len(all) > 0 && branching(self.Domain, all[0]) {
+		return Bound(Nearness(self.Domain, all[0][0].Domain) + 1)
+	}
+	return 0
+}
+
 // Confined says whether self takes its standbys in its own zone, since too few of the fleet are in others.
 func Confined(self Worker, fleet []Worker) bool {
-	all := bearable(self.Domain, rings(self.Domain, apartFrom(self, fleet)))
+	all := bearable(self.Domain, rings(self.Domain, allowed(self, fleet)))
 	return len(all) > 0 && Nearness(self.Domain, all[0][0].Domain) > 0
 }
 
 func apartFrom(self Worker, fleet []Worker) []Worker {
-	return slices.DeleteFunc(slices.Clone(fleet), func(w Worker) bool { return w.Name == self.Name || Together(w.Domain, self.Domain) || w.Draining })
+	return slices.DeleteFunc(slices.Clone(fleet), func(w Worker) bool { return w.Name == self.Name || Together(w.Domain, self.Domain) })
+}
+
+// allowed returns the workers that self may take as buddies.
+func allowed(self Worker, fleet []Worker) []Worker {
+	tooNear := TooNear(self, fleet)
+	return slices.DeleteFunc(apartFrom(self, fleet), func(w Worker) bool { return w.Draining || tooNear.bars(self.Domain, w.Domain) })
 }
 
 // branching says whether some of a ring would outlast any one failure that spares self.

@@ -23,6 +23,7 @@ type Writer struct {
 	Domain    string
 	Want      int         // standbys for each tenant
 	Buddies   []Candidate // those that can take another tenant
+	TooNear   Bound       // which holds for those that have the log too
 	Pairs     bool        // a new standby may be nearer to the other than to the writer
 	AwaitsAll bool        // commits should wait for every standby, so a slow one won't do as a spare
 }
@@ -68,7 +69,7 @@ func (w Writer) best(candidates []Candidate, holders int, picked []Candidate) (b
 // suits says whether a tenant is better off with c, beside those picked, than with nobody.
 func (w Writer) suits(c Candidate, holds bool, picked []Candidate) bool {
 	near := Nearness(w.Domain, c.Domain)
-	return !Together(w.Domain, c.Domain) && !slices.ContainsFunc(picked, func(p Candidate) bool {
+	return !Together(w.Domain, c.Domain) && !w.TooNear.bars(w.Domain, c.Domain) && !slices.ContainsFunc(picked, func(p Candidate) bool {
 		return Together(p.Domain, c.Domain) || near > Nearness(w.Domain, p.Domain) || c.Flapping && !p.Flapping ||
 			!holds && !w.Pairs && Paired(w.Domain, p.Domain, c.Domain)
 	})
@@ -134,12 +135,13 @@ func (w Writer) relief(s Candidate, others []Candidate) Gain {
 
 // exposure compares sets of standbys by what they would survive. Lower is better.
 func (w Writer) exposure(standbys []Candidate) []int {
-	var toWriter, flapping, toEachOther int
+	var barred, toWriter, flapping, toEachOther int
 	for i, s := range standbys {
+		barred += count(w.TooNear.bars(w.Domain, s.Domain))
 		toWriter = max(toWriter, Nearness(w.Domain, s.Domain))
 		flapping, toEachOther = max(flapping, count(s.Flapping)), max(toEachOther, nearest(s, standbys[:i]))
 	}
-	return []int{count(len(standbys) == 0), toWriter, flapping, -len(standbys), toEachOther}
+	return []int{barred, count(len(standbys) == 0), toWriter, flapping, -len(standbys), toEachOther}
 }
 
 // surplus returns for how many tenants too many c stands by, among equals that include it.

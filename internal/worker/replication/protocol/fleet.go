@@ -14,6 +14,7 @@ type fleet struct {
 	workers map[string]Worker
 	removed map[string]bool
 	slow    map[string]bool
+	tooNear placement.Bound
 	buddies []string
 	relays  []string // the buddies, and in a small fleet the workers beside this one too
 
@@ -36,7 +37,8 @@ func newFleet(self, domain string, workers []Worker, removed []string) fleet {
 		}
 	}
 	f.draining = f.workers[self].Draining || f.removed[self]
-	f.buddies = placement.Buddies(Worker{Name: self, Domain: domain}, others)
+	this := Worker{Name: self, Domain: domain}
+	f.tooNear, f.buddies = placement.TooNear(this, others), placement.Buddies(this, others)
 	f.relays = slices.Clone(f.buddies)
 	for _, w := range others {
 		if len(f.relays) < placement.MaxBuddies && !slices.Contains(f.relays, w.Name) {
@@ -70,7 +72,7 @@ func (n *Node) candidates(workers []string, staying bool, except []string) (foun
 func (n *Node) placer(except []string) placement.Writer {
 	return placement.Writer{
 		Domain: n.cfg.Domain, Want: n.cfg.Standbys, Buddies: n.candidates(n.fleet.buddies, false, except),
-		Pairs: n.now >= n.regroups.pairFrom, AwaitsAll: n.filling.on,
+		TooNear: n.fleet.tooNear, Pairs: n.now >= n.regroups.pairFrom, AwaitsAll: n.filling.on,
 	}
 }
 
