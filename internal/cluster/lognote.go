@@ -25,8 +25,8 @@ type Log interface {
 	Branch() uint64
 	// Check holds the log to the offset in its note.
 	Check(ctx context.Context, noted uint64) error
-	// Reached returns an offset up to which the log is on disk.
-	Reached() uint64
+	// Grow lengthens the log beyond every copy that has been made of it, and returns its end once that is on disk.
+	Grow(ctx context.Context) (uint64, error)
 }
 
 type logNote struct {
@@ -54,20 +54,15 @@ func (b *Binding) NoteLog(ctx context.Context, log Log) {
 		l.Branch ^= log.Branch()
 		return l
 	}
-	found := current()
-	noted, err := b.readNote(ctx, found)
+	noted, err := b.readNote(ctx, current())
 	if err != nil || log.Check(ctx, noted) != nil {
 		return
 	}
 	l := current()
-	if l.Branch != found.Branch {
-		noted = 0
-	}
 	var last lease.Head
 	for running := true; running; running = ctxtime.Sleep(ctx, logNoteEvery) {
-		if offset := log.Reached(); offset > noted {
+		if offset, err := log.Grow(ctx); err == nil {
 			last = b.noteLog(ctx, l, last, offset)
-			noted = max(noted, notedOffset(last))
 		}
 	}
 }

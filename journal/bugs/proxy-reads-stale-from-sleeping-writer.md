@@ -18,3 +18,12 @@ The refused read is sent again, as it always was without a proxy, so the fix cos
 To make `serving()` false while closing would have been wrong: `publish` needs it to finish closing.
 
 `TestTheStateOfATenureDecidesAReadWhoeverFinishesIt` has every state against every finisher. Four of its 40 cells fail without the fix.
+
+## Why no check had found it
+
+The models of the proxy had no sleep, and the model of a wake had no proxy. `go run ./model -run ^late/` now has the writer, a standby and the proxy against a sleep, a deletion, a move and a regrouping whose reply is late.
+
+Late replies alone didn't make the simulation find it. There every request went through `Node.Open`, which holds it while a tenure closes, whereas a real request goes straight to a tenant that is open.
+With that mended too, `TestCatchesAWriterThatAnswersAProxyWhileItCloses` gets a stale read, and an answer from a deleted tenant, once `r4-closing` is off. That switch restores the old behaviour.
+
+`paddock verify` had no such fault. It now has `late-replies`.

@@ -61,6 +61,13 @@ func Disk(op DiskOp) error {
 	return nil
 }
 
+// AwaitReply is called once storage has taken a tenant's head. A test may delay the reply: to every cold head and tombstone, and to some others.
+func AwaitReply(cold bool) {
+	if cold || rand.IntN(4) == 0 {
+		time.Sleep(plan.Load().ReplyDelay)
+	}
+}
+
 // SlowReads says whether a test delays reads, so that none may pass for one from the kernel's cache.
 func SlowReads() bool { return plan.Load().ReadDelay > 0 }
 

@@ -25,6 +25,7 @@ const (
 	T2Intact     Rule = "t2-intact"     // only intact members can end a takeover's fencing early
 	T2Lost       Rule = "t2-lost"       // a lease that has lost two members waits
 	T2Note       Rule = "t2-note"       // a log counts as lost until its note in storage has been read
+	T2Idle       Rule = "t2-idle"       // the note of an idle worker moves too
 	P2Offset     Rule = "p2-offset"     // a log is proved only if it reaches its witness's offset
 	P2Start      Rule = "p2-start"      // a witness proves only the replicas of its own start
 	P3           Rule = "p3"            // a replica that is only whole doesn't end a takeover's fencing alone
@@ -70,6 +71,7 @@ type Plan struct {
 	SyncDelay  time.Duration `json:"sync_delay"`
 	ReadDelay  time.Duration `json:"read_delay"`  // of a worker's log and cached files, and of a store's files
 	WriteDelay time.Duration `json:"write_delay"` // of WritePages. That of a log is part of its SyncDelay
+	ReplyDelay time.Duration `json:"reply_delay"` // of storage, once it has taken a tenant's head
 	SyncFails  bool          `json:"sync_fails"`
 	DiskFull   bool          `json:"disk_full"`
 	FreeDisk   int64         `json:"free_disk"` // the bytes that a worker finds free, unless it is 0

@@ -13,6 +13,9 @@ func Off(Rule) bool { return false }
 // Disk is called before each read, write and fsync of a node's own disk. A test may delay or fail it.
 func Disk(DiskOp) error { return nil }
 
+// AwaitReply is called once storage has taken a tenant's head. A test may delay the reply: to every cold head and tombstone, and to some others.
+func AwaitReply(bool) {}
+
 // SlowReads says whether a test delays reads, so that none may pass for one from the kernel's cache.
 func SlowReads() bool { return false }
 

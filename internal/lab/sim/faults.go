@@ -33,6 +33,7 @@ type weather struct {
 	Lapses                                       bool // workers' terms end now and then
 	FullHeads                                    bool // commits wait for all three members
 	Fickle                                       bool // and each worker is told otherwise now and then
+	LateReplies                                  bool // from storage, during which requests go straight to an open tenant, as in package tenant
 	LargeRecords                                 bool // some records fill a message
 }
 
@@ -99,6 +100,9 @@ func (w *world) scheduleFaults() {
 	}
 	if w.FullHeads {
 		kinds = append(kinds, w.blackOut, w.blackOut)
+	}
+	if w.LateReplies {
+		kinds = append(kinds, w.changeAnyLate, w.changeAnyLate)
 	}
 	if w.Healthy {
 		kinds = []func(time.Duration){w.move}

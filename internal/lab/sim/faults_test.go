@@ -4,6 +4,7 @@ package sim
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"paddock/internal/base/fault"
@@ -26,7 +27,7 @@ func TestCatchesEachRuleSwitchedOff(t *testing.T) {
 func TestCatchesEachRuleOfAScriptSwitchedOff(t *testing.T) {
 	defer fault.Set(fault.Plan{})
 	for rule, s := range map[fault.Rule]scenario{
-		fault.T2Note: copies, fault.Term: abandoned, fault.P2Start: restartedTwice, fault.P3: aloneAndWhole,
+		fault.T2Note: copies, fault.T2Idle: quietCopies(), fault.Term: abandoned, fault.P2Start: restartedTwice, fault.P3: aloneAndWhole,
 		fault.P5: backOnFirstHost, fault.P7: copiedAtAStop, fault.Marks: oldBucket, fault.V6: emptied, fault.V1: halved,
 		fault.W1: blackedOut(false), fault.W2: blackedOut(true), fault.W2Delegated: blackedOut(true), fault.W3: blackedOut(false), fault.W4: twinned(),
 	} {
@@ -37,6 +38,19 @@ func TestCatchesEachRuleOfAScriptSwitchedOff(t *testing.T) {
 		}
 		if !errors.Is(err, ErrWrong) {
 			t.Errorf("no client was given a wrong answer with %s off", rule)
+		}
+	}
+}
+
+func TestCatchesAWriterThatAnswersAProxyWhileItCloses(t *testing.T) {
+	defer fault.Set(fault.Plan{})
+	fault.Set(fault.Plan{Off: []fault.Rule{fault.R4Closing}})
+	for want, change := range map[string]lateChange{"a stale answer": (*world).sleepLate, "a deleted tenant answered": (*world).deleteLate} {
+		for _, bucket := range []bool{false, true} {
+			found := func(err error) bool { return errors.Is(err, ErrWrong) && strings.Contains(err.Error(), want) }
+			if _, failures := lateReplies(bucket, change).search(30, 1, found); len(failures) == 0 {
+				t.Errorf("with a bucket = %v, no run ended with %q", bucket, want)
+			}
 		}
 	}
 }

@@ -11,6 +11,8 @@ import (
 
 // This file stands in for the notes that package cluster keeps in storage, of how far each log is on disk.
 
+const noteEvery = time.Second
+
 type noteName struct {
 	directory lease.DirectoryID
 	branch    uint64
@@ -26,19 +28,21 @@ func (k *worker) checkLog() {
 			k.after(300*time.Millisecond, k.checkLog)
 			return
 		}
-		wentBack, end := k.node.CheckLog(w.notes[k.noteName()])
+		wentBack, _ := k.node.CheckLog(w.notes[k.noteName()])
 		if wentBack && w.spoiled == 0 {
 			w.fail("a false alarm: %s takes its own log for a copy", k.name)
 		}
 		if w.Notes {
-			k.every(time.Second, func() { k.noteLog(end) })
+			k.every(noteEvery, func() { k.noteLog(k.node.GrowLog()) })
 		}
 	})
 }
 
-func (k *worker) noteLog(checked protocol.Offset) {
-	if notes, name := k.world.notes, k.noteName(); k.disk.synced >= checked {
-		notes[name] = max(notes[name], k.disk.synced)
+func (k *worker) noteLog(end protocol.Offset) {
+	if notes, name := k.world.notes, k.noteName(); k.disk.synced >= end {
+		notes[name] = max(notes[name], end)
+	} else {
+		k.after(protocol.TickInterval, func() { k.noteLog(end) })
 	}
 }
 
@@ -74,4 +78,36 @@ func (w *world) restoreCopies(members []*worker) {
 		})
 	}
 	w.restartAfter(&members[2].process, 3*time.Second)
+}
+
+// restoreQuietCopies has one commit, and no other that could move a note. It copies the members' disks, and puts them back three notes later.
+// Either the lease changes just after the copies are made, or one more commit comes just before they return.
+func (w *world) restoreQuietCopies() {
+	h := w.tenants[0]
+	w.startOperation(1, h, true, func() {})
+	w.withMembers(func(members []*worker) {
+		copies := map[*worker][]entry{}
+		for _, k := range members {
+			copies[k] = slices.Clone(k.disk.entries[:k.disk.from(k.disk.synced)])
+		}
+		restore := func() {
+			w.spoiled = 2
+			for _, k := range members {
+				w.logf("FAULT %s goes back to a copy", k.name)
+				w.restartAfter(&k.process, 0)
+				k.disk.entries, k.disk.replicas = copies[k], nil
+			}
+		}
+		const age = 3 * noteEvery
+		switch w.rand.IntN(3) {
+		case 0:
+			members[1].node.Take(h.name, h.settled.Lease)
+			w.after(age, restore)
+		case 1:
+			w.restartAfter(&oneOf(w.rand, members...).process, age+time.Second)
+			w.after(age, restore)
+		default:
+			w.after(age, func() { w.startOperation(1, h, true, restore) })
+		}
+	})
 }

@@ -14,7 +14,21 @@ var steady = weather{
 
 var copies = scenario{script: &script{steady, func(w *world) { w.withMembers(w.restoreCopies) }}}
 
+func quietCopies() scenario {
+	quiet := steady
+	quiet.Clients, quiet.StockClients = 0, 0
+	return scenario{script: &script{quiet, (*world).restoreQuietCopies}}
+}
+
 func TestCopiesThatStartWithoutStorageLoseNothingUnnoticed(t *testing.T) {
+	loseNothingUnnoticed(t, copies)
+}
+
+func TestCopiesOfQuietWorkersLoseNothingUnnoticed(t *testing.T) {
+	loseNothingUnnoticed(t, quietCopies())
+}
+
+func loseNothingUnnoticed(t *testing.T, copies scenario) {
 	t.Parallel()
 	losses := 0
 	for seed := range *seeds / 10 {

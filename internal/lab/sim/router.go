@@ -50,7 +50,12 @@ func (w *world) startStockClient(client int) {
 		return
 	}
 	k, h := oneOf(w.rand, w.workers...), oneOf(w.rand, w.tenants...)
-	op := w.newOperation(client, h, w.chance(0.6), func() { w.after(w.upTo(w.Think), func() { w.startStockClient(client) }) })
+	w.sendOnce(k, w.newOperation(client, h, w.chance(0.6), func() { w.after(w.upTo(w.Think), func() { w.startStockClient(client) }) }))
+}
+
+// sendOnce leaves the operation to a worker's router.
+func (w *world) sendOnce(k *worker, op *operation) {
+	h := op.history
 	hangUp := func(why string) {
 		if op.done != nil && w.SingleFault && !slices.Contains(w.victims, k.name) {
 			w.fail("one fault, of another node, made %s fail a request to %s: %s", k.name, h.name, why)

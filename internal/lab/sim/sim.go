@@ -33,6 +33,7 @@ type Result struct {
 	Holes                         int    // times that a log's loss was one that a start might notice
 	Proofs                        int    // times that a restarted node counted, because it had proved its disk
 	Fallbacks                     int    // from a full head to commits on two disks
+	LateReplies                   int    // from storage, to heads that had taken effect
 	Digest                        uint64 // of every message sent, to show that a run repeats
 }
 

@@ -179,7 +179,7 @@ func (h heads) call(request headCall, done func(storage.State, error)) {
 				if tenant, head := w.history(request.Name), request.State.Head; a.Result == quorum.OK && head.Compare(tenant.settled) > 0 {
 					tenant.settled = head.Version
 				}
-				w.send(s.name, h.name, nil, func() { hear(a) })
+				w.send(s.name, h.name, nil, func() { h.hearLate(request, a, hear) })
 			})
 		})
 		h.after(50*time.Millisecond, func() { ask(i + 1) })

@@ -28,6 +28,8 @@ type worker struct {
 	twin        *worker                           // runs on a copy of its directory
 	astray      bool                              // this start was given the wrong storage
 	lapsedUntil time.Duration                     // it has no term until then
+	lateUntil   time.Duration                     // it hears of no head that it has sent until then
+	ledgers     map[string]*ledger                // the last that this start opened, by tenant
 	waiting     map[string][]func(*ledger, error) // for Answer
 	held        map[string][]func()               // unhurried messages, by receiver
 	fleet       []protocol.Worker                 // as far as it has heard
@@ -61,6 +63,7 @@ func (k *worker) boot() {
 	k.health = health.New(k.name, func(node string) string { return w.worker(node).domain })
 	k.router = newRouter(k)
 	k.waiting = map[string][]func(*ledger, error){}
+	k.ledgers = map[string]*ledger{}
 	k.held = map[string][]func(){}
 	k.minted = map[lease.ReplicaID]bool{}
 	k.keepMarks()
@@ -184,7 +187,7 @@ func (k *worker) Opened(t *protocol.Tenure) {
 	k.world.logf("%s opens %s under lease %d at txid %d", k.name, t.Tenant(), t.Head().Lease, t.Last())
 	k.world.result.Takeovers++
 	l := openLedger(k, t)
-	t.Data, k.world.history(t.Tenant()).ledger = l, l
+	t.Data, k.ledgers[t.Tenant()], k.world.history(t.Tenant()).ledger = l, l, l
 }
 
 func (k *worker) Changed(*protocol.Tenure) {}
@@ -248,6 +251,10 @@ func (k *worker) Count(e protocol.Event) {
 }
 
 func (k *worker) open(tenant string, fn func(*ledger, error)) {
+	if l := k.ledgers[tenant]; k.world.LateReplies && l != nil && !l.stopped && !l.tenure.Unclaimed() {
+		fn(l, nil)
+		return
+	}
 	k.waiting[tenant] = append(k.waiting[tenant], fn)
 	k.node.Open(tenant)
 }

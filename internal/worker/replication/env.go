@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"paddock/internal/base/fault"
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
@@ -47,11 +48,7 @@ func ref(offset uint64, contentSize int) protocol.Ref {
 }
 
 func (d disk) Write(header, payload []byte) protocol.Ref {
-	offset := d.log.Append(header, payload)
-	if protocol.IsRecord(header) {
-		d.lastRecord.Store(offset + 1)
-	}
-	return ref(offset, len(header)+len(payload))
+	return ref(d.log.Append(header, payload), len(header)+len(payload))
 }
 
 // Sync hurries, since a commit would otherwise wait for a round before its record leaves for the disk or a standby.
@@ -99,7 +96,10 @@ func (h heads) Claim(tenant string, n lease.Number, done func(lease.Head, error)
 }
 
 func (h heads) Publish(tenant string, head lease.Head, done func(error)) {
-	h.write(tenant, func(ctx context.Context) error { return h.cfg.Storage.Publish(ctx, tenant, head) }, done)
+	h.write(tenant, func(ctx context.Context) error {
+		defer fault.AwaitReply(head.Cold())
+		return h.cfg.Storage.Publish(ctx, tenant, head)
+	}, done)
 }
 
 func (h heads) Settle(tenant string, head lease.Head, done func(error)) {

@@ -132,3 +132,14 @@ func TestAnOpenStartsWithAReadThatMayBePutOff(t *testing.T) {
 		t.Errorf("got %v, want %v", err, ErrUnavailable)
 	}
 }
+
+func TestEachNoteIsBeyondEveryEarlierCopyOfAQuietLogAndOnDisk(t *testing.T) {
+	a := startFleet(t, []string{"a"}).workers["a"]
+	for range 3 {
+		copied := a.log.End()
+		noted, err := a.Grow(t.Context())
+		if must(t, err); noted <= copied || noted > a.onDisk.Load() {
+			t.Errorf("the note has %d, a copy ends at %d, and the disk at %d", noted, copied, a.onDisk.Load())
+		}
+	}
+}

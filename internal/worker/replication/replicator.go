@@ -100,7 +100,6 @@ type Replicator struct {
 	openings    sync.Map      // *opening, by tenant
 	sync        *loop.Task    // starts one fsync for all that a round of the loop has written
 	ask         *loop.Task    // likewise confirms all its reads
-	lastRecord  atomic.Uint64 // an offset within the log's last record
 	onDisk      atomic.Uint64 // the offset up to which the log is synced
 
 	guard   // for the rest
@@ -203,8 +202,14 @@ func (r *Replicator) synced(upTo uint64) {
 // Unwitnessed says why a crash would leave this worker with no proof of its log, or returns nil.
 func (r *Replicator) Unwitnessed() error { return r.unwitnessed }
 
-// Reached returns an offset that the log has reached on disk. It moves only with records, and so not on an idle worker.
-func (r *Replicator) Reached() uint64 { return min(r.lastRecord.Load(), r.onDisk.Load()) }
+// Grow lengthens the log beyond every copy that has been made of it, and returns its end once that is on disk.
+func (r *Replicator) Grow(ctx context.Context) (uint64, error) {
+	var end protocol.Offset
+	if !r.do(func() { end = r.node.GrowLog() }) {
+		return 0, ErrStopped
+	}
+	return uint64(end), r.awaitDisk(ctx, end)
+}
 
 // Branch names the note that belongs to the log.
 func (r *Replicator) Branch() (branch uint64) {
@@ -212,19 +217,22 @@ func (r *Replicator) Branch() (branch uint64) {
 	return branch
 }
 
-// Check holds the log to the latest [Replicator.Reached] that was noted for its branch. Until then, what the start found in it counts as
+// Check holds the log to the latest [Replicator.Grow] that was noted for its branch. Until then, what the start found in it counts as
 // lost. It returns once the verdict is on disk, which must come before any further note.
 func (r *Replicator) Check(ctx context.Context, noted uint64) error {
 	var end protocol.Offset
 	if !r.do(func() {
 		var wentBack bool
 		if wentBack, end = r.node.CheckLog(protocol.Offset(noted)); wentBack {
-			r.lastRecord.Store(uint64(end)) // so that the new branch has a note at once
 			r.cfg.Logger.Error("the log is damaged or an earlier copy, so this worker may lack commits that the others have; check its disk", "noted", noted)
 		}
 	}) {
 		return ErrStopped
 	}
+	return r.awaitDisk(ctx, end)
+}
+
+func (r *Replicator) awaitDisk(ctx context.Context, end protocol.Offset) error {
 	for r.onDisk.Load() < uint64(end) {
 		if !ctxtime.Sleep(ctx, protocol.TickInterval) {
 			return ctx.Err()

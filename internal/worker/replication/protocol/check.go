@@ -1,5 +1,7 @@
 package protocol
 
+import "paddock/internal/base/fault"
+
 // A copy of a worker's log is what a power cut at that moment would have left. With no proof (P2), only the worker's note in
 // storage, of how far the log has been on disk, tells the two apart. A start can't wait for storage. So until the
 // host has read that note, whatever the start has found counts as lost (T2), unless it is whole.
@@ -22,6 +24,16 @@ func (n *Node) CheckLog(noted Offset) (wentBack bool, end Offset) {
 	n.ids.write() // after the marks, so that a power cut leaves the log either unchecked or with all of them
 	n.env.Disk.Sync()
 	return wentBack, n.log.end
+}
+
+// GrowLog returns an offset that no copy made so far reaches, for the next note. It writes an entry even on an idle worker, whose
+// copies would otherwise pass at any age. The note must wait until the log is on disk up to there.
+func (n *Node) GrowLog() Offset {
+	if !fault.Off(fault.T2Idle) {
+		n.ids.write()
+	}
+	n.env.Disk.Sync()
+	return n.log.end
 }
 
 // askUncheckedAgain forgets the answers of members that haven't read their notes, and says whether there were any.

@@ -130,9 +130,6 @@ func (l *logbook) take(r *replica, payload []byte) {
 	l.await(r)
 }
 
-// IsRecord says whether a log entry that begins with this header holds a record that was just taken.
-func IsRecord(header []byte) bool { return header[0] == recordEntry }
-
 // Payload returns the record inside a log entry that [Tenure.Refs] pointed to.
 func Payload(entry []byte) []byte {
 	r := wire.NewReader(entry)
