@@ -34,7 +34,7 @@ func Kinds() []string {
 	for _, z := range zoneFaults {
 		names = append(names, z.name)
 	}
-	return names
+	return append(names, lateReplies)
 }
 
 // Single says whether a kind of fault hits one node, so that [Nemesis.Inflict] takes it.
@@ -160,6 +160,12 @@ func (n *Nemesis) newDrawer(s Schedule) (*drawer, error) {
 			add(z.name, 3)
 		}
 	}
+	if slices.Contains(s.Kinds, lateReplies) {
+		if !n.injectable {
+			return nil, errNotInjectable
+		}
+		add(lateReplies, 4)
+	}
 	if len(d.wheel) == 0 {
 		return nil, fmt.Errorf("%s needs stores, and this cluster has none", strings.Join(s.Kinds, ", "))
 	}
@@ -178,9 +184,11 @@ func (d *drawer) next(ctx context.Context) bool {
 		return d.powerCut(ctx, name == powerCutOldDisk)
 	case emptyStorage:
 		return d.n.EmptyStorage(ctx, d.random.IntN(2) == 0, time.Duration(d.random.Int64N(int64(d.Longest)+1)))
+	case lateReplies:
+		return d.n.DelayReplies(ctx, d.length())
 	default:
 		if Zonal(name) {
-			length := max(d.Shortest, time.Duration(d.random.Int64N(int64(d.Longest)+1)))
+			length := d.length()
 			return d.n.InflictOnZone(ctx, name, d.random.IntN(zones), length, d.random.Uint64())
 		}
 		if i := slices.IndexFunc(d.stops, func(s stop) bool { return s.name == name }); i >= 0 {
@@ -188,6 +196,10 @@ func (d *drawer) next(ctx context.Context) bool {
 		}
 		return d.n.single(d.strike(ctx, d.usable[slices.IndexFunc(d.usable, func(k kind) bool { return k.name == name })]))
 	}
+}
+
+func (d *drawer) length() time.Duration {
+	return max(d.Shortest, time.Duration(d.random.Int64N(int64(d.Longest)+1)))
 }
 
 func (d *drawer) strike(ctx context.Context, k kind) *strike {
