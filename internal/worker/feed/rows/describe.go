@@ -1,7 +1,7 @@
 package rows
 
 import (
-	"context"
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -24,12 +24,26 @@ const knownLayouts, knownSQL = 2048, 8 << 10
 // tables, so it seldom has to. It is safe for concurrent use.
 type Describer struct {
 	engine *engine.Engine
-	known  *hint.Cache[[sha256.Size]byte, *layout]
+	known  *hint.Cache[origin, *layout]
 }
+
+// An origin is all that a layout depends on.
+type origin struct {
+	reading
+	sql [sha256.Size]byte
+}
+
+// A reading is what a file's header adds to the meaning of its tables' SQL.
+type reading struct {
+	format      byte // of the schema. Below 4, SQLite ignores the DESC of a key
+	floatDigits int
+}
+
+func (f *file) originOf(t *Object) origin { return origin{f.reading, sha256.Sum256([]byte(t.SQL))} }
 
 // NewDescriber returns a describer that knows no table yet.
 func NewDescriber(e *engine.Engine) *Describer {
-	return &Describer{e, hint.New[[sha256.Size]byte, *layout](knownLayouts)}
+	return &Describer{e, hint.New[origin, *layout](knownLayouts)}
 }
 
 type query = func(sql string) ([][]any, error)
@@ -40,7 +54,7 @@ func quote(name string) string { return "'" + strings.ReplaceAll(name, "'", "''"
 func (d *Describer) describe(f *file, tables []*Object) error {
 	var unknown []*Object
 	for _, t := range tables {
-		if t.layout, _ = d.known.Get(sha256.Sum256([]byte(t.SQL))); t.layout == nil {
+		if t.layout, _ = d.known.Get(f.originOf(t)); t.layout == nil {
 			unknown = append(unknown, t)
 		}
 	}
@@ -56,12 +70,12 @@ func (d *Describer) describe(f *file, tables []*Object) error {
 	})
 	for some := range slices.Chunk(defaults, 64) {
 		if err == nil {
-			err = d.evaluate(f.ctx, some)
+			err = d.evaluate(f, some)
 		}
 	}
 	for _, t := range unknown {
 		if err == nil && len(t.SQL) <= knownSQL {
-			d.known.Put(sha256.Sum256([]byte(t.SQL)), t.layout)
+			d.known.Put(f.originOf(t), t.layout)
 		}
 	}
 	return err
@@ -138,8 +152,9 @@ func affinity(declared string, strict bool) string {
 }
 
 // evaluate adds each column to a table with one row, and reads that. A default that SQLite refuses there isn't constant, so no row lacks its column.
-func (d *Describer) evaluate(ctx context.Context, defaults []declared) error {
-	_, err := d.engine.Edit(ctx, io.NewSectionReader(strings.NewReader(""), 0, 0), func(ask query) error {
+func (d *Describer) evaluate(f *file, defaults []declared) error {
+	empty := bytes.NewReader(sqlitefile.EmptyIn(f.reading.floatDigits))
+	_, err := d.engine.Edit(f.ctx, io.NewSectionReader(empty, 0, empty.Size()), func(ask query) error {
 		_, err := ask("CREATE TABLE t AS SELECT 1")
 		for i := 0; i < len(defaults) && err == nil; i++ {
 			defaults[i].column.Default, err = defaults[i].evaluate(ask, fmt.Sprint("c", i))

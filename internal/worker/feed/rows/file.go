@@ -23,6 +23,7 @@ type file struct {
 	sqlitefile.Geometry
 	ctx     context.Context // of the diff that it is for
 	content Content
+	reading reading
 	count   uint32
 	meter   Meter
 	buffers [maxDepth + 1][]byte // one for each level of a tree, and the last for chains
@@ -39,6 +40,8 @@ func (f *file) use(ctx context.Context, content Content, meter Meter) (err error
 	if _, err := f.ReadAt(header[:], 0); err != nil {
 		return err
 	}
+	const schemaFormatAt = 47
+	f.reading = reading{header[schemaFormatAt], header.FloatDigits()}
 	if f.Geometry, err = header.Geometry(); err == nil {
 		f.count = uint32(content.Size() / int64(f.PageSize))
 	}

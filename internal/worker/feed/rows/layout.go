@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// A layout is all that it takes to read a table's records. It follows from the table's SQL alone, and never changes.
+// A layout is all that it takes to read a table's records. It follows from its [origin], and never changes.
 type layout struct {
 	Columns []Column // without the virtual ones, which aren't stored
 	Key     []string // the primary key, if it has one

@@ -59,3 +59,10 @@ func (h *Header) CopyAdvice() string {
 }
 
 func (h *Header) markDigits(digits int) { h.setField(cacheSizeAt, uint32(int32(digitsBase-digits))) }
+
+// EmptyIn returns the smallest database whose floats have so many digits.
+func EmptyIn(floatDigits int) []byte {
+	file := Empty()
+	(*Header)(file).markDigits(floatDigits)
+	return file
+}
