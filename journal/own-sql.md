@@ -11,3 +11,6 @@
 
 **Other options.** Reading every PRAGMA back would take dozens of statements for each request. The word of flags has every switch, and `writable_schema` and the defensive mode too.
 It lacks the pager's tuning, such as `cache_size`, which only the first rule and the authorizer protect. Giving each tenant its own connections would end the sharing of statements.
+
+**Tests.** `TestAConnectionIsSharedOnlyWithTheSwitchesThatWeSet` changes each switch behind our back. `TestLookAlikeTenantsIgnoreANeighboursMalformedSQL` compares tenants with plain SQLite
+while a neighbour runs and describes mutated statements. On 0.4.0, four of its twelve seeds fail.

@@ -98,7 +98,17 @@ func switching(pragmas ...string) (statements []string) {
 // Tenants of one schema share connections and statements. Whatever their switches, temporary objects, rollbacks,
 // limits and cancels, each must answer as a plain SQLite database of its own does.
 func TestLookAlikeTenantsBehaveLikePlainSQLite(t *testing.T) {
-	for seed := range *lookAlikeSeeds {
+	compareLookAlikes(t, *lookAlikeSeeds, 0)
+}
+
+// Nor may they notice a neighbour's malformed statements, whether it runs or describes them.
+func TestLookAlikeTenantsIgnoreANeighboursMalformedSQL(t *testing.T) {
+	compareLookAlikes(t, *lookAlikeSeeds/10, 2)
+}
+
+// compareLookAlikes has a neighbour send so many mutated statements before each step.
+func compareLookAlikes(t *testing.T, seeds uint64, mutations int) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random, e := rand.New(rand.NewPCG(seed, 0)), newEngine(t)
@@ -110,8 +120,15 @@ func TestLookAlikeTenantsBehaveLikePlainSQLite(t *testing.T) {
 				all = append(all, l)
 			}
 			unusual := slices.Concat(themes[seed%uint64(len(themes))], themes[random.IntN(len(themes))])
-			l := all[0]
+			l, vandal := all[0], (*tenant)(nil)
+			if mutations > 0 {
+				vandal = newTenant(t, e, library)
+			}
 			for step := range 200 {
+				for range mutations {
+					sql := mutated(random)
+					vandal.stream().send([]object{execute(sql), {"type": "describe", "sql": sql}}[random.IntN(2)], closeStream)
+				}
 				if random.IntN(8) == 0 {
 					l = all[random.IntN(len(all))]
 				}
@@ -134,6 +151,18 @@ func TestLookAlikeTenantsBehaveLikePlainSQLite(t *testing.T) {
 			}
 		})
 	}
+}
+
+// mutated returns a statement that is most likely malformed, with pieces that SQLite would act on if it came to read them otherwise.
+func mutated(random *rand.Rand) string {
+	pick := func(from ...string) string { return from[random.IntN(len(from))] }
+	setting := pick("foreign_keys(0)", "ignore_check_constraints(1)", "case_sensitive_like(1)", "recursive_triggers=1", "query_only=1", "writable_schema(1)")
+	sound := pick(pick(everyday...), pick(transactions...), "PRAGMA "+setting, "DELETE FROM log", "UPDATE log SET what=1")
+	words := strings.Fields(strings.ReplaceAll(sound, "?", "1"))
+	at := random.IntN(len(words))
+	piece := pick(setting, setting, "PRAGMA "+setting, pick("main", "temp", "EXPLAIN", "'", `"`, "(", ")", "$a(')", "/*", "--", "\x00", ""))
+	words[at] = piece + pick(".", ".", ";", " ") + pick(words[at], words[at], "")
+	return strings.Join(words, " ") + pick("", " LIMIT 1", " RETURNING * ORDER BY 1 LIMIT 1")
 }
 
 type lookAlike struct {

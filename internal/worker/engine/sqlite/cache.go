@@ -87,6 +87,7 @@ func (c *Conn) cached(sql []byte) *stmt {
 // cache keeps a statement that has just been prepared, and for which cached has returned nil.
 func (c *Conn) cache(key textKey, s *stmt) {
 	sc := &c.stmts
+	c.guard.marked = c.guard.marked || !c.asNoted()
 	if sc.admit(s); sc.crowded {
 		c.schema.edition.charge(missDebt)
 	}

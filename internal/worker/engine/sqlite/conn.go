@@ -90,6 +90,7 @@ type Conn struct {
 	layout         layout  // of the only kind of file that db can open
 	version        Version // what db's page cache holds
 	settings       Settings
+	switches       core.Switches // that db should have
 	quoting        core.Quoting
 	limits         Limits
 	inherited      inheritance
@@ -149,7 +150,7 @@ func (c *Conn) configure(schema *Schema) (err error) {
 	}
 	c.collations = c.db.Collations()
 	err = c.exec(setup)
-	c.modules = c.db.Modules()
+	c.modules, c.switches = c.db.Modules(), c.db.Switches()
 	return err
 }
 

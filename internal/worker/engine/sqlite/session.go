@@ -24,19 +24,20 @@ type Settings uint32
 
 var switches = []struct {
 	pragma string
+	bit    core.Switches
 	on     bool // by default
 	// Without it a statement gives the same rows, or fails. Tools send these by themselves.
 	harmless bool
 }{
-	{pragma: "foreign_keys", on: true},
-	{pragma: "recursive_triggers"},
-	{pragma: "query_only"},
-	{pragma: "legacy_alter_table"},
-	{pragma: "ignore_check_constraints"},
-	{pragma: "reverse_unordered_selects", harmless: true},
-	{pragma: "automatic_index", on: true, harmless: true},
-	{pragma: "case_sensitive_like"},
-	{pragma: deferral, harmless: true},
+	{pragma: "foreign_keys", bit: core.ChecksKeys, on: true},
+	{pragma: "recursive_triggers", bit: core.RecursiveTriggers},
+	{pragma: "query_only", bit: core.QueryOnly},
+	{pragma: "legacy_alter_table", bit: core.LegacyAlter},
+	{pragma: "ignore_check_constraints", bit: core.IgnoresChecks},
+	{pragma: "reverse_unordered_selects", bit: core.ReversesOrder, harmless: true},
+	{pragma: "automatic_index", bit: core.AutomaticIndexes, on: true, harmless: true},
+	{pragma: "case_sensitive_like", bit: core.CaseSensitiveLike},
+	{pragma: deferral, bit: core.DefersKeys, harmless: true},
 }
 
 const deferral = "defer_foreign_keys"
@@ -84,7 +85,7 @@ func (c *Conn) applySettings() error {
 			if err := c.flip(switches[i].pragma, switches[i].on == (want&bit == 0)); err != nil {
 				return err
 			}
-			c.settings ^= bit
+			c.settings, c.switches = c.settings^bit, c.switches^switches[i].bit
 			c.chargeLoss()
 			c.stmts.clear()
 		}
@@ -94,6 +95,9 @@ func (c *Conn) applySettings() error {
 	}
 	return nil
 }
+
+// asNoted says whether SQLite's switches are just as we have set them. Only the deferral of keys goes off by itself.
+func (c *Conn) asNoted() bool { return c.db.Switches()|c.switches&core.DefersKeys == c.switches }
 
 // adoptSession gives the connection the session's switches and counts.
 func (c *Conn) adoptSession() error {

@@ -17,6 +17,9 @@ import (
 //   - Setting a switch, which the next stream sets for itself. No statement outlasts that.
 //   - Using a virtual table, unless that changes its settings. It is gone before another database is attached.
 //   - Parsing a schema. If that names a collation which doesn't exist, it must be the last one.
+//
+// In case something slips past that list, SQLite's own switches are compared with our notes whenever a statement
+// is kept, and whenever the connection returns to the pool.
 
 // sharedTables are the table-valued functions that SQLite registers when they are first used. Each
 // connection uses them as it opens, so that PRAGMA module_list doesn't tell who else has. The
@@ -66,5 +69,5 @@ func (c *Conn) scrub() bool {
 	if c.InTransaction() && c.safely(func() error { return c.exec(`ROLLBACK`) }) != nil {
 		return false
 	}
-	return !c.Reading()
+	return !c.Reading() && c.asNoted()
 }

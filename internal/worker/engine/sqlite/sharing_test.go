@@ -1,6 +1,8 @@
 package sqlite
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -144,6 +146,44 @@ func TestARowThatMisnamesItsObjectStaysWithItsDatabase(t *testing.T) {
 		on.Pages = fileOf(t, tables)
 		if got, err := tryOn(p, on, query); got != "right" {
 			t.Errorf("after a database with %s, another got %q, %v", row, got, err)
+		}
+	}
+}
+
+func TestAConnectionIsSharedOnlyWithTheSwitchesThatWeSet(t *testing.T) {
+	pages, limits := fileOf(t, `CREATE TABLE t(a)`), Limits{}.WithDefaults()
+	shared := func(use func(c *Conn) error) bool {
+		c, err := NewPool(t.TempDir(), 1<<30).OpenAlone(Binding{
+			Ctx: t.Context(), Pages: pages, Limits: &limits, TempBytes: new(atomic.Int64), Session: new(Session), Watcher: patient{},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		if err := use(c); err != nil {
+			t.Fatal(err)
+		}
+		return c.scrub()
+	}
+	for _, s := range switches {
+		slip := func(c *Conn, on bool) {
+			defer c.trust()()
+			_ = c.db.Exec(fmt.Sprintf("PRAGMA %s(%t).refused", s.pragma, on))
+		}
+		if !shared(func(c *Conn) error {
+			return errors.Join(c.runText(fmt.Sprintf("PRAGMA %s = %t", s.pragma, !s.on), nil), c.runText(`SELECT a FROM t`, nil))
+		}) {
+			t.Errorf("%s, as a stream sets it, closed the connection", s.pragma)
+		}
+		if shared(func(c *Conn) error { slip(c, !s.on); return nil }) {
+			t.Errorf("%s slipped through", s.pragma)
+		}
+		if shared(func(c *Conn) error {
+			slip(c, !s.on)
+			defer slip(c, s.on)
+			return c.runText(`SELECT 1 WHERE 0`, nil)
+		}) {
+			t.Errorf("a statement that was compiled under %s slipped through", s.pragma)
 		}
 	}
 }

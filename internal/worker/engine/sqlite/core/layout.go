@@ -11,6 +11,7 @@ const (
 	dbDatabases      = 16 // aDb, whose first is the main one
 	dbFlags          = 24 // mDbFlags
 	schemaKnown      = 16 // one of those
+	dbSwitches       = 32 // flags
 	dbAutocommit     = 81
 	dbFloatDigits    = 94
 	dbChanges        = 104

@@ -52,14 +52,49 @@ func (c *Conn) SetCaseSensitiveLike(on bool) {
 	if m.likeRules == 0 {
 		m.likeRules = m.newString("%_\x00\x00")
 	}
-	const ignoresCaseAt, caseSensitive, utf8 = 3, 0x8, 1
+	const ignoresCaseAt = 3
 	m.memory[m.likeRules+ignoresCaseAt] = byte(bit(!on))
-	name := m.newString("like")
 	for _, args := range []int32{2, 3} {
-		function := m._sqlite3FindFunction(m.db, name, args, utf8, 0)
+		function := m.like(args)
 		m.set32(function+functionData, m.likeRules)
 		m.set32(function+functionFlags, m.get32(function+functionFlags)&^caseSensitive|bit(on)*caseSensitive)
 	}
-	m.Xsqlite3_free(name)
 	m._sqlite3ExpirePreparedStatements(m.db, 0)
+}
+
+const caseSensitive = 0x8 // one of a function's flags
+
+// like returns the function of that name.
+func (m *machine) like(args int32) int32 {
+	const utf8 = 1
+	name := m.push()
+	defer m.pop()
+	copy(m.memory[name:], "like\x00")
+	return m._sqlite3FindFunction(m.db, name, args, utf8, 0)
+}
+
+// Switches has a bit for each [Option], and for each PRAGMA that is on or off. They are SQLite's own numbers, but for the last.
+type Switches uint64
+
+// The switches that a stream may set.
+const (
+	IgnoresChecks     Switches = 0x200
+	ReversesOrder     Switches = 0x1000
+	RecursiveTriggers Switches = 0x2000
+	ChecksKeys        Switches = 0x4000
+	AutomaticIndexes  Switches = 0x8000
+	DefersKeys        Switches = 0x80000
+	QueryOnly         Switches = 0x100000
+	LegacyAlter       Switches = 0x4000000
+	CaseSensitiveLike Switches = 1 << 63
+)
+
+// Switches returns those that are on, as SQLite itself has them.
+func (c *Conn) Switches() Switches {
+	m := &c.m
+	on := Switches(m.get64(m.db + dbSwitches))
+	if m.get32(m.like(2)+functionFlags)&caseSensitive != 0 {
+		on |= CaseSensitiveLike
+	}
+	return on
 }

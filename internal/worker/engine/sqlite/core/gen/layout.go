@@ -27,6 +27,7 @@ var witnesses = []witness{
 	{"_sqlite3ResetAllSchemasOfConnection", "$at = $databaseSchema; _: ... load32(v0+$dbDatabases); _ := load32(_+$at) ... $at = $at+$databaseSize"},
 	{"_sqlite3ResetAllSchemasOfConnection", "load32(v0+$dbFlags); store32(v0+$dbFlags, _&"},
 	{"Xsqlite3_txn_state", "<<4|$databaseBtree"},
+	{"Xsqlite3_db_config", "load64(v0+$dbSwitches)"},
 	{"Xsqlite3_get_autocommit", "mem[v0+$dbAutocommit]"},
 	{"Xsqlite3_changes64", "load64(v0+$dbChanges)"},
 	{"Xsqlite3_total_changes64", "load64(v0+$dbTotalChanges)"},
