@@ -19,7 +19,6 @@ const (
 
 var open = []bug{
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
-	{"alter-that-mentions-fixes-is-refused", always, 1, 3},
 	{"libsql-sync-of-busy-tenant-never-ends", always, 1, 8},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"stop-fails-socket-call-on-its-way", always, 1, 5},

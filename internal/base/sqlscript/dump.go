@@ -63,20 +63,12 @@ type word string
 // words returns up to the first n of a statement.
 func words(sql string, n int) (found []word) {
 	const longest = 1 << 20 // of a definition; rows may be far longer
-	joins := false          // a doubled quote ends one piece and starts the next
-	for rest := []byte(sql[:min(len(sql), longest, 256*n)]); len(rest) > 0; {
+	for rest := []byte(sql[:min(len(sql), longest, 256*n)]); len(rest) > 0 && len(found) < n; {
 		length, blank := sqltext.Piece(rest)
-		piece := word(rest[:length])
-		switch last := len(found) - 1; {
-		case blank:
-		case joins && found[last][0] == piece[0]:
-			found[last] += piece
-		case len(found) == n:
-			return found
-		default:
-			found = append(found, piece)
+		if !blank {
+			found = append(found, word(rest[:length]))
 		}
-		joins, rest = !blank && strings.IndexByte("\"'`", piece[0]) >= 0, rest[length:]
+		rest = rest[length:]
 	}
 	return found
 }

@@ -118,6 +118,17 @@ func Removes(sql []byte) bool {
 	return is(word, "delete") || is(word, "drop")
 }
 
+// NewName returns the name that an ALTER TABLE gives its table, or "".
+func NewName(sql []byte) string {
+	for t := (tokens{First(sql)}); t.finds("rename"); {
+		if Starts(t.rest, "to") {
+			t.next()
+			return Unquote(string(t.next()))
+		}
+	}
+	return ""
+}
+
 func (t *tokens) pragma() Kind {
 	name, sets := t.pragmaName()
 	if is(name, "optimize") || is(name, "incremental_vacuum") ||

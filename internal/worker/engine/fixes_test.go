@@ -77,3 +77,11 @@ func TestKeysComeOnlyWithAllOfATenantsContent(t *testing.T) {
 		s.want(`SELECT group_concat(name) FROM sqlite_schema`, "t")
 	}
 }
+
+func TestAnAlterTableMayMentionTheTableOfFixes(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), `CREATE TABLE t(v)`).stream()
+	s.script(`ALTER TABLE t ADD libsql_fixes_seen DEFAULT '_cf_PADDOCK_fixes'; ALTER TABLE t RENAME v TO libsql_fixes;
+		ALTER TABLE t RENAME TO libsql_fixes2; ALTER TABLE libsql_fixes2 RENAME TO rename`)
+	s.want(`; ALTER TABLE main.rename RENAME/**/TO'LIBSQL_fixes'; -- last`, "SQLITE_AUTH")
+}

@@ -165,3 +165,17 @@ func TestWaitingForTheTurnHasADeadline(t *testing.T) {
 		holder.script(`COMMIT`).want(count, "0")
 	})
 }
+
+func TestSQLThatNeverRunsKeepsToTheLimits(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), counter)
+	long := "SELECT" + strings.Repeat(" ", 1<<19) + "1"
+	_, err := tn.stream().try(append([]object{{"type": "store_sql", "sql_id": 1, "sql": long}}, slices.Repeat([]object{{"type": "describe", "sql_id": 1}}, 2049)...)...)
+	is(t, err, engine.ErrBadRequest)
+
+	tn.SetLimits(engine.Limits{SQLTime: time.Millisecond})
+	for _, result := range tn.stream().send(execute(endless+`SELECT max(i) FROM n`),
+		execute(`SELECT FROM`), object{"type": "describe", "sql": `SELECT 2`}, object{"type": "describe", "sql": long}) {
+		equal(t, result.String(), "SQL_TIMEOUT")
+	}
+}

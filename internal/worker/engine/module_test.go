@@ -36,3 +36,10 @@ func TestATableWhoseModuleIsMissingCanBeDropped(t *testing.T) {
 	tn.stream().want(left, "other_content")
 	tn.stream().script(`CREATE TABLE own(a)`).want(`PRAGMA integrity_check`, "ok")
 }
+
+func TestAModulesFunctionsOutlastTheLastVirtualTable(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), `CREATE VIRTUAL TABLE search USING fts5(words); CREATE TABLE plots(shape, area AS (GEOPOLY_area(shape)) STORED)`)
+	tn.stream().script(`DROP TABLE search`)
+	tn.stream().want(`INSERT INTO plots VALUES ('[[0,0],[1,0],[1,1],[0,0]]') RETURNING area`, "float:0.5")
+}

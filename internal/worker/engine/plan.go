@@ -48,7 +48,7 @@ func (r *run) makePlan() error {
 	return nil
 }
 
-// store does what a request has to do with the stored SQL, and returns how many bytes of SQL it then runs.
+// store does what a request has to do with the stored SQL, and returns how many bytes of SQL it then compiles.
 func (r *run) store(index int, req *hrana.Request) (size int) {
 	switch req.Type {
 	case hrana.Execute, hrana.Batch:
@@ -56,11 +56,9 @@ func (r *run) store(index int, req *hrana.Request) (size int) {
 			r.stored.resolve(&req.Steps[i].SQL)
 			size += len(req.Steps[i].SQL.Text)
 		}
-	case hrana.Sequence:
+	case hrana.Sequence, hrana.Describe:
 		r.stored.resolve(&req.SQL)
 		size = len(req.SQL.Text)
-	case hrana.Describe:
-		r.stored.resolve(&req.SQL)
 	case hrana.StoreSQL:
 		r.plan.stores = true
 		if err := r.stored.add(req.SQL); err != nil {

@@ -342,3 +342,11 @@ func TestATriggersUpsertReadsNoNameAsTextBeforeItsTableHasAKey(t *testing.T) {
 	s.want(`SELECT cents FROM total, sqlite_schema WHERE sql = ?`, "120", sound)
 	s.script(`DROP TABLE total; CREATE TABLE total(other UNIQUE, code UNIQUE, cents)`).want(`INSERT INTO sale VALUES (1)`, "SQLITE_ERROR")
 }
+
+func TestAViewThatIsTooLongToCheckCanBeDropped(t *testing.T) {
+	t.Parallel()
+	view := `CREATE VIEW long AS SELECT "id" IN (` + strings.Repeat("((((((((1)))))))),", 14000) + `1) FROM users;`
+	s := newTenant(t, newEngine(t), `PRAGMA foreign_keys=OFF; BEGIN TRANSACTION; CREATE TABLE users(id);`+view+`COMMIT`).stream()
+	s.want(`DROP TABLE users`, "SQLITE_ERROR")
+	s.script(`DROP VIEW long`).want(view, "SQLITE_ERROR")
+}

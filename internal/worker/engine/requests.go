@@ -128,6 +128,9 @@ type noRows struct{}
 func (noRows) Begin(hrana.Columns)     {}
 func (noRows) Row([]hrana.Value) error { return nil }
 
+// quickSQLBytes is how much SQL may be read before the first Tick looks at the time.
+const quickSQLBytes = 1 << 10
+
 // unusable says why sql can't be handed to SQLite, if it can't.
 func (r *run) unusable(sql hrana.SQL) error {
 	switch {
@@ -140,6 +143,8 @@ func (r *run) unusable(sql hrana.SQL) error {
 		return sqlite.NewError("SQL_NOT_FOUND", fmt.Sprintf("no SQL is stored as %d on this stream", sql.ID))
 	case int64(r.answer.Len()) > r.limits.ResultBytes && sqltext.Classify(sql.Text) != sqltext.Rollback:
 		return r.limits.ResultError() // names of columns fill an answer as well as rows do
+	case len(sql.Text) > quickSQLBytes && r.engine.now() > r.timeUpAt && sqltext.Classify(sql.Text) != sqltext.Rollback:
+		return r.limits.TimeError()
 	}
 	return nil
 }

@@ -39,11 +39,6 @@ func (s *steps) keysToDropped(stmt []byte) []key {
 	return slices.DeleteFunc(s.keys(), func(k key) bool { return !sameName(k.parent, table) })
 }
 
-// words returns a statement's tokens, without semicolons.
-func words(stmt []byte) []token {
-	return slices.DeleteFunc(lex(string(stmt)), func(t token) bool { return t.is(";") })
-}
-
 // lastTable returns the table whose name ends t, and whether that means one of the main database.
 func (s *steps) lastTable(t []token) (table string, inMain bool) {
 	table = t[len(t)-1].name()

@@ -45,6 +45,9 @@ func WatchNames(conn Conn, script []byte) (Names, error) {
 		n.exempt[d.String()] = true
 	}
 	for _, d := range users(all, going) {
+		if d.Type == "view" && slices.Contains(going, fold(d.Name)) && tooLong([]byte(d.SQL)) {
+			continue // or nothing could drop it
+		}
 		judged, err := JudgeQuotes(conn, []byte(d.SQL))
 		if _, hasText := QuotedText(err); err != nil && !hasText {
 			return n, err
@@ -106,9 +109,18 @@ func (s *steps) definitions(containing string) (all []Definition) {
 // users returns the definitions that have one of the names, or that of another which does.
 func users(all []Definition, names []string) (found []Definition) {
 	having := map[string][]int{}
+	for _, name := range names {
+		having[name] = nil
+	}
+	for _, d := range all {
+		having[fold(d.Name)] = nil
+	}
 	for i, d := range all {
-		for _, t := range lex(d.SQL) {
-			having[fold(t.name())] = append(having[fold(t.name())], i)
+		for t := range scan(d.SQL) {
+			word := fold(t.name())
+			if found, wanted := having[word]; wanted && (len(found) == 0 || found[len(found)-1] != i) {
+				having[word] = append(found, i)
+			}
 		}
 	}
 	seen := make([]bool, len(all))

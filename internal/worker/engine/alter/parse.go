@@ -1,6 +1,7 @@
 package alter
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -33,15 +34,51 @@ func fold(name string) string {
 
 func sameName(a, b string) bool { return fold(a) == fold(b) }
 
-func lex(sql string) (tokens []token) {
-	for at, text := 0, []byte(sql); at < len(sql); {
-		n, blank := sqltext.Piece(text[at:])
-		if !blank {
-			tokens = append(tokens, token{sql[at : at+n], at, at + n})
+// scan yields the tokens of sql.
+func scan(sql string) iter.Seq[token] {
+	return func(yield func(token) bool) {
+		for at, text := 0, []byte(sql); at < len(sql); {
+			n, blank := sqltext.Piece(text[at:])
+			if !blank && !yield(token{sql[at : at+n], at, at + n}) {
+				return
+			}
+			at += n
 		}
-		at += n
+	}
+}
+
+// lex returns them all, which takes up to 32 times the text's size. SQL from a request must not be tooLong.
+func lex(sql string) []token {
+	return slices.AppendSeq(make([]token, 0, count([]byte(sql))), scan(sql))
+}
+
+func count(sql []byte) (tokens int) {
+	for len(sql) > 0 {
+		n, blank := sqltext.Piece(sql)
+		if sql = sql[n:]; !blank {
+			tokens++
+		}
 	}
 	return tokens
+}
+
+// maxTokens bounds a definition that is taken apart here, in memory that no limit of the tenant's counts.
+const maxTokens = 250_000
+
+func tooLong(stmt []byte) bool { return len(stmt) > maxTokens && count(stmt) > maxTokens }
+
+// words returns a statement's first tokens, without semicolons. No valid DROP or PRAGMA has more.
+func words(stmt []byte) (first []token) {
+	const most = 16
+	for t := range scan(string(stmt)) {
+		if len(first) == most {
+			break
+		}
+		if !t.is(";") {
+			first = append(first, t)
+		}
+	}
+	return first
 }
 
 // item returns the tokens up to the end of one in a list.
@@ -75,7 +112,7 @@ type Statement struct {
 // Parse returns the statement that sql is. Anything else is SQLite's to run or to refuse.
 func Parse(text []byte) (s Statement, ok bool) {
 	stmt, rest := sqltext.Cut(text)
-	if !sqltext.Starts(stmt, "alter", "table") || sqltext.Classify(rest) != sqltext.Empty {
+	if !sqltext.Starts(stmt, "alter", "table") || sqltext.Classify(rest) != sqltext.Empty || tooLong(stmt) {
 		return s, false
 	}
 	sql := string(stmt)

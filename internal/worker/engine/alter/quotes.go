@@ -33,7 +33,14 @@ func AsText(stmt, word string) string {
 }
 
 // QuotesWords says whether a statement has a word in double quotes.
-func QuotesWords(stmt string) bool { return slices.ContainsFunc(lex(stmt), token.doubleQuoted) }
+func QuotesWords(stmt string) bool {
+	for t := range scan(stmt) {
+		if t.doubleQuoted() {
+			return true
+		}
+	}
+	return false
+}
 
 // StoresExpressions says whether a statement may put into the schema what SQLite doesn't check: a view, a trigger, a column or a constraint.
 func StoresExpressions(sql []byte) bool {
@@ -58,6 +65,12 @@ func judgeWords(conn Conn, sql []byte, atRisk func(word string) bool) ([]byte, e
 		return sql, nil
 	}
 	s, stmt := steps{conn: conn}, string(first)
+	if !QuotesWords(stmt) {
+		return first, nil
+	} else if tooLong(first) {
+		s.refuse("a definition with words in double quotes may have at most %d tokens, and this one has more: %.60s", maxTokens, stmt)
+		return sql, s.err
+	}
 	var parts []part
 	switch t := lex(stmt); {
 	case t[1].is("table"):

@@ -12,6 +12,7 @@ func FuzzJudgeQuotes(f *testing.F) {
 	for _, sql := range []string{
 		`CREATE VIEW IF NOT EXISTS main.v AS SELECT "a""b"`, `ALTER TABLE "t" ADD COLUMN`, `ALTER TABLE main."t" ADD COLUMN`, `ALTER TABLE t ADD "c" CHECK ("`,
 		`CREATE TRIGGER t INSERT ON "u" WHEN new."a" BEGIN SELECT RAISE(ABORT, "a" || "b"); END`, `CREATE TRIGGER "`, `CREATE VIEW v AS "a`,
+		`CREATE TRIGGER t INSERT ON u BEGIN INSERT INTO "v" AS w VALUES (1) ON CONFLICT DO UPDATE SET "a" = excluded."a"; END`,
 	} {
 		f.Add(sql)
 	}

@@ -40,7 +40,7 @@ func Restored(conn Conn) (restored []Definition, _ error) {
 
 func ownText(sql string) string {
 	var marked []token
-	for _, t := range lex(sql) {
+	for t := range scan(sql) {
 		if t.text[0] == '`' && strings.HasSuffix(sql[:t.from], wasQuoted) {
 			t.from -= len(wasQuoted)
 			marked = append(marked, t)

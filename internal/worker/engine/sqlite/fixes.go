@@ -1,7 +1,6 @@
 package sqlite
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 
@@ -18,6 +17,10 @@ import (
 // Without its key a fix would apply again, and with a false one never. So under [Binding.GuardsFixes], keys come only with
 // all of a database's content, as a dump's do, and never go. A table of keys that is dropped just takes its other name.
 var FixTables = [2]string{"libsql_fixes", "_cf_PADDOCK_fixes"}
+
+func fixTableIndex(name string) int {
+	return slices.IndexFunc(FixTables[:], func(table string) bool { return strings.EqualFold(name, table) })
+}
 
 // NewFixTable returns the name that a database's first fix gives the table.
 func NewFixTable() string {
@@ -63,7 +66,7 @@ func (c *Conn) authorizeFixes(s *stmt, action core.Action, name, arg, database s
 	}
 	s.fixes.creates = s.fixes.creates || action == core.CreateTable || action == core.CreateVirtualTable
 	s.fixes.alters = s.fixes.alters || action == core.AlterTable
-	i := slices.IndexFunc(FixTables[:], func(table string) bool { return strings.EqualFold(name, table) })
+	i := fixTableIndex(name)
 	s.fixes.changes = s.fixes.changes || i >= 0
 	switch {
 	case i < 0 || c.guard.ownsFixes || s.fixes.creates: // admitFixes judges the last
@@ -88,9 +91,8 @@ func (c *Conn) admitFixes(s *stmt, sql []byte) error {
 		}
 		c.guard.ownsFixes = len(found) == 0
 	}
-	named := func(table string) bool { return bytes.Contains(bytes.ToLower(sql), []byte(strings.ToLower(table))) }
 	// The authorizer isn't told a table's new name.
-	if (s.fixes.changes || s.fixes.alters && slices.ContainsFunc(FixTables[:], named)) && c.guardsFixes() {
+	if (s.fixes.changes || s.fixes.alters && fixTableIndex(sqltext.NewName(sql)) >= 0) && c.guardsFixes() {
 		return errFixTable
 	}
 	return nil

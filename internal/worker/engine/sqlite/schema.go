@@ -24,7 +24,7 @@ type Schema struct {
 	sum     fingerprint // of what it says, and not of where its tables lie
 	cookie  uint32
 	layout  layout
-	virtual bool // it may have virtual tables
+	virtual bool // it may have virtual tables, or call their modules' functions
 	stale   bool // see Stale
 
 	catalog    *core.Catalog // nil if only SQLite can read it; then no other Schema has this sum
@@ -155,7 +155,7 @@ func (s *Schema) add(row record) bool {
 	s.catalog.Roots = append(s.catalog.Roots, uint32(root))
 
 	virtual := core.IsVirtual(kind, sql)
-	s.virtual = s.virtual || virtual
+	s.virtual = s.virtual || virtual || callsModule(sql)
 	if which := slices.Index([]string{"sqlite_stat1", "sqlite_stat4"}, name); which >= 0 && kind == "table" {
 		s.statistics = cmp.Or(s.statistics, new(statistics))
 		s.statistics.roots[which], s.catalog.Analyzed = uint32(root), true

@@ -129,6 +129,9 @@ func (c *Conn) compile(sql []byte, kind sqltext.Kind, shared bool) (*stmt, error
 	s.adds = kind.Writes() && !sqltext.Removes(sql)
 	s.ownPragma, s.ownArgument = sqltext.PragmaOf(sql)
 	c.guard.running = s
+	if err := c.tick(); err != nil { // it may never come to a step
+		return nil, err
+	}
 	if c.marked() && !c.whole {
 		if err := c.parseWhole(); err != nil {
 			return nil, err

@@ -17,6 +17,12 @@ func (c *Conn) extend() error {
 	return err
 }
 
+// callsModule says whether sql may call one of the functions that come with the modules, and work without a virtual table.
+func callsModule(sql string) bool {
+	sql = strings.ToLower(sql)
+	return strings.Contains(sql, "geopoly_") || strings.Contains(sql, "rtreenode") || strings.Contains(sql, "rtreedepth") || strings.Contains(sql, "fts5_")
+}
+
 // extendFor calls extend if schema needs that.
 func (c *Conn) extendFor(schema *Schema) error {
 	if !schema.virtual {
