@@ -11,6 +11,20 @@ type Migration struct {
 	Only   *Audience `json:"only,omitempty"`   // if set, other tenants take neither it nor any later one
 }
 
+// AddMigrations is the body of POST /v1/migrations. It adds all of its migrations, or none.
+type AddMigrations struct {
+	Migration
+	Then []Migration `json:"then,omitempty"` // those that follow it
+	Baseline
+}
+
+// A Baseline says what becomes of the tenants that came from elsewhere before their group had migrations, and whose
+// tables leave in doubt whether they have the first. With neither field, such a tenant makes the adding of the first fail.
+type Baseline struct {
+	Has  string `json:"has,omitempty"`  // the last migration that they all have, or HasNone
+	Hold bool   `json:"hold,omitempty"` // each is held until it is released
+}
+
 // An Amendment is the body of PUT /v1/migrations/{name}, which replaces a migration's SQL.
 type Amendment struct {
 	Name string  `json:"name,omitempty"` // if given, the same as in the path
@@ -33,6 +47,8 @@ type TakerList struct {
 	OpenWaiting int `json:"open_waiting,omitempty"`
 	// Templates, on the last page, are those whose tenants start out with the migration.
 	Templates []string `json:"templates,omitempty"`
+	// Deleted are the deleted tenants that would come back with the migration. One may be on two pages.
+	Deleted []Taker `json:"deleted,omitempty"`
 }
 
 // A Taker is a tenant that has a migration, or else is held just before it, or is an import that may have it.
@@ -43,7 +59,7 @@ type Taker struct {
 	Held   Hold   `json:"held,omitempty"`
 }
 
-// A Rollout answers the calls that change the migrations: the two above, POST /v1/migrations/sweep,
+// A Rollout answers the calls that change the migrations: adding, amending, setting an audience, POST /v1/migrations/sweep,
 // and POST /v1/migrations/{name}/pause, /stay, /resume and /retry. They wait a few seconds for it to be empty.
 type Rollout struct {
 	OpenWaiting int      `json:"open_waiting"`             // open tenants whose turn hasn't come yet

@@ -49,6 +49,7 @@ Each group of tenants has its own migrations. Without --group, a command is abou
 func (m migrator) add() *cobra.Command {
 	var name string
 	var paused bool
+	var baseline api.Baseline
 	var audience func() *api.Audience
 	cmd := m.command(&cobra.Command{
 		Use:   "add FOLDER|FILE...",
@@ -58,7 +59,10 @@ folder. Numbered ones go in the order of their numbers, and others in the order 
 with the same SQL is left alone, so a deploy script can add a whole folder each time.
 
 The layouts of Atlas, dbmate, diesel, Drizzle, Flyway, golang-migrate, goose, Prisma and sqlx work as
-they are. Files and halves of files that undo a migration are left out.`,
+they are. Files and halves of files that undo a migration are left out. It adds all of the others, or none.
+
+A group's first migrations are refused if a tenant that was imported, or migrated by another tool, may have some of
+them already and its tables don't say. Then give --has or --hold, which concern only such tenants.`,
 		Example: `  paddock migrate add migrations
   echo 'ALTER TABLE entries ADD COLUMN due INTEGER' | paddock migrate add - --name due-dates`,
 	}, func(cmd *cobra.Command, c *client.Client, paths []string) error {
@@ -66,20 +70,19 @@ they are. Files and halves of files that undo a migration are left out.`,
 		if err != nil {
 			return err
 		}
+		all := make([]api.Migration, len(files))
 		for i, file := range files {
-			migration := api.Migration{Name: file.Name, SQL: file.SQL, Paused: paused, Only: audience()}
-			add := func() error { return m.call(cmd.Context(), c, http.MethodPost, "", migration, nil) }
-			if err := makingGroup(cmd, c, *m.group, add); err != nil {
-				if i > 0 {
-					cmd.PrintErrf("The migrations up to %s are stored, and tenants take them. It stopped at %s.\n", files[i-1].Name, file.Name)
-				}
-				return err
-			}
+			all[i] = api.Migration{Name: file.Name, SQL: file.SQL, Paused: paused, Only: audience()}
+		}
+		order := api.AddMigrations{Migration: all[0], Then: all[1:], Baseline: baseline}
+		add := func() error { return m.call(cmd.Context(), c, http.MethodPost, "", order, nil) }
+		if err := makingGroup(cmd, c, *m.group, add); err != nil {
+			return err
 		}
 		if err = m.follow(cmd, c); err == nil && !paused && audience() == nil {
 			err = m.checkReleased(cmd, c, files)
 		}
-		if err != nil && len(files) > 0 {
+		if err != nil {
 			cmd.PrintErrf("The migrations up to %s are stored, and every tenant that can take them does. Nothing is undone.\n", files[len(files)-1].Name)
 		}
 		return err
@@ -87,6 +90,9 @@ they are. Files and halves of files that undo a migration are left out.`,
 	audience = addAudienceFlags(cmd)
 	cmd.Flags().StringVar(&name, "name", "", "the migration's `name`, instead of its file's")
 	cmd.Flags().BoolVar(&paused, "paused", false, "hold it until 'paddock migrate resume'")
+	cmd.Flags().StringVar(&baseline.Has, "has", "", "the last `migration` that the tenants in doubt have already, or 'none'")
+	cmd.Flags().BoolVar(&baseline.Hold, "hold", false, "hold each tenant in doubt until 'paddock migrate release'")
+	cmd.MarkFlagsMutuallyExclusive("has", "hold")
 	return cmd
 }
 

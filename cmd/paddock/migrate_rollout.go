@@ -48,9 +48,9 @@ func (m migrator) rollOut() *cobra.Command {
 	})
 }
 
-// takersOf returns the tenants that have a migration, and those that are held before it. It notes the templates that have it.
+// takersOf returns the tenants that have a migration, and those that are held before it. It notes the templates and the deleted tenants that have it.
 func (m migrator) takersOf(cmd *cobra.Command, c *client.Client, name string) (took, held []api.Taker, waiting int, _ error) {
-	ctx, took := cmd.Context(), []api.Taker{}
+	ctx, took, noted := cmd.Context(), []api.Taker{}, map[string]bool{}
 	for after, more := "", true; more; more = after != "" {
 		var page api.TakerList
 		if err := m.call(ctx, c, http.MethodGet, "/"+url.PathEscape(name)+"/tenants?after="+url.QueryEscape(after), nil, &page); err != nil {
@@ -69,9 +69,23 @@ func (m migrator) takersOf(cmd *cobra.Command, c *client.Client, name string) (t
 		if len(page.Templates) > 0 {
 			cmd.PrintErrf("New tenants of these templates start out with %s as it was when they were made: %s\n", name, strings.Join(page.Templates, ", "))
 		}
+		for _, t := range page.Deleted {
+			if !noted[t.ID] {
+				noted[t.ID] = true
+				cmd.PrintErrln(deletedNote(t, name))
+			}
+		}
 		after, waiting = page.Next, max(waiting, page.OpenWaiting)
 	}
 	return took, held, waiting, nil
+}
+
+func deletedNote(t api.Taker, name string) string {
+	note := fmt.Sprintf("The deleted tenant %s keeps %s as it took it, and so does an undelete.", t.Tenant, name)
+	if t.TXID == 0 {
+		return note
+	}
+	return note + fmt.Sprintf(" To get it back as it was just before: `paddock tenant undelete %s --id %s --at-txid %d`.", t.Tenant, t.ID, t.TXID-1)
 }
 
 func (m migrator) tenants() *cobra.Command {
@@ -128,7 +142,8 @@ func (u *undoing) look(ctx context.Context, c *client.Client) error {
 	case now.ID != u.ID:
 		return errors.New("it was deleted, and another tenant has its name")
 	case u.TXID == 0:
-		return errors.New("its commit of the migration isn't known, as in a copy or after a skip: undo it with SQL, or restore to a time")
+		return errors.New("its commit of the migration isn't known, as in a copy or after a skip, so it keeps counting it, " +
+			"and will never take an amended one. Undo it with SQL, and then run the amended SQL on it yourself")
 	}
 	u.undoes(now.TXID)
 	return nil
@@ -260,7 +275,7 @@ and refuse writes until then, or until 'paddock migrate pause NAME --stay'.`,
 				"Until then, tenants without it refuse writes. If the application is rolled back too, `paddock migrate pause %[1]s --stay` ends that.\n", name)
 		})
 		if failed > 0 {
-			return fmt.Errorf("%d tenants may still have the migration: running this again tries only those", failed)
+			return fmt.Errorf("%d tenants may still have the migration, and those take no amendment of it: running this again tries only those", failed)
 		}
 		return err
 	})

@@ -187,7 +187,7 @@ func (w *worker) openData(context.Context) (err error) {
 		w.tasks.Go(func() { keeper.followHeap(w.ctx, w.engine.CountUnclaimed) })
 	}
 	w.provisioner = provision.New(w.storage, w.pages, temp, w.engine.Check)
-	w.provisioner.Editor, w.provisioner.Admit = w.engine, tenant.CheckOrigin(w.engine)
+	w.provisioner.Editor, w.provisioner.Admit = w.engine, tenant.CheckOrigin(w.engine, w.records)
 	return nil
 }
 

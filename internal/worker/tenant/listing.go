@@ -8,6 +8,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/history"
@@ -20,14 +21,23 @@ func MendList(ctx context.Context, e *engine.Engine, content *pages.Snapshot, pl
 }
 
 // CheckOrigin returns what refuses an import of another group's file, unless the importer has said which migrations it has.
-func CheckOrigin(e *engine.Engine) func(context.Context, *io.SectionReader, api.Import) error {
+// Then it refuses a file that lists more.
+func CheckOrigin(e *engine.Engine, records *cluster.Records) func(context.Context, *io.SectionReader, api.Import) error {
 	return func(ctx context.Context, file *io.SectionReader, how api.Import) (refusal error) {
-		if how.Has != "" || how.Branch {
+		if how.Branch {
 			return nil
+		}
+		check := func(q migrate.Query) error { return migrate.CheckOrigin(q, how.Group) }
+		if how.Has != "" {
+			plan, err := migrate.NamedPlan(records.Current(), how.Group)
+			if err != nil {
+				return err
+			}
+			check = func(q migrate.Query) error { return plan.CheckHas(q, how.Has) }
 		}
 		// A file that can't be read is left to its check. If it passes that, its writer looks at the list again.
 		_, _ = e.Edit(ctx, file, func(query func(string) ([][]any, error)) error {
-			refusal = migrate.CheckOrigin(query, how.Group)
+			refusal = check(query)
 			return nil
 		})
 		return refusal
@@ -44,7 +54,7 @@ func (h *Host) Inspect(ctx context.Context, name string, head lease.Head, plan *
 	content := db.Snapshot()
 	defer content.Release()
 	_, err = h.cfg.Engine.Edit(ctx, content.Reader(ctx), func(query func(string) ([][]any, error)) (err error) {
-		at, err = plan.Locate(query, at)
+		at, err = plan.Look(query, h.Progress(head), head)
 		if _, spoilt := errors.AsType[*hrana.Error](err); spoilt { // so it will take no step
 			return nil
 		}

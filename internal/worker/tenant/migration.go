@@ -295,7 +295,7 @@ func (t *tenant) inTurn(ctx context.Context, d *data, fn func(*engine.Script, *m
 
 // look notes what the tenant's tables add to its progress, and returns that. It needs the write turn.
 func (t *tenant) look(d *data, s *engine.Script, plan *migrate.Plan) (migrate.Progress, error) {
-	at, err := plan.Locate(queryOf(s), t.settings.Load().Migration)
+	at, err := plan.Look(queryOf(s), t.settings.Load().Migration, t.tenure.Head())
 	if err == nil {
 		err = t.noteProgress(d, at)
 	}

@@ -43,6 +43,8 @@ func obey(ctx context.Context, a *attempt) (call.Answer, error) {
 			return err
 		})
 		result = t.migrationResult()
+	case order.Foresee != nil:
+		result, err = a.foresee(ctx, order.Foresee)
 	case order.Tell:
 		waiting := t.awaitsMigration() // first, so that the progress has what it waited for
 		result = migrate.Told{Progress: t.settings.Load().Migration, Waiting: waiting}
@@ -55,6 +57,16 @@ func obey(ctx context.Context, a *attempt) (call.Answer, error) {
 	t.sleepSoonIfUnused()
 	body, err := json.Marshal(result)
 	return call.Answer{Route: t.tenure.Route(), Body: body}, err
+}
+
+// foresee looks at the tenant's tables as if a plan were in force, and notes nothing.
+func (a *attempt) foresee(ctx context.Context, plan *migrate.Plan) (told migrate.Told, err error) {
+	plan.Group = a.t.member.Group
+	_, err = a.d.sql.Errand(ctx, &engine.Request{ReadOnly: true}, func(s *engine.Script) (err error) {
+		told.Progress, err = plan.Look(queryOf(s), a.t.settings.Load().Migration, a.t.tenure.Head())
+		return err
+	}, nil)
+	return told, err
 }
 
 // steer skips or releases, if the order says so, and then brings the tenant up to the plan.

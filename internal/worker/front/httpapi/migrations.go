@@ -4,8 +4,12 @@ import (
 	"context"
 	"net/http"
 
+	"paddock/api"
 	"paddock/internal/worker/tenant/migrate"
 )
+
+// maxFolder has room for all of a group's migrations, however their JSON is escaped.
+const maxFolder = 8 * migrate.MaxSQL
 
 func (s *Server) migrationRoutes() {
 	s.inGroup("GET /v1/migrations", func(m *migrate.Fleet) bodyHandler {
@@ -14,7 +18,16 @@ func (s *Server) migrationRoutes() {
 			return w.reply(http.StatusOK, status, err)
 		})
 	}, "after")
-	s.inGroup("POST /v1/migrations", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusCreated, unnamed(m.Add)) })
+	s.inGroup("POST /v1/migrations", func(m *migrate.Fleet) bodyHandler {
+		return func(w *exchange, r *http.Request) error {
+			var order api.AddMigrations
+			if err := w.decodeUpTo(r, &order, maxFolder); err != nil {
+				return err
+			}
+			rollout, err := m.Add(r.Context(), order)
+			return w.reply(http.StatusCreated, rollout, err)
+		}
+	})
 	s.inGroup("POST /v1/migrations/dry-run", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, unnamed(m.DryRun)) })
 	s.inGroup("POST /v1/migrations/sweep", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, unnamed(m.Sweep)) })
 	s.inGroup("POST /v1/migrations/release", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, unnamed(m.Release)) })

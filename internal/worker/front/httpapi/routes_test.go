@@ -32,7 +32,7 @@ var fieldsOf = map[string]string{
 	"POST /v1/tenants/{name}/cancel":   "id all",
 	"PUT /v1/tokens/named/{name}":      "name scopes",
 	"PUT /v1/groups/{name}":            "unless_similar",
-	"POST /v1/migrations":              "name sql paused only",
+	"POST /v1/migrations":              "name sql paused only then has hold",
 	"POST /v1/migrations/dry-run":      "sql then tenants sample",
 	"POST /v1/migrations/sweep":        "per_s",
 	"POST /v1/migrations/release":      "tenant has stay",

@@ -2,40 +2,9 @@ package migrate
 
 import (
 	"context"
-	"time"
 
 	"paddock/api"
-	"paddock/internal/base/fault"
 )
-
-// Add appends a migration to the plan.
-func (f *Fleet) Add(ctx context.Context, m api.Migration) (api.Rollout, error) {
-	if !m.Added.IsZero() {
-		return api.Rollout{}, api.Errorf(api.BadRequest, `leave out "added", which the cluster sets`)
-	}
-	m.Added = fault.Now().UTC().Truncate(time.Second)
-	ctx, cancel := context.WithTimeout(ctx, storageWait)
-	defer cancel()
-	if err := f.checkMembers(ctx, m.Only); err != nil {
-		return api.Rollout{}, err
-	}
-	record, err := freshRecord(ctx, f.Records)
-	if err != nil {
-		return api.Rollout{}, err
-	}
-	var plan *Plan
-	rollout, err := f.change(ctx, func(p *Plan) error {
-		plan = p
-		if err := f.checkMeant(record, p, m); err != nil {
-			return err
-		}
-		return p.add(m)
-	})
-	if err == nil {
-		rollout.HeldBy = plan.holder(m.Name, rollout.FailedEverywhere)
-	}
-	return rollout, err
-}
 
 // Amend replaces a migration's SQL for the tenants that haven't taken it, and retries those on
 // which it failed. With empty SQL, they take it without any change.

@@ -11,6 +11,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
+	"paddock/internal/worker/tenant/deleted"
 )
 
 // maxAudience bounds the tenants that a step lists, since every worker keeps a copy.
@@ -91,9 +92,20 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 
 	var entries []storage.Entry
 	templates := f.templates(plan)
+	noteDeleted := func(e storage.Entry) {
+		if at, _ := templates.complete(ctx, e, f.Local.Progress(e.Head)); at.Has(step) { // as in [templates.having]
+			list.Deleted = append(list.Deleted, api.Taker{Tenant: e.Name, ID: e.Head.Tenant.String(), TXID: uint64(at.TookAt(step))})
+		}
+	}
 	for inTime, more := within(surveyTime), true; more; more = after != "" && inTime() && len(list.Tenants) < 10*listPage {
 		entries = entries[:0]
-		after, err = f.each(ctx, after, func() bool { return false }, func(e storage.Entry) { entries = append(entries, e) })
+		after, err = f.eachHead(ctx, after, func() bool { return false }, func(e storage.Entry) {
+			if e.Head.Exists() {
+				entries = append(entries, e)
+			} else if deleted.Pending(e.Head) {
+				noteDeleted(e)
+			}
+		})
 		if err != nil {
 			return list, err
 		}
@@ -114,10 +126,31 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 			list.Tenants = append(list.Tenants, taker)
 		}
 	}
-	if list.Next = after; after == "" {
-		list.Templates, err = templates.having(ctx, step)
+	if list.Next = after; after != "" {
+		return list, nil
 	}
+	if err := f.eachDeleted(ctx, noteDeleted); err != nil { // after the tombstones, from which the records are made
+		return list, err
+	}
+	list.Templates, err = templates.having(ctx, step)
 	return list, err
+}
+
+// eachDeleted calls visit for the plan's deleted tenants that have a record, with the heads that they had.
+func (f *Fleet) eachDeleted(ctx context.Context, visit func(storage.Entry)) error {
+	for e, err := range storage.Scan(ctx, f.Storage, deleted.Prefix) {
+		var kept deleted.Tenant
+		if err == nil {
+			kept, err = deleted.Read(e.Name, e.Head)
+		}
+		if err != nil {
+			return api.Errorf(api.Unavailable, "listing deleted tenants: %v", err)
+		}
+		if f.follows(kept.Head) {
+			visit(storage.Entry{Name: kept.Name, Head: kept.Head})
+		}
+	}
+	return nil
 }
 
 // exactProgress asks the writer of each tenant that is open, since its log may be ahead of its head. A poll of

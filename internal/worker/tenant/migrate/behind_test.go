@@ -28,17 +28,17 @@ func TestWhichTenantsAreBehind(t *testing.T) {
 		}
 	}
 	ctx := t.Context()
-	if _, err := p.Add(ctx, api.Migration{Name: "one", SQL: "SELECT 1"}); err != nil {
+	if _, err := p.Add(ctx, api.AddMigrations{Migration: api.Migration{Name: "one", SQL: "SELECT 1"}}); err != nil {
 		t.Fatal(err)
 	}
-	expect(p.Add(ctx, api.Migration{Name: "two", SQL: "SELECT 2", Paused: true}))("-BB--B")
+	expect(p.Add(ctx, api.AddMigrations{Migration: api.Migration{Name: "two", SQL: "SELECT 2", Paused: true}}))("-BB--B")
 	p.reports(func() int { return 1 })
 	expect(p.Resume(ctx, "two"))("-BBB-B")
 	expect(p.Pause(ctx, "two"))("-BB--B") // before its rollout had ended
 	p.reports(func() int { return 0 })
 	expect(p.Resume(ctx, "two"))("-BBB-B")
 	expect(p.Pause(ctx, "two"))("BBBB-B")
-	expect(p.Add(ctx, api.Migration{Name: "three", SQL: "SELECT 3"}))("BBBB-B")
+	expect(p.Add(ctx, api.AddMigrations{Migration: api.Migration{Name: "three", SQL: "SELECT 3"}}))("BBBB-B")
 	expect(p.Stay(ctx, "two"))("-----B")
 	expect(p.Retry(ctx, "two"))("-----B")
 	expect(p.Resume(ctx, "two"))("-BBBBB") // the third is more than it stays behind
@@ -49,7 +49,7 @@ func TestAPauseThatOvertakesAPromiseForgetsNothing(t *testing.T) {
 	t.Parallel()
 	p := newPolled(t)
 	p.reports(func() int { return 1 })
-	_, err := p.Add(t.Context(), api.Migration{Name: "one", SQL: "SELECT 1"})
+	_, err := p.Add(t.Context(), api.AddMigrations{Migration: api.Migration{Name: "one", SQL: "SELECT 1"}})
 	told, _ := ReadPlan(p.Records.Current().Migrations)
 	if err == nil {
 		_, err = p.Pause(t.Context(), "one")

@@ -18,10 +18,12 @@ const (
 	flagUnsure    = 8
 	flagAhead     = 16
 	flagPinned    = 32
+
+	originShift = 6 // release 0.4.0 ignores these two bits
 )
 
 func (s Standing) append(b []byte) []byte {
-	flags := byte(s.basis)
+	flags := byte(s.basis) | byte(s.origin)<<originShift
 	if s.unvouched {
 		flags |= flagUnvouched
 	}
@@ -47,6 +49,7 @@ func (s Standing) append(b []byte) []byte {
 func readStanding(r *wire.Reader) Standing {
 	level, flags := readLevel(r), r.Byte()
 	s := Standing{Level: level, basis: basis(flags & basisMask), unvouched: flags&flagUnvouched != 0, unsure: flags&flagUnsure != 0}
+	s.origin = origin(flags >> originShift)
 	if flags&flagAhead != 0 {
 		s.ahead = steps(r.Text())
 	}

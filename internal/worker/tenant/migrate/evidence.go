@@ -186,6 +186,7 @@ func readLastVersion(p *Plan, t tool, rows []row) reading {
 
 // evidence is what all of a database's tables say of a plan.
 type evidence struct {
+	tables []row
 	none   bool // it has no table, or its list says that it has no step
 	listed []row
 	// altered means that the tenant's own SQL has changed the list, which then shows nothing as applied.
@@ -193,7 +194,11 @@ type evidence struct {
 	foreign string // the other group that its list is of; no table then shows anything as applied
 	list    reading
 	tools   []reading
+	// unfinished means that some tool has begun a migration, and not ended it.
+	unfinished bool
 }
+
+const readingLists = "reading " + listTable + ", or another tool's list"
 
 var listTool = tool{table: listTable, keys: named("")}
 
@@ -210,12 +215,13 @@ func (p *Plan) readEvidence(q Query, withList bool) (e evidence, _ error) {
 	if err != nil {
 		return e, err
 	}
-	e.none = len(tables) == 0 || hasKey(e.listed, p.beforeRow())
+	e.tables, e.none = tables, len(tables) == 0 || hasKey(e.listed, p.beforeRow())
 	for _, t := range tools {
 		if !hasKey(tables, t.table) {
 			continue
 		}
 		rows, err := q.rows(t.rows)
+		e.unfinished = e.unfinished || slices.ContainsFunc(rows, func(r row) bool { return !r.ended })
 		failure, failed := errors.AsType[*hrana.Error](err)
 		switch {
 		case failed && strings.HasPrefix(failure.Message, "no such column"): // the table is another tool's
@@ -242,7 +248,7 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 	}
 	e, err := p.readEvidence(q, at.basis == byTables || at.basis == byOldCount)
 	if err != nil {
-		return at, during("reading "+listTable+", or another tool's list", err)
+		return at, during(readingLists, err)
 	}
 	counted := at.Level
 	e.altered = at.altered(e.listed)
@@ -265,7 +271,7 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 		}
 	}
 	at.unvouched = at.unvouched && (at.unsure || at.Level == 0 && !e.none)
-	return at, nil
+	return p.settle(e, at)
 }
 
 // adopt counts the steps that the tables show.
@@ -332,6 +338,9 @@ func (p *Plan) doubt(e evidence, at Progress, counted int) string {
 		case r.shows.end() > at.Level:
 			return r.table + " has later migrations, and lacks " + next.Name
 		}
+	}
+	if at.origin == elsewhere && !e.none {
+		return "it has tables from elsewhere, and no list that Paddock can read says whether it has " + next.Name
 	}
 	return ""
 }

@@ -61,6 +61,9 @@ func PlanOf(r *cluster.Record, group string) (*Plan, error) {
 	return plan, err
 }
 
+// NamedPlan is [PlanOf] for a name as users give it.
+func NamedPlan(r *cluster.Record, name string) (*Plan, error) { return PlanOf(r, storedName(name)) }
+
 // Plans returns the plans of all groups, the default one's first. It leaves out any that can't be read, which is logged when it comes.
 func Plans(r *cluster.Record) (plans []*Plan) {
 	for _, group := range groupsOf(r) {

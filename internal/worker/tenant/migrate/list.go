@@ -148,6 +148,11 @@ func (p *Plan) Mend(q Query, at Progress) error {
 	if err == nil {
 		at, err = p.Locate(q, at)
 	}
+	if err == nil && p.mayCover(at) { // which only its writer can tell
+		var e evidence
+		e, err = p.readEvidence(q, true)
+		at.unsure = at.unsure || p.hasUnreadList(e)
+	}
 	if _, spoilt := errors.AsType[*hrana.Error](err); spoilt {
 		return nil
 	} else if err != nil {

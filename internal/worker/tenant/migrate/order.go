@@ -16,6 +16,7 @@ type Order struct {
 	Release *api.ReleaseMigrations `json:"release,omitempty"`
 	Examine bool                   `json:"examine,omitempty"` // only read its tables
 	Tell    bool                   `json:"tell,omitempty"`    // only answer with a Told
+	Foresee *Plan                  `json:"foresee,omitempty"` // only answer with the Told that a look would give under this plan
 	DryRun  string                 `json:"dry_run,omitempty"` // SQL to run and drop
 	Then    []string               `json:"then,omitempty"`    // more, with DryRun
 	// Group is the one that the tenant must be in. Its name may have passed to a tenant of another.
@@ -30,7 +31,7 @@ type Told struct {
 	Waiting  bool     `json:"waiting"` // as [Local.Migrating] counts it
 }
 
-// ReadOrder decodes the body of a call.Migrate request. The answer is an api.MigrationResult as JSON, but for Tell.
+// ReadOrder decodes the body of a call.Migrate request. The answer is an api.MigrationResult as JSON, but for Tell and Foresee.
 func ReadOrder(b []byte) (o Order, err error) {
 	err = decode(b, "an order to migrate", &o)
 	return o, err
@@ -46,7 +47,7 @@ func send[T any](ctx context.Context, f *Fleet, tenant string, o Order) (result 
 		return result, err
 	}
 	o.Group = f.group
-	grant := call.Grant{Admin: true, ReadOnly: o.DryRun != "" || o.Tell} // so that their outcomes are never unknown
+	grant := call.Grant{Admin: true, ReadOnly: o.DryRun != "" || o.Tell || o.Foresee != nil} // so that their outcomes are never unknown
 	grant.Source = call.SourceOf(ctx)
 	answer, err := f.Router.Serve(ctx, &call.Request{Tenant: tenant, Op: call.Migrate, Grant: grant, Body: encode(o)})
 	if err == nil {

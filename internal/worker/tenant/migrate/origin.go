@@ -47,5 +47,27 @@ func CheckOrigin(q Query, name string) error {
 	return nil
 }
 
+// CheckHas refuses a file whose tables list more migrations than its importer has said. Either may be wrong.
+func (p *Plan) CheckHas(q Query, has string) error {
+	stated, err := p.Imported(has)
+	if err != nil {
+		return err
+	}
+	found, _ := p.Locate(q, stated) // one that can't be read takes no step
+	more := p.names(found.Standing)[stated.Level:]
+	if listed, _ := q.list(); len(p.Steps) == 0 && foreign(listed, p.Group) == "" {
+		for _, r := range listed {
+			if validName.MatchString(r.key) {
+				more = append(more, r.key)
+			}
+		}
+	}
+	if len(more) == 0 {
+		return nil
+	}
+	return api.Errorf(api.Conflict, "the file lists %s as applied, in %s or in its tool's table, and --has says %s. If the file is right, leave out --has. "+
+		"If not, delete the rows that are wrong from that table, and import it again", more[len(more)-1], listTable, has)
+}
+
 // OfBranch is the progress of a branch's content in the eyes of a plan. Anything may have been run on it.
 var OfBranch = Progress{Standing: Standing{unsure: true}, until: math.MaxInt32}

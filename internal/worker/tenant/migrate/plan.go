@@ -30,11 +30,12 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$`)
 
 // A Plan is what the operator wants of every tenant of a group. Nobody changes one after sharing it.
 type Plan struct {
-	Group     string     `json:"-"`
-	Revision  uint64     `json:"revision"` // rises with every change
-	Steps     []Step     `json:"steps"`
-	SweepPerS float64    `json:"sweep_per_s"`
-	Limits    api.Limits `json:"limits,omitzero"` // where a tenant has none of its own
+	Group     string       `json:"-"`
+	Revision  uint64       `json:"revision"` // rises with every change
+	Steps     []Step       `json:"steps"`
+	SweepPerS float64      `json:"sweep_per_s"`
+	Limits    api.Limits   `json:"limits,omitzero"` // where a tenant has none of its own
+	Baseline  api.Baseline `json:"baseline,omitzero"`
 }
 
 // A Step is one migration of a plan.
@@ -123,6 +124,15 @@ func (p *Plan) index(name string) (int, error) {
 	return 0, api.Errorf(api.NotFound, "no migration is named %q in the group %s; `paddock migrate status` lists them", name, GroupName(p.Group))
 }
 
+// levelOf returns how many steps a database has, if that is the name of its last.
+func (p *Plan) levelOf(has string) (int, error) {
+	if has == "" || has == api.HasNone {
+		return 0, nil
+	}
+	i, err := p.index(has)
+	return i + 1, err
+}
+
 // add appends a migration. Adding the same one again changes nothing, so a deploy script may.
 func (p *Plan) add(m api.Migration) (err error) {
 	if m.SQL, err = upHalf(m.SQL); err != nil {
@@ -136,10 +146,10 @@ func (p *Plan) add(m api.Migration) (err error) {
 	}
 	switch {
 	case !validName.MatchString(m.Name) || m.Name == api.HasNone:
-		return api.Errorf(api.BadRequest, "a migration's name is 1 to 128 letters, digits, '_', '.' and '-', "+
-			"starts with a letter or a digit, and isn't %q", api.HasNone)
+		return api.Errorf(api.BadRequest, "%.200q won't do: a migration's name is 1 to 128 letters, digits, '_', '.' and '-', "+
+			"starts with a letter or a digit, and isn't %q", m.Name, api.HasNone)
 	case strings.TrimSpace(m.SQL) == "":
-		return api.Errorf(api.BadRequest, "migration %s has no SQL", m.Name)
+		return api.Errorf(api.BadRequest, "migration %s has no SQL; if it should do nothing, put a comment in it", m.Name)
 	}
 	for _, old := range p.Steps {
 		if sameText(old.SQL, m.SQL) && changesRows(m.SQL) {

@@ -26,6 +26,7 @@ type Standing struct {
 
 	ahead     steps // the later ones that it has too
 	basis     basis
+	origin    origin
 	unvouched bool // it was imported, and nothing has said what it has
 	unsure    bool // it may have more, so only an operator can say where it goes on
 
@@ -102,6 +103,9 @@ func (at Progress) reach(level int) Progress {
 	if at.basis != byTables {
 		at.pin = 0
 	}
+	if at.Level > 0 {
+		at.origin = unstated
+	}
 	if at.cleared <= at.Level {
 		at.cleared = 0
 	}
@@ -118,11 +122,14 @@ func (at Progress) held(why api.Hold, until int) Progress {
 }
 
 // Imported returns the progress of an imported database that has the steps up to the named one.
-// With no name it is held, unless it turns out to be empty or to list some.
+// With no name it is held before the first step, unless it turns out to be empty or to list some.
 func (p *Plan) Imported(has string) (at Progress, err error) {
-	if has == "" {
-		at.unvouched = len(p.Steps) > 0
-	} else {
+	switch {
+	case has == "" && len(p.Steps) == 0:
+		at.origin = elsewhere
+	case has == "":
+		at.unvouched = true
+	default:
 		at, err = p.Release(at, has)
 	}
 	return at.OfCopy(), err
@@ -134,27 +141,21 @@ func (p *Plan) Restored(at Progress) Progress { return at.held(api.HeldRestore, 
 // Release ends a tenant's hold. The operator may say that it has the steps up to the named one, and
 // must say so if nothing else is sure.
 func (p *Plan) Release(at Progress, has string) (Progress, error) {
-	level := 0
-	switch has {
-	case "":
-		if at.unvouched || at.unsure {
-			return at, api.Errorf(api.Conflict, "it isn't certain which migrations the tenant has, so look at it and say which is the last, "+
-				"with --has NAME; or --has %s", api.HasNone)
-		}
-	case api.HasNone:
+	level, err := p.levelOf(has)
+	switch counted := min(at.Level, len(p.Steps)); {
+	case err != nil:
+		return at, err
+	case has == "" && (at.unvouched || at.unsure):
+		return at, api.Errorf(api.Conflict, "it isn't certain which migrations the tenant has, so look at it and say which is the last, "+
+			"with --has NAME; or --has %s", api.HasNone)
+	case has == "":
+	case level >= counted:
+		at.origin = blank
+	case at.Held() == "" && at.TookAt(level) != 0: // an old command is run again, which says nothing of the next step
+		return at, nil
 	default:
-		i, err := p.index(has)
-		if err != nil {
-			return at, err
-		}
-		level = i + 1
-	}
-	if counted := min(at.Level, len(p.Steps)); has != "" && level < counted { // as when an old command is run again, which says nothing of the next step
-		if at.Held() == "" {
-			return at, nil
-		}
 		return at, api.Errorf(api.Conflict, "the tenant counts as having %s, and --has never lowers a count: say --has %[1]s if it lacks all after that. "+
-			"If it has fewer, export it, and import that file with --has", p.Steps[counted-1].Name)
+			"If it has fewer, run their SQL on it with `paddock shell`", p.Steps[counted-1].Name)
 	}
 	if level > at.Level {
 		at.past = at.past.doubted()

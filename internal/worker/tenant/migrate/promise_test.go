@@ -65,7 +65,7 @@ func (p *polled) owes(tenant string, at Progress) bool {
 func TestNoAnswerSaysDoneBeforeAPollThatFollowsThePromise(t *testing.T) {
 	m := api.Migration{Name: "one", SQL: "SELECT 1"}
 	for name, ask := range map[string]func(*polled) (api.Rollout, error){
-		"add": func(p *polled) (api.Rollout, error) { return p.Add(t.Context(), m) },
+		"add": func(p *polled) (api.Rollout, error) { return p.Add(t.Context(), api.AddMigrations{Migration: m}) },
 		"status": func(p *polled) (api.Rollout, error) {
 			s, err := p.Status(t.Context(), "")
 			return s.Rollout, err
@@ -73,7 +73,7 @@ func TestNoAnswerSaysDoneBeforeAPollThatFollowsThePromise(t *testing.T) {
 	} {
 		p := newPolled(t)
 		p.reports(func() int { return 1 })
-		if _, err := p.Add(t.Context(), m); err != nil {
+		if _, err := p.Add(t.Context(), api.AddMigrations{Migration: m}); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := ask(p); err != nil || p.owes("a", Progress{}) {
@@ -103,7 +103,7 @@ func TestAWiderOrRetriedStepKeepsItsEarlierPromise(t *testing.T) {
 		}
 	}
 	p.reports(func() int { return 0 })
-	expect(p.Add(t.Context(), api.Migration{Name: "one", SQL: "SELECT 1", Only: &api.Audience{Tenants: []string{"a"}}}))(true, false, false)
+	expect(p.Add(t.Context(), api.AddMigrations{Migration: api.Migration{Name: "one", SQL: "SELECT 1", Only: &api.Audience{Tenants: []string{"a"}}}}))(true, false, false)
 	p.reports(func() int { return 1 })
 	expect(p.SetAudience(t.Context(), "one", api.Audience{Percent: 100}))(true, false, false)
 	expect(p.Retry(t.Context(), "one"))(true, false, false)

@@ -35,7 +35,7 @@ func TestAMigrationIsStuckFromAFailureUntilItsRetry(t *testing.T) {
 	records, err := node.OpenRecord(ctx, memory.New())
 	must(records, err)
 	local := &failingLocal{failed: map[string]uint64{}}
-	f := New(Config{Local: local, Peers: node.Peers(), Records: records, View: node.View})
+	f := New(Config{Local: local, Peers: node.Peers(), Records: records, View: node.View, Storage: memory.New()})
 	stuckAfter := func(what string, want ...string) (revision uint64) {
 		t.Helper()
 		must(nil, f.noteFailures(ctx, local.failed))
@@ -48,8 +48,8 @@ func TestAMigrationIsStuckFromAFailureUntilItsRetry(t *testing.T) {
 	}
 	failAt := func(attempt uint64) { local.failed["b"] = attempt }
 
-	must(f.Add(ctx, api.Migration{Name: "a", SQL: "CREATE TABLE a(x)"}))
-	must(f.Add(ctx, api.Migration{Name: "b", SQL: "CREATE TABLE b(x)"}))
+	must(f.Add(ctx, api.AddMigrations{Migration: api.Migration{Name: "a", SQL: "CREATE TABLE a(x)"}}))
+	must(f.Add(ctx, api.AddMigrations{Migration: api.Migration{Name: "b", SQL: "CREATE TABLE b(x)"}}))
 	stuckAfter("no failure")
 	failAt(0)
 	first := stuckAfter("a failure", "b")
@@ -69,8 +69,8 @@ func TestAMigrationIsStuckFromAFailureUntilItsRetry(t *testing.T) {
 	local.failed["a"] = 0
 	stuckAfter("two failures at once", "a", "b")
 
-	must(f.Add(ctx, api.Migration{Name: "signs", SQL: "SELECT '" + strings.Repeat("<", 600_000) + "'"}))
-	if _, err := f.Add(ctx, api.Migration{Name: "bells", SQL: "SELECT '" + strings.Repeat("\a", 400_000) + "'"}); api.CodeOf(err) != api.TooLarge {
+	must(f.Add(ctx, api.AddMigrations{Migration: api.Migration{Name: "signs", SQL: "SELECT '" + strings.Repeat("<", 600_000) + "'"}}))
+	if _, err := f.Add(ctx, api.AddMigrations{Migration: api.Migration{Name: "bells", SQL: "SELECT '" + strings.Repeat("\a", 400_000) + "'"}}); api.CodeOf(err) != api.TooLarge {
 		t.Errorf("a plan that storage wouldn't take gave %v", err)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
 
@@ -24,12 +25,25 @@ const (
 // each calls visit for the plan's tenants after the given one, a page at a time while more says so.
 // It returns where to go on, or "" at the end.
 func (f *Fleet) each(ctx context.Context, after string, more func() bool, visit func(storage.Entry)) (next string, err error) {
+	return f.eachHead(ctx, after, more, func(e storage.Entry) {
+		if e.Head.Exists() {
+			visit(e)
+		}
+	})
+}
+
+func (f *Fleet) follows(head lease.Head) bool {
+	return f.Local.Membership(head) == Membership{Group: f.group}
+}
+
+// eachHead is [Fleet.each] with the tombstones too.
+func (f *Fleet) eachHead(ctx context.Context, after string, more func() bool, visit func(storage.Entry)) (next string, err error) {
 	for page, err := range storage.Pages(ctx, f.Storage, "", after, listPage) {
 		if err != nil {
 			return after, api.Errorf(api.Unavailable, "listing tenants: %v", err)
 		}
 		for _, entry := range page.Entries {
-			if entry.Head.Exists() && f.Local.Membership(entry.Head) == (Membership{Group: f.group}) {
+			if f.follows(entry.Head) {
 				visit(entry)
 			}
 		}

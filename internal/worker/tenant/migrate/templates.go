@@ -6,7 +6,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/storage"
-	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/tenant/provision"
 )
 
@@ -23,7 +22,9 @@ type inspected struct {
 }
 
 func (f *Fleet) templates(plan *Plan) *templates {
-	return &templates{fleet: f, plan: plan, read: map[string]inspected{}}
+	own := *plan
+	own.Baseline = api.Baseline{} // which isn't about templates
+	return &templates{fleet: f, plan: &own, read: map[string]inspected{}}
 }
 
 // complete returns a tenant's progress, or its template's if no writer has looked at its tables yet.
@@ -31,10 +32,9 @@ func (t *templates) complete(ctx context.Context, e storage.Entry, at Progress) 
 	if at != (Progress{Standing: Standing{pin: at.pin}, past: at.past}) || at.pin == 0 && at.past != "" {
 		return at, nil
 	}
-	manifest, err := pagefile.ParseManifest(e.Head.Manifest)
-	name := manifest.Template.Name
-	if err != nil || name == "" {
-		return at, nil //nolint:nilerr // as for settings that can't be read
+	name := templateOf(e.Head)
+	if name == "" {
+		return at, nil
 	}
 	return t.progress(ctx, name)
 }
