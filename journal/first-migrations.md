@@ -1,0 +1,25 @@
+# A group's first migrations
+
+Three rounds of bugs ran migrations twice, mostly because Paddock inferred what a database has. The last inference was that a database with no known list has none. This is about whom to doubt instead, and how an operator ends the doubt.
+
+## Whom to doubt
+
+| Option | Why not, or what it costs |
+|---|---|
+| Read more tools' tables | The next tool, or a renamed table, brings the bug back |
+| Every tenant that has tables and counts no migration | The usual way to begin is to make tables with SQL, and to add a first migration later. Each such deploy would fail |
+| Imports, by a mark in their progress (chosen) | Release 0.4.0 left no mark, and a dump that is loaded as SQL gets none |
+
+The mark is two spare bits of a standing's flags, so forks, undeletes and restores carry it. It waits for no level: 0.4.0 ignores those bits, and at worst drops them, which leaves a tenant as that release would have made it.
+
+For tenants with no mark, a table that is named like a list is the only sign. It makes `add` ask, and the answer covers the same tenants as the question. An answer for all tenants with tables was weighed: in a fleet of one import and many others, those would skip migrations that they lack.
+An import of 0.4.0 with no such table can't be told from a tenant that made its own tables, and still takes every migration. The upgrade notes say so.
+
+## How to end the doubt
+
+The answer is stored in the plan, in the same revision as the migrations, and each writer applies it. Releasing the tenants one by one from the command would wake them all, miss the deleted ones, and could stop halfway.
+It needs level 3, since a worker of 0.4.0 would drop the field, and run the migrations.
+
+The look before `add` is bounded to a few seconds. For imports it is only an early warning, since the writer holds one in any case.
+
+A wrong guess: at first, any row in `libsql_migrations` kept the answer from applying. But Paddock itself lists a later migration that a tool's baseline shows, so a tenant that had been held once was never settled.
