@@ -31,3 +31,18 @@ func TestADryRunTakesAFolderOrTheStoredMigrations(t *testing.T) {
 	cli.With(`UPDATE users SET role = 'guest'`).Fails("has failed", "migrate amend 3_guest -")
 	cli.With("CREATE TABLE imported(old)").Prints("hold only names", "migrate dry-run --stored -")
 }
+
+func TestADryRunStartsEachFileAnewAndIsFree(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	acme := s.create("acme", "")
+	s.sql(acme, "CREATE TABLE clients(name)", "INSERT INTO clients VALUES ('Testa'), ('TESTUDO'), ('Other')").gives("")
+	before := s.show("acme").Usage
+	s.terminal().Prints(`acme .* ms +4 +ok`, "migrate dry-run", s.folderOf(
+		"1_a.sql", "PRAGMA case_sensitive_like = ON; CREATE TEMP TABLE scratch(n); CREATE TABLE log(n); INSERT INTO log VALUES (1)",
+		"2_b.sql", "CREATE TEMP TABLE scratch(n); DELETE FROM clients WHERE name LIKE 'test%'; DELETE FROM log"))
+	if after := s.show("acme").Usage; after.RowsWritten != before.RowsWritten {
+		t.Errorf("the usage went from %+v to %+v", before, after)
+	}
+	s.sql(acme, "CREATE TABLE log(other)", "SELECT count(*) FROM clients").gives("3")
+}

@@ -110,3 +110,14 @@ func TestARollbackAccountsForCopiesAndDeletedTenants(t *testing.T) {
 	s.admin("POST /v1/tenants/globex/undelete", fmt.Sprintf(`{"as": "back", "at_txid": %d}`, globex.TXID-1)).is(http.StatusCreated)
 	s.sql(s.token("back", ""), "SELECT n FROM t").gives("7")
 }
+
+func TestAQueryDoesNotGoOnAcrossAnAmendment(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	s.admin("POST /v1/migrations", `{"name": "a", "sql": "CREATE TABLE t AS SELECT 7000 n"}`).is(http.StatusCreated)
+	s.admin("PUT /v1/migrations/a", `{"name": "", "sql": "CREATE TABLE t AS SELECT 700 n"}`).is(http.StatusOK)
+	s.create("globex", "")
+	for after, want := range map[string]string{"": `"@:1.1"`, "acme@:1": string(api.WrongSchema), "acme@:1.1": "700"} {
+		s.admin("POST /v1/query", fmt.Sprintf(`{"all": true, "sql": "SELECT n FROM t", "after": %q}`, after)).has(want)
+	}
+}

@@ -36,8 +36,16 @@ func upHalf(file string, isTools bool) (string, error) {
 	if r.section == down && !r.hasSQL && !r.hasUp {
 		return "", errors.New("it has only the half that undoes a migration")
 	}
+	for _, sign := range rewrittenBy[r.tool] {
+		if strings.Contains(r.kept.String(), sign) {
+			return "", fmt.Errorf("it has %q, which %s may replace before it runs a file; write the migration as plain SQL, without that tool's marks and its down half", sign, r.tool)
+		}
+	}
 	return r.kept.String(), nil
 }
+
+// rewrittenBy has each tool's escapes, and the starts of its placeholders.
+var rewrittenBy = map[string][]string{"Play": {";;", "${"}, "MyBatis": {"${"}, "tern": {"{{"}}
 
 // An upReader keeps the pieces of a file that lie outside its down sections.
 type upReader struct {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -47,34 +48,38 @@ func (f filter) wants(m migrate.Membership) bool {
 	return f.Named || !m.Branch && (f.Group == nil || m.Group == *f.Group)
 }
 
-// countMigrations returns how many each group has, if any.
-func countMigrations(record *cluster.Record) map[string]int {
-	counts := map[string]int{}
+// countMigrations returns how many each group has, if any, and how often those were amended.
+func countMigrations(record *cluster.Record) (counts, amendments map[string]int) {
+	counts, amendments = map[string]int{}, map[string]int{}
 	for _, plan := range migrate.Plans(record) {
 		if len(plan.Steps) > 0 {
-			counts[plan.Group] = len(plan.Steps)
+			counts[plan.Group], amendments[plan.Group] = len(plan.Steps), plan.Amendments(len(plan.Steps))
 		}
 	}
-	return counts
+	return counts, amendments
 }
 
 // A position is how far a query has come. As text it is the last name, and then each group's count of migrations when the
-// query began, as in acme@:5,directory:2. The default group has no name there.
+// query began, as in acme@:5,directory:2. The default group has no name there. A count of amendments, if any, follows a dot.
 type position struct {
 	after      string
 	migrations map[string]int // nil if the text has only a name
+	amendments map[string]int
 }
 
 func parsePosition(text string) (p position, _ error) {
 	name, counts, counted := strings.Cut(text, "@")
 	valid := name == "" || lease.ValidName(name)
 	if p.after = name; counted {
-		p.migrations = map[string]int{}
+		p.migrations, p.amendments = map[string]int{}, map[string]int{}
 	}
 	for count := range strings.FieldsFuncSeq(counts, func(c rune) bool { return c == ',' }) {
 		group, digits, _ := strings.Cut(count, ":")
+		digits, amended, _ := strings.Cut(digits, ".")
 		n, err := strconv.ParseUint(digits, 10, 31)
 		p.migrations[group], valid = int(n), valid && err == nil
+		n, err = strconv.ParseUint(cmp.Or(amended, "0"), 10, 31)
+		p.amendments[group], valid = int(n), valid && err == nil
 	}
 	if !valid {
 		return p, api.Errorf(api.BadRequest, "a query can't go on after %.200q: give a tenant's name, or what the interrupted query said", text)
@@ -85,7 +90,7 @@ func parsePosition(text string) (p position, _ error) {
 func (p position) String() string {
 	var counts []string
 	for _, group := range slices.Sorted(maps.Keys(p.migrations)) {
-		counts = append(counts, fmt.Sprintf("%s:%d", group, p.migrations[group]))
+		counts = append(counts, strings.TrimSuffix(fmt.Sprintf("%s:%d.%d", group, p.migrations[group], p.amendments[group]), ".0"))
 	}
 	return p.after + "@" + strings.Join(counts, ",")
 }

@@ -135,9 +135,9 @@ func (f *Fleet) begin(ctx context.Context, q api.Query, j *job.Job) (*Run, error
 		chosen.Group = &group
 	}
 	if at.migrations == nil {
-		at.migrations = countMigrations(record)
+		at.migrations, at.amendments = countMigrations(record)
 	}
-	j.Migrations = at.migrations
+	j.Migrations, j.Amendments = at.migrations, at.amendments
 	select {
 	case f.runs <- struct{}{}:
 	default:

@@ -1,7 +1,6 @@
 package tenant
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -124,19 +123,20 @@ func (a *attempt) dryRun(ctx context.Context, sql string, then []string) (result
 	if result.Migration != "" {
 		return result, nil
 	}
-	_, err = a.d.sql.Update(stall, func(s *engine.Script) error {
+	err = a.d.sql.Try(stall, func(s *engine.Script) error {
 		stall.waiting(false)
 		a.Begin()
 		start := time.Now()
 		err := s.Exec(sql)
 		for i := 0; i < len(then) && err == nil; i++ {
-			err = cmp.Or(s.Exec("PRAGMA foreign_keys = ON"), s.Exec(then[i])) // as each migration begins
+			s.Reconnect()
+			err = s.Exec(then[i])
 		}
 		if result.MS = time.Since(start).Seconds() * 1000; err == nil {
 			result.Changes = s.Changes()
 		}
 		return err
-	}, nil)
+	})
 	if failure, failed := errors.AsType[*hrana.Error](err); failed && stall.Err() == nil {
 		result.Error, err = failure.Message, nil
 	}

@@ -143,7 +143,7 @@ func locate(plan *migrate.Plan, name string, settings *Settings, s *engine.Scrip
 
 func (h *Host) schemaOf(name string, settings *Settings) job.Schema {
 	plan, at := h.group(settings.Group).plan.Load(), settings.Migration
-	s := job.Schema{Group: settings.Group, Level: at.Level, Free: settings.Branch}
+	s := job.Schema{Group: settings.Group, Level: at.Level, Amendments: plan.Amendments(at.Level), Free: settings.Branch}
 	if at.Level >= len(plan.Steps) {
 		return s
 	}

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"paddock/api"
+	"paddock/internal/base/level"
 	"paddock/internal/base/sqlscript"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine"
@@ -31,6 +32,8 @@ type Job struct {
 	AnySchema  bool        `json:"any_schema"`
 	// Migrations is how many each group had when the query began.
 	Migrations map[string]int `json:"migrations"`
+	// Amendments is how often those had been amended.
+	Amendments Amendments `json:"amendments,omitzero"`
 
 	// Of a fix.
 	Key    string `json:"key"`
@@ -39,6 +42,12 @@ type Job struct {
 
 	columns atomic.Pointer[columns] // the last that a tenant gave
 }
+
+// Amendments has a count for each group.
+type Amendments map[string]int
+
+// IsZero keeps them out of a job's JSON until the level from which they are counted.
+func (Amendments) IsZero() bool { return !level.Has(level.Third) }
 
 // A Statement takes the first so many of its job's arguments.
 type Statement struct {

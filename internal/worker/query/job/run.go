@@ -25,6 +25,8 @@ type Schema struct {
 	Lacks string // the name of the next, if there is one
 	Why   string // it hasn't taken that
 	Free  bool   // it follows none, as a branch doesn't
+
+	Amendments int // of those that it has
 }
 
 // Behind says whether a tenant lacks a migration that there was when the query began.
@@ -33,12 +35,12 @@ func (j *Job) Behind(s Schema) bool { return !s.Free && s.Level < j.Migrations[s
 // admit refuses a tenant whose numbers may be in other units than the rest's.
 func (j *Job) admit(s Schema) error {
 	switch {
-	case j.AnySchema || s.Free || s.Level == j.Migrations[s.Group]:
+	case j.AnySchema || s.Free || s.Level == j.Migrations[s.Group] && s.Amendments == j.Amendments[s.Group]:
 		return nil
 	case j.Behind(s):
 		return api.Errorf(api.WrongSchema, "the tenant lacks the migration %s, %s. If the SQL is right either way, use --any-schema", s.Lacks, s.Why)
 	}
-	return api.Errorf(api.WrongSchema, "the tenant has a migration that was added after the query began. Run it again from the start")
+	return api.Errorf(api.WrongSchema, "the tenant has a migration that was added or amended after the query began. Run it again from the start")
 }
 
 // Run does the job on one tenant, and returns the fields of its [Line]. An *api.Error is that tenant's own

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"paddock/api"
+	"paddock/internal/base/level"
 	"paddock/internal/base/migrationfile"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/base/wire"
@@ -47,6 +48,8 @@ type Step struct {
 	Failures uint64 `json:"failures,omitempty"`
 	// Was has the traits of the versions that amendments have replaced, since another tool may have applied one.
 	Was []string `json:"was,omitempty"`
+	// Amendments counts the changes of its SQL, since the cluster reached [level.Third].
+	Amendments int `json:"amendments,omitempty"`
 	// Promised has the step's earlier terms, until somebody may be told that no open tenant waits for the present ones.
 	Promised *terms `json:"promised,omitempty"`
 	// Expected has the tenants to which it was ever promised, as of the plan's last revision. Nil is nobody.
@@ -161,7 +164,18 @@ func (p *Plan) add(m api.Migration) (err error) {
 	return nil
 }
 
+// Amendments counts those of so many first steps.
+func (p *Plan) Amendments(steps int) (n int) {
+	for i := range min(steps, len(p.Steps)) {
+		n += p.Steps[i].Amendments
+	}
+	return n
+}
+
 func (s *Step) amend(sql string) {
+	if !sameText(s.SQL, sql) && level.Has(level.Third) {
+		s.Amendments++
+	}
 	s.Was, s.SQL, s.Attempt = s.traits(), sql, s.Attempt+1
 }
 
