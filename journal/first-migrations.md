@@ -10,10 +10,10 @@ Three rounds of bugs ran migrations twice, mostly because Paddock inferred what 
 | Every tenant that has tables and counts no migration | The usual way to begin is to make tables with SQL, and to add a first migration later. Each such deploy would fail |
 | Imports, by a mark in their progress (chosen) | Release 0.4.0 left no mark, and a dump that is loaded as SQL gets none |
 
-The mark is two spare bits of a standing's flags, so forks, undeletes and restores carry it. It waits for no level: 0.4.0 ignores those bits, and at worst drops them, which leaves a tenant as that release would have made it.
+The mark is two spare bits of a standing's flags, so forks, undeletes and restores carry it. It waits for level 3, since 0.4.0 would drop it.
 
 For tenants with no mark, a table that is named like a list is the only sign. It makes `add` ask, and the answer covers the same tenants as the question. An answer for all tenants with tables was weighed: in a fleet of one import and many others, those would skip migrations that they lack.
-An import of 0.4.0 with no such table can't be told from a tenant that made its own tables, and still takes every migration. The upgrade notes say so.
+An import from before that level with no such table can't be told from a tenant that made its own tables, and still takes every migration. The upgrade notes say so.
 
 ## How to end the doubt
 

@@ -78,7 +78,7 @@ func (f *Fleet) Add(ctx context.Context, order api.AddMigrations) (api.Rollout, 
 	return rollout, err
 }
 
-// checkPlaced refuses a group's first migrations if some tenant would be left [Progress.unplaced]. An import that
+// checkPlaced refuses a group's first migrations if some tenant would be left [Progress.Unplaced]. An import that
 // it misses is held all the same.
 func (f *Fleet) checkPlaced(ctx context.Context, plan Plan) error {
 	var imports, others []storage.Entry
@@ -102,8 +102,8 @@ func (f *Fleet) checkPlaced(ctx context.Context, plan Plan) error {
 	looking.SetLimit(foreseenAtOnce)
 	for i, e := range tenants {
 		looking.Go(func() error {
-			if at, err := f.foresee(ctx, e, &plan); at.unplaced() {
-				doubts[i] = e.Name + ": " + at.doubt
+			if doubt, err := f.foresee(ctx, e, &plan); doubt != "" {
+				doubts[i] = e.Name + ": " + doubt
 			} else if err != nil && i < len(imports) && api.CodeOf(err) != api.TenantNotFound {
 				doubts[i] = e.Name + ": it was imported, and its tables couldn't be read in time"
 			}
@@ -114,16 +114,17 @@ func (f *Fleet) checkPlaced(ctx context.Context, plan Plan) error {
 	return refuseUnplaced(slices.DeleteFunc(doubts, func(doubt string) bool { return doubt == "" }))
 }
 
-// foresee returns the progress that a tenant would have under a plan. It changes nothing, and wakes no cold tenant.
-func (f *Fleet) foresee(ctx context.Context, e storage.Entry, plan *Plan) (Progress, error) {
+// foresee returns why a plan would leave a tenant unplaced, or "". It changes nothing, and wakes no cold tenant.
+func (f *Fleet) foresee(ctx context.Context, e storage.Entry, plan *Plan) (string, error) {
 	if err := ctx.Err(); err != nil {
-		return Progress{}, err
+		return "", err
 	}
 	if e.Head.Cold() {
-		return f.Local.Inspect(ctx, e.Name, e.Head, plan)
+		at, err := f.Local.Inspect(ctx, e.Name, e.Head, plan)
+		return at.Unplaced(), err
 	}
 	told, err := send[Told](ctx, f, e.Name, Order{Foresee: plan})
-	return told.Progress, err
+	return told.Unplaced, err
 }
 
 func refuseUnplaced(doubts []string) error {

@@ -24,6 +24,14 @@ const (
 	blank                   // an operator has said that it has none
 )
 
+// stored returns the origin as the cluster's level lets a tenant keep it.
+func (o origin) stored() origin {
+	if !level.Has(level.Third) {
+		return unstated
+	}
+	return o
+}
+
 // likeList matches the names that tools tend to give their lists.
 var likeList = regexp.MustCompile(`migrat|evolutions|changelog|db_version|schema_?(history|version|revision)`)
 
@@ -60,7 +68,7 @@ func templateOf(head lease.Head) string {
 
 // settle applies the baseline to a tenant that nothing else has placed, unless its tables speak against that.
 func (p *Plan) settle(e evidence, at Progress) (Progress, error) {
-	if p.Baseline.Has == "" || !at.unplaced() || at.hold != api.HeldUnclear || at.pin == lostPin {
+	if p.Baseline.Has == "" || at.Unplaced() == "" || at.hold != api.HeldUnclear || at.pin == lostPin {
 		return at, nil
 	}
 	has, err := p.levelOf(p.Baseline.Has)
@@ -71,8 +79,13 @@ func (p *Plan) settle(e evidence, at Progress) (Progress, error) {
 	return p.Release(at, p.Baseline.Has)
 }
 
-// unplaced says whether the tenant is from elsewhere, and a look has left in doubt whether it has the first step.
-func (at Progress) unplaced() bool { return at.origin == elsewhere && at.doubt != "" }
+// Unplaced says why a tenant from elsewhere may have the first step, if a look has left that in doubt.
+func (at Progress) Unplaced() string {
+	if at.origin != elsewhere {
+		return ""
+	}
+	return at.doubt
+}
 
 func (p *Plan) setBaseline(b api.Baseline) error {
 	switch {

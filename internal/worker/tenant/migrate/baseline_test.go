@@ -5,10 +5,19 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/worker/pages/pagefile"
 )
 
+func atTheThirdLevel(t *testing.T) {
+	before := level.Own
+	level.Own = level.NewTracker(before.Range)
+	level.Saw(level.Third)
+	t.Cleanup(func() { level.Own = before })
+}
+
 func TestADatabaseFromElsewhereTakesTheFirstStepOnlyIfItIsKnownToLackIt(t *testing.T) {
+	atTheThirdLevel(t)
 	const atlas = "atlas_schema_revisions(version, description, applied, total)"
 	baselines := []api.Baseline{{Hold: true}, {Has: api.HasNone}, {Has: "1_a"}, {Has: "2_b"}}
 	for name, c := range map[string]struct {
@@ -44,6 +53,7 @@ func TestADatabaseFromElsewhereTakesTheFirstStepOnlyIfItIsKnownToLackIt(t *testi
 }
 
 func TestABaselineSpeaksForNoTenantThatHasBeenSpokenFor(t *testing.T) {
+	atTheThirdLevel(t)
 	p := planOf("1_a", first, "2_b", second)
 	p.Baseline.Has = "2_b"
 	early, _ := new(Plan).Imported("")

@@ -7,6 +7,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 )
 
@@ -19,11 +20,11 @@ const (
 	flagAhead     = 16
 	flagPinned    = 32
 
-	originShift = 6 // release 0.4.0 ignores these two bits
+	originShift = 6
 )
 
 func (s Standing) append(b []byte) []byte {
-	flags := byte(s.basis) | byte(s.origin)<<originShift
+	flags := byte(s.basis) | byte(s.origin.stored())<<originShift
 	if s.unvouched {
 		flags |= flagUnvouched
 	}
@@ -47,9 +48,11 @@ func (s Standing) append(b []byte) []byte {
 }
 
 func readStanding(r *wire.Reader) Standing {
-	level, flags := readLevel(r), r.Byte()
-	s := Standing{Level: level, basis: basis(flags & basisMask), unvouched: flags&flagUnvouched != 0, unsure: flags&flagUnsure != 0}
-	s.origin = origin(flags >> originShift)
+	count, flags := readLevel(r), r.Byte()
+	s := Standing{Level: count, basis: basis(flags & basisMask), unvouched: flags&flagUnvouched != 0, unsure: flags&flagUnsure != 0}
+	if s.origin = origin(flags >> originShift); s.origin != unstated {
+		level.Saw(level.Third)
+	}
 	if flags&flagAhead != 0 {
 		s.ahead = steps(r.Text())
 	}

@@ -16,7 +16,7 @@ type Order struct {
 	Release *api.ReleaseMigrations `json:"release,omitempty"`
 	Examine bool                   `json:"examine,omitempty"` // only read its tables
 	Tell    bool                   `json:"tell,omitempty"`    // only answer with a Told
-	Foresee *Plan                  `json:"foresee,omitempty"` // only answer with the Told that a look would give under this plan
+	Foresee *Plan                  `json:"foresee,omitempty"` // only tell whether this plan would leave it unplaced
 	DryRun  string                 `json:"dry_run,omitempty"` // SQL to run and drop
 	Then    []string               `json:"then,omitempty"`    // more, with DryRun
 	// Group is the one that the tenant must be in. Its name may have passed to a tenant of another.
@@ -28,7 +28,8 @@ type Order struct {
 // Told is what a writer tells of one tenant.
 type Told struct {
 	Progress Progress `json:"progress"`
-	Waiting  bool     `json:"waiting"` // as [Local.Migrating] counts it
+	Waiting  bool     `json:"waiting"`            // as [Local.Migrating] counts it
+	Unplaced string   `json:"unplaced,omitempty"` // the only answer to Foresee
 }
 
 // ReadOrder decodes the body of a call.Migrate request. The answer is an api.MigrationResult as JSON, but for Tell and Foresee.
