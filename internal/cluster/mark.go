@@ -54,6 +54,8 @@ type marks struct {
 
 	mu    sync.Mutex
 	known map[string]lease.Version // this worker's, and those of others that storage has fallen short of
+
+	record olddisk.Landmark // of the cached cluster record, which may be later than any mark of an idle worker
 }
 
 // loadMark takes a missing file for the operator's word that the storage is right, and a damaged one knows no better.
@@ -71,6 +73,9 @@ func (b *Binding) loadMark(caches []string) error {
 		file.save(own)
 	}
 	b.marks = marks{written: make(chan struct{}, 1), known: map[string]lease.Version{n.config.Name: own.Version}}
+	if cached := new(Record); n.cache("record").load(cached) {
+		b.marks.record = olddisk.Landmark{Name: recordName, Version: lease.Version{Lease: lease.Number(cached.Version)}}
+	}
 	b.marks.stranger.Store(own.Stranger)
 	b.marks.save, b.marks.finishSaving = file.keep(b.markToSave)
 	groups, ok := b.storage.(grouped)
@@ -182,11 +187,26 @@ func (b *Binding) checkMarks(others int) error {
 	ctx, cancel := context.WithTimeout(b.node.ctx, markWait+readTimeout)
 	defer cancel()
 	marks, heard := b.askMarks(ctx, others)
-	if _, err := b.compare(ctx, marks); err != nil {
+	record := make(chan error, 1)
+	go func() { record <- b.checkRecord(ctx) }()
+	_, err := b.compare(ctx, marks)
+	if err := gravest([]error{err, <-record}); err != nil {
 		return err
 	}
 	b.landmarks.Doubt(b.landmarks.borrow(heard)...)
 	return b.checkGroups(ctx)
+}
+
+// checkRecord holds storage to the cached record. A worker never takes an earlier one, so it would go on by that of a lost history.
+func (b *Binding) checkRecord(ctx context.Context) error {
+	if b.marks.record.Version.Lease == 0 {
+		return nil
+	}
+	state, err := b.storage.Read(ctx, recordName)
+	if err == nil && b.marks.record.Exposes(state.Head) {
+		return oldCopy(b.marks.record)
+	}
+	return err
 }
 
 // watch looks at storage until the node closes, and leaves a mark that covers all that the worker wrote.

@@ -61,6 +61,26 @@ func TestAnOldCopyOfStorageIsRefusedUntilTheMarkIsDeleted(t *testing.T) {
 	}
 }
 
+func TestAWorkerWithAnOldMarkKeepsNoRecordOfALostHistory(t *testing.T) {
+	dir, own := t.TempDir(), founded(t)
+	work(t, dir, own, "x")
+	old, path := copyOf(t, own), filepath.Join(dir, "cluster", "mark")
+	idle, err := os.ReadFile(path)
+	lost := work(t, dir, own, "y")
+	must(t, errors.Join(err, os.WriteFile(path, idle, 0o600)))
+	if err := reach(t, dir, old, ""); !errors.Is(err, storage.ErrWrongStorage) {
+		t.Errorf("on a copy with an earlier record: %v", err)
+	}
+
+	other := *lost
+	other.Removed = []string{"z"}
+	head := lease.Head{Version: lease.Version{Lease: lease.Number(lost.Version), Seq: 1}, Content: lease.Content{Settings: encode(&other)}}
+	must(t, old.Publish(t.Context(), recordName, head))
+	if got := open(t, join(t, "a", dir), old).Current().Removed; strings.Join(got, " ") != "z" {
+		t.Errorf("on a copy that has come as far, the record has %q", got)
+	}
+}
+
 func TestWhichStartsAreReplaced(t *testing.T) {
 	e := enrolment{Start: 7, Site: "here", Ousted: 4, Spared: 2}
 	for _, c := range []struct {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -168,6 +169,9 @@ func (r *Records) read(ctx context.Context) error {
 			return err
 		}
 		version := uint64(state.Head.Lease)
+		if version != 0 && version == r.Current().Version && r.lastGood == 0 {
+			return r.replaceCached(state.Head)
+		}
 		if version != 0 && version <= r.Current().Version {
 			return nil
 		}
@@ -185,6 +189,21 @@ func (r *Records) read(ctx context.Context) error {
 		}
 		ctxtime.Sleep(ctx, recordRetries.Pause(try+1))
 	}
+}
+
+// replaceCached takes storage's word for the version that came from the disk. A lost history may have had another of that number.
+func (r *Records) replaceCached(head lease.Head) error {
+	record, err := readRecord(head)
+	if err != nil {
+		return err
+	}
+	r.record.update(func(old *Record) *Record {
+		if old.Version != record.Version || bytes.Equal(encode(old), encode(record)) {
+			return old
+		}
+		return record
+	})
+	return nil
 }
 
 func (r *Records) adopt(head lease.Head) error {
