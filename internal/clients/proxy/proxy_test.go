@@ -239,6 +239,17 @@ func TestOtherCallsPassThroughAndAreNotRepeated(t *testing.T) {
 	}
 }
 
+func TestOtherCallsKeepTheirKeysAndAreStillNotRepeated(t *testing.T) {
+	w := startWorker(t, answerFrom(""), hangUp, answerFrom(""))
+	p := start(t, w.URL)
+	p.do(http.MethodPost, "/v1/tenants/a/restore", "{}", api.HeaderKey, "one")
+	lost := p.do(http.MethodDelete, "/v1/tenants/a", "", api.HeaderKey, "two")
+	want := []received{{path: "/v1/tenants/a/restore", token: "Bearer token", key: "one", body: "{}"}, {path: "/v1/tenants/a", token: "Bearer token", key: "two"}}
+	if lost.status != http.StatusGatewayTimeout || !slices.Equal(w.requests(), want) {
+		t.Fatalf("%+v, after %q", lost, w.requests())
+	}
+}
+
 func TestItIsReadyOnlyWhileAWorkerAnswers(t *testing.T) {
 	up, down := startWorker(t), startWorker(t)
 	down.Close()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 
 	"github.com/valyala/fasthttp"
@@ -31,7 +32,8 @@ func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 			r.Header.Add(string(name), string(value))
 		}
 	}
-	// These calls take no key, and net/http would take one for leave to resend them.
+	// net/http would take a key for leave to resend any call, but it looks only for the usual spelling.
+	r.Header[strings.ToLower(api.HeaderKey)] = r.Header[api.HeaderKey]
 	r.Header.Del(api.HeaderKey)
 	r.Header.Del("X-Idempotency-Key")
 	send := p.sender.Send
