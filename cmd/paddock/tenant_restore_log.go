@@ -6,9 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"os"
+	"path/filepath"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"paddock/api"
 	"paddock/internal/base/fsutil"
@@ -45,14 +48,7 @@ func openRestoreLog(path string, order restoreOrder) (*restoreLog, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, errors.New("it must be a plain file")
 	}
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0 {
-		order.Version, order.Key = 1, "restore-"+rand.Text()
-		if text, err = json.Marshal(order); err == nil {
-			text = append(text, '\n')
-			err = fsutil.Replace(path, bytes.NewReader(text))
-		}
-	}
+	text, err := readOrStart(path, order)
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +74,28 @@ func openRestoreLog(path string, order restoreOrder) (*restoreLog, error) {
 		_, err = log.file.WriteString("\n")
 	}
 	return log, err
+}
+
+// readOrStart returns a log's text. Under its lock, runs that start together all get the key of the first.
+func readOrStart(path string, order restoreOrder) ([]byte, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	lock := flock.New(path)
+	if err := lock.Lock(); err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	text, err := io.ReadAll(file)
+	if err != nil || len(text) > 0 {
+		return text, err
+	}
+	var first bytes.Buffer
+	order.Version, order.Key = 1, "restore-"+rand.Text()
+	err = errors.Join(json.NewEncoder(io.MultiWriter(file, &first)).Encode(order), file.Sync(), fsutil.SyncDir(filepath.Dir(path)))
+	return first.Bytes(), err
 }
 
 func (l *restoreLog) add(t api.Tenant) error {
