@@ -95,8 +95,10 @@ func (r *Run) list(ctx context.Context, after string, deals chan<- *deal) error 
 				items = append(items, item{name: name})
 			}
 		}
-		if err := r.checkNames(ctx, items); err != nil {
-			return err
+		if after == "" { // a resumption goes on, and names the tenants that have gone
+			if err := r.checkNames(ctx, items); err != nil {
+				return err
+			}
 		}
 		return r.dealOut(ctx, items, "", deals)
 	}
@@ -136,7 +138,8 @@ func (r *Run) checkNames(ctx context.Context, items []item) error {
 		checks.Go(func() error {
 			state, err := persist(ctx, r.fleet, func(ctx context.Context) (storage.State, error) { return r.fleet.Storage.Read(ctx, it.name) })
 			if err == nil && !state.Head.Exists() {
-				return api.Errorf(api.TenantNotFound, "there is no tenant %q, so the fix was not started", it.name)
+				return api.Errorf(api.TenantNotFound, "there is no tenant %q, so this call has changed none. An earlier call with its key may have: "+
+					"leave that name out, and send the same fix with the same key", it.name)
 			}
 			return err
 		})
