@@ -145,7 +145,7 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 		settings.Branch, settings.Expires, settings.Migration = true, f.Expires, migrate.Progress{}
 	}
 	provisioner := provision.New(cfg.Storage, cfg.Pages, "", nil)
-	head, err := provisioner.Fork(ctx, f.Name, f.Since, snapshot, settings.encode())
+	head, err := provisioner.Fork(ctx, f.Name, f.Since, snapshot, settings.encode(), ctx.Err)
 	if errors.Is(err, provision.ErrExists) {
 		head, err = a.earlierFork(ctx, provisioner, f.Name)
 	}

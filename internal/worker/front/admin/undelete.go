@@ -92,7 +92,7 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 	if outside, ok := errors.AsType[*history.RangeError](err); ok {
 		return api.Tenant{}, api.Errorf(api.OutOfRange, "%v", outside)
 	}
-	if errors.Is(err, storage.ErrNoFile) && t.erased(ctx, old) {
+	if errors.Is(err, errErased) || errors.Is(err, storage.ErrNoFile) && errors.Is(t.checkKept(ctx, old), errErased) {
 		return api.Tenant{}, api.Errorf(api.TenantNotFound, "the deleted tenant %q was purged, or its retention ended, before it could be brought back", name)
 	}
 	revived, err := t.created(ctx, as, head, err)
@@ -102,10 +102,15 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 	return t.examined(ctx, began, revived), err
 }
 
-// erased says whether a tenant that was kept is known to be so no longer.
-func (t *Tenants) erased(ctx context.Context, k deleted.Tenant) bool {
+var errErased = errors.New("the deleted tenant is no longer kept")
+
+// checkKept refuses a tenant that was kept, unless it still is.
+func (t *Tenants) checkKept(ctx context.Context, k deleted.Tenant) error {
 	record, err := t.state(ctx, k.Key())
-	return err == nil && !record.Head.Exists()
+	if err == nil && !record.Head.Exists() {
+		return errErased
+	}
+	return err
 }
 
 // undeleteTime is what all of an undelete's waits share, those for its rivals too. Only the tenant's data adds to it.
@@ -135,7 +140,7 @@ func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, sin
 	if err != nil {
 		return lease.Head{}, err
 	}
-	return t.Provisioner.Fork(ctx, as, since, content, settings)
+	return t.Provisioner.Fork(ctx, as, since, content, settings, func() error { return t.checkKept(ctx, old) })
 }
 
 // settingsOfRevived keeps the group, the limits and the migrations taken. Content from the past is held, as a fork's is.
@@ -158,28 +163,57 @@ func (t *Tenants) settingsOfRevived(ctx context.Context, old deleted.Tenant, at 
 	return was.OfCopy(), nil
 }
 
-// Purge erases every tenant that has the name or had it.
+// Purge erases every tenant that has the name or had it. The deleted ones go first, so that an undelete
+// that is under way either fails, or has made the tenant that goes next.
 func (t *Tenants) Purge(ctx context.Context, name string) error {
-	missing := t.delete(ctx, name, api.Delete{Purge: true})
-	if missing != nil && api.CodeOf(missing) != api.TenantNotFound {
-		return missing
+	for found := false; ; found = true {
+		kept, err := t.purgeKept(ctx, name)
+		if err != nil {
+			return err
+		}
+		found = found || kept
+		missing := t.delete(ctx, name, api.Delete{Purge: true})
+		if missing != nil && api.CodeOf(missing) != api.TenantNotFound {
+			if found {
+				return api.Errorf(api.OutcomeUnknown, "the name's deleted tenants are erased, but the one that has it may not be: %v", missing)
+			}
+			return missing
+		}
+		switch late, err := t.purgeKept(ctx, name); { // of a deletion that came meanwhile
+		case err != nil:
+			return unpurged(err)
+		case !late && found:
+			return nil
+		case !late:
+			return missing
+		case missing == nil: // a tenant that has the name now may be a new one, which must stay
+			if _, err := t.head(ctx, name); api.CodeOf(err) != api.TenantNotFound {
+				return unpurged(cmp.Or(err, errors.New("one may have been brought back meanwhile")))
+			}
+			return nil
+		}
 	}
+}
+
+// purgeKept says whether the name had deleted tenants. It ends their records, and only then fences any undelete that has seen one.
+func (t *Tenants) purgeKept(ctx context.Context, name string) (bool, error) {
 	kept, err := t.kept(ctx, name)
-	if err == nil {
-		ctx, cancel := context.WithTimeout(ctx, storageWait)
-		defer cancel()
-		err = deleted.Hasten(ctx, t.Storage, name)
-	}
 	if err != nil {
-		return api.Errorf(api.OutcomeUnknown, "the name's deleted tenants may not be erased: %v", err)
-	}
-	if len(kept) == 0 {
-		return missing
+		return false, err
 	}
 	for _, k := range kept {
 		ctx, cancel := context.WithTimeout(ctx, storageWait)
 		err = errors.Join(err, deleted.Purge(ctx, t.Storage, k))
 		cancel()
 	}
-	return err
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	if err = errors.Join(err, deleted.Hasten(ctx, t.Storage, name)); err != nil {
+		return false, unpurged(err)
+	}
+	return len(kept) > 0, nil
+}
+
+func unpurged(cause error) error {
+	return api.Errorf(api.OutcomeUnknown, "the name's deleted tenants may not be erased: %v", cause)
 }

@@ -7,6 +7,7 @@
 package deleted
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -58,6 +59,10 @@ func Dated(record lease.Head, t Tenant, at time.Time) lease.Head {
 
 func (t Tenant) wrote(n lease.Number) bool { return t.Head.Born <= n && n < t.before }
 
+func (t Tenant) is(other Tenant) bool {
+	return t.Head.Tenant == other.Head.Tenant && t.Head.TXID == other.Head.TXID
+}
+
 // Pending says whether a head is a tombstone whose tenant may have no record yet.
 func Pending(head lease.Head) bool { return head.Deleted && len(head.Manifest) > 0 }
 
@@ -74,14 +79,32 @@ func Keep(ctx context.Context, s storage.Storage, name string, tombstone lease.H
 		record = Ended(record)
 	}
 	key := Tenant{Name: name, Head: record}.Key()
-	made := func(state storage.State) (bool, error) { return storage.Settles(ctx, s, key, state), nil }
+	stays := func(found lease.Head) bool {
+		return found.Lease != 0 && (!Pending(tombstone) || records(key, found, tombstone))
+	}
+	made := func(state storage.State) (bool, error) {
+		return stays(state.Head) && storage.Settles(ctx, s, key, state), nil
+	}
 	_, err := storage.UpdateUnless(ctx, s, key, made, func(_ lease.Number, found lease.Head) (lease.Head, error) {
-		if found.Lease != 0 {
+		if stays(found) {
 			return found, nil
 		}
 		return record, nil
 	})
 	return err
+}
+
+func records(key string, record, tombstone lease.Head) bool {
+	t, err := Read(key, record)
+	return err != nil || t.deletedBy(tombstone)
+}
+
+// deletedBy says whether t comes from a pending tombstone. If storage has lost some of a name's heads, the name goes through
+// its leases again, and the records of the lost history remain.
+func (t Tenant) deletedBy(tombstone lease.Head) bool {
+	own := t.Head
+	return t.is(Tenant{Head: tombstone}) && bytes.Equal(own.Settings, tombstone.Settings) &&
+		(own.Deleted || bytes.Equal(own.Manifest, tombstone.Manifest))
 }
 
 func encode(at time.Time, before lease.Number, settings []byte) []byte {
@@ -108,7 +131,12 @@ func Named(ctx context.Context, s storage.Storage, name string) (all []Tenant, _
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, kept)
+		// Leases overlap only if one of the two is of a lost history.
+		at := slices.IndexFunc(all, func(t Tenant) bool { return t.wrote(kept.Head.Born) && t.At.After(kept.At) })
+		if at < 0 {
+			at = len(all)
+		}
+		all = slices.Insert(all, at, kept)
 	}
 	return all, nil
 }
@@ -121,7 +149,7 @@ func Collect(ctx context.Context, s storage.Storage, name string, now time.Time)
 	var complete bool
 	tombstone, err := storage.UpdateUnless(ctx, s, name, func(state storage.State) (_ bool, err error) {
 		kept, err = Named(ctx, s, name)
-		complete = !Pending(state.Head) || slices.ContainsFunc(kept, func(t Tenant) bool { return t.Head.Tenant == state.Head.Tenant })
+		complete = !Pending(state.Head) || slices.ContainsFunc(kept, func(t Tenant) bool { return t.deletedBy(state.Head) })
 		return complete, err
 	}, func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		if !Pending(head) {
@@ -227,8 +255,14 @@ func Erase(ctx context.Context, s storage.Storage, t Tenant) error {
 	if err != nil {
 		return err
 	}
-	if state.Head.Exists() && state.Head.Born < t.before {
+	if head := state.Head; head.Born < t.before && (head.Exists() || Pending(head) && !t.deletedBy(head)) {
 		return fmt.Errorf("storage has %s both as deleted and as alive, so its files stay", t.Name)
 	}
-	return pagefile.DeleteWrittenBy(ctx, s, t.Name, max(state.Promised, state.Head.Lease), t.wrote)
+	kept, err := Named(ctx, s, t.Name)
+	if err != nil {
+		return err
+	}
+	return pagefile.DeleteWrittenBy(ctx, s, t.Name, max(state.Promised, state.Head.Lease), func(n lease.Number) bool {
+		return t.wrote(n) && !slices.ContainsFunc(kept, func(k Tenant) bool { return !k.is(t) && k.wrote(n) })
+	})
 }

@@ -42,6 +42,19 @@ type story struct {
 	marks   byte
 }
 
+func newStory(t *testing.T) *story {
+	s := &story{T: t, storage: memory.New()}
+	s.cache = pagestest.NewCache(t, s.storage)
+	s.janitor = history.Janitor{Storage: s.storage, Cache: s.cache, Retention: func() time.Duration { return retention }, Logger: slog.Default()}
+	return s
+}
+
+// pass lets time go by, and then the janitor come.
+func (s *story) pass(wait time.Duration) {
+	time.Sleep(wait)
+	s.janitor.Round(s.Context())
+}
+
 func (s *story) must(err error) {
 	s.Helper()
 	if err != nil {
@@ -126,13 +139,8 @@ func TestTenantsOfOneNameKeepTheirOwnFilesAndLeaveNone(t *testing.T) {
 	for seed := range uint64(25) {
 		synctest.Test(t, func(t *testing.T) {
 			t.Logf("seed %d", seed)
-			random, s := rand.New(rand.NewPCG(seed, 0)), &story{T: t, storage: memory.New()}
-			s.cache = pagestest.NewCache(t, s.storage)
-			s.janitor = history.Janitor{Storage: s.storage, Cache: s.cache, Retention: func() time.Duration { return retention }, Logger: slog.Default()}
-			tidy := func() {
-				time.Sleep(time.Duration(random.IntN(10)) * time.Hour)
-				s.janitor.Round(t.Context())
-			}
+			random, s := rand.New(rand.NewPCG(seed, 0)), newStory(t)
+			tidy := func() { s.pass(time.Duration(random.IntN(10)) * time.Hour) }
 			keep, purge := func() { s.delete(true) }, func() { s.delete(false) }
 			steps := []func(){s.write, s.write, s.write, keep, keep, purge, s.purgeOldest, tidy, tidy, tidy, s.check}
 			for range 40 {

@@ -154,14 +154,15 @@ func (p *Provisioner) receive(ctx context.Context, name string, body io.Reader, 
 
 // Fork creates a tenant with a scrubbed copy of a snapshot, which owes nothing to its source afterwards.
 // The name counts as taken if a tenant was born under it after the lease since, even a deleted one.
-func (p *Provisioner) Fork(ctx context.Context, name string, since lease.Number, from *pages.Snapshot, settings []byte) (lease.Head, error) {
+// verdict has the last word, once the name is claimed and the copy stored.
+func (p *Provisioner) Fork(ctx context.Context, name string, since lease.Number, from *pages.Snapshot, settings []byte, verdict func() error) (lease.Head, error) {
 	seen, err := p.vacant(ctx, name)
 	if err != nil {
 		return lease.Head{}, err
 	}
 	return p.contend(ctx, name, seen, since, lease.Content{Size: from.Size(), Settings: settings}, &source{
 		open:    func() io.Reader { return sqlitefile.Scrubbed(from.Reader(ctx), from.Size()) },
-		verdict: ctx.Err,
+		verdict: verdict,
 	})
 }
 

@@ -1,0 +1,71 @@
+package deleted_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/worker/tenant/deleted"
+)
+
+// goBack gives the name an earlier head, and leaves the records, as a loss of stores can.
+func (s *story) goBack(to lease.Head) {
+	_, err := storage.Update(s.Context(), s.storage, name, func(lease.Number, lease.Head) (lease.Head, error) { return to, nil })
+	s.must(err)
+	s.alive = &life{id: to.Tenant}
+}
+
+func TestRecordsOfALostHistoryHarmNoLaterDeletion(t *testing.T) {
+	for _, sameTenant := range []bool{true, false} {
+		for _, age := range []time.Duration{retention / 2, 2 * retention} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStory(t)
+				s.write()
+				first, err := s.storage.Read(s.Context(), name)
+				s.must(err)
+				for range 2 {
+					s.write()
+					s.delete(true)
+					s.records()
+				}
+				s.pass(age)
+				back := lease.Head{Tenant: lease.NewTenantID(), Born: first.Head.Born}
+				if sameTenant {
+					back.Tenant = first.Head.Tenant
+				}
+				s.goBack(back)
+				s.write()
+				s.delete(true)
+				for _, wait := range []time.Duration{time.Minute, retention * 3 / 4} {
+					s.pass(wait)
+					records := s.records()
+					if len(records) == 0 {
+						t.Fatal("the deleted tenant isn't kept")
+					}
+					s.holds(records[len(records)-1].Head, s.marks)
+				}
+			})
+		}
+	}
+}
+
+func TestAnEndedRecordErasesNoFileOfAKeptOne(t *testing.T) {
+	s := newStory(t)
+	s.write()
+	s.delete(true)
+	s.must(deleted.Keep(s.Context(), s.storage, name, lease.Head{Version: lease.Version{Lease: 99}, Tenant: lease.NewTenantID(), Born: 2, Deleted: true}, time.Now()))
+	key := deleted.Tenant{Name: name, Head: lease.Head{Born: 2}}.Key()
+	state, err := s.storage.Read(s.Context(), key)
+	s.must(err)
+	stale, err := deleted.Read(key, state.Head)
+	s.must(err)
+	if deleted.Erase(s.Context(), s.storage, stale) == nil {
+		t.Error("it didn't wait for the tombstone's record")
+	}
+	s.pass(0)
+	kept := s.records()[0]
+	s.must(deleted.Erase(s.Context(), s.storage, stale))
+	s.holds(kept.Head, s.marks)
+}
