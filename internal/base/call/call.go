@@ -74,12 +74,13 @@ func (g Grant) Check(id lease.TenantID, epoch uint64) error {
 	return nil
 }
 
-// A Source names what a token depends on in the cluster record, so that the writer can tell whether it has
+// A Source names what a token depends on, so that the writer can tell whether it has
 // ended since it was checked. The zero value is for a worker's own requests.
 type Source struct {
 	Kind    SourceKind
 	Number  int    // of the key, the admin token's generation, or the named token's id
 	Checked uint64 // the version of the record by which it was found valid
+	Expires int64  // Unix seconds, or 0 for never
 }
 
 // A SourceKind is a kind of token.

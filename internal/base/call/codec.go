@@ -5,16 +5,23 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/trace"
 	"paddock/internal/base/wire"
 )
 
-const format = 4
+// A request has the later format only if its token expires, and only from level 3.
+const format, expiringFormat = 4, 5
 
 // AppendHeader encodes all of the request but its body, which must follow, onto b.
 func (q *Request) AppendHeader(b []byte) []byte {
-	b = q.Tag.Append(wire.Bytes(append(b, format, byte(q.Op)), q.Tenant))
+	if q.Grant.Source.Expires != 0 && level.Has(level.Third) {
+		b = wire.Int(append(b, expiringFormat), q.Grant.Source.Expires)
+	} else {
+		b = append(b, format)
+	}
+	b = q.Tag.Append(wire.Bytes(append(b, byte(q.Op)), q.Tenant))
 	b = wire.Bool(wire.Bool(b, q.Grant.Admin), q.Grant.ReadOnly)
 	b = wire.Uint(append(b, q.Grant.ID[:]...), q.Grant.Epoch)
 	b = wire.Uint(wire.Int(append(b, byte(q.Grant.Source.Kind)), int64(q.Grant.Source.Number)), q.Grant.Source.Checked)
@@ -24,12 +31,17 @@ func (q *Request) AppendHeader(b []byte) []byte {
 // Decode sets all of the request but its room from a header and its body. The body points into b.
 func (q *Request) Decode(b []byte) error {
 	r := wire.NewReader(b)
-	r.Version("a forwarded request", format)
+	var expires int64
+	if r.Skip([]byte{expiringFormat}) {
+		expires = r.Int()
+	} else {
+		r.Version("a forwarded request", format)
+	}
 	q.Op, q.Tenant, q.Tag = Op(r.Byte()), r.Text(), trace.Read(r)
 	q.Grant.Admin, q.Grant.ReadOnly = r.Bool(), r.Bool()
 	copy(q.Grant.ID[:], r.Take(len(q.Grant.ID)))
 	q.Grant.Epoch = r.Uint()
-	q.Grant.Source = Source{Kind: SourceKind(r.Byte()), Number: int(r.Int()), Checked: r.Uint()}
+	q.Grant.Source = Source{Kind: SourceKind(r.Byte()), Number: int(r.Int()), Checked: r.Uint(), Expires: expires}
 	q.Key, q.Seen, q.Meant = receipt.ReadKey(r), lease.Number(r.Uint()), lease.Number(r.Uint())
 	q.Patience, q.Throttled, q.Body = time.Duration(r.Int()), r.Bool(), r.Rest()
 	if !lease.ValidName(q.Tenant) {

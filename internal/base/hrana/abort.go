@@ -172,6 +172,11 @@ func Abort(body []byte, rest io.Reader, cursor bool, why Refusal) (answer []byte
 		}
 		settle()
 		a.requests(parsed.Requests)
+		if a.overflows() {
+			a.state, a.closed = txn.Lost(), false
+			a.answer.Reset(nil, cursor)
+			a.unread(min(len(parsed.Requests), maxUnreadRequests))
+		}
 	} else {
 		if why.MaybeApplied {
 			a.doubt(why)
@@ -290,13 +295,22 @@ func (a *standIn) unread(n int) {
 		a.answer.buf = CursorError(a.answer.buf, a.lost.Code, a.lost.Message)
 		return
 	}
-	for range n {
-		a.answer.Fail(a.lost)
+	for why := a.lost; n > 0; n-- {
+		if len(a.answer.buf) > maxStandIn/4 {
+			why = &Error{Code: why.Code, Message: why.Code}
+		}
+		a.answer.Fail(why)
 	}
 }
 
+// maxStandIn is about as much as a connection holds anyway. Anyone can get such an answer, with no token, and leave it unread.
+const maxStandIn = 64 << 10
+
+// overflows says whether the answer must be given up for one that [standIn.unread] gives.
+func (a *standIn) overflows() bool { return a.answer.Len() > maxStandIn }
+
 func (a *standIn) requests(requests []Request) {
-	for i := range requests {
+	for i := 0; i < len(requests) && !a.overflows(); i++ {
 		switch req := &requests[i]; {
 		case a.closed:
 			a.answer.Fail(a.refused)
@@ -321,7 +335,7 @@ func (a *standIn) requests(requests []Request) {
 func (a *standIn) steps(req *Request) {
 	a.answer.BeginSteps(req.Type)
 	outcomes, inherited := make([]Outcome, len(req.Steps)), a.state.Inside()
-	for i := range req.Steps {
+	for i := 0; i < len(req.Steps) && !a.overflows(); i++ {
 		step := &req.Steps[i]
 		if !step.Condition.Holds(outcomes[:i], !a.state.Inside()) {
 			outcomes[i] = Skipped

@@ -35,3 +35,21 @@ func FuzzAbort(f *testing.F) {
 		}
 	})
 }
+
+func TestAnAnswerThatNeedsNoTokenStaysSmall(t *testing.T) {
+	const step = `{"stmt":{"sql":"BEGIN"}}`
+	why := Refusal{Code: "UNAUTHORIZED", Message: strings.Repeat("no ", 60)}
+	for requests, results := range map[string]int{
+		strings.Repeat(`{"type":"execute",`+step[1:]+",", 900):                                  901,
+		strings.Repeat(`{"type":"execute",`+step[1:]+",", 20_000):                               maxUnreadRequests,
+		`{"type":"batch","batch":{"steps":[` + strings.Repeat(step+",", 20_000) + step + `]}},`: 2,
+	} {
+		body := `"requests":[` + requests + `{"type":"get_autocommit"}]}`
+		aborted, _ := Abort([]byte(`{"baton":"+x",`+body), nil, false, why)
+		for baton, answer := range map[string][]byte{"!?x": aborted, "": RefuseBeginning([]byte("{"+body), false, why.Code, why.Message)} {
+			if reply, err := DecodeReply(answer); err != nil || len(answer) > 2*maxStandIn || len(reply.Results) != results || reply.Baton != baton {
+				t.Errorf("got %d bytes with %d results and the baton %q (%v), want %d and %q", len(answer), len(reply.Results), reply.Baton, err, results, baton)
+			}
+		}
+	}
+}

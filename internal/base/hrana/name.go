@@ -65,7 +65,10 @@ func RefuseBeginning(body []byte, cursor bool, code, message string) []byte {
 	why := ownError(code, message)
 	a := standIn{lost: why, refused: why}
 	a.answer.Reset(nil, cursor)
-	a.requests(parsed.Requests)
+	if a.requests(parsed.Requests); a.overflows() {
+		a.answer.Reset(nil, cursor)
+		a.unread(min(len(parsed.Requests), maxUnreadRequests))
+	}
 	return a.answer.Finish(baton)
 }
 

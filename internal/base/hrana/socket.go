@@ -218,7 +218,9 @@ func AppendRefusal(b []byte, code, message string) []byte {
 }
 
 // TokenCheck is a pipeline that a worker answers with [TokenAccepted] once it has accepted the token, without waking the tenant.
-const (
-	TokenCheck    = `{"token_check":true,"requests":[]}`
-	TokenAccepted = `{"results":[],"baton":null,"base_url":null}`
-)
+const TokenCheck = `{"token_check":true,"requests":[]}`
+
+// TokenAccepted names those who hold such a token. The name needs no escaping.
+func TokenAccepted(holders string) []byte {
+	return []byte(`{"holders":"` + holders + `","results":[],"baton":null,"base_url":null}`)
+}

@@ -2,11 +2,12 @@
 package logqueue
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
+
+	"paddock/internal/base/redact"
 )
 
 const (
@@ -34,9 +35,9 @@ func New(out io.Writer) *Writer {
 	return w
 }
 
-// Write takes one whole line, and never fails.
+// Write takes one whole line, leaves out any token, and never fails.
 func (w *Writer) Write(text []byte) (int, error) {
-	l := line{bytes.Clone(text), make(chan struct{})}
+	l := line{[]byte(redact.Tokens(string(text))), make(chan struct{})}
 	select {
 	case w.lines <- l:
 	default:

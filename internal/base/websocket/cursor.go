@@ -18,6 +18,9 @@ import (
 // cursorIdle is how long a cursor waits for a fetch. Meanwhile it may hold a snapshot at the writer.
 const cursorIdle = time.Minute
 
+// recheckEvery is how long a cursor serves fetches before it asks again about the token. Its rows come from buffers, past the writer's checks.
+const recheckEvery = time.Second
+
 var (
 	errNoCursor     = api.Errorf(api.BadRequest, "the cursor isn't open")
 	errCursorIdle   = api.Errorf("STREAM_EXPIRED", "the cursor wasn't read for %v", cursorIdle)
@@ -31,6 +34,7 @@ type cursor struct {
 	stream  *stream // nil if that wasn't open
 	call    trace.ID
 	fetches []fetch
+	begun   bool // its call, so its batch may have run
 	closed  bool
 	ended   bool
 	err     *api.Error // why it has ended early
@@ -64,6 +68,16 @@ func (s *socket) closeCursor(id int32) {
 		c.stream.cursor = nil
 	}
 	s.changed.Broadcast()
+}
+
+// owesResults says whether a batch may have run whose cursor the client hasn't closed. Until it does, it may not have taken in the results.
+func (s *socket) owesResults() bool {
+	for _, c := range s.cursors {
+		if c.begun {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *socket) fetchCursor(m *hrana.Message) {
@@ -124,7 +138,14 @@ func (c *cursor) AnswerFrom(a mux.Answer, body io.Reader, _ int64) {
 	c.stream.setBaton(head.Baton())
 	c.succeed(c.stream.queue[0].id, hrana.OpenCursor)
 	c.held += lines.Size()
-	for !c.ended && c.awaitFetch() {
+	for checked := time.Now(); !c.ended && c.awaitFetch(); {
+		if time.Since(checked) > recheckEvery {
+			if why := c.recheck(c.stream.queue[0].by.token); why != nil {
+				c.end(api.Errorf(api.OutcomeUnknown, "the cursor's batch has begun, but its further results are refused with %v", why))
+				break
+			}
+			checked = time.Now()
+		}
 		c.serveFetch(lines)
 	}
 	c.held -= lines.Size()

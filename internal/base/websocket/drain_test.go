@@ -1,6 +1,7 @@
 package websocket
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -116,4 +117,32 @@ func TestAStoppingServerDoesNotWaitForAnIdleClient(t *testing.T) {
 			r.Errorf("the close came after %v", time.Since(began))
 		}
 	})
+}
+
+func TestAStoppingServerNeverSaysThatACursorsBatchWasNotRun(t *testing.T) {
+	for fetches := range 3 { // the second has the last entry
+		for _, closes := range []bool{false, true} {
+			t.Run(fmt.Sprint(fetches, closes), func(t *testing.T) {
+				onSocket(t, func(r *rig) {
+					r.pongs = true
+					r.open(1)
+					r.say(ask(1, "open_cursor", 1, `,"cursor_id":7,"batch":{"steps":[]}`))
+					call := r.call(`"batch"`)
+					r.guest.Leave(duplex.Stopping)
+					call.to.Answer(mux.Answer{Status: http.StatusOK, Body: []byte("{\"baton\":\"b\"}\n{\"n\":1}\n{\"n\":2}\n{\"n\":3}\n")})
+					r.hear("open_cursor")
+					for range fetches {
+						r.say(ask(2, "fetch_cursor", 0, `,"cursor_id":7,"max_count":2`))
+						r.hear("entries")
+					}
+					if closes {
+						r.say(ask(3, "close_cursor", 0, `,"cursor_id":7`))
+						r.hearClose(codeGoingAway, "were not run")
+					} else if r.hearClose(codeFailure, "may have been applied") > 0 {
+						r.Error("a last word came before the close")
+					}
+				})
+			})
+		}
+	}
 }

@@ -36,7 +36,7 @@ func (g *greeting) Answer(a mux.Answer) {
 	defer s.unlock()
 	s.calls--
 	if g.accepted = a.Status == http.StatusOK; g.accepted {
-		s.own(g.token)
+		s.own(g.token, a.Body)
 		s.send([]byte(`{"type":"hello_ok"}`))
 		return
 	}
@@ -52,14 +52,36 @@ func helloError(why *api.Error) []byte {
 	return append(hrana.AppendRefusal([]byte(`{"type":"hello_error","error":`), string(why.Code), why.Message), '}')
 }
 
-// own has the socket's memory count as its tenant's from now on.
-func (s *socket) own(token []byte) {
+// own has the socket's memory count as its tenant's from now on. The answer to the token's check differs after
+// each revocation, so what earlier tokens hold is no part of that share.
+func (s *socket) own(token, answer []byte) {
 	name, _, _ := bytes.Cut(s.Tenant, []byte(api.LeaseSeparator))
 	s.Memory.change(s.owner, -s.claimed)
-	s.owner, s.claimed = cmp.Or(string(name), string(token)), 0
+	s.owner, s.claimed = cmp.Or(string(name), string(token))+string(answer), 0
 }
 
 func (g *greeting) AnswerFrom(a mux.Answer, _ io.Reader, _ int64) { g.Answer(a) }
+
+// A recheck is the [mux.Answerer] of a later check of a token. It gets nil unless the token is known to have ended.
+type recheck chan *api.Error
+
+func (r recheck) Answer(a mux.Answer) {
+	if a.Status == http.StatusUnauthorized || a.Status == http.StatusNotFound {
+		r <- refusalIn(a)
+	}
+	close(r)
+}
+
+func (r recheck) AnswerFrom(a mux.Answer, _ io.Reader, _ int64) { r.Answer(a) }
+
+// recheck asks whether a token has ended. It releases the mutex while it waits.
+func (s *socket) recheck(token []byte) *api.Error {
+	ended := make(recheck, 1)
+	s.unlock()
+	defer s.mu.Lock()
+	s.Start(s.ctx, mux.Request[[]byte]{Tenant: s.Tenant, Token: token, Body: []byte(hrana.TokenCheck)}, ended)
+	return <-ended
+}
 
 // refusalIn takes an answer that has no results.
 func refusalIn(a mux.Answer) *api.Error {

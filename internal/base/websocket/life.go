@@ -1,6 +1,7 @@
 package websocket
 
 import (
+	"strings"
 	"time"
 
 	"paddock/internal/base/duplex"
@@ -23,6 +24,7 @@ var (
 	closeIdle     = &closure{codeGoingAway, "the socket was idle, and the server needs its room" + notRun}
 	closeFull     = &closure{codeTryLater, "the tenant has its share of the memory for WebSockets" + notRun}
 	closeUnread   = &closure{codePolicy, "the client doesn't read its answers, so the rest were dropped. Their requests may have been applied"}
+	closeCut      = &closure{codeFailure, "the server had to close the socket while a cursor was open. Its batch may have been applied"}
 	closeBroken   = &closure{codeFailure, "the connection or an answer was cut short. Requests that got no answer may have been applied"}
 )
 
@@ -64,9 +66,9 @@ func (s *socket) Leave(why duplex.Notice) {
 	}
 }
 
-// atRest says whether the socket has no call under way, and no open transaction.
+// atRest says whether the socket has no call under way, no cursor that has begun, and no open transaction.
 func (s *socket) atRest() bool {
-	if s.calls > 0 {
+	if s.calls > 0 || s.owesResults() {
 		return false
 	}
 	for _, st := range s.streams {
@@ -81,6 +83,9 @@ func (s *socket) atRest() bool {
 func (s *socket) leave(why *closure) {
 	if s.leaving != nil {
 		return
+	}
+	if strings.HasSuffix(why.reason, notRun) && s.owesResults() {
+		why = closeCut
 	}
 	s.leaving, s.frames = why, assembler{}
 	for id := range s.texts {

@@ -162,6 +162,7 @@ func (st *stream) compose(closing bool) call {
 	if st.sent == 0 {
 		c.ctx = context.WithoutCancel(c.ctx) // it rolls back for a client that may have gone
 	} else if r := st.queue[0]; r.cursor != nil {
+		r.cursor.begun = true
 		c.request.Body, c.request.Cursor, c.to = append(append(append(body, `"batch":`...), r.json...), '}'), true, r.cursor
 		return c
 	}

@@ -5,6 +5,7 @@
 package token
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/hmac"
@@ -182,7 +183,14 @@ func (a *Authority) CheckUnsure(text []byte) (Claims, error) {
 // Recheck refuses a token that has ended since it was checked, here or by another worker.
 func (a *Authority) Recheck(s call.Source) error {
 	if ring := a.ring.Load(); ring.Version > s.Checked {
-		return ring.Check(s)
+		return cmp.Or(ring.Check(s), a.checkExpiry(s))
+	}
+	return a.checkExpiry(s)
+}
+
+func (a *Authority) checkExpiry(s call.Source) error {
+	if s.Expires != 0 && a.Clock.Now().Unix() >= s.Expires {
+		return api.Errorf(api.Unauthorized, "the token expired at %s: ask for a new one", time.Unix(s.Expires, 0).UTC().Format(time.RFC3339))
 	}
 	return nil
 }
@@ -201,9 +209,8 @@ func (a *Authority) check(text []byte, ring *Ring) (_ Claims, early bool, err er
 	if early, err := ring.judge(c.Source); err != nil {
 		return Claims{}, early, err
 	}
-	if c.Expires != 0 && a.Clock.Now().Unix() >= c.Expires {
-		return Claims{}, false, api.Errorf(api.Unauthorized, "the token expired at %s: ask for a new one",
-			time.Unix(c.Expires, 0).UTC().Format(time.RFC3339))
+	if err := a.checkExpiry(c.Source); err != nil {
+		return Claims{}, false, err
 	}
 	if c.Source.Kind == call.NamedToken {
 		c.Named = ring.named(c.Source.Number)
@@ -253,6 +260,7 @@ func (a *Authority) verify(text string, ring *Ring) (c Claims, err error) {
 		return c, jwt.ErrTokenSignatureInvalid
 	}
 	c, err = p.claims()
+	source.Expires = c.Expires
 	c.Source = source
 	return c, err
 }

@@ -49,7 +49,7 @@ func expect(t *testing.T, a *Authority, text string, valid bool) {
 func TestClaimsComeBack(t *testing.T) {
 	a := authority(&Ring{})
 	for _, want := range []Claims{acme, {Monitor: true}, {Tenant: "b", Expires: time.Now().Unix() + 3600}} {
-		want.Source.Kind = call.SigningKey
+		want.Source = call.Source{Kind: call.SigningKey, Expires: want.Expires}
 		if got, err := a.Check(t.Context(), []byte(issue(t, a, 0, want))); err != nil || got != want {
 			t.Errorf("got %+v, %v; want %+v", got, err, want)
 		}

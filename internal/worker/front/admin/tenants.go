@@ -204,6 +204,10 @@ func (t *Tenants) grant(ctx context.Context, name string) (grant call.Grant, _ e
 		settings, err := tenant.ReadSettings(head.Settings)
 		return call.Grant{ID: head.Tenant, Epoch: settings.Epoch}, err
 	}
+	return t.writersGrant(ctx, name, head)
+}
+
+func (t *Tenants) writersGrant(ctx context.Context, name string, head lease.Head) (grant call.Grant, _ error) {
 	req := request(ctx, name, call.NewGrant, nil)
 	req.Grant.ID, req.Grant.ReadOnly = head.Tenant, true
 	answer, err := t.Router.Serve(ctx, req)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"paddock/api"
+	"paddock/internal/base/redact"
 	"paddock/internal/base/trace"
 	"paddock/internal/cluster/token"
 )
@@ -25,6 +26,7 @@ type Caller struct {
 // Event returns one that the caller has caused.
 func (c Caller) Event(action, tenant, detail string, status int) api.AuditEvent {
 	host, _, _ := net.SplitHostPort(c.From.String())
+	action, tenant, detail = redact.Tokens(action), redact.Tokens(tenant), redact.Tokens(detail)
 	return api.AuditEvent{
 		Token: c.Who(), From: host, Status: status, Detail: detail, RequestIDs: c.Request.String(),
 		Action: action[:min(len(action), maxPath)], Tenant: tenant[:min(len(tenant), maxPath)],

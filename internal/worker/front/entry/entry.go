@@ -16,6 +16,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/trace"
 	"paddock/internal/cluster/token"
@@ -32,6 +33,8 @@ type Config struct {
 	Tokens *token.Authority
 	Signed func(tenant string, baton []byte) bool // says whether a transaction's baton is this cluster's
 	Audit  *audit.Log
+	// CheckGrant refuses a tenant's token that the tenant is known to have ended.
+	CheckGrant func(ctx context.Context, tenant string, g call.Grant) error
 
 	Bodies       *admit.Pool // the memory for large SQL requests, while they are served
 	SmallBodies  *admit.Pool // the same for those of a few KB. It is apart, so that large ones can't get them refused
@@ -49,11 +52,13 @@ type Entry struct {
 	Config
 	metrics             *metrics
 	underWay, rollBacks atomic.Int64
+	uploads             atomic.Int64
+	vouched             *hint.Cache[holders, time.Time]
 }
 
 // New returns an entry, and registers its metrics.
 func New(cfg Config) *Entry {
-	e := &Entry{Config: cfg, metrics: newMetrics(cfg.Metrics)}
+	e := &Entry{Config: cfg, metrics: newMetrics(cfg.Metrics), vouched: hint.New[holders, time.Time](1 << 12)}
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_http_shared_calls", Help: "SQL requests under way on the Go client's shared connections.",
 	}, func() float64 { return float64(e.underWay.Load()) })
@@ -113,7 +118,7 @@ func (e *Entry) StartFrom(ctx context.Context, c Call, from Upload, done func(*R
 		claims, err = e.Tokens.Check(ctx, c.Token)
 	}
 	if err = r.authorize(&c, claims, err); err == nil {
-		err = r.readBody(from)
+		err = r.readGuarded(from)
 	}
 	if err != nil {
 		r.abortUnread(from, err)

@@ -94,8 +94,12 @@ func (r *request) start(c *Call, claims token.Claims, err error) {
 
 // dispatch sends on a request that has been let in and read.
 func (r *request) dispatch(vet func([]byte) []byte) {
+	if err := r.entry.Tokens.Recheck(r.Grant.Source); err != nil { // its body may have taken any time
+		r.refuse(err)
+		return
+	}
 	if string(r.body) == hrana.TokenCheck && r.Op != call.Cursor {
-		r.end(call.Answer{Body: []byte(hrana.TokenAccepted)}, nil)
+		go r.checkToken()
 		return
 	}
 	if vet != nil {
@@ -162,7 +166,13 @@ func (p *Reply) ID() trace.ID { return p.request.Tag.ID }
 func (p *Reply) Long() bool { return p.Rest == nil && len(p.Body) > freeAnswer }
 
 // Keep returns a long body for as long as it travels, in place of Body. It may wait for the disk.
-func (p *Reply) Keep() io.ReadCloser { return p.request.entry.keepAnswer(p.request.Tenant, p.Body) }
+func (p *Reply) Keep() io.ReadCloser {
+	owner := p.request.Tenant
+	if p.request.refused { // anyone can get such an answer in any tenant's name
+		owner = ""
+	}
+	return p.request.entry.keepAnswer(owner, p.Body)
+}
 
 // Release is the reply's last use. What Keep has returned stays valid, and so does an answer that has a rest or is over [AnswerRoom].
 func (p *Reply) Release() {

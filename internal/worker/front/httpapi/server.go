@@ -59,6 +59,9 @@ type Server struct {
 
 // New returns a server that isn't listening yet.
 func New(cfg Config) *Server {
+	if cfg.CheckGrant == nil {
+		cfg.CheckGrant = cfg.Tenants.CheckGrant
+	}
 	s := &Server{Config: cfg, mux: http.NewServeMux(), SQL: entry.New(cfg.Config)}
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.routes()

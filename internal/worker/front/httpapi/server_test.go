@@ -48,8 +48,9 @@ func newRig(t testing.TB, serve routerFunc, changes ...func(*Config)) rig {
 	config := Config{URLOf: func(node string) string { return "http://" + node }}
 	config.Config = entry.Config{
 		Router: serve, Tokens: token.New(secret, nil),
-		Signed: func(string, []byte) bool { return false },
-		Bodies: admit.NewPool("memory", 4<<20), SmallBodies: admit.NewPool("memory", 4<<20), Answers: admit.NewPool("memory", 4<<20),
+		CheckGrant: func(context.Context, string, call.Grant) error { return nil },
+		Signed:     func(string, []byte) bool { return false },
+		Bodies:     admit.NewPool("memory", 4<<20), SmallBodies: admit.NewPool("memory", 4<<20), Answers: admit.NewPool("memory", 4<<20),
 		SmallAnswers: admit.NewPool("memory", 4<<20), Spool: admit.NewPool("disk", 128<<20), SpoolDir: t.TempDir(),
 		Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
 	}

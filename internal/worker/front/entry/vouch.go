@@ -1,0 +1,92 @@
+package entry
+
+import (
+	"fmt"
+	"time"
+
+	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/admit"
+)
+
+// Only the tenant knows whether its token was revoked. A socket and an upload take of its share of the memory
+// before its writer sees them, so they ask it first.
+
+const (
+	// vouchedFor is how long an upload relies on the tenant's last word.
+	vouchedFor = 5 * time.Second
+	// fewUploads may be under way at once with no such word, if each is small and quick.
+	fewUploads = 16
+)
+
+// holders are all who have a tenant's tokens from between two revocations.
+type holders struct {
+	id    lease.TenantID
+	epoch uint64
+}
+
+// vouch asks the tenant, if the token is a tenant's.
+func (r *request) vouch() error {
+	if r.Grant.Admin {
+		return nil
+	}
+	return r.entry.CheckGrant(r.ctx, r.Tenant, r.Grant)
+}
+
+// checkToken answers [hrana.TokenCheck].
+func (r *request) checkToken() {
+	if err := r.vouch(); err != nil {
+		r.abort(nil, err)
+		return
+	}
+	r.end(call.Answer{Body: hrana.TokenAccepted(fmt.Sprint(r.Grant.ID, "-", r.Grant.Epoch))}, nil)
+}
+
+// A guardedUpload ends when its token does.
+type guardedUpload struct {
+	Upload
+	request *request
+	began   time.Time
+	crowded bool
+	read    int
+	refusal error
+}
+
+func (u *guardedUpload) Read(b []byte) (int, error) {
+	if u.refusal = u.check(); u.refusal != nil {
+		return 0, u.refusal
+	}
+	n, err := u.Upload.Read(b)
+	u.read += n
+	return n, err
+}
+
+func (u *guardedUpload) check() error {
+	r := u.request
+	if err := r.entry.Tokens.Recheck(r.Grant.Source); err != nil {
+		return err
+	}
+	if u.read <= admit.FreeBody || r.file == nil && !u.crowded && time.Since(u.began) < vouchedFor {
+		return nil
+	}
+	who := holders{r.Grant.ID, r.Grant.Epoch}
+	if at, ok := r.entry.vouched.Get(who); ok && time.Since(at) < vouchedFor {
+		return nil
+	}
+	err := r.vouch()
+	if err == nil {
+		r.entry.vouched.Put(who, time.Now())
+	}
+	return err
+}
+
+// readGuarded is readBody for as long as the token holds.
+func (r *request) readGuarded(from Upload) error {
+	u := guardedUpload{Upload: from, request: r, began: time.Now(), crowded: r.entry.uploads.Add(1) > fewUploads}
+	defer r.entry.uploads.Add(-1)
+	if err := r.readBody(&u); u.refusal == nil {
+		return err
+	}
+	return u.refusal
+}
