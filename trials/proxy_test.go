@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"paddock/internal/base/fault"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/lab/verify"
+	"paddock/internal/lab/verify/nemesis"
 	"paddock/internal/lab/verify/workload"
 )
 
@@ -40,5 +42,15 @@ func TestReadsThatPassCommitsOrAreConfirmedByAProxyAreNeverStale(t *testing.T) {
 	tr.await("both kinds of read", func() bool {
 		return tr.metric("paddock_sql_earlier_reads_total") >= 50 && tr.metricAt(tr.ProxyNode(), "paddock_proxy_confirmations_total") >= 10
 	})
+	tr.keptEveryPromise()
+}
+
+// The episodes put tenants to sleep, delete them and create them anew, while others read.
+func TestLateRepliesFromStorageShowNothingStaleThroughTheProxyInZones(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	tr := startTrial(t, verify.Config{Tenants: 9, Episodes: 3, Disposable: true, Proxy: true, Cluster: nemesis.InZones(restless(6))})
+	tr.Start(lightTraffic)
+	tr.n.DelayReplies(t.Context(), 30*time.Second)
 	tr.keptEveryPromise()
 }

@@ -17,4 +17,4 @@ and the writer's own became buddies. The bound now counts them.
 **Cost.** While both other zones are down or drained, each commit waits for storage. To shrink a cluster to one zone for good, remove the other workers.
 
 `TestATakeoverKeepsNoStandbyInItsOwnZoneWhileTheOtherTwoAreAway`, `TestAMoveFromADrainingZoneKeepsNoStandbyInItsOwnWhileTheThirdIsAway` and
-`TestAWriterGivesUpAStandbyInItsOwnZoneOnceItKnowsOfTwoOthers` show it.
+`TestAWriterGivesUpAStandbyThatIsTooNearEvenForNone` show it.

@@ -26,4 +26,5 @@ The models of the proxy had no sleep, and the model of a wake had no proxy. `go 
 Late replies alone didn't make the simulation find it. There every request went through `Node.Open`, which holds it while a tenure closes, whereas a real request goes straight to a tenant that is open.
 With that mended too, `TestCatchesAWriterThatAnswersAProxyWhileItCloses` gets a stale read, and an answer from a deleted tenant, once `r4-closing` is off. That switch restores the old behaviour.
 
-`paddock verify` had no such fault. It now has `late-replies`.
+`paddock verify` had no such fault. It now has `late-replies`. With `r4-closing` off, a run of 40 s through the proxy reported five answers from deleted tenants.
+With it on, 3 minutes in zones among kills, pauses and a silent zone kept every promise, over 49,000 operations. `TestLateRepliesFromStorageShowNothingStaleThroughTheProxyInZones` is a short such run.

@@ -158,3 +158,12 @@ func TestStandbysEvenOutAfterAFleetHasGrown(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriterGivesUpAStandbyThatIsTooNearEvenForNone(t *testing.T) {
+	t.Parallel()
+	w := Writer{Domain: "a/1", Want: 2, TooNear: TooNear(Worker{Name: "a/1", Domain: "a/1"}, Apart("a/2", "b/1", "c/1"))}
+	keep, gain := w.Regroup(candidates("a/2"))
+	if next := w.Standbys("acme", keep); gain != Pressing || len(next) > 0 {
+		t.Errorf("a swap would gain %v, and give it %v", gain, next)
+	}
+}

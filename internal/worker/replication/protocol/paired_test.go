@@ -74,7 +74,7 @@ func TestATakeoverKeepsNoStandbyInItsOwnZoneWhileTheOtherTwoAreAway(t *testing.T
 		a, b, c := s.open("a"), s.workers["b"], s.workers["c"]
 		s.commit(a, "1")
 		s.inThreeZones(old)
-		a.held, s.beats = true, true
+		a.held = true
 		for b.counts[Failover]+c.counts[Failover] == 0 && b.now < 5*timing.Silence {
 			s.elapse(TickInterval, b, c)
 		}
@@ -90,18 +90,6 @@ func TestAMoveFromADrainingZoneKeepsNoStandbyInItsOwnWhileTheThirdIsAway(t *test
 	s := newScript(t, "a", "b", "c")
 	s.commit(s.open("a"), "1")
 	s.inThreeZones(Worker{Up: true, Draining: true})
-	s.beats = true
 	s.elapse(3*timing.Silence, s.workers["a"], s.workers["b"], s.workers["c"])
 	s.mustWaitForStorage(s.take("b"))
-}
-
-func TestAWriterGivesUpAStandbyInItsOwnZoneOnceItKnowsOfTwoOthers(t *testing.T) {
-	t.Parallel()
-	s := newScript(t, "b", "c")
-	b := s.open("b")
-	s.commit(b, "1")
-	s.inThreeZones(Worker{})
-	s.beats = true
-	s.elapse(5*timing.Silence, b, s.workers["c"])
-	s.mustWaitForStorage(b)
 }
