@@ -29,7 +29,7 @@ That delays only the news that a dead worker took with it. Two later changes sho
 
 ## What makes it quick
 
-Each worker keeps a ledger of the last state of each tenant that changed there. Commits do nothing for it: when a consumer asks, the worker compares the end of each open tenant's log with what it last told.
+Each worker keeps a ledger of the last state of each tenant that changed there. Commits do nothing for it: when a consumer asks, the worker compares the end of each open tenant's log with what it last told, and [tells what is committed](bugs/notice-names-commit-that-disappears.md).
 Creations and deletions are noted where they all pass, as their heads are published. A new writer tells of every tenant that it inherits, so a failover loses nothing.
 
 The first plan was a dirty set for each subscriber, with consumers dividing the workers. Then a cursor is tied to a connection, and a tenant that moves goes to another consumer. Consumers now divide the names, and the workers keep nothing for them.

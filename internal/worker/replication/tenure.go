@@ -56,6 +56,12 @@ func (t *Tenure) Route() lease.Route { return t.view.Load().route }
 // records up to Last.
 func (t *Tenure) Last() lease.TXID { return lease.TXID(t.last.Load()) }
 
+// LastCommitted is [protocol.Tenure.LastCommitted].
+func (t *Tenure) LastCommitted() (txid lease.TXID, known bool) {
+	t.replicator.do(func() { txid, known = t.core.LastCommitted() })
+	return txid, known
+}
+
 // Earliest returns the first version that a read may see, if it has already arrived (R2).
 func (t *Tenure) Earliest() lease.TXID {
 	earliest := t.Last()

@@ -1,33 +1,58 @@
 package tenant
 
 import (
+	"sync"
+	"time"
+
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/feed/notices"
 )
 
-// This file tells which open tenants have changed. It goes by the ends of their logs, so commits do nothing for it.
+// This file tells which open tenants have changed. It goes by their logs, so commits do nothing for it.
 
-// Changed passes note the state of each open tenant that has changed since it was last told.
+// commitGrace is how long a survey waits for the records that are under way. Any that take longer are left to the next.
+const commitGrace = 50 * time.Millisecond
+
+// Changed passes note the committed state of each open tenant that has changed since it was last told.
 func (h *Host) Changed(note func(notices.State)) {
+	var changed []*tenant
+	var asking sync.WaitGroup
 	for _, t := range h.all() {
+		if last := t.tenure.Last(); t.isNews(last) {
+			changed = append(changed, t)
+			// The writer doesn't hear of a delegated commit at once, unless it asks (C8). It asks once, since each wait takes room.
+			if t.askedFor.Swap(uint64(last)+1) != uint64(last)+1 {
+				asking.Add(1)
+				t.tenure.Committed(last, commitGrace, func(error) { asking.Done() })
+			}
+		}
+	}
+	asking.Wait()
+	for _, t := range changed {
 		t.tell(note)
 	}
 }
 
-// tell names a record that may not be committed yet, since the writer doesn't hear of every commit (C8).
-// It always names an inherited tenant once, for what the last writer had no time to tell.
+// isNews holds once for an inherited tenant even if nothing has happened since, for what the last writer had no time to tell.
+func (t *tenant) isNews(txid lease.TXID) bool {
+	return t.told.Load() <= uint64(txid) && (txid != t.openedAt || t.tenure.Inherited())
+}
+
 func (t *tenant) tell(note func(notices.State)) {
-	last := t.tenure.Last()
-	if t.told.Swap(uint64(last)+1) == uint64(last)+1 || last == t.openedAt && !t.tenure.Inherited() {
+	committed, known := t.tenure.LastCommitted()
+	if !known || !t.isNews(committed) {
 		return
 	}
-	state := notices.State{Name: t.name, ID: t.id, Born: t.born, TXID: last}
+	state := notices.State{Name: t.name, ID: t.id, Born: t.born, TXID: committed}
 	if d := t.data.Load(); d != nil {
 		state.Restored = t.settingsApplied(d).Migration.LastRestore()
 	} else {
 		state.Restored = LastRestore(t.tenure.Head())
 	}
-	note(state)
+	if state.Restored <= committed { // or else that restore isn't committed yet
+		t.told.Store(uint64(committed) + 1)
+		note(state)
+	}
 }
 
 // LastRestore returns the txid of the last restore that a head holds, or 0.

@@ -56,6 +56,7 @@ type tenant struct {
 	appended bell                         // for the readers of its commits
 	openedAt lease.TXID                   // the checkpoint that the tenure began with
 	told     atomic.Uint64                // one more than the last txid in a notice, or 0
+	askedFor atomic.Uint64                // likewise for the last whose commit a notice has waited for
 	migrated atomic.Pointer[migrate.Plan] // the plan that it was last brought up to
 	planned  atomic.Bool                  // the worker's plan has been found recent in this tenure
 	pin      atomic.Uint64                // for its first write to log: see [migrate.Progress.Pinned]

@@ -67,6 +67,9 @@ func (t *Tenure) Last() lease.TXID {
 	return t.own.last()
 }
 
+// LastCommitted returns the last txid that the writer knows to be committed, even if it has stopped. It knows of none until it has served.
+func (t *Tenure) LastCommitted() (_ lease.TXID, known bool) { return t.committed, t.served }
+
 // Earliest returns the first version that a read may see, if it has already arrived. No later commit can have been shown (R2).
 func (t *Tenure) Earliest() lease.TXID {
 	earliest := max(t.committed, t.head.TXID)
