@@ -1,9 +1,10 @@
 package main
 
-// What a worker's note must follow (T2), in a quiet cluster. Three members have one commit on disk, and have noted that.
+// What finds old copies out (T2, T8), in a quiet cluster. Three members have one commit on disk, and have noted that.
 // The lease may change once, by which each adopts that record into a new replica, and there may be one more commit.
 //
-// Then the power fails. Any members may come back on copies of their disks, if each has come round to its note since its copy was made.
+// Then the power fails. Any members may come back on copies of their disks. The second commit may be lost only if
+// one of them hasn't come round to its note since its copy was made, and the first never.
 // A takeover hears from all three. The new replicas' ids are in the series that the copies end with, which is the worst case.
 
 // The zero value of each switch is the rule in docs/internals/protocol.md.
@@ -12,6 +13,7 @@ type noteModel struct {
 	onlyChanges  bool // naive: a new replica does too, but an idle worker's note stands still
 	beforeSync   bool // naive: the note may be ahead of the disk
 	shortIsEmpty bool // naive: a log that falls short of its note still takes a replica that it lacks for empty
+	noFloor      bool // T8 off: the head doesn't say how far the log went that its lease took over
 }
 
 // A notedLog is what matters of a worker's log. Each part only grows, so one log ends before another if any part does.
@@ -70,7 +72,7 @@ func (m *noteModel) next(s *noteState, emit func(step, *noteState)) {
 	}
 	for restored := range uint8(8) {
 		m.takeOver(&t, restored, took >= 2)
-		do("the power fails, members %03b get any old copies, and a takeover follows", restored)
+		do("the power fails, members %03b get their copies, and a takeover follows", restored)
 	}
 }
 
@@ -88,11 +90,11 @@ func (m *noteModel) makeNote(w *notedMember) {
 	}
 }
 
-func (m *noteModel) takeOver(s *noteState, restored uint8, secondCommitted bool) {
+func (m *noteModel) takeOver(s *noteState, restored uint8, secondIsSafe bool) {
 	var lost, longest, copies uint8
 	for i, w := range s.member {
-		if w.old && has(restored, uint8(i)) {
-			w.disk = w.copied
+		if w.hasCopy && has(restored, uint8(i)) {
+			w.disk, secondIsSafe = w.copied, secondIsSafe && w.old
 			copies++
 		}
 		holds := !s.changed || w.disk.adopted == 1
@@ -103,7 +105,10 @@ func (m *noteModel) takeOver(s *noteState, restored uint8, secondCommitted bool)
 			lost++
 		}
 	}
-	*s = noteState{over: true, falseAlarm: lost >= 2 && copies < 2, lostCommit: lost < 2 && (longest == 0 || secondCommitted && longest == 1)}
+	if longest == 0 && !m.noFloor {
+		lost = 3
+	}
+	*s = noteState{over: true, falseAlarm: lost >= 2 && copies < 2, lostCommit: lost < 2 && (longest == 0 || secondIsSafe && longest == 1)}
 }
 
 func (m *noteModel) broken(s *noteState) string {
@@ -120,6 +125,7 @@ func noteCases() []testCase {
 	note := func(name string, m noteModel) testCase { return caseOf("note/"+name, 20, &m) }
 	return []testCase{
 		note("ok", noteModel{}),
+		note("off/T8", noteModel{noFloor: true}),
 		note("naive/T2-only-records", noteModel{onlyRecords: true}),
 		note("naive/T2-only-changes", noteModel{onlyChanges: true}),
 		note("naive/T2-before-fsync", noteModel{beforeSync: true}),

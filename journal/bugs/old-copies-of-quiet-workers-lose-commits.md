@@ -26,6 +26,8 @@ Nothing sorts entries into those that count and those that don't any more.
 
 **Cost.** An idle worker now makes an fsync and two small writes to storage every 5 s, its note and its mark, as a busy one did. Wakes add none, however many there are.
 
+A note still leaves out its last 5 s, and a change of lease within them would have lost as much. [A floor in the head](../floors.md) ends that.
+
 ## The tests
 
 `go run ./model -trace -run ^note/` loses a commit with the old rule and with the first option above. `TestCopiesOfQuietWorkersLoseNothingUnnoticed` has a move, a crash and a late commit

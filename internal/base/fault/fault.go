@@ -40,6 +40,7 @@ const (
 	Term         Rule = "term"          // a worker whose term has ended answers and confirms nothing
 	MissingHead  Rule = "missing-head"  // a missing head frees no replica
 	T7           Rule = "t7"            // a cold open in one write is conditional on the head that was read
+	T8           Rule = "t8"            // a head says how far the log went that its lease took over
 	S2           Rule = "s2"            // a store merges from both peers after every start
 	S4           Rule = "s4"            // a store that starts waits to hear from both peers; off with S2 too
 	V1           Rule = "v1"            // a call needs four of six voters, and not three

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 )
 
@@ -17,6 +18,7 @@ type Head struct {
 	Deleted bool     // a tombstone
 	Members []Member // the writer, then its standbys; empty when the tenant is cold
 	Full    bool     // every commit after the checkpoint is on all three members' disks (W1, W2)
+	Floor   TXID     // the end of the log that the lease took over, while that is past the checkpoint, or 0 (T8)
 	Sum     uint64   // the chained hash at Content.TXID
 	Content
 }
@@ -79,14 +81,17 @@ func (h Head) Route() Route {
 	return r
 }
 
-// The formats differ only in that the first lacks the members' directories, and the third is a full head's.
-const firstFormat, plainFormat, fullFormat = 1, 2, 3
+// The formats differ only in that the first lacks the members' directories, the third is a full head's, and the fourth has a floor.
+const firstFormat, plainFormat, fullFormat, floorFormat = 1, 2, 3, 4
 
 // Append encodes the head onto b.
 func (h Head) Append(b []byte) []byte {
-	if h.Full {
+	switch {
+	case h.Floor != 0 && level.Has(level.Third):
+		b = wire.Uint(wire.Bool(append(b, floorFormat), h.Full), h.Floor)
+	case h.Full:
 		b = append(b, fullFormat)
-	} else {
+	default:
 		b = append(b, plainFormat)
 	}
 	b = wire.Uint(wire.Uint(b, h.Lease), h.Seq)
@@ -102,16 +107,16 @@ func (h Head) Append(b []byte) []byte {
 
 // ReadHead decodes what [Head.Append] wrote. The head shares no memory with r.
 func ReadHead(r *wire.Reader) (h Head) {
-	first := r.Skip([]byte{firstFormat})
-	if h.Full = !first && !r.Skip([]byte{plainFormat}); h.Full {
-		r.Version("a tenant's head", fullFormat)
+	format := r.VersionUpTo("a tenant's head", floorFormat)
+	if h.Full = format == fullFormat; format == floorFormat { // with no level.Saw, since it may be from another cluster's backup
+		h.Full, h.Floor = r.Bool(), TXID(r.Uint())
 	}
 	h.Lease, h.Seq = Number(r.Uint()), r.Uint()
 	copy(h.Tenant[:], r.Take(len(h.Tenant)))
 	h.Born, h.Deleted = Number(r.Uint()), r.Bool()
 	for range r.Len() {
 		m := Member{Node: r.Text()}
-		if !first {
+		if format != firstFormat {
 			m.Directory = DirectoryID(r.Fixed())
 		}
 		m.Replica = ReplicaID(r.Fixed())

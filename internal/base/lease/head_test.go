@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 )
 
@@ -31,11 +32,20 @@ func TestHeadIsReadWholeOrRefused(t *testing.T) {
 			t.Errorf("its first %d bytes gave %v", cut, err)
 		}
 	}
-	full := sample
-	full.Full = true
-	b = full.Append(nil)
-	if got, err := decode(b); err != nil || !reflect.DeepEqual(got, full) {
-		t.Errorf("got %+v, %v", got, err)
+	defer func(own *level.Tracker) { level.Own = own }(level.Own)
+	level.Own = level.NewTracker(level.Own.Range)
+	level.Saw(level.Second)
+	if got := (Head{Floor: 1}).Append(nil); got[0] != plainFormat {
+		t.Errorf("at the second level, a head with a floor has format %d", got[0])
+	}
+	level.Saw(level.Third)
+	for _, with := range []Head{{Full: true}, {Floor: 1 << 41}, {Full: true, Floor: 1 << 41}} {
+		head := sample
+		head.Full, head.Floor = with.Full, with.Floor
+		b = head.Append(nil)
+		if got, err := decode(b); err != nil || !reflect.DeepEqual(got, head) {
+			t.Errorf("got %+v, %v", got, err)
+		}
 	}
 	b[0]++
 	if _, err := decode(b); !errors.Is(err, wire.ErrVersion) {

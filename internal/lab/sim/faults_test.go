@@ -27,7 +27,7 @@ func TestCatchesEachRuleSwitchedOff(t *testing.T) {
 func TestCatchesEachRuleOfAScriptSwitchedOff(t *testing.T) {
 	defer fault.Set(fault.Plan{})
 	for rule, s := range map[fault.Rule]scenario{
-		fault.T2Note: copies, fault.T2Idle: quietCopies(), fault.Term: abandoned, fault.P2Start: restartedTwice, fault.P3: aloneAndWhole,
+		fault.T2Note: copies, fault.T2Idle: quietCopies(true), fault.T8: quietCopies(false), fault.Term: abandoned, fault.P2Start: restartedTwice, fault.P3: aloneAndWhole,
 		fault.P5: backOnFirstHost, fault.P7: copiedAtAStop, fault.Marks: oldBucket, fault.V6: emptied, fault.V1: halved,
 		fault.W1: blackedOut(false), fault.W2: blackedOut(true), fault.W2Delegated: blackedOut(true), fault.W3: blackedOut(false), fault.W4: twinned(),
 	} {

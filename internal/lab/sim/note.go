@@ -99,7 +99,11 @@ func (w *world) restoreQuietCopies() {
 			}
 		}
 		const age = 3 * noteEvery
-		switch w.rand.IntN(3) {
+		ways := 3
+		if !w.Notes { // nothing else could tell of the late commit
+			ways = 2
+		}
+		switch w.rand.IntN(ways) {
 		case 0:
 			members[1].node.Take(h.name, h.settled.Lease)
 			w.after(age, restore)

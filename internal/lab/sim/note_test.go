@@ -14,9 +14,9 @@ var steady = weather{
 
 var copies = scenario{script: &script{steady, func(w *world) { w.withMembers(w.restoreCopies) }}}
 
-func quietCopies() scenario {
+func quietCopies(notes bool) scenario {
 	quiet := steady
-	quiet.Clients, quiet.StockClients = 0, 0
+	quiet.Clients, quiet.StockClients, quiet.Notes = 0, 0, notes
 	return scenario{script: &script{quiet, (*world).restoreQuietCopies}}
 }
 
@@ -25,7 +25,11 @@ func TestCopiesThatStartWithoutStorageLoseNothingUnnoticed(t *testing.T) {
 }
 
 func TestCopiesOfQuietWorkersLoseNothingUnnoticed(t *testing.T) {
-	loseNothingUnnoticed(t, quietCopies())
+	loseNothingUnnoticed(t, quietCopies(true))
+}
+
+func TestCopiesThatNoNoteExposesLoseNothingThatALeaseTookOver(t *testing.T) {
+	loseNothingUnnoticed(t, quietCopies(false))
 }
 
 func loseNothingUnnoticed(t *testing.T, copies scenario) {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"paddock/internal/base/level"
 )
 
 var (
@@ -24,6 +26,7 @@ var (
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(1000) // a run keeps little, and the collector would take half the time
+	level.Saw(level.Third)   // so that heads keep their floors
 	os.Exit(m.Run())
 }
 

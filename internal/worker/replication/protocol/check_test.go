@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"paddock/internal/base/lease"
 )
 
 // onCopies restarts the two members that alone have the third record on copies from before it. It returns their notes.
@@ -91,6 +93,41 @@ func TestACopyOfACopyIsFoundOutWheneverItWasTaken(t *testing.T) {
 		s.run()
 		if s.mustWait(); !more {
 			return
+		}
+	}
+}
+
+func TestCopiesFromJustBeforeAChangeOfLeaseDropNothingThatItTookOver(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	s.commit(s.open("a"), "1", "2")
+	s.tick(1)
+	copied := map[*scripted]int{}
+	for _, w := range s.workers {
+		copied[w] = w.synced
+	}
+	s.take("b")
+	for w, end := range copied {
+		w.synced = end
+	}
+	s.restartAll() // with no note that is later than the copies
+	b := s.take("b")
+	if _, waits := errors.AsType[*Loss](b.refusal); !waits {
+		t.Fatalf("the takeover gave %v, under %+v", b.refusal, s.head())
+	}
+	b.AcceptLoss(testTenant)
+	if s.run(); b.tenure == nil || !b.endangered || s.head().Floor != 0 {
+		t.Errorf("with consent it gave %v, under %+v", b.refusal, s.head())
+	}
+}
+
+func TestAHeadHasAFloorUntilItsCheckpointHoldsThat(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	s.commit(s.open("a"), "1", "2")
+	b := s.take("b")
+	for txid, want := range []lease.TXID{2, 2, 0} {
+		b.tenure.Publish(lease.Content{TXID: lease.TXID(txid)}, func(error) {})
+		if s.run(); s.head().Floor != want {
+			t.Errorf("got %+v, want the floor %d", s.head(), want)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/timing"
 	"paddock/internal/storage"
@@ -83,7 +84,7 @@ func (t *Tenure) install(own *replica, before []lease.Member) {
 	t.head.Members = []lease.Member{{Node: t.node.cfg.Name, Directory: t.node.cfg.Directory, Replica: own.id}}
 	t.stage, t.standbys, t.invited = attaching, nil, nil
 	t.installedAt, t.regrouping, t.hasty, t.ordinary = t.node.now, false, false, t.ordinary && t.swapping
-	t.fullness, t.head.Full = fullness{bareAt: t.node.now}, false
+	t.fullness, t.head.Full, t.head.Floor = fullness{bareAt: t.node.now}, false, 0
 	for _, m := range before {
 		t.remember(m.Node)
 	}
@@ -273,8 +274,12 @@ func (t *Tenure) publish() {
 	}
 }
 
-// stamp marks a head full if it may be, and notes that it is on its way.
+// stamp gives a head its floor, marks it full if it may be, and notes that it is on its way.
 func (t *Tenure) stamp(head *lease.Head) {
+	head.Floor = 0
+	if t.floor > head.TXID && !fault.Off(fault.T8) {
+		head.Floor = t.floor
+	}
 	head.Full = !head.Cold() && t.mayMark()
 	if t.head.Full && !head.Full {
 		t.head.Full, t.bareAt = false, t.node.now

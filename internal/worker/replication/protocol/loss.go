@@ -106,6 +106,9 @@ func (k *takeover) lost() (members []lease.Member) {
 			members = append(members, k.head.Members[i])
 		}
 	}
+	if len(members) < 2 && longest < k.head.Floor { // two of them had that on disk, and nothing says which (T8)
+		return k.head.Members
+	}
 	return members
 }
 
