@@ -18,6 +18,7 @@ const (
 	noDump dumpStage = iota
 	dumpOpened
 	dumpHasTable
+	dumpHasAll // it has made every table of the tenant. An older release takes this for dumpOpened
 )
 
 // followDump notes the stage. It keeps the rows of a dump out of a tenant that has taken migrations, since they would never take those.
@@ -32,8 +33,8 @@ func (r *run) followDump(kind sqltext.Kind, sql []byte) error {
 	case string(sql) == sqltext.DumpDeferral, string(sql) == sqltext.DumpBegin && !r.session.ChecksKeys():
 		r.dump = dumpOpened
 	case bytes.HasPrefix(sql, []byte(sqltext.DumpTable)):
-		r.dump = dumpHasTable
-	case row && r.dump == dumpHasTable && r.req.Migrated:
+		r.dump = max(r.dump, dumpHasTable)
+	case row && r.dump >= dumpHasTable && r.req.Migrated:
 		r.dump = noDump
 		r.loseTransaction(byDump) // so that a client that goes on after errors loads no later row
 		return errDump
@@ -41,4 +42,20 @@ func (r *run) followDump(kind sqltext.Kind, sql []byte) error {
 		r.dump = noDump
 	}
 	return nil
+}
+
+// restoresSchema says whether a statement that defines something is part of a dump, whose schema may have had strings in
+// double quotes. Scripts that rebuild a table open just as dumps do. But a dump is a whole database, and alters nothing.
+func (r *run) restoresSchema(sql []byte) (bool, error) {
+	switch sql = sqltext.First(sql); {
+	case r.dump == noDump || r.migrating || !sqltext.Starts(sql, "create"):
+		return false, nil
+	case r.dump == dumpHasAll:
+		return true, nil
+	}
+	if has, err := r.conn.HasTables(); has || err != nil {
+		return false, err
+	}
+	r.dump = dumpHasAll
+	return true, nil
 }

@@ -25,10 +25,10 @@ const quotedStrings = `PRAGMA foreign_keys=OFF; BEGIN TRANSACTION;
 		DELETE FROM log WHERE what = "never";
 		SELECT RAISE(ABORT, "not that") WHERE new.state = "that";
 	END;
-	COMMIT; PRAGMA foreign_keys=ON`
+	COMMIT; PRAGMA foreign_keys=ON;`
 
 func TestAQuotedNameOfNoColumnIsAnError(t *testing.T) {
-	tn := newTenant(t, newEngine(t), users+quotedStrings)
+	tn := newTenant(t, newEngine(t), quotedStrings+users)
 	for _, sql := range []string{
 		`SELECT "gone" FROM users`,
 		`DELETE FROM "users" WHERE "gone" IS NOT NULL`,
@@ -116,7 +116,7 @@ func TestDroppingAColumnTurnsNoStoredNameIntoText(t *testing.T) {
 
 func TestANewDefinitionReadsNoNameAsText(t *testing.T) {
 	t.Parallel()
-	tn := newTenant(t, newEngine(t), users+quotedStrings)
+	tn := newTenant(t, newEngine(t), quotedStrings+users)
 	const trigger = `CREATE TRIGGER x AFTER INSERT ON users `
 	for _, sql := range []string{
 		`CREATE VIEW x AS SELECT "gone" FROM users`,
@@ -161,7 +161,7 @@ func TestASoundDefinitionIsStoredAsItWasWritten(t *testing.T) {
 			`ALTER TABLE tasks ADD x AS (CAST("id" AS TEXT) || "label")`:                                             `"label")`,
 			`ALTER TABLE tasks ALTER COLUMN spare TO "other" CHECK ("other" <> "id")`:                                `CHECK ("other" <> "id")`,
 		} {
-			s := newTenant(t, e, users+quotedStrings).stream().script(begin)
+			s := newTenant(t, e, quotedStrings+users).stream().script(begin)
 			s.want(sql, "")
 			s.want("SELECT count(*), changes() FROM sqlite_schema WHERE instr(sql, ?)", "1,0", cmp.Or(stored, sql))
 		}
@@ -195,7 +195,7 @@ func TestOneRunFindsEveryWordThatIsNoColumn(t *testing.T) {
 
 func TestAMigrationsRebuildTurnsNoStoredNameIntoText(t *testing.T) {
 	t.Parallel()
-	tn := newTenant(t, newEngine(t), users+quotedStrings+`; CREATE VIEW names AS SELECT "name" FROM users;
+	tn := newTenant(t, newEngine(t), quotedStrings+users+`; CREATE VIEW names AS SELECT "name" FROM users;
 		CREATE TRIGGER copy AFTER DELETE ON log BEGIN UPDATE log SET what = (SELECT "name" FROM names); END`)
 	for sql, want := range map[string]string{
 		"DROP TABLE users; CREATE TABLE users(full_name)":                                        `the view names uses the column "name", which is gone`,
@@ -213,7 +213,7 @@ func TestAMigrationsRebuildTurnsNoStoredNameIntoText(t *testing.T) {
 func TestATableThatIsMadeAgainTurnsNoStoredNameIntoText(t *testing.T) {
 	t.Parallel()
 	e := newEngine(t)
-	const schema = users + quotedStrings + `; CREATE VIEW everyone AS SELECT * FROM users; CREATE VIEW names AS SELECT "name" FROM everyone;
+	const schema = quotedStrings + users + `; CREATE VIEW everyone AS SELECT * FROM users; CREATE VIEW names AS SELECT "name" FROM everyone;
 		CREATE TABLE copies(name); CREATE TRIGGER copy INSTEAD OF INSERT ON names BEGIN INSERT INTO copies SELECT "name" FROM users; END`
 	for _, away := range []string{
 		"DROP TABLE users",
@@ -349,4 +349,29 @@ func TestAViewThatIsTooLongToCheckCanBeDropped(t *testing.T) {
 	s := newTenant(t, newEngine(t), `PRAGMA foreign_keys=OFF; BEGIN TRANSACTION; CREATE TABLE users(id);`+view+`COMMIT`).stream()
 	s.want(`DROP TABLE users`, "SQLITE_ERROR")
 	s.script(`DROP VIEW long`).want(view, "SQLITE_ERROR")
+}
+
+func TestAScriptThatOnlyOpensAsADumpDoesReadsNoNameAsText(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	const table, wrong = `CREATE TABLE t(a);`, `no such column: "gone"`
+	for _, opening := range []string{`PRAGMA foreign_keys=OFF; BEGIN TRANSACTION;`, `PRAGMA defer_foreign_keys=TRUE; BEGIN;`} {
+		for sql, inDumps := range map[string]bool{
+			`CREATE TRIGGER x AFTER INSERT ON t BEGIN UPDATE t SET a = "gone"; END`: true,
+			`CREATE VIEW x AS SELECT "gone" FROM t`:                                 true,
+			`CREATE TABLE x(a CHECK ("gone" NOT NULL))`:                             true,
+			`ALTER TABLE t ADD x AS ("gone")`:                                       false,
+		} {
+			script := opening + table + sql + "; COMMIT"
+			for schema, refused := range map[string]bool{users: true, "": !inDumps} {
+				failure := newTenant(t, e, schema).stream().send(object{"type": "sequence", "sql": script}, closeStream)[0].Error
+				if (failure != nil) != refused || refused && !strings.Contains(failure.Message, wrong) {
+					t.Errorf("after %q, %s gave %+v", schema, script, failure)
+				}
+			}
+			if got := newTenant(t, e, "").migrate(t, script); !strings.Contains(got, wrong) {
+				t.Errorf("as a migration, %s gave %q", script, got)
+			}
+		}
+	}
 }

@@ -102,11 +102,14 @@ func (r *run) prepareFor(kind sqltext.Kind) error {
 
 func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hrana.Effect, error) {
 	defer r.chance.endStatement()
-	if r.dump != noDump {
-		defer r.conn.AllowQuoted(sqlite.TextInDefinitions)() // as the schema that was dumped may have had
-	}
 	r.session.SparesChildren = r.sparing || r.lacks(txn.KeysOff)
-	if kind == sqltext.Define { // a migration is judged as a whole
+	if kind == sqltext.Define {
+		if restores, err := r.restoresSchema(step.SQL.Text); err != nil {
+			return hrana.Effect{}, err
+		} else if restores {
+			defer r.conn.AllowQuoted(sqlite.TextInDefinitions)()
+		}
+		// A migration is judged as a whole.
 		return r.conn.KeepingNames(step.SQL.Text, r.migrating, func() (hrana.Effect, error) { return r.dispatch(kind, step, rows) })
 	}
 	return r.dispatch(kind, step, rows)

@@ -110,3 +110,17 @@ func (c *Conn) seeDeclared() error {
 	c.guard.declared = false
 	return c.exec(`PRAGMA writable_schema = RESET`)
 }
+
+// HasTables says whether the database has any but SQLite's own. Only a dump that finds none brings all of its content.
+func (c *Conn) HasTables() (has bool, err error) {
+	err = c.safely(func() error {
+		has, err = c.hasTables()
+		return err
+	})
+	return has, err
+}
+
+func (c *Conn) hasTables() (bool, error) {
+	found, err := c.query(`SELECT 1 FROM main.sqlite_schema WHERE rootpage > 0 AND name NOT LIKE 'sqlite\_%' ESCAPE '\' LIMIT 1`)
+	return len(found) > 0, err
+}

@@ -85,11 +85,11 @@ func (c *Conn) admitFixes(s *stmt, sql []byte) error {
 		c.guard.ownsFixes = false
 	}
 	if s.fixes.creates && c.guardsFixes() {
-		found, err := c.query(`SELECT 1 FROM main.sqlite_schema WHERE rootpage > 0 AND name NOT LIKE 'sqlite\_%' ESCAPE '\' LIMIT 1`)
+		has, err := c.hasTables()
 		if err != nil {
 			return err
 		}
-		c.guard.ownsFixes = len(found) == 0
+		c.guard.ownsFixes = !has
 	}
 	// The authorizer isn't told a table's new name.
 	if (s.fixes.changes || s.fixes.alters && fixTableIndex(sqltext.NewName(sql)) >= 0) && c.guardsFixes() {
