@@ -39,7 +39,17 @@ type Entry struct {
 	// These are set only under [Knowing].
 	Tag   uint64 // changes whenever the head does; 0 if the storage has no tags
 	Known bool   // the head was left unread
+
+	Unreadable bool // there is a head, which is damaged or refused. Only under [Bearing] is that no error
 }
+
+type bearing struct{}
+
+// Bearing marks a listing whose caller deals with entries that are unreadable.
+func Bearing(ctx context.Context) context.Context { return context.WithValue(ctx, bearing{}, true) }
+
+// IsBearing says whether ctx comes from [Bearing].
+func IsBearing(ctx context.Context) bool { return ctx.Value(bearing{}) != nil }
 
 // Doubt says how far a listed head is from being settled (S3).
 type Doubt int

@@ -46,8 +46,9 @@ func (s *Storage) remind(ctx context.Context, name string, exists int64, head le
 	return head.SweepAt, err
 }
 
-// Due implements [storage.Storage].
+// Due implements [storage.Storage]. Names whose heads can't be read come last, so that the caller reports them, and they hold up no other.
 func (s *Storage) Due(ctx context.Context, now int64, limit int) (names []string, _ error) {
+	var unread []string
 	for keys, err := range s.pages(ctx, dueFolder, "", "", max(limit, 16)) {
 		if err != nil {
 			return nil, err
@@ -61,32 +62,49 @@ func (s *Storage) Due(ctx context.Context, now int64, limit int) (names []string
 				more = false
 			}
 		}
-		current, err := s.sift(ctx, due)
+		states, err := s.sift(ctx, due)
 		if err != nil {
 			return nil, err
 		}
 		for i, r := range due {
-			if current[i] && len(names) < limit && !slices.Contains(names, r.name) {
+			if states[i] == current && len(names) < limit && !slices.Contains(names, r.name) {
 				names = append(names, r.name)
+			} else if states[i] == unknown && len(unread) < limit && !slices.Contains(unread, r.name) {
+				unread = append(unread, r.name)
 			}
 		}
 		if !more || len(names) >= limit {
 			break
 		}
 	}
-	return names, nil
+	unread = slices.DeleteFunc(unread, func(name string) bool { return slices.Contains(names, name) })
+	return append(names, unread[:min(len(unread), limit-len(names))]...), nil
 }
 
+// A standing is what a reminder's head says of it.
+type standing int
+
+const (
+	outdated standing = iota
+	current
+	unknown
+)
+
 // sift says which reminders agree with their heads, and removes those that are spent.
-func (s *Storage) sift(ctx context.Context, reminders []reminder) ([]bool, error) {
-	current := make([]bool, len(reminders))
-	return current, inParallel(ctx, len(reminders), func(ctx context.Context, i int) error {
+func (s *Storage) sift(ctx context.Context, reminders []reminder) ([]standing, error) {
+	states := make([]standing, len(reminders))
+	return states, inParallel(ctx, len(reminders), func(ctx context.Context, i int) error {
 		r := reminders[i]
 		o, err := s.load(ctx, r.name)
-		if err != nil {
+		switch {
+		case unreadable(err):
+			states[i] = unknown
+			return nil
+		case err != nil:
 			return err
+		case o.Head.SweepAt == r.at:
+			states[i] = current
 		}
-		current[i] = o.Head.SweepAt == r.at
 		if !r.spent(o.State) {
 			return nil
 		}

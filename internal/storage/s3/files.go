@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path"
 
@@ -48,6 +49,9 @@ func (s *Storage) ReadFile(ctx context.Context, name, file string, offset int64,
 	return nil
 }
 
+// ErrShort means that an object ends before the bytes that were asked for.
+var ErrShort = errors.New("it ends too soon")
+
 // getRange fills dst from an object.
 func (s *Storage) getRange(ctx context.Context, key string, offset int64, dst []byte) error {
 	if offset < 0 {
@@ -57,11 +61,13 @@ func (s *Storage) getRange(ctx context.Context, key string, offset int64, dst []
 		return nil // HTTP has no empty range
 	}
 	data, _, err := s.get(ctx, key, aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(dst))-1)), dst)
-	if err != nil {
+	if code(err) == "InvalidRange" {
+		return fmt.Errorf("%w: it has nothing at offset %d", ErrShort, offset)
+	} else if err != nil {
 		return err
 	}
 	if len(data) != len(dst) {
-		return fmt.Errorf("it has %d bytes at offset %d, not %d", len(data), offset, len(dst))
+		return fmt.Errorf("%w: it has %d bytes at offset %d, not %d", ErrShort, len(data), offset, len(dst))
 	}
 	copy(dst, data)
 	return nil

@@ -71,13 +71,25 @@ func (s *Storage) fetch(ctx context.Context, name string) (object, error) {
 	data, etag, err := s.get(ctx, headsFolder+name, nil, nil)
 	var o object
 	if err == nil {
-		o, err = decodeObject(data)
+		if o, err = decodeObject(data); err != nil {
+			err = undecodable{err}
+		}
 		o.etag = etag
 	}
 	if err != nil && !missing(err) {
 		return object{}, fmt.Errorf("reading the head of %s: %w", name, err)
 	}
 	return o, nil
+}
+
+type undecodable struct{ error }
+
+func (e undecodable) Unwrap() error { return e.error }
+
+// unreadable says whether an error from [Storage.load] is that one object's own, and won't pass by itself.
+func unreadable(err error) bool {
+	_, damaged := errors.AsType[undecodable](err)
+	return damaged || code(err) != "" && !mayPass(err)
 }
 
 // Read implements [storage.Storage].
@@ -209,12 +221,16 @@ func (s *Storage) entries(ctx context.Context, names []string, tags map[string]u
 			return nil
 		}
 		o, err := s.load(ctx, names[i])
+		if unreadable(err) && storage.IsBearing(ctx) {
+			entries[i] = storage.Entry{Name: names[i], Unreadable: true}
+			return nil
+		}
 		if entries[i] = (storage.Entry{Name: names[i], Head: o.Head}); tagged {
 			entries[i].Tag = tagOf(o.etag)
 		}
 		return err
 	})
-	return slices.DeleteFunc(entries, func(e storage.Entry) bool { return e.Head.Lease == 0 && !e.Known }), err
+	return slices.DeleteFunc(entries, func(e storage.Entry) bool { return e.Head.Lease == 0 && !e.Known && !e.Unreadable }), err
 }
 
 // tagOf passes over the quotes, which some servers leave out of listings.

@@ -75,6 +75,38 @@ func TestOnARealServer(t *testing.T) {
 			t.Errorf("%d reads gave %+v", reads.Load(), page)
 		}
 	})
+	t.Run("a head that can't be read holds up no other", func(t *testing.T) {
+		var spoilt atomic.Bool
+		s, ctx := open(t, s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {
+			return map[bool]s3test.Fault{true: s3test.Deny}[spoilt.Load() && strings.HasSuffix(r.URL.Path, headsFolder+"a")]
+		}), "unreadable"), t.Context()
+		for _, name := range []string{"a", "b", "c"} {
+			must(t, s.Publish(ctx, name, lease.Head{Version: lease.Version{Lease: 1}, Content: lease.Content{SweepAt: 5}}))
+		}
+		spoilt.Store(true)
+		must(t, Bucket{s}.Put(ctx, headsFolder+"b", []byte{objectFormat}))
+		for limit, want := range map[int]string{1: "[c]", 10: "[c a b]"} {
+			if names, err := s.Due(ctx, 9, limit); err != nil || fmt.Sprint(names) != want {
+				t.Errorf("%v are due: %v", names, err)
+			}
+		}
+		if page, err := s.List(ctx, "", "", 10); err == nil {
+			t.Errorf("a plain listing gave %+v", page)
+		}
+		page, err := s.List(storage.Bearing(ctx), "", "", 10)
+		if must(t, err); !page.Entries[0].Unreadable || !page.Entries[1].Unreadable || page.Entries[2].Head.SweepAt != 5 {
+			t.Errorf("a listing that bears them gave %+v", page)
+		}
+	})
+	t.Run("an object that is cut short is called so", func(t *testing.T) {
+		bucket := Bucket{open(t, server, "short")}
+		must(t, bucket.Put(t.Context(), "layer", []byte("half")))
+		for _, offset := range []int64{2, 6} {
+			if err := bucket.ReadAt(t.Context(), "layer", offset, make([]byte, 4)); !errors.Is(err, ErrShort) {
+				t.Errorf("a read at %d gave %v", offset, err)
+			}
+		}
+	})
 	t.Run("every upload has a checksum, as Object Lock demands", func(t *testing.T) {
 		locked := s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {
 			if r.Method == http.MethodPut && r.Header.Get("Content-MD5") == "" {
