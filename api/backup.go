@@ -42,6 +42,8 @@ type BackupNote struct {
 	Time time.Time `json:"time"`
 	// DueS is how many seconds after Time the next should have finished, or 0 if none is planned.
 	DueS int64 `json:"due_s,omitempty"`
-	// Unfollowed says that it has taken the place of a continuous backup, whose lag no longer counts.
+	// Unfollowed says that it has taken over from any continuous backup to its place, whose lag no longer counts.
 	Unfollowed bool `json:"unfollowed,omitempty"`
+	// Place is the id of its place, from level 3 on. Without one it speaks for all places.
+	Place uint64 `json:"place,omitempty,string"`
 }

@@ -55,6 +55,9 @@ again with the new token to see the end.`,
 		if err := awaitCopying(cmd, r); err != nil {
 			return err
 		}
+		for _, p := range r.Unsound {
+			err = errors.Join(err, fmt.Errorf("%s was damaged when it was backed up, so purge it, and restore it from an earlier snapshot: %s", p.Name, p.What))
+		}
 		for _, name := range r.Snapshot.Missed {
 			err = errors.Join(err, warnIfStale(cmd, place, r.Snapshot, name))
 		}
@@ -70,7 +73,7 @@ func reportServing(cmd *cobra.Command, r *backup.Restore, o backup.RestoreOption
 	cmd.PrintErrf("Tenants are served from now on. The backup has every commit that was acknowledged before %s%s.\n", r.Cut.Until.UTC().Format(time.RFC3339Nano), except)
 	if r.Rival != "" {
 		cmd.PrintErrf("Warning: the cluster %s was restored from this place before. If it has served anyone, its commits are not here, but in its own backups.\n", r.Rival)
-	} else if !r.Repeated && !o.NoFence {
+	} else if r.Fenced {
 		cmd.PrintErrln("The old cluster can no longer back up to this place. If this is only a rehearsal, delete the place's object \"fence\" now.")
 	}
 	if !*cmp.Or(o.KeepTokens, &r.Repeated) {
@@ -126,7 +129,8 @@ func (conn *connection) backupMissing() *cobra.Command {
 		Use:   "missing PLACE",
 		Short: "List what the old cluster has, and its restored backup lacks",
 		Long: `Run this against the old cluster, if that comes back after its backup was restored into a new one. It lists each tenant
-that was changed, created, deleted or replaced after the backup. For a changed one it gives a cursor, from which
+that was changed, created, deleted or replaced after the backup, or has diverged from it, or was left out of the restore.
+For a changed one it gives a cursor, from which
 'paddock changes TENANT --after CURSOR' prints the commits that only the old cluster has.`,
 		Example: "  paddock backup missing s3://backups/books",
 	}

@@ -90,6 +90,9 @@ func TestDamageThatAnEarlierReleaseCopiedIsFoundAndCopiedAgain(t *testing.T) {
 		if problems, err := c.reader("").Check(t.Context(), false); err != nil || len(problems) != 1 {
 			t.Errorf("the check gave %v, %v", problems, err)
 		}
+		if problems, err := (&Restore{Snapshot: c.reader("").snapshot, place: c.place}).judge(t.Context()); err != nil || len(problems) != 1 {
+			t.Errorf("a restore finds %v, %v", problems, err)
+		}
 		c.divide(followers)
 		_, err := c.trySnapshot()
 		c.must(errors.Join(err, c.holds("", c.tenants)))
@@ -149,4 +152,19 @@ func TestATenantIsNotCalledWholeWithoutItsTemplate(t *testing.T) {
 	if problems, err := r.reader("").Check(t.Context(), false); err != nil || !bytes.Contains(fmt.Append(nil, problems), []byte(template)) {
 		t.Errorf("without the template the check gave %v, %v", problems, err)
 	}
+}
+
+func TestASnapshotBesideAFollowerReportsDamagedHistory(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.touch("a")
+	var times atomic.Int64
+	times.Store(1 << 60)
+	c.admin.Storage = flipping{c.storage, c.files("a")[0], 100, &times}
+	c.touch("a", "a")
+	if result, err := c.trySnapshot(); err == nil || !slices.Equal(result.Gaps, []string{"a"}) {
+		t.Errorf("the run gave %+v, %v", result, err)
+	}
+	times.Store(0)
+	c.roundsUntil(func() bool { return c.holds("", c.tenants) == nil })
 }

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 )
 
 // The audit log's files are copied in bundles. A bundle's key has its hour, and how many files that hour has with it.
+// So a reader can tell that one is lost. It then leaves a note, at which the follower copies that hour's files again.
 
 const (
 	copyEventsEvery = 5 * time.Second
@@ -32,6 +34,8 @@ const (
 
 var bundleKey = regexp.MustCompile(`^audit/(\d{10})-(\d+)\.` + idPattern + `$`)
 
+const lossPrefix = auditFolder + "/lost-"
+
 // A bundle has the content of some files, by name.
 type bundle map[string][]byte
 
@@ -40,6 +44,8 @@ type eventShelf struct {
 	place  Place
 	keys   map[string][]string // by hour
 	counts map[string]int      // of files, by hour
+	noted  []string            // the hours that have a note of a loss
+	short  []string            // those that were listed, and lack files
 	open   bundle              // the last hour that was listed
 }
 
@@ -52,6 +58,9 @@ func openEvents(ctx context.Context, place Place) (*eventShelf, error) {
 }
 
 func (s *eventShelf) add(key string) {
+	if hour, ok := strings.CutPrefix(key, lossPrefix); ok {
+		s.noted = append(s.noted, hour)
+	}
 	if match := bundleKey.FindStringSubmatch(key); match != nil {
 		hour := match[1]
 		count, _ := strconv.Atoi(match[2])
@@ -59,10 +68,13 @@ func (s *eventShelf) add(key string) {
 	}
 }
 
+// hour passes over the bundles that are lost or damaged.
 func (s *eventShelf) hour(ctx context.Context, hour string) (bundle, error) {
 	return gatherAll(ctx, s.keys[hour], func(ctx context.Context, key string) (b bundle, _ error) {
-		err := load(ctx, s.place, key, &b)
-		return b, err
+		if err := load(ctx, s.place, key, &b); !ruined(err) {
+			return b, err
+		}
+		return bundle{}, nil
 	})
 }
 
@@ -85,7 +97,10 @@ func gatherAll[T any](ctx context.Context, from []T, read func(context.Context, 
 }
 
 func (s *eventShelf) Files(ctx context.Context, hour string) (files []api.StoredFile, err error) {
-	s.open, err = s.hour(ctx, hour)
+	if s.open, err = s.hour(ctx, hour); err == nil && len(s.open) < s.counts[hour] && !slices.Contains(s.short, hour) {
+		s.short = append(s.short, hour)
+		_ = s.place.Put(ctx, lossPrefix+hour, nil) // it may be read-only
+	}
 	for file, data := range s.open {
 		files = append(files, api.StoredFile{Name: file, Size: int64(len(data))})
 	}
@@ -109,6 +124,9 @@ func Events(ctx context.Context, place Place, q audit.Query) iter.Seq2[api.Audit
 				}
 			}
 		}
+		if err == nil && len(shelf.short) > 0 {
+			err = fmt.Errorf("the place has lost some events of the hours %s (UTC): a continuous backup copies them again within an hour, if the cluster has them", strings.Join(shelf.short, ", "))
+		}
 		if err != nil {
 			yield(api.AuditEvent{}, err)
 		}
@@ -130,6 +148,7 @@ type eventCopier struct {
 	place   Place
 	shelf   *eventShelf
 	swept   time.Time
+	lost    []string                   // hours of which a bundle is lost
 	owed    []string                   // hours that failed
 	names   map[string]map[string]bool // of the files that the place has, for the hours that were lately copied
 }
@@ -145,7 +164,7 @@ func (c *eventCopier) copy(ctx context.Context) error {
 		if _, err := surveyFor(ctx, c.place, source); err != nil {
 			return err
 		}
-		if c.shelf, err = openEvents(ctx, c.place); err != nil {
+		if err := c.reopen(ctx); err != nil {
 			return err
 		}
 		if hours, err = get[[]string](ctx, c.cluster, "follow/audit"); err != nil {
@@ -165,10 +184,26 @@ func (c *eventCopier) copy(ctx context.Context) error {
 	return err
 }
 
+// reopen lists the place's bundles afresh, and notes the hours that have lost any.
+func (c *eventCopier) reopen(ctx context.Context) error {
+	shelf, err := openEvents(ctx, c.place)
+	if err != nil {
+		return err
+	}
+	c.lost = append(c.lost, shelf.noted...)
+	for hour, keys := range cmp.Or(c.shelf, shelf).keys {
+		if len(shelf.keys[hour]) < len(keys) {
+			c.lost = append(c.lost, hour)
+		}
+	}
+	c.shelf, c.lost = shelf, slices.Compact(slices.Sorted(slices.Values(c.lost)))
+	return nil
+}
+
 // copyHour copies all the files that can be read, even if it fails.
 func (c *eventCopier) copyHour(ctx context.Context, hour, run string) error {
 	files, err := get[[]api.StoredFile](ctx, c.cluster, "follow/audit/"+hour)
-	if err != nil || len(files) == c.shelf.counts[hour] {
+	if err != nil || len(files) == c.shelf.counts[hour] && !slices.Contains(c.lost, hour) {
 		return err
 	}
 	has := c.names[hour]
@@ -202,6 +237,9 @@ func (c *eventCopier) copyHour(ctx context.Context, hour, run string) error {
 		for name := range b {
 			has[name] = true
 		}
+	}
+	if i := slices.Index(c.lost, hour); i >= 0 && err == nil {
+		c.lost, err = slices.Delete(c.lost, i, i+1), c.place.Delete(ctx, lossPrefix+hour)
 	}
 	return err
 }

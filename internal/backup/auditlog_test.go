@@ -3,7 +3,9 @@ package backup
 import (
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"paddock/api"
 )
@@ -32,6 +34,42 @@ func TestAFileOfTheAuditLogThatCantBeReadHoldsUpNoOther(t *testing.T) {
 			if files, err := shelf.Files(t.Context(), hour); err != nil || len(files) != i+1 || (failure == nil) != (unreadable == "") {
 				t.Errorf("try %d gave %v, and left %v in the hour %s: %v", i, failure, files, hour, err)
 			}
+		}
+	}
+}
+
+func TestALostBundleOfTheAuditLogIsNoticedAndCopiedAgain(t *testing.T) {
+	t.Parallel()
+	for _, restarted := range []bool{false, true} {
+		const hour = "2020010100"
+		r, stored := newRig(t), new(atomic.Int64)
+		r.follow.Store(func(_ *http.Request, path []string) (any, error) {
+			return []any{[]string{hour}, []api.StoredFile{{Name: "a"}, {Name: "b"}}[:stored.Load()], []byte("events")}[len(path)-1], nil
+		})
+		c := &eventCopier{cluster: r.cluster, place: r.place}
+		for range 2 {
+			stored.Add(1)
+			c.swept = time.Time{}
+			r.must(c.copy(t.Context()))
+		}
+		read := func() (files int, short []string) {
+			shelf, err := openEvents(t.Context(), r.place)
+			r.must(err)
+			listed, err := shelf.Files(t.Context(), hour)
+			r.must(err)
+			return len(listed), shelf.short
+		}
+		r.place.objects.Delete(r.place.keys(auditFolder)[0])
+		r.ahead.Add(int64(time.Hour))
+		if c.swept = (time.Time{}); restarted {
+			if _, short := read(); len(short) != 1 {
+				t.Error("a reader doesn't notice the loss")
+			}
+			c = &eventCopier{cluster: r.cluster, place: r.place}
+		}
+		r.must(c.copy(t.Context()))
+		if files, short := read(); files != 2 || len(short)+len(r.place.keys(lossPrefix)) > 0 {
+			t.Errorf("the hour has %d files, in %v", files, r.place.keys(auditFolder))
 		}
 	}
 }

@@ -69,7 +69,7 @@ func (c *copier) blame(ctx context.Context, failure error) error {
 type capture struct {
 	*copier
 	name string
-	path string // of the call that gives its head
+	ask  func(context.Context) (api.StoredTail, error) // for its head
 	run  string
 	was  entry
 	gap  error // why it lacks part of its history
@@ -81,12 +81,12 @@ type capture struct {
 	again  map[string]bool // the files that were suspected of damage, and have been copied again
 }
 
-func (c *copier) newCapture(name, path, run string, was entry) *capture {
+func (c *copier) newCapture(name, run string, was entry, ask func(context.Context) (api.StoredTail, error)) *capture {
 	have := map[string]file{}
 	for _, f := range c.stillThere(was) {
 		have[f.Name] = f
 	}
-	return &capture{copier: c, name: name, path: path, run: run, was: was, tenant: was.head.Tenant, have: have, atHand: newSmallFiles(), again: map[string]bool{}}
+	return &capture{copier: c, name: name, ask: ask, run: run, was: was, tenant: was.head.Tenant, have: have, atHand: newSmallFiles(), again: map[string]bool{}}
 }
 
 func (c *capture) complete(ctx context.Context) (e entry, err error) {
@@ -100,7 +100,7 @@ func (c *capture) complete(ctx context.Context) (e entry, err error) {
 }
 
 func (c *capture) try(ctx context.Context) (entry, error) {
-	stored, err := get[api.StoredTail](ctx, c.cluster, c.path)
+	stored, err := c.ask(ctx)
 	if err != nil {
 		return entry{}, err
 	}

@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages/pagefile"
 )
 
 // A Problem is a tenant or a template that can't be restored whole.
@@ -24,15 +26,14 @@ type Problem struct {
 
 // Check reads every file of the snapshot, compares it with its checksum, and judges each copy as a run does.
 // With pages it also puts together each tenant's every page, as a restore would.
-func (r *Reader) Check(ctx context.Context, pages bool) (problems []Problem, err error) {
+func (r *Reader) Check(ctx context.Context, pages bool) (_ []Problem, err error) {
 	auditor, err := newAuditor(r.place)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, auditor.close()) }()
-	var mu sync.Mutex
 	budget := newBudget()
-	check := func(ctx context.Context, e entry) error {
+	return (&source{place: r.place}).problems(ctx, r.snapshot, func(ctx context.Context, e entry) error {
 		q := audited{entry: e, template: r.files.entry(e.templateName()), atHand: newSmallFiles()}
 		err := budget.each(ctx, e.Files, func(ctx context.Context, f *file) error {
 			data, err := e.readFile(ctx, r.place, *f)
@@ -53,14 +54,45 @@ func (r *Reader) Check(ctx context.Context, pages bool) (problems []Problem, err
 				return err
 			})
 		}
-		if err != nil && ctx.Err() == nil {
+		return err
+	})
+}
+
+// unsound returns the names whose files are as they were copied, but don't give their content. It passes over those that were given up.
+func (v *View) unsound(ctx context.Context, without []string) (_ []Problem, err error) {
+	auditor, err := newAuditor(v.place)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, auditor.close()) }()
+	v.giveUp(without)
+	return v.problems(ctx, v.snapshot, func(ctx context.Context, e entry) error {
+		if v.leavesOut(e) {
+			return nil
+		}
+		q := audited{entry: e, atHand: newSmallFiles()}
+		if e.templateName() != "" {
+			q.template, _ = v.find(ctx, v.snapshot, e.templateName()) // or else the verdict says that it is lacking
+		}
+		if err := auditor.judge(ctx, q).content; errors.Is(err, pagefile.ErrCorrupt) || errors.Is(err, storage.ErrNoFile) {
+			return err
+		}
+		return nil
+	})
+}
+
+// problems returns what check says of each of the snapshot's templates and tenants, in order.
+func (src *source) problems(ctx context.Context, s *Snapshot, check func(context.Context, entry) error) (problems []Problem, _ error) {
+	var mu sync.Mutex
+	visit := func(ctx context.Context, e entry) error {
+		if err := check(ctx, e); err != nil && ctx.Err() == nil {
 			mu.Lock()
 			defer mu.Unlock()
 			problems = append(problems, Problem{e.Name, err.Error()})
 		}
 		return ctx.Err()
 	}
-	err = cmp.Or(each(ctx, r.snapshot.Templates.entries(ctx, r.place), check), each(ctx, r.snapshot.tenants(ctx, r.place), check))
+	err := cmp.Or(each(ctx, entries(src.index(ctx, s.Templates, "")), visit), each(ctx, src.tenants(ctx, s, ""), visit))
 	slices.SortFunc(problems, func(a, b Problem) int { return strings.Compare(a.Name, b.Name) })
 	return problems, err
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -35,7 +36,7 @@ type Cluster struct {
 
 // Connect needs the admin token.
 func Connect(config client.Config) (*Cluster, error) {
-	sender, err := delivery.New(delivery.Config{URLs: config.URLs, TLS: config.TLS, RetryFor: retryFor, MaxConns: (fetchesAtOnce + namesAtOnce) * filesAtOnce})
+	sender, err := delivery.New(delivery.Config{URLs: config.URLs, TLS: config.TLS, RetryFor: retryFor, MaxConns: (fetchesAtOnce + refetchesAtOnce + namesAtOnce) * filesAtOnce})
 	return &Cluster{sender, config.Token}, err
 }
 
@@ -134,6 +135,17 @@ func filePath(name, file string) string { return namePath(name) + "/files/" + ur
 
 func (c *Cluster) readFile(ctx context.Context, name string, f file) ([]byte, error) {
 	return c.send(ctx, http.MethodGet, fmt.Sprint(filePath(name, f.Name), "?size=", f.Size), nil)
+}
+
+// reader reads the files beneath a name from the cluster's storage.
+func (c *Cluster) reader(name string) fileReader {
+	return func(ctx context.Context, stored string, offset int64, dst []byte) error {
+		data, err := c.readFile(ctx, name, file{StoredFile: api.StoredFile{Name: stored, Size: offset + int64(len(dst))}})
+		if err == nil {
+			_, err = bytes.NewReader(data).ReadAt(dst, offset)
+		}
+		return err
+	}
 }
 
 // A budget bounds the bytes of the files that are on their way.

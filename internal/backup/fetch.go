@@ -15,25 +15,56 @@ import (
 
 // This file fetches what news doesn't bring a follower: heads and their files, and records that it has missed.
 
-// Checkpoints, which can wait, get only some of the fetches.
-const fetchesAtOnce, lazyAtOnce = 3 * namesAtOnce, namesAtOnce
+const (
+	// Checkpoints, which can wait, get only some of the fetches.
+	fetchesAtOnce, lazyAtOnce = 3 * namesAtOnce, namesAtOnce
+	// Fetches that have failed before have room of their own, so that they hold up no others.
+	refetchesAtOnce = 2 * namesAtOnce
+)
 
-var refetches = backoff.Policy{First: 500 * time.Millisecond, Last: 30 * time.Second}
+var (
+	refetches = backoff.Policy{First: 500 * time.Millisecond, Last: 30 * time.Second}
+	// firstPatience is how long a fetch waits for its tenant's head and log. Each that runs out has four times as long at its next try.
+	firstPatience = 3 * time.Second
+)
+
+var errSlow = errors.New("the cluster is slow to give it")
 
 // dispatch starts fetches while there is room. The caller has the mutex.
 func (f *follower) dispatch(ctx context.Context) {
-	for f.fetching < fetchesAtOnce && ctx.Err() == nil {
-		name := f.begin(&f.urgent, f.run)
-		if name == "" && f.fetching < lazyAtOnce {
-			name = f.begin(&f.lazy, f.run)
+	start := func(queue *[]string, running *int, room int) bool {
+		if *running >= room || ctx.Err() != nil {
+			return false
 		}
-		if name == "" {
-			return
+		name, run := f.begin(queue, f.run), f.run
+		if name != "" {
+			*running++
+			f.tasks.Go(func() { f.fetch(ctx, name, run, running) })
 		}
-		f.fetching++
-		run := f.run
-		f.tasks.Go(func() { f.fetch(ctx, name, run) })
+		return name != ""
 	}
+	// Doubts come by the thousand, and mostly about tenants that wait. So the other urgent fetches have every second turn.
+	for more := true; more; {
+		first, second := &f.urgent, &f.doubts
+		if f.doubtsNext {
+			first, second = second, first
+		}
+		if more = start(first, &f.fetching, fetchesAtOnce); more {
+			f.doubtsNext = !f.doubtsNext
+		}
+		more = more || start(second, &f.fetching, fetchesAtOnce) || start(&f.lazy, &f.fetching, lazyAtOnce) || start(&f.failed, &f.refetching, refetchesAtOnce)
+	}
+}
+
+// tail asks for a tenant's head and log. If the cluster has been refusing when patience ends, that is the error.
+func (f *follower) tail(ctx context.Context, path string, patience time.Duration) (api.StoredTail, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errSlow)
+	defer cancel()
+	tail, err := get[api.StoredTail](ctx, f.cluster, path)
+	if err != nil && ctx.Err() != nil && api.CodeOf(err) == "" {
+		err = context.Cause(ctx)
+	}
+	return tail, err
 }
 
 // A haul is the result of a fetch. It has at most one of the first three.
@@ -45,7 +76,7 @@ type haul struct {
 	unchecked bool // after an error, the copy that stays isn't known to be whole
 }
 
-func (f *follower) fetch(ctx context.Context, name, run string) {
+func (f *follower) fetch(ctx context.Context, name, run string, running *int) {
 	var h haul
 	var err error
 	if isTemplate(name) {
@@ -58,7 +89,11 @@ func (f *follower) fetch(ctx context.Context, name, run string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	defer f.dispatch(ctx)
-	f.fetching--
+	*running--
+	if n := f.needs[name]; errors.Is(err, errSlow) {
+		ownFault = ownFault && n.slow > 0 // a failover takes longer than the first patience
+		n.slow = min(n.slow+1, 4)
+	}
 	if c := f.copies[name]; api.CodeOf(err) == api.TenantNotFound {
 		if err = errUnlisted; !c.exists() || c.ended {
 			h.gone, err = true, nil
@@ -107,11 +142,11 @@ func (f *follower) enqueueAfter(ctx context.Context, name string, pause time.Dur
 func (f *follower) fetchTenant(ctx context.Context, name, run string) (haul, error) {
 	f.mu.Lock()
 	c := *f.copy(name)
-	whole := f.needs[name].whole || !c.exists()
+	whole, patience := f.needs[name].whole || !c.exists(), firstPatience<<(2*f.needs[name].slow)
 	f.mu.Unlock()
 	path := "follow/" + namePath(name)
 	if !whole {
-		tail, err := get[api.StoredTail](ctx, f.cluster, fmt.Sprintf("%s?after=%d-%x", path, c.end.TXID, c.end.Sum))
+		tail, err := f.tail(ctx, fmt.Sprintf("%s?after=%d-%x", path, c.end.TXID, c.end.Sum), patience)
 		if err != nil {
 			return haul{}, err
 		}
@@ -128,15 +163,17 @@ func (f *follower) fetchTenant(ctx context.Context, name, run string) (haul, err
 	if err != nil {
 		return haul{}, placeError{err}
 	}
-	capture := f.newCapture(name, path, run, was)
+	capture := f.newCapture(name, run, was, func(ctx context.Context) (api.StoredTail, error) { return f.tail(ctx, path, patience) })
 	e, err := capture.complete(ctx)
 	if err != nil {
 		return haul{gone: capture.tenant != c.id, unchecked: !was.Checked}, err
 	}
-	if capture.gap != nil && e.Checked {
-		f.mu.Lock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if capture.gap != nil {
 		f.gaps[name] = true
-		f.mu.Unlock()
+	} else if !was.Checked { // so all its history has just passed
+		delete(f.gaps, name)
 	}
 	return haul{entry: &e}, nil
 }

@@ -50,8 +50,9 @@ type follower struct {
 	stack  stack
 	tidied time.Time
 
-	fetching   int
-	complained time.Time // of a fetch
+	fetching, refetching int
+	doubtsNext           bool
+	complained           time.Time // of a fetch
 	listings
 }
 
@@ -159,21 +160,20 @@ func (f *follower) start(ctx context.Context) error {
 	if found, err = surveyFor(ctx, f.place, source); err != nil {
 		return err
 	}
-	own := *found.newest
-	own.Tips = slices.DeleteFunc(slices.Clone(own.Tips), func(t *tip) bool { return !f.Overlaps(t.Share) })
+	own, verified := found.newest.of(f.Share), found.newest.verified() // the templates may be from any part's tip
 	if !slices.ContainsFunc(own.Tips, found.roll.disowns) {
-		if err := f.inherit(ctx, &own); !ruined(err) {
+		if err := f.inherit(ctx, own, verified); !ruined(err) {
 			return err
 		}
 	}
-	if err = f.inheritRemains(ctx, &own); ruined(err) {
+	if err = f.inheritRemains(ctx, own, verified); ruined(err) {
 		return fmt.Errorf("the backup %w, so choose an empty place if this happens again: %w", errDamaged, err)
 	}
 	return err
 }
 
 // inherit makes one layer of all that the place has of the share, whoever put it there.
-func (f *follower) inherit(ctx context.Context, s *Snapshot) error {
+func (f *follower) inherit(ctx context.Context, s *Snapshot, templatesVerified bool) error {
 	missed := slices.Clone(s.Missed)
 	all, err := writeLayer(ctx, f.place, f.run, func(yield func(piece, error) bool) {
 		for e, err := range s.trusted(ctx, f.place) {
@@ -208,7 +208,7 @@ func (f *follower) inherit(ctx context.Context, s *Snapshot) error {
 		}
 	}
 	f.described = s.Cluster
-	if err := f.shelve(ctx, s.Templates, s.verified()); err != nil || s.verified() || s.Templates == nil {
+	if err := f.shelve(ctx, s.Templates, templatesVerified); err != nil || templatesVerified || s.Templates == nil {
 		return err
 	}
 	_, err = f.scanTemplates(ctx, f.run) // before a tip vouches for them

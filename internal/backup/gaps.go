@@ -80,11 +80,17 @@ func (v *View) explain(err error) error {
 
 // giveUp hides the stretches that are among an operator's choices. It comes before any reading.
 func (v *View) giveUp(without []string) {
+	v.without = without
 	for _, key := range without {
 		if restore.IsStretch(key) {
 			v.givenUp = append(v.givenUp, v.stretchesOf(key)...)
 		}
 	}
+}
+
+// leavesOut says whether a name was given up, by itself or with its template or its stretch.
+func (v *View) leavesOut(e entry) bool {
+	return slices.Contains(v.without, e.Name) || slices.Contains(v.without, e.templateName()) || v.hides(v.snapshot, e.Name)
 }
 
 // hides says whether a tenant may have been in a stretch that was given up.

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"paddock/api"
 )
 
 const (
@@ -29,6 +31,8 @@ type Cut struct {
 	Base string   `json:"base,omitempty"`
 	Tips []string `json:"tips,omitempty"`
 	By   string   `json:"by,omitempty"` // whose hold has a copy of it, since followers delete their old tips
+	// Copy has that state itself, encoded, if the place took no hold.
+	Copy []byte `json:"copy,omitempty"`
 }
 
 // Cut returns the snapshot's name.
@@ -55,6 +59,10 @@ func (c Cut) load(ctx context.Context, place Place) (s *Snapshot, err error) {
 			return nil, err
 		}
 	}
+	if c.Copy != nil {
+		s = new(Snapshot)
+		return s, decode("the restore's copy of its snapshot", c.Copy, s)
+	}
 	if len(c.Tips) == 0 {
 		return loadSnapshot(ctx, place, snapshotKey(c.Snapshot))
 	}
@@ -73,11 +81,27 @@ func (c Cut) load(ctx context.Context, place Place) (s *Snapshot, err error) {
 	return s.with(tips), nil
 }
 
+// carry puts a copy of its snapshot in a cut that has tips. One cluster record will do for all of those.
+func (c *Cut) carry(s Snapshot) (err error) {
+	if len(c.Tips) == 0 {
+		return nil
+	}
+	s.Tips = slices.Clone(s.Tips)
+	for i, t := range s.Tips {
+		brief := *t
+		brief.Cluster, brief.Templates, s.Tips[i] = api.StoredCluster{}, nil, &brief
+	}
+	c.Copy, err = encode(s)
+	return err
+}
+
 // A hold is what a restore leaves in the place, under a name that starts with the id of its new cluster. Pruning spares all that it needs.
 type hold struct {
 	Cut      Cut       `json:"cut"`
 	Snapshot *Snapshot `json:"snapshot"`
 	Lapses   time.Time `json:"lapses,omitzero"`
+	// Without has what one run of a restore has given up. Such a hold has nothing else.
+	Without []string `json:"without,omitempty"`
 }
 
 var holdName = regexp.MustCompile(`^restores/[\w-]+$`)
@@ -144,7 +168,24 @@ func Freeze(ctx context.Context, place Place, snapshot, by string, fence bool) (
 	}
 	var h hold
 	err := h.take(ctx, place, snapshot, by)
+	if err != nil && h.Snapshot != nil {
+		err = errors.Join(err, h.Cut.carry(*h.Snapshot))
+	}
 	return h.Cut, err
+}
+
+// givenUp returns all that the runs of a cluster's restore have given up.
+func givenUp(ctx context.Context, place Place, cluster string) (names []string, _ error) {
+	err := place.List(ctx, restoresFolder, func(key string) error {
+		if !strings.HasPrefix(key, holdKey(cluster)) || !holdName.MatchString(key) {
+			return nil
+		}
+		var h hold
+		err := load(ctx, place, key, &h)
+		names = append(names, h.Without...)
+		return err
+	})
+	return names, err
 }
 
 // Release ends the holds whose names start with by. A fence stays.

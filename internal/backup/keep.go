@@ -42,12 +42,15 @@ func Keep(ctx context.Context, cluster *Cluster, place Place, log *slog.Logger) 
 func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredCluster, log *slog.Logger) (Result, error) {
 	start, said := time.Now(), time.Now()
 	var wanted time.Time
-	for polls := range keepPolls.Tries(ctx) {
+	for range keepPolls.Tries(ctx) {
 		found, err := surveyFor(ctx, place, source)
 		if err == nil {
 			err = found.followed(source.Time.Add(time.Since(start)))
 		}
-		if err == nil && polls == 0 {
+		if errors.Is(err, errPartly) && time.Since(start) < stoppedAfter+batchEvery { // the others may have stopped too, only later
+			continue
+		}
+		if err == nil && wanted.IsZero() {
 			wanted, err = askToTidy(ctx, cluster, place)
 		}
 		if err != nil {
@@ -67,7 +70,7 @@ func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredC
 		}
 		whole, err := isWhole(ctx, place, &s, found.newest.Cut(), log)
 		if whole {
-			return conclude(ctx, cluster, &s, Result{Followed: true, Gaps: s.followedGaps(), Seconds: time.Since(start).Seconds()}, api.BackupNote{Time: s.Time})
+			return conclude(ctx, cluster, place, &s, Result{Followed: true, Gaps: s.followedGaps(), Seconds: time.Since(start).Seconds()}, api.BackupNote{Time: s.Time})
 		}
 		if err := cmp.Or(err, place.Delete(ctx, snapshotKey(s.ID))); err != nil {
 			return Result{}, err

@@ -8,13 +8,17 @@ import (
 	"iter"
 	"slices"
 	"time"
+
+	"paddock/internal/storage/s3"
 )
 
 // This file deals with objects that the place has lost. Whoever finds that a tip needs one deletes that tip's claim.
 // Its follower then starts again, from what is left.
 
 // ruined says whether an error shows that an object is lost or damaged.
-func ruined(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) }
+func ruined(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) || errors.Is(err, s3.ErrShort)
+}
 
 // hasAll fails unless the entries can be read, and the set has their files.
 func (s keySet) hasAll(all ...iter.Seq2[entry, error]) error {
@@ -99,7 +103,7 @@ func (c *copier) soundLayers(ctx context.Context, layers []*layer) (int, error) 
 }
 
 // inheritRemains is [follower.inherit] for a place that has lost something. That is copied again, and no earlier mark counts.
-func (f *follower) inheritRemains(ctx context.Context, s *Snapshot) (err error) {
+func (f *follower) inheritRemains(ctx context.Context, s *Snapshot, templatesVerified bool) (err error) {
 	f.log.Warn("the place has lost part of the backup, which will be copied again")
 	if _, err := newPlaceID(ctx, f.place); err != nil {
 		return err
@@ -117,7 +121,7 @@ func (f *follower) inheritRemains(ctx context.Context, s *Snapshot) (err error) 
 		return err
 	}
 	f.tracker = newTracker()
-	return f.inherit(ctx, s)
+	return f.inherit(ctx, s, templatesVerified)
 }
 
 // resignIf makes the next round start the follower again, if one of its tip's layers gave an error that won't pass.

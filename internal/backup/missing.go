@@ -9,11 +9,11 @@ import (
 	"iter"
 	"net/url"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
-	"paddock/internal/base/lease"
 	"paddock/internal/worker/feed/commits"
 	"paddock/internal/worker/restore"
 	"paddock/internal/worker/tenant/history"
@@ -22,7 +22,7 @@ import (
 // A Difference is something that the old cluster has, and the one that was restored from its backup lacks.
 type Difference struct {
 	Tenant string `json:"tenant"`
-	What   string `json:"what"`            // changed, created, deleted or replaced
+	What   string `json:"what"`            // changed, created, deleted, replaced, diverged or left-out
 	After  string `json:"after,omitempty"` // if it has changed, the cursor from which its feed gives the commits that weren't restored
 }
 
@@ -30,6 +30,7 @@ type Difference struct {
 type comparison struct {
 	cluster *Cluster
 	view    *View
+	auditor *auditor
 	reader  *Reader
 }
 
@@ -46,6 +47,10 @@ func Missing(ctx context.Context, old *Cluster, place Place, visit func(Differen
 		return err
 	}
 	defer func() { err = errors.Join(err, c.reader.Close()) }()
+	if c.auditor, err = newAuditor(place); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.auditor.close()) }()
 	for after := ""; ; {
 		page, err := get[api.StoredList](ctx, old, "names?of=tenants&after="+url.QueryEscape(after))
 		if err != nil {
@@ -62,8 +67,9 @@ func Missing(ctx context.Context, old *Cluster, place Place, visit func(Differen
 	}
 }
 
-// restoredView opens what the restore that fenced the place has chosen.
+// restoredView opens what the restore that fenced the place has chosen, without what it has given up.
 func restoredView(ctx context.Context, place Place) (*View, error) {
+	var without []string
 	var h hold
 	by, err := place.Get(ctx, fenceKey)
 	if err == nil {
@@ -72,10 +78,17 @@ func restoredView(ctx context.Context, place Place) (*View, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = errors.New("no cluster has been restored from that place, except perhaps with --no-fence")
 	}
+	if cluster, _, _ := strings.Cut(string(by), "_"); err == nil {
+		without, err = givenUp(ctx, place, cluster)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return OpenView(ctx, place, h.Cut)
+	view, err := OpenView(ctx, place, h.Cut)
+	if err == nil {
+		view.giveUp(without)
+	}
+	return view, err
 }
 
 // page compares a page of the old cluster's names, which has its tombstones too.
@@ -110,6 +123,8 @@ func (c comparison) compare(ctx context.Context, stored api.Stored, restored res
 	old, err := newEntry(record{Name: stored.Name, Head: stored.Head})
 	switch has, had := old.head.Exists(), restored.Name != ""; {
 	case err != nil || !has && !had:
+	case has && c.view.leavesOut(old):
+		d.What = "left-out"
 	case !had:
 		d.What = "created"
 	case !has:
@@ -117,38 +132,47 @@ func (c comparison) compare(ctx context.Context, stored api.Stored, restored res
 	case old.head.Tenant != restored.Head.Tenant:
 		d.What = "replaced"
 	default:
-		var last lease.TXID
-		if last, err = c.last(ctx, old); err == nil && last > restored.Last {
-			d.What = "changed"
-			d.After, err = c.cursor(ctx, restored.Name)
-		}
+		d.What, d.After, err = c.histories(ctx, old)
 	}
 	return d, err
 }
 
-// last returns a tenant's last txid in the old cluster. An open tenant is asked for a checkpoint.
-func (c comparison) last(ctx context.Context, old entry) (lease.TXID, error) {
-	if old.head.Cold() {
-		return old.head.TXID, nil
+// histories compares those of a tenant that both have. An open one is asked for a checkpoint.
+func (c comparison) histories(ctx context.Context, old entry) (what, after string, _ error) {
+	restored, err := c.view.find(ctx, c.view.snapshot, old.Name)
+	if err == nil && !old.head.Cold() {
+		var stored api.Stored
+		if stored, err = get[api.Stored](ctx, c.cluster, namePath(old.Name)); err == nil {
+			old, err = newEntry(record{Name: old.Name, Head: stored.Head})
+		}
 	}
-	stored, err := get[api.Stored](ctx, c.cluster, namePath(old.Name))
-	if err == nil {
-		old, err = newEntry(record{Name: old.Name, Head: stored.Head})
+	if err != nil {
+		return "", "", err
 	}
-	return old.head.TXID, err
+	later, earlier, read := restored, old, restored.reader(c.view.place, newSmallFiles())
+	ahead := old.head.TXID > restored.end().TXID
+	if ahead {
+		later, earlier, read = old, restored, c.cluster.reader(old.Name)
+	}
+	switch continues, err := c.auditor.continues(ctx, later, earlier, read); {
+	case err != nil && !errors.Is(err, errExpired):
+		return "", "", err
+	case !continues:
+		return "diverged", "", nil
+	case !ahead:
+		return "", "", nil
+	}
+	after, err = c.cursor(ctx, restored)
+	return "changed", after, err
 }
 
-func (c comparison) cursor(ctx context.Context, name string) (string, error) {
-	e, err := c.view.find(ctx, c.view.snapshot, name)
-	if err != nil {
-		return "", err
-	}
-	defer c.reader.files.remove(name)
+func (c comparison) cursor(ctx context.Context, e entry) (string, error) {
+	defer c.reader.files.remove(e.Name)
 	head, err := c.reader.open(ctx, e)
 	if err != nil {
 		return "", err
 	}
-	db, err := history.At(ctx, c.reader.cache, name, head, history.Point{TXID: &head.TXID}, history.AnyAge)
+	db, err := history.At(ctx, c.reader.cache, e.Name, head, history.Point{TXID: &head.TXID}, history.AnyAge)
 	if err != nil {
 		return "", err
 	}

@@ -17,6 +17,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/storage/s3"
 )
 
@@ -97,15 +98,16 @@ func Run(ctx context.Context, cluster *Cluster, place Place, every time.Duration
 	}
 
 	took := time.Since(start)
-	note := api.BackupNote{Time: began, Unfollowed: base.ID == "" || len(found.roll.leads) > 0} // and not one of a series in a second place
+	// Before a note can name its place, one of a series in a second place must not end the lag of the first.
+	note := api.BackupNote{Time: began, Unfollowed: base.ID == "" || len(found.roll.leads) > 0 || level.Has(level.Third)}
 	if every > 0 {
 		note.DueS = int64((2*(every+took) + time.Minute).Seconds()) // so that one pass may fail
 	}
-	return conclude(ctx, cluster, next, Result{Changed: p.changed.Load(), CopiedBytes: p.copied.Load(), Gaps: p.gaps, Seconds: took.Seconds()}, note)
+	return conclude(ctx, cluster, place, next, Result{Changed: p.changed.Load(), CopiedBytes: p.copied.Load(), Gaps: p.gaps, Seconds: took.Seconds()}, note)
 }
 
 // conclude completes the result for a snapshot that has been saved, and tells the cluster if that is whole.
-func conclude(ctx context.Context, cluster *Cluster, s *Snapshot, result Result, note api.BackupNote) (Result, error) {
+func conclude(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, result Result, note api.BackupNote) (_ Result, err error) {
 	result.Snapshot, result.Missed = s.ID, s.Missed
 	result.Tenants, _ = s.Size()
 	switch {
@@ -113,6 +115,12 @@ func conclude(ctx context.Context, cluster *Cluster, s *Snapshot, result Result,
 		return result, fmt.Errorf("snapshot %s lacks the latest of %d tenants, the first being %s", s.ID, len(result.Missed), result.Missed[0])
 	case len(result.Gaps) > 0:
 		return result, fmt.Errorf("snapshot %s lacks part of the history of %d tenants, the first being %s", s.ID, len(result.Gaps), result.Gaps[0])
+	}
+	// A single run to an empty place speaks for all, so that an operator can end the warnings about a place that is gone.
+	if forAll := note.Unfollowed && s.Base == "" && note.DueS == 0; !forAll && level.Has(level.Third) {
+		if note.Place, err = placeID(ctx, place); err != nil {
+			return result, err
+		}
 	}
 	return result, cluster.put(ctx, "latest", note)
 }
@@ -339,6 +347,8 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 		was := unlisted[stored.Name]
 		delete(unlisted, stored.Name)
 		switch listed, unreadable := newEntry(record{Name: stored.Name, Head: stored.Head}); {
+		case stored.Head == nil:
+			records[i] = p.miss(stored.Name, was, errNoHead)
 		case unreadable != nil:
 			records[i] = p.miss(stored.Name, was, unreadable)
 		case neverHadTenant(listed.head):
@@ -383,6 +393,7 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 
 var (
 	errUnlisted      = errors.New("storage has no trace of it: restore it, or to let it go, create the name and delete it")
+	errNoHead        = errors.New("storage refuses its head, or that is damaged: `paddock tenant show` says which")
 	errOtherTemplate = errors.New("the place has an earlier template of that name, which its tenants need: back up to a new, empty place")
 )
 
@@ -400,7 +411,9 @@ func (p *pass) unchanged(was, is entry) bool {
 // doesn't cost the others their backup.
 func (p *pass) capture(ctx context.Context, name string, was entry) (record, error) {
 	p.changed.Add(1)
-	c := p.newCapture(name, namePath(name), p.next.ID, was)
+	c := p.newCapture(name, p.next.ID, was, func(ctx context.Context) (api.StoredTail, error) {
+		return get[api.StoredTail](ctx, p.cluster, namePath(name))
+	})
 	e, err := c.complete(ctx)
 	if c.gap != nil {
 		p.mu.Lock()

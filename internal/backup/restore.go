@@ -58,10 +58,15 @@ type Restore struct {
 	Unheld error
 	// Repeated says that an earlier run began the restore.
 	Repeated bool
+	// Fenced says that this run has fenced the place.
+	Fenced bool
 	// Rival is the id of any other cluster whose restore had fenced the place.
 	Rival string
+	// Unsound is set at the end. It has the names that were restored as the backup has them, but that it never had whole.
+	Unsound []Problem
 
 	cluster *Cluster
+	without []string
 	place   Place
 	by      string
 }
@@ -77,7 +82,7 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 	if err != nil {
 		return nil, err
 	}
-	r := &Restore{cluster: cluster, place: place, by: into.Storage}
+	r := &Restore{cluster: cluster, place: place, by: into.Storage, without: o.Without}
 	order, err := o.order(ctx, place)
 	if err != nil {
 		return nil, err
@@ -97,6 +102,16 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 	r.Snapshot = view.snapshot
 	if err := view.checkWithout(ctx, o.Without); err != nil {
 		return nil, err
+	}
+	if r.Repeated && !o.NoFence {
+		if err := r.fenceLate(ctx); err != nil {
+			return nil, unfenced(err)
+		}
+	}
+	if len(o.Without) > 0 { // for [Missing]
+		if err := save(ctx, place, holdKey(r.by+"_without_"+rand.Text()), hold{Without: o.Without}); err != nil && !o.NoFence {
+			return nil, fmt.Errorf("can't tell the place what is given up (if it is read-only, add --no-fence): %w", err)
+		}
 	}
 	order.StoredCluster, order.DryRun = view.Cluster(), false
 	if r.Admin, err = r.send(ctx, r.Cut, order); err != nil {
@@ -133,11 +148,27 @@ func (r *Restore) freeze(ctx context.Context, o RestoreOptions, order api.Rebuil
 	// Of two runs at once only one begins the restore, and the other must not replace its hold.
 	switch r.Cut, err = Freeze(ctx, r.place, o.Snapshot, r.by+"_"+rand.Text(), !o.NoFence); {
 	case err != nil && !o.NoFence:
-		return fmt.Errorf("can't fence the place against the old cluster (if it is read-only, add --no-fence): %w", err)
+		return unfenced(err)
 	case r.Cut.Snapshot != "":
-		r.Unheld, err = err, nil
+		r.Fenced, r.Unheld, err = !o.NoFence, err, nil
 	}
 	return err
+}
+
+func unfenced(err error) error {
+	return fmt.Errorf("can't fence the place against the old cluster (if it is read-only, add --no-fence): %w", err)
+}
+
+// fenceLate fences a place that has no fence, for a restore that has begun.
+func (r *Restore) fenceLate(ctx context.Context) error {
+	if by, err := fencedBy(ctx, r.place); err != nil || by != "" {
+		return err
+	}
+	r.Fenced = true
+	if err := save(ctx, r.place, holdKey(r.Cut.By), hold{Cut: r.Cut, Snapshot: r.Snapshot}); err != nil { // the first run may have left none
+		return err
+	}
+	return r.place.Put(ctx, fenceKey, []byte(r.Cut.By))
 }
 
 // renewFence makes the fence name the hold that the cluster goes by, if any run for this cluster has put it there.
@@ -149,6 +180,22 @@ func (r *Restore) renewFence(ctx context.Context) (ours bool, _ error) {
 		return true, err
 	}
 	return true, r.place.Put(ctx, fenceKey, []byte(r.Cut.By))
+}
+
+// judge looks for the damage that an earlier release may have copied into the backup. The workers find only what has come since.
+func (r *Restore) judge(ctx context.Context) ([]Problem, error) {
+	if r.Snapshot.verified() && !slices.ContainsFunc(r.Snapshot.Tips, func(t *tip) bool { return t.Unjudged > 0 }) {
+		return nil, nil
+	}
+	without, err := givenUp(ctx, r.place, r.by)
+	if err != nil {
+		return nil, err
+	}
+	view, err := viewOf(ctx, r.place, r.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	return view.unsound(ctx, append(without, r.without...))
 }
 
 // release lets the place be pruned again, unless this restore has fenced it. [Missing] then needs the hold.
@@ -192,6 +239,9 @@ func (r *Restore) Await(ctx context.Context, show func(api.RestoreProgress)) (p 
 		case p.Stuck:
 			return p, fmt.Errorf("all but %d names are restored; mend these and run it again, or give each up with --without NAME:\n%s", p.Failed, strings.Join(p.SomeProblems, "\n"))
 		case p.Done:
+			if r.Unsound, err = r.judge(ctx); err != nil {
+				return p, fmt.Errorf("all is copied, but the backup can't be checked, so run this again: %w", err)
+			}
 			if err := r.release(ctx); err != nil {
 				return p, fmt.Errorf("all is restored, but the place can't be told so: %w", err)
 			}

@@ -233,6 +233,10 @@ func load(ctx context.Context, place Place, key string, into any) error {
 	if err != nil {
 		return err
 	}
+	return decode(key, data, into)
+}
+
+func decode(key string, data []byte, into any) error {
 	text, err := decompressor.DecodeAll(data, nil)
 	if err == nil {
 		err = json.Unmarshal(text, into)

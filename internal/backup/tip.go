@@ -38,7 +38,7 @@ type tip struct {
 	// It is zero during the first copy.
 	Time   time.Time `json:"time,omitzero"`
 	Missed []string  `json:"missed,omitempty"`
-	// Gaps are the tenants that have lost history for good, until a snapshot has reported them.
+	// Gaps are the tenants that lack part of their history, until a snapshot has reported them.
 	Gaps []string `json:"gaps,omitempty"`
 	// Tidied is a moment before which no tenant that was deleted has left a trace in the layers.
 	Tidied time.Time `json:"tidied,omitzero"`
@@ -214,6 +214,16 @@ func (s *Snapshot) with(tips []*tip) *Snapshot {
 		now.ID = idAfter(s.ID, time.Time{})
 	}
 	return now
+}
+
+// of returns the snapshot with only the tips that concern a share. If those have all of it, the others don't hold its time back.
+func (s *Snapshot) of(share Share) *Snapshot {
+	own, rest := *s, &tip{claim: claim{Share: share}}
+	own.Tips = slices.DeleteFunc(slices.Clone(s.Tips), func(t *tip) bool { return !share.Overlaps(t.Share) })
+	if weigh(append(slices.Clip(own.Tips), rest))[rest] == 0 {
+		own.Time = slices.MinFunc(own.Tips, func(a, b *tip) int { return a.Time.Compare(b.Time) }).Time
+	}
+	return &own
 }
 
 // miss takes those of a tip's missed names that it speaks for, and its templates.

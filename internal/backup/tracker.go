@@ -25,11 +25,13 @@ type tracker struct {
 	tenants int
 	bytes   int64
 
-	allListed    uint64 // the round of the last listing of all names
-	proved       time.Time
-	needs        map[string]*need
-	gaps         map[string]bool // as in a tip
-	urgent, lazy []string        // queues of needs. A name may be in both, or have none any more
+	allListed uint64 // the round of the last listing of all names
+	proved    time.Time
+	needs     map[string]*need
+	gaps      map[string]bool // as in a tip
+
+	// These are queues of needs. A name may be in several, or have none any more.
+	urgent, doubts, lazy, failed []string
 }
 
 // copied is what the place has of one name, or will have after the next batch.
@@ -83,6 +85,8 @@ type need struct {
 	later    []outbox.Item // the news since
 	doubted  bool          // since then, so that another fetch must follow
 	failures int
+	slow     int  // how many have run out of patience
+	failed   bool // any fetch has, whoever was at fault
 	resting  bool // after a failure
 }
 
@@ -287,13 +291,18 @@ func (t *tracker) want(name string, w wanting, since time.Time) {
 }
 
 func (t *tracker) enqueue(name string) {
-	switch n := t.needs[name]; {
+	n, queue := t.needs[name], &t.lazy
+	switch {
 	case n == nil:
+		return
+	case n.failed:
+		queue = &t.failed
+	case n.urgent && n.whole:
+		queue = &t.urgent
 	case n.urgent:
-		n.resting, t.urgent = false, append(t.urgent, name)
-	default:
-		n.resting, t.lazy = false, append(t.lazy, name)
+		queue = &t.doubts
 	}
+	n.resting, *queue = false, append(*queue, name)
 }
 
 // begin returns the next name to fetch from a queue, or "".
@@ -327,7 +336,7 @@ func (t *tracker) finish(name string, fetched ...outbox.Item) {
 // fail ends a fetch that must be enqueued again, and returns how often it has failed through the tenant's own fault.
 func (t *tracker) fail(name string, ownFault bool) int {
 	n := t.needs[name]
-	if n.run, n.later, n.resting = "", nil, true; ownFault {
+	if n.run, n.later, n.resting, n.failed = "", nil, true, true; ownFault {
 		n.failures++
 	}
 	return n.failures

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
 	"slices"
 	"strings"
@@ -26,6 +25,7 @@ const cachedBytes = 128 << 20
 type View struct {
 	source
 	snapshot *Snapshot
+	without  []string // what a restore has given up
 	damage   sync.Map // for each key that was found damaged, a func() []stretch
 }
 
@@ -113,7 +113,7 @@ func (v *View) found(e entry) restore.Found {
 
 // forRestore marks an error that waiting won't mend.
 func forRestore(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) || errors.Is(err, syscall.EIO) {
+	if ruined(err) || errors.Is(err, syscall.EIO) {
 		return fmt.Errorf("%w: %w", restore.ErrDamaged, err)
 	}
 	return err

@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"maps"
 	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"paddock/api"
 	"paddock/internal/base/fault"
 )
 
@@ -26,16 +28,44 @@ func (b Backup) With(noted Backup, now time.Time) Backup {
 	return noted
 }
 
+// NoteBackup takes the note of one that has finished. A new series takes over from all others, each of which counts again from its next backup.
+func (r *Record) NoteBackup(note api.BackupNote, now time.Time) {
+	noted := Backup{Time: note.Time, Due: time.Duration(note.DueS) * time.Second}
+	series := map[uint64]Backup{}
+	last, known := r.Series[note.Place]
+	if endsAll := note.Place == 0 && note.Unfollowed; !endsAll && (known || noted.Due == 0) {
+		maps.Copy(series, r.Series)
+	}
+	if series[note.Place] = last.With(noted, now); note.Place == 0 || series[note.Place].Due == 0 {
+		delete(series, note.Place)
+	}
+	if noted.Followers = r.Backup.Followers; note.Place != 0 {
+		noted.Due = 0 // its series has that
+	}
+	r.Backup, r.Series = r.Backup.With(noted, now), series
+}
+
+// MostUrgentBackup returns the latest of the series that is due first, or the latest of all if there is no series.
+func (r *Record) MostUrgentBackup() Backup {
+	urgent := r.Backup
+	for _, b := range r.Series {
+		if urgent.Due == 0 || b.Time.Add(b.Due).Before(urgent.Time.Add(urgent.Due)) {
+			urgent = b
+		}
+	}
+	return urgent
+}
+
 func (r *Records) reportBackups(registry prometheus.Registerer) {
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "paddock_backup_age_seconds", Help: "Since the start of the latest backup that finished; +Inf if there is none.",
+		Name: "paddock_backup_age_seconds", Help: "Since the start of the latest backup that finished, in the place where one is due first; +Inf if there is none.",
 	}, func() float64 {
-		if last := r.Current().Backup.Time; !last.IsZero() {
+		if last := r.Current().MostUrgentBackup().Time; !last.IsZero() {
 			return fault.Now().Sub(last).Seconds()
 		}
 		return math.Inf(1)
 	})
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "paddock_backup_due_seconds", Help: "The age at which a continuous backup is overdue; 0 if none runs.",
-	}, func() float64 { return r.Current().Backup.Due.Seconds() })
+		Name: "paddock_backup_due_seconds", Help: "The age at which that backup is overdue; 0 if none runs with --every.",
+	}, func() float64 { return r.Current().MostUrgentBackup().Due.Seconds() })
 }

@@ -46,6 +46,8 @@ type Record struct {
 	Backup    Backup `json:"backup,omitzero"`
 	Restoring string `json:"restoring,omitempty"` // the snapshot that is being restored into this cluster
 	Restored  string `json:"restored,omitempty"`  // the one whose restore has finished
+	// Series has the latest backup of each place, by its id, in which another is due.
+	Series map[uint64]Backup `json:"series,omitempty"`
 	// Restore says where that snapshot is.
 	Restore *Restore `json:"restore,omitempty"`
 	// Used says that a creation has begun, so that no restore can (B1).
@@ -114,6 +116,7 @@ func Found(ctx context.Context, s storage.Storage) error {
 func (r *Record) Adopt(from Record) {
 	from.Version, from.Level, from.Removed, from.Draining = r.Version, r.Level, r.Removed, r.Draining
 	from.Backup, from.Restoring, from.Restored, from.Restore, from.Used = r.Backup, r.Restoring, r.Restored, r.Restore, r.Used
+	from.Series = r.Series
 	*r = from
 }
 

@@ -26,14 +26,14 @@ func checkStored(name string) error {
 	return CheckName(strings.TrimPrefix(name, provision.TemplatePrefix))
 }
 
-// ListStored returns a page of the tenants' settled heads, or of the templates', tombstones included.
+// ListStored returns a page of the tenants' settled heads, or of the templates', tombstones included. A name whose head can't be read has none.
 func (t *Tenants) ListStored(ctx context.Context, templates bool, after string) (api.StoredList, error) {
 	prefix := ""
 	if templates {
 		prefix = provision.TemplatePrefix
 	}
 	entries, err := read(ctx, func(ctx context.Context) ([]storage.Entry, error) {
-		for page, err := range storage.Pages(ctx, t.Storage, prefix, after, maxPage) {
+		for page, err := range storage.Pages(storage.Bearing(ctx), t.Storage, prefix, after, maxPage) {
 			if err != nil || len(page.Entries) > 0 {
 				return page.Entries, cmp.Or(err, t.settle(ctx, page.Entries))
 			}
@@ -42,7 +42,11 @@ func (t *Tenants) ListStored(ctx context.Context, templates bool, after string) 
 	})
 	list := api.StoredList{Names: []api.Stored{}}
 	for _, e := range entries {
-		list.Names = append(list.Names, api.Stored{Name: e.Name, Head: e.Head.Append(nil)})
+		stored := api.Stored{Name: e.Name}
+		if !e.Unreadable {
+			stored.Head = e.Head.Append(nil)
+		}
+		list.Names = append(list.Names, stored)
 	}
 	return list, err
 }
@@ -64,6 +68,8 @@ func (t *Tenants) Capture(ctx context.Context, name string) (api.Stored, error) 
 		}
 		if head, err = t.head(ctx, name); err == nil && keepsFilesOf(head, listed) {
 			return stored, nil
+		} else if err == nil {
+			head, err = t.sure(ctx, name)
 		}
 	}
 	if api.CodeOf(err) == api.TenantNotFound { // the name leaves the backup, so that must be sure (S3)
@@ -99,10 +105,17 @@ func keepsFilesOf(later, earlier lease.Head) bool {
 	return later.Tenant == earlier.Tenant && now.Oldest == then.Oldest && errors.Join(nowErr, thenErr) == nil
 }
 
+// sure is [Tenants.coldOrOpen], with a 404 for any tombstone. A cold head that was only read may have reached one store,
+// and hold records that will never be committed (S3).
+func (t *Tenants) sure(ctx context.Context, name string) (lease.Head, error) {
+	head, err := t.coldOrOpen(ctx, name)
+	return head, cmp.Or(err, missing(name, head))
+}
+
 // flushed returns the name's head, after a checkpoint if it is open.
 func (t *Tenants) flushed(ctx context.Context, name string) (lease.Head, error) {
 	for giveUp := time.Now().Add(storageWait); ; {
-		head, err := t.head(ctx, name)
+		head, err := t.sure(ctx, name)
 		if err != nil || head.Cold() {
 			return head, err
 		}
@@ -110,7 +123,7 @@ func (t *Tenants) flushed(ctx context.Context, name string) (lease.Head, error) 
 		req.Grant.ID, req.Patience = head.Tenant, flushWait
 		_, err = t.Router.Ask(ctx, head.Route().Writer, req)
 		if err == nil {
-			return t.head(ctx, name)
+			return t.sure(ctx, name)
 		}
 		if time.Now().After(giveUp) || !ctxtime.Sleep(ctx, showPause) {
 			return head, api.Errorf(api.Conflict, "%s, which writes %s, made no checkpoint: %v", head.Route().Writer, name, err)
@@ -158,11 +171,16 @@ func (f *Fleet) NoteBackup(ctx context.Context, note api.BackupNote) (api.Backup
 	if note.Time.IsZero() || note.DueS < 0 || note.DueS > maxTokenLife {
 		return note, api.Errorf(api.BadRequest, "a backup needs a time, and due_s from 0 to %d", maxTokenLife)
 	}
+	var followers int
+	if note.Unfollowed {
+		var err error
+		if followers, err = read(ctx, func(ctx context.Context) (int, error) { return f.Records.Unfollow(ctx, note.Place) }); err != nil {
+			return note, err
+		}
+	}
 	return note, f.update(ctx, func(r *cluster.Record) error {
-		followers := r.Backup.Followers
-		r.Backup = r.Backup.With(cluster.Backup{Time: note.Time, Due: time.Duration(note.DueS) * time.Second}, f.Tokens.Clock.Now())
-		if r.Backup.Followers = followers; note.Unfollowed {
-			r.Backup.Followers = 0
+		if r.NoteBackup(note, f.Tokens.Clock.Now()); note.Unfollowed && r.Backup.Followers > 0 {
+			r.Backup.Followers = followers
 		}
 		return nil
 	})
@@ -172,8 +190,9 @@ func (s survey) judgeBackup(f *findings) {
 	if s.record.Restoring != "" {
 		f.note("Keep its place readable until it has. The same `paddock backup restore-cluster` shows how far it is, and what holds it up.", "A restore from a backup has not finished.")
 	}
-	if age := s.now.Sub(s.record.Backup.Time); s.record.Backup.Due > 0 && age > s.record.Backup.Due {
-		f.note("Check that `paddock backup run --every` is running, and read its log. To stop backing up, run it once without --every.",
+	last := s.record.MostUrgentBackup()
+	if age := s.now.Sub(last.Time); last.Due > 0 && age > last.Due {
+		f.note("Check that `paddock backup run --every` is running, and read its log. To stop backing up, run it once without --every, to the same place or to an empty one.",
 			"The last backup is %s old, and overdue.", age.Round(time.Second))
 	}
 }

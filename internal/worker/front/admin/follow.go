@@ -134,6 +134,10 @@ func (f *Fleet) NoteMark(ctx context.Context, mark api.BackupMark) (api.BackupMa
 	})
 }
 
+func (f *Fleet) runningMarks(ctx context.Context) ([]api.BackupMark, error) {
+	return f.Records.RunningMarks(ctx, f.Tokens.Clock.Now())
+}
+
 // lag returns nil if no backup follows the cluster, or storage doesn't answer, which is a problem of its own.
 func (f *Fleet) lag(ctx context.Context) *api.BackupLag {
 	marks, _ := f.Records.Marks(ctx)
@@ -149,7 +153,7 @@ func judgeLag(lag *api.BackupLag, f *findings) {
 	if lag.Parts > 1 {
 		command = fmt.Sprintf("`paddock backup run --follow --part %d/%d`", lag.Part, lag.Parts)
 	}
-	do := "Check that " + command + " is running, and read its log. To stop following, end it and run one backup without --follow."
+	do := "Check that " + command + " is running, and read its log. To stop following, end it and run one backup without --follow, to the same place or to an empty one."
 	if lag.Missed != "" {
 		do = "It can't copy " + lag.Missed + ": read the log of " + command + ", and mend, restore or delete that tenant."
 	}
@@ -157,6 +161,8 @@ func judgeLag(lag *api.BackupLag, f *findings) {
 	case lag.Astray:
 		f.note("Give every part the same place. A directory must be one that all their machines share.",
 			"Part %d of the continuous backup copies to another place than part 1, so neither can be restored.", lag.Part)
+	case lag.Until.IsZero() && lag.Missed != "":
+		f.note(do, "The continuous backup lacks the latest of %s.", lag.Missed)
 	case lag.Until.IsZero():
 		f.note(do, "The continuous backup hasn't finished its first copy.")
 	default:

@@ -19,7 +19,7 @@ func (f *Fleet) Upgrade(ctx context.Context) (api.Upgrade, error) {
 	defer cancel()
 	var marks []api.BackupMark
 	var reading sync.WaitGroup
-	reading.Go(func() { marks, _ = f.Records.Marks(ctx) }) // the nodes' releases are of use without storage too
+	reading.Go(func() { marks, _ = f.runningMarks(ctx) }) // the nodes' releases are of use without storage too
 	s := f.survey(ctx, fresh(f.Node.Loads))
 	reading.Wait()
 	return s.upgrade(f.Node.Level().Now(), marks), nil
@@ -32,7 +32,7 @@ func (f *Fleet) FinishUpgrade(ctx context.Context) (api.Upgrade, error) {
 	defer cancel()
 	s := f.survey(asking, fresh(f.Node.Loads))
 	enrolled, unlisted := read(ctx, f.Records.Workers) // the survey's list may be an earlier one
-	marks, unread := read(ctx, f.Records.Marks)
+	marks, unread := read(ctx, f.runningMarks)
 	if err := cmp.Or(s.storage, s.unlisted, unlisted, unread); err != nil {
 		return api.Upgrade{}, api.Errorf(api.Unavailable, "the level wasn't raised, since storage doesn't say which nodes there are: %v", err)
 	}

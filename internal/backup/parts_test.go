@@ -1,0 +1,91 @@
+package backup
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"paddock/api"
+)
+
+func TestARestartedPartKeepsTheTimeOfItsOwnShare(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.divide(2)
+	first, second := c.followers[0], c.followers[1]
+	c.followers = []*chaser{second}
+	c.catchUp()
+	second.kill()
+	again := c.follow(second.Share)
+	again.listAfter = time.Now().Add(time.Hour) // so it proves nothing by itself
+	c.must(again.step(again.ctx))
+	c.followers = []*chaser{first}
+	c.catchUp()
+	_, err := Load(t.Context(), c.place, "")
+	c.must(err)
+}
+
+func TestARunOutwaitsPartsThatStoppedOneAfterAnother(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for part, ago := range []time.Duration{2 * stoppedAfter, stoppedAfter - time.Second} {
+		stopped := claim{r.now().Add(-ago).UTC().Format(idLayout) + "00000000", Share{Part: part, Parts: 2}}
+		r.must(r.place.Put(t.Context(), stopped.key(), nil))
+	}
+	r.mustRun()
+}
+
+func TestTenantsThatKeepFailingHoldUpNoOther(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	for i := range fetchesAtOnce + 8 {
+		c.create(fmt.Sprint("waits", i), c.worker())
+	}
+	var asked sync.Map
+	c.rig.follow.Store(func(req *http.Request, path []string) (any, error) {
+		if path[0] != "names" || len(path) < 2 || !strings.HasPrefix(path[1], "waits") {
+			return c.answer(req, path)
+		}
+		if _, again := asked.LoadOrStore(path[1], true); again {
+			<-req.Context().Done()
+		}
+		return nil, api.Errorf(api.BadRequest, "it waits")
+	})
+	f := c.followers[0]
+	c.roundsUntil(func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		needs := slices.Collect(maps.Values(f.needs))
+		for _, n := range needs {
+			n.slow = 4 // so that no fetch gives up
+		}
+		return f.allListed > 0 && !slices.ContainsFunc(needs, func(n *need) bool { return !n.failed || n.resting })
+	})
+	c.commits("healthy", 1)
+	c.roundsUntil(func() bool {
+		found, err := surveyPlace(t.Context(), c.place)
+		c.must(err)
+		_, err = found.newest.find(t.Context(), c.place, "healthy")
+		return err == nil
+	})
+}
+
+func TestACutThatThePlaceDoesntHoldOutlastsItsTips(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.commits("a", 2)
+	c.catchUp()
+	c.place.before.Store(new(func(key string) error { return map[bool]error{true: errFull}[strings.HasPrefix(key, restoresFolder)] }))
+	cut, _ := Freeze(t.Context(), c.place, "", "drill", false)
+	want := maps.Clone(c.tenants)
+	for range tipsKept + 1 {
+		c.commits("a", 1)
+		c.round()
+	}
+	c.viewHas(cut, want)
+}
