@@ -25,4 +25,4 @@ The hashes in the caches of statements and plans only choose among programs that
 
 **Cost.** A restore reads the pages that compaction has moved since its point, where it read only the index.
 
-**Tests.** `TestACheckpointStoresAChangeThatKeepsItsPagesHash`, `TestPagesWithOneHashAreTheSameOnlyIfTheirBytesAre` and `TestAPageWithTheHashOfZerosIsRefusedAndNotDropped`.
+**Tests.** `TestACheckpointStoresAChangeThatKeepsItsPagesHash`, `TestPagesWithOneHashAreTheSameOnlyIfTheirBytesAre`, `TestNoChosenValueHidesAConflict` and `TestAPageWithTheHashOfZerosIsRefusedAndNotDropped`.

@@ -1,10 +1,9 @@
 package txn
 
 import (
+	"crypto/sha256"
 	"maps"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/sqltext"
 )
@@ -13,10 +12,12 @@ import (
 // until SQLite shows otherwise.
 const maxSavepoints = 1 << 16
 
+type nameSum = [sha256.Size]byte
+
 // savepoints are those of a transaction that the first of them began, as hashes of their names.
 type savepoints struct {
-	stack   []uint64
-	counts  map[uint64]int // so that a name that isn't there costs no search
+	stack   []nameSum
+	counts  map[nameSum]int // so that a name that isn't there costs no search
 	tooDeep bool
 }
 
@@ -25,7 +26,7 @@ func (s *savepoints) follow(kind sqltext.Kind, sql []byte) bool {
 	if s.tooDeep || kind != sqltext.Savepoint && kind != sqltext.Release && kind != sqltext.RollbackTo {
 		return true
 	}
-	name := xxh3.HashString(sqltext.SavepointOf(sql))
+	name := sha256.Sum256([]byte(sqltext.SavepointOf(sql)))
 	if kind != sqltext.Savepoint {
 		if s.counts[name] == 0 {
 			return true // SQLite fails it
@@ -40,7 +41,7 @@ func (s *savepoints) follow(kind sqltext.Kind, sql []byte) bool {
 }
 
 // popThrough drops the last savepoint of that name, and all that came after it.
-func (s *savepoints) popThrough(name uint64) {
+func (s *savepoints) popThrough(name nameSum) {
 	for {
 		top := s.stack[len(s.stack)-1]
 		s.stack = s.stack[:len(s.stack)-1]

@@ -135,7 +135,7 @@ func Opens(kind sqltext.Kind) bool {
 func (s *State) begin(kind sqltext.Kind, sql []byte) {
 	*s = State{phase: open, readOnly: kind == sqltext.BeginReadOnly}
 	if kind == sqltext.Savepoint {
-		s.nest = &savepoints{counts: map[uint64]int{}}
+		s.nest = &savepoints{counts: map[nameSum]int{}}
 		s.nest.follow(kind, sql)
 	}
 }

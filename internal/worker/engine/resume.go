@@ -2,9 +2,8 @@ package engine
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
-
-	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
@@ -76,7 +75,7 @@ func (r *run) resume(b *baton) (*exchange, error) {
 				return last, err
 			}
 			// Its client got a refusal in place of the last answer, or is about to be told of a loss instead, or has given up waiting.
-			if b.lost || b.inTransaction && s.inTransaction && (s.last.request == xxh3.Hash(r.req.Body) || r.givesUp()) {
+			if b.lost || b.inTransaction && s.inTransaction && (s.last.request == sha256.Sum256(r.req.Body) || r.givesUp()) {
 				b.cause = cmp.Or(b.cause, byLostAnswer)
 				r.db.endStream(s)
 			}
@@ -116,7 +115,7 @@ func (r *run) givesUp() bool {
 // repeats returns s's last exchange, if the request is that one again.
 func (r *run) repeats(s *stream) (_ *exchange, err error) {
 	last := s.last
-	if last.request != xxh3.Hash(r.req.Body) {
+	if last.request != sha256.Sum256(r.req.Body) {
 		return nil, nil
 	}
 	if last.shelved != nil {

@@ -4,9 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
-
-	"github.com/zeebo/xxh3"
 )
 
 // A reply is an answer that may not leave yet.
@@ -163,7 +162,7 @@ func (r *run) perform(dst []byte) (reply, error) {
 	if s := r.stream; s != nil && (r.held() || r.lingers) {
 		s.seq++
 		r.engine.forgetLast(s)
-		s.last = exchange{request: xxh3.Hash(r.req.Body), shown: cmp.Or(out.Shown(), r.pagesAt)}
+		s.last = exchange{request: sha256.Sum256(r.req.Body), shown: cmp.Or(out.Shown(), r.pagesAt)}
 		if answer := out.body[len(dst):]; len(answer) <= maxReplayBytes && !r.flushed {
 			s.last.answer = bytes.Clone(answer)
 		}

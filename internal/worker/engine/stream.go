@@ -156,7 +156,7 @@ type status struct {
 
 // An exchange is a stream's last request and its answer, kept in case it is sent again.
 type exchange struct {
-	request uint64 // a hash of the body
+	request digest // of the body
 	answer  []byte // nil if it was too large, or is shelved
 	shelved *shelved
 	shown   lease.TXID // the last commit that the answer shows

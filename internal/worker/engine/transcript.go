@@ -3,14 +3,14 @@ package engine
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"hash"
 	"math"
 	mathrand "math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/wire"
@@ -51,7 +51,7 @@ type cutOff struct {
 	rows int64        // that the query had found by then
 }
 
-type digest = xxh3.Uint128
+type digest = [sha256.Size]byte
 
 func newTranscript(begin []byte, session sqlite.Session) *transcript {
 	return &transcript{begin: hrana.Step{SQL: hrana.SQL{Text: bytes.Clone(begin), HasText: true}}, session: session, fresh: map[uint32]int64{}, bytes: int64(len(begin))}
@@ -98,7 +98,7 @@ type take struct {
 	latest      []row            // the last new row of each table that it has numbered rows in
 	gaps        int64            // between those rows
 	fresh       map[uint32]int64 // the transcript's
-	seen, wrote xxh3.Hasher
+	seen, wrote hasher
 	scratch     []byte
 }
 
@@ -155,12 +155,12 @@ func (t *take) noteInsert(table uint32, id int64) {
 
 func (t *take) noteWrite(table uint32, rowID int64, record []byte) {
 	t.scratch = wire.Len(wire.Int(wire.Uint(t.scratch[:0], uint64(table)), rowID), len(record))
-	_, _ = t.wrote.Write(t.scratch)
-	_, _ = t.wrote.Write(record)
+	t.wrote.add(t.scratch)
+	t.wrote.add(record)
 }
 
 func (t *take) Begin(columns hrana.Columns) {
-	_, _ = t.seen.WriteString(string(columns))
+	t.seen.add([]byte(columns))
 	t.rows.Begin(columns)
 }
 
@@ -168,8 +168,8 @@ func (t *take) Row(values []hrana.Value) error {
 	for i := range values {
 		v := &values[i]
 		t.scratch = wire.Len(wire.Int(append(t.scratch[:0], byte(v.Type)), v.Int), len(v.Bytes))
-		_, _ = t.seen.Write(binary.LittleEndian.AppendUint64(t.scratch, math.Float64bits(v.Float)))
-		_, _ = t.seen.Write(v.Bytes)
+		t.seen.add(binary.LittleEndian.AppendUint64(t.scratch, math.Float64bits(v.Float)))
+		t.seen.add(v.Bytes)
 	}
 	if t.found++; t.found == t.cutOff.rows {
 		return t.cutOff.why
@@ -194,9 +194,26 @@ func (t *take) finish(effect hrana.Effect, err error, subqueried bool) (seen, wr
 	if own, ok := errors.AsType[*hrana.Error](err); ok {
 		t.scratch = wire.Bytes(wire.Bytes(t.scratch[:0], own.Code), own.Message)
 	}
-	_, _ = t.seen.Write(wire.Bool(t.scratch, err != nil))
+	t.seen.add(wire.Bool(t.scratch, err != nil))
 	if subqueried {
-		wrote = t.wrote.Sum128()
+		wrote = t.wrote.sum()
 	}
-	return t.seen.Sum128(), wrote
+	return t.seen.sum(), wrote
+}
+
+// A hasher makes a digest of values that users choose, for which they can find no twin.
+type hasher struct{ state hash.Hash }
+
+func (h *hasher) add(b []byte) {
+	if h.state == nil {
+		h.state = sha256.New()
+	}
+	h.state.Write(b)
+}
+
+func (h *hasher) sum() (d digest) {
+	if h.state != nil {
+		h.state.Sum(d[:0])
+	}
+	return d
 }

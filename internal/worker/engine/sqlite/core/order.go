@@ -1,11 +1,10 @@
 package core
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 )
 
 // An Order follows a transaction whose new rowids were chosen ahead of time. SQLite would put its rows behind
@@ -45,8 +44,8 @@ type growth struct {
 	fresh int64 // the table's Fresh
 	// The rows that the transaction has inserted itself, and that have no later one of its own below them. Only
 	// these are known to stand to each other, and to the snapshot's, as they would in SQLite. No UPDATE adds to them.
-	rowIDs  []int64         // ascending
-	entries map[uint64]bool // hashes, in their place, of a b-tree of a table WITHOUT ROWID
+	rowIDs  []int64                    // ascending
+	entries map[[sha256.Size]byte]bool // hashes, in their place, of a b-tree of a table WITHOUT ROWID
 }
 
 // doubts says whether a row may be out of order with the transaction's own.
@@ -57,7 +56,7 @@ func (g *growth) doubts(rowID int64) bool {
 
 func (g *growth) doubtsEntry(entry []byte) bool {
 	if g.entries != nil {
-		return !g.entries[xxh3.Hash(entry)]
+		return !g.entries[sha256.Sum256(entry)]
 	}
 	return g.doubts(rowIDOf(entry))
 }
@@ -114,11 +113,11 @@ func (m *machine) addedKey(btCursor int32, entry []byte) {
 	}
 	g := o.grown[root]
 	if g == nil || g.entries == nil {
-		g = &growth{fresh: allFresh, entries: map[uint64]bool{}}
+		g = &growth{fresh: allFresh, entries: map[[sha256.Size]byte]bool{}}
 		o.grow(root, g)
 	}
 	if len(g.entries) < maxEntries {
-		g.entries[xxh3.Hash(entry)] = true
+		g.entries[sha256.Sum256(entry)] = true
 	}
 }
 
