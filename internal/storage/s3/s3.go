@@ -45,6 +45,7 @@ const (
 // Storage is a storage.Storage beneath one prefix of a bucket.
 type Storage struct {
 	client *s3.Client
+	http   *http.Client
 	bucket *string
 	prefix string
 	// heads saves the read before a conditional write. An entry that is out of date only costs a try.
@@ -83,17 +84,27 @@ func connect(ctx context.Context, location string, options ...func(*config.LoadO
 	}
 	s := &Storage{bucket: &u.Host, prefix: strings.TrimPrefix(strings.TrimSuffix(u.Path, "/")+"/", "/")}
 	s.heads, _ = lru.New[string, object](cachedHeads) // fails only for a size below 1
+	s.http = &http.Client{Transport: cfg.HTTPClient.(*awshttp.BuildableClient).GetTransport(), CheckRedirect: keepMethod}
 	s.client = s3.NewFromConfig(cfg, func(o *s3.Options) {
 		o.Region = cmp.Or(u.Query().Get("region"), o.Region, "us-east-1")
 		if endpoint := u.Query().Get("endpoint"); endpoint != "" {
 			o.BaseEndpoint, o.UsePathStyle = &endpoint, true
 		}
+		o.HTTPClient = s.http
 		o.Retryer = aws.NopRetryer{} // the SDK's retries don't cover reading a reply's body
 		o.Logger = logging.Nop{}
 		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 	})
 	return s, nil
+}
+
+// keepMethod follows no redirect that would turn a write into a read.
+func keepMethod(next *http.Request, earlier []*http.Request) error {
+	if next.Response.StatusCode < http.StatusTemporaryRedirect || len(earlier) > 3 {
+		return http.ErrUseLastResponse
+	}
+	return nil
 }
 
 func parse(location string) (*url.URL, error) {
@@ -144,7 +155,7 @@ var retries = backoff.Policy{First: 10 * time.Millisecond, Last: time.Second, Bu
 
 // retry repeats a request of about size bytes, for as long as its failure may pass. An attempt is given up
 // once it has been still for too long: see [moving].
-func retry(ctx context.Context, size int, request func(context.Context) error) (err error) {
+func (s *Storage) retry(ctx context.Context, size int, request func(context.Context) error) (err error) {
 	patience := attemptTimeout + time.Duration(size)*time.Second/slowBytesPerS
 	for range retries.Tries(ctx) {
 		attempt, moved, cancel := ctxtime.WithStall(ctx, patience)
@@ -152,6 +163,7 @@ func retry(ctx context.Context, size int, request func(context.Context) error) (
 		stalled := attempt.Err() != nil && ctx.Err() == nil
 		cancel()
 		if stalled && err != nil {
+			s.http.CloseIdleConnections()                                                           // they may have died with this one
 			patience, err = 2*patience, fmt.Errorf("%w: %s", context.DeadlineExceeded, err.Error()) // nobody cancelled it
 			continue
 		}
@@ -219,7 +231,7 @@ func (s *Storage) put(ctx context.Context, key string, data []byte, c condition)
 	// A bucket with Object Lock takes no upload without a checksum. Every server knows this one, unlike the SDK's own.
 	sum := md5.Sum(data)
 	checksum := base64.StdEncoding.EncodeToString(sum[:])
-	err = retry(ctx, len(data), func(ctx context.Context) error {
+	err = s.retry(ctx, len(data), func(ctx context.Context) error {
 		content := bytes.NewReader(data)
 		body := struct {
 			moving
@@ -256,7 +268,7 @@ func checkListing(truncated *bool, next *string) error {
 
 // get reads an object, or a range of it, into dst if that has the reply's size.
 func (s *Storage) get(ctx context.Context, key string, byteRange *string, dst []byte) (data []byte, etag string, err error) {
-	err = retry(ctx, len(dst), func(ctx context.Context) error {
+	err = s.retry(ctx, len(dst), func(ctx context.Context) error {
 		out, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: s.bucket, Key: s.key(key), Range: byteRange})
 		if err != nil {
 			return err
@@ -285,7 +297,7 @@ func (s *Storage) delete(ctx context.Context, key string) error {
 
 // unlink deletes an object, but not the versions that the bucket may keep of it.
 func (s *Storage) unlink(ctx context.Context, key string) error {
-	return retry(ctx, 0, func(ctx context.Context) error {
+	return s.retry(ctx, 0, func(ctx context.Context) error {
 		out, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s.bucket, Key: s.key(key)})
 		if err == nil && aws.ToBool(out.DeleteMarker) {
 			s.versioned.Store(true)
@@ -325,7 +337,7 @@ func (s *Storage) objects(ctx context.Context, prefix, after string, size int) i
 		}
 		for {
 			var out *s3.ListObjectsV2Output
-			if err := retry(ctx, 0, func(ctx context.Context) (err error) {
+			if err := s.retry(ctx, 0, func(ctx context.Context) (err error) {
 				if out, err = s.client.ListObjectsV2(ctx, in); err != nil {
 					return err
 				}

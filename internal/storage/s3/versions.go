@@ -23,7 +23,7 @@ func (s *Storage) eraseDeleted(ctx context.Context, prefix string) error {
 			break
 		}
 		err = inParallel(ctx, len(versions), func(ctx context.Context, i int) error {
-			return retry(ctx, 0, func(ctx context.Context) error {
+			return s.retry(ctx, 0, func(ctx context.Context) error {
 				_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s.bucket, Key: versions[i].key, VersionId: versions[i].id})
 				return err
 			})
@@ -40,7 +40,7 @@ func (s *Storage) deletedVersions(ctx context.Context, prefix string) (contents,
 	in := &s3.ListObjectVersionsInput{Bucket: s.bucket, Prefix: s.key(prefix)}
 	for more := true; more; {
 		var page *s3.ListObjectVersionsOutput
-		if err := retry(ctx, 0, func(ctx context.Context) (err error) {
+		if err := s.retry(ctx, 0, func(ctx context.Context) (err error) {
 			if page, err = s.client.ListObjectVersions(ctx, in); err != nil {
 				return err
 			}
