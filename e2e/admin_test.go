@@ -315,7 +315,7 @@ func tenantLimits(s site) {
 func keyRotation(s site) {
 	old := s.create("rotated", "")
 	s.admin("DELETE /v1/keys/0", "").refused(api.Conflict)
-	s.admin("POST /v1/keys", "").is(http.StatusOK).has(`{"id":"1","signing":true}`)
+	s.admin("POST /v1/keys", "").is(http.StatusOK).has(`{"id":"0","signing":false}`).has(`"signing":true`)
 	fresh := s.token("rotated", "")
 	for range s.Role("worker") {
 		s.sql(old, "SELECT 1").gives("1")

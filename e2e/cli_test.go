@@ -120,9 +120,9 @@ func rotateTokens(t devtest.Terminal, c *devcluster.Cluster) {
 
 	one := " --url " + c.URLs()[0] + " --token " + c.AdminToken // the others hear of a change a moment later
 	old := t.Prints(".", "tenant token acme"+one)
-	t.Prints("1 +signs new tokens", "key rotate"+one)
+	t.Prints(`\d{7} +signs new tokens`, "key rotate"+one)
 	t.Prints("^1\n$", as(old), "SELECT 1")
-	t.Prints("1 +signs new tokens", "key retire 0"+one)
+	t.Prints(`\d{7} +signs new tokens`, "key retire 0"+one)
 	t.Fails("UNAUTHORIZED", as(old), "SELECT 1")
 	t.Prints("^1\n$", as(t.Prints(".", "key rotate-admin"+one)), "SELECT 1")
 	t.Fails("UNAUTHORIZED", "status"+one)

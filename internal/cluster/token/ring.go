@@ -88,6 +88,9 @@ func (r Ring) List() (list api.KeyList) {
 // NextAdmin draws a later generation. If it only counted, another cluster with this secret would come to the same tokens.
 func (r Ring) NextAdmin() int { return r.Admin + jump() }
 
+// NextKey likewise draws a later key. After storage has gone back, counting would bring back one that was retired.
+func (r Ring) NextKey() int { return r.Signing + jump() }
+
 func jump() int { return 1<<20 + rand.IntN(1<<30) }
 
 // Restored returns the ring for a cluster that is restored from a backup, which has this ring and is of the cluster from.

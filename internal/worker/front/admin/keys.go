@@ -25,8 +25,9 @@ func (f *Fleet) RotateKey(ctx context.Context) (api.KeyList, error) {
 	if err != nil {
 		return api.KeyList{}, err
 	}
+	next := before.NextKey()
 	ring, _, err := f.endTokens(ctx, onRing(func(r *token.Ring) error {
-		r.Rotate(before.Signing + 1)
+		r.Rotate(next)
 		return nil
 	}))
 	return ring.List(), err
