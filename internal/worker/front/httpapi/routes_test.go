@@ -39,7 +39,7 @@ var fieldsOf = map[string]string{
 	"PUT /v1/migrations/{id}":          "name sql",
 	"PUT /v1/migrations/{id}/audience": "tenants percent",
 	"POST /v1/migrations/{id}/skip":    "tenant",
-	"PUT /v1/backup/latest":            "due_s unfollowed",
+	"PUT /v1/backup/latest":            "due_s unfollowed place",
 	"PUT /v1/backup/follow/mark":       "place parts missed",
 	rebuildRoute:                       "place cut without dry_run",
 	queryRoute:                         "sql all tenants group",
