@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ type Session struct {
 	ended error
 	begin string // the statement that a lazy transaction has yet to begin with
 	left  bool   // a statement of the present [Tx] has ended its transaction
+	noted bool   // the tenant may have a note of one of its PRAGMAs
 }
 
 // Session starts a session. It sends nothing until the first statement.
@@ -38,6 +40,7 @@ func (db *DB) Session() *Session {
 		}
 		// By asking, it shows that it keeps its stream. The writer otherwise takes a last PRAGMA for one that a pool will drop.
 		if s.autocommits() && bytes.Contains(bytes.ToLower(request), []byte("pragma")) {
+			s.noted = s.noted || notedPragma.Match(request)
 			return s.send(ctx, ordinary, request, autocommitRequest)
 		}
 		return s.send(ctx, ordinary, request)
@@ -90,8 +93,28 @@ func (s *Session) InTransaction(ctx context.Context) (bool, error) {
 	return err == nil && !answer.Autocommit, err
 }
 
-// Close ends the session, and rolls back any open transaction. Closing it again does nothing.
-func (s *Session) Close(ctx context.Context) (err error) {
+// While a stream has changed one of these PRAGMAs, its tenant refuses what would do harm without it.
+var notedPragma = regexp.MustCompile(`(?i)foreign_keys|legacy_alter_table`)
+
+// resetRequest sets each before it puts it back, so that it ends no other client's note.
+var resetRequest = []byte(`{"type":"sequence","sql":"PRAGMA foreign_keys=OFF; PRAGMA foreign_keys=ON; PRAGMA legacy_alter_table=ON; PRAGMA legacy_alter_table=OFF"}`)
+
+// Close ends the session, rolls back any open transaction, and turns foreign keys on again. Closing it again does nothing.
+func (s *Session) Close(ctx context.Context) error {
+	if !s.noted || s.baton == "" {
+		return s.drop(ctx)
+	}
+	requests := [][]byte{resetRequest, closeRequest}
+	if !s.autocommits() {
+		requests = slices.Insert(requests, 0, rollbackRequest)
+	}
+	_, _, err := s.db.send(WithKey(ctx, ""), ordinary, s.baton, requests...)
+	s.baton, s.ended = "", errSessionClosed
+	return err
+}
+
+// drop ends the session for a caller who may still count on its PRAGMAs, as the user of a pool does.
+func (s *Session) drop(ctx context.Context) (err error) {
 	if hrana.Held([]byte(s.baton)) {
 		_, _, err = s.db.send(WithKey(ctx, ""), ordinary, s.baton, closeRequest)
 	}
@@ -99,11 +122,11 @@ func (s *Session) Close(ctx context.Context) (err error) {
 	return err
 }
 
-// abandon closes the session briefly, even if ctx has ended. If that fails, the writer's timeout does it.
+// abandon drops the session briefly, even if ctx has ended. If that fails, the writer's timeout does it.
 func (s *Session) abandon(ctx context.Context) {
 	ctx, cancel := briefly(ctx)
 	defer cancel()
-	_ = s.Close(ctx)
+	_ = s.drop(ctx)
 }
 
 func briefly(ctx context.Context) (context.Context, context.CancelFunc) {

@@ -117,7 +117,7 @@ func (s site) fillFeatures() releasedFacts {
 	post("acme", 2)
 	q.fixed(savedFix, "acme changed 2; cold changed 1")
 	s.admin("PUT /v1/tenants/cold/limits", `{"concurrent": false}`).is(http.StatusOK)
-	s.keyed("cold", s.token("cold", ""), "alone", "", "PRAGMA foreign_keys=OFF")
+	s.keyed("cold", s.AdminToken, "alone", "", "PRAGMA foreign_keys=OFF")
 	s.admin("GET /v1/tenants/cold", "").has("foreign_keys=OFF")
 	q.putToSleep("acme", "cold", "behind")
 	s.admin("POST /v1/migrations?group=directory", `{"name": "times-ten", "sql": "UPDATE t SET amount = amount * 10"}`).is(http.StatusCreated)

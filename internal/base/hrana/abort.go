@@ -270,6 +270,16 @@ func resolveStored(requests []Request) {
 	}
 }
 
+// DescribeRollback answers a describe if it is for the ROLLBACK of a lost transaction, and says whether it was.
+// Some clients run no statement until they have had it described.
+func (a *Answer) DescribeRollback(state *txn.State, sql []byte) bool {
+	ends := state.Lost() && sqltext.Classify(sql) == sqltext.Rollback
+	if ends {
+		a.Describe(nil, NoColumns, false, true)
+	}
+	return ends
+}
+
 // A standIn answers requests as a writer would that has lost their transaction, and can run nothing.
 type standIn struct {
 	answer        Answer
@@ -319,7 +329,9 @@ func (a *standIn) requests(requests []Request) {
 		case req.Type == Sequence:
 			a.sequence(req)
 		case req.Type == Describe:
-			a.answer.Fail(a.run(nil))
+			if !a.answer.DescribeRollback(&a.state, req.SQL.Text) {
+				a.answer.Fail(a.run(nil))
+			}
 		case req.Type == GetAutocommit:
 			a.answer.Autocommit(!a.state.Inside())
 		case req.Type == Close && a.severs:

@@ -23,3 +23,16 @@ func LikelyCommits(body []byte) bool {
 	}
 	return HasTurn(head)
 }
+
+// AsksAutocommit says whether a body ends by asking if its stream is in a transaction. A cursor can do that only with a step's condition.
+func (b *Body) AsksAutocommit() bool {
+	if len(b.Requests) == 0 {
+		return false
+	}
+	last := &b.Requests[len(b.Requests)-1]
+	if len(last.Steps) == 0 {
+		return last.Type == GetAutocommit
+	}
+	condition := last.Steps[len(last.Steps)-1].Condition
+	return len(condition) == 1 && condition[0].kind == condAutocommit
+}

@@ -19,7 +19,17 @@ func (s Switch) Pragma() string {
 	return [...]string{KeysOff: "foreign_keys", LegacyAlter: "legacy_alter_table"}[s]
 }
 
-// A Sender stands for a stream that has ended a pipeline with a lone switch, and may yet show that it is being kept.
+// SwitchOf returns the switch that a PRAGMA of this name sets, or 0.
+func SwitchOf(pragma string) Switch {
+	for _, s := range []Switch{KeysOff, LegacyAlter} {
+		if s.Pragma() == pragma {
+			return s
+		}
+	}
+	return 0
+}
+
+// A Sender stands for a stream that has left a note, and may yet withdraw it by putting the switch back.
 // A closed stream can't, and is 0.
 type Sender uint32
 
@@ -33,7 +43,7 @@ type Party uint32
 // The parties other than named tokens.
 const (
 	Operator     Party = iota // may end any note, since a note can outlast its token
-	TenantTokens              // which a client may renew at any time
+	TenantTokens              // which applications share, so their notes are left as the operator's
 	firstNamed
 )
 
@@ -82,7 +92,7 @@ func (n Notes) Pragmas() (standing []string) {
 
 // An Amendment is what one pipeline does to the notes. To apply it again changes nothing, so the pipeline may be sent twice.
 type Amendment struct {
-	Withdraw Sender // its stream has been used again, so its client does have its switches
+	Withdraw Sender // its stream has changed its switches
 	End      Switch // or several, as bits
 	Add      Switch // likewise
 	By       Sender // of those to add
@@ -103,8 +113,12 @@ func (n Notes) With(a Amendment) Notes {
 			notes = append(notes, old)
 		}
 	}
+	owner := a.Party
+	if owner == TenantTokens {
+		owner = Operator
+	}
 	for _, s := range []Switch{KeysOff, LegacyAlter} {
-		added, closed := noteOf(s, a.By, a.Party), noteOf(s, 0, a.Party)
+		added, closed := noteOf(s, a.By, owner), noteOf(s, 0, owner)
 		switch {
 		case a.Add&s == 0, slices.Contains(notes, closed), slices.Contains(notes, added):
 		case len(notes) < maxNotes:

@@ -175,7 +175,7 @@ type lookAlike struct {
 }
 
 func (l *lookAlike) reconnect() {
-	l.client.send(closeStream)
+	l.client.closeLikePlain()
 	l.plain.Reconnect()
 	l.lost, l.said = false, nil
 }
@@ -236,7 +236,7 @@ func (l *lookAlike) compare(script string) {
 		}
 		requests[i] = execute(sql, args[i]...)
 	}
-	for i, result := range l.client.send(append(requests, getAutocommit)...)[:len(requests)] {
+	for i, result := range l.client.sendLikePlain(requests) {
 		sql, got := strings.Replace(statements[i], "CONCURRENT", "DEFERRED", 1), result.String()
 		if result.Error != nil {
 			got += ": " + result.Error.Message

@@ -3,6 +3,7 @@ package engine_test
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -32,7 +33,7 @@ func TestTenantsBehaveLikeSeparateDatabases(t *testing.T) {
 			tw := twins[rapid.IntRange(0, 2).Draw(rt, "tenant")]
 			switch action := rapid.IntRange(0, 11).Draw(rt, "action"); {
 			case action == 0:
-				tw.client.send(closeStream)
+				tw.client.closeLikePlain()
 				tw.plain.Reconnect()
 			case action == 1 && !tw.Busy():
 				tw.moveTo(engines.Draw(rt, "engine"))
@@ -41,7 +42,7 @@ func TestTenantsBehaveLikeSeparateDatabases(t *testing.T) {
 			}
 		}
 		for _, tw := range twins {
-			tw.client.send(closeStream)
+			tw.client.closeLikePlain()
 			tw.plain.Reconnect()
 			tw.compare(rt, enginetest.Audit)
 			if file := tw.file(t); bytes.Count(file, []byte("secret0"))+bytes.Count(file, []byte("secret1"))+
@@ -64,7 +65,7 @@ func (tw *twin) compare(t *rapid.T, statements []string) {
 	for _, sql := range statements {
 		requests = append(requests, execute(sql))
 	}
-	for i, result := range tw.client.send(append(requests, getAutocommit)...)[:len(requests)] {
+	for i, result := range tw.client.sendLikePlain(requests) {
 		got := result.String()
 		if result.Error != nil {
 			got += ": " + result.Error.Message
@@ -73,4 +74,28 @@ func (tw *twin) compare(t *rapid.T, statements []string) {
 			t.Fatal(err)
 		}
 	}
+}
+
+// Where plain SQLite ignores or forgets foreign_keys=OFF, Paddock refuses cascades. So these two take back each such OFF.
+
+func (s *stream) closeLikePlain() {
+	s.send(closeStream)
+	s.tn.once(keysOn + legacyOff)
+}
+
+func (s *stream) sendLikePlain(executes []object) (results []result) {
+	inTransaction := object{"type": "not", "cond": object{"type": "is_autocommit"}}
+	var requests []object
+	for _, request := range executes {
+		requests = append(requests, request)
+		if strings.Contains(fmt.Sprint(request), "foreign_keys =") {
+			requests = append(requests, object{"type": "batch", "batch": object{"steps": []object{{"stmt": stmt(keysOn), "condition": inTransaction}}}})
+		}
+	}
+	for i, result := range s.send(append(requests, getAutocommit)...)[:len(requests)] {
+		if requests[i]["type"] == "execute" {
+			results = append(results, result)
+		}
+	}
+	return results
 }

@@ -150,6 +150,9 @@ func (r *run) unusable(sql hrana.SQL) error {
 }
 
 func (r *run) describe(sql hrana.SQL) error {
+	if r.answer.DescribeRollback(&r.state, sql.Text) {
+		return nil
+	}
 	if err := r.unusable(sql); err != nil {
 		return err
 	}

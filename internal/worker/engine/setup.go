@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 
@@ -34,7 +35,13 @@ func errLonePragma(name string) *hrana.Error {
 		"Send it in one request or transaction with %s", name, users))
 }
 
-// setup is what a run knows of lone switches.
+func errSharedToken(name string) *hrana.Error {
+	return sqlite.NewError("SQLITE_MISUSE", fmt.Sprintf("PRAGMA %s lasts only as long as its stream, and with a tenant's token Paddock can't tell which later "+
+		"requests count on it. Send it in one script with the statements that need it, before any BEGIN. "+
+		"Or give this tool a token of its own: paddock token create NAME --scope sql", name))
+}
+
+// setup is what a run knows of the switches that a client may count on beyond its stream.
 type setup struct {
 	at        txn.Position // of the running statement; 0 in a script
 	notes     txn.Notes    // that bind it
@@ -76,53 +83,74 @@ func (r *run) lacks(s txn.Switch) bool { return r.notes.Has(s) && !r.session.Cha
 // judgePragma follows a PRAGMA that has succeeded. Only SQLite reads its argument right, so one that has to fail is taken back here.
 func (r *run) judgePragma(sql []byte, before sqlite.Session) error {
 	name, sets := sqltext.PragmaOf(sqltext.First(sql))
-	if !sets || r.at == 0 || !sqlite.Matters(name) || name == txn.KeysOff.Pragma() && r.open() {
+	if !sets || r.at == 0 || !sqlite.Matters(name) {
+		return nil
+	}
+	s := txn.SwitchOf(name)
+	if s == txn.KeysOff && r.open() {
+		r.tx.spares = r.session.AskedKeysOff
 		return nil
 	}
 	changed, lone := r.session.Changed(name), r.plan.Lone(r.at, name)
-	if changed && lone && r.plan.Final() && name != txn.KeysOff.Pragma() {
-		r.session = before
-		return r.undone(errLonePragma(name))
-	}
-	for _, s := range []txn.Switch{txn.KeysOff, txn.LegacyAlter} {
-		switch {
-		case s.Pragma() != name:
-		case changed && lone:
-			r.amendment.Add |= s
-		case !changed && !before.Changed(name): // it isn't just putting back what its own stream had changed
-			r.notes = r.notes.With(txn.Amendment{End: s})
-			if lone && !r.plan.Writes { // or a resend of those might find the note gone
-				r.amendment.End |= s
-			}
+	if changed && lone {
+		if err := r.refuseLone(name); err != nil {
+			r.session = before
+			return err
 		}
 	}
+	switch {
+	case s == 0, r.req.ReadOnly:
+	case !changed && !before.Changed(name): // it isn't just putting back what its own stream had changed
+		r.notes = r.notes.With(txn.Amendment{End: s})
+		// A resend of writes might find the note gone. And a client that follows its stream ends its notes on that one.
+		if lone && !r.plan.Writes && (r.req.Party == txn.Operator || !r.followsStream()) {
+			r.amendment.End |= s
+		}
+	case r.sender != 0, r.amendment.Add != 0, changed && (lone || r.followsStream()):
+		r.noteSwitches()
+	}
 	return nil
+}
+
+// refuseLone says why a switch may not be changed that nothing in its request uses, if it may not.
+func (r *run) refuseLone(name string) error {
+	s := txn.SwitchOf(name)
+	switch {
+	case s != txn.KeysOff && r.plan.Final():
+		return r.undone(errLonePragma(name))
+	case s == 0, r.req.ReadOnly, r.req.Party != txn.TenantTokens, r.followsStream():
+		return nil
+	case r.plan.Final():
+		r.closed = r.closed || !r.plan.Closes() // as in [run.undone]
+	}
+	// Its client would put it back on another stream, in the very words with which any application connects.
+	return errSharedToken(name)
+}
+
+// noteSwitches has the stream's notes replaced with ones for the switches that it has now.
+func (r *run) noteSwitches() {
+	if r.sender == 0 {
+		r.sender = txn.SenderOf(rand.Uint64())
+		if len(r.req.Key) > 0 {
+			r.sender = txn.SenderOf(xxh3.Hash(r.req.Key)) // the same in every attempt
+		}
+	}
+	a := &r.amendment
+	a.Withdraw, a.By, a.Add = cmp.Or(a.Withdraw, r.sender), r.sender, 0
+	for _, s := range []txn.Switch{txn.KeysOff, txn.LegacyAlter} {
+		if r.session.Changed(s.Pragma()) && (s == txn.KeysOff || !r.plan.Final()) {
+			a.Add |= s
+		}
+	}
+	if a.Add == 0 || r.plan.Closes() {
+		a.By, r.sender = 0, 0
+	}
 }
 
 // amendNotes logs what the request has done to the tenant's notes, so that those outlast a sleep or a change of writer.
 func (r *run) amendNotes() error {
 	a := r.amendment
 	a.Party = r.req.Party
-	if r.plan.Runs() {
-		a.Withdraw, r.sender = r.sender, 0
-	}
-	if a.Empty() || r.req.ReadOnly {
-		return nil
-	}
-	switch {
-	case r.finished:
-	case r.keepsStream():
-		a.Add = 0
-		if a.Party != txn.Operator { // such a client leaves no note, so any that stands is another's
-			a.End = 0
-		}
-	case a.Add != 0:
-		a.By = txn.SenderOf(rand.Uint64())
-		if len(r.req.Key) > 0 {
-			a.By = txn.SenderOf(xxh3.Hash(r.req.Key)) // the same in every attempt
-		}
-		r.sender = a.By
-	}
 	if r.req.Notes.With(a) == r.req.Notes {
 		return nil
 	}
@@ -132,8 +160,6 @@ func (r *run) amendNotes() error {
 	return err
 }
 
-// keepsStream says whether the client is sure to go on with the stream. A pool of libsql-client-go isn't: it sends a bare statement,
-// and later a close that races with the next one. Clients that keep their streams ask how each statement has left them.
-func (r *run) keepsStream() bool {
-	return r.state.Inside() || r.req.Cursor || r.body.Requests[len(r.body.Requests)-1].Type == hrana.GetAutocommit
-}
+// followsStream says whether the client asks how the request has left its stream, as those do that mean to go on with it.
+// They may lose it all the same, so a switch of theirs needs its note as much as any.
+func (r *run) followsStream() bool { return !r.plan.Final() && r.body.AsksAutocommit() }

@@ -186,12 +186,11 @@ func TestNoKeyActsWhileALonePragmaSaysThatKeysAreOff(t *testing.T) {
 	}
 }
 
-func TestAStreamThatIsKeptLeavesNoNote(t *testing.T) {
+func TestAStreamsNoteStandsUntilThatStreamPutsItsSwitchBack(t *testing.T) {
 	t.Parallel()
 	tn := newTenant(t, newEngine(t), counter)
-	tn.stream().send(execute(keysOff), execute(legacyOn), getAutocommit)
-	tn.stream().script(keysOff + "BEGIN")
 	(&stream{tn: tn, readOnly: true}).send(execute(keysOff), closeStream)
+	tn.stream().send(execute(keysOff), execute(increment), execute(keysOn), getAutocommit)
 	equal(t, tn.notes, "")
 
 	first, second := tn.stream(), tn.stream().script(legacyOn)
@@ -199,12 +198,77 @@ func TestAStreamThatIsKeptLeavesNoNote(t *testing.T) {
 	first.key = "k" // a resend
 	first.run(keysOff)
 	second.run(keysOff)
-	first.run(count)
-	if tn.notes == "" {
-		t.Error("one stream withdrew another's note")
-	}
-	second.run("BEGIN")
+	first.script(count).script(keysOn)
+	equal(t, fmt.Sprint(tn.notes.Pragmas()), "[foreign_keys=OFF legacy_alter_table=ON]")
+	second.script(increment + ";" + keysOn)
+	equal(t, fmt.Sprint(tn.notes.Pragmas()), "[legacy_alter_table=ON]")
+	second.send(sequence(keysOff+keysOn+legacyOn+legacyOff), closeStream)
 	equal(t, tn.notes, "")
+}
+
+func TestNoKeyActsForAClientThatHasLostTheStreamWithItsKeysOff(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	for _, party := range []txn.Party{txn.TenantTokens, txn.NamedParty(1), txn.Operator} {
+		for _, script := range [][]string{{keysOff}, {keysOff, "SELECT 1"}, {keysOff + "SELECT 1"}, {keysOff + "BEGIN", keysOn, "COMMIT"}} {
+			tn := newTenant(t, e, cascading)
+			tool := &stream{tn: tn, party: party}
+			for _, sql := range script {
+				equal(t, tool.send(sequence(sql), getAutocommit)[0].String(), "")
+			}
+			(&stream{tn: tn, party: txn.TenantTokens}).send(execute(keysOn), closeStream) // an application connects
+			(&stream{tn: tn, party: party}).want("DELETE FROM p", "SQLITE_CONSTRAINT")
+			tool.script("REPLACE INTO p VALUES (2, 'x')").want("SELECT count(*) FROM c", "1")
+
+			tool.send(execute(keysOn), getAutocommit)
+			tn.stream().script("DELETE FROM p").want("SELECT count(*) FROM c", "0")
+		}
+	}
+}
+
+func TestATenantsTokenCannotLeaveANoteThatAnyApplicationWouldEnd(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), cascading)
+	send := func(requests ...object) result {
+		return (&stream{tn: tn, party: txn.TenantTokens}).send(requests...)[0]
+	}
+	for _, requests := range [][]object{{execute(keysOff), closeStream}, {execute(keysOff), getAutocommit, closeStream}, {execute(keysOff)}, {execute(legacyOn)}} {
+		if got := send(requests...).Error; got == nil || !strings.Contains(got.Message, "paddock token create") {
+			t.Errorf("%v gave %+v", requests, got)
+		}
+	}
+	equal(t, send(sequence(keysOff+"REPLACE INTO p VALUES (2, 'x')"), closeStream).String(), "")
+	equal(t, tn.notes, "")
+	tn.stream().want("SELECT name FROM p, c WHERE p = id", "x")
+}
+
+func TestNoKeyActsInATransactionThatHasAskedForKeysOff(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), cascading)
+	for _, begin := range []string{"BEGIN;", "BEGIN IMMEDIATE;", "BEGIN CONCURRENT;", "SAVEPOINT a;"} {
+		equal(t, tn.once(begin+keysOff+"REPLACE INTO p VALUES (2, 'x'); COMMIT"), "SQLITE_CONSTRAINT")
+		s := tn.stream().script(begin).script(keysOff).script("DELETE FROM p WHERE id = 1")
+		s.want("DELETE FROM p", "SQLITE_CONSTRAINT")
+		wantLost(t, s)
+		s.script(begin+keysOff+keysOn+"DELETE FROM p").want("SELECT count(*) FROM c", "0")
+		s.script("ROLLBACK").want("SELECT count(*) FROM c", "1")
+	}
+	tn.stream().script("BEGIN;"+keysOff+"COMMIT; DELETE FROM p").want("SELECT count(*) FROM c", "0")
+}
+
+func TestTheRollbackOfALostTransactionCanBePrepared(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), cascading).stream().script("BEGIN")
+	s.want("INSERT OR ROLLBACK INTO p VALUES (1, 'x')", "SQLITE_CONSTRAINT")
+	describes := []object{{"type": "describe", "sql": "ROLLBACK"}, {"type": "describe", "sql": "COMMIT"}, {"type": "describe", "sql": "ROLLBACK TO a"}}
+	fromWriter := s.send(describes...)
+	answer, _ := hrana.Abort(s.body(describes...), nil, false, hrana.Refusal{Code: "UNAVAILABLE"})
+	fromStandIn, err := s.take(answer)
+	must(t, err)
+	for _, results := range [][]result{fromWriter, fromStandIn} {
+		equal(t, fmt.Sprint(results), "[ STREAM_EXPIRED STREAM_EXPIRED]")
+	}
+	wantLost(t, s)
 }
 
 const cascading = `CREATE TABLE p(id INTEGER PRIMARY KEY, name); CREATE TABLE c(p REFERENCES p ON DELETE CASCADE);
@@ -239,8 +303,8 @@ func TestAStreamIsNotBoundByTheNoteThatItWithdraws(t *testing.T) {
 func TestAStreamThatIsKeptEndsNoNoteUnlessItIsTheOperators(t *testing.T) {
 	t.Parallel()
 	tn := newTenant(t, newEngine(t), cascading)
-	(&stream{tn: tn, party: txn.TenantTokens}).send(execute(keysOff), closeStream)
-	(&stream{tn: tn, party: txn.TenantTokens}).send(execute(keysOn), getAutocommit)
+	(&stream{tn: tn, party: txn.NamedParty(1)}).send(execute(keysOff), closeStream)
+	(&stream{tn: tn, party: txn.NamedParty(1)}).send(execute(keysOn), getAutocommit)
 	equal(t, tn.once("REPLACE INTO p VALUES (2, 'x')"), "SQLITE_CONSTRAINT")
 	tn.stream().send(execute(keysOn), getAutocommit)
 	equal(t, tn.notes, "")

@@ -102,7 +102,7 @@ func (r *run) prepareFor(kind sqltext.Kind) error {
 
 func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hrana.Effect, error) {
 	defer r.chance.endStatement()
-	r.session.SparesChildren = r.sparing || r.lacks(txn.KeysOff)
+	r.session.SparesChildren = r.sparing || r.tx.spares || r.lacks(txn.KeysOff)
 	if kind == sqltext.Define {
 		if restores, err := r.restoresSchema(step.SQL.Text); err != nil {
 			return hrana.Effect{}, err

@@ -50,9 +50,9 @@ func TestAnotherTokensLonePragmaEndsNoNote(t *testing.T) {
 	admin, application := call.Grant{Admin: true}, call.Grant{ID: f.head("a").Tenant}
 	fails(admin, "CREATE TABLE p(id INTEGER PRIMARY KEY)", "CREATE TABLE c(p REFERENCES p ON DELETE CASCADE)", replace)
 	for i, c := range []struct{ tool, other, ender call.Grant }{
-		{named(1), application, named(1)}, {named(1), named(2), admin}, {admin, application, admin}, {application, named(1), application},
+		{named(1), application, named(1)}, {named(1), named(2), admin}, {admin, application, admin}, {admin, named(1), admin},
 	} {
-		if fails(admin, "INSERT INTO c VALUES (1)") || fails(c.tool, off) || fails(c.other, off) || fails(c.other, on) {
+		if fails(admin, "INSERT INTO c VALUES (1)") || fails(c.tool, off) || fails(c.other, off) != (c.other == application) || fails(c.other, on) {
 			t.Fatal("the set-up failed")
 		}
 		if !fails(c.tool, replace) {

@@ -22,9 +22,10 @@ var ErrInDoubt = errors.New("SQLite failed just after a commit")
 
 // ErrKeyAction is the failure of a statement under [Session.SparesChildren].
 var ErrKeyAction = &hrana.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CONSTRAINT_FOREIGNKEY",
-	Message: "FOREIGN KEY constraint failed: a key's ON DELETE or ON UPDATE would change rows, though PRAGMA foreign_keys=OFF was sent by itself. " +
-		"That lasts only as long as its stream, so send it in one request with this statement. If the rows should change, send PRAGMA foreign_keys=ON " +
-		"in one request with it, or first by itself from the client that turned them off or with the admin token"}
+	Message: "FOREIGN KEY constraint failed: a key's ON DELETE or ON UPDATE would change rows, though a client has sent PRAGMA foreign_keys=OFF. " +
+		"That holds only on its own stream, and does nothing inside a transaction or batch(), so send it in one script with this statement, before any BEGIN. " +
+		"If the rows should change, send PRAGMA foreign_keys=ON in one request with it. If the client that turned keys off has gone, " +
+		"send PRAGMA foreign_keys=ON by itself with the admin token"}
 
 // Execute runs one statement to its end. A *hrana.Error is the statement's own failure; after any
 // error, check Broken.

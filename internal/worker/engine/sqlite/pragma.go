@@ -96,6 +96,9 @@ func (c *Conn) pragmaQuery(p pragma) string {
 // As in SQLite, foreign_keys can't change inside a transaction.
 func (c *Conn) setSwitch(p pragma) error {
 	i := p.switchIndex()
+	if p.name == "foreign_keys" {
+		c.on.Session.AskedKeysOff = !c.db.Boolean(p.arg)
+	}
 	if i < 0 || p.name == "foreign_keys" && c.InTransaction() {
 		return nil
 	}

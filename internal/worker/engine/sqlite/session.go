@@ -16,6 +16,8 @@ type Session struct {
 
 	// SparesChildren fails a statement in which a foreign key's action would change a row. No baton has it.
 	SparesChildren bool
+	// AskedKeysOff is what the request's last PRAGMA foreign_keys said, even if that could change nothing.
+	AskedKeysOff bool
 }
 
 // Settings has a bit for each of the switches that differs from its default. Batons hold it, so
