@@ -5,4 +5,4 @@ package sqlite
 const pushProbe = " FROM turso_sync_last_change_id WHERE client_id = ?"
 
 var errPush = NewError("SQLITE_AUTH", "Paddock takes no pushes from a replica, since a push can overwrite what others have committed, "+
-	"or commit half a transaction. Open the replica with remoteWritesExperimental, or write with another client")
+	"or commit half a transaction. Write with another client")
