@@ -48,9 +48,10 @@ type plainTwin struct {
 
 func (c *plainTwin) compare(sql ...string) {
 	c.t.Helper()
-	answer := bodyOf[siteResults](c.send(c.token, "POST /v3/pipeline", statements(c.baton, sql...)).is(http.StatusOK))
+	body := strings.TrimSuffix(statements(c.baton, sql...), "]}") + `,{"type":"get_autocommit"}]}` // as clients that keep a stream ask
+	answer := bodyOf[siteResults](c.send(c.token, "POST /v3/pipeline", body).is(http.StatusOK))
 	c.baton = answer.Baton
-	for i, result := range answer.Results {
+	for i, result := range answer.Results[:len(sql)] {
 		var rows []string
 		for _, row := range result.Response.Result.Rows {
 			var cells []string

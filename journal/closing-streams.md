@@ -46,6 +46,8 @@ otherwise someone who paused in the shell after that PRAGMA would stop the appli
 Another client's lone `ON` [may end the note](#whose-on-it-is). And other lone switches from a pool of the Go client still do nothing,
 as on any pool: to refuse writes after a pinned connection's `query_only=ON` would stop the tenant.
 
+Streams that stay open, and tenants' tokens, [now follow stricter rules](keys-off.md).
+
 ## One state machine
 
 The writer's plan, its statements and whoever refuses a request each had their own reading of a transaction, and the Go client had a fourth.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -25,10 +26,12 @@ func TestMain(m *testing.M) { devtest.Main(m) }
 // Each case has its cores to itself, so that it meets the same machine wherever it runs, and beside whatever.
 func TestOpenBugsStillShow(t *testing.T) {
 	devtest.Need(t, "root, for namespaces", exec.Command(isolate[0], append(isolate[1:], "true")...).Run())
-	for _, program := range []string{"python3", "ip", "nft", "tc"} {
+	for _, program := range []string{"python3", "node", "ip", "nft", "tc"} {
 		_, err := exec.LookPath(program)
 		devtest.Need(t, program, err)
 	}
+	_, err := os.Stat("../clients/js/node_modules")
+	devtest.Need(t, "npm ci in clients/js", err)
 	binary := devtest.Binary(t)
 	pool, err := pin.NewPool()
 	if err != nil {

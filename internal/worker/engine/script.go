@@ -75,6 +75,9 @@ func (r *run) script(timeFactor time.Duration, fn func(*Script) error) error {
 		r.leftThen = timeFactor * r.limits.SQLTime
 		return fn(&Script{run: r})
 	})
+	if err == nil && r.req.Cancelled() {
+		return errCancelled
+	}
 	if err == nil && r.state.Inside() {
 		return errLeftOpen
 	}

@@ -134,6 +134,9 @@ func (r *run) perform(dst []byte) (reply, error) {
 	if err == nil {
 		err = r.conclude()
 	}
+	if r.req.Cancelled() && (err != nil || r.turn == writing && r.db.pages.Writer().Drafted()) {
+		err = ErrCancelled
+	}
 	if err != nil {
 		r.abandon()
 		return reply{}, err
@@ -159,6 +162,7 @@ func (r *run) perform(dst []byte) (reply, error) {
 		r.lingers = inherited && (r.plan.Writes || r.plan.Sketches) && !r.held() && !r.flushed
 	}
 	r.detach()
+	r.withdrawNotes()
 	if s := r.stream; s != nil && (r.held() || r.lingers) {
 		s.seq++
 		r.engine.forgetLast(s)

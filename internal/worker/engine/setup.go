@@ -150,6 +150,20 @@ func (r *run) noteSwitches() {
 // amendNotes logs what the request has done to the tenant's notes, so that those outlast a sleep or a change of writer.
 func (r *run) amendNotes() error {
 	a := r.amendment
+	if r.turn == writing {
+		a.Withdraw = 0 // see [run.withdrawNotes]
+	}
+	return r.amend(a)
+}
+
+// withdrawNotes follows a request's writes. Had those been refused, its client might have sent them again on a new stream.
+func (r *run) withdrawNotes() {
+	if r.turn == writing && r.amendment.Withdraw != 0 {
+		_ = r.amend(r.amendment) // the answer must leave, and a note that stays only refuses
+	}
+}
+
+func (r *run) amend(a txn.Amendment) error {
 	a.Party = r.req.Party
 	if r.req.Notes.With(a) == r.req.Notes {
 		return nil

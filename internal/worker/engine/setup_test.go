@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -226,6 +227,18 @@ func TestNoKeyActsForAClientThatHasLostTheStreamWithItsKeysOff(t *testing.T) {
 	}
 }
 
+func TestARefusedWriteDoesNotEndItsStreamsNote(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), cascading)
+	s := tn.stream().script(keysOff)
+	const reload = "REPLACE INTO p VALUES (2, 'x');" + keysOn
+	tn.commitErr = errors.New("the log is full")
+	_, err := s.try(sequence(reload), getAutocommit)
+	is(t, err, tn.commitErr)
+	tn.commitErr = nil
+	equal(t, tn.once(reload), "SQLITE_CONSTRAINT")
+}
+
 func TestATenantsTokenCannotLeaveANoteThatAnyApplicationWouldEnd(t *testing.T) {
 	t.Parallel()
 	tn := newTenant(t, newEngine(t), cascading)
@@ -236,6 +249,11 @@ func TestATenantsTokenCannotLeaveANoteThatAnyApplicationWouldEnd(t *testing.T) {
 		if got := send(requests...).Error; got == nil || !strings.Contains(got.Message, "paddock token create") {
 			t.Errorf("%v gave %+v", requests, got)
 		}
+	}
+	cursor := tn.request("", []byte(`{"batch":{"steps":[{"stmt":{"sql":"`+keysOff+`"}}]}}`))
+	cursor.Cursor, cursor.Party = true, txn.TenantTokens
+	if answer, _, err := tn.Serve(t.Context(), cursor, nil); !strings.Contains(string(answer), "paddock token create") {
+		t.Errorf("a cursor gave %s, %v", answer, err)
 	}
 	equal(t, send(sequence(keysOff+"REPLACE INTO p VALUES (2, 'x')"), closeStream).String(), "")
 	equal(t, tn.notes, "")

@@ -26,6 +26,7 @@ type tab struct {
 	opened, since                time.Duration
 	began                        bool          // its SQL; until then it only waits
 	errand, trial                bool          // which are free
+	cancelled                    bool          // see [Request.Cancelled]
 	waited                       atomic.Int64  // of the time since then
 	yielded                      time.Duration // in all
 	rowsRead, rowsWritten, bytes int64

@@ -22,6 +22,12 @@ const (
 
 var errCancelled = sqlite.Imposed("SQLITE_INTERRUPT", "an operator cancelled the request")
 
+// ErrCancelled refuses a cancelled request as a whole. Nobody may attempt it again.
+var ErrCancelled = api.Errorf(api.Conflict, "an operator cancelled the request, and nothing of it was applied")
+
+// Cancelled says whether an operator has been told that the request is cancelled. It has then changed nothing.
+func (req *Request) Cancelled() bool { return req.tab.cancelled }
+
 // A watch is what an operator can see of a Database. Only long requests touch it.
 type watch struct {
 	mu      sync.Mutex
@@ -76,11 +82,13 @@ func (r *run) show() {
 	r.sighting.committing = r.commits
 }
 
+// hide ends the time in which the run can be cancelled.
 func (r *run) hide() {
 	if w := &r.db.watch; r.sighting != nil {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		delete(w.running, r.sighting)
+		r.req.tab.cancelled = r.sighting.cancelled.Load()
 	}
 }
 

@@ -190,7 +190,7 @@ func (a *attempt) fail(err error) {
 	}
 	a.held.answer.Abandon()
 	a.held = outcome{}
-	if a.t != nil && !a.doubt && ended(a.t.tenure) && time.Now().Before(a.deadline) {
+	if a.t != nil && !a.doubt && !a.sql.Cancelled() && ended(a.t.tenure) && time.Now().Before(a.deadline) {
 		// The tenant moved, went cold or was fenced under a request that has had no effect: look again.
 		a.left, a.trace.begun = 0, 0
 		loop.Go(a)
@@ -209,6 +209,8 @@ func (a *attempt) refusal(err error) *call.Refusal {
 	}
 	a.t.examine(err)
 	switch {
+	case a.sql.Cancelled(): // the router would send it again after any refusal that isn't final
+		r = classify(engine.ErrCancelled)
 	case a.doubt:
 		r.Code = api.OutcomeUnknown
 	case final(r): // it reflects the tenant's state, as any answer does

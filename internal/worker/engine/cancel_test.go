@@ -1,0 +1,39 @@
+package engine_test
+
+import (
+	"strings"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/worker/engine"
+)
+
+// A watchedLog calls a function whenever long SQL makes progress.
+type watchedLog struct {
+	engine.Log
+	running func()
+}
+
+func (l watchedLog) Running() { l.running() }
+
+func TestACancelledRequestCommitsNothingAndIsRefusedForGood(t *testing.T) {
+	t.Parallel()
+	const long = endless + "SELECT max(i) FROM n"
+	for _, writerLeaves := range []bool{false, true} {
+		e := newEngine(t)
+		tn := newTenant(t, e, counter)
+		req := tn.request("k", tn.stream().body(execute(increment), execute(long)))
+		req.Log = watchedLog{req.Log, func() {
+			// By now SQLite has committed the write, as it has one that is cancelled after its last check.
+			if running := tn.Activity(api.Cancel{}).Running; len(running) > 0 && strings.HasPrefix(running[0].SQL, "WITH") {
+				if tn.Activity(api.Cancel{All: true}); writerLeaves {
+					tn.Close()
+				}
+			}
+		}}
+		_, _, err := tn.Serve(t.Context(), req, nil)
+		is(t, err, engine.ErrCancelled)
+		tn.moveTo(e)
+		tn.stream().want(count, "0")
+	}
+}

@@ -1,0 +1,10 @@
+# A PRAGMA with other SQL behind it ends with its stream, and a later DELETE cascades
+
+Status: open
+Area: clients
+Severity: loss
+
+[An independent tester (a model)](../closing-streams.md) found it. One call sends `PRAGMA foreign_keys=OFF` and another statement, and its stream ends. The next call has keys on, with no error.
+
+**Why it is open** It is [fixed for clients that keep their streams](../keys-off.md). From any other, the first call is also a whole, correct script, as every dump is. To refuse it would refuse those.
+A note would never be ended, and would refuse the application's cascades after each such script.

@@ -1,0 +1,10 @@
+# A write through a libSQL replica reports an error, and has committed
+
+Status: open
+Area: clients
+Severity: wrong
+
+The manual has long stated it. libSQL syncs after each write, and reports a failed sync as the write's error. An application that repeats the write applies it twice.
+
+**Why it is open** The commit has been answered before the sync is sent, and the sync may fail on the network, where no server can help. To answer a failing sync with "nothing new" would hide the replica's own write from it.
+The error begins with `Sync(`, so an application can tell, and should sync and look before it repeats the write.

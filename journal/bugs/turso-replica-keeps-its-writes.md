@@ -1,0 +1,14 @@
+# A Turso replica reports writes that the tenant never gets
+
+Status: open
+Area: clients
+Severity: loss
+
+[A trial of the client](../embedded-replicas.md#tursos-local-writes) found it. `@tursodatabase/sync` runs a write on its own file, and reports success. That replica's reads are wrong from then on.
+
+**Cause** The client sends nothing, and its next pull has only its revision.
+
+**Tried** A first page that makes the file read-only, as libSQL gets. With the write version 3, the client calls the file corrupt. Marked for auto-vacuum, the file is read-only to it, but then it fails to open, since it writes tables of its own.
+To refuse every pull would end the replicas that only read. `PRAGMA query_only = 1` on the replica makes such writes fail.
+
+Its `SAVEPOINT`, which begins no transaction, can no longer harm the tenant, since [its token can't write](turso-replica-commits-half.md).
