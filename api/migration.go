@@ -93,6 +93,7 @@ const (
 	HeldSkip     Hold = "skipped"  // it had one migration already, so it may have the next
 	HeldUnlisted Hold = "unlisted" // it lists fewer than release 0.1.0 had counted
 	HeldUnclear  Hold = "unclear"  // its tables leave in doubt whether it has the next migration
+	HeldAstray   Hold = "astray"   // it has taken migrations that its group has lost
 	HeldStay     Hold = "staying"  // an operator has said that its application does without the migrations that it lacked then
 )
 
@@ -162,9 +163,10 @@ type MigrationResult struct {
 type MigrationStatus struct {
 	Migrations []MigrationProgress `json:"migrations"`
 	Tenants    int                 `json:"tenants"`
-	Unknown    int                 `json:"unknown"`  // those of them whose writers didn't answer; they are in no other count
-	Failures   []MigrationResult   `json:"failures"` // the first 1,000
-	Held       []MigrationResult   `json:"held"`     // likewise
+	Unknown    int                 `json:"unknown"`          // those of them whose writers didn't answer; they are in no other count
+	Astray     int                 `json:"astray,omitempty"` // those that have migrations which the group has lost; they are in no migration's counts
+	Failures   []MigrationResult   `json:"failures"`         // the first 1,000
+	Held       []MigrationResult   `json:"held"`             // likewise
 	SweepPerS  float64             `json:"sweep_per_s"`
 	SweepWaits string              `json:"sweep_waits,omitempty"` // why that sweep wakes no tenant for now
 	Next       string              `json:"next"`

@@ -312,6 +312,8 @@ func (m migrator) follow(cmd *cobra.Command, c *client.Client) error {
 		case s.FailedEverywhere != "":
 			return fmt.Errorf("%s has failed on every tenant that tried it, so deploy nothing that needs it. Tenants go on taking writes "+
 				"without it, until `paddock migrate amend %[1]s FILE` or `paddock migrate retry %[1]s`", s.FailedEverywhere)
+		case s.Astray > 0:
+			return fmt.Errorf("%d tenants have taken migrations that the group has lost, and may lack its new ones: add the whole folder again", s.Astray)
 		case len(s.Failures) > 0:
 			return errors.New("a migration has failed on some tenants")
 		case len(s.Silent) > 0 && s.Unknown > 0:
@@ -334,7 +336,7 @@ func (m migrator) migrationStatus(ctx context.Context, c *client.Client) (total 
 		err = m.call(ctx, c, http.MethodGet, "?after="+url.QueryEscape(total.Next), nil, &page)
 		total.Tenants, total.Next, total.Failures = total.Tenants+page.Tenants, page.Next, append(total.Failures, page.Failures...)
 		total.Held, total.Unknown = append(total.Held, page.Held...), total.Unknown+page.Unknown
-		total.OpenWaiting = max(total.OpenWaiting, page.OpenWaiting)
+		total.OpenWaiting, total.Astray = max(total.OpenWaiting, page.OpenWaiting), total.Astray+page.Astray
 		total.Silent = slices.Compact(slices.Sorted(slices.Values(append(total.Silent, page.Silent...))))
 		for i := range min(len(page.Migrations), len(total.Migrations)) {
 			total.Migrations[i].Applied += page.Migrations[i].Applied

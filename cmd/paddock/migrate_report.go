@@ -24,6 +24,9 @@ func printHeld(w io.Writer, held []api.MigrationResult) {
 	if len(held) > shown {
 		fmt.Fprintln(w, "... --json lists more")
 	}
+	if held[0].Held == api.HeldAstray { // its line says what to do
+		return
+	}
 	has := ""
 	if held[0].Held == api.HeldImport || held[0].Held == api.HeldUnclear {
 		has = " --has NAME"

@@ -93,6 +93,9 @@ func Run(ctx context.Context, cluster *Cluster, place Place, every time.Duration
 	p.gaps, p.gone = slices.Clone(progress.Gaps), progress.Gaps
 	if err := p.run(ctx, found, progress.Tenants); errors.Is(err, fs.ErrNotExist) { // a rival's prune may have taken the base
 		return Result{}, cmp.Or(p.alone(ctx, found), err)
+	} else if errors.Is(err, errAmended) {
+		log.Info("going over the tenants again", "why", err)
+		return Run(ctx, cluster, place, every, log)
 	} else if err != nil {
 		return Result{}, err
 	}
@@ -210,6 +213,9 @@ func (p *pass) run(ctx context.Context, known survey, progress index) (err error
 	}
 	if source.Storage != p.next.Cluster.Storage {
 		return errors.New("the workers at those URLs belong to different clusters")
+	}
+	if err := checkUnamended(p.next.Cluster, source); err != nil {
+		return err
 	}
 	p.next.Cluster = source
 	slices.Sort(p.next.Missed)

@@ -239,12 +239,12 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 		if err := plan.Advance(queryOf(s), s.Exec, at); err != nil || s.Changed() {
 			return err
 		}
-		return t.noteProgress(d, at.Took(t.tenure.Last()+1)) // it was listed already, and changed no page
+		return t.noteProgress(d, plan.Took(at)(t.tenure.Last()+1)) // it was listed already, and changed no page
 	}, func(w *pages.Writer) (lease.TXID, error) {
 		if !due {
 			return t.commit(ctx, d, w, nil, nil, 0)
 		}
-		txid, err := t.commitProgress(ctx, d, w, nil, receipt.Receipt{}, at.Took)
+		txid, err := t.commitProgress(ctx, d, w, nil, receipt.Receipt{}, plan.Took(at))
 		if err != nil {
 			return txid, err
 		}

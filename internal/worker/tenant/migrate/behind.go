@@ -14,7 +14,7 @@ import (
 
 // Behind says whether the tenant lacks a step that its application may count on.
 func (p *Plan) Behind(tenant string, at Progress) bool {
-	if at.Frozen() {
+	if at.Frozen() || at.hold == api.HeldAstray {
 		return true
 	}
 	next := at.Level
@@ -42,6 +42,9 @@ func (p *Plan) Remedy(tenant string, at Progress) string {
 	if at.Frozen() {
 		return "the tenant was imported from a file that doesn't say for certain which migrations it has; " +
 			"it takes no write until " + release + " --has NAME` names the last that it has, or " + api.HasNone
+	}
+	if at.hold == api.HeldAstray {
+		return "the tenant takes no write, since " + whyAstray
 	}
 	name := p.Steps[at.Level].Name
 	if at.unsure {

@@ -32,6 +32,18 @@ type census struct {
 
 // Status counts the tenants at each step. It wakes no cold one.
 func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, error) {
+	s, err := f.status(ctx, after)
+	if err != nil || s.Astray == 0 {
+		return s, err
+	}
+	plan, err := f.freshPlan(ctx)
+	if err == nil && len(plan.Steps) > len(s.Migrations) { // they have only taken a step that was added meanwhile
+		return f.Status(ctx, after)
+	}
+	return s, err
+}
+
+func (f *Fleet) status(ctx context.Context, after string) (api.MigrationStatus, error) {
 	plan, err := f.freshPlan(ctx)
 	if err != nil {
 		return api.MigrationStatus{}, err
@@ -118,6 +130,14 @@ func (c *census) count(ctx context.Context, e storage.Entry, at Progress) {
 	at, err := c.templates.complete(ctx, e, at)
 	if err != nil {
 		c.Unknown++
+		return
+	}
+	if c.plan.exceededBy(at.Standing) || c.plan.diverges(at.Standing) || at.hold == api.HeldAstray {
+		last := &c.Migrations[len(c.Migrations)-1]
+		c.Astray++
+		c.Held = appendFew(c.Held, api.MigrationResult{
+			Tenant: e.Name, Migration: last.Name, Held: api.HeldAstray, Why: whyAstray, RefusesWrites: !c.plan.exceededBy(at.Standing),
+		})
 		return
 	}
 	for i := range c.plan.Steps {

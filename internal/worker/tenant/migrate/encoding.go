@@ -20,11 +20,17 @@ const (
 	flagAhead     = 16
 	flagPinned    = 32
 
-	originShift = 6
+	flagTrail   = 64 // above level 0
+	originShift = 6  // at level 0
 )
 
 func (s Standing) append(b []byte) []byte {
-	flags := byte(s.basis) | byte(s.origin.stored())<<originShift
+	flags, traced := byte(s.basis), s.Level > 0 && s.trail != 0 && level.Has(level.Third)
+	if traced {
+		flags |= flagTrail
+	} else if s.Level == 0 {
+		flags |= byte(s.origin.stored()) << originShift
+	}
 	if s.unvouched {
 		flags |= flagUnvouched
 	}
@@ -44,13 +50,16 @@ func (s Standing) append(b []byte) []byte {
 	if s.pin != 0 {
 		b = wire.Uint(b, s.pin)
 	}
+	if traced {
+		b = wire.Uint(b, uint64(s.trail))
+	}
 	return b
 }
 
 func readStanding(r *wire.Reader) Standing {
 	count, flags := readLevel(r), r.Byte()
 	s := Standing{Level: count, basis: basis(flags & basisMask), unvouched: flags&flagUnvouched != 0, unsure: flags&flagUnsure != 0}
-	if s.origin = origin(flags >> originShift); s.origin != unstated {
+	if flags>>originShift != 0 {
 		level.Saw(level.Third)
 	}
 	if flags&flagAhead != 0 {
@@ -58,6 +67,11 @@ func readStanding(r *wire.Reader) Standing {
 	}
 	if flags&flagPinned != 0 {
 		s.pin = r.Uint()
+	}
+	if count == 0 {
+		s.origin = origin(flags >> originShift)
+	} else if flags&flagTrail != 0 {
+		s.trail = uint32(r.Uint())
 	}
 	return s
 }

@@ -243,6 +243,9 @@ func (e evidence) toolShows(step int) bool {
 // Locate returns the progress of a tenant after a look at its tables. They add to its level only until
 // Paddock's first step. At any time they hold it, if they leave in doubt whether it has its next step.
 func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
+	if p.diverges(at.Standing) || at.hold == api.HeldAstray || at.trail == 0 && at.basis == byCount && at.Level > len(p.Steps) {
+		return p.retrace(q, at)
+	}
 	if len(p.Steps) == 0 || at.basis == byCount && (at.Level >= len(p.Steps) || at.unsure) || at.pin == lostPin && at.unsure {
 		return at, nil
 	}
@@ -250,7 +253,7 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 	if err != nil {
 		return at, during(readingLists, err)
 	}
-	counted := at.Level
+	before := at.Standing
 	e.altered = at.altered(e.listed)
 	switch {
 	case e.foreign != "" && at.basis == byTables && at.Level > 0: // an operator has said what it has of this plan
@@ -263,9 +266,10 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 		}
 	case at.basis != byCount:
 		at = p.adopt(e, at)
+		at.trail = p.traced(before, at.Standing)
 	}
 	if at.Level < len(p.Steps) && at.Level >= at.cleared && at.doubt == "" {
-		if at.doubt = p.doubt(e, at, counted); at.doubt != "" {
+		if at.doubt = p.doubt(e, at, before.Level); at.doubt != "" {
 			at.unsure = true
 			at = at.held(cmp.Or(at.hold, api.HeldUnclear), at.Level+1)
 		}

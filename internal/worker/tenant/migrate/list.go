@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"paddock/api"
 	"paddock/internal/base/hrana"
 )
 
@@ -96,6 +97,13 @@ func during(what string, err error) error {
 
 // Relist adds to the tenant's list what it has and doesn't list, as after its own SQL has removed rows.
 func (p *Plan) Relist(q Query, at Progress) error {
+	if p.exceededBy(at.Standing) || at.hold == api.HeldAstray { // its steps may have other names
+		return nil
+	}
+	return p.relist(q, at)
+}
+
+func (p *Plan) relist(q Query, at Progress) error {
 	names := p.marked(p.names(at.Standing))
 	if len(names) == 0 {
 		return nil
@@ -114,7 +122,7 @@ func (p *Plan) Relist(q Query, at Progress) error {
 // Advance has run take the step after at, and lists it. It fails unless the database then lists all that it has.
 func (p *Plan) Advance(q Query, run func(sql string) error, at Progress) error {
 	after := at.reach(at.Level + 1)
-	if err := p.Relist(q, after); err != nil {
+	if err := p.relist(q, after); err != nil {
 		return during("writing "+listTable, err)
 	}
 	if err := run(p.Steps[at.Level].SQL); err != nil {
@@ -160,6 +168,9 @@ func (p *Plan) Mend(q Query, at Progress) error {
 	}
 	names := p.names(at.Standing)
 	beyond := at.Level > len(p.Steps) // a backup's plan may be older than its tenants
+	if at.hold == api.HeldAstray {
+		names, beyond = nil, true
+	}
 	altered := at.altered(rowsOf(listed))
 	switch s := at.remembered(); {
 	case len(names) == 0 && len(tables) == 0 && !beyond: // an empty file says enough

@@ -99,7 +99,7 @@ func (db *database) catchUp(p *Plan) {
 			return
 		}
 		db.must(p.Advance(db.Query, db.Exec, db.at))
-		db.commit(db.at.Took)
+		db.commit(p.Took(db.at))
 	}
 }
 

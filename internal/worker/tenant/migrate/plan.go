@@ -104,6 +104,8 @@ func (p *Plan) Result(tenant string, at Progress) api.MigrationResult {
 		r.RefusesWrites = !due
 	}
 	switch {
+	case at.hold == api.HeldAstray && len(p.Steps) > 0:
+		r.Migration, r.Held, r.Why = p.Steps[len(p.Steps)-1].Name, at.hold, whyAstray
 	case p.Failed(at):
 		r.Migration, r.Error = p.Steps[at.Level].Name, at.Failure
 	case at.Held() != "" && at.Level < len(p.Steps):

@@ -32,6 +32,8 @@ type Standing struct {
 
 	// pin is a digest of the list as it was before the tenant's own SQL first wrote, while the list still counts. 0 is none.
 	pin uint64
+	// trail is from [trailOf] the names of its steps, if its level is above 0.
+	trail uint32
 }
 
 // Progress is how far one tenant has come. It is part of the tenant's settings, which its own SQL
@@ -141,6 +143,10 @@ func (p *Plan) Restored(at Progress) Progress { return at.held(api.HeldRestore, 
 // Release ends a tenant's hold. The operator may say that it has the steps up to the named one, and
 // must say so if nothing else is sure.
 func (p *Plan) Release(at Progress, has string) (Progress, error) {
+	if at.hold == api.HeldAstray { // its count means nothing
+		at.Standing = Standing{basis: byCount, unsure: true}
+	}
+	before := at.Standing
 	level, err := p.levelOf(has)
 	switch counted := min(at.Level, len(p.Steps)); {
 	case err != nil:
@@ -165,6 +171,7 @@ func (p *Plan) Release(at Progress, has string) (Progress, error) {
 	}
 	at.until, at.unvouched = 0, false
 	at = at.reach(level)
+	at.trail = p.traced(before, at.Standing)
 	if has != "" && at.Level < len(p.Steps) {
 		at.cleared = at.Level + 1
 	}
@@ -174,11 +181,16 @@ func (p *Plan) Release(at Progress, has string) (Progress, error) {
 // Skip returns the progress of a tenant that has the named step without having run it. One that had its
 // next step may have the one after too, so it stops there.
 func (p *Plan) Skip(at Progress, name string) (Progress, error) {
+	if at.hold == api.HeldAstray {
+		return at, api.Errorf(api.Conflict, "%s", whyAstray)
+	}
 	i, err := p.index(name)
 	if err != nil || at.Has(i) {
 		return at, err
 	}
+	before := at.Standing
 	at.past, at.ahead = at.past.doubted(), at.ahead.with(i)
+	at.trail = p.traced(before, at.reach(0).Standing)
 	if i > at.Level {
 		return at, nil
 	}

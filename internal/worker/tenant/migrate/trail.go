@@ -1,0 +1,93 @@
+package migrate
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"paddock/api"
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
+)
+
+// A standing has indexes into the plan, and a plan can go back with an old copy of storage, while its tenants don't.
+// Other steps may then get those indexes. So a standing keeps a trail, which is a digest of its steps' names.
+
+// trailOf doesn't depend on the names' order, so a step can be added to a trail. A standing with 0 has none.
+func trailOf(names []string) (trail uint32) {
+	for _, name := range names {
+		trail += uint32(xxh3.HashString(name))
+	}
+	return trail
+}
+
+// traced returns the trail of a standing that has all the steps of an earlier one. One from before there were trails
+// gets its first with its next step, so that a look logs nothing.
+func (p *Plan) traced(before, now Standing) uint32 {
+	switch {
+	case now.Level == before.Level && now.ahead == before.ahead:
+		return before.trail
+	case before.trail != 0:
+		return before.trail + trailOf(p.names(now)) - trailOf(p.names(before))
+	case now.Level == 0 || p.exceededBy(now) || !level.Has(level.Third):
+		return 0
+	}
+	return trailOf(p.names(now))
+}
+
+// Took is [Progress.Took] with the step's name in the trail.
+func (p *Plan) Took(at Progress) func(lease.TXID) Progress {
+	at.trail = p.traced(at.Standing, at.reach(at.Level+1).Standing)
+	return at.Took
+}
+
+// exceededBy is also true for a moment on a worker that has yet to hear of a new step.
+func (p *Plan) exceededBy(s Standing) bool { return max(s.Level, s.ahead.end()) > len(p.Steps) }
+
+// diverges says whether the plan has other steps at a standing's indexes than those that were counted.
+func (p *Plan) diverges(s Standing) bool {
+	return s.trail != 0 && !p.exceededBy(s) && s.trail != trailOf(p.names(s))
+}
+
+const whyAstray = "it has taken migrations that its group has lost, as after an old copy of storage: add those again"
+
+// retrace is the look at a tenant whose count doesn't fit the plan. Its list has the names, and its trail shows whether
+// that is true. It is counted anew once the plan has them all, and held if the plan diverges until then.
+func (p *Plan) retrace(q Query, at Progress) (Progress, error) {
+	listed, err := q.listed()
+	if _, spoilt := errors.AsType[*hrana.Error](err); err != nil && !spoilt {
+		return at, err
+	}
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(listed)), func(name string) bool { return !validName.MatchString(name) })
+	var has steps
+	for i, step := range p.Steps {
+		if listed[step.Name] {
+			has = has.with(i)
+		}
+	}
+	switch {
+	case at.trail == 0:
+		if len(names) == at.Level && at.ahead == "" && has.count() == len(p.Steps) && level.Has(level.Third) {
+			at.trail = trailOf(names)
+		}
+	case at.trail == trailOf(names) && has.count() == len(names):
+		if at.hold == api.HeldAstray {
+			at.hold, at.until = "", 0
+		}
+		at.Level, at.ahead, at.basis, at.cleared, at.Failure, at.Attempt = 0, has, byCount, 0, "", 0
+		if at.unsure {
+			at = at.held(api.HeldUnclear, len(p.Steps))
+		}
+		if at = at.reach(0); at.Level == 0 {
+			at.trail = 0
+		}
+	case at.hold != api.HeldAstray:
+		at.unsure = at.unsure || at.hold != "" // so that it is held afterwards too
+		at = at.held(api.HeldAstray, math.MaxInt32)
+	}
+	return at, nil
+}

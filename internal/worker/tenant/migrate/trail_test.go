@@ -1,0 +1,45 @@
+package migrate
+
+import (
+	"testing"
+
+	"paddock/api"
+)
+
+func TestAPlanThatHasGoneBackMakesNoStepRunTwiceOrNever(t *testing.T) {
+	atTheThirdLevel(t)
+	const third = "INSERT INTO t VALUES (3)"
+	old, next, whole := planOf("a", first), planOf("a", first, "c", third), planOf("a", first, "c", third, "b", second)
+	for _, kind := range []string{"open", "cold", "from before trails", "with no list", "staying"} {
+		db := newDatabase(t, "CREATE TABLE t(n)")
+		db.catchUp(planOf("a", first, "b", second))
+		switch kind {
+		case "from before trails":
+			db.at.trail = 0
+		case "with no list":
+			db.must(db.Exec("DROP TABLE libsql_migrations"))
+		case "staying":
+			db.at = db.at.held(api.HeldStay, 3)
+		}
+		if kind != "cold" {
+			if db.catchUp(old); old.Behind("acme", db.at) {
+				t.Errorf("%s: it refuses writes, though it lacks nothing", kind)
+			}
+			if db.catchUp(next); !next.Behind("acme", db.at) || next.Result("acme", db.at).Held != api.HeldAstray || next.Remedy("acme", db.at) == "" {
+				t.Errorf("%s: it passes for having c, at %+v", kind, db.at)
+			}
+		}
+		db.catchUp(whole)
+		if kind == "with no list" || kind == "staying" {
+			if _, err := whole.Release(db.at, ""); db.outcome() != "12" || api.CodeOf(err) != api.Conflict {
+				t.Fatalf("%s: got %q, and its release %v", kind, db.outcome(), err)
+			}
+			db.note(whole.Release(db.at, "a"))
+			db.note(whole.Skip(db.at, "b"))
+			db.catchUp(whole)
+		}
+		if db.outcome() != "123" || db.at.Level != 3 || db.at.Held() != "" {
+			t.Errorf("%s: got %q, at %+v", kind, db.outcome(), db.at)
+		}
+	}
+}
