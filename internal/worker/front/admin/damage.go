@@ -180,6 +180,25 @@ func (f *Fleet) touchFiles(ctx context.Context, name string, head lease.Head) er
 			})
 		}
 	}
+	if err == nil {
+		_, err = read(ctx, func(ctx context.Context) (any, error) { return nil, f.touchTemplate(ctx, name, head) })
+	}
+	return err
+}
+
+// touchTemplate fails if the tenant shares pages with a template that storage no longer has, though it may have a namesake.
+func (f *Fleet) touchTemplate(ctx context.Context, name string, head lease.Head) error {
+	files, m, err := f.Pages.Files(name, head)
+	if err != nil || m.Template.Name == "" {
+		return err
+	}
+	if state, err := f.Storage.Read(ctx, m.Template.Name); err != nil || state.Head.Exists() && state.Head.Tenant == m.Template.ID {
+		return err
+	}
+	catalog, err := files.Catalog(ctx, m.Latest.Catalog)
+	if err == nil && slices.ContainsFunc(catalog.Image.Files(), func(id pagefile.FileID) bool { return id.Shared }) {
+		return storage.ErrNoFile
+	}
 	return err
 }
 
