@@ -140,13 +140,24 @@ func TestARefusalNamesTheOneAsideOfAMassDeletion(t *testing.T) {
 
 func TestTheTombstoneOfAFailedCreationIsNoDeletion(t *testing.T) {
 	t.Parallel()
+	isNoDeletion(t, lease.Head{Version: lease.Version{Lease: 1, Seq: 1}, Deleted: true})
+}
+
+func TestTheTombstoneOfAnEarlierNamesakeIsNoDeletion(t *testing.T) {
+	t.Parallel()
+	isNoDeletion(t, lease.Head{Version: lease.Version{Lease: 2, Seq: 1}, Tenant: lease.NewTenantID(), Born: 1, Deleted: true})
+}
+
+func isNoDeletion(t *testing.T, tombstone lease.Head) {
 	c := newChase(t, 0)
+	c.create("a", c.worker())
+	c.delete("a", c.worker())
 	c.commits("a", 1)
 	c.sleep("a")
 	c.catchUp()
 	c.divide(0)
 	lost := memory.New()
-	c.must(lost.Publish(t.Context(), "a", lease.Head{Version: lease.Version{Lease: 1, Seq: 1}, Deleted: true}))
+	c.must(lost.Publish(t.Context(), "a", tombstone))
 	c.locked(func() { c.storage, c.admin.Storage = lost, lost })
 	for _, followers := range []int{1, 0} {
 		c.ahead.Add(int64(2 * stoppedAfter))

@@ -16,8 +16,11 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
+	"paddock/internal/storage/memory"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/pages/pagestest"
+	"paddock/internal/worker/tenant/provision"
 )
 
 // flipping is storage from which one bit of one file reads wrong, so many times.
@@ -125,20 +128,48 @@ func TestACopyThatLacksALargeCommitsFileReplacesNoSoundOne(t *testing.T) {
 	c.must(c.holds("", c.tenants))
 }
 
-func TestATenantIsNotCalledWholeWithoutItsTemplate(t *testing.T) {
-	t.Parallel()
-	r, template := newRig(t), storage.TemplatePrefix+"ledger"
+const template = storage.TemplatePrefix + "ledger"
+
+// fromNewTemplate makes the template, and a tenant that has patched one of its pages.
+func (r *rig) fromNewTemplate(name string) {
 	r.commit(template, 0, 4*pages.PageSize, true)
 	delete(r.tenants, template)
-	state, err := r.storage.Read(t.Context(), template)
+	state, err := r.storage.Read(r.Context(), template)
 	r.must(err)
-	head, err := storage.Update(t.Context(), r.storage, "a", func(n lease.Number, _ lease.Head) (lease.Head, error) {
+	head, err := storage.Update(r.Context(), r.storage, name, func(n lease.Number, _ lease.Head) (lease.Head, error) {
 		m := entry{head: state.Head}.manifest().Instance(pagefile.Owner{Name: template, ID: state.Head.Tenant}, r.cache.Clock().Date())
 		return lease.Head{Tenant: lease.NewTenantID(), Born: n, Content: lease.Content{Size: state.Head.Size, Manifest: m.Bytes()}}, nil
 	})
 	r.must(err)
-	r.tenants["a"] = books{id: head.Tenant, past: map[lease.TXID][]byte{}}
-	r.commit("a", 1, 16, false)
+	r.tenants[name] = books{id: head.Tenant, past: map[lease.TXID][]byte{}}
+	r.commit(name, 1, 16, false)
+}
+
+func TestTheTenantsOfALostTemplateAndOfItsNamesakeAreAllKept(t *testing.T) {
+	t.Parallel()
+	for followers := range 3 {
+		c := newChase(t, 0)
+		c.fromNewTemplate("early")
+		c.passInstead()
+		c.storage = memory.New()
+		c.admin.Storage, c.cache = c.storage, pagestest.NewCache(t, c.storage)
+		c.admin.Provisioner = provision.New(c.storage, c.cache, "", nil)
+		c.fromNewTemplate("late")
+		c.divide(followers)
+		for range 2 {
+			if result, err := c.trySnapshot(); !slices.Equal(result.Missed, []string{"early"}) {
+				t.Errorf("the run gave %+v, %v", result, err)
+			}
+			c.prune()
+			c.must(c.holds("", c.tenants))
+		}
+	}
+}
+
+func TestATenantIsNotCalledWholeWithoutItsTemplate(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.fromNewTemplate("a")
 	r.unlisted.Store(template)
 	if result, err := r.run(); err == nil {
 		t.Errorf("the run gave %+v", result)

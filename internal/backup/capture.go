@@ -43,7 +43,7 @@ type copier struct {
 
 func newCopier(cluster *Cluster, place Place, log *slog.Logger) (*copier, error) {
 	auditor, err := newAuditor(place)
-	return &copier{cluster: cluster, place: place, log: log, budget: newBudget(), auditor: auditor, shelf: shelf{lacked: map[string]string{}}}, err
+	return &copier{cluster: cluster, place: place, log: log, budget: newBudget(), auditor: auditor, shelf: shelf{lacked: map[lease.TenantID]string{}}}, err
 }
 
 func (c *copier) lost(key string) bool { return c.present != nil && !c.present.has(key) }
@@ -115,7 +115,7 @@ func (c *capture) try(ctx context.Context) (entry, error) {
 	if e.head.Tenant != c.tenant {
 		c.tenant, c.have, c.atHand = e.head.Tenant, map[string]file{}, newSmallFiles()
 	}
-	template, err := c.template(ctx, manifest.Template.Name, c.run) // the place must never have a tenant without it
+	template, err := c.template(ctx, manifest.Template, c.run) // the place must never have a tenant without it
 	if err != nil {
 		return entry{}, err
 	}

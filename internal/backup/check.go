@@ -34,7 +34,7 @@ func (r *Reader) Check(ctx context.Context, pages bool) (_ []Problem, err error)
 	defer func() { err = errors.Join(err, auditor.close()) }()
 	budget := newBudget()
 	return (&source{place: r.place}).problems(ctx, r.snapshot, func(ctx context.Context, e entry) error {
-		q := audited{entry: e, template: r.files.entry(e.templateName()), atHand: newSmallFiles()}
+		q := audited{entry: e, template: findTemplate(e.manifest().Template, r.files.entry), atHand: newSmallFiles()}
 		err := budget.each(ctx, e.Files, func(ctx context.Context, f *file) error {
 			data, err := e.readFile(ctx, r.place, *f)
 			q.atHand.offer(f.Name, data)

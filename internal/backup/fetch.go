@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"paddock/api"
@@ -80,7 +81,7 @@ func (f *follower) fetch(ctx context.Context, name, run string, running *int) {
 	var h haul
 	var err error
 	if isTemplate(name) {
-		_, err = f.template(ctx, name, run)
+		err = f.fetchTemplate(ctx, name, run)
 	} else {
 		h, err = f.fetchTenant(ctx, name, run)
 	}
@@ -210,7 +211,24 @@ func (f *follower) lookUp(ctx context.Context, name string) (entry, error) {
 
 // sawTemplate takes news of a template. The caller has the mutex.
 func (f *follower) sawTemplate(name string, head lease.Head) {
-	if head.Exists() && !f.shelf.get(name).Checked {
+	if e := f.shelf.get(name); head.Exists() && (!e.Checked || e.head.Tenant != head.Tenant) {
+		f.newTemplates[name] = head.Tenant
 		f.want(name, wanting{true, true}, f.proved)
 	}
+}
+
+// fetchTemplate copies all templates as a pass does, unless another fetch has brought that one.
+func (f *follower) fetchTemplate(ctx context.Context, name, run string) error {
+	f.shelf.scanning.Lock()
+	defer f.shelf.scanning.Unlock()
+	f.mu.Lock()
+	id, seen := f.newTemplates[name]
+	f.mu.Unlock()
+	if e := f.shelf.get(name); e.Checked && (!seen || e.head.Tenant == id) {
+		return nil
+	}
+	if missed, err := f.scanTemplates(ctx, run); err != nil || !slices.Contains(missed, name) {
+		return err
+	}
+	return errors.New(name + " can't be read")
 }

@@ -16,6 +16,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
 )
 
@@ -51,6 +52,7 @@ type follower struct {
 	tidied time.Time
 
 	fetching, refetching int
+	newTemplates         map[string]lease.TenantID // the last that was seen of each name, while the shelf lacked it
 	doubtsNext           bool
 	complained           time.Time // of a fetch
 	listings
@@ -122,7 +124,7 @@ func follow(ctx context.Context, cluster *Cluster, place Place, share Share, log
 
 func newFollower(cluster *Cluster, place Place, share Share, log *slog.Logger) (*follower, error) {
 	c, err := newCopier(cluster, place, log)
-	return &follower{copier: c, claim: claim{Share: share}, tracker: newTracker(), lines: map[string]*line{}}, err
+	return &follower{copier: c, claim: claim{Share: share}, tracker: newTracker(), lines: map[string]*line{}, newTemplates: map[string]lease.TenantID{}}, err
 }
 
 // close comes after the end of the context that its steps had.

@@ -47,23 +47,24 @@ func TestTenantsThatKeepFailingHoldUpNoOther(t *testing.T) {
 		c.create(fmt.Sprint("waits", i), c.worker())
 	}
 	var asked sync.Map
+	f := c.followers[0]
 	c.rig.follow.Store(func(req *http.Request, path []string) (any, error) {
 		if path[0] != "names" || len(path) < 2 || !strings.HasPrefix(path[1], "waits") {
 			return c.answer(req, path)
 		}
 		if _, again := asked.LoadOrStore(path[1], true); again {
 			<-req.Context().Done()
+		} else {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.needs[path[1]].slow = 4 // so that its next fetch never gives up
 		}
 		return nil, api.Errorf(api.BadRequest, "it waits")
 	})
-	f := c.followers[0]
 	c.roundsUntil(func() bool {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		needs := slices.Collect(maps.Values(f.needs))
-		for _, n := range needs {
-			n.slow = 4 // so that no fetch gives up
-		}
 		return f.allListed > 0 && !slices.ContainsFunc(needs, func(n *need) bool { return !n.failed || n.resting })
 	})
 	c.commits("healthy", 1)

@@ -357,12 +357,10 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 			records[i] = p.miss(stored.Name, was, errNoHead)
 		case unreadable != nil:
 			records[i] = p.miss(stored.Name, was, unreadable)
-		case neverHadTenant(listed.head):
+		case isFormerTombstone(listed.head, was.head.Born):
 			if was.Name != "" {
 				unlisted[stored.Name] = was
 			}
-		case isTemplate(was.Name) && (was.head.Tenant != listed.head.Tenant || !listed.head.Exists()):
-			records[i] = p.miss(stored.Name, was, errOtherTemplate)
 		case !listed.head.Exists():
 			p.drop(was)
 		case p.unchanged(was, listed):
@@ -398,13 +396,15 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 }
 
 var (
-	errUnlisted      = errors.New("storage has no trace of it: restore it, or to let it go, create the name and delete it")
-	errNoHead        = errors.New("storage refuses its head, or that is damaged: `paddock tenant show` says which")
-	errOtherTemplate = errors.New("the place has an earlier template of that name, which its tenants need: back up to a new, empty place")
+	errUnlisted = errors.New("storage has no trace of it: restore it, or to let it go, create the name, run a backup, and delete it")
+	errNoHead   = errors.New("storage refuses its head, or that is damaged: `paddock tenant show` says which")
 )
 
-// neverHadTenant says whether a head is the tombstone that a creation writes first. That shows no deletion.
-func neverHadTenant(head lease.Head) bool { return head.Tenant == lease.TenantID{} }
+// isFormerTombstone says whether a head is a tombstone that shows no deletion of the tenant which was born under that lease. It is one that a
+// creation writes first, or an earlier namesake's, in storage that has gone back.
+func isFormerTombstone(head lease.Head, born lease.Number) bool {
+	return !head.Exists() && (head.Tenant == lease.TenantID{} || head.Born < born)
+}
 
 // unchanged is false for an open tenant, whose log may be ahead of its head.
 func (p *pass) unchanged(was, is entry) bool {
@@ -440,11 +440,11 @@ func (p *pass) capture(ctx context.Context, name string, was entry) (record, err
 	return p.miss(name, was, err), nil
 }
 
-// drop notes that a copy, if there is one, must be set aside.
+// drop notes that a copy, if there is one, must be set aside. The shelf keeps templates.
 func (p *pass) drop(was entry) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if was.Name != "" {
+	if was.Name != "" && !isTemplate(was.Name) {
 		p.dropped = append(p.dropped, was)
 	}
 }

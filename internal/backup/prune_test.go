@@ -13,12 +13,10 @@ func TestAPruneErasesNoFileWhileASnapshotThatItKeepsCantBeRead(t *testing.T) {
 	r := newRig(t)
 	r.touch("a")
 	first, had, part := r.mustRun().Snapshot, maps.Clone(r.tenants), r.place.keys(partsFolder)[0]
-	for range 2 {
-		r.commit("a", 0, 4096, true)
-	}
-	r.lose("a", r.files("a")[0]) // which has expired
+	r.remove("a")
 	r.ahead.Add(int64(24 * time.Hour))
 	r.mustRun()
+	r.place.objects.Delete(r.place.keys(asideFolder)[0]) // so that only the first snapshot needs its files
 	data, _ := r.place.objects.LoadAndDelete(part)
 	if _, err := Prune(t.Context(), r.place, 1); !errors.Is(err, errBlocked) || !strings.Contains(err.Error(), snapshotKey(first)) {
 		t.Errorf("the prune gave %v", err)

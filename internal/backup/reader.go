@@ -51,12 +51,17 @@ func NewReader(ctx context.Context, place Place, s *Snapshot) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{place: place, snapshot: s, record: &record, files: &files{place: place, dir: dir}}
+	r := &Reader{place: place, snapshot: s, record: &record, files: &files{place: place, dir: dir, retired: map[[2]string]string{}}}
 	for template, err := range s.Templates.entries(ctx, place) {
 		if err != nil {
 			return nil, errors.Join(err, os.RemoveAll(dir))
 		}
 		r.files.add(template)
+		if name := nameInUse(template.Name); name != template.Name {
+			for _, f := range template.Files {
+				r.files.retired[[2]string{name, f.Name}] = template.Name
+			}
+		}
 	}
 	r.cache, err = pages.NewCache(pages.Config{Storage: r.files, Dir: dir, MemoryBytes: pagesMemory, DiskBytes: pagesMemory, SpillBytes: pagefile.MaxSize})
 	if err != nil {
@@ -183,6 +188,8 @@ type files struct {
 	place Place
 	dir   string
 	names sync.Map // *openName
+	// retired has the entry's name for each name and file of a retired template. No two templates have a file of the same name.
+	retired map[[2]string]string
 }
 
 type openName struct {
@@ -210,7 +217,7 @@ func (f *files) remove(name string) {
 }
 
 func (f *files) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
-	found, ok := f.names.Load(name)
+	found, ok := f.names.Load(cmp.Or(f.retired[[2]string{name, file}], name))
 	if !ok {
 		return fmt.Errorf("%w: the snapshot lacks %s", storage.ErrNoFile, name)
 	}

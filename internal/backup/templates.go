@@ -3,13 +3,21 @@ package backup
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"sync"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages/pagefile"
 )
 
-// A shelf has the templates that a copier has brought to the place, or found there. They never change.
+// A shelf has the templates that a copier has brought to the place, or found there. They never change. But if storage loses one, its name may be
+// used again. The earlier one is then retired: it stays under its name and its id, for the copies that were made from it.
 type shelf struct {
 	scanning sync.Mutex
-	lacked   map[string]string // for each that a scan didn't bring, its run
+	lacked   map[lease.TenantID]string // for each that a scan didn't bring, its run
 
 	mu      sync.Mutex
 	index   index
@@ -28,15 +36,37 @@ func (s *shelf) get(name string) entry {
 	return s.entries[name]
 }
 
+func retiredName(template pagefile.Owner) string { return template.Name + "." + template.ID.String() }
+
+// nameInUse returns the name that a template had in storage.
+func nameInUse(name string) string {
+	own, _, _ := strings.Cut(strings.TrimPrefix(name, storage.TemplatePrefix), ".")
+	return storage.TemplatePrefix + own
+}
+
+func isRetired(name string) bool { return isTemplate(name) && nameInUse(name) != name }
+
+// findTemplate returns the template with that name and id, of those that get gives by name, or none.
+func findTemplate(wanted pagefile.Owner, get func(name string) entry) entry {
+	if wanted.Name != "" {
+		for _, name := range []string{wanted.Name, retiredName(wanted)} {
+			if e := get(name); e.head.Tenant == wanted.ID {
+				return e
+			}
+		}
+	}
+	return entry{}
+}
+
 // shelve takes an index of templates. Unless that is verified, none of them counts as checked.
 func (c *copier) shelve(ctx context.Context, x index, verified bool) error {
-	entries := map[string]entry{}
-	for e, err := range x.entries(ctx, c.place) {
-		if err != nil {
-			return placeError{err}
-		}
+	entries, err := c.templatesIn(ctx, x)
+	if err != nil {
+		return err
+	}
+	for name, e := range entries {
 		e.Checked = e.Checked && verified
-		entries[e.Name] = e
+		entries[name] = e
 	}
 	c.shelf.mu.Lock()
 	defer c.shelf.mu.Unlock()
@@ -44,36 +74,73 @@ func (c *copier) shelve(ctx context.Context, x index, verified bool) error {
 	return nil
 }
 
-// template returns a template once the place has it whole. If it hasn't, that takes a scan, of which a run makes one for each name.
-func (c *copier) template(ctx context.Context, name, run string) (entry, error) {
-	if e := c.shelf.get(name); name == "" || e.Checked {
+func (c *copier) templatesIn(ctx context.Context, x index) (map[string]entry, error) {
+	entries := map[string]entry{}
+	for e, err := range x.entries(ctx, c.place) {
+		if err != nil {
+			return nil, placeError{err}
+		}
+		entries[e.Name] = e
+	}
+	return entries, nil
+}
+
+// template returns a template once the place has it whole. If it hasn't, that takes a scan, of which a run makes one for each template.
+func (c *copier) template(ctx context.Context, wanted pagefile.Owner, run string) (entry, error) {
+	find := func() entry { return findTemplate(wanted, c.shelf.get) }
+	if e := find(); wanted.Name == "" || e.Checked {
 		return e, nil
 	}
 	c.shelf.scanning.Lock()
 	defer c.shelf.scanning.Unlock()
-	if !c.shelf.get(name).Checked && c.shelf.lacked[name] != run {
+	if !find().Checked && c.shelf.lacked[wanted.ID] != run {
 		if _, err := c.scanTemplates(ctx, run); err != nil {
 			return entry{}, err
 		}
 	}
-	if e := c.shelf.get(name); e.Checked {
+	if e := find(); e.Checked {
 		return e, nil
 	}
-	c.shelf.lacked[name] = run
-	return entry{}, fmt.Errorf("%s can't be read, or storage has no trace of it", name)
+	c.shelf.lacked[wanted.ID] = run
+	return entry{}, fmt.Errorf("%s, from which it was made, is lost or can't be read", wanted.Name)
 }
 
 // scanTemplates copies those that the shelf lacks, and returns the names that it missed.
 func (c *copier) scanTemplates(ctx context.Context, run string) (missed []string, _ error) {
+	before, err := c.templatesIn(ctx, c.shelf.all())
+	if err != nil {
+		return nil, err
+	}
 	p := newPass(c, &Snapshot{ID: run}, c.shelf.all())
 	if err := p.scan(ctx, "templates", func(yield func(entry, error) bool) {
-		for e, err := range c.shelf.all().entries(ctx, c.place) {
-			if !yield(c.shelf.get(e.Name), err) {
+		for _, name := range slices.Sorted(maps.Keys(before)) {
+			if !isRetired(name) && !yield(c.shelf.get(name), nil) {
 				return
 			}
 		}
 	}, &p.next.Templates); err != nil {
 		return nil, err
+	}
+	now, err := c.templatesIn(ctx, p.next.Templates)
+	if err != nil {
+		return nil, err
+	}
+	inUse := len(now)
+	for name := range before {
+		if e := c.shelf.get(name); now[name].head.Tenant != e.head.Tenant {
+			e.Name = retiredName(pagefile.Owner{Name: nameInUse(name), ID: e.head.Tenant})
+			now[e.Name] = e
+		}
+	}
+	if len(now) > inUse {
+		var all []record
+		for _, name := range slices.Sorted(maps.Keys(now)) {
+			all = append(all, now[name].record)
+		}
+		p.next.Templates = nil
+		if err := p.addPart(ctx, all, &p.next.Templates); err != nil {
+			return nil, err
+		}
 	}
 	return p.next.Missed, c.shelve(ctx, p.next.Templates, true)
 }

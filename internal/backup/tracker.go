@@ -204,7 +204,7 @@ func (t *tracker) hear(news outbox.Item, from *line) {
 
 // listed takes a head from a listing that began after a round.
 func (t *tracker) listed(name string, head lease.Head, round uint64) {
-	if c := t.copies[name]; c != nil && !neverHadTenant(head) {
+	if c := t.copies[name]; c != nil && !isFormerTombstone(head, c.born) {
 		c.round = max(c.round, round)
 	}
 	t.hear(outbox.Item{Name: name, Head: head, End: head.Checkpoint()}, nil)
@@ -232,7 +232,7 @@ func (t *tracker) listedAll(round uint64) {
 
 func (t *tracker) judge(c *copied, news outbox.Item) (w wanting) {
 	head := news.Head
-	if neverHadTenant(head) { // storage may have no trace of ours
+	if isFormerTombstone(head, c.born) { // storage may have no trace of ours
 		c.round = 0
 		return wanting{true, true}
 	}

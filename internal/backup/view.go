@@ -92,7 +92,7 @@ func (v *View) Find(ctx context.Context, name string) (restore.Found, bool, erro
 func (v *View) After(ctx context.Context, templates bool, name string) iter.Seq2[restore.Found, error] {
 	all := v.tenants(ctx, v.snapshot, name+"\x00")
 	if templates {
-		all = entries(v.index(ctx, v.snapshot.Templates, name+"\x00"))
+		all = entries(filter(v.index(ctx, v.snapshot.Templates, name+"\x00"), func(p piece) bool { return !isRetired(p.Name) }))
 	}
 	return func(yield func(restore.Found, error) bool) {
 		for e, err := range all {

@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -37,8 +38,29 @@ func (r *Restorer) adopt(ctx context.Context, from *source, f Found) (storage.En
 			return storage.Entry{}, unread(err)
 		}
 		defer r.adoptions.Release(1)
+		if err := r.adoptTemplate(ctx, from, f); err != nil {
+			return storage.Entry{}, err
+		}
 		return r.contend(ctx, from, f)
 	})
+}
+
+// adoptTemplate comes before the adoption of a tenant, so that its template stays with it even if that is given up later (B3).
+func (r *Restorer) adoptTemplate(ctx context.Context, from *source, f Found) error {
+	name := f.manifest().Template.Name
+	if _, adopted := r.templates.Load(name); adopted || name == "" || from.leavesOut(f) {
+		return nil
+	}
+	switch state, err := r.Read(ctx, name); {
+	case errors.Is(err, ErrDamaged): // the tenant's own pages can still be served
+	case err != nil:
+		return err
+	case state.Head.Deleted:
+		return fmt.Errorf("%w: %s has been given up", ErrDamaged, name)
+	case storage.Settles(ctx, r.Storage, name, state):
+		r.templates.Store(name, true)
+	}
+	return nil
 }
 
 // contend leaves the work to a rival that has claimed the name. Each is given twice as long as the last, so that a slow one gets through.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -57,9 +58,9 @@ const (
 
 // restore copies a name, after its template. It tries a few times, since a busy tenant's lease may change meanwhile.
 func (c *copier) restore(ctx context.Context, f Found) (result outcome, err error) {
-	if template := f.manifest().Template.Name; template != "" && !c.from.leavesOut(f) {
+	if template := f.manifest().Template; template.Name != "" && !c.from.leavesOut(f) {
 		if err := c.restoreTemplate(ctx, template); err != nil {
-			return 0, fmt.Errorf("it needs %s, and goes with that: %w", template, err)
+			return 0, fmt.Errorf("it needs %s, and goes with that: %w", template.Name, err)
 		}
 	}
 	lacking := slices.Clone(f.Files)
@@ -75,10 +76,12 @@ func (c *copier) restore(ctx context.Context, f Found) (result outcome, err erro
 	return result, err
 }
 
-func (c *copier) restoreTemplate(ctx context.Context, name string) error {
-	once, _ := c.templates.LoadOrStore(name, sync.OnceValue(func() error {
-		f, ok, err := c.from.Find(ctx, name)
+func (c *copier) restoreTemplate(ctx context.Context, template pagefile.Owner) error {
+	once, _ := c.templates.LoadOrStore(template, sync.OnceValue(func() error {
+		f, ok, err := c.from.Find(ctx, template.Name)
 		switch {
+		case ok && f.Head.Tenant != template.ID:
+			err = fmt.Errorf("%w: a later template has that name, so give up only the tenant, and bring it back with `paddock backup restore`", ErrDamaged)
 		case ok:
 			_, err = c.restore(ctx, f)
 		case err == nil:
@@ -88,7 +91,7 @@ func (c *copier) restoreTemplate(ctx context.Context, name string) error {
 	}))
 	err := once.(func() error)()
 	if err != nil && !errors.Is(err, ErrDamaged) {
-		c.templates.Delete(name)
+		c.templates.Delete(template)
 	}
 	return err
 }
@@ -200,8 +203,7 @@ func (c *copier) putFile(ctx context.Context, f Found, n lease.Number, file stor
 	defer c.memory.Release(size)
 	data, err := f.ReadFile(ctx, file.Name)
 	if errors.Is(err, ErrDamaged) && c.from.leavesOut(f) { // it is in use, and its sound blocks may be all that it needs
-		data = make([]byte, file.Size)
-		err = f.ReadAt(ctx, file.Name, 0, data)
+		data, err = f.remains(ctx, file)
 	}
 	if err != nil {
 		return err
@@ -211,6 +213,19 @@ func (c *copier) putFile(ctx context.Context, f Found, n lease.Number, file stor
 		return nil
 	}
 	return err
+}
+
+// remains returns a damaged file, with zeros for any end that is cut off.
+func (f Found) remains(ctx context.Context, file storage.File) (data []byte, failure error) {
+	left := sort.Search(int(file.Size), func(offset int) bool {
+		err := f.ReadAt(ctx, file.Name, int64(offset), make([]byte, 1))
+		if !errors.Is(err, ErrDamaged) {
+			failure = cmp.Or(failure, err)
+		}
+		return err != nil
+	})
+	data = make([]byte, file.Size)
+	return data, cmp.Or(failure, f.ReadAt(ctx, file.Name, 0, data[:min(max(left, 1), len(data))])) // which fails if nothing is left
 }
 
 func (c *copier) write(ctx context.Context, step func() error) error {

@@ -2,13 +2,16 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
+	"paddock/internal/worker/pages/pagefile"
 )
 
 // patchyData gives each file once, and one not at all until it is mended.
@@ -62,6 +65,59 @@ func TestATemplateThatATenantHasReadStaysWhenItIsGivenUp(t *testing.T) {
 	s.copy(t)
 	if err := s.heads.ReadFile(t.Context(), s.acme.Name, "2-1", 0, make([]byte, 5)); err != nil {
 		t.Errorf("the tenant has lost the pages that it shares: %v", err)
+	}
+}
+
+// withTemplate is a stage's backup, and one template.
+type withTemplate struct {
+	*stage
+	template Found
+}
+
+func (b withTemplate) Find(ctx context.Context, name string) (Found, bool, error) {
+	if isTemplate(name) {
+		return b.template, true, nil
+	}
+	return b.stage.Find(ctx, name)
+}
+
+func newTemplateStage() (withTemplate, *copier) {
+	s := newQuietStage()
+	b := withTemplate{s, s.acme}
+	b.template.Name, b.template.Head.Tenant, b.template.Data = storage.TemplatePrefix+"ledger", lease.NewTenantID(), cutShort{}
+	s.acme.Head.Manifest = pagefile.Manifest{Template: pagefile.Owner{Name: b.template.Name, ID: b.template.Head.Tenant}}.Bytes()
+	s.opened.Store(&opened{Backup: b})
+	return b, s.newCopier(&source{s.opened.Load(), s.record.Restore})
+}
+
+// cutShort has only three bytes of each file.
+type cutShort struct{ patchyData }
+
+func (cutShort) ReadAt(_ context.Context, _ string, offset int64, dst []byte) error {
+	if _, err := strings.NewReader("boo").ReadAt(dst, offset); err != nil {
+		return ErrDamaged
+	}
+	return nil
+}
+
+func TestATenantThatWasAskedForKeepsWhatIsLeftOfItsTemplate(t *testing.T) {
+	t.Parallel()
+	b, c := newTemplateStage()
+	_, asked := b.Read(t.Context(), "acme")
+	b.record.Restore.Without = []string{b.template.Name}
+	_, restored := c.restore(t.Context(), b.template)
+	data := make([]byte, 3)
+	if err := errors.Join(asked, restored, b.heads.ReadFile(t.Context(), b.template.Name, "2-1", 0, data)); err != nil || string(data) != "boo" {
+		t.Errorf("the template's file has %q: %v", data, err)
+	}
+}
+
+func TestATenantIsNotRestoredOntoItsTemplatesNamesake(t *testing.T) {
+	t.Parallel()
+	b, c := newTemplateStage()
+	b.acme.Head.Manifest = pagefile.Manifest{Template: pagefile.Owner{Name: b.template.Name, ID: lease.NewTenantID()}}.Bytes()
+	if _, err := c.restore(t.Context(), b.acme); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "a later template") {
+		t.Errorf("its restore gave %v", err)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,6 +62,7 @@ type Restorer struct {
 	opened    atomic.Pointer[opened]
 	flights   singleflight.Group // by a tenant's name, or by a word that starts with a dot
 	adoptions *semaphore.Weighted
+	templates sync.Map // has the names of those that are surely adopted
 }
 
 type opened struct {
