@@ -16,9 +16,15 @@ import (
 func TestEveryReaderGetsTheRowsWrittenWhileTheLevelRose(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
+	for _, earlier := range []string{"-2", "-1"} {
+		t.Run(earlier, func(t *testing.T) { readRowsWrittenWhileTheLevelRose(t, earlier) })
+	}
+}
+
+func readRowsWrittenWhileTheLevelRose(t *testing.T, earlier string) {
 	const writers, each = 4, 15
 	s := startQuerySite(t, devcluster.Config{Binary: *earlierProgram, Coordinators: 1, Prepare: func(n *devcluster.Node) {
-		n.Env = append(n.Env, "PADDOCK_POSE_AS=-2")
+		n.Env = append(n.Env, "PADDOCK_POSE_AS="+earlier)
 	}})
 	s.sql(s.create("acme", ""), "CREATE TABLE t(amount, word, size, note)").gives("")
 	const sound = "SELECT count(*) FROM t WHERE note = replace(hex(zeroblob(size)), '00', word)"
@@ -53,7 +59,7 @@ func TestEveryReaderGetsTheRowsWrittenWhileTheLevelRose(t *testing.T) {
 	writeDuring(func() {})
 	crashInto("", "0")
 	writeDuring(killWriter)
-	crashInto(*earlierProgram, "-1")
+	crashInto(*earlierProgram, earlier)
 	crashInto("", "0")
 	follower := s.followInto(place, s.AdminToken, "1/1")
 	both := s.replicas(s.url(), token).do("open", "sync").total(rows)
@@ -72,7 +78,7 @@ func TestEveryReaderGetsTheRowsWrittenWhileTheLevelRose(t *testing.T) {
 	s.Kill()
 
 	term.Prints("", "backup check "+place)
-	s.operator("PADDOCK_POSE_AS=-2").Fails("needs level 3", "backup check "+place)
+	s.operator("PADDOCK_POSE_AS="+earlier).Fails("needs level 3", "backup check "+place)
 	fresh := startSite(t, devcluster.Config{Coordinators: 1})
 	fresh.AdminToken = fresh.operator().Prints("", "backup restore-cluster "+place)
 	fresh.operator().Prints(fmt.Sprint(rows), "shell acme", sound)

@@ -204,7 +204,9 @@ func (b *Binding) checkRecord(ctx context.Context) error {
 	}
 	state, err := b.storage.Read(ctx, recordName)
 	if err == nil && b.marks.record.Exposes(state.Head) {
-		return oldCopy(b.marks.record)
+		// With no landmark, since others who heard of it would stop too, on storage that the operator has accepted.
+		return &wrongStorage{why: "the storage is an old copy: this worker has a later cluster record. If you mean to go on with the copy, " +
+			"delete cluster/mark in this worker's directory, and restart it"}
 	}
 	return err
 }

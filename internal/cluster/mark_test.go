@@ -70,6 +70,8 @@ func TestAWorkerWithAnOldMarkKeepsNoRecordOfALostHistory(t *testing.T) {
 	must(t, errors.Join(err, os.WriteFile(path, idle, 0o600)))
 	if err := reach(t, dir, old, ""); !errors.Is(err, storage.ErrWrongStorage) {
 		t.Errorf("on a copy with an earlier record: %v", err)
+	} else if wrong, _ := errors.AsType[*wrongStorage](err); wrong.lacks.Name != "" {
+		t.Errorf("it would stop other workers, by telling them of %v", wrong.lacks)
 	}
 
 	other := *lost

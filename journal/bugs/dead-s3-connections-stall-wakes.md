@@ -13,3 +13,5 @@ Severity: outage
 **Fix.** A stall closes the idle connections. The SDK's own client can't do that, so ours uses the SDK's transport directly.
 
 **Test.** `TestARequestThatStallsGetsANewConnection`.
+
+**Our first fix lost a guard of the SDK's client,** as a second independent tester (a model) showed: after a redirect, another host got the session's token. `TestARedirectShowsNoOtherHostTheSessionsToken` shows that.

@@ -14,3 +14,5 @@ Severity: loss
 If storage has come to the same number meanwhile, the first read replaces the cached content. We didn't call a difference there an old copy, since the last release may have cached the record without fields that it doesn't know.
 
 **Test.** `TestAWorkerWithAnOldMarkKeepsNoRecordOfALostHistory`.
+
+**Our first fix stopped the whole cluster,** as a second independent tester (a model) showed. Workers pass on a landmark that storage lacks, so all came to refuse the copy that the operator had accepted. This one is no longer passed on.

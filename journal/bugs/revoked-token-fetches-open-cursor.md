@@ -13,3 +13,5 @@ Severity: leak
 **Fix.** A cursor asks about its token again before a fetch, if it hasn't in the last second. Its error is `OUTCOME_UNKNOWN`, and quotes the refusal. `UNAUTHORIZED` would have said that the batch was not run, and it may have committed.
 
 **Test.** `TestARevokedTokenOpensNoSocketAndFetchesNoRows`.
+
+**Our first fix asked about the token that opened the cursor,** even after a second `hello` had renewed it, as a second independent tester (a model) showed. It now asks about the latest, if that is for the same tenant and epoch (`TestACursorGoesByTheTokenThatHasRenewedItsOwn`). A cursor that still streams from its writer ends with its first token.

@@ -13,3 +13,5 @@ Severity: leak
 **Fix.** The next key's number is drawn at random, as an admin token's generation is. The tester's script retires "key 1", so it needed the id that the rotation prints.
 
 **Test.** The end-to-end test of `key rotate` requires such an id.
+
+**Our first fix let `key retire 1` succeed and end nothing,** as a second independent tester (a model) showed: any lower number counted as retired already. The ring now remembers its last 64 retired keys, and any other id gets 404. `TestOnlyAKeyThatThereWasCanBeRetired` shows that.

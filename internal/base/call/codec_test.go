@@ -28,11 +28,13 @@ func FuzzRequest(f *testing.F) {
 		Tenant: "acme", Op: Cursor, Grant: Grant{ID: lease.NewTenantID(), Epoch: 3, ReadOnly: true, Source: Source{NamedToken, 1 << 50, 9, 1 << 31}},
 		Key: receipt.ClientKey(receipt.Stamped, "k", 12), Seen: 4, Meant: 3, Patience: time.Second, Body: []byte("{}"),
 	}
-	seed := append(want.AppendHeader(nil), want.Body...)
-	if got, err := decodeRequest(seed); err != nil || !reflect.DeepEqual(got, want) {
-		f.Fatalf("got %+v, %v; want %+v", got, err, want)
+	for _, want.Grant.Source.Expires = range []int64{want.Grant.Source.Expires, 0} {
+		seed := append(want.AppendHeader(nil), want.Body...)
+		if got, err := decodeRequest(seed); err != nil || !reflect.DeepEqual(got, want) {
+			f.Fatalf("got %+v, %v; want %+v", got, err, want)
+		}
+		f.Add(seed)
 	}
-	f.Add(seed)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		first, err := decodeRequest(b)
 		if err != nil {

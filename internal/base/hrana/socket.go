@@ -1,6 +1,9 @@
 package hrana
 
-import "strconv"
+import (
+	"encoding/json"
+	"strconv"
+)
 
 // A MessageType says what a client's message on a WebSocket asks for.
 type MessageType uint8
@@ -220,7 +223,14 @@ func AppendRefusal(b []byte, code, message string) []byte {
 // TokenCheck is a pipeline that a worker answers with [TokenAccepted] once it has accepted the token, without waking the tenant.
 const TokenCheck = `{"token_check":true,"requests":[]}`
 
-// TokenAccepted names those who hold such a token. The name needs no escaping.
+// HoldersIn returns the name in what [TokenAccepted] has made, or "".
+func HoldersIn(answer []byte) string {
+	var accepted struct{ Holders string }
+	_ = json.Unmarshal(answer, &accepted)
+	return accepted.Holders
+}
+
+// TokenAccepted names those who hold such a token, if it is a tenant's. The name needs no escaping.
 func TokenAccepted(holders string) []byte {
 	return []byte(`{"holders":"` + holders + `","results":[],"baton":null,"base_url":null}`)
 }

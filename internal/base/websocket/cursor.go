@@ -140,7 +140,7 @@ func (c *cursor) AnswerFrom(a mux.Answer, body io.Reader, _ int64) {
 	c.held += lines.Size()
 	for checked := time.Now(); !c.ended && c.awaitFetch(); {
 		if time.Since(checked) > recheckEvery {
-			if why := c.recheck(c.stream.queue[0].by.token); why != nil {
+			if why := c.recheck(c.stream.queue[0].by); why != nil {
 				c.end(api.Errorf(api.OutcomeUnknown, "the cursor's batch has begun, but its further results are refused with %v", why))
 				break
 			}

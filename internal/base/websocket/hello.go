@@ -17,6 +17,7 @@ type greeting struct {
 	socket   *socket
 	token    []byte
 	accepted bool
+	owner    string // the socket's, once it is accepted
 }
 
 func (s *socket) greet(token []byte) {
@@ -37,6 +38,7 @@ func (g *greeting) Answer(a mux.Answer) {
 	s.calls--
 	if g.accepted = a.Status == http.StatusOK; g.accepted {
 		s.own(g.token, a.Body)
+		g.owner = s.owner
 		s.send([]byte(`{"type":"hello_ok"}`))
 		return
 	}
@@ -57,7 +59,7 @@ func helloError(why *api.Error) []byte {
 func (s *socket) own(token, answer []byte) {
 	name, _, _ := bytes.Cut(s.Tenant, []byte(api.LeaseSeparator))
 	s.Memory.change(s.owner, -s.claimed)
-	s.owner, s.claimed = cmp.Or(string(name), string(token))+string(answer), 0
+	s.owner, s.claimed = cmp.Or(hrana.HoldersIn(answer), string(name), string(token)), 0
 }
 
 func (g *greeting) AnswerFrom(a mux.Answer, _ io.Reader, _ int64) { g.Answer(a) }
@@ -74,9 +76,12 @@ func (r recheck) Answer(a mux.Answer) {
 
 func (r recheck) AnswerFrom(a mux.Answer, _ io.Reader, _ int64) { r.Answer(a) }
 
-// recheck asks whether a token has ended. It releases the mutex while it waits.
-func (s *socket) recheck(token []byte) *api.Error {
-	ended := make(recheck, 1)
+// recheck asks whether a hello's token has ended, or else the one that has renewed it. It releases the mutex while it waits.
+func (s *socket) recheck(g *greeting) *api.Error {
+	if s.greeting.owner == g.owner {
+		g = s.greeting
+	}
+	ended, token := make(recheck, 1), g.token
 	s.unlock()
 	defer s.mu.Lock()
 	s.Start(s.ctx, mux.Request[[]byte]{Tenant: s.Tenant, Token: token, Body: []byte(hrana.TokenCheck)}, ended)

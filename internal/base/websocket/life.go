@@ -1,7 +1,6 @@
 package websocket
 
 import (
-	"strings"
 	"time"
 
 	"paddock/internal/base/duplex"
@@ -84,7 +83,7 @@ func (s *socket) leave(why *closure) {
 	if s.leaving != nil {
 		return
 	}
-	if strings.HasSuffix(why.reason, notRun) && s.owesResults() {
+	if s.owesResults() { // any other code says that it was not run
 		why = closeCut
 	}
 	s.leaving, s.frames = why, assembler{}

@@ -24,6 +24,8 @@ type Ring struct {
 
 	Withheld []int `json:"withheld,omitempty"` // a backup's keys that its restore didn't keep, and that nobody has retired
 
+	Retired []int `json:"retired,omitempty"` // the latest that were. Numbers have gaps, so nothing else tells those from a slip
+
 	Origins []Origin `json:"origins,omitempty"` // of the keys that came with backups, oldest first
 
 	Version uint64 `json:"-"` // of the record that has it
@@ -63,17 +65,20 @@ func (r *Ring) Rotate(key int) {
 	}
 }
 
+const maxRetired = 64
+
 // Retire ends every token that the key signed. Retiring a key twice is no error.
 func (r *Ring) Retire(id string) error {
 	key, err := strconv.Atoi(id)
 	switch {
-	case err != nil || key < 0 || key > r.Signing:
-		return api.Errorf(api.NotFound, "there is no key %q", id)
+	case err != nil || !slices.Contains(slices.Concat(r.Older, r.Withheld, r.Retired, []int{r.Signing}), key):
+		return api.Errorf(api.NotFound, "there is no key %q: `paddock key list` shows those in force", id)
 	case key == r.Signing:
 		return api.Errorf(api.Conflict, "key %d signs new tokens: rotate the keys first, and give clients new tokens", key)
 	}
 	retired := func(k int) bool { return k == key }
 	r.Older, r.Withheld = slices.DeleteFunc(slices.Clone(r.Older), retired), slices.DeleteFunc(slices.Clone(r.Withheld), retired)
+	r.Retired = append(slices.DeleteFunc(slices.Clone(r.Retired[max(len(r.Retired)-maxRetired, 0):]), retired), key)
 	return nil
 }
 

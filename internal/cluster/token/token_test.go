@@ -213,3 +213,16 @@ func BenchmarkCheck(b *testing.B) {
 		}
 	})
 }
+
+func TestOnlyAKeyThatThereWasCanBeRetired(t *testing.T) {
+	var ring Ring
+	ring.Rotate(ring.NextKey())
+	if err := ring.Retire("1"); api.CodeOf(err) != api.NotFound {
+		t.Errorf("a number between two keys got %v", err)
+	}
+	for range 2 {
+		if err := ring.Retire("0"); err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -99,10 +99,13 @@ func connect(ctx context.Context, location string, options ...func(*config.LoadO
 	return s, nil
 }
 
-// keepMethod follows no redirect that would turn a write into a read.
+// keepMethod follows no redirect that would turn a write into a read, and shows no other host the session's token.
 func keepMethod(next *http.Request, earlier []*http.Request) error {
 	if next.Response.StatusCode < http.StatusTemporaryRedirect || len(earlier) > 3 {
 		return http.ErrUseLastResponse
+	}
+	if next.URL.Host != earlier[0].URL.Host {
+		next.Header.Del("X-Amz-Security-Token")
 	}
 	return nil
 }

@@ -40,7 +40,11 @@ func (r *request) checkToken() {
 		r.abort(nil, err)
 		return
 	}
-	r.end(call.Answer{Body: hrana.TokenAccepted(fmt.Sprint(r.Grant.ID, "-", r.Grant.Epoch))}, nil)
+	var name string
+	if !r.Grant.Admin {
+		name = fmt.Sprint(r.Grant.ID, "/", r.Grant.Epoch)
+	}
+	r.end(call.Answer{Body: hrana.TokenAccepted(name)}, nil)
 }
 
 // A guardedUpload ends when its token does.

@@ -1,0 +1,42 @@
+package websocket
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/mux"
+)
+
+// helloBesideCursor returns the check of a second hello, which comes while a cursor has entries left.
+func (r *rig) helloBesideCursor() call {
+	r.open(1)
+	r.say(ask(1, "open_cursor", 1, `,"cursor_id":7,"batch":{"steps":[]}`))
+	r.call(`"batch"`).to.Answer(mux.Answer{Status: http.StatusOK, Body: []byte("{\"baton\":\"b\"}\n{\"n\":1}\n")})
+	r.hear("open_cursor")
+	r.say(`{"type":"hello","jwt":"second"}`)
+	return r.call(hrana.TokenCheck)
+}
+
+func TestARefusedHelloDoesNotSayThatACursorsBatchWasNotRun(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		r.helloBesideCursor().to.Answer(mux.Refuse(api.Errorf(api.Unauthorized, "no"), 0))
+		r.hearClose(codeFailure, "may have been applied")
+	})
+}
+
+func TestACursorGoesByTheTokenThatHasRenewedItsOwn(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		r.helloBesideCursor().answer("")
+		r.hear("hello_ok")
+		time.Sleep(2 * recheckEvery)
+		r.say(ask(2, "fetch_cursor", 0, `,"cursor_id":7,"max_count":2`))
+		check := r.call(hrana.TokenCheck)
+		if check.answer(""); string(check.request.Token) != "second" {
+			r.Errorf("it asked about the token %s", check.request.Token)
+		}
+		r.hear(`"done":true`)
+	})
+}
