@@ -9,7 +9,10 @@ It created a trigger with `SET paid = "piad" + new.amount`, and the next payment
 
 **Cause.** A dump's definitions may have strings in double quotes, and those two statements alone made a script pass for a dump.
 
-**Fix.** The exemption needs a dump that has made every table of its tenant, covers only `CREATE`, and never holds in a migration. `TestAScriptThatOnlyOpensAsADumpDoesReadsNoNameAsText` shows it.
-So a dump with such strings is now refused by a tenant that has other tables, and a stored migration that relied on the exemption must be amended. `paddock migrate dry-run --stored` has always named those.
+**Fix.** The exemption needs a dump that has made every table of its tenant, covers only `CREATE`, and never holds in a new migration. `TestAScriptThatOnlyOpensAsADumpDoesReadsNoNameAsText` shows it.
+So a dump with such strings is now refused by a tenant that has other tables. [Migrations that 0.4.0 stored keep the exemption](stored-dump-migration-fails-after-upgrade.md).
+
+**Two gaps** in that fix were found by another tester (a model), by reading. A view with strings that preceded its table was loaded, and left broken: now the statement that brings the table fails (`TestADumpOverOtherTablesLoadsUnlessItHasStrings`).
+A stream outside a transaction kept the exemption while others made tables: now it ends with the request (`TestADumpOutsideATransactionLosesItsStringsToOthersTables`).
 
 **What can't be told apart.** A request to a tenant with no tables, which opens as a dump and has only a dump's statements, is byte for byte the dump of some database. It is loaded as SQLite would load it.

@@ -14,6 +14,6 @@ Severity: refusal
 
 **Of the same kind.** By reading: any script or batch that stops at an error between its BEGIN and COMMIT, and a resend that is queued for the turn before its first send has opened the stream.
 
-**Fix.** Any request that may begin a transaction looks for the stream that its key opened. What remains: a resend that is queued before its first send has opened the stream still waits as any writer does, and may end a silent transaction. Nothing is applied twice.
+**Fix.** Any request that may begin a transaction looks for the stream that its key opened. A resend that is queued before its first send has opened the stream was [mended later](resend-queued-with-first-send-waits.md).
 
 **Test.** `TestAResendLeavesItsFirstSendsTransactionOpen`.

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"crypto/rand"
-	"fmt"
 	mathrand "math/rand/v2"
 	"time"
 
@@ -96,19 +95,26 @@ func (c *chance) endStatement() {
 	}
 }
 
-var errNumbering = sqlite.Imposed("SQLITE_BUSY", fmt.Sprint("database is locked: other transactions' statements have been adding rows for ",
-	blockingIdle, ". Roll back and run it again"))
+var errNumbering = sqlite.Imposed("SQLITE_BUSY", "database is locked: other transactions' statements have been adding rows for too long. "+
+	"Roll back and run it again")
+
+// numberingCheck is how often a statement that waits for its rowids looks whether it is still wanted. A request that
+// got its turn at the last moment may wait that long too.
+const numberingCheck = 100 * time.Millisecond
 
 // awaitNumbering waits for the statement of another transaction that is adding rows. That one may need this one's core.
+// All such waits of a request share the time that it had left when its SQL began.
 func (r *run) awaitNumbering() error {
 	r.req.task.Pause()
+	start := r.engine.now()
+	left := max(time.Until(r.deadline())+start-r.meteredAt, numberingCheck) - r.numberingWait
+	defer func() { r.numberingWait += r.engine.now() - start }()
 	return r.offTheClock(func() error {
-		const checks = 50
-		for range checks {
+		for end := start + min(left, blockingIdle); r.engine.now() < end; {
 			select {
 			case r.db.rowIDs.numbering <- struct{}{}:
 				return nil
-			case <-time.After(blockingIdle / checks):
+			case <-time.After(min(numberingCheck, end-r.engine.now())):
 			}
 			if err := r.waiting(); err != nil {
 				return err

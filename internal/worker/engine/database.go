@@ -60,10 +60,11 @@ type Database struct {
 	closed   atomic.Bool
 	evicting atomic.Bool // whoever holds the turn must give it up now
 
-	mu      sync.Mutex
-	streams map[uint64]*stream
-	resumed chan struct{} // not nil from Drain until Resume or Close, which close it
-	drained bool          // Drain holds the turn
+	mu         sync.Mutex
+	streams    map[uint64]*stream
+	beginnings beginnings
+	resumed    chan struct{} // not nil from Drain until Resume or Close, which close it
+	drained    bool          // Drain holds the turn
 }
 
 // Open returns a Database on a tenant's pages. It does no work and holds no connection.

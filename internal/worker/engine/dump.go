@@ -31,7 +31,7 @@ func (r *run) followDump(kind sqltext.Kind, sql []byte) error {
 	case string(sql) == sqltext.DumpDeferral && r.req.Migrated && r.plan.Final() && r.plan.Last(r.at):
 		return r.undone(errDump) // the rest would come on other streams, where nothing tells it from an application's SQL
 	case string(sql) == sqltext.DumpDeferral, string(sql) == sqltext.DumpBegin && !r.session.ChecksKeys():
-		r.dump = dumpOpened
+		r.dump, r.early = dumpOpened, nil
 	case bytes.HasPrefix(sql, []byte(sqltext.DumpTable)):
 		r.dump = max(r.dump, dumpHasTable)
 	case row && r.dump >= dumpHasTable && r.req.Migrated:
@@ -48,6 +48,8 @@ func (r *run) followDump(kind sqltext.Kind, sql []byte) error {
 // double quotes. Scripts that rebuild a table open just as dumps do. But a dump is a whole database, and alters nothing.
 func (r *run) restoresSchema(sql []byte) (bool, error) {
 	switch sql = sqltext.First(sql); {
+	case r.dump != noDump && r.lenient:
+		return true, nil
 	case r.dump == noDump || r.migrating || !sqltext.Starts(sql, "create"):
 		return false, nil
 	case r.dump == dumpHasAll:
@@ -59,3 +61,6 @@ func (r *run) restoresSchema(sql []byte) (bool, error) {
 	r.dump = dumpHasAll
 	return true, nil
 }
+
+// doubtDump follows whatever may have brought the tenant tables that aren't the dump's.
+func (r *run) doubtDump() { r.dump = min(r.dump, dumpHasTable) }

@@ -15,6 +15,8 @@ type meter struct {
 	offLoop   bool  // it has let the loop go on without it
 	inherited int64 // the memory that its connection came with, which the pool had counted
 
+	meteredAt, numberingWait time.Duration // see [run.awaitNumbering]
+
 	answerClaimed int   // the answer's size at its last claim
 	fullAt        int64 // its size when it first passed the limit
 }
@@ -29,6 +31,7 @@ func (req *Request) Stalled() {
 func (r *run) metered(fn func() error) error {
 	now, task := r.engine.now(), &r.req.task
 	r.timeUpAt, r.leftThen = now+r.limits.SQLTime, r.limits.SQLTime
+	r.meteredAt = now
 	r.req.tab.charge(&r.db.usage, now)
 	r.req.tab.began = true
 	defer r.hide()

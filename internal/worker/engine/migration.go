@@ -46,6 +46,14 @@ func (s *Script) Exec(sql string) error {
 	return s.commit()
 }
 
+// ExecLeniently is Exec for a migration that was stored under release 0.4.0's rule. If it opens as a dump does, its
+// definitions may have strings in double quotes.
+func (s *Script) ExecLeniently(sql string) error {
+	s.run.lenient = true
+	defer func() { s.run.lenient = false }()
+	return s.Exec(sql)
+}
+
 func (s *Script) checkNames(names alter.Names) error {
 	if names.Idle() {
 		return nil

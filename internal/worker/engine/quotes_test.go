@@ -3,6 +3,7 @@ package engine_test
 import (
 	"cmp"
 	"fmt"
+	"paddock/internal/worker/engine/alter"
 	"strings"
 	"testing"
 )
@@ -372,6 +373,69 @@ func TestAScriptThatOnlyOpensAsADumpDoesReadsNoNameAsText(t *testing.T) {
 			if got := newTenant(t, e, "").migrate(t, script); !strings.Contains(got, wrong) {
 				t.Errorf("as a migration, %s gave %q", script, got)
 			}
+		}
+	}
+}
+
+func TestTwoDropsTurnNoStringIntoAName(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	const (
+		invoices, live, log = `CREATE TABLE invoices(total)`, `CREATE VIEW live AS SELECT * FROM invoices`, `CREATE TABLE log(what)`
+		trigger             = `CREATE TRIGGER "a ""note""" AFTER INSERT ON payments BEGIN UPDATE invoices SET total = 1; INSERT INTO log SELECT "total" || (SELECT count(*) FROM live); END`
+	)
+	for _, scripts := range [][]string{
+		{`DROP TABLE log`, `DROP TABLE invoices`, invoices, log},
+		{`DROP TABLE invoices`, `DROP TABLE log`, `DROP VIEW live`, invoices, `DROP TABLE invoices`, live, log, invoices},
+	} {
+		for _, migrating := range []bool{false, true} {
+			tn := newTenant(t, e, strings.Join([]string{`PRAGMA foreign_keys=OFF; BEGIN TRANSACTION; CREATE TABLE payments(n)`,
+				invoices, live, log, trigger, `CREATE VIEW v AS SELECT "payment", count(*) FROM live; COMMIT`}, ";"))
+			for _, sql := range scripts {
+				if migrating {
+					equal(t, tn.migrate(t, sql), "")
+				} else {
+					tn.stream().script(sql)
+				}
+			}
+			tn.stream().script(`INSERT INTO payments VALUES (1)`).want(`SELECT what, v.* FROM log, v, sqlite_schema WHERE sql = ?`, "total0,payment,0", trigger)
+		}
+	}
+}
+
+func TestADumpOverOtherTablesLoadsUnlessItHasStrings(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	const table, view = `CREATE TABLE "t"("a" CHECK ("a" > 0)); INSERT INTO t VALUES(7);`, `CREATE VIEW IF NOT EXISTS v AS SELECT "%s" FROM "t" ;`
+	for _, body := range []string{table + view, view + table} {
+		dump := `PRAGMA foreign_keys=OFF; BEGIN TRANSACTION;` + body + `COMMIT`
+		tn := newTenant(t, e, users)
+		failure := tn.stream().send(object{"type": "sequence", "sql": fmt.Sprintf(dump, "text")}, closeStream)[0].Error
+		if failure == nil || !strings.Contains(failure.Message, `no such column: "text"`) {
+			t.Fatalf("%s gave %+v", dump, failure)
+		}
+		tn.stream().script(fmt.Sprintf(dump, "a")).want(`SELECT * FROM v`, "7")
+	}
+}
+
+func TestADumpOutsideATransactionLosesItsStringsToOthersTables(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), "")
+	s := tn.stream().script(`PRAGMA defer_foreign_keys=TRUE; CREATE TABLE t(a CHECK (a <> "text"))`)
+	tn.stream().script(users)
+	s.want(`CREATE VIEW v AS SELECT "gone" FROM users`, "SQLITE_ERROR")
+}
+
+func TestADumpsVirtualTableAddsNoWorkToLaterTables(t *testing.T) {
+	t.Parallel()
+	declared := alter.NameSet(nil).With("f")
+	for sql, want := range map[string]bool{
+		`CREATE TABLE t(f)`: false, `CREATE INDEX i ON t(f)`: false, `CREATE VIEW v AS SELECT * FROM f`: false, `DROP TABLE f`: false,
+		`CREATE TABLE IF NOT EXISTS main.'F'(a)`: true, `CREATE UNIQUE INDEX [f] ON t(a)`: true, `CREATE VIEW "f" AS SELECT 1`: true,
+		`ALTER TABLE t RENAME TO f`: true, `CREATE VIRTUAL TABLE g USING fts5(a)`: true,
+	} {
+		if declared.MayTake([]byte(sql)) != want {
+			t.Errorf("%s: want %t", sql, want)
 		}
 	}
 }

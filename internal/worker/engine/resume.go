@@ -138,6 +138,9 @@ func (r *run) opener() []byte {
 // resent returns the answer to an earlier attempt that opened a stream. Running this one too would
 // leave that stream behind, with the write turn.
 func (r *run) resent() (*exchange, error) {
+	if err := r.awaitFirstSend(r.opener()); err != nil {
+		return nil, err
+	}
 	s, err := r.lockStream(r.db.openedBy(r.opener()))
 	if s == nil {
 		return nil, err

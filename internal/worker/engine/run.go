@@ -20,6 +20,7 @@ type run struct {
 
 	holdings
 	standing
+	beginning
 	setup
 	attachment
 	exposure
@@ -34,6 +35,7 @@ type run struct {
 	queued      queuedRun
 
 	migrating bool // it is in [Script.Exec]
+	lenient   bool // and may pass for a dump: see [Script.ExecLeniently]
 	sparing   bool // and no foreign key's action may change a row in its statement
 }
 

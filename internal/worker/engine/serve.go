@@ -31,6 +31,7 @@ func (d *Database) Serve(ctx context.Context, req *Request, dst []byte) ([]byte,
 		}
 		r := d.newRun(ctx, req)
 		reply, err := r.serve(dst)
+		r.endBeginning()
 		r.free()
 		if err == nil {
 			req.tab.bytes += int64(len(reply.body) - len(dst))
@@ -130,6 +131,9 @@ func (r *run) perform(dst []byte) (reply, error) {
 	r.startExposure()
 	r.answer.Reset(dst, r.req.Cursor)
 	inherited := r.open()
+	if !inherited { // others have had the turn since its last request
+		r.doubtDump()
+	}
 	err := r.metered(r.requests)
 	if err == nil {
 		err = r.conclude()

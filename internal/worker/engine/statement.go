@@ -108,6 +108,11 @@ func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hr
 			return hrana.Effect{}, err
 		} else if restores {
 			defer r.conn.AllowQuoted(sqlite.TextInDefinitions)()
+		} else if r.dump != noDump && !r.migrating {
+			if r.early == nil {
+				r.early = map[string]bool{}
+			}
+			defer r.conn.JudgeLater(r.early)()
 		}
 		// A migration is judged as a whole.
 		return r.conn.KeepingNames(step.SQL.Text, r.migrating, func() (hrana.Effect, error) { return r.dispatch(kind, step, rows) })

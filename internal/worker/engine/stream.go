@@ -55,6 +55,7 @@ type holdings struct {
 	tx      transaction
 	defines bool // it may have changed the schema or its statistics
 	dump    dumpStage
+	early   map[string]bool // that dump's definitions: see [sqlite.Conn.JudgeLater]
 }
 
 // settleSchema has the tenant forget what depends on its schema, once a change of that is committed or rolled back.
@@ -279,7 +280,7 @@ func (d *Database) inTransaction() bool {
 			return true
 		}
 	}
-	return false
+	return d.beginnings.open > 0
 }
 
 // checkStreams has every stream checked as soon as it is between requests.

@@ -57,7 +57,7 @@ func (r *run) endTransaction() {
 	r.tx.end(r.db)
 	r.chance.order = nil
 	r.session.StopDeferring()
-	r.dump = min(r.dump, dumpHasTable) // a rollback may bring back other tables
+	r.doubtDump() // a rollback may bring back other tables
 }
 
 // beginsConcurrent says whether a statement asks for a concurrent transaction, or the tenant's setting makes it one.

@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"paddock/internal/base/loop"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/fair"
@@ -107,26 +106,6 @@ func (r *run) deadline() time.Time {
 		return time.Now().Add(8 * time.Second)
 	}
 	return r.req.Deadline
-}
-
-// awaitNewTransaction holds back a transaction that a move would only cut short.
-func (r *run) awaitNewTransaction() error {
-	d := r.db
-	d.mu.Lock()
-	resumed, err := d.resumed, d.roomForStream()
-	d.mu.Unlock()
-	if resumed == nil || err != nil {
-		return err
-	}
-	loop.Block()
-	select {
-	case <-resumed:
-		return nil
-	case <-time.After(time.Until(r.deadline())):
-		return ErrClosed
-	case <-r.ctx.Done():
-		return r.ctx.Err()
-	}
 }
 
 // A queuedRun is a request that proceeds once it has the write turn, perhaps on another goroutine.

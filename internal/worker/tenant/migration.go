@@ -236,7 +236,11 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 		if err := t.serveMeanwhile(ctx, queryOf(s), at); err != nil {
 			return err
 		}
-		if err := plan.Advance(queryOf(s), s.Exec, at); err != nil || s.Changed() {
+		exec := s.ExecLeniently
+		if plan.Steps[at.Level].Strict {
+			exec = s.Exec
+		}
+		if err := plan.Advance(queryOf(s), exec, at); err != nil || s.Changed() {
 			return err
 		}
 		return t.noteProgress(d, plan.Took(at)(t.tenure.Last()+1)) // it was listed already, and changed no page

@@ -13,10 +13,12 @@ import (
 type Names struct {
 	conn       Conn
 	exempt     map[string]bool // the definitions that it can't affect, or that had strings already; nil if it takes nothing away
-	threatened bool            // there are others
+	threatened bool            // there are others, or some that may need a mark
 	// Those that didn't compile beforehand may have had strings or not. So only the words count there that may name what goes.
 	broken map[string]bool
 	going  func(word string) bool
+	// Those that had strings may no longer show it afterwards, and then get the mark [hadText].
+	withText map[Definition]bool
 }
 
 // A Definition is a view's or a trigger's row of sqlite_schema.
@@ -36,7 +38,7 @@ func WatchNames(conn Conn, script []byte) (Names, error) {
 	if len(going) == 0 {
 		return n, nil
 	}
-	n.exempt, n.broken = map[string]bool{}, map[string]bool{}
+	n.exempt, n.broken, n.withText = map[string]bool{}, map[string]bool{}, map[Definition]bool{}
 	if s.value(`SELECT 1 FROM main.sqlite_schema WHERE type IN ('view', 'trigger') AND instr(sql, '"')`) == "" {
 		return n, s.err
 	}
@@ -49,9 +51,12 @@ func WatchNames(conn Conn, script []byte) (Names, error) {
 			continue // or nothing could drop it
 		}
 		judged, err := JudgeQuotes(conn, []byte(d.SQL))
-		if _, hasText := QuotedText(err); err != nil && !hasText {
+		switch _, hasText := QuotedText(err); {
+		case hasText:
+			n.withText[d], n.threatened = true, true
+		case err != nil:
 			return n, err
-		} else if err == nil {
+		case string(judged) == d.SQL || withoutTextMark(d.SQL) == d.SQL:
 			n.exempt[d.String()], n.threatened = false, n.threatened || QuotesWords(d.SQL)
 			if string(judged) != d.SQL {
 				n.broken[d.String()] = true
@@ -148,6 +153,14 @@ func (n Names) Threatened() bool { return n.threatened }
 func (n Names) Check() (requoted []Definition, _ error) {
 	s := steps{conn: n.conn}
 	for _, d := range s.definitions("") {
+		if n.withText[d] {
+			judged, err := JudgeQuotes(n.conn, []byte(d.SQL))
+			if _, hasText := QuotedText(err); err != nil && !hasText {
+				return nil, err
+			} else if err == nil && string(judged) != d.SQL {
+				requoted = append(requoted, Definition{d.Type, d.Name, withTextMark(d.SQL)})
+			}
+		}
 		if n.exempt[d.String()] {
 			continue
 		}
@@ -167,4 +180,32 @@ func (n Names) Check() (requoted []Definition, _ error) {
 		}
 	}
 	return requoted, s.err
+}
+
+// A NameSet has names of tables.
+type NameSet map[string]bool
+
+// With adds one, and returns the set, which may have been nil.
+func (s NameSet) With(table string) NameSet {
+	if s == nil {
+		s = NameSet{}
+	}
+	s[fold(table)] = true
+	return s
+}
+
+// MayTake says whether a statement may give one of the names to something. A virtual table makes others, which it doesn't name.
+func (s NameSet) MayTake(stmt []byte) bool {
+	if sqltext.Starts(stmt, "alter") || sqltext.Starts(stmt, "create", "virtual") {
+		return true
+	}
+	if !sqltext.Starts(stmt, "create") {
+		return false
+	}
+	for t := range scan(string(stmt)) {
+		if s[fold(t.name())] || t.is("(", "as") {
+			return s[fold(t.name())]
+		}
+	}
+	return false
 }

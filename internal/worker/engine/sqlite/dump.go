@@ -69,7 +69,7 @@ func (c *Conn) declareVirtualTable(quoted []byte) error {
 	if err := c.refuseTaken(ownf(`SELECT name FROM main.sqlite_schema WHERE type <> 'trigger' AND name = %s COLLATE NOCASE`, s.virtualTable)); err != nil {
 		return err
 	}
-	c.guard.declared = true
+	c.guard.declared = c.guard.declared.With(s.virtualTable)
 	// The view makes SQLite raise the schema's cookie.
 	return c.define(ownf(`
 		CREATE VIEW %[1]s AS SELECT 1; DROP VIEW %[1]s; PRAGMA writable_schema = ON;
@@ -87,7 +87,7 @@ func (c *Conn) refuseTaken(query ownSQL) error {
 
 // keepingDeclared wraps a statement that defines something, so that it can't take the name of a table which SQLite doesn't see yet.
 func (c *Conn) keepingDeclared(sql []byte, run func() (hrana.Effect, error)) func() (hrana.Effect, error) {
-	if stmt := sqltext.First(sql); !c.guard.declared || !sqltext.Starts(stmt, "create") && !sqltext.Starts(stmt, "alter") {
+	if c.guard.declared == nil || !c.guard.declared.MayTake(sqltext.First(sql)) {
 		return run
 	}
 	return func() (hrana.Effect, error) {
@@ -104,10 +104,10 @@ func (c *Conn) keepingDeclared(sql []byte, run func() (hrana.Effect, error)) fun
 
 // seeDeclared follows a COMMIT, which ends a dump.
 func (c *Conn) seeDeclared() error {
-	if !c.guard.declared || c.InTransaction() {
+	if c.guard.declared == nil || c.InTransaction() {
 		return nil
 	}
-	c.guard.declared = false
+	c.guard.declared = nil
 	return c.exec(`PRAGMA writable_schema = RESET`)
 }
 

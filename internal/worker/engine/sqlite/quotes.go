@@ -19,6 +19,16 @@ func (c *Conn) AllowQuoted(q core.Quoting) (end func()) {
 	return func() { c.quoting = was }
 }
 
+// maxJudgedLater bounds the memory for [Conn.JudgeLater]. Further definitions fail only when they are used.
+const maxJudgedLater = 1000
+
+// JudgeLater applies to c's statements until the result is called. A view or a trigger that precedes its table is noted in
+// early. If it has a string in double quotes, the statement that brings its table fails, where it would leave it broken.
+func (c *Conn) JudgeLater(early map[string]bool) (end func()) {
+	c.guard.dumped = early
+	return func() { c.guard.dumped = nil }
+}
+
 // judgeQuotes returns the step to run in place of one that may define something: see [alter.JudgeQuotes].
 func (c *Conn) judgeQuotes(step *hrana.Step) (*hrana.Step, error) {
 	if c.quoting != core.TextInSchema || !alter.StoresExpressions(step.SQL.Text) {
@@ -27,6 +37,11 @@ func (c *Conn) judgeQuotes(step *hrana.Step) (*hrana.Step, error) {
 	judged := *step
 	var err error
 	judged.SQL.Text, err = alter.JudgeQuotes(c.runText, step.SQL.Text)
+	if c.guard.dumped != nil && err == nil && len(c.guard.dumped) < maxJudgedLater {
+		if id := alter.Unjudged(judged.SQL.Text); id != "" {
+			c.guard.dumped[id] = true
+		}
+	}
 	return &judged, err
 }
 
@@ -61,7 +76,7 @@ func (c *Conn) KeepingNames(stmt []byte, watched bool, run func() (hrana.Effect,
 // restoreQuotes goes on while it finds any, since a view may name a column that another has only by its own text.
 func (c *Conn) restoreQuotes() error {
 	for {
-		restored, err := alter.Restored(c.runText)
+		restored, err := alter.Restored(c.runText, c.guard.dumped)
 		if err = c.rewrite(restored, err); err != nil || len(restored) == 0 {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
@@ -17,8 +18,10 @@ type guard struct {
 	usedTemp  bool // something was created in the temporary database
 	hasTemp   bool // the temporary database isn't empty, or wasn't at some time in the open transaction
 	tuned     bool // FTS5 has taken a setting, which it keeps even after a rollback
-	declared  bool // sqlite_schema may have a dump's virtual table that SQLite doesn't see yet
 	ownsFixes bool // the open transaction may change [FixTables], as when it has made every table
+
+	declared alter.NameSet   // a dump's virtual tables, which sqlite_schema may have though SQLite doesn't see them yet
+	dumped   map[string]bool // see [Conn.JudgeLater]
 }
 
 var (

@@ -50,6 +50,8 @@ type Step struct {
 	Was []string `json:"was,omitempty"`
 	// Amendments counts the changes of its SQL, since the cluster reached [level.Third].
 	Amendments int `json:"amendments,omitempty"`
+	// Strict says that its SQL was stored at [level.Third] or later, and so never passes for a dump with strings in double quotes.
+	Strict bool `json:"strict,omitempty"`
 	// Promised has the step's earlier terms, until somebody may be told that no open tenant waits for the present ones.
 	Promised *terms `json:"promised,omitempty"`
 	// Expected has the tenants to which it was ever promised, as of the plan's last revision. Nil is nobody.
@@ -162,7 +164,10 @@ func (p *Plan) add(m api.Migration) (err error) {
 				"If the file was renamed, give it its old name; if it should run again, add a comment to it", m.Name, old.Name)
 		}
 	}
-	p.Steps = append(p.Steps, Step{Migration: m, Promised: &terms{Paused: true}})
+	if err := checkRunsAlike(m.SQL); err != nil {
+		return err
+	}
+	p.Steps = append(p.Steps, Step{Migration: m, Strict: level.Has(level.Third), Promised: &terms{Paused: true}})
 	return nil
 }
 
@@ -176,9 +181,27 @@ func (p *Plan) Amendments(steps int) (n int) {
 
 func (s *Step) amend(sql string) {
 	if !sameText(s.SQL, sql) && level.Has(level.Third) {
-		s.Amendments++
+		s.Amendments, s.Strict = s.Amendments+1, true
 	}
 	s.Was, s.SQL, s.Attempt = s.traits(), sql, s.Attempt+1
+}
+
+// checkRunsAlike refuses new SQL in which release 0.4.0 would read a wrong name as text, while a node may run that release.
+func checkRunsAlike(sql string) error {
+	keysSet, opened := false, false
+	for stmt, rest := sqltext.Cut([]byte(sql)); stmt != nil; stmt, rest = sqltext.Cut(rest) {
+		pragma, sets := sqltext.PragmaOf(stmt)
+		switch text := string(bytes.TrimRight(sqltext.TrimStart(stmt), "; \t\r\n")); {
+		case sets && pragma == "foreign_keys":
+			keysSet = true
+		case text == sqltext.DumpDeferral, text == sqltext.DumpBegin && keysSet:
+			opened = true
+		case opened && sqltext.Classify(stmt) == sqltext.Define && strings.Contains(text, `"`):
+			return level.Need(level.Third.Stamp(), "a migration with double quotes that opens as a dump does "+
+				"(with BEGIN TRANSACTION in place of BEGIN, or defer_foreign_keys=TRUE in place of ON)")
+		}
+	}
+	return nil
 }
 
 // sameAs says why the step's SQL isn't the given, if it isn't.

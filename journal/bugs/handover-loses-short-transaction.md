@@ -1,0 +1,12 @@
+# A clean stop or a move rolls back a transaction that has only just begun
+
+Status: fixed
+Area: transactions
+Severity: refusal
+
+**Found** by an independent tester (a model). In a rolling restart, read-only and concurrent transactions got `STREAM_EXPIRED` 16 to 170 ms after their `BEGIN`.
+
+**Cause.** `Database.Drain` waited for the streams that were in a transaction. A transaction gets its stream only at the end of its first request, so one without the write turn was neither held back nor waited for.
+
+**Fix.** A request that means to leave a transaction open is counted from its admission, under the mutex that `Drain` takes to hold back others. That costs one more lock.
+`TestDrainWaitsForATransactionInItsFirstRequest` shows it.
