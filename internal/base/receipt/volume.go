@@ -117,6 +117,23 @@ func (b *Book) loadMissing(ctx context.Context, volumes []*volume, missing []int
 	return buckets, loads.Wait()
 }
 
+// ReadAhead reads the tables that the book lacks, so that the search for a new key needs no storage.
+func (b *Book) ReadAhead(ctx context.Context, now Time) error {
+	var volumes []*volume
+	var missing []int
+	b.mu.Lock()
+	for _, s := range b.shelves() {
+		for i := range s.volumes {
+			if v := &s.volumes[i]; v.table.Load() == nil && !s.expired(v.at, v.stamp, b.lifetime(now)) {
+				volumes, missing = append(volumes, v), append(missing, len(volumes))
+			}
+		}
+	}
+	b.mu.Unlock()
+	_, err := b.loadMissing(ctx, volumes, missing, 0)
+	return err
+}
+
 // usualVolumes is room enough for a tenant at its quota.
 const usualVolumes = 128
 

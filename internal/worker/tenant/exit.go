@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/loop"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/receipt"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/replication"
 )
@@ -99,7 +100,12 @@ func (a *attempt) leave(out outcome, err error) {
 	}
 }
 
+// recipient returns who may finish the answer's wait. Nobody can once the tenure has ended, and the request is then sent again.
+// So the writer does it all if the tenant is about to move, or if no receipt could repeat the answer.
 func (a *attempt) recipient() replication.Recipient {
+	if a.t.moving.Load() || len(a.held.answer.Body) > receipt.MaxAnswer/2 { // packing may lengthen it
+		return replication.Recipient{}
+	}
 	return replication.Recipient{Worker: a.Sender, Offer: a.Offer}
 }
 

@@ -107,6 +107,7 @@ type Host struct {
 	keys                   *stash.Stash
 
 	reading           *pace.Gate // of tenants' data
+	keysAhead         *pace.Gate // see [tenant.readKeysAhead]
 	cramped           semaphore  // held by a migration that has been refused room, while it tries again
 	arrivals          *arrivals
 	chores, migrating *queue
@@ -139,6 +140,7 @@ func New(cfg Config) *Host {
 		slow:      slowlog.New(cfg.Logger, "slow request at its writer"),
 		started:   time.Now(),
 		reading:   pace.NewGate(pace.Config{Limits: pace.Fixed(openWidth)}),
+		keysAhead: pace.NewGate(pace.Config{Limits: pace.Fixed(readAheadWidth)}),
 		arrivals:  newArrivals(threads.Cores()),
 		cramped:   make(semaphore, 1),
 		chores:    newQueue(pace.NewGate(pace.Config{Limits: choreLimits, Overdue: chorePatience}), (*tenant).tend),

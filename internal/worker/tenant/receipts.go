@@ -24,6 +24,10 @@ const (
 	madeShare = 2
 	// worthSaving is the least that is worth a checkpoint before the tenant is open.
 	worthSaving = 1 << 20
+	// A tenant that has been open for readAheadAfter reads its stored keys' fingerprints, which a keyed write would
+	// otherwise ask of storage. So many tenants do that at once.
+	readAheadAfter, readAheadRetry = time.Second, 5 * time.Second
+	readAheadWidth                 = 8
 )
 
 // receiptClaims are a tenant's parts of the two pools.
@@ -111,6 +115,18 @@ func openBook(ctx context.Context, db *pages.DB) (*receipt.Book, error) {
 	return receipt.OpenBook(ctx, db.ReadSection)
 }
 
+// readKeysAhead lets the tenant commit keyed writes when storage is down.
+func (t *tenant) readKeysAhead() {
+	if ended(t.tenure) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(t.host.ctx, time.Minute)
+	defer cancel()
+	if d := t.data.Load(); d.book.ReadAhead(ctx, d.now()) != nil {
+		d.keysDue.set(t.host.now() + readAheadRetry)
+	}
+}
+
 // readReceipts opens the checkpoint's book, and adds the receipts of the log up to last. It shows each record to see.
 // The writer before may have had more room, so whatever doesn't fit is stored on the way.
 func (t *tenant) readReceipts(ctx context.Context, d *data, last lease.TXID, see func(record)) (err error) {
@@ -118,6 +134,9 @@ func (t *tenant) readReceipts(ctx context.Context, d *data, last lease.TXID, see
 		return err
 	}
 	d.book.KeepWith(t.host.keys.For(t.name))
+	if slices.Contains(d.db.Sections(), receipt.IndexSection) {
+		d.keysDue.set(t.host.now() + readAheadAfter)
+	}
 	err = t.records(d.booked, last, func(txid lease.TXID, r record) error {
 		see(r)
 		d.book.Add(txid, r.receipt, d.now())

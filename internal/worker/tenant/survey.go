@@ -11,6 +11,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/pulse"
 )
 
@@ -103,6 +104,10 @@ func (h *Host) survey(now, elapsed time.Duration) {
 		}
 		if d := t.data.Load(); d != nil {
 			d.sql.DropEarlier()
+			if due := d.keysDue.get(); due != 0 && due <= now {
+				d.keysDue.set(0)
+				h.keysAhead.Go(pace.Work{}, t.readKeysAhead)
+			}
 			if t.contention.sample(d.sql.TakeContention(), elapsed, weight) && len(load.Contended) < maxContended {
 				load.Contended = append(load.Contended, t.name)
 			}

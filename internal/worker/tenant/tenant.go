@@ -69,6 +69,7 @@ type data struct {
 	db        *pages.DB
 	sql       *engine.Database
 	book      *receipt.Book
+	keysDue   moment // for [tenant.readKeysAhead]
 	opened    time.Time
 	clock     *clock.Clock
 	appending sync.Mutex   // keeps the log, the book, the pages and the settings in one order
