@@ -48,6 +48,7 @@ type conn struct {
 	lastCall uint32
 	calls    map[uint32]*call    // ours, awaiting replies
 	requests map[uint32]*Request // the peer's, being handled
+	streamed time.Time           // when the last reply in chunks ended
 }
 
 func newConn(l *link) *conn {

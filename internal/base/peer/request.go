@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"paddock/internal/base/buffer"
 )
@@ -22,6 +23,7 @@ type Request struct {
 
 	conn    *conn
 	id      uint32
+	kind    Kind
 	handler func(*Request) error
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -153,6 +155,9 @@ func (r *Request) send(typ frameType, parts ...[]byte) error {
 	}
 	if typ != frameChunk {
 		delete(c.requests, r.id)
+		if r.credited != nil {
+			c.streamed = time.Now()
+		}
 	}
 	return err
 }
@@ -191,7 +196,7 @@ func (c *conn) register(r *Request, k Kind, served bool) bool {
 	case len(c.requests) >= maxRequests:
 		reason = fmt.Appendf(nil, "it is handling %d calls from this node already", maxRequests)
 	default:
-		c.requests[r.id] = r
+		c.requests[r.id], r.kind = r, k
 		return true
 	}
 	c.enqueue(header{typ: frameReject, call: r.id}, reason)
