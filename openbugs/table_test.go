@@ -26,9 +26,8 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"inserts-wait-long-without-storage": "it was seen once, under random faults",
-	"long-runs-stall":                   "it needs twelve minutes of load on eight cores",
-	"lagging-machines-stall-tenants":    "it was seen only on fleets of many machines",
-	"silent-zone-overloads-survivors":   "it was seen only on 30 busy machines",
-	"heavy-work-passes-memory":          "it was seen only in a minute of heavy load on six cores",
+	"long-runs-stall":                 "it needs twelve minutes of load on eight cores",
+	"lagging-machines-stall-tenants":  "it was seen only on fleets of many machines",
+	"silent-zone-overloads-survivors": "it was seen only on 30 busy machines",
+	"heavy-work-passes-memory":        "it was seen only in a minute of heavy load on six cores",
 }

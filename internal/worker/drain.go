@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/peer"
 	"paddock/internal/cluster"
 )
 
@@ -55,9 +56,17 @@ func (w *worker) live(ctx context.Context) error {
 				}
 			})
 			w.drain(handover)
+			w.finishForwarded(handover)
 			return nil
 		}
 	}
+}
+
+// finishForwarded gives the requests that came through other workers as long as the worker's own will get.
+func (w *worker) finishForwarded(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, requestsWait)
+	defer cancel()
+	w.node.Peers().Finish(ctx, peer.Forward, peer.ForwardBulk)
 }
 
 // nowhereToGo says whether neither a worker nor storage could take this worker's tenants. That happens when all hosts stop at once,

@@ -8,5 +8,5 @@ Severity: refusal
 
 **Cause.** A stopping worker waited only for its own clients' requests.
 
-**Fix.** It also waits for those that other workers have forwarded, within the same 10 s. Closing a connection drops what is still queued, so after a long reply it makes one more round trip on that connection.
+**Fix.** It also waits for those that other workers have forwarded, for up to 10 s of the handover's 25. Closing a connection drops what is still queued, so after a long reply it makes one more round trip on that connection.
 `TestAStoppingWorkerFinishesAForwardedAnswer` shows it.

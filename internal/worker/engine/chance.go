@@ -103,12 +103,12 @@ var errNumbering = sqlite.Imposed("SQLITE_BUSY", "database is locked: other tran
 const numberingCheck = 100 * time.Millisecond
 
 // awaitNumbering waits for the statement of another transaction that is adding rows. That one may need this one's core.
-// All such waits of a request share the time that it had left when its SQL began.
+// All such waits, and the long ones for storage, share the time that the request had left when its SQL began.
 func (r *run) awaitNumbering() error {
 	r.req.task.Pause()
 	start := r.engine.now()
-	left := max(time.Until(r.deadline())+start-r.meteredAt, numberingCheck) - r.numberingWait
-	defer func() { r.numberingWait += r.engine.now() - start }()
+	left := max(time.Until(r.deadline())+start-r.meteredAt, numberingCheck) - r.req.Delay()
+	defer func() { r.req.Delayed(r.engine.now() - start) }()
 	return r.offTheClock(func() error {
 		for end := start + min(left, blockingIdle); r.engine.now() < end; {
 			select {

@@ -15,7 +15,7 @@ type meter struct {
 	offLoop   bool  // it has let the loop go on without it
 	inherited int64 // the memory that its connection came with, which the pool had counted
 
-	meteredAt, numberingWait time.Duration // see [run.awaitNumbering]
+	meteredAt time.Duration // when its SQL began
 
 	answerClaimed int   // the answer's size at its last claim
 	fullAt        int64 // its size when it first passed the limit

@@ -24,8 +24,6 @@ type stallContext struct {
 	timer *time.Timer // runs while there are any
 	since time.Time   // when the first of them began
 	over  bool        // the request is, and may have been reused
-
-	stalled time.Duration // the sum of the long waits that have ended
 }
 
 type cancellable struct {
@@ -63,7 +61,7 @@ const shortWait = time.Second
 // allowed returns how long the next wait may last. The long ones share the request's patience.
 func (s *stallContext) allowed() time.Duration {
 	patience := s.request.patience()
-	return max(patience-s.stalled, min(patience, shortWait))
+	return max(patience-s.request.sql.Delay(), min(patience, shortWait))
 }
 
 // waiting notes that a wait for storage begins or ends.
@@ -96,7 +94,7 @@ func (s *stallContext) waiting(begins bool) {
 func (s *stallContext) noteWait() {
 	waited := time.Since(s.since)
 	if waited > shortWait {
-		s.stalled += waited
+		s.request.sql.Delayed(waited)
 	}
 	s.request.sql.Waited(waited)
 	s.request.trace.storage.Add(int64(waited))

@@ -43,3 +43,11 @@ func TestLongWaitsForStorageShareThePatienceAndShortOnesAreFree(t *testing.T) {
 		}
 	})
 }
+
+func TestAWaitForRowIDsLeavesLessForStorage(t *testing.T) {
+	s := &stallContext{caller: t.Context(), request: &attempt{allowance: allowance{left: 9 * time.Second}}}
+	s.request.sql.Delayed(5 * time.Second)
+	if got := s.allowed(); got != 4*time.Second {
+		t.Errorf("storage may take %v", got)
+	}
+}
