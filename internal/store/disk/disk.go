@@ -1,5 +1,5 @@
 // Package disk is one store's directory: heads and the list of files in a Pebble database, and the
-// files' bytes in packs. They never enter the database, which can't erase on demand. docs/internals/storage.md describes the format.
+// files' bytes in packs. They never enter the database, which is slow to erase. docs/internals/storage.md describes the format.
 package disk
 
 import (
@@ -40,6 +40,7 @@ const (
 	smallFiles  Table = 'd' // FileKey: the file's bytes; only release 0.1 wrote it
 	holesToMake Table = 'u' // a pack and an offset, as eight big-endian bytes each: the size of a deleted file
 	unsearched  Table = 'p' // the same, for offset 0: nothing. A crash may have left unlisted files in the pack
+	toShred     Table = 'x' // a name, a zero byte and a head's version: the name. Its heads up to that one are still to be erased
 	identity    Table = 'v' // the directory's format and its owner, and what identity.go adds
 )
 
@@ -62,6 +63,7 @@ type Disk struct {
 	dir     string
 	log     *slog.Logger
 	db      *pebble.DB
+	indexFS indexFS
 	packs   packs
 	space   space
 	locks   [1024]sync.Mutex // by file; held while one is written or removed
@@ -112,11 +114,13 @@ func Open(dir, owner string, log *slog.Logger) (*Disk, error) {
 }
 
 func (d *Disk) options(log *slog.Logger) *pebble.Options {
+	d.indexFS.FS = vfs.Default
 	o := &pebble.Options{
+		FS:                          &d.indexFS,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   64 << 20,
 		MemTableSize:                16 << 20,
-		MemTableStopWritesThreshold: 4,
+		MemTableStopWritesThreshold: memTables,
 		L0StopWritesThreshold:       100, // slower reads are better than stalled claims
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      logger{log},

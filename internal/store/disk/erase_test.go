@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 )
 
@@ -75,6 +77,38 @@ func TestTheFirstReleasesSmallFilesLeaveTheIndex(t *testing.T) {
 	for i, content := range contents {
 		if files := storagetest.FilesWith(t, d.dir, content); len(files) > 0 {
 			t.Errorf("file %d is still in %v", i, files)
+		}
+	}
+}
+
+func TestADeletedTenantsSettingsLeaveTheIndex(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		d, err := Open(t.TempDir(), "a", slog.Default())
+		must(t, err)
+		secret := rand.Text()
+		publish := func(name string, deleted bool, settings string) {
+			old := d.State(name)
+			head := lease.Head{Version: lease.Version{Lease: old.Head.Lease + 1}, Tenant: lease.TenantID{1}, Deleted: deleted}
+			head.Settings = []byte(settings)
+			d.PutState(name, old, storage.State{Head: head})
+		}
+		for range 9 {
+			publish("other", false, string(storagetest.Bytes(100_000))) // so that a log's next use doesn't reach the secret
+			publish("t", false, secret)
+			must(t, d.db.Flush())
+		}
+		publish("t", false, secret)
+		publish("t", true, "")
+		if restarts {
+			d = reopen(t, d)
+		}
+		must(t, d.shred(t.Context()))
+		if !d.State("t").Head.Deleted || len(d.State("other").Head.Settings) != 100_000 {
+			t.Error("a head has changed")
+		}
+		must(t, d.Close())
+		if files := storagetest.FilesWith(t, d.dir, secret); len(files) > 0 {
+			t.Errorf("they are still in %v", files)
 		}
 	}
 }

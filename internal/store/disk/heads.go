@@ -40,6 +40,9 @@ func (d *Disk) PutState(name string, old, next storage.State) {
 		if next.Head.Version != old.Head.Version {
 			indexHead(b, name, next.Head)
 		}
+		if losesSettings(old.Head, next.Head) {
+			orderShredding(b, name, old.Head.Version)
+		}
 	})
 }
 

@@ -40,6 +40,7 @@ func (d *Disk) startHoles() {
 	var making sync.WaitGroup
 	d.stopHoles = func() { cancel(); making.Wait() }
 	d.holesOrdered.Store(true)
+	making.Go(func() { d.keepShredding(ctx) })
 	making.Go(func() {
 		for ctxtime.Sleep(ctx, holesEvery) {
 			if d.holesOrdered.Swap(false) {

@@ -9,13 +9,16 @@ package deleted
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
@@ -103,8 +106,33 @@ func records(key string, record, tombstone lease.Head) bool {
 // its leases again, and the records of the lost history remain.
 func (t Tenant) deletedBy(tombstone lease.Head) bool {
 	own := t.Head
-	return t.is(Tenant{Head: tombstone}) && bytes.Equal(own.Settings, tombstone.Settings) &&
+	return t.is(Tenant{Head: tombstone}) && bytes.Equal(digest(own.Settings), digest(tombstone.Settings)) &&
 		(own.Deleted || bytes.Equal(own.Manifest, tombstone.Manifest))
+}
+
+// digest returns enough of a tenant's settings to tell them from others. A digest is its own.
+func digest(settings []byte) []byte {
+	const size = 8
+	if len(settings) <= size {
+		return settings
+	}
+	sum := sha256.Sum256(settings)
+	return sum[:size]
+}
+
+// Emptied returns a tombstone or an ended record as it stays once it has been swept. The tenant's settings go, since a
+// migration's error in them may quote a row. If the tenant is kept, its record has them by then.
+func Emptied(name string, head lease.Head) lease.Head {
+	switch {
+	case IsKey(name):
+		if t, err := Read(name, head); err == nil && level.Has(level.Third) { // 0.4.0 would take it for another deletion's
+			head.Settings = encode(t.At, t.before, digest(t.Head.Settings))
+		}
+	case Pending(head):
+		head.Settings = nil
+	}
+	head.Manifest = nil
+	return head
 }
 
 func encode(at time.Time, before lease.Number, settings []byte) []byte {
@@ -114,7 +142,7 @@ func encode(at time.Time, before lease.Number, settings []byte) []byte {
 // Read decodes a record, which may be one that has been ended.
 func Read(key string, record lease.Head) (Tenant, error) {
 	t := Tenant{Head: record}
-	t.Name, _, _ = strings.Cut(strings.TrimPrefix(key, Prefix), ".")
+	t.Name = strings.TrimPrefix(strings.TrimSuffix(key, path.Ext(key)), Prefix) // a template's name has dots
 	r := wire.NewReader(record.Settings)
 	r.Version("a deleted tenant's record", format)
 	t.At, t.before, t.Head.Settings = time.Unix(r.Int(), 0), lease.Number(r.Uint()), r.Bytes()

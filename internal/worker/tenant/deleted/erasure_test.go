@@ -1,6 +1,7 @@
 package deleted_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/pages"
@@ -178,5 +180,48 @@ func TestAJanitorThatMissedARaiseOfTheRetentionErasesNothing(t *testing.T) {
 		s.janitor.Reread = func(context.Context) error { known = retention; return nil }
 		s.wait(2 * time.Minute)
 		s.check()
+	})
+}
+
+func TestARecordKnowsANameThatHasDots(t *testing.T) {
+	const template = ".template.books"
+	s := newStory(t)
+	s.must(deleted.Outlast(s.Context(), s.storage, template, lease.Head{Version: lease.Version{Lease: 2}, Deleted: true}, time.Now()))
+	key := deleted.Tenant{Name: template, Head: lease.Head{Born: 1}}.Key()
+	state, err := s.storage.Read(s.Context(), key)
+	s.must(err)
+	if record, err := deleted.Read(key, state.Head); err != nil || record.Name != template {
+		t.Errorf("it is the record of %q: %v", record.Name, err)
+	}
+}
+
+func TestAPurgeLeavesNoSettingsInAnyHead(t *testing.T) {
+	before := level.Own
+	level.Own = level.NewTracker(before.Range)
+	t.Cleanup(func() { level.Own = before })
+	level.Saw(level.Third)
+	tell(t, func(s *story) {
+		quoted := []byte("can't convert the account number 49817263549817263540917")
+		_, err := storage.Update(s.Context(), s.storage, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+			head.Settings = quoted
+			return head, nil
+		})
+		s.must(err)
+		s.delete(true)
+		pending, err := s.storage.Read(s.Context(), name)
+		s.must(err)
+		s.wait(time.Minute)
+		kept := s.records()[0]
+		if !bytes.Equal(kept.Head.Settings, quoted) {
+			s.Fatalf("the kept tenant has the settings %q", kept.Head.Settings)
+		}
+		s.purgeOldest()
+		s.wait(10 * time.Second)
+		s.must(deleted.Keep(s.Context(), s.storage, name, pending.Head, time.Now())) // by a worker that was paused
+		for _, key := range []string{name, kept.Key()} {
+			if state, err := s.storage.Read(s.Context(), key); err != nil || bytes.Contains(state.Head.Settings, quoted) {
+				s.Errorf("%s has %q: %v", key, state.Head.Settings, err)
+			}
+		}
 	})
 }

@@ -148,7 +148,7 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 		return err
 	}
 	if head.Deleted {
-		head.Manifest = nil // it has a record of its own now, if it is kept
+		head = deleted.Emptied(name, head)
 	}
 	head.Seq++
 	return j.Storage.Publish(ctx, name, head)
