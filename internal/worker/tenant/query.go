@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/feed/commits"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/query/job"
 	"paddock/internal/worker/tenant/cold"
@@ -59,10 +60,11 @@ func (a *attempt) query(ctx context.Context) (answer call.Answer, err error) {
 	return answer, nil
 }
 
-// findsAsleep says whether a query would wake a tenant which its sender took for open.
+// findsAsleep says whether a query or a tail would wake a tenant which its sender took for open.
 func (a *attempt) findsAsleep(ctx context.Context) bool {
 	var order job.Order
-	if json.Unmarshal(a.Body, &order) != nil || !order.IfOpen {
+	ifOpen := a.Op == call.Query && json.Unmarshal(a.Body, &order) == nil && order.IfOpen || a.Op == call.Tail && commits.IfOpen(a.Body)
+	if !ifOpen {
 		return false
 	}
 	state, err := a.host.cfg.Storage.Read(ctx, a.Tenant)

@@ -150,7 +150,7 @@ func (a *attempt) wake(ctx context.Context) (err error) {
 		if route, moved := h.successors.Load(a.Tenant); moved {
 			return call.Elsewhere(*route.(*lease.Route))
 		}
-		if a.Op == call.Query && a.findsAsleep(ctx) {
+		if a.findsAsleep(ctx) {
 			return job.ErrAsleep
 		}
 		if err := arrival.awaitPlace(ctx); err != nil {
