@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 
 	"paddock/internal/base/sqltext"
@@ -23,6 +24,12 @@ func (r *run) chunkBytes() int64 {
 
 var errNotAsForeseen = fmt.Errorf("%w: a BEGIN, COMMIT or ROLLBACK of this cursor failed or was skipped after its baton was sent, "+
 	"so its transaction is rolled back; start a new stream", ErrBadRequest)
+
+// ErrReaderLeft is for [Request.Flush] to return if the client stops reading after it was sent the baton. Its
+// transaction then goes on, unless the rest of the cursor would have begun or ended one.
+var ErrReaderLeft = errors.New("the cursor was closed before its end")
+
+var errCursorClosed = sqlite.NewError("SQLITE_INTERRUPT", ErrReaderLeft.Error())
 
 // A forecast says from which of a cursor's steps on its plan tells what will become of the stream. It counts them from 1.
 type forecast struct {
@@ -93,6 +100,9 @@ func (r *run) flush() error {
 			r.stream.sending.Store(true)
 		}
 		err = r.whileNotReading(func() error { return r.req.Flush(chunk, r.basis()) })
+		if errors.Is(err, ErrReaderLeft) && r.open() && r.forecast.boundary < r.stepNumber() {
+			return errCursorClosed // all that is left of the cursor only reads
+		}
 		r.largeChunks = r.req.LargeChunks && r.kept.Share(r.cursorMemory(largeChunk)) == nil // speed is no reason to overdraw
 		return err
 	})

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -28,4 +29,21 @@ func (p *slowParts) Write(b []byte) (int, error) {
 	p.count, p.bytes = p.count+1, p.bytes+len(b)
 	p.f.storage.afterRead.Store("a", func() { time.Sleep(2 * slowProof) })
 	return len(b), nil
+}
+
+func TestACursorThatIsClosedEarlyKeepsItsTransaction(t *testing.T) {
+	f := newFleet(t, 1, Config{})
+	f.create("a")
+	f.sql("a", "CREATE TABLE paid(n)")
+	for _, begin := range []string{"BEGIN", "BEGIN CONCURRENT"} {
+		begun := parse(must(f.send(request("a", call.PipelineV2, pipeline("", false, begin)))))
+		answer := must(f.send(request("a", call.Cursor,
+			`{"baton":"`+begun.Baton+`","batch":{"steps":[{"stmt":{"sql":"SELECT zeroblob(12000) FROM generate_series(1, 256)"}}]}}`)))
+		head, _, _ := bytes.Cut(answer.Body, []byte("\n"))
+		baton := parse(call.Answer{Body: head}).Baton
+		answer.Abandon()
+		must(f.send(request("a", call.PipelineV2, pipeline(baton, true, "INSERT INTO paid VALUES (1)", "COMMIT"))))
+		f.expect("a", "SELECT count(*) FROM paid", "1")
+		f.sql("a", "DELETE FROM paid")
+	}
 }

@@ -77,10 +77,12 @@ func (c *coroutine) next() (outcome, error) {
 func (a *attempt) cursor(ctx context.Context) (outcome, error) {
 	body, c := bytes.Clone(a.Body), new(coroutine)
 	c.pull, c.stop = iter.Pull2(func(yield func(outcome, error) bool) {
+		unread := errNoReader
 		last, err := a.pipeline(ctx, body, nil, func(chunk []byte, basis engine.Basis) error {
 			if !yield(a.outcomeOf(chunk, basis), nil) {
-				return errNoReader
+				return unread
 			}
+			unread = engine.ErrReaderLeft // the first part has left
 			return nil
 		})
 		c.ended = true
