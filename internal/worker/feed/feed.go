@@ -46,6 +46,8 @@ type Feeds struct {
 
 	ofRows, ofTenants, ofPages counts
 
+	outsize sync.Map // by tenant: the follower that may pass its share
+
 	mu     sync.Mutex
 	parked []*follower // the latest last
 }

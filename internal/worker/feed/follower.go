@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// followerBytes is about what a follower holds beside its differ: its stream's buffers, a piece of the log, and its schema.
+	// followerBytes is about what a follower holds beside its differ: its stream's buffers, and a piece of the log.
 	followerBytes = 96 << 10
 	// To start a follower costs as much as hundreds of commits. So between two polls, up to maxParked are kept for parkFor.
 	maxParked = 256
@@ -29,6 +29,7 @@ type follower struct {
 	reader *commits.Reader
 	memory *admit.Claim
 	expiry *time.Timer // while it is parked
+	yield  func()      // gives up its place, if it is the one that may pass its tenant's share
 
 	differ *rows.Differ // for rows
 
@@ -54,7 +55,40 @@ func (f *Feeds) follow(ctx context.Context, tenant string, open func() (*commits
 	return w, nil
 }
 
+// grow raises a follower's claim. One of a tenant's followers may pass its share, so that no tenant is too large to be followed.
+func (f *Feeds) grow(tenant string, w *follower, bytes int64) error {
+	if w.memory.Share(bytes) == nil {
+		return nil
+	}
+	f.closeParked(w.reader.Position().ID)
+	err := w.memory.Share(bytes)
+	if err == nil {
+		return nil
+	}
+	if first, _ := f.outsize.LoadOrStore(tenant, w); first != w {
+		return err
+	}
+	w.yield = func() { f.outsize.CompareAndDelete(tenant, w) }
+	return w.memory.Stretch(bytes)
+}
+
+// closeParked ends those of a tenant's followers that nobody uses.
+func (f *Feeds) closeParked(id lease.TenantID) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.parked = slices.DeleteFunc(f.parked, func(w *follower) bool {
+		if w.reader.Position().ID != id || !w.expiry.Stop() {
+			return false
+		}
+		w.close()
+		return true
+	})
+}
+
 func (w *follower) close() {
+	if w.yield != nil {
+		w.yield()
+	}
 	w.reader.Close()
 	w.memory.Release()
 }

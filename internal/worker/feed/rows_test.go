@@ -185,6 +185,7 @@ func (c content) ReadAt(_ context.Context, p []byte, offset int64) (int, error) 
 type unmetered struct{}
 
 func (unmetered) Read() error      { return nil }
+func (unmetered) Keep(int64) error { return nil }
 func (unmetered) Hold(int64) error { return nil }
 
 // diffDamaged goes from a sound file to one with damage, and back.

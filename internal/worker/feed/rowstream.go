@@ -137,6 +137,12 @@ func (s *rowStream) Hold(bytes int64) error {
 	return s.rows.Await(bytes, pace.MaxWait, s.ctx.Err)
 }
 
+// Keep is a [rows.Meter]'s.
+func (s *rowStream) Keep(bytes int64) error {
+	s.rows.Release()
+	return s.feeds.grow(s.tenant, s.follower, followerBytes+bytes)
+}
+
 // pause lets others have a turn, and sends what is ready meanwhile. So a slow caller holds no place at the gate.
 func (s *rowStream) pause() error {
 	s.leave()

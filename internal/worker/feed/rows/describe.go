@@ -13,6 +13,7 @@ import (
 
 	"paddock/internal/base/hint"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages/sqlitefile"
 )
@@ -20,7 +21,10 @@ import (
 // The layouts of so many tables are remembered, if their SQL has no more bytes than this.
 const knownLayouts, knownSQL = 2048, 8 << 10
 
-// A Describer asks SQLite how tables are laid out, so that no SQL is parsed here. Tenants mostly have the same
+// A schema that SQLite has parsed takes about as much memory as a row of so many times its size.
+const parsedTimes = 4
+
+// A Describer asks SQLite how tables are laid out, so that no column's SQL is parsed here. Tenants mostly have the same
 // tables, so it seldom has to. It is safe for concurrent use.
 type Describer struct {
 	engine *engine.Engine
@@ -51,9 +55,9 @@ type query = func(sql string) ([][]any, error)
 func quote(name string) string { return "'" + strings.ReplaceAll(name, "'", "''") + "'" }
 
 // describe gives each of a file's tables its layout.
-func (d *Describer) describe(f *file, tables []*Object) error {
+func (d *Describer) describe(f *file, s *schema) error {
 	var unknown []*Object
-	for _, t := range tables {
+	for _, t := range s.tables {
 		if t.layout, _ = d.known.Get(f.originOf(t)); t.layout == nil {
 			unknown = append(unknown, t)
 		}
@@ -61,10 +65,13 @@ func (d *Describer) describe(f *file, tables []*Object) error {
 	if len(unknown) == 0 {
 		return nil
 	}
+	if err := f.meter.Hold(parsedTimes * s.bytes); err != nil {
+		return err
+	}
 	var defaults []declared
 	_, err := d.engine.Edit(f.ctx, f.whole(), func(ask query) (err error) {
 		for i := 0; i < len(unknown) && err == nil; i++ {
-			unknown[i].layout, err = readLayout(ask, unknown[i].Name, &defaults)
+			unknown[i].layout, err = readLayout(ask, unknown[i], &defaults)
 		}
 		return err
 	})
@@ -87,15 +94,15 @@ type declared struct {
 	affinity, expr string
 }
 
-func readLayout(ask query, table string, defaults *[]declared) (*layout, error) {
+func readLayout(ask query, t *Object, defaults *[]declared) (*layout, error) {
+	table, strict := t.Name, isStrict([]byte(t.SQL))
 	columns, err1 := ask("PRAGMA table_xinfo(" + quote(table) + ")")
 	clustered, err2 := ask("PRAGMA index_xinfo(" + quote(table) + ")") // which is empty if it has rowids
 	indexes, err3 := ask("PRAGMA index_list(" + quote(table) + ")")
-	listed, err4 := ask("PRAGMA table_list(" + quote(table) + ")")
-	if err := errors.Join(err1, err2, err3, err4); err != nil {
+	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, fmt.Errorf("describe the table %q: %w", table, err)
 	}
-	if len(listed) == 0 {
+	if len(columns) == 0 {
 		return nil, fmt.Errorf("%w: SQLite doesn't know the table %q", sqlitefile.ErrDamaged, table)
 	}
 	const virtual = 2
@@ -105,7 +112,7 @@ func readLayout(ask query, table string, defaults *[]declared) (*layout, error) 
 		if number(c[6]) == virtual {
 			continue
 		}
-		at, kind := len(l.Columns), affinity(text(c[2]), number(listed[0][5]) != 0)
+		at, kind := len(l.Columns), affinity(text(c[2]), strict)
 		name, _ := json.Marshal(text(c[1]))
 		l.Columns = append(l.Columns, Column{Name: text(c[1]), JSON: string(name), real: kind == "REAL"})
 		if places[number(c[0])] = at; len(clustered) == 0 {
@@ -130,6 +137,16 @@ func readLayout(ask query, table string, defaults *[]declared) (*layout, error) 
 		l.alias = key[1]
 	}
 	return l, nil
+}
+
+// isStrict looks at the options that follow a table's definition. PRAGMA table_list would tell, but it compiles every view.
+func isStrict(sql []byte) (strict bool) {
+	for len(sql) > 0 {
+		n, _ := sqltext.Piece(sql)
+		strict = strict && sql[0] != ')' || bytes.EqualFold(sql[:n], []byte("strict"))
+		sql = sql[n:]
+	}
+	return strict
 }
 
 // affinity follows https://sqlite.org/datatype3.html.

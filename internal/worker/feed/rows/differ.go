@@ -29,7 +29,8 @@ type Event struct {
 // A Meter is told of a diff's work, and may pause or end it.
 type Meter interface {
 	Read() error            // comes before each page
-	Hold(bytes int64) error // comes before a long row is put together
+	Hold(bytes int64) error // comes before a long row is put together, or SQLite reads the schema
+	Keep(bytes int64) error // says how much the differ needs from now on, and that it has let go of what it held
 }
 
 // A Differ follows one tenant from commit to commit. It is of no use after an error.
@@ -54,12 +55,21 @@ type row struct {
 func NewDiffer(describer *Describer) *Differ { return &Differ{describer: describer} }
 
 // Bytes returns about how much memory the differ keeps between diffs.
-func (d *Differ) Bytes() int64 { return int64(PageBytes*cap(d.atlas.places) + 8*d.next.PageSize) }
+func (d *Differ) Bytes() int64 {
+	size := int64(PageBytes*max(cap(d.atlas.places), int(d.old.count), int(d.next.count)) + 8*d.next.PageSize)
+	if d.schema != nil {
+		size += d.schema.bytes
+	}
+	return size
+}
 
 // Diff emits what turns before into after: drops, new and altered tables, each table's rows in order of key, and then other new objects.
 // changed lists the pages of [pages.PageSize] bytes that may differ. before is the last call's after. In the first call it may be nil, for no content.
 func (d *Differ) Diff(ctx context.Context, before, after Content, changed []uint32, meter Meter, emit func(*Event) error) error {
 	if err := errors.Join(d.old.use(ctx, before, meter), d.next.use(ctx, after, meter)); err != nil {
+		return err
+	}
+	if err := meter.Keep(d.Bytes()); err != nil {
 		return err
 	}
 	d.atlas.fit(max(d.old.count, d.next.count))
@@ -72,7 +82,7 @@ func (d *Differ) Diff(ctx context.Context, before, after Content, changed []uint
 		return err
 	}
 	if d.old.SchemaCookie != d.next.SchemaCookie || d.old.PageSize != d.next.PageSize {
-		is, err := d.describer.readSchema(&d.next, was)
+		is, err := d.describer.readSchema(&d.next, was, d.Bytes())
 		if err != nil {
 			return err
 		}
@@ -103,7 +113,7 @@ func (d *Differ) learn() (err error) {
 	if d.schema != nil {
 		return nil
 	}
-	d.schema, err = d.describer.readSchema(&d.old, new(schema))
+	d.schema, err = d.describer.readSchema(&d.old, new(schema), d.Bytes())
 	for i := 0; err == nil && i < len(d.schema.tables); i++ {
 		err = d.atlas.assign(&d.old, d.schema.tables[i].root, d.schema.tables[i].tree)
 	}

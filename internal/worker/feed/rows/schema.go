@@ -27,15 +27,19 @@ type schema struct {
 	byName          map[[2]string]*Object
 	roots           map[uint32]uint32 // by tree
 	lastTree        uint32
+	bytes           int64 // about how much memory it takes
 }
+
+// These are about what an object and a column take beside their text.
+const objectBytes, columnBytes = 256, 80
 
 func (s *schema) find(kind, name string) *Object { return s.byName[[2]string{kind, foldCase(name)}] }
 
 // rootOf returns 0 if the schema has no such tree.
 func (s *schema) rootOf(tree uint32) uint32 { return s.roots[tree] }
 
-// readSchema returns a file's, as the successor of another.
-func (d *Describer) readSchema(f *file, was *schema) (*schema, error) {
+// readSchema returns a file's, as the successor of another. The differ keeps so many bytes beside it.
+func (d *Describer) readSchema(f *file, was *schema, kept int64) (*schema, error) {
 	s := &schema{byName: map[[2]string]*Object{}, roots: map[uint32]uint32{}, lastTree: was.lastTree}
 	var c cursor
 	err := c.start(f, min(f.count, 1), true, nil)
@@ -43,15 +47,23 @@ func (d *Describer) readSchema(f *file, was *schema) (*schema, error) {
 		if err := s.add(&c); err != nil {
 			return nil, err
 		}
+		if err := f.meter.Keep(kept + s.bytes); err != nil {
+			return nil, err
+		}
 	}
 	if err == nil {
-		err = d.describe(f, s.tables)
+		err = d.describe(f, s)
 	}
 	if err != nil {
 		return nil, err
 	}
+	for _, t := range s.tables {
+		for _, c := range t.Columns {
+			s.bytes += int64(columnBytes + len(c.Name) + len(c.JSON) + len(text(c.Default)))
+		}
+	}
 	s.succeed(was)
-	return s, nil
+	return s, f.meter.Keep(kept + s.bytes)
 }
 
 func (s *schema) add(c *cursor) error {
@@ -67,6 +79,7 @@ func (s *schema) add(c *cursor) error {
 	if strings.HasPrefix(o.Name, "sqlite_") {
 		return nil
 	}
+	s.bytes += int64(objectBytes + 2*len(o.Name) + len(o.Table) + len(o.SQL))
 	if o.Kind == "table" && number(v[3]) != 0 {
 		o.root, s.tables = uint32(number(v[3])), append(s.tables, o)
 	}

@@ -1,0 +1,81 @@
+package feed_test
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/worker/admit"
+	"paddock/internal/worker/feed/rows"
+)
+
+func TestAFeedCompilesNoView(t *testing.T) {
+	t.Parallel()
+	r, columns := newRig(t, nil), "c"
+	for i := range 200 {
+		columns += fmt.Sprint(", c", i)
+	}
+	r.exec("CREATE TABLE v0(" + columns + ")")
+	for i := range 13 {
+		r.exec(fmt.Sprintf("CREATE VIEW v%d AS SELECT * FROM v%d UNION ALL SELECT * FROM v%[2]d", i+1, i))
+	}
+	if err := r.send(api.AfterSnapshot, io.Discard); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOnlyAStrictTableKeepsTheDefaultOfAnyAsItIs(t *testing.T) {
+	t.Parallel()
+	for definition, want := range map[string]string{
+		"(id INT PRIMARY KEY) STRICT":                          "007",
+		"(id INT PRIMARY KEY)strict /* ) */, WITHOUT ROWID":    "007",
+		"(id INT PRIMARY KEY) WITHOUT ROWID, -- )\n Strict":    "007",
+		"(strict INT PRIMARY KEY)":                             "7",
+		"(id INT PRIMARY KEY) /* STRICT */ WITHOUT ROWID":      "7",
+		"(\") STRICT\" INT PRIMARY KEY DEFAULT ') STRICT --')": "7",
+	} {
+		r := newRig(t, nil)
+		r.exec("CREATE TABLE t"+definition, "INSERT INTO t VALUES (1)", "ALTER TABLE t ADD code ANY DEFAULT '007'")
+		if got := r.diff(rows.NewDescriber(r.feeds.Engine), "DELETE FROM t"); got != "delete[1 "+want+"] []; " {
+			t.Errorf("%s: %s", definition, got)
+		}
+	}
+}
+
+// A stall does something while a feed waits for its first write.
+type stall struct{ meanwhile func() }
+
+func (s *stall) Write(p []byte) (int, error) {
+	s.meanwhile()
+	s.meanwhile = func() {}
+	return len(p), nil
+}
+
+func TestFollowersSchemasCountAgainstTheirTenantsShare(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	r.exec("CREATE TABLE notes(body)")
+	for i := range 20 {
+		r.exec(fmt.Sprintf("CREATE TRIGGER t%d AFTER DELETE ON notes BEGIN SELECT 1 /* %s */; END", i, strings.Repeat("x", 100_000)))
+	}
+	for pool, most := range map[int64]int{1 << 20: 1, 16 << 20: 8} {
+		r.feeds.Memory = admit.NewPool("memory", pool)
+		var served int
+		var follow func()
+		follow = func() {
+			err := r.send(api.AfterSnapshot, &stall{func() {
+				if served++; served <= most {
+					follow()
+				}
+			}})
+			if err != nil && api.CodeOf(err) != api.Overloaded {
+				t.Error(err)
+			}
+		}
+		if follow(); served < 1 || served > most {
+			t.Errorf("%d bytes served %d followers of a schema of 2 MB at once", pool, served)
+		}
+	}
+}
