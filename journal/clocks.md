@@ -11,7 +11,8 @@ a right clock expires them at once. And since commit times never go down, one co
 1. **Refuse jumps.** Compare the wall clock with the monotonic one. That misses a machine that starts with a wrong clock.
 2. **Have storage confirm each expiry.** It guards expiry, but not the dates, and S3 would need a second mechanism.
 3. **A vote.** Chosen. Every 2 s a worker asks up to four nodes of any role, one for each failure domain, and takes the median
-   with its own. It keeps its own clock if that is within a second, so a client on the same machine sees the times that it expects.
+   with its own. It keeps its own clock if that is within a millisecond, allowing for the answers' round trips. At first it allowed
+   [a second](bugs/slightly-fast-clock-misdates-commits.md).
 
 The outcome has two readings, because the two mistakes differ. A date that is too late keeps things longer, so `Now` always has an
 answer, and runs on the monotonic clock between votes. A time that is too late destroys, so `Passed` needs two machines,

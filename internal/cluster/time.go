@@ -33,7 +33,7 @@ func (n *Node) FollowTime() *clock.Clock {
 	c := &n.clock
 	n.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_clock_error_seconds",
-		Help: "How far this machine's clock is ahead of the time that other machines agree on, once that is over a second either way.",
+		Help: "How far this machine's clock is ahead of the time that other machines agree on, to the nearest second.",
 	}, func() float64 { return fault.Now().Sub(c.Now()).Round(time.Second).Seconds() }))
 	n.vote(c)
 	n.tasks.Go(func() {
@@ -59,7 +59,7 @@ func votePause(c *clock.Clock) time.Duration {
 func (n *Node) vote(c *clock.Clock) {
 	ctx, cancel := context.WithTimeout(n.ctx, voteTimeout)
 	defer cancel()
-	type answer struct{ told, heard time.Time }
+	type answer struct{ told, asked, heard time.Time }
 	var mu sync.Mutex
 	var answers []answer
 	var asking sync.WaitGroup
@@ -68,7 +68,7 @@ func (n *Node) vote(c *clock.Clock) {
 			asked := time.Now()
 			reply, err := n.peers.Call(ctx, voter, peer.Time)
 			r := wire.NewReader(reply)
-			a := answer{time.UnixMicro(r.Int()), time.Now()}
+			a := answer{time.UnixMicro(r.Int()), asked, time.Now()}
 			if err == nil && r.Close() == nil && a.heard.Sub(asked) < voteTimeout { // this process may have been paused
 				mu.Lock()
 				defer mu.Unlock()
@@ -78,10 +78,11 @@ func (n *Node) vote(c *clock.Clock) {
 	}
 	asking.Wait()
 	var others []time.Time
+	instant, own := time.Now(), fault.Now()
 	for _, a := range answers {
-		others = append(others, a.told.Add(time.Since(a.heard)))
+		others = append(others, clock.Heard(own, a.told, instant.Sub(a.heard), time.Since(a.asked)))
 	}
-	c.Vote(fault.Now(), others...)
+	c.Vote(own, others...)
 }
 
 // voters returns the nodes that self asks for the time, which are the same while they are up. Nodes

@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	// tolerance is how far this machine's clock may be from the agreed time and still be used.
+	// precision is how far this machine's clock may be from the agreed time and still be used.
+	precision = time.Millisecond
+	// tolerance is how far apart two clocks may be, with none to decide between them, before the time is in doubt.
 	tolerance = time.Second
 	// coast is how long after a vote its confirmed time keeps advancing.
 	coast = 10 * time.Second
@@ -87,7 +89,7 @@ func (c *Clock) Latest() time.Time {
 	return time.Time{}
 }
 
-// Between returns two times between which this moment lies, even if this machine's clock is off by less than a second, which
+// Between returns two times between which this moment lies, even if two clocks are less than a second apart, which
 // [Clock.Date] lets pass. So they may be compared with another machine's. Both are zero until another machine has answered.
 func (c *Clock) Between() (least, most time.Time) {
 	if c == nil {
@@ -111,6 +113,12 @@ func (c *Clock) Passed() time.Time {
 		return time.Time{}
 	}
 	return v.passed.wall.Add(min(time.Since(v.passed.taken), coast))
+}
+
+// Heard returns what another machine's clock says now, given that it told a time between so long ago and so long ago.
+// Of the times that fit, it is the nearest to this machine's, so that a slow answer moves no right clock.
+func Heard(own, told time.Time, atLeast, atMost time.Duration) time.Time {
+	return told.Add(min(max(own.Sub(told), atLeast), atMost))
 }
 
 // Vote weighs what the clocks of different machines say at this moment, this machine's first.
@@ -142,7 +150,7 @@ func (c *Clock) Vote(own time.Time, others ...time.Time) {
 	if before != nil && c.Now().Sub(early).Abs() < c.Now().Sub(late).Abs() {
 		now = early
 	}
-	if near(own, now) {
+	if own.Sub(now).Abs() < precision || before == nil && near(early, late) && len(votes) == 2 {
 		now = own
 	}
 	likely := []time.Time{early, late, now}

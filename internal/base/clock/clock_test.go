@@ -124,3 +124,31 @@ func TestTheRightTimeIsBetweenTheBoundsThoughOneClockIsSlightlyOff(t *testing.T)
 		}
 	})
 }
+
+func TestAClockThatIsSlightlyOffDatesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, skew := range []time.Duration{900 * time.Millisecond, -900 * time.Millisecond, 5 * time.Millisecond} {
+			for machines := 2; machines <= 5; machines++ {
+				for wrong := range machines {
+					var c clock.Clock
+					c.Vote(time.Now(), time.Now())
+					votes := slices.Repeat([]time.Time{time.Now()}, machines)
+					votes[wrong] = votes[wrong].Add(skew)
+					if c.Vote(votes[0], votes[1:]...); c.Date() != clock.At(time.Now().UnixMicro()) {
+						t.Errorf("clock %d of %d is off by %s, and the date by %s", wrong, machines, skew, time.Until(c.Now()))
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestASlowAnswerMovesAClockOnlyAsFarAsItProves(t *testing.T) {
+	const ms = time.Millisecond
+	now := time.Now().Round(0)
+	for skew, want := range map[time.Duration]time.Duration{0: 0, 900 * ms: 100 * ms, -900 * ms: -200 * ms} {
+		if got := clock.Heard(now.Add(skew), now.Add(-300*ms), 100*ms, 400*ms).Sub(now); got != want {
+			t.Errorf("to a clock that is off by %s, the other seems off by %s", skew, got)
+		}
+	}
+}
