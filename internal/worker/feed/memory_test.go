@@ -1,8 +1,8 @@
 package feed_test
 
 import (
+	"bytes"
 	"fmt"
-	"io"
 	"strings"
 	"testing"
 
@@ -21,8 +21,8 @@ func TestAFeedCompilesNoView(t *testing.T) {
 	for i := range 13 {
 		r.exec(fmt.Sprintf("CREATE VIEW v%d AS SELECT * FROM v%d UNION ALL SELECT * FROM v%[2]d", i+1, i))
 	}
-	if err := r.send(api.AfterSnapshot, io.Discard); err != nil {
-		t.Error(err)
+	if events, _ := r.poll(api.AfterSnapshot); len(events) != 16 {
+		t.Errorf("a snapshot of 14 objects has %d events", len(events))
 	}
 }
 
@@ -44,11 +44,13 @@ func TestOnlyAStrictTableKeepsTheDefaultOfAnyAsItIs(t *testing.T) {
 	}
 }
 
-// A stall does something while a feed waits for its first write.
+// A stall does something while a feed waits for its first write, unless that is a refusal.
 type stall struct{ meanwhile func() }
 
 func (s *stall) Write(p []byte) (int, error) {
-	s.meanwhile()
+	if !bytes.Contains(p, []byte(api.Overloaded)) {
+		s.meanwhile()
+	}
 	s.meanwhile = func() {}
 	return len(p), nil
 }

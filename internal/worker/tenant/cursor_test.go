@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"bytes"
+	"context"
 	"testing"
 	"time"
 
@@ -37,10 +38,12 @@ func TestACursorThatIsClosedEarlyKeepsItsTransaction(t *testing.T) {
 	f.sql("a", "CREATE TABLE paid(n)")
 	for _, begin := range []string{"BEGIN", "BEGIN CONCURRENT"} {
 		begun := parse(must(f.send(request("a", call.PipelineV2, pipeline("", false, begin)))))
-		answer := must(f.send(request("a", call.Cursor,
-			`{"baton":"`+begun.Baton+`","batch":{"steps":[{"stmt":{"sql":"SELECT zeroblob(12000) FROM generate_series(1, 256)"}}]}}`)))
+		ctx, hangUp := context.WithCancel(t.Context())
+		answer := must(f.workers[0].Serve(ctx, request("a", call.Cursor,
+			`{"baton":"`+begun.Baton+`","batch":{"steps":[{"stmt":{"sql":"SELECT zeroblob(200000) FROM generate_series(0, 1000000) WHERE value % 200000 = 0"}}]}}`)))
 		head, _, _ := bytes.Cut(answer.Body, []byte("\n"))
 		baton := parse(call.Answer{Body: head}).Baton
+		hangUp()
 		answer.Abandon()
 		must(f.send(request("a", call.PipelineV2, pipeline(baton, true, "INSERT INTO paid VALUES (1)", "COMMIT"))))
 		f.expect("a", "SELECT count(*) FROM paid", "1")

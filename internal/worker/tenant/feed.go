@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -13,7 +12,6 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/squeeze"
-	"paddock/internal/base/wire"
 	"paddock/internal/worker/feed/commits"
 )
 
@@ -26,22 +24,21 @@ var errTailFull = errors.New("the tail has enough records")
 
 // tail carries out a call.Tail request. Like any answer, it leaves only once all that it has is committed.
 func (a *attempt) tail(ctx context.Context) (call.Answer, error) {
-	in := wire.NewReader(a.Body)
-	after, migrating := lease.TXID(in.Uint()), time.Duration(in.Int())
-	if err := in.Close(); err != nil {
+	ask, err := commits.ParseAsk(a.Body)
+	if err != nil {
 		return call.Answer{}, call.Refuse(api.BadRequest, "the body isn't a txid: %v", err)
 	}
 	if !a.t.tenure.Inherited() {
 		defer a.t.sleepSoonIfUnused()
 	}
-	if migrating > 0 && a.host.migrationDue(a.Tenant, a.t.settings.Load()) {
-		ctx, cancel := context.WithTimeout(ctx, migrating)
+	if ask.Migrating > 0 && a.host.migrationDue(a.Tenant, a.t.settings.Load()) {
+		ctx, cancel := context.WithTimeout(ctx, ask.Migrating)
 		_ = a.t.migrate(ctx, nil) // if it isn't done, the tail is of the tenant as it stands
 		cancel()
 	}
 	for {
 		head := a.t.tenure.Head()
-		t := commits.Tail{Name: a.Tenant, Head: head, Last: a.t.tenure.Last(), After: max(after, head.TXID)}
+		t := commits.Tail{Name: a.Tenant, Head: head, Last: a.t.tenure.Last(), After: max(ask.After, head.TXID)}
 		if a.t.tenure.Head().Version != head.Version { // replicas rely on those two being of one moment
 			continue
 		}

@@ -62,13 +62,20 @@ func (a *attempt) query(ctx context.Context) (answer call.Answer, err error) {
 
 // findsAsleep says whether a query or a tail would wake a tenant which its sender took for open.
 func (a *attempt) findsAsleep(ctx context.Context) bool {
-	var order job.Order
-	ifOpen := a.Op == call.Query && json.Unmarshal(a.Body, &order) == nil && order.IfOpen || a.Op == call.Tail && commits.IfOpen(a.Body)
-	if !ifOpen {
+	if !a.onlyIfOpen() {
 		return false
 	}
 	state, err := a.host.cfg.Storage.Read(ctx, a.Tenant)
 	return err == nil && state.Head.Cold()
+}
+
+func (a *attempt) onlyIfOpen() bool {
+	if a.Op == call.Tail {
+		ask, err := commits.ParseAsk(a.Body)
+		return err == nil && ask.IfOpen
+	}
+	var order job.Order
+	return a.Op == call.Query && json.Unmarshal(a.Body, &order) == nil && order.IfOpen
 }
 
 // migrateFor brings the tenant as far as it can come. Only if that isn't far enough does it matter how old this worker's plan is.

@@ -77,8 +77,14 @@ func (c *coroutine) next() (outcome, error) {
 func (a *attempt) cursor(ctx context.Context) (outcome, error) {
 	body, c := bytes.Clone(a.Body), new(coroutine)
 	c.pull, c.stop = iter.Pull2(func(yield func(outcome, error) bool) {
+		// Once a part has left, the SQL learns of its client's going at the next. A cancel would take its transaction too.
+		running, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		detach := context.AfterFunc(ctx, cancel)
+		defer detach()
 		unread := errNoReader
-		last, err := a.pipeline(ctx, body, nil, func(chunk []byte, basis engine.Basis) error {
+		last, err := a.pipeline(running, body, nil, func(chunk []byte, basis engine.Basis) error {
+			detach()
 			if !yield(a.outcomeOf(chunk, basis), nil) {
 				return unread
 			}

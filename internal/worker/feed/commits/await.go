@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"paddock/api"
+	"paddock/internal/worker/query/job"
 )
 
 const (
@@ -49,7 +52,9 @@ func (h *History) await(ctx context.Context, t *Tail, most time.Duration) (*Tail
 			return next, err
 		}
 	case news == Appended:
-		return h.askWriter(ctx, t.Name, t.Head.Tenant, t.Last, 0)
+		if next, err := h.askWriter(ctx, t.Name, t.Head.Tenant, Ask{After: t.Last, IfOpen: true}); api.CodeOf(err) != job.ErrAsleep.Code {
+			return next, err
+		}
 	case news == Quiet && h.stands(ctx, t): // or else that writer has yet to hear of its successor
 		return t, nil
 	}

@@ -14,9 +14,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/timing"
-	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/query/job"
@@ -47,47 +45,35 @@ func (h *History) Tail(ctx context.Context, name string, after lease.TXID) (*Tai
 // migrationWait is how long an open tenant's migration is awaited. It may itself be waiting for the caller's transaction.
 const migrationWait = 250 * time.Millisecond
 
-// wakingWait takes its place in a request that may wake the tenant.
-const wakingWait = timing.Hold / 2
-
 // Migrated is [History.Tail] for a caller that will run SQL on the content. So the tenant first runs the migrations that are due, and wakes for that.
 func (h *History) Migrated(ctx context.Context, name string, after lease.TXID) (*Tail, error) {
 	return h.tail(ctx, name, after, true)
-}
-
-// IfOpen says whether the sender of a [call.Tail] with this body took the tenant for open, and will look again if it gets [job.ErrAsleep].
-func IfOpen(body []byte) bool {
-	r := wire.NewReader(body)
-	r.Uint()
-	return time.Duration(r.Int()) < wakingWait && level.Has(level.Third)
 }
 
 func (h *History) tail(ctx context.Context, name string, after lease.TXID, migrated bool) (*Tail, error) {
 	// Two workers can go on reading different heads if a writer died while it published one. Only an opening settles that.
 	const gentleTries = 3
 	for try := 0; ; try++ {
-		t, err := h.tryTail(ctx, name, after, migrated, try == gentleTries)
+		t, err := h.tryTail(ctx, name, after, migrated, try < gentleTries)
 		if api.CodeOf(err) != job.ErrAsleep.Code || try == gentleTries {
 			return t, err
 		}
 	}
 }
 
-func (h *History) tryTail(ctx context.Context, name string, after lease.TXID, migrated, insists bool) (*Tail, error) {
+func (h *History) tryTail(ctx context.Context, name string, after lease.TXID, migrated, ifOpen bool) (*Tail, error) {
 	head, err := h.head(ctx, name)
 	switch {
 	case err != nil:
 		return nil, err
 	case !head.Exists():
 		return nil, api.Errorf(api.TenantNotFound, "there is no tenant %q", name)
-	case !head.Cold() && insists:
-		return h.askWriter(ctx, name, head.Tenant, after, wakingWait)
 	case !head.Cold() && migrated:
-		return h.askWriter(ctx, name, head.Tenant, after, migrationWait)
+		return h.askWriter(ctx, name, head.Tenant, Ask{after, migrationWait, ifOpen})
 	case !head.Cold():
-		return h.askWriter(ctx, name, head.Tenant, after, 0)
+		return h.askWriter(ctx, name, head.Tenant, Ask{after, 0, ifOpen})
 	case migrated && h.Due(name, head):
-		return h.askWriter(ctx, name, head.Tenant, after, wakingWait)
+		return h.askWriter(ctx, name, head.Tenant, Ask{After: after, Migrating: timing.Hold / 2})
 	}
 	facts, err := h.Facts(head)
 	return &Tail{Name: name, Head: head, Last: head.TXID, After: max(after, head.TXID), Facts: facts}, err
@@ -111,10 +97,9 @@ func (h *History) peek(ctx context.Context, name string) (lease.Head, error) {
 	return state.Head, err
 }
 
-// askWriter gives the tenant so long to run any migrations first.
-func (h *History) askWriter(ctx context.Context, name string, id lease.TenantID, after lease.TXID, migrating time.Duration) (*Tail, error) {
+func (h *History) askWriter(ctx context.Context, name string, id lease.TenantID, ask Ask) (*Tail, error) {
 	grant := call.Grant{Admin: true, ID: id, ReadOnly: true}
-	answer, err := h.Router.Serve(ctx, &call.Request{Tenant: name, Op: call.Tail, Grant: grant, Body: wire.Int(wire.Uint(nil, after), migrating)})
+	answer, err := h.Router.Serve(ctx, &call.Request{Tenant: name, Op: call.Tail, Grant: grant, Body: ask.append(nil)})
 	if err != nil {
 		return nil, err
 	}

@@ -2,8 +2,10 @@ package commits
 
 import (
 	"math"
+	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/squeeze"
 	"paddock/internal/base/wire"
 )
@@ -33,6 +35,28 @@ type Facts struct {
 	Epoch       uint64 // of its tokens
 	ResultBytes int64
 	Restores    map[lease.TXID]lease.TXID // for each commit that was one, the txid whose content it brought back
+}
+
+// An Ask is a request for a tail, to a tenant's writer.
+type Ask struct {
+	After     lease.TXID
+	Migrating time.Duration // how long the tenant has to run any migrations first
+	IfOpen    bool          // a tenant that has gone to sleep is to stay so, and the sender will read its head again
+}
+
+func (a Ask) append(b []byte) []byte {
+	if b = wire.Int(wire.Uint(b, a.After), a.Migrating); level.Has(level.Third) {
+		b = wire.Bool(b, a.IfOpen)
+	}
+	return b
+}
+
+// ParseAsk decodes the body of a request for a tail.
+func ParseAsk(b []byte) (Ask, error) {
+	r := wire.NewReader(b)
+	a := Ask{After: lease.TXID(r.Uint()), Migrating: time.Duration(r.Int())}
+	a.IfOpen = r.More() && r.Bool()
+	return a, r.Close()
 }
 
 const tailFormat = 1
