@@ -28,6 +28,8 @@ func TestAnAnswerThatCouldNotBeRepeatedIsNotDelegated(t *testing.T) {
 func TestATenantThatHasOnlyReadCommitsAKeyedWriteWithoutStorage(t *testing.T) {
 	f := newFleet(t, 2, Config{})
 	f.create("acme")
+	must(f.send(insert("acme", "earliest")))
+	f.admin("acme", call.Sleep, "") // so that this key's file has no page that is still in use
 	must(f.send(insert("acme", "earlier")))
 	other := f.workers[0]
 	if other.lookup("acme") != nil {
