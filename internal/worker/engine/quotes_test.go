@@ -3,6 +3,7 @@ package engine_test
 import (
 	"cmp"
 	"fmt"
+
 	"paddock/internal/worker/engine/alter"
 	"strings"
 	"testing"

@@ -32,5 +32,7 @@ func TestAStoppingWorkerFinishesAForwardedAnswer(t *testing.T) {
 	if err := answer.Rest(&got); err != nil || !bytes.Equal(got.Bytes(), rest) {
 		t.Errorf("got %d bytes of %d, and %v", got.Len(), len(rest), err)
 	}
-	<-closed
+	if err := <-closed; err != nil {
+		t.Error(err)
+	}
 }
