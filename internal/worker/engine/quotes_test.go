@@ -3,10 +3,10 @@ package engine_test
 import (
 	"cmp"
 	"fmt"
-
-	"paddock/internal/worker/engine/alter"
 	"strings"
 	"testing"
+
+	"paddock/internal/worker/engine/alter"
 )
 
 const users = `CREATE TABLE users(id INTEGER PRIMARY KEY, name); INSERT INTO users VALUES (1, 'Ann');`
