@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"path"
 	"strings"
 )
 
@@ -45,10 +46,10 @@ func parseSource(source string) (config Config, tenant string, err error) {
 	if err != nil {
 		return config, "", errors.New(form)
 	}
-	path := strings.Trim(u.Path, "/")
-	tenant, named := strings.CutPrefix(path, "db/")
+	folder, tenant := path.Split(path.Clean("/" + u.Path))
+	prefix, named := strings.CutSuffix(folder, "/db/") // a gateway may have one
 	parameters, err := url.ParseQuery(u.RawQuery)
-	if err != nil || !named && path != "" || parameters.Get("authToken") == "" {
+	if err != nil || !named && tenant != "" || parameters.Get("authToken") == "" {
 		return config, "", errors.New(form)
 	}
 	for name := range parameters {
@@ -56,7 +57,8 @@ func parseSource(source string) (config Config, tenant string, err error) {
 			return config, "", fmt.Errorf("the data source has the parameter %q: there are only authToken and worker", name)
 		}
 	}
-	return Config{URLs: append(parameters["worker"], u.Scheme+"://"+u.Host), Token: parameters.Get("authToken")}, tenant, nil
+	own := url.URL{Scheme: u.Scheme, Host: u.Host, Path: strings.TrimSuffix(prefix, "/")}
+	return Config{URLs: append(parameters["worker"], own.String()), Token: parameters.Get("authToken")}, tenant, nil
 }
 
 // Connector returns the database as [sql.OpenDB] takes it. Closing that leaves the Client open.

@@ -97,9 +97,9 @@ func (s Statement) append(b []byte, wantRows bool) (_ []byte, err error) {
 			return nil, fmt.Errorf("argument %d: %w", i+1, err)
 		}
 	}
-	if positional > 1 && strings.Contains(s.SQL, "$") {
-		if p := sqltext.Misnumbered([]byte(s.SQL), positional); p != "" {
-			return nil, fmt.Errorf("SQLite fills parameters like %s in the order in which they appear, and not by their numbers: write ?%s, and likewise for the others", p, p[1:])
+	if positional > 1 && strings.ContainsAny(s.SQL, "$:@") {
+		if p, meant := sqltext.Misnumbered([]byte(s.SQL), positional); p != "" {
+			return nil, fmt.Errorf("SQLite fills parameters like %s in the order in which they appear, and not by their numbers: write ?%d, and likewise for the others", p, meant)
 		}
 	}
 	b = append(append(b, named...), ']')

@@ -30,6 +30,27 @@ type runner struct {
 	run func(ctx context.Context, request []byte) (r *hrana.Reply, txid uint64, err error)
 	// lazy, if set, is the session of a transaction that begins with its first statement.
 	lazy *Session
+	// Within a [Tx], no statement may follow one that ends it. If that has a key, no statement may commit it.
+	inTx, keyed bool
+}
+
+// checkEnds refuses SQL that would step out of the runner's transaction.
+func (r runner) checkEnds(sql string) error {
+	if !r.inTx {
+		return nil
+	}
+	ended := false
+	for next, rest := sqltext.Cut([]byte(sql)); next != nil; next, rest = sqltext.Cut(rest) {
+		kind := sqltext.Classify(next)
+		switch {
+		case ended:
+			return errLeavesTx
+		case r.keyed && kind == sqltext.Commit:
+			return errCommitsWithoutKey
+		}
+		ended = kind == sqltext.Commit || kind == sqltext.Rollback
+	}
+	return nil
 }
 
 func (r runner) mustBegin() bool { return r.lazy != nil && r.lazy.begin != "" }
@@ -69,10 +90,13 @@ func (r runner) QueryRow(ctx context.Context, sql string, args ...any) Row {
 }
 
 // Script runs statements that are separated by semicolons, until one fails. Those before it stay
-// applied, unless they are in a transaction.
+// applied, unless they are in a transaction. A [Tx] refuses a script that goes on after a COMMIT or a ROLLBACK.
 func (r runner) Script(ctx context.Context, sql string) error {
 	if !utf8.ValidString(sql) {
 		return errNotUTF8
+	}
+	if err := r.checkEnds(sql); err != nil {
+		return err
 	}
 	if r.mustBegin() {
 		if _, err := r.begin(ctx, false); err != nil {
@@ -84,6 +108,11 @@ func (r runner) Script(ctx context.Context, sql string) error {
 }
 
 func (r runner) execute(ctx context.Context, s Statement, wantRows bool) (Result, error) {
+	if r.keyed {
+		if err := r.checkEnds(s.SQL); err != nil {
+			return Result{}, err
+		}
+	}
 	if r.mustBegin() {
 		results, err := r.begin(ctx, wantRows, s)
 		if err != nil {

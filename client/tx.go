@@ -14,7 +14,11 @@ import (
 
 var retries = backoff.Policy{First: 10 * time.Millisecond, Last: 500 * time.Millisecond}
 
-var errTxEnded = errors.New("an earlier COMMIT or ROLLBACK statement ended the transaction, so this one didn't run")
+var (
+	errTxEnded           = errors.New("an earlier COMMIT or ROLLBACK statement ended the transaction, so this one didn't run")
+	errLeavesTx          = errors.New("the script goes on after a COMMIT or ROLLBACK, so none of it ran: run it outside the transaction")
+	errCommitsWithoutKey = errors.New("a COMMIT statement wouldn't carry the transaction's key, so nothing of this call ran: let Transact commit")
+)
 
 // A Tx is an interactive transaction. Other writers of the tenant wait for it, so keep it short:
 // after 5 seconds of silence it may be rolled back. It is not safe for concurrent use.
@@ -41,7 +45,7 @@ func (s *Session) tx() *Tx {
 		return reply, txid, err
 	}
 	s.left = false
-	return &Tx{runner: runner{run: run}, session: s}
+	return &Tx{runner: runner{run: run, inTx: true}, session: s}
 }
 
 // lazyTx returns a transaction that sends begin along with its first statement.
@@ -62,12 +66,26 @@ func (db *DB) Begin(ctx context.Context) (*Tx, error) {
 	return tx, nil
 }
 
-// Commit commits the transaction.
+// Commit commits the transaction. A key from [WithKey] stands for the whole transaction: if an earlier one has
+// reached its COMMIT with that key, this one is rolled back, and Commit returns what that COMMIT did.
 func (tx *Tx) Commit(ctx context.Context) error {
 	if tx.mustBegin() && tx.session.ended == nil {
 		return tx.Rollback(ctx) // nothing has run
 	}
-	_, _, err := tx.session.send(ctx, ordinary, commitRequest, closeRequest)
+	if keyOf(ctx) == "" {
+		return tx.commit(ctx, ordinary)
+	}
+	before := *tx.session
+	defer before.abandon(ctx) // an earlier COMMIT's answer leaves this transaction open
+	return tx.commit(ctx, keyedTransaction)
+}
+
+func (tx *Tx) commit(ctx context.Context, start opening) error {
+	if tx.session.left { // the loss of its stream would pass for that of the transaction, which may have committed
+		tx.session.abandon(ctx)
+		return errTxEnded
+	}
+	_, _, err := tx.session.send(ctx, start, commitRequest, closeRequest)
 	return err
 }
 
@@ -120,9 +138,10 @@ func (db *DB) transactWithKey(ctx context.Context, fn func(*Tx) error) error {
 	if replayedCommit := s.baton == ""; err != nil || replayedCommit {
 		return err
 	}
-	if err := fn(s.tx()); err != nil {
+	tx := s.tx()
+	tx.keyed = true
+	if err := fn(tx); err != nil {
 		return err
 	}
-	_, _, err = s.send(ctx, keyedTransaction, commitRequest, closeRequest)
-	return err
+	return tx.commit(ctx, keyedTransaction)
 }

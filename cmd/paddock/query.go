@@ -17,6 +17,7 @@ import (
 	"paddock/api"
 	"paddock/client"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/sqlscript"
 )
 
 // queryFlags are those of `paddock query`.
@@ -106,6 +107,9 @@ func (q *queryFlags) read(stdin io.Reader, args []string) (err error) {
 		return errors.New("give the SQL as an argument, or on standard input")
 	default:
 		q.SQL, err = readText(stdin)
+	}
+	if err == nil {
+		q.SQL, err = sqlscript.Clean(q.SQL)
 	}
 	for _, text := range q.args {
 		q.Args = append(q.Args, parseArg(text))

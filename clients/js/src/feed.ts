@@ -47,8 +47,16 @@ const silenceMs = 6000;
 
 const passes = (error: unknown) => !(error instanceof FeedError) || error.code === "UNAVAILABLE" || error.code === "OVERLOADED";
 
+/** Takes any URL that an SQL client does. */
+function httpOrigin(url: string): string {
+  const { protocol, host, searchParams } = new URL(url);
+  if (!/^(https?|wss?|libsql):$/.test(protocol)) throw new FeedError("BAD_REQUEST", "a feed's URL must begin with http://, https://, ws://, wss:// or libsql://");
+  const secure = protocol === "libsql:" ? searchParams.get("tls") !== "0" : protocol.endsWith("s:");
+  return `${secure ? "https" : "http"}://${host}`;
+}
+
 export async function* read<Event extends { type: string }>(options: FeedOptions, reading: Reading<Event>): AsyncGenerator<Event, void> {
-  const origins = [options.url, ...(options.workers ?? [])].map((url) => new URL(url).origin);
+  const origins = [options.url, ...(options.workers ?? [])].map(httpOrigin);
   for (let tries = 0, failures = 0, stuckSince = 0; ; tries++) {
     try {
       const { pathname, search } = reading.resume();

@@ -60,6 +60,10 @@ function asOrm<Tx>(client: Client<Tx>): Orm<Tx> {
 const notRun = "Requests that got no answer were not run";
 /** What the client makes of the last message of a stopping server, which has answered all that it ran. */
 const stopping = "Received a duplicated hello response";
+/** What Paddock says of every conflict. An embedded replica has a `SQLITE_BUSY` of its own, when it syncs after a `COMMIT` that has succeeded. */
+const conflict = "run it again";
+/** Why a socket may close, or fail to open, that a server's restart doesn't explain. */
+const refusedSocket = /closed with code (?!100[16])|server response: (?!5|408|429)|certificate|ENOTFOUND/;
 /** How Paddock blames a lost transaction on a refusal that the next run would meet too. */
 const lasting = / was refused with (TOO_LARGE|CONFLICT): /;
 
@@ -67,9 +71,9 @@ const lasting = / was refused with (TOO_LARGE|CONFLICT): /;
 function mayRunAgain(error: unknown, committing: boolean): boolean {
   if (!(error instanceof Error)) return false;
   const code = "code" in error && error.code;
-  if (code === "SQLITE_BUSY") return true;
+  if (code === "SQLITE_BUSY") return !committing || error.message.includes(conflict);
   if (code === "STREAM_EXPIRED") return !lasting.test(error.message) && !committing; // a gateway may have sent the COMMIT twice
-  if (code === "HRANA_WEBSOCKET_ERROR") return error.message.endsWith(notRun) || (!committing && /closed with code 100[16]/.test(error.message));
+  if (code === "HRANA_WEBSOCKET_ERROR") return error.message.endsWith(notRun) || (!committing && !refusedSocket.test(error.message));
   if (code === "HRANA_PROTO_ERROR") return error.message.endsWith(stopping);
   return mayRunAgain(error.cause, committing);
 }

@@ -73,3 +73,12 @@ test("notices resume at the last position, until that is no longer behind", asyn
   assert.deepEqual(events.map((e) => (e.type === "position" ? e.cursor : e.tenant)), ["x", "c1", "y", "y", "c2"]);
   assert.deepEqual(asked, ["http://a/v1/changes?cursor=&part=1%2F2", "http://b/v1/changes?cursor=c1&part=1%2F2"]);
 });
+
+test("a feed takes every URL that an SQL client does, and refuses others at once", async () => {
+  for (const [url, scheme] of Object.entries({ "ws://a:1/db/acme/": "http", "wss://a:1/db/acme/": "https", "libsql://a:1/db/acme/": "https", "libsql://a:1/db/acme/?tls=0": "http" })) {
+    const { asked, options } = serving(position);
+    await all(changes({ ...options, url }));
+    assert.deepEqual(asked, [`${scheme}://a:1/db/acme/changes?after=`]);
+  }
+  await assert.rejects(all(changes({ ...serving(position).options, url: "file:replica.db" })), { code: "BAD_REQUEST" });
+});

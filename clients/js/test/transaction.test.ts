@@ -97,3 +97,21 @@ test("transaction doesn't start again after a refusal that the next run would me
     assert.equal(runs, want, code);
   }
 });
+
+test("transaction doesn't take a replica's busy file after its COMMIT for a conflict", async () => {
+  let runs = 0;
+  const busy = new LibsqlError("Failed to checkpoint WAL: database is locked", "SQLITE_BUSY");
+  const db = { transaction: (work: (tx: null) => Promise<unknown>) => work(null).then(() => (runs === 1 ? Promise.reject(busy) : undefined)) };
+  await assert.rejects(transaction(db, () => Promise.resolve(runs++)), busy);
+  assert.equal(runs, 1);
+});
+
+test("transaction waits for a server that is restarting, but not for one that refuses it", async () => {
+  const cases = { "connect ECONNREFUSED 127.0.0.1:7100": 2, "": 2, "socket hang up": 2, "Unexpected server response: 502": 2, "Unexpected server response: 404": 1, "self-signed certificate": 1 };
+  for (const [why, want] of Object.entries(cases)) {
+    let tries = 0;
+    const db = { transaction: (work: (tx: null) => Promise<unknown>) => (++tries === 1 ? Promise.reject(new LibsqlError(why, "HRANA_WEBSOCKET_ERROR")) : work(null)) };
+    await transaction(db, () => Promise.resolve()).catch(() => undefined);
+    assert.equal(tries, want, why);
+  }
+});

@@ -8,6 +8,7 @@ import (
 // lineEnds decides what CRLF means in quoted text. While every line outside quotes ends in it, it is
 // the file's line end, and stands for LF. Otherwise it is data.
 type lineEnds struct {
+	kept      bool // the script is no file, so CRLF is always data
 	crlf, lf  bool // seen outside quotes
 	quoted    bool // CRLF was seen inside quotes
 	converted bool
@@ -35,7 +36,7 @@ func (e *lineEnds) note(line string, quoting bool) error {
 }
 
 func (e *lineEnds) apply(s Statement) Statement {
-	if e.crlf && !e.lf && strings.Contains(s.Text, "\r\n") {
+	if !e.kept && e.crlf && !e.lf && strings.Contains(s.Text, "\r\n") {
 		s.Text = strings.ReplaceAll(s.Text, "\r\n", "\n")
 		e.converted = e.quoted
 	}

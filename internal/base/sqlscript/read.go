@@ -33,9 +33,25 @@ var (
 
 // Read returns a script's statements, in bounded memory. An error ends the sequence. The script is UTF-8, or
 // UTF-16 with a byte order mark, and its lines may end in CRLF.
-func Read(script io.Reader) iter.Seq2[Statement, error] {
+func Read(script io.Reader) iter.Seq2[Statement, error] { return statements(script, lineEnds{}) }
+
+// Split is [Read] for SQL that is no file, as a program sends it. Its statements stay byte for byte.
+func Split(sql string) iter.Seq2[Statement, error] {
+	return statements(strings.NewReader(sql), lineEnds{kept: true})
+}
+
+// Clean returns a file's text in the form that gives [Split] the values that [Read] finds in the file.
+func Clean(file string) (string, error) {
+	r := reader{yield: func(Statement, error) bool { return true }}
+	if err := r.read(strings.NewReader(file)); err != nil {
+		return "", err
+	}
+	return r.ends.apply(Statement{Text: file}).Text, nil
+}
+
+func statements(script io.Reader, ends lineEnds) iter.Seq2[Statement, error] {
 	return func(yield func(Statement, error) bool) {
-		r := reader{yield: yield}
+		r := reader{ends: ends, yield: yield}
 		if err := r.read(script); err != nil && !r.stopped {
 			yield(Statement{}, err)
 		}

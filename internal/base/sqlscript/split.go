@@ -15,7 +15,7 @@ type Statement struct {
 	Unended bool // the input ended before its semicolon
 }
 
-// IsCommand says whether s is a dot command.
+// IsCommand says whether s is a dot command. That begins wherever a statement could, and ends with its line.
 func (s Statement) IsCommand() bool { return strings.HasPrefix(s.Text, ".") }
 
 // A place is where in a statement the splitter is. A trigger's body has semicolons of its own, so
@@ -73,12 +73,12 @@ func (s *Splitter) Feed(line string) (complete []Statement) {
 // feed is [Splitter.Feed], but passes on each statement at once, for as long as more are wanted.
 func (s *Splitter) feed(line string, yield func(Statement) bool) {
 	s.lines, s.toEnd = s.lines+1, ""
-	if !s.Unfinished() && strings.HasPrefix(line, ".") {
-		s.toEnd = line
-		yield(Statement{Text: strings.TrimSuffix(line, "\r"), Line: s.lines})
-		return
-	}
 	for rest := line + "\n"; rest != ""; {
+		if !s.Unfinished() && rest[0] == '.' {
+			s.toEnd = strings.TrimSuffix(rest, "\n")
+			yield(Statement{Text: strings.TrimSuffix(s.toEnd, "\r"), Line: s.lines})
+			return
+		}
 		n, isToken := s.scan(rest)
 		piece, before := rest[:n], s.place
 		rest = rest[n:]

@@ -120,3 +120,28 @@ func TestLinesThatEndInCRAloneAreNeverSkipped(t *testing.T) {
 		t.Fatal(got, err)
 	}
 }
+
+func TestACommandEndsWithItsLineWhereverItBegins(t *testing.T) {
+	for _, before := range []string{"BEGIN;\n  ", "BEGIN;\r\n\t", "BEGIN; ", "BEGIN; /* a\nb */"} {
+		got, err := splitAll(before + ".schema t\r\n  DELETE FROM t;")
+		if err != nil || len(got) != 3 || got[1].Text != ".schema t" || got[2].Text != "DELETE FROM t;" {
+			t.Errorf("after %q: %+v, %v", before, got, err)
+		}
+	}
+}
+
+func TestACleanedFileSplitsAsTheFileReads(t *testing.T) {
+	for file, want := range map[string]string{"SELECT\r\n'a\r\nb';\r\n": "SELECT\n'a\nb';", "SELECT\n'a\r\nb';\r\n": "SELECT\n'a\r\nb';"} {
+		sql, err := Clean(file)
+		var got []string
+		for s := range Split(sql) {
+			got = append(got, s.Text)
+		}
+		if err != nil || !slices.Equal(got, []string{want}) {
+			t.Errorf("%q gave %q, %v", file, got, err)
+		}
+	}
+	if _, err := Clean("SELECT 'a\r\nb';\r\nSELECT 1;\n"); !errors.Is(err, errMixedLineEnds) {
+		t.Error(err)
+	}
+}

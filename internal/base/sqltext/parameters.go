@@ -3,6 +3,7 @@ package sqltext
 import (
 	"iter"
 	"strconv"
+	"strings"
 )
 
 // parameters yields each use of a parameter in sql, as it is written.
@@ -41,21 +42,33 @@ func CountParameters(sql []byte) (count int, numbered bool) {
 	return count, numbered
 }
 
-// Misnumbered returns the first parameter like $2 that SQLite gives another of the first n arguments than its
-// number says, or "". To SQLite that is a name, which takes the next argument where it first appears.
-func Misnumbered(sql []byte, n int) string {
-	seen, last := map[string]bool{}, 0
+// Misnumbered returns the first parameter like $2, :2 or @p2 that SQLite gives another of the first n arguments than its
+// number says, or "", and the argument that is meant. To SQLite that is a name, which takes the next argument where it first appears.
+func Misnumbered(sql []byte, n int) (_ string, meant int) {
+	seen, last, shift := map[string]bool{}, 0, 0
 	for p := range parameters(sql) {
-		number, err := strconv.Atoi(p[1:])
+		if number, err := numberOf(p); err == nil && number == 0 {
+			shift = 1 // they count from 0
+		}
+	}
+	for p := range parameters(sql) {
+		number, err := numberOf(p)
 		switch {
 		case p[0] == '?' && err == nil:
 			last = max(last, number)
 		case p == "?" || !seen[p]:
 			seen[p] = true
-			if last++; p[0] == '$' && err == nil && number != last && last <= n {
-				return p
+			if last++; err == nil && number+shift != last && last <= n {
+				return p, number + shift
 			}
 		}
 	}
-	return ""
+	return "", 0
+}
+
+func numberOf(parameter string) (int, error) {
+	if digits, ok := strings.CutPrefix(parameter, "@p"); ok {
+		return strconv.Atoi(digits)
+	}
+	return strconv.Atoi(parameter[1:])
 }

@@ -13,9 +13,14 @@ func TestMisnumbered(t *testing.T) {
 		`SELECT ?2, ?1, $3`:                 "",
 		`SELECT '$2', a$2, "$3", $1 -- $9`:  "",
 		`SELECT ?, ?, ?, $9`:                "", // which can only be given by name
+		`SELECT :2, :1`:                     ":2",
+		`SELECT @p2, @p1`:                   "@p2",
+		`SELECT @p1, @p0`:                   "@p1",
+		`SELECT @p0, @p1, @price`:           "",
+		`SELECT :1, :line3, @p3`:            "",
 		`SELECT $`:                          "",
 	} {
-		if got := Misnumbered([]byte(sql), 3); got != want {
+		if got, _ := Misnumbered([]byte(sql), 3); got != want {
 			t.Errorf("%s: got %q, want %q", sql, got, want)
 		}
 	}

@@ -192,8 +192,14 @@ func isLight(text string) bool {
 func (s *Shell) command(ctx context.Context, words []string) error {
 	const theirs = ` name NOT LIKE 'sqlite\_%' ESCAPE '\' `
 	argument := strings.Join(words[1:], " ")
+	if strings.Contains(argument, ";") || argument != "" && (words[0] == ".help" || words[0] == ".tables") {
+		return fmt.Errorf("%s can't be followed by %.40q: put SQL on a line of its own", words[0], argument)
+	}
 	switch words[0] {
 	case ".quit", ".exit":
+		if argument != "" && argument != "0" {
+			return fmt.Errorf("%s %.40s reports a failure", words[0], argument)
+		}
 		return errQuit
 	case ".help":
 		_, err := s.out.WriteString(help)
@@ -203,6 +209,11 @@ func (s *Shell) command(ctx context.Context, words []string) error {
 	case ".tables":
 		return s.list(ctx, "SELECT CAST(name AS BLOB) AS name FROM sqlite_schema WHERE type IN ('table', 'view') AND"+theirs+"ORDER BY name")
 	case ".schema":
+		if len(words) > 2 { // a name with spaces, or else SQL that would be dropped
+			if err := s.session.QueryRow(ctx, "SELECT 1 FROM sqlite_schema WHERE tbl_name = ? COLLATE NOCASE", argument).Scan(new(int)); err != nil {
+				return fmt.Errorf("look for the table %.40q: %w", argument, err)
+			}
+		}
 		const ended = `sql || iif(instr(sql, '--'), char(10), '') || ';'` // it may end in a comment
 		return s.list(ctx, "SELECT CAST("+ended+" AS BLOB) AS sql FROM sqlite_schema WHERE sql NOT NULL AND ? COLLATE NOCASE IN ('', tbl_name) AND"+theirs, argument)
 	}

@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"io"
+	"iter"
 	"regexp"
 	"strings"
 	"sync/atomic"
@@ -73,7 +74,7 @@ func refuse(format string, args ...any) error { return api.Errorf(api.BadRequest
 
 // OfQuery checks a query's SQL and arguments.
 func OfQuery(q api.Query) (*Job, error) {
-	statements, err := split(q.SQL)
+	statements, err := split(sqlscript.Split(q.SQL))
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +94,7 @@ func OfFix(f api.Fix) (*Job, error) {
 	if !validKey.MatchString(f.Key) {
 		return nil, refuse("a fix needs a key of 1 to 128 letters, digits, '_', '.' and '-', starting with a letter or a digit")
 	}
-	statements, err := split(f.SQL)
+	statements, err := split(sqlscript.Split(f.SQL))
 	if err != nil {
 		return nil, err
 	}
@@ -102,14 +103,18 @@ func OfFix(f api.Fix) (*Job, error) {
 		return nil, err
 	}
 	j, err := newJob(f.Query, statements)
-	if err == nil {
-		j.Key, j.Digest, j.DryRun = f.Key, digest(statements, f.Args), f.DryRun
+	if err != nil {
+		return nil, err
 	}
-	return j, err
+	if asFile, err := split(sqlscript.Read(strings.NewReader(f.SQL))); err == nil {
+		statements = unwrap(asFile) // a fix stays the same fix when it is saved with other line ends
+	}
+	j.Key, j.Digest, j.DryRun = f.Key, digest(statements, f.Args), f.DryRun
+	return j, nil
 }
 
-func split(sql string) (statements []Statement, _ error) {
-	for s, err := range sqlscript.Read(strings.NewReader(sql)) {
+func split(script iter.Seq2[sqlscript.Statement, error]) (statements []Statement, _ error) {
+	for s, err := range script {
 		if err != nil {
 			return nil, refuse("the SQL can't be read: %v", err)
 		}
@@ -170,8 +175,8 @@ func shareArgs(statements []Statement, given int) error {
 	takers, most, numbered := 0, 0, true
 	for i := range statements {
 		sql := []byte(statements[i].SQL)
-		if p := sqltext.Misnumbered(sql, given); p != "" {
-			return refuse("SQLite fills parameters like %s in the order in which they appear: write ?%s, and likewise for the others", p, p[1:])
+		if p, meant := sqltext.Misnumbered(sql, given); p != "" {
+			return refuse("SQLite fills parameters like %s in the order in which they appear: write ?%d, and likewise for the others", p, meant)
 		}
 		n, all := sqltext.CountParameters(sql)
 		statements[i].Args, takers, most, numbered = n, takers+min(n, 1), max(most, n), numbered && all

@@ -64,3 +64,18 @@ func TestTheDigestOfAFixNeverChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestQuotedTextStaysByteForByte(t *testing.T) {
+	t.Parallel()
+	const where = " FROM notes\r\nWHERE body = 'a\r\nb'"
+	if j, err := OfQuery(queryOf("SELECT 1"+where, 0)); err != nil || j.Statements[0].SQL != "SELECT 1"+where {
+		t.Errorf("a query became %+v, %v", j, err)
+	}
+	j, err := OfFix(api.Fix{Key: "k", Query: queryOf("DELETE"+where, 0)})
+	if err != nil || j.Statements[0].SQL != "DELETE"+where {
+		t.Fatalf("a fix became %+v, %v", j, err)
+	}
+	if stored := digest([]Statement{{SQL: "DELETE" + strings.ReplaceAll(where, "\r", "")}}, api.Values{}); j.Digest != stored {
+		t.Errorf("its digest is %s, and tenants have stored %s", j.Digest, stored)
+	}
+}

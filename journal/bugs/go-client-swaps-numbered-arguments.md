@@ -1,0 +1,13 @@
+# The Go client swaps the arguments of `:2, :1` and `@p2, @p1`
+
+Status: fixed
+Area: clients
+Severity: loss
+
+An independent tester (a model) found it. Such a statement succeeded, with each value in the place of the other. So did a query or a fix across tenants.
+
+**Cause.** SQLite takes those for names, and fills them in the order in which they appear. `Misnumbered` knew only `$2`.
+
+**Fix.** It knows `:2`, `@2` and `@p2` too, whether they count from 0 or from 1, so the statement is refused. Names such as `:line2` are left alone.
+
+**Test.** `TestMisnumbered`.

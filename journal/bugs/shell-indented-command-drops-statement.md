@@ -1,0 +1,13 @@
+# An indented command in the shell drops the next statement
+
+Status: fixed
+Area: clients
+Severity: loss
+
+An independent tester (a model) found it. After an indented `.schema`, the debit of a transfer never ran, the credit committed, and the shell exited with 0. `.exit 1` also exited with 0.
+
+**Cause.** The splitter knew a command only in the first column, and otherwise gathered text up to a semicolon. The shell then saw the dot, and took the SQL for arguments, which it ignored.
+
+**Fix.** A command begins wherever a statement could, and ends with its line. Each command refuses arguments that it has no use for, so SQL on its own line is not dropped either. `.exit` with anything but 0 is an error, and the shell exits with 1.
+
+**Test.** `TestACommandEndsWithItsLineWhereverItBegins` and `TestOurClientsRunAllThatTheyAreGivenOrFail`.
