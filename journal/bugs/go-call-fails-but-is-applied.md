@@ -2,7 +2,7 @@
 
 Status: fixed
 Area: clients
-Severity: refusal
+Severity: minor
 
 An independent tester (a model) found it. An `Exec` that met `RAISE(FAIL, ...)` kept its earlier rows, though the table said that it was not applied.
 

@@ -51,7 +51,7 @@ const passes = (error: unknown) => !(error instanceof FeedError) || error.code =
 function httpOrigin(url: string): string {
   const { protocol, host, searchParams } = new URL(url);
   if (!/^(https?|wss?|libsql):$/.test(protocol)) throw new FeedError("BAD_REQUEST", "a feed's URL must begin with http://, https://, ws://, wss:// or libsql://");
-  const secure = protocol === "libsql:" ? searchParams.get("tls") !== "0" : protocol.endsWith("s:");
+  const secure = protocol === "libsql:" ? searchParams.get("tls") !== "0" : ["https:", "wss:"].includes(protocol);
   return `${secure ? "https" : "http"}://${host}`;
 }
 
