@@ -134,7 +134,10 @@ func TestACleanedFileSplitsAsTheFileReads(t *testing.T) {
 	for file, want := range map[string]string{"SELECT\r\n'a\r\nb';\r\n": "SELECT\n'a\nb';", "SELECT\n'a\r\nb';\r\n": "SELECT\n'a\r\nb';"} {
 		sql, err := Clean(file)
 		var got []string
-		for s := range Split(sql) {
+		for s, err := range Split(sql) {
+			if err != nil {
+				t.Fatal(err)
+			}
 			got = append(got, s.Text)
 		}
 		if err != nil || !slices.Equal(got, []string{want}) {
