@@ -167,6 +167,7 @@ func (b *Binding) check() error {
 	if file := n.cache("storage"); !file.load(&known) {
 		file.save(b.location)
 	}
+	b.marks.passed.Store(true)
 	b.confirmed.Store(true)
 	return b.judge(nil)
 }

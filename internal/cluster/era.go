@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 )
 
-// maxLosses is the most tenants that the record names.
-const maxLosses = 256
+const (
+	maxLosses   = 256 // the most tenants that the record names
+	maxPastEras = 32
+)
 
 // Era returns a text that changes whenever a tenant may have lost acknowledged commits, and so may use their txids again.
 // Embedded replicas store a hash of it, so its form must stay.
@@ -21,6 +24,7 @@ func (r *Record) NoteLoss(tenants ...string) {
 	losses := map[string]uint32{}
 	if len(tenants) == 0 || len(r.Losses)+len(tenants) > maxLosses {
 		tenants = []string{""}
+		r.PastEras = slices.Concat(r.PastEras[max(0, len(r.PastEras)+1-maxPastEras):], []string{r.Era("")})
 	} else {
 		maps.Copy(losses, r.Losses)
 	}
@@ -28,6 +32,13 @@ func (r *Record) NoteLoss(tenants ...string) {
 		losses[tenant] = rand.Uint32()
 	}
 	r.Losses = losses
+}
+
+// AcceptLoss is [Record.NoteLoss] on the operator's word. For all tenants, that gives up whatever storage lacks of the eras so far.
+func (r *Record) AcceptLoss(tenants ...string) {
+	if r.NoteLoss(tenants...); len(tenants) == 0 {
+		r.GivenUp = r.PastEras
+	}
 }
 
 // StoreLosses are those that groups of stores have accepted.

@@ -41,6 +41,7 @@ type mark struct {
 	Saved         time.Time                `json:"saved,omitzero"`  // only on the disk
 	Clock         time.Duration            `json:"clock,omitempty"` // only between workers: by the clock of the one that is asked, the rumours' ages were taken no earlier
 	Lacked        olddisk.Landmark         `json:"lacked,omitzero"` // likewise: by which it has found its storage to be an old copy
+	Era           string                   `json:"era,omitempty"`   // likewise: see givenup.go
 }
 
 type marks struct {
@@ -56,6 +57,10 @@ type marks struct {
 	known map[string]lease.Version // this worker's, and those of others that storage has fallen short of
 
 	record olddisk.Landmark // of the cached cluster record, which may be later than any mark of an idle worker
+
+	era         string                 // of the cached record
+	firstRecord atomic.Pointer[Record] // that one, or else the first that storage showed
+	passed      atomic.Bool            // some check, since the start
 }
 
 // loadMark takes a missing file for the operator's word that the storage is right, and a damaged one knows no better.
@@ -75,6 +80,8 @@ func (b *Binding) loadMark(caches []string) error {
 	b.marks = marks{written: make(chan struct{}, 1), known: map[string]lease.Version{n.config.Name: own.Version}}
 	if cached := new(Record); n.cache("record").load(cached) {
 		b.marks.record = olddisk.Landmark{Name: recordName, Version: lease.Version{Lease: lease.Number(cached.Version)}}
+		b.marks.era = cached.Era("")
+		b.marks.firstRecord.Store(cached)
 	}
 	b.marks.stranger.Store(own.Stranger)
 	b.marks.save, b.marks.finishSaving = file.keep(b.markToSave)
@@ -184,6 +191,9 @@ func gravest(errs []error) error {
 
 // checkMarks is the part of a check that looks for an old copy. It has its own time, whatever the identity took.
 func (b *Binding) checkMarks(others int) error {
+	if err := b.peekRecord(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(b.node.ctx, markWait+readTimeout)
 	defer cancel()
 	marks, heard := b.askMarks(ctx, others)

@@ -28,7 +28,7 @@ const (
 // tellMark answers another worker, and takes its news.
 func (b *Binding) tellMark(r *peer.Request) error {
 	var told mark
-	if decode("a worker's mark", r.Body, &told) == nil {
+	if decode("a worker's mark", r.Body, &told) == nil && b.heeds(told) {
 		b.hear(told, min(told.Clock, b.node.peers.Now())) // the call may have waited, and that must make no rumour younger
 	}
 	return r.Reply(encode(b.withNews(b.ownMark(), 0)))
@@ -42,7 +42,7 @@ func (b *Binding) exchange(ctx context.Context, worker string) (heard mark) {
 		ahead = -asked // as if it had only just started
 	}
 	reply, err := b.node.peers.Call(ctx, worker, peer.Mark, encode(b.withNews(mark{}, ahead.(time.Duration))))
-	if err != nil || decode("a worker's mark", reply, &heard) != nil {
+	if err != nil || decode("a worker's mark", reply, &heard) != nil || !b.heeds(heard) {
 		return mark{}
 	}
 	b.marks.clocks.Store(worker, heard.Clock-b.node.peers.Now())
@@ -57,6 +57,7 @@ func (b *Binding) withNews(m mark, ahead time.Duration) mark {
 	if wrong := b.wrong.current(); wrong != nil {
 		m.Lacked = wrong.lacks
 	}
+	m.Era = b.eraOfMarks() // last, so that it covers no mark of this start
 	return m
 }
 

@@ -55,6 +55,9 @@ type Record struct {
 
 	// Losses has a random mark of the last that was accepted for a tenant, or under "" for all. See [Record.Era].
 	Losses map[string]uint32 `json:"losses,omitempty"`
+	// PastEras are the latest that have ended for all tenants. Those in GivenUp had ended by the last `accept-loss --all`.
+	PastEras []string `json:"past_eras,omitempty"`
+	GivenUp  []string `json:"given_up,omitempty"`
 	// StoreLosses have all ended an era.
 	StoreLosses StoreLosses `json:"store_losses,omitzero"`
 
@@ -116,7 +119,7 @@ func Found(ctx context.Context, s storage.Storage) error {
 func (r *Record) Adopt(from Record) {
 	from.Version, from.Level, from.Removed, from.Draining = r.Version, r.Level, r.Removed, r.Draining
 	from.Backup, from.Restoring, from.Restored, from.Restore, from.Used = r.Backup, r.Restoring, r.Restored, r.Restore, r.Used
-	from.Series = r.Series
+	from.Series, from.PastEras, from.GivenUp = r.Series, r.PastEras, r.GivenUp
 	*r = from
 }
 

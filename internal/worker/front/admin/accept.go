@@ -42,7 +42,7 @@ func (f *Fleet) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss) 
 	for first := true; ; first = false {
 		plan, err := f.planAcceptance(ctx, which)
 		if err == nil && first {
-			err = f.noteLoss(ctx, which.Tenants...)
+			err = f.update(ctx, func(r *cluster.Record) error { r.AcceptLoss(which.Tenants...); return nil })
 		}
 		if err != nil && len(cleared)+len(accepted.Tenants) == 0 {
 			return accepted, err
@@ -70,9 +70,9 @@ func (f *Fleet) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss) 
 	}
 }
 
-// noteLoss has the embedded replicas of some tenants start afresh, or with none of all.
-func (f *Fleet) noteLoss(ctx context.Context, tenants ...string) error {
-	return f.update(ctx, func(r *cluster.Record) error { r.NoteLoss(tenants...); return nil })
+// noteLoss has the embedded replicas of all tenants start afresh.
+func (f *Fleet) noteLoss(ctx context.Context) error {
+	return f.update(ctx, func(r *cluster.Record) error { r.NoteLoss(); return nil })
 }
 
 // An acceptance is what a call of [Fleet.AcceptLoss] has to do.
