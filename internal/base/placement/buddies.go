@@ -43,8 +43,17 @@ func (b Bound) bars(writer, standby string) bool { return b > 0 && Nearness(writ
 
 // TooNear returns the bound for self. Where two other zones can bear its standbys, it has none in its own, even while those zones are
 // down or draining. No one failure silences both, and a commit that waits for storage is better than one that a single zone could take with it.
+//
+// Draining workers never loosen it, as those of self's own zone would by outnumbering the other zones.
 func TooNear(self Worker, fleet []Worker) Bound {
-	if all := bearable(self.Domain, rings(self.Domain, apartFrom(self, fleet))); len(all) > 0 && branching(self.Domain, all[0]) {
+	others := apartFrom(self, fleet)
+	with := boundAmong(self, others)
+	without := boundAmong(self, slices.DeleteFunc(others, func(w Worker) bool { return w.Draining }))
+	return cmp.Or(min(with, without), with, without)
+}
+
+func boundAmong(self Worker, others []Worker) Bound {
+	if all := bearable(self.Domain, rings(self.Domain, others)); len(all) > 0 && branching(self.Domain, all[0]) {
 		return Bound(Nearness(self.Domain, all[0][0].Domain) + 1)
 	}
 	return 0

@@ -167,3 +167,15 @@ func TestAWriterGivesUpAStandbyThatIsTooNearEvenForNone(t *testing.T) {
 		t.Errorf("a swap would gain %v, and give it %v", gain, next)
 	}
 }
+
+func TestDrainingWorkersOfTheWritersZoneDoNotLiftItsBound(t *testing.T) {
+	t.Parallel()
+	fleet := append(Apart("a/2", "a/3"), Worker{Name: "b/1", Domain: "b/1"}, Worker{Name: "c/1", Domain: "c/1"})
+	for _, w := range Apart("a/4", "a/5", "a/6", "a/7", "a/8", "a/9") {
+		w.Draining = true
+		fleet = append(fleet, w)
+	}
+	if got := Buddies(Worker{Name: "a/1", Domain: "a/1"}, fleet); slices.Contains(got, "a/2") {
+		t.Errorf("while the other two zones are down, the buddies are %v", got)
+	}
+}

@@ -337,7 +337,12 @@ func (s survey) judgeTenants(f *findings) {
 			"Workers that held tenants when they stopped or restarted: %s.", names(slices.Sorted(maps.Keys(missed))))
 	}
 	if total.Unprotected > 0 {
-		f.risk("Start a worker in another failure domain. Nothing is lost meanwhile, but each commit waits for storage.",
+		do := "Start a worker in another failure domain."
+		if len(s.drains) > 0 { // whose zones still keep standbys out of the writer's own
+			do = fmt.Sprintf("Start a worker in another failure domain, or `paddock node undrain` one. Drained workers (%s) still count as zones, "+
+				"so `paddock node remove` those that are to go for good.", names(s.drains))
+		}
+		f.risk(do+" Nothing is lost meanwhile, but each commit waits for storage.",
 			"There is no standby for %s.", count(total.Unprotected, "open tenant"))
 	}
 	if total.OnTwoDisks > 0 {

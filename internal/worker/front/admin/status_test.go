@@ -85,6 +85,7 @@ func TestStatus(t *testing.T) {
 		{func(s *survey) { s.need(7, 7); s.lose("w1") }, false, 2, "stopped or restarted: w1"},
 		{func(s *survey) { s.need(0, 7); s.lose("w1") }, false, 2, "stopped or restarted: w1"},
 		{func(s *survey) { s.loads["w0"] = cluster.Load{Unprotected: 1} }, false, 1, "no standby for 1 open tenant"},
+		{func(s *survey) { s.loads["w0"], s.drains = cluster.Load{Unprotected: 1}, []string{"w3"} }, false, 1, "(w3) still count as zones, so `paddock node remove`"},
 		{func(s *survey) { s.loads["w0"] = cluster.Load{Unsaved: 2, LogUsed: 0.9} }, true, 2, "Checkpoints are failing"},
 		{func(s *survey) { s.storage = errors.New("timeout") }, false, 1, "Storage doesn't answer"},
 		{func(s *survey) { s.stores[0].State = api.NodeCatchingUp }, false, 1, "catching up: s0"},
