@@ -23,15 +23,19 @@ func decode(b []byte) (Head, error) {
 }
 
 func TestHeadIsReadWholeOrRefused(t *testing.T) {
-	b := sample.Append(nil)
-	if got, err := decode(b); err != nil || !reflect.DeepEqual(got, sample) {
-		t.Errorf("got %+v, %v", got, err)
-	}
-	for cut := range b {
-		if _, err := decode(b[:cut]); !errors.Is(err, wire.ErrMalformed) {
-			t.Errorf("its first %d bytes gave %v", cut, err)
+	check := func(head Head) []byte {
+		b := head.Append(nil)
+		if got, err := decode(b); err != nil || !reflect.DeepEqual(got, head) {
+			t.Errorf("got %+v, %v", got, err)
 		}
+		for cut := range b {
+			if _, err := decode(b[:cut]); !errors.Is(err, wire.ErrMalformed) {
+				t.Errorf("in format %d, its first %d bytes gave %v", b[0], cut, err)
+			}
+		}
+		return b
 	}
+	b := check(sample)
 	defer func(own *level.Tracker) { level.Own = own }(level.Own)
 	level.Own = level.NewTracker(level.Own.Range)
 	level.Saw(level.Second)
@@ -42,10 +46,7 @@ func TestHeadIsReadWholeOrRefused(t *testing.T) {
 	for _, with := range []Head{{Full: true}, {Floor: 1 << 41}, {Full: true, Floor: 1 << 41}} {
 		head := sample
 		head.Full, head.Floor = with.Full, with.Floor
-		b = head.Append(nil)
-		if got, err := decode(b); err != nil || !reflect.DeepEqual(got, head) {
-			t.Errorf("got %+v, %v", got, err)
-		}
+		b = check(head)
 	}
 	b[0]++
 	if _, err := decode(b); !errors.Is(err, wire.ErrVersion) {
