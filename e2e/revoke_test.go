@@ -82,6 +82,25 @@ func TestAWorkerThatStartsWithoutStorageTakesNoOldToken(t *testing.T) {
 	via.admin("POST /v1/accept-loss", `{"stores": true, "all": true}`).refused(api.BadRequest) // and so it got past its token
 }
 
+func TestAWorkerThatMissedARevocationAsksOthersBeforeItGivesUpStores(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	ended, absent := s.AdminToken, s.Node("worker-2")
+	if err := absent.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	s.admin("POST /v1/tokens/admin", "").is(http.StatusOK)
+	for _, store := range s.Role("store") {
+		store.Kill()
+	}
+	if err := absent.Start(); err != nil {
+		t.Fatal(err)
+	}
+	s.awaitListening(absent)
+	viaWorker(t, absent.URL, ended).admin("POST /v1/accept-loss", `{"stores": true}`).refused(api.Unauthorized)
+}
+
 func TestAWaitingWriteEndsWithItsToken(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})

@@ -27,7 +27,8 @@ type question struct {
 	Node   string `json:"node,omitempty"`   // whose state is wanted, as the worker sees it
 	Tenant string `json:"tenant,omitempty"` // whose handovers are wanted
 
-	News *cluster.Record `json:"news,omitempty"` // the record itself, for a worker that may not reach storage
+	News      *cluster.Record `json:"news,omitempty"`       // the record itself, for a worker that may not reach storage
+	LaterThan *uint64         `json:"later_than,omitempty"` // the worker's own record is wanted, if it is past this version
 
 	Repairs    bool   `json:"repairs,omitempty"`     // the tenants that need a takeover or a standby are wanted
 	Waiting    bool   `json:"waiting,omitempty"`     // the tenants that wait are wanted
@@ -52,6 +53,7 @@ type reply struct {
 	Missing   map[lease.ReplicaID]bool `json:"missing,omitempty"`
 	Top       []api.TopTenant          `json:"top,omitempty"`
 	Activity  api.Activity             `json:"activity,omitzero"`
+	Record    *cluster.Record          `json:"record,omitempty"`
 
 	From string `json:"-"` // empty if no reply came
 }
@@ -73,6 +75,9 @@ func (f *Fleet) answer(in *peer.Request) error {
 	r := reply{State: member.State, Start: f.Node.Start()}
 	if r.State == cluster.Drained && q.Node == f.Node.Peers().Name() && f.Replicas.Status().Holds() { // its drain is about to notice
 		r.State = cluster.Draining
+	}
+	if own := f.Records.Current(); q.LaterThan != nil && own.Version > *q.LaterThan {
+		r.Record = own
 	}
 	if q.Tenant != "" {
 		r.Handovers = f.Host.Handovers(q.Tenant)
@@ -155,6 +160,18 @@ func (f *Fleet) askAllWithin(ctx context.Context, wait time.Duration, q question
 	}
 	wg.Wait()
 	return replies
+}
+
+// latestAmongWorkers returns the latest record of any worker that answers. It needs no storage, and never fails.
+// That record may be of a history that storage has lost, so it is good only for refusing.
+func (f *Fleet) latestAmongWorkers(ctx context.Context) (*cluster.Record, error) {
+	latest := f.Records.Current()
+	for _, r := range f.askAllWithin(ctx, recordWait, question{LaterThan: &latest.Version}) {
+		if r.Record != nil && r.Record.Version > latest.Version {
+			latest = r.Record
+		}
+	}
+	return latest, nil
 }
 
 // announce brings every worker that answers up to this one's cluster record. The others learn from

@@ -48,6 +48,9 @@ func (f *Fleet) acceptLossOfStores(ctx context.Context, which api.AcceptLoss) (a
 	case f.Stores == nil:
 		return accepted, api.Errorf(api.Conflict, "this cluster keeps its data in S3, and has no stores")
 	}
+	if _, err := ringBy(ctx, f.latestAmongWorkers); err != nil { // this worker may have missed a revocation, and storage is away
+		return accepted, err
+	}
 	asking, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	if accepted.Stores, err = f.Stores.AcceptLoss(asking); err == nil {
