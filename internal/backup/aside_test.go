@@ -168,3 +168,18 @@ func isNoDeletion(t *testing.T, tombstone lease.Head) {
 		c.must(c.holds("", c.tenants))
 	}
 }
+
+func TestACopyIsSetAsideIfTheHistoryThatWouldTellHasExpired(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.commit("a", 0, 4096, false)
+	r.mustRun()
+	for range 3 {
+		r.ahead.Add(int64(time.Hour))
+		time.Sleep(1100 * time.Millisecond) // history expires by whole seconds
+		r.commit("a", 0, 4096, true)
+	}
+	if r.mustRun(); len(r.asides()) != 1 {
+		t.Error("the earlier copy wasn't set aside")
+	}
+}

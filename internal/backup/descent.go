@@ -78,11 +78,10 @@ func hasChange(ctx context.Context, files *pagefile.Files, m pagefile.Manifest, 
 }
 
 // drops says whether commits would go out of reach if the copy is, which may be none, took the place of was. In doubt they would.
-// But a checkpoint that has aged out of its tenant's history is no sign of a loss.
 func (a *auditor) drops(ctx context.Context, is, was entry) bool {
 	if was.Name == "" {
 		return false
 	}
-	continues, err := a.continues(ctx, is, was, is.reader(a.place, newSmallFiles()))
-	return !continues && (len(was.Log) > 0 || !errors.Is(err, errExpired))
+	continues, _ := a.continues(ctx, is, was, is.reader(a.place, newSmallFiles()))
+	return !continues
 }

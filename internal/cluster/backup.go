@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"maps"
 	"math"
 	"time"
 
@@ -28,13 +27,20 @@ func (b Backup) With(noted Backup, now time.Time) Backup {
 	return noted
 }
 
+const replacedSeriesLife = 90 * 24 * time.Hour
+
 // NoteBackup takes the note of one that has finished. A new series takes over from all others, each of which counts again from its next backup.
 func (r *Record) NoteBackup(note api.BackupNote, now time.Time) {
 	noted := Backup{Time: note.Time, Due: time.Duration(note.DueS) * time.Second}
 	series := map[uint64]Backup{}
 	last, known := r.Series[note.Place]
-	if endsAll := note.Place == 0 && note.Unfollowed; !endsAll && (known || noted.Due == 0) {
-		maps.Copy(series, r.Series)
+	for place, other := range r.Series {
+		if !known && noted.Due != 0 {
+			other.Due = 0 // it stays known, or it would take over in turn
+		}
+		if endsAll := note.Place == 0 && note.Unfollowed; !endsAll && (other.Due != 0 || now.Sub(other.Time) < replacedSeriesLife) {
+			series[place] = other
+		}
 	}
 	if series[note.Place] = last.With(noted, now); note.Place == 0 || series[note.Place].Due == 0 {
 		delete(series, note.Place)
@@ -49,7 +55,7 @@ func (r *Record) NoteBackup(note api.BackupNote, now time.Time) {
 func (r *Record) MostUrgentBackup() Backup {
 	urgent := r.Backup
 	for _, b := range r.Series {
-		if urgent.Due == 0 || b.Time.Add(b.Due).Before(urgent.Time.Add(urgent.Due)) {
+		if b.Due != 0 && (urgent.Due == 0 || b.Time.Add(b.Due).Before(urgent.Time.Add(urgent.Due))) {
 			urgent = b
 		}
 	}

@@ -98,3 +98,15 @@ func TestOnlyItsOwnPlaceOrAnEmptyOneEndsASeries(t *testing.T) {
 		}
 	}
 }
+
+func TestOneOfTwoSeriesIsMissedWhenItDies(t *testing.T) {
+	var r Record
+	began := time.Now()
+	for minute, place := range []uint64{7, 8, 7, 8, 8, 8} {
+		at := began.Add(time.Duration(minute) * time.Minute)
+		r.NoteBackup(api.BackupNote{Time: at, DueS: 60, Place: place, Unfollowed: true}, at)
+		if got, want := r.MostUrgentBackup().Time.Sub(began), []time.Duration{0, 1, 1, 2, 2, 2}[minute]*time.Minute; got != want {
+			t.Errorf("in minute %d the status goes by the backup at %v, want %v", minute, got, want)
+		}
+	}
+}
