@@ -13,3 +13,5 @@ Severity: wrong
 **Fix.** A file with Play's marks and `;;` is refused, as are the placeholders of Play, MyBatis and tern. Replacing the escape isn't safe, since both the command and the worker read a file, and `;;;;` would be halved twice.
 
 **Tests.** `TestUpRefusesWhatIsUnclear`.
+
+**A wrong first fix.** It [refused comments too](play-comment-refuses-stored-folder.md).

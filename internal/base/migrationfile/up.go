@@ -36,8 +36,12 @@ func upHalf(file string, isTools bool) (string, error) {
 	if r.section == down && !r.hasSQL && !r.hasUp {
 		return "", errors.New("it has only the half that undoes a migration")
 	}
+	rewritten := r.code.String()
+	if r.tool == "tern" { // whose templates can switch SQL on and off from within comments
+		rewritten = r.kept.String()
+	}
 	for _, sign := range rewrittenBy[r.tool] {
-		if strings.Contains(r.kept.String(), sign) {
+		if strings.Contains(rewritten, sign) {
 			return "", fmt.Errorf("it has %q, which %s may replace before it runs a file; write the migration as plain SQL, without that tool's marks and its down half", sign, r.tool)
 		}
 	}
@@ -50,6 +54,7 @@ var rewrittenBy = map[string][]string{"Play": {";;", "${"}, "MyBatis": {"${"}, "
 // An upReader keeps the pieces of a file that lie outside its down sections.
 type upReader struct {
 	kept    strings.Builder
+	code    strings.Builder // the same, with a space for each comment
 	line    int
 	ownLine bool   // only space precedes the next piece on its line
 	section marker // prose until the first mark, and then up or down
@@ -81,6 +86,11 @@ func (r *upReader) take(piece string, blank bool) (err error) {
 	}
 	if r.section != down {
 		r.kept.WriteString(piece)
+		if blank {
+			r.code.WriteByte(' ')
+		} else {
+			r.code.WriteString(piece)
+		}
 	}
 	r.ownLine = strings.HasSuffix(piece, "\n") || r.ownLine && strings.TrimSpace(piece) == ""
 	return err

@@ -140,3 +140,10 @@ func FuzzUp(f *testing.F) {
 		}
 	})
 }
+
+func TestPlaysEscapesMeanNothingInAComment(t *testing.T) {
+	const file = "-- !Ups\n-- write ;; for ${semicolon}\nA; /* ;; */"
+	if got, err := Up(file); err != nil || got != file {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
