@@ -50,7 +50,7 @@ func TestNoOriginMakesAMigrationRunTwiceOrNever(t *testing.T) {
 			}
 		}
 	}
-	s.migrate(false, "paddock migrate add FOLDER --has NAME", "add", folder)
+	s.migrate(false, "may have some of the migrations", "add", folder)
 	refusal := s.admin("POST /v1/migrations", fmt.Sprintf(`{"name": "1_a", "sql": %q}`, first)).is(http.StatusConflict)
 	for _, name := range names {
 		if strings.Contains(string(refusal.body), name) == strings.HasPrefix(name, "plain") {
@@ -63,6 +63,9 @@ func TestNoOriginMakesAMigrationRunTwiceOrNever(t *testing.T) {
 	s.migrate(true, "unclear", "add", folder, "--hold")
 	s.sql(s.token("imported-open", ""), runs).gives("1")
 	s.sql(s.token("imported-open", ""), "INSERT INTO own VALUES (1)").refused(api.Conflict)
+	s.migrate(false, "several kinds", "add", folder, "--has", "1_a")
+	s.migrate(true, "", "release", "by-tool-open", "--has", "1_a")
+	s.migrate(true, "", "release", "by-tool-cold", "--has", "1_a")
 	for range 2 {
 		s.migrate(true, "", "add", folder, "--has", "1_a")
 	}
@@ -119,5 +122,47 @@ func TestAQueryDoesNotGoOnAcrossAnAmendment(t *testing.T) {
 	s.create("globex", "")
 	for after, want := range map[string]string{"": `"@:1.1"`, "acme@:1": string(api.WrongSchema), "acme@:1.1": "700"} {
 		s.admin("POST /v1/query", fmt.Sprintf(`{"all": true, "sql": "SELECT n FROM t", "after": %q}`, after)).has(want)
+	}
+}
+
+func TestHasSpeaksOnlyForTheTenantsThatItWasSeenToCover(t *testing.T) {
+	t.Parallel()
+	const table, read = "CREATE TABLE t AS SELECT 7 n", "SELECT n FROM t"
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	folder, path := s.folderOf("1_cents.sql", "UPDATE t SET n = n * 100"), filepath.Join(t.TempDir(), "old.db")
+	s.plainSQLite(path, table, "SELECT 1")
+	file, err := os.ReadFile(path)
+	s.ok(err)
+	s.importFile("imported", file).is(http.StatusCreated)
+	s.admin("PUT /v1/templates/books", string(file)).is(http.StatusCreated)
+	s.sql(s.create("by-tool", `{"template": "books"}`), "CREATE TABLE d1_migrations(name)").gives("")
+	s.sql(s.create("loaded", ""), table).gives("")
+	s.migrate(false, "several kinds", "add", folder, "--has", "1_cents")
+	unseen := []string{"imported", "by-tool", "loaded"}
+	for _, name := range unseen {
+		s.admin("DELETE /v1/tenants/"+name, "").is(http.StatusNoContent)
+	}
+	s.migrate(false, "would count for none", "add", folder, "--has", "1_cents")
+
+	s.sql(s.create("meant", ""), table).gives("")
+	s.admin("POST /v1/tenants/meant/sleep", "").is(http.StatusOK)
+	s.migrate(true, "", "add", folder, "--has", "1_cents")
+	s.sql(s.token("meant", ""), "UPDATE t SET n = n + 1", read).gives("8")
+	s.sql(s.create("later", `{"template": "books"}`), read).gives("700")
+	for _, name := range unseen {
+		s.admin("POST /v1/tenants/"+name+"/undelete", "").is(http.StatusCreated)
+		s.sql(s.token(name, ""), "DELETE FROM t").refused(api.Conflict)
+		s.migrate(true, "", "release", name, "--has", "none")
+		s.sql(s.token(name, ""), read).gives("700")
+	}
+}
+
+func TestTheAuditLogNamesEachMigrationThatAFolderAdds(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	long := "CREATE TABLE " + strings.Repeat("t", 2000) + "(n)"
+	s.migrate(true, "", "add", s.folderOf("1_a.sql", long, "2_b.sql", "CREATE TABLE b(n)", "3_c.sql", "DROP TABLE b"))
+	for _, text := range []string{"1_a", "2_b", "3_c", "DROP TABLE b"} {
+		s.soon("the audit log has "+text, func() bool { return strings.Contains(string(s.admin("GET /v1/audit", "").body), text) })
 	}
 }

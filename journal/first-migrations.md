@@ -12,14 +12,19 @@ Three rounds of bugs ran migrations twice, mostly because Paddock inferred what 
 
 The mark is two spare bits of a standing's flags, so forks, undeletes and restores carry it. It waits for level 3, since 0.4.0 would drop it.
 
-For tenants with no mark, a table that is named like a list is the only sign. It makes `add` ask, and the answer covers the same tenants as the question. An answer for all tenants with tables was weighed: in a fleet of one import and many others, those would skip migrations that they lack.
-An import from before that level with no such table can't be told from a tenant that made its own tables, and still takes every migration. The upgrade notes say so.
+For tenants with no mark, a table that is named like a list is a sign. An operator's `--has NAME` on the first `add` is a sign too: it says that these migrations have been run before, so any tenant with tables may have them.
+A sign is a guess, so it only ever holds a tenant. With no sign, a tenant [still takes every migration](bugs/dump-loaded-as-sql-reruns-first-migration.md).
+
+## Whom an answer covers
+
+At first the answer covered whichever tenant showed a sign, at any later time, and [some skipped migrations](bugs/has-skips-migration-of-unnamed-tenant.md). Now `add --has` looks too, and sorts the tenants in doubt by their sign. It refuses if it finds several kinds, or none. It stores the ids of the unmarked tenants that it saw.
+`--has none` stores the sign instead, so that a large fleet with a table such as `invoice_changelog` needs one answer.
 
 ## How to end the doubt
 
 The answer is stored in the plan, in the same revision as the migrations, and each writer applies it. Releasing the tenants one by one from the command would wake them all, miss the deleted ones, and could stop halfway.
 It needs level 3, since a worker of 0.4.0 would drop the field, and run the migrations.
 
-The look before `add` is bounded to a few seconds. For imports it is only an early warning, since the writer holds one in any case.
+The look before `add` is bounded to a few seconds. From level 3 it is only an early warning, since the writer holds a tenant in any case. Before that level an incomplete look refuses.
 
 A wrong guess: at first, any row in `libsql_migrations` kept the answer from applying. But Paddock itself lists a later migration that a tool's baseline shows, so a tenant that had been held once was never settled.

@@ -13,3 +13,5 @@ Severity: refusal
 **Fix.** `POST /v1/migrations` takes the further files as `then`, and stores all or none. A worker of 0.4.0 refuses that field, so upgrade the workers before the command that deploys.
 
 **Tests.** `TestAFolderIsAddedWholeOrNotAtAll`.
+
+**A wrong first fix.** It [hid new migrations from the audit log](audit-log-omits-added-migration.md).

@@ -13,3 +13,5 @@ Severity: wrong
 **Fix.** It has the deleted tenants too, from their tombstones and then their records. `roll-back` names each, with the undelete that brings it back from just before the migration. That costs one listing of the deleted tenants.
 
 **Tests.** `TestARollbackAccountsForCopiesAndDeletedTenants`.
+
+**A wrong first fix.** It [failed on an unreadable record](unreadable-deleted-record-blocks-roll-back.md).

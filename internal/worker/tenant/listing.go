@@ -45,7 +45,18 @@ func CheckOrigin(e *engine.Engine, records *cluster.Records) func(context.Contex
 }
 
 // Inspect implements [migrate.Local].
-func (h *Host) Inspect(ctx context.Context, name string, head lease.Head, plan *migrate.Plan) (at migrate.Progress, _ error) {
+func (h *Host) Inspect(ctx context.Context, name string, head lease.Head, plan *migrate.Plan) (migrate.Progress, error) {
+	return lookAtStored(ctx, h, name, head, plan.Look)
+}
+
+// Foresee implements [migrate.Local].
+func (h *Host) Foresee(ctx context.Context, name string, head lease.Head, plan *migrate.Plan) (migrate.Foresight, error) {
+	return lookAtStored(ctx, h, name, head, plan.Foresee)
+}
+
+func lookAtStored[T any](ctx context.Context, h *Host, name string, head lease.Head,
+	look func(migrate.Query, migrate.Progress, lease.Head) (T, error),
+) (at T, _ error) {
 	db, err := history.At(ctx, h.cfg.Pages, name, head, history.Point{TXID: &head.TXID}, history.AnyAge)
 	if err != nil {
 		return at, err
@@ -54,7 +65,7 @@ func (h *Host) Inspect(ctx context.Context, name string, head lease.Head, plan *
 	content := db.Snapshot()
 	defer content.Release()
 	_, err = h.cfg.Engine.Edit(ctx, content.Reader(ctx), func(query func(string) ([][]any, error)) (err error) {
-		at, err = plan.Look(query, h.Progress(head), head)
+		at, err = look(query, h.Progress(head), head)
 		if _, spoilt := errors.AsType[*hrana.Error](err); spoilt { // so it will take no step
 			return nil
 		}

@@ -62,8 +62,8 @@ func obey(ctx context.Context, a *attempt) (call.Answer, error) {
 func (a *attempt) foresee(ctx context.Context, plan *migrate.Plan) (told migrate.Told, err error) {
 	plan.Group = a.t.member.Group
 	_, err = a.d.sql.Errand(ctx, &engine.Request{ReadOnly: true}, func(s *engine.Script) error {
-		at, err := plan.Look(queryOf(s), a.t.settings.Load().Migration, a.t.tenure.Head())
-		told.Unplaced = at.Unplaced()
+		seen, err := plan.Foresee(queryOf(s), a.t.settings.Load().Migration, a.t.tenure.Head())
+		told.Foresight = &seen
 		return err
 	}, nil)
 	return told, err

@@ -149,7 +149,7 @@ func (t *Tenants) settingsOfRevived(ctx context.Context, old deleted.Tenant, at 
 	if err != nil {
 		return nil, err
 	}
-	if at != (api.Point{}) && !was.Branch {
+	if !was.Branch && (at != (api.Point{}) || was.Migration.AwaitsBaseline()) {
 		record, err := read(ctx, t.Fleet.Records.Refresh)
 		if err != nil {
 			return nil, err
@@ -158,7 +158,10 @@ func (t *Tenants) settingsOfRevived(ctx context.Context, old deleted.Tenant, at 
 		if err != nil {
 			return nil, err
 		}
-		was.Migration = plan.Rewound(was.Migration, txid, api.HeldFork)
+		if at != (api.Point{}) {
+			was.Migration = plan.Rewound(was.Migration, txid, api.HeldFork)
+		}
+		was.Migration = plan.Revived(was.Migration)
 	}
 	return was.OfCopy(), nil
 }

@@ -34,6 +34,7 @@ type exchange struct {
 	header http.Header
 	body   []byte // the request's JSON, for the audit log. None of them holds a secret.
 	begun  audit.Call
+	parts  [][]byte // if set, each gets an audit event in place of the body
 }
 
 func (w *exchange) Header() http.Header         { return w.header }

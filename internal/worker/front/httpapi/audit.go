@@ -76,14 +76,22 @@ func (s *Server) auditCall(c audit.Caller, w *exchange, r *http.Request, took ti
 	if !audited(r) && w.begun == (audit.Call{}) && !audit.Denied(status) {
 		return
 	}
-	e := callEvent(c, w, r, status)
-	s.Audit.End(w.begun, e)
+	if len(w.parts) == 0 {
+		w.parts = [][]byte{w.body}
+	}
+	begun := w.begun
+	for _, part := range w.parts {
+		w.body = part
+		e := callEvent(c, w, r, status)
+		s.Audit.End(begun, e)
+		begun = audit.Call{}
+		if !audit.Denied(status) {
+			s.Logger.Info("admin action", "method", r.Method, "path", r.URL.Path, "body", e.Detail, "status", status, "by", c.Who(), "from", c.From.String(), "took", took,
+				"request_id", e.RequestIDs)
+		}
+	}
 	if w.begun != (audit.Call{}) && took < timing.Hold { // after which its answer has no time to spare
 		s.Audit.Sync()
-	}
-	if !audit.Denied(status) {
-		s.Logger.Info("admin action", "method", r.Method, "path", r.URL.Path, "body", e.Detail, "status", status, "by", c.Who(), "from", c.From.String(), "took", took,
-			"request_id", e.RequestIDs)
 	}
 }
 

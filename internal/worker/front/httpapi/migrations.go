@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 
 	"paddock/api"
@@ -24,7 +25,7 @@ func (s *Server) migrationRoutes() {
 			if err := w.decodeUpTo(r, &order, maxFolder); err != nil {
 				return err
 			}
-			rollout, err := m.Add(r.Context(), order)
+			rollout, err := m.AddNoting(r.Context(), order, func(steps []migrate.Step) { w.parts = partsOf(order, steps) })
 			return w.reply(http.StatusCreated, rollout, err)
 		}
 	})
@@ -44,6 +45,24 @@ func (s *Server) migrationRoutes() {
 	s.inGroup("POST /v1/migrations/{id}/resume", func(m *migrate.Fleet) bodyHandler { return withNoBody(named(m.Resume)) })
 	s.inGroup("POST /v1/migrations/{id}/retry", func(m *migrate.Fleet) bodyHandler { return withNoBody(named(m.Retry)) })
 	s.inGroup("POST /v1/migrations/{id}/skip", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, m.Skip) })
+}
+
+// partsOf returns what the audit log says of a call that adds the steps. Its body begins with the oldest file of a folder.
+func partsOf(order api.AddMigrations, steps []migrate.Step) (parts [][]byte) {
+	note := func(m *api.Migration) {
+		part, _ := json.Marshal(struct { // of plain structs
+			api.Baseline
+			*api.Migration
+		}{order.Baseline, m})
+		parts = append(parts, part)
+	}
+	for _, step := range steps {
+		note(&step.Migration)
+	}
+	if len(steps) == 0 {
+		note(nil)
+	}
+	return parts
 }
 
 // inGroup serves a call about the migrations of the group that ?group= names.

@@ -139,14 +139,12 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 // eachDeleted calls visit for the plan's deleted tenants that have a record, with the heads that they had.
 func (f *Fleet) eachDeleted(ctx context.Context, visit func(storage.Entry)) error {
 	for e, err := range storage.Scan(ctx, f.Storage, deleted.Prefix) {
-		var kept deleted.Tenant
-		if err == nil {
-			kept, err = deleted.Read(e.Name, e.Head)
-		}
 		if err != nil {
 			return api.Errorf(api.Unavailable, "listing deleted tenants: %v", err)
 		}
-		if f.follows(kept.Head) {
+		if kept, err := deleted.Read(e.Name, e.Head); err != nil { // so no undelete can bring it back
+			f.Logger.Warn("can't read the record of a deleted tenant", "record", e.Name, "err", err)
+		} else if f.follows(kept.Head) {
 			visit(storage.Entry{Name: kept.Name, Head: kept.Head})
 		}
 	}

@@ -3,6 +3,8 @@ package migrate
 import (
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
@@ -13,7 +15,7 @@ import (
 // A database that comes from elsewhere may have any of the steps that its group gets later, and may list them in a
 // table that Paddock can't read, or nowhere. So finding no list proves nothing: such a database takes the first
 // step only if its own list says that it lacks it, or an operator does. The plan's baseline is an operator's word
-// for all of them at once.
+// for all of one kind at once.
 
 // An origin says what is known of a database that counts no step.
 type origin uint8
@@ -22,7 +24,10 @@ const (
 	unstated  origin = iota // it has no step that its tables don't show
 	elsewhere               // it may have any
 	blank                   // an operator has said that it has none
+	suspect                 // it may have any, though only its tables suggest that
 )
+
+func (o origin) doubtful() bool { return o == elsewhere || o == suspect }
 
 // stored returns the origin as the cluster's level lets a tenant keep it.
 func (o origin) stored() origin {
@@ -35,29 +40,73 @@ func (o origin) stored() origin {
 // likeList matches the names that tools tend to give their lists.
 var likeList = regexp.MustCompile(`migrat|evolutions|changelog|db_version|schema_?(history|version|revision)`)
 
+// A Scope says whom a baseline's Has concerns, apart from the imports, which have a mark.
+type Scope struct {
+	Tenants []string `json:"tenants,omitempty"` // the ids of those that it was seen to speak for
+	Kind    string   `json:"kind,omitempty"`    // the [Plan.sign] of those that have no step
+	// Wary says that the first steps had been applied before they were added, so any tenant with tables may have them.
+	Wary bool `json:"wary,omitempty"`
+}
+
 // Look is [Plan.Locate] for the tenant with that head. One that wasn't imported may still have been loaded with SQL,
-// or migrated by a tool, and release 0.4.0 didn't mark its imports. So the baseline covers one with a tool's list too.
+// or migrated by a tool, and release 0.4.0 didn't mark its imports. A sign of that holds it, unless the baseline speaks for it.
 func (p *Plan) Look(q Query, at Progress, head lease.Head) (Progress, error) {
-	if p.mayCover(at) && templateOf(head) == "" {
+	guards := level.Has(level.Third) || p.Baseline != (api.Baseline{})
+	if guards && len(p.Steps) > 0 && at.unspoken() && !p.forTemplates && !asItsTemplate(at, head) {
 		e, err := p.readEvidence(q, true)
 		if err != nil {
 			return at, during(readingLists, err)
 		}
-		if p.hasUnreadList(e) {
+		switch sign := p.sign(e); {
+		case sign != "" && sign == p.Scope.Kind, slices.Contains(p.Scope.Tenants, head.Tenant.String()):
 			at.origin = elsewhere
+		case sign != "":
+			at.origin = suspect
 		}
 	}
 	return p.Locate(q, at)
 }
 
-func (p *Plan) mayCover(at Progress) bool {
-	return len(p.Steps) > 0 && p.Baseline != (api.Baseline{}) && at.Level == 0 && at.basis == byTables && at.origin == unstated && !at.unvouched
+// unspoken says whether a tenant has no count, no mark of an import, and no operator's word.
+func (at Progress) unspoken() bool {
+	return at.Level == 0 && at.basis == byTables && (at.origin == unstated || at.origin == suspect) && !at.unvouched && at.cleared == 0
 }
 
-// hasUnreadList says whether a table looks like a list, and no list that Paddock can read is of the first step's tool.
-func (p *Plan) hasUnreadList(e evidence) bool {
-	return slices.ContainsFunc(e.tables, func(t row) bool { return t.key != listTable && likeList.MatchString(t.key) }) &&
-		(p.doubt(e, Progress{}, 0) != "" || !slices.ContainsFunc(e.tools, func(r reading) bool { return r.wrote(p.Steps[0]) }))
+// asItsTemplate says whether a tenant was made of a template, and its own SQL has written nothing.
+func asItsTemplate(at Progress, head lease.Head) bool { return at.pin == 0 && templateOf(head) != "" }
+
+// sign says which tables suggest that a tenant with no mark has steps, or returns "". None does if Paddock can read
+// the list of the first step's tool, and that is clear.
+func (p *Plan) sign(e evidence) string {
+	if p.doubt(e, Progress{}, 0) == "" && slices.ContainsFunc(e.tools, func(r reading) bool { return r.wrote(p.Steps[0]) }) {
+		return ""
+	}
+	var lists []string
+	for _, t := range e.tables {
+		if t.key != listTable && likeList.MatchString(t.key) {
+			lists = append(lists, strconv.Quote(t.key))
+		}
+	}
+	slices.Sort(lists)
+	switch {
+	case len(lists) > 0:
+		return "with the table " + strings.Join(lists[:min(len(lists), namedOfAKind)], " and ")
+	case p.Scope.Wary && len(e.tables) > 0:
+		return "with tables and no list"
+	}
+	return ""
+}
+
+// AwaitsBaseline says whether a baseline would speak for the tenant unseen.
+func (at Progress) AwaitsBaseline() bool { return at.origin == elsewhere }
+
+// Revived returns the progress of what an undelete makes of a tenant. A baseline that has yet to settle an import may
+// have been given while that was deleted, so it comes back as a later import does.
+func (p *Plan) Revived(at Progress) Progress {
+	if at.AwaitsBaseline() && p.Baseline.Has != "" {
+		at.origin, at.unvouched = unstated, true
+	}
+	return at
 }
 
 // templateOf returns the name in storage of the template that a tenant was made of, or "".
@@ -68,7 +117,7 @@ func templateOf(head lease.Head) string {
 
 // settle applies the baseline to a tenant that nothing else has placed, unless its tables speak against that.
 func (p *Plan) settle(e evidence, at Progress) (Progress, error) {
-	if p.Baseline.Has == "" || at.Unplaced() == "" || at.hold != api.HeldUnclear || at.pin == lostPin {
+	if p.Baseline.Has == "" || at.origin != elsewhere || at.doubt == "" || at.hold != api.HeldUnclear || at.pin == lostPin {
 		return at, nil
 	}
 	has, err := p.levelOf(p.Baseline.Has)
@@ -81,24 +130,26 @@ func (p *Plan) settle(e evidence, at Progress) (Progress, error) {
 
 // Unplaced says why a tenant from elsewhere may have the first step, if a look has left that in doubt.
 func (at Progress) Unplaced() string {
-	if at.origin != elsewhere {
+	if !at.origin.doubtful() {
 		return ""
 	}
 	return at.doubt
 }
 
-func (p *Plan) setBaseline(b api.Baseline) error {
+func (p *Plan) setBaseline(b api.Baseline, s Scope) error {
 	switch {
 	case b == (api.Baseline{}) || b == p.Baseline:
 		return nil
 	case b.Hold && b.Has != "":
 		return api.Errorf(api.BadRequest, "give either --has or --hold")
+	case b.Has == api.HasNone && !level.Has(level.Third): // which is what writers take for granted until then
+		return nil
 	case p.Baseline.Has != "":
 		return api.Errorf(api.Conflict, "an earlier call said --has %s, which tenants may have gone by already, so it can't be changed", p.Baseline.Has)
 	}
 	if _, err := p.levelOf(b.Has); err != nil {
 		return err
 	}
-	p.Baseline = b
-	return level.Need(level.Third.Stamp(), "adding migrations with --has or --hold")
+	p.Baseline, p.Scope = b, s
+	return level.Need(level.Third.Stamp(), "adding migrations with --has NAME or --hold")
 }

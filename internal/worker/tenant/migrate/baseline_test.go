@@ -42,7 +42,9 @@ func TestADatabaseFromElsewhereTakesTheFirstStepOnlyIfItIsKnownToLackIt(t *testi
 				} else if c.marked {
 					want = "12"
 				}
-				p.Baseline = baseline
+				if p.Baseline = baseline; !c.marked && baseline.Has != "" {
+					p.Scope.Tenants = []string{lease.Head{}.Tenant.String()}
+				}
 				db.note(p.Look(db.Query, db.at, lease.Head{}))
 				if db.catchUp(p); db.outcome() != want {
 					t.Errorf("%s, imported %v, %+v: got %q, want %q", name, imported, baseline, db.outcome(), want)
@@ -99,5 +101,17 @@ func TestAnImportersWordIsObeyedOrRefused(t *testing.T) {
 	}
 	if _, err := abc.Release(afterSteps(2).OfCopy(), "a"); api.CodeOf(err) != api.Conflict {
 		t.Errorf("the release of a copy that counts more: got %v", err)
+	}
+}
+
+func TestAWriterHoldsAToolsTenantThatNobodyHasSpokenFor(t *testing.T) {
+	atTheThirdLevel(t)
+	for _, baseline := range []api.Baseline{{}, {Has: api.HasNone}, {Has: "2_b"}} {
+		db, p := withTable(t, "d1_migrations(name)", "('1_a.sql')"), planOf("1_a", first, "2_b", second)
+		p.Baseline = baseline
+		db.note(p.Look(db.Query, db.at, lease.Head{}))
+		if db.catchUp(p); db.outcome() != "held" {
+			t.Errorf("%+v: got %q", baseline, db.outcome())
+		}
 	}
 }

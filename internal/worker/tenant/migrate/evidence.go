@@ -343,8 +343,8 @@ func (p *Plan) doubt(e evidence, at Progress, counted int) string {
 			return r.table + " has later migrations, and lacks " + next.Name
 		}
 	}
-	if at.origin == elsewhere && !e.none {
-		return "it has tables from elsewhere, and no list that Paddock can read says whether it has " + next.Name
+	if at.origin.doubtful() && !e.none {
+		return "its tables may be from elsewhere, and no list that Paddock can read says whether it has " + next.Name
 	}
 	return ""
 }

@@ -39,6 +39,8 @@ type Local interface {
 	DeletedStuck(group string) bool
 	// Inspect returns the progress that a look at a head's stored tables gives a new tenant.
 	Inspect(ctx context.Context, name string, head lease.Head, plan *Plan) (Progress, error)
+	// Foresee is [Plan.Foresee] on a head's stored tables.
+	Foresee(ctx context.Context, name string, head lease.Head, plan *Plan) (Foresight, error)
 	// Progress returns what a head mirrors.
 	Progress(lease.Head) Progress
 	// Membership returns which plan a head's tenant follows.

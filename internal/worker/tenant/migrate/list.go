@@ -156,10 +156,10 @@ func (p *Plan) Mend(q Query, at Progress) error {
 	if err == nil {
 		at, err = p.Locate(q, at)
 	}
-	if err == nil && p.mayCover(at) { // which only its writer can tell
+	if err == nil && len(p.Steps) > 0 && at.unspoken() { // which only its writer can tell
 		var e evidence
 		e, err = p.readEvidence(q, true)
-		at.unsure = at.unsure || p.hasUnreadList(e)
+		at.unsure = at.unsure || !e.none && p.sign(e) != ""
 	}
 	if _, spoilt := errors.AsType[*hrana.Error](err); spoilt {
 		return nil

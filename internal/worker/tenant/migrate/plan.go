@@ -37,6 +37,9 @@ type Plan struct {
 	SweepPerS float64      `json:"sweep_per_s"`
 	Limits    api.Limits   `json:"limits,omitzero"` // where a tenant has none of its own
 	Baseline  api.Baseline `json:"baseline,omitzero"`
+	Scope     Scope        `json:"scope,omitzero"`
+
+	forTemplates bool // whose tables are taken as they are
 }
 
 // A Step is one migration of a plan.

@@ -23,7 +23,7 @@ type inspected struct {
 
 func (f *Fleet) templates(plan *Plan) *templates {
 	own := *plan
-	own.Baseline = api.Baseline{} // which isn't about templates
+	own.Baseline, own.forTemplates = api.Baseline{}, true
 	return &templates{fleet: f, plan: &own, read: map[string]inspected{}}
 }
 

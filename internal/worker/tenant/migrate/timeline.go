@@ -123,7 +123,7 @@ func (p *Plan) Rewound(at Progress, txid lease.TXID, why api.Hold) Progress {
 		then.Standing = forgotten
 	}
 	until := max(at.Level, at.until, at.ahead.end(), len(p.Released()))
-	if then.unsure && then.Standing != unknown || then.origin == elsewhere { // of its next step, even if that is paused
+	if then.unsure && then.Standing != unknown || then.origin.doubtful() { // of its next step, even if that is paused
 		until = max(until, min(then.Level+1, len(p.Steps)))
 	}
 	return then.held(why, until)

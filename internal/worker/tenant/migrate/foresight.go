@@ -1,0 +1,205 @@
+package migrate
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
+	"paddock/internal/storage"
+	"paddock/internal/worker/tenant/deleted"
+)
+
+// This file looks at a group's tenants before it gets its first migrations, or a baseline. From [level.Third] a writer
+// holds whichever tenant the look has missed. Before that level nothing else guards them, so it must miss none.
+
+const (
+	foresightTime  = 3 * time.Second
+	foreseenAtOnce = 16
+	namedOfAKind   = 10
+
+	kindImported = "imported"
+	kindUnread   = "not looked at"
+)
+
+// A Foresight is what a plan would make of a tenant.
+type Foresight struct {
+	Doubt string `json:"doubt,omitempty"` // why it would be [Progress.Unplaced]
+	Kind  string `json:"kind,omitempty"`  // what makes it count as from elsewhere
+	Early bool   `json:"early,omitempty"` // its tool's list has a row that a later migration may explain
+}
+
+// Foresee looks at a tenant as if the plan were in force.
+func (p *Plan) Foresee(q Query, at Progress, head lease.Head) (Foresight, error) {
+	then, err := p.Look(q, at, head)
+	if err != nil || then.Unplaced() == "" {
+		return Foresight{}, err
+	}
+	e, err := p.readEvidence(q, true)
+	seen := Foresight{Doubt: then.Unplaced(), Kind: p.sign(e)}
+	if at.origin == elsewhere {
+		seen.Kind = kindImported
+	}
+	seen.Early = !e.unfinished && slices.ContainsFunc(e.tools, func(r reading) bool { return r.stray != "" && r.suspects.has(0) })
+	return seen, err
+}
+
+// A doubted tenant is one that a plan would leave unplaced, for all that is known.
+type doubted struct {
+	name, id string
+	Foresight
+}
+
+// doubts are by their kind.
+type doubts map[string][]doubted
+
+// findDoubts changes nothing, and wakes no cold tenant.
+func (f *Fleet) findDoubts(ctx context.Context, plan Plan) (doubts, error) {
+	guarded := level.Has(level.Third)
+	imports, others, whole, err := f.listUncounted(ctx, !guarded)
+	if err != nil {
+		return nil, err
+	}
+	tenants := slices.Concat(others, imports) // an import that isn't reached counts as in doubt
+	answered := plan.Baseline.Has != ""
+	if !answered {
+		tenants = slices.Concat(imports, others)
+	}
+	plan.Baseline = api.Baseline{Hold: true}
+	ctx, cancel := context.WithTimeout(ctx, foresightTime)
+	defer cancel()
+	all := make([]doubted, len(tenants))
+	var looking errgroup.Group
+	looking.SetLimit(foreseenAtOnce)
+	for i, e := range tenants {
+		looking.Go(func() error {
+			seen, err := f.foresee(ctx, e, &plan)
+			switch {
+			case err == nil || guarded && api.CodeOf(err) == api.TenantNotFound:
+			case f.Local.Progress(e.Head).origin == elsewhere:
+				seen = Foresight{Kind: kindImported, Doubt: "its tables couldn't be read in time"}
+			case !guarded:
+				seen = Foresight{Kind: kindUnread, Doubt: err.Error()}
+			}
+			all[i] = doubted{e.Name, e.Head.Tenant.String(), seen}
+			return nil
+		})
+	}
+	_ = looking.Wait() // none fails
+	if !whole && !guarded {
+		all = append(all, doubted{name: "the rest", Foresight: Foresight{Kind: kindUnread, Doubt: "the group has too many tenants"}})
+	}
+	// Whoever adds a folder a file at a time has yet to send the rest. Every release holds such a tenant until then.
+	mayGoOn := len(plan.Steps) == 1 && !answered
+	found := doubts{}
+	for _, d := range all {
+		if d.Doubt != "" && (!d.Early || !mayGoOn) {
+			found[d.Kind] = append(found[d.Kind], d)
+		}
+	}
+	return found, nil
+}
+
+// listUncounted returns the tenants that may have tables, and of which nothing has said what they have.
+func (f *Fleet) listUncounted(ctx context.Context, withDeleted bool) (imports, others []storage.Entry, whole bool, _ error) {
+	whole = true
+	note := func(e storage.Entry) {
+		switch at := f.Local.Progress(e.Head); {
+		case at.origin == elsewhere:
+			imports = append(imports, e)
+		case !at.unspoken() || e.Head.TXID == 0 && e.Head.Size == 0 && e.Head.Cold():
+		case e.Head.Cold() && asItsTemplate(at, e.Head):
+		case len(others) < maxSample:
+			others = append(others, e)
+		default:
+			whole = false
+		}
+	}
+	next, err := f.eachHead(ctx, "", within(foresightTime/2), func(e storage.Entry) {
+		if e.Head.Exists() || withDeleted && deleted.Pending(e.Head) {
+			note(e)
+		}
+	})
+	if err == nil && withDeleted {
+		err = f.eachDeleted(ctx, note)
+	}
+	return imports, others, whole && next == "", err
+}
+
+func (f *Fleet) foresee(ctx context.Context, e storage.Entry, plan *Plan) (Foresight, error) {
+	if err := ctx.Err(); err != nil {
+		return Foresight{}, err
+	}
+	if e.Head.Cold() || !e.Head.Exists() {
+		return f.Local.Foresee(ctx, e.Name, e.Head, plan)
+	}
+	told, err := send[Told](ctx, f, e.Name, Order{Foresee: plan})
+	if err != nil {
+		return Foresight{}, err
+	}
+	if told.Foresight == nil {
+		return Foresight{}, api.Errorf(api.Unavailable, "its writer runs an earlier release")
+	}
+	return *told.Foresight, nil
+}
+
+// String names every kind, so that no tenant hides behind many of another.
+func (d doubts) String() string {
+	var kinds []string
+	for _, kind := range slices.Sorted(maps.Keys(d)) {
+		var names []string
+		for _, tenant := range d[kind][:min(len(d[kind]), namedOfAKind)] {
+			names = append(names, tenant.name)
+		}
+		names[0] += " (" + d[kind][0].Doubt + ")"
+		if more := len(d[kind]) - len(names); more > 0 {
+			names = append(names, fmt.Sprintf("and %d more", more))
+		}
+		kinds = append(kinds, kind+": "+strings.Join(names, ", "))
+	}
+	return strings.Join(kinds, "; ")
+}
+
+// answer returns the scope of an operator's --has, or refuses if that doesn't settle the doubts. It speaks for one kind at most.
+func (d doubts) answer(has string, s Scope) (Scope, error) {
+	const (
+		unsettled = "nothing was added, since these tenants may have some of the migrations already. %s. "
+		oneByOne  = "run `paddock migrate release TENANT --has NAME` for each that has some, and resume the migrations"
+	)
+	switch {
+	case len(d) == 0 && has != "" && has != api.HasNone:
+		return s, api.Errorf(api.Conflict, "nothing was added, since no tenant is in doubt, so --has %s would count for none. Leave it out. "+
+			"If tenants have more than their lists or an earlier --has say, add with --paused, "+oneByOne, has)
+	case len(d) == 0:
+		return s, nil
+	case !level.Has(level.Third):
+		return s, api.Errorf(api.Conflict, unsettled+"If they have none, run `paddock migrate add FOLDER --has none`, with the command of release 0.5.0 or later. "+
+			"If not, give --paused too, "+oneByOne, d)
+	case len(d) > 1:
+		return s, api.Errorf(api.Conflict, unsettled+"They are of several kinds, so one --has can't speak for them. "+
+			"Add with --hold --paused, "+oneByOne+". That holds no tenant merely for having tables. "+
+			"Once the held ones are of one kind, `paddock migrate add FOLDER --has NAME` settles them all", d)
+	case has == "":
+		return s, api.Errorf(api.Conflict, unsettled+"Name the last that all of them have, with `paddock migrate add FOLDER --has NAME`, or --has none. "+
+			"If they differ, --hold adds the migrations and holds each tenant that is in doubt until you release it. The command has these flags from release 0.5.0", d)
+	}
+	for kind, tenants := range d {
+		switch {
+		case kind == kindImported:
+		case has == api.HasNone:
+			s.Kind = kind
+		default:
+			for _, tenant := range tenants {
+				s.Tenants = append(s.Tenants, tenant.id)
+			}
+		}
+	}
+	return s, nil
+}

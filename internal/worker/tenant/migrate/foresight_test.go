@@ -1,0 +1,81 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
+	"paddock/internal/storage"
+	"paddock/internal/storage/memory"
+	"paddock/internal/worker/tenant/deleted"
+)
+
+// alike is a worker whose tenants all have one database, or else can't be read.
+type alike struct {
+	Local
+	query Query
+}
+
+func (alike) Progress(lease.Head) Progress     { return Progress{} }
+func (alike) Membership(lease.Head) Membership { return Membership{} }
+
+func (a alike) Foresee(_ context.Context, _ string, head lease.Head, p *Plan) (Foresight, error) {
+	if a.query == nil {
+		return Foresight{}, errors.New("storage is down")
+	}
+	return p.Foresee(a.query, Progress{}, head)
+}
+
+func coldFleet(t *testing.T, q Query, names ...string) *Fleet {
+	before := level.Own
+	level.Own = level.NewTracker(before.Range)
+	t.Cleanup(func() { level.Own = before })
+	s := memory.New()
+	for _, name := range names {
+		var head lease.Head
+		head.Lease, head.TXID = 1, 1
+		_, err := s.Claim(t.Context(), name, 1)
+		if err = errors.Join(err, s.Publish(t.Context(), name, head)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return &Fleet{Config: Config{Local: alike{query: q}, Storage: s, Logger: slog.New(slog.DiscardHandler)}}
+}
+
+func TestBeforeTheThirdLevelALookMustMissNoTenantAndCanBeAnswered(t *testing.T) {
+	var many []string
+	for i := range maxSample + 1 {
+		many = append(many, fmt.Sprint("t", i))
+	}
+	empty := func(string) ([][]any, error) { return nil, nil }
+	p := planOf("1_a", first)
+	for name, f := range map[string]*Fleet{"unreadable": coldFleet(t, nil, "acme"), "too many": coldFleet(t, empty, many...)} {
+		if found, err := f.findDoubts(t.Context(), *p); err != nil || len(found[kindUnread]) == 0 {
+			t.Errorf("%s: got %v, %v", name, found, err)
+		}
+	}
+	if err := p.setBaseline(api.Baseline{Has: api.HasNone}, Scope{}); err != nil || p.Baseline.Has != "" {
+		t.Errorf("--has none: got %+v, %v", p.Baseline, err)
+	}
+}
+
+func TestTheFirstFileOfAToolsFolderMayComeAlone(t *testing.T) {
+	for row, want := range map[string]int{"(2, 0)": 0, "(2, 1)": 1} {
+		f := coldFleet(t, withTable(t, "schema_migrations(version, dirty)", row).Query, "acme")
+		if found, err := f.findDoubts(t.Context(), *planOf("1_a.up", first)); err != nil || len(found) != want {
+			t.Errorf("%s: got %v, %v", row, found, err)
+		}
+	}
+}
+
+func TestAnUnreadableRecordDoesNotStopAListOfDeletedTenants(t *testing.T) {
+	f := coldFleet(t, nil, deleted.Prefix+"acme.1")
+	if err := f.eachDeleted(t.Context(), func(e storage.Entry) { t.Errorf("it lists %s", e.Name) }); err != nil {
+		t.Error(err)
+	}
+}

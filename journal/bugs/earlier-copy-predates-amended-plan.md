@@ -1,0 +1,15 @@
+# A backup can pair a tenant's earlier copy with an amended plan
+
+Status: open
+Area: backups
+Severity: wrong
+
+**Found by** a developer (a model), by reading.
+
+**How it showed.** After a rollback and an amendment, a run misses a tenant, or a part of a continuous backup is behind. A cluster that is restored from that has the corrected SQL, and a tenant with the bad version's rows.
+
+**Cause.** A snapshot has one plan, and a tenant's progress doesn't say which version of a step it took. [The first fix](snapshot-pairs-bad-migration-with-amended-plan.md) covers only amendments during a run.
+
+**Why it is open.** It needs that version in each progress or each copy, which is a change of format that hasn't been tried. The run fails and names the tenant, and a later run that succeeds is right.
+
+**Tests.** Its case in `openbugs`, for a missed tenant.
