@@ -28,9 +28,13 @@ A developer (a model) checked the arguments for the other old states that pass f
 | A snapshot of a machine with its memory or `/dev/shm` | With its memory, the process can't tell it from a pause, and pauses must be borne. Its peers could tell only if they never forgot what it had acknowledged, and a takeover is needed just when one of them is gone. The way out is to wait for every member, which ends failover |
 | A replaced host that starts again | To storage and its peers, that is the same as an operator who brings the real directory back after a mistake, and that must work. It costs no commit, since a member in another directory counts as lost (T2) |
 
+A second developer (a model) ran the last three, which are open bugs: [the copy of storage](bugs/last-seconds-copy-of-storage-passes.md), [the snapshot](bugs/snapshot-with-memory-loses-commits.md) and
+[the replaced host](bugs/replaced-host-ousts-its-replacement.md). The last verdict holds only while the replacement is down.
+
 ## A superseded writer's files
 
 Such a writer's write or deletion of a file may take effect although it is refused. On S3 no fix is possible: a request can be conditional only on its own object, and a writer may be paused between its read of the head and its request.
 Paddock's stores could narrow the window with a round trip before each change, but a claim could still come between the two.
 
 Neither can be seen. No later head names a file that the writer stores, since its publish is refused, and it deletes only files that its own settled head has given up (F4), which no successor can name again.
+It is [an open bug](bugs/superseded-writer-stores-its-file.md) all the same.

@@ -1,6 +1,7 @@
 """A cluster whose nodes are processes of the real program."""
 
 import os
+import shutil
 import signal
 import subprocess
 from collections.abc import Sequence
@@ -10,12 +11,19 @@ from typing import Any
 
 from rig import web
 from rig.hrana import Statement
-from rig.system import firewall
+from rig.system import firewall, sh
 from rig.tenant import Tenant
 from rig.waiting import until
 from rig.web import Body, Reply, retry
 
-ENV = {"PATH": os.defpath}  # the nodes and commands get no other settings
+# The nodes and commands get no other settings.
+ENV = {
+    "PATH": os.defpath,
+    "AWS_ACCESS_KEY_ID": "test",
+    "AWS_SECRET_ACCESS_KEY": "test",
+    "AWS_REGION": "us-east-1",
+    "AWS_EC2_METADATA_DISABLED": "true",
+}
 
 
 @dataclass
@@ -46,6 +54,17 @@ class Node:
         self.process.send_signal(how)
         self.process.wait()
 
+    def pause(self) -> None:
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WNOWAIT)
+
+    def resume(self) -> None:
+        self.process.send_signal(signal.SIGCONT)
+
+    def restore_disk(self) -> None:
+        shutil.rmtree(self.folder)
+        self.folder.with_suffix(".copy").rename(self.folder)
+
     def is_ready(self) -> bool:
         return web.send(self.http, "GET", "/readyz", "", timeout=10).ok
 
@@ -63,7 +82,7 @@ def addresses(nodes: Sequence[Node]) -> str:
 class Cluster:
     """Its nodes run once `start` is called."""
 
-    def __init__(self, binary: str, folder: Path, port: int, flags: Sequence[str], groups: int) -> None:
+    def __init__(self, binary: str, folder: Path, port: int, flags: Sequence[str], groups: int, bucket: str = "") -> None:
         folder.mkdir()
         ports = iter(range(port, port + 1000, 10))
         self.workers, self.stores, self.coordinators = (
@@ -81,7 +100,7 @@ class Cluster:
             shared = f"--secret-file {folder}/secret --coordinators {addresses(self.coordinators)}"
             node.argv = [binary, node.name.partition("-")[0], *f"{common} {shared} {more}".split()]
 
-        where = f"--stores {addresses(self.stores[:3])}"
+        where = f"--storage {bucket}" if bucket else f"--stores {addresses(self.stores[:3])}"
         for node in self.workers:
             sizes = f"--workers-on-host {len(self.workers)} --memory 1GiB"
             configure(node, f"{where} --listen 127.0.0.1:{node.http} --url {node.url} {sizes} --balance=false {' '.join(flags)}")
@@ -109,6 +128,43 @@ class Cluster:
             node.process.send_signal(signal.SIGSTOP)
         for node in nodes:
             node.kill()
+
+    def copy_disks(self, *nodes: Node) -> None:
+        """Copies the nodes' directories as of one moment, for `restore_disk`."""
+        for node in nodes:
+            node.pause()
+        for node in nodes:
+            shutil.rmtree(node.folder.with_suffix(".copy"), ignore_errors=True)
+            sh(f"cp -a {node.folder} {node.folder.with_suffix('.copy')}")
+        for node in nodes:
+            node.resume()
+
+    def start_workers_without_marks(self) -> None:
+        """Has stopped workers go on with storage that has gone back."""
+        for worker in self.workers:
+            (worker.folder / "cluster/mark").unlink()
+            worker.start()
+        assert until(lambda: all(worker.is_ready() for worker in self.workers), 60), self.told()
+
+    def lose_two_stores(self) -> None:
+        """Restarts the first two stores on empty directories, and the third on its own."""
+        self.kill(*self.stores)
+        for store in self.stores[:2]:
+            shutil.rmtree(store.folder)
+        for store in self.stores:
+            store.start()
+
+    def accept_lost_stores(self, token: str, via: int = 0) -> Reply:
+        """Calls until the loss is accepted or the token is refused. A loss that is accepted may give 504."""
+
+        def final() -> Reply | None:
+            reply = web.send(self.workers[via].http, "POST", "/v1/accept-loss", token, {"stores": True})
+            accepted = any("going on without the former" in store.folder.with_suffix(".log").read_text() for store in self.stores)
+            return reply if accepted or reply.status == 401 else None
+
+        reply = until(final, 60, 0.5)
+        assert reply, "no group of stores waits"
+        return reply
 
     def call(
         self, method: str, path: str, body: Body = None, via: int = 0, headers: dict[str, str] | None = None, timeout: float = 40

@@ -30,9 +30,9 @@ class World:
         """Returns a path that is not in use."""
         return self.folder / f"{next(self.numbers)}-{name}"
 
-    def plan(self, *flags: str, groups: int = 1) -> Cluster:
+    def plan(self, *flags: str, groups: int = 1, bucket: str = "") -> Cluster:
         """Returns a cluster that hasn't started. The flags are its workers'."""
-        return Cluster(self.binary, self.path("cluster"), next(self.ports), flags, groups)
+        return Cluster(self.binary, self.path("cluster"), next(self.ports), flags, 0 if bucket else groups, bucket)
 
     def cluster(self, *flags: str) -> Cluster:
         return self.plan(*flags).start()
