@@ -42,6 +42,7 @@ type Differ struct {
 	old, next     file
 	was, is       cursor
 	before, after row
+	keys          keySet // of the table that is being compared
 	event         Event
 }
 
@@ -93,7 +94,7 @@ func (d *Differ) Diff(ctx context.Context, before, after Content, changed []uint
 		err = d.schema.announceTables(was, emit)
 	}
 	for i := 0; i < len(touched) && err == nil; i++ {
-		err = d.compare(was.rootOf(touched[i].tree), touched[i], emit)
+		err = d.compare(was.rootOf(touched[i].tree), touched[i], meter, emit)
 	}
 	if err != nil {
 		return err
@@ -104,6 +105,7 @@ func (d *Differ) Diff(ctx context.Context, before, after Content, changed []uint
 // forget lets go of all that belongs to one diff.
 func (d *Differ) forget() {
 	d.atlas.unmark()
+	d.keys = nil
 	for _, values := range [][]any{d.before.stored, d.before.values, d.after.stored, d.after.values} {
 		clear(values[:cap(values)])
 	}
@@ -158,10 +160,15 @@ func (d *Differ) chart(was *schema) (touched []*Object, err error) {
 	return touched, err
 }
 
-func (d *Differ) compare(oldRoot uint32, t *Object, emit func(*Event) error) error {
+func (d *Differ) compare(oldRoot uint32, t *Object, meter Meter, emit func(*Event) error) (err error) {
+	if oldRoot != 0 {
+		if d.keys, err = d.collectKeys(t, meter); err != nil {
+			return err
+		}
+	}
 	d.before.ready, d.after.ready = false, false
 	skips := d.atlas.isShared
-	err := errors.Join(d.was.start(&d.old, oldRoot, t.HasRowID(), skips), d.is.start(&d.next, t.root, t.HasRowID(), skips))
+	err = errors.Join(d.was.start(&d.old, oldRoot, t.HasRowID(), skips), d.is.start(&d.next, t.root, t.HasRowID(), skips))
 	for err == nil && (d.was.page != 0 || d.is.page != 0) {
 		order := 0
 		if !d.sameCell() {
@@ -206,7 +213,7 @@ func (d *Differ) compareRows(t *Object, emit func(*Event) error) (order int, err
 		return 0, err
 	}
 	if order == 0 {
-		order = t.compareKeys(d.before.stored, d.after.stored)
+		order = d.orderRows(t.layout)
 	}
 	switch {
 	case order < 0:

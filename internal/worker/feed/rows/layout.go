@@ -73,7 +73,7 @@ func (l *layout) compareKeys(a, b []any) int {
 	return 0
 }
 
-// compareValues follows https://sqlite.org/datatype3.html. Tenants have only the three built-in collations.
+// compareValues follows https://sqlite.org/datatype3.html. It knows only the three collations that are described there.
 func compareValues(a, b any, collation string) int {
 	if order := cmp.Compare(class(a), class(b)); order != 0 {
 		return order
