@@ -2,33 +2,81 @@ package engine
 
 import (
 	"context"
+	"io"
 	"strings"
 
 	"paddock/api"
 	"paddock/internal/base/fsutil"
+	"paddock/internal/base/level"
+	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/pages/sqlitefile"
 )
 
 // Adopt makes a file that another SQLite wrote fit for this one, before [Engine.Check], and returns its new size.
-// It refuses one that needs what Paddock lacks, and rebuilds the indexes whose keys the other may have computed otherwise.
+// It refuses one that needs what Paddock lacks, and puts it through a [mend].
 func (e *Engine) Adopt(ctx context.Context, file *fsutil.TempFile, size int64, allowMissing bool) (int64, error) {
-	return e.editFile(ctx, file, size, pagefile.MaxSize, func(f *editedFile) error {
-		if err := f.refuseMissing(allowMissing); err != nil {
-			return err
-		}
-		indexes, err := fragileIndexes(f.query)
-		if err != nil || len(indexes) == 0 {
-			return err
-		}
-		// A rebuild would hide that a table has lost rows which its index still has, and might spread other damage.
-		if err := f.verify(quickCheck); err != nil {
-			return err
-		}
-		unfit, err := rebuildIndexes(f.query)
-		if err == nil && len(unfit) > 0 && !allowMissing {
-			return api.Errorf(api.BadDatabase, "the rows don't fit the index %s as Paddock's SQLite computes it, which as a rule means that two "+
-				"have the same unique key: in a copy of the file, change those rows, or drop the index", strings.Join(unfit, " or "))
-		}
+	u := &upload{e, ctx, file, size}
+	err := u.adopt(allowMissing, level.Has(level.Third))
+	return u.size, err
+}
+
+// An upload is a [patient].
+type upload struct {
+	engine *Engine
+	ctx    context.Context
+	file   *fsutil.TempFile
+	size   int64
+}
+
+func (u *upload) adopt(allowMissing, settles bool) error {
+	if err := u.edit(func(f *editedFile) error { return f.refuseMissing(allowMissing) }); err != nil {
 		return err
-	})
+	}
+	m, err := u.engine.newMend(u.ctx, u)
+	if err != nil {
+		return err
+	}
+	switch d := m.writers(); {
+	case !settles && d.Habits&^sqlitefile.PrintsDefaults != 0:
+		if err := level.Need(level.Third.Stamp(), "keeping the defaults and the rounding of the SQLite that wrote this file"); err != nil {
+			return err
+		}
+		settles = true
+	case len(m.fragile.Indexes) == 0 && m.fragile.Habits == 0 && !m.header.Settled():
+		return u.settle(d, m.header.Stamp())
+	}
+	if len(m.fragile.Indexes) > 0 {
+		// A rebuild would hide that a table has lost rows which its index still has, and might spread other damage.
+		if err := u.edit(func(f *editedFile) error { return f.verify(quickCheck) }); err != nil {
+			return err
+		}
+	}
+	if err := m.run(settles); err != nil || len(m.Dropped) == 0 || allowMissing {
+		return err
+	}
+	return api.Errorf(api.BadDatabase, "the rows don't fit the index %s as Paddock's SQLite computes it, which as a rule means that two "+
+		"have the same unique key: in a copy of the file, change those rows, or drop the index", strings.Join(m.Dropped, " or "))
+}
+
+func (u *upload) edit(fn func(*editedFile) error) (err error) {
+	u.size, err = u.engine.editFile(u.ctx, u.file, u.size, pagefile.MaxSize, fn)
+	return err
+}
+
+func (u *upload) read(fn func(*io.SectionReader) error) error {
+	return fn(io.NewSectionReader(u.file, 0, u.size))
+}
+
+func (u *upload) change(fn func(query, func() *sqlite.Conn) error) error {
+	return u.edit(func(f *editedFile) error { return fn(f.query, func() *sqlite.Conn { return f.conn }) })
+}
+
+func (u *upload) settle(d sqlitefile.Dialect, stamp uint32) error {
+	header, err := headerOf(u.file)
+	if err == nil {
+		header.Settle(d, stamp)
+		_, err = u.file.WriteAt(header[:], 0)
+	}
+	return err
 }

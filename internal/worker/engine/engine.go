@@ -42,7 +42,9 @@ type Config struct {
 	Overdrawn func(bytes int64)
 	// LongWork, if set, hears when long statements begin to run, and when there are no more.
 	LongWork func(bool)
-	Metrics  prometheus.Registerer
+	// Young, if set, says whether the cluster is known to have no tenant from a release before 0.4.0.
+	Young   func() bool
+	Metrics prometheus.Registerer
 }
 
 // Limits bound what one tenant's SQL may use. A zero field takes its default.

@@ -4,21 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
-	"strings"
 
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/sqlitefile"
 )
 
-// ErrStaleIndexes fails every run on content whose indexes another build computed, until [Database.Reindex].
-var ErrStaleIndexes = errors.New("the tenant's indexes on expressions must be rebuilt for this release")
+// ErrStaleIndexes fails every run on content whose indexes or defaults another build computed, until [Database.Reindex].
+var ErrStaleIndexes = errors.New("the tenant's indexes must be checked for this release")
 
-// reindexing is the key in the context of the one run that may use such content.
+// reindexing is the key in the context of the runs that may use such content.
 type reindexing struct{}
 
 func (r *run) refuseStale(schema *sqlite.Schema) error {
@@ -28,11 +30,72 @@ func (r *run) refuseStale(schema *sqlite.Schema) error {
 	return nil
 }
 
-// Reindex rebuilds the stale indexes in one commit, whatever the tenant's limits. It returns the names of those
-// that it had to set aside: see [setAside].
-func (d *Database) Reindex(ctx context.Context, commit func(*pages.Writer) (lease.TXID, error)) (aside []string, err error) {
-	_, err = d.Update(context.WithValue(ctx, reindexing{}, true), func(s *Script) error {
-		if schema, err := sqlite.ReadSchema(ctx, d.pages.Writer()); err != nil || !schema.Stale() {
+// Reindex mends stale content, whatever the tenant's limits.
+func (d *Database) Reindex(ctx context.Context, commit func(*pages.Writer) (lease.TXID, error)) (Unmended, error) {
+	for {
+		t := &staleTenant{db: d, ctx: context.WithValue(ctx, reindexing{}, true), commit: commit}
+		unmended, err := t.mend()
+		if failure, own := errors.AsType[*hrana.Error](err); own {
+			err = call.Refuse(api.Conflict, "%v, and that failed: %s. Each request tries again. If it goes on failing, export the tenant, mend the file with sqlite3 "+
+				"until REINDEX passes, and import it", ErrStaleIndexes, failure.Message)
+		}
+		if !errors.Is(err, errOvertaken) {
+			return unmended, err
+		}
+	}
+}
+
+// errOvertaken means that a restore, or a transaction from before the content became stale, has come between the steps of a mend.
+var errOvertaken = errors.New("the content has changed")
+
+// A staleTenant is a [patient].
+type staleTenant struct {
+	db     *Database
+	ctx    context.Context
+	commit func(*pages.Writer) (lease.TXID, error)
+	header sqlitefile.Header // as the last step left it. Every commit changes it
+}
+
+func (t *staleTenant) mend() (Unmended, error) {
+	var schema *sqlite.Schema
+	err := t.db.Exclusive(t.ctx, func(w *pages.Writer) (err error) {
+		if schema, err = sqlite.ReadSchema(t.ctx, w); err == nil && schema.Stale() {
+			_, err = w.ReadAt(t.ctx, t.header[:], 0)
+		}
+		return err
+	})
+	if err != nil || !schema.Stale() {
+		return Unmended{}, err
+	}
+	m, err := t.db.engine.newMend(t.ctx, t)
+	if err != nil {
+		return Unmended{}, err
+	}
+	err = m.run(level.Has(level.Third) || t.header.Settled())
+	return m.Unmended, err
+}
+
+func (t *staleTenant) unchanged(content sqlite.Pages) error {
+	var header sqlitefile.Header
+	if _, err := content.ReadAt(t.ctx, header[:], 0); err != nil || header == t.header {
+		return err
+	}
+	return errOvertaken
+}
+
+func (t *staleTenant) read(fn func(*io.SectionReader) error) error {
+	snapshot := t.db.pages.Snapshot()
+	defer snapshot.Release()
+	if err := t.unchanged(snapshot); err != nil {
+		return err
+	}
+	return fn(snapshot.Reader(t.ctx))
+}
+
+func (t *staleTenant) change(fn func(query, func() *sqlite.Conn) error) error {
+	_, err := t.db.Update(t.ctx, func(s *Script) error {
+		w := t.db.pages.Writer()
+		if err := t.unchanged(w); err != nil {
 			return err
 		}
 		const unlimited = math.MaxInt64 / 4
@@ -40,62 +103,27 @@ func (d *Database) Reindex(ctx context.Context, commit func(*pages.Writer) (leas
 		limits.DatabaseBytes, limits.TransactionBytes, limits.ResultBytes = unlimited, unlimited, unlimited
 		limits.MemoryBytes = max(limits.MemoryBytes, Limits{}.WithDefaults().MemoryBytes)
 		s.run.limits, s.run.timeUpAt = &limits, unlimited
-		aside, err = rebuildIndexes(func(format string, args ...any) (table, error) { return s.Query(fmt.Sprintf(format, args...)) })
-		return err
-	}, commit)
-	if failure, own := errors.AsType[*hrana.Error](err); own {
-		return nil, call.Refuse(api.Conflict, "%v, and that failed: %s. Export the tenant, and mend the file's rows with sqlite3 until REINDEX passes. "+
-			"Then delete the tenant, import the file under its name, and issue new tokens", ErrStaleIndexes, failure.Message)
-	}
-	return aside, err
-}
-
-func rebuildIndexes(run query) (aside []string, _ error) {
-	indexes, err := fragileIndexes(run)
-	if err != nil {
-		return nil, err
-	}
-	for _, index := range indexes {
-		_, err := run("REINDEX main.%s", quoteName(index.Name))
-		if failure, own := errors.AsType[*hrana.Error](err); own && index.SQL != "" && (failure.Code == "SQLITE_CONSTRAINT" || failure.Code == "SQLITE_ERROR") {
-			aside, err = append(aside, index.Name), setAside(run, index, failure)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	// This stamps the file even if no index had an entry, and raises its schema's cookie, so that it is judged again.
-	if _, err := run("CREATE VIEW libsql_reindexed AS SELECT 1"); err != nil {
-		return nil, err
-	}
-	_, err = run("DROP VIEW libsql_reindexed")
-	return aside, err
-}
-
-// fragileIndexes returns the indexes that must be rebuilt if another build of SQLite has written them.
-func fragileIndexes(run query) ([]sqlite.Definition, error) {
-	rows, err := run("SELECT type, name, tbl_name, coalesce(sql, '') FROM main.sqlite_schema")
-	schema := make([]sqlite.Definition, len(rows))
-	for i, row := range rows {
-		schema[i] = sqlite.Definition{Kind: fmt.Sprint(row[0]), Name: fmt.Sprint(row[1]), Table: fmt.Sprint(row[2]), SQL: fmt.Sprint(row[3])}
-	}
-	return sqlite.FragileIndexes(schema), err
-}
-
-// setAside drops an index that the rows no longer fit. So that no row gets in which it would have kept out,
-// triggers refuse the table's inserts and updates, and say what to do. Reads and deletions go on.
-func setAside(run query, index sqlite.Definition, failure *hrana.Error) error {
-	_, err := run("DROP INDEX main.%s", quoteName(index.Name))
-	trigger := func(event string) string { return quoteName("libsql_no_" + event + "_without_" + index.Name) }
-	advice := fmt.Sprintf("the index %s could not be rebuilt for this release of Paddock (%s). In one transaction, run DROP TRIGGER %s; DROP TRIGGER %s; "+
-		"then mend the rows, and run %s", index.Name, failure.Message, trigger("insert"), trigger("update"), index.SQL)
-	for _, event := range []string{"insert", "update"} {
+		err := fn(func(format string, args ...any) (table, error) { return s.Query(fmt.Sprintf(format, args...)) }, func() *sqlite.Conn { return s.run.conn })
 		if err == nil {
-			_, err = run("CREATE TRIGGER main.%s BEFORE %s ON %s BEGIN SELECT RAISE(ABORT, '%s'); END",
-				trigger(event), event, quoteName(index.Table), strings.ReplaceAll(advice, "'", "''"))
+			_, err = w.ReadAt(t.ctx, t.header[:], 0)
 		}
-	}
+		return err
+	}, t.commit)
 	return err
 }
 
-func quoteName(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
+func (t *staleTenant) settle(d sqlitefile.Dialect, stamp uint32) error {
+	return t.db.Exclusive(t.ctx, func(w *pages.Writer) error {
+		if err := t.unchanged(w); err != nil {
+			return err
+		}
+		t.header.Settle(d, stamp)
+		t.header.Supersede(&t.header)
+		if err := w.WriteAt(t.ctx, t.header[:], 0); err != nil {
+			return err
+		}
+		w.Commit()
+		_, err := t.commit(w)
+		return err
+	})
+}

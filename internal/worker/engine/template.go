@@ -3,10 +3,9 @@ package engine
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"paddock/internal/base/fsutil"
-	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages/pagefile"
 )
 
@@ -34,7 +33,7 @@ func forget(run query) error {
 
 // forgetIn cleans a virtual table, and changes the result of no search.
 func forgetIn(run query, name, create string) error {
-	module, content, hasContent := virtualTableOf(create)
+	module, content, hasContent := sqlite.VirtualTableOf(create)
 	switch {
 	case module == "rtree", module == "rtree_i32", module == "geopoly":
 		return refill(run, name, create)
@@ -48,27 +47,4 @@ func forgetIn(run query, name, create string) error {
 		}
 	}
 	return merge(run, name)
-}
-
-// virtualTableOf reads a CREATE VIRTUAL TABLE: its module, and FTS5's option content, which may be abbreviated.
-func virtualTableOf(create string) (module, content string, hasContent bool) {
-	var words []string
-	for rest := []byte(strings.ToLower(create)); len(rest) > 0; {
-		n, blank := sqltext.Piece(rest)
-		if !blank {
-			words = append(words, string(rest[:n]))
-		}
-		rest = rest[n:]
-	}
-	option := "content"
-	const quotes = "\"'`[]"
-	for i := 1; i < len(words); i++ {
-		switch before := words[i-1]; {
-		case before == "using" && module == "":
-			module = strings.Trim(words[i], quotes)
-		case before == "=" && i > 2 && (words[i-3] == "(" || words[i-3] == ",") && strings.HasPrefix(option, words[i-2]):
-			content, hasContent = strings.Trim(words[i], quotes+",)"), true
-		}
-	}
-	return module, content, hasContent
 }

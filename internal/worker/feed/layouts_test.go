@@ -53,7 +53,7 @@ func TestADefaultHasItsTenantsDigits(t *testing.T) {
 	t.Parallel()
 	describer := rows.NewDescriber(newRig(t, nil).feeds.Engine)
 	for digits, third := range map[int]string{api.ShortFloats: "0.333333333333333", api.LongFloats: "0.33333333333333332"} {
-		r := newRig(t, sqlitefile.EmptyIn(digits))
+		r := newRig(t, sqlitefile.EmptyIn(sqlitefile.Dialect{FloatDigits: digits}))
 		r.exec("CREATE TABLE t AS SELECT 1", "ALTER TABLE t ADD share TEXT DEFAULT (CAST(0.3333333333333333 AS REAL))")
 		if got := r.diff(describer, "DELETE FROM t"); got != "delete[1 "+third+"] []; " {
 			t.Errorf("with %d digits: %s", digits, got)

@@ -15,6 +15,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite/core"
+	"paddock/internal/worker/pages/sqlitefile"
 )
 
 // Pages is a database file to read.
@@ -86,8 +87,9 @@ type Conn struct {
 	leash   leash
 	on      Binding
 
-	schema         Schema  // what db parses from; zero if a statement may have changed it
-	layout         layout  // of the only kind of file that db can open
+	schema         Schema // what db parses from; zero if a statement may have changed it
+	layout         layout // of the only kind of file that db can open
+	dialect        sqlitefile.Dialect
 	version        Version // what db's page cache holds
 	settings       Settings
 	switches       core.Switches // that db should have
@@ -139,9 +141,7 @@ func (c *Conn) configure(schema *Schema) (err error) {
 		return err
 	}
 	c.attachLeash()
-	if c.layout.shortFloats {
-		c.db.SpellShortFloats()
-	}
+	c.useStanding(schema)
 	c.db.Reset(schema.catalog) // since setting up parses the schema
 	c.db.LimitAttached(0)
 	// The last three are on in stock SQLite, and existing schemas rely on them. A core.Quoting narrows the last two.

@@ -1,74 +1,191 @@
 package sqlite
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
+	"paddock/api"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite/core"
+	"paddock/internal/worker/pages/sqlitefile"
 )
 
 // A Definition is a row of sqlite_schema. An index that a constraint made has no SQL.
 type Definition = core.Definition
 
-// FragileIndexes returns the indexes whose entries another build of SQLite may compute otherwise. It errs on that side.
-func FragileIndexes(schema []Definition) (fragile []Definition) {
-	generating := map[string]bool{}
-	for _, d := range schema {
-		if d.Kind == "table" && generatesFragile(d.SQL) {
-			generating[core.Fold(d.Name)] = true
-		}
-	}
-	for _, d := range schema {
-		if d.Kind != "index" {
-			continue
-		}
-		words := wordsOf(d.SQL)
-		if isFragile(words[slices.Index(words, "(")+1:]) || generating[core.Fold(d.Table)] {
-			fragile = append(fragile, d)
-		}
-	}
-	return fragile
+// Fragility is what of a schema may mean something else in another build of SQLite. It errs on that side.
+type Fragility struct {
+	// Indexes are all but those that hold only stored values, in one of SQLite's three fixed orders.
+	// Among them may be FTS5 tables, and tables WITHOUT ROWID.
+	Indexes []Definition
+	// Witnesses are those of them that may hold a default as the release that made them read it. 0.4.0 rebuilt none of these.
+	Witnesses []Definition
+	Habits    sqlitefile.Habits // that make a difference to it
 }
 
-// generatesFragile says whether a table has a generated column with a fragile expression.
-func generatesFragile(create string) bool {
-	words := wordsOf(create)
-	for i := 1; i < len(words); i++ {
-		if words[i-1] != "as" || words[i] != "(" {
-			continue
+// FragilityOf judges a schema by its text.
+func FragilityOf(schema []Definition, floatDigits int) (f Fragility) {
+	tables := map[string]tableTraits{}
+	for _, d := range schema {
+		if calls(wordsOf(d.SQL), "round", "printf", "format") {
+			f.Habits |= sqlitefile.RoundsNearHalves
 		}
-		end := i + 1
-		for depth := 1; depth > 0 && end < len(words); end++ {
-			switch words[end] {
-			case "(":
-				depth++
-			case ")":
-				depth--
+		if d.Kind == "table" && !core.IsVirtual(d.Kind, d.SQL) {
+			t := traitsOf(d.SQL)
+			tables[core.Fold(d.Name)], f.Habits = t, f.Habits|t.habits
+		}
+	}
+	for _, d := range schema {
+		var fragile bool
+		switch t := tables[core.Fold(d.Table)]; {
+		case d.Kind == "index":
+			plain := isPlainIndex(wordsOf(d.SQL))
+			if fragile = !t.stored || t.collates || !plain; plain && !t.generates && t.habits&sqlitefile.PrintsDefaults != 0 {
+				f.Witnesses = append(f.Witnesses, d)
 			}
+		case core.IsVirtual(d.Kind, d.SQL):
+			fragile = isFragileSearch(d.SQL, tables, floatDigits)
+		case d.Kind == "table":
+			fragile = t.collates && slices.Contains(wordsOf(d.SQL), "without")
 		}
-		if isFragile(words[i:end]) {
+		if fragile {
+			f.Indexes = append(f.Indexes, d)
+		}
+	}
+	return f
+}
+
+type tableTraits struct {
+	stored    bool // each value is read from its row, or is a default that every SQLite reads alike
+	generates bool
+	collates  bool // see namesCollation
+	habits    sqlitefile.Habits
+	numeric   []string // the columns that may hold floats
+}
+
+func traitsOf(create string) tableTraits {
+	t := tableTraits{stored: true, collates: namesCollation(wordsOf(create))}
+	for _, c := range alter.Columns(core.Fold(create)) {
+		affinity := Affinity(c.Type, true)
+		steady, habits := judgeDefault(c.Default, affinity)
+		t.stored, t.habits = t.stored && steady && !c.Generated, t.habits|habits
+		t.generates = t.generates || c.Generated
+		if affinity != "TEXT" {
+			t.numeric = append(t.numeric, c.Name)
+		}
+	}
+	return t
+}
+
+// Affinity follows https://sqlite.org/datatype3.html.
+func Affinity(declared string, strict bool) string {
+	declared = core.Fold(declared)
+	has := func(parts ...string) bool {
+		return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(declared, part) })
+	}
+	switch {
+	case has("int"):
+		return "INTEGER"
+	case has("char", "clob", "text"):
+		return "TEXT"
+	case has("blob") || declared == "" || strict && declared == "any":
+		return "BLOB"
+	case has("real", "floa", "doub"): //nolint:misspell // of DOUBLE
+		return "REAL"
+	}
+	return "NUMERIC"
+}
+
+var (
+	decimalLiteral = regexp.MustCompile(`^[-+]*([\d_]*\.|\d[\d_]*e)`)
+	longLiteral    = regexp.MustCompile(`e|.{16}`)
+	// An exact literal is a short whole number, in quotes or not, or text that doesn't begin like a number.
+	exactLiteral = regexp.MustCompile(`^'?[-+]?\d{1,15}(\.0*)?'?$|^x?'[^-+.\d\s]|^null$|^current_`)
+)
+
+// judgeDefault says whether every SQLite reads a default alike in the rows that lack its column, and which habits matter to that.
+func judgeDefault(words []string, affinity string) (steady bool, _ sqlitefile.Habits) {
+	literal, cast := "", false
+	for i := 0; i < len(words) && words[i] != "as"; i++ {
+		switch word := words[i]; {
+		case word == "cast":
+			cast = true
+		case word == "(" && strings.Trim(literal, "-+") != "":
+			return true, 0 // it is no constant, so it can't have been added to a table with rows
+		case word != "(" && word != ")":
+			literal += word
+		}
+	}
+	decimal := decimalLiteral.MatchString(literal)
+	switch {
+	case decimal && !cast && affinity == "BLOB":
+		return false, sqlitefile.WholeDefaults
+	case cast, decimal && (affinity == "TEXT" || longLiteral.MatchString(literal)):
+		return false, sqlitefile.PrintsDefaults | sqlitefile.SpellsDefaults | sqlitefile.WholeDefaults
+	case literal == "true", literal == "false":
+		return affinity != "TEXT", 0
+	}
+	return literal == "" || exactLiteral.MatchString(literal) || literal[0] == '\'' && (affinity == "TEXT" || affinity == "BLOB"), 0
+}
+
+// namesCollation says whether words name one other than SQLite's own three, whose order is part of its file format.
+func namesCollation(words []string) bool {
+	for i := 1; i < len(words); i++ {
+		if words[i-1] == "collate" && !slices.Contains([]string{"binary", "nocase", "rtrim"}, sqltext.Unquote(words[i])) {
 			return true
 		}
 	}
 	return false
 }
 
-// steady are the words before a bracket that are no function, or one that has no dealings with real numbers.
-var steady = strings.Fields(`( , = < > + - * / % and or not in is between case when then else where
-	abs coalesce ifnull iif length lower ltrim max min nullif rtrim trim upper`)
+var plainWord = regexp.MustCompile("^[a-z_\"`[(),=<>![:^ascii:]]")
 
-// isFragile says whether expressions call a function that isn't steady, or may turn a real number into text or back.
-func isFragile(words []string) bool {
+// isPlainIndex says whether an index computes nothing: it has only names, exact literals, comparisons and logic.
+func isPlainIndex(words []string) bool {
+	words = words[slices.Index(words, "(")+1:]
 	for i, word := range words {
-		next := ""
-		if i+1 < len(words) {
-			next = words[i+1]
+		if !plainWord.MatchString(word) && !exactLiteral.MatchString(word) ||
+			slices.Contains([]string{"like", "glob", "regexp", "match"}, word) ||
+			i > 0 && word == "(" && !slices.Contains([]string{"(", ",", "where", "and", "or", "not", "in"}, words[i-1]) ||
+			i > 0 && word == words[i-1] && (word == "<" || word == ">") {
+			return false
 		}
-		switch {
-		case next == "(" && !slices.Contains(steady, word),
-			word+next == "||", word+next == "->", word == "like", word == "glob", word == "regexp",
-			word == ".", word[0]-'0' < 10 && strings.Contains(word, "e"):
+	}
+	return !namesCollation(words)
+}
+
+// isFragileSearch says whether a virtual table is an FTS5 index with content that it may have come to disagree with.
+// One with external content is the application's to keep right, so it counts only if we may read that content otherwise.
+func isFragileSearch(create string, tables map[string]tableTraits, floatDigits int) bool {
+	module, content, hasContent := VirtualTableOf(create)
+	if module != "fts5" || content == "" {
+		return module == "fts5" && !hasContent
+	}
+	t := tables[content]
+	return !t.stored || floatDigits == api.ShortFloats &&
+		slices.ContainsFunc(alter.Columns(core.Fold(create)), func(c alter.Column) bool { return slices.Contains(t.numeric, c.Name) })
+}
+
+// VirtualTableOf reads a CREATE VIRTUAL TABLE: its module, and FTS5's option content, which may be abbreviated.
+func VirtualTableOf(create string) (module, content string, hasContent bool) {
+	words, option := wordsOf(create), "content"
+	const quotes = "\"'`[]"
+	for i := 1; i < len(words); i++ {
+		switch before := words[i-1]; {
+		case before == "using" && module == "":
+			module = strings.Trim(words[i], quotes)
+		case before == "=" && i > 2 && (words[i-3] == "(" || words[i-3] == ",") && strings.HasPrefix(option, words[i-2]):
+			content, hasContent = strings.Trim(words[i], quotes+",)"), true
+		}
+	}
+	return module, content, hasContent
+}
+
+func calls(words []string, functions ...string) bool {
+	for i := 1; i < len(words); i++ {
+		if words[i] == "(" && slices.Contains(functions, sqltext.Unquote(words[i-1])) {
 			return true
 		}
 	}
@@ -86,19 +203,4 @@ func wordsOf(sql string) (words []string) {
 		at += n
 	}
 	return words
-}
-
-// Stale says whether the database may have indexes that another build computed, and this one would compute otherwise.
-// Any write stamps the file as this build's, so the first must rebuild them.
-func (s *Schema) Stale() bool { return s.stale }
-
-func (s *Schema) hasFragileIndexes() bool {
-	if s.catalog == nil {
-		return true
-	}
-	definitions := make([]Definition, len(s.catalog.Objects))
-	for i, object := range s.catalog.Objects {
-		definitions[i] = object.Value().Definition()
-	}
-	return len(FragileIndexes(definitions)) > 0
 }

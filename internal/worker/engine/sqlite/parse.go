@@ -1,5 +1,7 @@
 package sqlite
 
+import "paddock/internal/worker/pages/sqlitefile"
+
 // A connection parses a schema in one of two ways. Usually it takes from a catalog only the tables that
 // its statements name, and that serves every tenant in which those are the same. A statement that isn't
 // on the list in sharing.go, or a schema that has no catalog, needs SQLite to parse the whole of it.
@@ -7,23 +9,27 @@ package sqlite
 // A class is the schemas that a connection can serve.
 type class struct {
 	layout   layout
+	dialect  sqlitefile.Dialect
 	extended bool
 	group    group       // only the pool heeds it
 	only     fingerprint // zero if it can serve any that has a catalog
 }
 
-func (s *Schema) anyClass() class { return class{layout: s.layout, extended: s.virtual} }
+func (s *Schema) anyClass() class {
+	return class{layout: s.layout, dialect: s.dialect, extended: s.virtual}
+}
 func (s *Schema) ownClass() class { return class{only: s.sum} }
 
 func (c *Conn) class() class {
 	if c.whole || c.db.Collations() != c.collations {
 		return c.schema.ownClass()
 	}
-	return class{layout: c.layout, extended: c.extended}
+	return class{layout: c.layout, dialect: c.dialect, extended: c.extended}
 }
 
 // useSchema makes what c has parsed agree with schema.
 func (c *Conn) useSchema(schema *Schema) error {
+	c.useStanding(schema)
 	switch {
 	case c.whole && c.schema.sum == schema.sum && c.schema.cookie == schema.cookie:
 		return nil

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"paddock/internal/base/level"
 	"paddock/internal/base/prefetch"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/base/wire"
@@ -25,7 +26,8 @@ type Schema struct {
 	cookie  uint32
 	layout  layout
 	virtual bool // it may have virtual tables, or call their modules' functions
-	stale   bool // see Stale
+	settles bool // it was read at a level that settles content
+	standing
 
 	catalog    *core.Catalog // nil if only SQLite can read it; then no other Schema has this sum
 	edition    *edition      // the catalog's
@@ -40,7 +42,6 @@ type layout struct {
 	pageSize                   int
 	reserved, format, encoding byte
 	autoVacuum, incremental    bool
-	shortFloats                bool // text may hold floats with 15 digits, so SQL must go on spelling them so
 }
 
 const headerBytes = 100
@@ -66,7 +67,6 @@ func (h *header) layout() layout {
 		encoding:    max(h[59], 1),
 		autoVacuum:  binary.BigEndian.Uint32(h[52:]) != 0,
 		incremental: h[67] != 0,
-		shortFloats: (*sqlitefile.Header)(h).FloatDigits() == core.ShortFloatDigits,
 	}
 }
 
@@ -78,7 +78,7 @@ type Probe header
 func (s *Schema) Fits(ctx context.Context, pages Pages, room *Probe) (bool, error) {
 	h := (*header)(room)
 	err := readHeader(ctx, pages, h)
-	return err == nil && h.cookie() == s.cookie && h.layout() == s.layout, err
+	return err == nil && h.cookie() == s.cookie && h.layout() == s.layout && (s.settles || !level.Has(level.Third)), err
 }
 
 // ListMemory adds what nearly every request reads.
@@ -101,7 +101,6 @@ func ReadSchema(ctx context.Context, pages Pages) (*Schema, error) {
 	}
 	s := &Schema{cookie: h.cookie(), layout: h.layout(), catalog: &core.Catalog{Cookie: h.cookie()}, choices: new(choices)}
 	sum := sha256.New()
-	sum.Write(fmt.Append(nil, s.layout))
 
 	file := btrees{ctx: ctx, pages: pages, layout: s.layout, budget: maxSchemaPages}
 	understood := s.layout.encoding == utf8
@@ -124,11 +123,14 @@ func ReadSchema(ctx context.Context, pages Pages) (*Schema, error) {
 		s.virtual, s.catalog, s.statistics = true, nil, nil
 		sum.Write(wire.Fixed(nil, readings.Add(1)))
 	}
+	marks := (*sqlitefile.Header)(&h)
+	s.settles = level.Has(level.Third)
+	s.standing = standingOf(marks, s.settles, func() bool { return s.catalog == nil || isFragile(rows, marks.Dialect().FloatDigits) })
+	sum.Write(fmt.Append(nil, s.layout, s.dialect))
 	if sum.Sum(s.sum[:0]); s.catalog != nil {
 		s.edition = editionOf(s.sum, rows)
 		s.catalog.Edition = s.edition.Edition
 	}
-	s.stale = binary.BigEndian.Uint32(h[core.StampAt:]) != core.Stamp && s.hasFragileIndexes()
 	return s, file.err
 }
 

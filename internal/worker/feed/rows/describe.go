@@ -15,6 +15,7 @@ import (
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages/sqlitefile"
 )
 
@@ -39,8 +40,8 @@ type origin struct {
 
 // A reading is what a file's header adds to the meaning of its tables' SQL.
 type reading struct {
-	format      byte // of the schema. Below 4, SQLite ignores the DESC of a key
-	floatDigits int
+	format  byte // of the schema. Below 4, SQLite ignores the DESC of a key
+	dialect sqlitefile.Dialect
 }
 
 func (f *file) originOf(t *Object) origin { return origin{f.reading, sha256.Sum256([]byte(t.SQL))} }
@@ -112,7 +113,7 @@ func readLayout(ask query, t *Object, defaults *[]declared) (*layout, error) {
 		if number(c[6]) == virtual {
 			continue
 		}
-		at, kind := len(l.Columns), affinity(text(c[2]), strict)
+		at, kind := len(l.Columns), sqlite.Affinity(text(c[2]), strict)
 		name, _ := json.Marshal(text(c[1]))
 		l.Columns = append(l.Columns, Column{Name: text(c[1]), JSON: string(name), real: kind == "REAL"})
 		if places[number(c[0])] = at; len(clustered) == 0 {
@@ -149,28 +150,9 @@ func isStrict(sql []byte) (strict bool) {
 	return strict
 }
 
-// affinity follows https://sqlite.org/datatype3.html.
-func affinity(declared string, strict bool) string {
-	declared = foldCase(declared)
-	has := func(parts ...string) bool {
-		return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(declared, part) })
-	}
-	switch {
-	case has("int"):
-		return "INTEGER"
-	case has("char", "clob", "text"):
-		return "TEXT"
-	case has("blob") || declared == "" || strict && declared == "any":
-		return "BLOB"
-	case has("real", "floa", "doub"): //nolint:misspell // of DOUBLE
-		return "REAL"
-	}
-	return "NUMERIC"
-}
-
 // evaluate adds each column to a table with one row, and reads that. A default that SQLite refuses there isn't constant, so no row lacks its column.
 func (d *Describer) evaluate(f *file, defaults []declared) error {
-	empty := bytes.NewReader(sqlitefile.EmptyIn(f.reading.floatDigits))
+	empty := bytes.NewReader(sqlitefile.EmptyIn(f.reading.dialect))
 	_, err := d.engine.Edit(f.ctx, io.NewSectionReader(empty, 0, empty.Size()), func(ask query) error {
 		_, err := ask("CREATE TABLE t AS SELECT 1")
 		for i := 0; i < len(defaults) && err == nil; i++ {

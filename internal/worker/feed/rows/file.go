@@ -41,7 +41,7 @@ func (f *file) use(ctx context.Context, content Content, meter Meter) (err error
 		return err
 	}
 	const schemaFormatAt = 47
-	f.reading = reading{header[schemaFormatAt], header.FloatDigits()}
+	f.reading = reading{header[schemaFormatAt], header.Dialect()}
 	if f.Geometry, err = header.Geometry(); err == nil {
 		f.count = uint32(content.Size() / int64(f.PageSize))
 	}

@@ -23,13 +23,13 @@ type File struct {
 
 // Receive copies a database from body into dir, in bounded memory, and checks that it is whole. A bad
 // header is refused before the rest is read. The caller closes the file.
-// It is marked with floatDigits, or if that is 0, with those that its header tells.
+// It is marked with floatDigits, or if that is 0, with the dialect that its header tells.
 func Receive(body io.Reader, maxBytes int64, floatDigits int, dir string) (*File, error) {
 	header, err := readHeader(body, maxBytes)
 	if err != nil {
 		return nil, err
 	}
-	header.markDigits(cmp.Or(floatDigits, header.writersDigits()))
+	header.mark(header.arriving(floatDigits))
 	f := new(File)
 	if err = fault.Disk(fault.Write); err == nil {
 		f.TempFile, err = fsutil.CreateTemp(dir, "upload-")

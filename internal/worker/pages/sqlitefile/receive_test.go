@@ -20,7 +20,7 @@ func sample(edit func(*Header)) []byte {
 	h.setField(pageCountAt, 4)
 	h.setField(encodingAt, 1)
 	h.setField(schemaCookieAt, 1)
-	h.markDigits(api.LongFloats)
+	h.mark(Dialect{FloatDigits: api.LongFloats})
 	edit(&h)
 	return append(h[:], bytes.Repeat([]byte{7}, 4*512-len(h))...)
 }
@@ -95,10 +95,10 @@ func TestAFileKeepsItsWritersFloatDigits(t *testing.T) {
 		file := sample(func(h *Header) {
 			h.setField(versionAt, uint32(c.version))
 			if h.setField(cacheSizeAt, 2015); c.mark != 0 { // a true cache size is no mark
-				h.markDigits(c.mark)
+				h.mark(Dialect{FloatDigits: c.mark})
 			}
 		})
-		if stored := (*Header)(file).FloatDigits(); stored != cmp.Or(c.mark, 17) {
+		if stored := (*Header)(file).Dialect().FloatDigits; stored != cmp.Or(c.mark, 17) {
 			t.Errorf("%+v: content that is stored so has %d", c, stored)
 		}
 		f, err := Receive(bytes.NewReader(file), 8192, c.told, t.TempDir())
@@ -106,8 +106,8 @@ func TestAFileKeepsItsWritersFloatDigits(t *testing.T) {
 			t.Fatal(err)
 		}
 		var h Header
-		if _, err := f.ReadAt(h[:], 0); errors.Join(err, f.Close()) != nil || h.markedDigits() != c.want {
-			t.Errorf("%+v: got %d, %v", c, h.markedDigits(), err)
+		if _, err := f.ReadAt(h[:], 0); errors.Join(err, f.Close()) != nil || h.marked().FloatDigits != c.want {
+			t.Errorf("%+v: got %d, %v", c, h.marked().FloatDigits, err)
 		}
 	}
 }

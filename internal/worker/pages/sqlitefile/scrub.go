@@ -77,7 +77,7 @@ func (s *scrubber) advance() error {
 		return err
 	}
 	if number == 1 && s.marks {
-		s.header.markDigits(s.header.FloatDigits())
+		s.header.mark(s.header.Marking())
 		copy(page, s.header[:])
 	}
 	s.rest = page

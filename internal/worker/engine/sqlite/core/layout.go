@@ -171,6 +171,7 @@ const (
 	// Mem
 	valueFlags = 16
 	isReal     = 8 // one of those
+	valueDB    = 20
 
 	// CteUse
 	cteUses = 0
@@ -185,6 +186,7 @@ const (
 	ifNullRowExpr     = 179 // another
 	functionExpr      = 172 // another
 	variableExpr      = 157 // another
+	floatExpr         = 154 // another
 	exprName          = 8
 	exprLeft          = 12
 	exprRight         = 16

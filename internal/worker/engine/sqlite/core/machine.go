@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"paddock/internal/worker/pages/sqlitefile"
 )
 
 // A machine is one instance of SQLite, with a memory of its own. Its generated methods are SQLite's
@@ -25,9 +27,11 @@ type machine struct {
 	stackMark    int32 // the stack has never been below this
 	table        []any // what function pointers index
 
-	host  Host
-	db    int32 // the connection
-	files []File
+	host   Host
+	db     int32 // the connection
+	files  []File
+	habits sqlitefile.Habits
+	stamp  uint32
 
 	catalog  *Catalog  // of the current database; nil if SQLite reads the schema itself
 	parses   []*parse  // by slot, with gaps. The first is the database's own
@@ -44,6 +48,8 @@ type machine struct {
 	typingWalker  int32      // see addTypes
 	mergedNames   int32      // see mergedColumns
 	rangeStart    int32      // see beginRange
+	spelling      bool       // see readDefault
+	update        update     // see generateForUpdate
 
 	quick quickBlocks
 }

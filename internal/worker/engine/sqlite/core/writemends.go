@@ -39,6 +39,9 @@ func (m *machine) codeArguments(function, parse, list, target, source, flags int
 }
 
 func (m *machine) codeGeneratedColumn(parse, table, column, target int32) {
+	if m.keepStored(parse, table, column, target) {
+		return
+	}
 	outer := m.hidesSubtypes
 	m.hidesSubtypes = true
 	m._sqlite3ExprCodeGeneratedColumn(parse, table, column, target)

@@ -220,6 +220,20 @@ var patches = []patch{
 	// Where a float is turned into digits, of which the flag ! allows more.
 	{"Xsqlite3_str_vappendf", "$most := 16; if $exact != 0 { $most = 20 }", ""},
 	{"Xsqlite3_str_vappendf", "$count := $kept+3; if $kept-16 < -15 { $count = 18 }; @_ = $count", "$count = digitsBeforeRounding($count, $kept, $exact)"},
+	// Where a float has its places, and %f is told from %e and %g. For these and the defaults, see dialect.go.
+	{"Xsqlite3_str_vappendf", "byte(45); $float = -$float", ""},
+	{"Xsqlite3_str_vappendf", "$cut := 0-$places; var _ int32; if _ != 2 ... @_ = $cut", "$float = m.beforePrinting($float, -$cut)"},
+	{"_roundFunc", "@Xsqlite3_mprintf", "printRounded("},
+	{"_sqlite3ColumnDefault", "@_sqlite3ValueFromExpr", "readDefault("},
+	{"_sqlite3Pragma", "@_sqlite3ValueFromExpr", "readDefault("},
+	{"_valueFromExpr", "$target := _sqlite3AffinityType ... @_valueFromExpr", "readCastOperand($target, "},
+	{"_valueFromExpr", "@if $token&255 != _ { goto $text }; _ := load32($value+8); _ = _sqlite3AtoF", "if m.keepsSpelling($value, $token, v3) { goto $text }"},
+	// Where an UPDATE computes generated columns: at first, after its BEFORE triggers, and after a NULL was replaced.
+	{"_sqlite3Update", "_sqlite3ColumnExpr(_, _); _ := _sqlite3ExprReferencesUpdatedColumn(_, $changes", ""},
+	{"_sqlite3Update", "_sqlite3GenerateRowIndexDelete(v0, _, $cursor", ""},
+	{"_sqlite3Update", "@_sqlite3ComputeGeneratedColumns(v0, _, _) }; if _ == 0 { goto _ }; _sqlite3TableAffinity", "generateForUpdate($cursor, $changes, "},
+	{"_sqlite3Update", "@_sqlite3ComputeGeneratedColumns", "generateForUpdate($cursor, $changes, "},
+	{"_sqlite3GenerateConstraintChecks", "@_sqlite3ComputeGeneratedColumns", "generateForUpdate(v3, v11, "},
 	// Where sum and its inverse have counted a value.
 	{"_sumStep", "@Xsqlite3_aggregate_context", "sumState("},
 	{"_sumStep", "Xsqlite3_value_numeric_type(_); $type = _ ... store64($sum+_, _+1); @_ := mem[$sum+32]",

@@ -1,0 +1,273 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"paddock/api"
+	"paddock/internal/base/hrana"
+	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/engine/sqlite/core"
+	"paddock/internal/worker/pages/sqlitefile"
+)
+
+// A patient is content that another build of SQLite may have written: a tenant's, or an upload.
+type patient interface {
+	read(func(*io.SectionReader) error) error
+	// change makes one commit, or none if it fails. conn is good after the first statement.
+	change(func(run query, conn func() *sqlite.Conn) error) error
+	settle(d sqlitefile.Dialect, stamp uint32) error
+}
+
+// A mend gives a patient the dialect of its writer, and makes its indexes agree with its tables. It changes no stored value,
+// and can begin again after any of its commits. See journal/dialects.md.
+type mend struct {
+	patient
+	engine  *Engine
+	ctx     context.Context
+	header  sqlitefile.Header // at the start
+	fragile sqlite.Fragility
+	Unmended
+}
+
+// Unmended names the indexes that were wrong and couldn't be rebuilt.
+type Unmended struct {
+	Dropped []string // see [setAside]
+	Left    []string // which hold their tables' rows
+}
+
+func headerOf(file io.ReaderAt) (h sqlitefile.Header, err error) {
+	_, err = file.ReadAt(h[:], 0)
+	return h, err
+}
+
+func (e *Engine) newMend(ctx context.Context, p patient) (*mend, error) {
+	m := &mend{patient: p, engine: e, ctx: ctx}
+	if err := p.read(func(file *io.SectionReader) (err error) {
+		m.header, err = headerOf(file)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return m, m.readSchema()
+}
+
+func (m *mend) readSchema() error {
+	return m.examine(m.header.Dialect(), func(c *check) error {
+		rows, err := c.query("SELECT type, name, tbl_name, coalesce(sql, '') FROM main.sqlite_schema")
+		schema := make([]sqlite.Definition, len(rows))
+		for i, row := range rows {
+			schema[i] = sqlite.Definition{Kind: fmt.Sprint(row[0]), Name: fmt.Sprint(row[1]), Table: fmt.Sprint(row[2]), SQL: fmt.Sprint(row[3])}
+		}
+		m.fragile = sqlite.FragilityOf(schema, m.header.Dialect().FloatDigits)
+		return err
+	})
+}
+
+// examine calls fn with a connection to the content as it would be in a dialect. Nothing that it writes is kept.
+func (m *mend) examine(d sqlitefile.Dialect, fn func(*check) error) error {
+	return m.read(func(file *io.SectionReader) error {
+		header, err := headerOf(file)
+		if err != nil {
+			return err
+		}
+		header.Settle(d, core.CheckedStamp)
+		c, draft := &check{engine: m.engine, ctx: m.ctx, file: io.NewSectionReader(reheaded{file, header}, 0, file.Size())}, new(editing)
+		draft.over(c)
+		if err := c.open(sqlite.Binding{Pages: draft, Draft: draft}, Limits{ResultBytes: maxCheckedValue}); err != nil {
+			return err
+		}
+		defer c.close()
+		return fn(c)
+	})
+}
+
+type reheaded struct {
+	io.ReaderAt
+	header sqlitefile.Header
+}
+
+func (r reheaded) ReadAt(p []byte, off int64) (int, error) {
+	n, err := r.ReaderAt.ReadAt(p, off)
+	copy(p[:n], r.header[min(off, int64(len(r.header))):])
+	return n, err
+}
+
+// writers returns the dialect of the content's writer, as far as it is known and matters.
+func (m *mend) writers() sqlitefile.Dialect {
+	return sqlitefile.Dialect{FloatDigits: m.header.Dialect().FloatDigits, Habits: m.header.Writers() & m.fragile.Habits}
+}
+
+// run mends the content. Unless it settles it, it leaves it as release 0.4.0 reads it.
+func (m *mend) run(settles bool) error {
+	d := m.writers()
+	if !settles {
+		if d.FloatDigits == api.ShortFloats { // 0.4.0 takes any mark with habits for 17 digits
+			d.Habits = 0
+		}
+		if err := m.rebuildWrong(m.header.Dialect(), func() error { return nil }); err != nil {
+			return err
+		}
+		return m.settle(d, core.UnsettledStamp)
+	}
+	d, err := m.chooseDialect()
+	if err == nil {
+		err = m.rebuildWrong(d, func() error { return m.settle(d, core.MendingStamp) })
+	}
+	if err != nil {
+		return err
+	}
+	return m.settle(d, core.CheckedStamp)
+}
+
+// chooseDialect has a doubt only about the defaults of content that 0.4.0 wrote last, since that may or may not have added their columns.
+// Then indexes tell, or else the cluster's past. Failing that, the defaults read as their author spelled them.
+func (m *mend) chooseDialect() (sqlitefile.Dialect, error) {
+	const either = sqlitefile.PrintsDefaults | sqlitefile.SpellsDefaults
+	d := m.writers()
+	if m.header.Settled() {
+		return m.header.Dialect(), nil
+	} else if d.Habits&either != 0 || m.fragile.Habits&either == 0 {
+		d.Habits &^= sqlitefile.SpellsDefaults
+		return d, nil
+	}
+	printed := d
+	printed.Habits |= sqlitefile.PrintsDefaults
+	notSpelled, err := m.survey(d, tablesOf(m.fragile.Witnesses))
+	if err != nil {
+		return d, err
+	}
+	notPrinted, err := m.survey(printed, tablesOf(m.fragile.Witnesses))
+	young := d.FloatDigits == api.LongFloats && m.engine.cfg.Young != nil && m.engine.cfg.Young()
+	if !notPrinted.exceeds(notSpelled) && (young || notSpelled.exceeds(notPrinted)) {
+		return printed, err
+	}
+	return d, err
+}
+
+// byTable has indexes by the folded names of their tables.
+type byTable map[string][]sqlite.Definition
+
+// exceeds says whether t has a table that other lacks.
+func (t byTable) exceeds(other byTable) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(t)), func(table string) bool { return other[table] == nil })
+}
+
+func tablesOf(indexes []sqlite.Definition) byTable {
+	tables := byTable{}
+	for _, index := range indexes {
+		tables[core.Fold(index.Table)] = append(tables[core.Fold(index.Table)], index)
+	}
+	return tables
+}
+
+// survey returns the [check.suspects] of the tables that have any.
+func (m *mend) survey(d sqlitefile.Dialect, tables byTable) (_ byTable, err error) {
+	found := byTable{}
+	for left := slices.Sorted(maps.Keys(tables)); len(left) > 0 && err == nil; {
+		err = m.examine(d, func(c *check) error {
+			for ; len(left) > 0 && !c.conn.Broken(); left = left[1:] {
+				if suspects, err := c.suspects(tables[left[0]]); err != nil {
+					return err
+				} else if len(suspects) > 0 {
+					found[left[0]] = suspects
+				}
+			}
+			return nil
+		})
+	}
+	return found, err
+}
+
+// rebuildWrong rebuilds each index that is wrong in a dialect, once, and in a commit of its own. If there is one, it first calls begin.
+func (m *mend) rebuildWrong(d sqlitefile.Dialect, begin func() error) error {
+	wrong, err := m.survey(d, tablesOf(m.fragile.Indexes))
+	if err == nil && len(wrong) > 0 {
+		err = begin()
+	}
+	for _, table := range slices.Sorted(maps.Keys(wrong)) {
+		if err == nil {
+			err = m.mendTable(d, table, wrong[table])
+		}
+	}
+	return err
+}
+
+func (m *mend) mendTable(d sqlitefile.Dialect, table string, suspects []sqlite.Definition) error {
+	for tried := map[string]bool{}; ; {
+		i := slices.IndexFunc(suspects, func(index sqlite.Definition) bool { return !tried[index.Name] })
+		if i < 0 {
+			return nil
+		}
+		tried[suspects[i].Name] = true
+		dropped, err := m.rebuild(suspects[i])
+		if err == nil && dropped {
+			clear(tried) // another key may have its name now
+			err = m.readSchema()
+		}
+		left := tablesOf(m.fragile.Indexes)[table]
+		if err != nil || len(left) == 0 {
+			return err
+		}
+		wrong, err := m.survey(d, byTable{table: left})
+		if suspects = wrong[table]; err != nil {
+			return err
+		}
+	}
+}
+
+// rebuild fills an index anew, or else sets it aside if it can.
+func (m *mend) rebuild(index sqlite.Definition) (dropped bool, _ error) {
+	search := core.IsVirtual(index.Kind, index.SQL)
+	err := m.change(func(run query, _ func() *sqlite.Conn) error {
+		if search {
+			return runAll(run, "INSERT INTO main.%s(%[1]s) VALUES ('rebuild')", quoteName(index.Name))
+		}
+		if index.Kind == "table" {
+			key, err := run("SELECT name FROM pragma_index_list(%s, 'main') WHERE origin = 'pk'", quoteText(index.Table))
+			if len(key) == 0 {
+				return err
+			}
+			index.Name, index.SQL = fmt.Sprint(key[0][0]), ""
+		}
+		_, err := run("REINDEX main.%s", quoteName(index.Name))
+		return err
+	})
+	failure, own := errors.AsType[*hrana.Error](err)
+	switch {
+	case !own || !slices.Contains([]string{"SQLITE_CONSTRAINT", "SQLITE_ERROR", "SQLITE_CORRUPT", "SQLITE_TOOBIG", "SQLITE_NOMEM", "TRANSACTION_TOO_LARGE"}, failure.Code):
+		return false, err
+	case search, failure.Code == "SQLITE_CORRUPT", index.Kind == "table" && failure.Code != "SQLITE_CONSTRAINT":
+		m.Left = append(m.Left, index.Name)
+		return false, nil
+	}
+	m.Dropped = append(m.Dropped, index.Name)
+	return true, m.change(func(run query, conn func() *sqlite.Conn) error { return setAside(run, conn, index, failure) })
+}
+
+// setAside drops an index that can't be rebuilt. So that no row gets in which it would have kept out, and its loss isn't overlooked,
+// triggers refuse the table's inserts and updates, and say what to do. Reads and deletions go on.
+func setAside(run query, conn func() *sqlite.Conn, index sqlite.Definition, failure *hrana.Error) (err error) {
+	if index.SQL != "" {
+		_, err = run("DROP INDEX main.%s", quoteName(index.Name))
+	} else if _, err = run("PRAGMA main.table_list(%s)", quoteName(index.Table)); err == nil { // for which SQLite reads the whole schema
+		index, err = conn().DropKey(index.Table, index.Name)
+	}
+	trigger := func(event string) string { return quoteName("libsql_no_" + event + "_without_" + index.Name) }
+	advice := fmt.Sprintf("the index %s could not be rebuilt for this release of Paddock (%s). In one transaction, run DROP TRIGGER %s; DROP TRIGGER %s; "+
+		"then mend the rows, and run %s", index.Name, failure.Message, trigger("insert"), trigger("update"), index.SQL)
+	for _, event := range []string{"insert", "update"} {
+		if err == nil {
+			_, err = run("CREATE TRIGGER IF NOT EXISTS main.%s BEFORE %s ON %s BEGIN SELECT RAISE(ABORT, %s); END", trigger(event), event, quoteName(index.Table), quoteText(advice))
+		}
+	}
+	return err
+}
+
+func quoteName(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
+func quoteText(text string) string { return `'` + strings.ReplaceAll(text, `'`, `''`) + `'` }

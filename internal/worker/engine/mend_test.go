@@ -1,0 +1,194 @@
+package engine_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
+	"paddock/internal/storage/memory"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/engine/sqlite/core"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagestest"
+	"paddock/internal/worker/pages/sqlitefile"
+)
+
+// startAt gives the process a level, so its tests can't be parallel.
+func startAt(t *testing.T, at level.Level) {
+	own := level.Own
+	level.Own = level.NewTracker(own.Range)
+	level.Saw(at)
+	t.Cleanup(func() { level.Own = own })
+}
+
+// writtenBy returns the file that a script makes, with another writer's stamp.
+func writtenBy(t *testing.T, e *engine.Engine, stamp uint32, script string) []byte {
+	file, err := pagestest.Bytes(t.Context(), newTenant(t, e, script).pages)
+	must(t, err)
+	file[96], file[97], file[98], file[99] = 0, byte(stamp>>16), byte(stamp>>8), byte(stamp)
+	return file
+}
+
+func tenantWith(t *testing.T, e *engine.Engine, file []byte) *tenant {
+	tn := newTenant(t, e, "")
+	must(t, tn.pages.Writer().WriteAt(t.Context(), file, 0))
+	tn.pages.Writer().Commit()
+	_, err := tn.commit(tn.pages.Writer())
+	must(t, err)
+	tn.moveTo(e)
+	return tn
+}
+
+func (tn *tenant) mended(t *testing.T) *stream {
+	_, err := tn.Reindex(t.Context(), tn.commit)
+	must(t, err)
+	return tn.stream()
+}
+
+func adopted(t *testing.T, e *engine.Engine, file []byte, digits int) ([]byte, error) {
+	received, err := sqlitefile.Receive(strings.NewReader(string(file)), 1<<30, digits, t.TempDir())
+	must(t, err)
+	defer received.Close()
+	size, err := e.Adopt(t.Context(), received.TempFile, received.Size, false)
+	if err != nil {
+		return nil, err
+	}
+	file = make([]byte, size)
+	_, err = received.ReadAt(file, 0)
+	return file, err
+}
+
+const addedTariff = "CREATE TABLE t AS SELECT 1 AS id; ALTER TABLE t ADD tariff TEXT DEFAULT 1.10;"
+
+func TestADefaultReadsAsItsWriterReadItOnceTheLevelAllows(t *testing.T) {
+	const index = "CREATE INDEX i ON t(tariff)"
+	for name, c := range map[string]struct {
+		stamp        uint32
+		young        bool
+		script, want string
+	}{
+		"0.3.0's":                      {3_054_001, false, index, "1.10"},
+		"0.4.0's, as its index shows":  {core.UnsettledStamp, false, index, "1.1"},
+		"0.4.0's, in a young cluster":  {core.UnsettledStamp, true, "", "1.1"},
+		"either's, for all that shows": {core.UnsettledStamp, false, "", "1.10"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			startAt(t, level.Second)
+			e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: t.TempDir(), Young: func() bool { return c.young }})
+			must(t, err)
+			t.Cleanup(e.Close)
+			tn := tenantWith(t, e, writtenBy(t, e, c.stamp, addedTariff+c.script))
+			held := tn.mended(t)
+			held.script("CREATE TEMP TABLE keeps_its_connection(a); CREATE TABLE other(a)")
+			const read = "SELECT length(tariff) FROM t NOT INDEXED"
+			held.want(read, "3")
+			level.Saw(level.Third)
+			if _, err := tn.stream().try(execute(read)); !errors.Is(err, engine.ErrStaleIndexes) {
+				t.Fatalf("before the mend: %v", err)
+			}
+			s := tn.mended(t)
+			s.script("VACUUM")
+			s.want("SELECT count(*) FROM t WHERE tariff = '"+c.want+"'", "1")
+			s.want("SELECT integrity_check = 'ok' FROM pragma_integrity_check", "1")
+			held.want(read, s.run(read).String())
+		})
+	}
+}
+
+func TestSteadyContentSettlesWithItsNextCommit(t *testing.T) {
+	startAt(t, level.Second)
+	e := newEngine(t)
+	tn := newTenant(t, e, "CREATE TABLE other(a UNIQUE)")
+	level.Saw(level.Third)
+	tn.stream().script("BEGIN;" + addedTariff + "CREATE INDEX i ON t(tariff); COMMIT")
+	tn.moveTo(e)
+	tn.stream().want("SELECT tariff = '1.10', integrity_check = 'ok' FROM t, pragma_integrity_check", "1,1")
+}
+
+func TestATransactionFromBeforeTheLevelSettlesNothing(t *testing.T) {
+	startAt(t, level.Second)
+	tn := newTenant(t, newEngine(t), addedTariff)
+	s := tn.stream()
+	s.script("BEGIN; CREATE INDEX i ON t(tariff)")
+	level.Saw(level.Third)
+	s.script("COMMIT")
+	tn.mended(t).want("SELECT tariff = '1.1', integrity_check = 'ok' FROM t, pragma_integrity_check", "1,1")
+}
+
+func TestAnImportKeepsItsWritersDefaultsAndRounding(t *testing.T) {
+	startAt(t, level.Second)
+	e := newEngine(t)
+	const script = addedTariff + `ALTER TABLE t ADD f DEFAULT 1.0;
+		CREATE VIEW v AS SELECT concat_ws(' ', tariff, f, round(2.675, 2), printf('%.2f', -1.005), round(2.4999999999999996)) AS line FROM t`
+	if _, err := adopted(t, e, writtenBy(t, e, 3_040_001, script), 0); api.CodeOf(err) != api.Conflict {
+		t.Errorf("below the level: %v", err)
+	}
+	level.Saw(level.Third)
+	for _, c := range []struct {
+		version uint32
+		digits  int
+		want    string
+	}{
+		{3_040_001, 0, "1.10 1 2.68 -1.01 2.0"}, {3_040_001, 15, "1.10 1.0 2.67 -1.00 2.0"}, {3_045_001, 0, "1.10 1 2.67 -1.00 2.0"},
+		{3_054_001, 0, "1.10 1.0 2.67 -1.00 2.0"}, {3_055_000, 0, "1.1 1.0 2.67 -1.00 2.0"},
+	} {
+		file := writtenBy(t, e, c.version, script)
+		for range 2 { // the second time as its own export
+			var err error
+			file, err = adopted(t, e, file, c.digits)
+			must(t, err)
+			if got := tenantWith(t, e, file).stream().run("SELECT line FROM v").String(); !strings.Contains(got, c.want) {
+				t.Errorf("%+v: got %s", c, got)
+			}
+		}
+	}
+}
+
+func TestAnUpdateKeepsTheStoredColumnsThatItDoesNotConcern(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	for _, more := range []string{"", "WITHOUT ROWID", "STRICT", "; CREATE TRIGGER b BEFORE UPDATE ON t BEGIN SELECT new.due; END"} {
+		file := writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE t(id INTEGER PRIMARY KEY, net INT, twice INT AS (due * 2), due REAL AS (net * 10) STORED UNIQUE,
+			note TEXT NOT NULL ON CONFLICT REPLACE DEFAULT '', size INT AS (due + length(note)) STORED)`+more+`; INSERT INTO t(id, net) VALUES (1, 1), (2, 2)`)
+		s := tenantWith(t, e, []byte(strings.ReplaceAll(string(file), "net * 10", "net * 11"))).stream()
+		s.script(`UPDATE t SET note = NULL; UPDATE t SET note = x FROM (SELECT 'a' AS x); INSERT INTO t(id, net) VALUES (1, 7) ON CONFLICT DO UPDATE SET note = 'ab'`)
+		s.want("SELECT sum(due) = 30, sum(size) FROM t NOT INDEXED", "1,33")
+		s.script("UPDATE t SET net = 3 WHERE id = 2")
+		s.want("SELECT sum(due) = 43, integrity_check = 'ok' FROM t, pragma_integrity_check", "1,1")
+	}
+}
+
+func TestAFloatLeavesASearchIndexAsItEnteredIt(t *testing.T) {
+	t.Parallel()
+	s := tenantWith(t, newEngine(t), sqlitefile.EmptyIn(sqlitefile.Dialect{FloatDigits: api.ShortFloats})).stream()
+	s.script("CREATE VIRTUAL TABLE s USING fts5(total); INSERT INTO s VALUES (900), (10.1 + 20.2); DELETE FROM s WHERE rowid = 2")
+	s.want("SELECT (SELECT count(*) FROM s('3')), integrity_check = 'ok' FROM pragma_integrity_check", "0,1")
+}
+
+func TestAnIndexTooLargeForOneCommitLocksNobodyOut(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	file := writtenBy(t, e, 3_054_001, `CREATE TABLE t AS SELECT value AS n FROM generate_series(1, 30000); CREATE INDEX wide ON t(printf('%08d%.900c', n, 'x'))`)
+	for letter, dropped := range map[string]string{"'x'": "", "'y'": "wide"} {
+		s := memory.New()
+		stored := pagestest.Open(t, pagestest.NewCache(t, s), s, "acme")
+		must(t, stored.Write(t.Context(), []byte(strings.Replace(string(file), "'x'", letter, 1)), 0))
+		_, err := stored.Save(t.Context(), pages.CheckpointOptions{})
+		must(t, err)
+		small, err := pages.NewCache(pages.Config{Storage: s, Dir: t.TempDir(), MemoryBytes: 16 << 20, DiskBytes: 16 << 20})
+		must(t, err)
+		must(t, stored.Reopen(t.Context(), small))
+		tn := newTenantOn(t, e, stored.DB, "")
+		unmended, err := tn.Reindex(t.Context(), func(*pages.Writer) (lease.TXID, error) {
+			_, err := stored.Record(t.Context())
+			return stored.TXID(), err
+		})
+		must(t, err)
+		equal(t, strings.Join(unmended.Dropped, " "), dropped)
+		tn.stream().want("SELECT n FROM t WHERE printf('%08d%.900c', n, "+letter+") = printf('%08d%.900c', 7, "+letter+")", "7")
+		must(t, small.Close())
+	}
+}
