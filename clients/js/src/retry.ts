@@ -16,6 +16,8 @@ export interface RetryOptions {
 
 type Body = Uint8Array<ArrayBuffer>;
 type Fields = Record<string, string>; // headers, by their names in lower case
+/** `stranger` marks a refusal from a former writer's address, which may since have gone to another cluster, or to any server. */
+type Outcome = Answer & { stranger?: boolean };
 
 const keyHeader = "idempotency-key";
 const stampHeader = "paddock-stamp";
@@ -65,8 +67,8 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     mintKey(headers);
   }
 
-  /** Sends once. */
-  async function attempt(request: Request, own: URL, headers: Fields, body: Body, inDoubt: boolean): Promise<Answer> {
+  /** Sends once. `last` is what came of the send before. */
+  async function attempt(request: Request, own: URL, headers: Fields, body: Body, inDoubt: boolean, last?: Outcome): Promise<Outcome> {
     const { signal } = request;
     signal.throwIfAborted();
     const [workerPath = "", name] = hranaPath.exec(own.pathname) ?? [];
@@ -75,7 +77,7 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     remember(clusters, cluster, workers);
     const tenant = name?.split("@")[0] ?? headers.authorization ?? "";
     const writer = workers.writerOf(tenant);
-    const origin = writer ?? (inDoubt ? workers.survivor() : workers.any());
+    const origin = writer ?? (inDoubt && !last?.stranger ? workers.survivor() : workers.any());
     // A load balancer's URL may have a prefix that workers don't know.
     const path = writer || !workers.isGiven(origin) ? workerPath : own.pathname;
     const exchange = workers.send({ method: "POST", origin, path, headers, body }, sendTimeoutMs, uploadMs(body));
@@ -88,7 +90,9 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
       if (answer.response.status >= 500) workers.failed(origin);
       else workers.answered(origin);
       if (answer.response.ok) workers.learn(tenant, answer.header("paddock-writer-url"));
-      return answer;
+      if (answer.response.ok || !isFinal(answer.response.status)) return answer;
+      const strange = [undefined, "UNAUTHORIZED", "TENANT_NOT_FOUND"].includes(await codeOf(answer.response));
+      return { ...answer, stranger: strange && workers.forget(tenant, origin) };
     } catch (error) {
       signal.throwIfAborted();
       workers.failed(origin);
@@ -108,8 +112,9 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     const deadline = performance.now() + giveUpAfterMs + uploadMs(body);
     let inDoubt = false;
     let corrected = false;
+    let answer: Outcome | undefined;
     for (let pauseMs = 20; ; pauseMs = Math.min(2 * pauseMs, 2000)) {
-      const answer = await attempt(request, url, headers, body, inDoubt);
+      answer = await attempt(request, url, headers, body, inDoubt, answer);
       const { response } = answer;
       if (response.ok) {
         // Inside a transaction, KEY_EXPIRED is an answer with a stamp. The writer still has the transaction.
@@ -119,12 +124,12 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
         continue;
       }
       const code = await codeOf(response);
-      if (isFinal(response.status)) return inDoubt || !code ? outcomeUnknown(`the last send got ${String(response.status)}`) : response;
+      if (isFinal(response.status) && !answer.stranger) return inDoubt || !code ? outcomeUnknown(`the last send got ${String(response.status)}`) : response;
       if (code === "ANSWER_LOST") return response;
       if (code === "KEY_EXPIRED") {
         if (inDoubt || !ownKey) return response;
         correctClock(answer, headers);
-      } else if (code !== "UNAVAILABLE" && code !== "OVERLOADED") {
+      } else if (answer.stranger ? !code : code !== "UNAVAILABLE" && code !== "OVERLOADED") {
         inDoubt = true;
       }
       const waitMs = Math.max(pauseMs, 1000 * Number(response.headers.get("Retry-After")) || 0) * (1 + Math.random() / 2);

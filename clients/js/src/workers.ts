@@ -73,6 +73,13 @@ export class Workers {
     if (this.#of(writer.origin).heardAt === -Infinity) this.#check(writer.origin);
   }
 
+  /** Forgets an origin that only an answer has named, if a given one can be asked instead, and says whether it did. */
+  forget(tenant: string, origin: string): boolean {
+    if (this.isGiven(origin) || !this.#given.some((given) => this.#usable(given))) return false;
+    this.#writers.delete(tenant);
+    return true;
+  }
+
   answered(origin: string): void {
     Object.assign(this.#of(origin), { heardAt: performance.now(), failedAt: 0 });
   }

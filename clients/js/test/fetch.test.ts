@@ -310,3 +310,24 @@ test("the admin token's lease goes into a transaction's URL", async () => {
   );
   assert.equal(sent[1]?.headers.get("Paddock-Public-Url"), url);
 });
+
+test("takes no refusal from a former writer's address for final", async () => {
+  for (const stranger of [refuse(401, "UNAUTHORIZED"), () => new Response("", { status: 404 })]) {
+    const sends: Request[] = [];
+    const send = retryingFetch({
+      fetch: (input, init) => {
+        const request = new Request(input, init);
+        if (request.method === "POST") sends.push(request);
+        const named = { headers: { "Paddock-Writer-Url": "http://former" } };
+        return Promise.resolve(request.url.startsWith("http://former") ? stranger() : new Response("answer", named));
+      },
+    });
+    const call = () => send("http://a/db/acme/v2/pipeline", { method: "POST", body: "{}" });
+    while (!sends.some(({ url }) => url.startsWith("http://former"))) {
+      assert.equal((await call()).status, 200);
+      await setTimeout(1); // for its health check
+    }
+    const [refused, resent] = sends.slice(-2).map(({ headers }) => headers.get("Idempotency-Key"));
+    assert.ok(refused && refused === resent);
+  }
+});

@@ -24,6 +24,8 @@ type plainHead struct {
 	host, length, publicURL []byte
 	id, parent, connection  []byte
 	version3                bool
+
+	gateway bool // has added a header
 }
 
 // readPlain returns the request at the front of in, and its size, which is 0 unless it is plain and its headers have arrived.
@@ -44,7 +46,7 @@ func readPlain(in []byte) (_ mux.Request[[]byte], size int, wantsProgress bool) 
 	if h.Token, size = token, bodyAt+int(length); size <= len(in) {
 		h.Body, h.Tag = in[bodyAt:size], trace.Parse(h.id, h.parent)
 	}
-	return h.Request, size, string(h.connection) == api.HeaderProgress
+	return h.Request, size, string(h.connection) == api.HeaderProgress && !h.gateway
 }
 
 // lowered has the small form of each byte that the name of a tenant or a header may have here, and otherwise 0.
@@ -135,6 +137,7 @@ func (h *plainHead) note(name, value []byte) (ok bool) {
 	case "transfer-encoding", "expect", "origin", "upgrade", "paddock-patience":
 		return false
 	default:
+		h.gateway = h.gateway || isGatewayHeader(name)
 		return true
 	}
 	ok, *field = *field == nil, value

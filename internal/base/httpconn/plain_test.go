@@ -179,3 +179,17 @@ func TestAConnectionOnTheLoopIsClosedIfItIdlesOrStopsReading(t *testing.T) {
 	}
 	<-cut
 }
+
+func TestNoProgressIsReportedThroughAGateway(t *testing.T) {
+	t.Parallel()
+	for headers, want := range map[string]bool{"": true, "X-Forwarded-Proto: https\r\n": false, "via: 1.1 gateway\r\n": false} {
+		sent := asGoClient(post(headers, "{}"))
+		var r fasthttp.Request
+		if err := r.Read(bufio.NewReader(strings.NewReader(sent))); err != nil {
+			t.Fatal(err)
+		}
+		if _, size, plain := readPlain([]byte(sent)); size == 0 || plain != want || asksForProgress(&r.Header) != want {
+			t.Errorf("with %q, a plain request asks: %t, and another: %t", headers, plain, asksForProgress(&r.Header))
+		}
+	}
+}

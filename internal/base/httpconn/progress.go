@@ -1,7 +1,9 @@
 package httpconn
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +15,8 @@ import (
 // Progress returns a function that tells the client, in an interim response, how long its SQL has run. That never
 // blocks. The handler must call stop before it returns. Both are nil unless the client has asked.
 //
-// It asks in the header Connection, which gateways don't pass on: some would take a 102 for the answer.
+// It asks in the header Connection, which gateways shouldn't pass on: some would take a 102 for the answer.
+// Those that are set up for WebSockets often do, so a request with a gateway's headers gets no reports.
 func Progress(x *fasthttp.RequestCtx) (report func(ran time.Duration), stop func()) {
 	if !asksForProgress(&x.Request.Header) {
 		return nil, nil
@@ -31,7 +34,11 @@ func Progress(x *fasthttp.RequestCtx) (report func(ran time.Duration), stop func
 }
 
 func asksForProgress(h *fasthttp.RequestHeader) bool {
-	return string(h.Peek(fasthttp.HeaderConnection)) == api.HeaderProgress
+	return string(h.Peek(fasthttp.HeaderConnection)) == api.HeaderProgress && !slices.ContainsFunc(h.PeekKeys(), isGatewayHeader)
+}
+
+func isGatewayHeader(name []byte) bool {
+	return slices.ContainsFunc(gatewayHeaders, func(known string) bool { return bytes.EqualFold(name, []byte(known)) })
 }
 
 func interim(ran time.Duration) []byte {

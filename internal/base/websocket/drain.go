@@ -20,11 +20,15 @@ const (
 	lastRoundAfter = 2 * time.Second
 	// After drainFreely only its open transactions go on, and after drainAtMost they are rolled back.
 	drainFreely, drainAtMost = 4 * time.Second, 5 * time.Second
+	// closeWait is how long answers then wait for the close, which a long call may put off.
+	closeWait = 500 * time.Millisecond
 	// maxWithheld is what Node.js takes in one read.
 	maxWithheld = 60 << 10
 	// drainPing tells a drain's pongs from others.
 	drainPing = "stopping"
 )
+
+var errStopping = api.Errorf(api.Unavailable, "the server is stopping, so the request was not run")
 
 // lastWord ends a client at once. @libsql/client would notice the close only after its callers had acted on their answers.
 var lastWord = appendMessage(nil, helloError(api.Errorf(api.Unavailable, "%s", closeStopping.reason)), nil)
@@ -37,6 +41,10 @@ type drain struct {
 	withheld    []byte    // frames
 	finishing   bool      // only open transactions go on
 	waiting     []*stream // whose requests are held back by that
+
+	refusing bool    // it is leaving, but still reads requests
+	unrun    []int32 // those for which the close will speak, unless it is late
+	late     bool    // it is, so nothing waits for it any more
 
 	prompted time.Time
 	pongsDue int
@@ -59,7 +67,7 @@ func (s *socket) keepDraining(waited, round time.Duration) {
 		s.finishing = waited >= drainFreely
 		quiet := s.caughtUp() && !s.spoke && s.conn.Arrivals() == arrivals
 		if s.leaving != nil || waited >= drainAtMost || s.mayStop() && (s.finishing || quiet) {
-			s.leave(closeStopping)
+			s.endDrain()
 			return
 		}
 		if round >= drainRound && waited < lastRoundAfter && s.caughtUp() {
@@ -70,6 +78,33 @@ func (s *socket) keepDraining(waited, round time.Duration) {
 		s.keepDraining(waited, round)
 	})
 }
+
+// endDrain runs no further request. The close follows the last call that is under way.
+func (s *socket) endDrain() {
+	s.refusing = s.refusing || s.leaving == nil
+	s.leave(closeStopping)
+	s.after(closeWait, func() {
+		s.late = true
+		s.release(0)
+		for _, id := range s.unrun {
+			s.turnAway(id)
+		}
+		s.unrun = nil
+	})
+}
+
+// turnAway sees to it that the client soon hears that a request was not run.
+func (s *socket) turnAway(id int32) {
+	switch {
+	case s.late:
+		s.fail(id, 0, errStopping)
+	case s.refusing:
+		s.unrun = append(s.unrun, id)
+	}
+}
+
+// stopRefusing has a socket that is leaving read no more.
+func (s *socket) stopRefusing() { s.refusing, s.frames = false, assembler{} }
 
 // prompt notes that the client has been sent something on which its callers may act.
 //
@@ -95,7 +130,7 @@ func (s *socket) advanceDrain() {
 	switch {
 	case s.leaving != nil:
 	case s.hasty && s.caughtUp() && s.mayStop():
-		s.leave(closeStopping)
+		s.endDrain()
 	case !s.caughtUp() && !s.pinged:
 		s.pinged = true
 		s.control(opPing, []byte(drainPing))
@@ -118,7 +153,7 @@ func (s *socket) mayStop() bool {
 // withhold keeps back what respond sends, if the socket is draining and the stream is then in no transaction.
 func (st *stream) withhold(respond func()) {
 	before := len(st.withheld)
-	st.withholding = st.draining
+	st.withholding = st.draining && !st.late
 	respond()
 	if st.withholding = false; len(st.withheld) > before && (hrana.Held(st.baton) || len(st.withheld) > maxWithheld) {
 		st.release(before)

@@ -146,3 +146,29 @@ func TestAStoppingServerNeverSaysThatACursorsBatchWasNotRun(t *testing.T) {
 		}
 	}
 }
+
+func TestALongCallHoldsUpNoOtherWhileTheServerStops(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		r.pongs = true
+		for stream := range 3 {
+			r.open(stream)
+		}
+		r.say(execute(1, 0, "SELECT slowly"))
+		report, began := r.call("slowly"), time.Now()
+		r.guest.Leave(duplex.Stopping)
+		time.Sleep(lastRoundAfter + drainStep/2)
+		r.say(execute(2, 1, "INSERT 1"))
+		r.call("INSERT 1").answer("plain", "2")
+		time.Sleep(drainFreely - lastRoundAfter)
+		r.say(execute(3, 2, "INSERT 2"))
+		r.hear(`"result":2`, `"request_id":3,"type":"response_error"`)
+		r.say(execute(4, 1, "INSERT 3"))
+		if r.hear("was not run"); time.Since(began) > drainAtMost+closeWait {
+			r.Errorf("the answers took %v", time.Since(began))
+		}
+		r.noCall()
+		report.answer("plain", "1")
+		r.hear(`"result":1`)
+		r.hearClose(codeGoingAway, "were not run")
+	})
+}

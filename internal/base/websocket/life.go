@@ -8,7 +8,7 @@ import (
 
 const (
 	helloWait = 10 * time.Second
-	// A socket with open streams is pinged within two ticks of silence. Gateways commonly close one after 60 s.
+	// A socket is sent a frame within two ticks of silence. Gateways commonly close one after 60 s.
 	tickEvery = 20 * time.Second
 	// cancelAfter lets the calls of a client that has gone end by themselves, since only their batons can close their streams.
 	cancelAfter = 500 * time.Millisecond
@@ -42,11 +42,15 @@ func (s *socket) keepTicking() {
 	}
 	s.ticking = true
 	s.after(tickEvery, func() {
-		if len(s.streams)+s.calls > 0 && !s.spoke {
+		switch {
+		case s.spoke:
+		case len(s.streams)+s.calls > 0:
 			s.control(opPing, nil)
+		default:
+			s.control(opPong, nil) // which gets no reply, so the listener still sees that the client is idle
 		}
 		s.ticking, s.spoke = false, false
-		if len(s.streams)+s.calls > 0 || s.conn.Unsent() > 0 { // whose memory is given back at a tick
+		if !s.over || s.calls > 0 || s.conn.Unsent() > 0 { // whose memory is given back at a tick
 			s.keepTicking()
 		}
 	})
@@ -86,7 +90,9 @@ func (s *socket) leave(why *closure) {
 	if s.owesResults() { // any other code says that it was not run
 		why = closeCut
 	}
-	s.leaving, s.frames = why, assembler{}
+	if s.leaving = why; !s.refusing {
+		s.frames = assembler{}
+	}
 	for id := range s.texts {
 		s.closeText(id)
 	}
@@ -108,6 +114,7 @@ func (s *socket) hangUp(why *closure) {
 	s.leave(why)
 	s.sendClose(why)
 	s.over, s.behind, s.withheld = true, nil, nil
+	s.stopRefusing()
 	time.AfterFunc(cancelAfter, s.cancel)
 	time.AfterFunc(linger, s.conn.Finish)
 }

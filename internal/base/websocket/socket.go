@@ -64,7 +64,10 @@ func New(conn *duplex.Conn, config Config) duplex.Guest {
 	s := &socket{Config: config, conn: conn}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.changed.L = &s.mu
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.prompt() // with the upgrade
+	s.keepTicking()
 	s.helloTimer = s.after(helloWait, func() {
 		if s.greeting == nil {
 			s.leave(closing(codePolicy, "no hello came within %v", helloWait))
@@ -130,6 +133,7 @@ func (s *socket) claim() {
 	case s.conn.Crowded() || len(s.behind) > 0:
 		s.hangUp(closeUnread)
 	default:
+		s.stopRefusing()
 		s.leave(closeFull)
 	}
 }
@@ -137,7 +141,7 @@ func (s *socket) claim() {
 func (s *socket) Receive(in []byte) (used int) {
 	s.mu.Lock()
 	defer s.unlock()
-	for s.leaving == nil {
+	for s.leaving == nil || s.refusing {
 		limit := freeMemory / 2
 		if s.greeting != nil {
 			limit = api.MaxRequestBytes
@@ -150,6 +154,7 @@ func (s *socket) Receive(in []byte) (used int) {
 			bad = s.take(op, payload)
 		}
 		if bad != nil {
+			s.stopRefusing()
 			s.leave(bad)
 		} else if n == 0 {
 			return used
@@ -180,6 +185,12 @@ func (s *socket) take(op opcode, payload []byte) *closure {
 func (s *socket) obey(m *hrana.Message) *closure {
 	if s.greeting == nil && m.Type != hrana.Hello {
 		return closing(codeViolation, "the first message must be a hello")
+	}
+	if s.refusing {
+		if m.Type != hrana.Hello {
+			s.turnAway(m.ID)
+		}
+		return nil
 	}
 	switch m.Type {
 	case hrana.Hello:

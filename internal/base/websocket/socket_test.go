@@ -267,3 +267,14 @@ func TestAStrangerHoldsNoMemoryInATenantsName(t *testing.T) {
 		}
 	})
 }
+
+func TestAnIdleSocketIsNeverSilentForLong(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		for range 5 {
+			began := time.Now()
+			if op, _ := r.next(); op != opPong || time.Since(began) > 2*tickEvery {
+				r.Fatalf("got %d after %v", op, time.Since(began))
+			}
+		}
+	})
+}

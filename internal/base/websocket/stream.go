@@ -57,7 +57,6 @@ func (s *socket) openStream(m *hrana.Message) *closure {
 	}
 	s.streams[m.Stream] = &stream{socket: s}
 	s.held += streamOverhead
-	s.keepTicking()
 	s.acknowledge(m.ID, m.Type)
 	return nil
 }
@@ -187,7 +186,7 @@ func (st *stream) drop(n int, why *api.Error) {
 		st.held -= len(r.json) + requestOverhead
 		if why != nil {
 			st.refuse(r, why)
-		} else if r.cursor != nil {
+		} else if st.turnAway(r.id); r.cursor != nil {
 			r.cursor.end(nil)
 		}
 	}

@@ -1,10 +1,18 @@
 package delivery
 
 import (
+	"context"
+	"crypto/tls"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httptrace"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A worker that doesn't read stands for one that is cut off: either way, bytes wait in the client's kernel.
@@ -33,5 +41,44 @@ func TestAClosedConnectionDeliversNothingMore(t *testing.T) {
 	defer accepted.Close()
 	if read, _ := io.Copy(io.Discard, accepted); read == int64(written) {
 		t.Errorf("all %d bytes arrived after the client had given up", read)
+	}
+}
+
+func TestOnlyWhatCanBeSentAgainLeavesADeadConnectionEarly(t *testing.T) {
+	t.Parallel()
+	worker := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.(http.Flusher).Flush() }))
+	defer worker.Close()
+	s, _ := New(Config{URLs: []string{worker.URL}, TLS: worker.Client().Transport.(*http.Transport).TLSClientConfig, ShareAt: 100})
+	defer s.Close()
+	s.http.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err == nil { // a second descriptor stays readable if net/http closes the first
+			web := conn.(*webConn)
+			file, _ := web.socket.(*net.TCPConn).File()
+			defer file.Close()
+			web.socket, err = net.FileConn(file)
+		}
+		return conn, err
+	}
+	var socket *net.TCPConn
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		socket = got.Conn.(*tls.Conn).NetConn().(*webConn).socket.(*net.TCPConn)
+	}})
+	for i, c := range []struct {
+		kind   Kind
+		upload io.Reader
+		want   time.Duration
+	}{{Pipeline, nil, deadAfter}, {Pipeline, strings.NewReader("{}"), 0}, {Pipeline, nil, deadAfter}, {Cursor, nil, 0}, {Call, nil, 0}} {
+		reply, err := s.Send(ctx, &Request{Kind: c.kind, Method: http.MethodPost, Upload: c.upload})
+		if err != nil {
+			t.Fatal(err)
+		}
+		raw, _ := socket.SyscallConn()
+		millis := -1
+		_ = raw.Control(func(fd uintptr) { millis, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT) })
+		if time.Duration(millis)*time.Millisecond != c.want {
+			t.Errorf("request %d may go unacknowledged for %d ms, want %v", i, millis, c.want)
+		}
+		reply.Open().Close()
 	}
 }

@@ -104,7 +104,10 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 		}
 		inDoubt = inDoubt || failed.inDoubt
 		code := api.CodeOf(failed.err)
+		next := s.secondOpinion(to.worker, r, reply, code)
 		switch {
+		case next != nil:
+			failed.transient, r.Writer, r.Standbys = true, "", Standbys{}
 		case failed.untrusted: // final once every worker is, as with the wrong authority
 			untrusted = append(untrusted, to.worker)
 			failed.transient = s.workers.HasOtherThan(untrusted)
@@ -125,7 +128,10 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 				s.awaitLeaving(ctx, r)
 			}
 			if ctxtime.Sleep(ctx, min(pauses(code, inDoubt).Pause(failures), left)) {
-				to = s.wayTo(s.next(r, code, reply), r)
+				if next == nil {
+					next = s.next(r, code, reply)
+				}
+				to = s.wayTo(next, r)
 				continue
 			}
 			err = fmt.Errorf("%w, after: %w", ctx.Err(), err)
@@ -135,6 +141,15 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 		}
 		return reply, err
 	}
+}
+
+// secondOpinion returns one of the given workers, if r was refused as a stranger would refuse it, at an address that only
+// an answer has named. That may since have gone to another cluster, or to any server. Otherwise it returns nil.
+func (s *Sender) secondOpinion(from *picker.Worker, r *Request, reply Reply, code api.Code) *picker.Worker {
+	if reply.Status == 0 || r.Upload != nil || code != "" && code != api.Unauthorized && code != api.TenantNotFound {
+		return nil
+	}
+	return s.workers.GivenInsteadOf(from)
 }
 
 // next picks the worker for the attempt after one that got that reply, or none, and failed with that code.
@@ -347,7 +362,8 @@ func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (reply 
 		}
 	}()
 	r.Lent = true
-	req, err := r.build(ctx, w.URL)
+	var on carrier
+	req, err := r.build(on.follow(ctx, r), w.URL)
 	if err != nil {
 		return Reply{}, fmt.Errorf("%w: %w", ErrUnsendable, err)
 	}
@@ -356,5 +372,8 @@ func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (reply 
 		return Reply{}, err
 	}
 	w.Answered()
-	return r.readReply(resp)
+	if reply, err = r.readReply(resp); reply.Stream != nil {
+		on.bePatient()
+	}
+	return reply, err
 }

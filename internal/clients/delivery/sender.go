@@ -12,7 +12,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"sync"
@@ -22,7 +21,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/pace"
-	"paddock/internal/base/rawconn"
 	"paddock/internal/clients/picker"
 )
 
@@ -105,28 +103,6 @@ func (c Config) newHTTP(maxConns int) *http.Client {
 		// Following a load balancer's redirect would turn any call into a GET, which may succeed and do nothing.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-}
-
-// A machine that loses power closes no connection, and may be answering health checks again within
-// seconds. Only a packet on the old connection then shows that its request is lost, and not running.
-var dialer = net.Dialer{
-	Timeout:         15 * time.Second,
-	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 15},
-}
-
-// dialSocket returns a connection whose close discards what it hasn't delivered. The kernel would otherwise go on
-// sending for minutes, and a BEGIN that arrived after a partition would hold the write turn for nobody.
-func dialSocket(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := dialer.DialContext(ctx, "tcp", address)
-	if err == nil {
-		_ = socket.(*net.TCPConn).SetLinger(0) // it fails only if the connection has closed
-	}
-	return socket, err
-}
-
-func dial(ctx context.Context, _, address string) (net.Conn, error) {
-	socket, err := dialSocket(ctx, address)
-	return rawconn.Wrap(socket), err
 }
 
 // Reachable reports whether any worker answers, and asks them if none has lately.

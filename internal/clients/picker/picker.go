@@ -115,6 +115,14 @@ func (p *Picker) HasOtherThan(those []*Worker) bool {
 	return slices.ContainsFunc(p.given, func(w *Worker) bool { return !slices.Contains(those, w) })
 }
 
+// GivenInsteadOf returns one of the given workers that is fit for requests. It returns nil if none is, or if w was given itself.
+func (p *Picker) GivenInsteadOf(w *Worker) *Worker {
+	if slices.Contains(p.given, w) {
+		return nil
+	}
+	return p.find(func(o *Worker) bool { return slices.Contains(p.given, o) && o.usable() })
+}
+
 // other is Pick with no preference, for a worker other than not if there is one.
 func (p *Picker) other(not *Worker) *Worker {
 	if w := p.find(func(w *Worker) bool { return w != not && !w.checkHangs(timing.Probe) && w.usable() }); w != nil {

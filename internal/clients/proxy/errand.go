@@ -58,6 +58,9 @@ func (e *errand) settle(reply *delivery.Reply, err error) error {
 	e.proxy.metrics.observe(&e.Request)
 	switch {
 	case err != nil:
+		if e.Upload != nil && e.known.writerURL != "" { // it had one attempt, perhaps at an address that has changed hands
+			e.proxy.routes.Put(e.tenant, route{lease: e.known.lease})
+		}
 		e.rest.Reset()
 		return err
 	case e.rest.dropped:
