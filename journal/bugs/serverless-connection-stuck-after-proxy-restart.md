@@ -1,0 +1,13 @@
+# A connection of @tursodatabase/serverless fails for good once its ROLLBACK is lost
+
+Status: open
+Area: clients
+Severity: outage
+
+An independent tester (a model) found it. The proxy was stopped between two statements of a `db.transaction()`. Every later call on that connection failed with `STREAM_EXPIRED`.
+
+**Cause.** The client's one `ROLLBACK` met the same outage, so it stays at its transaction's URL, where all but `ROLLBACK` is refused. `db.transaction()` sends its `BEGIN` outside its `try`, and so never sends another.
+
+**Why it is open.** The idea was to let a lone `BEGIN` end that state. It is unsafe when callers share a connection. A is between two statements. B's `BEGIN` meets the outage, so the client drops the baton, and A hears nothing. B tries again, and its `BEGIN` now succeeds. A's second statement and its `COMMIT` then commit half of A. The server gets the same requests as from an application that has begun afresh, so it must refuse both.
+
+**To avoid it,** send `ROLLBACK` after `STREAM_EXPIRED`, or open a new connection.
