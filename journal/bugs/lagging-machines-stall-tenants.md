@@ -66,4 +66,5 @@ it caught up in 16 s, and 739 were refused. Both ran at once on a crowded machin
 A worker that stands still for over 750 ms again and again now also goes out [as one that flaps](../zones.md#flapping), on its partners' word. That was not tried at the size that showed these waits.
 Counting only the time in which a client runs against a silent worker was tried, and dropped: after one long stall the client then stays a second longer with a dead worker, which `TestTheFirstAnswerAfterASharedStallAbandonsNobody` forbids.
 
-No test shows what is left: it needs more machines.
+The expected failure [`lagging_machines_stall_tenants.py`](../../openbugs/cases/lagging_machines_stall_tenants.py) has since shown such waits on two cores. Four of twelve workers stand still for 0.7 s in 0.71, and 128 clients write through the others.
+The longest waits in two runs were 16 and 32 s, retries included. That is several faults at once, and nobody has traced whether the cause is that of the large fleet.

@@ -32,3 +32,6 @@ So the balancing of standbys doesn't help here. It evens out each worker's total
 [Buddies are now dealt out](../buddies.md), so the busiest survivor inherits about 1.2 shares. [Four other changes](../busy-survivors.md) removed needless waits and refusals, but the aim is still missed when the survivors' cores fill.
 
 In a later run on 30 workers, at 15,000 commits a second, the logged waits were spread over all survivors. The longest were in the queues of a few busy tenants, most likely for their write turns, and one such tenant had waited 6.7 s before the fault too.
+
+The expected failure [`silent_zone_overloads_survivors.py`](../../openbugs/cases/silent_zone_overloads_survivors.py) is a small likeness of it. One of four workers is paused at two thirds of the peak, on three cores that all share.
+The longest waits in two runs were 5.6 and 5.2 s, and 0.1 s with no pause. Nobody has traced whether the cause is the same.

@@ -1,0 +1,15 @@
+# A large request on a thin link to its writer takes over 10 s
+
+Status: open
+Area: overload
+Severity: minor
+
+**Found** by a reviewer (a model), who compared [the promises](../../docs/internals/promises.md#where-availability-ends) with the guarantee of an answer in 10 s. They listed it as a limit.
+
+**How it shows** An `INSERT` with a value of 12 MB reaches a worker at once, and is passed to its writer over 8 Mbit/s. It succeeded after 17 s.
+
+**Cause** The writer counts its 9 s from the request's arrival, and the worker that forwards it gives up on a late one only if it is small. No fix was tried. Refusing at 10 s would keep the bound, but such a request could then never succeed on that link.
+
+The waits of 12 to 40 s for small requests, which the same page listed, [were fixed](full-links-delay-refusals.md).
+
+**Test** The expected failure [`large_request_passes_the_bound.py`](../../openbugs/cases/large_request_passes_the_bound.py) shows it.

@@ -1,0 +1,13 @@
+# A tenant on three disks can still need an operator after a power cut
+
+Status: open
+Area: replication
+Severity: outage
+
+**Found** by independent testers (models). With a worker left off, [3% to 35% of the tenants waited](../three-disks.md#what-a-second-tester-tried) if a zone had failed just before the rest. On a crowded host up to 0.7% waited after a single cut.
+
+**Cause** When a standby is late or gone, its tenant goes back to two disks. If one of those two then stays off, the other can't prove that its disk is no old copy. Nothing is lost, and `paddock node remove` ends the wait.
+
+No fix was tried. A writer would have to stop for a late standby, so that one fault would hold up commits.
+
+**Test** The expected failure [`staggered_power_cut_needs_operator.py`](../../openbugs/cases/staggered_power_cut_needs_operator.py) kills one standby, commits, cuts the power, and leaves the other standby off. With one cut for all, the tenant is served.

@@ -1,0 +1,13 @@
+# On S3, one head that can't be read fails the list of all tenants
+
+Status: open
+Area: storage
+Severity: refusal
+
+**Found** by a developer (a model), by reading, while fixing [the same mistake in backups](one-unreadable-head-stops-all-backups.md). Another showed it.
+
+**How it shows** S3 answers `InvalidObjectState` for one head. `paddock tenant list` then prints no tenant, and fails with "storage doesn't answer" and that tenant's name. By reading, `node remove` and `accept-loss --all` fail too.
+
+**Cause** One failed read fails its whole page of the listing. No fix was tried.
+
+**Test** The expected failure [`unreadable_head_fails_tenant_list.py`](../../openbugs/cases/unreadable_head_fails_tenant_list.py) shows it.
