@@ -31,6 +31,14 @@ var ErrReaderLeft = errors.New("the cursor was closed before its end")
 
 var errCursorClosed = sqlite.NewError("SQLITE_INTERRUPT", ErrReaderLeft.Error())
 
+// readerLeft returns the error with which a cursor then ends.
+func (r *run) readerLeft() error {
+	if r.open() && r.forecast.boundary < r.stepNumber() {
+		return errCursorClosed // all that is left of the cursor only reads
+	}
+	return ErrReaderLeft
+}
+
 // A forecast says from which of a cursor's steps on its plan tells what will become of the stream. It counts them from 1.
 type forecast struct {
 	made     bool
@@ -100,8 +108,8 @@ func (r *run) flush() error {
 			r.stream.sending.Store(true)
 		}
 		err = r.whileNotReading(func() error { return r.req.Flush(chunk, r.basis()) })
-		if errors.Is(err, ErrReaderLeft) && r.open() && r.forecast.boundary < r.stepNumber() {
-			return errCursorClosed // all that is left of the cursor only reads
+		if errors.Is(err, ErrReaderLeft) {
+			return r.readerLeft()
 		}
 		r.largeChunks = r.req.LargeChunks && r.kept.Share(r.cursorMemory(largeChunk)) == nil // speed is no reason to overdraw
 		return err

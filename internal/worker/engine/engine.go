@@ -70,6 +70,8 @@ type Request struct {
 	Flush func(chunk []byte, basis Basis) error
 	// LargeChunks asks for those, as far as memory is free. Flush sets it for a cursor that small ones would hold back.
 	LargeChunks bool
+	// Reader, which Flush may set, ends when the client stops reading. That has the effect of [ErrReaderLeft].
+	Reader context.Context
 
 	// Keep, if set, takes over the claim on memory under which a large answer was made.
 	Keep interface{ Keep(interface{ Release() }) }

@@ -162,6 +162,8 @@ func (r *run) unwanted() error {
 		return ErrClosed
 	case r.cancelled():
 		return errCancelled
+	case r.req.Reader != nil && r.req.Reader.Err() != nil:
+		return r.readerLeft()
 	case r.turn == reserved && (d.evicting.Load() || r.engine.now()-r.turnAt >= reservedTotal && d.turn.Contended()):
 		r.leaveTurn(d)
 	}

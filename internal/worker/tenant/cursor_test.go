@@ -40,7 +40,7 @@ func TestACursorThatIsClosedEarlyKeepsItsTransaction(t *testing.T) {
 		begun := parse(must(f.send(request("a", call.PipelineV2, pipeline("", false, begin)))))
 		ctx, hangUp := context.WithCancel(t.Context())
 		answer := must(f.workers[0].Serve(ctx, request("a", call.Cursor,
-			`{"baton":"`+begun.Baton+`","batch":{"steps":[{"stmt":{"sql":"SELECT zeroblob(200000) FROM generate_series(0, 1000000) WHERE value % 200000 = 0"}}]}}`)))
+			`{"baton":"`+begun.Baton+`","batch":{"steps":[{"stmt":{"sql":"SELECT zeroblob(200000) FROM generate_series(0, 1e12) WHERE value + 0 = 0"}}]}}`)))
 		head, _, _ := bytes.Cut(answer.Body, []byte("\n"))
 		baton := parse(call.Answer{Body: head}).Baton
 		hangUp()

@@ -77,7 +77,7 @@ func (c *coroutine) next() (outcome, error) {
 func (a *attempt) cursor(ctx context.Context) (outcome, error) {
 	body, c := bytes.Clone(a.Body), new(coroutine)
 	c.pull, c.stop = iter.Pull2(func(yield func(outcome, error) bool) {
-		// Once a part has left, the SQL learns of its client's going at the next. A cancel would take its transaction too.
+		// Once a part has left, the client's going ends only the query. A cancel would take its transaction too.
 		running, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		defer cancel()
 		detach := context.AfterFunc(ctx, cancel)
@@ -85,6 +85,7 @@ func (a *attempt) cursor(ctx context.Context) (outcome, error) {
 		unread := errNoReader
 		last, err := a.pipeline(running, body, nil, func(chunk []byte, basis engine.Basis) error {
 			detach()
+			a.sql.Reader = ctx
 			if !yield(a.outcomeOf(chunk, basis), nil) {
 				return unread
 			}
