@@ -17,6 +17,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [The log](log.md) | One for each worker, of entries that stand alone and are joined by a hash chain |
 | [Slow reads of the log](slow-reads.md) | No I/O under the protocol's mutex |
 | [Old disks](old-disks.md) | A recent copy looks like a power cut, so one loss can't be noticed and one wait can't be ended |
+| [A floor in the head](floors.md) | A head names the end of the log that its lease took over. Some old states still pass |
 | [Overlapping failures](overlapping-failures.md) | A restarted node proves that its disk is current |
 | [Commits on three disks](three-disks.md) | They let tenants go on after a power cut that leaves a worker off. They lengthen waits, most of all under faults, so two stay the default |
 | [Six voters](six-voters.md) | A group of stores may have three more that keep only heads, and then outlasts a power cut with a store that stays off |
@@ -75,6 +76,9 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Connections](connections.md) | A small pool by schema, pointed at a tenant's pages for each request |
 | [Math functions](math.md) | Correctly rounded, by pairs of floats and then by long numbers |
 | [Stale indexes](stale-indexes.md) | Rebuilt at first use, by the version in SQLite's own header |
+| [The values of another SQLite](dialects.md) | Each database keeps its writer's defaults and rounding, and only wrong indexes are rebuilt |
+| [Our own SQL](own-sql.md) | A tenant's text reaches it only as a value or a quoted name |
+| [Keys that are off](keys-off.md) | An accepted `foreign_keys=OFF` holds, or cascades fail |
 | [Schemas](schemas.md) | Tenants share by what their schemas say: root pages, statistics and tables are looked up on demand |
 | [Statements](statements.md) | One connection serves all schemas, statements are kept by their form, and plans by classes of arguments |
 | [Taking turns](sharing-sql.md) | A deferred transaction takes the turn at its first read, and gives it up when that hurts |
@@ -86,6 +90,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [What a closed stream takes with it](closing-streams.md) | A request fails if its own close would undo its work, and one state machine reads every transaction |
 | [Large transactions](large-transactions.md) | They are uploaded as an image, which their record names |
 | [Migrations](migrations.md) | Listed in the tenant's own database, and taken when it is next used |
+| [A group's first migrations](first-migrations.md) | Whom Paddock doubts, and how one flag settles them |
 | [The count of migrations](levels.md) | One record that commits with the pages, with a history by txid. A doubt holds the tenant |
 | [Groups and branches](groups.md) | A plan for each group, and a tenant's group never changes. A branch follows none, and a reminder in storage's index of due heads expires it |
 | [Queries and fixes across tenants](queries.md) | Cold tenants are read with no lease, lines leave in order of name, and a fix keeps its key in the tenant |
@@ -118,6 +123,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 |---|---|
 | [Deleted tenants](undelete.md) | Their files stay in place for the retention, and come back under a new id |
 | [Backups](backups.md) | Copies of storage's own heads and files |
+| [A backup keeps what it had](backup-keeps-what-it-had.md) | A copy that isn't continued is set aside, and one audit says what is whole |
 | [A continuous backup](continuous-backup.md) | Workers keep their new records for a follower, which stores them in layers that it merges. Its lag is proved by the workers' answers, or by what the stores remember |
 | [Serving before everything is copied](restore-on-demand.md) | The backup stands behind storage. A head is adopted when it is asked for, and files are read from the place until they are copied |
 | [The manual](manual.md) | Facts are sorted by their reader, and tests generate the reference and run the quick start |

@@ -12,7 +12,7 @@ import (
 	"testing"
 )
 
-var issueLine = regexp.MustCompile(`(?m)^\| \[.*?\]\((?:\.\./)?journal/bugs/([^)]+)\.md\)( †)?`)
+var issueLine = regexp.MustCompile(`(?m)^\| \[.*?\]\(journal/bugs/([^)]+)\.md\)( †)?`)
 
 func TestTheTableTheKnownIssuesAndTheJournalAgree(t *testing.T) {
 	var tested []string
@@ -37,7 +37,7 @@ func TestTheTableTheKnownIssuesAndTheJournalAgree(t *testing.T) {
 	compare(t, all, journal, "`Status: open` in the journal")
 
 	var listed, marked []string
-	for _, line := range issueLine.FindAllStringSubmatch(read(t, "../README.md")+read(t, "../docs/known-issues.md"), -1) {
+	for _, line := range issueLine.FindAllStringSubmatch(read(t, "../README.md"), -1) {
 		if listed = append(listed, line[1]); line[2] != "" {
 			marked = append(marked, line[1])
 		}

@@ -7,43 +7,57 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 17 | 14 | 0 | 4 | 11 | 1 | 1 |
-| [transactions](#transactions) | 20 | 27 | 0 | 6 | 10 | 0 | 2 |
-| [migrations](#migrations) | 48 | 8 | 0 | 13 | 5 | 4 | 0 |
-| [imports](#imports) | 7 | 4 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 4 | 14 | 11 | 0 | 6 | 7 | 0 |
-| [backups](#backups) | 21 | 9 | 2 | 11 | 7 | 5 | 0 |
-| [replication](#replication) | 12 | 1 | 0 | 18 | 2 | 3 | 0 |
-| [storage](#storage) | 20 | 2 | 4 | 28 | 3 | 6 | 1 |
-| [cluster](#cluster) | 4 | 3 | 0 | 18 | 1 | 4 | 3 |
-| [access](#access) | 0 | 1 | 20 | 3 | 1 | 7 | 0 |
-| [overload](#overload) | 0 | 0 | 0 | 26 | 9 | 6 | 2 |
-| [clients](#clients) | 11 | 13 | 2 | 14 | 23 | 10 | 2 |
-| [operations](#operations) | 0 | 21 | 0 | 11 | 2 | 10 | 0 |
-| [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 9 | 0 |
+| [sql](#sql) | 29 | 18 | 0 | 7 | 14 | 1 | 1 |
+| [transactions](#transactions) | 20 | 30 | 0 | 7 | 13 | 0 | 1 |
+| [migrations](#migrations) | 60 | 15 | 0 | 14 | 9 | 5 | 4 |
+| [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
+| [tenants](#tenants) | 7 | 17 | 13 | 0 | 6 | 7 | 0 |
+| [backups](#backups) | 34 | 23 | 2 | 17 | 9 | 8 | 6 |
+| [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 4 | 3 |
+| [storage](#storage) | 22 | 2 | 5 | 31 | 4 | 8 | 5 |
+| [cluster](#cluster) | 5 | 3 | 0 | 21 | 1 | 4 | 3 |
+| [access](#access) | 0 | 2 | 30 | 4 | 1 | 7 | 5 |
+| [overload](#overload) | 0 | 0 | 0 | 31 | 9 | 7 | 4 |
+| [clients](#clients) | 26 | 17 | 2 | 19 | 27 | 13 | 9 |
+| [operations](#operations) | 0 | 24 | 0 | 11 | 3 | 13 | 3 |
+| [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 1 |
 
 ## sql
 
 | Severity | Bug |
 |---|---|
+| loss | [foreign_keys=OFF in a batch is ignored, and the next statement cascades](advised-batch-ignores-keys-off-and-cascades.md) |
+| loss | [`ALTER COLUMN` moves a row to another parent](alter-column-moves-row-to-another-parent.md) |
 | loss | [ALTER COLUMN renumbered rows when a primary key became INTEGER](alter-column-renumbers-rowids.md) |
+| loss | [`ALTER COLUMN` rounds the numbers of another column in a file from libSQL](alter-column-rounds-another-column.md) |
 | loss | [ALTER COLUMN rounded numbers that were stored as text](alter-column-rounds-decimal-text.md) |
 | loss | [ALTER COLUMN added a foreign key that rows broke](alter-column-skips-foreign-key-check.md) |
+| loss | [`DELETE ... LIMIT 1` deletes three rows when an index has its table's name](delete-with-limit-deletes-more-rows.md) |
+| loss | [One tenant's malformed `DELETE` turns off other tenants' foreign keys and CHECKs](failed-delete-turns-off-neighbours-constraints.md) |
 | loss | [An INSERT that failed its foreign key is committed anyway, after `PRAGMA defer_foreign_keys`](failed-insert-keeps-its-row.md) |
 | loss | [A statement that failed inside a transaction kept its earlier rows](failed-statement-keeps-rows.md) |
 | loss | [An ORM's table rebuild deleted the rows of child tables](lone-pragma-lets-drop-cascade.md) |
 | loss | [A malformed DELETE with a LIMIT deleted rows](malformed-delete-with-limit-ran.md) |
 | loss | [A new trigger, view or column read a missing column's quoted name as text](new-trigger-reads-name-as-text.md) |
+| loss | [An application that connects lets a tool's REPLACE delete rows](other-clients-on-lets-delete-cascade.md) |
 | loss | [After a request that was too large, an id of stored SQL ran its earlier text](oversize-request-keeps-old-stored-sql.md) |
+| loss | [After two drops, a trigger reads a missing column's quoted name as text](quoted-name-becomes-text-after-two-drops.md) |
 | loss | [A quoted name of a missing column was read as text](quoted-name-becomes-text.md) |
+| loss | [A wrong quoted name in a trigger's upsert is read as text](quoted-name-in-triggers-upsert-is-text.md) |
+| loss | [A script that opens as a dump does reads wrong quoted names as text](rebuild-script-reads-quoted-name-as-text.md) |
 | loss | [A neighbour that leaves `recursive_triggers` off corrupts the full-text index of a tenant that turns it on](recursive-triggers-corrupt-full-text-index.md) |
 | loss | [A refused request is told that its SQL was stored, and the id then runs the old text](refused-store-sql-runs-old-text.md) |
 | loss | [Dropping a table that refers to itself deleted other tables' rows](self-cascade-fires-triggers.md) |
+| loss, **open** | [An application with a tool's named token, or the admin token, ends the protection of its rebuild](shared-named-token-ends-note.md) |
 | loss | [One tenant's `PRAGMA foreign_keys = OFF` corrupts another tenant's full-text index](shared-statement-corrupts-full-text-index.md) |
 | loss | [SQLite 3.55.0 stored or answered wrongly in over twenty ways](sqlite-stores-and-answers-wrongly.md) |
+| loss | [Updating another column corrupts a stored generated column's index](update-corrupts-index-of-stored-column.md) |
+| loss | [The upgrade from 0.3.0 alters the values of an added text column](upgrade-alters-added-column.md) |
 | loss | [An upsert whose trigger deleted its row corrupted the table](upsert-corrupts-table.md) |
 | loss | [Two kinds of value came back as others, so writing them back changed them](values-change-on-the-way-out.md) |
 | wrong | [A view's columns changed their names when its table was made again](backquotes-rename-a-views-columns.md) |
+| wrong | [`PRAGMA data_version` answers 0 after a write and a `BEGIN` in one request](data-version-falls-to-zero.md) |
+| wrong | [In a tenant with 15 digits, deleting a row with a float corrupts its FTS5 index](delete-corrupts-fts-in-imported-tenant.md) |
 | wrong | [`describe` gives a table's old columns after its own transaction has changed them](describe-gives-old-columns.md) |
 | wrong | [After a failed R*Tree write, a stream outside any transaction reads old data, and can't write](failed-rtree-write-pins-old-snapshot.md) |
 | wrong | [A view or a trigger that outlived its table or column read the name as text](lost-table-turns-name-into-text.md) |
@@ -51,24 +65,32 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [`max()` over a sorted CTE that was used twice gave its last stored row](max-of-sorted-cte-is-wrong.md) |
 | wrong | [One named argument overwrote another](named-arguments-overwrite.md) |
 | wrong | [A column that was altered to `AUTOINCREMENT` used its ids again](new-autoincrement-reuses-ids.md) |
+| wrong | [A `DELETE` that passes for a query commits in a read-only transaction](readonly-transaction-deletes-rows.md) |
 | wrong | [An FTS5 setting that was rolled back orders the searches of later streams](rolled-back-rank-serves-later-streams.md) |
 | wrong | [SQLite answered a few rare queries wrongly](sqlite-answers-rare-queries-wrongly.md) |
 | wrong | [A temporary FTS5 table doesn't find its transaction's own rows, and the COMMIT fails](temp-full-text-table-forgets-rows.md) |
 | wrong | [After a transaction that wrote only to a temporary table, a stream answered from the old schema](temp-write-keeps-old-schema.md) |
 | wrong | [AUTOINCREMENT gave an id twice after a schema statement that committed nothing](uncommitted-schema-statement-reuses-id.md) |
+| wrong | [The upgrade from 0.3.0 leaves an index with `COLLATE decimal` out of order](upgrade-leaves-decimal-index-out-of-order.md) |
 | wrong | [A virtual column's JSON is JSON or a string, depending on the plan](virtual-column-json-depends-on-plan.md) |
 | outage | [A statement that is slow to compile can't be stopped, and keeps its tenant's write turn](compile-ignores-limits.md) |
+| outage | [A dump's `INSERT` into `sqlite_schema` can commit a malformed schema](dumped-virtual-table-corrupts-schema.md) |
+| outage | [A long `UPDATE` that SQLite has refused keeps the write turn for minutes](failed-update-ignores-time-limit.md) |
+| outage | [After an upgrade, a tenant with a large index on an expression refuses all SQL](large-index-locks-tenant-out-after-upgrade.md) |
 | outage | [A rebuild that renames the old table first leaves its children referring to no table](lone-pragma-rename-strands-children.md) |
 | outage | [A rebuild was refused its last step, and left the table missing](rebuild-stops-after-its-drop.md) |
 | outage | [A view stops a rebuild at its last step, and the table is missing](view-stops-rebuild-after-its-drop.md) |
-| refusal, **open** | [An `ALTER TABLE` that only mentions the table of fixes is refused](alter-that-mentions-fixes-is-refused.md) |
+| refusal | [An `ALTER TABLE` that only mentions the table of fixes is refused](alter-that-mentions-fixes-is-refused.md) |
 | refusal | [A reading cursor gets `RESPONSE_TOO_LARGE` though each row fits, and more often while standbys are slow](cursor-hits-result-limit.md) |
+| refusal | [Dropping an FTS5 table breaks inserts into a table that calls `geopoly_area`](dropping-fts-table-removes-geopoly-functions.md) |
+| refusal | [After a dump's virtual table, each `CREATE` sorts the whole schema](dump-with-virtual-table-is-quadratic.md) |
 | refusal | [A tenant at its size limit can't delete rows that have a full-text index](full-tenant-cannot-delete.md) |
 | refusal | [An answer within `result_bytes` but over 256 MiB gets 504 through any worker but the writer](large-answer-cannot-be-forwarded.md) |
 | refusal | [A neighbour's `PRAGMA foreign_keys = OFF` makes another tenant's DELETE fail with `SQLITE_AUTH`](neighbour-makes-delete-fail.md) |
 | refusal | [`?3` by name was refused for the lack of parameters 1 and 2](numbered-parameter-needs-its-gaps.md) |
 | refusal | [A table's RESTRICT to itself blocks a drop that SQLite allows](own-restrict-blocks-drop.md) |
 | refusal | [A cursor that only reads gets RESPONSE_TOO_LARGE if its batch has BEGIN, COMMIT or a PRAGMA](read-only-cursor-hits-result-limit.md) |
+| refusal | [Two drops turn an imported trigger's strings into names](rebuild-turns-imported-strings-into-names.md) |
 | refusal | [On a stream with a temporary table, `PRAGMA defer_foreign_keys` before BEGIN does nothing](temp-table-cancels-defer-foreign-keys.md) |
 | refusal | [Some valid drops of a table that refers to itself failed](unenforced-drop-fails-commit.md) |
 | refusal | [A virtual table named `sqlite` made inserts with AUTOINCREMENT fail as corrupt](virtual-table-hides-sqlite-sequence.md) |
@@ -98,6 +120,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A statement that outlasts a pause of storage rolls its transaction back silently, and the rest commits](storage-pause-commits-half-a-transaction.md) |
 | loss | [A TEMP table that was dropped in a lost transaction is forgotten, and statements hit the main table](temp-table-forgotten.md) |
 | loss | [A write that fails on `result_bytes` doesn't roll its transaction back, so the other half commits](too-big-write-keeps-half-a-transaction.md) |
+| wrong | [`AUTOINCREMENT` gives an id twice, after a script that vacuums and then fails](autoincrement-id-twice-after-vacuum.md) |
 | wrong | [A lone `BEGIN` may name a txid that a failover takes back](begin-names-uncommitted-txid.md) |
 | wrong | [A cancel during a long `COMMIT` was reported for a transaction that could commit](cancel-reported-during-commit.md) |
 | wrong | [`cancel --all` spares a transaction that is running a query, and it commits](cancelled-transaction-commits.md) |
@@ -106,12 +129,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [Two committed rows get the same AUTOINCREMENT id, when one comes from a concurrent transaction](concurrent-reuses-autoincrement-id.md) |
 | wrong | [After a conflict, a stream's PRAGMAs are as they were in the middle of the transaction](conflict-leaves-pragma-on.md) |
 | wrong | [A conflict, RAISE(ROLLBACK) or OR ROLLBACK destroys a stream's temporary tables](conflict-or-trigger-drops-temp-tables.md) |
+| wrong | [A long cursor carries `defer_foreign_keys` into the next transaction](cursor-carries-deferred-keys-into-next-transaction.md) |
 | wrong | [A resent COMMIT whose body was cut was told "rolled back", though it had committed](cut-commit-says-rolled-back.md) |
 | wrong | [A `COMMIT` that had been applied could fail with `SQLITE_IOERR`](failed-commit-is-applied.md) |
 | wrong | [After a failed write, `Paddock-Txid` names a later commit than the transaction's read shows](failed-write-moves-txid.md) |
 | wrong | [A snapshot from before a tenant's first commit names a later txid](first-snapshot-names-later-txid.md) |
 | wrong | [With `--concurrent`, a transaction that reads back its own new id gets another's, and commits](hot-select-reads-anothers-rowid.md) |
 | wrong | [A read that opens a transaction doesn't ignore its key, and gets an old answer under a new txid](keyed-read-gets-old-answer.md) |
+| wrong | [A concurrent transaction that has had a result refused conflicts with nobody](lone-concurrent-transaction-always-conflicts.md) |
 | wrong | [A note of foreign_keys=OFF bound statements after the PRAGMA was over](note-binds-the-wrong-statements.md) |
 | wrong | [A pipeline could go back to an earlier version, and show a write that wasn't committed](pipeline-goes-back-a-version.md) |
 | wrong | [After a nested transaction's RELEASE, a concurrent transaction gets the same rowid, even with AUTOINCREMENT](release-repeats-autoincrement-id.md) |
@@ -127,7 +152,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [An overtaken transaction could copy `sqlite_sequence`, and commit](whole-table-copy-hides-disorder.md) |
 | outage, **open** | [Abandoned transactions hold up a tenant's writes](abandoned-transactions-refuse-writes.md) |
 | outage | [A lone insert that gave up waiting for its rowids waited again, without end](insert-waits-past-its-limit.md) |
-| outage, **open** | [While storage is down, a request that adds rows can take over 10 s](inserts-wait-long-without-storage.md) |
+| outage | [A request that adds rows can take over 10 s](inserts-wait-long-without-storage.md) |
+| outage | [A prepared ROLLBACK can't end a lost transaction](prepared-rollback-cannot-end-lost-transaction.md) |
 | outage | [A request waits without end behind its stream's cursor](request-waits-behind-its-cursor.md) |
 | outage | [A `ROLLBACK` after a missed answer leaves the write turn taken](rollback-with-old-baton-keeps-turn.md) |
 | outage | [Concurrent transactions that have rolled themselves back keep their room, and their tenant can begin no other](rolled-back-streams-refuse-transactions.md) |
@@ -135,10 +161,13 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Blind inserts and increments conflict when their table has an ordinary trigger](blind-inserts-conflict.md) |
 | refusal | [Blind inserts and increments now conflict, when the transaction that inserted first commits second](blind-writes-conflict.md) |
 | refusal | [A blind insert in a writer's first concurrent transaction conflicts with an ordinary one's](first-concurrent-insert-conflicts.md) |
+| refusal | [A clean stop or a move rolls back a transaction that has only just begun](handover-loses-short-transaction.md) |
 | refusal | [Blind inserts through a view conflict, when they commit out of order and a trigger adds to a balance](insert-into-view-conflicts.md) |
 | refusal | [A keyed transaction that begins with `SAVEPOINT` gets 400](keyed-savepoint-is-refused.md) |
+| refusal | [A cursor that is closed early loses its transaction](libsql-get-of-long-result-loses-transaction.md) |
 | refusal | [A keyed transaction that is lost to a move uses up its key, and can never be run again](lost-keyed-transaction-never-reruns.md) |
 | refusal | [A resend waits 5 s for its own first send's transaction, and then ends it](resend-ends-its-own-transaction.md) |
+| refusal | [A resent `BEGIN` that is queued with its first send waits 5 s for it](resend-queued-with-first-send-waits.md) |
 | refusal | [The next run of a keyed transaction that was lost to silence fails too](silent-keyed-transaction-fails-twice.md) |
 | refusal | [A write with no key that waited over a minute got KEY_EXPIRED](waiting-write-gets-key-expired.md) |
 
@@ -161,23 +190,31 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An early row of Drizzle's still skips a new migration, if the files are named by timestamps](drizzle-timestamps-skip-migration.md) |
 | loss | [A dump that is sent a statement at a time, each on a stream of its own, never takes the migrations that it lacks](dump-as-sql-misses-migrations.md) |
 | loss | [A dump that was loaded into a migrated tenant never took the migrations that it lacked](dump-into-cluster-with-migrations.md) |
+| loss, **open** | [A tenant that was loaded with SQL takes first migrations that it has already](dump-loaded-as-sql-reruns-first-migration.md) |
 | loss | [A tenant with no migration yet could skip one by listing it](early-list-row-skips-migration.md) |
 | loss | [Files that Drizzle has applied run again after a formatter has touched them all, unless the first is named `0000_`](edited-drizzle-files-run-again.md) |
 | loss | [A copy silently skipped the first migration, if an operator had overruled the tenant's list](export-keeps-overruled-list.md) |
 | loss | [A held tenant's copy forgot its doubt, and took a migration twice](export-omits-doubt-before-first-migration.md) |
 | loss | [An export at a txid kept a short list, so its import took a migration twice](export-with-short-list-repeats-migration.md) |
+| loss | [A first `add` ran migrations again on a tenant that its look had missed](first-add-reruns-on-tenant-it-did-not-see.md) |
 | loss | [A migration that Flyway's baseline covers runs, if its version ends in zeros](flyway-baseline-runs-again.md) |
 | loss | [A migration that Flyway has applied runs again, if its file is in a subfolder named after a version](flyway-subfolder-runs-again.md) |
 | loss | [Content from before the count's history is counted by a list that SQL may have changed](forgotten-count-trusts-list.md) |
 | loss | [One file without a number makes `migrate add` run 10 before 2](glob-runs-ten-before-two.md) |
+| loss | [`add --has` succeeded, and ran those very migrations again](has-is-ignored-for-import-before-finish.md) |
+| loss | [`add --has` made tenants that it never named skip migrations](has-skips-migration-of-unnamed-tenant.md) |
 | loss | [An import of an export skipped migrations on the word of a tool that its tenant no longer believed](import-believes-overruled-tool.md) |
+| loss | [An import silently overruled `--has`](import-overrules-has-and-skips-migration.md) |
 | loss | [A migration deleted children that its own tool would have kept](migration-cascades-unasked.md) |
 | loss | [A comment's line end changed quoted text](mixed-line-ends-alter-text.md) |
 | loss | [`migrate add` passes over files that lie two folders down, and succeeds](nested-folder-is-skipped.md) |
+| loss | [After an old copy of storage, a tenant skipped one migration and ran another twice](old-copy-runs-migration-twice.md) |
 | loss | [A migration that 0.2.0 stored reads a missing column's quoted name as text](old-migration-reads-name-as-text.md) |
 | loss | [`backup restore` from before a bad migration runs that migration again](old-snapshot-is-not-held.md) |
+| loss | [An open tenant reran migrations that its tool's baseline covered](open-tenant-reruns-baselined-migrations.md) |
 | loss | [A tenant that listed a future migration never took it](own-row-skips-migration.md) |
 | loss | [`backup restore` from before a paused migration isn't held, and takes it at `resume`](paused-snapshot-is-not-held.md) |
+| loss | [Migrations that Play had applied ran again](play-migrations-run-twice.md) |
 | loss | [Rebuilding one table let a migration commit rows that break another's deferred key](rebuild-cancels-deferred-violation.md) |
 | loss | [A table rebuild in a migration deleted the rows of child tables](rebuild-deletes-children.md) |
 | loss | [A released import took writes before its migrations, which then converted them](released-import-takes-writes-too-soon.md) |
@@ -185,23 +222,34 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [After a restore, a migration that the content had ran again](restore-repeats-migration.md) |
 | loss | [Undoing a rollback at the txid that it reported lost commits](roll-back-names-stale-txid.md) |
 | loss | [Rolling back one migration made a tenant take an earlier one twice](roll-back-repeats-earlier-migration.md) |
+| loss | [`roll-back`'s advice left a fork without the amended migration](roll-backs-advice-leaves-fork-unmigrated.md) |
 | loss | [The skip of a later migration was forgotten with the list](skip-forgotten-with-list.md) |
 | loss | [A skip let a held import take writes, which a later migration would convert](skip-lets-import-take-writes.md) |
 | loss | [An old `release --has`, run again, lets a migration apply twice](stale-release-runs-doubted-migration.md) |
 | loss | [A tenant that was behind took writes, which its migration later converted](stuck-tenant-takes-writes.md) |
+| loss | [A template's `has` was accepted and ignored](template-ignores-has.md) |
+| loss, **open** | [After an old copy of storage, a tenant with no trail skips a migration](tenant-without-trail-skips-migration.md) |
 | loss | [Flyway's and golang-migrate's tables were misread](tool-list-misread.md) |
 | loss | [The shell loads an old dump into a migrated tenant, if any other statement follows it](trailing-statement-passes-dump-guard.md) |
+| loss | [Migrations ran again if their tool's table had an unknown name](unread-tools-table-reruns-migrations.md) |
 | loss | [After the upgrade from 0.1.0, a tenant's own SQL could still make it repeat a migration](upgraded-tenant-repeats-migration.md) |
 | loss | [An old dump loads into a migrated tenant, if a virtual table comes before its first row](virtual-table-passes-dump-guard.md) |
 | loss | [A down half ran if its mark had words after it](worded-down-mark-runs.md) |
 | wrong | [`migrate add` succeeds while a worker that is listed as down serves the old schema](add-passes-unlisted-worker.md) |
 | wrong | [`migrate add` succeeded while a cut-off worker served the old schema](add-succeeds-while-old-schema-is-served.md) |
+| wrong | [The audit log didn't say which migration a deploy added](audit-log-omits-added-migration.md) |
 | wrong | [A branch of a cold tenant lacked the migrations that were due](branch-of-cold-tenant-is-behind.md) |
+| wrong | [A dry run carried a PRAGMA into the next file](dry-run-carries-pragma-into-next-file.md) |
+| wrong, **open** | [An old dump's bare INSERTs miss the migrations that the tenant has taken since](old-dumps-rows-miss-migration.md) |
+| wrong | [Play's escaped semicolon was stored twice](plays-escaped-semicolon-is-stored-twice.md) |
+| wrong | [A resumed query mixed two versions of a migration](resumed-query-mixes-versions-of-migration.md) |
 | wrong | [A worker that had just regained storage woke tenants with the old schema](returning-worker-wakes-old-schema.md) |
 | wrong | [A rollback left restored tenants, and those whose writer died at the migration's commit](roll-back-leaves-tenants.md) |
 | wrong | [`migrate roll-back` succeeds, and a tenant then commits the migration](roll-back-misses-running-migration.md) |
 | wrong | [A rollback didn't name cold tenants that had the migration from a template](roll-back-misses-template-tenants.md) |
+| wrong | [A rollback said nothing of a deleted tenant](roll-back-passes-over-deleted-tenant.md) |
 | wrong | [`roll-back` could say that it would undo no commits, and then undo many](roll-back-understates-its-cost.md) |
+| wrong, **open** | [A tenant that is held as unclear takes writes that the migration in doubt never converts](unclear-tenant-takes-writes.md) |
 | outage | [Drizzle's rows from before the first migration hold every tenant, if the files are named by timestamps](drizzle-early-rows-hold-tenants.md) |
 | outage | [Rows from before the cluster's first migration held tenants](earlier-rows-hold-tenants.md) |
 | outage | [A worker's clean stop during a long migration takes its tenant down until the migration has run again](handover-in-migration-stops-reads.md) |
@@ -213,14 +261,20 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Migrations that each fit their worker refuse each other for ever, and their tenants stay down](migrations-together-never-end.md) |
 | outage | [One tenant's own SQL stopped a rollback for the whole cluster](one-tenant-blocks-roll-back.md) |
 | outage | [A released tenant answered no read until its migration ended](release-blocks-reads.md) |
+| outage | [After an upgrade, a stored migration that opens as a dump fails](stored-dump-migration-fails-after-upgrade.md) |
 | outage | [A migration that outgrows its writer's free disk starts again for ever, and its tenant stays down](tight-disk-loops-migration.md) |
 | outage | [A typing mistake in a migration stopped every tenant's writes](typo-stops-every-tenant.md) |
+| refusal | [`migrate add` stopped halfway through a folder](add-stops-halfway-through-a-tools-folder.md) |
 | refusal | [Files that were named in their order were refused, with the advice to name them in their order](advice-on-order-leads-nowhere.md) |
 | refusal | [A branch gave up on a source with a slow migration](branch-gives-up-on-slow-migration.md) |
 | refusal | [A migration with no BEGIN had its deferred foreign keys checked after each statement](deferred-keys-in-migration.md) |
+| refusal | [During an upgrade a sound first `add` was refused, with advice that didn't work](old-command-cannot-add-golang-migrate-folder.md) |
+| refusal | [A folder of Play's was refused for `;;` in a comment](play-comment-refuses-stored-folder.md) |
 | refusal | [Prisma's push fails on a tenant that has had a fix](prisma-push-fails-after-fix.md) |
 | refusal | [`backup restore` holds a template's tenant that had never run SQL](restore-holds-unused-tenant.md) |
+| refusal | [One unreadable record of a deleted tenant blocked every rollback](unreadable-deleted-record-blocks-roll-back.md) |
 | minor | [A migration stayed stuck after its only stuck tenant was deleted](deleted-tenant-keeps-migration-stuck.md) |
+| minor | [A dry run was billed to the tenants that it tried](dry-run-is-billed-to-tenant.md) |
 | minor | [A rollback's dry run succeeded with a token that couldn't roll back](narrow-token-passes-roll-back-dry-run.md) |
 | minor | [A `COMMIT` on a tenant that is behind says "run it again"](refused-commit-says-run-again.md) |
 | minor | [`restore-cluster` ends the snapshot's sweep of migrations before its tenants are there](restore-cluster-drops-sweep.md) |
@@ -237,6 +291,10 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An import from standard input lost the commits in a live -wal file](import-from-stdin-ignores-wal.md) |
 | loss | [A file in WAL mode was imported without the commits in its -wal file](wal-file-imports-as-empty.md) |
 | wrong | [Following the advice to copy a file changed how its floats are spelled](advised-copy-changes-float-digits.md) |
+| wrong | [An import alters the values of an added text column](import-alters-added-column.md) |
+| wrong | [An import from SQLite 3.40 changes rounded amounts by a cent](import-changes-rounded-amounts.md) |
+| wrong | [An import dropped `"concurrent": false`](import-drops-concurrent-false.md) |
+| wrong | [An import doesn't rebuild an index that reads text as a number](import-leaves-index-on-text-as-number.md) |
 | wrong | [An imported index on an expression missed rows, or its file was called damaged](large-import-has-stale-index.md) |
 | wrong | [An import of over 256 MiB with an index on an unknown function was accepted](large-import-with-unknown-function.md) |
 | wrong | [A number that libSQL had stored as text wasn't found after an import](number-in-text-column-is-lost.md) |
@@ -254,11 +312,15 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| loss | [After storage had lost a tenant's head, a later deletion couldn't be undone](delete-after-store-loss-cannot-be-undone.md) |
 | loss | [A fix could erase an earlier fix's key](fix-renames-earlier-key.md) |
 | loss | [A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile](janitor-goes-by-old-retention.md) |
 | loss | [A view or a temporary trigger could swallow the keys of fixes](moved-keys-vanish.md) |
+| loss | [Purge, delete and other calls ignored their body](purge-and-delete-ignore-their-body.md) |
 | loss | [A template rebuilt an FTS5 index from any table named NAME_content](template-reindexes-search.md) |
+| loss | [Two runs of `tenant restore` that started with one new log restored tenants twice](two-runs-restore-tenants-twice.md) |
 | wrong | [An application can store the key of a fix that it never had](application-invents-fix-keys.md) |
+| wrong | [A feed deleted rows that still existed, if a key had `COLLATE uint` or `decimal`](feed-deletes-rows-under-uint-collation.md) |
 | wrong | [A time up to a minute ahead meant now](future-time-means-now.md) |
 | wrong | [A large commit was dated before its upload, so a fork or restore to an earlier time contained it](large-commit-is-backdated.md) |
 | wrong | [Two `tenant limits` commands undo each other](limits-undo-each-other.md) |
@@ -269,15 +331,19 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A restore that had applied could be answered `OUT_OF_RANGE`](resent-restore-is-refused.md) |
 | wrong | [The log of a rehearsal makes `tenant restore` skip the real tenants](restore-log-passes-for-another-cluster.md) |
 | wrong | [After a restore, a tenant whose schema cookie had wrapped kept its later schema](restore-wraps-schema-cookie.md) |
+| wrong | [A resumed fix said that it "was not started", though it had changed tenants](resumed-fix-says-not-started.md) |
+| wrong | [A clock that is 0.9 s fast misdates commits](slightly-fast-clock-misdates-commits.md) |
 | wrong | [The first attempt of a resent admin call landed late, and undid a newer call](stale-admin-resend.md) |
 | wrong | [`--at-time 90m` counts back from the caller's clock](time-ago-goes-by-callers-clock.md) |
 | wrong | [A listing's usage fell when a writer took its own next lease](usage-falls-at-a-writers-next-lease.md) |
 | leak | [A tenant that goes to sleep while the retention is briefly raised keeps its history for the longer time](brief-raise-keeps-history.md) |
 | leak | [A cold tenant keeps its history after the retention is lowered](cold-tenant-ignores-lower-retention.md) |
 | leak | [A deleted tenant outlived a retention that was lowered](deleted-outlives-retention.md) |
+| leak | [A purge leaves a tenant's value on the stores, in a migration's error](purge-keeps-value-in-migration-error.md) |
 | leak | [A purge left the late upload of an import that had failed and been repeated](purge-leaves-failed-imports-upload.md) |
 | leak | [A purge leaves the files that an interrupted `restore-cluster` stored under the name](purge-leaves-interrupted-restore.md) |
 | leak | [A purge left the files of an interrupted undelete](purge-leaves-interrupted-undelete.md) |
+| leak | [An undelete that was under way brought a purged tenant back](purged-tenant-comes-back-by-undelete.md) |
 | leak | [A tenant that is kept open by reads alone never expires its history](read-only-open-tenant-never-expires.md) |
 | leak | [Creating a purged tenant's name again left its late upload in the bucket](recreated-name-keeps-late-upload.md) |
 | leak | [A restored tenant keeps its history for a retention that has been lowered](restored-history-outlasts-retention.md) |
@@ -302,60 +368,98 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Severity | Bug |
 |---|---|
 | loss | [After an old copy of storage was accepted, backups keep the lost history's files, and are called sound](accepted-copy-poisons-backups.md) |
+| loss | [After an accepted loss, the continuous backup dropped the commits that only it had](accepted-loss-erases-backed-up-commits.md) |
+| loss | [A single run deleted the days that the service's `--keep-days` kept](advised-run-prunes-kept-days.md) |
+| loss | [A backup copied a damaged file from S3, and every command called it sound](backup-copies-damage-as-sound.md) |
 | loss | [When storage lost a file, the backup dropped its own copy and said that all was sound](backup-drops-file-that-storage-lost.md) |
 | loss | [A backup that succeeded lacked commits from before it began](backup-joins-earlier-checkpoint.md) |
 | loss | [A backup left out a live tenant whose delete had reached one store](backup-omits-tenant-whose-delete-failed.md) |
 | loss | [One blank reply from S3 gave a hollow backup that passed its check](empty-listing-hollows-backup.md) |
+| loss | [After a restore from a continuous backup, expiry deleted a file that the tenant needed](expiry-deletes-restored-tenants-live-file.md) |
 | loss | [After a failed import of a reserved name, the janitor erases the tenant that `restore-cluster` brings back](failed-import-erases-restored-tenant.md) |
+| loss | [A follower replaced a sound copy with one that lacked a large commit's file](follower-ignores-files-that-the-log-needs.md) |
+| loss | [A continuous backup never copied a template that was made again](follower-keeps-lost-template.md) |
 | loss | [A continuous backup never fetches history that was briefly out of reach](follower-never-fetches-missed-history.md) |
 | loss | [A continuous backup stayed healthy after its place had lost objects](follower-overlooks-lost-objects.md) |
+| loss | [An interrupted restore of a lost tenant made the backup drop that tenant](interrupted-restore-drops-tenant-from-backup.md) |
 | loss | [A head that reached only one store counts as restored](lone-head-counts-as-restored.md) |
+| loss, **open** | [A prune by 0.4.0 empties the copies that were set aside, and later prunes fail](old-prune-guts-asides-and-blocks-pruning.md) |
+| loss | [An earlier namesake's tombstone made the backup drop a tenant that nobody had deleted](old-tombstone-drops-later-tenant-from-backup.md) |
 | loss | [One unreadable file stopped the copy of the audit log](one-audit-file-stops-the-copy.md) |
 | loss | [Pruning deleted files that Paddock never wrote](prune-deletes-foreign-files.md) |
+| loss | [After one lost object, a prune deleted sound files of a snapshot that it kept](prune-deletes-kept-files-after-one-lost-object.md) |
 | loss | [Pruning a place that was also the cluster's storage deleted the live tenants' files](prune-deletes-live-storage.md) |
 | loss | [After a prune of a directory, a power cut can bring back a snapshot without its files](prune-syncs-no-deletion.md) |
 | loss | [A prune deleted the last whole snapshot while a loss was being mended](prune-takes-last-whole-snapshot.md) |
+| loss | [Beside a continuous backup, purging a tenant and restoring it lost up to an hour](purge-and-restore-loses-the-last-hour.md) |
 | loss | [A run of `restore-cluster` that was refused chooses the snapshot for the next](refused-restore-chooses-the-snapshot.md) |
 | loss | [After a failed import of a name, `restore-cluster` can succeed without that tenant's files](rerun-restores-tenant-without-files.md) |
 | loss | [After one blank listing, restore-cluster replaced a live cluster's keys](restore-cluster-overwrites-live-keys.md) |
 | loss | [A restore without a template counts its tenants as restored, and backups of them succeed](restore-without-template-breaks-tenants.md) |
 | loss | [A run that overlapped another left later snapshots naming files that were gone](second-run-poisons-backups.md) |
+| loss | [If runs were further apart than the retention, a tenant that had gone back wasn't set aside](short-retention-skips-set-aside.md) |
 | loss | [A continuous backup skipped what changed while its machine was suspended](suspended-follower-leaves-a-gap.md) |
 | loss | [`--without` takes sound pages from a tenant that is in use](without-drops-what-a-tenant-uses.md) |
+| loss | [Giving up a template took its sound pages from the tenants that the restore kept](without-template-drops-sound-pages.md) |
 | wrong | [A continuous backup's lag could be that of other places](backup-lag-of-another-place.md) |
 | wrong | [One wrong clock made a continuous backup's lag optimistic](backup-lag-trusts-one-clock.md) |
+| wrong | [A run could copy a cold head that was never settled](backup-takes-unsettled-cold-head.md) |
+| wrong, **open** | [A backup can pair a tenant's earlier copy with an amended plan](earlier-copy-predates-amended-plan.md) |
+| wrong | [An export or a fork at a time lacked earlier commits, if the tenant came from a continuous backup](folded-checkpoint-misdates-history.md) |
+| wrong | [A continuous backup's snapshots turned off the warning about `--every` in a second place](follower-silences-overdue-snapshots.md) |
 | wrong | [An interrupted backup forgets that a tenant has lost history](interrupted-backup-forgets-gap.md) |
+| wrong | [After its place went back to a copy, the status overruled the follower's true lag](lag-outlives-place-that-went-back.md) |
+| wrong | [A lost part of a backup's audit log was neither noticed nor copied again](lost-audit-bundle-goes-unnoticed.md) |
 | wrong | [A restore could report success for a tenant whose files the place had lost](mending-backup-hides-lost-files.md) |
+| wrong | [The warning about a missed tenant gave its checkpoint's time as that of its last commit](missed-tenant-is-misdated.md) |
 | wrong | [A tenant that a run had missed was restored from an older state, without a word](missed-tenant-restored-stale.md) |
+| wrong | [`backup missing` said that everything was restored, though the old cluster had other commits](missing-overlooks-commits-after-accepted-loss.md) |
+| wrong | [`backup missing` said that everything was restored, though a tenant was left out](missing-overlooks-given-up-tenant.md) |
+| wrong, **open** | [The status forgets a dead backup once another starts in a new place](new-place-hides-silent-backup.md) |
 | wrong | [A restored cluster refused a resent COMMIT that it had](resent-commit-refused-after-restore.md) |
+| wrong | [The status gave a lag for a continuous backup that couldn't be restored](restarted-part-unfinishes-the-backup.md) |
 | wrong | [`restore-cluster` restores a name that was misspelt in `--without`, and misreports what earlier runs did](restore-cluster-misreports.md) |
 | wrong | [restore-cluster reported success and restored nothing, where the tenants had been deleted](restore-cluster-restores-nothing.md) |
 | wrong | [After an interrupted backup, the next snapshot had tenants twice](resumed-backup-doubles-tenants.md) |
+| wrong | [With `backup run --every` to two places, the death of one was never reported](second-series-silences-dead-backup.md) |
+| wrong | [A snapshot that lacked a tenant's template succeeded, and passed its check](snapshot-lacks-its-tenants-template.md) |
+| wrong | [A snapshot paired a bad migration's rows with the amended plan](snapshot-pairs-bad-migration-with-amended-plan.md) |
 | leak | [A tenant that a backup missed was given its purged namesake's books](missed-tenant-keeps-purged-namesake.md) |
 | leak | [A prune could leave an erased tenant in the place without a word](prune-hides-what-it-kept.md) |
 | outage | [A backup's program ignored the cluster's level](backup-ignored-the-level.md) |
 | outage | [A damaged part of the index keeps a restore from ever ending](damaged-index-never-ends-a-restore.md) |
 | outage | [One damaged tenant stops every listing during a restore](damaged-tenant-stops-listings-in-a-restore.md) |
+| outage | [With continuous backups to two places, `upgrade finish` overlooked one on the earlier release](finish-overlooks-second-follower.md) |
 | outage | [A cluster with many migrations can't be restored](many-migrations-stop-restore-cluster.md) |
 | outage | [One tenant with a damaged file stopped the backup of every tenant](one-damaged-tenant-stops-all-backups.md) |
+| outage | [On S3, one tenant whose head couldn't be read stopped the backup of every tenant](one-unreadable-head-stops-all-backups.md) |
 | outage | [An idle tenant whose lease nobody holds fails every backup](orphan-lease-fails-every-backup.md) |
+| outage | [A restore from a read-only place could never end, once the follower had dropped its tips](read-only-restore-loses-its-tips.md) |
 | outage | [A `restore-cluster` that can't restore one name never finishes, and the status never clears](restore-cluster-never-finishes.md) |
 | outage | [`restore-cluster` restores nothing while one worker is down](restore-needs-every-worker.md) |
 | outage | [A restore can't be given new keys or another path once the workers have lost the place](restore-rerun-needs-the-old-keys.md) |
 | outage | [A group of six made no backups after a holder restarted while another was down](six-stores-make-no-backups.md) |
 | outage | [Once a half restored name has been purged, it ends every run of `restore-cluster`](swept-name-stops-restore-cluster.md) |
+| outage | [A layer that was cut short in a bucket kept the continuous backup from starting](truncated-layer-stops-follower.md) |
+| outage, **open** | [Hundreds of tenants that wait hold up a backup run for the healthy ones](waiting-tenants-slow-a-backup-run.md) |
+| outage | [A few hundred tenants that waited kept a continuous backup from copying healthy ones](waiting-tenants-starve-the-follower.md) |
 | refusal | [backup restore refused a tenant of over 10 GB](backup-restore-refuses-over-10-gb.md) |
 | refusal | [backup restore refused tenants that Paddock itself had made](backup-restore-refuses-sound-tenants.md) |
 | refusal | [One tenant with over about 36,000 files made restore-cluster fail](hot-tenant-breaks-restore-cluster.md) |
 | refusal | [A bucket with Object Lock took no backup](locked-bucket-takes-no-backup.md) |
 | refusal | [One paused worker fails `restore-cluster`, which then advises a purge](paused-worker-fails-restore-cluster.md) |
+| refusal, **open** | [A cluster's restore leaves out the tenants of a lost template whose name was used again](restore-leaves-out-tenants-of-lost-template.md) |
 | refusal | [With a bucket that takes 300 ms to answer, every backup of 1,000 tenants fails](slow-bucket-stops-backups.md) |
 | refusal | [On a slow link, a backup in S3 could never be restored](slow-link-never-restores.md) |
+| refusal | [After all parts of a continuous backup had stopped, `backup run` said to stop them all](stopping-parts-fails-the-last-backup.md) |
+| minor, **open** | [A backup that has lost part of its audit log passes its check](backup-check-overlooks-audit-log.md) |
 | minor | [A `backup restore` that is cut off after its upload leaves the tenant without its limits](cut-restore-loses-limits.md) |
 | minor | [One run with a clock that was ahead stopped pruning until that date](future-snapshot-ends-pruning.md) |
 | minor | [A resent note of a backup could put back an older time and schedule](late-note-ages-backup.md) |
 | minor | [If the day's first run missed a tenant, nothing was pruned that day](missed-tenant-stops-pruning.md) |
+| minor | [A restore that began with `--no-fence` set no fence when it was run again without it](rerun-without-no-fence-sets-no-fence.md) |
 | minor | [Any trouble in a batch makes the copying of a large tenant start again](restore-starts-large-tenants-again.md) |
+| minor | [The status reported a stopped follower for good, although its advice had been followed](stopped-follower-stays-in-the-status.md) |
 
 ## replication
 
@@ -368,12 +472,18 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A start that found its log damaged gave up the evidence before it had noted the damage](failed-start-forgets-log-damage.md) |
 | loss | [A failed fsync in the log's upkeep is put off](log-upkeep-hides-its-failure.md) |
 | loss | [A log's first segment could go missing unnoticed, and its tenants' commits with it](lost-first-segment-passes-unnoticed.md) |
+| loss | [Old copies of quiet workers passed for current, and a tenant lost every commit since its checkpoint](old-copies-of-quiet-workers-lose-commits.md) |
+| loss | [Two workers' old copies passed after a standby was replaced, and lost commits that all three disks had](old-copies-pass-after-lease-change-and-drop-commits.md) |
 | loss | [Two workers that go back to recent copies of their disks lose commits unnoticed](recent-copies-lose-commits.md) |
 | loss | [`node remove` gave up a tenant's last copy without consent](remove-misses-emptied-member.md) |
 | loss | [A rewritten record lets a damaged replica pass for whole](rewritten-record-proves-damaged-replica.md) |
 | loss | [A worker that stopped on SIGTERM could commit a receipt without its rows](sigterm-commits-receipt-without-data.md) |
+| loss, **open** | [A machine's snapshot that includes its memory passes for current, and loses commits](snapshot-with-memory-loses-commits.md) |
 | loss | [A takeover counted damaged logs as copies, and the one sound copy was dropped](takeover-trusts-unread-log.md) |
 | wrong | [With commits on three disks, a copy of a running worker allows stale reads](copy-of-running-worker-allows-stale-reads.md) |
+| wrong | [A notice of a changed tenant could name a commit that later disappeared](notice-names-commit-that-disappears.md) |
+| wrong | [A read through the proxy missed an acknowledged write while the old writer went to sleep](proxy-reads-stale-from-sleeping-writer.md) |
+| leak | [The proxy served a deleted tenant's rows, even for a new tenant of its name](proxy-reads-deleted-tenant.md) |
 | outage | [A writer's standbys don't take over once their logs are full](full-standby-logs-block-failover.md) |
 | outage | [A request that meets its own worker's disk just after it has hung may get no answer](hung-disk-holds-large-requests.md) |
 | outage | [A worker whose disk hangs stays ready, and leaves requests unanswered](hung-disk-stays-ready.md) |
@@ -388,14 +498,17 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A tenant still waits after its workers get their own disks back](returned-disks-count-as-copies.md) |
 | outage | [With every disk slow, a change of standbys stops a tenant's commits](slow-disks-stop-commits.md) |
 | outage | [A change of standbys stops a tenant's commits until a slow disk has read its whole log](slow-log-read-stops-commits.md) |
+| outage, **open** | [A tenant on three disks can still need an operator after a power cut](staggered-power-cut-needs-operator.md) |
 | outage | [With the coordinators down, standbys that know nothing of each other never take over](standbys-that-never-met.md) |
 | outage | [On a tight disk the cache evicts what it has just fetched ahead, and a failover takes 20 to 40 s, while the status is well](tight-cache-evicts-its-prefetch.md) |
 | outage | [A standby with under 704 MiB free caches nothing, and a failover to it takes 40 s, while the status is well](tight-disk-stalls-failover.md) |
 | outage | [A tenant waits without bound when its writer is gone and a standby has restarted](unbounded-wait-standby-restarted.md) |
+| refusal | [A move turns a committed write with a large answer into a 504](move-drops-delegated-answer-of-commit.md) |
 | refusal | [After a writer's short pause, a SELECT that is reading pages gets 504](pause-cuts-off-page-reads.md) |
 | refusal | [The death of a standby failed a large commit](standby-crash-fails-large-commit.md) |
 | minor | [On three disks, a late standby held reads too long, and cost tenants their mark after it was back](late-standby-holds-reads-too-long.md) |
 | minor | [Each move restarts the checkpoint timer, so a commit may never reach storage](moves-postpone-checkpoint.md) |
+| minor, **open** | [With 24,000 open tenants, `redundant` takes over 30 s to return](redundancy-returns-late-with-many-tenants.md) |
 | minor | [After a swap of standbys, the status could say "not redundant" though nothing had failed](swap-counts-as-repair.md) |
 
 ## storage
@@ -403,11 +516,13 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Severity | Bug |
 |---|---|
 | loss | [An old copy of storage that is swapped in quickly is served for some seconds](brief-swap-of-storage-is-served.md) |
+| loss | [A value with eight chosen bytes made a checkpoint drop its update](checkpoint-drops-update-with-same-page-hash.md) |
 | loss | [A flipped bit in a worker's temporary files was served, committed and stored](damaged-journal-is-committed.md) |
 | loss | [One blank reply from S3 erased a deleted tenant that should have been kept](empty-listing-erases-deleted-tenant.md) |
 | loss | [The list of open tenants could leave out a lease that a claim had found](index-omits-a-claimed-lease.md) |
 | loss | [A log that Pebble kept for reuse proves an index that has lost its tables](kept-log-proves-empty-index.md) |
 | loss | [Giving memory back empties other cached pages where the kernel's pages are large](large-kernel-pages-empty-cached-pages.md) |
+| loss, **open** | [A copy of storage that lacks only its last second passes after every worker has crashed](last-seconds-copy-of-storage-passes.md) |
 | loss | [A mover's late publish of the map undoes the first group's return to a copy, and new commits are lost](late-map-brings-back-lost-history.md) |
 | loss | [An old copy of the bucket is taken for the original](old-copy-of-storage-accepted.md) |
 | loss | [After an outage, running workers take writes on an old copy of storage for seconds](old-copy-served-after-outage.md) |
@@ -426,15 +541,18 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [Listings and queries across tenants answered from an old copy of a later group](listing-shows-an-old-group.md) |
 | leak | [A store forgets a hole that it failed to punch, so purged bytes stay on its disk](failed-hole-is-forgotten.md) |
 | leak | [A new group that fills up during a move keeps its copies of purged tenants](full-group-keeps-purged-tenant.md) |
+| leak | [On S3, one tenant whose head couldn't be read stopped every other tenant's purge](one-damaged-head-stops-all-purges.md) |
 | leak | [A purged tenant stays on a new group's stores if another group is added during a stuck move](purge-misses-passed-over-group.md) |
 | leak | [A purged tenant stays on the new group's stores for as long as its batch is stuck](purge-misses-waiting-batch.md) |
 | outage | [After the loss of two stores is accepted, tenants whose files are missing never open, and the status says that all is well](accepted-store-loss-strands-tenants.md) |
 | outage | [A new store that is cut from the old group keeps slots sealed for as long as the cut lasts](cut-mover-keeps-slots-sealed.md) |
+| outage | [After idle connections to S3 had died, a sleeping tenant was refused for 45 s](dead-s3-connections-stall-wakes.md) |
 | outage | [With stores 200 ms away or more, small imports fail, and from 300 ms so do cold tenants' requests](distant-stores-fail-imports.md) |
 | outage | [While the first group of stores is down, no other group's tenants open or fail over](first-group-outage-stops-all-groups.md) |
 | outage | [Adding a group, the remedy for full stores, trips over files that only one store took](full-group-cannot-move.md) |
 | outage | [One full store of the first group stalls a move of slots, and keeps slots sealed](full-store-stalls-move.md) |
 | outage | [After a restart, full stores can neither delete nor give slots to a new group](full-stores-never-catch-up.md) |
+| outage | [With storage down, an open tenant whose pages are cached can't commit with a key](keyed-write-on-cached-pages-needs-storage.md) |
 | outage | [An upgraded spare store that is killed as its group is added takes its peers for lost](killed-spare-store-accuses-peers.md) |
 | outage | [A batch that was sealed from a copy until its restore stays sealed](lasting-seal-outlives-restore.md) |
 | outage | [Lone PRAGMAs kept a tenant's checkpoint from finishing](lone-pragmas-starve-checkpoints.md) |
@@ -453,17 +571,21 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [With slow fsyncs on the stores, rivals for a deleted tenant's name undo each other](slow-fsyncs-prolong-rivalry.md) |
 | outage | [The loss of two stores can't be accepted if no worker has its directory](store-loss-cannot-be-accepted.md) |
 | outage | [Stores that stop at the same moment can lose their proofs](stores-that-stop-together-lose-proofs.md) |
+| outage, **open** | [After one burst of wakes, sleeping tenants stay out of reach under a load that was carried before](swamped-group-stays-down-again.md) |
 | outage | [After one burst, a group of stores stays swamped by a load that it carried before](swamped-group-stays-down.md) |
 | outage | [A new group with one store that was started on 0.2.0 takes its other two for lost](upgraded-spare-store-accuses-peers.md) |
 | outage | [With storage in a versioned bucket of SeaweedFS, no backup ends, and listings repeat tenants](versioned-bucket-never-backs-up.md) |
 | refusal | [On lagging links, SQL that reads pages from storage is cut off](lag-cuts-off-page-reads.md) |
 | refusal | [Stores that are far away, but idle, are taken for overloaded](slow-stores-refuse-opens.md) |
 | refusal | [Throttling with status 400 failed a request to S3](throttled-request-is-not-retried.md) |
+| refusal, **open** | [On S3, one head that can't be read fails the list of all tenants](unreadable-head-fails-tenant-list.md) |
 | minor | [A store's daily check could read the kernel's cache, and not its disk](daily-check-reads-the-cache.md) |
 | minor | [The files of a large transaction that failed stay until the tenant is written again](failed-upload-stays.md) |
 | minor | [Moving a large transaction's pages between tables took quadratic time](large-commit-piles-up-pages.md) |
 | minor | [A mover that was paused leaves a file on one store](paused-mover-counts-on-dropped-copies.md) |
+| minor | [A template's second upload leaves the janitor failing for good](retried-template-leaves-janitor-failing.md) |
 | minor | [Calls failed just after an outage of storage had ended](shared-read-fails-calls-after-an-outage.md) |
+| minor, **open** | [A superseded writer's write or deletion of a file can still take effect](superseded-writer-stores-its-file.md) |
 | minor | [A request that waits for storage twice is refused after up to 18 s](waits-for-storage-add-up.md) |
 
 ## cluster
@@ -474,10 +596,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Another cluster's address in a flag joins two clusters, if they share a secret](foreign-flag-joins-two-clusters.md) |
 | loss | [A new worker founds a second cluster on stores that lack their mounts](new-worker-founds-second-cluster.md) |
 | loss | [A new worker founded a second cluster beside running workers](new-worker-skips-check-of-storage.md) |
+| loss | [A worker that was off while storage went back kept the lost cluster record](returning-worker-keeps-lost-record.md) |
 | wrong | [A new worker's check of its flags passes unfinished if the stores are far away](distant-stores-outlast-flag-check.md) |
 | wrong | [A drained worker takes tenants over and keeps them, and `node drain` calls it empty](drained-worker-keeps-tenants.md) |
 | wrong | [A replaced node's old process can be accepted again](replaced-node-is-accepted-again.md) |
 | outage | [A worker dropped its warrant before it had a new one](failed-write-drops-the-warrant.md) |
+| outage | [After a failover, commits were acknowledged on the disks of one zone alone](failover-keeps-standby-in-own-zone.md) |
 | outage | [One node on another cluster's directory stops both clusters, if they share a secret](foreign-directory-joins-two-clusters.md) |
 | outage | [One store on another cluster's directory adds that cluster's workers to this one](foreign-store-adds-workers.md) |
 | outage | [Forwarding through any worker collapses at 1,000 workers](forwarding-collapses-at-size.md) |
@@ -488,9 +612,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A zone that loses a fifth of its packets stays in service](lossy-zone-stays-in-service.md) |
 | outage | [With storage and the coordinators down, an open tenant that has had no SQL since its move gets 503](moved-tenant-needs-a-plan.md) |
 | outage | [A node that is restarted at once runs without its witness](quick-restart-runs-without-witness.md) |
-| outage, **open** | [A worker that restarts with its stores can be slow to reach them](restarted-worker-is-slow-to-reach-stores.md) |
+| outage, **open** | [A replaced host that starts again ends its replacement](replaced-host-ousts-its-replacement.md) |
+| outage | [A worker that restarted with its stores was slow to reach them](restarted-worker-is-slow-to-reach-stores.md) |
 | outage | [After a clean stop, workers that start without coordinators take each other for drained](restarted-workers-stay-drained.md) |
 | outage | [After your own etcd is restored from a backup, running nodes see no change of membership](restored-etcd-freezes-membership.md) |
+| outage | [One worker that returned after a recovery stopped every worker](returning-worker-stops-whole-cluster.md) |
 | outage, **open** | [A silent zone costs a busy fleet waits of 7 to 9 s, and refusals](silent-zone-overloads-survivors.md) |
 | outage | [A cluster of three zones kept all of a tenant's copies in one](three-zones-kept-all-copies-in-one.md) |
 | outage | [A worker didn't start if the first copy of its label couldn't be read](unreadable-label-stops-worker.md) |
@@ -505,14 +631,22 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| wrong, **open** | [The audit log drops admin and named SQL past 2,000 requests between uploads](audit-log-only-counts-past-its-bound.md) |
 | wrong | [A query parameter that a call doesn't take was ignored](unknown-parameter-is-ignored.md) |
 | leak | [An administrative call ran on after its token had ended](admin-call-outlives-its-token.md) |
+| leak | [The audit log kept the values in a migration](audit-log-keeps-migration-values.md) |
 | leak | [A secret's first admin token works again on empty storage, though it was rotated out](empty-storage-revives-admin-token.md) |
 | leak | [An empty token file ran as the admin, and some commands took an empty flag for none](empty-value-widens-command.md) |
+| leak, **open** | [An ended token can accept the loss of stores at a worker that missed its end](ended-token-accepts-loss-of-stores.md) |
+| leak, **open** | [An ended token works for up to an hour at a worker that lacks storage](ended-token-works-without-storage.md) |
+| leak | [An expired token still wrote and read, if its body arrived slowly](expired-token-still-writes.md) |
+| leak | [`token revoke` with the token in place of its name put that token in the logs](failed-revoke-logs-live-token.md) |
 | leak | [A worker whose disk hangs goes on taking a token whose revocation it missed](hung-disk-keeps-revoked-token.md) |
 | leak | [A token that may only create tenants sets their limits](import-sets-limits-without-scope.md) |
 | leak | [`--lend-keys` writes the bucket's secret key to the logs](lent-keys-in-the-logs.md) |
+| leak, **open** | [Ended tokens work again after the loss of two stores is accepted](lost-stores-revive-ended-tokens.md) |
 | leak | [After the secret was replaced, the next plan wrote the leaked one back](new-plan-writes-old-secret.md) |
+| leak, **open** | [Ended tokens work again on an old copy of storage](old-storage-revives-ended-tokens.md) |
 | leak | [A path could begin with one tenant's URL and reach another](prefix-hides-another-tenant.md) |
 | leak | [A replaced writer served a transaction's new reads, to a revoked token](replaced-writer-serves-reads.md) |
 | leak | [A worker that missed a revocation, and restarts while storage is down, takes the revoked token](restarted-worker-takes-revoked-token.md) |
@@ -521,13 +655,17 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [After `restore-cluster`, revoking doesn't end some tokens that were issued after the snapshot](revoke-after-restore-cluster.md) |
 | leak | [A revocation passes over a serving worker that is listed as down](revoke-skips-unlisted-worker.md) |
 | leak | [A revocation through a cut-off worker succeeds, and healthy workers go on taking the token](revoke-through-cut-off-worker.md) |
+| leak | [A revoked token opened WebSockets, and got its tenant's real ones closed](revoked-token-closes-tenants-sockets.md) |
+| leak | [A revoked token went on fetching rows from a WebSocket's cursor](revoked-token-fetches-open-cursor.md) |
 | leak | [A worker without storage and coordinators takes a revoked token for as long as that lasts](revoked-token-on-cut-off-worker.md) |
 | leak | [A waiting write still applies after its named token, admin token or key has been ended](revoked-token-writes-while-waiting.md) |
+| leak | [After an old copy of storage, the next rotation brought back a retired key](rotation-after-old-copy-revives-retired-key.md) |
 | leak | [Timing could confirm a guess at the literals in a neighbour's full-text query](timing-confirms-a-full-text-query.md) |
 | leak | [A tenant could confirm a guess at another's SQL literals by timing](timing-confirms-anothers-literals.md) |
 | leak | [One worker's wrong clock let expired tokens write, and gave new ones the wrong life](token-expiry-trusts-one-clock.md) |
 | outage | [A worker that restarts while the stores are full refuses every token](full-stores-lock-out-restarted-workers.md) |
 | outage | [A cluster started on its id without `pdk-`, and had other keys](id-passes-without-its-prefix.md) |
+| outage | [Malformed requests with no token took the proxy past its memory](proxy-holds-refusals-without-bound.md) |
 | outage | [Running `restore-cluster` again ends the tokens that applications are using](restore-rerun-ends-kept-tokens.md) |
 | refusal | [A revocation fails while a later group of stores is down](revocation-needs-every-group.md) |
 | minor | [Requests that finished during a clean stop were missing from the audit log](audit-lost-on-sigterm.md) |
@@ -545,15 +683,20 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [One tenant's flood could take all of an overloaded worker, by claiming the write turn](claimed-turn-starves-other-tenants.md) |
 | outage | [Cursors that come to a large row take their writer far past `--memory`](cursors-pass-memory.md) |
 | outage | [A tenant's cursors wait for each other for two minutes, and its reads are refused](cursors-wait-for-each-other.md) |
+| outage | [A request of many describes has no time limit, and can't be cancelled](describes-ignore-time-limit.md) |
 | outage | [A short SELECT of text with control characters takes a worker past `--memory`, and can fail over its neighbours](escaped-text-passes-memory.md) |
+| outage | [One tenant's feeds take a worker to four times its memory](feeds-of-nested-views-pass-memory.md) |
+| outage | [Followers of a large schema take a worker past its memory](followers-schemas-pass-memory.md) |
 | outage | [A worker that forwards cursors to slow clients passes `--memory`](forwarded-cursors-pass-memory.md) |
 | outage | [On saturated links, a failover keeps small requests for 12 to 40 s](full-links-delay-refusals.md) |
 | outage | [Wakes keep swamped stores too slow for a failover](glances-hide-swamped-stores.md) |
+| outage, **open** | [A heavy request waits for a core or for memory far beyond 10 s](heavy-request-waits-past-the-bound.md) |
 | outage, **open** | [Many kinds of heavy work at once take a worker past its memory](heavy-work-passes-memory.md) |
 | outage | [Large answers that are kept for a resend can fill the memory for transactions](held-answers-refuse-transactions.md) |
 | outage | [A flood for tenants that seemed asleep or were opening went around the gate](held-floods-skip-the-gate.md) |
 | outage | [A proxy that lags leaves its shared connections, and so goes on lagging](lagging-proxy-leaves-shared-connections.md) |
 | outage | [One batch within `request_bytes` takes a worker far past `--memory`](large-batch-passes-memory.md) |
+| outage | [One long `ALTER TABLE` takes a worker to three times its `--memory`](long-alter-takes-gigabytes.md) |
 | outage | [Some memory is outside any budget](memory-outside-the-budget.md) |
 | outage | [A transaction that outgrows the spill file crawls, passes `--memory`, and gets its neighbours refused](open-transaction-refuses-neighbours.md) |
 | outage, **open** | [Overload harms light tenants](overload-harms-light-tenants.md) |
@@ -579,6 +722,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A writer whose links gain 400 ms sheds a steady load with 429](slow-link-gives-429.md) |
 | minor | [Tenants' shares of a busy CPU are only roughly equal](cpu-shares-are-unequal.md) |
 | minor | [A failed worker's requests could slip past their line](crowd-slips-past-its-line.md) |
+| minor, **open** | [A large request on a thin link to its writer takes over 10 s](large-request-passes-the-bound.md) |
 | minor | [A worker that fails for a moment gets the proxy's whole queue at once](leaving-requests-skip-the-throttle.md) |
 | minor | [Requests queue again and again in a failover](requests-queue-twice-in-a-failover.md) |
 | minor | [At one load, a process goes back and forth between one thread and two](threads-flap-at-one-load.md) |
@@ -589,43 +733,67 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Severity | Bug |
 |---|---|
 | loss | [In the Go client, `$2` before `$1` swapped their arguments](dollar-numbers-swap-arguments.md) |
+| loss, **open** | [A BEGIN on a stream that is then closed does nothing, with no error](dropped-stream-forgets-its-begin.md) |
 | loss | [Behind a gateway that echoes headers, a write would apply twice](echoed-stamp-repeats-a-write.md) |
+| loss, **open** | [After a failed script, serverless can forget its transaction unnoticed](failed-script-leaves-unguarded-transaction.md) |
+| loss | [A fix that is sent over HTTP loses the CR in its quoted text](fix-drops-cr-in-quoted-text.md) |
+| loss | [The Go client swaps the arguments of `:2, :1` and `@p2, @p1`](go-client-swaps-numbered-arguments.md) |
+| loss | [The Go driver's pool loses foreign_keys=OFF, and a DELETE cascades](go-pool-loses-keys-off-and-cascades.md) |
+| loss | [A script in a Go `Tx` runs on past its own `COMMIT`](go-tx-script-runs-past-its-commit.md) |
 | loss | [With another fetch, retryingFetch applied each write and reported 504](js-other-fetch-gets-no-answer.md) |
+| loss | [The JavaScript `transaction` commits twice through an embedded replica](js-transaction-commits-twice-on-replica.md) |
+| loss | [The libsql package's pragma() loses foreign_keys=OFF, and a DELETE cascades](libsql-pragma-call-loses-keys-off-and-cascades.md) |
 | loss | [A replica of libSQL reports a write that the tenant never gets](libsql-replicas-write-to-themselves.md) |
 | loss | [A pasted CREATE TRIGGER with a long line runs the rest of its body on the tenant](long-pasted-line-runs-trigger-body.md) |
 | loss | [A URL with no last slash wrote to the token's tenant](missing-slash-writes-elsewhere.md) |
 | loss | [The Go client reported success for a script that it had rolled back](open-script-reports-success.md) |
 | loss | [Text that is pasted while the shell's prompt runs a statement is cut or altered, and runs](paste-during-statement-is-cut.md) |
 | loss | [A `database/sql` connection returned to its pool inside a transaction, and acknowledged INSERTs vanished](pool-keeps-open-transaction.md) |
+| loss, **open** | [A PRAGMA with other SQL behind it ends with its stream, and a later DELETE cascades](pragma-ends-with-its-request.md) |
+| loss | [The proxy dropped a restore's key, so a resend restored again](proxy-drops-restore-key.md) |
+| loss, **open** | [On a libSQL replica, a query that was prepared earlier misses its transaction's writes](replica-read-misses-own-transaction.md) |
+| loss | [After a failed request, serverless loses foreign_keys=OFF, and a DELETE cascades](serverless-loses-keys-off-and-cascades.md) |
+| loss | [An indented command in the shell drops the next statement](shell-indented-command-drops-statement.md) |
 | loss | [Text that was pasted at the shell's prompt was stored altered](shell-paste-alters-text.md) |
+| loss | [A Turso replica commits a debit without its credit](turso-replica-commits-half.md) |
+| loss, **open** | [A Turso replica reports writes that the tenant never gets](turso-replica-keeps-its-writes.md) |
 | loss | [After a `COMMIT` statement, a Go transaction's later statements committed one by one](tx-goes-on-after-its-commit.md) |
 | wrong | [The shell's CSV printed NULL and the empty text alike](csv-null-and-empty-alike.md) |
 | wrong | [A takeover that runs out of memory damages an embedded replica](early-checkpoints-take-replicas-back.md) |
+| wrong | [A feed gives an added column 17 digits where its tenant has 15](feed-ignores-float-digits-of-default.md) |
 | wrong | [A tenant's feed took another history for the one that it had read](feed-takes-another-history-for-its-own.md) |
 | wrong | [The Go client and the proxy took a gateway's error for "not applied"](gateway-error-taken-as-refusal.md) |
 | wrong | [The Go client's times sorted and compared wrongly, and some didn't come back](go-times.md) |
 | wrong | [`retryingFetch` took a gateway's `UNAVAILABLE` for "not applied"](js-believes-gateway.md) |
+| wrong | [A neighbour's old file makes a tenant's feed delete rows that it still has](neighbours-old-file-makes-feed-delete-rows.md) |
 | wrong | [The proxy resent an admin call that had an `Idempotency-Key` and no body](proxy-resends-admin-call.md) |
 | wrong | [The Go client didn't mark a RELEASE that may have committed as `ErrOutcomeUnknown`](release-unknown-unmarked.md) |
+| wrong, **open** | [A write through a libSQL replica reports an error, and has committed](replica-write-fails-but-commits.md) |
 | wrong | [An embedded replica keeps lost rows after storage has gone back to a copy](replicas-keep-rows-that-an-old-copy-lacks.md) |
 | wrong | [An embedded replica keeps lost rows after `store --accept-loss`](replicas-keep-rows-that-stores-lost.md) |
 | wrong | [An embedded replica keeps lost rows on a copy from before the upgrade, or beside a damaged mark](replicas-trust-storage-without-a-mark.md) |
 | wrong | [`DB.Script` reported a rollback of a write that had applied](savepoint-name-cut-short.md) |
 | wrong | [A time that `database/sql` scanned into a string no longer found its row](scanned-time-misses-its-row.md) |
+| wrong | [A stopping server said that a cursor's committed batch was not run](stopped-socket-says-committed-cursor-not-run.md) |
 | leak | [One `retryingFetch` sent a cluster's token and SQL to another cluster, and from https to http](js-crosses-clusters.md) |
 | leak | [Bun and browsers were sent from https to http behind a local tunnel](loopback-tunnel-is-taken-for-http.md) |
 | outage | [Eight small requests in chunks left the proxy unable to retry large ones](chunked-requests-take-proxys-room.md) |
 | outage | [With a cursor open, the Go client's transactions starve each other again](cursor-starves-transactions.md) |
 | outage | [With `MaxConns` 2, a call that is made while a cursor is open waits for ever](cursor-takes-last-connection.md) |
+| outage | [A request hangs for minutes on a dead connection to a healthy worker](dead-connection-hangs-proxy-request.md) |
 | outage | [Change feeds took the connections of other calls, and kept a proxy from stopping](feeds-take-the-connections.md) |
 | outage | [retryingFetch never resent a large request that a gateway had swallowed](js-swallowed-request-is-never-resent.md) |
 | outage | [On Node 20, `sendTimeoutMs` never fired once garbage had been collected](js-timeout-never-fires.md) |
 | outage | [Long after a partition has healed, tenants' writes stop for 5 s](late-begin-holds-the-turn.md) |
 | outage, **open** | [A sync of libSQL doesn't end while its tenant is busy](libsql-sync-of-busy-tenant-never-ends.md) |
+| outage | [Slow SQL hangs when a proxy reaches the workers through nginx](nginx-passes-progress-and-slow-sql-hangs.md) |
 | outage | [Some notices came many minutes late](notices-left-to-a-resting-census.md) |
 | outage | [One worker's bad certificate failed requests that the others would have served](one-bad-certificate-fails-requests.md) |
 | outage | [One tenant whose opening was cut short stopped the census of all](one-unsettled-head-stops-the-census.md) |
 | outage | [A pooled connection kept a baton that no worker would take, and failed for good](pool-stuck-on-old-baton.md) |
+| outage, **open** | [A connection of @tursodatabase/serverless fails for good once its ROLLBACK is lost](serverless-connection-stuck-after-proxy-restart.md) |
+| outage | [A tenant fails for good once its former writer's address belongs to another cluster](stale-writer-address-fails-tenant-for-good.md) |
+| outage | [A stopping server keeps a write's answer behind a long query on the same WebSocket](stop-withholds-answer-behind-long-query.md) |
 | outage | [Many `Transact` calls on one tenant starved the client's own open transaction](transact-starves-itself.md) |
 | outage | [A proxy that wakes from a pause opens transactions for clients that have left](woken-proxy-opens-transactions.md) |
 | refusal | [A client whose clock was decades ahead gets 400 for good once that is set right](clock-set-right-sends-negative-stamps.md) |
@@ -635,10 +803,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [After a `Commit` that fails, a `sql.Conn` fails every statement](failed-commit-ends-conn.md) |
 | refusal | [A client whose clock is wrong fails every deferred transaction that has a savepoint](fast-clock-fails-nested-transactions.md) |
 | refusal | [A tenant's feed couldn't be read from a web page, or through the manual's own gateway](feed-unreachable-from-pages-and-gateways.md) |
+| refusal | [The Go driver refuses a URL with a prefix](go-driver-refuses-gateways-url.md) |
 | refusal | [The JavaScript `transaction` fails when its WebSocket's server restarts](helper-gives-up-on-closed-socket.md) |
 | refusal | [An HTTP/1.0 request for an export or a long cursor got a chunked body](http10-gets-chunks.md) |
 | refusal | [A gateway's echo of the stamp leaves a JavaScript client with a wrong clock refused for good](joined-stamps-break-js-clock.md) |
+| refusal | [A JavaScript feed fails on a URL that the SQL client takes](js-feed-refuses-clients-url.md) |
 | refusal | [`retryingFetch` gave up a send that was still moving after 45 s, and repeated it](js-send-timeout.md) |
+| refusal | [The JavaScript `transaction` gives up while its server restarts](js-transaction-gives-up-on-restarting-server.md) |
+| refusal | [nginx closes an idle WebSocket just as its next call is sent](nginx-closes-idle-socket-under-next-call.md) |
 | refusal | [A Go client that has stood still for 15 s takes its healthy worker for silent](paused-client-cuts-its-cursor.md) |
 | refusal | [The proxy sent `Access-Control-Allow-Origin` twice on Hrana's version checks](proxy-doubles-cors-header.md) |
 | refusal | [A proxy that knew a deleted tenant loses the transactions of its namesake](proxy-old-lease-loses-transactions.md) |
@@ -656,8 +828,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [A request waits past 10 s while a crowd leaves a silent worker](due-request-waits-behind-a-leaving-crowd.md) |
 | minor | [A request whose token or tenant had ended stayed on a cut-off worker for 9 s](ended-token-waits-on-cut-off-worker.md) |
 | minor | [A tenant's feed missed an update from 0.0 to -0.0](feed-misses-the-sign-of-zero.md) |
+| minor | [The Go client's table of errors leaves out SQLite's `FAIL`](go-call-fails-but-is-applied.md) |
 | minor | [A late report of progress goes to the connection's next request](late-progress-goes-to-next-request.md) |
+| minor | [Polls of a feed wake an idle tenant again and again](polled-feed-wakes-idle-tenant.md) |
 | minor | [The proxy dropped `Paddock-Patience`](proxy-ignores-patience.md) |
+| minor | [Three limits of embedded replicas aren't in the manual](replica-limits-are-not-in-the-manual.md) |
 | minor | [`Transact` repeated a transaction whose statement was too large](transact-repeats-large-statement.md) |
 | minor | [paddock-fetch's `transaction` sent a request that was too large for 30 s](transaction-repeats-too-large-request.md) |
 | minor | [Open transactions passed the Go client's `MaxConns`](transactions-pass-max-conns.md) |
@@ -666,6 +841,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| wrong, **open** | [A cancelled request runs again if its writer fails before it has answered](cancel-dies-with-its-writer.md) |
+| wrong | [A write that is reported as cancelled commits](cancelled-write-commits.md) |
 | wrong | [The status says that all is well while a worker's certificate for clients has expired](expired-certificate-looks-well.md) |
 | wrong | [`node list` shows a full store as up, and the status counts workers in place of domains](full-store-is-listed-as-up.md) |
 | wrong | [The status says not redundant just after an ordinary move](moved-tenant-is-called-not-redundant.md) |
@@ -684,6 +861,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The status says "All is well" with a coordinator that has never come up](status-misses-absent-coordinator.md) |
 | wrong | [The status said "All is well" for a second after a migration had failed](status-misses-fresh-migration-failure.md) |
 | wrong | [The status says nothing of a worker whose first check of storage hasn't passed](status-misses-unchecked-worker.md) |
+| wrong | [After an accepted loss of stores, the status overlooked tenants that had lost their template](status-overlooks-tenants-of-lost-template.md) |
 | wrong | [The status said that all was well while a migration was stuck](status-well-while-stuck.md) |
 | wrong | [The status says not redundant while a writer passes a claim that came to nothing](stray-claim-is-called-a-repair.md) |
 | wrong | [`migrate status` claims a sweep while a restore is unfinished](waiting-sweep-shows-as-running.md) |
@@ -700,11 +878,15 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A stopping worker cut off its direct clients' transactions, and so stopped their tenants for 7 s](stopping-worker-strands-transaction.md) |
 | refusal | [`paddock dev` never started once its workers' and stores' directories were emptied](dev-takes-id-from-coordinator.md) |
 | refusal | [Without its `temp/` folder, a worker failed larger statements until it was restarted](lost-temp-folder-is-not-remade.md) |
+| refusal | [A stopping worker exits in the middle of a forwarded export](stopping-worker-cuts-forwarded-export.md) |
 | minor | [After an old copy of storage, `accept-loss --all` seemed to name every tenant that had gone back](accept-loss-names-only-waiting-tenants.md) |
 | minor | [`accept-loss` said that no tenant waited while its workers were starting](accept-loss-passes-over-starting-workers.md) |
+| minor, **open** | [The dashboard hides some of a tenant's troubles, and blames healthy workers](dashboard-says-what-is-false.md) |
+| minor | [With two zones drained, the manual's steps never ended, and the status gave wrong advice](drained-zones-leave-no-standbys.md) |
 | minor | [A request's last attempt hid why it had been refused](last-attempt-hides-the-reason.md) |
 | minor | [A level that couldn't be saved at first was never saved](level-unsaved-after-a-disk-error.md) |
 | minor | [A lost file of the audit log keeps the status at "not redundant", with no remedy](lost-audit-file-is-never-well.md) |
+| minor, **open** | [Five of an operator's steps mislead, or leave something behind](operators-steps-mislead.md) |
 | minor | [Four small faults of the commands](small-command-faults.md) |
 | minor | [The manual misdescribed how exact the counts of usage are](usage-counts-are-inexact.md) |
 | minor | [The manual both refused UTF-16 databases and described them](utf16-docs-disagree.md) |
@@ -724,3 +906,4 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [Three tests failed on a busy machine](three-tests-fail-under-load.md) |
 | minor | [The trial without the stores' fence sometimes never starts](unfenced-trial-never-starts.md) |
 | minor | [verify reports lost writes when somebody removes a worker from a cluster that it joined](verify-calls-removed-worker.md) |
+| minor, **open** | [`paddock verify` fails if a statement gives up waiting for its rowids](verify-rejects-busy-for-rowids.md) |
