@@ -9,5 +9,6 @@ An independent tester (a model) found it. The proxy was stopped between two stat
 **Cause.** The client's one `ROLLBACK` met the same outage, so it stays at its transaction's URL, where all but `ROLLBACK` is refused. `db.transaction()` sends its `BEGIN` outside its `try`, and so never sends another.
 
 **Why it is open.** The idea was to let a lone `BEGIN` end that state. It is unsafe when callers share a connection. A is between two statements. B's `BEGIN` meets the outage, so the client drops the baton, and A hears nothing. B tries again, and its `BEGIN` now succeeds. A's second statement and its `COMMIT` then commit half of A. The server gets the same requests as from an application that has begun afresh, so it must refuse both.
+A build with that change bore this out on the real client: A reported success, and only its second row was stored. Without the change, A failed and stored nothing.
 
 **To avoid it,** send `ROLLBACK` after `STREAM_EXPIRED`, or open a new connection.
