@@ -8,5 +8,7 @@ Severity: refusal
 
 **Cause.** `Database.Drain` waited for the streams that were in a transaction. A transaction gets its stream only at the end of its first request, so one without the write turn was neither held back nor waited for.
 
-**Fix.** A request that means to leave a transaction open is counted from its admission, under the mutex that `Drain` takes to hold back others. That costs one more lock.
+**Fix.** A request that means to leave a transaction open is counted once it has its turn to write or read, under the mutex that `Drain` takes to hold back others. That costs one more lock.
 `TestDrainWaitsForATransactionInItsFirstRequest` shows it.
+
+**A wrong first fix** counted the request before it queued for that turn. [A handover then served the whole queue](handover-cuts-short-transaction-of-queue.md), and cut short the transaction that was open when its second ran out.

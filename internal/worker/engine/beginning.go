@@ -25,22 +25,45 @@ type beginning struct {
 
 var keySeed = maphash.MakeSeed()
 
-// awaitNewTransaction holds back a transaction that a move would only cut short. A later move waits for it.
+func (r *run) startsTransaction() bool { return r.plan.Open() && !r.state.Inside() }
+
+// awaitNewTransaction holds back a transaction that a move would only cut short.
 func (r *run) awaitNewTransaction() error {
-	for d := r.db; ; {
-		d.mu.Lock()
-		resumed, err := d.resumed, d.roomForStream()
-		if r.opens = resumed == nil && err == nil; r.opens {
-			d.beginnings.open++
-		}
-		d.mu.Unlock()
-		if r.opens || err != nil {
-			return err
-		}
-		if err := r.await(resumed, ErrClosed); err != nil {
-			return err
-		}
+	if !r.startsTransaction() {
+		return nil
 	}
+	d := r.db
+	d.mu.Lock()
+	resumed, err := d.resumed, d.roomForStream()
+	d.mu.Unlock()
+	if resumed == nil || err != nil {
+		return err
+	}
+	return r.await(resumed, ErrClosed)
+}
+
+// keepPlace follows a run's wait for its turn to write or read. A new transaction gives that up if a move
+// has begun meanwhile. Otherwise any later move waits for it.
+func (r *run) keepPlace() bool {
+	if !r.startsTransaction() {
+		return true
+	}
+	d := r.db
+	d.mu.Lock()
+	if r.opens = d.resumed == nil; r.opens {
+		d.beginnings.open++
+	}
+	d.mu.Unlock()
+	if r.opens {
+		return true
+	}
+	if r.reading {
+		r.reading = false
+		d.reads.Leave()
+	} else {
+		r.leaveTurn(d)
+	}
+	return false
 }
 
 // awaitFirstSend holds back a resend until it can find the stream that an earlier send may open.

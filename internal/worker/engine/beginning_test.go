@@ -80,3 +80,32 @@ func TestARequestsWaitsForRowIDsShareItsDeadline(t *testing.T) {
 		equal(t, result.String(), "SQLITE_BUSY")
 	}
 }
+
+func TestDrainHoldsBackTheTransactionsThatAreQueued(t *testing.T) {
+	for _, begin := range []string{`BEGIN IMMEDIATE`, `BEGIN`} {
+		onFakeTime(t, func(t *testing.T, tn *tenant) {
+			ahead, reader := tn.stream().script(`BEGIN;`+increment), tn.stream().script(`BEGIN TRANSACTION READONLY`)
+			var queued sync.WaitGroup
+			for range 30 {
+				s := tn.stream()
+				queued.Go(func() {
+					s.send(execute(begin), execute(count))
+					s.want(increment, "")
+					time.Sleep(45 * time.Millisecond)
+					s.want(`COMMIT`, "")
+				})
+				synctest.Wait()
+			}
+			time.AfterFunc(time.Millisecond, func() { ahead.want(`COMMIT`, "") })
+			time.AfterFunc(500*time.Millisecond, func() { reader.want(`COMMIT`, "") })
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			tn.Drain(ctx)
+			committed := tn.stream().run(count).String()
+			tn.Resume()
+			queued.Wait()
+			equal(t, committed, "1")
+			tn.stream().want(count, "31")
+		})
+	}
+}

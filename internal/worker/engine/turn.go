@@ -13,12 +13,18 @@ import (
 
 // admit waits until the request may run: in the write turn, or as one of the tenant's reads.
 func (r *run) admit() error {
-	d, p := r.db, &r.plan
-	if p.Open() && !r.state.Inside() {
+	for {
 		if err := r.awaitNewTransaction(); err != nil {
 			return err
 		}
+		if err := r.awaitPlace(); err != nil || r.keepPlace() {
+			return err
+		}
 	}
+}
+
+func (r *run) awaitPlace() error {
+	d, p := r.db, &r.plan
 	barred := r.req.ReadOnly || r.gone || (r.state.Lost() || r.state.ReadOnly()) && !p.Ends
 	switch {
 	case (p.Writes || p.Commits && r.state.TriedToWrite() && !r.tx.concurrent()) && !barred:
@@ -113,12 +119,15 @@ type queuedRun struct {
 	run   *run
 	reply reply // its body is where to put the answer, until then
 	err   error
+	kept  bool // see [run.keepPlace]
 }
 
 func (q *queuedRun) Do() {
 	q.run.turn, q.run.turnAt = writing, q.run.engine.now()
 	q.run.noteContention()
-	q.reply, q.err = q.run.proceed(q.reply.body)
+	if q.kept = q.run.keepPlace(); q.kept {
+		q.reply, q.err = q.run.proceed(q.reply.body)
+	}
 }
 
 // behindAbandoned orders those who wait behind a transaction that has been abandoned. A request that leaves
@@ -155,5 +164,12 @@ func (r *run) queue(dst []byte) (reply, error) {
 		r.leave()
 		return reply{}, r.db.refusal(&r.db.turn, refused)
 	}
-	return r.queued.reply, r.queued.err
+	if r.queued.kept {
+		return r.queued.reply, r.queued.err
+	}
+	if err := r.awaitNewTransaction(); err != nil {
+		r.leave()
+		return reply{}, err
+	}
+	return r.queue(dst)
 }
