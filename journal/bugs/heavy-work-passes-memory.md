@@ -13,4 +13,4 @@ paddock bench month-end --runs 1 --cores 6 --dir /dev/shm --percent 50 --case bl
 
 **Cause.** It is not known yet.
 
-**Test.** The expected failure [`heavy_work_passes_memory.py`](../../openbugs/cases/heavy_work_passes_memory.py) runs that load on three cores, where it shows only sometimes. Its first two runs peaked at 711 and 499 MB, and sorts alone at 449.
+**Test.** The expected failure [`heavy_work_passes_memory.py`](../../openbugs/cases/heavy_work_passes_memory.py) runs that load on three cores, where it shows only sometimes. Its first three runs peaked at 711, 499 and 532 MB, and sorts alone at 449.

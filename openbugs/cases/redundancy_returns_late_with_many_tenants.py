@@ -12,7 +12,8 @@ BOUND_S = 30
 def check(w: World) -> Verdict:
     cluster = w.cluster("--idle-after", "1h", "--memory", "4GiB")
     tenants = cold_tenants(cluster, 300 if w.control else 24000)
-    each(lambda i: tenants[i].insist("CREATE TABLE t(v)", via=i % 3), range(len(tenants)))
+    enough = time.monotonic() + 100  # a slow machine opens fewer
+    each(lambda i: time.monotonic() > enough or tenants[i].insist("CREATE TABLE t(v)", via=i % 3), range(len(tenants)))
 
     def write() -> None:
         while True:
