@@ -1,6 +1,6 @@
 # What the fixes cost
 
-[The last section](#the-fixes-since-030) times the fixes since 0.3.0. The others are about those before it.
+The last two sections time [the fixes since 0.3.0](#the-fixes-since-030) and [those since 0.4.0](#the-fixes-since-040). The others are about earlier ones.
 
 Many fixes since 0.2.0 (`98a7e9d`) touch the commit path, so it was timed against `5ce4806`. The posting shows no cost that these runs can tell from noise.
 Transactions that send a statement at a time do: concurrent ones make 0.77 times as many commits, and immediate ones 0.92 times. [Later fixes](#the-later-fixes) cost a few percent more, and [the last section](#all-fixes-against-020) has the sum. Nothing was tuned or profiled.
@@ -227,3 +227,22 @@ In the first two runs the host left too little for 1,400 commits a second, and b
 In the first, both fell to about half of the offered rate, and of what they had made flat out. Whether that was the host alone, or partly the overload, wasn't looked into.
 
 **On a busy host, compare builds side by side.** One build's CPU varied by half from run to run, while the ratio within a pair stayed within about 4% of its median.
+
+## The fixes since 0.4.0
+
+These runs show no cost that they can tell from noise. 0.4.0 (`37828cbc`) and `8debff00` took turns on an idle machine of 32 cores, 0.4.0 first. No request failed, and all books were correct.
+
+```sh
+paddock bench app --cores 8 --dir "$PWD/bdata" --warmup 3s --duration 6s mix mix@2000 posting
+```
+
+| Load | Figure | `37828cbc` | `8debff00` | Ratio of the medians |
+|---|---|---|---|---|
+| The mix, flat out | Commits a second | 2,974; 3,563; 3,458 | 3,464; 3,464; 3,872 | 1.00 |
+| | CPU for a request, µs | 201; 167; 181 | 169; 178; 161 | 0.94 |
+| The mix, at 2,000 commits a second | p99 of a read, ms | 6.85; 5.38; 4.99 | 4.86; 4.74; 4.48 | 0.88 |
+| Postings | Commits a second | 25,268; 29,181; 29,842 | 29,148; 30,562; 33,893 | 1.05 |
+| | CPU for each, µs | 262; 231; 234 | 229; 228; 208 | 0.97 |
+
+The machine got quicker as the runs went on, and the first one waited 7.6 s for its host, so the ratios are no gain. Nothing was tuned.
+These loads open no WebSocket, send no large body and restore nothing. The costs of those fixes are in their bugs' files, and weren't timed.
