@@ -26,7 +26,8 @@ type Edits struct{ overlay }
 // Edit lets fn run single statements on a file, which it only reads, and returns what they changed. A statement's own
 // failure is a *hrana.Error. After a write has failed, the edits are of no use.
 func (e *Engine) Edit(ctx context.Context, file *io.SectionReader, fn func(query func(sql string) ([][]any, error)) error) (Edits, error) {
-	watcher, draft := &check{engine: e, ctx: ctx, file: file}, new(editing)
+	watcher, draft := &check{engine: e, ctx: ctx, file: file, memory: e.running.Claim(uploads)}, new(editing)
+	defer watcher.memory.Release()
 	draft.over(watcher)
 	e.cpu.Start(&watcher.task, new(admit.Share), e.now())
 	defer watcher.task.End()

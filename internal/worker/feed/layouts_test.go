@@ -3,6 +3,7 @@ package feed_test
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 
 	"paddock/api"
@@ -58,5 +59,17 @@ func TestADefaultHasItsTenantsDigits(t *testing.T) {
 		if got := r.diff(describer, "DELETE FROM t"); got != "delete[1 "+third+"] []; " {
 			t.Errorf("with %d digits: %s", digits, got)
 		}
+	}
+}
+
+func TestAVeryWideTableHasAFeed(t *testing.T) {
+	t.Parallel()
+	r, columns := newRig(t, nil), make([]string, 1900)
+	for i := range columns {
+		columns[i] = fmt.Sprint("c", i)
+	}
+	r.exec("CREATE TABLE t(" + strings.Join(columns, ",") + ")")
+	if got := r.diff(rows.NewDescriber(r.feeds.Engine), "INSERT INTO t(c0) VALUES (7)"); !strings.HasPrefix(got, "insert[] [7 ") {
+		t.Errorf("got %.50s", got)
 	}
 }
