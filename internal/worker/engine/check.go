@@ -55,6 +55,8 @@ func (c *check) verify(pragma string) error {
 		err := c.execute(&hrana.Step{SQL: hrana.SQL{Text: fmt.Appendf(nil, "PRAGMA %s(%d)", pragma, most)}}, &found)
 		if found.damage != "" {
 			return fmt.Errorf("PRAGMA %s says: %s", pragma, found.damage)
+		} else if own, is := errors.AsType[*hrana.Error](err); is && own.Code == "SQLITE_ERROR" {
+			return c.verifyEachTable(pragma, err)
 		} else if err != nil || !found.brokenRule {
 			return err
 		}

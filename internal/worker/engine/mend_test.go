@@ -2,12 +2,14 @@ package engine_test
 
 import (
 	"errors"
+	"strconv"
 	"strings"
 	"testing"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -168,27 +170,77 @@ func TestAFloatLeavesASearchIndexAsItEnteredIt(t *testing.T) {
 	s.want("SELECT (SELECT count(*) FROM s('3')), integrity_check = 'ok' FROM pragma_integrity_check", "0,1")
 }
 
+func mendedInLittleRoom(t *testing.T, e *engine.Engine, file string) (*tenant, engine.Unmended) {
+	s := memory.New()
+	stored := pagestest.Open(t, pagestest.NewCache(t, s), s, "acme")
+	must(t, stored.Write(t.Context(), []byte(file), 0))
+	_, err := stored.Save(t.Context(), pages.CheckpointOptions{})
+	must(t, err)
+	small, err := pages.NewCache(pages.Config{Storage: s, Dir: t.TempDir(), MemoryBytes: 16 << 20, DiskBytes: 16 << 20})
+	must(t, err)
+	t.Cleanup(func() { must(t, small.Close()) })
+	must(t, stored.Reopen(t.Context(), small))
+	tn := newTenantOn(t, e, stored.DB, "")
+	unmended, err := tn.Reindex(t.Context(), func(*pages.Writer) (lease.TXID, error) {
+		_, err := stored.Record(t.Context())
+		return stored.TXID(), err
+	})
+	must(t, err)
+	return tn, unmended
+}
+
 func TestAnIndexTooLargeForOneCommitLocksNobodyOut(t *testing.T) {
 	t.Parallel()
 	e := newEngine(t)
 	file := writtenBy(t, e, 3_054_001, `CREATE TABLE t AS SELECT value AS n FROM generate_series(1, 30000); CREATE INDEX wide ON t(printf('%08d%.900c', n, 'x'))`)
 	for letter, dropped := range map[string]string{"'x'": "", "'y'": "wide"} {
-		s := memory.New()
-		stored := pagestest.Open(t, pagestest.NewCache(t, s), s, "acme")
-		must(t, stored.Write(t.Context(), []byte(strings.Replace(string(file), "'x'", letter, 1)), 0))
-		_, err := stored.Save(t.Context(), pages.CheckpointOptions{})
-		must(t, err)
-		small, err := pages.NewCache(pages.Config{Storage: s, Dir: t.TempDir(), MemoryBytes: 16 << 20, DiskBytes: 16 << 20})
-		must(t, err)
-		must(t, stored.Reopen(t.Context(), small))
-		tn := newTenantOn(t, e, stored.DB, "")
-		unmended, err := tn.Reindex(t.Context(), func(*pages.Writer) (lease.TXID, error) {
-			_, err := stored.Record(t.Context())
-			return stored.TXID(), err
-		})
-		must(t, err)
+		tn, unmended := mendedInLittleRoom(t, e, strings.Replace(string(file), "'x'", letter, 1))
 		equal(t, strings.Join(unmended.Dropped, " "), dropped)
 		tn.stream().want("SELECT n FROM t WHERE printf('%08d%.900c', n, "+letter+") = printf('%08d%.900c', 7, "+letter+")", "7")
-		must(t, small.Close())
+	}
+}
+
+func TestAVirtualColumnThatFailsIsNoDamageAndHidesNone(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	sound := string(writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE a(v); CREATE INDEX av ON a(v); INSERT INTO a VALUES ('first');
+		CREATE TABLE t(meta UNIQUE); INSERT INTO t VALUES (''), ('{"po": 7}'); ALTER TABLE t ADD po TEXT AS (meta ->> 'po');
+		CREATE TABLE z(v); CREATE INDEX zv ON z(v); INSERT INTO z VALUES ('final')`))
+	check := func(file string) error { return e.Check(t.Context(), strings.NewReader(file), int64(len(file))) }
+	must(t, check(sound))
+	file, err := adopted(t, e, []byte(sound), 0)
+	must(t, err)
+	must(t, check(string(file)))
+	tenantWith(t, e, file).mended(t).want("SELECT po = '7' FROM t WHERE meta > ''", "1")
+
+	longer := append([]byte(sound), make([]byte, 4096)...)
+	longer[31]++ // the count of pages
+	for name, damaged := range map[string]string{
+		"an earlier table":   strings.Replace(sound, "first", "other", 1),
+		"a later table":      strings.Replace(sound, "final", "other", 1),
+		"an unused page":     string(longer),
+		"a missing function": strings.Replace(sound, "meta ->> 'po'", "unknown(meta)", 1),
+	} {
+		if check(damaged) == nil {
+			t.Errorf("the check overlooked %s", name)
+		}
+	}
+}
+
+// This shows an open bug: journal/bugs/large-search-index-or-key-stays-wrong.md. Each count should be 1.
+func TestAWrongSearchIndexOrKeyIsStillMendedOnlyIfSmall(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	e := newEngine(t)
+	for _, c := range []struct{ create, was, is, name, find string }{
+		{"CREATE VIRTUAL TABLE t USING fts5(k, tokenize = 'ascii separators _')", "separators _", "separators y", "t", "t('9')"},
+		{"CREATE TABLE t(k TEXT COLLATE rtrim PRIMARY KEY) WITHOUT ROWID", "rtrim", "uint ", "sqlite_autoindex_t_1", "t WHERE k = printf('9y9%.900c', 'x')"},
+	} {
+		for rows, want := range map[int]struct{ left, count string }{300: {"", "1"}, 30000: {c.name, "0"}} {
+			file := writtenBy(t, e, 3_054_001, c.create+"; INSERT INTO t SELECT printf('%dy%d%.900c', value, value, 'x') FROM generate_series(1, "+strconv.Itoa(rows)+")")
+			tn, unmended := mendedInLittleRoom(t, e, strings.Replace(string(file), c.was, c.is, 1))
+			equal(t, strings.Join(unmended.Left, " "), want.left)
+			tn.stream().want("SELECT count(*) FROM "+c.find, want.count)
+		}
 	}
 }

@@ -35,7 +35,7 @@ func (c *check) suspects(indexes []sqlite.Definition) (found []sqlite.Definition
 }
 
 func (c *check) compareIndexes(indexes []sqlite.Definition) ([]sqlite.Definition, error) {
-	finding, err := c.firstFinding(indexes[0].Table)
+	finding, err := c.firstFinding(fullCheck, indexes[0].Table)
 	for i := 0; i < len(indexes) && err == nil; i++ {
 		name := indexes[i].Name
 		wrong := strings.HasSuffix(finding, " index "+name) || strings.HasPrefix(finding, "index "+name+" stores ") || finding == "row not in PRIMARY KEY order for "+name
@@ -50,12 +50,12 @@ func (c *check) compareIndexes(indexes []sqlite.Definition) ([]sqlite.Definition
 }
 
 // firstFinding returns the first damage that SQLite's check finds in a table or its indexes, or "".
-func (c *check) firstFinding(table string) (string, error) {
+func (c *check) firstFinding(pragma, table string) (string, error) {
 	if _, err := c.query("PRAGMA ignore_check_constraints = ON"); err != nil {
 		return "", err
 	}
 	var found countedFindings
-	err := c.execute(&hrana.Step{SQL: hrana.SQL{Text: fmt.Appendf(nil, "PRAGMA main.integrity_check(%s)", quoteName(table))}}, &found)
+	err := c.execute(&hrana.Step{SQL: hrana.SQL{Text: fmt.Appendf(nil, "PRAGMA main.%s(%s)", pragma, quoteName(table))}}, &found)
 	const most = 100 // after which the check of one table ends
 	if found.damage != "" {
 		return found.damage, nil
