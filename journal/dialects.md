@@ -22,6 +22,6 @@ Two fixes don't wait for the level, since 0.4.0 reads their results alike, and w
 
 ## What is left
 
-- An FTS5 table, or the key of a table `WITHOUT ROWID`, that is wrong and too large for one commit is only named in the log. A contentless FTS5 index can't be checked.
-- Virtual columns and views keep the functions of 0.4.0, such as its exact `pow`, also in tenants of 0.3.0.
+- An FTS5 table, or the key of a table `WITHOUT ROWID`, that is wrong and too large for one commit is [only named in the log](bugs/large-search-index-or-key-stays-wrong.md). A contentless FTS5 index [can't be checked](bugs/contentless-search-index-stays-wrong.md).
+- Virtual columns and views keep the functions of 0.4.0, such as its exact `pow` and [its `abs`](bugs/upgrade-changes-abs-of-negative-zero.md), also in tenants of 0.3.0.
 - A file keeps its old rounding only if its schema rounds. Otherwise queries round as Paddock does.
