@@ -18,11 +18,11 @@ import (
 	"paddock/internal/worker/pages/sqlitefile"
 )
 
-// startAt gives the process a level, so its tests can't be parallel.
-func startAt(t *testing.T, at level.Level) {
+// startAtSecond gives the process that level, so its tests can't be parallel.
+func startAtSecond(t *testing.T) {
 	own := level.Own
 	level.Own = level.NewTracker(own.Range)
-	level.Saw(at)
+	level.Saw(level.Second)
 	t.Cleanup(func() { level.Own = own })
 }
 
@@ -78,7 +78,7 @@ func TestADefaultReadsAsItsWriterReadItOnceTheLevelAllows(t *testing.T) {
 		"either's, for all that shows": {core.UnsettledStamp, false, "", "1.10"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			startAt(t, level.Second)
+			startAtSecond(t)
 			e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: t.TempDir(), Young: func() bool { return c.young }})
 			must(t, err)
 			t.Cleanup(e.Close)
@@ -101,7 +101,7 @@ func TestADefaultReadsAsItsWriterReadItOnceTheLevelAllows(t *testing.T) {
 }
 
 func TestSteadyContentSettlesWithItsNextCommit(t *testing.T) {
-	startAt(t, level.Second)
+	startAtSecond(t)
 	e := newEngine(t)
 	tn := newTenant(t, e, "CREATE TABLE other(a UNIQUE)")
 	level.Saw(level.Third)
@@ -111,7 +111,7 @@ func TestSteadyContentSettlesWithItsNextCommit(t *testing.T) {
 }
 
 func TestATransactionFromBeforeTheLevelSettlesNothing(t *testing.T) {
-	startAt(t, level.Second)
+	startAtSecond(t)
 	tn := newTenant(t, newEngine(t), addedTariff)
 	s := tn.stream()
 	s.script("BEGIN; CREATE INDEX i ON t(tariff)")
@@ -121,7 +121,7 @@ func TestATransactionFromBeforeTheLevelSettlesNothing(t *testing.T) {
 }
 
 func TestAnImportKeepsItsWritersDefaultsAndRounding(t *testing.T) {
-	startAt(t, level.Second)
+	startAtSecond(t)
 	e := newEngine(t)
 	const script = addedTariff + `ALTER TABLE t ADD f DEFAULT 1.0;
 		CREATE VIEW v AS SELECT concat_ws(' ', tariff, f, round(2.675, 2), printf('%.2f', -1.005), round(2.4999999999999996)) AS line FROM t`

@@ -37,7 +37,7 @@ func (l *linkage) Xsqlite3_value_dup(value int32) int32 { //revive:disable-line:
 }
 
 // readDefault computes a column's value in the rows from before it was added, which don't store one.
-func (m *machine) readDefault(db, expr, encoding, affinity, out int32) int32 {
+func (m *machine) readDefault(db, expr, encoding, affinity, out int32) int32 { //nolint:unparam // the generated calls need a result
 	m.spelling = m.habits&sqlitefile.PrintsDefaults == 0
 	code := m._sqlite3ValueFromExpr(db, expr, encoding, affinity, out)
 	m.spelling = false
