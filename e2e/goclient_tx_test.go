@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"paddock/client"
@@ -85,6 +86,20 @@ func TestOurClientsRunAllThatTheyAreGivenOrFail(t *testing.T) {
 	})
 	leaves("a script can exit with a failure", 0, func(_ *testing.T, cli devtest.Terminal) {
 		cli.With(".exit 1\n"+insert).Fails("reports a failure", "shell acme")
+	})
+	leaves("a command may have a comment", 1, func(_ *testing.T, cli devtest.Terminal) {
+		cli.With(".tables /* all; */\n.schema t -- look; first\n"+insert+"\n.quit -- done\n"+insert).Prints("CREATE TABLE t", "shell acme")
+	})
+	const d1 = "PRAGMA defer_foreign_keys=TRUE;\n"
+	leaves("a dump that exits with a failure isn't loaded", 0, func(_ *testing.T, cli devtest.Terminal) {
+		for _, rows := range []int{2, 600} {
+			cli.With(d1+strings.Repeat(insert+"\n", rows)+".exit 1\n").Fails("reports a failure", "shell acme")
+		}
+	})
+	leaves("a dump that quits is loaded", 602, func(_ *testing.T, cli devtest.Terminal) {
+		for _, rows := range []int{2, 600} {
+			cli.With(d1+strings.Repeat(insert+"\n", rows)+".quit\n").Prints("", "shell acme")
+		}
 	})
 	leaves("a fix in a CRLF file is like a clean one", 1, func(_ *testing.T, cli devtest.Terminal) {
 		cli.With("INSERT INTO t\r\nSELECT 1 WHERE length('a\r\nb') = 3;\r\n").Prints("", "query --all --write --key crlf")

@@ -8,6 +8,8 @@ An independent tester (a model) found it. A fix whose lines ended in CRLF delete
 
 **Cause.** The worker read the SQL by the rule for files, in which CRLF stands for LF.
 
-**Fix.** The worker keeps the statements of queries and fixes byte for byte, and `paddock query` applies the rule for files before it sends them. The digest is still taken by that rule, since tenants have stored it. So two fixes with one key that differ only in line ends count as the same fix.
+**Fix.** The worker refuses SQL whose quoted text that rule would change, and `paddock query` applies the rule before it sends a file.
 
-**Test.** `TestQuotedTextStaysByteForByte`, `TestACleanedFileSplitsAsTheFileReads` and `TestOurClientsRunAllThatTheyAreGivenOrFail`.
+**A wrong first fix** had the worker keep all SQL byte for byte. But the command of 0.4.0 sends a file as it is, so [its fixes deleted other rows](old-commands-crlf-fix-deletes-other-rows.md).
+
+**Test.** `TestACRLFThatMayBeALineEndIsRefusedInQuotes`, `TestQuotedTextStaysByteForByte`, `TestACleanedFileSplitsAsTheFileReads` and `TestOurClientsRunAllThatTheyAreGivenOrFail`.

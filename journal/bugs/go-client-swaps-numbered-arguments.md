@@ -10,4 +10,6 @@ An independent tester (a model) found it. Such a statement succeeded, with each 
 
 **Fix.** It knows `:2`, `@2` and `@p2` too, whether they count from 0 or from 1, so the statement is refused. Names such as `:line2` are left alone.
 
+A later tester (a model) saw the same with `:p2, :p1`, `$p2, $p1` and `@P2, @P1`. Those stay as they are: they are names, and SQLite documents that a name takes the next number where it first appears. `sql.Named` or `?2, ?1` says what is meant.
+
 **Test.** `TestMisnumbered`.

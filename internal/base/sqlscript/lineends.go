@@ -8,7 +8,6 @@ import (
 // lineEnds decides what CRLF means in quoted text. While every line outside quotes ends in it, it is
 // the file's line end, and stands for LF. Otherwise it is data.
 type lineEnds struct {
-	kept      bool // the script is no file, so CRLF is always data
 	crlf, lf  bool // seen outside quotes
 	quoted    bool // CRLF was seen inside quotes
 	converted bool
@@ -16,6 +15,9 @@ type lineEnds struct {
 
 var errMixedLineEnds = errors.New("it ends in LF, but the lines before it end in CRLF, which was stored as LF in quoted text: " +
 	"give the script one kind of line end")
+
+var errUnclearCRLF = errors.New("its lines end in CRLF, so a CRLF in its quoted text could be a line end or data: " +
+	"send it with LF line ends, and give a CRLF that is data in an argument, or as char(13, 10)")
 
 var errBareCR = errors.New("the script's lines end in CR alone, where SQLite ends no comment: save it with LF or CRLF")
 
@@ -36,7 +38,7 @@ func (e *lineEnds) note(line string, quoting bool) error {
 }
 
 func (e *lineEnds) apply(s Statement) Statement {
-	if !e.kept && e.crlf && !e.lf && strings.Contains(s.Text, "\r\n") {
+	if e.crlf && !e.lf && strings.Contains(s.Text, "\r\n") {
 		s.Text = strings.ReplaceAll(s.Text, "\r\n", "\n")
 		e.converted = e.quoted
 	}

@@ -33,11 +33,26 @@ var (
 
 // Read returns a script's statements, in bounded memory. An error ends the sequence. The script is UTF-8, or
 // UTF-16 with a byte order mark, and its lines may end in CRLF.
-func Read(script io.Reader) iter.Seq2[Statement, error] { return statements(script, lineEnds{}) }
+func Read(script io.Reader) iter.Seq2[Statement, error] {
+	return func(yield func(Statement, error) bool) {
+		r := reader{yield: yield}
+		if err := r.read(script); err != nil && !r.stopped {
+			yield(Statement{}, err)
+		}
+	}
+}
 
-// Split is [Read] for SQL that is no file, as a program sends it. Its statements stay byte for byte.
-func Split(sql string) iter.Seq2[Statement, error] {
-	return statements(strings.NewReader(sql), lineEnds{kept: true})
+// Split is [Read] for SQL that may or may not be a file's text. It fails if its quoted text depends on which.
+func Split(sql string) (statements []Statement, _ error) {
+	r := reader{yield: func(s Statement, _ error) bool {
+		statements = append(statements, s)
+		return true
+	}}
+	err := r.read(strings.NewReader(sql))
+	if r.ends.converted {
+		return nil, errUnclearCRLF
+	}
+	return statements, err
 }
 
 // Clean returns a file's text in the form that gives [Split] the values that [Read] finds in the file.
@@ -47,15 +62,6 @@ func Clean(file string) (string, error) {
 		return "", err
 	}
 	return r.ends.apply(Statement{Text: file}).Text, nil
-}
-
-func statements(script io.Reader, ends lineEnds) iter.Seq2[Statement, error] {
-	return func(yield func(Statement, error) bool) {
-		r := reader{ends: ends, yield: yield}
-		if err := r.read(script); err != nil && !r.stopped {
-			yield(Statement{}, err)
-		}
-	}
 }
 
 type reader struct {

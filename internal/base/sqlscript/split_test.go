@@ -134,10 +134,9 @@ func TestACleanedFileSplitsAsTheFileReads(t *testing.T) {
 	for file, want := range map[string]string{"SELECT\r\n'a\r\nb';\r\n": "SELECT\n'a\nb';", "SELECT\n'a\r\nb';\r\n": "SELECT\n'a\r\nb';"} {
 		sql, err := Clean(file)
 		var got []string
-		for s, err := range Split(sql) {
-			if err != nil {
-				t.Fatal(err)
-			}
+		statements, refused := Split(sql)
+		err = errors.Join(err, refused)
+		for _, s := range statements {
 			got = append(got, s.Text)
 		}
 		if err != nil || !slices.Equal(got, []string{want}) {

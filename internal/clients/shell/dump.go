@@ -75,6 +75,9 @@ func (s *Shell) beginDump(ctx context.Context, statements <-chan statement) (tak
 		if matches {
 			continue
 		}
+		if taken[0].Text == d1Opening && next.IsCommand() && reportsFailure(wordsOf(next)) {
+			break // it needs its transaction, to be rolled back
+		}
 		if slices.ContainsFunc(taken, func(s statement) bool { return sqltext.IsDumpRow([]byte(s.Text)) }) {
 			err = s.refuseIfMigrated(ctx, taken) // it is a dump to which somebody has added
 		}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 
 	"paddock/client"
@@ -139,17 +140,20 @@ func (s *Shell) runAll(ctx context.Context, statements []statement) error {
 
 // runSome runs one command, or the SQL up to the next one, and returns how many succeeded.
 func (s *Shell) runSome(ctx context.Context, statements []statement) (done int, err error) {
+	if statements[0].IsCommand() {
+		if err = s.command(ctx, wordsOf(statements[0])); err == nil && s.dump.loading() {
+			err = s.endDump(ctx)
+		}
+		if err != nil {
+			return 0, err
+		}
+		return 1, nil
+	}
 	if s.dump.endsAt(statements[0]) {
 		if s.dump.wrapped && statements[0].Unended {
 			return 0, sqlscript.ErrUnended
 		}
 		return 0, s.endDump(ctx)
-	}
-	if statements[0].IsCommand() {
-		if err := s.command(ctx, strings.Fields(strings.TrimSuffix(statements[0].Text, ";"))); err != nil {
-			return 0, err
-		}
-		return 1, nil
 	}
 	var batch []client.Statement
 	for _, next := range statements {
@@ -189,6 +193,19 @@ func isLight(text string) bool {
 	return true
 }
 
+var commandComment = regexp.MustCompile(`\s(--.*|/\*.*?\*/)`)
+
+// wordsOf returns a command's name and arguments.
+func wordsOf(command statement) []string {
+	text := strings.TrimSpace(commandComment.ReplaceAllString(command.Text, " "))
+	return strings.Fields(strings.TrimSuffix(text, ";"))
+}
+
+// reportsFailure says whether a command is an exit with another status than 0.
+func reportsFailure(words []string) bool {
+	return (words[0] == ".quit" || words[0] == ".exit") && len(words) > 1 && strings.Join(words[1:], " ") != "0"
+}
+
 func (s *Shell) command(ctx context.Context, words []string) error {
 	const theirs = ` name NOT LIKE 'sqlite\_%' ESCAPE '\' `
 	argument := strings.Join(words[1:], " ")
@@ -197,7 +214,7 @@ func (s *Shell) command(ctx context.Context, words []string) error {
 	}
 	switch words[0] {
 	case ".quit", ".exit":
-		if argument != "" && argument != "0" {
+		if reportsFailure(words) {
 			return fmt.Errorf("%s %.40s reports a failure", words[0], argument)
 		}
 		return errQuit

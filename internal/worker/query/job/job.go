@@ -9,9 +9,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"io"
-	"iter"
 	"regexp"
-	"strings"
 	"sync/atomic"
 
 	"paddock/api"
@@ -74,7 +72,7 @@ func refuse(format string, args ...any) error { return api.Errorf(api.BadRequest
 
 // OfQuery checks a query's SQL and arguments.
 func OfQuery(q api.Query) (*Job, error) {
-	statements, err := split(sqlscript.Split(q.SQL))
+	statements, err := split(q.SQL)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +92,7 @@ func OfFix(f api.Fix) (*Job, error) {
 	if !validKey.MatchString(f.Key) {
 		return nil, refuse("a fix needs a key of 1 to 128 letters, digits, '_', '.' and '-', starting with a letter or a digit")
 	}
-	statements, err := split(sqlscript.Split(f.SQL))
+	statements, err := split(f.SQL)
 	if err != nil {
 		return nil, err
 	}
@@ -106,18 +104,16 @@ func OfFix(f api.Fix) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	if asFile, err := split(sqlscript.Read(strings.NewReader(f.SQL))); err == nil {
-		statements = unwrap(asFile) // a fix stays the same fix when it is saved with other line ends
-	}
 	j.Key, j.Digest, j.DryRun = f.Key, digest(statements, f.Args), f.DryRun
 	return j, nil
 }
 
-func split(script iter.Seq2[sqlscript.Statement, error]) (statements []Statement, _ error) {
-	for s, err := range script {
-		if err != nil {
-			return nil, refuse("the SQL can't be read: %v", err)
-		}
+func split(sql string) (statements []Statement, _ error) {
+	script, err := sqlscript.Split(sql)
+	if err != nil {
+		return nil, refuse("the SQL can't be read: %v", err)
+	}
+	for _, s := range script {
 		if s.IsCommand() {
 			return nil, refuse("%.60q is a shell's command, and not SQL", s.Text)
 		}

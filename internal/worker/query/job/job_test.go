@@ -67,7 +67,7 @@ func TestTheDigestOfAFixNeverChanges(t *testing.T) {
 
 func TestQuotedTextStaysByteForByte(t *testing.T) {
 	t.Parallel()
-	const where = " FROM notes\r\nWHERE body = 'a\r\nb'"
+	const where = " FROM notes\nWHERE body = 'a\r\nb'"
 	if j, err := OfQuery(queryOf("SELECT 1"+where, 0)); err != nil || j.Statements[0].SQL != "SELECT 1"+where {
 		t.Errorf("a query became %+v, %v", j, err)
 	}
@@ -75,7 +75,25 @@ func TestQuotedTextStaysByteForByte(t *testing.T) {
 	if err != nil || j.Statements[0].SQL != "DELETE"+where {
 		t.Fatalf("a fix became %+v, %v", j, err)
 	}
-	if stored := digest([]Statement{{SQL: "DELETE" + strings.ReplaceAll(where, "\r", "")}}, api.Values{}); j.Digest != stored {
+	if stored := digest([]Statement{{SQL: "DELETE" + where}}, api.Values{}); j.Digest != stored {
 		t.Errorf("its digest is %s, and tenants have stored %s", j.Digest, stored)
+	}
+}
+
+func TestACRLFThatMayBeALineEndIsRefusedInQuotes(t *testing.T) {
+	t.Parallel()
+	for where, refused := range map[string]bool{
+		" FROM notes\r\nWHERE body = 'a\r\nb'":    true,
+		" FROM notes WHERE body = 'a\r\nb';\r\n":  true,
+		" FROM notes\r\nWHERE body = 'a\nb';\r\n": false,
+		" FROM notes /* it's\r\n*/;\r\n":          false,
+	} {
+		_, ofQuery := OfQuery(queryOf("SELECT 1"+where, 0))
+		_, ofFix := OfFix(api.Fix{Key: "k", Query: queryOf("DELETE"+where, 0)})
+		for _, err := range []error{ofQuery, ofFix} {
+			if refused != (err != nil) || refused && !strings.Contains(err.Error(), "char(13, 10)") {
+				t.Errorf("%q: %v", where, err)
+			}
+		}
 	}
 }
