@@ -40,19 +40,8 @@ type replicas []*embedded
 
 const withChanges = `{"changes": true}`
 
-func (s querySite) pullToken(tenant string) string {
-	return s.token(tenant, `{"changes": true, "read_only": true}`)
-}
-
-// replicas returns some of acme that aren't open yet. The token is libSQL's.
-func (s querySite) replicas(url, token string) replicas {
-	both := s.replicasWith(url, token)
-	both[1].Token = s.pullToken("acme")
-	return both
-}
-
-// replicasWith gives both the same token.
-func (s querySite) replicasWith(url, token string) (both replicas) {
+// replicas returns some that aren't open yet.
+func (s querySite) replicas(url, token string) (both replicas) {
 	needNode(s.t, jsClients)
 	if out, err := buildJSClients(); err != nil {
 		s.t.Fatalf("%v\n%s", err, out)
@@ -143,11 +132,16 @@ func TestReplicasGoThroughATenantsWholeLife(t *testing.T) {
 		s.script("acme", "CREATE TABLE t(amount CHECK (amount >= 0), pad); INSERT INTO t VALUES (1, '')")
 		first := s.show("acme").TXID
 		both.do("sync").total(1)
-		libsql := both[:1]
-		libsql.do("exec UPDATE t SET amount = 10").total(10)
-		libsql.do("transaction UPDATE t SET amount = 2; UPDATE t SET amount = amount + 1").total(3)
-		libsql.fail("transaction UPDATE t SET amount = 4; UPDATE t SET amount = -1", "CHECK")
-		both.do("sync").total(3)
+		for i := range both {
+			own := both[i : i+1]
+			own.do("exec UPDATE t SET amount = 10").total(10)
+			own.fail("exec UPDATE t SET amount = -1", "CHECK").do("sync").total(10)
+			own.do("exec UPDATE t SET amount = 9")
+		}
+		both[:1].do("transaction UPDATE t SET amount = 2; UPDATE t SET amount = amount + 1").total(3)
+		for i, why := range []string{"CHECK", "half of it"} {
+			both[i:i+1].fail("transaction UPDATE t SET amount = 4; UPDATE t SET amount = -1", why).do("sync").total(3)
+		}
 
 		s.addPadding(2000)
 		s.admin("POST /v1/tenants/acme/move", fmt.Sprintf(`{"to": %q}`, s.show("acme").Standbys[0])).is(http.StatusOK)
@@ -172,7 +166,7 @@ func TestReplicasGoThroughATenantsWholeLife(t *testing.T) {
 		s.addOpen("acme", 7)
 		both.fail("sync", "UNAUTHORIZED").do("close")
 		token := s.token("acme", withChanges)
-		both[0].Token, both[1].Token = token, s.pullToken("acme")
+		both[0].Token, both[1].Token = token, token
 		both.do("open").fail("sync", "START_AFRESH").total(5)
 		s.replicas(url, token).do("open", "sync").total(7)
 	})
@@ -207,7 +201,7 @@ func TestReplicasOfAnImportGetNoDeletedRows(t *testing.T) {
 		}
 		s.importFile(name, file).is(http.StatusCreated)
 	}
-	s.replicasWith(s.url(), s.pullToken("wide")).fail("open", "PRAGMA page_size = 4096")
+	s.replicas(s.url(), s.token("wide", withChanges)).fail("open", "PRAGMA page_size = 4096")
 	both := s.replicas(s.url(), s.token("acme", withChanges)).do("open").total(1)
 	s.script("acme", "BEGIN;"+secrets+"COMMIT")
 	for _, e := range both.do("sync").total(2) {
@@ -227,9 +221,9 @@ func TestReplicasNeedTheirGrantsAndMayNotPush(t *testing.T) {
 	s := startQuerySite(t, devcluster.Config{})
 	granted, url := s.addPadded(300), s.url()+"/db/acme"
 	s.addOpen("other", 1)
-	s.replicasWith(url, s.pullToken("other")).fail("open", "another tenant")
+	s.replicas(url, s.token("other", withChanges)).fail("open", "another tenant")
 
-	plain := s.replicasWith(url, s.token("acme", `{"read_only": true}`))
+	plain := s.replicas(url, s.token("acme", `{"read_only": true}`))
 	plain[1].More = map[string]any{"pullBytesThreshold": 50000}
 	plain.fail("open", "paddock tenant token acme --changes")
 	plain[1].More, plain[1].Path = nil, plain[1].Path+"-again"
@@ -276,8 +270,7 @@ func TestAWriteThatTursoKeepsToItselfNeverReachesTheTenantAndFailsUnderTheManual
 	token := s.addPadded(1)
 	const local = "exec SELECT 1; UPDATE t SET amount = 50"
 	bare, guarded := s.replicas(s.url(), token)[1:], s.replicas(s.url(), token)[1:]
-	bare.do("open", local, "sync").fail("push", "Paddock takes no")
-	s.addPadding(1)
+	bare.do("open", local, "sync").fail("push", "Paddock takes no").do("exec INSERT INTO t VALUES (1, '')")
 	guarded[0].More = map[string]any{"remoteWritesExperimental": false}
 	guarded.do("open", "exec PRAGMA query_only = 1").total(2)
 	s.script("acme", "ALTER TABLE t ADD note; INSERT INTO t(amount) VALUES (1)")
@@ -287,13 +280,14 @@ func TestAWriteThatTursoKeepsToItselfNeverReachesTheTenantAndFailsUnderTheManual
 func TestTursoCannotCommitHalfATransaction(t *testing.T) {
 	t.Parallel()
 	s := startQuerySite(t, devcluster.Config{})
-	token, url := s.addPadded(1), s.url()+"/db/acme"
-	for _, writing := range []string{token, s.token("acme", ""), s.AdminToken} {
-		s.replicasWith(url, writing)[1:].fail("open", "paddock tenant token acme --read-only")
+	token := s.addPadded(1)
+	for i, url := range []string{s.url() + "/db/acme", s.startProxy().URL} {
+		turso := s.replicas(url, token)[1:].do("open", "close", "open") // with its file there, it doesn't pull
+		turso.fail("transaction INSERT INTO t VALUES (-7, ''); INSERT INTO t VALUES (7, '')", "half of it")
+		turso.fail("exec SAVEPOINT a", "half of it").fail("query BEGIN", "half of it")
+		turso.do("exec INSERT INTO t VALUES (1, '')").total(2 + i)
+		s.replicas(url, token).do("open", "sync").total(2 + i)
 	}
-	turso := s.replicas(url, token)[1:].do("open")
-	turso.fail("transaction INSERT INTO t VALUES (-7, ''); INSERT INTO t VALUES (7, '')", "read-only")
-	s.replicas(url, token).do("open", "sync").total(1)
 }
 
 func TestAPullWaitsForACommitOrARevocation(t *testing.T) {
@@ -362,7 +356,7 @@ func TestADownloadThatFailsDoesNotEndCleanly(t *testing.T) {
 	s.addPadded(50000) // more than the sockets hold
 	for _, url := range []string{s.url(), s.startProxy().URL} {
 		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/pull-updates", nil)
-		request.Header.Set("Authorization", "Bearer "+s.pullToken("acme"))
+		request.Header.Set("Authorization", "Bearer "+s.token("acme", ""))
 		answer, err := s.client.Do(request)
 		s.must(err)
 		s.admin("DELETE /v1/tenants/acme/tokens", "").is(http.StatusNoContent)
@@ -378,17 +372,17 @@ func TestReplicasReadTheirWritesWhileWorkersDie(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
 	s := startQuerySite(t, devcluster.Config{})
-	both, total := s.replicas(s.startProxy().URL, s.addPadded(1)).do("open"), 1
-	both[:1].do("exec UPDATE t SET pad = ''")
+	both, total := s.replicas(s.startProxy().URL, s.addPadded(1)).do("open", "exec UPDATE t SET pad = ''"), 1
 	for _, worker := range s.Role("worker") {
 		s.admin("POST /v1/tenants/acme/move", fmt.Sprintf(`{"to": %q}`, worker.Name)).is(http.StatusOK)
 		s.addPadding(5)
 		worker.Kill()
 		total += 5
 		both.do("close", "open", "sync").total(total)
-		total++
-		both[:1].do("exec INSERT INTO t VALUES (1, '')").total(total)
-		both[1:].do("sync").total(total)
+		for i := range both {
+			total++
+			both[i : i+1].do("exec INSERT INTO t VALUES (1, '')").total(total)
+		}
 		s.start(worker)
 		s.awaitStatus(true, "")
 	}

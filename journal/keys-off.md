@@ -8,12 +8,12 @@
 
 | The `OFF` | What happens | What ends the note, beside the admin token's `ON` |
 |---|---|---|
-| Outlives its request, from a client that asks how its stream stands | A note | An `ON` on that stream |
+| Outlives its request, from a client that asks how its stream stands | A note, which allows no `DROP TABLE` | An `ON` on that stream, a dump's `COMMIT`, or a request that ends a transaction and closes |
 | Comes alone from any other client, with a named token or the admin token | A note | An `ON` on that stream, or a lone one with that token |
-| The same, with a tenant's token | It is refused | |
+| The same, with a tenant's token | It is refused, and noted in case that is ignored | A lone `ON` with any of the tenant's tokens |
 | Comes inside a transaction | Cascades fail in the rest of it | |
 
-The guess remains, but it now chooses only between a note and a refusal. A tenant's token leaves its note in the operator's name, so no format changed, and 0.4.0 lets no application end it either.
+The guess remains, but it now chooses only between a note and a refusal. A tenant's token leaves a kept stream's note in the operator's name, so no format changed, and 0.4.0 lets no application end it either.
 Nothing waits for a level, since these rules only refuse.
 
 | Also considered | Why not |
@@ -30,5 +30,6 @@ Tools need a named token. While one connection has keys off, other clients' casc
 
 Prisma 6.19's `db push`, Kysely 0.28's migrator, drizzle-kit 0.31's `push` and `migrate`, goose 3.30 and Atlas 0.38 (with a pool and with one connection), `pragma()` of `libsql`, and `migrate()` on an embedded replica each rebuilt a parent table with a named token.
 All kept the children, and left no note. With a tenant's token drizzle-kit did too, and Prisma, Kysely, goose, Atlas and `libsql` were refused before they had changed the table.
+That trial came before [the rules were mended](bugs/finished-script-leaves-cascades-refused.md). Since then a `DROP TABLE` after `pragma()` of `libsql` is refused, as in 0.4.0.
 
 Two ways remain: [a shared named token](bugs/shared-named-token-ends-note.md), and [an `OFF` with other SQL behind it on a stream that ends](bugs/pragma-ends-with-its-request.md).

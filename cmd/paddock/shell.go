@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -40,7 +42,11 @@ The token may be the admin's or the tenant's.`,
 }
 
 func runShell(cmd *cobra.Command, db *client.DB, mode string, args []string) error {
-	ctx, session := cmd.Context(), db.Session()
+	// The session must be closed even if the terminal or the output's reader goes, or its tenant may go on refusing cascades.
+	ctx, stop := untilHangUp(cmd.Context())
+	defer stop()
+	signal.Ignore(syscall.SIGPIPE)
+	session := db.Session()
 	defer func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 		defer cancel()

@@ -10,3 +10,5 @@ An independent tester (a model) found it. The proxy restarted between a script's
 
 **The fix** The note stands until that stream turns keys on. [The rules](../keys-off.md) give the cost.
 `TestNoKeyActsForAClientThatHasLostTheStreamWithItsKeysOff` shows it.
+
+**The first fix went too far.** It [left notes behind finished programs](finished-script-leaves-cascades-refused.md), and a kept stream's note let other clients drop a parent table. That `DROP TABLE` is refused again.

@@ -11,4 +11,4 @@ Severity: loss
 **Tried** A first page that makes the file read-only, as libSQL gets. With the write version 3, the client calls the file corrupt. Marked for auto-vacuum, the file is read-only to it, but then it fails to open, since it writes tables of its own.
 To refuse every pull would end the replicas that only read. `PRAGMA query_only = 1` on the replica makes such writes fail.
 
-Its `SAVEPOINT`, which begins no transaction, can no longer harm the tenant, since [its token can't write](turso-replica-commits-half.md).
+Its `SAVEPOINT`, which begins no transaction, can no longer harm the tenant, since [it is refused](turso-replica-commits-half.md).

@@ -51,10 +51,15 @@ async function turso({ path, url, authToken, more }: Options): Promise<Replica> 
     push: () => db.push(),
     exec: (sql) => db.exec(sql),
     transaction: async (script) => {
-      const [first = "", ...rest] = script.split(";");
-      await db.exec("BEGIN");
-      await db.exec(first);
-      await db.batch(rest); // which it keeps in its own file
+      await db.exec("BEGIN IMMEDIATE");
+      try {
+        const [first = "", ...rest] = script.split(";");
+        await db.exec(first);
+        await db.batch(rest); // which it keeps in its own file
+      } catch (error) {
+        await db.exec("ROLLBACK");
+        throw error;
+      }
       await db.exec("COMMIT");
     },
     query: async (sql) => ((await db.prepare(sql)) as { all: () => Promise<object[]> }).all(),

@@ -36,3 +36,10 @@ func (b *Body) AsksAutocommit() bool {
 	condition := last.Steps[len(last.Steps)-1].Condition
 	return len(condition) == 1 && condition[0].kind == condAutocommit
 }
+
+// LikeTursoReplica says whether a body, decoded from text, opens a stream in the very bytes that @tursodatabase/sync uses for a remote write.
+func (b *Body) LikeTursoReplica(text []byte) bool {
+	return len(b.Requests) == 1 && len(b.Requests[0].Steps) <= 1 &&
+		(bytes.HasPrefix(text, []byte(`{"baton":null,"requests":[{"type":"sequence","sql":`)) ||
+			bytes.HasPrefix(text, []byte(`{"baton":null,"batch":`)) && bytes.HasSuffix(text, []byte(`,"args":[],"named_args":[],"want_rows":true}}]}}`)))
+}

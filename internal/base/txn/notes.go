@@ -36,6 +36,9 @@ type Sender uint32
 // SenderOf makes a Sender of a hash or a random number.
 func SenderOf(n uint64) Sender { return Sender(n>>32 | 1) }
 
+// Kept returns the Sender for a stream whose client means to go on with it. Only those are even.
+func (s Sender) Kept() Sender { return s&^1 | 2 }
+
 // A Party is the clients that can't be told apart by their tokens. Applications turn foreign keys on when they connect,
 // in the words with which a tool ends its work, so a party ends only its own notes. It has 24 bits, and is stored.
 type Party uint32
@@ -43,7 +46,7 @@ type Party uint32
 // The parties other than named tokens.
 const (
 	Operator     Party = iota // may end any note, since a note can outlast its token
-	TenantTokens              // which applications share, so their notes are left as the operator's
+	TenantTokens              // which applications share, so their streams' notes are left as the operator's
 	firstNamed
 )
 
@@ -57,7 +60,7 @@ func NamedParty(id int) Party { return firstNamed + Party(id)%(1<<24-firstNamed)
 type Notes string
 
 // A sender that comes after maxNotes others counts as closed, and after twice as many as the operator.
-const maxNotes = 16
+const maxNotes = 256
 
 type note uint64
 
@@ -77,6 +80,26 @@ func (n Notes) Has(s Switch) bool {
 		}
 	}
 	return false
+}
+
+// HasLone says whether a switch stands for a client that sends each statement on a new stream.
+func (n Notes) HasLone(s Switch) bool {
+	for i := range len(n) / 8 {
+		if by := Sender(n.at(i) >> 8); Switch(n.at(i)) == s && by != by.Kept() {
+			return true
+		}
+	}
+	return false
+}
+
+// Of returns the switches that stand for a sender, as bits.
+func (n Notes) Of(by Sender) (switches Switch) {
+	for i := range len(n) / 8 {
+		if Sender(n.at(i)>>8) == by {
+			switches |= Switch(n.at(i))
+		}
+	}
+	return switches
 }
 
 // Pragmas returns the switches that stand, as their senders set them.
@@ -114,7 +137,7 @@ func (n Notes) With(a Amendment) Notes {
 		}
 	}
 	owner := a.Party
-	if owner == TenantTokens {
+	if owner == TenantTokens && a.By != 0 {
 		owner = Operator
 	}
 	for _, s := range []Switch{KeysOff, LegacyAlter} {

@@ -116,13 +116,13 @@ func TestALimitLosesATransactionThatWritesOrIsAboutTo(t *testing.T) {
 func TestNotesOfManyPartiesAreBoundedAndNoneIsLost(t *testing.T) {
 	t.Parallel()
 	var notes txn.Notes
-	for id := range 100 {
+	for id := range 1000 {
 		add := txn.Amendment{Add: txn.KeysOff, By: 1, Party: txn.NamedParty(id)}
-		if notes = notes.With(add); notes.With(add) != notes || len(notes) > 300 {
+		if notes = notes.With(add); notes.With(add) != notes || len(notes) > 8*513 {
 			t.Fatalf("%d notes are %q", id, notes)
 		}
 	}
-	for id := range 99 {
+	for id := range 999 {
 		notes = notes.With(txn.Amendment{End: txn.KeysOff, Party: txn.NamedParty(id)})
 	}
 	if !notes.Has(txn.KeysOff) {
@@ -133,13 +133,13 @@ func TestNotesOfManyPartiesAreBoundedAndNoneIsLost(t *testing.T) {
 func TestNotesAreBoundedAndOutlastAllThatDoNotEndThem(t *testing.T) {
 	t.Parallel()
 	notes := txn.Notes("").With(txn.Amendment{Add: txn.LegacyAlter, By: 1})
-	for by := range txn.Sender(100) {
+	for by := range txn.Sender(1000) {
 		add := txn.Amendment{Add: txn.KeysOff, By: by + 2}
-		if notes = notes.With(add); notes.With(add) != notes || len(notes) > 200 {
+		if notes = notes.With(add); notes.With(add) != notes || len(notes) > 8*257 {
 			t.Fatalf("%d notes are %q", by, notes)
 		}
 	}
-	for by := range txn.Sender(100) {
+	for by := range txn.Sender(1000) {
 		notes = notes.With(txn.Amendment{Withdraw: by + 2})
 	}
 	if !notes.Has(txn.KeysOff) {

@@ -22,7 +22,7 @@ func TestACancelledRequestCommitsNothingAndIsRefusedForGood(t *testing.T) {
 	for _, writerLeaves := range []bool{false, true} {
 		e := newEngine(t)
 		tn := newTenant(t, e, counter)
-		req := tn.request("k", tn.stream().body(execute(increment), execute(long)))
+		req := tn.request("k", tn.stream().body(execute(keysOff), execute(increment), execute(long), getAutocommit))
 		req.Log = watchedLog{req.Log, func() {
 			// By now SQLite has committed the write, as it has one that is cancelled after its last check.
 			if running := tn.Activity(api.Cancel{}).Running; len(running) > 0 && strings.HasPrefix(running[0].SQL, "WITH") {
@@ -31,9 +31,18 @@ func TestACancelledRequestCommitsNothingAndIsRefusedForGood(t *testing.T) {
 				}
 			}
 		}}
-		_, _, err := tn.Serve(t.Context(), req, nil)
-		is(t, err, engine.ErrCancelled)
+		answer, _, err := tn.Serve(t.Context(), req, nil)
 		tn.moveTo(e)
+		if writerLeaves && err != nil {
+			is(t, err, engine.ErrCancelled)
+		} else {
+			must(t, err)
+			equal(t, strings.Count(string(answer), "an operator cancelled"), 3)
+			again, _, err := tn.Serve(t.Context(), tn.request("k", req.Body), nil)
+			must(t, err)
+			equal(t, string(again), string(answer))
+		}
+		equal(t, tn.notes, "")
 		tn.stream().want(count, "0")
 	}
 }

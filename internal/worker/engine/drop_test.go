@@ -39,6 +39,7 @@ func TestADropThatWouldChangeOtherTablesIsRefused(t *testing.T) {
 		"no PRAGMA":               func(*tenant) {},
 		"on again":                func(tn *tenant) { tn.apart(keysOff + keysOn) },
 		"a stream that used it":   func(tn *tenant) { tn.stream().send(execute(keysOff), execute("SELECT 1"), object{"type": "close"}) },
+		"a stream that is kept":   func(tn *tenant) { tn.stream().send(execute(keysOff), getAutocommit) },
 		"too late to take effect": func(tn *tenant) { tn.stream().send(execute("BEGIN"), execute(keysOff), object{"type": "close"}) },
 		"a read-only token":       func(tn *tenant) { (&stream{tn: tn, readOnly: true}).send(execute(keysOff), object{"type": "close"}) },
 	} {

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/enginetest"
 )
@@ -79,16 +80,20 @@ func (tw *twin) compare(t *rapid.T, statements []string) {
 // Where plain SQLite ignores or forgets foreign_keys=OFF, Paddock refuses cascades. So these two take back each such OFF.
 
 func (s *stream) closeLikePlain() {
+	if s.tn.notes != "" {
+		s.send(execute("ROLLBACK"), sequence(keysOn+legacyOff), getAutocommit)
+	}
 	s.send(closeStream)
-	s.tn.once(keysOn + legacyOff)
+	equal(s.tn.t, s.tn.notes, "")
 }
 
 func (s *stream) sendLikePlain(executes []object) (results []result) {
+	s.party = txn.TenantTokens // whose ON ends no note but its own stream's
 	inTransaction := object{"type": "not", "cond": object{"type": "is_autocommit"}}
 	var requests []object
 	for _, request := range executes {
 		requests = append(requests, request)
-		if strings.Contains(fmt.Sprint(request), "foreign_keys =") {
+		if strings.Contains(fmt.Sprint(request), "foreign_keys =") && !strings.Contains(fmt.Sprint(request), "foreign_keys = on") {
 			requests = append(requests, object{"type": "batch", "batch": object{"steps": []object{{"stmt": stmt(keysOn), "condition": inTransaction}}}})
 		}
 	}

@@ -136,6 +136,8 @@ func (r *run) unusable(sql hrana.SQL) error {
 	switch {
 	case r.state.Lost():
 		return r.lossError()
+	case r.req.Cancelled():
+		return errCancelled
 	case r.gone:
 		r.closed = true // not before its client has had an error, as some take a missing baton for a new stream
 		return r.cause.streamGone()

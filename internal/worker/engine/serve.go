@@ -134,11 +134,18 @@ func (r *run) perform(dst []byte) (reply, error) {
 	if !inherited { // others have had the turn since its last request
 		r.doubtDump()
 	}
+	before := outset{r.session, r.setup, r.state.Inside()}
 	err := r.metered(r.requests)
+	if err == nil && r.req.Cancelled() && r.turn == writing && r.db.pages.Writer().Drafted() {
+		err = r.undoCancelled(dst, before)
+	}
 	if err == nil {
+		if before.inside && r.closed && r.plan.Runs() { // its client kept the stream only for that transaction
+			r.endNotes()
+		}
 		err = r.conclude()
 	}
-	if r.req.Cancelled() && (err != nil || r.turn == writing && r.db.pages.Writer().Drafted()) {
+	if err != nil && r.req.Cancelled() {
 		err = ErrCancelled
 	}
 	if err != nil {

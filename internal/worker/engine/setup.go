@@ -22,6 +22,8 @@ var (
 		"so nothing from its BEGIN on was run. Use your client's transaction() or batch(). If it is a script: is its COMMIT missing?")
 	errLoneTemp = sqlite.NewError("SQLITE_MISUSE", "this request makes a temporary table, view or trigger and then closes its stream, which would drop it. "+
 		"Send the statements that use it in the same request or transaction")
+	errTursoTransaction = sqlite.NewError("SQLITE_MISUSE", "a replica of @tursodatabase/sync can't begin a transaction on its tenant, since it may send only "+
+		"half of it. Use an ordinary client. If this is another client, update it, or end this request with get_autocommit")
 	errLegacyExpected = sqlite.NewError("SQLITE_MISUSE", "PRAGMA legacy_alter_table=ON was sent by itself, so this stream lacks it, and a rebuild "+
 		"that counts on it would damage the schema. Send the whole rebuild on one connection, or first send PRAGMA legacy_alter_table=OFF")
 )
@@ -38,7 +40,8 @@ func errLonePragma(name string) *hrana.Error {
 func errSharedToken(name string) *hrana.Error {
 	return sqlite.NewError("SQLITE_MISUSE", fmt.Sprintf("PRAGMA %s lasts only as long as its stream, and with a tenant's token Paddock can't tell which later "+
 		"requests count on it. Send it in one script with the statements that need it, before any BEGIN. "+
-		"Or give this tool a token of its own: paddock token create NAME --scope sql", name))
+		"Or give this tool a token of its own: paddock token create NAME --scope sql. In case the tool carries on, "+
+		"the tenant refuses what would do harm without this PRAGMA, until any of its tokens sets it back in a call of its own", name))
 }
 
 // setup is what a run knows of the switches that a client may count on beyond its stream.
@@ -47,6 +50,7 @@ type setup struct {
 	notes     txn.Notes    // that bind it
 	sender    txn.Sender   // that its stream's notes have
 	amendment txn.Amendment
+	refused   txn.Switch // or several, which its client may count on all the same
 }
 
 // refuseSetup says why the running statement may not run, if its request would undo it, or a note speaks against it.
@@ -54,6 +58,8 @@ func (r *run) refuseSetup(kind sqltext.Kind, sql []byte) error {
 	switch {
 	case r.plan.Unended(r.at):
 		return r.undone(errUnended)
+	case txn.Opens(kind) && r.at != 0 && !r.plan.Autocommit() && r.body.LikeTursoReplica(r.req.Body):
+		return errTursoTransaction
 	case kind != sqltext.Define:
 		return nil
 	case r.plan.Final() && r.plan.Last(r.at) && sqltext.CreatesTemp(sql):
@@ -106,8 +112,9 @@ func (r *run) judgePragma(sql []byte, before sqlite.Session) error {
 		if lone && !r.plan.Writes && (r.req.Party == txn.Operator || !r.followsStream()) {
 			r.amendment.End |= s
 		}
+	case changed && r.servesTransaction(s):
 	case r.sender != 0, r.amendment.Add != 0, changed && (lone || r.followsStream()):
-		r.noteSwitches()
+		r.noteSwitch(s, changed && (s == txn.KeysOff || !r.plan.Final()))
 	}
 	return nil
 }
@@ -118,29 +125,47 @@ func (r *run) refuseLone(name string) error {
 	switch {
 	case s != txn.KeysOff && r.plan.Final():
 		return r.undone(errLonePragma(name))
-	case s == 0, r.req.ReadOnly, r.req.Party != txn.TenantTokens, r.followsStream():
+	case s == 0, r.req.ReadOnly, r.req.Party != txn.TenantTokens, r.followsStream(), r.servesTransaction(s):
 		return nil
 	case r.plan.Final():
 		r.closed = r.closed || !r.plan.Closes() // as in [run.undone]
 	}
 	// Its client would put it back on another stream, in the very words with which any application connects.
+	r.refused |= s
+	r.notes = r.notes.With(txn.Amendment{Add: s})
 	return errSharedToken(name)
 }
 
-// noteSwitches has the stream's notes replaced with ones for the switches that it has now.
-func (r *run) noteSwitches() {
+// servesTransaction says whether a switch is set for a transaction, which can't lose its stream unnoticed.
+func (r *run) servesTransaction(s txn.Switch) bool {
+	return s == txn.LegacyAlter && (r.open() || !r.plan.Autocommit())
+}
+
+// endNotes has the stream's notes withdrawn, as the work that they were for is over.
+func (r *run) endNotes() {
+	if r.sender != 0 {
+		r.noteSwitch(txn.KeysOff|txn.LegacyAlter, false)
+	}
+}
+
+// noteSwitch has the stream's note of a switch added or withdrawn.
+func (r *run) noteSwitch(s txn.Switch, stands bool) {
+	a := &r.amendment
+	if a.Withdraw == 0 && r.sender != 0 {
+		a.Add = r.req.Notes.Of(r.sender)
+	}
 	if r.sender == 0 {
 		r.sender = txn.SenderOf(rand.Uint64())
 		if len(r.req.Key) > 0 {
 			r.sender = txn.SenderOf(xxh3.Hash(r.req.Key)) // the same in every attempt
 		}
-	}
-	a := &r.amendment
-	a.Withdraw, a.By, a.Add = cmp.Or(a.Withdraw, r.sender), r.sender, 0
-	for _, s := range []txn.Switch{txn.KeysOff, txn.LegacyAlter} {
-		if r.session.Changed(s.Pragma()) && (s == txn.KeysOff || !r.plan.Final()) {
-			a.Add |= s
+		if r.followsStream() {
+			r.sender = r.sender.Kept()
 		}
+	}
+	a.Withdraw, a.By, a.Add = cmp.Or(a.Withdraw, r.sender), r.sender, a.Add&^s
+	if stands {
+		a.Add |= s
 	}
 	if a.Add == 0 || r.plan.Closes() {
 		a.By, r.sender = 0, 0
@@ -153,7 +178,10 @@ func (r *run) amendNotes() error {
 	if r.turn == writing {
 		a.Withdraw = 0 // see [run.withdrawNotes]
 	}
-	return r.amend(a)
+	if err := r.amend(a); err != nil {
+		return err
+	}
+	return r.amend(txn.Amendment{Add: r.refused})
 }
 
 // withdrawNotes follows a request's writes. Had those been refused, its client might have sent them again on a new stream.

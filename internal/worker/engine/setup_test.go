@@ -239,7 +239,7 @@ func TestARefusedWriteDoesNotEndItsStreamsNote(t *testing.T) {
 	equal(t, tn.once(reload), "SQLITE_CONSTRAINT")
 }
 
-func TestATenantsTokenCannotLeaveANoteThatAnyApplicationWouldEnd(t *testing.T) {
+func TestALoneSwitchIsRefusedToATenantsToken(t *testing.T) {
 	t.Parallel()
 	tn := newTenant(t, newEngine(t), cascading)
 	send := func(requests ...object) result {
@@ -255,6 +255,8 @@ func TestATenantsTokenCannotLeaveANoteThatAnyApplicationWouldEnd(t *testing.T) {
 	if answer, _, err := tn.Serve(t.Context(), cursor, nil); !strings.Contains(string(answer), "paddock token create") {
 		t.Errorf("a cursor gave %s, %v", answer, err)
 	}
+	equal(t, send(execute("DELETE FROM p"), closeStream).String(), "SQLITE_CONSTRAINT") // from a program that ignores the refusal
+	send(sequence(keysOn+legacyOff), closeStream)
 	equal(t, send(sequence(keysOff+"REPLACE INTO p VALUES (2, 'x')"), closeStream).String(), "")
 	equal(t, tn.notes, "")
 	tn.stream().want("SELECT name FROM p, c WHERE p = id", "x")
@@ -341,4 +343,39 @@ func TestNoNoteBindsAMigration(t *testing.T) {
 	equal(t, tn.pooled(legacyOn+keysOff), "")
 	equal(t, tn.migrate(t, keysOn+"DELETE FROM p WHERE id = 2; ALTER TABLE p RENAME TO old"), "")
 	tn.stream().want(`SELECT "table", (SELECT count(*) FROM c) FROM pragma_foreign_key_list('c')`, "old,0")
+}
+
+func TestProgramsThatFinishLeaveNoNote(t *testing.T) {
+	t.Parallel()
+	e, reload, rename := newEngine(t), sequence("REPLACE INTO p VALUES (2, 'x')"), sequence("ALTER TABLE p RENAME TO q")
+	for name, program := range map[string][][]object{
+		"a stream for one transaction": {{sequence(keysOff + "BEGIN"), getAutocommit}, {reload}, {sequence("COMMIT"), getAutocommit, closeStream}},
+		"a dump":                       {{sequence(keysOff), getAutocommit}, {sequence("BEGIN TRANSACTION; CREATE TABLE d(a);")}, {sequence("COMMIT;")}},
+		"a dump in one call":           {{sequence(keysOff + "BEGIN TRANSACTION; CREATE TABLE d(a); COMMIT;"), getAutocommit}, {closeStream}},
+		"legacy in a transaction":      {{sequence("BEGIN")}, {sequence(legacyOn)}, {rename}, {sequence("COMMIT")}},
+		"legacy before a BEGIN":        {{sequence(legacyOn + "BEGIN")}, {rename}, {sequence("COMMIT")}},
+		"both switches":                {{sequence(keysOff + "BEGIN"), getAutocommit}, {sequence(legacyOn)}, {rename}, {sequence("COMMIT;" + keysOn)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tn := newTenant(t, e, cascading)
+			s := &stream{tn: tn, party: txn.TenantTokens}
+			for _, requests := range program {
+				equal(t, s.send(requests...)[0].String(), "")
+			}
+			equal(t, tn.notes, "")
+			tn.stream().want("SELECT p FROM c", "2")
+		})
+	}
+}
+
+func TestEachOfManyStreamsEndsItsOwnNote(t *testing.T) {
+	t.Parallel()
+	tn, streams := newTenant(t, newEngine(t), cascading), make([]stream, 200)
+	for _, sql := range []string{keysOff, keysOn} {
+		for i := range streams {
+			streams[i].tn, streams[i].party, streams[i].key = tn, txn.TenantTokens, fmt.Sprint(sql, i)
+			streams[i].send(execute(sql), getAutocommit)
+			equal(t, tn.notes == "", sql == keysOn && i == len(streams)-1)
+		}
+	}
 }

@@ -45,6 +45,7 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 		return effect, err
 	}
 	r.exposed = r.exposed || kind.Writes() && !r.state.Inside()
+	endsDump := kind == sqltext.Commit && r.dump >= dumpHasTable
 	if err := r.followDump(kind, step.SQL.Text); err != nil {
 		return effect, err
 	}
@@ -57,6 +58,9 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 		effect, err = r.execute(kind, step, rows)
 		if err == nil && kind == sqltext.Pragma {
 			err = r.judgePragma(step.SQL.Text, session)
+		}
+		if err == nil && endsDump { // a dump turns keys off, and never on again
+			r.endNotes()
 		}
 		r.req.tab.rowsWritten += effect.Affected
 		if errors.Is(err, pages.ErrTooLarge) {
@@ -126,7 +130,7 @@ func (r *run) dispatch(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (h
 		case sqltext.Starts(first, "vacuum"):
 			r.db.rowIDs.spoil()
 		case alter.IsDrop(first):
-			return r.conn.DropTable(step, rows, r.migrating || r.lacks(txn.KeysOff))
+			return r.conn.DropTable(step, rows, r.migrating || r.lacks(txn.KeysOff) && r.notes.HasLone(txn.KeysOff))
 		}
 		if change, ok := alter.Parse(step.SQL.Text); ok {
 			rows.Begin(hrana.NoColumns)

@@ -22,7 +22,7 @@ const (
 
 var errCancelled = sqlite.Imposed("SQLITE_INTERRUPT", "an operator cancelled the request")
 
-// ErrCancelled refuses a cancelled request as a whole. Nobody may attempt it again.
+// ErrCancelled refuses a cancelled request that can't be answered. Nobody may attempt it again.
 var ErrCancelled = api.Errorf(api.Conflict, "an operator cancelled the request, and nothing of it was applied")
 
 // Cancelled says whether an operator has been told that the request is cancelled. It has then changed nothing.
@@ -108,6 +108,26 @@ func (r *run) heedCancel() {
 	if r.open() {
 		r.loseTransaction(byOperator)
 	}
+}
+
+// An outset is how a request found its stream.
+type outset struct {
+	session sqlite.Session
+	setup   setup
+	inside  bool // a transaction
+}
+
+// undoCancelled takes back all that the request did, and answers it anew with each statement failing.
+// That answer gets a receipt, so that no resend runs.
+func (r *run) undoCancelled(dst []byte, before outset) error {
+	r.gone = r.gone || r.conn != nil && r.conn.Private()
+	r.closeConn()
+	r.db.pages.Writer().Discard()
+	r.endTransaction()
+	r.session, r.setup, r.state = before.session, before.setup, lostIf(before.inside)
+	r.cause, r.closed, r.finished, r.exposed = byOperator, false, false, true
+	r.answer.Reset(dst, r.req.Cursor)
+	return r.metered(r.requests)
 }
 
 // shutOutCancel comes just before a commit. An operator is not told afterwards that its transaction was cancelled.

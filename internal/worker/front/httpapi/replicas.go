@@ -87,7 +87,6 @@ type syncCall struct {
 	*http.Request
 	caller   feed.Caller
 	readsOld bool // its token may read history
-	writes   bool // or run SQL that writes
 }
 
 func (s *Server) beginExport(ctx context.Context, c syncCall) (*feed.Download, error) {
@@ -115,9 +114,6 @@ func (s *Server) beginPull(ctx context.Context, c syncCall) (*feed.Download, err
 	switch {
 	case err != nil:
 		return nil, err
-	case c.writes: // the client has one token for both, and its writes look like any other client's
-		return nil, api.Errorf(api.Forbidden, "a replica of @tursodatabase/sync needs a token that can't write, since it may send the tenant only half "+
-			"of a transaction. Make one with `paddock tenant token %s --read-only`, and write through another client", c.caller.Tenant)
 	case pull.ReadsHistory() && !c.readsOld:
 		return nil, errNeedsChanges(c.caller.Tenant)
 	}
@@ -137,7 +133,7 @@ func (s *Server) serveDownload(begin func(context.Context, syncCall) (*feed.Down
 		ctx, cancel := context.WithCancel(httpconn.Context(w.x)) // it outlasts the handler
 		stop := context.AfterFunc(s.running, cancel)
 		end := func() { stop(); cancel() }
-		download, err := begin(ctx, syncCall{r, caller, by.Changes || caller.Grant.Admin, by.Admin || by.Tenant != "" && !by.ReadOnly})
+		download, err := begin(ctx, syncCall{r, caller, by.Changes || caller.Grant.Admin})
 		if err != nil {
 			end()
 			if over, ok := errors.AsType[*replica.End](err); ok {

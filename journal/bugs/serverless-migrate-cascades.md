@@ -1,0 +1,11 @@
+# migrate() of Turso's serverless client cascades
+
+Status: open
+Area: clients
+Severity: loss
+
+An independent tester (a model) noticed it. `migrate()` of `@libsql/client` turns foreign keys off. That of `@tursodatabase/serverless/compat` doesn't, so its `DELETE` or `REPLACE` cascades. Its `DROP TABLE` is refused if it would.
+
+**Cause** It only calls `batch(statements, "write")`.
+
+**Why it stays** Its bytes are those of any batch, whose cascades are meant. Only the client can mend it.
