@@ -40,7 +40,11 @@ func (e *Engine) Check(ctx context.Context, file io.ReaderAt, size int64) error 
 	if size > maxFullCheckBytes {
 		return c.verify(quickCheck)
 	}
-	return c.verify(fullCheck)
+	err := c.verify(fullCheck)
+	if err != nil && !c.conn.Broken() && c.caseSensitively(func() error { return c.verify(fullCheck) }) == nil {
+		return nil // its application sets that
+	}
+	return err
 }
 
 // verify runs one of SQLite's checks. A row that only breaks a rule of its table is no damage, since it may have kept

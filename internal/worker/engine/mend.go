@@ -64,7 +64,7 @@ func (m *mend) readSchema() error {
 		for i, row := range rows {
 			schema[i] = sqlite.Definition{Kind: fmt.Sprint(row[0]), Name: fmt.Sprint(row[1]), Table: fmt.Sprint(row[2]), SQL: fmt.Sprint(row[3])}
 		}
-		m.fragile = sqlite.FragilityOf(schema, m.header.Dialect().FloatDigits)
+		m.fragile = sqlite.FragilityOf(schema)
 		return err
 	})
 }
@@ -143,7 +143,7 @@ func (m *mend) chooseDialect() (sqlitefile.Dialect, error) {
 		return d, err
 	}
 	notPrinted, err := m.survey(printed, tablesOf(m.fragile.Witnesses))
-	young := d.FloatDigits == api.LongFloats && m.engine.cfg.Young != nil && m.engine.cfg.Young()
+	young := m.engine.cfg.Young != nil && m.engine.cfg.Young()
 	if !notPrinted.exceeds(notSpelled) && (young || notSpelled.exceeds(notPrinted)) {
 		return printed, err
 	}

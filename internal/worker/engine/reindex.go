@@ -23,8 +23,9 @@ var ErrStaleIndexes = errors.New("the tenant's indexes must be checked for this 
 // reindexing is the key in the context of the runs that may use such content.
 type reindexing struct{}
 
+// refuseStale spares a stream that has kept its connection since before the level rose, as a refusal would end it. Its commits settle nothing.
 func (r *run) refuseStale(schema *sqlite.Schema) error {
-	if schema.Stale() && r.ctx.Value(reindexing{}) == nil {
+	if schema.Stale() && r.ctx.Value(reindexing{}) == nil && (r.conn == nil || !schema.Unsettled()) {
 		return ErrStaleIndexes
 	}
 	return nil

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/maphash"
+	"slices"
 	"strings"
 
 	"paddock/api"
@@ -20,33 +22,131 @@ func isContentsFault(err error) bool {
 	return own || api.CodeOf(err) == api.TooLarge || errors.Is(err, sqlitefile.ErrDamaged)
 }
 
-// suspects takes some indexes of one table, and returns the first that disagrees with it, or all if it can't tell.
-// It doesn't go on, since SQLite's check reads a whole index on an expression for each row that it misses there.
-func (c *check) suspects(indexes []sqlite.Definition) (found []sqlite.Definition, err error) {
-	if first := indexes[0]; !core.IsVirtual(first.Kind, first.SQL) {
-		found, err = c.compareIndexes(indexes)
-	} else {
-		err = c.compareSearch(first)
-	}
-	if isContentsFault(err) {
-		return indexes, nil
-	}
-	return found, err
+// A mismatch is the first sign that a table and its indexes disagree. The zero one says that there is none.
+type mismatch struct {
+	evidence string
+	index    []sqlite.Definition // the one that it concerns, if that was asked about. Other damage is beyond a rebuild, which might spread it
 }
 
-func (c *check) compareIndexes(indexes []sqlite.Definition) ([]sqlite.Definition, error) {
-	finding, err := c.firstFinding(fullCheck, indexes[0].Table)
-	for i := 0; i < len(indexes) && err == nil; i++ {
-		name := indexes[i].Name
-		wrong := strings.HasSuffix(finding, " index "+name) || strings.HasPrefix(finding, "index "+name+" stores ") || finding == "row not in PRIMARY KEY order for "+name
-		if finding == "" {
-			wrong, err = c.hasSpareEntries(indexes[i])
-		}
-		if wrong {
-			return indexes[i : i+1], err
+// suspects takes some indexes of one table, and returns the first that is shown to disagree with it, however LIKE treats case.
+// It doesn't go on, since SQLite's check reads a whole index on an expression for each row that it misses there.
+func (c *check) suspects(indexes []sqlite.Definition) ([]sqlite.Definition, error) {
+	if first := indexes[0]; core.IsVirtual(first.Kind, first.SQL) {
+		return c.compareSearch(first)
+	}
+	usual, err := c.compareIndexes(indexes)
+	if err != nil || usual.evidence == "" {
+		return nil, err
+	}
+	var sensitive mismatch
+	if err := c.caseSensitively(func() (err error) {
+		sensitive, err = c.compareIndexes(indexes)
+		return err
+	}); err != nil || sensitive.evidence == "" || sensitive.evidence == usual.evidence {
+		return sensitive.index, err
+	}
+	// The setting matters here, and each stream has its own. So a mismatch counts only in an index that can't depend on it.
+	generating, err := c.query("SELECT sql FROM main.sqlite_schema AS s, pragma_table_xinfo(%s, 'main') WHERE s.type = 'table' AND s.name = %[1]s AND hidden = 2 LIMIT 1",
+		quoteText(indexes[0].Table))
+	for _, index := range slices.Concat(usual.index, sensitive.index) {
+		if !sqlite.UsesLike(index.SQL) && (len(generating) == 0 || !sqlite.UsesLike(fmt.Sprint(generating[0][0]))) {
+			return []sqlite.Definition{index}, err
 		}
 	}
-	return nil, err // any other damage is beyond a rebuild, which might spread it
+	return nil, err
+}
+
+func (c *check) caseSensitively(fn func() error) error {
+	if _, err := c.query("PRAGMA case_sensitive_like = ON"); err != nil {
+		return err
+	}
+	if err := fn(); err != nil || c.conn.Broken() {
+		return err
+	}
+	_, err := c.query("PRAGMA case_sensitive_like = OFF")
+	return err
+}
+
+func (c *check) compareIndexes(indexes []sqlite.Definition) (mismatch, error) {
+	compare := c.spareEntries
+	switch finding, err := c.firstFinding(fullCheck, indexes[0].Table); {
+	case isContentsFault(err): // which says nothing of any index
+		compare = c.otherEntries
+	case err != nil:
+		return mismatch{}, err
+	case finding != "":
+		for i, index := range indexes {
+			if name := index.Name; strings.HasSuffix(finding, " index "+name) || strings.HasPrefix(finding, "index "+name+" stores ") || finding == "row not in PRIMARY KEY order for "+name {
+				return mismatch{finding, indexes[i : i+1]}, nil
+			}
+		}
+		return mismatch{evidence: finding}, nil
+	}
+	for i := 0; i < len(indexes) && !c.conn.Broken(); i++ {
+		if evidence, err := compare(indexes[i]); err == nil && evidence != "" {
+			return mismatch{indexes[i].Name + " has " + evidence, indexes[i : i+1]}, nil
+		} else if err != nil && !isContentsFault(err) {
+			return mismatch{}, err
+		}
+	}
+	return mismatch{}, nil
+}
+
+// otherEntries reads the values of an index from it and from its table, and describes any difference. It overlooks their order.
+func (c *check) otherEntries(index sqlite.Definition) (string, error) {
+	columns, err := c.query("SELECT cid, name FROM pragma_index_xinfo(%s, 'main')", quoteText(index.Name))
+	if err != nil || index.Kind != "index" {
+		return "", err
+	}
+	const rowID, expression = int64(-1), int64(-2)
+	terms := make([]string, len(columns))
+	for i, column := range columns {
+		switch column[0] {
+		case rowID:
+			terms[i] = "_rowid_"
+		case expression:
+			terms[i] = alter.Term(index.SQL, i)
+		default:
+			terms[i] = quoteName(fmt.Sprint(column[1]))
+		}
+	}
+	var sums [2]rowSum
+	for i, by := range []string{"INDEXED BY " + quoteName(index.Name), "NOT INDEXED"} {
+		sql := fmt.Appendf(nil, "SELECT %s FROM main.%s %s WHERE %s", strings.Join(terms, ", "), quoteName(index.Table), by, cmp.Or(alter.Condition(index.SQL), "1"))
+		if err := c.execute(&hrana.Step{SQL: hrana.SQL{Text: sql}}, &sums[i]); err != nil {
+			return "", err
+		}
+	}
+	if sums[0] == sums[1] {
+		return "", nil
+	}
+	return fmt.Sprintf("entries whose sum is off by %d", sums[0]-sums[1]), nil
+}
+
+// A rowSum is a checksum of rows in any order. A whole float counts as its integer, which is how SQLite may store it.
+type rowSum uint64
+
+var rowSeed = maphash.MakeSeed()
+
+func (*rowSum) Begin(hrana.Columns) {}
+
+func (s *rowSum) Row(values []hrana.Value) error {
+	var sum uint64
+	for _, v := range values {
+		var own uint64
+		switch v.Type {
+		case hrana.Integer:
+			own = maphash.Comparable(rowSeed, float64(v.Int))
+		case hrana.Float:
+			own = maphash.Comparable(rowSeed, v.Float)
+		case hrana.Text, hrana.Blob:
+			own = maphash.Bytes(rowSeed, v.Bytes)
+		case hrana.Null:
+		}
+		sum = maphash.Comparable(rowSeed, [2]uint64{sum, own})
+	}
+	*s += rowSum(sum)
+	return nil
 }
 
 // firstFinding returns the first damage that SQLite's check finds in a table or its indexes, or "".
@@ -75,28 +175,31 @@ func (f *countedFindings) Row(values []hrana.Value) error {
 	return f.findings.Row(values)
 }
 
-// hasSpareEntries says whether a partial index holds rows that don't meet its condition, which SQLite's check overlooks.
-func (c *check) hasSpareEntries(index sqlite.Definition) (bool, error) {
+// spareEntries says so if a partial index holds rows that don't meet its condition, which SQLite's check overlooks.
+func (c *check) spareEntries(index sqlite.Definition) (string, error) {
 	condition := alter.Condition(index.SQL)
 	if condition == "" {
-		return false, nil
+		return "", nil
 	}
 	rows, err := c.query("SELECT rootpage, (SELECT count(*) FROM main.%s NOT INDEXED WHERE CASE WHEN %s THEN 1 END) FROM main.sqlite_schema WHERE type = 'index' AND name = %s",
 		quoteName(index.Table), condition, quoteText(index.Name))
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	header, err := headerOf(c.file)
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	geometry, err := header.Geometry()
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	root, _ := rows[0][0].(int64)
 	entries, err := c.countEntries(geometry, uint32(root))
-	return rows[0][1] != entries, err
+	if err != nil || rows[0][1] == entries {
+		return "", err
+	}
+	return fmt.Sprintf("%d entries for %d rows", entries, rows[0][1]), nil
 }
 
 // countEntries counts those of an index beneath a page. SQLite's check must have passed the tree.
@@ -115,17 +218,13 @@ func (c *check) countEntries(g sqlitefile.Geometry, number uint32) (int64, error
 	return entries, cmp.Or(err, c.Tick())
 }
 
-// compareSearch fails if an FTS5 index disagrees with its content. One with only some of another table's rows passes, since that may be meant.
-func (c *check) compareSearch(search sqlite.Definition) error {
-	_, content, _ := sqlite.VirtualTableOf(search.SQL)
-	if content != "" {
-		whole, err := c.query("SELECT (SELECT count(*) FROM main.%s) = (SELECT count(*) FROM main.%s)", quoteName(search.Name+"_docsize"), quoteName(content))
-		if isContentsFault(err) {
-			return nil
-		} else if err != nil || whole[0][0] != int64(1) {
-			return err
-		}
-	}
+// compareSearch returns an FTS5 index if it disagrees with its content.
+func (c *check) compareSearch(search sqlite.Definition) ([]sqlite.Definition, error) {
 	_, err := c.query("INSERT INTO main.%s(%[1]s, rank) VALUES ('integrity-check', 1)", quoteName(search.Name))
-	return err
+	if failure, own := errors.AsType[*hrana.Error](err); own && failure.Code == "SQLITE_CORRUPT" {
+		return []sqlite.Definition{search}, nil
+	} else if isContentsFault(err) {
+		return nil, nil
+	}
+	return nil, err
 }

@@ -113,12 +113,17 @@ func TestEveryKindOfIndexThatIsWrongIsMended(t *testing.T) {
 		{"CREATE TABLE t(n TEXT COLLATE rtrim PRIMARY KEY) WITHOUT ROWID; INSERT INTO t VALUES (9), (10), (100)", "SELECT group_concat(n) FROM t", "9,10,100"},
 		{"CREATE TABLE libsql_reindexed(n); CREATE INDEX i ON libsql_reindexed(n) WHERE abs(n) > 0; INSERT INTO libsql_reindexed VALUES (5), (-6)",
 			"SELECT sum(n) FROM libsql_reindexed INDEXED BY i WHERE sign(n) > 0", "5"},
-		{"CREATE TABLE t(n, twin AS (abs(n))); INSERT INTO t VALUES (5); CREATE VIRTUAL TABLE s USING fts5(twin, content = t); INSERT INTO s(s) VALUES ('rebuild')",
-			"SELECT count(*) FROM s('1')", "1"},
 	} {
 		name := fmt.Sprint("t", i)
 		f.createStale(name, c.script)
 		f.expect(name, c.query, c.want)
 		f.expect(name, "PRAGMA integrity_check", "ok")
 	}
+}
+
+// This shows an open bug: journal/bugs/dropped-parent-key-blocks-deletions.md.
+func TestADroppedParentKeyStillBlocksDeletions(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.createStale("a", "CREATE TABLE t(n, twin AS (abs(n)) UNIQUE); CREATE TABLE child(twin REFERENCES t(twin)); INSERT INTO t VALUES (5), (6)")
+	f.expect("a", "DELETE FROM t WHERE n = 5", "foreign key mismatch")
 }

@@ -59,6 +59,16 @@ func Columns(create string) (columns []Column) {
 	return columns
 }
 
+// Term returns the expression at a position in an index, without its direction.
+func Term(createIndex string, position int) string {
+	parts, _ := partsOf(lex(createIndex))
+	term := parts[position]
+	if len(term) > 1 && term[len(term)-1].is("asc", "desc") {
+		term = term[:len(term)-1]
+	}
+	return createIndex[term[0].from:term[len(term)-1].to]
+}
+
 // Condition returns that of a partial index, or "".
 func Condition(createIndex string) string {
 	if _, rest := partsOf(lex(createIndex)); len(rest) > 1 && rest[0].is("where") {

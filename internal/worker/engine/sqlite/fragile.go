@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"paddock/api"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -18,15 +17,15 @@ type Definition = core.Definition
 // Fragility is what of a schema may mean something else in another build of SQLite. It errs on that side.
 type Fragility struct {
 	// Indexes are all but those that hold only stored values, in one of SQLite's three fixed orders.
-	// Among them may be FTS5 tables, and tables WITHOUT ROWID.
+	// Among them may be FTS5 tables with content of their own, and tables WITHOUT ROWID.
 	Indexes []Definition
-	// Witnesses are those of them that may hold a default as the release that made them read it. 0.4.0 rebuilt none of these.
+	// Witnesses are the indexes that may hold a default as the release that made them read it. 0.4.0 rebuilt none of these.
 	Witnesses []Definition
 	Habits    sqlitefile.Habits // that make a difference to it
 }
 
 // FragilityOf judges a schema by its text.
-func FragilityOf(schema []Definition, floatDigits int) (f Fragility) {
+func FragilityOf(schema []Definition) (f Fragility) {
 	tables := map[string]tableTraits{}
 	for _, d := range schema {
 		if calls(wordsOf(d.SQL), "round", "printf", "format") {
@@ -46,7 +45,11 @@ func FragilityOf(schema []Definition, floatDigits int) (f Fragility) {
 				f.Witnesses = append(f.Witnesses, d)
 			}
 		case core.IsVirtual(d.Kind, d.SQL):
-			fragile = isFragileSearch(d.SQL, tables, floatDigits)
+			// With external content, only the application knows what the index is meant to hold.
+			module, content, external := VirtualTableOf(d.SQL)
+			if fragile = module == "fts5" && !external; module == "fts5" && tables[content].habits&sqlitefile.PrintsDefaults != 0 {
+				f.Witnesses = append(f.Witnesses, d)
+			}
 		case d.Kind == "table":
 			fragile = t.collates && slices.Contains(wordsOf(d.SQL), "without")
 		}
@@ -62,7 +65,6 @@ type tableTraits struct {
 	generates bool
 	collates  bool // see namesCollation
 	habits    sqlitefile.Habits
-	numeric   []string // the columns that may hold floats
 }
 
 func traitsOf(create string) tableTraits {
@@ -72,9 +74,6 @@ func traitsOf(create string) tableTraits {
 		steady, habits := judgeDefault(c.Default, affinity)
 		t.stored, t.habits = t.stored && steady && !c.Generated, t.habits|habits
 		t.generates = t.generates || c.Generated
-		if affinity != "TEXT" {
-			t.numeric = append(t.numeric, c.Name)
-		}
 	}
 	return t
 }
@@ -156,16 +155,10 @@ func isPlainIndex(words []string) bool {
 	return !namesCollation(words)
 }
 
-// isFragileSearch says whether a virtual table is an FTS5 index with content that it may have come to disagree with.
-// One with external content is the application's to keep right, so it counts only if we may read that content otherwise.
-func isFragileSearch(create string, tables map[string]tableTraits, floatDigits int) bool {
-	module, content, hasContent := VirtualTableOf(create)
-	if module != "fts5" || content == "" {
-		return module == "fts5" && !hasContent
-	}
-	t := tables[content]
-	return !t.stored || floatDigits == api.ShortFloats &&
-		slices.ContainsFunc(alter.Columns(core.Fold(create)), func(c alter.Column) bool { return slices.Contains(t.numeric, c.Name) })
+// UsesLike says whether sql has LIKE, whose result depends on a PRAGMA.
+func UsesLike(sql string) bool {
+	words := wordsOf(sql)
+	return slices.Contains(words, "like") || calls(words, "like")
 }
 
 // VirtualTableOf reads a CREATE VIRTUAL TABLE: its module, and FTS5's option content, which may be abbreviated.

@@ -1,13 +1,9 @@
 package sqlite
 
-import (
-	"testing"
-
-	"paddock/api"
-)
+import "testing"
 
 func fragilityOf(table, index string) Fragility {
-	return FragilityOf([]Definition{{Kind: "table", Name: "T", Table: "T", SQL: table}, {Kind: "index", Name: "i", Table: "t", SQL: index}}, api.ShortFloats)
+	return FragilityOf([]Definition{{Kind: "table", Name: "T", Table: "T", SQL: table}, {Kind: "index", Name: "i", Table: "t", SQL: index}})
 }
 
 func TestWhichIndexesAreFragile(t *testing.T) {

@@ -29,12 +29,15 @@ func standingOf(h *sqlitefile.Header, settles bool, fragile func() bool) standin
 // It must be mended before it is used. Until then, commits leave its stamp as it is.
 func (s *Schema) Stale() bool { return s.stale }
 
-func isFragile(rows []record, floatDigits int) bool {
+// Unsettled says whether the content is as release 0.4.0 leaves it. If it is stale, that is only since the level has risen.
+func (s *Schema) Unsettled() bool { return s.stamp == core.UnsettledStamp }
+
+func isFragile(rows []record) bool {
 	definitions := make([]Definition, len(rows))
 	for i, row := range rows {
 		definitions[i] = Definition{Kind: row[kindColumn], Name: row[nameColumn], Table: row[tableColumn], SQL: row[sqlColumn]}
 	}
-	f := FragilityOf(definitions, floatDigits)
+	f := FragilityOf(definitions)
 	return len(f.Indexes) > 0 || f.Habits&sqlitefile.PrintsDefaults != 0
 }
 

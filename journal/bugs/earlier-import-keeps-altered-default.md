@@ -1,0 +1,13 @@
+# A file that 0.4.0 imported may keep 0.4.0's reading of an added column
+
+Status: open
+Area: sql
+Severity: wrong
+
+**Found** by the developer (a model) who narrowed the [mend](../dialects.md).
+
+A file's older rows read `'1.10'` after `ADD COLUMN ... TEXT DEFAULT 1.10`, and [`'1.1'` once 0.4.0 had imported it](import-alters-added-column.md). In a cluster that 0.4.0 founded and that was never restored into, they still do, unless the column has an index.
+
+**Why it stays open** Nothing shows whether the file had the column or [0.4.0 added it](finish-alters-added-column-of-imported-tenant.md). Compare with the file, and update those rows.
+
+**Test** `TestAYoungClustersTenantKeepsItsDefaultsWhateverItsDigits` shows that reading.
