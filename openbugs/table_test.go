@@ -22,6 +22,7 @@ var open = []bug{
 	{"audit-log-only-counts-past-its-bound", sometimes, 1, 12},
 	{"backup-check-overlooks-audit-log", sometimes, 1, 20},
 	{"cancel-dies-with-its-writer", sometimes, 1, 8},
+	{"closed-connection-leaves-cascades-refused", always, 1, 5},
 	{"dashboard-says-what-is-false", always, 1, 25},
 	{"dropped-stream-forgets-its-begin", always, 1, 5},
 	{"dump-loaded-as-sql-reruns-first-migration", always, 1, 5},
@@ -29,6 +30,7 @@ var open = []bug{
 	{"ended-token-accepts-loss-of-stores", always, 1, 12},
 	{"ended-token-works-without-storage", always, 1, 6},
 	{"failed-script-leaves-unguarded-transaction", always, 1, 10},
+	{"feed-updates-across-keys", always, 1, 5},
 	{"heavy-request-waits-past-the-bound", sometimes, 1, 30},
 	{"heavy-work-passes-memory", sometimes, 3, 75},
 	{"lagging-machines-stall-tenants", sometimes, 2, 70},
@@ -49,6 +51,7 @@ var open = []bug{
 	{"replica-write-fails-but-commits", always, 1, 5},
 	{"restore-leaves-out-tenants-of-lost-template", always, 1, 8},
 	{"serverless-connection-stuck-after-proxy-restart", always, 1, 5},
+	{"serverless-migrate-cascades", always, 1, 5},
 	{"shared-named-token-ends-note", always, 1, 5},
 	{"silent-zone-overloads-survivors", sometimes, 3, 50},
 	{"snapshot-with-memory-loses-commits", always, 1, 6},
@@ -65,6 +68,9 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"long-runs-stall":                "it needs twelve minutes of load on eight cores",
-	"verify-rejects-busy-for-rowids": "it was seen once, under random faults",
+	"contentless-search-index-stays-wrong":  "only release 0.4.0 does the damage",
+	"large-search-index-or-key-stays-wrong": "it needs an earlier release, so a test of the engine shows it",
+	"long-runs-stall":                       "it needs twelve minutes of load on eight cores",
+	"upgrade-changes-abs-of-negative-zero":  "it needs release 0.3.0's data, so a test in e2e shows it",
+	"verify-rejects-busy-for-rowids":        "it was seen once, under random faults",
 }

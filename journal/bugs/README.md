@@ -7,19 +7,19 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 29 | 18 | 0 | 7 | 14 | 1 | 1 |
-| [transactions](#transactions) | 20 | 30 | 0 | 7 | 13 | 0 | 1 |
+| [sql](#sql) | 29 | 20 | 0 | 10 | 14 | 2 | 5 |
+| [transactions](#transactions) | 20 | 30 | 0 | 7 | 14 | 0 | 1 |
 | [migrations](#migrations) | 60 | 15 | 0 | 14 | 9 | 5 | 4 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 7 | 17 | 13 | 0 | 6 | 7 | 0 |
-| [backups](#backups) | 34 | 23 | 2 | 17 | 9 | 8 | 6 |
+| [backups](#backups) | 34 | 23 | 2 | 17 | 10 | 8 | 6 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 4 | 3 |
 | [storage](#storage) | 22 | 2 | 5 | 31 | 4 | 8 | 5 |
 | [cluster](#cluster) | 5 | 3 | 0 | 21 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 30 | 4 | 1 | 7 | 5 |
 | [overload](#overload) | 0 | 0 | 0 | 31 | 9 | 7 | 4 |
-| [clients](#clients) | 26 | 17 | 2 | 19 | 27 | 13 | 9 |
-| [operations](#operations) | 0 | 24 | 0 | 11 | 3 | 13 | 3 |
+| [clients](#clients) | 29 | 18 | 2 | 20 | 27 | 13 | 11 |
+| [operations](#operations) | 0 | 25 | 0 | 11 | 3 | 13 | 3 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 1 |
 
 ## sql
@@ -56,10 +56,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An upsert whose trigger deleted its row corrupted the table](upsert-corrupts-table.md) |
 | loss | [Two kinds of value came back as others, so writing them back changed them](values-change-on-the-way-out.md) |
 | wrong | [A view's columns changed their names when its table was made again](backquotes-rename-a-views-columns.md) |
+| wrong, **open** | [A contentless FTS5 index that 0.4.0 damaged stays wrong](contentless-search-index-stays-wrong.md) |
 | wrong | [`PRAGMA data_version` answers 0 after a write and a `BEGIN` in one request](data-version-falls-to-zero.md) |
 | wrong | [In a tenant with 15 digits, deleting a row with a float corrupts its FTS5 index](delete-corrupts-fts-in-imported-tenant.md) |
 | wrong | [`describe` gives a table's old columns after its own transaction has changed them](describe-gives-old-columns.md) |
 | wrong | [After a failed R*Tree write, a stream outside any transaction reads old data, and can't write](failed-rtree-write-pins-old-snapshot.md) |
+| wrong, **open** | [A wrong FTS5 table or WITHOUT ROWID key stays wrong if it is too large for one commit](large-search-index-or-key-stays-wrong.md) |
 | wrong | [A view or a trigger that outlived its table or column read the name as text](lost-table-turns-name-into-text.md) |
 | wrong | [`pow`, `exp` and the logarithms answer otherwise than SQLite's](math-functions-are-inexact.md) |
 | wrong | [`max()` over a sorted CTE that was used twice gave its last stored row](max-of-sorted-cte-is-wrong.md) |
@@ -73,10 +75,13 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [AUTOINCREMENT gave an id twice after a schema statement that committed nothing](uncommitted-schema-statement-reuses-id.md) |
 | wrong | [The upgrade from 0.3.0 leaves an index with `COLLATE decimal` out of order](upgrade-leaves-decimal-index-out-of-order.md) |
 | wrong | [A virtual column's JSON is JSON or a string, depending on the plan](virtual-column-json-depends-on-plan.md) |
+| outage, **open** | [A connection that closes with keys off leaves cascades refused](closed-connection-leaves-cascades-refused.md) |
 | outage | [A statement that is slow to compile can't be stopped, and keeps its tenant's write turn](compile-ignores-limits.md) |
 | outage | [A dump's `INSERT` into `sqlite_schema` can commit a malformed schema](dumped-virtual-table-corrupts-schema.md) |
 | outage | [A long `UPDATE` that SQLite has refused keeps the write turn for minutes](failed-update-ignores-time-limit.md) |
+| outage | [A program that finishes leaves its tenant refusing cascades](finished-script-leaves-cascades-refused.md) |
 | outage | [After an upgrade, a tenant with a large index on an expression refuses all SQL](large-index-locks-tenant-out-after-upgrade.md) |
+| outage | [legacy_alter_table=ON is refused inside a transaction](legacy-alter-in-transaction-is-refused.md) |
 | outage | [A rebuild that renames the old table first leaves its children referring to no table](lone-pragma-rename-strands-children.md) |
 | outage | [A rebuild was refused its last step, and left the table missing](rebuild-stops-after-its-drop.md) |
 | outage | [A view stops a rebuild at its last step, and the table is missing](view-stops-rebuild-after-its-drop.md) |
@@ -95,6 +100,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Some valid drops of a table that refers to itself failed](unenforced-drop-fails-commit.md) |
 | refusal | [A virtual table named `sqlite` made inserts with AUTOINCREMENT fail as corrupt](virtual-table-hides-sqlite-sequence.md) |
 | minor | [A search for a few rows kept the plan of a search for all of them](narrow-search-inherits-a-scan.md) |
+| minor, **open** | [After an upgrade from 0.3.0, abs(-0.0) loses its sign](upgrade-changes-abs-of-negative-zero.md) |
 
 ## transactions
 
@@ -161,6 +167,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Blind inserts and increments conflict when their table has an ordinary trigger](blind-inserts-conflict.md) |
 | refusal | [Blind inserts and increments now conflict, when the transaction that inserted first commits second](blind-writes-conflict.md) |
 | refusal | [A blind insert in a writer's first concurrent transaction conflicts with an ordinary one's](first-concurrent-insert-conflicts.md) |
+| refusal | [A clean stop or a move rolls back a short transaction when many are queued](handover-cuts-short-transaction-of-queue.md) |
 | refusal | [A clean stop or a move rolls back a transaction that has only just begun](handover-loses-short-transaction.md) |
 | refusal | [Blind inserts through a view conflict, when they commit out of order and a trigger adds to a balance](insert-into-view-conflicts.md) |
 | refusal | [A keyed transaction that begins with `SAVEPOINT` gets 400](keyed-savepoint-is-refused.md) |
@@ -443,6 +450,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A layer that was cut short in a bucket kept the continuous backup from starting](truncated-layer-stops-follower.md) |
 | outage, **open** | [Hundreds of tenants that wait hold up a backup run for the healthy ones](waiting-tenants-slow-a-backup-run.md) |
 | outage | [A few hundred tenants that waited kept a continuous backup from copying healthy ones](waiting-tenants-starve-the-follower.md) |
+| refusal | [A restore or an import refuses a sound tenant whose virtual column fails on one row](backup-restore-refuses-generated-column.md) |
 | refusal | [backup restore refused a tenant of over 10 GB](backup-restore-refuses-over-10-gb.md) |
 | refusal | [backup restore refused tenants that Paddock itself had made](backup-restore-refuses-sound-tenants.md) |
 | refusal | [One tenant with over about 36,000 files made restore-cluster fail](hot-tenant-breaks-restore-cluster.md) |
@@ -735,6 +743,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [In the Go client, `$2` before `$1` swapped their arguments](dollar-numbers-swap-arguments.md) |
 | loss, **open** | [A BEGIN on a stream that is then closed does nothing, with no error](dropped-stream-forgets-its-begin.md) |
 | loss | [Behind a gateway that echoes headers, a write would apply twice](echoed-stamp-repeats-a-write.md) |
+| loss | [A Turso replica whose file exists still commits half a transaction](existing-turso-replica-still-commits-half.md) |
 | loss, **open** | [After a failed script, serverless can forget its transaction unnoticed](failed-script-leaves-unguarded-transaction.md) |
 | loss | [A fix that is sent over HTTP loses the CR in its quoted text](fix-drops-cr-in-quoted-text.md) |
 | loss | [The Go client swaps the arguments of `:2, :1` and `@p2, @p1`](go-client-swaps-numbered-arguments.md) |
@@ -746,6 +755,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A replica of libSQL reports a write that the tenant never gets](libsql-replicas-write-to-themselves.md) |
 | loss | [A pasted CREATE TRIGGER with a long line runs the rest of its body on the tenant](long-pasted-line-runs-trigger-body.md) |
 | loss | [A URL with no last slash wrote to the token's tenant](missing-slash-writes-elsewhere.md) |
+| loss | [An older command's fix from a CRLF file deletes other rows](old-commands-crlf-fix-deletes-other-rows.md) |
 | loss | [The Go client reported success for a script that it had rolled back](open-script-reports-success.md) |
 | loss | [Text that is pasted while the shell's prompt runs a statement is cut or altered, and runs](paste-during-statement-is-cut.md) |
 | loss | [A `database/sql` connection returned to its pool inside a transaction, and acknowledged INSERTs vanished](pool-keeps-open-transaction.md) |
@@ -753,6 +763,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [The proxy dropped a restore's key, so a resend restored again](proxy-drops-restore-key.md) |
 | loss, **open** | [On a libSQL replica, a query that was prepared earlier misses its transaction's writes](replica-read-misses-own-transaction.md) |
 | loss | [After a failed request, serverless loses foreign_keys=OFF, and a DELETE cascades](serverless-loses-keys-off-and-cascades.md) |
+| loss, **open** | [migrate() of Turso's serverless client cascades](serverless-migrate-cascades.md) |
 | loss | [An indented command in the shell drops the next statement](shell-indented-command-drops-statement.md) |
 | loss | [Text that was pasted at the shell's prompt was stored altered](shell-paste-alters-text.md) |
 | loss | [A Turso replica commits a debit without its credit](turso-replica-commits-half.md) |
@@ -762,6 +773,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A takeover that runs out of memory damages an embedded replica](early-checkpoints-take-replicas-back.md) |
 | wrong | [A feed gives an added column 17 digits where its tenant has 15](feed-ignores-float-digits-of-default.md) |
 | wrong | [A tenant's feed took another history for the one that it had read](feed-takes-another-history-for-its-own.md) |
+| wrong, **open** | [A feed's update can change a row's key, or join two different rows](feed-updates-across-keys.md) |
 | wrong | [The Go client and the proxy took a gateway's error for "not applied"](gateway-error-taken-as-refusal.md) |
 | wrong | [The Go client's times sorted and compared wrongly, and some didn't come back](go-times.md) |
 | wrong | [`retryingFetch` took a gateway's `UNAVAILABLE` for "not applied"](js-believes-gateway.md) |
@@ -784,6 +796,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Change feeds took the connections of other calls, and kept a proxy from stopping](feeds-take-the-connections.md) |
 | outage | [retryingFetch never resent a large request that a gateway had swallowed](js-swallowed-request-is-never-resent.md) |
 | outage | [On Node 20, `sendTimeoutMs` never fired once garbage had been collected](js-timeout-never-fires.md) |
+| outage | [A large view or a wide table stops a tenant's feed for good](large-view-stops-feed-for-good.md) |
 | outage | [Long after a partition has healed, tenants' writes stop for 5 s](late-begin-holds-the-turn.md) |
 | outage, **open** | [A sync of libSQL doesn't end while its tenant is busy](libsql-sync-of-busy-tenant-never-ends.md) |
 | outage | [Slow SQL hangs when a proxy reaches the workers through nginx](nginx-passes-progress-and-slow-sql-hangs.md) |
@@ -843,6 +856,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|
 | wrong, **open** | [A cancelled request runs again if its writer fails before it has answered](cancel-dies-with-its-writer.md) |
 | wrong | [A write that is reported as cancelled commits](cancelled-write-commits.md) |
+| wrong | [A cancelled write is sent again, and commits](cancelled-write-is-resent-and-commits.md) |
 | wrong | [The status says that all is well while a worker's certificate for clients has expired](expired-certificate-looks-well.md) |
 | wrong | [`node list` shows a full store as up, and the status counts workers in place of domains](full-store-is-listed-as-up.md) |
 | wrong | [The status says not redundant just after an ordinary move](moved-tenant-is-called-not-redundant.md) |
