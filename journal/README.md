@@ -128,6 +128,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Serving before everything is copied](restore-on-demand.md) | The backup stands behind storage. A head is adopted when it is asked for, and files are read from the place until they are copied |
 | [The manual](manual.md) | Facts are sorted by their reader, and tests generate the reference and run the quick start |
 | [A trial of the manual](manual-trial.md) | Single commands were right, and the gaps lay between pages |
+| [Slips in the manual](manual-slips.md) | What was mended in the text alone, and why no promise got weaker |
 | [Installing](installing.md) | An image made with `tar`, and a Kubernetes example that restarts nothing by itself |
 | [Usage](usage.md) | Totals in the head, and the busiest tenants sampled on demand |
 

@@ -32,3 +32,17 @@ These were only read:
 - By reading, one tenant whose takeover is stuck, with its head on one store, fails its page of the listing and so the whole backup. A listing writes to settle heads, so it may also fail on full stores.
 - With several URLs, `backup restore` once ended with an unknown outcome, when a worker on saturated cores was silent.
 - A follower that is killed leaves its folder in the temporary directory.
+
+## Left by the checks of the fixes since 0.4.0
+
+Independent testers (models) noted these by reading, or saw them once.
+
+- `undelete --as` may publish its copy just after a purge of the first name has been answered.
+- A full disk may leave half a header in the log of `tenant restore`.
+- `accept-loss` soon after `migrate roll-back` may bring the bad migration back.
+- A follower may ignore commits under a lease number that is used again (`tracker.follow`). Three tries didn't show it.
+- `copyHour` compares only the counts of the audit log's files, which can coincide after storage has gone back.
+- Each copy that a backup sets aside stores the whole cluster record, and listings and prunes read them all.
+- With storage down, one retried write to an uncached page cut a tenant's other writes from 244 to 6 in 25 s.
+- With 60 MiB free on each store, wakes and sleeps took that to 25 MiB, and a cold read then got 503.
+- A store that has given a tenant's slot to another group keeps its old heads, with any migration's error, until its index is compacted.
