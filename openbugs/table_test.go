@@ -46,6 +46,7 @@ var open = []bug{
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"pragma-ends-with-its-request", always, 1, 5},
 	{"redundancy-returns-late-with-many-tenants", sometimes, 3, 100},
+	{"refused-keys-off-leaves-cascades-refused", always, 1, 5},
 	{"replaced-host-ousts-its-replacement", always, 1, 6},
 	{"replica-read-misses-own-transaction", always, 1, 5},
 	{"replica-write-fails-but-commits", always, 1, 5},
@@ -69,8 +70,11 @@ var open = []bug{
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
 	"contentless-search-index-stays-wrong":  "only release 0.4.0 does the damage",
+	"dropped-parent-key-blocks-deletions":   "it needs an earlier release, so a test of the tenant shows it",
+	"earlier-import-keeps-altered-default":  "it needs release 0.4.0, so a test of the engine shows it",
 	"large-search-index-or-key-stays-wrong": "it needs an earlier release, so a test of the engine shows it",
 	"long-runs-stall":                       "it needs twelve minutes of load on eight cores",
+	"mend-leaves-doubtful-index-wrong":      "only another SQLite writes such an index",
 	"upgrade-changes-abs-of-negative-zero":  "it needs release 0.3.0's data, so a test in e2e shows it",
 	"verify-rejects-busy-for-rowids":        "it was seen once, under random faults",
 }

@@ -7,7 +7,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 29 | 20 | 0 | 10 | 14 | 2 | 5 |
+| [sql](#sql) | 31 | 24 | 0 | 11 | 16 | 2 | 9 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 14 | 0 | 1 |
 | [migrations](#migrations) | 60 | 15 | 0 | 14 | 9 | 5 | 4 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 5 | 3 | 0 | 21 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 30 | 4 | 1 | 7 | 5 |
 | [overload](#overload) | 0 | 0 | 0 | 31 | 9 | 7 | 4 |
-| [clients](#clients) | 29 | 18 | 2 | 20 | 27 | 13 | 11 |
+| [clients](#clients) | 30 | 18 | 2 | 20 | 27 | 13 | 11 |
 | [operations](#operations) | 0 | 25 | 0 | 11 | 3 | 13 | 3 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 1 |
 
@@ -38,6 +38,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A statement that failed inside a transaction kept its earlier rows](failed-statement-keeps-rows.md) |
 | loss | [An ORM's table rebuild deleted the rows of child tables](lone-pragma-lets-drop-cascade.md) |
 | loss | [A malformed DELETE with a LIMIT deleted rows](malformed-delete-with-limit-ran.md) |
+| loss | [A mend drops a sound UNIQUE constraint](mend-drops-sound-unique-constraint.md) |
+| loss | [A mend overwrites a search index that the application fills](mend-overwrites-applications-search-index.md) |
 | loss | [A new trigger, view or column read a missing column's quoted name as text](new-trigger-reads-name-as-text.md) |
 | loss | [An application that connects lets a tool's REPLACE delete rows](other-clients-on-lets-delete-cascade.md) |
 | loss | [After a request that was too large, an id of stored SQL ran its earlier text](oversize-request-keeps-old-stored-sql.md) |
@@ -60,11 +62,15 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [`PRAGMA data_version` answers 0 after a write and a `BEGIN` in one request](data-version-falls-to-zero.md) |
 | wrong | [In a tenant with 15 digits, deleting a row with a float corrupts its FTS5 index](delete-corrupts-fts-in-imported-tenant.md) |
 | wrong | [`describe` gives a table's old columns after its own transaction has changed them](describe-gives-old-columns.md) |
+| wrong, **open** | [A file that 0.4.0 imported may keep 0.4.0's reading of an added column](earlier-import-keeps-altered-default.md) |
 | wrong | [After a failed R*Tree write, a stream outside any transaction reads old data, and can't write](failed-rtree-write-pins-old-snapshot.md) |
+| wrong | [Finishing an upgrade alters a column that 0.4.0 added to an imported tenant](finish-alters-added-column-of-imported-tenant.md) |
 | wrong, **open** | [A wrong FTS5 table or WITHOUT ROWID key stays wrong if it is too large for one commit](large-search-index-or-key-stays-wrong.md) |
 | wrong | [A view or a trigger that outlived its table or column read the name as text](lost-table-turns-name-into-text.md) |
 | wrong | [`pow`, `exp` and the logarithms answer otherwise than SQLite's](math-functions-are-inexact.md) |
 | wrong | [`max()` over a sorted CTE that was used twice gave its last stored row](max-of-sorted-cte-is-wrong.md) |
+| wrong | [A mend drops or corrupts indexes that were made with case_sensitive_like](mend-breaks-index-under-case-sensitive-like.md) |
+| wrong, **open** | [An index stays wrong if a mend can't show that it is](mend-leaves-doubtful-index-wrong.md) |
 | wrong | [One named argument overwrote another](named-arguments-overwrite.md) |
 | wrong | [A column that was altered to `AUTOINCREMENT` used its ids again](new-autoincrement-reuses-ids.md) |
 | wrong | [A `DELETE` that passes for a query commits in a read-only transaction](readonly-transaction-deletes-rows.md) |
@@ -84,11 +90,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [legacy_alter_table=ON is refused inside a transaction](legacy-alter-in-transaction-is-refused.md) |
 | outage | [A rebuild that renames the old table first leaves its children referring to no table](lone-pragma-rename-strands-children.md) |
 | outage | [A rebuild was refused its last step, and left the table missing](rebuild-stops-after-its-drop.md) |
+| outage, **open** | [A refused `foreign_keys=OFF` leaves its tenant refusing cascades](refused-keys-off-leaves-cascades-refused.md) |
 | outage | [A view stops a rebuild at its last step, and the table is missing](view-stops-rebuild-after-its-drop.md) |
 | refusal | [An `ALTER TABLE` that only mentions the table of fixes is refused](alter-that-mentions-fixes-is-refused.md) |
 | refusal | [A reading cursor gets `RESPONSE_TOO_LARGE` though each row fits, and more often while standbys are slow](cursor-hits-result-limit.md) |
+| refusal, **open** | [Once a mend drops a parent key, writes fail with "foreign key mismatch"](dropped-parent-key-blocks-deletions.md) |
 | refusal | [Dropping an FTS5 table breaks inserts into a table that calls `geopoly_area`](dropping-fts-table-removes-geopoly-functions.md) |
 | refusal | [After a dump's virtual table, each `CREATE` sorts the whole schema](dump-with-virtual-table-is-quadratic.md) |
+| refusal | [Finishing an upgrade ends open transactions](finish-ends-open-transactions.md) |
 | refusal | [A tenant at its size limit can't delete rows that have a full-text index](full-tenant-cannot-delete.md) |
 | refusal | [An answer within `result_bytes` but over 256 MiB gets 504 through any worker but the writer](large-answer-cannot-be-forwarded.md) |
 | refusal | [A neighbour's `PRAGMA foreign_keys = OFF` makes another tenant's DELETE fail with `SQLITE_AUTH`](neighbour-makes-delete-fail.md) |
@@ -749,6 +758,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [The Go client swaps the arguments of `:2, :1` and `@p2, @p1`](go-client-swaps-numbered-arguments.md) |
 | loss | [The Go driver's pool loses foreign_keys=OFF, and a DELETE cascades](go-pool-loses-keys-off-and-cascades.md) |
 | loss | [A script in a Go `Tx` runs on past its own `COMMIT`](go-tx-script-runs-past-its-commit.md) |
+| loss | [A shell that was interrupted ran half a statement](hung-up-shell-runs-half-a-statement.md) |
 | loss | [With another fetch, retryingFetch applied each write and reported 504](js-other-fetch-gets-no-answer.md) |
 | loss | [The JavaScript `transaction` commits twice through an embedded replica](js-transaction-commits-twice-on-replica.md) |
 | loss | [The libsql package's pragma() loses foreign_keys=OFF, and a DELETE cascades](libsql-pragma-call-loses-keys-off-and-cascades.md) |

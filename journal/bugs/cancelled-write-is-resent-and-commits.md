@@ -10,3 +10,5 @@ An independent tester (a model) found it, before any release had it. The answer 
 
 **The fix** The request is undone with its PRAGMAs, and answered anew with `SQLITE_INTERRUPT` for each statement. That answer gets a receipt. A stream with temporary tables ends.
 `TestACancelledRequestCommitsNothingAndIsRefusedForGood` shows it.
+
+**This fix at first forgot a transaction that the cancelled request had begun,** so the next write committed alone. Another independent tester (a model) found that. `TestACancelLosesTheTransactionThatItsRequestBegan` shows it.

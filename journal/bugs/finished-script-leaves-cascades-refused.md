@@ -11,3 +11,5 @@ An independent tester (a model) found it, before any release had it. It took `OF
 **The fix** A note also ends with a dump's `COMMIT`, and with a request that ends its transaction and closes its stream. A program that [counts on the `OFF` after that](pragma-ends-with-its-request.md) is as unprotected as in 0.4.0.
 Notes name up to 256 streams. The shell closes its session after a hang-up or a broken pipe. `TestProgramsThatFinishLeaveNoNote` and `TestEachOfManyStreamsEndsItsOwnNote` show it, but for the shell's signals.
 [Some connections still leave a note](closed-connection-leaves-cascades-refused.md).
+
+**This fix at first also ended the note of a lone `OFF`,** so the second transaction after `pragma()` of the `libsql` package cascaded. Another independent tester (a model) found that. Only a kept stream's note now ends so (`TestALoneSwitchOutlastsItsClientsFirstTransaction`).

@@ -10,8 +10,10 @@ import (
 	"io"
 	"regexp"
 	"strings"
+	"time"
 
 	"paddock/client"
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/sqlscript"
 	"paddock/internal/base/sqltext"
 )
@@ -92,11 +94,17 @@ func (s *Shell) Run(ctx context.Context, script io.Reader) error {
 	return err
 }
 
+const signalLag = 200 * time.Millisecond
+
 // split sends on the script's statements, and returns why it couldn't be read to its end.
 func split(ctx context.Context, script io.Reader, statements chan<- statement) error {
 	for next, err := range sqlscript.Read(script) {
 		if err != nil {
 			return err
+		}
+		// A signal that has ended the input's writer in mid-statement may reach us a moment after the input's end.
+		if _, given := script.(*strings.Reader); !given && next.Unended && !ctxtime.Sleep(ctx, signalLag) {
+			return ctx.Err()
 		}
 		select {
 		case statements <- next:

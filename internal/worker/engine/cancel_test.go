@@ -46,3 +46,22 @@ func TestACancelledRequestCommitsNothingAndIsRefusedForGood(t *testing.T) {
 		tn.stream().want(count, "0")
 	}
 }
+
+func TestACancelLosesTheTransactionThatItsRequestBegan(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), counter)
+	s := tn.stream()
+	req := tn.request("", s.body(execute(increment), execute("BEGIN"), execute(increment), execute(endless+"SELECT max(i) FROM n")))
+	req.Log = watchedLog{req.Log, func() {
+		if running := tn.Activity(api.Cancel{}).Running; len(running) > 0 && strings.HasPrefix(running[0].SQL, "WITH") {
+			tn.Activity(api.Cancel{All: true})
+		}
+	}}
+	answer, _, err := tn.Serve(t.Context(), req, nil)
+	must(t, err)
+	_, err = s.take(answer)
+	must(t, err)
+	s.want(increment, "STREAM_EXPIRED")
+	s.want("ROLLBACK", "")
+	s.want(count, "0")
+}

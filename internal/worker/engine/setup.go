@@ -41,7 +41,7 @@ func errSharedToken(name string) *hrana.Error {
 	return sqlite.NewError("SQLITE_MISUSE", fmt.Sprintf("PRAGMA %s lasts only as long as its stream, and with a tenant's token Paddock can't tell which later "+
 		"requests count on it. Send it in one script with the statements that need it, before any BEGIN. "+
 		"Or give this tool a token of its own: paddock token create NAME --scope sql. In case the tool carries on, "+
-		"the tenant refuses what would do harm without this PRAGMA, until any of its tokens sets it back in a call of its own", name))
+		"the tenant refuses what would do harm without this PRAGMA, until this client, or the admin token in paddock shell, sets it back in a call of its own", name))
 }
 
 // setup is what a run knows of the switches that a client may count on beyond its stream.
@@ -141,9 +141,9 @@ func (r *run) servesTransaction(s txn.Switch) bool {
 	return s == txn.LegacyAlter && (r.open() || !r.plan.Autocommit())
 }
 
-// endNotes has the stream's notes withdrawn, as the work that they were for is over.
+// endNotes has the stream's notes withdrawn, as the work that they were for is over. A client that doesn't keep its stream goes on counting on them.
 func (r *run) endNotes() {
-	if r.sender != 0 {
+	if r.sender == r.sender.Kept() {
 		r.noteSwitch(txn.KeysOff|txn.LegacyAlter, false)
 	}
 }

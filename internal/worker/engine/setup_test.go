@@ -379,3 +379,13 @@ func TestEachOfManyStreamsEndsItsOwnNote(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneSwitchOutlastsItsClientsFirstTransaction(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), cascading)
+	s := &stream{tn: tn, party: txn.Operator}
+	s.send(execute(keysOff))
+	s.send(sequence("BEGIN"))
+	s.send(sequence("COMMIT"), closeStream)
+	tn.stream().want("DELETE FROM p", "SQLITE_CONSTRAINT")
+}

@@ -120,6 +120,7 @@ type outset struct {
 // undoCancelled takes back all that the request did, and answers it anew with each statement failing.
 // That answer gets a receipt, so that no resend runs.
 func (r *run) undoCancelled(dst []byte, before outset) error {
+	inside := r.state.Inside()
 	r.gone = r.gone || r.conn != nil && r.conn.Private()
 	r.closeConn()
 	r.db.pages.Writer().Discard()
@@ -127,7 +128,11 @@ func (r *run) undoCancelled(dst []byte, before outset) error {
 	r.session, r.setup, r.state = before.session, before.setup, lostIf(before.inside)
 	r.cause, r.closed, r.finished, r.exposed = byOperator, false, false, true
 	r.answer.Reset(dst, r.req.Cursor)
-	return r.metered(r.requests)
+	err := r.metered(r.requests)
+	if inside { // its BEGIN has now failed, but its client may carry on
+		r.state = lostIf(true)
+	}
+	return err
 }
 
 // shutOutCancel comes just before a commit. An operator is not told afterwards that its transaction was cancelled.

@@ -1,0 +1,13 @@
+# A refused `foreign_keys=OFF` leaves its tenant refusing cascades
+
+Status: open
+Area: sql
+Severity: outage
+
+**Found by** an independent tester (a model). 0.4.0 doesn't have it.
+
+**How it shows.** With a tenant's token, a program sends `PRAGMA foreign_keys=OFF` alone. That is refused, so the program stops, and never sends `ON`. Every cascading `DELETE` then fails, until somebody sends `ON` alone. In the shell that takes the admin token.
+
+**Cause.** The refusal [leaves a note](../keys-off.md) on purpose.
+
+**What was tried.** Our first refusal left none. A program that ignored the error then deleted its child rows, which is worse. Paddock can't tell the two programs apart.
