@@ -80,7 +80,7 @@ type Source struct {
 	Kind    SourceKind
 	Number  int    // of the key, the admin token's generation, or the named token's id
 	Checked uint64 // the version of the record by which it was found valid
-	Expires int64  // Unix seconds, or 0 for never
+	Expires int64  `json:"-"` // Unix seconds, or 0 for never. Only a tenant's token has one
 }
 
 // A SourceKind is a kind of token.

@@ -41,7 +41,7 @@ var suites = []suite{
 	// A trial judges bounds on time, and its cluster takes more than a core.
 	{name: "trials", flags: long, packages: []string{"./trials"}, nodes: true, args: []string{"-test.parallel=2"}, cores: 4},
 	// The open bugs share out their cores among themselves. Their logs tell of a race that was missed.
-	{name: "bugs", flags: long, packages: []string{"./openbugs"}, nodes: true, verbose: true, cores: 4},
+	{name: "bugs", flags: long, packages: []string{"./openbugs"}, nodes: true, verbose: true, cores: 8},
 	// The simulation has only one goroutine.
 	{name: "race", flags: race, packages: []string{"./internal/...", "./client/..."}, except: []string{"internal/lab/sim"}, cores: 2},
 	{name: "race-nodes", flags: race, packages: []string{"./trials"}, tests: "NoDataRace", nodes: true, cores: 4},
