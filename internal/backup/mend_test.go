@@ -114,7 +114,7 @@ func TestAPlaceThatRefusesFilesIsNamedInTheLogAndARunSaysWhatItWaitsFor(t *testi
 	c.followers[0].log = log
 	c.place.before.Store(new(func(key string) error { return map[bool]error{true: errFull}[strings.HasPrefix(key, filesFolder)] }))
 	c.commits("a", 1)
-	c.checkpoint(c.writer("a"), true, false)
+	c.sleep("a")
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
