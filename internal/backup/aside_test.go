@@ -150,8 +150,10 @@ func TestTheTombstoneOfAnEarlierNamesakeIsNoDeletion(t *testing.T) {
 
 func isNoDeletion(t *testing.T, tombstone lease.Head) {
 	c := newChase(t, 0)
-	c.create("a", c.worker())
-	c.delete("a", c.worker())
+	c.locked(func() {
+		c.create("a", c.worker())
+		c.delete("a", c.worker())
+	})
 	c.commits("a", 1)
 	c.sleep("a")
 	c.catchUp()

@@ -295,7 +295,7 @@ func TestASnapshotAndAPruneEraseADeletedTenantFromAContinuousBackup(t *testing.T
 	c := newChase(t, 0)
 	for _, name := range []string{"kept", "erased"} {
 		c.commits(name, 2)
-		c.checkpoint(c.writer(name), false, false)
+		c.locked(func() { c.checkpoint(c.writer(name), false, false) })
 	}
 	c.catchUp()
 	c.commits("erased", 2)
@@ -319,7 +319,7 @@ func TestATenantThatCantBeCopiedHoldsBackTheLagButNotTheOthers(t *testing.T) {
 	t.Parallel()
 	c := newChase(t, 0)
 	c.commits("a", 1)
-	c.checkpoint(c.writer("a"), true, false)
+	c.sleep("a")
 	c.commits("b", 1)
 	c.unreadable.Store("a")
 	now := c.now()
@@ -565,11 +565,11 @@ func TestAPruneSaysWhatItCouldNotErase(t *testing.T) {
 	_, release, err := Hold(t.Context(), c.place, "")
 	c.must(err)
 	c.place.slow.Lock()
-	c.checkpoint(c.writer("slow"), false, false)
+	c.locked(func() { c.checkpoint(c.writer("slow"), false, false) })
 	c.roundsUntil(func() bool { return len(c.place.keys(filesFolder)) > 0 })
 	c.commits("erased", 1)
 	c.catchUp()
-	c.delete("erased", c.worker())
+	c.locked(func() { c.delete("erased", c.worker()) })
 	c.snapshot()
 	if pruned, err := Prune(t.Context(), c.place, 0); err != nil || pruned.Spared == 0 || len(pruned.Holds) != 1 {
 		t.Errorf("beside a copy and a hold it gave %+v, %v", pruned, err)

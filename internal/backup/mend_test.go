@@ -27,7 +27,7 @@ func (c *chase) supervised(done func() bool) {
 
 func (c *chase) withColdAndOpen() {
 	c.commits("cold", 2)
-	c.checkpoint(c.writer("cold"), true, false)
+	c.sleep("cold")
 	for range 2 { // so that the bottom layer has some
 		c.divide(1)
 		c.commits("open", 2)

@@ -44,7 +44,7 @@ func TestTenantsThatKeepFailingHoldUpNoOther(t *testing.T) {
 	t.Parallel()
 	c := newChase(t, 0)
 	for i := range fetchesAtOnce + 8 {
-		c.create(fmt.Sprint("waits", i), c.worker())
+		c.locked(func() { c.create(fmt.Sprint("waits", i), c.worker()) })
 	}
 	var asked sync.Map
 	f := c.followers[0]
