@@ -10,10 +10,10 @@ The rule is now that a copy is replaced only by a verified copy which continues 
 | A whole snapshot before each drop | Only the last snapshot of a day is kept, so a loss at 23:50 would be pruned at midnight. Keeping them all makes each prune read every tenant once for each |
 | Refusing `accept-loss` until the backup is saved | It does nothing for a purge or an old copy of storage, and makes recovery depend on the backup |
 | Deleted tenants stay in the layers, with a flag | Release 0.4.0 couldn't read those layers, or would revive the tenants |
-| **A small snapshot of only the dropped copies** | It costs what was dropped, and `export`, `restore` and `check` read it unchanged. Release 0.4.0 ignores its folder |
+| **A small snapshot of only the dropped copies** | It costs what was dropped, and `export`, `restore` and `check` read it unchanged. Release 0.4.0 never restores from it |
 
 One round, or one page of a run, makes at most one such *aside*, in two writes. A cluster that deletes a tenant in every round makes 43,200 a day, and `list`, a prune and a refusal read them all, 32 at a time. That wasn't measured.
-A prune by release 0.4.0 deletes what asides need, and leaves them. A later prune then reports them as unreadable.
+Asides first had a folder of their own, and [a prune by release 0.4.0 emptied them](bugs/old-prune-guts-asides-and-blocks-pruning.md). They are now stored as holds.
 
 The follower decides when it stores a batch, and not when a fetch ends. A fetch may last through the loss itself, and only the batch knows what the place really has.
 The log's chained hash settles nearly every case with no read. The rest cost a look at the old copy, and a search of the new one's history.

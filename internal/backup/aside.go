@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -37,7 +38,12 @@ func (c *copier) setAside(ctx context.Context, run string, copies []entry) error
 		return err
 	}
 	t.Layers = []*layer{l}
-	if err := save(ctx, c.place, snapshotKey(s.ID), s); err != nil {
+	h := hold{Cut: s.Cut(), Snapshot: s}
+	if days, err := KeptDays(ctx, c.place, ""); err == nil { // only release 0.4.0 goes by this
+		now, _ := time.Parse(idLayout, run)
+		h.Lapses = now.AddDate(0, 0, days+1)
+	}
+	if err := save(ctx, c.place, snapshotKey(s.ID), h); err != nil {
 		return err
 	}
 	c.log.Info("set aside the copies of tenants that were deleted or have gone back", "snapshot", s.ID, "tenants", len(copies), "first", copies[0].Name)
@@ -46,8 +52,8 @@ func (c *copier) setAside(ctx context.Context, run string, copies []entry) error
 
 // asideIDs returns those of the place, the oldest first.
 func asideIDs(ctx context.Context, place Place) (ids []string, _ error) {
-	err := place.List(ctx, asideFolder, func(key string) error {
-		if id := strings.TrimPrefix(key, asideFolder+"/"); asideID.MatchString(id) {
+	err := place.List(ctx, restoresFolder, func(key string) error {
+		if id, ok := asideOf(key); ok && asideID.MatchString(id) {
 			ids = append(ids, id)
 		}
 		return nil

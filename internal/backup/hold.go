@@ -108,11 +108,11 @@ var holdName = regexp.MustCompile(`^restores/[\w-]+$`)
 
 func holdKey(by string) string { return restoresFolder + "/" + by }
 
-// holds returns the place's, by key.
+// holds returns the place's, by key, but for its asides.
 func holds(ctx context.Context, place Place) (map[string]hold, error) {
 	all := map[string]hold{}
 	return all, place.List(ctx, restoresFolder, func(key string) error {
-		if !holdName.MatchString(key) {
+		if !holdName.MatchString(key) || strings.HasPrefix(key, asidePrefix) {
 			return nil
 		}
 		var h hold

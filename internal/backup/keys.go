@@ -15,7 +15,6 @@ const (
 	layersFolder    = "layers"
 	tipsFolder      = "tips"
 	auditFolder     = "audit"
-	asideFolder     = "aside"
 	daysKey         = "keep-days"
 	placeIDKey      = "place"
 	progressKey     = "progress"
@@ -30,9 +29,18 @@ var dataFolders = []string{layersFolder, partsFolder, filesFolder}
 // An aside's id is that of its run, and some random digits.
 var asideID = regexp.MustCompile(`^` + idPattern + `-[0-9a-f]{8}$`)
 
+// asidePrefix starts the key of an aside, which is stored as a [hold] so that a prune by release 0.4.0 spares what it needs.
+const asidePrefix = restoresFolder + "/aside-"
+
+// asideOf undoes [snapshotKey] for an aside.
+func asideOf(key string) (id string, ok bool) {
+	id, ok = strings.CutPrefix(key, asidePrefix)
+	return strings.Replace(id, "_", ".", 1), ok
+}
+
 func snapshotKey(id string) string {
 	if asideID.MatchString(id) {
-		return asideFolder + "/" + id
+		return asidePrefix + strings.Replace(id, ".", "_", 1) // no hold's name has a dot
 	}
 	return snapshotsFolder + "/" + id
 }
@@ -47,7 +55,7 @@ func withRun(key, run string) string {
 }
 
 // ownKey matches what a run writes, and what a write that was cut short leaves in a directory.
-var ownKey = regexp.MustCompile(`^(?:snapshots/|aside/|(?:index/[0-9a-f]{64}|layers/[0-9a-f]{16}-\d+|files/[0-9a-f]{2}/[0-9a-f]{32}-\d+-\d+)\.?)(` + idPattern + `)?(?:-[0-9a-f]{8})?(?:\.?partial-\d+)?$`)
+var ownKey = regexp.MustCompile(`^(?:snapshots/|(?:index/[0-9a-f]{64}|layers/[0-9a-f]{16}-\d+|files/[0-9a-f]{2}/[0-9a-f]{32}-\d+-\d+)\.?)(` + idPattern + `)?(?:\.?partial-\d+)?$`)
 
 // runOf returns the id of the run that wrote a key, which is "" in format 1, and whether any did.
 func runOf(key string) (run string, ours bool) {

@@ -109,10 +109,11 @@ func prune(ctx context.Context, place Place, all []dated, days int) (Pruned, err
 	}
 	// Snapshots and tips go first, so that none outlives its files. Whoever has taken hold of one by then is seen next.
 	isOldAside := func(key string) bool { // it goes with the last snapshot from before it
-		run, ours := runOf(key)
-		return ours && len(keep) > days && run <= keep[days].id
+		id, ok := asideOf(key)
+		run, _, _ := strings.Cut(id, "-")
+		return ok && len(keep) > days && run <= keep[days].id
 	}
-	if err := cmp.Or(p.sweep(ctx, snapshotsFolder, p.isSpent), p.sweep(ctx, asideFolder, isOldAside), p.sweep(ctx, tipsFolder, found.isOldTip)); err != nil {
+	if err := cmp.Or(p.sweep(ctx, snapshotsFolder, p.isSpent), p.sweep(ctx, restoresFolder, isOldAside), p.sweep(ctx, tipsFolder, found.isOldTip)); err != nil {
 		return p.Pruned, err
 	}
 	if err := p.needLatecomers(ctx); err != nil {
@@ -171,7 +172,7 @@ func (p *pruning) sweep(ctx context.Context, folder string, goes func(key string
 		if goes(key) {
 			if p.Deleted++; folder == snapshotsFolder {
 				p.Snapshots = append(p.Snapshots, path.Base(key))
-			} else if folder == asideFolder {
+			} else if folder == restoresFolder {
 				p.Asides++
 			}
 			group.Go(func() error { return p.place.Delete(ctx, key) })

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"maps"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +17,7 @@ func TestAPruneErasesNoFileWhileASnapshotThatItKeepsCantBeRead(t *testing.T) {
 	r.remove("a")
 	r.ahead.Add(int64(24 * time.Hour))
 	r.mustRun()
-	r.place.objects.Delete(r.place.keys(asideFolder)[0]) // so that only the first snapshot needs its files
+	r.place.objects.Delete(r.place.keys(asidePrefix)[0]) // so that only the first snapshot needs its files
 	data, _ := r.place.objects.LoadAndDelete(part)
 	if _, err := Prune(t.Context(), r.place, 1); !errors.Is(err, errBlocked) || !strings.Contains(err.Error(), snapshotKey(first)) {
 		t.Errorf("the prune gave %v", err)
@@ -41,5 +42,31 @@ func TestWithoutANumberOfDaysAPlaceKeepsTheSpanThatItHas(t *testing.T) {
 	r.must(RememberDays(t.Context(), r.place, 30))
 	if got, err := KeptDays(t.Context(), r.place, ""); got != 30 || err != nil {
 		t.Errorf("it remembers %d: %v", got, err)
+	}
+}
+
+// Release 0.4.0 spares what an object with such a name and such fields leads to, and deletes it whole once it has lapsed.
+func TestAnAsideIsAHoldToTheLastRelease(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.touch("a")
+	r.mustRun()
+	r.must(RememberDays(t.Context(), r.place, 30))
+	r.remove("a")
+	r.mustRun()
+	keys := r.place.keys("restores/")
+	if len(keys) != 1 || !regexp.MustCompile(`^restores/[\w-]+$`).MatchString(keys[0]) {
+		t.Fatalf("the holds are %v", keys)
+	}
+	var old struct {
+		Snapshot struct{ Tips []struct{ Layers []any } }
+		Lapses   time.Time
+	}
+	r.must(load(t.Context(), r.place, keys[0], &old))
+	if left := old.Lapses.Sub(r.now()).Round(24 * time.Hour); len(old.Snapshot.Tips[0].Layers) != 1 || left != 31*24*time.Hour {
+		t.Errorf("it reads as %+v", old)
+	}
+	if pruned, err := Prune(t.Context(), r.place, 30); err != nil || len(pruned.Holds) > 0 {
+		t.Errorf("a prune gave %+v, %v", pruned, err)
 	}
 }

@@ -353,7 +353,11 @@ func Load(ctx context.Context, place Place, id string) (*Snapshot, error) {
 
 func loadSnapshot(ctx context.Context, place Place, key string) (*Snapshot, error) {
 	s := new(Snapshot)
-	if err := load(ctx, place, key, s); err != nil {
+	var into any = s
+	if strings.HasPrefix(key, asidePrefix) {
+		into = &hold{Snapshot: s}
+	}
+	if err := load(ctx, place, key, into); err != nil {
 		return nil, err
 	}
 	return s, checkFormat(key, s.Format)

@@ -1,6 +1,6 @@
 # A prune by 0.4.0 empties the copies that were set aside, and later prunes fail
 
-Status: open
+Status: fixed
 Area: backups
 Severity: loss
 
@@ -11,4 +11,7 @@ Release 0.4.0 by itself would have erased that tenant too. The false listing and
 
 **Rejected, by reading** An emptied copy could count as pruned. But that can't be told from a lost object, after which a prune must erase nothing.
 
-**Test** The expected failure [`old_prune_guts_asides_and_blocks_pruning.py`](../../openbugs/cases/old_prune_guts_asides_and_blocks_pruning.py) deletes the copy's layer by hand, in place of the old program. So it can't show a fix that keeps such copies safe from that program, which needs a test with 0.4.0 itself.
+**Fix** Such a copy is now stored in the folder `restores`, in the form by which a restore holds its snapshot. Release 0.4.0 spares what those lead to, names them after a prune, and deletes each whole once it lapses, which is a day after the span that the place keeps.
+So that release's `prune --keep-days 0` erases such a tenant only after you delete the object that it names.
+
+**Test** `TestAnAsideIsAHoldToTheLastRelease`. By hand, with the program of 0.4.0 as the pruner, the copy couldn't be exported before the fix, and could after it.
