@@ -1,6 +1,6 @@
 # A feed's update can change a row's key, or join two different rows
 
-Status: open
+Status: fixed
 Area: clients
 Severity: wrong
 
@@ -15,4 +15,11 @@ A copy by rowid stays right, but one by key loses rows, and webhooks fire falsel
 **Tried** A developer (a model) sent a `delete` and an `insert` whenever the keys differ. For a table `WITHOUT ROWID`, that breaks the tested rule that a key comes once in a commit (`mirror_test.go`).
 For a rebuilt table, by reading, the events' order would still lose rows in a copy by key.
 
-**Test** The expected failure [`feed_updates_across_keys.py`](../../openbugs/cases/feed_updates_across_keys.py).
+**The fix** Rows whose keys aren't identical are deleted and inserted. A table with a key beside its rowids is walked twice, so that all its deletes come first.
+A copy is then right by rowid, by the exact key, and by the key under its collation. The rule of `mirror_test.go` took two spellings for one key, against the manual.
+It now allows a new spelling only after the old one's delete, and also checks in every table that no update changes a key, and that no insert meets its key.
+
+**Cost** The changed pages of such a table are read twice. A row that a rebuild renumbers is deleted and inserted though its values are the same.
+To pair rows by key would hide that, but an event has one `rowid`, so a copy by rowid would go wrong.
+
+**Test** `TestARowWhoseKeyChangedIsDeletedAndThenInserted`.

@@ -3,7 +3,9 @@ package feed_test
 import (
 	"testing"
 
+	"paddock/api"
 	"paddock/internal/worker/feed/rows"
+	"paddock/internal/worker/pages/pagestest"
 )
 
 func TestOnlyTheRowsThatChangedShowUnderEveryCollation(t *testing.T) {
@@ -21,6 +23,27 @@ func TestOnlyTheRowsThatChangedShowUnderEveryCollation(t *testing.T) {
 			if got := r.diff(describer, step[0]); got != step[1] {
 				t.Errorf("%s: %s gave %.200s", collation, step[0], got)
 			}
+		}
+	}
+}
+
+// The mirror fails on an update that changes a key, and on an insert that comes before its key's delete.
+func TestARowWhoseKeyChangedIsDeletedAndThenInserted(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{"", "WITHOUT ROWID"} {
+		columns := "(id COLLATE NOCASE PRIMARY KEY, paid) " + options
+		r, m := newRig(t, nil), newMirror(t, api.AfterBirth)
+		for _, commit := range [][]string{
+			{"CREATE TABLE invoices" + columns, "INSERT INTO invoices SELECT 'No' || value, value % 2 FROM generate_series(1, 400)"},
+			{"UPDATE invoices SET id = lower(id) WHERE paid"},
+			{"UPDATE invoices SET id = 7 WHERE id = 'no7'"},
+			{"UPDATE invoices SET id = 7.0 WHERE id = 7"},
+			{"DELETE FROM invoices WHERE id IN ('no1', 'no2')"},
+			{"CREATE TABLE rebuilt" + columns, "INSERT INTO rebuilt(id, paid) SELECT id, paid FROM invoices", "DROP TABLE invoices", "ALTER TABLE rebuilt RENAME TO invoices"},
+			{"UPDATE invoices SET id = 'spare' WHERE id = 'no400'", "UPDATE invoices SET id = 'No400' WHERE id = 'no3'", "UPDATE invoices SET paid = 2 WHERE id = 'no9'"},
+		} {
+			r.exec(commit...)
+			m.follow(r, must(pagestest.Bytes(t.Context(), r.tenant.DB)))
 		}
 	}
 }

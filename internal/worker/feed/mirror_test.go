@@ -23,7 +23,7 @@ type mirror struct {
 	objects map[string]api.Change
 	inserts []api.Change // wait for the commit, since rows may swap unique values
 	cursor  string
-	changed map[string]bool // the keys of this commit's rows in the table w
+	changed map[string]api.Change // this commit's inserts and deletes in the table w, by their key under its collation
 }
 
 func newMirror(t *testing.T, after string) *mirror {
@@ -89,11 +89,18 @@ func (m *mirror) apply(e api.Change) {
 	case api.ChangeCreate, api.ChangeAlter, api.ChangeDrop:
 		m.changeSchema(e)
 	case api.ChangeBegin:
-		m.changed = map[string]bool{}
+		m.changed = map[string]api.Change{}
 	case api.ChangeInsert:
-		m.changeOnce(e.After)
+		m.changeOnce(e, e.After)
+		m.checkFree(e)
 	case api.ChangeDelete:
-		m.changeOnce(e.Before)
+		m.changeOnce(e, e.Before)
+	case api.ChangeUpdate:
+		for _, name := range m.objects["table "+e.Table].Key {
+			if !reflect.DeepEqual(e.Before[name], e.After[name]) {
+				m.t.Fatalf("an update of %s changes its key from %#v to %#v", e.Table, e.Before[name], e.After[name])
+			}
+		}
 	case api.ChangeCommit:
 		for _, e := range m.inserts {
 			m.insert(e.Table, withRowID(e.After, e.RowID))
@@ -109,12 +116,31 @@ func (m *mirror) apply(e api.Change) {
 }
 
 // changeOnce fails if one key is both deleted and inserted, which a consumer could apply in the wrong order.
-func (m *mirror) changeOnce(row api.Row) {
+// A key that is spelt anew is another, and must follow the delete of the old spelling.
+func (m *mirror) changeOnce(e api.Change, row api.Row) {
 	key := strings.ToLower(fmt.Sprint(row["k"], " ", row["j"]))
-	if row["j"] != nil && m.changed[key] {
+	earlier, twice := m.changed[key]
+	respelt := earlier.Type == api.ChangeDelete && e.Type == api.ChangeInsert
+	if row["j"] != nil && twice && (!respelt || earlier.Before["k"] == row["k"]) {
 		m.t.Fatalf("the key %s comes twice in one commit", key)
 	}
-	m.changed[key] = true
+	m.changed[key] = e
+}
+
+// checkFree fails if a row comes before the delete of one with its key, since a copy by key would then lose it.
+func (m *mirror) checkFree(e api.Change) {
+	table := m.objects["table "+e.Table]
+	if where, values := matching(table.Key, e.After); values != nil && ask(m.conn, selectAll(table)+where, values...) != nil {
+		m.t.Fatalf("the key %v is inserted while %s still has it", values, e.Table)
+	}
+}
+
+func matching(key []string, row api.Row) (where string, values []any) {
+	where = " WHERE 1"
+	for _, name := range key {
+		where, values = where+" AND "+quoted(name)+" = ?", append(values, row[name])
+	}
+	return where, values
 }
 
 func (m *mirror) changeSchema(e api.Change) {
@@ -153,14 +179,11 @@ func (m *mirror) insert(table string, row api.Row) {
 
 func (m *mirror) remove(e api.Change) {
 	table, before := m.objects["table "+e.Table], withRowID(e.Before, e.RowID)
-	key, where := table.Key, " WHERE 1"
+	key := table.Key
 	if e.RowID != nil {
 		key = []string{"_rowid_"}
 	}
-	var values []any
-	for _, name := range key {
-		where, values = where+" AND "+quoted(name)+" = ?", append(values, before[name])
-	}
+	where, values := matching(key, before)
 	if had := ask(m.conn, selectAll(table)+where, values...); !reflect.DeepEqual(had, []api.Row{before}) || reflect.DeepEqual(e.Before, e.After) {
 		m.t.Fatalf("a row of %s was %.300v, but the feed has %.300v and then %.300v", e.Table, fmt.Sprint(had), fmt.Sprint(before), fmt.Sprint(e.After))
 	}

@@ -127,7 +127,7 @@ func readLayout(ask query, t *Object, defaults *[]declared) (*layout, error) {
 		}
 	}
 	for _, place := range slices.Sorted(maps.Keys(key)) {
-		l.Key = append(l.Key, l.Columns[key[place]].Name)
+		l.Key, l.key = append(l.Key, l.Columns[key[place]].Name), append(l.key, key[place])
 	}
 	for _, c := range clustered { // seqno, cid, name, desc, coll, key
 		if l.stored = append(l.stored, places[number(c[1])]); number(c[5]) != 0 {

@@ -64,7 +64,7 @@ func (d *Differ) Bytes() int64 {
 	return size
 }
 
-// Diff emits what turns before into after: drops, new and altered tables, each table's rows in order of key, and then other new objects.
+// Diff emits what turns before into after: drops, new and altered tables, each table's rows, and then other new objects.
 // changed lists the pages of [pages.PageSize] bytes that may differ. before is the last call's after. In the first call it may be nil, for no content.
 func (d *Differ) Diff(ctx context.Context, before, after Content, changed []uint32, meter Meter, emit func(*Event) error) error {
 	if err := errors.Join(d.old.use(ctx, before, meter), d.next.use(ctx, after, meter)); err != nil {
@@ -160,12 +160,33 @@ func (d *Differ) chart(was *schema) (touched []*Object, err error) {
 	return touched, err
 }
 
+// compare emits the changes of a table's rows. A key is always deleted before it is inserted again.
 func (d *Differ) compare(oldRoot uint32, t *Object, meter Meter, emit func(*Event) error) (err error) {
-	if oldRoot != 0 {
-		if d.keys, err = d.collectKeys(t, meter); err != nil {
-			return err
-		}
+	if oldRoot == 0 {
+		return d.walk(oldRoot, t, emit)
 	}
+	if d.keys, err = d.collectKeys(t, meter); err != nil {
+		return err
+	}
+	if !t.keyedApart() {
+		return d.walk(oldRoot, t, emit)
+	}
+	pass := func(deletes bool) error {
+		return d.walk(oldRoot, t, func(e *Event) error {
+			if (e.Type == api.ChangeDelete) != deletes {
+				return nil
+			}
+			return emit(e)
+		})
+	}
+	if err := pass(true); err != nil {
+		return err
+	}
+	return pass(false)
+}
+
+// walk goes through both trees in their own order.
+func (d *Differ) walk(oldRoot uint32, t *Object, emit func(*Event) error) (err error) {
 	d.before.ready, d.after.ready = false, false
 	skips := d.atlas.isShared
 	err = errors.Join(d.was.start(&d.old, oldRoot, t.HasRowID(), skips), d.is.start(&d.next, t.root, t.HasRowID(), skips))
@@ -215,17 +236,27 @@ func (d *Differ) compareRows(t *Object, emit func(*Event) error) (order int, err
 	if order == 0 {
 		order = d.orderRows(t.layout)
 	}
+	return order, d.report(t, order, emit)
+}
+
+// report emits what has become of the rows that were read, which are in that order.
+func (d *Differ) report(t *Object, order int, emit func(*Event) error) error {
 	switch {
 	case order < 0:
 		d.event = Event{Type: api.ChangeDelete, Object: t, RowID: d.was.RowID, Before: d.before.values}
 	case order > 0:
 		d.event = Event{Type: api.ChangeInsert, Object: t, RowID: d.is.RowID, After: d.after.values}
 	case slices.EqualFunc(d.before.values, d.after.values, identical):
-		return 0, nil
-	default:
+		return nil
+	case t.sameKey(d.before.values, d.after.values):
 		d.event = Event{Type: api.ChangeUpdate, Object: t, RowID: d.is.RowID, Before: d.before.values, After: d.after.values}
+	default:
+		if err := d.report(t, -1, emit); err != nil {
+			return err
+		}
+		return d.report(t, 1, emit)
 	}
-	return order, emit(&d.event)
+	return emit(&d.event)
 }
 
 func (r *row) read(c *cursor, l *layout, link func(n, parent uint32)) error {

@@ -26,11 +26,6 @@ func (l *layout) sumKey(record []any) [sha256.Size]byte {
 	return sha256.Sum256(key)
 }
 
-// sameKey is exact, where a collation may take two keys for one.
-func (l *layout) sameKey(a, b []any) bool {
-	return slices.EqualFunc(a[:len(l.order)], b[:len(l.order)], identical)
-}
-
 // collectKeys returns nil if the table needs no set.
 func (d *Differ) collectKeys(t *Object, meter Meter) (keySet, error) {
 	if t.knowsOrder() {
@@ -58,7 +53,7 @@ func (d *Differ) orderRows(l *layout) int {
 	switch {
 	case d.keys == nil:
 		return l.compareKeys(was, is)
-	case l.sameKey(was, is):
+	case l.sameKey(d.before.values, d.after.values):
 		return 0
 	case d.keys.has(l.sumKey(was)):
 		return 1

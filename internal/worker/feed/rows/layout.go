@@ -16,6 +16,7 @@ type layout struct {
 
 	stored []int     // the column of each of a record's values
 	alias  int       // the column that is the rowid, or -1
+	key    []int     // the columns of the primary key
 	order  []keyPart // of the first of those values, in a table without rowids
 }
 
@@ -35,6 +36,14 @@ type keyPart struct {
 
 // HasRowID says whether the table's rows are known by their rowids, and not by their key.
 func (l *layout) HasRowID() bool { return l.order == nil }
+
+// keyedApart says whether the table has a key beside its rowids, so that one key may leave a row and come to any other.
+func (l *layout) keyedApart() bool { return l.HasRowID() && l.alias < 0 && l.key != nil }
+
+// sameKey compares two rows' values. It is exact, where a collation may take two keys for one.
+func (l *layout) sameKey(a, b []any) bool {
+	return !slices.ContainsFunc(l.key, func(column int) bool { return !identical(a[column], b[column]) })
+}
 
 // extends says whether a record of the old layout means the same in this one.
 func (l *layout) extends(old *layout) bool {
