@@ -24,11 +24,11 @@ A developer (a model) checked the arguments for the other old states that pass f
 | State | Verdict |
 |---|---|
 | Two workers' copies from just before a commit | [The argument](old-disks.md) holds for that commit. It never held for earlier ones, which is what the floor mends |
-| A copy of storage that lacks only its last second, after every worker has crashed | It is what a crash a second earlier would have left. To tell them apart, every head would have to be fsynced on a worker too before anything relied on it. That is possible, at the price of an fsync in each wake, sleep and checkpoint, and wasn't built: it takes the loss of every store and a crash of every worker at once. Idle workers now write notes, so a copy of idle storage is soon found out too |
+| A copy of storage that lacks only its last second, after every worker has crashed | It is what a crash a second earlier would have left. To tell them apart, every head would have to be fsynced on a worker too before anything relied on it. That costs an fsync in each wake, sleep and checkpoint, and has since been built. Idle workers now write notes, so a copy of idle storage is soon found out too |
 | A snapshot of a machine with its memory or `/dev/shm` | With its memory, the process can't tell it from a pause, and pauses must be borne. Its peers could tell only if they never forgot what it had acknowledged, and a takeover is needed just when one of them is gone. The way out is to wait for every member, which ends failover |
 | A replaced host that starts again | To storage and its peers, that is the same as an operator who brings the real directory back after a mistake, and that must work. It costs no commit, since a member in another directory counts as lost (T2) |
 
-A second developer (a model) ran the last three, which are open bugs: [the copy of storage](bugs/last-seconds-copy-of-storage-passes.md), [the snapshot](bugs/snapshot-with-memory-loses-commits.md) and
+A second developer (a model) ran the last three, and each has its own entry: [the copy of storage](bugs/last-seconds-copy-of-storage-passes.md), [the snapshot](bugs/snapshot-with-memory-loses-commits.md) and
 [the replaced host](bugs/replaced-host-ousts-its-replacement.md). The last verdict holds only while the replacement is down.
 
 ## A superseded writer's files

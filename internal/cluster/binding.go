@@ -32,6 +32,7 @@ type Binding struct {
 	wrong     feed[wrongStorage]
 	marks     marks
 	landmarks landmarks
+	frontier  frontier
 
 	lastCircle atomic.Pointer[circle]
 }

@@ -63,8 +63,10 @@ func (c cache) read(value any) error {
 	return decode(c.path, b, value)
 }
 
-func (c cache) save(value any) {
-	if err := c.replace(encode(value)); err != nil {
+func (c cache) save(value any) { c.warn(c.replace(encode(value))) }
+
+func (c cache) warn(err error) {
+	if err != nil {
 		c.log.Warn("can't save a cache", "error", err)
 	}
 }

@@ -60,12 +60,30 @@ func (m marking) Read(ctx context.Context, name string) (storage.State, error) {
 }
 
 func (m marking) Publish(ctx context.Context, name string, head lease.Head) error {
-	l, began := &m.binding.landmarks, m.binding.node.peers.Now()
-	err := m.Storage.Publish(ctx, name, head)
-	if err == nil && !storage.IsSettling(ctx) && l.GroupOf(name) > 0 {
-		l.Leave(olddisk.Landmark{Name: name, Version: head.Version}, began)
+	if storage.IsSettling(ctx) {
+		return m.Storage.Publish(ctx, name, head)
 	}
-	return err
+	return m.binding.leave(ctx, olddisk.Landmark{Name: name, Version: head.Version}, func() error { return m.Storage.Publish(ctx, name, head) })
+}
+
+func (m marking) Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error {
+	return m.binding.leave(ctx, olddisk.Landmark{Name: name, Version: head.Version}, func() error { return m.Storage.Reopen(ctx, name, cold, head) })
+}
+
+// leave publishes a new head, and keeps it as a landmark.
+func (b *Binding) leave(ctx context.Context, head olddisk.Landmark, publish func() error) error {
+	began := b.node.peers.Now()
+	if err := publish(); err != nil {
+		b.frontier.tried.Put(head, struct{}{})
+		return err
+	}
+	group := b.landmarks.GroupOf(head.Name)
+	if group > 0 {
+		b.landmarks.Leave(head, began)
+	}
+	b.frontier.add(head, group, began, b.node.peers.Now())
+	b.frontier.await(ctx)
+	return nil
 }
 
 // groupOf takes a listing to be of the first group, since it may need no other.
@@ -151,7 +169,9 @@ func (b *Binding) seekBriefly(ctx context.Context, these []olddisk.Landmark) err
 }
 
 // checkGroups is the part of a check that is about later groups.
-func (b *Binding) checkGroups(ctx context.Context) error {
+func (b *Binding) checkGroups() error {
+	ctx, cancel := context.WithTimeout(b.node.ctx, readTimeout)
+	defer cancel()
 	doubted := b.landmarks.InDoubt()
 	if len(doubted) == 0 {
 		return nil

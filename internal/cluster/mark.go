@@ -38,10 +38,12 @@ type mark struct {
 	Stranger      bool                     `json:"stranger,omitempty"` // see stranger.go
 	Landmarks     map[int]olddisk.Landmark `json:"landmarks,omitempty"`
 	Rumours       map[int]olddisk.Rumour   `json:"rumours,omitempty"`
-	Saved         time.Time                `json:"saved,omitzero"`  // only on the disk
-	Clock         time.Duration            `json:"clock,omitempty"` // only between workers: by the clock of the one that is asked, the rumours' ages were taken no earlier
-	Lacked        olddisk.Landmark         `json:"lacked,omitzero"` // likewise: by which it has found its storage to be an old copy
-	Era           string                   `json:"era,omitempty"`   // likewise: see givenup.go
+	Unfound       []olddisk.Landmark       `json:"unfound,omitempty"`  // see frontier.go
+	Saved         time.Time                `json:"saved,omitzero"`     // only on the disk
+	Frontier      uint64                   `json:"frontier,omitempty"` // likewise: the id of the one that goes with it
+	Clock         time.Duration            `json:"clock,omitempty"`    // only between workers: by the clock of the one that is asked, the rumours' ages were taken no earlier
+	Lacked        olddisk.Landmark         `json:"lacked,omitzero"`    // likewise: by which it has found its storage to be an old copy
+	Era           string                   `json:"era,omitempty"`      // likewise: see givenup.go
 }
 
 type marks struct {
@@ -75,8 +77,10 @@ func (b *Binding) loadMark(caches []string) error {
 			}
 		}
 		own = mark{Stranger: true}
-		file.save(own)
 	}
+	b.frontier.load(n, &own)
+	file.save(own)
+	b.frontier.prepare()
 	b.marks = marks{written: make(chan struct{}, 1), known: map[string]lease.Version{n.config.Name: own.Version}}
 	if cached := new(Record); n.cache("record").load(cached) {
 		b.marks.record = olddisk.Landmark{Name: recordName, Version: lease.Version{Lease: lease.Number(cached.Version)}}
@@ -105,13 +109,13 @@ func (b *Binding) noteWrite(name string) {
 }
 
 func (b *Binding) ownMark() mark {
-	return mark{Version: b.marks.all()[b.node.config.Name], Stranger: b.marks.stranger.Load(), Landmarks: b.landmarks.Own()}
+	return mark{Version: b.marks.all()[b.node.config.Name], Stranger: b.marks.stranger.Load(), Landmarks: b.landmarks.Own(), Unfound: b.frontier.missed()}
 }
 
 // markToSave has the fleet's newest landmarks too. After a restart of all workers, each would otherwise go by its own, until it was warned.
 func (b *Binding) markToSave() any {
 	own := b.ownMark()
-	own.Rumours, own.Saved = b.landmarks.Rumours(b.node.peers.Now()), time.Now()
+	own.Rumours, own.Saved, own.Frontier = b.landmarks.Rumours(b.node.peers.Now()), time.Now(), b.frontier.id
 	return own
 }
 
@@ -203,8 +207,11 @@ func (b *Binding) checkMarks(others int) error {
 	if err := gravest([]error{err, <-record}); err != nil {
 		return err
 	}
+	if err := b.checkFrontiers(heard); err != nil {
+		return err
+	}
 	b.landmarks.Doubt(b.landmarks.borrow(heard)...)
-	return b.checkGroups(ctx)
+	return b.checkGroups()
 }
 
 // checkRecord holds storage to the cached record. A worker never takes an earlier one, so it would go on by that of a lost history.
@@ -224,6 +231,7 @@ func (b *Binding) checkRecord(ctx context.Context) error {
 // watch looks at storage until the node closes, and leaves a mark that covers all that the worker wrote.
 func (b *Binding) watch() {
 	n := b.node
+	defer b.frontier.await(context.Background())
 	defer b.marks.finishSaving()
 	defer b.marks.save()
 	var written bool
@@ -270,6 +278,7 @@ func (b *Binding) watch() {
 // doubtFirstGroup holds up its calls, and no other group's, until it has shown this worker's mark and
 // several others'. Storage is restored during an outage, and an idle worker's own mark proves little.
 func (b *Binding) doubtFirstGroup() {
+	b.frontier.miss(b.frontier.landmarks())
 	marks, _ := b.askMarks(b.node.ctx, askedInDoubt)
 	for worker, version := range marks {
 		if one := (olddisk.Landmark{Name: enrolmentName(worker), Version: version}); worker == b.node.config.Name || b.landmarks.HasRoom(one) {
@@ -285,7 +294,9 @@ func (b *Binding) look(ctx context.Context, others int, lookout, raise bool) err
 	if lookout {
 		sought = b.landmarks.Sought
 	}
-	if err := b.seekBriefly(ctx, sought()); err != nil {
+	brief, cancel := context.WithTimeout(ctx, markWait)
+	defer cancel()
+	if err := cmp.Or(b.seekFrontier(brief, b.frontier.missed()), b.seekBriefly(ctx, sought())); err != nil {
 		return err
 	}
 	if len(b.landmarks.InDoubt()) > 0 {
@@ -329,7 +340,10 @@ func (b *Binding) raise(ctx context.Context, head lease.Head) error {
 	}
 	if err == nil {
 		b.marks.keep(name, head.Version)
-		b.landmarks.Leave(olddisk.Landmark{Name: enrolmentName(name), Version: head.Version}, began)
+		left := olddisk.Landmark{Name: enrolmentName(name), Version: head.Version}
+		b.landmarks.Leave(left, began)
+		b.frontier.add(left, 0, began, b.node.peers.Now())
+		b.frontier.ask()
 		b.tellParent(ctx)
 	}
 	return err

@@ -176,7 +176,7 @@ func (r *Records) read(ctx context.Context) error {
 			return nil
 		}
 		if version != 0 && version != r.node.announcedRecord.Load() {
-			err = r.storage.Publish(ctx, recordName, state.Head)
+			err = storage.Settle(ctx, r.storage, recordName, state.Head)
 		}
 		switch {
 		case err == nil:
