@@ -46,4 +46,5 @@ type BackupNote struct {
 	Unfollowed bool `json:"unfollowed,omitempty"`
 	// Place is the id of its place, from level 3 on. Without one it speaks for all places.
 	Place uint64 `json:"place,omitempty,string"`
+	Where string `json:"where,omitempty"` // as in a [BackupMark]
 }

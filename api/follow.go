@@ -26,6 +26,8 @@ type BackupMark struct {
 	Parts int `json:"parts"`
 	// Place is the id of the place that it copies to.
 	Place uint64 `json:"place,omitempty,string"`
+	// Where is that place's bucket, or its host and directory, from level 3 on.
+	Where string `json:"where,omitempty"`
 	// Until is a moment before which every commit that was acknowledged to its tenants is in the place. It is zero while there is none.
 	Until time.Time `json:"until,omitzero"`
 	// Missed is a tenant that can't be copied, and so holds Until back.

@@ -27,5 +27,5 @@ The mark `verified` is on snapshots and tips, which are JSON, and not on entries
 
 ## Which places count
 
-A moved backup must not leave a warning behind, and a second backup that dies must leave one. So a new place takes over from all others, and one that goes on reporting beside it counts again, until a run ends it.
-That also covers a place that draws a new id after a loss. The price is that a place which is already silent is forgotten when another appears.
+A backup that dies must leave a warning, and the cluster can't tell that from a move. At first a new place took over from all others, which [hid one that was already silent](bugs/new-place-hides-silent-backup.md).
+Now it takes over only from one in the same location, as when a place is emptied, or draws a new id after a loss. The price is that a move needs a last run to the old place.

@@ -337,6 +337,9 @@ func (f *follower) report(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callWait)
 	defer cancel()
 	mark := api.BackupMark{Part: f.Part + 1, Parts: f.Parts, Place: f.placeID, Until: f.reach.until, NewestLevel: int(level.Own.Newest)}
+	if level.Has(level.Third) {
+		mark.Where = f.place.String()
+	}
 	if len(f.reach.missed) > 0 {
 		mark.Missed = f.reach.missed[0]
 	}

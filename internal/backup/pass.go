@@ -121,6 +121,7 @@ func conclude(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, r
 	}
 	// A single run to an empty place speaks for all, so that an operator can end the warnings about a place that is gone.
 	if forAll := note.Unfollowed && s.Base == "" && note.DueS == 0; !forAll && level.Has(level.Third) {
+		note.Where = place.String()
 		if note.Place, err = placeID(ctx, place); err != nil {
 			return result, err
 		}

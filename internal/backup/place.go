@@ -26,6 +26,8 @@ import (
 
 // A Place holds a backup's objects. Keys have slashes between their folders.
 type Place interface {
+	// String says where it is, with no secret.
+	String() string
 	// Put returns once the whole object is durable.
 	Put(ctx context.Context, key string, data []byte) error
 	// Get returns [fs.ErrNotExist] for an object that is missing.
@@ -56,6 +58,12 @@ type directory struct {
 	root    string
 	syncDir func(path string) error
 	folders sync.Map // that are known to be on disk
+}
+
+func (d *directory) String() string {
+	host, _ := os.Hostname() // the rest is better than nothing
+	path, _ := filepath.Abs(d.root)
+	return host + ":" + path
 }
 
 func (d *directory) Put(_ context.Context, key string, data []byte) error {

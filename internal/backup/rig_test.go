@@ -40,6 +40,8 @@ type memoryPlace struct {
 	before  atomic.Pointer[func(key string) error]
 }
 
+func (p *memoryPlace) String() string { return "memory" }
+
 func (p *memoryPlace) Put(_ context.Context, key string, data []byte) error {
 	if before := p.before.Load(); before != nil {
 		if err := (*before)(key); err != nil {

@@ -15,6 +15,8 @@ import (
 type Backup struct {
 	Time time.Time     `json:"time"`          // when it began
 	Due  time.Duration `json:"due,omitempty"` // the age by which the next should have finished; 0 if none is planned
+	// Where is the location of a series' place.
+	Where string `json:"where,omitempty"`
 	// Followers is how many parts a continuous backup has, or 0 if there is none.
 	Followers int `json:"followers,omitempty"`
 }
@@ -29,13 +31,13 @@ func (b Backup) With(noted Backup, now time.Time) Backup {
 
 const replacedSeriesLife = 90 * 24 * time.Hour
 
-// NoteBackup takes the note of one that has finished. A new series takes over from all others, each of which counts again from its next backup.
+// NoteBackup takes the note of one that has finished. A new series takes over from any other in its location, which counts again from its next backup.
 func (r *Record) NoteBackup(note api.BackupNote, now time.Time) {
-	noted := Backup{Time: note.Time, Due: time.Duration(note.DueS) * time.Second}
+	noted := Backup{Time: note.Time, Due: time.Duration(note.DueS) * time.Second, Where: note.Where}
 	series := map[uint64]Backup{}
 	last, known := r.Series[note.Place]
 	for place, other := range r.Series {
-		if !known && noted.Due != 0 {
+		if !known && noted.Due != 0 && mayBeSame(other.Where, noted.Where) {
 			other.Due = 0 // it stays known, or it would take over in turn
 		}
 		if endsAll := note.Place == 0 && note.Unfollowed; !endsAll && (other.Due != 0 || now.Sub(other.Time) < replacedSeriesLife) {
@@ -46,7 +48,7 @@ func (r *Record) NoteBackup(note api.BackupNote, now time.Time) {
 		delete(series, note.Place)
 	}
 	if noted.Followers = r.Backup.Followers; note.Place != 0 {
-		noted.Due = 0 // its series has that
+		noted.Due, noted.Where = 0, "" // its series has those
 	}
 	r.Backup, r.Series = r.Backup.With(noted, now), series
 }

@@ -110,3 +110,20 @@ func TestOneOfTwoSeriesIsMissedWhenItDies(t *testing.T) {
 		}
 	}
 }
+
+func TestANewPlaceTakesOverOnlyFromOneInItsLocation(t *testing.T) {
+	for where, counts := range map[string]uint64{"near": 7, "far": 8} {
+		r, series, began := &Records{storage: memory.New()}, new(Record), time.Now()
+		r.record.publish(&Record{Backup: Backup{Followers: 1}})
+		times := map[uint64]time.Time{7: began, 8: began.Add(time.Hour)}
+		for _, m := range []api.BackupMark{{Place: 7, Where: "far"}, {Place: 8, Where: where}} {
+			m.Part, m.Parts, m.Until = 1, 1, times[m.Place]
+			storagetest.Must(t, r.NoteMark(t.Context(), m, m.Until))
+			series.NoteBackup(api.BackupNote{Time: m.Until, DueS: 60, Place: m.Place, Where: m.Where}, m.Until)
+		}
+		marks, err := r.Marks(t.Context())
+		if storagetest.Must(t, err); Lag(marks, times[8]).Place != counts || !series.MostUrgentBackup().Time.Equal(times[counts]) {
+			t.Errorf("with a new place that is %s, the status goes by %v and %+v", where, marks, series.MostUrgentBackup())
+		}
+	}
+}

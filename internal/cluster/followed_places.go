@@ -7,8 +7,11 @@ import (
 	"paddock/api"
 )
 
-// This file decides which places count, of those for which one part has reported. A new place takes over from all
-// others, as when a backup is moved. Any that goes on reporting beside it counts again, and then does until it is ended.
+// This file decides which places count, of those for which one part has reported. Each counts until it is ended, or a new one
+// takes its location, as when a place was emptied. One that goes on reporting beside that counts again.
+
+// mayBeSame says whether two locations may be one. None is known below level 3.
+func mayBeSame(a, b string) bool { return a == b || a == "" || b == "" }
 
 const (
 	// A place that has reported between another's reports so often is followed beside it. Once may be a late report.
@@ -40,7 +43,7 @@ func (all placeMarks) with(mark api.BackupMark, now time.Time) placeMarks {
 		if own < 0 {
 			m.Turns = 0
 		}
-		if m.Ended = m.Ended || m.Turns < turnsBeside; !m.Ended || m.mayRun(now) {
+		if m.Ended = m.Ended || m.Turns < turnsBeside && mayBeSame(m.Where, mark.Where); !m.Ended || m.mayRun(now) {
 			next = append(next, m)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -33,6 +34,15 @@ func OpenBucketWith(ctx context.Context, location string, keys *api.BucketKeys) 
 	}
 	s, err := connect(ctx, location, options...)
 	return Bucket{s}, err
+}
+
+// String returns the bucket's name and prefix, with the host of any endpoint.
+func (b Bucket) String() string {
+	name := strings.TrimSuffix("s3://"+*b.s.bucket+"/"+b.s.prefix, "/")
+	if endpoint, err := url.Parse(aws.ToString(b.s.client.Options().BaseEndpoint)); err == nil && endpoint.Host != "" {
+		name += " at " + endpoint.Host
+	}
+	return name
 }
 
 // Keys returns those that the bucket is used with.

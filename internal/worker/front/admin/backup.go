@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -171,6 +172,7 @@ func (f *Fleet) NoteBackup(ctx context.Context, note api.BackupNote) (api.Backup
 	if note.Time.IsZero() || note.DueS < 0 || note.DueS > maxTokenLife {
 		return note, api.Errorf(api.BadRequest, "a backup needs a time, and due_s from 0 to %d", maxTokenLife)
 	}
+	note.Where = brief(note.Where)
 	var followers int
 	if note.Unfollowed {
 		var err error
@@ -186,13 +188,23 @@ func (f *Fleet) NoteBackup(ctx context.Context, note api.BackupNote) (api.Backup
 	})
 }
 
+// brief bounds a place's location, which is stored.
+func brief(where string) string { return fmt.Sprintf("%.500s", where) }
+
+func forPlace(where string) string {
+	if where == "" {
+		return ""
+	}
+	return fmt.Sprintf(" for %q", where)
+}
+
 func (s survey) judgeBackup(f *findings) {
 	if s.record.Restoring != "" {
 		f.note("Keep its place readable until it has. The same `paddock backup restore-cluster` shows how far it is, and what holds it up.", "A restore from a backup has not finished.")
 	}
 	last := s.record.MostUrgentBackup()
 	if age := s.now.Sub(last.Time); last.Due > 0 && age > last.Due {
-		f.note("Check that `paddock backup run --every` is running, and read its log. To stop backing up, run it once without --every, to the same place or to an empty one.",
+		f.note("Check that `paddock backup run --every` is running"+forPlace(last.Where)+", and read its log. To stop backing up, run it once without --every, to the same place or to an empty one.",
 			"The last backup is %s old, and overdue.", age.Round(time.Second))
 	}
 }

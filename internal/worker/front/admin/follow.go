@@ -120,6 +120,7 @@ func (f *Fleet) NoteMark(ctx context.Context, mark api.BackupMark) (api.BackupMa
 	if !(outbox.Share{Part: mark.Part - 1, Parts: mark.Parts}).Valid() || mark.Missed != "" && checkStored(mark.Missed) != nil {
 		return mark, api.Errorf(api.BadRequest, "a mark needs a part from 1 to its parts, of which there are at most %d, and can miss only a tenant or a template", outbox.MaxParts)
 	}
+	mark.Where = brief(mark.Where)
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	if err := f.Records.NoteMark(ctx, mark, f.Tokens.Clock.Now()); err != nil {
@@ -153,7 +154,7 @@ func judgeLag(lag *api.BackupLag, f *findings) {
 	if lag.Parts > 1 {
 		command = fmt.Sprintf("`paddock backup run --follow --part %d/%d`", lag.Part, lag.Parts)
 	}
-	do := "Check that " + command + " is running, and read its log. To stop following, end it and run one backup without --follow, to the same place or to an empty one."
+	do := "Check that " + command + " is running" + forPlace(lag.Where) + ", and read its log. To stop following, end it and run one backup without --follow, to the same place or to an empty one."
 	if lag.Missed != "" {
 		do = "It can't copy " + lag.Missed + ": read the log of " + command + ", and mend, restore or delete that tenant."
 	}
