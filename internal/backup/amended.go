@@ -1,11 +1,15 @@
 package backup
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"slices"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/cluster"
+	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/migrate"
 )
 
@@ -30,4 +34,41 @@ func checkUnamended(before, after api.StoredCluster) error {
 		}
 	}
 	return nil
+}
+
+// plansOf returns the plans of a cluster, by group. A restore refuses a record that can't be read.
+func plansOf(c api.StoredCluster) map[string]*migrate.Plan {
+	plans := map[string]*migrate.Plan{}
+	if record := new(cluster.Record); json.Unmarshal(c.Record, record) == nil {
+		for _, plan := range migrate.Plans(record) {
+			plans[plan.Group] = plan
+		}
+	}
+	return plans
+}
+
+// recount returns an entry's [restore.Found.Recount].
+func (v *View) recount(e entry) func([]byte) []byte {
+	var until time.Time
+	if _, missed := slices.BinarySearch(v.snapshot.Missed, e.Name); !missed {
+		owner := v.snapshot.owner(e.Name)
+		if until = v.snapshot.Time; owner != nil {
+			until = owner.Time
+		} else if len(v.snapshot.Tips) == 0 { // its pass saw no amendment
+			return nil
+		}
+	}
+	settings, _ := tenant.ReadSettings(e.head.Settings) // or else nothing changes them
+	plan := v.plans[settings.Group]
+	if plan == nil || isTemplate(e.Name) || !plan.AmendedAfter(until) {
+		return nil
+	}
+	if last := e.asOf(); last.After(until) {
+		until = last
+	}
+	recount := func(settings []byte) []byte { return tenant.Outdated(settings, plan, until) }
+	if len(e.Log) == 0 && bytes.Equal(recount(e.head.Settings), e.head.Settings) {
+		return nil
+	}
+	return recount
 }

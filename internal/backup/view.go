@@ -16,6 +16,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/restore"
+	"paddock/internal/worker/tenant/migrate"
 )
 
 // cachedBytes of layers and indexes are kept decoded.
@@ -25,6 +26,7 @@ const cachedBytes = 128 << 20
 type View struct {
 	source
 	snapshot *Snapshot
+	plans    map[string]*migrate.Plan
 	without  []string // what a restore has given up
 	damage   sync.Map // for each key that was found damaged, a func() []stretch
 }
@@ -47,7 +49,7 @@ func viewOf(ctx context.Context, place Place, s *Snapshot) (*View, error) {
 			return forRestore(err)
 		})
 	}
-	return &View{source: source{place: place, cache: newPieceCache(cachedBytes)}, snapshot: s}, loading.Wait()
+	return &View{source: source{place: place, cache: newPieceCache(cachedBytes)}, snapshot: s, plans: plansOf(s.Cluster)}, loading.Wait()
 }
 
 // Cluster returns what the cluster kept beside its tenants and templates.
@@ -104,7 +106,7 @@ func (v *View) After(ctx context.Context, templates bool, name string) iter.Seq2
 }
 
 func (v *View) found(e entry) restore.Found {
-	f := restore.Found{Name: e.Name, Head: e.head, Last: e.head.TXID + lease.TXID(len(e.Log)), Data: viewed{v.place, e}}
+	f := restore.Found{Name: e.Name, Head: e.head, Last: e.head.TXID + lease.TXID(len(e.Log)), Data: viewed{v.place, e}, Recount: v.recount(e)}
 	for _, file := range e.Files {
 		f.Files = append(f.Files, storage.File{Name: file.Name, Size: file.Size})
 	}

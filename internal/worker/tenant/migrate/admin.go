@@ -22,7 +22,12 @@ func (f *Fleet) Amend(ctx context.Context, name string, m api.Amendment) (api.Ro
 	if err != nil {
 		return api.Rollout{}, err
 	}
-	return f.changeStep(ctx, name, func(s *Step) { s.amend(sql) })
+	return f.changeStep(ctx, name, func(s *Step) {
+		if !sameText(s.SQL, sql) {
+			s.AmendedAt = f.Clock.Now().UTC()
+		}
+		s.amend(sql)
+	})
 }
 
 // Retry has the tenants on which a migration failed try again.

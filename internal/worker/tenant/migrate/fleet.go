@@ -10,6 +10,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/cluster"
@@ -50,6 +51,7 @@ type Local interface {
 // Config is what a Fleet needs.
 type Config struct {
 	Local   Local
+	Clock   *clock.Clock
 	Peers   *peer.Transport
 	Records *cluster.Records
 	View    func() *cluster.View

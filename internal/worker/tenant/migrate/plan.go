@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/base/level"
@@ -53,6 +54,8 @@ type Step struct {
 	Was []string `json:"was,omitempty"`
 	// Amendments counts the changes of its SQL, since the cluster reached [level.Third].
 	Amendments int `json:"amendments,omitempty"`
+	// AmendedAt is the time of the last of those changes.
+	AmendedAt time.Time `json:"amended_at,omitzero"`
 	// Strict says that its SQL was stored at [level.Third] or later, and so never passes for a dump with strings in double quotes.
 	Strict bool `json:"strict,omitempty"`
 	// Promised has the step's earlier terms, until somebody may be told that no open tenant waits for the present ones.

@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/backup"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
+)
+
+func TestARestoreHoldsTheCopiesThatAreOlderThanAnAmendment(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	inPart := func(prefix string, part int) (name string) {
+		for i := 0; name == "" || !(backup.Share{Part: part, Parts: 2}).Has(name); i++ {
+			name = fmt.Sprint(prefix, i)
+		}
+		s.sql(s.create(name, ""), "CREATE TABLE t AS SELECT 7 x").gives("")
+		return name
+	}
+	current, cold, open := inPart("current", 0), inPart("cold", 1), inPart("open", 1)
+	first, second := s.followInto(place, s.AdminToken, "1/2"), s.followInto(place, s.AdminToken, "2/2")
+	const fee = "UPDATE t SET x = x + 1"
+	bad, good := s.folderOf("1_cents.sql", "UPDATE t SET x = x * 1000", "2_fee.sql", fee), s.folderOf("1_cents.sql", "UPDATE t SET x = x * 100", "2_fee.sql", fee)
+	cli := s.restoreTerminal()
+	cli.Prints("", "migrate add --has none", bad)
+	s.admin("POST /v1/tenants/"+cold+"/sleep", "").is(http.StatusOK)
+	s.awaitCopied()
+	second.Kill()
+	for _, line := range []string{"roll-back 1_cents --yes", "amend 1_cents " + good + "/1_cents.sql", "resume 1_cents", "release-all 1_cents"} {
+		cli.Prints("", "migrate "+line)
+	}
+	s.sql(s.token(current, ""), "SELECT x FROM t").gives("701")
+	last := s.show(current).TXID
+	s.soon("the first part has the rollback", func() bool {
+		opened, err := backup.OpenPlace(t.Context(), place)
+		s.must(err)
+		newest, err := backup.Load(t.Context(), opened, "")
+		s.must(err)
+		view, err := backup.OpenView(t.Context(), opened, newest.Cut())
+		s.must(err)
+		found, _, err := view.Find(t.Context(), current)
+		return err == nil && uint64(found.Last) >= last
+	})
+	first.Kill()
+
+	s.must(s.StartAfresh(t.Context()))
+	if complaint := s.restoreCluster(place); complaint != "" {
+		t.Fatal(complaint)
+	}
+	cli = s.restoreTerminal()
+	s.sql(s.token(current, ""), "UPDATE t SET x = -x RETURNING x").gives("-701")
+	for _, name := range []string{cold, open} {
+		s.sql(s.token(name, ""), fee).refused(api.Conflict)
+	}
+	s.sql(s.token(open, ""), "SELECT x FROM t").gives("7001")
+	cli.Prints("", "migrate release --has 1_cents", open)
+	s.sql(s.token(open, ""), "UPDATE t SET x = -x RETURNING x").gives("-7001")
+	advice := regexp.MustCompile(`--at-txid \d+`).Find(s.admin("GET /v1/migrations", "").has("amended after the backup").body)
+	cli.Prints("", "tenant restore "+cold+" --yes "+string(advice))
+	cli.Prints("", "migrate release", cold)
+	s.sql(s.token(cold, ""), "SELECT x FROM t").gives("701")
+}
