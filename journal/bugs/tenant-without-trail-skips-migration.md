@@ -1,15 +1,19 @@
-# After an old copy of storage, a tenant with no trail skips a migration
+# After an old copy of storage, a tenant with no trail skipped a migration
 
-Status: open
+Status: fixed
 Area: migrations
 Severity: loss
 
 **Found by** a developer (a model), by reading.
 
-**How it showed.** A tenant keeps a migration that the plan has lost, and counts the next new one as applied. It must have taken no migration since level 3, and stay cold while the plan grows again, or the cluster must be below that level.
+**How it showed.** A tenant kept a migration that the plan had lost, and counted the next new one as applied. It must have taken no migration since level 3, and stayed cold while the plan grew again, or the cluster must have been below that level.
 
-**Cause.** [Only a trail](old-copy-runs-migration-twice.md) shows that a count is of other steps, and this tenant has none.
+**Cause.** [Only a trail](old-copy-runs-migration-twice.md) showed that a count was of other steps, and this tenant had none.
 
-**Why it is open.** Its list has the names, but its own SQL can change that, so going by the list would let SQL hold a tenant or undo its count. Adding each group's whole folder first, as the runbook says, avoids it.
+**Fix.** Such a tenant is held as `astray` if its list lacks a step that is counted, and has another instead. That needs no new format, so it works below level 3 too. The list is read when the tenant wakes, so until then the status still counts the step as applied.
 
-**Tests.** Its case in `openbugs`, which stays below level 3.
+We had left this open because SQL can change the list. But SQL that only removes rows, or only adds some, holds nothing, and a list alone never lowers a count. The tenant is counted anew only at level 3, and only once the operator adds the very names that the plan lacked when it woke. If its SQL has dropped the list, nothing is left to go by.
+
+A wrong guess was that any such list shows the bug. It also looks so between an operator's `--has` and the next write of the list, so the rule is off from an operator's word until the next step runs.
+
+**Tests.** `TestAColdTenantWithNoTrailSkipsNoStep`, `TestSQLThatRenamesAListedStepUndoesNoCount`.

@@ -1,13 +1,16 @@
-# A tenant that is held as unclear takes writes that the migration in doubt never converts
+# A tenant that was held as unclear took writes that the migration in doubt never converted
 
-Status: open
+Status: fixed
 Area: migrations
 Severity: wrong
 
 **Found by** a model that went through the limits in the manual. A developer (a model) wrote its case.
 
-**How it shows.** Another tool has converted a tenant to cents. The same migration is then added paused, and the tenant is held as `unclear`. The old application's write in dollars succeeds, and after `release --has` nothing converts it.
+**How it showed.** Another tool had converted a tenant to cents. The same migration was then added paused, and the tenant was held as `unclear`. The old application's write in dollars succeeded, and after `release --has` nothing converted it.
 
-**Cause.** `Plan.Behind` refuses such a tenant's writes only once the migration has been rolled out to it.
+**Cause.** `Plan.Behind` refused such a tenant's writes only once the migration had been rolled out to it.
 
-**What was tried.** No fix was attempted. Refusing at once takes one line, but [it was rejected before](../behind.md#wrong-guesses): `add --paused` or a canary would stop the writes of every tenant with an odd row in its tool's table. Nor would it be enough, since the same write goes wrong from when the other tool ran, before Paddock has heard of the migration. A narrower rule is possible: refuse only if the table shows this very migration. The stored progress doesn't keep that reason in a form that a rule could use.
+**Fix.** It refuses at once if a tool's table has a row for this very migration, until the tenant is released or the operator says `pause --stay`. The stored doubt has said so since 0.4.0, so no format changes.
+Refusing for every doubt [was rejected before](../behind.md#wrong-guesses), since `add --paused` would stop each tenant with an odd row in its tool's table. Paddock can't guard a write from before it has heard of the migration.
+
+**Test.** `TestATenantThatAToolHasTakenPastAPausedStepIsBehind`.

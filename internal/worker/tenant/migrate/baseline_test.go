@@ -9,11 +9,15 @@ import (
 	"paddock/internal/worker/pages/pagefile"
 )
 
-func atTheThirdLevel(t *testing.T) {
+func belowTheThirdLevel(t *testing.T) {
 	before := level.Own
 	level.Own = level.NewTracker(before.Range)
-	level.Saw(level.Third)
 	t.Cleanup(func() { level.Own = before })
+}
+
+func atTheThirdLevel(t *testing.T) {
+	belowTheThirdLevel(t)
+	level.Saw(level.Third)
 }
 
 func TestADatabaseFromElsewhereTakesTheFirstStepOnlyIfItIsKnownToLackIt(t *testing.T) {

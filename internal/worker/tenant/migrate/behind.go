@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"paddock/api"
 )
@@ -30,7 +31,7 @@ func (p *Plan) Behind(tenant string, at Progress) bool {
 		return false
 	case p.excused(at):
 		return false
-	case at.hold == api.HeldStay || at.hold == api.HeldUnclear: // which may be about a step that no tenant has yet
+	case at.hold == api.HeldStay || at.hold == api.HeldUnclear && !strings.Contains(at.doubt, toolApplied): // which may be about a step that no tenant has yet
 		return next < len(p.For(tenant).Released())
 	}
 	return !slices.ContainsFunc(p.Steps[:next+1], func(s Step) bool { return s.Stay })

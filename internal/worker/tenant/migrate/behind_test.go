@@ -85,3 +85,20 @@ func TestAStepIsExpectedOfJustThoseThatItEverReached(t *testing.T) {
 		}
 	}
 }
+
+func TestATenantThatAToolHasTakenPastAPausedStepIsBehind(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE t(n)")
+	db.catchUp(planOf("a", first))
+	db.must(db.Exec("CREATE TABLE gorp_migrations(id); INSERT INTO gorp_migrations VALUES ('a.sql'), ('b.sql')"))
+	p := planOf("a", first, "b", second)
+	p.Steps[1].Paused = true
+	if db.catchUp(p); !p.Behind("acme", db.at) {
+		t.Errorf("it takes writes, at %+v", db.at)
+	}
+	if released, err := p.Release(db.at, "b"); err != nil || p.Behind("acme", released) {
+		t.Errorf("it refuses writes after its release, at %+v (%v)", released, err)
+	}
+	if db.must(p.stay("b")); p.Behind("acme", db.at) {
+		t.Error("it refuses writes after pause --stay")
+	}
+}

@@ -243,8 +243,12 @@ func (e evidence) toolShows(step int) bool {
 // Locate returns the progress of a tenant after a look at its tables. They add to its level only until
 // Paddock's first step. At any time they hold it, if they leave in doubt whether it has its next step.
 func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
-	if p.diverges(at.Standing) || at.hold == api.HeldAstray || at.trail == 0 && at.basis == byCount && at.Level > len(p.Steps) {
-		return p.retrace(q, at)
+	lost, err := p.listsLostSteps(q, at)
+	if err != nil {
+		return at, err
+	}
+	if lost || p.diverges(at.Standing) || at.hold == api.HeldAstray || at.trail == 0 && at.basis == byCount && at.Level > len(p.Steps) {
+		return p.retrace(q, at, lost)
 	}
 	if len(p.Steps) == 0 || at.basis == byCount && (at.Level >= len(p.Steps) || at.unsure) || at.pin == lostPin && at.unsure {
 		return at, nil
@@ -315,6 +319,9 @@ func (p *Plan) adopt(e evidence, at Progress) Progress {
 	return at.reach(0)
 }
 
+// toolApplied is in a doubt that a row of the step itself has raised. Tenants have stored it, so it must stay as it is.
+const toolApplied = " suggests that another tool has applied "
+
 // doubt says why the tenant may have its next step already, or "". Its level was counted before this look.
 func (p *Plan) doubt(e evidence, at Progress, counted int) string {
 	next := p.Steps[at.Level]
@@ -335,7 +342,7 @@ func (p *Plan) doubt(e evidence, at Progress, counted int) string {
 	for _, r := range e.tools {
 		switch {
 		case r.shows.has(at.Level) || r.suspects.has(at.Level):
-			return r.table + " suggests that another tool has applied " + next.Name + ", or part of it"
+			return r.table + toolApplied + next.Name + ", or part of it"
 		case at.basis == byCount || r.shows == "" && !r.wrote(next):
 		case r.stray != "":
 			return r.table + " has the row " + r.stray + ", which is unfinished or none of the migrations"

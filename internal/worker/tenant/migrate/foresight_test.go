@@ -9,7 +9,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/tenant/deleted"
@@ -32,9 +31,7 @@ func (a alike) Foresee(_ context.Context, _ string, head lease.Head, p *Plan) (F
 }
 
 func coldFleet(t *testing.T, q Query, names ...string) *Fleet {
-	before := level.Own
-	level.Own = level.NewTracker(before.Range)
-	t.Cleanup(func() { level.Own = before })
+	belowTheThirdLevel(t)
 	s := memory.New()
 	for _, name := range names {
 		var head lease.Head

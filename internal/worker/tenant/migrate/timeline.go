@@ -40,6 +40,17 @@ func (t timeline) doubted() timeline {
 	return timelineOf(entries)
 }
 
+// listed says whether the tenant's list has had all that is counted. It may not since an operator has spoken, until a step runs.
+func (t timeline) listed() bool {
+	entries := t.entries()
+	for _, e := range slices.Backward(entries) {
+		if e.unsure || e.ran > 0 {
+			return !e.unsure
+		}
+	}
+	return entries[0].Level == 0 || entries[0].basis != byTables
+}
+
 // upTo returns the entries that begin at or before txid.
 func upTo(entries []entry, txid lease.TXID) []entry {
 	if i := slices.IndexFunc(entries, func(e entry) bool { return e.from > txid }); i >= 0 {

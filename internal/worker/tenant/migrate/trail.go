@@ -55,25 +55,49 @@ func (p *Plan) diverges(s Standing) bool {
 
 const whyAstray = "it has taken migrations that its group has lost, as after an old copy of storage: add those again"
 
+// listsLostSteps stands in for [Plan.diverges] where there is no trail. It says whether the list lacks a step that is
+// counted, and has another instead. SQL that only removes rows, or only adds some, doesn't bring that about.
+func (p *Plan) listsLostSteps(q Query, at Progress) (bool, error) {
+	if at.trail != 0 || at.basis != byCount && at.basis != byTools || !at.past.listed() {
+		return false, nil
+	}
+	listed, names, err := q.listedSteps()
+	counted := p.names(at.Standing)
+	if len(unlisted(counted, listed)) == 0 || foreign(rowsOf(listed), p.Group) != "" {
+		return false, err
+	}
+	return slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(counted, name) && !p.precedes(name) }), err
+}
+
+// listedSteps is [Query.listed], with those of the names that a step could have. A list that can't be read has none.
+func (q Query) listedSteps() (listed map[string]bool, names []string, err error) {
+	listed, err = q.listed()
+	if _, spoilt := errors.AsType[*hrana.Error](err); spoilt {
+		err = nil
+	}
+	return listed, slices.DeleteFunc(slices.Collect(maps.Keys(listed)), func(name string) bool { return !validName.MatchString(name) }), err
+}
+
 // retrace is the look at a tenant whose count doesn't fit the plan. Its list has the names, and its trail shows whether
 // that is true. It is counted anew once the plan has them all, and held if the plan diverges until then.
-func (p *Plan) retrace(q Query, at Progress) (Progress, error) {
-	listed, err := q.listed()
-	if _, spoilt := errors.AsType[*hrana.Error](err); err != nil && !spoilt {
+// With no trail, the list becomes one only while it has a step that the plan lacks, so that the operator confirms it by adding that.
+func (p *Plan) retrace(q Query, at Progress, lost bool) (Progress, error) {
+	listed, names, err := q.listedSteps()
+	if err != nil {
 		return at, err
 	}
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(listed)), func(name string) bool { return !validName.MatchString(name) })
 	var has steps
 	for i, step := range p.Steps {
 		if listed[step.Name] {
 			has = has.with(i)
 		}
 	}
+	untraced := at.trail == 0
+	if untraced && len(names) == at.Level && at.ahead == "" && has.count() < len(names) && (lost || has.count() == len(p.Steps)) && level.Has(level.Third) {
+		at.trail = trailOf(names)
+	}
 	switch {
-	case at.trail == 0:
-		if len(names) == at.Level && at.ahead == "" && has.count() == len(p.Steps) && level.Has(level.Third) {
-			at.trail = trailOf(names)
-		}
+	case untraced && !lost:
 	case at.trail == trailOf(names) && has.count() == len(names):
 		if at.hold == api.HeldAstray {
 			at.hold, at.until = "", 0

@@ -43,3 +43,45 @@ func TestAPlanThatHasGoneBackMakesNoStepRunTwiceOrNever(t *testing.T) {
 		}
 	}
 }
+
+func TestAColdTenantWithNoTrailSkipsNoStep(t *testing.T) {
+	const third = "INSERT INTO t VALUES (3)"
+	next, whole := planOf("a", first, "c", third), planOf("a", first, "c", third, "b", second)
+	for _, finished := range []bool{false, true} {
+		for _, wakesUnder := range []*Plan{next, whole} {
+			belowTheThirdLevel(t)
+			db := newDatabase(t, "CREATE TABLE t(n)")
+			if db.catchUp(planOf("a", first, "b", second)); finished {
+				atTheThirdLevel(t)
+			}
+			for _, at := range []Progress{db.at.OfCopy(), db.at} {
+				db.at = at
+				if db.catchUp(wakesUnder); db.at.Held() != api.HeldAstray || !wakesUnder.Behind("acme", db.at) {
+					t.Fatalf("finished %v: it passes for having c, at %+v", finished, db.at)
+				}
+			}
+			if db.catchUp(whole); !finished || wakesUnder == whole { // nothing has confirmed its list
+				if db.outcome() != "12" {
+					t.Fatalf("finished %v: got %q", finished, db.outcome())
+				}
+				db.note(whole.Release(db.at, "a"))
+				db.note(whole.Skip(db.at, "b"))
+			}
+			if db.catchUp(whole); db.outcome() != "123" || db.at.Level != 3 || db.at.Held() != "" {
+				t.Errorf("finished %v: got %q, at %+v", finished, db.outcome(), db.at)
+			}
+		}
+	}
+}
+
+func TestSQLThatRenamesAListedStepUndoesNoCount(t *testing.T) {
+	belowTheThirdLevel(t)
+	db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "b", second)
+	db.catchUp(p)
+	db.must(db.Exec("UPDATE libsql_migrations SET name = 'x' WHERE name = 'b'"))
+	db.catchUp(p)
+	db.note(p.Release(db.at, "b"))
+	if db.catchUp(p); db.outcome() != "12" || db.at.Held() != "" {
+		t.Errorf("got %q, at %+v", db.outcome(), db.at)
+	}
+}
