@@ -161,7 +161,7 @@ func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy)
 	} else if at != (api.Point{}) {
 		progress = plan.Rewound(progress, content.TXID(), api.HeldRestore)
 	}
-	file, err := r.listed(ctx, content, plan, progress)
+	file, err := r.listed(ctx, content, plan.Judging(e.head), progress)
 	if err != nil {
 		return err
 	}

@@ -22,12 +22,7 @@ func (f *Fleet) Amend(ctx context.Context, name string, m api.Amendment) (api.Ro
 	if err != nil {
 		return api.Rollout{}, err
 	}
-	return f.changeStep(ctx, name, func(s *Step) {
-		if !sameText(s.SQL, sql) {
-			s.AmendedAt = f.Clock.Now().UTC()
-		}
-		s.amend(sql)
-	})
+	return f.change(ctx, func(p *Plan) error { return p.amend(name, sql, f.Clock.Now()) })
 }
 
 // Retry has the tenants on which a migration failed try again.

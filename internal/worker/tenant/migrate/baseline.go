@@ -46,6 +46,18 @@ type Scope struct {
 	Kind    string   `json:"kind,omitempty"`    // the [Plan.sign] of those that have no step
 	// Wary says that the first steps had been applied before they were added, so any tenant with tables may have them.
 	Wary bool `json:"wary,omitempty"`
+	// Blind says that nobody has ruled that out, and that [Plan.mayRepeat]. It spares the tenants of templates.
+	Blind bool `json:"blind,omitempty"`
+}
+
+// Judging returns the plan as it judges the tables of the tenant with that head.
+func (p *Plan) Judging(head lease.Head) *Plan {
+	if !p.Scope.Blind || templateOf(head) == "" {
+		return p
+	}
+	own := *p
+	own.Scope.Blind = false
+	return &own
 }
 
 // Look is [Plan.Locate] for the tenant with that head. One that wasn't imported may still have been loaded with SQL,
@@ -57,7 +69,7 @@ func (p *Plan) Look(q Query, at Progress, head lease.Head) (Progress, error) {
 		if err != nil {
 			return at, during(readingLists, err)
 		}
-		switch sign := p.sign(e); {
+		switch sign := p.Judging(head).sign(e); {
 		case sign != "" && sign == p.Scope.Kind, slices.Contains(p.Scope.Tenants, head.Tenant.String()):
 			at.origin = elsewhere
 		case sign != "":
@@ -91,7 +103,7 @@ func (p *Plan) sign(e evidence) string {
 	switch {
 	case len(lists) > 0:
 		return "with the table " + strings.Join(lists[:min(len(lists), namedOfAKind)], " and ")
-	case p.Scope.Wary && len(e.tables) > 0:
+	case (p.Scope.Wary || p.Scope.Blind) && len(e.tables) > 0:
 		return "with tables and no list"
 	}
 	return ""

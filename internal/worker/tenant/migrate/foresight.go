@@ -43,7 +43,7 @@ func (p *Plan) Foresee(q Query, at Progress, head lease.Head) (Foresight, error)
 		return Foresight{}, err
 	}
 	e, err := p.readEvidence(q, true)
-	seen := Foresight{Doubt: then.Unplaced(), Kind: p.sign(e)}
+	seen := Foresight{Doubt: then.Unplaced(), Kind: p.Judging(head).sign(e)}
 	if at.origin == elsewhere {
 		seen.Kind = kindImported
 	}
@@ -184,7 +184,7 @@ func (d doubts) answer(has string, s Scope) (Scope, error) {
 			"If not, give --paused too, "+oneByOne, d)
 	case len(d) > 1:
 		return s, api.Errorf(api.Conflict, unsettled+"They are of several kinds, so one --has can't speak for them. "+
-			"Add with --hold --paused, "+oneByOne+". That holds no tenant merely for having tables. "+
+			"Add with --hold --paused, "+oneByOne+". "+
 			"Once the held ones are of one kind, `paddock migrate add FOLDER --has NAME` settles them all", d)
 	case has == "":
 		return s, api.Errorf(api.Conflict, unsettled+"Name the last that all of them have, with `paddock migrate add FOLDER --has NAME`, or --has none. "+

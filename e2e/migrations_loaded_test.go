@@ -1,0 +1,30 @@
+package e2e
+
+import (
+	"net/http"
+	"testing"
+
+	"paddock/internal/deploy/devcluster"
+)
+
+func TestATenantThatWasLoadedWithSQLTakesNoFirstMigrationUnasked(t *testing.T) {
+	t.Parallel()
+	const table, read = "CREATE TABLE IF NOT EXISTS t(cents)", "SELECT cents FROM t"
+	for has, want := range map[string]string{"2_cents": "700", "none": "70000"} {
+		s := startSite(t, devcluster.Config{Coordinators: 1})
+		for _, name := range []string{"open", "cold", "deleted"} {
+			s.sql(s.create(name, ""), table, "INSERT INTO t VALUES (700)").gives("")
+		}
+		s.admin("POST /v1/tenants/cold/sleep", "").is(http.StatusOK)
+		s.admin("DELETE /v1/tenants/deleted", "").is(http.StatusNoContent)
+		s.migrate(false, "with tables and no list", "add", s.folderOf("1_table.sql", table))
+		folder := s.folderOf("1_table.sql", table, "2_cents.sql", "UPDATE t SET cents = cents * 100")
+		s.migrate(false, "--has NAME", "add", folder)
+		s.migrate(true, "", "add", folder, "--has", has)
+		s.migrate(true, "", "add", folder)
+		s.admin("POST /v1/tenants/deleted/undelete", "").is(http.StatusCreated)
+		for _, name := range []string{"open", "cold", "deleted"} {
+			s.sql(s.token(name, ""), read).gives(want)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package migrate
+
+import (
+	"testing"
+	"time"
+
+	"paddock/internal/base/lease"
+)
+
+func TestAFirstStepIsTrustedOnlyIfItFailsTheSecondTime(t *testing.T) {
+	for _, steps := range [][2]string{
+		{"CREATE TABLE u(n)", second},
+		{"-- due dates\nALTER TABLE t ADD COLUMN due", "SELECT 1"},
+		{"CREATE TABLE IF NOT EXISTS t(n); CREATE UNIQUE INDEX i ON t(n)", second},
+		{"CREATE TABLE IF NOT EXISTS u(n)", second},
+		{"UPDATE t SET n = n * 100", second},
+		{"DROP TABLE IF EXISTS u; CREATE TABLE u(n)", second},
+		{"CREATE TABLE u(n); INSERT INTO u SELECT n * 100 FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t", second},
+		{"CREATE TABLE u(n)", "ALTER TABLE u RENAME TO v"},
+	} {
+		db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", steps[0], "b", steps[1])
+		db.catchUp(p)
+		if err := db.Exec(steps[0]); p.mayRepeat() != (err == nil) {
+			t.Errorf("%q: mayRepeat is %v, and a second run gives %v", steps, p.mayRepeat(), err)
+		}
+	}
+}
+
+func TestAnAmendmentThatLetsTheFirstStepRepeatHoldsTenantsWithTables(t *testing.T) {
+	atTheThirdLevel(t)
+	db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", "CREATE TABLE t(n)", "b", second)
+	db.must(p.amend("a", "CREATE TABLE IF NOT EXISTS t(n)", time.Time{}))
+	db.note(p.Look(db.Query, db.at, lease.Head{}))
+	if db.catchUp(p); db.outcome() != "held" {
+		t.Errorf("got %q", db.outcome())
+	}
+}
