@@ -20,6 +20,7 @@ func TestATenantThatWasLoadedWithSQLTakesNoFirstMigrationUnasked(t *testing.T) {
 		s.migrate(false, "with tables and no list", "add", s.folderOf("1_table.sql", table))
 		folder := s.folderOf("1_table.sql", table, "2_cents.sql", "UPDATE t SET cents = cents * 100")
 		s.migrate(false, "--has NAME", "add", folder)
+		s.migrate(true, "unclear", "add", folder, "--hold")
 		s.migrate(true, "", "add", folder, "--has", has)
 		s.migrate(true, "", "add", folder)
 		s.admin("POST /v1/tenants/deleted/undelete", "").is(http.StatusCreated)

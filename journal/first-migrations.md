@@ -13,7 +13,9 @@ Three rounds of bugs ran migrations twice, mostly because Paddock inferred what 
 The mark is two spare bits of a standing's flags, so forks, undeletes and restores carry it. It waits for level 3, since 0.4.0 would drop it.
 
 For tenants with no mark, a table that is named like a list is a sign. An operator's `--has NAME` on the first `add` is a sign too: it says that these migrations have been run before, so any tenant with tables may have them.
-A sign is a guess, so it only ever holds a tenant. With no sign, a tenant [still takes every migration](bugs/dump-loaded-as-sql-reruns-first-migration.md).
+A sign is a guess, so it only ever holds a tenant.
+
+That still left [tenants with no sign](bugs/dump-loaded-as-sql-reruns-first-migration.md). So having tables is now a sign too, unless the first migration is its own proof. One that creates a table or adds a column fails on a database that has it, provided that no migration drops or renames anything. That spares the usual way to begin. The rule reads the SQL's text, and errs towards doubt.
 
 ## Whom an answer covers
 

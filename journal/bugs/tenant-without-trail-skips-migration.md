@@ -10,7 +10,7 @@ Severity: loss
 
 **Cause.** [Only a trail](old-copy-runs-migration-twice.md) showed that a count was of other steps, and this tenant had none.
 
-**Fix.** Such a tenant is held as `astray` if its list lacks a step that is counted, and has another instead. That needs no new format, so it works below level 3 too. The list is read when the tenant wakes, so until then the status still counts the step as applied.
+**Fix.** Such a tenant is held as `astray` if its list lacks steps that are counted, and has as many others instead. That needs no new format, so it works below level 3 too. The list is read when the tenant wakes, so until then the status still counts the step as applied.
 
 We had left this open because SQL can change the list. But SQL that only removes rows, or only adds some, holds nothing, and a list alone never lowers a count. The tenant is counted anew only at level 3, and only once the operator adds the very names that the plan lacked when it woke. If its SQL has dropped the list, nothing is left to go by.
 

@@ -58,9 +58,9 @@ func (f *Fleet) AddNoting(ctx context.Context, order api.AddMigrations, noteNew 
 		}
 		noteNew(p.Steps[had:])
 		if had == 0 {
-			p.Scope.Blind = level.Has(level.Third) && p.mayRepeat()
+			p.Scope.Blind = level.Has(level.Third) && order.Has != api.HasNone && p.mayRepeat()
 		}
-		scope.Blind = p.Scope.Blind && order.Has != api.HasNone
+		scope.Blind = p.Scope.Blind
 		return p.setBaseline(order.Baseline, scope)
 	}
 	if unasked := first && order.Baseline == (api.Baseline{}); unasked || !answered && order.Has != "" {

@@ -55,15 +55,15 @@ func (p *Plan) diverges(s Standing) bool {
 
 const whyAstray = "it has taken migrations that its group has lost, as after an old copy of storage: add those again"
 
-// listsLostSteps stands in for [Plan.diverges] where there is no trail. It says whether the list lacks a step that is
-// counted, and has another instead. SQL that only removes rows, or only adds some, doesn't bring that about.
+// listsLostSteps stands in for [Plan.diverges] where there is no trail. It says whether the list lacks steps that are
+// counted, and has as many others instead. SQL that only removes rows, or only adds some, doesn't bring that about.
 func (p *Plan) listsLostSteps(q Query, at Progress) (bool, error) {
 	if at.trail != 0 || at.basis != byCount && at.basis != byTools || !at.past.listed() {
 		return false, nil
 	}
 	listed, names, err := q.listedSteps()
 	counted := p.names(at.Standing)
-	if len(unlisted(counted, listed)) == 0 || foreign(rowsOf(listed), p.Group) != "" {
+	if len(names) < len(counted) || len(unlisted(counted, listed)) == 0 || foreign(rowsOf(listed), p.Group) != "" {
 		return false, err
 	}
 	return slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(counted, name) && !p.precedes(name) }), err
