@@ -1,6 +1,6 @@
 // Package audit keeps, in storage, a record of what tokens did and were refused.
 //
-// A worker gathers its events on its own disk, and stores them as one file a second at most. The files lie beneath a few names for
+// A worker gathers its events on its own disk, and stores them about once a second. The files lie beneath a few names for
 // each hour, whose heads are tombstones, so the janitor deletes them when that is due.
 package audit
 
@@ -36,11 +36,14 @@ const (
 	// stopWait bounds the last try of a worker that is stopping.
 	stopWait = 2 * time.Second
 
-	// Between two files a worker holds so many different events of each class. So a flood of one class can't
-	// push out the others.
+	// One file has so many different events of each class. More refusals than that are only counted, since anyone can cause them.
+	// More of another class begin the next file.
 	maxCalls    = 50_000
 	maxSQL      = 2000
 	maxRefusals = 200
+
+	// maxBacklog bounds the bytes of the files that wait for storage.
+	maxBacklog = 8 << 20
 
 	maxRequestIDs = 16 // of the events that are counted as one
 )
@@ -82,6 +85,7 @@ type Log struct {
 	mu      sync.Mutex
 	diary   diary
 	unsent  []batch // oldest first
+	sealed  bool    // the diary may have some of those as pending
 	pending tallies
 	running tallies     // the calls under way, as they will be recorded if this process doesn't see their end
 	classes map[int]int // how many are pending, by the class's limit
@@ -166,6 +170,29 @@ func plain(e api.AuditEvent) api.AuditEvent {
 	return e
 }
 
+var errFull = api.Errorf(api.Unavailable, "this worker's audit log is full until storage answers, so it runs SQL only with tenants' own tokens")
+
+// Admit comes before SQL begins, and refuses it if the log has no room. Other calls always run, since they may be what mends storage.
+func (l *Log) Admit() error {
+	if l == nil {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.full() {
+		return errFull
+	}
+	return nil
+}
+
+func (l *Log) full() bool {
+	size := 0
+	for _, b := range l.unsent {
+		size += len(b.Content)
+	}
+	return size >= maxBacklog
+}
+
 // A Call is one that has begun. The zero value is none.
 type Call struct{ event api.AuditEvent }
 
@@ -208,6 +235,10 @@ func (l *Log) End(c Call, e api.AuditEvent) {
 	}
 	if _, known := l.pending[keyOf(e)]; !known {
 		limit := limitOf(e)
+		admitted := limit == maxSQL && c != Call{}
+		if l.classes[limit] >= limit && limit != maxRefusals && (admitted || !l.full()) {
+			l.sealLocked()
+		}
 		l.classes[limit]++
 		if l.classes[limit] > limit {
 			e = api.AuditEvent{Token: e.Token, Action: "too many to list", Status: e.Status, RequestIDs: e.RequestIDs}
@@ -248,14 +279,13 @@ func (l *Log) Run(ctx context.Context) {
 	}
 }
 
-// flush takes new events only once the earlier ones are stored, so that their limits hold while storage is down.
+// flush takes new events only once the earlier ones are stored, so that equal ones are counted together while storage is down.
 func (l *Log) flush(ctx context.Context, wait time.Duration) (stored bool) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	err := l.storeUnsent(ctx)
+	err := l.storeUnsent(ctx, wait/2)
 	if err == nil && l.seal() {
-		_ = l.awaitDiary(wait / 2) // or else a start after a crash would store them again, under another name
-		err = l.storeUnsent(ctx)
+		err = l.storeUnsent(ctx, wait/2)
 	}
 	if err != nil {
 		l.Logger.Debug("audit events wait for storage", "error", err)
@@ -268,11 +298,15 @@ func (l *Log) flush(ctx context.Context, wait time.Duration) (stored bool) {
 func (l *Log) seal() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.sealLocked()
+}
+
+func (l *Log) sealLocked() bool {
 	if len(l.pending) == 0 {
 		return false
 	}
 	l.unsent = append(l.unsent, l.batchesOf(l.pending)...)
-	l.pending, l.classes = tallies{}, map[int]int{}
+	l.pending, l.classes, l.sealed = tallies{}, map[int]int{}, true
 	l.rewrite()
 	return true
 }
@@ -290,14 +324,22 @@ func (l *Log) batchesOf(taken tallies) (batches []batch) {
 		// The name gives the span of the events' times, so that a reader can pass over it.
 		first, last := events[0].Time.Sub(hour)/time.Second, events[len(events)-1].Time.Sub(hour)/time.Second
 		text, _ := json.Marshal(file{format, events}) // package api's types always encode
-		batches = append(batches, batch{hour, fmt.Sprintf(fileName, first, last, rand.Int64N(1e10)), s2.Encode(nil, text), l.shelf(hour)})
+		content := slices.Clone(s2.Encode(nil, text)) // without the encoder's spare room
+		batches = append(batches, batch{hour, fmt.Sprintf(fileName, first, last, rand.Int64N(1e10)), content, l.shelf(hour)})
 	}
 	return batches
 }
 
-func (l *Log) storeUnsent(ctx context.Context) error {
-	for len(l.unsent) > 0 { // which only this goroutine changes
-		if err := l.store(ctx, l.unsent[0]); err != nil {
+func (l *Log) storeUnsent(ctx context.Context, diskWait time.Duration) error {
+	l.mu.Lock()
+	batches, sealed := l.unsent, l.sealed
+	l.sealed = false
+	l.mu.Unlock()
+	if sealed {
+		_ = l.awaitDiary(diskWait) // or else a start after a crash would store them again, under another name
+	}
+	for _, b := range batches { // which only this goroutine removes
+		if err := l.store(ctx, b); err != nil {
 			return err
 		}
 		l.mu.Lock()

@@ -103,6 +103,36 @@ func TestAFloodOfRefusalsIsCountedAndPushesNothingOut(t *testing.T) {
 	}
 }
 
+func TestAllSQLThatRunsWithoutStorageIsListedAndTheRestIsRefused(t *testing.T) {
+	r, random := newRig(t), rand.NewChaCha8([32]byte{})
+	start, l := r.now, r.logs[0]
+	r.down = true
+	begin := func() func() {
+		name := make([]byte, MaxDetail/2)
+		_, _ = random.Read(name) // it never fails
+		e := api.AuditEvent{Token: "admin", Action: "SQL", Detail: fmt.Sprintf("%x", name)}
+		c := l.Begin(e)
+		e.Status = http.StatusOK
+		return func() { l.End(c, e) }
+	}
+	var slow []func() // these end once the log is full
+	for range maxSQL + 1 {
+		slow = append(slow, begin())
+	}
+	ran := len(slow)
+	for ; l.Admit() == nil; ran++ {
+		if begin()(); ran > 3*maxBacklog/MaxDetail {
+			t.Fatalf("the log has room after %d statements", ran)
+		}
+	}
+	for _, end := range slow {
+		end()
+	}
+	if listed := len(r.read(Query{Since: start})); listed != ran || l.Admit() != nil {
+		t.Errorf("it lists %d of %d statements, and then says %v", listed, ran, l.Admit())
+	}
+}
+
 func TestAnEventIsStoredOnceThoughTheAnswerIsLost(t *testing.T) {
 	r := newRig(t)
 	start, l := r.now, r.logs[0]

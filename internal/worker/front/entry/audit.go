@@ -15,10 +15,16 @@ import (
 )
 
 // beginAudit comes before SQL with a token for all tenants runs. It waits for the disk.
-func (r *request) beginAudit() {
-	if statements, hasSQL := statementsOf(r.body, r.Op == call.Cursor); hasSQL {
-		r.statements, r.begun = statements, r.entry.Audit.Begin(r.caller.Event("SQL", r.Tenant, statements, 0))
+func (r *request) beginAudit() error {
+	statements, hasSQL := statementsOf(r.body, r.Op == call.Cursor)
+	if !hasSQL {
+		return nil
 	}
+	if err := r.entry.Audit.Admit(); err != nil {
+		return err
+	}
+	r.statements, r.begun = statements, r.entry.Audit.Begin(r.caller.Event("SQL", r.Tenant, statements, 0))
+	return nil
 }
 
 // endAudit records SQL that came with a token for all tenants, or whose token was refused.

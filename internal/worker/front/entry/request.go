@@ -112,7 +112,10 @@ func (r *request) dispatch(vet func([]byte) []byte) {
 	r.Body, r.Room, r.began = r.body, r.room, time.Now()
 	if r.caller.Admin {
 		go func() {
-			r.beginAudit()
+			if err := r.beginAudit(); err != nil {
+				r.refuse(err)
+				return
+			}
 			r.route()
 		}()
 	} else {
