@@ -105,6 +105,48 @@ func TestAnOperatorFindsAndCancelsALongStatement(t *testing.T) {
 	s.sql(token, "SELECT count(*) FROM t").gives("0")
 }
 
+func TestACancelOutlastsItsWriter(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	token := s.create("hog", "")
+	s.sql(token, "CREATE TABLE t(n)").gives("")
+	writer, standbys := s.Role("worker")[0], s.Role("worker")[1:]
+	s.admin("POST /v1/tenants/hog/move", `{"to": "`+writer.Name+`"}`).is(http.StatusOK)
+	s.showComplete("hog")
+	const endless = `{"requests": [{"type": "execute", "stmt": {"sql":
+		"WITH RECURSIVE c(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM c) INSERT INTO t SELECT i FROM c WHERE i < 5"}}]}`
+	first, err := http.NewRequestWithContext(t.Context(), http.MethodPost, writer.URL+"/v2/pipeline", strings.NewReader(endless))
+	s.ok(err)
+	first.Header = http.Header{"Authorization": {"Bearer " + token}, api.HeaderKey: {"k"}}
+	go func() {
+		if answer, err := s.client.Do(first); err == nil { // the writer may die first
+			answer.Body.Close()
+		}
+	}()
+	waitUntil(t, "it is listed", func() bool {
+		return len(decoded[api.Activity](t, s.admin("GET /v1/tenants/hog/activity", "").body).Running) > 0
+	})
+	for _, n := range standbys {
+		n.Pause()
+	}
+	s.sendTo(writer.URL, s.AdminToken, "POST /v1/tenants/hog/cancel", `{"all": true}`).is(http.StatusOK)
+	writer.Kill()
+	for _, n := range standbys {
+		n.Kill()
+		s.ok(n.Start())
+		s.awaitListening(n)
+	}
+	var again siteReply
+	waitUntil(t, "another writer answers", func() bool {
+		again = s.sendTo(standbys[0].URL, token, "POST /v2/pipeline", endless, api.HeaderKey, "k")
+		return again.status == http.StatusOK
+	})
+	if !strings.Contains(string(again.body), "an operator cancelled") {
+		t.Fatalf("sent again, it got %s", again.body)
+	}
+}
+
 func TestTheUsageOfATenantThatOnlyReadsIsStoredWhileItStaysOpen(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1, WorkerArgs: []string{"--checkpoint-after", "1s", "--idle-after", "1h"}})

@@ -10,6 +10,6 @@ An independent tester (a model) found it. About a third of cancelled short `UPDA
 
 **The fix** A request looks once more when it can no longer be cancelled, before its record is appended. If it has changed anything, it is undone, and each statement fails. If it can't be answered, it gets `CONFLICT`.
 So a cancel now also undoes the request's earlier statements. Migrations and fixes look too. `TestACancelledRequestCommitsNothingAndIsRefusedForGood` shows it.
-[A writer that dies first](cancel-dies-with-its-writer.md) still takes the cancel with it.
+[A writer that dies first](cancel-dies-with-its-writer.md) took the cancel with it, which is a bug of its own.
 
 **A wrong first fix** gave `CONFLICT` in both cases. That left no receipt, so [a resend committed](cancelled-write-is-resent-and-commits.md).

@@ -30,8 +30,10 @@ func (d *Database) Serve(ctx context.Context, req *Request, dst []byte) ([]byte,
 			return nil, Basis{}, err
 		}
 		r := d.newRun(ctx, req)
+		r.ofClient = true
 		reply, err := r.serve(dst)
 		r.endBeginning()
+		r.endSighting(err)
 		r.free()
 		if err == nil {
 			req.tab.bytes += int64(len(reply.body) - len(dst))

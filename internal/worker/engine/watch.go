@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -41,11 +42,14 @@ type sighting struct {
 	committing  bool // likewise: its statement is a commit, which it is too late to cancel
 	arrived     time.Duration
 	cancelled   atomic.Bool
+	ended       chan struct{} // nil for Paddock's own SQL
+	failure     error         // what ended it, if it has no answer, and so no receipt
 }
 
 // watched is a run's part in the watch.
 type watched struct {
 	sighting *sighting
+	ofClient bool
 	current  []byte        // the statement that runs
 	sighted  bool          // the sighting has that one
 	commits  bool          // that one has shut out a cancel
@@ -73,6 +77,9 @@ func (r *run) show() {
 			id = r.stream.id // so that a transaction has one name, whether or not a request runs in it
 		}
 		r.sighting = &sighting{Running: api.Running{ID: idText(id)}, arrived: r.req.tab.opened}
+		if r.ofClient {
+			r.sighting.ended = make(chan struct{})
+		}
 		if w.running == nil {
 			w.running = map[*sighting]struct{}{}
 		}
@@ -89,6 +96,14 @@ func (r *run) hide() {
 		defer w.mu.Unlock()
 		delete(w.running, r.sighting)
 		r.req.tab.cancelled = r.sighting.cancelled.Load()
+	}
+}
+
+// endSighting comes once the run has appended its record, if it has one.
+func (r *run) endSighting(failure error) {
+	if s := r.sighting; s != nil {
+		s.failure = failure
+		close(s.ended)
 	}
 }
 
@@ -180,8 +195,32 @@ func (w *watch) noteSlow(sql string, took time.Duration) {
 	w.slowest = w.slowest[:min(len(w.slowest), maxSlowest)]
 }
 
+// An Activity is what an operator has seen, or has cancelled.
+type Activity struct {
+	api.Activity
+	writes []*sighting // the cancelled requests that have the write turn
+}
+
+// CancelsWrite says whether a request was cancelled that would commit if it were sent again, but for its receipt.
+func (a Activity) CancelsWrite() bool { return len(a.writes) > 0 }
+
+// AwaitReceipts waits until those requests have appended their receipts, and fails if one couldn't.
+func (a Activity) AwaitReceipts(ctx context.Context) error {
+	for _, s := range a.writes {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.ended:
+			if s.failure != nil {
+				return s.failure
+			}
+		}
+	}
+	return nil
+}
+
 // Activity returns the slowest statements and what is running. If cancel names anything, it cancels that, and lists only that.
-func (d *Database) Activity(cancel api.Cancel) (a api.Activity) {
+func (d *Database) Activity(cancel api.Cancel) (a Activity) {
 	now := d.engine.now()
 	list := func(r api.Running, since time.Duration, end func()) {
 		named := cancel.All || cancel.ID == r.ID
@@ -200,7 +239,11 @@ func (d *Database) Activity(cancel api.Cancel) (a api.Activity) {
 	for s := range d.watch.running {
 		sighted[s.ID] = true
 		if !s.committing || cancel == (api.Cancel{}) {
-			list(s.Running, s.arrived, func() { s.cancelled.Store(true) })
+			list(s.Running, s.arrived, func() {
+				if s.cancelled.Store(true); s.Writing && s.ended != nil {
+					a.writes = append(a.writes, s)
+				}
+			})
 		}
 	}
 	d.watch.mu.Unlock()

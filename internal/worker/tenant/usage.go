@@ -99,11 +99,16 @@ func (h *Host) Top(ctx context.Context, span time.Duration) (top []api.TopTenant
 }
 
 // Activity is [engine.Database.Activity] of a tenant, or nothing if that isn't open here.
-func (h *Host) Activity(name string, cancel api.Cancel) api.Activity {
-	if t := h.lookup(name); t != nil {
-		if d := t.data.Load(); d != nil {
-			return d.sql.Activity(cancel)
-		}
+// A cancel lasts, through the loss of this writer too, once the receipts of the writes that it ended have committed.
+func (h *Host) Activity(ctx context.Context, name string, cancel api.Cancel) (_ api.Activity, lasts bool) {
+	t := h.lookup(name)
+	if t == nil {
+		return api.Activity{}, true
 	}
-	return api.Activity{}
+	d := t.data.Load()
+	if d == nil {
+		return api.Activity{}, true
+	}
+	a := d.sql.Activity(cancel)
+	return a.Activity, !a.CancelsWrite() || a.AwaitReceipts(ctx) == nil && t.tenure.Await(ctx, t.tenure.Last(), false) == nil
 }

@@ -53,6 +53,7 @@ type reply struct {
 	Missing   map[lease.ReplicaID]bool `json:"missing,omitempty"`
 	Top       []api.TopTenant          `json:"top,omitempty"`
 	Activity  api.Activity             `json:"activity,omitzero"`
+	MayRerun  bool                     `json:"may_rerun,omitempty"` // a write that was cancelled
 	Record    *cluster.Record          `json:"record,omitempty"`
 
 	From string `json:"-"` // empty if no reply came
@@ -86,7 +87,10 @@ func (f *Fleet) answer(in *peer.Request) error {
 		r.Top = f.Host.Top(in.Context(), q.Top)
 	}
 	if q.Watch != "" {
-		r.Activity = f.Host.Activity(q.Watch, q.Cancel)
+		ctx, cancel := context.WithTimeout(in.Context(), cancelWait)
+		defer cancel()
+		activity, lasts := f.Host.Activity(ctx, q.Watch, q.Cancel)
+		r.Activity, r.MayRerun = activity, !lasts
 	}
 	if q.Repairs {
 		r.Repairs = f.Replicas.Status().Repairs

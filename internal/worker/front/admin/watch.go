@@ -12,13 +12,14 @@ import (
 const (
 	topSpan      = time.Second
 	maxHandovers = 20
+	cancelWait   = 5 * time.Second // for a cancelled write's receipt
 )
 
 // A Host knows the tenants that this worker writes.
 type Host interface {
 	Handovers(tenant string) []api.Handover
 	Top(ctx context.Context, span time.Duration) []api.TopTenant
-	Activity(tenant string, cancel api.Cancel) api.Activity
+	Activity(ctx context.Context, tenant string, cancel api.Cancel) (_ api.Activity, lasts bool)
 }
 
 // Top watches every worker for a second.
@@ -55,10 +56,16 @@ func (t *Tenants) watch(ctx context.Context, name string, cancel api.Cancel) (ap
 	if err != nil || head.Cold() {
 		return all, err
 	}
-	writer := head.Route().Writer
-	r, err := t.Fleet.ask(ctx, writer, question{Watch: name, Cancel: cancel})
+	writer, wait := head.Route().Writer, askWait
+	if cancel != (api.Cancel{}) {
+		wait += cancelWait
+	}
+	r, err := t.Fleet.askWithin(ctx, wait, writer, question{Watch: name, Cancel: cancel})
 	if err != nil {
 		return all, api.Errorf(api.Unavailable, "its writer, %s, doesn't answer: %v", writer, err)
+	}
+	if r.MayRerun {
+		return all, api.Errorf(api.OutcomeUnknown, "a write was told to stop, but %s hasn't recorded that, so it may be sent again: look at the tenant's activity and its data", writer)
 	}
 	all.Running, all.Slowest = append(all.Running, r.Activity.Running...), append(all.Slowest, r.Activity.Slowest...)
 	slices.SortFunc(all.Running, func(a, b api.Running) int { return cmp.Compare(b.Seconds, a.Seconds) })
