@@ -25,6 +25,8 @@ type Tenant struct {
 	Kind
 	// LonePragmas are those that a client has sent alone, and that the tenant remembers, such as "foreign_keys=OFF".
 	LonePragmas []string `json:"lone_pragmas,omitempty"`
+	// WritesRefused says why its migrations keep an open tenant from taking writes, and what to do.
+	WritesRefused string `json:"writes_refused,omitempty"`
 	// Stale means that the tenant is open and its writer didn't answer, so that all else is as of its last checkpoint.
 	Stale bool `json:"stale,omitempty"`
 	// UndoTXID is only in the answer to a restore. It is the last txid before that, so a restore to it undoes the restore.
@@ -59,6 +61,7 @@ type TenantEntry struct {
 	Writer    string `json:"writer,omitempty"`
 	SizeBytes int64  `json:"size_bytes"`
 	Usage     Usage  `json:"usage,omitzero"`
+	Stale     bool   `json:"stale,omitempty"` // its writer is down
 	Kind
 }
 

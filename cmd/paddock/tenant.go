@@ -85,6 +85,9 @@ func (conn *connection) tenantList() *cobra.Command {
 			}
 			row("NAME\tSTATE\tWRITER\tSIZE", usageColumns, "GROUP")
 			for _, t := range list.Tenants {
+				if t.Stale {
+					t.State = "unreachable"
+				}
 				row(fmt.Sprintf("%s\t%s\t%s\t%s", t.Name, t.State, cmp.Or(t.Writer, "-"), bytesText(t.SizeBytes)), usageText(t.Usage), kindText(t.Kind))
 			}
 			if list.Next != "" {
@@ -124,6 +127,9 @@ func (conn *connection) tenantShow() *cobra.Command {
 					refused = "migration"
 				}
 				fmt.Fprintf(w, "Held\t%s: it takes no %s until `paddock migrate release`\n", t.Held, refused)
+			}
+			if t.WritesRefused != "" {
+				fmt.Fprintf(w, "Writes\trefused: %s\n", t.WritesRefused)
 			}
 			for _, pragma := range t.LonePragmas {
 				fmt.Fprintf(w, "Lone PRAGMA\t%s: some statements are refused until a client sends its opposite alone\n", pragma)

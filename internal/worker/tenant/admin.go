@@ -159,11 +159,19 @@ func (a *attempt) show(ctx context.Context) (call.Answer, error) {
 	}
 	head := a.t.tenure.Head()
 	head.TXID, head.Size, head.Settings = txid, size, a.t.forHead(a.d, *settings)
-	return describe(a.t.name, head)
+	tenant, err := Describe(a.t.name, head)
+	if plan := a.t.currentPlan(); plan.Result(a.Tenant, settings.Migration).RefusesWrites {
+		tenant.WritesRefused = plan.Remedy(a.Tenant, settings.Migration)
+	}
+	return described(tenant, head, err)
 }
 
 func describe(name string, head lease.Head) (call.Answer, error) {
 	tenant, err := Describe(name, head)
+	return described(tenant, head, err)
+}
+
+func described(tenant api.Tenant, head lease.Head, err error) (call.Answer, error) {
 	if err != nil {
 		return call.Answer{}, err
 	}

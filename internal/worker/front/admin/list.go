@@ -45,9 +45,19 @@ func (t *Tenants) List(ctx context.Context, only api.TenantFilter, limit int) (a
 		revives = revives && t.Migrations.ReviveGroup(ctx, d.Group) == nil // or else a later listing does it
 		list.Tenants = append(list.Tenants, api.TenantEntry{
 			Name: d.Name, ID: d.ID, State: d.State, Writer: d.Writer, SizeBytes: d.SizeBytes, Usage: d.Usage, Kind: d.Kind,
+			Stale: t.Fleet.down(d.Writer),
 		})
 	}
 	return list, err
+}
+
+// down says whether a node is known to be.
+func (f *Fleet) down(node string) bool {
+	if f == nil {
+		return false
+	}
+	m, known := f.Node.View().Member(node)
+	return known && !m.Up()
 }
 
 // existing returns a page of heads that are settled, exist and are wanted. It may be short, or empty, before the end.

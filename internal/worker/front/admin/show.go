@@ -36,6 +36,11 @@ func (t *Tenants) Show(ctx context.Context, name string) (api.Tenant, error) {
 	if err != nil {
 		return api.Tenant{}, err
 	}
+	if head.Lease != state.Head.Lease { // it was taken over meanwhile
+		if live, ok := t.live(ctx, name, head); ok {
+			return live, nil
+		}
+	}
 	stored, err := tenant.Describe(name, head)
 	stored.Stale = !head.Cold()
 	return stored, err

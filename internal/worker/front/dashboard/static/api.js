@@ -10,12 +10,13 @@
  * @typedef {{name: string, migrations: number, stuck?: string[], limits: Record<string, number>}} Group
  * @typedef {{group: string, branch?: boolean, expires_at?: string}} Kind
  * @typedef {Kind & {name: string, id: string, state: string, lease: number, writer: string, standbys: string[],
- *   txid: number, size_bytes: number, limits: Record<string, number>, usage?: Usage, held?: string, lone_pragmas?: string[], stale?: boolean}} Tenant
+ *   txid: number, size_bytes: number, limits: Record<string, number>, usage?: Usage, held?: string, lone_pragmas?: string[], stale?: boolean,
+ *   writes_refused?: string}} Tenant
  * @typedef {{requests: number, rows_read: number, rows_written: number, cpu_us: number, time_us: number, bytes: number}} Usage
  * @typedef {Usage & {name: string}} TopTenant
  * @typedef {{seconds: number, tenants: TopTenant[], silent_workers?: string[]}} Top
  * @typedef {{running: {id: string, sql?: string, seconds: number}[], slowest: {sql: string, count: number, max_ms: number}[]}} Activity
- * @typedef {Kind & {name: string, state: string, writer?: string, size_bytes: number}} TenantEntry
+ * @typedef {Kind & {name: string, state: string, writer?: string, size_bytes: number, stale?: boolean}} TenantEntry
  * @typedef {{time: string, lease: number, writer: string}} Handover
  */
 
@@ -70,6 +71,9 @@ export const getNodes = async () => (await get("nodes")).nodes;
 
 /** @type {(after: string) => Promise<{tenants: TenantEntry[], next: string}>} */
 export const getTenants = (after) => get(`tenants?${new URLSearchParams({ after, limit: "50" })}`);
+
+/** @returns {Promise<{concurrent?: boolean}>} */
+export const getSettings = () => get("settings");
 
 /** @returns {Promise<Group[]>} */
 export const getGroups = async () => (await get("groups")).groups;

@@ -42,8 +42,9 @@ const withCommands = (text) => text.split("`").map((part, i) => (i % 2 ? h("code
 /** @param {Status} status */
 function banner({ redundant, summary, zone_summary, problems, hints = [] }) {
   const all = [...problems, ...hints.map((advice) => ({ ...advice, what: `Hint: ${advice.what}` }))];
+  const tone = !redundant ? "bad" : problems.length ? "troubled" : "good";
   const items = all.map((problem) => h("li", {}, h("b", {}, problem.what), " ", ...withCommands(problem.do)));
-  return h("section", { className: `banner ${redundant ? "good" : "bad"}` }, h("h1", {}, summary), h("p", {}, zone_summary), h("ul", {}, ...items));
+  return h("section", { className: `banner ${tone}` }, h("h1", {}, summary), h("p", {}, zone_summary), h("ul", {}, ...items));
 }
 
 /** @type {(nodes: ClusterNode[], now: Sample) => HTMLElement[]} */

@@ -15,8 +15,8 @@ let outage = false;
 /** Shows why the page isn't current, or with no error that it is. @param {Error} [error] */
 function complain(error) {
   outage = error !== undefined && !(error instanceof Refusal && error.status < 500);
-  const cause = error instanceof Refusal ? "This worker can't say how things stand" : "This worker doesn't answer";
-  const warning = `${cause}, so what you see may be out of date. Any other worker serves this page too. (${error?.message})`;
+  // A slow or failed call may wait for storage or for other workers, so this one isn't blamed.
+  const warning = `What you see may be out of date (${error?.message}). Any other worker serves this page too.`;
   find("#trouble").textContent = outage ? warning : (error?.message ?? "");
   find("#trouble").hidden = !error;
   current?.root.classList.toggle("stale", error !== undefined);
@@ -35,7 +35,8 @@ function signInForm() {
 }
 
 function pageForAddress() {
-  const [, kind, argument = ""] = location.hash.split("/");
+  const [, kind, encoded = ""] = location.hash.split("/");
+  const argument = new URLSearchParams(`=${encoded}`).get("") ?? ""; // decodeURIComponent would throw at a stray %
   if (kind === "tenant" && argument) return tenantPage(argument);
   return kind === "tenants" ? tenantsPage(argument) : clusterPage();
 }

@@ -78,7 +78,9 @@ export function nodesCard() {
     map.classList.toggle("dense", nodes.length > 200);
 
     const text = filter.value.trim().toLowerCase();
-    const matches = nodes.filter((node) => [node.name, node.role, node.state, node.domain].some((field) => field.toLowerCase().includes(text)));
+    const alike = nodes.filter((node) => [node.name, node.role, node.state, node.domain].some((field) => field.toLowerCase().includes(text)));
+    const named = alike.filter((node) => node.name.toLowerCase() === text);
+    const matches = named.length ? named : alike;
     const sortable = columns.map((column) => ({ ...column, title: heading(column) }));
     const more = matches.length > maxRows ? hint(`${maxRows} of ${number(matches.length)} nodes. Filter or sort to see others.`) : "";
     show(list, table(sortable, matches.sort(order).slice(0, maxRows), "No node matches."), more);

@@ -1,7 +1,10 @@
-import { getActivity, getGroups, getHandovers, getTenant, getTenants } from "./api.js";
+import { getActivity, getGroups, getHandovers, getSettings, getTenant, getTenants } from "./api.js";
 import { badge, bytes, card, caution, h, hint, number, show, table, tenantLink, tile } from "./dom.js";
 
 /** @import {Page} from "./dom.js" */
+
+/** @type {(tenant: {state: string, stale?: boolean}) => string} */
+const stateOf = ({ state, stale }) => (stale ? "unreachable" : state);
 
 /** @type {(after: string) => Page} */
 export function tenantsPage(after) {
@@ -13,7 +16,7 @@ export function tenantsPage(after) {
       const list = table(
         [
           { title: "Tenant", cell: (tenant) => tenantLink(tenant.name) },
-          { title: "State", cell: (tenant) => badge(tenant.state) },
+          { title: "State", cell: (tenant) => badge(stateOf(tenant)) },
           { title: "Writer", cell: (tenant) => tenant.writer ?? "–" },
           { title: "Group", cell: (tenant) => tenant.group + (tenant.branch ? " (branch)" : "") },
           { title: "Size at last checkpoint", numeric: true, cell: (tenant) => bytes(tenant.size_bytes) },
@@ -65,15 +68,36 @@ function activityCards({ running, slowest }) {
 }
 
 /** @param {import("./api.js").Tenant} tenant */
-function heading({ name, state, writer, stale, held, branch, expires_at, lone_pragmas = [] }) {
-  const marks = [stale ? "unreachable" : state, held ? "held" : "", branch ? "branch" : ""].filter(Boolean);
+function heading({ name, state, writer, stale, held, branch, expires_at, writes_refused, lone_pragmas = [] }) {
+  const marks = [stateOf({ state, stale }), held ? "held" : writes_refused ? "stuck" : "", branch ? "branch" : ""].filter(Boolean);
   const cautions = [
     stale && `Its writer, ${writer}, doesn't answer. All this is as of its last checkpoint, and leaves out later commits.`,
     held && `It is held as ${held}, and takes no ${held === "staying" ? "migration" : "write or migration"} until: paddock migrate release`,
+    writes_refused && `Writes are refused: ${writes_refused}`,
     expires_at && `It will be deleted at ${new Date(expires_at).toLocaleString()}.`,
     ...lone_pragmas.map((pragma) => `PRAGMA ${pragma} was sent alone, so some statements are refused until a client sends its opposite alone.`),
   ];
   return h("div", {}, h("h1", {}, name, ...marks.flatMap((mark) => [" ", badge(mark)])), ...cautions.map((text) => (text ? caution(text) : "")));
+}
+
+/**
+ * The tenant's own limits come before its group's, and those before the cluster's setting, which only the admin token may read.
+ * @param {Record<string, number>} own
+ * @param {Record<string, number>} ofGroup
+ * @param {{concurrent?: boolean}} settings
+ */
+function limitsTable(own, ofGroup, settings) {
+  const { concurrent, not_concurrent, ...amounts } = { ...ofGroup, ...own };
+  const rows = Object.entries(amounts).map(([limit, value]) => ({ limit, value: number(value) }));
+  if (concurrent || not_concurrent || settings.concurrent) rows.push({ limit: "concurrent", value: own.concurrent || !not_concurrent ? "on" : "off" });
+  return table(
+    [
+      { title: "Limit", cell: ({ limit }) => limit },
+      { title: "Value", numeric: true, cell: ({ value }) => value },
+    ],
+    rows,
+    "It has the default limits.",
+  );
 }
 
 /** @type {(name: string) => Page} */
@@ -84,7 +108,8 @@ export function tenantPage(name) {
     async refresh() {
       // The rest is still worth seeing when its writer is silent.
       const cards = getActivity(name).then(activityCards, (/** @type {Error} */ error) => [card("Running", hint(error.message))]);
-      const [tenant, handovers, activity, groups] = await Promise.all([getTenant(name), getHandovers(name), cards, getGroups()]);
+      const ifAllowed = getSettings().catch(() => ({}));
+      const [tenant, handovers, activity, groups, settings] = await Promise.all([getTenant(name), getHandovers(name), cards, getGroups(), ifAllowed]);
       const history = table(
         [
           { title: "When", cell: (handover) => new Date(handover.time).toLocaleString() },
@@ -94,14 +119,7 @@ export function tenantPage(name) {
         handovers,
         "None that its workers remember.",
       );
-      const limits = table(
-        [
-          { title: "Limit", cell: ([limit]) => limit },
-          { title: "Value", numeric: true, cell: ([, value]) => number(value) },
-        ],
-        Object.entries({ ...groups.find((group) => group.name === tenant.group)?.limits, ...tenant.limits }),
-        "It has the default limits.",
-      );
+      const limits = limitsTable(tenant.limits, groups.find((group) => group.name === tenant.group)?.limits ?? {}, settings);
       show(
         root,
         heading(tenant),

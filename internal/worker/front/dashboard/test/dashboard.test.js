@@ -177,6 +177,46 @@ test("a held tenant is shown as held", async (t) => {
   await page.unrouteAll({ behavior: "wait" });
 });
 
+test("a tenant's page says that writes are refused, and whether it is concurrent", async (t) => {
+  const page = await open(t);
+  let limits = {};
+  await page.route("**/v1/settings", (route) => route.fulfill({ json: { concurrent: true } }));
+  await page.route("**/v1/tenants/acme", async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), limits, writes_refused: "2_index failed" } }));
+  await signIn(page, token);
+  await page.goto(`${url}/dashboard/#/tenant/acme`);
+  await page.getByText("Writes are refused: 2_index failed").waitFor();
+  const rows = page.locator("section", { hasText: "Limits" }).locator("tbody");
+  assert.match(await rows.innerText(), /^concurrent\s+on$/);
+  limits = { not_concurrent: true };
+  await rows.getByText("off").waitFor();
+  assert.match(await rows.innerText(), /^concurrent\s+off$/);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("a problem keeps the banner from being green, a click picks one node, and a long name hides no figure", async (t) => {
+  const page = await open(t);
+  const nodes = ["worker-1", "worker-10"].map((name) => ({
+    name, role: "worker", state: "up", domain: "a", open_tenants: 1, standing_by: 1, commits_per_s: 1, p50_ms: 1, p99_ms: 1, cpu_cores: 1, repairing: 0, moving: 0,
+    hottest: [{ name: "m".repeat(64), commits_per_s: 1 }],
+  }));
+  const problems = [{ what: "worker-2 is down.", do: "Start it." }];
+  await page.route("**/v1/nodes", (route) => route.fulfill({ json: { nodes } }));
+  await page.route("**/v1/status", (route) => route.fulfill({ json: { redundant: true, summary: "Redundant", problems } }));
+  await signIn(page, token);
+  await page.locator(".map span").first().click();
+  assert.equal(await page.locator("section", { has: page.locator(".map") }).locator("tbody tr").count(), 1);
+  assert.equal(await page.locator(".banner.troubled").count(), 1);
+  assert.ok(await page.locator("section", { hasText: "Hottest tenants" }).locator(".scroll").evaluate((list) => list.scrollWidth <= list.clientWidth));
+});
+
+test("a name that can't be a tenant's is encoded only once", async (t) => {
+  const page = await open(t);
+  await signIn(page, token);
+  await page.getByLabel("Go to a tenant").fill("acme ltd");
+  await page.keyboard.press("Enter");
+  await page.getByRole("alert").getByText("/acme%20ltd").waitFor();
+});
+
 test("a monitor's token isn't refused again and again", async (t) => {
   const answer = await fetch(`${url}/v1/tokens/monitoring`, { method: "POST", headers: { Authorization: `Bearer ${token}` } });
   const page = await open(t);
@@ -231,6 +271,8 @@ test("figures that lack silent workers say so", async (t) => {
   await page.getByText("as of its last checkpoint").waitFor();
   assert.equal(await page.locator("h1 .badge").innerText(), "unreachable");
   assert.doesNotMatch(await page.locator(".tiles").innerText(), /Last commit/);
+  await page.getByRole("link", { name: "Tenants" }).click();
+  await page.getByRole("cell", { name: "unreachable" }).waitFor();
 });
 
 test("when its worker hangs it says so before its calls give up, on the next page too", async (t) => {
