@@ -14,7 +14,7 @@ Each change rests on their reports and on a reading of the code. The steps weren
 | The promises listed waits of 12 to 40 s as a known issue | [That was fixed](bugs/full-links-delay-refusals.md) for small requests | The promise got stronger |
 | Accepting a loss was said to take about 30 s | It takes an hour if most coordinators are lost too, as with two of a plan's three hosts | The same page said so further down |
 | Nothing said that monitoring tokens see tenants' names | `/v1/nodes` has the busiest tenants and their rates | Their calls were listed, and none reads a tenant's data |
-| Steps lacked TLS for Prometheus, time for a long poll in nginx, `--ca`, the backup's `--url`, the removal of an old host's folder, and a private folder for the secret | It needs them | These only add steps |
+| Steps lacked TLS for Prometheus, time for a long poll in nginx, `--ca`, the backup's `--url`, and a private folder for the secret | It needs them | These only add steps |
 
-The other contradictions are the product's faults, so the stronger promise stands, and each is an open bug:
+The other contradictions are the product's faults, so the stronger promise stands, and each is a bug:
 [waits for a core](bugs/heavy-request-waits-past-the-bound.md), [memory](bugs/heavy-work-passes-memory.md), [the audit log](bugs/audit-log-only-counts-past-its-bound.md), [held tenants](bugs/unclear-tenant-takes-writes.md), and [five of an operator's steps](bugs/operators-steps-mislead.md).

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -68,7 +69,7 @@ func init() {
 func await[T any](ctx context.Context, limit time.Duration, ask func(context.Context) (T, error), reached func(T) bool) (T, error) {
 	for start := time.Now(); ; {
 		status, err := ask(ctx)
-		refused := client.Code(err) != "" && client.Code(err) != api.Unavailable
+		refused := client.Code(err) != "" && client.Code(err) != api.Unavailable || errors.As(err, new(x509.UnknownAuthorityError))
 		if reached(status) || refused || time.Since(start) >= limit {
 			return status, err
 		}

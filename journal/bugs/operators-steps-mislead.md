@@ -1,15 +1,18 @@
 # Five of an operator's steps mislead, or leave something behind
 
-Status: open
+Status: fixed
 Area: operations
 Severity: minor
 
-**Found** by an independent tester (a model), who followed the manual of 0.4.0 as a new operator. [The slips of the text](../manual-slips.md) are mended. These need code, and no fix was tried:
+**Found** by an independent tester (a model), who followed the manual of 0.4.0 as a new operator. [The slips of the text](../manual-slips.md) were mended first. These needed code.
 
-- After a new secret, `token list` shows named tokens that have ended. Each must be revoked before it can be made again.
-- With a private authority and no `--ca`, `paddock status --wait` names the cause only after its whole wait.
-- A replaced host's folder stays in the plan, with a copy of the secret.
-- `node add-stores`, run straight after the stores have started, says that they aren't running.
-- The manual in the Debian package has 77 links to files that the package lacks, such as the journal.
+| How it showed | Cause and fix | Test |
+|---|---|---|
+| After a new secret, `token list` showed named tokens that had ended, and each had to be revoked before it could be made again | The record didn't say which secret a token was made with. It now has a mark that is derived from that | `TestANewSecretTakesNamedTokensOffTheListAndFreesTheirNames` |
+| With a private authority and no `--ca`, `status --wait` named the cause only after its whole wait | Only a server's refusal ended the wait. An unknown authority does too | `TestAWaitEndsAtOnceIfTheAuthorityIsUnknown` |
+| A replaced host's folder stayed in the plan, with the secret | A plan only wrote. It now deletes the files that it wrote for hosts that have left | `TestAReplacedHostsFolderLeavesThePlan` |
+| `node add-stores`, run straight after the stores had started, said that they weren't running | The worker hadn't heard of them yet. It now waits up to 5 s | `TestStoresCanBeAddedAsSoonAsTheyAreStarted` |
+| The packaged manual had 77 links to files that the package lacks | It was copied as it is. `packaging/copy-manual` makes plain text of those | `TestThePackagedManualLinksOnlyToWhatItHas` |
 
-**Test** The expected failure [`operators_steps_mislead.py`](../../openbugs/cases/operators_steps_mislead.py) shows the first. The others weren't tried again.
+A token that 0.4.0 made has no mark, and nothing tells which secret it belongs to. It stays listed until it is revoked, which errs on the safe side: a token that works is never hidden.
+The mark needs no level, since an older node that drops it only brings back that behaviour.

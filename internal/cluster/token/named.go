@@ -21,6 +21,8 @@ type Named struct {
 	api.NamedToken
 	// ID is random, so that a token that was revoked stays dead under its name's next, and in any other cluster.
 	ID int `json:"id"`
+	// Mark tells whether it was made with the cluster's present secret. Release 0.4 leaves it out.
+	Mark string `json:"mark,omitempty"`
 }
 
 // Add puts a named token in force, unless that has happened already.
@@ -65,6 +67,14 @@ func (r *Ring) named(id int) *Named {
 func (a *Authority) Named(id int) string {
 	return fmt.Sprintf("%s%d-%s", namedPrefix, id, base64.RawURLEncoding.EncodeToString(derive(a.secret, "named token", id)))
 }
+
+// Mark returns that of a named token that is made now.
+func (a *Authority) Mark(id int) string {
+	return base64.RawURLEncoding.EncodeToString(derive(a.secret, "named token's mark", id)[:6])
+}
+
+// Outdated says whether a new secret is known to have ended the token.
+func (a *Authority) Outdated(t Named) bool { return t.Mark != "" && t.Mark != a.Mark(t.ID) }
 
 // namedID returns the id of text, if it was made as one of the cluster's named tokens.
 func (a *Authority) namedID(text string) (int, bool) {

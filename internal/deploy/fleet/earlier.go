@@ -16,7 +16,7 @@ import (
 	"paddock/internal/deploy/devcluster"
 )
 
-// choicesFile says which of a directory's hosts are in its latest plan, since those that were replaced stay, and what
+// choicesFile says which of a directory's hosts are in its latest plan, since release 0.4 leaves those that were replaced, and what
 // that was given, since its hosts needn't show it.
 const choicesFile = "plan.json"
 

@@ -53,7 +53,29 @@ func Write(ctx context.Context, dir string, configs []Config, o Options) error {
 			manifest.Nodes = append(manifest.Nodes, devcluster.NodeInfo{Name: n.Name, Role: string(n.Role), URL: n.URL})
 		}
 	}
-	return errors.Join(writeChoices(dir, configs, o), manifest.Write(dir))
+	if err := errors.Join(writeChoices(dir, configs, o), manifest.Write(dir)); err != nil {
+		return err
+	}
+	return removeFormerHosts(dir, configs)
+}
+
+// removeFormerHosts deletes what earlier plans wrote for hosts that this one lacks, since that has the secret.
+func removeFormerHosts(dir string, configs []Config) error {
+	paths, _ := fs.Glob(os.DirFS(dir), "hosts/*/"+configFile) // the pattern is sound
+	for _, path := range paths {
+		folder := filepath.Join(dir, filepath.Dir(path))
+		if slices.ContainsFunc(configs, func(c Config) bool { return c.Host == filepath.Base(folder) }) {
+			continue
+		}
+		secret := filepath.Join(folder, secretFile)
+		for _, file := range []string{secret, founding.Files(secret).IDFile(), filepath.Join(folder, configFile)} {
+			if err := os.RemoveAll(file); err != nil {
+				return err
+			}
+		}
+		_ = os.Remove(folder) // it stays if the operator has put anything there
+	}
+	return nil
 }
 
 // keepID draws no id for hosts that may be running with one.

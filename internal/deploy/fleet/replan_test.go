@@ -1,6 +1,9 @@
 package fleet
 
 import (
+	"errors"
+	"io/fs"
+	"os"
 	"strings"
 	"testing"
 
@@ -76,5 +79,20 @@ func TestStoresAndCoordinatorsSpanTheZonesAndThenStay(t *testing.T) {
 		if err != nil && !strings.Contains(err.Error(), c.stores) || err == nil && on(cluster.Store) != c.stores || on(cluster.Coordinator) != c.coordinators {
 			t.Errorf("%+v: got %q and %q, %v", c, on(cluster.Store), on(cluster.Coordinator), err)
 		}
+	}
+}
+
+func TestAReplacedHostsFolderLeavesThePlan(t *testing.T) {
+	dir := t.TempDir()
+	for _, list := range []string{"a\nb\nc", "a\nb\nd"} {
+		hosts, unparsed := ParseHosts(list, 1)
+		earlier, unread := ReadPlan(dir)
+		configs, err := earlier.Plan(hosts, Options{})
+		if err = errors.Join(unparsed, unread, err, Write(t.Context(), dir, configs, Options{})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if folders, err := fs.Glob(os.DirFS(dir), "hosts/*"); strings.Join(folders, " ") != "hosts/a hosts/b hosts/d" {
+		t.Errorf("the plan has %v, %v", folders, err)
 	}
 }

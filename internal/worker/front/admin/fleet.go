@@ -197,6 +197,9 @@ func (f *Fleet) setDrain(ctx context.Context, name string, on bool) error {
 	return nil
 }
 
+// startWait is how long a store that has just been started may take to be heard of.
+const startWait = 5 * time.Second
+
 // AddStores makes running stores a new group. They then fetch their share of the tenants.
 func (f *Fleet) AddStores(ctx context.Context, _ string, group api.StoreGroup) (api.StoreGroup, error) {
 	if f.Stores == nil {
@@ -206,8 +209,13 @@ func (f *Fleet) AddStores(ctx context.Context, _ string, group api.StoreGroup) (
 		return group, api.Errorf(api.BadRequest, "a group is three different stores, or six")
 	}
 	var stores []cluster.Member
+	starting, cancel := context.WithTimeout(ctx, startWait)
+	defer cancel()
 	for _, name := range group.Stores {
-		m, _ := f.Node.View().Member(name)
+		m, known := f.Node.View().Member(name)
+		for (!known || !m.Up()) && ctxtime.Sleep(starting, showPause) {
+			m, known = f.Node.View().Member(name)
+		}
 		if m.Role != cluster.Store || !m.Up() {
 			return group, api.Errorf(api.NodeNotFound, "no store named %.100q is running: start them all first", name)
 		}
@@ -216,7 +224,7 @@ func (f *Fleet) AddStores(ctx context.Context, _ string, group api.StoreGroup) (
 	if domain, together := indispensable(group.Stores, stores, cluster.DomainOf); len(together) > 0 {
 		return group, api.Errorf(api.Conflict, "the stores of a group must be spread over three failure domains or more, and these share %s: %s", domain, names(together))
 	}
-	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	ctx, cancel = context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	err := f.Stores.AddGroup(ctx, group.Stores)
 	if errors.Is(err, store.ErrBadGroup) {

@@ -16,7 +16,9 @@ func (f *Fleet) NamedTokens(ctx context.Context) (api.NamedTokenList, error) {
 	ring, err := f.ring(ctx)
 	list := api.NamedTokenList{Tokens: []api.NamedToken{}}
 	for _, t := range ring.Named {
-		list.Tokens = append(list.Tokens, t.NamedToken)
+		if !f.Tokens.Outdated(t) {
+			list.Tokens = append(list.Tokens, t.NamedToken)
+		}
 	}
 	return list, err
 }
@@ -28,7 +30,15 @@ func (f *Fleet) CreateNamedToken(ctx context.Context, name string, wanted api.Na
 	}
 	t := token.Named{ID: 1 + rand.IntN(1<<52)} // which JSON's readers keep whole
 	t.Name, t.Scopes, t.Created = name, slices.Compact(slices.Sorted(slices.Values(wanted.Scopes))), f.Tokens.Clock.Now().UTC().Truncate(time.Second)
-	err := f.update(ctx, onRing(func(r *token.Ring) error { return r.Add(t) }))
+	t.Mark = f.Tokens.Mark(t.ID)
+	err := f.update(ctx, onRing(func(r *token.Ring) error {
+		for _, earlier := range r.Named {
+			if f.Tokens.Outdated(earlier) {
+				r.Revoke(earlier.Name)
+			}
+		}
+		return r.Add(t)
+	}))
 	return api.Token{Token: f.Tokens.Named(t.ID)}, err
 }
 

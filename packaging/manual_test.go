@@ -1,0 +1,34 @@
+package packaging
+
+import (
+	"io/fs"
+	"os"
+	"os/exec"
+	"path"
+	"regexp"
+	"testing"
+)
+
+func TestThePackagedManualLinksOnlyToWhatItHas(t *testing.T) {
+	dir := t.TempDir()
+	if out, err := exec.CommandContext(t.Context(), "./copy-manual", dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	manual, link, links := os.DirFS(dir), regexp.MustCompile(`\]\(([^:#)]+)[#)]`), 0
+	err := fs.WalkDir(manual, ".", func(page string, _ fs.DirEntry, err error) error {
+		if err != nil || path.Ext(page) != ".md" {
+			return err
+		}
+		text, err := fs.ReadFile(manual, page)
+		for _, found := range link.FindAllStringSubmatch(string(text), -1) {
+			links++
+			if _, err := fs.Stat(manual, path.Join(path.Dir(page), found[1])); err != nil {
+				t.Errorf("%s: %v", page, err)
+			}
+		}
+		return err
+	})
+	if err != nil || links == 0 {
+		t.Fatalf("found %d links: %v", links, err)
+	}
+}
