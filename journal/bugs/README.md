@@ -12,14 +12,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [migrations](#migrations) | 60 | 15 | 0 | 14 | 9 | 5 | 4 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 7 | 17 | 13 | 0 | 6 | 7 | 0 |
-| [backups](#backups) | 34 | 23 | 2 | 17 | 10 | 8 | 6 |
+| [backups](#backups) | 34 | 23 | 2 | 17 | 10 | 8 | 3 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 4 | 3 |
-| [storage](#storage) | 22 | 2 | 5 | 31 | 4 | 8 | 5 |
+| [storage](#storage) | 23 | 2 | 5 | 31 | 4 | 8 | 5 |
 | [cluster](#cluster) | 5 | 3 | 0 | 21 | 1 | 4 | 3 |
-| [access](#access) | 0 | 2 | 30 | 4 | 1 | 7 | 5 |
+| [access](#access) | 0 | 2 | 30 | 4 | 1 | 7 | 4 |
 | [overload](#overload) | 0 | 0 | 0 | 31 | 9 | 7 | 4 |
-| [clients](#clients) | 30 | 18 | 2 | 20 | 27 | 13 | 11 |
-| [operations](#operations) | 0 | 25 | 0 | 11 | 3 | 13 | 3 |
+| [clients](#clients) | 30 | 18 | 2 | 20 | 27 | 13 | 10 |
+| [operations](#operations) | 0 | 25 | 0 | 11 | 3 | 13 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 1 |
 
 ## sql
@@ -399,7 +399,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A continuous backup stayed healthy after its place had lost objects](follower-overlooks-lost-objects.md) |
 | loss | [An interrupted restore of a lost tenant made the backup drop that tenant](interrupted-restore-drops-tenant-from-backup.md) |
 | loss | [A head that reached only one store counts as restored](lone-head-counts-as-restored.md) |
-| loss, **open** | [A prune by 0.4.0 empties the copies that were set aside, and later prunes fail](old-prune-guts-asides-and-blocks-pruning.md) |
+| loss | [A prune by 0.4.0 empties the copies that were set aside, and later prunes fail](old-prune-guts-asides-and-blocks-pruning.md) |
 | loss | [An earlier namesake's tombstone made the backup drop a tenant that nobody had deleted](old-tombstone-drops-later-tenant-from-backup.md) |
 | loss | [One unreadable file stopped the copy of the audit log](one-audit-file-stops-the-copy.md) |
 | loss | [Pruning deleted files that Paddock never wrote](prune-deletes-foreign-files.md) |
@@ -420,7 +420,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A continuous backup's lag could be that of other places](backup-lag-of-another-place.md) |
 | wrong | [One wrong clock made a continuous backup's lag optimistic](backup-lag-trusts-one-clock.md) |
 | wrong | [A run could copy a cold head that was never settled](backup-takes-unsettled-cold-head.md) |
-| wrong, **open** | [A backup can pair a tenant's earlier copy with an amended plan](earlier-copy-predates-amended-plan.md) |
+| wrong | [A backup can pair a tenant's earlier copy with an amended plan](earlier-copy-predates-amended-plan.md) |
 | wrong | [An export or a fork at a time lacked earlier commits, if the tenant came from a continuous backup](folded-checkpoint-misdates-history.md) |
 | wrong | [A continuous backup's snapshots turned off the warning about `--every` in a second place](follower-silences-overdue-snapshots.md) |
 | wrong | [An interrupted backup forgets that a tenant has lost history](interrupted-backup-forgets-gap.md) |
@@ -431,7 +431,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A tenant that a run had missed was restored from an older state, without a word](missed-tenant-restored-stale.md) |
 | wrong | [`backup missing` said that everything was restored, though the old cluster had other commits](missing-overlooks-commits-after-accepted-loss.md) |
 | wrong | [`backup missing` said that everything was restored, though a tenant was left out](missing-overlooks-given-up-tenant.md) |
-| wrong, **open** | [The status forgets a dead backup once another starts in a new place](new-place-hides-silent-backup.md) |
+| wrong | [The status forgets a dead backup once another starts in a new place](new-place-hides-silent-backup.md) |
 | wrong | [A restored cluster refused a resent COMMIT that it had](resent-commit-refused-after-restore.md) |
 | wrong | [The status gave a lag for a continuous backup that couldn't be restored](restarted-part-unfinishes-the-backup.md) |
 | wrong | [`restore-cluster` restores a name that was misspelt in `--without`, and misreports what earlier runs did](restore-cluster-misreports.md) |
@@ -534,12 +534,13 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|
 | loss | [An old copy of storage that is swapped in quickly is served for some seconds](brief-swap-of-storage-is-served.md) |
 | loss | [A value with eight chosen bytes made a checkpoint drop its update](checkpoint-drops-update-with-same-page-hash.md) |
+| loss, **open** | [A copy of storage that lacks only one worker's last second passes while that worker is off](copy-passes-while-its-last-writer-is-off.md) |
 | loss | [A flipped bit in a worker's temporary files was served, committed and stored](damaged-journal-is-committed.md) |
 | loss | [One blank reply from S3 erased a deleted tenant that should have been kept](empty-listing-erases-deleted-tenant.md) |
 | loss | [The list of open tenants could leave out a lease that a claim had found](index-omits-a-claimed-lease.md) |
 | loss | [A log that Pebble kept for reuse proves an index that has lost its tables](kept-log-proves-empty-index.md) |
 | loss | [Giving memory back empties other cached pages where the kernel's pages are large](large-kernel-pages-empty-cached-pages.md) |
-| loss, **open** | [A copy of storage that lacks only its last second passes after every worker has crashed](last-seconds-copy-of-storage-passes.md) |
+| loss | [A copy of storage that lacked only its last second passed after every worker had crashed](last-seconds-copy-of-storage-passes.md) |
 | loss | [A mover's late publish of the map undoes the first group's return to a copy, and new commits are lost](late-map-brings-back-lost-history.md) |
 | loss | [An old copy of the bucket is taken for the original](old-copy-of-storage-accepted.md) |
 | loss | [After an outage, running workers take writes on an old copy of storage for seconds](old-copy-served-after-outage.md) |
@@ -648,7 +649,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
-| wrong, **open** | [The audit log drops admin and named SQL past 2,000 requests between uploads](audit-log-only-counts-past-its-bound.md) |
+| wrong | [The audit log drops admin and named SQL past 2,000 requests between uploads](audit-log-only-counts-past-its-bound.md) |
 | wrong | [A query parameter that a call doesn't take was ignored](unknown-parameter-is-ignored.md) |
 | leak | [An administrative call ran on after its token had ended](admin-call-outlives-its-token.md) |
 | leak | [The audit log kept the values in a migration](audit-log-keeps-migration-values.md) |
@@ -783,7 +784,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A takeover that runs out of memory damages an embedded replica](early-checkpoints-take-replicas-back.md) |
 | wrong | [A feed gives an added column 17 digits where its tenant has 15](feed-ignores-float-digits-of-default.md) |
 | wrong | [A tenant's feed took another history for the one that it had read](feed-takes-another-history-for-its-own.md) |
-| wrong, **open** | [A feed's update can change a row's key, or join two different rows](feed-updates-across-keys.md) |
+| wrong | [A feed's update can change a row's key, or join two different rows](feed-updates-across-keys.md) |
 | wrong | [The Go client and the proxy took a gateway's error for "not applied"](gateway-error-taken-as-refusal.md) |
 | wrong | [The Go client's times sorted and compared wrongly, and some didn't come back](go-times.md) |
 | wrong | [`retryingFetch` took a gateway's `UNAVAILABLE` for "not applied"](js-believes-gateway.md) |
@@ -864,7 +865,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
-| wrong, **open** | [A cancelled request runs again if its writer fails before it has answered](cancel-dies-with-its-writer.md) |
+| wrong | [A cancelled request runs again if its writer fails before it has answered](cancel-dies-with-its-writer.md) |
 | wrong | [A write that is reported as cancelled commits](cancelled-write-commits.md) |
 | wrong | [A cancelled write is sent again, and commits](cancelled-write-is-resent-and-commits.md) |
 | wrong | [The status says that all is well while a worker's certificate for clients has expired](expired-certificate-looks-well.md) |
@@ -905,12 +906,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A stopping worker exits in the middle of a forwarded export](stopping-worker-cuts-forwarded-export.md) |
 | minor | [After an old copy of storage, `accept-loss --all` seemed to name every tenant that had gone back](accept-loss-names-only-waiting-tenants.md) |
 | minor | [`accept-loss` said that no tenant waited while its workers were starting](accept-loss-passes-over-starting-workers.md) |
-| minor, **open** | [The dashboard hides some of a tenant's troubles, and blames healthy workers](dashboard-says-what-is-false.md) |
+| minor | [The dashboard hides some of a tenant's troubles, and blames healthy workers](dashboard-says-what-is-false.md) |
 | minor | [With two zones drained, the manual's steps never ended, and the status gave wrong advice](drained-zones-leave-no-standbys.md) |
 | minor | [A request's last attempt hid why it had been refused](last-attempt-hides-the-reason.md) |
 | minor | [A level that couldn't be saved at first was never saved](level-unsaved-after-a-disk-error.md) |
 | minor | [A lost file of the audit log keeps the status at "not redundant", with no remedy](lost-audit-file-is-never-well.md) |
-| minor, **open** | [Five of an operator's steps mislead, or leave something behind](operators-steps-mislead.md) |
+| minor | [Five of an operator's steps mislead, or leave something behind](operators-steps-mislead.md) |
 | minor | [Four small faults of the commands](small-command-faults.md) |
 | minor | [The manual misdescribed how exact the counts of usage are](usage-counts-are-inexact.md) |
 | minor | [The manual both refused UTF-16 databases and described them](utf16-docs-disagree.md) |
