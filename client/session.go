@@ -40,7 +40,7 @@ func (db *DB) Session() *Session {
 		}
 		// By asking, it shows that it keeps its stream. The writer otherwise takes a last PRAGMA for one that a pool will drop.
 		if s.autocommits() && bytes.Contains(bytes.ToLower(request), []byte("pragma")) {
-			s.noted = s.noted || notedPragma.Match(request)
+			s.noted = s.noted || notedPragma.Match(keysOn.ReplaceAll(request, nil))
 			return s.send(ctx, ordinary, request, autocommitRequest)
 		}
 		return s.send(ctx, ordinary, request)
@@ -95,6 +95,9 @@ func (s *Session) InTransaction(ctx context.Context) (bool, error) {
 
 // While a stream has changed one of these PRAGMAs, its tenant refuses what would do harm without it.
 var notedPragma = regexp.MustCompile(`(?i)foreign_keys|legacy_alter_table`)
+
+// Many programs send this on each connection, and it leaves no note.
+var keysOn = regexp.MustCompile(`(?i)foreign_keys *= *(on|1|true)\b`)
 
 // resetRequest sets each before it puts it back, so that it ends no other client's note.
 var resetRequest = []byte(`{"type":"sequence","sql":"PRAGMA foreign_keys=OFF; PRAGMA foreign_keys=ON; PRAGMA legacy_alter_table=ON; PRAGMA legacy_alter_table=OFF"}`)

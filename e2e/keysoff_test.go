@@ -38,4 +38,13 @@ func TestASessionEndsItsNoteAndAPoolsConnectionDoesNot(t *testing.T) {
 	if s.must(errors.Join(err, pool.Close())); !strings.Contains(fmt.Sprint(refusal), "foreign_keys=OFF") {
 		t.Errorf("on the pool's next connection, the DELETE gave %v", refusal)
 	}
+	if left := s.show("acme").LonePragmas; left != nil {
+		t.Errorf("the pool's close left %q", left)
+	}
+
+	pool = sql.OpenDB(s.c.Tenant("acme").WithToken(token).Connector())
+	_, err = pool.ExecContext(ctx, "PRAGMA foreign_keys=OFF; BEGIN; DELETE FROM c")
+	if s.must(errors.Join(err, pool.Close())); s.show("acme").LonePragmas != nil {
+		t.Error("a connection that was dropped in its transaction has left its note")
+	}
 }

@@ -8,9 +8,9 @@
 
 | The `OFF` | What happens | What ends the note, beside the admin token's `ON` |
 |---|---|---|
-| Outlives its request, from a client that asks how its stream stands | A note, which allows no `DROP TABLE` | An `ON` on that stream, a dump's `COMMIT`, or a request that ends a transaction and closes |
+| Outlives its request, from a client that asks how its stream stands | A note, which allows no `DROP TABLE` | An `ON` on that stream, a dump's `COMMIT`, a request that ends a transaction and closes, or [the application's own close](bugs/closed-connection-leaves-cascades-refused.md) |
 | Comes alone from any other client, with a named token or the admin token | A note | An `ON` on that stream, or a lone one with that token |
-| The same, with a tenant's token | It is refused, and noted in case that is ignored | A lone `ON` with any of the tenant's tokens |
+| The same, with a tenant's token | It is refused. In case that is ignored, a note binds the tenant's tokens | A lone `ON` with any of those, or one that ends a named token's note |
 | Comes inside a transaction | Cascades fail in the rest of it | |
 
 The guess remains, but it now chooses only between a note and a refusal. A tenant's token leaves a kept stream's note in the operator's name, so no format changed, and 0.4.0 lets no application end it either.

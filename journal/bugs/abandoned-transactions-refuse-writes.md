@@ -34,3 +34,5 @@ Each before it must hold the lock for as long as a live client may be silent. So
 The expected failure [`abandoned_transactions_refuse_writes.py`](../../openbugs/cases/abandoned_transactions_refuse_writes.py) shows it.
 
 **Checked** by a developer who did not write the change (a model). From reading, the test is stricter: both times are exact, and the old one is still required.
+
+**The argument was checked** by one more developer (a model), on paper, and holds. A lock that has been granted can be taken back only by failing its holder, and a silent holder may be alive. So either the waiting transaction is refused, or a distant one is ended.

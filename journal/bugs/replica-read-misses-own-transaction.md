@@ -10,3 +10,5 @@ An independent tester (a model) found it. With the `libsql` package, a transacti
 
 **Why it is open** What arrives is a `BEGIN`, some `UPDATE`s and a `COMMIT`, which is also what a correct transaction with no reads sends. To refuse it would refuse every `transaction()` and `batch()` through a replica.
 The server has no say in local reads, since the file changes only in a sync. Prepare queries inside their transaction, as `@libsql/client` does.
+
+**Checked** by a second developer (a model), on paper. The read reaches neither the server nor anything that an answer can change, and its stale value comes back as an ordinary argument. So only the package can mend it.

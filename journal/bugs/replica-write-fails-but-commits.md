@@ -8,3 +8,5 @@ The manual has long stated it. libSQL syncs after each write, and reports a fail
 
 **Why it is open** The commit has been answered before the sync is sent, and the sync may fail on the network, where no server can help. To answer a failing sync with "nothing new" would hide the replica's own write from it.
 The error begins with `Sync(`, so an application can tell, and should sync and look before it repeats the write.
+
+**Checked** by a second developer (a model), on paper. To commit only when the sync arrives wouldn't help, since that sync's answer can be lost as well. Only the client can report the two apart.

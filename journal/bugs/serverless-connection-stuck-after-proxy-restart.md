@@ -12,3 +12,6 @@ An independent tester (a model) found it. The proxy was stopped between two stat
 A build with that change bore this out on the real client: A reported success, and only its second row was stored. Without the change, A failed and stored nothing.
 
 **To avoid it,** send `ROLLBACK` after `STREAM_EXPIRED`, or open a new connection.
+
+**Checked** by a second developer (a model), against the source of 1.4.1. The lost request never arrives, so nothing shows whether it was A's `ROLLBACK` or B's `BEGIN`, and no `BEGIN` proves that A is over.
+One more way was worked out on paper: to let the `BEGIN` succeed in the lost transaction, so that its first statement fails and the client sends `ROLLBACK` by itself. That frees the connection, but A's next statement then commits alone.

@@ -9,3 +9,5 @@ An independent tester (a model) noticed it. `migrate()` of `@libsql/client` turn
 **Cause** It only calls `batch(statements, "write")`.
 
 **Why it stays** Its bytes are those of any batch, whose cascades are meant. Only the client can mend it.
+
+**Checked** by a second developer (a model), against the source of 1.4.1. That call is the whole of `migrate()`, so not even a header differs. To refuse it would refuse every cascade in that client's batches.

@@ -12,3 +12,5 @@ Severity: loss
 To refuse every pull would end the replicas that only read. `PRAGMA query_only = 1` on the replica makes such writes fail.
 
 Its `SAVEPOINT`, which begins no transaction, can no longer harm the tenant, since [it is refused](turso-replica-commits-half.md).
+
+**Checked** by a second developer (a model), on paper. With no request to refuse, only the file's content could stop the write. A failing trigger on each table would need pages that the tenant doesn't have, and the replica would no longer equal it. That was not built.

@@ -39,6 +39,12 @@ func SenderOf(n uint64) Sender { return Sender(n>>32 | 1) }
 // Kept returns the Sender for a stream whose client means to go on with it. Only those are even.
 func (s Sender) Kept() Sender { return s&^1 | 2 }
 
+// Owned returns the Sender for a kept stream that only its application closes. Only those are multiples of 4.
+func (s Sender) Owned() Sender { return s&^3 | 4 }
+
+// IsKept says whether the Sender comes from [Sender.Kept] or [Sender.Owned].
+func (s Sender) IsKept() bool { return s != 0 && s%2 == 0 }
+
 // A Party is the clients that can't be told apart by their tokens. Applications turn foreign keys on when they connect,
 // in the words with which a tool ends its work, so a party ends only its own notes. It has 24 bits, and is stored.
 type Party uint32
@@ -85,7 +91,7 @@ func (n Notes) Has(s Switch) bool {
 // HasLone says whether a switch stands for a client that sends each statement on a new stream.
 func (n Notes) HasLone(s Switch) bool {
 	for i := range len(n) / 8 {
-		if by := Sender(n.at(i) >> 8); Switch(n.at(i)) == s && by != by.Kept() {
+		if by := Sender(n.at(i) >> 8); Switch(n.at(i)) == s && !by.IsKept() {
 			return true
 		}
 	}
@@ -131,11 +137,16 @@ func (n Notes) With(a Amendment) Notes {
 		return n
 	}
 	var notes []note
+	var ended Switch
 	for i := range len(n) / 8 {
-		if old := n.at(i); !old.endedBy(a) {
+		if old := n.at(i); old.endedBy(a) {
+			ended |= Switch(old) & a.End
+		} else {
 			notes = append(notes, old)
 		}
 	}
+	// A tool that was refused with a tenant's token is told to run again with its own, and has now finished.
+	notes = slices.DeleteFunc(notes, func(old note) bool { return old == noteOf(Switch(old)&ended, 0, TenantTokens) })
 	owner := a.Party
 	if owner == TenantTokens && a.By != 0 {
 		owner = Operator

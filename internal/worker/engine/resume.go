@@ -35,7 +35,7 @@ func (r *run) read(tenant string, known *hrana.Shapes) (b baton, err error) {
 		b, err = r.engine.batons.decode(&r.batons, tenant, r.body.Baton)
 	}
 	r.session, r.stored, r.dump = b.session, append(r.stored, b.stored...), b.dump
-	r.notes, r.sender = r.req.Notes.With(txn.Amendment{Withdraw: b.sender}), b.sender
+	r.heedNotes(b.sender)
 	if !b.inTransaction {
 		r.session.StopDeferring()
 	}

@@ -143,9 +143,21 @@ func (r *run) servesTransaction(s txn.Switch) bool {
 
 // endNotes has the stream's notes withdrawn, as the work that they were for is over. A client that doesn't keep its stream goes on counting on them.
 func (r *run) endNotes() {
-	if r.sender == r.sender.Kept() {
+	if r.sender.IsKept() {
 		r.noteSwitch(txn.KeysOff|txn.LegacyAlter, false)
 	}
+}
+
+// disconnects says whether an application has closed its connection, which ends its PRAGMAs as in SQLite. A pool's close doesn't mean that.
+func (r *run) disconnects() bool { return r.finished && r.closed && r.sender == r.sender.Owned() }
+
+// heedNotes takes on the notes that bind a stream. Its own don't, nor does that of a refusal to another party.
+func (r *run) heedNotes(own txn.Sender) {
+	others := txn.Amendment{Withdraw: own, Party: txn.TenantTokens}
+	if r.req.Party != txn.TenantTokens {
+		others.End = txn.KeysOff | txn.LegacyAlter
+	}
+	r.notes, r.sender = r.req.Notes.With(others), own
 }
 
 // noteSwitch has the stream's note of a switch added or withdrawn.
@@ -159,7 +171,9 @@ func (r *run) noteSwitch(s txn.Switch, stands bool) {
 		if len(r.req.Key) > 0 {
 			r.sender = txn.SenderOf(xxh3.Hash(r.req.Key)) // the same in every attempt
 		}
-		if r.followsStream() {
+		if hrana.Forgetful(r.req.Body) { // that client has no pool
+			r.sender = r.sender.Owned()
+		} else if r.followsStream() {
 			r.sender = r.sender.Kept()
 		}
 	}
@@ -174,6 +188,9 @@ func (r *run) noteSwitch(s txn.Switch, stands bool) {
 
 // amendNotes logs what the request has done to the tenant's notes, so that those outlast a sleep or a change of writer.
 func (r *run) amendNotes() error {
+	if r.disconnects() {
+		r.endNotes()
+	}
 	a := r.amendment
 	if r.turn == writing {
 		a.Withdraw = 0 // see [run.withdrawNotes]

@@ -389,3 +389,40 @@ func TestALoneSwitchOutlastsItsClientsFirstTransaction(t *testing.T) {
 	s.send(sequence("COMMIT"), closeStream)
 	tn.stream().want("DELETE FROM p", "SQLITE_CONSTRAINT")
 }
+
+func TestOnlyAnApplicationsOwnCloseEndsItsNote(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	for body, want := range map[string]string{
+		`{"baton":null,"requests":[{"type":"sequence","sql":"` + keysOff + `"},{"type":"get_autocommit"}]}`: "", // @tursodatabase/serverless
+		`{"requests":[{"type":"sequence","sql":"` + keysOff + `"},{"type":"get_autocommit"}]}`:              "SQLITE_CONSTRAINT",
+	} {
+		tn := newTenant(t, e, cascading)
+		s := tn.stream()
+		answer, _, err := tn.Serve(t.Context(), tn.request("", []byte(body)), nil)
+		must(t, err)
+		_, err = s.take(answer)
+		must(t, err)
+		equal(t, tn.once("DELETE FROM p"), "SQLITE_CONSTRAINT")
+		equal(t, tn.once("DROP TABLE p"), "SQLITE_CONSTRAINT")
+		s.send(closeStream)
+		equal(t, tn.once("DELETE FROM p"), want)
+	}
+}
+
+func TestARefusedSwitchBindsOnlyTheTenantsOwnTokens(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), cascading)
+	send := func(party txn.Party, sql string) string {
+		return (&stream{tn: tn, party: party}).send(sequence(sql), closeStream)[0].String()
+	}
+	const cascade = "BEGIN; DELETE FROM p; ROLLBACK"
+	equal(t, send(txn.TenantTokens, keysOff), "SQLITE_MISUSE")
+	equal(t, send(txn.Operator, cascade), "")
+	equal(t, send(txn.NamedParty(1), cascade), "")
+	equal(t, send(txn.NamedParty(1), keysOn), "") // an application connects
+	equal(t, send(txn.TenantTokens, cascade), "SQLITE_CONSTRAINT")
+
+	equal(t, send(txn.NamedParty(2), keysOff)+send(txn.NamedParty(2), keysOn), "") // the tool follows the error's advice
+	equal(t, send(txn.TenantTokens, cascade), "")
+}

@@ -1,4 +1,4 @@
-"""A connection that closes with keys off leaves cascades refused."""
+"""A program that exits with keys off leaves cascades refused."""
 
 from rig import Verdict, World, javascript
 
@@ -7,8 +7,7 @@ import { createClient } from "@tursodatabase/serverless/compat";
 const [url, authToken, control] = process.argv.slice(1);
 const db = createClient({ url, authToken });
 await db.execute("PRAGMA foreign_keys=OFF");
-if (control) await db.execute("PRAGMA foreign_keys=ON");
-await db.close();
+if (control) db.close();
 console.log("done");
 """
 

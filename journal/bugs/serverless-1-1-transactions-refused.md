@@ -1,0 +1,14 @@
+# Old versions of @tursodatabase/serverless can't begin with a transaction
+
+Status: open
+Area: clients
+Severity: outage
+
+An independent tester (a model) found it. With 1.1.3 and 0.2.4, `db.transaction()` as a connection's first call fails with `SQLITE_MISUSE`. 1.2.3 and the tested 1.4.1 work, and 0.4.0 serves them all.
+
+**Cause** Paddock refuses the `BEGIN` of a Turso replica, which [may commit half of its transaction](turso-replica-commits-half.md). The replica sends it through 0.2.4.
+
+**Why it is open** A developer (a model) recorded the `BEGIN` of 1.1.3 and that of `@tursodatabase/sync` 0.7.1. Their paths, headers and bodies are the same, byte for byte, so to serve one is to serve the other.
+The two encode whole numbers differently, but a transaction need have no arguments. To refuse only in tenants that a replica has pulled would miss [one whose file already exists](existing-turso-replica-still-commits-half.md).
+
+**To avoid it,** update the package, or make any other call on the connection first.
