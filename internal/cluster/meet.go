@@ -109,3 +109,11 @@ func (n *Node) meet(name string) error {
 	}
 	return err
 }
+
+// someCompany draws up to so many of the workers that are connected to this node.
+func (n *Node) someCompany(most int) []string {
+	view := n.View()
+	workers := slices.DeleteFunc(n.peers.Company(), func(name string) bool { m, _ := view.Member(name); return m.Role != Worker })
+	rand.Shuffle(len(workers), reflect.Swapper(workers))
+	return workers[:min(len(workers), most)]
+}

@@ -43,6 +43,8 @@ type Node struct {
 	clock clock.Clock // of a worker
 	term  term
 
+	endings endings
+
 	overloaded atomic.Bool // in the current window of the vitals
 	trials     chan health.Trial
 
@@ -101,6 +103,7 @@ func Join(c Config) (*Node, error) {
 	n.ReportLoad(func() Load { return Load{Starting: c.Role == Worker} })
 	n.peers.Handle(peer.Load, n.tellLoad)
 	n.peers.Handle(peer.Time, tellTime)
+	n.keepEndings()
 
 	n.self = Member{Name: c.Name, Role: c.Role, Domain: c.Domain, Addr: cmp.Or(c.Advertise, n.peers.Addr()), URL: c.URL, State: CatchingUp}
 	if c.Role == Worker {
@@ -133,6 +136,7 @@ func Join(c Config) (*Node, error) {
 func (n *Node) Close() error {
 	n.stop()
 	n.tasks.Wait()
+	n.endings.close()
 	return errors.Join(n.peers.Close(), n.lock.Unlock())
 }
 

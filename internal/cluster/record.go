@@ -10,6 +10,7 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
+	"paddock/internal/cluster/token"
 	"paddock/internal/storage"
 )
 
@@ -42,6 +43,8 @@ type Record struct {
 	Deleting map[string]uint64 `json:"deleting,omitempty"`
 	// Retired has the latest deleted groups, oldest first, in case one gets a tenant whose creation was under way.
 	Retired []RetiredGroup `json:"retired,omitempty"`
+	// Ended has what the latest changes of Keys have ended. See endings.go.
+	Ended []token.Ending `json:"ended,omitempty"`
 
 	Backup    Backup `json:"backup,omitzero"`
 	Restoring string `json:"restoring,omitempty"` // the snapshot that is being restored into this cluster
@@ -119,7 +122,7 @@ func Found(ctx context.Context, s storage.Storage) error {
 func (r *Record) Adopt(from Record) {
 	from.Version, from.Level, from.Removed, from.Draining = r.Version, r.Level, r.Removed, r.Draining
 	from.Backup, from.Restoring, from.Restored, from.Restore, from.Used = r.Backup, r.Restoring, r.Restored, r.Restore, r.Used
-	from.Series, from.PastEras, from.GivenUp = r.Series, r.PastEras, r.GivenUp
+	from.Series, from.PastEras, from.GivenUp, from.Ended = r.Series, r.PastEras, r.GivenUp, r.Ended
 	*r = from
 }
 

@@ -63,12 +63,16 @@ func (n *Node) OpenRecord(ctx context.Context, s storage.Storage) (*Records, err
 		return nil, ErrRemoved
 	}
 	n.records.Store(r)
-	r.OnChange(func(*Record) { signal(n.changed) })
+	r.OnChange(func(record *Record) {
+		n.endings.take(endingsNote{Sources: record.Ended})
+		signal(n.changed)
+	})
 	n.rebuild()
 	n.tasks.Go(r.follow)
 	if n.config.Role == Worker {
 		n.tasks.Go(r.enrol)
 		n.tasks.Go(r.keepTerm)
+		n.tasks.Go(r.followEndings)
 		r.reportBackups(n.config.Metrics)
 	}
 	return r, nil
@@ -242,10 +246,12 @@ func (r *Records) update(ctx context.Context, check func(storage.State) error, c
 		if err != nil {
 			return head, err
 		}
+		record.end(r.node.Endings())
+		keys := record.Keys
 		// A claim with no publish would keep readers from settling the old head, so a refused change
 		// publishes that again.
 		refusal = change(record)
-		if refusal != nil {
+		if record.noteEndings(keys, time.Now()); refusal != nil {
 			record, _ = readRecord(head)
 		}
 		record.Version = uint64(n)

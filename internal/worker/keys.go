@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"paddock/internal/base/clusterid"
@@ -28,17 +29,22 @@ func (w *worker) followKeys() *token.Authority {
 		if err != nil {
 			return token.Ring{}, err
 		}
-		return ringOf(record)
+		return w.ringOf(record)
 	})
 	tokens.Clock, tokens.Sure = w.clock, w.node.InTerm
 	tokens.KeyOf = func(id clusterid.ID) []byte { return id.Key(w.Node.Secret) }
-	w.records.OnChange(func(record *cluster.Record) {
-		if ring, err := ringOf(record); err != nil {
+	var mu sync.Mutex // so that the last to set the ring has read the latest
+	follow := func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if ring, err := w.ringOf(w.records.Current()); err != nil {
 			w.fail(err) // or retired keys would go on working
 		} else {
 			tokens.SetRing(ring)
 		}
-	})
+	}
+	w.records.OnChange(func(*cluster.Record) { follow() })
+	w.node.OnEndings(follow)
 	return tokens
 }
 
@@ -52,8 +58,9 @@ func (w *worker) awaitTerm(ctx context.Context, wait time.Duration) error {
 	}
 }
 
-func ringOf(record *cluster.Record) (token.Ring, error) {
+func (w *worker) ringOf(record *cluster.Record) (token.Ring, error) {
 	ring, err := token.ParseRing(record.Keys)
+	ring.End(w.node.Endings())
 	ring.Version = record.Version
 	return ring, err
 }

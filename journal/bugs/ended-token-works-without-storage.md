@@ -1,4 +1,4 @@
-# An ended token works for up to an hour at a worker that lacks storage
+# An ended token works until the term ends at a worker that hears from no node that knows
 
 Status: open
 Area: access
@@ -10,4 +10,8 @@ Severity: leak
 
 **Cause.** A worker checks tokens by its last cluster record until its term ends. That takes 30 s, or up to `--outlast-storage` while coordinators renew it.
 
-**What was tried.** No fix was attempted. We checked the argument, and it holds for a worker that hears nothing: it can't tell this from an outage of storage, in which it must serve. It doesn't hold for the whole hour. Coordinators could refuse to renew the term of a worker whose record is behind, or peers could hand it the record. The first stops workers if storage fails just after any change of the record. The second would spread [the record of a lost history](returning-worker-keeps-lost-record.md). Both change rules that the model would have to check first.
+**What was fixed.** The token used to work for the whole hour while the coordinators renewed the term. A worker without storage now [asks them, the stores and other workers](../endings.md), and refuses the token within seconds
+(`TestAWorkerWhoseTermTheCoordinatorsRenewHearsOfARevocation`). The hour remains only with your own etcd, or if the coordinators couldn't be told either.
+
+**Why the rest can't be fixed.** A second developer (a model) checked the argument, and it holds. A worker that hears nothing can't tell this from an outage of storage, in which it must serve.
+The command could wait for the term's end, but the token would work for just as long. So it fails at once, and names the worker.

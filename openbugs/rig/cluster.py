@@ -146,26 +146,6 @@ class Cluster:
             worker.start()
         assert until(lambda: all(worker.is_ready() for worker in self.workers), 60), self.told()
 
-    def lose_two_stores(self) -> None:
-        """Restarts the first two stores on empty directories, and the third on its own."""
-        self.kill(*self.stores)
-        for store in self.stores[:2]:
-            shutil.rmtree(store.folder)
-        for store in self.stores:
-            store.start()
-
-    def accept_lost_stores(self, token: str, via: int = 0) -> Reply:
-        """Calls until the loss is accepted or the token is refused. A loss that is accepted may give 504."""
-
-        def final() -> Reply | None:
-            reply = web.send(self.workers[via].http, "POST", "/v1/accept-loss", token, {"stores": True})
-            accepted = any("going on without the former" in store.folder.with_suffix(".log").read_text() for store in self.stores)
-            return reply if accepted or reply.status == 401 else None
-
-        reply = until(final, 60, 0.5)
-        assert reply, "no group of stores waits"
-        return reply
-
     def call(
         self, method: str, path: str, body: Body = None, via: int = 0, headers: dict[str, str] | None = None, timeout: float = 40
     ) -> Reply:

@@ -32,6 +32,7 @@ const (
 	AwaitRecord
 	Notices
 	Outbox
+	Endings // from level 3
 
 	kindCount
 )

@@ -28,7 +28,8 @@ type Ring struct {
 
 	Origins []Origin `json:"origins,omitempty"` // of the keys that came with backups, oldest first
 
-	Version uint64 `json:"-"` // of the record that has it
+	Version   uint64        `json:"-"` // of the record that has it
+	overruled []call.Source // by [Ring.End], though that version has them in force
 }
 
 // An Origin says that the keys up to a number were those of another cluster, and so are derived with its id.

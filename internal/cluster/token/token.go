@@ -182,7 +182,7 @@ func (a *Authority) CheckUnsure(text []byte) (Claims, error) {
 
 // Recheck refuses a token that has ended since it was checked, here or by another worker.
 func (a *Authority) Recheck(s call.Source) error {
-	if ring := a.ring.Load(); ring.Version > s.Checked {
+	if ring := a.ring.Load(); ring.Version > s.Checked || slices.Contains(ring.overruled, call.Source{Kind: s.Kind, Number: s.Number}) {
 		return cmp.Or(ring.Check(s), a.checkExpiry(s))
 	}
 	return a.checkExpiry(s)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"sync"
 	"time"
 
 	"paddock/api"
@@ -126,6 +127,9 @@ func (f *Fleet) endTokens(ctx context.Context, change func(*cluster.Record) erro
 		return ring, nil, err
 	}
 	stored := time.Now()
+	var spreading sync.WaitGroup
+	defer spreading.Wait()
+	spreading.Go(func() { f.Node.SpreadEndings(ctx) })
 	if untold, err = f.announceToAll(ctx); err != nil {
 		untold = append(untold, "any that storage failed to list")
 	}

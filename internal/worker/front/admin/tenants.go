@@ -217,14 +217,6 @@ func (t *Tenants) writersGrant(ctx context.Context, name string, head lease.Head
 	return grant, err
 }
 
-// Revoke ends all the tokens that the tenant has so far.
-func (t *Tenants) Revoke(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, storageWait)
-	defer cancel()
-	_, err := t.change(ctx, time.Now(), name, call.Revoke, nil)
-	return err
-}
-
 // Delete removes a tenant, which is kept for the retention.
 func (t *Tenants) Delete(ctx context.Context, name string) error {
 	return t.delete(ctx, name, api.Delete{})

@@ -35,7 +35,7 @@ func (s *Server) routes() {
 	s.admin("POST /v1/nodes/{node}/drain", done(s.Fleet.Drain))
 	s.admin("DELETE /v1/nodes/{node}/drain", done(s.Fleet.Undrain))
 	s.adminReading("POST /v1/nodes/{node}/remove", withBody(http.StatusNoContent, s.Fleet.Remove))
-	s.adminReading(acceptLossRoute, withBody(http.StatusOK, s.Fleet.AcceptLoss))
+	s.adminReading(acceptLossRoute, withBody(http.StatusOK, s.Tenants.AcceptLoss))
 	s.adminReading("POST /v1/store-groups", withBody(http.StatusAccepted, s.Fleet.AddStores))
 	s.admin("GET /v1/settings", whole(http.StatusOK, s.Fleet.Settings))
 	s.adminReading("PUT /v1/settings", withBody(http.StatusOK, s.Fleet.SetSettings))

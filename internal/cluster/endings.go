@@ -1,0 +1,192 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/level"
+	"paddock/internal/base/peer"
+	"paddock/internal/cluster/token"
+)
+
+// Storage may be out of reach, or go back to a copy. So every node also keeps the endings of tokens that it has heard of.
+// Unlike a record, those can be taken from anyone, since they hold in every history.
+
+const (
+	maxEndings         = 4096 // of sources, and as many of tenants
+	maxEndingsInRecord = 128
+	tradeWait          = time.Second
+)
+
+type endings struct {
+	saver
+	sources, tenants feed[[]token.Ending]
+}
+
+// endingsNote is what a node saves, and what nodes tell each other.
+type endingsNote struct {
+	Cluster uint64         `json:"cluster,omitempty"` // only on the disk
+	Sources []token.Ending `json:"sources,omitempty"`
+	Tenants []token.Ending `json:"tenants,omitempty"`
+
+	Digest       uint64 `json:"digest,omitempty"` // of the sender's sources, which a reply leaves out if they are the asker's
+	WantsTenants bool   `json:"wants_tenants,omitempty"`
+}
+
+func (n *Node) keepEndings() {
+	e, file := &n.endings, n.cache("endings")
+	var saved endingsNote
+	if !file.load(&saved) || saved.Cluster != n.config.Cluster.Number {
+		saved = endingsNote{}
+	}
+	e.sources.publish(&saved.Sources)
+	e.tenants.publish(&saved.Tenants)
+	e.save = func() {
+		file.save(endingsNote{Cluster: n.config.Cluster.Number, Sources: n.Endings(), Tenants: *e.tenants.current()})
+	}
+	n.peers.Handle(peer.Endings, func(r *peer.Request) error {
+		var told, reply endingsNote
+		if err := decode("the endings of tokens", r.Body, &told); err != nil {
+			return err
+		}
+		if e.take(told) {
+			e.await(r.Context())
+		}
+		if reply.Digest = e.digest(); reply.Digest != told.Digest {
+			reply.Sources = n.Endings()
+		}
+		if told.WantsTenants {
+			reply.Tenants = *e.tenants.current()
+		}
+		return r.Reply(encode(reply))
+	})
+}
+
+func (e *endings) digest() uint64 { return xxh3.Hash(encode(e.sources.current())) }
+
+// take says whether the note had any news, and if so begins to save that.
+func (e *endings) take(note endingsNote) (news bool) {
+	add := func(to *feed[[]token.Ending], more []token.Ending) {
+		to.update(func(old *[]token.Ending) *[]token.Ending {
+			all := token.Latest(maxEndings, *old, more)
+			if slices.Equal(all, *old) {
+				return old
+			}
+			news = true
+			return &all
+		})
+	}
+	add(&e.sources, note.Sources)
+	if add(&e.tenants, note.Tenants); news {
+		e.ask()
+	}
+	return news
+}
+
+// Endings returns those that this node knows of named tokens, keys and admin tokens.
+func (n *Node) Endings() []token.Ending { return *n.endings.sources.current() }
+
+// OnEndings calls notify now, and then after each change of [Node.Endings].
+func (n *Node) OnEndings(notify func()) {
+	n.endings.sources.subscribe(func(*[]token.Ending) { notify() })
+}
+
+// keepers returns the nodes that are told of every ending. One of them is likely to be left when workers and storage are not.
+func (n *Node) keepers() []string { return slices.Concat(n.config.Coordinators, n.config.Stores) }
+
+// SpreadEndings tells the keepers that answer of [Node.Endings], and of these tenants'.
+func (n *Node) SpreadEndings(ctx context.Context, tenants ...token.Ending) {
+	note := endingsNote{Tenants: tenants}
+	n.endings.take(note)
+	n.tradeEndings(ctx, tradeWait, n.keepers(), note)
+	n.endings.await(ctx)
+}
+
+// GatherEndings takes in those of every worker and keeper that answers, and returns the tenants'.
+func (n *Node) GatherEndings(ctx context.Context) []token.Ending {
+	nodes := n.keepers()
+	for _, m := range n.View().Workers() {
+		if m.Up() && m.Name != n.config.Name {
+			nodes = append(nodes, m.Name)
+		}
+	}
+	n.tradeEndings(ctx, 2*tradeWait, nodes, endingsNote{WantsTenants: true})
+	return *n.endings.tenants.current()
+}
+
+// tradeEndings leaves this node and each that answers with the sources' endings of both.
+func (n *Node) tradeEndings(ctx context.Context, wait time.Duration, nodes []string, first endingsNote) {
+	if n.Level().Now() < level.Third {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	agrees := func(node string, note endingsNote) bool {
+		var heard endingsNote
+		note.Digest = n.endings.digest()
+		reply, err := n.peers.Call(ctx, node, peer.Endings, encode(note))
+		if err != nil || decode("the endings of tokens", reply, &heard) != nil {
+			return true // as far as can be helped
+		}
+		n.endings.take(heard)
+		return heard.Digest == n.endings.digest()
+	}
+	var trading sync.WaitGroup
+	for _, node := range nodes {
+		trading.Go(func() {
+			if !agrees(node, first) {
+				agrees(node, endingsNote{Sources: n.Endings()})
+			}
+		})
+	}
+	trading.Wait()
+}
+
+// followEndings runs until a worker closes. It asks other nodes until it has enrolled, and then while its record may be behind.
+// It also ends in storage whatever that has in force again.
+func (r *Records) followEndings() {
+	n := r.node
+	for enrolled, running := false, true; running; running = ctxtime.Sleep(n.ctx, lookEvery) {
+		if !enrolled || r.failing.Load() || n.announcedRecord.Load() > r.Current().Version {
+			enrolled = n.Start() != 0
+			n.tradeEndings(n.ctx, tradeWait, append(n.keepers(), n.someCompany(revisited)...), endingsNote{})
+		}
+		if copied := *r.Current(); enrolled && !r.failing.Load() && copied.end(n.Endings()) {
+			ctx, cancel := context.WithTimeout(n.ctx, readTimeout)
+			_, _ = r.Update(ctx, func(*Record) error { return nil }) // the next round tries again
+			cancel()
+		}
+	}
+}
+
+// end applies endings to the record's ring, and says whether that has changed it.
+func (r *Record) end(endings []token.Ending) bool {
+	ring, err := token.ParseRing(r.Keys)
+	if err != nil || !ring.End(endings) {
+		return false
+	}
+	r.Keys, _ = json.Marshal(ring) // a plain struct
+	return true
+}
+
+// noteEndings adds what a change from those keys has ended.
+func (r *Record) noteEndings(keys []byte, now time.Time) {
+	if bytes.Equal(keys, r.Keys) {
+		return
+	}
+	before, unread := token.ParseRing(keys)
+	if after, err := token.ParseRing(r.Keys); unread == nil && err == nil {
+		at := now.UnixMilli()
+		if len(r.Ended) > 0 { // or a clock that is behind would have them dropped at once
+			at = max(at, r.Ended[len(r.Ended)-1].At+1)
+		}
+		r.Ended = token.Latest(maxEndingsInRecord, r.Ended, after.EndedSince(before, at))
+	}
+}

@@ -1,0 +1,86 @@
+package token
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"paddock/internal/base/call"
+	"paddock/internal/base/clusterid"
+)
+
+// An Ending says that some tokens were ended. Their numbers are never used again, so it holds
+// in any history of the cluster, whatever storage has gone back to. It is for a source or for a tenant.
+type Ending struct {
+	At int64 `json:"at"` // Unix milliseconds, which only decide what is forgotten first
+
+	Kind   call.SourceKind `json:"kind,omitempty"`
+	Number int             `json:"number,omitempty"`
+	Origin clusterid.ID    `json:"origin,omitzero"` // of a key
+	Next   int             `json:"next,omitempty"`  // the admin token's generation afterwards, or the signing key
+
+	Tenant string `json:"tenant,omitempty"`
+	ID     string `json:"id,omitempty"`
+	Epoch  uint64 `json:"epoch,omitempty"`
+}
+
+// Latest returns up to so many of the endings, in one order whatever the lists' is.
+func Latest(most int, lists ...[]Ending) []Ending {
+	all := slices.Concat(lists...)
+	slices.SortFunc(all, func(a, b Ending) int {
+		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Number, b.Number), cmp.Compare(a.Next, b.Next),
+			cmp.Compare(a.ID, b.ID), cmp.Compare(a.Epoch, b.Epoch))
+	})
+	all = slices.Compact(all)
+	return all[max(len(all)-most, 0):]
+}
+
+// EndedSince returns what one change has ended for good.
+func (r Ring) EndedSince(before Ring, at int64) (ended []Ending) {
+	if r.Admin != before.Admin {
+		ended = append(ended, Ending{At: at, Kind: call.AdminToken, Number: before.Admin, Next: r.Admin})
+	}
+	for _, t := range before.Named {
+		if r.named(t.ID) == nil {
+			ended = append(ended, Ending{At: at, Kind: call.NamedToken, Number: t.ID})
+		}
+	}
+	for _, key := range r.Retired {
+		if !slices.Contains(before.Retired, key) {
+			e := Ending{At: at, Kind: call.SigningKey, Number: key, Next: r.Signing}
+			e.Origin = r.origin(e.source())
+			ended = append(ended, e)
+		}
+	}
+	return ended
+}
+
+func (e Ending) source() call.Source { return call.Source{Kind: e.Kind, Number: e.Number} }
+
+// End takes out whatever of these the ring still has in force, and says whether it had any.
+func (r *Ring) End(endings []Ending) (changed bool) {
+	for again := true; again; { // a successor may have been ended too
+		again = false
+		for _, e := range endings {
+			if r.end(e) {
+				r.overruled, again, changed = append(slices.Clip(r.overruled), e.source()), true, true
+			}
+		}
+	}
+	return changed
+}
+
+func (r *Ring) end(e Ending) bool {
+	switch {
+	case e.Kind == call.AdminToken && r.Admin == e.Number && e.Next > e.Number:
+		r.Admin = e.Next
+		return true
+	case e.Kind == call.NamedToken && r.named(e.Number) != nil:
+		return r.Revoke(r.named(e.Number).Name)
+	case e.Kind != call.SigningKey || e.Origin != r.origin(e.source()):
+		return false
+	case r.Signing == e.Number:
+		r.Rotate(e.Next)
+	}
+	return (slices.Contains(r.Older, e.Number) || slices.Contains(r.Withheld, e.Number)) && r.Retire(strconv.Itoa(e.Number)) == nil
+}

@@ -1,0 +1,74 @@
+package token
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/clusterid"
+)
+
+func TestEndingsLeaveAnEarlierRingOnlyWhatIsStillInForce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var ring Ring
+		var endings []Ending
+		var earlier []Ring
+		for step := 1; step <= 20; step++ {
+			before, name := ring, rapid.SampledFrom([]string{"a", "b"}).Draw(t, "name")
+			switch rapid.IntRange(0, 4).Draw(t, "change") {
+			case 0:
+				ring.Admin = step
+			case 1:
+				ring.Rotate(step)
+			case 2:
+				_ = ring.Retire(rapid.SampledFrom(ring.List().Keys).Draw(t, "key").ID)
+			case 3:
+				_ = ring.Add(Named{NamedToken: api.NamedToken{Name: name, Scopes: api.Scopes()}, ID: step})
+			case 4:
+				ring.Revoke(name)
+			}
+			earlier, endings = append(earlier, before), append(endings, ring.EndedSince(before, 0)...)
+		}
+		if same := ring; same.End(endings) {
+			t.Fatalf("the latest ring became %+v", same)
+		}
+		for _, copied := range earlier {
+			mended := copied
+			mended.End(rapid.Permutation(endings).Draw(t, "order"))
+			for i := range 3 * 21 {
+				s := call.Source{Kind: call.SourceKind(1 + i%3), Number: i / 3}
+				if works, worked, should := mended.Check(s) == nil, copied.Check(s) == nil, ring.Check(s) == nil; works && !should || worked && should && !works {
+					t.Fatalf("%+v in %+v, where the latest is %+v", s, mended, ring)
+				}
+			}
+			if mended.Admin != ring.Admin {
+				t.Fatalf("the admin token is %d, not %d", mended.Admin, ring.Admin)
+			}
+		}
+	})
+}
+
+func TestAnEndingStopsWorkUnderWayThoughTheRecordIsTheSame(t *testing.T) {
+	a, ring := New(nil, nil), Ring{Version: 5}
+	ctx, cancel := a.While(t.Context(), call.Source{Kind: call.AdminToken, Checked: 5})
+	defer cancel()
+	ring.End([]Ending{{Kind: call.AdminToken, Next: 1}})
+	if a.SetRing(ring); ctx.Err() == nil {
+		t.Error("it goes on")
+	}
+}
+
+func TestRetiringANewClustersKeySparesABackupsOfThatNumber(t *testing.T) {
+	own := Ring{Signing: 1, Older: []int{0}}
+	before := own
+	if err := own.Retire(fmt.Sprint(0)); err != nil {
+		t.Fatal(err)
+	}
+	if restored := (Ring{}).Restored(clusterid.Draw(), true); restored.End(own.EndedSince(before, 0)) || !slices.Contains(restored.Older, 0) {
+		t.Errorf("the ring is %+v", restored)
+	}
+}

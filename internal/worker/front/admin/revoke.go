@@ -1,0 +1,69 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/cluster/token"
+	"paddock/internal/worker/tenant"
+)
+
+// Revoke ends all the tokens that the tenant has so far.
+func (t *Tenants) Revoke(ctx context.Context, name string) error {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	before, err := t.state(ctx, name)
+	if err == nil {
+		_, err = t.change(ctx, began, name, call.Revoke, nil)
+	}
+	if ending, known := endingOf(name, before.Head, t.Fleet.Tokens.Clock.Now().UnixMilli()); err == nil && known {
+		t.Fleet.Node.SpreadEndings(ctx, ending)
+	}
+	return err
+}
+
+// endingOf describes the end of the tokens that a head has in force.
+func endingOf(name string, head lease.Head, at int64) (_ token.Ending, known bool) {
+	settings, err := tenant.ReadSettings(head.Settings)
+	return token.Ending{At: at, Tenant: name, ID: head.Tenant.String(), Epoch: settings.Epoch}, err == nil && head.Exists()
+}
+
+// AcceptLoss is [Fleet.AcceptLoss]. If storage may have gone back, it then repeats the revocations that tenants have lost.
+func (t *Tenants) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss) (api.AcceptedLoss, error) {
+	accepted, err := t.Fleet.AcceptLoss(ctx, "", which)
+	if err != nil || len(which.Tenants) > 0 {
+		return accepted, err
+	}
+	var group errgroup.Group
+	group.SetLimit(maxAccepting)
+	for _, ending := range t.Fleet.Node.GatherEndings(ctx) {
+		group.Go(func() error {
+			if err := t.revokeAgain(ctx, ending); err != nil {
+				return fmt.Errorf("the revoked tokens of %s may work again: %w", ending.Tenant, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return accepted, api.Errorf(api.OutcomeUnknown, "the loss was accepted, but %v. Try again", err)
+	}
+	return accepted, nil
+}
+
+func (t *Tenants) revokeAgain(ctx context.Context, ending token.Ending) error {
+	state, err := t.state(ctx, ending.Tenant)
+	if stored, known := endingOf(ending.Tenant, state.Head, ending.At); err != nil || !known || stored != ending {
+		return err
+	}
+	if now, err := t.grant(ctx, ending.Tenant); err == nil && now.Epoch != ending.Epoch { // its log has kept the revocation
+		return nil
+	}
+	return t.Revoke(ctx, ending.Tenant)
+}
