@@ -78,7 +78,7 @@ func (g *plainGuest) Receive(in []byte) int {
 		g.reads.Add(1)
 		g.handling.Store(true)
 		g.owes = true
-		if wantsProgress {
+		if g.setEager(wantsProgress); wantsProgress {
 			r.Report = g.progress()
 		}
 		g.from.server.config.Start(g.ctx, g.conn, r, g)

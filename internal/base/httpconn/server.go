@@ -135,6 +135,7 @@ func (s *Server) handle(x *fasthttp.RequestCtx) {
 	c := connOf(x)
 	c.handling.Store(true)
 	defer c.handling.Store(false)
+	c.setEager(false)
 	var err error
 	switch body := newBody(x); {
 	case asksForWebSocket(x) && s.config.Start != nil:

@@ -9,6 +9,9 @@ const (
 	Promise = 10 * time.Second
 	// Hold is how long a request waits for a writer. The rest is for its last attempt's way back.
 	Hold = Promise * 9 / 10
+	// DeadLink is how long SQL that can be sent again, or its answer, may go unacknowledged. The link may drop
+	// it while health checks pass. The rest of the promise is for the resend.
+	DeadLink = Promise / 2
 
 	// Silence is how long a worker goes unheard before it is taken for down.
 	Silence = Promise / 10

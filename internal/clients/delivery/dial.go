@@ -7,15 +7,9 @@ import (
 	"net/http/httptrace"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"paddock/internal/base/rawconn"
 	"paddock/internal/base/timing"
 )
-
-// deadAfter is how long a connection that carries SQL may go unacknowledged. A firewall may have forgotten it, while
-// health checks pass on their own. The rest of the promise is for the resend.
-const deadAfter = timing.Promise / 2
 
 // A machine that loses power closes no connection, and may be answering health checks again within
 // seconds. Only a packet on the old connection then shows that its request is lost, and not running.
@@ -30,19 +24,13 @@ func dialSocket(ctx context.Context, address string) (net.Conn, error) {
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err == nil {
 		_ = socket.(*net.TCPConn).SetLinger(0) // it fails only if the connection has closed
-		breakAfter(socket, deadAfter)
+		breakAfter(socket, timing.DeadLink)
 	}
 	return socket, err
 }
 
-// breakAfter has the kernel break a connection whose data or keep-alives go unacknowledged for so long. 0 is the kernel's own limit.
 func breakAfter(socket net.Conn, limit time.Duration) {
-	// These fail only if the connection has closed.
-	if raw, err := socket.(*net.TCPConn).SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
-		})
-	}
+	rawconn.BreakAfter(socket.(*net.TCPConn), limit)
 }
 
 // A webConn is a connection that net/http has.
@@ -67,7 +55,7 @@ type carrier struct{ socket net.Conn }
 func (c *carrier) follow(ctx context.Context, r *Request) context.Context {
 	var limit time.Duration
 	if r.Kind.sql() && r.Upload == nil {
-		limit = deadAfter
+		limit = timing.DeadLink
 	}
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		if secure, ok := got.Conn.(*tls.Conn); ok {

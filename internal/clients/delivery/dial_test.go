@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"paddock/internal/base/timing"
 )
 
 // A worker that doesn't read stands for one that is cut off: either way, bytes wait in the client's kernel.
@@ -68,7 +70,7 @@ func TestOnlyWhatCanBeSentAgainLeavesADeadConnectionEarly(t *testing.T) {
 		kind   Kind
 		upload io.Reader
 		want   time.Duration
-	}{{Pipeline, nil, deadAfter}, {Pipeline, strings.NewReader("{}"), 0}, {Pipeline, nil, deadAfter}, {Cursor, nil, 0}, {Call, nil, 0}} {
+	}{{Pipeline, nil, timing.DeadLink}, {Pipeline, strings.NewReader("{}"), 0}, {Pipeline, nil, timing.DeadLink}, {Cursor, nil, 0}, {Call, nil, 0}} {
 		reply, err := s.Send(ctx, &Request{Kind: c.kind, Method: http.MethodPost, Upload: c.upload})
 		if err != nil {
 			t.Fatal(err)

@@ -51,6 +51,7 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 	if proxy == nil {
 		vouch = nil
 	}
+	httpconn.Eager(x)
 	httpconn.Upgrade(x, upgraded+version+"\r\n"+greeting+"\r\n", func(conn *duplex.Conn) duplex.Guest { return mux.NewServer(conn, handle, vouch) })
 	return nil
 }

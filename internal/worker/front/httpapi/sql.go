@@ -41,6 +41,9 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag tr
 	if report, stop := httpconn.Progress(x); report != nil {
 		c.Report = report
 		defer stop()
+		if c.Op != call.Cursor {
+			httpconn.Eager(x)
+		}
 	}
 	replies := make(chan *entry.Reply, 1)
 	s.SQL.StartFrom(httpconn.Context(x), c, from, func(r *entry.Reply) { replies <- r })
