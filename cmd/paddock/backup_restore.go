@@ -75,6 +75,10 @@ func (conn *connection) backupCheck() *cobra.Command {
 		}
 		stop := showWaiting(cmd, "Checking")
 		problems, err := r.Check(cmd.Context(), *pages)
+		var events error
+		if err == nil && !cmd.Flag("snapshot").Changed { // the audit log is no part of one
+			events = backup.CheckEvents(cmd.Context(), place)
+		}
 		stop()
 		if err := errors.Join(err, r.Close()); err != nil {
 			return err
@@ -92,7 +96,10 @@ func (conn *connection) backupCheck() *cobra.Command {
 			}
 		})
 		if len(problems) > 0 {
-			return fmt.Errorf("snapshot %s can't bring back %d of its names whole: back up to a new, empty place", s.ID, len(problems))
+			err = fmt.Errorf("snapshot %s can't bring back %d of its names whole: back up to a new, empty place", s.ID, len(problems))
+		}
+		if events != nil {
+			err = errors.Join(err, fmt.Errorf("the audit log: %w", events))
 		}
 		return err
 	})

@@ -163,6 +163,16 @@ func TestTheTenantsOfALostTemplateAndOfItsNamesakeAreAllKept(t *testing.T) {
 			c.prune()
 			c.must(c.holds("", c.tenants))
 		}
+		view, err := viewOf(t.Context(), c.place, c.reader("").snapshot)
+		c.must(err)
+		for listed, err := range view.After(t.Context(), false, "") {
+			found, _, findErr := view.Find(t.Context(), listed.Name)
+			c.must(errors.Join(err, findErr))
+			wanted := entry{head: found.Head}.manifest().Template
+			if has, _, err := view.Find(t.Context(), wanted.Name); has.Head.Tenant != wanted.ID || has.Name != wanted.Name || !bytes.Equal(found.Head.Manifest, listed.Head.Manifest) {
+				t.Errorf("a restore gives %s the template %+v: %v", listed.Name, has, err)
+			}
+		}
 	}
 }
 

@@ -124,13 +124,30 @@ func Events(ctx context.Context, place Place, q audit.Query) iter.Seq2[api.Audit
 				}
 			}
 		}
-		if err == nil && len(shelf.short) > 0 {
-			err = fmt.Errorf("the place has lost some events of the hours %s (UTC): a continuous backup copies them again within an hour, if the cluster has them", strings.Join(shelf.short, ", "))
-		}
-		if err != nil {
+		if err := cmp.Or(err, shelf.loss()); err != nil {
 			yield(api.AuditEvent{}, err)
 		}
 	}
+}
+
+// loss reports the hours that were read, and lack files.
+func (s *eventShelf) loss() error {
+	if len(s.short) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the place has lost some events of the hours %s (UTC): a continuous backup copies them again within an hour, if the cluster has them", strings.Join(s.short, ", "))
+}
+
+// CheckEvents reads the place's audit log, but for the hours that a prune may be deleting.
+func CheckEvents(ctx context.Context, place Place) error {
+	shelf, err := openEvents(ctx, place)
+	oldest := time.Now().UTC().Add(-audit.Retention).Format(audit.HourLayout)
+	for _, hour := range slices.Sorted(maps.Keys(shelf.keys)) {
+		if err == nil && hour > oldest {
+			_, err = shelf.Files(ctx, hour)
+		}
+	}
+	return cmp.Or(err, shelf.loss())
 }
 
 // FollowEvents copies the cluster's audit log to the place, until ctx ends.

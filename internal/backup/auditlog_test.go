@@ -2,12 +2,14 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"paddock/api"
+	"paddock/internal/worker/front/audit"
 )
 
 func TestAFileOfTheAuditLogThatCantBeReadHoldsUpNoOther(t *testing.T) {
@@ -71,5 +73,19 @@ func TestALostBundleOfTheAuditLogIsNoticedAndCopiedAgain(t *testing.T) {
 		if files, short := read(); files != 2 || len(short)+len(r.place.keys(lossPrefix)) > 0 {
 			t.Errorf("the hour has %d files, in %v", files, r.place.keys(auditFolder))
 		}
+	}
+}
+
+func TestACheckFindsALostBundleOfTheAuditLog(t *testing.T) {
+	t.Parallel()
+	r, now := newRig(t), time.Now().UTC()
+	for i, name := range []string{"a", "b"} {
+		key := withRun(fmt.Sprint(auditFolder, "/", now.Format(audit.HourLayout), "-", i+1), now.Format(idLayout))
+		r.must(save(t.Context(), r.place, key, bundle{name: nil}))
+	}
+	r.must(CheckEvents(t.Context(), r.place))
+	r.place.objects.Delete(r.place.keys(auditFolder)[0])
+	if CheckEvents(t.Context(), r.place) == nil {
+		t.Error("it found no loss")
 	}
 }

@@ -67,13 +67,14 @@ func (v *View) unsound(ctx context.Context, without []string) (_ []Problem, err 
 	defer func() { err = errors.Join(err, auditor.close()) }()
 	v.giveUp(without)
 	return v.problems(ctx, v.snapshot, func(ctx context.Context, e entry) error {
-		if v.leavesOut(e) {
+		if v.leavesOut(ctx, e) {
 			return nil
 		}
 		q := audited{entry: e, atHand: newSmallFiles()}
-		if e.templateName() != "" {
-			q.template, _ = v.find(ctx, v.snapshot, e.templateName()) // or else the verdict says that it is lacking
-		}
+		q.template = findTemplate(e.manifest().Template, func(name string) entry {
+			template, _ := v.find(ctx, v.snapshot, name) // or else the verdict says that it is lacking
+			return template
+		})
 		if err := auditor.judge(ctx, q).content; errors.Is(err, pagefile.ErrCorrupt) || errors.Is(err, storage.ErrNoFile) {
 			return err
 		}

@@ -36,7 +36,7 @@ type Cluster struct {
 
 // Connect needs the admin token.
 func Connect(config client.Config) (*Cluster, error) {
-	sender, err := delivery.New(delivery.Config{URLs: config.URLs, TLS: config.TLS, RetryFor: retryFor, MaxConns: (fetchesAtOnce + refetchesAtOnce + namesAtOnce) * filesAtOnce})
+	sender, err := delivery.New(delivery.Config{URLs: config.URLs, TLS: config.TLS, RetryFor: retryFor, MaxConns: max((fetchesAtOnce+refetchesAtOnce)*filesAtOnce, waitsAtOnce) + namesAtOnce*filesAtOnce})
 	return &Cluster{sender, config.Token}, err
 }
 

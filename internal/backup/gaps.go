@@ -89,7 +89,8 @@ func (v *View) giveUp(without []string) {
 }
 
 // leavesOut says whether a name was given up, by itself or with its template or its stretch.
-func (v *View) leavesOut(e entry) bool {
+func (v *View) leavesOut(ctx context.Context, e entry) bool {
+	e, _ = v.redirected(ctx, e) // the caller meets that error again
 	return slices.Contains(v.without, e.Name) || slices.Contains(v.without, e.templateName()) || v.hides(v.snapshot, e.Name)
 }
 

@@ -123,7 +123,7 @@ func (c comparison) compare(ctx context.Context, stored api.Stored, restored res
 	old, err := newEntry(record{Name: stored.Name, Head: stored.Head})
 	switch has, had := old.head.Exists(), restored.Name != ""; {
 	case err != nil || !has && !had:
-	case has && c.view.leavesOut(old):
+	case has && c.view.leavesOut(ctx, old):
 		d.What = "left-out"
 	case !had:
 		d.What = "created"

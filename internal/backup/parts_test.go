@@ -1,9 +1,13 @@
 package backup
 
 import (
+	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +15,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/client"
 )
 
 func TestARestartedPartKeepsTheTimeOfItsOwnShare(t *testing.T) {
@@ -89,4 +94,34 @@ func TestACutThatThePlaceDoesntHoldOutlastsItsTips(t *testing.T) {
 		c.round()
 	}
 	c.viewHas(cut, want)
+}
+
+func TestTenantsThatWaitHoldUpNoOtherInAPass(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for i := range namesAtOnce + 8 {
+		r.touch(fmt.Sprint("waits", i))
+	}
+	r.touch("well")
+	copied, isCopied := context.WithTimeout(t.Context(), 30*time.Second)
+	defer isCopied()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		switch {
+		case req.FormValue("of") == "tenants": // all on one page
+			list, _ := r.admin.ListStored(req.Context(), false, req.FormValue("after"))
+			_ = json.NewEncoder(w).Encode(list)
+			return
+		case strings.Contains(req.URL.Path, "/well/files/"):
+			isCopied()
+		case strings.Contains(req.URL.Path, "/waits"):
+			<-copied.Done()
+		}
+		r.ServeHTTP(w, req)
+	}))
+	defer server.Close()
+	r.cluster.Close()
+	r.cluster, _ = Connect(client.Config{URLs: []string{server.URL}})
+	if r.must(r.holds(r.mustRun().Snapshot, r.tenants)); !errors.Is(copied.Err(), context.Canceled) {
+		t.Error("the healthy tenant had to wait for the others")
+	}
 }

@@ -44,6 +44,7 @@ type pass struct {
 	rest   index           // what its progress has after the parts that are done
 
 	savedAt time.Time
+	turns   turns
 
 	mu      sync.Mutex // for next.Missed and what follows
 	gaps    []string
@@ -52,7 +53,7 @@ type pass struct {
 }
 
 func newPass(c *copier, next *Snapshot, base index) *pass {
-	p := &pass{copier: c, next: next, stored: map[string]part{}, savedAt: time.Now()}
+	p := &pass{copier: c, next: next, stored: map[string]part{}, savedAt: time.Now(), turns: make(turns, namesAtOnce)}
 	for _, part := range base {
 		p.stored[part.Hash] = part
 	}
@@ -349,7 +350,7 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 	}
 	records := make([]record, len(names))
 	group, copying := errgroup.WithContext(ctx)
-	group.SetLimit(namesAtOnce)
+	group.SetLimit(waitsAtOnce)
 	for i, stored := range names {
 		was := unlisted[stored.Name]
 		delete(unlisted, stored.Name)
@@ -417,8 +418,11 @@ func (p *pass) unchanged(was, is entry) bool {
 // capture copies one name. It returns the zero value if that has been deleted. One tenant's trouble
 // doesn't cost the others their backup.
 func (p *pass) capture(ctx context.Context, name string, was entry) (record, error) {
+	p.turns.take()
+	defer p.turns.leave()
 	p.changed.Add(1)
 	c := p.newCapture(name, p.next.ID, was, func(ctx context.Context) (api.StoredTail, error) {
+		defer p.turns.lend()()
 		return get[api.StoredTail](ctx, p.cluster, namePath(name))
 	})
 	e, err := c.complete(ctx)

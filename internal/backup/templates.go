@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/restore"
 )
 
 // A shelf has the templates that a copier has brought to the place, or found there. They never change. But if storage loses one, its name may be
@@ -143,4 +145,42 @@ func (c *copier) scanTemplates(ctx context.Context, run string) (missed []string
 		}
 	}
 	return p.next.Missed, c.shelve(ctx, p.next.Templates, true)
+}
+
+// restoredName returns the name that a retired template gets in a restored cluster, where a later one has its own.
+func restoredName(template pagefile.Owner) string {
+	return fmt.Sprintf("%s%.47s-%.16s", storage.TemplatePrefix, strings.TrimPrefix(nameInUse(template.Name), storage.TemplatePrefix), template.ID)
+}
+
+// findRestored returns the retired template that is restored under a name.
+func (v *View) findRestored(ctx context.Context, name string) (entry, error) {
+	for e, err := range entries(v.index(ctx, v.snapshot.Templates, "")) {
+		if err != nil || isRetired(e.Name) && restoredName(pagefile.Owner{Name: e.Name, ID: e.head.Tenant}) == name {
+			e.Name = name
+			return e, err
+		}
+	}
+	return entry{}, errNotListed
+}
+
+// redirected returns a tenant whose head names its template as that is restored.
+func (v *View) redirected(ctx context.Context, e entry) (entry, error) {
+	m := e.manifest()
+	if m.Template.Name == "" {
+		return e, nil
+	}
+	retired, known := v.retired.Load(m.Template)
+	if !known {
+		_, err := v.find(ctx, v.snapshot, retiredName(m.Template))
+		if err != nil && !errors.Is(err, errNotListed) && !errors.Is(forRestore(err), restore.ErrDamaged) { // whoever needs the template reports that
+			return e, err
+		}
+		retired = err == nil
+		v.retired.Store(m.Template, retired)
+	}
+	if retired.(bool) {
+		m.Template.Name = restoredName(m.Template)
+		e.head.Manifest = m.Bytes()
+	}
+	return e, nil
 }

@@ -28,6 +28,7 @@ type View struct {
 	snapshot *Snapshot
 	plans    map[string]*migrate.Plan
 	without  []string // what a restore has given up
+	retired  sync.Map // for each template that a tenant has named, a bool
 	damage   sync.Map // for each key that was found damaged, a func() []stretch
 }
 
@@ -80,7 +81,11 @@ func (v *View) Find(ctx context.Context, name string) (restore.Found, bool, erro
 	var e entry
 	var apart errgroup.Group
 	apart.Go(func() (err error) {
-		e, err = v.find(ctx, v.snapshot, name)
+		if e, err = v.find(ctx, v.snapshot, name); err == nil {
+			e, err = v.redirected(ctx, e)
+		} else if errors.Is(err, errNotListed) && isTemplate(name) {
+			e, err = v.findRestored(ctx, name)
+		}
 		return err
 	})
 	err := apart.Wait()
@@ -98,6 +103,9 @@ func (v *View) After(ctx context.Context, templates bool, name string) iter.Seq2
 	}
 	return func(yield func(restore.Found, error) bool) {
 		for e, err := range all {
+			if err == nil {
+				e, err = v.redirected(ctx, e)
+			}
 			if !yield(v.found(e), v.explain(err)) {
 				return
 			}

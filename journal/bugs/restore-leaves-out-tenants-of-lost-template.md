@@ -1,6 +1,6 @@
 # A cluster's restore leaves out the tenants of a lost template whose name was used again
 
-Status: open
+Status: fixed
 Area: backups
 Severity: refusal
 
@@ -8,6 +8,11 @@ Severity: refusal
 
 **How it shows** Storage goes back to a copy from before a template and its tenant, and the template is created again. The backup still exports that tenant, but `restore-cluster` fails on it, and says how to bring it back by itself.
 
-**Cause** The backup has both templates, and a cluster can have only one of a name. No fix was tried. The restore could copy such tenants whole, as `backup restore` does.
+**Cause** The backup has both templates, and a cluster can have only one of a name.
 
-**Test** The expected failure [`restore_leaves_out_tenants_of_lost_template.py`](../../openbugs/cases/restore_leaves_out_tenants_of_lost_template.py) shows it.
+**Fix** The restore gives the earlier template a name of its own, which is its old name and 16 digits of its id, and puts that name in its tenants' heads. Nothing else of a tenant names its template. `template list` shows both.
+The restore's look for damage in a backup by 0.4.0 also went by the template's name alone, and now goes by its id too.
+
+**Rejected** Copying such tenants whole would cost their history and their ids.
+
+**Test** `TestTheTenantsOfALostTemplateAndOfItsNamesakeAreAllKept`. By hand, such a restored tenant was also read, written, forked and backed up again.
