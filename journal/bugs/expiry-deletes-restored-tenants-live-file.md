@@ -15,7 +15,7 @@ A sweep deletes the files that sort before the oldest checkpoint and that it doe
 Before it deletes a file of an earlier lease, it also reads the checkpoints and changes that the oldest checkpoint's lease wrote next, and spares what they name.
 
 Reading the whole history at each sweep would have been simpler, but a hot tenant has about 75,000 checkpoints in a week. Only a restore breaks the order, and it writes its checkpoints in a row,
-so the sweep reads up to 64. A restore of over 128 MiB of log by 0.4.0 could still lose a part of its past, though never its present.
+so the sweep reads up to 64. A longer restore needed [another fix](sweep-misses-late-files-of-long-restore.md).
 
 **Cost.** A restore reads a tenant's records twice, and holds those before its last large commit in memory. A sweep reads one more catalog, or some dozens.
 

@@ -13,6 +13,9 @@ import (
 // A Number identifies one lease of one tenant name. It rises on every handover, and 0 is no lease.
 type Number uint64
 
+// RestoreGap puts a restored cluster's leases above any that the old one has reached since, and that a proxy may remember.
+const RestoreGap = 1_000_000
+
 // A TXID counts a tenant's log records. A new tenant's content is at txid 0.
 type TXID uint64
 

@@ -290,7 +290,7 @@ func (db *DB) Settled(ctx context.Context, content lease.Content) error {
 	if !due {
 		return nil
 	}
-	later := func() (pagefile.Needs, error) { return foldedNeeds(ctx, db.files, m) }
+	later := func() (pagefile.Needs, bool, error) { return foldedNeeds(ctx, db.files, m) }
 	if err := db.files.Sweep(ctx, db.archive.lease(), m, inUse, later); err != nil || !finished {
 		return err
 	}

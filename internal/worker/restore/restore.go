@@ -26,8 +26,6 @@ import (
 const (
 	// workTimeout is only there to free what a lost call would hold for ever.
 	workTimeout = 10 * time.Minute
-	// leaseGap puts the new cluster's leases above any that the old one has reached since, and that a proxy may remember.
-	leaseGap = 1_000_000
 )
 
 // Records is the part of [cluster.Records] that a restore needs.
@@ -143,7 +141,7 @@ func (f Found) floor() lease.Number {
 	for _, file := range f.Files {
 		used = max(used, pagefile.WrittenBy(file.Name))
 	}
-	return used + leaseGap
+	return used + lease.RestoreGap
 }
 
 func isTemplate(name string) bool { return strings.HasPrefix(name, storage.TemplatePrefix) }

@@ -125,6 +125,29 @@ func TestARestoredTenantOutlivesEveryExpiry(t *testing.T) {
 	}
 }
 
+func TestASweepSparesThePastOfARestoreWithMoreCheckpointsThanItReads(t *testing.T) {
+	t.Parallel()
+	b := newBackedUp(t)
+	var cuts []int
+	for len(cuts) < 70 {
+		b.write(100)
+		cuts = append(cuts, len(b.records))
+	}
+	b.write(1500 << 10)
+	overwritten := b.writer.TXID()
+	b.write(1500 << 10)
+	_, err := b.writer.Storage.Claim(t.Context(), "acme", b.head.Lease+lease.RestoreGap)
+	b.check(err)
+	head := b.restore(cuts...)
+	files, m, err := b.cache().Files("acme", head)
+	b.check(err)
+	m.Oldest, _, err = files.Search(t.Context(), m, func(l pagefile.Link) bool { return l.TXID > 1 })
+	b.check(err)
+	b.check(pages.SweepCold(t.Context(), files, head.Lease, m))
+	head.Manifest = m.Bytes()
+	b.wantAt(head, history.Point{TXID: &overwritten}, overwritten)
+}
+
 func TestARestoredTenantHasItsCommitsAtTheirTimes(t *testing.T) {
 	t.Parallel()
 	b := newBackedUp(t)

@@ -60,26 +60,29 @@ func (f *Files) Expire(ctx context.Context, m Manifest, cutoff time.Time) (Manif
 	return m, err
 }
 
+// Later returns what the checkpoints name that the oldest one's lease wrote after it, and whether it has read them all.
+type Later func() (_ Needs, all bool, _ error)
+
 // Sweep deletes the files that m doesn't name and that aren't in use (F4, L5). m must come from a
 // settled head of lease n or an earlier one.
 //
 // Each image of a tenant is built on the one before it, so a file that is older than m.Oldest and
 // that m.Oldest doesn't use should be in no later image either. But age alone deletes nothing: the sweep
 // also spares what the latest checkpoint names, and of an earlier lease's files, those that later returns.
-func (f *Files) Sweep(ctx context.Context, n lease.Number, m Manifest, inUse []FileID, later func() (Needs, error)) error {
+func (f *Files) Sweep(ctx context.Context, n lease.Number, m Manifest, inUse []FileID, later Later) error {
 	return f.sweep(ctx, n, m, m.boundary(), inUse, later)
 }
 
 // SweepCold is [Files.Sweep] for a head with no members that lease n itself has settled. No log
 // follows such a head, so what a writer uploaded after the latest checkpoint can go as well.
-func (f *Files) SweepCold(ctx context.Context, n lease.Number, m Manifest, later func() (Needs, error)) error {
+func (f *Files) SweepCold(ctx context.Context, n lease.Number, m Manifest, later Later) error {
 	if m.Oldest.Number != m.Latest.Number {
 		return f.Sweep(ctx, n, m, nil, later)
 	}
 	return f.sweep(ctx, n, m, FileID{Lease: n}, nil, later)
 }
 
-func (f *Files) sweep(ctx context.Context, n lease.Number, m Manifest, boundary FileID, inUse []FileID, later func() (Needs, error)) error {
+func (f *Files) sweep(ctx context.Context, n lease.Number, m Manifest, boundary FileID, inUse []FileID, later Later) error {
 	needs := Needs{}
 	for _, k := range slices.Compact([]Block{m.Oldest.Catalog, m.Latest.Catalog}) {
 		c, err := f.Catalog(ctx, k)
@@ -89,17 +92,22 @@ func (f *Files) sweep(ctx context.Context, n lease.Number, m Manifest, boundary 
 		needs.AddBlock(k)
 		needs.AddCatalog(c)
 	}
+	restored := true // the oldest checkpoint may be a restore's, since no file is in use of a lease between that and the gap
 	doomed, err := listFiles(ctx, f.store.storage, f.own.Name, func(id FileID) bool {
+		restored = restored && (id.Lease >= boundary.Lease || id.Lease+lease.RestoreGap <= boundary.Lease || !needs.has(id))
 		return id.Lease >= f.own.Born && id.Compare(boundary) < 0 && !needs.has(id) && !slices.Contains(inUse, id)
 	})
 	if err != nil {
 		return err
 	}
 	if slices.ContainsFunc(doomed, func(id FileID) bool { return id.Lease < boundary.Lease }) {
-		if needs, err = later(); err != nil {
+		named, all, err := later()
+		if err != nil {
 			return err
 		}
-		doomed = slices.DeleteFunc(doomed, needs.has)
+		doomed = slices.DeleteFunc(doomed, func(id FileID) bool {
+			return named.has(id) || restored && !all && id.Lease+lease.RestoreGap <= boundary.Lease
+		})
 	}
 	for _, id := range doomed { // a search of the history may have cached it again
 		f.store.disk.forget(f.key(id), extent{0, fileTarget + 2*BlockSize})
