@@ -26,6 +26,7 @@ type Tenure struct {
 	last       atomic.Uint64
 	offered    lease.TXID  // the last in any head that was sent, which others may read at once; guarded by the replicator's mutex
 	hurried    atomic.Bool // a Hurry notice is waiting
+	retired    atomic.Bool
 	tap        func(end lease.Pos, record []byte)
 }
 
@@ -216,13 +217,24 @@ func (t *Tenure) awaitPublish(ctx context.Context) error {
 // Sleep stops serving for good, and settles a head with no members (F3). The content must hold
 // everything up to Last.
 func (t *Tenure) Sleep(ctx context.Context, content lease.Content) error {
-	return t.replicator.wait(ctx, func(done func(error)) { t.core.Sleep(content, done) })
+	return t.retire(ctx, func(done func(error)) { t.core.Sleep(content, done) })
 }
 
 // Delete stops serving for good, and settles a tombstone that is due for clean-up.
 func (t *Tenure) Delete(ctx context.Context, kept lease.Content) error {
-	return t.replicator.wait(ctx, func(done func(error)) { t.core.Delete(kept, done) })
+	return t.retire(ctx, func(done func(error)) { t.core.Delete(kept, done) })
 }
+
+func (t *Tenure) retire(ctx context.Context, publish func(done func(error))) error {
+	err := t.replicator.wait(ctx, publish)
+	if err == nil {
+		t.retired.Store(true)
+	}
+	return err
+}
+
+// Retired says whether [Tenure.Sleep] or [Tenure.Delete] has succeeded.
+func (t *Tenure) Retired() bool { return t.retired.Load() }
 
 // Doubt reports that storage has refused this lease's number (C6).
 func (t *Tenure) Doubt() { t.replicator.do(t.core.Doubt) }

@@ -53,6 +53,11 @@ func (a *attempt) outcomeOf(body []byte, basis engine.Basis) outcome {
 // lease as a confirmation does (C5). The one after a.last may have been on its way already.
 func (a *attempt) provedByLog() bool { return a.Op.SQL() && a.t.committed.get() > a.last+1 }
 
+// provedByOthers says whether an answer can do without this tenure's word: there is none, its last head is settled (F3), or a later lease gave the answer.
+func (a *attempt) provedByOthers(answer call.Answer) bool {
+	return a.t == nil || a.t.tenure.Retired() || answer.Route.Lease > a.t.tenure.Route().Lease
+}
+
 // A highWater is a txid that only rises.
 type highWater struct{ txid atomic.Uint64 }
 
@@ -92,10 +97,10 @@ func (a *attempt) leave(out outcome, err error) {
 	switch {
 	case err != nil:
 		a.fail(err)
-	case out.proof == byOthers:
+	case out.proof == byOthers && a.provedByOthers(out.answer):
 		a.settle(lease.Condition{}, nil)
 	default:
-		a.confirms = out.proof == byStandby && !a.provedByLog()
+		a.confirms = out.proof != byCommit && !a.provedByLog()
 		a.t.tenure.Then(a.recipient(), out.upTo, a.confirms, a.patience(), a.release)
 	}
 }

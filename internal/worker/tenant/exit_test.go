@@ -76,3 +76,17 @@ func TestAKeyAppliesOnceWhateverItsStamp(t *testing.T) {
 	}
 	f.expect("a", "SELECT group_concat(n) FROM t", "0,1")
 }
+
+func TestTheExitTakesNobodysWordThatOthersHaveProvedAnAnswer(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	a := &attempt{Request: request("a", call.Sleep, "")}
+	a.host, a.t, a.doubt, a.release = f.workers[0].Host, f.workers[0].lookup("a"), true, a.settle
+	a.t.tenure.Stop()
+	left := make(chan error, 1)
+	a.done = func(_ call.Answer, err error) { left <- err }
+	a.leave(outcome{proof: byOthers}, nil)
+	if err := <-left; api.CodeOf(err) != api.OutcomeUnknown {
+		t.Errorf("a tenure that only stopped gave %v", err)
+	}
+}
