@@ -247,12 +247,16 @@ func tagOf(etag string) uint64 {
 // A server may list a key as if it had a suffix that starts with a dot, as SeaweedFS does in a bucket with versioning.
 // It then repeats the key that it was to start after, and puts "acme" behind "acme-eu".
 func (s *Storage) firstNames(ctx context.Context, prefix, after string, limit int, tags map[string]uint64) (names []string, last string, _ error) {
+	var previous string
 	for more, err := range s.pages(ctx, headsFolder, prefix, after, limit+1) {
 		if err != nil {
 			return nil, "", err
 		}
 		for _, o := range more {
-			if o.key > after {
+			if o.key < previous && !strings.HasPrefix(previous, o.key) {
+				return nil, "", fmt.Errorf("the server lists %q after %q, so listings would miss tenants: use a bucket that lists its keys in order, as directory buckets don't", o.key, previous)
+			}
+			if previous = o.key; o.key > after {
 				names, tags[o.key] = append(names, o.key), tagOf(o.etag)
 			}
 		}
