@@ -117,12 +117,21 @@ func Found(ctx context.Context, s storage.Storage) error {
 	return err
 }
 
+// HasRun says whether any worker has enrolled in the storage.
+func HasRun(ctx context.Context, s storage.Storage) (bool, error) {
+	for _, err := range storage.Scan(ctx, s, enrolledPrefix) {
+		return err == nil, err
+	}
+	return false, nil
+}
+
 // Adopt takes on all of another cluster's record, apart from what concerns that cluster's own nodes and backups.
 // It keeps its level, which must be no lower.
 func (r *Record) Adopt(from Record) {
 	from.Version, from.Level, from.Removed, from.Draining = r.Version, r.Level, r.Removed, r.Draining
 	from.Backup, from.Restoring, from.Restored, from.Restore, from.Used = r.Backup, r.Restoring, r.Restored, r.Restore, r.Used
 	from.Series, from.PastEras, from.GivenUp, from.Ended = r.Series, r.PastEras, r.GivenUp, r.Ended
+	from.StoreLosses = r.StoreLosses
 	*r = from
 }
 

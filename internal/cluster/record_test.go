@@ -10,7 +10,8 @@ import (
 func TestARestoredClusterKeepsItsOwnNodesAndBackups(t *testing.T) {
 	old := Record{
 		Version: 40, Removed: []string{"w0"}, Draining: []string{"w1"}, Backup: Backup{Due: time.Hour}, Restored: "an earlier snapshot",
-		Retention: time.Minute, Keys: []byte("old keys"), Migrations: []byte("old plan"),
+		StoreLosses: StoreLosses{Map: 9, ByGroup: map[int]uint64{1: 7}},
+		Retention:   time.Minute, Keys: []byte("old keys"), Migrations: []byte("old plan"),
 	}
 	got := Record{Version: 2, Removed: []string{"w9"}, Restoring: "a snapshot", Keys: []byte("new keys")}
 	got.Adopt(old)

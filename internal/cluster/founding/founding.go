@@ -122,11 +122,22 @@ func (f Files) Found(ctx context.Context, s storage.Storage) error {
 		if bindable, ok := s.(storage.Bindable); ok {
 			bindable.Bind(storage.ID(p.id.Number))
 		}
-		if err := cluster.Found(ctx, s); err != nil {
+		if err := giveLevel(ctx, s, there.Cluster == p.id); err != nil {
 			return err
 		}
 		return cmp.Or(os.Remove(f.permitFile()), fsutil.SyncDir(filepath.Dir(string(f))))
 	})
+}
+
+// giveLevel leaves alone a cluster that has run since an earlier try, since its nodes may be of an earlier release.
+// `paddock upgrade finish` asks them.
+func giveLevel(ctx context.Context, s storage.Storage, again bool) error {
+	if again {
+		if ran, err := cluster.HasRun(ctx, s); ran || err != nil {
+			return err
+		}
+	}
+	return cluster.Found(ctx, s)
 }
 
 // A permit allows one id to be founded: on any empty storage, or once it has a reservation, only there.

@@ -135,3 +135,14 @@ func TestOnlyAnIDThatWasDrawnHereIsFounded(t *testing.T) {
 		}
 	}
 }
+
+func TestAPermitRaisesNoLevelOfAClusterThatHasRun(t *testing.T) {
+	t.Parallel()
+	f, id := drawn(t)
+	s := storagetest.Found(t, memory.New(), id) // by an earlier release, which was cut off
+	must(t, errors.Join(s.Publish(t.Context(), ".worker.a", storagetest.Head(1, 1)), f.Found(t.Context(), s)))
+	record, err := s.Read(t.Context(), ".cluster")
+	if unfounded, _ := f.Unfounded(); err != nil || record.Head.Lease != 0 || unfounded {
+		t.Errorf("the record is %q (%v), and the permit is left: %v", record.Head.Settings, err, unfounded)
+	}
+}
