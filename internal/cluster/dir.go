@@ -2,22 +2,27 @@ package cluster
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gofrs/flock"
 
 	"paddock/internal/base/clusterid"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
+	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 )
 
@@ -35,6 +40,29 @@ func lockDir(dir string) (*flock.Flock, error) {
 
 func (n *Node) cache(name string) cache {
 	return cache{filepath.Join(n.config.Dir, "cluster", name), n.config.Logger}
+}
+
+// namesakeWait is how long nodes that are silent can delay a start.
+const namesakeWait = time.Second
+
+// takeName gives the transport the directory's number. The process that starts last ends any other of its name, as a
+// replacement must. But one on a directory that has run before is more likely the host that was replaced.
+func (n *Node) takeName(transport *peer.Config) error {
+	if file := n.cache("directory"); !file.load(&transport.Directory) {
+		transport.Directory = rand.Uint64() | 1
+		file.save(transport.Directory)
+		return nil
+	}
+	if n.Level().Now() < level.Third {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, namesakeWait)
+	defer cancel()
+	if addr := peer.Namesake(ctx, *transport, slices.Collect(maps.Values(n.config.Seeds))); addr != "" {
+		return fmt.Errorf("%s already runs at %s, on another directory than %s: if that has replaced this node, keep this one off. To go back to this directory, stop the other first",
+			n.config.Name, addr, n.config.Dir)
+	}
+	return nil
 }
 
 // A label says whose a worker's directory is. A store keeps the like in its index, and a coordinator

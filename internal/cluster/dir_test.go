@@ -9,6 +9,7 @@ import (
 
 	"paddock/internal/base/clusterid"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/storage/storagetest"
@@ -202,5 +203,33 @@ func TestALogWithNoLabelIsNobodys(t *testing.T) {
 		if _, err := visit(t, name, dir); err == nil || !strings.Contains(err.Error(), "can't tell whose commits") {
 			t.Errorf("%s gave %v", name, err)
 		}
+	}
+}
+
+func TestAReplacedNodeStartsOnlyOnceItsReplacementHasStopped(t *testing.T) {
+	for _, role := range []Role{Worker, Store, Coordinator} {
+		seed, oldDir := join(t, "seed", t.TempDir()), t.TempDir()
+		start := func(dir string) (*Node, error) {
+			c := config("a", dir)
+			c.Role, c.Seeds, c.Level = role, map[string]string{"seed": seed.peers.Addr()}, level.NewTracker(level.Own.Range)
+			c.Level.Learn(level.Third.Stamp())
+			n, err := Join(c)
+			if err == nil {
+				seed.change(func() { seed.roster.announced(n.member()) })
+				seed.rebuild()
+			}
+			return n, err
+		}
+		old, err := start(oldDir)
+		must(t, err)
+		replacement, err := start(t.TempDir())
+		must(t, errors.Join(err, old.Close()))
+		if _, err = start(oldDir); err == nil || !strings.Contains(err.Error(), "already runs at "+replacement.peers.Addr()) {
+			t.Fatalf("the old %s got %v", role, err)
+		}
+		must(t, replacement.Close())
+		old, err = start(oldDir)
+		must(t, err)
+		must(t, old.Close())
 	}
 }

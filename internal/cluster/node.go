@@ -93,10 +93,13 @@ func Join(c Config) (*Node, error) {
 		}
 	}
 	n.view.publish(&View{})
-	n.peers, err = peer.Listen(peer.Config{
+	transport := peer.Config{
 		Identity: identity, Cluster: c.Cluster.Number, Level: c.Level, Listen: c.Listen, Resolve: n.resolve, Domain: n.domainOf,
 		Superseded: n.superseded, Metrics: c.Metrics, Logger: c.Logger,
-	})
+	}
+	if err = n.takeName(&transport); err == nil {
+		n.peers, err = peer.Listen(transport)
+	}
 	if err != nil {
 		return nil, errors.Join(err, n.lock.Unlock())
 	}
@@ -110,7 +113,7 @@ func Join(c Config) (*Node, error) {
 		n.self.State, n.self.Edition = Up, Edition
 	}
 	if c.Role == Coordinator {
-		n.offerPledges()
+		n.offerPledges(transport.Directory)
 	}
 	var lastKnown []Member
 	lastKnown, n.synced = n.loadView()

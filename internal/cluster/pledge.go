@@ -21,11 +21,8 @@ type pledge struct {
 const pledgeWait = 2 * time.Second
 
 // offerPledges is for a coordinator that hasn't announced itself yet.
-func (n *Node) offerPledges() {
-	n.self.Pledge = pledge{rand.Uint64() | 1, rand.Uint64()}
-	if file := n.cache("directory"); !file.load(&n.self.Pledge.Directory) {
-		file.save(n.self.Pledge.Directory)
-	}
+func (n *Node) offerPledges(directory uint64) {
+	n.self.Pledge = pledge{directory, rand.Uint64()}
 	n.self.Pledge.Directory ^= xxh3.HashString(n.self.Addr) // a copy elsewhere mustn't speak for an original that still runs
 	n.peers.Handle(peer.Pledge, func(r *peer.Request) error {
 		var redraw bool

@@ -1,13 +1,21 @@
-# A replaced host that starts again ends its replacement
+# A replaced host that started again ended its replacement
 
-Status: open
+Status: fixed
 Area: cluster
 Severity: outage
 
 **Found by** a model that went through the limits in the manual. A developer (a model) wrote its case.
 
-**How it shows.** A worker is replaced under its name, with a new directory and address. Its old host boots, and the healthy replacement exits.
+**How it showed.** A worker was replaced under its name, with a new directory and address. Its old host booted, and the healthy replacement exited.
 
-**Cause.** The start that enrolled last counts as the newer. No commit is lost, since a member in another directory counts as lost (T2).
+**Cause.** The process that starts last counts as the newer. No commit was lost, since a member in another directory counts as lost (T2).
 
-**What was tried.** No fix was attempted. We checked [the argument](../floors.md#what-still-passes) that this looks like an operator who brings the real directory back. It holds only while the replacement is down. An enrolment could list its former directories, and a start on one could be refused while the present start answers, so that the operator must stop that first. Peers also order starts without storage, and would need the same rule. That is a change of the protocol, and the model has to check it first.
+**Fix.** Before it listens, a node of any role whose directory has run before asks the coordinators and stores where its name runs. If a process answers there from another directory, it exits and says so.
+A start on an empty directory still replaces the running one, and an operator who wants the old directory back stops the replacement first.
+
+We had meant to list former directories in the enrolment. But to read that, a worker greets the stores, and the greeting alone ends the replacement. So the question is a greeting with no start, which counts for nothing.
+It can only keep a process from starting, which the protocol bears anyway, so no rule changed.
+
+**Cost.** A restart takes two more handshakes in a row, or a second if nodes are silent. It needs level 3. An old host that starts while it can't reach its replacement still takes the name, since that is also how a directory is brought back.
+
+**Test.** `TestAReplacedNodeStartsOnlyOnceItsReplacementHasStopped`.

@@ -8,6 +8,9 @@ Severity: outage
 
 **Cause** When a standby is late or gone, its tenant goes back to two disks. If one of those two then stays off, the other can't prove that its disk is no old copy. Nothing is lost, and `paddock node remove` ends the wait.
 
-No fix was tried. A writer would have to stop for a late standby, so that one fault would hold up commits.
+**Why no fix is possible** A second developer (a model) checked the argument. Once a standby is down, the writer must go on with the other, or one fault would stop commits. Then take two runs.
+In one, the power fails. In the other, those two acknowledge one more commit, and the writer comes back on a copy of its disk from just before it, which is one bad disk.
+With the second standby off, all that runs is the same in both. To serve the first would lose a commit in the second.
+The only other witness is storage, so each commit on two disks would have to wait for a write there, and would stop whenever storage was down too.
 
 **Test** The expected failure [`staggered_power_cut_needs_operator.py`](../../openbugs/cases/staggered_power_cut_needs_operator.py) kills one standby, commits, cuts the power, and leaves the other standby off. With one cut for all, the tenant is served.

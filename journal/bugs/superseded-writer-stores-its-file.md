@@ -11,3 +11,6 @@ Severity: minor
 **Cause.** The writer reads the head and then sends its request, and S3 can make a request depend only on its own object.
 
 **What was tried.** No fix was attempted. We checked [the argument](../floors.md#a-superseded-writers-files). It holds for deletions. A write could be fenced as a multipart upload that begins before the head is read, if every claim aborted the uploads under way. That takes three requests for each file and a listing for each claim, for a file that no head will name and no client can see.
+
+A second developer (a model) checked that, and agrees. A deletion that is on its way could be stopped only by changing its object first, so each takeover would have to rewrite every file that might be doomed.
+With multipart uploads, a failover would fail whenever a listing or an abort did. Either would trade the bound on failover for nothing that a user can observe, so we built neither. A later sweep removes the stray file (L5).

@@ -54,8 +54,10 @@ type Config struct {
 	// Superseded, if set, hears that a peer has met a later process of this node's name, and will never
 	// talk to this one again.
 	Superseded func()
-	Metrics    prometheus.Registerer // optional
-	Logger     *slog.Logger          // optional
+	// Directory tells the node's directory from others that have had its name. See [Namesake].
+	Directory uint64
+	Metrics   prometheus.Registerer // optional
+	Logger    *slog.Logger          // optional
 }
 
 // A Transport is one node's end of all its connections. It is safe for concurrent use.
@@ -64,17 +66,18 @@ type Transport struct {
 
 	health.Lookout
 
-	name     string
-	start    uint64
-	cluster  uint64
-	ordinal  atomic.Uint64
-	level    *level.Tracker
-	tls      *tls.Config
-	listener net.Listener
-	dialer   net.Dialer
-	resolve  func(string) (string, bool)
-	log      *slog.Logger
-	metrics  metrics
+	name      string
+	start     uint64
+	cluster   uint64
+	directory uint64
+	ordinal   atomic.Uint64
+	level     *level.Tracker
+	tls       *tls.Config
+	listener  net.Listener
+	dialer    net.Dialer
+	resolve   func(string) (string, bool)
+	log       *slog.Logger
+	metrics   metrics
 
 	started time.Time
 	beating []*conn // that may hold a heartbeat; see [Transport.Beat]
@@ -110,7 +113,8 @@ func Listen(c Config) (*Transport, error) {
 	}
 	t := &Transport{
 		name:       c.Identity.name,
-		start:      rand.Uint64(),
+		start:      max(rand.Uint64(), 1),
+		directory:  c.Directory,
 		cluster:    c.Cluster,
 		level:      cmp.Or(c.Level, level.NewTracker(level.Own.Range)),
 		tls:        c.Identity.TLS(),
@@ -218,6 +222,10 @@ func (t *Transport) admit(raw net.Conn) {
 	ch, err := t.handshake(t.ctx, raw, tls.Server, mainLane) // only the dialler's lane counts
 	if err != nil {
 		t.log.Debug("refused a connection", "error", err) // the dialler reports it
+		return
+	}
+	if ch.remote.start == 0 {
+		t.answerInquiry(ch)
 		return
 	}
 	c := newConn(t.link(ch.remote.name, ch.remote.lane))
