@@ -21,3 +21,5 @@ Its case makes that crossing certain. It sends its call when the close has arriv
 The window is one round trip and one turn of the client's event loop. It was a round trip longer if the server had withheld no answer, since the client then learnt of the close only when TCP had ended. Now the `hello_error` always comes first.
 
 A call that follows an answer is another matter, because the server can foresee it. [Those failed too](drain-closes-before-next-call.md), and no longer do.
+
+**Checked** by a second developer (a model), against the same source. The three steps hold. To wait for the client's own change of sockets doesn't close the window either: the call that starts that change still goes on the old socket, and may come at any time.

@@ -26,6 +26,7 @@ const (
 	byFailedCommit
 	byLostAnswer
 	byCommit // of an earlier request with the same baton
+	byMissedCommit
 	causes
 )
 
@@ -46,6 +47,7 @@ var causeTexts = [causes]string{
 	byFailedCommit: "the COMMIT that had its idempotency key failed or was skipped",
 	byLostAnswer:   "its client never got the answer to an earlier request",
 	byCommit:       "an earlier request has used its baton",
+	byMissedCommit: "its COMMIT failed, or was skipped after an error",
 }
 
 // witnessed says whether the writer saw the rollback. If not, the client may have missed the answer to its COMMIT.

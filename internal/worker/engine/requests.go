@@ -15,8 +15,9 @@ var errStreamClosed = sqlite.NewError("STREAM_CLOSED", "an earlier request of th
 
 // requests answers each request of the body. An error fails them all.
 func (r *run) requests() error {
+	inherited := r.open() || r.state.Lost() && r.cause == byMissedCommit
 	for i := range r.body.Requests {
-		err := r.request(i, &r.body.Requests[i])
+		err := r.request(i, &r.body.Requests[i], inherited)
 		if own := r.ownFailure(err); own != nil {
 			r.answer.Fail(own)
 		} else if err != nil {
@@ -36,12 +37,14 @@ func (r *run) ownFailure(err error) *hrana.Error {
 	}
 	own, ok := errors.AsType[*hrana.Error](err)
 	if ok {
+		r.failure = own
 		r.engine.metrics.errors.WithLabelValues(own.Code).Inc()
 	}
 	return own
 }
 
-func (r *run) request(index int, req *hrana.Request) error {
+// request answers one. inherited says that the body began inside a transaction.
+func (r *run) request(index int, req *hrana.Request, inherited bool) error {
 	if r.finished {
 		return errStreamClosed
 	}
@@ -55,6 +58,10 @@ func (r *run) request(index int, req *hrana.Request) error {
 		return nil
 	case hrana.Sequence:
 		if err := r.sequence(index, req.SQL); err != nil {
+			// That client's users may take the script's transaction for rolled back. Their later writes would join it, and never commit.
+			if !inherited && r.open() && r.plan.Autocommit() && hrana.Forgetful(r.req.Body) {
+				r.loseTransaction(byMissedCommit)
+			}
 			return err
 		}
 	case hrana.StoreSQL:
@@ -62,13 +69,26 @@ func (r *run) request(index int, req *hrana.Request) error {
 			return err
 		}
 	case hrana.Close:
-		r.finished = true
-		if r.plan.Severs() {
-			return r.lossError()
+		if err := r.closeStream(inherited && index > 0 && r.body.Requests[index-1].Type == hrana.GetAutocommit); err != nil {
+			return err
 		}
-		r.closed = true
 	}
 	r.answer.Done(req.Type)
+	return nil
+}
+
+// closeStream fails if the application may go on with its transaction, whose rest would then commit alone.
+// So it may if its client follows that transaction: the libsql package sends a close with any COMMIT, which may yet fail.
+func (r *run) closeStream(followed bool) error {
+	r.finished = true
+	switch {
+	case r.plan.Severs():
+		return r.lossError()
+	case followed && r.state.Inside() && r.failure != nil:
+		r.loseTransaction(byMissedCommit)
+		return r.failure // since that package shows only the error of the close
+	}
+	r.closed = true
 	return nil
 }
 

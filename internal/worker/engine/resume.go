@@ -21,6 +21,7 @@ type standing struct {
 	closed   bool  // the answer gets no baton
 	finished bool  // the client has closed it
 	lingers  bool  // see [run.linger]
+	failure  error // the last in its answer
 }
 
 // read decodes the request, and takes on the part of its stream that the baton carries.

@@ -1,0 +1,13 @@
+# execute() of serverless/compat gives named arguments to the wrong parameters
+
+Status: open
+Area: clients
+Severity: loss
+
+An independent tester (a model) found it. With `@tursodatabase/serverless/compat` 1.4.1, `SET balance = balance - :amount WHERE id = :id` and the arguments `{id: 1, amount: 2}` take 1 from account 2.
+
+**Cause** Its `execute()`, also in a transaction, drops the names and sends `Object.values(args)` by position. Its `batch()` is right.
+
+**Why it is open** The names never arrive. What does is also the request of a correct call: an array for named parameters, or an object in the statement's order. To refuse one would refuse those.
+
+**To avoid it,** use `?` with an array, or `connect()` of the same package, or `@libsql/client`.
