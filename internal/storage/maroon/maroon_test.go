@@ -168,7 +168,7 @@ func TestUploadsThatAreSlowForAllMaroonNobodyAndAddLittle(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
 	defer cancel()
 	err := a.Storage().PutFile(ctx, "acme", 1, "file", nil)
-	if tried := a.trialBytes.Load() + b.trialBytes.Load(); errors.Is(err, ErrMarooned) || tried > witnessFirstBytes {
+	if tried := a.trialBytes.Load() + b.trialBytes.Load(); errors.Is(err, ErrMarooned) || tried > 16<<10 {
 		t.Errorf("the upload gave %v, after trials of %d bytes", err, tried)
 	}
 }

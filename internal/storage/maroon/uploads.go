@@ -15,7 +15,7 @@ const (
 
 	// Trials must not add to a network that is full for all. So a worker makes none until a witness has been quick,
 	// a witness works up from a small one, and one that has been slow makes none for a while.
-	witnessFirstBytes, witnessBytes = 128 << 10, 2 << 20
+	witnessFirstBytes, witnessBytes = 8 << 10, 2 << 20
 	witnessRest                     = 30 * time.Second
 )
 

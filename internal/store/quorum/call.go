@@ -19,7 +19,7 @@ const (
 	Publish           // publishes State.Head
 	Adopt             // merges State, which another group has handed over
 	Look              // returns this store's state, for a caller that itself goes to two stores
-	Glance            // is a Look if this store has the name asleep, and otherwise a Read
+	Glance            // is a Look if this store has the name asleep and isn't behind, and otherwise a Read
 	ops
 )
 
@@ -73,6 +73,8 @@ type calls struct {
 	oldest, next uint64
 	missed       []uint64
 	starts       []uint64 // of the peers, as last heard
+	passed       []uint64 // the latest call that each peer has replied to
+	behind       bool     // a call has long lacked its quorum, so a quick Glance would only bring a claim that fails
 }
 
 type call struct {
@@ -112,7 +114,7 @@ func (s *Store) begin(c *call) {
 		return
 	}
 	if c.Op == Glance {
-		if own := s.apply(Request{Op: Look, Name: c.Name}); own.State.Asleep() {
+		if own := s.apply(Request{Op: Look, Name: c.Name}); own.State.Asleep() && !s.calls.behind {
 			c.finish(own)
 			delete(s.calls.running, c.id)
 			return
@@ -151,9 +153,18 @@ func (s *Store) forward(c *call) {
 	}
 }
 
-// overdue says whether a call's forward or its reply may have been lost. A bound publish mustn't reach a later start of a peer (M4).
-func (s *Store) overdue(c *call) bool {
-	return c.applied && c.done != nil && !s.carried(c) && !c.bound() && s.now >= c.forwardedAt+resendTicks<<(c.forwards-1)
+func (s *Store) lacksQuorum(c *call) bool { return c.applied && c.done != nil && !s.carried(c) }
+
+func (s *Store) overdue(c *call) bool { return s.now >= c.forwardedAt+resendTicks<<(c.forwards-1) }
+
+// overtaken says whether a peer has replied to a later call, but not to this one.
+func (s *Store) overtaken(c *call) bool {
+	for p, latest := range s.calls.passed {
+		if latest > c.id && !c.replied.has(p) {
+			return true
+		}
+	}
+	return false
 }
 
 func (q Request) bound() bool { return q.Op == Publish && q.Claimant != 0 }
@@ -244,6 +255,7 @@ func (s *Store) onForward(p int, m message) {
 }
 
 func (s *Store) onForwardReply(p int, m message) {
+	s.calls.passed[p] = max(s.calls.passed[p], m.id)
 	c := s.calls.running[m.id]
 	if c == nil || !c.applied || c.replied.has(p) {
 		return
@@ -320,14 +332,31 @@ func (c *call) finish(a Answer) {
 	}
 }
 
+// tickCalls forwards again the calls that may have been lost. Those that no later one has overtaken may only
+// be in a queue, which copies would lengthen. So the last of them goes ahead, and its reply tells of the rest.
 func (s *Store) tickCalls() {
+	var last *call
+	s.calls.behind = false
 	for id := s.calls.oldest; id < s.calls.next; id++ {
-		if c := s.calls.running[id]; c != nil {
-			if s.advance(c); s.overdue(c) {
-				s.forward(c)
+		c := s.calls.running[id]
+		if c == nil {
+			if id == s.calls.oldest {
+				s.calls.oldest++
 			}
-		} else if id == s.calls.oldest {
-			s.calls.oldest++
+			continue
 		}
+		if s.advance(c); !s.lacksQuorum(c) {
+			continue
+		}
+		s.calls.behind = s.calls.behind || s.now >= c.began+resendTicks
+		if c.bound() { // it mustn't reach a later start of a peer (M4)
+			continue
+		}
+		if last = c; s.overdue(c) && s.overtaken(c) {
+			s.forward(c)
+		}
+	}
+	if last != nil && s.overdue(last) {
+		s.forward(last)
 	}
 }

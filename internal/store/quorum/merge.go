@@ -29,6 +29,7 @@ type entry struct {
 type merger struct {
 	done    bool // every name is merged
 	scans   []scan
+	pagers  []pager // for the peers' scans
 	names   map[string]*demand
 	waiting int // the length of all demands' lists
 }
@@ -155,9 +156,9 @@ func (s *Store) askPage(p int) {
 
 func (s *Store) onAskPage(p int, m message) {
 	reply := message{kind: pageReply, start: m.start, id: m.id, mapState: s.cfg.Table.Get(MapName), last: true}
-	size := 0
+	size, names := 0, s.merge.pagers[p].next(s.now, m.name == "")
 	for name, state := range s.cfg.Table.Scan(m.name) {
-		if len(reply.entries) == pageNames || size >= pageBytes {
+		if len(reply.entries) == names || size >= names*(pageBytes/pageNames) {
 			reply.last = false
 			break
 		}

@@ -69,8 +69,8 @@ func New(cfg Config) *Store {
 	s := &Store{cfg: cfg, claims: [2]map[string]claimant{{}, {}}}
 	s.disk.latest = map[string]uint64{}
 	peers := len(cfg.Peers)
-	s.calls = calls{running: map[uint64]*call{}, missed: make([]uint64, peers), starts: make([]uint64, peers)}
-	s.merge = merger{done: fault.Off(fault.S2), scans: make([]scan, peers), names: map[string]*demand{}}
+	s.calls = calls{running: map[uint64]*call{}, missed: make([]uint64, peers), starts: make([]uint64, peers), passed: make([]uint64, peers)}
+	s.merge = merger{done: fault.Off(fault.S2), scans: make([]scan, peers), pagers: make([]pager, peers), names: map[string]*demand{}}
 	s.seats = seats{granted: make([]bool, peers), taken: make([]uint64, peers)}
 	for p := range cfg.Peers {
 		s.startScan(p)

@@ -182,7 +182,7 @@ func (h *Host) lookUp(ctx context.Context, rank pace.Rank, name string) lease.Ro
 		if err != nil {
 			break
 		}
-		state, err := h.cfg.Storage.Read(pace.WithRank(ctx, rank), name)
+		state, err := h.cfg.Storage.Read(storage.Deferrable(pace.WithRank(ctx, rank)), name)
 		if turn.Leave(); err == nil {
 			return state.Head.Route()
 		}
