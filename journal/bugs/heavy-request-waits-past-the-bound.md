@@ -1,13 +1,23 @@
 # A heavy request waits for a core or for memory far beyond 10 s
 
-Status: open
+Status: fixed
 Area: overload
 Severity: outage
 
-**Found** by a reviewer (a model), as a contradiction. The guarantees leave only the time that SQL runs out of the 10 s. The API's reference also leaves out waits for a core or for memory, which may last minutes.
+**Found** by a reviewer (a model), as a contradiction. The guarantees leave only the time that SQL runs out of the 10 s. The API's reference also left out waits for a core or for memory, which could last minutes.
 
-**How it shows** Sixty tenants on one core each send a report that runs for 0.4 s. The last was answered after 27 s.
+**How it showed** Sixty tenants on one core each sent a report that runs for 0.4 s. The last was answered after 27 s.
 
-**Cause** [The queue for cores](../../docs/internals/admission.md#cores) is bounded by its length, and not by time. A statement may wait two minutes for memory. No fix was tried. One would refuse a request with 429 once its waits have used up its time.
+**Cause** [The queue for cores](../../docs/internals/admission.md#cores) was bounded by its length, and not by time. A statement could wait two minutes for memory, and a large body one.
 
-**Test** The expected failure [`heavy_request_waits_past_the_bound.py`](../../openbugs/cases/heavy_request_waits_past_the_bound.py) shows the wait for a core. The wait for memory wasn't tried.
+**Fix** All three waits come out of the request's 9 s, and end with 429. A statement may also wait for as long as it has run. Without that, a report of 20 s would be refused for sharing its core with one other.
+
+Refusing every late statement would be worse than the bug. Twelve reports of 10 s on two cores would each be refused half-way, and sent again, for ever. So one late statement for each core is spared, and goes first whenever it is late again.
+That is half of a core each, which leaves the other half to short statements. The expected failure's slowest answer then took 11 s, with three workers on its one core.
+
+**Cost** Work that is refused is lost, and so is its transaction. A hundred reports of 0.6 s, on two crowded cores, all ended in 46 s before. Sent again at once after each 429, they took 108 s, with 618 refusals.
+
+**What is left** An answer of over 256 KiB may still wait up to a minute for memory on its way to the spool, since its request has run by then. Nobody has seen that.
+If a writer changes under a statement that has begun, the request gets back its waits for a core along with the time that it ran.
+
+**Tests** `TestAWaitForACoreEndsAtTheDeadline`, `TestAWaitForMemoryEndsAtTheDeadline`, `TestABodysWaitForMemoryComesOutOfItsPatience`, `TestTooManyReportsEndOrAreRefusedInTime` and `TestSparedReportsLeaveRoomForShortOnes`.

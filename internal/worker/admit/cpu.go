@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,10 @@ const (
 	calmAfter = 2 * time.Second
 )
 
-var errTooManyLong = refusal("%d tenants for each of the writer's cores have long statements running or waiting", maxTenantsPerSlot)
+var (
+	errTooManyLong = refusal("%d tenants for each of the writer's cores have long statements running or waiting", maxTenantsPerSlot)
+	errNoCore      = refusal("the request waited too long for one of the writer's cores, which are busy with long statements")
+)
 
 // A CPU gives long tasks a slot for each core, in the order of its [schedule]. It is safe for concurrent use.
 type CPU struct {
@@ -33,6 +37,7 @@ type CPU struct {
 // A Share is one tenant's standing with a CPU. The zero value is ready to use.
 type Share struct {
 	running atomic.Int32 // tasks, with a slot or not
+	lasting atomic.Int32 // those that began over lastingAfter ago
 
 	// Guarded by the CPU's mutex.
 	waiting [levels][]*job // to begin an allotment
@@ -41,6 +46,11 @@ type Share struct {
 	had     time.Duration  // of the slots, on the scale of [schedule.equal]; it counts while there are such jobs
 	began   time.Duration  // the equal share when its latest allotment of the last level began
 }
+
+const lastingAfter = 250 * time.Millisecond
+
+// Lasting says whether one of the tenant's tasks has run or waited for long.
+func (s *Share) Lasting() bool { return s.lasting.Load() > 0 }
 
 // NewCPU returns a CPU for so many cores. It calls busy when long tasks begin, and once they have ended.
 func NewCPU(cores int, busy func(bool)) *CPU {
@@ -58,9 +68,13 @@ func (c *CPU) Waiting() int {
 type Task struct {
 	// Refusable says that the task may fail in Yield, rather than join too many others.
 	Refusable bool
+	// Until is when a wait in Yield must end, with a slot or a refusal. Zero is never.
+	Until time.Duration
 
 	cpu   *CPU
 	share *Share
+	began time.Duration
+	lasts bool          // it counts in [Share.lasting]
 	since time.Duration // when its quantum began
 	ran   time.Duration
 	untie func()       // its goroutine from its thread
@@ -69,7 +83,7 @@ type Task struct {
 
 // Start begins t, and says whether its tenant is running more tasks than there are cores.
 func (c *CPU) Start(t *Task, share *Share, now time.Duration) (crowded bool) {
-	t.cpu, t.share, t.since, t.ran = c, share, now, 0
+	t.cpu, t.share, t.began, t.since, t.ran = c, share, now, now, 0
 	return int(share.running.Add(1)) > c.slots
 }
 
@@ -90,6 +104,7 @@ func (t *Task) Ran() time.Duration { return t.ran }
 // Yield waits for the task's next quantum, or until stop returns an error. clock tells the time.
 func (t *Task) Yield(clock func() time.Duration, stop func() error) error {
 	c, j, now := t.cpu, t.currentJob(), clock()
+	t.age(now)
 	if j == nil {
 		j = &job{share: t.share, left: allotments[0], granted: make(chan struct{}, 1)}
 		t.job.Store(j)
@@ -110,7 +125,7 @@ func (t *Task) Yield(clock func() time.Duration, stop func() error) error {
 	if !admitted {
 		return errTooManyLong
 	}
-	err := t.awaitSlot(j, stop)
+	err := t.awaitSlot(j, clock, stop)
 	if err == nil {
 		t.takeThread()
 	}
@@ -118,14 +133,17 @@ func (t *Task) Yield(clock func() time.Duration, stop func() error) error {
 	return err
 }
 
-func (t *Task) awaitSlot(j *job, stop func() error) error {
+func (t *Task) awaitSlot(j *job, clock func() time.Duration, stop func() error) error {
 	select {
 	case <-j.granted:
 		return nil
 	default:
 	}
 	t.leaveThread()
-	err := await(j.granted, stop)
+	err := t.hurryIfLate(j, clock())
+	if err == nil {
+		err = await(j.granted, func() error { return cmp.Or(stop(), t.hurryIfLate(j, clock())) })
+	}
 	if err != nil {
 		t.cpu.mu.Lock()
 		defer t.cpu.unlock()
@@ -134,6 +152,25 @@ func (t *Task) awaitSlot(j *job, stop func() error) error {
 		}
 	}
 	return err
+}
+
+func (t *Task) age(now time.Duration) {
+	if !t.lasts && now-t.began > lastingAfter {
+		t.lasts = true
+		t.share.lasting.Add(1)
+	}
+}
+
+func (t *Task) hurryIfLate(j *job, now time.Duration) error {
+	if t.age(now); t.Until == 0 || now < t.Until {
+		return nil
+	}
+	t.cpu.mu.Lock()
+	defer t.cpu.unlock()
+	if len(j.granted) == 0 && !t.cpu.hurry(j) {
+		return errNoCore
+	}
+	return nil
 }
 
 // maxThreadsPerSlot bounds the threads that are tied to tasks, since one that has stalled keeps its own.
@@ -177,6 +214,10 @@ func (t *Task) Stall() {
 func (t *Task) End() {
 	t.leaveThread()
 	t.share.running.Add(-1)
+	if t.lasts {
+		t.lasts = false
+		t.share.lasting.Add(-1)
+	}
 	if j := t.currentJob(); j != nil {
 		t.job.Store((*job)(nil))
 		t.cpu.mu.Lock()

@@ -12,8 +12,7 @@ var allotments = [...]time.Duration{10 * time.Millisecond, 100 * time.Millisecon
 
 const levels = len(allotments)
 
-// maxTenantsPerSlot bounds the tenants with jobs beyond the first level. With reports of a second
-// each, the last waits two minutes.
+// maxTenantsPerSlot bounds the tenants with jobs beyond the first level.
 const maxTenantsPerSlot = 128
 
 // maxLead bounds how far a tenant is ahead of an equal share, or behind it. One that had idle slots to
@@ -33,6 +32,7 @@ const longWait = time.Second
 type schedule struct {
 	slots   int
 	holders []*job
+	spared  []*job // see [schedule.hurry]
 	levels  [levels]level
 	last    int // the level that was served last
 	waiting int
@@ -52,8 +52,22 @@ type job struct {
 	left  time.Duration // of its allotment
 	begun bool          // on that allotment
 	moved bool          // it got its slot since the last call of evictStuck
+	late  bool          // it is spared, and waits past its time
 
 	granted chan struct{}
+}
+
+// hurry is for a job that has waited as long as it may, and says whether that gets the next slot. If all such were refused,
+// jobs that are too many to end in time would never end. So it spares one for each slot, of different tenants, until they have ended.
+func (s *schedule) hurry(j *job) bool {
+	if !slices.Contains(s.spared, j) {
+		if len(s.spared) == s.slots || slices.ContainsFunc(s.spared, func(other *job) bool { return other.share == j.share }) {
+			return false
+		}
+		s.spared = append(s.spared, j)
+	}
+	j.late = true
+	return true
 }
 
 // charge counts time that j has run. It fails if j needs the next level, and is refused there.
@@ -83,6 +97,7 @@ func (s *schedule) charge(j *job, ran time.Duration, refusable bool) bool {
 
 // end forgets a job that neither waits nor has a slot.
 func (s *schedule) end(j *job) {
+	remove(&s.spared, j)
 	if j.level == 0 {
 		return
 	}
@@ -119,6 +134,7 @@ func (s *schedule) dequeue(j *job) bool {
 	}
 	s.waiting--
 	j.share.queued--
+	j.late = false
 	return true
 }
 
@@ -166,6 +182,9 @@ func (s *schedule) firstDue() (first *job) {
 }
 
 func (s *schedule) next(level int) *job {
+	if i := slices.IndexFunc(s.spared, func(j *job) bool { return j.late }); i >= 0 {
+		return s.spared[i]
+	}
 	switch l := &s.levels[level]; {
 	case level == levels-1:
 		return s.firstDue()

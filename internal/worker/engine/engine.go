@@ -97,8 +97,7 @@ type Log interface {
 	Begin()
 	// Running is called again and again while long SQL makes progress.
 	Running()
-	// Busy is called again and again while it waits for a core or for memory, which its deadline doesn't bound,
-	// and while a long rehearsal reads its pages.
+	// Busy is called again and again while it waits for a core or for memory, and while a long rehearsal reads its pages.
 	Busy()
 	// Amend appends a record that changes the tenant's [Request.Notes], and returns its txid. inTurn says that the caller has the write turn.
 	Amend(ctx context.Context, change txn.Amendment, inTurn bool) (lease.TXID, error)

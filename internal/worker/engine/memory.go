@@ -26,7 +26,7 @@ const (
 	// A run that has come so far waits where it is, rather than start again.
 	restartWithin = 250 * time.Millisecond
 
-	memoryPatience = 2 * time.Minute
+	memoryPatience = 2 * time.Minute // of work that has no deadline
 	cursorPatience = 5 * time.Second
 )
 
@@ -56,18 +56,18 @@ func (d *Database) reserve(ctx context.Context, req *Request, bytes int64) error
 	if bytes == 0 {
 		return nil
 	}
-	start, claim := time.Now(), d.claim(req)
+	patience, claim := memoryPatience, d.claim(req)
+	if !req.Deadline.IsZero() {
+		patience = time.Until(req.Deadline)
+	}
 	claim.Release()
-	err := claim.Await(bytes, memoryPatience, func() error {
+	err := claim.Await(bytes, patience, func() error {
 		if d.closed.Load() {
 			return ErrClosed
 		}
 		req.Log.Busy()
 		return ctx.Err()
 	})
-	if !req.Deadline.IsZero() {
-		req.Deadline = req.Deadline.Add(time.Since(start))
-	}
 	d.engine.makeRoom()
 	return err
 }
@@ -106,7 +106,12 @@ func (r *run) claimMemory(more int64) error {
 		return &restartError{need + min(need, ordinaryMemory)}
 	}
 	r.req.task.Pause()
-	return claim.Await(need+need/4, memoryPatience, r.waiting)
+	return r.delayed(func(patience time.Duration) error {
+		if !r.awaited() {
+			patience = memoryPatience
+		}
+		return claim.Await(need+need/4, patience+ran, r.waiting)
+	})
 }
 
 // keptMemory is what the run holds while it waits for its client.

@@ -27,6 +27,9 @@ func (req *Request) Stalled() {
 	req.task.Stall()
 }
 
+// Lasting says whether SQL is under way that would lose much by starting again.
+func (d *Database) Lasting() bool { return d.share.Lasting() }
+
 // metered calls fn as a task on the shared CPU, under the limit on time.
 func (r *run) metered(fn func() error) error {
 	now, task := r.engine.now(), &r.req.task
@@ -134,7 +137,30 @@ const (
 	freeTime  = 100 * time.Millisecond
 )
 
-func (r *run) yield() error { return r.req.task.Yield(r.engine.now, r.waiting) }
+// yield waits for a core. SQL that has half of one counts as running.
+func (r *run) yield() error {
+	return r.delayed(func(patience time.Duration) error {
+		task := &r.req.task
+		if task.Until = 0; r.awaited() {
+			task.Until = max(r.engine.now()+patience+task.Ran(), 1)
+		}
+		return task.Yield(r.engine.now, r.waiting)
+	})
+}
+
+// awaited says whether a client still waits for the answer to begin, which is what the deadline is for.
+func (r *run) awaited() bool { return r.req.Log != nil && !r.req.Deadline.IsZero() && !r.flushed }
+
+// leastPatience lets a request run that got its turn at the last moment.
+const leastPatience = 250 * time.Millisecond
+
+// delayed calls wait with what is left of the time that the request had when its SQL began, and takes the wait out of that.
+func (r *run) delayed(wait func(patience time.Duration) error) error {
+	start := r.engine.now()
+	err := wait(max(time.Until(r.deadline())+start-r.meteredAt, leastPatience) - r.req.Delay())
+	r.req.Delayed(r.engine.now() - start)
+	return err
+}
 
 // waiting is called again and again while the run waits for a core or for memory. It says why that wait must end, if it must.
 func (r *run) waiting() error {

@@ -23,11 +23,11 @@ var shedLimits = pace.Limits{Floor: 0.5, Usual: 2, Ceiling: 2}
 
 // Shed moves tenants to another worker: the busiest that together make at most commitsPerS, and then
 // the quietest, until it has moved the given number. It leaves those that came here lately, and those
-// with work under way, such as a migration, that would have to begin again.
+// with work under way, such as a migration or a report, that would have to begin again.
 func (h *Host) Shed(ctx context.Context, to string, commitsPerS float64, tenants int) (moved int) {
 	now := h.now()
 	free := slices.DeleteFunc(rankBy(h.all(), (*tenant).commitsPerS), func(r ranked) bool {
-		return r.t.pinned.get() > now || r.t.moving.Load() || r.t.working.Load() > 0
+		return r.t.pinned.get() > now || r.t.moving.Load() || r.t.hasWork()
 	})
 	var count atomic.Int64
 	var moves errgroup.Group
@@ -42,6 +42,9 @@ func (h *Host) Shed(ctx context.Context, to string, commitsPerS float64, tenants
 		}
 		moves.Go(func() error {
 			defer turn.Leave()
+			if t.hasWork() { // by now
+				return nil
+			}
 			_, err := t.move(h.ctx, to, pinByBalancer, 0)
 			if err == nil {
 				count.Add(1)
@@ -53,6 +56,11 @@ func (h *Host) Shed(ctx context.Context, to string, commitsPerS float64, tenants
 		h.cfg.Logger.Info("a move for balance failed", "to", to, "err", err)
 	}
 	return int(count.Load())
+}
+
+func (t *tenant) hasWork() bool {
+	d := t.data.Load()
+	return t.working.Load() > 0 || d != nil && d.sql.Lasting()
 }
 
 // maxShed bounds the tenants that one call moves for their commits.

@@ -2,6 +2,7 @@ package entry
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/threads"
+	"paddock/internal/base/timing"
 	"paddock/internal/worker/admit"
 )
 
@@ -27,8 +29,7 @@ const (
 	SmallAnswer = 256 << 10
 	// SpoolStep is how much of a body is claimed at a time. A client can't hold more by only announcing it.
 	SpoolStep = 1 << 20
-	// bodyPatience is how long a body that has arrived may wait for memory. It counts as part of its travel.
-	bodyPatience      = time.Minute
+	// smallBodyPatience is how long a body that is read straight into memory may wait for that.
 	smallBodyPatience = time.Second
 )
 
@@ -156,10 +157,24 @@ func (r *request) claimSmallBody(from Upload) error {
 		size = min(size, len(r.body)+from.Left())
 	}
 	r.memory = r.entry.SmallBodies.Claim(r.Tenant)
-	if err := r.memory.Await(int64(size), smallBodyPatience, r.ctx.Err); err != nil {
-		return api.Errorf(api.Overloaded, "the request found no memory for its body within %v", smallBodyPatience)
+	if err := r.awaitMemory(r.memory, int64(size), smallBodyPatience); err != nil {
+		return err
 	}
 	r.body = slices.Grow(r.body, size+bytes.MinRead-len(r.body))
+	return nil
+}
+
+// awaitMemory takes its wait out of the request's patience, and leaves a sixth of that for the writer.
+func (r *request) awaitMemory(memory *admit.Claim, bytes int64, longest time.Duration) error {
+	began, patience := time.Now(), cmp.Or(r.Patience, timing.Hold)
+	if memory.Grow(bytes) == nil {
+		return nil
+	}
+	longest = min(longest, patience*5/6)
+	if err := memory.Await(bytes, longest, r.ctx.Err); err != nil {
+		return api.Errorf(api.Overloaded, "the request found no memory for its body within %v", longest)
+	}
+	r.Patience = max(patience-time.Since(began), patience/6)
 	return nil
 }
 
@@ -172,8 +187,8 @@ func (r *request) readLargeBody(from Upload) (err error) {
 		return err
 	}
 	memory, size := r.entry.Bodies.Claim(r.Tenant), int64(len(r.body))+spooled
-	if err := memory.Await(size, bodyPatience, r.ctx.Err); err != nil {
-		return api.Errorf(api.Overloaded, "the request found no memory for its body within %v", bodyPatience)
+	if err := r.awaitMemory(memory, size, timing.Hold); err != nil {
+		return err
 	}
 	whole := buffer.Take(int(size))[:size]
 	if _, err := io.ReadFull(r.file, whole[copy(whole, r.body):]); err != nil {

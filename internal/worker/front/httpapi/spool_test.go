@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/mux"
@@ -109,4 +110,25 @@ func TestUnreadAnswersOfAMiddlingSizeStayWithinTheirPool(t *testing.T) {
 		c.Close()
 	}
 	r.awaitSpool(func(used int64) bool { return used == 0 && r.SmallAnswers.Used() == 0 })
+}
+
+func TestABodysWaitForMemoryComesOutOfItsPatience(t *testing.T) {
+	r := newRig(t, func(_ context.Context, req *call.Request) (call.Answer, error) {
+		return call.Answer{Body: fmt.Append(nil, 0 < req.Patience && req.Patience < 9*time.Second)}, nil
+	})
+	held, overdraft, body := r.Bodies.Claim("other"), r.Bodies.Claim("another"), strings.Repeat(" ", 1<<20)
+	if held.Force(4 << 20); overdraft.Grow(1) != nil {
+		t.Fatal("the pool has no overdraft")
+	}
+	hasty := r
+	hasty.headers = api.HeaderPatience + ": 100\r\n"
+	if got := hasty.post(body); got.status != http.StatusTooManyRequests {
+		t.Fatalf("with no memory it got %d %s", got.status, got.body)
+	}
+	c := r.begin(len(body), body)
+	r.awaitSpool(func(int64) bool { return r.Bodies.Waiting() > 0 })
+	held.Release()
+	if got := r.finish(c); got.body != "true" {
+		t.Errorf("after a wait it got %d %s", got.status, got.body)
+	}
 }
