@@ -118,6 +118,9 @@ func (a *Answer) BeginSteps(t RequestType) {
 	a.step, a.stepAt = 0, len(a.buf)
 }
 
+// DropSteps takes back a pipeline's BeginSteps, and all since.
+func (a *Answer) DropSteps() { a.buf, a.stepErrors = a.buf[:a.requestAt], a.stepErrors[:0] }
+
 func (a *Answer) inBatch() bool { return !a.cursor && a.request == Batch }
 
 // EndSteps ends what BeginSteps started.

@@ -37,6 +37,14 @@ func (b *Body) AsksAutocommit() bool {
 	return len(condition) == 1 && condition[0].kind == condAutocommit
 }
 
+// LikeGoChunk says whether a body is framed as libsql-client-go frames each part of a script of over 20 MiB.
+// It then commits whatever the steps' errors are, and stops only for one of the whole request.
+func LikeGoChunk(body []byte) bool {
+	baton, rest, _ := bytes.Cut(body, []byte(","))
+	return bytes.HasPrefix(baton, []byte(`{"baton":"`)) && bytes.HasPrefix(rest, []byte(`"requests":[{"type":"batch","batch":{"steps":[{"stmt":{"sql":`)) &&
+		(bytes.HasSuffix(rest, []byte(`","want_rows":false}}]}}]}`)) || bytes.HasSuffix(rest, []byte(`","want_rows":true}}]}}]}`)))
+}
+
 // LikeTursoReplica says whether a body, decoded from text, opens a stream in the very bytes that @tursodatabase/sync uses for a remote write.
 func (b *Body) LikeTursoReplica(text []byte) bool {
 	return len(b.Requests) == 1 && len(b.Requests[0].Steps) <= 1 &&

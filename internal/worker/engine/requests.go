@@ -108,6 +108,10 @@ func (r *run) steps(index int, req *hrana.Request) error {
 		} else if effect, err := r.statement(step, r); err == nil {
 			outcome = hrana.Succeeded
 			r.answer.EndStep(effect)
+		} else if _, own := errors.AsType[*hrana.Error](err); own && inherited && hrana.LikeGoChunk(r.req.Body) {
+			r.loseTransaction(byMissedCommit)
+			r.answer.DropSteps()
+			return err
 		} else if own := r.ownFailure(err); own != nil {
 			outcome = hrana.Failed
 			r.answer.FailStep(own)

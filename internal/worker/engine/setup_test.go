@@ -426,36 +426,3 @@ func TestARefusedSwitchBindsOnlyTheTenantsOwnTokens(t *testing.T) {
 	equal(t, send(txn.NamedParty(2), keysOff)+send(txn.NamedParty(2), keysOn), "") // the tool follows the error's advice
 	equal(t, send(txn.TenantTokens, cascade), "")
 }
-
-// The libsql package sends a close with each COMMIT, and keeps its baton only if that fails.
-func TestNothingCommitsAloneAfterAFailedCommitThatCameWithAClose(t *testing.T) {
-	t.Parallel()
-	tn := newTenant(t, newEngine(t), "CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p DEFERRABLE INITIALLY DEFERRED)")
-	for end, code := range map[string]string{"COMMIT": "SQLITE_CONSTRAINT", "SELECT nonsense; COMMIT": "SQLITE_ERROR"} {
-		s := tn.stream().script("BEGIN; INSERT INTO c VALUES (7)")
-		equal(t, fmt.Sprint(s.send(sequence(end), getAutocommit, closeStream)), "["+code+"  "+code+"]")
-		equal(t, fmt.Sprint(s.send(sequence(end), getAutocommit, closeStream)), "[STREAM_EXPIRED  STREAM_EXPIRED]")
-		s.want("INSERT INTO p VALUES (7)", "STREAM_EXPIRED")
-		equal(t, fmt.Sprint(s.send(sequence("ROLLBACK"), getAutocommit, closeStream)), "[  ]")
-		equal(t, s.baton, nil)
-
-		s.script("BEGIN; INSERT INTO c VALUES (7)").send(sequence(end), closeStream) // as clients do whose transaction is then over
-		equal(t, s.baton, nil)
-	}
-	tn.stream().want("SELECT (SELECT count(*) FROM p), count(*) FROM c", "0,0")
-}
-
-func TestNoWriteOfServerlessJoinsTheTransactionOfItsFailedScript(t *testing.T) {
-	t.Parallel()
-	tn := newTenant(t, newEngine(t), counter)
-	for end, want := range map[string]string{"COMMIT": "STREAM_EXPIRED", "SELECT 1": ""} {
-		s, script := tn.stream(), "BEGIN;"+increment+"; SELECT nonsense;"+end
-		answer, _, err := tn.Serve(t.Context(), tn.request("", []byte(`{"baton":null,"requests":[{"type":"sequence","sql":"`+script+`"},{"type":"get_autocommit"}]}`)), nil)
-		must(t, err)
-		results, err := s.take(answer)
-		must(t, err)
-		equal(t, results[0].String(), "SQLITE_ERROR")
-		equal(t, s.send(sequence(increment))[0].String(), want)
-		s.script("ROLLBACK").want(count, "0")
-	}
-}

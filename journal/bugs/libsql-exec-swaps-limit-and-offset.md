@@ -1,0 +1,13 @@
+# exec() of the libsql package swaps the numbers of LIMIT a, b
+
+Status: open
+Area: clients
+Severity: loss
+
+An independent tester (a model) found it. A `DELETE` whose subquery had `LIMIT 2, -1` should have kept the newest two rows, and deleted just those. `executeMultiple()` on an embedded replica of `@libsql/client` does the same.
+
+**Cause** The client parses a script and prints it anew. It sends `LIMIT 2 OFFSET -1`.
+
+**Why it is open** That is also what it sends for a correct `LIMIT 2 OFFSET -1`. So Paddock could only refuse every `OFFSET` in that client's scripts.
+
+**To avoid it,** write `LIMIT b OFFSET a`.
