@@ -18,7 +18,7 @@ var (
 	first = flag.Uint64("first", 1, "the first seed")
 	trace = flag.Uint64("trace", 0, "replay this seed alone, and print what happens")
 
-	fromLevel   = flag.Uint("level", 2, "the first of the cluster's levels at which to run: 2 or 3")
+	fromLevel   = flag.Uint("level", 1, "the first of the cluster's levels at which to run")
 	unannounced = flag.Bool("unannounced", false, "don't tell workers of those that start after them")
 	groupSize   = flag.Int("stores", 3, "how many stores the group has: 3 or 6")
 	fullHeads   = flag.Bool("full", false, "with -trace, let commits wait for all three members")
@@ -29,7 +29,7 @@ func TestMain(m *testing.M) {
 	debug.SetGCPercent(1000) // a run keeps little, and the collector would take half the time
 	flag.Parse()
 	// A process has one level, which only rises. Heads keep their floors from the third.
-	for _, l := range []level.Level{level.Second, level.Third} {
+	for _, l := range []level.Level{level.First, level.Second, level.Third} {
 		if level.Saw(l); l < level.Level(*fromLevel) {
 			continue
 		}

@@ -3,6 +3,7 @@ package check
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"paddock/internal/lab/verify/history"
@@ -30,7 +31,7 @@ func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 			s.Code == "OUT_OF_RANGE" && op.At != 0 && skewed(faults, s.End) {
 			continue
 		}
-		if promise, ok := permitted(s); !ok && !conflicted(op, s) {
+		if promise, ok := permitted(s); !ok && !conflicted(op, s) && !gaveUpOnRowIDs(faults, s) {
 			r.fail(promise, op, "send %d must not get this answer", i)
 		}
 		if op.To != "" && s.Status == http.StatusConflict && !mayRefuseMove(faults, op.To, s) {
@@ -98,6 +99,12 @@ func mayRefuseMove(faults []history.Fault, target string, s history.Send) bool {
 func conflicted(op *history.Op, s history.Send) bool {
 	early := op.BySetting && s.Step != history.Begin && s.Step != history.Rollback
 	return s.Code == busy && (early || s.Step == history.Stage && overtaken(op) || s.Step == history.Commit && op.Concurrent)
+}
+
+// gaveUpOnRowIDs says whether the send's statement waited in vain for another that was adding rows, while that one may have lacked storage.
+func gaveUpOnRowIDs(faults []history.Fault, s history.Send) bool {
+	return s.Code == busy && strings.Contains(s.Message, "adding rows") &&
+		slices.ContainsFunc(faults, func(f history.Fault) bool { return f.Compound && overlaps(f, s) })
 }
 
 // overtaken says whether the op is a transaction that could write nothing, because another wrote

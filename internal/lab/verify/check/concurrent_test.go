@@ -38,6 +38,14 @@ func TestConcurrentTransactionsAreJudged(t *testing.T) {
 	absent := func(h H) { h.Books[0] = book(4, 12, 13, 16, 24) }
 	bySetting := func(h H) { h.Ops[concurrent].BySetting = true }
 	early := func(h H) { refuse(&h.Ops[concurrent].Sends[2], 200, busy) }
+	unnumbered := func(compound bool) func(H) {
+		return func(h H) {
+			early(h)
+			s := &h.Ops[concurrent].Sends[2]
+			s.Message = "other transactions' statements have been adding rows for too long"
+			h.Faults = []history.Fault{{Compound: compound, Start: s.Start, End: s.End}}
+		}
+	}
 	superseded := func(h H) { h.Ops[other].Sends[0].Lease = 2 }
 	lost := func(h H) { refuse(&h.Ops[concurrent].Sends[3], 200, streamExpired) }
 	for name, c := range map[string]struct {
@@ -59,6 +67,8 @@ func TestConcurrentTransactionsAreJudged(t *testing.T) {
 		"ordinary one meets a conflict":      {sighted(), []func(H){refused, absent, func(h H) { h.Ops[concurrent].Concurrent = false }}, []Promise{Documented}},
 		"hot statement meets the conflict":   {sighted(), []func(H){bySetting, early, absent, lost}, nil},
 		"early conflict with no setting":     {sighted(), []func(H){early, absent, lost}, []Promise{Atomic}},
+		"no rowids under several faults":     {sighted(), []func(H){unnumbered(true), absent, lost}, nil},
+		"no rowids under one fault":          {sighted(), []func(H){unnumbered(false), absent, lost}, []Promise{Atomic}},
 		"commit follows an early conflict":   {overlapped(), []func(H){bySetting, early}, []Promise{Atomic}},
 		"old lease answers from a snapshot":  {overlapped(), []func(H){superseded, lost, absent}, []Promise{Fenced}},
 		"old lease answers the commit":       {overlapped(), []func(H){superseded}, []Promise{Fenced}},
