@@ -102,6 +102,21 @@ func (t *Transport) Stream(ctx context.Context, to string, k Kind, parts ...[]by
 	return &stream{ctx: ctx, call: c}, nil
 }
 
+// connectionFor returns an open connection for a call. The peer counts as reachable while the main lane is open, so that
+// carries what has no lane of its own, unless full links are the likely cause.
+func (t *Transport) connectionFor(ctx context.Context, to string, l lane) (*conn, error) {
+	c, err := t.link(to, l).connection()
+	if err == nil && !c.isOpen() {
+		err = c.awaitOpen(ctx)
+	}
+	if err != nil && l == bulkLane && ctx.Err() == nil && t.Health().Reachable(to) && !t.Health().Congested(t.Now()) {
+		if main := t.link(to, mainLane).current.Load(); main != nil && main.isOpen() {
+			return main, nil
+		}
+	}
+	return c, err
+}
+
 func (t *Transport) begin(ctx context.Context, room []byte, to string, k Kind, parts [][]byte) (*call, error) {
 	lane, size := k.lane(), totalSize(parts)
 	if size > MaxBody {
@@ -110,10 +125,7 @@ func (t *Transport) begin(ctx context.Context, room []byte, to string, k Kind, p
 	if size > bulkBody {
 		lane = bulkLane
 	}
-	conn, err := t.link(to, lane).connection()
-	if err == nil && !conn.isOpen() {
-		err = conn.awaitOpen(ctx)
-	}
+	conn, err := t.connectionFor(ctx, to, lane)
 	if err != nil {
 		return nil, notSent(to, err)
 	}

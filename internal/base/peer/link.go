@@ -102,6 +102,19 @@ func (l *link) connect(c *conn) {
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		l.t.Health().Refused(l.node)
 	}
+	if l.lane == mainLane {
+		l.adoptRemaining()
+	}
+}
+
+// adoptRemaining sends on any connection that the peer dialled while this end had its own. While that one works,
+// the peer sees no reason to dial again.
+func (l *link) adoptRemaining() {
+	for _, c := range l.t.connections() {
+		if c.link == l && c.isOpen() && !c.activity.retired.Load() && l.current.CompareAndSwap(nil, c) && c.err() != nil {
+			l.release(c) // it broke before it became current
+		}
+	}
 }
 
 func (l *link) dial() (channel, error) {
