@@ -313,7 +313,8 @@ func (m migrator) follow(cmd *cobra.Command, c *client.Client) error {
 			return fmt.Errorf("%s has failed on every tenant that tried it, so deploy nothing that needs it. Tenants go on taking writes "+
 				"without it, until `paddock migrate amend %[1]s FILE` or `paddock migrate retry %[1]s`", s.FailedEverywhere)
 		case s.Astray > 0:
-			return fmt.Errorf("%d tenants have taken migrations that the group has lost, and may lack its new ones: add the whole folder again", s.Astray)
+			return fmt.Errorf("%d tenants have taken migrations that the group has lost, and may lack its new ones: add the whole folder again. "+
+				"If you have, run `paddock migrate sweep`", s.Astray)
 		case len(s.Failures) > 0:
 			return errors.New("a migration has failed on some tenants")
 		case len(s.Silent) > 0 && s.Unknown > 0:

@@ -240,8 +240,8 @@ and refuse writes until then, or until 'paddock migrate pause NAME --stay'.`,
 			return err
 		}
 		for _, t := range held {
-			if t.Held == api.HeldImport {
-				cmd.PrintErrf("%s stays as it is, and may have %s: it is an import whose migrations aren't known.\n", t.Tenant, name)
+			if what := map[api.Hold]string{api.HeldImport: "an import", api.HeldAstray: "a tenant astray,"}[t.Held]; what != "" {
+				cmd.PrintErrf("%s stays as it is, and may have %s: it is %s whose migrations aren't known.\n", t.Tenant, name, what)
 			}
 		}
 		all := undoingsOf(took)

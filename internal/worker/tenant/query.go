@@ -139,7 +139,7 @@ func (h *Host) QueryCold(ctx context.Context, name string, head lease.Head, cont
 // locate returns a cold tenant's progress, or [cold.ErrOpen] if it has a step to take. One that was never
 // opened has counted none of the steps that came with its template.
 func locate(plan *migrate.Plan, name string, settings *Settings, s *engine.Script) (migrate.Progress, error) {
-	if _, due := plan.For(name).Next(settings.Migration); !due || settings.Branch {
+	if _, due := plan.For(name).Next(settings.Migration); !due && !plan.Astray(settings.Migration) && !settings.Migration.Untraced() || settings.Branch {
 		return settings.Migration, nil
 	}
 	at, err := plan.Locate(queryOf(s), settings.Migration)
@@ -153,6 +153,10 @@ func locate(plan *migrate.Plan, name string, settings *Settings, s *engine.Scrip
 func (h *Host) schemaOf(name string, settings *Settings) job.Schema {
 	plan, at := h.group(settings.Group).plan.Load(), settings.Migration
 	s := job.Schema{Group: settings.Group, Level: at.Level, Amendments: plan.Amendments(at.Level), Free: settings.Branch}
+	if plan.Astray(at) && len(plan.Steps) > 0 { // its count means nothing
+		s.Level, s.Lacks, s.Why = 0, plan.Steps[len(plan.Steps)-1].Name, "or may lack it, since it is held as "+string(api.HeldAstray)
+		return s
+	}
 	if at.Level >= len(plan.Steps) {
 		return s
 	}

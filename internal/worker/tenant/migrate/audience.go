@@ -94,7 +94,7 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 	templates := f.templates(plan)
 	noteDeleted := func(e storage.Entry) {
 		if at, _ := templates.complete(ctx, e, f.Local.Progress(e.Head)); at.Has(step) { // as in [templates.having]
-			list.Deleted = append(list.Deleted, api.Taker{Tenant: e.Name, ID: e.Head.Tenant.String(), TXID: uint64(at.TookAt(step))})
+			list.Deleted = append(list.Deleted, api.Taker{Tenant: e.Name, ID: e.Head.Tenant.String(), TXID: uint64(plan.TookAt(at, step))})
 		}
 	}
 	for inTime, more := within(surveyTime), true; more; more = after != "" && inTime() && len(list.Tenants) < 10*listPage {
@@ -114,10 +114,11 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 			return list, err
 		}
 		for i, e := range entries {
-			taker := api.Taker{Tenant: e.Name, ID: e.Head.Tenant.String()}
+			taker := api.Taker{Tenant: e.Name, ID: e.Head.Tenant.String(), TXID: uint64(plan.TookAt(progress[i], step))}
 			switch at := progress[i]; {
-			case at.Has(step):
-				taker.TXID = uint64(at.TookAt(step))
+			case plan.Astray(at) && taker.TXID == 0:
+				taker.Held = api.HeldAstray
+			case at.Has(step), taker.TXID != 0:
 			case at.Level == step && at.Held() != "", at.Held() == api.HeldImport:
 				taker.Held = at.Held()
 			default:

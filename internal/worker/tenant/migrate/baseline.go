@@ -72,7 +72,8 @@ func (p *Plan) Look(q Query, at Progress, head lease.Head) (Progress, error) {
 		switch sign := p.Judging(head).sign(e); {
 		case sign != "" && sign == p.Scope.Kind, slices.Contains(p.Scope.Tenants, head.Tenant.String()):
 			at.origin = elsewhere
-		case sign != "":
+		case sign == "":
+		case p.Steps[0].Strict || p.Baseline != (api.Baseline{}) || p.mayRepeat(): // or else a rising level would stop writes for nothing
 			at.origin = suspect
 		}
 	}

@@ -86,7 +86,7 @@ func (f *Fleet) takeCensus(ctx context.Context, plan *Plan, after string) (*cens
 		return nil, err
 	}
 	waiting := 0
-	for i, told := range f.askWriters(ctx, c.unsure, plan.Revision) {
+	for i, told := range f.askWriters(ctx, c.unsure, plan) {
 		if told == nil {
 			c.Unknown++
 			continue
@@ -117,6 +117,8 @@ func (c *census) list(ctx context.Context, e storage.Entry, local Local) {
 	c.Tenants++
 	switch seen, ok := c.sightings[e.Name]; {
 	case len(c.plan.Steps) == 0:
+	case e.Head.Cold() && c.plan.Astray(local.Progress(e.Head)): // which it may no longer be
+		c.unsure = append(c.unsure, e)
 	case e.Head.Cold():
 		c.count(ctx, e, local.Progress(e.Head))
 	case ok && seen.Lease >= e.Head.Lease:
@@ -132,7 +134,7 @@ func (c *census) count(ctx context.Context, e storage.Entry, at Progress) {
 		c.Unknown++
 		return
 	}
-	if c.plan.exceededBy(at.Standing) || c.plan.diverges(at.Standing) || at.hold == api.HeldAstray {
+	if c.plan.exceededBy(at.Standing) || c.plan.Astray(at) {
 		last := &c.Migrations[len(c.Migrations)-1]
 		c.Astray++
 		c.Held = appendFew(c.Held, api.MigrationResult{
@@ -169,7 +171,8 @@ func appendFew(results []api.MigrationResult, r api.MigrationResult) []api.Migra
 
 // askWriters returns each tenant's progress, or nil if its writer hasn't told in time. A writer that lacks the
 // revision doesn't tell, since it goes on serving an old schema. One that is gone is replaced by the asking.
-func (f *Fleet) askWriters(ctx context.Context, tenants []storage.Entry, revision uint64) []*Told {
+// A cold tenant's stored tables speak for it.
+func (f *Fleet) askWriters(ctx context.Context, tenants []storage.Entry, plan *Plan) []*Told {
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
 	told := make([]*Told, len(tenants))
@@ -177,7 +180,12 @@ func (f *Fleet) askWriters(ctx context.Context, tenants []storage.Entry, revisio
 	asking.SetLimit(writersAskedAtOnce)
 	for i := 0; i < len(tenants) && ctx.Err() == nil; i++ {
 		asking.Go(func() error {
-			if at, err := send[Told](ctx, f, tenants[i].Name, Order{Tell: true, Revision: revision}); err == nil {
+			if e := tenants[i]; e.Head.Cold() {
+				told[i] = &Told{Progress: f.Local.Progress(e.Head)}
+				if at, err := f.Local.Inspect(ctx, e.Name, e.Head, plan); err == nil {
+					told[i].Progress = at
+				}
+			} else if at, err := send[Told](ctx, f, e.Name, Order{Tell: true, Revision: plan.Revision}); err == nil {
 				told[i] = &at
 			}
 			return nil

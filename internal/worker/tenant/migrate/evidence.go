@@ -247,7 +247,7 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 	if err != nil {
 		return at, err
 	}
-	if lost || p.diverges(at.Standing) || at.hold == api.HeldAstray || at.trail == 0 && at.basis == byCount && at.Level > len(p.Steps) {
+	if lost || p.Astray(at) || at.trail == 0 && at.basis == byCount && at.Level > len(p.Steps) {
 		return p.retrace(q, at, lost)
 	}
 	if len(p.Steps) == 0 || at.basis == byCount && (at.Level >= len(p.Steps) || at.unsure) || at.pin == lostPin && at.unsure {

@@ -19,11 +19,11 @@ func (p *Plan) AmendedAfter(t time.Time) bool {
 // Outdated returns the progress of a copy that may lack all that happened after until. It is held before the first
 // step that it ran, and that has been amended since.
 func (p *Plan) Outdated(at Progress, until time.Time) Progress {
-	if at.hold == api.HeldAstray || p.exceededBy(at.Standing) || p.diverges(at.Standing) {
+	if p.Astray(at) || p.exceededBy(at.Standing) {
 		return at
 	}
 	for i, step := range p.Steps[:at.Level] {
-		took, before := at.TookAt(i), at.Standing
+		took, before := p.TookAt(at, i), at.Standing
 		if took == 0 || !step.AmendedAt.After(until) {
 			continue
 		}

@@ -157,7 +157,7 @@ func (p *Plan) Release(at Progress, has string) (Progress, error) {
 	case has == "":
 	case level >= counted:
 		at.origin = blank.stored()
-	case at.Held() == "" && at.TookAt(level) != 0: // an old command is run again, which says nothing of the next step
+	case at.Held() == "" && p.TookAt(at, level) != 0: // an old command is run again, which says nothing of the next step
 		return at, nil
 	default:
 		return at, api.Errorf(api.Conflict, "the tenant counts as having %s, and --has never lowers a count: say --has %[1]s if it lacks all after that. "+

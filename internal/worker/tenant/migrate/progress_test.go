@@ -38,7 +38,7 @@ func TestProgressKnowsTheTxidsOfItsLastSteps(t *testing.T) {
 		if step < steps-maxEntries {
 			want = 0
 		}
-		if got := at.TookAt(step); got != want {
+		if got := abc.TookAt(at, step); got != want {
 			t.Errorf("step %d was taken at txid %d, want %d", step, got, want)
 		}
 	}
@@ -66,7 +66,7 @@ func TestProgressNeverNamesAWrongTxid(t *testing.T) {
 		"restored to what nobody counts": {at: plan.Rewound(secondProgress(3, "", 0, 9, 7), 2, api.HeldRestore).Restore(2, 10).reach(3).Since(11)},
 	} {
 		for step, want := range c.want {
-			if txid := c.at.TookAt(step); txid != want {
+			if txid := abc.TookAt(c.at, step); txid != want {
 				t.Errorf("%s: step %d is said to be at txid %d, want %d", name, step, txid, want)
 			}
 		}
@@ -123,7 +123,7 @@ func FuzzProgressSurvivesEncoding(f *testing.F) {
 			if err := json.Unmarshal(encode(at)[1:], &got); err != nil || got != at {
 				t.Errorf("%+v came back as %+v, %v", at, got, err)
 			}
-			at.TookAt(0)
+			abc.TookAt(at, 0)
 		}
 	})
 }

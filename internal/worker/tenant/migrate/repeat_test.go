@@ -35,3 +35,12 @@ func TestAnAmendmentThatLetsTheFirstStepRepeatHoldsTenantsWithTables(t *testing.
 		t.Errorf("got %q", db.outcome())
 	}
 }
+
+func TestARisingLevelHoldsNoTenantBeforeAStepThatCannotRepeat(t *testing.T) {
+	atTheThirdLevel(t)
+	db, p := withTable(t, "invoice_changelog(n)", "(1)"), planOf("a", "CREATE TABLE due(n);"+first)
+	db.note(p.Look(db.Query, db.at, lease.Head{}))
+	if db.catchUp(p); db.outcome() != "1" {
+		t.Errorf("got %q", db.outcome())
+	}
+}

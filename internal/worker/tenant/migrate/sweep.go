@@ -85,7 +85,8 @@ func (f *Fleet) sweep(ctx context.Context) error {
 	var waking errgroup.Group
 	waking.SetLimit(sweepWidth)
 	_, err = f.each(ctx, "", wanted, func(e storage.Entry) {
-		if _, behind := plan.For(e.Name).Next(f.Local.Progress(e.Head)); !behind || !wanted() {
+		at := f.Local.Progress(e.Head)
+		if _, behind := plan.For(e.Name).Next(at); !behind && !plan.Astray(at) || !wanted() {
 			return
 		}
 		select {

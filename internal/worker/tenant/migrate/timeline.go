@@ -51,6 +51,17 @@ func (t timeline) listed() bool {
 	return entries[0].Level == 0 || entries[0].basis != byTables
 }
 
+// renumbered returns the timeline of a tenant whose steps have had other indexes. Only a trail still says which one a commit ran.
+func (t timeline) renumbered() timeline {
+	entries := t.entries()
+	for i := range entries {
+		if entries[i].trail == 0 {
+			entries[i].ran = 0
+		}
+	}
+	return timelineOf(entries)
+}
+
 // upTo returns the entries that begin at or before txid.
 func upTo(entries []entry, txid lease.TXID) []entry {
 	if i := slices.IndexFunc(entries, func(e entry) bool { return e.from > txid }); i >= 0 {
@@ -107,15 +118,17 @@ func (at Progress) OfCopy() Progress {
 
 // TookAt returns the txid at which the tenant's present content took a step, or 0 if it never ran on this
 // tenant or that is no longer known. It follows restores back to their sources.
-func (at Progress) TookAt(step int) lease.TXID {
+func (p *Plan) TookAt(at Progress, step int) lease.TXID {
 	for entries := at.past.entries(); len(entries) > 0; {
-		last := entries[len(entries)-1]
-		entries = entries[:len(entries)-1]
+		last, before := entries[len(entries)-1], entry{}
+		if entries = entries[:len(entries)-1]; len(entries) > 0 {
+			before = entries[len(entries)-1]
+		}
 		switch {
-		case !last.Has(step):
-			return 0
-		case last.ran == step+1:
+		case p.ran(step, before.Standing, last):
 			return last.from
+		case !last.Has(step) && !p.diverges(last.Standing):
+			return 0
 		case last.restored:
 			entries = upTo(entries, last.source)
 		}

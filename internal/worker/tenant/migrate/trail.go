@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -53,10 +54,30 @@ func (p *Plan) diverges(s Standing) bool {
 	return s.trail != 0 && !p.exceededBy(s) && s.trail != trailOf(p.names(s))
 }
 
+// ran says whether an entry's commit ran a step, which may have had another index then.
+func (p *Plan) ran(step int, before Standing, e entry) bool {
+	switch {
+	case e.ran == 0:
+		return false
+	case step >= len(p.Steps):
+	case e.trail != 0 && before.trail != 0:
+		return e.trail-before.trail == trailOf([]string{p.Steps[step].Name})
+	case e.trail == 0 && p.Steps[step].Strict && p.Steps[step].Amendments == 0: // the step was added after that commit
+		return false
+	}
+	return e.ran == step+1 && !p.diverges(e.Standing)
+}
+
+// Astray says whether a tenant's count is known to be of other steps than the plan's, until a look counts them anew.
+func (p *Plan) Astray(at Progress) bool { return at.hold == api.HeldAstray || p.diverges(at.Standing) }
+
+// Untraced says whether only a look can tell that.
+func (s Standing) Untraced() bool { return s.Level > 0 && s.trail == 0 }
+
 const whyAstray = "it has taken migrations that its group has lost, as after an old copy of storage: add those again"
 
-// listsLostSteps stands in for [Plan.diverges] where there is no trail. It says whether the list lacks steps that are
-// counted, and has as many others instead. SQL that only removes rows, or only adds some, doesn't bring that about.
+// listsLostSteps stands in for [Plan.diverges] where there is no trail. It says whether the list has other steps in
+// place of some that are counted, and all its rows are from before one of those was added.
 func (p *Plan) listsLostSteps(q Query, at Progress) (bool, error) {
 	if at.trail != 0 || at.basis != byCount && at.basis != byTools || !at.past.listed() {
 		return false, nil
@@ -66,16 +87,30 @@ func (p *Plan) listsLostSteps(q Query, at Progress) (bool, error) {
 	if len(names) < len(counted) || len(unlisted(counted, listed)) == 0 || foreign(rowsOf(listed), p.Group) != "" {
 		return false, err
 	}
-	return slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(counted, name) && !p.precedes(name) }), err
+	if !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(counted, name) && !p.precedes(name) }) {
+		return false, err
+	}
+	latest, err := q.keys("max(applied_at)", listTable)
+	for i, step := range p.Steps {
+		if err == nil && at.Has(i) && !listed[step.Name] && step.Added.UTC().Format(time.DateTime) > latest[0].key {
+			return true, nil
+		}
+	}
+	return false, unlessSpoilt(err)
+}
+
+// unlessSpoilt drops the error of a list that the tenant's own SQL has made unreadable.
+func unlessSpoilt(err error) error {
+	if _, spoilt := errors.AsType[*hrana.Error](err); spoilt {
+		return nil
+	}
+	return err
 }
 
 // listedSteps is [Query.listed], with those of the names that a step could have. A list that can't be read has none.
 func (q Query) listedSteps() (listed map[string]bool, names []string, err error) {
 	listed, err = q.listed()
-	if _, spoilt := errors.AsType[*hrana.Error](err); spoilt {
-		err = nil
-	}
-	return listed, slices.DeleteFunc(slices.Collect(maps.Keys(listed)), func(name string) bool { return !validName.MatchString(name) }), err
+	return listed, slices.DeleteFunc(slices.Collect(maps.Keys(listed)), func(name string) bool { return !validName.MatchString(name) }), unlessSpoilt(err)
 }
 
 // retrace is the look at a tenant whose count doesn't fit the plan. Its list has the names, and its trail shows whether
@@ -98,6 +133,7 @@ func (p *Plan) retrace(q Query, at Progress, lost bool) (Progress, error) {
 	}
 	switch {
 	case untraced && !lost:
+		return at, nil
 	case at.trail == trailOf(names) && has.count() == len(names):
 		if at.hold == api.HeldAstray {
 			at.hold, at.until = "", 0
@@ -113,5 +149,6 @@ func (p *Plan) retrace(q Query, at Progress, lost bool) (Progress, error) {
 		at.unsure = at.unsure || at.hold != "" // so that it is held afterwards too
 		at = at.held(api.HeldAstray, math.MaxInt32)
 	}
+	at.past = at.past.renumbered()
 	return at, nil
 }

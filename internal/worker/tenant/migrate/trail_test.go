@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"testing"
+	"time"
 
 	"paddock/api"
 )
@@ -44,9 +45,13 @@ func TestAPlanThatHasGoneBackMakesNoStepRunTwiceOrNever(t *testing.T) {
 	}
 }
 
+// later is after every row of a list.
+var later = time.Now().AddDate(1, 0, 0)
+
 func TestAColdTenantWithNoTrailSkipsNoStep(t *testing.T) {
 	const third = "INSERT INTO t VALUES (3)"
 	next, whole := planOf("a", first, "c", third), planOf("a", first, "c", third, "b", second)
+	next.Steps[1].Added, whole.Steps[1].Added = later, later
 	for _, finished := range []bool{false, true} {
 		for _, wakesUnder := range []*Plan{next, whole} {
 			belowTheThirdLevel(t)
@@ -78,10 +83,34 @@ func TestSQLThatRenamesAListedStepUndoesNoCount(t *testing.T) {
 	belowTheThirdLevel(t)
 	db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "b", second)
 	db.catchUp(p)
+	p.Steps[1].Added = later
 	db.must(db.Exec("UPDATE libsql_migrations SET name = 'x' WHERE name = 'b'"))
 	db.catchUp(p)
 	db.note(p.Release(db.at, "b"))
 	if db.catchUp(p); db.outcome() != "12" || db.at.Held() != "" {
 		t.Errorf("got %q, at %+v", db.outcome(), db.at)
+	}
+}
+
+func TestAStepsCommitIsFoundByItsNameOrNotAtAll(t *testing.T) {
+	const third = "INSERT INTO t VALUES (3)"
+	lost, sorted, other := planOf("a", first, "c", third, "b", second), planOf("a", first, "b", second, "c", third), planOf("a", first, "x", third, "y", second)
+	other.Steps[1].Added = later
+	for _, traced := range []bool{true, false} {
+		if belowTheThirdLevel(t); traced {
+			atTheThirdLevel(t)
+		}
+		db := newDatabase(t, "CREATE TABLE t(n)")
+		db.catchUp(lost)
+		b, c := lost.TookAt(db.at, 2), lost.TookAt(db.at, 1)
+		if sorted.Steps[1].Strict, sorted.Steps[2].Strict = true, true; !traced {
+			b, c = 0, 0
+		}
+		if db.catchUp(sorted); sorted.TookAt(db.at, 1) != b || sorted.TookAt(db.at, 2) != c {
+			t.Errorf("traced %v: got %d and %d, want %d and %d", traced, sorted.TookAt(db.at, 1), sorted.TookAt(db.at, 2), b, c)
+		}
+		if db.catchUp(other); other.TookAt(db.at, 1) != 0 || !other.Astray(db.at) {
+			t.Errorf("traced %v: it passes for having run x, at %+v", traced, db.at)
+		}
 	}
 }

@@ -1,0 +1,39 @@
+package migrate
+
+import (
+	"context"
+	"testing"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+// asleep is a worker whose tenants all have one stored database.
+type asleep struct {
+	Local
+	db *database
+}
+
+func (a asleep) Progress(lease.Head) Progress { return a.db.at }
+
+func (a asleep) Inspect(_ context.Context, _ string, head lease.Head, p *Plan) (Progress, error) {
+	return p.Look(a.db.Query, a.db.at, head)
+}
+
+func TestACensusCountsAColdTenantAnewOnceThePlanIsWhole(t *testing.T) {
+	atTheThirdLevel(t)
+	db, next := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "c", "SELECT 1")
+	db.catchUp(planOf("a", first, "b", second))
+	db.catchUp(next)
+	f := &Fleet{Config: Config{Local: asleep{db: db}}}
+	for plan, want := range map[*Plan]int{next: 1, planOf("a", first, "c", "SELECT 1", "b", second): 0} {
+		c := newCensus(plan, f.templates(plan))
+		c.list(t.Context(), storage.Entry{Name: "acme"}, f.Local)
+		for i, told := range f.askWriters(t.Context(), c.unsure, plan) {
+			c.count(t.Context(), c.unsure[i], told.Progress)
+		}
+		if c.Astray != want {
+			t.Errorf("with %d steps, %d tenants are astray", len(plan.Steps), c.Astray)
+		}
+	}
+}
