@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"paddock/api"
+	"paddock/client"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
 )
@@ -101,6 +102,24 @@ func TestAnOperatorFindsAndCancelsALongStatement(t *testing.T) {
 	commit := s.send(token, "POST /v2/pipeline", `{"baton": "`+baton+`", "requests": [{"type": "execute", "stmt": {"sql": "COMMIT"}}]}`)
 	if !strings.Contains(string(commit.body), "STREAM_EXPIRED") {
 		t.Fatalf("the commit of a cancelled transaction got %s", commit.body)
+	}
+	s.sql(token, "SELECT count(*) FROM t").gives("0")
+}
+
+func TestOurClientDoesNotRepeatACancelledTransaction(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	token, ctx, runs := s.create("acme", ""), t.Context(), 0
+	s.sql(token, "CREATE TABLE t(n)").gives("")
+	err := s.clientOf(s.URLs()...).Tenant("acme").Transact(ctx, func(tx *client.Tx) error {
+		_, err := tx.Exec(ctx, "INSERT INTO t VALUES (1)")
+		if runs++; runs == 1 {
+			s.admin("POST /v1/tenants/acme/cancel", `{"all": true}`).is(http.StatusOK)
+		}
+		return err
+	})
+	if client.Code(err) != client.TransactionLost || runs != 1 {
+		t.Errorf("it ran %d times, and ended with %v", runs, err)
 	}
 	s.sql(token, "SELECT count(*) FROM t").gives("0")
 }

@@ -34,7 +34,7 @@ var causeTexts = [causes]string{
 	unknownCause:   "of something that its writer no longer remembers, or the baton is not the latest",
 	bySQLite:       "an earlier statement failed in a way that ends a transaction, as with OR ROLLBACK",
 	byLimit:        "an earlier statement met a limit or was interrupted, as its own error said",
-	byOperator:     "an operator cancelled it",
+	byOperator:     "an operator cancelled it. It was refused with CONFLICT: it must not be run again", // which our clients don't repeat: see [hrana.LostToRefusal]
 	bySilence:      "it was silent for 60 s",
 	byBlocking:     "it was silent while other writers waited, which is allowed for 5 s at most",
 	byIdleness:     "the stream was idle for 5 minutes",

@@ -108,7 +108,11 @@ func (r *run) lossError() error {
 	case !r.cause.witnessed():
 		subject = gone + "it"
 	}
-	return sqlite.NewError("STREAM_EXPIRED", subject+" was rolled back, because "+r.cause.String()+". Send ROLLBACK, then run it again")
+	advice := ". Send ROLLBACK"
+	if r.cause != byOperator {
+		advice += ", then run it again"
+	}
+	return sqlite.NewError("STREAM_EXPIRED", subject+" was rolled back, because "+r.cause.String()+advice)
 }
 
 // spentBatons remembers the batons on which transactions have lately committed. A stream is gone after

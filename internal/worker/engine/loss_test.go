@@ -77,7 +77,7 @@ func TestEveryStatementOfALostTransactionNamesItsOneCause(t *testing.T) {
 	const limit, script = "met a limit", "a step of a batch failed"
 	wants := map[string]string{
 		"OR ROLLBACK": "OR ROLLBACK", "a failed script": script, "a failed script with a transaction of its own": script,
-		"silence": "for 60 s", "silence while a writer waits": "while other writers waited", "a cancel": "an operator", "a refusal": "was refused",
+		"silence": "for 60 s", "silence while a writer waits": "while other writers waited", "a cancel": "an operator", "a refusal": "request was refused",
 		"a value over the limit": limit, "a query over the limit": limit, "a full answer": limit, "a write whose rows are over the limit": limit, "a move": "moved",
 	}
 	for name, loss := range losses {
