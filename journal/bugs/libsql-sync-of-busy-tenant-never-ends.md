@@ -11,3 +11,9 @@ and at 200 it hadn't ended after 20 s. Turso's took 0.2 s at both rates. The cli
 The journal's entry has the two ways to tell them apart that were considered. Each can give a stale answer.
 
 Its case makes the client's calls itself, and commits once between any two.
+
+**Partly fixed** by a second developer (a model). The sync now fails where it hung. Once a worker has seen one run of calls find more for 10 s, it answers 503 to each of the client's seven tries, which take 6 s more.
+The replica keeps what it has got, and the next sync starts afresh. The proxy sends all of a sync's calls to one worker. `TestOnlyASyncThatNeverCatchesUpFails` and `TestOneWorkerGetsAllTheCallsOfASync` show it.
+A final status would fail sooner. But behind a load balancer, one worker can take a row of healthy syncs for one, and only a retry makes that harmless.
+
+**What is left.** Such a sync still can't succeed, and a write before it [reports its error](replica-write-fails-but-commits.md). Behind a gateway that spreads one client's calls over workers, it still doesn't end.

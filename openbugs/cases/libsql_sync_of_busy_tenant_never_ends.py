@@ -17,7 +17,7 @@ def check(w: World) -> Verdict:
     assert get(f"/export/{generation}").ok
     t.do("INSERT INTO t VALUES (0)")
     for calls in range(1, CALLS + 1):
-        reply = get(f"/sync/{generation}/{frame}/{frame + 128}")
+        reply = get(f"/sync/{generation}/{frame}/{frame + 128}")  # which outlasts the refusals that fail the real client's sync
         if reply.ok:
             assert reply.body and len(reply.body) % FRAME == 0, reply
             frame += len(reply.body) // FRAME

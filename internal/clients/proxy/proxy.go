@@ -63,6 +63,7 @@ type Proxy struct {
 	server   *httpconn.Server
 	site     httpconn.Site
 	sender   *delivery.Sender
+	workers  []string
 	routes   *hint.Cache[tenantKey, route]
 	bodyRoom atomic.Int64 // what is left of bodyMemory
 	answers  *answers
@@ -96,7 +97,7 @@ func New(config Config) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Proxy{site: site, port: config.Port, sender: sender, routes: hint.New[tenantKey, route](maxRoutes), metrics: newMetrics(config.Metrics)}
+	p := &Proxy{site: site, port: config.Port, sender: sender, workers: config.Workers, routes: hint.New[tenantKey, route](maxRoutes), metrics: newMetrics(config.Metrics)}
 	p.bodyRoom.Store(bodyMemory)
 	p.answers = newAnswers(answerMemory, os.TempDir(), min(room.FreeIn(os.TempDir())/4, maxSpool))
 	p.server = httpconn.NewServer(httpconn.Config{Handle: p.dispatch, Refuse: p.refuse, Start: p.start, TLS: config.TLS, Logger: config.Logger})

@@ -3,6 +3,7 @@ package proxy
 import (
 	"bytes"
 	"errors"
+	"hash/maphash"
 	"io"
 	"net/http"
 	"strings"
@@ -21,6 +22,8 @@ var ownHeaders = map[string]bool{
 	"Keep-Alive": true, "Te": true, "Trailer": true, "Transfer-Encoding": true,
 }
 
+var syncSeed = maphash.MakeSeed()
+
 // relay passes a request other than SQL to any worker, and its answer back.
 func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 	r := &delivery.Request{
@@ -36,6 +39,10 @@ func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 	r.Header[strings.ToLower(api.HeaderKey)] = r.Header[api.HeaderKey]
 	r.Header.Del(api.HeaderKey)
 	r.Header.Del("X-Idempotency-Key")
+	if tenant, _, syncs := strings.Cut(r.Path, "/sync/"); syncs && r.Endless {
+		// Only a worker that sees all the calls of libSQL's sync can tell that it will never end.
+		r.Writer = p.workers[maphash.String(syncSeed, tenant+r.Header.Get("Authorization"))%uint64(len(p.workers))]
+	}
 	send := p.sender.Send
 	switch left := body.Left(); {
 	case r.Endless && bytes.HasSuffix(x.Path(), []byte(httpconn.PullPath)) && left >= 0 && left <= httpconn.MaxPull:

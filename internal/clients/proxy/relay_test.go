@@ -97,3 +97,15 @@ func TestStoppingEndsTheFeeds(t *testing.T) {
 		t.Errorf("the proxy waited for them: %v", err)
 	}
 }
+
+func TestOneWorkerGetsAllTheCallsOfASync(t *testing.T) {
+	const calls = 30
+	a, b := startWorker(t, answerFrom("")), startWorker(t, answerFrom(""))
+	p := start(t, a.URL, b.URL)
+	for frame := range calls {
+		p.do(http.MethodGet, fmt.Sprintf("/db/acme/sync/7/%d/999", frame+1), "")
+	}
+	if got := len(a.requests()); got != 0 && got != calls {
+		t.Errorf("a worker got %d of the %d calls", got, calls)
+	}
+}

@@ -42,6 +42,7 @@ type Feeds struct {
 	Config
 	describer *rows.Describer
 	counted   *hint.Cache[countedFrame, lease.TXID]
+	chases    chases
 	gate      *pace.Gate // keeps all deriving of rows below the tenants' own traffic
 
 	ofRows, ofTenants, ofPages counts
@@ -65,6 +66,7 @@ func New(cfg Config) *Feeds {
 	return &Feeds{
 		Config: cfg, describer: rows.NewDescriber(cfg.Engine), ofRows: countsOf("rows"), ofTenants: countsOf("tenants"), ofPages: countsOf("pages"),
 		counted: hint.New[countedFrame, lease.TXID](maxCounted),
+		chases:  chases{hint.New[place, chase](maxCounted)},
 		gate: pace.NewGate(pace.Config{
 			Limits: pace.Limits{Floor: max(cores/4, 1), Usual: cores, Ceiling: 2 * cores}, Span: stalled, Tallies: pace.NewTallies(1024),
 		}),

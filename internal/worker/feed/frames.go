@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -98,6 +99,7 @@ func (f *Feeds) Frames(ctx context.Context, c Caller, after replica.Frame) (*Dow
 		if err != nil {
 			return err
 		}
+		chase := f.chases.take(g.place(after), time.Now())
 		// It stops at this tail's Last, since a later tail may have another checkpoint.
 		if end = min(end, g.tail.Last); after.Number == 0 && start == end {
 			return &replica.End{Latest: g.latest()}
@@ -105,11 +107,31 @@ func (f *Feeds) Frames(ctx context.Context, c Caller, after replica.Frame) (*Dow
 		if err := d.seek(g, after); err != nil {
 			return err
 		}
-		if err := d.sendFrames(g, end); err != nil || d.frame != after {
+		return d.sendRest(g, end, chase)
+	})
+}
+
+// sendRest answers a call of a chase, from the follower's frame up to a txid.
+func (d *Download) sendRest(g generations, end lease.TXID, c chase) error {
+	after, chases := d.frame, d.feeds.chases
+	if d.reader.Position().TXID < end {
+		if err := chases.refuse(c, g.place(after), time.Now()); err != nil {
 			return err
 		}
+	}
+	if err := d.sendFrames(g, end); err != nil {
+		return err
+	}
+	switch {
+	case d.frame == after:
+		if after.Generation < g.latest() {
+			chases.cross(c, g.place(replica.Frame{Generation: after.Generation + 1}), time.Now())
+		}
 		return d.endGeneration(g)
-	})
+	case end == g.tail.Last, !c.began.IsZero():
+		chases.answered(c, g.place(d.frame), time.Now())
+	}
+	return nil
 }
 
 // A countedFrame is the last of a commit. A worker remembers the txids of many, or each replica would have it count from the generation's start.
