@@ -25,6 +25,7 @@ import (
 	"paddock/internal/base/health"
 	"paddock/internal/base/level"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/witness"
 )
 
 // A Node is this process's place in the cluster.
@@ -95,7 +96,7 @@ func Join(c Config) (*Node, error) {
 	n.view.publish(&View{})
 	transport := peer.Config{
 		Identity: identity, Cluster: c.Cluster.Number, Level: c.Level, Listen: c.Listen, Resolve: n.resolve, Domain: n.domainOf,
-		Superseded: n.superseded, Metrics: c.Metrics, Logger: c.Logger,
+		Superseded: n.superseded, Rewound: n.rewound, Metrics: c.Metrics, Logger: c.Logger,
 	}
 	if err = n.takeName(&transport); err == nil {
 		n.peers, err = peer.Listen(transport)
@@ -193,6 +194,13 @@ func (n *Node) resolve(name string) (string, bool) {
 // superseded ends the process at once: a clean stop would announce that the name is down.
 func (n *Node) superseded() {
 	n.config.Logger.Error("stopping, since another process runs under this node's name: keep only one of the two. Or else this node is being removed with --accept-loss")
+	n.exit(1)
+}
+
+// rewound ends the process, and leaves the next no proof of its disk, which has gone back too.
+func (n *Node) rewound() {
+	err := witness.EraseAll()
+	n.config.Logger.Error("stopping, since this machine has been put back to a snapshot: empty the node's directory, and start it again", "error", err)
 	n.exit(1)
 }
 

@@ -1,6 +1,6 @@
-"""A standby is put back to a snapshot that includes /dev/shm, while the only other worker that has a commit is down."""
+"""A standby is put back to a snapshot that includes its memory, while every node that has heard from it since is down."""
 
-import shutil
+import mmap
 from pathlib import Path
 
 from rig import Verdict, World
@@ -18,13 +18,15 @@ def check(w: World) -> Verdict:
     cluster.kill(behind, *cluster.stores)  # so that neither a note nor a new lease happens to come in between
     restored.pause()
     (witness,) = SHM.glob(f"*/{restored.name}-*")
-    memory = shutil.copy(witness, w.path("witness"))
+    memory = witness.read_bytes()
     cluster.copy_disks(restored)
     t.do("INSERT INTO t VALUES (2)")
     cluster.kill(writer, restored)
     restored.restore_disk()
     if not w.control:
-        shutil.copy(memory, witness)
+        with witness.open("r+b") as file, mmap.mmap(file.fileno(), 0) as page:
+            assert page[:] != memory  # once it has been read, a store to the page leaves the file's times, as a snapshot does
+            page[:] = memory
     for node in (*cluster.stores, restored, behind):
         node.start()
     reply = t.insist("SELECT v FROM t", via=1, seconds=40)

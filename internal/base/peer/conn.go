@@ -75,6 +75,9 @@ func (c *conn) open(ch channel) error {
 	if errors.Is(err, errSuperseded) {
 		_ = ch.write(appendFrame(nil, header{typ: frameSuperseded}, nil)) // if it is lost, the peer dials again
 	}
+	if errors.Is(err, errRewound) {
+		_ = ch.write(appendFrame(nil, header{typ: frameRewound}, nil)) // likewise
+	}
 	if err != nil {
 		ch.socket.Close()
 		return err

@@ -48,6 +48,21 @@ func (h hello) encode() []byte {
 	return b
 }
 
+// A greeting is a hello and, from level 3, the age of its process.
+type greeting struct {
+	hello
+	age time.Duration
+}
+
+func (h hello) withAge(age time.Duration) []byte {
+	b := h.encode()
+	if h.level.Level >= level.Third {
+		b = wire.Int(b, age)
+		b[0] = byte(len(b) - 1)
+	}
+	return b
+}
+
 // fits says why the ends that sent these hellos can't work together, if they can't.
 func (h hello) fits(theirs hello) error {
 	agreed := cmp.Or(max(h.level.Level, theirs.level.Level), max(h.levels.Oldest, theirs.levels.Oldest))
@@ -60,7 +75,7 @@ func (h hello) fits(theirs hello) error {
 	return nil
 }
 
-func readHello(from io.Reader) (h hello, err error) {
+func readHello(from io.Reader) (h greeting, err error) {
 	var size [1]byte
 	if _, err := io.ReadFull(from, size[:]); err != nil {
 		return h, err
@@ -73,7 +88,10 @@ func readHello(from io.Reader) (h hello, err error) {
 	if r.Version("the peer's greeting", helloFormat); errors.Is(r.Err(), wire.ErrVersion) {
 		return h, fmt.Errorf("%w: %w", ErrOtherEdition, r.Err())
 	}
-	h = hello{level.Range{Oldest: level.Level(r.Uint()), Newest: level.Level(r.Uint())}, readStamp(r), r.Fixed(), lane(r.Byte()), r.Fixed(), r.Text(), r.Uint()}
+	h.hello = hello{level.Range{Oldest: level.Level(r.Uint()), Newest: level.Level(r.Uint())}, readStamp(r), r.Fixed(), lane(r.Byte()), r.Fixed(), r.Text(), r.Uint()}
+	if r.More() {
+		h.age = time.Duration(r.Int())
+	}
 	if h.lane >= laneCount {
 		r.Fail(wire.ErrMalformed)
 	}
@@ -85,7 +103,9 @@ type channel struct {
 	socket        *socket
 	tls           *tls.Conn
 	local, remote hello
-	began         time.Time // the peer has proved that it was alive after this
+	began         time.Time     // the peer has proved that it was alive after this
+	remoteAge     time.Duration // of its process at some moment after that, or 0 if it didn't say
+	age           *age          // set once the channel is admitted
 }
 
 // handshake runs TLS in the given role and exchanges hellos. It closes raw if that fails.
@@ -97,8 +117,13 @@ func (t *Transport) handshake(ctx context.Context, raw net.Conn, role func(net.C
 	ch.socket, ch.began = &socket{Conn: raw}, time.Now()
 	ch.tls = role(ch.socket, t.tls)
 	ch.local = hello{t.level.Range, t.level.Stamp(), t.cluster, l, t.start, t.name, t.ordinal.Load()}
-	if _, err = ch.tls.Write(ch.local.encode()); err == nil {
-		ch.remote, err = readHello(ch.tls)
+	if err = ch.tls.HandshakeContext(ctx); err == nil { // first, so that the age is from after the peer began
+		_, err = ch.tls.Write(ch.local.withAge(t.Now()))
+	}
+	if err == nil {
+		var theirs greeting
+		theirs, err = readHello(ch.tls)
+		ch.remote, ch.remoteAge = theirs.hello, theirs.age
 	}
 	if err == nil {
 		err = checkName(ch.tls.ConnectionState().PeerCertificates[0], ch.remote.name)

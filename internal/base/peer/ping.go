@@ -92,11 +92,13 @@ func (c *conn) hearHealth(typ frameType, payload []byte) {
 		c.pings.echoed = sentAt
 		c.changeOver(sentAt)
 	default:
+		stamp := time.Duration(r.Int())
+		c.age.hear(stamp, now)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		// Of the pings that a stall delivers together, the first has waited for all of it.
 		if p := &c.pings; !p.owed || now-p.heardAt > pingEvery {
-			p.owed, p.stamp, p.heardAt = true, time.Duration(r.Int()), now
+			p.owed, p.stamp, p.heardAt = true, stamp, now
 		}
 		if typ == frameProbe {
 			c.enqueue(header{typ: frameAlive})

@@ -187,6 +187,8 @@ func (in *inbox) frame(h header, bytes []byte, owned bool) {
 		in.retire()
 	case frameSuperseded:
 		in.link.t.superseded()
+	case frameRewound:
+		in.link.t.rewound()
 	default:
 		in.answer(h, payload{bytes, owned})
 	}

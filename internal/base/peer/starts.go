@@ -20,6 +20,7 @@ type starts struct {
 	ordinal uint64 // of current, or 0 if it has told none
 	since   time.Time
 	former  []uint64
+	age     *age // of current
 }
 
 // admit decides about a handshake that began at the given time, and has just finished.

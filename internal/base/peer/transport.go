@@ -54,6 +54,8 @@ type Config struct {
 	// Superseded, if set, hears that a peer has met a later process of this node's name, and will never
 	// talk to this one again.
 	Superseded func()
+	// Rewound, if set, hears that this process has been put back to a snapshot, and that a peer will never talk to it again.
+	Rewound func()
 	// Directory tells the node's directory from others that have had its name. See [Namesake].
 	Directory uint64
 	Metrics   prometheus.Registerer // optional
@@ -83,7 +85,7 @@ type Transport struct {
 	beating []*conn // that may hold a heartbeat; see [Transport.Beat]
 	traffic Traffic
 
-	superseded func()
+	superseded, rewound func()
 
 	receivers [kindCount]atomic.Pointer[func(string, [][]byte)]
 	handlers  [kindCount]atomic.Pointer[func(*Request)]
@@ -111,6 +113,9 @@ func Listen(c Config) (*Transport, error) {
 	if c.Superseded == nil {
 		c.Superseded = func() {}
 	}
+	if c.Rewound == nil {
+		c.Rewound = func() {}
+	}
 	t := &Transport{
 		name:       c.Identity.name,
 		start:      max(rand.Uint64(), 1),
@@ -127,6 +132,7 @@ func Listen(c Config) (*Transport, error) {
 		remotes:    map[string]*remote{},
 		started:    time.Now(),
 		superseded: c.Superseded,
+		rewound:    c.Rewound,
 		conns:      map[*conn]struct{}{},
 	}
 	t.Lookout = health.Lookout{Table: health.New(t.name, c.Domain), Clock: t.Now, Ping: t.ping}
@@ -243,6 +249,9 @@ func (t *Transport) track(c *conn) (outdated []*conn, err error) {
 	defer t.mu.Unlock()
 	replaces, err := t.remotes[c.link.node].starts.admit(c.remote.start, c.remote.ordinal, c.began, time.Now())
 	if err := cmp.Or(err, t.ctx.Err()); err != nil {
+		return nil, err
+	}
+	if c.age, err = t.remotes[c.link.node].starts.checkAge(c.remote.start, c.remoteAge, c.began.Sub(t.started)); err != nil {
 		return nil, err
 	}
 	if replaces {

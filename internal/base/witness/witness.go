@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -27,8 +28,9 @@ import (
 
 const (
 	// A witness is a position, as three numbers of eight bytes in the machine's order. Another layout needs another suffix.
-	size, countAt = 24, 16
-	suffix        = ".1"
+	// A seal follows, which release 0.4.0 neither reads nor writes.
+	size, countAt, sealAt = 40, 16, 24
+	suffix                = ".1"
 
 	// A node that is killed and never returns leaves its page behind. So a host keeps only so many, beside those in use.
 	maxKept = 1024
@@ -47,7 +49,20 @@ var whileDying = backoff.Policy{First: time.Millisecond, Last: 50 * time.Millise
 type File struct {
 	file  *os.File
 	count *atomic.Uint64 // in the mapped page
+	seal  *seal          // likewise
 	found olddisk.Position
+}
+
+// A seal has the time at which a start last wrote to the file. Nobody can put a copy back without changing that time, while stores to the page leave it.
+type seal struct {
+	start   atomic.Uint64
+	changed atomic.Int64
+}
+
+func (w *File) changed() (int64, error) {
+	var stat unix.Stat_t
+	err := unix.Fstat(int(w.file.Fd()), &stat)
+	return stat.Ctim.Nano(), err
 }
 
 // Open locks the witness of a node's directory, and makes it if there is none. If it fails, the node can run without one.
@@ -71,7 +86,18 @@ func Open(node string, directory uint64) (*File, error) {
 	if err := w.load(); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	held.Store(w, nil)
 	return w, nil
+}
+
+var held sync.Map // of *File
+
+// EraseAll is for a process that has been put back to a snapshot, along with its witnesses.
+func EraseAll() (err error) {
+	for w := range held.Range {
+		err = errors.Join(err, w.(*File).Erase())
+	}
+	return err
 }
 
 // prepare makes sure that the folder is in memory, and that no other user can have written there.
@@ -101,11 +127,11 @@ func lock(path string, flag int) (*os.File, error) {
 }
 
 func (w *File) load() error {
-	err := binary.Read(w.file, binary.NativeEndian, &w.found)
-	if err == io.EOF {
-		err = w.Set(olddisk.Position{}) // a write fails if memory is short, where a store to the page would end the process
+	content, err := io.ReadAll(w.file)
+	if err == nil && len(content) < size {
+		_, err = w.file.Write(make([]byte, size-len(content))) // a write fails if memory is short, where a store to the page would end the process
 	}
-	if err != nil {
+	if err = cmp.Or(err, binary.Read(io.NewSectionReader(w.file, 0, size), binary.NativeEndian, &w.found)); err != nil {
 		return err
 	}
 	// A mapping would keep the lock until the process's memory is freed, which can be long after its death. So the file is opened again.
@@ -119,8 +145,14 @@ func (w *File) load() error {
 		return err
 	}
 	w.count = (*atomic.Uint64)(unsafe.Pointer(&page[countAt]))
+	w.seal = (*seal)(unsafe.Pointer(&page[sealAt]))
 	runtime.AddCleanup(w, func(page []byte) { _ = unix.Munmap(page) }, page)
-	return nil
+	changed, err := w.changed()
+	if start := w.seal.start.Load(); start != 0 && start == w.found.Start && changed != w.seal.changed.Load() {
+		w.found = olddisk.Position{}
+		_, err = w.file.WriteAt(make([]byte, size), 0)
+	}
+	return err
 }
 
 // sweep removes the oldest witnesses that no process holds. One that it misses only takes a page.
@@ -156,7 +188,15 @@ func (w *File) Set(p olddisk.Position) error {
 	if w == nil {
 		return nil
 	}
-	return binary.Write(io.NewOffsetWriter(w.file, 0), binary.NativeEndian, p)
+	w.seal.start.Store(0) // so that a crash in between leaves the witness good
+	if err := binary.Write(io.NewOffsetWriter(w.file, 0), binary.NativeEndian, p); err != nil {
+		return err
+	}
+	changed, err := w.changed()
+	w.seal.changed.Store(changed)
+	w.seal.start.Store(p.Start)
+	runtime.KeepAlive(w)
+	return err
 }
 
 // Raise moves the count on, unless it is further already. It makes no system call, and is safe for concurrent use.
@@ -183,5 +223,6 @@ func (w *File) Close() error {
 	if w == nil {
 		return nil
 	}
+	held.Delete(w)
 	return w.file.Close()
 }

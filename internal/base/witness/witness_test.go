@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -41,6 +42,35 @@ func TestOnlyTheNextProcessReadsAWitness(t *testing.T) {
 	_, _ = w.Erase(), w.Close()
 	if found := mustOpen(t, directory).Found(); found != (olddisk.Position{}) {
 		t.Errorf("an erased witness has %v", found)
+	}
+}
+
+func TestAWitnessThatWasCopiedBackProvesNothing(t *testing.T) {
+	t.Parallel()
+	for what, c := range map[string]struct {
+		bytes int
+		count uint64
+	}{"a copy": {size, 0}, "release 0.4.0's": {sealAt, 3}} {
+		directory := rand.Uint64()
+		w := mustOpen(t, directory)
+		err := w.Set(olddisk.Position{Start: 2, Count: 3})
+		copied, _ := os.ReadFile(w.file.Name())
+		w.Raise(9)
+		time.Sleep(50 * time.Millisecond) // for the kernel's coarse clock
+		if err := errors.Join(err, w.Close(), os.WriteFile(w.file.Name(), copied[:c.bytes], 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if found := mustOpen(t, directory).Found(); found.Count != c.count {
+			t.Errorf("%s has %v", what, found)
+		}
+	}
+}
+
+func TestAProcessThatErasesAllLeavesNoWitness(t *testing.T) {
+	directory := rand.Uint64()
+	w := mustOpen(t, directory)
+	if err := errors.Join(w.Set(olddisk.Position{Start: 2}), EraseAll(), w.Close()); err != nil || mustOpen(t, directory).Found().Start != 0 {
+		t.Error("the witness is left", err)
 	}
 }
 
