@@ -15,7 +15,7 @@ Content that reads the same either way settles with its next commit. A transacti
 Content that 0.4.0 wrote last may have got a column from 0.3.0 or from 0.4.0. A plain index or an FTS5 index on it tells which. So does a cluster that 0.4.0 founded and that was never restored into.
 Failing both, a default reads as its author spelled it. New columns read so too, as they do in libSQL's replicas.
 
-A mend checks every index that isn't provably steady, and rebuilds only the wrong ones, each in its own commit. Commits to stale content keep its stamp, so a mend can begin again after any of them.
+A mend checks every index that isn't provably steady, and rebuilds only the wrong ones, each in its own commit, or [in several](bugs/large-search-index-or-key-stays-wrong.md). Commits to stale content keep its stamp, so a mend can begin again after any of them.
 SQLite's check doesn't count a partial index's entries, so we do.
 
 Two fixes don't wait for the level, since 0.4.0 reads their results alike, and what it did was damage: an `UPDATE` keeps the stored columns that it doesn't concern, and FTS5 deletes a float by its tenant's digits.
@@ -30,6 +30,6 @@ It also [changed what imported tenants read](bugs/finish-alters-added-column-of-
 ## What is left
 
 - An index [stays wrong](bugs/mend-leaves-doubtful-index-wrong.md) where there is no proof, and so may [an earlier import's default](bugs/earlier-import-keeps-altered-default.md).
-- An FTS5 table, or the key of a table `WITHOUT ROWID`, that is wrong and too large for one commit is [only named in the log](bugs/large-search-index-or-key-stays-wrong.md). An FTS5 index with no content of its own [can't be checked](bugs/contentless-search-index-stays-wrong.md).
+- An FTS5 index with no content of its own is [mended only for deleted rows](bugs/contentless-search-index-stays-wrong.md).
 - Virtual columns and views keep the functions of 0.4.0, such as its exact `pow` and [its `abs`](bugs/upgrade-changes-abs-of-negative-zero.md), also in tenants of 0.3.0.
 - A file keeps its old rounding only if its schema rounds. Otherwise queries round as Paddock does.

@@ -1,4 +1,4 @@
-# A contentless FTS5 index that 0.4.0 damaged stays wrong
+# A contentless FTS5 index keeps the digits of a float that 0.4.0 replaced
 
 Status: open
 Area: sql
@@ -6,9 +6,10 @@ Severity: wrong
 
 **Found** by the developer (a model) who wrote the [mend](../dialects.md).
 
-In a tenant with 15 digits, 0.4.0 [left a deleted float's words in an FTS5 index](delete-corrupts-fts-in-imported-tenant.md). That no longer happens, and an upgrade rebuilds such indexes.
-But one with `content=''` is passed over, with no warning, so a search may still find the deleted row, or get `SQLITE_CORRUPT`. So is any with external content, which [the application may fill with other text](mend-overwrites-applications-search-index.md).
+In a tenant with 15 digits, 0.4.0 [left a deleted float's words in an FTS5 index](delete-corrupts-fts-in-imported-tenant.md). An upgrade rebuilds such indexes, but not one with `content=''`, nor one with external content, which [the application may fill with other text](mend-overwrites-applications-search-index.md).
 
-**Why it stays open** The database doesn't say what was meant to be indexed, so there is nothing to compare the index with, or to rebuild it from. Only the application can run `delete-all` and fill it again.
+**What is fixed** A mend now removes the digits of rows that FTS5 itself counts as deleted. So a search no longer finds a deleted row, or gets `SQLITE_CORRUPT` for one.
 
-**Test** None. It takes release 0.4.0 to do the damage, and `openbugs` has no earlier release.
+**Why the rest stays open** If the row was updated, or its rowid used again, a search for the old digits still finds it. The index then has two words in one place, and nothing in it says which is meant. With `columnsize=0` it doesn't even say which rows exist. External content could tell in some cases, which hasn't been tried. Have the application run `delete-all` and fill the index again, or run `rebuild`.
+
+**Tests** `TestAMendRemovesTheDigitsOfDeletedRowsFromAnIndexWithoutContent`, which also expects the updated row to be found.

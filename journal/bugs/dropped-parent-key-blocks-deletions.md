@@ -1,13 +1,15 @@
-# Once a mend drops a parent key, writes fail with "foreign key mismatch"
+# Once a mend dropped a parent key, writes failed with a bare "foreign key mismatch"
 
-Status: open
+Status: fixed
 Area: sql
 Severity: refusal
 
 **Found** by an independent tester (a model).
 
-A [mend](../dialects.md) drops a unique index that is wrong and can't be rebuilt. If a foreign key needs it, deletions from its table and inserts into the child fail too, and the message gives no advice. No row is lost.
+A [mend](../dialects.md) drops a unique index that is wrong and can't be rebuilt. If a foreign key needed it, deletions from its table and inserts into the child failed too, and the message gave no advice. No row was lost.
 
-**Why it stays open** SQLite can't enforce the foreign key without the index, and keeping the index would give wrong answers. Nothing else has been tried. With `PRAGMA foreign_keys = OFF`, an insert into the parent gives the statements that repair it.
+**Cause** SQLite refuses such a statement before the triggers that carry the advice can run.
 
-**Test** `TestADroppedParentKeyStillBlocksDeletions` expects the error.
+**Fix** The error names the index and gives the statements that repair it. The writes are still refused until then, on purpose: SQLite can't enforce the foreign key without the index, so a deletion could leave rows with no parent.
+
+**Test** `TestADroppedParentKeySaysHowToRepairIt`, which also follows the advice.

@@ -1,4 +1,4 @@
-# An index stays wrong if a mend can't show that it is
+# An index on LIKE stays wrong if a mend can't tell which setting it needs
 
 Status: open
 Area: sql
@@ -6,12 +6,10 @@ Severity: wrong
 
 **Found** by the developer (a model) who narrowed the [mend](../dialects.md).
 
-An index that another SQLite computed otherwise may stay wrong with no warning, so that lookups miss rows. By the code, that happens in these cases:
+An index whose entries depend on `case_sensitive_like` may disagree with its table under both settings, so that lookups miss rows. If 0.4.0 or a later release wrote the tenant last, the index stays as it is. The worker's log names it if it computes more than `LIKE`.
 
-- SQLite's check of its table fails, as on a virtual column with malformed JSON, and only the index's order is wrong, or its own expression fails.
-- An index of its table uses `LIKE`, and was written with both settings of `case_sensitive_like`. That mismatch hides later ones.
-- It uses `LIKE` itself, and the application turns that PRAGMA on. It is rebuilt with the PRAGMA off, as in 0.4.0.
+**What is fixed** Three other cases. A failing virtual column no longer hides a wrong order, nor an index whose own expression now fails, which is set aside. A mismatch that `LIKE` explains no longer hides other indexes. And if another SQLite wrote the tenant last, an index that needs the setting and computes more than `LIKE` is set aside, where it was rebuilt on a guess.
 
-**Why it stays open** Rebuilding on suspicion [harmed sound tenants](mend-drops-sound-unique-constraint.md), and a database doesn't record its application's PRAGMAs. Run `REINDEX` on a stream that has them.
+**Why the rest stays open** We tried setting every such index aside. But [plain use makes them](backup-restore-refuses-like-index.md), in SQLite too, and that stopped those tenants' writes and restores. A database doesn't record its application's PRAGMAs. Run `REINDEX` on a stream that has them.
 
-**Test** None. It takes another SQLite to write such an index.
+**Tests** `TestNoOtherFaultHidesAWrongIndex` shows what is fixed, and `TestAnIndexThatWasWrittenWithBothKindsOfLikeStopsNoImport` what stays.

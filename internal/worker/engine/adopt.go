@@ -43,7 +43,7 @@ func (u *upload) adopt(allowMissing, settles bool) error {
 			return err
 		}
 		settles = true
-	case len(m.fragile.Indexes) == 0 && m.fragile.Habits == 0 && !m.header.Settled():
+	case len(m.fragile.Indexes)+len(m.fragile.Searches) == 0 && m.fragile.Habits == 0 && !m.header.Settled():
 		return u.settle(d, m.header.Stamp())
 	}
 	if len(m.fragile.Indexes) > 0 {

@@ -43,6 +43,8 @@ func (e *Engine) Check(ctx context.Context, file io.ReaderAt, size int64) error 
 	err := c.verify(fullCheck)
 	if err != nil && !c.conn.Broken() && c.caseSensitively(func() error { return c.verify(fullCheck) }) == nil {
 		return nil // its application sets that
+	} else if err != nil && c.mixesLikes() {
+		return c.verify(quickCheck)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"paddock/internal/base/hrana"
+	"paddock/internal/worker/engine/sqlite"
 )
 
 // verifyEachTable goes on with a check that failed, if the cause is a virtual column that can't be computed for some row.
@@ -24,6 +25,20 @@ func (c *check) verifyEachTable(pragma string, failure error) error {
 		}
 	}
 	return nil
+}
+
+// mixesLikes says whether some indexes depend on case_sensitive_like, and all others agree with their tables. An application
+// may set that while its migrations don't, and SQLite's check then fails with either setting.
+func (c *check) mixesLikes() (some bool) {
+	indexes, _ := c.query("SELECT name, tbl_name, coalesce(sql, '') FROM main.sqlite_schema WHERE type = 'index'")
+	for _, row := range indexes {
+		off, on, err := c.underBothSettings(sqlite.Definition{Kind: "index", Name: fmt.Sprint(row[0]), Table: fmt.Sprint(row[1]), SQL: fmt.Sprint(row[2])})
+		if err != nil || off == on && off != "" {
+			return false
+		}
+		some = some || off != on
+	}
+	return some
 }
 
 // failsToCompute says whether a table has a virtual column that compiles, but gives this failure for some row.

@@ -32,13 +32,14 @@ type mend struct {
 	ctx     context.Context
 	header  sqlitefile.Header // at the start
 	fragile sqlite.Fragility
+	settles bool
 	Unmended
 }
 
 // Unmended names the indexes that were wrong and couldn't be rebuilt.
 type Unmended struct {
 	Dropped []string // see [setAside]
-	Left    []string // which hold their tables' rows
+	Left    []string // which hold their tables' rows, or which the application may have made so
 }
 
 func headerOf(file io.ReaderAt) (h sqlitefile.Header, err error) {
@@ -106,7 +107,7 @@ func (m *mend) writers() sqlitefile.Dialect {
 // run mends the content. Unless it settles it, it leaves it as release 0.4.0 reads it.
 func (m *mend) run(settles bool) error {
 	d := m.writers()
-	if !settles {
+	if m.settles = settles; !settles {
 		if d.FloatDigits == api.ShortFloats { // 0.4.0 takes any mark with habits for 17 digits
 			d.Habits = 0
 		}
@@ -118,6 +119,11 @@ func (m *mend) run(settles bool) error {
 	d, err := m.chooseDialect()
 	if err == nil {
 		err = m.rebuildWrong(d, func() error { return m.settle(d, core.MendingStamp) })
+	}
+	for _, search := range m.fragile.Searches {
+		if err == nil && d.FloatDigits == api.ShortFloats {
+			err = m.removeLeftovers(d, search)
+		}
 	}
 	if err != nil {
 		return err
@@ -205,7 +211,7 @@ func (m *mend) mendTable(d sqlitefile.Dialect, table string, suspects []sqlite.D
 			return nil
 		}
 		tried[suspects[i].Name] = true
-		dropped, err := m.rebuild(suspects[i])
+		dropped, err := m.rebuild(d, suspects[i])
 		if err == nil && dropped {
 			clear(tried) // another key may have its name now
 			err = m.readSchema()
@@ -222,7 +228,22 @@ func (m *mend) mendTable(d sqlitefile.Dialect, table string, suspects []sqlite.D
 }
 
 // rebuild fills an index anew, or else sets it aside if it can.
-func (m *mend) rebuild(index sqlite.Definition) (dropped bool, _ error) {
+func (m *mend) rebuild(d sqlitefile.Dialect, index sqlite.Definition) (dropped bool, _ error) {
+	var off, on string
+	if err := m.examine(d, func(c *check) error {
+		likes, err := c.mayLike(index)
+		if likes {
+			off, on, err = c.underBothSettings(index)
+		}
+		return err
+	}); err != nil {
+		return false, err
+	} else if off != on && m.header.Stamp() >= core.UnsettledStamp && m.header.Stamp() <= core.CheckedStamp {
+		m.Left = append(m.Left, index.Name) // this SQLite wrote it, so most likely with both settings
+		return false, nil
+	} else if off != on {
+		return true, m.drop(index, "it depends on PRAGMA case_sensitive_like, so set that as your application does")
+	}
 	search := core.IsVirtual(index.Kind, index.SQL)
 	err := m.change(func(run query, _ func() *sqlite.Conn) error {
 		if search {
@@ -238,29 +259,66 @@ func (m *mend) rebuild(index sqlite.Definition) (dropped bool, _ error) {
 		_, err := run("REINDEX main.%s", quoteName(index.Name))
 		return err
 	})
-	failure, own := errors.AsType[*hrana.Error](err)
-	switch {
-	case !own || !slices.Contains([]string{"SQLITE_CONSTRAINT", "SQLITE_ERROR", "SQLITE_CORRUPT", "SQLITE_TOOBIG", "SQLITE_NOMEM", "TRANSACTION_TOO_LARGE"}, failure.Code):
+	// Release 0.4.0 would serve what is half filled, so only a mend that settles takes several commits.
+	key, large := index.Kind == "table" && !search, codeOf(err) == tooLarge && m.settles
+	if large && search {
+		err = m.refillSearch(index)
+	} else if large && key {
+		err = m.refillKey(index, true, func(run query, conn func() *sqlite.Conn) error {
+			if err := readWholeSchema(run, index.Table); err != nil {
+				return err
+			}
+			return conn().TakeRows(index.Table, sqlite.CopiedRows)
+		})
+	}
+	failure, _ := errors.AsType[*hrana.Error](err)
+	switch code := codeOf(err); {
+	case !slices.Contains([]string{"SQLITE_CONSTRAINT", "SQLITE_ERROR", "SQLITE_CORRUPT", "SQLITE_TOOBIG", "SQLITE_NOMEM", tooLarge}, code), large && search:
 		return false, err
-	case search, failure.Code == "SQLITE_CORRUPT", index.Kind == "table" && failure.Code != "SQLITE_CONSTRAINT":
+	case search, code == "SQLITE_CORRUPT", key && code != "SQLITE_CONSTRAINT":
 		m.Left = append(m.Left, index.Name)
 		return false, nil
 	}
+	return true, m.drop(index, failure.Message)
+}
+
+const tooLarge = "TRANSACTION_TOO_LARGE"
+
+// codeOf returns that of a statement's own failure, or "".
+func codeOf(err error) string {
+	if failure, own := errors.AsType[*hrana.Error](err); own {
+		return failure.Code
+	}
+	return ""
+}
+
+func (m *mend) drop(index sqlite.Definition, why string) error {
 	m.Dropped = append(m.Dropped, index.Name)
-	return true, m.change(func(run query, conn func() *sqlite.Conn) error { return setAside(run, conn, index, failure) })
+	copied := false
+	drop := func(run query, conn func() *sqlite.Conn) error { return setAside(run, conn, index, why, copied) }
+	err := m.change(drop)
+	if copied = codeOf(err) == tooLarge && index.Kind == "table" && m.settles; copied {
+		return m.refillKey(index, false, drop)
+	}
+	return err
+}
+
+// readWholeSchema has SQLite do so, which it must before the schema is edited.
+func readWholeSchema(run query, table string) error {
+	return runAll(run, "PRAGMA main.table_list(%s)", quoteName(table))
 }
 
 // setAside drops an index that can't be rebuilt. So that no row gets in which it would have kept out, and its loss isn't overlooked,
 // triggers refuse the table's inserts and updates, and say what to do. Reads and deletions go on.
-func setAside(run query, conn func() *sqlite.Conn, index sqlite.Definition, failure *hrana.Error) (err error) {
+func setAside(run query, conn func() *sqlite.Conn, index sqlite.Definition, why string, copied bool) (err error) {
 	if index.SQL != "" {
 		_, err = run("DROP INDEX main.%s", quoteName(index.Name))
-	} else if _, err = run("PRAGMA main.table_list(%s)", quoteName(index.Table)); err == nil { // for which SQLite reads the whole schema
-		index, err = conn().DropKey(index.Table, index.Name)
+	} else if err = readWholeSchema(run, index.Table); err == nil {
+		index, err = conn().DropKey(index.Table, index.Name, copied)
 	}
-	trigger := func(event string) string { return quoteName("libsql_no_" + event + "_without_" + index.Name) }
+	trigger := func(event string) string { return quoteName(sqlite.StandIn(event, index.Name)) }
 	advice := fmt.Sprintf("the index %s could not be rebuilt for this release of Paddock (%s). In one transaction, run DROP TRIGGER %s; DROP TRIGGER %s; "+
-		"then mend the rows, and run %s", index.Name, failure.Message, trigger("insert"), trigger("update"), index.SQL)
+		"then mend the rows, and run %s", index.Name, why, trigger("insert"), trigger("update"), index.SQL)
 	for _, event := range []string{"insert", "update"} {
 		if err == nil {
 			_, err = run("CREATE TRIGGER IF NOT EXISTS main.%s BEFORE %s ON %s BEGIN SELECT RAISE(ABORT, %s); END", trigger(event), event, quoteName(index.Table), quoteText(advice))

@@ -1,15 +1,14 @@
 package engine_test
 
 import (
+	"context"
 	"errors"
-	"strconv"
 	"strings"
 	"testing"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
-	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -170,7 +169,8 @@ func TestAFloatLeavesASearchIndexAsItEnteredIt(t *testing.T) {
 	s.want("SELECT (SELECT count(*) FROM s('3')), integrity_check = 'ok' FROM pragma_integrity_check", "0,1")
 }
 
-func mendedInLittleRoom(t *testing.T, e *engine.Engine, file string) (*tenant, engine.Unmended) {
+// mendedInLittleRoom first has a mend cut short after each of so many commits.
+func mendedInLittleRoom(t *testing.T, e *engine.Engine, file string, cutsAfter ...int) (*tenant, engine.Unmended) {
 	s := memory.New()
 	stored := pagestest.Open(t, pagestest.NewCache(t, s), s, "acme")
 	must(t, stored.Write(t.Context(), []byte(file), 0))
@@ -181,10 +181,26 @@ func mendedInLittleRoom(t *testing.T, e *engine.Engine, file string) (*tenant, e
 	t.Cleanup(func() { must(t, small.Close()) })
 	must(t, stored.Reopen(t.Context(), small))
 	tn := newTenantOn(t, e, stored.DB, "")
-	unmended, err := tn.Reindex(t.Context(), func(*pages.Writer) (lease.TXID, error) {
-		_, err := stored.Record(t.Context())
-		return stored.TXID(), err
-	})
+	mend := func(commits int) (engine.Unmended, error) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		return tn.Reindex(ctx, func(*pages.Writer) (lease.TXID, error) {
+			if commits--; commits == 0 {
+				cancel()
+			}
+			_, err := stored.Record(t.Context())
+			if err == nil {
+				_, err = stored.Save(t.Context(), pages.CheckpointOptions{})
+			}
+			return stored.TXID(), err
+		})
+	}
+	for _, commits := range cutsAfter {
+		if _, err := mend(commits); err == nil {
+			t.Fatalf("the mend took only %d commits", commits)
+		}
+	}
+	unmended, err := mend(-1)
 	must(t, err)
 	return tn, unmended
 }
@@ -223,24 +239,6 @@ func TestAVirtualColumnThatFailsIsNoDamageAndHidesNone(t *testing.T) {
 	} {
 		if check(damaged) == nil {
 			t.Errorf("the check overlooked %s", name)
-		}
-	}
-}
-
-// This shows an open bug: journal/bugs/large-search-index-or-key-stays-wrong.md. Each count should be 1.
-func TestAWrongSearchIndexOrKeyIsStillMendedOnlyIfSmall(t *testing.T) {
-	devtest.Long(t)
-	t.Parallel()
-	e := newEngine(t)
-	for _, c := range []struct{ create, was, is, name, find string }{
-		{"CREATE VIRTUAL TABLE t USING fts5(k, tokenize = 'ascii separators _')", "separators _", "separators y", "t", "t('9')"},
-		{"CREATE TABLE t(k TEXT COLLATE rtrim PRIMARY KEY) WITHOUT ROWID", "rtrim", "uint ", "sqlite_autoindex_t_1", "t WHERE k = printf('9y9%.900c', 'x')"},
-	} {
-		for rows, want := range map[int]struct{ left, count string }{300: {"", "1"}, 30000: {c.name, "0"}} {
-			file := writtenBy(t, e, 3_054_001, c.create+"; INSERT INTO t SELECT printf('%dy%d%.900c', value, value, 'x') FROM generate_series(1, "+strconv.Itoa(rows)+")")
-			tn, unmended := mendedInLittleRoom(t, e, strings.Replace(string(file), c.was, c.is, 1))
-			equal(t, strings.Join(unmended.Left, " "), want.left)
-			tn.stream().want("SELECT count(*) FROM "+c.find, want.count)
 		}
 	}
 }

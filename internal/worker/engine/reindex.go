@@ -104,8 +104,11 @@ func (t *staleTenant) change(fn func(query, func() *sqlite.Conn) error) error {
 		limits.DatabaseBytes, limits.TransactionBytes, limits.ResultBytes = unlimited, unlimited, unlimited
 		limits.MemoryBytes = max(limits.MemoryBytes, Limits{}.WithDefaults().MemoryBytes)
 		s.run.limits, s.run.timeUpAt = &limits, unlimited
+		defer s.run.chance.endStatement() // a call of the connection's own may add rows
 		err := fn(func(format string, args ...any) (table, error) { return s.Query(fmt.Sprintf(format, args...)) }, func() *sqlite.Conn { return s.run.conn })
-		if err == nil {
+		if errors.Is(err, pages.ErrTooLarge) { // in such a call
+			return sqlite.Imposed(tooLarge, err.Error())
+		} else if err == nil {
 			_, err = w.ReadAt(t.ctx, t.header[:], 0)
 		}
 		return err

@@ -42,29 +42,59 @@ func (c *check) suspects(indexes []sqlite.Definition) ([]sqlite.Definition, erro
 	if err := c.caseSensitively(func() (err error) {
 		sensitive, err = c.compareIndexes(indexes)
 		return err
-	}); err != nil || sensitive.evidence == "" || sensitive.evidence == usual.evidence {
-		return sensitive.index, err
+	}); err != nil || sensitive.evidence == "" || len(usual.index)+len(sensitive.index) == 0 {
+		return nil, err
 	}
-	// The setting matters here, and each stream has its own. So a mismatch counts only in an index that can't depend on it.
-	generating, err := c.query("SELECT sql FROM main.sqlite_schema AS s, pragma_table_xinfo(%s, 'main') WHERE s.type = 'table' AND s.name = %[1]s AND hidden = 2 LIMIT 1",
-		quoteText(indexes[0].Table))
 	for _, index := range slices.Concat(usual.index, sensitive.index) {
-		if !sqlite.UsesLike(index.SQL) && (len(generating) == 0 || !sqlite.UsesLike(fmt.Sprint(generating[0][0]))) {
+		if likes, err := c.mayLike(index); !likes {
 			return []sqlite.Definition{index}, err
 		}
 	}
-	return nil, err
+	// Each stream has its own setting, so the application may have caused this mismatch, which hides any other.
+	for i, index := range indexes {
+		off, on, err := c.underBothSettings(index)
+		if err != nil || off != "" && on != "" && (off == on || !sqlite.OnlyLikes(index.SQL)) ||
+			off == on && sensitive.evidence == usual.evidence && slices.Contains(usual.index, index) {
+			return indexes[i : i+1], err
+		}
+	}
+	return nil, nil
+}
+
+// mayLike says whether an index may depend on how LIKE treats case.
+func (c *check) mayLike(index sqlite.Definition) (bool, error) {
+	generating, err := c.query("SELECT sql FROM main.sqlite_schema AS s, pragma_table_xinfo(%s, 'main') WHERE s.type = 'table' AND s.name = %[1]s AND hidden = 2 LIMIT 1",
+		quoteText(index.Table))
+	return err == nil && index.Kind == "index" && (sqlite.UsesLike(index.SQL) || len(generating) > 0 && sqlite.UsesLike(fmt.Sprint(generating[0][0]))), err
+}
+
+// underBothSettings returns an index's [check.otherEntries] with case_sensitive_like off, and on.
+func (c *check) underBothSettings(index sqlite.Definition) (off, on string, err error) {
+	if c.conn.Broken() {
+		return "", "", nil
+	}
+	if off, err = c.otherEntries(index); err == nil {
+		err = c.caseSensitively(func() (err error) {
+			on, err = c.otherEntries(index)
+			return err
+		})
+	}
+	if isContentsFault(err) {
+		return "", "", nil
+	}
+	return off, on, err
 }
 
 func (c *check) caseSensitively(fn func() error) error {
 	if _, err := c.query("PRAGMA case_sensitive_like = ON"); err != nil {
 		return err
 	}
-	if err := fn(); err != nil || c.conn.Broken() {
-		return err
+	failure := fn()
+	if c.conn.Broken() {
+		return failure
 	}
 	_, err := c.query("PRAGMA case_sensitive_like = OFF")
-	return err
+	return cmp.Or(failure, err)
 }
 
 func (c *check) compareIndexes(indexes []sqlite.Definition) (mismatch, error) {
@@ -92,14 +122,15 @@ func (c *check) compareIndexes(indexes []sqlite.Definition) (mismatch, error) {
 	return mismatch{}, nil
 }
 
-// otherEntries reads the values of an index from it and from its table, and describes any difference. It overlooks their order.
+// otherEntries reads the values of an index from it and from its table, and describes any difference.
 func (c *check) otherEntries(index sqlite.Definition) (string, error) {
-	columns, err := c.query("SELECT cid, name FROM pragma_index_xinfo(%s, 'main')", quoteText(index.Name))
-	if err != nil || index.Kind != "index" {
+	columns, err := c.query(`SELECT cid, name, coll, iif("desc", 'DESC', ''), upper(coll) IN ('BINARY', 'NOCASE', 'RTRIM') FROM pragma_index_xinfo(%s, 'main') WHERE key OR %t`,
+		quoteText(index.Name), index.Kind == "index")
+	if err != nil || len(columns) == 0 {
 		return "", err
 	}
 	const rowID, expression = int64(-1), int64(-2)
-	terms := make([]string, len(columns))
+	terms, order, fixedOrder := make([]string, len(columns)), make([]string, len(columns)), true
 	for i, column := range columns {
 		switch column[0] {
 		case rowID:
@@ -109,22 +140,44 @@ func (c *check) otherEntries(index sqlite.Definition) (string, error) {
 		default:
 			terms[i] = quoteName(fmt.Sprint(column[1]))
 		}
+		order[i], fixedOrder = fmt.Sprintf("%d COLLATE %s %s", i+1, quoteName(fmt.Sprint(column[2])), column[3]), fixedOrder && column[4] == int64(1)
 	}
-	var sums [2]rowSum
-	for i, by := range []string{"INDEXED BY " + quoteName(index.Name), "NOT INDEXED"} {
-		sql := fmt.Appendf(nil, "SELECT %s FROM main.%s %s WHERE %s", strings.Join(terms, ", "), quoteName(index.Table), by, cmp.Or(alter.Condition(index.SQL), "1"))
-		if err := c.execute(&hrana.Step{SQL: hrana.SQL{Text: sql}}, &sums[i]); err != nil {
+	by, condition := "NOT INDEXED", "1" // for the key of a table WITHOUT ROWID
+	if index.Kind == "index" {
+		by, condition = "INDEXED BY "+quoteName(index.Name), cmp.Or(alter.Condition(index.SQL), "1")
+	}
+	kept := fmt.Sprintf("SELECT %s FROM main.%s %s WHERE %s", strings.Join(terms, ", "), quoteName(index.Table), by, condition)
+	due := fmt.Sprintf("SELECT +(%s) FROM main.%s NOT INDEXED WHERE CASE WHEN %s THEN 1 END", strings.Join(terms, "), +("), quoteName(index.Table), condition)
+	evidence, err := c.compareRows(kept, due, false)
+	if err != nil || evidence != "" || fixedOrder {
+		return evidence, err
+	}
+	sorted := " ORDER BY " + strings.Join(order, ", ")
+	return c.compareRows(kept+sorted, due+sorted, true)
+}
+
+// compareRows describes any difference between the entries that an index has kept, and those that are due.
+func (c *check) compareRows(kept, due string, ordered bool) (string, error) {
+	sums := [2]rowSum{{ordered: ordered}, {ordered: ordered}}
+	for i, sql := range []string{kept, due} {
+		if err := c.execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql)}}, &sums[i]); sql == due && codeOf(err) == "SQLITE_ERROR" {
+			_, err = c.query("%s LIMIT 0", due) // which fails too if only a function is missing
+			return "an entry that can no longer be computed", err
+		} else if err != nil {
 			return "", err
 		}
 	}
-	if sums[0] == sums[1] {
+	if sums[0].sum == sums[1].sum {
 		return "", nil
 	}
-	return fmt.Sprintf("entries whose sum is off by %d", sums[0]-sums[1]), nil
+	return fmt.Sprintf("entries whose sum is off by %d", sums[0].sum-sums[1].sum), nil
 }
 
-// A rowSum is a checksum of rows in any order. A whole float counts as its integer, which is how SQLite may store it.
-type rowSum uint64
+// A rowSum is a checksum of rows. A whole float counts as its integer, which is how SQLite may store it.
+type rowSum struct {
+	sum     uint64
+	ordered bool
+}
 
 var rowSeed = maphash.MakeSeed()
 
@@ -145,7 +198,10 @@ func (s *rowSum) Row(values []hrana.Value) error {
 		}
 		sum = maphash.Comparable(rowSeed, [2]uint64{sum, own})
 	}
-	*s += rowSum(sum)
+	if s.ordered {
+		s.sum = maphash.Comparable(rowSeed, s.sum)
+	}
+	s.sum += sum
 	return nil
 }
 
@@ -221,7 +277,7 @@ func (c *check) countEntries(g sqlitefile.Geometry, number uint32) (int64, error
 // compareSearch returns an FTS5 index if it disagrees with its content.
 func (c *check) compareSearch(search sqlite.Definition) ([]sqlite.Definition, error) {
 	_, err := c.query("INSERT INTO main.%s(%[1]s, rank) VALUES ('integrity-check', 1)", quoteName(search.Name))
-	if failure, own := errors.AsType[*hrana.Error](err); own && failure.Code == "SQLITE_CORRUPT" {
+	if codeOf(err) == "SQLITE_CORRUPT" {
 		return []sqlite.Definition{search}, nil
 	} else if isContentsFault(err) {
 		return nil, nil

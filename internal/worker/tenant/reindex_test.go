@@ -121,9 +121,16 @@ func TestEveryKindOfIndexThatIsWrongIsMended(t *testing.T) {
 	}
 }
 
-// This shows an open bug: journal/bugs/dropped-parent-key-blocks-deletions.md.
-func TestADroppedParentKeyStillBlocksDeletions(t *testing.T) {
+func TestADroppedParentKeySaysHowToRepairIt(t *testing.T) {
 	f := newFleet(t, 3, Config{})
-	f.createStale("a", "CREATE TABLE t(n, twin AS (abs(n)) UNIQUE); CREATE TABLE child(twin REFERENCES t(twin)); INSERT INTO t VALUES (5), (6)")
-	f.expect("a", "DELETE FROM t WHERE n = 5", "foreign key mismatch")
+	f.createStale("a", "CREATE TABLE t(n, twin AS (abs(n)) UNIQUE); CREATE TABLE child(twin REFERENCES T(twin)); INSERT INTO t VALUES (5), (6)")
+	repair := []string{"PRAGMA foreign_keys = OFF", `DROP TRIGGER "libsql_no_insert_without_t_twin_key"; DROP TRIGGER "libsql_no_update_without_t_twin_key"`,
+		`CREATE UNIQUE INDEX "t_twin_key" ON "t"("twin" COLLATE "BINARY")`}
+	for _, advice := range repair {
+		f.expect("a", "DELETE FROM t WHERE n = 5", advice)
+		f.expect("a", "INSERT INTO child VALUES (1)", advice)
+	}
+	f.plan(step("repair", repair[0]+"; BEGIN;"+repair[1]+"; DELETE FROM t WHERE n = 5;"+repair[2]+"; COMMIT"))
+	f.expect("a", "INSERT INTO child VALUES (1) RETURNING 'stored'", "stored")
+	f.expect("a", "DELETE FROM t", "FOREIGN KEY constraint failed")
 }

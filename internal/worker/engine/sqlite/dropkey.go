@@ -1,12 +1,14 @@
 package sqlite
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/worker/engine/alter"
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
 // A key is the index of a UNIQUE or PRIMARY KEY constraint.
@@ -16,9 +18,12 @@ type key struct {
 	columns, terms []string
 }
 
+// CopiedRows is the table in which a table's new tree grows. [Conn.DropKey] fills it, unless it is told that it is full.
+const CopiedRows = "libsql_rows while Paddock mends a key"
+
 // DropKey takes the constraint that made an index out of its table, and changes no value. SQL has no statement for that.
 // It returns a unique index that would do the same job.
-func (c *Conn) DropKey(table, index string) (instead Definition, err error) {
+func (c *Conn) DropKey(table, index string, copied bool) (instead Definition, err error) {
 	err = c.safely(func() error {
 		keys, err := c.keysOf(table)
 		if err != nil {
@@ -41,13 +46,13 @@ func (c *Conn) DropKey(table, index string) (instead Definition, err error) {
 			edits += ownf(`UPDATE main.sqlite_schema SET name = %s, sql = %s WHERE name = %s;`, doomed, "CREATE INDEX "+quote(`"`, doomed)+on, k.name)
 			drops, primary = drops+ownf(`DROP INDEX IF EXISTS main.%s;`, doomed), primary || k.primary
 		}
-		return c.redefine(table, columns, primary, edits, drops)
+		return c.redefine(table, columns, primary, copied, edits, drops)
 	})
 	return instead, err
 }
 
 // redefine gives a table its SQL without some keys, along with other edits of sqlite_schema, and then runs the drops.
-func (c *Conn) redefine(table string, columns []string, primary bool, edits, drops ownSQL) error {
+func (c *Conn) redefine(table string, columns []string, primary, copied bool, edits, drops ownSQL) error {
 	found, err := c.query(ownf(`SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND name = %s`, table))
 	if err != nil {
 		return err
@@ -59,17 +64,18 @@ func (c *Conn) redefine(table string, columns []string, primary bool, edits, dro
 		if err != nil {
 			return err
 		}
-		const copied = "libsql_rows_without_key"
 		for _, name := range stored {
 			copying += ownf(`,+t.%s`, string(name.Bytes))
 		}
-		copying = ownf(`CREATE TABLE main.%s AS SELECT `, copied) + copying[1:] + ownf(` FROM main.%s AS t NOT INDEXED;`, table)
-		both := ownf(`WHERE type = 'table' AND name IN (%s, %s)`, table, copied)
-		edits += `UPDATE main.sqlite_schema SET rootpage = (SELECT sum(rootpage) FROM main.sqlite_schema ` + both + `) - rootpage ` + both + `;`
-		drops += ownf(`DROP TABLE main.%s; REINDEX main.%s;`, copied, table)
+		copying = ownf(`DROP TABLE IF EXISTS main.%s; CREATE TABLE main.%[1]s AS SELECT `, CopiedRows) + copying[1:] + ownf(` FROM main.%s AS t NOT INDEXED;`, table)
+		if copied {
+			copying = ""
+		}
+		edits += swapTrees(table, CopiedRows)
+		drops += ownf(`DROP TABLE main.%s; REINDEX main.%s;`, CopiedRows, table)
 	}
 	edits += ownf(`UPDATE main.sqlite_schema SET sql = %s WHERE type = 'table' AND name = %s;`, create, table)
-	return c.define(copying + `PRAGMA writable_schema = ON;` + edits + `PRAGMA writable_schema = RESET;` + drops)
+	return c.define(copying + editingSchema(edits) + drops)
 }
 
 // keysOf returns a table's keys, in the order of their numbers.
@@ -84,4 +90,22 @@ func (c *Conn) keysOf(table string) (keys []key, err error) {
 		k.columns, k.terms = append(k.columns, column), append(k.terms, quote(`"`, column)+" COLLATE "+quote(`"`, string(row[3].Bytes)))
 	})
 	return keys, err
+}
+
+// StandIn names the trigger that refuses an event on a table while an index of it is set aside.
+func StandIn(event, index string) string { return "libsql_no_" + event + "_without_" + index }
+
+// explainMismatch adds the advice of a [StandIn] to the error of a foreign key that has lost its index.
+func (c *Conn) explainMismatch(err error) error {
+	own, is := errors.AsType[*core.Error](err)
+	if !is || c.broken || !strings.HasPrefix(own.Message, "foreign key mismatch") {
+		return err
+	}
+	found, _ := c.query(ownf(`SELECT sql FROM main.sqlite_schema WHERE type = 'trigger' AND name GLOB %s AND instr(lower(%s), lower(format(' referencing "%%w"', tbl_name)))`,
+		StandIn("insert", "*"), own.Message))
+	if len(found) == 0 {
+		return err
+	}
+	_, advice, _ := strings.Cut(strings.TrimSuffix(string(found[0].Bytes), "'); END"), "RAISE(ABORT, '")
+	return &core.Error{Code: own.Code, Message: own.Message + ", since " + strings.ReplaceAll(advice, "''", "'") + " (run PRAGMA foreign_keys = OFF before that transaction)"}
 }

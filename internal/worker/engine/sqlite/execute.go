@@ -65,7 +65,7 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	c.guard.ownsFixes = c.guard.ownsFixes && c.InTransaction()
 	s, args, err := c.statement(step)
 	if err != nil {
-		return hrana.Effect{}, c.runDumped(step.SQL.Text, rows, err)
+		return hrana.Effect{}, c.runDumped(step.SQL.Text, rows, c.explainMismatch(err))
 	}
 	if s.pragma.name != "" {
 		if err := c.setSwitch(s.pragma); err != nil {

@@ -21,7 +21,9 @@ type Fragility struct {
 	Indexes []Definition
 	// Witnesses are the indexes that may hold a default as the release that made them read it. 0.4.0 rebuilt none of these.
 	Witnesses []Definition
-	Habits    sqlitefile.Habits // that make a difference to it
+	// Searches are the FTS5 tables whose content is external or absent.
+	Searches []Definition
+	Habits   sqlitefile.Habits // that make a difference to it
 }
 
 // FragilityOf judges a schema by its text.
@@ -47,6 +49,9 @@ func FragilityOf(schema []Definition) (f Fragility) {
 		case core.IsVirtual(d.Kind, d.SQL):
 			// With external content, only the application knows what the index is meant to hold.
 			module, content, external := VirtualTableOf(d.SQL)
+			if module == "fts5" && external {
+				f.Searches = append(f.Searches, d)
+			}
 			if fragile = module == "fts5" && !external; module == "fts5" && tables[content].habits&sqlitefile.PrintsDefaults != 0 {
 				f.Witnesses = append(f.Witnesses, d)
 			}
@@ -159,6 +164,11 @@ func isPlainIndex(words []string) bool {
 func UsesLike(sql string) bool {
 	words := wordsOf(sql)
 	return slices.Contains(words, "like") || calls(words, "like")
+}
+
+// OnlyLikes says whether an index computes nothing but LIKE, which every SQLite does alike.
+func OnlyLikes(createIndex string) bool {
+	return isPlainIndex(slices.DeleteFunc(wordsOf(createIndex), func(word string) bool { return word == "like" || word[0] == '\'' }))
 }
 
 // VirtualTableOf reads a CREATE VIRTUAL TABLE: its module, and FTS5's option content, which may be abbreviated.

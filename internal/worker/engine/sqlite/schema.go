@@ -125,7 +125,7 @@ func ReadSchema(ctx context.Context, pages Pages) (*Schema, error) {
 	}
 	marks := (*sqlitefile.Header)(&h)
 	s.settles = level.Has(level.Third)
-	s.standing = standingOf(marks, s.settles, func() bool { return s.catalog == nil || isFragile(rows) })
+	s.standing = standingOf(marks, s.settles, func() bool { return s.catalog == nil || isFragile(rows, marks) })
 	sum.Write(fmt.Append(nil, s.layout, s.dialect))
 	if sum.Sum(s.sum[:0]); s.catalog != nil {
 		s.edition = editionOf(s.sum, rows)

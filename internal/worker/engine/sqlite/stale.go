@@ -1,6 +1,7 @@
 package sqlite
 
 import (
+	"paddock/api"
 	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/sqlitefile"
 )
@@ -32,13 +33,13 @@ func (s *Schema) Stale() bool { return s.stale }
 // Unsettled says whether the content is as release 0.4.0 leaves it. If it is stale, that is only since the level has risen.
 func (s *Schema) Unsettled() bool { return s.stamp == core.UnsettledStamp }
 
-func isFragile(rows []record) bool {
+func isFragile(rows []record, h *sqlitefile.Header) bool {
 	definitions := make([]Definition, len(rows))
 	for i, row := range rows {
 		definitions[i] = Definition{Kind: row[kindColumn], Name: row[nameColumn], Table: row[tableColumn], SQL: row[sqlColumn]}
 	}
 	f := FragilityOf(definitions)
-	return len(f.Indexes) > 0 || f.Habits&sqlitefile.PrintsDefaults != 0
+	return len(f.Indexes) > 0 || f.Habits&sqlitefile.PrintsDefaults != 0 || len(f.Searches) > 0 && h.Marking().FloatDigits == api.ShortFloats
 }
 
 // useStanding has c compute and stamp as a schema's database needs.

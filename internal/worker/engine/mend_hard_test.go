@@ -1,0 +1,94 @@
+package engine_test
+
+import (
+	"strings"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/worker/engine/sqlite/core"
+	"paddock/internal/worker/pages/sqlitefile"
+)
+
+func TestASearchIndexOrAKeyIsMendedOverSeveralCommits(t *testing.T) {
+	devtest.Long(t)
+	e := engineAtThird(t)
+	const (
+		key    = "CREATE TABLE t(n REAL, twice AS (n * 2), k TEXT COLLATE rtrim, kept AS (n + 1) STORED, PRIMARY KEY (k DESC)) WITHOUT ROWID; CREATE INDEX i ON t(n) WHERE n < 50"
+		lookup = "t WHERE k = printf('9y9%.900c', 'x') AND twice = 18 AND kept = 10"
+	)
+	for _, c := range []struct{ create, was, is, last, find, dropped string }{
+		{"CREATE VIRTUAL TABLE t USING fts5(n UNINDEXED, k, tokenize = 'ascii separators _')", "separators _", "separators y", "0", "t('9')", ""},
+		{key, "rtrim", "uint ", "0", lookup, ""},
+		{key, "rtrim", "uint ", "07", lookup, "sqlite_autoindex_t_1"},
+	} {
+		file := writtenBy(t, e, 3_054_001, c.create+"; INSERT INTO t(n, k) SELECT value, printf('%dy%d%.900c', value, value, 'x') FROM generate_series(1, 30000);"+
+			"INSERT INTO t(n, k) VALUES (0, printf('"+c.last+"y7%.900c', 'x'))")
+		tn, unmended := mendedInLittleRoom(t, e, strings.Replace(string(file), c.was, c.is, 1), 3)
+		equal(t, strings.Join(append(unmended.Dropped, unmended.Left...), " "), c.dropped)
+		s := tn.stream()
+		s.want("SELECT count(*) FROM "+c.find, "1")
+		s.want("SELECT count(*), sum(n) = 450015000 FROM t", "30001,1")
+		s.want("SELECT integrity_check = 'ok', (SELECT count(*) FROM sqlite_schema WHERE name GLOB 'libsql_rows*') FROM pragma_integrity_check", "1,0")
+	}
+}
+
+func TestNoOtherFaultHidesAWrongIndex(t *testing.T) {
+	e := engineAtThird(t)
+	const (
+		failing = "; INSERT INTO t VALUES (9), (10), (100), (200); ALTER TABLE t ADD memo TEXT AS ((n || 'x') ->> 'memo')"
+		mixed   = "; INSERT INTO t VALUES (1, 'inv'); PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES (2, 'inv'), (3, 'INV')"
+	)
+	for name, c := range map[string]struct{ script, was, is, find, dropped string }{
+		"its order":       {"CREATE TABLE t(n TEXT COLLATE rtrim UNIQUE)" + failing, "rtrim", "uint ", "n = '9'", ""},
+		"a key's order":   {"CREATE TABLE t(n TEXT COLLATE rtrim PRIMARY KEY) WITHOUT ROWID" + failing, "rtrim", "uint ", "n = '9'", ""},
+		"its own failure": {"CREATE TABLE t(n); CREATE INDEX i ON t(trim(n)); INSERT INTO t VALUES ('{'), ('[ 1]')", "trim(", "json(", "rowid = 2 AND json(n) = '[1]'", "i"},
+		"another's LIKE": {
+			"CREATE TABLE t(n, ref); CREATE INDEX a ON t(n) WHERE ref LIKE 'INV%'; CREATE INDEX i ON t((n > 2) * 10); CREATE INDEX z ON t(n) WHERE ref NOT LIKE 'INV%'" + mixed,
+			"* 10", "* 11", "(n > 2) * 11 = 11", "",
+		},
+		"its own LIKE": {
+			"PRAGMA case_sensitive_like = ON; CREATE TABLE t(n, ref); CREATE INDEX i ON t(n * 10, ref LIKE 'INV%')" + mixed,
+			"* 10", "* 11", "n * 11 = 33", "i",
+		},
+		"a LIKE that makes no difference": {"CREATE TABLE t(n, ref); CREATE INDEX i ON t(n * 10, ref LIKE '_%')" + mixed, "* 10", "* 11", "n * 11 = 33", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sound := string(writtenBy(t, e, 3_054_001, c.script))
+			for file, dropped := range map[string]string{sound: "", strings.ReplaceAll(sound, c.was, c.is): c.dropped} {
+				tn := tenantWith(t, e, []byte(file))
+				unmended, err := tn.Reindex(t.Context(), tn.commit)
+				must(t, err)
+				if equal(t, strings.Join(unmended.Dropped, " "), dropped); file != sound {
+					tn.stream().want("SELECT count(*) FROM t WHERE "+c.find, "1")
+				}
+			}
+		})
+	}
+}
+
+func TestAMendRemovesTheDigitsOfDeletedRowsFromAnIndexWithoutContent(t *testing.T) {
+	e := engineAtThird(t)
+	for _, options := range []string{"content = ''", "content = n, prefix = 1", "content = '', detail = none", "content = '', detail = column"} {
+		file := writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE n(id, total); CREATE VIRTUAL TABLE s USING fts5(id UNINDEXED, total, `+options+`);
+			INSERT INTO s(rowid, total) VALUES (1, '3 desks'), (2, '30.3'), (4, '50.7');
+			INSERT INTO s(s, rowid, total) VALUES ('delete', 2, '30.299999999999997'), ('delete', 4, '50.699999999999996'); INSERT INTO s(rowid, total) VALUES (4, '60.1')`)
+		(*sqlitefile.Header)(file).Settle(sqlitefile.Dialect{FloatDigits: api.ShortFloats}, core.UnsettledStamp)
+		s := tenantWith(t, e, file).mended(t)
+		s.want("SELECT (SELECT sum(rowid) FROM s('3')), (SELECT sum(rowid) FROM s('3*')), integrity_check = 'ok' FROM pragma_integrity_check", "1,1,1")
+		s.want("SELECT rowid FROM s('7')", "4") // an open bug: journal/bugs/contentless-search-index-stays-wrong.md
+	}
+}
+
+func TestAnIndexThatWasWrittenWithBothKindsOfLikeStopsNoImport(t *testing.T) {
+	e := engineAtThird(t)
+	file := writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE t(number, amount); CREATE INDEX drafts ON t(amount) WHERE number LIKE 'draft%';
+		CREATE INDEX sizes ON t(abs(amount)) WHERE number LIKE 'draft%'; INSERT INTO t VALUES ('DRAFT-1', 5);
+		PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('DRAFT-2', 7); CREATE TABLE z(v UNIQUE); INSERT INTO z VALUES ('final')`)
+	for _, s := range upgradedAndImported(t, e, file) {
+		s.want("INSERT INTO t VALUES ('INV-1', 9) RETURNING amount", "9")
+	}
+	if damaged := strings.Replace(string(file), "final", "other", 1); e.Check(t.Context(), strings.NewReader(damaged), int64(len(damaged))) == nil {
+		t.Error("the check overlooked another index's damage")
+	}
+}
