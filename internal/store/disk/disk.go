@@ -103,7 +103,7 @@ func Open(dir, owner string, log *slog.Logger) (*Disk, error) {
 		d.check(err)
 		return nil, d.Err()
 	}
-	if err := d.claim(owner); err != nil {
+	if err := cmp.Or(d.claim(owner), os.Chmod(index, 0o700)); err != nil { // Pebble lets every user read its files
 		return nil, errors.Join(err, d.Close())
 	}
 	if err := d.unloadSmallFiles(); err != nil {

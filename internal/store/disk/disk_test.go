@@ -26,6 +26,16 @@ func open(t *testing.T) *Disk {
 	return d
 }
 
+func TestOtherUsersCanReadNothingInADirectoryThatExisted(t *testing.T) {
+	entries, err := os.ReadDir(open(t).dir)
+	must(t, err)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err != nil || info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("%s is open to others (%v)", entry.Name(), err)
+		}
+	}
+}
+
 func TestAReadIsRightOrSaysThatTheFileIsDamaged(t *testing.T) {
 	d, key := open(t), FileKey("t", "1-a")
 	rapid.Check(t, func(t *rapid.T) {
