@@ -150,7 +150,7 @@ func (n *Node) tradeEndings(ctx context.Context, wait time.Duration, nodes []str
 }
 
 // followEndings runs until a worker closes. It asks other nodes until it has enrolled, and then while its record may be behind.
-// It also ends in storage whatever that has in force again.
+// It also mends a record that has gone back.
 func (r *Records) followEndings() {
 	n := r.node
 	for enrolled, running := false, true; running; running = ctxtime.Sleep(n.ctx, lookEvery) {
@@ -158,12 +158,22 @@ func (r *Records) followEndings() {
 			enrolled = n.Start() != 0
 			n.tradeEndings(n.ctx, tradeWait, append(n.keepers(), n.someCompany(revisited)...), endingsNote{})
 		}
-		if copied := *r.Current(); enrolled && !r.failing.Load() && copied.end(n.Endings()) {
+		if enrolled && !r.failing.Load() && n.mend(new(*r.Current())) {
 			ctx, cancel := context.WithTimeout(n.ctx, readTimeout)
 			_, _ = r.Update(ctx, func(*Record) error { return nil }) // the next round tries again
 			cancel()
 		}
 	}
+}
+
+// mend gives a record what no copy of storage undoes: the endings, and the level. It says whether the record lacked any.
+func (n *Node) mend(r *Record) bool {
+	known := n.Level().Stamp()
+	behind := known.Level > max(r.Level.Level, level.First)
+	if behind {
+		r.Level = known
+	}
+	return r.end(n.Endings()) || behind
 }
 
 // end applies endings to the record's ring, and says whether that has changed it.

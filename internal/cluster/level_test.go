@@ -122,3 +122,17 @@ func TestALevelThatCouldNotBeSavedIsSavedOnceTheDiskWorks(t *testing.T) {
 		}
 	}
 }
+
+func TestARecordFromBeforeAnUpgradeGetsTheNodesLevel(t *testing.T) {
+	t.Parallel()
+	s, n := memory.New(), join(t, "a", t.TempDir())
+	r := open(t, n, s)
+	_, err := r.Update(t.Context(), func(r *Record) error { r.Level = level.Second.Stamp(); return nil })
+	must(t, err)
+	n.Level().Learn(level.Third.Stamp())
+	for start := time.Now(); r.Current().Level != level.Third.Stamp(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > 30*time.Second {
+			t.Fatalf("the record has %v", r.Current().Level)
+		}
+	}
+}

@@ -246,7 +246,7 @@ func (r *Records) update(ctx context.Context, check func(storage.State) error, c
 		if err != nil {
 			return head, err
 		}
-		record.end(r.node.Endings())
+		r.node.mend(record)
 		keys := record.Keys
 		// A claim with no publish would keep readers from settling the old head, so a refused change
 		// publishes that again.
