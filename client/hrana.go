@@ -154,8 +154,11 @@ func sqlValue(arg any) (any, error) {
 // sqlError drops the code from the message, where it is repeated for clients that show nothing else.
 func sqlError(e *hrana.Error) error {
 	err := &Error{Code: api.Code(e.Code), Message: strings.TrimPrefix(e.Message, e.Code+": ")}
-	if inDoubt(e) {
+	switch {
+	case inDoubt(e):
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	case e.Kept:
+		return fmt.Errorf("%w, since a FAIL has kept the rows that were written before this error: %w", ErrOutcomeUnknown, err)
 	}
 	return err
 }

@@ -72,8 +72,12 @@ func TestOurClientsRunAllThatTheyAreGivenOrFail(t *testing.T) {
 	leaves("OR FAIL keeps its earlier rows alone, but not in a batch", 1, func(t *testing.T, _ devtest.Terminal) {
 		_, alone := db.Exec(ctx, "INSERT OR FAIL INTO t VALUES (1), (0)")
 		_, batched := db.Batch(ctx, client.SQL("INSERT OR FAIL INTO t VALUES (2), (3), (0)"))
-		if alone == nil || batched == nil {
-			t.Error(alone, batched)
+		_, atOnce := db.Exec(ctx, "INSERT OR FAIL INTO t VALUES (0), (4)")
+		_, aborted := db.Exec(ctx, "INSERT INTO t VALUES (5), (0)")
+		for i, err := range []error{alone, batched, atOnce, aborted} {
+			if client.Code(err) != "SQLITE_CONSTRAINT" || errors.Is(err, client.ErrOutcomeUnknown) != (i == 0) {
+				t.Errorf("call %d gave %v", i+1, err)
+			}
 		}
 	})
 	leaves("an indented command drops no statement", 2, func(_ *testing.T, cli devtest.Terminal) {

@@ -1,4 +1,4 @@
-# The Go client's table of errors leaves out SQLite's `FAIL`
+# A Go call that met SQLite's `FAIL` passed for not applied
 
 Status: fixed
 Area: clients
@@ -8,6 +8,8 @@ An independent tester (a model) found it. An `Exec` that met `RAISE(FAIL, ...)` 
 
 **Cause.** Keeping those rows is all that sets `FAIL` apart from `ABORT`, and the schema or the statement has to ask for it. The table named the other SQL that keeps a part, and missed this.
 
-**Fix.** Only the manual changed: it names `FAIL`, and says that a `Batch` undoes it. Wrapping every `Exec` in a transaction would drop rows that the SQL asks to keep, and make the Go client differ from SQLite and from every other client. It would also change the body of calls with a key, which would get `KEY_REUSED` across an upgrade.
+**Fix.** At first only the manual changed. Now the writer adds `"kept_rows": true` to an error whose statement has committed rows, and the client puts `ErrOutcomeUnknown` in its chain. So any other error again means that nothing was applied.
 
-**Test.** `TestOurClientsRunAllThatTheyAreGivenOrFail` shows both results. It passes on the old code too.
+Wrapping every `Exec` in a transaction would drop rows that the SQL asks to keep, and make the Go client differ from SQLite and from every other client. It would also change the body of calls with a key, which would get `KEY_REUSED` across an upgrade.
+
+**Test.** `TestOurClientsRunAllThatTheyAreGivenOrFail` shows both results.

@@ -15,6 +15,7 @@ type Error struct {
 	Extended string // such as SQLITE_CONSTRAINT_UNIQUE; may be empty
 	Message  string
 	Imposed  bool // by a limit or a cancel, on a statement that may be sound; clients aren't told
+	Kept     bool // the statement has committed its earlier rows, as SQLite's FAIL asks
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -31,6 +32,9 @@ func appendError(b []byte, e *Error) []byte {
 	b = appendString(append(b, `,"code":`...), []byte(e.Code))
 	if e.Extended != "" {
 		b = appendString(append(b, `,"extended_code":`...), []byte(e.Extended))
+	}
+	if e.Kept {
+		b = append(b, `,"kept_rows":true`...)
 	}
 	return append(b, '}')
 }

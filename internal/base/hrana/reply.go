@@ -116,6 +116,8 @@ func (d *decoder) optionalError() *Error {
 			e.Code = string(d.string())
 		case "message":
 			e.Message = string(d.string())
+		case "kept_rows":
+			e.Kept = d.bool()
 		default:
 			d.skip()
 		}

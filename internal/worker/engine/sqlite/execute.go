@@ -33,6 +33,8 @@ func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err er
 	if step, err = c.judgeQuotes(step); err != nil {
 		return effect, err
 	}
+	session := c.on.Session
+	changes := session.TotalChanges
 	err = c.safely(func() error {
 		effect, err = c.execute(step, rows)
 		if c.guard.selected = (Selection{}); c.guard.running != nil {
@@ -43,6 +45,9 @@ func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err er
 	})
 	if c.broken && c.committed {
 		err = fmt.Errorf("%w: %s", ErrInDoubt, err) //nolint:errorlint // it must not pass for the statement's own
+	} else if own, failed := errors.AsType[*hrana.Error](err); failed && c.committed && session.TotalChanges != changes {
+		kept := *own
+		kept.Kept, err = true, &kept
 	}
 	c.committed = false
 	c.forgetArgs()
