@@ -6,7 +6,7 @@
 
 ## The rules
 
-| The `OFF` | What happens | What ends the note, beside the admin token's `ON` |
+| The `OFF` | What happens | What ends the note, beside [an operator](bugs/admin-application-ends-tools-note.md) |
 |---|---|---|
 | Outlives its request, from a client that asks how its stream stands | A note, which allows no `DROP TABLE` | An `ON` on that stream, a dump's `COMMIT`, a request that ends a transaction and closes, or [the application's own close](bugs/closed-connection-leaves-cascades-refused.md) |
 | Comes alone from any other client, with a named token or the admin token | A note | An `ON` on that stream, or a lone one with that token |

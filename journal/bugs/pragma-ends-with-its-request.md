@@ -11,3 +11,6 @@ A note would never be ended, and would refuse the application's cascades after e
 
 The same holds after a `batch()` that has only the `OFF`, where plain SQLite would cascade too, since a batch is a transaction. It also holds for a client that closes its stream with its `COMMIT`, or loses it after a dump.
 A note there [left correct programs' tenants refusing cascades](finished-script-leaves-cascades-refused.md).
+
+**Checked** by a second developer (a model), on paper. Dumps could be exempted, since Paddock recognises them. But `OFF; REPLACE ...` with no `ON` is a correct script too, which 0.4.0 runs, and the later `DELETE` is any client's.
+So neither request can be refused without refusing a correct one.

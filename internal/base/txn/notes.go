@@ -51,7 +51,7 @@ type Party uint32
 
 // The parties other than named tokens.
 const (
-	Operator     Party = iota // may end any note, since a note can outlast its token
+	Operator     Party = iota // may ask to end any note, since a note can outlast its token
 	TenantTokens              // which applications share, so their streams' notes are left as the operator's
 	firstNamed
 )
@@ -73,7 +73,7 @@ type note uint64
 func noteOf(s Switch, by Sender, of Party) note { return note(of)<<40 | note(by)<<8 | note(s) }
 
 func (n note) endedBy(a Amendment) bool {
-	return Switch(n)&a.End != 0 && (a.Party == Operator || a.Party == Party(n>>40)) || a.Withdraw != 0 && a.Withdraw == Sender(n>>8)
+	return Switch(n)&a.End != 0 && a.reaches(Party(n>>40)) || a.Withdraw != 0 && a.Withdraw == Sender(n>>8)
 }
 
 func (n Notes) at(i int) note { return note(binary.LittleEndian.Uint64([]byte(n[8*i : 8*i+8]))) }
@@ -126,6 +126,15 @@ type Amendment struct {
 	Add      Switch // likewise
 	By       Sender // of those to add
 	Party    Party  // that sent the pipeline
+	ForAll   bool   // its End has [ForAllClients]
+}
+
+// ForAllClients in the operator's PRAGMA tells it from that of an application that connects with the admin token.
+const ForAllClients = "/* for all clients */"
+
+// reaches says whether End is for a party's notes.
+func (a Amendment) reaches(owner Party) bool {
+	return a.Party == owner || a.Party == Operator && (a.ForAll || owner == TenantTokens)
 }
 
 // Empty says whether it asks for no change.

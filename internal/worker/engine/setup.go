@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math/rand/v2"
@@ -25,7 +26,8 @@ var (
 	errTursoTransaction = sqlite.NewError("SQLITE_MISUSE", "a replica of @tursodatabase/sync can't begin a transaction on its tenant, since it may send only "+
 		"half of it. Use an ordinary client. If this is another client, update it, or end this request with get_autocommit")
 	errLegacyExpected = sqlite.NewError("SQLITE_MISUSE", "PRAGMA legacy_alter_table=ON was sent by itself, so this stream lacks it, and a rebuild "+
-		"that counts on it would damage the schema. Send the whole rebuild on one connection, or first send PRAGMA legacy_alter_table=OFF")
+		"that counts on it would damage the schema. Send the whole rebuild on one connection, or first send PRAGMA legacy_alter_table=OFF. "+
+		"If the client that sent it has gone, send PRAGMA "+txn.ForAllClients+" legacy_alter_table=OFF with the admin token")
 )
 
 func errLonePragma(name string) *hrana.Error {
@@ -107,10 +109,11 @@ func (r *run) judgePragma(sql []byte, before sqlite.Session) error {
 	switch {
 	case s == 0, r.req.ReadOnly:
 	case !changed && !before.Changed(name): // it isn't just putting back what its own stream had changed
-		r.notes = r.notes.With(txn.Amendment{End: s})
+		r.notes = r.notes.With(txn.Amendment{End: s, ForAll: true})
 		// A resend of writes might find the note gone. And a client that follows its stream ends its notes on that one.
 		if lone && !r.plan.Writes && (r.req.Party == txn.Operator || !r.followsStream()) {
 			r.amendment.End |= s
+			r.amendment.ForAll = r.amendment.ForAll || bytes.Contains(sql, []byte(txn.ForAllClients))
 		}
 	case changed && r.servesTransaction(s):
 	case r.sender != 0, r.amendment.Add != 0, changed && (lone || r.followsStream()):

@@ -326,7 +326,7 @@ func TestAStreamThatIsKeptEndsNoNoteUnlessItIsTheOperators(t *testing.T) {
 	(&stream{tn: tn, party: txn.NamedParty(1)}).send(execute(keysOff), closeStream)
 	(&stream{tn: tn, party: txn.NamedParty(1)}).send(execute(keysOn), getAutocommit)
 	equal(t, tn.once("REPLACE INTO p VALUES (2, 'x')"), "SQLITE_CONSTRAINT")
-	tn.stream().send(execute(keysOn), getAutocommit)
+	tn.stream().send(execute("PRAGMA /* for all clients */ foreign_keys=ON"), getAutocommit)
 	equal(t, tn.notes, "")
 }
 
@@ -425,4 +425,20 @@ func TestARefusedSwitchBindsOnlyTheTenantsOwnTokens(t *testing.T) {
 
 	equal(t, send(txn.NamedParty(2), keysOff)+send(txn.NamedParty(2), keysOn), "") // the tool follows the error's advice
 	equal(t, send(txn.TenantTokens, cascade), "")
+}
+
+func TestAnApplicationWithTheAdminTokenEndsNoToolsNote(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), cascading)
+	const forAll = "PRAGMA /* for all clients */ foreign_keys=ON"
+	(&stream{tn: tn, party: txn.NamedParty(1)}).send(execute(keysOff), closeStream)
+	tn.stream().send(execute(keysOn), closeStream)
+	tn.stream().send(execute(keysOn), getAutocommit)
+	(&stream{tn: tn, party: txn.NamedParty(2)}).send(execute(forAll), closeStream)
+	if got := tn.stream().run("REPLACE INTO p VALUES (2, 'x')").Error; got == nil || !strings.Contains(got.Message, forAll) {
+		t.Fatalf("the tool's REPLACE gave %+v", got)
+	}
+	equal(t, tn.once(keysOn+"BEGIN; DELETE FROM p; ROLLBACK"), "")
+	equal(t, tn.once(forAll), "")
+	equal(t, tn.notes, "")
 }

@@ -59,7 +59,11 @@ func TestAnotherTokensLonePragmaEndsNoNote(t *testing.T) {
 			t.Errorf("in case %d another token ended the note", i)
 		}
 		f.expect("a", "SELECT count(*) FROM c", "1")
-		if fails(c.ender, on) || fails(c.other, replace) {
+		end := on
+		if c.ender != c.tool {
+			end = "PRAGMA /* for all clients */ foreign_keys=ON"
+		}
+		if fails(c.ender, end) || fails(c.other, replace) {
 			t.Errorf("in case %d the note didn't end", i)
 		}
 		f.expect("a", "SELECT count(*) FROM c", "0")

@@ -8,6 +8,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/txn"
 )
 
 // Rows takes a statement's result. The values are valid during the call, and an error ends the
@@ -25,7 +26,7 @@ var ErrKeyAction = &hrana.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CON
 	Message: "FOREIGN KEY constraint failed: a key's ON DELETE or ON UPDATE would change rows, though a client has sent PRAGMA foreign_keys=OFF. " +
 		"That holds only on its own stream, and does nothing inside a transaction or batch(), so send it in one script with this statement, before any BEGIN. " +
 		"If the rows should change, send PRAGMA foreign_keys=ON in one request with it. If the client that turned keys off has gone, " +
-		"send PRAGMA foreign_keys=ON by itself with the admin token"}
+		"send PRAGMA " + txn.ForAllClients + " foreign_keys=ON by itself with the admin token"}
 
 // Execute runs one statement to its end. A *hrana.Error is the statement's own failure; after any
 // error, check Broken.
