@@ -46,7 +46,7 @@ func (c *copier) setAside(ctx context.Context, run string, copies []entry) error
 	if err := save(ctx, c.place, snapshotKey(s.ID), h); err != nil {
 		return err
 	}
-	c.log.Info("set aside the copies of tenants that were deleted or have gone back", "snapshot", s.ID, "tenants", len(copies), "first", copies[0].Name)
+	c.log.Info("set aside the copies of tenants that were deleted, have gone back, or have lost recent history", "snapshot", s.ID, "tenants", len(copies), "first", copies[0].Name)
 	return nil
 }
 

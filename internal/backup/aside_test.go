@@ -185,3 +185,39 @@ func TestACopyIsSetAsideIfTheHistoryThatWouldTellHasExpired(t *testing.T) {
 		t.Error("the earlier copy wasn't set aside")
 	}
 }
+
+func TestACopyIsSetAsideIfItsHistoryExpiresBeforeASnapshotHasIt(t *testing.T) {
+	t.Parallel()
+	for _, backUp := range []func(*chase){(*chase).snapshot, (*chase).passInstead} {
+		for _, saved := range []bool{false, true} {
+			c := newChase(t, 0)
+			c.snapshot()
+			for range 2 {
+				c.commits("a", 2)
+				c.sleep("a")
+			}
+			c.roundsUntil(func() bool { return c.copyOf("a").head.TXID == c.tenants["a"].txid })
+			time.Sleep(1100 * time.Millisecond) // history expires by whole seconds
+			if saved {
+				c.snapshot()
+			}
+			c.commits("a", 1)
+			c.catchUp()
+			had := maps.Clone(c.tenants)
+			c.locked(func() { c.checkpoint(c.writer("a"), true, true) })
+			backUp(c)
+			if c.roundsUntil(func() bool { return c.copyOf("a").manifest().Oldest.Number > 0 }); !saved {
+				c.hasAside(1, had)
+			} else if len(c.asides()) > 0 {
+				t.Error("history that a snapshot has was set aside")
+			}
+		}
+	}
+}
+
+func (r *rig) copyOf(name string) entry {
+	s, err := Load(r.Context(), r.place, "")
+	r.must(err)
+	e, _ := s.find(r.Context(), r.place, name)
+	return e
+}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -21,7 +22,7 @@ func (f *follower) keepDropped(ctx context.Context) error {
 	var dropped []entry
 	var looking errgroup.Group
 	looking.SetLimit(namesAtOnce)
-	for _, name := range f.reach.doubted {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(f.reach.doubted))) {
 		looking.Go(func() error {
 			was, err := src.find(ctx, stored, name)
 			if ruined(err) || errors.Is(err, errNotListed) { // there is nothing left to keep
@@ -32,7 +33,7 @@ func (f *follower) keepDropped(ctx context.Context) error {
 			if p := f.unsent[name]; err == nil && !p.gone {
 				is, err = newEntry(p.record)
 			}
-			if err == nil && f.auditor.drops(ctx, is, was) {
+			if err == nil && (f.saved.expires(is, was) || f.auditor.drops(ctx, is, was)) {
 				mu.Lock()
 				defer mu.Unlock()
 				dropped = append(dropped, was)
@@ -45,6 +46,9 @@ func (f *follower) keepDropped(ctx context.Context) error {
 	}
 	if err := f.setAside(ctx, f.run, dropped); err != nil {
 		return err
+	}
+	for _, e := range dropped {
+		f.saved.aside(e)
 	}
 	f.reach.doubted = nil
 	return nil

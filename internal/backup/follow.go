@@ -42,6 +42,8 @@ type follower struct {
 	reach    reach            // once unsent is stored
 	snapshot string           // the latest that it has seen
 	placeID  uint64           // as of the last tip
+	saved    savedHistory
+	retried  time.Time // the last request for a snapshot that has had its retries
 
 	mu sync.Mutex
 	tracker
@@ -155,6 +157,7 @@ func (f *follower) start(ctx context.Context) error {
 		return err
 	}
 	f.storage, f.run = source.Storage, idAfter(found.lastID(), source.Time.UTC())
+	f.saved.until = source.Time // until it has seen a snapshot
 	f.Start = fmt.Sprintf("%s%08x", f.run, rand.Uint32())
 	if err := f.place.Put(ctx, f.key(), []byte(f.storage)); err != nil {
 		return err
@@ -226,6 +229,7 @@ func (f *follower) step(ctx context.Context) error {
 		f.mu.Lock()
 		f.unsent, f.reach = f.cut(f.run)
 		f.mu.Unlock()
+		f.reach.doubted = append(f.reach.doubted, f.saved.outrunIn(f.unsent)...)
 	}
 	var source api.StoredCluster // read after the batch, so that it has all that the batch needs
 	var storing errgroup.Group
@@ -247,6 +251,12 @@ func (f *follower) step(ctx context.Context) error {
 	roll, err := f.stillInCharge(ctx)
 	if err != nil {
 		return err
+	}
+	if roll.wanted.After(f.retried) && !t.Time.Before(roll.wanted) {
+		f.mu.Lock()
+		f.retried = roll.wanted
+		f.retryChanged()
+		f.mu.Unlock()
 	}
 	f.tidy(ctx, roll.wanted, t.Time)
 	return cmp.Or(f.report(ctx), f.dropOldTips(ctx, roll))
@@ -325,6 +335,7 @@ func (f *follower) noLaterPass(ctx context.Context) error {
 		return errOvertaken
 	}
 	f.snapshot = s.ID
+	f.saved.snapshot(s)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, reported := range s.followedGaps() {

@@ -16,6 +16,7 @@ import (
 
 	"paddock/api"
 	"paddock/client"
+	"paddock/internal/base/lease"
 )
 
 func TestARestartedPartKeepsTheTimeOfItsOwnShare(t *testing.T) {
@@ -123,5 +124,28 @@ func TestTenantsThatWaitHoldUpNoOtherInAPass(t *testing.T) {
 	r.cluster, _ = Connect(client.Config{URLs: []string{server.URL}})
 	if r.must(r.holds(r.mustRun().Snapshot, r.tenants)); !errors.Is(copied.Err(), context.Canceled) {
 		t.Error("the healthy tenant had to wait for the others")
+	}
+}
+
+func TestASnapshotWaitsForOneMoreTryAtAMissedTenantThatHasChanged(t *testing.T) {
+	tr := newTracker()
+	tr.want("a", wanting{true, true}, time.Time{})
+	for range missedAfter {
+		tr.fail("a", true)
+	}
+	waits := func() bool {
+		tr.retryChanged()
+		_, r := tr.cut("run")
+		return r.unjudged > 0
+	}
+	if waits() {
+		t.Error("it waits, though nothing has changed")
+	}
+	tr.listed("a", lease.Head{Version: lease.Version{Lease: 2, Seq: 1}, Tenant: lease.NewTenantID(), Born: 2}, 1)
+	if !waits() || tr.begin(&tr.failed, "run") != "a" {
+		t.Error("it doesn't wait for a try")
+	}
+	if tr.fail("a", true); waits() {
+		t.Error("it waits for a second try")
 	}
 }

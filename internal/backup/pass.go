@@ -45,6 +45,7 @@ type pass struct {
 
 	savedAt time.Time
 	turns   turns
+	saved   *savedHistory // if the base is no stored snapshot
 
 	mu      sync.Mutex // for next.Missed and what follows
 	gaps    []string
@@ -193,6 +194,14 @@ func (p *pass) earlier(ctx context.Context, base *Snapshot, progress index) iter
 func (p *pass) run(ctx context.Context, known survey, progress index) (err error) {
 	if p.described = known.newest.Cluster; known.newest.ID == "" {
 		p.described = p.next.Cluster
+	}
+	if known.newest.unsaved && known.newest.Base != "" {
+		last, err := loadSnapshot(ctx, p.place, snapshotKey(known.newest.Base))
+		if err != nil {
+			return err
+		}
+		p.saved = new(savedHistory)
+		p.saved.snapshot(last)
 	}
 	base, err := p.salvage(ctx, *known.newest)
 	if err != nil {
@@ -434,7 +443,7 @@ func (p *pass) capture(ctx context.Context, name string, was entry) (record, err
 		p.mu.Unlock()
 	}
 	if err == nil || api.CodeOf(err) == api.TenantNotFound && !isTemplate(name) {
-		if p.auditor.drops(ctx, e, was) {
+		if p.saved != nil && p.saved.expires(e, was) || p.auditor.drops(ctx, e, was) {
 			p.drop(was)
 		}
 		return e.record, ctx.Err()

@@ -48,7 +48,7 @@ type tip struct {
 	Tenants  int      `json:"tenants"`
 	Bytes    int64    `json:"bytes"`              // of their files
 	Verified bool     `json:"verified,omitempty"` // as in a snapshot
-	// Unjudged counts the copies that the follower has inherited, and has yet to judge. A snapshot waits for them.
+	// Unjudged counts the copies that the follower has yet to judge, having inherited them or missed them before they changed. A snapshot waits for them.
 	Unjudged int `json:"unjudged,omitempty"`
 	// These are read after the tenants, as a snapshot's are.
 	Cluster   api.StoredCluster `json:"cluster"`

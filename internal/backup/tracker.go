@@ -88,6 +88,8 @@ type need struct {
 	slow     int  // how many have run out of patience
 	failed   bool // any fetch has, whoever was at fault
 	resting  bool // after a failure
+	changed  bool // its head has, since the last request for a snapshot
+	awaited  int  // how many more of its fetches a snapshot waits for
 }
 
 // wanting is what some news leaves to be fetched, as in a need. The zero value is nothing.
@@ -196,7 +198,11 @@ func (t *tracker) hear(news outbox.Item, from *line) {
 		return
 	}
 	c := t.copy(news.Name)
-	if c.see(news.Head); from != nil && news.Open && (news.End.TXID >= c.end.TXID || news.Head.Tenant != c.id) {
+	seen := c.seen
+	if c.see(news.Head); t.needs[news.Name] != nil && (c.seen != seen || news.Head.Tenant != c.id && c.exists()) {
+		t.needs[news.Name].changed = true
+	}
+	if from != nil && news.Open && (news.End.TXID >= c.end.TXID || news.Head.Tenant != c.id) {
 		c.told, c.by = news.Head.Lease, from
 	}
 	t.want(news.Name, t.judge(c, news), t.proved)
@@ -305,6 +311,18 @@ func (t *tracker) enqueue(name string) {
 	n.resting, *queue = false, append(*queue, name)
 }
 
+// retryChanged has a snapshot wait for a fresh try at each missed tenant that an operator may have mended.
+func (t *tracker) retryChanged() {
+	for name, n := range t.needs {
+		if n.changed && n.failures >= missedAfter {
+			if n.changed, n.awaited = false, 1; n.run != "" {
+				n.awaited++
+			}
+			t.enqueue(name)
+		}
+	}
+}
+
 // begin returns the next name to fetch from a queue, or "".
 func (t *tracker) begin(queue *[]string, run string) string {
 	for len(*queue) > 0 {
@@ -336,6 +354,7 @@ func (t *tracker) finish(name string, fetched ...outbox.Item) {
 // fail ends a fetch that must be enqueued again, and returns how often it has failed through the tenant's own fault.
 func (t *tracker) fail(name string, ownFault bool) int {
 	n := t.needs[name]
+	n.awaited = max(n.awaited-1, 0)
 	if n.run, n.later, n.resting, n.failed = "", nil, true, true; ownFault {
 		n.failures++
 	}
@@ -361,7 +380,7 @@ func (t *tracker) cut(run string) (map[string]piece, reach) {
 		if n.run != "" {
 			r.horizon = min(r.horizon, n.run)
 		}
-		if n.inherited && n.failures < missedAfter {
+		if n.inherited && n.failures < missedAfter || n.awaited > 0 {
 			r.unjudged++
 		}
 		if !n.urgent {
