@@ -319,3 +319,23 @@ func TestTheRunbookForMovingABackup(t *testing.T) {
 	d.cli.Prints("", "backup run", old)
 	d.ends("kept recent")
 }
+
+func TestTheRunbookBringsBackTheLastCommitOfADeletedOrPurgedTenant(t *testing.T) {
+	d := startDrill(t, devcluster.Config{Coordinators: 1})
+	for _, name := range []string{"purged", "unfollowed"} {
+		d.withRow(name)
+	}
+	d.awaitCopied()
+	d.insert("purged", "closing")
+	d.cli.Prints("", "tenant delete --yes --purge purged")
+	d.awaitCopied()
+	d.follower.Kill()
+	d.insert("unfollowed", "closing")
+	d.cli.Prints("", "tenant delete --yes unfollowed")
+	d.followInto(d.place, d.AdminToken, "1/1")
+	d.awaitCopied()
+	for _, name := range []string{"purged", "unfollowed"} {
+		d.cli.Prints("", "backup restore", d.place, name, "--snapshot", d.setAside(d.place, name))
+		d.has(name, "kept closing")
+	}
+}

@@ -11,7 +11,9 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
+	"paddock/internal/worker/tenant/deleted"
 )
 
 func (r *rig) asides() []*Snapshot {
@@ -211,6 +213,42 @@ func TestACopyIsSetAsideIfItsHistoryExpiresBeforeASnapshotHasIt(t *testing.T) {
 			} else if len(c.asides()) > 0 {
 				t.Error("history that a snapshot has was set aside")
 			}
+		}
+	}
+}
+
+// deleteAndKeep leaves the tenant's content in its tombstone, as a deletion without a purge does.
+func (c *chase) deleteAndKeep(name string) {
+	c.sleep(name)
+	c.locked(func() {
+		tombstone, err := storage.Update(c.Context(), c.worker().Watch(c.storage), name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+			head.Deleted = true
+			return head, nil
+		})
+		c.must(errors.Join(err, deleted.Keep(c.Context(), c.storage, name, tombstone, time.Now())))
+		delete(c.tenants, name)
+	})
+}
+
+func TestADeletedTenantIsSetAsideWithTheCommitsThatTheBackupHadYetToSee(t *testing.T) {
+	t.Parallel()
+	for how, backUp := range map[string]func(*chase){
+		"a follower": (*chase).catchUp, "a pass": (*chase).passInstead, "new followers": func(c *chase) { c.divide(2); c.catchUp() },
+	} {
+		for namesakes := range 2 {
+			t.Run(fmt.Sprint(how, ", and namesakes: ", namesakes), func(t *testing.T) {
+				c := newChase(t, 0)
+				c.commits("a", 2)
+				c.catchUp()
+				c.followers[0].tasks.Wait()
+				c.commits("a", 2)
+				had := maps.Clone(c.tenants)
+				c.deleteAndKeep("a")
+				c.commits("a", namesakes)
+				backUp(c)
+				c.must(c.holds("", c.tenants))
+				c.hasAside(1, had)
+			})
 		}
 	}
 }

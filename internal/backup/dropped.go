@@ -7,6 +7,9 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
 )
 
 // lookUpBytes of layers are kept decoded while a batch's names are looked up.
@@ -25,19 +28,16 @@ func (f *follower) keepDropped(ctx context.Context) error {
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(f.reach.doubted))) {
 		looking.Go(func() error {
 			was, err := src.find(ctx, stored, name)
-			if ruined(err) || errors.Is(err, errNotListed) { // there is nothing left to keep
+			if ruined(err) { // there is nothing left to keep
 				f.resignIf(ctx, err)
 				return nil
+			} else if err != nil && !errors.Is(err, errNotListed) {
+				return err
 			}
-			var is entry
-			if p := f.unsent[name]; err == nil && !p.gone {
-				is, err = newEntry(p.record)
-			}
-			if err == nil && (f.saved.expires(is, was) || f.auditor.drops(ctx, is, was)) {
-				mu.Lock()
-				defer mu.Unlock()
-				dropped = append(dropped, was)
-			}
+			some, err := f.droppedBy(ctx, was, append(slices.Clip(f.reach.superseded[name]), f.unsent[name]))
+			mu.Lock()
+			defer mu.Unlock()
+			dropped = append(dropped, some...)
 			return err
 		})
 	}
@@ -52,4 +52,46 @@ func (f *follower) keepDropped(ctx context.Context) error {
 	}
 	f.reach.doubted = nil
 	return nil
+}
+
+// droppedBy returns the copies that lose commits as one piece after another follows was, which may be none.
+func (f *follower) droppedBy(ctx context.Context, was entry, later []piece) (dropped []entry, _ error) {
+	for _, p := range later {
+		var is entry
+		next, err := was.piece().then(p)
+		if err == nil && !p.gone {
+			is, err = newEntry(next.record)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if f.saved.expires(is, was) || f.auditor.drops(ctx, is, was) {
+			dropped = append(dropped, was)
+		}
+		was = is
+	}
+	return dropped, nil
+}
+
+// lastOf copies a tenant that the cluster keeps after its deletion, if that has commits after the txid known. Otherwise it returns none.
+func (c *copier) lastOf(ctx context.Context, was entry, known lease.TXID, run string) (entry, error) {
+	stored, err := get[api.StoredTail](ctx, c.cluster, namePath(was.Name)+"/deleted/"+was.head.Tenant.String())
+	var last entry
+	if err == nil {
+		last, err = newEntry(record{Name: was.Name, Head: stored.Head})
+	}
+	if api.CodeOf(err) == api.NotFound || err == nil && last.head.TXID <= known { // release 0.4.0 finds none
+		return entry{}, nil
+	}
+	if err == nil {
+		last, err = c.newCapture(was.Name, run, was, func(context.Context) (api.StoredTail, error) { return stored, nil }).try(ctx)
+	}
+	if err == nil {
+		return last, nil
+	}
+	if err := c.blame(ctx, err); err != nil {
+		return entry{}, err
+	}
+	c.log.Error("the last commits of a deleted tenant can't be backed up", "tenant", was.Name, "error", err)
+	return entry{}, nil
 }

@@ -74,7 +74,8 @@ type haul struct {
 	news  []outbox.Item
 	gone  bool // the tenant that the place has. After an error, a namesake can't be read
 
-	unchecked bool // after an error, the copy that stays isn't known to be whole
+	last      entry // the tenant that the place has, as it was deleted, if that is later
+	unchecked bool  // after an error, the copy that stays isn't known to be whole
 }
 
 func (f *follower) fetch(ctx context.Context, name, run string, running *int) {
@@ -83,7 +84,7 @@ func (f *follower) fetch(ctx context.Context, name, run string, running *int) {
 	if isTemplate(name) {
 		err = f.fetchTemplate(ctx, name, run)
 	} else {
-		h, err = f.fetchTenant(ctx, name, run)
+		h, err = f.fetchWithLast(ctx, name, run)
 	}
 	ownFault := err != nil && f.blame(ctx, err) == nil
 
@@ -101,6 +102,9 @@ func (f *follower) fetch(ctx context.Context, name, run string, running *int) {
 		} else {
 			ownFault = c.round < f.allListed // or else the news of its deletion is on its way
 		}
+	}
+	if h.last.Name != "" && (h.gone || h.entry != nil) {
+		f.replace(h.last, f.round)
 	}
 	if h.gone {
 		f.remove(name)
@@ -138,6 +142,25 @@ func (f *follower) enqueueAfter(ctx context.Context, name string, pause time.Dur
 		defer f.mu.Unlock()
 		f.enqueue(name) // for the next round
 	})
+}
+
+// fetchWithLast also fetches the last commits of the place's tenant, if that turns out to be deleted.
+func (f *follower) fetchWithLast(ctx context.Context, name, run string) (haul, error) {
+	h, failure := f.fetchTenant(ctx, name, run)
+	f.mu.Lock()
+	c := *f.copy(name)
+	f.mu.Unlock()
+	if deleted := h.gone || api.CodeOf(failure) == api.TenantNotFound || h.entry != nil && h.entry.head.Tenant != c.id; !deleted || !c.exists() {
+		return h, failure
+	}
+	was, err := f.lookUp(ctx, name)
+	if err == nil {
+		h.last, err = f.lastOf(ctx, was, c.end.TXID, run)
+	}
+	if err != nil {
+		return haul{}, placeError{err}
+	}
+	return h, failure
 }
 
 func (f *follower) fetchTenant(ctx context.Context, name, run string) (haul, error) {

@@ -373,12 +373,13 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 				unlisted[stored.Name] = was
 			}
 		case !listed.head.Exists():
-			p.drop(was)
+			group.Go(func() error { return p.dropDeleted(copying, was) })
 		case p.unchanged(was, listed):
 			records[i] = was.record
 		default:
 			if was.head.Tenant != listed.head.Tenant { // that one has been deleted, and must never stand in for this
-				p.drop(was)
+				deleted := was
+				group.Go(func() error { return p.dropDeleted(copying, deleted) })
 				was = entry{}
 			}
 			group.Go(func() (err error) {
@@ -461,6 +462,21 @@ func (p *pass) drop(was entry) {
 	if was.Name != "" && !isTemplate(was.Name) {
 		p.dropped = append(p.dropped, was)
 	}
+}
+
+// dropDeleted is [pass.drop] for a tenant that has been deleted, with its last commits.
+func (p *pass) dropDeleted(ctx context.Context, was entry) error {
+	if was.Name == "" || isTemplate(was.Name) {
+		return nil
+	}
+	p.turns.take()
+	defer p.turns.leave()
+	last, err := p.lastOf(ctx, was, was.end().TXID, p.next.ID)
+	if p.saved != nil && p.saved.expires(last, was) || p.auditor.drops(ctx, last, was) {
+		p.drop(was)
+	}
+	p.drop(last)
+	return err
 }
 
 // miss notes that a name couldn't be copied, and returns what stands in for it.

@@ -120,7 +120,7 @@ type rig struct {
 func newRig(t *testing.T) *rig {
 	r := &rig{T: t, storage: memory.New(), place: new(memoryPlace), tenants: map[string]books{}, random: rand.NewChaCha8([32]byte{})}
 	r.cache = pagestest.NewCache(t, r.storage)
-	r.admin = &admin.Tenants{Storage: r.storage, Provisioner: provision.New(r.storage, r.cache, "", nil)}
+	r.admin = &admin.Tenants{Storage: r.storage, Provisioner: provision.New(r.storage, r.cache, "", nil), Pages: r.cache, Retention: func() time.Duration { return time.Hour }}
 	server := httptest.NewServer(r)
 	r.cluster, _ = Connect(client.Config{URLs: []string{server.URL}})
 	t.Cleanup(func() { r.cluster.Close(); server.Close() })
@@ -150,6 +150,8 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		answer = api.StoredList{Names: list.Names[:min(len(list.Names), 3)]}
 	case len(path) == 2:
 		answer, err = r.admin.Capture(req.Context(), path[1])
+	case path[2] == "deleted":
+		answer, err = r.admin.CaptureDeleted(req.Context(), path[1], path[3])
 	case path[1] == r.unreadable.Load():
 		err = api.Errorf(api.BadRequest, "the file is damaged")
 	default:

@@ -21,9 +21,11 @@ type tracker struct {
 	copies  map[string]*copied
 	pending map[string]piece  // for the next batch
 	before  map[string]copied // what the place has of the names that are pending
-	batch   uint64            // that batch's number
-	tenants int
-	bytes   int64
+	// superseded has the pending pieces of tenants that have been deleted since, in order.
+	superseded map[string][]piece
+	batch      uint64 // the next batch's number
+	tenants    int
+	bytes      int64
 
 	allListed uint64 // the round of the last listing of all names
 	proved    time.Time
@@ -96,7 +98,7 @@ type need struct {
 type wanting struct{ whole, urgent bool }
 
 func newTracker() tracker {
-	return tracker{copies: map[string]*copied{}, pending: map[string]piece{}, before: map[string]copied{}, needs: map[string]*need{}, gaps: map[string]bool{}}
+	return tracker{copies: map[string]*copied{}, pending: map[string]piece{}, before: map[string]copied{}, superseded: map[string][]piece{}, needs: map[string]*need{}, gaps: map[string]bool{}}
 }
 
 func (t *tracker) copy(name string) *copied {
@@ -149,7 +151,9 @@ func (c *copied) extend(records [][]byte) (namesFiles bool) {
 
 // replace puts a fetched entry in the next batch.
 func (t *tracker) replace(e entry, round uint64) {
-	t.touch(e.Name)
+	if t.touch(e.Name); t.copies[e.Name].id != e.head.Tenant {
+		t.supersede(e.Name)
+	}
 	t.has(e, round)
 	t.add(e.piece())
 }
@@ -158,11 +162,18 @@ func (t *tracker) replace(e entry, round uint64) {
 func (t *tracker) remove(name string) {
 	if t.copies[name].exists() {
 		t.touch(name)
+		t.supersede(name)
 		t.forget(name)
 		t.add(piece{record: record{Name: name}, gone: true})
 	}
 	delete(t.copies, name)
 	delete(t.gaps, name)
+}
+
+func (t *tracker) supersede(name string) {
+	if p, pending := t.pending[name]; pending {
+		t.superseded[name] = append(t.superseded[name], p)
+	}
 }
 
 // touch comes before any change to a copy.
@@ -175,7 +186,7 @@ func (t *tracker) touch(name string) {
 // doubted returns the names whose pending pieces don't show by themselves that they keep every commit which the place has.
 func (t *tracker) doubted() (names []string) {
 	for name, was := range t.before {
-		if p := t.pending[name]; was.exists() && p.standsAlone() {
+		if p := t.pending[name]; was.exists() && p.standsAlone() || t.superseded[name] != nil {
 			if e, err := newEntry(p.record); err != nil || !e.passes(was.id, was.end) {
 				names = append(names, name)
 			}
@@ -363,19 +374,20 @@ func (t *tracker) fail(name string, ownFault bool) int {
 
 // A reach is how far a copy has come.
 type reach struct {
-	until    time.Time // all that was acknowledged before this is in it
-	others   time.Time // likewise, but for the missed
-	missed   []string
-	unjudged int      // as in a tip
-	doubted  []string // the copies that may have to be set aside first
-	horizon  string   // the run of the oldest fetch under way
-	tenants  int
-	bytes    int64
+	until      time.Time // all that was acknowledged before this is in it
+	others     time.Time // likewise, but for the missed
+	missed     []string
+	unjudged   int                // as in a tip
+	doubted    []string           // the copies that may have to be set aside first
+	superseded map[string][]piece // as in the tracker
+	horizon    string             // the run of the oldest fetch under way
+	tenants    int
+	bytes      int64
 }
 
 // cut returns the next batch, and how far the copy will have come once that is stored.
 func (t *tracker) cut(run string) (map[string]piece, reach) {
-	r := reach{until: t.proved, others: t.proved, doubted: t.doubted(), horizon: run, tenants: t.tenants, bytes: t.bytes}
+	r := reach{until: t.proved, others: t.proved, doubted: t.doubted(), superseded: t.superseded, horizon: run, tenants: t.tenants, bytes: t.bytes}
 	for name, n := range t.needs {
 		if n.run != "" {
 			r.horizon = min(r.horizon, n.run)
@@ -394,7 +406,7 @@ func (t *tracker) cut(run string) (map[string]piece, reach) {
 	}
 	slices.Sort(r.missed)
 	batch := t.pending
-	t.pending, t.before, t.batch = map[string]piece{}, map[string]copied{}, t.batch+1
+	t.pending, t.before, t.superseded, t.batch = map[string]piece{}, map[string]copied{}, map[string][]piece{}, t.batch+1
 	return batch, r
 }
 

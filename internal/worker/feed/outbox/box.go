@@ -32,12 +32,19 @@ type box struct {
 	held   int64  // of the room
 	slab   []byte // what is left of it
 	closed bool
+	// buried has the leases that have ended with a tombstone of their own: since the last take, and before it.
+	buried [2]map[spell]bool
 
 	serving sync.Mutex
 	ready   []*run        // taken from the news, for the next pages
 	busy    time.Duration // just before that
 	pages   uint64        // so far
 	last    []byte        // in case it doesn't arrive
+}
+
+type spell struct {
+	tenant lease.TenantID
+	lease  lease.Number
 }
 
 type news struct {
@@ -105,6 +112,15 @@ func (b *box) addHead(name string, head lease.Head) {
 	}
 }
 
+func (b *box) addTombstone(head lease.Head) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.buried[0] == nil {
+		b.buried[0] = map[spell]bool{}
+	}
+	b.buried[0][spell{head.Tenant, head.Lease}] = true
+}
+
 func (b *box) close() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -170,12 +186,13 @@ func (b *box) take(open Logs) []*run {
 	runs := b.news.runs
 	b.news.runs, b.news.latest = nil, fresh.latest
 	b.mu.Unlock()
-	awaitCommits(runs)
+	b.awaitCommits(runs)
 	return append(runs, published...)
 }
 
 // awaitCommits leaves only records that are committed (C4). The writer doesn't hear of every commit unless it asks (C8).
-func awaitCommits(runs []*run) {
+// A log that has ended with its tenant's deletion counts whole, since no later lease can go on without any of it.
+func (b *box) awaitCommits(runs []*run) {
 	var waiting sync.WaitGroup
 	for i, r := range runs {
 		if (i+1)%askAtOnce == 0 {
@@ -188,9 +205,14 @@ func awaitCommits(runs []*run) {
 		})
 	}
 	waiting.Wait()
+	b.mu.Lock()
+	buried := b.buried
+	b.buried = [2]map[spell]bool{nil, buried[0]}
+	b.mu.Unlock()
 	for _, r := range runs {
 		r.Name, r.Head, r.Open = r.log.Tenant(), r.log.Head(), true
-		if r.Doubt = r.Doubt && r.Head.TXID < r.End.TXID; r.Doubt {
+		own := spell{r.Head.Tenant, r.Head.Lease}
+		if r.Doubt = r.Doubt && r.Head.TXID < r.End.TXID && !buried[0][own] && !buried[1][own]; r.Doubt {
 			r.Records = nil
 		}
 	}

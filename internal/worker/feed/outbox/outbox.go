@@ -78,7 +78,13 @@ type watched struct {
 
 func (w watched) Publish(ctx context.Context, name string, head lease.Head) error {
 	defer w.outbox.publish(name, head)()
-	return w.Storage.Publish(ctx, name, head)
+	err := w.Storage.Publish(ctx, name, head)
+	if err == nil && head.Deleted {
+		for _, b := range *w.outbox.boxes.Load() {
+			b.addTombstone(head)
+		}
+	}
+	return err
 }
 
 func (w watched) Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error {

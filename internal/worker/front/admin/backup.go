@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant/deleted"
 	"paddock/internal/worker/tenant/provision"
 )
 
@@ -79,6 +81,23 @@ func (t *Tenants) Capture(ctx context.Context, name string) (api.Stored, error) 
 		}
 	}
 	return api.Stored{}, err
+}
+
+// CaptureDeleted is [Tenants.Capture] for the deleted tenant with that id, while it is kept. It writes nothing.
+func (t *Tenants) CaptureDeleted(ctx context.Context, name, id string) (api.Stored, error) {
+	if err := CheckName(name); err != nil {
+		return api.Stored{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, flushWait)
+	defer cancel()
+	kept, err := read(ctx, func(ctx context.Context) ([]deleted.Tenant, error) { return deleted.Glance(ctx, t.Storage, name) })
+	i := slices.IndexFunc(kept, func(k deleted.Tenant) bool { return k.Head.Tenant.String() == id && !t.expired(k) })
+	if i < 0 {
+		return api.Stored{}, cmp.Or[error](err, api.Errorf(api.NotFound, "no such deleted tenant %q is kept", name))
+	}
+	stored, err := t.withFiles(ctx, name, kept[i].Head)
+	stored.Files = slices.DeleteFunc(stored.Files, func(f api.StoredFile) bool { return !kept[i].Owns(f.Name) })
+	return stored, err
 }
 
 func (t *Tenants) withFiles(ctx context.Context, name string, head lease.Head) (api.Stored, error) {

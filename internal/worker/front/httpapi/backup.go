@@ -13,6 +13,10 @@ func (s *Server) backupRoutes() {
 	s.admin("GET /v1/backup/names", s.listStored, "of", "after")
 	s.admin("GET /v1/backup/names/{stored}", named(s.Tenants.Capture))
 	s.admin("GET /v1/backup/names/{stored}/files/{file}", s.readStored, "size")
+	s.admin("GET /v1/backup/names/{stored}/deleted/{tenant}", func(w *exchange, r *http.Request) error {
+		stored, err := s.Tenants.CaptureDeleted(r.Context(), subject(r), r.PathValue("tenant"))
+		return w.reply(http.StatusOK, stored, err)
+	})
 	s.adminReading("PUT /v1/backup/latest", withBody(http.StatusOK, unnamed(s.Fleet.NoteBackup)))
 	s.followRoutes()
 	s.restoreRoutes()

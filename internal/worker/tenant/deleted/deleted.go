@@ -62,6 +62,9 @@ func Dated(record lease.Head, t Tenant, at time.Time) lease.Head {
 
 func (t Tenant) wrote(n lease.Number) bool { return t.Head.Born <= n && n < t.before }
 
+// Owns says whether a file beneath the name is the tenant's.
+func (t Tenant) Owns(file string) bool { return t.wrote(pagefile.WrittenBy(file)) }
+
 func (t Tenant) is(other Tenant) bool {
 	return t.Head.Tenant == other.Head.Tenant && t.Head.TXID == other.Head.TXID
 }
@@ -167,6 +170,20 @@ func Named(ctx context.Context, s storage.Storage, name string) (all []Tenant, _
 		all = slices.Insert(all, at, kept)
 	}
 	return all, nil
+}
+
+// Glance is [Named], after the tenant of a pending tombstone. That has only committed content, even if the deletion comes to nothing.
+func Glance(ctx context.Context, s storage.Storage, name string) ([]Tenant, error) {
+	state, err := s.Read(ctx, name) // first, since the record is made before the tombstone goes
+	if err != nil {
+		return nil, err
+	}
+	kept, err := Named(ctx, s, name)
+	if head := state.Head; err == nil && Pending(head) {
+		head.Deleted = false
+		kept = slices.Insert(kept, 0, Tenant{Name: name, Head: head, before: head.Lease + 1})
+	}
+	return kept, err
 }
 
 var errNotPending = errors.New("the tombstone has been dealt with")
