@@ -6,6 +6,8 @@ import "time"
 const (
 	TenantCold = "cold"
 	TenantOpen = "open"
+	// TenantUnreadable is only in listings, which then have nothing but the name. Storage refuses its head, or that is damaged.
+	TenantUnreadable = "unreadable"
 )
 
 // A Tenant answers GET and PUT /v1/tenants/{tenant}, and the calls that change a tenant's state.

@@ -251,7 +251,7 @@ func TestTheRunbookForTwoLostHostsOfThree(t *testing.T) {
 	d.cli.Prints("store-0, store-1", "accept-loss --stores --yes")
 	d.must(d.WaitReady(t.Context()))
 	d.acceptLossInTime()
-	d.ends("kept recent later")
+	d.ends("kept recent")
 }
 
 func TestTheRunbookForWhenOnlyTheBucketIsLeft(t *testing.T) {

@@ -1,6 +1,6 @@
 # On S3, one head that can't be read fails the list of all tenants
 
-Status: open
+Status: fixed
 Area: storage
 Severity: refusal
 
@@ -8,6 +8,10 @@ Severity: refusal
 
 **How it shows** S3 answers `InvalidObjectState` for one head. `paddock tenant list` then prints no tenant, and fails with "storage doesn't answer" and that tenant's name. By reading, `node remove` and `accept-loss --all` fail too.
 
-**Cause** One failed read fails its whole page of the listing. No fix was tried.
+**Cause** One failed read fails its whole page of the listing.
 
-**Test** The expected failure [`unreadable_head_fails_tenant_list.py`](../../openbugs/cases/unreadable_head_fails_tenant_list.py) shows it.
+**Fix** The list shows such a name with the state `unreadable`, beside all the others.
+
+**What still refuses** A list by `--group`, `node remove` and `accept-loss --all` still fail and name the tenant, by reading. Each must know what that head says: its group, or which workers have its commits.
+
+**Test** `TestAHeadThatCantBeReadIsListedWithTheOthers`.

@@ -35,12 +35,20 @@ func (t *Tenants) List(ctx context.Context, only api.TenantFilter, limit int) (a
 	if err != nil {
 		return api.TenantList{}, err
 	}
-	page, err := t.existing(ctx, only.Prefix, only.After, min(limit, maxPage), func(head lease.Head) bool {
+	listing := ctx
+	if only.Group == "" { // nobody knows the group of a tenant whose head can't be read
+		listing = storage.Bearing(ctx)
+	}
+	page, err := t.existing(listing, only.Prefix, only.After, min(limit, maxPage), func(head lease.Head) bool {
 		return only.Group == "" || t.Migrations.Local.Membership(head).Group == group
 	})
 	list := api.TenantList{Tenants: []api.TenantEntry{}, Next: page.Next}
 	revives := true
 	for _, e := range page.Entries {
+		if e.Unreadable {
+			list.Tenants = append(list.Tenants, api.TenantEntry{Name: e.Name, State: api.TenantUnreadable})
+			continue
+		}
 		d, _ := tenant.Describe(e.Name, e.Head)                            // one whose settings can't be read is still listed
 		revives = revives && t.Migrations.ReviveGroup(ctx, d.Group) == nil // or else a later listing does it
 		list.Tenants = append(list.Tenants, api.TenantEntry{
@@ -72,7 +80,7 @@ func (t *Tenants) existing(ctx context.Context, prefix, after string, limit int,
 				return storage.Page{}, err
 			}
 			for _, e := range page.Entries {
-				if e.Head.Exists() && wanted(e.Head) {
+				if e.Unreadable || e.Head.Exists() && wanted(e.Head) {
 					found.Entries = append(found.Entries, e)
 				}
 			}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -74,6 +75,31 @@ func TestAListingGetsPastAnyNumberOfDeletedTenants(t *testing.T) {
 		}
 		if !slices.Equal(names, []string{"t0999", "t1999", "t2999"}) {
 			t.Errorf("the pages had %v", names)
+		}
+	})
+}
+
+// refusingFirst can't read the first head of a listing.
+type refusingFirst struct{ storage.Storage }
+
+func (s refusingFirst) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
+	if !storage.IsBearing(ctx) {
+		return storage.Page{}, errors.New("InvalidObjectState")
+	}
+	page, err := s.Storage.List(ctx, prefix, after, limit)
+	page.Entries[0] = storage.Entry{Name: page.Entries[0].Name, Unreadable: true}
+	return page, err
+}
+
+func TestAHeadThatCantBeReadIsListedWithTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		heads := refusingFirst{memory.New()}
+		for _, name := range []string{"a", "b"} {
+			_ = heads.Publish(t.Context(), name, lease.Head{Version: lease.Version{Lease: 1}, Tenant: lease.NewTenantID()}) // memory never fails
+		}
+		list, err := (&Tenants{Storage: heads}).List(t.Context(), api.TenantFilter{}, 10)
+		if len(list.Tenants) != 2 || list.Tenants[0].State != api.TenantUnreadable || list.Tenants[1].State != api.TenantCold {
+			t.Errorf("the listing is %+v, %v", list, err)
 		}
 	})
 }
