@@ -23,15 +23,15 @@ func (r *rig) asides() []*Snapshot {
 	return all
 }
 
-// hasAside fails unless the place has so many asides, of which the last gives exactly these tenants.
-func (r *rig) hasAside(count int, want map[string]books) string {
+// hasAside fails unless the place has one aside, which gives exactly these tenants.
+func (r *rig) hasAside(want map[string]books) string {
 	r.Helper()
 	all := r.asides()
-	if len(all) != count {
-		r.Fatalf("the place has %d asides, and not %d", len(all), count)
+	if len(all) != 1 {
+		r.Fatalf("the place has %d asides", len(all))
 	}
-	r.must(r.holds(all[count-1].ID, want))
-	return all[count-1].ID
+	r.must(r.holds(all[0].ID, want))
+	return all[0].ID
 }
 
 func (c *chase) locked(do func()) {
@@ -85,7 +85,7 @@ func TestWhateverTheClusterDoesItsCommitsStayInTheBackupUntilAPrune(t *testing.T
 				backUp(c)
 				_, err := Prune(t.Context(), c.place, DefaultDays)
 				c.must(errors.Join(err, c.holds("", c.tenants)))
-				c.hasAside(1, had)
+				c.hasAside(had)
 				_, err = c.trySnapshot()
 				c.must(err)
 				if c.prune(); len(c.asides()) > 0 {
@@ -127,7 +127,7 @@ func TestARefusalNamesTheOneAsideOfAMassDeletion(t *testing.T) {
 		r.remove(name)
 	}
 	r.mustRun()
-	id := r.hasAside(1, had)
+	id := r.hasAside(had)
 	if err := r.reader("").Read(t.Context(), "b", api.Point{}, nil); !strings.HasSuffix(fmt.Sprint(err), "--snapshot "+id) {
 		t.Errorf("the refusal is %v", err)
 	}
@@ -209,7 +209,7 @@ func TestACopyIsSetAsideIfItsHistoryExpiresBeforeASnapshotHasIt(t *testing.T) {
 			c.locked(func() { c.checkpoint(c.writer("a"), true, true) })
 			backUp(c)
 			if c.roundsUntil(func() bool { return c.copyOf("a").manifest().Oldest.Number > 0 }); !saved {
-				c.hasAside(1, had)
+				c.hasAside(had)
 			} else if len(c.asides()) > 0 {
 				t.Error("history that a snapshot has was set aside")
 			}
@@ -247,7 +247,7 @@ func TestADeletedTenantIsSetAsideWithTheCommitsThatTheBackupHadYetToSee(t *testi
 				c.commits("a", namesakes)
 				backUp(c)
 				c.must(c.holds("", c.tenants))
-				c.hasAside(1, had)
+				c.hasAside(had)
 			})
 		}
 	}
