@@ -14,17 +14,24 @@ import (
 // mean it to hold digits for a row that FTS5 itself counts as deleted.
 
 // removeLeftovers takes those out, by indexing them for their rows once more and deleting them.
-func (m *mend) removeLeftovers(d sqlitefile.Dialect, search sqlite.Definition) error {
+func (m *mend) removeLeftovers(d sqlitefile.Dialect, search sqlite.Definition, begin func() error) error {
 	const perCommit = 1000
 	var leftovers table
 	name := quoteName(search.Name)
-	err := m.examine(d, func(c *check) (err error) {
+	find := func(c *check) (err error) {
 		if _, err = c.query("CREATE VIRTUAL TABLE temp.words USING fts5vocab(main, %s, instance)", name); err == nil {
 			leftovers, err = c.query(`SELECT doc, group_concat(term, ' ') FROM temp.words WHERE doc NOT IN (SELECT id FROM main.%s)
 				GROUP BY doc HAVING NOT max(term GLOB '*[^0-9.e+-]*')`, quoteName(search.Name+"_docsize"))
 		}
 		return err
-	})
+	}
+	err := m.examine(d, find)
+	if err == nil && len(leftovers) > 0 {
+		if err = begin(); err != nil {
+			return err
+		}
+		err = m.examine(d, find) // since a new row may have taken one of those rowids
+	}
 	for rows := range slices.Chunk(leftovers, perCommit) {
 		if err != nil {
 			break

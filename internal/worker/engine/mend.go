@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"paddock/api"
 	"paddock/internal/base/hrana"
@@ -117,12 +118,16 @@ func (m *mend) run(settles bool) error {
 		return m.settle(d, core.UnsettledStamp)
 	}
 	d, err := m.chooseDialect()
+	begin := sync.OnceValue(func() error { return m.settle(d, core.MendingStamp) }) // after which the patient runs no other SQL
+	if err == nil && d.Habits&sqlitefile.RoundsNearHalves != 0 {                    // or a new row could get a wrong entry behind the survey's back
+		err = begin()
+	}
 	if err == nil {
-		err = m.rebuildWrong(d, func() error { return m.settle(d, core.MendingStamp) })
+		err = m.rebuildWrong(d, begin)
 	}
 	for _, search := range m.fragile.Searches {
 		if err == nil && d.FloatDigits == api.ShortFloats {
-			err = m.removeLeftovers(d, search)
+			err = m.removeLeftovers(d, search, begin)
 		}
 	}
 	if err != nil {

@@ -1,11 +1,14 @@
 package engine_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"paddock/api"
+	"paddock/internal/base/level"
 	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/sqlitefile"
 )
@@ -90,5 +93,32 @@ func TestAnIndexThatWasWrittenWithBothKindsOfLikeStopsNoImport(t *testing.T) {
 	}
 	if damaged := strings.Replace(string(file), "final", "other", 1); e.Check(t.Context(), strings.NewReader(damaged), int64(len(damaged))) == nil {
 		t.Error("the check overlooked another index's damage")
+	}
+}
+
+func TestSQLGoesOnDuringASurveyAndCannotStarveIt(t *testing.T) {
+	for write, want := range map[string]int{"INSERT INTO t(id) VALUES (2)": 1, "VACUUM": 3} {
+		startAtSecond(t)
+		var tn *tenant
+		served := 0
+		e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: t.TempDir(), Young: func() bool { // which each survey asks midway
+			if tn.ServeMeanwhile(); served > want {
+				return false
+			}
+			if _, err := tn.stream().try(execute(write)); err == nil {
+				served++
+			} else if !errors.Is(err, engine.ErrStaleIndexes) {
+				t.Error(err)
+			}
+			return false
+		}})
+		must(t, err)
+		t.Cleanup(e.Close)
+		tn = newTenant(t, e, addedTariff+"CREATE INDEX i ON t(length(tariff))")
+		level.Saw(level.Third)
+		tn.mended(t).want("SELECT id, integrity_check = 'ok' FROM t, pragma_integrity_check WHERE length(tariff) = 4", "1,1")
+		if served != want {
+			t.Errorf("%s ran %d times during the mend, want %d", write, served, want)
+		}
 	}
 }

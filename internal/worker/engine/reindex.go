@@ -23,17 +23,37 @@ var ErrStaleIndexes = errors.New("the tenant's indexes must be checked for this 
 // reindexing is the key in the context of the runs that may use such content.
 type reindexing struct{}
 
-// refuseStale spares a stream that has kept its connection since before the level rose, as a refusal would end it. Its commits settle nothing.
+// Who may use content that is stale only since the level rose. Their commits settle nothing, and leave a sound index sound.
+const (
+	notMending int32 = iota // a stream that has kept its connection, as a refusal would end it
+	surveying               // likewise
+	serving                 // everybody, until the mend finds something wrong
+	insisting               // nobody, since changes of the schema keep overtaking the mend
+)
+
+const maxOvertakings = 3
+
 func (r *run) refuseStale(schema *sqlite.Schema) error {
-	if schema.Stale() && r.ctx.Value(reindexing{}) == nil && (r.conn == nil || !schema.Unsettled()) {
-		return ErrStaleIndexes
+	if !schema.Stale() || r.ctx.Value(reindexing{}) != nil {
+		return nil
 	}
-	return nil
+	if stage := r.db.mending.Load(); schema.Unsettled() && (stage == serving || stage != insisting && r.conn != nil) {
+		return nil
+	}
+	return ErrStaleIndexes
 }
+
+// ServeMeanwhile lets SQL run as it did before the level rose, while [Database.Reindex] has found nothing wrong.
+func (d *Database) ServeMeanwhile() { d.mending.CompareAndSwap(surveying, serving) }
 
 // Reindex mends stale content, whatever the tenant's limits.
 func (d *Database) Reindex(ctx context.Context, commit func(*pages.Writer) (lease.TXID, error)) (Unmended, error) {
-	for {
+	d.mending.Store(surveying)
+	defer d.mending.Store(notMending)
+	for overtakings := 0; ; overtakings++ {
+		if overtakings == maxOvertakings {
+			d.mending.Store(insisting)
+		}
 		t := &staleTenant{db: d, ctx: context.WithValue(ctx, reindexing{}, true), commit: commit}
 		unmended, err := t.mend()
 		if failure, own := errors.AsType[*hrana.Error](err); own {
@@ -46,7 +66,7 @@ func (d *Database) Reindex(ctx context.Context, commit func(*pages.Writer) (leas
 	}
 }
 
-// errOvertaken means that a restore, or a transaction from before the content became stale, has come between the steps of a mend.
+// errOvertaken means that a restore, or a change of the schema, has come between the steps of a mend.
 var errOvertaken = errors.New("the content has changed")
 
 // A staleTenant is a [patient].
@@ -54,7 +74,7 @@ type staleTenant struct {
 	db     *Database
 	ctx    context.Context
 	commit func(*pages.Writer) (lease.TXID, error)
-	header sqlitefile.Header // as the last step left it. Every commit changes it
+	header sqlitefile.Header // as the last step left it
 }
 
 func (t *staleTenant) mend() (Unmended, error) {
@@ -78,10 +98,13 @@ func (t *staleTenant) mend() (Unmended, error) {
 
 func (t *staleTenant) unchanged(content sqlite.Pages) error {
 	var header sqlitefile.Header
-	if _, err := content.ReadAt(t.ctx, header[:], 0); err != nil || header == t.header {
+	if _, err := content.ReadAt(t.ctx, header[:], 0); err != nil {
 		return err
+	} else if !header.SameSchema(&t.header) {
+		return errOvertaken
 	}
-	return errOvertaken
+	t.header = header
+	return nil
 }
 
 func (t *staleTenant) read(fn func(*io.SectionReader) error) error {

@@ -3,19 +3,25 @@ package tenant
 import (
 	"context"
 	"errors"
+	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
 )
 
+// surveyWait is how long SQL that was served before an upgrade's finish waits to hear whether its indexes are sound.
+const surveyWait = 2 * time.Second
+
 // reindexIfStale returns the error of some SQL, unless that was refused for stale indexes. Then it has those rebuilt,
-// and returns nil once the SQL can be run again. The rebuilding goes on even if ctx ends.
+// and returns nil once the SQL is worth trying again. The rebuilding goes on even if ctx ends.
 func (t *tenant) reindexIfStale(ctx context.Context, err error) error {
 	if !errors.Is(err, engine.ErrStaleIndexes) {
 		return err
 	}
-	_, err = share(ctx, t, "reindex", func(ctx context.Context) (struct{}, error) {
+	waiting, cancel := context.WithTimeout(ctx, surveyWait)
+	defer cancel()
+	_, err = share(waiting, t, "reindex", func(ctx context.Context) (struct{}, error) {
 		d := t.data.Load()
 		unmended, err := d.sql.Reindex(ctx, func(w *pages.Writer) (lease.TXID, error) { return t.commit(ctx, d, w, nil, nil, 0) })
 		if len(unmended.Dropped)+len(unmended.Left) > 0 || err != nil && !ended(t.tenure) {
@@ -23,10 +29,14 @@ func (t *tenant) reindexIfStale(ctx context.Context, err error) error {
 		}
 		return struct{}{}, err
 	})
+	if ctx.Err() == nil && waiting.Err() != nil && errors.Is(err, waiting.Err()) {
+		t.data.Load().sql.ServeMeanwhile()
+		return nil
+	}
 	return err
 }
 
-// runReindexed is run, once more if the tenant's indexes had to be rebuilt first.
+// runReindexed is run, again if the tenant's indexes had to be checked first.
 func (a *attempt) runReindexed(ctx context.Context) (outcome, error) {
 	out, err := a.run(ctx)
 	if !errors.Is(err, engine.ErrStaleIndexes) {
@@ -34,8 +44,11 @@ func (a *attempt) runReindexed(ctx context.Context) (outcome, error) {
 	}
 	waiting, cancel := context.WithDeadline(ctx, a.deadline)
 	defer cancel()
-	if err := a.t.reindexIfStale(waiting, err); err != nil {
-		return outcome{}, err
+	for errors.Is(err, engine.ErrStaleIndexes) {
+		if err := a.t.reindexIfStale(waiting, err); err != nil {
+			return outcome{}, err
+		}
+		out, err = a.run(ctx)
 	}
-	return a.run(ctx)
+	return out, err
 }

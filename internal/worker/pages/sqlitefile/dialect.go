@@ -63,6 +63,11 @@ func (h *Header) Stamp() uint32 { return h.field(versionAt) }
 // Settled says whether the habits that are marked are in force.
 func (h *Header) Settled() bool { return h.Stamp()%1000 > Unsettled }
 
+// SameSchema says whether two states of a database have one schema and one dialect. A restore counts as a change.
+func (h *Header) SameSchema(other *Header) bool {
+	return h.field(schemaCookieAt) == other.field(schemaCookieAt) && h.Stamp() == other.Stamp() && h.marked() == other.marked()
+}
+
 // marked returns the dialect that the header names, or the zero one.
 func (h *Header) marked() Dialect {
 	mark := markBase - int(int32(h.field(cacheSizeAt)))
