@@ -42,7 +42,7 @@ func TestEveryReleasesValuesReadTheSame(t *testing.T) {
 			}
 			s.operator().Prints("", "upgrade finish")
 			for _, name := range names {
-				s.hasValues(name, facts.Tenants[name])
+				s.hasValues(filepath.Base(archive)+"/"+name, facts.Tenants[name])
 			}
 		})
 	}
@@ -51,7 +51,7 @@ func TestEveryReleasesValuesReadTheSame(t *testing.T) {
 func (s site) hasValues(name string, tenant releasedTenant) {
 	for i, want := range strings.Split(tenant.Content, "\n") {
 		table := fmt.Sprint("t", i)
-		if name == "generated-9" && table == "t2" { // an open bug: journal/bugs/upgrade-changes-abs-of-negative-zero.md
+		if name == "0.3.0-0.4.0.tar.gz/generated-9" && table == "t2" { // an open bug: journal/bugs/upgrade-changes-abs-of-negative-zero.md
 			want = strings.Replace(want, `-0 "real" "0.0" "text" -0 "real"`, `-0 "real" "0.0" "text" 0 "real"`, 1)
 		}
 		for _, change := range []string{"SELECT 1", "UPDATE " + table + " SET note = 'sent'"} {

@@ -10,6 +10,8 @@ A virtual column `abs(a / 3.0)` read `-0.0` in 0.3.0 where `a` is `-0.0`, and re
 
 **Cause** The older SQLite negated only what is below zero. The newer one clears the sign.
 
-**Why it stays open** Going back would change what 0.4.0's tenants read. Keeping both needs another stored habit in the [dialect](../dialects.md), which hasn't been tried.
+**What is fixed** From level 3, a tenant or a file that an older SQLite wrote last keeps the sign if its schema calls `abs`. That is another habit of its [dialect](../dialects.md).
 
-**Test** `TestEveryReleasesValuesReadTheSame` expects exactly this difference. There is no case in `openbugs`, which has no earlier release.
+**Why the rest stays open** Once 0.4.0 has written a tenant, nothing shows that 0.3.0 made it. Going back there would change what 0.4.0's own tenants read.
+
+**Test** `TestEveryReleasesValuesReadTheSame` expects this difference only in the archive that went through 0.4.0. There is no case in `openbugs`, which has no earlier release.

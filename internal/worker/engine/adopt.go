@@ -38,7 +38,7 @@ func (u *upload) adopt(allowMissing, settles bool) error {
 		return err
 	}
 	switch d := m.writers(); {
-	case !settles && d.Habits&^sqlitefile.PrintsDefaults != 0:
+	case !settles && d.Habits&^(sqlitefile.PrintsDefaults|sqlitefile.KeepsNegativeZero) != 0:
 		if err := level.Need(level.Third.Stamp(), "keeping the defaults and the rounding of the SQLite that wrote this file"); err != nil {
 			return err
 		}

@@ -33,6 +33,9 @@ func FragilityOf(schema []Definition) (f Fragility) {
 		if calls(wordsOf(d.SQL), "round", "printf", "format") {
 			f.Habits |= sqlitefile.RoundsNearHalves
 		}
+		if calls(wordsOf(d.SQL), "abs") {
+			f.Habits |= sqlitefile.KeepsNegativeZero
+		}
 		if d.Kind == "table" && !core.IsVirtual(d.Kind, d.SQL) {
 			t := traitsOf(d.SQL)
 			tables[core.Fold(d.Name)], f.Habits = t, f.Habits|t.habits

@@ -39,7 +39,8 @@ func isFragile(rows []record, h *sqlitefile.Header) bool {
 		definitions[i] = Definition{Kind: row[kindColumn], Name: row[nameColumn], Table: row[tableColumn], SQL: row[sqlColumn]}
 	}
 	f := FragilityOf(definitions)
-	return len(f.Indexes) > 0 || f.Habits&sqlitefile.PrintsDefaults != 0 || len(f.Searches) > 0 && h.Marking().FloatDigits == api.ShortFloats
+	return len(f.Indexes) > 0 || f.Habits&(sqlitefile.PrintsDefaults|h.Writers()&sqlitefile.KeepsNegativeZero) != 0 ||
+		len(f.Searches) > 0 && h.Marking().FloatDigits == api.ShortFloats
 }
 
 // useStanding has c compute and stamp as a schema's database needs.

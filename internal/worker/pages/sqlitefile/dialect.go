@@ -27,6 +27,8 @@ const (
 	WholeDefaults
 	// RoundsNearHalves rounds a float up if it is just below a half, as SQLite did from 3.29 to 3.42.
 	RoundsNearHalves
+	// KeepsNegativeZero has abs(-0.0) keep its sign, as SQLite did before 3.55.
+	KeepsNegativeZero
 	allHabits = 1<<iota - 1
 )
 
@@ -95,8 +97,10 @@ func (h *Header) Writers() Habits {
 	switch {
 	case habits&(PrintsDefaults|SpellsDefaults) != 0, stamp%1000 == Unsettled:
 		return habits
-	case stamp < printedDefaultsSince, h.Settled():
+	case h.Settled():
 		return habits | SpellsDefaults
+	case stamp < printedDefaultsSince:
+		return habits | SpellsDefaults | KeepsNegativeZero
 	}
 	return habits | PrintsDefaults
 }

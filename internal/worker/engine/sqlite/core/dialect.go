@@ -83,6 +83,14 @@ func roundNearHalf(x float64, places int) float64 {
 	return x
 }
 
+// giveAbsolute is how abs() answers for a float.
+func (m *machine) giveAbsolute(x float64, context int32, absolute float64) {
+	if x == 0 && m.habits&sqlitefile.KeepsNegativeZero != 0 {
+		absolute = x
+	}
+	m.Xsqlite3_result_double(context, absolute)
+}
+
 // printRounded is how round() rounds. To a whole number, those versions did it by adding a half.
 func (m *machine) printRounded(format, args int32) int32 {
 	if m.habits&sqlitefile.RoundsNearHalves != 0 && m.get32(args) == 0 {

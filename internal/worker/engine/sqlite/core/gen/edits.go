@@ -224,6 +224,7 @@ var patches = []patch{
 	{"Xsqlite3_str_vappendf", "byte(45); $float = -$float", ""},
 	{"Xsqlite3_str_vappendf", "$cut := 0-$places; var _ int32; if _ != 2 ... @_ = $cut", "$float = m.beforePrinting($float, -$cut)"},
 	{"_roundFunc", "@Xsqlite3_mprintf", "printRounded("},
+	{"_absFunc", "$float := _sqlite3VdbeRealValue ... @Xsqlite3_result_double", "giveAbsolute($float, "},
 	{"_sqlite3ColumnDefault", "@_sqlite3ValueFromExpr", "readDefault("},
 	{"_sqlite3Pragma", "@_sqlite3ValueFromExpr", "readDefault("},
 	{"_valueFromExpr", "$target := _sqlite3AffinityType ... @_valueFromExpr", "readCastOperand($target, "},
