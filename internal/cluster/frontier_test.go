@@ -116,3 +116,17 @@ func TestADiskThatHangsHoldsUpOnlyTheFirstWhoWait(t *testing.T) {
 		wait(time.Millisecond)
 	})
 }
+
+func TestARunningWorkerLooksForItsLastHeadsAfterAnOutage(t *testing.T) {
+	b, err := join(t, "a", t.TempDir()).UseStorage(unchecked{founded(t)}, "")
+	must(t, err)
+	lacked := olddisk.Landmark{Name: "near", Version: storagetest.Head(1, 1).Version}
+	must(t, b.leave(t.Context(), lacked, func() error { return nil }))
+	must(t, b.confirm(t.Context()))
+	b.doubtFirstGroup()
+	for start := time.Now(); b.Wrong() == nil; time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatal("the copy passed")
+		}
+	}
+}
