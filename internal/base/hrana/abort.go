@@ -84,6 +84,12 @@ func (r *Request) RolledBackUnasked(outcomes []Outcome, inherited bool) bool {
 var ErrSevered = ownError("STREAM_EXPIRED", "the transaction was rolled back, since this request runs a statement in it and then closes its stream. "+
 	"The libsql package does so for a statement that was prepared outside the transaction. Send ROLLBACK, and prepare it inside")
 
+// AsksBeforeClose says whether the requests before a close end by asking how the others have left their transaction.
+// Their client goes on with one that they have failed to end, so that close fails too.
+func AsksBeforeClose(before []Request) bool {
+	return len(before) > 1 && before[len(before)-1].Type == GetAutocommit
+}
+
 // InTransaction says whether a request's baton belongs to a transaction that may still commit.
 func InTransaction(body []byte) bool {
 	mark, _ := CutMark(leadingBaton(body[:min(len(body), HeadBytes)]))
@@ -334,8 +340,8 @@ func (a *standIn) requests(requests []Request) {
 			}
 		case req.Type == GetAutocommit:
 			a.answer.Autocommit(!a.state.Inside())
-		case req.Type == Close && a.severs:
-			a.closed = true
+		case req.Type == Close && (a.severs || a.state.Inside() && AsksBeforeClose(requests[:i])):
+			a.closed, a.severs = true, true
 			a.answer.Fail(a.lost)
 		default:
 			a.closed, a.spoils = req.Type == Close, true

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"testing"
+
+	"paddock/internal/base/hrana"
 )
 
 // The libsql package sends a close with each COMMIT, and keeps its baton only if that fails.
@@ -14,9 +16,17 @@ func TestNothingCommitsAloneAfterAFailedCommitThatCameWithAClose(t *testing.T) {
 		s := tn.stream().script("BEGIN; INSERT INTO c VALUES (7)")
 		equal(t, fmt.Sprint(s.send(sequence(end), getAutocommit, closeStream)), "["+code+"  "+code+"]")
 		equal(t, fmt.Sprint(s.send(sequence(end), getAutocommit, closeStream)), "[STREAM_EXPIRED  STREAM_EXPIRED]")
+		refusal, _ := hrana.Abort(s.body(sequence(end), getAutocommit, closeStream), nil, false, hrana.Refusal{Code: "UNAVAILABLE"})
+		results, err := s.take(refusal)
+		must(t, err)
+		equal(t, fmt.Sprint(results), "[STREAM_EXPIRED  STREAM_EXPIRED]")
 		s.want("INSERT INTO p VALUES (7)", "STREAM_EXPIRED")
 		equal(t, fmt.Sprint(s.send(sequence("ROLLBACK"), getAutocommit, closeStream)), "[  ]")
 		equal(t, s.baton, nil)
+
+		s.script("BEGIN").want("INSERT OR ROLLBACK INTO p VALUES (1), (1)", "SQLITE_CONSTRAINT")
+		s.send(sequence(end), getAutocommit, closeStream)
+		wantLost(t, s)
 
 		s.script("BEGIN; INSERT INTO c VALUES (7)").send(sequence(end), closeStream) // as clients do whose transaction is then over
 		equal(t, s.baton, nil)

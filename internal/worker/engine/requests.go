@@ -15,7 +15,7 @@ var errStreamClosed = sqlite.NewError("STREAM_CLOSED", "an earlier request of th
 
 // requests answers each request of the body. An error fails them all.
 func (r *run) requests() error {
-	inherited := r.open() || r.state.Lost() && r.cause == byMissedCommit
+	inherited := r.state.Inside()
 	for i := range r.body.Requests {
 		err := r.request(i, &r.body.Requests[i], inherited)
 		if own := r.ownFailure(err); own != nil {
@@ -69,7 +69,7 @@ func (r *run) request(index int, req *hrana.Request, inherited bool) error {
 			return err
 		}
 	case hrana.Close:
-		if err := r.closeStream(inherited && index > 0 && r.body.Requests[index-1].Type == hrana.GetAutocommit); err != nil {
+		if err := r.closeStream(inherited && hrana.AsksBeforeClose(r.body.Requests[:index])); err != nil {
 			return err
 		}
 	}
@@ -85,7 +85,9 @@ func (r *run) closeStream(followed bool) error {
 	case r.plan.Severs():
 		return r.lossError()
 	case followed && r.state.Inside() && r.failure != nil:
-		r.loseTransaction(byMissedCommit)
+		if r.open() {
+			r.loseTransaction(byMissedCommit)
+		}
 		return r.failure // since that package shows only the error of the close
 	}
 	r.closed = true

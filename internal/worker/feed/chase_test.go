@@ -16,7 +16,8 @@ func TestOnlyASyncThatNeverCatchesUpFails(t *testing.T) {
 		r.exec("CREATE TABLE t(v)")
 		commit := func() { r.exec("INSERT INTO t VALUES (1)"); time.Sleep(250 * time.Millisecond) }
 		sync := func() {
-			for !must(d.askFrames(r)) {
+			for done := false; !done; {
+				done = must(d.askFrames(r))
 			}
 			if !bytes.Equal(essence(d.file), r.essence()) {
 				t.Fatal("a sync has ended without the last commit")
