@@ -9,6 +9,8 @@ import (
 	"net/http/httptest"
 	"net/http/httptrace"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,5 +84,58 @@ func TestOnlyWhatCanBeSentAgainLeavesADeadConnectionEarly(t *testing.T) {
 			t.Errorf("request %d may go unacknowledged for %d ms, want %v", i, millis, c.want)
 		}
 		reply.Open().Close()
+	}
+}
+
+// A forgotten connection times out at its next write, as the kernel would have it.
+type forgotten struct {
+	net.Conn
+	since  *atomic.Bool
+	writes *atomic.Int32
+}
+
+func (c forgotten) Write(b []byte) (int, error) {
+	if c.since.Load() {
+		c.writes.Add(1)
+		return 1, unix.ETIMEDOUT
+	}
+	return c.Conn.Write(b)
+}
+
+func TestAResendAfterATimeoutTakesANewConnection(t *testing.T) {
+	t.Parallel()
+	const pooled = 3
+	var forgot atomic.Bool
+	var deadWrites atomic.Int32
+	var arrived, sent sync.WaitGroup
+	arrived.Add(pooled)
+	worker := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && !forgot.Load() {
+			arrived.Done()
+			arrived.Wait()
+		}
+	}))
+	defer worker.Close()
+	s, _ := New(Config{URLs: []string{worker.URL}, ShareAt: 100, MaxConns: 16, RetryFor: time.Minute})
+	defer s.Close()
+	s.http.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil || forgot.Load() {
+			return conn, err
+		}
+		return forgotten{conn, &forgot, &deadWrites}, nil
+	}
+	send := func() {
+		if _, err := s.Send(t.Context(), &Request{Kind: Cursor, Method: http.MethodPost}); err != nil {
+			t.Error(err)
+		}
+	}
+	for range pooled {
+		sent.Go(send)
+	}
+	sent.Wait()
+	forgot.Store(true)
+	if send(); deadWrites.Load() != 1 {
+		t.Errorf("it tried %d dead connections", deadWrites.Load())
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"strconv"
+	"syscall"
 	"time"
 
 	"paddock/api"
@@ -368,6 +369,9 @@ func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (reply 
 		return Reply{}, fmt.Errorf("%w: %w", ErrUnsendable, err)
 	}
 	resp, err := web.Do(req) //nolint:bodyclose // readReply closes it, or hands it on
+	if errors.Is(err, syscall.ETIMEDOUT) {
+		web.CloseIdleConnections() // they may have died with this one, and a resend has no time for a second
+	}
 	if err != nil {
 		return Reply{}, err
 	}
