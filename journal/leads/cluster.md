@@ -17,7 +17,6 @@ These are suspicions and oddities that are still open. The trials of [disks](../
 - If two groups each lose two stores and the workers restart, `accept-loss --stores` reaches only the first, and must be run again. The status says so. This was seen once.
 - After an old copy and `accept-loss --all`, the status once named a tenant as waiting 15 s later, which then went on unaided. Six repeats didn't show it.
 - With two stores of a later group down, `token revoke` takes 10 s and gets 504.
-- Where a writer's packets of over 1,400 bytes to the stores are dropped, a write of 5 MB took 15 s once, and 35 s twice beside an import. Repeats of the fault took 3 s.
 - By reading, a writer with no standby reads a head from storage for each statement of a transaction and each 128 KiB of a cursor. Those reads share the window on opens, so a burst of opens could hold it up.
 
 ## Membership and operating

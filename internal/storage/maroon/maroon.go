@@ -68,6 +68,7 @@ type Watch struct {
 type question struct {
 	name   string
 	upload bool
+	early  bool // the worker's own uploads aren't overdue, so only a link that passes none is suspect
 }
 
 // uploadMark starts a question about uploads. No name has it.
@@ -158,7 +159,7 @@ func (w *Watch) suspect(call storage.Call) {
 	if call.Name == "" {
 		return
 	}
-	q, line := question{call.Name, call.Kind == putFile && w.backlog.overdue()}, w.troubles
+	q, line := question{call.Name, call.Kind == putFile, !w.backlog.overdue()}, w.troubles
 	if q.upload {
 		line = w.uploadTroubles
 	}
@@ -222,7 +223,7 @@ func (w *Watch) inquire(ctx context.Context, q question, changed func()) {
 
 func (w *Watch) answers(ctx context.Context, q question) bool {
 	if q.upload {
-		return w.uploads(ctx, q.name, ownBytes, ownUploadWait)
+		return w.uploads(ctx, q.name, q.trialBytes(), ownUploadWait)
 	}
 	ctx, cancel := context.WithTimeout(ctx, ownWait)
 	defer cancel()

@@ -28,12 +28,13 @@ type worker struct {
 	verdicts chan bool
 
 	slowUploads atomic.Bool
+	deadUploads atomic.Bool // not even a few packets pass
 	trialBytes  atomic.Int64
 }
 
 func (w *worker) TryUpload(ctx context.Context, name string, data []byte) error {
 	w.trialBytes.Add(int64(len(data)))
-	if w.slowUploads.Load() {
+	if w.slowUploads.Load() && (len(data) > earlyBytes || w.deadUploads.Load()) {
 		return silence(ctx, name)
 	}
 	return nil
@@ -157,6 +158,18 @@ func TestALargeUploadGetsTheTimeThatItNeeds(t *testing.T) {
 	}
 	if !<-a.verdicts {
 		t.Fatal("it isn't marooned, though its trials are slow with the link to themselves")
+	}
+}
+
+func TestALargeUploadGetsNoTimeOnALinkThatPassesNone(t *testing.T) {
+	t.Parallel()
+	a, _ := pair(t)
+	a.slowUploads.Store(true)
+	a.deadUploads.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second) // its size alone would give it 48
+	defer cancel()
+	if err := a.Storage().PutFile(ctx, "acme", 1, "file", make([]byte, 16<<20)); !errors.Is(err, ErrMarooned) {
+		t.Fatal(err)
 	}
 }
 

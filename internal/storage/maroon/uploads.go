@@ -13,7 +13,10 @@ const (
 	ownBytes      = 1 << 20
 	ownUploadWait = 3 * round * 4 / 5 // or one that ends just after the verdict would lift it again
 
-	// Trials must not add to a network that is full for all. So a worker makes none until a witness has been quick,
+	// earlyBytes fill a few packets, which get through beside any upload that moves at all.
+	earlyBytes = 4 << 10
+
+	// Trials must not add to a network that is full for all. So a worker makes no larger one until a witness has been quick,
 	// a witness works up from a small one, and one that has been slow makes none for a while.
 	witnessFirstBytes, witnessBytes = 8 << 10, 2 << 20
 	witnessRest                     = 30 * time.Second
@@ -100,8 +103,19 @@ func (w *Watch) witnessUpload(name string) error {
 	return nil
 }
 
+// trialBytes is the size of the worker's own trial.
+func (q question) trialBytes() int {
+	if q.early {
+		return earlyBytes
+	}
+	return ownBytes
+}
+
 // uploadsAreSuspect says whether they are worth an inquiry.
 func (w *Watch) uploadsAreSuspect(ctx context.Context, q question) bool {
+	if q.early {
+		return !w.uploads(ctx, q.name, q.trialBytes(), ownWait)
+	}
 	witness, _ := w.witness(ctx, q, "")
 	return witness != "" && !w.uploads(ctx, q.name, ownBytes, ownWait)
 }
