@@ -24,6 +24,7 @@ const recheckEvery = time.Second
 var (
 	errNoCursor     = api.Errorf(api.BadRequest, "the cursor isn't open")
 	errCursorIdle   = api.Errorf("STREAM_EXPIRED", "the cursor wasn't read for %v", cursorIdle)
+	errCursorUnrun  = api.Errorf(api.Unavailable, "the socket is closing, so the cursor's batch was not run")
 	errCursorBroken = api.Errorf(api.OutcomeUnknown, "the cursor was cut short, as when its writer fails")
 )
 

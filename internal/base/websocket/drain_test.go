@@ -172,3 +172,32 @@ func TestALongCallHoldsUpNoOtherWhileTheServerStops(t *testing.T) {
 		r.hearClose(codeGoingAway, "were not run")
 	})
 }
+
+func TestACallThatOutlastsADrainGetsOnlyItsOwnAnswer(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		r.pongs = true
+		r.open(0)
+		r.say(execute(1, 0, "INSERT slowly"))
+		write := r.call("slowly")
+		r.guest.Leave(duplex.Stopping)
+		time.Sleep(2 * drainAtMost)
+		write.answer("plain", "1")
+		r.hear(`"result":1`, "hello_error")
+	})
+}
+
+func TestACursorThatADrainDropsDoesNotPassForEmpty(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		r.pongs = true
+		r.open(0)
+		r.say(execute(1, 0, "SELECT slowly"))
+		report := r.call("slowly")
+		r.say(ask(2, "open_cursor", 0, `,"cursor_id":7,"batch":{"steps":[]}`))
+		r.say(ask(3, "fetch_cursor", 0, `,"cursor_id":7,"max_count":2`))
+		r.noCall()
+		r.guest.Leave(duplex.Stopping)
+		time.Sleep(2 * drainAtMost)
+		report.answer("plain", "1")
+		r.hear(`"result":1`, `"request_id":2,"type":"response_error"`, `"request_id":3,"type":"response_error"`)
+	})
+}

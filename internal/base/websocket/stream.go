@@ -121,7 +121,7 @@ func (st *stream) nextCall() call {
 	closing := st.closing || st.leaving != nil
 	switch {
 	case st.leaving != nil:
-		st.drop(len(st.queue), nil)
+		st.dropUnrun()
 	case st.expired:
 		st.drop(len(st.queue), errExpired)
 	}
@@ -180,13 +180,23 @@ func (st *stream) compose(closing bool) call {
 	return c
 }
 
+// dropUnrun empties the queue of a stream whose socket is leaving.
+func (st *stream) dropUnrun() {
+	for _, r := range st.queue {
+		if st.turnAway(r.id); r.cursor != nil {
+			r.cursor.end(errCursorUnrun)
+		}
+	}
+	st.drop(len(st.queue), nil)
+}
+
 // drop takes requests off the front of the queue. They fail, unless why is nil.
 func (st *stream) drop(n int, why *api.Error) {
 	for _, r := range st.queue[:n] {
 		st.held -= len(r.json) + requestOverhead
 		if why != nil {
 			st.refuse(r, why)
-		} else if st.turnAway(r.id); r.cursor != nil {
+		} else if r.cursor != nil {
 			r.cursor.end(nil)
 		}
 	}
