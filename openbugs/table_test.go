@@ -25,7 +25,6 @@ var open = []bug{
 	{"exit-with-keys-off-leaves-cascades-refused", always, 1, 5},
 	{"failed-script-leaves-unguarded-transaction", always, 1, 10},
 	{"heavy-work-passes-memory", sometimes, 3, 75},
-	{"knex-stays-in-transaction-after-failed-commit", always, 1, 5},
 	{"lagging-machines-stall-tenants", sometimes, 2, 70},
 	{"large-request-passes-the-bound", sometimes, 1, 20},
 	{"large-write-blocks-small-commits-without-storage", always, 1, 15},

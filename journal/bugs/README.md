@@ -7,25 +7,26 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 31 | 24 | 0 | 11 | 16 | 2 | 9 |
+| [sql](#sql) | 32 | 24 | 0 | 15 | 16 | 2 | 7 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 14 | 0 | 1 |
-| [migrations](#migrations) | 60 | 15 | 0 | 14 | 9 | 5 | 4 |
+| [migrations](#migrations) | 62 | 15 | 0 | 16 | 9 | 5 | 1 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 7 | 17 | 13 | 0 | 6 | 7 | 0 |
-| [backups](#backups) | 34 | 23 | 2 | 17 | 10 | 8 | 3 |
-| [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 4 | 3 |
-| [storage](#storage) | 23 | 2 | 5 | 31 | 4 | 8 | 5 |
-| [cluster](#cluster) | 5 | 3 | 0 | 21 | 1 | 4 | 3 |
-| [access](#access) | 0 | 2 | 30 | 4 | 1 | 7 | 4 |
-| [overload](#overload) | 0 | 0 | 0 | 31 | 9 | 7 | 4 |
-| [clients](#clients) | 30 | 18 | 2 | 20 | 27 | 13 | 10 |
+| [backups](#backups) | 37 | 23 | 2 | 17 | 11 | 8 | 0 |
+| [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 3 |
+| [storage](#storage) | 23 | 3 | 5 | 33 | 4 | 8 | 4 |
+| [cluster](#cluster) | 5 | 4 | 0 | 25 | 1 | 4 | 2 |
+| [access](#access) | 0 | 2 | 31 | 4 | 1 | 7 | 1 |
+| [overload](#overload) | 0 | 0 | 0 | 32 | 9 | 7 | 3 |
+| [clients](#clients) | 35 | 21 | 2 | 23 | 27 | 13 | 14 |
 | [operations](#operations) | 0 | 25 | 0 | 11 | 3 | 13 | 0 |
-| [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 1 |
+| [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
 
 ## sql
 
 | Severity | Bug |
 |---|---|
+| loss | [An application with the admin token ends the protection of a tool's rebuild](admin-application-ends-tools-note.md) |
 | loss | [foreign_keys=OFF in a batch is ignored, and the next statement cascades](advised-batch-ignores-keys-off-and-cascades.md) |
 | loss | [`ALTER COLUMN` moves a row to another parent](alter-column-moves-row-to-another-parent.md) |
 | loss | [ALTER COLUMN renumbered rows when a primary key became INTEGER](alter-column-renumbers-rowids.md) |
@@ -50,7 +51,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A neighbour that leaves `recursive_triggers` off corrupts the full-text index of a tenant that turns it on](recursive-triggers-corrupt-full-text-index.md) |
 | loss | [A refused request is told that its SQL was stored, and the id then runs the old text](refused-store-sql-runs-old-text.md) |
 | loss | [Dropping a table that refers to itself deleted other tables' rows](self-cascade-fires-triggers.md) |
-| loss, **open** | [An application with a tool's named token, or the admin token, ends the protection of its rebuild](shared-named-token-ends-note.md) |
+| loss, **open** | [An application with a tool's token ends the protection of its rebuild](shared-named-token-ends-note.md) |
 | loss | [One tenant's `PRAGMA foreign_keys = OFF` corrupts another tenant's full-text index](shared-statement-corrupts-full-text-index.md) |
 | loss | [SQLite 3.55.0 stored or answered wrongly in over twenty ways](sqlite-stores-and-answers-wrongly.md) |
 | loss | [Updating another column corrupts a stored generated column's index](update-corrupts-index-of-stored-column.md) |
@@ -58,19 +59,19 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An upsert whose trigger deleted its row corrupted the table](upsert-corrupts-table.md) |
 | loss | [Two kinds of value came back as others, so writing them back changed them](values-change-on-the-way-out.md) |
 | wrong | [A view's columns changed their names when its table was made again](backquotes-rename-a-views-columns.md) |
-| wrong, **open** | [A contentless FTS5 index that 0.4.0 damaged stays wrong](contentless-search-index-stays-wrong.md) |
+| wrong, **open** | [A contentless FTS5 index keeps the digits of a float that 0.4.0 replaced](contentless-search-index-stays-wrong.md) |
 | wrong | [`PRAGMA data_version` answers 0 after a write and a `BEGIN` in one request](data-version-falls-to-zero.md) |
 | wrong | [In a tenant with 15 digits, deleting a row with a float corrupts its FTS5 index](delete-corrupts-fts-in-imported-tenant.md) |
 | wrong | [`describe` gives a table's old columns after its own transaction has changed them](describe-gives-old-columns.md) |
 | wrong, **open** | [A file that 0.4.0 imported may keep 0.4.0's reading of an added column](earlier-import-keeps-altered-default.md) |
 | wrong | [After a failed R*Tree write, a stream outside any transaction reads old data, and can't write](failed-rtree-write-pins-old-snapshot.md) |
 | wrong | [Finishing an upgrade alters a column that 0.4.0 added to an imported tenant](finish-alters-added-column-of-imported-tenant.md) |
-| wrong, **open** | [A wrong FTS5 table or WITHOUT ROWID key stays wrong if it is too large for one commit](large-search-index-or-key-stays-wrong.md) |
+| wrong | [A wrong FTS5 table or WITHOUT ROWID key stayed wrong if it was too large for one commit](large-search-index-or-key-stays-wrong.md) |
 | wrong | [A view or a trigger that outlived its table or column read the name as text](lost-table-turns-name-into-text.md) |
 | wrong | [`pow`, `exp` and the logarithms answer otherwise than SQLite's](math-functions-are-inexact.md) |
 | wrong | [`max()` over a sorted CTE that was used twice gave its last stored row](max-of-sorted-cte-is-wrong.md) |
 | wrong | [A mend drops or corrupts indexes that were made with case_sensitive_like](mend-breaks-index-under-case-sensitive-like.md) |
-| wrong, **open** | [An index stays wrong if a mend can't show that it is](mend-leaves-doubtful-index-wrong.md) |
+| wrong, **open** | [An index on LIKE stays wrong if a mend can't tell which setting it needs](mend-leaves-doubtful-index-wrong.md) |
 | wrong | [One named argument overwrote another](named-arguments-overwrite.md) |
 | wrong | [A column that was altered to `AUTOINCREMENT` used its ids again](new-autoincrement-reuses-ids.md) |
 | wrong | [A `DELETE` that passes for a query commits in a read-only transaction](readonly-transaction-deletes-rows.md) |
@@ -81,11 +82,15 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [AUTOINCREMENT gave an id twice after a schema statement that committed nothing](uncommitted-schema-statement-reuses-id.md) |
 | wrong | [The upgrade from 0.3.0 leaves an index with `COLLATE decimal` out of order](upgrade-leaves-decimal-index-out-of-order.md) |
 | wrong | [A virtual column's JSON is JSON or a string, depending on the plan](virtual-column-json-depends-on-plan.md) |
-| outage, **open** | [A connection that closes with keys off leaves cascades refused](closed-connection-leaves-cascades-refused.md) |
+| outage | [A restore refused a tenant whose index was written with both kinds of LIKE](backup-restore-refuses-like-index.md) |
+| outage | [A connection that closes with keys off leaves cascades refused](closed-connection-leaves-cascades-refused.md) |
 | outage | [A statement that is slow to compile can't be stopped, and keeps its tenant's write turn](compile-ignores-limits.md) |
 | outage | [A dump's `INSERT` into `sqlite_schema` can commit a malformed schema](dumped-virtual-table-corrupts-schema.md) |
+| outage, **open** | [A program that exits with keys off leaves cascades refused](exit-with-keys-off-leaves-cascades-refused.md) |
 | outage | [A long `UPDATE` that SQLite has refused keeps the write turn for minutes](failed-update-ignores-time-limit.md) |
+| outage | [Finishing an upgrade stopped each tenant while its indexes were checked](finish-stops-open-tenants-while-they-mend.md) |
 | outage | [A program that finishes leaves its tenant refusing cascades](finished-script-leaves-cascades-refused.md) |
+| outage | [After an upgrade, one stream that kept writing locked all others out](kept-stream-starves-mend.md) |
 | outage | [After an upgrade, a tenant with a large index on an expression refuses all SQL](large-index-locks-tenant-out-after-upgrade.md) |
 | outage | [legacy_alter_table=ON is refused inside a transaction](legacy-alter-in-transaction-is-refused.md) |
 | outage | [A rebuild that renames the old table first leaves its children referring to no table](lone-pragma-rename-strands-children.md) |
@@ -94,7 +99,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A view stops a rebuild at its last step, and the table is missing](view-stops-rebuild-after-its-drop.md) |
 | refusal | [An `ALTER TABLE` that only mentions the table of fixes is refused](alter-that-mentions-fixes-is-refused.md) |
 | refusal | [A reading cursor gets `RESPONSE_TOO_LARGE` though each row fits, and more often while standbys are slow](cursor-hits-result-limit.md) |
-| refusal, **open** | [Once a mend drops a parent key, writes fail with "foreign key mismatch"](dropped-parent-key-blocks-deletions.md) |
+| refusal | [Once a mend dropped a parent key, writes failed with a bare "foreign key mismatch"](dropped-parent-key-blocks-deletions.md) |
 | refusal | [Dropping an FTS5 table breaks inserts into a table that calls `geopoly_area`](dropping-fts-table-removes-geopoly-functions.md) |
 | refusal | [After a dump's virtual table, each `CREATE` sorts the whole schema](dump-with-virtual-table-is-quadratic.md) |
 | refusal | [Finishing an upgrade ends open transactions](finish-ends-open-transactions.md) |
@@ -193,6 +198,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|
 | loss | [`migrate add` succeeded although only a canary could have the migration](add-succeeds-behind-a-failed-canary.md) |
 | loss | [An amendment made tenants run a migration that their tool had applied](amend-reruns-tool-migration.md) |
+| loss | [A tenant that was held as astray counted as having the migration that it lacked](astray-tenant-counts-as-migrated.md) |
 | loss | [A tenant that was restored from a backup took a migration twice](backup-restore-repeats-migration.md) |
 | loss | [A branch's file could take its group's first migration twice](branch-file-repeats-first-migration.md) |
 | loss | [An ordinary comment switched between a migration's halves](comment-switches-migration-half.md) |
@@ -206,7 +212,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An early row of Drizzle's still skips a new migration, if the files are named by timestamps](drizzle-timestamps-skip-migration.md) |
 | loss | [A dump that is sent a statement at a time, each on a stream of its own, never takes the migrations that it lacks](dump-as-sql-misses-migrations.md) |
 | loss | [A dump that was loaded into a migrated tenant never took the migrations that it lacked](dump-into-cluster-with-migrations.md) |
-| loss, **open** | [A tenant that was loaded with SQL takes first migrations that it has already](dump-loaded-as-sql-reruns-first-migration.md) |
+| loss | [A tenant that was loaded with SQL took first migrations that it had already](dump-loaded-as-sql-reruns-first-migration.md) |
 | loss | [A tenant with no migration yet could skip one by listing it](early-list-row-skips-migration.md) |
 | loss | [Files that Drizzle has applied run again after a formatter has touched them all, unless the first is named `0000_`](edited-drizzle-files-run-again.md) |
 | loss | [A copy silently skipped the first migration, if an operator had overruled the tenant's list](export-keeps-overruled-list.md) |
@@ -231,6 +237,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A tenant that listed a future migration never took it](own-row-skips-migration.md) |
 | loss | [`backup restore` from before a paused migration isn't held, and takes it at `resume`](paused-snapshot-is-not-held.md) |
 | loss | [Migrations that Play had applied ran again](play-migrations-run-twice.md) |
+| loss | [After a folder was added again in another order, a rollback went to the wrong commit](readded-folder-misleads-roll-back.md) |
 | loss | [Rebuilding one table let a migration commit rows that break another's deferred key](rebuild-cancels-deferred-violation.md) |
 | loss | [A table rebuild in a migration deleted the rows of child tables](rebuild-deletes-children.md) |
 | loss | [A released import took writes before its migrations, which then converted them](released-import-takes-writes-too-soon.md) |
@@ -244,7 +251,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An old `release --has`, run again, lets a migration apply twice](stale-release-runs-doubted-migration.md) |
 | loss | [A tenant that was behind took writes, which its migration later converted](stuck-tenant-takes-writes.md) |
 | loss | [A template's `has` was accepted and ignored](template-ignores-has.md) |
-| loss, **open** | [After an old copy of storage, a tenant with no trail skips a migration](tenant-without-trail-skips-migration.md) |
+| loss | [After an old copy of storage, a tenant with no trail skipped a migration](tenant-without-trail-skips-migration.md) |
 | loss | [Flyway's and golang-migrate's tables were misread](tool-list-misread.md) |
 | loss | [The shell loads an old dump into a migrated tenant, if any other statement follows it](trailing-statement-passes-dump-guard.md) |
 | loss | [Migrations ran again if their tool's table had an unknown name](unread-tools-table-reruns-migrations.md) |
@@ -265,9 +272,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A rollback didn't name cold tenants that had the migration from a template](roll-back-misses-template-tenants.md) |
 | wrong | [A rollback said nothing of a deleted tenant](roll-back-passes-over-deleted-tenant.md) |
 | wrong | [`roll-back` could say that it would undo no commits, and then undo many](roll-back-understates-its-cost.md) |
-| wrong, **open** | [A tenant that is held as unclear takes writes that the migration in doubt never converts](unclear-tenant-takes-writes.md) |
+| wrong | [A tenant that was held as unclear took writes that the migration in doubt never converted](unclear-tenant-takes-writes.md) |
+| outage | [A tenant that went to sleep as astray failed every later `migrate add`](cold-astray-tenant-fails-every-add.md) |
 | outage | [Drizzle's rows from before the first migration hold every tenant, if the files are named by timestamps](drizzle-early-rows-hold-tenants.md) |
 | outage | [Rows from before the cluster's first migration held tenants](earlier-rows-hold-tenants.md) |
+| outage | [Finishing an upgrade stopped the writes of tenants with a table like a list](finish-overtakes-advised-sweep.md) |
 | outage | [A worker's clean stop during a long migration takes its tenant down until the migration has run again](handover-in-migration-stops-reads.md) |
 | outage | [A migration that changed no page ran for ever](idle-migration-loops-for-ever.md) |
 | outage | [A tenant's large `libsql_migrations` takes its worker past `--memory`](large-migration-list-passes-memory.md) |
@@ -386,6 +395,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [After an old copy of storage was accepted, backups keep the lost history's files, and are called sound](accepted-copy-poisons-backups.md) |
 | loss | [After an accepted loss, the continuous backup dropped the commits that only it had](accepted-loss-erases-backed-up-commits.md) |
 | loss | [A single run deleted the days that the service's `--keep-days` kept](advised-run-prunes-kept-days.md) |
+| loss | [The copy of a deleted tenant lacked its last commits](aside-lacks-last-commits-before-deletion.md) |
 | loss | [A backup copied a damaged file from S3, and every command called it sound](backup-copies-damage-as-sound.md) |
 | loss | [When storage lost a file, the backup dropped its own copy and said that all was sound](backup-drops-file-that-storage-lost.md) |
 | loss | [A backup that succeeded lacked commits from before it began](backup-joins-earlier-checkpoint.md) |
@@ -393,6 +403,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [One blank reply from S3 gave a hollow backup that passed its check](empty-listing-hollows-backup.md) |
 | loss | [After a restore from a continuous backup, expiry deleted a file that the tenant needed](expiry-deletes-restored-tenants-live-file.md) |
 | loss | [After a failed import of a reserved name, the janitor erases the tenant that `restore-cluster` brings back](failed-import-erases-restored-tenant.md) |
+| loss | [With a short retention, a continuous backup lost commits that it had](follower-drops-commits-before-pruning.md) |
 | loss | [A follower replaced a sound copy with one that lacked a large commit's file](follower-ignores-files-that-the-log-needs.md) |
 | loss | [A continuous backup never copied a template that was made again](follower-keeps-lost-template.md) |
 | loss | [A continuous backup never fetches history that was briefly out of reach](follower-never-fetches-missed-history.md) |
@@ -415,6 +426,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A run that overlapped another left later snapshots naming files that were gone](second-run-poisons-backups.md) |
 | loss | [If runs were further apart than the retention, a tenant that had gone back wasn't set aside](short-retention-skips-set-aside.md) |
 | loss | [A continuous backup skipped what changed while its machine was suspended](suspended-follower-leaves-a-gap.md) |
+| loss | [A sweep could delete a part of the past of a tenant whose long log 0.4.0 had restored](sweep-misses-late-files-of-long-restore.md) |
 | loss | [`--without` takes sound pages from a tenant that is in use](without-drops-what-a-tenant-uses.md) |
 | loss | [Giving up a template took its sound pages from the tenants that the restore kept](without-template-drops-sound-pages.md) |
 | wrong | [A continuous backup's lag could be that of other places](backup-lag-of-another-place.md) |
@@ -457,7 +469,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A group of six made no backups after a holder restarted while another was down](six-stores-make-no-backups.md) |
 | outage | [Once a half restored name has been purged, it ends every run of `restore-cluster`](swept-name-stops-restore-cluster.md) |
 | outage | [A layer that was cut short in a bucket kept the continuous backup from starting](truncated-layer-stops-follower.md) |
-| outage, **open** | [Hundreds of tenants that wait hold up a backup run for the healthy ones](waiting-tenants-slow-a-backup-run.md) |
+| outage | [Hundreds of tenants that wait hold up a backup run for the healthy ones](waiting-tenants-slow-a-backup-run.md) |
 | outage | [A few hundred tenants that waited kept a continuous backup from copying healthy ones](waiting-tenants-starve-the-follower.md) |
 | refusal | [A restore or an import refuses a sound tenant whose virtual column fails on one row](backup-restore-refuses-generated-column.md) |
 | refusal | [backup restore refused a tenant of over 10 GB](backup-restore-refuses-over-10-gb.md) |
@@ -465,11 +477,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [One tenant with over about 36,000 files made restore-cluster fail](hot-tenant-breaks-restore-cluster.md) |
 | refusal | [A bucket with Object Lock took no backup](locked-bucket-takes-no-backup.md) |
 | refusal | [One paused worker fails `restore-cluster`, which then advises a purge](paused-worker-fails-restore-cluster.md) |
-| refusal, **open** | [A cluster's restore leaves out the tenants of a lost template whose name was used again](restore-leaves-out-tenants-of-lost-template.md) |
+| refusal | [A cluster's restore leaves out the tenants of a lost template whose name was used again](restore-leaves-out-tenants-of-lost-template.md) |
+| refusal | [A run beside a continuous backup missed a tenant that had just been mended](run-beside-follower-misses-mended-tenant.md) |
 | refusal | [With a bucket that takes 300 ms to answer, every backup of 1,000 tenants fails](slow-bucket-stops-backups.md) |
 | refusal | [On a slow link, a backup in S3 could never be restored](slow-link-never-restores.md) |
 | refusal | [After all parts of a continuous backup had stopped, `backup run` said to stop them all](stopping-parts-fails-the-last-backup.md) |
-| minor, **open** | [A backup that has lost part of its audit log passes its check](backup-check-overlooks-audit-log.md) |
+| minor | [A backup that has lost part of its audit log passes its check](backup-check-overlooks-audit-log.md) |
 | minor | [A `backup restore` that is cut off after its upload leaves the tenant without its limits](cut-restore-loses-limits.md) |
 | minor | [One run with a clock that was ahead stopped pruning until that date](future-snapshot-ends-pruning.md) |
 | minor | [A resent note of a backup could put back an older time and schedule](late-note-ages-backup.md) |
@@ -495,7 +508,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [`node remove` gave up a tenant's last copy without consent](remove-misses-emptied-member.md) |
 | loss | [A rewritten record lets a damaged replica pass for whole](rewritten-record-proves-damaged-replica.md) |
 | loss | [A worker that stopped on SIGTERM could commit a receipt without its rows](sigterm-commits-receipt-without-data.md) |
-| loss, **open** | [A machine's snapshot that includes its memory passes for current, and loses commits](snapshot-with-memory-loses-commits.md) |
+| loss, **open** | [A machine's snapshot that includes its memory can pass for current, and lose commits](snapshot-with-memory-loses-commits.md) |
 | loss | [A takeover counted damaged logs as copies, and the one sound copy was dropped](takeover-trusts-unread-log.md) |
 | wrong | [With commits on three disks, a copy of a running worker allows stale reads](copy-of-running-worker-allows-stale-reads.md) |
 | wrong | [A notice of a changed tenant could name a commit that later disappeared](notice-names-commit-that-disappears.md) |
@@ -523,6 +536,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A move turns a committed write with a large answer into a 504](move-drops-delegated-answer-of-commit.md) |
 | refusal | [After a writer's short pause, a SELECT that is reading pages gets 504](pause-cuts-off-page-reads.md) |
 | refusal | [The death of a standby failed a large commit](standby-crash-fails-large-commit.md) |
+| minor | [An answer could leave unproved on its caller's word](exit-trusts-that-others-proved-an-answer.md) |
 | minor | [On three disks, a late standby held reads too long, and cost tenants their mark after it was back](late-standby-holds-reads-too-long.md) |
 | minor | [Each move restarts the checkpoint timer, so a commit may never reach storage](moves-postpone-checkpoint.md) |
 | minor, **open** | [With 24,000 open tenants, `redundant` takes over 30 s to return](redundancy-returns-late-with-many-tenants.md) |
@@ -557,6 +571,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [At the upgrade from 0.1.0, two stores on empty directories serve on without confirmed writes](upgrade-with-two-empty-stores.md) |
 | wrong | [A listing called a head settled that a later claim could miss](listing-settles-too-soon.md) |
 | wrong | [Listings and queries across tenants answered from an old copy of a later group](listing-shows-an-old-group.md) |
+| wrong | [On a bucket that lists its keys out of order, listings missed tenants](unordered-bucket-hides-tenants.md) |
 | leak | [A store forgets a hole that it failed to punch, so purged bytes stay on its disk](failed-hole-is-forgotten.md) |
 | leak | [A new group that fills up during a move keeps its copies of purged tenants](full-group-keeps-purged-tenant.md) |
 | leak | [On S3, one tenant whose head couldn't be read stopped every other tenant's purge](one-damaged-head-stops-all-purges.md) |
@@ -572,6 +587,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [After a restart, full stores can neither delete nor give slots to a new group](full-stores-never-catch-up.md) |
 | outage | [With storage down, an open tenant whose pages are cached can't commit with a key](keyed-write-on-cached-pages-needs-storage.md) |
 | outage | [An upgraded spare store that is killed as its group is added takes its peers for lost](killed-spare-store-accuses-peers.md) |
+| outage, **open** | [With storage down, a large write holds up its tenant's small commits](large-write-blocks-small-commits-without-storage.md) |
 | outage | [A batch that was sealed from a copy until its restore stays sealed](lasting-seal-outlives-restore.md) |
 | outage | [Lone PRAGMAs kept a tenant's checkpoint from finishing](lone-pragmas-starve-checkpoints.md) |
 | outage | [A worker that has heard of no other fails requests while it lacks storage](lone-worker-fails-requests.md) |
@@ -589,14 +605,15 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [With slow fsyncs on the stores, rivals for a deleted tenant's name undo each other](slow-fsyncs-prolong-rivalry.md) |
 | outage | [The loss of two stores can't be accepted if no worker has its directory](store-loss-cannot-be-accepted.md) |
 | outage | [Stores that stop at the same moment can lose their proofs](stores-that-stop-together-lose-proofs.md) |
-| outage, **open** | [After one burst of wakes, sleeping tenants stay out of reach under a load that was carried before](swamped-group-stays-down-again.md) |
+| outage | [The more a worker can't upload, the longer it keeps its tenants](stuck-uploads-put-off-marooning.md) |
+| outage | [After one burst of wakes, sleeping tenants stay out of reach under a load that was carried before](swamped-group-stays-down-again.md) |
 | outage | [After one burst, a group of stores stays swamped by a load that it carried before](swamped-group-stays-down.md) |
 | outage | [A new group with one store that was started on 0.2.0 takes its other two for lost](upgraded-spare-store-accuses-peers.md) |
 | outage | [With storage in a versioned bucket of SeaweedFS, no backup ends, and listings repeat tenants](versioned-bucket-never-backs-up.md) |
 | refusal | [On lagging links, SQL that reads pages from storage is cut off](lag-cuts-off-page-reads.md) |
 | refusal | [Stores that are far away, but idle, are taken for overloaded](slow-stores-refuse-opens.md) |
 | refusal | [Throttling with status 400 failed a request to S3](throttled-request-is-not-retried.md) |
-| refusal, **open** | [On S3, one head that can't be read fails the list of all tenants](unreadable-head-fails-tenant-list.md) |
+| refusal | [On S3, one head that can't be read fails the list of all tenants](unreadable-head-fails-tenant-list.md) |
 | minor | [A store's daily check could read the kernel's cache, and not its disk](daily-check-reads-the-cache.md) |
 | minor | [The files of a large transaction that failed stay until the tenant is written again](failed-upload-stays.md) |
 | minor | [Moving a large transaction's pages between tables took quadratic time](large-commit-piles-up-pages.md) |
@@ -618,6 +635,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A new worker's check of its flags passes unfinished if the stores are far away](distant-stores-outlast-flag-check.md) |
 | wrong | [A drained worker takes tenants over and keeps them, and `node drain` calls it empty](drained-worker-keeps-tenants.md) |
 | wrong | [A replaced node's old process can be accepted again](replaced-node-is-accepted-again.md) |
+| wrong | [A restored cluster took over the old one's notes of lost stores](restored-cluster-keeps-old-store-losses.md) |
+| outage | [A worker whose peer port is blocked can keep its tenants, and commit nothing](closed-peer-port-stops-tenants-for-good.md) |
 | outage | [A worker dropped its warrant before it had a new one](failed-write-drops-the-warrant.md) |
 | outage | [After a failover, commits were acknowledged on the disks of one zone alone](failover-keeps-standby-in-own-zone.md) |
 | outage | [One node on another cluster's directory stops both clusters, if they share a secret](foreign-directory-joins-two-clusters.md) |
@@ -625,12 +644,15 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Forwarding through any worker collapses at 1,000 workers](forwarding-collapses-at-size.md) |
 | outage | [A few seconds of connection resets stalled tenants for 30 s after the fault](half-open-handshake-stalls-tenants.md) |
 | outage, **open** | [Machines that lag without falling silent stall their tenants](lagging-machines-stall-tenants.md) |
+| outage | [Large requests fail when only new connections to the writer do](large-requests-never-relayed-past-blocked-dial.md) |
+| outage | [A repeated `init` could raise the level of a running cluster](late-init-raises-level-unchecked.md) |
 | outage | [A restarted coordinator waited 30 s for an etcd cluster that was gone](learner-waits-for-a-dissolved-cluster.md) |
 | outage | [A worker that is upgraded alone serves, if the coordinators are silent for 3 s as it starts](lone-upgrade-serves-without-coordinators.md) |
 | outage | [A zone that loses a fifth of its packets stays in service](lossy-zone-stays-in-service.md) |
 | outage | [With storage and the coordinators down, an open tenant that has had no SQL since its move gets 503](moved-tenant-needs-a-plan.md) |
+| outage | [After an old copy of storage from before an upgrade, backups claimed the earlier level](old-copy-leaves-level-unrecorded.md) |
 | outage | [A node that is restarted at once runs without its witness](quick-restart-runs-without-witness.md) |
-| outage, **open** | [A replaced host that starts again ends its replacement](replaced-host-ousts-its-replacement.md) |
+| outage | [A replaced host that started again ended its replacement](replaced-host-ousts-its-replacement.md) |
 | outage | [A worker that restarted with its stores was slow to reach them](restarted-worker-is-slow-to-reach-stores.md) |
 | outage | [After a clean stop, workers that start without coordinators take each other for drained](restarted-workers-stay-drained.md) |
 | outage | [After your own etcd is restored from a backup, running nodes see no change of membership](restored-etcd-freezes-membership.md) |
@@ -655,16 +677,16 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [The audit log kept the values in a migration](audit-log-keeps-migration-values.md) |
 | leak | [A secret's first admin token works again on empty storage, though it was rotated out](empty-storage-revives-admin-token.md) |
 | leak | [An empty token file ran as the admin, and some commands took an empty flag for none](empty-value-widens-command.md) |
-| leak, **open** | [An ended token can accept the loss of stores at a worker that missed its end](ended-token-accepts-loss-of-stores.md) |
-| leak, **open** | [An ended token works for up to an hour at a worker that lacks storage](ended-token-works-without-storage.md) |
+| leak | [An ended token could accept the loss of stores at a worker that missed its end](ended-token-accepts-loss-of-stores.md) |
+| leak, **open** | [An ended token works until the term ends at a worker that hears from no node that knows](ended-token-works-without-storage.md) |
 | leak | [An expired token still wrote and read, if its body arrived slowly](expired-token-still-writes.md) |
 | leak | [`token revoke` with the token in place of its name put that token in the logs](failed-revoke-logs-live-token.md) |
 | leak | [A worker whose disk hangs goes on taking a token whose revocation it missed](hung-disk-keeps-revoked-token.md) |
 | leak | [A token that may only create tenants sets their limits](import-sets-limits-without-scope.md) |
 | leak | [`--lend-keys` writes the bucket's secret key to the logs](lent-keys-in-the-logs.md) |
-| leak, **open** | [Ended tokens work again after the loss of two stores is accepted](lost-stores-revive-ended-tokens.md) |
+| leak | [Ended tokens worked again after the loss of two stores was accepted](lost-stores-revive-ended-tokens.md) |
 | leak | [After the secret was replaced, the next plan wrote the leaked one back](new-plan-writes-old-secret.md) |
-| leak, **open** | [Ended tokens work again on an old copy of storage](old-storage-revives-ended-tokens.md) |
+| leak | [Ended tokens worked again on an old copy of storage](old-storage-revives-ended-tokens.md) |
 | leak | [A path could begin with one tenant's URL and reach another](prefix-hides-another-tenant.md) |
 | leak | [A replaced writer served a transaction's new reads, to a revoked token](replaced-writer-serves-reads.md) |
 | leak | [A worker that missed a revocation, and restarts while storage is down, takes the revoked token](restarted-worker-takes-revoked-token.md) |
@@ -678,6 +700,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A worker without storage and coordinators takes a revoked token for as long as that lasts](revoked-token-on-cut-off-worker.md) |
 | leak | [A waiting write still applies after its named token, admin token or key has been ended](revoked-token-writes-while-waiting.md) |
 | leak | [After an old copy of storage, the next rotation brought back a retired key](rotation-after-old-copy-revives-retired-key.md) |
+| leak | [Other users of a machine can read a store's index](store-index-is-open-to-other-users.md) |
 | leak | [Timing could confirm a guess at the literals in a neighbour's full-text query](timing-confirms-a-full-text-query.md) |
 | leak | [A tenant could confirm a guess at another's SQL literals by timing](timing-confirms-anothers-literals.md) |
 | leak | [One worker's wrong clock let expired tokens write, and gave new ones the wrong life](token-expiry-trusts-one-clock.md) |
@@ -698,6 +721,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| outage | [With no fault, the balancer's own moves make reports fail](balancer-fails-reports.md) |
 | outage | [One tenant's flood could take all of an overloaded worker, by claiming the write turn](claimed-turn-starves-other-tenants.md) |
 | outage | [Cursors that come to a large row take their writer far past `--memory`](cursors-pass-memory.md) |
 | outage | [A tenant's cursors wait for each other for two minutes, and its reads are refused](cursors-wait-for-each-other.md) |
@@ -708,7 +732,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A worker that forwards cursors to slow clients passes `--memory`](forwarded-cursors-pass-memory.md) |
 | outage | [On saturated links, a failover keeps small requests for 12 to 40 s](full-links-delay-refusals.md) |
 | outage | [Wakes keep swamped stores too slow for a failover](glances-hide-swamped-stores.md) |
-| outage, **open** | [A heavy request waits for a core or for memory far beyond 10 s](heavy-request-waits-past-the-bound.md) |
+| outage | [A heavy request waits for a core or for memory far beyond 10 s](heavy-request-waits-past-the-bound.md) |
 | outage, **open** | [Many kinds of heavy work at once take a worker past its memory](heavy-work-passes-memory.md) |
 | outage | [Large answers that are kept for a resend can fill the memory for transactions](held-answers-refuse-transactions.md) |
 | outage | [A flood for tenants that seemed asleep or were opening went around the gate](held-floods-skip-the-gate.md) |
@@ -758,10 +782,13 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A fix that is sent over HTTP loses the CR in its quoted text](fix-drops-cr-in-quoted-text.md) |
 | loss | [The Go client swaps the arguments of `:2, :1` and `@p2, @p1`](go-client-swaps-numbered-arguments.md) |
 | loss | [The Go driver's pool loses foreign_keys=OFF, and a DELETE cascades](go-pool-loses-keys-off-and-cascades.md) |
+| loss | [With libsql-client-go, a script of over 20 MiB commits without its failed statements](go-stock-large-script-commits-in-part.md) |
 | loss | [A script in a Go `Tx` runs on past its own `COMMIT`](go-tx-script-runs-past-its-commit.md) |
 | loss | [A shell that was interrupted ran half a statement](hung-up-shell-runs-half-a-statement.md) |
 | loss | [With another fetch, retryingFetch applied each write and reported 504](js-other-fetch-gets-no-answer.md) |
 | loss | [The JavaScript `transaction` commits twice through an embedded replica](js-transaction-commits-twice-on-replica.md) |
+| loss, **open** | [exec() of the libsql package swaps the numbers of LIMIT a, b](libsql-exec-swaps-limit-and-offset.md) |
+| loss | [With the libsql package, the rest of a transaction commits alone after its COMMIT has failed](libsql-failed-commit-commits-the-rest.md) |
 | loss | [The libsql package's pragma() loses foreign_keys=OFF, and a DELETE cascades](libsql-pragma-call-loses-keys-off-and-cascades.md) |
 | loss | [A replica of libSQL reports a write that the tenant never gets](libsql-replicas-write-to-themselves.md) |
 | loss | [A pasted CREATE TRIGGER with a long line runs the rest of its body on the tenant](long-pasted-line-runs-trigger-body.md) |
@@ -773,6 +800,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss, **open** | [A PRAGMA with other SQL behind it ends with its stream, and a later DELETE cascades](pragma-ends-with-its-request.md) |
 | loss | [The proxy dropped a restore's key, so a resend restored again](proxy-drops-restore-key.md) |
 | loss, **open** | [On a libSQL replica, a query that was prepared earlier misses its transaction's writes](replica-read-misses-own-transaction.md) |
+| loss | [After a failed script of serverless/compat, later writes succeed and vanish](serverless-compat-failed-script-swallows-later-writes.md) |
+| loss, **open** | [execute() of serverless/compat gives named arguments to the wrong parameters](serverless-compat-swaps-named-arguments.md) |
 | loss | [After a failed request, serverless loses foreign_keys=OFF, and a DELETE cascades](serverless-loses-keys-off-and-cascades.md) |
 | loss, **open** | [migrate() of Turso's serverless client cascades](serverless-migrate-cascades.md) |
 | loss | [An indented command in the shell drops the next statement](shell-indented-command-drops-statement.md) |
@@ -791,13 +820,16 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A neighbour's old file makes a tenant's feed delete rows that it still has](neighbours-old-file-makes-feed-delete-rows.md) |
 | wrong | [The proxy resent an admin call that had an `Idempotency-Key` and no body](proxy-resends-admin-call.md) |
 | wrong | [The Go client didn't mark a RELEASE that may have committed as `ErrOutcomeUnknown`](release-unknown-unmarked.md) |
+| wrong, **open** | [After a change of schema, a libSQL replica's first SELECT * has the old names](replica-names-columns-by-old-schema.md) |
 | wrong, **open** | [A write through a libSQL replica reports an error, and has committed](replica-write-fails-but-commits.md) |
 | wrong | [An embedded replica keeps lost rows after storage has gone back to a copy](replicas-keep-rows-that-an-old-copy-lacks.md) |
 | wrong | [An embedded replica keeps lost rows after `store --accept-loss`](replicas-keep-rows-that-stores-lost.md) |
 | wrong | [An embedded replica keeps lost rows on a copy from before the upgrade, or beside a damaged mark](replicas-trust-storage-without-a-mark.md) |
 | wrong | [`DB.Script` reported a rollback of a write that had applied](savepoint-name-cut-short.md) |
 | wrong | [A time that `database/sql` scanned into a string no longer found its row](scanned-time-misses-its-row.md) |
+| wrong | [A stopping server says "not run" after a call's own answer, or passes a dropped cursor for empty](stop-answers-a-call-twice.md) |
 | wrong | [A stopping server said that a cursor's committed batch was not run](stopped-socket-says-committed-cursor-not-run.md) |
+| wrong | [Paddock's own clients run a cancelled transaction again, and commit it](transact-reruns-cancelled-transaction.md) |
 | leak | [One `retryingFetch` sent a cluster's token and SQL to another cluster, and from https to http](js-crosses-clusters.md) |
 | leak | [Bun and browsers were sent from https to http behind a local tunnel](loopback-tunnel-is-taken-for-http.md) |
 | outage | [Eight small requests in chunks left the proxy unable to retry large ones](chunked-requests-take-proxys-room.md) |
@@ -815,6 +847,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [One worker's bad certificate failed requests that the others would have served](one-bad-certificate-fails-requests.md) |
 | outage | [One tenant whose opening was cut short stopped the census of all](one-unsettled-head-stops-the-census.md) |
 | outage | [A pooled connection kept a baton that no worker would take, and failed for good](pool-stuck-on-old-baton.md) |
+| outage | [The proxy resends a cursor on a second dead connection](proxy-resends-on-another-dead-connection.md) |
+| outage | [The proxy waits without end for an answer that its link drops](proxy-waits-for-ever-for-stuck-answer.md) |
+| outage, **open** | [Old versions of @tursodatabase/serverless can't begin with a transaction](serverless-1-1-transactions-refused.md) |
 | outage, **open** | [A connection of @tursodatabase/serverless fails for good once its ROLLBACK is lost](serverless-connection-stuck-after-proxy-restart.md) |
 | outage | [A tenant fails for good once its former writer's address belongs to another cluster](stale-writer-address-fails-tenant-for-good.md) |
 | outage | [A stopping server keeps a write's answer behind a long query on the same WebSocket](stop-withholds-answer-behind-long-query.md) |
@@ -852,7 +887,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [A request waits past 10 s while a crowd leaves a silent worker](due-request-waits-behind-a-leaving-crowd.md) |
 | minor | [A request whose token or tenant had ended stayed on a cut-off worker for 9 s](ended-token-waits-on-cut-off-worker.md) |
 | minor | [A tenant's feed missed an update from 0.0 to -0.0](feed-misses-the-sign-of-zero.md) |
-| minor | [The Go client's table of errors leaves out SQLite's `FAIL`](go-call-fails-but-is-applied.md) |
+| minor | [A Go call that met SQLite's `FAIL` passed for not applied](go-call-fails-but-is-applied.md) |
 | minor | [A late report of progress goes to the connection's next request](late-progress-goes-to-next-request.md) |
 | minor | [Polls of a feed wake an idle tenant again and again](polled-feed-wakes-idle-tenant.md) |
 | minor | [The proxy dropped `Paddock-Patience`](proxy-ignores-patience.md) |
@@ -931,4 +966,4 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [Three tests failed on a busy machine](three-tests-fail-under-load.md) |
 | minor | [The trial without the stores' fence sometimes never starts](unfenced-trial-never-starts.md) |
 | minor | [verify reports lost writes when somebody removes a worker from a cluster that it joined](verify-calls-removed-worker.md) |
-| minor, **open** | [`paddock verify` fails if a statement gives up waiting for its rowids](verify-rejects-busy-for-rowids.md) |
+| minor | [`paddock verify` fails if a statement gives up waiting for its rowids](verify-rejects-busy-for-rowids.md) |
