@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -100,30 +101,32 @@ func TestACutThatThePlaceDoesntHoldOutlastsItsTips(t *testing.T) {
 func TestTenantsThatWaitHoldUpNoOtherInAPass(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	for i := range namesAtOnce + 8 {
+	const waiting = namesAtOnce + 8
+	for i := range waiting {
 		r.touch(fmt.Sprint("waits", i))
 	}
-	r.touch("well")
-	copied, isCopied := context.WithTimeout(t.Context(), 30*time.Second)
-	defer isCopied()
+	var asked atomic.Int64
+	wait, end := context.WithTimeout(t.Context(), 30*time.Second)
+	defer end()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		switch {
 		case req.FormValue("of") == "tenants": // all on one page
 			list, _ := r.admin.ListStored(req.Context(), false, req.FormValue("after"))
 			_ = json.NewEncoder(w).Encode(list)
 			return
-		case strings.Contains(req.URL.Path, "/well/files/"):
-			isCopied()
 		case strings.Contains(req.URL.Path, "/waits"):
-			<-copied.Done()
+			if asked.Add(1) == waiting {
+				end()
+			}
+			<-wait.Done()
 		}
 		r.ServeHTTP(w, req)
 	}))
 	defer server.Close()
 	r.cluster.Close()
 	r.cluster, _ = Connect(client.Config{URLs: []string{server.URL}})
-	if r.must(r.holds(r.mustRun().Snapshot, r.tenants)); !errors.Is(copied.Err(), context.Canceled) {
-		t.Error("the healthy tenant had to wait for the others")
+	if r.must(r.holds(r.mustRun().Snapshot, r.tenants)); !errors.Is(wait.Err(), context.Canceled) {
+		t.Error("some tenants weren't asked for while others waited")
 	}
 }
 
