@@ -66,5 +66,15 @@ it caught up in 16 s, and 739 were refused. Both ran at once on a crowded machin
 A worker that stands still for over 750 ms again and again now also goes out [as one that flaps](../zones.md#flapping), on its partners' word. That was not tried at the size that showed these waits.
 Counting only the time in which a client runs against a silent worker was tried, and dropped: after one long stall the client then stays a second longer with a dead worker, which `TestTheFirstAnswerAfterASharedStallAbandonsNobody` forbids.
 
+## Attempts that were cancelled again and again
+
 The expected failure [`lagging_machines_stall_tenants.py`](../../openbugs/cases/lagging_machines_stall_tenants.py) has since shown such waits on two cores. Four of twelve workers stand still for 0.7 s in 0.71, and 128 clients write through the others.
-The longest waits in two runs were 16 and 32 s, retries included. That is several faults at once, and nobody has traced whether the cause is that of the large fleet.
+The longest waits in three runs were 16, 32 and 10 s, retries included.
+
+The log of slow requests showed why. Asked who writes, a standby said that the silent writer had failed, so the router cancelled its attempt. But the standby never took over, since it heard the writer again first, and sent the request back.
+By then the writer stood still again. Each time it woke, it found the attempt cancelled, and one request made 32.
+
+A request now leaves the same writer on such a word only once. After that it waits until another writer is named, or the link is given up. No request then made over 7 attempts in a first run, and the longest waits in two were 4.4 and 6.4 s.
+If the writer really dies during the second attempt, the request no longer hurries its tenant's failover until the link is given up. `TestAWriterThatSeemedToFailAndStillWritesIsLeftOnlyForASuccessor` shows it.
+
+The bug stays open, since nobody knows whether this was the large fleet's cause, and the lagging Go client wasn't tried again.

@@ -36,6 +36,7 @@ type Trip struct {
 	reruns        timing.Reruns
 
 	asking    string
+	unheard   string   // the last writer that left an attempt unanswered
 	asked     []string // in this round
 	confirmed bool     // in this round, somebody named a writer that was asked already
 	last      *call.Refusal
@@ -56,6 +57,8 @@ type Attempt struct {
 	Mode     Mode
 	Route    lease.Route // as far as it is known
 	Deadline time.Duration
+
+	again bool // Node left an earlier one unanswered, and is still said to be the writer
 }
 
 // A Step is an attempt, or else a pause. With neither, the trip ends with its [Trip.Verdict].
@@ -86,7 +89,7 @@ func (t *Trip) Next(now time.Duration) Step {
 	if !t.doubt {
 		t.req.Seen = t.route.Lease
 	}
-	a := Attempt{Node: t.asking, Mode: t.mode(t.asking), Route: t.route, Deadline: t.deadline}
+	a := Attempt{Node: t.asking, Mode: t.mode(t.asking), Route: t.route, Deadline: t.deadline, again: t.asking == t.unheard}
 	if via := t.goBetween(); via != "" {
 		a.Node, a.Target = via, t.asking
 	}
@@ -121,6 +124,9 @@ func (t *Trip) Refused(r *call.Refusal) {
 		t.straight = true
 	} else {
 		t.asked = append(t.asked, t.asking)
+		if r.Code == api.OutcomeUnknown && t.asking == t.route.Writer {
+			t.unheard = t.asking
+		}
 	}
 	t.hopeless = !t.goOn(r)
 }

@@ -32,6 +32,7 @@ type Watch struct {
 	needsLease   bool // node can't answer once another writes the tenant, and can't tell if it is cut off
 	standsIn     bool // node is asked because the route's writer hasn't answered
 	passes       bool // node is a go-between, which keeps a watch of its own
+	again        bool // see [Attempt]
 	smallSQL     bool
 
 	sentAt, askedAt time.Duration
@@ -76,7 +77,7 @@ func (w *Watch) Answering() { w.answering = true }
 func (t *Table) NewWatch(a Attempt, req *call.Request, now time.Duration) Watch {
 	node, route, passes := a.Node, a.Route, a.Target != ""
 	return Watch{
-		table: t, node: node, tenant: req.Tenant, route: route, deadline: a.Deadline, passes: passes,
+		table: t, node: node, tenant: req.Tenant, route: route, deadline: a.Deadline, passes: passes, again: a.again,
 		needsLease: req.Op.SQL() && node == route.Writer, standsIn: route.Writer != "" && node != route.Writer && !passes,
 		smallSQL: req.Op.SQL() && len(req.Body) <= smallBody, sentAt: now, askedAt: now,
 	}
@@ -135,9 +136,10 @@ func (w *Watch) Look(now time.Duration) Action {
 // Located takes in the answer to a Locate. A route with no writer says that the tenant is cold, or
 // that its writer has failed: a request would then have it taken over, which asking didn't. That is no news
 // about a worker that stands in: it is late because it is busy, and a second request would only start a rival.
+// Nor is it about a writer that has seemed to fail once already: if that runs only in fits, it would find each attempt cancelled.
 func (w *Watch) Located(route lease.Route, err error) Action {
 	succeeded := route.Writer != "" && route.Writer != w.node && route.Lease > w.route.Lease
-	if err != nil || !succeeded && (route.Writer != "" || !w.silent || w.standsIn) {
+	if err != nil || !succeeded && (route.Writer != "" || !w.silent || w.standsIn || w.again) {
 		return Action{Kind: Wait, Time: watchAfter}
 	}
 	w.route = route
