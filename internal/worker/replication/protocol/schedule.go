@@ -23,6 +23,9 @@ var windows = [len(slots)]pace.Limits{
 	move:     {Floor: 64, Usual: 64, Ceiling: 64},
 }
 
+// However long a queue is, its window is kept wide enough to empty it in backlogTime, as far as the ceiling allows.
+const backlogTime = 20 * time.Second
+
 // While requests crowd in for their tenants, and for rushLasts after, takeovers that nobody waits for run one
 // at a time. A repair holds its tenant's answers for two round trips, which are slow just then.
 const rushLasts = 250 * time.Millisecond
@@ -40,6 +43,7 @@ var retries = backoff.Policy{First: 2 * TickInterval, Last: 4 * time.Second}
 // it, so a quiet tenant waits no longer than a hot one.
 type schedule struct {
 	queues    [len(slots)][]*tenant
+	emptyAt   [len(slots)]time.Duration // when each queue last was
 	counts    [len(slots)]int
 	young     [len(slots)]pace.Window // of those that started since the last tick
 	strain    func() pace.Outcome
@@ -75,6 +79,15 @@ func (n *Node) hasRoom(nd need) bool {
 		return false
 	}
 	return s.counts[nd] < slots[nd] && n.window(nd).Open(n.now)
+}
+
+func (n *Node) keepUp(nd need) {
+	s, w := &n.schedule, n.window(nd)
+	if len(s.queues[nd]) == 0 {
+		s.emptyAt[nd] = n.now
+	}
+	ticksLeft := max((s.emptyAt[nd]+backlogTime-n.now)/TickInterval, 1)
+	w.Widen(min(float64(len(s.queues[nd]))/float64(ticksLeft), w.Ceiling))
 }
 
 // age takes a takeover out of its window.
@@ -240,6 +253,7 @@ func (n *Node) tickTakeovers() {
 		}
 	}
 	for nd := move; nd > none; nd-- {
+		n.keepUp(nd)
 		n.admitQueued(nd)
 	}
 	later := s.later

@@ -1,0 +1,31 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"paddock/internal/base/pace"
+)
+
+// Each repair takes a tick, and clients feel them all.
+func TestABacklogOfRepairsGivesWayOnlyAsFarAsItEndsInTime(t *testing.T) {
+	for tenants, want := range map[int]time.Duration{1600: 10 * time.Second, 12_000: 20 * time.Second} {
+		a := newScript(t, "a").workers["a"]
+		a.GiveWayTo(func() pace.Outcome { return pace.Felt })
+		a.tickTakeovers()
+		began, s, w := a.now, &a.schedule, a.window(repair)
+		s.queues[repair], s.counts[repair] = make([]*tenant, tenants), slots[repair] // so that only this test starts any
+		for len(s.queues[repair]) > 0 {
+			a.now += TickInterval
+			for w.Running() > 0 {
+				a.age(&takeover{need: repair, young: true})
+			}
+			for a.tickTakeovers(); len(s.queues[repair]) > 0 && w.Open(a.now); w.Enter() {
+				s.queues[repair] = s.queues[repair][1:]
+			}
+		}
+		if took := a.now - began; (took - want).Abs() > time.Second {
+			t.Errorf("%d repairs took %v, want about %v", tenants, took, want)
+		}
+	}
+}
