@@ -85,3 +85,12 @@ func TestReservingTheHeapTakesNoMemory(t *testing.T) {
 		t.Errorf("reserving %d bytes touched %d pages", len(heap), n)
 	}
 }
+
+func TestThePageCacheLeavesRoomForTheWholeProgram(t *testing.T) {
+	const resident, heapOver = 80e6, 100e6 // the binary alone has 76 MB
+	config := Config{OnHost: 1, Memory: 512e6}
+	b := config.share(machine{})
+	if all := resident + b.heap + heapOver + b.sqlite + b.pages - b.shortfall(heapOver); all > b.memory {
+		t.Errorf("the parts take %d bytes", all)
+	}
+}

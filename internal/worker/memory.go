@@ -30,6 +30,8 @@ const (
 	heapFall = 1 << 20
 	// sqliteStep is the least change in SQLite's memory that is worth following.
 	sqliteStep = 4 << 20
+	// programRest is what the program has resident beyond programMemory. The kernel can drop as much, so it lowers no limit.
+	programRest = 26 << 20
 )
 
 // heapLimitFor leaves room for garbage beside what is live, or keeps what room there is. It takes more than
@@ -42,7 +44,7 @@ func (b budget) heapLimitFor(live, kept, sqliteOver int64) int64 {
 
 // shortfall is how much of the page cache is needed when others are so far beyond their parts.
 func (b budget) shortfall(over int64) int64 {
-	return b.program + b.heap + b.sqlite + b.pages + over - b.memory
+	return b.program + min(b.memory/20, programRest) + b.heap + b.sqlite + b.pages + over - b.memory
 }
 
 // makeRoomForSQLite returns once the others have given way to it.

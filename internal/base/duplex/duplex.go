@@ -46,6 +46,7 @@ type Conn struct {
 
 	reading  sync.Mutex
 	held     []byte      // what the receiver has left
+	reach    int         // see [Conn.ReadUpTo]
 	ended    error       // why no more will arrive
 	eased    sync.Cond   // held has shrunk
 	pending  atomic.Bool // the receiver has bytes or an end to look at, or is looking
@@ -63,7 +64,7 @@ type Conn struct {
 // New returns a connection that does nothing until [Conn.Start]. socket is the stream itself, or what lies beneath its TLS.
 // If that is nil, two goroutines drive the stream in place of the loop, as suits a library in somebody else's program.
 func New(stream io.ReadWriteCloser, socket *loop.Socket) *Conn {
-	c := &Conn{stream: stream, socket: socket}
+	c := &Conn{stream: stream, socket: socket, reach: MaxHeld}
 	c.eased.L, c.roomy.L = &c.reading, &c.mu
 	if socket != nil {
 		c.offer, c.flush = loop.NewTask(c.read).Soon, loop.NewTask(c.write).Defer

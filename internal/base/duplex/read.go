@@ -22,6 +22,9 @@ func (c *Conn) Again() {
 	}
 }
 
+// ReadUpTo lowers [MaxHeld] for a connection on the loop, or raises it again. After [Conn.Start], only [Receiver.Receive] may call it.
+func (c *Conn) ReadUpTo(bytes int) { c.reach = min(bytes, MaxHeld) }
+
 // Arrivals counts the reads that have brought something.
 func (c *Conn) Arrivals() uint64 { return c.arrivals.Load() }
 
@@ -56,9 +59,9 @@ func (c *Conn) read() {
 	room := readRooms.Get().(*[MaxHeld]byte)
 	defer readRooms.Put(room)
 	filled, err := copy(room[:], c.held), c.ended
-	for filled < MaxHeld && err == nil {
+	for filled < c.reach && err == nil {
 		var n int
-		n, err = c.stream.Read(room[filled:])
+		n, err = c.stream.Read(room[filled:c.reach])
 		filled += n
 	}
 	if filled > len(c.held) {
@@ -67,7 +70,7 @@ func (c *Conn) read() {
 	if err != loop.ErrEmpty { //nolint:errorlint // nothing wraps it
 		c.ended = cmp.Or(c.closed(), err)
 	}
-	if c.pass(room[:filled]); err == nil && len(c.held) < MaxHeld {
+	if c.pass(room[:filled]); err == nil && len(c.held) < c.reach {
 		c.offer() // after the other connections' turns
 	}
 }

@@ -61,6 +61,7 @@ type plainGuest struct {
 
 func (c *conn) newPlainGuest(d *duplex.Conn) duplex.Guest {
 	c.reads.Add(1)
+	d.ReadUpTo(maxHeader) // a body that isn't plain needs a claim on memory first
 	return &plainGuest{conn: c, loop: d}
 }
 
@@ -70,6 +71,7 @@ func (g *plainGuest) Receive(in []byte) int {
 	}
 	r, size, wantsProgress := readPlain(in)
 	g.between.Store(false)
+	g.loop.ReadUpTo(maxHeader)
 	switch {
 	case size == 0 || size > len(in) && g.impatient.Load(), g.from.stopping.Load(): // see Admit
 		g.loop.Release(g.goBack)
@@ -83,6 +85,8 @@ func (g *plainGuest) Receive(in []byte) int {
 		}
 		g.from.server.config.Start(g.ctx, g.conn, r, g)
 		return size
+	default:
+		g.loop.ReadUpTo(max(size, maxHeader))
 	}
 	return 0
 }

@@ -29,6 +29,9 @@ func NewPool(name string, size int64) *Pool {
 	}
 }
 
+// Size returns the bytes that the pool shares.
+func (p *Pool) Size() int64 { return p.size }
+
 // Used returns the bytes of all claims.
 func (p *Pool) Used() int64 { return p.total.Load() }
 

@@ -31,6 +31,8 @@ const (
 	SpoolStep = 1 << 20
 	// smallBodyPatience is how long a body that is read straight into memory may wait for that.
 	smallBodyPatience = time.Second
+	// waitingBody is what such a request holds meanwhile: its stack, and its connection's buffers.
+	waitingBody = 48 << 10
 )
 
 var errTooLarge = api.Errorf(api.TooLarge, "the request is over the limit request_bytes, which can't be raised above %d", api.MaxRequestBytes)
@@ -157,6 +159,9 @@ func (r *request) claimSmallBody(from Upload) error {
 		size = min(size, len(r.body)+from.Left())
 	}
 	r.memory = r.entry.SmallBodies.Claim(r.Tenant)
+	if pool := r.entry.SmallBodies; int64(pool.Waiting())*waitingBody >= pool.Size() && r.memory.Grow(int64(size)) != nil {
+		return api.Errorf(api.Overloaded, "too many requests wait for memory for their bodies")
+	}
 	if err := r.awaitMemory(r.memory, int64(size), smallBodyPatience); err != nil {
 		return err
 	}

@@ -132,3 +132,18 @@ func TestABodysWaitForMemoryComesOutOfItsPatience(t *testing.T) {
 		t.Errorf("after a wait it got %d %s", got.status, got.body)
 	}
 }
+
+func TestSmallBodiesThatWaitHoldNoMoreThanTheirPool(t *testing.T) {
+	const waiters = 100
+	r := newRig(t, echoLength)
+	if r.SmallBodies.Claim("other").Force(r.SmallBodies.Size()); r.SmallBodies.Claim("another").Grow(1) != nil {
+		t.Fatal("the pool has no overdraft")
+	}
+	for range waiters {
+		go r.SmallBodies.Claim("other").Await(1, time.Hour, t.Context().Err) //nolint:errcheck // it ends with the test
+	}
+	r.awaitSpool(func(int64) bool { return r.SmallBodies.Waiting() == waiters })
+	if got := r.post(strings.Repeat(" ", 20<<10)); got.status != http.StatusTooManyRequests || !strings.Contains(got.body, "too many requests wait") {
+		t.Errorf("got %d %s", got.status, got.body)
+	}
+}
