@@ -18,7 +18,7 @@ export interface TransactionOptions {
 /**
  * Runs `work` in a transaction, commits it, and returns its result. After a conflict, or if the transaction is lost
  * before its `COMMIT`, it starts again. So `work` may run several times, and should act only through `tx`.
- * It commits at most once.
+ * It commits at most once. It never starts again once `work` has sent a `COMMIT` or a `ROLLBACK` of its own.
  */
 export function transaction<Tx, T>(db: Client<Tx>, work: (tx: Tx) => Promise<T>, options?: TransactionOptions): Promise<T>;
 // eslint-disable-next-line @typescript-eslint/unified-signatures -- Tx can't be inferred from a union
@@ -27,15 +27,16 @@ export async function transaction<Tx, T>(db: Client<Tx> | Orm<Tx>, work: (tx: Tx
   const orm = "executeMultiple" in db ? asOrm(db) : db;
   const deadline = performance.now() + (options.giveUpAfterMs ?? 30_000);
   for (let pauseMs = 2; ; pauseMs = Math.min(2 * pauseMs, 500)) {
-    const run = { committing: false };
+    const run = { committing: false, left: false };
     try {
       return (await orm.transaction(async (tx) => {
+        watchForEnd(tx, () => (run.left ||= !run.committing));
         const result = await work(tx);
         run.committing = true;
         return result;
       })) as T;
     } catch (error) {
-      if (!mayRunAgain(error, run.committing) || performance.now() >= deadline) throw error;
+      if (run.left || !mayRunAgain(error, run.committing) || performance.now() >= deadline) throw error;
     }
     await new Promise((resolve) => setTimeout(resolve, pauseMs * Math.random()));
   }
@@ -54,6 +55,31 @@ function asOrm<Tx>(client: Client<Tx>): Orm<Tx> {
       }
     },
   };
+}
+
+type Methods = Partial<Record<string, (...args: unknown[]) => unknown>>;
+
+/** Calls `ends` before the client's transaction is given anything that may end it. Drizzle keeps that one in its session. */
+function watchForEnd(tx: unknown, ends: () => unknown): void {
+  const own = (tx as { session?: { tx?: Methods } } | undefined)?.session?.tx ?? (tx as Methods | undefined) ?? {};
+  for (const name of ["execute", "batch", "executeMultiple", "commit"]) {
+    const method = own[name];
+    if (!method) continue;
+    own[name] = (...args) => {
+      if (name === "commit" || [args[0]].flat().some(mayEnd)) ends();
+      return method.apply(own, args);
+    };
+  }
+}
+
+const quotesAndComments = /'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*]?|--[^\n]*|\/\*[^]*?(\*\/|$)/g;
+/** The `END` of a trigger matches too, which only costs its transaction the retries. */
+const ending = /(^|;)\s*(commit|end|rollback(?!\s+(transaction\s+)?to\b))\b/i;
+
+/** Takes a statement in any of the client's forms. */
+function mayEnd(statement: unknown): boolean {
+  const sql: unknown = Array.isArray(statement) ? statement[0] : ((statement as { sql?: unknown } | undefined)?.sql ?? statement);
+  return typeof sql === "string" && ending.test(sql.replace(quotesAndComments, " "));
 }
 
 /** How Paddock ends its reason for closing a socket, if it has answered all that it ran. */

@@ -115,3 +115,27 @@ test("transaction waits for a server that is restarting, but not for one that re
     assert.equal(tries, want, why);
   }
 });
+
+test("transaction never starts again after a COMMIT of the work's own", async () => {
+  const { client, count } = await counting();
+  const add = "UPDATE counter SET n = n + 1";
+  let runs = 0;
+  const loseOnce = () => (runs++ ? Promise.resolve() : Promise.reject(new LibsqlError("it was lost", "STREAM_EXPIRED")));
+  const script = (sql: string) => transaction(client, (tx) => tx.executeMultiple(sql).then(loseOnce));
+  for (const way of [
+    () => script(`${add}; /* it's done */ commit; BEGIN`),
+    () => script(`ROLLBACK; ${add}; BEGIN`),
+    () => transaction(client, (tx) => tx.batch([add, { sql: "END" }, "BEGIN"]).then(loseOnce)),
+    () =>
+      transaction(drizzle(client), async (tx) => {
+        for (const sql of [add, "COMMIT", "BEGIN"]) await tx.run(sql);
+        await loseOnce();
+      }),
+  ]) {
+    runs = 0;
+    await assert.rejects(way(), /it was lost/);
+  }
+  runs = 0;
+  await script(`SAVEPOINT a; ROLLBACK TO a; ${add} WHERE '; COMMIT' NOTNULL`);
+  assert.deepEqual([runs, await count()], [2, 5]);
+});

@@ -442,3 +442,20 @@ func TestAnApplicationWithTheAdminTokenEndsNoToolsNote(t *testing.T) {
 	equal(t, tn.once(forAll), "")
 	equal(t, tn.notes, "")
 }
+
+func TestARequestCannotAskAboutTheWriteOfAClosedStream(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), "CREATE TABLE t(changes)")
+	for _, lone := range []string{"SELECT Changes()", "INSERT INTO t VALUES (last_insert_rowid())", "BEGIN; UPDATE t SET changes = last_insert_rowid(); COMMIT"} {
+		equal(t, tn.once(lone), "SQLITE_MISUSE")
+	}
+	for _, whole := range []string{
+		"DELETE FROM t WHERE 0; SELECT changes()", "INSERT INTO t VALUES (1) RETURNING last_insert_rowid()",
+		"SELECT changes, 'changes()', total_changes() FROM t -- changes()", "CREATE VIEW v AS SELECT last_insert_rowid()",
+	} {
+		equal(t, tn.once(whole), "")
+	}
+	s := tn.stream()
+	s.want("SELECT changes()", "0")
+	equal(t, s.send(sequence("SELECT changes()"), closeStream)[0].String(), "")
+}

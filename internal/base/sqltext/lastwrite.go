@@ -1,0 +1,23 @@
+package sqltext
+
+import "bytes"
+
+// AsksOfLastWrite says whether a statement has last_insert_rowid() or changes(), written just so, outside its RETURNING.
+func AsksOfLastWrite(sql []byte) bool {
+	call := []byte("()")
+	if !bytes.Contains(sql, call) {
+		return false
+	}
+	for len(sql) > 0 {
+		n, _ := Piece(sql)
+		is := func(word string) bool { return bytes.EqualFold(sql[:n], []byte(word)) }
+		switch {
+		case is("returning"):
+			return false
+		case bytes.HasPrefix(sql[n:], call) && (is("last_insert_rowid") || is("changes")):
+			return true
+		}
+		sql = sql[n:]
+	}
+	return false
+}

@@ -1,0 +1,13 @@
+"""A client that sends no ROLLBACK after a lost transaction's COMMIT, as Knex, can't begin another."""
+
+from rig import Verdict, World
+
+
+def check(w: World) -> Verdict:
+    t = w.cluster().tenant("acme", "CREATE TABLE t(v NOT NULL)")
+    baton = None
+    for sql in ("BEGIN", "INSERT OR ROLLBACK INTO t VALUES (NULL)", "COMMIT", "ROLLBACK" if w.control else "SELECT 1", "BEGIN"):
+        reply = t.post({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]})
+        assert reply.ok, reply
+        baton = reply.json["baton"]
+    return reply.good, f"the next BEGIN got {reply}"
