@@ -7,6 +7,21 @@ import (
 	"paddock/internal/deploy/devcluster"
 )
 
+func TestAFirstMigrationOfRowsDoubtsADumpButNotATenantsOwnTables(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	s.sql(s.create("own", ""), "CREATE TABLE t(cents)", "INSERT INTO t VALUES(7)").gives("")
+	s.sql(s.create("loaded", ""), "PRAGMA foreign_keys=OFF", "BEGIN TRANSACTION", "CREATE TABLE t(cents)", "INSERT INTO t VALUES(700)", "COMMIT").gives("")
+	s.admin("POST /v1/tenants/loaded/sleep", "").is(http.StatusOK)
+	folder := s.folderOf("1_cents.sql", "UPDATE t SET cents = cents * 100")
+	s.migrate(false, "imported: loaded", "add", folder)
+	s.migrate(true, "", "add", folder, "--hold")
+	s.migrate(true, "", "add", folder, "--has", "1_cents")
+	for _, name := range []string{"own", "loaded"} {
+		s.sql(s.token(name, ""), "SELECT cents FROM t").gives("700")
+	}
+}
+
 func TestATenantThatWasLoadedWithSQLTakesNoFirstMigrationUnasked(t *testing.T) {
 	t.Parallel()
 	const table, read = "CREATE TABLE IF NOT EXISTS t(cents)", "SELECT cents FROM t"

@@ -28,8 +28,8 @@ func TestARestoredTenantThatHadNoMigrationYetIsNoUnknownImport(t *testing.T) {
 		s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK)
 	}
 	before := fmt.Sprint("--at-txid=", s.show("past").TXID)
-	s.admin("POST /v1/migrations", `{"name": "1_cents.up", "sql": "CREATE INDEX in_cents ON t(v); UPDATE t SET v = v * 100"}`).is(http.StatusConflict).has("dirty")
-	s.admin("POST /v1/migrations", `{"hold": true, "name": "1_cents.up", "sql": "CREATE INDEX in_cents ON t(v); UPDATE t SET v = v * 100"}`).is(http.StatusCreated)
+	s.admin("POST /v1/migrations", `{"name": "1_cents.up", "sql": "UPDATE t SET v = v * 100"}`).is(http.StatusConflict).has("dirty")
+	s.admin("POST /v1/migrations", `{"hold": true, "name": "1_cents.up", "sql": "UPDATE t SET v = v * 100"}`).is(http.StatusCreated)
 	s.sql(s.token("past", ""), "SELECT v FROM t").gives("100")
 	s.create("unused", `{"template": "books"}`)
 	s.importFile("unknown", file).is(http.StatusCreated)

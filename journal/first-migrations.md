@@ -8,14 +8,14 @@ Three rounds of bugs ran migrations twice, mostly because Paddock inferred what 
 |---|---|
 | Read more tools' tables | The next tool, or a renamed table, brings the bug back |
 | Every tenant that has tables and counts no migration | The usual way to begin is to make tables with SQL, and to add a first migration later. Each such deploy would fail |
-| Imports, by a mark in their progress (chosen) | Release 0.4.0 left no mark, and a dump that is loaded as SQL gets none |
+| Imports, by a mark in their progress (chosen) | Release 0.4.0 left no mark, and SQL that doesn't open as a dump does gets none |
 
 The mark is two spare bits of a standing's flags, so forks, undeletes and restores carry it. It waits for level 3, since 0.4.0 would drop it.
 
 For tenants with no mark, a table that is named like a list is a sign. An operator's `--has NAME` on the first `add` is a sign too: it says that these migrations have been run before, so any tenant with tables may have them.
 A sign is a guess, so it only ever holds a tenant.
 
-That still left [tenants with no sign](bugs/dump-loaded-as-sql-reruns-first-migration.md). So having tables is now a sign too, unless the first migration is its own proof. One that creates a table or adds a column fails on a database that has it, provided that no migration drops or renames anything. That spares the usual way to begin. The rule reads the SQL's text, and errs towards doubt.
+That still left [tenants with no sign](bugs/dump-loaded-as-sql-reruns-first-migration.md). So a dump now leaves the mark of an import. It is also a sign to have a table that the first migration creates, or tables that no write has made, unless the first migration is its own proof. One that creates a table or adds a column fails on a database that has it, provided that no migration drops or renames anything. The rule reads the SQL's text, and errs towards doubt.
 
 ## Whom an answer covers
 

@@ -1,20 +1,17 @@
-# A tenant that was loaded with SQL took first migrations that it had already
+# A tenant that was loaded with SQL takes first migrations that it has already
 
-Status: fixed
+Status: open
 Area: migrations
 Severity: loss
 
 **Found by** a developer (a model), by reading.
 
-**How it showed.** A first `add` with no `--has` turned its 700 cents into 70,000, unless it had a table like a tool's list. So it did for an import from before level 3.
+**How it shows.** A first `add` with no `--has` turns its 700 cents into 70,000. The tenant must have been filled with SQL that Paddock didn't see as a dump, or be an import from before level 3 that has been written since. The first migration must be one that needs the tables, and doesn't create them.
 
-**Cause.** Its progress is the same as that of a tenant which made its own tables, and lacks the migrations. Paddock took it for one.
+**Cause.** Its requests and its content are the same as those of a tenant which made its own tables, and lacks the migrations. What a client has done by hand in plain SQL is invisible, for a first migration as for any later one.
 
-**Fix.** Every tenant with tables is in doubt, unless it is a template's, or the first migration would fail on a database that has it. So `add` stores nothing until the operator gives `--has` or `--hold`. An amendment that lets a failed first migration pass, as with `IF NOT EXISTS`, raises the same doubt. See [first migrations](../first-migrations.md).
+**What is fixed.** `add` now refuses for a tenant whose first write was a dump. If the first migration could run twice, it also refuses for one that has a table which that migration creates, or tables that no write has made. An amendment that lets a failed first migration pass, as with `IF NOT EXISTS`, raises the same doubt. See [first migrations](../first-migrations.md). A fork or an undelete of a template's unused tenant may be doubted needlessly.
 
-**Cost.** Some first deploys that 0.4.0 allowed now need `--has none`, once for each group. A dozen of our own tests did.
+**Why the rest stays open.** We tried doubting every tenant with tables, and that closed it. But it refused the first deploy of those who make tables with SQL and then migrate their rows, which 0.4.0 allows and a dozen of our own tests do. So we took it back.
 
-**What failed before.** Doubting only tables that no write has made held what an undelete makes of a template's unused tenant, and missed dumps.
-A tenant that an unknown tool migrates after the operator has said `--has none` for it still takes the migration, as one does that is changed by hand at any later time. Its writes look like any others.
-
-**Tests.** `TestATenantThatWasLoadedWithSQLTakesNoFirstMigrationUnasked`, `TestAFirstStepIsTrustedOnlyIfItFailsTheSecondTime`, `TestAnAmendmentThatLetsTheFirstStepRepeatHoldsTenantsWithTables`.
+**Tests.** Its case in `openbugs`. For what is fixed: `TestAFirstMigrationOfRowsDoubtsADumpButNotATenantsOwnTables`, `TestATenantThatWasLoadedWithSQLTakesNoFirstMigrationUnasked` and those of `repeat_test.go`.

@@ -58,6 +58,7 @@ type Database struct {
 	memory      atomic.Int64 // what its connections take beyond the ordinary
 
 	mending  atomic.Int32 // see [notMending]
+	dumped   atomic.Bool
 	closed   atomic.Bool
 	evicting atomic.Bool // whoever holds the turn must give it up now
 

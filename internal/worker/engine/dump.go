@@ -59,8 +59,12 @@ func (r *run) restoresSchema(sql []byte) (bool, error) {
 		return false, err
 	}
 	r.dump = dumpHasAll
+	r.db.dumped.Store(true)
 	return true, nil
 }
+
+// SawDump says whether a dump has begun to fill the database while it had no tables, since it was opened.
+func (d *Database) SawDump() bool { return d.dumped.Load() }
 
 // doubtDump follows whatever may have brought the tenant tables that aren't the dump's.
 func (r *run) doubtDump() { r.dump = min(r.dump, dumpHasTable) }

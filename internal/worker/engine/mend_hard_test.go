@@ -122,3 +122,16 @@ func TestSQLGoesOnDuringASurveyAndCannotStarveIt(t *testing.T) {
 		}
 	}
 }
+
+// This shows an open bug: journal/bugs/new-column-reads-otherwise-than-changelog-says.md. The length should be 4.
+func TestAYoungClustersTenantStillPrintsANewDefault(t *testing.T) {
+	startAtSecond(t)
+	e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: t.TempDir(), Young: func() bool { return true }})
+	must(t, err)
+	t.Cleanup(e.Close)
+	tn := newTenant(t, e, addedTariff)
+	level.Saw(level.Third)
+	s := tn.mended(t)
+	s.script("ALTER TABLE t ADD fee TEXT DEFAULT 2.50")
+	s.want("SELECT length(fee) FROM t", "3")
+}

@@ -103,7 +103,11 @@ func (s *scratch) squeeze(record []byte) []byte {
 
 // commitFirst commits the first write of a tenant's own SQL, with the pin of the list of migrations that it had before.
 func (t *tenant) commitFirst(ctx context.Context, d *data, w *pages.Writer, by *attempt, r receipt.Receipt) (lease.TXID, error) {
-	txid, err := t.commitProgress(ctx, d, w, by, r, t.settings.Load().Migration.Pinned(t.pin.Load()).Since)
+	at := t.settings.Load().Migration.Pinned(t.pin.Load())
+	if d.sql.SawDump() {
+		at = t.currentPlan().Loaded(at)
+	}
+	txid, err := t.commitProgress(ctx, d, w, by, r, at.Since)
 	if err == nil {
 		t.pin.Store(0)
 	}

@@ -69,7 +69,7 @@ func (p *Plan) Look(q Query, at Progress, head lease.Head) (Progress, error) {
 		if err != nil {
 			return at, during(readingLists, err)
 		}
-		switch sign := p.Judging(head).sign(e); {
+		switch sign := p.Judging(head).sign(e, at); {
 		case sign != "" && sign == p.Scope.Kind, slices.Contains(p.Scope.Tenants, head.Tenant.String()):
 			at.origin = elsewhere
 		case sign == "":
@@ -78,6 +78,16 @@ func (p *Plan) Look(q Query, at Progress, head lease.Head) (Progress, error) {
 		}
 	}
 	return p.Locate(q, at)
+}
+
+// Loaded returns the progress of a tenant that gets all its tables from a dump. No earlier baseline speaks for it.
+func (p *Plan) Loaded(at Progress) Progress {
+	if at.unspoken() && len(p.Steps) == 0 {
+		at.origin = elsewhere.stored()
+	} else if at.unspoken() {
+		at.origin = suspect.stored()
+	}
+	return at
 }
 
 // unspoken says whether a tenant has no count, no mark of an import, and no operator's word.
@@ -90,7 +100,7 @@ func asItsTemplate(at Progress, head lease.Head) bool { return at.pin == 0 && te
 
 // sign says which tables suggest that a tenant with no mark has steps, or returns "". None does if Paddock can read
 // the list of the first step's tool, and that is clear.
-func (p *Plan) sign(e evidence) string {
+func (p *Plan) sign(e evidence, at Progress) string {
 	if p.doubt(e, Progress{}, 0) == "" && slices.ContainsFunc(e.tools, func(r reading) bool { return r.wrote(p.Steps[0]) }) {
 		return ""
 	}
@@ -104,7 +114,8 @@ func (p *Plan) sign(e evidence) string {
 	switch {
 	case len(lists) > 0:
 		return "with the table " + strings.Join(lists[:min(len(lists), namedOfAKind)], " and ")
-	case (p.Scope.Wary || p.Scope.Blind) && len(e.tables) > 0:
+	case len(e.tables) == 0:
+	case p.Scope.Wary, p.Scope.Blind && (at.pin == 0 || p.builds(e.tables)): // with no pin, its own SQL hasn't made them
 		return "with tables and no list"
 	}
 	return ""

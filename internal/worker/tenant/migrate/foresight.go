@@ -43,7 +43,7 @@ func (p *Plan) Foresee(q Query, at Progress, head lease.Head) (Foresight, error)
 		return Foresight{}, err
 	}
 	e, err := p.readEvidence(q, true)
-	seen := Foresight{Doubt: then.Unplaced(), Kind: p.Judging(head).sign(e)}
+	seen := Foresight{Doubt: then.Unplaced(), Kind: p.Judging(head).sign(e, at)}
 	if at.origin == elsewhere {
 		seen.Kind = kindImported
 	}
@@ -193,7 +193,7 @@ func (d doubts) answer(has string, s Scope) (Scope, error) {
 	for kind, tenants := range d {
 		switch {
 		case kind == kindImported:
-		case has == api.HasNone:
+		case has == api.HasNone && kind != "":
 			s.Kind = kind
 		default:
 			for _, tenant := range tenants {

@@ -3,6 +3,7 @@ package migrate
 import (
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"paddock/api"
@@ -26,6 +27,29 @@ func (p *Plan) mayRepeat() bool {
 		}
 	}
 	return true
+}
+
+// builds says whether the first step creates one of the tables, before it alters any as a rebuild does.
+func (p *Plan) builds(tables []row) bool {
+	for stmt, rest := sqltext.Cut([]byte(p.Steps[0].SQL)); stmt != nil && !sqltext.Starts(stmt, "alter"); stmt, rest = sqltext.Cut(rest) {
+		if !sqltext.Starts(stmt, "create", "table") {
+			continue
+		}
+		var name string
+		for len(stmt) > 0 {
+			n, blank := sqltext.Piece(stmt)
+			if word := string(stmt[:n]); word == "(" || strings.EqualFold(word, "as") {
+				break
+			} else if !blank {
+				name = sqltext.Unquote(word)
+			}
+			stmt = stmt[n:]
+		}
+		if slices.ContainsFunc(tables, func(t row) bool { return strings.EqualFold(t.key, name) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // amend replaces a step's SQL. The first step may have failed because tenants have it, and the later ones too. So if it

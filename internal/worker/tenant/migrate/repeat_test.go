@@ -44,3 +44,22 @@ func TestARisingLevelHoldsNoTenantBeforeAStepThatCannotRepeat(t *testing.T) {
 		t.Errorf("got %q", db.outcome())
 	}
 }
+
+func TestWhichTablesPutATenantInDoubtOfAStepThatMayRepeat(t *testing.T) {
+	atTheThirdLevel(t)
+	for sql, doubted := range map[string]bool{
+		"CREATE TABLE IF NOT EXISTS main.`T` (n)":                        true,
+		"DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1":             true,
+		"CREATE TABLE IF NOT EXISTS notes(t)":                            false,
+		"UPDATE t SET n = n * 100":                                       false,
+		"ALTER TABLE t RENAME TO was; CREATE TABLE t(n); DROP TABLE was": false,
+	} {
+		db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", sql)
+		p.Scope.Blind = true
+		for pin, want := range map[uint64]bool{noRows: doubted, 0: true} {
+			if at, err := p.Look(db.Query, db.at.Pinned(pin), lease.Head{}); err != nil || (at.Held() != "") != want {
+				t.Errorf("%s, with the pin %d: got %+v, %v", sql, pin, at, err)
+			}
+		}
+	}
+}
