@@ -24,6 +24,8 @@ func TestNothingCommitsAloneAfterAFailedCommitThatCameWithAClose(t *testing.T) {
 		equal(t, fmt.Sprint(s.send(sequence("ROLLBACK"), getAutocommit, closeStream)), "[  ]")
 		equal(t, s.baton, nil)
 
+		equal(t, s.send(sequence("BEGIN; INSERT INTO c VALUES (7);"+end), getAutocommit, closeStream)[1].Response.Autocommit, true)
+
 		s.script("BEGIN").want("INSERT OR ROLLBACK INTO p VALUES (1), (1)", "SQLITE_CONSTRAINT")
 		s.send(sequence(end), getAutocommit, closeStream)
 		wantLost(t, s)
@@ -37,14 +39,19 @@ func TestNothingCommitsAloneAfterAFailedCommitThatCameWithAClose(t *testing.T) {
 func TestNoWriteOfServerlessJoinsTheTransactionOfItsFailedScript(t *testing.T) {
 	t.Parallel()
 	tn := newTenant(t, newEngine(t), counter)
-	for end, want := range map[string]string{"COMMIT": "STREAM_EXPIRED", "SELECT 1": ""} {
-		s, script := tn.stream(), "BEGIN;"+increment+"; SELECT nonsense;"+end
+	for _, c := range []struct{ begin, end, next, want string }{
+		{"BEGIN", "COMMIT", increment, "STREAM_EXPIRED"},
+		{"BEGIN", "SELECT 1", increment, ""},
+		{"SAVEPOINT a", "RELEASE a", increment, "STREAM_EXPIRED"},
+		{"SAVEPOINT a", "RELEASE a", "ROLLBACK TO a; RELEASE a; BEGIN;" + increment, ""},
+	} {
+		s, script := tn.stream(), c.begin+";"+increment+"; SELECT nonsense;"+c.end
 		answer, _, err := tn.Serve(t.Context(), tn.request("", []byte(`{"baton":null,"requests":[{"type":"sequence","sql":"`+script+`"},{"type":"get_autocommit"}]}`)), nil)
 		must(t, err)
 		results, err := s.take(answer)
 		must(t, err)
 		equal(t, results[0].String(), "SQLITE_ERROR")
-		equal(t, s.send(sequence(increment))[0].String(), want)
+		equal(t, s.send(sequence(c.next))[0].String(), c.want)
 		s.script("ROLLBACK").want(count, "0")
 	}
 }

@@ -54,13 +54,14 @@ func (r *run) request(index int, req *hrana.Request, inherited bool) error {
 	case hrana.Describe:
 		return r.describe(req.SQL)
 	case hrana.GetAutocommit:
-		r.answer.Autocommit(!r.state.Inside())
+		// The libsql package keeps this answer, so it mustn't tell of a transaction that the next request rolls back.
+		ends := !inherited && index+1 < len(r.body.Requests) && r.body.Requests[index+1].Type == hrana.Close
+		r.answer.Autocommit(ends || !r.state.Inside())
 		return nil
 	case hrana.Sequence:
 		if err := r.sequence(index, req.SQL); err != nil {
-			// That client's users may take the script's transaction for rolled back. Their later writes would join it, and never commit.
 			if !inherited && r.open() && r.plan.Autocommit() && hrana.Forgetful(r.req.Body) {
-				r.loseTransaction(byMissedCommit)
+				r.tx.unnoticed = true
 			}
 			return err
 		}
@@ -75,6 +76,15 @@ func (r *run) request(index int, req *hrana.Request, inherited bool) error {
 	}
 	r.answer.Done(req.Type)
 	return nil
+}
+
+// heedFailedScript loses the transaction that a script has left open, unless the next statement shows that its sender knows of that.
+// Users of @tursodatabase/serverless may take it for rolled back. Their later writes would join it, and never commit.
+func (r *run) heedFailedScript(next sqltext.Kind) {
+	if r.tx.unnoticed && next != sqltext.Rollback && next != sqltext.RollbackTo {
+		r.loseTransaction(byMissedCommit)
+	}
+	r.tx.unnoticed = false
 }
 
 // closeStream fails if the application may go on with its transaction, whose rest would then commit alone.

@@ -24,6 +24,7 @@ var (
 func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect, err error) {
 	r.heedCancel()
 	kind, session := sqltext.Classify(step.SQL.Text), r.session
+	r.heedFailedScript(kind)
 	concurrent := r.req.beginsConcurrent(kind, step.SQL.Text)
 	if concurrent || kind == sqltext.BeginWrite && r.tx.concurrent() {
 		step = asDeferred(step)

@@ -12,6 +12,8 @@ import (
 // A deferred transaction does that at its first write. A concurrent one writes to an overlay
 // meanwhile, and does it at its COMMIT.
 type transaction struct {
+	unnoticed bool // see [run.heedFailedScript]
+
 	spares    bool // it has asked for foreign keys off, too late for that to take effect
 	keepsTurn bool // it was concurrent, and has caught up
 	// disorder is then the shape of the statement that gave a row a rowid out of order, if one did.
