@@ -9,6 +9,7 @@ Severity: minor
 **How it shows** An `INSERT` with a value of 12 MB reaches a worker at once, and is passed to its writer over 8 Mbit/s. It succeeded after 17 s.
 
 **Cause** The writer counts its 9 s from the request's arrival, and the worker that forwards it gives up on a late one only if it is small. No fix was tried. Refusing at 10 s would keep the bound, but such a request could then never succeed on that link.
+Its 16 MB of JSON need 16 s there, so none of its time is a wait that a deadline could cut short.
 
 The waits of 12 to 40 s for small requests, which the same page listed, [were fixed](full-links-delay-refusals.md).
 

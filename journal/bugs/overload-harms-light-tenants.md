@@ -70,6 +70,7 @@ So what is missing is room on the links, and the proxy makes that by going strai
 - With no proxy on saturated links, about 25 of 700 are refused, and on a starved machine up to 100.
 - Idle connections are still closed at the limit. Keeping them would shut new clients out.
 
-The expected failure [`overload_harms_light_tenants.py`](../../openbugs/cases/overload_harms_light_tenants.py) shows the first.
+The expected failure [`overload_harms_light_tenants.py`](../../openbugs/cases/overload_harms_light_tenants.py) shows the first. Its latest run had 13 refused.
+Reports that got 503 in an overload of the cores were [another bug](balancer-fails-reports.md).
 
 An independent reviewer (a model) found that the case rightly went from `--via writer` to `--via any`, which is what stays open, with the same load and target. The part that was fixed has its unit test, but no trial judges its figure.

@@ -35,3 +35,4 @@ In a later run on 30 workers, at 15,000 commits a second, the logged waits were 
 
 The expected failure [`silent_zone_overloads_survivors.py`](../../openbugs/cases/silent_zone_overloads_survivors.py) is a small likeness of it. One of four workers is paused at two thirds of the peak, on three cores that all share.
 The longest waits in two runs were 5.6 and 5.2 s, and 0.1 s with no pause. Nobody has traced whether the cause is the same.
+A later run gave 5.4 s, with no error other than 429, and no light tenant refused. That misses the aim, and keeps the promise of 10 s, so no fix was tried.
