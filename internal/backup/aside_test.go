@@ -4,12 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"paddock/api"
+	"paddock/client"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
@@ -251,6 +255,28 @@ func TestADeletedTenantIsSetAsideWithTheCommitsThatTheBackupHadYetToSee(t *testi
 			})
 		}
 	}
+}
+
+func TestATenantThatIsDeletedDuringAPassIsSetAsideWithItsLastCommits(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.commits("a", 2)
+	c.passInstead()
+	c.commits("a", 2)
+	c.sleep("a")
+	had := maps.Clone(c.tenants)
+	deleteOnce := sync.OnceFunc(func() { c.deleteAndKeep("a") })
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if strings.HasSuffix(req.URL.Path, "/names/a") {
+			deleteOnce()
+		}
+		c.ServeHTTP(w, req)
+	}))
+	defer server.Close()
+	c.cluster.Close()
+	c.cluster, _ = Connect(client.Config{URLs: []string{server.URL}})
+	c.mustRun()
+	c.hasAside(had)
 }
 
 func (r *rig) copyOf(name string) entry {

@@ -444,10 +444,7 @@ func (p *pass) capture(ctx context.Context, name string, was entry) (record, err
 		p.mu.Unlock()
 	}
 	if err == nil || api.CodeOf(err) == api.TenantNotFound && !isTemplate(name) {
-		if p.saved != nil && p.saved.expires(e, was) || p.auditor.drops(ctx, e, was) {
-			p.drop(was)
-		}
-		return e.record, ctx.Err()
+		return e.record, cmp.Or(p.replace(ctx, was, e), ctx.Err())
 	}
 	if err := p.blame(ctx, err); err != nil {
 		return record{}, fmt.Errorf("backing up %s: %w", name, err)
@@ -464,15 +461,23 @@ func (p *pass) drop(was entry) {
 	}
 }
 
-// dropDeleted is [pass.drop] for a tenant that has been deleted, with its last commits.
 func (p *pass) dropDeleted(ctx context.Context, was entry) error {
+	p.turns.take()
+	defer p.turns.leave()
+	return p.replace(ctx, was, entry{})
+}
+
+// replace notes what must be set aside when the copy is, which may be none, takes the place of was. A deleted tenant gets its last commits first.
+func (p *pass) replace(ctx context.Context, was, is entry) (err error) {
 	if was.Name == "" || isTemplate(was.Name) {
 		return nil
 	}
-	p.turns.take()
-	defer p.turns.leave()
-	last, err := p.lastOf(ctx, was, was.end().TXID, p.next.ID)
-	if p.saved != nil && p.saved.expires(last, was) || p.auditor.drops(ctx, last, was) {
+	var last entry
+	if is.head.Tenant != was.head.Tenant {
+		last, err = p.lastOf(ctx, was, was.end().TXID, p.next.ID)
+		is = last
+	}
+	if p.saved != nil && p.saved.expires(is, was) || p.auditor.drops(ctx, is, was) {
 		p.drop(was)
 	}
 	p.drop(last)
