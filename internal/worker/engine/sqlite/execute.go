@@ -34,8 +34,6 @@ func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err er
 	if step, err = c.judgeQuotes(step); err != nil {
 		return effect, err
 	}
-	session := c.on.Session
-	changes := session.TotalChanges
 	err = c.safely(func() error {
 		effect, err = c.execute(step, rows)
 		if c.guard.selected = (Selection{}); c.guard.running != nil {
@@ -46,7 +44,7 @@ func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err er
 	})
 	if c.broken && c.committed {
 		err = fmt.Errorf("%w: %s", ErrInDoubt, err) //nolint:errorlint // it must not pass for the statement's own
-	} else if own, failed := errors.AsType[*hrana.Error](err); failed && c.committed && session.TotalChanges != changes {
+	} else if own, failed := errors.AsType[*hrana.Error](err); failed && c.committed && c.main.written > 0 {
 		kept := *own
 		kept.Kept, err = true, &kept
 	}
