@@ -44,3 +44,17 @@ func TestATenantThatWasLoadedWithSQLTakesNoFirstMigrationUnasked(t *testing.T) {
 		}
 	}
 }
+
+func TestAHasAfterAPausedHoldDoubtsEveryTenantWithTables(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	s.sql(s.create("unmarked", ""), "CREATE TABLE t AS SELECT 700 cents").gives("")
+	s.importFile("marked", s.admin("GET /v1/tenants/unmarked/export", "").is(http.StatusOK).body).is(http.StatusCreated)
+	folder := s.folderOf("1_cents.sql", "UPDATE t SET cents = cents * 100")
+	s.migrate(true, "", "add", folder, "--hold", "--paused")
+	s.migrate(false, "several kinds", "add", folder, "--paused", "--has", "1_cents")
+	s.migrate(true, "", "release", "marked", "--has", "1_cents")
+	s.migrate(true, "", "add", folder, "--paused", "--has", "1_cents")
+	s.migrate(true, "", "resume", "1_cents")
+	s.sql(s.token("unmarked", ""), "SELECT cents FROM t").gives("700")
+}

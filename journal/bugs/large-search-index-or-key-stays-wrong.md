@@ -11,9 +11,9 @@ If rebuilding it took more than a worker's largest transaction, the worker only 
 
 **Cause** A rebuild was one commit. An ordinary index that doesn't fit is dropped, but these hold their tables' rows.
 
-**Fix** From level 3 they are filled over several commits, each halved until it fits. FTS5 is told meanwhile that its content is external, so no row is written. A keyed table is copied in order, and takes over the copy's tree in the last commit. If two rows then have one key, the copy gets rowids and the key is set aside.
+**Fix** From level 3 they are filled over several commits, each halved until it fits. What is filled is a copy: a contentless FTS5 table, or a table in the right order. The last commit swaps the trees. If two rows then have one key, the copy gets rowids and the key is set aside.
 The tenant runs no SQL between those commits, and a mend that is cut short starts over.
 
-**Cost** A keyed table takes twice its room for a while, and a feed may show the copy come and go. If even the smallest step doesn't fit, the tenant refuses SQL until `--cache-disk` is raised.
+**Cost** The index or the table takes twice its room for a while, and a feed may show the copy come and go. If even the smallest step doesn't fit, the tenant refuses SQL until `--cache-disk` is raised.
 
 **Test** `TestASearchIndexOrAKeyIsMendedOverSeveralCommits`.

@@ -56,6 +56,11 @@ func (e *Engine) newMend(ctx context.Context, p patient) (*mend, error) {
 	}); err != nil {
 		return nil, err
 	}
+	if m.header.Stamp() == core.MendingStamp {
+		if err := p.change(dropCopy); err != nil {
+			return nil, err
+		}
+	}
 	return m, m.readSchema()
 }
 
@@ -264,17 +269,12 @@ func (m *mend) rebuild(d sqlitefile.Dialect, index sqlite.Definition) (dropped b
 		_, err := run("REINDEX main.%s", quoteName(index.Name))
 		return err
 	})
-	// Release 0.4.0 would serve what is half filled, so only a mend that settles takes several commits.
+	// Release 0.4.0 would leave the copy behind, so only a mend that settles takes several commits.
 	key, large := index.Kind == "table" && !search, codeOf(err) == tooLarge && m.settles
 	if large && search {
 		err = m.refillSearch(index)
 	} else if large && key {
-		err = m.refillKey(index, true, func(run query, conn func() *sqlite.Conn) error {
-			if err := readWholeSchema(run, index.Table); err != nil {
-				return err
-			}
-			return conn().TakeRows(index.Table, sqlite.CopiedRows)
-		})
+		err = m.refillKey(index, true, takingRows(index.Table, ""))
 	}
 	failure, _ := errors.AsType[*hrana.Error](err)
 	switch code := codeOf(err); {

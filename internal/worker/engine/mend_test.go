@@ -199,6 +199,12 @@ func mendedInLittleRoom(t *testing.T, e *engine.Engine, file string, cutsAfter .
 		if _, err := mend(commits); err == nil {
 			t.Fatalf("the mend took only %d commits", commits)
 		}
+		copied, err := pagestest.Bytes(t.Context(), stored.DB)
+		must(t, err)
+		(*sqlitefile.Header)(copied).Settle(sqlitefile.Dialect{FloatDigits: api.LongFloats}, core.CheckedStamp) // so it reads as in plain SQLite
+		if strings.Contains(file, "USING fts5") {
+			tenantWith(t, e, copied).stream().want("SELECT count(*) = (SELECT count(*) FROM t_content) FROM t_docsize", "1")
+		}
 	}
 	unmended, err := mend(-1)
 	must(t, err)

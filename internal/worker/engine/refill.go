@@ -1,17 +1,20 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
+	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 )
 
 // An FTS5 table and a table WITHOUT ROWID hold their rows, so neither can be set aside. If one is too large to rebuild in
-// a commit, it is filled over several. No SQL of the tenant's runs between those, and a mend that is cut short starts over.
+// a commit, a copy is filled over several, and takes its place in the last. So no export has half an index.
+// No SQL of the tenant's runs between those commits, and a mend that is cut short starts over.
 
-// inPieces calls add for each range of a table's rows in turn, in commits that are as large as may be.
-func (m *mend) inPieces(from string, add func(run query, conn func() *sqlite.Conn, p sqlite.Piece) error) error {
+// inPieces inserts each range of a table's rows in turn, in commits that are as large as may be.
+func (m *mend) inPieces(insert, from string) error {
 	var rows int64
 	err := m.change(func(run query, _ func() *sqlite.Conn) error {
 		count, err := run("SELECT count(1) FROM %s", from) // count(*) would go by the smallest index, which may be wrong too
@@ -21,8 +24,9 @@ func (m *mend) inPieces(from string, add func(run query, conn func() *sqlite.Con
 		return err
 	})
 	for done, size := int64(0), rows/2+1; done < rows && err == nil; {
-		err = m.change(func(run query, conn func() *sqlite.Conn) error {
-			return add(run, conn, sqlite.Piece{Offset: done, Limit: size})
+		err = m.change(func(run query, _ func() *sqlite.Conn) error {
+			_, err := run("%s FROM %s LIMIT %d OFFSET %d", insert, from, size, done)
+			return err
 		})
 		if codeOf(err) == tooLarge && size > 1 {
 			size, err = size/2, nil
@@ -33,30 +37,65 @@ func (m *mend) inPieces(from string, add func(run query, conn func() *sqlite.Con
 	return err
 }
 
-// refillSearch empties the index of an FTS5 table with content of its own, and indexes that again.
-func (m *mend) refillSearch(search sqlite.Definition) error {
-	return m.inPieces("main."+quoteName(search.Name+"_content"), func(run query, conn func() *sqlite.Conn, p sqlite.Piece) error {
-		if err := readWholeSchema(run, search.Name); err != nil {
-			return err
-		}
-		return conn().RefillSearch(search, p)
-	})
+var copiedRows = "main." + quoteName(sqlite.CopiedRows)
+
+func dropCopy(run query, _ func() *sqlite.Conn) error {
+	return runAll(run, "DROP TABLE IF EXISTS %s", copiedRows)
 }
 
-// refillKey copies a table WITHOUT ROWID to [sqlite.CopiedRows], and calls finish, which is to use that up.
-// The copy is sorted by the key, or else has rowids.
-func (m *mend) refillKey(key sqlite.Definition, sorted bool, finish func(query, func() *sqlite.Conn) error) error {
-	var values []string
-	drop := func(run query, _ func() *sqlite.Conn) error {
-		return runAll(run, "DROP TABLE IF EXISTS main.%s", quoteName(sqlite.CopiedRows))
+// refill has create make the copy and return an INSERT up to its FROM. It then fills the copy, and has finish use it up.
+func (m *mend) refill(from string, create func(query) (string, error), finish func(query, func() *sqlite.Conn) error) error {
+	var insert string
+	err := m.change(func(run query, _ func() *sqlite.Conn) (err error) {
+		insert, err = create(run)
+		return err
+	})
+	if err == nil {
+		err = m.inPieces(insert, from)
 	}
-	err := m.change(func(run query, conn func() *sqlite.Conn) error {
+	if err == nil {
+		err = m.change(finish)
+	}
+	if codeOf(err) != "" {
+		return cmp.Or(m.change(dropCopy), err)
+	}
+	return err
+}
+
+// takingRows returns the end of a refill, by [sqlite.Conn.TakeRows].
+func takingRows(table string, suffixes ...string) func(query, func() *sqlite.Conn) error {
+	return func(run query, conn func() *sqlite.Conn) error {
+		if err := readWholeSchema(run, table); err != nil {
+			return err
+		}
+		return conn().TakeRows(table, suffixes...)
+	}
+}
+
+// refillSearch indexes an FTS5 table's own content anew.
+func (m *mend) refillSearch(search sqlite.Definition) error {
+	return m.refill("main."+quoteName(search.Name+"_content"), func(run query) (string, error) {
+		columns, count, err := columnsOf(run, quoteName(search.Name))
+		if err == nil {
+			_, err = run("CREATE VIRTUAL TABLE %s USING fts5(content = '', %s", copiedRows, alter.Arguments(search.SQL))
+		}
+		stored := make([]string, count)
+		for i := range stored {
+			stored[i] = fmt.Sprint("c", i)
+		}
+		return fmt.Sprintf("INSERT INTO %s(rowid, %s) SELECT id, %s", copiedRows, columns, strings.Join(stored, ", ")), err
+	}, takingRows(search.Name, "_data", "_idx", "_docsize"))
+}
+
+// refillKey copies a table WITHOUT ROWID. The copy is sorted by the key, or else has rowids.
+func (m *mend) refillKey(key sqlite.Definition, sorted bool, finish func(query, func() *sqlite.Conn) error) error {
+	return m.refill("main."+quoteName(key.Table)+" INDEXED BY "+quoteName(key.Name), func(run query) (string, error) {
 		list, of := "SELECT name, 0 FROM pragma_table_xinfo(%s, 'main') WHERE hidden <> 2", key.Table
 		if sorted {
 			list, of = `SELECT name, key, coll, iif("desc", 'DESC', '') FROM pragma_index_xinfo(%s, 'main')`, key.Name
 		}
 		fields, err := run(list, quoteText(of))
-		var columns, terms []string
+		var columns, values, terms []string
 		for i, field := range fields {
 			columns, values = append(columns, fmt.Sprint("c", i)), append(values, "+"+quoteName(fmt.Sprint(field[0])))
 			if field[1] != int64(0) {
@@ -68,27 +107,8 @@ func (m *mend) refillKey(key sqlite.Definition, sorted bool, finish func(query, 
 			end = ", PRIMARY KEY (" + strings.Join(terms, ", ") + ")) WITHOUT ROWID"
 		}
 		if err == nil {
-			err = drop(run, conn)
+			_, err = run("CREATE TABLE %s(%s%s", copiedRows, strings.Join(columns, ", "), end)
 		}
-		if err == nil {
-			_, err = run("CREATE TABLE main.%s(%s%s", quoteName(sqlite.CopiedRows), strings.Join(columns, ", "), end)
-		}
-		return err
-	})
-	if err == nil {
-		from := "main." + quoteName(key.Table) + " INDEXED BY " + quoteName(key.Name)
-		err = m.inPieces(from, func(run query, _ func() *sqlite.Conn, p sqlite.Piece) error {
-			_, err := run("INSERT INTO main.%s SELECT %s FROM %s LIMIT %d OFFSET %d", quoteName(sqlite.CopiedRows), strings.Join(values, ", "), from, p.Limit, p.Offset)
-			return err
-		})
-	}
-	if err == nil {
-		err = m.change(finish)
-	}
-	if codeOf(err) != "" {
-		if err := m.change(drop); err != nil {
-			return err
-		}
-	}
-	return err
+		return "INSERT INTO " + copiedRows + " SELECT " + strings.Join(values, ", "), err
+	}, finish)
 }

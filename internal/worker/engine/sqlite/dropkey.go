@@ -67,7 +67,7 @@ func (c *Conn) redefine(table string, columns []string, primary, copied bool, ed
 		for _, name := range stored {
 			copying += ownf(`,+t.%s`, string(name.Bytes))
 		}
-		copying = ownf(`DROP TABLE IF EXISTS main.%s; CREATE TABLE main.%[1]s AS SELECT `, CopiedRows) + copying[1:] + ownf(` FROM main.%s AS t NOT INDEXED;`, table)
+		copying = ownf(`CREATE TABLE main.%s AS SELECT `, CopiedRows) + copying[1:] + ownf(` FROM main.%s AS t NOT INDEXED;`, table)
 		if copied {
 			copying = ""
 		}

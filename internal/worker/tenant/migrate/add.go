@@ -41,7 +41,7 @@ func (f *Fleet) AddNoting(ctx context.Context, order api.AddMigrations, noteNew 
 		return api.Rollout{}, err
 	}
 	first, answered := len(plan.Steps) == 0, plan.Baseline.Has != ""
-	scope := Scope{Wary: first && order.Has != "" && order.Has != api.HasNone}
+	scope := Scope{Wary: len(plan.Released()) == 0 && order.Has != "" && order.Has != api.HasNone}
 	edit := func(p *Plan) error {
 		plan = p
 		had := len(p.Steps)

@@ -185,7 +185,7 @@ func (d doubts) answer(has string, s Scope) (Scope, error) {
 	case len(d) > 1:
 		return s, api.Errorf(api.Conflict, unsettled+"They are of several kinds, so one --has can't speak for them. "+
 			"Add with --hold --paused, "+oneByOne+". "+
-			"Once the held ones are of one kind, `paddock migrate add FOLDER --has NAME` settles them all", d)
+			"Once the rest are of one kind, `paddock migrate add FOLDER --has NAME` settles them all", d)
 	case has == "":
 		return s, api.Errorf(api.Conflict, unsettled+"Name the last that all of them have, with `paddock migrate add FOLDER --has NAME`, or --has none. "+
 			"If they differ, --hold adds the migrations and holds each tenant that is in doubt until you release it. The command has these flags from release 0.5.0", d)
