@@ -58,9 +58,10 @@ func (r *run) nextBaton() []byte {
 }
 
 func (r *run) batonOf(inTransaction, held bool) []byte {
-	b := baton{tenant: r.db.id, inTransaction: inTransaction, lost: r.state.Lost(), needsWriter: r.gone || r.needsWriter(), session: r.session}
+	b := baton{tenant: r.db.id, inTransaction: inTransaction, lost: r.state.Lost(), session: r.session}
+	b.needsWriter = r.gone && !r.renewed || r.needsWriter()
 	b.turnless, b.sender = r.turn != writing, r.sender
-	if b.lost || r.gone {
+	if b.lost || r.gone && !r.renewed {
 		b.cause = r.cause
 	}
 	if !inTransaction {

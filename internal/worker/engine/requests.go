@@ -174,6 +174,9 @@ func (r *run) unusable(sql hrana.SQL) error {
 		return r.lossError()
 	case r.req.Cancelled():
 		return errCancelled
+	case r.gone && r.sender == r.sender.Owned():
+		r.renewed = true // its client would go on with a new stream, which would lack the switch, and couldn't end its note
+		return r.cause.streamGone()
 	case r.gone:
 		r.closed = true // not before its client has had an error, as some take a missing baton for a new stream
 		return r.cause.streamGone()

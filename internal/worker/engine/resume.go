@@ -20,6 +20,7 @@ type standing struct {
 	cause    cause // of that, or of the transaction's loss
 	closed   bool  // the answer gets no baton
 	finished bool  // the client has closed it
+	renewed  bool  // its client has heard that it is gone, so the next request goes on with what the baton holds
 	lingers  bool  // see [run.linger]
 	failure  error // the last in its answer
 }

@@ -459,3 +459,18 @@ func TestARequestCannotAskAboutTheWriteOfAClosedStream(t *testing.T) {
 	s.want("SELECT changes()", "0")
 	equal(t, s.send(sequence("SELECT changes()"), closeStream)[0].String(), "")
 }
+
+func TestServerlessKeepsItsKeysOffWhenItLosesItsTemporaryTables(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), cascading)
+	s := tn.stream()
+	body := `{"baton":null,"requests":[{"type":"sequence","sql":"` + keysOff + `CREATE TEMP TABLE a(n)"},{"type":"get_autocommit"}]}`
+	answer, _, err := tn.Serve(t.Context(), tn.request("", []byte(body)), nil)
+	must(t, err)
+	_, err = s.take(answer)
+	must(t, err)
+	tn.moveTo(newEngine(t))
+	s.want("SELECT * FROM a", "STREAM_EXPIRED")
+	s.script("REPLACE INTO p VALUES (2, 'x');"+keysOn).want("SELECT count(*) FROM c", "1")
+	equal(t, tn.notes, "")
+}
