@@ -195,10 +195,15 @@ func (t *Task) leaveThread() {
 	}
 }
 
-// Pause gives up the task's slot and its thread, before it waits for something else.
+// Pause gives up the task's slot, its thread and its place among the spared, before it waits for something else.
 func (t *Task) Pause() {
 	t.leaveThread()
-	t.Stall()
+	if j := t.currentJob(); j != nil {
+		t.cpu.mu.Lock()
+		defer t.cpu.unlock()
+		t.cpu.release(j)
+		remove(&t.cpu.spared, j)
+	}
 }
 
 // Stall gives up only the slot. Any goroutine may call it.

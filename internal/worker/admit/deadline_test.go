@@ -65,3 +65,21 @@ func TestSparedReportsLeaveRoomForShortOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestASparedTaskThatWaitsForItsClientGivesUpItsPlace(t *testing.T) {
+	onCPU(t, func(t *testing.T, cpu *CPU, tasks *sync.WaitGroup) {
+		for range cpu.slots {
+			tasks.Go(func() { _, _ = work(cpu, new(Share), time.Second, Quantum) })
+		}
+		for i := range cpu.slots + 1 {
+			time.Sleep(Quantum * 5 / 4)
+			cursor := Task{Until: 1}
+			cpu.Start(&cursor, new(Share), 0)
+			defer cursor.End()
+			if err := cursor.Yield(func() time.Duration { return 1 }, func() error { return nil }); err != nil {
+				t.Errorf("beside %d that wait for their clients: %v", i, err)
+			}
+			cursor.Pause()
+		}
+	})
+}

@@ -58,7 +58,7 @@ type job struct {
 }
 
 // hurry is for a job that has waited as long as it may, and says whether that gets the next slot. If all such were refused,
-// jobs that are too many to end in time would never end. So it spares one for each slot, of different tenants, until they have ended.
+// jobs that are too many to end in time would never end. So it spares one for each slot, of different tenants, until they end or pause.
 func (s *schedule) hurry(j *job) bool {
 	if !slices.Contains(s.spared, j) {
 		if len(s.spared) == s.slots || slices.ContainsFunc(s.spared, func(other *job) bool { return other.share == j.share }) {
