@@ -14,3 +14,5 @@ Its 16 MB of JSON need 16 s there, so none of its time is a wait that a deadline
 The waits of 12 to 40 s for small requests, which the same page listed, [were fixed](full-links-delay-refusals.md).
 
 **Test** The expected failure [`large_request_passes_the_bound.py`](../../openbugs/cases/large_request_passes_the_bound.py) shows it.
+
+By reading, a cursor that is long enough to stream also passes the bound if its link to the proxy [drops only large packets](proxy-waits-for-ever-for-stuck-answer.md).

@@ -67,7 +67,7 @@ type Call struct {
 	answer  Answer
 	err     error
 	done    chan struct{}
-	follow  func(ran time.Duration)
+	follow  Follower
 	running bool // the worker has said so
 	ended   bool // its caller knows
 }
@@ -149,8 +149,14 @@ func (call *Call) EndsBefore(ctx context.Context, late <-chan struct{}) bool {
 	return call.ended
 }
 
-// Follow passes on the worker's further reports of how long the call's SQL has run. hear must not block.
-func (call *Call) Follow(hear func(ran time.Duration)) {
+// A Follower hears how a call gets on. It must not block.
+type Follower interface {
+	Running(ran time.Duration) // its SQL
+	Answering()                // a part of a long answer has come
+}
+
+// Follow passes on the call's further progress.
+func (call *Call) Follow(hear Follower) {
 	call.client.mu.Lock()
 	defer call.client.mu.Unlock()
 	call.follow = hear
@@ -221,11 +227,13 @@ func (c *Client) take(f frame, now time.Duration) (err error) {
 	case f.kind == kindRunning:
 		c.slots[f.slot].running = true
 		if hear := c.slots[f.slot].follow; hear != nil {
-			hear(time.Duration(wire.NewReader(f.payload).Uint()) * time.Millisecond)
+			hear.Running(time.Duration(wire.NewReader(f.payload).Uint()) * time.Millisecond)
 		}
 	default:
 		call := c.slots[f.slot]
-		call.with.add(f.payload)
+		if call.with.add(f.payload); call.follow != nil {
+			call.follow.Answering()
+		}
 		if f.kind == kindAnswer {
 			call.answer, call.err = readAnswer(call.with.Room, &c.last, c.Trusted())
 			if call.answer.Status == http.StatusOK {

@@ -167,3 +167,7 @@ func readCondition(r *wire.Reader) lease.Condition {
 		Replica: lease.ReplicaID(r.Uint()), Lease: lease.Number(r.Uint()), Stored: lease.Pos{TXID: lease.TXID(r.Uint()), Sum: r.Uint()}, Open: r.Bool(),
 	}
 }
+
+// WholeUpTo is the size of an answer that our clients read whole even if it could stream, so that one which is
+// cut short can be asked for again.
+const WholeUpTo = 1 << 20

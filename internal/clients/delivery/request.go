@@ -169,17 +169,13 @@ func (r *Request) build(ctx context.Context, base string) (*http.Request, error)
 	return req, nil
 }
 
-// wholeUpTo is the size of an answer that is read whole even if it could stream, so that one which is
-// cut short can be asked for again.
-const wholeUpTo = 1 << 20
-
 func (r *Request) readReply(resp *http.Response) (reply Reply, err error) {
 	h := resp.Header
 	reply = Reply{Header: h, Answer: mux.Answer{Status: resp.StatusCode, Writer: h.Get(api.HeaderWriter), WriterURL: h.Get(api.HeaderWriterURL)}}
 	reply.Stamp, _ = strconv.ParseInt(h.Get(api.HeaderStamp), 10, 64)
 	reply.Lease, _ = strconv.ParseUint(h.Get(api.HeaderLease), 10, 64)
 	reply.TXID, _ = strconv.ParseUint(h.Get(api.HeaderTXID), 10, 64)
-	long := resp.ContentLength < 0 || resp.ContentLength > wholeUpTo
+	long := resp.ContentLength < 0 || resp.ContentLength > mux.WholeUpTo
 	if long && r.Kind.streams() && resp.StatusCode == http.StatusOK {
 		reply.Stream, reply.Length = resp.Body, resp.ContentLength
 		return reply, nil

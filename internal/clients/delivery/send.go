@@ -247,7 +247,7 @@ func (s *Sender) probe(r *Request) picker.Probe {
 	tenant, token := r.Tenant, r.Token
 	return func(ctx context.Context, w *picker.Worker) bool {
 		empty := &Request{Method: http.MethodPost, Path: SQLPath(tenant, Pipeline), Token: token, Body: noStatements, isProbe: true}
-		reply, err := s.post(ctx, w, empty)
+		reply, err := s.post(ctx, w, empty, func() {})
 		if err != nil {
 			return false
 		}
@@ -302,7 +302,7 @@ func (s *Sender) await(ctx context.Context, w *picker.Worker, r *Request, f *fli
 	if !f.call.EndsBefore(ctx, late) { // nearly all do, and so cost no watch
 		var watch *picker.Watch
 		ctx, watch = w.Watch(ctx, s.probe(r), f.times)
-		f.call.Follow(watch.Running)
+		f.call.Follow(watch)
 		defer func() { watch.Stop(); r.ran = watch.Ran() }()
 	}
 	answer, err := f.call.Wait(ctx)
@@ -320,13 +320,12 @@ func (s *Sender) postWatched(ctx context.Context, w *picker.Worker, r *Request, 
 	if r.follows = !times.Due.IsZero(); r.follows {
 		ctx = followProgress(ctx, watch)
 	}
-	reply, err := s.post(ctx, w, r)
+	reply, err := s.post(ctx, w, r, watch.Answering)
 	r.ran = watch.Ran()
 	if reply.Stream == nil {
 		watch.Stop()
 		return reply, err
 	}
-	watch.Answering()
 	reply.Stream = &stream{reply.Stream, watch.Stop}
 	return reply, nil
 }
@@ -340,7 +339,8 @@ func followProgress(ctx context.Context, watch *picker.Watch) context.Context {
 	}})
 }
 
-func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (reply Reply, err error) {
+// post calls answering once the answer has begun.
+func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request, answering func()) (reply Reply, err error) {
 	web, conns := s.http, s.connsTo(w)
 	needsPlace := !r.isProbe && !r.Endless && (!r.urgent || !hrana.HasTurn(r.Body))
 	if needsPlace {
@@ -376,6 +376,7 @@ func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (reply 
 		return Reply{}, err
 	}
 	w.Answered()
+	answering()
 	if reply, err = r.readReply(resp); reply.Stream != nil {
 		on.bePatient()
 	}

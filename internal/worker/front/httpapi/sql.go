@@ -11,6 +11,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/httpconn"
+	"paddock/internal/base/mux"
 	"paddock/internal/base/trace"
 	"paddock/internal/worker/front/entry"
 )
@@ -41,14 +42,14 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag tr
 	if report, stop := httpconn.Progress(x); report != nil {
 		c.Report = report
 		defer stop()
-		if c.Op != call.Cursor {
-			httpconn.Eager(x)
-		}
 	}
 	replies := make(chan *entry.Reply, 1)
 	s.SQL.StartFrom(httpconn.Context(x), c, from, func(r *entry.Reply) { replies <- r })
 	reply := <-replies
 	defer reply.Release()
+	if streamed := c.Op == call.Cursor && (reply.Rest != nil || len(reply.Body) > mux.WholeUpTo); c.Report != nil && !streamed {
+		httpconn.Eager(x)
+	}
 	if reply.Refusal != nil {
 		writeRefusal(x, reply.Refusal)
 	} else if admitted {
