@@ -21,10 +21,11 @@ var open = []bug{
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"copy-passes-while-its-last-writer-is-off", always, 1, 22},
 	{"dropped-stream-forgets-its-begin", always, 1, 5},
+	{"dump-loaded-as-sql-reruns-first-migration", always, 1, 5},
 	{"ended-token-works-without-storage", always, 1, 6},
 	{"exit-with-keys-off-leaves-cascades-refused", always, 1, 5},
 	{"failed-script-leaves-unguarded-transaction", always, 1, 10},
-	{"heavy-work-passes-memory", sometimes, 3, 75},
+	{"knex-stays-in-transaction-after-failed-commit", always, 1, 5},
 	{"lagging-machines-stall-tenants", sometimes, 2, 70},
 	{"large-request-passes-the-bound", sometimes, 1, 20},
 	{"large-write-blocks-small-commits-without-storage", always, 1, 15},
@@ -33,7 +34,6 @@ var open = []bug{
 	{"old-dumps-rows-miss-migration", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"pragma-ends-with-its-request", always, 1, 5},
-	{"redundancy-returns-late-with-many-tenants", sometimes, 3, 100},
 	{"refused-keys-off-leaves-cascades-refused", always, 1, 5},
 	{"replica-names-columns-by-old-schema", always, 1, 5},
 	{"replica-read-misses-own-transaction", always, 1, 5},
@@ -53,9 +53,10 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"contentless-search-index-stays-wrong": "only release 0.4.0 does the damage",
-	"earlier-import-keeps-altered-default": "it needs release 0.4.0, so a test of the engine shows it",
-	"long-runs-stall":                      "it needs twelve minutes of load on eight cores",
-	"mend-leaves-doubtful-index-wrong":     "only another SQLite writes such an index",
-	"upgrade-changes-abs-of-negative-zero": "it needs release 0.3.0's data, so a test in e2e shows it",
+	"contentless-search-index-stays-wrong":           "only release 0.4.0 does the damage",
+	"earlier-import-keeps-altered-default":           "it needs release 0.4.0, so a test of the engine shows it",
+	"long-runs-stall":                                "it needs twelve minutes of load on eight cores",
+	"mend-leaves-doubtful-index-wrong":               "only another SQLite writes such an index",
+	"new-column-reads-otherwise-than-changelog-says": "it needs release 0.4.0, so a test of the engine shows it",
+	"upgrade-changes-abs-of-negative-zero":           "it needs release 0.3.0's data, so a test in e2e shows it",
 }
