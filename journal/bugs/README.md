@@ -7,18 +7,18 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 32 | 24 | 0 | 15 | 16 | 2 | 7 |
+| [sql](#sql) | 32 | 26 | 0 | 15 | 16 | 4 | 8 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 14 | 0 | 1 |
-| [migrations](#migrations) | 62 | 15 | 0 | 16 | 9 | 5 | 1 |
+| [migrations](#migrations) | 63 | 15 | 0 | 16 | 9 | 5 | 2 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 7 | 17 | 13 | 0 | 6 | 7 | 0 |
-| [backups](#backups) | 37 | 23 | 2 | 17 | 11 | 8 | 0 |
-| [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 3 |
+| [backups](#backups) | 38 | 23 | 2 | 17 | 11 | 8 | 0 |
+| [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
 | [storage](#storage) | 23 | 3 | 5 | 33 | 4 | 8 | 4 |
 | [cluster](#cluster) | 5 | 4 | 0 | 25 | 1 | 4 | 2 |
 | [access](#access) | 0 | 2 | 31 | 4 | 1 | 7 | 1 |
-| [overload](#overload) | 0 | 0 | 0 | 32 | 9 | 7 | 3 |
-| [clients](#clients) | 35 | 21 | 2 | 23 | 27 | 13 | 14 |
+| [overload](#overload) | 0 | 0 | 0 | 32 | 9 | 7 | 2 |
+| [clients](#clients) | 37 | 21 | 2 | 26 | 27 | 14 | 15 |
 | [operations](#operations) | 0 | 25 | 0 | 11 | 3 | 13 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
 
@@ -64,9 +64,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [In a tenant with 15 digits, deleting a row with a float corrupts its FTS5 index](delete-corrupts-fts-in-imported-tenant.md) |
 | wrong | [`describe` gives a table's old columns after its own transaction has changed them](describe-gives-old-columns.md) |
 | wrong, **open** | [A file that 0.4.0 imported may keep 0.4.0's reading of an added column](earlier-import-keeps-altered-default.md) |
+| wrong | [An export had half a search index while a mend was unfinished](export-has-half-filled-search-index.md) |
 | wrong | [After a failed R*Tree write, a stream outside any transaction reads old data, and can't write](failed-rtree-write-pins-old-snapshot.md) |
 | wrong | [Finishing an upgrade alters a column that 0.4.0 added to an imported tenant](finish-alters-added-column-of-imported-tenant.md) |
 | wrong | [A wrong FTS5 table or WITHOUT ROWID key stayed wrong if it was too large for one commit](large-search-index-or-key-stays-wrong.md) |
+| wrong | [last_insert_rowid() in a call of its own is silently 0](lone-last-insert-rowid-is-zero.md) |
 | wrong | [A view or a trigger that outlived its table or column read the name as text](lost-table-turns-name-into-text.md) |
 | wrong | [`pow`, `exp` and the logarithms answer otherwise than SQLite's](math-functions-are-inexact.md) |
 | wrong | [`max()` over a sorted CTE that was used twice gave its last stored row](max-of-sorted-cte-is-wrong.md) |
@@ -114,6 +116,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Some valid drops of a table that refers to itself failed](unenforced-drop-fails-commit.md) |
 | refusal | [A virtual table named `sqlite` made inserts with AUTOINCREMENT fail as corrupt](virtual-table-hides-sqlite-sequence.md) |
 | minor | [A search for a few rows kept the plan of a search for all of them](narrow-search-inherits-a-scan.md) |
+| minor, **open** | [A tenant that keeps 0.4.0's defaults reads a new column's that way too](new-column-reads-otherwise-than-changelog-says.md) |
+| minor | [The manual didn't say that a query wakes some cold tenants after an upgrade](query-after-finish-wakes-cold-tenants.md) |
 | minor, **open** | [After an upgrade from 0.3.0, abs(-0.0) loses its sign](upgrade-changes-abs-of-negative-zero.md) |
 
 ## transactions
@@ -212,7 +216,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An early row of Drizzle's still skips a new migration, if the files are named by timestamps](drizzle-timestamps-skip-migration.md) |
 | loss | [A dump that is sent a statement at a time, each on a stream of its own, never takes the migrations that it lacks](dump-as-sql-misses-migrations.md) |
 | loss | [A dump that was loaded into a migrated tenant never took the migrations that it lacked](dump-into-cluster-with-migrations.md) |
-| loss | [A tenant that was loaded with SQL took first migrations that it had already](dump-loaded-as-sql-reruns-first-migration.md) |
+| loss, **open** | [A tenant that was loaded with SQL takes first migrations that it has already](dump-loaded-as-sql-reruns-first-migration.md) |
 | loss | [A tenant with no migration yet could skip one by listing it](early-list-row-skips-migration.md) |
 | loss | [Files that Drizzle has applied run again after a formatter has touched them all, unless the first is named `0000_`](edited-drizzle-files-run-again.md) |
 | loss | [A copy silently skipped the first migration, if an operator had overruled the tenant's list](export-keeps-overruled-list.md) |
@@ -233,6 +237,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [After an old copy of storage, a tenant skipped one migration and ran another twice](old-copy-runs-migration-twice.md) |
 | loss | [A migration that 0.2.0 stored reads a missing column's quoted name as text](old-migration-reads-name-as-text.md) |
 | loss | [`backup restore` from before a bad migration runs that migration again](old-snapshot-is-not-held.md) |
+| loss | [One new import kept `--has` from covering the imports of 0.4.0](one-new-import-defeats-has-for-old-imports.md) |
 | loss | [An open tenant reran migrations that its tool's baseline covered](open-tenant-reruns-baselined-migrations.md) |
 | loss | [A tenant that listed a future migration never took it](own-row-skips-migration.md) |
 | loss | [`backup restore` from before a paused migration isn't held, and takes it at `resume`](paused-snapshot-is-not-held.md) |
@@ -400,6 +405,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [When storage lost a file, the backup dropped its own copy and said that all was sound](backup-drops-file-that-storage-lost.md) |
 | loss | [A backup that succeeded lacked commits from before it began](backup-joins-earlier-checkpoint.md) |
 | loss | [A backup left out a live tenant whose delete had reached one store](backup-omits-tenant-whose-delete-failed.md) |
+| loss | [A tenant that was deleted during a run was set aside as of the run before](deletion-during-run-lacks-last-commits.md) |
 | loss | [One blank reply from S3 gave a hollow backup that passed its check](empty-listing-hollows-backup.md) |
 | loss | [After a restore from a continuous backup, expiry deleted a file that the tenant needed](expiry-deletes-restored-tenants-live-file.md) |
 | loss | [After a failed import of a reserved name, the janitor erases the tenant that `restore-cluster` brings back](failed-import-erases-restored-tenant.md) |
@@ -539,7 +545,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [An answer could leave unproved on its caller's word](exit-trusts-that-others-proved-an-answer.md) |
 | minor | [On three disks, a late standby held reads too long, and cost tenants their mark after it was back](late-standby-holds-reads-too-long.md) |
 | minor | [Each move restarts the checkpoint timer, so a commit may never reach storage](moves-postpone-checkpoint.md) |
-| minor, **open** | [With 24,000 open tenants, `redundant` takes over 30 s to return](redundancy-returns-late-with-many-tenants.md) |
+| minor | [With 24,000 open tenants, `redundant` takes over 30 s to return](redundancy-returns-late-with-many-tenants.md) |
 | minor | [After a swap of standbys, the status could say "not redundant" though nothing had failed](swap-counts-as-repair.md) |
 
 ## storage
@@ -733,7 +739,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [On saturated links, a failover keeps small requests for 12 to 40 s](full-links-delay-refusals.md) |
 | outage | [Wakes keep swamped stores too slow for a failover](glances-hide-swamped-stores.md) |
 | outage | [A heavy request waits for a core or for memory far beyond 10 s](heavy-request-waits-past-the-bound.md) |
-| outage, **open** | [Many kinds of heavy work at once take a worker past its memory](heavy-work-passes-memory.md) |
+| outage | [Many kinds of heavy work at once take a worker past its memory](heavy-work-passes-memory.md) |
 | outage | [Large answers that are kept for a resend can fill the memory for transactions](held-answers-refuse-transactions.md) |
 | outage | [A flood for tenants that seemed asleep or were opening went around the gate](held-floods-skip-the-gate.md) |
 | outage | [A proxy that lags leaves its shared connections, and so goes on lagging](lagging-proxy-leaves-shared-connections.md) |
@@ -787,10 +793,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A shell that was interrupted ran half a statement](hung-up-shell-runs-half-a-statement.md) |
 | loss | [With another fetch, retryingFetch applied each write and reported 504](js-other-fetch-gets-no-answer.md) |
 | loss | [The JavaScript `transaction` commits twice through an embedded replica](js-transaction-commits-twice-on-replica.md) |
+| loss | [paddock-fetch's transaction applies twice what precedes a script's own COMMIT](js-transaction-script-commits-twice.md) |
 | loss, **open** | [exec() of the libsql package swaps the numbers of LIMIT a, b](libsql-exec-swaps-limit-and-offset.md) |
 | loss | [With the libsql package, the rest of a transaction commits alone after its COMMIT has failed](libsql-failed-commit-commits-the-rest.md) |
 | loss | [The libsql package's pragma() loses foreign_keys=OFF, and a DELETE cascades](libsql-pragma-call-loses-keys-off-and-cascades.md) |
 | loss | [A replica of libSQL reports a write that the tenant never gets](libsql-replicas-write-to-themselves.md) |
+| loss | [After a failed script, the libsql package reports a transaction that is gone](libsql-script-failed-commit-commits-the-rest.md) |
 | loss | [A pasted CREATE TRIGGER with a long line runs the rest of its body on the tenant](long-pasted-line-runs-trigger-body.md) |
 | loss | [A URL with no last slash wrote to the token's tenant](missing-slash-writes-elsewhere.md) |
 | loss | [An older command's fix from a CRLF file deletes other rows](old-commands-crlf-fix-deletes-other-rows.md) |
@@ -839,6 +847,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Change feeds took the connections of other calls, and kept a proxy from stopping](feeds-take-the-connections.md) |
 | outage | [retryingFetch never resent a large request that a gateway had swallowed](js-swallowed-request-is-never-resent.md) |
 | outage | [On Node 20, `sendTimeoutMs` never fired once garbage had been collected](js-timeout-never-fires.md) |
+| outage, **open** | [After a transaction is lost at its COMMIT, Knex fails every later call](knex-stays-in-transaction-after-failed-commit.md) |
 | outage | [A large view or a wide table stops a tenant's feed for good](large-view-stops-feed-for-good.md) |
 | outage | [Long after a partition has healed, tenants' writes stop for 5 s](late-begin-holds-the-turn.md) |
 | outage, **open** | [A sync of libSQL doesn't end while its tenant is busy](libsql-sync-of-busy-tenant-never-ends.md) |
@@ -847,10 +856,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [One worker's bad certificate failed requests that the others would have served](one-bad-certificate-fails-requests.md) |
 | outage | [One tenant whose opening was cut short stopped the census of all](one-unsettled-head-stops-the-census.md) |
 | outage | [A pooled connection kept a baton that no worker would take, and failed for good](pool-stuck-on-old-baton.md) |
+| outage | [The proxy gives 504 for an answer that is still arriving when it is due](proxy-gives-up-answer-that-is-arriving.md) |
 | outage | [The proxy resends a cursor on a second dead connection](proxy-resends-on-another-dead-connection.md) |
 | outage | [The proxy waits without end for an answer that its link drops](proxy-waits-for-ever-for-stuck-answer.md) |
 | outage, **open** | [Old versions of @tursodatabase/serverless can't begin with a transaction](serverless-1-1-transactions-refused.md) |
 | outage, **open** | [A connection of @tursodatabase/serverless fails for good once its ROLLBACK is lost](serverless-connection-stuck-after-proxy-restart.md) |
+| outage | [After a failed SAVEPOINT script, a serverless connection refuses everything](serverless-savepoint-script-wedges-connection.md) |
 | outage | [A tenant fails for good once its former writer's address belongs to another cluster](stale-writer-address-fails-tenant-for-good.md) |
 | outage | [A stopping server keeps a write's answer behind a long query on the same WebSocket](stop-withholds-answer-behind-long-query.md) |
 | outage | [Many `Transact` calls on one tenant starved the client's own open transaction](transact-starves-itself.md) |
@@ -886,6 +897,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [`retryingFetch` sends a slow query again after its event loop has stood still](blocked-event-loop-resends-query.md) |
 | minor | [A request waits past 10 s while a crowd leaves a silent worker](due-request-waits-behind-a-leaving-crowd.md) |
 | minor | [A request whose token or tenant had ended stayed on a cut-off worker for 9 s](ended-token-waits-on-cut-off-worker.md) |
+| minor | [A FAIL inside a trigger's statement passes for not applied](fail-in-trigger-passes-for-not-applied.md) |
 | minor | [A tenant's feed missed an update from 0.0 to -0.0](feed-misses-the-sign-of-zero.md) |
 | minor | [A Go call that met SQLite's `FAIL` passed for not applied](go-call-fails-but-is-applied.md) |
 | minor | [A late report of progress goes to the connection's next request](late-progress-goes-to-next-request.md) |
