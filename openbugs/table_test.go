@@ -34,6 +34,7 @@ var open = []bug{
 	{"old-dumps-rows-miss-migration", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"pragma-ends-with-its-request", always, 1, 5},
+	{"read-cursor-ends-despite-renewed-token", always, 1, 15},
 	{"refused-keys-off-leaves-cascades-refused", always, 1, 5},
 	{"replica-names-columns-by-old-schema", always, 1, 5},
 	{"replica-read-misses-own-transaction", always, 1, 5},

@@ -7,7 +7,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 32 | 26 | 0 | 15 | 16 | 4 | 8 |
+| [sql](#sql) | 32 | 26 | 0 | 16 | 16 | 4 | 8 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 14 | 0 | 1 |
 | [migrations](#migrations) | 63 | 15 | 0 | 16 | 9 | 5 | 2 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
@@ -16,8 +16,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
 | [storage](#storage) | 23 | 3 | 5 | 33 | 4 | 8 | 4 |
 | [cluster](#cluster) | 5 | 4 | 0 | 25 | 1 | 4 | 2 |
-| [access](#access) | 0 | 2 | 31 | 4 | 1 | 7 | 1 |
-| [overload](#overload) | 0 | 0 | 0 | 32 | 9 | 7 | 2 |
+| [access](#access) | 0 | 2 | 31 | 4 | 2 | 7 | 2 |
+| [overload](#overload) | 0 | 0 | 0 | 33 | 9 | 7 | 2 |
 | [clients](#clients) | 37 | 21 | 2 | 26 | 27 | 14 | 15 |
 | [operations](#operations) | 0 | 25 | 0 | 11 | 3 | 13 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
@@ -96,6 +96,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [After an upgrade, a tenant with a large index on an expression refuses all SQL](large-index-locks-tenant-out-after-upgrade.md) |
 | outage | [legacy_alter_table=ON is refused inside a transaction](legacy-alter-in-transaction-is-refused.md) |
 | outage | [A rebuild that renames the old table first leaves its children referring to no table](lone-pragma-rename-strands-children.md) |
+| outage | [A connection that loses its temporary table leaves cascades refused](lost-temp-table-leaves-cascades-refused.md) |
 | outage | [A rebuild was refused its last step, and left the table missing](rebuild-stops-after-its-drop.md) |
 | outage, **open** | [A refused `foreign_keys=OFF` leaves its tenant refusing cascades](refused-keys-off-leaves-cascades-refused.md) |
 | outage | [A view stops a rebuild at its last step, and the table is missing](view-stops-rebuild-after-its-drop.md) |
@@ -714,6 +715,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A cluster started on its id without `pdk-`, and had other keys](id-passes-without-its-prefix.md) |
 | outage | [Malformed requests with no token took the proxy past its memory](proxy-holds-refusals-without-bound.md) |
 | outage | [Running `restore-cluster` again ends the tokens that applications are using](restore-rerun-ends-kept-tokens.md) |
+| refusal, **open** | [A long query's cursor ends with the token that a second `hello` has renewed](read-cursor-ends-despite-renewed-token.md) |
 | refusal | [A revocation fails while a later group of stores is down](revocation-needs-every-group.md) |
 | minor | [Requests that finished during a clean stop were missing from the audit log](audit-lost-on-sigterm.md) |
 | minor | [The audit log left out a statement that was the end of an earlier one](audit-omits-statement.md) |
@@ -757,6 +759,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [On a slow disk, a resend waits while other answers are erased](slow-disk-delays-resends.md) |
 | outage | [An export that is read slowly stops its tenant's commits, and its neighbours'](slow-export-stops-commits.md) |
 | outage | [One tenant's sort fills its worker's disk, and the worker exits](sort-fills-disk-worker-exits.md) |
+| outage | [A spared cursor that is read slowly keeps long reports from ending](spared-cursor-starves-reports.md) |
 | outage | [Sixteen cursors that nobody reads refuse all of a tenant's reads](unread-cursors-hold-all-reads.md) |
 | outage | [Statements on a view filled the worker's memory with other statements' names](view-statements-hold-every-name.md) |
 | refusal | [Requests fail or run late at the edges of their 9 s](edges-of-the-time-bound.md) |
