@@ -67,7 +67,7 @@ func TestAWorkerThatMissedARevocationHearsOfItFromOneNodeOfAnyRole(t *testing.T)
 			s := startSite(t, devcluster.Config{Coordinators: 1})
 			ended, absent := s.AdminToken, s.Node("worker-2")
 			s.must(absent.Stop())
-			s.admin("POST /v1/tokens/admin", "").is(http.StatusOK)
+			current := bodyOf[api.Token](s.admin("POST /v1/tokens/admin", "").is(http.StatusOK)).Token
 			for _, name := range s.others([]string{absent.Name, s.Role(role)[0].Name}) {
 				s.Node(name).Kill()
 			}
@@ -76,6 +76,7 @@ func TestAWorkerThatMissedARevocationHearsOfItFromOneNodeOfAnyRole(t *testing.T)
 			via := viaWorker(t, absent.URL, ended)
 			s.soon("the token's end", func() bool { return via.admin("GET /v1/nodes", "").status == http.StatusUnauthorized })
 			via.admin("POST /v1/accept-loss", `{"stores": true}`).refused(api.Unauthorized)
+			viaWorker(t, absent.URL, current).admin("POST /v1/accept-loss", `{"stores": true}`).refused(api.OutcomeUnknown) // and so it got past its token
 		})
 	}
 }

@@ -17,7 +17,7 @@ An ending of the admin token or of a key names its successor, since a ring must 
 The record has the last 128 endings, so each worker gets them as it gets the revocation. The worker that revokes also tells the coordinators and the first group of stores.
 A worker asks those, and three other workers, at its start and every 2 s while its record may be behind. One that finds an ended token in force in storage ends it there.
 
-A tenant's revocation is in its own head, and there may be too many to tell every worker. So only the revoking worker, the coordinators and those stores keep it. `accept-loss --all` and `--stores` gather them, and revoke again where a tenant has that very epoch.
+A tenant's revocation is in its own head, and there may be too many to tell every worker. So only the revoking worker, the coordinators and those stores keep it. `accept-loss --all` and `--stores` gather them, and revoke again where a tenant has an earlier epoch. So epochs now rise.
 
 ## Cost
 
@@ -26,4 +26,4 @@ A revocation waits up to a second longer if a coordinator or a store hangs. `acc
 ## What it can't do
 
 No rule helps if every node that knew of an ending is lost or out of reach, since all that is left is then as if it had never happened. Nodes keep the last 4,096 endings of tenants' tokens, and as many others.
-They have none from before this release, and tell each other only from level 3.
+They have none that an earlier release made.

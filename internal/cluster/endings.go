@@ -123,9 +123,6 @@ func (n *Node) GatherEndings(ctx context.Context) []token.Ending {
 
 // tradeEndings leaves this node and each that answers with the sources' endings of both.
 func (n *Node) tradeEndings(ctx context.Context, wait time.Duration, nodes []string, first endingsNote) {
-	if n.Level().Now() < level.Third {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	agrees := func(node string, note endingsNote) bool {

@@ -21,7 +21,7 @@ type Ending struct {
 
 	Tenant string `json:"tenant,omitempty"`
 	ID     string `json:"id,omitempty"`
-	Epoch  uint64 `json:"epoch,omitempty"`
+	Epoch  uint64 `json:"epoch,omitempty"` // the first that wasn't ended
 }
 
 // Latest returns up to so many of the endings, in one order whatever the lists' is.

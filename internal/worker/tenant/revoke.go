@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
@@ -13,8 +14,13 @@ import (
 // A head whose Publish failed may have won, so none may go back behind it.
 var errLaterCheckpoint = errors.New("the tenant's files are damaged, and its last checkpoint hasn't been published")
 
-// newEpoch draws at random, so that a tenant from a backup doesn't come to an epoch that it had after that.
-func newEpoch(s *Settings) { s.Epoch = 1 + rand.Uint64N(1<<52) }
+// UnorderedEpochs is the highest that earlier releases draw. Those above it only rise.
+const UnorderedEpochs = 1 << 52
+
+// newEpoch goes by the time and by chance, so that a tenant that has gone back passes the epochs that it had, and meets none.
+func newEpoch(s *Settings) {
+	s.Epoch = max(s.Epoch, UnorderedEpochs+uint64(max(time.Now().UnixMicro(), 0))) + 1 + rand.Uint64N(1<<20)
+}
 
 // revoke ends the tenant's tokens, even if its files are damaged: they may be put back.
 func revoke(ctx context.Context, a *attempt) (call.Answer, error) {

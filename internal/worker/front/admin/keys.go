@@ -60,7 +60,7 @@ func (f *Fleet) MonitoringToken(ctx context.Context) (api.Token, error) {
 }
 
 func (f *Fleet) issue(ctx context.Context, claims token.Claims) (api.Token, error) {
-	ring, err := ringBy(ctx, f.Records.Recent)
+	ring, err := f.ringBy(ctx, f.Records.Recent)
 	if err != nil {
 		return api.Token{}, err
 	}
@@ -68,15 +68,18 @@ func (f *Fleet) issue(ctx context.Context, claims token.Claims) (api.Token, erro
 	return api.Token{Token: text}, err
 }
 
-func (f *Fleet) ring(ctx context.Context) (token.Ring, error) { return ringBy(ctx, f.Records.Refresh) }
+func (f *Fleet) ring(ctx context.Context) (token.Ring, error) {
+	return f.ringBy(ctx, f.Records.Refresh)
+}
 
 // ringBy fails if that ring has ended the caller's token.
-func ringBy(ctx context.Context, source func(context.Context) (*cluster.Record, error)) (token.Ring, error) {
+func (f *Fleet) ringBy(ctx context.Context, source func(context.Context) (*cluster.Record, error)) (token.Ring, error) {
 	record, err := read(ctx, source)
 	if err != nil {
 		return token.Ring{}, err
 	}
 	ring, err := token.ParseRing(record.Keys)
+	ring.End(f.Node.Endings())
 	return ring, cmp.Or(err, ring.Check(call.SourceOf(ctx)))
 }
 

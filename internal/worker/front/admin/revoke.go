@@ -19,17 +19,20 @@ func (t *Tenants) Revoke(ctx context.Context, name string) error {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	before, err := t.state(ctx, name)
-	if err == nil {
-		_, err = t.change(ctx, began, name, call.Revoke, nil)
+	if _, err := t.change(ctx, began, name, call.Revoke, nil); err != nil {
+		return err
 	}
-	if ending, known := endingOf(name, before.Head, t.Fleet.Tokens.Clock.Now().UnixMilli()); err == nil && known {
+	after, err := t.state(ctx, name)
+	if err != nil {
+		return api.Errorf(api.OutcomeUnknown, "the tokens are revoked, but only storage knows that, so try again: %v", err)
+	}
+	if ending, known := endingOf(name, after.Head, t.Fleet.Tokens.Clock.Now().UnixMilli()); known && ending.Epoch > tenant.UnorderedEpochs {
 		t.Fleet.Node.SpreadEndings(ctx, ending)
 	}
-	return err
+	return nil
 }
 
-// endingOf describes the end of the tokens that a head has in force.
+// endingOf describes the end of all tokens from before those that a head has in force.
 func endingOf(name string, head lease.Head, at int64) (_ token.Ending, known bool) {
 	settings, err := tenant.ReadSettings(head.Settings)
 	return token.Ending{At: at, Tenant: name, ID: head.Tenant.String(), Epoch: settings.Epoch}, err == nil && head.Exists()
@@ -59,10 +62,10 @@ func (t *Tenants) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss
 
 func (t *Tenants) revokeAgain(ctx context.Context, ending token.Ending) error {
 	state, err := t.state(ctx, ending.Tenant)
-	if stored, known := endingOf(ending.Tenant, state.Head, ending.At); err != nil || !known || stored != ending {
+	if stored, known := endingOf(ending.Tenant, state.Head, 0); err != nil || !known || stored.ID != ending.ID || stored.Epoch >= ending.Epoch {
 		return err
 	}
-	if now, err := t.grant(ctx, ending.Tenant); err == nil && now.Epoch != ending.Epoch { // its log has kept the revocation
+	if now, err := t.grant(ctx, ending.Tenant); err == nil && now.Epoch >= ending.Epoch { // its log has kept the revocation
 		return nil
 	}
 	return t.Revoke(ctx, ending.Tenant)

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"paddock/api"
-	"paddock/internal/base/call"
 	"paddock/internal/base/voting"
 )
 
@@ -49,11 +48,8 @@ func (f *Fleet) acceptLossOfStores(ctx context.Context, which api.AcceptLoss) (a
 	case f.Stores == nil:
 		return accepted, api.Errorf(api.Conflict, "this cluster keeps its data in S3, and has no stores")
 	}
-	if _, err := ringBy(ctx, f.latestAmongWorkers); err != nil { // this worker may have missed a revocation, and storage is away
-		return accepted, err
-	}
 	f.Node.GatherEndings(ctx)
-	if err := f.Tokens.Recheck(call.SourceOf(ctx)); err != nil {
+	if _, err := f.ringBy(ctx, f.latestAmongWorkers); err != nil { // this worker may have missed a revocation, and storage is away
 		return accepted, err
 	}
 	asking, cancel := context.WithTimeout(ctx, storageWait)
