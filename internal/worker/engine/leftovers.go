@@ -38,11 +38,23 @@ func (m *mend) removeLeftovers(d sqlitefile.Dialect, search sqlite.Definition, b
 		}
 		err = m.change(func(run query, _ func() *sqlite.Conn) error {
 			columns, count, err := columnsOf(run, name)
+			if err != nil {
+				return err
+			}
+			// A secure deletion takes out only the newest entry.
+			secure, err := run("SELECT 1 FROM main.%s WHERE k = 'secure-delete' AND v", quoteName(search.Name+"_config"))
+			setSecure := func(on int) {
+				if err == nil && len(secure) > 0 {
+					_, err = run("INSERT INTO main.%s(%[1]s, rank) VALUES ('secure-delete', %d)", name, on)
+				}
+			}
+			setSecure(0)
 			for _, command := range []string{"NULL", "'delete'"} {
 				for i := 0; i < len(rows) && err == nil; i++ {
 					_, err = run("INSERT INTO main.%s(%[1]s, rowid, %s) VALUES (%s, %d%s)", name, columns, command, rows[i][0], strings.Repeat(", "+quoteText(fmt.Sprint(rows[i][1])), count))
 				}
 			}
+			setSecure(1)
 			return err
 		})
 	}

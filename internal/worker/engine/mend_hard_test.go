@@ -75,10 +75,12 @@ func TestAMendRemovesTheDigitsOfDeletedRowsFromAnIndexWithoutContent(t *testing.
 	for _, options := range []string{"content = ''", "content = n, prefix = 1", "content = '', detail = none", "content = '', detail = column"} {
 		file := writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE n(id, total); CREATE VIRTUAL TABLE s USING fts5(id UNINDEXED, total, `+options+`);
 			INSERT INTO s(rowid, total) VALUES (1, '3 desks'), (2, '30.3'), (4, '50.7');
-			INSERT INTO s(s, rowid, total) VALUES ('delete', 2, '30.299999999999997'), ('delete', 4, '50.699999999999996'); INSERT INTO s(rowid, total) VALUES (4, '60.1')`)
+			INSERT INTO s(s, rowid, total) VALUES ('delete', 2, '30.299999999999997'), ('delete', 4, '50.699999999999996'); INSERT INTO s(rowid, total) VALUES (4, '60.1');
+			INSERT INTO s(s, rank) SELECT 'secure-delete', 1 FROM sqlite_schema WHERE sql LIKE '%prefix%'`)
 		(*sqlitefile.Header)(file).Settle(sqlitefile.Dialect{FloatDigits: api.ShortFloats}, core.UnsettledStamp)
 		s := tenantWith(t, e, file).mended(t)
 		s.want("SELECT (SELECT sum(rowid) FROM s('3')), (SELECT sum(rowid) FROM s('3*')), integrity_check = 'ok' FROM pragma_integrity_check", "1,1,1")
+		s.want("SELECT count(*) = (SELECT count(*) FROM sqlite_schema WHERE sql LIKE '%prefix%') FROM s_config WHERE k = 'secure-delete' AND v", "1")
 		s.want("SELECT rowid FROM s('7')", "4") // an open bug: journal/bugs/contentless-search-index-stays-wrong.md
 	}
 }

@@ -60,7 +60,7 @@ func (f *Fleet) AddNoting(ctx context.Context, order api.AddMigrations, noteNew 
 		if had == 0 {
 			p.Scope.Blind = level.Has(level.Third) && order.Has != api.HasNone && p.mayRepeat()
 		}
-		scope.Blind = p.Scope.Blind
+		scope.Blind, scope.Built = p.Scope.Blind, p.Scope.Built
 		return p.setBaseline(order.Baseline, scope)
 	}
 	if unasked := first && order.Baseline == (api.Baseline{}); unasked || !answered && order.Has != "" {

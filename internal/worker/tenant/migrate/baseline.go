@@ -48,6 +48,8 @@ type Scope struct {
 	Wary bool `json:"wary,omitempty"`
 	// Blind says that nobody has ruled that out, and that [Plan.mayRepeat]. It spares the tenants of templates.
 	Blind bool `json:"blind,omitempty"`
+	// Built is what [Plan.built] gave before the first step was amended.
+	Built []string `json:"built,omitempty"`
 }
 
 // Judging returns the plan as it judges the tables of the tenant with that head.

@@ -29,27 +29,39 @@ func (p *Plan) mayRepeat() bool {
 	return true
 }
 
-// builds says whether the first step creates one of the tables, before it alters any as a rebuild does.
+// builds says whether the steps begin by creating one of the tables, or did before an amendment.
 func (p *Plan) builds(tables []row) bool {
-	for stmt, rest := sqltext.Cut([]byte(p.Steps[0].SQL)); stmt != nil && !sqltext.Starts(stmt, "alter"); stmt, rest = sqltext.Cut(rest) {
-		if !sqltext.Starts(stmt, "create", "table") {
-			continue
-		}
-		var name string
-		for len(stmt) > 0 {
-			n, blank := sqltext.Piece(stmt)
-			if word := string(stmt[:n]); word == "(" || strings.EqualFold(word, "as") {
-				break
-			} else if !blank {
-				name = sqltext.Unquote(word)
+	return slices.ContainsFunc(p.built(), func(name string) bool {
+		return slices.ContainsFunc(tables, func(t row) bool { return strings.EqualFold(t.key, name) })
+	})
+}
+
+// built returns those tables. It ends where the steps first change rows or alter a table, as a rebuild does.
+func (p *Plan) built() []string {
+	names := slices.Clone(p.Scope.Built)
+	for _, step := range p.Steps {
+		for stmt, rest := sqltext.Cut([]byte(step.SQL)); stmt != nil; stmt, rest = sqltext.Cut(rest) {
+			if sqltext.Starts(stmt, "alter") || changesRows(string(stmt)) {
+				return names
+			} else if sqltext.Starts(stmt, "create", "table") && !slices.Contains(names, createdBy(stmt)) {
+				names = append(names, createdBy(stmt))
 			}
-			stmt = stmt[n:]
-		}
-		if slices.ContainsFunc(tables, func(t row) bool { return strings.EqualFold(t.key, name) }) {
-			return true
 		}
 	}
-	return false
+	return names
+}
+
+func createdBy(createTable []byte) (name string) {
+	for rest := createTable; len(rest) > 0; {
+		n, blank := sqltext.Piece(rest)
+		if word := string(rest[:n]); word == "(" || strings.EqualFold(word, "as") {
+			break
+		} else if !blank {
+			name = sqltext.Unquote(word)
+		}
+		rest = rest[n:]
+	}
+	return name
 }
 
 // amend replaces a step's SQL. The first step may have failed because tenants have it, and the later ones too. So if it
@@ -59,14 +71,14 @@ func (p *Plan) amend(name, sql string, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	guarded := !(&Plan{Steps: p.Steps[:1]}).mayRepeat()
+	guarded, built := !(&Plan{Steps: p.Steps[:1]}).mayRepeat(), p.built()
 	if !sameText(p.Steps[i].SQL, sql) {
 		p.Steps[i].AmendedAt = now.UTC()
 	}
 	p.Steps[i].revise(func(s *Step) { s.amend(sql) })
 	if i == 0 && guarded && p.mayRepeat() && p.Baseline.Has != api.HasNone && level.Has(level.Third) &&
 		slices.ContainsFunc(p.Steps, func(s Step) bool { return changesRows(s.SQL) }) {
-		p.Scope.Blind = true
+		p.Scope.Blind, p.Scope.Built = true, built
 	}
 	return nil
 }

@@ -63,3 +63,17 @@ func TestWhichTablesPutATenantInDoubtOfAStepThatMayRepeat(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstStepThatDoesNothingHidesNoDoubt(t *testing.T) {
+	atTheThirdLevel(t)
+	withdrawn, idle := planOf("a", "CREATE TABLE t(n)", "b", second), planOf("a", "PRAGMA foreign_keys = ON", "b", "CREATE TABLE IF NOT EXISTS t(n);"+second)
+	idle.Scope.Blind = idle.mayRepeat()
+	for _, p := range []*Plan{withdrawn, idle} {
+		db := newDatabase(t, "CREATE TABLE t(n)")
+		db.must(withdrawn.amend("a", "", time.Time{}))
+		db.note(p.Look(db.Query, db.at.Pinned(noRows), lease.Head{}))
+		if db.catchUp(p); db.outcome() != "held" {
+			t.Errorf("after %q: got %q", p.Steps[0].SQL, db.outcome())
+		}
+	}
+}
