@@ -66,3 +66,26 @@ func TestARestoreHoldsTheCopiesThatAreOlderThanAnAmendment(t *testing.T) {
 	cli.Prints("", "migrate release", cold)
 	s.sql(s.token(cold, ""), "SELECT x FROM t").gives("701")
 }
+
+func TestARestoreOfOneTenantRefusesACopyThatIsOlderThanAnAmendment(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	cli, good := s.restoreTerminal(), s.folderOf("1_cents.sql", "UPDATE t SET x = x * 100")
+	s.sql(s.create("acme", ""), "CREATE TABLE t AS SELECT 7 x").gives("")
+	cli.Prints("", "migrate add --has none", s.folderOf("1_cents.sql", "UPDATE t SET x = x * 1000"))
+	s.sql(s.token("acme", ""), "SELECT x FROM t").gives("7000")
+	before := fmt.Sprint("--at-txid ", s.show("acme").TXID-1)
+	cli.Prints("", "backup run", place)
+	for _, line := range []string{"roll-back 1_cents --yes", "amend 1_cents " + good + "/1_cents.sql", "resume 1_cents", "release-all 1_cents"} {
+		cli.Prints("", "migrate "+line)
+	}
+	cli.Fails(before+".*--has 1_cents", "backup restore --as copy", place, "acme")
+	cli.Prints("", "backup restore --as kept --has 1_cents", place, "acme")
+	s.sql(s.token("kept", ""), "SELECT x FROM t").gives("7000")
+	cli.Prints("", "backup restore --as mended "+before, place, "acme")
+	cli.Prints("", "migrate release mended")
+	s.sql(s.token("mended", ""), "SELECT x FROM t").gives("700")
+	cli.Prints("", "backup run", place)
+	cli.Prints("", "backup restore --as copy", place, "acme")
+}

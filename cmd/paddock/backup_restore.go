@@ -120,6 +120,15 @@ func (conn *connection) backupExport() *cobra.Command {
 	})
 }
 
+func (conn *connection) checkAmendments(cmd *cobra.Command, tenant backup.Copy) error {
+	cluster, err := conn.backupCluster()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	return tenant.CheckAmendments(cmd.Context(), cluster)
+}
+
 func (conn *connection) backupRestore() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore PLACE TENANT",
@@ -139,6 +148,11 @@ tenant, as after an import: it needs new tokens, and its history starts again.`,
 			return err
 		}
 		defer c.Close()
+		if has == "" {
+			if err := conn.checkAmendments(cmd, tenant); err != nil {
+				return err
+			}
+		}
 		name := cmp.Or(*as, args[0])
 		metered, stop := showReading(cmd, "Restoring", tenant, tenant.Size)
 		how := api.Import{Has: has, Hold: has == "" || tenant.Held, MaxBytes: tenant.Size, Limits: tenant.Limits, AllowMissing: true}

@@ -9,22 +9,17 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
 )
 
 // captureTries outlasts history that expires while its tenant's files are being copied.
 const captureTries = 5
-
-// conflictWait outlasts a change of writer. A tenant that makes no checkpoint for longer waits for an operator.
-const conflictWait = timing.Promise * 3 / 2
 
 // A placeError is a write that failed, which is no fault of the tenant's.
 type placeError struct{ error }
@@ -95,15 +90,9 @@ func (c *copier) newCapture(name, run string, was entry, ask func(context.Contex
 }
 
 func (c *capture) complete(ctx context.Context) (e entry, err error) {
-	var waited time.Duration
 	for range captureTries {
-		began := time.Now()
 		e, err = c.try(ctx)
-		code := api.CodeOf(err)
-		if code == api.Conflict {
-			waited += min(time.Since(began), timing.Promise) // so there is a second try
-		}
-		if code != api.NotFound && code != api.Conflict || waited > conflictWait {
+		if code := api.CodeOf(err); code != api.NotFound && code != api.Conflict {
 			break
 		}
 	}

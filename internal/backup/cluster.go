@@ -23,6 +23,8 @@ import (
 const (
 	namesAtOnce = 32
 	filesAtOnce = 4 // of one name
+	// waitsAtOnce is how many names a pass may be waiting for, until they have writers.
+	waitsAtOnce = 512
 	// bytesAtOnce bounds the files on their way, and so the memory that they take here and on workers.
 	bytesAtOnce = 96 << 20
 	retryFor    = time.Minute

@@ -105,20 +105,31 @@ func TestTenantsThatWaitHoldUpNoOtherInAPass(t *testing.T) {
 	for i := range waiting {
 		r.touch(fmt.Sprint("waits", i))
 	}
-	var asked atomic.Int64
+	var asked, copying, most atomic.Int64
 	wait, end := context.WithTimeout(t.Context(), 30*time.Second)
 	defer end()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		switch {
-		case req.FormValue("of") == "tenants": // all on one page
+		case req.FormValue("of") == "tenants": // all open, and on one page
 			list, _ := r.admin.ListStored(req.Context(), false, req.FormValue("after"))
+			for i, stored := range list.Names {
+				e, _ := newEntry(record{Head: stored.Head})
+				e.head.Members = []lease.Member{{Node: "w"}}
+				list.Names[i].Head = e.head.Append(nil)
+			}
 			_ = json.NewEncoder(w).Encode(list)
 			return
-		case strings.Contains(req.URL.Path, "/waits"):
+		case strings.HasSuffix(req.URL.Path, "/ready"):
 			if asked.Add(1) == waiting {
 				end()
 			}
 			<-wait.Done()
+		case strings.Contains(req.URL.Path, "/waits") && !strings.Contains(req.URL.Path, "/files/"): // a slow checkpoint
+			if n := copying.Add(1); n > namesAtOnce {
+				most.Store(n)
+			}
+			time.Sleep(1200 * time.Millisecond)
+			copying.Add(-1)
 		}
 		r.ServeHTTP(w, req)
 	}))
@@ -127,6 +138,9 @@ func TestTenantsThatWaitHoldUpNoOtherInAPass(t *testing.T) {
 	r.cluster, _ = Connect(client.Config{URLs: []string{server.URL}})
 	if r.must(r.holds(r.mustRun().Snapshot, r.tenants)); !errors.Is(wait.Err(), context.Canceled) {
 		t.Error("some tenants weren't asked for while others waited")
+	}
+	if most.Load() > 0 {
+		t.Errorf("it asked for %d checkpoints at once", most.Load())
 	}
 }
 

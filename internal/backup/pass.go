@@ -44,7 +44,7 @@ type pass struct {
 	rest   index           // what its progress has after the parts that are done
 
 	savedAt time.Time
-	turns   turns
+	turns   chan struct{} // for the names that are being copied
 	saved   *savedHistory // if the base is no stored snapshot
 
 	mu      sync.Mutex // for next.Missed and what follows
@@ -54,7 +54,7 @@ type pass struct {
 }
 
 func newPass(c *copier, next *Snapshot, base index) *pass {
-	p := &pass{copier: c, next: next, stored: map[string]part{}, savedAt: time.Now(), turns: make(turns, namesAtOnce)}
+	p := &pass{copier: c, next: next, stored: map[string]part{}, savedAt: time.Now(), turns: make(chan struct{}, namesAtOnce)}
 	for _, part := range base {
 		p.stored[part.Hash] = part
 	}
@@ -383,7 +383,7 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 				was = entry{}
 			}
 			group.Go(func() (err error) {
-				records[i], err = p.capture(copying, stored.Name, was)
+				records[i], err = p.capture(copying, listed, was)
 				return err
 			})
 		}
@@ -427,12 +427,16 @@ func (p *pass) unchanged(was, is entry) bool {
 
 // capture copies one name. It returns the zero value if that has been deleted. One tenant's trouble
 // doesn't cost the others their backup.
-func (p *pass) capture(ctx context.Context, name string, was entry) (record, error) {
-	p.turns.take()
-	defer p.turns.leave()
+func (p *pass) capture(ctx context.Context, listed, was entry) (record, error) {
+	name := listed.Name
+	if !listed.head.Cold() { // one that waits for its workers must take no turn. The copying meets any other trouble again
+		if _, err := get[api.Stored](ctx, p.cluster, namePath(name)+"/ready"); api.CodeOf(err) == api.Conflict {
+			return p.miss(name, was, err), nil
+		}
+	}
+	defer p.turn()()
 	p.changed.Add(1)
 	c := p.newCapture(name, p.next.ID, was, func(ctx context.Context) (api.StoredTail, error) {
-		defer p.turns.lend()()
 		return get[api.StoredTail](ctx, p.cluster, namePath(name))
 	})
 	e, err := c.complete(ctx)
@@ -461,9 +465,13 @@ func (p *pass) drop(was entry) {
 	}
 }
 
+func (p *pass) turn() (leave func()) {
+	p.turns <- struct{}{}
+	return func() { <-p.turns }
+}
+
 func (p *pass) dropDeleted(ctx context.Context, was entry) error {
-	p.turns.take()
-	defer p.turns.leave()
+	defer p.turn()()
 	return p.replace(ctx, was, entry{})
 }
 

@@ -150,6 +150,7 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		answer = api.StoredList{Names: list.Names[:min(len(list.Names), 3)]}
 	case len(path) == 2:
 		answer, err = r.admin.Capture(req.Context(), path[1])
+	case path[2] == "ready":
 	case path[2] == "deleted":
 		answer, err = r.admin.CaptureDeleted(req.Context(), path[1], path[3])
 	case path[1] == r.unreadable.Load():

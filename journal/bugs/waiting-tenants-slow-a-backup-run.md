@@ -10,7 +10,7 @@ Severity: outage
 
 **Cause** By reading, each such tenant keeps one of the run's 32 slots for five tries, so 400 would take about ten minutes.
 
-**Fix** A tenant whose head hasn't come within a second lends its slot to another, and a run waits for up to 512 of those at once. One that makes no checkpoint gets two tries of 9 s, which outlast a change of writer. The whole case, with its 400 tenants, then took 39 s.
-A snapshot still waits for its last tenant, so by reckoning each thousand that wait add about a minute.
+**Fix** An open tenant takes a slot only once the cluster has said that it has a writer. A run waits 45 s for that, for up to 512 tenants at once. A first fix [flooded slow storage](backup-run-floods-slow-storage.md).
+A snapshot still waits for its last tenant, so by reckoning each thousand that wait add 90 s. Workers of release 0.4.0 don't know the call, so with those a run is as slow as before.
 
 **Test** `TestTenantsThatWaitHoldUpNoOtherInAPass`.

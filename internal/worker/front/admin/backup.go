@@ -24,6 +24,9 @@ import (
 // flushWait bounds an open tenant's checkpoint for a backup.
 const flushWait = time.Minute
 
+// writerWait is how long a backup waits for a tenant that has no writer.
+const writerWait = 45 * time.Second
+
 // checkStored refuses a name that is neither a tenant's nor a template's.
 func checkStored(name string) error {
 	return CheckName(strings.TrimPrefix(name, provision.TemplatePrefix))
@@ -134,12 +137,28 @@ func (t *Tenants) sure(ctx context.Context, name string) (lease.Head, error) {
 
 // flushed returns the name's head, after a checkpoint if it is open.
 func (t *Tenants) flushed(ctx context.Context, name string) (lease.Head, error) {
-	for giveUp := time.Now().Add(storageWait); ; {
+	return t.afterAsking(ctx, name, call.Checkpoint, storageWait)
+}
+
+// AwaitWriter returns only the name, once its tenant is cold or has a writer. Unlike a checkpoint, that costs storage no upload.
+func (t *Tenants) AwaitWriter(ctx context.Context, name string) (api.Stored, error) {
+	if err := CheckName(name); err != nil {
+		return api.Stored{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, flushWait)
+	defer cancel()
+	_, err := t.afterAsking(ctx, name, call.Show, writerWait)
+	return api.Stored{Name: name}, err
+}
+
+// afterAsking returns the name's head, after its writer has done op if it is open. It tries again for as long as wait.
+func (t *Tenants) afterAsking(ctx context.Context, name string, op call.Op, wait time.Duration) (lease.Head, error) {
+	for giveUp := time.Now().Add(wait); ; {
 		head, err := t.sure(ctx, name)
 		if err != nil || head.Cold() {
 			return head, err
 		}
-		req := request(ctx, name, call.Checkpoint, nil)
+		req := request(ctx, name, op, nil)
 		req.Grant.ID, req.Patience = head.Tenant, flushWait
 		_, err = t.Router.Ask(ctx, head.Route().Writer, req)
 		if err == nil {

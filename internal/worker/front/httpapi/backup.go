@@ -12,6 +12,7 @@ func (s *Server) backupRoutes() {
 	s.admin("GET /v1/backup/cluster", whole(http.StatusOK, s.Tenants.Stored))
 	s.admin("GET /v1/backup/names", s.listStored, "of", "after")
 	s.admin("GET /v1/backup/names/{stored}", named(s.Tenants.Capture))
+	s.admin("GET /v1/backup/names/{stored}/ready", named(s.Tenants.AwaitWriter))
 	s.admin("GET /v1/backup/names/{stored}/files/{file}", s.readStored, "size")
 	s.admin("GET /v1/backup/names/{stored}/deleted/{tenant}", func(w *exchange, r *http.Request) error {
 		stored, err := s.Tenants.CaptureDeleted(r.Context(), subject(r), r.PathValue("tenant"))

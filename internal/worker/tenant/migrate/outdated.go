@@ -40,3 +40,16 @@ func (p *Plan) Outdated(at Progress, until time.Time) Progress {
 	}
 	return at
 }
+
+// CheckCurrent refuses a copy that [Plan.Outdated] would hold, or that ran a step which has other SQL in the plan now, if there is one.
+func (p *Plan) CheckCurrent(at Progress, until time.Time, now *Plan) error {
+	has := p.Steps[:min(at.Level, len(p.Steps))]
+	for i, step := range has {
+		replaced := now != nil && slices.ContainsFunc(now.Steps, func(s Step) bool { return s.Name == step.Name && !sameText(s.SQL, step.SQL) })
+		if took := p.TookAt(at, i); took != 0 && (replaced || step.AmendedAt.After(until)) {
+			return fmt.Errorf("that copy ran %s, which was amended after the backup had copied it: to take the amended one, add --at-txid %d; "+
+				"to keep what it has, add --has %s", step.Name, took-1, has[len(has)-1].Name)
+		}
+	}
+	return nil
+}
