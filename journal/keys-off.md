@@ -13,7 +13,7 @@
 | The same, with a tenant's token | It is refused. In case that is ignored, a note binds the tenant's tokens | A lone `ON` with any of those, or one that ends a named token's note |
 | Comes inside a transaction | Cascades fail in the rest of it | |
 
-The guess remains, but it now chooses only between a note and a refusal. A tenant's token leaves a kept stream's note in the operator's name, so no format changed, and 0.4.0 lets no application end it either.
+The guess remains, but it now chooses only between a note and a refusal. A tenant's token leaves a kept stream's note in the name of no token, so no format changed, and 0.4.0 lets no application end it either.
 Nothing waits for a level, since these rules only refuse.
 
 | Also considered | Why not |

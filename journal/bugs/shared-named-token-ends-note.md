@@ -9,4 +9,3 @@ It is what remains of [an earlier bug](other-clients-on-lets-delete-cascade.md).
 **Why it is open** [The bytes are those of the tool's own `ON`](../closing-streams.md#whose-on-it-is). Any token can be shared, so only refusing every lone `OFF` would close it, and Prisma, Kysely, goose and Atlas would have no way left.
 
 **Checked** by a second developer (a model). The argument holds where the token is shared. It didn't for an application with the admin token beside a tool with its own, so [that is fixed](admin-application-ends-tools-note.md).
-Such an application still ends the note of a kept stream with a tenant's token, which is stored in the operator's name. That matters only if the stream is lost too.

@@ -52,12 +52,13 @@ type Party uint32
 // The parties other than named tokens.
 const (
 	Operator     Party = iota // may ask to end any note, since a note can outlast its token
-	TenantTokens              // which applications share, so their streams' notes are left as the operator's
+	TenantTokens              // which applications share, so their streams' notes are left as nobody's
 	firstNamed
+	nobody Party = 1<<24 - 1
 )
 
 // NamedParty returns the party of the named token with an id.
-func NamedParty(id int) Party { return firstNamed + Party(id)%(1<<24-firstNamed) }
+func NamedParty(id int) Party { return firstNamed + Party(id)%(nobody-firstNamed) }
 
 // Notes are the lone switches that stand for a tenant. They are never obeyed, since other clients haven't asked for them.
 // But while one stands, a statement that it would have kept from doing harm is refused.
@@ -158,7 +159,7 @@ func (n Notes) With(a Amendment) Notes {
 	notes = slices.DeleteFunc(notes, func(old note) bool { return old == noteOf(Switch(old)&ended, 0, TenantTokens) })
 	owner := a.Party
 	if owner == TenantTokens && a.By != 0 {
-		owner = Operator
+		owner = nobody
 	}
 	for _, s := range []Switch{KeysOff, LegacyAlter} {
 		added, closed := noteOf(s, a.By, owner), noteOf(s, 0, owner)

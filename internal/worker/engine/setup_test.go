@@ -218,6 +218,9 @@ func TestNoKeyActsForAClientThatHasLostTheStreamWithItsKeysOff(t *testing.T) {
 				equal(t, tool.send(sequence(sql), getAutocommit)[0].String(), "")
 			}
 			(&stream{tn: tn, party: txn.TenantTokens}).send(execute(keysOn), closeStream) // an application connects
+			if party != txn.Operator {
+				tn.stream().send(execute(keysOn), closeStream) // and one with the admin token
+			}
 			(&stream{tn: tn, party: party}).want("DELETE FROM p", "SQLITE_CONSTRAINT")
 			tool.script("REPLACE INTO p VALUES (2, 'x')").want("SELECT count(*) FROM c", "1")
 
