@@ -15,4 +15,4 @@ The waits of 12 to 40 s for small requests, which the same page listed, [were fi
 
 **Test** The expected failure [`large_request_passes_the_bound.py`](../../openbugs/cases/large_request_passes_the_bound.py) shows it.
 
-By reading, a cursor that is long enough to stream also passes the bound if its link to the proxy [drops only large packets](proxy-waits-for-ever-for-stuck-answer.md).
+An independent tester (a model) showed that a cursor which is long enough to stream also passes the bound if its link to the proxy [drops only large packets](proxy-waits-for-ever-for-stuck-answer.md).
