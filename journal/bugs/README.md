@@ -7,16 +7,16 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 32 | 26 | 0 | 16 | 16 | 4 | 8 |
+| [sql](#sql) | 33 | 26 | 0 | 16 | 16 | 4 | 8 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 14 | 0 | 1 |
-| [migrations](#migrations) | 63 | 15 | 0 | 16 | 9 | 5 | 2 |
+| [migrations](#migrations) | 64 | 15 | 0 | 16 | 9 | 5 | 2 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 7 | 17 | 13 | 0 | 6 | 7 | 0 |
-| [backups](#backups) | 38 | 23 | 2 | 17 | 11 | 8 | 0 |
+| [backups](#backups) | 38 | 24 | 2 | 18 | 11 | 8 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
 | [storage](#storage) | 23 | 3 | 5 | 33 | 4 | 8 | 4 |
 | [cluster](#cluster) | 5 | 4 | 0 | 25 | 1 | 4 | 2 |
-| [access](#access) | 0 | 2 | 31 | 4 | 2 | 7 | 2 |
+| [access](#access) | 0 | 2 | 33 | 5 | 2 | 7 | 2 |
 | [overload](#overload) | 0 | 0 | 0 | 33 | 9 | 7 | 2 |
 | [clients](#clients) | 37 | 21 | 2 | 26 | 27 | 14 | 15 |
 | [operations](#operations) | 0 | 25 | 0 | 11 | 3 | 13 | 0 |
@@ -27,6 +27,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Severity | Bug |
 |---|---|
 | loss | [An application with the admin token ends the protection of a tool's rebuild](admin-application-ends-tools-note.md) |
+| loss | [An application with the admin token ends the note of a tenant's token](admin-application-still-ends-tenant-tokens-note.md) |
 | loss | [foreign_keys=OFF in a batch is ignored, and the next statement cascades](advised-batch-ignores-keys-off-and-cascades.md) |
 | loss | [`ALTER COLUMN` moves a row to another parent](alter-column-moves-row-to-another-parent.md) |
 | loss | [ALTER COLUMN renumbered rows when a primary key became INTEGER](alter-column-renumbers-rowids.md) |
@@ -263,6 +264,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Migrations ran again if their tool's table had an unknown name](unread-tools-table-reruns-migrations.md) |
 | loss | [After the upgrade from 0.1.0, a tenant's own SQL could still make it repeat a migration](upgraded-tenant-repeats-migration.md) |
 | loss | [An old dump loads into a migrated tenant, if a virtual table comes before its first row](virtual-table-passes-dump-guard.md) |
+| loss | [Withdrawing a failed first migration let the later ones run twice](withdrawn-first-migration-lets-rest-repeat.md) |
 | loss | [A down half ran if its mark had words after it](worded-down-mark-runs.md) |
 | wrong | [`migrate add` succeeds while a worker that is listed as down serves the old schema](add-passes-unlisted-worker.md) |
 | wrong | [`migrate add` succeeded while a cut-off worker served the old schema](add-succeeds-while-old-schema-is-served.md) |
@@ -438,6 +440,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Giving up a template took its sound pages from the tenants that the restore kept](without-template-drops-sound-pages.md) |
 | wrong | [A continuous backup's lag could be that of other places](backup-lag-of-another-place.md) |
 | wrong | [One wrong clock made a continuous backup's lag optimistic](backup-lag-trusts-one-clock.md) |
+| wrong | [One tenant that was restored from before an amendment passed for having it](backup-restore-passes-old-copy-as-amended.md) |
 | wrong | [A run could copy a cold head that was never settled](backup-takes-unsettled-cold-head.md) |
 | wrong | [A backup can pair a tenant's earlier copy with an amended plan](earlier-copy-predates-amended-plan.md) |
 | wrong | [An export or a fork at a time lacked earlier commits, if the tenant came from a continuous backup](folded-checkpoint-misdates-history.md) |
@@ -462,6 +465,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A tenant that a backup missed was given its purged namesake's books](missed-tenant-keeps-purged-namesake.md) |
 | leak | [A prune could leave an erased tenant in the place without a word](prune-hides-what-it-kept.md) |
 | outage | [A backup's program ignored the cluster's level](backup-ignored-the-level.md) |
+| outage | [A backup run started hundreds of checkpoints at once, and none finished](backup-run-floods-slow-storage.md) |
 | outage | [A damaged part of the index keeps a restore from ever ending](damaged-index-never-ends-a-restore.md) |
 | outage | [One damaged tenant stops every listing during a restore](damaged-tenant-stops-listings-in-a-restore.md) |
 | outage | [With continuous backups to two places, `upgrade finish` overlooked one on the earlier release](finish-overlooks-second-follower.md) |
@@ -695,10 +699,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [After the secret was replaced, the next plan wrote the leaked one back](new-plan-writes-old-secret.md) |
 | leak | [Ended tokens worked again on an old copy of storage](old-storage-revives-ended-tokens.md) |
 | leak | [A path could begin with one tenant's URL and reach another](prefix-hides-another-tenant.md) |
+| leak | [A tenant's revocation that had to be repeated was undone by an old copy of storage](repeated-revocation-is-forgotten.md) |
 | leak | [A replaced writer served a transaction's new reads, to a revoked token](replaced-writer-serves-reads.md) |
 | leak | [A worker that missed a revocation, and restarts while storage is down, takes the revoked token](restarted-worker-takes-revoked-token.md) |
 | leak | [`restore-cluster` brings back tokens that were revoked since the snapshot](restore-cluster-revives-tokens.md) |
 | leak | [Running `restore-cluster` again revives a retired key, and ends tokens that nobody ended](restore-rerun-revives-retired-key.md) |
+| leak | [Before `upgrade finish`, an accepted loss left a tenant's revoked token working](revocation-before-finish-is-forgotten.md) |
 | leak | [After `restore-cluster`, revoking doesn't end some tokens that were issued after the snapshot](revoke-after-restore-cluster.md) |
 | leak | [A revocation passes over a serving worker that is listed as down](revoke-skips-unlisted-worker.md) |
 | leak | [A revocation through a cut-off worker succeeds, and healthy workers go on taking the token](revoke-through-cut-off-worker.md) |
@@ -713,6 +719,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [One worker's wrong clock let expired tokens write, and gave new ones the wrong life](token-expiry-trusts-one-clock.md) |
 | outage | [A worker that restarts while the stores are full refuses every token](full-stores-lock-out-restarted-workers.md) |
 | outage | [A cluster started on its id without `pdk-`, and had other keys](id-passes-without-its-prefix.md) |
+| outage | [At a worker that missed a rotation, neither admin token could accept the loss of stores](no-admin-token-accepts-loss-of-stores.md) |
 | outage | [Malformed requests with no token took the proxy past its memory](proxy-holds-refusals-without-bound.md) |
 | outage | [Running `restore-cluster` again ends the tokens that applications are using](restore-rerun-ends-kept-tokens.md) |
 | refusal, **open** | [A long query's cursor ends with the token that a second `hello` has renewed](read-cursor-ends-despite-renewed-token.md) |
