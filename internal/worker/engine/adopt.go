@@ -9,6 +9,7 @@ import (
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/level"
 	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/pages/sqlitefile"
 )
@@ -48,7 +49,11 @@ func (u *upload) adopt(allowMissing, settles bool) error {
 	}
 	if len(m.fragile.Indexes) > 0 {
 		// A rebuild would hide that a table has lost rows which its index still has, and might spread other damage.
-		if err := u.edit(func(f *editedFile) error { return f.verify(quickCheck) }); err != nil {
+		if err := u.edit(func(f *editedFile) error {
+			stamp := m.header.Stamp() // but release 0.4.0 left such words itself
+			f.excusesWords = m.writers().FloatDigits == api.ShortFloats && (stamp == core.UnsettledStamp || stamp == core.MendingStamp)
+			return f.verify(quickCheck)
+		}); err != nil {
 			return err
 		}
 	}

@@ -137,3 +137,16 @@ func TestAYoungClustersTenantStillPrintsANewDefault(t *testing.T) {
 	s.script("ALTER TABLE t ADD fee TEXT DEFAULT 2.50")
 	s.want("SELECT length(fee) FROM t", "3")
 }
+
+func TestACopyOfATenantWithLeftoverWordsIsMendedAsItIsImported(t *testing.T) {
+	e := engineAtThird(t)
+	file := []byte(strings.Replace(string(writtenBy(t, e, core.UnsettledStamp, "CREATE VIRTUAL TABLE s USING fts5(total); INSERT INTO s VALUES ('30.3')")), "30.3", "30.4", 1))
+	for stamp, taken := range map[uint32]bool{core.UnsettledStamp: true, core.MendingStamp: true, 3_045_001: false} {
+		(*sqlitefile.Header)(file).Settle(sqlitefile.Dialect{FloatDigits: api.ShortFloats}, stamp)
+		if _, err := adopted(t, e, file, 0); (err == nil) != taken {
+			t.Fatalf("with the stamp %d: got %v", stamp, err)
+		} else if taken {
+			upgradedAndImported(t, e, file)[1].want("SELECT count(*) FROM s('4')", "1")
+		}
+	}
+}
