@@ -58,7 +58,7 @@ const (
 )
 
 // NamedParty returns the party of the named token with an id.
-func NamedParty(id int) Party { return firstNamed + Party(id)%(nobody-firstNamed) }
+func NamedParty(id int) Party { return min(firstNamed+Party(id)%(1<<24-firstNamed), nobody-1) }
 
 // Notes are the lone switches that stand for a tenant. They are never obeyed, since other clients haven't asked for them.
 // But while one stands, a statement that it would have kept from doing harm is refused.

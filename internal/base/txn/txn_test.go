@@ -149,3 +149,12 @@ func TestNotesAreBoundedAndOutlastAllThatDoNotEndThem(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestANamedTokenHasThePartyThatReleasesHaveStored(t *testing.T) {
+	t.Parallel()
+	for id, want := range map[int]txn.Party{1: 3, 1 << 24: 4, 1 << 30: 130} {
+		if got := txn.NamedParty(id); got != want {
+			t.Errorf("the token %d has the party %d, and had %d", id, got, want)
+		}
+	}
+}
