@@ -104,7 +104,7 @@ func (r *Run) list(ctx context.Context, after string, deals chan<- *deal) error 
 	}
 	for {
 		page, err := persist(ctx, r.fleet, func(ctx context.Context) (storage.Page, error) {
-			return r.fleet.Storage.List(ctx, r.chosen.prefix, after, listPage)
+			return r.fleet.Storage.List(storage.Bearing(ctx), r.chosen.prefix, after, listPage)
 		})
 		if err == nil {
 			err = r.dealOut(ctx, r.itemsOf(page), page.Next, deals)
@@ -118,7 +118,7 @@ func (r *Run) list(ctx context.Context, after string, deals chan<- *deal) error 
 func (r *Run) itemsOf(page storage.Page) (items []item) {
 	for _, e := range page.Entries {
 		switch {
-		case e.Doubt != storage.Settled:
+		case e.Doubt != storage.Settled || e.Unreadable:
 			items = append(items, item{name: e.Name})
 		case e.Head.Exists() && r.chosen.wants(r.fleet.Membership(e.Head)):
 			items = append(items, item{e.Name, e.Head})
