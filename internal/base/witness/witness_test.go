@@ -9,6 +9,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"paddock/internal/base/olddisk"
 )
@@ -63,6 +66,18 @@ func TestAWitnessThatWasCopiedBackProvesNothing(t *testing.T) {
 		if found := mustOpen(t, directory).Found(); found.Count != c.count {
 			t.Errorf("%s has %v", what, found)
 		}
+	}
+}
+
+func TestAPageFaultLeavesAWitnessGood(t *testing.T) {
+	t.Parallel()
+	directory := rand.Uint64()
+	w := mustOpen(t, directory)
+	page := unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(w.count), -countAt)), size)
+	err := errors.Join(w.Set(olddisk.Position{Start: 2}), unix.Madvise(page, unix.MADV_DONTNEED))
+	w.Raise(9)
+	if err = errors.Join(err, w.Close()); err != nil || mustOpen(t, directory).Found().Count != 9 {
+		t.Error("the witness is lost", err)
 	}
 }
 

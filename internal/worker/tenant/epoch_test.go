@@ -1,6 +1,23 @@
 package tenant
 
-import "testing"
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestATenantThatHasGoneBackPassesTheEpochsOfRapidRevocations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lost, copied Settings
+		for range 100 {
+			newEpoch(&lost)
+			time.Sleep(time.Millisecond)
+		}
+		if newEpoch(&copied); copied.Epoch <= lost.Epoch {
+			t.Errorf("%d follows %d", copied.Epoch, lost.Epoch)
+		}
+	})
+}
 
 func TestANewEpochIsAboveAllEarlierOnes(t *testing.T) {
 	for _, s := range []Settings{{}, {Epoch: UnorderedEpochs}, {Epoch: 1 << 60}} {

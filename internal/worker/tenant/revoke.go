@@ -17,9 +17,13 @@ var errLaterCheckpoint = errors.New("the tenant's files are damaged, and its las
 // UnorderedEpochs is the highest that earlier releases draw. Those above it only rise.
 const UnorderedEpochs = 1 << 52
 
-// newEpoch goes by the time and by chance, so that a tenant that has gone back passes the epochs that it had, and meets none.
+// newEpoch goes by the time, or by chance if the clock is behind, so that a tenant that has gone back passes the epochs that it had, and meets none.
 func newEpoch(s *Settings) {
-	s.Epoch = max(s.Epoch, UnorderedEpochs+uint64(max(time.Now().UnixMicro(), 0))) + 1 + rand.Uint64N(1<<20)
+	if now := UnorderedEpochs + uint64(max(time.Now().UnixMicro(), 1)); now > s.Epoch {
+		s.Epoch = now
+	} else {
+		s.Epoch += 1 + rand.Uint64N(1<<20)
+	}
 }
 
 // revoke ends the tenant's tokens, even if its files are damaged: they may be put back.
