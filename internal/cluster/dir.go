@@ -45,24 +45,24 @@ func (n *Node) cache(name string) cache {
 // namesakeWait is how long nodes that are silent can delay a start.
 const namesakeWait = time.Second
 
-// takeName gives the transport the directory's number. The process that starts last ends any other of its name, as a
+// takeName returns the directory's number. The process that starts last ends any other of its name, as a
 // replacement must. But one on a directory that has run before is more likely the host that was replaced.
-func (n *Node) takeName(transport *peer.Config) error {
-	if file := n.cache("directory"); !file.load(&transport.Directory) {
-		transport.Directory = rand.Uint64() | 1
-		file.save(transport.Directory)
-		return nil
+func (n *Node) takeName(transport peer.Config) (directory uint64, _ error) {
+	if file := n.cache("directory"); !file.load(&directory) {
+		directory = rand.Uint64() | 1
+		file.save(directory)
+		return directory, nil
 	}
 	if n.Level().Now() < level.Third {
-		return nil
+		return directory, nil
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, namesakeWait)
 	defer cancel()
-	if addr := peer.Namesake(ctx, *transport, slices.Collect(maps.Values(n.config.Seeds))); addr != "" {
-		return fmt.Errorf("%s already runs at %s, on another directory than %s: if that has replaced this node, keep this one off. To go back to this directory, stop the other first",
+	if addr := peer.Namesake(ctx, transport, slices.Collect(maps.Values(n.config.Seeds))); addr != "" {
+		return 0, fmt.Errorf("%s already runs at %s: if that has replaced this node, keep this one off. To go back to %s, stop the other first",
 			n.config.Name, addr, n.config.Dir)
 	}
-	return nil
+	return directory, nil
 }
 
 // A label says whose a worker's directory is. A store keeps the like in its index, and a coordinator

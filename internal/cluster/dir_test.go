@@ -230,6 +230,13 @@ func TestAReplacedNodeStartsOnlyOnceItsReplacementHasStopped(t *testing.T) {
 		must(t, replacement.Close())
 		old, err = start(oldDir)
 		must(t, err)
-		must(t, old.Close())
+		copied := t.TempDir()
+		must(t, errors.Join(old.Close(), os.CopyFS(copied, os.DirFS(oldDir))))
+		moved, err := start(copied)
+		must(t, err)
+		if _, err = start(oldDir); err == nil {
+			t.Errorf("a %s started beside its copy", role)
+		}
+		must(t, moved.Close())
 	}
 }

@@ -98,7 +98,8 @@ func Join(c Config) (*Node, error) {
 		Identity: identity, Cluster: c.Cluster.Number, Level: c.Level, Listen: c.Listen, Resolve: n.resolve, Domain: n.domainOf,
 		Superseded: n.superseded, Rewound: n.rewound, Metrics: c.Metrics, Logger: c.Logger,
 	}
-	if err = n.takeName(&transport); err == nil {
+	directory, err := n.takeName(transport)
+	if err == nil {
 		n.peers, err = peer.Listen(transport)
 	}
 	if err != nil {
@@ -114,7 +115,7 @@ func Join(c Config) (*Node, error) {
 		n.self.State, n.self.Edition = Up, Edition
 	}
 	if c.Role == Coordinator {
-		n.offerPledges(transport.Directory)
+		n.offerPledges(directory)
 	}
 	var lastKnown []Member
 	lastKnown, n.synced = n.loadView()

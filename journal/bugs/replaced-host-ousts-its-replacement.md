@@ -10,7 +10,8 @@ Severity: outage
 
 **Cause.** The process that starts last counts as the newer. No commit was lost, since a member in another directory counts as lost (T2).
 
-**Fix.** Before it listens, a node of any role whose directory has run before asks the coordinators and stores where its name runs. If a process answers there from another directory, it exits and says so.
+**Fix.** Before it listens, a node of any role whose directory has run before asks the coordinators and stores where its name runs. If a process answers there, it exits and says so.
+At first it spared a process whose directory had the same number, and a tester (a model) showed that a node which was moved by copying was then still ousted.
 A start on an empty directory still replaces the running one, and an operator who wants the old directory back stops the replacement first.
 
 We had meant to list former directories in the enrolment. But to read that, a worker greets the stores, and the greeting alone ends the replacement. So the question is a greeting with no start, which counts for nothing.

@@ -12,15 +12,15 @@ import (
 )
 
 // A greeting with no start is an inquiry, from level 3. It replaces no process. The node answers with
-// its own directory and the address that it has for the sender's name, and hangs up.
+// the address that it has for the sender's name, and hangs up.
 
 func (t *Transport) answerInquiry(ch channel) {
 	defer ch.tls.Close()
 	addr, _ := t.resolve(ch.remote.name)
-	_, _ = ch.tls.Write(wire.Bytes(wire.Fixed(nil, t.directory), addr)) // the sender asks others too
+	_, _ = ch.tls.Write(wire.Bytes(nil, addr)) // the sender asks others too
 }
 
-// Namesake returns the address at which a process runs under c's name on another directory, or "".
+// Namesake returns the address at which another process runs under c's name, or "".
 // It goes by the first of the nodes at those addresses that answers.
 func Namesake(ctx context.Context, c Config, addrs []string) string {
 	ctx, cancel := context.WithCancel(ctx)
@@ -32,7 +32,7 @@ func Namesake(ctx context.Context, c Config, addrs []string) string {
 	}
 	for range addrs {
 		if addr := <-told; addr != "" {
-			if there := t.inquire(ctx, addr); there.name == t.name && there.directory != c.Directory {
+			if t.inquire(ctx, addr).name == t.name {
 				return addr
 			}
 			break
@@ -41,11 +41,7 @@ func Namesake(ctx context.Context, c Config, addrs []string) string {
 	return ""
 }
 
-type inquiryAnswer struct {
-	name      string
-	directory uint64
-	addr      string
-}
+type inquiryAnswer struct{ name, addr string }
 
 // inquire returns the zero value if there is no answer.
 func (t *Transport) inquire(ctx context.Context, addr string) (none inquiryAnswer) {
@@ -61,7 +57,7 @@ func (t *Transport) inquire(ctx context.Context, addr string) (none inquiryAnswe
 	}
 	b, _ := io.ReadAll(io.LimitReader(ch.tls, 1024)) // one that is cut short doesn't parse
 	r := wire.NewReader(b)
-	if answer := (inquiryAnswer{ch.remote.name, r.Fixed(), r.Text()}); r.Err() == nil {
+	if answer := (inquiryAnswer{ch.remote.name, r.Text()}); r.Err() == nil {
 		return answer
 	}
 	return none

@@ -56,10 +56,8 @@ type Config struct {
 	Superseded func()
 	// Rewound, if set, hears that this process has been put back to a snapshot, and that a peer will never talk to it again.
 	Rewound func()
-	// Directory tells the node's directory from others that have had its name. See [Namesake].
-	Directory uint64
-	Metrics   prometheus.Registerer // optional
-	Logger    *slog.Logger          // optional
+	Metrics prometheus.Registerer // optional
+	Logger  *slog.Logger          // optional
 }
 
 // A Transport is one node's end of all its connections. It is safe for concurrent use.
@@ -68,18 +66,17 @@ type Transport struct {
 
 	health.Lookout
 
-	name      string
-	start     uint64
-	cluster   uint64
-	directory uint64
-	ordinal   atomic.Uint64
-	level     *level.Tracker
-	tls       *tls.Config
-	listener  net.Listener
-	dialer    net.Dialer
-	resolve   func(string) (string, bool)
-	log       *slog.Logger
-	metrics   metrics
+	name     string
+	start    uint64
+	cluster  uint64
+	ordinal  atomic.Uint64
+	level    *level.Tracker
+	tls      *tls.Config
+	listener net.Listener
+	dialer   net.Dialer
+	resolve  func(string) (string, bool)
+	log      *slog.Logger
+	metrics  metrics
 
 	started time.Time
 	beating []*conn // that may hold a heartbeat; see [Transport.Beat]
@@ -119,7 +116,6 @@ func Listen(c Config) (*Transport, error) {
 	t := &Transport{
 		name:       c.Identity.name,
 		start:      max(rand.Uint64(), 1),
-		directory:  c.Directory,
 		cluster:    c.Cluster,
 		level:      cmp.Or(c.Level, level.NewTracker(level.Own.Range)),
 		tls:        c.Identity.TLS(),
