@@ -114,17 +114,10 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 			return list, err
 		}
 		for i, e := range entries {
-			taker := api.Taker{Tenant: e.Name, ID: e.Head.Tenant.String(), TXID: uint64(plan.TookAt(progress[i], step))}
-			switch at := progress[i]; {
-			case plan.Astray(at) && taker.TXID == 0:
-				taker.Held = api.HeldAstray
-			case at.Has(step), taker.TXID != 0:
-			case at.Level == step && at.Held() != "", at.Held() == api.HeldImport:
-				taker.Held = at.Held()
-			default:
-				continue
+			if taker, listed := plan.taker(progress[i], step); listed {
+				taker.Tenant, taker.ID = e.Name, e.Head.Tenant.String()
+				list.Tenants = append(list.Tenants, taker)
 			}
-			list.Tenants = append(list.Tenants, taker)
 		}
 	}
 	if list.Next = after; after != "" {
@@ -135,6 +128,19 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 	}
 	list.Templates, err = templates.having(ctx, step)
 	return list, err
+}
+
+// taker says how a tenant stands to a step, and whether [Fleet.Takers] lists it.
+func (p *Plan) taker(at Progress, step int) (api.Taker, bool) {
+	switch took := p.TookAt(at, step); {
+	case took != 0:
+		return api.Taker{TXID: uint64(took)}, true
+	case p.Astray(at) || p.exceededBy(at.Standing):
+		return api.Taker{Held: api.HeldAstray}, true
+	case at.Has(step):
+		return api.Taker{}, true
+	}
+	return api.Taker{Held: at.Held()}, at.Level == step && at.Held() != "" || at.Held() == api.HeldImport
 }
 
 // eachDeleted calls visit for the plan's deleted tenants that have a record, with the heads that they had.

@@ -114,3 +114,16 @@ func TestAStepsCommitIsFoundByItsNameOrNotAtAll(t *testing.T) {
 		}
 	}
 }
+
+func TestATenantWithMoreStepsThanThePlanIsNoTakerOfANewOne(t *testing.T) {
+	atTheThirdLevel(t)
+	db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "x", "SELECT 1")
+	db.catchUp(planOf("a", first, "b", second, "c", "SELECT 1"))
+	db.catchUp(p)
+	if got, listed := p.taker(db.at, 1); !listed || got.Held != api.HeldAstray {
+		t.Errorf("for the new step: got %+v", got)
+	}
+	if got, _ := p.taker(db.at, 0); got.TXID == 0 {
+		t.Errorf("for the step that it ran: got %+v", got)
+	}
+}
