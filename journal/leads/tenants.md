@@ -37,12 +37,16 @@ These were only read:
 
 Independent testers (models) noted these by reading, or saw them once.
 
-- `undelete --as` may publish its copy just after a purge of the first name has been answered.
 - A full disk may leave half a header in the log of `tenant restore`.
 - `accept-loss` soon after `migrate roll-back` may bring the bad migration back.
 - A follower may ignore commits under a lease number that is used again (`tracker.follow`). Three tries didn't show it.
 - `copyHour` compares only the counts of the audit log's files, which can coincide after storage has gone back.
 - Each copy that a backup sets aside stores the whole cluster record, and listings and prunes read them all.
-- With storage down, one retried write to an uncached page cut a tenant's other writes from 244 to 6 in 25 s.
 - With 60 MiB free on each store, wakes and sleeps took that to 25 MiB, and a cold read then got 503.
 - A store that has given a tenant's slot to another group keeps its old heads, with any migration's error, until its index is compacted.
+- `bench app --kill ws:orm` once ended on an uncaught `STREAM_EXPIRED`, before its audit.
+- Once, in a run with kills, `migrate release` said that a live tenant "was deleted, and another has its name".
+- After a loss of stores, the janitor kept logging "both as deleted and as alive". Many such records might starve purges.
+- Once, under faults, a transaction of `@tursodatabase/serverless` stored only its second row. The tester's program ignored the error of its `BEGIN`, which probably never arrived.
+- Turso's replica reads an added `TEXT DEFAULT 1.10` as `1.1`, and a `CAST` default as NULL.
+- Some runs of `bench month-end` had 25 to 41 errors other than 429.

@@ -27,3 +27,14 @@ func TestARedirectShowsNoOtherHostTheSessionsToken(t *testing.T) {
 		t.Errorf("the other host wasn't asked, or got the token (%v)", err)
 	}
 }
+
+func TestNoRedirectLeavesTLS(t *testing.T) {
+	first := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "https://127.0.0.1/a", nil)
+	for to, follows := range map[string]bool{"https://127.0.0.1/b": true, "http://127.0.0.1/b": false} {
+		next := httptest.NewRequestWithContext(t.Context(), http.MethodPut, to, nil)
+		next.Response = &http.Response{StatusCode: http.StatusTemporaryRedirect}
+		if err := keepMethod(next, []*http.Request{first}); (err == nil) != follows {
+			t.Errorf("a redirect to %s gave %v", to, err)
+		}
+	}
+}

@@ -99,9 +99,10 @@ func connect(ctx context.Context, location string, options ...func(*config.LoadO
 	return s, nil
 }
 
-// keepMethod follows no redirect that would turn a write into a read, and shows no other host the session's token.
+// keepMethod follows no redirect that would turn a write into a read or leave TLS, and shows no other host the session's token.
 func keepMethod(next *http.Request, earlier []*http.Request) error {
-	if next.Response.StatusCode < http.StatusTemporaryRedirect || len(earlier) > 3 {
+	leavesTLS := earlier[0].URL.Scheme == "https" && next.URL.Scheme != "https"
+	if next.Response.StatusCode < http.StatusTemporaryRedirect || len(earlier) > 3 || leavesTLS {
 		return http.ErrUseLastResponse
 	}
 	if next.URL.Host != earlier[0].URL.Host {
