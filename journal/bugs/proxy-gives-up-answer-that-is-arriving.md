@@ -10,4 +10,6 @@ An independent tester (a model) found it, with no fault. An answer of 7 MB neede
 
 **The fix** It learns so from any response's header, and from any part on a shared connection. An answer that then gets stuck [is broken off by its worker](proxy-waits-for-ever-for-stuck-answer.md), and a worker that falls silent is left as before.
 
-**Test** `TestAnAnswerThatHasBegunMayTakeAnyTime`.
+Our first fix dropped the deadline once an answer had begun. A second tester (a model) then froze every worker half-way, and the 504 took 16 s. Now the deadline holds again if neither the answer nor its worker has been heard for 2 s.
+
+**Tests** `TestAnAnswerThatHasBegunMayTakeAnyTime` and `TestHalfAnAnswerOfASilentWorkerIsGivenUpWhenItIsDue`.

@@ -152,7 +152,7 @@ func (call *Call) EndsBefore(ctx context.Context, late <-chan struct{}) bool {
 // A Follower hears how a call gets on. It must not block.
 type Follower interface {
 	Running(ran time.Duration) // its SQL
-	Answering()                // a part of a long answer has come
+	Arriving()                 // a part of a long answer has come
 }
 
 // Follow passes on the call's further progress.
@@ -232,7 +232,7 @@ func (c *Client) take(f frame, now time.Duration) (err error) {
 	default:
 		call := c.slots[f.slot]
 		if call.with.add(f.payload); call.follow != nil {
-			call.follow.Answering()
+			call.follow.Arriving()
 		}
 		if f.kind == kindAnswer {
 			call.answer, call.err = readAnswer(call.with.Room, &c.last, c.Trusted())

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"paddock/internal/base/duplex"
 	"paddock/internal/base/mux"
+	"paddock/internal/clients/picker"
 )
 
 // trickle returns an answer of three parts, which takes longer than its request may wait.
@@ -57,5 +59,21 @@ func TestAnAnswerThatHasBegunMayTakeAnyTime(t *testing.T) {
 				t.Errorf("got %d bytes and %v", len(reply.Body), err)
 			}
 		})
+	}
+}
+
+func TestHalfAnAnswerOfASilentWorkerIsGivenUpWhenItIsDue(t *testing.T) {
+	t.Parallel()
+	worker := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			_, _ = w.Write(make([]byte, mux.MaxCopied))
+		}
+		<-t.Context().Done()
+	}))
+	t.Cleanup(worker.Close)
+	s, _ := New(Config{URLs: []string{worker.URL}, KeepPromise: true})
+	defer s.Close()
+	if _, err := s.Send(t.Context(), &Request{Kind: Pipeline, Method: http.MethodPost, Patience: time.Second}); !errors.Is(err, picker.ErrOverdue) {
+		t.Errorf("it ended with %v", err)
 	}
 }

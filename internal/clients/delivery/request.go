@@ -169,7 +169,17 @@ func (r *Request) build(ctx context.Context, base string) (*http.Request, error)
 	return req, nil
 }
 
-func (r *Request) readReply(resp *http.Response) (reply Reply, err error) {
+type watchedBody struct {
+	io.ReadCloser
+	arriving func()
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	b.arriving()
+	return b.ReadCloser.Read(p)
+}
+
+func (r *Request) readReply(resp *http.Response, arriving func()) (reply Reply, err error) {
 	h := resp.Header
 	reply = Reply{Header: h, Answer: mux.Answer{Status: resp.StatusCode, Writer: h.Get(api.HeaderWriter), WriterURL: h.Get(api.HeaderWriterURL)}}
 	reply.Stamp, _ = strconv.ParseInt(h.Get(api.HeaderStamp), 10, 64)
@@ -180,6 +190,7 @@ func (r *Request) readReply(resp *http.Response) (reply Reply, err error) {
 		reply.Stream, reply.Length = resp.Body, resp.ContentLength
 		return reply, nil
 	}
+	resp.Body = watchedBody{resp.Body, arriving}
 	defer resp.Body.Close()
 	if r.Tail == nil || resp.StatusCode != http.StatusOK {
 		reply.Body, err = io.ReadAll(resp.Body)

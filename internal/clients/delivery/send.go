@@ -320,12 +320,13 @@ func (s *Sender) postWatched(ctx context.Context, w *picker.Worker, r *Request, 
 	if r.follows = !times.Due.IsZero(); r.follows {
 		ctx = followProgress(ctx, watch)
 	}
-	reply, err := s.post(ctx, w, r, watch.Answering)
+	reply, err := s.post(ctx, w, r, watch.Arriving)
 	r.ran = watch.Ran()
 	if reply.Stream == nil {
 		watch.Stop()
 		return reply, err
 	}
+	watch.Answering()
 	reply.Stream = &stream{reply.Stream, watch.Stop}
 	return reply, nil
 }
@@ -339,8 +340,8 @@ func followProgress(ctx context.Context, watch *picker.Watch) context.Context {
 	}})
 }
 
-// post calls answering once the answer has begun.
-func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request, answering func()) (reply Reply, err error) {
+// post calls arriving before each read of an answer that doesn't stream.
+func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request, arriving func()) (reply Reply, err error) {
 	web, conns := s.http, s.connsTo(w)
 	needsPlace := !r.isProbe && !r.Endless && (!r.urgent || !hrana.HasTurn(r.Body))
 	if needsPlace {
@@ -376,8 +377,7 @@ func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request, answeri
 		return Reply{}, err
 	}
 	w.Answered()
-	answering()
-	if reply, err = r.readReply(resp); reply.Stream != nil {
+	if reply, err = r.readReply(resp, arriving); reply.Stream != nil {
 		on.bePatient()
 	}
 	return reply, err

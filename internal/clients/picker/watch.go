@@ -50,6 +50,7 @@ type Watch struct {
 	sent      time.Time
 	clock     dueClock
 	answering atomic.Bool
+	lastPart  atomic.Int64 // how long after the request was sent
 	ran       atomic.Int64
 }
 
@@ -143,10 +144,17 @@ func (w *Watch) look() error {
 	switch {
 	case at.silent(waited), awaited && w.probe != nil && at.cutOff(waited, w.probe):
 		return ErrSilent
-	case awaited && w.clock.overdue(at, waited):
+	case awaited && w.clock.overdue(at, waited), w.stopped(waited):
 		return ErrOverdue
 	}
 	return nil
+}
+
+// stopped says whether an answer is due, and both it and its worker have fallen silent half-way.
+func (w *Watch) stopped(waited time.Duration) bool {
+	const still = 2 * timing.Silence
+	last := time.Duration(w.lastPart.Load())
+	return last != 0 && !w.clock.due.IsZero() && time.Until(w.clock.due) <= wayBack && min(waited-last, w.worker.news().Heard) >= still
 }
 
 // A dueClock tells a request that is still waiting when it is due from one whose SQL is running. A worker
@@ -192,6 +200,12 @@ func (c *dueClock) overdue(w *Worker, waited time.Duration) bool {
 
 // Answering notes that the answer has begun, so that no other worker could take the request on.
 func (w *Watch) Answering() { w.answering.Store(true) }
+
+// Arriving is Answering for each part of an answer that is read as fast as it comes.
+func (w *Watch) Arriving() {
+	w.Answering()
+	w.lastPart.Store(int64(time.Since(w.sent)))
+}
 
 // Running notes the worker's report of how long the request's SQL has run.
 func (w *Watch) Running(ran time.Duration) { w.ran.Store(int64(max(ran, w.Ran()))) }
