@@ -9,6 +9,9 @@ An independent tester (a model) found it. 0.4.0 has it. One call inserted an inv
 **Cause** Each call had a new stream. [The guard for closed streams](../closing-streams.md) knew only of transactions, PRAGMAs and temporary tables.
 
 **The fix** A request that opens and closes its stream can't use that function, or `changes()`, before it has written. That also refuses a first `INSERT` of several rows that refer to each other so.
-The guard reads only the statement's text, so a call in a view, or with a space at its brackets, still gives 0. So does one from a pool that closes its streams later, which looks like a new connection.
+The guard reads only the statement's text, so a call in a view, or with a space between its brackets, still gives 0. So does one on a stream that stays open, which looks like a new connection: in a pool, or in an interactive transaction.
+
+**The first fix missed the `libsql` package itself,** as another independent tester (a model) found: we hadn't run the first tester's script again. It puts a space before the brackets, and gets a baton by preparing the statement.
+So a closing request with a baton is refused too, outside a transaction, if its stream has never changed a row.
 
 **Test** `TestARequestCannotAskAboutTheWriteOfAClosedStream`.

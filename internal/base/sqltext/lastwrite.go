@@ -2,7 +2,7 @@ package sqltext
 
 import "bytes"
 
-// AsksOfLastWrite says whether a statement has last_insert_rowid() or changes(), written just so, outside its RETURNING.
+// AsksOfLastWrite says whether a statement has last_insert_rowid() or changes(), with nothing between the brackets, outside its RETURNING.
 func AsksOfLastWrite(sql []byte) bool {
 	call := []byte("()")
 	if !bytes.Contains(sql, call) {
@@ -14,7 +14,7 @@ func AsksOfLastWrite(sql []byte) bool {
 		switch {
 		case is("returning"):
 			return false
-		case bytes.HasPrefix(sql[n:], call) && (is("last_insert_rowid") || is("changes")):
+		case (is("last_insert_rowid") || is("changes")) && bytes.HasPrefix(bytes.TrimLeft(sql[n:], " \t\r\n"), call):
 			return true
 		}
 		sql = sql[n:]

@@ -60,7 +60,8 @@ type setup struct {
 
 // refuseSetup says why the running statement may not run, if its request would undo it, or a note speaks against it.
 func (r *run) refuseSetup(kind sqltext.Kind, sql []byte) error {
-	fresh := !r.wrote && r.at != 0 && r.plan.Final() && len(r.body.Baton) == 0
+	// A baton alone is no sign of an earlier write, since the libsql package gets one by preparing the statement.
+	fresh := !r.wrote && r.at != 0 && r.plan.Final() && (len(r.body.Baton) == 0 || !r.state.Inside() && r.session.TotalChanges == 0)
 	r.wrote = r.wrote || kind.Writes()
 	switch {
 	case r.plan.Unended(r.at):

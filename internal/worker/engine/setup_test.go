@@ -449,7 +449,7 @@ func TestAnApplicationWithTheAdminTokenEndsNoToolsNote(t *testing.T) {
 func TestARequestCannotAskAboutTheWriteOfAClosedStream(t *testing.T) {
 	t.Parallel()
 	tn := newTenant(t, newEngine(t), "CREATE TABLE t(changes)")
-	for _, lone := range []string{"SELECT Changes()", "INSERT INTO t VALUES (last_insert_rowid())", "BEGIN; UPDATE t SET changes = last_insert_rowid(); COMMIT"} {
+	for _, lone := range []string{"SELECT Changes ()", "INSERT INTO t VALUES (last_insert_rowid())", "BEGIN; UPDATE t SET changes = last_insert_rowid(); COMMIT"} {
 		equal(t, tn.once(lone), "SQLITE_MISUSE")
 	}
 	for _, whole := range []string{
@@ -460,7 +460,9 @@ func TestARequestCannotAskAboutTheWriteOfAClosedStream(t *testing.T) {
 	}
 	s := tn.stream()
 	s.want("SELECT changes()", "0")
-	equal(t, s.send(sequence("SELECT changes()"), closeStream)[0].String(), "")
+	equal(t, s.send(sequence("SELECT changes()"), closeStream)[0].String(), "SQLITE_MISUSE")
+	equal(t, s.script("DELETE FROM t").send(sequence("SELECT changes()"), closeStream)[0].String(), "")
+	equal(t, s.script("BEGIN; DELETE FROM t").send(sequence("SELECT changes(); COMMIT"), closeStream)[0].String(), "")
 }
 
 func TestServerlessKeepsItsKeysOffWhenItLosesItsTemporaryTables(t *testing.T) {
