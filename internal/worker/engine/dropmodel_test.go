@@ -69,14 +69,14 @@ func TestRandomDropsChangeNoOtherTableAndLeaveNoOrphan(t *testing.T) {
 		tw.t, tw.client = rt, tw.stream()
 		tw.plain.Exec(inert.Replace(k.sql))
 		begin := rapid.SampledFrom([][]string{{"BEGIN", "PRAGMA defer_foreign_keys=ON"}, {"BEGIN"}, {"SELECT 1"}}).Draw(rt, "begin")
-		tw.compare(rt, begin)
+		tw.request(begin)
 		for _, table := range rapid.Permutation(k.tables).Draw(rt, "order")[:rapid.IntRange(1, 3).Draw(rt, "drops")] {
 			if slices.ContainsFunc(k.cascade[table], func(used string) bool { rows, _ := tw.plain.Run(used); return rows != "" }) {
 				tw.client.want("DROP TABLE "+table, "SQLITE_CONSTRAINT")
 			} else {
-				tw.compare(rt, []string{"DROP TABLE " + table})
+				tw.request([]string{"DROP TABLE " + table})
 			}
-			tw.compare(rt, []string{"SELECT * FROM a", "SELECT * FROM b", "SELECT * FROM c"})
+			tw.request([]string{"SELECT * FROM a", "SELECT * FROM b", "SELECT * FROM c"})
 			tw.client.want("SELECT n FROM log", "0")
 		}
 		if !tw.plain.InTransaction() {

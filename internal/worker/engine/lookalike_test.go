@@ -114,7 +114,7 @@ func compareLookAlikes(t *testing.T, seeds uint64, mutations int) {
 			random, e := rand.New(rand.NewPCG(seed, 0)), newEngine(t)
 			var all []*lookAlike
 			for i := range 3 {
-				l := &lookAlike{tenant: newTenant(t, e, strings.Repeat(ownTable(i), i/2)+shifted(i, library)), plain: enginetest.NewPlain(t), random: random}
+				l := &lookAlike{twin: twin{tenant: newTenant(t, e, strings.Repeat(ownTable(i), i/2)+shifted(i, library)), plain: enginetest.NewPlain(t)}, random: random}
 				l.plain.Exec(library)
 				l.client = l.stream()
 				all = append(all, l)
@@ -166,18 +166,8 @@ func mutated(random *rand.Rand) string {
 }
 
 type lookAlike struct {
-	*tenant
-	client *stream
-	plain  *enginetest.Plain
+	twin
 	random *rand.Rand
-	lost   bool // its transaction is, until ROLLBACK
-	said   []string
-}
-
-func (l *lookAlike) reconnect() {
-	l.client.closeLikePlain()
-	l.plain.Reconnect()
-	l.lost, l.said = false, nil
 }
 
 // tune sets one of the PRAGMAs that do nothing here.
@@ -219,47 +209,16 @@ func (l *lookAlike) do(what string) {
 	}
 }
 
-func (l *lookAlike) lose() {
-	if l.plain.InTransaction() {
-		l.plain.Exec(`ROLLBACK`)
-		l.lost = true
-	}
-}
-
 // compare sends statements in one request.
 func (l *lookAlike) compare(script string) {
 	statements := strings.Split(script, "; ")
-	requests, args := make([]object, len(statements)), make([][]any, len(statements))
+	args := make([][]any, len(statements))
 	for i, sql := range statements {
 		for range strings.Count(sql, "?") {
 			args[i] = append(args[i], 1+l.random.IntN(8))
 		}
-		requests[i] = execute(sql, args[i]...)
 	}
-	for i, result := range l.client.sendLikePlain(requests) {
-		sql, got := strings.Replace(statements[i], "CONCURRENT", "DEFERRED", 1), result.String()
-		if result.Error != nil {
-			got += ": " + result.Error.Message
-		}
-		l.said = append(l.said, fmt.Sprint(statements[i], args[i]))
-		if err := l.expect(sql, got, args[i]); err != nil {
-			l.t.Fatalf("%v\non a stream that has sent:\n%s", err, strings.Join(l.said, "\n"))
-		}
-	}
-}
-
-func (l *lookAlike) expect(sql, got string, args []any) error {
-	if l.lost {
-		l.lost = sql != `ROLLBACK`
-		if l.lost && !strings.HasPrefix(got, "STREAM_EXPIRED") || !l.lost && got != "" {
-			return fmt.Errorf("%s in a lost transaction got %q", sql, got)
-		}
-		return nil
-	}
-	was := l.plain.InTransaction()
-	err := l.plain.Agrees(sql, got, args...)
-	l.lost = was && !l.plain.InTransaction() && got != ""
-	return err
+	l.request(statements, args...)
 }
 
 // wantCancelled runs an endless statement, and cancels everything as soon as an operator can see it.

@@ -34,18 +34,16 @@ func TestTenantsBehaveLikeSeparateDatabases(t *testing.T) {
 			tw := twins[rapid.IntRange(0, 2).Draw(rt, "tenant")]
 			switch action := rapid.IntRange(0, 11).Draw(rt, "action"); {
 			case action == 0:
-				tw.client.closeLikePlain()
-				tw.plain.Reconnect()
+				tw.reconnect()
 			case action == 1 && !tw.Busy():
 				tw.moveTo(engines.Draw(rt, "engine"))
 			default:
-				tw.compare(rt, rapid.SliceOfN(enginetest.Statements(tw.secret), 1, 4).Draw(rt, "request"))
+				tw.request(rapid.SliceOfN(enginetest.Statements(tw.secret), 1, 4).Draw(rt, "request"))
 			}
 		}
 		for _, tw := range twins {
-			tw.client.closeLikePlain()
-			tw.plain.Reconnect()
-			tw.compare(rt, enginetest.Audit)
+			tw.reconnect()
+			tw.request(enginetest.Audit)
 			if file := tw.file(t); bytes.Count(file, []byte("secret0"))+bytes.Count(file, []byte("secret1"))+
 				bytes.Count(file, []byte("secret2")) != bytes.Count(file, []byte(tw.secret)) {
 				rt.Fatalf("the file of %s holds another tenant's bytes", tw.secret)
@@ -54,53 +52,88 @@ func TestTenantsBehaveLikeSeparateDatabases(t *testing.T) {
 	})
 }
 
+// A twin is a tenant and a plain database, which get the same statements.
 type twin struct {
 	*tenant
+	streamState
+	switches
 	client *stream
 	plain  *enginetest.Plain
 	secret string
 }
 
-func (tw *twin) compare(t *rapid.T, statements []string) {
-	var requests []object
-	for _, sql := range statements {
-		requests = append(requests, execute(sql))
+type streamState struct {
+	lost     bool // its transaction is, until ROLLBACK
+	refused  bool // a cascade, in this request
+	madeTemp bool // so a refusal may close it
+	closed   bool
+	said     []string
+}
+
+// request sends statements in one request, and judges their results. If there are args, each statement has its own.
+func (tw *twin) request(statements []string, args ...[]any) {
+	if args == nil {
+		args = make([][]any, len(statements))
 	}
-	for i, result := range tw.client.sendLikePlain(requests) {
+	var requests []object
+	for i, sql := range statements {
+		requests = append(requests, execute(sql, args[i]...))
+	}
+	tw.client.party, tw.waived = txn.TenantTokens, 0
+	for i, result := range tw.client.send(append(requests, getAutocommit)...)[:len(requests)] {
 		got := result.String()
 		if result.Error != nil {
 			got += ": " + result.Error.Message
 		}
-		if err := tw.plain.Agrees(statements[i], got); err != nil {
-			t.Fatal(err)
+		tw.said = append(tw.said, fmt.Sprint(statements[i], args[i]))
+		if err := tw.expect(strings.Replace(statements[i], "CONCURRENT", "DEFERRED", 1), got, args[i]); err != nil {
+			tw.t.Fatalf("%v\nwhile the tenant remembers %q, on a stream that has sent:\n%s", err, tw.notes.Pragmas(), strings.Join(tw.said, "\n"))
 		}
+	}
+	if tw.refused {
+		tw.heedRefusal()
 	}
 }
 
-// Where plain SQLite ignores or forgets foreign_keys=OFF, Paddock refuses cascades. So these two take back each such OFF.
-
-func (s *stream) closeLikePlain() {
-	if s.tn.notes != "" {
-		s.send(execute("ROLLBACK"), sequence(keysOn+legacyOff), getAutocommit)
+func (tw *twin) expect(sql, got string, args []any) error {
+	fails := func(want string) error {
+		if !strings.HasPrefix(got, want) {
+			return fmt.Errorf("%s\n got: %s\nwant: %s", sql, got, want)
+		}
+		return nil
 	}
-	s.send(closeStream)
-	equal(s.tn.t, s.tn.notes, "")
+	switch {
+	case tw.closed:
+		return fails("STREAM_")
+	case tw.lost && sql != `ROLLBACK`:
+		return fails("STREAM_EXPIRED")
+	case tw.lost:
+		if tw.lost = false; got != "" {
+			return fmt.Errorf("the ROLLBACK of a lost transaction got %q", got)
+		}
+		return nil
+	case tw.refused && tw.madeTemp && strings.HasPrefix(got, "STREAM_EXPIRED: the stream has lost its temporary tables"):
+		tw.closed = true
+		return nil
+	}
+	tw.madeTemp = tw.madeTemp || strings.HasPrefix(sql, "CREATE TEMP") || strings.HasPrefix(sql, "CREATE VIRTUAL TABLE temp.")
+	switch tw.followSwitch(sql); {
+	case tw.refusesDrop(sql):
+		return fails(legacyRefusal)
+	case tw.refusesCascade(sql, args):
+		tw.refused = true
+		tw.lose()
+		return fails(cascadeRefusal)
+	}
+	was := tw.plain.InTransaction()
+	err := tw.plain.Agrees(sql, got, args...)
+	tw.lost = was && !tw.plain.InTransaction() && got != ""
+	return err
 }
 
-func (s *stream) sendLikePlain(executes []object) (results []result) {
-	s.party = txn.TenantTokens // whose ON ends no note but its own stream's
-	inTransaction := object{"type": "not", "cond": object{"type": "is_autocommit"}}
-	var requests []object
-	for _, request := range executes {
-		requests = append(requests, request)
-		if strings.Contains(fmt.Sprint(request), "foreign_keys =") && !strings.Contains(fmt.Sprint(request), "foreign_keys = on") {
-			requests = append(requests, object{"type": "batch", "batch": object{"steps": []object{{"stmt": stmt(keysOn), "condition": inTransaction}}}})
-		}
+func (tw *twin) lose() {
+	if tw.plain.InTransaction() {
+		tw.plain.Exec(`ROLLBACK`)
+		tw.lost = true
 	}
-	for i, result := range s.send(append(requests, getAutocommit)...)[:len(requests)] {
-		if requests[i]["type"] == "execute" {
-			results = append(results, result)
-		}
-	}
-	return results
 }

@@ -72,7 +72,8 @@ func TestOneDifferenceInASchemaIsEnough(t *testing.T) {
 			old, changed = "/*last*/", change
 		}
 		schema := strings.Replace(firm, old, changed, 1)
-		l := &lookAlike{tenant: newTenant(t, e, schema), plain: enginetest.NewPlain(t), said: []string{schema}}
+		l := &lookAlike{twin: twin{tenant: newTenant(t, e, schema), plain: enginetest.NewPlain(t)}}
+		l.said = []string{schema}
 		l.plain.Exec(schema)
 		l.plain.Reconnect()
 		l.client = l.stream()
