@@ -34,7 +34,7 @@ type worker struct {
 
 func (w *worker) TryUpload(ctx context.Context, name string, data []byte) error {
 	w.trialBytes.Add(int64(len(data)))
-	if w.slowUploads.Load() && (len(data) > earlyBytes || w.deadUploads.Load()) {
+	if w.slowUploads.Load() && (len(data) > 4<<10 || w.deadUploads.Load()) {
 		return silence(ctx, name)
 	}
 	return nil
@@ -132,19 +132,33 @@ func TestNobodyIsMaroonedByTroubleThatAllShare(t *testing.T) {
 	}
 }
 
+// onSlowAndDeadLinks runs a test where slow uploads let a few packets pass, and again where they let none.
+func onSlowAndDeadLinks(t *testing.T, test func(t *testing.T, a, b *worker)) {
+	for name, dead := range map[string]bool{"slow": false, "dead": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b := pair(t)
+			a.deadUploads.Store(dead)
+			b.deadUploads.Store(dead)
+			test(t, a, b)
+		})
+	}
+}
+
 func TestAWorkerIsMaroonedWhileOnlyItsUploadsAreSlow(t *testing.T) {
 	t.Parallel()
-	a, _ := pair(t)
-	a.slowUploads.Store(true)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if err := a.Storage().PutFile(ctx, "acme", 1, "file", nil); !errors.Is(err, ErrMarooned) || !<-a.verdicts {
-		t.Fatalf("the upload gave %v", err)
-	}
-	a.slowUploads.Store(false)
-	if <-a.verdicts {
-		t.Fatal("it is still marooned")
-	}
+	onSlowAndDeadLinks(t, func(t *testing.T, a, _ *worker) {
+		a.slowUploads.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := a.Storage().PutFile(ctx, "acme", 1, "file", nil); !errors.Is(err, ErrMarooned) || !<-a.verdicts {
+			t.Fatalf("the upload gave %v", err)
+		}
+		a.slowUploads.Store(false)
+		if <-a.verdicts {
+			t.Fatal("it is still marooned")
+		}
+	})
 }
 
 func TestALargeUploadGetsTheTimeThatItNeeds(t *testing.T) {
@@ -175,15 +189,20 @@ func TestALargeUploadGetsNoTimeOnALinkThatPassesNone(t *testing.T) {
 
 func TestUploadsThatAreSlowForAllMaroonNobodyAndAddLittle(t *testing.T) {
 	t.Parallel()
-	a, b := pair(t)
-	a.slowUploads.Store(true)
-	b.slowUploads.Store(true)
-	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
-	defer cancel()
-	err := a.Storage().PutFile(ctx, "acme", 1, "file", nil)
-	if tried := a.trialBytes.Load() + b.trialBytes.Load(); errors.Is(err, ErrMarooned) || tried > 16<<10 {
-		t.Errorf("the upload gave %v, after trials of %d bytes", err, tried)
-	}
+	onSlowAndDeadLinks(t, func(t *testing.T, a, b *worker) {
+		a.slowUploads.Store(true)
+		b.slowUploads.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+		defer cancel()
+		err := a.Storage().PutFile(ctx, "acme", 1, "file", nil)
+		little := int64(16 << 10)
+		if a.deadUploads.Load() {
+			little = 128 << 10 // its own small trials fail, so it goes on with them
+		}
+		if tried := a.trialBytes.Load() + b.trialBytes.Load(); errors.Is(err, ErrMarooned) || tried > little {
+			t.Errorf("the upload gave %v, after trials of %d bytes", err, tried)
+		}
+	})
 }
 
 func TestWorkersThatEachLackAGroupGoOnServingTheOthers(t *testing.T) {
