@@ -30,7 +30,26 @@ func TestARestartedPartKeepsTheTimeOfItsOwnShare(t *testing.T) {
 	second.kill()
 	again := c.follow(second.Share)
 	again.listAfter = time.Now().Add(time.Hour) // so it proves nothing by itself
+	reported := make(chan api.BackupMark, 1)
+	c.rig.follow.Store(func(req *http.Request, path []string) (any, error) {
+		if path[0] != "mark" {
+			return c.answer(req, path)
+		}
+		var mark api.BackupMark
+		err := json.NewDecoder(req.Body).Decode(&mark)
+		reported <- mark
+		return mark, err
+	})
 	c.must(again.step(again.ctx))
+	c.rig.follow.Store(c.answer)
+	if len(reported) == 0 {
+		t.Fatal("it reported nothing")
+	}
+	c.locked(func() {
+		if mark, had := <-reported, c.marks[second.Share]; mark.Part != 2 || mark.Parts != 2 || !mark.Until.Equal(had) {
+			t.Errorf("it reported %+v, and had reached %v", mark, had)
+		}
+	})
 	c.followers = []*chaser{first}
 	c.catchUp()
 	_, err := Load(t.Context(), c.place, "")
