@@ -50,7 +50,7 @@ func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 		if lost && s.OK() && s.Step != history.Rollback && !outside {
 			r.fail(Atomic, op, "send %d succeeded in a transaction that was lost", i)
 		}
-		lost = lost || (s.Code == streamExpired || s.Code == busy && op.BySetting) && s.Step != history.Commit
+		lost = lost || (s.Code == streamExpired || s.Code == busy && op.BySetting || gaveUpOnRowIDs(faults, s) && s.Step != history.Write && s.Step != history.Fixed) && s.Step != history.Commit
 	}
 }
 
@@ -103,7 +103,8 @@ func conflicted(op *history.Op, s history.Send) bool {
 
 // gaveUpOnRowIDs says whether the send's statement waited in vain for another that was adding rows, while that one may have lacked storage.
 func gaveUpOnRowIDs(faults []history.Fault, s history.Send) bool {
-	return s.Code == busy && strings.Contains(s.Message, "adding rows") &&
+	adds := slices.Contains([]history.Step{history.Write, history.Fixed, history.Stage, history.Slip, history.Commit}, s.Step)
+	return adds && s.Code == busy && strings.Contains(s.Message, "adding rows") &&
 		slices.ContainsFunc(faults, func(f history.Fault) bool { return f.Compound && overlaps(f, s) })
 }
 

@@ -69,6 +69,8 @@ func TestConcurrentTransactionsAreJudged(t *testing.T) {
 		"early conflict with no setting":     {sighted(), []func(H){early, absent, lost}, []Promise{Atomic}},
 		"no rowids under several faults":     {sighted(), []func(H){unnumbered(true), absent, lost}, nil},
 		"no rowids under one fault":          {sighted(), []func(H){unnumbered(false), absent, lost}, []Promise{Atomic}},
+		"commit follows a lack of rowids":    {overlapped(), []func(H){unnumbered(true)}, []Promise{Atomic}},
+		"a read lacks rowids":                {sighted(), []func(H){unnumbered(true), absent, lost, func(h H) { h.Ops[concurrent].Sends[2].Step = history.Reread }}, []Promise{Atomic}},
 		"commit follows an early conflict":   {overlapped(), []func(H){bySetting, early}, []Promise{Atomic}},
 		"old lease answers from a snapshot":  {overlapped(), []func(H){superseded, lost, absent}, []Promise{Fenced}},
 		"old lease answers the commit":       {overlapped(), []func(H){superseded}, []Promise{Fenced}},
