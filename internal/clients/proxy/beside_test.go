@@ -125,13 +125,15 @@ func TestAnUnconfirmedAnswerLeavesOnlyWithAProof(t *testing.T) {
 				for proxy, began := start(t, writer), time.Now(); !entrusted.Load(); {
 					req, _ := http.NewRequest(http.MethodPost, proxy.url+"/db/acme/v2/pipeline", strings.NewReader(request))
 					req.Header.Set("Authorization", "Bearer token")
+					sent := time.Now()
 					resp, err := web.Do(req)
 					if err != nil {
 						t.Fatal(err)
 					}
 					body, _ = io.ReadAll(resp.Body)
 					resp.Body.Close()
-					if test.shown && test.tenure != tenure && string(body) == "confirmed" && time.Since(began) < time.Minute {
+					late := time.Since(sent) >= 3*time.Millisecond // no verdict is given up sooner
+					if late && test.shown && test.tenure != tenure && string(body) == "confirmed" && time.Since(began) < time.Minute {
 						entrusted.Store(false) // only the standby's word will do, and on a busy machine that may be late
 					}
 				}
