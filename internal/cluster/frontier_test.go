@@ -20,6 +20,7 @@ func crashAfterPublishing(t *testing.T, s storage.Bindable, name string) string 
 	dir := t.TempDir()
 	n, err := Join(config("a", dir))
 	must(t, err)
+	began := time.Now() // an earlier save that is slow also keeps the publish from waiting
 	b, err := n.UseStorage(s, "")
 	must(t, err)
 	left := map[string][]byte{}
@@ -28,7 +29,6 @@ func crashAfterPublishing(t *testing.T, s storage.Bindable, name string) string 
 		left[path], _ = os.ReadFile(path)
 	}
 	keep("mark")
-	began := time.Now()
 	must(t, b.Storage().Publish(t.Context(), name, storagetest.Head(1, 1)))
 	if time.Since(began) >= saveWait { // this machine's disk counted as failing
 		saved, _ := b.frontier.ask()
