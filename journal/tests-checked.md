@@ -1,0 +1,61 @@
+# Are the changed tests as strict as they were?
+
+These are the verdicts of a reviewer (a model) who made none of these changes. They cover the changes to existing tests and checkers from bdd0df03 to 76ee8508,
+and some earlier ones that followed a failed run. A verdict comes from reading, unless it names a run. Nobody else has checked the reviewer's own repairs.
+
+## Weaker, and now restored
+
+No restored test found a bug in the product.
+
+**The comparisons with plain SQLite** (b665f2b1). `model_test.go` and `lookalike_test.go` took back every `foreign_keys=OFF` that SQLite would ignore or forget, so they compared nothing that follows one.
+They now send only the drawn statements. `refusals_test.go` works out from the plain database alone where the manual's refusal is due. There it must come, and everywhere else the result must be plain SQLite's.
+The plain database doesn't run a refused statement, and rolls back its transaction, so later answers show whether the refusal changed anything. After each close, the tenant must remember exactly the switches that were left set.
+After a refused cascade the test ends them as the error advises, so that real cascades are compared again.
+
+Three faults were planted in the engine, and each was caught:
+
+| Fault | Look-alike seeds that failed, of 120 |
+|---|---|
+| An `OFF` in a transaction refuses nothing | 5 |
+| The `OFF` of a closed stream refuses nothing | 13 |
+| An `ON` in a transaction refuses too | 3 |
+
+Without them, 1,200 cases of the model test passed, and so did 1,199 of 1,200 look-alike seeds. Seed 1175, which CI doesn't run, gets the same rows from `PRAGMA foreign_key_check` in another order of tables.
+The reviewer's first model was wrong: it wanted a refusal for a `DELETE` of a parent that had already gone, and had left orphans.
+
+**The checker's answers** (42912bce). Under several faults, `verify` excused a failed wait for rowids in any step, even a read. It also passed a `COMMIT` that succeeded afterwards, though that error loses the transaction.
+It now excuses only steps that write, and counts the transaction as lost. Two new cases of `TestConcurrentTransactionsAreJudged` failed before that. The excuse itself stays, since the manual has that error.
+
+**The mock of a slow link** (54d0b3e5). It had stopped every upload, and came to pass those of up to the product's own `earlyBytes`. So nothing tested the recovery of a worker whose link had passed none, or that nobody is marooned if no worker's link does.
+Both tests now run on both kinds of link, the dead one with its old bound of 128 KiB, and the mock has its own number. `TestALargeUploadGetsTheTimeThatItNeeds` rightly runs only on the slow link, since waiting on a dead one was the bug.
+
+**The proxy's late standby** (117e2df3). The cases that need a yes tried again after any no, for a minute, so a proxy that ignored most verdicts would have passed. They now do so only if the request took the 3 ms after which a verdict can be late.
+That passed 160 runs, four at once on two cores. The cases that must not show the answer never tried again.
+
+**`TestARestartedPartKeepsTheTimeOfItsOwnShare`** never looked at the mark. It now requires the very time that the part had reached, and fails there without the fix.
+
+## Weaker in one corner, and left so
+
+| Change | Verdict |
+|---|---|
+| a6c9458e, the benchmarks' rates | On eight cores, as in CI, the load is as before. On fewer it is lighter, and still no request may fail |
+| 7918b1fa, a joined run of `verify` | Every book must still be read. But the removal is noted as a fault from the run's start, which excuses that worker's failures and any refused move. That matters only if a worker is removed from a joined run without `--faults external` |
+
+## As strict, or stricter
+
+| Change | Why |
+|---|---|
+| d2f52c8f, eight cores for the benchmarks | The test didn't change, and had the whole machine before there were shards |
+| 9af770d1, the idle tenant | It had stopped waiting for standbys, but ca8534c2 put that back |
+| Tests that moved to the tag `long` | `.ci/run` builds every package with `faults,long`, and asks each program for its tests. `devtest.Long` also lets them run under `-race` |
+| `e2e/plain_test.go` | It adds only `get_autocommit`, and every result must still be plain SQLite's |
+| `feed/mirror_test.go` | A key may come twice only as a delete and then an insert with another spelling, as the manual says. It gained two checks: no update changes a key, and no key is inserted while it exists |
+| `engine/loss_test.go` | It wants a longer phrase |
+| `engine/mend_test.go`, `tenant/reindex_test.go` | The tests that went pinned open bugs. Their successors require the right result, at the same size |
+| `engine/setup_test.go`, `tenant/notes_test.go` | They follow the rule that ending another token's note takes a comment. A new test shows that a bare `ON` doesn't |
+| `backup` | The set-ups take the rig's lock, and every caller of `hasAside` already wanted one aside. The test of waiting tenants also bounds the checkpoints |
+| `e2e/goclient_tx_test.go`, `e2e/released_values_test.go` | One checks the errors' codes too, and the other has a narrower exception |
+| `lab/sim` | It runs at the first level too |
+| `delivery`, `cluster`, `migrate`, `engine/mend_hard_test.go` | They follow new names and signatures, or check more |
+
+The rows that left `openbugs/table_test.go` weren't checked against their fixes.
