@@ -50,8 +50,7 @@ func (u *upload) adopt(allowMissing, settles bool) error {
 	if len(m.fragile.Indexes) > 0 {
 		// A rebuild would hide that a table has lost rows which its index still has, and might spread other damage.
 		if err := u.edit(func(f *editedFile) error {
-			stamp := m.header.Stamp() // but release 0.4.0 left such words itself
-			f.excusesWords = m.writers().FloatDigits == api.ShortFloats && (stamp == core.UnsettledStamp || stamp == core.MendingStamp)
+			f.excused = m.expectedFindings()
 			return f.verify(quickCheck)
 		}); err != nil {
 			return err
@@ -62,6 +61,19 @@ func (u *upload) adopt(allowMissing, settles bool) error {
 	}
 	return api.Errorf(api.BadDatabase, "the rows don't fit the index %s as Paddock's SQLite computes it, which as a rule means that two "+
 		"have the same unique key: in a copy of the file, change those rows, or drop the index", strings.Join(m.Dropped, " or "))
+}
+
+// expectedFindings returns the starts of those that come of another release, and not of damage.
+func (m *mend) expectedFindings() (starts []string) {
+	if stamp := m.header.Stamp(); m.writers().FloatDigits == api.ShortFloats && (stamp == core.UnsettledStamp || stamp == core.MendingStamp) {
+		starts = append(starts, "fts5: checksum mismatch")
+	}
+	for _, index := range m.fragile.Indexes {
+		if index.Kind == "table" {
+			starts = append(starts, unordered+index.Name)
+		}
+	}
+	return starts
 }
 
 func (u *upload) edit(fn func(*editedFile) error) (err error) {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"regexp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -58,7 +59,7 @@ func (c *check) verify(pragma string) error {
 	}
 	// The pages come first, and SQLite gathers all that is wrong with them in memory. So ask for more only if they are sound.
 	for _, most := range []int{1, math.MaxInt32} {
-		found := findings{excusesWords: c.excusesWords}
+		found := findings{excused: c.excused}
 		err := c.execute(&hrana.Step{SQL: hrana.SQL{Text: fmt.Appendf(nil, "PRAGMA %s(%d)", pragma, most)}}, &found)
 		if found.damage != "" {
 			return fmt.Errorf("PRAGMA %s says: %s", pragma, found.damage)
@@ -75,8 +76,7 @@ func (c *check) verify(pragma string) error {
 type findings struct {
 	brokenRule bool
 	damage     string
-
-	excusesWords bool
+	excused    []string
 }
 
 var brokenRule = regexp.MustCompile(`^(NULL|NUMERIC|TEXT|non-[A-Z]+) value in `)
@@ -85,7 +85,7 @@ func (*findings) Begin(hrana.Columns) {}
 
 func (f *findings) Row(values []hrana.Value) error {
 	switch finding := values[0].Bytes; {
-	case brokenRule.Match(finding), f.excusesWords && bytes.HasPrefix(finding, []byte("fts5: checksum mismatch")):
+	case brokenRule.Match(finding), slices.ContainsFunc(f.excused, func(start string) bool { return bytes.HasPrefix(finding, []byte(start)) }):
 		f.brokenRule = true
 	case string(finding) != "ok":
 		f.damage = string(finding)
@@ -103,8 +103,7 @@ type check struct {
 	deadline time.Duration // by the engine's clock, if it isn't 0
 	conn     *sqlite.Conn
 	memory   *admit.Claim
-
-	excusesWords bool // that an FTS5 index has and its content hasn't
+	excused  []string // the starts of findings that are no damage
 }
 
 // uploads stands for a tenant's name in the pool, so all files together get one share. No tenant can have it.

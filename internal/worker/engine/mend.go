@@ -254,6 +254,10 @@ func (m *mend) rebuild(d sqlitefile.Dialect, index sqlite.Definition) (dropped b
 	} else if off != on {
 		return true, m.drop(index, "it depends on PRAGMA case_sensitive_like, so set that as your application does")
 	}
+	if !m.settles && sqlite.FragilityOf([]sqlite.Definition{index}).Habits&sqlitefile.PrintsDefaults != 0 {
+		m.Left = append(m.Left, index.Name) // sorting the table would store its defaults as 0.4.0 reads them
+		return false, nil
+	}
 	search := core.IsVirtual(index.Kind, index.SQL)
 	err := m.change(func(run query, _ func() *sqlite.Conn) error {
 		if search {

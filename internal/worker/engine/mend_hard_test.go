@@ -150,3 +150,16 @@ func TestACopyOfATenantWithLeftoverWordsIsMendedAsItIsImported(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyIsMendedBeforeItsTablesIndexesAndKeepsItsDefaults(t *testing.T) {
+	startAtSecond(t)
+	e := newEngine(t)
+	file := []byte(strings.Replace(string(writtenBy(t, e, 3_054_001, `CREATE TABLE t(k TEXT COLLATE rtrim PRIMARY KEY, currency) WITHOUT ROWID; CREATE INDEX i ON t(currency);
+		INSERT INTO t SELECT value, 'EUR' FROM generate_series(1, 300); ALTER TABLE t ADD tariff TEXT DEFAULT 1.10`)), "rtrim", "uint ", 1))
+	early := tenantWith(t, e, file)
+	early.mended(t)
+	level.Saw(level.Third)
+	for _, s := range append(upgradedAndImported(t, e, file), early.mended(t)) {
+		s.want("SELECT length(tariff), integrity_check = 'ok' FROM t, pragma_integrity_check WHERE k = '9'", "4,1")
+	}
+}

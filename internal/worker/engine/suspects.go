@@ -22,6 +22,8 @@ func isContentsFault(err error) bool {
 	return own || api.CodeOf(err) == api.TooLarge || errors.Is(err, sqlitefile.ErrDamaged)
 }
 
+const unordered = "row not in PRIMARY KEY order for "
+
 // A mismatch is the first sign that a table and its indexes disagree. The zero one says that there is none.
 type mismatch struct {
 	evidence string
@@ -37,6 +39,13 @@ func (c *check) suspects(indexes []sqlite.Definition) ([]sqlite.Definition, erro
 	usual, err := c.compareIndexes(indexes)
 	if err != nil || usual.evidence == "" {
 		return nil, err
+	}
+	if key := indexes[0]; key.Kind == "table" && len(usual.index) > 0 { // the other indexes take their order from it
+		if finding, err := c.firstFinding(quickCheck, key.Table); finding == unordered+key.Name {
+			return indexes[:1], nil
+		} else if err != nil && !isContentsFault(err) {
+			return nil, err
+		}
 	}
 	var sensitive mismatch
 	if err := c.caseSensitively(func() (err error) {
@@ -106,7 +115,7 @@ func (c *check) compareIndexes(indexes []sqlite.Definition) (mismatch, error) {
 		return mismatch{}, err
 	case finding != "":
 		for i, index := range indexes {
-			if name := index.Name; strings.HasSuffix(finding, " index "+name) || strings.HasPrefix(finding, "index "+name+" stores ") || finding == "row not in PRIMARY KEY order for "+name {
+			if name := index.Name; strings.HasSuffix(finding, " index "+name) || strings.HasPrefix(finding, "index "+name+" stores ") || finding == unordered+name {
 				return mismatch{finding, indexes[i : i+1]}, nil
 			}
 		}

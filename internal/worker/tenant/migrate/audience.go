@@ -166,7 +166,12 @@ func (f *Fleet) exactProgress(ctx context.Context, entries []storage.Entry, temp
 	asking.SetLimit(writersAskedAtOnce)
 	for i, e := range entries {
 		if e.Head.Cold() {
-			progress[i] = f.Local.Progress(e.Head)
+			if progress[i] = f.Local.Progress(e.Head); templates.plan.postdates(progress[i].Standing) {
+				asking.Go(func() (err error) {
+					progress[i], err = f.Local.Inspect(askingCtx, e.Name, e.Head, templates.plan)
+					return err
+				})
+			}
 			continue
 		}
 		asking.Go(func() error {

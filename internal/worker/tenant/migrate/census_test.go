@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
@@ -35,5 +36,17 @@ func TestACensusCountsAColdTenantAnewOnceThePlanIsWhole(t *testing.T) {
 		if c.Astray != want {
 			t.Errorf("with %d steps, %d tenants are astray", len(plan.Steps), c.Astray)
 		}
+	}
+}
+
+func TestARollbackReadsAColdTenantWhoseCountIsOlderThanTheStep(t *testing.T) {
+	belowTheThirdLevel(t)
+	db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "c", "SELECT 1")
+	db.catchUp(planOf("a", first, "b", second))
+	p.Steps[1].Strict, p.Steps[1].Added = true, later
+	f := &Fleet{Config: Config{Local: asleep{db: db}}}
+	progress, err := f.exactProgress(t.Context(), []storage.Entry{{Name: "acme"}}, f.templates(p))
+	if got, _ := p.taker(progress[0], 1); err != nil || got.Held != api.HeldAstray {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }

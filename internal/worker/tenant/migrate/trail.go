@@ -62,10 +62,18 @@ func (p *Plan) ran(step int, before Standing, e entry) bool {
 	case step >= len(p.Steps):
 	case e.trail != 0 && before.trail != 0:
 		return e.trail-before.trail == trailOf([]string{p.Steps[step].Name})
-	case e.trail == 0 && p.Steps[step].Strict && p.Steps[step].Amendments == 0: // the step was added after that commit
+	case e.trail == 0 && p.Steps[step].leavesTrail(): // the step was added after that commit
 		return false
 	}
 	return e.ran == step+1 && !p.diverges(e.Standing)
+}
+
+// leavesTrail says whether the step was added at a level at which every tenant that takes it gets a trail.
+func (s Step) leavesTrail() bool { return s.Strict && s.Amendments == 0 }
+
+// postdates says whether some step was added after a standing had counted it, so that the count may be of other steps.
+func (p *Plan) postdates(s Standing) bool {
+	return s.Untraced() && slices.ContainsFunc(p.Steps[:min(s.Level, len(p.Steps))], Step.leavesTrail)
 }
 
 // Astray says whether a tenant's count is known to be of other steps than the plan's, until a look counts them anew.
