@@ -75,7 +75,8 @@ func TestARestoreOfOneTenantRefusesACopyThatIsOlderThanAnAmendment(t *testing.T)
 	s.sql(s.create("acme", ""), "CREATE TABLE t AS SELECT 7 x").gives("")
 	cli.Prints("", "migrate add --has none", s.folderOf("1_cents.sql", "UPDATE t SET x = x * 1000"))
 	s.sql(s.token("acme", ""), "SELECT x FROM t").gives("7000")
-	before := fmt.Sprint("--at-txid ", s.show("acme").TXID-1)
+	took := s.show("acme").TXID
+	before := fmt.Sprint("--at-txid ", took-1)
 	cli.Prints("", "backup run", place)
 	for _, line := range []string{"roll-back 1_cents --yes", "amend 1_cents " + good + "/1_cents.sql", "resume 1_cents", "release-all 1_cents"} {
 		cli.Prints("", "migrate "+line)
@@ -87,5 +88,6 @@ func TestARestoreOfOneTenantRefusesACopyThatIsOlderThanAnAmendment(t *testing.T)
 	cli.Prints("", "migrate release mended")
 	s.sql(s.token("mended", ""), "SELECT x FROM t").gives("700")
 	cli.Prints("", "backup run", place)
+	cli.Fails(before, fmt.Sprint("backup restore --as copy --at-txid ", took), place, "acme")
 	cli.Prints("", "backup restore --as copy", place, "acme")
 }

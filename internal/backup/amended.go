@@ -89,5 +89,5 @@ func (c Copy) CheckAmendments(ctx context.Context, into *Cluster) error {
 	if err != nil && api.CodeOf(err) != api.Forbidden {
 		return err
 	}
-	return c.plan.CheckCurrent(c.progress, c.until, plansOf(now)[c.plan.Group])
+	return c.plan.CheckCurrent(c.progress, c.txid, c.until, plansOf(now)[c.plan.Group])
 }

@@ -279,6 +279,28 @@ func TestATenantThatIsDeletedDuringAPassIsSetAsideWithItsLastCommits(t *testing.
 	c.hasAside(had)
 }
 
+func TestADeletedTenantIsMissedUntilItsLastCommitsCanBeRead(t *testing.T) {
+	t.Parallel()
+	for followers := range 2 {
+		c := newChase(t, 0)
+		c.commits("a", 2)
+		c.passInstead()
+		c.commits("a", 2)
+		had := maps.Clone(c.tenants)
+		c.deleteAndKeep("a")
+		c.unreadable.Store("a")
+		c.divide(followers)
+		if result, err := c.trySnapshot(); err == nil || !slices.Equal(result.Missed, []string{"a"}) {
+			t.Errorf("with %d followers the run gave %+v, %v", followers, result, err)
+		}
+		c.unreadable.Store("")
+		c.catchUp()
+		_, err := c.trySnapshot()
+		c.must(err)
+		c.hasAside(had)
+	}
+}
+
 func (r *rig) copyOf(name string) entry {
 	s, err := Load(r.Context(), r.place, "")
 	r.must(err)

@@ -10,6 +10,8 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages/pagefile"
 )
 
 // lookUpBytes of layers are kept decoded while a batch's names are looked up.
@@ -93,5 +95,10 @@ func (c *copier) lastOf(ctx context.Context, was entry, known lease.TXID, run st
 		return entry{}, err
 	}
 	c.log.Error("the last commits of a deleted tenant can't be backed up", "tenant", was.Name, "error", err)
-	return entry{}, nil
+	if code := api.CodeOf(err); code == api.NotFound || code == "" && (errors.Is(err, pagefile.ErrCorrupt) || errors.Is(err, storage.ErrNoFile)) { // no later try would get them
+		return entry{}, nil
+	}
+	return entry{}, errLastUnread
 }
+
+var errLastUnread = errors.New("it has been deleted, and its last commits can't be read: mend storage, or purge the tenant")

@@ -157,7 +157,14 @@ func (f *follower) fetchWithLast(ctx context.Context, name, run string) (haul, e
 	if err == nil {
 		h.last, err = f.lastOf(ctx, was, c.end.TXID, run)
 	}
-	if err != nil {
+	switch unread := errors.Is(err, errLastUnread); {
+	case unread && (h.gone || h.entry != nil): // it must not stand in for its namesake
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.gaps[name] = true
+	case unread:
+		return haul{}, err
+	case err != nil:
 		return haul{}, placeError{err}
 	}
 	return h, failure

@@ -373,13 +373,21 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 				unlisted[stored.Name] = was
 			}
 		case !listed.head.Exists():
-			group.Go(func() error { return p.dropDeleted(copying, was) })
+			group.Go(func() (err error) {
+				defer p.turn()()
+				records[i], err = p.replace(copying, was, entry{})
+				return err
+			})
 		case p.unchanged(was, listed):
 			records[i] = was.record
 		default:
 			if was.head.Tenant != listed.head.Tenant { // that one has been deleted, and must never stand in for this
 				deleted := was
-				group.Go(func() error { return p.dropDeleted(copying, deleted) })
+				group.Go(func() error {
+					defer p.turn()()
+					_, err := p.replace(copying, deleted, listed)
+					return err
+				})
 				was = entry{}
 			}
 			group.Go(func() (err error) {
@@ -448,7 +456,8 @@ func (p *pass) capture(ctx context.Context, listed, was entry) (record, error) {
 		p.mu.Unlock()
 	}
 	if err == nil || api.CodeOf(err) == api.TenantNotFound && !isTemplate(name) {
-		return e.record, cmp.Or(p.replace(ctx, was, e), ctx.Err())
+		kept, err := p.replace(ctx, was, e)
+		return kept, cmp.Or(err, ctx.Err())
 	}
 	if err := p.blame(ctx, err); err != nil {
 		return record{}, fmt.Errorf("backing up %s: %w", name, err)
@@ -470,26 +479,30 @@ func (p *pass) turn() (leave func()) {
 	return func() { <-p.turns }
 }
 
-func (p *pass) dropDeleted(ctx context.Context, was entry) error {
-	defer p.turn()()
-	return p.replace(ctx, was, entry{})
-}
-
-// replace notes what must be set aside when the copy is, which may be none, takes the place of was. A deleted tenant gets its last commits first.
-func (p *pass) replace(ctx context.Context, was, is entry) (err error) {
+// replace notes what must be set aside when the copy is, which may be none, takes the place of was, and returns the name's record.
+// A deleted tenant gets its last commits first, and is missed until then, unless it would stand in for a namesake.
+func (p *pass) replace(ctx context.Context, was, is entry) (_ record, err error) {
 	if was.Name == "" || isTemplate(was.Name) {
-		return nil
+		return is.record, nil
 	}
-	var last entry
+	next, last := is, entry{}
 	if is.head.Tenant != was.head.Tenant {
 		last, err = p.lastOf(ctx, was, was.end().TXID, p.next.ID)
-		is = last
+		next = last
 	}
-	if p.saved != nil && p.saved.expires(is, was) || p.auditor.drops(ctx, is, was) {
+	if errors.Is(err, errLastUnread) {
+		if is.Name == "" {
+			return p.miss(was.Name, was, err), nil
+		}
+		p.mu.Lock()
+		p.gaps, p.gone, err = append(p.gaps, was.Name), append(p.gone, was.Name), nil
+		p.mu.Unlock()
+	}
+	if p.saved != nil && p.saved.expires(next, was) || p.auditor.drops(ctx, next, was) {
 		p.drop(was)
 	}
 	p.drop(last)
-	return err
+	return is.record, err
 }
 
 // miss notes that a name couldn't be copied, and returns what stands in for it.

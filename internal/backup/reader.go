@@ -90,6 +90,7 @@ type Copy struct {
 
 	plan     *migrate.Plan
 	progress migrate.Progress
+	txid     lease.TXID
 	until    time.Time // it has all that was acknowledged before this
 }
 
@@ -172,7 +173,7 @@ func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy)
 	}
 	return use(Copy{
 		Reader: sqlitefile.Export(file, file.Size()), Size: cmp.Or(file.Size(), int64(len(sqlitefile.Empty()))),
-		Group: migrate.GroupName(settings.Group), Branch: settings.Branch, plan: plan, progress: progress, until: until,
+		Group: migrate.GroupName(settings.Group), Branch: settings.Branch, plan: plan, progress: progress, txid: content.TXID(), until: until,
 		Limits: settings.Limits, Held: at != (api.Point{}) || settings.Migration.Held() != "",
 	})
 }

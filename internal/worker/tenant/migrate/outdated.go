@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/lease"
 )
 
 // A backup has one plan, and some of its copies may be older than that. Such a copy may lack the rollback that came
@@ -42,12 +43,15 @@ func (p *Plan) Outdated(at Progress, until time.Time) Progress {
 }
 
 // CheckCurrent refuses a copy that [Plan.Outdated] would hold, or that ran a step which has other SQL in the plan now, if there is one.
-func (p *Plan) CheckCurrent(at Progress, until time.Time, now *Plan) error {
-	has := p.Steps[:min(at.Level, len(p.Steps))]
+// The copy is of txid, and is refused too if its run of an amended step was undone later.
+func (p *Plan) CheckCurrent(at Progress, txid lease.TXID, until time.Time, now *Plan) error {
+	has, then := p.Steps[:min(at.Level, len(p.Steps))], at
+	then.past = timelineOf(upTo(at.past.entries(), txid))
 	for i, step := range has {
 		replaced := now != nil && slices.ContainsFunc(now.Steps, func(s Step) bool { return s.Name == step.Name && !sameText(s.SQL, step.SQL) })
-		if took := p.TookAt(at, i); took != 0 && (replaced || step.AmendedAt.After(until)) {
-			return fmt.Errorf("that copy ran %s, which was amended after the backup had copied it: to take the amended one, add --at-txid %d; "+
+		took := p.TookAt(then, i)
+		if undone := took != p.TookAt(at, i); took != 0 && (replaced || step.AmendedAt.After(until) || undone && !step.AmendedAt.IsZero()) {
+			return fmt.Errorf("that copy ran %s, which has been amended: to take the amended one, add --at-txid %d; "+
 				"to keep what it has, add --has %s", step.Name, took-1, has[len(has)-1].Name)
 		}
 	}
