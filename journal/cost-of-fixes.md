@@ -246,3 +246,18 @@ paddock bench app --cores 8 --dir "$PWD/bdata" --warmup 3s --duration 6s mix mix
 
 The machine got quicker as the runs went on, and the first one waited 7.6 s for its host, so the ratios are no gain. Nothing was tuned.
 These loads open no WebSocket, send no large body and restore nothing. The costs of those fixes are in their bugs' files, and weren't timed.
+
+### With the later fixes
+
+`76ee8508` adds an fsync on the worker for each head, deadlines on waits for a core, and more guards of transactions. It was timed in the same way. No request failed, and all books were correct.
+
+| Load | Figure | `37828cbc` | `76ee8508` | Ratio of the medians |
+|---|---|---|---|---|
+| The mix, flat out | Commits a second | 3,558; 3,561; 3,671 | 3,310; 3,439; 3,672 | 0.97 |
+| | CPU for a request, µs | 177; 172; 170 | 185; 181; 172 | 1.05 |
+| The mix, at 2,000 commits a second | p99 of a read, ms | 5.18; 4.67; 4.67 | 6.53; 4.86; 3.97 | 1.04 |
+| Postings | Commits a second | 30,774; 30,722; 29,415 | 27,513; 28,372; 34,888 | 0.92 |
+| | CPU for each, µs | 229; 225; 239 | 247; 244; 201 | 1.07 |
+| Creating tenants | Tenants a second | 143; 136; 142 | 128; 137; 139 | 0.96 |
+
+The medians are 3 to 8% worse, but every pair of ranges overlaps, and the new build's first run waited 5.4 s for its host. So a cost of that size is possible, and isn't shown. Wakes and failovers weren't timed.
