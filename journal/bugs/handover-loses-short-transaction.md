@@ -12,3 +12,7 @@ Severity: refusal
 `TestDrainWaitsForATransactionInItsFirstRequest` shows it.
 
 **A wrong first fix** counted the request before it queued for that turn. [A handover then served the whole queue](handover-cuts-short-transaction-of-queue.md), and cut short the transaction that was open when its second ran out.
+
+**A second cause** showed only on busy cores, in 9 of 16 runs of the tester's script, and always at the `COMMIT`. That had ended its transaction, so the handover went ahead while its answer still waited for a standby's word.
+It was then sent to the next writer, with no receipt, since it had written nothing. We first blamed `holdLimit`, wrongly, and three repeats that passed nearly closed the matter.
+A handover now also waits for the answers of requests in a transaction, within the same second. None of 16 runs then failed, and `TestAMoveWaitsForTheAnswerThatEndsAReadOnlyTransaction` shows it.

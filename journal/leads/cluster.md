@@ -51,5 +51,4 @@ Two runs of `paddock verify` failed at a load of 100 to 300 on 20 cores.
   That fits, but wasn't measured. The same seed passed once more on crowded cores, and once on quiet ones.
 - With 1,000 workers that had started 26 s before, `node add-stores` said that a running store wasn't running, while the status said that all was well. `node list` showed it as up three minutes later. It was seen once, and not tried again.
 - While a host was being replaced, the status said that no `--domain` names a zone. The dead worker seems to count as a fourth zone.
-- With three clusters on three cores, 2 of 2,247 short transactions got `STREAM_EXPIRED` in 24 clean restarts, about 0.1 s after their `BEGIN`. Three repeats had none. By reading, a handover that outlasts `holdLimit` lets transactions begin again before its target takes over.
 - A busy restored tenant's old files [may outlast the retention](../bugs/sweep-misses-late-files-of-long-restore.md) for as long as its first writer's lease lasts. That was only read.

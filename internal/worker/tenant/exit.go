@@ -85,7 +85,20 @@ type exit struct {
 	done     func(call.Answer, error)
 	held     outcome
 	confirms bool                         // it waits for a standby's word on the lease
+	inside   bool                         // it is counted in its tenant's inside
 	release  func(lease.Condition, error) // attempt.settle, made once
+}
+
+// countInside counts a request in a transaction until its answer has left. A handover waits for that, since
+// the end of a transaction that wrote nothing has no receipt from which the next writer could repeat it.
+func (a *attempt) countInside(inside bool) {
+	switch {
+	case inside && !a.inside:
+		a.t.inside.Add(1)
+	case a.inside && !inside:
+		a.t.inside.Add(-1)
+	}
+	a.inside = inside
 }
 
 // leave ends an attempt that has run.
@@ -131,6 +144,7 @@ func (a *attempt) settle(condition lease.Condition, err error) {
 	if a.held.rest != nil {
 		answer.Rest = a.stream
 	}
+	a.countInside(false)
 	a.logIfSlow(nil)
 	a.done(answer, nil)
 	if reusable {
@@ -199,6 +213,7 @@ func (a *attempt) fail(err error) {
 	if a.held.rest != nil {
 		a.held.rest.stop()
 	}
+	a.countInside(false)
 	a.held.answer.Abandon()
 	a.held = outcome{}
 	if a.t != nil && !a.doubt && !a.sql.Cancelled() && ended(a.t.tenure) && time.Now().Before(a.deadline) {

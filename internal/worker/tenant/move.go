@@ -217,6 +217,9 @@ func (t *tenant) quiesce(ctx context.Context, d *data) {
 	defer cancel()
 	d.sql.Drain(grace)
 	_ = t.tenure.Await(grace, t.tenure.Last(), false)
+	for t.inside.Load() > 0 && grace.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 func (t *tenant) offer(ctx context.Context, to string, patience time.Duration, o offer) (call.Answer, error) {

@@ -224,3 +224,27 @@ func TestASlowTargetHoldsUpNeitherItsMoveNorOtherCalls(t *testing.T) {
 	}
 	f.expect("b", "SELECT count(*) FROM t", "1")
 }
+
+func TestAMoveWaitsForTheAnswerThatEndsAReadOnlyTransaction(t *testing.T) {
+	var f *fleet
+	var committing atomic.Bool
+	var moving sync.WaitGroup
+	f = newFleet(t, 3, Config{Recheck: func(call.Source) error { // its last call comes between the SQL and the answer
+		if !committing.Load() {
+			return nil
+		}
+		if open, _ := f.workers[0].Activity(t.Context(), "a", api.Cancel{}); len(open.Running) == 0 && committing.Swap(false) {
+			moving.Go(func() { f.admin("a", call.Move, `{"to":"w1"}`) })
+			time.Sleep(transactionGrace / 5)
+		}
+		return nil
+	}})
+	f.create("a")
+	baton := parse(must(f.send(request("a", call.PipelineV2, pipeline("", false, "BEGIN TRANSACTION READONLY", "SELECT count(*) FROM sqlite_schema"))))).Baton
+	committing.Store(true)
+	commit := parse(must(f.send(request("a", call.PipelineV2, pipeline(baton, true, "COMMIT")))))
+	moving.Wait()
+	if failure := commit.Results[0].Error.Message; failure != "" || committing.Load() {
+		t.Errorf("the COMMIT got %q, and the move began: %t", failure, !committing.Load())
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/txn"
@@ -36,6 +37,7 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 	if a.Key.Class != receipt.None {
 		a.sql.Key = a.Key.ID[:]
 	}
+	a.countInside(hrana.InTransaction(body))
 	stall := &stallContext{caller: ctx, request: a}
 	defer stall.end()
 	answer, basis, err := a.d.sql.Serve(stall, &a.sql, room)

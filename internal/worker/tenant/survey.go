@@ -34,7 +34,8 @@ type activity struct {
 	rate       atomic.Uint64 // commits per second, as the bits of a float64
 	pinned     moment        // until when the balancer leaves it here
 	moving     atomic.Bool
-	demanding  atomic.Bool // its standbys are kept warm
+	inside     atomic.Int32 // see [attempt.countInside]
+	demanding  atomic.Bool  // its standbys are kept warm
 	contention contention
 	committed  highWater // of the answers that waited here for their commit
 }
