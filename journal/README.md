@@ -162,5 +162,6 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [What is promised, and what judges it](promises.md) | Three bugs, all where a head, a list or the log was ahead of another |
 | [The promises, checked before 0.4.0](promises-checked.md) | Each promise, how it was tried, and what was found |
 | [The suite on two cores, and on 32](test-suite.md) | The fault tests run last, a few long tests need a tag, and CI runs shards on cores of their own |
+| [Are the changed tests as strict as they were?](tests-checked.md) | A reviewer's verdicts, and the tests that were restored |
 | [Expected failures](expected-failures.md) | Each open bug runs on the real program, with its own cores and namespaces |
 | [Reviews](review.md) | What random faults don't reach |

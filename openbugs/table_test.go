@@ -30,6 +30,7 @@ var open = []bug{
 	{"large-request-passes-the-bound", sometimes, 1, 20},
 	{"large-write-blocks-small-commits-without-storage", always, 1, 15},
 	{"libsql-exec-swaps-limit-and-offset", always, 1, 5},
+	{"libsql-still-stores-rowid-zero", always, 1, 5},
 	{"libsql-sync-of-busy-tenant-never-ends", always, 1, 8},
 	{"old-dumps-rows-miss-migration", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
@@ -50,6 +51,7 @@ var open = []bug{
 	{"stop-fails-socket-call-on-its-way", always, 1, 5},
 	{"superseded-writer-stores-its-file", always, 1, 6},
 	{"turso-replica-keeps-its-writes", always, 1, 5},
+	{"unreadable-head-fails-migration-commands", always, 1, 20},
 }
 
 // untested are the open bugs that have no case, with the reason.

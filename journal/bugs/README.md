@@ -7,16 +7,16 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 33 | 26 | 0 | 16 | 16 | 4 | 8 |
+| [sql](#sql) | 34 | 28 | 0 | 16 | 18 | 4 | 9 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 14 | 0 | 1 |
-| [migrations](#migrations) | 64 | 15 | 0 | 16 | 9 | 5 | 2 |
+| [migrations](#migrations) | 64 | 18 | 0 | 16 | 9 | 5 | 3 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 7 | 17 | 13 | 0 | 6 | 7 | 0 |
-| [backups](#backups) | 38 | 24 | 2 | 18 | 11 | 8 | 0 |
+| [backups](#backups) | 39 | 24 | 2 | 18 | 11 | 8 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
-| [storage](#storage) | 23 | 3 | 5 | 33 | 4 | 8 | 4 |
+| [storage](#storage) | 23 | 3 | 5 | 34 | 5 | 8 | 5 |
 | [cluster](#cluster) | 5 | 4 | 0 | 25 | 1 | 4 | 2 |
-| [access](#access) | 0 | 2 | 33 | 5 | 2 | 7 | 2 |
+| [access](#access) | 0 | 2 | 34 | 5 | 2 | 7 | 2 |
 | [overload](#overload) | 0 | 0 | 0 | 33 | 9 | 7 | 2 |
 | [clients](#clients) | 37 | 21 | 2 | 26 | 27 | 14 | 15 |
 | [operations](#operations) | 0 | 25 | 0 | 11 | 3 | 13 | 0 |
@@ -35,6 +35,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [ALTER COLUMN rounded numbers that were stored as text](alter-column-rounds-decimal-text.md) |
 | loss | [ALTER COLUMN added a foreign key that rows broke](alter-column-skips-foreign-key-check.md) |
 | loss | [`DELETE ... LIMIT 1` deletes three rows when an index has its table's name](delete-with-limit-deletes-more-rows.md) |
+| loss | [A mend before the finish of an upgrade stored a misread default](early-key-mend-stores-misread-default.md) |
 | loss | [One tenant's malformed `DELETE` turns off other tenants' foreign keys and CHECKs](failed-delete-turns-off-neighbours-constraints.md) |
 | loss | [An INSERT that failed its foreign key is committed anyway, after `PRAGMA defer_foreign_keys`](failed-insert-keeps-its-row.md) |
 | loss | [A statement that failed inside a transaction kept its earlier rows](failed-statement-keeps-rows.md) |
@@ -69,12 +70,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [After a failed R*Tree write, a stream outside any transaction reads old data, and can't write](failed-rtree-write-pins-old-snapshot.md) |
 | wrong | [Finishing an upgrade alters a column that 0.4.0 added to an imported tenant](finish-alters-added-column-of-imported-tenant.md) |
 | wrong | [A wrong FTS5 table or WITHOUT ROWID key stayed wrong if it was too large for one commit](large-search-index-or-key-stays-wrong.md) |
+| wrong, **open** | [last_insert_rowid() is still 0 on a new stream that stays open](libsql-still-stores-rowid-zero.md) |
 | wrong | [last_insert_rowid() in a call of its own is silently 0](lone-last-insert-rowid-is-zero.md) |
 | wrong | [A view or a trigger that outlived its table or column read the name as text](lost-table-turns-name-into-text.md) |
 | wrong | [`pow`, `exp` and the logarithms answer otherwise than SQLite's](math-functions-are-inexact.md) |
 | wrong | [`max()` over a sorted CTE that was used twice gave its last stored row](max-of-sorted-cte-is-wrong.md) |
 | wrong | [A mend drops or corrupts indexes that were made with case_sensitive_like](mend-breaks-index-under-case-sensitive-like.md) |
 | wrong, **open** | [An index on LIKE stays wrong if a mend can't tell which setting it needs](mend-leaves-doubtful-index-wrong.md) |
+| wrong | [A mend left a key out of order if its table had a second index](mend-skips-key-beside-second-index.md) |
 | wrong | [One named argument overwrote another](named-arguments-overwrite.md) |
 | wrong | [A column that was altered to `AUTOINCREMENT` used its ids again](new-autoincrement-reuses-ids.md) |
 | wrong | [A `DELETE` that passes for a query commits in a read-only transaction](readonly-transaction-deletes-rows.md) |
@@ -114,6 +117,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A table's RESTRICT to itself blocks a drop that SQLite allows](own-restrict-blocks-drop.md) |
 | refusal | [A cursor that only reads gets RESPONSE_TOO_LARGE if its batch has BEGIN, COMMIT or a PRAGMA](read-only-cursor-hits-result-limit.md) |
 | refusal | [Two drops turn an imported trigger's strings into names](rebuild-turns-imported-strings-into-names.md) |
+| refusal | [A restore refused a tenant whose FTS5 index 0.4.0 had damaged](restore-refuses-leftover-search-words.md) |
+| refusal | [A restore refused a tenant whose key awaited its mend](restore-refuses-unmended-key.md) |
 | refusal | [On a stream with a temporary table, `PRAGMA defer_foreign_keys` before BEGIN does nothing](temp-table-cancels-defer-foreign-keys.md) |
 | refusal | [Some valid drops of a table that refers to itself failed](unenforced-drop-fails-commit.md) |
 | refusal | [A virtual table named `sqlite` made inserts with AUTOINCREMENT fail as corrupt](virtual-table-hides-sqlite-sequence.md) |
@@ -273,9 +278,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A dry run carried a PRAGMA into the next file](dry-run-carries-pragma-into-next-file.md) |
 | wrong, **open** | [An old dump's bare INSERTs miss the migrations that the tenant has taken since](old-dumps-rows-miss-migration.md) |
 | wrong | [Play's escaped semicolon was stored twice](plays-escaped-semicolon-is-stored-twice.md) |
+| wrong, **open** | [A fork from between a bad migration and its rollback passes for having the amended one](point-before-rollback-passes-as-amended.md) |
 | wrong | [A resumed query mixed two versions of a migration](resumed-query-mixes-versions-of-migration.md) |
 | wrong | [A worker that had just regained storage woke tenants with the old schema](returning-worker-wakes-old-schema.md) |
 | wrong | [A rollback left restored tenants, and those whose writer died at the migration's commit](roll-back-leaves-tenants.md) |
+| wrong | [A rollback advised undoing a migration that a cold tenant with no trail had never run](roll-back-misadvises-cold-tenant-without-trail.md) |
+| wrong | [A rollback advised undoing a migration that a tenant had never run](roll-back-misadvises-tenant-with-two-lost-steps.md) |
 | wrong | [`migrate roll-back` succeeds, and a tenant then commits the migration](roll-back-misses-running-migration.md) |
 | wrong | [A rollback didn't name cold tenants that had the migration from a template](roll-back-misses-template-tenants.md) |
 | wrong | [A rollback said nothing of a deleted tenant](roll-back-passes-over-deleted-tenant.md) |
@@ -411,6 +419,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A tenant that was deleted during a run was set aside as of the run before](deletion-during-run-lacks-last-commits.md) |
 | loss | [One blank reply from S3 gave a hollow backup that passed its check](empty-listing-hollows-backup.md) |
 | loss | [After a restore from a continuous backup, expiry deleted a file that the tenant needed](expiry-deletes-restored-tenants-live-file.md) |
+| loss | [A backup gave up a deleted tenant's last commits if one fetch of them failed](failed-fetch-drops-deleted-tenants-last-commits.md) |
 | loss | [After a failed import of a reserved name, the janitor erases the tenant that `restore-cluster` brings back](failed-import-erases-restored-tenant.md) |
 | loss | [With a short retention, a continuous backup lost commits that it had](follower-drops-commits-before-pruning.md) |
 | loss | [A follower replaced a sound copy with one that lacked a large commit's file](follower-ignores-files-that-the-log-needs.md) |
@@ -619,11 +628,13 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [The more a worker can't upload, the longer it keeps its tenants](stuck-uploads-put-off-marooning.md) |
 | outage | [After one burst of wakes, sleeping tenants stay out of reach under a load that was carried before](swamped-group-stays-down-again.md) |
 | outage | [After one burst, a group of stores stays swamped by a load that it carried before](swamped-group-stays-down.md) |
+| outage | [On S3, one head that couldn't be read failed every query across tenants](unreadable-head-fails-queries-and-migrations.md) |
 | outage | [A new group with one store that was started on 0.2.0 takes its other two for lost](upgraded-spare-store-accuses-peers.md) |
 | outage | [With storage in a versioned bucket of SeaweedFS, no backup ends, and listings repeat tenants](versioned-bucket-never-backs-up.md) |
 | refusal | [On lagging links, SQL that reads pages from storage is cut off](lag-cuts-off-page-reads.md) |
 | refusal | [Stores that are far away, but idle, are taken for overloaded](slow-stores-refuse-opens.md) |
 | refusal | [Throttling with status 400 failed a request to S3](throttled-request-is-not-retried.md) |
+| refusal, **open** | [On S3, one head that can't be read fails the commands for migrations](unreadable-head-fails-migration-commands.md) |
 | refusal | [On S3, one head that can't be read fails the list of all tenants](unreadable-head-fails-tenant-list.md) |
 | minor | [A store's daily check could read the kernel's cache, and not its disk](daily-check-reads-the-cache.md) |
 | minor | [The files of a large transaction that failed stay until the tenant is written again](failed-upload-stays.md) |
@@ -713,6 +724,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A worker without storage and coordinators takes a revoked token for as long as that lasts](revoked-token-on-cut-off-worker.md) |
 | leak | [A waiting write still applies after its named token, admin token or key has been ended](revoked-token-writes-while-waiting.md) |
 | leak | [After an old copy of storage, the next rotation brought back a retired key](rotation-after-old-copy-revives-retired-key.md) |
+| leak | [A redirect from S3 can send a file and its credentials in plain text](s3-redirect-leaves-tls.md) |
 | leak | [Other users of a machine can read a store's index](store-index-is-open-to-other-users.md) |
 | leak | [Timing could confirm a guess at the literals in a neighbour's full-text query](timing-confirms-a-full-text-query.md) |
 | leak | [A tenant could confirm a guess at another's SQL literals by timing](timing-confirms-anothers-literals.md) |
