@@ -5,7 +5,7 @@ Area: sql
 Severity: wrong
 
 An independent tester (a model) found it, in [the fix for a closing stream](lone-last-insert-rowid-is-zero.md). After an insert in an earlier call, the function gives 0 in `get()` of the `libsql` package,
-as the first statement of an interactive transaction, and behind an `UPDATE` in a batch.
+as the first statement of an interactive transaction, and behind an `UPDATE` in a batch. `changes()` gives 0 in any statement that the package has prepared.
 
 **Cause** Each has a new stream, which knows nothing of that insert.
 

@@ -2,8 +2,8 @@ package sqltext
 
 import "bytes"
 
-// AsksOfLastWrite says whether a statement has last_insert_rowid() or changes(), with nothing between the brackets, outside its RETURNING.
-func AsksOfLastWrite(sql []byte) bool {
+// AsksOfLastWrite says whether a statement calls that function, such as changes(), with nothing between the brackets, outside its RETURNING.
+func AsksOfLastWrite(sql []byte, function string) bool {
 	call := []byte("()")
 	if !bytes.Contains(sql, call) {
 		return false
@@ -14,7 +14,7 @@ func AsksOfLastWrite(sql []byte) bool {
 		switch {
 		case is("returning"):
 			return false
-		case (is("last_insert_rowid") || is("changes")) && bytes.HasPrefix(bytes.TrimLeft(sql[n:], " \t\r\n"), call):
+		case is(function) && bytes.HasPrefix(bytes.TrimLeft(sql[n:], " \t\r\n"), call):
 			return true
 		}
 		sql = sql[n:]

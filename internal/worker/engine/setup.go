@@ -60,13 +60,12 @@ type setup struct {
 
 // refuseSetup says why the running statement may not run, if its request would undo it, or a note speaks against it.
 func (r *run) refuseSetup(kind sqltext.Kind, sql []byte) error {
-	// A baton alone is no sign of an earlier write, since the libsql package gets one by preparing the statement.
-	fresh := !r.wrote && r.at != 0 && r.plan.Final() && (len(r.body.Baton) == 0 || !r.state.Inside() && r.session.TotalChanges == 0)
+	fresh := !r.wrote && r.at != 0 && r.plan.Final()
 	r.wrote = r.wrote || kind.Writes()
 	switch {
 	case r.plan.Unended(r.at):
 		return r.undone(errUnended)
-	case fresh && (kind == sqltext.Query || changesRows(kind)) && sqltext.AsksOfLastWrite(sql):
+	case fresh && (kind == sqltext.Query || changesRows(kind)) && r.asksOfAnotherStream(sql):
 		return r.undone(errLoneCount)
 	case txn.Opens(kind) && r.at != 0 && !r.plan.Autocommit() && r.body.LikeTursoReplica(r.req.Body):
 		return errTursoTransaction
@@ -80,6 +79,15 @@ func (r *run) refuseSetup(kind sqltext.Kind, sql []byte) error {
 		}
 	}
 	return nil
+}
+
+// asksOfAnotherStream says whether a statement asks about a write that no earlier request of its stream has made.
+// A baton is no sign of one, since the libsql package gets it by preparing the statement. But a write may have changed no row.
+func (r *run) asksOfAnotherStream(sql []byte) bool {
+	if len(r.body.Baton) == 0 {
+		return sqltext.AsksOfLastWrite(sql, "last_insert_rowid") || sqltext.AsksOfLastWrite(sql, "changes")
+	}
+	return !r.state.Inside() && r.session.TotalChanges == 0 && sqltext.AsksOfLastWrite(sql, "last_insert_rowid")
 }
 
 // undone returns the error for a statement that a close would undo. If that close was only supposed, the stream ends all

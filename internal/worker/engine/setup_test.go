@@ -460,8 +460,9 @@ func TestARequestCannotAskAboutTheWriteOfAClosedStream(t *testing.T) {
 	}
 	s := tn.stream()
 	s.want("SELECT changes()", "0")
-	equal(t, s.send(sequence("SELECT changes()"), closeStream)[0].String(), "SQLITE_MISUSE")
-	equal(t, s.script("DELETE FROM t").send(sequence("SELECT changes()"), closeStream)[0].String(), "")
+	equal(t, s.send(sequence("SELECT last_insert_rowid ()"), closeStream)[0].String(), "SQLITE_MISUSE")
+	equal(t, s.script("INSERT INTO t VALUES (2)").send(sequence("SELECT last_insert_rowid()"), closeStream)[0].String(), "")
+	equal(t, s.script("DELETE FROM t WHERE 0").send(sequence("SELECT changes()"), closeStream)[0].String(), "")
 	equal(t, s.script("BEGIN; DELETE FROM t").send(sequence("SELECT changes(); COMMIT"), closeStream)[0].String(), "")
 }
 
