@@ -1,0 +1,15 @@
+# A cluster that is restored between a rollback and its amendment keeps the bad rows in some tenants
+
+Status: open
+Area: backups
+Severity: wrong
+
+**Found by** an independent tester (a model), as a second path of [an earlier bug](earlier-copy-predates-amended-plan.md).
+
+**How it shows.** A backup lacks some tenants' rollback, since a part was down or a run missed them. The cluster is lost before the amendment, and restored. If the operator then goes on with `amend`, those tenants keep the bad rows, and count the migration. `migrate status` does show them as applied beforehand.
+
+**Cause.** A restore goes by the time of an amendment, and a rollback leaves no time in the plan.
+
+**Why it is open.** No fix was tried. A rollback could record when it ended, and `Plan.Outdated` go by that too.
+
+**Test.** Its case in `openbugs`, for a missed tenant.
