@@ -21,6 +21,7 @@ type Ending struct {
 
 	Tenant string `json:"tenant,omitempty"`
 	ID     string `json:"id,omitempty"`
+	Born   uint64 `json:"born,omitempty"`  // the lease that created it
 	Epoch  uint64 `json:"epoch,omitempty"` // the first that wasn't ended
 }
 
@@ -53,6 +54,11 @@ func (r Ring) EndedSince(before Ring, at int64) (ended []Ending) {
 		}
 	}
 	return ended
+}
+
+// Follows says whether e also ends the tokens that another ending of its tenant's name has left in force. An undelete gives a tenant a new id.
+func (e Ending) Follows(other Ending) bool {
+	return (e.ID == other.ID || e.Born > other.Born) && e.Epoch > other.Epoch
 }
 
 func (e Ending) source() call.Source { return call.Source{Kind: e.Kind, Number: e.Number} }

@@ -72,3 +72,15 @@ func TestRetiringANewClustersKeySparesABackupsOfThatNumber(t *testing.T) {
 		t.Errorf("the ring is %+v", restored)
 	}
 }
+
+func TestATenantsEndingCoversEarlierNamesakesAndNoLaterOne(t *testing.T) {
+	e := Ending{ID: "b", Born: 5, Epoch: 10}
+	for stored, want := range map[Ending]bool{
+		{ID: "b", Born: 5}: true, {ID: "a", Born: 1}: true,
+		e: false, {ID: "a", Born: 1, Epoch: 11}: false, {ID: "c", Born: 9}: false, {ID: "c", Born: 5}: false,
+	} {
+		if e.Follows(stored) != want {
+			t.Errorf("%+v", stored)
+		}
+	}
+}

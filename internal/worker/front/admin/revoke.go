@@ -35,7 +35,7 @@ func (t *Tenants) Revoke(ctx context.Context, name string) error {
 // endingOf describes the end of all tokens from before those that a head has in force.
 func endingOf(name string, head lease.Head, at int64) (_ token.Ending, known bool) {
 	settings, err := tenant.ReadSettings(head.Settings)
-	return token.Ending{At: at, Tenant: name, ID: head.Tenant.String(), Epoch: settings.Epoch}, err == nil && head.Exists()
+	return token.Ending{At: at, Tenant: name, ID: head.Tenant.String(), Born: uint64(head.Born), Epoch: settings.Epoch}, err == nil && head.Exists()
 }
 
 // AcceptLoss is [Fleet.AcceptLoss]. If storage may have gone back, it then repeats the revocations that tenants have lost.
@@ -62,7 +62,7 @@ func (t *Tenants) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss
 
 func (t *Tenants) revokeAgain(ctx context.Context, ending token.Ending) error {
 	state, err := t.state(ctx, ending.Tenant)
-	if stored, known := endingOf(ending.Tenant, state.Head, 0); err != nil || !known || stored.ID != ending.ID || stored.Epoch >= ending.Epoch {
+	if stored, known := endingOf(ending.Tenant, state.Head, 0); err != nil || !known || !ending.Follows(stored) {
 		return err
 	}
 	if now, err := t.grant(ctx, ending.Tenant); err == nil && now.Epoch >= ending.Epoch { // its log has kept the revocation
