@@ -54,6 +54,10 @@ func TestNoOtherFaultHidesAWrongIndex(t *testing.T) {
 			"PRAGMA case_sensitive_like = ON; CREATE TABLE t(n, ref); CREATE INDEX i ON t(n * 10, ref LIKE 'INV%')" + mixed,
 			"* 10", "* 11", "n * 11 = 33", "i",
 		},
+		"its order, beside a LIKE": {
+			"CREATE TABLE t(n TEXT COLLATE rtrim, ref); CREATE INDEX i ON t(n) WHERE ref LIKE 'inv%'; INSERT INTO t SELECT value, 'INV' FROM generate_series(1, 300)",
+			"rtrim", "uint ", "n = '9' AND ref LIKE 'inv%'", "",
+		},
 		"a LIKE that makes no difference": {"CREATE TABLE t(n, ref); CREATE INDEX i ON t(n * 10, ref LIKE '_%')" + mixed, "* 10", "* 11", "n * 11 = 33", ""},
 	} {
 		t.Run(name, func(t *testing.T) {

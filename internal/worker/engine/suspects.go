@@ -82,7 +82,9 @@ func (c *check) underBothSettings(index sqlite.Definition) (off, on string, err 
 	if c.conn.Broken() {
 		return "", "", nil
 	}
-	if off, err = c.otherEntries(index); err == nil {
+	if off, err = c.otherEntries(index); off == otherOrder { // so it was written with that setting
+		return off, off, nil
+	} else if err == nil {
 		err = c.caseSensitively(func() (err error) {
 			on, err = c.otherEntries(index)
 			return err
@@ -165,6 +167,8 @@ func (c *check) otherEntries(index sqlite.Definition) (string, error) {
 	return c.compareRows(kept+sorted, due+sorted, true)
 }
 
+const otherOrder = "the right entries in another order"
+
 // compareRows describes any difference between the entries that an index has kept, and those that are due.
 func (c *check) compareRows(kept, due string, ordered bool) (string, error) {
 	sums := [2]rowSum{{ordered: ordered}, {ordered: ordered}}
@@ -178,6 +182,8 @@ func (c *check) compareRows(kept, due string, ordered bool) (string, error) {
 	}
 	if sums[0].sum == sums[1].sum {
 		return "", nil
+	} else if ordered {
+		return otherOrder, nil
 	}
 	return fmt.Sprintf("entries whose sum is off by %d", sums[0].sum-sums[1].sum), nil
 }
