@@ -38,9 +38,9 @@ func (s site) loggedBytes() (sum float64) {
 func TestRecordsAreCompressedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
-	atFirst, levels := "-2", "level 1" // the pose that keeps a node at the first level
+	atFirst := "-2" // the pose that keeps a node at the first level
 	if *earlierProgram != "" {
-		atFirst, levels = "-1", "levels 1 to 2"
+		atFirst = "-1"
 	}
 	s := startSite(t, devcluster.Config{Binary: *earlierProgram, Coordinators: 1, Prepare: func(n *devcluster.Node) {
 		n.Env = append(n.Env, "PADDOCK_POSE_AS="+atFirst)
@@ -78,7 +78,7 @@ func TestRecordsAreCompressedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 	s.Kill()
 	for _, name := range []string{"worker-0", "store-0", "coordinator-0"} {
 		s.install(*earlierProgram, s.Node(name))
-		s.refusesAs(atFirst, s.Node(name), "too old: it runs at "+levels+", and the cluster is at level 3. Run release 0.5.0,")
+		s.refusesAs(atFirst, s.Node(name), "too old: it runs at level 1, and the cluster is at level 3. Run release 0.5.0,")
 	}
 	roll("", "0", s.Nodes...)
 	s.sql(token, count).gives("4")
