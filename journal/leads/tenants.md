@@ -50,3 +50,4 @@ Independent testers (models) noted these by reading, or saw them once.
 - Once, under faults, a transaction of `@tursodatabase/serverless` stored only its second row. The tester's program ignored the error of its `BEGIN`, which probably never arrived.
 - Turso's replica reads an added `TEXT DEFAULT 1.10` as `1.1`, and a `CAST` default as NULL.
 - Some runs of `bench month-end` had 25 to 41 errors other than 429.
+- After every store has lost files of the audit log, the status keeps that problem, and no step of its advice clears it.
