@@ -7,16 +7,16 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 34 | 28 | 0 | 16 | 18 | 4 | 9 |
+| [sql](#sql) | 34 | 29 | 0 | 16 | 18 | 5 | 9 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 14 | 0 | 1 |
 | [migrations](#migrations) | 64 | 18 | 0 | 16 | 9 | 5 | 3 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 7 | 17 | 13 | 0 | 6 | 7 | 0 |
-| [backups](#backups) | 39 | 24 | 2 | 18 | 11 | 8 | 0 |
+| [backups](#backups) | 39 | 25 | 2 | 18 | 11 | 8 | 1 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
 | [storage](#storage) | 23 | 3 | 5 | 34 | 5 | 8 | 5 |
 | [cluster](#cluster) | 5 | 4 | 0 | 25 | 1 | 4 | 2 |
-| [access](#access) | 0 | 2 | 34 | 5 | 2 | 7 | 2 |
+| [access](#access) | 0 | 2 | 35 | 5 | 2 | 7 | 2 |
 | [overload](#overload) | 0 | 0 | 0 | 33 | 9 | 7 | 2 |
 | [clients](#clients) | 37 | 21 | 2 | 26 | 27 | 14 | 15 |
 | [operations](#operations) | 0 | 25 | 0 | 11 | 3 | 13 | 0 |
@@ -78,6 +78,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A mend drops or corrupts indexes that were made with case_sensitive_like](mend-breaks-index-under-case-sensitive-like.md) |
 | wrong, **open** | [An index on LIKE stays wrong if a mend can't tell which setting it needs](mend-leaves-doubtful-index-wrong.md) |
 | wrong | [A mend left a key out of order if its table had a second index](mend-skips-key-beside-second-index.md) |
+| wrong | [A mend left an index out of order if it also used LIKE](mend-skips-unordered-index-with-like.md) |
 | wrong | [One named argument overwrote another](named-arguments-overwrite.md) |
 | wrong | [A column that was altered to `AUTOINCREMENT` used its ids again](new-autoincrement-reuses-ids.md) |
 | wrong | [A `DELETE` that passes for a query commits in a read-only transaction](readonly-transaction-deletes-rows.md) |
@@ -122,6 +123,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [On a stream with a temporary table, `PRAGMA defer_foreign_keys` before BEGIN does nothing](temp-table-cancels-defer-foreign-keys.md) |
 | refusal | [Some valid drops of a table that refers to itself failed](unenforced-drop-fails-commit.md) |
 | refusal | [A virtual table named `sqlite` made inserts with AUTOINCREMENT fail as corrupt](virtual-table-hides-sqlite-sequence.md) |
+| minor | [changes() is refused after an UPDATE of no rows](changes-refused-after-update-of-no-rows.md) |
 | minor | [A search for a few rows kept the plan of a search for all of them](narrow-search-inherits-a-scan.md) |
 | minor, **open** | [A tenant that keeps 0.4.0's defaults reads a new column's that way too](new-column-reads-otherwise-than-changelog-says.md) |
 | minor | [The manual didn't say that a query wakes some cold tenants after an upgrade](query-after-finish-wakes-cold-tenants.md) |
@@ -465,6 +467,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The status forgets a dead backup once another starts in a new place](new-place-hides-silent-backup.md) |
 | wrong | [A restored cluster refused a resent COMMIT that it had](resent-commit-refused-after-restore.md) |
 | wrong | [The status gave a lag for a continuous backup that couldn't be restored](restarted-part-unfinishes-the-backup.md) |
+| wrong, **open** | [A cluster that is restored between a rollback and its amendment keeps the bad rows in some tenants](restore-between-rollback-and-amend-keeps-bad-rows.md) |
 | wrong | [`restore-cluster` restores a name that was misspelt in `--without`, and misreports what earlier runs did](restore-cluster-misreports.md) |
 | wrong | [restore-cluster reported success and restored nothing, where the tenants had been deleted](restore-cluster-restores-nothing.md) |
 | wrong | [After an interrupted backup, the next snapshot had tenants twice](resumed-backup-doubles-tenants.md) |
@@ -715,6 +718,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A worker that missed a revocation, and restarts while storage is down, takes the revoked token](restarted-worker-takes-revoked-token.md) |
 | leak | [`restore-cluster` brings back tokens that were revoked since the snapshot](restore-cluster-revives-tokens.md) |
 | leak | [Running `restore-cluster` again revives a retired key, and ends tokens that nobody ended](restore-rerun-revives-retired-key.md) |
+| leak | [A revocation after an undelete was undone by an old copy of storage](revocation-after-undelete-is-forgotten.md) |
 | leak | [Before `upgrade finish`, an accepted loss left a tenant's revoked token working](revocation-before-finish-is-forgotten.md) |
 | leak | [After `restore-cluster`, revoking doesn't end some tokens that were issued after the snapshot](revoke-after-restore-cluster.md) |
 | leak | [A revocation passes over a serving worker that is listed as down](revoke-skips-unlisted-worker.md) |

@@ -51,3 +51,7 @@ Independent testers (models) noted these by reading, or saw them once.
 - Turso's replica reads an added `TEXT DEFAULT 1.10` as `1.1`, and a `CAST` default as NULL.
 - Some runs of `bench month-end` had 25 to 41 errors other than 429.
 - After every store has lost files of the audit log, the status keeps that problem, and no step of its advice clears it.
+- A file that was written under both settings of `case_sensitive_like`, and that 0.4.0 imported, was refused with a misleading message about "the same unique key".
+- An import accepts a damaged `WITHOUT ROWID` key with `COLLATE uint`.
+- `backup check --json` prints `problems: []` for lost events of the audit log, though it exits with 1.
+- Waits for a core use up a request's patience for storage and for rowids, so a long statement may fail sooner.
