@@ -16,3 +16,5 @@ Severity: minor
 
 A token that 0.4.0 made has no mark, and nothing tells which secret it belongs to. It stays listed until it is revoked, which errs on the safe side: a token that works is never hidden.
 The mark needs no level, since an older node that drops it only brings back that behaviour.
+
+Our first fix of the plan also deleted an operator's own copy of a folder, such as `hosts/HOST.bak`, as a second tester (a model) found. A folder must now be named for the host in it.

@@ -55,3 +55,6 @@ Independent testers (models) noted these by reading, or saw them once.
 - An import accepts a damaged `WITHOUT ROWID` key with `COLLATE uint`.
 - `backup check --json` prints `problems: []` for lost events of the audit log, though it exits with 1.
 - Waits for a core use up a request's patience for storage and for rowids, so a long statement may fail sooner.
+- With a writer of 0.4.0, a second `accept-loss --all` once revoked fresh tokens. A revocation that went through a new worker to such a writer was forgotten on an old copy of storage.
+- On a link of 1 Mbit/s with a queue of 2.4 s, the proxy gave 504 for an arriving answer in one of two runs.
+- After an old copy of storage, `migrate roll-back` may misjudge a migration that was added below level 3, or amended since, on a tenant with no trail.

@@ -64,7 +64,8 @@ func removeFormerHosts(dir string, configs []Config) error {
 	paths, _ := fs.Glob(os.DirFS(dir), "hosts/*/"+configFile) // the pattern is sound
 	for _, path := range paths {
 		folder := filepath.Join(dir, filepath.Dir(path))
-		if slices.ContainsFunc(configs, func(c Config) bool { return c.Host == filepath.Base(folder) }) {
+		former, _ := readConfig(folder) // one that can't be read names no host, and stays
+		if operatorsCopy := former.Host != filepath.Base(folder); operatorsCopy || slices.ContainsFunc(configs, func(c Config) bool { return c.Host == former.Host }) {
 			continue
 		}
 		secret := filepath.Join(folder, secretFile)

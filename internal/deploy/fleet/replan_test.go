@@ -91,8 +91,9 @@ func TestAReplacedHostsFolderLeavesThePlan(t *testing.T) {
 		if err = errors.Join(unparsed, unread, err, Write(t.Context(), dir, configs, Options{})); err != nil {
 			t.Fatal(err)
 		}
+		_ = os.CopyFS(dir+"/hosts/c.bak", os.DirFS(dir+"/hosts/c")) // which fails once that is gone
 	}
-	if folders, err := fs.Glob(os.DirFS(dir), "hosts/*"); strings.Join(folders, " ") != "hosts/a hosts/b hosts/d" {
+	if folders, err := fs.Glob(os.DirFS(dir), "hosts/*"); strings.Join(folders, " ") != "hosts/a hosts/b hosts/c.bak hosts/d" {
 		t.Errorf("the plan has %v, %v", folders, err)
 	}
 }
