@@ -53,6 +53,7 @@ var open = []bug{
 	{"stop-fails-socket-call-on-its-way", always, 1, 5},
 	{"superseded-writer-stores-its-file", always, 1, 6},
 	{"turso-replica-keeps-its-writes", always, 1, 5},
+	{"unheard-replacement-is-ousted", sometimes, 1, 10},
 	{"unreadable-head-fails-migration-commands", always, 1, 20},
 }
 

@@ -15,7 +15,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [backups](#backups) | 39 | 25 | 2 | 18 | 11 | 8 | 1 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
 | [storage](#storage) | 23 | 3 | 5 | 34 | 5 | 8 | 5 |
-| [cluster](#cluster) | 5 | 4 | 0 | 25 | 1 | 4 | 2 |
+| [cluster](#cluster) | 5 | 4 | 0 | 26 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 2 | 7 | 2 |
 | [overload](#overload) | 0 | 0 | 0 | 33 | 9 | 7 | 2 |
 | [clients](#clients) | 37 | 21 | 2 | 26 | 27 | 14 | 15 |
@@ -684,6 +684,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [One worker that returned after a recovery stopped every worker](returning-worker-stops-whole-cluster.md) |
 | outage, **open** | [A silent zone costs a busy fleet waits of 7 to 9 s, and refusals](silent-zone-overloads-survivors.md) |
 | outage | [A cluster of three zones kept all of a tenant's copies in one](three-zones-kept-all-copies-in-one.md) |
+| outage, **open** | [A replaced host ends a replacement that it can't reach](unheard-replacement-is-ousted.md) |
 | outage | [A worker didn't start if the first copy of its label couldn't be read](unreadable-label-stops-worker.md) |
 | outage | [A replaced process that wakes makes its replacement exit](woken-process-ends-replacement.md) |
 | refusal | [A stopping worker could refuse a request while other workers were serving](stopping-worker-gave-up-with-workers-left.md) |
