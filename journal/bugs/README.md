@@ -8,7 +8,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 34 | 29 | 0 | 16 | 18 | 5 | 9 |
-| [transactions](#transactions) | 20 | 30 | 0 | 7 | 14 | 0 | 1 |
+| [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
 | [migrations](#migrations) | 64 | 18 | 0 | 16 | 9 | 5 | 3 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 7 | 17 | 13 | 0 | 6 | 7 | 0 |
@@ -203,6 +203,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A resend waits 5 s for its own first send's transaction, and then ends it](resend-ends-its-own-transaction.md) |
 | refusal | [A resent `BEGIN` that is queued with its first send waits 5 s for it](resend-queued-with-first-send-waits.md) |
 | refusal | [The next run of a keyed transaction that was lost to silence fails too](silent-keyed-transaction-fails-twice.md) |
+| refusal | [`tenant sleep` fails the `COMMIT` of a short read-only transaction](sleep-loses-commit-of-reader-behind-proxy.md) |
 | refusal | [A write with no key that waited over a minute got KEY_EXPIRED](waiting-write-gets-key-expired.md) |
 
 ## migrations

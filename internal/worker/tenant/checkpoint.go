@@ -285,6 +285,8 @@ func (t *tenant) retire(ctx context.Context, onlyIfIdle bool, last func(context.
 		if onlyIfIdle && !t.isIdle(t.host.now()) {
 			return errInUse
 		}
+		t.retiring.Store(true)
+		defer t.retiring.Store(false)
 		t.quiesce(ctx, d)
 		content, err := t.upload(ctx, d, true)
 		if err == nil {

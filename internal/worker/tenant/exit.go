@@ -119,9 +119,9 @@ func (a *attempt) leave(out outcome, err error) {
 }
 
 // recipient returns who may finish the answer's wait. Nobody can once the tenure has ended, and the request is then sent again.
-// So the writer does it all if the tenant is about to move, or if no receipt could repeat the answer.
+// So the writer does it all if the tenant is about to move or sleep, or if no receipt could repeat the answer.
 func (a *attempt) recipient() replication.Recipient {
-	if a.t.moving.Load() || len(a.held.answer.Body) > receipt.MaxAnswer/2 { // packing may lengthen it
+	if a.t.moving.Load() || a.t.retiring.Load() || len(a.held.answer.Body) > receipt.MaxAnswer/2 { // packing may lengthen it
 		return replication.Recipient{}
 	}
 	return replication.Recipient{Worker: a.Sender, Offer: a.Offer}

@@ -11,6 +11,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
 	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/worker/replication"
 )
@@ -246,5 +247,21 @@ func TestAMoveWaitsForTheAnswerThatEndsAReadOnlyTransaction(t *testing.T) {
 	moving.Wait()
 	if failure := commit.Results[0].Error.Message; failure != "" || committing.Load() {
 		t.Errorf("the COMMIT got %q, and the move began: %t", failure, !committing.Load())
+	}
+}
+
+func TestATenantThatIsGoingToSleepDelegatesNoAnswer(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	a := new(attempt)
+	a.Request, a.t = &call.Request{Sender: "w1"}, f.workers[0].lookup("a")
+	_, err := a.t.retire(t.Context(), false, func(ctx context.Context, content lease.Content) error {
+		if to := a.recipient().Worker; to != "" {
+			t.Errorf("an answer would be left to %s", to)
+		}
+		return a.t.tenure.Sleep(ctx, content)
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }

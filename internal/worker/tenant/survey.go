@@ -34,6 +34,7 @@ type activity struct {
 	rate       atomic.Uint64 // commits per second, as the bits of a float64
 	pinned     moment        // until when the balancer leaves it here
 	moving     atomic.Bool
+	retiring   atomic.Bool
 	inside     atomic.Int32 // see [attempt.countInside]
 	demanding  atomic.Bool  // its standbys are kept warm
 	contention contention
