@@ -64,5 +64,8 @@ var untested = map[string]string{
 	"long-runs-stall":                                "it needs twelve minutes of load on eight cores",
 	"mend-leaves-doubtful-index-wrong":               "only another SQLite writes such an index",
 	"new-column-reads-otherwise-than-changelog-says": "it needs release 0.4.0, so a test of the engine shows it",
+	"restore-revives-deleted-tenant-that-was-missed": "nobody has written its case yet",
+	"long-statement-waits-past-the-bound":            "nobody has written its case yet",
+	"query-after-finish-wakes-cold-tenants":          "nobody has written its case yet",
 	"upgrade-changes-abs-of-negative-zero":           "it needs release 0.3.0's data, so a test in e2e shows it",
 }

@@ -7,17 +7,17 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 34 | 29 | 0 | 16 | 18 | 5 | 9 |
+| [sql](#sql) | 34 | 29 | 0 | 16 | 18 | 5 | 10 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
 | [migrations](#migrations) | 64 | 18 | 0 | 16 | 9 | 5 | 3 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 7 | 17 | 13 | 0 | 6 | 7 | 0 |
-| [backups](#backups) | 39 | 25 | 2 | 18 | 11 | 8 | 1 |
+| [backups](#backups) | 39 | 26 | 2 | 18 | 11 | 8 | 2 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
 | [storage](#storage) | 23 | 3 | 5 | 34 | 5 | 8 | 5 |
 | [cluster](#cluster) | 5 | 4 | 0 | 26 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 2 | 7 | 2 |
-| [overload](#overload) | 0 | 0 | 0 | 33 | 9 | 7 | 2 |
+| [overload](#overload) | 0 | 0 | 0 | 34 | 9 | 7 | 3 |
 | [clients](#clients) | 37 | 21 | 2 | 26 | 27 | 14 | 15 |
 | [operations](#operations) | 0 | 25 | 0 | 11 | 3 | 13 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
@@ -126,7 +126,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [changes() is refused after an UPDATE of no rows](changes-refused-after-update-of-no-rows.md) |
 | minor | [A search for a few rows kept the plan of a search for all of them](narrow-search-inherits-a-scan.md) |
 | minor, **open** | [A tenant that keeps 0.4.0's defaults reads a new column's that way too](new-column-reads-otherwise-than-changelog-says.md) |
-| minor | [The manual didn't say that a query wakes some cold tenants after an upgrade](query-after-finish-wakes-cold-tenants.md) |
+| minor, **open** | [The manual didn't say that a query wakes some cold tenants after an upgrade](query-after-finish-wakes-cold-tenants.md) |
 | minor, **open** | [After an upgrade from 0.3.0, abs(-0.0) loses its sign](upgrade-changes-abs-of-negative-zero.md) |
 
 ## transactions
@@ -471,6 +471,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong, **open** | [A cluster that is restored between a rollback and its amendment keeps the bad rows in some tenants](restore-between-rollback-and-amend-keeps-bad-rows.md) |
 | wrong | [`restore-cluster` restores a name that was misspelt in `--without`, and misreports what earlier runs did](restore-cluster-misreports.md) |
 | wrong | [restore-cluster reported success and restored nothing, where the tenants had been deleted](restore-cluster-restores-nothing.md) |
+| wrong, **open** | [A restore of the cluster brings back a deleted tenant that its run missed](restore-revives-deleted-tenant-that-was-missed.md) |
 | wrong | [After an interrupted backup, the next snapshot had tenants twice](resumed-backup-doubles-tenants.md) |
 | wrong | [With `backup run --every` to two places, the death of one was never reported](second-series-silences-dead-backup.md) |
 | wrong | [A snapshot that lacked a tenant's template succeeded, and passed its check](snapshot-lacks-its-tenants-template.md) |
@@ -772,6 +773,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A proxy that lags leaves its shared connections, and so goes on lagging](lagging-proxy-leaves-shared-connections.md) |
 | outage | [One batch within `request_bytes` takes a worker far past `--memory`](large-batch-passes-memory.md) |
 | outage | [One long `ALTER TABLE` takes a worker to three times its `--memory`](long-alter-takes-gigabytes.md) |
+| outage, **open** | [A long statement can still wait for over 10 s](long-statement-waits-past-the-bound.md) |
 | outage | [Some memory is outside any budget](memory-outside-the-budget.md) |
 | outage | [A transaction that outgrows the spill file crawls, passes `--memory`, and gets its neighbours refused](open-transaction-refuses-neighbours.md) |
 | outage, **open** | [Overload harms light tenants](overload-harms-light-tenants.md) |

@@ -1,6 +1,6 @@
 # The manual didn't say that a query wakes some cold tenants after an upgrade
 
-Status: fixed
+Status: open
 Area: sql
 Severity: minor
 
@@ -11,3 +11,5 @@ After `upgrade finish`, the first query across tenants woke each cold one that h
 **Cause** That is meant, since the index may be wrong until its writer has run a [mend](../dialects.md).
 
 **Fix** The guide to queries says so. No code changed, so there is no test.
+
+We first counted this as fixed. But only the manual changed, and the query still wakes those tenants, so it stays open.
