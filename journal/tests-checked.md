@@ -24,7 +24,7 @@ Without them, 1,200 cases of the model test passed, and so did 1,199 of 1,200 lo
 The reviewer's first model was wrong: it wanted a refusal for a `DELETE` of a parent that had already gone, and had left orphans.
 
 **The checker's answers** (42912bce). Under several faults, `verify` excused a failed wait for rowids in any step, even a read. It also passed a `COMMIT` that succeeded afterwards, though that error loses the transaction.
-It now excuses only steps that write, and counts the transaction as lost. Two new cases of `TestConcurrentTransactionsAreJudged` failed before that. The excuse itself stays, since the manual has that error.
+It now excuses only steps that write, and counts the transaction as lost. Two new cases of `TestConcurrentTransactionsAreJudged` failed before that. The excuse has [since been narrowed](bugs/verify-rejects-busy-for-rowids.md) to faults that others inject, so no trial has it.
 
 **The mock of a slow link** (54d0b3e5). It had stopped every upload, and came to pass those of up to the product's own `earlyBytes`. So nothing tested the recovery of a worker whose link had passed none, or that nobody is marooned if no worker's link does.
 Both tests now run on both kinds of link, the dead one with its old bound of 128 KiB, and the mock has its own number. `TestALargeUploadGetsTheTimeThatItNeeds` rightly runs only on the slow link, since waiting on a dead one was the bug.
@@ -39,7 +39,7 @@ That passed 160 runs, four at once on two cores. The cases that must not show th
 | Change | Verdict |
 |---|---|
 | a6c9458e, the benchmarks' rates | On eight cores, as in CI, the load is as before. On fewer it is lighter, and still no request may fail |
-| 7918b1fa, a joined run of `verify` | Every book must still be read. But the removal is noted as a fault from the run's start, which excuses that worker's failures and any refused move. That matters only if a worker is removed from a joined run without `--faults external` |
+| 7918b1fa, a joined run of `verify` | Every book must still be read. But the removal is noted as a fault from the run's start, which excuses that worker's failures and any refused move. That mattered only without `--faults external`, and such a run has since stopped excusing removals |
 
 ## As strict, or stricter
 

@@ -9,6 +9,9 @@ An independent tester (a model) saw it once, [while storage was down](inserts-wa
 
 **Cause** `conflicted` in the checker allowed that code only for a conflict.
 
-**The fix** The checker allows that one message, and only during a fault that already excuses refusals, such as the loss of all storage. Under a single fault it still fails the run, or it would hide real stalls.
+**The fix** The checker allows that one message, in a step that writes, after a wait of 5 s, and only while somebody else injects several faults at once, as that tester did.
+Under every fault of `verify`'s own it still fails the run, as it did in 0.4.0.
 
-**Test** Two rows of `TestConcurrentTransactionsAreJudged`. The random run that showed it wasn't repeated.
+**What failed** The first fix allowed it under any compound fault, after any wait. That included stops of workers alone, with storage up, so the trials could have missed a real stall.
+
+**Test** The rows on rowids in `TestConcurrentTransactionsAreJudged`. The random run that showed it wasn't repeated.

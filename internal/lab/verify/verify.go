@@ -66,6 +66,7 @@ type Run struct {
 	Nemesis     *nemesis.Nemesis // nil if the cluster was joined
 	dir, binary string
 	proxy       *devcluster.Proxy // or nil
+	suffered    bool              // whether others were allowed to harm it
 }
 
 // Start starts or joins a cluster, and creates the tenants. It starts no clients and no faults.
@@ -153,7 +154,8 @@ func (r *Run) closeCluster() error {
 // Suffer waits while others harm the cluster. Nobody tells us when or how, so the whole time counts
 // as a compound fault, and only safety is checked.
 func (r *Run) Suffer(d time.Duration) {
-	f := history.Fault{Kind: history.External, Silences: true, Skews: true, Compound: true}
+	f := history.Fault{Kind: history.External, Silences: true, Skews: true, Compound: true, Foreign: true}
+	r.suffered = true
 	for _, w := range r.Workers {
 		f.Victims = append(f.Victims, w.Name)
 	}
@@ -167,7 +169,7 @@ func (r *Run) Suffer(d time.Duration) {
 func (r *Run) Finish(ctx context.Context) (*check.Report, error) {
 	r.Stop()
 	var listErr error
-	if r.Nemesis == nil {
+	if r.suffered {
 		listErr = r.ForgetRemoved(ctx)
 	}
 	r.RecordBooks(ctx)

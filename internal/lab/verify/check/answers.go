@@ -101,11 +101,13 @@ func conflicted(op *history.Op, s history.Send) bool {
 	return s.Code == busy && (early || s.Step == history.Stage && overtaken(op) || s.Step == history.Commit && op.Concurrent)
 }
 
-// gaveUpOnRowIDs says whether the send's statement waited in vain for another that was adding rows, while that one may have lacked storage.
+// gaveUpOnRowIDs says whether the send's statement waited its whole time for another that was adding rows, while that one may have lacked storage.
+// Only others' faults excuse that: none of the nemesis's own may cause it.
 func gaveUpOnRowIDs(faults []history.Fault, s history.Send) bool {
+	const wait = 5 * time.Second
 	adds := slices.Contains([]history.Step{history.Write, history.Fixed, history.Stage, history.Slip, history.Commit}, s.Step)
-	return adds && s.Code == busy && strings.Contains(s.Message, "adding rows") &&
-		slices.ContainsFunc(faults, func(f history.Fault) bool { return f.Compound && overlaps(f, s) })
+	return adds && s.Code == busy && strings.Contains(s.Message, "adding rows") && s.End-s.Start >= wait &&
+		slices.ContainsFunc(faults, func(f history.Fault) bool { return f.Foreign && f.Compound && overlaps(f, s) })
 }
 
 // overtaken says whether the op is a transaction that could write nothing, because another wrote

@@ -2,6 +2,7 @@ package check
 
 import (
 	"testing"
+	"time"
 
 	"paddock/internal/lab/verify/history"
 )
@@ -43,7 +44,8 @@ func TestConcurrentTransactionsAreJudged(t *testing.T) {
 			early(h)
 			s := &h.Ops[concurrent].Sends[2]
 			s.Message = "other transactions' statements have been adding rows for too long"
-			h.Faults = []history.Fault{{Compound: compound, Start: s.Start, End: s.End}}
+			s.Start = s.End - 5*time.Second
+			h.Faults = []history.Fault{{Compound: compound, Foreign: true, Start: s.Start, End: s.End}}
 		}
 	}
 	superseded := func(h H) { h.Ops[other].Sends[0].Lease = 2 }
@@ -69,6 +71,8 @@ func TestConcurrentTransactionsAreJudged(t *testing.T) {
 		"early conflict with no setting":     {sighted(), []func(H){early, absent, lost}, []Promise{Atomic}},
 		"no rowids under several faults":     {sighted(), []func(H){unnumbered(true), absent, lost}, nil},
 		"no rowids under one fault":          {sighted(), []func(H){unnumbered(false), absent, lost}, []Promise{Atomic}},
+		"no rowids under our own faults":     {sighted(), []func(H){unnumbered(true), absent, lost, func(h H) { h.Faults[0].Foreign = false }}, []Promise{Atomic}},
+		"no rowids after a short wait":       {sighted(), []func(H){unnumbered(true), absent, lost, func(h H) { h.Ops[concurrent].Sends[2].Start += time.Second }}, []Promise{Atomic}},
 		"commit follows a lack of rowids":    {overlapped(), []func(H){unnumbered(true)}, []Promise{Atomic}},
 		"a read lacks rowids":                {sighted(), []func(H){unnumbered(true), absent, lost, func(h H) { h.Ops[concurrent].Sends[2].Step = history.Reread }}, []Promise{Atomic}},
 		"commit follows an early conflict":   {overlapped(), []func(H){bySetting, early}, []Promise{Atomic}},

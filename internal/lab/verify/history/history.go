@@ -233,6 +233,8 @@ type Fault struct {
 	Silences bool `json:"silences,omitempty"`
 	// Compound says that it is more than one fault. Safety must hold, but tenants may go unserved.
 	Compound bool `json:"compound,omitempty"`
+	// Foreign says that somebody else injected it, so that we don't know what it did.
+	Foreign bool `json:"foreign,omitempty"`
 	// Skews says that it set a clock wrong, which commit times may show ever after.
 	Skews bool `json:"skews,omitempty"`
 	// Repair is how long after the healing the cluster said that it was redundant.

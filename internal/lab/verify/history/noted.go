@@ -41,7 +41,7 @@ func (h *History) Explain(notes io.Reader) error {
 				len(faults)+1, h.Run.Started.Format(time.RFC3339Nano))
 		}
 		faults = append(faults, Fault{
-			Kind: n.Kind, Victims: n.Victims, Silences: n.Silences, Compound: n.Compound, Skews: true,
+			Kind: n.Kind, Victims: n.Victims, Silences: n.Silences, Compound: n.Compound, Foreign: true, Skews: true,
 			Start: n.Began.Sub(h.Run.Started), End: n.Redundant.Sub(h.Run.Started), Repair: n.Redundant.Sub(n.Healed),
 		})
 	}

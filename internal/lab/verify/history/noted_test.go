@@ -16,7 +16,7 @@ func TestNotedFaultsReplaceTheExternalOne(t *testing.T) {
 			t.Fatalf("%s was taken for %s", mistake[1], mistake[0])
 		}
 	}
-	want := []Fault{{Kind: "pause", Victims: []string{"w"}, Silences: true, Skews: true, Start: time.Second, End: 23 * time.Second, Repair: 2 * time.Second}}
+	want := []Fault{{Kind: "pause", Victims: []string{"w"}, Silences: true, Foreign: true, Skews: true, Start: time.Second, End: 23 * time.Second, Repair: 2 * time.Second}}
 	if err := h.Explain(strings.NewReader(note)); err != nil || !reflect.DeepEqual(h.Faults, want) {
 		t.Errorf("got %+v, %v", h.Faults, err)
 	}
