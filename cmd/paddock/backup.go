@@ -291,7 +291,7 @@ func (conn *connection) backupList() *cobra.Command {
 				continue
 			}
 			tenants, bytes := s.Size()
-			list = append(list, listed{id, tenants, bytes, s.Missed, s.Time, nil})
+			list = append(list, listed{id, tenants, bytes, s.Lacking(), s.Time, nil})
 		}
 		return errors.Join(unread, conn.print(cmd, list, func(w io.Writer) {
 			if len(asides) > 0 {

@@ -83,9 +83,7 @@ func (conn *connection) backupCheck() *cobra.Command {
 		if err := errors.Join(err, r.Close()); err != nil {
 			return err
 		}
-		for _, name := range s.Missed {
-			problems = append(problems, backup.Problem{Name: name, What: "it couldn't be read when the snapshot was taken"})
-		}
+		problems = append(problems, s.Unread()...)
 		tenants, bytes := s.Size()
 		err = conn.print(cmd, map[string]any{"snapshot": s.ID, "tenants": tenants, "bytes": bytes, "problems": append([]backup.Problem{}, problems...)}, func(w io.Writer) {
 			for _, p := range problems {

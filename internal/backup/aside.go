@@ -11,13 +11,15 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"paddock/api"
 )
 
 // Only a prune takes commits out of reach. So before a run or a follower drops a tenant's copy, or replaces it with one that
 // doesn't continue it, it sets that copy aside. An aside is a snapshot of only such copies. Nothing is ever built on one.
 
 // setAside stores copies as one aside, or as several if some have the same name, of which the later then get the later ids. Their files are in the place, and their templates on the shelf.
-func (c *copier) setAside(ctx context.Context, run string, copies []entry) error {
+func (c *copier) setAside(ctx context.Context, run string, then api.StoredCluster, copies []entry) error {
 	var asides [][]entry
 	counts := map[string]int{}
 	for _, e := range copies {
@@ -29,17 +31,17 @@ func (c *copier) setAside(ctx context.Context, run string, copies []entry) error
 	}
 	digits := int(rand.Int32())
 	for i, some := range asides {
-		if err := c.storeAside(ctx, run, fmt.Sprintf("%s-%08x", run, digits+i), some); err != nil {
+		if err := c.storeAside(ctx, run, fmt.Sprintf("%s-%08x", run, digits+i), then, some); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *copier) storeAside(ctx context.Context, run, id string, copies []entry) error {
+func (c *copier) storeAside(ctx context.Context, run, id string, then api.StoredCluster, copies []entry) error {
 	slices.SortFunc(copies, func(a, b entry) int { return strings.Compare(a.Name, b.Name) })
 	t := &tip{Format: format, claim: claim{Share: Share{Parts: 1}}, Run: run, Tenants: len(copies)}
-	s := &Snapshot{Format: format, ID: id, Time: c.described.Time.UTC(), Cluster: c.described, Templates: c.shelf.all(), Tips: []*tip{t}}
+	s := &Snapshot{Format: format, ID: id, Time: then.Time.UTC(), Cluster: then, Templates: c.shelf.all(), Tips: []*tip{t}}
 	for _, e := range copies {
 		s.Aside, t.Bytes = append(s.Aside, e.Name), t.Bytes+e.bytes()
 	}

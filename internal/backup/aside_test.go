@@ -279,25 +279,77 @@ func TestATenantThatIsDeletedDuringAPassIsSetAsideWithItsLastCommits(t *testing.
 	c.hasAside(had)
 }
 
+// owing returns a backup that has seen a deletion, but couldn't read the tenant's last commits, and that tenant before and after them.
+func owing(t *testing.T, followers, namesakes int) (c *chase, earlier, last map[string]books) {
+	c = newChase(t, 0)
+	c.commits("a", 2)
+	c.passInstead()
+	earlier = maps.Clone(c.tenants)
+	c.commits("a", 2)
+	last = maps.Clone(c.tenants)
+	c.deleteAndKeep("a")
+	c.unreadable.Store(last["a"].id.String())
+	if c.commits("a", namesakes); namesakes > 0 {
+		c.sleep("a")
+	} else {
+		c.unreadable.Store("a")
+	}
+	c.divide(followers)
+	c.misses("a")
+	return c, earlier, last
+}
+
+func (c *chase) misses(name string) {
+	c.Helper()
+	if result, err := c.trySnapshot(); err == nil || !slices.Equal(result.Missed, []string{name}) {
+		c.Errorf("the run gave %+v, %v", result, err)
+	}
+}
+
 func TestADeletedTenantIsMissedUntilItsLastCommitsCanBeRead(t *testing.T) {
 	t.Parallel()
-	for followers := range 2 {
-		c := newChase(t, 0)
-		c.commits("a", 2)
-		c.passInstead()
-		c.commits("a", 2)
-		had := maps.Clone(c.tenants)
-		c.deleteAndKeep("a")
-		c.unreadable.Store("a")
-		c.divide(followers)
-		if result, err := c.trySnapshot(); err == nil || !slices.Equal(result.Missed, []string{"a"}) {
-			t.Errorf("with %d followers the run gave %+v, %v", followers, result, err)
+	for _, followers := range [][2]int{{0, 0}, {1, 1}, {0, 1}, {1, 0}, {1, 2}} {
+		for namesakes := range 2 {
+			t.Run(fmt.Sprint("followers: ", followers, ", namesakes: ", namesakes), func(t *testing.T) {
+				t.Parallel()
+				c, earlier, last := owing(t, followers[0], namesakes)
+				c.must(c.holds("", c.tenants)) // so a restore of the cluster doesn't bring it back
+				c.hasAside(earlier)
+				if followers[1] != followers[0] {
+					c.ahead.Add(int64(2 * stoppedAfter))
+					c.divide(followers[1])
+				}
+				c.misses("a")
+				c.unreadable.Store("")
+				_, err := c.trySnapshot()
+				c.must(errors.Join(err, c.holds("", c.tenants)))
+				if asides := c.asides(); len(asides) != 2 {
+					t.Errorf("the place has %d asides", len(asides))
+				} else {
+					c.must(errors.Join(c.holds(asides[0].ID, earlier), c.holds(asides[1].ID, last)))
+				}
+			})
 		}
+	}
+}
+
+func TestADeletedTenantsLastCommitsAreOwedAfterAPruneButNotAfterAPurge(t *testing.T) {
+	t.Parallel()
+	for followers := range 2 {
+		c, _, last := owing(t, followers, 0)
+		c.prune()
 		c.unreadable.Store("")
 		c.catchUp()
 		_, err := c.trySnapshot()
+		asides := c.asides()
+		c.must(errors.Join(err, c.holds(asides[len(asides)-1].ID, last)))
+
+		c, earlier, _ := owing(t, followers, 1)
+		kept, err := deleted.Named(t.Context(), c.storage, "a")
+		c.must(errors.Join(err, deleted.Purge(t.Context(), c.storage, kept[0])))
+		_, err = c.trySnapshot()
 		c.must(err)
-		c.hasAside(had)
+		c.hasAside(earlier)
 	}
 }
 

@@ -7,11 +7,6 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-
-	"paddock/api"
-	"paddock/internal/base/lease"
-	"paddock/internal/storage"
-	"paddock/internal/worker/pages/pagefile"
 )
 
 // lookUpBytes of layers are kept decoded while a batch's names are looked up.
@@ -46,7 +41,7 @@ func (f *follower) keepDropped(ctx context.Context) error {
 	if err := looking.Wait(); err != nil {
 		return err
 	}
-	if err := f.setAside(ctx, f.run, dropped); err != nil {
+	if err := f.setAside(ctx, f.run, f.described, dropped); err != nil {
 		return err
 	}
 	for _, e := range dropped {
@@ -74,31 +69,3 @@ func (f *follower) droppedBy(ctx context.Context, was entry, later []piece) (dro
 	}
 	return dropped, nil
 }
-
-// lastOf copies a tenant that the cluster keeps after its deletion, if that has commits after the txid known. Otherwise it returns none.
-func (c *copier) lastOf(ctx context.Context, was entry, known lease.TXID, run string) (entry, error) {
-	stored, err := get[api.StoredTail](ctx, c.cluster, namePath(was.Name)+"/deleted/"+was.head.Tenant.String())
-	var last entry
-	if err == nil {
-		last, err = newEntry(record{Name: was.Name, Head: stored.Head})
-	}
-	if api.CodeOf(err) == api.NotFound || err == nil && last.head.TXID <= known { // release 0.4.0 finds none
-		return entry{}, nil
-	}
-	if err == nil {
-		last, err = c.newCapture(was.Name, run, was, func(context.Context) (api.StoredTail, error) { return stored, nil }).try(ctx)
-	}
-	if err == nil {
-		return last, nil
-	}
-	if err := c.blame(ctx, err); err != nil {
-		return entry{}, err
-	}
-	c.log.Error("the last commits of a deleted tenant can't be backed up", "tenant", was.Name, "error", err)
-	if code := api.CodeOf(err); code == api.NotFound || code == "" && (errors.Is(err, pagefile.ErrCorrupt) || errors.Is(err, storage.ErrNoFile)) { // no later try would get them
-		return entry{}, nil
-	}
-	return entry{}, errLastUnread
-}
-
-var errLastUnread = errors.New("it has been deleted, and its last commits can't be read: mend storage, or purge the tenant")

@@ -75,15 +75,19 @@ type haul struct {
 	gone  bool // the tenant that the place has. After an error, a namesake can't be read
 
 	last      entry // the tenant that the place has, as it was deleted, if that is later
+	owed      debt  // or else this, if that couldn't be read
 	unchecked bool  // after an error, the copy that stays isn't known to be whole
 }
 
 func (f *follower) fetch(ctx context.Context, name, run string, running *int) {
 	var h haul
 	var err error
-	if isTemplate(name) {
+	switch {
+	case isTemplate(name):
 		err = f.fetchTemplate(ctx, name, run)
-	} else {
+	case isDebt(name):
+		err = f.pay(ctx, debt(name), run)
+	default:
 		h, err = f.fetchWithLast(ctx, name, run)
 	}
 	ownFault := err != nil && f.blame(ctx, err) == nil
@@ -103,8 +107,11 @@ func (f *follower) fetch(ctx context.Context, name, run string, running *int) {
 			ownFault = c.round < f.allListed // or else the news of its deletion is on its way
 		}
 	}
-	if h.last.Name != "" && (h.gone || h.entry != nil) {
+	if leaves := h.gone || h.entry != nil; leaves && h.last.Name != "" {
 		f.replace(h.last, f.round)
+	} else if leaves && h.owed != "" {
+		f.log.Error("a tenant can't be backed up, and will be tried again", "tenant", name, "error", errLastUnread)
+		f.owe(h.owed, f.needs[name].since)
 	}
 	if h.gone {
 		f.remove(name)
@@ -155,16 +162,11 @@ func (f *follower) fetchWithLast(ctx context.Context, name, run string) (haul, e
 	}
 	was, err := f.lookUp(ctx, name)
 	if err == nil {
-		h.last, err = f.lastOf(ctx, was, c.end.TXID, run)
+		h.last, err = f.lastOf(ctx, debtOf(was), was, c.end.TXID, run)
 	}
-	switch unread := errors.Is(err, errLastUnread); {
-	case unread && (h.gone || h.entry != nil): // it must not stand in for its namesake
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.gaps[name] = true
-	case unread:
-		return haul{}, err
-	case err != nil:
+	if errors.Is(err, errLastUnread) {
+		h.owed = debtOf(was)
+	} else if err != nil {
 		return haul{}, placeError{err}
 	}
 	return h, failure

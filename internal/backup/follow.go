@@ -207,6 +207,11 @@ func (f *follower) inherit(ctx context.Context, s *Snapshot, templatesVerified b
 			f.needs[name].failures = missedAfter
 		}
 	}
+	for _, d := range s.Owed {
+		if f.Has(d.name()) {
+			f.owe(d, time.Time{})
+		}
+	}
 	for _, name := range s.followedGaps() {
 		if f.Has(name) {
 			f.gaps[name] = true
@@ -291,7 +296,7 @@ func (f *follower) tip(source api.StoredCluster) *tip {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return &tip{
-		Format: format, claim: f.claim, Run: f.run, Time: f.reach.others, Missed: f.reach.missed, Tidied: f.tidied, Horizon: f.stack.horizon(f.reach.horizon),
+		Format: format, claim: f.claim, Run: f.run, Time: f.reach.others, Missed: f.reach.missed, Owed: f.reach.owed, Tidied: f.tidied, Horizon: f.stack.horizon(f.reach.horizon),
 		Layers: f.stack.layers(), Tenants: f.reach.tenants, Bytes: f.reach.bytes, Cluster: source, Templates: f.shelf.all(),
 		Verified: true, Unjudged: f.reach.unjudged, Gaps: slices.Sorted(maps.Keys(f.gaps)),
 	}
@@ -351,8 +356,8 @@ func (f *follower) report(ctx context.Context) error {
 	if level.Has(level.Third) {
 		mark.Where = f.place.String()
 	}
-	if len(f.reach.missed) > 0 {
-		mark.Missed = f.reach.missed[0]
+	if missed := withDebts(f.reach.missed, f.reach.owed); len(missed) > 0 {
+		mark.Missed = missed[0]
 	}
 	return f.cluster.put(ctx, "follow/mark", mark)
 }

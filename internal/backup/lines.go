@@ -111,6 +111,9 @@ func (f *follower) gather(ctx context.Context) error {
 	}
 	f.mu.Lock()
 	f.round, f.run = f.round+1, idAfter(f.run, roster.Time.UTC())
+	for _, d := range f.reach.newDebts {
+		f.enqueue(string(d))
+	}
 	f.mu.Unlock()
 	hearings := make([]hearing, len(roster.Workers))
 	var all sync.WaitGroup

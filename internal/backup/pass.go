@@ -47,7 +47,7 @@ type pass struct {
 	turns   chan struct{} // for the names that are being copied
 	saved   *savedHistory // if the base is no stored snapshot
 
-	mu      sync.Mutex // for next.Missed and what follows
+	mu      sync.Mutex // for next.Missed, next.Owed and what follows
 	gaps    []string
 	gone    []string // the gaps that are for good
 	dropped []entry  // from the page at hand
@@ -92,7 +92,7 @@ func Run(ctx context.Context, cluster *Cluster, place Place, every time.Duration
 	base, began := found.newest, cmp.Or(source.Time, start).UTC()
 	next := &Snapshot{Format: format, ID: idAfter(max(found.lastID(), progress.ID), began), Base: base.ID, Time: began, Cluster: source, Verified: true}
 	p := newPass(c, next, slices.Concat(base.Tenants, base.Templates, progress.Tenants))
-	p.gaps, p.gone = slices.Clone(progress.Gaps), progress.Gaps
+	p.gaps, p.gone, next.Owed = slices.Clone(progress.Gaps), progress.Gaps, slices.Concat(base.Owed, progress.Owed)
 	if err := p.run(ctx, found, progress.Tenants); errors.Is(err, fs.ErrNotExist) { // a rival's prune may have taken the base
 		return Result{}, cmp.Or(p.alone(ctx, found), err)
 	} else if errors.Is(err, errAmended) {
@@ -113,11 +113,13 @@ func Run(ctx context.Context, cluster *Cluster, place Place, every time.Duration
 
 // conclude completes the result for a snapshot that has been saved, and tells the cluster if that is whole.
 func conclude(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, result Result, note api.BackupNote) (_ Result, err error) {
-	result.Snapshot, result.Missed = s.ID, s.Missed
+	result.Snapshot, result.Missed = s.ID, s.Lacking()
 	result.Tenants, _ = s.Size()
 	switch {
-	case len(result.Missed) > 0:
-		return result, fmt.Errorf("snapshot %s lacks the latest of %d tenants, the first being %s", s.ID, len(result.Missed), result.Missed[0])
+	case len(s.Missed) > 0:
+		return result, fmt.Errorf("snapshot %s lacks the latest of %d tenants, the first being %s", s.ID, len(result.Missed), s.Missed[0])
+	case len(s.Owed) > 0:
+		return result, fmt.Errorf("snapshot %s lacks the latest of %d tenants, the first being %s: %w", s.ID, len(result.Missed), result.Missed[0], errLastUnread)
 	case len(result.Gaps) > 0:
 		return result, fmt.Errorf("snapshot %s lacks part of the history of %d tenants, the first being %s", s.ID, len(result.Gaps), result.Gaps[0])
 	}
@@ -210,6 +212,9 @@ func (p *pass) run(ctx context.Context, known survey, progress index) (err error
 	if err := p.shelve(ctx, p.remaining(base.Templates), base.verified()); err != nil {
 		return err
 	}
+	if err := p.payAll(ctx); err != nil {
+		return err
+	}
 	if err := p.scan(ctx, "tenants", p.earlier(ctx, base, progress), &p.next.Tenants); err != nil {
 		return err
 	}
@@ -230,6 +235,7 @@ func (p *pass) run(ctx context.Context, known survey, progress index) (err error
 	}
 	p.next.Cluster = source
 	slices.Sort(p.next.Missed)
+	p.next.Owed = slices.Compact(slices.Sorted(slices.Values(p.next.Owed)))
 	p.gaps = slices.Compact(slices.Sorted(slices.Values(p.gaps)))
 
 	if err := p.alone(ctx, known); err != nil {
@@ -243,6 +249,29 @@ func (p *pass) run(ctx context.Context, known survey, progress index) (err error
 		return fmt.Errorf("%w; snapshot %s may lack files, so run it again now", err, p.next.ID)
 	}
 	return p.place.Delete(ctx, progressKey)
+}
+
+// payAll leaves those of the inherited debts that are still owed.
+func (p *pass) payAll(ctx context.Context) error {
+	owed := slices.Compact(slices.Sorted(slices.Values(p.next.Owed)))
+	p.next.Owed = nil
+	var paying errgroup.Group
+	paying.SetLimit(namesAtOnce)
+	for _, d := range owed {
+		paying.Go(func() error { return p.oweIfUnread(d, p.pay(ctx, d, p.next.ID)) })
+	}
+	return paying.Wait()
+}
+
+// oweIfUnread returns any other error.
+func (p *pass) oweIfUnread(d debt, err error) error {
+	if !errors.Is(err, errLastUnread) {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.next.Owed = append(p.next.Owed, d)
+	return nil
 }
 
 var errRival = errors.New("another backup has written to that place meanwhile: run only one at a time")
@@ -373,10 +402,9 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 				unlisted[stored.Name] = was
 			}
 		case !listed.head.Exists():
-			group.Go(func() (err error) {
+			group.Go(func() error {
 				defer p.turn()()
-				records[i], err = p.replace(copying, was, entry{})
-				return err
+				return p.replace(copying, was, entry{})
 			})
 		case p.unchanged(was, listed):
 			records[i] = was.record
@@ -385,8 +413,7 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 				deleted := was
 				group.Go(func() error {
 					defer p.turn()()
-					_, err := p.replace(copying, deleted, listed)
-					return err
+					return p.replace(copying, deleted, listed)
 				})
 				was = entry{}
 			}
@@ -399,7 +426,7 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	if err := p.setAside(ctx, p.next.ID, p.dropped); err != nil {
+	if err := p.setAside(ctx, p.next.ID, p.described, p.dropped); err != nil {
 		return nil, err
 	}
 	p.dropped = nil
@@ -456,8 +483,7 @@ func (p *pass) capture(ctx context.Context, listed, was entry) (record, error) {
 		p.mu.Unlock()
 	}
 	if err == nil || api.CodeOf(err) == api.TenantNotFound && !isTemplate(name) {
-		kept, err := p.replace(ctx, was, e)
-		return kept, cmp.Or(err, ctx.Err())
+		return e.record, cmp.Or(p.replace(ctx, was, e), ctx.Err())
 	}
 	if err := p.blame(ctx, err); err != nil {
 		return record{}, fmt.Errorf("backing up %s: %w", name, err)
@@ -479,30 +505,21 @@ func (p *pass) turn() (leave func()) {
 	return func() { <-p.turns }
 }
 
-// replace notes what must be set aside when the copy is, which may be none, takes the place of was, and returns the name's record.
-// A deleted tenant gets its last commits first, and is missed until then, unless it would stand in for a namesake.
-func (p *pass) replace(ctx context.Context, was, is entry) (_ record, err error) {
+// replace notes what must be set aside when the copy is, which may be none, takes the place of was.
+func (p *pass) replace(ctx context.Context, was, is entry) (err error) {
 	if was.Name == "" || isTemplate(was.Name) {
-		return is.record, nil
+		return nil
 	}
 	next, last := is, entry{}
 	if is.head.Tenant != was.head.Tenant {
-		last, err = p.lastOf(ctx, was, was.end().TXID, p.next.ID)
-		next = last
-	}
-	if errors.Is(err, errLastUnread) {
-		if is.Name == "" {
-			return p.miss(was.Name, was, err), nil
-		}
-		p.mu.Lock()
-		p.gaps, p.gone, err = append(p.gaps, was.Name), append(p.gone, was.Name), nil
-		p.mu.Unlock()
+		last, err = p.lastOf(ctx, debtOf(was), was, was.end().TXID, p.next.ID)
+		next, err = last, p.oweIfUnread(debtOf(was), err)
 	}
 	if p.saved != nil && p.saved.expires(next, was) || p.auditor.drops(ctx, next, was) {
 		p.drop(was)
 	}
 	p.drop(last)
-	return is.record, err
+	return err
 }
 
 // miss notes that a name couldn't be copied, and returns what stands in for it.

@@ -98,6 +98,9 @@ type Copy struct {
 func (r *Reader) Read(ctx context.Context, name string, at api.Point, use func(Copy) error) error {
 	e, err := r.snapshot.find(ctx, r.place, name)
 	if errors.Is(err, errNotListed) {
+		if slices.Contains(withDebts(nil, r.snapshot.Owed), name) {
+			err = fmt.Errorf("%w (it was deleted, and its last commits have yet to be copied)", err)
+		}
 		return elsewhere(ctx, r.place, name, err)
 	}
 	if err != nil || isTemplate(name) {

@@ -110,7 +110,7 @@ type rig struct {
 	random  *rand.ChaCha8
 	tenants map[string]books
 
-	// Faults. Each names a tenant.
+	// Faults. Each names a tenant. The first may have the id of a deleted one instead.
 	unreadable, unlisted atomic.Value
 	reads                atomic.Int64
 	follow               atomic.Value // answers a follower's calls
@@ -152,7 +152,9 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		answer, err = r.admin.Capture(req.Context(), path[1])
 	case path[2] == "ready":
 	case path[2] == "deleted":
-		answer, err = r.admin.CaptureDeleted(req.Context(), path[1], path[3])
+		if answer, err = r.admin.CaptureDeleted(req.Context(), path[1], path[3]); err == nil && path[3] == r.unreadable.Load() {
+			err = api.Errorf(api.BadRequest, "the files can't be listed")
+		}
 	case path[1] == r.unreadable.Load():
 		err = api.Errorf(api.BadRequest, "the file is damaged")
 	default:

@@ -44,6 +44,8 @@ type Snapshot struct {
 	Templates index `json:"templates"`
 	// Missed are the tenants that couldn't be read. Each is as in the snapshot before, if it was in that.
 	Missed []string `json:"missed,omitempty"`
+	// Owed are the deleted tenants whose last commits couldn't be read. They aren't in the snapshot.
+	Owed []debt `json:"owed,omitempty"`
 	// Gaps is only in the progress of a pass. It names tenants that have lost history, which no later pass would find again.
 	Gaps []string `json:"gaps,omitempty"`
 	// Verified says that the entries of its indexes which are checked have passed [auditor.judge]. Up to release 0.4.0 they had passed less.

@@ -38,6 +38,7 @@ type tip struct {
 	// It is zero during the first copy.
 	Time   time.Time `json:"time,omitzero"`
 	Missed []string  `json:"missed,omitempty"`
+	Owed   []debt    `json:"owed,omitempty"` // as in a snapshot
 	// Gaps are the tenants that lack part of their history, until a snapshot has reported them.
 	Gaps []string `json:"gaps,omitempty"`
 	// Tidied is a moment before which no tenant that was deleted has left a trace in the layers.
@@ -195,11 +196,11 @@ func (s *Snapshot) with(tips []*tip) *Snapshot {
 	now := &Snapshot{Format: format, Base: s.ID, Pass: s.pass(), Time: tips[0].Time, Tips: tips, unsaved: true}
 	if weights[nil] > 0 {
 		now.Time, now.Cluster, now.Tenants, now.Templates, now.Verified = s.Time, s.Cluster, s.Tenants, s.Templates, s.Verified
-		now.miss(nil, s.Missed)
+		now.miss(nil, s.Missed, s.Owed)
 	}
 	for _, t := range tips {
 		now.ID = max(now.ID, t.Run)
-		now.miss(t, t.Missed)
+		now.miss(t, t.Missed, t.Owed)
 		if t.Time.Before(now.Time) {
 			now.Time = t.Time
 		}
@@ -226,8 +227,13 @@ func (s *Snapshot) of(share Share) *Snapshot {
 	return &own
 }
 
-// miss takes those of a tip's missed names that it speaks for, and its templates.
-func (s *Snapshot) miss(by *tip, names []string) {
+// miss takes those of a tip's missed names and debts that it speaks for, and its templates.
+func (s *Snapshot) miss(by *tip, names []string, owed []debt) {
+	for _, d := range owed {
+		if s.owner(d.name()) == by {
+			s.Owed = append(s.Owed, d)
+		}
+	}
 	for _, name := range names {
 		if s.owner(name) == by || isTemplate(name) {
 			s.Missed = append(s.Missed, name)

@@ -31,6 +31,7 @@ type tracker struct {
 	proved    time.Time
 	needs     map[string]*need
 	gaps      map[string]bool // as in a tip
+	newDebts  []debt          // since the last batch
 
 	// These are queues of needs. A name may be in several, or have none any more.
 	urgent, doubts, lazy, failed []string
@@ -74,7 +75,7 @@ func (w *tenure) untold(round uint64) bool {
 	return w.open && (w.by == nil || w.by.heard < round || w.told < w.seen.Lease)
 }
 
-// A need is a name that must be fetched.
+// A need is a name, or a [debt], that must be fetched.
 type need struct {
 	whole  bool // its head and files too, and not only the end of its log
 	urgent bool // the place may lack something that was acknowledged after since
@@ -307,6 +308,14 @@ func (t *tracker) want(name string, w wanting, since time.Time) {
 	}
 }
 
+// owe adds a need that counts as missed. It rests until the next batch is stored, and so the earlier copy set aside.
+func (t *tracker) owe(d debt, since time.Time) {
+	if t.needs[string(d)] == nil {
+		t.needs[string(d)] = &need{urgent: true, since: since, failures: missedAfter, failed: true, resting: true}
+		t.newDebts = append(t.newDebts, d)
+	}
+}
+
 func (t *tracker) enqueue(name string) {
 	n, queue := t.needs[name], &t.lazy
 	switch {
@@ -325,7 +334,7 @@ func (t *tracker) enqueue(name string) {
 // retryChanged has a snapshot wait for a fresh try at each missed tenant that an operator may have mended.
 func (t *tracker) retryChanged() {
 	for name, n := range t.needs {
-		if n.changed && n.failures >= missedAfter {
+		if n.changed && n.failures >= missedAfter || isDebt(name) && !slices.Contains(t.newDebts, debt(name)) {
 			if n.changed, n.awaited = false, 1; n.run != "" {
 				n.awaited++
 			}
@@ -377,6 +386,8 @@ type reach struct {
 	until      time.Time // all that was acknowledged before this is in it
 	others     time.Time // likewise, but for the missed
 	missed     []string
+	owed       []debt
+	newDebts   []debt             // as in the tracker
 	unjudged   int                // as in a tip
 	doubted    []string           // the copies that may have to be set aside first
 	superseded map[string][]piece // as in the tracker
@@ -398,13 +409,17 @@ func (t *tracker) cut(run string) (map[string]piece, reach) {
 		if !n.urgent {
 			continue
 		}
-		if r.until = earlier(r.until, n.since); n.failures >= missedAfter {
+		if r.until = earlier(r.until, n.since); isDebt(name) {
+			r.owed = append(r.owed, debt(name))
+		} else if n.failures >= missedAfter {
 			r.missed = append(r.missed, name)
 		} else {
 			r.others = earlier(r.others, n.since)
 		}
 	}
 	slices.Sort(r.missed)
+	slices.Sort(r.owed)
+	r.newDebts, t.newDebts = t.newDebts, nil
 	batch := t.pending
 	t.pending, t.before, t.superseded, t.batch = map[string]piece{}, map[string]copied{}, map[string][]piece{}, t.batch+1
 	return batch, r

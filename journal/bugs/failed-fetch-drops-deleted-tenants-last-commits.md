@@ -12,6 +12,6 @@ Severity: loss
 
 **Fix.** Unless its files are lost or damaged, the tenant now counts as missed, and keeps its earlier copy until a fetch succeeds or it is purged.
 
-**Cost.** A restore of the cluster from such a snapshot brings that copy back, and names it as missed. If the name has a new tenant already, the old one can't stay. The run then fails once, and names it as lacking history, and only `tenant undelete` has those commits.
+**Cost.** A restore of the cluster from such a snapshot brought that copy back. And if the name had a new tenant already, the old one couldn't stay, so its last commits were never fetched. [A later fix](restore-revives-deleted-tenant-that-was-missed.md) mended both.
 
 **Test.** `TestADeletedTenantIsMissedUntilItsLastCommitsCanBeRead`.

@@ -156,7 +156,7 @@ func judgeLag(lag *api.BackupLag, f *findings) {
 	}
 	do := "Check that " + command + " is running" + forPlace(lag.Where) + ", and read its log. To stop following, end it and run one backup without --follow, to the same place or to an empty one."
 	if lag.Missed != "" {
-		do = "It can't copy " + lag.Missed + ": read the log of " + command + ", and mend, restore or delete that tenant."
+		do = "It can't copy " + lag.Missed + ": read the log of " + command + ". If that speaks of a deleted tenant, mend storage. Otherwise mend, restore or delete that tenant."
 	}
 	switch {
 	case lag.Astray:
