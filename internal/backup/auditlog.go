@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
@@ -167,6 +168,7 @@ type eventCopier struct {
 	swept   time.Time
 	lost    []string                   // hours of which a bundle is lost
 	owed    []string                   // hours that failed
+	sums    map[string]uint64          // of the names of each hour's files, when the place last had them all
 	names   map[string]map[string]bool // of the files that the place has, for the hours that were lately copied
 }
 
@@ -207,6 +209,9 @@ func (c *eventCopier) reopen(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.shelf == nil {
+		c.sums = map[string]uint64{}
+	}
 	c.lost = append(c.lost, shelf.noted...)
 	for hour, keys := range cmp.Or(c.shelf, shelf).keys {
 		if len(shelf.keys[hour]) < len(keys) {
@@ -220,9 +225,41 @@ func (c *eventCopier) reopen(ctx context.Context) error {
 // copyHour copies all the files that can be read, even if it fails.
 func (c *eventCopier) copyHour(ctx context.Context, hour, run string) error {
 	files, err := get[[]api.StoredFile](ctx, c.cluster, "follow/audit/"+hour)
-	if err != nil || len(files) == c.shelf.counts[hour] && !slices.Contains(c.lost, hour) {
+	if err != nil {
 		return err
 	}
+	var sum uint64
+	for _, f := range files {
+		sum += xxh3.HashString(f.Name)
+	}
+	last, known := c.sums[hour]
+	if slices.Contains(c.lost, hour) || known && sum != last || !known && !c.shelf.seemsToHave(ctx, hour, files) {
+		err = c.copyLacking(ctx, hour, run, files)
+	}
+	if err == nil {
+		c.sums[hour] = sum
+	}
+	return err
+}
+
+// seemsToHave spares a start the reading of every bundle. Counts alone may agree by chance after storage has gone back, so it also looks for the latest file.
+func (s *eventShelf) seemsToHave(ctx context.Context, hour string, files []api.StoredFile) bool {
+	if len(files) == 0 || len(files) != s.counts[hour] {
+		return len(files) == 0
+	}
+	latest := slices.MaxFunc(files, func(a, b api.StoredFile) int { return cmp.Compare(a.Name, b.Name) })
+	lastFirst := func(a, b string) int { return cmp.Or(cmp.Compare(len(b), len(a)), cmp.Compare(b, a)) } // by their counts
+	for _, key := range slices.SortedFunc(slices.Values(s.keys[hour]), lastFirst) {
+		var b bundle
+		err := load(ctx, s.place, key, &b)
+		if _, has := b[latest.Name]; has || err != nil {
+			return err == nil
+		}
+	}
+	return false
+}
+
+func (c *eventCopier) copyLacking(ctx context.Context, hour, run string, files []api.StoredFile) (err error) {
 	has := c.names[hour]
 	if has == nil {
 		stored, err := c.shelf.hour(ctx, hour)

@@ -89,3 +89,26 @@ func TestACheckFindsALostBundleOfTheAuditLog(t *testing.T) {
 		t.Error("it found no loss")
 	}
 }
+
+func TestAnHourIsCopiedAgainIfItHasOtherFilesThoughAsMany(t *testing.T) {
+	t.Parallel()
+	for _, restarted := range []bool{false, true} {
+		const hour = "2020010100"
+		r := newRig(t)
+		c := &eventCopier{cluster: r.cluster, place: r.place}
+		for _, last := range []string{"b", "c"} { // storage has gone back in between
+			r.follow.Store(func(_ *http.Request, path []string) (any, error) {
+				return []any{[]string{hour}, []api.StoredFile{{Name: "a"}, {Name: last}}, []byte("events")}[len(path)-1], nil
+			})
+			r.must(c.copy(t.Context()))
+			if c.swept = (time.Time{}); restarted {
+				c = &eventCopier{cluster: r.cluster, place: r.place}
+			}
+		}
+		shelf, err := openEvents(t.Context(), r.place)
+		r.must(err)
+		if files, err := shelf.Files(t.Context(), hour); len(files) != 3 {
+			t.Errorf("restarted: %v, and the hour has %v: %v", restarted, files, err)
+		}
+	}
+}

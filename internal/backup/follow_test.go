@@ -21,7 +21,9 @@ import (
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
+	"paddock/internal/storage/memory"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagestest"
 )
 
 var followSeeds = flag.Uint64("follow-seeds", 10, "how many courses of a continuous backup to try")
@@ -605,4 +607,33 @@ func TestALayerWithAnyByteChangedOrCutOffIsCalledDamaged(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAFollowerCopiesCommitsUnderALeaseNumberThatIsUsedAgain(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.commits("a", 1)
+	c.sleep("a")
+	old, err := c.storage.Read(t.Context(), "a")
+	c.must(err)
+	copied := memory.New()
+	files, err := c.storage.ListFiles(t.Context(), "a")
+	for _, f := range files {
+		data := make([]byte, f.Size)
+		err = errors.Join(err, c.storage.ReadFile(t.Context(), "a", f.Name, 0, data), copied.PutFile(t.Context(), "a", old.Head.Lease, f.Name, data))
+	}
+	c.must(errors.Join(err, copied.Publish(t.Context(), "a", old.Head)))
+	c.commits("a", 3)
+	c.catchUp()
+	had := maps.Clone(c.tenants)
+
+	c.followers[0].tasks.Wait()
+	c.locked(func() {
+		c.drop("a")
+		c.storage, c.admin.Storage, c.cache = copied, copied, pagestest.NewCache(t, copied)
+	})
+	c.commits("a", 1)
+	c.catchUp()
+	c.must(c.holds("", c.tenants))
+	c.hasAside(had)
 }

@@ -111,6 +111,7 @@ func (f *follower) gather(ctx context.Context) error {
 	}
 	f.mu.Lock()
 	f.round, f.run = f.round+1, idAfter(f.run, roster.Time.UTC())
+	clear(f.overtaken)
 	for _, d := range f.reach.newDebts {
 		f.enqueue(string(d))
 	}

@@ -32,6 +32,7 @@ type tracker struct {
 	needs     map[string]*need
 	gaps      map[string]bool // as in a tip
 	newDebts  []debt          // since the last batch
+	overtaken map[string]bool // the names whose fetches have ended since the round began, and so may be ahead of its news
 
 	// These are queues of needs. A name may be in several, or have none any more.
 	urgent, doubts, lazy, failed []string
@@ -99,7 +100,7 @@ type need struct {
 type wanting struct{ whole, urgent bool }
 
 func newTracker() tracker {
-	return tracker{copies: map[string]*copied{}, pending: map[string]piece{}, before: map[string]copied{}, superseded: map[string][]piece{}, needs: map[string]*need{}, gaps: map[string]bool{}}
+	return tracker{copies: map[string]*copied{}, pending: map[string]piece{}, before: map[string]copied{}, superseded: map[string][]piece{}, needs: map[string]*need{}, gaps: map[string]bool{}, overtaken: map[string]bool{}}
 }
 
 func (t *tracker) copy(name string) *copied {
@@ -216,6 +217,8 @@ func (t *tracker) hear(news outbox.Item, from *line) {
 	}
 	if from != nil && news.Open && (news.End.TXID >= c.end.TXID || news.Head.Tenant != c.id) {
 		c.told, c.by = news.Head.Lease, from
+	} else if from != nil && news.Open && !t.overtaken[news.Name] { // storage may have gone back, and given the lease's number out again
+		t.doubt(news.Name)
 	}
 	t.want(news.Name, t.judge(c, news), t.proved)
 }
@@ -232,10 +235,15 @@ func (t *tracker) listed(name string, head lease.Head, round uint64) {
 func (t *tracker) doubtUntold(round uint64) {
 	for name, c := range t.copies {
 		if c.untold(round) {
-			t.want(name, wanting{urgent: true}, t.proved)
-			t.needs[name].doubted = true
+			t.doubt(name)
 		}
 	}
+}
+
+// doubt has the end of a name's log fetched, after any fetch that is under way.
+func (t *tracker) doubt(name string) {
+	t.want(name, wanting{urgent: true}, t.proved)
+	t.needs[name].doubted = true
 }
 
 // listedAll ends a listing of all names. One leaves the backup only for a tombstone, so any that it lacked will be missed.
@@ -360,6 +368,7 @@ func (t *tracker) begin(queue *[]string, run string) string {
 func (t *tracker) finish(name string, fetched ...outbox.Item) {
 	n := t.needs[name]
 	delete(t.needs, name)
+	t.overtaken[name] = true
 	for _, news := range append(fetched, n.later...) {
 		t.hear(news, nil)
 	}
