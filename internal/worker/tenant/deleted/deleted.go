@@ -294,14 +294,19 @@ func Outlast(ctx context.Context, s storage.Storage, name string, tombstone leas
 	return err
 }
 
+// ErrAlive means that storage has lost a deletion, but not its record.
+var ErrAlive = errors.New("storage has the tenant both as deleted and as alive, so its files stay")
+
 // Erase deletes the files of a tenant whose record has been ended.
 func Erase(ctx context.Context, s storage.Storage, t Tenant) error {
 	state, err := s.Read(ctx, t.Name)
 	if err != nil {
 		return err
 	}
-	if head := state.Head; head.Born < t.before && (head.Exists() || Pending(head) && !t.deletedBy(head)) {
-		return fmt.Errorf("storage has %s both as deleted and as alive, so its files stay", t.Name)
+	if head := state.Head; head.Born < t.before && head.Exists() {
+		return ErrAlive
+	} else if head.Born < t.before && Pending(head) && !t.deletedBy(head) {
+		return fmt.Errorf("the last deletion of %s has no record yet, so its files stay", t.Name)
 	}
 	kept, err := Named(ctx, s, t.Name)
 	if err != nil {

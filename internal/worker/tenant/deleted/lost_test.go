@@ -1,6 +1,8 @@
 package deleted_test
 
 import (
+	"fmt"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,4 +70,40 @@ func TestAnEndedRecordErasesNoFileOfAKeptOne(t *testing.T) {
 	kept := s.records()[0]
 	s.must(deleted.Erase(s.Context(), s.storage, stale))
 	s.holds(kept.Head, s.marks)
+}
+
+func TestTheRecordOfAPurgeThatStorageHasUndoneIsLeftForLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.write()
+		first, err := s.storage.Read(s.Context(), name)
+		s.must(err)
+		s.delete(true)
+		s.purgeOldest()
+		s.goBack(first.Head)
+		s.pass(time.Minute)
+		if due, err := s.storage.Due(s.Context(), time.Now().Add(time.Minute).Unix(), 10); err != nil || len(due) > 0 {
+			t.Errorf("%v are still due: %v", due, err)
+		}
+		s.holds(first.Head, s.marks)
+	})
+}
+
+func TestRecordsThatCantBeTidiedHoldUpNoPurge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.janitor.Logger = slog.New(slog.DiscardHandler)
+		for i := range 2100 {
+			damaged := lease.Head{Version: lease.Version{Lease: 1, Seq: 1}, Content: lease.Content{SweepAt: 1}}
+			s.must(s.storage.Publish(s.Context(), deleted.Tenant{Name: fmt.Sprint("t", i)}.Key(), damaged))
+		}
+		s.write()
+		s.delete(false)
+		for range 3 {
+			s.pass(time.Second)
+		}
+		if files, err := s.storage.ListFiles(s.Context(), name); err != nil || len(files) > 0 {
+			t.Errorf("the purged tenant has %v: %v", files, err)
+		}
+	})
 }

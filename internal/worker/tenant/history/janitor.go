@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,7 +44,8 @@ type Janitor struct {
 	Expire func(ctx context.Context, name string, passed time.Time) (deleted bool, _ error)
 	Logger *slog.Logger
 
-	plan plan
+	plan   plan
+	failed map[string]bool // the names that must wait until all others that are due have had a turn
 }
 
 // Run works until ctx ends.
@@ -70,15 +72,17 @@ func (j *Janitor) Round(ctx context.Context) int {
 	if err := j.replan(ctx); err != nil && ctx.Err() == nil {
 		j.Logger.Warn("can't check the sweep times against the retention; will try again", "error", err)
 	}
-	names, err := j.Storage.Due(ctx, j.dueBy(), janitorBatch)
+	names, err := j.Storage.Due(ctx, j.dueBy(), janitorBatch+len(j.failed))
 	if err != nil && ctx.Err() == nil {
 		j.Logger.Warn("can't list the tenants whose history is due to expire", "error", err)
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return j.failed[name] })
+	failed := make([]bool, len(names))
 	var tidying sync.WaitGroup
 	tidying.Add(len(names))
 	gate := pace.NewGate(pace.Config{Limits: janitorLimits})
 	var tidied atomic.Int64
-	for _, name := range names {
+	for i, name := range names {
 		gate.Go(pace.Work{}, func() {
 			defer tidying.Done()
 			err := j.tidy(ctx, name)
@@ -86,10 +90,20 @@ func (j *Janitor) Round(ctx context.Context) int {
 				tidied.Add(1)
 			} else if !errors.Is(err, errNotDue) && !errors.Is(err, storage.ErrStale) && ctx.Err() == nil {
 				j.Logger.Warn("can't expire a tenant's files; will try again", "tenant", name, "error", err)
+				failed[i] = true
 			}
 		})
 	}
 	tidying.Wait()
+	more := len(names) >= janitorBatch
+	if !more || j.failed == nil {
+		j.failed = map[string]bool{}
+	}
+	for i, name := range names {
+		if more && failed[i] {
+			j.failed[name] = true
+		}
+	}
 	return int(tidied.Load())
 }
 
@@ -178,7 +192,11 @@ func (j *Janitor) sweepKept(ctx context.Context, key string, record lease.Head, 
 		return endOf(kept, retention), err
 	}
 	j.Cache.Purge(record.Tenant)
-	return j.nextVisit(kept.At), deleted.Erase(ctx, j.Storage, kept)
+	if err = deleted.Erase(ctx, j.Storage, kept); errors.Is(err, deleted.ErrAlive) {
+		j.Logger.Warn("a tenant is alive though it was deleted, since storage has gone back: delete it again if you don't want it", "tenant", kept.Name)
+		return j.Cache.Clock().Now().Add(lastStraggler).Unix(), nil
+	}
+	return j.nextVisit(kept.At), err
 }
 
 func (j *Janitor) shorten(ctx context.Context, name string, head lease.Head) (lease.Head, error) {
