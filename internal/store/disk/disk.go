@@ -40,7 +40,7 @@ const (
 	smallFiles  Table = 'd' // FileKey: the file's bytes; only release 0.1 wrote it
 	holesToMake Table = 'u' // a pack and an offset, as eight big-endian bytes each: the size of a deleted file
 	unsearched  Table = 'p' // the same, for offset 0: nothing. A crash may have left unlisted files in the pack
-	toShred     Table = 'x' // a name, a zero byte and a head's version: the name. Its heads up to that one are still to be erased
+	toShred     Table = 'x' // a name, a zero byte and a head's version: the name, or nothing for all names. Its heads up to that one are still to be erased
 	identity    Table = 'v' // the directory's format and its owner, and what identity.go adds
 )
 

@@ -112,3 +112,23 @@ func TestADeletedTenantsSettingsLeaveTheIndex(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSettingsOfATenantThatHasMovedToAnotherGroupLeaveTheIndex(t *testing.T) {
+	d, err := Open(t.TempDir(), "a", slog.Default())
+	must(t, err)
+	secret := rand.Text()
+	for name, settings := range map[string]string{"moved": secret, "other": "stays"} {
+		head := lease.Head{Version: lease.Version{Lease: 1}, Tenant: lease.TenantID{1}, Content: lease.Content{Settings: []byte(settings)}}
+		d.PutState(name, storage.State{}, storage.State{Head: head})
+	}
+	must(t, d.db.Flush())
+	d.ForgetState("moved", d.State("moved"))
+	must(t, d.shred(t.Context()))
+	if string(d.State("other").Head.Settings) != "stays" {
+		t.Error("a head has changed")
+	}
+	must(t, d.Close())
+	if files := storagetest.FilesWith(t, d.dir, secret); len(files) > 0 {
+		t.Errorf("they are still in %v", files)
+	}
+}

@@ -41,7 +41,7 @@ func (d *Disk) PutState(name string, old, next storage.State) {
 			indexHead(b, name, next.Head)
 		}
 		if losesSettings(old.Head, next.Head) {
-			orderShredding(b, name, old.Head.Version)
+			orderShredding(b, name, old.Head.Version, name)
 		}
 	})
 }
@@ -52,6 +52,9 @@ func (d *Disk) ForgetState(name string, old storage.State) {
 		_ = b.Delete(Heads.key(name), nil)
 		_ = b.Delete(Leases.key(name), nil)
 		moveDue(b, name, old.Head.SweepAt, 0)
+		if losesSettings(old.Head, lease.Head{}) { // its purge will reach only the group that has it now
+			orderShredding(b, name, old.Head.Version, allHeads)
+		}
 	})
 }
 

@@ -2,6 +2,8 @@ package disk
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +22,8 @@ const (
 	shredEvery = 20 * time.Second
 	// memTables is how many may wait to be flushed. Pebble keeps one more of its old logs, and reuses the oldest first.
 	memTables = 4
+	// allHeads stands for a name in an order. Slots leave with too many names to compact each by itself.
+	allHeads = ""
 )
 
 func losesSettings(old, next lease.Head) bool {
@@ -28,8 +32,8 @@ func losesSettings(old, next lease.Head) bool {
 }
 
 // orderShredding gives each order a key of its own, so that one which comes during a round outlasts it.
-func orderShredding(b *pebble.Batch, name string, old lease.Version) {
-	_ = b.Set(wire.Uint(wire.Uint(toShred.key(After(name)), old.Lease), old.Seq), []byte(name), nil)
+func orderShredding(b *pebble.Batch, name string, old lease.Version, heads string) {
+	_ = b.Set(wire.Uint(wire.Uint(toShred.key(After(name)), old.Lease), old.Seq), []byte(heads), nil)
 }
 
 func (d *Disk) keepShredding(ctx context.Context) {
@@ -52,8 +56,12 @@ func (d *Disk) shred(ctx context.Context) error {
 	if err := d.renewLogs(ctx); err != nil {
 		return err
 	}
-	for _, name := range orders {
-		if err := d.db.Compact(ctx, Heads.key(name), Heads.key(After(name)), false); err != nil {
+	for _, name := range slices.Compact(slices.Sorted(maps.Values(orders))) {
+		end := Heads.key(After(name))
+		if name == allHeads {
+			end = (Heads + 1).key("")
+		}
+		if err := d.db.Compact(ctx, Heads.key(name), end, false); err != nil {
 			return err
 		}
 	}
