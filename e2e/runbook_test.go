@@ -301,6 +301,7 @@ func TestTheRunbookForFilesThatEveryStoreHasLost(t *testing.T) {
 	d.cli.Prints("", "backup run", d.place)
 	d.cli.Prints("", "backup restore", d.place, "acme", "--snapshot", d.setAside(d.place, "acme"))
 	d.ends("kept recent")
+	d.cli.Prints(`(?s)All is well.*no store has a sound copy.* of \.audit`, "status --wait 1m")
 }
 
 func TestTheRunbookForMovingABackup(t *testing.T) {

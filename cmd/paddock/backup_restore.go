@@ -84,8 +84,12 @@ func (conn *connection) backupCheck() *cobra.Command {
 			return err
 		}
 		problems = append(problems, s.Unread()...)
+		all := append([]backup.Problem{}, problems...)
+		if events != nil {
+			all = append(all, backup.Problem{Name: "the audit log", What: events.Error()})
+		}
 		tenants, bytes := s.Size()
-		err = conn.print(cmd, map[string]any{"snapshot": s.ID, "tenants": tenants, "bytes": bytes, "problems": append([]backup.Problem{}, problems...)}, func(w io.Writer) {
+		err = conn.print(cmd, map[string]any{"snapshot": s.ID, "tenants": tenants, "bytes": bytes, "problems": all}, func(w io.Writer) {
 			for _, p := range problems {
 				fmt.Fprintf(w, "%s\t%s\n", p.Name, p.What)
 			}

@@ -78,7 +78,7 @@ func openRestoreLog(path string, order restoreOrder) (*restoreLog, error) {
 
 // readOrStart returns a log's text. Under its lock, runs that start together all get the key of the first.
 func readOrStart(path string, order restoreOrder) ([]byte, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -89,13 +89,22 @@ func readOrStart(path string, order restoreOrder) ([]byte, error) {
 	}
 	defer lock.Close()
 	text, err := io.ReadAll(file)
-	if err != nil || len(text) > 0 {
+	if err != nil || !unstarted(text) {
 		return text, err
+	}
+	if err := file.Truncate(0); err != nil {
+		return nil, err
 	}
 	var first bytes.Buffer
 	order.Version, order.Key = 1, "restore-"+rand.Text()
 	err = errors.Join(json.NewEncoder(io.MultiWriter(file, &first)).Encode(order), file.Sync(), fsutil.SyncDir(filepath.Dir(path)))
 	return first.Bytes(), err
+}
+
+// unstarted says whether a text is less than a log's first line, as a full disk may leave it. No tenant has been restored then.
+func unstarted(text []byte) bool {
+	opening := []byte(`{"version":1,"cluster":"`)
+	return bytes.HasPrefix(opening, text[:min(len(text), len(opening))]) && !bytes.ContainsAny(text, "}\n")
 }
 
 func (l *restoreLog) add(t api.Tenant) error {

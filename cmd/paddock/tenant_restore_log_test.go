@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -25,6 +26,25 @@ func TestRunsThatStartTogetherShareTheirLogsKey(t *testing.T) {
 		}
 		if runs.Wait(); len(slices.Compact(keys)) != 1 {
 			t.Fatalf("the runs have the keys %v", keys)
+		}
+	}
+}
+
+func TestALogWhoseFirstLineWasCutShortIsStartedAgain(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "log")
+	for text, usable := range map[string]bool{`{"vers`: true, `{"version":1,"cluster":"c","asked":"1h`: true, `{"version":1,"name":"mine"}`: false, "notes": false} {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		for range 2 {
+			log, err := openRestoreLog(path, restoreOrder{})
+			if err == nil {
+				err = log.close()
+			}
+			if left, _ := os.ReadFile(path); (err == nil) != usable || !usable && string(left) != text {
+				t.Errorf("%s became %s: %v", text, left, err)
+			}
 		}
 	}
 }

@@ -27,4 +27,5 @@ Cost: `redundant` can be true while a template's file is lost, and with it pages
 
 `TestALostFileThatNobodyCanPurgeIsNamedAndLeavesTheStoresUp` shows it.
 
-The tester's own script passes with the fix. The note still keeps a plain `status --wait` from returning: add `--redundant`.
+The tester's own script passes with the fix. The note still kept a plain `status --wait` from returning, and no step cleared it, so it is now a hint. We chose that over a command that deletes the files, after which `paddock audit` would have hidden the gap.
+`TestTheRunbookForFilesThatEveryStoreHasLost` ends with "All is well".

@@ -37,23 +37,16 @@ These were only read:
 
 Independent testers (models) noted these by reading, or saw them once.
 
-- A full disk may leave half a header in the log of `tenant restore`.
 - `accept-loss` soon after `migrate roll-back` may bring the bad migration back.
-- A follower may ignore commits under a lease number that is used again (`tracker.follow`). Three tries didn't show it.
-- `copyHour` compares only the counts of the audit log's files, which can coincide after storage has gone back.
 - Each copy that a backup sets aside stores the whole cluster record, and listings and prunes read them all.
 - With 60 MiB free on each store, wakes and sleeps took that to 25 MiB, and a cold read then got 503.
-- A store that has given a tenant's slot to another group keeps its old heads, with any migration's error, until its index is compacted.
 - `bench app --kill ws:orm` once ended on an uncaught `STREAM_EXPIRED`, before its audit.
 - Once, in a run with kills, `migrate release` said that a live tenant "was deleted, and another has its name".
-- After a loss of stores, the janitor kept logging "both as deleted and as alive". Many such records might starve purges.
 - Once, under faults, a transaction of `@tursodatabase/serverless` stored only its second row. The tester's program ignored the error of its `BEGIN`, which probably never arrived.
 - Turso's replica reads an added `TEXT DEFAULT 1.10` as `1.1`, and a `CAST` default as NULL.
 - Some runs of `bench month-end` had 25 to 41 errors other than 429.
-- After every store has lost files of the audit log, the status keeps that problem, and no step of its advice clears it.
 - A file that was written under both settings of `case_sensitive_like`, and that 0.4.0 imported, was refused with a misleading message about "the same unique key".
 - An import accepts a damaged `WITHOUT ROWID` key with `COLLATE uint`.
-- `backup check --json` prints `problems: []` for lost events of the audit log, though it exits with 1.
 - Waits for a core use up a request's patience for storage and for rowids, so a long statement may fail sooner.
 - With a writer of 0.4.0, a second `accept-loss --all` once revoked fresh tokens. A revocation that went through a new worker to such a writer was forgotten on an old copy of storage.
 - On a link of 1 Mbit/s with a queue of 2.4 s, the proxy gave 504 for an arriving answer in one of two runs.

@@ -20,10 +20,6 @@ func (s survey) judgeStoresInNeed(f *findings) (explained map[string]bool) {
 		if node.Remedy != "" {
 			f.risk(node.Remedy, "Store %s: %s.", node.Name, node.Detail)
 		}
-		if node.LostOwn != "" {
-			f.note("Its log names each. Bring back a store's packs if you can. If not, those hours of the audit log are lost, "+
-				"and the tenants of a template that is named must be restored from a backup.", "Store %s: %s.", node.Name, node.LostOwn)
-		}
 	}
 	for _, group := range slices.Sorted(maps.Keys(waiting)) {
 		harm := "serves nothing"
