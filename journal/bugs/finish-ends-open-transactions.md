@@ -10,6 +10,6 @@ In a tenant with an index on an expression, a transaction that had only sent `BE
 
 **Cause** The new level made the content stale, and refusing stale content ends the stream.
 
-**Fix** A stream that has kept its connection since before the level rose goes on as in 0.4.0. Its commits keep the old stamp, so the next other request mends the tenant.
+**Fix** A stream that has kept its connection since before the level rose goes on [without the unchecked indexes](unchecked-index-answers-during-mend.md), or first waits for the mend if it may need one.
 
 **Test** `TestATransactionThatHasOnlyBegunOutlastsTheLevel`.

@@ -10,6 +10,6 @@ Severity: outage
 
 **Cause.** The level made them all stale at once, and stale content ran no SQL.
 
-**Fix.** Requests wait two seconds for the check. After that, content that 0.4.0 wrote last is served as before the finish, until the check ends or finds something wrong. So a large tenant with a wrong index goes on answering from it until the check is over. Content that an earlier release wrote last still waits for the whole check.
+**Fix.** Requests wait two seconds for the check. After that they are served. The first fix served them as before the finish, and so [from wrong indexes too](unchecked-index-answers-during-mend.md).
 
 **Test.** `TestSQLGoesOnDuringASurveyAndCannotStarveIt`.

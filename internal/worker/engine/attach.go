@@ -40,7 +40,7 @@ func (r *run) behind() bool {
 func (r *run) bind() error {
 	d := r.db
 	on := sqlite.Binding{
-		Ctx: r.ctx, Owner: r.owner(), Limits: r.limits, TempBytes: &d.tempBytes, Session: &r.session, Watcher: r, Task: &r.req.task, Version: r.version(),
+		Ctx: r.ctx, Owner: r.owner(), Limits: r.limits, TempBytes: &d.tempBytes, Session: &r.session, Watcher: r, Gate: r, Task: &r.req.task, Version: r.version(),
 		Chance: &r.chance, Stays: r.plan.Open(), Defines: r.plan.defining || r.req.Log == nil && r.turn == writing && !r.req.onlyLooks,
 		GuardsFixes: !r.req.Operator && !r.req.tab.errand, // a fix checks the keys itself
 	}
@@ -77,8 +77,10 @@ func (r *run) bind() error {
 // connect attaches a connection that is reading nothing, or gets one.
 func (r *run) connect(on sqlite.Binding) error {
 	schema, err := r.db.schemaOf(on, &r.probe)
-	if err == nil {
+	if err == nil && schema.Stale() && r.ctx.Value(reindexing{}) == nil {
 		err = r.refuseStale(schema)
+	} else {
+		on.Gate = nil
 	}
 	if err == nil && r.conn == nil {
 		if r.conn, err = r.engine.pool.Get(on, schema); err == nil {

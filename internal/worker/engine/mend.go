@@ -123,8 +123,9 @@ func (m *mend) run(settles bool) error {
 		return m.settle(d, core.UnsettledStamp)
 	}
 	d, err := m.chooseDialect()
-	begin := sync.OnceValue(func() error { return m.settle(d, core.MendingStamp) }) // after which the patient runs no other SQL
-	if err == nil && d.Habits&sqlitefile.RoundsNearHalves != 0 {                    // or a new row could get a wrong entry behind the survey's back
+	begin := sync.OnceValue(func() error { return m.settle(d, core.MendingStamp) })
+	if err == nil && len(m.fragile.Indexes)+len(m.fragile.Searches) > 0 && m.fragile.Differ(d.Habits, m.header.Dialect().Habits) {
+		// SQL goes on, and in another dialect it could make an entry wrong behind the survey's back.
 		err = begin()
 	}
 	if err == nil {

@@ -11,7 +11,7 @@ import (
 
 // An FTS5 table and a table WITHOUT ROWID hold their rows, so neither can be set aside. If one is too large to rebuild in
 // a commit, a copy is filled over several, and takes its place in the last. So no export has half an index.
-// No SQL of the tenant's runs between those commits, and a mend that is cut short starts over.
+// No SQL of the tenant's uses the table between those commits, and a mend that is cut short starts over.
 
 // inPieces inserts each range of a table's rows in turn, in commits that are as large as may be.
 func (m *mend) inPieces(insert, from string) error {

@@ -23,27 +23,50 @@ var ErrStaleIndexes = errors.New("the tenant's indexes must be checked for this 
 // reindexing is the key in the context of the runs that may use such content.
 type reindexing struct{}
 
-// Who may use content that is stale only since the level rose. Their commits settle nothing, and leave a sound index sound.
+// Who may use stale content, though not its unchecked indexes. Their commits settle nothing, and leave a sound index sound.
 const (
-	notMending int32 = iota // a stream that has kept its connection, as a refusal would end it
+	notMending int32 = iota // a stream that has kept its connection, where a refusal would end it
 	surveying               // likewise
-	serving                 // everybody, until the mend finds something wrong
+	serving                 // everybody
 	insisting               // nobody, since changes of the schema keep overtaking the mend
 )
 
 const maxOvertakings = 3
 
 func (r *run) refuseStale(schema *sqlite.Schema) error {
-	if !schema.Stale() || r.ctx.Value(reindexing{}) != nil {
-		return nil
-	}
-	if stage := r.db.mending.Load(); schema.Unsettled() && (stage == serving || stage != insisting && r.conn != nil) {
+	if stage := r.db.mending.Load(); !schema.Misreads() && (stage == serving || stage != insisting && r.conn != nil) {
 		return nil
 	}
 	return ErrStaleIndexes
 }
 
-// ServeMeanwhile lets SQL run as it did before the level rose, while [Database.Reindex] has found nothing wrong.
+// spareStream has a stream that has kept its connection wait for a mend as others do, while a refusal still leaves it whole.
+func (r *run) spareStream() error {
+	d := r.db
+	if known := d.schema.Load(); r.conn == nil || r.hasRead() || known != nil && known.Sound() || d.mending.Load() == serving {
+		return nil
+	}
+	snapshot := d.pages.Snapshot()
+	defer snapshot.Release()
+	schema, err := d.schemaOf(sqlite.Binding{Ctx: r.ctx, Pages: snapshot, Version: sqlite.Version{Database: d.serial, TXID: snapshot.TXID()}}, &r.probe)
+	if err == nil && schema.Stale() && (!r.open() || schema.NeedsUnchecked()) { // a transaction's time is short
+		return ErrStaleIndexes
+	}
+	return err
+}
+
+var errUnchecked = sqlite.Imposed("SQLITE_BUSY", "database is locked: the statement needs an index that is being checked after an upgrade. "+
+	"Roll back, and run it again in a moment")
+
+// Unchecked has the request wait and begin again, if its client wouldn't notice.
+func (r *run) Unchecked() error {
+	if r.stream == nil && !r.flushed {
+		return ErrStaleIndexes
+	}
+	return errUnchecked
+}
+
+// ServeMeanwhile lets SQL run without the indexes that [Database.Reindex] is checking.
 func (d *Database) ServeMeanwhile() { d.mending.CompareAndSwap(surveying, serving) }
 
 // Reindex mends stale content, whatever the tenant's limits.

@@ -84,7 +84,9 @@ func (r *run) serve(dst []byte) (reply, error) {
 			}
 			r.forfeit(r.cause)
 		}
-		err = r.admit()
+		if err = r.spareStream(); err == nil {
+			err = r.admit()
+		}
 	}
 	if errors.Is(err, errMustQueue) {
 		return r.queue(dst)

@@ -10,7 +10,7 @@ import (
 	"paddock/internal/worker/pages"
 )
 
-// surveyWait is how long SQL that was served before an upgrade's finish waits to hear whether its indexes are sound.
+// surveyWait is how long SQL waits for a tenant's indexes to be checked, before it runs without them if it can.
 const surveyWait = 2 * time.Second
 
 // reindexIfStale returns the error of some SQL, unless that was refused for stale indexes. Then it has those rebuilt,

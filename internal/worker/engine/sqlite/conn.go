@@ -55,6 +55,7 @@ type Binding struct {
 	TempBytes   *atomic.Int64 // in the temporary files of all the tenant's connections
 	Session     *Session
 	Watcher     Watcher
+	Gate        Gate                          // nil if every index may be used
 	Task        interface{ HasThread() bool } // that the statements run as; may be nil
 	Chance      Chance                        // nil leaves the time, random numbers and new rowids to SQLite
 }
@@ -90,6 +91,7 @@ type Conn struct {
 	schema         Schema // what db parses from; zero if a statement may have changed it
 	layout         layout // of the only kind of file that db can open
 	dialect        sqlitefile.Dialect
+	doubts         *doubts // that its statements were planned with
 	version        Version // what db's page cache holds
 	settings       Settings
 	switches       core.Switches // that db should have

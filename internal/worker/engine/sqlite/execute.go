@@ -108,6 +108,7 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	if s.vacuums {
 		c.db.LimitAttached(1)
 		defer c.db.LimitAttached(0)
+		defer c.doubtAll()
 	}
 	s.BarKeyActions(c.on.Session.SparesChildren)
 	before := c.progresses

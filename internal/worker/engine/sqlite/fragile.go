@@ -68,6 +68,11 @@ func FragilityOf(schema []Definition) (f Fragility) {
 	return f
 }
 
+// Differ says whether the schema's values may read otherwise with some habits than with others.
+func (f Fragility) Differ(a, b sqlitefile.Habits) bool {
+	return (a^b)&f.Habits&^sqlitefile.SpellsDefaults != 0
+}
+
 type tableTraits struct {
 	stored    bool // each value is read from its row, or is a default that every SQLite reads alike
 	generates bool

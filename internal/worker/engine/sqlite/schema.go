@@ -28,6 +28,8 @@ type Schema struct {
 	virtual bool // it may have virtual tables, or call their modules' functions
 	settles bool // it was read at a level that settles content
 	standing
+	doubts   *doubts // nil unless it is stale
+	misreads bool    // see [Schema.Misreads]
 
 	catalog    *core.Catalog // nil if only SQLite can read it; then no other Schema has this sum
 	edition    *edition      // the catalog's
@@ -125,7 +127,7 @@ func ReadSchema(ctx context.Context, pages Pages) (*Schema, error) {
 	}
 	marks := (*sqlitefile.Header)(&h)
 	s.settles = level.Has(level.Third)
-	s.standing = standingOf(marks, s.settles, func() bool { return s.catalog == nil || isFragile(rows, marks) })
+	s.standing = standingOf(marks, s.settles, func() bool { return s.judge(rows, marks) })
 	sum.Write(fmt.Append(nil, s.layout, s.dialect))
 	if sum.Sum(s.sum[:0]); s.catalog != nil {
 		s.edition = editionOf(s.sum, rows)

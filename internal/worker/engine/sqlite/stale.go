@@ -2,6 +2,7 @@ package sqlite
 
 import (
 	"paddock/api"
+	"paddock/internal/base/level"
 	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/sqlitefile"
 )
@@ -27,20 +28,36 @@ func standingOf(h *sqlitefile.Header, settles bool, fragile func() bool) standin
 }
 
 // Stale says whether the database may have indexes or defaults that another build computed, and this one would compute otherwise.
-// It must be mended before it is used. Until then, commits leave its stamp as it is.
+// Until it is mended, commits leave its stamp as it is.
 func (s *Schema) Stale() bool { return s.stale }
 
-// Unsettled says whether the content is as release 0.4.0 leaves it. If it is stale, that is only since the level has risen.
-func (s *Schema) Unsettled() bool { return s.stamp == core.UnsettledStamp }
+// Misreads says whether a stale database's values may read otherwise than they did for its last writer, until a mend has marked its dialect.
+func (s *Schema) Misreads() bool { return s.misreads }
 
-func isFragile(rows []record, h *sqlitefile.Header) bool {
+// Sound says whether the database is known not to be stale, at the cluster's present level.
+func (s *Schema) Sound() bool { return !s.stale && (s.settles || !level.Has(level.Third)) }
+
+// judge says whether the schema is fragile, and notes how.
+func (s *Schema) judge(rows []record, h *sqlitefile.Header) bool {
+	foreign := h.Stamp() != core.UnsettledStamp && h.Stamp() != core.MendingStamp
+	if s.catalog == nil {
+		s.doubts, s.misreads = new(doubts), foreign
+		return true
+	}
 	definitions := make([]Definition, len(rows))
 	for i, row := range rows {
 		definitions[i] = Definition{Kind: row[kindColumn], Name: row[nameColumn], Table: row[tableColumn], SQL: row[sqlColumn]}
 	}
 	f := FragilityOf(definitions)
-	return len(f.Indexes) > 0 || f.Habits&(sqlitefile.PrintsDefaults|h.Writers()&sqlitefile.KeepsNegativeZero) != 0 ||
-		len(f.Searches) > 0 && h.Marking().FloatDigits == api.ShortFloats
+	fragile := f.Indexes
+	if h.Marking().FloatDigits == api.ShortFloats {
+		fragile = append(fragile, f.Searches...)
+	}
+	if len(fragile) > 0 {
+		s.doubts = doubtsOf(definitions, s.catalog.Roots, fragile)
+	}
+	s.misreads = foreign && f.Differ(h.Dialect().Habits, h.Writers())
+	return len(fragile) > 0 || f.Habits&(sqlitefile.PrintsDefaults|h.Writers()&sqlitefile.KeepsNegativeZero) != 0
 }
 
 // useStanding has c compute and stamp as a schema's database needs.
@@ -51,4 +68,5 @@ func (c *Conn) useStanding(schema *Schema) {
 		c.db.SetDialect(c.dialect)
 	}
 	c.db.SetStamp(schema.stamp)
+	c.useDoubts(schema.doubts)
 }

@@ -383,7 +383,11 @@ func (m *machine) locate(root int32) (*parse, int) {
 }
 
 func (m *machine) openCursor(btree, root, writes, keyInfo, cursor int32) int32 {
-	return m._btreeCursor(btree, m.rootPage(btree, root), writes, keyInfo, cursor)
+	root = m.rootPage(btree, root)
+	if m.doubts != nil && btree == m.mainBtree() && !m.doubts.Admits(uint32(root), writes != 0) {
+		return interrupted
+	}
+	return m._btreeCursor(btree, root, writes, keyInfo, cursor)
 }
 
 func (m *machine) clearTable(btree, root, changes int32) int32 {

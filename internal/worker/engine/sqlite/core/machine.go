@@ -32,6 +32,7 @@ type machine struct {
 	files  []File
 	habits sqlitefile.Habits
 	stamp  uint32
+	doubts Doubts
 
 	catalog  *Catalog  // of the current database; nil if SQLite reads the schema itself
 	parses   []*parse  // by slot, with gaps. The first is the database's own

@@ -58,6 +58,12 @@ func (m *machine) planTable(builder int32, prerequisites int64) int32 {
 		}
 		m.estimate(table, e)
 	}
+	if m.doubts != nil {
+		restore := m.hideDoubted(m.plannedSource(builder))
+		code := m._whereLoopAddBtree(builder, prerequisites)
+		restore() // not deferred, since after a panic the memory may be gone
+		return code
+	}
 	return m._whereLoopAddBtree(builder, prerequisites)
 }
 

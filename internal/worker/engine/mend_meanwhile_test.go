@@ -1,0 +1,73 @@
+package engine_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"paddock/internal/base/level"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/engine/sqlite/core"
+)
+
+// wronglyIndexed returns a tenant as release 0.4.0 left it, in which a search for 33 or for a word misses its row.
+func wronglyIndexed(t *testing.T, e *engine.Engine) *tenant {
+	file := writtenBy(t, e, core.UnsettledStamp, addedTariff+`
+		CREATE TABLE a(n, note); CREATE INDEX an ON a(n * 10); CREATE INDEX plain ON a(note, n); CREATE INDEX last ON a(n * 10, n); INSERT INTO a VALUES (3, 'x');
+		CREATE TABLE u(n); CREATE UNIQUE INDEX un ON u(n * 10); INSERT INTO u VALUES (3);
+		CREATE TABLE w(n PRIMARY KEY) WITHOUT ROWID; CREATE INDEX wn ON w(n * 10); INSERT INTO w VALUES (3);
+		CREATE VIRTUAL TABLE s USING fts5(k, tokenize = 'ascii separators _'); INSERT INTO s VALUES ('1y2')`)
+	return tenantWith(t, e, []byte(strings.NewReplacer("n * 10", "n * 11", "separators _", "separators y").Replace(string(file))))
+}
+
+func TestNothingRestsOnAnIndexThatIsBeingChecked(t *testing.T) {
+	startAtSecond(t)
+	var meanwhile func()
+	e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: t.TempDir(), Young: func() bool { meanwhile(); return true }})
+	must(t, err)
+	t.Cleanup(e.Close)
+	tn := wronglyIndexed(t, e)
+	const lookup = "SELECT count(*) FROM a WHERE n * 11 = 33"
+	tn.stream().want(lookup, "0") // which leaves its plan on a connection
+	level.Saw(level.Third)
+	meanwhile = func() {
+		tn.ServeMeanwhile()
+		for _, sql := range []string{
+			lookup, "SELECT count(*) FROM w WHERE n * 11 = 33", "SELECT count(*) FROM a", "SELECT max(n * 11) = 33 FROM u",
+			"INSERT INTO a VALUES (1, 'y') RETURNING n", "INSERT INTO s VALUES ('new') RETURNING 1",
+		} {
+			tn.stream().want(sql, "1")
+		}
+		for _, sql := range []string{
+			"SELECT * FROM s('2')", "INSERT OR IGNORE INTO u VALUES (3)", "DELETE FROM a INDEXED BY an WHERE n * 11 = 33",
+		} {
+			if got, err := tn.stream().try(execute(sql)); !errors.Is(err, engine.ErrStaleIndexes) {
+				t.Errorf("%s: got %v, %v", sql, got, err)
+			}
+			s := tn.stream()
+			s.run("BEGIN")
+			if got := s.send(execute(sql), execute("ROLLBACK"))[0].String(); !strings.Contains(got, "SQLITE_BUSY") {
+				t.Errorf("%s in a transaction: got %s", sql, got)
+			}
+		}
+	}
+	s := tn.mended(t)
+	s.want("SELECT (SELECT count(*) FROM s('2 OR new')), (SELECT count(*) FROM u), integrity_check = 'ok' FROM pragma_integrity_check", "2,1,1")
+	if plan := s.run("EXPLAIN QUERY PLAN " + lookup).String(); !strings.Contains(plan, "SEARCH") {
+		t.Errorf("afterwards the plan is %s", plan)
+	}
+}
+
+func TestAStreamWithATemporaryTableWaitsForAMendAndOutlastsIt(t *testing.T) {
+	startAtSecond(t)
+	tn := wronglyIndexed(t, newEngine(t))
+	s := tn.stream()
+	s.script("CREATE TEMP TABLE kept AS SELECT '2' AS word")
+	level.Saw(level.Third)
+	const search = "SELECT count(*) FROM kept, s(word)"
+	if got, err := s.try(execute(search)); !errors.Is(err, engine.ErrStaleIndexes) {
+		t.Fatalf("got %v, %v", got, err)
+	}
+	tn.mended(t)
+	s.want(search, "1")
+}
