@@ -96,7 +96,7 @@ func (a *auditor) judge(ctx context.Context, q audited) verdict {
 		return err
 	}
 	known, uploads := q.passed.manifest().Latest, q.uploads()
-	verify := func(catalogs []pagefile.Block) error {
+	verify := func(oldest pagefile.Link, catalogs ...pagefile.Block) error {
 		verifier := pagefile.NewVerifier(func(ctx context.Context, id pagefile.FileID, offset int64, dst []byte) error {
 			if id.Shared {
 				return shared(ctx, id.String(), offset, dst)
@@ -108,7 +108,7 @@ func (a *auditor) judge(ctx context.Context, q audited) verdict {
 			if err == nil && slices.Contains(trusted, k) {
 				err = verifier.Trust(ctx, k)
 			} else if err == nil {
-				err = verifier.Verify(ctx, k)
+				err = verifier.Verify(ctx, k, k != oldest.Catalog)
 			}
 		}
 		return err
@@ -118,10 +118,10 @@ func (a *auditor) judge(ctx context.Context, q audited) verdict {
 	}
 	catalogs, err := a.cache.AddHistory(ctx, v.needs, q.Name, q.head, known)
 	if v.history = lacking(err); v.history == nil {
-		v.history = verify(catalogs)
+		v.history = verify(q.manifest().Oldest, catalogs...)
 	}
-	if v.history != nil {
-		if v.content = verify([]pagefile.Block{q.manifest().Latest.Catalog}); v.content != nil {
+	if latest := q.manifest().Latest; v.history != nil {
+		if v.content = verify(latest, latest.Catalog); v.content != nil {
 			v.history = nil
 		}
 	}

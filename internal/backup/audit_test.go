@@ -209,3 +209,22 @@ func TestASnapshotBesideAFollowerReportsDamagedHistory(t *testing.T) {
 	times.Store(0)
 	c.roundsUntil(func() bool { return c.holds("", c.tenants) == nil })
 }
+
+func TestWhateverASweepLeavesIsBackedUpWhole(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		r, dice := newRig(t), rand.New(rand.NewPCG(seed, 0))
+		for range 8 {
+			r.commit("a", dice.IntN(50), []int{1, 100, 100, 300}[dice.IntN(4)]*pages.PageSize, dice.IntN(2) == 0)
+			state, err := r.storage.Read(t.Context(), "a")
+			r.must(err)
+			files, m, err := r.cache.Files("a", state.Head)
+			r.must(errors.Join(err, pages.SweepCold(t.Context(), files, state.Head.Lease+1, m)))
+			if dice.IntN(2) == 0 {
+				r.place = new(memoryPlace)
+			}
+			r.mustRun()
+			r.must(r.holds("", r.tenants))
+		}
+	}
+}

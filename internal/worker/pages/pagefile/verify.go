@@ -48,11 +48,14 @@ func (v *Verifier) Trust(ctx context.Context, k Block) error {
 	return err
 }
 
-// Verify checks a catalog, with its pages, its sections and its span of the log.
-func (v *Verifier) Verify(ctx context.Context, k Block) error {
+// Verify checks a catalog, with its pages and its sections. Its span of the log matters only while the checkpoint before it is retained.
+func (v *Verifier) Verify(ctx context.Context, k Block, withSpan bool) error {
 	c, err := v.catalog(ctx, k)
 	if err != nil {
 		return err
+	}
+	if !withSpan {
+		c.Span = nil
 	}
 	for _, k := range c.blocks() {
 		if !v.blocks[k] && !k.Shared() {
