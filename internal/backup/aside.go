@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,13 +14,38 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
+	"paddock/internal/worker/tenant"
 )
 
 // Only a prune takes commits out of reach. So before a run or a follower drops a tenant's copy, or replaces it with one that
 // doesn't continue it, it sets that copy aside. An aside is a snapshot of only such copies. Nothing is ever built on one.
 
 // setAside stores copies as one aside, or as several if some have the same name, of which the later then get the later ids. Their files are in the place, and their templates on the shelf.
+// A copy may have taken migrations since the cluster was as then. So it gets the present record, unless that has lost its group or some of its migrations.
 func (c *copier) setAside(ctx context.Context, run string, then api.StoredCluster, copies []entry) error {
+	if len(copies) == 0 {
+		return nil
+	}
+	now, err := c.cluster.describe(ctx, "follow/cluster")
+	if err := cmp.Or(err, sameCluster(cmp.Or(then.Storage, now.Storage), now)); err != nil {
+		return err
+	}
+	was, is := plansOf(then), plansOf(now)
+	var outlived, current []entry
+	for _, e := range copies {
+		settings, _ := tenant.ReadSettings(e.head.Settings) // or else no record helps
+		if was, is := was[settings.Group], is[settings.Group]; was != nil && (is == nil || len(is.Steps) < len(was.Steps)) {
+			outlived = append(outlived, e)
+		} else {
+			current = append(current, e)
+		}
+	}
+	then.Time = now.Time
+	digits := int(rand.Int32())
+	return errors.Join(c.storeAsides(ctx, run, digits, then, outlived), c.storeAsides(ctx, run, digits+len(outlived), now, current))
+}
+
+func (c *copier) storeAsides(ctx context.Context, run string, digits int, then api.StoredCluster, copies []entry) error {
 	var asides [][]entry
 	counts := map[string]int{}
 	for _, e := range copies {
@@ -29,7 +55,6 @@ func (c *copier) setAside(ctx context.Context, run string, then api.StoredCluste
 		asides[counts[e.Name]] = append(asides[counts[e.Name]], e)
 		counts[e.Name]++
 	}
-	digits := int(rand.Int32())
 	for i, some := range asides {
 		if err := c.storeAside(ctx, run, fmt.Sprintf("%s-%08x", run, digits+i), then, some); err != nil {
 			return err

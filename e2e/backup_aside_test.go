@@ -1,0 +1,38 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
+)
+
+func TestADeletedTenantsCopyKnowsOfAllThatHappenedSinceTheLastSnapshot(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	cli, token := s.restoreTerminal(), s.create("acme", "")
+	s.sql(token, "CREATE TABLE t(x)").gives("")
+	cli.Prints("", "backup run", place)
+	s.sql(token, "INSERT INTO t VALUES (7)").gives("")
+	time.Sleep(time.Second) // for the clocks' uncertainty
+	good := time.Now().UTC().Format(time.RFC3339Nano)
+	time.Sleep(time.Second)
+	cli.Prints("", "migrate add --has none", s.folderOf("1_cents.sql", "UPDATE t SET x = x * 1000"))
+	s.sql(token, "SELECT x FROM t").gives("7000")
+	took := s.show("acme").TXID
+	cli.Prints("", "tenant delete --yes acme")
+	mended := s.folderOf("1_cents.sql", "UPDATE t SET x = x * 100")
+	for _, line := range []string{"roll-back 1_cents --yes", "amend 1_cents " + mended + "/1_cents.sql", "resume 1_cents"} {
+		cli.Prints("", "migrate "+line)
+	}
+	cli.Prints("", "backup run", place)
+
+	restore := "backup restore --snapshot " + s.setAside(place, "acme")
+	cli.Fails(fmt.Sprint("--at-txid ", took-1), restore, place, "acme")
+	cli.Prints("", restore, place, "acme", "--at-time", good)
+	cli.Prints("", "migrate release acme")
+	s.sql(s.token("acme", ""), "SELECT x FROM t").gives("700")
+}
