@@ -13,6 +13,15 @@ import (
 )
 
 func TestARestoreHoldsTheCopiesThatAreOlderThanAnAmendment(t *testing.T) {
+	restoreWithoutSomeRollbacks(t, 4)
+}
+
+func TestAnAmendmentHoldsTheCopiesThatARestoredClusterDidNotRollBack(t *testing.T) {
+	restoreWithoutSomeRollbacks(t, 1)
+}
+
+// restoreWithoutSomeRollbacks loses the cluster after so many of the commands that mend a migration.
+func restoreWithoutSomeRollbacks(t *testing.T, commands int) {
 	devtest.Long(t)
 	t.Parallel()
 	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
@@ -32,10 +41,10 @@ func TestARestoreHoldsTheCopiesThatAreOlderThanAnAmendment(t *testing.T) {
 	s.admin("POST /v1/tenants/"+cold+"/sleep", "").is(http.StatusOK)
 	s.awaitCopied()
 	second.Kill()
-	for _, line := range []string{"roll-back 1_cents --yes", "amend 1_cents " + good + "/1_cents.sql", "resume 1_cents", "release-all 1_cents"} {
+	mending := []string{"roll-back 1_cents --yes", "amend 1_cents " + good + "/1_cents.sql", "resume 1_cents", "release-all 1_cents"}
+	for _, line := range mending[:commands] {
 		cli.Prints("", "migrate "+line)
 	}
-	s.sql(s.token(current, ""), "SELECT x FROM t").gives("701")
 	last := s.show(current).TXID
 	s.soon("the first part has the rollback", func() bool {
 		opened, err := backup.OpenPlace(t.Context(), place)
@@ -54,6 +63,9 @@ func TestARestoreHoldsTheCopiesThatAreOlderThanAnAmendment(t *testing.T) {
 		t.Fatal(complaint)
 	}
 	cli = s.restoreTerminal()
+	for _, line := range mending[commands:] {
+		cli.Prints("", "migrate "+line)
+	}
 	s.sql(s.token(current, ""), "UPDATE t SET x = -x RETURNING x").gives("-701")
 	for _, name := range []string{cold, open} {
 		s.sql(s.token(name, ""), fee).refused(api.Conflict)
@@ -61,7 +73,7 @@ func TestARestoreHoldsTheCopiesThatAreOlderThanAnAmendment(t *testing.T) {
 	s.sql(s.token(open, ""), "SELECT x FROM t").gives("7001")
 	cli.Prints("", "migrate release --has 1_cents", open)
 	s.sql(s.token(open, ""), "UPDATE t SET x = -x RETURNING x").gives("-7001")
-	advice := regexp.MustCompile(`--at-txid \d+`).Find(s.admin("GET /v1/migrations", "").has("amended after the backup").body)
+	advice := regexp.MustCompile(`--at-txid \d+`).Find(s.admin("GET /v1/migrations", "").has("has been amended").body)
 	cli.Prints("", "tenant restore "+cold+" --yes "+string(advice))
 	cli.Prints("", "migrate release", cold)
 	s.sql(s.token(cold, ""), "SELECT x FROM t").gives("701")

@@ -71,9 +71,6 @@ func reportServing(cmd *cobra.Command, r *backup.Restore, o backup.RestoreOption
 		except = ", except of those that the backup couldn't read: " + someOf(missed, len(missed))
 	}
 	cmd.PrintErrf("Tenants are served from now on. The backup has every commit that was acknowledged before %s%s.\n", r.Cut.Until.UTC().Format(time.RFC3339Nano), except)
-	if r.Outdated {
-		cmd.PrintErrln("A tenant is held if its copy has a migration that was amended later. `paddock migrate status` names those, and says what to do.")
-	}
 	if r.Rival != "" {
 		cmd.PrintErrf("Warning: the cluster %s was restored from this place before. If it has served anyone, its commits are not here, but in its own backups.\n", r.Rival)
 	} else if r.Fenced {

@@ -221,6 +221,9 @@ func heldNote(t api.Tenant) string {
 	case api.HeldUnclear:
 		return fmt.Sprintf("\nIt isn't clear which migrations it has, and `paddock migrate status` says why. It takes none, and no write, until you say: "+
 			"`paddock migrate release %s --has NAME`.", t.Name)
+	case api.HeldOutdated:
+		return "\nIt has a version of a migration that was rolled back, and has been amended. It takes no migration, nor its application's writes: " +
+			"`paddock migrate status` says how to go on."
 	case api.HeldStay:
 		return fmt.Sprintf("\nIt stays before a migration, and takes none until `paddock migrate release %s`.", t.Name)
 	}

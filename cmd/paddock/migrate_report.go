@@ -24,7 +24,7 @@ func printHeld(w io.Writer, held []api.MigrationResult) {
 	if len(held) > shown {
 		fmt.Fprintln(w, "... --json lists more")
 	}
-	if held[0].Held == api.HeldAstray { // its line says what to do
+	if held[0].Held == api.HeldAstray || held[0].Held == api.HeldOutdated { // its line says what to do
 		return
 	}
 	has := ""

@@ -143,7 +143,7 @@ func (u *undoing) look(ctx context.Context, c *client.Client) error {
 		return errors.New("it was deleted, and another tenant has its name")
 	case u.TXID == 0:
 		return errors.New("its commit of the migration isn't known, as in a copy or after a skip, so it keeps counting it, " +
-			"and will never take an amended one. Undo it with SQL, and then run the amended SQL on it yourself")
+			"and will never take an amended one. Undo it with SQL, and then run the amended SQL on it yourself. If the amendment holds it, release it with --has")
 	}
 	u.undoes(now.TXID)
 	return nil
@@ -261,7 +261,7 @@ and refuse writes until then, or until 'paddock migrate pause NAME --stay'.`,
 			return err
 		}
 		// Once the pause has returned, no further tenant begins it.
-		if err := m.call(ctx, c, http.MethodPost, "/"+url.PathEscape(name)+"/pause", nil, nil); err != nil {
+		if err := m.call(ctx, c, http.MethodPost, "/"+url.PathEscape(name)+"/pause?for=roll-back", nil, nil); err != nil {
 			return err
 		}
 		if took, err = m.finalTakers(cmd, c, name); err != nil {

@@ -1,16 +1,12 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
-	"time"
 
 	"paddock/api"
 	"paddock/internal/cluster"
-	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/migrate"
 )
 
@@ -48,37 +44,6 @@ func plansOf(c api.StoredCluster) map[string]*migrate.Plan {
 	return plans
 }
 
-// until returns a time before which a copy has all that was acknowledged.
-func (s *Snapshot) until(e entry) (until time.Time) {
-	switch _, missed := slices.BinarySearch(s.Missed, e.Name); {
-	case missed:
-	case s.owner(e.Name) != nil:
-		until = s.owner(e.Name).Time
-	case len(s.Tips) == 0: // its pass saw no amendment up to its end
-		until = s.Cluster.Time
-	default:
-		until = s.Time
-	}
-	if last := e.asOf(); last.After(until) {
-		return last
-	}
-	return until
-}
-
-// recount returns an entry's [restore.Found.Recount].
-func (v *View) recount(e entry) func([]byte) []byte {
-	settings, _ := tenant.ReadSettings(e.head.Settings) // or else nothing changes them
-	plan, until := v.plans[settings.Group], v.snapshot.until(e)
-	if plan == nil || isTemplate(e.Name) || !plan.AmendedAfter(until) {
-		return nil
-	}
-	recount := func(settings []byte) []byte { return tenant.Outdated(settings, plan, until) }
-	if len(e.Log) == 0 && bytes.Equal(recount(e.head.Settings), e.head.Settings) {
-		return nil
-	}
-	return recount
-}
-
 // CheckAmendments refuses a copy that ran a migration which has been amended since, in its snapshot or in the cluster that is to have it.
 // For a token that may not read the cluster's record, it goes by the snapshot alone.
 func (c Copy) CheckAmendments(ctx context.Context, into *Cluster) error {
@@ -89,5 +54,5 @@ func (c Copy) CheckAmendments(ctx context.Context, into *Cluster) error {
 	if err != nil && api.CodeOf(err) != api.Forbidden {
 		return err
 	}
-	return c.plan.CheckCurrent(c.progress, c.txid, c.until, plansOf(now)[c.plan.Group])
+	return c.plan.CheckCurrent(c.progress, c.txid, plansOf(now)[c.plan.Group])
 }

@@ -60,8 +60,6 @@ type Restore struct {
 	Repeated bool
 	// Fenced says that this run has fenced the place.
 	Fenced bool
-	// Outdated says that some copies may be older than an amendment, and so be held.
-	Outdated bool
 	// Rival is the id of any other cluster whose restore had fenced the place.
 	Rival string
 	// Unsound is set at the end. It has the names that were restored as the backup has them, but that it never had whole.
@@ -102,9 +100,6 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 		return nil, fmt.Errorf("this cluster's restore needs snapshot %s, which can't be read from that place: %w", r.Cut.Snapshot, err)
 	}
 	r.Snapshot = view.snapshot
-	for _, plan := range view.plans {
-		r.Outdated = r.Outdated || plan.AmendedAfter(r.Snapshot.Time) || len(r.Snapshot.Missed) > 0 && plan.AmendedAfter(time.Time{})
-	}
 	if err := view.checkWithout(ctx, o.Without); err != nil {
 		return nil, err
 	}

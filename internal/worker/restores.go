@@ -84,9 +84,6 @@ func (w *worker) revive(ctx context.Context, f restore.Found, claim func() (leas
 	if errors.Is(err, pages.ErrCorrupt) || errors.Is(err, storage.ErrNoFile) {
 		err = fmt.Errorf("%w: %w", restore.ErrDamaged, err)
 	}
-	if f.Recount != nil {
-		content.Settings = f.Recount(content.Settings)
-	}
 	if !f.Head.Cold() || f.Last > f.Head.TXID {
 		content.SweepAt = lease.SweepNow
 	}

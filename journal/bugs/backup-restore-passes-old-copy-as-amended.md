@@ -15,3 +15,5 @@ Severity: wrong
 **Cost.** A script that restores a tenant which rightly kept the first version needs `--has`, until the next snapshot. A token without the scope `backup` can't read the cluster's SQL, so it is checked only against the snapshot. A copy that had the migration from a fork or a template isn't refused, nor is `tenant import` of an old export.
 
 **Test.** `TestARestoreOfOneTenantRefusesACopyThatIsOlderThanAnAmendment`.
+
+**Later.** [Marks of versions](../versions.md) have replaced the times, and hold the copies that the command doesn't refuse.

@@ -19,3 +19,5 @@ Severity: wrong
 
 **Tests.** `TestARestoreHoldsTheCopiesThatAreOlderThanAnAmendment`, for a part that is behind. The case for a missed tenant passed only if `migrate add` failed or the rows were already corrected. But `add` doesn't look at cold tenants, and a held tenant answers reads, so it still showed the old rows.
 With the steps that `migrate status` prints added to it, it got the corrected ones.
+
+**Later.** [Marks of versions](../versions.md) have replaced the times.

@@ -1,6 +1,6 @@
 # A fork from between a bad migration and its rollback passes for having the amended one
 
-Status: open
+Status: fixed
 Area: migrations
 Severity: wrong
 
@@ -10,8 +10,9 @@ Severity: wrong
 
 **Cause.** A tenant's progress doesn't say which version of a step it took.
 
-**What is fixed.** `backup restore` did the same, and now refuses such a point. `TestARestoreOfOneTenantRefusesACopyThatIsOlderThanAnAmendment` shows that.
+**Fix.** It now does, by [marks](../versions.md), and `roll-back` notes itself in the plan. Content with a version that was rolled back and amended is held as `outdated`. The same mistake was in undeletes, imports of exports, templates, and a tenant that `accept-loss` takes back.
+We had thought that a hold would spoil the documented way to undo a rollback. It doesn't, since it begins only with the amendment.
 
-**Why it is open.** No fix was tried for forks and restores. `Plan.Rewound` could hold such content, but a restore to that point is also the documented way to undo a rollback.
+**Cost.** A fork that was mended by hand needs `release --has`. New tenants of a template with the bad version are held. It waits for level 3.
 
-**Test.** Its case in `openbugs`.
+**Tests.** `TestEveryCopyOfAVersionThatWasRolledBackIsHeld`, `TestContentThatATenantItselfHasUndoneIsHeldAfterAnAmendment` and `TestOnlyAVersionThatWasBothRolledBackAndReplacedIsOutdated`.

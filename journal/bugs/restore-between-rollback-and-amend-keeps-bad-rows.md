@@ -1,6 +1,6 @@
 # A cluster that is restored between a rollback and its amendment keeps the bad rows in some tenants
 
-Status: open
+Status: fixed
 Area: backups
 Severity: wrong
 
@@ -10,6 +10,8 @@ Severity: wrong
 
 **Cause.** A restore goes by the time of an amendment, and a rollback leaves no time in the plan.
 
-**Why it is open.** No fix was tried. A rollback could record when it ended, and `Plan.Outdated` go by that too.
+**Fix.** The rollback is noted in the plan, and each tenant says [which version it took](../versions.md). So the amendment holds those tenants, whenever it comes. The restore's own comparison of times is gone.
 
-**Test.** Its case in `openbugs`, for a missed tenant.
+**Cost.** That comparison also worked below level 3, and for a rollback by hand. A restore of the cluster no longer holds anybody for those.
+
+**Test.** `TestARestoreHoldsTheCopiesThatAreOlderThanAnAmendment`, and `TestAnAmendmentHoldsTheCopiesThatARestoredClusterDidNotRollBack`.

@@ -37,7 +37,6 @@ These were only read:
 
 Independent testers (models) noted these by reading, or saw them once.
 
-- `accept-loss` soon after `migrate roll-back` may bring the bad migration back.
 - Each copy that a backup sets aside stores the whole cluster record, and listings and prunes read them all.
 - With 60 MiB free on each store, wakes and sleeps took that to 25 MiB, and a cold read then got 503.
 - `bench app --kill ws:orm` once ended on an uncaught `STREAM_EXPIRED`, before its audit.

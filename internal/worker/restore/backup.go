@@ -32,8 +32,6 @@ type Found struct {
 	Head  lease.Head     // its last checkpoint
 	Last  lease.TXID     // its last record, or the head's txid if none follows that
 	Files []storage.File // all that the head and the records name
-	// Recount is set if the copy is older than an amendment. It turns the settings after the last record into those to restore.
-	Recount func(settings []byte) []byte
 	Data
 }
 

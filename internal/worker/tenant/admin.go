@@ -45,7 +45,7 @@ func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
 			if err != nil {
 				return call.Answer{}, err
 			}
-			return describe(t.name, head)
+			return t.host.describe(t.name, head)
 		})
 	case call.Delete:
 		return a.detach(ctx, remove)
@@ -161,13 +161,14 @@ func (a *attempt) show(ctx context.Context) (call.Answer, error) {
 	head.TXID, head.Size, head.Settings = txid, size, a.t.forHead(a.d, *settings)
 	tenant, err := Describe(a.t.name, head)
 	if plan := a.t.currentPlan(); plan.Result(a.Tenant, settings.Migration).RefusesWrites {
-		tenant.WritesRefused = plan.Remedy(a.Tenant, settings.Migration)
+		tenant.Held, tenant.WritesRefused = plan.Held(settings.Migration), plan.Remedy(a.Tenant, settings.Migration)
 	}
 	return described(tenant, head, err)
 }
 
-func describe(name string, head lease.Head) (call.Answer, error) {
+func (h *Host) describe(name string, head lease.Head) (call.Answer, error) {
 	tenant, err := Describe(name, head)
+	tenant.Held = h.Held(head)
 	return described(tenant, head, err)
 }
 

@@ -152,7 +152,7 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 	if err != nil {
 		return call.Answer{}, err
 	}
-	return describe(f.Name, head)
+	return a.host.describe(f.Name, head)
 }
 
 // awaitMigrations takes as long as they do, since they are part of the call's own work.

@@ -105,6 +105,12 @@ func (*Host) Progress(head lease.Head) migrate.Progress {
 	return s.Migration
 }
 
+// Held implements [migrate.Local].
+func (h *Host) Held(head lease.Head) api.Hold {
+	s, _ := ReadSettings(head.Settings) // as above
+	return h.group(s.Group).plan.Load().Held(s.Migration)
+}
+
 func (t *tenant) awaitsMigration() bool {
 	plan := t.currentPlan()
 	if len(plan.Steps) == 0 || t.migrated.Load() == plan {

@@ -152,15 +152,15 @@ func locate(plan *migrate.Plan, name string, settings *Settings, s *engine.Scrip
 
 func (h *Host) schemaOf(name string, settings *Settings) job.Schema {
 	plan, at := h.group(settings.Group).plan.Load(), settings.Migration
-	s := job.Schema{Group: settings.Group, Level: at.Level, Amendments: plan.Amendments(at.Level), Free: settings.Branch}
+	s := job.Schema{Group: settings.Group, Level: plan.Sound(at), Amendments: plan.Amendments(at.Level), Free: settings.Branch}
 	if plan.Astray(at) && len(plan.Steps) > 0 { // its count means nothing
 		s.Level, s.Lacks, s.Why = 0, plan.Steps[len(plan.Steps)-1].Name, "or may lack it, since it is held as "+string(api.HeldAstray)
 		return s
 	}
-	if at.Level >= len(plan.Steps) {
+	if s.Level >= len(plan.Steps) {
 		return s
 	}
-	s.Lacks, s.Why = plan.Steps[at.Level].Name, "which is paused or isn't rolled out to it"
+	s.Lacks, s.Why = plan.Steps[s.Level].Name, "which is paused or isn't rolled out to it"
 	if r := plan.Result(name, at); r.Error != "" {
 		s.Why = "which has failed on it (" + r.Error + ")"
 	} else if r.Held != "" {

@@ -36,7 +36,7 @@ func revoke(ctx context.Context, a *attempt) (call.Answer, error) {
 	if err := a.t.revokeAsStored(ctx); err != nil {
 		return call.Answer{}, err
 	}
-	return describe(a.t.name, a.t.tenure.Head())
+	return a.host.describe(a.t.name, a.t.tenure.Head())
 }
 
 // revokeAsStored reads no file, and so has no receipt: another attempt revokes again. It publishes the same

@@ -41,9 +41,18 @@ func (t *Tenants) Show(ctx context.Context, name string) (api.Tenant, error) {
 			return live, nil
 		}
 	}
-	stored, err := tenant.Describe(name, head)
+	stored, err := t.describe(name, head)
 	stored.Stale = !head.Cold()
 	return stored, err
+}
+
+// describe returns what a head says of its tenant, in the light of its group's migrations.
+func (t *Tenants) describe(name string, head lease.Head) (api.Tenant, error) {
+	d, err := tenant.Describe(name, head)
+	if d.Migration > 0 {
+		d.Held = t.Migrations.Local.Held(head)
+	}
+	return d, err
 }
 
 // live returns what the head's writer says of the tenant, if it has one that answers.

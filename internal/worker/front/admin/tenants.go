@@ -138,7 +138,7 @@ func (t *Tenants) created(ctx context.Context, name string, head lease.Head, err
 	if err != nil {
 		return api.Tenant{}, provisionError(err)
 	}
-	return tenant.Describe(name, head)
+	return t.describe(name, head)
 }
 
 func provisionError(err error) error {
@@ -288,7 +288,7 @@ func (t *Tenants) Sleep(ctx context.Context, name string) (api.Tenant, error) {
 		return api.Tenant{}, err
 	}
 	if head.Cold() {
-		return tenant.Describe(name, head)
+		return t.describe(name, head)
 	}
 	return described(t.sendTo(ctx, name, head.Tenant, call.Sleep, nil))
 }

@@ -40,7 +40,17 @@ func (s *Server) migrationRoutes() {
 			return w.reply(http.StatusOK, takers, err)
 		})
 	}, "after")
-	s.inGroup("POST /v1/migrations/{id}/pause", func(m *migrate.Fleet) bodyHandler { return withNoBody(named(m.Pause)) })
+	s.inGroup("POST /v1/migrations/{id}/pause", func(m *migrate.Fleet) bodyHandler {
+		return withNoBody(func(w *exchange, r *http.Request) error {
+			switch r.FormValue("for") {
+			case "":
+				return named(m.Pause)(w, r)
+			case "roll-back":
+				return named(m.RollBack)(w, r)
+			}
+			return api.Errorf(api.BadRequest, `"for" must be roll-back, or left out`)
+		})
+	}, "for")
 	s.inGroup("POST /v1/migrations/{id}/stay", func(m *migrate.Fleet) bodyHandler { return withNoBody(named(m.Stay)) })
 	s.inGroup("POST /v1/migrations/{id}/resume", func(m *migrate.Fleet) bodyHandler { return withNoBody(named(m.Resume)) })
 	s.inGroup("POST /v1/migrations/{id}/retry", func(m *migrate.Fleet) bodyHandler { return withNoBody(named(m.Retry)) })

@@ -22,7 +22,7 @@ func (f *Fleet) Amend(ctx context.Context, name string, m api.Amendment) (api.Ro
 	if err != nil {
 		return api.Rollout{}, err
 	}
-	return f.change(ctx, func(p *Plan) error { return p.amend(name, sql, f.Clock.Now()) })
+	return f.change(ctx, func(p *Plan) error { return p.amend(name, sql) })
 }
 
 // Retry has the tenants on which a migration failed try again.

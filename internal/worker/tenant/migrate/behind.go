@@ -15,7 +15,7 @@ import (
 
 // Behind says whether the tenant lacks a step that its application may count on.
 func (p *Plan) Behind(tenant string, at Progress) bool {
-	if at.Frozen() || at.hold == api.HeldAstray {
+	if at.Frozen() || at.hold == api.HeldAstray || p.outdated(at) >= 0 {
 		return true
 	}
 	next := at.Level
@@ -40,6 +40,9 @@ func (p *Plan) Behind(tenant string, at Progress) bool {
 // Remedy says why a tenant that is behind, and has no step to take now, refuses writes, and what ends that.
 func (p *Plan) Remedy(tenant string, at Progress) string {
 	release := "`paddock migrate release " + tenant
+	if old := p.outdated(at); old >= 0 {
+		return "the tenant takes no write, since " + p.whyOutdated(tenant, at, old)
+	}
 	if at.Frozen() {
 		return "the tenant was imported from a file that doesn't say for certain which migrations it has; " +
 			"it takes no write until " + release + " --has NAME` names the last that it has, or " + api.HasNone

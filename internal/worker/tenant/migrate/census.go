@@ -143,21 +143,21 @@ func (c *census) count(ctx context.Context, e storage.Entry, at Progress) {
 		return
 	}
 	for i := range c.plan.Steps {
-		if at.Has(i) {
+		if at.Has(i) && !c.plan.Steps[i].rejects(at.marks) {
 			c.Migrations[i].Applied++
 		}
 	}
 	c.seen.add(c.plan, at)
-	result := c.plan.Result(e.Name, at)
-	if result.RefusesWrites && at.Level < len(c.Migrations) {
-		c.Migrations[at.Level].RefusingWrites++
+	result, next := c.plan.Result(e.Name, at), c.plan.Sound(at)
+	if result.RefusesWrites && next < len(c.Migrations) {
+		c.Migrations[next].RefusingWrites++
 	}
 	switch {
 	case result.Error != "":
-		c.Migrations[at.Level].Failed++
+		c.Migrations[next].Failed++
 		c.Failures = appendFew(c.Failures, result)
 	case result.Held != "":
-		c.Migrations[at.Level].Held++
+		c.Migrations[next].Held++
 		c.Held = appendFew(c.Held, result)
 	}
 }

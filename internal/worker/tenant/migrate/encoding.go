@@ -20,8 +20,9 @@ const (
 	flagAhead     = 16
 	flagPinned    = 32
 
-	flagTrail   = 64 // above level 0
-	originShift = 6  // at level 0
+	flagTrail   = 64  // above level 0
+	flagMarks   = 128 // likewise
+	originShift = 6   // at level 0
 )
 
 func (s Standing) append(b []byte) []byte {
@@ -30,6 +31,10 @@ func (s Standing) append(b []byte) []byte {
 		flags |= flagTrail
 	} else if s.Level == 0 {
 		flags |= byte(s.origin.stored()) << originShift
+	}
+	marked := s.Level > 0 && s.marks != "" && level.Has(level.Third)
+	if marked {
+		flags |= flagMarks
 	}
 	if s.unvouched {
 		flags |= flagUnvouched
@@ -53,6 +58,9 @@ func (s Standing) append(b []byte) []byte {
 	if traced {
 		b = wire.Uint(b, uint64(s.trail))
 	}
+	if marked {
+		b = wire.Bytes(b, s.marks)
+	}
 	return b
 }
 
@@ -73,6 +81,17 @@ func readStanding(r *wire.Reader) Standing {
 	} else if flags&flagTrail != 0 {
 		s.trail = uint32(r.Uint())
 	}
+	if count > 0 && flags&flagMarks != 0 {
+		s.marks = marks("").toggled(marks(r.Text()))
+	}
+	return s
+}
+
+// against turns a standing's marks into their difference from the previous entry's, as a timeline keeps them, or back.
+func (s Standing) against(previous marks) Standing {
+	if s.Level > 0 {
+		s.marks = previous.toggled(s.marks)
+	}
 	return s
 }
 
@@ -83,9 +102,9 @@ func timelineOf(entries []entry) timeline {
 		return ""
 	}
 	var b []byte
-	var before lease.TXID
+	var before entry
 	for _, e := range entries {
-		b, before = e.append(wire.Uint(b, e.from-before)), e.from
+		b, before = e.against(before.marks).append(wire.Uint(b, e.from-before.from)), e
 		if e.restored {
 			b = wire.Uint(wire.Len(b, 1), e.source)
 		} else {
@@ -102,9 +121,8 @@ func readEntries(r *wire.Reader) (entries []entry) {
 	if !r.More() {
 		return []entry{{}}
 	}
-	for from := lease.TXID(0); r.More() && r.Err() == nil; {
-		from += lease.TXID(r.Uint())
-		e := entry{from: from, Standing: readStanding(r)}
+	for e := (entry{}); r.More() && r.Err() == nil; {
+		e = entry{from: e.from + lease.TXID(r.Uint()), Standing: readStanding(r).against(e.marks)}
 		event := readLevel(r)
 		if e.ran, e.restored = event/2, event == 1; e.restored {
 			e.source = lease.TXID(r.Uint())

@@ -209,7 +209,7 @@ func (p *Plan) readEvidence(q Query, withList bool) (e evidence, _ error) {
 		e.foreign = foreign(e.listed, p.Group)
 		e.list = p.pair(listTool, e.listed, func(i int) bool {
 			key := e.listed[i].key
-			return p.precedes(key) || strings.HasPrefix(key, beforeMark) || strings.HasPrefix(key, groupMark)
+			return p.precedes(key) || strings.HasPrefix(key, beforeMark) || strings.HasPrefix(key, groupMark) || strings.HasPrefix(key, markRow)
 		})
 	}
 	if err != nil {
@@ -295,8 +295,10 @@ func (p *Plan) adopt(e evidence, at Progress) Progress {
 		toolsEnd = e.list.shows.end()
 	}
 	for i := at.Level; i < len(p.Steps); i++ {
-		if e.list.shows.has(i) && !e.altered || i < toolsEnd && e.toolShows(i) {
-			at.ahead = at.ahead.with(i)
+		if e.list.shows.has(i) && !e.altered {
+			at.ahead, at.marks = at.ahead.with(i), p.asListed(at.marks, i, e.listed)
+		} else if i < toolsEnd && e.toolShows(i) {
+			at.ahead, at.marks = at.ahead.with(i), p.asOfNow(at.marks, i)
 		}
 	}
 	at = at.reach(0)

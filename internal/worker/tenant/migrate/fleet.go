@@ -10,7 +10,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/cluster"
@@ -44,6 +43,8 @@ type Local interface {
 	Foresee(ctx context.Context, name string, head lease.Head, plan *Plan) (Foresight, error)
 	// Progress returns what a head mirrors.
 	Progress(lease.Head) Progress
+	// Held is [Plan.Held] for a head's tenant.
+	Held(lease.Head) api.Hold
 	// Membership returns which plan a head's tenant follows.
 	Membership(lease.Head) Membership
 }
@@ -51,7 +52,6 @@ type Local interface {
 // Config is what a Fleet needs.
 type Config struct {
 	Local   Local
-	Clock   *clock.Clock
 	Peers   *peer.Transport
 	Records *cluster.Records
 	View    func() *cluster.View

@@ -179,6 +179,9 @@ func (p *Plan) Mend(q Query, at Progress) error {
 	case len(names) == 0 && len(p.Steps) > 0:
 		names = append(names, p.beforeRow())
 	}
+	if at.hold != api.HeldAstray {
+		names = append(names, p.markRows(at)...)
+	}
 	mayList := beyond || len(p.Steps) == 0 || at.basis == byTables && !altered
 	if names = p.marked(names); len(names) > 0 && foreign(rowsOf(listed), p.Group) != "" {
 		mayList = false

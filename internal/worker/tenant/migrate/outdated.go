@@ -1,56 +1,158 @@
 package migrate
 
 import (
+	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
-	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 )
 
-// A backup has one plan, and some of its copies may be older than that. Such a copy may lack the rollback that came
-// before an amendment, and would then pass for having taken the corrected SQL.
+// A rollback restores the tenants that it can reach. Other content has the bad version too, and may turn up at any time: a fork, an
+// earlier commit, a backup, a file. So a standing has marks, which say in what version it took each step, and [Plan.outdated] judges
+// them whenever the standing is used. Only a step that has been amended or rolled back leaves any.
 
-// AmendedAfter says whether any step was.
-func (p *Plan) AmendedAfter(t time.Time) bool {
-	return slices.ContainsFunc(p.Steps, func(s Step) bool { return s.AmendedAt.After(t) })
+func versionOf(name, sql string) mark { return mark(xxh3.HashString(name+"\n"+plain(sql))) | 1 }
+
+// disowned is the mark of content that is outdated whatever a plan remembers.
+func (s *Step) disowned() mark { return mark(xxh3.HashString(s.Name)) | 1 }
+
+// rejects says whether content that has the step, and those marks, took a version that was rolled back and has been replaced.
+func (s *Step) rejects(m marks) bool {
+	return s.Rollback != 0 && s.Version != 0 && !m.has(s.Version) && !m.has(s.Rollback) || m != "" && m.has(s.disowned())
 }
 
-// Outdated returns the progress of a copy that may lack all that happened after until. It is held before the first
-// step that it ran, and that has been amended since.
-func (p *Plan) Outdated(at Progress, until time.Time) Progress {
-	if p.Astray(at) || p.exceededBy(at.Standing) {
-		return at
+// outdated returns the index of the first step that a tenant has in such a version, or -1.
+func (p *Plan) outdated(at Progress) int {
+	for i := range p.Steps {
+		if p.Steps[i].rejects(at.marks) && at.Has(i) && !p.Astray(at) {
+			return i
+		}
 	}
-	for i, step := range p.Steps[:at.Level] {
-		took, before := p.TookAt(at, i), at.Standing
-		if took == 0 || !step.AmendedAt.After(until) {
-			continue
+	return -1
+}
+
+// Held is [Progress.Held] with the hold that only a plan can tell.
+func (p *Plan) Held(at Progress) api.Hold {
+	if p.outdated(at) >= 0 {
+		return api.HeldOutdated
+	}
+	return at.Held()
+}
+
+// Sound returns how many of the first steps a tenant has in versions that stand.
+func (p *Plan) Sound(at Progress) int {
+	if i := p.outdated(at); i >= 0 {
+		return min(i, at.Level)
+	}
+	return at.Level
+}
+
+func (p *Plan) whyOutdated(tenant string, at Progress, step int) string {
+	name := p.Steps[step].Name
+	why := "it has a version of " + name + " that was rolled back, and has been amended. "
+	if took := p.TookAt(at, step); took != 0 {
+		why += fmt.Sprintf("To take the amended one, run `paddock tenant restore %s --at-txid %d`, which undoes all since, and release it. ", tenant, took-1)
+	}
+	return why + fmt.Sprintf("To keep its rows, mend them with SQL if need be, and run `paddock migrate release %s --has %s`", tenant, name)
+}
+
+// RollBack pauses a migration, and notes that tenants are to be restored to before it, and so to before the later ones.
+func (f *Fleet) RollBack(ctx context.Context, name string) (api.Rollout, error) {
+	id := mark(rand.Uint32() | 1) // a count could repeat after an old copy of storage
+	return f.change(ctx, func(p *Plan) error { return p.rollBack(name, id) })
+}
+
+func (p *Plan) rollBack(name string, id mark) error {
+	i, err := p.index(name)
+	if err != nil {
+		return err
+	}
+	p.Steps[i].Paused = true
+	for ; i < len(p.Steps) && level.Has(level.Third); i++ {
+		p.Steps[i].Rollback = id + mark(2*i)
+	}
+	return nil
+}
+
+// asOfNow returns marks with those of a step that is taken now, or is said to have been. A paused step may yet be amended for its rollback.
+func (p *Plan) asOfNow(m marks, step int) marks {
+	if step < len(p.Released()) {
+		m = m.with(p.Steps[step].Rollback)
+	}
+	return m.with(p.Steps[step].Version)
+}
+
+// noted returns the progress of a tenant that has run the steps which it has gained since before, or has an operator's word for them.
+func (p *Plan) noted(before Standing, at Progress) Progress {
+	now := at.reach(0).Standing
+	at.trail = p.traced(before, now)
+	for i := before.Level; i < len(p.Steps) && now.Level > 0; i++ {
+		if now.Has(i) && !before.Has(i) {
+			at.marks = p.asOfNow(at.marks, i)
 		}
-		for later := i + 1; later < at.Level; later++ {
-			at.ahead = at.ahead.with(later)
-		}
-		at.Level, at.unsure, at.cleared, at.Failure, at.Attempt = i, true, 0, "", 0
-		if at.trail = p.traced(before, at.Standing); i == 0 {
-			at.trail = 0
-		}
-		at.doubt = fmt.Sprintf("it ran %s, which was amended after the backup had copied it: to take the amended one, restore it with --at-txid %d and release it; "+
-			"to keep what it has, release it with --has %[1]s", step.Name, took-1)
-		return at.held(api.HeldUnclear, i+1)
 	}
 	return at
 }
 
-// CheckCurrent refuses a copy that [Plan.Outdated] would hold, or that ran a step which has other SQL in the plan now, if there is one.
-// The copy is of txid, and is refused too if its run of an amended step was undone later.
-func (p *Plan) CheckCurrent(at Progress, txid lease.TXID, until time.Time, now *Plan) error {
-	has, then := p.Steps[:min(at.Level, len(p.Steps))], at
-	then.past = timelineOf(upTo(at.past.entries(), txid))
+// asListed returns marks with those that a file's list has for a step.
+func (p *Plan) asListed(m marks, step int, listed []row) marks {
+	s := &p.Steps[step]
+	for _, known := range []mark{s.Version, s.Rollback, s.disowned()} {
+		if level.Has(level.Third) && hasKey(listed, known.row()) {
+			m = m.with(known)
+		}
+	}
+	return m
+}
+
+// vouched returns the progress of a tenant whose first so many steps are as they should be, by an operator's word.
+func (p *Plan) vouched(at Progress, steps int) Progress {
+	for i := range steps {
+		if s := &p.Steps[i]; at.Has(i) && s.rejects(at.marks) {
+			at.marks = at.marks.without(s.disowned()).with(s.Version).with(s.Rollback)
+		}
+	}
+	return at
+}
+
+// abandoned returns the marks of a tenant's content of txid. A restore by hand leaves no trace in the plan. But if the
+// tenant itself has since undone a step that is now amended, its earlier content is outdated all the same.
+func (p *Plan) abandoned(then Standing, txid lease.TXID, at Progress) marks {
+	entries := at.past.entries()
+	later := entries[len(upTo(entries, txid)):]
+	for i := range p.Steps[:min(then.Level, len(p.Steps))] {
+		undoes := func(e entry) bool { return e.restored && !e.Has(i) }
+		if s := &p.Steps[i]; s.Version != 0 && !then.marks.has(s.Version) && slices.ContainsFunc(later, undoes) && !p.diverges(then) {
+			then.marks = then.marks.with(s.disowned())
+		}
+	}
+	return then.marks
+}
+
+// markRows returns the rows of a tenant's marks, for a file that may go to a cluster which knows of no rollback.
+func (p *Plan) markRows(at Progress) []string {
+	for i := range p.Steps {
+		if s := &p.Steps[i]; at.Has(i) && s.rejects(at.marks) {
+			at.marks = at.marks.with(s.disowned())
+		}
+	}
+	return at.marks.rows()
+}
+
+// CheckCurrent refuses a backup's copy that is outdated, or that ran a step which has other SQL in the plan now, if there is one.
+// An import of it would have no commit to go back to.
+func (p *Plan) CheckCurrent(at Progress, txid lease.TXID, now *Plan) error {
+	has := p.Steps[:min(at.Level, len(p.Steps))]
+	at.past = timelineOf(upTo(at.past.entries(), txid))
 	for i, step := range has {
 		replaced := now != nil && slices.ContainsFunc(now.Steps, func(s Step) bool { return s.Name == step.Name && !sameText(s.SQL, step.SQL) })
-		took := p.TookAt(then, i)
-		if undone := took != p.TookAt(at, i); took != 0 && (replaced || step.AmendedAt.After(until) || undone && !step.AmendedAt.IsZero()) {
+		if took := p.TookAt(at, i); took != 0 && (replaced || step.rejects(at.marks)) {
 			return fmt.Errorf("that copy ran %s, which has been amended: to take the amended one, add --at-txid %d; "+
 				"to keep what it has, add --has %s", step.Name, took-1, has[len(has)-1].Name)
 		}

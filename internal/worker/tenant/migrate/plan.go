@@ -11,7 +11,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"paddock/api"
 	"paddock/internal/base/level"
@@ -54,8 +53,10 @@ type Step struct {
 	Was []string `json:"was,omitempty"`
 	// Amendments counts the changes of its SQL, since the cluster reached [level.Third].
 	Amendments int `json:"amendments,omitempty"`
-	// AmendedAt is the time of the last of those changes.
-	AmendedAt time.Time `json:"amended_at,omitzero"`
+	// Version is the mark of its SQL, since the first of those changes.
+	Version mark `json:"version,omitempty"`
+	// Rollback is the mark of whatever has taken it since it was last rolled back, if it ever was.
+	Rollback mark `json:"rollback,omitempty"`
 	// Strict says that its SQL was stored at [level.Third] or later, and so never passes for a dump with strings in double quotes.
 	Strict bool `json:"strict,omitempty"`
 	// Promised has the step's earlier terms, until somebody may be told that no open tenant waits for the present ones.
@@ -101,7 +102,7 @@ func (p *Plan) holder(name, flop string) string {
 
 // Failed says whether a tenant is stuck: its next step failed, and nobody has asked for a retry.
 func (p *Plan) Failed(at Progress) bool {
-	return at.Failure != "" && at.Held() == "" && at.Level < len(p.Steps) && at.Attempt >= p.Steps[at.Level].Attempt
+	return at.Failure != "" && p.Held(at) == "" && at.Level < len(p.Steps) && at.Attempt >= p.Steps[at.Level].Attempt
 }
 
 // Result says where a tenant is stuck or held, if it is, and whether it refuses writes until an operator acts.
@@ -111,7 +112,9 @@ func (p *Plan) Result(tenant string, at Progress) api.MigrationResult {
 		_, due := p.For(tenant).Next(at)
 		r.RefusesWrites = !due
 	}
-	switch {
+	switch old := p.outdated(at); {
+	case old >= 0:
+		r.Migration, r.Held, r.Why = p.Steps[old].Name, api.HeldOutdated, p.whyOutdated(tenant, at, old)
 	case at.hold == api.HeldAstray && len(p.Steps) > 0:
 		r.Migration, r.Held, r.Why = p.Steps[len(p.Steps)-1].Name, at.hold, whyAstray
 	case p.Failed(at):
@@ -124,7 +127,7 @@ func (p *Plan) Result(tenant string, at Progress) api.MigrationResult {
 
 // Next returns the step that a tenant should take now, if there is one.
 func (p *Plan) Next(at Progress) (Step, bool) {
-	if released := p.Released(); at.Level < len(released) && at.Held() == "" && !p.Failed(at) {
+	if released := p.Released(); at.Level < len(released) && p.Held(at) == "" && !p.Failed(at) {
 		return released[at.Level], true
 	}
 	return Step{}, false
@@ -187,7 +190,7 @@ func (p *Plan) Amendments(steps int) (n int) {
 
 func (s *Step) amend(sql string) {
 	if !sameText(s.SQL, sql) && level.Has(level.Third) {
-		s.Amendments, s.Strict = s.Amendments+1, true
+		s.Amendments, s.Version, s.Strict = s.Amendments+1, versionOf(s.Name, sql), true
 	}
 	s.Was, s.SQL, s.Attempt = s.traits(), sql, s.Attempt+1
 }
@@ -223,10 +226,9 @@ func (s Step) sameAs(sql string) error {
 		"or use `paddock migrate amend` to replace it for the tenants that haven't taken it", s.Name)
 }
 
-func sameText(a, b string) bool {
-	plain := func(sql string) string { return strings.TrimSpace(strings.ReplaceAll(sql, "\r\n", "\n")) }
-	return plain(a) == plain(b)
-}
+func plain(sql string) string { return strings.TrimSpace(strings.ReplaceAll(sql, "\r\n", "\n")) }
+
+func sameText(a, b string) bool { return plain(a) == plain(b) }
 
 func changesRows(sql string) bool {
 	for stmt, rest := sqltext.Cut([]byte(sql)); stmt != nil; stmt, rest = sqltext.Cut(rest) {

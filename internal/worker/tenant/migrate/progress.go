@@ -34,6 +34,8 @@ type Standing struct {
 	pin uint64
 	// trail is from [trailOf] the names of its steps, if its level is above 0.
 	trail uint32
+	// marks say which versions of those it took, likewise.
+	marks marks
 }
 
 // Progress is how far one tenant has come. It is part of the tenant's settings, which its own SQL
@@ -107,6 +109,8 @@ func (at Progress) reach(level int) Progress {
 	}
 	if at.Level > 0 {
 		at.origin = unstated
+	} else {
+		at.marks = ""
 	}
 	if at.cleared <= at.Level {
 		at.cleared = 0
@@ -148,9 +152,13 @@ func (p *Plan) Release(at Progress, has string) (Progress, error) {
 	}
 	before := at.Standing
 	level, err := p.levelOf(has)
-	switch counted := min(at.Level, len(p.Steps)); {
+	switch counted, old := min(at.Level, len(p.Steps)), p.outdated(at); {
 	case err != nil:
 		return at, err
+	case old >= level:
+		return at, api.Errorf(api.Conflict, "%s", p.whyOutdated("TENANT", at, old))
+	case old >= 0 && level < counted: // which says nothing of any other hold
+		return p.vouched(at, level), nil
 	case has == "" && (at.unvouched || at.unsure):
 		return at, api.Errorf(api.Conflict, "it isn't certain which migrations the tenant has, so look at it and say which is the last, "+
 			"with --has NAME; or --has %s", api.HasNone)
@@ -170,8 +178,7 @@ func (p *Plan) Release(at Progress, has string) (Progress, error) {
 		at.basis = byCount
 	}
 	at.until, at.unvouched = 0, false
-	at = at.reach(level)
-	at.trail = p.traced(before, at.Standing)
+	at = p.vouched(p.noted(before, at.reach(level)), level)
 	if has != "" && at.Level < len(p.Steps) {
 		at.cleared = at.Level + 1
 	}
@@ -190,7 +197,7 @@ func (p *Plan) Skip(at Progress, name string) (Progress, error) {
 	}
 	before := at.Standing
 	at.past, at.ahead = at.past.doubted(), at.ahead.with(i)
-	at.trail = p.traced(before, at.reach(0).Standing)
+	at = p.noted(before, at)
 	if i > at.Level {
 		return at, nil
 	}

@@ -4,7 +4,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"paddock/api"
 	"paddock/internal/base/level"
@@ -66,15 +65,12 @@ func createdBy(createTable []byte) (name string) {
 
 // amend replaces a step's SQL. The first step may have failed because tenants have it, and the later ones too. So if it
 // no longer fails on those, and rows are at stake, they are in doubt.
-func (p *Plan) amend(name, sql string, now time.Time) error {
+func (p *Plan) amend(name, sql string) error {
 	i, err := p.index(name)
 	if err != nil {
 		return err
 	}
 	guarded, built := !(&Plan{Steps: p.Steps[:1]}).mayRepeat(), p.built()
-	if !sameText(p.Steps[i].SQL, sql) {
-		p.Steps[i].AmendedAt = now.UTC()
-	}
 	p.Steps[i].revise(func(s *Step) { s.amend(sql) })
 	if i == 0 && guarded && p.mayRepeat() && p.Baseline.Has != api.HasNone && level.Has(level.Third) &&
 		slices.ContainsFunc(p.Steps, func(s Step) bool { return changesRows(s.SQL) }) {

@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"testing"
-	"time"
 
 	"paddock/internal/base/lease"
 )
@@ -29,7 +28,7 @@ func TestAFirstStepIsTrustedOnlyIfItFailsTheSecondTime(t *testing.T) {
 func TestAnAmendmentThatLetsTheFirstStepRepeatHoldsTenantsWithTables(t *testing.T) {
 	atTheThirdLevel(t)
 	db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", "CREATE TABLE t(n)", "b", second)
-	db.must(p.amend("a", "CREATE TABLE IF NOT EXISTS t(n)", time.Time{}))
+	db.must(p.amend("a", "CREATE TABLE IF NOT EXISTS t(n)"))
 	db.note(p.Look(db.Query, db.at, lease.Head{}))
 	if db.catchUp(p); db.outcome() != "held" {
 		t.Errorf("got %q", db.outcome())
@@ -70,7 +69,7 @@ func TestAFirstStepThatDoesNothingHidesNoDoubt(t *testing.T) {
 	idle.Scope.Blind = idle.mayRepeat()
 	for _, p := range []*Plan{withdrawn, idle} {
 		db := newDatabase(t, "CREATE TABLE t(n)")
-		db.must(withdrawn.amend("a", "", time.Time{}))
+		db.must(withdrawn.amend("a", ""))
 		db.note(p.Look(db.Query, db.at.Pinned(noRows), lease.Head{}))
 		if db.catchUp(p); db.outcome() != "held" {
 			t.Errorf("after %q: got %q", p.Steps[0].SQL, db.outcome())

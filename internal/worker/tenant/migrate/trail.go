@@ -40,9 +40,10 @@ func (p *Plan) traced(before, now Standing) uint32 {
 	return trailOf(p.names(now))
 }
 
-// Took is [Progress.Took] with the step's name in the trail.
+// Took is [Progress.Took] with the step's name in the trail, and its version in the marks.
 func (p *Plan) Took(at Progress) func(lease.TXID) Progress {
 	at.trail = p.traced(at.Standing, at.reach(at.Level+1).Standing)
+	at.marks = p.asOfNow(at.marks, at.Level)
 	return at.Took
 }
 

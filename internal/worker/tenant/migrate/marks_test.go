@@ -1,0 +1,54 @@
+package migrate
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+)
+
+func TestAProgressKeepsTheMarksOfEachOfItsStandings(t *testing.T) {
+	atTheThirdLevel(t)
+	rapid.Check(t, func(t *rapid.T) {
+		var at Progress
+		want := []entry{{}}
+		for txid := range lease.TXID(rapid.IntRange(1, 8).Draw(t, "entries")) {
+			at.Standing = Standing{Level: rapid.IntRange(0, 2).Draw(t, "level")}
+			for _, m := range rapid.SliceOfN(rapid.SampledFrom([]mark{0, 1, 255, 257, 1<<32 - 1}), 0, 3*at.Level).Draw(t, "marks") {
+				at.marks = at.marks.with(m)
+			}
+			at, want = at.with(entry{from: txid}), append(want, entry{from: txid, Standing: at.Standing})
+		}
+		if got := ReadProgress(wire.NewReader(at.Append(nil))); got != at || !slices.Equal(got.past.entries(), want) {
+			t.Fatalf("got %+v, want %+v", got.past.entries(), want)
+		}
+	})
+}
+
+func TestOnlyAVersionThatWasBothRolledBackAndReplacedIsOutdated(t *testing.T) {
+	atTheThirdLevel(t)
+	// The tenant takes the step at T. It is amended at A, and rolled back on other tenants at R.
+	for events, want := range map[string]bool{
+		"TA": false, "TR": false, "TRA": true, "TAR": true, "ATR": false, "ATRA": true,
+		"RTA": false, "RAT": false, "RATA": false, "RATR": false, "RTRA": true, "TRAR": true,
+	} {
+		db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "b", second)
+		for i, event := range events {
+			switch event {
+			case 'T':
+				p.Steps[0].Paused = false
+				db.catchUp(p)
+			case 'A':
+				db.must(p.amend("b", p.Steps[1].SQL+"; SELECT 1"))
+			case 'R':
+				db.must(p.rollBack("a", mark(100*i+1)))
+			}
+		}
+		if got := p.Behind("acme", db.at); got != want {
+			t.Errorf("%s: it is behind: %v", events, got)
+		}
+	}
+}
