@@ -57,6 +57,8 @@ type Taker struct {
 	ID     string `json:"id"`
 	TXID   uint64 `json:"txid,omitempty"` // of the migration's commit; 0 if that isn't known
 	Held   Hold   `json:"held,omitempty"`
+	// Unreadable says that storage refuses its head, so that it may or may not be any of those.
+	Unreadable bool `json:"unreadable,omitempty"`
 }
 
 // A Rollout answers the calls that change the migrations: adding, amending, setting an audience, POST /v1/migrations/sweep,
@@ -171,6 +173,8 @@ type MigrationStatus struct {
 	SweepPerS  float64             `json:"sweep_per_s"`
 	SweepWaits string              `json:"sweep_waits,omitempty"` // why that sweep wakes no tenant for now
 	Next       string              `json:"next"`
+	// Unreadable names the tenants, of any group, whose heads storage refuses. They are in no migration's counts.
+	Unreadable []string `json:"unreadable,omitempty"`
 	Rollout
 }
 

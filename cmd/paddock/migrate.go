@@ -340,6 +340,7 @@ func (m migrator) migrationStatus(ctx context.Context, c *client.Client) (total 
 		err = m.call(ctx, c, http.MethodGet, "?after="+url.QueryEscape(total.Next), nil, &page)
 		total.Tenants, total.Next, total.Failures = total.Tenants+page.Tenants, page.Next, append(total.Failures, page.Failures...)
 		total.Held, total.Unknown = append(total.Held, page.Held...), total.Unknown+page.Unknown
+		total.Unreadable = append(total.Unreadable, page.Unreadable...)
 		total.OpenWaiting, total.Astray = max(total.OpenWaiting, page.OpenWaiting), total.Astray+page.Astray
 		total.Silent = slices.Compact(slices.Sorted(slices.Values(append(total.Silent, page.Silent...))))
 		for i := range min(len(page.Migrations), len(total.Migrations)) {

@@ -62,6 +62,9 @@ func printMigrations(w io.Writer, s api.MigrationStatus) {
 	if s.Unknown > 0 {
 		fmt.Fprintf(w, "\nOpen tenants that aren't counted, since their writers didn't say in time what they have taken: %d. Ask again.\n", s.Unknown)
 	}
+	if len(s.Unreadable) > 0 {
+		fmt.Fprintf(w, "\nThese tenants aren't counted, and no sweep ends, since storage refuses their heads: %s\n", someOf(s.Unreadable, len(s.Unreadable)))
+	}
 	if len(s.Silent) > 0 {
 		fmt.Fprintf(w, "\nThese workers didn't answer, so their tenants' schemas may be old: %s\n", strings.Join(s.Silent, ", "))
 	}

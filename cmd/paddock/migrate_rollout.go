@@ -80,6 +80,20 @@ func (m migrator) takersOf(cmd *cobra.Command, c *client.Client, name string) (t
 	return took, held, waiting, nil
 }
 
+// checkReadable fails if a list from [migrator.takersOf] has tenants of which nothing is known.
+func checkReadable(took []api.Taker) error {
+	var names []string
+	for _, t := range took {
+		if t.Unreadable {
+			names = append(names, t.Tenant)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return fmt.Errorf("storage refuses the head of %s, which this may concern: mend that, and run this again", someOf(names, len(names)))
+}
+
 func deletedNote(t api.Taker, name string) string {
 	note := fmt.Sprintf("The deleted tenant %s keeps %s as it took it, and so does an undelete.", t.Tenant, name)
 	if t.TXID == 0 {
@@ -95,12 +109,13 @@ func (m migrator) tenants() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return m.print(cmd, api.TakerList{Tenants: took}, func(w io.Writer) {
+		err = m.print(cmd, api.TakerList{Tenants: took}, func(w io.Writer) {
 			fmt.Fprintln(w, "TENANT\tAT TXID")
 			for _, t := range took {
 				fmt.Fprintf(w, "%s\t%s\n", t.Tenant, txidText(t.TXID))
 			}
 		})
+		return errors.Join(err, checkReadable(took))
 	})
 }
 
@@ -134,6 +149,9 @@ func (u *undoing) undoes(last uint64) { u.LastTXID, u.LaterCommits = last, last-
 
 // look counts the txids since the migration.
 func (u *undoing) look(ctx context.Context, c *client.Client) error {
+	if u.Unreadable {
+		return errors.New("storage refuses its head, so nothing says whether it has the migration")
+	}
 	now, err := c.ShowTenant(ctx, u.Tenant)
 	u.Uncounted = now.Stale || err != nil && api.CodeOf(err) != api.TenantNotFound
 	switch {
@@ -288,7 +306,7 @@ func (m migrator) releaseAll() *cobra.Command {
 		Example: "  paddock migrate release-all 0008_cents",
 	}
 	return m.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		_, held, _, err := m.takersOf(cmd, c, args[0])
+		took, held, _, err := m.takersOf(cmd, c, args[0])
 		if err != nil {
 			return err
 		}
@@ -304,6 +322,6 @@ func (m migrator) releaseAll() *cobra.Command {
 		if failed > 0 {
 			return fmt.Errorf("%d tenants may still be held, and the others are released", failed)
 		}
-		return m.follow(cmd, c)
+		return errors.Join(m.follow(cmd, c), checkReadable(took))
 	})
 }

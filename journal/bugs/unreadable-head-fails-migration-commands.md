@@ -1,6 +1,6 @@
 # On S3, one head that can't be read fails the commands for migrations
 
-Status: open
+Status: fixed
 Area: storage
 Severity: refusal
 
@@ -10,6 +10,10 @@ Severity: refusal
 
 **Cause.** One failed read fails its whole page of the listing.
 
-**Why it is open.** No fix was tried. Passing over the name would be wrong, since a rollback would then report success without that tenant. Each command that lists tenants needs a way to name one whose group and progress are unknown.
+**Fix.** The status names such a tenant, and counts the others. `add` succeeds, since a cold tenant migrates when it wakes, and an open one's writer answers the poll.
+`tenants`, `roll-back` and `release-all` do their work for the rest, and then fail. The name is in the list of takers, with no txid, so the rollback of 0.4.0's command can't pass over it either.
+If the operator amends all the same, the tenant comes back [held](../versions.md). A sweep goes past it, and doesn't end.
 
-**Test.** Its case in `openbugs`.
+**Cost.** Nothing says which group the tenant is in, so it concerns the commands of every group. `group delete` still refuses.
+
+**Test.** `TestMigrationsGoOnPastATenantWhoseHeadCantBeRead`.

@@ -10,6 +10,6 @@ Severity: outage
 
 **Cause.** One failed read failed its whole page of the listing.
 
-**Fix.** Such a name is dealt out like one whose head is in doubt, so it alone fails. The commands for migrations [still refuse](unreadable-head-fails-migration-commands.md).
+**Fix.** Such a name is dealt out like one whose head is in doubt, so it alone fails. The commands for migrations [were fixed later](unreadable-head-fails-migration-commands.md).
 
 **Test.** `TestAQueryNamesATenantWhoseHeadCantBeReadAndAnswersForTheOthers`.

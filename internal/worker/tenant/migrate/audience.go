@@ -10,6 +10,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/storage"
 	"paddock/internal/worker/tenant/deleted"
 )
@@ -100,9 +101,12 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 	for inTime, more := within(surveyTime), true; more; more = after != "" && inTime() && len(list.Tenants) < 10*listPage {
 		entries = entries[:0]
 		after, err = f.eachHead(ctx, after, func() bool { return false }, func(e storage.Entry) {
-			if e.Head.Exists() {
+			switch {
+			case e.Unreadable:
+				list.Tenants = append(list.Tenants, api.Taker{Tenant: e.Name, Unreadable: true})
+			case e.Head.Exists():
 				entries = append(entries, e)
-			} else if deleted.Pending(e.Head) {
+			case deleted.Pending(e.Head):
 				noteDeleted(e)
 			}
 		})
@@ -122,6 +126,9 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 	}
 	if list.Next = after; after != "" {
 		return list, nil
+	}
+	if level.Has(level.Third) { // so whatever comes of an unreadable one is held, if it is outdated
+		ctx = storage.Bearing(ctx)
 	}
 	if err := f.eachDeleted(ctx, noteDeleted); err != nil { // after the tombstones, from which the records are made
 		return list, err

@@ -114,6 +114,13 @@ func newCensus(plan *Plan, templates *templates) *census {
 }
 
 func (c *census) list(ctx context.Context, e storage.Entry, local Local) {
+	if e.Unreadable {
+		c.Unreadable = append(c.Unreadable, e.Name)
+		if len(c.Silent) > 0 { // or else it is cold, or its writer has answered the poll
+			c.Tenants, c.Unknown = c.Tenants+1, c.Unknown+1
+		}
+		return
+	}
 	c.Tenants++
 	switch seen, ok := c.sightings[e.Name]; {
 	case len(c.plan.Steps) == 0:

@@ -94,7 +94,7 @@ func (f *Fleet) findDoubts(ctx context.Context, plan Plan) (doubts, error) {
 	}
 	_ = looking.Wait() // none fails
 	if !whole && !guarded {
-		all = append(all, doubted{name: "the rest", Foresight: Foresight{Kind: kindUnread, Doubt: "the group has too many tenants"}})
+		all = append(all, doubted{name: "the rest", Foresight: Foresight{Kind: kindUnread, Doubt: "the group has too many tenants, or some are unreadable"}})
 	}
 	// Whoever adds a folder a file at a time has yet to send the rest. Every release holds such a tenant until then.
 	mayGoOn := len(plan.Steps) == 1 && !answered
@@ -123,6 +123,7 @@ func (f *Fleet) listUncounted(ctx context.Context, withDeleted bool) (imports, o
 		}
 	}
 	next, err := f.eachHead(ctx, "", within(foresightTime/2), func(e storage.Entry) {
+		whole = whole && !e.Unreadable
 		if e.Head.Exists() || withDeleted && deleted.Pending(e.Head) {
 			note(e)
 		}

@@ -79,7 +79,7 @@ func (f *Fleet) forgetFailures(ctx context.Context, c *census) bool {
 			gone = append(gone, i)
 		}
 	}
-	if len(gone) == 0 || c.Next != "" || c.Unknown > 0 {
+	if len(gone) == 0 || c.Next != "" || c.Unknown > 0 || len(c.Unreadable) > 0 {
 		return false
 	}
 	_, err := f.store(ctx, func(p *Plan) error {

@@ -23,10 +23,10 @@ const (
 )
 
 // each calls visit for the plan's tenants after the given one, a page at a time while more says so.
-// It returns where to go on, or "" at the end.
+// Those include any whose head is unreadable, since nothing says which plan it follows. It returns where to go on, or "" at the end.
 func (f *Fleet) each(ctx context.Context, after string, more func() bool, visit func(storage.Entry)) (next string, err error) {
 	return f.eachHead(ctx, after, more, func(e storage.Entry) {
-		if e.Head.Exists() {
+		if e.Head.Exists() || e.Unreadable {
 			visit(e)
 		}
 	})
@@ -38,12 +38,12 @@ func (f *Fleet) follows(head lease.Head) bool {
 
 // eachHead is [Fleet.each] with the tombstones too.
 func (f *Fleet) eachHead(ctx context.Context, after string, more func() bool, visit func(storage.Entry)) (next string, err error) {
-	for page, err := range storage.Pages(ctx, f.Storage, "", after, listPage) {
+	for page, err := range storage.Pages(storage.Bearing(ctx), f.Storage, "", after, listPage) {
 		if err != nil {
 			return after, api.Errorf(api.Unavailable, "listing tenants: %v", err)
 		}
 		for _, entry := range page.Entries {
-			if f.follows(entry.Head) {
+			if entry.Unreadable || f.follows(entry.Head) {
 				visit(entry)
 			}
 		}
@@ -94,6 +94,9 @@ func (f *Fleet) DryRun(ctx context.Context, d api.DryRun) (api.DryRunReport, err
 func (f *Fleet) sample(ctx context.Context, n int) (names []string, err error) {
 	seen := 0
 	_, err = f.each(ctx, "", within(surveyTime), func(e storage.Entry) {
+		if e.Unreadable {
+			return
+		}
 		seen++
 		if len(names) < n {
 			names = append(names, e.Name)

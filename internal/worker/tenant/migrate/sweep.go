@@ -3,6 +3,7 @@ package migrate
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -84,7 +85,12 @@ func (f *Fleet) sweep(ctx context.Context) error {
 
 	var waking errgroup.Group
 	waking.SetLimit(sweepWidth)
+	var missed error
 	_, err = f.each(ctx, "", wanted, func(e storage.Entry) {
+		if e.Unreadable {
+			missed = fmt.Errorf("the head of %s can't be read", e.Name)
+			return
+		}
 		at := f.Local.Progress(e.Head)
 		if _, behind := plan.For(e.Name).Next(at); !behind && !plan.Astray(at) || !wanted() {
 			return
@@ -100,7 +106,7 @@ func (f *Fleet) sweep(ctx context.Context) error {
 			})
 		}
 	})
-	if err = cmp.Or(waking.Wait(), err); err != nil || !wanted() {
+	if err = cmp.Or(waking.Wait(), err, missed); err != nil || !wanted() {
 		return err
 	}
 	_, err = f.change(ctx, func(now *Plan) error {
