@@ -1,15 +1,18 @@
-# The manual didn't say that a query wakes some cold tenants after an upgrade
+# A query woke cold tenants after an upgrade
 
-Status: open
+Status: fixed
 Area: sql
 Severity: minor
 
 **Found by** an independent tester (a model).
 
-After `upgrade finish`, the first query across tenants woke each cold one that had an index on an expression.
+**How it showed.** After `upgrade finish`, the first query across tenants woke each cold one that had an index on an expression.
 
-**Cause** That is meant, since the index may be wrong until its writer has run a [mend](../dialects.md).
+**Cause.** Such an index may be wrong until the tenant's writer has run a [mend](../dialects.md). At first we only said so in the manual.
 
-**Fix** The guide to queries says so. No code changed, so there is no test.
+**Fix.** The query runs on the stored pages without those indexes, as an open tenant's SQL does during a long mend. It still needs the writer in three cases: the statement can't do without one of them,
+it runs out of time or room, or the mend would change how a value reads. Like a migration that is due, those need a commit before the answer.
 
-We first counted this as fixed. But only the manual changed, and the query still wakes those tenants, so it stays open.
+**Cost.** Until the tenant next wakes, each such query may scan a table.
+
+**Tests.** `TestAQueryWakesATenantWithStaleIndexesOnlyIfItMust` and `TestContentIsNotServedUnmendedIfAMendWouldReadItOtherwise`.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
 	"paddock/api"
@@ -118,7 +119,7 @@ func (h *Host) QueryCold(ctx context.Context, name string, head lease.Head, cont
 	defer db.Close()
 	req := &engine.Request{ReadOnly: !order.DryRun}
 	ctx = pages.WithWait(ctx, func(bool) { req.Stalled() })
-	_, err = db.Errand(ctx, req, func(s *engine.Script) (err error) {
+	run := func(s *engine.Script) (err error) {
 		if settings.Migration, err = locate(plan, name, &settings, s); err != nil {
 			return err
 		}
@@ -129,11 +130,24 @@ func (h *Host) QueryCold(ctx context.Context, name string, head lease.Head, cont
 			err = cold.ErrOpen
 		}
 		return err
-	}, nil)
-	if errors.Is(err, engine.ErrStaleIndexes) {
+	}
+	if _, err = db.Errand(ctx, req, run, nil); !errors.Is(err, engine.ErrStaleIndexes) {
+		return body, err
+	}
+	if db.ServeUnmended(ctx) != nil {
+		return nil, cold.ErrOpen
+	}
+	req = &engine.Request{ReadOnly: req.ReadOnly}
+	_, err = db.Errand(ctx, req, run, nil)
+	if errors.Is(err, engine.ErrStaleIndexes) || mayLackIndex(err) {
 		err = cold.ErrOpen
 	}
 	return body, err
+}
+
+// mayLackIndex says whether SQL that has failed without some indexes could pass with them.
+func mayLackIndex(err error) bool {
+	return slices.Contains([]api.Code{"SQLITE_INTERRUPT", "SQLITE_NOMEM", "SQLITE_FULL"}, api.CodeOf(err))
 }
 
 // locate returns a cold tenant's progress, or [cold.ErrOpen] if it has a step to take. One that was never

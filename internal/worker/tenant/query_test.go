@@ -1,0 +1,33 @@
+package tenant
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/worker/query/job"
+	"paddock/internal/worker/tenant/cold"
+	"paddock/internal/worker/tenant/history"
+)
+
+func TestAQueryWakesATenantWithStaleIndexesOnlyIfItMust(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.createStale("a", staleIndexes)
+	f.createStale("unique", "CREATE TABLE u(n); CREATE UNIQUE INDEX once ON u(abs(n)); INSERT INTO u VALUES (5), (-6)")
+	query := func(name, sql string) (string, error) {
+		h, head := f.workers[0], f.head(name)
+		content := must(history.At(t.Context(), h.cfg.Pages, name, head, history.Point{TXID: &head.TXID}, history.AnyAge))
+		defer content.Close()
+		body, err := h.QueryCold(t.Context(), name, head, content, job.Order{Job: must(job.OfQuery(api.Query{SQL: sql}))})
+		return string(body), err
+	}
+	for _, name := range []string{"a", "unique"} {
+		if got, err := query(name, "SELECT n, (SELECT count(*) FROM u) FROM u WHERE sign(n) < 0"); err != nil || !strings.Contains(got, "[[-6,2]]") {
+			t.Errorf("%s: got %s, %v", name, got, err)
+		}
+	}
+	if got, err := query("unique", "SELECT n FROM u INDEXED BY once WHERE sign(n) = -1"); !errors.Is(err, cold.ErrOpen) {
+		t.Errorf("with the index: got %s, %v", got, err)
+	}
+}
