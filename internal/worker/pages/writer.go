@@ -225,8 +225,8 @@ func (w *Writer) patch(ctx context.Context, number uint32, within int, data []by
 
 func (w *Writer) put(number uint32, p *page) error {
 	db, hash := w.db, pagefile.Hash(p)
-	if hash == 0 && !w.replaying {
-		if err := pagefile.CheckZeros(p[:]); err != nil {
+	if !w.replaying {
+		if err := pagefile.CheckStorable(p, hash); err != nil {
 			return err
 		}
 	}

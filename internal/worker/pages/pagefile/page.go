@@ -9,11 +9,12 @@
 package pagefile
 
 import (
-	"bytes"
 	"errors"
 	"sync"
 
 	"github.com/zeebo/xxh3"
+
+	"paddock/internal/base/level"
 )
 
 // PageSize is the unit in which a database is stored, whatever SQLite's own page size.
@@ -30,18 +31,27 @@ var (
 	ErrUnavailable = errors.New("storage is unavailable")
 	// ErrCorrupt means that stored bytes don't match their checksum.
 	ErrCorrupt = errors.New("stored data is corrupt")
-	// ErrUnstorable means that a page would be taken for one of zeros.
-	ErrUnstorable = errors.New("a page of this data has the checksum of an empty one, so it can't be stored")
+	// ErrUnstorable means that 0.4.0 would take a page for one of zeros.
+	ErrUnstorable = errors.New("a page of this data has the checksum of an empty one, so it can't be stored before `paddock upgrade finish`")
 )
 
 var zeroHash = xxh3.Hash(make([]byte, PageSize))
 
-// Hash returns the page's checksum, which is 0 for a page of zeros. Such pages are never stored.
-func Hash(p *Page) uint64 { return xxh3.Hash(p[:]) ^ zeroHash }
+// standIn is the hash of a page that has the XXH3 of zeros, and is something else.
+const standIn = 1
 
-// CheckZeros is for a page or a node whose hash is 0. One that was made to have that hash can't be stored.
-func CheckZeros(b []byte) error {
-	if bytes.Count(b, []byte{0}) != len(b) {
+// Hash returns the page's checksum, which is 0 only for a page of zeros. Such pages are never stored.
+func Hash(p *Page) uint64 {
+	hash := xxh3.Hash(p[:]) ^ zeroHash
+	if hash == 0 && *p != (Page{}) {
+		return standIn
+	}
+	return hash
+}
+
+// CheckStorable refuses a page to which 0.4.0 would give another hash, while that release may still read it.
+func CheckStorable(p *Page, hash uint64) error {
+	if hash == standIn && !level.Has(level.Third) && xxh3.Hash(p[:]) == zeroHash {
 		return ErrUnstorable
 	}
 	return nil

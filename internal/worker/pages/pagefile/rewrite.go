@@ -3,6 +3,7 @@ package pagefile
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -191,9 +192,14 @@ func (w *rewrite) rewritePage(number uint32, old ref) (ref, error) {
 // replace stores the next version of a page or a node. It never waits for storage to make a patch.
 func (w *rewrite) replace(old ref, version []byte) (ref, error) {
 	r, p := ref{hash: hashOf(version)}, w.patcher
+	if err := CheckStorable((*Page)(version), r.hash); err != nil {
+		return r, err
+	}
 	switch {
+	case r.hash == 0 && bytes.Count(version, []byte{0}) != len(version):
+		return r, errors.New("a node of the index has the checksum of an empty one") // the next try has other places in it
 	case r.hash == 0:
-		return r, CheckZeros(version)
+		return r, nil
 	case r.hash == old.hash && w.files.assembleCached(w.base, old, p.last[:len(version)], &p.assembly) && bytes.Equal(p.last[:len(version)], version):
 		return w.move(old, len(version))
 	case !w.edit.Patch || old.hash == 0 || w.victims[old.places[0].slot()]:
