@@ -21,6 +21,7 @@ Severity: loss
 | A concurrent transaction's transcript, its order of keys, a stream's last request, and savepoints' names | SHA-256. These live only in memory |
 
 A receipt's hash of its request is stored, so it stays. To meet a collision there, a client must use one idempotency key for two requests, and it then gets the first answer in place of `KEY_REUSED`.
+[That](key-reuse-passes-with-equal-hash.md) and [the refusal](chosen-value-blocks-undelete.md) were mended later.
 The hashes in the caches of statements and plans only choose among programs that are all right.
 
 **Cost.** A restore reads the pages that compaction has moved since its point, where it read only the index.

@@ -61,11 +61,11 @@ func (w *world) send(key Key) (answer string, ran bool, err error) {
 		return "", false, err
 	}
 	if !found {
-		r = New(key, 0, fmt.Append(nil, "answer ", len(w.log)), nil)
+		r = New(key, Print{}, fmt.Append(nil, "answer ", len(w.log)), nil)
 		w.log = append(w.log, r)
 		w.book.Add(lease.TXID(len(w.log)), r, w.now())
 	}
-	text, err := r.Answer(0)
+	text, err := r.Answer(Print{})
 	return string(text), !found, err
 }
 
@@ -322,14 +322,14 @@ func TestQuota(t *testing.T) {
 
 func TestAnswer(t *testing.T) {
 	key := ClientKey(Plain, "k", epoch)
-	if _, err := New(key, 1, []byte("a"), nil).Answer(2); !errors.Is(err, ErrReused) {
+	if _, err := New(key, Print{hash: 1}, []byte("a"), nil).Answer(Print{hash: 2}); !errors.Is(err, ErrReused) {
 		t.Errorf("another body got %v", err)
 	}
-	if _, err := New(key, 1, bytes.Repeat([]byte("x"), MaxAnswer+1), nil).Answer(1); !errors.Is(err, ErrAnswerLost) {
+	if _, err := New(key, Print{hash: 1}, bytes.Repeat([]byte("x"), MaxAnswer+1), nil).Answer(Print{hash: 1}); !errors.Is(err, ErrAnswerLost) {
 		t.Errorf("a large answer got %v", err)
 	}
 	rows := bytes.Repeat([]byte(`{"type":"null"},`), 100_000)
-	if got, err := New(key, 1, rows, nil).Answer(1); !bytes.Equal(got, rows) {
+	if got, err := New(key, Print{hash: 1}, rows, nil).Answer(Print{hash: 1}); !bytes.Equal(got, rows) {
 		t.Errorf("a large answer that packs well got %v", err)
 	}
 }
@@ -341,13 +341,13 @@ func TestAReceiptKeepsWhatItsAnswerShows(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		answer, want := rapid.SliceOf(rapid.ByteRange(0, control)).Draw(t, "answer"), lease.TXID(own)
-		r := New(ClientKey(Plain, "k", epoch), 1, answer, nil)
+		r := New(ClientKey(Plain, "k", epoch), Print{hash: 1}, answer, nil)
 		if rapid.Bool().Draw(t, "unchanged") {
 			want = lease.TXID(rapid.Uint64Max(own).Draw(t, "shown"))
 			r = r.Showing(want)
 		}
 		r = Read(wire.NewReader(r.Append(nil)))
-		if got, err := r.Answer(1); err != nil || !bytes.Equal(got, answer) || r.Shown(own) != want {
+		if got, err := r.Answer(Print{hash: 1}); err != nil || !bytes.Equal(got, answer) || r.Shown(own) != want {
 			t.Fatalf("got %q as of %d, %v", got, r.Shown(own), err)
 		}
 	})
@@ -384,7 +384,7 @@ func FuzzSections(f *testing.F) {
 				if r.Key.ID != key.ID {
 					t.Fatal("found another key's receipt")
 				}
-				_, _ = r.Answer(0)
+				_, _ = r.Answer(Print{})
 			}
 		}
 	})

@@ -47,12 +47,19 @@ func ClientKey(class Class, text string, stamp int64) Key {
 // Its BEGIN and its COMMIT both carry the key, and its batons differ from run to run.
 const TransactionMark = `{"keyed_transaction":true,`
 
-// Hash returns what a receipt keeps of its request's body.
-func Hash(body []byte) uint64 {
+// A Print is what a receipt keeps of its request's body.
+type Print struct {
+	hash   uint64 // its XXH3, which anybody can make equal for two bodies
+	digest uint64 // the start of its SHA-256, which receipts keep from level 3
+}
+
+// Hash returns a body's print.
+func Hash(body []byte) Print {
 	if bytes.HasPrefix(body, []byte(TransactionMark)) {
 		body = body[:len(TransactionMark)]
 	}
-	return xxh3.Hash(body)
+	digest := sha256.Sum256(body)
+	return Print{xxh3.Hash(body), binary.LittleEndian.Uint64(digest[:])}
 }
 
 func madeID(origin, seq uint64) (id ID) {

@@ -35,10 +35,11 @@ var phrases = [...]string{
 }
 
 const (
-	escape  = 0    // the next byte stands for itself
-	lost    = 1    // alone: the answer was too large
-	shows   = 0x1f // first of all, and no phrase: a txid comes before the answer. See [Receipt.Showing]
-	control = 0x20 // bytes from here on stand for themselves
+	escape   = 0    // the next byte stands for itself
+	lost     = 1    // alone: the answer was too large
+	digested = 0x1e // after any txid, and no phrase: the digest of the request's body comes before the answer
+	shows    = 0x1f // first of all, and no phrase: a txid comes before the answer. See [Receipt.Showing]
+	control  = 0x20 // bytes from here on stand for themselves
 )
 
 // starts lists, for each byte, the phrases that begin with it.
@@ -51,9 +52,9 @@ var starts = func() (starts [256][]byte) {
 	return starts
 }()
 
-// pack returns the packed answer, in scratch's memory if that is large enough.
-func pack(scratch, answer []byte) []byte {
-	packed := scratch[:0]
+// pack appends the packed answer to b.
+func pack(b, answer []byte) []byte {
+	packed := b
 	for len(answer) > 0 {
 		code, length := answer[0], 1
 		if code < control {
@@ -66,8 +67,8 @@ func pack(scratch, answer []byte) []byte {
 			}
 		}
 		packed, answer = append(packed, code), answer[length:]
-		if len(packed) > MaxAnswer {
-			return append(scratch[:0], lost)
+		if len(packed)-len(b) > MaxAnswer {
+			return append(b, lost)
 		}
 	}
 	return packed

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 )
 
@@ -31,8 +32,12 @@ type Receipt struct {
 }
 
 // New returns the receipt for an answer. It uses scratch for memory if that is large enough.
-func New(key Key, hash uint64, answer, scratch []byte) Receipt {
-	return Receipt{Key: key, Hash: hash, packed: pack(scratch, answer)}
+func New(key Key, body Print, answer, scratch []byte) Receipt {
+	packed := scratch[:0]
+	if key.Class != Made && level.Has(level.Third) {
+		packed = wire.Fixed(append(packed, digested), body.digest)
+	}
+	return Receipt{Key: key, Hash: body.hash, packed: pack(packed, answer)}
 }
 
 // Showing returns the receipt for a record that changes no page. Its answer shows the tenant as of
@@ -55,13 +60,14 @@ func (r Receipt) split(own lease.TXID) (shown lease.TXID, packed []byte) {
 	return own, r.packed
 }
 
-// Answer returns the first answer to a request whose body has the given hash.
-func (r Receipt) Answer(hash uint64) ([]byte, error) {
-	if r.Hash != hash {
+// Answer returns the first answer to a request with that body.
+func (r Receipt) Answer(body Print) ([]byte, error) {
+	_, packed := r.split(0)
+	in := wire.NewReader(packed)
+	if r.Hash != body.hash || in.Skip([]byte{digested}) && in.Fixed() != body.digest {
 		return nil, ErrReused
 	}
-	_, packed := r.split(0)
-	return unpack(packed)
+	return unpack(in.Rest())
 }
 
 // entryOverhead is about what a book takes to index a receipt.

@@ -100,7 +100,7 @@ func (l *ledger) post(op *operation, sender string) (lease.TXID, error) {
 		return 0, err
 	}
 	if found {
-		first, err := r.Answer(0)
+		first, err := r.Answer(receipt.Print{})
 		return lease.TXID(binary.LittleEndian.Uint64(first)), err
 	}
 	txid := l.txid() + 1
@@ -108,7 +108,7 @@ func (l *ledger) post(op *operation, sender string) (lease.TXID, error) {
 	if l.worker.world.LargeRecords && op.posting%4 == 0 {
 		padding = make([]byte, 70<<10)
 	}
-	record := receipt.New(op.key, 0, wire.Fixed(nil, txid), nil).Append(wire.Bytes(wire.Uint(nil, op.posting), padding))
+	record := receipt.New(op.key, receipt.Print{}, wire.Fixed(nil, txid), nil).Append(wire.Bytes(wire.Uint(nil, op.posting), padding))
 	if op.posting%8 == 7 { // as if it were a migration, which a read then waits for
 		sender = protocol.Nobody
 	}

@@ -153,7 +153,7 @@ func TestARestoredTenantHasItsCommitsAtTheirTimes(t *testing.T) {
 	b := newBackedUp(t)
 	b.write(100)
 	for size := 0; size < checkpointBytes; size += len(b.records[len(b.records)-1]) {
-		b.log(receipt.New(receipt.Key{Class: receipt.Plain, ID: [16]byte(b.noise(16))}, 1, b.noise(8<<10), nil))
+		b.log(receipt.New(receipt.Key{Class: receipt.Plain, ID: [16]byte(b.noise(16))}, receipt.Print{}, b.noise(8<<10), nil))
 	}
 	idle := len(b.records)
 	b.write(100)

@@ -410,7 +410,7 @@ func FuzzDecoders(f *testing.F) {
 	}
 	f.Add(settings.encode())
 	f.Add(offer{takeOver: true, pin: time.Minute, hints: []byte{1}}.encode())
-	f.Add(receipt.New(receipt.ClientKey(receipt.Plain, "k", 1), 2, []byte("answer"), nil).Append([]byte{recordFormat}))
+	f.Add(receipt.New(receipt.ClientKey(receipt.Plain, "k", 1), receipt.Print{}, []byte("answer"), nil).Append([]byte{recordFormat}))
 	f.Add(append(receipt.Receipt{}.Append([]byte{settingsRecord}), settings.encode()...))
 	f.Add(append(wire.Bytes(receipt.Receipt{}.Append([]byte{progressRecord}), settings.encode()), "a change"...))
 	f.Fuzz(func(t *testing.T, b []byte) {
@@ -421,7 +421,7 @@ func FuzzDecoders(f *testing.F) {
 			t.Errorf("%+v doesn't survive encoding", o)
 		}
 		if r, err := readRecord(b); err == nil {
-			_, _ = r.receipt.Answer(r.receipt.Hash)
+			_, _ = r.receipt.Answer(receipt.Print{})
 		}
 	})
 }

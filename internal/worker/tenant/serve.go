@@ -34,8 +34,8 @@ type admission struct {
 	host    *Host
 	caller  context.Context
 	arrived time.Time
-	hash    uint64 // of the body
-	doubt   bool   // it may take effect, so no refusal may say otherwise
+	hash    receipt.Print // of the body
+	doubt   bool          // it may take effect, so no refusal may say otherwise
 
 	t        *tenant
 	d        *data

@@ -35,7 +35,7 @@ func save(t *testing.T, checkpoints, each int, keeper receipt.Keeper) (*saved, *
 	book.KeepWith(keeper)
 	for range checkpoints {
 		for range each {
-			book.Add(lease.TXID(s.keys+1), receipt.New(nth(s.keys), 0, fmt.Append(nil, s.keys), nil), now)
+			book.Add(lease.TXID(s.keys+1), receipt.New(nth(s.keys), receipt.Print{}, fmt.Append(nil, s.keys), nil), now)
 			s.keys++
 		}
 		saving, err := book.Save(t.Context(), lease.TXID(s.keys), now)
@@ -64,7 +64,7 @@ func (s *saved) check(t *testing.T, book *receipt.Book, some int) {
 	for range 2 * some {
 		n := random.IntN(2 * s.keys)
 		r, found, err := book.Find(t.Context(), nth(n), now)
-		if answer, _ := r.Answer(0); err != nil || found != (n < s.keys) || found && string(answer) != fmt.Sprint(n) {
+		if answer, _ := r.Answer(receipt.Print{}); err != nil || found != (n < s.keys) || found && string(answer) != fmt.Sprint(n) {
 			t.Fatalf("key %d of %d: found is %v, with %q and %v", n, s.keys, found, answer, err)
 		}
 	}
