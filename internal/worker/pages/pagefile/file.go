@@ -72,6 +72,9 @@ type Block struct {
 	hash uint64 // of the stored bytes
 }
 
+// Lease returns the number under which the block was stored.
+func (k Block) Lease() lease.Number { return k.file.Lease }
+
 // Append encodes the block's address onto b.
 func (k Block) Append(b []byte) []byte { return wire.Fixed(k.at.append(k.file.append(b)), k.hash) }
 

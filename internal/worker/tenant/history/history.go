@@ -86,13 +86,13 @@ func At(ctx context.Context, cache *pages.Cache, name string, head lease.Head, p
 	if err != nil {
 		return nil, err
 	}
-	checkpoint, log, err := p.search(ctx, func(l pagefile.Link) bool { return l.TXID > txid })
+	s, err := p.search(ctx, func(l pagefile.Link) bool { return l.TXID > txid })
 	if err != nil {
 		return nil, err
 	}
-	head.TXID = checkpoint.TXID
-	head.Manifest = manifest.At(checkpoint).Bytes()
-	return cache.Open(ctx, pages.Source{Name: name, Head: head, Last: txid, Log: log})
+	head.TXID = s.from.TXID
+	head.Manifest = manifest.At(s.from).Bytes()
+	return cache.Open(ctx, pages.Source{Name: name, Head: head, Last: txid, Log: s.log})
 }
 
 // resolve returns the point's txid, if it is within the retention.
@@ -148,25 +148,36 @@ func (p past) around(ctx context.Context, after func(clock.Date) bool) (last, ne
 		}
 		return err
 	}
-	checkpoint, log, err := p.search(ctx, func(l pagefile.Link) bool { return after(l.Time) })
-	last = commit{checkpoint.TXID, checkpoint.Time}
-	// A checkpoint's date says only where to begin. That of a restore by 0.4.0 may be later than the commits after it.
-	for err == nil {
-		if err = log(checkpoint.TXID, math.MaxUint64, visit); err != nil || next.txid != 0 || checkpoint.Number+1 >= p.manifest.Latest.Number {
+	first, err := p.search(ctx, func(l pagefile.Link) bool { return after(l.Time) })
+	last = commit{first.from.TXID, first.from.Time}
+	// A checkpoint of a restore by 0.4.0 may have a later date than the commits that the same restore put after it.
+	for s := first; err == nil && mayShareRestore(first.to, s.to); {
+		if err = s.log(s.from.TXID, math.MaxUint64, visit); err != nil || next.txid != 0 || s.from.Number+1 >= p.manifest.Latest.Number {
 			break
 		}
-		following := checkpoint.Number + 1
-		checkpoint, log, err = p.search(ctx, func(l pagefile.Link) bool { return l.Number > following })
+		following := s.to.Number
+		s, err = p.search(ctx, func(l pagefile.Link) bool { return l.Number > following })
 	}
 	return last, next, err
 }
 
-// search returns the last checkpoint that isn't after a point, and the log from there to the next.
-func (p past) search(ctx context.Context, after func(pagefile.Link) bool) (pagefile.Link, pages.Log, error) {
-	found, next, err := p.files.Search(ctx, p.manifest, after)
+// mayShareRestore says whether one restore by 0.4.0 may have made both checkpoints. It had one lease, and gave up after 10 minutes.
+func mayShareRestore(a, b pagefile.Link) bool {
+	return a.Catalog.Lease() == b.Catalog.Lease() && b.Time.Earliest-a.Time.Latest <= (10*time.Minute+clockSlack).Microseconds()
+}
+
+// A span is the log from one checkpoint to the next.
+type span struct {
+	from, to pagefile.Link
+	log      pages.Log
+}
+
+// search returns the span from the last checkpoint that isn't after a point.
+func (p past) search(ctx context.Context, after func(pagefile.Link) bool) (span, error) {
+	from, to, err := p.files.Search(ctx, p.manifest, after)
 	if err != nil {
-		return found, nil, err
+		return span{}, err
 	}
-	catalog, err := p.files.Catalog(ctx, next.Catalog)
-	return found, pages.SpanLog(ctx, p.files, catalog.Span), err
+	catalog, err := p.files.Catalog(ctx, to.Catalog)
+	return span{from, to, pages.SpanLog(ctx, p.files, catalog.Span)}, err
 }

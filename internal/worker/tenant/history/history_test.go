@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -168,4 +169,42 @@ func TestAJanitorThatMissedARaiseOfTheRetentionKeepsAColdTenantsHistory(t *testi
 			past.Close()
 		}
 	})
+}
+
+// A counting storage counts its reads of files.
+type counting struct {
+	storage.Storage
+	reads atomic.Int64
+}
+
+func (s *counting) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
+	s.reads.Add(1)
+	return s.Storage.ReadFile(ctx, name, file, offset, dst)
+}
+
+func TestASearchByTimeDoesNotReadAQuietStretchThrough(t *testing.T) {
+	for _, wakes := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			tenant, cache, head := hourly(t, 1)
+			must(t, tenant.Reopen(t.Context(), cache))
+			at := time.Now()
+			for range 300 {
+				if time.Sleep(time.Second); wakes {
+					must(t, tenant.Reopen(t.Context(), cache))
+				} else {
+					time.Sleep(4 * time.Minute)
+				}
+				_, err := tenant.Record(t.Context()) // which changes no page
+				must(t, err)
+				head, err = tenant.Save(t.Context(), pages.CheckpointOptions{Retention: retention})
+				must(t, err)
+			}
+			s := &counting{Storage: tenant.Storage}
+			db, err := history.At(t.Context(), pagestest.NewCache(t, s), "books", head, history.Point{Time: at}, retention)
+			must(t, err)
+			if reads := s.reads.Load(); db.TXID() != 1 || reads > 60 {
+				t.Errorf("with wakes %v, %d reads found txid %d", wakes, reads, db.TXID())
+			}
+		})
+	}
 }
