@@ -378,7 +378,7 @@ func (s survey) judgeMigrations(f *findings) {
 	}
 	for _, plan := range migrate.Plans(&s.record) {
 		if stuck := plan.Stuck(unnoted...); len(stuck) > 0 {
-			f.note("`"+plan.Command()+" status` names the tenants, and says what to do. Once they are mended, `"+plan.Command()+" retry` clears this.",
+			f.note("`"+plan.Command()+" status` names the tenants, and says what to do. Once they are mended, `"+plan.Command()+" retry "+stuck[0]+"` clears this.",
 				"Migrations that have failed on some tenants, which may refuse writes: %s.", names(stuck))
 		}
 	}
