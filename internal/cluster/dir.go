@@ -2,27 +2,22 @@ package cluster
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/gofrs/flock"
 
 	"paddock/internal/base/clusterid"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
-	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 )
 
@@ -40,29 +35,6 @@ func lockDir(dir string) (*flock.Flock, error) {
 
 func (n *Node) cache(name string) cache {
 	return cache{filepath.Join(n.config.Dir, "cluster", name), n.config.Logger}
-}
-
-// namesakeWait is how long nodes that are silent can delay a start.
-const namesakeWait = time.Second
-
-// takeName returns the directory's number. The process that starts last ends any other of its name, as a
-// replacement must. But one on a directory that has run before is more likely the host that was replaced.
-func (n *Node) takeName(transport peer.Config) (directory uint64, _ error) {
-	if file := n.cache("directory"); !file.load(&directory) {
-		directory = rand.Uint64() | 1
-		file.save(directory)
-		return directory, nil
-	}
-	if n.Level().Now() < level.Third {
-		return directory, nil
-	}
-	ctx, cancel := context.WithTimeout(n.ctx, namesakeWait)
-	defer cancel()
-	if addr := peer.Namesake(ctx, transport, slices.Collect(maps.Values(n.config.Seeds))); addr != "" {
-		return 0, fmt.Errorf("%s already runs at %s: if that has replaced this node, keep this one off. To go back to %s, stop the other first",
-			n.config.Name, addr, n.config.Dir)
-	}
-	return directory, nil
 }
 
 // A label says whose a worker's directory is. A store keeps the like in its index, and a coordinator

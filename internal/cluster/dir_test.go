@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -239,4 +240,34 @@ func TestAReplacedNodeStartsOnlyOnceItsReplacementHasStopped(t *testing.T) {
 		}
 		must(t, moved.Close())
 	}
+}
+
+func TestAReplacedNodeDoesNotStartBesideASilentReplacement(t *testing.T) {
+	t.Parallel()
+	silent, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	must(t, err)
+	defer silent.Close()
+	seed, oldDir := join(t, "seed", t.TempDir()), t.TempDir()
+	runThenFallSilent := func(dir string) error {
+		c := config("a", dir)
+		c.Seeds, c.Level = map[string]string{"seed": seed.peers.Addr()}, level.NewTracker(level.Own.Range)
+		c.Level.Learn(level.Third.Stamp())
+		n, err := Join(c)
+		if err != nil {
+			return err
+		}
+		m := n.member()
+		m.Addr, err = silent.Addr().String(), n.Close()
+		seed.change(func() { seed.roster.announced(m) })
+		seed.rebuild()
+		return err
+	}
+	for _, dir := range []string{oldDir, oldDir, t.TempDir()} { // its own silent address doesn't hold a node up
+		must(t, runThenFallSilent(dir))
+	}
+	consent := filepath.Join(oldDir, "cluster", "started")
+	if err := runThenFallSilent(oldDir); err == nil || !strings.HasSuffix(err.Error(), "delete "+consent) {
+		t.Fatalf("the old node got %v", err)
+	}
+	must(t, errors.Join(os.Remove(consent), runThenFallSilent(oldDir)))
 }

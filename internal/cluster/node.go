@@ -95,10 +95,10 @@ func Join(c Config) (*Node, error) {
 	}
 	n.view.publish(&View{})
 	transport := peer.Config{
-		Identity: identity, Cluster: c.Cluster.Number, Level: c.Level, Listen: c.Listen, Resolve: n.resolve, Domain: n.domainOf,
+		Identity: identity, Cluster: c.Cluster.Number, Level: c.Level, Listen: c.Listen, Resolve: n.resolve, Holder: n.holder, Domain: n.domainOf,
 		Superseded: n.superseded, Rewound: n.rewound, Metrics: c.Metrics, Logger: c.Logger,
 	}
-	directory, err := n.takeName(transport)
+	directory, started, err := n.takeName(transport)
 	if err == nil {
 		n.peers, err = peer.Listen(transport)
 	}
@@ -110,7 +110,7 @@ func Join(c Config) (*Node, error) {
 	n.peers.Handle(peer.Time, tellTime)
 	n.keepEndings()
 
-	n.self = Member{Name: c.Name, Role: c.Role, Domain: c.Domain, Addr: cmp.Or(c.Advertise, n.peers.Addr()), URL: c.URL, State: CatchingUp}
+	n.self = Member{Name: c.Name, Role: c.Role, Domain: c.Domain, Addr: cmp.Or(c.Advertise, n.peers.Addr()), URL: c.URL, State: CatchingUp, Started: started}
 	if c.Role == Worker {
 		n.self.State, n.self.Edition = Up, Edition
 	}

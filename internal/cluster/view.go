@@ -37,6 +37,9 @@ type Member struct {
 	URL    string `json:"url,omitempty"`
 	State  State  `json:"state"`
 
+	// Started is when the process did, in Unix microseconds, or later if it knew of a later start under its name.
+	Started int64 `json:"started,omitempty"`
+
 	Edition int `json:"edition,omitempty"` // of a worker's program
 
 	Pledge pledge `json:"pledge,omitzero"` // of a coordinator

@@ -17,6 +17,6 @@ A start on an empty directory still replaces the running one, and an operator wh
 We had meant to list former directories in the enrolment. But to read that, a worker greets the stores, and the greeting alone ends the replacement. So the question is a greeting with no start, which counts for nothing.
 It can only keep a process from starting, which the protocol bears anyway, so no rule changed.
 
-**Cost.** A restart takes two more handshakes in a row, or a second if nodes are silent. It needs level 3. An old host that starts while it can't reach its replacement [still takes the name](unheard-replacement-is-ousted.md), since that is also how a directory is brought back.
+**Cost.** A restart takes two more handshakes in a row, or a second if nodes are silent. It needs level 3. An old host that starts while it can't reach its replacement still took the name, until [a later fix](unheard-replacement-is-ousted.md).
 
 **Test.** `TestAReplacedNodeStartsOnlyOnceItsReplacementHasStopped`.

@@ -1,13 +1,17 @@
-# A replaced host ends a replacement that it can't reach
+# A replaced host ended a replacement that it couldn't reach
 
-Status: open
+Status: fixed
 Area: cluster
 Severity: outage
 
-A developer (a model) noted this remainder of [another bug](replaced-host-ousts-its-replacement.md). No commit is lost.
+**Found by** a developer (a model), as a remainder of [another bug](replaced-host-ousts-its-replacement.md). No commit was lost.
 
-**Cause** An old host refuses to start only if its replacement answers, and only at level 3. A replacement that is paused or cut off looks like one that the operator has stopped, in order to bring the old directory back.
+**Cause.** An old host refused to start only if its replacement answered. One that was paused or cut off looked like the host's own former address.
 
-**Not yet tried** Bringing a directory back could take a step of its own, so that silence would mean a refusal.
+**Fix.** Each process announces when it started, and its directory keeps that time. If the cluster knows of a later start at another address, and that address is silent, the node exits.
+To go back to it, the operator deletes the file that the error names. If the address refuses connections, the replacement has stopped, and the node starts as before.
+We chose times over a count of replacements, since an empty directory doesn't know the cluster's level, and so may not ask for that count. A wrong clock can cost only this guard, or that one deletion.
 
-**Test** The expected failure [`unheard_replacement_is_ousted.py`](../../openbugs/cases/unheard_replacement_is_ousted.py) shows it.
+**Cost.** One more small file at each start. It needs level 3, and [some node that answers](cut-off-host-ousts-its-replacement.md).
+
+**Test.** `TestAReplacedNodeDoesNotStartBesideASilentReplacement`.

@@ -49,6 +49,8 @@ type Config struct {
 	Level *level.Tracker
 	// Resolve is asked for a node's address before every dial. It must not block.
 	Resolve func(node string) (addr string, ok bool)
+	// Holder, if set, answers [Namesake]. It must not block.
+	Holder func(node string) Holder
 	// Domain, if set, returns a node's failure domain. It must not block.
 	Domain func(node string) string
 	// Superseded, if set, hears that a peer has met a later process of this node's name, and will never
@@ -75,6 +77,7 @@ type Transport struct {
 	listener net.Listener
 	dialer   net.Dialer
 	resolve  func(string) (string, bool)
+	holder   func(string) Holder
 	log      *slog.Logger
 	metrics  metrics
 
@@ -122,6 +125,7 @@ func Listen(c Config) (*Transport, error) {
 		listener:   listener,
 		dialer:     net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: tuneSocket},
 		resolve:    c.Resolve,
+		holder:     c.Holder,
 		log:        c.Logger,
 		metrics:    newMetrics(c.Metrics),
 		crew:       crew.New((*Request).run),

@@ -1,6 +1,7 @@
-"""A worker is replaced under its name, and its old host boots while the replacement doesn't answer."""
+"""A worker is replaced under its name, and its old host boots while it reaches no coordinator or store."""
 
 import signal
+import time
 
 from rig import Node, Verdict, World, until
 
@@ -15,9 +16,12 @@ def check(w: World) -> Verdict:
     new.argv = [moved.get(arg, arg) for arg in old.argv]
     assert new.starts()
     cluster.await_well()
-    if not w.control:
-        new.process.send_signal(signal.SIGSTOP)
-    old.starts()
-    new.process.send_signal(signal.SIGCONT)
+    silent = [] if w.control else cluster.stores + cluster.coordinators
+    for node in silent:
+        node.process.send_signal(signal.SIGSTOP)
+    old.start()
+    time.sleep(3)
+    for node in silent:
+        node.process.send_signal(signal.SIGCONT)
     ousted = until(lambda: not new.running, 15)
     return not ousted, f"the replacement {'has exited' if ousted else 'runs'}"
