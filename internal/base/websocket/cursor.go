@@ -25,6 +25,7 @@ var (
 	errNoCursor     = api.Errorf(api.BadRequest, "the cursor isn't open")
 	errCursorIdle   = api.Errorf("STREAM_EXPIRED", "the cursor wasn't read for %v", cursorIdle)
 	errCursorUnrun  = api.Errorf(api.Unavailable, "the socket is closing, so the cursor's batch was not run")
+	errCursorCut    = api.Errorf(api.OutcomeUnknown, "%s", closeCut.reason)
 	errCursorBroken = api.Errorf(api.OutcomeUnknown, "the cursor was cut short, as when its writer fails")
 )
 

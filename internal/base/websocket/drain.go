@@ -93,6 +93,17 @@ func (s *socket) endDrain() {
 	})
 }
 
+// decline takes a message that has come too late. A client passes the error of a fetch or a close on to calls that may have run.
+func (s *socket) decline(m *hrana.Message) {
+	switch {
+	case m.Type == hrana.Hello, m.Type == hrana.CloseText, m.Type == hrana.CloseCursor, m.Type == hrana.CloseStream:
+	case m.Type == hrana.FetchCursor && s.leaving == closeCut:
+		s.fail(m.ID, 0, errCursorCut)
+	default:
+		s.turnAway(m.ID)
+	}
+}
+
 // turnAway sees to it that the client soon hears that a request was not run.
 func (s *socket) turnAway(id int32) {
 	switch {

@@ -201,3 +201,18 @@ func TestACursorThatADrainDropsDoesNotPassForEmpty(t *testing.T) {
 		r.hear(`"result":1`, `"request_id":2,"type":"response_error"`, `"request_id":3,"type":"response_error"`)
 	})
 }
+
+func TestALateFetchOrCloseDoesNotSayThatACallWasNotRun(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		r.pongs = true
+		r.open(1)
+		r.say(ask(1, "open_cursor", 1, `,"cursor_id":7,"batch":{"steps":[]}`))
+		cursor := r.call(`"batch"`)
+		r.guest.Leave(duplex.Stopping)
+		time.Sleep(drainAtMost + 2*closeWait)
+		r.say(ask(2, "close_sql", 0, `,"sql_id":1`), ask(3, "close_stream", 2, ""), ask(4, "fetch_cursor", 0, `,"cursor_id":7,"max_count":2`))
+		r.hear("OUTCOME_UNKNOWN")
+		cursor.to.Answer(mux.Answer{Status: http.StatusOK, Body: []byte("{\"baton\":\"b\"}\n")})
+		r.hearClose(codeFailure, "may have been applied")
+	})
+}

@@ -187,9 +187,7 @@ func (s *socket) obey(m *hrana.Message) *closure {
 		return closing(codeViolation, "the first message must be a hello")
 	}
 	if s.refusing {
-		if m.Type != hrana.Hello {
-			s.turnAway(m.ID)
-		}
+		s.decline(m)
 		return nil
 	}
 	switch m.Type {
