@@ -9,7 +9,7 @@ An independent tester (a model) found it. 0.4.0 has it. One call inserted an inv
 **Cause** Each call had a new stream. [The guard for closed streams](../closing-streams.md) knew only of transactions, PRAGMAs and temporary tables.
 
 **The fix** A request that opens and closes its stream can't use that function, or `changes()`, before it has written. That also refuses a first `INSERT` of several rows that refer to each other so.
-The guard reads only the statement's text, so a call in a view, or with a space between its brackets, still gives 0. So does one on a stream that stays open, which looks like a new connection: in a pool, or in an interactive transaction.
+That guard read only the statement's text, and spared streams that stay open. [A wider rule has replaced it](libsql-still-stores-rowid-zero.md).
 
 **The first fix missed the `libsql` package itself,** as another independent tester (a model) found: we hadn't run the first tester's script again. It puts a space before the brackets, and gets a baton by preparing the statement.
 So `last_insert_rowid()` in a closing request with a baton is refused too, outside a transaction, if its stream has never changed a row. [`changes()` is not](changes-refused-after-update-of-no-rows.md).

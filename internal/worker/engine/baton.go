@@ -43,6 +43,27 @@ const (
 	signatureBytes = 16
 )
 
+// These bits follow a baton's settings if its stream's own writes have left a count at 0. Earlier releases pass them on.
+const (
+	zeroRowID sqlite.Settings = 1 << (30 + iota)
+	zeroChanges
+)
+
+func knownZeros(s *sqlite.Session) (bits sqlite.Settings) {
+	if s.LastRowID == 0 && !s.Unknown.LastRowID {
+		bits |= zeroRowID
+	}
+	if s.TotalChanges == 0 && !s.Unknown.Changes {
+		bits |= zeroChanges
+	}
+	return bits
+}
+
+func takeKnownZeros(s *sqlite.Session) {
+	s.Unknown = sqlite.Unknown{LastRowID: s.LastRowID == 0 && s.Settings&zeroRowID == 0, Changes: s.TotalChanges == 0 && s.Settings&zeroChanges == 0}
+	s.Settings &^= zeroRowID | zeroChanges
+}
+
 var errBaton = fmt.Errorf("%w: the baton is damaged, or from another tenant or cluster; start a new stream", ErrBadRequest)
 
 // A signer turns batons into text that is good for one tenant name only.
@@ -72,7 +93,7 @@ func (s *signer) encode(room *batonRoom, tenant string, b *baton) []byte {
 	raw[len(raw)-1] |= byte(b.cause) << 1
 	raw = wire.Bool(raw, b.needsWriter)
 	raw = wire.Uint(wire.Uint(raw, b.stream), b.seq)
-	raw = wire.Uint(raw, b.session.Settings)
+	raw = wire.Uint(raw, b.session.Settings|knownZeros(&b.session))
 	raw = wire.Int(wire.Int(wire.Int(raw, b.session.LastRowID), b.session.Changes), b.session.TotalChanges)
 	raw = wire.Len(raw, len(b.stored))
 	for _, sql := range b.stored {
@@ -123,6 +144,7 @@ func (s *signer) decode(room *batonRoom, tenant string, text []byte) (b baton, e
 	b.lost, b.cause, b.needsWriter = loss&1 != 0, cause(loss>>1), r.Bool()
 	b.stream, b.seq = r.Uint(), r.Uint()
 	b.session = sqlite.Session{Settings: sqlite.Settings(r.Uint()), LastRowID: r.Int(), Changes: r.Int(), TotalChanges: r.Int()}
+	takeKnownZeros(&b.session)
 	texts := r.Len()
 	b.stored = slices.Grow(b.stored, min(texts, maxStoredTexts))
 	for range texts {

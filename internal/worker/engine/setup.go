@@ -23,8 +23,6 @@ var (
 		"so nothing from its BEGIN on was run. Use your client's transaction() or batch(). If it is a script: is its COMMIT missing?")
 	errLoneTemp = sqlite.NewError("SQLITE_MISUSE", "this request makes a temporary table, view or trigger and then closes its stream, which would drop it. "+
 		"Send the statements that use it in the same request or transaction")
-	errLoneCount = sqlite.NewError("SQLITE_MISUSE", "last_insert_rowid() and changes() know only their own stream, which begins and ends with this request. "+
-		"Use the result of the write itself, or send both in one batch or transaction")
 	errTursoTransaction = sqlite.NewError("SQLITE_MISUSE", "a replica of @tursodatabase/sync can't begin a transaction on its tenant, since it may send only "+
 		"half of it. Use an ordinary client. If this is another client, update it, or end this request with get_autocommit")
 	errLegacyExpected = sqlite.NewError("SQLITE_MISUSE", "PRAGMA legacy_alter_table=ON was sent by itself, so this stream lacks it, and a rebuild "+
@@ -55,18 +53,13 @@ type setup struct {
 	sender    txn.Sender   // that its stream's notes have
 	amendment txn.Amendment
 	refused   txn.Switch // or several, which its client may count on all the same
-	wrote     bool       // an earlier statement may have
 }
 
 // refuseSetup says why the running statement may not run, if its request would undo it, or a note speaks against it.
 func (r *run) refuseSetup(kind sqltext.Kind, sql []byte) error {
-	fresh := !r.wrote && r.at != 0 && r.plan.Final()
-	r.wrote = r.wrote || kind.Writes()
 	switch {
 	case r.plan.Unended(r.at):
 		return r.undone(errUnended)
-	case fresh && (kind == sqltext.Query || changesRows(kind)) && r.asksOfAnotherStream(sql):
-		return r.undone(errLoneCount)
 	case txn.Opens(kind) && r.at != 0 && !r.plan.Autocommit() && r.body.LikeTursoReplica(r.req.Body):
 		return errTursoTransaction
 	case kind != sqltext.Define:
@@ -79,15 +72,6 @@ func (r *run) refuseSetup(kind sqltext.Kind, sql []byte) error {
 		}
 	}
 	return nil
-}
-
-// asksOfAnotherStream says whether a statement asks about a write that no earlier request of its stream has made.
-// A baton is no sign of one, since the libsql package gets it by preparing the statement. But a write may have changed no row.
-func (r *run) asksOfAnotherStream(sql []byte) bool {
-	if len(r.body.Baton) == 0 {
-		return sqltext.AsksOfLastWrite(sql, "last_insert_rowid") || sqltext.AsksOfLastWrite(sql, "changes")
-	}
-	return !r.state.Inside() && r.session.TotalChanges == 0 && sqltext.AsksOfLastWrite(sql, "last_insert_rowid")
 }
 
 // undone returns the error for a statement that a close would undo. If that close was only supposed, the stream ends all

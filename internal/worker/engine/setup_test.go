@@ -448,7 +448,7 @@ func TestAnApplicationWithTheAdminTokenEndsNoToolsNote(t *testing.T) {
 
 func TestARequestCannotAskAboutTheWriteOfAClosedStream(t *testing.T) {
 	t.Parallel()
-	tn := newTenant(t, newEngine(t), "CREATE TABLE t(changes)")
+	tn := newTenant(t, newEngine(t), "CREATE TABLE t(changes); INSERT INTO t VALUES (0)")
 	for _, lone := range []string{"SELECT Changes ()", "INSERT INTO t VALUES (last_insert_rowid())", "BEGIN; UPDATE t SET changes = last_insert_rowid(); COMMIT"} {
 		equal(t, tn.once(lone), "SQLITE_MISUSE")
 	}
@@ -459,11 +459,33 @@ func TestARequestCannotAskAboutTheWriteOfAClosedStream(t *testing.T) {
 		equal(t, tn.once(whole), "")
 	}
 	s := tn.stream()
-	s.want("SELECT changes()", "0")
+	s.want("SELECT changes()", "SQLITE_MISUSE")
 	equal(t, s.send(sequence("SELECT last_insert_rowid ()"), closeStream)[0].String(), "SQLITE_MISUSE")
 	equal(t, s.script("INSERT INTO t VALUES (2)").send(sequence("SELECT last_insert_rowid()"), closeStream)[0].String(), "")
 	equal(t, s.script("DELETE FROM t WHERE 0").send(sequence("SELECT changes()"), closeStream)[0].String(), "")
 	equal(t, s.script("BEGIN; DELETE FROM t").send(sequence("SELECT changes(); COMMIT"), closeStream)[0].String(), "")
+}
+
+func TestAnOpenStreamCannotAskAboutTheWriteOfAnother(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), `CREATE TABLE t(id INTEGER PRIMARY KEY, v DEFAULT (last_insert_rowid())); INSERT INTO t VALUES (1, 1);
+		CREATE VIEW last AS SELECT last_insert_rowid( ) AS id;
+		CREATE TRIGGER adds INSTEAD OF INSERT ON last BEGIN INSERT INTO t(v) VALUES (last_insert_rowid()); END`)
+	for _, sql := range []string{"SELECT * FROM last", "INSERT INTO t DEFAULT VALUES", "INSERT INTO last VALUES (1)", "INSERT INTO t(v) SELECT last_insert_rowid() FROM t RETURNING id"} {
+		s := tn.stream()
+		s.want(sql, "SQLITE_MISUSE")
+		s.script("BEGIN; UPDATE t SET v = 2").want("INSERT INTO t VALUES (1, 1)", "SQLITE_CONSTRAINT")
+		s.want(sql, "SQLITE_MISUSE")
+		s.script("COMMIT").want("SELECT * FROM t", "1,2")
+	}
+	tn.stream().want("SELECT coalesce(?, last_insert_rowid())", "5", 5)
+	tn.stream().want("INSERT INTO t VALUES (1, 1) ON CONFLICT DO UPDATE SET v = 3 RETURNING id = last_insert_rowid()", "0")
+	tn.stream().want("INSERT INTO t VALUES (2, NULL), (3, last_insert_rowid())", "")
+	tn.stream().want("SELECT v FROM t WHERE id = 3", "2")
+
+	s := tn.stream().script("INSERT OR IGNORE INTO t VALUES (1, 1)")
+	tn.moveTo(newEngine(t))
+	s.want("SELECT last_insert_rowid(), changes()", "0,0")
 }
 
 func TestServerlessKeepsItsKeysOffWhenItLosesItsTemporaryTables(t *testing.T) {

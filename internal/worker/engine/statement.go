@@ -60,6 +60,9 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 		if err == nil && kind == sqltext.Pragma {
 			err = r.judgePragma(step.SQL.Text, session)
 		}
+		if err == nil && kind == sqltext.Define {
+			r.session.Unknown.Changes = false
+		}
 		if err == nil && endsDump { // a dump turns keys off, and never on again
 			r.endNotes()
 		}

@@ -103,6 +103,7 @@ type Plain struct {
 	t    testing.TB
 	path string
 	conn *sqlite3.Conn
+	history
 }
 
 // NewPlain returns a database that is closed when the test ends.
@@ -129,6 +130,7 @@ func (p *Plain) InTransaction() bool { return !p.conn.GetAutocommit() }
 // Reconnect does what closing a stream and opening another does.
 func (p *Plain) Reconnect() {
 	p.must(p.conn.Close())
+	p.history = history{}
 	var err error
 	p.conn, err = sqlite3.Open("file:" + p.path + "?_pragma=synchronous(off)&_pragma=trusted_schema(on)")
 	p.must(err)
@@ -141,7 +143,17 @@ var errNoMemory = errors.New("SQLITE_NOMEM")
 // Agrees runs sql, and fails unless the outcome is got: rows as "1,a;2,NULL", or an error that ends
 // with SQLite's message.
 func (p *Plain) Agrees(sql, got string, args ...any) error {
+	mayRefuse, mustRefuse := p.refusesCount(sql)
+	if mayRefuse && strings.Contains(got, countRefusal) {
+		if inserts.MatchString(sql) {
+			p.Exec("DELETE FROM trail WHERE 0") // like any failed write, it has changed no row
+		}
+		return nil
+	}
 	want, err := p.Run(sql, args...)
+	if p.add(sql, err); mustRefuse && err == nil {
+		want = countRefusal
+	}
 	if errors.Is(err, errNoMemory) && strings.HasPrefix(got, err.Error()) {
 		return nil
 	}

@@ -28,6 +28,9 @@ var ErrKeyAction = &hrana.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CON
 		"If the rows should change, send PRAGMA foreign_keys=ON in one request with it. If the client that turned keys off has gone, " +
 		"send PRAGMA " + txn.ForAllClients + " foreign_keys=ON by itself with the admin token"}
 
+var errUnknownCount = NewError("SQLITE_MISUSE", "last_insert_rowid() needs an earlier INSERT on its own stream, and changes() an earlier write. "+
+	"Most clients take a new stream for each call. Use the result of the write itself, or RETURNING, or send both in one batch or transaction")
+
 // Execute runs one statement to its end. A *hrana.Error is the statement's own failure; after any
 // error, check Broken.
 func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err error) {
@@ -111,6 +114,8 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 		defer c.doubtAll()
 	}
 	s.BarKeyActions(c.on.Session.SparesChildren)
+	unknown, inserts := &c.on.Session.Unknown, s.kind == sqltext.Insert
+	s.BarCounts(*unknown, inserts)
 	before := c.progresses
 	err = c.run(s, rows, step.SkipRows)
 	if s.Planned && c.progresses-before > longRun {
@@ -120,6 +125,12 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 		c.broken, err = true, ErrKeyAction
 	}
 	s.BarKeyActions(false)
+	if s.AskedUnknown() {
+		err = errUnknownCount
+	} else if s.changesRows() {
+		*unknown = Unknown{LastRowID: unknown.LastRowID && (!inserts || err != nil)}
+	}
+	s.BarCounts(Unknown{}, false)
 	if c.broken {
 		return hrana.Effect{}, cmp.Or(err, c.cause)
 	}
@@ -130,7 +141,7 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	if !s.changesRows() {
 		return hrana.Effect{}, err
 	}
-	return hrana.Effect{Affected: c.on.Session.Changes, RowID: c.on.Session.LastRowID, Inserted: s.kind == sqltext.Insert}, err
+	return hrana.Effect{Affected: c.on.Session.Changes, RowID: c.on.Session.LastRowID, Inserted: inserts}, err
 }
 
 // settle follows a statement, whether or not that failed.

@@ -13,12 +13,17 @@ type Session struct {
 	LastRowID    int64
 	Changes      int64
 	TotalChanges int64
+	// Unknown fails a statement that asks about a write which its stream hasn't run, and so means one of another stream.
+	Unknown Unknown
 
 	// SparesChildren fails a statement in which a foreign key's action would change a row. No baton has it.
 	SparesChildren bool
 	// AskedKeysOff is what the request's last PRAGMA foreign_keys said, even if that could change nothing.
 	AskedKeysOff bool
 }
+
+// Unknown says which of a session's counts no statement has set.
+type Unknown = core.Unknown
 
 // Settings has a bit for each of the switches that differs from its default. Batons hold it, so
 // switches are only ever added at the end.

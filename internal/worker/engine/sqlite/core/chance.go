@@ -86,6 +86,7 @@ func (m *machine) insertRow(op, btCursor, payload, flags, seekResult int32) int3
 	if m.actionBarred() {
 		return failedKey
 	}
+	m.beforeInsert(btCursor)
 	if chance := m.host.Chance(); chance != nil && m.get16(op+opP5)&p5Updates == 0 && m.get32(btCursor+btCursorBtree) == m.mainBtree() {
 		chance.Inserted(uint32(m.get32(btCursor+btCursorRoot)), m.get64(payload+payloadKeySize))
 		if m.memory[uint32(op+opP4Type)] == p4Table {
@@ -103,6 +104,7 @@ func (m *machine) insertKey(op, btCursor, payload, flags, seekResult int32) int3
 	if m.actionBarred() {
 		return failedKey
 	}
+	m.beforeInsert(btCursor)
 	if size := m.get64(payload + payloadKeySize); flags&preformatted == 0 {
 		m.wrote(btCursor, size, m.get32(payload+payloadKey), int32(size))
 		if m.get16(op+opP5)&p5AddsKey != 0 {

@@ -42,6 +42,7 @@ type machine struct {
 	nested        int  // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns
 	dropping      bool // see emptyDropped
 	actions       keyActions
+	counts        unknownCounts
 	likeRules     int32      // see SetCaseSensitiveLike
 	lastSequence  int64      // see newRowID
 	windowSkip    windowSkip // see stepWindow

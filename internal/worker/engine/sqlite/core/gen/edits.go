@@ -94,6 +94,8 @@ type patch struct {
 var patches = []patch{
 	{"_randomFunc", "@Xsqlite3_randomness", "random("},
 	{"_randomBlob", "@Xsqlite3_randomness", "random("},
+	{"_last_insert_rowid", "@Xsqlite3_result_int64", "giveLastRowID("},
+	{"_changes", "@Xsqlite3_result_int64", "giveChanges("},
 	// OP_NewRowid, where it has read the counter of an AUTOINCREMENT table, and where it has its result.
 	{"_sqlite3VdbeExec", "_sqlite3VdbeMemIntegerify($counter); _ := load64($counter); $rowid = _; @if $rowid == 0x7fffffffffffffff",
 		"m.lastSequence = $rowid"},
