@@ -4,15 +4,17 @@ Status: open
 Area: overload
 Severity: minor
 
-**Found** by a reviewer (a model), who compared [the promises](../../docs/internals/promises.md#where-availability-ends) with the guarantee of an answer in 10 s. They listed it as a limit.
+**Found** by a reviewer (a model), who compared [the promises](../../docs/internals/promises.md#where-availability-ends) with the guarantee of an answer in 10 s. They list it as a limit, so only the short form of the guarantee is broken.
 
 **How it shows** An `INSERT` with a value of 12 MB reaches a worker at once, and is passed to its writer over 8 Mbit/s. It succeeded after 17 s.
 
-**Cause** The writer counts its 9 s from the request's arrival, and the worker that forwards it gives up on a late one only if it is small. No fix was tried. Refusing at 10 s would keep the bound, but such a request could then never succeed on that link.
+**Cause** The writer counts its 9 s from the request's arrival, and the worker that forwards it gives up on a late one only if it is small.
 Its 16 MB of JSON need 16 s there, so none of its time is a wait that a deadline could cut short.
 
-The waits of 12 to 40 s for small requests, which the same page listed, [were fixed](full-links-delay-refusals.md).
+**What we tried, and undid** `Watch.Look` also gave up a large request that had no report at 9.5 s. The case then got 503 after 10 s, with nothing applied.
+But each resend would meet the same end, while it fills the link. So a slow success became a lasting failure, against the promise that a client which never retries sees no error.
+Two rows of `TestARequestThatWasDelayedOnItsWayEndsInTime` forbid that, and failed. No design keeps both promises, since the 12 MB are random, and need 12 s in any encoding.
+
+The waits of 12 to 40 s for small requests [were fixed](full-links-delay-refusals.md), and so was [the cursor that hung](long-cursor-hangs-on-lossy-link.md).
 
 **Test** The expected failure [`large_request_passes_the_bound.py`](../../openbugs/cases/large_request_passes_the_bound.py) shows it.
-
-An independent tester (a model) showed that a cursor which is long enough to stream also passes the bound if its link to the proxy [drops only large packets](proxy-waits-for-ever-for-stuck-answer.md).

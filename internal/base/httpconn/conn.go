@@ -32,8 +32,8 @@ type conn struct {
 	from     *listener
 	ctx      context.Context
 	cancel   context.CancelFunc
-	body     Body        // of the current request
-	eager    bool        // see [Eager]
+	body     Body // of the current request
+	link     link
 	unread   atomic.Bool // the last request's body wasn't read to its end
 	leaving  atomic.Bool // it is to free its place, after any answer
 	handling atomic.Bool // its handler runs, or its plain request is under way

@@ -141,6 +141,7 @@ func (l *listener) lookAt(c *conn, s *suspect) {
 	if c.writing.Load() && c.hasTakenMore(&s.taken) {
 		_ = c.SetWriteDeadline(time.Now().Add(l.stall))
 	}
+	c.checkLink()
 	t := c.onLoop.Load()
 	if t != nil {
 		l.checkStall(c, s, t, hangUpPoll)
@@ -226,11 +227,9 @@ func (c *conn) evict() bool {
 
 // hasTakenMore asks the kernel, since one write may be long, and is woken only now and then.
 func (c *conn) hasTakenMore(taken *uint64) (more bool) {
-	_ = c.raw.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			more, *taken = info.Bytes_acked != *taken, info.Bytes_acked
-		}
-	})
+	if info := c.tcpInfo(); info != nil {
+		more, *taken = info.Bytes_acked != *taken, info.Bytes_acked
+	}
 	return more
 }
 

@@ -49,6 +49,8 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag tr
 	defer reply.Release()
 	if streamed := c.Op == call.Cursor && (reply.Rest != nil || len(reply.Body) > mux.WholeUpTo); c.Report != nil && !streamed {
 		httpconn.Eager(x)
+	} else if string(x.Request.Header.Peek(api.HeaderPublicURL)) == api.NoPublicURL { // as from any client of our own
+		httpconn.Unhurried(x)
 	}
 	if reply.Refusal != nil {
 		writeRefusal(x, reply.Refusal)
