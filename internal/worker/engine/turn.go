@@ -18,6 +18,7 @@ func (r *run) admit() error {
 			return err
 		}
 		if err := r.awaitPlace(); err != nil || r.keepPlace() {
+			r.req.tab.hasTurn.Store(r.turn != noTurn)
 			return err
 		}
 	}
@@ -73,6 +74,14 @@ func (d *Database) TakeContention() time.Duration { return time.Duration(d.conte
 // Contended says whether any request waits for the write turn.
 func (d *Database) Contended() bool { return d.turn.Contended() }
 
+// HasTurn says whether a request that is being served has the write turn. Any goroutine may call it.
+func (req *Request) HasTurn() bool { return req.tab.hasTurn.Load() }
+
+func (r *run) leaveTurn(d *Database) {
+	r.req.tab.hasTurn.Store(false)
+	r.holdings.leaveTurn(d)
+}
+
 // whileNotReading lends out the run's turn to read during a wait for its client.
 func (r *run) whileNotReading(wait func() error) error {
 	d := r.db
@@ -126,6 +135,7 @@ func (q *queuedRun) Do() {
 	q.run.turn, q.run.turnAt = writing, q.run.engine.now()
 	q.run.noteContention()
 	if q.kept = q.run.keepPlace(); q.kept {
+		q.run.req.tab.hasTurn.Store(true)
 		q.reply, q.err = q.run.proceed(q.reply.body)
 	}
 }

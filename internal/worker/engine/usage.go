@@ -29,6 +29,7 @@ type tab struct {
 	cancelled                    bool          // see [Request.Cancelled]
 	waited                       atomic.Int64  // of the time since then
 	delay                        atomic.Int64  // see [Request.Delayed]
+	hasTurn                      atomic.Bool   // see [Request.HasTurn]
 	yielded                      time.Duration // in all
 	rowsRead, rowsWritten, bytes int64
 }

@@ -55,6 +55,7 @@ type flakyStorage struct {
 
 	down, hangs atomic.Bool
 	losesHeads  atomic.Bool
+	hidesHeads  atomic.Bool
 	unreadable  atomic.Bool  // its files
 	heads       sync.RWMutex // locked to hold back Publish
 	afterRead   sync.Map     // by name, a func() that is called once, with the next Read's result in hand
@@ -63,7 +64,7 @@ type flakyStorage struct {
 }
 
 func (s *flakyStorage) Read(ctx context.Context, name string) (storage.State, error) {
-	if storage.IsGlance(ctx) && s.failsGlance.Swap(false) {
+	if storage.IsGlance(ctx) && s.failsGlance.Swap(false) || s.hidesHeads.Load() {
 		return storage.State{}, errors.New("storage is down")
 	}
 	if old := s.behind.Load(); old != nil && storage.IsGlance(ctx) {

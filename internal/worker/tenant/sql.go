@@ -43,6 +43,7 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 	answer, basis, err := a.d.sql.Serve(stall, &a.sql, room)
 	a.t.changed(0) // its usage
 	if err != nil {
+		stall.sitOut()
 		return outcome{}, cmp.Or(context.Cause(stall), err)
 	}
 	if committed := a.t.committed.get(); !basis.Vouched && committed != 0 && basis.TXID > committed {

@@ -10,7 +10,10 @@ import (
 	"paddock/internal/worker/pages"
 )
 
-var errStalled = errors.New("storage didn't answer in time")
+var (
+	errStalled     = errors.New("storage didn't answer in time")
+	errStorageDown = errors.New("storage doesn't answer, so the request has left the write turn to those that may not need it")
+)
 
 // A stallContext is the context of one request's SQL. It ends with the caller's, or when storage
 // has kept it waiting too long. Few requests wait for anything, so until one does it costs nothing.
@@ -23,6 +26,7 @@ type stallContext struct {
 	waits int         // for storage; a search of the receipts has several at once
 	timer *time.Timer // runs while there are any
 	since time.Time   // when the first of them began
+	until time.Time   // when they must end
 	over  bool        // the request is, and may have been reused
 }
 
@@ -77,17 +81,56 @@ func (s *stallContext) waiting(begins bool) {
 	} else {
 		s.waits--
 	}
-	switch {
+	if s.timer == nil {
+		s.derive()
+		s.timer = time.AfterFunc(lookEvery, s.look)
+	}
+	switch s.timer.Stop(); {
+	case s.over:
 	case s.waits == 0:
-		s.timer.Stop()
-		if !s.over {
-			s.noteWait()
-		}
-	case s.timer == nil:
-		c := s.derive()
-		s.timer = time.AfterFunc(s.allowed(), func() { c.cancel(errStalled) })
+		s.noteWait()
 	default:
-		s.timer.Reset(s.allowed())
+		s.until = time.Now().Add(s.allowed())
+		s.timer.Reset(lookEvery)
+	}
+}
+
+const (
+	// lookEvery is how often a wait is checked. Even storage that is down gets so long, since one store may serve a page.
+	lookEvery = 100 * time.Millisecond
+	// suspectAfter is longer than a usual wait, so that those cost no probe.
+	suspectAfter = 300 * time.Millisecond
+)
+
+// look ends the wait if it has lasted too long, or if it holds up other writes in vain.
+func (s *stallContext) look() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waits == 0 || s.over {
+		return
+	}
+	a, left := s.request, time.Until(s.until)
+	blocks := a.sql.HasTurn() && a.d.sql.Contended()
+	switch {
+	case left <= 0:
+		s.derive().cancel(errStalled)
+	case blocks && a.t.outage.down():
+		s.derive().cancel(errStorageDown)
+	default:
+		if blocks && time.Since(s.since) >= suspectAfter {
+			a.t.outage.suspect(a.t.probeStorage, a.t.tenure.Done())
+		}
+		s.timer.Reset(min(left, lookEvery))
+	}
+}
+
+// sitOut does the rest of a wait for which the request has left the write turn. Its router would otherwise send it again at once.
+func (s *stallContext) sitOut() {
+	if errors.Is(context.Cause(s), errStorageDown) {
+		s.mu.Lock()
+		until := s.until
+		s.mu.Unlock()
+		s.request.t.outage.await(s.caller, until)
 	}
 }
 

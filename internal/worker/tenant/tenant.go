@@ -53,6 +53,7 @@ type tenant struct {
 	backlog
 	pasts
 	activity
+	outage   outage
 	appended bell                         // for the readers of its commits
 	openedAt lease.TXID                   // the checkpoint that the tenure began with
 	told     atomic.Uint64                // one more than the last txid in a notice, or 0
