@@ -1,14 +1,16 @@
-# After a transaction is lost at its COMMIT, Knex fails every later call
+# After a transaction is lost at its COMMIT, Knex fails its calls until its next transaction
 
 Status: open
 Area: clients
 Severity: outage
 
-An independent tester (a model) found it, with `@libsql/knex-libsql`. A move came between a transaction's last statement and its `COMMIT`. All later calls got `STREAM_EXPIRED`.
+An independent tester (a model) found it, with `@libsql/knex-libsql`. A move came between a transaction's last statement and its `COMMIT`. All later calls got `STREAM_EXPIRED`, for good.
 
 **Cause** Knex sends no `ROLLBACK` after a failed `COMMIT`, and uses the connection again.
 
-**Why it is open** If that `COMMIT` ended the lost transaction, a program that repeats its last statements [would commit those alone](libsql-failed-commit-commits-the-rest.md).
-A lone `BEGIN` after that `COMMIT` could end it, which would free Knex at its next transaction. That needs one more state in batons, and was not tried.
+**Partly fixed** by a second developer (a model). The baton now says that the `COMMIT` has failed, and Knex's next `BEGIN;` then counts as the `ROLLBACK`. In the tester's script, none of 10 later calls failed, where all had.
+`TestALoneBeginEndsALostTransactionOnlyAfterItsCommit` shows it. A first build took any lone `BEGIN` so. But other clients do send their `ROLLBACK`, and on a shared connection that could end another caller's new transaction.
+
+**What is left** Calls outside a transaction fail until that `BEGIN;`. Each is also what a program sends that repeats its last statements, which [would commit those alone](libsql-failed-commit-commits-the-rest.md).
 
 **To avoid it,** call `db.raw("ROLLBACK")` when a transaction fails with `STREAM_EXPIRED`.

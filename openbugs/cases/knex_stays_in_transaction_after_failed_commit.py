@@ -1,4 +1,4 @@
-"""A client that sends no ROLLBACK after a lost transaction's COMMIT, as Knex, can't begin another."""
+"""A client that sends no ROLLBACK after a lost transaction's COMMIT, as Knex, can't write outside another."""
 
 from rig import Verdict, World
 
@@ -6,8 +6,9 @@ from rig import Verdict, World
 def check(w: World) -> Verdict:
     t = w.cluster().tenant("acme", "CREATE TABLE t(v NOT NULL)")
     baton = None
-    for sql in ("BEGIN", "INSERT OR ROLLBACK INTO t VALUES (NULL)", "COMMIT", "ROLLBACK" if w.control else "SELECT 1", "BEGIN"):
+    another = ("BEGIN;", "COMMIT;") if w.control else ()
+    for sql in ("BEGIN;", "INSERT OR ROLLBACK INTO t VALUES (NULL)", "COMMIT;", *another, "INSERT INTO t VALUES (1)"):
         reply = t.post({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]})
         assert reply.ok, reply
         baton = reply.json["baton"]
-    return reply.good, f"the next BEGIN got {reply}"
+    return reply.good, f"the next write got {reply}"

@@ -45,6 +45,11 @@ func LikeGoChunk(body []byte) bool {
 		(bytes.HasSuffix(rest, []byte(`","want_rows":false}}]}}]}`)) || bytes.HasSuffix(rest, []byte(`","want_rows":true}}]}}]}`)))
 }
 
+// LikeKnexBegin says whether a body is just the request with which Knex begins a transaction.
+func (b *Body) LikeKnexBegin() bool {
+	return len(b.Requests) == 1 && b.Requests[0].Type == Execute && string(b.Requests[0].Steps[0].SQL.Text) == "BEGIN;"
+}
+
 // LikeTursoReplica says whether a body, decoded from text, opens a stream in the very bytes that @tursodatabase/sync uses for a remote write.
 func (b *Body) LikeTursoReplica(text []byte) bool {
 	return len(b.Requests) == 1 && len(b.Requests[0].Steps) <= 1 &&

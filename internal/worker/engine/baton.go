@@ -22,6 +22,7 @@ type baton struct {
 	tenant        lease.TenantID
 	inTransaction bool  // as far as the client knows
 	lost          bool  // the client's transaction has been rolled back
+	concluded     bool  // and its COMMIT has failed: see [run.beginsAnother]
 	needsWriter   bool  // it has temporary tables or much stored SQL, and so can't outlast the stream that the writer holds
 	cause         cause // of its loss, if it has had one
 	spoilt        bool  // see [hrana.CutSpoilt]
@@ -41,6 +42,7 @@ type baton struct {
 const (
 	batonVersion   = 1
 	signatureBytes = 16
+	concludedBit   = 0x80 // earlier releases take it for a cause that they don't know
 )
 
 // These bits follow a baton's settings if its stream's own writes have left a count at 0. Earlier releases pass them on.
@@ -91,6 +93,9 @@ func (s *signer) encode(room *batonRoom, tenant string, b *baton) []byte {
 	raw := append(append(room.raw[:0], batonVersion), b.tenant[:]...)
 	raw = wire.Bool(wire.Bool(raw, b.inTransaction), b.lost)
 	raw[len(raw)-1] |= byte(b.cause) << 1
+	if b.concluded {
+		raw[len(raw)-1] |= concludedBit
+	}
 	raw = wire.Bool(raw, b.needsWriter)
 	raw = wire.Uint(wire.Uint(raw, b.stream), b.seq)
 	raw = wire.Uint(raw, b.session.Settings|knownZeros(&b.session))
@@ -141,7 +146,7 @@ func (s *signer) decode(room *batonRoom, tenant string, text []byte) (b baton, e
 	copy(b.tenant[:], r.Take(len(b.tenant)))
 	b.inTransaction = r.Bool()
 	loss := r.Byte()
-	b.lost, b.cause, b.needsWriter = loss&1 != 0, cause(loss>>1), r.Bool()
+	b.lost, b.concluded, b.cause, b.needsWriter = loss&1 != 0, loss&concludedBit != 0, cause(loss&^concludedBit>>1), r.Bool()
 	b.stream, b.seq = r.Uint(), r.Uint()
 	b.session = sqlite.Session{Settings: sqlite.Settings(r.Uint()), LastRowID: r.Int(), Changes: r.Int(), TotalChanges: r.Int()}
 	takeKnownZeros(&b.session)

@@ -80,8 +80,13 @@ func (r *run) settle(kind sqltext.Kind, sql []byte, err error) txn.Change {
 	case txn.Loses:
 		r.loseTransaction(r.cause)
 	}
+	r.concluded = r.state.Lost() && (r.concluded || kind == sqltext.Commit)
 	return change
 }
+
+// beginsAnother says whether Knex begins a transaction after the failed COMMIT of a lost one. That counts as the
+// ROLLBACK which it never sends. Other clients do send one, which on a shared stream might end the new transaction.
+func (r *run) beginsAnother() bool { return r.concluded && r.state.Lost() && r.body.LikeKnexBegin() }
 
 // causeOfFailure is the cause of whatever a failed statement takes with it.
 func (r *run) causeOfFailure(result txn.Result) cause {

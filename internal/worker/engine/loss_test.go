@@ -124,6 +124,34 @@ func TestALostTransactionLeavesTemporaryTablesOrClosesItsStream(t *testing.T) {
 	})
 }
 
+func TestALoneBeginEndsALostTransactionOnlyAfterItsCommit(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), "CREATE TABLE t(v NOT NULL)")
+	s := tn.stream()
+	for _, lose := range []func(){
+		func() { tn.moveTo(newEngine(t)) },
+		func() { s.want("INSERT OR ROLLBACK INTO t VALUES (NULL)", "SQLITE_CONSTRAINT") },
+	} {
+		s.script("BEGIN; INSERT INTO t VALUES ('lost')")
+		lose()
+		for _, sql := range []string{"BEGIN;", "COMMIT;", "INSERT INTO t VALUES ('rest')", "SAVEPOINT a", "BEGIN"} {
+			s.want(sql, "STREAM_EXPIRED")
+		}
+		equal(t, s.send(sequence("BEGIN; INSERT INTO t VALUES ('rest'); COMMIT"))[0].String(), "STREAM_EXPIRED")
+		equal(t, s.send(execute("BEGIN;"), getAutocommit)[0].String(), "STREAM_EXPIRED")
+		s.want("BEGIN;", "")
+		s.script("INSERT INTO t VALUES ('next'); COMMIT")
+	}
+	s.want("SELECT * FROM t", "next;next")
+
+	s.script("BEGIN CONCURRENT").want("SELECT count(*) FROM t", "2")
+	s.script("INSERT INTO t VALUES ('lost')")
+	tn.stream().script("DELETE FROM t")
+	s.want("COMMIT", "SQLITE_BUSY")
+	s.want("BEGIN;", "")
+	s.script("COMMIT").want("SELECT count(*) FROM t", "0")
+}
+
 func TestMuchStoredSQLOutlastsALostTransactionButNotItsWriter(t *testing.T) {
 	onFakeTime(t, func(t *testing.T, tn *tenant) {
 		s := tn.stream()

@@ -60,7 +60,7 @@ func (r *run) nextBaton() []byte {
 func (r *run) batonOf(inTransaction, held bool) []byte {
 	b := baton{tenant: r.db.id, inTransaction: inTransaction, lost: r.state.Lost(), session: r.session}
 	b.needsWriter = r.gone && !r.renewed || r.needsWriter()
-	b.turnless, b.sender = r.turn != writing, r.sender
+	b.turnless, b.sender, b.concluded = r.turn != writing, r.sender, r.concluded && b.lost
 	if b.lost || r.gone && !r.renewed {
 		b.cause = r.cause
 	}

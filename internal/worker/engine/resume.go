@@ -23,6 +23,8 @@ type standing struct {
 	renewed  bool  // its client has heard that it is gone, so the next request goes on with what the baton holds
 	lingers  bool  // see [run.linger]
 	failure  error // the last in its answer
+
+	concluded bool // the COMMIT of its lost transaction has failed
 }
 
 // read decodes the request, and takes on the part of its stream that the baton carries.

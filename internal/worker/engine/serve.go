@@ -6,6 +6,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+
+	"paddock/internal/base/sqltext"
 )
 
 // A reply is an answer that may not leave yet.
@@ -73,6 +75,10 @@ func (r *run) serve(dst []byte) (reply, error) {
 	}
 	last, err := r.resume(&b)
 	if last == nil && err == nil {
+		if r.concluded = b.concluded; r.beginsAnother() {
+			r.state.Admit(sqltext.Rollback)
+			r.endTransaction()
+		}
 		if err = r.makePlan(); err == nil && r.plan.Begins && b.stream == 0 {
 			last, err = r.resent()
 		}
