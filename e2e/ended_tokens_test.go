@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/coder/websocket"
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
@@ -76,6 +79,49 @@ func TestARevokedTokenOpensNoSocketAndFetchesNoRows(t *testing.T) {
 		asleep := s.show("acme").State
 		if s.openSocket(url).hello(token, "was revoked"); s.show("acme").State != asleep {
 			t.Error("a revoked token has woken its tenant")
+		}
+	}
+}
+
+func TestAStreamingCursorOutlastsItsTokenOnlyIfThatIsRenewed(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	const rows, lasts = 30_000, 6
+	lasting, urls := s.create("acme", ""), append(s.URLs(), s.startProxy().URL)
+	batch := fmt.Sprintf(`"batch":{"steps":[{"stmt":{"sql":"WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT %d) SELECT zeroblob(1000) FROM n"}}]}`, rows)
+	var sockets []siteSocket
+	for _, url := range urls {
+		c := s.openSocket(url)
+		c.conn.SetReadLimit(-1)
+		c.hello(s.token("acme", fmt.Sprintf(`{"expires_in_s": %d}`, lasts)), "hello_ok")
+		c.ask(`"type":"open_stream"`, "response_ok")
+		c.ask(`"type":"open_cursor","cursor_id":1,`+batch, "response_ok")
+		c.hello(lasting, "hello_ok")
+		sockets = append(sockets, c)
+	}
+	req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, urls[0]+"/v3/cursor", strings.NewReader("{"+batch+"}"))
+	s.must(err)
+	req.Header.Set("Authorization", "Bearer "+s.token("acme", fmt.Sprintf(`{"expires_in_s": %d}`, lasts)))
+	unrenewed, err := http.DefaultClient.Do(req)
+	s.must(err)
+	defer unrenewed.Body.Close()
+
+	time.Sleep((lasts + 1) * time.Second)
+	if all, _ := io.ReadAll(unrenewed.Body); !strings.Contains(string(all), "the token expired") {
+		t.Errorf("a cursor that nobody renewed gave %d bytes", len(all))
+	}
+	for i, c := range sockets {
+		var got int
+		var last []byte
+		for !strings.Contains(string(last), `"done":true`) && !strings.Contains(string(last), "error") {
+			s.must(c.conn.Write(t.Context(), websocket.MessageText, []byte(`{"type":"request","request_id":1,"request":{"type":"fetch_cursor","cursor_id":1,"max_count":99}}`)))
+			_, last, err = c.conn.Read(t.Context())
+			s.must(err)
+			got += strings.Count(string(last), `"type":"row"`)
+		}
+		if got != rows {
+			t.Errorf("%s gave %d rows, and then %s", urls[i], got, last[max(len(last)-200, 0):])
 		}
 	}
 }

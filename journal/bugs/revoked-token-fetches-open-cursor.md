@@ -14,4 +14,4 @@ Severity: leak
 
 **Test.** `TestARevokedTokenOpensNoSocketAndFetchesNoRows`.
 
-**Our first fix asked about the token that opened the cursor,** even after a second `hello` had renewed it, as a second independent tester (a model) showed. It now asks about the latest, if that is for the same tenant and epoch (`TestACursorGoesByTheTokenThatHasRenewedItsOwn`). A cursor that still streams from its writer ends with its first token.
+**Our first fix asked about the token that opened the cursor,** even after a second `hello` had renewed it, as a second independent tester (a model) showed. It now asks about the latest, if that is for the same tenant and epoch (`TestACursorGoesByTheTokenThatHasRenewedItsOwn`). [So does its writer](read-cursor-ends-despite-renewed-token.md).

@@ -223,6 +223,9 @@ func AppendRefusal(b []byte, code, message string) []byte {
 // TokenCheck is a pipeline that a worker answers with [TokenAccepted] once it has accepted the token, without waking the tenant.
 const TokenCheck = `{"token_check":true,"requests":[]}`
 
+// Renewal is a pipeline whose token replaces that of the running cursor with the same request id.
+const Renewal = `{"renewal":true,"requests":[]}`
+
 // HoldersIn returns the name in what [TokenAccepted] has made, or "".
 func HoldersIn(answer []byte) string {
 	var accepted struct{ Holders string }

@@ -35,6 +35,7 @@ type cursor struct {
 	id      int32
 	stream  *stream // nil if that wasn't open
 	call    trace.ID
+	by      *greeting // whose token its writer goes by, while it may still be running there
 	fetches []fetch
 	begun   bool // its call, so its batch may have run
 	closed  bool
@@ -101,6 +102,7 @@ func (c *cursor) end(why *api.Error) {
 	if !c.ended {
 		c.ended, c.err = true, why
 	}
+	c.by = nil
 	for len(c.fetches) > 0 {
 		c.respond(nil)
 	}
@@ -118,15 +120,22 @@ func (c *cursor) respond(entries []byte) {
 	c.sendBoth(append(appendSuccess(nil, id, c.call, hrana.FetchCursor), `,"entries":[`...), append(entries, "}}"...))
 }
 
+// renew tells the writer of the socket's latest token, since the writer ends a cursor whose own has expired.
+func (c *cursor) renew() {
+	if g := c.greeting; c.by != nil && c.by != g && c.by.owner == g.owner {
+		go c.Start(c.ctx, mux.Request[[]byte]{Tenant: c.Tenant, Token: g.token, Tag: trace.Tag{ID: c.call}, Body: []byte(hrana.Renewal)}, make(recheck, 1))
+	}
+}
+
 func (c *cursor) Answer(a mux.Answer) {
 	if a.Status == http.StatusOK {
-		go c.AnswerFrom(a, bytes.NewReader(bytes.Clone(a.Body)), -1)
+		go c.AnswerFrom(a, bytes.NewReader(bytes.Clone(a.Body)), int64(len(a.Body)))
 	} else {
 		c.stream.Answer(a)
 	}
 }
 
-func (c *cursor) AnswerFrom(a mux.Answer, body io.Reader, _ int64) {
+func (c *cursor) AnswerFrom(a mux.Answer, body io.Reader, length int64) {
 	lines := bufio.NewReaderSize(body, mux.MaxCopied)
 	first, err := lines.ReadBytes('\n')
 	c.mu.Lock()
@@ -135,6 +144,10 @@ func (c *cursor) AnswerFrom(a mux.Answer, body io.Reader, _ int64) {
 		c.stream.refused(a.ID, errCursorBroken)
 		return
 	}
+	if length >= 0 {
+		c.by = nil
+	}
+	c.renew() // an earlier renewal may have overtaken it
 	var head hrana.Splitter
 	head.Next(first)
 	c.stream.setBaton(head.Baton())

@@ -39,6 +39,9 @@ func (g *greeting) Answer(a mux.Answer) {
 	if g.accepted = a.Status == http.StatusOK; g.accepted {
 		s.own(g.token, a.Body)
 		g.owner = s.owner
+		for _, c := range s.cursors {
+			c.renew()
+		}
 		s.send([]byte(`{"type":"hello_ok"}`))
 		return
 	}

@@ -161,7 +161,8 @@ func (st *stream) compose(closing bool) call {
 	if st.sent == 0 {
 		c.ctx = context.WithoutCancel(c.ctx) // it rolls back for a client that may have gone
 	} else if r := st.queue[0]; r.cursor != nil {
-		r.cursor.begun = true
+		c.request.Tag = trace.Tag{}.Named()
+		r.cursor.begun, r.cursor.call, r.cursor.by = true, c.request.Tag.ID, r.by
 		c.request.Body, c.request.Cursor, c.to = append(append(append(body, `"batch":`...), r.json...), '}'), true, r.cursor
 		return c
 	}

@@ -37,7 +37,7 @@ func (a *attempt) checkSource() error {
 	if a.host.cfg.Recheck == nil {
 		return nil
 	}
-	if err := a.host.cfg.Recheck(a.Grant.Source); err != nil {
+	if err := a.host.cfg.Recheck(a.source()); err != nil {
 		return call.AsRefusal(err)
 	}
 	return nil

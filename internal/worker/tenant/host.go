@@ -114,6 +114,7 @@ type Host struct {
 	sleeps            *queue
 	handovers         handovers
 	successors        sync.Map // tenant's name → *lease.Route, during a handover and for a moment after
+	cursors           sync.Map // cursorName → [attempt.renewed]
 
 	fleet    atomic.Pointer[[]replication.Worker]
 	groups   sync.Map // name → *group

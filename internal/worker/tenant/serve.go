@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/loop"
 	"paddock/internal/base/receipt"
@@ -27,6 +29,8 @@ type attempt struct {
 	exit
 	sql   engine.Request
 	trace trace
+
+	renewed *atomic.Pointer[call.Source] // of a cursor whose token expires
 }
 
 // An admission is where an attempt came from, and what it found here.
@@ -106,7 +110,10 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 		return outcome{}, call.Refuse(api.TooLarge, "the request has %d bytes, and the tenant's limit request_bytes is %d", len(a.Body), limit)
 	}
 	if a.Op == call.Cursor {
-		return a.cursor(ctx)
+		return a.renewableCursor(ctx)
+	}
+	if string(a.Body) == hrana.Renewal {
+		a.renewCursor()
 	}
 	return a.pipeline(ctx, a.Body, a.Room[:0], nil)
 }
