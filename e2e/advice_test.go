@@ -47,8 +47,9 @@ func (d drill) awaitAdvice(what, words string) string {
 // advised returns the whole of the command that begins with those words.
 func (d drill) advised(what, command string) string {
 	d.t.Helper()
-	do := d.awaitAdvice(what, "`paddock "+command)
-	return advisedCommand.FindStringSubmatch(do[strings.Index(do, "`paddock "+command):])[1]
+	_, rest, _ := strings.Cut(d.awaitAdvice(what, "`paddock "+command), "`paddock "+command)
+	whole, _, _ := strings.Cut(command+rest, "`")
+	return whole
 }
 
 func (d drill) clears(what string) {

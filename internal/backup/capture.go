@@ -38,6 +38,8 @@ type copier struct {
 	// described is the cluster as of the copies that the place has, since a tenant's group may be deleted with it.
 	described api.StoredCluster
 
+	leftovers sync.Map // for each [lease.TenantID] whose last capture failed, a leftover
+
 	changed, copied atomic.Int64 // names that were read, and bytes
 }
 
@@ -99,6 +101,13 @@ func (c *capture) complete(ctx context.Context) (e entry, err error) {
 	return e, err
 }
 
+// A leftover is what a failed capture had in the place. No snapshot leads to it, so a prune may take it at any moment.
+type leftover struct {
+	run   string
+	files []file
+}
+
+// try copies nothing twice while a tenant keeps failing. It first finds out with the leftover whether a copy would pass.
 func (c *capture) try(ctx context.Context) (entry, error) {
 	stored, err := c.ask(ctx)
 	if err != nil {
@@ -108,12 +117,57 @@ func (c *capture) try(ctx context.Context) (entry, error) {
 	if err != nil {
 		return entry{}, err
 	}
+	if left, failed := c.leftovers.Load(e.head.Tenant); failed && left.(leftover).run != c.run {
+		if err := c.rehearse(ctx, e, stored, left.(leftover)); err != nil {
+			return entry{}, err
+		}
+	}
+	return c.copyAll(ctx, e, stored)
+}
+
+func (c *capture) rehearse(ctx context.Context, e entry, stored api.StoredTail, left leftover) error {
+	c.turnTo(e.head.Tenant)
+	files, err := entry{record{Files: left.files}, e.head}.filesIn(ctx, c.place)
+	if err != nil {
+		return placeError{err}
+	}
+	rehearsal := c.newCapture(c.name, left.run, c.was, nil)
+	rehearsal.turnTo(e.head.Tenant)
+	for _, f := range files {
+		rehearsal.have[f.Name] = f
+	}
+	_, err = rehearsal.copyAll(ctx, e, stored)
+	return err
+}
+
+func (c *capture) turnTo(id lease.TenantID) {
+	if id != c.tenant {
+		c.tenant, c.have, c.atHand = id, map[string]file{}, newSmallFiles()
+	}
+}
+
+// copyAll gives e its files, or leaves a leftover.
+func (c *capture) copyAll(ctx context.Context, e entry, stored api.StoredTail) (entry, error) {
+	c.turnTo(e.head.Tenant)
+	e, err := c.copyAndJudge(ctx, e, stored)
+	if err == nil {
+		c.leftovers.Delete(c.tenant)
+		return e, nil
+	}
+	left := leftover{run: c.run}
+	for _, f := range stored.Files {
+		if f := c.have[f.Name]; f.Run == c.run {
+			left.files = append(left.files, f)
+		}
+	}
+	c.leftovers.Store(c.tenant, left)
+	return e, err
+}
+
+func (c *capture) copyAndJudge(ctx context.Context, e entry, stored api.StoredTail) (entry, error) {
 	manifest, err := pagefile.ParseManifest(e.head.Manifest)
 	if err != nil {
 		return entry{}, err
-	}
-	if e.head.Tenant != c.tenant {
-		c.tenant, c.have, c.atHand = e.head.Tenant, map[string]file{}, newSmallFiles()
 	}
 	template, err := c.template(ctx, manifest.Template, c.run) // the place must never have a tenant without it
 	if err != nil {
@@ -156,10 +210,17 @@ func (c *capture) copy(ctx context.Context, e entry, f file) error {
 	if err != nil {
 		return err
 	}
+	c.mu.Lock()
+	had := c.have[f.Name]
+	c.mu.Unlock()
+	if f.Hash = xxh3.Hash(data); had.StoredFile == f.StoredFile {
+		if _, err := e.readFile(ctx, c.place, had); err == nil { // so any damage is storage's
+			return nil
+		}
+	}
 	if err := c.place.Put(ctx, e.fileKey(f), data); err != nil {
 		return placeError{err}
 	}
-	f.Hash = xxh3.Hash(data)
 	c.copied.Add(f.Size)
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -21,6 +21,7 @@ import (
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
+	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagestest"
@@ -636,4 +637,58 @@ func TestAFollowerCopiesCommitsUnderALeaseNumberThatIsUsedAgain(t *testing.T) {
 	c.catchUp()
 	c.must(c.holds("", c.tenants))
 	c.hasAside(had)
+}
+
+func TestATenantThatKeepsFailingDoesNotFillThePlace(t *testing.T) {
+	t.Parallel()
+	for _, damaged := range []bool{false, true} {
+		c := newChase(t, 0)
+		for page := range 3 {
+			c.locked(func() { c.write(c.writer("a"), 100*page, 100*pages.PageSize) })
+			c.sleep("a")
+		}
+		listed, err := c.storage.ListFiles(t.Context(), "a")
+		c.must(err)
+		var mended atomic.Bool
+		c.locked(func() { c.admin.Storage = spoiled{c.storage, listed[len(listed)-1].Name, damaged, &mended} })
+		f := c.followers[0]
+		failTo := func(failures int) {
+			c.roundsUntil(func() bool {
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				return f.needs["a"] != nil && f.needs["a"].failures >= failures
+			})
+		}
+		if failTo(8); len(c.place.keys(filesFolder)) > len(listed) {
+			t.Errorf("the place has %d objects for %d files", len(c.place.keys(filesFolder)), len(listed))
+		}
+		c.misses("a")
+		c.prune()
+		mended.Store(true)
+		c.catchUp()
+		c.snapshot()
+		c.prune()
+		c.must(c.holds("", c.tenants))
+	}
+}
+
+// spoiled is storage that has damaged or lost a file, until it is mended.
+type spoiled struct {
+	storage.Storage
+	file    string
+	damaged bool
+	mended  *atomic.Bool
+}
+
+func (s spoiled) ListFiles(ctx context.Context, name string) ([]storage.File, error) {
+	files, err := s.Storage.ListFiles(ctx, name)
+	return slices.DeleteFunc(files, func(f storage.File) bool { return f.Name == s.file && !s.damaged && !s.mended.Load() }), err
+}
+
+func (s spoiled) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
+	if file == s.file && !s.mended.Load() {
+		clear(dst)
+		return nil
+	}
+	return s.Storage.ReadFile(ctx, name, file, offset, dst)
 }
