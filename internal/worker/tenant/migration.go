@@ -264,9 +264,7 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 		}
 		return txid, nil
 	})
-	if lastTry {
-		err = failIfDiskIsFull(err)
-	}
+	err = ownFailure(err, lastTry)
 	failure, failed := errors.AsType[*hrana.Error](err)
 	switch {
 	case err != nil && (!failed || plan == nil):
