@@ -96,6 +96,7 @@ func follow(ctx context.Context, cluster *Cluster, place Place, share Share, log
 	defer func() {
 		cancel()
 		err = errors.Join(err, f.close())
+		f.withdraw(ctx)
 	}()
 	if err := f.start(ctx); err != nil {
 		return err
@@ -133,6 +134,16 @@ func newFollower(cluster *Cluster, place Place, share Share, log *slog.Logger) (
 func (f *follower) close() error {
 	f.tasks.Wait()
 	return f.auditor.close()
+}
+
+// withdraw deletes a claim that has no tip, since that stops every prune. It comes after close.
+func (f *follower) withdraw(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callWait)
+	defer cancel()
+	r, err := callRoll(ctx, f.place)
+	if err == nil && slices.ContainsFunc(r.leads, func(l lead) bool { return l.claim == f.claim && len(l.runs) == 0 }) {
+		_ = f.place.Delete(ctx, f.key()) // or else a prune names it
+	}
 }
 
 func (f *follower) warn(ctx context.Context, what string, err error) {

@@ -692,3 +692,33 @@ func (s spoiled) ReadFile(ctx context.Context, name, file string, offset int64, 
 	}
 	return s.Storage.ReadFile(ctx, name, file, offset, dst)
 }
+
+func TestAFollowerThatCantStartBlocksNoPrune(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.commits("a", 1)
+	c.snapshot()
+	c.divide(0)
+	c.place.before.Store(new(func(key string) error {
+		if strings.HasPrefix(key, layersFolder) {
+			return errFull
+		}
+		return nil
+	}))
+	if err := Follow(t.Context(), c.cluster, c.place, Share{Parts: 1}, slog.New(slog.DiscardHandler), func() {}); !errors.Is(err, errFull) {
+		t.Fatal(err)
+	}
+	c.prune()
+
+	c.place.before.Store(nil)
+	for _, parts := range []int{1, 1, 0} { // each is killed before its first tip
+		c.divide(parts)
+	}
+	_, refusal := Prune(t.Context(), c.place, 0)
+	_, named, _ := strings.Cut(fmt.Sprint(refusal), "delete these objects: ")
+	for key := range strings.SplitSeq(named, ", ") {
+		c.place.objects.Delete(key)
+	}
+	c.prune()
+	c.must(c.holds("", c.tenants))
+}

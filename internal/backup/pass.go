@@ -444,7 +444,7 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 
 var (
 	errUnlisted = errors.New("storage has no trace of it: restore it, or to let it go, create the name, run a backup, and delete it")
-	errNoHead   = errors.New("storage refuses its head, or that is damaged: `paddock tenant show` says which")
+	errNoHead   = errors.New("storage refuses its head, or that is damaged, or its takeover is stuck: `paddock tenant show` says which")
 )
 
 // isFormerTombstone says whether a head is a tombstone that shows no deletion of the tenant which was born under that lease. It is one that a

@@ -81,7 +81,7 @@ func Prune(ctx context.Context, place Place, days int) (Pruned, error) {
 }
 
 var (
-	errStarting = errors.New("nothing is pruned while `paddock backup run --follow` is starting: try again once that runs, or after a backup without it")
+	errStarting = errors.New("nothing is pruned while `paddock backup run --follow` is starting: try again once that runs, or has been stopped")
 	errBlocked  = errors.New("no tenant's files were erased")
 	errNotWhole = errors.New("nothing is pruned while the latest snapshot isn't whole, so run a backup first")
 )
@@ -92,8 +92,8 @@ func prune(ctx context.Context, place Place, all []dated, days int) (Pruned, err
 	if err := cmp.Or(err, checkFence(ctx, place)); err != nil {
 		return Pruned{}, err
 	}
-	if found.starting() { // it may be building on an earlier tip than the last
-		return Pruned{}, errStarting
+	if claims := found.starting(); len(claims) > 0 { // it may be building on an earlier tip than the last
+		return Pruned{}, fmt.Errorf("%w. If it was killed, delete these objects: %s", errStarting, strings.Join(claims, ", "))
 	}
 	p := &pruning{place: place, needed: keySet{}, latest: keep[0].id, newest: found.newest}
 	if p.present, err = contents(ctx, place); err != nil {
@@ -135,16 +135,22 @@ func prune(ctx context.Context, place Place, all []dated, days int) (Pruned, err
 	return p.Pruned, errors.Join(err, p.blocked)
 }
 
-// starting says whether a follower has claimed some names, and has yet to store a tip.
-func (v survey) starting() bool {
+// starting returns the keys of the claims that have no tip, if any of them is the latest for some names.
+func (v survey) starting() (keys []string) {
 	var claims []*tip
 	for _, l := range v.roll.leads {
-		if l.Start > v.newest.pass() {
-			claims = append(claims, &tip{claim: l.claim, Run: strings.Join(l.runs, "")})
+		if l.Start <= v.newest.pass() {
+			continue
+		}
+		if claims = append(claims, &tip{claim: l.claim, Run: strings.Join(l.runs, "")}); len(l.runs) == 0 {
+			keys = append(keys, l.key())
 		}
 	}
 	weights := weigh(claims)
-	return slices.ContainsFunc(claims, func(t *tip) bool { return t.Run == "" && weights[t] > 0 })
+	if !slices.ContainsFunc(claims, func(t *tip) bool { return t.Run == "" && weights[t] > 0 }) {
+		return nil
+	}
+	return keys
 }
 
 // isOldTip says whether a key that the survey saw among the tips is of no further use.
