@@ -26,7 +26,6 @@ These are suspicions and oddities that are still open. The trials of [disks](../
 - A healthy worker once called itself slow, 3 s after two of its five peers did. Only the limit on evictions kept it at work. The cores were shared.
 - A coordinator that is restarted twice within a second sometimes takes 7 to 10 s to return, probably since etcd dropped its change of members.
 - After a new secret, `--cluster DIR` has the old admin token until the plan is run again.
-- By reading, a drain of a dead worker never returns while the coordinators are down.
 - By reading, the coordinator's etcd writes its panics straight to standard error, so a full pipe may keep it from exiting.
 - By reading, all of a new worker's looks at a store share 1 s, so a wrong `--stores` may go unnoticed if the stores are far away.
 

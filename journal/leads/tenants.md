@@ -29,7 +29,7 @@ These were only read:
 
 ## Backups
 
-- By reading, one tenant whose takeover is stuck, with its head on one store, fails its page of the listing and so the whole backup. A listing writes to settle heads, so it may also fail on full stores.
+- By reading, a listing writes to settle heads, so a backup may fail on full stores.
 - With several URLs, `backup restore` once ended with an unknown outcome, when a worker on saturated cores was silent.
 - A follower that is killed leaves its folder in the temporary directory.
 
@@ -51,4 +51,4 @@ Independent testers (models) noted these by reading, or saw them once.
 - On a link of 1 Mbit/s with a queue of 2.4 s, the proxy gave 504 for an arriving answer in one of two runs.
 - After an old copy of storage, `migrate roll-back` may misjudge a migration that was added below level 3, or amended since, on a tenant with no trail.
 - With every worker frozen in the middle of an answer, a cursor through the proxy breaks only after 17 s.
-- A deleted tenant with unreadable files costs each try of a backup 60 s, and the status names it only after three minutes.
+- A deleted tenant with unreadable files costs each try of a backup 60 s.

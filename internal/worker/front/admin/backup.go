@@ -41,7 +41,7 @@ func (t *Tenants) ListStored(ctx context.Context, templates bool, after string) 
 	entries, err := read(ctx, func(ctx context.Context) ([]storage.Entry, error) {
 		for page, err := range storage.Pages(storage.Bearing(ctx), t.Storage, prefix, after, maxPage) {
 			if err != nil || len(page.Entries) > 0 {
-				return page.Entries, cmp.Or(err, t.settle(ctx, page.Entries))
+				return page.Entries, cmp.Or(err, t.settle(ctx, page.Entries, true))
 			}
 		}
 		return nil, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
@@ -37,4 +38,20 @@ func TestABackupGetsNoColdHeadThatWasOnlyRead(t *testing.T) {
 	if got := lease.ReadHead(wire.NewReader(stored.Head)); err != nil || got.TXID != settled.TXID {
 		t.Errorf("it got %+v, %v", got, err)
 	}
+}
+
+func TestAStuckTakeoverHidesNoOtherTenantFromABackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		heads := &withStray{Storage: memory.New()}
+		head := lease.Head{Version: lease.Version{Lease: 1, Seq: 1}, Tenant: lease.NewTenantID(), Members: []lease.Member{{Node: "w"}}}
+		storagetest.Must(t, heads.Publish(t.Context(), "a", head))
+		storagetest.Must(t, heads.Publish(t.Context(), "b", lease.Head{Version: lease.Version{Lease: 9}, Tenant: lease.NewTenantID()}))
+		_, _ = heads.Claim(t.Context(), "a", 2) // memory never fails
+		heads.stray = head
+		heads.stray.Seq++
+		list, err := (&Tenants{Storage: heads, Provisioner: provision.New(heads, nil, "", nil)}).ListStored(t.Context(), false, "")
+		if err != nil || len(list.Names) != 2 || list.Names[0].Head != nil || list.Names[1].Head == nil {
+			t.Errorf("the listing is %+v, %v", list, err)
+		}
+	})
 }

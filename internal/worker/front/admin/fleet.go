@@ -165,8 +165,9 @@ func (f *Fleet) Drain(ctx context.Context, name string) error {
 // look asks the worker itself for its state, since the view stands still while the coordinators are down.
 func (f *Fleet) look(ctx context.Context, name string) (_ cluster.State, down bool) {
 	state, err := f.stateOf(ctx, name)
-	m, _ := f.Node.View().Member(name)
-	return state, err != nil && !m.Up()
+	view := f.Node.View()
+	m, _ := view.Member(name)
+	return state, err != nil && (!m.Up() || !view.Live && !f.Node.Peers().Reachable(name))
 }
 
 // Undrain lets a worker take tenants again.

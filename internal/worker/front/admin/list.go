@@ -74,7 +74,7 @@ func (t *Tenants) existing(ctx context.Context, prefix, after string, limit int,
 		began := time.Now()
 		for page, err := range storage.Pages(ctx, t.Storage, prefix, after, max(limit, leastRead)) {
 			if err == nil {
-				err = t.settle(ctx, page.Entries)
+				err = t.settle(ctx, page.Entries, false)
 			}
 			if err != nil {
 				return storage.Page{}, err
@@ -96,13 +96,14 @@ func (t *Tenants) existing(ctx context.Context, prefix, after string, limit int,
 }
 
 // settle replaces each head that is in doubt with one that no later claim can miss (S3).
-func (t *Tenants) settle(ctx context.Context, entries []storage.Entry) error {
+// If lenient, one that stays in doubt counts as unreadable.
+func (t *Tenants) settle(ctx context.Context, entries []storage.Entry, lenient bool) error {
 	giveUp := time.Now().Add(takeoverWait)
 	settling, ctx := errgroup.WithContext(ctx)
 	settling.SetLimit(settledAtOnce)
 	for i := range entries {
 		if entries[i].Doubt != storage.Settled {
-			settling.Go(func() error { return t.settleEntry(ctx, &entries[i], giveUp) })
+			settling.Go(func() error { return t.settleEntry(ctx, &entries[i], giveUp, lenient) })
 		}
 	}
 	return settling.Wait()
@@ -110,7 +111,7 @@ func (t *Tenants) settle(ctx context.Context, entries []storage.Entry) error {
 
 // settleEntry can't claim an open tenant, and so waits for whoever has. If that takes long, the takeover is
 // stuck or has failed, and a head that two stores have is the one that its next try will find.
-func (t *Tenants) settleEntry(ctx context.Context, e *storage.Entry, giveUp time.Time) error {
+func (t *Tenants) settleEntry(ctx context.Context, e *storage.Entry, giveUp time.Time, lenient bool) error {
 	for {
 		head, err := t.Provisioner.Settled(ctx, e.Name)
 		if !errors.Is(err, provision.ErrUnsettled) {
@@ -126,6 +127,9 @@ func (t *Tenants) settleEntry(ctx context.Context, e *storage.Entry, giveUp time
 		return err
 	}
 	if len(page.Entries) == 0 || page.Entries[0].Name != e.Name || page.Entries[0].Doubt == storage.Lone {
+		if e.Unreadable = true; lenient {
+			return nil
+		}
 		return fmt.Errorf("its stores disagree about %s, which is changing writer", e.Name)
 	}
 	*e = page.Entries[0]
