@@ -18,7 +18,7 @@ That is half of a core each, which leaves the other half to short statements. Th
 **Cost** Work that is refused is lost, and so is its transaction. A hundred reports of 0.6 s, on two crowded cores, all ended in 46 s before. Sent again at once after each 429, they took 108 s, with 618 refusals.
 `paddock bench month-end` sends nothing again, and wants every report, sort and index to finish. It now misses those targets wherever the work takes over about 10 s in all. We left them as they are.
 
-**What is left** An answer of over 256 KiB may still wait up to a minute for memory on its way to the spool, since its request has run by then. Nobody has seen that.
+**What is left** The wait for as long as it has run [was removed later](long-statement-waits-past-the-bound.md). An answer of over 256 KiB may still wait up to a minute for memory on its way to the spool, since its request has run by then. Nobody has seen that.
 If a writer changes under a statement that has begun, the request gets back its waits for a core along with the time that it ran.
 
 **Tests** `TestAWaitForACoreEndsAtTheDeadline`, `TestAWaitForMemoryEndsAtTheDeadline`, `TestABodysWaitForMemoryComesOutOfItsPatience`, `TestTooManyReportsEndOrAreRefusedInTime` and `TestSparedReportsLeaveRoomForShortOnes`.

@@ -19,7 +19,7 @@ func workInTime(t *testing.T, cpu *CPU, share *Share, need time.Duration) (ended
 	defer task.End()
 	var err error
 	for ; need > 0 && err == nil; need -= Quantum {
-		task.Until = patience + 2*task.Ran()
+		task.Until = patience + task.Ran()
 		err = task.Yield(clock, func() error { return nil })
 		time.Sleep(Quantum)
 	}
@@ -61,6 +61,19 @@ func TestSparedReportsLeaveRoomForShortOnes(t *testing.T) {
 		}
 		time.Sleep(2 * patience)
 		if took, err := work(cpu, new(Share), time.Second/2, Quantum); err != nil || took > 3*time.Second {
+			t.Errorf("it gave %v after %v", err, took)
+		}
+	})
+}
+
+func TestOnALoneCoreASparedReportGivesWayOnlyToShortQueries(t *testing.T) {
+	onCPU(t, func(t *testing.T, cpu *CPU, tasks *sync.WaitGroup) {
+		cpu.slots = 1
+		for range 3 {
+			tasks.Go(func() { workInTime(t, cpu, new(Share), 20*time.Second) })
+		}
+		time.Sleep(2 * patience)
+		if took, err := work(cpu, new(Share), 8*Quantum, Quantum); err != nil || took > 25*Quantum {
 			t.Errorf("it gave %v after %v", err, took)
 		}
 	})

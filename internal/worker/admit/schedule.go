@@ -38,6 +38,8 @@ type schedule struct {
 	waiting int
 	tenants int           // with jobs beyond the first level
 	equal   time.Duration // what one of those would have had with an equal share, if it had always been there
+
+	shortNext bool // a spared job has just had the only slot
 }
 
 type level struct {
@@ -58,10 +60,11 @@ type job struct {
 }
 
 // hurry is for a job that has waited as long as it may, and says whether that gets the next slot. If all such were refused,
-// jobs that are too many to end in time would never end. So it spares one for each slot, of different tenants, until they end or pause.
+// jobs that are too many to end in time would never end. So it spares some, of different tenants, which wait no more until they end or pause.
+// Half of the slots stay for the others. A lone slot goes in turn to its spared job and to those of the first levels.
 func (s *schedule) hurry(j *job) bool {
 	if !slices.Contains(s.spared, j) {
-		if len(s.spared) == s.slots || slices.ContainsFunc(s.spared, func(other *job) bool { return other.share == j.share }) {
+		if len(s.spared) == max(s.slots/2, 1) || slices.ContainsFunc(s.spared, func(other *job) bool { return other.share == j.share }) {
 			return false
 		}
 		s.spared = append(s.spared, j)
@@ -111,6 +114,7 @@ func (s *schedule) enqueue(j *job) {
 	l, own := &s.levels[j.level], &j.share.waiting[j.level]
 	s.waiting++
 	j.share.queued++
+	j.late = slices.Contains(s.spared, j)
 	if j.begun {
 		l.resuming = append(l.resuming, j)
 		return
@@ -146,6 +150,7 @@ func (s *schedule) grant(wake func(*job)) {
 	for s.waiting > 0 && len(s.holders) < s.slots {
 		s.last = (s.last + 1) % levels
 		if j := s.next(s.last); j != nil {
+			s.shortNext = j.late && s.slots == 1
 			s.dequeue(j)
 			if !j.begun && remove(&s.levels[j.level].turns, j.share) {
 				s.levels[j.level].turns = append(s.levels[j.level].turns, j.share)
@@ -182,7 +187,7 @@ func (s *schedule) firstDue() (first *job) {
 }
 
 func (s *schedule) next(level int) *job {
-	if i := slices.IndexFunc(s.spared, func(j *job) bool { return j.late }); i >= 0 {
+	if i := slices.IndexFunc(s.spared, func(j *job) bool { return j.late }); i >= 0 && (!s.shortNext || level == levels-1) {
 		return s.spared[i]
 	}
 	switch l := &s.levels[level]; {

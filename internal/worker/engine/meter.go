@@ -137,12 +137,12 @@ const (
 	freeTime  = 100 * time.Millisecond
 )
 
-// yield waits for a core. SQL that has half of one counts as running.
+// yield waits for a core.
 func (r *run) yield() error {
 	return r.delayed(func(patience time.Duration) error {
 		task := &r.req.task
 		if task.Until = 0; r.awaited() {
-			task.Until = max(r.engine.now()+patience+task.Ran(), 1)
+			task.Until = max(r.engine.now()+patience, 1)
 		}
 		return task.Yield(r.engine.now, r.waiting)
 	})
