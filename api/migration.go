@@ -57,7 +57,7 @@ type Taker struct {
 	ID     string `json:"id"`
 	TXID   uint64 `json:"txid,omitempty"` // of the migration's commit; 0 if that isn't known
 	Held   Hold   `json:"held,omitempty"`
-	// Unreadable says that storage refuses its head, so that it may or may not be any of those.
+	// Unreadable says that it can't be read from storage, so it may or may not be any of those.
 	Unreadable bool `json:"unreadable,omitempty"`
 }
 

@@ -14,10 +14,11 @@ func TestAFirstMigrationOfRowsDoubtsADumpButNotATenantsOwnTables(t *testing.T) {
 	s.sql(s.create("loaded", ""), "PRAGMA foreign_keys=OFF", "BEGIN TRANSACTION", "CREATE TABLE t(cents)", "INSERT INTO t VALUES(700)", "COMMIT").gives("")
 	s.admin("POST /v1/tenants/loaded/sleep", "").is(http.StatusOK)
 	folder := s.folderOf("1_cents.sql", "UPDATE t SET cents = cents * 100")
+	s.sql(s.create("python", ""), "BEGIN TRANSACTION", "CREATE TABLE t(cents)", `INSERT INTO "t" VALUES(700)`, "COMMIT").gives("")
 	s.migrate(false, "imported: loaded", "add", folder)
 	s.migrate(true, "", "add", folder, "--hold")
 	s.migrate(true, "", "add", folder, "--has", "1_cents")
-	for _, name := range []string{"own", "loaded"} {
+	for _, name := range []string{"own", "loaded", "python"} {
 		s.sql(s.token(name, ""), "SELECT cents FROM t").gives("700")
 	}
 }

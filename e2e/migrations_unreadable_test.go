@@ -36,11 +36,11 @@ func TestMigrationsGoOnPastATenantWhoseHeadCantBeRead(t *testing.T) {
 	refusing.Store(true)
 	cli.With("SELECT 1").Prints("acme", "migrate dry-run -")
 	cli.With("UPDATE t SET x = x + 1").Prints("refuses their heads: bolt", "migrate add - --name fee")
-	cli.Fails("head of bolt", "migrate tenants cents")
+	cli.Fails("bolt can.t be read", "migrate tenants cents")
 	cli.Fails("1 tenants may still have", "migrate roll-back cents --yes")
 	cli.With("UPDATE t SET x = x * 100").Prints("", "migrate amend cents -")
 	cli.Prints("", "migrate resume cents")
-	cli.Fails("head of bolt", "migrate release-all cents")
+	cli.Fails("bolt can.t be read", "migrate release-all cents")
 	s.sql(acme, "SELECT x FROM t").gives("701")
 
 	refusing.Store(false)

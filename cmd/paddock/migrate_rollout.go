@@ -91,7 +91,7 @@ func checkReadable(took []api.Taker) error {
 	if len(names) == 0 {
 		return nil
 	}
-	return fmt.Errorf("storage refuses the head of %s, which this may concern: mend that, and run this again", someOf(names, len(names)))
+	return fmt.Errorf("%s can't be read from storage, and may be concerned: mend that, and run this again", someOf(names, len(names)))
 }
 
 func deletedNote(t api.Taker, name string) string {
@@ -150,7 +150,7 @@ func (u *undoing) undoes(last uint64) { u.LastTXID, u.LaterCommits = last, last-
 // look counts the txids since the migration.
 func (u *undoing) look(ctx context.Context, c *client.Client) error {
 	if u.Unreadable {
-		return errors.New("storage refuses its head, so nothing says whether it has the migration")
+		return errors.New("it can't be read from storage, so nothing says whether it has the migration")
 	}
 	now, err := c.ShowTenant(ctx, u.Tenant)
 	u.Uncounted = now.Stale || err != nil && api.CodeOf(err) != api.TenantNotFound

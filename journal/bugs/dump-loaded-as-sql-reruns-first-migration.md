@@ -6,11 +6,15 @@ Severity: loss
 
 **Found by** a developer (a model), by reading.
 
-**How it shows.** A first `add` with no `--has` turns its 700 cents into 70,000. The tenant must have been filled with SQL that Paddock didn't see as a dump, or be an import from before level 3 that has been written since. The first migration must be one that needs the tables, and doesn't create them.
+**How it shows.** A first `add` with no `--has` turns its 700 cents into 70,000. The tenant must have been filled with SQL that Paddock didn't see as a dump, or be an import from before level 3 that has 17 digits in its floats, and has been written since. The first migration must be one that needs the tables, and doesn't create them.
 
 **Cause.** Its requests and its content are the same as those of a tenant which made its own tables, and lacks the migrations. What a client has done by hand in plain SQL is invisible, for a first migration as for any later one.
 
 **What is fixed.** `add` now refuses for a tenant whose first write was a dump. If the first migration could run twice, it also refuses for one that has a table which that migration creates, or tables that no write has made. An amendment that lets a failed first migration pass, as with `IF NOT EXISTS`, raises the same doubt. See [first migrations](../first-migrations.md). A fork or an undelete of a template's unused tenant may be doubted needlessly.
+
+Two more signs came later. The dumps of Python and DB Browser have no PRAGMA, but are known by how they spell a row in a tenant's first commit.
+And a file that 0.4.0 imported from libSQL, or from SQLite before 3.52, spells floats with 15 digits, however much it has been written since.
+We looked for a sign of the other old imports. Their txids begin as any tenant's do, and the mark that 0.4.0 put in their headers is also left by a mend of indexes.
 
 **Why the rest stays open.** We tried doubting every tenant with tables, and that closed it. But it refused the first deploy of those who make tables with SQL and then migrate their rows, which 0.4.0 allows and a dozen of our own tests do. So we took it back.
 

@@ -10,6 +10,6 @@ Severity: wrong
 
 **Cause.** It went by the count in the head, and only [the list](tenant-without-trail-skips-migration.md) shows that this is of other steps.
 
-**Fix.** It reads the list of a cold tenant that has no trail, and counts a step that would have left one. A step that was added below level 3, or amended since, gives no such sign, so add the whole folder before you roll one of those back.
+**Fix.** It reads the list of a cold tenant that has no trail, and counts the step. At first it did so only for a step that would have left a trail, which missed those that were added below level 3, or amended since. A tenant whose list can't be read is named, and the others are rolled back.
 
 **Test.** `TestARollbackReadsAColdTenantWhoseCountIsOlderThanTheStep`.

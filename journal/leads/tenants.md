@@ -49,6 +49,5 @@ Independent testers (models) noted these by reading, or saw them once.
 - Waits for a core use up a request's patience for storage and for rowids, so a long statement may fail sooner.
 - With a writer of 0.4.0, a second `accept-loss --all` once revoked fresh tokens. A revocation that went through a new worker to such a writer was forgotten on an old copy of storage.
 - On a link of 1 Mbit/s with a queue of 2.4 s, the proxy gave 504 for an arriving answer in one of two runs.
-- After an old copy of storage, `migrate roll-back` may misjudge a migration that was added below level 3, or amended since, on a tenant with no trail.
 - With every worker frozen in the middle of an answer, a cursor through the proxy breaks only after 17 s.
 - A deleted tenant with unreadable files costs each try of a backup 60 s.

@@ -11,6 +11,7 @@ const (
 
 var (
 	dumpRow   = regexp.MustCompile(`^INSERT INTO ("([^"]|"")*"|[^\s"(]+)( ?\(("[^"]*"|[^"()])*\))? VALUES\([^?:@$]`)
+	quotedRow = regexp.MustCompile(`^INSERT INTO "([^"]|"")*" VALUES ?\([^?:@$]`)
 	dumpChore = regexp.MustCompile(`^(INSERT INTO|DELETE FROM) "?sqlite_`)
 )
 
@@ -19,6 +20,9 @@ func IsDumpChore(sql []byte) bool { return dumpChore.Match(sql) }
 
 // IsDumpRow says whether a statement inserts a row just as those dumps do.
 func IsDumpRow(sql []byte) bool { return dumpRow.Match(sql) }
+
+// IsQuotedDumpRow says whether it does so as the dumps of Python and DB Browser do, which open with no PRAGMA.
+func IsQuotedDumpRow(sql []byte) bool { return quotedRow.Match(TrimStart(sql)) }
 
 // IsStoredVirtualTable says whether a CREATE VIRTUAL TABLE has a bare name, as SQLite stores it. With a schema's, it can't be read back.
 func IsStoredVirtualTable(sql []byte) bool {

@@ -23,6 +23,9 @@ const (
 
 // followDump notes the stage. It keeps the rows of a dump out of a tenant that has taken migrations, since they would never take those.
 func (r *run) followDump(kind sqltext.Kind, sql []byte) error {
+	if kind == sqltext.Insert && !r.req.Migrated && r.db.pages.Size() == 0 && sqltext.IsQuotedDumpRow(sql) {
+		r.db.dumped.Store(true)
+	}
 	if r.dump == noDump && kind != sqltext.Begin && kind != sqltext.Pragma {
 		return nil
 	}

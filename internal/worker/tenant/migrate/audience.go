@@ -101,24 +101,23 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 	for inTime, more := within(surveyTime), true; more; more = after != "" && inTime() && len(list.Tenants) < 10*listPage {
 		entries = entries[:0]
 		after, err = f.eachHead(ctx, after, func() bool { return false }, func(e storage.Entry) {
-			switch {
-			case e.Unreadable:
-				list.Tenants = append(list.Tenants, api.Taker{Tenant: e.Name, Unreadable: true})
-			case e.Head.Exists():
+			if e.Head.Exists() || e.Unreadable {
 				entries = append(entries, e)
-			case deleted.Pending(e.Head):
+			} else if deleted.Pending(e.Head) {
 				noteDeleted(e)
 			}
 		})
 		if err != nil {
 			return list, err
 		}
-		progress, err := f.exactProgress(ctx, entries, templates)
+		progress, err := f.exactProgress(ctx, entries, templates, step)
 		if err != nil {
 			return list, err
 		}
 		for i, e := range entries {
-			if taker, listed := plan.taker(progress[i], step); listed {
+			if taker, listed := plan.taker(progress[i], step); e.Unreadable {
+				list.Tenants = append(list.Tenants, api.Taker{Tenant: e.Name, Unreadable: true})
+			} else if listed {
 				taker.Tenant, taker.ID = e.Name, e.Head.Tenant.String()
 				list.Tenants = append(list.Tenants, taker)
 			}
@@ -167,16 +166,18 @@ func (f *Fleet) eachDeleted(ctx context.Context, visit func(storage.Entry)) erro
 
 // exactProgress asks the writer of each tenant that is open, since its log may be ahead of its head. A poll of
 // the workers won't do: it lacks the tenants that are between writers, or whose new writer has yet to read the log.
-func (f *Fleet) exactProgress(ctx context.Context, entries []storage.Entry, templates *templates) ([]Progress, error) {
+// A cold one that counts the step and has no trail may have taken another, which only its list shows. If that can't be read, its entry says so.
+func (f *Fleet) exactProgress(ctx context.Context, entries []storage.Entry, templates *templates, step int) ([]Progress, error) {
 	progress := make([]Progress, len(entries))
 	asking, askingCtx := errgroup.WithContext(ctx)
 	asking.SetLimit(writersAskedAtOnce)
 	for i, e := range entries {
 		if e.Head.Cold() {
-			if progress[i] = f.Local.Progress(e.Head); templates.plan.postdates(progress[i].Standing) {
-				asking.Go(func() (err error) {
-					progress[i], err = f.Local.Inspect(askingCtx, e.Name, e.Head, templates.plan)
-					return err
+			if progress[i] = f.Local.Progress(e.Head); progress[i].Untraced() && progress[i].Has(step) {
+				asking.Go(func() error {
+					at, err := f.Local.Inspect(askingCtx, e.Name, e.Head, templates.plan)
+					progress[i], entries[i].Unreadable = at, err != nil
+					return askingCtx.Err()
 				})
 			}
 			continue

@@ -117,7 +117,7 @@ func (p *Plan) sign(e evidence, at Progress) string {
 	case len(lists) > 0:
 		return "with the table " + strings.Join(lists[:min(len(lists), namedOfAKind)], " and ")
 	case len(e.tables) == 0:
-	case p.Scope.Wary, p.Scope.Blind && (at.pin == 0 || p.builds(e.tables)): // with no pin, its own SQL hasn't made them
+	case p.Scope.Wary, p.Scope.Blind && (at.pin == 0 || e.wasFile || p.builds(e.tables)): // with no pin, its own SQL hasn't made them
 		return "with tables and no list"
 	}
 	return ""

@@ -43,9 +43,9 @@ func TestARollbackReadsAColdTenantWhoseCountIsOlderThanTheStep(t *testing.T) {
 	belowTheThirdLevel(t)
 	db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "c", "SELECT 1")
 	db.catchUp(planOf("a", first, "b", second))
-	p.Steps[1].Strict, p.Steps[1].Added = true, later
+	p.Steps[1].Added = later
 	f := &Fleet{Config: Config{Local: asleep{db: db}}}
-	progress, err := f.exactProgress(t.Context(), []storage.Entry{{Name: "acme"}}, f.templates(p))
+	progress, err := f.exactProgress(t.Context(), []storage.Entry{{Name: "acme"}}, f.templates(p), 1)
 	if got, _ := p.taker(progress[0], 1); err != nil || got.Held != api.HeldAstray {
 		t.Errorf("got %+v, %v", got, err)
 	}

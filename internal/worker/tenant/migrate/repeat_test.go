@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"strings"
 	"testing"
 
 	"paddock/internal/base/lease"
@@ -74,5 +75,17 @@ func TestAFirstStepThatDoesNothingHidesNoDoubt(t *testing.T) {
 		if db.catchUp(p); db.outcome() != "held" {
 			t.Errorf("after %q: got %q", p.Steps[0].SQL, db.outcome())
 		}
+	}
+}
+
+func TestAnUnmarkedImportIsKnownByItsFloats(t *testing.T) {
+	atTheThirdLevel(t)
+	db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", "UPDATE t SET n = n * 100")
+	p.Scope.Blind = true
+	short := func(sql string) ([][]any, error) {
+		return db.Query(strings.ReplaceAll(sql, "0.1 + 0.2", "printf('%.15g', 0.1 + 0.2)"))
+	}
+	if at, err := p.Look(short, db.at.Pinned(noRows), lease.Head{}); err != nil || at.Held() == "" {
+		t.Errorf("got %+v, %v", at, err)
 	}
 }

@@ -72,11 +72,6 @@ func (p *Plan) ran(step int, before Standing, e entry) bool {
 // leavesTrail says whether the step was added at a level at which every tenant that takes it gets a trail.
 func (s Step) leavesTrail() bool { return s.Strict && s.Amendments == 0 }
 
-// postdates says whether some step was added after a standing had counted it, so that the count may be of other steps.
-func (p *Plan) postdates(s Standing) bool {
-	return s.Untraced() && slices.ContainsFunc(p.Steps[:min(s.Level, len(p.Steps))], Step.leavesTrail)
-}
-
 // Astray says whether a tenant's count is known to be of other steps than the plan's, until a look counts them anew.
 func (p *Plan) Astray(at Progress) bool { return at.hold == api.HeldAstray || p.diverges(at.Standing) }
 
