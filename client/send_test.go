@@ -390,6 +390,22 @@ func TestNoStatementRunsAfterOneHasEndedItsTransaction(t *testing.T) {
 	}
 }
 
+func TestOnlyTransactCommitsItsTransaction(t *testing.T) {
+	open := answer(`{"baton":"+b","results":[{"response":{"result":{"step_results":[{},{}],"step_errors":[null,null]}}},{}]}`)
+	for _, key := range []string{"", "paid"} {
+		ctx, sent := t.Context(), 0
+		w := startWorker(t, open, open, open, open)
+		err := connect(t, 0, w.URL).Tenant("a").Transact(WithKey(ctx, key), func(tx *Tx) error {
+			_, _ = tx.Exec(ctx, "DELETE FROM t")
+			defer func(before int) { sent = len(w.sent("Host")) - before }(len(w.sent("Host")))
+			return tx.Commit(ctx)
+		})
+		if !errors.Is(err, errCommitsInTransact) || sent > 0 {
+			t.Errorf("with the key %q, Commit sent %d requests, and got %v", key, sent, err)
+		}
+	}
+}
+
 func TestAStampThatIsRefusedInBandIsCorrectedOnceUnlessInDoubt(t *testing.T) {
 	const aborted = `{"results":[{"error":{"code":"OUTCOME_UNKNOWN"}},{}]}`
 	inBand := answer(aborted, api.HeaderStamp, "9000000000000")

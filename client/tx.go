@@ -17,6 +17,7 @@ var retries = backoff.Policy{First: 10 * time.Millisecond, Last: 500 * time.Mill
 var (
 	errTxEnded           = errors.New("an earlier COMMIT or ROLLBACK statement ended the transaction, so this one didn't run")
 	errLeavesTx          = errors.New("the script goes on after a COMMIT or ROLLBACK, so none of it ran: run it outside the transaction")
+	errCommitsInTransact = errors.New("nothing was committed, since Transact does that itself: return nil in place of calling Commit")
 	errCommitsWithoutKey = errors.New("a COMMIT statement wouldn't carry the transaction's key, so nothing of this call ran: let Transact commit")
 )
 
@@ -25,6 +26,7 @@ var (
 type Tx struct {
 	runner
 	session *Session
+	managed bool // by [DB.Transact]
 }
 
 // TransactionConflict is the code of a transaction that applied nothing because another got in its way.
@@ -68,7 +70,11 @@ func (db *DB) Begin(ctx context.Context) (*Tx, error) {
 
 // Commit commits the transaction. A key from [WithKey] stands for the whole transaction: if an earlier one has
 // reached its COMMIT with that key, this one is rolled back, and Commit returns what that COMMIT did.
+// Inside [DB.Transact] it fails, and commits nothing.
 func (tx *Tx) Commit(ctx context.Context) error {
+	if tx.managed {
+		return errCommitsInTransact
+	}
 	if tx.mustBegin() && tx.session.ended == nil {
 		return tx.Rollback(ctx) // nothing has run
 	}
@@ -121,10 +127,16 @@ func worthRepeating(err error) bool {
 func (db *DB) transactOnce(ctx context.Context, fn func(*Tx) error) error {
 	tx := db.Session().lazyTx(beginWrite)
 	defer tx.session.abandon(ctx)
-	if err := fn(tx); err != nil {
+	if err := tx.manage(fn); err != nil {
 		return err
 	}
 	return tx.Commit(ctx)
+}
+
+func (tx *Tx) manage(fn func(*Tx) error) error {
+	tx.managed = true
+	defer func() { tx.managed = false }()
+	return fn(tx)
 }
 
 // transactWithKey sends the key with both BEGIN and COMMIT. The writer looks for its receipt once
@@ -140,7 +152,7 @@ func (db *DB) transactWithKey(ctx context.Context, fn func(*Tx) error) error {
 	}
 	tx := s.tx()
 	tx.keyed = true
-	if err := fn(tx); err != nil {
+	if err := tx.manage(fn); err != nil {
 		return err
 	}
 	return tx.commit(ctx, keyedTransaction)
