@@ -11,4 +11,6 @@ An independent tester (a model) found it. With 1.1.3 and 0.2.4, `db.transaction(
 **Why it is open** A developer (a model) recorded the `BEGIN` of 1.1.3 and that of `@tursodatabase/sync` 0.7.1. Their paths, headers and bodies are the same, byte for byte, so to serve one is to serve the other.
 The two encode whole numbers differently, but a transaction need have no arguments. To refuse only in tenants that a replica has pulled would miss [one whose file already exists](existing-turso-replica-still-commits-half.md).
 
+A second developer (a model) looked for an answer that would make the two show which they are. Both take `base_url` and the baton as they come, so no URL or baton parts them.
+
 **To avoid it,** update the package, or make any other call on the connection first.

@@ -14,4 +14,7 @@ A build with that change bore this out on the real client: A reported success, a
 **To avoid it,** send `ROLLBACK` after `STREAM_EXPIRED`, or open a new connection.
 
 **Checked** by a second developer (a model), against the source of 1.4.1. The lost request never arrives, so nothing shows whether it was A's `ROLLBACK` or B's `BEGIN`, and no `BEGIN` proves that A is over.
-One more way was worked out on paper: to let the `BEGIN` succeed in the lost transaction, so that its first statement fails and the client sends `ROLLBACK` by itself. That frees the connection, but A's next statement then commits alone.
+
+A third developer (a model) built one more way: to let the `BEGIN` succeed in the lost transaction, so that its first statement fails and the client sends `ROLLBACK` by itself. The tester's script then passed.
+But on a shared connection A's second row was stored alone, so it was taken out. No count or delay can help, since A may resume after any number of B's calls, with the bytes of any plain write.
+`transactionAsync()` has a connection of its own for each transaction, and so doesn't have the bug.

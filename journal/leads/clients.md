@@ -14,7 +14,6 @@ These are suspicions and oddities that are still open. [The trials](../trials/cl
 - With no trusted authority and one worker dead, a command takes its whole 15 s to report the certificate.
 - After its stream has expired with temporary tables, or its baton was refused, the shell's prompt answers every statement by saying that the session has ended.
 - Ctrl-C waits behind a paste of over 4 KB that came while a statement ran, so it doesn't interrupt that statement.
-- The shell refuses a script that opens with `PRAGMA defer_foreign_keys=TRUE;` and has only `CREATE` and `INSERT`, if its last statement has no semicolon. It takes it for a dump that was cut. This was seen once.
 
 ## Only read
 

@@ -386,6 +386,21 @@ func TestAKeyedRequestWhoseClientHasLeftIsNotPassedOn(t *testing.T) {
 	}
 }
 
+func TestABodyThatIsOnlyAnnouncedTakesNoRoom(t *testing.T) {
+	const room = 1 << 20
+	p := startWith(t, func(p *Proxy) { p.bodyRoom.Store(room) }, startWorker(t, hangUp, answerFrom("")).URL)
+	idle, err := net.Dial("tcp", strings.TrimPrefix(p.url, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer idle.Close()
+	fmt.Fprintf(idle, "POST /db/acme/v2/pipeline HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%*s", room, smallBody-1, "")
+	time.Sleep(200 * time.Millisecond)
+	if got := p.post(strings.Repeat("x", room)); got.body != "answer" {
+		t.Errorf("a body was not sent again: %+v", got)
+	}
+}
+
 func TestABodyInChunksTakesOnlyTheRoomThatItNeeds(t *testing.T) {
 	const room = 1 << 20
 	for size, want := range map[int]int{100: http.StatusOK, 300_000: http.StatusOK, room: http.StatusOK, 2 * room: http.StatusGatewayTimeout} {

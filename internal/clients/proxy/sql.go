@@ -138,10 +138,14 @@ func deliverable(x *fasthttp.RequestCtx, reply delivery.Reply) error {
 }
 
 // keep reads all of a body if there is room to keep it for sending again, and else only its beginning.
-// It returns what it took from bodyRoom. A body in chunks takes room as it comes, since most are small.
+// It returns what it took from bodyRoom. A body takes room as it comes, since anyone can announce a large one and send nothing.
 func (p *Proxy) keep(into *bytes.Buffer, body *httpconn.Body) (reserved int64, err error) {
-	for size := max(sizeOf(body), smallBody); ; size *= 2 {
-		fits := size <= smallBody || size <= api.MaxRequestBytes && p.takeRoom(size-reserved)
+	announced := int64(body.Left())
+	for size := int64(smallBody); ; size *= 2 {
+		if announced > smallBody {
+			size = min(size, announced)
+		}
+		fits := size <= smallBody || max(size, announced) <= api.MaxRequestBytes && p.takeRoom(size-reserved)
 		if fits && size > smallBody {
 			reserved = size
 		}
