@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
+	"paddock/internal/base/call"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/clients/delivery"
 )
@@ -54,6 +55,9 @@ func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 		upload := &loan{reader: body}
 		defer upload.end()
 		r.Upload, r.UploadBytes = upload, int64(body.Left())
+	}
+	if !x.IsGet() && httpconn.Client(x).HungUp() {
+		return call.ErrAbandoned
 	}
 	reply, err := send(httpconn.Context(x), r)
 	if err == nil {

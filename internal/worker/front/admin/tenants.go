@@ -385,7 +385,7 @@ func order(ctx context.Context, name string, id lease.TenantID, op call.Op, body
 	}
 	req := request(ctx, name, op, encoded)
 	req.Grant.ID = id
-	return req, nil
+	return req, call.CheckAwaited(ctx) // or id may be a later tenant's
 }
 
 func request(ctx context.Context, name string, op call.Op, body []byte) *call.Request {

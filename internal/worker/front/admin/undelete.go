@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/tenant"
@@ -201,7 +202,7 @@ func (t *Tenants) Purge(ctx context.Context, name string) error {
 // purgeKept says whether the name had deleted tenants. It ends their records, and only then fences any undelete that has seen one.
 func (t *Tenants) purgeKept(ctx context.Context, name string) (bool, error) {
 	kept, err := t.kept(ctx, name)
-	if err != nil {
+	if err = cmp.Or(err, call.CheckAwaited(ctx)); err != nil { // or they may include a later tenant
 		return false, err
 	}
 	for _, k := range kept {

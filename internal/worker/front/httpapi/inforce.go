@@ -9,6 +9,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/httpconn"
 	"paddock/internal/cluster/token"
 )
 
@@ -17,6 +18,12 @@ func (s *Server) whileInForce(source call.Source, h handler, w *exchange, r *htt
 	ctx, stop := s.Tokens.While(r.Context(), source)
 	defer stop()
 	if err := s.Tokens.Recheck(source); err != nil {
+		return err
+	}
+	if r.Method != http.MethodGet {
+		ctx = call.WithClient(ctx, httpconn.Client(w.x))
+	}
+	if err := call.CheckAwaited(ctx); err != nil {
 		return err
 	}
 	r = r.WithContext(ctx)
