@@ -100,6 +100,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Embedded replicas](embedded-replicas.md) | Both protocols are served from the feed's reader, with scrubbed pages, and a generation for each checkpoint |
 | [Which tenants changed](changed-tenants.md) | Workers tell it quickly, and a census of the heads makes it complete |
 | [Which tenants may write without a migration](behind.md) | None that lacks one on which its application may count, until it has caught up or an operator says that it stays behind |
+| [Versions of a migration](versions.md) | Each database says which version it took, so that any copy of a bad one is held |
 
 ## Storage
 
@@ -163,5 +164,6 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [The promises, checked before 0.4.0](promises-checked.md) | Each promise, how it was tried, and what was found |
 | [The suite on two cores, and on 32](test-suite.md) | The fault tests run last, a few long tests need a tag, and CI runs shards on cores of their own |
 | [Are the changed tests as strict as they were?](tests-checked.md) | A reviewer's verdicts, and the tests that were restored |
+| [Following the status's advice](advice.md) | Which test follows each advice, and which have none |
 | [Expected failures](expected-failures.md) | Each open bug runs on the real program, with its own cores and namespaces |
 | [Reviews](review.md) | What random faults don't reach |

@@ -20,6 +20,7 @@ const (
 var open = []bug{
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"copy-passes-while-its-last-writer-is-off", always, 1, 22},
+	{"cut-off-host-ousts-its-replacement", sometimes, 1, 10},
 	{"dropped-stream-forgets-its-begin", always, 1, 5},
 	{"dump-loaded-as-sql-reruns-first-migration", always, 1, 5},
 	{"ended-token-works-without-storage", always, 1, 6},
@@ -28,20 +29,15 @@ var open = []bug{
 	{"knex-stays-in-transaction-after-failed-commit", always, 1, 5},
 	{"lagging-machines-stall-tenants", sometimes, 2, 70},
 	{"large-request-passes-the-bound", sometimes, 1, 20},
-	{"large-write-blocks-small-commits-without-storage", always, 1, 15},
 	{"libsql-exec-swaps-limit-and-offset", always, 1, 5},
-	{"libsql-still-stores-rowid-zero", always, 1, 5},
 	{"libsql-sync-of-busy-tenant-never-ends", always, 1, 8},
 	{"old-dumps-rows-miss-migration", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
-	{"point-before-rollback-passes-as-amended", always, 1, 5},
 	{"pragma-ends-with-its-request", always, 1, 5},
-	{"read-cursor-ends-despite-renewed-token", always, 1, 15},
 	{"refused-keys-off-leaves-cascades-refused", always, 1, 5},
 	{"replica-names-columns-by-old-schema", always, 1, 5},
 	{"replica-read-misses-own-transaction", always, 1, 5},
 	{"replica-write-fails-but-commits", always, 1, 5},
-	{"restore-between-rollback-and-amend-keeps-bad-rows", always, 1, 80},
 	{"serverless-1-1-transactions-refused", always, 1, 5},
 	{"serverless-compat-swaps-named-arguments", always, 1, 5},
 	{"serverless-connection-stuck-after-proxy-restart", always, 1, 5},
@@ -53,8 +49,6 @@ var open = []bug{
 	{"stop-fails-socket-call-on-its-way", always, 1, 5},
 	{"superseded-writer-stores-its-file", always, 1, 6},
 	{"turso-replica-keeps-its-writes", always, 1, 5},
-	{"unheard-replacement-is-ousted", sometimes, 1, 10},
-	{"unreadable-head-fails-migration-commands", always, 1, 20},
 }
 
 // untested are the open bugs that have no case, with the reason.
@@ -64,8 +58,5 @@ var untested = map[string]string{
 	"long-runs-stall":                                "it needs twelve minutes of load on eight cores",
 	"mend-leaves-doubtful-index-wrong":               "only another SQLite writes such an index",
 	"new-column-reads-otherwise-than-changelog-says": "it needs release 0.4.0, so a test of the engine shows it",
-	"restore-revives-deleted-tenant-that-was-missed": "nobody has written its case yet",
-	"long-statement-waits-past-the-bound":            "nobody has written its case yet",
-	"query-after-finish-wakes-cold-tenants":          "nobody has written its case yet",
 	"upgrade-changes-abs-of-negative-zero":           "it needs release 0.3.0's data, so a test in e2e shows it",
 }

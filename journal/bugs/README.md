@@ -7,19 +7,19 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 34 | 29 | 0 | 16 | 18 | 5 | 10 |
+| [sql](#sql) | 34 | 30 | 0 | 16 | 18 | 5 | 8 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
-| [migrations](#migrations) | 64 | 18 | 0 | 16 | 9 | 5 | 3 |
+| [migrations](#migrations) | 64 | 18 | 0 | 17 | 9 | 5 | 2 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 7 | 17 | 13 | 0 | 6 | 7 | 0 |
-| [backups](#backups) | 39 | 26 | 2 | 18 | 11 | 8 | 2 |
+| [tenants](#tenants) | 8 | 17 | 13 | 0 | 6 | 7 | 0 |
+| [backups](#backups) | 41 | 27 | 2 | 21 | 12 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
-| [storage](#storage) | 23 | 3 | 5 | 34 | 5 | 8 | 5 |
-| [cluster](#cluster) | 5 | 4 | 0 | 26 | 1 | 4 | 3 |
-| [access](#access) | 0 | 2 | 35 | 5 | 2 | 7 | 2 |
-| [overload](#overload) | 0 | 0 | 0 | 34 | 9 | 7 | 3 |
-| [clients](#clients) | 37 | 21 | 2 | 26 | 27 | 14 | 15 |
-| [operations](#operations) | 0 | 25 | 0 | 11 | 3 | 13 | 0 |
+| [storage](#storage) | 23 | 4 | 7 | 36 | 5 | 8 | 3 |
+| [cluster](#cluster) | 5 | 4 | 0 | 27 | 1 | 4 | 3 |
+| [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
+| [overload](#overload) | 0 | 0 | 0 | 34 | 9 | 7 | 2 |
+| [clients](#clients) | 37 | 23 | 2 | 27 | 27 | 14 | 15 |
+| [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
 
 ## sql
@@ -70,7 +70,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [After a failed R*Tree write, a stream outside any transaction reads old data, and can't write](failed-rtree-write-pins-old-snapshot.md) |
 | wrong | [Finishing an upgrade alters a column that 0.4.0 added to an imported tenant](finish-alters-added-column-of-imported-tenant.md) |
 | wrong | [A wrong FTS5 table or WITHOUT ROWID key stayed wrong if it was too large for one commit](large-search-index-or-key-stays-wrong.md) |
-| wrong, **open** | [last_insert_rowid() is still 0 on a new stream that stays open](libsql-still-stores-rowid-zero.md) |
+| wrong | [last_insert_rowid() is still 0 on a new stream that stays open](libsql-still-stores-rowid-zero.md) |
 | wrong | [last_insert_rowid() in a call of its own is silently 0](lone-last-insert-rowid-is-zero.md) |
 | wrong | [A view or a trigger that outlived its table or column read the name as text](lost-table-turns-name-into-text.md) |
 | wrong | [`pow`, `exp` and the logarithms answer otherwise than SQLite's](math-functions-are-inexact.md) |
@@ -86,6 +86,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [SQLite answered a few rare queries wrongly](sqlite-answers-rare-queries-wrongly.md) |
 | wrong | [A temporary FTS5 table doesn't find its transaction's own rows, and the COMMIT fails](temp-full-text-table-forgets-rows.md) |
 | wrong | [After a transaction that wrote only to a temporary table, a stream answered from the old schema](temp-write-keeps-old-schema.md) |
+| wrong | [A tenant answered from a wrong index while that was being checked](unchecked-index-answers-during-mend.md) |
 | wrong | [AUTOINCREMENT gave an id twice after a schema statement that committed nothing](uncommitted-schema-statement-reuses-id.md) |
 | wrong | [The upgrade from 0.3.0 leaves an index with `COLLATE decimal` out of order](upgrade-leaves-decimal-index-out-of-order.md) |
 | wrong | [A virtual column's JSON is JSON or a string, depending on the plan](virtual-column-json-depends-on-plan.md) |
@@ -126,7 +127,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [changes() is refused after an UPDATE of no rows](changes-refused-after-update-of-no-rows.md) |
 | minor | [A search for a few rows kept the plan of a search for all of them](narrow-search-inherits-a-scan.md) |
 | minor, **open** | [A tenant that keeps 0.4.0's defaults reads a new column's that way too](new-column-reads-otherwise-than-changelog-says.md) |
-| minor, **open** | [The manual didn't say that a query wakes some cold tenants after an upgrade](query-after-finish-wakes-cold-tenants.md) |
+| minor | [A query woke cold tenants after an upgrade](query-after-finish-wakes-cold-tenants.md) |
 | minor, **open** | [After an upgrade from 0.3.0, abs(-0.0) loses its sign](upgrade-changes-abs-of-negative-zero.md) |
 
 ## transactions
@@ -281,7 +282,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A dry run carried a PRAGMA into the next file](dry-run-carries-pragma-into-next-file.md) |
 | wrong, **open** | [An old dump's bare INSERTs miss the migrations that the tenant has taken since](old-dumps-rows-miss-migration.md) |
 | wrong | [Play's escaped semicolon was stored twice](plays-escaped-semicolon-is-stored-twice.md) |
-| wrong, **open** | [A fork from between a bad migration and its rollback passes for having the amended one](point-before-rollback-passes-as-amended.md) |
+| wrong | [A fork from between a bad migration and its rollback passes for having the amended one](point-before-rollback-passes-as-amended.md) |
 | wrong | [A resumed query mixed two versions of a migration](resumed-query-mixes-versions-of-migration.md) |
 | wrong | [A worker that had just regained storage woke tenants with the old schema](returning-worker-wakes-old-schema.md) |
 | wrong | [A rollback left restored tenants, and those whose writer died at the migration's commit](roll-back-leaves-tenants.md) |
@@ -292,6 +293,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A rollback said nothing of a deleted tenant](roll-back-passes-over-deleted-tenant.md) |
 | wrong | [`roll-back` could say that it would undo no commits, and then undo many](roll-back-understates-its-cost.md) |
 | wrong | [A tenant that was held as unclear took writes that the migration in doubt never converted](unclear-tenant-takes-writes.md) |
+| outage | [A chosen value made a migration neither end nor fail](chosen-value-hangs-migration.md) |
 | outage | [A tenant that went to sleep as astray failed every later `migrate add`](cold-astray-tenant-fails-every-add.md) |
 | outage | [Drizzle's rows from before the first migration hold every tenant, if the files are named by timestamps](drizzle-early-rows-hold-tenants.md) |
 | outage | [Rows from before the cluster's first migration held tenants](earlier-rows-hold-tenants.md) |
@@ -360,6 +362,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A fix could erase an earlier fix's key](fix-renames-earlier-key.md) |
 | loss | [A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile](janitor-goes-by-old-retention.md) |
 | loss | [A view or a temporary trigger could swallow the keys of fixes](moved-keys-vanish.md) |
+| loss | [A worker that woke from a pause ran an old purge, and erased the name's later tenant](paused-worker-purges-later-tenant.md) |
 | loss | [Purge, delete and other calls ignored their body](purge-and-delete-ignore-their-body.md) |
 | loss | [A template rebuilt an FTS5 index from any table named NAME_content](template-reindexes-search.md) |
 | loss | [Two runs of `tenant restore` that started with one new log restored tenants twice](two-runs-restore-tenants-twice.md) |
@@ -426,9 +429,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [After a failed import of a reserved name, the janitor erases the tenant that `restore-cluster` brings back](failed-import-erases-restored-tenant.md) |
 | loss | [With a short retention, a continuous backup lost commits that it had](follower-drops-commits-before-pruning.md) |
 | loss | [A follower replaced a sound copy with one that lacked a large commit's file](follower-ignores-files-that-the-log-needs.md) |
+| loss | [A continuous backup ignored commits under a lease number that was used again](follower-ignores-reused-lease.md) |
 | loss | [A continuous backup never copied a template that was made again](follower-keeps-lost-template.md) |
 | loss | [A continuous backup never fetches history that was briefly out of reach](follower-never-fetches-missed-history.md) |
 | loss | [A continuous backup stayed healthy after its place had lost objects](follower-overlooks-lost-objects.md) |
+| loss | [A tenant that had been idle for longer than the retention couldn't be backed up](idle-tenant-cannot-be-backed-up.md) |
 | loss | [An interrupted restore of a lost tenant made the backup drop that tenant](interrupted-restore-drops-tenant-from-backup.md) |
 | loss | [A head that reached only one store counts as restored](lone-head-counts-as-restored.md) |
 | loss | [A prune by 0.4.0 empties the copies that were set aside, and later prunes fail](old-prune-guts-asides-and-blocks-pruning.md) |
@@ -450,6 +455,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A sweep could delete a part of the past of a tenant whose long log 0.4.0 had restored](sweep-misses-late-files-of-long-restore.md) |
 | loss | [`--without` takes sound pages from a tenant that is in use](without-drops-what-a-tenant-uses.md) |
 | loss | [Giving up a template took its sound pages from the tenants that the restore kept](without-template-drops-sound-pages.md) |
+| wrong | [A deleted tenant's copy passed a bad migration off as the amended one](aside-passes-bad-migration-as-amended.md) |
 | wrong | [A continuous backup's lag could be that of other places](backup-lag-of-another-place.md) |
 | wrong | [One wrong clock made a continuous backup's lag optimistic](backup-lag-trusts-one-clock.md) |
 | wrong | [One tenant that was restored from before an amendment passed for having it](backup-restore-passes-old-copy-as-amended.md) |
@@ -468,10 +474,10 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The status forgets a dead backup once another starts in a new place](new-place-hides-silent-backup.md) |
 | wrong | [A restored cluster refused a resent COMMIT that it had](resent-commit-refused-after-restore.md) |
 | wrong | [The status gave a lag for a continuous backup that couldn't be restored](restarted-part-unfinishes-the-backup.md) |
-| wrong, **open** | [A cluster that is restored between a rollback and its amendment keeps the bad rows in some tenants](restore-between-rollback-and-amend-keeps-bad-rows.md) |
+| wrong | [A cluster that is restored between a rollback and its amendment keeps the bad rows in some tenants](restore-between-rollback-and-amend-keeps-bad-rows.md) |
 | wrong | [`restore-cluster` restores a name that was misspelt in `--without`, and misreports what earlier runs did](restore-cluster-misreports.md) |
 | wrong | [restore-cluster reported success and restored nothing, where the tenants had been deleted](restore-cluster-restores-nothing.md) |
-| wrong, **open** | [A restore of the cluster brings back a deleted tenant that its run missed](restore-revives-deleted-tenant-that-was-missed.md) |
+| wrong | [A restore of the cluster brought back a deleted tenant that its run had missed](restore-revives-deleted-tenant-that-was-missed.md) |
 | wrong | [After an interrupted backup, the next snapshot had tenants twice](resumed-backup-doubles-tenants.md) |
 | wrong | [With `backup run --every` to two places, the death of one was never reported](second-series-silences-dead-backup.md) |
 | wrong | [A snapshot that lacked a tenant's template succeeded, and passed its check](snapshot-lacks-its-tenants-template.md) |
@@ -483,6 +489,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A damaged part of the index keeps a restore from ever ending](damaged-index-never-ends-a-restore.md) |
 | outage | [One damaged tenant stops every listing during a restore](damaged-tenant-stops-listings-in-a-restore.md) |
 | outage | [With continuous backups to two places, `upgrade finish` overlooked one on the earlier release](finish-overlooks-second-follower.md) |
+| outage | [A continuous backup copied a tenant that it couldn't finish again every 30 s](follower-recopies-missed-tenant-without-end.md) |
+| outage | [A follower that failed to start on a full place blocked every prune](full-place-cannot-be-pruned.md) |
 | outage | [A cluster with many migrations can't be restored](many-migrations-stop-restore-cluster.md) |
 | outage | [One tenant with a damaged file stopped the backup of every tenant](one-damaged-tenant-stops-all-backups.md) |
 | outage | [On S3, one tenant whose head couldn't be read stopped the backup of every tenant](one-unreadable-head-stops-all-backups.md) |
@@ -492,10 +500,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [`restore-cluster` restores nothing while one worker is down](restore-needs-every-worker.md) |
 | outage | [A restore can't be given new keys or another path once the workers have lost the place](restore-rerun-needs-the-old-keys.md) |
 | outage | [A group of six made no backups after a holder restarted while another was down](six-stores-make-no-backups.md) |
+| outage | [One stuck takeover failed the backup of every tenant](stuck-takeover-fails-every-backup.md) |
 | outage | [Once a half restored name has been purged, it ends every run of `restore-cluster`](swept-name-stops-restore-cluster.md) |
 | outage | [A layer that was cut short in a bucket kept the continuous backup from starting](truncated-layer-stops-follower.md) |
 | outage | [Hundreds of tenants that wait hold up a backup run for the healthy ones](waiting-tenants-slow-a-backup-run.md) |
 | outage | [A few hundred tenants that waited kept a continuous backup from copying healthy ones](waiting-tenants-starve-the-follower.md) |
+| refusal | [A deleted tenant's copy refused every time since the snapshot before](aside-refuses-times-it-has.md) |
 | refusal | [A restore or an import refuses a sound tenant whose virtual column fails on one row](backup-restore-refuses-generated-column.md) |
 | refusal | [backup restore refused a tenant of over 10 GB](backup-restore-refuses-over-10-gb.md) |
 | refusal | [backup restore refused tenants that Paddock itself had made](backup-restore-refuses-sound-tenants.md) |
@@ -507,7 +517,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [With a bucket that takes 300 ms to answer, every backup of 1,000 tenants fails](slow-bucket-stops-backups.md) |
 | refusal | [On a slow link, a backup in S3 could never be restored](slow-link-never-restores.md) |
 | refusal | [After all parts of a continuous backup had stopped, `backup run` said to stop them all](stopping-parts-fails-the-last-backup.md) |
+| minor | [A continuous backup missed files of the audit log if an hour had as many as before](audit-copy-compares-only-counts.md) |
 | minor | [A backup that has lost part of its audit log passes its check](backup-check-overlooks-audit-log.md) |
+| minor | [`backup check --json` listed no problem for lost events](check-json-omits-lost-events.md) |
 | minor | [A `backup restore` that is cut off after its upload leaves the tenant without its limits](cut-restore-loses-limits.md) |
 | minor | [One run with a clock that was ahead stopped pruning until that date](future-snapshot-ends-pruning.md) |
 | minor | [A resent note of a backup could put back an older time and schedule](late-note-ages-backup.md) |
@@ -594,15 +606,19 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A full store that gets room during a publish takes a map that it should refuse](store-with-new-room-takes-unclaimed-map.md) |
 | loss | [Two stores on empty directories serve on without confirmed writes](two-empty-stores-lose-writes.md) |
 | loss | [At the upgrade from 0.1.0, two stores on empty directories serve on without confirmed writes](upgrade-with-two-empty-stores.md) |
+| wrong | [A reused key got the first answer, if the two bodies had one hash](key-reuse-passes-with-equal-hash.md) |
 | wrong | [A listing called a head settled that a later claim could miss](listing-settles-too-soon.md) |
 | wrong | [Listings and queries across tenants answered from an old copy of a later group](listing-shows-an-old-group.md) |
 | wrong | [On a bucket that lists its keys out of order, listings missed tenants](unordered-bucket-hides-tenants.md) |
 | leak | [A store forgets a hole that it failed to punch, so purged bytes stay on its disk](failed-hole-is-forgotten.md) |
+| leak | [A thousand names that the janitor couldn't tidy stopped every purge](failing-names-starve-the-janitor.md) |
 | leak | [A new group that fills up during a move keeps its copies of purged tenants](full-group-keeps-purged-tenant.md) |
+| leak | [A store kept the old heads of tenants that had moved to another group](moved-slot-keeps-old-heads.md) |
 | leak | [On S3, one tenant whose head couldn't be read stopped every other tenant's purge](one-damaged-head-stops-all-purges.md) |
 | leak | [A purged tenant stays on a new group's stores if another group is added during a stuck move](purge-misses-passed-over-group.md) |
 | leak | [A purged tenant stays on the new group's stores for as long as its batch is stuck](purge-misses-waiting-batch.md) |
 | outage | [After the loss of two stores is accepted, tenants whose files are missing never open, and the status says that all is well](accepted-store-loss-strands-tenants.md) |
+| outage | [A chosen value made undelete, fork and `backup restore` fail](chosen-value-blocks-undelete.md) |
 | outage | [A new store that is cut from the old group keeps slots sealed for as long as the cut lasts](cut-mover-keeps-slots-sealed.md) |
 | outage | [After idle connections to S3 had died, a sleeping tenant was refused for 45 s](dead-s3-connections-stall-wakes.md) |
 | outage | [With stores 200 ms away or more, small imports fail, and from 300 ms so do cold tenants' requests](distant-stores-fail-imports.md) |
@@ -612,7 +628,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [After a restart, full stores can neither delete nor give slots to a new group](full-stores-never-catch-up.md) |
 | outage | [With storage down, an open tenant whose pages are cached can't commit with a key](keyed-write-on-cached-pages-needs-storage.md) |
 | outage | [An upgraded spare store that is killed as its group is added takes its peers for lost](killed-spare-store-accuses-peers.md) |
-| outage, **open** | [With storage down, a large write holds up its tenant's small commits](large-write-blocks-small-commits-without-storage.md) |
+| outage | [With storage down, a large write holds up its tenant's small commits](large-write-blocks-small-commits-without-storage.md) |
 | outage | [A batch that was sealed from a copy until its restore stays sealed](lasting-seal-outlives-restore.md) |
 | outage | [Lone PRAGMAs kept a tenant's checkpoint from finishing](lone-pragmas-starve-checkpoints.md) |
 | outage | [A worker that has heard of no other fails requests while it lacks storage](lone-worker-fails-requests.md) |
@@ -620,6 +636,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Some workers that lack storage don't step aside](marooning-has-gaps.md) |
 | outage | [A new group's own fetches overload an idle old group, and each refusal starts the batch again](move-overloads-itself.md) |
 | outage | [A worker's own uploads maroon it, on a link that carried them before](own-upload-maroons-worker.md) |
+| outage | [A restore to a time before a quiet stretch got 504, again and again](restore-to-quiet-time-times-out.md) |
 | outage | [A sealed batch's tenants stay refused after the first group of stores is put back](restored-group-strands-sealed-batch.md) |
 | outage | [On slow storage, rival changes of one head undo each other for as long as they last](rival-updates-undo-each-other.md) |
 | outage | [On S3, enough deleted tenants made every listing and backup fail](s3-deletions-end-backups.md) |
@@ -639,7 +656,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [On lagging links, SQL that reads pages from storage is cut off](lag-cuts-off-page-reads.md) |
 | refusal | [Stores that are far away, but idle, are taken for overloaded](slow-stores-refuse-opens.md) |
 | refusal | [Throttling with status 400 failed a request to S3](throttled-request-is-not-retried.md) |
-| refusal, **open** | [On S3, one head that can't be read fails the commands for migrations](unreadable-head-fails-migration-commands.md) |
+| refusal | [On S3, one head that can't be read fails the commands for migrations](unreadable-head-fails-migration-commands.md) |
 | refusal | [On S3, one head that can't be read fails the list of all tenants](unreadable-head-fails-tenant-list.md) |
 | minor | [A store's daily check could read the kernel's cache, and not its disk](daily-check-reads-the-cache.md) |
 | minor | [The files of a large transaction that failed stay until the tenant is written again](failed-upload-stays.md) |
@@ -664,6 +681,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A replaced node's old process can be accepted again](replaced-node-is-accepted-again.md) |
 | wrong | [A restored cluster took over the old one's notes of lost stores](restored-cluster-keeps-old-store-losses.md) |
 | outage | [A worker whose peer port is blocked can keep its tenants, and commit nothing](closed-peer-port-stops-tenants-for-good.md) |
+| outage, **open** | [A replaced host that starts while it is cut off from the whole cluster later ends its replacement](cut-off-host-ousts-its-replacement.md) |
 | outage | [A worker dropped its warrant before it had a new one](failed-write-drops-the-warrant.md) |
 | outage | [After a failover, commits were acknowledged on the disks of one zone alone](failover-keeps-standby-in-own-zone.md) |
 | outage | [One node on another cluster's directory stops both clusters, if they share a secret](foreign-directory-joins-two-clusters.md) |
@@ -686,7 +704,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [One worker that returned after a recovery stopped every worker](returning-worker-stops-whole-cluster.md) |
 | outage, **open** | [A silent zone costs a busy fleet waits of 7 to 9 s, and refusals](silent-zone-overloads-survivors.md) |
 | outage | [A cluster of three zones kept all of a tenant's copies in one](three-zones-kept-all-copies-in-one.md) |
-| outage, **open** | [A replaced host ends a replacement that it can't reach](unheard-replacement-is-ousted.md) |
+| outage | [A replaced host ended a replacement that it couldn't reach](unheard-replacement-is-ousted.md) |
 | outage | [A worker didn't start if the first copy of its label couldn't be read](unreadable-label-stops-worker.md) |
 | outage | [A replaced process that wakes makes its replacement exit](woken-process-ends-replacement.md) |
 | refusal | [A stopping worker could refuse a request while other workers were serving](stopping-worker-gave-up-with-workers-left.md) |
@@ -741,7 +759,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [At a worker that missed a rotation, neither admin token could accept the loss of stores](no-admin-token-accepts-loss-of-stores.md) |
 | outage | [Malformed requests with no token took the proxy past its memory](proxy-holds-refusals-without-bound.md) |
 | outage | [Running `restore-cluster` again ends the tokens that applications are using](restore-rerun-ends-kept-tokens.md) |
-| refusal, **open** | [A long query's cursor ends with the token that a second `hello` has renewed](read-cursor-ends-despite-renewed-token.md) |
+| refusal | [Idle connections keep the proxy from resending large requests](announced-bodies-take-the-proxys-room.md) |
+| refusal | [A long query's cursor ends with the token that a second `hello` has renewed](read-cursor-ends-despite-renewed-token.md) |
 | refusal | [A revocation fails while a later group of stores is down](revocation-needs-every-group.md) |
 | minor | [Requests that finished during a clean stop were missing from the audit log](audit-lost-on-sigterm.md) |
 | minor | [The audit log left out a statement that was the end of an earlier one](audit-omits-statement.md) |
@@ -773,7 +792,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A proxy that lags leaves its shared connections, and so goes on lagging](lagging-proxy-leaves-shared-connections.md) |
 | outage | [One batch within `request_bytes` takes a worker far past `--memory`](large-batch-passes-memory.md) |
 | outage | [One long `ALTER TABLE` takes a worker to three times its `--memory`](long-alter-takes-gigabytes.md) |
-| outage, **open** | [A long statement can still wait for over 10 s](long-statement-waits-past-the-bound.md) |
+| outage | [A long statement can still wait for over 10 s](long-statement-waits-past-the-bound.md) |
 | outage | [Some memory is outside any budget](memory-outside-the-budget.md) |
 | outage | [A transaction that outgrows the spill file crawls, passes `--memory`, and gets its neighbours refused](open-transaction-refuses-neighbours.md) |
 | outage, **open** | [Overload harms light tenants](overload-harms-light-tenants.md) |
@@ -854,7 +873,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A feed's update can change a row's key, or join two different rows](feed-updates-across-keys.md) |
 | wrong | [The Go client and the proxy took a gateway's error for "not applied"](gateway-error-taken-as-refusal.md) |
 | wrong | [The Go client's times sorted and compared wrongly, and some didn't come back](go-times.md) |
+| wrong | [A Commit inside Transact commits without the key, and the call reports a failure](go-transact-own-commit-applies-twice.md) |
 | wrong | [`retryingFetch` took a gateway's `UNAVAILABLE` for "not applied"](js-believes-gateway.md) |
+| wrong | [A stopping server says "not run" to a fetch of a cursor whose batch has committed](late-fetch-says-committed-cursor-not-run.md) |
 | wrong | [A neighbour's old file makes a tenant's feed delete rows that it still has](neighbours-old-file-makes-feed-delete-rows.md) |
 | wrong | [The proxy resent an admin call that had an `Idempotency-Key` and no body](proxy-resends-admin-call.md) |
 | wrong | [The Go client didn't mark a RELEASE that may have committed as `ErrOutcomeUnknown`](release-unknown-unmarked.md) |
@@ -877,10 +898,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Change feeds took the connections of other calls, and kept a proxy from stopping](feeds-take-the-connections.md) |
 | outage | [retryingFetch never resent a large request that a gateway had swallowed](js-swallowed-request-is-never-resent.md) |
 | outage | [On Node 20, `sendTimeoutMs` never fired once garbage had been collected](js-timeout-never-fires.md) |
-| outage, **open** | [After a transaction is lost at its COMMIT, Knex fails every later call](knex-stays-in-transaction-after-failed-commit.md) |
+| outage, **open** | [After a transaction is lost at its COMMIT, Knex fails its calls until its next transaction](knex-stays-in-transaction-after-failed-commit.md) |
 | outage | [A large view or a wide table stops a tenant's feed for good](large-view-stops-feed-for-good.md) |
 | outage | [Long after a partition has healed, tenants' writes stop for 5 s](late-begin-holds-the-turn.md) |
 | outage, **open** | [A sync of libSQL doesn't end while its tenant is busy](libsql-sync-of-busy-tenant-never-ends.md) |
+| outage | [A long cursor hangs if its link drops only large packets](long-cursor-hangs-on-lossy-link.md) |
 | outage | [Slow SQL hangs when a proxy reaches the workers through nginx](nginx-passes-progress-and-slow-sql-hangs.md) |
 | outage | [Some notices came many minutes late](notices-left-to-a-resting-census.md) |
 | outage | [One worker's bad certificate failed requests that the others would have served](one-bad-certificate-fails-requests.md) |
@@ -942,6 +964,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| loss | [A worker that woke from a pause ran abandoned calls, over later ones](paused-worker-runs-abandoned-restore.md) |
 | wrong | [A cancelled request runs again if its writer fails before it has answered](cancel-dies-with-its-writer.md) |
 | wrong | [A write that is reported as cancelled commits](cancelled-write-commits.md) |
 | wrong | [A cancelled write is sent again, and commits](cancelled-write-is-resent-and-commits.md) |
@@ -984,12 +1007,15 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [After an old copy of storage, `accept-loss --all` seemed to name every tenant that had gone back](accept-loss-names-only-waiting-tenants.md) |
 | minor | [`accept-loss` said that no tenant waited while its workers were starting](accept-loss-passes-over-starting-workers.md) |
 | minor | [The dashboard hides some of a tenant's troubles, and blames healthy workers](dashboard-says-what-is-false.md) |
+| minor | [A drain of a dead worker never returned while the coordinators were down](drain-of-dead-worker-never-returns.md) |
 | minor | [With two zones drained, the manual's steps never ended, and the status gave wrong advice](drained-zones-leave-no-standbys.md) |
+| minor | [Half a first line made the log of `tenant restore` unusable](half-header-blocks-restore-log.md) |
 | minor | [A request's last attempt hid why it had been refused](last-attempt-hides-the-reason.md) |
 | minor | [A level that couldn't be saved at first was never saved](level-unsaved-after-a-disk-error.md) |
 | minor | [A lost file of the audit log keeps the status at "not redundant", with no remedy](lost-audit-file-is-never-well.md) |
 | minor | [Five of an operator's steps mislead, or leave something behind](operators-steps-mislead.md) |
 | minor | [Four small faults of the commands](small-command-faults.md) |
+| minor | [The status advised `migrate retry` without the name that it needs](status-advises-retry-without-name.md) |
 | minor | [The manual misdescribed how exact the counts of usage are](usage-counts-are-inexact.md) |
 | minor | [The manual both refused UTF-16 databases and described them](utf16-docs-disagree.md) |
 | minor | [A worker sometimes wrote to 1 GiB of memory as it started](worker-clears-its-heap-at-start.md) |

@@ -9,6 +9,8 @@ Severity: loss
 **How it showed.** `tenant delete --purge` went to a paused worker, and failed. The operator ran it again, and restored the tenant from a backup, as the runbook says.
 The worker then resumed, read the first request from its socket, and purged the restored tenant.
 
+An abandoned `tenant restore` or `retention` [did the like](paused-worker-runs-abandoned-restore.md).
+
 **Cause.** An administrative call names no tenant's id, so the worker looks that up when it runs. A hang-up cancelled the call only at the listener's next look, up to a second later, and the purge took milliseconds.
 
 **Fix.** After it has looked up the tenant, and before it changes anything, the worker asks the kernel whether the caller has hung up. If it hasn't, that tenant had the name during the call.
