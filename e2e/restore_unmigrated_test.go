@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
@@ -61,4 +62,23 @@ func TestARestoredTenantThatHadNoMigrationYetIsNoUnknownImport(t *testing.T) {
 	other := startSite(t, devcluster.Config{Coordinators: 1})
 	other.admin("POST /v1/migrations", `{"name": "0_baseline", "sql": "CREATE TABLE t(v)"}`).is(http.StatusCreated)
 	restore(other, "unused", api.HeldImport)
+}
+
+func TestARestoreToAfterAMigrationHoldsNoTenantThatSleptThroughIt(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	cli, times := s.terminal(), map[string]time.Time{}
+	for _, name := range []string{"paused", "resumed"} {
+		s.sql(s.create(name, ""), "CREATE TABLE t AS SELECT 7 v").gives("")
+		cli.Prints("", "tenant sleep", name)
+	}
+	cli.With("UPDATE t SET v = v * 100").Prints("", "migrate add - --name cents --paused")
+	times["paused"] = time.Now()
+	cli.Prints("", "migrate resume cents")
+	times["resumed"] = time.Now()
+	for name, when := range times {
+		cli.Prints("", "tenant restore --yes --at-time "+when.Format(time.RFC3339Nano), name)
+	}
+	s.sql(s.token("paused", ""), "UPDATE t SET v = v + 1").refused(api.Conflict)
+	s.sql(s.token("resumed", ""), "UPDATE t SET v = v + 1 RETURNING v").gives("701")
 }

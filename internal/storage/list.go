@@ -91,12 +91,14 @@ func Scan(ctx context.Context, s Storage, prefix string) iter.Seq2[Entry, error]
 
 // ScanLeases is [Storage.Leases] for storage that has no index of them.
 func ScanLeases(ctx context.Context, s Storage) (leases []Entry, _ error) {
-	for e, err := range Scan(ctx, s, "") {
+	for page, err := range Pages(ctx, s, "", "", scanPage) {
 		if err != nil {
 			return leases, err
 		}
-		if !e.Head.Cold() {
-			leases = append(leases, Entry{Name: e.Name, Head: e.Head.Brief()})
+		for _, e := range page.Entries {
+			if e.Unreadable || e.Head.Exists() && !e.Head.Cold() {
+				leases = append(leases, Entry{Name: e.Name, Head: e.Head.Brief(), Unreadable: e.Unreadable})
+			}
 		}
 	}
 	return leases, nil
@@ -105,7 +107,7 @@ func ScanLeases(ctx context.Context, s Storage) (leases []Entry, _ error) {
 // EverUsed says whether storage has had a tenant or a template, or the beginning of one.
 func EverUsed(ctx context.Context, s Storage) (bool, error) {
 	for _, prefix := range []string{"", TemplatePrefix} {
-		for page, err := range Pages(ctx, s, prefix, "", 1) {
+		for page, err := range Pages(Bearing(ctx), s, prefix, "", 1) {
 			if err != nil || len(page.Entries) > 0 {
 				return err == nil, err
 			}

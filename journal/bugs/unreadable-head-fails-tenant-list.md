@@ -12,6 +12,6 @@ Severity: refusal
 
 **Fix** The list shows such a name with the state `unreadable`, beside all the others.
 
-**What still refuses** A list by `--group`, `node remove` and `accept-loss --all` still fail and name the tenant, by reading. Each must know what that head says: its group, or which workers have its commits.
+**What still refuses** A list by `--group` fails and names the tenant, since only that head says which group it is in. The other two were [fixed later](one-unreadable-head-stops-feed-and-recovery.md).
 
 **Test** `TestAHeadThatCantBeReadIsListedWithTheOthers`.

@@ -208,7 +208,7 @@ func restore(ctx context.Context, a *attempt, at api.Point) (call.Answer, error)
 	}
 	ctx, cancel := a.allow(ctx, a.d.db.Size())
 	defer cancel()
-	if err == nil {
+	if _, due := a.t.currentPlan().For(a.t.name).Next(a.t.settings.Load().Migration); err == nil && !due {
 		err = a.t.migrate(ctx, nil) // which runs no step, so that the answer says whether the tenant is held
 	}
 	if err != nil {
@@ -244,7 +244,7 @@ func (a *attempt) rewind(ctx context.Context, at api.Point) (undo []byte, _ erro
 			return err
 		}
 		undo = strconv.AppendUint(nil, uint64(a.d.db.TXID()), 10)
-		then := a.t.currentPlan().For(a.t.name).Rewound(a.t.settings.Load().Migration, past.TXID(), api.HeldRestore)
+		then := a.t.currentPlan().For(a.t.name).RestoredTo(a.t.settings.Load().Migration, past.TXID(), at.AtTime)
 		a.t.migrated.Store(nil) // its SQL waits until its tables have had a look
 		_, err = a.t.commitProgress(ctx, a.d, w, a, receipt.New(a.Key, a.hash, undo, nil), func(txid lease.TXID) migrate.Progress {
 			return then.Restore(past.TXID(), txid)

@@ -106,11 +106,11 @@ func (p *pass) reviseSheet(ctx context.Context) error {
 func (p *pass) list(ctx context.Context, old []entry, after, upTo string) (found []entry, last string, _ error) {
 	tags, states := map[string]uint64{}, map[string]State{}
 	for _, e := range old {
-		if e.tag != 0 {
-			tags[e.Name], states[e.Name] = e.tag, e.State
+		if states[e.Name] = e.State; e.tag != 0 {
+			tags[e.Name] = e.tag
 		}
 	}
-	for page, err := range storage.Pages(storage.Knowing(ctx, tags), p.Storage, "", after, listNames) {
+	for page, err := range storage.Pages(storage.Knowing(storage.Bearing(ctx), tags), p.Storage, "", after, listNames) {
 		if err != nil {
 			return nil, "", err
 		}
@@ -119,7 +119,7 @@ func (p *pass) list(ctx context.Context, old []entry, after, upTo string) (found
 				return found, upTo, nil
 			}
 			state := states[e.Name]
-			if !e.Known {
+			if !e.Known && !e.Unreadable { // which gets no tag, so each pass tries it again
 				if state, err = p.stateOf(ctx, e); err != nil {
 					return nil, "", err
 				}

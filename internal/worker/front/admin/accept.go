@@ -66,6 +66,10 @@ func (f *Fleet) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss) 
 			return accepted, api.Errorf(api.OutcomeUnknown, "the loss was accepted for %s, and perhaps for more, but %v. "+
 				"Start a worker under each name that is down, or `paddock node remove` it, and try again", count(len(accepted.Tenants), "tenant"), err)
 		}
+		if len(plan.unreadable) > 0 {
+			return accepted, api.Errorf(api.OutcomeUnknown, "the loss was accepted for %s, and no other waits, except perhaps those whose heads can't be read: %s. "+
+				"Bring those back, and try again", count(len(accepted.Tenants), "tenant"), names(plan.unreadable))
+		}
 		return accepted, nil
 	}
 }
@@ -83,6 +87,8 @@ type acceptance struct {
 	members  map[string][]string     // by tenant
 	starts   map[string]lease.Number // see [startsToSpare]
 	stuck    error                   // about a tenant that no consent can open
+
+	unreadable []string
 }
 
 // openPlanned gives consent for the tenants whose members' former starts have all been ended, and only tries the others.
@@ -176,7 +182,7 @@ func (f *Fleet) planAcceptance(ctx context.Context, which api.AcceptLoss) (accep
 		}
 	}
 	if which.All {
-		err := eachLease(ctx, f.Storage, consider)
+		plan.unreadable, err = eachLease(ctx, f.Storage, consider)
 		return plan, err
 	}
 	for _, tenant := range which.Tenants {

@@ -42,10 +42,12 @@ type lossSearch struct {
 
 // losses is the part of a survey about tenants that no replica may speak for.
 type losses struct {
-	waiting   []string
-	forgotten []string // open by their heads, though no running worker holds them
-	absent    []string // those of their workers that are down
-	searching bool     // a scan is due, and has failed or not finished
+	waiting    []string
+	forgotten  []string // open by their heads, though no running worker holds them
+	absent     []string // those of their workers that are down
+	unreadable []string // whose heads don't say whether they are any of those
+	searching  bool     // a scan is due, and has failed or not finished
+	of         starts   // with which a scan has ended
 }
 
 func (f *Fleet) findLosses(ctx context.Context, s survey) (l losses) {
@@ -58,6 +60,8 @@ func (f *Fleet) findLosses(ctx context.Context, s survey) (l losses) {
 			l.searching = s.storage == nil
 			if found := f.search.found.Load(); found != nil {
 				l.waiting, l.forgotten, l.absent = slices.Clone(found.waiting), found.forgotten, found.absent
+				l.unreadable = found.unreadable
+				l.searching = l.searching && (len(l.unreadable) == 0 || !maps.Equal(found.of, s.starts()))
 			}
 		}
 	}
@@ -128,7 +132,7 @@ func (f *Fleet) searchHeads(ctx context.Context, s survey) error {
 	case s.mayHaveLost(checked):
 		found, err := f.scanForLosses(ctx, s)
 		f.search.found.Store(&found)
-		if err != nil || len(found.waiting)+len(found.forgotten) > 0 {
+		if err != nil || len(found.waiting)+len(found.forgotten)+len(found.unreadable) > 0 {
 			return err
 		}
 	case s.restarted(checked) == 0 || !s.repaired(): // or else a rolling restart needs no scan
@@ -155,7 +159,7 @@ func (f *Fleet) scanForLosses(ctx context.Context, s survey) (found losses, _ er
 		return found, err
 	}
 	var open []storage.Entry
-	err = eachLease(ctx, f.Storage, func(e storage.Entry) {
+	found.unreadable, err = eachLease(ctx, f.Storage, func(e storage.Entry) {
 		if r.hasLostTwo(e.Head) {
 			found.waiting = append(found.waiting, e.Name)
 		} else if len(e.Head.Members) > 1 {
@@ -191,6 +195,7 @@ func (f *Fleet) scanForLosses(ctx context.Context, s survey) (found losses, _ er
 	for worker, tenants := range reopen {
 		_, _ = f.search.ask(ctx, askWait, worker, question{Reopen: tenants}) // the next scan asks again
 	}
+	found.of = s.starts()
 	return found, nil
 }
 
@@ -206,6 +211,10 @@ func (l losses) judge(f *findings) {
 			do = startOrRemove(l.absent)
 		}
 		f.riskFor(l.forgotten, do, "These tenants were open, and no running worker has their logs: %s.", names(l.forgotten))
+	}
+	if len(l.unreadable) > 0 {
+		f.note("Bring back their objects in the bucket's folder heads/. Until then, keep the workers' directories.",
+			"The heads of these tenants can't be read, so they can't be opened, and nothing says which workers have their commits: %s.", names(l.unreadable))
 	}
 	if l.searching && len(l.waiting)+len(l.forgotten) == 0 {
 		f.risk("Wait. It looks at every open tenant once, and on S3 at every tenant.", "Workers have restarted or been removed, and the search for tenants that they have lost hasn't finished.")

@@ -96,16 +96,20 @@ func (r roll) forgotten(head lease.Head) bool {
 	})
 }
 
-// eachLease visits the tenants whose heads have members. If it fails, it may have visited some.
-func eachLease(ctx context.Context, s storage.Storage, visit func(storage.Entry)) error {
-	leases, err := s.Leases(ctx)
+// eachLease visits the tenants whose heads have members, and returns those whose heads can't be read. If it fails, it may have visited some.
+func eachLease(ctx context.Context, s storage.Storage, visit func(storage.Entry)) (unreadable []string, _ error) {
+	leases, err := s.Leases(storage.Bearing(ctx))
 	for _, e := range leases {
-		visit(e)
+		if e.Unreadable {
+			unreadable = append(unreadable, e.Name)
+		} else {
+			visit(e)
+		}
 	}
 	if err != nil {
-		return noStorage(err)
+		return unreadable, noStorage(err)
 	}
-	return nil
+	return unreadable, nil
 }
 
 // askForReplicas finds the replicas that a power cut or an old copy of a directory has taken. No head shows those.

@@ -53,19 +53,24 @@ func (f *Fleet) checkRemoval(ctx context.Context, name string, options api.Remov
 	if unknown != nil && api.CodeOf(unknown) != api.NodeNotFound {
 		return unknown
 	}
-	if state, err := f.stateOf(ctx, name); err == nil && state != cluster.Drained {
+	state, err := f.stateOf(ctx, name)
+	drained := err == nil && state == cluster.Drained
+	if err == nil && !drained {
 		return api.Errorf(api.Conflict, "%s is running: `paddock node drain %[1]s` first, or stop it", name)
 	}
 	if unknown == nil && options.AcceptLoss {
 		return nil
 	}
 	var named []storage.Entry
-	err := eachLease(ctx, f.Storage, func(e storage.Entry) {
+	unreadable, err := eachLease(ctx, f.Storage, func(e storage.Entry) {
 		if e.Head.Rank(name) >= 0 {
 			named = append(named, e)
 		}
 	})
 	switch {
+	case len(unreadable) > 0 && !drained && !options.AcceptLoss: // a drained worker has nobody's commits
+		return api.Errorf(api.WouldLoseData, "%s may hold the last copy of recent commits of the tenants whose heads can't be read: %s. "+
+			"Bring those heads back, or start it and drain it, or give up any such commits with --accept-loss", name, names(unreadable))
 	case err != nil || len(named) == 0:
 		return cmp.Or(err, unknown)
 	case options.AcceptLoss:

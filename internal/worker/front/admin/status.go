@@ -106,12 +106,12 @@ func (s *survey) findStranded(ctx context.Context, heads storage.Storage) {
 		defer cancel()
 	}
 	s.stranded = repairs{}
-	err := eachLease(ctx, heads, func(e storage.Entry) {
+	unreadable, err := eachLease(ctx, heads, func(e storage.Entry) {
 		if len(e.Head.Members) > 1 && !slices.ContainsFunc(e.Head.Members, func(m lease.Member) bool { return !s.out(m.Node) }) {
 			s.stranded.add(e.Name, nodesOf(e.Head.Members), true)
 		}
 	})
-	s.unsure = err != nil && !unlikely
+	s.unsure = (err != nil || len(unreadable) > 0) && !unlikely
 }
 
 func (s survey) gone(worker string) bool {

@@ -33,6 +33,7 @@ type plan struct {
 	stored   terms    // in the head planName
 	prefixes []string // that are left to go over
 	after    string   // in the first of those
+	unread   []string // whose heads have been passed over
 }
 
 // replan works for a while in each round. The deleted tenants are few, so each new janitor checks those.
@@ -55,15 +56,26 @@ func (j *Janitor) replan(ctx context.Context) error {
 		}
 	}
 	for began := time.Now(); len(p.prefixes) > 0 && time.Since(began) < janitorEvery; {
-		page, err := j.Storage.List(ctx, p.prefixes[0], p.after, janitorBatch)
+		page, err := j.Storage.List(storage.Bearing(ctx), p.prefixes[0], p.after, janitorBatch)
 		if err == nil {
 			err = j.advanceAll(ctx, page.Entries, retention)
 		}
 		if err != nil {
 			return err
 		}
+		for _, e := range page.Entries {
+			if e.Unreadable {
+				p.unread = append(p.unread, e.Name)
+			}
+		}
 		if p.after = page.Next; p.after == "" {
 			p.prefixes = p.prefixes[1:]
+		}
+	}
+	for ; len(p.unread) > 0; p.unread = p.unread[1:] {
+		if err := j.advance(ctx, p.unread[0], retention); err != nil {
+			p.unread = append(p.unread[1:], p.unread[0])
+			return err
 		}
 	}
 	if len(p.prefixes) > 0 || p.stored == p.terms {

@@ -10,6 +10,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/cluster"
@@ -52,6 +53,7 @@ type Local interface {
 // Config is what a Fleet needs.
 type Config struct {
 	Local   Local
+	Clock   *clock.Clock
 	Peers   *peer.Transport
 	Records *cluster.Records
 	View    func() *cluster.View
@@ -120,9 +122,11 @@ func (f *Fleet) store(ctx context.Context, edit func(*Plan) error) (plan *Plan, 
 			return err
 		}
 		plan.expect(plan.promised())
+		before := slices.Clone(plan.Steps)
 		if err := edit(plan); err != nil {
 			return err
 		}
+		plan.date(before, f.Clock.Now())
 		plan.Revision++
 		plan.storeIn(r)
 		return cmp.Or(plan.check(), checkRoom(r))

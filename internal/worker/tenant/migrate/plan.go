@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/base/level"
@@ -57,6 +58,8 @@ type Step struct {
 	Version mark `json:"version,omitempty"`
 	// Rollback is the mark of whatever has taken it since it was last rolled back, if it ever was.
 	Rollback mark `json:"rollback,omitempty"`
+	// Since is when it got its present SQL, pause and audience, if that was at [level.Third] or later.
+	Since time.Time `json:"since,omitzero"`
 	// Strict says that its SQL was stored at [level.Third] or later, and so never passes for a dump with strings in double quotes.
 	Strict bool `json:"strict,omitempty"`
 	// Promised has the step's earlier terms, until somebody may be told that no open tenant waits for the present ones.

@@ -12,9 +12,8 @@ import (
 	"paddock/internal/storage/s3/s3test"
 )
 
-func TestMigrationsGoOnPastATenantWhoseHeadCantBeRead(t *testing.T) {
-	devtest.Long(t)
-	t.Parallel()
+// siteThatCanRefuse has a bucket that refuses the head of bolt on demand.
+func siteThatCanRefuse(t *testing.T, workers int) (site, *atomic.Bool) {
 	var refusing atomic.Bool
 	endpoint := s3test.Proxy(t, s3test.Start(t), func(r *http.Request) s3test.Fault {
 		if refusing.Load() && strings.HasSuffix(r.URL.Path, "/heads/bolt") {
@@ -23,9 +22,16 @@ func TestMigrationsGoOnPastATenantWhoseHeadCantBeRead(t *testing.T) {
 		return s3test.None
 	})
 	s := startSite(t, devcluster.Config{
-		Storage: s3test.Location(endpoint, "books"), Coordinators: 1,
+		Storage: s3test.Location(endpoint, "books"), Coordinators: 1, Workers: workers,
 		Prepare: func(n *devcluster.Node) { n.Env = append(n.Env, s3test.Env...) },
 	})
+	return s, &refusing
+}
+
+func TestMigrationsGoOnPastATenantWhoseHeadCantBeRead(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, refusing := siteThatCanRefuse(t, 3)
 	cli, acme, bolt := s.terminal(), s.create("acme", ""), s.create("bolt", "")
 	cli.With("CREATE TABLE t AS SELECT 7 x").Prints("", "migrate add - --name table")
 	cli.With("UPDATE t SET x = x * 1000").Prints("", "migrate add - --name cents")
@@ -45,4 +51,32 @@ func TestMigrationsGoOnPastATenantWhoseHeadCantBeRead(t *testing.T) {
 
 	refusing.Store(false)
 	s.sql(bolt, "UPDATE t SET x = 0").refused(api.Conflict).has("--at-txid")
+}
+
+func TestAHeadThatCantBeReadStopsNeitherTheFeedNorTheCareOfWorkers(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, refusing := siteThatCanRefuse(t, 4)
+	s.create("bolt", "")
+	refusing.Store(true)
+	s.create("cold", "")
+	s.soon("the feed has the other tenant", func() bool { return strings.Contains(string(s.admin("GET /v1/changes", "").body), `"cold"`) })
+
+	workers := s.Role("worker")
+	for _, worker := range workers[1:3] {
+		worker.Kill()
+	}
+	for _, worker := range workers[1:3] {
+		s.must(worker.Start())
+	}
+	s.must(s.WaitReady(t.Context()))
+	s.awaitStatus(true, "commits: bolt")
+	cli, last := s.terminal(), workers[3]
+	cli.Fails("no other waits.*bolt", "accept-loss --all --yes")
+	last.Kill()
+	cli.Fails("can't be read: bolt", "node remove --yes", last.Name)
+	s.must(last.Start())
+	s.must(s.WaitReady(t.Context()))
+	cli.Prints("", "node drain", last.Name)
+	cli.Prints("", "node remove --yes", last.Name)
 }
