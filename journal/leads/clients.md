@@ -25,5 +25,4 @@ These are suspicions and oddities that are still open. [The trials](../trials/cl
 - Two requests with one key at one worker share an entry in `slowAttempts`, so the earlier hears no more reports of progress. A report of waiting also uses one of the two refunds of `Reruns.Refund`.
 - Under `stop-slow-storage` on a busy machine, three requests through the proxy were refused after 10.3 to 10.7 s. No worker logged a wait that long, so the time may have passed in the proxy's pool of connections.
 - After a power cut on a starved machine, `paddock verify` timed one long cursor at 10.8 s. Its tenant came back 9.1 s after it was sent, and it then streamed beside the backlog. We don't know how much of the rest was its own SQL.
-- A revoked tenant's token still passes a WebSocket's `hello`, since only the writer knows of the revocation. Its holder might fill the tenant's share of the memory for sockets.
 - A server with one file descriptor left accepts a connection, can't duplicate it for the loop, and so drops a client that should have waited.

@@ -61,6 +61,8 @@ type Request struct {
 	Repeatable bool
 	// Endless says that the answer may never end. So it has a connection of its own, beyond MaxConns.
 	Endless bool
+	// Syncs says that a Relay is a replica's call for its Tenant, with its Token. Like SQL, it leaves a worker that can't reach that.
+	Syncs bool
 	// Room is memory that the reply's body may use. It may be nil.
 	Room []byte
 	// Tail, unless it is nil, gets what follows the reply's Body, if that is a long answer and isn't streamed.

@@ -238,10 +238,10 @@ func (s *Sender) attempt(ctx context.Context, to *way, r *Request) (Reply, *fail
 	return reply, failed
 }
 
-// probe returns a way to find out whether a worker can serve r's tenant, or nil if r is no SQL that
+// probe returns a way to find out whether a worker can serve r's tenant, or nil if r is no SQL or sync that
 // could go elsewhere. It runs no statement.
 func (s *Sender) probe(r *Request) picker.Probe {
-	if !r.Kind.sql() || r.Upload != nil {
+	if !r.Kind.sql() && !r.Syncs || r.Upload != nil {
 		return nil
 	}
 	tenant, token := r.Tenant, r.Token

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"io"
 	"net/http"
+	"path"
 	"strings"
 	"sync"
 
@@ -43,6 +44,11 @@ func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 	if tenant, _, syncs := strings.Cut(r.Path, "/sync/"); syncs && r.Endless {
 		// Only a worker that sees all the calls of libSQL's sync can tell that it will never end.
 		r.Writer = p.workers[maphash.String(syncSeed, tenant+r.Header.Get("Authorization"))%uint64(len(p.workers))]
+		token, _ := httpconn.BearerToken(x)
+		r.Token, r.Syncs = string(token), r.Repeatable
+		if folder, name := path.Split(tenant); strings.HasSuffix(folder, "/db/") {
+			r.Tenant = name
+		}
 	}
 	send := p.sender.Send
 	switch left := body.Left(); {

@@ -6,9 +6,12 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"paddock/api"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/timing"
 )
 
 func TestACallWithAKeyAndNoBodyIsSentOnce(t *testing.T) {
@@ -95,6 +98,22 @@ func TestStoppingEndsTheFeeds(t *testing.T) {
 	}
 	if err := p.stop(); err != nil {
 		t.Errorf("the proxy waited for them: %v", err)
+	}
+}
+
+func TestASyncLeavesAWorkerThatCannotReachItsTenant(t *testing.T) {
+	var cutOff atomic.Value // the worker that the sync is first sent to
+	serve := func(w http.ResponseWriter, r *http.Request) {
+		if cutOff.CompareAndSwap(nil, r.Host); cutOff.Load() != r.Host && strings.HasPrefix(r.URL.Path, "/db/acme/") {
+			answerFrom("")(w, r)
+			return
+		}
+		ctxtime.Sleep(r.Context(), timing.Hold)
+		refuse(api.Unavailable)(w, r)
+	}
+	p := start(t, startWorker(t, serve).URL, startWorker(t, serve).URL)
+	if got := p.do(http.MethodGet, "/db/acme/sync/7/1/999", ""); got.body != "answer" {
+		t.Errorf("the sync got %+v", got)
 	}
 }
 
