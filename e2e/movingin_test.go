@@ -38,6 +38,14 @@ func TestMovingIn(t *testing.T) {
 	s.create("script", "")
 	cli.With(forward).Fails("FOREIGN KEY", "shell script")
 
+	s.run("a script that opens like a dump has its keys after its COMMIT, and for an upsert", func(s site) {
+		const tables = "BEGIN TRANSACTION;\nCREATE TABLE p(id INTEGER PRIMARY KEY);\nCREATE TABLE c(p REFERENCES p ON UPDATE CASCADE);\n"
+		s.create("goes-on", "")
+		cli.With(tables+"COMMIT;\nINSERT INTO c VALUES(9);\n").Fails("FOREIGN KEY", "shell goes-on")
+		token := s.create("upsert", "")
+		cli.With(tables+"INSERT INTO p VALUES(1);\nINSERT INTO c VALUES(1);\nINSERT INTO p VALUES(1) ON CONFLICT DO UPDATE SET id = 7;\nCOMMIT;\n").Prints("^$", "shell upsert")
+		s.sql(token, "SELECT p FROM c").gives("7")
+	})
 	s.run("a D1 dump that was cut loads nothing", func(s site) {
 		token := s.create("cut", "")
 		for _, rows := range []int{1, 600} {

@@ -41,13 +41,32 @@ var errNoLongerADump = errors.New("the script began as a dump does, so foreign k
 type dump struct {
 	keysOff bool
 	wrapped bool // in a transaction, since D1's have none
+	ended   bool // with its own COMMIT
+}
+
+// fitsDump says whether a dump may have the statement. None has an upsert, which may set off a key's action.
+func fitsDump(text string) bool {
+	if !dumpStatement.MatchString(text) {
+		return false
+	}
+	if text[0]|0x20 != 'i' {
+		return true
+	}
+	for sql := []byte(text); len(sql) > 0; {
+		n, _ := sqltext.Piece(sql)
+		if bytes.EqualFold(sql[:n], []byte("update")) {
+			return false
+		}
+		sql = sql[n:]
+	}
+	return true
 }
 
 func (d dump) loading() bool { return d.keysOff || d.wrapped }
 
 // endsAt says whether a dump is being loaded, and next is no part of it.
 func (d dump) endsAt(next statement) bool {
-	return d.loading() && (d.wrapped && next.Unended || !dumpStatement.MatchString(next.Text) && !dumpOpening.MatchString(next.Text))
+	return d.loading() && (d.ended || d.wrapped && next.Unended || !fitsDump(next.Text) && !dumpOpening.MatchString(next.Text))
 }
 
 // beginDump prepares for the script, if it is such a dump. Foreign keys go off only if the tenant keeps no
@@ -63,12 +82,12 @@ func (s *Shell) beginDump(ctx context.Context, statements <-chan statement) (tak
 		if next.Text == "" {
 			break
 		}
-		pattern := dumpStatement
+		fits := fitsDump
 		if len(taken) == 0 || len(taken) == 1 && taken[0].Text == sqliteOpening {
-			pattern = dumpOpening
+			fits = dumpOpening.MatchString
 		}
 		taken, size = append(taken, next), size+len(next.Text)
-		matches := pattern.MatchString(next.Text) || len(taken) == 1 && next.Text == sqliteOpening
+		matches := fits(next.Text) || len(taken) == 1 && next.Text == sqliteOpening
 		if next.Unended { // a cut can leave any text, but a script on one line was typed
 			matches = next.Line > 1 && taken[0].Text == d1Opening
 		}

@@ -174,6 +174,7 @@ func (s *Shell) runSome(ctx context.Context, statements []statement) (done int, 
 		}
 	}
 	results, err := s.session.Run(ctx, batch...)
+	s.dump.ended = !s.dump.wrapped && strings.EqualFold(statements[0].Text, "COMMIT;")
 	for i, result := range results {
 		if len(result.Columns) > 0 {
 			if err := formats[s.mode](s.out, result); err != nil {
