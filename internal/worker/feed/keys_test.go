@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"paddock/api"
+	"paddock/internal/base/lease"
 	"paddock/internal/worker/feed/rows"
+	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagestest"
 )
 
@@ -45,5 +47,24 @@ func TestARowWhoseKeyChangedIsDeletedAndThenInserted(t *testing.T) {
 			r.exec(commit...)
 			m.follow(r, must(pagestest.Bytes(t.Context(), r.tenant.DB)))
 		}
+	}
+}
+
+// Release 0.4.0 sends a commit's own time, and clients that resume within a commit go by that.
+func TestACommitWhoseEventsTheLastReleaseOrdersOtherwiseHasAnotherTime(t *testing.T) {
+	t.Parallel()
+	for key, want := range map[string]int64{"INTEGER": 0, "TEXT": 1} {
+		r := newRig(t, nil)
+		r.exec("CREATE TABLE invoices(id "+key+" PRIMARY KEY)", "INSERT INTO invoices VALUES (1)")
+		_, end := r.poll(api.AfterBirth)
+		r.exec("DELETE FROM invoices")
+		events, _ := r.poll(end.Cursor)
+		source := r.tenant.Source()
+		must(0, source.Log(source.Last-1, source.Last, func(_ lease.TXID, change []byte) error {
+			if got := events[0].Time.UnixMicro() - must(pages.ChangeTime(change)).Earliest; got != want {
+				t.Errorf("with a key of %s, the time is off by %d µs", key, got)
+			}
+			return nil
+		}))
 	}
 }

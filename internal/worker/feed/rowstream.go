@@ -24,6 +24,7 @@ type rowStream struct {
 
 	out    output
 	rows   *admit.Claim // for long ones
+	begin  *api.Change  // that is yet to be sent
 	events int
 	wrote  time.Time
 }
@@ -97,17 +98,32 @@ func (s *rowStream) send(begin api.Change, before rows.Content, changed []uint32
 	defer s.rows.Release()
 	at := s.reader.Position()
 	begin.Type, begin.TXID = api.ChangeBegin, new(uint64(at.TXID))
-	s.out.add(begin, "")
+	s.begin = &begin
 	if err := s.differ.Diff(s.ctx, before, s.reader.Content(), changed, s, s.emit); err != nil {
 		return err
 	}
+	s.announce()
 	cursor := at.String()
 	s.out.add(api.Change{Type: api.ChangeCommit, TXID: begin.TXID, Cursor: cursor}, cursor)
 	s.memory.Force(followerBytes + s.differ.Bytes())
 	return s.pauseIfFull()
 }
 
+// announce sends the commit's begin, once. A client that resumes within a commit skips as many events as it has had, unless the time is another.
+// So a commit for which release 0.4.0 may send other events gets another time.
+func (s *rowStream) announce() {
+	if s.begin == nil {
+		return
+	}
+	if !s.begin.Snapshot && s.differ.ComparesKeys() {
+		s.begin.Time = s.begin.Time.Add(time.Microsecond)
+	}
+	s.out.add(*s.begin, "")
+	s.begin = nil
+}
+
 func (s *rowStream) emit(e *rows.Event) error {
+	s.announce()
 	s.events++
 	s.out.end(appendEvent(s.out.begin(), e), "")
 	return s.pauseIfFull()

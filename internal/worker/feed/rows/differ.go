@@ -44,7 +44,11 @@ type Differ struct {
 	before, after row
 	keys          keySet // of the table that is being compared
 	event         Event
+	comparesKeys  bool
 }
+
+// ComparesKeys says whether a table has a key that is not its rowid. That is known by the first event of a diff.
+func (d *Differ) ComparesKeys() bool { return d.comparesKeys }
 
 // A row has room for one side of a comparison.
 type row struct {
@@ -90,6 +94,7 @@ func (d *Differ) Diff(ctx context.Context, before, after Content, changed []uint
 		d.schema = is
 	}
 	touched, err := d.chart(was)
+	d.comparesKeys = slices.ContainsFunc(d.schema.tables, func(t *Object) bool { return t.Key != nil && t.alias < 0 })
 	if err == nil {
 		err = d.schema.announceTables(was, emit)
 	}
