@@ -6,10 +6,12 @@ Severity: wrong
 
 **Found** by the developer (a model) who wrote the [mend](../dialects.md).
 
-In a tenant with 15 digits, 0.4.0 [left a deleted float's words in an FTS5 index](delete-corrupts-fts-in-imported-tenant.md). An upgrade rebuilds such indexes, but not one with `content=''`, nor one with external content, which [the application may fill with other text](mend-overwrites-applications-search-index.md).
+In a tenant with 15 digits, 0.4.0 [left a deleted float's words in an FTS5 index](delete-corrupts-fts-in-imported-tenant.md). If the row was updated, or its rowid used again, a search for the old digits finds it.
 
-**What is fixed** A mend now removes the digits of rows that FTS5 itself counts as deleted. So a search no longer finds a deleted row, or gets `SQLITE_CORRUPT` for one.
+**What is fixed** A mend removes the digits of rows that FTS5 itself counts as deleted, also under `secure-delete`. It sums up the index's totals again, which with trigrams were too low, so that a `DELETE` got `SQLITE_CORRUPT`.
+And it rebuilds an index with external content once it has shown that [the application filled it](mend-overwrites-applications-search-index.md) with just that content: a fresh index in a temporary file counts as many words for each row, and lacks only digits.
 
-**Why the rest stays open** If the row was updated, or its rowid used again, a search for the old digits still finds it. The index then has two words in one place, and nothing in it says which is meant. With `columnsize=0` it doesn't even say which rows exist. External content could tell in some cases, which hasn't been tried. With the tokenizer `trigram`, 0.4.0 also took too much off the index's totals, so deleting the last rows gets `SQLITE_CORRUPT`. An independent tester (a model) found that, and that the first fix did nothing under `secure-delete`, which it now turns off meanwhile. By the code, an index over a virtual column whose function has changed stays wrong too. Have the application run `delete-all` and fill the index again, or run `rebuild`.
+**Why the rest stays open** With `content=''`, or with other text than the content's, the index has two words in one place, and nothing says which is meant. We had 0.4.0 change 50.7 to 50.3 in one tenant, and 50.3 to 50.7 in another, and optimize both. Their indexes were equal, byte for byte. Have the application run `delete-all` and fill the index again.
+By the code, an index over a virtual column whose function has changed stays wrong too, and so does one with external content whose rebuild is too large for one commit. The worker's log names the latter.
 
-**Tests** `TestAMendRemovesTheDigitsOfDeletedRowsFromAnIndexWithoutContent`, which also expects the updated row to be found.
+**Tests** `TestAMendRemovesTheDigitsOfDeletedRowsFromAnIndexWithoutContent` and `TestAMendRemovesTheOldDigitsOfUpdatedRowsIfTheContentTells` show what is fixed. The case in `openbugs` imports an export that 0.4.0 made.

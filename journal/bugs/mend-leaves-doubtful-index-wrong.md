@@ -1,15 +1,22 @@
-# An index on LIKE stays wrong if a mend can't tell which setting it needs
+# An index on LIKE stayed wrong if a mend couldn't tell which setting it needs
 
-Status: open
+Status: fixed
 Area: sql
 Severity: wrong
 
 **Found** by the developer (a model) who narrowed the [mend](../dialects.md).
 
-An index whose entries depend on `case_sensitive_like` may disagree with its table under both settings, so that lookups miss rows. If 0.4.0 or a later release wrote the tenant last, or if it computes nothing but `LIKE`, the index stays as it is. The worker's log names it if it computes more than `LIKE`.
+An index whose entries depend on `case_sensitive_like` disagreed with its table under both settings, so that lookups missed rows. If 0.4.0 had written the tenant last, it stayed as it was.
 
-**What is fixed** Three other cases. A failing virtual column no longer hides a wrong order, nor an index whose own expression now fails, which is set aside. A mismatch that `LIKE` explains no longer hides other indexes. And if another SQLite wrote the tenant last, an index that needs the setting and computes more than `LIKE` is set aside, where it was rebuilt on a guess.
+**Cause** The mend compared whole indexes. So it couldn't tell one that another SQLite had computed otherwise from one that the application had written under both settings.
 
-**Why the rest stays open** We tried setting every such index aside. But [plain use makes them](backup-restore-refuses-like-index.md), in SQLite too, and that stopped those tenants' writes and restores. A database doesn't record its application's PRAGMAs. Run `REINDEX` on a stream that has them.
+**What failed** We tried setting every such index aside. But [plain use makes them](backup-restore-refuses-like-index.md), in SQLite too, and that stopped those tenants' writes and restores. Then we guessed by the last writer.
 
-**Tests** `TestNoOtherFaultHidesAWrongIndex` shows what is fixed, and `TestAnIndexThatWasWrittenWithBothKindsOfLikeStopsNoImport` what stays.
+**Fix** The mend compares each entry. An index that has all of one setting's, and besides only some that neither gives, is rebuilt with that setting. One that no mix of the settings explains is set aside, since a database doesn't record its application's PRAGMAs. Any other has live entries of both settings, so the application has made it wrong, as it would in SQLite. That one stays, whoever wrote last.
+Our first draft took every spare entry for proof, but a partial index keeps that of a row which is deleted under the other setting.
+
+Earlier fixes covered three other cases. A failing virtual column no longer hides a wrong order, nor an index whose own expression now fails. A mismatch that `LIKE` explains no longer hides other indexes.
+
+**Cost** Such an index is copied three times to temporary files. If those pass a transaction's default limit, there is no proof, and the index stays.
+
+**Tests** `TestAnIndexOnLikeIsSetAsideOnlyIfNoMixOfSettingsExplainsIt`, `TestARowDeletedUnderTheOtherKindOfLikeLeavesItsIndexAndStopsNoWrite` and `TestNoOtherFaultHidesAWrongIndex`.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages/sqlitefile"
 )
@@ -13,7 +14,87 @@ import (
 // If the content is external or absent, only the application knows what the index is meant to hold. But it can't
 // mean it to hold digits for a row that FTS5 itself counts as deleted.
 
-// removeLeftovers takes those out, by indexing them for their rows once more and deleting them.
+// mendSearch undoes as much of that as can be proved.
+func (m *mend) mendSearch(d sqlitefile.Dialect, search sqlite.Definition, begin func() error) error {
+	if err := m.removeLeftovers(d, search, begin); err != nil {
+		return err
+	}
+	var rebuilds bool
+	var totals []byte
+	find := func(c *check) (err error) {
+		if totals, err = c.conn.DueTotals(search.Name); err == nil || isContentsFault(err) && !c.conn.Broken() { // it may keep no sizes
+			rebuilds, err = c.hasContentAndLeftovers(search)
+		}
+		if isContentsFault(err) {
+			return nil
+		}
+		return err
+	}
+	err := m.examine(d, find)
+	if err != nil || !rebuilds && totals == nil {
+		return err
+	}
+	if err = begin(); err == nil {
+		err = m.examine(d, find) // since it has taken writes until now
+	}
+	if err == nil && totals != nil { // with trigrams, the 17 digits were more words too
+		err = m.change(func(run query, conn func() *sqlite.Conn) error {
+			if err := readWholeSchema(run, search.Name); err != nil {
+				return err
+			}
+			return conn().SetTotals(search.Name, totals)
+		})
+	}
+	if err == nil && rebuilds {
+		err = m.change(func(run query, _ func() *sqlite.Conn) error { return rebuildSearch(run, search) })
+	}
+	if isContentsFault(err) {
+		m.Left, err = append(m.Left, search.Name), nil
+	}
+	return err
+}
+
+func rebuildSearch(run query, search sqlite.Definition) error {
+	return runAll(run, "INSERT INTO main.%s(%[1]s) VALUES ('rebuild')", quoteName(search.Name))
+}
+
+const notDigits = `'*[^0-9.e+-]*'`
+
+// hasContentAndLeftovers says whether an index has just the words of its external content, and besides some digits that it doesn't count.
+// Then the application has filled it with that content, and a rebuild takes nothing else away.
+func (c *check) hasContentAndLeftovers(search sqlite.Definition) (bool, error) {
+	if _, content, _ := sqlite.VirtualTableOf(search.SQL); content == "" {
+		return false, nil
+	}
+	if wrong, err := c.compareSearch(search); len(wrong) == 0 {
+		return false, err
+	}
+	name := quoteName(search.Name)
+	columns, _, err := columnsOf(c.query, name)
+	var sizes, found table
+	if err == nil {
+		sizes, err = c.query("PRAGMA main.table_info(%s)", quoteName(search.Name+"_docsize"))
+	}
+	counts := fmt.Sprintf("SELECT id, sz FROM main.%s EXCEPT SELECT id, sz FROM temp.due_docsize", quoteName(search.Name+"_docsize"))
+	if len(sizes) == 0 {
+		counts = fmt.Sprintf("SELECT block FROM main.%s WHERE id = 1 EXCEPT SELECT block FROM temp.due_data WHERE id = 1", quoteName(search.Name+"_data"))
+	}
+	for _, sql := range []string{
+		"CREATE VIRTUAL TABLE temp.due USING fts5(" + alter.Arguments(search.SQL),
+		fmt.Sprintf("INSERT INTO temp.due(rowid, %s) SELECT rowid, %[1]s FROM main.%s", columns, name),
+		"CREATE VIRTUAL TABLE temp.wanted USING fts5vocab(temp, due, instance)",
+		"CREATE VIRTUAL TABLE temp.words USING fts5vocab(main, " + name + ", instance)",
+		"SELECT 1 WHERE NOT EXISTS (" + counts + `) AND NOT EXISTS (SELECT * FROM temp.wanted EXCEPT SELECT * FROM temp.words)
+			AND NOT EXISTS (SELECT * FROM temp.words WHERE term GLOB ` + notDigits + " EXCEPT SELECT * FROM temp.wanted)",
+	} {
+		if err == nil {
+			found, err = c.query("%s", sql)
+		}
+	}
+	return err == nil && len(found) > 0, err
+}
+
+// removeLeftovers takes out those of deleted rows, by indexing them for their rows once more and deleting them.
 func (m *mend) removeLeftovers(d sqlitefile.Dialect, search sqlite.Definition, begin func() error) error {
 	const perCommit = 1000
 	var leftovers table
@@ -21,7 +102,7 @@ func (m *mend) removeLeftovers(d sqlitefile.Dialect, search sqlite.Definition, b
 	find := func(c *check) (err error) {
 		if _, err = c.query("CREATE VIRTUAL TABLE temp.words USING fts5vocab(main, %s, instance)", name); err == nil {
 			leftovers, err = c.query(`SELECT doc, group_concat(term, ' ') FROM temp.words WHERE doc NOT IN (SELECT id FROM main.%s)
-				GROUP BY doc HAVING NOT max(term GLOB '*[^0-9.e+-]*')`, quoteName(search.Name+"_docsize"))
+				GROUP BY doc HAVING NOT max(term GLOB %s)`, quoteName(search.Name+"_docsize"), notDigits)
 		}
 		return err
 	}

@@ -133,7 +133,7 @@ func (m *mend) run(settles bool) error {
 	}
 	for _, search := range m.fragile.Searches {
 		if err == nil && d.FloatDigits == api.ShortFloats {
-			err = m.removeLeftovers(d, search, begin)
+			err = m.mendSearch(d, search, begin)
 		}
 	}
 	if err != nil {
@@ -240,19 +240,22 @@ func (m *mend) mendTable(d sqlitefile.Dialect, table string, suspects []sqlite.D
 
 // rebuild fills an index anew, or else sets it aside if it can.
 func (m *mend) rebuild(d sqlitefile.Dialect, index sqlite.Definition) (dropped bool, _ error) {
-	var off, on string
+	need := rebuildUsually
 	if err := m.examine(d, func(c *check) error {
 		likes, err := c.mayLike(index)
-		if likes {
-			off, on, err = c.underBothSettings(index)
+		if !likes {
+			return err
+		}
+		off, on, err := c.underBothSettings(index)
+		if err == nil && off != on {
+			need, err = c.remedyFor(index)
 		}
 		return err
 	}); err != nil {
 		return false, err
-	} else if off != on && m.header.Stamp() >= core.UnsettledStamp && m.header.Stamp() <= core.CheckedStamp {
-		m.Left = append(m.Left, index.Name) // this SQLite wrote it, so most likely with both settings
+	} else if need == noRemedy {
 		return false, nil
-	} else if off != on {
+	} else if need == setItAside {
 		return true, m.drop(index, "it depends on PRAGMA case_sensitive_like, so set that as your application does")
 	}
 	if !m.settles && sqlite.FragilityOf([]sqlite.Definition{index}).Habits&sqlitefile.PrintsDefaults != 0 {
@@ -262,7 +265,7 @@ func (m *mend) rebuild(d sqlitefile.Dialect, index sqlite.Definition) (dropped b
 	search := core.IsVirtual(index.Kind, index.SQL)
 	err := m.change(func(run query, _ func() *sqlite.Conn) error {
 		if search {
-			return runAll(run, "INSERT INTO main.%s(%[1]s) VALUES ('rebuild')", quoteName(index.Name))
+			return rebuildSearch(run, index)
 		}
 		if index.Kind == "table" {
 			key, err := run("SELECT name FROM pragma_index_list(%s, 'main') WHERE origin = 'pk'", quoteText(index.Table))
@@ -270,6 +273,11 @@ func (m *mend) rebuild(d sqlitefile.Dialect, index sqlite.Definition) (dropped b
 				return err
 			}
 			index.Name, index.SQL = fmt.Sprint(key[0][0]), ""
+		}
+		if need == rebuildSensitive {
+			if _, err := run("PRAGMA case_sensitive_like = ON"); err != nil {
+				return err
+			}
 		}
 		_, err := run("REINDEX main.%s", quoteName(index.Name))
 		return err

@@ -129,8 +129,7 @@ func TestSQLGoesOnDuringASurveyAndCannotStarveIt(t *testing.T) {
 	}
 }
 
-// This shows an open bug: journal/bugs/new-column-reads-otherwise-than-changelog-says.md. The length should be 4.
-func TestAYoungClustersTenantStillPrintsANewDefault(t *testing.T) {
+func TestATenantThatPrintsItsOldDefaultsSpellsItsNewOnes(t *testing.T) {
 	startAtSecond(t)
 	e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: t.TempDir(), Young: func() bool { return true }})
 	must(t, err)
@@ -138,8 +137,13 @@ func TestAYoungClustersTenantStillPrintsANewDefault(t *testing.T) {
 	tn := newTenant(t, e, addedTariff)
 	level.Saw(level.Third)
 	s := tn.mended(t)
-	s.script("ALTER TABLE t ADD fee TEXT DEFAULT 2.50")
-	s.want("SELECT length(fee) FROM t", "3")
+	s.script(`ALTER TABLE t ADD fee TEXT DEFAULT 2.50; CREATE INDEX i ON t(fee); ALTER TABLE t ADD COLUMN "default" TEXT DEFAULT-1.00 NOT NULL;
+		ALTER TABLE main.t ADD c TEXT DEFAULT (CAST(1e3 AS TEXT)); ALTER TABLE t ADD n REAL DEFAULT 2.50`)
+	for _, change := range []string{"SELECT 1", "ALTER TABLE t RENAME id TO no; ALTER TABLE t DROP n; VACUUM", "UPDATE t SET no = 2"} {
+		s.script(change)
+		tn.stream().want(`SELECT concat_ws(' ', tariff, fee, "default", c) = '1.1 2.50 -1.00 1e3', integrity_check = 'ok' FROM t, pragma_integrity_check`, "1,1")
+	}
+	s.want("SELECT dflt_value = '2.50' FROM pragma_table_info('t') WHERE name = 'fee'", "1")
 }
 
 func TestACopyOfATenantWithLeftoverWordsIsMendedAsItIsImported(t *testing.T) {
@@ -165,5 +169,61 @@ func TestAKeyIsMendedBeforeItsTablesIndexesAndKeepsItsDefaults(t *testing.T) {
 	level.Saw(level.Third)
 	for _, s := range append(upgradedAndImported(t, e, file), early.mended(t)) {
 		s.want("SELECT length(tariff), integrity_check = 'ok' FROM t, pragma_integrity_check WHERE k = '9'", "4,1")
+	}
+}
+
+func TestAnIndexOnLikeIsSetAsideOnlyIfNoMixOfSettingsExplainsIt(t *testing.T) {
+	e := engineAtThird(t)
+	const mixed = "; INSERT INTO t VALUES (9, 'inv'); PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES (2, 'inv'), (30, 'INV'), (4, 'ORD')"
+	for _, c := range []struct{ index, was, is string }{
+		{"(n * 10, ref LIKE 'INV%')", "* 10", "* 11"},
+		{"(ref) WHERE ref LIKE 'INV%'", "INV%", "%NV_"},
+		{"(n) WHERE ref LIKE 'INV%' OR n + 0 = 5", "= 5", "= 4"},
+		{"(n) WHERE ref LIKE 'INV%'", "rtrim", "uint "},
+	} {
+		for _, stamp := range []uint32{3_054_001, core.UnsettledStamp} {
+			sound := string(writtenBy(t, e, stamp, "CREATE TABLE t(n TEXT COLLATE rtrim, ref); CREATE INDEX i ON t"+c.index+mixed))
+			for _, file := range []string{sound, strings.ReplaceAll(sound, c.was, c.is)} {
+				got := tenantWith(t, e, []byte(file)).mended(t).run("SELECT min(integrity_check = 'ok') FROM pragma_integrity_check").String()
+				if mended := got == "1"; mended == (file == sound) {
+					t.Errorf("%+v by %d, sound: %t, mended: %t", c, stamp, file == sound, mended)
+				}
+			}
+		}
+	}
+}
+
+func TestAMendRemovesTheOldDigitsOfUpdatedRowsIfTheContentTells(t *testing.T) {
+	e := engineAtThird(t)
+	leftBy040 := func(options, indexed string) []*stream {
+		file := writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE n(id INTEGER PRIMARY KEY, memo, total); CREATE VIRTUAL TABLE s USING fts5(memo, total, `+options+`);
+			INSERT INTO n VALUES (1, 'desk', 'a dozen or two of them'), (4, 'rent', 60.1); INSERT INTO s(rowid, memo, total) SELECT id, memo, iif(id = 4, '50.7', total) FROM n;
+			INSERT INTO s(s, rowid, memo, total) VALUES ('delete', 4, 'rent', '50.699999999999996'); INSERT INTO s(rowid, memo, total) VALUES (4, '`+indexed+`', 60.1)`)
+		(*sqlitefile.Header)(file).Settle(sqlitefile.Dialect{FloatDigits: api.ShortFloats}, core.UnsettledStamp)
+		return upgradedAndImported(t, e, file)
+	}
+	for _, options := range []string{"content_rowid = id", "columnsize = 0", "detail = none", "prefix = 1", "tokenize = trigram"} {
+		for _, s := range leftBy040("content = n, "+options, "rent") {
+			s.script("INSERT INTO s(s, rank) VALUES ('integrity-check', 1) -- " + options)
+		}
+		for _, s := range leftBy040("content = n, "+options, "rent 2024") { // which the application has added
+			s.want("SELECT rowid FROM s('2024')", "4")
+		}
+	}
+	for _, s := range leftBy040("content = '', tokenize = trigram", "rent") {
+		s.script("INSERT INTO s(s, rowid, memo, total) SELECT 'delete', * FROM n")
+	}
+}
+
+func TestARowDeletedUnderTheOtherKindOfLikeLeavesItsIndexAndStopsNoWrite(t *testing.T) {
+	e := engineAtThird(t)
+	const sensitive = "PRAGMA case_sensitive_like = ON;"
+	for rows, sound := range map[string]string{"('inv')": "1", "('inv'), ('Inv')": "0"} {
+		for _, s := range upgradedAndImported(t, e, writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE t(ref); CREATE INDEX i ON t(length(ref)) WHERE ref LIKE 'INV%';
+			INSERT INTO t VALUES `+rows+";"+sensitive+"INSERT INTO t VALUES ('INV'), ('iNV'); DELETE FROM t WHERE rowid = 1")) {
+			s.want("SELECT 'a' LIKE 'A'", "1")
+			s.script(sensitive + "INSERT INTO t VALUES ('INV-2')")
+			s.want("SELECT count(*) = 2 FROM t INDEXED BY i WHERE ref LIKE 'INV%'", sound)
+		}
 	}
 }

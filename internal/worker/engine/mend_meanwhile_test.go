@@ -5,9 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"paddock/api"
 	"paddock/internal/base/level"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite/core"
+	"paddock/internal/worker/pages/sqlitefile"
 )
 
 // wronglyIndexed returns a tenant as release 0.4.0 left it, in which a search for 33 or for a word misses its row.
@@ -70,4 +72,16 @@ func TestAStreamWithATemporaryTableWaitsForAMendAndOutlastsIt(t *testing.T) {
 	}
 	tn.mended(t)
 	s.want(search, "1")
+}
+
+func TestASearchIndexTakesNoWritesWhileItsLeftoversAreRemoved(t *testing.T) {
+	e := engineAtThird(t)
+	file := writtenBy(t, e, core.UnsettledStamp, "CREATE TABLE log(line); CREATE VIRTUAL TABLE s USING fts5(total, content = '')")
+	(*sqlitefile.Header)(file).Settle(sqlitefile.Dialect{FloatDigits: api.ShortFloats}, core.MendingStamp)
+	tn := tenantWith(t, e, file)
+	tn.AsIfMending()
+	tn.stream().script("INSERT INTO log VALUES (1)")
+	if got, err := tn.stream().try(execute("INSERT INTO s(rowid, total) VALUES (2, '3 desks')")); !errors.Is(err, engine.ErrStaleIndexes) {
+		t.Errorf("got %v, %v", got, err)
+	}
 }

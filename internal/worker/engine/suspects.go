@@ -62,8 +62,13 @@ func (c *check) suspects(indexes []sqlite.Definition) ([]sqlite.Definition, erro
 	// Each stream has its own setting, so the application may have caused this mismatch, which hides any other.
 	for i, index := range indexes {
 		off, on, err := c.underBothSettings(index)
-		if err != nil || off != "" && on != "" && (off == on || !sqlite.OnlyLikes(index.SQL)) ||
-			off == on && sensitive.evidence == usual.evidence && slices.Contains(usual.index, index) {
+		wrong := off == on && (off != "" || sensitive.evidence == usual.evidence && slices.Contains(usual.index, index))
+		if err == nil && off != on && off != "" && on != "" {
+			var need remedy
+			need, err = c.remedyFor(index)
+			wrong = need != noRemedy
+		}
+		if err != nil || wrong {
 			return indexes[i : i+1], err
 		}
 	}
@@ -135,10 +140,23 @@ func (c *check) compareIndexes(indexes []sqlite.Definition) (mismatch, error) {
 
 // otherEntries reads the values of an index from it and from its table, and describes any difference.
 func (c *check) otherEntries(index sqlite.Definition) (string, error) {
+	kept, due, sorted, err := c.entryQueries(index)
+	if kept == "" {
+		return "", err
+	}
+	evidence, err := c.compareRows(kept, due, false)
+	if err != nil || evidence != "" || sorted == "" {
+		return evidence, err
+	}
+	return c.compareRows(kept+sorted, due+sorted, true)
+}
+
+// entryQueries returns queries for the entries that an index has kept and for those that are due, and their ORDER BY unless its order is fixed.
+func (c *check) entryQueries(index sqlite.Definition) (kept, due, sorted string, _ error) {
 	columns, err := c.query(`SELECT cid, name, coll, iif("desc", 'DESC', ''), upper(coll) IN ('BINARY', 'NOCASE', 'RTRIM') FROM pragma_index_xinfo(%s, 'main') WHERE key OR %t`,
 		quoteText(index.Name), index.Kind == "index")
 	if err != nil || len(columns) == 0 {
-		return "", err
+		return "", "", "", err
 	}
 	const rowID, expression = int64(-1), int64(-2)
 	terms, order, fixedOrder := make([]string, len(columns)), make([]string, len(columns)), true
@@ -157,14 +175,12 @@ func (c *check) otherEntries(index sqlite.Definition) (string, error) {
 	if index.Kind == "index" {
 		by, condition = "INDEXED BY "+quoteName(index.Name), cmp.Or(alter.Condition(index.SQL), "1")
 	}
-	kept := fmt.Sprintf("SELECT %s FROM main.%s %s WHERE %s", strings.Join(terms, ", "), quoteName(index.Table), by, condition)
-	due := fmt.Sprintf("SELECT +(%s) FROM main.%s NOT INDEXED WHERE CASE WHEN %s THEN 1 END", strings.Join(terms, "), +("), quoteName(index.Table), condition)
-	evidence, err := c.compareRows(kept, due, false)
-	if err != nil || evidence != "" || fixedOrder {
-		return evidence, err
+	kept = fmt.Sprintf("SELECT %s FROM main.%s %s WHERE %s", strings.Join(terms, ", "), quoteName(index.Table), by, condition)
+	due = fmt.Sprintf("SELECT +(%s) FROM main.%s NOT INDEXED WHERE CASE WHEN %s THEN 1 END", strings.Join(terms, "), +("), quoteName(index.Table), condition)
+	if !fixedOrder {
+		sorted = " ORDER BY " + strings.Join(order, ", ")
 	}
-	sorted := " ORDER BY " + strings.Join(order, ", ")
-	return c.compareRows(kept+sorted, due+sorted, true)
+	return kept, due, sorted, nil
 }
 
 const otherOrder = "the right entries in another order"

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"paddock/api"
+	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/feed/rows"
 	"paddock/internal/worker/pages/pagestest"
 	"paddock/internal/worker/pages/sqlitefile"
@@ -71,5 +72,16 @@ func TestAVeryWideTableHasAFeed(t *testing.T) {
 	r.exec("CREATE TABLE t(" + strings.Join(columns, ",") + ")")
 	if got := r.diff(rows.NewDescriber(r.feeds.Engine), "INSERT INTO t(c0) VALUES (7)"); !strings.HasPrefix(got, "insert[] [7 ") {
 		t.Errorf("got %.50s", got)
+	}
+}
+
+func TestANewDefaultIsSpelledWhereTheOldOnesArePrinted(t *testing.T) {
+	t.Parallel()
+	file := newFile(t, "CREATE TABLE t AS SELECT 1; ALTER TABLE t ADD old TEXT DEFAULT 1.10")
+	(*sqlitefile.Header)(file).Settle(sqlitefile.Dialect{FloatDigits: api.LongFloats, Habits: sqlitefile.PrintsDefaults}, core.CheckedStamp)
+	r := newRig(t, file)
+	r.exec("ALTER TABLE t ADD [New] TEXT DEFAULT 2.50")
+	if got := r.diff(rows.NewDescriber(r.feeds.Engine), "DELETE FROM t"); got != "delete[1 1.1 2.50] []; " {
+		t.Error(got)
 	}
 }

@@ -28,6 +28,7 @@ func isTableConstraint(part []token) bool {
 type Column struct {
 	Name, Type string
 	Default    []string // its tokens
+	Preceding  string   // the SQL up to those
 	Generated  bool
 }
 
@@ -47,7 +48,9 @@ func Columns(create string) (columns []Column) {
 			case rest[0].is("as"):
 				c.Generated = true
 			case len(rest) < len(part) && rest[0].is("default") && !part[len(part)-len(rest)-1].is("set"):
-				c.Default = nil
+				if c.Default = nil; len(clause) > 0 {
+					c.Preceding = create[:clause[0].from]
+				}
 				for _, t := range clause {
 					c.Default = append(c.Default, t.text)
 				}

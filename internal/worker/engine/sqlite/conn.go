@@ -108,6 +108,7 @@ type Conn struct {
 	row            []hrana.Value
 
 	whole               bool  // SQLite has read the schema itself: see parse.go
+	spells              bool  // see spellDefault
 	extended            bool  // has FTS5 and R*Tree
 	modules, collations int   // how many it has without any tenant's doing
 	broken              bool  // must be closed

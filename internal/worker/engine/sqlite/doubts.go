@@ -36,7 +36,7 @@ func (s *Schema) NeedsUnchecked() bool { return s.doubts != nil && !s.doubts.avo
 
 func isNeeded(d Definition) bool { return !sqltext.Starts([]byte(d.SQL), "create", "index") }
 
-func doubtsOf(schema []Definition, roots []uint32, fragile []Definition) *doubts {
+func doubtsOf(schema []Definition, roots []uint32, fragile, frozen []Definition) *doubts {
 	refilling := slices.ContainsFunc(schema, func(d Definition) bool { return d.Name == CopiedRows })
 	byName := map[string]doubt{}
 	for _, d := range fragile {
@@ -50,6 +50,9 @@ func doubtsOf(schema []Definition, roots []uint32, fragile []Definition) *doubts
 		default:
 			byName[name] = noSearch
 		}
+	}
+	for _, search := range frozen {
+		byName[core.Fold(search.Name)+"_data"] = noUse
 	}
 	all := &doubts{map[uint32]doubt{}, !slices.ContainsFunc(fragile, isNeeded)}
 	for i, d := range schema {

@@ -34,7 +34,7 @@ var errUnknownCount = NewError("SQLITE_MISUSE", "last_insert_rowid() needs an ea
 // Execute runs one statement to its end. A *hrana.Error is the statement's own failure; after any
 // error, check Broken.
 func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err error) {
-	if step, err = c.judgeQuotes(step); err != nil {
+	if step, err = c.judgeQuotes(c.spellDefault(step)); err != nil {
 		return effect, err
 	}
 	err = c.safely(func() error {

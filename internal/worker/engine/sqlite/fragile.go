@@ -174,11 +174,6 @@ func UsesLike(sql string) bool {
 	return slices.Contains(words, "like") || calls(words, "like")
 }
 
-// OnlyLikes says whether an index computes nothing but LIKE, which every SQLite does alike.
-func OnlyLikes(createIndex string) bool {
-	return isPlainIndex(slices.DeleteFunc(wordsOf(createIndex), func(word string) bool { return word == "like" || word[0] == '\'' }))
-}
-
 // VirtualTableOf reads a CREATE VIRTUAL TABLE: its module, and FTS5's option content, which may be abbreviated.
 func VirtualTableOf(create string) (module, content string, hasContent bool) {
 	words, option := wordsOf(create), "content"

@@ -1,8 +1,13 @@
 package sqlite
 
 import (
+	"strings"
+
 	"paddock/api"
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/level"
+	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/sqlitefile"
 )
@@ -49,15 +54,45 @@ func (s *Schema) judge(rows []record, h *sqlitefile.Header) bool {
 		definitions[i] = Definition{Kind: row[kindColumn], Name: row[nameColumn], Table: row[tableColumn], SQL: row[sqlColumn]}
 	}
 	f := FragilityOf(definitions)
-	fragile := f.Indexes
+	fragile, frozen := f.Indexes, []Definition(nil)
 	if h.Marking().FloatDigits == api.ShortFloats {
-		fragile = append(fragile, f.Searches...)
+		if fragile = append(fragile, f.Searches...); h.Stamp() == core.MendingStamp { // the mend acts on what it has read there
+			frozen = f.Searches
+		}
 	}
 	if len(fragile) > 0 {
-		s.doubts = doubtsOf(definitions, s.catalog.Roots, fragile)
+		s.doubts = doubtsOf(definitions, s.catalog.Roots, fragile, frozen)
 	}
 	s.misreads = foreign && f.Differ(h.Dialect().Habits, h.Writers())
 	return len(fragile) > 0 || f.Habits&(sqlitefile.PrintsDefaults|h.Writers()&sqlitefile.KeepsNegativeZero) != 0
+}
+
+// spellDefault returns the step to run in place of one that may add a column. A database that prints its earlier defaults
+// reads that column's as all others do.
+func (c *Conn) spellDefault(step *hrana.Step) *hrana.Step {
+	if !c.spells || c.on.Owner == 0 || !sqltext.Starts(step.SQL.Text, "alter") {
+		return step
+	}
+	marked := *step
+	marked.SQL.Text = alter.MarkDefault(step.SQL.Text, core.AsSpelled, func(column alter.Column) bool {
+		_, habits := judgeDefault(wordsOf(strings.Join(column.Default, " ")), Affinity(column.Type, true))
+		return habits&sqlitefile.PrintsDefaults != 0 && !strings.HasSuffix(column.Preceding, core.AsSpelled)
+	})
+	return &marked
+}
+
+// DefaultMarks returns, by name, what must stand before the defaults of a table's columns for them to read as they do there.
+func DefaultMarks(create string) map[string]string {
+	if !strings.Contains(create, core.AsSpelled) {
+		return nil
+	}
+	marks := map[string]string{}
+	for _, column := range alter.Columns(create) {
+		if strings.HasSuffix(column.Preceding, core.AsSpelled) {
+			marks[column.Name] = core.AsSpelled
+		}
+	}
+	return marks
 }
 
 // useStanding has c compute and stamp as a schema's database needs.
@@ -67,6 +102,7 @@ func (c *Conn) useStanding(schema *Schema) {
 		c.dialect = schema.dialect
 		c.db.SetDialect(c.dialect)
 	}
+	c.spells = schema.dialect.Habits&sqlitefile.PrintsDefaults != 0 && (schema.stamp == core.MendingStamp || schema.stamp == core.CheckedStamp)
 	c.db.SetStamp(schema.stamp)
 	c.useDoubts(schema.doubts)
 }

@@ -91,12 +91,12 @@ func (d *Describer) describe(f *file, s *schema) error {
 
 // declared is a column's default, as SQL.
 type declared struct {
-	column         *Column
-	affinity, expr string
+	column               *Column
+	affinity, mark, expr string
 }
 
 func readLayout(ask query, t *Object, defaults *[]declared) (*layout, error) {
-	table, strict := t.Name, isStrict([]byte(t.SQL))
+	table, strict, marks := t.Name, isStrict([]byte(t.SQL)), sqlite.DefaultMarks(t.SQL)
 	columns, err1 := ask("PRAGMA table_xinfo(" + quote(table) + ")")
 	clustered, err2 := ask("PRAGMA index_xinfo(" + quote(table) + ")") // which is empty if it has rowids
 	indexes, err3 := ask("PRAGMA index_list(" + quote(table) + ")")
@@ -120,7 +120,7 @@ func readLayout(ask query, t *Object, defaults *[]declared) (*layout, error) {
 			l.stored = append(l.stored, at)
 		}
 		if c[4] != nil {
-			*defaults = append(*defaults, declared{&l.Columns[at], kind, text(c[4])})
+			*defaults = append(*defaults, declared{&l.Columns[at], kind, marks[text(c[1])], text(c[4])})
 		}
 		if number(c[5]) > 0 {
 			key[number(c[5])] = at
@@ -165,7 +165,7 @@ func (d *Describer) evaluate(f *file, defaults []declared) error {
 
 func (d declared) evaluate(ask query, name string) (any, error) {
 	for _, expr := range []string{"(" + d.expr + "\n)", d.expr} { // a bare word is text only without the brackets
-		_, err := ask("ALTER TABLE t ADD " + name + " " + d.affinity + " DEFAULT " + expr)
+		_, err := ask("ALTER TABLE t ADD " + name + " " + d.affinity + " DEFAULT " + d.mark + expr)
 		if refusal, ok := errors.AsType[*hrana.Error](err); ok && (refusal.Code == "SQLITE_ERROR" || refusal.Code == "SQL_PARSE_ERROR") {
 			continue
 		} else if err != nil {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bytes"
 	"math"
 	precise "math/big"
 	"strconv"
@@ -36,9 +37,31 @@ func (l *linkage) Xsqlite3_value_dup(value int32) int32 { //revive:disable-line:
 	return copied
 }
 
+// AsSpelled stands right before a default to which [sqlitefile.PrintsDefaults] doesn't apply. It is stored in schemas.
+const AsSpelled = "/* as spelled */ "
+
+const (
+	exprSecondKind = 2   // op2, which no constant has a use for
+	spelledExpr    = 255 // a value of that
+)
+
+// addDefault gives the column that is being parsed a default, whose text begins at start.
+func (m *machine) addDefault(parse, expr, start, end int32) {
+	if expr != 0 && bytes.HasSuffix(bytes.TrimSuffix(m.memory[:uint32(start)], []byte("(")), []byte(AsSpelled)) {
+		m.memory[expr+exprSecondKind] = spelledExpr
+	}
+	m._sqlite3AddDefaultValue(parse, expr, start, end)
+}
+
+// isSpelled takes a column's default, which has its expression on its left.
+func (m *machine) isSpelled(span int32) bool {
+	const spanExpr = ifNullRowExpr + 2
+	return span != 0 && m.memory[span] == spanExpr && m.memory[m.get32(span+exprLeft)+exprSecondKind] == spelledExpr
+}
+
 // readDefault computes a column's value in the rows from before it was added, which don't store one.
 func (m *machine) readDefault(db, expr, encoding, affinity, out int32) int32 { //nolint:unparam // the generated calls need a result
-	m.spelling = m.habits&sqlitefile.PrintsDefaults == 0
+	m.spelling = m.habits&sqlitefile.PrintsDefaults == 0 || m.stamp > UnsettledStamp && m.isSpelled(expr)
 	code := m._sqlite3ValueFromExpr(db, expr, encoding, affinity, out)
 	m.spelling = false
 	return code

@@ -49,6 +49,7 @@ var hooks = map[string]string{
 	"_resolveP2Values":           "finishProgram",
 	"_sqlite3DeleteIndexSamples": "deleteSamples",
 	"_sqlite3SetTextEncoding":    "setEncoding",
+	"_sqlite3AddDefaultValue":    "addDefault",
 
 	"_sqlite3LockAndPrepare":      "preparePlainly",
 	"_sqlite3VdbeReprepareOnBind": "dependOnArgument",
