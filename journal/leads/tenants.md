@@ -7,7 +7,6 @@ These are suspicions and oddities that are still open. Most would hold a tenant 
 These were seen:
 
 - A tenant of 0.2.0 whose list has a row that is none of the migrations is held as `unclear` at the first migration after the upgrade, and `release-all` refuses it. There was no control.
-- An import with `--has` of the last migration, whose list has `(perhaps more)`, was held at the next `add`. That was before copies carried their doubt, and wasn't tried again.
 - A migration that rebuilds a parent is blamed for old orphans if it first renames their table or column, rolls back to an early savepoint, or runs `ALTER COLUMN` after the drop. It fails, and harms nothing.
 - Three migrations at once on a worker with 600 MiB free all failed for lack of room, and needed `migrate retry`. Whether each fits alone wasn't tried.
 - With tenants of 20 MB, slow disks and restarts, one worker's open tenants were two migrations behind for over 15 s. `add` rightly said that they waited.
@@ -18,7 +17,6 @@ These were only read:
 - A rollback of a step that an operator released over another tool's row brings the doubt back, so `release-all` would refuse.
 - A fleet that starts again from 1 under golang-migrate's old number is held before each step up to that number. diesel's row for a day's counter isn't padded, which may hold a tenant too.
 - A migration that 0.2.0 stored with mixed line ends and a quoted CR now reads as other SQL, so adding its folder again should get 409. The error advises `amend`.
-- Any change of the cluster record, such as a backup's note, starts a sweep's pass again.
 
 ## Restores, forks and deletions
 
@@ -40,7 +38,7 @@ Independent testers (models) noted these by reading, or saw them once.
 - Each copy that a backup sets aside stores the whole cluster record, and listings and prunes read them all.
 - With 60 MiB free on each store, wakes and sleeps took that to 25 MiB, and a cold read then got 503.
 - `bench app --kill ws:orm` once ended on an uncaught `STREAM_EXPIRED`, before its audit.
-- Once, in a run with kills, `migrate release` said that a live tenant "was deleted, and another has its name".
+- Once, in a run with kills, `migrate release` said that a live tenant "was deleted, and another has its name". By reading, that is `predatesTenant` after an attempt in doubt, for a tenant that was not born under the first lease. The release can be sent again.
 - Once, under faults, a transaction of `@tursodatabase/serverless` stored only its second row. The tester's program ignored the error of its `BEGIN`, which probably never arrived.
 - Turso's replica reads an added `TEXT DEFAULT 1.10` as `1.1`, and a `CAST` default as NULL.
 - Some runs of `bench month-end` had 25 to 41 errors other than 429.

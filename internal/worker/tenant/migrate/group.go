@@ -52,13 +52,16 @@ func noGroup(name string) error {
 
 // PlanOf returns a group's plan. That of a group which the record lacks is empty: a backup's record may be older than its tenants.
 func PlanOf(r *cluster.Record, group string) (*Plan, error) {
-	encoded := r.Migrations
-	if group != "" {
-		encoded = r.Groups[group]
-	}
-	plan, err := ReadPlan(encoded)
+	plan, err := ReadPlan(encodedPlan(r, group))
 	plan.Group = group
 	return plan, err
+}
+
+func encodedPlan(r *cluster.Record, group string) []byte {
+	if group != "" {
+		return r.Groups[group]
+	}
+	return r.Migrations
 }
 
 // NamedPlan is [PlanOf] for a name as users give it.

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -77,7 +78,10 @@ func (f *Fleet) sweep(ctx context.Context) error {
 	}
 	unbroken := true // or else this pass has left tenants out
 	wanted := func() bool {
-		unbroken = unbroken && ctx.Err() == nil && f.Records.Current().Version == record.Version && f.Sweeper()
+		if now := f.Records.Current(); now.Version != record.Version {
+			unbroken, record = unbroken && bytes.Equal(encodedPlan(now, f.group), encodedPlan(record, f.group)), now
+		}
+		unbroken = unbroken && ctx.Err() == nil && f.Sweeper()
 		return unbroken
 	}
 	pace := time.NewTicker(time.Duration(float64(time.Second) / plan.SweepPerS))
