@@ -138,6 +138,9 @@ func fullCases() []testCase {
 		under("full", all, "ok/with-all-others", 24, 2, 1, 1, delegating),
 		under("full", all, "ok/with-all-others/big", 27, 2, 2, 1, delegating),
 		oneSilent("full/ok/power-one-worker", 16, 2, variants{fullHeads: fullHeads{full: true}}),
+		// Once a writer may go back to two disks, a tenant can be left waiting. To serve it anyway is naive/W3-by-setting.
+		oneSilent("full/off/power-one-worker-on-two-disks", 20, 2, variants{fullHeads: fullHeads{full: true, switches: true}}),
+		oneSilent("full/ok/by-setting-would-not-wait", 20, 2, variants{fullHeads: fullHeads{full: true, switches: true, bySetting: true}}),
 		c("ok/twins", 24, 2, 1, 1, fullHeads{twins: true}, delegating),
 		c("ok/twins/big", 29, 3, 1, 0, fullHeads{twins: true}, workerModel{droppedIsSilent: true}),
 		c("off/W4", 22, 2, 1, 0, fullHeads{twins: true, oneConfirms: true}, plain),

@@ -13,4 +13,7 @@ In one, the power fails. In the other, those two acknowledge one more commit, an
 With the second standby off, all that runs is the same in both. To serve the first would lose a commit in the second.
 The only other witness is storage, so each commit on two disks would have to wait for a write there, and would stop whenever storage was down too.
 
+A third developer (a model) put both halves in the model. In `full/off/power-one-worker-on-two-disks` a writer may go back to two disks, and the tenant is left waiting.
+Taking any two answers ends that wait (`full/ok/by-setting-would-not-wait`), and loses a commit (`full/naive/W3-by-setting`). So that wasn't built.
+
 **Test** The expected failure [`staggered_power_cut_needs_operator.py`](../../openbugs/cases/staggered_power_cut_needs_operator.py) kills one standby, commits, cuts the power, and leaves the other standby off. With one cut for all, the tenant is served.
