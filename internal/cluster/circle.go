@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"paddock/internal/base/placement"
 )
 
 const (
@@ -22,6 +24,7 @@ type circle struct {
 	parent     string   // in a tree of those, in order of name; "" at the root
 	relays     bool     // it has both a parent and children
 	neighbours []string // the same for as long as they are up
+	keepers    []string // those that aren't slow or leaving, any in other zones first
 }
 
 func circleOf(view *View, self string) *circle {
@@ -38,6 +41,18 @@ func circleOf(view *View, self string) *circle {
 	seed := xxh3.HashString(self)
 	slices.SortFunc(others, func(a, b string) int { return cmp.Compare(xxh3.HashStringSeed(a, seed), xxh3.HashStringSeed(b, seed)) })
 	c.neighbours = others[:min(len(others), askedInDoubt)]
+	own, _ := view.Member(self)
+	var near []string
+	for _, name := range c.neighbours {
+		if m, _ := view.Member(name); m.State == Up && placement.Zone(m.Domain) != placement.Zone(own.Domain) {
+			c.keepers = append(c.keepers, name)
+		} else if m.State == Up && m.Domain != own.Domain {
+			near = slices.Insert(near, 0, name)
+		} else if m.State == Up {
+			near = append(near, name)
+		}
+	}
+	c.keepers = append(c.keepers, near...)
 	return c
 }
 

@@ -18,10 +18,12 @@ import (
 	"paddock/internal/base/fault"
 	"paddock/internal/base/hint"
 	"paddock/internal/base/olddisk"
+	"paddock/internal/base/peer"
 )
 
 // A mark follows a head by a second. So before a publish returns, its head is also on the worker's disk, in an [olddisk.Frontier].
 // The next start looks for those heads, and so does this one after an outage.
+// That worker may stay off, and no standby's log shows a cold tenant's head. So such a head is lodged on a second worker's disk too.
 
 // frontierRoom is taken at the start, so that a full disk stops no save, and an fsync has no metadata to write.
 const frontierRoom = 64 << 10
@@ -32,11 +34,14 @@ type frontier struct {
 	id    uint64                                  // in the mark too, so that the files end with it, whichever release finds that deleted
 	tried *hint.Cache[olddisk.Landmark, struct{}] // heads whose publish has failed
 
+	lodging saver // of [Binding.lodgeFrontier]
+
 	turn    int // only a save uses these
 	failing bool
 
 	mu      sync.Mutex
 	heads   olddisk.Frontier
+	lodged  map[string][]olddisk.Landmark // by other workers
 	unfound map[olddisk.Landmark]bool
 }
 
@@ -47,7 +52,7 @@ type savedFrontier struct {
 
 // load takes over what the last start left, and puts that in the mark, which must be saved before [frontier.prepare].
 func (f *frontier) load(n *Node, own *mark) {
-	f.id, f.save = rand.Uint64()|1, f.write
+	f.id, f.save, f.lodged = rand.Uint64()|1, f.write, map[string][]olddisk.Landmark{}
 	f.tried, f.unfound = hint.New[olddisk.Landmark, struct{}](1<<14), map[olddisk.Landmark]bool{}
 	f.miss(own.Unfound)
 	for i := range f.files {
@@ -102,10 +107,39 @@ func (f *frontier) add(head olddisk.Landmark, group int, began, now time.Duratio
 	f.heads.Add(head, group, began, now)
 }
 
-func (f *frontier) landmarks() []olddisk.Landmark {
+func (f *frontier) own() []olddisk.Landmark {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.heads.Landmarks()
+}
+
+func (f *frontier) landmarks() []olddisk.Landmark {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Concat(append(slices.Collect(maps.Values(f.lodged)), f.heads.Landmarks())...)
+}
+
+// lodge returns once another worker's frontier is saved in place of its last.
+func (f *frontier) lodge(ctx context.Context, worker string, heads []olddisk.Landmark) {
+	f.mu.Lock()
+	f.lodged[worker] = heads
+	f.mu.Unlock()
+	f.await(ctx)
+}
+
+// lodgeFrontier gives this worker's to the first of its keepers that takes it.
+func (b *Binding) lodgeFrontier() {
+	n := b.node
+	ctx, cancel := context.WithTimeout(n.ctx, readTimeout)
+	defer cancel()
+	for _, worker := range b.circle().keepers {
+		if !n.peers.Reachable(worker) {
+			continue
+		}
+		if _, err := n.peers.Call(ctx, worker, peer.Mark, encode(mark{Lodged: b.frontier.own()})); err == nil {
+			return
+		}
+	}
 }
 
 func (f *frontier) miss(heads []olddisk.Landmark) {

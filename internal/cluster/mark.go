@@ -44,6 +44,7 @@ type mark struct {
 	Clock         time.Duration            `json:"clock,omitempty"`    // only between workers: by the clock of the one that is asked, the rumours' ages were taken no earlier
 	Lacked        olddisk.Landmark         `json:"lacked,omitzero"`    // likewise: by which it has found its storage to be an old copy
 	Era           string                   `json:"era,omitempty"`      // likewise: see givenup.go
+	Lodged        []olddisk.Landmark       `json:"lodged,omitempty"`   // likewise: see frontier.go
 }
 
 type marks struct {
@@ -79,6 +80,7 @@ func (b *Binding) loadMark(caches []string) error {
 		own = mark{Stranger: true}
 	}
 	b.frontier.load(n, &own)
+	b.frontier.lodging.save = b.lodgeFrontier
 	file.save(own)
 	b.frontier.prepare()
 	b.marks = marks{written: make(chan struct{}, 1), known: map[string]lease.Version{n.config.Name: own.Version}}

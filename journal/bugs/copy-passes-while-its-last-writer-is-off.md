@@ -1,4 +1,4 @@
-# A copy of storage that lacks only one worker's last second passes while that worker is off
+# A copy of storage that lacks only its last second passes while both workers that knew of it are off
 
 Status: open
 Area: storage
@@ -6,10 +6,16 @@ Severity: loss
 
 **Found by** a developer (a model), as the remainder of [a fix](last-seconds-copy-of-storage-passes.md).
 
-**How it shows.** The stores are copied, a tenant is created, and every node is killed. The stores start on the copy, and the worker that created the tenant stays off. The others say that the tenant doesn't exist.
-When that worker starts, all refuse the copy, unless the name has come as far again.
+**How it shows.** The stores are copied, a tenant is created, and every node is killed. The stores start on the copy, and two particular workers stay off. The others say that the tenant doesn't exist.
+When either of the two starts, all refuse the copy, unless the name has come as far again.
 
-**Cause.** Other workers hear of a head about a second after it was written.
+**Cause.** Most workers hear of a head about a second after it was written.
 
-**Why no fix is possible.** To all that run, this is a power cut just before the creation, with one machine left off. That must be served, so they can't wait for it.
-Telling a second worker before each answer would only move the bug to two workers that stay off, and would make every head wait for another machine.
+**What was built.** At first it took only the creator staying off, and we had argued that telling a second worker would merely move the bug. But one worker off is the fault that Paddock bears everywhere else.
+So a cold tenant's head now counts as published only once a second worker, in another zone if possible, has it in its frontier. An open tenant's commits are in its standbys' logs anyway.
+`TestACopyThatLacksAColdHeadIsRefusedWhileItsWriterIsOff` shows that.
+
+A creation, a deletion or a sleep now also waits for one call and that worker's fsync, beside its own. Wakes, checkpoints and failovers don't.
+Nothing waits over 250 ms, so with a slow second worker, or one of release 0.4.0, a head is only as safe as before.
+
+**Why the rest can't be fixed.** To all that run, this is a power cut just before the creation, with two machines left off. To refuse it, cold tenants would have to wait whenever any two workers of a fleet are off, or each head would have to wait for every worker.

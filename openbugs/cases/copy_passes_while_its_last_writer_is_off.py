@@ -1,6 +1,6 @@
-"""Every worker crashes just after a tenant was created, storage is put back to a copy from just before, and the creator stays off."""
+"""Every worker crashes just after a tenant was created, storage is put back to a copy from just before, and both that knew stay off."""
 
-from rig import Verdict, World, until
+from rig import Node, Verdict, World, until
 
 FILES = ("mark", "frontier.0", "frontier.1")
 
@@ -10,24 +10,26 @@ def check(w: World) -> Verdict:
     cluster.must("PUT", "/v1/tenants/first")  # which changes the cluster record too
     creator = cluster.workers[0]
 
-    def marks() -> list[bytes]:
-        return [(worker.folder / "cluster" / file).read_bytes() for worker in cluster.workers[1:] for file in FILES]
+    def marks(worker: Node) -> list[bytes]:
+        return [(worker.folder / "cluster" / file).read_bytes() for file in FILES]
 
-    for attempt in range(20):  # until no other worker happens to save a landmark in between
-        path, before = f"/v1/tenants/acme-{attempt}", marks()
+    for attempt in range(20):  # until one worker saves no landmark in between
+        path, before = f"/v1/tenants/acme-{attempt}", [marks(worker) for worker in cluster.workers]
         cluster.copy_disks(*cluster.stores)
         cluster.must("PUT", path)
         cluster.kill(*cluster.nodes)
-        if marks() == before:
+        if unaware := [i for i in (1, 2) if marks(cluster.workers[i]) == before[i]]:
             break
         cluster.start()
     else:
-        raise AssertionError("some worker saved a landmark each time")
+        raise AssertionError("every worker saved a landmark each time")
     for store in cluster.stores:
         store.restore_disk()
+    via = unaware[0]
+    keeper = cluster.workers[3 - via]
     for node in cluster.nodes:
-        if w.control or node is not creator:
+        if node is not creator and (w.control or node is not keeper):
             node.start()
-    until(lambda: "old copy" in cluster.told(via=1), 15)
-    reply = cluster.call("GET", path, via=1)
+    until(lambda: "old copy" in cluster.told(via=via), 15)
+    reply = cluster.call("GET", path, via=via)
     return reply.status != 404, f"the tenant that was created gives {reply}"
