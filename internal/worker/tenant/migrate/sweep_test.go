@@ -1,12 +1,25 @@
 package migrate
 
 import (
+	"context"
 	"testing"
 
 	"paddock/api"
 	"paddock/internal/cluster"
+	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 )
+
+// A meddling storage has something happen during each listing.
+type meddling struct {
+	storage.Storage
+	happen func()
+}
+
+func (m meddling) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
+	m.happen()
+	return m.Storage.List(ctx, prefix, after, limit)
+}
 
 func TestASweepOutlastsOtherChangesOfTheClusterRecord(t *testing.T) {
 	ctx := t.Context()
@@ -21,11 +34,10 @@ func TestASweepOutlastsOtherChangesOfTheClusterRecord(t *testing.T) {
 	defer node.Close()
 	records, err := node.OpenRecord(ctx, memory.New())
 	must(records, err)
-	f := New(Config{Local: new(failingLocal), Peers: node.Peers(), Records: records, View: node.View, Storage: memory.New()})
-	f.Sweeper = func() bool {
+	f := New(Config{Local: new(failingLocal), Peers: node.Peers(), Records: records, View: node.View, Sweeper: func() bool { return true }})
+	f.Storage = meddling{memory.New(), func() {
 		must(records.Update(ctx, func(r *cluster.Record) error { r.Draining = append(r.Draining, "w1"); return nil }))
-		return true
-	}
+	}}
 	must(f.Sweep(ctx, api.Sweep{PerS: 1}))
 	must(nil, f.sweep(ctx))
 	if plan, err := f.freshPlan(ctx); err != nil || plan.SweepPerS != 0 {
