@@ -153,7 +153,7 @@ func (p *Plan) CheckCurrent(at Progress, txid lease.TXID, now *Plan) error {
 	for i, step := range has {
 		replaced := now != nil && slices.ContainsFunc(now.Steps, func(s Step) bool { return s.Name == step.Name && !sameText(s.SQL, step.SQL) })
 		if took := p.TookAt(at, i); took != 0 && (replaced || step.rejects(at.marks)) {
-			return fmt.Errorf("that copy ran %s, which has been amended: to take the amended one, add --at-txid %d; "+
+			return fmt.Errorf("that copy ran %s, which has been amended: to take the amended one, add --at-txid %d, which leaves out every commit since that migration; "+
 				"to keep what it has, add --has %s", step.Name, took-1, has[len(has)-1].Name)
 		}
 	}
