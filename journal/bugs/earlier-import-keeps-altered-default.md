@@ -10,4 +10,4 @@ A file's older rows read `'1.10'` after `ADD COLUMN ... TEXT DEFAULT 1.10`, and 
 
 **Why it stays open** Nothing shows whether the file had the column or [0.4.0 added it](finish-alters-added-column-of-imported-tenant.md). We had 0.4.0 do both, and commit one more row to each. The two exports were equal, byte for byte, so no rule that goes by the content can be right for both. A tenant's history could tell, but only until the import leaves the retention. Compare with the file, and update those rows.
 
-**Test** `TestAYoungClustersTenantKeepsItsDefaultsWhateverItsDigits` shows that reading.
+**Test** `TestAYoungClustersTenantKeepsItsDefaultsWhateverItsDigits` shows that reading. The case in `openbugs` imports an export that 0.4.0 made.

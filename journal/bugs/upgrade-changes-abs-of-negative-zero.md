@@ -12,6 +12,6 @@ A virtual column `abs(a / 3.0)` read `-0.0` in 0.3.0 where `a` is `-0.0`, and re
 
 **What is fixed** From level 3, a tenant or a file that an older SQLite wrote last keeps the sign if its schema calls `abs`. That is another habit of its [dialect](../dialects.md).
 
-**Why the rest stays open** Once 0.4.0 has written a tenant, nothing shows that 0.3.0 made it. Going back there would change what 0.4.0's own tenants read.
+**Why the rest stays open** Once 0.4.0 has written a tenant, nothing shows that 0.3.0 made it. We had each release make the same table, and 0.4.0 add a row to both. The two exports were equal, byte for byte. So any rule that goes by the content would change what 0.4.0's own tenants read.
 
-**Test** `TestEveryReleasesValuesReadTheSame` expects this difference only in the archive that went through 0.4.0. There is no case in `openbugs`, which has no earlier release.
+**Test** `TestEveryReleasesValuesReadTheSame` expects this difference only in the archive that went through 0.4.0. The case in `openbugs` imports that export.
