@@ -9,7 +9,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/hrana"
-	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/engine/alter"
 )
 
 var noTokenizer = regexp.MustCompile(`no such tokenizer: (.+)$`)
@@ -54,7 +54,7 @@ func (c *check) refuseMissing(allowMissing bool) error {
 	essential := len(needs) > 0
 	for _, object := range schema {
 		// FTS5 looks for its tokenizer only when it has text to split, and only a search names it.
-		if module, _, _ := sqlite.VirtualTableOf(fmt.Sprint(object[2])); module == "fts5" && object[4] == int64(0) {
+		if module, _, _ := alter.VirtualTableOf(fmt.Sprint(object[2])); module == "fts5" && object[4] == int64(0) {
 			const search = "SELECT 1 FROM %s('word') LIMIT 1"
 			if _, failure := c.query(search, object[3]); noTokenizer.MatchString(fmt.Sprint(failure)) {
 				_, unchecked := c.query("PRAGMA quick_check(%s)", quoteName(fmt.Sprint(object[1])))

@@ -63,7 +63,7 @@ const notDigits = `'*[^0-9.e+-]*'`
 // hasContentAndLeftovers says whether an index has just the words of its external content, and besides some digits that it doesn't count.
 // Then the application has filled it with that content, and a rebuild takes nothing else away.
 func (c *check) hasContentAndLeftovers(search sqlite.Definition) (bool, error) {
-	if _, content, _ := sqlite.VirtualTableOf(search.SQL); content == "" {
+	if _, content, _ := alter.VirtualTableOf(search.SQL); content == "" {
 		return false, nil
 	}
 	if wrong, err := c.compareSearch(search); len(wrong) == 0 {

@@ -35,7 +35,7 @@ func TestNothingRestsOnAnIndexThatIsBeingChecked(t *testing.T) {
 	meanwhile = func() {
 		tn.ServeMeanwhile()
 		for _, sql := range []string{
-			lookup, "SELECT count(*) FROM w WHERE n * 11 = 33", "SELECT count(*) FROM a", "SELECT max(n * 11) = 33 FROM u",
+			lookup, "SELECT count(*) FROM w WHERE n * 11 = 33", "SELECT count(*) FROM a", "SELECT max(n * 11) = 33 FROM u", "SELECT 1 FROM u WHERE n * 11 = 33",
 			"INSERT INTO a VALUES (1, 'y') RETURNING n", "INSERT INTO s VALUES ('new') RETURNING 1",
 		} {
 			tn.stream().want(sql, "1")

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"paddock/internal/base/fsutil"
-	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/pages/pagefile"
 )
 
@@ -33,7 +33,7 @@ func forget(run query) error {
 
 // forgetIn cleans a virtual table, and changes the result of no search.
 func forgetIn(run query, name, create string) error {
-	module, content, hasContent := sqlite.VirtualTableOf(create)
+	module, content, hasContent := alter.VirtualTableOf(create)
 	switch {
 	case module == "rtree", module == "rtree_i32", module == "geopoly":
 		return refill(run, name, create)

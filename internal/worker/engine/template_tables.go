@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/engine/alter"
 )
 
 // These clean the kinds of virtual table for [Engine.Forget]. Each takes the table's quoted name.
@@ -36,7 +36,7 @@ func refill(run query, name, create string) error {
 	if err != nil {
 		return err
 	}
-	if module, _, _ := sqlite.VirtualTableOf(create); module == "geopoly" { // whose rowid is no column
+	if module, _, _ := alter.VirtualTableOf(create); module == "geopoly" { // whose rowid is no column
 		columns = "rowid, " + columns
 	}
 	return runAll(run, `CREATE TABLE temp.libsql_rows AS SELECT %[2]s FROM main.%[1]s

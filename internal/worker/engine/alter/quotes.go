@@ -146,6 +146,9 @@ func (p part) statement(sql string) (_ string, quoted []token) {
 		case p.rows == nil:
 		case len(t) > 2 && t[1].is(".") && !t[2].is("*") && slices.Contains(p.rows, fold(t[0].name())):
 			n, text = 3, " NULL"
+			if p.isWholeResult(len(p.tokens)-len(t), n) { // which names a subquery's column
+				text += " AS " + name(t[2].name())
+			}
 		case len(t) > 3 && t[0].is("raise") && t[3].is(")"):
 			n, text = 4, " NULL"
 		case len(t) > 5 && t[0].is("raise") && t[5].is(")"): // a message of one word was never a name
@@ -163,6 +166,25 @@ func (p part) statement(sql string) (_ string, quoted []token) {
 		t = t[n:]
 	}
 	return p.before + b.String() + p.after, quoted
+}
+
+// isWholeResult says whether the n tokens at a position are one of a SELECT's results.
+func (p part) isWholeResult(at, n int) bool {
+	if at == 0 || at+n == len(p.tokens) || !p.tokens[at-1].is("select", "distinct", "all", ",") ||
+		!p.tokens[at+n].is(",", ")", "from", "where", "group", "order", "limit", "union", "except", "intersect") {
+		return false
+	}
+	for depth := 0; at > 0 && depth >= 0; at-- {
+		switch t := p.tokens[at-1]; {
+		case t.is(")"):
+			depth++
+		case t.is("("):
+			depth--
+		case depth == 0 && t.is("select", "from", "by", "limit", "set"):
+			return t.is("select")
+		}
+	}
+	return false
 }
 
 // requote returns sql with other quotes around some of its words, which are in order, and a mark before each.

@@ -51,7 +51,7 @@ func FragilityOf(schema []Definition) (f Fragility) {
 			}
 		case core.IsVirtual(d.Kind, d.SQL):
 			// With external content, only the application knows what the index is meant to hold.
-			module, content, external := VirtualTableOf(d.SQL)
+			module, content, external := alter.VirtualTableOf(d.SQL)
 			if module == "fts5" && external {
 				f.Searches = append(f.Searches, d)
 			}
@@ -172,21 +172,6 @@ func isPlainIndex(words []string) bool {
 func UsesLike(sql string) bool {
 	words := wordsOf(sql)
 	return slices.Contains(words, "like") || calls(words, "like")
-}
-
-// VirtualTableOf reads a CREATE VIRTUAL TABLE: its module, and FTS5's option content, which may be abbreviated.
-func VirtualTableOf(create string) (module, content string, hasContent bool) {
-	words, option := wordsOf(create), "content"
-	const quotes = "\"'`[]"
-	for i := 1; i < len(words); i++ {
-		switch before := words[i-1]; {
-		case before == "using" && module == "":
-			module = strings.Trim(words[i], quotes)
-		case before == "=" && i > 2 && (words[i-3] == "(" || words[i-3] == ",") && strings.HasPrefix(option, words[i-2]):
-			content, hasContent = strings.Trim(words[i], quotes+",)"), true
-		}
-	}
-	return module, content, hasContent
 }
 
 func calls(words []string, functions ...string) bool {

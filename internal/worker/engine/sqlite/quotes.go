@@ -1,6 +1,8 @@
 package sqlite
 
 import (
+	"cmp"
+
 	"paddock/internal/base/hrana"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -34,9 +36,13 @@ func (c *Conn) judgeQuotes(step *hrana.Step) (*hrana.Step, error) {
 	if c.quoting != core.TextInSchema || !alter.StoresExpressions(step.SQL.Text) {
 		return step, nil
 	}
-	judged := *step
+	judged, session := *step, *c.on.Session
 	var err error
 	judged.SQL.Text, err = alter.JudgeQuotes(c.runText, step.SQL.Text)
+	if !c.broken && c.on.Session.Changes != session.Changes { // which explaining a write resets
+		*c.on.Session = session
+		err = cmp.Or(err, c.safely(c.adoptSession))
+	}
 	if c.guard.dumped != nil && err == nil && len(c.guard.dumped) < maxJudgedLater {
 		if id := alter.Unjudged(judged.SQL.Text); id != "" {
 			c.guard.dumped[id] = true

@@ -134,7 +134,8 @@ var patches = []patch{
 	{"_sqlite3ExprCompare", "@_sqlite3VdbeGetBoundValue", "argumentIfEqual($literal, "},
 	{"_exprAnalyze", "@_sqlite3VdbeReprepareOnBind(_, _, 0); goto", "readPattern("},
 	{"_exprAnalyze", "@_sqlite3VdbeReprepareOnBind(_, _, 0); if", "usePrefix("},
-	// Where count(*) looks for the smallest index.
+	// Where a lookup of one row looks for a unique index, and count(*) for the smallest.
+	{"_sqlite3WhereBegin", "$unique := mem[$index+54]; @if $unique == 0 { goto $skip }; _ := load32($index+36); if _ != 0 { goto $skip }; _ := load16($index+50)", "if m.avoids($index) { goto $skip }"},
 	{"_sqlite3Select", "$flags := mem[$index+55]; @if $flags&4 != 0 { goto $skip }; _ := int16(load16($index+48", "if m.avoids($index) { goto $skip }"},
 	// Where the ORDER BY of a subquery in FROM is of no use to the query around it.
 	{"_sqlite3Select", "load32($source+_); _ := mem[_+18]; if _ == 0 ... @_selectOmitOrderBy", "omitOrderBy($source, "},

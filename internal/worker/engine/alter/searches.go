@@ -1,0 +1,110 @@
+package alter
+
+import (
+	"errors"
+	"hash/maphash"
+	"slices"
+	"strings"
+
+	"paddock/internal/base/hrana"
+)
+
+// A search is an FTS5 index that has words of the table's values, but no copy of them. It can take a row out only by the text that went in.
+type search struct {
+	name    string
+	columns []string // of the table, that it may have words of
+	sum     uint64   // of their text
+	agreed  bool     // it has just the words of its content
+}
+
+// VirtualTableOf reads a CREATE VIRTUAL TABLE: its module, and FTS5's option content, which may be abbreviated. Both are folded.
+func VirtualTableOf(create string) (module, content string, hasContent bool) {
+	using := after(lex(create), "using")
+	if len(using) == 0 {
+		return "", "", false
+	}
+	parts, _ := partsOf(using)
+	for _, part := range parts {
+		if option := "content"; len(part) > 1 && part[1].is("=") && strings.HasPrefix(option, fold(part[0].text)) {
+			if content, hasContent = "", true; len(part) > 2 {
+				content = fold(part[2].name())
+			}
+		}
+	}
+	return fold(using[0].name()), content, hasContent
+}
+
+func mentions(sql, word string) bool {
+	return slices.ContainsFunc(lex(sql), func(t token) bool { return sameName(t.name(), word) })
+}
+
+// searches returns those whose content is the table or a view of it, and those that its triggers fill.
+func (j *job) searches() (found []search) {
+	for _, row := range j.run("SELECT name, sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0") {
+		module, content, external := VirtualTableOf(row[1])
+		if module != "fts5" || !external {
+			continue
+		}
+		sources := j.values("SELECT sql FROM main.sqlite_schema WHERE type = 'view' AND name = %s COLLATE NOCASE", text(content))
+		if sources = slices.DeleteFunc(sources, func(view string) bool { return !mentions(view, j.table) }); len(sources) > 0 || sameName(content, j.table) {
+			sources = append(sources, row[1])
+		}
+		for _, trigger := range j.values("SELECT sql FROM main.sqlite_schema WHERE type = 'trigger'") {
+			if mentions(trigger, row[0]) && mentions(trigger, j.table) {
+				sources = append(sources, trigger)
+			}
+		}
+		s := search{name: row[0], columns: slices.DeleteFunc(j.values("SELECT name FROM pragma_table_xinfo(%s, 'main')", text(j.table)), func(column string) bool {
+			return !mentions(strings.Join(sources, "\n;"), column)
+		})}
+		if len(s.columns) > 0 {
+			s.sum, s.agreed = j.sumText(s.columns), content != "" && j.agrees(s.name)
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+func (j *job) sumText(columns []string) (sum uint64) {
+	casts := make([]string, len(columns))
+	for i, column := range columns {
+		casts[i] = "CAST(" + name(column) + " AS TEXT)"
+	}
+	j.scan(func(row []hrana.Value) {
+		for _, v := range row {
+			if v.Type == hrana.Text {
+				sum += maphash.Bytes(j.seed, v.Bytes)
+			}
+		}
+	}, "SELECT %s FROM main.%s", strings.Join(casts, ", "), name(j.table))
+	return sum
+}
+
+func (j *job) agrees(search string) bool {
+	if j.err != nil {
+		return false
+	}
+	j.run("INSERT INTO main.%s(%[1]s, rank) VALUES ('integrity-check', 1)", name(search))
+	if failure, own := errors.AsType[*hrana.Error](j.err); own && !failure.Imposed && (failure.Code == "SQLITE_CORRUPT" || failure.Code == "SQLITE_ERROR") {
+		j.err = nil
+		return false
+	}
+	return true
+}
+
+// refill follows the rebuild. If that has changed the text of a value, the index gets the new text, or else must be empty.
+func (j *job) refill(s search) {
+	if j.sumText(s.columns) == s.sum {
+		return
+	} else if s.agreed {
+		j.run("INSERT INTO main.%s(%[1]s) VALUES ('rebuild')", name(s.name))
+		return
+	}
+	const words = "temp.libsql_altered_words"
+	j.run("CREATE VIRTUAL TABLE %s USING fts5vocab(main, %s, instance)", words, name(s.name))
+	if j.value("SELECT 1 FROM %s LIMIT 1", words) != "" {
+		j.refuse("this would change the text of values in %s.%s, and only your application knows what the full-text index %s has of them; "+
+			"in one transaction, empty that with its command 'delete-all', alter the column, and fill it again", j.table, j.name, s.name)
+	}
+	j.run("DROP TABLE %s", words)
+}

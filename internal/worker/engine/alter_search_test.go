@@ -1,0 +1,45 @@
+package engine_test
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAlterColumnKeepsAFullTextIndexRightOrRefuses(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	for _, c := range []struct {
+		content, memo, typ string
+		refused            bool
+	}{
+		{"t", "memo", "REAL", false},
+		{"v", "memo", "REAL", false},
+		{"t", "memo || ' tag'", "REAL", true},
+		{"''", "memo", "REAL", true},
+		{"''", "memo", "TEXT", false},
+	} {
+		s := newTenant(t, e, `CREATE TABLE t(id INTEGER PRIMARY KEY, memo, n INTEGER); CREATE VIEW v AS SELECT * FROM t;
+			CREATE VIRTUAL TABLE s USING fts5(memo, n, content = `+c.content+`, content_rowid = id);
+			CREATE TRIGGER i AFTER INSERT ON t BEGIN INSERT INTO s(rowid, memo, n) VALUES (new.id, new.`+c.memo+`, new.n); END;
+			CREATE TRIGGER d AFTER DELETE ON t BEGIN INSERT INTO s(s, rowid, memo, n) VALUES ('delete', old.id, old.`+c.memo+`, old.n); END;
+			INSERT INTO t VALUES (1, 'rent', 100), (2, 'fuel', 250)`).stream()
+		alter := "ALTER TABLE t ALTER COLUMN n TO n " + c.typ
+		s.run("BEGIN")
+		if got := s.send(execute(alter))[0].String(); strings.Contains(got, "SQLITE_ERROR") != c.refused {
+			t.Errorf("%+v: got %s", c, got)
+		}
+		s.want("SELECT rowid FROM s('100')", "1")
+		s.script("DELETE FROM t; COMMIT;" + alter)
+		s.want("SELECT count(*) FROM s('100 OR 0 OR tag')", "0")
+	}
+}
+
+func TestJudgingATriggersQuotesChangesNeitherItsNamesNorTheCountOfChanges(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), `CREATE TABLE entry(debit, credit); CREATE TABLE touched(account);
+		CREATE TRIGGER g AFTER INSERT ON entry BEGIN
+			INSERT INTO touched SELECT "debit" FROM (SELECT max(1, new."credit"), new."debit" UNION SELECT 1, new."credit") WHERE "debit" NOT NULL;
+		END`).stream()
+	s.script(`INSERT INTO entry VALUES (1, 2); CREATE TRIGGER h AFTER DELETE ON entry BEGIN DELETE FROM "touched"; END`)
+	s.want("SELECT changes(), sum(account) FROM touched", "1,3")
+}
