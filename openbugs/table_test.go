@@ -19,10 +19,12 @@ const (
 
 var open = []bug{
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
+	{"contentless-search-index-stays-wrong", always, 1, 5},
 	{"copy-passes-while-its-last-writer-is-off", always, 1, 22},
 	{"cut-off-host-ousts-its-replacement", sometimes, 1, 10},
 	{"dropped-stream-forgets-its-begin", always, 1, 5},
 	{"dump-loaded-as-sql-reruns-first-migration", always, 1, 5},
+	{"earlier-import-keeps-altered-default", always, 1, 5},
 	{"ended-token-works-without-storage", always, 1, 6},
 	{"exit-with-keys-off-leaves-cascades-refused", always, 1, 5},
 	{"failed-script-leaves-unguarded-transaction", always, 1, 10},
@@ -49,14 +51,10 @@ var open = []bug{
 	{"stop-fails-socket-call-on-its-way", always, 1, 5},
 	{"superseded-writer-stores-its-file", always, 1, 6},
 	{"turso-replica-keeps-its-writes", always, 1, 5},
+	{"upgrade-changes-abs-of-negative-zero", always, 1, 5},
 }
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"contentless-search-index-stays-wrong":           "only release 0.4.0 does the damage",
-	"earlier-import-keeps-altered-default":           "it needs release 0.4.0, so a test of the engine shows it",
-	"long-runs-stall":                                "it needs twelve minutes of load on eight cores",
-	"mend-leaves-doubtful-index-wrong":               "only another SQLite writes such an index",
-	"new-column-reads-otherwise-than-changelog-says": "it needs release 0.4.0, so a test of the engine shows it",
-	"upgrade-changes-abs-of-negative-zero":           "it needs release 0.3.0's data, so a test in e2e shows it",
+	"long-runs-stall": "it needs twelve minutes of load on eight cores",
 }

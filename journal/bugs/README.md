@@ -7,18 +7,18 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 34 | 30 | 0 | 16 | 18 | 5 | 8 |
+| [sql](#sql) | 34 | 31 | 0 | 16 | 19 | 5 | 6 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
-| [migrations](#migrations) | 64 | 18 | 0 | 17 | 9 | 5 | 2 |
+| [migrations](#migrations) | 64 | 19 | 0 | 18 | 9 | 6 | 2 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 8 | 17 | 13 | 0 | 6 | 7 | 0 |
 | [backups](#backups) | 41 | 27 | 2 | 21 | 12 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
-| [storage](#storage) | 23 | 4 | 7 | 36 | 5 | 8 | 3 |
+| [storage](#storage) | 23 | 4 | 7 | 37 | 5 | 8 | 3 |
 | [cluster](#cluster) | 5 | 4 | 0 | 27 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 9 | 7 | 2 |
-| [clients](#clients) | 37 | 23 | 2 | 27 | 27 | 14 | 15 |
+| [clients](#clients) | 37 | 25 | 2 | 28 | 27 | 14 | 15 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
 
@@ -60,6 +60,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [The upgrade from 0.3.0 alters the values of an added text column](upgrade-alters-added-column.md) |
 | loss | [An upsert whose trigger deleted its row corrupted the table](upsert-corrupts-table.md) |
 | loss | [Two kinds of value came back as others, so writing them back changed them](values-change-on-the-way-out.md) |
+| wrong | [An ALTER COLUMN that converted values left their FTS5 index wrong](alter-column-leaves-search-index-wrong.md) |
 | wrong | [A view's columns changed their names when its table was made again](backquotes-rename-a-views-columns.md) |
 | wrong, **open** | [A contentless FTS5 index keeps the digits of a float that 0.4.0 replaced](contentless-search-index-stays-wrong.md) |
 | wrong | [`PRAGMA data_version` answers 0 after a write and a `BEGIN` in one request](data-version-falls-to-zero.md) |
@@ -76,7 +77,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [`pow`, `exp` and the logarithms answer otherwise than SQLite's](math-functions-are-inexact.md) |
 | wrong | [`max()` over a sorted CTE that was used twice gave its last stored row](max-of-sorted-cte-is-wrong.md) |
 | wrong | [A mend drops or corrupts indexes that were made with case_sensitive_like](mend-breaks-index-under-case-sensitive-like.md) |
-| wrong, **open** | [An index on LIKE stays wrong if a mend can't tell which setting it needs](mend-leaves-doubtful-index-wrong.md) |
+| wrong | [An index on LIKE stayed wrong if a mend couldn't tell which setting it needs](mend-leaves-doubtful-index-wrong.md) |
 | wrong | [A mend left a key out of order if its table had a second index](mend-skips-key-beside-second-index.md) |
 | wrong | [A mend left an index out of order if it also used LIKE](mend-skips-unordered-index-with-like.md) |
 | wrong | [One named argument overwrote another](named-arguments-overwrite.md) |
@@ -117,6 +118,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A neighbour's `PRAGMA foreign_keys = OFF` makes another tenant's DELETE fail with `SQLITE_AUTH`](neighbour-makes-delete-fail.md) |
 | refusal | [`?3` by name was refused for the lack of parameters 1 and 2](numbered-parameter-needs-its-gaps.md) |
 | refusal | [A table's RESTRICT to itself blocks a drop that SQLite allows](own-restrict-blocks-drop.md) |
+| refusal | [The check of double quotes refused a valid trigger, and reset changes()](quoted-trigger-probe-misleads.md) |
 | refusal | [A cursor that only reads gets RESPONSE_TOO_LARGE if its batch has BEGIN, COMMIT or a PRAGMA](read-only-cursor-hits-result-limit.md) |
 | refusal | [Two drops turn an imported trigger's strings into names](rebuild-turns-imported-strings-into-names.md) |
 | refusal | [A restore refused a tenant whose FTS5 index 0.4.0 had damaged](restore-refuses-leftover-search-words.md) |
@@ -126,7 +128,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A virtual table named `sqlite` made inserts with AUTOINCREMENT fail as corrupt](virtual-table-hides-sqlite-sequence.md) |
 | minor | [changes() is refused after an UPDATE of no rows](changes-refused-after-update-of-no-rows.md) |
 | minor | [A search for a few rows kept the plan of a search for all of them](narrow-search-inherits-a-scan.md) |
-| minor, **open** | [A tenant that keeps 0.4.0's defaults reads a new column's that way too](new-column-reads-otherwise-than-changelog-says.md) |
+| minor | [A tenant that keeps 0.4.0's defaults read a new column's that way too](new-column-reads-otherwise-than-changelog-says.md) |
 | minor | [A query woke cold tenants after an upgrade](query-after-finish-wakes-cold-tenants.md) |
 | minor, **open** | [After an upgrade from 0.3.0, abs(-0.0) loses its sign](upgrade-changes-abs-of-negative-zero.md) |
 
@@ -275,6 +277,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An old dump loads into a migrated tenant, if a virtual table comes before its first row](virtual-table-passes-dump-guard.md) |
 | loss | [Withdrawing a failed first migration let the later ones run twice](withdrawn-first-migration-lets-rest-repeat.md) |
 | loss | [A down half ran if its mark had words after it](worded-down-mark-runs.md) |
+| wrong | [An accepted loss brought back a bad migration, as the amended one](accepted-loss-revives-rolled-back-migration.md) |
 | wrong | [`migrate add` succeeds while a worker that is listed as down serves the old schema](add-passes-unlisted-worker.md) |
 | wrong | [`migrate add` succeeded while a cut-off worker served the old schema](add-succeeds-while-old-schema-is-served.md) |
 | wrong | [The audit log didn't say which migration a deploy added](audit-log-omits-added-migration.md) |
@@ -307,6 +310,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Migrations that each fit their worker refuse each other for ever, and their tenants stay down](migrations-together-never-end.md) |
 | outage | [One tenant's own SQL stopped a rollback for the whole cluster](one-tenant-blocks-roll-back.md) |
 | outage | [A released tenant answered no read until its migration ended](release-blocks-reads.md) |
+| outage | [A restore to a time after a migration held the tenants that had slept through it](restore-to-after-migration-holds-cold-tenants.md) |
 | outage | [After an upgrade, a stored migration that opens as a dump fails](stored-dump-migration-fails-after-upgrade.md) |
 | outage | [A migration that outgrows its writer's free disk starts again for ever, and its tenant stays down](tight-disk-loops-migration.md) |
 | outage | [A typing mistake in a migration stopped every tenant's writes](typo-stops-every-tenant.md) |
@@ -324,6 +328,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [A rollback's dry run succeeded with a token that couldn't roll back](narrow-token-passes-roll-back-dry-run.md) |
 | minor | [A `COMMIT` on a tenant that is behind says "run it again"](refused-commit-says-run-again.md) |
 | minor | [`restore-cluster` ends the snapshot's sweep of migrations before its tenants are there](restore-cluster-drops-sweep.md) |
+| minor | [Any change of the cluster record started a sweep's pass again](sweep-restarts-at-any-change.md) |
 
 ## imports
 
@@ -585,7 +590,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|
 | loss | [An old copy of storage that is swapped in quickly is served for some seconds](brief-swap-of-storage-is-served.md) |
 | loss | [A value with eight chosen bytes made a checkpoint drop its update](checkpoint-drops-update-with-same-page-hash.md) |
-| loss, **open** | [A copy of storage that lacks only one worker's last second passes while that worker is off](copy-passes-while-its-last-writer-is-off.md) |
+| loss, **open** | [A copy of storage that lacks only its last second passes while both workers that knew of it are off](copy-passes-while-its-last-writer-is-off.md) |
 | loss | [A flipped bit in a worker's temporary files was served, committed and stored](damaged-journal-is-committed.md) |
 | loss | [One blank reply from S3 erased a deleted tenant that should have been kept](empty-listing-erases-deleted-tenant.md) |
 | loss | [The list of open tenants could leave out a lease that a claim had found](index-omits-a-claimed-lease.md) |
@@ -635,6 +640,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage, **open** | [Under steady load, waits jump in some minutes once timed checkpoints begin](long-runs-stall.md) |
 | outage | [Some workers that lack storage don't step aside](marooning-has-gaps.md) |
 | outage | [A new group's own fetches overload an idle old group, and each refusal starts the batch again](move-overloads-itself.md) |
+| outage | [On S3, one head that couldn't be read stopped the feed of changed tenants, and the care of workers](one-unreadable-head-stops-feed-and-recovery.md) |
 | outage | [A worker's own uploads maroon it, on a link that carried them before](own-upload-maroons-worker.md) |
 | outage | [A restore to a time before a quiet stretch got 504, again and again](restore-to-quiet-time-times-out.md) |
 | outage | [A sealed batch's tenants stay refused after the first group of stores is put back](restored-group-strands-sealed-batch.md) |
@@ -869,6 +875,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The shell's CSV printed NULL and the empty text alike](csv-null-and-empty-alike.md) |
 | wrong | [A takeover that runs out of memory damages an embedded replica](early-checkpoints-take-replicas-back.md) |
 | wrong | [A feed gives an added column 17 digits where its tenant has 15](feed-ignores-float-digits-of-default.md) |
+| wrong | [A feed that resumed within a commit on an upgraded worker missed events](feed-resumed-across-upgrade-loses-rows.md) |
 | wrong | [A tenant's feed took another history for the one that it had read](feed-takes-another-history-for-its-own.md) |
 | wrong | [A feed's update can change a row's key, or join two different rows](feed-updates-across-keys.md) |
 | wrong | [The Go client and the proxy took a gateway's error for "not applied"](gateway-error-taken-as-refusal.md) |
@@ -886,6 +893,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [An embedded replica keeps lost rows on a copy from before the upgrade, or beside a damaged mark](replicas-trust-storage-without-a-mark.md) |
 | wrong | [`DB.Script` reported a rollback of a write that had applied](savepoint-name-cut-short.md) |
 | wrong | [A time that `database/sql` scanned into a string no longer found its row](scanned-time-misses-its-row.md) |
+| wrong | [The shell keeps foreign keys off after a script's COMMIT](shell-keeps-keys-off-after-commit.md) |
 | wrong | [A stopping server says "not run" after a call's own answer, or passes a dropped cursor for empty](stop-answers-a-call-twice.md) |
 | wrong | [A stopping server said that a cursor's committed batch was not run](stopped-socket-says-committed-cursor-not-run.md) |
 | wrong | [Paddock's own clients run a cancelled transaction again, and commit it](transact-reruns-cancelled-transaction.md) |
@@ -909,6 +917,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [One tenant whose opening was cut short stopped the census of all](one-unsettled-head-stops-the-census.md) |
 | outage | [A pooled connection kept a baton that no worker would take, and failed for good](pool-stuck-on-old-baton.md) |
 | outage | [The proxy gives 504 for an answer that is still arriving when it is due](proxy-gives-up-answer-that-is-arriving.md) |
+| outage | [The proxy keeps a replica's sync at a worker that is cut off](proxy-pins-replica-to-sick-worker.md) |
 | outage | [The proxy resends a cursor on a second dead connection](proxy-resends-on-another-dead-connection.md) |
 | outage | [The proxy waits without end for an answer that its link drops](proxy-waits-for-ever-for-stuck-answer.md) |
 | outage, **open** | [Old versions of @tursodatabase/serverless can't begin with a transaction](serverless-1-1-transactions-refused.md) |
