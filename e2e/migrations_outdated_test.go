@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"paddock/api"
@@ -32,7 +33,9 @@ func TestEveryCopyOfAVersionThatWasRolledBackIsHeld(t *testing.T) {
 	cli.Fails("4 tenants may still have", "migrate roll-back cents --yes")
 	cli.With("UPDATE t SET x = x * 100").Prints("(?s)bad-born +cents +outdated.*bad-cold.*bad-file.*bad-fork", "migrate amend cents -")
 	cli.Prints("", "migrate resume cents")
-	cli.Prints("", "migrate release-all cents")
+	if said := cli.Prints("outdated", "migrate release-all cents"); strings.Contains(said, "--stay") {
+		t.Errorf("that advice helps no outdated tenant: %s", said)
+	}
 	good := append(copies("good"), "acme")
 	cli.With("UPDATE t SET x = 100 * x").Prints("", "migrate amend cents -") // with no rollback, so tenants keep what they took
 

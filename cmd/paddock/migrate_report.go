@@ -71,6 +71,11 @@ func printMigrations(w io.Writer, s api.MigrationStatus) {
 	printHeld(w, s.Held)
 	printFailures(w, s.Failures)
 	for _, m := range s.Migrations {
+		for _, h := range s.Held {
+			if h.Held == api.HeldOutdated && h.Migration == m.Name { // which can't stay behind
+				m.RefusingWrites--
+			}
+		}
 		printRefusing(w, m)
 	}
 }
