@@ -149,6 +149,7 @@ func TestTheAdviceOnDrainsThatLeaveNoStandby(t *testing.T) {
 	d.clears(what)
 	drain("worker-3")
 	d.cli.Prints("", d.advised(what, "node remove"), "worker-3", "worker-4", "--yes")
+	d.soon("they have exited", func() bool { return !d.Node("worker-3").Running() && !d.Node("worker-4").Running() })
 	d.endsWell("kept recent drained drained")
 }
 
