@@ -11,12 +11,14 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/hrana"
 	"paddock/internal/clients/delivery"
 )
 
@@ -387,6 +389,28 @@ func TestNoStatementRunsAfterOneHasEndedItsTransaction(t *testing.T) {
 	}
 	if _, err := db.Batch(t.Context(), SQL("ROLLBACK"), SQL("DELETE FROM t")); !errors.Is(err, errEndsBatch) {
 		t.Errorf("in Batch: %v", err)
+	}
+}
+
+func TestASessionsPragmaShowsThatItKeepsItsStreamAndMayHaveAPool(t *testing.T) {
+	inTransaction := answer(`{"baton":"+b","results":[{},{}]}`)
+	check := func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); !strings.Contains(string(body), "get_autocommit") || hrana.Forgetful(body) {
+			t.Errorf("it sent %s", body)
+		}
+		inTransaction(w, r)
+	}
+	w := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			check(w, r)
+		}
+	}))
+	defer w.Close()
+	s := connect(t, 0, w.URL).Tenant("a").Session()
+	for range 2 {
+		if err := s.Script(t.Context(), "COMMIT; PRAGMA foreign_keys=OFF; BEGIN"); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ func (db *DB) Session() *Session {
 			return nil, 0, errSessionKey
 		}
 		// By asking, it shows that it keeps its stream. The writer otherwise takes a last PRAGMA for one that a pool will drop.
-		if s.autocommits() && bytes.Contains(bytes.ToLower(request), []byte("pragma")) {
+		if bytes.Contains(bytes.ToLower(request), []byte("pragma")) {
 			s.noted = s.noted || notedPragma.Match(keysOn.ReplaceAll(request, nil))
 			return s.send(ctx, ordinary, request, autocommitRequest)
 		}

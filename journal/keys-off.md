@@ -8,7 +8,7 @@
 
 | The `OFF` | What happens | What ends the note, beside [an operator](bugs/admin-application-ends-tools-note.md) |
 |---|---|---|
-| Outlives its request, from a client that asks how its stream stands | A note, which allows no `DROP TABLE` | An `ON` on that stream, a dump's `COMMIT`, a request that ends a transaction and closes, or [the application's own close](bugs/closed-connection-leaves-cascades-refused.md) |
+| Outlives its request, from a client that asks how its stream stands | A note, which allows no `DROP TABLE` | An `ON` on that stream, the `COMMIT` of a dump into an empty tenant, a request that ends a transaction and closes, or [the application's own close](bugs/closed-connection-leaves-cascades-refused.md) |
 | Comes alone from any other client, with a named token or the admin token | A note | An `ON` on that stream, or a lone one with that token |
 | The same, with a tenant's token | It is refused. In case that is ignored, a note binds the tenant's tokens | A lone `ON` with any of those, or one that ends a named token's note |
 | Comes inside a transaction | Cascades fail in the rest of it | |

@@ -353,8 +353,6 @@ func TestProgramsThatFinishLeaveNoNote(t *testing.T) {
 	e, reload, rename := newEngine(t), sequence("REPLACE INTO p VALUES (2, 'x')"), sequence("ALTER TABLE p RENAME TO q")
 	for name, program := range map[string][][]object{
 		"a stream for one transaction": {{sequence(keysOff + "BEGIN"), getAutocommit}, {reload}, {sequence("COMMIT"), getAutocommit, closeStream}},
-		"a dump":                       {{sequence(keysOff), getAutocommit}, {sequence("BEGIN TRANSACTION; CREATE TABLE d(a);")}, {sequence("COMMIT;")}},
-		"a dump in one call":           {{sequence(keysOff + "BEGIN TRANSACTION; CREATE TABLE d(a); COMMIT;"), getAutocommit}, {closeStream}},
 		"legacy in a transaction":      {{sequence("BEGIN")}, {sequence(legacyOn)}, {rename}, {sequence("COMMIT")}},
 		"legacy before a BEGIN":        {{sequence(legacyOn + "BEGIN")}, {rename}, {sequence("COMMIT")}},
 		"both switches":                {{sequence(keysOff + "BEGIN"), getAutocommit}, {sequence(legacyOn)}, {rename}, {sequence("COMMIT;" + keysOn)}},
@@ -368,6 +366,24 @@ func TestProgramsThatFinishLeaveNoNote(t *testing.T) {
 			equal(t, tn.notes, "")
 			tn.stream().want("SELECT p FROM c", "2")
 		})
+	}
+}
+
+func TestOnlyADumpIntoAnEmptyTenantEndsItsNote(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	for _, program := range [][][]object{
+		{{sequence(keysOff), getAutocommit}, {sequence("BEGIN TRANSACTION; CREATE TABLE d(a);")}, {sequence("INSERT INTO d VALUES(1); CREATE TABLE e(a);")}, {sequence("COMMIT;")}},
+		{{sequence(keysOff + "BEGIN TRANSACTION; CREATE TABLE d(a); COMMIT;"), getAutocommit}, {closeStream}},
+	} {
+		for _, schema := range []string{"", cascading} {
+			tn := newTenant(t, e, schema)
+			s := &stream{tn: tn, party: txn.TenantTokens}
+			for _, requests := range program {
+				equal(t, s.send(requests...)[0].String(), "")
+			}
+			equal(t, tn.notes == "", schema == "")
+		}
 	}
 }
 

@@ -46,7 +46,7 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 		return effect, err
 	}
 	r.exposed = r.exposed || kind.Writes() && !r.state.Inside()
-	endsDump := kind == sqltext.Commit && r.dump >= dumpHasTable
+	endsDump := kind == sqltext.Commit && r.dump == dumpHasAll
 	if err := r.followDump(kind, step.SQL.Text); err != nil {
 		return effect, err
 	}
