@@ -29,6 +29,13 @@ These are suspicions and oddities that are still open. The trials of [disks](../
 - By reading, the coordinator's etcd writes its panics straight to standard error, so a full pipe may keep it from exiting.
 - By reading, all of a new worker's looks at a store share 1 s, so a wrong `--stores` may go unnoticed if the stores are far away.
 
+## After storage has gone back
+
+These were only read:
+
+- The coordinators may keep a higher version of the cluster record than storage has. A change that isn't announced directly then reaches other nodes only by their poll, within 10 s.
+- `accept-loss --all` may revoke the tokens of a tenant that was restored under the name of one whose tokens had been revoked. That errs on the safe side.
+
 ## Zones
 
 - In a zone that lost a fifth of its packets, one worker once counted as cut off from storage, but never as slow. Standbys were still being replaced after 30 s, with a p99 of 1.4 s. That was one run of twelve.

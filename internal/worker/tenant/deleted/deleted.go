@@ -303,14 +303,16 @@ func Erase(ctx context.Context, s storage.Storage, t Tenant) error {
 	if err != nil {
 		return err
 	}
-	if head := state.Head; head.Born < t.before && head.Exists() {
-		return ErrAlive
-	} else if head.Born < t.before && Pending(head) && !t.deletedBy(head) {
-		return fmt.Errorf("the last deletion of %s has no record yet, so its files stay", t.Name)
-	}
+	head := state.Head
 	kept, err := Named(ctx, s, t.Name)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
+	case head.Born >= t.before:
+	case head.Exists():
+		return ErrAlive
+	case Pending(head) && !t.deletedBy(head) && !slices.ContainsFunc(kept, func(k Tenant) bool { return k.deletedBy(head) && t.before <= head.Lease }):
+		return fmt.Errorf("the last deletion of %s has no record yet, so its files stay", t.Name)
 	}
 	return pagefile.DeleteWrittenBy(ctx, s, t.Name, max(state.Promised, state.Head.Lease), func(n lease.Number) bool {
 		return t.wrote(n) && !slices.ContainsFunc(kept, func(k Tenant) bool { return !k.is(t) && k.wrote(n) })

@@ -107,3 +107,23 @@ func TestRecordsThatCantBeTidiedHoldUpNoPurge(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUndeleteThatWasKilledLeavesTheJanitorNothingToFailAt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.write()
+		s.delete(true)
+		kept := s.records()[0]
+		tombstone, err := storage.Update(s.Context(), s.storage, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+			head.SweepAt = time.Now().Add(time.Hour).Unix()
+			return head, nil
+		})
+		s.must(err)
+		s.must(deleted.Outlast(s.Context(), s.storage, name, tombstone, time.Now()))
+		s.pass(time.Second)
+		if due, err := s.storage.Due(s.Context(), time.Now().Unix(), 10); err != nil || len(due) > 0 {
+			t.Errorf("%v are still due: %v", due, err)
+		}
+		s.holds(kept.Head, s.marks)
+	})
+}
