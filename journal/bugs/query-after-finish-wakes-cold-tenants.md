@@ -11,7 +11,7 @@ Severity: minor
 **Cause.** Such an index may be wrong until the tenant's writer has run a [mend](../dialects.md). At first we only said so in the manual.
 
 **Fix.** The query runs on the stored pages without those indexes, as an open tenant's SQL does during a long mend. It still needs the writer in three cases: the statement can't do without one of them,
-it runs out of time or room, or the mend would change how a value reads. Like a migration that is due, those need a commit before the answer.
+it fails without them, or the mend would change how a value reads. Like a migration that is due, those need a commit before the answer.
 
 **Cost.** Until the tenant next wakes, each such query may scan a table.
 

@@ -5,7 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
+	"strings"
 	"time"
 
 	"paddock/api"
@@ -145,9 +145,11 @@ func (h *Host) QueryCold(ctx context.Context, name string, head lease.Head, cont
 	return body, err
 }
 
-// mayLackIndex says whether SQL that has failed without some indexes could pass with them.
+// mayLackIndex says whether SQL that has failed without some indexes could pass with them. Any expression may
+// fail on a row that an index would have spared it, but a slip of the pen mustn't wake a fleet.
 func mayLackIndex(err error) bool {
-	return slices.Contains([]api.Code{"SQLITE_INTERRUPT", "SQLITE_NOMEM", "SQLITE_FULL"}, api.CodeOf(err))
+	e, own := errors.AsType[*api.Error](err)
+	return own && strings.HasPrefix(string(e.Code), "SQLITE_") && !strings.HasPrefix(e.Message, "no such ") && !strings.HasSuffix(e.Message, ": syntax error")
 }
 
 // locate returns a cold tenant's progress, or [cold.ErrOpen] if it has a step to take. One that was never

@@ -27,7 +27,12 @@ func TestAQueryWakesATenantWithStaleIndexesOnlyIfItMust(t *testing.T) {
 			t.Errorf("%s: got %s, %v", name, got, err)
 		}
 	}
-	if got, err := query("unique", "SELECT n FROM u INDEXED BY once WHERE sign(n) = -1"); !errors.Is(err, cold.ErrOpen) {
-		t.Errorf("with the index: got %s, %v", got, err)
+	for sql, wakes := range map[string]bool{
+		"SELECT n FROM u INDEXED BY once WHERE sign(n) = -1": true, "SELECT json('x' || n) FROM u": true,
+		"SELECT typo FROM u": false, "SELECT n FROM FROM u": false,
+	} {
+		if got, err := query("unique", sql); err == nil || errors.Is(err, cold.ErrOpen) != wakes {
+			t.Errorf("%s: got %s, %v", sql, got, err)
+		}
 	}
 }

@@ -52,3 +52,18 @@ func TestOnlyAVersionThatWasBothRolledBackAndReplacedIsOutdated(t *testing.T) {
 		}
 	}
 }
+
+func TestAMendedTenantKeepsALaterStepThatWasResumedUnchanged(t *testing.T) {
+	atTheThirdLevel(t)
+	for _, paused := range []bool{false, true} {
+		db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "b", second)
+		db.catchUp(p)
+		db.must(p.rollBack("a", 1))
+		db.must(p.amend("a", "SELECT 1"))
+		p.Steps[0].Paused = paused
+		db.note(p.Release(db.at, "a"))
+		if db.must(p.amend("b", "SELECT 2")); p.Behind("acme", db.at) != paused {
+			t.Errorf("paused %v: got %+v", paused, db.at)
+		}
+	}
+}

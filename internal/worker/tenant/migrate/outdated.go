@@ -113,9 +113,14 @@ func (p *Plan) asListed(m marks, step int, listed []row) marks {
 
 // vouched returns the progress of a tenant whose first so many steps are as they should be, by an operator's word.
 func (p *Plan) vouched(at Progress, steps int) Progress {
-	for i := range steps {
-		if s := &p.Steps[i]; at.Has(i) && s.rejects(at.marks) {
+	mended := p.outdated(at) >= 0
+	for i := range p.Steps {
+		switch s := &p.Steps[i]; {
+		case !at.Has(i):
+		case s.rejects(at.marks) && i < steps:
 			at.marks = at.marks.without(s.disowned()).with(s.Version).with(s.Rollback)
+		case !s.rejects(at.marks) && (i < steps || mended) && i < len(p.Released()): // it was resumed as the tenant has it
+			at.marks = at.marks.with(s.Rollback)
 		}
 	}
 	return at
