@@ -60,7 +60,7 @@ func (u *upload) adopt(allowMissing, settles bool) error {
 		return err
 	}
 	return api.Errorf(api.BadDatabase, "the rows don't fit the index %s as Paddock's SQLite computes it, which as a rule means that two "+
-		"have the same unique key: in a copy of the file, change those rows, or drop the index", strings.Join(m.Dropped, " or "))
+		"have the same unique key, or that it needs PRAGMA case_sensitive_like: in a copy of the file, change those rows, or drop the index", strings.Join(m.Dropped, " or "))
 }
 
 // expectedFindings returns the starts of those that come of another release, and not of damage.

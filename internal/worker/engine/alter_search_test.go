@@ -43,3 +43,13 @@ func TestJudgingATriggersQuotesChangesNeitherItsNamesNorTheCountOfChanges(t *tes
 	s.script(`INSERT INTO entry VALUES (1, 2); CREATE TRIGGER h AFTER DELETE ON entry BEGIN DELETE FROM "touched"; END`)
 	s.want("SELECT changes(), sum(account) FROM touched", "1,3")
 }
+
+func TestAQuotedRowIDInANewGeneratedColumnIsNoText(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), "CREATE TABLE t AS SELECT 7 AS oid").stream()
+	if got := s.send(execute(`ALTER TABLE t ADD g AS ("rowid")`))[0].String(); !strings.Contains(got, "SQLITE_ERROR") {
+		t.Errorf("got %q", got)
+	}
+	s.script(`ALTER TABLE t ADD h AS ("oid")`)
+	s.want("SELECT h FROM t", "7")
+}

@@ -101,6 +101,7 @@ func (s *steps) changesNothing(t []token, isTrigger bool) bool {
 type part struct {
 	before, after string
 	tokens        []token
+	generates     bool     // a column, where the rowid has no name
 	rows          []string // that it may name only where it stands, in a trigger
 }
 
@@ -113,7 +114,7 @@ func (s *steps) judgeQuotes(sql string, parts []part, atRisk func(word string) b
 		if len(quoted) == 0 || s.err != nil {
 			continue
 		}
-		if s.meetsTemporary(p.tokens) {
+		if s.meetsTemporary(p.tokens) || p.generates && slices.ContainsFunc(quoted, func(t token) bool { return slices.Contains(rowidNames, fold(t.name())) }) {
 			unchecked = append(unchecked, quoted...)
 			continue
 		}
@@ -271,7 +272,7 @@ func expressions(table string, definition []token) (parts []part) {
 	for i := 0; i+1 < len(definition); i++ {
 		if definition[i].is("check", "as") && definition[i+1].is("(") {
 			expression, _ := item(definition[i+2:])
-			parts, i = append(parts, part{before: "SELECT (SELECT (", tokens: expression, after: from}), i+len(expression)
+			parts, i = append(parts, part{before: "SELECT (SELECT (", tokens: expression, after: from, generates: definition[i].is("as")}), i+len(expression)
 		}
 	}
 	return parts
