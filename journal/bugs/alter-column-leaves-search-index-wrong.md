@@ -12,6 +12,6 @@ Severity: wrong
 
 **Fix.** The statement sums up the text of the columns that such an index may have, before and after. If that has changed, it rebuilds an index that agreed with its content. Any other may hold [text of the application's own](mend-overwrites-applications-search-index.md), so the statement is refused unless that index is empty. Nothing ties a contentless index to a table if no trigger fills it, so that one is the application's to fill again.
 
-**Cost.** Altering such a table reads its indexed columns three more times.
+**Cost.** Altering such a table reads its indexed columns twice more. If their text changes, it also rebuilds the table twice, and checks the index.
 
 **Test.** `TestAlterColumnKeepsAFullTextIndexRightOrRefuses`.

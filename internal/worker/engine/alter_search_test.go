@@ -14,6 +14,7 @@ func TestAlterColumnKeepsAFullTextIndexRightOrRefuses(t *testing.T) {
 	}{
 		{"t", "memo", "REAL", false},
 		{"v", "memo", "REAL", false},
+		{"t", "memo", "INTEGER NOT NULL", false},
 		{"t", "memo || ' tag'", "REAL", true},
 		{"''", "memo", "REAL", true},
 		{"''", "memo", "TEXT", false},
@@ -52,4 +53,25 @@ func TestAQuotedRowIDInANewGeneratedColumnIsNoText(t *testing.T) {
 	}
 	s.script(`ALTER TABLE t ADD h AS ("oid")`)
 	s.want("SELECT h FROM t", "7")
+}
+
+func TestAlterColumnFindsAFullTextIndexBehindViews(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	for content, word := range map[string]string{"v": "42", "''": "0042"} {
+		s := newTenant(t, e, `CREATE TABLE n(id INTEGER PRIMARY KEY, ref TEXT); CREATE VIEW live AS SELECT * FROM n; CREATE VIEW v AS SELECT id, ref AS body FROM live;
+			CREATE VIRTUAL TABLE s USING fts5(body, content_rowid = id, content = `+content+`);
+			CREATE TRIGGER i AFTER INSERT ON n BEGIN INSERT INTO s(rowid, body) SELECT * FROM v WHERE id = new.id; END; INSERT INTO n VALUES (1, '0042')`).stream()
+		s.send(execute("ALTER TABLE n ALTER COLUMN ref TO ref INTEGER"))
+		s.want("SELECT ref FROM s('"+word+"') JOIN n ON id = s.rowid", word)
+	}
+}
+
+func TestATriggersResultLendsItsNameToNoOtherWordOfItsSelect(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), "CREATE TABLE entry(debit); CREATE TABLE large(amount)").stream()
+	const create = `CREATE TRIGGER g AFTER INSERT ON entry BEGIN INSERT INTO large SELECT new."debit" WHERE "debit" > 100; END`
+	if got := s.send(execute(create))[0].String(); !strings.Contains(got, "SQLITE_ERROR") {
+		t.Errorf("got %q", got)
+	}
 }

@@ -67,8 +67,11 @@ func TestAStreamWithATemporaryTableWaitsForAMendAndOutlastsIt(t *testing.T) {
 	s.script("CREATE TEMP TABLE kept AS SELECT '2' AS word")
 	level.Saw(level.Third)
 	const search = "SELECT count(*) FROM kept, s(word)"
-	if got, err := s.try(execute(search)); !errors.Is(err, engine.ErrStaleIndexes) {
-		t.Fatalf("got %v, %v", got, err)
+	for _, sql := range []string{search, "INSERT INTO u VALUES (4)"} {
+		if got, err := s.try(execute(sql)); !errors.Is(err, engine.ErrStaleIndexes) {
+			t.Fatalf("%s: got %v, %v", sql, got, err)
+		}
+		tn.AsIfMending()
 	}
 	tn.mended(t)
 	s.want(search, "1")
@@ -83,5 +86,21 @@ func TestASearchIndexTakesNoWritesWhileItsLeftoversAreRemoved(t *testing.T) {
 	tn.stream().script("INSERT INTO log VALUES (1)")
 	if got, err := tn.stream().try(execute("INSERT INTO s(rowid, total) VALUES (2, '3 desks')")); !errors.Is(err, engine.ErrStaleIndexes) {
 		t.Errorf("got %v, %v", got, err)
+	}
+}
+
+func TestWhatAMendWouldSpoilOrFailWaitsForIt(t *testing.T) {
+	e := engineAtThird(t)
+	file := []byte(strings.Replace(string(writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE n AS SELECT 1 AS total; CREATE VIRTUAL TABLE s USING fts5(total, content = n);
+		CREATE TABLE d(k TEXT COLLATE rtrim); CREATE INDEX dk ON d(k); INSERT INTO d SELECT value FROM generate_series(1, 3000);
+		CREATE TABLE j AS SELECT '{' AS doc; CREATE INDEX p ON j(doc ->> 'a') WHERE json_valid(doc)`)), "rtrim", "uint ", 1))
+	(*sqlitefile.Header)(file).Settle(sqlitefile.Dialect{FloatDigits: api.ShortFloats}, core.MendingStamp)
+	tn := tenantWith(t, e, file)
+	tn.AsIfMending()
+	tn.stream().want("SELECT total FROM n", "1")
+	for _, sql := range []string{"DELETE FROM n", "DELETE FROM n WHERE rowid = 1", "DELETE FROM d WHERE rowid < 2000", "SELECT * FROM j WHERE doc ->> 'a' = 1 AND json_valid(doc)"} {
+		if got, err := tn.stream().try(execute(sql)); !errors.Is(err, engine.ErrStaleIndexes) {
+			t.Errorf("%s: got %v, %v", sql, got, err)
+		}
 	}
 }

@@ -43,16 +43,20 @@ func (r *run) refuseStale(schema *sqlite.Schema) error {
 // spareStream has a stream that has kept its connection wait for a mend as others do, while a refusal still leaves it whole.
 func (r *run) spareStream() error {
 	d := r.db
-	if known := d.schema.Load(); r.conn == nil || r.hasRead() || known != nil && known.Sound() || d.mending.Load() == serving {
+	if known := d.schema.Load(); r.conn == nil || r.hasRead() || known != nil && known.Sound() {
 		return nil
 	}
 	snapshot := d.pages.Snapshot()
 	defer snapshot.Release()
 	schema, err := d.schemaOf(sqlite.Binding{Ctx: r.ctx, Pages: snapshot, Version: sqlite.Version{Database: d.serial, TXID: snapshot.TXID()}}, &r.probe)
-	if err == nil && schema.Stale() && (!r.open() || schema.NeedsUnchecked()) { // a transaction's time is short
+	if err != nil || !schema.Stale() {
+		return err
+	}
+	// A transaction's time is short. Outside one, a write that is cut short would take the temporary tables along.
+	if patient, atRisk := !r.open(), schema.NeedsUnchecked(); patient && atRisk || (patient || atRisk) && d.mending.Load() != serving {
 		return ErrStaleIndexes
 	}
-	return err
+	return nil
 }
 
 var errUnchecked = sqlite.Imposed("SQLITE_BUSY", "database is locked: the statement needs an index that is being checked after an upgrade. "+

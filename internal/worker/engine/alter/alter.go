@@ -32,11 +32,7 @@ func (s Statement) Run(conn Conn) error {
 	j.noteOrphans(before, keys)
 	links := j.noteLinks(keys)
 	enforced := slices.DeleteFunc(keys, func(k key) bool { return !sameName(k.parent, j.table) || !j.enforceable(k) })
-	searches := j.searches()
-	j.rebuild(create)
-	for _, search := range searches {
-		j.refill(search)
-	}
+	j.rebuildWithSearches(create)
 	keys = j.ownKeys()
 	j.checkOrphans(before, keys, "")
 	for _, k := range keys {

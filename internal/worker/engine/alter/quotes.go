@@ -147,7 +147,7 @@ func (p part) statement(sql string) (_ string, quoted []token) {
 		case p.rows == nil:
 		case len(t) > 2 && t[1].is(".") && !t[2].is("*") && slices.Contains(p.rows, fold(t[0].name())):
 			n, text = 3, " NULL"
-			if p.isWholeResult(len(p.tokens)-len(t), n) { // which names a subquery's column
+			if p.isWholeResult(len(p.tokens)-len(t), n) && !wouldSeeAlias(t[n:], t[2].name()) { // which names a subquery's column
 				text += " AS " + name(t[2].name())
 			}
 		case len(t) > 3 && t[0].is("raise") && t[3].is(")"):
@@ -167,6 +167,17 @@ func (p part) statement(sql string) (_ string, quoted []token) {
 		t = t[n:]
 	}
 	return p.before + b.String() + p.after, quoted
+}
+
+// wouldSeeAlias says whether the rest of a SELECT has a name by itself. That finds a result only if AS has named it.
+func wouldSeeAlias(rest []token, alias string) bool {
+	rest, _ = upTo(rest, ")", "union", "except", "intersect")
+	for i := 1; i < len(rest); i++ {
+		if sameName(rest[i].name(), alias) && !rest[i-1].is(".") {
+			return true
+		}
+	}
+	return false
 }
 
 // isWholeResult says whether the n tokens at a position are one of a SELECT's results.

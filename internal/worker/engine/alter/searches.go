@@ -14,7 +14,7 @@ type search struct {
 	name    string
 	columns []string // of the table, that it may have words of
 	sum     uint64   // of their text
-	agreed  bool     // it has just the words of its content
+	agreed  bool     // it has just the words of its content, for all that is known yet
 }
 
 // VirtualTableOf reads a CREATE VIRTUAL TABLE: its module, and FTS5's option content, which may be abbreviated. Both are folded.
@@ -45,24 +45,63 @@ func (j *job) searches() (found []search) {
 		if module != "fts5" || !external {
 			continue
 		}
-		sources := j.values("SELECT sql FROM main.sqlite_schema WHERE type = 'view' AND name = %s COLLATE NOCASE", text(content))
-		if sources = slices.DeleteFunc(sources, func(view string) bool { return !mentions(view, j.table) }); len(sources) > 0 || sameName(content, j.table) {
-			sources = append(sources, row[1])
-		}
-		for _, trigger := range j.values("SELECT sql FROM main.sqlite_schema WHERE type = 'trigger'") {
-			if mentions(trigger, row[0]) && mentions(trigger, j.table) {
-				sources = append(sources, trigger)
-			}
-		}
+		sources := j.sourcesOf(row[0], row[1], content)
 		s := search{name: row[0], columns: slices.DeleteFunc(j.values("SELECT name FROM pragma_table_xinfo(%s, 'main')", text(j.table)), func(column string) bool {
 			return !mentions(strings.Join(sources, "\n;"), column)
 		})}
 		if len(s.columns) > 0 {
-			s.sum, s.agreed = j.sumText(s.columns), content != "" && j.agrees(s.name)
+			s.sum, s.agreed = j.sumText(s.columns), content != ""
 			found = append(found, s)
 		}
 	}
 	return found
+}
+
+// sourcesOf returns the definitions by which the table's values may get into an index.
+func (j *job) sourcesOf(search, create, content string) (sources []string) {
+	var all []Definition
+	for _, row := range j.run("SELECT type, name, sql FROM main.sqlite_schema WHERE type IN ('view', 'trigger')") {
+		all = append(all, Definition{row[0], row[1], row[2]})
+	}
+	all = users(all, []string{fold(j.table)})
+	if sameName(content, j.table) || slices.ContainsFunc(all, func(d Definition) bool { return d.Type == "view" && sameName(d.Name, content) }) {
+		sources = append(sources, create)
+	}
+	for _, d := range all {
+		if d.Type == "trigger" && mentions(d.SQL, search) {
+			sources = append(sources, d.SQL)
+		}
+	}
+	for i := 0; i < len(sources); i++ {
+		for _, d := range all {
+			if d.Type == "view" && !slices.Contains(sources, d.SQL) && mentions(sources[i], d.Name) {
+				sources = append(sources, d.SQL)
+			}
+		}
+	}
+	return sources
+}
+
+// rebuildWithSearches does it twice if that changes their text, since only then is the slow check of the old text worth while.
+func (j *job) rebuildWithSearches(create string) {
+	searches := j.searches()
+	if len(searches) == 0 {
+		j.rebuild(create)
+		return
+	}
+	j.run("SAVEPOINT libsql_searches")
+	j.rebuild(create)
+	if searches = slices.DeleteFunc(searches, func(s search) bool { return j.sumText(s.columns) == s.sum }); len(searches) > 0 {
+		j.run("ROLLBACK TO libsql_searches")
+		for i, s := range searches {
+			searches[i].agreed = s.agreed && j.agrees(s.name)
+		}
+		j.rebuild(create)
+	}
+	for _, s := range searches {
+		j.refill(s)
+	}
+	j.run("RELEASE libsql_searches")
 }
 
 func (j *job) sumText(columns []string) (sum uint64) {
@@ -92,11 +131,9 @@ func (j *job) agrees(search string) bool {
 	return true
 }
 
-// refill follows the rebuild. If that has changed the text of a value, the index gets the new text, or else must be empty.
+// refill gives an index the new text, or else needs it to be empty.
 func (j *job) refill(s search) {
-	if j.sumText(s.columns) == s.sum {
-		return
-	} else if s.agreed {
+	if s.agreed {
 		j.run("INSERT INTO main.%s(%[1]s) VALUES ('rebuild')", name(s.name))
 		return
 	}

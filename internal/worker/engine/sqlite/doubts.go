@@ -1,9 +1,12 @@
 package sqlite
 
 import (
+	"errors"
 	"slices"
 
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
@@ -22,6 +25,7 @@ type doubt uint8
 const (
 	noDoubt  doubt = iota
 	noSearch       // a write may keep it up to date
+	noWrite        // a search index is to be rebuilt from it
 	noUse          // a write would rely on it too, or get past its refill
 )
 
@@ -53,6 +57,13 @@ func doubtsOf(schema []Definition, roots []uint32, fragile, frozen []Definition)
 	}
 	for _, search := range frozen {
 		byName[core.Fold(search.Name)+"_data"] = noUse
+		_, content, _ := alter.VirtualTableOf(search.SQL)
+		viewed := slices.ContainsFunc(schema, func(d Definition) bool { return d.Kind == "view" && core.Fold(d.Name) == content })
+		for _, d := range schema {
+			if name := core.Fold(d.Name); d.Kind == "table" && (viewed || name == content) {
+				byName[name] = max(byName[name], noWrite)
+			}
+		}
 	}
 	all := &doubts{map[uint32]doubt{}, !slices.ContainsFunc(fragile, isNeeded)}
 	for i, d := range schema {
@@ -92,11 +103,22 @@ func (c *Conn) doubtAll() {
 	}
 }
 
+// blameDoubts follows a statement's run. It may have missed an entry that it was to delete, or met a row that an index would have left out.
+func (c *Conn) blameDoubts(err error) error {
+	if c.doubts == nil || c.committed {
+		return err
+	}
+	if own, is := errors.AsType[*hrana.Error](c.translate(err)); is && !own.Imposed && (own.Code == "SQLITE_CORRUPT" || own.Code == "SQLITE_ERROR") {
+		return c.on.Gate.Unchecked()
+	}
+	return err
+}
+
 func (h *host) Avoids(root uint32) bool { return h.doubts.of(root) != noDoubt }
 
 func (h *host) Admits(root uint32, writes bool) bool {
 	how, s := h.doubts.of(root), h.guard.running
-	if how == noDoubt || how == noSearch && writes || s != nil && s.vacuums { // which copies each index as it is
+	if how == noDoubt || how == noSearch && writes || how == noWrite && !writes || s != nil && s.vacuums { // which copies each index as it is
 		return true
 	}
 	return (*Conn)(h).fail(h.on.Gate.Unchecked()) == nil

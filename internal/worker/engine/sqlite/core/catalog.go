@@ -383,15 +383,17 @@ func (m *machine) locate(root int32) (*parse, int) {
 }
 
 func (m *machine) openCursor(btree, root, writes, keyInfo, cursor int32) int32 {
-	root = m.rootPage(btree, root)
-	if m.doubts != nil && btree == m.mainBtree() && !m.doubts.Admits(uint32(root), writes != 0) {
+	if root = m.rootPage(btree, root); !m.admits(btree, root, writes != 0) {
 		return interrupted
 	}
 	return m._btreeCursor(btree, root, writes, keyInfo, cursor)
 }
 
 func (m *machine) clearTable(btree, root, changes int32) int32 {
-	return m._sqlite3BtreeClearTable(btree, m.rootPage(btree, root), changes)
+	if root = m.rootPage(btree, root); !m.admits(btree, root, true) {
+		return interrupted
+	}
+	return m._sqlite3BtreeClearTable(btree, root, changes)
 }
 
 // beginTransaction also tells a statement the file's cookie, to compare with its own.

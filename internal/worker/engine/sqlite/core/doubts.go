@@ -11,6 +11,10 @@ type Doubts interface {
 // SetDoubts takes nil if there are none. All statements must have been closed.
 func (c *Conn) SetDoubts(d Doubts) { c.m.doubts = d }
 
+func (m *machine) admits(btree, root int32, writes bool) bool {
+	return m.doubts == nil || btree != m.mainBtree() || m.doubts.Admits(uint32(root), writes)
+}
+
 func (m *machine) rootOf(index int32) uint32 {
 	return uint32(m.rootPage(m.mainBtree(), m.get32(index+indexRoot)))
 }
