@@ -14,11 +14,11 @@ An abandoned `tenant restore` or `retention` [did the like](paused-worker-runs-a
 **Cause.** An administrative call names no tenant's id, so the worker looks that up when it runs. A hang-up cancelled the call only at the listener's next look, up to a second later, and the purge took milliseconds.
 
 **Fix.** After it has looked up the tenant, and before it changes anything, the worker asks the kernel whether the caller has hung up. If it hasn't, that tenant had the name during the call.
-Every administrative call but a `GET` makes the same check at its start, and so does the proxy before it relays one. That covers late restores, revocations, settings and rollbacks, from any client.
+Every administrative call but a `GET` makes the same check at its start, and so does the proxy before it relays one. That covers late restores, revocations, settings and rollbacks.
 
 We considered sending a lease, as SQL does. That needs a second call, which a token with only the scope `delete` may not make, and it would help no other client. A deadline would trust the clocks.
 
-**What it relies on.** The hang-up must have reached the worker. Paddock's clients reset a connection that they give up, so their own kernel sends no late copy. A gateway that keeps a request after its client has gone is outside this fix.
+**What that missed.** A partition can [delay a hang-up](healed-link-delivers-abandoned-purge.md), or [lose it](cut-off-worker-misses-hang-up.md). Both are fixed. [A gateway that holds a call](gateway-delivers-abandoned-call.md) is still open.
 
 **Cost.** A client that closes its sending half before the answer, as `nc -N` does, is now always refused. Before, it was cut off only after half a second or more.
 

@@ -34,6 +34,7 @@ type conn struct {
 	cancel   context.CancelFunc
 	body     Body // of the current request
 	link     link
+	prelude  prelude
 	unread   atomic.Bool // the last request's body wasn't read to its end
 	leaving  atomic.Bool // it is to free its place, after any answer
 	handling atomic.Bool // its handler runs, or its plain request is under way
@@ -127,7 +128,9 @@ func (c *conn) Write(p []byte) (int, error) {
 	}
 	c.writing.Store(true)
 	defer c.writing.Store(false)
-	return c.Conn.Write(p)
+	sent := min(c.prelude.end(), len(p))
+	n, err := c.Conn.Write(p[sent:])
+	return sent + n, err
 }
 
 func connOf(x *fasthttp.RequestCtx) *conn { return x.Conn().(lent).conn }

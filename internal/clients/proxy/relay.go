@@ -62,7 +62,7 @@ func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 		defer upload.end()
 		r.Upload, r.UploadBytes = upload, int64(body.Left())
 	}
-	if !x.IsGet() && httpconn.Client(x).HungUp() {
+	if !r.Repeatable && httpconn.ProvenClient(x).HungUp() {
 		return call.ErrAbandoned
 	}
 	reply, err := send(httpconn.Context(x), r)

@@ -20,8 +20,8 @@ func (s *Server) whileInForce(source call.Source, h handler, w *exchange, r *htt
 	if err := s.Tokens.Recheck(source); err != nil {
 		return err
 	}
-	if r.Method != http.MethodGet {
-		ctx = call.WithClient(ctx, httpconn.Client(w.x))
+	if r.Method != http.MethodGet && !httpconn.IsFeed(w.x.Path()) {
+		ctx = call.WithClient(ctx, httpconn.ProvenClient(w.x))
 	}
 	if err := call.CheckAwaited(ctx); err != nil {
 		return err

@@ -1,0 +1,67 @@
+package httpconn
+
+import (
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"paddock/internal/base/timing"
+)
+
+const (
+	// freshFor is how long a connection may have been quiet, and its request still be too young to have been given up.
+	freshFor = 100 * time.Millisecond
+	// opening is how every answer begins.
+	opening = "HTTP/1.1 "
+)
+
+// A prelude is the part of a connection's next answer that has been sent ahead.
+type prelude struct {
+	sync.Mutex
+	sent   int
+	writes uint64
+}
+
+// end returns how many bytes the next write must leave out.
+func (p *prelude) end() (sent int) {
+	p.Lock()
+	defer p.Unlock()
+	sent, p.sent = p.sent, 0
+	p.writes++
+	return sent
+}
+
+// A proven client is one that counts as gone unless it shows that it is there.
+type proven struct {
+	*conn
+	writes uint64 // before its answer
+}
+
+// ProvenClient is [Client] for a call that must not run late. A partition can delay or lose a hang-up, so its HungUp
+// sends the next byte of the answer, which a closed socket won't acknowledge. That works for nine pauses, until the answer begins.
+func ProvenClient(x *fasthttp.RequestCtx) Peer {
+	c := connOf(x)
+	c.prelude.Lock()
+	defer c.prelude.Unlock()
+	return proven{c, c.prelude.writes}
+}
+
+func (c proven) HungUp() bool {
+	p := &c.prelude
+	p.Lock()
+	defer p.Unlock()
+	if info := c.tcpInfo(); info != nil && int64(info.Last_data_sent) >= freshFor.Milliseconds() && p.writes == c.writes && p.sent < len(opening) {
+		_ = c.SetWriteDeadline(time.Now().Add(c.from.stall)) // if it fails, so will the write
+		if _, err := c.Conn.Write([]byte{opening[p.sent]}); err != nil {
+			return true
+		}
+		p.sent++
+	}
+	for start := time.Now(); !c.conn.HungUp() && time.Since(start) < timing.DeadLink; time.Sleep(time.Millisecond) {
+		if info := c.tcpInfo(); p.sent == 0 || info != nil && info.Unacked == 0 && info.Notsent_bytes == 0 {
+			return c.conn.HungUp()
+		}
+	}
+	return true
+}

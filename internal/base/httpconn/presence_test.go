@@ -1,0 +1,52 @@
+package httpconn
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/valyala/fasthttp"
+	"golang.org/x/sys/unix"
+)
+
+func TestAClientIsGoneThoughItsHangUpHasNotArrived(t *testing.T) {
+	t.Parallel()
+	const flags, fin = 13, 1
+	dropFIN := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flags}, {Code: unix.BPF_JMP | unix.BPF_JSET, K: fin, Jf: 1}, {Code: unix.BPF_RET}, {Code: unix.BPF_RET, K: 1 << 16},
+	}
+	ask, present := make(chan struct{}), make(chan bool)
+	client := dial(t, Config{Handle: func(x *fasthttp.RequestCtx, _ *Body) error {
+		_ = connOf(x).raw.Control(func(fd uintptr) {
+			if err := unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(dropFIN)), Filter: &dropFIN[0]}); err != nil {
+				t.Error(err)
+			}
+		})
+		<-ask
+		caller := ProvenClient(x)
+		first := caller.HungUp()
+		time.Sleep(2 * freshFor)
+		present <- !caller.HungUp() || !first
+		return nil
+	}}, "")
+	answers := bufio.NewReader(client)
+	for _, waits := range []bool{true, true, false} {
+		time.Sleep(2 * freshFor)
+		_, _ = io.WriteString(client, "DELETE /a HTTP/1.1\r\nHost: a\r\n\r\n")
+		if !waits {
+			_ = client.Close()
+		}
+		if ask <- struct{}{}; <-present != waits {
+			t.Fatalf("present is %v", !waits)
+		}
+		if waits {
+			answer, err := http.ReadResponse(answers, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			_ = answer.Body.Close()
+		}
+	}
+}
