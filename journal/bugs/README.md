@@ -7,18 +7,18 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 34 | 31 | 0 | 16 | 19 | 5 | 6 |
+| [sql](#sql) | 35 | 31 | 0 | 16 | 20 | 5 | 6 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
-| [migrations](#migrations) | 64 | 19 | 0 | 18 | 9 | 6 | 2 |
+| [migrations](#migrations) | 64 | 19 | 0 | 19 | 10 | 6 | 2 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 8 | 17 | 13 | 0 | 6 | 7 | 0 |
+| [tenants](#tenants) | 11 | 17 | 13 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 41 | 27 | 2 | 21 | 12 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
-| [storage](#storage) | 23 | 4 | 7 | 37 | 5 | 8 | 3 |
+| [storage](#storage) | 23 | 4 | 7 | 37 | 5 | 9 | 3 |
 | [cluster](#cluster) | 5 | 4 | 0 | 27 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 9 | 7 | 2 |
-| [clients](#clients) | 37 | 25 | 2 | 28 | 27 | 14 | 15 |
+| [clients](#clients) | 39 | 26 | 2 | 28 | 27 | 14 | 16 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
 
@@ -34,6 +34,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [`ALTER COLUMN` rounds the numbers of another column in a file from libSQL](alter-column-rounds-another-column.md) |
 | loss | [ALTER COLUMN rounded numbers that were stored as text](alter-column-rounds-decimal-text.md) |
 | loss | [ALTER COLUMN added a foreign key that rows broke](alter-column-skips-foreign-key-check.md) |
+| loss | [A change of schema passes for a dump, and ends the note of foreign_keys=OFF](create-table-script-ends-keys-off-note.md) |
 | loss | [`DELETE ... LIMIT 1` deletes three rows when an index has its table's name](delete-with-limit-deletes-more-rows.md) |
 | loss | [A mend before the finish of an upgrade stored a misread default](early-key-mend-stores-misread-default.md) |
 | loss | [One tenant's malformed `DELETE` turns off other tenants' foreign keys and CHECKs](failed-delete-turns-off-neighbours-constraints.md) |
@@ -108,6 +109,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage, **open** | [A refused `foreign_keys=OFF` leaves its tenant refusing cascades](refused-keys-off-leaves-cascades-refused.md) |
 | outage | [A view stops a rebuild at its last step, and the table is missing](view-stops-rebuild-after-its-drop.md) |
 | refusal | [An `ALTER TABLE` that only mentions the table of fixes is refused](alter-that-mentions-fixes-is-refused.md) |
+| refusal | [A query failed on cold tenants, since it ran without a partial index](cold-query-fails-without-partial-index.md) |
 | refusal | [A reading cursor gets `RESPONSE_TOO_LARGE` though each row fits, and more often while standbys are slow](cursor-hits-result-limit.md) |
 | refusal | [Once a mend dropped a parent key, writes failed with a bare "foreign key mismatch"](dropped-parent-key-blocks-deletions.md) |
 | refusal | [Dropping an FTS5 table breaks inserts into a table that calls `geopoly_area`](dropping-fts-table-removes-geopoly-functions.md) |
@@ -310,6 +312,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Migrations that each fit their worker refuse each other for ever, and their tenants stay down](migrations-together-never-end.md) |
 | outage | [One tenant's own SQL stopped a rollback for the whole cluster](one-tenant-blocks-roll-back.md) |
 | outage | [A released tenant answered no read until its migration ended](release-blocks-reads.md) |
+| outage | [A tenant that was mended after a rollback was held again by a later amendment](released-tenant-is-held-again-by-later-amendment.md) |
 | outage | [A restore to a time after a migration held the tenants that had slept through it](restore-to-after-migration-holds-cold-tenants.md) |
 | outage | [After an upgrade, a stored migration that opens as a dump fails](stored-dump-migration-fails-after-upgrade.md) |
 | outage | [A migration that outgrows its writer's free disk starts again for ever, and its tenant stays down](tight-disk-loops-migration.md) |
@@ -318,6 +321,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Files that were named in their order were refused, with the advice to name them in their order](advice-on-order-leads-nowhere.md) |
 | refusal | [A branch gave up on a source with a slow migration](branch-gives-up-on-slow-migration.md) |
 | refusal | [A migration with no BEGIN had its deferred foreign keys checked after each statement](deferred-keys-in-migration.md) |
+| refusal | [The new command couldn't roll back through a worker of 0.4.0](new-command-cannot-roll-back-on-old-workers.md) |
 | refusal | [During an upgrade a sound first `add` was refused, with advice that didn't work](old-command-cannot-add-golang-migrate-folder.md) |
 | refusal | [A folder of Play's was refused for `;;` in a comment](play-comment-refuses-stored-folder.md) |
 | refusal | [Prisma's push fails on a tenant that has had a fix](prisma-push-fails-after-fix.md) |
@@ -363,8 +367,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| loss | [A worker that was cut off missed the proxy's reset, and purged the name's later tenant](cut-off-worker-misses-hang-up.md) |
 | loss | [After storage had lost a tenant's head, a later deletion couldn't be undone](delete-after-store-loss-cannot-be-undone.md) |
 | loss | [A fix could erase an earlier fix's key](fix-renames-earlier-key.md) |
+| loss, **open** | [A gateway that delivers an abandoned administrative call late can erase the name's later tenant](gateway-delivers-abandoned-call.md) |
+| loss | [After a partition, an abandoned purge arrived ahead of its hang-up](healed-link-delivers-abandoned-purge.md) |
 | loss | [A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile](janitor-goes-by-old-retention.md) |
 | loss | [A view or a temporary trigger could swallow the keys of fixes](moved-keys-vanish.md) |
 | loss | [A worker that woke from a pause ran an old purge, and erased the name's later tenant](paused-worker-purges-later-tenant.md) |
@@ -666,6 +673,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [On S3, one head that can't be read fails the list of all tenants](unreadable-head-fails-tenant-list.md) |
 | minor | [A store's daily check could read the kernel's cache, and not its disk](daily-check-reads-the-cache.md) |
 | minor | [The files of a large transaction that failed stay until the tenant is written again](failed-upload-stays.md) |
+| minor | [An undelete that was killed left the janitor warning every 5 s](killed-undelete-leaves-janitor-warning.md) |
 | minor | [Moving a large transaction's pages between tables took quadratic time](large-commit-piles-up-pages.md) |
 | minor | [A mover that was paused leaves a file on one store](paused-mover-counts-on-dropped-copies.md) |
 | minor | [A template's second upload leaves the janitor failing for good](retried-template-leaves-janitor-failing.md) |
@@ -843,12 +851,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A fix that is sent over HTTP loses the CR in its quoted text](fix-drops-cr-in-quoted-text.md) |
 | loss | [The Go client swaps the arguments of `:2, :1` and `@p2, @p1`](go-client-swaps-numbered-arguments.md) |
 | loss | [The Go driver's pool loses foreign_keys=OFF, and a DELETE cascades](go-pool-loses-keys-off-and-cascades.md) |
+| loss | [The Go driver's pool loses a foreign_keys=OFF that came in a script](go-pool-script-loses-keys-off.md) |
 | loss | [With libsql-client-go, a script of over 20 MiB commits without its failed statements](go-stock-large-script-commits-in-part.md) |
 | loss | [A script in a Go `Tx` runs on past its own `COMMIT`](go-tx-script-runs-past-its-commit.md) |
 | loss | [A shell that was interrupted ran half a statement](hung-up-shell-runs-half-a-statement.md) |
 | loss | [With another fetch, retryingFetch applied each write and reported 504](js-other-fetch-gets-no-answer.md) |
 | loss | [The JavaScript `transaction` commits twice through an embedded replica](js-transaction-commits-twice-on-replica.md) |
 | loss | [paddock-fetch's transaction applies twice what precedes a script's own COMMIT](js-transaction-script-commits-twice.md) |
+| loss | [In the Go client, a foreign_keys=OFF behind a COMMIT leaves no note](keys-off-behind-commit-leaves-no-note.md) |
 | loss, **open** | [exec() of the libsql package swaps the numbers of LIMIT a, b](libsql-exec-swaps-limit-and-offset.md) |
 | loss | [With the libsql package, the rest of a transaction commits alone after its COMMIT has failed](libsql-failed-commit-commits-the-rest.md) |
 | loss | [The libsql package's pragma() loses foreign_keys=OFF, and a DELETE cascades](libsql-pragma-call-loses-keys-off-and-cascades.md) |
@@ -886,6 +896,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A neighbour's old file makes a tenant's feed delete rows that it still has](neighbours-old-file-makes-feed-delete-rows.md) |
 | wrong | [The proxy resent an admin call that had an `Idempotency-Key` and no body](proxy-resends-admin-call.md) |
 | wrong | [The Go client didn't mark a RELEASE that may have committed as `ErrOutcomeUnknown`](release-unknown-unmarked.md) |
+| wrong, **open** | [On a libSQL replica, last_insert_rowid() is 0 after an insert](replica-last-insert-rowid-is-zero.md) |
 | wrong, **open** | [After a change of schema, a libSQL replica's first SELECT * has the old names](replica-names-columns-by-old-schema.md) |
 | wrong, **open** | [A write through a libSQL replica reports an error, and has committed](replica-write-fails-but-commits.md) |
 | wrong | [An embedded replica keeps lost rows after storage has gone back to a copy](replicas-keep-rows-that-an-old-copy-lacks.md) |
