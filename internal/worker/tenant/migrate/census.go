@@ -114,7 +114,8 @@ func newCensus(plan *Plan, templates *templates) *census {
 }
 
 func (c *census) list(ctx context.Context, e storage.Entry, local Local) {
-	if e.Unreadable {
+	seen, sighted := c.sightings[e.Name]
+	if e.Unreadable && !sighted {
 		c.Unreadable = append(c.Unreadable, e.Name)
 		if len(c.Silent) > 0 { // or else it is cold, or its writer has answered the poll
 			c.Tenants, c.Unknown = c.Tenants+1, c.Unknown+1
@@ -122,13 +123,15 @@ func (c *census) list(ctx context.Context, e storage.Entry, local Local) {
 		return
 	}
 	c.Tenants++
-	switch seen, ok := c.sightings[e.Name]; {
+	switch {
 	case len(c.plan.Steps) == 0:
+	case e.Unreadable:
+		c.count(ctx, e, seen.Progress)
 	case e.Head.Cold() && c.plan.Astray(local.Progress(e.Head)): // which it may no longer be
 		c.unsure = append(c.unsure, e)
 	case e.Head.Cold():
 		c.count(ctx, e, local.Progress(e.Head))
-	case ok && seen.Lease >= e.Head.Lease:
+	case sighted && seen.Lease >= e.Head.Lease:
 		c.count(ctx, e, seen.Progress)
 	default:
 		c.unsure = append(c.unsure, e)

@@ -50,3 +50,12 @@ func TestARollbackReadsAColdTenantWhoseCountIsOlderThanTheStep(t *testing.T) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
+
+func TestAnOpenTenantsFailureCountsThoughItsHeadIsUnreadable(t *testing.T) {
+	p := planOf("a", first)
+	c := newCensus(p, new(Fleet).templates(p))
+	c.sightings = map[string]Sighting{"acme": {Lease: 2, Progress: Progress{}.Fail(p.Steps[0], "no such table")}}
+	if c.list(t.Context(), storage.Entry{Name: "acme", Unreadable: true}, nil); len(c.Failures) != 1 {
+		t.Errorf("got %+v", c.MigrationStatus)
+	}
+}
