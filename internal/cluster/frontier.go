@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/fault"
 	"paddock/internal/base/hint"
 	"paddock/internal/base/olddisk"
@@ -23,7 +24,7 @@ import (
 
 // A mark follows a head by a second. So before a publish returns, its head is also on the worker's disk, in an [olddisk.Frontier].
 // The next start looks for those heads, and so does this one after an outage.
-// That worker may stay off, and no standby's log shows a cold tenant's head. So such a head is lodged on a second worker's disk too.
+// That worker may stay off, so a tenant's head is lodged on a second worker's disk too.
 
 // frontierRoom is taken at the start, so that a full disk stops no save, and an fsync has no metadata to write.
 const frontierRoom = 64 << 10
@@ -127,19 +128,28 @@ func (f *frontier) lodge(ctx context.Context, worker string, heads []olddisk.Lan
 	f.await(ctx)
 }
 
+// After keeperPatience the next keeper is asked too, so that one which has paused holds up no failover.
+const keeperPatience = 20 * time.Millisecond
+
 // lodgeFrontier gives this worker's to the first of its keepers that takes it.
 func (b *Binding) lodgeFrontier() {
 	n := b.node
 	ctx, cancel := context.WithTimeout(n.ctx, readTimeout)
 	defer cancel()
+	body := encode(mark{Lodged: b.frontier.own()})
+	var calls sync.WaitGroup
 	for _, worker := range b.circle().keepers {
-		if !n.peers.Reachable(worker) {
+		if ctx.Err() != nil || !n.peers.Reachable(worker) {
 			continue
 		}
-		if _, err := n.peers.Call(ctx, worker, peer.Mark, encode(mark{Lodged: b.frontier.own()})); err == nil {
-			return
-		}
+		calls.Go(func() {
+			if _, err := n.peers.Call(ctx, worker, peer.Mark, body); err == nil {
+				cancel()
+			}
+		})
+		ctxtime.Sleep(ctx, keeperPatience)
 	}
+	calls.Wait()
 }
 
 func (f *frontier) miss(heads []olddisk.Landmark) {

@@ -92,9 +92,9 @@ func TestAHeadThatIsSentAgainDisplacesNoOther(t *testing.T) {
 	b, err := join(t, "a", t.TempDir()).UseStorage(unchecked{founded(t)}, "")
 	must(t, err)
 	early, late := olddisk.Landmark{Name: "early"}, olddisk.Landmark{Name: "late"}
-	_ = b.leave(t.Context(), early, false, func() error { return errDown }) // though storage took it
-	must(t, b.leave(t.Context(), late, false, func() error { return nil }))
-	must(t, b.leave(t.Context(), early, false, func() error { return nil }))
+	_ = b.leave(t.Context(), early, func() error { return errDown }) // though storage took it
+	must(t, b.leave(t.Context(), late, func() error { return nil }))
+	must(t, b.leave(t.Context(), early, func() error { return nil }))
 	if got := b.frontier.landmarks(); len(got) != 2 {
 		t.Errorf("the frontier is %v", got)
 	}
@@ -122,7 +122,7 @@ func TestARunningWorkerLooksForItsLastHeadsAfterAnOutage(t *testing.T) {
 	b, err := join(t, "a", t.TempDir()).UseStorage(unchecked{founded(t)}, "")
 	must(t, err)
 	lacked := olddisk.Landmark{Name: "near", Version: storagetest.Head(1, 1).Version}
-	must(t, b.leave(t.Context(), lacked, false, func() error { return nil }))
+	must(t, b.leave(t.Context(), lacked, func() error { return nil }))
 	must(t, b.confirm(t.Context()))
 	b.doubtFirstGroup()
 	for start := time.Now(); b.Wrong() == nil; time.Sleep(10 * time.Millisecond) {
@@ -132,7 +132,7 @@ func TestARunningWorkerLooksForItsLastHeadsAfterAnOutage(t *testing.T) {
 	}
 }
 
-func TestACopyThatLacksAColdHeadIsRefusedWhileItsWriterIsOff(t *testing.T) {
+func TestACopyThatLacksATenantsHeadIsRefusedWhileItsWriterIsOff(t *testing.T) {
 	own, dir := unchecked{founded(t)}, t.TempDir()
 	old, writer := unchecked{copyOf(t, own)}, join(t, "a", t.TempDir())
 	keeper, err := Join(config("b", dir))
@@ -144,7 +144,7 @@ func TestACopyThatLacksAColdHeadIsRefusedWhileItsWriterIsOff(t *testing.T) {
 	b, err := writer.UseStorage(own, "")
 	must(t, err)
 	began := time.Now()
-	must(t, b.Storage().Publish(t.Context(), "near", lease.Head{Version: lease.Version{Lease: 1, Seq: 1}}))
+	must(t, b.Storage().Publish(t.Context(), "near", lease.Head{Version: lease.Version{Lease: 1, Seq: 1}, Members: []lease.Member{{Node: "a"}}}))
 	if time.Since(began) >= saveWait { // the keeper counted as failing
 		lodged, _ := b.frontier.lodging.ask()
 		<-lodged

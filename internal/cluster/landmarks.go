@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 
 	"paddock/internal/base/lease"
@@ -63,15 +64,15 @@ func (m marking) Publish(ctx context.Context, name string, head lease.Head) erro
 	if storage.IsSettling(ctx) {
 		return m.Storage.Publish(ctx, name, head)
 	}
-	return m.binding.leave(ctx, olddisk.Landmark{Name: name, Version: head.Version}, head.Cold() && lease.ValidName(name), func() error { return m.Storage.Publish(ctx, name, head) })
+	return m.binding.leave(ctx, olddisk.Landmark{Name: name, Version: head.Version}, func() error { return m.Storage.Publish(ctx, name, head) })
 }
 
 func (m marking) Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error {
-	return m.binding.leave(ctx, olddisk.Landmark{Name: name, Version: head.Version}, false, func() error { return m.Storage.Reopen(ctx, name, cold, head) })
+	return m.binding.leave(ctx, olddisk.Landmark{Name: name, Version: head.Version}, func() error { return m.Storage.Reopen(ctx, name, cold, head) })
 }
 
 // leave publishes a new head, and keeps it as a landmark.
-func (b *Binding) leave(ctx context.Context, head olddisk.Landmark, lodge bool, publish func() error) error {
+func (b *Binding) leave(ctx context.Context, head olddisk.Landmark, publish func() error) error {
 	began := b.node.peers.Now()
 	if err := publish(); err != nil {
 		b.frontier.tried.Put(head, struct{}{})
@@ -83,7 +84,7 @@ func (b *Binding) leave(ctx context.Context, head olddisk.Landmark, lodge bool, 
 	}
 	b.frontier.add(head, group, began, b.node.peers.Now())
 	var keeping sync.WaitGroup
-	if lodge {
+	if lease.ValidName(strings.TrimPrefix(head.Name, storage.TemplatePrefix)) {
 		keeping.Go(func() { b.frontier.lodging.await(ctx) })
 	}
 	b.frontier.await(ctx)

@@ -12,10 +12,10 @@ When either of the two starts, all refuse the copy, unless the name has come as 
 **Cause.** Most workers hear of a head about a second after it was written.
 
 **What was built.** At first it took only the creator staying off, and we had argued that telling a second worker would merely move the bug. But one worker off is the fault that Paddock bears everywhere else.
-So a cold tenant's head now counts as published only once a second worker, in another zone if possible, has it in its frontier. An open tenant's commits are in its standbys' logs anyway.
-`TestACopyThatLacksAColdHeadIsRefusedWhileItsWriterIsOff` shows that.
+So a tenant's head now counts as published only once a second worker, in another zone if one is prompt, has it in its frontier. Doing that [only for cold heads](old-copy-loses-woken-tenants-commit.md) wasn't enough.
+`TestACopyThatLacksATenantsHeadIsRefusedWhileItsWriterIsOff` shows it.
 
-A creation, a deletion or a sleep now also waits for one call and that worker's fsync, beside its own. Wakes, checkpoints and failovers don't.
+Each creation, deletion, wake, sleep, checkpoint and failover now also waits for one call and that worker's fsync, beside its own.
 Nothing waits over 250 ms, so with a slow second worker, or one of release 0.4.0, a head is only as safe as before.
 
 **Why the rest can't be fixed.** To all that run, this is a power cut just before the creation, with two machines left off. To refuse it, cold tenants would have to wait whenever any two workers of a fleet are off, or each head would have to wait for every worker.
