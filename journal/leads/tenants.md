@@ -42,7 +42,6 @@ Independent testers (models) noted these by reading, or saw them once.
 - Once, under faults, a transaction of `@tursodatabase/serverless` stored only its second row. The tester's program ignored the error of its `BEGIN`, which probably never arrived.
 - Turso's replica reads an added `TEXT DEFAULT 1.10` as `1.1`, and a `CAST` default as NULL.
 - Some runs of `bench month-end` had 25 to 41 errors other than 429.
-- A file that was written under both settings of `case_sensitive_like`, and that 0.4.0 imported, was refused with a misleading message about "the same unique key".
 - An import accepts a damaged `WITHOUT ROWID` key with `COLLATE uint`.
 - Waits for a core use up a request's patience for storage and for rowids, so a long statement may fail sooner.
 - With a writer of 0.4.0, a second `accept-loss --all` once revoked fresh tokens. A revocation that went through a new worker to such a writer was forgotten on an old copy of storage.

@@ -283,7 +283,7 @@ func (m *mend) rebuild(d sqlitefile.Dialect, index sqlite.Definition) (dropped b
 		return err
 	})
 	// Release 0.4.0 would leave the copy behind, so only a mend that settles takes several commits.
-	key, large := index.Kind == "table" && !search, codeOf(err) == tooLarge && m.settles
+	key, large := index.Kind == "table" && !search, fitsInPieces(err) && m.settles
 	if large && search {
 		err = m.refillSearch(index)
 	} else if large && key {

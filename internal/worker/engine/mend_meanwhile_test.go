@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"paddock/api"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite/core"
+	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/sqlitefile"
 )
 
@@ -103,4 +105,18 @@ func TestWhatAMendWouldSpoilOrFailWaitsForIt(t *testing.T) {
 			t.Errorf("%s: got %v, %v", sql, got, err)
 		}
 	}
+}
+
+func TestARebuildThatFindsNoRoomGoesOnInPieces(t *testing.T) {
+	e := engineAtThird(t)
+	file := writtenBy(t, e, core.UnsettledStamp, "CREATE VIRTUAL TABLE s USING fts5(k, tokenize = 'ascii separators _'); INSERT INTO s VALUES ('1y2')")
+	tn, commits := tenantWith(t, e, []byte(strings.Replace(string(file), "separators _", "separators y", 1))), 0
+	_, err := tn.Reindex(t.Context(), func(w *pages.Writer) (lease.TXID, error) {
+		if commits++; commits == 2 {
+			return 0, pages.ErrFull
+		}
+		return tn.commit(w)
+	})
+	must(t, err)
+	tn.stream().want("SELECT count(*) FROM s('2')", "1")
 }

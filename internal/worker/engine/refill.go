@@ -2,16 +2,21 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/pages"
 )
 
 // An FTS5 table and a table WITHOUT ROWID hold their rows, so neither can be set aside. If one is too large to rebuild in
 // a commit, a copy is filled over several, and takes its place in the last. So no export has half an index.
 // No SQL of the tenant's uses the table between those commits, and a mend that is cut short starts over.
+
+// fitsInPieces says whether smaller commits may succeed where one has failed.
+func fitsInPieces(err error) bool { return codeOf(err) == tooLarge || errors.Is(err, pages.ErrFull) }
 
 // inPieces inserts each range of a table's rows in turn, in commits that are as large as may be.
 func (m *mend) inPieces(insert, from string) error {
@@ -28,7 +33,7 @@ func (m *mend) inPieces(insert, from string) error {
 			_, err := run("%s FROM %s LIMIT %d OFFSET %d", insert, from, size, done)
 			return err
 		})
-		if codeOf(err) == tooLarge && size > 1 {
+		if fitsInPieces(err) && size > 1 {
 			size, err = size/2, nil
 		} else {
 			done += size
