@@ -42,8 +42,13 @@ type frontier struct {
 
 	mu      sync.Mutex
 	heads   olddisk.Frontier
-	lodged  map[string][]olddisk.Landmark // by other workers
+	lodged  map[string]lodged // by other workers
 	unfound map[olddisk.Landmark]bool
+}
+
+type lodged struct {
+	heads []olddisk.Landmark
+	at    time.Duration
 }
 
 type savedFrontier struct {
@@ -53,7 +58,7 @@ type savedFrontier struct {
 
 // load takes over what the last start left, and puts that in the mark, which must be saved before [frontier.prepare].
 func (f *frontier) load(n *Node, own *mark) {
-	f.id, f.save, f.lodged = rand.Uint64()|1, f.write, map[string][]olddisk.Landmark{}
+	f.id, f.save, f.lodged = rand.Uint64()|1, f.write, map[string]lodged{}
 	f.tried, f.unfound = hint.New[olddisk.Landmark, struct{}](1<<14), map[olddisk.Landmark]bool{}
 	f.miss(own.Unfound)
 	for i := range f.files {
@@ -117,15 +122,34 @@ func (f *frontier) own() []olddisk.Landmark {
 func (f *frontier) landmarks() []olddisk.Landmark {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return slices.Concat(append(slices.Collect(maps.Values(f.lodged)), f.heads.Landmarks())...)
+	all := f.heads.Landmarks()
+	for _, l := range f.lodged {
+		all = append(all, l.heads...)
+	}
+	return all
 }
 
 // lodge returns once another worker's frontier is saved in place of its last.
-func (f *frontier) lodge(ctx context.Context, worker string, heads []olddisk.Landmark) {
+func (b *Binding) lodge(worker string, heads []olddisk.Landmark) {
+	f := &b.frontier
 	f.mu.Lock()
-	f.lodged[worker] = heads
+	f.lodged[worker] = lodged{heads, b.node.peers.Now()}
 	f.mu.Unlock()
-	f.await(ctx)
+	for _, head := range heads {
+		b.noteWrite(head.Name)
+	}
+	f.await(b.node.ctx)
+}
+
+// coverLodged forgets the heads for which a mark that was raised since then stands. Or else the loss of one tenant's head would stop all others.
+func (b *Binding) coverLodged(since time.Duration) {
+	f := &b.frontier
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for worker, l := range f.lodged {
+		l.heads = slices.DeleteFunc(slices.Clone(l.heads), func(head olddisk.Landmark) bool { return l.at < since && b.landmarks.groupOf(head.Name) == 0 })
+		f.lodged[worker] = l
+	}
 }
 
 // After keeperPatience the next keeper is asked too, so that one which has paused holds up no failover.

@@ -345,6 +345,7 @@ func (b *Binding) raise(ctx context.Context, head lease.Head) error {
 		left := olddisk.Landmark{Name: enrolmentName(name), Version: head.Version}
 		b.landmarks.Leave(left, began)
 		b.frontier.add(left, 0, began, b.node.peers.Now())
+		b.coverLodged(began)
 		b.frontier.ask()
 		b.tellParent(ctx)
 	}

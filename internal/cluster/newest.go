@@ -31,7 +31,7 @@ func (b *Binding) tellMark(r *peer.Request) error {
 	if decode("a worker's mark", r.Body, &told) == nil && b.heeds(told) {
 		b.hear(told, min(told.Clock, b.node.peers.Now())) // the call may have waited, and that must make no rumour younger
 		if len(told.Lodged) > 0 {
-			b.frontier.lodge(b.node.ctx, r.From, told.Lodged)
+			b.lodge(r.From, told.Lodged)
 		}
 	}
 	return r.Reply(encode(b.withNews(b.ownMark(), 0)))

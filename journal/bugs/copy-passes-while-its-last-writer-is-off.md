@@ -15,6 +15,8 @@ When either of the two starts, all refuse the copy, unless the name has come as 
 So a tenant's head now counts as published only once a second worker, in another zone if one is prompt, has it in its frontier. Doing that [only for cold heads](old-copy-loses-woken-tenants-commit.md) wasn't enough.
 `TestACopyThatLacksATenantsHeadIsRefusedWhileItsWriterIsOff` shows it.
 
+At first the second worker kept those heads for good, and the full tests showed that one lost head then stopped every tenant. It now raises its own mark, which takes their place within a second, as the writer's does.
+
 Each creation, deletion, wake, sleep, checkpoint and failover now also waits for one call and that worker's fsync, beside its own.
 Nothing waits over 250 ms, so with a slow second worker, or one of release 0.4.0, a head is only as safe as before.
 
