@@ -36,3 +36,18 @@ func TestADeletedTenantsCopyKnowsOfAllThatHappenedSinceTheLastSnapshot(t *testin
 	cli.Prints("", "migrate release acme")
 	s.sql(s.token("acme", ""), "SELECT x FROM t").gives("700")
 }
+
+func TestADeletedTenantsCopyIsRefusedAfterARollbackByHand(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	cli := s.restoreTerminal()
+	s.sql(s.create("acme", ""), "CREATE TABLE t AS SELECT 7 x").gives("")
+	cli.Prints("", "migrate add --has none", s.folderOf("1_cents.sql", "UPDATE t SET x = x * 1000"))
+	s.sql(s.token("acme", ""), "SELECT x FROM t").gives("7000")
+	mended := s.folderOf("1_cents.sql", "UPDATE t SET x = x * 100") + "/1_cents.sql"
+	for _, line := range []string{"backup run " + place, "tenant delete --yes acme", "migrate amend 1_cents " + mended, "backup run " + place} {
+		cli.Prints("", line)
+	}
+	cli.Fails("has been amended", "backup restore --snapshot", s.setAside(place, "acme"), place, "acme")
+}

@@ -15,13 +15,14 @@ import (
 
 	"paddock/api"
 	"paddock/internal/worker/tenant"
+	"paddock/internal/worker/tenant/migrate"
 )
 
 // Only a prune takes commits out of reach. So before a run or a follower drops a tenant's copy, or replaces it with one that
 // doesn't continue it, it sets that copy aside. An aside is a snapshot of only such copies. Nothing is ever built on one.
 
 // setAside stores copies as one aside, or as several if some have the same name, of which the later then get the later ids. Their files are in the place, and their templates on the shelf.
-// A copy may have taken migrations since the cluster was as then. So it gets the present record, unless that has lost its group or some of its migrations.
+// A copy may have taken migrations since the cluster was as then. So it gets the present record, unless that has lost its group, or has lost or changed any of its migrations.
 func (c *copier) setAside(ctx context.Context, run string, then api.StoredCluster, copies []entry) error {
 	if len(copies) == 0 {
 		return nil
@@ -34,7 +35,7 @@ func (c *copier) setAside(ctx context.Context, run string, then api.StoredCluste
 	var outlived, current []entry
 	for _, e := range copies {
 		settings, _ := tenant.ReadSettings(e.head.Settings) // or else no record helps
-		if was, is := was[settings.Group], is[settings.Group]; was != nil && (is == nil || len(is.Steps) < len(was.Steps)) {
+		if was, is := was[settings.Group], is[settings.Group]; was != nil && !extends(is, was) {
 			outlived = append(outlived, e)
 		} else {
 			current = append(current, e)
@@ -43,6 +44,12 @@ func (c *copier) setAside(ctx context.Context, run string, then api.StoredCluste
 	then.Time = now.Time
 	digits := int(rand.Int32())
 	return errors.Join(c.storeAsides(ctx, run, digits, then, outlived), c.storeAsides(ctx, run, digits+len(outlived), now, current))
+}
+
+// extends says whether a plan, which may be nil, begins with the SQL of an earlier one.
+func extends(is, was *migrate.Plan) bool {
+	return is != nil && len(is.Steps) >= len(was.Steps) &&
+		slices.EqualFunc(is.Steps[:len(was.Steps)], was.Steps, func(a, b migrate.Step) bool { return a.SQL == b.SQL })
 }
 
 func (c *copier) storeAsides(ctx context.Context, run string, digits int, then api.StoredCluster, copies []entry) error {

@@ -426,8 +426,10 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	if err := p.setAside(ctx, p.next.ID, p.described, p.dropped); err != nil {
-		return nil, err
+	if len(p.dropped) > 0 { // never in a scan of templates, beside which a follower's rounds write described
+		if err := p.setAside(ctx, p.next.ID, p.described, p.dropped); err != nil {
+			return nil, err
+		}
 	}
 	p.dropped = nil
 	for name, was := range unlisted {
