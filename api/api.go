@@ -13,6 +13,8 @@ const (
 	// HeaderPatience shortens, to so many milliseconds, the time for which an SQL request may be made
 	// to wait. It is for a resend, whose caller has waited already.
 	HeaderPatience = "Paddock-Patience"
+	// HeaderTenantID has a purge refused if the name has passed to a tenant with another id.
+	HeaderTenantID = "Paddock-Tenant-Id"
 	// HeaderThrottled says that the client sends fewer SQL requests at once when one is shed: see [Error].
 	// An overloaded worker then sheds its requests soon, where it would hold another client back by waiting.
 	HeaderThrottled = "Paddock-Throttled"

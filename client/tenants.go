@@ -158,7 +158,12 @@ func (c *Client) DeleteTenant(ctx context.Context, name string) error {
 
 // PurgeTenant erases the tenant of that name now, with its history and the name's deleted tenants.
 func (c *Client) PurgeTenant(ctx context.Context, name string) error {
-	return c.Call(ctx, http.MethodPost, tenantPath(name)+"/purge", nil, nil)
+	purge := &delivery.Request{Method: http.MethodPost, Path: tenantPath(name) + "/purge"}
+	// A gateway may deliver the call after the name has been used again. A deleted or damaged tenant shows no id.
+	if t, err := c.ShowTenant(ctx, name); err == nil {
+		purge.Header = http.Header{api.HeaderTenantID: {t.ID}}
+	}
+	return c.call(ctx, purge, nil, nil)
 }
 
 // UndeleteTenant creates a tenant with a deleted one's content. It needs new tokens.

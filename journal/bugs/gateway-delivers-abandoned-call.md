@@ -12,6 +12,8 @@ Severity: loss
 
 **What we tried.** [Asking the kernel for a hang-up](paused-worker-purges-later-tenant.md), and then [having the caller prove that it is there](healed-link-delivers-abandoned-purge.md). Those close the paths through a paused or cut-off worker, and through Paddock's proxy. They can't see past another gateway.
 
-**What is left.** For a plain HTTP client no fix is possible, since the bytes are those of a call that is meant now. Paddock's own clients could first read the tenant's id, and send it. We haven't tried that. It would cover calls on a live tenant, and not settings.
+**What is left.** For a plain HTTP client no fix is possible, since the bytes are those of a call that is meant now. The bug also remains for the purge of a tenant that is already deleted or can't be shown, at a worker of 0.4.0, and for other calls. A deletion and a restore can be undone, and their tokens may lack the right to read the id.
+
+**Partly fixed** by a second developer (a model). The Go client and the command read a tenant's id before they purge it, and send that in a header, which 0.4.0 ignores. `TestALatePurgeSparesTheNamesLaterTenant` shows it.
 
 **Test.** The case of this name in `openbugs`.

@@ -46,7 +46,7 @@ func (s *Server) routes() {
 	s.adminReading("PUT /v1/tenants/{name}", s.createTenant, "group", "branch", "has", "hold", "allow_missing", "max_bytes", "float_digits", "limits")
 	s.admin("GET /v1/tenants/{name}", named(s.Tenants.Show))
 	s.admin("DELETE /v1/tenants/{name}", done(s.Tenants.Delete))
-	s.admin("POST /v1/tenants/{name}/purge", done(s.Tenants.Purge))
+	s.admin("POST /v1/tenants/{name}/purge", s.purgeTenant)
 	s.adminReading("POST /v1/tenants/{name}/undelete", withBody(http.StatusCreated, s.Tenants.Undelete))
 	s.admin("GET /v1/deleted", s.listDeleted, "after")
 	s.adminReading("POST /v1/tenants/{name}/tokens", withBody(http.StatusOK, s.Tenants.CreateToken))
@@ -207,6 +207,15 @@ func withBody[In, Out any](status int, f func(context.Context, string, In) (Out,
 		out, err := f(r.Context(), subject(r), in)
 		return w.reply(status, out, err)
 	}
+}
+
+func (s *Server) purgeTenant(w *exchange, r *http.Request) error {
+	if id := r.Header.Get(api.HeaderTenantID); id != "" {
+		if err := s.Tenants.CheckID(r.Context(), subject(r), id); err != nil {
+			return err
+		}
+	}
+	return done(s.Tenants.Purge)(w, r)
 }
 
 func mount(h http.Handler) handler {
