@@ -36,3 +36,19 @@ The expected failure [`abandoned_transactions_refuse_writes.py`](../../openbugs/
 **Checked** by a developer who did not write the change (a model). From reading, the test is stricter: both times are exact, and the old one is still required.
 
 **The argument was checked** by one more developer (a model), on paper, and holds. A lock that has been granted can be taken back only by failing its holder, and a silent holder may be alive. So either the waiting transaction is refused, or a distant one is ended.
+
+## Two fixes that were built, and taken out
+
+Another developer (a model) built the two best ideas, and each made the case pass. A harder form of it showed their price. There each transaction counts a table's rows and inserts one,
+and three live clients queue among 61 that vanish.
+
+| Build | Live clients that answer at once | Those that take 100 ms | Rowids of the committed rows |
+|---|---|---|---|
+| As it is | Three get 429 | The same | |
+| A transaction whose wait runs out begins as a concurrent one | One commits, and two get `SQLITE_BUSY` at their `COMMIT` | The same | 13, or 14, in an empty table |
+| The allowed silence goes on halving, down to 20 ms | All commit | All three get `STREAM_EXPIRED` | 1, 2, 3 |
+
+The first leaves gaps in the numbers of a tenant that never chose concurrent transactions, and makes `BEGIN IMMEDIATE` no lock. The second ends any live transaction that does a little work between two statements,
+including one that comes after all the abandoned ones and succeeds today. It would also break the stated least silence of 250 ms. Both are worse than a refusal before anything has run.
+
+That refusal breaks no promise: it comes within 10 s, says that nothing was applied, and is among [the stated limits](../../docs/internals/promises.md#where-availability-ends). Only a transaction of one request is promised no error.
