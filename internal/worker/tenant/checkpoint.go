@@ -32,6 +32,8 @@ const (
 	retryPause = 2 * time.Second
 	// tidyPause is the least time from a checkpoint to one that only deletes files, since that may fail or have to wait.
 	tidyPause = 10 * time.Second
+	// tidyPatience is how long such a one gives way to requests. The history of all open tenants may expire at once.
+	tidyPatience = 10 * time.Minute
 )
 
 // errInUse ends an attempt to put an idle tenant to sleep.
@@ -93,7 +95,7 @@ func (t *tenant) hurry() {
 
 func (t *tenant) isDue(now time.Duration) bool {
 	due := t.due.get()
-	return due != 0 && due <= now || t.unsaved.Load() >= min(t.limit, t.host.dueBytes.Load()) || t.isUntidy(now)
+	return due != 0 && due <= now || t.unsaved.Load() >= min(t.limit, t.host.dueBytes.Load())
 }
 
 func (t *tenant) isUntidy(now time.Duration) bool {
@@ -144,7 +146,7 @@ func (t *tenant) tend() {
 	switch {
 	case t.isIdle(now):
 		_, err = t.sleep(ctx, true)
-	case t.isDue(now):
+	case t.isDue(now) || t.isUntidy(now):
 		_, err = t.checkpoint(ctx)
 	}
 	if err == nil || errors.Is(err, errInUse) || ended(t.tenure) || t.host.ctx.Err() != nil {

@@ -111,7 +111,7 @@ type Host struct {
 	cramped           semaphore  // held by a migration that has been refused room, while it tries again
 	arrivals          *arrivals
 	chores, migrating *queue
-	sleeps            *queue
+	sleeps, tidying   *queue
 	handovers         handovers
 	successors        sync.Map // tenant's name → *lease.Route, during a handover and for a moment after
 	cursors           sync.Map // cursorName → [attempt.renewed]
@@ -145,6 +145,7 @@ func New(cfg Config) *Host {
 		arrivals:  newArrivals(threads.Cores()),
 		cramped:   make(semaphore, 1),
 		chores:    newQueue(pace.NewGate(pace.Config{Limits: choreLimits, Overdue: chorePatience}), (*tenant).tend),
+		tidying:   newQueue(pace.NewGate(pace.Config{Limits: choreLimits, Span: tidyPause, Overdue: tidyPatience}), (*tenant).tend),
 		sleeps:    newSleeps(threads.Cores()),
 		migrating: newRollout(threads.Cores()),
 		tenants:   map[string]*tenant{},

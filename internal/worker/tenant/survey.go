@@ -100,6 +100,8 @@ func (h *Host) survey(now, elapsed time.Duration) {
 			h.chores.push(t, routine)
 		case t.isIdle(now):
 			h.sleeps.push(t, routine)
+		case t.isUntidy(now):
+			h.tidying.push(t, routine)
 		}
 		if t.awaitsMigration() {
 			h.migrating.push(t, routine)
