@@ -86,7 +86,7 @@ Run A was of 9eacfae0 on the idle machine, whose host held its cores back for 50
 | The longest wait | 125 | 48 | 63 | 37 | 85 | 135 | 105 | 58 | 586 | 95 | 78 | 1,683 | 245 |
 
 **In A's ninth minute, 10,276 requests failed,** and their reasons weren't kept. None failed in any other minute.
-We suspected the host, but B is worst in the same two minutes, so the cause is probably Paddock's own. The stores do five times the work in every third minute, and the waits rise most where that meets the timed checkpoints. We didn't trace it.
+We suspected the host, but B is worst in the same two minutes, so the cause is probably Paddock's own. The stores do five times the work in every third minute, and the waits rise most where that meets the timed checkpoints. It was [traced later](bugs/long-runs-stall.md) to the expiry of history.
 
 ## Scenarios
 
