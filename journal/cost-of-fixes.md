@@ -261,3 +261,17 @@ These loads open no WebSocket, send no large body and restore nothing. The costs
 | Creating tenants | Tenants a second | 143; 136; 142 | 128; 137; 139 | 0.96 |
 
 The medians are 3 to 8% worse, but every pair of ranges overlaps, and the new build's first run waited 5.4 s for its host. So a cost of that size is possible, and isn't shown. Wakes and failovers weren't timed.
+
+### With receipts' digests and lodged heads
+
+`e0fc6c14` adds a SHA-256 of each keyed request, a second worker's fsync for cold heads, and a proof that an administrative call's caller is there.
+It was timed in the same way, but the host was very busy, and held back 290 to 430 core-seconds of every run. All books were correct. One run of each build couldn't carry 2,000 commits a second, and 19,980 requests failed in the new one's.
+
+| Load | Figure | `37828cbc` | `e0fc6c14` | Ratio of the medians |
+|---|---|---|---|---|
+| The mix, flat out | Commits a second | 1,226; 1,468; 2,418 | 660; 828; 864 | 0.56 |
+| Postings | Commits a second | 19,705; 16,915; 16,622 | 5,382; 8,515; 14,623 | 0.50 |
+| The mix, at 2,000 commits a second | CPU for a request, µs | 238; 234; 270 | 508; 238; 247 | 1.04 |
+
+That looked like a large loss, so 0.4.0 and a slightly later build ran [side by side](#side-by-side) twice, on a shared machine, with 600 tenants and six cores each.
+The mix made 2,112 and 3,062 commits a second on 0.4.0, against 2,580 and 3,152. Postings made 18,775 and 29,070, against 22,123 and 28,322, and took 4% and 2% more CPU. So the loss didn't repeat.

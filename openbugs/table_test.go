@@ -57,6 +57,4 @@ var open = []bug{
 }
 
 // untested are the open bugs that have no case, with the reason.
-var untested = map[string]string{
-	"long-runs-stall": "it needs twelve minutes of load on eight cores",
-}
+var untested = map[string]string{}

@@ -7,18 +7,18 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 35 | 31 | 0 | 16 | 20 | 5 | 6 |
+| [sql](#sql) | 35 | 35 | 0 | 16 | 23 | 6 | 6 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
-| [migrations](#migrations) | 64 | 19 | 0 | 19 | 10 | 6 | 2 |
+| [migrations](#migrations) | 64 | 20 | 0 | 19 | 10 | 6 | 2 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 11 | 17 | 13 | 0 | 6 | 7 | 1 |
-| [backups](#backups) | 41 | 27 | 2 | 21 | 12 | 10 | 0 |
+| [backups](#backups) | 41 | 29 | 2 | 21 | 12 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
-| [storage](#storage) | 23 | 4 | 7 | 37 | 5 | 9 | 3 |
+| [storage](#storage) | 24 | 4 | 7 | 37 | 5 | 9 | 2 |
 | [cluster](#cluster) | 5 | 4 | 0 | 27 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 9 | 7 | 2 |
-| [clients](#clients) | 39 | 26 | 2 | 28 | 27 | 14 | 16 |
+| [clients](#clients) | 39 | 26 | 2 | 28 | 28 | 14 | 16 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
 
@@ -62,6 +62,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An upsert whose trigger deleted its row corrupted the table](upsert-corrupts-table.md) |
 | loss | [Two kinds of value came back as others, so writing them back changed them](values-change-on-the-way-out.md) |
 | wrong | [An ALTER COLUMN that converted values left their FTS5 index wrong](alter-column-leaves-search-index-wrong.md) |
+| wrong | [ALTER COLUMN overlooked an FTS5 index behind views](alter-column-misses-index-behind-view.md) |
 | wrong | [A view's columns changed their names when its table was made again](backquotes-rename-a-views-columns.md) |
 | wrong, **open** | [A contentless FTS5 index keeps the digits of a float that 0.4.0 replaced](contentless-search-index-stays-wrong.md) |
 | wrong | [`PRAGMA data_version` answers 0 after a write and a `BEGIN` in one request](data-version-falls-to-zero.md) |
@@ -79,15 +80,18 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [`max()` over a sorted CTE that was used twice gave its last stored row](max-of-sorted-cte-is-wrong.md) |
 | wrong | [A mend drops or corrupts indexes that were made with case_sensitive_like](mend-breaks-index-under-case-sensitive-like.md) |
 | wrong | [An index on LIKE stayed wrong if a mend couldn't tell which setting it needs](mend-leaves-doubtful-index-wrong.md) |
+| wrong | [A mend rebuilt a search index between an application's two calls](mend-rebuild-overtakes-applications-delete.md) |
 | wrong | [A mend left a key out of order if its table had a second index](mend-skips-key-beside-second-index.md) |
 | wrong | [A mend left an index out of order if it also used LIKE](mend-skips-unordered-index-with-like.md) |
 | wrong | [One named argument overwrote another](named-arguments-overwrite.md) |
 | wrong | [A column that was altered to `AUTOINCREMENT` used its ids again](new-autoincrement-reuses-ids.md) |
+| wrong | [A quoted rowid in a new generated column was read as text](quoted-rowid-in-added-column-is-text.md) |
 | wrong | [A `DELETE` that passes for a query commits in a read-only transaction](readonly-transaction-deletes-rows.md) |
 | wrong | [An FTS5 setting that was rolled back orders the searches of later streams](rolled-back-rank-serves-later-streams.md) |
 | wrong | [SQLite answered a few rare queries wrongly](sqlite-answers-rare-queries-wrongly.md) |
 | wrong | [A temporary FTS5 table doesn't find its transaction's own rows, and the COMMIT fails](temp-full-text-table-forgets-rows.md) |
 | wrong | [After a transaction that wrote only to a temporary table, a stream answered from the old schema](temp-write-keeps-old-schema.md) |
+| wrong | [A trigger's wrong name in double quotes was read as text again](trigger-probe-alias-passes-wrong-name.md) |
 | wrong | [A tenant answered from a wrong index while that was being checked](unchecked-index-answers-during-mend.md) |
 | wrong | [AUTOINCREMENT gave an id twice after a schema statement that committed nothing](uncommitted-schema-statement-reuses-id.md) |
 | wrong | [The upgrade from 0.3.0 leaves an index with `COLLATE decimal` out of order](upgrade-leaves-decimal-index-out-of-order.md) |
@@ -108,15 +112,18 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A rebuild was refused its last step, and left the table missing](rebuild-stops-after-its-drop.md) |
 | outage, **open** | [A refused `foreign_keys=OFF` leaves its tenant refusing cascades](refused-keys-off-leaves-cascades-refused.md) |
 | outage | [A view stops a rebuild at its last step, and the table is missing](view-stops-rebuild-after-its-drop.md) |
+| refusal | [Every ALTER COLUMN checked its table's whole FTS5 index](alter-column-times-out-checking-search.md) |
 | refusal | [An `ALTER TABLE` that only mentions the table of fixes is refused](alter-that-mentions-fixes-is-refused.md) |
 | refusal | [A query failed on cold tenants, since it ran without a partial index](cold-query-fails-without-partial-index.md) |
 | refusal | [A reading cursor gets `RESPONSE_TOO_LARGE` though each row fits, and more often while standbys are slow](cursor-hits-result-limit.md) |
+| refusal | [A DELETE during a mend got SQLITE_CORRUPT](delete-during-mend-says-corrupt.md) |
 | refusal | [Once a mend dropped a parent key, writes failed with a bare "foreign key mismatch"](dropped-parent-key-blocks-deletions.md) |
 | refusal | [Dropping an FTS5 table breaks inserts into a table that calls `geopoly_area`](dropping-fts-table-removes-geopoly-functions.md) |
 | refusal | [After a dump's virtual table, each `CREATE` sorts the whole schema](dump-with-virtual-table-is-quadratic.md) |
 | refusal | [Finishing an upgrade ends open transactions](finish-ends-open-transactions.md) |
 | refusal | [A tenant at its size limit can't delete rows that have a full-text index](full-tenant-cannot-delete.md) |
 | refusal | [An answer within `result_bytes` but over 256 MiB gets 504 through any worker but the writer](large-answer-cannot-be-forwarded.md) |
+| refusal | [A mend ended a stream that had a temporary table](mend-ends-stream-with-temp-table.md) |
 | refusal | [A neighbour's `PRAGMA foreign_keys = OFF` makes another tenant's DELETE fail with `SQLITE_AUTH`](neighbour-makes-delete-fail.md) |
 | refusal | [`?3` by name was refused for the lack of parameters 1 and 2](numbered-parameter-needs-its-gaps.md) |
 | refusal | [A table's RESTRICT to itself blocks a drop that SQLite allows](own-restrict-blocks-drop.md) |
@@ -129,6 +136,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Some valid drops of a table that refers to itself failed](unenforced-drop-fails-commit.md) |
 | refusal | [A virtual table named `sqlite` made inserts with AUTOINCREMENT fail as corrupt](virtual-table-hides-sqlite-sequence.md) |
 | minor | [changes() is refused after an UPDATE of no rows](changes-refused-after-update-of-no-rows.md) |
+| minor | [A large mend failed for want of room, and began again](large-mend-fails-for-want-of-room.md) |
 | minor | [A search for a few rows kept the plan of a search for all of them](narrow-search-inherits-a-scan.md) |
 | minor | [A tenant that keeps 0.4.0's defaults read a new column's that way too](new-column-reads-otherwise-than-changelog-says.md) |
 | minor | [A query woke cold tenants after an upgrade](query-after-finish-wakes-cold-tenants.md) |
@@ -280,6 +288,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Withdrawing a failed first migration let the later ones run twice](withdrawn-first-migration-lets-rest-repeat.md) |
 | loss | [A down half ran if its mark had words after it](worded-down-mark-runs.md) |
 | wrong | [An accepted loss brought back a bad migration, as the amended one](accepted-loss-revives-rolled-back-migration.md) |
+| wrong | [A failure on an open tenant went uncounted if its head couldn't be read](add-passes-failure-on-tenant-with-unreadable-head.md) |
 | wrong | [`migrate add` succeeds while a worker that is listed as down serves the old schema](add-passes-unlisted-worker.md) |
 | wrong | [`migrate add` succeeded while a cut-off worker served the old schema](add-succeeds-while-old-schema-is-served.md) |
 | wrong | [The audit log didn't say which migration a deploy added](audit-log-omits-added-migration.md) |
@@ -467,6 +476,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A sweep could delete a part of the past of a tenant whose long log 0.4.0 had restored](sweep-misses-late-files-of-long-restore.md) |
 | loss | [`--without` takes sound pages from a tenant that is in use](without-drops-what-a-tenant-uses.md) |
 | loss | [Giving up a template took its sound pages from the tenants that the restore kept](without-template-drops-sound-pages.md) |
+| wrong | [A deleted tenant's copy forgot that its migration had been amended](aside-forgets-that-migration-was-amended.md) |
 | wrong | [A deleted tenant's copy passed a bad migration off as the amended one](aside-passes-bad-migration-as-amended.md) |
 | wrong | [A continuous backup's lag could be that of other places](backup-lag-of-another-place.md) |
 | wrong | [One wrong clock made a continuous backup's lag optimistic](backup-lag-trusts-one-clock.md) |
@@ -477,6 +487,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A continuous backup's snapshots turned off the warning about `--every` in a second place](follower-silences-overdue-snapshots.md) |
 | wrong | [An interrupted backup forgets that a tenant has lost history](interrupted-backup-forgets-gap.md) |
 | wrong | [After its place went back to a copy, the status overruled the follower's true lag](lag-outlives-place-that-went-back.md) |
+| wrong | [A lagging copy passed as amended, after a rollback by hand](lagging-copy-passes-as-amended-without-mark.md) |
 | wrong | [A lost part of a backup's audit log was neither noticed nor copied again](lost-audit-bundle-goes-unnoticed.md) |
 | wrong | [A restore could report success for a tenant whose files the place had lost](mending-backup-hides-lost-files.md) |
 | wrong | [The warning about a missed tenant gave its checkpoint's time as that of its last commit](missed-tenant-is-misdated.md) |
@@ -605,6 +616,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Giving memory back empties other cached pages where the kernel's pages are large](large-kernel-pages-empty-cached-pages.md) |
 | loss | [A copy of storage that lacked only its last second passed after every worker had crashed](last-seconds-copy-of-storage-passes.md) |
 | loss | [A mover's late publish of the map undoes the first group's return to a copy, and new commits are lost](late-map-brings-back-lost-history.md) |
+| loss | [An old copy of storage silently lost the commit of a tenant that had just woken](old-copy-loses-woken-tenants-commit.md) |
 | loss | [An old copy of the bucket is taken for the original](old-copy-of-storage-accepted.md) |
 | loss | [After an outage, running workers take writes on an old copy of storage for seconds](old-copy-served-after-outage.md) |
 | loss | [After a move of slots, an old copy of a later group of stores is served, and the status is well](old-group-passes-after-move.md) |
@@ -644,7 +656,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A batch that was sealed from a copy until its restore stays sealed](lasting-seal-outlives-restore.md) |
 | outage | [Lone PRAGMAs kept a tenant's checkpoint from finishing](lone-pragmas-starve-checkpoints.md) |
 | outage | [A worker that has heard of no other fails requests while it lacks storage](lone-worker-fails-requests.md) |
-| outage, **open** | [Under steady load, waits jump in some minutes once timed checkpoints begin](long-runs-stall.md) |
+| outage | [Under steady load, waits jump when many tenants' history expires at once](long-runs-stall.md) |
 | outage | [Some workers that lack storage don't step aside](marooning-has-gaps.md) |
 | outage | [A new group's own fetches overload an idle old group, and each refusal starts the batch again](move-overloads-itself.md) |
 | outage | [On S3, one head that couldn't be read stopped the feed of changed tenants, and the care of workers](one-unreadable-head-stops-feed-and-recovery.md) |
@@ -959,6 +971,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Each restart of a busy proxy failed a call of the `libsql` package](proxy-restart-redirects-rust-client.md) |
 | refusal | [After a refused upload, the next request on that connection fails, even another client's](refused-upload-breaks-next-request.md) |
 | refusal | [The shell's `.schema` failed on a schema that isn't UTF-8](shell-cant-show-latin-schema.md) |
+| refusal | [The shell stops at the second of two dumps](shell-refuses-second-dump.md) |
 | refusal | [`paddock shell` takes a script's own ROLLBACK for a lost transaction, and fails the script](shell-rollback.md) |
 | refusal | [A script failed on limits that none of its statements reached](shell-shares-limits.md) |
 | refusal | [A slow query on a healthy worker was given up and resent, again and again](slow-query-resent.md) |
