@@ -120,3 +120,16 @@ func TestARebuildThatFindsNoRoomGoesOnInPieces(t *testing.T) {
 	must(t, err)
 	tn.stream().want("SELECT count(*) FROM s('2')", "1")
 }
+
+func TestDuringAMendPlainIndexesServeAndALongDetourWaits(t *testing.T) {
+	e := engineAtThird(t)
+	tn := tenantWith(t, e, writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE t(n UNIQUE, k, "Vat" REAL DEFAULT 0.19); CREATE INDEX plain ON t(k);
+		CREATE INDEX rates ON t([vat]); CREATE INDEX computed ON t(n + 1); INSERT INTO t(n, k) SELECT value, value FROM generate_series(1, 4000)`))
+	tn.AsIfMending()
+	tn.stream().want("INSERT INTO t(n) SELECT -k FROM t INDEXED BY plain WHERE k = 7 RETURNING n", "-7")
+	for _, sql := range []string{"SELECT n FROM t INDEXED BY rates WHERE vat = 1", "SELECT sum((SELECT count(*) FROM t WHERE n + 1 = a.k)) FROM t AS a"} {
+		if got, err := tn.stream().try(execute(sql)); !errors.Is(err, engine.ErrStaleIndexes) {
+			t.Errorf("%s: got %v, %v", sql, got, err)
+		}
+	}
+}

@@ -92,6 +92,7 @@ type Conn struct {
 	layout         layout // of the only kind of file that db can open
 	dialect        sqlitefile.Dialect
 	doubts         *doubts // that its statements were planned with
+	detour         int     // see limitDetour
 	version        Version // what db's page cache holds
 	settings       Settings
 	switches       core.Switches // that db should have
@@ -170,7 +171,7 @@ func (h *host) Progress() bool {
 	if h.progresses%16 == 0 && (h.on.Task == nil || !h.on.Task.HasThread()) {
 		runtime.Gosched()
 	}
-	return (*Conn)(h).tick() == nil
+	return (*Conn)(h).tick() == nil && (*Conn)(h).limitDetour() == nil
 }
 
 func (h *host) Grow(bytes int64) bool {
@@ -203,7 +204,7 @@ func (c *Conn) fail(err error) error {
 // Attach points c at on, whose schema is given. While c is Reading, the pages must be the ones it has
 // been reading, and schema is ignored.
 func (c *Conn) Attach(on Binding, schema *Schema) error {
-	c.on = on
+	c.on, c.detour = on, 0
 	err := c.safely(func() error {
 		c.applyLimits()
 		if c.Reading() {

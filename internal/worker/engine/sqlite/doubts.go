@@ -114,7 +114,27 @@ func (c *Conn) blameDoubts(err error) error {
 	return err
 }
 
-func (h *host) Avoids(root uint32) bool { return h.doubts.of(root) != noDoubt }
+func (h *host) Avoids(root uint32) bool {
+	avoids := h.doubts.of(root) != noDoubt
+	if s := h.guard.running; s != nil && avoids {
+		s.lacksIndex = true
+	}
+	return avoids
+}
+
+// maxDetour is how many thousand steps a request's statements may take without their indexes: about a second's.
+const maxDetour = 30_000
+
+// limitDetour is called every thousand steps. Past the limit it is better to wait for the index, above all in the write turn.
+func (c *Conn) limitDetour() error {
+	if c.doubts == nil || !c.stoppable() || !c.guard.running.lacksIndex {
+		return nil
+	}
+	if c.detour++; c.detour <= maxDetour {
+		return nil
+	}
+	return c.fail(c.on.Gate.Unchecked())
+}
 
 func (h *host) Admits(root uint32, writes bool) bool {
 	how, s := h.doubts.of(root), h.guard.running

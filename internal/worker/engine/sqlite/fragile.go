@@ -19,6 +19,8 @@ type Fragility struct {
 	// Indexes are all but those that hold only stored values, in one of SQLite's three fixed orders.
 	// Among them may be FTS5 tables with content of their own, and tables WITHOUT ROWID.
 	Indexes []Definition
+	// Doubted are those of them that SQL can't rely on until they are checked. The rest only share a table with a column that may read otherwise.
+	Doubted []Definition
 	// Witnesses are the indexes that may hold a default as the release that made them read it. 0.4.0 rebuilt none of these.
 	Witnesses []Definition
 	// Searches are the FTS5 tables whose content is external or absent.
@@ -42,11 +44,14 @@ func FragilityOf(schema []Definition) (f Fragility) {
 		}
 	}
 	for _, d := range schema {
-		var fragile bool
+		var fragile, apart bool
 		switch t := tables[core.Fold(d.Table)]; {
 		case d.Kind == "index":
 			plain := isPlainIndex(wordsOf(d.SQL))
-			if fragile = !t.stored || t.collates || !plain; plain && !t.generates && t.habits&sqlitefile.PrintsDefaults != 0 {
+			// No column of a constraint's index was added later, so each is in every row.
+			apart = plain && !t.collates && (d.SQL != "" || !t.generates) &&
+				!slices.ContainsFunc(wordsOf(d.SQL), func(word string) bool { return slices.Contains(t.unsteady, sqltext.Unquote(word)) })
+			if fragile = len(t.unsteady) > 0 || t.collates || !plain; plain && !t.generates && t.habits&sqlitefile.PrintsDefaults != 0 {
 				f.Witnesses = append(f.Witnesses, d)
 			}
 		case core.IsVirtual(d.Kind, d.SQL):
@@ -64,6 +69,9 @@ func FragilityOf(schema []Definition) (f Fragility) {
 		if fragile {
 			f.Indexes = append(f.Indexes, d)
 		}
+		if fragile && !apart {
+			f.Doubted = append(f.Doubted, d)
+		}
 	}
 	return f
 }
@@ -74,18 +82,20 @@ func (f Fragility) Differ(a, b sqlitefile.Habits) bool {
 }
 
 type tableTraits struct {
-	stored    bool // each value is read from its row, or is a default that every SQLite reads alike
+	unsteady  []string // the columns that are generated, or have a default that not every SQLite reads alike
 	generates bool
 	collates  bool // see namesCollation
 	habits    sqlitefile.Habits
 }
 
 func traitsOf(create string) tableTraits {
-	t := tableTraits{stored: true, collates: namesCollation(wordsOf(create))}
+	t := tableTraits{collates: namesCollation(wordsOf(create))}
 	for _, c := range alter.Columns(core.Fold(create)) {
 		affinity := Affinity(c.Type, true)
 		steady, habits := judgeDefault(c.Default, affinity)
-		t.stored, t.habits = t.stored && steady && !c.Generated, t.habits|habits
+		if t.habits |= habits; !steady || c.Generated {
+			t.unsteady = append(t.unsteady, c.Name)
+		}
 		t.generates = t.generates || c.Generated
 	}
 	return t

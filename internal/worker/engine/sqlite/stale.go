@@ -54,7 +54,7 @@ func (s *Schema) judge(rows []record, h *sqlitefile.Header) bool {
 		definitions[i] = Definition{Kind: row[kindColumn], Name: row[nameColumn], Table: row[tableColumn], SQL: row[sqlColumn]}
 	}
 	f := FragilityOf(definitions)
-	fragile, frozen := f.Indexes, []Definition(nil)
+	fragile, frozen := f.Doubted, []Definition(nil)
 	if h.Marking().FloatDigits == api.ShortFloats {
 		if fragile = append(fragile, f.Searches...); h.Stamp() == core.MendingStamp { // the mend acts on what it has read there
 			frozen = f.Searches
@@ -64,7 +64,7 @@ func (s *Schema) judge(rows []record, h *sqlitefile.Header) bool {
 		s.doubts = doubtsOf(definitions, s.catalog.Roots, fragile, frozen)
 	}
 	s.misreads = foreign && f.Differ(h.Dialect().Habits, h.Writers())
-	return len(fragile) > 0 || f.Habits&(sqlitefile.PrintsDefaults|h.Writers()&sqlitefile.KeepsNegativeZero) != 0
+	return len(fragile)+len(f.Indexes) > 0 || f.Habits&(sqlitefile.PrintsDefaults|h.Writers()&sqlitefile.KeepsNegativeZero) != 0
 }
 
 // spellDefault returns the step to run in place of one that may add a column. A database that prints its earlier defaults

@@ -40,6 +40,7 @@ type facts struct {
 	ownArgument  bool   // the authorizer can't tell an empty argument from none
 	adds         bool   // it writes, and is no DELETE or DROP
 	vacuums      bool
+	lacksIndex   bool // it was planned without one that is in doubt
 	fixes        fixUse
 	rereads      bool // it compiles the schema's SQL as if that were its own
 	selects      Selection

@@ -25,7 +25,8 @@ func (m *machine) avoids(index int32) bool {
 
 // hideDoubted takes the indexes that plans must avoid out of the list of a query's source, until its result is called.
 func (m *machine) hideDoubted(source int32) (restore func()) {
-	const isIndexedBy = 2 // in the byte before firstSourceFlags
+	const isIndexedBy = 2             // in the byte before firstSourceFlags
+	const namedIndex = firstSourceCTE // which shares its place
 	table, links := m.get32(source+firstSourceTable), map[int32]int32{}
 	for link := table + tableIndexes; m.get32(link) != 0; link = m.get32(link) + indexNext {
 		links[link] = m.get32(link)
@@ -34,7 +35,7 @@ func (m *machine) hideDoubted(source int32) (restore func()) {
 		switch index := m.get32(link); {
 		case !m.avoids(index) || m.get32(index+indexRoot) == m.get32(table+tableRoot):
 			link = index + indexNext
-		case m.memory[source+firstSourceFlags-1]&isIndexedBy != 0 && !m.doubts.Admits(m.rootOf(index), false):
+		case m.memory[source+firstSourceFlags-1]&isIndexedBy != 0 && m.get32(source+namedIndex) == index && !m.doubts.Admits(m.rootOf(index), false):
 			panic(&Error{Code: interrupted}) // a DELETE would search it with the cursor that it writes with
 		default:
 			m.set32(link, m.get32(index+indexNext))
