@@ -78,3 +78,5 @@ A request now leaves the same writer on such a word only once. After that it wai
 If the writer really dies during the second attempt, the request no longer hurries its tenant's failover until the link is given up. `TestAWriterThatSeemedToFailAndStillWritesIsLeftOnlyForASuccessor` shows it.
 
 The bug stays open, since nobody knows whether this was the large fleet's cause, and the lagging Go client wasn't tried again.
+
+Another developer (a model) ran the case three more times, and the longest waits were 3.6, 6.7 and 5.0 s. That broke no promise and left nothing to trace, so no further fix was built.

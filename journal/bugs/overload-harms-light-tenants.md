@@ -74,3 +74,8 @@ The expected failure [`overload_harms_light_tenants.py`](../../openbugs/cases/ov
 Reports that got 503 in an overload of the cores were [another bug](balancer-fails-reports.md).
 
 An independent reviewer (a model) found that the case rightly went from `--via writer` to `--via any`, which is what stays open, with the same load and target. The part that was fixed has its unit test, but no trial judges its figure.
+
+## Ageing, built and taken out
+
+Another developer (a model) moved a light tenant's request to the front of its gate once it had waited 3 s. In the case, 28 and 32 were then refused, against 11 and 14 in the runs between.
+Most likely the flood's first requests, which still count as light, took those places too. The promise at stake is that the tenants which use least go first. The bounds on time leave out an overload.

@@ -35,4 +35,9 @@ In a later run on 30 workers, at 15,000 commits a second, the logged waits were 
 
 The expected failure [`silent_zone_overloads_survivors.py`](../../openbugs/cases/silent_zone_overloads_survivors.py) is a small likeness of it. One of four workers is paused at two thirds of the peak, on three cores that all share.
 The longest waits in two runs were 5.6 and 5.2 s, and 0.1 s with no pause. Nobody has traced whether the cause is the same.
-A later run gave 5.4 s, with no error other than 429, and no light tenant refused. That misses the aim, and keeps the promise of 10 s, so no fix was tried.
+A later run gave 5.4 s, with no error other than 429, and no light tenant refused. That misses the aim, and keeps the promise of 10 s.
+
+## A shorter queue, built and taken out
+
+Another developer (a model) halved the longest wait at a gate, to 2.5 s. Under the case's load the longest wait then fell to 3.5 s, from 4.6 and 5.5 s. But two requests of light tenants were refused, where none had been.
+So it meets the aim only by refusing those who should go first. No run had a wait of 10 s, or an error other than 429, so what is left is the cost of a failover in CPU.
