@@ -75,3 +75,11 @@ func TestATriggersResultLendsItsNameToNoOtherWordOfItsSelect(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestAlterColumnFindsAFullTextIndexBehindAStar(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), `CREATE TABLE n(id INTEGER PRIMARY KEY, ref TEXT); CREATE VIEW v(id, body) AS SELECT * FROM n; INSERT INTO n VALUES (1, '0042');
+		CREATE VIRTUAL TABLE s USING fts5(body, content_rowid = id, content = v); INSERT INTO s(s) VALUES ('rebuild')`).stream()
+	s.script("ALTER TABLE n ALTER COLUMN ref TO ref INTEGER")
+	s.want("SELECT rowid FROM s('42')", "1")
+}

@@ -38,6 +38,17 @@ func mentions(sql, word string) bool {
 	return slices.ContainsFunc(lex(sql), func(t token) bool { return sameName(t.name(), word) })
 }
 
+func selectsAll(sql string) bool {
+	var last token
+	for t := range scan(sql) {
+		if t.is("*") && last.is("select", "distinct", "all", ",", ".") {
+			return true
+		}
+		last = t
+	}
+	return false
+}
+
 // searches returns those whose content is the table or a view of it, and those that its triggers fill.
 func (j *job) searches() (found []search) {
 	for _, row := range j.run("SELECT name, sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0") {
@@ -47,7 +58,7 @@ func (j *job) searches() (found []search) {
 		}
 		sources := j.sourcesOf(row[0], row[1], content)
 		s := search{name: row[0], columns: slices.DeleteFunc(j.values("SELECT name FROM pragma_table_xinfo(%s, 'main')", text(j.table)), func(column string) bool {
-			return !mentions(strings.Join(sources, "\n;"), column)
+			return !slices.ContainsFunc(sources, func(sql string) bool { return mentions(sql, column) || selectsAll(sql) })
 		})}
 		if len(s.columns) > 0 {
 			s.sum, s.agreed = j.sumText(s.columns), content != ""
