@@ -39,5 +39,5 @@ A later run gave 5.4 s, with no error other than 429, and no light tenant refuse
 
 ## A shorter queue, built and taken out
 
-Another developer (a model) halved the longest wait at a gate, to 2.5 s. Under the case's load the longest wait then fell to 3.5 s, from 4.6 and 5.5 s. But two requests of light tenants were refused, where none had been.
+Another developer (a model) halved the longest wait at a gate, to 2.5 s. Under the case's load the longest wait then fell to 3.5 and 3.9 s, from 4.6 and 5.5 s. But light tenants had two requests refused, and then one, where none had been.
 So it meets the aim only by refusing those who should go first. No run had a wait of 10 s, or an error other than 429, so what is left is the cost of a failover in CPU.
