@@ -8,7 +8,7 @@ These are suspicions and oddities that are still open. None is known to lose dat
 - A deletion at the limit fails at `COMMIT` if its transaction also has an `UPDATE` that needs no room.
 - A rename is refused after another stream's lone `legacy_alter_table=ON`, even if its own stream has just turned that off. This was seen before the rules for lone PRAGMAs last changed.
 - `json_each("[1]")` in a trigger's `UPDATE … FROM` keeps any column from being dropped or renamed. It was seen once, in an imported schema, and a later try didn't show it.
-- A trigger with `SELECT "debit" FROM (SELECT (new."debit"))`, or with a `COLLATE` there, is refused for a missing column. An `AS` avoids that.
+- A trigger with `SELECT "debit" FROM (SELECT (new."debit"))`, or with a `COLLATE` or a `FROM "debit"` there, is refused for a missing column. An `AS` avoids that.
 - One resend of a write in an open concurrent transaction got `STREAM_EXPIRED`, with no fault but a very busy machine. The same steps then passed 400 times.
 - With `--memory` of 128 to 256 MiB, small transactions now and then got 429 for their share of the writer's memory, with only three or four open.
 - Cursors share their tenant's `memory_bytes`, so one of 40 with rows of 5 MB can end with `SQLITE_NOMEM`. In one run of four, 5 of 40 with rows of 2 MB failed on a worker of 1 GiB, and their errors weren't kept.

@@ -39,7 +39,7 @@ func TestJudgingATriggersQuotesChangesNeitherItsNamesNorTheCountOfChanges(t *tes
 	t.Parallel()
 	s := newTenant(t, newEngine(t), `CREATE TABLE entry(debit, credit); CREATE TABLE touched(account);
 		CREATE TRIGGER g AFTER INSERT ON entry BEGIN
-			INSERT INTO touched SELECT "debit" FROM (SELECT max(1, new."credit"), new."debit" UNION SELECT 1, new."credit") WHERE "debit" NOT NULL;
+			INSERT INTO touched SELECT "debit" FROM (SELECT max(1, new."credit"), new."debit", 'debit' UNION SELECT 1, new."credit", 'credit') WHERE "debit" NOT NULL;
 		END`).stream()
 	s.script(`INSERT INTO entry VALUES (1, 2); CREATE TRIGGER h AFTER DELETE ON entry BEGIN DELETE FROM "touched"; END`)
 	s.want("SELECT changes(), sum(account) FROM touched", "1,3")

@@ -100,6 +100,7 @@ func TestWhatAMendWouldSpoilOrFailWaitsForIt(t *testing.T) {
 	tn := tenantWith(t, e, file)
 	tn.AsIfMending()
 	tn.stream().want("SELECT total FROM n", "1")
+	equal(t, tn.stream().send(execute("SELECT json('{')"))[0].String(), "SQLITE_ERROR")
 	for _, sql := range []string{"DELETE FROM n", "DELETE FROM n WHERE rowid = 1", "DELETE FROM d WHERE rowid < 2000", "SELECT * FROM j WHERE doc ->> 'a' = 1 AND json_valid(doc)"} {
 		if got, err := tn.stream().try(execute(sql)); !errors.Is(err, engine.ErrStaleIndexes) {
 			t.Errorf("%s: got %v, %v", sql, got, err)

@@ -169,11 +169,11 @@ func (p part) statement(sql string) (_ string, quoted []token) {
 	return p.before + b.String() + p.after, quoted
 }
 
-// wouldSeeAlias says whether the rest of a SELECT has a name by itself. That finds a result only if AS has named it.
+// wouldSeeAlias says whether the rest of a SELECT has a name in double quotes by itself. That finds a result only if AS has named it.
 func wouldSeeAlias(rest []token, alias string) bool {
 	rest, _ = upTo(rest, ")", "union", "except", "intersect")
 	for i := 1; i < len(rest); i++ {
-		if sameName(rest[i].name(), alias) && !rest[i-1].is(".") {
+		if rest[i].doubleQuoted() && sameName(rest[i].name(), alias) && !rest[i-1].is(".", "as", "join") {
 			return true
 		}
 	}

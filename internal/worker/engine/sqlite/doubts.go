@@ -104,11 +104,11 @@ func (c *Conn) doubtAll() {
 }
 
 // blameDoubts follows a statement's run. It may have missed an entry that it was to delete, or met a row that an index would have left out.
-func (c *Conn) blameDoubts(err error) error {
+func (c *Conn) blameDoubts(s *stmt, err error) error {
 	if c.doubts == nil || c.committed {
 		return err
 	}
-	if own, is := errors.AsType[*hrana.Error](c.translate(err)); is && !own.Imposed && (own.Code == "SQLITE_CORRUPT" || own.Code == "SQLITE_ERROR") {
+	if own, is := errors.AsType[*hrana.Error](c.translate(err)); is && !own.Imposed && (own.Code == "SQLITE_CORRUPT" || own.Code == "SQLITE_ERROR" && s.lacksIndex) {
 		return c.on.Gate.Unchecked()
 	}
 	return err

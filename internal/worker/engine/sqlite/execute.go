@@ -117,7 +117,7 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	unknown, inserts := &c.on.Session.Unknown, s.kind == sqltext.Insert
 	s.BarCounts(*unknown, inserts)
 	before := c.progresses
-	err = c.blameDoubts(c.run(s, rows, step.SkipRows))
+	err = c.blameDoubts(s, c.run(s, rows, step.SkipRows))
 	if s.Planned && c.progresses-before > longRun {
 		c.schema.choices.noteLong(text.sum, args)
 	}
