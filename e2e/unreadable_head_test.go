@@ -71,9 +71,10 @@ func TestAHeadThatCantBeReadStopsNeitherTheFeedNorTheCareOfWorkers(t *testing.T)
 	}
 	s.must(s.WaitReady(t.Context()))
 	s.awaitStatus(true, "commits: bolt")
-	cli, last := s.terminal(), workers[3]
-	cli.Fails("no other waits.*bolt", "accept-loss --all --yes")
+	s.terminal().Fails("no other waits.*bolt", "accept-loss --all --yes")
+	last := workers[3]
 	last.Kill()
+	cli := s.terminal() // only now, so that it calls a worker that runs
 	cli.Fails("can't be read: bolt", "node remove --yes", last.Name)
 	s.must(last.Start())
 	s.must(s.WaitReady(t.Context()))
