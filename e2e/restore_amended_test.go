@@ -45,6 +45,9 @@ func restoreWithoutSomeRollbacks(t *testing.T, commands int) {
 	for _, line := range mending[:commands] {
 		cli.Prints("", "migrate "+line)
 	}
+	if commands == len(mending) {
+		s.sql(s.token(current, ""), "SELECT x FROM t").gives("701")
+	}
 	last := s.show(current).TXID
 	s.soon("the first part has the rollback", func() bool {
 		opened, err := backup.OpenPlace(t.Context(), place)

@@ -336,8 +336,8 @@ func TestAnswer(t *testing.T) {
 
 func TestAReceiptKeepsWhatItsAnswerShows(t *testing.T) {
 	const own = 1 << 40
-	if len(phrases) > shows {
-		t.Fatal("a phrase has the code that marks a txid")
+	if len(phrases) > min(shows, digested) {
+		t.Fatal("a phrase has the code that marks a txid or a digest")
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		answer, want := rapid.SliceOf(rapid.ByteRange(0, control)).Draw(t, "answer"), lease.TXID(own)

@@ -421,6 +421,7 @@ func FuzzDecoders(f *testing.F) {
 			t.Errorf("%+v doesn't survive encoding", o)
 		}
 		if r, err := readRecord(b); err == nil {
+			r.receipt.Hash = 0 // or the answer would be refused unread
 			_, _ = r.receipt.Answer(receipt.Print{})
 		}
 	})

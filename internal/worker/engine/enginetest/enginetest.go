@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -33,8 +34,10 @@ const Schema = `
 		INSERT INTO trail(seen) VALUES (changes());
 	END;`
 
-// Audit reads everything that Statements can change.
-var Audit = []string{
+// Audit reads everything that Statements can change. It also asks for fewer counts, so that the refusal of one hides no other.
+var Audit = slices.Concat(reads, []string{`SELECT changes(), total_changes()`, `SELECT total_changes()`})
+
+var reads = []string{
 	`SELECT * FROM parents ORDER BY id`,
 	`SELECT * FROM children ORDER BY id`,
 	`SELECT * FROM trail ORDER BY rowid`,
@@ -65,7 +68,7 @@ var (
 		`DELETE FROM parents WHERE id = #`,
 		`WITH old AS (SELECT # AS id) DELETE FROM children WHERE id IN old`,
 		`BEGIN`, `BEGIN IMMEDIATE`, `COMMIT`, `COMMIT`, `ROLLBACK`, `SAVEPOINT a`, `RELEASE a`, `ROLLBACK TO a`,
-	}, Audit...)
+	}, reads...)
 	rare = []string{
 		`CREATE TABLE extra(a DEFAULT '@')`, `CREATE TABLE extra(a DEFAULT 1)`, `DROP TABLE extra`,
 		`INSERT INTO extra DEFAULT VALUES`, `ALTER TABLE extra ADD b# DEFAULT #`,
