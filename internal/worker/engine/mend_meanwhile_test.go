@@ -128,7 +128,10 @@ func TestDuringAMendPlainIndexesServeAndALongDetourWaits(t *testing.T) {
 		CREATE INDEX rates ON t([vat]); CREATE INDEX computed ON t(n + 1); INSERT INTO t(n, k) SELECT value, value FROM generate_series(1, 4000)`))
 	tn.AsIfMending()
 	tn.stream().want("INSERT INTO t(n) SELECT -k FROM t INDEXED BY plain WHERE k = 7 RETURNING n", "-7")
-	for _, sql := range []string{"SELECT n FROM t INDEXED BY rates WHERE vat = 1", "SELECT sum((SELECT count(*) FROM t WHERE n + 1 = a.k)) FROM t AS a"} {
+	for _, sql := range []string{
+		"SELECT n FROM t INDEXED BY rates WHERE vat = 1", "SELECT sum((SELECT count(*) FROM t WHERE n + 1 = a.k)) FROM t AS a",
+		"SELECT sum(length(hex(zeroblob(200000 + n + value)))) FROM t, generate_series(1, 200)", // in few steps, which take minutes
+	} {
 		if got, err := tn.stream().try(execute(sql)); !errors.Is(err, engine.ErrStaleIndexes) {
 			t.Errorf("%s: got %v, %v", sql, got, err)
 		}

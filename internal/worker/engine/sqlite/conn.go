@@ -10,6 +10,7 @@ import (
 	"context"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
@@ -93,6 +94,7 @@ type Conn struct {
 	dialect        sqlitefile.Dialect
 	doubts         *doubts // that its statements were planned with
 	detour         int     // see limitDetour
+	detourAt       time.Time
 	version        Version // what db's page cache holds
 	settings       Settings
 	switches       core.Switches // that db should have

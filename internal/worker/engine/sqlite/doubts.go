@@ -3,6 +3,7 @@ package sqlite
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
@@ -130,7 +131,10 @@ func (c *Conn) limitDetour() error {
 	if c.doubts == nil || !c.stoppable() || !c.guard.running.lacksIndex {
 		return nil
 	}
-	if c.detour++; c.detour <= maxDetour {
+	if c.detour++; c.detour == 1 {
+		c.detourAt = time.Now()
+	}
+	if c.detour <= maxDetour && time.Since(c.detourAt) < time.Second { // a step may be slow, as on JSON
 		return nil
 	}
 	return c.fail(c.on.Gate.Unchecked())
