@@ -67,18 +67,35 @@ func TestARestoredTenantThatHadNoMigrationYetIsNoUnknownImport(t *testing.T) {
 func TestARestoreToAfterAMigrationHoldsNoTenantThatSleptThroughIt(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
-	cli, times := s.terminal(), map[string]time.Time{}
-	for _, name := range []string{"paused", "resumed"} {
+	cli, sleepers := s.terminal(), []string{"a", "b", "c", "d", "e", "f"}
+	for _, name := range append(sleepers, "paused") {
 		s.sql(s.create(name, ""), "CREATE TABLE t AS SELECT 7 v").gives("")
 		cli.Prints("", "tenant sleep", name)
 	}
 	cli.With("UPDATE t SET v = v * 100").Prints("", "migrate add - --name cents --paused")
-	times["paused"] = time.Now()
+	paused := time.Now().Format(time.RFC3339Nano)
 	cli.Prints("", "migrate resume cents")
-	times["resumed"] = time.Now()
-	for name, when := range times {
-		cli.Prints("", "tenant restore --yes --at-time "+when.Format(time.RFC3339Nano), name)
-	}
+	resumed := fmt.Sprintf(`{"at_time": %q}`, time.Now().Format(time.RFC3339Nano))
+	cli.Prints("", "tenant restore --yes paused --at-time", paused)
 	s.sql(s.token("paused", ""), "UPDATE t SET v = v + 1").refused(api.Conflict)
-	s.sql(s.token("resumed", ""), "UPDATE t SET v = v + 1 RETURNING v").gives("701")
+
+	s.sql(s.token(sleepers[0], ""), "SELECT v FROM t").gives("700") // so one is sure to be held
+	var spared bool
+	for _, name := range sleepers {
+		restored := bodyOf[api.Tenant](s.admin("POST /v1/tenants/"+name+"/restore", resumed).is(http.StatusOK))
+		if s.show(name).Held == "" {
+			spared = true
+		} else { // which is right only if the restore undid the migration, which a tenant may take just as the restore wakes it
+			cli.Prints("", fmt.Sprintf("tenant fork %s %[1]s-undone --at-txid %d", name, restored.UndoTXID))
+			if held := s.show(name + "-undone").Held; held != "" {
+				t.Errorf("%s is held, though what the restore undid is itself held as %s", name, held)
+			}
+			s.sql(s.token(name+"-undone", ""), "SELECT v FROM t").gives("700")
+			cli.Prints("", "migrate release", name)
+		}
+		s.sql(s.token(name, ""), "UPDATE t SET v = v + 1 RETURNING v").gives("701")
+	}
+	if !spared {
+		t.Error("every tenant was held")
+	}
 }

@@ -67,3 +67,23 @@ The 26 new tests of `e2e` passed once or twice each, without `-race`, before the
 
 One weakness showed by reading, and never in a run. `crashAfterPublishing` in `cluster/frontier_test.go` allowed for a slow disk only if the publish itself had waited.
 But a publish doesn't wait at all if an earlier save is already overdue. Its clock now starts before any save can.
+
+## From feb70b19 to de1c515a
+
+Another reviewer (a model) read these changes, and made none of them. Nobody else has checked its repairs.
+
+| Change | Verdict |
+|---|---|
+| f395488e, the checker | It is stricter. Under its own faults, `verify` excuses no more than 0.4.0 did. Under faults that others inject, it still excuses a removed worker and a wait of 5 s for rowids |
+| `enginetest` | It demands the refusal of a count just where the manual has one. But a refused `last_insert_rowid()` hid the two counts beside it, so the audit now reads those apart too |
+| `FuzzDecoders`, `receipt`, `e2e/restore_amended_test.go` | They were weaker, and are restored. The first no longer unpacked answers, the second let a phrase take a reserved code, and the third had lost a check |
+| 7c1a5f84, `engine/setup_test.go` | It is weaker, and left so. A dump into a tenant with tables [leaves cascades refused](bugs/exit-with-keys-off-leaves-cascades-refused.md) again, as the price of [fixing a loss](bugs/create-table-script-ends-keys-off-note.md) |
+| `openbugs` | Three cases now show what a fix left over. The cases that were deleted weren't run against their fixes |
+| The model, the simulation and the other tests | They follow new signatures, or check more |
+
+The packages' new tests passed five runs each under `-race`, but for three that came during the review. The new tests of `e2e` ran at least twice without it. Three tests failed now and then:
+
+- The test of an unreadable head sometimes sent its commands to the worker that it had killed. It now chooses one after the kill.
+- The test of a restore to after a migration failed in one of 18 runs. The likely cause is a known race in the product: a tenant that migrates just as the restore wakes it is held.
+  That race remains. The test now restores six tenants, of which one must go unheld, and allows a hold only if the restore undid the migration.
+- With random seeds, `model_test.go` failed when a refusal closed a stream with a temporary table. It was meant to allow that, but had misspelled the error.

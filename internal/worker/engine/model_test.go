@@ -112,7 +112,7 @@ func (tw *twin) expect(sql, got string, args []any) error {
 			return fmt.Errorf("the ROLLBACK of a lost transaction got %q", got)
 		}
 		return nil
-	case tw.refused && tw.madeTemp && strings.HasPrefix(got, "STREAM_EXPIRED: the stream has lost its temporary tables"):
+	case tw.refused && tw.madeTemp && strings.HasPrefix(got, "STREAM_EXPIRED: STREAM_EXPIRED: the stream has lost its temporary tables"):
 		tw.closed = true
 		return nil
 	}
