@@ -22,10 +22,9 @@ func TestMovingIn(t *testing.T) {
 	const forward = "CREATE TABLE s(id INTEGER PRIMARY KEY, boss REFERENCES s ON DELETE CASCADE);\nINSERT INTO s VALUES(1,2);\nINSERT INTO s VALUES(2,NULL);\n"
 	const laterParent = "BEGIN TRANSACTION;\nCREATE TABLE a(z REFERENCES z, note);\nINSERT INTO \"a\" VALUES(1,'one\r\ntwo');\nCREATE TABLE z(id INTEGER PRIMARY KEY);\nINSERT INTO \"z\" VALUES(1);\n"
 	for name, test := range map[string]struct{ script, query, want string }{
-		"d1":        {"PRAGMA defer_foreign_keys=TRUE;\n" + forward, "SELECT count(*) FROM s", "2"},
-		"iterdump":  {laterParent + "COMMIT;\n", "SELECT hex(note) FROM a", "6F6E650D0A74776F"},
-		"two-dumps": {"BEGIN TRANSACTION;\n" + forward + strings.Repeat("INSERT INTO s VALUES(NULL,2);\n", 600) + "COMMIT;\n" + laterParent + "COMMIT;\n", "SELECT count(*) FROM a", "1"},
-		"dangling":  {laterParent + "INSERT INTO \"a\" VALUES(9,'');\nCOMMIT;\n", "SELECT count(*) FROM a", "2"},
+		"d1":       {"PRAGMA defer_foreign_keys=TRUE;\n" + forward, "SELECT count(*) FROM s", "2"},
+		"iterdump": {laterParent + "COMMIT;\n", "SELECT hex(note) FROM a", "6F6E650D0A74776F"},
+		"dangling": {laterParent + "INSERT INTO \"a\" VALUES(9,'');\nCOMMIT;\n", "SELECT count(*) FROM a", "2"},
 		// What follows a long dump has its foreign keys again.
 		"then-more": {"PRAGMA defer_foreign_keys=TRUE;\n" + forward + strings.Repeat("INSERT INTO s VALUES(NULL,2);\n", 600) + "DELETE FROM s WHERE id=2;\n", "SELECT count(*) FROM s", "0"},
 		"large-blob": {"CREATE TABLE b(note, scan);\nINSERT INTO b VALUES('x''00',X'" + strings.Repeat("0a", 20<<20) + "');\n",

@@ -1,13 +1,13 @@
 # The shell stops at the second of two dumps
 
-Status: fixed
+Status: open
 Area: clients
 Severity: refusal
 
-An independent tester (a model) found it, before any release had it. Two of Python's dumps came in one script, and the second failed on a foreign key.
+An independent tester (a model) found it. Two of Python's dumps came in one script, and the second failed on a foreign key. 0.4.0 loaded both if the first was long.
 
-**Cause** [An earlier fix](shell-keeps-keys-off-after-commit.md) turned keys on at the first one's `COMMIT`.
+**Cause** [An earlier fix](shell-keeps-keys-off-after-commit.md) turns keys on at the first one's `COMMIT`.
 
-**The fix** They stay off if the next statement opens another dump. As in 0.4.0, a script with a second `BEGIN` among its first 500 statements counts as no dump, and runs with keys on.
+**What we tried** Keys stayed off if the next statement opened as a dump does. That [let orphans commit](shell-takes-next-transaction-for-dump.md), which is worse, so we undid it.
 
-**Test** `TestMovingIn`.
+**Test** The case of this name in `openbugs`.

@@ -66,7 +66,7 @@ func (d dump) loading() bool { return d.keysOff || d.wrapped }
 
 // endsAt says whether a dump is being loaded, and next is no part of it.
 func (d dump) endsAt(next statement) bool {
-	return d.loading() && (d.wrapped && next.Unended || (d.ended || !fitsDump(next.Text)) && !dumpOpening.MatchString(next.Text))
+	return d.loading() && (d.ended || d.wrapped && next.Unended || !fitsDump(next.Text) && !dumpOpening.MatchString(next.Text))
 }
 
 // beginDump prepares for the script, if it is such a dump. Foreign keys go off only if the tenant keeps no
