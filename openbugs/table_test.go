@@ -32,6 +32,7 @@ var open = []bug{
 	{"first-schema-ends-keys-off-note", always, 1, 5},
 	{"gateway-delivers-abandoned-call", always, 1, 5},
 	{"knex-stays-in-transaction-after-failed-commit", always, 1, 5},
+	{"lagging-copy-passes-as-amended-without-mark", sometimes, 1, 25},
 	{"lagging-machines-stall-tenants", sometimes, 2, 70},
 	{"large-request-passes-the-bound", sometimes, 1, 20},
 	{"libsql-exec-swaps-limit-and-offset", always, 1, 5},

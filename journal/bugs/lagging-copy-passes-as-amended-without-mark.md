@@ -1,6 +1,6 @@
 # A lagging copy passed as amended, after a rollback by hand
 
-Status: fixed
+Status: open
 Area: backups
 Severity: wrong
 
@@ -10,6 +10,8 @@ Severity: wrong
 
 **Cause.** We had removed the comparison of times, and [marks](../versions.md) hold a tenant only after `roll-back`.
 
-**Fix.** The command refuses any copy whose marks show that it ran an earlier version. So a tenant that rightly kept one always needs `--has`. An amendment from below level 3 leaves no mark, and such a copy still passes, as in 0.4.0.
+**What we tried.** The command refused any copy whose marks showed an earlier version. But that refused every tenant that had rightly kept one, even from a fresh backup, and `TestEachMigrationIsTakenOnceThroughTheWholeLifeCycle` failed. So we undid it, and such a copy passes, as in 0.4.0.
 
-**Test.** `TestABackupsCopyOfAnEarlierVersionIsRefusedUnderTheAmendedPlan`.
+**What is left.** The refusal could apply only to a copy that was taken before the amendment, as the removed comparison of times did. We haven't tried that with marks.
+
+**Test.** The case of this name in `openbugs`.

@@ -67,14 +67,3 @@ func TestAMendedTenantKeepsALaterStepThatWasResumedUnchanged(t *testing.T) {
 		}
 	}
 }
-
-func TestABackupsCopyOfAnEarlierVersionIsRefusedUnderTheAmendedPlan(t *testing.T) {
-	atTheThirdLevel(t)
-	early, late, p := newDatabase(t, "CREATE TABLE t(n)"), newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first)
-	early.catchUp(p)
-	early.must(p.amend("a", second))
-	late.catchUp(p)
-	if late.must(p.CheckCurrent(late.at, 100, p)); p.CheckCurrent(early.at, 100, p) == nil {
-		t.Error("the earlier version passes")
-	}
-}

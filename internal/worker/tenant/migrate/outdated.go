@@ -150,14 +150,14 @@ func (p *Plan) markRows(at Progress) []string {
 	return at.marks.rows()
 }
 
-// CheckCurrent refuses a backup's copy that ran other SQL than a step has, in this plan or in the plan now, if there is one.
-// It may lack a rollback by hand, and an import of it would have no commit to go back to.
+// CheckCurrent refuses a backup's copy that is outdated, or that ran a step which has other SQL in the plan now, if there is one.
+// An import of it would have no commit to go back to.
 func (p *Plan) CheckCurrent(at Progress, txid lease.TXID, now *Plan) error {
 	has := p.Steps[:min(at.Level, len(p.Steps))]
 	at.past = timelineOf(upTo(at.past.entries(), txid))
 	for i, step := range has {
 		replaced := now != nil && slices.ContainsFunc(now.Steps, func(s Step) bool { return s.Name == step.Name && !sameText(s.SQL, step.SQL) })
-		if took := p.TookAt(at, i); took != 0 && (replaced || step.Version != 0 && !at.marks.has(step.Version)) {
+		if took := p.TookAt(at, i); took != 0 && (replaced || step.rejects(at.marks)) {
 			return fmt.Errorf("that copy ran %s, which has been amended: to take the amended one, add --at-txid %d, which leaves out every commit since that migration; "+
 				"to keep what it has, add --has %s", step.Name, took-1, has[len(has)-1].Name)
 		}
