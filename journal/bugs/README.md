@@ -7,18 +7,18 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 35 | 35 | 0 | 16 | 23 | 6 | 6 |
+| [sql](#sql) | 35 | 36 | 0 | 18 | 25 | 6 | 6 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
-| [migrations](#migrations) | 64 | 20 | 0 | 19 | 10 | 6 | 2 |
+| [migrations](#migrations) | 64 | 21 | 0 | 19 | 10 | 6 | 3 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 11 | 17 | 13 | 0 | 6 | 7 | 1 |
-| [backups](#backups) | 41 | 29 | 2 | 21 | 12 | 10 | 0 |
+| [backups](#backups) | 41 | 30 | 2 | 21 | 12 | 10 | 2 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
-| [storage](#storage) | 24 | 4 | 7 | 37 | 5 | 9 | 2 |
+| [storage](#storage) | 24 | 4 | 7 | 38 | 5 | 9 | 3 |
 | [cluster](#cluster) | 5 | 4 | 0 | 27 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 9 | 7 | 2 |
-| [clients](#clients) | 39 | 26 | 2 | 28 | 28 | 14 | 16 |
+| [clients](#clients) | 40 | 27 | 2 | 28 | 28 | 14 | 18 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
 
@@ -62,6 +62,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An upsert whose trigger deleted its row corrupted the table](upsert-corrupts-table.md) |
 | loss | [Two kinds of value came back as others, so writing them back changed them](values-change-on-the-way-out.md) |
 | wrong | [An ALTER COLUMN that converted values left their FTS5 index wrong](alter-column-leaves-search-index-wrong.md) |
+| wrong | [ALTER COLUMN overlooked an FTS5 index behind a star](alter-column-misses-index-behind-star.md) |
 | wrong | [ALTER COLUMN overlooked an FTS5 index behind views](alter-column-misses-index-behind-view.md) |
 | wrong | [A view's columns changed their names when its table was made again](backquotes-rename-a-views-columns.md) |
 | wrong, **open** | [A contentless FTS5 index keeps the digits of a float that 0.4.0 replaced](contentless-search-index-stays-wrong.md) |
@@ -99,6 +100,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A restore refused a tenant whose index was written with both kinds of LIKE](backup-restore-refuses-like-index.md) |
 | outage | [A connection that closes with keys off leaves cascades refused](closed-connection-leaves-cascades-refused.md) |
 | outage | [A statement that is slow to compile can't be stopped, and keeps its tenant's write turn](compile-ignores-limits.md) |
+| outage | [A slow scan of JSON still held up its tenant during a mend](detour-by-json-still-stalls-tenant.md) |
 | outage | [A dump's `INSERT` into `sqlite_schema` can commit a malformed schema](dumped-virtual-table-corrupts-schema.md) |
 | outage, **open** | [A program that exits with keys off leaves cascades refused](exit-with-keys-off-leaves-cascades-refused.md) |
 | outage | [A long `UPDATE` that SQLite has refused keeps the write turn for minutes](failed-update-ignores-time-limit.md) |
@@ -112,6 +114,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A rebuild was refused its last step, and left the table missing](rebuild-stops-after-its-drop.md) |
 | outage, **open** | [A refused `foreign_keys=OFF` leaves its tenant refusing cascades](refused-keys-off-leaves-cascades-refused.md) |
 | outage | [A view stops a rebuild at its last step, and the table is missing](view-stops-rebuild-after-its-drop.md) |
+| outage | [A write without its index held up its tenant during a mend](write-without-index-stalls-mend-and-tenant.md) |
 | refusal | [Every ALTER COLUMN checked its table's whole FTS5 index](alter-column-times-out-checking-search.md) |
 | refusal | [An `ALTER TABLE` that only mentions the table of fixes is refused](alter-that-mentions-fixes-is-refused.md) |
 | refusal | [A query failed on cold tenants, since it ran without a partial index](cold-query-fails-without-partial-index.md) |
@@ -124,6 +127,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A tenant at its size limit can't delete rows that have a full-text index](full-tenant-cannot-delete.md) |
 | refusal | [An answer within `result_bytes` but over 256 MiB gets 504 through any worker but the writer](large-answer-cannot-be-forwarded.md) |
 | refusal | [A mend ended a stream that had a temporary table](mend-ends-stream-with-temp-table.md) |
+| refusal | [During a mend, a statement's own error became a wait](mend-turns-own-errors-into-busy.md) |
 | refusal | [A neighbour's `PRAGMA foreign_keys = OFF` makes another tenant's DELETE fail with `SQLITE_AUTH`](neighbour-makes-delete-fail.md) |
 | refusal | [`?3` by name was refused for the lack of parameters 1 and 2](numbered-parameter-needs-its-gaps.md) |
 | refusal | [A table's RESTRICT to itself blocks a drop that SQLite allows](own-restrict-blocks-drop.md) |
@@ -133,6 +137,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A restore refused a tenant whose FTS5 index 0.4.0 had damaged](restore-refuses-leftover-search-words.md) |
 | refusal | [A restore refused a tenant whose key awaited its mend](restore-refuses-unmended-key.md) |
 | refusal | [On a stream with a temporary table, `PRAGMA defer_foreign_keys` before BEGIN does nothing](temp-table-cancels-defer-foreign-keys.md) |
+| refusal | [A string kept a trigger's subquery from naming its column](trigger-probe-refuses-subquerys-name.md) |
 | refusal | [Some valid drops of a table that refers to itself failed](unenforced-drop-fails-commit.md) |
 | refusal | [A virtual table named `sqlite` made inserts with AUTOINCREMENT fail as corrupt](virtual-table-hides-sqlite-sequence.md) |
 | minor | [changes() is refused after an UPDATE of no rows](changes-refused-after-update-of-no-rows.md) |
@@ -297,6 +302,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong, **open** | [An old dump's bare INSERTs miss the migrations that the tenant has taken since](old-dumps-rows-miss-migration.md) |
 | wrong | [Play's escaped semicolon was stored twice](plays-escaped-semicolon-is-stored-twice.md) |
 | wrong | [A fork from between a bad migration and its rollback passes for having the amended one](point-before-rollback-passes-as-amended.md) |
+| wrong, **open** | [`release --has` also vouches for a later migration that was rolled back](release-vouches-for-later-migration.md) |
 | wrong | [A resumed query mixed two versions of a migration](resumed-query-mixes-versions-of-migration.md) |
 | wrong | [A worker that had just regained storage woke tenants with the old schema](returning-worker-wakes-old-schema.md) |
 | wrong | [A rollback left restored tenants, and those whose writer died at the migration's commit](roll-back-leaves-tenants.md) |
@@ -487,7 +493,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A continuous backup's snapshots turned off the warning about `--every` in a second place](follower-silences-overdue-snapshots.md) |
 | wrong | [An interrupted backup forgets that a tenant has lost history](interrupted-backup-forgets-gap.md) |
 | wrong | [After its place went back to a copy, the status overruled the follower's true lag](lag-outlives-place-that-went-back.md) |
-| wrong | [A lagging copy passed as amended, after a rollback by hand](lagging-copy-passes-as-amended-without-mark.md) |
+| wrong, **open** | [A lagging copy passed as amended, after a rollback by hand](lagging-copy-passes-as-amended-without-mark.md) |
 | wrong | [A lost part of a backup's audit log was neither noticed nor copied again](lost-audit-bundle-goes-unnoticed.md) |
 | wrong | [A restore could report success for a tenant whose files the place had lost](mending-backup-hides-lost-files.md) |
 | wrong | [The warning about a missed tenant gave its checkpoint's time as that of its last commit](missed-tenant-is-misdated.md) |
@@ -501,6 +507,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [`restore-cluster` restores a name that was misspelt in `--without`, and misreports what earlier runs did](restore-cluster-misreports.md) |
 | wrong | [restore-cluster reported success and restored nothing, where the tenants had been deleted](restore-cluster-restores-nothing.md) |
 | wrong | [A restore of the cluster brought back a deleted tenant that its run had missed](restore-revives-deleted-tenant-that-was-missed.md) |
+| wrong, **open** | [A restored cluster passes a bad migration as amended, if the plan never noted its rollback](restored-cluster-misses-unnoted-rollback.md) |
 | wrong | [After an interrupted backup, the next snapshot had tenants twice](resumed-backup-doubles-tenants.md) |
 | wrong | [With `backup run --every` to two places, the death of one was never reported](second-series-silences-dead-backup.md) |
 | wrong | [A snapshot that lacked a tenant's template succeeded, and passed its check](snapshot-lacks-its-tenants-template.md) |
@@ -643,6 +650,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A purged tenant stays on the new group's stores for as long as its batch is stuck](purge-misses-waiting-batch.md) |
 | outage | [After the loss of two stores is accepted, tenants whose files are missing never open, and the status says that all is well](accepted-store-loss-strands-tenants.md) |
 | outage | [A chosen value made undelete, fork and `backup restore` fail](chosen-value-blocks-undelete.md) |
+| outage, **open** | [With storage down, a concurrent transaction's INSERT holds up small commits](concurrent-insert-blocks-commits-without-storage.md) |
 | outage | [A new store that is cut from the old group keeps slots sealed for as long as the cut lasts](cut-mover-keeps-slots-sealed.md) |
 | outage | [After idle connections to S3 had died, a sleeping tenant was refused for 45 s](dead-s3-connections-stall-wakes.md) |
 | outage | [With stores 200 ms away or more, small imports fail, and from 300 ms so do cold tenants' requests](distant-stores-fail-imports.md) |
@@ -860,6 +868,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Behind a gateway that echoes headers, a write would apply twice](echoed-stamp-repeats-a-write.md) |
 | loss | [A Turso replica whose file exists still commits half a transaction](existing-turso-replica-still-commits-half.md) |
 | loss, **open** | [After a failed script, serverless can forget its transaction unnoticed](failed-script-leaves-unguarded-transaction.md) |
+| loss, **open** | [An application's first schema passes for a dump, so a later `REPLACE` may cascade](first-schema-ends-keys-off-note.md) |
 | loss | [A fix that is sent over HTTP loses the CR in its quoted text](fix-drops-cr-in-quoted-text.md) |
 | loss | [The Go client swaps the arguments of `:2, :1` and `@p2, @p1`](go-client-swaps-numbered-arguments.md) |
 | loss | [The Go driver's pool loses foreign_keys=OFF, and a DELETE cascades](go-pool-loses-keys-off-and-cascades.md) |
@@ -917,6 +926,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [`DB.Script` reported a rollback of a write that had applied](savepoint-name-cut-short.md) |
 | wrong | [A time that `database/sql` scanned into a string no longer found its row](scanned-time-misses-its-row.md) |
 | wrong | [The shell keeps foreign keys off after a script's COMMIT](shell-keeps-keys-off-after-commit.md) |
+| wrong | [After a long dump, the shell ran the next transaction with foreign keys off](shell-takes-next-transaction-for-dump.md) |
 | wrong | [A stopping server says "not run" after a call's own answer, or passes a dropped cursor for empty](stop-answers-a-call-twice.md) |
 | wrong | [A stopping server said that a cursor's committed batch was not run](stopped-socket-says-committed-cursor-not-run.md) |
 | wrong | [Paddock's own clients run a cancelled transaction again, and commit it](transact-reruns-cancelled-transaction.md) |
@@ -971,7 +981,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Each restart of a busy proxy failed a call of the `libsql` package](proxy-restart-redirects-rust-client.md) |
 | refusal | [After a refused upload, the next request on that connection fails, even another client's](refused-upload-breaks-next-request.md) |
 | refusal | [The shell's `.schema` failed on a schema that isn't UTF-8](shell-cant-show-latin-schema.md) |
-| refusal | [The shell stops at the second of two dumps](shell-refuses-second-dump.md) |
+| refusal, **open** | [The shell stops at the second of two dumps](shell-refuses-second-dump.md) |
 | refusal | [`paddock shell` takes a script's own ROLLBACK for a lost transaction, and fails the script](shell-rollback.md) |
 | refusal | [A script failed on limits that none of its statements reached](shell-shares-limits.md) |
 | refusal | [A slow query on a healthy worker was given up and resent, again and again](slow-query-resent.md) |
