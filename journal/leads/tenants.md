@@ -48,3 +48,13 @@ Independent testers (models) noted these by reading, or saw them once.
 - On a link of 1 Mbit/s with a queue of 2.4 s, the proxy gave 504 for an arriving answer in one of two runs.
 - With every worker frozen in the middle of an answer, a cursor through the proxy breaks only after 17 s.
 - A deleted tenant with unreadable files costs each try of a backup 60 s.
+- By reading, a sweep that meets an unreadable head lists all heads again every second.
+- `paddock status` said that all was well while four tenants were held as outdated, and a new tenant of an outdated template gets no warning.
+- 0.4.0 holds an import whose list has rows `(version ...)`.
+- By reading, a prune spares the files of failed runs, which could keep a place full.
+- By reading, an index node that was made to have the hash 0 fails a checkpoint.
+- Once, with a temporary table, keys off and a timeout, the note outlived `sql.DB.Close`.
+- After a network failure at `BEGIN`, a libSQL replica's next transaction fails once with `InvalidParserState`. A replica's queries also fail on tables with `COLLATE decimal`.
+- Large bodies that arrive together may each hold part of the proxy's room, so that none can be resent.
+- A cursor whose first token never expires ignores a renewal.
+- With 2.5 MB of migrations, each change of the cluster's record takes seconds on two cores. On an overloaded machine, that once failed `TestAClusterWithAsManyMigrationsAsItMayHaveIsRestored`.
