@@ -20,7 +20,7 @@ import (
 const format = 1
 
 func encode(value any) []byte {
-	text, err := json.Marshal(value)
+	text, err := marshal(value)
 	if err != nil {
 		panic(err) // only plain structs get here
 	}
@@ -37,7 +37,17 @@ func decode(what string, b []byte, value any) error {
 	if err := r.Close(); err != nil {
 		return err
 	}
+	if record, ok := value.(*Record); ok { // as in marshal
+		return record.UnmarshalJSON(text)
+	}
 	return json.Unmarshal(text, value)
+}
+
+func marshal(value any) ([]byte, error) {
+	if record, ok := value.(*Record); ok { // which may have megabytes, and package json would scan them again
+		return record.MarshalJSON()
+	}
+	return json.Marshal(value)
 }
 
 // A cache is a file that lets a node start while the source of its content is down. A node can do

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"log/slog"
@@ -73,12 +74,17 @@ type Fleet struct {
 // New returns the default group's fleet, which from now on keeps all of cfg.Local's plans current.
 func New(cfg Config) *Fleet {
 	f := &Fleet{Config: cfg}
+	var last *cluster.Record
 	f.Records.OnChange(func(r *cluster.Record) {
 		for _, group := range groupsOf(r) {
+			if last != nil && bytes.Equal(encodedPlan(last, group), encodedPlan(r, group)) {
+				continue
+			}
 			if _, err := f.in(group).adopt(r); err != nil {
 				f.Logger.Error("migrations are on hold on this worker", "group", GroupName(group), "err", err)
 			}
 		}
+		last = r
 	})
 	f.Peers.Handle(peer.Migrate, f.answerPoll)
 	return f
