@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/cluster"
@@ -44,6 +46,23 @@ func plansOf(c api.StoredCluster) map[string]*migrate.Plan {
 	return plans
 }
 
+// until returns a time before which a copy has all that was acknowledged.
+func (s *Snapshot) until(e entry) (until time.Time) {
+	switch _, missed := slices.BinarySearch(s.Missed, e.Name); {
+	case missed:
+	case s.owner(e.Name) != nil:
+		until = s.owner(e.Name).Time
+	case len(s.Tips) == 0: // its pass saw no amendment up to its end
+		until = s.Cluster.Time
+	default:
+		until = s.Time
+	}
+	if last := e.asOf(); last.After(until) {
+		return last
+	}
+	return until
+}
+
 // CheckAmendments refuses a copy that ran a migration which has been amended since, in its snapshot or in the cluster that is to have it.
 // For a token that may not read the cluster's record, it goes by the snapshot alone.
 func (c Copy) CheckAmendments(ctx context.Context, into *Cluster) error {
@@ -54,5 +73,5 @@ func (c Copy) CheckAmendments(ctx context.Context, into *Cluster) error {
 	if err != nil && api.CodeOf(err) != api.Forbidden {
 		return err
 	}
-	return c.plan.CheckCurrent(c.progress, c.txid, plansOf(now)[c.plan.Group])
+	return c.plan.CheckCurrent(c.progress, c.txid, c.until, plansOf(now)[c.plan.Group])
 }

@@ -91,6 +91,7 @@ type Copy struct {
 	plan     *migrate.Plan
 	progress migrate.Progress
 	txid     lease.TXID
+	until    time.Time // it has all that was acknowledged before this
 }
 
 // Read passes use a tenant as the snapshot has it, or as it was at an earlier point of its history.
@@ -131,6 +132,7 @@ func (e entry) records(_ context.Context, visit func(lease.TXID, []byte) error) 
 
 func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy) error) (err error) {
 	defer r.files.remove(e.Name)
+	until := r.snapshot.until(e)
 	if e.head, err = r.open(ctx, e); err != nil {
 		return err
 	}
@@ -174,7 +176,7 @@ func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy)
 	}
 	return use(Copy{
 		Reader: sqlitefile.Export(file, file.Size()), Size: cmp.Or(file.Size(), int64(len(sqlitefile.Empty()))),
-		Group: migrate.GroupName(settings.Group), Branch: settings.Branch, plan: plan, progress: progress, txid: content.TXID(),
+		Group: migrate.GroupName(settings.Group), Branch: settings.Branch, plan: plan, progress: progress, txid: content.TXID(), until: until,
 		Limits: settings.Limits, Held: at != (api.Point{}) || settings.Migration.Held() != "",
 	})
 }

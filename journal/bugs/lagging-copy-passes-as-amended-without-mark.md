@@ -1,6 +1,6 @@
 # A lagging copy passed as amended, after a rollback by hand
 
-Status: open
+Status: fixed
 Area: backups
 Severity: wrong
 
@@ -10,8 +10,10 @@ Severity: wrong
 
 **Cause.** We had removed the comparison of times, and [marks](../versions.md) hold a tenant only after `roll-back`.
 
-**What we tried.** The command refused any copy whose marks showed an earlier version. But that refused every tenant that had rightly kept one, even from a fresh backup, and `TestEachMigrationIsTakenOnceThroughTheWholeLifeCycle` failed. So we undid it, and such a copy passes, as in 0.4.0.
+**What we tried.** The command refused any copy whose marks showed an earlier version. But that refused every tenant that had rightly kept one, even from a fresh backup, and `TestEachMigrationIsTakenOnceThroughTheWholeLifeCycle` failed. So we undid it.
 
-**What is left.** The refusal could apply only to a copy that was taken before the amendment, as the removed comparison of times did. We haven't tried that with marks.
+**Fix.** The command refuses such a copy only if it is older than the migration's last change, whose time the plan already has.
 
-**Test.** The case of this name in `openbugs`.
+**Cost.** A pause or a resume is a change too, so a lagging copy that rightly kept an earlier version may need `--has`.
+
+**Test.** `TestABackupsCopyOfAnEarlierVersionIsRefusedOnlyIfItPredatesTheAmendment`.

@@ -1,6 +1,6 @@
 # `release --has` also vouches for a later migration that was rolled back
 
-Status: open
+Status: fixed
 Area: migrations
 Severity: wrong
 
@@ -9,6 +9,8 @@ The restored tenants took its new version, and the fork kept the bad one and too
 
 **Cause** `Plan.vouched` takes a later step that was resumed unchanged as sound.
 
-**What we tried** Our first version vouched only for the steps that were named. That [held the fork again](released-tenant-is-held-again-by-later-amendment.md) at any later amendment, however harmless. We haven't tried telling the two apart by whether other tenants are still held for the rollback.
+**Fix** A release speaks only for the migrations up to the one that it names. Paddock can't tell a late amendment for the rollback from a harmless one, so it holds the tenant.
 
-**Test** The case of this name in `openbugs`.
+**Cost** A harmless amendment [holds such a fork again](released-tenant-is-held-again-by-later-amendment.md), unless its release named the later migration too.
+
+**Test** `TestAReleaseVouchesOnlyForTheStepsThatItNames`.

@@ -10,6 +10,7 @@ Severity: outage
 
 **Cause.** A rollback [covers the later steps](../versions.md), but the release spoke only for those that had been amended by then.
 
-**Fix.** It also speaks for those that have been resumed unchanged. A release before the `resume` still does not, since their amendments may be yet to come.
+**Fix.** It also speaks for those that have been resumed unchanged, up to the one that `--has` names. A release before the `resume` still does not, since their amendments may be yet to come.
+At first it spoke for later ones too, which [let bad rows pass](release-vouches-for-later-migration.md). So a tenant is held again, on purpose, for a migration that nobody has vouched for.
 
-**Test.** `TestAMendedTenantKeepsALaterStepThatWasResumedUnchanged`.
+**Test.** `TestAReleaseVouchesOnlyForTheStepsThatItNames`.

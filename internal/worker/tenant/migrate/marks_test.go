@@ -3,6 +3,7 @@ package migrate
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -53,17 +54,35 @@ func TestOnlyAVersionThatWasBothRolledBackAndReplacedIsOutdated(t *testing.T) {
 	}
 }
 
-func TestAMendedTenantKeepsALaterStepThatWasResumedUnchanged(t *testing.T) {
+func TestAReleaseVouchesOnlyForTheStepsThatItNames(t *testing.T) {
 	atTheThirdLevel(t)
-	for _, paused := range []bool{false, true} {
+	for _, c := range []struct {
+		has          string
+		paused, held bool
+	}{{"a", false, true}, {"a", true, true}, {"b", false, false}, {"b", true, true}} {
 		db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "b", second)
 		db.catchUp(p)
 		db.must(p.rollBack("a", 1))
 		db.must(p.amend("a", "SELECT 1"))
-		p.Steps[0].Paused = paused
-		db.note(p.Release(db.at, "a"))
-		if db.must(p.amend("b", "SELECT 2")); p.Behind("acme", db.at) != paused {
-			t.Errorf("paused %v: got %+v", paused, db.at)
+		p.Steps[0].Paused = c.paused
+		db.note(p.Release(db.at, c.has))
+		if db.must(p.amend("b", "SELECT 2")); p.Behind("acme", db.at) != c.held {
+			t.Errorf("%+v: got %+v", c, db.at)
 		}
+	}
+}
+
+func TestABackupsCopyOfAnEarlierVersionIsRefusedOnlyIfItPredatesTheAmendment(t *testing.T) {
+	atTheThirdLevel(t)
+	early, late, p := newDatabase(t, "CREATE TABLE t(n)"), newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first)
+	early.catchUp(p)
+	steps, before, amended, after := slices.Clone(p.Steps), time.Unix(1, 0), time.Unix(2, 0), time.Unix(3, 0)
+	early.must(p.amend("a", second))
+	p.date(steps, amended)
+	late.catchUp(p)
+	late.must(p.CheckCurrent(late.at, 100, before, p))
+	early.must(p.CheckCurrent(early.at, 100, after, p))
+	if p.CheckCurrent(early.at, 100, before, p) == nil {
+		t.Error("a copy that may lack a rollback passes")
 	}
 }

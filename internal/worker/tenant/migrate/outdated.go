@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -113,13 +114,12 @@ func (p *Plan) asListed(m marks, step int, listed []row) marks {
 
 // vouched returns the progress of a tenant whose first so many steps are as they should be, by an operator's word.
 func (p *Plan) vouched(at Progress, steps int) Progress {
-	mended := p.outdated(at) >= 0
 	for i := range p.Steps {
 		switch s := &p.Steps[i]; {
 		case !at.Has(i):
 		case s.rejects(at.marks) && i < steps:
 			at.marks = at.marks.without(s.disowned()).with(s.Version).with(s.Rollback)
-		case !s.rejects(at.marks) && (i < steps || mended) && i < len(p.Released()): // it was resumed as the tenant has it
+		case !s.rejects(at.marks) && i < steps && i < len(p.Released()): // it was resumed as the tenant has it
 			at.marks = at.marks.with(s.Rollback)
 		}
 	}
@@ -151,13 +151,15 @@ func (p *Plan) markRows(at Progress) []string {
 }
 
 // CheckCurrent refuses a backup's copy that is outdated, or that ran a step which has other SQL in the plan now, if there is one.
+// It has all that was acknowledged before until, so it may lack a rollback by hand of a step that has changed since then.
 // An import of it would have no commit to go back to.
-func (p *Plan) CheckCurrent(at Progress, txid lease.TXID, now *Plan) error {
+func (p *Plan) CheckCurrent(at Progress, txid lease.TXID, until time.Time, now *Plan) error {
 	has := p.Steps[:min(at.Level, len(p.Steps))]
 	at.past = timelineOf(upTo(at.past.entries(), txid))
 	for i, step := range has {
 		replaced := now != nil && slices.ContainsFunc(now.Steps, func(s Step) bool { return s.Name == step.Name && !sameText(s.SQL, step.SQL) })
-		if took := p.TookAt(at, i); took != 0 && (replaced || step.rejects(at.marks)) {
+		lags := step.Version != 0 && !at.marks.has(step.Version) && step.Since.After(until)
+		if took := p.TookAt(at, i); took != 0 && (replaced || lags || step.rejects(at.marks)) {
 			return fmt.Errorf("that copy ran %s, which has been amended: to take the amended one, add --at-txid %d, which leaves out every commit since that migration; "+
 				"to keep what it has, add --has %s", step.Name, took-1, has[len(has)-1].Name)
 		}
