@@ -101,7 +101,7 @@ func (s site) fillRelease(doubted time.Time) releasedFacts {
 	s.importSparse("sparse")
 	unmigrated := s.show("imported").TXID
 	s.admin("PUT /v1/settings", `{"retention_s": 2592000}`).is(http.StatusOK)
-	s.admin("POST /v1/migrations", `{"name": "1-due", "sql": "ALTER TABLE t ADD COLUMN due DEFAULT 30"}`).is(http.StatusCreated)
+	s.admin("POST /v1/migrations", `{"name": "1-due", "sql": "ALTER TABLE t ADD COLUMN due DEFAULT 30", "has": "none"}`).is(http.StatusCreated)
 	for _, name := range []string{"tail", "cold", "untouched", "gone", "keys", facts.DeletedEarlier} {
 		tokens[name] = s.create(name, `{"template": "ledger"}`)
 	}

@@ -34,7 +34,7 @@ func TestEveryReleasesDatabasesOfOtherShapesOpenWhole(t *testing.T) {
 	})
 }
 
-// fillShapes uses only what every release has.
+// fillShapes uses only what every release has, but for the migration's "has".
 func (s site) fillShapes() releasedFacts {
 	facts := releasedFacts{AdminToken: s.AdminToken, Tenants: map[string]releasedTenant{}, Deleted: "gone", Stopped: len(s.Role("store")) > 0}
 	file := func(pragmas string) []byte {
@@ -48,7 +48,7 @@ func (s site) fillShapes() releasedFacts {
 	s.admin("PUT /v1/templates/ledger", string(file("PRAGMA page_size = 512;"))).is(http.StatusCreated)
 	s.importFile("large-pages", file("PRAGMA page_size = 65536;")).is(http.StatusCreated)
 	s.importFile("vacuumed", file("PRAGMA page_size = 1024; PRAGMA auto_vacuum = FULL;")).is(http.StatusCreated)
-	s.admin("POST /v1/migrations", `{"name": "1-due", "sql": "ALTER TABLE t ADD COLUMN due DEFAULT 30"}`).is(http.StatusCreated)
+	s.admin("POST /v1/migrations", `{"name": "1-due", "sql": "ALTER TABLE t ADD COLUMN due DEFAULT 30", "has": "none"}`).is(http.StatusCreated)
 	tokens := map[string]string{"large-pages": s.token("large-pages", ""), "vacuumed": s.token("vacuumed", "")}
 	for _, name := range []string{"small-pages", "gone"} {
 		tokens[name] = s.create(name, `{"template": "ledger"}`)
