@@ -7,7 +7,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 35 | 37 | 0 | 18 | 26 | 6 | 8 |
+| [sql](#sql) | 35 | 37 | 0 | 18 | 26 | 6 | 6 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
 | [migrations](#migrations) | 64 | 21 | 0 | 19 | 10 | 6 | 3 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
@@ -63,7 +63,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Two kinds of value came back as others, so writing them back changed them](values-change-on-the-way-out.md) |
 | wrong | [An ALTER COLUMN that converted values left their FTS5 index wrong](alter-column-leaves-search-index-wrong.md) |
 | wrong | [ALTER COLUMN overlooked an FTS5 index behind a star](alter-column-misses-index-behind-star.md) |
-| wrong, **open** | [`ALTER COLUMN` leaves a full-text index wrong if a second trigger fills it](alter-column-misses-index-behind-trigger-chain.md) |
+| wrong | [`ALTER COLUMN` leaves a full-text index wrong if a second trigger fills it](alter-column-misses-index-behind-trigger-chain.md) |
 | wrong | [ALTER COLUMN overlooked an FTS5 index behind views](alter-column-misses-index-behind-view.md) |
 | wrong | [A view's columns changed their names when its table was made again](backquotes-rename-a-views-columns.md) |
 | wrong, **open** | [A contentless FTS5 index keeps the digits of a float that 0.4.0 replaced](contentless-search-index-stays-wrong.md) |
@@ -116,7 +116,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage, **open** | [A refused `foreign_keys=OFF` leaves its tenant refusing cascades](refused-keys-off-leaves-cascades-refused.md) |
 | outage | [A view stops a rebuild at its last step, and the table is missing](view-stops-rebuild-after-its-drop.md) |
 | outage | [A write without its index held up its tenant during a mend](write-without-index-stalls-mend-and-tenant.md) |
-| refusal, **open** | [`ALTER COLUMN` is refused for an unindexed column, if a trigger has `SELECT *`](alter-column-refused-for-exists-star.md) |
+| refusal | [`ALTER COLUMN` is refused for an unindexed column, if a trigger has `SELECT *`](alter-column-refused-for-exists-star.md) |
 | refusal | [Every ALTER COLUMN checked its table's whole FTS5 index](alter-column-times-out-checking-search.md) |
 | refusal | [An `ALTER TABLE` that only mentions the table of fixes is refused](alter-that-mentions-fixes-is-refused.md) |
 | refusal | [A query failed on cold tenants, since it ran without a partial index](cold-query-fails-without-partial-index.md) |

@@ -1,6 +1,6 @@
 # `ALTER COLUMN` leaves a full-text index wrong if a second trigger fills it
 
-Status: open
+Status: fixed
 Area: sql
 Severity: wrong
 
@@ -8,7 +8,9 @@ An independent tester (a model) found it. 0.4.0 has it too. A table's triggers i
 
 **Cause** `sourcesOf` doesn't follow what a trigger writes to that object's triggers.
 
-**What we tried** [The fix for direct triggers](alter-column-leaves-search-index-wrong.md) was extended to [views](alter-column-misses-index-behind-view.md) and to [stars](alter-column-misses-index-behind-star.md). We haven't tried this case.
-Asking SQLite's authorizer what a write to the table reaches would replace all three readings of the text.
+**What we tried** [The fix for direct triggers](alter-column-leaves-search-index-wrong.md) was extended to [views](alter-column-misses-index-behind-view.md) and to [stars](alter-column-misses-index-behind-star.md).
+We meant to ask SQLite's authorizer what a write reaches, but didn't build that. It names every trigger that a write fires, and not which of them leads to the index.
 
-**Test** The case of this name in `openbugs`.
+**Fix** `leadingTo` walks back from the index through every trigger that may fire another. It can't tell a queue from a table that keeps its copy, so an index with no content on such a copy now also has to be emptied first.
+
+**Test** `TestAlterColumnFindsAFullTextIndexBehindAChainOfTriggers`.

@@ -83,3 +83,29 @@ func TestAlterColumnFindsAFullTextIndexBehindAStar(t *testing.T) {
 	s.script("ALTER TABLE n ALTER COLUMN ref TO ref INTEGER")
 	s.want("SELECT rowid FROM s('42')", "1")
 }
+
+func TestAlterColumnFindsAFullTextIndexBehindAChainOfTriggers(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), `CREATE TABLE n(id INTEGER PRIMARY KEY, ref TEXT, qty INTEGER); CREATE VIRTUAL TABLE s USING fts5(body, content = '');
+		CREATE VIEW feed(k, body) AS SELECT 0, 0; CREATE TABLE queue(k, body); CREATE TABLE counts(k);
+		CREATE TRIGGER q AFTER INSERT ON queue BEGIN INSERT INTO s(rowid, body) VALUES (new.k, new.body); DELETE FROM queue; END;
+		CREATE TRIGGER f INSTEAD OF INSERT ON feed BEGIN INSERT INTO queue VALUES (new.k, new.body); END;
+		CREATE TRIGGER i AFTER INSERT ON n BEGIN INSERT INTO feed VALUES (new.id, new.ref); END;
+		CREATE TRIGGER c AFTER INSERT ON n BEGIN INSERT INTO counts VALUES (new.qty); END;
+		INSERT INTO n VALUES (1, '0042', 2)`).stream()
+	if got := s.send(execute("ALTER TABLE n ALTER COLUMN ref TO ref INTEGER"))[0].String(); !strings.Contains(got, "SQLITE_ERROR") {
+		t.Errorf("got %s", got)
+	}
+	s.script("ALTER TABLE n ALTER COLUMN qty TO qty REAL")
+	s.want("SELECT ref FROM s('0042') JOIN n ON id = s.rowid", "0042")
+}
+
+func TestAStarInExistsPutsNoColumnInAFullTextIndex(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), `CREATE TABLE n(id INTEGER PRIMARY KEY, memo TEXT, qty INTEGER); CREATE TABLE hidden(id);
+		CREATE VIRTUAL TABLE s USING fts5(memo, content = '');
+		CREATE TRIGGER i AFTER INSERT ON n WHEN NOT EXISTS (SELECT * FROM hidden WHERE id = new.id) BEGIN INSERT INTO s(rowid, memo) VALUES (new.id, new.memo); END;
+		INSERT INTO n VALUES (1, 'desk', 2)`).stream()
+	s.script("ALTER TABLE n ALTER COLUMN qty TO qty REAL")
+	s.want("SELECT typeof(qty) FROM s('desk') JOIN n ON id = s.rowid", "real")
+}

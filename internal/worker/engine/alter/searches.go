@@ -38,13 +38,14 @@ func mentions(sql, word string) bool {
 	return slices.ContainsFunc(lex(sql), func(t token) bool { return sameName(t.name(), word) })
 }
 
+// selectsAll says whether a star gives values, which that of EXISTS (SELECT * ...) doesn't.
 func selectsAll(sql string) bool {
-	var last token
+	var third, second, last token
 	for t := range scan(sql) {
-		if t.is("*") && last.is("select", "distinct", "all", ",", ".") {
+		if tested := third.is("exists") && second.is("("); t.is("*") && last.is("select", "distinct", "all", ",", ".") && !tested {
 			return true
 		}
-		last = t
+		third, second, last = second, last, t
 	}
 	return false
 }
@@ -71,15 +72,19 @@ func (j *job) searches() (found []search) {
 // sourcesOf returns the definitions by which the table's values may get into an index.
 func (j *job) sourcesOf(search, create, content string) (sources []string) {
 	var all []Definition
-	for _, row := range j.run("SELECT type, name, sql FROM main.sqlite_schema WHERE type IN ('view', 'trigger')") {
-		all = append(all, Definition{row[0], row[1], row[2]})
+	var triggers []trigger
+	for _, row := range j.run("SELECT type, name, sql, tbl_name FROM main.sqlite_schema WHERE type IN ('view', 'trigger')") {
+		if all = append(all, Definition{row[0], row[1], row[2]}); row[0] == "trigger" {
+			triggers = append(triggers, trigger{on: fold(row[3]), sql: row[2]})
+		}
 	}
+	filling := leadingTo(fold(search), fold(j.table), triggers)
 	all = users(all, []string{fold(j.table)})
 	if sameName(content, j.table) || slices.ContainsFunc(all, func(d Definition) bool { return d.Type == "view" && sameName(d.Name, content) }) {
 		sources = append(sources, create)
 	}
 	for _, d := range all {
-		if d.Type == "trigger" && mentions(d.SQL, search) {
+		if filling[d.SQL] {
 			sources = append(sources, d.SQL)
 		}
 	}
@@ -91,6 +96,33 @@ func (j *job) sourcesOf(search, create, content string) (sources []string) {
 		}
 	}
 	return sources
+}
+
+type trigger struct{ on, sql string }
+
+// leadingTo returns the SQL of the triggers that may write an index, themselves or by firing others.
+// It leaves out those that only fire the altered table's own, since their values pass through its columns.
+func leadingTo(search, altered string, triggers []trigger) map[string]bool {
+	naming := map[string][]trigger{search: nil}
+	for _, t := range triggers {
+		naming[t.on] = nil
+	}
+	for _, t := range triggers {
+		for token := range scan(t.sql) {
+			word := fold(token.name())
+			if others, wanted := naming[word]; wanted && word != altered && (len(others) == 0 || others[len(others)-1] != t) {
+				naming[word] = append(others, t)
+			}
+		}
+	}
+	found := map[string]bool{}
+	for written := []string{search}; len(written) > 0; written = written[1:] {
+		for _, t := range naming[written[0]] {
+			found[t.sql], written = true, append(written, t.on)
+		}
+		delete(naming, written[0])
+	}
+	return found
 }
 
 // rebuildWithSearches does it twice if that changes their text, since only then is the slow check of the old text worth while.
