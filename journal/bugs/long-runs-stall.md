@@ -27,6 +27,17 @@ We had wrongly suspected work of the stores' own, the timed checkpoints, and the
 | Before | 819 ms | 2,785 ms | 3,478 ms |
 | After | 26 ms | 117 ms | 235 ms |
 
+**A long run afterwards** A third developer (a model) ran `paddock bench app --duration 14m mix@500` once on 780c0658. The servers and the generator shared three cores, on a machine whose other cores and disk were in use.
+None of its 5,743 requests a second failed, and the books were right. The figures are of the whole run, so they don't say in which minutes the longest waits fell.
+
+| | p99 | p99.9 | The longest |
+|---|---|---|---|
+| Reads | 19 ms | 43 ms | 152 ms |
+| Commits of one request | 33 ms | 74 ms | 273 ms |
+| ORM transactions | 107 ms | 197 ms | 783 ms |
+
+No stall showed. That is weak evidence for the fix, since the servers used only 1.7 cores, and `mix@600` had kept reads within 282 ms before it.
+
 The release's runs on eight cores weren't repeated. The reasons for their failures weren't kept, and a starved host is outside the bounds on time.
 
 **Cost** On a busy worker, expired history is deleted later: here within 40 s, against 20.

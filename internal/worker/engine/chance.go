@@ -82,6 +82,7 @@ func (c *chance) next(table uint32, proposed int64, snapshot lease.TXID) int64 {
 	if len(c.floors) == 0 && !c.numbers.numbering.TryLock() && c.run.conn.Wait(c.run.awaitNumbering) != nil {
 		return proposed // the statement fails
 	}
+	c.run.req.tab.numbering.Store(c.numbers)
 	id := c.numbers.floor(table, proposed, snapshot)
 	c.floors = append(c.floors, row{table, id})
 	return id
@@ -91,8 +92,15 @@ func (c *chance) next(table uint32, proposed int64, snapshot lease.TXID) int64 {
 func (c *chance) endStatement() {
 	if len(c.floors) > 0 {
 		c.floors = c.floors[:0]
+		c.run.req.tab.numbering.Store(nil)
 		c.numbers.numbering.Unlock()
 	}
+}
+
+// HoldsUpRowIDs says whether another statement can't number its rows until this request's has ended. Any goroutine may call it.
+func (req *Request) HoldsUpRowIDs() bool {
+	held := req.tab.numbering.Load()
+	return held != nil && held.waiting.Load() > 0
 }
 
 var errNumbering = sqlite.Imposed("SQLITE_BUSY", "database is locked: other transactions' statements have been adding rows for too long. "+
@@ -106,6 +114,8 @@ const numberingCheck = 100 * time.Millisecond
 // All such waits, and the long ones for storage, share the time that the request had left when its SQL began.
 func (r *run) awaitNumbering() error {
 	r.req.task.Pause()
+	r.db.rowIDs.waiting.Add(1)
+	defer r.db.rowIDs.waiting.Add(-1)
 	start := r.engine.now()
 	left := max(time.Until(r.deadline())+start-r.meteredAt, numberingCheck) - r.req.Delay()
 	defer func() { r.req.Delayed(r.engine.now() - start) }()

@@ -3,6 +3,7 @@ package engine
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"paddock/internal/base/lease"
 )
@@ -15,6 +16,7 @@ import (
 type rowIDs struct {
 	// numbering is held by a statement from its first new rowid to its end. Clients take its rowids to be consecutive.
 	numbering latch
+	waiting   atomic.Int32 // statements, for that
 
 	mu       sync.Mutex
 	users    int              // concurrent transactions that are open

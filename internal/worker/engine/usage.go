@@ -32,6 +32,8 @@ type tab struct {
 	hasTurn                      atomic.Bool   // see [Request.HasTurn]
 	yielded                      time.Duration // in all
 	rowsRead, rowsWritten, bytes int64
+
+	numbering atomic.Pointer[rowIDs] // while its statement holds theirs
 }
 
 // Waited says that the request has spent so long waiting. Any goroutine may call it.

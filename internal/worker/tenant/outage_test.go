@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -32,6 +33,40 @@ func TestALargeWriteWaitsForStorageOutsideTheWriteTurn(t *testing.T) {
 		t.Errorf("once storage was back, the large write got %v", err)
 	}
 	f.expect("a", "SELECT group_concat(length(n)) = '5,1500000' FROM t", "1")
+}
+
+func TestAConcurrentInsertWaitsForStorageWithoutTheRowIDs(t *testing.T) {
+	f := newFleet(t, 3, Config{Concurrent: func() bool { return true }})
+	f.create("a")
+	f.expect("a", "CREATE TABLE cold AS SELECT randomblob(3000) v FROM generate_series(1, 8000)", "")
+	f.kill(0) // so that a worker which lacks those pages takes over
+	f.expect("a", "INSERT INTO t VALUES ('small')", "")
+	f.settle("a")
+	f.storage.hangs.Store(true)
+	f.storage.unreadable.Store(true)
+	f.storage.hidesHeads.Store(true)
+	ctx, cancel := context.WithCancel(t.Context())
+	var stalled sync.WaitGroup
+	stalled.Go(func() {
+		req := request("a", call.PipelineV2, pipeline("", false, "BEGIN IMMEDIATE", "INSERT INTO t SELECT 1 UNION ALL SELECT sum(length(v)) FROM cold"))
+		req.Patience = time.Minute
+		if _, err := f.workers[2].router.Serve(ctx, req); err == nil {
+			t.Error("it needed no storage")
+		}
+	})
+	f.eventually("storage counts as down", func() bool {
+		f.expect("a", "INSERT INTO t VALUES ('small')", "")
+		return t.Failed() || slices.ContainsFunc(f.workers, func(w *worker) bool {
+			held := w.lookup("a")
+			return held != nil && held.outage.down()
+		})
+	})
+	cancel()
+	stalled.Wait()
+	f.storage.hangs.Store(false)
+	f.storage.unreadable.Store(false)
+	f.storage.hidesHeads.Store(false)
+	f.expect("a", "SELECT group_concat(DISTINCT n) FROM t", "small")
 }
 
 func TestStorageThatIsOnlySlowDoesNotCountAsDownAgainAndAgain(t *testing.T) {

@@ -31,7 +31,7 @@ func (a *allowance) begin() { a.left = a.patience() }
 // Running implements [engine.Log]. The router can't tell running from waiting, and if this writer
 // fails, must know how much of the request's time is left for the next.
 func (a *attempt) Running() {
-	ran := time.Since(a.arrived) - a.trace.begun
+	ran := time.Since(a.arrived) - a.trace.begun - a.sql.Delay()
 	if a.trace.begun == 0 || ran < a.Ran+reportEvery {
 		return
 	}

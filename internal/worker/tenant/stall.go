@@ -110,7 +110,7 @@ func (s *stallContext) look() {
 		return
 	}
 	a, left := s.request, time.Until(s.until)
-	blocks := a.sql.HasTurn() && a.d.sql.Contended()
+	blocks := a.sql.HasTurn() && a.d.sql.Contended() || a.sql.HoldsUpRowIDs()
 	switch {
 	case left <= 0:
 		s.derive().cancel(errStalled)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"paddock/internal/base/call"
 )
 
 func TestAWaitThatEndsDoesNotExcuseAnother(t *testing.T) {
@@ -50,4 +52,16 @@ func TestAWaitForRowIDsLeavesLessForStorage(t *testing.T) {
 	if got := s.allowed(); got != 4*time.Second {
 		t.Errorf("storage may take %v", got)
 	}
+}
+
+func TestAWaitIsNotReportedAsTimeThatTheSQLRan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &attempt{Request: new(call.Request)}
+		a.arrived, a.trace.begun = time.Now(), time.Second
+		time.Sleep(7 * time.Second)
+		a.sql.Delayed(4 * time.Second)
+		if a.Running(); a.Ran != 2*time.Second {
+			t.Errorf("its router would give it back %v", a.Ran)
+		}
+	})
 }
