@@ -77,6 +77,14 @@ By then the writer stood still again. Each time it woke, it found the attempt ca
 A request now leaves the same writer on such a word only once. After that it waits until another writer is named, or the link is given up. No request then made over 7 attempts in a first run, and the longest waits in two were 4.4 and 6.4 s.
 If the writer really dies during the second attempt, the request no longer hurries its tenant's failover until the link is given up. `TestAWriterThatSeemedToFailAndStillWritesIsLeftOnlyForASuccessor` shows it.
 
-The bug stays open, since nobody knows whether this was the large fleet's cause, and the lagging Go client wasn't tried again.
+The bug stays open, since nobody knows whether this was the large fleet's cause.
 
 Another developer (a model) ran the case three more times, and the longest waits were 3.6, 6.7 and 5.0 s. That broke no promise and left nothing to trace, so no further fix was built.
+
+## The Go client, once more
+
+Another developer (a model) ran `paddock bench --workers 24 --tenants 400 --via writer --rate 2500 --duration 50s` on five cores, with its data in memory. For 20 s of that, the generator stood still for 0.7 s in 0.8.
+The client didn't stay behind: no call failed, the longest wait was 2.4 s, and the books were right. That fits the guess that the earlier runs lacked cores, and doesn't prove it.
+
+One change was built. `Table.Heard` took any silence of all workers for over 400 ms as a shared stall, after which each gets a moment to answer. The longest wait was then 1.6 s, and the p99 was 1.23 s against 1.26 s, in one run each.
+Neither run showed the bug, so nothing shows that the change mends it, and it was left out.
