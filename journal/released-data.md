@@ -54,3 +54,8 @@ The archives had lacked small pages, indexes on expressions, virtual tables, a c
 `features/` has what came with 0.4.0. Its facts include what clients keep, such as feeds' cursors and a replica's frames, since those are formats too.
 
 The client had a retry for clusters of 0.1.0, which was deleted. Workers still take `paddock-mux/1`, which costs one constant, because 0.3.0's manual offered it to anyone who writes a client.
+
+## Saving 0.5.0
+
+Saving had stopped working unnoticed, since CI never saves: a first migration beside imported tenants now needs a baseline.
+`amended/` has the third level's marks of migrations. No archive has a page with the hash of zeros, and nobody checked whether one has a head with a floor.

@@ -87,3 +87,17 @@ The packages' new tests passed five runs each under `-race`, but for three that 
 - The test of a restore to after a migration failed in one of 18 runs. The likely cause is a known race in the product: a tenant that migrates just as the restore wakes it is held.
   That race remains. The test now restores six tenants, of which one must go unheld, and allows a hold only if the restore undid the migration.
 - With random seeds, `model_test.go` failed when a refusal closed a stream with a temporary table. It was meant to allow that, but had misspelled the error.
+
+## Do the tests fail without their fixes?
+
+A developer (a model) undid these fixes together in a copy of 780c0658, or switched off the line that decides. The test of each failed.
+
+| Part | Fixes |
+|---|---|
+| The engine | `last_insert_rowid()` of another stream, Knex's next `BEGIN`, and which dump ends a note |
+| Cursors | Lost packets, a late fetch, and a renewed token |
+| Clients | The shell's end of a dump, `Commit` in `Transact`, a session's `PRAGMA`, the proxy's room, and a replica's sync |
+| Large writes | Leaving the write turn, and storage that is only slow |
+| Operators' tools | The audit log's masking, the dashboard, `writes_refused`, a new writer shown as stale, the packaged manual, and `status --wait` with no `--ca`, whose test hangs until its limit |
+
+The tests of the masking and of lost packets call `detailOf` and `Unhurried` themselves, so neither would notice if the HTTP API stopped doing so.
