@@ -9,12 +9,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 35 | 37 | 0 | 18 | 26 | 6 | 6 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
-| [migrations](#migrations) | 64 | 21 | 0 | 19 | 10 | 6 | 3 |
+| [migrations](#migrations) | 64 | 21 | 0 | 19 | 10 | 6 | 2 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 11 | 17 | 13 | 0 | 6 | 7 | 1 |
-| [backups](#backups) | 41 | 30 | 2 | 21 | 12 | 10 | 2 |
+| [backups](#backups) | 41 | 30 | 2 | 21 | 12 | 10 | 1 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
-| [storage](#storage) | 24 | 4 | 7 | 38 | 5 | 9 | 3 |
+| [storage](#storage) | 24 | 4 | 7 | 38 | 5 | 9 | 2 |
 | [cluster](#cluster) | 5 | 4 | 0 | 27 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 9 | 7 | 2 |
@@ -304,7 +304,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong, **open** | [An old dump's bare INSERTs miss the migrations that the tenant has taken since](old-dumps-rows-miss-migration.md) |
 | wrong | [Play's escaped semicolon was stored twice](plays-escaped-semicolon-is-stored-twice.md) |
 | wrong | [A fork from between a bad migration and its rollback passes for having the amended one](point-before-rollback-passes-as-amended.md) |
-| wrong, **open** | [`release --has` also vouches for a later migration that was rolled back](release-vouches-for-later-migration.md) |
+| wrong | [`release --has` also vouches for a later migration that was rolled back](release-vouches-for-later-migration.md) |
 | wrong | [A resumed query mixed two versions of a migration](resumed-query-mixes-versions-of-migration.md) |
 | wrong | [A worker that had just regained storage woke tenants with the old schema](returning-worker-wakes-old-schema.md) |
 | wrong | [A rollback left restored tenants, and those whose writer died at the migration's commit](roll-back-leaves-tenants.md) |
@@ -495,7 +495,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A continuous backup's snapshots turned off the warning about `--every` in a second place](follower-silences-overdue-snapshots.md) |
 | wrong | [An interrupted backup forgets that a tenant has lost history](interrupted-backup-forgets-gap.md) |
 | wrong | [After its place went back to a copy, the status overruled the follower's true lag](lag-outlives-place-that-went-back.md) |
-| wrong, **open** | [A lagging copy passed as amended, after a rollback by hand](lagging-copy-passes-as-amended-without-mark.md) |
+| wrong | [A lagging copy passed as amended, after a rollback by hand](lagging-copy-passes-as-amended-without-mark.md) |
 | wrong | [A lost part of a backup's audit log was neither noticed nor copied again](lost-audit-bundle-goes-unnoticed.md) |
 | wrong | [A restore could report success for a tenant whose files the place had lost](mending-backup-hides-lost-files.md) |
 | wrong | [The warning about a missed tenant gave its checkpoint's time as that of its last commit](missed-tenant-is-misdated.md) |
@@ -652,7 +652,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A purged tenant stays on the new group's stores for as long as its batch is stuck](purge-misses-waiting-batch.md) |
 | outage | [After the loss of two stores is accepted, tenants whose files are missing never open, and the status says that all is well](accepted-store-loss-strands-tenants.md) |
 | outage | [A chosen value made undelete, fork and `backup restore` fail](chosen-value-blocks-undelete.md) |
-| outage, **open** | [With storage down, a concurrent transaction's INSERT holds up small commits](concurrent-insert-blocks-commits-without-storage.md) |
+| outage | [With storage down, a concurrent transaction's INSERT holds up small commits](concurrent-insert-blocks-commits-without-storage.md) |
 | outage | [A new store that is cut from the old group keeps slots sealed for as long as the cut lasts](cut-mover-keeps-slots-sealed.md) |
 | outage | [After idle connections to S3 had died, a sleeping tenant was refused for 45 s](dead-s3-connections-stall-wakes.md) |
 | outage | [With stores 200 ms away or more, small imports fail, and from 300 ms so do cold tenants' requests](distant-stores-fail-imports.md) |
