@@ -51,3 +51,22 @@ func TestADeletedTenantsCopyIsRefusedAfterARollbackByHand(t *testing.T) {
 	}
 	cli.Fails("has been amended", "backup restore --snapshot", s.setAside(place, "acme"), place, "acme")
 }
+
+func TestADeletedTenantsCopyThatTookAnAmendmentIsRestored(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	cli := s.restoreTerminal()
+	s.sql(s.create("acme", ""), "CREATE TABLE t AS SELECT 7 x").gives("")
+	cli.Prints("", "migrate add --has none", s.folderOf("1_cents.sql", "UPDATE t SET x = x * 1000"))
+	cli.Prints("", "backup run", place)
+	mended := s.folderOf("1_cents.sql", "UPDATE t SET x = x * 100") + "/1_cents.sql"
+	for _, line := range []string{"roll-back 1_cents --yes", "amend 1_cents " + mended, "resume 1_cents", "release-all 1_cents"} {
+		cli.Prints("", "migrate "+line)
+	}
+	s.sql(s.token("acme", ""), "UPDATE t SET x = x + 1 RETURNING x").gives("701")
+	cli.Prints("", "tenant delete --yes acme")
+	cli.Prints("", "backup run", place)
+	cli.Prints("", "backup restore --snapshot", s.setAside(place, "acme"), place, "acme")
+	s.sql(s.token("acme", ""), "UPDATE t SET x = x + 1 RETURNING x").gives("702")
+}

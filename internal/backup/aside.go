@@ -35,7 +35,7 @@ func (c *copier) setAside(ctx context.Context, run string, then api.StoredCluste
 	var outlived, current []entry
 	for _, e := range copies {
 		settings, _ := tenant.ReadSettings(e.head.Settings) // or else no record helps
-		if was, is := was[settings.Group], is[settings.Group]; was != nil && !extends(is, was) {
+		if was, is := was[settings.Group], is[settings.Group]; was != nil && !extends(is, was, settings.Migration) {
 			outlived = append(outlived, e)
 		} else {
 			current = append(current, e)
@@ -46,10 +46,10 @@ func (c *copier) setAside(ctx context.Context, run string, then api.StoredCluste
 	return errors.Join(c.storeAsides(ctx, run, digits, then, outlived), c.storeAsides(ctx, run, digits+len(outlived), now, current))
 }
 
-// extends says whether a plan, which may be nil, begins with the SQL of an earlier one.
-func extends(is, was *migrate.Plan) bool {
+// extends says whether a plan, which may be nil, begins with the SQL of an earlier one, or with amendments of it that a copy has taken.
+func extends(is, was *migrate.Plan, at migrate.Progress) bool {
 	return is != nil && len(is.Steps) >= len(was.Steps) &&
-		slices.EqualFunc(is.Steps[:len(was.Steps)], was.Steps, func(a, b migrate.Step) bool { return a.SQL == b.SQL })
+		slices.EqualFunc(is.Steps[:len(was.Steps)], was.Steps, func(a, b migrate.Step) bool { return a.SQL == b.SQL || at.TookAmended(a) })
 }
 
 func (c *copier) storeAsides(ctx context.Context, run string, digits int, then api.StoredCluster, copies []entry) error {

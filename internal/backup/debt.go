@@ -43,16 +43,16 @@ func withDebts(missed []string, owed []debt) []string {
 
 var errLastUnread = errors.New("a tenant of that name has been deleted, and its last commits can't be read: mend storage, or wait until the cluster no longer keeps that tenant")
 
-// lastOf copies a tenant that the cluster keeps after its deletion, if that has commits after the txid known. Otherwise it returns none.
+// lastOf copies a tenant that the cluster keeps after its deletion, if that has commits that the place lacks, whose copy ends at known. Otherwise it returns none.
 // It builds on was, which may be none.
-func (c *copier) lastOf(ctx context.Context, d debt, was entry, known lease.TXID, run string) (entry, error) {
+func (c *copier) lastOf(ctx context.Context, d debt, was entry, known lease.Pos, run string) (entry, error) {
 	name, id, _ := strings.Cut(string(d), "/")
 	stored, err := get[api.StoredTail](ctx, c.cluster, namePath(name)+"/deleted/"+id)
 	var last entry
 	if err == nil {
 		last, err = newEntry(record{Name: name, Head: stored.Head})
 	}
-	if api.CodeOf(err) == api.NotFound || err == nil && last.head.TXID <= known { // release 0.4.0 finds none
+	if api.CodeOf(err) == api.NotFound || err == nil && was.covers(last, known) { // release 0.4.0 finds none
 		return entry{}, nil
 	}
 	if err == nil {
@@ -77,7 +77,7 @@ func (c *copier) pay(ctx context.Context, d debt, run string) error {
 	if err != nil {
 		return placeError{err}
 	}
-	last, err := c.lastOf(ctx, d, was, was.end().TXID, run)
+	last, err := c.lastOf(ctx, d, was, was.end(), run)
 	if err != nil || last.Name == "" {
 		return err
 	}

@@ -31,6 +31,12 @@ func (e entry) passes(id lease.TenantID, pos lease.Pos) bool {
 	return e.head.Tenant == id && e.at(pos.TXID) == pos
 }
 
+// covers says whether the entry, with the records that follow it up to end, has every commit of another copy. Those records count by their txids.
+func (e entry) covers(other entry, end lease.Pos) bool {
+	pos := other.end()
+	return pos.TXID <= end.TXID && (pos.TXID == 0 || pos.TXID > e.end().TXID || e.passes(other.head.Tenant, pos))
+}
+
 var errExpired = errors.New("the history that would tell has expired")
 
 // continues says whether the copy is, whose files read gives, has every commit of was.

@@ -162,7 +162,7 @@ func (f *follower) fetchWithLast(ctx context.Context, name, run string) (haul, e
 	}
 	was, err := f.lookUp(ctx, name)
 	if err == nil {
-		h.last, err = f.lastOf(ctx, debtOf(was), was, c.end.TXID, run)
+		h.last, err = f.lastOf(ctx, debtOf(was), was, c.end, run)
 	}
 	if errors.Is(err, errLastUnread) {
 		h.owed = debtOf(was)

@@ -514,7 +514,7 @@ func (p *pass) replace(ctx context.Context, was, is entry) (err error) {
 	}
 	next, last := is, entry{}
 	if is.head.Tenant != was.head.Tenant {
-		last, err = p.lastOf(ctx, debtOf(was), was, was.end().TXID, p.next.ID)
+		last, err = p.lastOf(ctx, debtOf(was), was, was.end(), p.next.ID)
 		next, err = last, p.oweIfUnread(debtOf(was), err)
 	}
 	if p.saved != nil && p.saved.expires(next, was) || p.auditor.drops(ctx, next, was) {

@@ -28,6 +28,9 @@ func (s *Step) rejects(m marks) bool {
 	return s.Rollback != 0 && s.Version != 0 && !m.has(s.Version) && !m.has(s.Rollback) || m != "" && m.has(s.disowned())
 }
 
+// TookAmended says whether a step has been amended, and the tenant has its present version.
+func (at Progress) TookAmended(s Step) bool { return at.marks.has(s.Version) }
+
 // outdated returns the index of the first step that a tenant has in such a version, or -1.
 func (p *Plan) outdated(at Progress) int {
 	for i := range p.Steps {
