@@ -19,7 +19,6 @@ const (
 
 var open = []bug{
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
-	{"concurrent-insert-blocks-commits-without-storage", always, 1, 25},
 	{"contentless-search-index-stays-wrong", always, 1, 5},
 	{"copy-passes-while-its-last-writer-is-off", always, 1, 22},
 	{"cut-off-host-ousts-its-replacement", sometimes, 1, 10},

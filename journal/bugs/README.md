@@ -12,7 +12,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [migrations](#migrations) | 64 | 21 | 0 | 19 | 10 | 6 | 2 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 11 | 17 | 13 | 0 | 6 | 7 | 1 |
-| [backups](#backups) | 41 | 30 | 2 | 21 | 12 | 10 | 1 |
+| [backups](#backups) | 42 | 31 | 2 | 21 | 12 | 10 | 1 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 38 | 5 | 9 | 2 |
 | [cluster](#cluster) | 5 | 4 | 0 | 27 | 1 | 4 | 3 |
@@ -447,6 +447,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [After an accepted loss, the continuous backup dropped the commits that only it had](accepted-loss-erases-backed-up-commits.md) |
 | loss | [A single run deleted the days that the service's `--keep-days` kept](advised-run-prunes-kept-days.md) |
 | loss | [The copy of a deleted tenant lacked its last commits](aside-lacks-last-commits-before-deletion.md) |
+| loss | [A backup skipped the last commits of a deleted tenant that had gone back](aside-misses-commits-after-going-back.md) |
 | loss | [A backup copied a damaged file from S3, and every command called it sound](backup-copies-damage-as-sound.md) |
 | loss | [When storage lost a file, the backup dropped its own copy and said that all was sound](backup-drops-file-that-storage-lost.md) |
 | loss | [A backup that succeeded lacked commits from before it began](backup-joins-earlier-checkpoint.md) |
@@ -484,6 +485,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A sweep could delete a part of the past of a tenant whose long log 0.4.0 had restored](sweep-misses-late-files-of-long-restore.md) |
 | loss | [`--without` takes sound pages from a tenant that is in use](without-drops-what-a-tenant-uses.md) |
 | loss | [Giving up a template took its sound pages from the tenants that the restore kept](without-template-drops-sound-pages.md) |
+| wrong | [A deleted tenant's copy was refused for a version that it didn't have](aside-blames-amended-copy.md) |
 | wrong | [A deleted tenant's copy forgot that its migration had been amended](aside-forgets-that-migration-was-amended.md) |
 | wrong | [A deleted tenant's copy passed a bad migration off as the amended one](aside-passes-bad-migration-as-amended.md) |
 | wrong | [A continuous backup's lag could be that of other places](backup-lag-of-another-place.md) |
