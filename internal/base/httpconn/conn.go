@@ -92,6 +92,9 @@ type lent struct{ *conn }
 
 func (l lent) Close() error { return nil }
 
+// SetWriteDeadline leaves the deadline to [conn.Write].
+func (l lent) SetWriteDeadline(time.Time) error { return nil }
+
 func (c *conn) Read(p []byte) (int, error) {
 	if len(c.ahead) > 0 {
 		return c.readAhead(p), nil

@@ -35,7 +35,8 @@ func (p *prelude) end() (sent int) {
 // A proven client is one that counts as gone unless it shows that it is there.
 type proven struct {
 	*conn
-	writes uint64 // before its answer
+	writes    uint64 // before its answer
+	continued bool   // it was sent 100 Continue, so its connection only looks fresh
 }
 
 // ProvenClient is [Client] for a call that must not run late. A partition can delay or lose a hang-up, so its HungUp
@@ -44,7 +45,7 @@ func ProvenClient(x *fasthttp.RequestCtx) Peer {
 	c := connOf(x)
 	c.prelude.Lock()
 	defer c.prelude.Unlock()
-	return proven{c, c.prelude.writes}
+	return proven{c, c.prelude.writes, x.Request.MayContinue()}
 }
 
 func (c proven) HungUp() bool {
@@ -59,7 +60,7 @@ func (c proven) HungUp() bool {
 		p.sent++
 	}
 	for start := time.Now(); !c.conn.HungUp() && time.Since(start) < timing.DeadLink; time.Sleep(time.Millisecond) {
-		if info := c.tcpInfo(); p.sent == 0 || info != nil && info.Unacked == 0 && info.Notsent_bytes == 0 {
+		if info := c.tcpInfo(); p.sent == 0 && !c.continued || info != nil && info.Unacked == 0 && info.Notsent_bytes == 0 {
 			return c.conn.HungUp()
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,9 +14,14 @@ import (
 
 func TestAClientIsGoneThoughItsHangUpHasNotArrived(t *testing.T) {
 	t.Parallel()
-	const flags, fin = 13, 1
+	t.Run("plain", func(t *testing.T) { loseHangUp(t, "\r\n") })
+	t.Run("after 100 Continue", func(t *testing.T) { loseHangUp(t, "Expect: 100-continue\r\nContent-Length: 2\r\n\r\n{}") })
+}
+
+func loseHangUp(t *testing.T, rest string) {
+	const flags, finOrReset = 13, 5
 	dropFIN := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flags}, {Code: unix.BPF_JMP | unix.BPF_JSET, K: fin, Jf: 1}, {Code: unix.BPF_RET}, {Code: unix.BPF_RET, K: 1 << 16},
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flags}, {Code: unix.BPF_JMP | unix.BPF_JSET, K: finOrReset, Jf: 1}, {Code: unix.BPF_RET}, {Code: unix.BPF_RET, K: 1 << 16},
 	}
 	ask, present := make(chan struct{}), make(chan bool)
 	client := dial(t, Config{Handle: func(x *fasthttp.RequestCtx, _ *Body) error {
@@ -34,7 +40,7 @@ func TestAClientIsGoneThoughItsHangUpHasNotArrived(t *testing.T) {
 	answers := bufio.NewReader(client)
 	for _, waits := range []bool{true, true, false} {
 		time.Sleep(2 * freshFor)
-		_, _ = io.WriteString(client, "DELETE /a HTTP/1.1\r\nHost: a\r\n\r\n")
+		_, _ = io.WriteString(client, "DELETE /a HTTP/1.1\r\nHost: a\r\n"+rest)
 		if !waits {
 			_ = client.Close()
 		}
@@ -43,10 +49,37 @@ func TestAClientIsGoneThoughItsHangUpHasNotArrived(t *testing.T) {
 		}
 		if waits {
 			answer, err := http.ReadResponse(answers, nil)
+			if err == nil && answer.StatusCode == http.StatusContinue {
+				answer, err = http.ReadResponse(answers, nil)
+			}
 			if err != nil {
 				t.Fatal(err)
 			}
 			_ = answer.Body.Close()
 		}
+	}
+}
+
+func TestAProofLeavesEarlierPipelinedAnswersWhole(t *testing.T) {
+	t.Parallel()
+	want := strings.Repeat("0123456789", 500)
+	client := dial(t, Config{Handle: func(x *fasthttp.RequestCtx, _ *Body) error {
+		time.Sleep(2 * freshFor)
+		if !ProvenClient(x).HungUp() {
+			x.SetBodyString(want)
+		}
+		return nil
+	}}, "")
+	_, _ = io.WriteString(client, strings.Repeat("DELETE /a HTTP/1.1\r\nHost: a\r\n\r\n", 3))
+	answers := bufio.NewReader(client)
+	for i := range 3 {
+		answer, err := http.ReadResponse(answers, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, err := io.ReadAll(answer.Body); err != nil || string(got) != want {
+			t.Errorf("answer %d has changed (%v)", i, err)
+		}
+		_ = answer.Body.Close()
 	}
 }
