@@ -60,4 +60,4 @@ var open = []bug{
 }
 
 // untested are the open bugs that have no case, with the reason.
-var untested = map[string]string{}
+var untested = map[string]string{"turso-replica-reads-otherwise": "its finder's script hasn't been made into a case"}

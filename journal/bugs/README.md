@@ -11,14 +11,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
 | [migrations](#migrations) | 64 | 21 | 0 | 19 | 10 | 6 | 2 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 11 | 17 | 13 | 0 | 6 | 7 | 1 |
+| [tenants](#tenants) | 12 | 18 | 13 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 42 | 31 | 2 | 21 | 12 | 10 | 1 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 38 | 5 | 9 | 2 |
 | [cluster](#cluster) | 5 | 4 | 0 | 27 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 9 | 7 | 2 |
-| [clients](#clients) | 40 | 27 | 2 | 28 | 28 | 14 | 18 |
+| [clients](#clients) | 40 | 28 | 2 | 28 | 28 | 14 | 19 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
 
@@ -386,6 +386,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|
 | loss | [A worker that was cut off missed the proxy's reset, and purged the name's later tenant](cut-off-worker-misses-hang-up.md) |
 | loss | [After storage had lost a tenant's head, a later deletion couldn't be undone](delete-after-store-loss-cannot-be-undone.md) |
+| loss | [An abandoned administrative call with `Expect: 100-continue` ran late](expect-continue-skips-proof.md) |
 | loss | [A fix could erase an earlier fix's key](fix-renames-earlier-key.md) |
 | loss, **open** | [A gateway that delivers an abandoned administrative call late can erase the name's later tenant](gateway-delivers-abandoned-call.md) |
 | loss | [After a partition, an abandoned purge arrived ahead of its hang-up](healed-link-delivers-abandoned-purge.md) |
@@ -404,6 +405,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [An export with a malformed point gave the present](malformed-point-exports-now.md) |
 | wrong | [One worker's wrong clock misdates commits, so a restore to a time gives wrong data](one-wrong-clock-misdates-history.md) |
 | wrong | [--at-txid 0100 restored txid 64](padded-txid-is-octal.md) |
+| wrong | [A caller's proof of presence overwrote a byte of an earlier pipelined answer](prelude-corrupts-pipelined-answer.md) |
 | wrong | [A restore that had applied could be answered `OUT_OF_RANGE`](resent-restore-is-refused.md) |
 | wrong | [The log of a rehearsal makes `tenant restore` skip the real tenants](restore-log-passes-for-another-cluster.md) |
 | wrong | [After a restore, a tenant whose schema cookie had wrapped kept its later schema](restore-wraps-schema-cookie.md) |
@@ -934,6 +936,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A stopping server says "not run" after a call's own answer, or passes a dropped cursor for empty](stop-answers-a-call-twice.md) |
 | wrong | [A stopping server said that a cursor's committed batch was not run](stopped-socket-says-committed-cursor-not-run.md) |
 | wrong | [Paddock's own clients run a cancelled transaction again, and commit it](transact-reruns-cancelled-transaction.md) |
+| wrong, **open** | [A Turso replica computes other values than its tenant](turso-replica-reads-otherwise.md) |
 | leak | [One `retryingFetch` sent a cluster's token and SQL to another cluster, and from https to http](js-crosses-clusters.md) |
 | leak | [Bun and browsers were sent from https to http behind a local tunnel](loopback-tunnel-is-taken-for-http.md) |
 | outage | [Eight small requests in chunks left the proxy unable to retry large ones](chunked-requests-take-proxys-room.md) |
