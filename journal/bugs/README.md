@@ -17,7 +17,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [storage](#storage) | 24 | 4 | 7 | 38 | 5 | 9 | 2 |
 | [cluster](#cluster) | 5 | 4 | 0 | 27 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
-| [overload](#overload) | 0 | 0 | 0 | 34 | 9 | 7 | 2 |
+| [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
 | [clients](#clients) | 40 | 28 | 2 | 28 | 28 | 14 | 19 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
@@ -854,6 +854,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [One long read, or a cursor that is read slowly, gets its tenant's writes refused](long-read-refuses-writes.md) |
 | refusal | [A neighbour's arguments count against a tenant's `memory_bytes`, so its tiny statements fail](neighbour-uses-up-memory-limit.md) |
 | refusal | [Open tenants are refused as if they were cold](open-tenants-are-refused-as-cold.md) |
+| refusal | [A report that shared its cores is refused after a failover](report-loses-its-turns-at-failover.md) |
 | refusal | [A forwarded answer that was still arriving over a slow link got 504 at 9 s](slow-answer-gets-504.md) |
 | refusal | [A cursor or an export that is read slowly, but steadily, is cut off](slow-cursor-cut.md) |
 | refusal | [A writer whose links gain 400 ms sheds a steady load with 429](slow-link-gives-429.md) |

@@ -158,7 +158,7 @@ const leastPatience = 250 * time.Millisecond
 func (r *run) delayed(wait func(patience time.Duration) error) error {
 	start := r.engine.now()
 	err := wait(max(time.Until(r.deadline())+start-r.meteredAt, leastPatience) - r.req.Delay())
-	r.req.Delayed(r.engine.now() - start)
+	r.req.tab.queued.Add(int64(r.engine.now() - start))
 	return err
 }
 

@@ -28,7 +28,8 @@ type tab struct {
 	errand, trial                bool          // which are free
 	cancelled                    bool          // see [Request.Cancelled]
 	waited                       atomic.Int64  // of the time since then
-	delay                        atomic.Int64  // see [Request.Delayed]
+	stalled                      atomic.Int64  // see [Request.Delayed]
+	queued                       atomic.Int64  // for a core or for memory
 	hasTurn                      atomic.Bool   // see [Request.HasTurn]
 	yielded                      time.Duration // in all
 	rowsRead, rowsWritten, bytes int64
@@ -39,11 +40,14 @@ type tab struct {
 // Waited says that the request has spent so long waiting. Any goroutine may call it.
 func (req *Request) Waited(d time.Duration) { req.tab.waited.Add(int64(d)) }
 
-// Delayed says that its SQL has used up so much of the time for which the request may wait. Any goroutine may call it.
-func (req *Request) Delayed(d time.Duration) { req.tab.delay.Add(int64(d)) }
+// Delayed says that its SQL has stood still so long, for storage or for rowids. Any goroutine may call it.
+func (req *Request) Delayed(d time.Duration) { req.tab.stalled.Add(int64(d)) }
 
-// Delay returns the sum of those.
-func (req *Request) Delay() time.Duration { return time.Duration(req.tab.delay.Load()) }
+// Standstill returns the sum of those.
+func (req *Request) Standstill() time.Duration { return time.Duration(req.tab.stalled.Load()) }
+
+// Delay returns how much its SQL has used up of the time for which the request may wait: that, and its waits for a core or for memory.
+func (req *Request) Delay() time.Duration { return req.Standstill() + time.Duration(req.tab.queued.Load()) }
 
 // Yielded returns how long the request's SQL has waited for a core or for memory.
 func (req *Request) Yielded() time.Duration { return req.tab.yielded }

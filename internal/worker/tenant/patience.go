@@ -29,9 +29,10 @@ func (a *allowance) patience() time.Duration {
 func (a *allowance) begin() { a.left = a.patience() }
 
 // Running implements [engine.Log]. The router can't tell running from waiting, and if this writer
-// fails, must know how much of the request's time is left for the next.
+// fails, must know how much of the request's time is left for the next. Taking turns on the cores
+// counts as running, since the SQL would have to take those turns again there.
 func (a *attempt) Running() {
-	ran := time.Since(a.arrived) - a.trace.begun - a.sql.Delay()
+	ran := time.Since(a.arrived) - a.trace.begun - a.sql.Standstill()
 	if a.trace.begun == 0 || ran < a.Ran+reportEvery {
 		return
 	}
