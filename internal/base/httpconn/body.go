@@ -69,8 +69,8 @@ func (b *Body) read(p []byte) (int, error) {
 	n, err := b.stream.Read(p)
 	b.conn.patience = idle
 	b.left -= n
-	if err != nil && b.left != 0 && b.conn.leaving.Load() {
-		return n, errEvicted
+	if refusal := b.conn.cutShort(); err != nil && b.left != 0 && refusal != nil {
+		return n, refusal
 	}
 	if err == io.EOF {
 		if b.left > 0 {

@@ -49,6 +49,7 @@ type conn struct {
 
 	reads           atomic.Uint64 // begun, plus those ended: so it is odd while the client is awaited
 	patience        time.Duration // of the next read
+	dry             bool          // the last read failed, or found the end
 	readBy, writeBy deadline
 }
 
@@ -105,6 +106,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	c.reads.Add(1)
 	defer c.reads.Add(1)
 	n, err := c.Conn.Read(p)
+	c.dry = err != nil
 	if n > 0 && c.between.Swap(false) && c.from.server.config.Start != nil && !c.from.stopping.Load() {
 		if _, size, _ := readPlain(p[:n]); size > 0 {
 			c.ahead, c.next = bytes.Clone(p[:n]), c.newPlainGuest
@@ -112,6 +114,17 @@ func (c *conn) Read(p []byte) (int, error) {
 		}
 	}
 	return n, err
+}
+
+// cutShort returns the refusal of a request that is incomplete since the server has stopped reading, or else nil.
+func (c *conn) cutShort() error {
+	switch {
+	case !c.dry || !c.leaving.Load():
+		return nil
+	case c.from.stopping.Load():
+		return errStopping
+	}
+	return errEvicted
 }
 
 func (c *conn) readAhead(p []byte) int {

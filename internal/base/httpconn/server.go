@@ -158,5 +158,6 @@ func (s *Server) malformed(x *fasthttp.RequestCtx, err error) {
 		_ = connOf(x).Close() // or the client could take the refusal for the answer to its next request
 		return
 	}
-	s.config.Refuse(x, api.Errorf(api.BadRequest, "the request isn't HTTP/1.1 with at most %d bytes of headers: %v", maxHeader, err))
+	invalid := api.Errorf(api.BadRequest, "the request isn't HTTP/1.1 with at most %d bytes of headers: %v", maxHeader, err)
+	s.config.Refuse(x, cmp.Or[error](connOf(x).cutShort(), invalid))
 }

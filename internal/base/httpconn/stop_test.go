@@ -1,17 +1,20 @@
 package httpconn
 
 import (
+	"bufio"
 	"context"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
+	"paddock/internal/base/call"
 	"paddock/internal/base/duplex"
 )
 
@@ -105,5 +108,50 @@ func TestAServerWindsDownThoughASlowSocketKeepsComingBack(t *testing.T) {
 	defer cancel()
 	if s.WindDown(ctx, true); ctx.Err() != nil {
 		t.Error("no pause was long enough")
+	}
+}
+
+// The listener may take a connection for idle just as a request begins to arrive.
+func TestARequestThatAStopCutsShortMayBeSentAgain(t *testing.T) {
+	t.Parallel()
+	for name, part := range map[string]string{
+		"in its headers":  "POST / HTTP/1.1\r\nHo",
+		"before its body": "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n",
+		"in a long body":  "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 50000\r\n\r\n" + strings.Repeat("x", 9000),
+		"between chunks":  "POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n",
+	} {
+		port, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer port.Close()
+		s := NewServer(Config{
+			Logger: slog.New(slog.DiscardHandler),
+			Refuse: func(x *fasthttp.RequestCtx, err error) { x.SetStatusCode(api.CodeOf(err).Status()) },
+			Handle: func(_ *fasthttp.RequestCtx, body *Body) error {
+				_, err := io.ReadAll(body)
+				return call.Unreadable(err)
+			},
+		})
+		go func() { _ = s.Serve(port) }()
+		c, err := net.Dial("tcp", port.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		_, _ = io.WriteString(c, part)
+		for s.clients.Load() == nil || s.clients.Load().count(func(c *conn) bool { return c.reads.Load() >= 3 }) == 0 { // it awaits the rest
+			time.Sleep(time.Millisecond)
+		}
+		s.clients.Load().dismiss()
+		s.Interrupt()
+		answer, err := http.ReadResponse(bufio.NewReader(c), nil)
+		if err != nil {
+			t.Fatal(name, err)
+		}
+		answer.Body.Close()
+		if answer.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("one that was cut %s got %d", name, answer.StatusCode)
+		}
 	}
 }

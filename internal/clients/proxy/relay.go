@@ -55,7 +55,7 @@ func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 	case r.Endless && bytes.HasSuffix(x.Path(), []byte(httpconn.PullPath)) && left >= 0 && left <= httpconn.MaxPull:
 		r.Body, r.Repeatable, send = make([]byte, left), true, p.pull
 		if _, err := io.ReadFull(body, r.Body); err != nil {
-			return api.Errorf(api.BadRequest, "reading the request: %v", err)
+			return call.Unreadable(err)
 		}
 	case !body.Ended():
 		upload := &loan{reader: body}

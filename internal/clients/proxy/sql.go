@@ -12,6 +12,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/buffer"
+	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
@@ -41,7 +42,7 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag tra
 	defer p.bodyRoom.Add(reserved)
 	e.Body = read.Bytes()
 	if err != nil {
-		return api.Errorf(api.BadRequest, "reading the request: %v", err)
+		return call.Unreadable(err)
 	}
 	if answer := p.site.Vet(x, &target, e.Body); answer != nil {
 		x.Success(api.ContentJSON, answer)

@@ -13,6 +13,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/buffer"
+	"paddock/internal/base/call"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/threads"
@@ -146,7 +147,7 @@ func (r *request) readBody(from Upload) error {
 		case err == io.EOF:
 			return nil
 		case err != nil:
-			return unreadable(err)
+			return call.Unreadable(err)
 		}
 	}
 	return r.readLargeBody(from)
@@ -219,19 +220,12 @@ func (f *spoolFile) fill(from io.Reader, limit int64) (size int64, _ error) {
 		case err == io.EOF:
 			return size, nil
 		case err != nil:
-			return size, unreadable(err)
+			return size, call.Unreadable(err)
 		}
 		if err := f.claim.Grow((size/SpoolStep + 1) * SpoolStep); err != nil {
 			return size, err
 		}
 	}
-}
-
-func unreadable(err error) error {
-	if api.CodeOf(err) == api.Overloaded {
-		return err
-	}
-	return api.Errorf(api.BadRequest, "reading the request: %v", err)
 }
 
 func diskError(err error) error {

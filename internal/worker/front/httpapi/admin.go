@@ -14,6 +14,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
+	"paddock/internal/base/call"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/front/audit"
@@ -72,7 +73,7 @@ func (w *exchange) decode(r *http.Request, into any) error {
 func (w *exchange) decodeUpTo(r *http.Request, into any, limit int) error {
 	body, err := io.ReadAll(io.LimitReader(r.Body, int64(limit)+1))
 	if err != nil {
-		return api.Errorf(api.BadRequest, "reading the request: %v", err)
+		return call.Unreadable(err)
 	}
 	if len(body) > limit {
 		return api.Errorf(api.TooLarge, "the body is over the limit of %d bytes", limit)

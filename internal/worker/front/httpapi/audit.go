@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
+	"paddock/internal/base/call"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/timing"
 	"paddock/internal/cluster/token"
@@ -60,7 +61,7 @@ func (s *Server) beginCall(c audit.Caller, w *exchange, r *http.Request) (err er
 	}
 	start, err := io.ReadAll(io.LimitReader(r.Body, audit.MaxDetail))
 	if err != nil {
-		return api.Errorf(api.BadRequest, "reading the request: %v", err)
+		return call.Unreadable(err)
 	}
 	r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(start), r.Body))
 	if text := trimJSON(start); bytes.HasPrefix(text, []byte("{")) && r.Pattern != queryRoute && r.Pattern != fixRoute && r.Pattern != rebuildRoute { // those hold values, or keys

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"paddock/api"
+	"paddock/internal/base/call"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/worker/feed"
 	"paddock/internal/worker/feed/replica"
@@ -108,7 +109,7 @@ func (s *Server) beginFrames(ctx context.Context, c syncCall) (*feed.Download, e
 func (s *Server) beginPull(ctx context.Context, c syncCall) (*feed.Download, error) {
 	body, err := io.ReadAll(http.MaxBytesReader(nil, c.Body, httpconn.MaxPull))
 	if err != nil {
-		return nil, api.Errorf(api.BadRequest, "reading the request: %v", err)
+		return nil, call.Unreadable(err)
 	}
 	pull, err := replica.ParsePull(body)
 	switch {
