@@ -8,8 +8,6 @@ An independent tester (a model) found it. With keys off, a program ran `BEGIN TR
 
 **Cause** [A dump's `COMMIT` ends its note](finished-script-leaves-cascades-refused.md), and any such transaction counted as a dump.
 
-**The fix** Only one that makes the tenant's first table does. [A program that counts on the PRAGMA after that](pragma-ends-with-its-request.md) is still unprotected.
+**The fix** At first, only one that made the tenant's first table did. [Now none does](first-schema-ends-keys-off-note.md), and that file has the cost.
 
-**Cost** A dump into a tenant with tables [leaves cascades refused](exit-with-keys-off-leaves-cascades-refused.md) until its connection is closed, or until an operator ends the note if the shell of 0.4.0 loads it.
-
-**Test** `TestOnlyADumpIntoAnEmptyTenantEndsItsNote`.
+**Test** `TestAScriptInTheWordsOfADumpKeepsItsNote`.

@@ -116,6 +116,7 @@ func (r *run) judgePragma(sql []byte, before sqlite.Session) error {
 			r.amendment.ForAll = r.amendment.ForAll || bytes.Contains(sql, []byte(txn.ForAllClients))
 		}
 	case changed && r.servesTransaction(s):
+	case r.sender == 0 && hrana.EarlierShellsKeysOff(r.req.Body): // which would never end its note, and needs none
 	case r.sender != 0, r.amendment.Add != 0, changed && (lone || r.followsStream()):
 		r.noteSwitch(s, changed && (s == txn.KeysOff || !r.plan.Final()))
 	}

@@ -369,21 +369,44 @@ func TestProgramsThatFinishLeaveNoNote(t *testing.T) {
 	}
 }
 
-func TestOnlyADumpIntoAnEmptyTenantEndsItsNote(t *testing.T) {
+func TestAScriptInTheWordsOfADumpKeepsItsNote(t *testing.T) {
 	t.Parallel()
 	e := newEngine(t)
-	for _, program := range [][][]object{
-		{{sequence(keysOff), getAutocommit}, {sequence("BEGIN TRANSACTION; CREATE TABLE d(a);")}, {sequence("INSERT INTO d VALUES(1); CREATE TABLE e(a);")}, {sequence("COMMIT;")}},
-		{{sequence(keysOff + "BEGIN TRANSACTION; CREATE TABLE d(a); COMMIT;"), getAutocommit}, {closeStream}},
-	} {
-		for _, schema := range []string{"", cascading} {
-			tn := newTenant(t, e, schema)
-			s := &stream{tn: tn, party: txn.TenantTokens}
-			for _, requests := range program {
-				equal(t, s.send(requests...)[0].String(), "")
-			}
-			equal(t, tn.notes == "", schema == "")
+	const schema = "BEGIN TRANSACTION; CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p ON DELETE CASCADE);"
+	const rows = "INSERT INTO p VALUES(1); INSERT INTO c VALUES(1);"
+	for _, program := range [][]string{{keysOff, schema + "COMMIT;", rows}, {keysOff, schema, rows, "COMMIT;"}, {keysOff + schema + rows + "COMMIT;"}} {
+		tn := newTenant(t, e, "")
+		s := &stream{tn: tn, party: txn.TenantTokens}
+		for _, sql := range program {
+			equal(t, s.send(sequence(sql), getAutocommit)[0].String(), "")
 		}
+		equal(t, tn.once("REPLACE INTO p VALUES (1)"), "SQLITE_CONSTRAINT")
+		s.send(execute(keysOn), getAutocommit)
+		equal(t, tn.notes, "")
+	}
+}
+
+func TestTheEarlierShellLeavesNoNoteAndItsDriverDoes(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	const off = `"stmt":{"sql":"` + keysOff + `","args":[]}`
+	const run = `"requests":[{"type":"batch","batch":{"steps":[{` + off + `}]}}`
+	for start, want := range map[string]string{
+		`{` + run:                 "",
+		`{"baton":"BATON",` + run: "",
+		`{"baton":null,` + run:    "SQLITE_CONSTRAINT",
+		`{"baton":"BATON","requests":[{"type":"execute",` + off + `}`: "SQLITE_CONSTRAINT",
+	} {
+		tn := newTenant(t, e, cascading)
+		s := tn.stream().script("SELECT 1")
+		request := tn.request("", []byte(strings.Replace(start, "BATON", *s.baton, 1)+`,{"type":"get_autocommit"}]}`))
+		request.Party = txn.TenantTokens
+		answer, _, err := tn.Serve(t.Context(), request, nil)
+		must(t, err)
+		_, err = s.take(answer)
+		must(t, err)
+		s.script("REPLACE INTO p VALUES (2, 'x')").want("SELECT count(*) FROM c", "1")
+		equal(t, tn.once("DELETE FROM p"), want)
 	}
 }
 
