@@ -8,4 +8,6 @@ Severity: wrong
 
 **How it shows.** A replica of `@tursodatabase/sync` reads the virtual column `round(net*0.15,2)`, with a `net` of 7.5, as 1.12. The tenant and a libSQL replica give 1.13. It reads an added `TEXT DEFAULT 1.10` as `'1.1'`, and panics at a table with `id INTEGER(11) PRIMARY KEY`.
 
-**Cause.** It appears to be the client's own engine, which isn't SQLite. No fix has been tried, and it has no case yet.
+**Cause.** It appears to be the client's own engine, which isn't SQLite. No fix has been tried: a libSQL replica reads the same pages rightly, and Paddock takes no part in either replica's reads.
+
+**Test.** The case of this name in `openbugs`.
