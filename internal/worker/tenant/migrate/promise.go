@@ -3,6 +3,7 @@ package migrate
 import (
 	"context"
 	"slices"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/cluster"
@@ -94,9 +95,18 @@ func (f *Fleet) rollOut(ctx context.Context, workers []string, plan *Plan) (roll
 		return rollout.OpenWaiting == 0 && len(rollout.Silent) == 0
 	}
 	// While one worker waited, its tenant may have gone to another that had answered. An early promise would stall that.
+	// Or a worker has noted a failure, which is a revision too, so that each open tenant is looked at again.
 	again := poll{Revision: plan.Revision, Details: slices.ContainsFunc(plan.Steps, Step.unpromised)}
-	if !done(poll{Revision: plan.Revision, Wait: rolloutWait}) || !plan.exceedsPromise() || !done(again) {
-		return rollout
+	for until := time.Now().Add(rolloutWait); ; {
+		if !done(poll{Revision: plan.Revision, Wait: time.Until(until)}) || !plan.exceedsPromise() {
+			return rollout
+		}
+		if done(again) {
+			break
+		}
+		if len(rollout.Silent) > 0 || time.Now().After(until) {
+			return rollout
+		}
 	}
 	var seen trial
 	for _, sighting := range sightings {
@@ -110,11 +120,7 @@ func (f *Fleet) rollOut(ctx context.Context, workers []string, plan *Plan) (roll
 		f.Logger.Warn("can't note that the open tenants have their migrations", "err", err)
 		return api.Rollout{OpenWaiting: 1} // for all that is known
 	}
-	last := poll{Revision: revision}
-	if revision != plan.Revision { // so each open tenant is looked at again
-		last.Wait = rolloutWait
-	}
-	done(last)
+	done(poll{Revision: revision, Wait: rolloutWait})
 	rollout.FailedEverywhere, rollout.HeldBy = flop, flop
 	return rollout
 }

@@ -110,3 +110,29 @@ func TestAWiderOrRetriedStepKeepsItsEarlierPromise(t *testing.T) {
 	p.reports(func() int { return 0 })
 	expect(p.Resume(t.Context(), "one"))(true, true, true)
 }
+
+// Every open tenant is looked at again after any revision, such as the one with which a worker notes a failure.
+func TestAChangeWaitsForATenantThatOnlyALaterPollFinds(t *testing.T) {
+	for busy := range 2 {
+		p := newPolled(t)
+		polls := 0
+		p.Peers.Handle(peer.Migrate, func(req *peer.Request) error {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			var asked poll
+			var r report
+			if err := decode(req.Body, "a poll", &asked); err != nil {
+				return err
+			}
+			if polls == 1+busy && asked.Wait == 0 {
+				r.Waiting = 1
+			}
+			polls++
+			return req.Reply(encode(r))
+		})
+		rollout, err := p.Add(t.Context(), api.AddMigrations{Migration: api.Migration{Name: "one", SQL: "SELECT 1"}})
+		if err != nil || rollout.OpenWaiting != 0 || !p.owes("a", Progress{}) {
+			t.Errorf("with a tenant at poll %d, the answer is %+v, %v", 2+busy, rollout, err)
+		}
+	}
+}
