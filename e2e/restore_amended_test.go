@@ -13,15 +13,23 @@ import (
 )
 
 func TestARestoreHoldsTheCopiesThatAreOlderThanAnAmendment(t *testing.T) {
-	restoreWithoutSomeRollbacks(t, 4)
+	restoreWithoutSomeRollbacks(t, 4, false)
 }
 
 func TestAnAmendmentHoldsTheCopiesThatARestoredClusterDidNotRollBack(t *testing.T) {
-	restoreWithoutSomeRollbacks(t, 1)
+	restoreWithoutSomeRollbacks(t, 1, false)
+}
+
+func TestARestoreHoldsTheCopiesThatMayLackARollbackByHand(t *testing.T) {
+	restoreWithoutSomeRollbacks(t, 4, true)
+}
+
+func TestAnAmendmentHoldsTheRestoredCopiesThatMayLackARollbackByHand(t *testing.T) {
+	restoreWithoutSomeRollbacks(t, 1, true)
 }
 
 // restoreWithoutSomeRollbacks loses the cluster after so many of the commands that mend a migration.
-func restoreWithoutSomeRollbacks(t *testing.T, commands int) {
+func restoreWithoutSomeRollbacks(t *testing.T, commands int, byHand bool) {
 	devtest.Long(t)
 	t.Parallel()
 	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
@@ -38,10 +46,21 @@ func restoreWithoutSomeRollbacks(t *testing.T, commands int) {
 	bad, good := s.folderOf("1_cents.sql", "UPDATE t SET x = x * 1000", "2_fee.sql", fee), s.folderOf("1_cents.sql", "UPDATE t SET x = x * 100", "2_fee.sql", fee)
 	cli := s.restoreTerminal()
 	cli.Prints("", "migrate add --has none", bad)
+	beforeCents := map[string]uint64{}
+	for _, name := range []string{current, cold, open} {
+		s.sql(s.token(name, ""), "SELECT x FROM t").gives("7001")
+		beforeCents[name] = s.show(name).TXID - 2
+	}
 	s.admin("POST /v1/tenants/"+cold+"/sleep", "").is(http.StatusOK)
 	s.awaitCopied()
 	second.Kill()
 	mending := []string{"roll-back 1_cents --yes", "amend 1_cents " + good + "/1_cents.sql", "resume 1_cents", "release-all 1_cents"}
+	if byHand {
+		mending[0] = "pause 1_cents"
+		for name, txid := range beforeCents {
+			cli.Prints("", fmt.Sprint("tenant restore --yes --at-txid ", txid), name)
+		}
+	}
 	for _, line := range mending[:commands] {
 		cli.Prints("", "migrate "+line)
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/cluster"
+	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/migrate"
 )
 
@@ -61,6 +63,21 @@ func (s *Snapshot) until(e entry) (until time.Time) {
 		return last
 	}
 	return until
+}
+
+// lagging returns an entry's [restore.Found.Lagging].
+func (v *View) lagging(e entry) func([]byte) []byte {
+	settings, _ := tenant.ReadSettings(e.head.Settings) // or else nothing changes them
+	plan := v.plans()[settings.Group]
+	if plan == nil || len(plan.Steps) == 0 || isTemplate(e.Name) {
+		return nil
+	}
+	_, missed := slices.BinarySearch(v.snapshot.Missed, e.Name)
+	note := func(settings []byte) []byte { return tenant.Lagging(settings, plan, v.snapshot.until(e), missed) }
+	if len(e.Log) == 0 && bytes.Equal(note(e.head.Settings), e.head.Settings) {
+		return nil
+	}
+	return note
 }
 
 // CheckAmendments refuses a copy that ran a migration which has been amended since, in its snapshot or in the cluster that is to have it.

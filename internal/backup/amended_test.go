@@ -7,10 +7,15 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"paddock/api"
 	"paddock/client"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/cluster"
+	"paddock/internal/worker/tenant"
+	"paddock/internal/worker/tenant/migrate"
 )
 
 func TestAPassGoesOverTheTenantsAgainAfterAnAmendment(t *testing.T) {
@@ -39,5 +44,24 @@ func TestAPassGoesOverTheTenantsAgainAfterAnAmendment(t *testing.T) {
 	r.must(r.holds(r.mustRun().Snapshot, r.tenants))
 	if sql.Load() != "good" {
 		t.Error("nothing was amended")
+	}
+}
+
+func TestOfAWholeSnapshotOnlyAMissedCopyMayLackARollback(t *testing.T) {
+	own := level.Own
+	t.Cleanup(func() { level.Own = own })
+	level.Own = level.NewTracker(own.Range)
+	level.Saw(level.Third)
+	record, _ := json.Marshal(&cluster.Record{Migrations: []byte("\x01" + `{"steps":[{"name":"cents","sql":"bad"}]}`)})
+	view, err := viewOf(t.Context(), nil, &Snapshot{Cluster: api.StoredCluster{Record: record, Time: time.Now()}, Missed: []string{"missed"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	settings := tenant.FirstSettings(migrate.Membership{}, migrate.Progress{}.Took(2), api.Limits{})
+	for name, want := range map[string]bool{"missed": true, "read": false} {
+		e := entry{head: lease.Head{Content: lease.Content{Settings: settings}}}
+		if e.Name = name; (view.found(e).Lagging != nil) != want {
+			t.Errorf("the copy of %s is misjudged", name)
+		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/restore"
+	"paddock/internal/worker/tenant/migrate"
 )
 
 // cachedBytes of layers and indexes are kept decoded.
@@ -25,6 +26,7 @@ const cachedBytes = 128 << 20
 type View struct {
 	source
 	snapshot *Snapshot
+	plans    func() map[string]*migrate.Plan
 	without  []string // what a restore has given up
 	retired  sync.Map // for each template that a tenant has named, a bool
 	damage   sync.Map // for each key that was found damaged, a func() []stretch
@@ -48,7 +50,8 @@ func viewOf(ctx context.Context, place Place, s *Snapshot) (*View, error) {
 			return forRestore(err)
 		})
 	}
-	return &View{source: source{place: place, cache: newPieceCache(cachedBytes)}, snapshot: s}, loading.Wait()
+	plans := sync.OnceValue(func() map[string]*migrate.Plan { return plansOf(s.Cluster) })
+	return &View{source: source{place: place, cache: newPieceCache(cachedBytes)}, snapshot: s, plans: plans}, loading.Wait()
 }
 
 // Cluster returns what the cluster kept beside its tenants and templates.
@@ -112,7 +115,7 @@ func (v *View) After(ctx context.Context, templates bool, name string) iter.Seq2
 }
 
 func (v *View) found(e entry) restore.Found {
-	f := restore.Found{Name: e.Name, Head: e.head, Last: e.head.TXID + lease.TXID(len(e.Log)), Data: viewed{v.place, e}}
+	f := restore.Found{Name: e.Name, Head: e.head, Last: e.head.TXID + lease.TXID(len(e.Log)), Data: viewed{v.place, e}, Lagging: v.lagging(e)}
 	for _, file := range e.Files {
 		f.Files = append(f.Files, storage.File{Name: file.Name, Size: file.Size})
 	}

@@ -84,6 +84,9 @@ func (w *worker) revive(ctx context.Context, f restore.Found, claim func() (leas
 	if errors.Is(err, pages.ErrCorrupt) || errors.Is(err, storage.ErrNoFile) {
 		err = fmt.Errorf("%w: %w", restore.ErrDamaged, err)
 	}
+	if f.Lagging != nil {
+		content.Settings = f.Lagging(content.Settings)
+	}
 	if !f.Head.Cold() || f.Last > f.Head.TXID {
 		content.SweepAt = lease.SweepNow
 	}

@@ -1,37 +1,6 @@
-"""A restored cluster has a bad migration's rows in a tenant whose rollback by hand the backup missed."""
+"""A restored cluster has a bad migration's rows in a tenant that was rolled back by hand after its last backup."""
 
-import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-
-from rig import Verdict, World, web
-from rig.cluster import Cluster
-
-
-def relay(cluster: Cluster, unreadable: str) -> str:
-    """Returns the URL of a way to the cluster on which every call about one tenant fails."""
-
-    class Handler(BaseHTTPRequestHandler):
-        def do_GET(self) -> None:
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            if unreadable in self.path.partition("?")[0]:
-                self.send_error(500)
-                return
-            connection = web.connect(cluster.workers[0].http)
-            connection.request(self.command, self.path, body, dict(self.headers))
-            answer = connection.getresponse()
-            self.send_response_only(answer.status)
-            for name, value in answer.getheaders():
-                if name.lower() != "transfer-encoding":
-                    self.send_header(name, value)
-            self.end_headers()
-            self.wfile.write(answer.read())
-
-        def do_PUT(self) -> None:
-            self.do_GET()
-
-    server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
-    threading.Thread(target=server.serve_forever, daemon=True).start()
-    return f"http://127.0.0.1:{server.server_port}"
+from rig import Verdict, World
 
 
 def check(w: World) -> Verdict:
@@ -42,9 +11,8 @@ def check(w: World) -> Verdict:
     took = old.must("GET", acme.path)["txid"]
     w.must(old, "backup", "run", place)
     w.must(old, "tenant", "restore", "acme", "--at-txid", str(took - 1), "--yes")
-    old.must("POST", acme.path + "/sleep")
-    ran = w.cli(old, "backup", "run", place, "--url", relay(old, "nobody" if w.control else "acme"))
-    assert (ran.code == 0) == w.control, ran
+    if w.control:
+        w.must(old, "backup", "run", place)
     old.kill(*old.nodes)
 
     new = w.cluster()

@@ -32,6 +32,8 @@ type Found struct {
 	Head  lease.Head     // its last checkpoint
 	Last  lease.TXID     // its last record, or the head's txid if none follows that
 	Files []storage.File // all that the head and the records name
+	// Lagging is set if the copy may lack the rollback of a migration. It turns the settings after the last record into those to restore.
+	Lagging func(settings []byte) []byte
 	Data
 }
 

@@ -86,3 +86,41 @@ func TestABackupsCopyOfAnEarlierVersionIsRefusedOnlyIfItPredatesTheAmendment(t *
 		t.Error("a copy that may lack a rollback passes")
 	}
 }
+
+func TestARestoredCopyIsOutdatedOnlyIfItMayLackARollbackAndItsStepIsAmended(t *testing.T) {
+	atTheThirdLevel(t)
+	// The tenant takes the step at T, and is copied at C. The step is amended at A, and paused at P. The cluster is restored
+	// from that copy at L, or at M if the backup has missed the tenant. An operator vouches for it at V.
+	for events, want := range map[string]bool{
+		"TCL": false, "TCM": false, "TCPL": false, "TCLA": false, "TACL": false, "TACM": false, "ATCM": false, "TCALVA": false,
+		"TCAL": true, "TCAM": true, "TCMA": true, "TCPLA": true, "ATCMA": true, "TCMVA": false,
+	} {
+		db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first)
+		var copied time.Time
+		for i, event := range events {
+			before, now := slices.Clone(p.Steps), time.Unix(int64(i), 0)
+			switch event {
+			case 'T':
+				db.catchUp(p)
+			case 'C':
+				copied = now
+			case 'A':
+				db.must(p.amend("a", p.Steps[0].SQL+"; SELECT 1"))
+			case 'P':
+				p.Steps[0].Paused = true
+			case 'L', 'M':
+				db.at = p.Lagging(db.at, copied, event == 'M')
+			case 'V':
+				db.note(p.Release(db.at, "a"))
+			}
+			p.date(before, now)
+		}
+		if got := p.Behind("acme", db.at); got != want {
+			t.Errorf("%s: it is behind: %v", events, got)
+		}
+		took := p.TookAt(db.at, 0)
+		if want && p.outdated(p.Rewound(db.at, took, "")) != 0 || p.outdated(p.Rewound(db.at, took-1, "")) >= 0 {
+			t.Errorf("%s: its earlier commits are misjudged", events)
+		}
+	}
+}

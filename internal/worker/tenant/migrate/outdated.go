@@ -23,9 +23,15 @@ func versionOf(name, sql string) mark { return mark(xxh3.HashString(name+"\n"+pl
 // disowned is the mark of content that is outdated whatever a plan remembers.
 func (s *Step) disowned() mark { return mark(xxh3.HashString(s.Name)) | 1 }
 
-// rejects says whether content that has the step, and those marks, took a version that was rolled back and has been replaced.
+// unconfirmed is the mark of content from a backup's copy that may lack a rollback of which the plan knows nothing.
+func (s *Step) unconfirmed() mark { return s.disowned() + 2 }
+
+// superseded says whether the step has been amended since content with those marks took it.
+func (s *Step) superseded(m marks) bool { return s.Version != 0 && !m.has(s.Version) }
+
+// rejects says whether content that has the step, and those marks, took a version that was rolled back, or may have been, and has been replaced.
 func (s *Step) rejects(m marks) bool {
-	return s.Rollback != 0 && s.Version != 0 && !m.has(s.Version) && !m.has(s.Rollback) || m != "" && m.has(s.disowned())
+	return s.superseded(m) && (s.Rollback != 0 && !m.has(s.Rollback) || m.has(s.unconfirmed())) || m != "" && m.has(s.disowned())
 }
 
 // TookAmended says whether a step has been amended, and the tenant has its present version.
@@ -60,6 +66,9 @@ func (p *Plan) Sound(at Progress) int {
 func (p *Plan) whyOutdated(tenant string, at Progress, step int) string {
 	name := p.Steps[step].Name
 	why := "it has a version of " + name + " that was rolled back, and has been amended. "
+	if at.marks.has(p.Steps[step].unconfirmed()) {
+		why = "it has a version of " + name + " that has been amended, and it came from a backup's older copy, which may lack a rollback. "
+	}
 	if took := p.TookAt(at, step); took != 0 {
 		why += fmt.Sprintf("To take the amended one, run `paddock tenant restore %s --at-txid %d`, which undoes all since, and release it. ", tenant, took-1)
 	}
@@ -107,7 +116,7 @@ func (p *Plan) noted(before Standing, at Progress) Progress {
 // asListed returns marks with those that a file's list has for a step.
 func (p *Plan) asListed(m marks, step int, listed []row) marks {
 	s := &p.Steps[step]
-	for _, known := range []mark{s.Version, s.Rollback, s.disowned()} {
+	for _, known := range []mark{s.Version, s.Rollback, s.disowned(), s.unconfirmed()} {
 		if level.Has(level.Third) && hasKey(listed, known.row()) {
 			m = m.with(known)
 		}
@@ -121,9 +130,9 @@ func (p *Plan) vouched(at Progress, steps int) Progress {
 		switch s := &p.Steps[i]; {
 		case !at.Has(i):
 		case s.rejects(at.marks) && i < steps:
-			at.marks = at.marks.without(s.disowned()).with(s.Version).with(s.Rollback)
+			at.marks = at.marks.without(s.disowned()).without(s.unconfirmed()).with(s.Version).with(s.Rollback)
 		case !s.rejects(at.marks) && i < steps && i < len(p.Released()): // it was resumed as the tenant has it
-			at.marks = at.marks.with(s.Rollback)
+			at.marks = at.marks.without(s.unconfirmed()).with(s.Rollback)
 		}
 	}
 	return at
@@ -136,7 +145,7 @@ func (p *Plan) abandoned(then Standing, txid lease.TXID, at Progress) marks {
 	later := entries[len(upTo(entries, txid)):]
 	for i := range p.Steps[:min(then.Level, len(p.Steps))] {
 		undoes := func(e entry) bool { return e.restored && !e.Has(i) }
-		if s := &p.Steps[i]; s.Version != 0 && !then.marks.has(s.Version) && slices.ContainsFunc(later, undoes) && !p.diverges(then) {
+		if s := &p.Steps[i]; s.superseded(then.marks) && slices.ContainsFunc(later, undoes) && !p.diverges(then) {
 			then.marks = then.marks.with(s.disowned())
 		}
 	}
@@ -153,6 +162,27 @@ func (p *Plan) markRows(at Progress) []string {
 	return at.marks.rows()
 }
 
+// Lagging returns the progress with which a restored cluster gets a backup's copy, which has all that was acknowledged before until.
+// It may lack a rollback by hand of any step that has changed since then. If the backup has missed the tenant, that goes for its
+// other steps too, except those that it has kept in spite of an amendment. An amendment, earlier or later, then holds the tenant.
+func (p *Plan) Lagging(at Progress, until time.Time, missed bool) Progress {
+	for i := range p.Steps[:min(at.Level, len(p.Steps))] {
+		s := &p.Steps[i]
+		doubted := s.Since.After(until) || missed && !s.superseded(at.marks)
+		if !doubted || !level.Has(level.Third) || p.Astray(at) || p.TookAt(at, i) == 0 {
+			continue
+		}
+		entries := at.past.entries() // or else a restore to an earlier commit would shed the mark
+		for j := range entries {
+			if entries[j].Level > i {
+				entries[j].marks = entries[j].marks.with(s.unconfirmed())
+			}
+		}
+		at.marks, at.past = at.marks.with(s.unconfirmed()), timelineOf(entries)
+	}
+	return at
+}
+
 // CheckCurrent refuses a backup's copy that is outdated, or that ran a step which has other SQL in the plan now, if there is one.
 // It has all that was acknowledged before until, so it may lack a rollback by hand of a step that has changed since then.
 // An import of it would have no commit to go back to.
@@ -161,7 +191,7 @@ func (p *Plan) CheckCurrent(at Progress, txid lease.TXID, until time.Time, now *
 	at.past = timelineOf(upTo(at.past.entries(), txid))
 	for i, step := range has {
 		replaced := now != nil && slices.ContainsFunc(now.Steps, func(s Step) bool { return s.Name == step.Name && !sameText(s.SQL, step.SQL) })
-		lags := step.Version != 0 && !at.marks.has(step.Version) && step.Since.After(until)
+		lags := step.superseded(at.marks) && step.Since.After(until)
 		if took := p.TookAt(at, i); took != 0 && (replaced || lags || step.rejects(at.marks)) {
 			return fmt.Errorf("that copy ran %s, which has been amended: to take the amended one, add --at-txid %d, which leaves out every commit since that migration; "+
 				"to keep what it has, add --has %s", step.Name, took-1, has[len(has)-1].Name)
