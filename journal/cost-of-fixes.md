@@ -275,3 +275,19 @@ It was timed in the same way, but the host was very busy, and held back 290 to 4
 
 That looked like a large loss, so 0.4.0 and a slightly later build ran [side by side](#side-by-side) twice, on a shared machine, with 600 tenants and six cores each.
 The mix made 2,112 and 3,062 commits a second on 0.4.0, against 2,580 and 3,152. Postings made 18,775 and 29,070, against 22,123 and 28,322, and took 4% and 2% more CPU. So the loss didn't repeat.
+
+### With nearly all fixes, on a quiet host
+
+`3dc243c4` was timed in the same way. In no run did the cores wait over 2 s for the host. No request failed, and all books were correct.
+
+| Load | Figure | `37828cbc` | `3dc243c4` | Ratio of the medians |
+|---|---|---|---|---|
+| The mix, flat out | Commits a second | 3,547; 3,696; 3,895 | 3,626; 3,464; 4,090 | 0.98 |
+| | CPU for a request, µs | 171; 162; 153 | 167; 177; 149 | 1.03 |
+| The mix, at 2,000 commits a second | p99 of a read, ms | 5.63; 4.54; 5.18 | 4.42; 4.54; 4.42 | 0.85 |
+| | CPU for a request, µs | 222; 209; 219 | 204; 202; 200 | 0.92 |
+| Postings | Commits a second | 29,344; 32,772; 32,355 | 26,520; 29,338; 31,959 | 0.91 |
+| | CPU for each, µs | 233; 209; 209 | 257; 229; 219 | 1.09 |
+| Creating tenants | Tenants a second | 151; 170; 148 | 144; 164; 152 | 1.01 |
+
+**Postings probably cost about 9% more.** They lost in each round, by 1 to 10%, though the ranges overlap. The digest of each keyed request is a likely part of that, but no fix was timed alone. The mix is level within the noise.
