@@ -8,7 +8,7 @@ An independent tester (a model) found it, with the Go driver. A program sent `fo
 
 **Cause** A dump turns keys off and never on again, so its `COMMIT` ended the tenant's note of the `OFF`. This script has the very bytes of a dump with no rows.
 
-**The fix** No `COMMIT` ends a note for being a dump's. Today's shell ends its note when it closes. That of 0.4.0 never would, so its `PRAGMA foreign_keys=OFF;` leaves none.
+**The fix** No `COMMIT` ends a note for being a dump's. Today's shell leaves no note. That of 0.4.0 would never end one, so its `PRAGMA foreign_keys=OFF;` leaves none either.
 It is known by the exact bytes of its request, which come from a `Session` and from no pool. A `Session` never goes on with another stream, so it needs no note.
 
 **Wrong guesses** [Ending the note only in a tenant that had no tables](create-table-script-ends-keys-off-note.md) left this case. Requiring rows too would have left a first schema with seed rows.
