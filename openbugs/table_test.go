@@ -28,7 +28,6 @@ var open = []bug{
 	{"ended-token-works-without-storage", always, 1, 6},
 	{"exit-with-keys-off-leaves-cascades-refused", always, 1, 5},
 	{"failed-script-leaves-unguarded-transaction", always, 1, 10},
-	{"first-schema-ends-keys-off-note", always, 1, 5},
 	{"gateway-delivers-abandoned-call", always, 1, 5},
 	{"knex-stays-in-transaction-after-failed-commit", always, 1, 5},
 	{"lagging-machines-stall-tenants", sometimes, 2, 70},
@@ -43,21 +42,21 @@ var open = []bug{
 	{"replica-names-columns-by-old-schema", always, 1, 5},
 	{"replica-read-misses-own-transaction", always, 1, 5},
 	{"replica-write-fails-but-commits", always, 1, 5},
-	{"restored-cluster-misses-unnoted-rollback", always, 1, 80},
+	{"restored-cluster-misses-unnoted-rollback", always, 1, 6},
 	{"serverless-1-1-transactions-refused", always, 1, 5},
 	{"serverless-compat-swaps-named-arguments", always, 1, 5},
 	{"serverless-connection-stuck-after-proxy-restart", always, 1, 5},
 	{"serverless-migrate-cascades", always, 1, 5},
 	{"shared-named-token-ends-note", always, 1, 5},
-	{"shell-refuses-second-dump", always, 1, 5},
 	{"silent-zone-overloads-survivors", sometimes, 3, 50},
 	{"snapshot-with-memory-loses-commits", always, 1, 6},
 	{"staggered-power-cut-needs-operator", sometimes, 1, 35},
 	{"stop-fails-socket-call-on-its-way", always, 1, 5},
 	{"superseded-writer-stores-its-file", always, 1, 6},
 	{"turso-replica-keeps-its-writes", always, 1, 5},
+	{"turso-replica-reads-otherwise", always, 1, 5},
 	{"upgrade-changes-abs-of-negative-zero", always, 1, 5},
 }
 
 // untested are the open bugs that have no case, with the reason.
-var untested = map[string]string{"turso-replica-reads-otherwise": "its finder's script hasn't been made into a case"}
+var untested = map[string]string{}

@@ -9,7 +9,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 35 | 37 | 0 | 18 | 26 | 6 | 6 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
-| [migrations](#migrations) | 64 | 21 | 0 | 19 | 10 | 6 | 2 |
+| [migrations](#migrations) | 64 | 21 | 0 | 19 | 10 | 7 | 2 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 12 | 18 | 13 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 42 | 31 | 2 | 21 | 12 | 10 | 1 |
@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 5 | 4 | 0 | 27 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
-| [clients](#clients) | 40 | 28 | 2 | 28 | 28 | 14 | 19 |
+| [clients](#clients) | 40 | 28 | 2 | 28 | 29 | 14 | 17 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
 
@@ -344,6 +344,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Prisma's push fails on a tenant that has had a fix](prisma-push-fails-after-fix.md) |
 | refusal | [`backup restore` holds a template's tenant that had never run SQL](restore-holds-unused-tenant.md) |
 | refusal | [One unreadable record of a deleted tenant blocked every rollback](unreadable-deleted-record-blocks-roll-back.md) |
+| minor | [A change of migrations answered early, if a worker noted a failure meanwhile](add-answers-before-tenants-are-looked-at.md) |
 | minor | [A migration stayed stuck after its only stuck tenant was deleted](deleted-tenant-keeps-migration-stuck.md) |
 | minor | [A dry run was billed to the tenants that it tried](dry-run-is-billed-to-tenant.md) |
 | minor | [A rollback's dry run succeeded with a token that couldn't roll back](narrow-token-passes-roll-back-dry-run.md) |
@@ -875,7 +876,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Behind a gateway that echoes headers, a write would apply twice](echoed-stamp-repeats-a-write.md) |
 | loss | [A Turso replica whose file exists still commits half a transaction](existing-turso-replica-still-commits-half.md) |
 | loss, **open** | [After a failed script, serverless can forget its transaction unnoticed](failed-script-leaves-unguarded-transaction.md) |
-| loss, **open** | [An application's first schema passes for a dump, so a later `REPLACE` may cascade](first-schema-ends-keys-off-note.md) |
+| loss | [An application's first schema passes for a dump, so a later `REPLACE` may cascade](first-schema-ends-keys-off-note.md) |
 | loss | [A fix that is sent over HTTP loses the CR in its quoted text](fix-drops-cr-in-quoted-text.md) |
 | loss | [The Go client swaps the arguments of `:2, :1` and `@p2, @p1`](go-client-swaps-numbered-arguments.md) |
 | loss | [The Go driver's pool loses foreign_keys=OFF, and a DELETE cascades](go-pool-loses-keys-off-and-cascades.md) |
@@ -989,10 +990,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Each restart of a busy proxy failed a call of the `libsql` package](proxy-restart-redirects-rust-client.md) |
 | refusal | [After a refused upload, the next request on that connection fails, even another client's](refused-upload-breaks-next-request.md) |
 | refusal | [The shell's `.schema` failed on a schema that isn't UTF-8](shell-cant-show-latin-schema.md) |
-| refusal, **open** | [The shell stops at the second of two dumps](shell-refuses-second-dump.md) |
+| refusal | [The shell stops at the second of two dumps](shell-refuses-second-dump.md) |
 | refusal | [`paddock shell` takes a script's own ROLLBACK for a lost transaction, and fails the script](shell-rollback.md) |
 | refusal | [A script failed on limits that none of its statements reached](shell-shares-limits.md) |
 | refusal | [A slow query on a healthy worker was given up and resent, again and again](slow-query-resent.md) |
+| refusal | [A worker that was stopping answered a valid write with 400](stop-calls-valid-request-malformed.md) |
 | refusal, **open** | [A stop fails a WebSocket's call that is on its way](stop-fails-socket-call-on-its-way.md) |
 | refusal | [A busy WebSocket has calls fail when its server stops or reloads](stopping-server-fails-busy-socket.md) |
 | refusal | [A keyed call with a time gets `KEY_REUSED` when the upgraded Go client repeats it](upgraded-client-respells-keyed-time.md) |
