@@ -28,6 +28,7 @@ var open = []bug{
 	{"ended-token-works-without-storage", always, 1, 6},
 	{"exit-with-keys-off-leaves-cascades-refused", always, 1, 5},
 	{"failed-script-leaves-unguarded-transaction", always, 1, 10},
+	{"fresh-worker-has-no-warrant", sometimes, 1, 50},
 	{"gateway-delivers-abandoned-call", always, 1, 5},
 	{"knex-stays-in-transaction-after-failed-commit", always, 1, 5},
 	{"lagging-machines-stall-tenants", sometimes, 2, 70},

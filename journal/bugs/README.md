@@ -15,7 +15,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [backups](#backups) | 42 | 31 | 2 | 21 | 12 | 10 | 1 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 38 | 5 | 9 | 2 |
-| [cluster](#cluster) | 5 | 4 | 0 | 27 | 1 | 4 | 3 |
+| [cluster](#cluster) | 5 | 4 | 0 | 28 | 1 | 4 | 4 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
 | [clients](#clients) | 40 | 28 | 2 | 28 | 29 | 14 | 17 |
@@ -728,6 +728,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [One node on another cluster's directory stops both clusters, if they share a secret](foreign-directory-joins-two-clusters.md) |
 | outage | [One store on another cluster's directory adds that cluster's workers to this one](foreign-store-adds-workers.md) |
 | outage | [Forwarding through any worker collapses at 1,000 workers](forwarding-collapses-at-size.md) |
+| outage, **open** | [A worker that has only just got ready doesn't outlast an outage of storage](fresh-worker-has-no-warrant.md) |
 | outage | [A few seconds of connection resets stalled tenants for 30 s after the fault](half-open-handshake-stalls-tenants.md) |
 | outage, **open** | [Machines that lag without falling silent stall their tenants](lagging-machines-stall-tenants.md) |
 | outage | [Large requests fail when only new connections to the writer do](large-requests-never-relayed-past-blocked-dial.md) |
