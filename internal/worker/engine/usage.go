@@ -47,7 +47,9 @@ func (req *Request) Delayed(d time.Duration) { req.tab.stalled.Add(int64(d)) }
 func (req *Request) Standstill() time.Duration { return time.Duration(req.tab.stalled.Load()) }
 
 // Delay returns how much its SQL has used up of the time for which the request may wait: that, and its waits for a core or for memory.
-func (req *Request) Delay() time.Duration { return req.Standstill() + time.Duration(req.tab.queued.Load()) }
+func (req *Request) Delay() time.Duration {
+	return req.Standstill() + time.Duration(req.tab.queued.Load())
+}
 
 // Yielded returns how long the request's SQL has waited for a core or for memory.
 func (req *Request) Yielded() time.Duration { return req.tab.yielded }
