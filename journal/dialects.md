@@ -30,6 +30,7 @@ It also [changed what imported tenants read](bugs/finish-alters-added-column-of-
 ## What is left
 
 - [An earlier import's default](bugs/earlier-import-keeps-altered-default.md) may stay wrong, where there is no proof.
+- A partial index [may lack a row](bugs/like-hides-missing-index-entry.md) that a sensitive `LIKE` would have left out too.
 - An FTS5 index that has no content to compare with is [mended only for deleted rows](bugs/contentless-search-index-stays-wrong.md).
 - Virtual columns and views keep the functions of 0.4.0, such as its exact `pow`, also in tenants of 0.3.0. Those that it has written keep [its `abs`](bugs/upgrade-changes-abs-of-negative-zero.md) too.
 - A file keeps its old rounding only if its schema rounds. Otherwise queries round as Paddock does.

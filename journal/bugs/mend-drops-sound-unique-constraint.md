@@ -10,6 +10,6 @@ A table had a virtual column that failed on one old row. After an upgrade its la
 
 **Cause** If SQLite's check failed, the mend rebuilt all of the table's indexes, and dropped those that were too large.
 
-**Fix** An error proves nothing. The mend then compares each index's values with the table's, and rebuilds only one that differs. [Some gaps remain](mend-leaves-doubtful-index-wrong.md), and a key that is rightly dropped [still fails its foreign keys](dropped-parent-key-blocks-deletions.md).
+**Fix** An error proves nothing. The mend then compares each index's values with the table's, and rebuilds only one that differs. [Some gaps were closed later](mend-leaves-doubtful-index-wrong.md), and a key that is rightly dropped [still fails its foreign keys](dropped-parent-key-blocks-deletions.md).
 
 **Test** `TestAFailingColumnNeitherCondemnsNorHidesAnIndex`. It first passed without the fix, since SQLite's check doesn't compute a virtual column that has no type.

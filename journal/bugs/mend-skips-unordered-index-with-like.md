@@ -10,6 +10,6 @@ Severity: wrong
 
 **Cause.** The index disagreed with its table under both settings of `case_sensitive_like`, so the [mend](../dialects.md) blamed the application.
 
-**Fix.** An index that has just the right entries with the setting off, in another order, is rebuilt. One that was written with it on [stays wrong](mend-leaves-doubtful-index-wrong.md).
+**Fix.** An index that has just the right entries with the setting off, in another order, is rebuilt. One that was written with it on [stayed wrong at first](mend-leaves-doubtful-index-wrong.md).
 
 **Test.** `TestNoOtherFaultHidesAWrongIndex`.

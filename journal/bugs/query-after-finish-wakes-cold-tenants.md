@@ -10,9 +10,10 @@ Severity: minor
 
 **Cause.** Such an index may be wrong until the tenant's writer has run a [mend](../dialects.md). At first we only said so in the manual.
 
-**Fix.** The query runs on the stored pages without those indexes, as an open tenant's SQL does during a long mend. It still needs the writer in three cases: the statement can't do without one of them,
-it fails without them, or the mend would change how a value reads. Like a migration that is due, those need a commit before the answer.
+**Fix.** The query runs on the stored pages without those indexes, as an open tenant's SQL does during a long mend.
+At first it still woke a tenant if the statement couldn't do without one, or failed without them, so a full-text search woke sound tenants. Now a mend that may change nothing runs on those pages, and if it passes, the statement gets the indexes.
+[A tenant that the mend must change is still woken](query-wakes-tenant-that-needs-mend.md).
 
-**Cost.** Until the tenant next wakes, each such query may scan a table.
+**Cost.** Until the tenant next wakes, each such query may scan a table, or check the tenant's indexes for up to 2 s.
 
 **Tests.** `TestAQueryWakesATenantWithStaleIndexesOnlyIfItMust` and `TestContentIsNotServedUnmendedIfAMendWouldReadItOtherwise`.

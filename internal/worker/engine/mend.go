@@ -86,7 +86,7 @@ func (m *mend) examine(d sqlitefile.Dialect, fn func(*check) error) error {
 		header.Settle(d, core.CheckedStamp)
 		c, draft := &check{engine: m.engine, ctx: m.ctx, file: io.NewSectionReader(reheaded{file, header}, 0, file.Size())}, new(editing)
 		draft.over(c)
-		if err := c.open(sqlite.Binding{Pages: draft, Draft: draft}, Limits{ResultBytes: maxCheckedValue}); err != nil {
+		if err := c.open(sqlite.Binding{Pages: draft, Draft: draft}, Limits{ResultBytes: maxCheckedValue, TransactionBytes: unlimited}); err != nil {
 			return err
 		}
 		defer c.close()

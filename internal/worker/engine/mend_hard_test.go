@@ -7,6 +7,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/level"
+	"paddock/internal/base/room"
 	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -191,6 +192,36 @@ func TestAnIndexOnLikeIsSetAsideOnlyIfNoMixOfSettingsExplainsIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAPartialIndexOnLikeIsRebuiltWithTheSettingThatChoseItsRows(t *testing.T) {
+	e := engineAtThird(t)
+	for _, table := range []string{"t(n, ref, v AS (n * 10))", "t(n, ref PRIMARY KEY, v AS (n * 10)) WITHOUT ROWID"} {
+		for _, term := range []string{"n * 10", "ref, v"} {
+			for _, c := range []struct{ setting, condition string }{{"OFF", "LIKE 'inv%'"}, {"ON", "NOT LIKE 'inv%'"}, {"OFF", "NOT LIKE 'inv-1'"}, {"ON", "LIKE 'INV-_'"}} {
+				for _, first := range []string{"0", "1"} { // whose entry stays right, or doesn't
+					set := "PRAGMA case_sensitive_like = " + c.setting + ";"
+					file := writtenBy(t, e, 3_054_001, set+"CREATE TABLE "+table+"; CREATE INDEX i ON t("+term+") WHERE ref "+c.condition+
+						"; INSERT INTO t VALUES ("+first+", 'INV-1'), (2, 'INV-2'), (3, 'Inv-3')")
+					for _, s := range upgradedAndImported(t, e, []byte(strings.ReplaceAll(string(file), "* 10", "* 11"))) {
+						s.script(set + "INSERT INTO t VALUES (4, 'other')")
+						s.want("SELECT min(integrity_check = 'ok') FROM pragma_integrity_check -- "+table+term+set+c.condition, "1")
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAWrongIndexOnLikeIsSetAsideIfTheDiskHasNoRoomToLearnWhy(t *testing.T) {
+	e := engineAtThird(t)
+	tn := tenantWith(t, e, []byte(strings.Replace(string(writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE t(n, ref);
+		CREATE INDEX i ON t(ref LIKE 'INV%', printf('%d%.0000001c', n, 'x')); INSERT INTO t SELECT value, 'inv' FROM generate_series(1, 100)`)), "0000001c", "1000000c", 1)))
+	room.SetLocal(&room.Disk{Free: func() int64 { return room.FullBelow + 1<<20 }, LogBytes: 1 << 30})
+	t.Cleanup(func() { room.SetLocal(nil) })
+	unmended, err := tn.Reindex(t.Context(), tn.commit)
+	must(t, err)
+	equal(t, strings.Join(unmended.Dropped, " "), "i")
 }
 
 func TestAMendRemovesTheOldDigitsOfUpdatedRowsIfTheContentTells(t *testing.T) {

@@ -29,9 +29,13 @@ const (
 	surveying               // likewise
 	serving                 // everybody
 	insisting               // nobody, since changes of the schema keep overtaking the mend
+	vouched                 // everybody, and the indexes too: see [Database.ServeIfSound]
 )
 
 const maxOvertakings = 3
+
+// unlimited is a mend's limit on sizes and times.
+const unlimited = math.MaxInt64 / 4
 
 func (r *run) refuseStale(schema *sqlite.Schema) error {
 	if stage := r.db.mending.Load(); !schema.Misreads() && (stage == serving || stage != insisting && r.conn != nil) {
@@ -149,7 +153,6 @@ func (t *staleTenant) change(fn func(query, func() *sqlite.Conn) error) error {
 		if err := t.unchanged(w); err != nil {
 			return err
 		}
-		const unlimited = math.MaxInt64 / 4
 		limits := *s.run.limits
 		limits.DatabaseBytes, limits.TransactionBytes, limits.ResultBytes = unlimited, unlimited, unlimited
 		limits.MemoryBytes = max(limits.MemoryBytes, Limits{}.WithDefaults().MemoryBytes)

@@ -63,7 +63,8 @@ func (c *check) suspects(indexes []sqlite.Definition) ([]sqlite.Definition, erro
 	for i, index := range indexes {
 		off, on, err := c.underBothSettings(index)
 		wrong := off == on && (off != "" || sensitive.evidence == usual.evidence && slices.Contains(usual.index, index))
-		if err == nil && off != on && off != "" && on != "" {
+		// With the setting on, a LIKE on the first column reads only a range of the index, so the check may have found more.
+		if err == nil && off != on && off != "" && (on != "" || slices.Contains(sensitive.index, index)) {
 			var need remedy
 			need, err = c.remedyFor(index)
 			wrong = need != noRemedy

@@ -134,14 +134,23 @@ func (h *Host) QueryCold(ctx context.Context, name string, head lease.Head, cont
 	if _, err = db.Errand(ctx, req, run, nil); !errors.Is(err, engine.ErrStaleIndexes) {
 		return body, err
 	}
+	again := func() error {
+		req = &engine.Request{ReadOnly: req.ReadOnly}
+		_, err := db.Errand(ctx, req, run, nil)
+		return err
+	}
 	if db.ServeUnmended(ctx) != nil {
 		return nil, cold.ErrOpen
 	}
-	req = &engine.Request{ReadOnly: req.ReadOnly}
-	_, err = db.Errand(ctx, req, run, nil)
-	if errors.Is(err, engine.ErrStaleIndexes) || mayLackIndex(err) {
-		err = cold.ErrOpen
+	if err = again(); !errors.Is(err, engine.ErrStaleIndexes) && !mayLackIndex(err) {
+		return body, err
 	}
+	surveying, cancel := context.WithTimeout(ctx, surveyWait) // a longer check is for a writer, which needs it only once
+	defer cancel()
+	if db.ServeIfSound(surveying) != nil {
+		return nil, cold.ErrOpen
+	}
+	err = again()
 	return body, err
 }
 

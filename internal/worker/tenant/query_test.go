@@ -15,6 +15,7 @@ func TestAQueryWakesATenantWithStaleIndexesOnlyIfItMust(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.createStale("a", staleIndexes)
 	f.createStale("unique", "CREATE TABLE u(n); CREATE UNIQUE INDEX once ON u(abs(n)); INSERT INTO u VALUES (5), (-6)")
+	f.createStale("sound", "CREATE TABLE u(n); CREATE UNIQUE INDEX once ON u(n * 2); CREATE VIRTUAL TABLE s USING fts5(body); INSERT INTO u VALUES (5), (-6); INSERT INTO s VALUES ('rent')")
 	query := func(name, sql string) (string, error) {
 		h, head := f.workers[0], f.head(name)
 		content := must(history.At(t.Context(), h.cfg.Pages, name, head, history.Point{TXID: &head.TXID}, history.AnyAge))
@@ -26,6 +27,12 @@ func TestAQueryWakesATenantWithStaleIndexesOnlyIfItMust(t *testing.T) {
 		if got, err := query(name, "SELECT n, (SELECT count(*) FROM u) FROM u WHERE sign(n) < 0"); err != nil || !strings.Contains(got, "[[-6,2]]") {
 			t.Errorf("%s: got %s, %v", name, got, err)
 		}
+	}
+	if got, err := query("sound", "SELECT n, body FROM u INDEXED BY once, s('rent') WHERE n * 2 < 0"); err != nil || !strings.Contains(got, `[[-6,"rent"]]`) {
+		t.Errorf("with sound indexes: got %s, %v", got, err)
+	}
+	if got, err := query("sound", "SELECT json('x' || n) FROM u"); err == nil || errors.Is(err, cold.ErrOpen) {
+		t.Errorf("a failure with sound indexes: got %s, %v", got, err)
 	}
 	for sql, wakes := range map[string]bool{
 		"SELECT n FROM u INDEXED BY once WHERE sign(n) = -1": true, "SELECT json('x' || n) FROM u": true,
