@@ -9,6 +9,6 @@ An independent tester (a model) found it. 0.4.0 has it. The function ran `INSERT
 **Cause** The helper took it that nothing had committed until the function returned, and so ran it again.
 
 **The fix** It watches what the transaction of `@libsql/client` is given, also under Drizzle. After a `COMMIT`, an `END` or a whole `ROLLBACK`, it throws any error, and never starts again.
-So a transaction that creates a trigger has no retries either. Under another ORM it can't see the statements.
+So a transaction that creates a trigger has no retries either. Those two are all that its manual says it takes. Under another ORM it couldn't see the statements.
 
 **Test** "never starts again after a COMMIT of the work's own", in `clients/js/test/transaction.test.ts`.

@@ -13,4 +13,7 @@ An independent tester (a model) found it, with `@libsql/knex-libsql`. A move cam
 
 **What is left** Calls outside a transaction fail until that `BEGIN;`. Each is also what a program sends that repeats its last statements, which [would commit those alone](libsql-failed-commit-commits-the-rest.md).
 
+**Why the server can't do the rest** A third developer (a model) recorded two programs: Knex, going on to an unrelated write, and one on Knex's own driver, `@libsql/sqlite3`, that goes on with its transaction after the failed `COMMIT;`.
+Their six requests were equal but for the batons, in headers and bodies. The first needs its write to run, and the second needs it refused. Closing the stream doesn't help, since that is the state in which Knex failed for good.
+
 **To avoid it,** call `db.raw("ROLLBACK")` when a transaction fails with `STREAM_EXPIRED`.

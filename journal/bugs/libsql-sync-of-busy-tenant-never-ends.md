@@ -17,3 +17,12 @@ The replica keeps what it has got, and the next sync starts afresh. The proxy se
 A final status would fail sooner. But behind a load balancer, one worker can take a row of healthy syncs for one, and only a retry makes that harmless.
 
 **What is left.** Such a sync still can't succeed, and a write before it [reports its error](replica-write-fails-but-commits.md). Behind a gateway that spreads one client's calls over workers, it still doesn't end.
+
+**Why the rest stays open** A third developer (a model) went through the ways left, and built none. A sync ends only at the answer "nothing new", and that is right only if no commit was acknowledged between the last frames and the sync's first call.
+A call names just a frame. So take a client that got frames up to N, and a commit that followed. The call from N may go on with that sync, or come from the same program after a restart, or from another replica at N. They are the same bytes, and the last two must get the commit.
+
+| Way | Why not |
+|---|---|
+| Say "nothing" once for each answer that ended at N | A restarted client, or another replica, can take that turn and miss its own write. Workers don't share such counts either |
+| Say it only within a few milliseconds of that answer | The bug needs a long round trip, so the window must be long too |
+| Make it true, by holding the tenant's commits for a round trip | It is the only safe one. But any reader on a slow link could then stall a hot tenant's writes at each sync, and the worker that serves a sync would need a new message to the writer |

@@ -10,6 +10,6 @@ Severity: loss
 
 **Cause.** A timeline says by its index which step a commit ran, and a trail ignores order.
 
-**Fix.** The difference between two trails is the hash of the name of the step, so `Plan.TookAt` goes by that. A commit with no trail is not taken for a step that was added at level 3, and `roll-back` says that it does not know the commit. Below that level there are no trails, so a change of order still goes unseen there.
+**Fix.** The difference between two trails is the hash of the name of the step, so `Plan.TookAt` goes by that. A commit with no trail is not taken for a step that was added at level 3, and `roll-back` says that it does not know the commit. Below that level there are no trails, so [a change of order still goes unseen there](roll-back-before-finish-trusts-order.md).
 
 **Tests.** `TestAStepsCommitIsFoundByItsNameOrNotAtAll`.
