@@ -18,4 +18,9 @@ We looked for a sign of the other old imports. Their txids begin as any tenant's
 
 **Why the rest stays open.** We tried doubting every tenant with tables, and that closed it. But it refused the first deploy of those who make tables with SQL and then migrate their rows, which 0.4.0 allows and a dozen of our own tests do. So we took it back.
 
+A second attempt was narrower. The first `add` noted in the plan's scope whether a tenant that had all those migrations could change or lose rows before one of them failed on it. Only then, and only from level 3, were any tables a sign, so that `add` stored nothing without `--has` or `--hold`. Tenants of templates, and those with a count, were spared.
+That closed the case too. But 14 of the 76 end-to-end tests that use migrations failed, nearly all at a plain first `add` that 0.4.0 accepts, and so did the set-up of [another bug's case](restored-cluster-misses-unnoted-rollback.md). The command of 0.4.0 has no `--has` with which to go on. So we didn't keep it.
+
+No rule can separate the two. In this bug's case the tenant is made with `CREATE TABLE t AS SELECT 700 cents`, and must not take an `UPDATE`. In that other case it is made with `CREATE TABLE t AS SELECT 7 x`, and must take one. Whatever protects the first refuses the second.
+
 **Tests.** Its case in `openbugs`. For what is fixed: `TestAFirstMigrationOfRowsDoubtsADumpButNotATenantsOwnTables`, `TestATenantThatWasLoadedWithSQLTakesNoFirstMigrationUnasked` and those of `repeat_test.go`.
