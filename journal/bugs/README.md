@@ -7,9 +7,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 35 | 37 | 0 | 18 | 26 | 6 | 6 |
+| [sql](#sql) | 35 | 39 | 0 | 18 | 26 | 7 | 8 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
-| [migrations](#migrations) | 64 | 21 | 0 | 19 | 10 | 7 | 2 |
+| [migrations](#migrations) | 65 | 21 | 0 | 19 | 10 | 7 | 3 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 12 | 18 | 13 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 42 | 31 | 2 | 21 | 12 | 10 | 1 |
@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 5 | 4 | 0 | 28 | 1 | 4 | 4 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
-| [clients](#clients) | 40 | 28 | 2 | 28 | 29 | 14 | 17 |
+| [clients](#clients) | 41 | 28 | 2 | 28 | 29 | 14 | 18 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
 
@@ -76,11 +76,13 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [Finishing an upgrade alters a column that 0.4.0 added to an imported tenant](finish-alters-added-column-of-imported-tenant.md) |
 | wrong | [A wrong FTS5 table or WITHOUT ROWID key stayed wrong if it was too large for one commit](large-search-index-or-key-stays-wrong.md) |
 | wrong | [last_insert_rowid() is still 0 on a new stream that stays open](libsql-still-stores-rowid-zero.md) |
+| wrong, **open** | [A partial index with LIKE stays wrong if the other setting would explain it](like-hides-missing-index-entry.md) |
 | wrong | [last_insert_rowid() in a call of its own is silently 0](lone-last-insert-rowid-is-zero.md) |
 | wrong | [A view or a trigger that outlived its table or column read the name as text](lost-table-turns-name-into-text.md) |
 | wrong | [`pow`, `exp` and the logarithms answer otherwise than SQLite's](math-functions-are-inexact.md) |
 | wrong | [`max()` over a sorted CTE that was used twice gave its last stored row](max-of-sorted-cte-is-wrong.md) |
 | wrong | [A mend drops or corrupts indexes that were made with case_sensitive_like](mend-breaks-index-under-case-sensitive-like.md) |
+| wrong | [A mend emptied a partial index with LIKE, or left its values wrong](mend-empties-partial-index-on-like.md) |
 | wrong | [An index on LIKE stayed wrong if a mend couldn't tell which setting it needs](mend-leaves-doubtful-index-wrong.md) |
 | wrong | [A mend rebuilt a search index between an application's two calls](mend-rebuild-overtakes-applications-delete.md) |
 | wrong | [A mend left a key out of order if its table had a second index](mend-skips-key-beside-second-index.md) |
@@ -147,6 +149,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [A search for a few rows kept the plan of a search for all of them](narrow-search-inherits-a-scan.md) |
 | minor | [A tenant that keeps 0.4.0's defaults read a new column's that way too](new-column-reads-otherwise-than-changelog-says.md) |
 | minor | [A query woke cold tenants after an upgrade](query-after-finish-wakes-cold-tenants.md) |
+| minor, **open** | [After an upgrade, a query wakes a cold tenant that a mend must change](query-wakes-tenant-that-needs-mend.md) |
 | minor, **open** | [After an upgrade from 0.3.0, abs(-0.0) loses its sign](upgrade-changes-abs-of-negative-zero.md) |
 
 ## transactions
@@ -278,6 +281,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A released import took writes before its migrations, which then converted them](released-import-takes-writes-too-soon.md) |
 | loss | [A restore or a fork of the past let an unknown import take writes](restore-ends-import-hold.md) |
 | loss | [After a restore, a migration that the content had ran again](restore-repeats-migration.md) |
+| loss, **open** | [Before `upgrade finish`, a rollback goes to the wrong commit if lost migrations came back in another order](roll-back-before-finish-trusts-order.md) |
 | loss | [Undoing a rollback at the txid that it reported lost commits](roll-back-names-stale-txid.md) |
 | loss | [Rolling back one migration made a tenant take an earlier one twice](roll-back-repeats-earlier-migration.md) |
 | loss | [`roll-back`'s advice left a fork without the amended migration](roll-backs-advice-leaves-fork-unmigrated.md) |
@@ -902,6 +906,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A `database/sql` connection returned to its pool inside a transaction, and acknowledged INSERTs vanished](pool-keeps-open-transaction.md) |
 | loss, **open** | [A PRAGMA with other SQL behind it ends with its stream, and a later DELETE cascades](pragma-ends-with-its-request.md) |
 | loss | [The proxy dropped a restore's key, so a resend restored again](proxy-drops-restore-key.md) |
+| loss, **open** | [After a script has failed at its COMMIT, a repair commits without the script's writes](repair-after-failed-script-commits-alone.md) |
 | loss, **open** | [On a libSQL replica, a query that was prepared earlier misses its transaction's writes](replica-read-misses-own-transaction.md) |
 | loss | [After a failed script of serverless/compat, later writes succeed and vanish](serverless-compat-failed-script-swallows-later-writes.md) |
 | loss, **open** | [execute() of serverless/compat gives named arguments to the wrong parameters](serverless-compat-swaps-named-arguments.md) |
