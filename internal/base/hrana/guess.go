@@ -64,3 +64,13 @@ func EarlierShellsKeysOff(body []byte) bool {
 	start, found := bytes.CutSuffix(body, []byte(requests))
 	return found && (string(start) == "{" || string(start) == `{"baton":"`+string(leadingBaton(body))+`",`)
 }
+
+// SwapsLimit says whether a body is libsql's describe of a statement whose LIMIT a, b it would then send as LIMIT a OFFSET b.
+// That client prints each statement anew, except a CREATE TABLE.
+func SwapsLimit(body, sql []byte) bool {
+	if !bytes.HasSuffix(body, []byte(`","sql_id":null,"replication_index":null}]}`)) {
+		return false
+	}
+	asItIs := sqltext.Starts(sql, "create", "table") || sqltext.Starts(sql, "create", "temp", "table") || sqltext.Starts(sql, "create", "temporary", "table")
+	return !asItIs && sqltext.HasCommaLimit(sql)
+}

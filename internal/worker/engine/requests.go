@@ -190,12 +190,17 @@ func (r *run) unusable(sql hrana.SQL) error {
 	return nil
 }
 
+var errSwappedLimit = sqlite.NewError("SQLITE_MISUSE", "the libsql package would run this statement's LIMIT a, b with its numbers swapped: write LIMIT b OFFSET a")
+
 func (r *run) describe(sql hrana.SQL) error {
 	if r.answer.DescribeRollback(&r.state, sql.Text) {
 		return nil
 	}
 	if err := r.unusable(sql); err != nil {
 		return err
+	}
+	if hrana.SwapsLimit(r.req.Body, sql.Text) {
+		return errSwappedLimit
 	}
 	if _, ok := alter.Parse(sql.Text); ok {
 		r.answer.Describe(nil, hrana.NoColumns, false, false)
