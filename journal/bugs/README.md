@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 5 | 4 | 0 | 28 | 1 | 4 | 4 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
-| [clients](#clients) | 41 | 28 | 2 | 28 | 29 | 14 | 18 |
+| [clients](#clients) | 43 | 29 | 2 | 28 | 29 | 14 | 20 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
 
@@ -896,6 +896,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss, **open** | [exec() of the libsql package swaps the numbers of LIMIT a, b](libsql-exec-swaps-limit-and-offset.md) |
 | loss | [With the libsql package, the rest of a transaction commits alone after its COMMIT has failed](libsql-failed-commit-commits-the-rest.md) |
 | loss | [The libsql package's pragma() loses foreign_keys=OFF, and a DELETE cascades](libsql-pragma-call-loses-keys-off-and-cascades.md) |
+| loss | [prepare() of the libsql package swaps the numbers of LIMIT a, b](libsql-prepare-swaps-limit-and-offset.md) |
 | loss | [A replica of libSQL reports a write that the tenant never gets](libsql-replicas-write-to-themselves.md) |
 | loss | [After a failed script, the libsql package reports a transaction that is gone](libsql-script-failed-commit-commits-the-rest.md) |
 | loss | [A pasted CREATE TRIGGER with a long line runs the rest of its body on the tenant](long-pasted-line-runs-trigger-body.md) |
@@ -907,6 +908,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss, **open** | [A PRAGMA with other SQL behind it ends with its stream, and a later DELETE cascades](pragma-ends-with-its-request.md) |
 | loss | [The proxy dropped a restore's key, so a resend restored again](proxy-drops-restore-key.md) |
 | loss, **open** | [After a script has failed at its COMMIT, a repair commits without the script's writes](repair-after-failed-script-commits-alone.md) |
+| loss, **open** | [On a replica of @libsql/client, a lone BEGIN succeeds and does nothing](replica-drops-lone-begin.md) |
 | loss, **open** | [On a libSQL replica, a query that was prepared earlier misses its transaction's writes](replica-read-misses-own-transaction.md) |
 | loss | [After a failed script of serverless/compat, later writes succeed and vanish](serverless-compat-failed-script-swallows-later-writes.md) |
 | loss, **open** | [execute() of serverless/compat gives named arguments to the wrong parameters](serverless-compat-swaps-named-arguments.md) |
@@ -928,6 +930,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A Commit inside Transact commits without the key, and the call reports a failure](go-transact-own-commit-applies-twice.md) |
 | wrong | [`retryingFetch` took a gateway's `UNAVAILABLE` for "not applied"](js-believes-gateway.md) |
 | wrong | [A stopping server says "not run" to a fetch of a cursor whose batch has committed](late-fetch-says-committed-cursor-not-run.md) |
+| wrong, **open** | [The libsql package turns names that are also keywords into capitals](libsql-capitalises-column-names.md) |
 | wrong | [A neighbour's old file makes a tenant's feed delete rows that it still has](neighbours-old-file-makes-feed-delete-rows.md) |
 | wrong | [The proxy resent an admin call that had an `Idempotency-Key` and no body](proxy-resends-admin-call.md) |
 | wrong | [The Go client didn't mark a RELEASE that may have committed as `ErrOutcomeUnknown`](release-unknown-unmarked.md) |
