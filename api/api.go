@@ -13,6 +13,8 @@ const (
 	// HeaderPatience shortens, to so many milliseconds, the time for which an SQL request may be made
 	// to wait. It is for a resend, whose caller has waited already.
 	HeaderPatience = "Paddock-Patience"
+	// HeaderDeadline has an administrative call refused unless all of it has arrived by then: Unix milliseconds, by the cluster's [Time].
+	HeaderDeadline = "Paddock-Deadline"
 	// HeaderTenantID has a purge refused if the name has passed to a tenant with another id.
 	HeaderTenantID = "Paddock-Tenant-Id"
 	// HeaderThrottled says that the client sends fewer SQL requests at once when one is shed: see [Error].

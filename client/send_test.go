@@ -34,7 +34,7 @@ type worker struct {
 func startWorker(t *testing.T, handlers ...http.HandlerFunc) *worker {
 	w := &worker{}
 	w.Server = httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/healthz" || r.URL.Path == "/readyz" {
+		if r.URL.Path == "/healthz" || r.URL.Path == "/readyz" || r.URL.Path == "/v1/time" {
 			return
 		}
 		_, _ = io.Copy(io.Discard, r.Body)

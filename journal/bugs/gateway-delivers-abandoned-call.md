@@ -12,8 +12,21 @@ Severity: loss
 
 **What we tried.** [Asking the kernel for a hang-up](paused-worker-purges-later-tenant.md), and then [having the caller prove that it is there](healed-link-delivers-abandoned-purge.md). Those close the paths through a paused or cut-off worker, and through Paddock's proxy. They can't see past another gateway.
 
-**What is left.** For a plain HTTP client no fix is possible, since the bytes are those of a call that is meant now. The bug also remains for the purge of a tenant that is already deleted or can't be shown, at a worker of 0.4.0, and for other calls. A deletion and a restore can be undone, and their tokens may lack the right to read the id.
+**Fixed for the command and the Go client**, in two steps, by developers (models).
 
-**Partly fixed** by a second developer (a model). The Go client and the command read a tenant's id before they purge it, and send that in a header, which 0.4.0 ignores. `TestALatePurgeSparesTheNamesLaterTenant` shows it.
+1. They read a tenant's id before they purge it, and send that in a header. That can't cover a tenant that is already deleted, a restore or a setting. `TestALatePurgeSparesTheNamesLaterTenant` shows it.
+2. Each call that changes something now has a deadline, and the worker refuses one that arrives later. The client takes the time from the worker just before, so its own clock doesn't matter. It reports an unknown outcome only once the deadline has passed.
+   `TestACallThatAGatewayDeliversAfterItHasFailedIsRefused` shows it for a purge, a deletion, a restore and a setting. Any HTTP client may send the same header.
 
-**Test.** The case of this name in `openbugs`.
+We chose a deadline over a version of the state. Each kind of call would need its own version, and the right to read it. A restore's would be the txid, which a busy tenant changes all the time.
+
+**Cost.** Such a call takes one more round trip. One whose outcome is unknown fails up to 5 s later. On a way that takes over 5 s the first attempt is refused, and the next get 10 s and 20 s. One that takes over 20 s fails.
+
+**Why a bare call can't be fixed.** Take two runs. In one, the gateway delivers an old purge after the name was used again. In the other, it drops that purge, and the operator at that moment purges the new tenant on purpose.
+The worker gets the same bytes, at the same time, from a gateway that waits for the answer. It must run the second, since 0.4.0's manual promises that, and so it runs the first.
+Sparing young tenants would break programs that create and purge, and a gateway can wait longer than any age. A redirect to a dated URL would be followed by no plain `curl`.
+
+**What else is left.** A worker of 0.4.0 ignores both headers. A caller that is cancelled or killed doesn't wait for its deadline, so its call can still begin for those few seconds.
+Uploads and bodies over 64 KiB get no deadline, since they may take any time to travel. Nor does a fix across tenants, or a call while the cluster's time is in doubt or a gateway hides `/v1/time`: an operator must be able to act then.
+
+**Test.** The case of this name in `openbugs`, which sends a bare call.

@@ -88,6 +88,10 @@ type Request struct {
 	ownKey    bool
 	shedUntil time.Time // when it gives up for overload; zero until it is first shed or turned away
 	harmless  bool      // it changes nothing
+
+	deadline int64     // of this attempt, as in [api.HeaderDeadline]; 0 for none
+	overruns int       // each doubles the time until the next attempt's deadline
+	spent    time.Time // when the deadlines of the attempts in doubt have passed
 }
 
 // A Tail takes the rest of an answer. It is reset before each attempt, and its writes don't fail.
@@ -160,6 +164,9 @@ func (r *Request) build(ctx context.Context, base string) (*http.Request, error)
 	}
 	if r.patience != 0 {
 		req.Header.Set(api.HeaderPatience, strconv.FormatInt(r.patience.Milliseconds(), 10))
+	}
+	if r.deadline != 0 {
+		req.Header.Set(api.HeaderDeadline, strconv.FormatInt(r.deadline, 10))
 	}
 	maps.Copy(req.Header, r.Header)
 	// net/http checks this too, but its error looks like a broken connection's.

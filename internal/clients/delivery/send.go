@@ -138,6 +138,7 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 			err = fmt.Errorf("%w, after: %w", ctx.Err(), err)
 		}
 		if inDoubt && r.Method != http.MethodGet && !r.harmless {
+			r.outwait(ctx)
 			err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 		}
 		return reply, err

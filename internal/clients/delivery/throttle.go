@@ -205,6 +205,9 @@ func (s *Sender) hasFailed(w *picker.Worker) bool { return s.workers.Pick(w.URL)
 
 // throttled is [Sender.attempt] behind the worker's throttle. inDoubt says that an earlier attempt is.
 func (s *Sender) throttled(ctx context.Context, to *way, r *Request, inDoubt bool) (Reply, *failure) {
+	if r.needsDeadline() {
+		return s.attemptInTime(ctx, to, r)
+	}
 	if !r.Kind.sql() {
 		return s.attempt(ctx, to, r)
 	}

@@ -13,7 +13,7 @@ import (
 	"paddock/internal/cluster/token"
 )
 
-// whileInForce runs h until its token ends. A client can take any time over its body, so that ends too.
+// whileInForce runs h until its token ends. A client can take any time over its body, so that ends too, as it does at the call's deadline.
 func (s *Server) whileInForce(source call.Source, h handler, w *exchange, r *http.Request) error {
 	ctx, stop := s.Tokens.While(r.Context(), source)
 	defer stop()
@@ -27,14 +27,14 @@ func (s *Server) whileInForce(source call.Source, h handler, w *exchange, r *htt
 		return err
 	}
 	r = r.WithContext(ctx)
-	body := &guardedBody{ReadCloser: r.Body, check: func() error { return s.Tokens.Recheck(source) }}
+	body := &guardedBody{ReadCloser: r.Body, check: func() error { return cmp.Or(s.Tokens.Recheck(source), s.checkDeadline(r)) }}
 	r.Body = body
 	err := h(w, r)
 	if err == nil || !errors.Is(context.Cause(ctx), token.ErrEnded) && body.refusal == nil {
 		return err
 	}
 	if body.refusal != nil || call.AsRefusal(err).Code == api.Unavailable {
-		return cmp.Or(s.Tokens.Recheck(source), err)
+		return cmp.Or(s.Tokens.Recheck(source), body.refusal, err)
 	}
 	if !call.AsRefusal(err).NeverRan() {
 		return api.Errorf(api.OutcomeUnknown, "%v: %s", token.ErrEnded, call.AsRefusal(err).Message)
