@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// freshFor is how long a connection may have been quiet, and its request still be too young to have been given up.
+	// freshFor is how long after they were written bytes that the client has acknowledged still show that it is there.
 	freshFor = 100 * time.Millisecond
 	// opening is how every answer begins.
 	opening = "HTTP/1.1 "
@@ -21,6 +21,8 @@ type prelude struct {
 	sync.Mutex
 	sent   int
 	writes uint64
+	// wrote is when the last write began. The kernel's own time won't do: a new socket or a retransmission makes that recent too.
+	wrote time.Time
 }
 
 // end returns how many bytes the next write must leave out.
@@ -29,14 +31,14 @@ func (p *prelude) end() (sent int) {
 	defer p.Unlock()
 	sent, p.sent = p.sent, 0
 	p.writes++
+	p.wrote = time.Now()
 	return sent
 }
 
 // A proven client is one that counts as gone unless it shows that it is there.
 type proven struct {
 	*conn
-	writes    uint64 // before its answer
-	continued bool   // it was sent 100 Continue, so its connection only looks fresh
+	writes uint64 // before its answer
 }
 
 // ProvenClient is [Client] for a call that must not run late. A partition can delay or lose a hang-up, so its HungUp
@@ -45,22 +47,26 @@ func ProvenClient(x *fasthttp.RequestCtx) Peer {
 	c := connOf(x)
 	c.prelude.Lock()
 	defer c.prelude.Unlock()
-	return proven{c, c.prelude.writes, x.Request.MayContinue()}
+	return proven{c, c.prelude.writes}
 }
 
 func (c proven) HungUp() bool {
 	p := &c.prelude
 	p.Lock()
 	defer p.Unlock()
-	if info := c.tcpInfo(); info != nil && int64(info.Last_data_sent) >= freshFor.Milliseconds() && p.writes == c.writes && p.sent < len(opening) {
-		_ = c.SetWriteDeadline(time.Now().Add(c.from.stall)) // if it fails, so will the write
+	if p.writes != c.writes || c.tcpInfo() == nil {
+		return c.conn.HungUp()
+	}
+	if time.Since(p.wrote) >= freshFor && p.sent < len(opening) {
+		p.wrote = time.Now()
+		_ = c.SetWriteDeadline(p.wrote.Add(c.from.stall)) // if it fails, so will the write
 		if _, err := c.Conn.Write([]byte{opening[p.sent]}); err != nil {
 			return true
 		}
 		p.sent++
 	}
 	for start := time.Now(); !c.conn.HungUp() && time.Since(start) < timing.DeadLink; time.Sleep(time.Millisecond) {
-		if info := c.tcpInfo(); p.sent == 0 && !c.continued || info != nil && info.Unacked == 0 && info.Notsent_bytes == 0 {
+		if info := c.tcpInfo(); info != nil && info.Unacked == 0 && info.Notsent_bytes == 0 {
 			return c.conn.HungUp()
 		}
 	}
