@@ -100,6 +100,34 @@ func TestAlterColumnFindsAFullTextIndexBehindAChainOfTriggers(t *testing.T) {
 	s.want("SELECT ref FROM s('0042') JOIN n ON id = s.rowid", "0042")
 }
 
+func TestAlterColumnFollowsOnlyTheTriggersThatCanGiveAnIndexItsValues(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		write, indexed string
+		refused        bool
+	}{
+		{"UPDATE c SET balance = balance + new.amount WHERE id = 1", "new.name", false},
+		{"UPDATE c SET balance = (SELECT max(amount, id) FROM n WHERE c.id = 1), note = 1", "new.name", false},
+		{"SELECT RAISE(ABORT, 'too much') FROM c WHERE name = new.amount", "new.name", false},
+		{"UPDATE c SET balance = 1 IS DISTINCT FROM 2, name = new.amount", "new.name", true},
+		{`UPDATE OR IGNORE "C" SET (note, [Name]) = (1, new.amount)`, "new.name", true},
+		{"UPDATE c SET balance = new.amount", "(SELECT owed FROM v)", true},
+		{"UPDATE c SET note = new.amount", "new.name", false},
+		{"UPDATE g SET a = new.amount", "new.name", true},
+		{"REPLACE INTO c(id, name) VALUES (1, new.amount)", "new.name", true},
+	} {
+		s := newTenant(t, newEngine(t), `CREATE TABLE c(id INTEGER PRIMARY KEY, name, balance, note); CREATE TABLE n(amount INTEGER); CREATE TABLE g(a, b AS (a));
+			CREATE VIEW v AS SELECT balance AS owed FROM c; CREATE VIRTUAL TABLE s USING fts5(body, content = '');
+			CREATE TRIGGER ci AFTER INSERT ON c BEGIN INSERT INTO s(rowid, body) VALUES (new.id, new.name); END;
+			CREATE TRIGGER cu AFTER UPDATE ON c BEGIN INSERT INTO s(body) VALUES (`+c.indexed+`); END;
+			CREATE TRIGGER gu AFTER UPDATE ON g BEGIN INSERT INTO s(body) VALUES (new.b); END;
+			CREATE TRIGGER ni AFTER INSERT ON n BEGIN `+c.write+`; END; INSERT INTO c(name) VALUES ('Ann'); INSERT INTO n VALUES (20)`).stream()
+		if got := s.send(execute("ALTER TABLE n ALTER COLUMN amount TO amount REAL"))[0].String(); strings.Contains(got, "SQLITE_ERROR") != c.refused {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}
+
 func TestAStarInExistsPutsNoColumnInAFullTextIndex(t *testing.T) {
 	t.Parallel()
 	s := newTenant(t, newEngine(t), `CREATE TABLE n(id INTEGER PRIMARY KEY, memo TEXT, qty INTEGER); CREATE TABLE hidden(id);

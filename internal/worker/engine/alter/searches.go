@@ -73,12 +73,19 @@ func (j *job) searches() (found []search) {
 func (j *job) sourcesOf(search, create, content string) (sources []string) {
 	var all []Definition
 	var triggers []trigger
-	for _, row := range j.run("SELECT type, name, sql, tbl_name FROM main.sqlite_schema WHERE type IN ('view', 'trigger')") {
-		if all = append(all, Definition{row[0], row[1], row[2]}); row[0] == "trigger" {
-			triggers = append(triggers, trigger{on: fold(row[3]), sql: row[2]})
+	defined := map[string]Definition{}
+	for _, row := range j.run("SELECT type, name, sql, tbl_name FROM main.sqlite_schema WHERE type IN ('table', 'view', 'trigger')") {
+		d := Definition{row[0], row[1], row[2]}
+		if d.Type == "trigger" {
+			triggers = append(triggers, triggerOf(row[3], d.SQL))
+		} else {
+			defined[fold(d.Name)] = d
+		}
+		if d.Type != "table" {
+			all = append(all, d)
 		}
 	}
-	filling := leadingTo(fold(search), fold(j.table), triggers)
+	filling := leadingTo(fold(search), fold(j.table), triggers, defined)
 	all = users(all, []string{fold(j.table)})
 	if sameName(content, j.table) || slices.ContainsFunc(all, func(d Definition) bool { return d.Type == "view" && sameName(d.Name, content) }) {
 		sources = append(sources, create)
@@ -96,33 +103,6 @@ func (j *job) sourcesOf(search, create, content string) (sources []string) {
 		}
 	}
 	return sources
-}
-
-type trigger struct{ on, sql string }
-
-// leadingTo returns the SQL of the triggers that may write an index, themselves or by firing others.
-// It leaves out those that only fire the altered table's own, since their values pass through its columns.
-func leadingTo(search, altered string, triggers []trigger) map[string]bool {
-	naming := map[string][]trigger{search: nil}
-	for _, t := range triggers {
-		naming[t.on] = nil
-	}
-	for _, t := range triggers {
-		for token := range scan(t.sql) {
-			word := fold(token.name())
-			if others, wanted := naming[word]; wanted && word != altered && (len(others) == 0 || others[len(others)-1] != t) {
-				naming[word] = append(others, t)
-			}
-		}
-	}
-	found := map[string]bool{}
-	for written := []string{search}; len(written) > 0; written = written[1:] {
-		for _, t := range naming[written[0]] {
-			found[t.sql], written = true, append(written, t.on)
-		}
-		delete(naming, written[0])
-	}
-	return found
 }
 
 // rebuildWithSearches does it twice if that changes their text, since only then is the slow check of the old text worth while.
