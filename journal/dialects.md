@@ -12,7 +12,7 @@ We ran 3.28.0, 3.40.1, 3.42.0, 3.43.0, 3.45.3 and 3.46.0 to find where. That the
 A database has a *dialect*: its digits and a few habits, marked in its header. Habits count only once its stamp says that it is settled, which happens at level 3.
 Content that reads the same either way settles with its next commit. A transaction gets its stamp when it begins, so a level that rises meanwhile settles nothing unchecked.
 
-Content that 0.4.0 wrote last may have got a column from 0.3.0 or from 0.4.0. A plain index or an FTS5 index on it tells which. So does a cluster that 0.4.0 founded and that was never restored into.
+Content that 0.4.0 wrote last may have got a column from 0.3.0 or from 0.4.0. A plain index or an FTS5 index on it tells which. So does a cluster that 0.4.0 founded and that was never restored into, [or one that was restored from such a cluster](bugs/restored-cluster-alters-added-column.md). An export notes the verdict in its header.
 Failing both, a default reads as its author spelled it. New columns read so too, as they do in libSQL's replicas.
 
 A mend checks every index that isn't provably steady, and rebuilds only the wrong ones, each in its own commit, or [in several](bugs/large-search-index-or-key-stays-wrong.md). Commits to stale content keep its stamp, so a mend can begin again after any of them.

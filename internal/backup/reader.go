@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/clusterid"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
 	"paddock/internal/cluster"
@@ -67,7 +68,11 @@ func NewReader(ctx context.Context, place Place, s *Snapshot) (*Reader, error) {
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
-	if r.engine, err = engine.New(engine.Config{BatonKey: []byte("it serves no stream"), TempDir: dir}); err != nil {
+	young := func() bool {
+		origin, err := clusterid.Parse(s.Cluster.Storage)
+		return err == nil && record.Young(origin)
+	}
+	if r.engine, err = engine.New(engine.Config{BatonKey: []byte("it serves no stream"), TempDir: dir, Young: young}); err != nil {
 		return nil, errors.Join(err, r.cache.Close(), os.RemoveAll(dir))
 	}
 	return r, nil
@@ -174,6 +179,7 @@ func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy)
 	if err != nil {
 		return err
 	}
+	file = r.engine.Declared(ctx, file, r.record.Level.Level >= level.Third)
 	return use(Copy{
 		Reader: sqlitefile.Export(file, file.Size()), Size: cmp.Or(file.Size(), int64(len(sqlitefile.Empty()))),
 		Group: migrate.GroupName(settings.Group), Branch: settings.Branch, plan: plan, progress: progress, txid: content.TXID(), until: until,

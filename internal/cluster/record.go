@@ -49,6 +49,8 @@ type Record struct {
 	Backup    Backup `json:"backup,omitzero"`
 	Restoring string `json:"restoring,omitempty"` // the snapshot that is being restored into this cluster
 	Restored  string `json:"restored,omitempty"`  // the one whose restore has finished
+	// Past is that of the cluster whose backup was restored. Release 0.4.0 noted none. See [Record.Young].
+	Past Past `json:"past,omitempty"`
 	// Series has the latest backup of each place, by its id, in which another is due.
 	Series map[uint64]Backup `json:"series,omitempty"`
 	// Restore says where that snapshot is.
@@ -139,6 +141,9 @@ func (r *Record) Adopt(from Record) {
 func (r *Record) Portable() (portable Record) {
 	portable.Level = r.Level
 	portable.Adopt(*r)
+	if r.Past == "" && r.FromBackup() {
+		portable.Past = oldPast
+	}
 	return portable
 }
 

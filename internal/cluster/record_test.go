@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"paddock/internal/base/clusterid"
 )
 
 func TestARestoredClusterKeepsItsOwnNodesAndBackups(t *testing.T) {
@@ -19,8 +21,27 @@ func TestARestoredClusterKeepsItsOwnNodesAndBackups(t *testing.T) {
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
-	if want := (Record{Retention: old.Retention, Keys: old.Keys, Migrations: old.Migrations}); !reflect.DeepEqual(old.Portable(), want) {
+	if want := (Record{Past: oldPast, Retention: old.Retention, Keys: old.Keys, Migrations: old.Migrations}); !reflect.DeepEqual(old.Portable(), want) {
 		t.Errorf("a backup would hold %+v", old.Portable())
+	}
+}
+
+func TestARestoredClusterIsAsYoungAsItsOrigin(t *testing.T) {
+	founded, adopted := clusterid.ID{Number: 1}, clusterid.ID{Number: 2, Adopted: true}
+	for _, c := range []struct {
+		record Record
+		id     clusterid.ID
+		young  bool
+	}{{Record{}, founded, true}, {Record{}, adopted, false}, {Record{Restored: "by 0.4.0"}, founded, false}} {
+		record, id := c.record, c.id
+		for _, next := range []clusterid.ID{founded, adopted, founded, founded} {
+			if record.Young(id) != c.young {
+				t.Errorf("%+v: got %t with %+v", c, !c.young, record)
+			}
+			restored := Record{Restored: "a snapshot"}
+			restored.Inherit(record.Portable(), id)
+			record, id = restored, next
+		}
 	}
 }
 

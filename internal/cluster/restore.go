@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 
+	"paddock/internal/base/clusterid"
 	"paddock/internal/storage"
 )
 
@@ -25,6 +26,27 @@ type Restore struct {
 
 // FromBackup says whether a restore into the cluster has ever begun.
 func (r *Record) FromBackup() bool { return r.Restoring != "" || r.Restored != "" }
+
+// A Past says whether a cluster may have tenants from a release before 0.4.0.
+type Past string
+
+const (
+	youngPast Past = "young"
+	oldPast   Past = "old"
+)
+
+// Young says whether a cluster, or its backup, is known to have no tenant from a release before 0.4.0.
+func (r *Record) Young(id clusterid.ID) bool {
+	return r.Past == youngPast || r.Past == "" && !id.Adopted && !r.FromBackup()
+}
+
+// Inherit is [Record.Adopt] for the backup of the cluster origin, whose past it notes too.
+func (r *Record) Inherit(saved Record, origin clusterid.ID) {
+	r.Adopt(saved)
+	if r.Past = oldPast; saved.Young(origin) {
+		r.Past = youngPast
+	}
+}
 
 // Blank says whether a restore may yet begin.
 func (r *Record) Blank() bool { return !r.Used && !r.FromBackup() }

@@ -179,9 +179,7 @@ func (w *worker) openData(context.Context) (err error) {
 	if w.engine, err = engine.New(engine.Config{
 		BatonKey: token.BatonKey(w.Node.Key()), TempDir: temp,
 		Memory: w.budget.idle, BusyMemory: w.budget.sqlite, StatementMemory: w.budget.statement, Overdrawn: keeper.makeRoomForSQLite,
-		Young: func() bool {
-			return !w.Node.Cluster.Adopted && w.records.Current().Restored+w.records.Current().Restoring == ""
-		},
+		Young:    func() bool { return w.records.Current().Young(w.Node.Cluster) },
 		LongWork: threads.LongWork, Metrics: w.Node.Metrics,
 	}); err != nil {
 		return err

@@ -11,3 +11,6 @@ A file's older rows read `'1.10'` after `ADD COLUMN ... TEXT DEFAULT 1.10`, and 
 **Why it stays open** Nothing shows whether the file had the column or [0.4.0 added it](finish-alters-added-column-of-imported-tenant.md). We had 0.4.0 do both, and commit one more row to each. The two exports were equal, byte for byte, so no rule that goes by the content can be right for both. A tenant's history could tell, but only until the import leaves the retention. Compare with the file, and update those rows.
 
 **Test** `TestAYoungClustersTenantKeepsItsDefaultsWhateverItsDigits` shows that reading. The case in `openbugs` imports an export that 0.4.0 made.
+
+**Of the same kind** A file that 0.4.0 exported says nothing of its cluster's past, so it is judged by that of the cluster which imports it, and may read either way. So is one of this release's that [gets no mark](restored-cluster-alters-added-column.md):
+before `upgrade finish`, that of a tenant with 15 digits, since 0.4.0 would take any such mark for 17.

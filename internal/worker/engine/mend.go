@@ -142,14 +142,15 @@ func (m *mend) run(settles bool) error {
 	return m.settle(d, core.CheckedStamp)
 }
 
+const eitherDefaults = sqlitefile.PrintsDefaults | sqlitefile.SpellsDefaults
+
 // chooseDialect has a doubt only about the defaults of content that 0.4.0 wrote last, since that may or may not have added their columns.
 // Then indexes tell, or else the cluster's past. Failing that, the defaults read as their author spelled them.
 func (m *mend) chooseDialect() (sqlitefile.Dialect, error) {
-	const either = sqlitefile.PrintsDefaults | sqlitefile.SpellsDefaults
 	d := m.writers()
 	if m.header.Settled() {
 		return m.header.Dialect(), nil
-	} else if d.Habits&either != 0 || m.fragile.Habits&either == 0 {
+	} else if d.Habits&eitherDefaults != 0 || m.fragile.Habits&eitherDefaults == 0 {
 		d.Habits &^= sqlitefile.SpellsDefaults
 		return d, nil
 	}

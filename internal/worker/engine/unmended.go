@@ -3,14 +3,18 @@ package engine
 import (
 	"cmp"
 	"context"
+	"io"
 
+	"paddock/api"
 	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/sqlitefile"
 )
 
 // An untouchable is a [patient] that has no writer. A mend of it passes only if it would change nothing but the header.
-type untouchable struct{ *staleTenant }
+type untouchable func(func(*io.SectionReader) error) error
 
+func (u untouchable) read(fn func(*io.SectionReader) error) error       { return u(fn) }
 func (untouchable) change(func(query, func() *sqlite.Conn) error) error { return ErrStaleIndexes }
 func (untouchable) settle(sqlitefile.Dialect, uint32) error             { return nil }
 
@@ -22,7 +26,7 @@ func (d *Database) unmended(ctx context.Context) (_ *mend, err error) {
 	if t.header, err = headerOf(snapshot.Reader(ctx)); err != nil {
 		return nil, err
 	}
-	m := &mend{patient: untouchable{t}, engine: d.engine, ctx: ctx, header: t.header}
+	m := &mend{patient: untouchable(t.read), engine: d.engine, ctx: ctx, header: t.header}
 	if err := m.readSchema(); err != nil {
 		return nil, err
 	}
@@ -54,4 +58,26 @@ func (d *Database) ServeIfSound(ctx context.Context) error {
 	}
 	d.mending.Store(vouched)
 	return nil
+}
+
+// Declared returns content that is to leave its cluster, with a mark of how a mend would read its defaults there. Another cluster's past could tell otherwise.
+// settles says whether the cluster's level lets it settle. If not, it gets only a mark that release 0.4.0 takes for what it reads anyway.
+// Content that can't be examined leaves as it is.
+func (e *Engine) Declared(ctx context.Context, file *io.SectionReader, settles bool) *io.SectionReader {
+	header, err := headerOf(file)
+	if err != nil || header.Stamp() != core.UnsettledStamp || header.Writers()&eitherDefaults != 0 {
+		return file
+	}
+	m := &mend{patient: untouchable(func(fn func(*io.SectionReader) error) error { return fn(file) }), engine: e, ctx: ctx, header: header}
+	if m.readSchema() != nil || m.fragile.Habits&eitherDefaults == 0 {
+		return file
+	}
+	chosen, err := m.chooseDialect()
+	d, prints := header.Marking(), chosen.Habits&sqlitefile.PrintsDefaults
+	if cmp.Or(err, ctx.Err()) != nil || !settles && (prints == 0 || d.FloatDigits != api.LongFloats) {
+		return file
+	}
+	d.Habits |= cmp.Or(prints, sqlitefile.SpellsDefaults)
+	header.Settle(d, core.UnsettledStamp)
+	return io.NewSectionReader(reheaded{file, header}, 0, file.Size())
 }

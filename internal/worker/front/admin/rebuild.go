@@ -81,7 +81,7 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 		if used || !r.Blank() || len(r.Migrations) > 0 || len(r.Groups) > 0 {
 			return notNew(r, backup)
 		}
-		r.Adopt(saved)
+		r.Inherit(saved, origin)
 		r.Restoring, r.Restore, order.Round = backup, &order, 1
 		r.Keys, err = json.Marshal(restored)
 		return err
