@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
+	"regexp"
 	"testing"
 	"time"
 
@@ -68,5 +70,50 @@ func TestADeletedTenantsCopyThatTookAnAmendmentIsRestored(t *testing.T) {
 	cli.Prints("", "tenant delete --yes acme")
 	cli.Prints("", "backup run", place)
 	cli.Prints("", "backup restore --snapshot", s.setAside(place, "acme"), place, "acme")
+	s.sql(s.token("acme", ""), "UPDATE t SET x = x + 1 RETURNING x").gives("702")
+}
+
+func TestADeletedTenantsCopyThatRightlyKeptAFirstVersionIsRestored(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	for _, followed := range []bool{false, true} {
+		s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+		cli := s.restoreTerminal()
+		if followed {
+			s.followInto(place, s.AdminToken, "1/1")
+		}
+		cli.With("CREATE TABLE t(x)").Prints("", "migrate add - --name first")
+		s.sql(s.create("acme", ""), "INSERT INTO t VALUES (7)").gives("")
+		s.admin("POST /v1/tenants/acme/sleep", "").is(http.StatusOK)
+		cli.With("CREATE TABLE IF NOT EXISTS t(x)").Prints("", "migrate amend first -")
+		if followed {
+			s.awaitCopied()
+		}
+		for _, line := range []string{"backup run " + place, "tenant delete --yes acme", "backup run " + place} {
+			cli.Prints("", line)
+		}
+		copies := regexp.MustCompile(`(?m)^\S+Z-\w+`).FindAllString(cli.Prints("acme", "backup list", place), -1) // a follower may set aside two
+		cli.Prints("", "backup restore --snapshot", copies[len(copies)-1], place, "acme")
+		s.sql(s.token("acme", ""), "UPDATE t SET x = x + 1 RETURNING x").gives("8")
+	}
+}
+
+func TestTheRefusalOfADeletedTenantsCopyNamesAMigrationThatItsBackupLacked(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	cli := s.restoreTerminal()
+	cli.With("CREATE TABLE t(x)").Prints("", "migrate add - --name first")
+	acme := s.create("acme", "")
+	s.sql(acme, "INSERT INTO t VALUES (7)").gives("")
+	cli.Prints("", "backup run", place)
+	cli.With("CREATE TABLE IF NOT EXISTS t(x)").Prints("", "migrate amend first -")
+	cli.With("UPDATE t SET x = x * 100").Prints("", "migrate add - --name cents")
+	s.sql(acme, "UPDATE t SET x = x + 1").gives("")
+	cli.Prints("", "tenant delete --yes acme")
+	cli.Prints("", "backup run", place)
+	aside := s.setAside(place, "acme")
+	cli.Fails("add --has cents", "backup restore --snapshot", aside, place, "acme")
+	cli.Prints("", "backup restore --has cents --snapshot", aside, place, "acme")
 	s.sql(s.token("acme", ""), "UPDATE t SET x = x + 1 RETURNING x").gives("702")
 }

@@ -22,16 +22,16 @@ import (
 // doesn't continue it, it sets that copy aside. An aside is a snapshot of only such copies. Nothing is ever built on one.
 
 // setAside stores copies as one aside, or as several if some have the same name, of which the later then get the later ids. Their files are in the place, and their templates on the shelf.
-// A copy may have taken migrations since the cluster was as then. So it gets the present record, unless that has lost its group, or has lost or changed any of its migrations.
-func (c *copier) setAside(ctx context.Context, run string, then api.StoredCluster, copies []entry) error {
+// A copy may have taken migrations since the place was as then. So it gets the present record, unless that has lost its group, or has lost or changed any of its migrations.
+func (c *copier) setAside(ctx context.Context, run string, then Snapshot, copies []entry) error {
 	if len(copies) == 0 {
 		return nil
 	}
 	now, err := c.cluster.describe(ctx, "follow/cluster")
-	if err := cmp.Or(err, sameCluster(cmp.Or(then.Storage, now.Storage), now)); err != nil {
+	if err := cmp.Or(err, sameCluster(cmp.Or(then.Cluster.Storage, now.Storage), now)); err != nil {
 		return err
 	}
-	was, is := plansOf(then), plansOf(now)
+	was, is := plansOf(then.Cluster), plansOf(now)
 	var outlived, current []entry
 	for _, e := range copies {
 		settings, _ := tenant.ReadSettings(e.head.Settings) // or else no record helps
@@ -41,9 +41,16 @@ func (c *copier) setAside(ctx context.Context, run string, then api.StoredCluste
 			current = append(current, e)
 		}
 	}
-	then.Time = now.Time
+	earlier := then.Cluster
+	earlier.Time = now.Time
 	digits := int(rand.Int32())
-	return errors.Join(c.storeAsides(ctx, run, digits, then, outlived), c.storeAsides(ctx, run, digits+len(outlived), now, current))
+	return errors.Join(c.storeAsides(ctx, run, digits, earlier, outlived, then.until), c.storeAsides(ctx, run, digits+len(outlived), now, current, then.until))
+}
+
+// ofNoCopy returns a snapshot that has only a cluster's record, and so speaks for no copy at any time.
+func ofNoCopy(c api.StoredCluster) Snapshot {
+	c.Time = time.Time{}
+	return Snapshot{Cluster: c}
 }
 
 // extends says whether a plan, which may be nil, begins with the SQL of an earlier one, or with amendments of it that a copy has taken.
@@ -52,7 +59,7 @@ func extends(is, was *migrate.Plan, at migrate.Progress) bool {
 		slices.EqualFunc(is.Steps[:len(was.Steps)], was.Steps, func(a, b migrate.Step) bool { return a.SQL == b.SQL || at.TookAmended(a) })
 }
 
-func (c *copier) storeAsides(ctx context.Context, run string, digits int, then api.StoredCluster, copies []entry) error {
+func (c *copier) storeAsides(ctx context.Context, run string, digits int, then api.StoredCluster, copies []entry, until func(entry) time.Time) error {
 	var asides [][]entry
 	counts := map[string]int{}
 	for _, e := range copies {
@@ -63,19 +70,22 @@ func (c *copier) storeAsides(ctx context.Context, run string, digits int, then a
 		counts[e.Name]++
 	}
 	for i, some := range asides {
-		if err := c.storeAside(ctx, run, fmt.Sprintf("%s-%08x", run, digits+i), then, some); err != nil {
+		if err := c.storeAside(ctx, run, fmt.Sprintf("%s-%08x", run, digits+i), then, some, until); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *copier) storeAside(ctx context.Context, run, id string, then api.StoredCluster, copies []entry) error {
+func (c *copier) storeAside(ctx context.Context, run, id string, then api.StoredCluster, copies []entry, until func(entry) time.Time) error {
 	slices.SortFunc(copies, func(a, b entry) int { return strings.Compare(a.Name, b.Name) })
-	t := &tip{Format: format, claim: claim{Share: Share{Parts: 1}}, Run: run, Tenants: len(copies)}
+	t := &tip{Format: format, claim: claim{Share: Share{Parts: 1}}, Run: run, Tenants: len(copies), Time: until(copies[0])}
 	s := &Snapshot{Format: format, ID: id, Time: then.Time.UTC(), Cluster: then, Templates: c.shelf.all(), Tips: []*tip{t}}
 	for _, e := range copies {
 		s.Aside, t.Bytes = append(s.Aside, e.Name), t.Bytes+e.bytes()
+		if whole := until(e); whole.Before(t.Time) {
+			t.Time = whole
+		}
 	}
 	l, err := writeLayer(ctx, c.place, run, func(yield func(piece, error) bool) {
 		for _, e := range copies {

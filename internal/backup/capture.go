@@ -35,8 +35,8 @@ type copier struct {
 	auditor *auditor
 	present keySet // what the place had at the start; nil takes it to have all that its entries name
 	shelf   shelf
-	// described is the cluster as of the copies that the place has, since a tenant's group may be deleted with it.
-	described api.StoredCluster
+	// described says how recent the place's copies are. It has the cluster as of them, since a tenant's group may be deleted with it.
+	described Snapshot
 
 	leftovers sync.Map // for each [lease.TenantID] whose last capture failed, a leftover
 

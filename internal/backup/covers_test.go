@@ -11,4 +11,7 @@ func TestACopyDoesNotCoverAShorterHistoryThatWentAnotherWay(t *testing.T) {
 	if was.covers(other, was.end()) {
 		t.Error("the other history would be left out")
 	}
+	if stored := (entry{}); stored.covers(other, was.end()) || stored.covers(other, earlier.end()) {
+		t.Error("the other history would be left out by a follower whose records are beyond its stored head")
+	}
 }

@@ -90,8 +90,8 @@ func (c *copier) pay(ctx context.Context, d debt, run string) error {
 	return nil
 }
 
-// asideOf returns the last copy of a deleted tenant, which is none after a prune, and the cluster as it was then.
-func (c *copier) asideOf(ctx context.Context, d debt) (was entry, then api.StoredCluster, _ error) {
+// asideOf returns the last copy of a deleted tenant, which is none after a prune, and the aside that has it.
+func (c *copier) asideOf(ctx context.Context, d debt) (was entry, then Snapshot, _ error) {
 	asides, _ := Asides(ctx, c.place) // a copy that can't be read is made afresh
 	for _, s := range slices.Backward(asides) {
 		if !slices.Contains(s.Aside, d.name()) {
@@ -102,9 +102,9 @@ func (c *copier) asideOf(ctx context.Context, d debt) (was entry, then api.Store
 				return was, then, err
 			}
 			was.Files, err = was.filesIn(ctx, c.place)
-			return was, s.Cluster, err
+			return was, *s, err
 		}
 	}
-	then, err := c.cluster.describe(ctx, "cluster")
-	return was, then, err
+	now, err := c.cluster.describe(ctx, "cluster")
+	return was, ofNoCopy(now), err
 }

@@ -31,10 +31,10 @@ func (e entry) passes(id lease.TenantID, pos lease.Pos) bool {
 	return e.head.Tenant == id && e.at(pos.TXID) == pos
 }
 
-// covers says whether the entry, with the records that follow it up to end, has every commit of another copy. Those records count by their txids.
+// covers says whether the entry, with the records that follow it up to end, has every commit of another copy. Of those records only the last is known.
 func (e entry) covers(other entry, end lease.Pos) bool {
 	pos := other.end()
-	return pos.TXID <= end.TXID && (pos.TXID == 0 || pos.TXID > e.end().TXID || e.passes(other.head.Tenant, pos))
+	return pos == end || pos.TXID == 0 || pos.TXID <= end.TXID && e.passes(other.head.Tenant, pos)
 }
 
 var errExpired = errors.New("the history that would tell has expired")

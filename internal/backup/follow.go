@@ -228,7 +228,7 @@ func (f *follower) inherit(ctx context.Context, s *Snapshot, templatesVerified b
 			f.gaps[name] = true
 		}
 	}
-	f.described = s.Cluster
+	f.described = *s
 	if err := f.shelve(ctx, s.Templates, templatesVerified); err != nil || templatesVerified || s.Templates == nil {
 		return err
 	}
@@ -259,8 +259,8 @@ func (f *follower) step(ctx context.Context) error {
 	if err := storing.Wait(); err != nil {
 		return err
 	}
-	f.described = source
 	t := f.tip(source)
+	f.described = Snapshot{Cluster: source, Tips: []*tip{t}, Missed: t.Missed}
 	if err := save(ctx, f.place, t.key(), t); err != nil {
 		return err
 	}

@@ -194,8 +194,8 @@ func (p *pass) earlier(ctx context.Context, base *Snapshot, progress index) iter
 }
 
 func (p *pass) run(ctx context.Context, known survey, progress index) (err error) {
-	if p.described = known.newest.Cluster; known.newest.ID == "" {
-		p.described = p.next.Cluster
+	if p.described = *known.newest; known.newest.ID == "" {
+		p.described = ofNoCopy(p.next.Cluster)
 	}
 	if known.newest.unsaved && known.newest.Base != "" {
 		last, err := loadSnapshot(ctx, p.place, snapshotKey(known.newest.Base))

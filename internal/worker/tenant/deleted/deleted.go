@@ -78,7 +78,7 @@ func Keep(ctx context.Context, s storage.Storage, name string, tombstone lease.H
 	if tombstone.Tenant == (lease.TenantID{}) {
 		return nil
 	}
-	record := lease.Head{Tenant: tombstone.Tenant, Born: tombstone.Born, Content: tombstone.Content}
+	record := lease.Head{Tenant: tombstone.Tenant, Born: tombstone.Born, Sum: tombstone.Sum, Content: tombstone.Content}
 	record.Settings = encode(now, tombstone.Lease, tombstone.Settings)
 	record.SweepAt = 1 // the janitor knows the retention, and sets the real time
 	if !Pending(tombstone) {

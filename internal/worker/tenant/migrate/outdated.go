@@ -188,13 +188,17 @@ func (p *Plan) Lagging(at Progress, until time.Time, missed bool) Progress {
 // An import of it would have no commit to go back to.
 func (p *Plan) CheckCurrent(at Progress, txid lease.TXID, until time.Time, now *Plan) error {
 	has := p.Steps[:min(at.Level, len(p.Steps))]
+	all := has
+	if now != nil && p.exceededBy(at.Standing) && !now.exceededBy(at.Standing) && !now.Astray(at) { // it was set aside with an earlier plan
+		all = now.Steps[:at.Level]
+	}
 	at.past = timelineOf(upTo(at.past.entries(), txid))
 	for i, step := range has {
 		replaced := now != nil && slices.ContainsFunc(now.Steps, func(s Step) bool { return s.Name == step.Name && !sameText(s.SQL, step.SQL) })
 		lags := step.superseded(at.marks) && step.Since.After(until)
 		if took := p.TookAt(at, i); took != 0 && (replaced || lags || step.rejects(at.marks)) {
 			return fmt.Errorf("that copy ran %s, which has been amended: to take the amended one, add --at-txid %d, which leaves out every commit since that migration; "+
-				"to keep what it has, add --has %s", step.Name, took-1, has[len(has)-1].Name)
+				"to keep what it has, add --has %s", step.Name, took-1, all[len(all)-1].Name)
 		}
 	}
 	return nil
