@@ -44,3 +44,17 @@ func BenchmarkSearch(b *testing.B) {
 		})
 	}
 }
+
+func TestAPlanForAPartialIndexServesOnlyArgumentsOfItsLiteralsType(t *testing.T) {
+	s := newTenant(t, newEngine(t), `CREATE TABLE lines(account, cents, kind TEXT);
+		CREATE INDEX small ON lines(account) WHERE cents / 100.0 <= 5;
+		CREATE INDEX second ON lines(cents) WHERE kind = 2;
+		INSERT INTO lines VALUES (1, 500, '2'), (1, 550, '2.0')`).stream()
+	const small, second = "SELECT sum(cents) FROM lines WHERE account = 1 AND cents / ? <= 5", "SELECT sum(cents) FROM lines WHERE cents > 0 AND kind = ?"
+	for range 2 {
+		s.want(small, "500", 100.0)
+		s.want(small, "1050", 100)
+		s.want(second, "500", 2)
+		s.want(second, "550", 2.0)
+	}
+}

@@ -64,22 +64,15 @@ type Guard struct {
 // Admits says whether arguments pass the guards.
 func (w *Weighed) Admits(args []hrana.Arg) bool {
 	for i := range w.Guards {
-		g := &w.Guards[i]
-		if arg := &args[g.Param].Value; !Equal(arg, &g.Value) || !g.Literal && arg.Type != g.Value.Type {
+		if g := &w.Guards[i]; !Equal(&args[g.Param].Value, &g.Value) {
 			return false
 		}
 	}
 	return true
 }
 
-// Equal says whether SQLite is sure to take two values as equal, under any collation.
+// Equal says whether one value can stand for the other in any expression. 100 can't for 100.0, since they divide differently.
 func Equal(a, b *hrana.Value) bool {
-	if a.Type == hrana.Float && b.Type == hrana.Integer {
-		a, b = b, a
-	}
-	if a.Type == hrana.Integer && b.Type == hrana.Float {
-		return math.Abs(b.Float) < 1<<53 && float64(a.Int) == b.Float
-	}
 	return a.Type == b.Type && a.Int == b.Int && a.Float == b.Float && bytes.Equal(a.Bytes, b.Bytes)
 }
 
