@@ -7,12 +7,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 35 | 39 | 0 | 18 | 26 | 7 | 8 |
+| [sql](#sql) | 35 | 41 | 0 | 18 | 27 | 7 | 8 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
 | [migrations](#migrations) | 65 | 21 | 0 | 19 | 10 | 7 | 3 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 12 | 18 | 13 | 0 | 6 | 7 | 1 |
-| [backups](#backups) | 42 | 31 | 2 | 21 | 12 | 10 | 1 |
+| [tenants](#tenants) | 14 | 18 | 13 | 0 | 6 | 7 | 1 |
+| [backups](#backups) | 43 | 31 | 2 | 21 | 14 | 10 | 1 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 38 | 5 | 9 | 2 |
 | [cluster](#cluster) | 5 | 4 | 0 | 28 | 1 | 4 | 4 |
@@ -91,6 +91,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A column that was altered to `AUTOINCREMENT` used its ids again](new-autoincrement-reuses-ids.md) |
 | wrong | [A quoted rowid in a new generated column was read as text](quoted-rowid-in-added-column-is-text.md) |
 | wrong | [A `DELETE` that passes for a query commits in a read-only transaction](readonly-transaction-deletes-rows.md) |
+| wrong | [A restore altered the values of an added text column](restored-cluster-alters-added-column.md) |
+| wrong | [A kept plan for a partial index takes 100 for 100.0, and misses rows](reused-plan-takes-integer-for-float.md) |
 | wrong | [An FTS5 setting that was rolled back orders the searches of later streams](rolled-back-rank-serves-later-streams.md) |
 | wrong | [SQLite answered a few rare queries wrongly](sqlite-answers-rare-queries-wrongly.md) |
 | wrong | [A temporary FTS5 table doesn't find its transaction's own rows, and the COMMIT fails](temp-full-text-table-forgets-rows.md) |
@@ -119,6 +121,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A view stops a rebuild at its last step, and the table is missing](view-stops-rebuild-after-its-drop.md) |
 | outage | [A write without its index held up its tenant during a mend](write-without-index-stalls-mend-and-tenant.md) |
 | refusal | [`ALTER COLUMN` is refused for an unindexed column, if a trigger has `SELECT *`](alter-column-refused-for-exists-star.md) |
+| refusal | [`ALTER COLUMN` was refused for a full-text index that has nothing of the column](alter-column-refused-for-other-tables-index.md) |
 | refusal | [Every ALTER COLUMN checked its table's whole FTS5 index](alter-column-times-out-checking-search.md) |
 | refusal | [An `ALTER TABLE` that only mentions the table of fixes is refused](alter-that-mentions-fixes-is-refused.md) |
 | refusal | [A query failed on cold tenants, since it ran without a partial index](cold-query-fails-without-partial-index.md) |
@@ -397,7 +400,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [After a partition, an abandoned purge arrived ahead of its hang-up](healed-link-delivers-abandoned-purge.md) |
 | loss | [A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile](janitor-goes-by-old-retention.md) |
 | loss | [A view or a temporary trigger could swallow the keys of fixes](moved-keys-vanish.md) |
+| loss | [An abandoned administrative call ran late if it came on a new connection](new-connection-skips-proof.md) |
 | loss | [A worker that woke from a pause ran an old purge, and erased the name's later tenant](paused-worker-purges-later-tenant.md) |
+| loss | [An abandoned administrative call ran late if it was pipelined behind another request](pipelined-call-skips-proof.md) |
 | loss | [Purge, delete and other calls ignored their body](purge-and-delete-ignore-their-body.md) |
 | loss | [A template rebuilt an FTS5 index from any table named NAME_content](template-reindexes-search.md) |
 | loss | [Two runs of `tenant restore` that started with one new log restored tenants twice](two-runs-restore-tenants-twice.md) |
@@ -468,6 +473,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A follower replaced a sound copy with one that lacked a large commit's file](follower-ignores-files-that-the-log-needs.md) |
 | loss | [A continuous backup ignored commits under a lease number that was used again](follower-ignores-reused-lease.md) |
 | loss | [A continuous backup never copied a template that was made again](follower-keeps-lost-template.md) |
+| loss | [A continuous backup skipped a deleted tenant's last commits, if the tenant had gone back](follower-misses-commits-after-going-back.md) |
 | loss | [A continuous backup never fetches history that was briefly out of reach](follower-never-fetches-missed-history.md) |
 | loss | [A continuous backup stayed healthy after its place had lost objects](follower-overlooks-lost-objects.md) |
 | loss | [A tenant that had been idle for longer than the retention couldn't be backed up](idle-tenant-cannot-be-backed-up.md) |
@@ -546,6 +552,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A layer that was cut short in a bucket kept the continuous backup from starting](truncated-layer-stops-follower.md) |
 | outage | [Hundreds of tenants that wait hold up a backup run for the healthy ones](waiting-tenants-slow-a-backup-run.md) |
 | outage | [A few hundred tenants that waited kept a continuous backup from copying healthy ones](waiting-tenants-starve-the-follower.md) |
+| refusal | [The refusal of a deleted tenant's copy gave a `--has` that was refused too](aside-plan-lacks-later-migration.md) |
+| refusal | [A deleted tenant's copy was refused, though it had rightly kept a migration's first version](aside-refused-for-kept-version.md) |
 | refusal | [A deleted tenant's copy refused every time since the snapshot before](aside-refuses-times-it-has.md) |
 | refusal | [A restore or an import refuses a sound tenant whose virtual column fails on one row](backup-restore-refuses-generated-column.md) |
 | refusal | [backup restore refused a tenant of over 10 GB](backup-restore-refuses-over-10-gb.md) |
