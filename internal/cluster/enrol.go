@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 )
 
@@ -24,6 +25,8 @@ type enrolment struct {
 	Start     lease.Number      `json:"start"` // the lease under which it enrolled
 	Directory lease.DirectoryID `json:"directory"`
 	Site      string            `json:"site,omitempty"`
+	Addr      string            `json:"addr,omitempty"` // this and Started are as in its [Member]
+	Started   int64             `json:"started,omitempty"`
 
 	// The starts before Ousted were given up with a loss, but for Spared (A3).
 	Ousted   lease.Number `json:"ousted,omitempty"`
@@ -71,30 +74,34 @@ func (n *Node) Start() lease.Number {
 // full stores. Either way the worker then has every earlier change of the record, and later ones find it.
 func (r *Records) enrol() {
 	n := r.node
-	earlier := r.enrolledEarlier(n.ctx) // first, since a failed try may leave a head that listings miss
+	head := r.enrolledEarlier(n.ctx) // first, since a failed try may leave a head that listings miss
+	// A bucket may answer where no node does, and enrolling ends a replacement too.
+	if e, err := readEnrolment(head); err == nil && e.Addr != "" && e.Site == n.config.site() && n.peers.Vet(peer.Holder{Addr: e.Addr, Started: e.Started}) != nil {
+		return
+	}
 	for range recordRetries.Tries(n.ctx) {
 		if r.tryEnrol(n.ctx) == nil {
 			r.record.update(func(same *Record) *Record { return same }) // waits for subscribers that are being told
 			close(r.enrolled)
 			return
 		}
-		if earlier != 0 {
-			n.term.start.Store(&start{number: earlier})
+		if head.Lease != 0 {
+			n.term.start.Store(&start{number: head.Lease})
 		}
 	}
 }
 
-// enrolledEarlier waits until storage gives the lease of the worker's enrolment, or says that there is none.
-func (r *Records) enrolledEarlier(ctx context.Context) lease.Number {
+// enrolledEarlier waits until storage gives the worker's enrolment, or says that there is none.
+func (r *Records) enrolledEarlier(ctx context.Context) lease.Head {
 	for range recordRetries.Tries(ctx) {
 		step, cancel := context.WithTimeout(ctx, readTimeout)
 		state, err := r.storage.Read(step, enrolmentName(r.node.config.Name))
 		cancel()
 		if err == nil {
-			return state.Head.Lease
+			return state.Head
 		}
 	}
-	return 0
+	return lease.Head{}
 }
 
 func (r *Records) tryEnrol(ctx context.Context) error {
@@ -107,6 +114,7 @@ func (r *Records) tryEnrol(ctx context.Context) error {
 			return errNoTerm
 		}
 		e.Start, e.Directory, e.Site, e.Warrants = number, n.Directory(), n.config.site(), condense(e.Warrants)
+		e.Addr, e.Started = n.member().Addr, n.member().Started
 		return nil
 	})
 	if err == nil {

@@ -98,7 +98,7 @@ func Join(c Config) (*Node, error) {
 		Identity: identity, Cluster: c.Cluster.Number, Level: c.Level, Listen: c.Listen, Resolve: n.resolve, Holder: n.holder, Domain: n.domainOf,
 		Superseded: n.superseded, Rewound: n.rewound, Metrics: c.Metrics, Logger: c.Logger,
 	}
-	directory, started, err := n.takeName(transport)
+	directory, started, err := n.takeName(&transport)
 	if err == nil {
 		n.peers, err = peer.Listen(transport)
 	}

@@ -1,14 +1,20 @@
-# A replaced host that starts while it is cut off from the whole cluster later ends its replacement
+# A replaced host that started while it was cut off from the whole cluster later ended its replacement
 
-Status: open
+Status: fixed
 Area: cluster
 Severity: outage
 
-A developer (a model) noted this remainder of [another bug](unheard-replacement-is-ousted.md). No commit is lost.
+A developer (a model) noted this remainder of [another bug](unheard-replacement-is-ousted.md). No commit was lost.
 
-**Cause** A node asks only at its start whether it has been replaced, and only at level 3. If no coordinator or store answers, it must start, as the first node after a power cut does. It then counts as the newer process.
-So does one that starts while its replacement is between a stop and a start.
+**Cause** A node asked only at its start whether it had been replaced. If no coordinator or store answers, it must start, as the first node after a power cut does. It then counted as the newer process.
 
-**Not yet tried** Such a node could greet no peer until one has answered its question. That would slow every start of a whole cluster. And a worker on S3 takes its name in the bucket, which must work with the coordinators down, so the enrolment would need the same check.
+**Fix** Such a node still starts, and asks once more just before its first greeting, when TLS has shown that some node is there. It asks that node too, and exits by the same rule as at a start. Meanwhile it answers others' questions, so two such nodes don't wait for each other.
+A worker on S3 may reach the bucket and no node. So its enrolment now has its address and the time of its start, and an unheard worker judges those before it enrols. 0.4.0 ignores both fields.
 
-**Test** The expected failure [`cut_off_host_ousts_its_replacement.py`](../../openbugs/cases/cut_off_host_ousts_its_replacement.py) shows it.
+We had thought of greeting nobody until a coordinator or store has answered. But workers on S3 must find each other with the coordinators down.
+
+**Cost** The first connection of a node that started unheard takes two more handshakes in a row, or a second if nodes are silent. So may its enrolment.
+
+**Limits** It needs level 3, and a node that is configured with coordinators or stores. An old host that finds nothing listening at its replacement's address still takes the name, since that is how an operator goes back to it.
+
+**Test** `TestAReplacedNodeThatStartedUnheardGreetsNobody`, `TestAReplacedWorkerThatReachesOnlyABucketDoesNotEnrol` and `TestNodesThatAllStartedUnheardMeet`.

@@ -12,6 +12,6 @@ Severity: outage
 To go back to it, the operator deletes the file that the error names. If the address refuses connections, the replacement has stopped, and the node starts as before.
 We chose times over a count of replacements, since an empty directory doesn't know the cluster's level, and so may not ask for that count. A wrong clock can cost only this guard, or that one deletion.
 
-**Cost.** One more small file at each start. It needs level 3, and [some node that answers](cut-off-host-ousts-its-replacement.md).
+**Cost.** One more small file at each start. It needs level 3. It also needed some node that answers, until [a later fix](cut-off-host-ousts-its-replacement.md).
 
 **Test.** `TestAReplacedNodeDoesNotStartBesideASilentReplacement`.

@@ -108,21 +108,40 @@ type channel struct {
 	age           *age          // set once the channel is admitted
 }
 
-// handshake runs TLS in the given role and exchanges hellos. It closes raw if that fails.
-func (t *Transport) handshake(ctx context.Context, raw net.Conn, role func(net.Conn, *tls.Config) *tls.Conn, l lane) (ch channel, err error) {
+// greet exchanges hellos. A node in doubt first hears a caller out, since it must answer inquiries while it makes its own.
+func (t *Transport) greet(ch *channel, dialled string) (theirs greeting, err error) {
+	listensFirst := dialled == "" && t.doubt.stands()
+	if !listensFirst {
+		err = t.doubt.settle(t.ctx, dialled)
+	} else if theirs, err = readHello(ch.tls); err == nil && theirs.start != 0 {
+		addr, _ := t.resolve(theirs.name)
+		err = t.doubt.settle(t.ctx, addr)
+	}
+	if err == nil {
+		_, err = ch.tls.Write(ch.local.withAge(t.Now()))
+	}
+	if err != nil || listensFirst {
+		return theirs, err
+	}
+	return readHello(ch.tls)
+}
+
+// handshake runs TLS and exchanges hellos, with the address that was dialled, or "" with a caller. It closes raw if that fails.
+func (t *Transport) handshake(ctx context.Context, raw net.Conn, dialled string, l lane) (ch channel, err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { raw.Close() })
 
 	ch.socket, ch.began = &socket{Conn: raw}, time.Now()
+	role := tls.Client
+	if dialled == "" {
+		role = tls.Server
+	}
 	ch.tls = role(ch.socket, t.tls)
 	ch.local = hello{t.level.Range, t.level.Stamp(), t.cluster, l, t.start, t.name, t.ordinal.Load()}
 	if err = ch.tls.HandshakeContext(ctx); err == nil { // first, so that the age is from after the peer began
-		_, err = ch.tls.Write(ch.local.withAge(t.Now()))
-	}
-	if err == nil {
 		var theirs greeting
-		theirs, err = readHello(ch.tls)
+		theirs, err = t.greet(&ch, dialled)
 		ch.remote, ch.remoteAge = theirs.hello, theirs.age
 	}
 	if err == nil {

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"sync"
@@ -128,7 +127,7 @@ func (l *link) dial() (channel, error) {
 		return channel{}, err
 	}
 	defer probeWhileQuiet(raw)()
-	ch, err := l.t.handshake(l.t.ctx, raw, tls.Client, l.lane)
+	ch, err := l.t.handshake(l.t.ctx, raw, addr, l.lane)
 	if err == nil && ch.remote.name != l.node {
 		raw.Close()
 		err = fmt.Errorf("%s is the address of %s", addr, ch.remote.name)

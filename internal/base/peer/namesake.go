@@ -3,11 +3,11 @@ package peer
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"syscall"
+	"time"
 
 	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
@@ -30,6 +30,7 @@ const (
 	Absent Presence = iota // nothing listens there, or a node of another name
 	Silent
 	Present
+	Unheard // no node that answered knows of the name
 )
 
 func (t *Transport) answerInquiry(ch channel) {
@@ -41,45 +42,68 @@ func (t *Transport) answerInquiry(ch channel) {
 	_, _ = ch.tls.Write(wire.Int(wire.Bytes(nil, h.Addr), h.Started)) // the sender asks others too
 }
 
+// namesakeWait is how long nodes that are silent can delay a search.
+const namesakeWait = time.Second
+
+// An inquirer greets with no start.
+type inquirer struct {
+	*Transport
+	own uint64 // the start of this process, if it listens already
+}
+
+var errSelf = errors.New("this process has that address")
+
+func newInquirer(c Config) inquirer {
+	return inquirer{Transport: &Transport{name: c.Identity.name, cluster: c.Cluster, level: cmp.Or(c.Level, level.NewTracker(level.Own.Range)), tls: c.Identity.TLS()}}
+}
+
 // Namesake looks for another process under c's name. It goes by the first of the nodes at those addresses that knows of one.
 func Namesake(ctx context.Context, c Config, addrs []string) (Holder, Presence) {
-	ctx, cancel := context.WithCancel(ctx)
+	return newInquirer(c).search(ctx, addrs)
+}
+
+func (q inquirer) search(ctx context.Context, addrs []string) (Holder, Presence) {
+	ctx, cancel := context.WithTimeout(ctx, namesakeWait)
 	defer cancel()
-	t := &Transport{name: c.Identity.name, cluster: c.Cluster, level: cmp.Or(c.Level, level.NewTracker(level.Own.Range)), tls: c.Identity.TLS()}
 	told := make(chan Holder, len(addrs))
 	for _, addr := range addrs {
 		go func() {
-			_, h, _ := t.inquire(ctx, addr) // the others may answer
+			_, h, _ := q.inquire(ctx, addr) // the others may answer
 			told <- h
 		}()
 	}
 	for range addrs {
-		h := <-told
-		if h.Addr == "" {
-			continue
+		if h := <-told; h.Addr != "" {
+			return h, q.visit(ctx, h)
 		}
-		switch name, _, err := t.inquire(ctx, h.Addr); {
-		case name == t.name:
-			return h, Present
-		case name != "" || errors.Is(err, syscall.ECONNREFUSED):
-			return h, Absent
-		}
-		return h, Silent
 	}
-	return Holder{}, Absent
+	return Holder{}, Unheard
+}
+
+func (q inquirer) visit(ctx context.Context, h Holder) Presence {
+	switch name, _, err := q.inquire(ctx, h.Addr); {
+	case name == q.name:
+		return Present
+	case name != "" || errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, errSelf):
+		return Absent
+	}
+	return Silent
 }
 
 // inquire returns the name of the node at an address, and its answer.
-func (t *Transport) inquire(ctx context.Context, addr string) (name string, none Holder, _ error) {
+func (q inquirer) inquire(ctx context.Context, addr string) (name string, none Holder, _ error) {
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return "", none, err
 	}
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
-	ch, err := t.handshake(ctx, raw, tls.Client, mainLane)
+	ch, err := q.handshake(ctx, raw, addr, mainLane)
 	if err != nil {
 		return "", none, err
+	}
+	if ch.remote.start == q.own {
+		return "", none, errSelf
 	}
 	b, _ := io.ReadAll(io.LimitReader(ch.tls, 1024)) // one that is cut short doesn't parse
 	r := wire.NewReader(b)

@@ -51,6 +51,7 @@ type Config struct {
 	Resolve func(node string) (addr string, ok bool)
 	// Holder, if set, answers [Namesake]. It must not block.
 	Holder func(node string) Holder
+	Doubt  *Doubt // optional
 	// Domain, if set, returns a node's failure domain. It must not block.
 	Domain func(node string) string
 	// Superseded, if set, hears that a peer has met a later process of this node's name, and will never
@@ -78,6 +79,7 @@ type Transport struct {
 	dialer   net.Dialer
 	resolve  func(string) (string, bool)
 	holder   func(string) Holder
+	doubt    *Doubt // or nil
 	log      *slog.Logger
 	metrics  metrics
 
@@ -126,6 +128,7 @@ func Listen(c Config) (*Transport, error) {
 		dialer:     net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: tuneSocket},
 		resolve:    c.Resolve,
 		holder:     c.Holder,
+		doubt:      c.Doubt,
 		log:        c.Logger,
 		metrics:    newMetrics(c.Metrics),
 		crew:       crew.New((*Request).run),
@@ -137,6 +140,9 @@ func Listen(c Config) (*Transport, error) {
 	}
 	t.Lookout = health.Lookout{Table: health.New(t.name, c.Domain), Clock: t.Now, Ping: t.ping}
 	t.ctx, t.stop = context.WithCancel(context.Background())
+	if t.doubt != nil {
+		t.doubt.inquirer = inquirer{newInquirer(c).Transport, t.start}
+	}
 	go t.accept()
 	go t.watch()
 	return t, nil
@@ -225,7 +231,7 @@ func (t *Transport) accept() {
 }
 
 func (t *Transport) admit(raw net.Conn) {
-	ch, err := t.handshake(t.ctx, raw, tls.Server, mainLane) // only the dialler's lane counts
+	ch, err := t.handshake(t.ctx, raw, "", mainLane) // only the dialler's lane counts
 	if err != nil {
 		t.log.Debug("refused a connection", "error", err) // the dialler reports it
 		return
