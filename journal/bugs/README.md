@@ -15,7 +15,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [backups](#backups) | 43 | 31 | 2 | 21 | 14 | 10 | 1 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 38 | 5 | 9 | 2 |
-| [cluster](#cluster) | 5 | 4 | 0 | 28 | 1 | 4 | 4 |
+| [cluster](#cluster) | 5 | 4 | 0 | 28 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
 | [clients](#clients) | 43 | 29 | 2 | 28 | 29 | 14 | 20 |
@@ -734,7 +734,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A replaced node's old process can be accepted again](replaced-node-is-accepted-again.md) |
 | wrong | [A restored cluster took over the old one's notes of lost stores](restored-cluster-keeps-old-store-losses.md) |
 | outage | [A worker whose peer port is blocked can keep its tenants, and commit nothing](closed-peer-port-stops-tenants-for-good.md) |
-| outage, **open** | [A replaced host that starts while it is cut off from the whole cluster later ends its replacement](cut-off-host-ousts-its-replacement.md) |
+| outage | [A replaced host that started while it was cut off from the whole cluster later ended its replacement](cut-off-host-ousts-its-replacement.md) |
 | outage | [A worker dropped its warrant before it had a new one](failed-write-drops-the-warrant.md) |
 | outage | [After a failover, commits were acknowledged on the disks of one zone alone](failover-keeps-standby-in-own-zone.md) |
 | outage | [One node on another cluster's directory stops both clusters, if they share a secret](foreign-directory-joins-two-clusters.md) |
