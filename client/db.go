@@ -48,7 +48,7 @@ func (db *DB) WithToken(token string) *DB {
 func (c *Client) newDB(tenant, token string) *DB {
 	db := &DB{client: c, tenant: tenant, token: token}
 	db.run = func(ctx context.Context, request []byte) (*hrana.Reply, uint64, error) {
-		answer, txid, err := db.send(ctx, ordinary, "", hrana.ClientNotes{}, request, closeRequest)
+		answer, txid, err := db.send(ctx, ordinary, "", request, closeRequest)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -108,8 +108,8 @@ var (
 )
 
 // send sends a pipeline, and returns an answer with a result for each request.
-func (db *DB) send(ctx context.Context, start opening, baton string, notes hrana.ClientNotes, requests ...[]byte) (answer hrana.Reply, txid uint64, err error) {
-	reply, err := db.deliver(ctx, delivery.Pipeline, pipeline(start, baton, notes, requests))
+func (db *DB) send(ctx context.Context, start opening, baton string, requests ...[]byte) (answer hrana.Reply, txid uint64, err error) {
+	reply, err := db.deliver(ctx, delivery.Pipeline, pipeline(start, baton, requests))
 	if err != nil {
 		return answer, 0, err
 	}

@@ -13,6 +13,7 @@ import (
 // A driverConn is a [Session] as package sql sees it. That package runs a call again after
 // [driver.ErrBadConn], so no call here returns it.
 type driverConn struct {
+	pool    *connector
 	session *Session
 	tx      *Tx // nil outside a transaction that BeginTx began
 }
@@ -42,8 +43,7 @@ func (c *driverConn) Ping(ctx context.Context) error {
 }
 
 func (c *driverConn) Close() error {
-	c.session.pool.drop(c.session)
-	c.session.abandon(context.Background())
+	c.pool.drop(c.session)
 	return nil
 }
 
@@ -118,7 +118,7 @@ func (t driverTx) end(ctx context.Context, requests ...[]byte) error {
 	}
 	_, _, err := s.send(ctx, ordinary, requests...)
 	if err != nil && !s.autocommits() {
-		s.abandon(context.Background()) // it may still be in the transaction, where the pool's next statement must not land
+		t.conn.pool.drop(s) // it may still be in the transaction, where the pool's next statement must not land
 	}
 	return err
 }

@@ -37,7 +37,7 @@ const (
 	keyedTransaction opening = receipt.TransactionMark
 )
 
-func pipeline(start opening, baton string, notes hrana.ClientNotes, requests [][]byte) []byte {
+func pipeline(start opening, baton string, requests [][]byte) []byte {
 	b := append(make([]byte, 0, 128+len(baton)+len(requests[0])), start...)
 	if baton != "" {
 		b = append(hrana.AppendString(append(b, `"baton":`...), baton), ',')
@@ -46,7 +46,7 @@ func pipeline(start opening, baton string, notes hrana.ClientNotes, requests [][
 	for _, request := range requests {
 		b = append(comma(b), request...)
 	}
-	return append(notes.Append(append(b, ']')), '}')
+	return append(b, "]}"...)
 }
 
 // comma goes before each item of a list.

@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
 	"paddock/api"
 	"paddock/internal/base/hrana"
-	"paddock/internal/base/txn"
 )
 
 var (
@@ -28,9 +28,7 @@ type Session struct {
 	ended error
 	begin string // the statement that a lazy transaction has yet to begin with
 	left  bool   // a statement of the present [Tx] has ended its transaction
-
-	noted txn.Switch // or several, which it has changed
-	pool  *poolNotes // if it is a connection of one
+	noted bool   // the tenant may have a note of one of its PRAGMAs
 }
 
 // Session starts a session. It sends nothing until the first statement.
@@ -40,34 +38,21 @@ func (db *DB) Session() *Session {
 		if keyOf(ctx) != "" {
 			return nil, 0, errSessionKey
 		}
-		if hasPragma(request) {
-			return s.sendPragma(ctx, request)
+		// By asking, it shows that it keeps its stream. The writer otherwise takes a last PRAGMA for one that a pool will drop.
+		if bytes.Contains(bytes.ToLower(request), []byte("pragma")) {
+			s.noted = s.noted || notedPragma.Match(keysOn.ReplaceAll(request, nil))
+			return s.send(ctx, ordinary, request, autocommitRequest)
 		}
 		return s.send(ctx, ordinary, request)
 	}
 	return s
 }
 
-func hasPragma(request []byte) bool { return bytes.Contains(bytes.ToLower(request), []byte("pragma")) }
-
-// sendPragma asks how the request leaves its stream. The writer otherwise takes a last PRAGMA for one that a pool will drop.
-func (s *Session) sendPragma(ctx context.Context, request []byte) (*hrana.Reply, uint64, error) {
-	usable := s.ended == nil
-	reply, txid, err := s.send(ctx, ordinary, request, autocommitRequest)
-	if usable && errors.Is(s.ended, errSessionBroken) {
-		s.noted |= mayChange(request)
-	}
-	s.pool.set(s, s.noted)
-	return reply, txid, err
-}
-
 func (s *Session) send(ctx context.Context, start opening, requests ...[]byte) (*hrana.Reply, uint64, error) {
 	if s.ended != nil {
 		return nil, 0, s.ended
 	}
-	notes := hrana.ClientNotes{Own: s.noted, Others: s.pool.others(s)}
-	notes.Given = notes.Others != 0 || len(requests) > 1 && bytes.Equal(requests[1], autocommitRequest) && start == ordinary
-	answer, txid, err := s.db.send(ctx, start, s.baton, notes, requests...)
+	answer, txid, err := s.db.send(ctx, start, s.baton, requests...)
 	if err != nil {
 		switch {
 		case errors.Is(err, ErrOutcomeUnknown):
@@ -78,9 +63,6 @@ func (s *Session) send(ctx context.Context, start opening, requests ...[]byte) (
 		return nil, 0, err
 	}
 	s.baton = answer.Baton
-	if last := answer.Results[len(requests)-1]; last != nil && last.Notes.Given {
-		s.noted = last.Notes.Own
-	}
 	switch {
 	case slices.ContainsFunc(answer.Results, leavesDoubt):
 		s.ended = errSessionBroken
@@ -111,20 +93,43 @@ func (s *Session) InTransaction(ctx context.Context) (bool, error) {
 	return err == nil && !answer.Autocommit, err
 }
 
-// Close ends the session, and rolls back any open transaction. Closing it again does nothing.
-func (s *Session) Close(ctx context.Context) (err error) {
+// While a stream has changed one of these PRAGMAs, its tenant refuses what would do harm without it.
+var notedPragma = regexp.MustCompile(`(?i)foreign_keys|legacy_alter_table`)
+
+// Many programs send this on each connection, and it leaves no note.
+var keysOn = regexp.MustCompile(`(?i)foreign_keys *= *(on|1|true)\b`)
+
+// resetRequest sets each before it puts it back, so that it ends no other client's note.
+var resetRequest = []byte(`{"type":"sequence","sql":"PRAGMA foreign_keys=OFF; PRAGMA foreign_keys=ON; PRAGMA legacy_alter_table=ON; PRAGMA legacy_alter_table=OFF"}`)
+
+// Close ends the session, rolls back any open transaction, and turns foreign keys on again. Closing it again does nothing.
+func (s *Session) Close(ctx context.Context) error {
+	if !s.noted || s.baton == "" {
+		return s.drop(ctx)
+	}
+	requests := [][]byte{resetRequest, closeRequest}
+	if !s.autocommits() {
+		requests = slices.Insert(requests, 0, rollbackRequest)
+	}
+	_, _, err := s.db.send(WithKey(ctx, ""), ordinary, s.baton, requests...)
+	s.baton, s.ended = "", errSessionClosed
+	return err
+}
+
+// drop ends the session for a caller who may still count on its PRAGMAs, as the user of a pool does.
+func (s *Session) drop(ctx context.Context) (err error) {
 	if hrana.Held([]byte(s.baton)) {
-		_, _, err = s.db.send(WithKey(ctx, ""), ordinary, s.baton, hrana.ClientNotes{}, closeRequest)
+		_, _, err = s.db.send(WithKey(ctx, ""), ordinary, s.baton, closeRequest)
 	}
 	s.baton, s.ended = "", errSessionClosed
 	return err
 }
 
-// abandon closes the session briefly, even if ctx has ended. If that fails, the writer's timeout does it.
+// abandon drops the session briefly, even if ctx has ended. If that fails, the writer's timeout does it.
 func (s *Session) abandon(ctx context.Context) {
 	ctx, cancel := briefly(ctx)
 	defer cancel()
-	_ = s.Close(ctx)
+	_ = s.drop(ctx)
 }
 
 func briefly(ctx context.Context) (context.Context, context.CancelFunc) {

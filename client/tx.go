@@ -42,11 +42,9 @@ func (s *Session) tx() *Tx {
 			return nil, 0, errTxEnded
 		}
 		inside := !s.autocommits()
-		defer func() { s.left = inside && s.autocommits() }()
-		if s.noted != 0 && hasPragma(request) { // it may put a switch back
-			return s.sendPragma(WithKey(ctx, ""), request)
-		}
-		return s.send(WithKey(ctx, ""), ordinary, request)
+		reply, txid, err := s.send(WithKey(ctx, ""), ordinary, request)
+		s.left = inside && s.autocommits()
+		return reply, txid, err
 	}
 	s.left = false
 	return &Tx{runner: runner{run: run, inTx: true}, session: s}

@@ -1,85 +1,50 @@
 package e2e
 
 import (
-	"context"
 	"database/sql"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"paddock/internal/deploy/devcluster"
 )
 
-func TestAGoProgramsSwitchesBindOnlyItsOwnPool(t *testing.T) {
+func TestASessionEndsItsNoteAndAPoolsConnectionDoesNot(t *testing.T) {
 	t.Parallel()
 	s, ctx := startQuerySite(t, devcluster.Config{}), t.Context()
 	token := s.create("acme", "")
 	s.script("acme", "CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p ON DELETE CASCADE); INSERT INTO p VALUES (1); INSERT INTO c VALUES (1)")
-	db := s.c.Tenant("acme").WithToken(token)
-	const off, on, cascade = "PRAGMA foreign_keys=OFF", "PRAGMA foreign_keys=ON", "BEGIN; DELETE FROM p; ROLLBACK"
-	const legacy, rename = "PRAGMA legacy_alter_table=ON", "BEGIN; ALTER TABLE p RENAME TO q; ROLLBACK"
-	exec := func(c interface {
-		ExecContext(context.Context, string, ...any) (sql.Result, error)
-	}, query, refusal string) {
-		t.Helper()
-		if _, err := c.ExecContext(ctx, query); (err == nil) != (refusal == "") || !strings.Contains(fmt.Sprint(err), refusal) {
-			t.Errorf("%s gave %v", query, err)
-		}
-		if left := s.show("acme").LonePragmas; left != nil { // which an exit would leave behind
-			t.Fatalf("%s left %q", query, left)
+	for _, script := range []string{"PRAGMA foreign_keys=OFF", "PRAGMA foreign_keys=OFF; PRAGMA legacy_alter_table=ON; BEGIN; DELETE FROM c"} {
+		session := s.c.Tenant("acme").Session()
+		s.must(session.Script(ctx, script))
+		during := s.show("acme").LonePragmas
+		s.must(session.Close(ctx))
+		if after := s.show("acme").LonePragmas; during == nil || after != nil {
+			t.Errorf("%s left %q, and its session's close %q", script, during, after)
 		}
 	}
-	open := func() *sql.DB {
-		pool := sql.OpenDB(db.Connector())
-		t.Cleanup(func() { pool.Close() })
-		pool.SetMaxIdleConns(0)
-		return pool
+	session := s.c.Tenant("acme").Session()
+	s.must(errors.Join(session.Script(ctx, "PRAGMA foreign_keys=OFF"), session.Script(ctx, "REPLACE INTO p VALUES (1); PRAGMA foreign_keys=ON")))
+	if left := s.show("acme").LonePragmas; left != nil {
+		t.Errorf("a write and an ON left %q", left)
 	}
 
-	s.must(db.Session().Script(ctx, off+";"+legacy))
-	pool := open()
-	exec(pool, cascade, "")
-
-	conn, err := pool.Conn(ctx)
+	pool, err := sql.Open("paddock", s.url()+"/db/acme?authToken="+token)
 	s.must(err)
-	exec(conn, off, "")
-	exec(conn, legacy, "")
-	exec(pool, on, "")
-	exec(pool, cascade, "foreign_keys=OFF")
-	exec(pool, rename, "legacy_alter_table")
-	exec(pool, on+";"+cascade, "")
-	exec(open(), cascade, "")
-	exec(conn, on+";"+cascade, "")
-	tx, err := conn.BeginTx(ctx, nil)
-	s.must(err)
-	exec(tx, "PRAGMA legacy_alter_table=OFF; SELECT 1", "")
-	s.must(errors.Join(tx.Commit(), conn.Close()))
-	exec(pool, cascade+";"+rename, "")
+	pool.SetMaxIdleConns(0)
+	_, err = pool.ExecContext(ctx, "PRAGMA foreign_keys=OFF")
+	_, refusal := pool.ExecContext(ctx, "DELETE FROM p")
+	if s.must(errors.Join(err, pool.Close())); !strings.Contains(fmt.Sprint(refusal), "foreign_keys=OFF") {
+		t.Errorf("on the pool's next connection, the DELETE gave %v", refusal)
+	}
+	if left := s.show("acme").LonePragmas; left != nil {
+		t.Errorf("the pool's close left %q", left)
+	}
 
-	for _, script := range []string{off, off + "; SELECT 1", off + "; SELECT nonsense", off + "; BEGIN; DELETE FROM c",
-		off + "; WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT count(*) FROM n"} {
-		pool, limit := open(), time.Minute
-		if strings.Contains(script, "RECURSIVE") {
-			limit = time.Second
-		}
-		short, cancel := context.WithTimeout(ctx, limit)
-		_, _ = pool.ExecContext(short, script)
-		cancel()
-		exec(pool, "DELETE FROM p", "foreign_keys=OFF")
-		exec(pool, "DROP TABLE p", "FOREIGN KEY")
-		tx, err := pool.Begin()
-		s.must(err)
-		exec(tx, "REPLACE INTO p VALUES (1)", "foreign_keys=OFF")
-		s.must(tx.Rollback())
+	pool = sql.OpenDB(s.c.Tenant("acme").WithToken(token).Connector())
+	_, err = pool.ExecContext(ctx, "PRAGMA foreign_keys=OFF; BEGIN; DELETE FROM c")
+	if s.must(errors.Join(err, pool.Close())); s.show("acme").LonePragmas != nil {
+		t.Error("a connection that was dropped in its transaction has left its note")
 	}
-	for range 200 { // by when the writer knows the request's shape
-		pool := open()
-		exec(pool, off, "")
-		if _, err := pool.ExecContext(ctx, "REPLACE INTO p VALUES (?)", 1); !strings.Contains(fmt.Sprint(err), "foreign_keys=OFF") {
-			t.Fatalf("the REPLACE gave %v", err)
-		}
-	}
-	s.sql(token, "SELECT count(*) FROM c").gives("1")
 }

@@ -46,25 +46,6 @@ func TestMovingIn(t *testing.T) {
 		cli.With(tables+"INSERT INTO p VALUES(1);\nINSERT INTO c VALUES(1);\nINSERT INTO p VALUES(1) ON CONFLICT DO UPDATE SET id = 7;\nCOMMIT;\n").Prints("^$", "shell upsert")
 		s.sql(token, "SELECT p FROM c").gives("7")
 	})
-	s.run("a dump that follows another loads with its keys on", func(s site) {
-		first := laterParent + strings.Repeat("INSERT INTO \"z\" VALUES(NULL);\n", 600) + "COMMIT;\n"
-		const second = "BEGIN TRANSACTION;\nCREATE TABLE b(y REFERENCES y);\nINSERT INTO \"b\" VALUES(1);\nCREATE TABLE y(id INTEGER PRIMARY KEY AUTOINCREMENT);\n"
-		const end = "DELETE FROM \"sqlite_sequence\";\nINSERT INTO \"sqlite_sequence\" VALUES('y',5);\nCREATE INDEX i ON b(y);\nCOMMIT;\n"
-		for name, first := range map[string]string{"long": first, "short": laterParent + "COMMIT;\n"} {
-			token := s.create(name, "")
-			cli.With(first+second+"INSERT INTO \"y\" VALUES(1);\n"+end).Prints("^$", "shell "+name)
-			s.sql(token, "SELECT y || seq || z FROM a, b, sqlite_sequence").gives("151")
-		}
-		for name, test := range map[string]struct{ script, failure string }{
-			"orphan":  {second + end, "FOREIGN KEY"},
-			"by-hand": {"BEGIN TRANSACTION;\nINSERT INTO \"a\" VALUES(9999,'');\nCOMMIT;\n", "FOREIGN KEY"},
-			"unended": {"BEGIN TRANSACTION;\nCREATE TABLE b(y);\n", "COMMIT missing"},
-		} {
-			token := s.create(name, "")
-			cli.With(first+test.script).Fails(test.failure, "shell "+name)
-			s.sql(token, "SELECT count(*) FROM a, sqlite_schema").gives("2")
-		}
-	})
 	s.run("a D1 dump that was cut loads nothing", func(s site) {
 		token := s.create("cut", "")
 		for _, rows := range []int{1, 600} {

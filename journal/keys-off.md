@@ -8,8 +8,7 @@
 
 | The `OFF` | What happens | What ends the note, beside [an operator](bugs/admin-application-ends-tools-note.md) |
 |---|---|---|
-| Outlives its request, from a client that asks how its stream stands | A note, which allows no `DROP TABLE` | An `ON` on that stream, a request that ends a transaction and closes, or [the application's own close](bugs/closed-connection-leaves-cascades-refused.md) |
-| Comes from today's Go client or shell | [Only its own pool keeps a note](bugs/exit-with-keys-off-leaves-cascades-refused.md), and names it in each request | An `ON` on that connection, or the pool's end |
+| Outlives its request, from a client that asks how its stream stands | A note, which allows no `DROP TABLE` | An `ON` on that stream, the end of a dump that came whole with it into an empty tenant, a request that ends a transaction and closes, or [the application's own close](bugs/closed-connection-leaves-cascades-refused.md) |
 | Comes alone from any other client, with a named token or the admin token | A note | An `ON` on that stream, or a lone one with that token |
 | The same, with a tenant's token | It is refused. In case that is ignored, a note binds the tenant's tokens | A lone `ON` with any of those, or one that ends a named token's note |
 | Comes inside a transaction | Cascades fail in the rest of it | |
@@ -19,8 +18,8 @@ Nothing waits for a level, since these rules only refuse.
 
 | Also considered | Why not |
 |---|---|
-| Withdraw a note when its stream is closed | `libsql` and the pools close streams that their applications still count on. |
-| End a note at a dump's `COMMIT` | [An application's first schema has the same bytes](bugs/first-schema-ends-keys-off-note.md) |
+| Withdraw a note when its stream is closed | `libsql` and the pools close streams that their applications still count on. Only our own `Session.Close` is surely deliberate, so it sends `ON` itself |
+| End an earlier request's note at a dump's `COMMIT` | [An application's first schema has the same bytes](bugs/first-schema-ends-keys-off-note.md) |
 | Accept a tenant's lone `OFF`, and let only the admin token end it | Each migration would succeed, and leave the application's cascades refused |
 | Refuse every `OFF` with a tenant's token | The shell couldn't load a dump, and correct programs on kept streams would fail |
 | Accept a tenant's `OFF` while the schema has no cascading key | The tool may add one, and it would work in development and fail later |

@@ -42,7 +42,7 @@ The token may be the admin's or the tenant's.`,
 }
 
 func runShell(cmd *cobra.Command, db *client.DB, mode string, args []string) error {
-	// The session must be closed even if the terminal or the output's reader goes, or its transaction would keep the write turn.
+	// The session must be closed even if the terminal or the output's reader goes, or its tenant may go on refusing cascades.
 	ctx, stop := untilHangUp(cmd.Context())
 	defer stop()
 	signal.Ignore(syscall.SIGPIPE)

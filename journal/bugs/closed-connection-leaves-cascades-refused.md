@@ -10,7 +10,7 @@ The tenant's cascades then failed until the admin token sent `ON`.
 **Cause** [The note](../keys-off.md) waited for that stream's `ON`. A pool and the `libsql` package close streams while their applications still count on the PRAGMA, so to end it at every close brings back [a loss of rows](go-pool-loses-keys-off-and-cascades.md).
 
 **The fix** It ends when the application itself closes. `@tursodatabase/serverless` has no pool, and closes a connection's stream only in `close()` and `reconnect()`, so its notes are marked to end with their streams.
-The driver at first sent an `ON` for each dropped connection when its `sql.DB` was closed, and now keeps its notes itself.
-`TestOnlyAnApplicationsOwnCloseEndsItsNote` and `TestAGoProgramsSwitchesBindOnlyItsOwnPool` show it.
+The driver keeps the batons of up to 256 connections that its pool has dropped, and sends their `ON` when the `sql.DB` is closed.
+`TestOnlyAnApplicationsOwnCloseEndsItsNote` and `TestASessionEndsItsNoteAndAPoolsConnectionDoesNot` show it.
 
 [A program that never closes still leaves its note](exit-with-keys-off-leaves-cascades-refused.md).

@@ -8,6 +8,6 @@ An independent tester (a model) found it. With keys off, a program ran `BEGIN TR
 
 **Cause** [A dump's `COMMIT` ends its note](finished-script-leaves-cascades-refused.md), and any such transaction counted as a dump.
 
-**The fix** At first, only one that made the tenant's first table did. [Now none does](first-schema-ends-keys-off-note.md), and that file has the cost.
+**The fix** At first, only one that made the tenant's first table did. [Now its `OFF` must also be in the same request](first-schema-ends-keys-off-note.md), and that file has the cost.
 
 **Test** `TestAScriptInTheWordsOfADumpKeepsItsNote`.

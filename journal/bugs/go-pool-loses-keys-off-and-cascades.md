@@ -8,5 +8,5 @@ An independent tester (a model) found it. A pool of one connection turned keys o
 
 **Cause** The driver showed that it keeps its stream, so it left no note.
 
-**The fix** The note stands until that stream turns keys on. A pool's closing of a connection doesn't end it. [The pool now keeps it](exit-with-keys-off-leaves-cascades-refused.md), where the tenant did at first. [The rules](../keys-off.md) give the cost.
-`TestAGoProgramsSwitchesBindOnlyItsOwnPool` shows it.
+**The fix** The note stands until that stream turns keys on. `Session.Close` does so, and a pool's closing of a connection doesn't. [The rules](../keys-off.md) give the cost.
+`TestASessionEndsItsNoteAndAPoolsConnectionDoesNot` shows it.

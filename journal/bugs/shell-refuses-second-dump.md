@@ -1,6 +1,6 @@
 # The shell stops at the second of two dumps
 
-Status: fixed
+Status: open
 Area: clients
 Severity: refusal
 
@@ -8,10 +8,9 @@ An independent tester (a model) found it. Two of Python's dumps came in one scri
 
 **Cause** [An earlier fix](shell-keeps-keys-off-after-commit.md) turns keys on at the first one's `COMMIT`.
 
-**Wrong guess** Keys stayed off if the next statement opened as a dump does. That [let orphans commit](shell-takes-next-transaction-for-dump.md), which is worse, so we undid it.
+**What we tried** Keys stayed off if the next statement opened as a dump does. That [let orphans commit](shell-takes-next-transaction-for-dump.md), which is worse, so we undid it.
 
-**The fix** Keys stay on. If the whole of the next transaction only defines things, and fills each table right after creating it, the shell creates its tables first and defers its keys to its `COMMIT`. A wrong guess loses no check.
+Then keys stayed on, and the shell moved a later dump's tables to its front and deferred its keys to its `COMMIT`. That loaded plain dumps, but an independent tester (a model) broke it, and we undid that too.
+SQLite counts deferred violations in one number. A parent for a row that the first dump had left without one lowers it, so an orphan could commit, or a sound pair of dumps fail. Keys to a unique index, or to a missing table, also failed.
 
-**Cost** Such a transaction waits in the shell's memory for its `COMMIT`. One of over 64 MiB, or with a virtual table, runs as it stands. SQLite scans a child table that has no index for each later parent, so large ones load slowly.
-
-**Test** `TestMovingIn`.
+**Test** The case of this name in `openbugs`.

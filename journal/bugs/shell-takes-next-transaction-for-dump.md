@@ -8,6 +8,6 @@ An independent tester (a model) found it. A hand-written `BEGIN TRANSACTION;` fo
 
 **Cause** [The fix for two dumps in one script](shell-refuses-second-dump.md) took that opening alone for a second dump.
 
-**The fix** We undid that fix. The second dump now loads with keys on.
+**The fix** We undid that fix, so the second dump is refused again.
 
-**Test** `TestMovingIn`. The tester's script passes.
+**Test** The case `shell-refuses-second-dump` in `openbugs` fails if keys stay off there. The tester's script passes.

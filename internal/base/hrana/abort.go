@@ -339,7 +339,7 @@ func (a *standIn) requests(requests []Request) {
 				a.answer.Fail(a.run(nil))
 			}
 		case req.Type == GetAutocommit:
-			a.answer.Autocommit(!a.state.Inside(), ClientNotes{})
+			a.answer.Autocommit(!a.state.Inside())
 		case req.Type == Close && (a.severs || a.state.Inside() && AsksBeforeClose(requests[:i])):
 			a.closed, a.severs = true, true
 			a.answer.Fail(a.lost)

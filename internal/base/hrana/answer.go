@@ -85,9 +85,9 @@ func (a *Answer) Done(t RequestType) {
 }
 
 // Autocommit answers GetAutocommit.
-func (a *Answer) Autocommit(on bool, notes ClientNotes) {
+func (a *Answer) Autocommit(on bool) {
 	a.beginResponse(GetAutocommit)
-	a.buf = notes.Append(strconv.AppendBool(append(a.buf, `,"is_autocommit":`...), on))
+	a.buf = strconv.AppendBool(append(a.buf, `,"is_autocommit":`...), on)
 	a.write("}}")
 }
 

@@ -132,8 +132,6 @@ func (d *decoder) body(cursor bool) {
 			d.out.Baton = d.string()
 		case !cursor && string(name) == "may_close":
 			d.out.MayClose = d.bool()
-		case !cursor && string(name) == "notes":
-			d.out.Notes = d.clientNotes()
 		case cursor && string(name) == "batch":
 			d.out.Requests, found = append(d.out.Requests[:0], Request{Type: Batch, Steps: d.batch()}), true
 		case !cursor && string(name) == "requests":

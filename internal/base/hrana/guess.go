@@ -57,12 +57,12 @@ func (b *Body) LikeTursoReplica(text []byte) bool {
 			bytes.HasPrefix(text, []byte(`{"baton":null,"batch":`)) && bytes.HasSuffix(text, []byte(`,"args":[],"named_args":[],"want_rows":true}}]}}`)))
 }
 
-// EarlierShellsKeysOff says whether a body has the very bytes in which the shell of 0.4.0 sends the first line of sqlite3's dumps.
+// FromEarlierShell says whether a body has the very bytes that the shell of 0.4.0 puts around a PRAGMA.
 // They come from its Session.Run, which no pool calls, and a session never goes on with another stream.
-func EarlierShellsKeysOff(body []byte) bool {
-	const requests = `"requests":[{"type":"batch","batch":{"steps":[{"stmt":{"sql":"PRAGMA foreign_keys=OFF;","args":[]}}]}},{"type":"get_autocommit"}]}`
-	start, found := bytes.CutSuffix(body, []byte(requests))
-	return found && (string(start) == "{" || string(start) == `{"baton":"`+string(leadingBaton(body))+`",`)
+func FromEarlierShell(body []byte) bool {
+	const start, end = `"requests":[{"type":"batch","batch":{"steps":[{"stmt":{"sql":"`, `","args":[]}}]}},{"type":"get_autocommit"}]}`
+	return bytes.HasSuffix(body, []byte(end)) &&
+		(bytes.HasPrefix(body, []byte("{"+start)) || bytes.HasPrefix(body, []byte(`{"baton":"`+string(leadingBaton(body))+`",`+start)))
 }
 
 // SwapsLimit says whether a body is libsql's describe of a statement whose LIMIT a, b it would then send as LIMIT a OFFSET b.

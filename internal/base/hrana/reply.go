@@ -23,7 +23,6 @@ type Reply struct {
 	Row        []any    // in a cursor
 	Ended      bool     // the line ends a cursor's step
 	Autocommit bool
-	Notes      ClientNotes // as the request has left them
 	Effect
 }
 
@@ -65,8 +64,6 @@ func (d *decoder) reply(r *Reply) {
 			r.Row = d.row()
 		case "is_autocommit":
 			r.Autocommit = d.bool()
-		case "notes":
-			r.Notes = d.clientNotes()
 		case "affected_row_count":
 			r.Affected = d.int64(d.number())
 		case "last_insert_rowid":

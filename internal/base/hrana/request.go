@@ -11,7 +11,6 @@ type Body struct {
 	Baton    []byte // empty on a new stream
 	Requests []Request
 	MayClose bool // its sender can't tell yet whether a close comes next: see [Body.Foresee]
-	Notes    ClientNotes
 
 	steps  []Step
 	args   []Arg

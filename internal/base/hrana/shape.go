@@ -26,7 +26,6 @@ type shape struct {
 	between  [][]byte  // the JSON before each value, and after the last
 	requests []Request // each argument is an integer: the number of its value
 	mayClose bool
-	notes    ClientNotes
 }
 
 // Tenants share the memory of their shapes. One that was forgotten comes back under a new number.
@@ -114,7 +113,7 @@ func shapeOf(data []byte) *shape {
 	var b Body
 	numbered = append(numbered, data[at:]...)
 	_ = b.decode(numbered, false, nil) // one value is as valid as another
-	s.text, s.requests, s.mayClose, s.notes = string(numbered), b.Requests, b.MayClose, b.Notes
+	s.text, s.requests, s.mayClose = string(numbered), b.Requests, b.MayClose
 	return &s
 }
 
@@ -131,7 +130,7 @@ func (b *Body) decodeAs(s *shape, data []byte) bool {
 			b.values = append(b.values, d.value())
 		}
 	}
-	b.text, b.MayClose, b.Notes = d.text, s.mayClose, s.notes
+	b.text, b.MayClose = d.text, s.mayClose
 	if d.err != nil || d.pos < len(data) {
 		return false
 	}

@@ -100,7 +100,7 @@ func (s *Shell) beginDump(ctx context.Context, statements <-chan statement) (tak
 		if slices.ContainsFunc(taken, func(s statement) bool { return sqltext.IsDumpRow([]byte(s.Text)) }) {
 			err = s.refuseIfMigrated(ctx, taken) // it is a dump to which somebody has added
 		}
-		return sqlscript.OrderFirstDump(taken), err
+		return taken, err
 	}
 	if len(taken) == 0 {
 		return nil, nil

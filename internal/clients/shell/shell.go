@@ -98,7 +98,7 @@ const signalLag = 200 * time.Millisecond
 
 // split sends on the script's statements, and returns why it couldn't be read to its end.
 func split(ctx context.Context, script io.Reader, statements chan<- statement) error {
-	for next, err := range sqlscript.OrderLaterDumps(sqlscript.Read(script)) {
+	for next, err := range sqlscript.Read(script) {
 		if err != nil {
 			return err
 		}

@@ -56,7 +56,7 @@ func (r *run) request(index int, req *hrana.Request, inherited bool) error {
 	case hrana.GetAutocommit:
 		// The libsql package keeps this answer, so it mustn't tell of a transaction that the next request rolls back.
 		ends := !inherited && index+1 < len(r.body.Requests) && r.body.Requests[index+1].Type == hrana.Close
-		r.answer.Autocommit(ends || !r.state.Inside(), r.clients)
+		r.answer.Autocommit(ends || !r.state.Inside())
 		return nil
 	case hrana.Sequence:
 		if err := r.sequence(index, req.SQL); err != nil {

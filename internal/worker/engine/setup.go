@@ -27,7 +27,7 @@ var (
 		"half of it. Use an ordinary client. If this is another client, update it, or end this request with get_autocommit")
 	errLegacyExpected = sqlite.NewError("SQLITE_MISUSE", "PRAGMA legacy_alter_table=ON was sent by itself, so this stream lacks it, and a rebuild "+
 		"that counts on it would damage the schema. Send the whole rebuild on one connection, or first send PRAGMA legacy_alter_table=OFF. "+
-		"If the client that sent it has gone, send PRAGMA "+txn.ForAllClients+" legacy_alter_table=OFF with the admin token, or if it was this Go program, reopen its sql.DB")
+		"If the client that sent it has gone, send PRAGMA "+txn.ForAllClients+" legacy_alter_table=OFF with the admin token")
 )
 
 func errLonePragma(name string) *hrana.Error {
@@ -52,8 +52,7 @@ type setup struct {
 	notes     txn.Notes    // that bind it
 	sender    txn.Sender   // that its stream's notes have
 	amendment txn.Amendment
-	refused   txn.Switch        // or several, which its client may count on all the same
-	clients   hrana.ClientNotes // for its answer
+	refused   txn.Switch // or several, which its client may count on all the same
 }
 
 // refuseSetup says why the running statement may not run, if its request would undo it, or a note speaks against it.
@@ -107,9 +106,6 @@ func (r *run) judgePragma(sql []byte, before sqlite.Session) error {
 			return err
 		}
 	}
-	if !changed {
-		r.clients.Own &^= s
-	}
 	switch {
 	case s == 0, r.req.ReadOnly:
 	case !changed && !before.Changed(name): // it isn't just putting back what its own stream had changed
@@ -120,9 +116,7 @@ func (r *run) judgePragma(sql []byte, before sqlite.Session) error {
 			r.amendment.ForAll = r.amendment.ForAll || bytes.Contains(sql, []byte(txn.ForAllClients))
 		}
 	case changed && r.servesTransaction(s):
-	case changed && r.sender == 0 && r.clients.Given && r.followsStream():
-		r.clients.Own |= s
-	case r.sender == 0 && hrana.EarlierShellsKeysOff(r.req.Body): // which would never end its note, and needs none
+	case r.sender == 0 && hrana.FromEarlierShell(r.req.Body): // which would never end its note, and needs none
 	case r.sender != 0, r.amendment.Add != 0, changed && (lone || r.followsStream()):
 		r.noteSwitch(s, changed && (s == txn.KeysOff || !r.plan.Final()))
 	}
@@ -158,6 +152,12 @@ func (r *run) endNotes() {
 	}
 }
 
+// isWholeDump says whether the running statement ends a request that has turned keys off and made all of the tenant's tables.
+// A dump never turns them on again, so its OFF is taken to be for that request. One from an earlier request keeps its note.
+func (r *run) isWholeDump() bool {
+	return r.dump == dumpHasAll && r.plan.Last(r.at) && r.req.Notes.Of(r.sender) == 0
+}
+
 // disconnects says whether an application has closed its connection, which ends its PRAGMAs as in SQLite. A pool's close doesn't mean that.
 func (r *run) disconnects() bool { return r.finished && r.closed && r.sender == r.sender.Owned() }
 
@@ -167,11 +167,7 @@ func (r *run) heedNotes(own txn.Sender) {
 	if r.req.Party != txn.TenantTokens {
 		others.End = txn.KeysOff | txn.LegacyAlter
 	}
-	r.sender, r.clients = own, r.body.Notes
-	r.notes = r.req.Notes.With(others)
-	if r.clients.Others != 0 {
-		r.notes += txn.Notes("").With(txn.Amendment{Add: r.clients.Others, By: own.Kept()})
-	}
+	r.notes, r.sender = r.req.Notes.With(others), own
 }
 
 // noteSwitch has the stream's note of a switch added or withdrawn.

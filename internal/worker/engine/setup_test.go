@@ -374,7 +374,7 @@ func TestAScriptInTheWordsOfADumpKeepsItsNote(t *testing.T) {
 	e := newEngine(t)
 	const schema = "BEGIN TRANSACTION; CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p ON DELETE CASCADE);"
 	const rows = "INSERT INTO p VALUES(1); INSERT INTO c VALUES(1);"
-	for _, program := range [][]string{{keysOff, schema + "COMMIT;", rows}, {keysOff, schema, rows, "COMMIT;"}, {keysOff + schema + rows + "COMMIT;"}} {
+	for _, program := range [][]string{{keysOff, schema + "COMMIT;", rows}, {keysOff, schema, rows, "COMMIT;"}, {keysOff, keysOff + schema + rows + "COMMIT;"}, {keysOff + schema + "COMMIT;" + rows}} {
 		tn := newTenant(t, e, "")
 		s := &stream{tn: tn, party: txn.TenantTokens}
 		for _, sql := range program {
@@ -386,10 +386,21 @@ func TestAScriptInTheWordsOfADumpKeepsItsNote(t *testing.T) {
 	}
 }
 
+func TestAWholeDumpInOneRequestLeavesNoNoteInAnEmptyTenant(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	for _, schema := range []string{"", cascading} {
+		tn := newTenant(t, e, schema)
+		dump := sequence(keysOff + "\nBEGIN TRANSACTION;\nCREATE TABLE d(a);\nINSERT INTO d VALUES(1);\nCOMMIT;\n")
+		equal(t, (&stream{tn: tn, party: txn.TenantTokens}).send(dump, getAutocommit)[0].String(), "")
+		equal(t, tn.notes == "", schema == "")
+	}
+}
+
 func TestTheEarlierShellLeavesNoNoteAndItsDriverDoes(t *testing.T) {
 	t.Parallel()
 	e := newEngine(t)
-	const off = `"stmt":{"sql":"` + keysOff + `","args":[]}`
+	const off = `"stmt":{"sql":"pragma foreign_keys = 0;","args":[]}`
 	const run = `"requests":[{"type":"batch","batch":{"steps":[{` + off + `}]}}`
 	for start, want := range map[string]string{
 		`{` + run:                 "",

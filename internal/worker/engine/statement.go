@@ -46,6 +46,7 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 		return effect, err
 	}
 	r.exposed = r.exposed || kind.Writes() && !r.state.Inside()
+	endsDump := kind == sqltext.Commit && r.isWholeDump()
 	if err := r.followDump(kind, step.SQL.Text); err != nil {
 		return effect, err
 	}
@@ -61,6 +62,9 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 		}
 		if err == nil && kind == sqltext.Define {
 			r.session.Unknown.Changes = false
+		}
+		if err == nil && endsDump {
+			r.endNotes()
 		}
 		r.req.tab.rowsWritten += effect.Affected
 		if errors.Is(err, pages.ErrTooLarge) {

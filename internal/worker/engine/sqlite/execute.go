@@ -26,7 +26,7 @@ var ErrKeyAction = &hrana.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CON
 	Message: "FOREIGN KEY constraint failed: a key's ON DELETE or ON UPDATE would change rows, though a client has sent PRAGMA foreign_keys=OFF. " +
 		"That holds only on its own stream, and does nothing inside a transaction or batch(), so send it in one script with this statement, before any BEGIN. " +
 		"If the rows should change, send PRAGMA foreign_keys=ON in one request with it. If the client that turned keys off has gone, " +
-		"send PRAGMA " + txn.ForAllClients + " foreign_keys=ON by itself with the admin token, or if it was this Go program, reopen its sql.DB"}
+		"send PRAGMA " + txn.ForAllClients + " foreign_keys=ON by itself with the admin token"}
 
 var errUnknownCount = NewError("SQLITE_MISUSE", "last_insert_rowid() needs an earlier INSERT on its own stream, and changes() an earlier write. "+
 	"Most clients take a new stream for each call. Use the result of the write itself, or RETURNING, or send both in one batch or transaction")
