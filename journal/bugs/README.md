@@ -7,7 +7,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 35 | 41 | 0 | 18 | 27 | 7 | 8 |
+| [sql](#sql) | 35 | 41 | 0 | 19 | 27 | 7 | 8 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
 | [migrations](#migrations) | 65 | 21 | 0 | 19 | 10 | 7 | 3 |
 | [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 5 | 4 | 0 | 28 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
-| [clients](#clients) | 43 | 29 | 2 | 28 | 29 | 14 | 20 |
+| [clients](#clients) | 43 | 29 | 2 | 28 | 29 | 14 | 22 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
 
@@ -107,6 +107,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A statement that is slow to compile can't be stopped, and keeps its tenant's write turn](compile-ignores-limits.md) |
 | outage | [A slow scan of JSON still held up its tenant during a mend](detour-by-json-still-stalls-tenant.md) |
 | outage | [A dump's `INSERT` into `sqlite_schema` can commit a malformed schema](dumped-virtual-table-corrupts-schema.md) |
+| outage | [A dump through the driver of 0.4.0 leaves cascades refused](earlier-drivers-dump-outlasts-close.md) |
 | outage, **open** | [A program that exits with keys off leaves cascades refused](exit-with-keys-off-leaves-cascades-refused.md) |
 | outage | [A long `UPDATE` that SQLite has refused keeps the write turn for minutes](failed-update-ignores-time-limit.md) |
 | outage | [Finishing an upgrade stopped each tenant while its indexes were checked](finish-stops-open-tenants-while-they-mend.md) |
@@ -889,7 +890,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Behind a gateway that echoes headers, a write would apply twice](echoed-stamp-repeats-a-write.md) |
 | loss | [A Turso replica whose file exists still commits half a transaction](existing-turso-replica-still-commits-half.md) |
 | loss, **open** | [After a failed script, serverless can forget its transaction unnoticed](failed-script-leaves-unguarded-transaction.md) |
-| loss | [An application's first schema passes for a dump, so a later `REPLACE` may cascade](first-schema-ends-keys-off-note.md) |
+| loss, **open** | [An application's first schema passes for a dump, so a later `REPLACE` may cascade](first-schema-ends-keys-off-note.md) |
 | loss | [A fix that is sent over HTTP loses the CR in its quoted text](fix-drops-cr-in-quoted-text.md) |
 | loss | [The Go client swaps the arguments of `:2, :1` and `@p2, @p1`](go-client-swaps-numbered-arguments.md) |
 | loss | [The Go driver's pool loses foreign_keys=OFF, and a DELETE cascades](go-pool-loses-keys-off-and-cascades.md) |
@@ -1007,7 +1008,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Each restart of a busy proxy failed a call of the `libsql` package](proxy-restart-redirects-rust-client.md) |
 | refusal | [After a refused upload, the next request on that connection fails, even another client's](refused-upload-breaks-next-request.md) |
 | refusal | [The shell's `.schema` failed on a schema that isn't UTF-8](shell-cant-show-latin-schema.md) |
-| refusal | [The shell stops at the second of two dumps](shell-refuses-second-dump.md) |
+| refusal, **open** | [The shell stops at the second of two dumps](shell-refuses-second-dump.md) |
 | refusal | [`paddock shell` takes a script's own ROLLBACK for a lost transaction, and fails the script](shell-rollback.md) |
 | refusal | [A script failed on limits that none of its statements reached](shell-shares-limits.md) |
 | refusal | [A slow query on a healthy worker was given up and resent, again and again](slow-query-resent.md) |
