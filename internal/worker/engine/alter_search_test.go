@@ -137,3 +137,16 @@ func TestAStarInExistsPutsNoColumnInAFullTextIndex(t *testing.T) {
 	s.script("ALTER TABLE n ALTER COLUMN qty TO qty REAL")
 	s.want("SELECT typeof(qty) FROM s('desk') JOIN n ON id = s.rowid", "real")
 }
+
+func TestAlterColumnFindsAFullTextIndexBehindAQueue(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), `CREATE VIRTUAL TABLE s USING fts5(body, content = ''); CREATE TABLE n(id INTEGER PRIMARY KEY, ref TEXT);
+		CREATE TABLE queue(id, body); CREATE TABLE flushes(done); INSERT INTO flushes VALUES (0);
+		CREATE TRIGGER flush AFTER UPDATE ON flushes BEGIN INSERT INTO s(rowid, body) SELECT id, body FROM queue; DELETE FROM queue; END;
+		CREATE TRIGGER ni AFTER INSERT ON n BEGIN INSERT INTO queue VALUES (new.id, new.ref); UPDATE flushes SET done = done + 1; END;
+		INSERT INTO n VALUES (1, '0042')`).stream()
+	if got := s.send(execute("ALTER TABLE n ALTER COLUMN ref TO ref INTEGER"))[0].String(); !strings.Contains(got, "SQLITE_ERROR") {
+		t.Errorf("got %s", got)
+	}
+	s.want("SELECT ref FROM s('0042') JOIN n ON id = s.rowid", "0042")
+}

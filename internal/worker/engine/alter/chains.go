@@ -86,18 +86,18 @@ func (r *reading) add(sql string) {
 	}
 }
 
-// sees says whether a write may give those triggers a value.
+// sees says whether a write may give those triggers a value, by firing them or by changing what they read.
 func (r *reading) sees(w write) bool {
-	return w.sets == nil || r.all || slices.ContainsFunc(w.sets, func(column string) bool { return r.words[column] })
+	return r.words[w.table] && (w.sets == nil || r.all || slices.ContainsFunc(w.sets, func(column string) bool { return r.words[column] }))
 }
 
 // leadingTo returns the SQL of the triggers that may write an index, themselves or by giving values to others.
 // It leaves out those that only fire the altered table's own, since their values pass through its columns.
 func leadingTo(search, altered string, triggers []trigger, defined map[string]Definition) map[string]bool {
-	found, reached := map[string]bool{}, map[string]bool{}
+	found := map[string]bool{}
 	read := reading{defined: defined, words: map[string]bool{}}
 	take := func(t trigger) {
-		found[t.sql], reached[t.on] = true, t.on != altered
+		found[t.sql] = true
 		read.add(t.sql)
 	}
 	for _, t := range triggers {
@@ -108,7 +108,7 @@ func leadingTo(search, altered string, triggers []trigger, defined map[string]De
 	for known := 0; known < len(found); {
 		known = len(found)
 		for _, t := range triggers {
-			if slices.ContainsFunc(t.writes, func(w write) bool { return reached[w.table] && read.sees(w) }) && !found[t.sql] {
+			if slices.ContainsFunc(t.writes, func(w write) bool { return w.table != altered && read.sees(w) }) && !found[t.sql] {
 				take(t)
 			}
 		}

@@ -49,9 +49,9 @@ func FragilityOf(schema []Definition) (f Fragility) {
 		case d.Kind == "index":
 			plain := isPlainIndex(wordsOf(d.SQL))
 			// No column of a constraint's index was added later, so each is in every row.
-			apart = plain && !t.collates && (d.SQL != "" || !t.generates) &&
-				!slices.ContainsFunc(wordsOf(d.SQL), func(word string) bool { return slices.Contains(t.unsteady, sqltext.Unquote(word)) })
-			if fragile = len(t.unsteady) > 0 || t.collates || !plain; plain && !t.generates && t.habits&sqlitefile.PrintsDefaults != 0 {
+			holds := slices.ContainsFunc(wordsOf(d.SQL), func(word string) bool { return slices.Contains(t.unsteady, sqltext.Unquote(word)) })
+			apart = plain && !t.collates && (d.SQL != "" || !t.generates) && !holds
+			if fragile = len(t.unsteady) > 0 || t.collates || !plain; plain && holds && !t.generates && t.habits&sqlitefile.PrintsDefaults != 0 {
 				f.Witnesses = append(f.Witnesses, d)
 			}
 		case core.IsVirtual(d.Kind, d.SQL):

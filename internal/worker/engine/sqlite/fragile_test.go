@@ -48,3 +48,15 @@ func FuzzFragility(f *testing.F) {
 	f.Add(`CREATE VIRTUAL TABLE t USING fts5(a, content = 't')`, `(`)
 	f.Fuzz(func(_ *testing.T, table, index string) { fragilityOf(table, index) }) // an upload's schema is judged before SQLite has read it
 }
+
+func TestOnlyAnIndexThatHoldsADefaultIsAWitnessOfIt(t *testing.T) {
+	got := FragilityOf([]Definition{
+		{Kind: "table", Name: "t", Table: "t", SQL: "CREATE TABLE t(ref UNIQUE, customer, discount TEXT DEFAULT 0.00)"},
+		{Kind: "index", Name: "sqlite_autoindex_t_1", Table: "t"},
+		{Kind: "index", Name: "other", Table: "t", SQL: "CREATE INDEX other ON t(customer)"},
+		{Kind: "index", Name: "holding", Table: "t", SQL: `CREATE INDEX holding ON t(customer, "Discount")`},
+	}).Witnesses
+	if len(got) != 1 || got[0].Name != "holding" {
+		t.Errorf("got %+v", got)
+	}
+}
