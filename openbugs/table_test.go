@@ -37,6 +37,7 @@ var open = []bug{
 	{"libsql-exec-swaps-limit-and-offset", always, 1, 5},
 	{"libsql-sync-of-busy-tenant-never-ends", always, 1, 8},
 	{"like-hides-missing-index-entry", always, 1, 5},
+	{"negated-string-misleads-partial-index", always, 1, 5},
 	{"old-dumps-rows-miss-migration", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"pragma-ends-with-its-request", always, 1, 5},

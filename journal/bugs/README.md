@@ -7,10 +7,10 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 35 | 41 | 0 | 19 | 27 | 7 | 8 |
+| [sql](#sql) | 35 | 43 | 0 | 19 | 27 | 7 | 9 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
 | [migrations](#migrations) | 65 | 21 | 0 | 19 | 10 | 7 | 3 |
-| [imports](#imports) | 7 | 8 | 0 | 1 | 7 | 1 | 0 |
+| [imports](#imports) | 7 | 9 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 14 | 18 | 13 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 43 | 31 | 2 | 21 | 14 | 10 | 1 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
@@ -62,6 +62,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An upsert whose trigger deleted its row corrupted the table](upsert-corrupts-table.md) |
 | loss | [Two kinds of value came back as others, so writing them back changed them](values-change-on-the-way-out.md) |
 | wrong | [An ALTER COLUMN that converted values left their FTS5 index wrong](alter-column-leaves-search-index-wrong.md) |
+| wrong | [`ALTER COLUMN` leaves a search index wrong behind a queue that another table's trigger drains](alter-column-misses-index-behind-queue.md) |
 | wrong | [ALTER COLUMN overlooked an FTS5 index behind a star](alter-column-misses-index-behind-star.md) |
 | wrong | [`ALTER COLUMN` leaves a full-text index wrong if a second trigger fills it](alter-column-misses-index-behind-trigger-chain.md) |
 | wrong | [ALTER COLUMN overlooked an FTS5 index behind views](alter-column-misses-index-behind-view.md) |
@@ -88,6 +89,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A mend left a key out of order if its table had a second index](mend-skips-key-beside-second-index.md) |
 | wrong | [A mend left an index out of order if it also used LIKE](mend-skips-unordered-index-with-like.md) |
 | wrong | [One named argument overwrote another](named-arguments-overwrite.md) |
+| wrong, **open** | [A partial index with a negated string in its condition serves a query that it shouldn't](negated-string-misleads-partial-index.md) |
 | wrong | [A column that was altered to `AUTOINCREMENT` used its ids again](new-autoincrement-reuses-ids.md) |
 | wrong | [A quoted rowid in a new generated column was read as text](quoted-rowid-in-added-column-is-text.md) |
 | wrong | [A `DELETE` that passes for a query commits in a read-only transaction](readonly-transaction-deletes-rows.md) |
@@ -376,6 +378,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [An import from SQLite 3.40 changes rounded amounts by a cent](import-changes-rounded-amounts.md) |
 | wrong | [An import dropped `"concurrent": false`](import-drops-concurrent-false.md) |
 | wrong | [An import doesn't rebuild an index that reads text as a number](import-leaves-index-on-text-as-number.md) |
+| wrong | [A large tenant's export gets no mark, so its import reads another default](large-export-alters-added-column.md) |
 | wrong | [An imported index on an expression missed rows, or its file was called damaged](large-import-has-stale-index.md) |
 | wrong | [An import of over 256 MiB with an index on an unknown function was accepted](large-import-with-unknown-function.md) |
 | wrong | [A number that libSQL had stored as text wasn't found after an import](number-in-text-column-is-lost.md) |
