@@ -440,3 +440,26 @@ func TestADumpsVirtualTableAddsNoWorkToLaterTables(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckingATriggersNamesLeavesTheCountOfChanges(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	for _, begin := range []string{"SELECT 1", "BEGIN"} {
+		for sql, want := range map[string]string{
+			"ALTER TABLE t RENAME a TO c":            "",
+			"ALTER TABLE t RENAME TO u":              "",
+			"ALTER TABLE t DROP a":                   "",
+			"ALTER TABLE t DROP b":                   "SQLITE_ERROR",
+			"ALTER TABLE t ADD c":                    "",
+			"DROP VIEW v":                            "",
+			"ALTER TABLE t RENAME none TO c":         "SQLITE_ERROR",
+			"ALTER TABLE t ALTER COLUMN a TO a TEXT": "",
+		} {
+			s := newTenant(t, e, `CREATE TABLE t(a, b); CREATE VIEW v AS SELECT 1;
+				CREATE TRIGGER g AFTER DELETE ON t BEGIN UPDATE t SET "b" = "b" + (SELECT * FROM v); END`).stream().script(begin)
+			s.want("INSERT INTO t VALUES (1, 1), (2, 2)", "")
+			s.want(sql, want)
+			s.want("SELECT ?, changes(), total_changes(), last_insert_rowid()", sql+",2,2,2", sql)
+		}
+	}
+}

@@ -36,19 +36,28 @@ func (c *Conn) judgeQuotes(step *hrana.Step) (*hrana.Step, error) {
 	if c.quoting != core.TextInSchema || !alter.StoresExpressions(step.SQL.Text) {
 		return step, nil
 	}
-	judged, session := *step, *c.on.Session
-	var err error
-	judged.SQL.Text, err = alter.JudgeQuotes(c.runText, step.SQL.Text)
-	if !c.broken && c.on.Session.Changes != session.Changes { // which explaining a write resets
-		*c.on.Session = session
-		err = cmp.Or(err, c.safely(c.adoptSession))
-	}
+	judged := *step
+	err := c.keepingChanges(func() (err error) {
+		judged.SQL.Text, err = alter.JudgeQuotes(c.runText, step.SQL.Text)
+		return err
+	})
 	if c.guard.dumped != nil && err == nil && len(c.guard.dumped) < maxJudgedLater {
 		if id := alter.Unjudged(judged.SQL.Text); id != "" {
 			c.guard.dumped[id] = true
 		}
 	}
 	return &judged, err
+}
+
+// keepingChanges runs a check that may explain a write, which resets changes().
+func (c *Conn) keepingChanges(check func() error) error {
+	session := *c.on.Session
+	err := check()
+	if c.broken || c.on.Session.Changes == session.Changes {
+		return err
+	}
+	*c.on.Session = session
+	return cmp.Or(err, c.safely(c.adoptSession))
 }
 
 // KeepingNames runs a statement that defines something. It lets that turn no stored name into text, unless the caller has a watch of its own:
@@ -58,7 +67,10 @@ func (c *Conn) KeepingNames(stmt []byte, watched bool, run func() (hrana.Effect,
 	var names alter.Names
 	waiting, err := alter.Waiting(c.runText, stmt)
 	if err == nil && !watched {
-		names, err = alter.WatchNames(c.runText, stmt)
+		err = c.keepingChanges(func() (err error) {
+			names, err = alter.WatchNames(c.runText, stmt)
+			return err
+		})
 	}
 	if err != nil {
 		return effect, err
