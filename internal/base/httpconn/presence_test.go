@@ -72,6 +72,11 @@ func loseHangUp(t *testing.T, lost uint32, rest string) {
 	answers := bufio.NewReader(client)
 	for _, waits := range []bool{true, true, false} {
 		time.Sleep(2 * freshFor)
+		if raw, _ := client.SyscallConn(); !waits && lost&reset != 0 { // or it could acknowledge 100 Continue before it closes
+			_ = raw.Control(func(fd uintptr) {
+				_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}})
+			})
+		}
 		_, _ = io.WriteString(client, "DELETE /a HTTP/1.1\r\nHost: a\r\n"+rest)
 		if !waits {
 			_ = client.Close()
