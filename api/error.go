@@ -78,6 +78,9 @@ type Error struct {
 	Shed bool `json:"shed,omitempty"`
 }
 
+// Late is the message of the [Unavailable] for a call that has missed its [HeaderDeadline].
+const Late = "the call arrived after its deadline, so it was not run"
+
 // Errorf returns an Error with a formatted message.
 func Errorf(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}

@@ -1,14 +1,17 @@
 package client
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/timing"
 )
 
 func reply(status int, body string) http.HandlerFunc {
@@ -19,6 +22,7 @@ func reply(status int, body string) http.HandlerFunc {
 }
 
 func TestAGatewaysAnswerLeavesACallInDoubt(t *testing.T) {
+	var calls sync.WaitGroup // each waits for its deadline
 	const unavailable = `{"code":"UNAVAILABLE","message":"no","error":"UNAVAILABLE: no"}`
 	for name, gateway := range map[string]http.HandlerFunc{
 		"a code of its own":         reply(502, `{"code":"upstream_error","message":"no"}`),
@@ -32,13 +36,16 @@ func TestAGatewaysAnswerLeavesACallInDoubt(t *testing.T) {
 		"a page":                    reply(200, "<html>Back soon</html>"),
 	} {
 		c := connect(t, time.Nanosecond, startWorker(t, gateway).URL)
-		_, err := c.Tenant("a").Exec(t.Context(), "x")
-		for _, err := range []error{err, c.DeleteTenant(t.Context(), "a")} {
-			if !errors.Is(err, ErrOutcomeUnknown) {
-				t.Errorf("%s gave %v", name, err)
+		calls.Go(func() {
+			_, err := c.Tenant("a").Exec(t.Context(), "x")
+			for _, err := range []error{err, c.DeleteTenant(t.Context(), "a")} {
+				if !errors.Is(err, ErrOutcomeUnknown) {
+					t.Errorf("%s gave %v", name, err)
+				}
 			}
-		}
+		})
 	}
+	calls.Wait()
 	w := startWorker(t, reply(502, `{"code":"upstream_error","message":"no"}`), reply(429, "slow down"), answer(executed))
 	if _, err := connect(t, 0, w.URL).Tenant("a").Exec(t.Context(), "x"); err != nil {
 		t.Errorf("it wasn't sent again: %v", err)
@@ -62,7 +69,23 @@ func TestAnUnknownOutcomeInsideAnAnswerIsMarkedAndEndsTheSession(t *testing.T) {
 }
 
 // The first send could arrive after a later call, and undo that.
+func TestARefusalForLatenessLeavesTimeForALongerDeadline(t *testing.T) {
+	t.Parallel()
+	for message, sends := range map[string]int{api.Late: 2, "no writer": 1} {
+		w := startWorker(t, func(out http.ResponseWriter, _ *http.Request) {
+			time.Sleep(timing.DeadLink * 3 / 5)
+			out.WriteHeader(http.StatusServiceUnavailable)
+			_ = json.NewEncoder(out).Encode(api.Errorf(api.Unavailable, "%s", message))
+		}, answer("{}"))
+		if err := connect(t, timing.DeadLink/2, w.URL).DeleteTenant(t.Context(), "a"); len(w.sent("")) != sends || (err == nil) != (sends == 2) {
+			t.Errorf("%q gave %v after %d sends", message, err, len(w.sent("")))
+		}
+	}
+}
+
 func TestACallThatChangesStateIsNotSentAgainWhenInDoubt(t *testing.T) {
+	var calls sync.WaitGroup // each waits for its deadline
+	defer calls.Wait()
 	ctx := t.Context()
 	for name, call := range map[string]func(*Client) error{
 		"drain":       func(c *Client) error { return c.DrainNode(ctx, "w") },
@@ -75,8 +98,11 @@ func TestACallThatChangesStateIsNotSentAgainWhenInDoubt(t *testing.T) {
 		"accept loss": func(c *Client) error { _, err := c.AcceptLoss(ctx, api.AcceptLoss{All: true}); return err },
 	} {
 		w := startWorker(t, refuse(api.Unavailable), hangUp, answer("{}"))
-		if err := call(connect(t, 0, w.URL)); !errors.Is(err, ErrOutcomeUnknown) || len(w.sent("")) != 2 {
-			t.Errorf("%s gave %v after %d sends", name, err, len(w.sent("")))
-		}
+		c := connect(t, 0, w.URL)
+		calls.Go(func() {
+			if err := call(c); !errors.Is(err, ErrOutcomeUnknown) || len(w.sent("")) != 2 {
+				t.Errorf("%s gave %v after %d sends", name, err, len(w.sent("")))
+			}
+		})
 	}
 }

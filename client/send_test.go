@@ -34,7 +34,11 @@ type worker struct {
 func startWorker(t *testing.T, handlers ...http.HandlerFunc) *worker {
 	w := &worker{}
 	w.Server = httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/healthz" || r.URL.Path == "/readyz" || r.URL.Path == "/v1/time" {
+		if r.URL.Path == "/healthz" || r.URL.Path == "/readyz" {
+			return
+		}
+		if r.URL.Path == "/v1/time" {
+			_ = json.NewEncoder(out).Encode(api.Time{Time: time.Now()})
 			return
 		}
 		_, _ = io.Copy(io.Discard, r.Body)

@@ -99,3 +99,16 @@ func TestACallGetsThroughAGatewayThatIsSlowerThanItsFirstDeadline(t *testing.T) 
 	_, err := c.CreateTenant(t.Context(), "acme")
 	s.must(err)
 }
+
+func TestAGatewayMayNotKeepTheTimeThatDeadlinesComeFrom(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, s.URLs()[0]+"/v1/time", nil)
+	s.must(err)
+	answer, err := http.DefaultClient.Do(request)
+	s.must(err)
+	defer answer.Body.Close()
+	if got := answer.Header.Get("Cache-Control"); got != "no-store" {
+		t.Errorf("%s came with Cache-Control %q", answer.Status, got)
+	}
+}

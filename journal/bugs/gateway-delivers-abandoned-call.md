@@ -20,7 +20,7 @@ Severity: loss
 
 We chose a deadline over a version of the state. Each kind of call would need its own version, and the right to read it. A restore's would be the txid, which a busy tenant changes all the time.
 
-**Cost.** Such a call takes one more round trip. One whose outcome is unknown fails up to 5 s later. On a way that takes over 5 s the first attempt is refused, and the next get 10 s and 20 s. One that takes over 20 s fails.
+**Cost.** Such a call takes one more round trip. One whose outcome is unknown fails up to 5 s later. On a way that takes over 5 s the first attempt is refused, and the next get 10 s and 20 s. One that takes over 20 s fails. [Two refusals](deadlines-refuse-timely-calls.md) came of it, and are fixed.
 
 **Why a bare call can't be fixed.** Take two runs. In one, the gateway delivers an old purge after the name was used again. In the other, it drops that purge, and the operator at that moment purges the new tenant on purpose.
 The worker gets the same bytes, at the same time, from a gateway that waits for the answer. It must run the second, since 0.4.0's manual promises that, and so it runs the first.

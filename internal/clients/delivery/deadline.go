@@ -3,6 +3,7 @@ package delivery
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"time"
 
@@ -24,6 +25,7 @@ func (r *Request) needsDeadline() bool {
 
 // attemptInTime is [Sender.attempt] with a deadline, if the worker can tell the time.
 func (s *Sender) attemptInTime(ctx context.Context, to *way, r *Request) (Reply, *failure) {
+	asked := time.Now()
 	reply, failed := s.attempt(ctx, to, &Request{Method: http.MethodGet, Path: "/v1/time", Token: r.Token})
 	if failed != nil && failed.transient {
 		failed.inDoubt = false // r hasn't been sent
@@ -41,10 +43,17 @@ func (s *Sender) attemptInTime(ctx context.Context, to *way, r *Request) (Reply,
 	reply, failed = s.attempt(ctx, to, r)
 	if failed != nil && failed.inDoubt {
 		r.spent = told.Add(window)
-	} else if time.Since(told) > window/2 { // the way may be too slow for it
-		r.overruns = min(r.overruns+1, 2)
+	} else if time.Since(told) > window/2 && r.overruns < 2 { // the way may be too slow for it
+		if r.overruns++; failed != nil && isLate(failed.err) {
+			r.began = r.began.Add(time.Since(asked)) // or no time might be left to try the longer deadline
+		}
 	}
 	return reply, failed
+}
+
+func isLate(err error) bool {
+	var refusal *api.Error
+	return errors.As(err, &refusal) && refusal.Message == api.Late
 }
 
 // outwait returns once no attempt that is in doubt can still begin, or ctx ends.

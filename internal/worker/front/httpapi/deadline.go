@@ -7,6 +7,13 @@ import (
 	"paddock/api"
 )
 
+// tellTime keeps its answer out of a gateway's cache, since deadlines are made from it.
+func (s *Server) tellTime(w *exchange, r *http.Request) error {
+	w.Header().Set("Cache-Control", "no-store")
+	now, err := s.Tenants.Time(r.Context())
+	return w.reply(http.StatusOK, now, err)
+}
+
 // checkDeadline refuses a call whose caller may have given it up. Behind a gateway, no hang-up need show that.
 func (s *Server) checkDeadline(r *http.Request) error {
 	header := r.Header.Get(api.HeaderDeadline)
@@ -19,7 +26,7 @@ func (s *Server) checkDeadline(r *http.Request) error {
 	}
 	now, err := s.Tenants.Time(r.Context())
 	if err == nil && now.Time.UnixMilli() >= deadline {
-		return api.Errorf(api.Unavailable, "the call arrived after its deadline, so it was not run")
+		return api.Errorf(api.Unavailable, api.Late)
 	}
 	return err
 }

@@ -25,7 +25,7 @@ func (s *Server) routes() {
 	s.public("/", s.notFound)
 	s.public("GET /healthz", probe(func() error { return nil }))
 	s.public("GET /readyz", probe(s.Ready))
-	s.public("GET /v1/time", whole(http.StatusOK, s.Tenants.Time))
+	s.public("GET /v1/time", s.tellTime)
 	s.public("GET /{$}", mount(http.RedirectHandler("dashboard/", http.StatusFound)))
 	s.public("GET /dashboard/", mount(http.StripPrefix("/dashboard", dashboard.Handler()))) // only code: its data needs a token
 
