@@ -221,6 +221,34 @@ func TestACopyIsSetAsideIfItsHistoryExpiresBeforeASnapshotHasIt(t *testing.T) {
 	}
 }
 
+func TestARestartedFollowerSetsExpiredHistoryAsideBeforeItsFirstTip(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.snapshot()
+	for range 2 {
+		c.commits("a", 2)
+		c.sleep("a")
+	}
+	c.roundsUntil(func() bool { return c.copyOf("a").head.TXID == c.tenants["a"].txid })
+	time.Sleep(1100 * time.Millisecond) // history expires by whole seconds
+	c.commits("a", 1)
+	c.catchUp()
+	had := maps.Clone(c.tenants)
+	c.locked(func() { c.checkpoint(c.writer("a"), true, true) })
+	c.commits("a", 1)
+	c.sleep("a")
+	c.divide(1)
+	refuse := func(key string) error { return map[bool]error{true: errFull}[strings.HasPrefix(key, c.followers[0].key())] }
+	c.place.before.Store(&refuse)
+	for range 5 {
+		c.round()
+		c.followers[0].tasks.Wait()
+	}
+	c.place.before.Store(nil)
+	c.roundsUntil(func() bool { return c.copyOf("a").manifest().Oldest.Number > 0 })
+	c.hasAside(had)
+}
+
 // deleteAndKeep leaves the tenant's content in its tombstone, as a deletion without a purge does.
 func (c *chase) deleteAndKeep(name string) {
 	c.sleep(name)

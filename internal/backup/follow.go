@@ -168,7 +168,9 @@ func (f *follower) start(ctx context.Context) error {
 		return err
 	}
 	f.storage, f.run = source.Storage, idAfter(found.lastID(), source.Time.UTC())
-	f.saved.until = source.Time // until it has seen a snapshot
+	if f.saved.until = source.Time; found.saved.ID != "" {
+		f.saved.snapshot(found.saved)
+	}
 	f.Start = fmt.Sprintf("%s%08x", f.run, rand.Uint32())
 	if err := f.place.Put(ctx, f.key(), []byte(f.storage)); err != nil {
 		return err

@@ -198,12 +198,8 @@ func (p *pass) run(ctx context.Context, known survey, progress index) (err error
 		p.described = ofNoCopy(p.next.Cluster)
 	}
 	if known.newest.unsaved && known.newest.Base != "" {
-		last, err := loadSnapshot(ctx, p.place, snapshotKey(known.newest.Base))
-		if err != nil {
-			return err
-		}
 		p.saved = new(savedHistory)
-		p.saved.snapshot(last)
+		p.saved.snapshot(known.saved)
 	}
 	base, err := p.salvage(ctx, *known.newest)
 	if err != nil {

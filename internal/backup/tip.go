@@ -256,6 +256,7 @@ func (s *Snapshot) followedGaps() (names []string) {
 type survey struct {
 	ids    []string
 	roll   roll
+	saved  *Snapshot // the latest of ids. It has no id if there is none
 	newest *Snapshot // all that it has. That has no id if the place is empty
 }
 
@@ -281,17 +282,17 @@ func surveyOnce(ctx context.Context, place Place) (v survey, err error) {
 	if v.ids, err = IDs(ctx, place); err != nil {
 		return v, err
 	}
-	if v.newest = new(Snapshot); len(v.ids) > 0 {
-		if v.newest, err = loadSnapshot(ctx, place, snapshotKey(v.ids[len(v.ids)-1])); err != nil {
+	if v.saved = new(Snapshot); len(v.ids) > 0 {
+		if v.saved, err = loadSnapshot(ctx, place, snapshotKey(v.ids[len(v.ids)-1])); err != nil {
 			return v, err
 		}
 	}
 	if v.roll, err = callRoll(ctx, place); err != nil {
 		return v, err
 	}
-	tips, err := v.roll.newest(ctx, place, v.newest.pass())
+	tips, err := v.roll.newest(ctx, place, v.saved.pass())
 	if err == nil {
-		v.newest = v.newest.with(tips)
+		v.newest = v.saved.with(tips)
 	}
 	return v, err
 }
