@@ -7,20 +7,20 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 35 | 43 | 0 | 19 | 27 | 7 | 9 |
+| [sql](#sql) | 35 | 43 | 0 | 19 | 27 | 8 | 9 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
 | [migrations](#migrations) | 65 | 21 | 0 | 19 | 10 | 7 | 3 |
 | [imports](#imports) | 7 | 9 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 14 | 18 | 13 | 0 | 6 | 7 | 1 |
-| [backups](#backups) | 43 | 31 | 2 | 21 | 14 | 10 | 1 |
+| [backups](#backups) | 44 | 31 | 2 | 21 | 14 | 10 | 1 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 38 | 5 | 9 | 2 |
 | [cluster](#cluster) | 5 | 4 | 0 | 28 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
-| [clients](#clients) | 43 | 29 | 2 | 28 | 29 | 14 | 22 |
+| [clients](#clients) | 44 | 29 | 2 | 28 | 31 | 14 | 24 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
-| [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 10 | 0 |
+| [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
 ## sql
 
@@ -150,6 +150,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A string kept a trigger's subquery from naming its column](trigger-probe-refuses-subquerys-name.md) |
 | refusal | [Some valid drops of a table that refers to itself failed](unenforced-drop-fails-commit.md) |
 | refusal | [A virtual table named `sqlite` made inserts with AUTOINCREMENT fail as corrupt](virtual-table-hides-sqlite-sequence.md) |
+| minor | [An ALTER TABLE or a DROP sets changes() to 0 if a trigger has a name in double quotes](alter-resets-changes.md) |
 | minor | [changes() is refused after an UPDATE of no rows](changes-refused-after-update-of-no-rows.md) |
 | minor | [A large mend failed for want of room, and began again](large-mend-fails-for-want-of-room.md) |
 | minor | [A search for a few rows kept the plan of a search for all of them](narrow-search-inherits-a-scan.md) |
@@ -494,6 +495,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Beside a continuous backup, purging a tenant and restoring it lost up to an hour](purge-and-restore-loses-the-last-hour.md) |
 | loss | [A run of `restore-cluster` that was refused chooses the snapshot for the next](refused-restore-chooses-the-snapshot.md) |
 | loss | [After a failed import of a name, `restore-cluster` can succeed without that tenant's files](rerun-restores-tenant-without-files.md) |
+| loss | [A restarted follower drops commits that only it had, with no prune](restarted-follower-drops-expired-commits.md) |
 | loss | [After one blank listing, restore-cluster replaced a live cluster's keys](restore-cluster-overwrites-live-keys.md) |
 | loss | [A restore without a template counts its tenants as restored, and backups of them succeed](restore-without-template-breaks-tenants.md) |
 | loss | [A run that overlapped another left later snapshots naming files that were gone](second-run-poisons-backups.md) |
@@ -911,6 +913,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [prepare() of the libsql package swaps the numbers of LIMIT a, b](libsql-prepare-swaps-limit-and-offset.md) |
 | loss | [A replica of libSQL reports a write that the tenant never gets](libsql-replicas-write-to-themselves.md) |
 | loss | [After a failed script, the libsql package reports a transaction that is gone](libsql-script-failed-commit-commits-the-rest.md) |
+| loss, **open** | [After an outage in db.transaction() of the libsql package, later writes succeed and are lost](libsql-writes-join-abandoned-transaction.md) |
 | loss | [A pasted CREATE TRIGGER with a long line runs the rest of its body on the tenant](long-pasted-line-runs-trigger-body.md) |
 | loss | [A URL with no last slash wrote to the token's tenant](missing-slash-writes-elsewhere.md) |
 | loss | [An older command's fix from a CRLF file deletes other rows](old-commands-crlf-fix-deletes-other-rows.md) |
@@ -992,6 +995,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A proxy that wakes from a pause opens transactions for clients that have left](woken-proxy-opens-transactions.md) |
 | refusal | [A client whose clock was decades ahead gets 400 for good once that is set right](clock-set-right-sends-negative-stamps.md) |
 | refusal | [The manual's `retrying` misses conflicts with `@tursodatabase/serverless`](conflict-message-lacks-its-code.md) |
+| refusal | [A caching gateway or a slow link got administrative calls refused for their deadlines](deadlines-refuse-timely-calls.md) |
 | refusal | [Deno could begin no transaction with `@tursodatabase/serverless`](deno-is-taken-for-a-gateway.md) |
 | refusal | [A stopping server closes a WebSocket before a slow caller's next call](drain-closes-before-next-call.md) |
 | refusal | [After a `Commit` that fails, a `sql.Conn` fails every statement](failed-commit-ends-conn.md) |
@@ -1014,6 +1018,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal, **open** | [The shell stops at the second of two dumps](shell-refuses-second-dump.md) |
 | refusal | [`paddock shell` takes a script's own ROLLBACK for a lost transaction, and fails the script](shell-rollback.md) |
 | refusal | [A script failed on limits that none of its statements reached](shell-shares-limits.md) |
+| refusal, **open** | [A feed's consumer that handles ten rows a second never gets its snapshot](slow-consumer-never-gets-snapshot.md) |
 | refusal | [A slow query on a healthy worker was given up and resent, again and again](slow-query-resent.md) |
 | refusal | [A worker that was stopping answered a valid write with 400](stop-calls-valid-request-malformed.md) |
 | refusal, **open** | [A stop fails a WebSocket's call that is on its way](stop-fails-socket-call-on-its-way.md) |
@@ -1102,6 +1107,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [The test of a full backlog starved its own writer](backlog-test-outlives-its-tenure.md) |
 | minor | [The application's benchmark took a stale list of lines for a right one](bench-passes-a-stale-list.md) |
 | minor | [Trials with a safeguard switched off depended on races, and one sound trial proved nothing](controls-masked-by-other-safeguards.md) |
+| minor | [A test of lost hang-ups failed now and then](hang-up-test-acknowledges-continue.md) |
 | minor | [More tests failed on a busy machine](more-tests-fail-under-load.md) |
 | minor | [The benchmarks' PostgreSQL sometimes found its port taken](postgres-port-taken.md) |
 | minor | [The simulation took a true "not redundant" for a false alarm](simulated-moves-skip-their-checkpoint.md) |
