@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/url"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
 
 	"paddock/internal/base/level"
 	"paddock/internal/base/peer"
@@ -13,8 +16,9 @@ import (
 )
 
 // startUnheard starts a node whose only seed is down. The channel tells of its exit.
-func startUnheard(t *testing.T, name, dir string) (*Node, <-chan struct{}) {
+func startUnheard(t *testing.T, name, dir string, etcd ...string) (*Node, <-chan struct{}) {
 	c := config(name, dir)
+	c.Etcd = etcd
 	c.Seeds, c.Level = map[string]string{"down": "127.0.0.1:0"}, level.NewTracker(level.Own.Range)
 	c.Level.Learn(level.Third.Stamp())
 	n, err := Join(c)
@@ -89,6 +93,37 @@ func TestAReplacedWorkerThatReachesOnlyABucketDoesNotEnrol(t *testing.T) {
 	select {
 	case <-open(t, old, bucket).Enrolled():
 	case <-exited:
+		t.Error("it can't come back once its replacement has stopped")
+	}
+}
+
+func TestAReplacedNodeThatReachesOnlyItsOwnEtcdDoesNotAnnounceItself(t *testing.T) {
+	t.Parallel()
+	c, anyPort := embed.NewConfig(), []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	c.Dir, c.LogLevel, c.ListenClientUrls, c.ListenPeerUrls, c.EnableGRPCGateway = t.TempDir(), "fatal", anyPort, anyPort, false
+	server, err := embed.StartEtcd(c)
+	must(t, err)
+	t.Cleanup(server.Close)
+	addr, oldDir := "http://"+server.Clients[0].Addr().String(), hasRun(t, "a")
+	replacement, _ := startUnheard(t, "a", t.TempDir(), addr)
+	<-replacement.Ready()
+	announces := func() bool {
+		old, exited := startUnheard(t, "a", oldDir, "http://127.0.0.1:0") // its own session could exit before that is caught
+		defer old.Close()
+		s := newSession(old, nil)
+		s.client, err = replacement.session.dial(addr)
+		must(t, err)
+		defer s.client.Close()
+		if err := s.resume(t.Context()); err != nil && !closed(exited) {
+			t.Fatal(err)
+		}
+		return s.announced.Name != ""
+	}
+	if announces() {
+		t.Error("the old node has announced itself")
+	}
+	must(t, replacement.Close())
+	if !announces() {
 		t.Error("it can't come back once its replacement has stopped")
 	}
 }

@@ -138,6 +138,9 @@ func (s *session) dial(server string) (*etcd.Client, error) {
 func (s *session) resume(ctx context.Context) error {
 	if len(s.node.config.Etcd) > 0 { // unlike the coordinators', it may have been restored, and have caught up with the revision since
 		s.revision = 0
+		if err := s.vetHolder(ctx); err != nil {
+			return err
+		}
 	}
 	if s.lease != etcd.NoLease {
 		if err := s.renew(ctx, joinTimeout); err != nil && !errors.Is(err, errExpired) && !errors.Is(err, errRewound) {
@@ -161,6 +164,22 @@ func (s *session) resume(ctx context.Context) error {
 		return err
 	}
 	return s.readAll(ctx)
+}
+
+// vetHolder comes before a first announcement, which would hide a replacement. The operator's etcd may answer where no node does.
+func (s *session) vetHolder(ctx context.Context) error {
+	if s.lease != etcd.NoLease {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	self := s.node.member()
+	last, err := s.client.Get(ctx, pastPrefix+self.Name)
+	var m Member
+	if err != nil || len(last.Kvs) == 0 || decode("a node's announcement", last.Kvs[0].Value, &m) != nil || m.Started == self.Started {
+		return err
+	}
+	return s.node.peers.Vet(peer.Holder{Addr: m.Addr, Started: m.Started})
 }
 
 func (s *session) renew(ctx context.Context, timeout time.Duration) error {
