@@ -12,7 +12,9 @@ const (
 	slowFactor = 4
 	// So many slow reads, one after another, are no accident of scheduling.
 	slowReads = 4
-	detourFor = 2 * time.Second
+	// A chunk that takes stalledChunk counts as half of them. One alone may be a pause of the whole machine.
+	stalledChunk = 200 * time.Millisecond
+	detourFor    = 2 * time.Second
 )
 
 // A detour takes reads past the disk cache while its disk is far slower than storage.
@@ -31,13 +33,24 @@ func (d *detour) note(began time.Time, took time.Duration, storage *latency) {
 		d.slow.Store(0)
 		return
 	}
+	d.count(began, 1)
+}
+
+// noteChunk takes the read of one chunk that has just ended. On a very slow disk a request can't wait for whole reads to be noted.
+func (d *detour) noteChunk(began time.Time) {
+	if time.Since(began) >= stalledChunk {
+		d.count(began, slowReads/2)
+	}
+}
+
+func (d *detour) count(began time.Time, reads int32) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if began.Before(d.lastSlow) {
 		return
 	}
 	d.lastSlow = time.Now()
-	if d.slow.Add(1) < slowReads {
+	if d.slow.Add(reads) < slowReads {
 		return
 	}
 	d.slow.Store(0)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/fsutil"
@@ -95,13 +96,14 @@ func (c *diskCache) read(key fileKey, at extent, dst []byte) bool {
 	}
 	for offset := at.start; offset < at.end; {
 		slot, ok := c.find(key, offset, at.end)
-		if !ok {
+		if !ok || c.detour.on.Load() {
 			return false
 		}
-		next := min(chunkStart(offset)+chunkSize, at.end)
+		next, began := min(chunkStart(offset)+chunkSize, at.end), time.Now()
 		if _, err := rawfile.ReadAt(c.file, dst[offset-at.start:next-at.start], int64(slot)*chunkSize+int64(offset%chunkSize)); err != nil {
 			return false
 		}
+		c.detour.noteChunk(began)
 		offset = next
 	}
 	return true

@@ -38,3 +38,37 @@ func TestAWriteToTheDiskCacheThatAloneHangsIsNoticed(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadOfManyChunksLeavesAVerySlowDiskAfterTwo(t *testing.T) {
+	for name, want := range map[string]struct {
+		chunks, waited int
+		delay          time.Duration
+		served         bool
+	}{
+		"a very slow disk": {8, 2, 1500 * time.Millisecond, false},
+		"one pause":        {1, 1, 1500 * time.Millisecond, true},
+		"a busy disk":      {8, 8, 30 * time.Millisecond, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, err := openDiskCache(filepath.Join(t.TempDir(), "cache"), 64<<20, false)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.close()
+			data := make([]byte, want.chunks*chunkSize)
+			c.write(fileKey{}, 0, data)
+			fault.Set(fault.Plan{ReadDelay: want.delay})
+			defer fault.Set(fault.Plan{})
+			began := time.Now()
+			served := c.read(fileKey{}, extent{0, uint32(len(data))}, data)
+			if waited := int(time.Since(began) / want.delay); served != want.served || waited != want.waited || c.detour.on.Load() == served {
+				t.Errorf("%s: served: %t, after %d chunks. The detour is on: %t", name, served, waited, c.detour.on.Load())
+			}
+			fault.Set(fault.Plan{})
+			time.Sleep(detourFor + time.Millisecond)
+			if !c.read(fileKey{}, extent{0, uint32(len(data))}, data) {
+				t.Errorf("%s: the cache doesn't serve again", name)
+			}
+		})
+	}
+}
