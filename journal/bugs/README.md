@@ -7,15 +7,15 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 35 | 43 | 0 | 19 | 27 | 8 | 9 |
+| [sql](#sql) | 35 | 44 | 0 | 19 | 28 | 8 | 10 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
 | [migrations](#migrations) | 65 | 21 | 0 | 19 | 10 | 7 | 3 |
 | [imports](#imports) | 7 | 9 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 14 | 18 | 13 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 44 | 31 | 2 | 21 | 14 | 10 | 1 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
-| [storage](#storage) | 24 | 4 | 7 | 38 | 5 | 9 | 2 |
-| [cluster](#cluster) | 5 | 4 | 0 | 28 | 1 | 4 | 3 |
+| [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 9 | 2 |
+| [cluster](#cluster) | 5 | 4 | 0 | 28 | 1 | 4 | 4 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
 | [clients](#clients) | 44 | 29 | 2 | 28 | 31 | 14 | 24 |
@@ -72,6 +72,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [In a tenant with 15 digits, deleting a row with a float corrupts its FTS5 index](delete-corrupts-fts-in-imported-tenant.md) |
 | wrong | [`describe` gives a table's old columns after its own transaction has changed them](describe-gives-old-columns.md) |
 | wrong, **open** | [A file that 0.4.0 imported may keep 0.4.0's reading of an added column](earlier-import-keeps-altered-default.md) |
+| wrong, **open** | [A column that an older SQLite adds to an export may read another default after the import](edited-export-alters-added-column.md) |
 | wrong | [An export had half a search index while a mend was unfinished](export-has-half-filled-search-index.md) |
 | wrong | [After a failed R*Tree write, a stream outside any transaction reads old data, and can't write](failed-rtree-write-pins-old-snapshot.md) |
 | wrong | [Finishing an upgrade alters a column that 0.4.0 added to an imported tenant](finish-alters-added-column-of-imported-tenant.md) |
@@ -125,6 +126,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A write without its index held up its tenant during a mend](write-without-index-stalls-mend-and-tenant.md) |
 | refusal | [`ALTER COLUMN` is refused for an unindexed column, if a trigger has `SELECT *`](alter-column-refused-for-exists-star.md) |
 | refusal | [`ALTER COLUMN` was refused for a full-text index that has nothing of the column](alter-column-refused-for-other-tables-index.md) |
+| refusal | [`ALTER COLUMN` is refused because two triggers write one audit table](alter-column-refused-for-shared-audit-table.md) |
 | refusal | [Every ALTER COLUMN checked its table's whole FTS5 index](alter-column-times-out-checking-search.md) |
 | refusal | [An `ALTER TABLE` that only mentions the table of fixes is refused](alter-that-mentions-fixes-is-refused.md) |
 | refusal | [A query failed on cold tenants, since it ran without a partial index](cold-query-fails-without-partial-index.md) |
@@ -702,6 +704,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A landmark in a sealed slot held up every tenant of its group](sealed-landmark-stops-its-group.md) |
 | outage | [A worker whose clock S3 refused didn't start](skewed-clock-stops-s3.md) |
 | outage | [While storage is slow, a restarted worker serves nothing, and the status says "All is well"](slow-bucket-stops-starts.md) |
+| outage | [On a writer with slow disk reads, resends passed the bound and other writes got 429](slow-disk-resend-passes-bound.md) |
 | outage | [With slow fsyncs on the stores, rivals for a deleted tenant's name undo each other](slow-fsyncs-prolong-rivalry.md) |
 | outage | [The loss of two stores can't be accepted if no worker has its directory](store-loss-cannot-be-accepted.md) |
 | outage | [Stores that stop at the same moment can lose their proofs](stores-that-stop-together-lose-proofs.md) |
@@ -740,7 +743,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A replaced node's old process can be accepted again](replaced-node-is-accepted-again.md) |
 | wrong | [A restored cluster took over the old one's notes of lost stores](restored-cluster-keeps-old-store-losses.md) |
 | outage | [A worker whose peer port is blocked can keep its tenants, and commit nothing](closed-peer-port-stops-tenants-for-good.md) |
-| outage | [A replaced host that started while it was cut off from the whole cluster later ended its replacement](cut-off-host-ousts-its-replacement.md) |
+| outage, **open** | [A replaced host that starts while it is cut off from the whole cluster can later end its replacement](cut-off-host-ousts-its-replacement.md) |
 | outage | [A worker dropped its warrant before it had a new one](failed-write-drops-the-warrant.md) |
 | outage | [After a failover, commits were acknowledged on the disks of one zone alone](failover-keeps-standby-in-own-zone.md) |
 | outage | [One node on another cluster's directory stops both clusters, if they share a secret](foreign-directory-joins-two-clusters.md) |

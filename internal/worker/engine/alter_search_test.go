@@ -114,9 +114,11 @@ func TestAlterColumnFollowsOnlyTheTriggersThatCanGiveAnIndexItsValues(t *testing
 		{"UPDATE c SET balance = new.amount", "(SELECT owed FROM v)", true},
 		{"UPDATE c SET note = new.amount", "new.name", false},
 		{"UPDATE g SET a = new.amount", "new.name", true},
+		{"INSERT INTO audit VALUES (new.amount)", "new.name); INSERT INTO audit VALUES (new.name", false},
+		{"INSERT INTO audit VALUES (new.amount)", "new.name); INSERT INTO audit VALUES (1); INSERT INTO s(body) VALUES ((SELECT max(it) FROM audit)", true},
 		{"REPLACE INTO c(id, name) VALUES (1, new.amount)", "new.name", true},
 	} {
-		s := newTenant(t, newEngine(t), `CREATE TABLE c(id INTEGER PRIMARY KEY, name, balance, note); CREATE TABLE n(amount INTEGER); CREATE TABLE g(a, b AS (a));
+		s := newTenant(t, newEngine(t), `CREATE TABLE c(id INTEGER PRIMARY KEY, name, balance, note); CREATE TABLE n(amount INTEGER); CREATE TABLE g(a, b AS (a)); CREATE TABLE audit(it);
 			CREATE VIEW v AS SELECT balance AS owed FROM c; CREATE VIRTUAL TABLE s USING fts5(body, content = '');
 			CREATE TRIGGER ci AFTER INSERT ON c BEGIN INSERT INTO s(rowid, body) VALUES (new.id, new.name); END;
 			CREATE TRIGGER cu AFTER UPDATE ON c BEGIN INSERT INTO s(body) VALUES (`+c.indexed+`); END;

@@ -72,9 +72,10 @@ type reading struct {
 
 func (r *reading) add(sql string) {
 	r.all = r.all || selectsAll(sql)
+	target := false // of an INSERT, which isn't read
 	for t := range scan(sql) {
-		word := fold(t.name())
-		if r.words[word] {
+		word, written := fold(t.name()), target
+		if target = t.is("into"); written || r.words[word] {
 			continue
 		}
 		r.words[word] = true

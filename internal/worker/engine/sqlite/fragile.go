@@ -49,9 +49,11 @@ func FragilityOf(schema []Definition) (f Fragility) {
 		case d.Kind == "index":
 			plain := isPlainIndex(wordsOf(d.SQL))
 			// No column of a constraint's index was added later, so each is in every row.
-			holds := slices.ContainsFunc(wordsOf(d.SQL), func(word string) bool { return slices.Contains(t.unsteady, sqltext.Unquote(word)) })
-			apart = plain && !t.collates && (d.SQL != "" || !t.generates) && !holds
-			if fragile = len(t.unsteady) > 0 || t.collates || !plain; plain && holds && !t.generates && t.habits&sqlitefile.PrintsDefaults != 0 {
+			holds := func(columns []string) bool {
+				return slices.ContainsFunc(wordsOf(d.SQL), func(word string) bool { return slices.Contains(columns, sqltext.Unquote(word)) })
+			}
+			apart = plain && !t.collates && (d.SQL != "" || !t.generates) && !holds(t.unsteady)
+			if fragile = len(t.unsteady) > 0 || t.collates || !plain; plain && !t.generates && holds(t.printed) {
 				f.Witnesses = append(f.Witnesses, d)
 			}
 		case core.IsVirtual(d.Kind, d.SQL):
@@ -83,6 +85,7 @@ func (f Fragility) Differ(a, b sqlitefile.Habits) bool {
 
 type tableTraits struct {
 	unsteady  []string // the columns that are generated, or have a default that not every SQLite reads alike
+	printed   []string // those of them whose default depends on [sqlitefile.PrintsDefaults]
 	generates bool
 	collates  bool // see namesCollation
 	habits    sqlitefile.Habits
@@ -95,6 +98,9 @@ func traitsOf(create string) tableTraits {
 		steady, habits := judgeDefault(c.Default, affinity)
 		if t.habits |= habits; !steady || c.Generated {
 			t.unsteady = append(t.unsteady, c.Name)
+		}
+		if habits&sqlitefile.PrintsDefaults != 0 {
+			t.printed = append(t.printed, c.Name)
 		}
 		t.generates = t.generates || c.Generated
 	}

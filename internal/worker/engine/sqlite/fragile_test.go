@@ -51,9 +51,9 @@ func FuzzFragility(f *testing.F) {
 
 func TestOnlyAnIndexThatHoldsADefaultIsAWitnessOfIt(t *testing.T) {
 	got := FragilityOf([]Definition{
-		{Kind: "table", Name: "t", Table: "t", SQL: "CREATE TABLE t(ref UNIQUE, customer, discount TEXT DEFAULT 0.00)"},
+		{Kind: "table", Name: "t", Table: "t", SQL: "CREATE TABLE t(ref UNIQUE, customer, rate REAL DEFAULT 0.19, discount TEXT DEFAULT 0.00)"},
 		{Kind: "index", Name: "sqlite_autoindex_t_1", Table: "t"},
-		{Kind: "index", Name: "other", Table: "t", SQL: "CREATE INDEX other ON t(customer)"},
+		{Kind: "index", Name: "other", Table: "t", SQL: "CREATE INDEX other ON t(customer, rate)"},
 		{Kind: "index", Name: "holding", Table: "t", SQL: `CREATE INDEX holding ON t(customer, "Discount")`},
 	}).Witnesses
 	if len(got) != 1 || got[0].Name != "holding" {
