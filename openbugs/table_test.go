@@ -19,9 +19,11 @@ const (
 
 var open = []bug{
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
+	{"alter-column-refused-for-shared-counter", always, 1, 5},
 	{"contentless-search-index-stays-wrong", always, 1, 5},
 	{"copy-passes-while-its-last-writer-is-off", always, 1, 22},
 	{"cut-off-host-ousts-its-replacement", sometimes, 1, 30},
+	{"disk-hiccup-strands-request", sometimes, 1, 25},
 	{"dropped-stream-forgets-its-begin", always, 1, 5},
 	{"dump-loaded-as-sql-reruns-first-migration", always, 1, 5},
 	{"earlier-import-keeps-altered-default", always, 1, 5},

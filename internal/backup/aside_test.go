@@ -202,7 +202,7 @@ func TestACopyIsSetAsideIfItsHistoryExpiresBeforeASnapshotHasIt(t *testing.T) {
 				c.commits("a", 2)
 				c.sleep("a")
 			}
-			c.roundsUntil(func() bool { return c.copyOf("a").head.TXID == c.tenants["a"].txid })
+			c.roundsUntil(func() bool { return c.copyOfA().head.TXID == c.tenants["a"].txid })
 			time.Sleep(1100 * time.Millisecond) // history expires by whole seconds
 			if saved {
 				c.snapshot()
@@ -212,7 +212,7 @@ func TestACopyIsSetAsideIfItsHistoryExpiresBeforeASnapshotHasIt(t *testing.T) {
 			had := maps.Clone(c.tenants)
 			c.locked(func() { c.checkpoint(c.writer("a"), true, true) })
 			backUp(c)
-			if c.roundsUntil(func() bool { return c.copyOf("a").manifest().Oldest.Number > 0 }); !saved {
+			if c.roundsUntil(func() bool { return c.copyOfA().manifest().Oldest.Number > 0 }); !saved {
 				c.hasAside(had)
 			} else if len(c.asides()) > 0 {
 				t.Error("history that a snapshot has was set aside")
@@ -229,7 +229,7 @@ func TestARestartedFollowerSetsExpiredHistoryAsideBeforeItsFirstTip(t *testing.T
 		c.commits("a", 2)
 		c.sleep("a")
 	}
-	c.roundsUntil(func() bool { return c.copyOf("a").head.TXID == c.tenants["a"].txid })
+	c.roundsUntil(func() bool { return c.copyOfA().head.TXID == c.tenants["a"].txid })
 	time.Sleep(1100 * time.Millisecond) // history expires by whole seconds
 	c.commits("a", 1)
 	c.catchUp()
@@ -238,14 +238,15 @@ func TestARestartedFollowerSetsExpiredHistoryAsideBeforeItsFirstTip(t *testing.T
 	c.commits("a", 1)
 	c.sleep("a")
 	c.divide(1)
-	refuse := func(key string) error { return map[bool]error{true: errFull}[strings.HasPrefix(key, c.followers[0].key())] }
+	tips := c.followers[0].key()
+	refuse := func(key string) error { return map[bool]error{true: errFull}[strings.HasPrefix(key, tips)] }
 	c.place.before.Store(&refuse)
 	for range 5 {
 		c.round()
 		c.followers[0].tasks.Wait()
 	}
 	c.place.before.Store(nil)
-	c.roundsUntil(func() bool { return c.copyOf("a").manifest().Oldest.Number > 0 })
+	c.roundsUntil(func() bool { return c.copyOfA().manifest().Oldest.Number > 0 })
 	c.hasAside(had)
 }
 
@@ -381,9 +382,9 @@ func TestADeletedTenantsLastCommitsAreOwedAfterAPruneButNotAfterAPurge(t *testin
 	}
 }
 
-func (r *rig) copyOf(name string) entry {
+func (r *rig) copyOfA() entry {
 	s, err := Load(r.Context(), r.place, "")
 	r.must(err)
-	e, _ := s.find(r.Context(), r.place, name)
+	e, _ := s.find(r.Context(), r.place, "a")
 	return e
 }

@@ -7,14 +7,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 35 | 44 | 0 | 19 | 28 | 8 | 10 |
+| [sql](#sql) | 35 | 44 | 0 | 19 | 29 | 8 | 11 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
 | [migrations](#migrations) | 65 | 21 | 0 | 19 | 10 | 7 | 3 |
 | [imports](#imports) | 7 | 9 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 14 | 18 | 13 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 44 | 31 | 2 | 21 | 14 | 10 | 1 |
 | [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
-| [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 9 | 2 |
+| [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 10 | 3 |
 | [cluster](#cluster) | 5 | 4 | 0 | 28 | 1 | 4 | 4 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
@@ -127,6 +127,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [`ALTER COLUMN` is refused for an unindexed column, if a trigger has `SELECT *`](alter-column-refused-for-exists-star.md) |
 | refusal | [`ALTER COLUMN` was refused for a full-text index that has nothing of the column](alter-column-refused-for-other-tables-index.md) |
 | refusal | [`ALTER COLUMN` is refused because two triggers write one audit table](alter-column-refused-for-shared-audit-table.md) |
+| refusal, **open** | [`ALTER COLUMN` is refused because two triggers update one table](alter-column-refused-for-shared-counter.md) |
 | refusal | [Every ALTER COLUMN checked its table's whole FTS5 index](alter-column-times-out-checking-search.md) |
 | refusal | [An `ALTER TABLE` that only mentions the table of fixes is refused](alter-that-mentions-fixes-is-refused.md) |
 | refusal | [A query failed on cold tenants, since it ran without a partial index](cold-query-fails-without-partial-index.md) |
@@ -720,6 +721,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [On S3, one head that can't be read fails the commands for migrations](unreadable-head-fails-migration-commands.md) |
 | refusal | [On S3, one head that can't be read fails the list of all tenants](unreadable-head-fails-tenant-list.md) |
 | minor | [A store's daily check could read the kernel's cache, and not its disk](daily-check-reads-the-cache.md) |
+| minor, **open** | [With storage down, a moment of slow disk gets a cached read refused](disk-hiccup-strands-request.md) |
 | minor | [The files of a large transaction that failed stay until the tenant is written again](failed-upload-stays.md) |
 | minor | [An undelete that was killed left the janitor warning every 5 s](killed-undelete-leaves-janitor-warning.md) |
 | minor | [Moving a large transaction's pages between tables took quadratic time](large-commit-piles-up-pages.md) |

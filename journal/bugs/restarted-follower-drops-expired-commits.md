@@ -10,4 +10,6 @@ An independent tester (a model) found it by reading, and showed it with a retent
 
 **Fix** It starts from the place's latest snapshot. The survey had read that already, and now keeps it, so a pass no longer reads it again.
 
+**What it leaves** From reading, a place with tips and no snapshot yet still begins as before.
+
 **Test** `TestARestartedFollowerSetsExpiredHistoryAsideBeforeItsFirstTip`. Its first two versions never saw any history expire, since they waited for the second to pass before the commits, and not after them.

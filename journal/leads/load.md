@@ -32,3 +32,8 @@ None of these was traced.
 
 - With 8,000 open tenants, `redundant` once took 30 s or more to return after a worker was cut off. After overlapping faults it took 23 s and 28 s.
 - After a restart of one of three workers with 36,000 open tenants, 11,000 still lacked a standby 35 s later. All nodes and the load shared three cores.
+
+## Seen once
+
+- With large commits on crowded cores, one recorded history had 429s after 9 s and a 504 at 10.04 s. Another had one 503 at 10.06 s while storage was down. Neither was traced.
+- `TestADryRunTakesAFolderOrTheStoredMigrations` ran out of time while it created a tenant, on a crowded machine. It then passed 96 runs under load.
