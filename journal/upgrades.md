@@ -172,9 +172,9 @@ With 256 callers flat out on one tenant it was 3.0 s, and four restarts failed 2
 
 ## The base
 
-Base: b26b9e85da0b7948315624a70dd4adebabe4186c
+Base: 7a2a26214e71d073b1844305104ce56bd3b8b451
 
-That commit runs only at level 1. Every later one must roll from it until 0.4 is released, which will have both levels. All the rolls above went to a posed level.
+That commit is release 0.5.0, whose newest level is 3. Every later one must roll from it, and back, until the next release. The rolls above began at b26b9e85, which ran only at level 1, and went to a posed level.
 
 ### What level 2 changes
 
