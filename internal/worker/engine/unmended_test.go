@@ -31,16 +31,13 @@ func TestAnExportReadsItsDefaultsAsItsOwnClusterWould(t *testing.T) {
 	}
 	for young, length := range map[bool]string{true: "3", false: "4"} {
 		file := writtenBy(t, engines[young], core.UnsettledStamp, addedTariff)
-		export := func(settles bool) []byte {
-			exported, err := io.ReadAll(engines[young].Declared(t.Context(), io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file))), settles))
+		export := func() []byte {
+			exported, err := io.ReadAll(engines[young].Declared(t.Context(), io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file)))))
 			must(t, err)
 			return exported
 		}
-		for _, s := range append(upgradedAndImported(t, engines[!young], export(true)), tenantWith(t, engines[young], file).mended(t)) {
+		for _, s := range append(upgradedAndImported(t, engines[!young], export()), tenantWith(t, engines[young], file).mended(t)) {
 			s.want("SELECT length(tariff) FROM t", length)
-		}
-		if bytes.Equal(export(false), file) == young {
-			t.Errorf("young: %t, and the mark below the third level is wrong", young)
 		}
 	}
 }

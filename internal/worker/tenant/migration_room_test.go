@@ -1,7 +1,6 @@
 package tenant
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -10,8 +9,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
-	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/migrate"
 )
 
@@ -41,10 +38,4 @@ func TestMigrationsThatDoNotFitTogetherAllEnd(t *testing.T) {
 		})
 	}
 	readers.Wait()
-}
-
-func TestAMigrationWhosePageCannotBeStoredFails(t *testing.T) {
-	if _, failed := errors.AsType[*hrana.Error](ownFailure(fmt.Errorf("page 3: %w", pages.ErrUnstorable), false)); !failed {
-		t.Error("it would be tried again for ever")
-	}
 }

@@ -8,10 +8,9 @@ import (
 	"pgregory.net/rapid"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 )
 
-func TestAMessageSurvivesEachLevelAndIsShorterAtTheSecond(t *testing.T) {
+func TestAMessageSurvivesItsEncoding(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		want := rapid.Make[Message]().Draw(t, "message")
 		want.Kind %= Hailed + 1
@@ -23,21 +22,16 @@ func TestAMessageSurvivesEachLevelAndIsShorterAtTheSecond(t *testing.T) {
 		for i := range want.Members {
 			want.Members[i].Directory = 0
 		}
-		first, second := want.appendAt(level.First, nil), want.appendAt(level.Second, nil)
-		if len(second) >= len(first) {
-			t.Errorf("it grew from %d bytes to %d", len(first), len(second))
-		}
-		for _, b := range [][]byte{first, second} {
-			var got Message
-			if err := got.Decode(b); err != nil || !reflect.DeepEqual(got, want) {
-				t.Errorf("%x came back as %+v, %v", b, got, err)
-			}
+		b := want.Append(nil)
+		var got Message
+		if err := got.Decode(b); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%x came back as %+v, %v", b, got, err)
 		}
 	})
 }
 
 func FuzzMessage(f *testing.F) {
-	f.Add((&Message{Kind: Confirmed, Round: 2, Asker: 5, Closed: []lease.ReplicaID{7}}).appendAt(level.Second, nil))
+	f.Add((&Message{Kind: Confirmed, Round: 2, Asker: 5, Closed: []lease.ReplicaID{7}}).Append(nil))
 	f.Add((&Message{Kind: Append, To: 7, Base: lease.Pos{TXID: 3, Sum: 9}, Records: [][]byte{[]byte("a"), {}}}).Append(nil))
 	f.Add((&Message{Kind: Settled, Tenant: "acme", Lease: 4, Members: []lease.Member{{Node: "w", Replica: 1}}}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {

@@ -3,11 +3,9 @@ package migrate
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"testing"
 
-	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
@@ -42,23 +40,6 @@ func coldFleet(t *testing.T, q Query, names ...string) *Fleet {
 		}
 	}
 	return &Fleet{Config: Config{Local: alike{query: q}, Storage: s, Logger: slog.New(slog.DiscardHandler)}}
-}
-
-func TestBeforeTheThirdLevelALookMustMissNoTenantAndCanBeAnswered(t *testing.T) {
-	var many []string
-	for i := range maxSample + 1 {
-		many = append(many, fmt.Sprint("t", i))
-	}
-	empty := func(string) ([][]any, error) { return nil, nil }
-	p := planOf("1_a", first)
-	for name, f := range map[string]*Fleet{"unreadable": coldFleet(t, nil, "acme"), "too many": coldFleet(t, empty, many...)} {
-		if found, err := f.findDoubts(t.Context(), *p); err != nil || len(found[kindUnread]) == 0 {
-			t.Errorf("%s: got %v, %v", name, found, err)
-		}
-	}
-	if err := p.setBaseline(api.Baseline{Has: api.HasNone}, Scope{}); err != nil || p.Baseline.Has != "" {
-		t.Errorf("--has none: got %+v, %v", p.Baseline, err)
-	}
 }
 
 func TestTheFirstFileOfAToolsFolderMayComeAlone(t *testing.T) {
