@@ -4,23 +4,17 @@ package openbugs
 
 import (
 	"maps"
-	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 )
 
-var issueLine = regexp.MustCompile(`(?m)^\| \[.*?\]\(journal/bugs/([^)]+)\.md\)( †)?`)
-
-func TestTheTableTheKnownIssuesAndTheJournalAgree(t *testing.T) {
+func TestTheTableTheCasesAndTheJournalAgree(t *testing.T) {
 	var tested []string
 	for _, b := range open {
 		tested = append(tested, b.name)
 	}
-	withoutCase := slices.Collect(maps.Keys(untested))
-	all := slices.Concat(tested, withoutCase)
+	all := slices.AppendSeq(slices.Clone(tested), maps.Keys(untested))
 
 	var cases []string
 	for _, file := range glob(t, "cases/[a-z]*.py") {
@@ -30,20 +24,11 @@ func TestTheTableTheKnownIssuesAndTheJournalAgree(t *testing.T) {
 
 	var journal []string
 	for _, e := range journalEntries(t) {
-		if e.open {
+		if e.status != statusFixed {
 			journal = append(journal, e.name)
 		}
 	}
-	compare(t, all, journal, "`Status: open` in the journal")
-
-	var listed, marked []string
-	for _, line := range issueLine.FindAllStringSubmatch(read(t, "../README.md"), -1) {
-		if listed = append(listed, line[1]); line[2] != "" {
-			marked = append(marked, line[1])
-		}
-	}
-	compare(t, all, listed, "a line in the known issues")
-	compare(t, withoutCase, marked, "the known issues' mark for no test")
+	compare(t, all, journal, "an entry in the journal that isn't fixed")
 }
 
 func compare(t *testing.T, table, found []string, what string) {
@@ -58,22 +43,4 @@ func compare(t *testing.T, table, found []string, what string) {
 			t.Errorf("%s has %s, and the table doesn't agree", name, what)
 		}
 	}
-}
-
-func glob(t *testing.T, pattern string) []string {
-	files, err := filepath.Glob(pattern)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return files
-}
-
-func stem(file string) string { return strings.TrimSuffix(filepath.Base(file), filepath.Ext(file)) }
-
-func read(t *testing.T, file string) string {
-	text, err := os.ReadFile(file)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return string(text)
 }

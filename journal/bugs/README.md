@@ -4,8 +4,9 @@ This index is generated from each file's first lines: `go test -tags long ./open
 
 A **loss** lost or altered data, and **wrong** gave a wrong answer. A **leak** showed or kept data, or granted access, when it shouldn't have.
 An **outage** stopped or stalled service, a **refusal** failed valid input, and the rest are **minor**.
+[The known issues](../../docs/known-issues.md) explain the marks of those that aren't fixed.
 
-| Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
+| Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, not fixed |
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 35 | 44 | 0 | 19 | 29 | 8 | 11 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
@@ -315,7 +316,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The audit log didn't say which migration a deploy added](audit-log-omits-added-migration.md) |
 | wrong | [A branch of a cold tenant lacked the migrations that were due](branch-of-cold-tenant-is-behind.md) |
 | wrong | [A dry run carried a PRAGMA into the next file](dry-run-carries-pragma-into-next-file.md) |
-| wrong, **open** | [An old dump's bare INSERTs miss the migrations that the tenant has taken since](old-dumps-rows-miss-migration.md) |
+| wrong, **limit** | [An old dump's bare INSERTs miss the migrations that the tenant has taken since](old-dumps-rows-miss-migration.md) |
 | wrong | [Play's escaped semicolon was stored twice](plays-escaped-semicolon-is-stored-twice.md) |
 | wrong | [A fork from between a bad migration and its rollback passes for having the amended one](point-before-rollback-passes-as-amended.md) |
 | wrong | [`release --has` also vouches for a later migration that was rolled back](release-vouches-for-later-migration.md) |
@@ -603,7 +604,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [`node remove` gave up a tenant's last copy without consent](remove-misses-emptied-member.md) |
 | loss | [A rewritten record lets a damaged replica pass for whole](rewritten-record-proves-damaged-replica.md) |
 | loss | [A worker that stopped on SIGTERM could commit a receipt without its rows](sigterm-commits-receipt-without-data.md) |
-| loss, **open** | [A machine's snapshot that includes its memory can pass for current, and lose commits](snapshot-with-memory-loses-commits.md) |
+| loss, **limit** | [A machine's snapshot that includes its memory can pass for current, and lose commits](snapshot-with-memory-loses-commits.md) |
 | loss | [A takeover counted damaged logs as copies, and the one sound copy was dropped](takeover-trusts-unread-log.md) |
 | wrong | [With commits on three disks, a copy of a running worker allows stale reads](copy-of-running-worker-allows-stale-reads.md) |
 | wrong | [A notice of a changed tenant could name a commit that later disappeared](notice-names-commit-that-disappears.md) |
@@ -643,7 +644,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|
 | loss | [An old copy of storage that is swapped in quickly is served for some seconds](brief-swap-of-storage-is-served.md) |
 | loss | [A value with eight chosen bytes made a checkpoint drop its update](checkpoint-drops-update-with-same-page-hash.md) |
-| loss, **open** | [A copy of storage that lacks only its last second passes while both workers that knew of it are off](copy-passes-while-its-last-writer-is-off.md) |
+| loss, **limit** | [A copy of storage that lacks only its last second passes while both workers that knew of it are off](copy-passes-while-its-last-writer-is-off.md) |
 | loss | [A flipped bit in a worker's temporary files was served, committed and stored](damaged-journal-is-committed.md) |
 | loss | [One blank reply from S3 erased a deleted tenant that should have been kept](empty-listing-erases-deleted-tenant.md) |
 | loss | [The list of open tenants could leave out a lease that a claim had found](index-omits-a-claimed-lease.md) |
@@ -927,7 +928,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A `database/sql` connection returned to its pool inside a transaction, and acknowledged INSERTs vanished](pool-keeps-open-transaction.md) |
 | loss, **open** | [A PRAGMA with other SQL behind it ends with its stream, and a later DELETE cascades](pragma-ends-with-its-request.md) |
 | loss | [The proxy dropped a restore's key, so a resend restored again](proxy-drops-restore-key.md) |
-| loss, **open** | [After a script has failed at its COMMIT, a repair commits without the script's writes](repair-after-failed-script-commits-alone.md) |
+| loss, **limit** | [After a script has failed at its COMMIT, a repair commits without the script's writes](repair-after-failed-script-commits-alone.md) |
 | loss, **open** | [On a replica of @libsql/client, a lone BEGIN succeeds and does nothing](replica-drops-lone-begin.md) |
 | loss, **open** | [On a libSQL replica, a query that was prepared earlier misses its transaction's writes](replica-read-misses-own-transaction.md) |
 | loss | [After a failed script of serverless/compat, later writes succeed and vanish](serverless-compat-failed-script-swallows-later-writes.md) |

@@ -4,6 +4,10 @@ Status: open
 Area: transactions
 Severity: outage
 
+- Symptom: An interactive transaction gets 429 at its start
+- Trigger: It queued among over a dozen whose clients have vanished
+- Remedy: Send a transaction as one batch
+
 Developers (models) saw it in runs of the verifier, where a killed worker's clients left transactions open: seed 922485829 gave two 429s.
 
 The writer can't tell a vanished client from a slow one. The first such transaction keeps the write turn for 5 s, the second for 1 s, and later ones for less. Shortening those

@@ -4,6 +4,10 @@ Status: open
 Area: sql
 Severity: wrong
 
+- Symptom: A search for a float's old digits finds a row
+- Trigger: In a tenant with 15 digits, 0.4.0 changed that float in an FTS5 index that has no content, or other text than its content
+- Remedy: Empty the index with `delete-all`, and fill it again
+
 **Found** by the developer (a model) who wrote the [mend](../dialects.md).
 
 In a tenant with 15 digits, 0.4.0 [left a deleted float's words in an FTS5 index](delete-corrupts-fts-in-imported-tenant.md). If the row was updated, or its rowid used again, a search for the old digits finds it.

@@ -1,8 +1,12 @@
 # A copy of storage that lacks only its last second passes while both workers that knew of it are off
 
-Status: open
+Status: limit
 Area: storage
 Severity: loss
+
+- Symptom: An old copy of storage passes for current
+- Trigger: It lacks only the last second, and the workers that knew of that have crashed and are still off. Those are two, or one if the second was slow or ran 0.4.0
+- Remedy: Stop the workers cleanly before you restore storage, and start them all before you let clients in
 
 **Found by** a developer (a model), as the remainder of [a fix](last-seconds-copy-of-storage-passes.md).
 

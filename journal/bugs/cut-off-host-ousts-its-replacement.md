@@ -4,6 +4,10 @@ Status: open
 Area: cluster
 Severity: outage
 
+- Symptom: A host's replacement exits
+- Trigger: The replaced host starts again while it is cut off, and runs two nodes or starts twice. Or it starts before `upgrade finish`
+- Remedy: Disable Paddock on the old host, or keep that off for good
+
 A developer (a model) noted this remainder of [another bug](unheard-replacement-is-ousted.md). No commit was lost.
 
 **Cause** A node asked only at its start whether it had been replaced. If no coordinator or store answers, it must start, as the first node after a power cut does. It then counted as the newer process.

@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: loss
 
+- Symptom: A `BEGIN`, a PRAGMA or a temporary table has no effect, and no error
+- Trigger: It is sent to a pool of `libsql-client-go` or of Paddock's driver, or on a WebSocket stream that your program then closes
+- Remedy: Use `db.Begin` or a `sql.Conn`, or keep the stream
+
 Earlier work on [streams](../closing-streams.md) and [WebSockets](../websocket.md#what-cant-be-told-apart) found it. A pool of `libsql-client-go` closes the stream of `db.Exec("BEGIN")`, so later statements commit one by one.
 A program that manages its own WebSocket streams can do the same. Both also lose temporary tables and most PRAGMAs so.
 Paddock's own driver rolls back a script that leaves a transaction open on a pool, also with no error. `database/sql` tells it only afterwards whether the connection was a pool's or a `sql.Conn`.

@@ -4,6 +4,10 @@ Status: open
 Area: migrations
 Severity: loss
 
+- Symptom: A tenant takes its group's first migrations again
+- Trigger: Those don't create its tables, and it was filled with SQL that doesn't look like a dump, or was imported before `upgrade finish` and written since
+- Remedy: Give the group's first `migrate add` the flag `--has NAME`
+
 **Found by** a developer (a model), by reading.
 
 **How it shows.** A first `add` with no `--has` turns its 700 cents into 70,000. The tenant must have been filled with SQL that Paddock didn't see as a dump, or be an import from before level 3 that has 17 digits in its floats, and has been written since. The first migration must be one that needs the tables, and doesn't create them.

@@ -4,6 +4,10 @@ Status: open
 Area: sql
 Severity: wrong
 
+- Symptom: Older rows read `'1.1'` where the imported file had `'1.10'`
+- Trigger: 0.4.0 founded the cluster, and imported a file with an added text column whose default is a decimal with no quotes. Or that file was exported from another cluster before `upgrade finish`
+- Remedy: Compare with the file, and update those rows
+
 **Found** by the developer (a model) who narrowed the [mend](../dialects.md).
 
 A file's older rows read `'1.10'` after `ADD COLUMN ... TEXT DEFAULT 1.10`, and [`'1.1'` once 0.4.0 had imported it](import-alters-added-column.md). In a cluster that 0.4.0 founded and that was never restored into, they still do, unless the column has an index.

@@ -4,6 +4,10 @@ Status: open
 Area: sql
 Severity: wrong
 
+- Symptom: Older rows read `'2.5'` where an edited export had `'2.50'`
+- Trigger: A tenant from 0.4.0 has a text column whose default is a decimal with no quotes. An SQLite before 3.55 adds another to its export, which is then imported
+- Remedy: Put the default in quotes, or add the column after the import
+
 **Found** by an independent tester (a model).
 
 In a cluster that 0.4.0 founded, a tenant has a column such as `discount TEXT DEFAULT 0.00`. After the upgrade it is exported. SQLite 3.40.1 runs `ADD rate TEXT DEFAULT 2.50` on the file, and reads `'2.50'` in the older rows. Once imported, they read `'2.5'`.

@@ -4,6 +4,10 @@ Status: open
 Area: access
 Severity: leak
 
+- Symptom: An ended token works at one worker for up to 30 s, or an hour if the coordinators weren't told
+- Trigger: That worker reaches no node that knows of its end
+- Remedy: Stop the workers that the failed command names
+
 **Found by** a model that went through the limits in the manual. A developer (a model) wrote its case.
 
 **How it shows.** A worker is cut off from storage and from the worker that revokes a named token. The command fails and names it. The token still writes there. The case shows the first seconds.

@@ -4,6 +4,10 @@ Status: open
 Area: sql
 Severity: outage
 
+- Symptom: Cascades fail after a program has ended
+- Trigger: `@tursodatabase/serverless` or the `database/sql` driver sent `foreign_keys=OFF`, and exited with neither an `ON` nor a close. With the Go client of 0.4.0, a close is not enough. Or over 256 connections had keys off at once
+- Remedy: Close the connection before you exit, or afterwards send `PRAGMA /* for all clients */ foreign_keys=ON` with the admin token
+
 It is what remains of [a bug](closed-connection-leaves-cascades-refused.md) that an independent tester (a model) found. A program sends `PRAGMA foreign_keys=OFF` on a stream that it keeps, and ends with neither an `ON` nor a close.
 The tenant's cascades then fail until an operator ends [the note](../keys-off.md). A dump is such a program, unless it goes to an empty tenant in one call. So they do after the Go client of 0.4.0 has closed with keys off, after more than 256 streams had keys off at once,
 and after a stream of the Go client or the shell had both keys off and a temporary table, if a move or the driver's pool ended it.

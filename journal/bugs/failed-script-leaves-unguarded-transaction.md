@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: loss
 
+- Symptom: The rest of a transaction commits without its start
+- Trigger: Behind a gateway that hides its URL, `@tursodatabase/serverless` carries on after a failed script, and a request then fails
+- Remedy: Set `--public-url`, or send `ROLLBACK` after a script fails
+
 The author of [transactions' URLs](../transaction-urls.md) noted it. Behind a gateway that hides the URL, a script of `@tursodatabase/serverless` fails between its `BEGIN` and its `COMMIT`.
 The application carries on in that transaction, a request fails on the way, and the later statements commit one by one.
 

@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: loss
 
+- Symptom: A `DELETE` or `REPLACE` cascades after `foreign_keys=OFF`
+- Trigger: The same call made an empty tenant's schema inside `BEGIN TRANSACTION`, and the connection was later lost
+- Remedy: Write `BEGIN` alone, or send the `OFF` in a call of its own
+
 An independent tester (a model) found it, with the Go driver. A program sent `foreign_keys=OFF`, and then `BEGIN TRANSACTION; CREATE TABLE ...; COMMIT` to an empty tenant. After a query's timeout had dropped its connection, a `REPLACE` deleted three children.
 
 **Cause** A dump turns keys off and never on again, so its `COMMIT` ended the tenant's note of the `OFF`. This script has the very bytes of a dump with no rows.

@@ -4,6 +4,10 @@ Status: open
 Area: tenants
 Severity: loss
 
+- Symptom: A purge, a deletion, a restore or a setting takes effect after you gave it up
+- Trigger: A gateway other than Paddock's proxy holds a call that has no `Paddock-Deadline`, or one that you cancelled seconds ago, and sends it on
+- Remedy: Use the command or the Go client, or send that header. After Ctrl-C, wait 20 s
+
 **Found by** a developer (a model), as the remainder of [a tester's find](paused-worker-purges-later-tenant.md).
 
 **How it shows.** A gateway holds a purge, and its client gives up. The operator purges by another way, and uses the name again. The gateway then sends the call on, waits for the answer, and the new tenant is purged. A restore or a setting can come late in the same way.

@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: outage
 
+- Symptom: Knex's calls fail with `STREAM_EXPIRED` until its next transaction
+- Trigger: A move or a failover lost its transaction just before the `COMMIT`
+- Remedy: Call `db.raw("ROLLBACK")` after that error
+
 An independent tester (a model) found it, with `@libsql/knex-libsql`. A move came between a transaction's last statement and its `COMMIT`. All later calls got `STREAM_EXPIRED`, for good.
 
 **Cause** Knex sends no `ROLLBACK` after a failed `COMMIT`, and uses the connection again.

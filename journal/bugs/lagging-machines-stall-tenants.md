@@ -4,6 +4,10 @@ Status: open
 Area: cluster
 Severity: outage
 
+- Symptom: Waits of 15 to 24 s in a large fleet, or a Go client that stays behind
+- Trigger: Machines lag without falling silent, or are full during a burst of moves
+- Remedy: Stop machines that lag
+
 Developers (models) saw each of these once, and traced none:
 
 - Waits of 15 to 24 s, retries included, with [1,008 workers](../fleet.md) at 300,000 commits a second.

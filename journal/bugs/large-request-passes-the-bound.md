@@ -4,6 +4,10 @@ Status: open
 Area: overload
 Severity: minor
 
+- Symptom: A request of over 64 KiB takes over 10 s
+- Trigger: The link to its writer is so thin or saturated that the request needs that long to cross it
+- Remedy: Send large values in several requests, and allow them a longer timeout
+
 **Found** by a reviewer (a model), who compared [the promises](../../docs/internals/promises.md#where-availability-ends) with the guarantee of an answer in 10 s. They list it as a limit, so only the short form of the guarantee is broken.
 
 **How it shows** An `INSERT` with a value of 12 MB reaches a worker at once, and is passed to its writer over 8 Mbit/s. It succeeded after 17 s.

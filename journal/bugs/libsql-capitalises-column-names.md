@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: wrong
 
+- Symptom: A column or field is named in capitals, so `row.action` is undefined
+- Trigger: The `libsql` package, or a write through a replica, has a name with no quotes that is also a keyword
+- Remedy: Quote the name
+
 An independent tester (a model) found it. 0.4.0 has it. `exec("CREATE TABLE events(action TEXT); ...")` stored the column as `ACTION`, so every client's `row.action` was undefined. A prepared `SELECT x AS key` gave `KEY`, and `count(*)` is named `count (*)`.
 
 **Cause** The client prints each statement anew, with keywords in capitals. A prepared `CREATE TABLE` is an exception.

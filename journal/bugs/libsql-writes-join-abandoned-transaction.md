@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: loss
 
+- Symptom: Writes succeed, and never commit
+- Trigger: An outage took the `ROLLBACK` of `db.transaction()` of the `libsql` package, so they join its transaction
+- Remedy: After its error, send `ROLLBACK` until `db.inTransaction` is false, or open a new `Database`
+
 An independent tester (a model) found it. 0.4.0 has it. The proxy was killed in the middle of `db.transaction()`, which threw. Once the proxy was back, three inserts each reported one change, and none was ever committed. A replica of that package does the same, and `@libsql/client` doesn't.
 
 **Cause.** The wrapper's one `ROLLBACK` met the same outage, and the client keeps its baton when a request fails on the way. So the later writes join the old transaction, and `db.inTransaction` stays true. Each later `db.transaction()` fails at its `BEGIN`, which is outside its `try`, so no other `ROLLBACK` comes. That lasts until the stream has been silent for 60 s, or 5 s if others wait.

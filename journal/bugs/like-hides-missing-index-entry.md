@@ -4,6 +4,10 @@ Status: open
 Area: sql
 Severity: wrong
 
+- Symptom: A query through a partial index misses a row after an upgrade or import
+- Trigger: Its condition has `LIKE` and a function whose result has changed, and the row matches only by ignoring case
+- Remedy: Run `REINDEX` on it
+
 **Found** by a developer (a model), who tried what [an earlier fix](mend-leaves-doubtful-index-wrong.md) had left.
 
 An index has `WHERE kind LIKE 'loan%' AND pow(amount, 1.5) <= 1000`. Release 0.3.0's [inexact `pow`](math-functions-are-inexact.md) left the row `('LOAN-2', 100)` out of it. After an upgrade or an import the row

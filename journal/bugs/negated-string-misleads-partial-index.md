@@ -4,6 +4,10 @@ Status: open
 Area: sql
 Severity: wrong
 
+- Symptom: A query through a partial index misses rows
+- Trigger: The index's condition negates a number in quotes, as `k = -'2.0'` does
+- Remedy: Write the number without quotes
+
 An independent tester (a model) found it in about 126,000 generated queries, while reviewing [a fix to kept plans](reused-plan-takes-integer-for-float.md). Eight were wrong.
 A text column has an index with `WHERE k = -'2.0'`, which holds the rows with `'-2.0'`. A query with `k = -2` uses that index, and misses the rows with `'-2'`.
 

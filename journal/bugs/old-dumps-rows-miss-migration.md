@@ -1,8 +1,12 @@
 # An old dump's bare INSERTs miss the migrations that the tenant has taken since
 
-Status: open
+Status: limit
 Area: migrations
 Severity: wrong
+
+- Symptom: An old dump's rows lack what later migrations did to the data
+- Trigger: They are sent as bare `INSERT`s to a tenant that has migrated since
+- Remedy: Import the dump
 
 **Found by** a model that went through the limits in the manual. A developer (a model) wrote its case.
 

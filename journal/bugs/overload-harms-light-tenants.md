@@ -4,6 +4,10 @@ Status: open
 Area: overload
 Severity: outage
 
+- Symptom: Light tenants' requests are refused, or their idle connections closed
+- Trigger: Thousands of stock clients begin to flood saturated links with no proxy, or a worker is at its limit of connections
+- Remedy: Retry with a key, and put [the proxy](../../docs/applications/proxy.md) in front of such clients
+
 Developers (models) measured it with `paddock bench overload`: up to 5% of light tenants' requests were refused while others overloaded their worker, and more on saturated links.
 At the limit of connections idle ones are closed, and 2,175 requests got no answer. [The entry on overload](../overload.md) has what was tried.
 

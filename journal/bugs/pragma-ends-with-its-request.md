@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: loss
 
+- Symptom: A PRAGMA is gone by the next call, so a `DELETE` may cascade
+- Trigger: It was in a `batch()` or shared a call with other SQL, and the client closes its stream after each call
+- Remedy: Send it in one script with every statement that needs it
+
 [An independent tester (a model)](../closing-streams.md) found it. One call sends `PRAGMA foreign_keys=OFF` and another statement, and its stream ends. The next call has keys on, with no error.
 
 **Why it is open** It is [fixed for clients that keep their streams](../keys-off.md). From any other, the first call is also a whole, correct script, as every dump is. To refuse it would refuse those.

@@ -4,6 +4,10 @@ Status: open
 Area: sql
 Severity: minor
 
+- Symptom: A query across tenants wakes cold ones, once after an upgrade
+- Trigger: A value will read otherwise, or it needs an index that is wrong or slow to check
+- Remedy: Nothing is needed
+
 It is what is left of [an earlier bug](query-after-finish-wakes-cold-tenants.md). No answer is wrong, and each tenant is woken once.
 
 A query across tenants wakes a cold one if its [mend](../dialects.md) would change how a default reads. It also does if it needs an index, and one is wrong or their check takes over 2 s.

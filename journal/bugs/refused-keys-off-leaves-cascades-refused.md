@@ -4,6 +4,10 @@ Status: open
 Area: sql
 Severity: outage
 
+- Symptom: Cascades fail after `foreign_keys=OFF` was refused
+- Trigger: A program sent it alone with a tenant's token, and stopped at the error
+- Remedy: Run the program again with a named token, or send `PRAGMA foreign_keys=ON` with the admin token
+
 **Found by** an independent tester (a model). 0.4.0 doesn't have it.
 
 **How it shows.** With a tenant's token, a program sends `PRAGMA foreign_keys=OFF` alone. That is refused, so the program stops, and never sends `ON`. Every cascading `DELETE` with such a token then fails, until somebody sends `ON` alone. In the shell that takes the admin token.

@@ -1,8 +1,12 @@
 # After a script has failed at its COMMIT, a repair commits without the script's writes
 
-Status: open
+Status: limit
 Area: clients
 Severity: loss
+
+- Symptom: A repair commits without its script's writes
+- Trigger: `executeMultiple()` or `exec()` failed at its `COMMIT`, and the program goes on as if the transaction were open
+- Remedy: Send the whole script again, or use `transaction()`
 
 It is what is left of [an earlier bug](libsql-script-failed-commit-commits-the-rest.md). A developer (a model) showed it with the clients' requests.
 

@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: loss
 
+- Symptom: A transaction on a replica commits by halves, or is lost, with no error
+- Trigger: A replica of `@libsql/client` is sent `BEGIN` alone, or a script with no `COMMIT`
+- Remedy: Use `transaction()` or `batch()`
+
 An independent tester (a model) found it. 0.4.0 has it. A program sent `BEGIN`, a debit, a credit that failed, and `ROLLBACK`, each by `execute()`. The debit stayed. An `executeMultiple()` with a `BEGIN` and no `COMMIT` succeeded, and stored nothing.
 
 **Cause** The client rolls back any open transaction when a call ends, as it does on a local file. The next call comes on a new stream.

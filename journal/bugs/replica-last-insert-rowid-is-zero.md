@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: wrong
 
+- Symptom: `last_insert_rowid()` or `changes()` gives 0
+- Trigger: It is selected on a libSQL replica, outside a transaction
+- Remedy: Use the result of the write
+
 An independent tester (a model) found it, as what remains of [a fixed bug](libsql-still-stores-rowid-zero.md). Outside a transaction, a program inserted an invoice, selected `last_insert_rowid()`, and stored a line that refers to 0. `changes()` gives 0 too.
 
 **Cause** The client sends the write to the tenant, and runs the query on its own file.

@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: loss
 
+- Symptom: A query misses its own transaction's writes, so a wrong value may commit
+- Trigger: On a replica of the `libsql` package, it was prepared before the transaction
+- Remedy: Prepare it inside the transaction, or use `@libsql/client`
+
 An independent tester (a model) found it. With the `libsql` package, a transaction read a balance of 100 and debited it three times. Each read gave 100, and the tenant committed 70 in place of 40.
 
 **Cause** The package chooses between its file and the tenant when it prepares a statement. Paddock gets no request for the query.

@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: wrong
 
+- Symptom: A write through a libSQL replica fails with `Sync(`, and has committed
+- Trigger: The sync after the write fails
+- Remedy: Sync and look before you repeat it
+
 The manual has long stated it. libSQL syncs after each write, and reports a failed sync as the write's error. An application that repeats the write applies it twice.
 
 **Why it is open** The commit has been answered before the sync is sent, and the sync may fail on the network, where no server can help. To answer a failing sync with "nothing new" would hide the replica's own write from it.

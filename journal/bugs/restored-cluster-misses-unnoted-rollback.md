@@ -4,6 +4,10 @@ Status: open
 Area: backups
 Severity: wrong
 
+- Symptom: After a restore from a backup, some tenants have the rows of a migration that was undone
+- Trigger: It was undone with `tenant restore` after the last backup, and amended after the restore. Or it was amended before `upgrade finish`, and the backup lacked its rollback
+- Remedy: Undo it with `paddock migrate roll-back`, or take a whole snapshot afterwards
+
 **Found by** a developer (a model), as what [marks of versions](../versions.md) leave. An independent tester (a model) showed [its sibling](lagging-copy-passes-as-amended-without-mark.md). Release 0.4.0 has it too.
 
 **How it shows.** A migration is undone with `tenant restore`, and the cluster is lost before the backup has that. After `restore-cluster` and the amendment, that tenant has the bad rows, and isn't held.

@@ -4,6 +4,10 @@ Status: open
 Area: migrations
 Severity: loss
 
+- Symptom: `migrate roll-back` undoes the wrong migration, and succeeds
+- Trigger: Before `upgrade finish`, migrations that an old copy of storage lost were added again in another order
+- Remedy: Add them in the order of their deployment, or finish the upgrade first
+
 It is what is left of [an earlier bug](readded-folder-misleads-roll-back.md). A developer (a model) showed it on real processes.
 
 A tenant took `2_cents` and then `1_notes`, and an old copy of storage lost both from the plan. They were added again in order, still below level 3. `migrate roll-back 2_cents` undid only the commit of `1_notes`, and succeeded. The tenant kept the rows of `2_cents`, and no longer counted it.

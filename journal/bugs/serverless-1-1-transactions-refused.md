@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: outage
 
+- Symptom: A transaction fails with `SQLITE_MISUSE`
+- Trigger: It is the first call of a connection of `@tursodatabase/serverless` 1.1.3 or earlier
+- Remedy: Update that package to 1.2.3 or later
+
 An independent tester (a model) found it. With 1.1.3 and 0.2.4, `db.transaction()` as a connection's first call fails with `SQLITE_MISUSE`. 1.2.3 and the tested 1.4.1 work, and 0.4.0 serves them all.
 
 **Cause** Paddock refuses the `BEGIN` of a Turso replica, which [may commit half of its transaction](turso-replica-commits-half.md). The replica sends it through 0.2.4.

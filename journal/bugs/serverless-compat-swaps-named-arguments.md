@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: loss
 
+- Symptom: Named arguments go to the wrong parameters
+- Trigger: `execute()` of `@tursodatabase/serverless/compat` gets them in another order than the statement's
+- Remedy: Use `?` with an array, or another client
+
 An independent tester (a model) found it. With `@tursodatabase/serverless/compat` 1.4.1, `SET balance = balance - :amount WHERE id = :id` and the arguments `{id: 1, amount: 2}` take 1 from account 2.
 
 **Cause** Its `execute()`, also in a transaction, drops the names and sends `Object.values(args)` by position. Its `batch()` is right.

@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: outage
 
+- Symptom: A connection of `@tursodatabase/serverless` fails every call with `STREAM_EXPIRED`
+- Trigger: An outage took both a statement of `db.transaction()` and its `ROLLBACK`
+- Remedy: Send `ROLLBACK` again, or open a new connection
+
 An independent tester (a model) found it. The proxy was stopped between two statements of a `db.transaction()`. Every later call on that connection failed with `STREAM_EXPIRED`.
 
 **Cause.** The client's one `ROLLBACK` met the same outage, so it stays at its transaction's URL, where all but `ROLLBACK` is refused. `db.transaction()` sends its `BEGIN` outside its `try`, and so never sends another.

@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: loss
 
+- Symptom: A `DELETE` or `REPLACE` in `migrate()` cascades
+- Trigger: `@tursodatabase/serverless/compat` never turns keys off
+- Remedy: Use `migrate()` of `@libsql/client`
+
 An independent tester (a model) noticed it. `migrate()` of `@libsql/client` turns foreign keys off. That of `@tursodatabase/serverless/compat` doesn't, so its `DELETE` or `REPLACE` cascades. Its `DROP TABLE` is refused if it would.
 
 **Cause** It only calls `batch(statements, "write")`.

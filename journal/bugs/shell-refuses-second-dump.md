@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: refusal
 
+- Symptom: The shell stops at a foreign key in the second of two dumps
+- Trigger: Two of Python's dumps come in one script
+- Remedy: Make `PRAGMA foreign_keys=OFF;` the script's first line
+
 An independent tester (a model) found it. Two of Python's dumps came in one script, and the second failed on a foreign key. 0.4.0 loaded both if the first was long.
 
 **Cause** [An earlier fix](shell-keeps-keys-off-after-commit.md) turns keys on at the first one's `COMMIT`.

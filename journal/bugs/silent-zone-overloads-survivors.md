@@ -4,6 +4,10 @@ Status: open
 Area: cluster
 Severity: outage
 
+- Symptom: Requests wait 5 to 9 s, and some are refused as overloaded
+- Trigger: A whole zone falls silent in a busy fleet, and its tenants fill the survivors' cores
+- Remedy: Leave the workers more spare cores, and retry refusals
+
 A developer (a model) saw it in [one run on 30 real workers](../grown-fleet.md#a-silent-zone), at 8,300 commits a second. When ten of them were cut off, a read waited up to 7.2 s and a transaction 9.1 s, where the aim is 5 s.
 3,312 requests were refused as overloaded. All books were correct.
 

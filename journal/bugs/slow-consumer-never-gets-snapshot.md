@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: refusal
 
+- Symptom: A feed's snapshot starts again and again, or a cursor is cut short
+- Trigger: Its reader takes only tens of rows a second
+- Remedy: Read at full speed into a queue
+
 An independent tester (a model) found it. At 100 ms for each event, the Go iterator got 2,661 of 300,000 rows, began again, and ended after nine minutes with "the answer was cut short".
 On loopback it cut 5 of 5 readers at 100 ms (Go and JavaScript, with and without the proxy), 1 of 5 at 20 ms, and 0 of 5 at 5 ms. Go's `Cursor` is cut at 100 ms a row too.
 

@@ -1,8 +1,12 @@
 # A machine's snapshot that includes its memory can pass for current, and lose commits
 
-Status: open
+Status: limit
 Area: replication
 Severity: loss
+
+- Symptom: An old snapshot of a machine passes for current, and commits are lost
+- Trigger: The snapshot includes its memory, and no node that has heard from it since is still running, or its clock has caught up
+- Remedy: Boot it afresh, and empty its nodes' directories
 
 **Found by** a model that went through the limits in the manual. A developer (a model) wrote its case.
 

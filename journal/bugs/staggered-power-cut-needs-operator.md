@@ -4,6 +4,10 @@ Status: open
 Area: replication
 Severity: outage
 
+- Symptom: Tenants that commit on three disks get 503 after a power cut, with nothing lost
+- Trigger: A worker stays off, and another was late or lost its power before the rest
+- Remedy: Start the missing worker, or run the `paddock node remove` that the status gives
+
 **Found** by independent testers (models). With a worker left off, [3% to 35% of the tenants waited](../three-disks.md#what-a-second-tester-tried) if a zone had failed just before the rest. On a crowded host up to 0.7% waited after a single cut.
 
 **Cause** When a standby is late or gone, its tenant goes back to two disks. If one of those two then stays off, the other can't prove that its disk is no old copy. Nothing is lost, and `paddock node remove` ends the wait.

@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: refusal
 
+- Symptom: A call on a WebSocket fails with the code 1001 or "duplicated hello response", and was not run
+- Trigger: It was sent just as a stopping proxy or worker closed the socket, or in a transaction that awaited another call on that socket
+- Remedy: [Reload the proxy](../../docs/applications/proxy.md#upgrading-and-stopping-it) instead of restarting it, or [send the call again](../../docs/applications/websocket.md#when-the-server-stops)
+
 **Found** by the developer (a model) of [the fix for busy sockets](stopping-server-fails-busy-socket.md#the-window-that-stays). With 20 sockets that each sent 10 calls a second, ten restarts of a proxy failed five calls.
 
 **How it shows.** A proxy or a worker is told to stop, and a call fails with the code 1001 or with "duplicated hello response". It was not run. A reload of the proxy spares busy sockets.

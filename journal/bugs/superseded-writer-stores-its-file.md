@@ -4,6 +4,10 @@ Status: open
 Area: storage
 Severity: minor
 
+- Symptom: Storage gains a file that nothing names, or loses one that nothing needs
+- Trigger: A superseded writer's call arrives late
+- Remedy: Nothing is needed, since clients can't see it
+
 **Found by** a model that went through the limits in the manual. A developer (a model) wrote its case.
 
 **How it shows.** A checkpoint's file is on its way to a bucket when its writer is paused. Another writer takes over and commits. The file then arrives, and is stored. The case shows the write, and a deletion has the same gap.

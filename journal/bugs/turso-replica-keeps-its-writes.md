@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: loss
 
+- Symptom: A write on an embedded replica succeeds, and the tenant never gets it
+- Trigger: Any write through `@tursodatabase/sync`
+- Remedy: Run `PRAGMA query_only = 1` on the replica, and write through an ordinary client
+
 [A trial of the client](../embedded-replicas.md#tursos-local-writes) found it. `@tursodatabase/sync` runs a write on its own file, and reports success. That replica's reads are wrong from then on.
 
 **Cause** The client sends nothing, and its next pull has only its revision.

@@ -4,6 +4,10 @@ Status: open
 Area: clients
 Severity: wrong
 
+- Symptom: A replica's computed amount is a cent off, or a default reads `'1.1'` for `'1.10'`
+- Trigger: `@tursodatabase/sync` computes it with its own engine
+- Remedy: Store the value, or use a libSQL replica
+
 **Found by** an independent tester (a model).
 
 **How it shows.** A replica of `@tursodatabase/sync` reads the virtual column `round(net*0.15,2)`, with a `net` of 7.5, as 1.12. The tenant and a libSQL replica give 1.13. It reads an added `TEXT DEFAULT 1.10` as `'1.1'`, and panics at a table with `id INTEGER(11) PRIMARY KEY`.

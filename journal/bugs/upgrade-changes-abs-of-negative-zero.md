@@ -4,6 +4,10 @@ Status: open
 Area: sql
 Severity: minor
 
+- Symptom: A view or a virtual column reads `0.0` where 0.3.0 read `-0.0`
+- Trigger: It computes `abs(-0.0)`, and 0.4.0 has written the tenant since
+- Remedy: Compare the two as numbers, as SQL does
+
 **Found** by a developer (a model), who compared 192 generated tables before and after the upgrade. This was the only difference, but for the functions that 0.4.0 changed on purpose.
 
 A virtual column `abs(a / 3.0)` read `-0.0` in 0.3.0 where `a` is `-0.0`, and reads `0.0` since 0.4.0. The two are equal in SQL, and no stored value changes.
