@@ -13,9 +13,9 @@ import (
 	"paddock/internal/storage/s3"
 	"paddock/internal/storage/s3/s3test"
 	"paddock/internal/worker/pages"
-	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/migrate"
 	"paddock/internal/worker/tenant/provision"
+	"paddock/internal/worker/tenant/settings"
 )
 
 const groupRows = "SELECT group_concat(n) FROM t"
@@ -309,7 +309,7 @@ func TestAGroupComesBackForATenantWhoseCreationWasCutShort(t *testing.T) {
 		s.admin("PUT /v1/groups/"+name, "")
 		s.admin("PATCH /v1/groups/"+name+"/limits", `{"result_bytes": 1234}`).is(http.StatusOK)
 		s.admin("DELETE /v1/groups/"+name, "").is(http.StatusNoContent)
-		_, err := provision.New(shared, cache, "", nil).Empty(t.Context(), name, tenant.FirstSettings(migrate.Membership{Group: name}, migrate.Progress{}, api.Limits{}))
+		_, err := provision.New(shared, cache, "", nil).Empty(t.Context(), name, settings.First(migrate.Membership{Group: name}, migrate.Progress{}, api.Limits{}))
 		s.must(err)
 	}
 	orphan("opened")

@@ -10,8 +10,8 @@ import (
 
 	"paddock/api"
 	"paddock/internal/cluster"
-	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/settings"
 )
 
 var errAmended = errors.New("a migration was amended meanwhile")
@@ -67,13 +67,13 @@ func (s *Snapshot) until(e entry) (until time.Time) {
 
 // lagging returns an entry's [restore.Found.Lagging].
 func (v *View) lagging(e entry) func([]byte) []byte {
-	settings, _ := tenant.ReadSettings(e.head.Settings) // or else nothing changes them
-	plan := v.plans()[settings.Group]
+	its, _ := settings.Read(e.head.Settings) // or else nothing changes them
+	plan := v.plans()[its.Group]
 	if plan == nil || len(plan.Steps) == 0 || isTemplate(e.Name) {
 		return nil
 	}
 	_, missed := slices.BinarySearch(v.snapshot.Missed, e.Name)
-	note := func(settings []byte) []byte { return tenant.Lagging(settings, plan, v.snapshot.until(e), missed) }
+	note := func(stored []byte) []byte { return settings.Lagging(stored, plan, v.snapshot.until(e), missed) }
 	if len(e.Log) == 0 && bytes.Equal(note(e.head.Settings), e.head.Settings) {
 		return nil
 	}

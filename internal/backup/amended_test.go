@@ -14,8 +14,8 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
 	"paddock/internal/cluster"
-	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/settings"
 )
 
 func TestAPassGoesOverTheTenantsAgainAfterAnAmendment(t *testing.T) {
@@ -57,7 +57,7 @@ func TestOfAWholeSnapshotOnlyAMissedCopyMayLackARollback(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	settings := tenant.FirstSettings(migrate.Membership{}, migrate.Progress{}.Took(2), api.Limits{})
+	settings := settings.First(migrate.Membership{}, migrate.Progress{}.Took(2), api.Limits{})
 	for name, want := range map[string]bool{"missed": true, "read": false} {
 		e := entry{head: lease.Head{Content: lease.Content{Settings: settings}}}
 		if e.Name = name; (view.found(e).Lagging != nil) != want {

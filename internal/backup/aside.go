@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
-	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // Only a prune takes commits out of reach. So before a run or a follower drops a tenant's copy, or replaces it with one that
@@ -34,7 +34,7 @@ func (c *copier) setAside(ctx context.Context, run string, then Snapshot, copies
 	was, is := plansOf(then.Cluster), plansOf(now)
 	var outlived, current []entry
 	for _, e := range copies {
-		settings, _ := tenant.ReadSettings(e.head.Settings) // or else no record helps
+		settings, _ := settings.Read(e.head.Settings) // or else no record helps
 		if was, is := was[settings.Group], is[settings.Group]; was != nil && !extends(is, was, settings.Migration) {
 			outlived = append(outlived, e)
 		} else {

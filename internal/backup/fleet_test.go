@@ -21,8 +21,8 @@ import (
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagestest"
-	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // A fleet adds workers to a rig: real outboxes, and writers with real pages and logs but no replication.
@@ -272,7 +272,7 @@ func (f *fleet) checkpoint(w *writer, sleep, expire bool) {
 
 // configure changes the settings with no record, as the revocation of a damaged tenant's tokens does.
 func (f *fleet) configure(w *writer, limit int64) {
-	w.settings = tenant.FirstSettings(migrate.Membership{}, migrate.Progress{}, api.Limits{SQLTimeMS: limit})
+	w.settings = settings.First(migrate.Membership{}, migrate.Progress{}, api.Limits{SQLTimeMS: limit})
 	_, err := w.db.Publish(f.Context(), w.head.Content)
 	f.must(err)
 	f.acknowledge(w)

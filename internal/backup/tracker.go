@@ -9,6 +9,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/feed/outbox"
 	"paddock/internal/worker/tenant"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // missedAfter so many failures, a tenant no longer holds back the time of the others. It still holds back the lag.
@@ -44,7 +45,7 @@ type copied struct {
 	born    lease.Number
 	version lease.Version // of its head
 	content uint64        // a hash of that head's
-	// settings has hashes of the [tenant.PromisedSettings] of that head, and of the last that its log has.
+	// settings has hashes of the [settings.Promised] of that head, and of the last that its log has.
 	settings [2]uint64
 	end      lease.Pos
 	lease    lease.Number // under which the log was last seen to end there
@@ -118,7 +119,7 @@ func contentHash(head lease.Head) uint64 {
 func (t *tracker) has(e entry, round uint64) {
 	t.forget(e.Name)
 	c := t.copy(e.Name)
-	settings := xxh3.Hash(tenant.PromisedSettings(e.head))
+	settings := xxh3.Hash(settings.Promised(e.head.Settings))
 	*c = copied{
 		id: e.head.Tenant, born: e.head.Born, version: e.head.Version, content: contentHash(e.head), settings: [2]uint64{settings, settings},
 		end: e.head.Checkpoint(), lease: e.head.Lease, batch: t.batch, round: round, tenure: c.tenure,
@@ -271,7 +272,7 @@ func (t *tracker) judge(c *copied, news outbox.Item) (w wanting) {
 	}
 	if (head.Cold() || head.Compare(c.version) > 0) && contentHash(head) != c.content {
 		// A checkpoint only repeats the log, unless it has settings that no record has.
-		w.whole, w.urgent = true, w.urgent || !slices.Contains(c.settings[:], xxh3.Hash(tenant.PromisedSettings(head)))
+		w.whole, w.urgent = true, w.urgent || !slices.Contains(c.settings[:], xxh3.Hash(settings.Promised(head.Settings)))
 	}
 	return w
 }

@@ -15,6 +15,7 @@ import (
 	"paddock/internal/worker/restore"
 	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/history"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // newRestorer puts any backup that is being restored behind storage. It needs the worker's later parts only once a tenant is asked for.
@@ -72,7 +73,7 @@ func (w *worker) openBackup(ctx context.Context, from cluster.Source) (restore.B
 
 // revive returns the content with which a backup's tenant comes back.
 func (w *worker) revive(ctx context.Context, f restore.Found, claim func() (lease.Number, error)) (lease.Content, error) {
-	if settings, _ := tenant.ReadSettings(f.Head.Settings); settings.Expires != 0 { // one whose settings can't be read is still restored
+	if settings, _ := settings.Read(f.Head.Settings); settings.Expires != 0 { // one whose settings can't be read is still restored
 		if err := history.Remind(ctx, w.storage, f.Name, max(settings.Expires, w.clock.Now().Unix())); err != nil {
 			return lease.Content{}, err
 		}

@@ -17,6 +17,7 @@ import (
 	failover "paddock/internal/base/timing"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/tenant/provision"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // The highest values of the limits sql_time_ms and memory_bytes.
@@ -151,23 +152,23 @@ func withBody[Body any](op func(context.Context, *attempt, Body) (call.Answer, e
 
 // show describes the tenant as it is now.
 func (a *attempt) show(ctx context.Context) (call.Answer, error) {
-	txid, size, settings := a.d.db.TXID(), a.d.db.Size(), a.t.settings.Load()
+	txid, size, current := a.d.db.TXID(), a.d.db.Size(), a.t.settings.Load()
 	ctx, cancel := context.WithTimeout(ctx, a.patience())
 	defer cancel()
 	if err := a.t.tenure.Await(ctx, 0, false); err != nil { // only a lease's first settled head fixes its members
 		return call.Answer{}, err
 	}
 	head := a.t.tenure.Head()
-	head.TXID, head.Size, head.Settings = txid, size, a.t.forHead(a.d, *settings)
-	tenant, err := Describe(a.t.name, head)
-	if plan := a.t.currentPlan(); plan.Result(a.Tenant, settings.Migration).RefusesWrites {
-		tenant.Held, tenant.WritesRefused = plan.Held(settings.Migration), plan.Remedy(a.Tenant, settings.Migration)
+	head.TXID, head.Size, head.Settings = txid, size, a.t.forHead(a.d, *current)
+	tenant, err := settings.Describe(a.t.name, head)
+	if plan := a.t.currentPlan(); plan.Result(a.Tenant, current.Migration).RefusesWrites {
+		tenant.Held, tenant.WritesRefused = plan.Held(current.Migration), plan.Remedy(a.Tenant, current.Migration)
 	}
 	return described(tenant, head, err)
 }
 
 func (h *Host) describe(name string, head lease.Head) (call.Answer, error) {
-	tenant, err := Describe(name, head)
+	tenant, err := settings.Describe(name, head)
 	tenant.Held = h.Held(head)
 	return described(tenant, head, err)
 }
@@ -198,7 +199,7 @@ func ParseLimits(text []byte) (limits api.Limits, _ error) {
 	if err := body.Decode(&limits); err != nil {
 		return limits, call.Refuse(api.BadRequest, "the request doesn't give limits: %v", err)
 	}
-	for _, limit := range (&Settings{Limits: limits}).limits() {
+	for _, limit := range settings.Amounts(&limits) {
 		if *limit < 0 {
 			return limits, call.Refuse(api.BadRequest, "a limit can't be negative; 0 stands for the default")
 		}

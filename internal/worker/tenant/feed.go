@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/squeeze"
 	"paddock/internal/worker/feed/commits"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // This file is the writer's part in reading a tenant's commits.
@@ -68,13 +69,13 @@ func (t *tenant) fill(tail *commits.Tail) error {
 
 // Facts returns what readers of a cold tenant's commits need of its settings.
 func (h *Host) Facts(head lease.Head) (commits.Facts, error) {
-	settings, err := ReadSettings(head.Settings)
+	settings, err := settings.Read(head.Settings)
 	return h.facts(&settings), err
 }
 
 // MigrationDue says whether a cold tenant would run a migration if it woke.
 func (h *Host) MigrationDue(name string, head lease.Head) bool {
-	settings, err := ReadSettings(head.Settings)
+	settings, err := settings.Read(head.Settings)
 	return err == nil && h.migrationDue(name, &settings)
 }
 

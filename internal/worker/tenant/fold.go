@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/squeeze"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/history"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // A Tail yields the log records that follow a checkpoint, in order. The caller may keep their bytes.
@@ -62,7 +63,7 @@ func Fold(ctx context.Context, cache *pages.Cache, name string, head lease.Head,
 }
 
 func fold(ctx context.Context, cache *pages.Cache, name string, head lease.Head, batch []record, claim func() (lease.Number, error)) (none lease.Content, _ error) {
-	settings, err := ReadSettings(head.Settings)
+	settings, err := settings.Read(head.Settings)
 	if err != nil {
 		return none, err
 	}
@@ -109,6 +110,6 @@ func fold(ctx context.Context, cache *pages.Cache, name string, head lease.Head,
 	}
 	content, err := checkpoint(ctx, db, receipts.Sections)
 	settings.Usage = usage
-	content.Settings = settings.encode()
+	content.Settings = settings.Encode()
 	return content, err
 }

@@ -7,6 +7,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // A group is what this worker's tenants of one group share.
@@ -54,7 +55,7 @@ func (h *Host) SetPlan(plan *migrate.Plan) {
 
 // Membership implements [migrate.Local].
 func (*Host) Membership(head lease.Head) migrate.Membership {
-	s, _ := ReadSettings(head.Settings) // a tenant whose head can't be read doesn't open
+	s, _ := settings.Read(head.Settings) // a tenant whose head can't be read doesn't open
 	return s.Membership
 }
 

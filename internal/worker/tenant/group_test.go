@@ -9,6 +9,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/settings"
 )
 
 func TestAWorkerReadsTheRecordForAGroupThatItHasNotHeardOf(t *testing.T) {
@@ -23,7 +24,7 @@ func TestAWorkerReadsTheRecordForAGroupThatItHasNotHeardOf(t *testing.T) {
 		return nil
 	}})
 	created.Store(new(time.Now()))
-	must(f.workers[0].provisioner.Empty(t.Context(), "a", FirstSettings(migrate.Membership{Group: "g"}, migrate.Progress{}, api.Limits{})))
+	must(f.workers[0].provisioner.Empty(t.Context(), "a", settings.First(migrate.Membership{Group: "g"}, migrate.Progress{}, api.Limits{})))
 	must(f.workers[0].Serve(t.Context(), request("a", call.PipelineV2, pipeline("", true, "UPDATE t SET n = 6"))))
 	f.settle("a")
 	f.admin("a", call.Fork, `{"name":"fork"}`)

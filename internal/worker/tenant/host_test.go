@@ -20,6 +20,7 @@ import (
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/replication"
 	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/settings"
 )
 
 func insert(tenant, key string) *call.Request {
@@ -237,7 +238,7 @@ func TestTokensAndLimits(t *testing.T) {
 	if _, err := f.send(as(id, 0)); err == nil || !strings.Contains(err.Error(), "revoked") {
 		t.Errorf("a revoked token caused a failover, and got %v", err)
 	}
-	epoch := must(ReadSettings(f.head("a").Settings)).Epoch
+	epoch := must(settings.Read(f.head("a").Settings)).Epoch
 	must(f.send(as(id, epoch)))
 	f.refused(as(id, epoch+1), api.Unauthorized) // from a cluster with the same past
 	f.refused(as(id, 0), api.Unauthorized)
@@ -403,18 +404,18 @@ func TestALongCursorStreams(t *testing.T) {
 }
 
 func FuzzDecoders(f *testing.F) {
-	settings := Settings{Epoch: 3, Limits: api.Limits{MemoryBytes: 9}, Migration: migrate.Progress{Failure: "no"}.Took(4).Took(9), By: receipt.ID{1}}
-	settings.Group, settings.Branch, settings.Expires = "g", true, 1<<33
-	if got := must(ReadSettings(settings.encode())); got != settings {
-		f.Fatalf("got %+v, want %+v", got, settings)
+	all := Settings{Epoch: 3, Limits: api.Limits{MemoryBytes: 9}, Migration: migrate.Progress{Failure: "no"}.Took(4).Took(9), By: receipt.ID{1}}
+	all.Group, all.Branch, all.Expires = "g", true, 1<<33
+	if got := must(settings.Read(all.Encode())); got != all {
+		f.Fatalf("got %+v, want %+v", got, all)
 	}
-	f.Add(settings.encode())
+	f.Add(all.Encode())
 	f.Add(offer{takeOver: true, pin: time.Minute, hints: []byte{1}}.encode())
 	f.Add(receipt.New(receipt.ClientKey(receipt.Plain, "k", 1), receipt.Print{}, []byte("answer"), nil).Append([]byte{recordFormat}))
-	f.Add(append(receipt.Receipt{}.Append([]byte{settingsRecord}), settings.encode()...))
-	f.Add(append(wire.Bytes(receipt.Receipt{}.Append([]byte{progressRecord}), settings.encode()), "a change"...))
+	f.Add(append(receipt.Receipt{}.Append([]byte{settingsRecord}), all.Encode()...))
+	f.Add(append(wire.Bytes(receipt.Receipt{}.Append([]byte{progressRecord}), all.Encode()), "a change"...))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if s, err := ReadSettings(b); err == nil && must(ReadSettings(s.encode())) != s {
+		if s, err := settings.Read(b); err == nil && must(settings.Read(s.Encode())) != s {
 			t.Errorf("%+v doesn't survive encoding", s)
 		}
 		if o, err := readOffer(b); err == nil && !reflect.DeepEqual(must(readOffer(o.encode())), o) {

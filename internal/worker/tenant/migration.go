@@ -17,6 +17,7 @@ import (
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/settings"
 )
 
 const (
@@ -101,13 +102,13 @@ func (t *tenant) stuck() bool {
 
 // Progress implements [migrate.Local].
 func (*Host) Progress(head lease.Head) migrate.Progress {
-	s, _ := ReadSettings(head.Settings) // a tenant whose head can't be read counts as not migrated
+	s, _ := settings.Read(head.Settings) // a tenant whose head can't be read counts as not migrated
 	return s.Migration
 }
 
 // Held implements [migrate.Local].
 func (h *Host) Held(head lease.Head) api.Hold {
-	s, _ := ReadSettings(head.Settings) // as above
+	s, _ := settings.Read(head.Settings) // as above
 	return h.group(s.Group).plan.Load().Held(s.Migration)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"paddock/internal/base/call"
 	"paddock/internal/worker/query/job"
+	"paddock/internal/worker/tenant/settings"
 )
 
 func TestAQueryTakesATenantAstrayForBehind(t *testing.T) {
@@ -16,7 +17,7 @@ func TestAQueryTakesATenantAstrayForBehind(t *testing.T) {
 	cents.Added = time.Now().AddDate(1, 0, 0)
 	f.plan(seed, cents)
 	f.admin("a", call.Sleep, "")
-	schema := f.workers[0].schemaOf("a", new(must(ReadSettings(f.head("a").Settings))))
+	schema := f.workers[0].schemaOf("a", new(must(settings.Read(f.head("a").Settings))))
 	if !(&job.Job{Migrations: map[string]int{"": 2}}).Behind(schema) {
 		t.Errorf("its schema is %+v", schema)
 	}

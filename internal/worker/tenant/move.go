@@ -14,6 +14,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/replication"
+	"paddock/internal/worker/tenant/settings"
 )
 
 const (
@@ -57,13 +58,13 @@ const offerFormat = 1
 
 func (o offer) encode() []byte {
 	b := wire.Int(wire.Bool(wire.Bool([]byte{offerFormat}, o.takeOver), o.follow), o.pin)
-	return append(appendUsage(o.head.Append(b), o.usage), o.hints...)
+	return append(settings.AppendUsage(o.head.Append(b), o.usage), o.hints...)
 }
 
 func readOffer(b []byte) (offer, error) {
 	r := wire.NewReader(b)
 	r.Version("the offer of a tenant", offerFormat)
-	return offer{r.Bool(), r.Bool(), time.Duration(r.Int()), lease.ReadHead(r), readUsage(r), r.Rest()}, r.Close()
+	return offer{r.Bool(), r.Bool(), time.Duration(r.Int()), lease.ReadHead(r), settings.ReadUsage(r), r.Rest()}, r.Close()
 }
 
 func moveByHand(ctx context.Context, a *attempt, m api.Move) (call.Answer, error) {

@@ -10,6 +10,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/worker/front/router"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // replace deletes the tenant, and creates another of its name with the same table.
@@ -111,7 +112,7 @@ func TestAChangeOfSettingsAppliesOnceThroughAFailover(t *testing.T) {
 	f.admin("a", call.SetLimits, `{"result_bytes":8}`)
 	must(f.send(revoke()))
 	must(f.send(limit()))
-	if s := must(ReadSettings(f.head("a").Settings)); s.Epoch != seen || seen == 0 || s.Limits.ResultBytes != 8 {
+	if s := must(settings.Read(f.head("a").Settings)); s.Epoch != seen || seen == 0 || s.Limits.ResultBytes != 8 {
 		t.Errorf("the repeats left %+v", s)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"paddock/internal/base/call"
+	"paddock/internal/worker/tenant/settings"
 )
 
 func TestALonePragmaOutlastsASleepAndAFailover(t *testing.T) {
@@ -90,7 +91,7 @@ func TestLonePragmasThatKeepComingHoldUpNoCheckpoint(t *testing.T) {
 		t.Errorf("the checkpoint stored %d files", n)
 	}
 	f.admin("a", call.Sleep, "")
-	if cold := must(Describe("a", f.head("a"))); !slices.Equal(cold.LonePragmas, []string{"foreign_keys=OFF"}) {
+	if cold := must(settings.Describe("a", f.head("a"))); !slices.Equal(cold.LonePragmas, []string{"foreign_keys=OFF"}) {
 		t.Errorf("the cold tenant shows %q", cold.LonePragmas)
 	}
 	alone("PRAGMA foreign_keys=ON")

@@ -6,6 +6,7 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/feed/notices"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // This file tells which open tenants have changed. It goes by their logs, so commits do nothing for it.
@@ -57,6 +58,6 @@ func (t *tenant) tell(note func(notices.State)) {
 
 // LastRestore returns the txid of the last restore that a head holds, or 0.
 func LastRestore(head lease.Head) lease.TXID {
-	settings, _ := ReadSettings(head.Settings) // whoever opens the tenant reports that
+	settings, _ := settings.Read(head.Settings) // whoever opens the tenant reports that
 	return settings.Migration.LastRestore()
 }

@@ -1,11 +1,11 @@
 package tenant
 
 import (
-	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/feed/outbox"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/replication"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // This file is what a continuous backup needs to know of tenants.
@@ -33,31 +33,17 @@ func (h *Host) Logs() (logs []outbox.Log) {
 }
 
 // Skim says whether a log record can't be replayed without files that were stored for it. If it has
-// new settings, it also returns what [PromisedSettings] would of those.
-func Skim(record []byte) (namesFiles bool, settings []byte) {
+// new settings, it also returns what [settings.Promised] would of those.
+func Skim(record []byte) (namesFiles bool, promised []byte) {
 	r, _ := readRecord(record) // whoever replays it reports that
 	if r.settings != nil {
-		settings = r.settings.promised()
+		promised = settings.Promised(r.settings.Encode())
 	}
-	return pages.Uploaded(r.change), settings
+	return pages.Uploaded(r.change), promised
 }
 
 // ChangeOf returns what a log record does to the pages, which may be nothing.
 func ChangeOf(record []byte) []byte {
 	r, _ := readRecord(record) // whoever replays it reports that
 	return r.change
-}
-
-// PromisedSettings returns a head's settings without those that change with no word to any caller.
-func PromisedSettings(head lease.Head) []byte {
-	s, err := ReadSettings(head.Settings)
-	if err != nil {
-		return head.Settings
-	}
-	return s.promised()
-}
-
-func (s Settings) promised() []byte {
-	s.Usage, s.Notes = api.Usage{}, ""
-	return s.encode()
 }

@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // Wherever a log ends, the count must be that of its pages.
@@ -127,7 +128,7 @@ func TestAReleasedImportTakesNoWriteBeforeItsMigrations(t *testing.T) {
 	file := rest(must(f.send(request("a", call.Export, ""))))
 	f.plan(step("cents", "UPDATE t SET n = n * 100"))
 	w := f.workers[0]
-	must(w.provisioner.FromFile(t.Context(), "b", bytes.NewReader(file), api.Import{MaxBytes: 1 << 30}, FirstSettings(migrate.Membership{}, must(w.group("").plan.Load().Imported("")), api.Limits{})))
+	must(w.provisioner.FromFile(t.Context(), "b", bytes.NewReader(file), api.Import{MaxBytes: 1 << 30}, settings.First(migrate.Membership{}, must(w.group("").plan.Load().Imported("")), api.Limits{})))
 	f.expect("b", "SELECT count(*) FROM t", "0")
 	b := w.lookup("b")
 	var refusal error

@@ -19,6 +19,7 @@ import (
 	"paddock/internal/worker/query/job"
 	"paddock/internal/worker/tenant/cold"
 	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // This file runs one tenant's part of a query or a fix across tenants: at its writer, or on a cold tenant's stored pages.
@@ -110,7 +111,7 @@ func (a *attempt) runOrder(ctx context.Context, s *engine.Script, order job.Orde
 // QueryCold runs an order on a cold tenant's content, and returns what its writer would answer.
 // It fails with [cold.ErrOpen] if only a writer can answer.
 func (h *Host) QueryCold(ctx context.Context, name string, head lease.Head, content *pages.DB, order job.Order) (body []byte, _ error) {
-	settings, err := ReadSettings(head.Settings)
+	settings, err := settings.Read(head.Settings)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
+	"paddock/internal/worker/tenant/settings"
 )
 
 type overtaken struct {
@@ -59,7 +60,7 @@ func (s *unanswered) Publish(ctx context.Context, name string, head lease.Head) 
 	if err := s.Storage.Publish(ctx, name, head); err != nil || name != "a" {
 		return err
 	}
-	requests := must(ReadSettings(head.Settings)).Usage.Requests
+	requests := must(settings.Read(head.Settings)).Usage.Requests
 	if requests < s.requests {
 		s.Errorf("the head %+v counts %d requests, after %d", head.Version, requests, s.requests)
 	}
@@ -79,7 +80,7 @@ func TestUsageDoesNotFallAfterACheckpointThatGotNoAnswer(t *testing.T) {
 			_, _ = writer.checkpoint(t.Context())
 		}
 		head = f.head("a")
-		return len(head.Members) > 1 && must(ReadSettings(head.Settings)).Usage.Requests > 0
+		return len(head.Members) > 1 && must(settings.Read(head.Settings)).Usage.Requests > 0
 	})
 	f.kill(int(head.Members[1].Node[1] - '0'))
 	f.eventually("the writer takes a new lease", func() bool { return f.head("a").Lease > head.Lease })

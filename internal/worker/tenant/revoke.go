@@ -9,6 +9,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // A head whose Publish failed may have won, so none may go back behind it.
@@ -53,7 +54,7 @@ func (t *tenant) revokeAsStored(ctx context.Context) error {
 	if d := t.data.Load(); d != nil && d.booked > content.TXID {
 		return errLaterCheckpoint
 	}
-	stored, err := ReadSettings(content.Settings)
+	stored, err := settings.Read(content.Settings)
 	if err != nil {
 		return err
 	}
@@ -64,7 +65,7 @@ func (t *tenant) revokeAsStored(ctx context.Context) error {
 	if err := t.tenure.Await(ctx, t.tenure.Last(), false); err != nil {
 		return err
 	}
-	content.Settings = stored.encode()
+	content.Settings = stored.Encode()
 	return t.tenure.Publish(ctx, content)
 }
 
@@ -85,5 +86,5 @@ func (t *tenant) logEpoch(after lease.TXID, epoch uint64) error {
 		return err
 	}
 	logged.Epoch = epoch
-	return t.tenure.Append(last+1, logged.record(receipt.Receipt{}))
+	return t.tenure.Append(last+1, recordOf(*logged, receipt.Receipt{}))
 }

@@ -6,6 +6,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/worker/tenant/settings"
 )
 
 func TestADamagedTenantsTokensCanBeRevoked(t *testing.T) {
@@ -38,7 +39,7 @@ func TestADamagedTenantsTokensCanBeRevoked(t *testing.T) {
 			f.kill(0)
 
 			f.admin("a", call.Revoke, "")
-			if stored := must(ReadSettings(f.head("a").Settings)); stored.Epoch == read.Grant.Epoch {
+			if stored := must(settings.Read(f.head("a").Settings)); stored.Epoch == read.Grant.Epoch {
 				t.Error("the head has the old epoch")
 			}
 			mend()

@@ -21,11 +21,15 @@ import (
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/replication"
 	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // workTimeout bounds one opening, checkpoint, move or sleep. It is only there to free what a lost
 // call would hold for ever: work that is cut short and begun again might never finish.
 const workTimeout = 10 * time.Minute
+
+// Settings are what a tenant has beside its data.
+type Settings = settings.Settings
 
 // A tenant is what this worker holds for one tenure.
 type tenant struct {
@@ -148,7 +152,7 @@ func (t *tenant) open(ctx context.Context) (*data, error) {
 // read opens the checkpoint, and replays the log after it.
 func (t *tenant) read(ctx context.Context) (*data, error) {
 	head, last := t.tenure.Head(), t.tenure.Last()
-	settings, err := ReadSettings(head.Settings)
+	settings, err := settings.Read(head.Settings)
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
-	"paddock/internal/base/wire"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // topRows is how many tenants a worker names for each measure.
@@ -22,35 +22,21 @@ func combine(a, b api.Usage, op func(a, b int64) int64) api.Usage {
 	return a
 }
 
-func appendUsage(b []byte, u api.Usage) []byte {
-	for _, n := range u.Counts() {
-		b = wire.Int(b, *n)
-	}
-	return b
-}
-
-func readUsage(r *wire.Reader) (u api.Usage) {
-	for _, n := range u.Counts() {
-		*n = r.Int()
-	}
-	return u
-}
-
 // latest goes by the fact that totals only grow.
 func latest(a, b api.Usage) api.Usage {
 	return combine(a, b, func(a, b int64) int64 { return max(a, b) })
 }
 
 // CarryUsage returns a head's settings with totals no lower than those that a listing may have seen.
-func CarryUsage(settings, seen []byte) []byte {
-	s, err := ReadSettings(settings)
-	shown, unread := ReadSettings(seen)
+func CarryUsage(stored, seen []byte) []byte {
+	s, err := settings.Read(stored)
+	shown, unread := settings.Read(seen)
 	totals := latest(s.Usage, shown.Usage)
 	if err != nil || unread != nil || totals == s.Usage {
-		return settings
+		return stored
 	}
 	s.Usage = totals
-	return s.encode()
+	return s.Encode()
 }
 
 // inherit notes the totals that an earlier writer had reached.
@@ -70,7 +56,7 @@ func (t *tenant) usage(d *data) api.Usage {
 // forHead encodes settings with the present usage.
 func (t *tenant) forHead(d *data, settings Settings) []byte {
 	settings.Usage = t.usage(d)
-	return settings.encode()
+	return settings.Encode()
 }
 
 // Top watches the tenants for a span of time, and returns those that used the most CPU, time or bytes.

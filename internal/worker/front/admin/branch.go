@@ -6,8 +6,8 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/history"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // expiryOf returns the second at which a fork is to be deleted, or 0.
@@ -46,7 +46,7 @@ func (t *Tenants) Expire(ctx context.Context, name string, passed time.Time) (de
 	if err != nil || !state.Head.Exists() {
 		return false, err
 	}
-	settings, err := tenant.ReadSettings(state.Head.Settings)
+	settings, err := settings.Read(state.Head.Settings)
 	if err != nil || settings.Expires == 0 || settings.Expires > passed.Unix() {
 		return false, err
 	}

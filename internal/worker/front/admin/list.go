@@ -12,8 +12,8 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
-	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/provision"
+	"paddock/internal/worker/tenant/settings"
 )
 
 const (
@@ -49,7 +49,7 @@ func (t *Tenants) List(ctx context.Context, only api.TenantFilter, limit int) (a
 			list.Tenants = append(list.Tenants, api.TenantEntry{Name: e.Name, State: api.TenantUnreadable})
 			continue
 		}
-		d, _ := tenant.Describe(e.Name, e.Head)                            // one whose settings can't be read is still listed
+		d, _ := settings.Describe(e.Name, e.Head)                          // one whose settings can't be read is still listed
 		revives = revives && t.Migrations.ReviveGroup(ctx, d.Group) == nil // or else a later listing does it
 		list.Tenants = append(list.Tenants, api.TenantEntry{
 			Name: d.Name, ID: d.ID, State: d.State, Writer: d.Writer, SizeBytes: d.SizeBytes, Usage: d.Usage, Kind: d.Kind,

@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/tenant"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // Revoke ends all the tokens that the tenant has so far.
@@ -34,7 +35,7 @@ func (t *Tenants) Revoke(ctx context.Context, name string) error {
 
 // endingOf describes the end of all tokens from before those that a head has in force.
 func endingOf(name string, head lease.Head, at int64) (_ token.Ending, known bool) {
-	settings, err := tenant.ReadSettings(head.Settings)
+	settings, err := settings.Read(head.Settings)
 	return token.Ending{At: at, Tenant: name, ID: head.Tenant.String(), Born: uint64(head.Born), Epoch: settings.Epoch}, err == nil && head.Exists()
 }
 

@@ -11,8 +11,8 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
-	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/provision"
+	"paddock/internal/worker/tenant/settings"
 )
 
 const (
@@ -48,7 +48,7 @@ func (t *Tenants) Show(ctx context.Context, name string) (api.Tenant, error) {
 
 // describe returns what a head says of its tenant, in the light of its group's migrations.
 func (t *Tenants) describe(name string, head lease.Head) (api.Tenant, error) {
-	d, err := tenant.Describe(name, head)
+	d, err := settings.Describe(name, head)
 	if d.Migration > 0 {
 		d.Held = t.Migrations.Local.Held(head)
 	}

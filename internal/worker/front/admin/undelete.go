@@ -11,11 +11,11 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
-	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/deleted"
 	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/migrate"
 	"paddock/internal/worker/tenant/provision"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // replayTime bounds the opening of a deleted tenant's history.
@@ -33,7 +33,7 @@ func (t *Tenants) Deleted(ctx context.Context, after string) (api.DeletedList, e
 		if t.expired(k) {
 			continue
 		}
-		d, _ := tenant.Describe(k.Name, k.Head) // as in [Tenants.List]
+		d, _ := settings.Describe(k.Name, k.Head) // as in [Tenants.List]
 		list.Tenants = append(list.Tenants, api.DeletedTenant{
 			Name: d.Name, ID: d.ID, TXID: d.TXID, SizeBytes: d.SizeBytes, Usage: d.Usage, Kind: d.Kind,
 			DeletedAt: k.At.UTC(), KeptUntil: k.Until(t.Retention()).UTC(),
@@ -146,7 +146,7 @@ func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, sin
 
 // settingsOfRevived keeps the group, the limits and the migrations taken. Content from the past is held, as a fork's is.
 func (t *Tenants) settingsOfRevived(ctx context.Context, old deleted.Tenant, at api.Point, txid lease.TXID) ([]byte, error) {
-	was, err := tenant.ReadSettings(old.Head.Settings)
+	was, err := settings.Read(old.Head.Settings)
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/worker/tenant"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // vouchWait is short, since an open tenant must go on serving without storage.
@@ -19,7 +19,7 @@ func (t *Tenants) CheckGrant(ctx context.Context, name string, g call.Grant) err
 	defer cancel()
 	head, err := t.head(ctx, name)
 	if err == nil && head.Cold() { // only a refusal needs a settled head
-		if settings, err := tenant.ReadSettings(head.Settings); err != nil || g.Check(head.Tenant, settings.Epoch) == nil {
+		if settings, err := settings.Read(head.Settings); err != nil || g.Check(head.Tenant, settings.Epoch) == nil {
 			return nil
 		}
 	}

@@ -1,4 +1,5 @@
-package tenant
+// Package settings is what a tenant has beside its data, in the form that its head and its log records hold.
+package settings
 
 import (
 	"time"
@@ -14,7 +15,7 @@ import (
 
 // Versions 1 and 2 of the settings have earlier forms of the progress, and 1 lacks Limits.Concurrent and the usage. Those before 4 lack the notes,
 // those before 5 the membership and the expiry, and those before 6 Limits.NotConcurrent.
-const settingsFormat = 6
+const format = 6
 
 // Settings are what a tenant's head holds beside its data. No bytes stand for the zero value.
 type Settings struct {
@@ -32,32 +33,33 @@ type Settings struct {
 	Usage api.Usage
 }
 
-func (s *Settings) limits() [6]*int64 {
-	l := &s.Limits
+// Amounts returns those of the limits that are numbers, in the order in which they are stored.
+func Amounts(l *api.Limits) [6]*int64 {
 	return [...]*int64{&l.DatabaseBytes, &l.RequestBytes, &l.ResultBytes, &l.TransactionBytes, &l.SQLTimeMS, &l.MemoryBytes}
 }
 
-func (s Settings) encode() []byte {
+// Encode returns the settings as a head or a log record holds them.
+func (s Settings) Encode() []byte {
 	if s == (Settings{}) {
 		return nil
 	}
-	b := wire.Uint([]byte{settingsFormat}, s.Epoch)
-	for _, limit := range s.limits() {
+	b := wire.Uint([]byte{format}, s.Epoch)
+	for _, limit := range Amounts(&s.Limits) {
 		b = wire.Int(b, *limit)
 	}
-	b = appendUsage(wire.Bool(append(s.Migration.Append(b), s.By[:]...), s.Limits.Concurrent), s.Usage)
+	b = AppendUsage(wire.Bool(append(s.Migration.Append(b), s.By[:]...), s.Limits.Concurrent), s.Usage)
 	b = wire.Bytes(b, string(s.Notes))
 	b = wire.Int(wire.Bool(wire.Bytes(b, s.Group), s.Branch), s.Expires)
 	return wire.Bool(b, s.Limits.NotConcurrent)
 }
 
-// FirstSettings returns the settings of a new tenant's head.
-func FirstSettings(m migrate.Membership, at migrate.Progress, limits api.Limits) []byte {
-	return Settings{Membership: m, Migration: at, Limits: limits}.encode()
+// First returns the settings of a new tenant's head.
+func First(m migrate.Membership, at migrate.Progress, limits api.Limits) []byte {
+	return Settings{Membership: m, Migration: at, Limits: limits}.Encode()
 }
 
-// ReadSettings decodes the settings of a tenant's head.
-func ReadSettings(b []byte) (s Settings, err error) {
+// Read decodes the settings of a tenant's head.
+func Read(b []byte) (s Settings, err error) {
 	if len(b) == 0 {
 		return s, nil
 	}
@@ -70,16 +72,16 @@ func ReadSettings(b []byte) (s Settings, err error) {
 		readProgress = migrate.ReadSecondProgress
 	case r.Skip([]byte{3}), r.Skip([]byte{4}), r.Skip([]byte{5}):
 	default:
-		r.Version("a tenant's settings", settingsFormat)
+		r.Version("a tenant's settings", format)
 	}
 	s.Epoch = r.Uint()
-	for _, limit := range s.limits() {
+	for _, limit := range Amounts(&s.Limits) {
 		*limit = r.Int()
 	}
 	s.Migration = readProgress(r)
 	copy(s.By[:], r.Take(len(s.By)))
 	if !first {
-		s.Limits.Concurrent, s.Usage = r.Bool(), readUsage(r)
+		s.Limits.Concurrent, s.Usage = r.Bool(), ReadUsage(r)
 	}
 	if b[0] >= 4 {
 		s.Notes = txn.Notes(r.Bytes())
@@ -105,7 +107,7 @@ func (s *Settings) EngineLimits(defaults api.Limits) engine.Limits {
 
 // Describe returns what a head says about its tenant.
 func Describe(name string, head lease.Head) (api.Tenant, error) {
-	s, err := ReadSettings(head.Settings)
+	s, err := Read(head.Settings)
 	route := head.Route()
 	d := api.Tenant{
 		Name: name, ID: head.Tenant.String(), State: api.TenantOpen,
@@ -124,5 +126,44 @@ func Describe(name string, head lease.Head) (api.Tenant, error) {
 
 // OfCopy returns the first settings of a new tenant with this one's content. It doesn't expire.
 func (s Settings) OfCopy() []byte {
-	return Settings{Membership: s.Membership, Limits: s.Limits, Migration: s.Migration.OfCopy()}.encode()
+	return Settings{Membership: s.Membership, Limits: s.Limits, Migration: s.Migration.OfCopy()}.Encode()
+}
+
+// AppendUsage encodes totals onto b.
+func AppendUsage(b []byte, u api.Usage) []byte {
+	for _, n := range u.Counts() {
+		b = wire.Int(b, *n)
+	}
+	return b
+}
+
+// ReadUsage decodes what [AppendUsage] wrote.
+func ReadUsage(r *wire.Reader) (u api.Usage) {
+	for _, n := range u.Counts() {
+		*n = r.Int()
+	}
+	return u
+}
+
+// Lagging returns a head's settings after [migrate.Plan.Lagging]. Any that can't be read stay as they are.
+func Lagging(settings []byte, plan *migrate.Plan, until time.Time, missed bool) []byte {
+	s, err := Read(settings)
+	if err != nil || s.Branch {
+		return settings
+	}
+	was := s.Migration
+	if s.Migration = plan.Lagging(was, until, missed); s.Migration == was {
+		return settings
+	}
+	return s.Encode()
+}
+
+// Promised returns encoded settings without those that change with no word to any caller. Any that can't be read stay as they are.
+func Promised(settings []byte) []byte {
+	s, err := Read(settings)
+	if err != nil {
+		return settings
+	}
+	s.Usage, s.Notes = api.Usage{}, ""
+	return s.Encode()
 }
