@@ -12,6 +12,7 @@ const (
 	ScopeTokens  Scope = "tokens"  // any tenant's tokens, and so its data
 	ScopeTenants Scope = "tenants" // list, show, limit, move and put to sleep
 	ScopeSQL     Scope = "sql"     // on any tenant
+	ScopeRebuild Scope = "rebuild" // SQL on any tenant, for schema tools: see [CreateToken.Rebuild]
 	ScopeData    Scope = "data"    // export, fork, restore, undelete and templates
 	ScopeDelete  Scope = "delete"  // but not purge
 	ScopeMigrate Scope = "migrate"
@@ -27,8 +28,8 @@ const (
 // Scopes lists them all.
 func Scopes() []Scope {
 	return []Scope{
-		ScopeMonitor, ScopeCreate, ScopeTokens, ScopeTenants, ScopeSQL, ScopeData, ScopeDelete, ScopeMigrate, ScopeBackup, ScopeNodes, ScopeAudit,
-		ScopeQuery, ScopeFix, ScopeChanges, ScopeProxy,
+		ScopeMonitor, ScopeCreate, ScopeTokens, ScopeTenants, ScopeSQL, ScopeRebuild, ScopeData, ScopeDelete, ScopeMigrate, ScopeBackup,
+		ScopeNodes, ScopeAudit, ScopeQuery, ScopeFix, ScopeChanges, ScopeProxy,
 	}
 }
 

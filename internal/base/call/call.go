@@ -59,6 +59,7 @@ type Grant struct {
 	ID       lease.TenantID // must be the tenant's
 	Epoch    uint64         // must be the tenant's
 	ReadOnly bool
+	Rebuilds bool   `json:"-"` // the token was made for schema tools
 	Source   Source `json:"-"`
 }
 

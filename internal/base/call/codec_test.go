@@ -28,7 +28,8 @@ func FuzzRequest(f *testing.F) {
 		Tenant: "acme", Op: Cursor, Grant: Grant{ID: lease.NewTenantID(), Epoch: 3, ReadOnly: true, Source: Source{NamedToken, 1 << 50, 9, 1 << 31}},
 		Key: receipt.ClientKey(receipt.Stamped, "k", 12), Seen: 4, Meant: 3, Patience: time.Second, Body: []byte("{}"),
 	}
-	for _, want.Grant.Source.Expires = range []int64{want.Grant.Source.Expires, 0} {
+	for i, expires := range []int64{1 << 31, 0, 1 << 31, 0} {
+		want.Grant.Source.Expires, want.Grant.Rebuilds = expires, i >= 2
 		seed := append(want.AppendHeader(nil), want.Body...)
 		if got, err := decodeRequest(seed); err != nil || !reflect.DeepEqual(got, want) {
 			f.Fatalf("got %+v, %v; want %+v", got, err, want)

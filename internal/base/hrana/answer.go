@@ -1,6 +1,7 @@
 package hrana
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 
@@ -127,6 +128,14 @@ func (a *Answer) inBatch() bool { return !a.cursor && a.request == Batch }
 func (a *Answer) EndSteps() {
 	if a.inBatch() {
 		a.buf, a.stepErrors = append(buffer.Append(a.buf, a.stepErrors), "]}}}"...), a.stepErrors[:0]
+	}
+}
+
+// Mark follows EndSteps, and gives the result a replication_index, if there is a result. A connection of libsql-client-go
+// sends the highest one back, even after its pool has dropped its baton. Other clients ignore it.
+func (a *Answer) Mark(n uint64) {
+	if !a.cursor && bytes.HasPrefix(bytes.TrimPrefix(a.buf[a.requestAt:], []byte(",")), []byte(`{"type":"ok"`)) {
+		a.buf = append(strconv.AppendUint(append(a.buf[:len(a.buf)-len("}}}")], `,"replication_index":`...), n, 10), "}}}"...)
 	}
 }
 

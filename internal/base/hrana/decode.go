@@ -132,6 +132,8 @@ func (d *decoder) body(cursor bool) {
 			d.out.Baton = d.string()
 		case !cursor && string(name) == "may_close":
 			d.out.MayClose = d.bool()
+		case string(name) == "pinned":
+			d.out.Pinned = d.bool()
 		case cursor && string(name) == "batch":
 			d.out.Requests, found = append(d.out.Requests[:0], Request{Type: Batch, Steps: d.batch()}), true
 		case !cursor && string(name) == "requests":
@@ -204,7 +206,10 @@ func (d *decoder) requireOneSQL(sql SQL) {
 func (d *decoder) batch() []Step {
 	start := -1
 	for name := range d.fields {
-		if string(name) != "steps" {
+		if string(name) == "replication_index" {
+			d.echo()
+			continue
+		} else if string(name) != "steps" {
 			d.skip()
 			continue
 		}
@@ -284,6 +289,8 @@ func (d *decoder) stmt(step *Step) {
 				d.addArg(d.namedArg())
 			}
 			step.NamedArgs = d.out.args[start:]
+		case "replication_index":
+			d.echo()
 		case "want_rows":
 			step.SkipRows = !d.bool()
 		default:
@@ -291,6 +298,14 @@ func (d *decoder) stmt(step *Step) {
 		}
 	}
 	d.requireOneSQL(step.SQL)
+}
+
+// echo reads [Body.Echo]. Anything but a number counts as 0.
+func (d *decoder) echo() {
+	from := d.pos
+	if d.skip(); d.err == nil {
+		d.out.Echo, _ = strconv.ParseUint(string(d.in[from:d.pos]), 10, 63)
+	}
 }
 
 func (d *decoder) addArg(arg Arg) {

@@ -10,7 +10,9 @@ import "paddock/internal/base/buffer"
 type Body struct {
 	Baton    []byte // empty on a new stream
 	Requests []Request
-	MayClose bool // its sender can't tell yet whether a close comes next: see [Body.Foresee]
+	MayClose bool   // its sender can't tell yet whether a close comes next: see [Body.Foresee]
+	Pinned   bool   // its sender declares that it never goes on with another stream, so its PRAGMAs may outlast the request
+	Echo     uint64 // the highest replication_index that its connection has been given: see [Answer.Mark]
 
 	steps  []Step
 	args   []Arg

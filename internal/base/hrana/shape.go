@@ -22,10 +22,11 @@ const (
 // and again, and one of a known shape is decoded by comparing bytes, and reading only its values.
 // A shape never changes.
 type shape struct {
-	text     string    // the pipeline, with numbers for values
-	between  [][]byte  // the JSON before each value, and after the last
-	requests []Request // each argument is an integer: the number of its value
-	mayClose bool
+	text             string    // the pipeline, with numbers for values
+	between          [][]byte  // the JSON before each value, and after the last
+	requests         []Request // each argument is an integer: the number of its value
+	echo             uint64
+	mayClose, pinned bool
 }
 
 // Tenants share the memory of their shapes. One that was forgotten comes back under a new number.
@@ -113,7 +114,8 @@ func shapeOf(data []byte) *shape {
 	var b Body
 	numbered = append(numbered, data[at:]...)
 	_ = b.decode(numbered, false, nil) // one value is as valid as another
-	s.text, s.requests, s.mayClose = string(numbered), b.Requests, b.MayClose
+	s.text, s.requests, s.mayClose, s.pinned = string(numbered), b.Requests, b.MayClose, b.Pinned
+	s.echo = b.Echo
 	return &s
 }
 
@@ -130,7 +132,7 @@ func (b *Body) decodeAs(s *shape, data []byte) bool {
 			b.values = append(b.values, d.value())
 		}
 	}
-	b.text, b.MayClose = d.text, s.mayClose
+	b.text, b.MayClose, b.Pinned, b.Echo = d.text, s.mayClose, s.pinned, s.echo
 	if d.err != nil || d.pos < len(data) {
 		return false
 	}

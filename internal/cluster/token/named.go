@@ -38,6 +38,9 @@ func (r *Ring) Add(t Named) error {
 	case len(t.Scopes) == 0 || slices.ContainsFunc(t.Scopes, func(s api.Scope) bool { return !slices.Contains(api.Scopes(), s) }):
 		return api.Errorf(api.BadRequest, "give the token one or more of the scopes %v", api.Scopes())
 	}
+	if slices.Contains(t.Scopes, api.ScopeRebuild) { // 0.5.0 knows only the other, by which it would let the tool's statements cascade
+		t.Scopes = slices.DeleteFunc(slices.Clone(t.Scopes), func(s api.Scope) bool { return s == api.ScopeSQL })
+	}
 	r.Named = slices.Insert(slices.Clone(r.Named), i, t)
 	return nil
 }

@@ -60,6 +60,7 @@ type payload struct {
 const (
 	readWrite = "rw"
 	readOnly  = "ro"
+	rebuild   = "rebuild" // no flag beside readWrite, which 0.5.0 would ignore
 	monitor   = "monitor"
 	proxy     = "proxy"
 )
@@ -120,6 +121,8 @@ func (a *Authority) Issue(key int, c Claims) (string, error) {
 		p.Access, p.Subject, p.TenantID, p.Epoch, p.Changes = readWrite, c.Tenant, c.ID[:], c.Epoch, c.Changes
 		if c.ReadOnly {
 			p.Access = readOnly
+		} else if c.Rebuilds {
+			p.Access = rebuild
 		}
 	}
 	if c.Expires != 0 {
@@ -214,7 +217,8 @@ func (a *Authority) check(text []byte, ring *Ring) (_ Claims, early bool, err er
 	}
 	if c.Source.Kind == call.NamedToken {
 		c.Named = ring.named(c.Source.Number)
-		c.Admin = slices.Contains(c.Named.Scopes, api.ScopeSQL)
+		c.Rebuilds = slices.Contains(c.Named.Scopes, api.ScopeRebuild)
+		c.Admin = c.Rebuilds || slices.Contains(c.Named.Scopes, api.ScopeSQL)
 	}
 	c.Source.Checked = ring.Version
 	return c, false, nil
@@ -289,9 +293,9 @@ func (p *payload) claims() (c Claims, err error) {
 		c.Monitor = true
 	case p.Access == proxy:
 		c.Named = &Named{NamedToken: api.NamedToken{Name: "(first proxy)", Scopes: []api.Scope{api.ScopeProxy}}}
-	case (p.Access == readWrite || p.Access == readOnly) && lease.ValidName(p.Subject) && len(p.TenantID) == len(c.ID):
+	case (p.Access == readWrite || p.Access == readOnly || p.Access == rebuild) && lease.ValidName(p.Subject) && len(p.TenantID) == len(c.ID):
 		c.Tenant, c.ID, c.Epoch, c.ReadOnly = p.Subject, lease.TenantID(p.TenantID), p.Epoch, p.Access == readOnly
-		c.Changes = p.Changes
+		c.Changes, c.Rebuilds = p.Changes, p.Access == rebuild
 	default:
 		return c, errors.New("it names no tenant")
 	}

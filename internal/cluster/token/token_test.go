@@ -48,7 +48,7 @@ func expect(t *testing.T, a *Authority, text string, valid bool) {
 
 func TestClaimsComeBack(t *testing.T) {
 	a := authority(&Ring{})
-	for _, want := range []Claims{acme, {Monitor: true}, {Tenant: "b", Expires: time.Now().Unix() + 3600}} {
+	for _, want := range []Claims{acme, {Monitor: true}, {Tenant: "b", Grant: call.Grant{Rebuilds: true}}, {Tenant: "b", Expires: time.Now().Unix() + 3600}} {
 		want.Source = call.Source{Kind: call.SigningKey, Expires: want.Expires}
 		if got, err := a.Check(t.Context(), []byte(issue(t, a, 0, want))); err != nil || got != want {
 			t.Errorf("got %+v, %v; want %+v", got, err, want)
@@ -224,5 +224,19 @@ func TestOnlyAKeyThatThereWasCanBeRetired(t *testing.T) {
 		if err := ring.Retire("0"); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+// Release 0.5.0 would take the other scope, and let the tool's statements cascade.
+func TestASchemaToolsNamedTokenRunsSQLWithoutThatScope(t *testing.T) {
+	var ring Ring
+	if err := ring.Add(Named{NamedToken: api.NamedToken{Name: "tool", Scopes: []api.Scope{api.ScopeRebuild, api.ScopeSQL}}, ID: 7}); err != nil {
+		t.Fatal(err)
+	}
+	a := authority(&ring)
+	a.SetRing(ring)
+	c, err := a.Check(t.Context(), []byte(a.Named(7)))
+	if err != nil || !c.Admin || !c.Rebuilds || c.Allows(api.ScopeSQL) {
+		t.Errorf("got %+v with %+v, %v", c, c.Named, err)
 	}
 }
