@@ -153,7 +153,7 @@ const (
 func (c *conn) sendMessage(k Kind, parts [][]byte, when departure) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.successor != nil { // the caller found c just before it changed over
+	if c.successor != nil && c.link.current.Load() != c { // the caller found c just before it changed over
 		return c.successor.sendMessage(k, parts, when)
 	}
 	if c.cause != nil || c.queued() > queueLimit {

@@ -51,3 +51,22 @@ func TestAConnectionChangesOverOnlyOnceAllItsMessagesWereRead(t *testing.T) {
 		t.Error("it still uses its own connection")
 	}
 }
+
+func TestAConnectionThatIsTakenUpAgainCarriesItsOwnMessages(t *testing.T) {
+	l := &link{t: &Transport{level: level.Own}}
+	own, twin := newConn(l), newConn(l)
+	l.current.Store(own)
+	own.setTwin(twin)
+	own.sendMessage(Replication, nil, withCompany)
+	own.seekTwin(10)
+	own.changeOver(10)
+	if l.current.Load() != twin {
+		t.Fatal("it didn't change over")
+	}
+
+	twin.close(errSilent)
+	l.current.Store(own) // as after a failed dial
+	if before := own.queued(); !own.sendMessage(Replication, nil, withCompany) || own.queued() == before {
+		t.Error("the message went to the closed twin")
+	}
+}

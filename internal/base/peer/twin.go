@@ -10,7 +10,7 @@ import "time"
 type twinning struct {
 	twin      *conn         // the connection to change over to
 	probedAt  time.Duration // if not 0, no message has followed the probe that was sent then
-	successor *conn         // the twin, once it has changed over
+	successor *conn         // the twin that it last changed over to, which counts only while it isn't current again
 }
 
 func (c *conn) setTwin(twin *conn) {
