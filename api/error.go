@@ -78,6 +78,10 @@ type Error struct {
 	Shed bool `json:"shed,omitempty"`
 }
 
+// NeedsDeadline is the message of the [BadRequest] for a call that nothing can undo, and that has no [HeaderDeadline].
+const NeedsDeadline = "nothing can undo this call, so it needs the header " + HeaderDeadline +
+	": the Unix time in milliseconds, a few seconds after that of GET /v1/time, from which it must no longer run"
+
 // Late is the message of the [Unavailable] for a call that has missed its [HeaderDeadline].
 const Late = "the call arrived after its deadline, so it was not run"
 

@@ -23,7 +23,7 @@ func TestACallThatItsCallerGaveUpSparesALaterTenant(t *testing.T) {
 		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(late.URL, "http://"))
 		s.must(err)
 		late.Pause()
-		_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: paddock\r\nContent-Length: 0\r\nAuthorization: Bearer %s\r\n\r\n", what, s.AdminToken)
+		_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: paddock\r\nContent-Length: 0\r\nPaddock-Deadline: 99999999999999\r\nAuthorization: Bearer %s\r\n\r\n", what, s.AdminToken)
 		s.must(err)
 		s.must(conn.(*net.TCPConn).CloseWrite()) // which the worker can't tell from a close, and lets us await its verdict
 		late.Resume()

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -53,6 +55,8 @@ type siteReply struct {
 	body   []byte
 }
 
+var irreversibleCall = regexp.MustCompile(`^(POST .*/(purge|accept-loss|remove|upgrade/finish)|PUT /v1/settings)$`)
+
 // send makes a request such as "PUT /v1/tenants/acme". Headers come as name, value, name, value.
 func (s site) send(token, what, body string, headers ...string) siteReply {
 	s.t.Helper()
@@ -68,6 +72,9 @@ func (s site) sendTo(url, token, what, body string, headers ...string) siteReply
 	}
 	if token != "" {
 		req.Header.Set("Authorization", "Bearer "+token)
+	}
+	if irreversibleCall.MatchString(what) {
+		req.Header.Set(api.HeaderDeadline, strconv.FormatInt(time.Now().AddDate(100, 0, 0).UnixMilli(), 10)) // later than any wrong clock
 	}
 	for i := 0; i < len(headers); i += 2 {
 		req.Header.Set(headers[i], headers[i+1])

@@ -18,7 +18,7 @@ Every administrative call but a `GET` makes the same check at its start, and so 
 
 We considered sending a lease, as SQL does. That needs a second call, which a token with only the scope `delete` may not make, and it would help no other client. A deadline would trust the clocks.
 
-**What that missed.** A partition can [delay a hang-up](healed-link-delivers-abandoned-purge.md), or [lose it](cut-off-worker-misses-hang-up.md). Both are fixed. [A gateway that holds a call](gateway-delivers-abandoned-call.md) is still open.
+**What that missed.** A partition can [delay a hang-up](healed-link-delivers-abandoned-purge.md), or [lose it](cut-off-worker-misses-hang-up.md). Both are fixed. [A gateway that holds a call](gateway-delivers-abandoned-call.md) can now do so only with a call that can be undone.
 
 **Cost.** A client that closes its sending half before the answer, as `nc -N` does, is now always refused. Before, it was cut off only after half a second or more.
 

@@ -1,4 +1,4 @@
-"""A gateway holds a purge until its client has given up and the name has a new tenant."""
+"""A gateway holds a deletion until its client has given up and the name has a new tenant."""
 
 import socket
 
@@ -8,10 +8,10 @@ from rig import Verdict, World, web
 def check(w: World) -> Verdict:
     cluster = w.cluster()
     cluster.tenant("acme", "CREATE TABLE t(x)")
-    purge = "/v1/tenants/acme/purge"
+    path = "/v1/tenants/acme"
     with socket.create_server(("127.0.0.1", 0)) as gateway:
         client = web.connect(gateway.getsockname()[1])
-        client.request("POST", purge, headers={"Authorization": f"Bearer {cluster.token}"})
+        client.request("DELETE", path, headers={"Authorization": f"Bearer {cluster.token}"})
         client.close()
         with gateway.accept()[0] as accepted:
             held = accepted.makefile("rb").read()
@@ -21,7 +21,7 @@ def check(w: World) -> Verdict:
             upstream.sendall(held)
             upstream.makefile("rb").readline()
 
-    cluster.must("POST", purge)
+    cluster.must("DELETE", path)
     if w.control:
         deliver()
     later = cluster.tenant("acme", "CREATE TABLE t AS SELECT 1")

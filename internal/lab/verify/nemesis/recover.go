@@ -9,9 +9,11 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/deploy/devcluster"
 )
 
@@ -110,6 +112,7 @@ func (n *Nemesis) send(ctx context.Context, method, url, content string) ([]byte
 		return nil, err
 	}
 	req.Header.Set("Authorization", "Bearer "+n.AdminToken)
+	req.Header.Set(api.HeaderDeadline, strconv.FormatInt(time.Now().AddDate(100, 0, 0).UnixMilli(), 10)) // later than any wrong clock
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
 		return nil, err
