@@ -14,7 +14,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [imports](#imports) | 7 | 9 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 14 | 18 | 13 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 44 | 31 | 2 | 21 | 14 | 10 | 1 |
-| [replication](#replication) | 15 | 3 | 1 | 19 | 3 | 5 | 2 |
+| [replication](#replication) | 15 | 3 | 1 | 20 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 10 | 3 |
 | [cluster](#cluster) | 5 | 4 | 0 | 28 | 1 | 4 | 4 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
@@ -405,7 +405,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [After storage had lost a tenant's head, a later deletion couldn't be undone](delete-after-store-loss-cannot-be-undone.md) |
 | loss | [An abandoned administrative call with `Expect: 100-continue` ran late](expect-continue-skips-proof.md) |
 | loss | [A fix could erase an earlier fix's key](fix-renames-earlier-key.md) |
-| loss, **open** | [A gateway that delivers an abandoned administrative call late can erase the name's later tenant](gateway-delivers-abandoned-call.md) |
+| loss, **limit** | [A gateway can deliver an administrative call after its caller has given it up](gateway-delivers-abandoned-call.md) |
 | loss | [After a partition, an abandoned purge arrived ahead of its hang-up](healed-link-delivers-abandoned-purge.md) |
 | loss | [A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile](janitor-goes-by-old-retention.md) |
 | loss | [A view or a temporary trigger could swallow the keys of fixes](moved-keys-vanish.md) |
@@ -622,6 +622,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [While one group of stores is down, tenants of a healthy group get 429 from a log that is under half live](other-groups-outage-refuses-writes.md) |
 | outage | [A worker with no room to replay a tenant's log keeps the tenant, and never serves it](replay-without-room-keeps-lease.md) |
 | outage | [A tenant still waits after its workers get their own disks back](returned-disks-count-as-copies.md) |
+| outage | [A connection that a link takes up again drops all its messages](reused-connection-drops-all-messages.md) |
 | outage | [With every disk slow, a change of standbys stops a tenant's commits](slow-disks-stop-commits.md) |
 | outage | [A change of standbys stops a tenant's commits until a slow disk has read its whole log](slow-log-read-stops-commits.md) |
 | outage, **open** | [A tenant on three disks can still need an operator after a power cut](staggered-power-cut-needs-operator.md) |
