@@ -42,7 +42,6 @@ var open = []bug{
 	{"libsql-sync-of-busy-tenant-never-ends", always, 1, 8},
 	{"libsql-writes-join-abandoned-transaction", always, 1, 10},
 	{"like-hides-missing-index-entry", always, 1, 5},
-	{"negated-string-misleads-partial-index", always, 1, 5},
 	{"old-dumps-rows-miss-migration", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"pragma-ends-with-its-request", always, 1, 5},

@@ -180,7 +180,7 @@ func (w *worker) openData(context.Context) (err error) {
 		BatonKey: token.BatonKey(w.Node.Key()), TempDir: temp,
 		Memory: w.budget.idle, BusyMemory: w.budget.sqlite, StatementMemory: w.budget.statement, Overdrawn: keeper.makeRoomForSQLite,
 		Young:    func() bool { return w.records.Current().Young(w.Node.Cluster) },
-		LongWork: threads.LongWork, Metrics: w.Node.Metrics,
+		LongWork: threads.LongWork, Clock: w.clock, Metrics: w.Node.Metrics,
 	}); err != nil {
 		return err
 	}

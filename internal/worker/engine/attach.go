@@ -60,6 +60,7 @@ func (r *run) bind() error {
 	}
 	r.pagesAt = r.version().TXID
 	on.TXID = r.pagesAt
+	r.chance.clock = r.engine.cfg.Clock
 	r.chance.run, r.chance.numbers, r.chance.txid, r.chance.order = r, d.rowIDs, r.pagesAt, r.tx.order
 	if r.snapshot == nil && on.Version != (sqlite.Version{}) && (r.conn == nil || !r.conn.Writing()) {
 		r.chance.numbers.watch(r.chance.txid)

@@ -160,7 +160,7 @@ func (r *run) checkOrder(kind sqltext.Kind) error {
 // record runs a statement, and adds it to the transaction's transcript.
 func (r *run) record(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect, err error) {
 	t, start := r.tx.transcript, r.req.task.Ran()
-	first := &take{entry: t.add(step), rows: rows, fresh: t.fresh}
+	first := &take{entry: t.add(step, r.engine.cfg.Clock.Now()), rows: rows, fresh: t.fresh}
 	first.spares = r.session.SparesChildren
 	first.entry.seen, first.entry.wrote, effect, err = r.play(first)
 	first.noteCutOff(err)

@@ -5,12 +5,14 @@ import (
 	mathrand "math/rand/v2"
 	"time"
 
+	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/engine/sqlite"
 )
 
 // chance is a run's [sqlite.Chance]. For a statement of a transcript it defers to that one's take.
 type chance struct {
+	clock   *clock.Clock
 	take    *take
 	order   *sqlite.Order     // the transaction's
 	stream  *mathrand.ChaCha8 // of random bytes, if the run has been rehearsed
@@ -31,7 +33,7 @@ func (c *chance) Now() time.Time {
 	if c.take != nil {
 		return c.take.at
 	}
-	return time.Now()
+	return c.clock.Now()
 }
 
 func (c *chance) Random(p []byte) {

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/call"
+	"paddock/internal/base/clock"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/threads"
@@ -44,6 +45,7 @@ type Config struct {
 	LongWork func(bool)
 	// Young, if set, says whether the cluster is known to have no tenant from a release before 0.4.0.
 	Young   func() bool
+	Clock   *clock.Clock // gives SQL its 'now'; this machine's if nil
 	Metrics prometheus.Registerer
 }
 

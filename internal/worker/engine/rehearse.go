@@ -81,7 +81,7 @@ func (r *run) rehearse() {
 	// Both runs draw the same random numbers, since keys may be made of them.
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // it never fails
-	h := &rehearsal{ctx: ctx, log: r.req.Log, began: time.Now(), session: r.session, chance: chance{stream: mathrand.NewChaCha8(seed)}}
+	h := &rehearsal{ctx: ctx, log: r.req.Log, began: time.Now(), session: r.session, chance: chance{clock: r.engine.cfg.Clock, stream: mathrand.NewChaCha8(seed)}}
 	r.chance.stream = mathrand.NewChaCha8(seed)
 	h.pages.over(snapshot)
 	limits := Limits{

@@ -62,7 +62,7 @@ func (t *transcript) full(limits *Limits) bool {
 }
 
 // add copies step, whose memory is its request's.
-func (t *transcript) add(step *hrana.Step) *entry {
+func (t *transcript) add(step *hrana.Step, now time.Time) *entry {
 	const overhead = 256
 	keep := func(b []byte) []byte {
 		t.bytes += int64(len(b))
@@ -76,7 +76,7 @@ func (t *transcript) add(step *hrana.Step) *entry {
 		}
 		return args
 	}
-	e := &entry{at: time.Now(), step: hrana.Step{
+	e := &entry{at: now, step: hrana.Step{
 		SQL: hrana.SQL{Text: keep(step.SQL.Text), HasText: true}, Args: keepArgs(step.Args), NamedArgs: keepArgs(step.NamedArgs), SkipRows: step.SkipRows,
 	}}
 	t.entries, t.bytes = append(t.entries, e), t.bytes+overhead

@@ -160,6 +160,23 @@ func (m *machine) usePrefix(stmt, param, asFlag int32) {
 	}
 }
 
+// valueOfLiteral gives the compiler a constant to compare an argument with, if that is a literal, or a number with a sign.
+// Any other it would fold by other rules than the program's: -'2.0' to an integer, for one.
+func (m *machine) valueOfLiteral(db, expr, encoding, affinity, out int32) int32 { //nolint:unparam // the generated calls need a result
+	const integerExpr, stringExpr, blobExpr, plusExpr, minusExpr = floatExpr + 2, 118, floatExpr + 1, functionExpr + 1, functionExpr + 2
+	switch kind := m.memory[expr]; kind {
+	case plusExpr, minusExpr:
+		if operand := m.memory[m.get32(expr+exprLeft)]; operand != integerExpr && operand != floatExpr {
+			break
+		}
+		fallthrough
+	case integerExpr, floatExpr, stringExpr, blobExpr:
+		return m._sqlite3ValueFromExpr(db, expr, encoding, affinity, out)
+	}
+	m.set32(out, 0)
+	return ok
+}
+
 func (m *machine) compareArgument(literal, stmt, param, asFlag int32) {
 	m.hint(stmt, param, asFlag, Hint{Kind: Compared, Literal: m.copyValue(literal)})
 }

@@ -52,6 +52,15 @@ func (m *machine) now() time.Time {
 	return time.Now()
 }
 
+// SetZone chooses the one that the date functions' modifiers localtime and utc go by.
+func (c *Conn) SetZone(zone *time.Location) { c.m.zone = zone }
+
+// localTime stands for C's localtime_r, which would ask the host.
+func (m *machine) localTime(seconds, out int32) int32 {
+	_storetime_r(m.memory[uint32(out):], time.Unix(m.get64(seconds), 0).In(m.zone))
+	return out
+}
+
 // newRowID ends OP_NewRowid. With AUTOINCREMENT, sequence is the register that counts for the table,
 // and m.lastSequence what it held before.
 func (m *machine) newRowID(op, cursor, sequence int32, proposed int64) int64 {

@@ -11,6 +11,7 @@ package core
 
 import (
 	"strings"
+	"time"
 )
 
 //go:generate go run ./gen
@@ -82,7 +83,7 @@ type Conn struct{ m machine }
 func Open(host Host) (*Conn, error) {
 	c := &Conn{}
 	m := &c.m
-	m.host = host
+	m.host, m.zone = host, time.UTC
 	m.parsed = m.newParse()
 	if err := m.start(); err != nil {
 		return nil, err

@@ -36,8 +36,9 @@ var hooks = map[string]string{
 	"_go_authorizer":             "authorize",
 	"_go_func":                   "callFunction",
 
-	"_malloc": "malloc",
-	"_free":   "free",
+	"_malloc":      "malloc",
+	"_free":        "free",
+	"_localtime_r": "localTime",
 
 	"_sqlite3HashFind":           "find",
 	"_sqlite3SchemaClear":        "clearSchema",
@@ -132,6 +133,7 @@ var patches = []patch{
 	{"_sqlite3Select", "@_sqlite3ExprIsInteger", "isFixedLimit(v1, "},
 	{"_sqlite3ExprCompare", "_sqlite3ValueFromExpr ... $literal = _; if $literal == 0 ... @_sqlite3VdbeReprepareOnBind", "compareArgument($literal, "},
 	{"_sqlite3ExprCompare", "@_sqlite3VdbeGetBoundValue", "argumentIfEqual($literal, "},
+	{"_sqlite3ExprCompare", "@_sqlite3ValueFromExpr", "valueOfLiteral("},
 	{"_exprAnalyze", "@_sqlite3VdbeReprepareOnBind(_, _, 0); goto", "readPattern("},
 	{"_exprAnalyze", "@_sqlite3VdbeReprepareOnBind(_, _, 0); if", "usePrefix("},
 	// Where a lookup of one row looks for a unique index, and count(*) for the smallest.

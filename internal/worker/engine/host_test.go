@@ -1,0 +1,45 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	"paddock/internal/base/clock"
+	"paddock/internal/base/level"
+	"paddock/internal/worker/engine"
+)
+
+// beforeFourth gives the process the third level, so its tests can't be parallel.
+func beforeFourth(t *testing.T) {
+	own := level.Own
+	level.Own = level.NewTracker(own.Range)
+	t.Cleanup(func() { level.Own = own })
+}
+
+func TestLocalTimeIsUTCOnAnyHostOnceTheLevelAllows(t *testing.T) {
+	beforeFourth(t)
+	_, _ = time.Now().Zone() // which loads it
+	host := *time.Local
+	*time.Local = *time.FixedZone("ahead", 13*60*60)
+	t.Cleanup(func() { *time.Local = host })
+	const hours = "SELECT strftime('%H', at, 'localtime') + 0, strftime('%H', at, 'utc') + 0 FROM entry"
+	tn := newTenant(t, newEngine(t), "CREATE TABLE entry AS SELECT '2026-12-31 18:00:00' AS at")
+	open := tn.stream().script("BEGIN")
+	open.want(hours, "7,5")
+	level.Saw(level.Fourth)
+	tn.stream().want(hours, "18,18")
+	open.want(hours, "7,5")
+	open.script("COMMIT").want(hours, "18,18")
+}
+
+func TestNowIsTheTimeThatMachinesAgreeOn(t *testing.T) {
+	t.Parallel()
+	agreed, theirs := new(clock.Clock), time.Date(2001, 6, 1, 0, 0, 0, 0, time.UTC)
+	agreed.Vote(time.Now(), theirs, theirs)
+	e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: t.TempDir(), Clock: agreed})
+	must(t, err)
+	t.Cleanup(e.Close)
+	s := newTenant(t, e, "CREATE TABLE entry(at DEFAULT CURRENT_TIMESTAMP); INSERT INTO entry DEFAULT VALUES").stream()
+	s.script("BEGIN CONCURRENT").script("INSERT INTO entry DEFAULT VALUES").script("COMMIT")
+	s.want("SELECT strftime('%Y', at) + 0, strftime('%Y') + 0 FROM entry", "2001,2001;2001,2001")
+}
