@@ -27,7 +27,7 @@ func saveBucket(t *testing.T, location, dir string) error {
 		if err != nil {
 			break
 		}
-		err = bucket.List(t.Context(), folder, func(key string) error {
+		err = bucket.List(t.Context(), folder, func(key string, _ s3.Tier) error {
 			path := filepath.Join(dir, key)
 			data, err := bucket.Get(t.Context(), key)
 			if err == nil {
@@ -49,7 +49,7 @@ func loadBucket(t *testing.T, location, dir string) error {
 		return err
 	}
 	for _, folder := range bucketFolders {
-		if err := bucket.List(t.Context(), folder, func(key string) error { return bucket.Delete(t.Context(), key) }); err != nil {
+		if err := bucket.List(t.Context(), folder, func(key string, _ s3.Tier) error { return bucket.Delete(t.Context(), key) }); err != nil {
 			return err
 		}
 	}

@@ -126,6 +126,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Deleted tenants](undelete.md) | Their files stay in place for the retention, and come back under a new id |
 | [Backups](backups.md) | Copies of storage's own heads and files |
 | [A backup keeps what it had](backup-keeps-what-it-had.md) | A copy that isn't continued is set aside, and one audit says what is whole |
+| [Objects that a backup's place won't give](unreadable-backups.md) | Classes come from the listing, and refusals from reads of one byte, of which there are at most 100,000 until one fails |
 | [A continuous backup](continuous-backup.md) | Workers keep their new records for a follower, which stores them in layers that it merges. Its lag is proved by the workers' answers, or by what the stores remember |
 | [Serving before everything is copied](restore-on-demand.md) | The backup stands behind storage. A head is adopted when it is asked for, and files are read from the place until they are copied |
 | [The manual](manual.md) | Facts are sorted by their reader, and tests generate the reference and run the quick start |

@@ -27,7 +27,7 @@ func TestAPassGoesOverTheTenantsAgainAfterAnAmendment(t *testing.T) {
 			r.ServeHTTP(w, req)
 			return
 		}
-		record, _ := json.Marshal(&cluster.Record{Migrations: []byte("\x01" + `{"steps":[{"name":"cents","sql":"` + sql.Load().(string) + `"}]}`)})
+		record, _ := json.Marshal(&cluster.Record{Level: level.Third.Stamp(), Migrations: []byte("\x01" + `{"steps":[{"name":"cents","sql":"` + sql.Load().(string) + `"}]}`)})
 		_ = json.NewEncoder(w).Encode(api.StoredCluster{Storage: "one", Record: record, Time: r.now()})
 	}))
 	defer server.Close()
@@ -48,10 +48,6 @@ func TestAPassGoesOverTheTenantsAgainAfterAnAmendment(t *testing.T) {
 }
 
 func TestOfAWholeSnapshotOnlyAMissedCopyMayLackARollback(t *testing.T) {
-	own := level.Own
-	t.Cleanup(func() { level.Own = own })
-	level.Own = level.NewTracker(own.Range)
-	level.Saw(level.Third)
 	record, _ := json.Marshal(&cluster.Record{Migrations: []byte("\x01" + `{"steps":[{"name":"cents","sql":"bad"}]}`)})
 	view, err := viewOf(t.Context(), nil, &Snapshot{Cluster: api.StoredCluster{Record: record, Time: time.Now()}, Missed: []string{"missed"}})
 	if err != nil {

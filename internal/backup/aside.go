@@ -112,7 +112,7 @@ func (c *copier) storeAside(ctx context.Context, run, id string, then api.Stored
 
 // asideIDs returns those of the place, the oldest first.
 func asideIDs(ctx context.Context, place Place) (ids []string, _ error) {
-	err := place.List(ctx, restoresFolder, func(key string) error {
+	err := place.List(ctx, restoresFolder, func(key string, _ Tier) error {
 		if id, ok := asideOf(key); ok && asideID.MatchString(id) {
 			ids = append(ids, id)
 		}

@@ -134,6 +134,10 @@ const template = storage.TemplatePrefix + "ledger"
 func (r *rig) fromNewTemplate(name string) {
 	r.commit(template, 0, 4*pages.PageSize, true)
 	delete(r.tenants, template)
+	r.fromTemplate(name)
+}
+
+func (r *rig) fromTemplate(name string) {
 	state, err := r.storage.Read(r.Context(), template)
 	r.must(err)
 	head, err := storage.Update(r.Context(), r.storage, name, func(n lease.Number, _ lease.Head) (lease.Head, error) {

@@ -52,7 +52,7 @@ type eventShelf struct {
 
 func openEvents(ctx context.Context, place Place) (*eventShelf, error) {
 	s := &eventShelf{place: place, keys: map[string][]string{}, counts: map[string]int{}}
-	return s, place.List(ctx, auditFolder, func(key string) error {
+	return s, place.List(ctx, auditFolder, func(key string, _ Tier) error {
 		s.add(key)
 		return nil
 	})

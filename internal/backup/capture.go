@@ -218,7 +218,7 @@ func (c *capture) copy(ctx context.Context, e entry, f file) error {
 			return nil
 		}
 	}
-	if err := c.place.Put(ctx, e.fileKey(f), data); err != nil {
+	if err := putReadable(ctx, c.place, e.fileKey(f), data); err != nil {
 		return placeError{err}
 	}
 	c.copied.Add(f.Size)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+
+	"paddock/internal/storage/s3"
 )
 
 // DefaultDays is how many earlier days a place keeps, unless a run is told otherwise.
@@ -23,7 +25,7 @@ func RememberDays(ctx context.Context, place Place, days int) error {
 // KeptDays returns the number that the place remembers. If it has none, and had more days than the default keeps before
 // the snapshot justMade, somebody has wanted them. It then returns a number that keeps them all.
 func KeptDays(ctx context.Context, place Place, justMade string) (days int, _ error) {
-	if err := load(ctx, place, daysKey, &days); errors.Is(err, errDamaged) {
+	if err := load(ctx, place, daysKey, &days); errors.Is(err, errDamaged) || errors.Is(err, s3.ErrRefused) {
 		return 0, fmt.Errorf("%w, so give --keep-days to a run", err)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return days, err

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -25,10 +26,12 @@ func (f *follower) keepDropped(ctx context.Context) error {
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(f.reach.doubted))) {
 		looking.Go(func() error {
 			was, err := src.find(ctx, stored, name)
-			if ruined(err) { // there is nothing left to keep
-				f.resignIf(ctx, err)
+			switch f.resignIf(ctx, err); {
+			case destroyed(err): // there is nothing left to keep
 				return nil
-			} else if err != nil && !errors.Is(err, errNotListed) {
+			case ruined(err): // it may be readable again, so no tip may drop the copy
+				return fmt.Errorf("%w: %w", errOvertaken, err)
+			case err != nil && !errors.Is(err, errNotListed):
 				return err
 			}
 			some, err := f.droppedBy(ctx, was, append(slices.Clip(f.reach.superseded[name]), f.unsent[name]))

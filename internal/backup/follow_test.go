@@ -45,8 +45,10 @@ type chaser struct {
 	kill func()
 }
 
-func newChase(t *testing.T, seed uint64) *chase {
-	c := &chase{fleet: newFleet(newRig(t)), dice: rand.New(rand.NewPCG(seed, 1)), names: someNames(8)}
+func newChase(t *testing.T, seed uint64) *chase { return chaseOn(newRig(t), seed) }
+
+func chaseOn(r *rig, seed uint64) *chase {
+	c := &chase{fleet: newFleet(r), dice: rand.New(rand.NewPCG(seed, 1)), names: someNames(8)}
 	for _, name := range []string{"w1", "w2", "w3"} {
 		c.start(name, 1<<30)
 	}
@@ -55,7 +57,7 @@ func newChase(t *testing.T, seed uint64) *chase {
 }
 
 func (c *chase) follow(share Share) *chaser {
-	f, err := newFollower(c.cluster, c.place, share, slog.New(slog.NewTextHandler(c.Output(), nil)))
+	f, err := newFollower(c.cluster, c.used, share, slog.New(slog.NewTextHandler(c.Output(), nil)))
 	c.must(err)
 	ctx, cancel := context.WithCancel(c.Context())
 	c.Cleanup(func() { _ = f.close() })
@@ -418,7 +420,7 @@ type dawdlingPlace struct {
 	meanwhile func()
 }
 
-func (p dawdlingPlace) List(ctx context.Context, folder string, visit func(string) error) error {
+func (p dawdlingPlace) List(ctx context.Context, folder string, visit func(string, Tier) error) error {
 	if folder == tipsFolder {
 		defer p.meanwhile()
 	}

@@ -111,7 +111,7 @@ func holdKey(by string) string { return restoresFolder + "/" + by }
 // holds returns the place's, by key, but for its asides.
 func holds(ctx context.Context, place Place) (map[string]hold, error) {
 	all := map[string]hold{}
-	return all, place.List(ctx, restoresFolder, func(key string) error {
+	return all, place.List(ctx, restoresFolder, func(key string, _ Tier) error {
 		if !holdName.MatchString(key) || strings.HasPrefix(key, asidePrefix) {
 			return nil
 		}
@@ -176,7 +176,7 @@ func Freeze(ctx context.Context, place Place, snapshot, by string, fence bool) (
 
 // givenUp returns all that the runs of a cluster's restore have given up.
 func givenUp(ctx context.Context, place Place, cluster string) (names []string, _ error) {
-	err := place.List(ctx, restoresFolder, func(key string) error {
+	err := place.List(ctx, restoresFolder, func(key string, _ Tier) error {
 		if !strings.HasPrefix(key, holdKey(cluster)) || !holdName.MatchString(key) {
 			return nil
 		}
@@ -190,7 +190,7 @@ func givenUp(ctx context.Context, place Place, cluster string) (names []string, 
 
 // Release ends the holds whose names start with by. A fence stays.
 func Release(ctx context.Context, place Place, by string) error {
-	return place.List(ctx, restoresFolder, func(key string) error {
+	return place.List(ctx, restoresFolder, func(key string, _ Tier) error {
 		if !strings.HasPrefix(key, holdKey(by)) {
 			return nil
 		}

@@ -84,7 +84,7 @@ func isWhole(ctx context.Context, place Place, s *Snapshot, of Cut, log *slog.Lo
 	_, err := of.load(ctx, place) // as for a hold
 	var losses map[*tip]error
 	if err == nil {
-		losses, err = ruinedTips(ctx, place, s)
+		losses, err = ruinedTips(ctx, place, s, log)
 	}
 	if len(losses) > 0 { // a prune takes the snapshot before its files
 		_, err = place.Get(ctx, snapshotKey(s.ID))

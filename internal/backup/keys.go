@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"context"
 	"regexp"
 	"strings"
 
@@ -74,18 +73,4 @@ func (s keySet) add(key string) { s[xxh3.HashString(key)] = struct{}{} }
 func (s keySet) has(key string) bool {
 	_, ok := s[xxh3.HashString(key)]
 	return ok
-}
-
-// contents returns the layers, parts and files that a place has.
-func contents(ctx context.Context, place Place) (keySet, error) {
-	present := keySet{}
-	for _, folder := range dataFolders {
-		if err := place.List(ctx, folder, func(key string) error {
-			present.add(key)
-			return ctx.Err()
-		}); err != nil {
-			return nil, err
-		}
-	}
-	return present, nil
 }

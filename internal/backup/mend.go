@@ -6,17 +6,21 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"log/slog"
 	"slices"
 	"time"
 
 	"paddock/internal/storage/s3"
 )
 
-// This file deals with objects that the place has lost. Whoever finds that a tip needs one deletes that tip's claim.
+// This file deals with objects that the place has lost, or refuses to give. Whoever finds that a tip needs one deletes that tip's claim.
 // Its follower then starts again, from what is left.
 
-// ruined says whether an error shows that an object is lost or damaged.
-func ruined(err error) bool {
+// ruined says whether an error shows that no snapshot may count on an object.
+func ruined(err error) bool { return destroyed(err) || errors.Is(err, s3.ErrRefused) }
+
+// destroyed says whether an error shows that an object is lost or damaged. Unlike one that is refused, it won't come back.
+func destroyed(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) || errors.Is(err, s3.ErrShort)
 }
 
@@ -38,7 +42,7 @@ func (s keySet) hasAll(all ...iter.Seq2[entry, error]) error {
 // filesIn returns those of the entry's files that the place has.
 func (e entry) filesIn(ctx context.Context, place Place) (left []file, _ error) {
 	for _, f := range e.Files {
-		if err := place.ReadAt(ctx, e.fileKey(f), 0, make([]byte, 1)); err == nil {
+		if err := probe(ctx, place, e.fileKey(f)); err == nil {
 			left = append(left, f)
 		} else if !ruined(err) {
 			return nil, err
@@ -49,8 +53,8 @@ func (e entry) filesIn(ctx context.Context, place Place) (left []file, _ error) 
 
 // ruinedTips returns those of a snapshot's tips that lead to anything lost, each with the reason. It passes over the
 // tenants whose files a follower is about to look for.
-func ruinedTips(ctx context.Context, place Place, s *Snapshot) (map[*tip]error, error) {
-	present, err := contents(ctx, place)
+func ruinedTips(ctx context.Context, place Place, s *Snapshot, log *slog.Logger) (map[*tip]error, error) {
+	present, err := contents(ctx, place, log)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +112,7 @@ func (f *follower) inheritRemains(ctx context.Context, s *Snapshot, templatesVer
 	if _, err := newPlaceID(ctx, f.place); err != nil {
 		return err
 	}
-	if f.present, err = contents(ctx, f.place); err != nil {
+	if f.present, err = contents(ctx, f.place, f.log); err != nil {
 		return err
 	}
 	defer func() { f.present = nil }() // it lacks what is stored from now on

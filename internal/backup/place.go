@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -30,14 +31,18 @@ type Place interface {
 	String() string
 	// Put returns once the whole object is durable.
 	Put(ctx context.Context, key string, data []byte) error
-	// Get returns [fs.ErrNotExist] for an object that is missing.
+	// Get returns [fs.ErrNotExist] for an object that is missing, and [s3.ErrRefused] for one that exists but can't be read.
 	Get(ctx context.Context, key string) ([]byte, error)
-	// ReadAt fills dst from an object, starting at offset.
+	// ReadAt fills dst from an object, starting at offset. It fails as Get does.
 	ReadAt(ctx context.Context, key string, offset int64, dst []byte) error
 	// Delete returns once no power cut can bring the object back.
 	Delete(ctx context.Context, key string) error
-	List(ctx context.Context, folder string, visit func(key string) error) error
+	// List shows objects that can't be read too.
+	List(ctx context.Context, folder string, visit func(key string, tier Tier) error) error
 }
+
+// A Tier is what a listing says about reading an object.
+type Tier = s3.Tier
 
 // OpenPlace takes an s3:// URL, or a directory. That must exist: one that doesn't may be a disk that isn't mounted.
 func OpenPlace(ctx context.Context, location string) (Place, error) {
@@ -92,19 +97,32 @@ func (d *directory) makeFolder(path string) error {
 }
 
 func (d *directory) Get(_ context.Context, key string) ([]byte, error) {
-	return fs.ReadFile(os.DirFS(d.root), key)
+	data, err := fs.ReadFile(os.DirFS(d.root), key)
+	return data, readError(err)
 }
+
+func readError(err error) error {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EIO) {
+		return refusal{err}
+	}
+	return err
+}
+
+// A refusal is [s3.ErrRefused], in the file system's words.
+type refusal struct{ error }
+
+func (r refusal) Unwrap() []error { return []error{r.error, s3.ErrRefused} }
 
 func (d *directory) ReadAt(_ context.Context, key string, offset int64, dst []byte) error {
 	file, err := os.Open(filepath.Join(d.root, key))
 	if err != nil {
-		return err
+		return readError(err)
 	}
 	defer file.Close()
 	if _, err = file.ReadAt(dst, offset); errors.Is(err, io.EOF) {
 		return fmt.Errorf("it %w: it ends too soon", errDamaged)
 	}
-	return err
+	return readError(err)
 }
 
 func (d *directory) Delete(_ context.Context, key string) error {
@@ -119,10 +137,10 @@ func (d *directory) Delete(_ context.Context, key string) error {
 	return err
 }
 
-func (d *directory) List(_ context.Context, folder string, visit func(string) error) error {
+func (d *directory) List(_ context.Context, folder string, visit func(string, Tier) error) error {
 	return fs.WalkDir(os.DirFS(d.root), folder, func(key string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
-			return visit(key)
+			return visit(key, s3.Online)
 		}
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
@@ -134,7 +152,7 @@ func (d *directory) List(_ context.Context, folder string, visit func(string) er
 // placeID tells the place from others, and from what it was before it lost something. If two callers draw one at once, the later write stands.
 func placeID(ctx context.Context, place Place) (uint64, error) {
 	id, err := place.Get(ctx, placeIDKey)
-	if errors.Is(err, fs.ErrNotExist) {
+	if ruined(err) {
 		return newPlaceID(ctx, place)
 	}
 	return xxh3.Hash(id), err

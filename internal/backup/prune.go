@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"log/slog"
 	"path"
 	"slices"
 	"strings"
@@ -26,7 +26,7 @@ func dateAll(ctx context.Context, place Place) (all []dated, _ error) {
 		taken, _ := time.Parse(idLayout, id)                                 // it has been parsed before
 		if s, err := loadSnapshot(ctx, place, snapshotKey(id)); err == nil { // it is read again if it is kept
 			taken = s.Time
-		} else if !errors.Is(err, errDamaged) && !errors.Is(err, fs.ErrNotExist) {
+		} else if !ruined(err) {
 			return nil, err
 		}
 		all = append(all, dated{id, taken.UTC().Format(time.DateOnly)})
@@ -96,7 +96,7 @@ func prune(ctx context.Context, place Place, all []dated, days int) (Pruned, err
 		return Pruned{}, fmt.Errorf("%w. If it was killed, delete these objects: %s", errStarting, strings.Join(claims, ", "))
 	}
 	p := &pruning{place: place, needed: keySet{}, latest: keep[0].id, newest: found.newest}
-	if p.present, err = contents(ctx, place); err != nil {
+	if p.present, err = contents(ctx, place, slog.New(slog.DiscardHandler)); err != nil {
 		return Pruned{}, err
 	}
 	if err := p.need(ctx, "", p.newest, true); err != nil {
@@ -174,7 +174,7 @@ type pruning struct {
 func (p *pruning) sweep(ctx context.Context, folder string, goes func(key string) bool) error {
 	var group errgroup.Group
 	group.SetLimit(namesAtOnce)
-	err := p.place.List(ctx, folder, func(key string) error {
+	err := p.place.List(ctx, folder, func(key string, _ Tier) error {
 		if goes(key) {
 			if p.Deleted++; folder == snapshotsFolder {
 				p.Snapshots = append(p.Snapshots, path.Base(key))

@@ -26,6 +26,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
+	"paddock/internal/storage/s3"
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagestest"
@@ -75,9 +76,9 @@ func (p *memoryPlace) Delete(_ context.Context, key string) error {
 	return nil
 }
 
-func (p *memoryPlace) List(_ context.Context, folder string, visit func(string) error) (err error) {
+func (p *memoryPlace) List(_ context.Context, folder string, visit func(string, Tier) error) (err error) {
 	for _, key := range p.keys(folder + "/") {
-		err = errors.Join(err, visit(key))
+		err = errors.Join(err, visit(key, s3.Online))
 	}
 	return err
 }
@@ -106,6 +107,7 @@ type rig struct {
 	cache   *pages.Cache
 	admin   *admin.Tenants
 	place   *memoryPlace
+	used    Place // by runs, followers and readers. It is place, unless a test has put a bucket there
 	cluster *Cluster
 	random  *rand.ChaCha8
 	tenants map[string]books
@@ -119,6 +121,7 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	r := &rig{T: t, storage: memory.New(), place: new(memoryPlace), tenants: map[string]books{}, random: rand.NewChaCha8([32]byte{})}
+	r.used = r.place
 	r.cache = pagestest.NewCache(t, r.storage)
 	r.admin = &admin.Tenants{Storage: r.storage, Provisioner: provision.New(r.storage, r.cache, "", nil), Pages: r.cache, Retention: func() time.Duration { return time.Hour }}
 	server := httptest.NewServer(r)
@@ -137,7 +140,7 @@ func (r *rig) must(err error) {
 func (r *rig) now() time.Time { return time.Now().Round(0).Add(time.Duration(r.ahead.Load())) }
 
 func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
-	var answer any = api.StoredCluster{Storage: "one", Record: []byte("{}"), Time: r.now()}
+	var answer any = api.StoredCluster{Storage: "one", Record: []byte(`{"level":{"level":3}}`), Time: r.now()}
 	var err error
 	switch path := strings.Split(strings.TrimPrefix(req.URL.Path, "/v1/backup/"), "/"); {
 	case path[0] == "follow" && path[1] != "cluster":
@@ -236,7 +239,7 @@ func (r *rig) lose(name string, files ...string) {
 }
 
 func (r *rig) run() (Result, error) {
-	return Run(r.Context(), r.cluster, r.place, 0, slog.New(slog.DiscardHandler))
+	return Run(r.Context(), r.cluster, r.used, 0, slog.New(slog.DiscardHandler))
 }
 
 func (r *rig) mustRun() Result {
@@ -248,14 +251,14 @@ func (r *rig) mustRun() Result {
 
 func (r *rig) prune() {
 	r.Helper()
-	_, err := Prune(r.Context(), r.place, 0)
+	_, err := Prune(r.Context(), r.used, 0)
 	r.must(err)
 }
 
 func (r *rig) reader(id string) *Reader {
-	s, err := Load(r.Context(), r.place, id)
+	s, err := Load(r.Context(), r.used, id)
 	r.must(err)
-	reader, err := NewReader(r.Context(), r.place, s)
+	reader, err := NewReader(r.Context(), r.used, s)
 	r.must(err)
 	r.Cleanup(func() { _ = reader.Close() })
 	return reader
@@ -271,7 +274,7 @@ func (r *rig) holds(id string, want map[string]books) error {
 		return fmt.Errorf("it has %d tenants, and not %d", tenants, len(want))
 	}
 	for name, b := range want {
-		e, err := reader.snapshot.find(ctx, r.place, name)
+		e, err := reader.snapshot.find(ctx, r.used, name)
 		if err == nil {
 			e.head, err = reader.open(ctx, e)
 		}

@@ -308,7 +308,7 @@ var errMending = errors.New("the place lost part of the continuous backup, which
 
 // IDs returns the ids of the place's snapshots, the oldest first.
 func IDs(ctx context.Context, place Place) (ids []string, _ error) {
-	err := place.List(ctx, snapshotsFolder, func(key string) error {
+	err := place.List(ctx, snapshotsFolder, func(key string, _ Tier) error {
 		id := strings.TrimPrefix(key, snapshotsFolder+"/")
 		if _, err := time.Parse(idLayout, id); err == nil {
 			ids = append(ids, id)

@@ -76,7 +76,7 @@ const wantedKey = tipsFolder + "/wanted"
 var tipKey = regexp.MustCompile(`^tips/(?:wanted|(` + idPattern + `[0-9a-f]{8})-(\d+)-(\d+))(?:\.(` + idPattern + `))?$`)
 
 func callRoll(ctx context.Context, place Place) (r roll, _ error) {
-	err := place.List(ctx, tipsFolder, func(key string) error {
+	err := place.List(ctx, tipsFolder, func(key string, _ Tier) error {
 		if tipKey.MatchString(key) {
 			r.keys = append(r.keys, key)
 		}

@@ -124,7 +124,7 @@ func (v *View) found(e entry) restore.Found {
 
 // forRestore marks an error that waiting won't mend.
 func forRestore(err error) error {
-	if ruined(err) || errors.Is(err, syscall.EIO) {
+	if destroyed(err) || errors.Is(err, syscall.EIO) {
 		return fmt.Errorf("%w: %w", restore.ErrDamaged, err)
 	}
 	return err

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/url"
@@ -10,6 +11,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"paddock/api"
 	"paddock/internal/storage"
@@ -57,35 +59,64 @@ func (b Bucket) Put(ctx context.Context, key string, data []byte) error {
 	return err
 }
 
-// Get returns an object, or [fs.ErrNotExist].
-func (b Bucket) Get(ctx context.Context, key string) ([]byte, error) {
-	data, _, err := b.s.get(ctx, key, nil, nil)
-	if missing(err) {
-		return nil, fmt.Errorf("%s: %w", key, fs.ErrNotExist)
-	}
-	return data, err
-}
+// ErrRefused means that an object exists, and that the server won't give it until an operator does something.
+var ErrRefused = errors.New("it is archived, or its key or its permissions forbid reading it")
 
-// ReadAt fills dst from an object, or returns [fs.ErrNotExist].
-func (b Bucket) ReadAt(ctx context.Context, key string, offset int64, dst []byte) error {
-	err := b.s.getRange(ctx, key, offset, dst)
-	if missing(err) {
+// readError says of a failed read whether the object is missing or refused.
+func readError(key string, err error) error {
+	switch c := code(err); {
+	case missing(err):
 		return fmt.Errorf("%s: %w", key, fs.ErrNotExist)
+	case c == "InvalidObjectState" || c == "AccessDenied" || strings.HasPrefix(c, "KMS.") && !mayPass(err):
+		return fmt.Errorf("%s: %w: %w", key, ErrRefused, err)
 	}
 	return err
+}
+
+// Get returns an object, [fs.ErrNotExist] or [ErrRefused].
+func (b Bucket) Get(ctx context.Context, key string) ([]byte, error) {
+	data, _, err := b.s.get(ctx, key, nil, nil)
+	return data, readError(key, err)
+}
+
+// ReadAt fills dst from an object, and fails as Get does.
+func (b Bucket) ReadAt(ctx context.Context, key string, offset int64, dst []byte) error {
+	return readError(key, b.s.getRange(ctx, key, offset, dst))
 }
 
 // Delete removes an object. A bucket with versioning keeps its versions.
 func (b Bucket) Delete(ctx context.Context, key string) error { return b.s.unlink(ctx, key) }
 
-// List calls visit with the key of each object beneath a folder.
-func (b Bucket) List(ctx context.Context, folder string, visit func(key string) error) error {
+// A Tier is what an object's storage class says about reading it.
+type Tier int
+
+// The tiers.
+const (
+	Online   Tier = iota // its class gives it at once
+	Archived             // it takes hours to get, and a copy that was fetched from the archive expires again
+	Unknown              // only a read can tell
+)
+
+func tierOf(class types.ObjectStorageClass) Tier {
+	switch class {
+	case "", types.ObjectStorageClassStandard, types.ObjectStorageClassReducedRedundancy,
+		types.ObjectStorageClassStandardIa, types.ObjectStorageClassOnezoneIa, types.ObjectStorageClassGlacierIr:
+		return Online
+	case types.ObjectStorageClassGlacier, types.ObjectStorageClassDeepArchive:
+		return Archived
+	default: // Intelligent-Tiering archives objects without changing their class, and other servers have classes of their own
+		return Unknown
+	}
+}
+
+// List calls visit for each object beneath a folder.
+func (b Bucket) List(ctx context.Context, folder string, visit func(key string, tier Tier) error) error {
 	for page, err := range b.s.objects(ctx, folder+"/", "", 1000) {
 		if err != nil {
 			return err
 		}
 		for _, o := range page {
-			if err := visit(strings.TrimPrefix(aws.ToString(o.Key), b.s.prefix)); err != nil {
+			if err := visit(strings.TrimPrefix(aws.ToString(o.Key), b.s.prefix), tierOf(o.StorageClass)); err != nil {
 				return err
 			}
 		}

@@ -1,0 +1,120 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"paddock/internal/storage/s3"
+)
+
+// This file finds out which objects a place gives at once. A listing shows an object's class, but not that its key is
+// disabled or that a policy denies it. Only a read shows those. journal/unreadable-backups.md has the prices.
+
+// probedAtMost bounds the reads of objects whose class gives no cause for doubt, for as long as none of them is refused.
+var probedAtMost = 100_000
+
+const probesAtOnce = 128
+
+// probe reads an object's first byte.
+func probe(ctx context.Context, place Place, key string) error {
+	return place.ReadAt(ctx, key, 0, make([]byte, 1))
+}
+
+// putReadable fails for a place that takes an object but won't give it back.
+func putReadable(ctx context.Context, place Place, key string, data []byte) error {
+	if err := place.Put(ctx, key, data); err != nil {
+		return err
+	}
+	if err := probe(ctx, place, key); errors.Is(err, s3.ErrRefused) {
+		return fmt.Errorf("the place won't give back what it has just taken: %w", err)
+	}
+	return ctx.Err()
+}
+
+// contents returns the layers, parts and files that a place has, and gives at once. If it has over [probedAtMost] online
+// objects, that many are drawn at random to speak for the others, and one refusal has them all read.
+func contents(ctx context.Context, place Place, log *slog.Logger) (keySet, error) {
+	in, err := takeInventory(ctx, place, probedAtMost)
+	if err == nil && in.refusesOnline && in.online > probedAtMost {
+		in, err = takeInventory(ctx, place, math.MaxInt)
+	}
+	if err == nil && in.unreadable > 0 {
+		log.Warn("the place has objects that can't be read at once, so earlier snapshots may not restore. Those that are needed are copied again. "+
+			"Remove any lifecycle rule that archives them, and keep the bucket's old keys enabled", "objects", in.unreadable, "first", in.cause)
+	}
+	return in.readable, err
+}
+
+// An inventory is the result of one listing of a place's data.
+type inventory struct {
+	online int // objects that were listed as such
+
+	mu            sync.Mutex
+	readable      keySet
+	unreadable    int
+	cause         error // of the first of those
+	refusesOnline bool
+}
+
+var errArchived = errors.New("its storage class is GLACIER or DEEP_ARCHIVE")
+
+// takeInventory probes each object of an unknown tier, and a uniform sample of the online ones.
+func takeInventory(ctx context.Context, place Place, sampleSize int) (*inventory, error) {
+	in := &inventory{readable: keySet{}}
+	probing, ctx := errgroup.WithContext(ctx)
+	probing.SetLimit(probesAtOnce)
+	start := func(key string, tier Tier) {
+		probing.Go(func() error { return in.note(key, tier, probe(ctx, place, key)) })
+	}
+	var sample []string
+	var err error
+	for _, folder := range dataFolders {
+		err = cmp.Or(err, place.List(ctx, folder, func(key string, tier Tier) error {
+			switch {
+			case tier == s3.Archived:
+				return in.note(key, tier, fmt.Errorf("%s: %w", key, errArchived))
+			case tier == s3.Unknown || sampleSize == math.MaxInt:
+				start(key, tier)
+			case in.online < sampleSize:
+				sample = append(sample, key)
+				in.online++
+			default:
+				if in.online++; rand.N(in.online) < sampleSize {
+					i := rand.N(sampleSize)
+					key, sample[i] = sample[i], key
+				}
+				return cmp.Or(in.note(key, tier, nil), ctx.Err())
+			}
+			return ctx.Err()
+		}))
+	}
+	for i := 0; i < len(sample) && err == nil && ctx.Err() == nil; i++ {
+		start(sample[i], s3.Online)
+	}
+	err = cmp.Or(err, ctx.Err())
+	return in, cmp.Or(probing.Wait(), err)
+}
+
+// note takes the result of reading an object, and returns any error that says nothing about that object.
+func (in *inventory) note(key string, tier Tier, err error) error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	switch {
+	case err == nil:
+		in.readable.add(key)
+	case errors.Is(err, s3.ErrRefused) || errors.Is(err, errArchived):
+		in.unreadable++
+		in.cause, in.refusesOnline = cmp.Or(in.cause, err), in.refusesOnline || tier == s3.Online
+	case !destroyed(err):
+		return err
+	}
+	return nil
+}
