@@ -10,10 +10,10 @@ import (
 )
 
 func TestNodesTradeEndingsBeforeTheUpgradeIsFinished(t *testing.T) {
-	b, err := joinAt("b", t.TempDir(), level.Second, level.Third)
+	b, err := joinAt("b", t.TempDir(), level.Third, level.Fourth)
 	must(t, err)
 	defer b.Close()
-	a, err := joinAt("a", t.TempDir(), level.Second, level.Third, b)
+	a, err := joinAt("a", t.TempDir(), level.Third, level.Fourth, b)
 	must(t, err)
 	defer a.Close()
 	want := []token.Ending{{Tenant: "acme", Epoch: 7}}

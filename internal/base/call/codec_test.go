@@ -8,7 +8,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
 )
 
@@ -20,10 +19,6 @@ func decodeRequest(b []byte) (*Request, error) {
 }
 
 func FuzzRequest(f *testing.F) {
-	own := level.Own
-	f.Cleanup(func() { level.Own = own })
-	level.Own = level.NewTracker(own.Range)
-	level.Saw(level.Third)
 	want := &Request{
 		Tenant: "acme", Op: Cursor, Grant: Grant{ID: lease.NewTenantID(), Epoch: 3, ReadOnly: true, Source: Source{NamedToken, 1 << 50, 9, 1 << 31}},
 		Key: receipt.ClientKey(receipt.Stamped, "k", 12), Seen: 4, Meant: 3, Patience: time.Second, Body: []byte("{}"),

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 )
 
@@ -36,13 +35,6 @@ func TestHeadIsReadWholeOrRefused(t *testing.T) {
 		return b
 	}
 	b := check(sample)
-	defer func(own *level.Tracker) { level.Own = own }(level.Own)
-	level.Own = level.NewTracker(level.Own.Range)
-	level.Saw(level.Second)
-	if got := (Head{Floor: 1}).Append(nil); got[0] != plainFormat {
-		t.Errorf("at the second level, a head with a floor has format %d", got[0])
-	}
-	level.Saw(level.Third)
 	for _, with := range []Head{{Full: true}, {Floor: 1 << 41}, {Full: true, Floor: 1 << 41}} {
 		head := sample
 		head.Full, head.Floor = with.Full, with.Floor

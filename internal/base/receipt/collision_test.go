@@ -5,13 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 )
 
 func TestABodyWithTheSameHashDoesNotGetTheFirstAnswer(t *testing.T) {
-	defer func(own *level.Tracker) { level.Own = own }(level.Own)
-	level.Own = level.NewTracker(level.Own.Range)
 	body := func(a, b string) Print {
 		return Hash([]byte(strings.Repeat(".", 64) + "\x7c\x01\x81\x2c" + a + strings.Repeat(".", 56) + "\xde\xd4\x6d\xe9" + b + strings.Repeat(".", 1000)))
 	}
@@ -22,11 +19,8 @@ func TestABodyWithTheSameHashDoesNotGetTheFirstAnswer(t *testing.T) {
 	stored := func() Receipt {
 		return Read(wire.NewReader(New(ClientKey(Plain, "k", epoch), first, []byte("answer"), nil).Showing(7).Append(nil)))
 	}
-	earlier := stored()
-	if _, packed := earlier.split(0); string(packed) != "answer" {
-		t.Errorf("0.4.0 would answer %q", packed)
-	}
-	level.Saw(level.Third)
+	earlier := Receipt{Key: ClientKey(Plain, "k", epoch), Hash: first.hash, packed: pack(nil, []byte("answer"))}.Showing(7) // of 0.4.0, with no digest
+	earlier = Read(wire.NewReader(earlier.Append(nil)))
 	for _, r := range []Receipt{earlier, stored()} {
 		if answer, err := r.Answer(first); string(answer) != "answer" || r.Shown(9) != 7 {
 			t.Errorf("a repeat got %q, %v", answer, err)

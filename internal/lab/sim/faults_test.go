@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"paddock/internal/base/fault"
-	"paddock/internal/base/level"
 	"paddock/internal/deploy/devcluster/devtest"
 )
 
@@ -32,9 +31,6 @@ func TestCatchesEachRuleOfAScriptSwitchedOff(t *testing.T) {
 		fault.P5: backOnFirstHost, fault.P7: copiedAtAStop, fault.Marks: oldBucket, fault.V6: emptied, fault.V1: halved,
 		fault.W1: blackedOut(false), fault.W2: blackedOut(true), fault.W2Delegated: blackedOut(true), fault.W3: blackedOut(false), fault.W4: twinned(),
 	} {
-		if rule == fault.T8 && !level.Has(level.Third) {
-			continue
-		}
 		fault.Set(fault.Plan{Off: []fault.Rule{rule}})
 		var err error
 		for seed := uint64(0); seed < 100 && !errors.Is(err, ErrWrong); seed++ {

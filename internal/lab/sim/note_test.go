@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"paddock/internal/base/level"
 )
 
 // steady has one busy tenant on three workers, and no checkpoint for a good while.
@@ -31,9 +29,6 @@ func TestCopiesOfQuietWorkersLoseNothingUnnoticed(t *testing.T) {
 }
 
 func TestCopiesThatNoNoteExposesLoseNothingThatALeaseTookOver(t *testing.T) {
-	if !level.Has(level.Third) {
-		t.Skip("heads have no floors yet")
-	}
 	loseNothingUnnoticed(t, quietCopies(false))
 }
 

@@ -18,7 +18,7 @@ var (
 	first = flag.Uint64("first", 1, "the first seed")
 	trace = flag.Uint64("trace", 0, "replay this seed alone, and print what happens")
 
-	fromLevel   = flag.Uint("level", 1, "the first of the cluster's levels at which to run")
+	fromLevel   = flag.Uint("level", uint(level.Own.Oldest), "the first of the cluster's levels at which to run")
 	unannounced = flag.Bool("unannounced", false, "don't tell workers of those that start after them")
 	groupSize   = flag.Int("stores", 3, "how many stores the group has: 3 or 6")
 	fullHeads   = flag.Bool("full", false, "with -trace, let commits wait for all three members")
@@ -28,11 +28,9 @@ var (
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(1000) // a run keeps little, and the collector would take half the time
 	flag.Parse()
-	// A process has one level, which only rises. Heads keep their floors from the third.
-	for _, l := range []level.Level{level.First, level.Second, level.Third} {
-		if level.Saw(l); l < level.Level(*fromLevel) {
-			continue
-		}
+	// A process has one level, which only rises.
+	for l := level.Level(*fromLevel); l <= level.Own.Newest; l++ {
+		level.Own.Learn(l.Stamp())
 		if code := m.Run(); code != 0 {
 			fmt.Printf("that was at level %d: replay it with -level %[1]d\n", l)
 			os.Exit(code)

@@ -7,6 +7,6 @@ import (
 )
 
 func TestTheOldestLevelKeepsItsForms(t *testing.T) {
-	leveltest.Keeps(t, "f134e29c9dc826d8", func(m *message) []byte { return m.encode() })
-	leveltest.Keeps(t, "20da18708009bf64", func(a *Answer) []byte { return a.Append(nil) })
+	leveltest.Keeps(t, "7ab2217993b7b457", func(m *message) []byte { return m.encode() })
+	leveltest.Keeps(t, "7564069851f8c627", func(a *Answer) []byte { return a.Append(nil) })
 }

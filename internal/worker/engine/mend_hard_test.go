@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"paddock/api"
-	"paddock/internal/base/level"
 	"paddock/internal/base/room"
 	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/worker/engine"
@@ -16,7 +15,7 @@ import (
 
 func TestASearchIndexOrAKeyIsMendedOverSeveralCommits(t *testing.T) {
 	devtest.Long(t)
-	e := engineAtThird(t)
+	e := newEngine(t)
 	const (
 		key    = "CREATE TABLE t(n REAL, twice AS (n * 2), k TEXT COLLATE rtrim, kept AS (n + 1) STORED, PRIMARY KEY (k DESC)) WITHOUT ROWID; CREATE INDEX i ON t(n) WHERE n < 50"
 		lookup = "t WHERE k = printf('9y9%.900c', 'x') AND twice = 18 AND kept = 10"
@@ -38,7 +37,7 @@ func TestASearchIndexOrAKeyIsMendedOverSeveralCommits(t *testing.T) {
 }
 
 func TestNoOtherFaultHidesAWrongIndex(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	const (
 		failing = "; INSERT INTO t VALUES (9), (10), (100), (200); ALTER TABLE t ADD memo TEXT AS ((n || 'x') ->> 'memo')"
 		mixed   = "; INSERT INTO t VALUES (1, 'inv'); PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES (2, 'inv'), (3, 'INV')"
@@ -76,7 +75,7 @@ func TestNoOtherFaultHidesAWrongIndex(t *testing.T) {
 }
 
 func TestAMendRemovesTheDigitsOfDeletedRowsFromAnIndexWithoutContent(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	for _, options := range []string{"content = ''", "content = n, prefix = 1", "content = '', detail = none", "content = '', detail = column"} {
 		file := writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE n(id, total); CREATE VIRTUAL TABLE s USING fts5(id UNINDEXED, total, `+options+`);
 			INSERT INTO s(rowid, total) VALUES (1, '3 desks'), (2, '30.3'), (4, '50.7');
@@ -91,7 +90,7 @@ func TestAMendRemovesTheDigitsOfDeletedRowsFromAnIndexWithoutContent(t *testing.
 }
 
 func TestAnIndexThatWasWrittenWithBothKindsOfLikeStopsNoImport(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	file := writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE t(number, amount); CREATE INDEX drafts ON t(amount) WHERE number LIKE 'draft%';
 		CREATE INDEX sizes ON t(abs(amount)) WHERE number LIKE 'draft%'; INSERT INTO t VALUES ('DRAFT-1', 5);
 		PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('DRAFT-2', 7); CREATE TABLE z(v UNIQUE); INSERT INTO z VALUES ('final')`)
@@ -105,7 +104,6 @@ func TestAnIndexThatWasWrittenWithBothKindsOfLikeStopsNoImport(t *testing.T) {
 
 func TestSQLGoesOnDuringASurveyAndCannotStarveIt(t *testing.T) {
 	for write, want := range map[string]int{"INSERT INTO t(id) VALUES (2)": 1, "VACUUM": 3} {
-		startAtSecond(t)
 		var tn *tenant
 		served := 0
 		e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: t.TempDir(), Young: func() bool { // which each survey asks midway
@@ -121,8 +119,7 @@ func TestSQLGoesOnDuringASurveyAndCannotStarveIt(t *testing.T) {
 		}})
 		must(t, err)
 		t.Cleanup(e.Close)
-		tn = newTenant(t, e, addedTariff+"CREATE INDEX i ON t(length(tariff))")
-		level.Saw(level.Third)
+		tn = tenantWith(t, e, printedBy(t, e, core.UnsettledStamp, "CREATE INDEX i ON t(length(tariff))"))
 		tn.mended(t).want("SELECT id, integrity_check = 'ok' FROM t, pragma_integrity_check WHERE length(tariff) = 4", "1,1")
 		if served != want {
 			t.Errorf("%s ran %d times during the mend, want %d", write, served, want)
@@ -131,12 +128,10 @@ func TestSQLGoesOnDuringASurveyAndCannotStarveIt(t *testing.T) {
 }
 
 func TestATenantThatPrintsItsOldDefaultsSpellsItsNewOnes(t *testing.T) {
-	startAtSecond(t)
 	e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: t.TempDir(), Young: func() bool { return true }})
 	must(t, err)
 	t.Cleanup(e.Close)
-	tn := newTenant(t, e, addedTariff)
-	level.Saw(level.Third)
+	tn := tenantWith(t, e, writtenBy(t, e, core.UnsettledStamp, addedTariff))
 	s := tn.mended(t)
 	s.script(`ALTER TABLE t ADD fee TEXT DEFAULT 2.50; CREATE INDEX i ON t(fee); ALTER TABLE t ADD COLUMN "default" TEXT DEFAULT-1.00 NOT NULL;
 		ALTER TABLE main.t ADD c TEXT DEFAULT (CAST(1e3 AS TEXT)); ALTER TABLE t ADD n REAL DEFAULT 2.50`)
@@ -148,7 +143,7 @@ func TestATenantThatPrintsItsOldDefaultsSpellsItsNewOnes(t *testing.T) {
 }
 
 func TestACopyOfATenantWithLeftoverWordsIsMendedAsItIsImported(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	file := []byte(strings.Replace(string(writtenBy(t, e, core.UnsettledStamp, "CREATE VIRTUAL TABLE s USING fts5(total); INSERT INTO s VALUES ('30.3')")), "30.3", "30.4", 1))
 	for stamp, taken := range map[uint32]bool{core.UnsettledStamp: true, core.MendingStamp: true, 3_045_001: false} {
 		(*sqlitefile.Header)(file).Settle(sqlitefile.Dialect{FloatDigits: api.ShortFloats}, stamp)
@@ -161,20 +156,16 @@ func TestACopyOfATenantWithLeftoverWordsIsMendedAsItIsImported(t *testing.T) {
 }
 
 func TestAKeyIsMendedBeforeItsTablesIndexesAndKeepsItsDefaults(t *testing.T) {
-	startAtSecond(t)
 	e := newEngine(t)
 	file := []byte(strings.Replace(string(writtenBy(t, e, 3_054_001, `CREATE TABLE t(k TEXT COLLATE rtrim PRIMARY KEY, currency) WITHOUT ROWID; CREATE INDEX i ON t(currency);
 		INSERT INTO t SELECT value, 'EUR' FROM generate_series(1, 300); ALTER TABLE t ADD tariff TEXT DEFAULT 1.10`)), "rtrim", "uint ", 1))
-	early := tenantWith(t, e, file)
-	early.mended(t)
-	level.Saw(level.Third)
-	for _, s := range append(upgradedAndImported(t, e, file), early.mended(t)) {
+	for _, s := range upgradedAndImported(t, e, file) {
 		s.want("SELECT length(tariff), integrity_check = 'ok' FROM t, pragma_integrity_check WHERE k = '9'", "4,1")
 	}
 }
 
 func TestAnIndexOnLikeIsSetAsideOnlyIfNoMixOfSettingsExplainsIt(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	const mixed = "; INSERT INTO t VALUES (9, 'inv'); PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES (2, 'inv'), (30, 'INV'), (4, 'ORD')"
 	for _, c := range []struct{ index, was, is string }{
 		{"(n * 10, ref LIKE 'INV%')", "* 10", "* 11"},
@@ -195,7 +186,7 @@ func TestAnIndexOnLikeIsSetAsideOnlyIfNoMixOfSettingsExplainsIt(t *testing.T) {
 }
 
 func TestAPartialIndexOnLikeIsRebuiltWithTheSettingThatChoseItsRows(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	for _, table := range []string{"t(n, ref, v AS (n * 10))", "t(n, ref PRIMARY KEY, v AS (n * 10)) WITHOUT ROWID"} {
 		for _, term := range []string{"n * 10", "ref, v"} {
 			for _, c := range []struct{ setting, condition string }{{"OFF", "LIKE 'inv%'"}, {"ON", "NOT LIKE 'inv%'"}, {"OFF", "NOT LIKE 'inv-1'"}, {"ON", "LIKE 'INV-_'"}} {
@@ -214,7 +205,7 @@ func TestAPartialIndexOnLikeIsRebuiltWithTheSettingThatChoseItsRows(t *testing.T
 }
 
 func TestAWrongIndexOnLikeIsSetAsideIfTheDiskHasNoRoomToLearnWhy(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	tn := tenantWith(t, e, []byte(strings.Replace(string(writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE t(n, ref);
 		CREATE INDEX i ON t(ref LIKE 'INV%', printf('%d%.0000001c', n, 'x')); INSERT INTO t SELECT value, 'inv' FROM generate_series(1, 100)`)), "0000001c", "1000000c", 1)))
 	room.SetLocal(&room.Disk{Free: func() int64 { return room.FullBelow + 1<<20 }, LogBytes: 1 << 30})
@@ -225,7 +216,7 @@ func TestAWrongIndexOnLikeIsSetAsideIfTheDiskHasNoRoomToLearnWhy(t *testing.T) {
 }
 
 func TestAMendRemovesTheOldDigitsOfUpdatedRowsIfTheContentTells(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	leftBy040 := func(options, indexed string) []*stream {
 		file := writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE n(id INTEGER PRIMARY KEY, memo, total); CREATE VIRTUAL TABLE s USING fts5(memo, total, `+options+`);
 			INSERT INTO n VALUES (1, 'desk', 'a dozen or two of them'), (4, 'rent', 60.1); INSERT INTO s(rowid, memo, total) SELECT id, memo, iif(id = 4, '50.7', total) FROM n;
@@ -247,7 +238,7 @@ func TestAMendRemovesTheOldDigitsOfUpdatedRowsIfTheContentTells(t *testing.T) {
 }
 
 func TestARowDeletedUnderTheOtherKindOfLikeLeavesItsIndexAndStopsNoWrite(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	const sensitive = "PRAGMA case_sensitive_like = ON;"
 	for rows, sound := range map[string]string{"('inv')": "1", "('inv'), ('Inv')": "0"} {
 		for _, s := range upgradedAndImported(t, e, writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE t(ref); CREATE INDEX i ON t(length(ref)) WHERE ref LIKE 'INV%';

@@ -1,16 +1,17 @@
 package engine_test
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagestest"
 	"paddock/internal/worker/pages/sqlitefile"
 )
 
@@ -25,15 +26,16 @@ func wronglyIndexed(t *testing.T, e *engine.Engine) *tenant {
 }
 
 func TestNothingRestsOnAnIndexThatIsBeingChecked(t *testing.T) {
-	startAtSecond(t)
 	var meanwhile func()
 	e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: t.TempDir(), Young: func() bool { meanwhile(); return true }})
 	must(t, err)
 	t.Cleanup(e.Close)
 	tn := wronglyIndexed(t, e)
 	const lookup = "SELECT count(*) FROM a WHERE n * 11 = 33"
-	tn.stream().want(lookup, "0") // which leaves its plan on a connection
-	level.Saw(level.Third)
+	twin, err := pagestest.Bytes(t.Context(), tn.pages)
+	must(t, err)
+	(*sqlitefile.Header)(twin).Settle((*sqlitefile.Header)(twin).Dialect(), core.CheckedStamp)
+	tenantWith(t, e, twin).stream().want(lookup, "0") // which leaves its plan on a connection
 	meanwhile = func() {
 		tn.ServeMeanwhile()
 		for _, sql := range []string{
@@ -63,11 +65,15 @@ func TestNothingRestsOnAnIndexThatIsBeingChecked(t *testing.T) {
 }
 
 func TestAStreamWithATemporaryTableWaitsForAMendAndOutlastsIt(t *testing.T) {
-	startAtSecond(t)
 	tn := wronglyIndexed(t, newEngine(t))
 	s := tn.stream()
+	tn.AsIfMending()
 	s.script("CREATE TEMP TABLE kept AS SELECT '2' AS word")
-	level.Saw(level.Third)
+	ended, end := context.WithCancel(t.Context())
+	end()
+	if _, err := tn.Reindex(ended, tn.commit); err == nil {
+		t.Fatal("the mend wasn't cut short")
+	}
 	const search = "SELECT count(*) FROM kept, s(word)"
 	for _, sql := range []string{search, "INSERT INTO u VALUES (4)"} {
 		if got, err := s.try(execute(sql)); !errors.Is(err, engine.ErrStaleIndexes) {
@@ -80,7 +86,7 @@ func TestAStreamWithATemporaryTableWaitsForAMendAndOutlastsIt(t *testing.T) {
 }
 
 func TestASearchIndexTakesNoWritesWhileItsLeftoversAreRemoved(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	file := writtenBy(t, e, core.UnsettledStamp, "CREATE TABLE log(line); CREATE VIRTUAL TABLE s USING fts5(total, content = '')")
 	(*sqlitefile.Header)(file).Settle(sqlitefile.Dialect{FloatDigits: api.ShortFloats}, core.MendingStamp)
 	tn := tenantWith(t, e, file)
@@ -92,7 +98,7 @@ func TestASearchIndexTakesNoWritesWhileItsLeftoversAreRemoved(t *testing.T) {
 }
 
 func TestWhatAMendWouldSpoilOrFailWaitsForIt(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	file := []byte(strings.Replace(string(writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE n AS SELECT 1 AS total; CREATE VIRTUAL TABLE s USING fts5(total, content = n);
 		CREATE TABLE d(k TEXT COLLATE rtrim); CREATE INDEX dk ON d(k); INSERT INTO d SELECT value FROM generate_series(1, 3000);
 		CREATE TABLE j AS SELECT '{' AS doc; CREATE INDEX p ON j(doc ->> 'a') WHERE json_valid(doc)`)), "rtrim", "uint ", 1))
@@ -109,7 +115,7 @@ func TestWhatAMendWouldSpoilOrFailWaitsForIt(t *testing.T) {
 }
 
 func TestARebuildThatFindsNoRoomGoesOnInPieces(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	file := writtenBy(t, e, core.UnsettledStamp, "CREATE VIRTUAL TABLE s USING fts5(k, tokenize = 'ascii separators _'); INSERT INTO s VALUES ('1y2')")
 	tn, commits := tenantWith(t, e, []byte(strings.Replace(string(file), "separators _", "separators y", 1))), 0
 	_, err := tn.Reindex(t.Context(), func(w *pages.Writer) (lease.TXID, error) {
@@ -123,7 +129,7 @@ func TestARebuildThatFindsNoRoomGoesOnInPieces(t *testing.T) {
 }
 
 func TestDuringAMendPlainIndexesServeAndALongDetourWaits(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	tn := tenantWith(t, e, writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE t(n UNIQUE, k, "Vat" REAL DEFAULT 0.19); CREATE INDEX plain ON t(k);
 		CREATE INDEX rates ON t([vat]); CREATE INDEX computed ON t(n + 1); INSERT INTO t(n, k) SELECT value, value FROM generate_series(1, 4000)`))
 	tn.AsIfMending()

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"paddock/api"
-	"paddock/internal/base/level"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/sqlitefile"
@@ -20,14 +19,8 @@ func upgradedAndImported(t *testing.T, e *engine.Engine, file []byte) []*stream 
 	return []*stream{tenantWith(t, e, file).mended(t), tenantWith(t, e, imported).stream()}
 }
 
-func engineAtThird(t *testing.T) *engine.Engine {
-	startAtSecond(t)
-	level.Saw(level.Third)
-	return newEngine(t)
-}
-
 func TestAMendLeavesASearchIndexThatTheApplicationFills(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	for _, s := range upgradedAndImported(t, e, writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE n(body TEXT, vat REAL DEFAULT 0.19, tariff TEXT DEFAULT 1.10);
 		CREATE VIRTUAL TABLE s USING fts5(body, content = n); INSERT INTO n(body) VALUES ('rent'); INSERT INTO s(rowid, body) VALUES (1, 'rent office')`)) {
 		s.want("SELECT count(*) FROM s('office')", "1")
@@ -35,14 +28,13 @@ func TestAMendLeavesASearchIndexThatTheApplicationFills(t *testing.T) {
 }
 
 func TestASearchIndexShowsHowADefaultWasRead(t *testing.T) {
-	startAtSecond(t)
-	tn := newTenant(t, newEngine(t), addedTariff+"CREATE VIRTUAL TABLE s USING fts5(tariff, content = t); INSERT INTO s(s) VALUES ('rebuild')")
-	level.Saw(level.Third)
+	e := newEngine(t)
+	tn := tenantWith(t, e, printedBy(t, e, core.UnsettledStamp, "CREATE VIRTUAL TABLE s USING fts5(tariff, content = t); INSERT INTO s(s) VALUES ('rebuild')"))
 	tn.mended(t).want("SELECT length(tariff) FROM s('1 + 1')", "3")
 }
 
 func TestAMendLeavesIndexesThatCaseSensitiveLikeExplains(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	const sensitive = "PRAGMA case_sensitive_like = ON;"
 	const script = sensitive + `CREATE TABLE t(n, ref, invoice AS (ref LIKE 'INV%')); CREATE INDEX wrong ON t(n * 10); CREATE INDEX kind ON t(invoice);
 		CREATE UNIQUE INDEX once ON t(n) WHERE ref LIKE 'INV%'; CREATE INDEX rest ON t(n) WHERE ref NOT LIKE 'INV%';
@@ -61,7 +53,7 @@ func TestAMendLeavesIndexesThatCaseSensitiveLikeExplains(t *testing.T) {
 }
 
 func TestAFailingColumnNeitherCondemnsNorHidesAnIndex(t *testing.T) {
-	e := engineAtThird(t)
+	e := newEngine(t)
 	file := writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE t(n REAL, ref TEXT UNIQUE, doc); CREATE INDEX wrong ON t(n * 10 DESC, n) WHERE n > 2;
 		INSERT INTO t SELECT value, printf('%08d%.900c', 30000 - value, 'x'), '' FROM generate_series(1, 30000); ALTER TABLE t ADD memo TEXT AS (doc ->> 'memo')`)
 	tn, unmended := mendedInLittleRoom(t, e, strings.ReplaceAll(string(file), "n * 10", "n * 11"))
@@ -70,22 +62,10 @@ func TestAFailingColumnNeitherCondemnsNorHidesAnIndex(t *testing.T) {
 }
 
 func TestAYoungClustersTenantKeepsItsDefaultsWhateverItsDigits(t *testing.T) {
-	startAtSecond(t)
 	e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: t.TempDir(), Young: func() bool { return true }})
 	must(t, err)
 	t.Cleanup(e.Close)
 	file := writtenBy(t, e, core.UnsettledStamp, addedTariff)
 	(*sqlitefile.Header)(file).Settle(sqlitefile.Dialect{FloatDigits: api.ShortFloats}, core.UnsettledStamp)
-	level.Saw(level.Third)
 	tenantWith(t, e, file).mended(t).want("SELECT length(tariff) FROM t", "3")
-}
-
-func TestATransactionThatHasOnlyBegunOutlastsTheLevel(t *testing.T) {
-	startAtSecond(t)
-	tn := newTenant(t, newEngine(t), "CREATE TABLE u(mail); CREATE INDEX i ON u(lower(mail))")
-	s := tn.stream()
-	s.run("BEGIN")
-	level.Saw(level.Third)
-	s.script("INSERT INTO u VALUES ('a'); COMMIT")
-	tn.mended(t).want("SELECT count(*) FROM u WHERE lower(mail) = 'a'", "1")
 }

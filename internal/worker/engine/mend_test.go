@@ -3,12 +3,13 @@ package engine_test
 import (
 	"context"
 	"errors"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -17,19 +18,25 @@ import (
 	"paddock/internal/worker/pages/sqlitefile"
 )
 
-// startAtSecond gives the process that level, so its tests can't be parallel.
-func startAtSecond(t *testing.T) {
-	own := level.Own
-	level.Own = level.NewTracker(own.Range)
-	level.Saw(level.Second)
-	t.Cleanup(func() { level.Own = own })
-}
-
 // writtenBy returns the file that a script makes, with another writer's stamp.
 func writtenBy(t *testing.T, e *engine.Engine, stamp uint32, script string) []byte {
 	file, err := pagestest.Bytes(t.Context(), newTenant(t, e, script).pages)
 	must(t, err)
 	file[96], file[97], file[98], file[99] = 0, byte(stamp>>16), byte(stamp>>8), byte(stamp)
+	return file
+}
+
+// printedBy is writtenBy for a file with addedTariff, on which the script ran as in release 0.4.0, which read the tariff as '1.1'.
+func printedBy(t *testing.T, e *engine.Engine, stamp uint32, script string) []byte {
+	file := writtenBy(t, e, stamp, addedTariff)
+	header := slices.Clone(file[:100])
+	(*sqlitefile.Header)(file).Settle(sqlitefile.Dialect{FloatDigits: api.LongFloats, Habits: sqlitefile.PrintsDefaults}, core.CheckedStamp)
+	tn := tenantWith(t, e, file)
+	tn.stream().script(script)
+	file, err := pagestest.Bytes(t.Context(), tn.pages)
+	must(t, err)
+	copy(file[48:52], header[48:]) // the dialect's mark
+	copy(file[96:], header[96:])
 	return file
 }
 
@@ -64,7 +71,7 @@ func adopted(t *testing.T, e *engine.Engine, file []byte, digits int) ([]byte, e
 
 const addedTariff = "CREATE TABLE t AS SELECT 1 AS id; ALTER TABLE t ADD tariff TEXT DEFAULT 1.10;"
 
-func TestADefaultReadsAsItsWriterReadItOnceTheLevelAllows(t *testing.T) {
+func TestADefaultReadsAsItsWriterReadIt(t *testing.T) {
 	const index = "CREATE INDEX i ON t(tariff)"
 	for name, c := range map[string]struct {
 		stamp        uint32
@@ -77,16 +84,11 @@ func TestADefaultReadsAsItsWriterReadItOnceTheLevelAllows(t *testing.T) {
 		"either's, for all that shows": {core.UnsettledStamp, false, "", "1.10"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			startAtSecond(t)
 			e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: t.TempDir(), Young: func() bool { return c.young }})
 			must(t, err)
 			t.Cleanup(e.Close)
-			tn := tenantWith(t, e, writtenBy(t, e, c.stamp, addedTariff+c.script))
-			held := tn.mended(t)
-			held.script("CREATE TEMP TABLE keeps_its_connection(a); CREATE TABLE other(a)")
+			tn := tenantWith(t, e, printedBy(t, e, c.stamp, c.script))
 			const read = "SELECT length(tariff) FROM t NOT INDEXED"
-			held.want(read, "3")
-			level.Saw(level.Third)
 			if _, err := tn.stream().try(execute(read)); !errors.Is(err, engine.ErrStaleIndexes) {
 				t.Fatalf("before the mend: %v", err)
 			}
@@ -94,40 +96,23 @@ func TestADefaultReadsAsItsWriterReadItOnceTheLevelAllows(t *testing.T) {
 			s.script("VACUUM")
 			s.want("SELECT count(*) FROM t WHERE tariff = '"+c.want+"'", "1")
 			s.want("SELECT integrity_check = 'ok' FROM pragma_integrity_check", "1")
-			held.want(read, s.run(read).String())
+			s.want(read, strconv.Itoa(len(c.want)))
 		})
 	}
 }
 
 func TestSteadyContentSettlesWithItsNextCommit(t *testing.T) {
-	startAtSecond(t)
 	e := newEngine(t)
-	tn := newTenant(t, e, "CREATE TABLE other(a UNIQUE)")
-	level.Saw(level.Third)
+	tn := tenantWith(t, e, writtenBy(t, e, core.UnsettledStamp, "CREATE TABLE other(a UNIQUE)"))
 	tn.stream().script("BEGIN;" + addedTariff + "CREATE INDEX i ON t(tariff); COMMIT")
 	tn.moveTo(e)
 	tn.stream().want("SELECT tariff = '1.10', integrity_check = 'ok' FROM t, pragma_integrity_check", "1,1")
 }
 
-func TestATransactionFromBeforeTheLevelSettlesNothing(t *testing.T) {
-	startAtSecond(t)
-	tn := newTenant(t, newEngine(t), addedTariff)
-	s := tn.stream()
-	s.script("BEGIN; CREATE INDEX i ON t(tariff)")
-	level.Saw(level.Third)
-	s.script("COMMIT")
-	tn.mended(t).want("SELECT tariff = '1.1', integrity_check = 'ok' FROM t, pragma_integrity_check", "1,1")
-}
-
 func TestAnImportKeepsItsWritersDefaultsAndRounding(t *testing.T) {
-	startAtSecond(t)
 	e := newEngine(t)
 	const script = addedTariff + `ALTER TABLE t ADD f DEFAULT 1.0;
 		CREATE VIEW v AS SELECT concat_ws(' ', tariff, f, round(2.675, 2), printf('%.2f', -1.005), round(2.4999999999999996)) AS line FROM t`
-	if _, err := adopted(t, e, writtenBy(t, e, 3_040_001, script), 0); api.CodeOf(err) != api.Conflict {
-		t.Errorf("below the level: %v", err)
-	}
-	level.Saw(level.Third)
 	for _, c := range []struct {
 		version uint32
 		digits  int
@@ -154,7 +139,7 @@ func TestAnUpdateKeepsTheStoredColumnsThatItDoesNotConcern(t *testing.T) {
 	for _, more := range []string{"", "WITHOUT ROWID", "STRICT", "; CREATE TRIGGER b BEFORE UPDATE ON t BEGIN SELECT new.due; END"} {
 		file := writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE t(id INTEGER PRIMARY KEY, net INT, twice INT AS (due * 2), due REAL AS (net * 10) STORED UNIQUE,
 			note TEXT NOT NULL ON CONFLICT REPLACE DEFAULT '', size INT AS (due + length(note)) STORED)`+more+`; INSERT INTO t(id, net) VALUES (1, 1), (2, 2)`)
-		s := tenantWith(t, e, []byte(strings.ReplaceAll(string(file), "net * 10", "net * 11"))).stream()
+		s := tenantWith(t, e, []byte(strings.ReplaceAll(string(file), "net * 10", "net * 11"))).mended(t)
 		s.script(`UPDATE t SET note = NULL; UPDATE t SET note = x FROM (SELECT 'a' AS x); INSERT INTO t(id, net) VALUES (1, 7) ON CONFLICT DO UPDATE SET note = 'ab'`)
 		s.want("SELECT sum(due) = 30, sum(size) FROM t NOT INDEXED", "1,33")
 		s.script("UPDATE t SET net = 3 WHERE id = 2")

@@ -6,22 +6,19 @@ import (
 	"io"
 	"testing"
 
-	"paddock/internal/base/level"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
 func TestContentIsNotServedUnmendedIfAMendWouldReadItOtherwise(t *testing.T) {
-	startAtSecond(t)
-	tn := newTenant(t, newEngine(t), addedTariff)
-	level.Saw(level.Third)
+	e := newEngine(t)
+	tn := tenantWith(t, e, writtenBy(t, e, core.UnsettledStamp, addedTariff))
 	if err := tn.ServeUnmended(t.Context()); !errors.Is(err, engine.ErrStaleIndexes) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestAnExportReadsItsDefaultsAsItsOwnClusterWould(t *testing.T) {
-	engineAtThird(t)
 	engines := map[bool]*engine.Engine{}
 	for _, young := range []bool{true, false} {
 		e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: t.TempDir(), Young: func() bool { return young }})

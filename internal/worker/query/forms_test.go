@@ -7,5 +7,5 @@ import (
 )
 
 func TestTheOldestLevelKeepsItsForms(t *testing.T) {
-	leveltest.Keeps(t, "d42140359b20c28f", func(b *batch) []byte { return b.encode() })
+	leveltest.Keeps(t, "dcdc7d6c97a14c4b", func(b *batch) []byte { return b.encode() })
 }

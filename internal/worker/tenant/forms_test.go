@@ -8,6 +8,6 @@ import (
 )
 
 func TestTheOldestLevelKeepsItsForms(t *testing.T) {
-	leveltest.Keeps(t, "66bf5312b2a44fb2", func(o *offer) []byte { return o.encode() })
-	leveltest.Keeps(t, "4b720a0ff95fe8a5", func(s *Settings) []byte { return recordOf(*s, receipt.Receipt{}) })
+	leveltest.Keeps(t, "7ee296cc5697f61e", func(o *offer) []byte { return o.encode() })
+	leveltest.Keeps(t, "71901d0ee518bdef", func(s *Settings) []byte { return recordOf(*s, receipt.Receipt{}) })
 }

@@ -7,5 +7,5 @@ import (
 )
 
 func TestTheOldestLevelKeepsItsForms(t *testing.T) {
-	leveltest.Keeps(t, "53ee12b5e33a46a5", func(tail *Tail) []byte { return tail.Append(nil) })
+	leveltest.Keeps(t, "8f3f9b7ca17aa5c3", func(tail *Tail) []byte { return tail.Append(nil) })
 }

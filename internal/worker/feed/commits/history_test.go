@@ -7,7 +7,6 @@ import (
 
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/storage"
 	"paddock/internal/worker/query/job"
 )
@@ -31,10 +30,6 @@ func (d *dozer) Serve(_ context.Context, req *call.Request) (call.Answer, error)
 }
 
 func TestATailThatMeetsASleepComesFromStorage(t *testing.T) {
-	before := level.Own
-	level.Own = level.NewTracker(before.Range)
-	t.Cleanup(func() { level.Own = before })
-	level.Saw(level.Third)
 	d := &dozer{head: lease.Head{Version: lease.Version{Lease: 1}, Members: []lease.Member{{Node: "writer"}}, Content: lease.Content{TXID: 7}}}
 	h := History{
 		Storage: d, Router: d,

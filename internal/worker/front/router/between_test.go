@@ -7,16 +7,11 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/level"
 	"paddock/internal/base/placement"
 )
 
-// newLargeFleet has worker a reach all others through d. It raises the process's level, so its tests can't be parallel.
-func newLargeFleet(t *testing.T, at level.Level) *fleet {
-	own := level.Own
-	level.Own = level.NewTracker(own.Range)
-	level.Saw(at)
-	t.Cleanup(func() { level.Own = own })
+// newLargeFleet has worker a reach all others through d.
+func newLargeFleet(t *testing.T) *fleet {
 	f, all := newFleet(t, onB, time.Minute), new(placement.GoBetweens)
 	for circle := range all {
 		all[circle] = []string{"d"}
@@ -27,7 +22,7 @@ func newLargeFleet(t *testing.T, at level.Level) *fleet {
 }
 
 func TestOnlySteadyTrafficConnectsTwoWorkersOfALargeFleet(t *testing.T) {
-	f := newLargeFleet(t, level.Second)
+	f := newLargeFleet(t)
 	for i := range passesPerDial {
 		if f.peers["a"].Linked("b") {
 			t.Fatalf("they were connected after %d requests", i)
@@ -46,19 +41,13 @@ func TestOnlySteadyTrafficConnectsTwoWorkersOfALargeFleet(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleaseIsNeverAskedToGoBetween(t *testing.T) {
-	if visits := newLargeFleet(t, level.First).expect(t, "b"); visits[0].Sender != "a" {
-		t.Errorf("the request came from %s", visits[0].Sender)
-	}
-}
-
 func TestARequestOutlivesItsGoBetween(t *testing.T) {
 	for name, fail := range map[string]func(*fleet){
 		"dead":   func(f *fleet) { f.peers["d"].Close() },
 		"paused": func(f *fleet) { f.pause("d") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newLargeFleet(t, level.Second)
+			f := newLargeFleet(t)
 			f.on("b", func(context.Context, *call.Request) (call.Answer, error) {
 				f.on("b", nil)
 				fail(f)
@@ -73,7 +62,7 @@ func TestARequestOutlivesItsGoBetween(t *testing.T) {
 }
 
 func TestAGoBetweenLeavesAPausedWriterForItsSuccessor(t *testing.T) {
-	f := newLargeFleet(t, level.Second)
+	f := newLargeFleet(t)
 	f.on("b", func(ctx context.Context, _ *call.Request) (call.Answer, error) {
 		f.pause("b")
 		f.setRoute(onC)
@@ -84,7 +73,7 @@ func TestAGoBetweenLeavesAPausedWriterForItsSuccessor(t *testing.T) {
 }
 
 func TestAGoBetweenPassesARefusalBack(t *testing.T) {
-	f := newLargeFleet(t, level.Second)
+	f := newLargeFleet(t)
 	f.on("b", refuse(api.Overloaded))
 	_, err := f.routers["a"].Serve(t.Context(), request())
 	if visits := f.visits(); api.CodeOf(err) != api.Overloaded || len(visits) != 1 {

@@ -7,5 +7,5 @@ import (
 )
 
 func TestTheOldestLevelKeepsItsForms(t *testing.T) {
-	leveltest.Keeps(t, "141c4301e6157157", func(m *Message) []byte { return m.Append(nil) })
+	leveltest.Keeps(t, "0be0f3443a6a3bd1", func(m *Message) []byte { return m.Append(nil) })
 }

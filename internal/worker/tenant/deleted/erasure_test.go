@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/pages"
@@ -196,10 +195,6 @@ func TestARecordKnowsANameThatHasDots(t *testing.T) {
 }
 
 func TestAPurgeLeavesNoSettingsInAnyHead(t *testing.T) {
-	before := level.Own
-	level.Own = level.NewTracker(before.Range)
-	t.Cleanup(func() { level.Own = before })
-	level.Saw(level.Third)
 	tell(t, func(s *story) {
 		quoted := []byte("can't convert the account number 49817263549817263540917")
 		_, err := storage.Update(s.Context(), s.storage, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
