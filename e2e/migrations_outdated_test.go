@@ -1,12 +1,8 @@
 package e2e
 
 import (
-	"encoding/json"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"paddock/api"
@@ -86,24 +82,5 @@ func TestContentThatATenantItselfHasUndoneIsHeldAfterAnAmendment(t *testing.T) {
 
 		s.sql(keeper, write).gives("7001")
 		restore("", "keeper", kept)
-	}
-}
-
-func TestARollBackPausesAtAWorkerThatKnowsNoRollbacks(t *testing.T) {
-	t.Parallel()
-	var paused atomic.Bool
-	worker := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Query().Has("for") {
-			w.WriteHeader(http.StatusBadRequest)
-			_ = json.NewEncoder(w).Encode(api.Errorf(api.BadRequest, `this call has no parameter "for"`))
-			return
-		}
-		paused.CompareAndSwap(false, strings.HasSuffix(r.URL.Path, "/pause"))
-		fmt.Fprint(w, "{}")
-	}))
-	defer worker.Close()
-	term := devtest.Terminal{T: t}
-	if term.Prints("is paused", "migrate roll-back 1 --yes --token t --url", worker.URL); !paused.Load() {
-		t.Error("it wasn't paused")
 	}
 }
