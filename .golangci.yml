@@ -51,6 +51,10 @@ linters:
           files: ["**/internal/worker/tenant/**", "!$test"]
           list-mode: lax
           deny: [{pkg: paddock/internal/worker/front}]
+        stored: # what is stored of a tenant is read and written without an open one
+          files: ["**/internal/worker/record/*.go", "**/internal/worker/replay/*.go", "**/internal/worker/feed/**", "**/internal/backup/**", "!$test"]
+          list-mode: lax
+          deny: [{pkg: paddock/internal/worker/tenant$}, {pkg: paddock/internal/worker/replication}]
         clients:
           files: ["**/client/*.go", "**/internal/clients/**", "!$test"]
           list-mode: lax

@@ -77,7 +77,7 @@ func restoreWithoutSomeRollbacks(t *testing.T, commands int, byHand bool) {
 		view, err := backup.OpenView(t.Context(), opened, newest.Cut())
 		s.must(err)
 		found, _, err := view.Find(t.Context(), current)
-		return err == nil && uint64(found.Last) >= last
+		return err == nil && uint64(found.Last()) >= last
 	})
 	first.Kill()
 

@@ -11,7 +11,6 @@ import (
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
-	"paddock/internal/worker/tenant"
 )
 
 const auditMemory = 32 << 20
@@ -139,7 +138,7 @@ func (e entry) checkTemplate(template entry) error {
 // uploads returns the catalogs of the large commits in the entry's log.
 func (e entry) uploads() (catalogs []pagefile.Block) {
 	for _, logged := range e.Log {
-		if k, ok := pages.UploadedCatalog(tenant.ChangeOf(logged)); ok {
+		if k, ok := pages.UploadedCatalog(changeOf(logged)); ok {
 			catalogs = append(catalogs, k)
 		}
 	}

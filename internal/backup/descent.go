@@ -9,7 +9,6 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
-	"paddock/internal/worker/tenant"
 )
 
 // This file says whether one copy of a tenant has all the commits of another. Txids can't, since they are used again after a loss.
@@ -51,7 +50,7 @@ func (a *auditor) continues(ctx context.Context, is, was entry, read fileReader)
 	}
 	ctx = readingWith(ctx, read)
 	for i, logged := range slices.Backward(was.Log) {
-		if change := tenant.ChangeOf(logged); len(change) > 0 {
+		if change := changeOf(logged); len(change) > 0 {
 			return hasChange(ctx, files, m, was.head.TXID+lease.TXID(i)+1, change)
 		}
 	}

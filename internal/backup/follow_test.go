@@ -261,7 +261,7 @@ func (c *chase) viewHas(cut Cut, want map[string]books) {
 	for listed, err := range view.After(c.Context(), false, "") {
 		c.must(err)
 		found, ok, err := view.Find(c.Context(), listed.Name)
-		if b := want[listed.Name]; !ok || found.Last != b.txid || listed.Last != b.txid || found.Head.Tenant != b.id {
+		if b := want[listed.Name]; !ok || found.Last() != b.txid || listed.Last() != b.txid || found.Head.Tenant != b.id {
 			c.Fatalf("the view lists %+v, and finds %+v, %v", listed, found, err)
 		}
 		names = append(names, listed.Name)

@@ -15,6 +15,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/worker/feed/commits"
+	"paddock/internal/worker/replay"
 	"paddock/internal/worker/restore"
 	"paddock/internal/worker/tenant/history"
 )
@@ -172,7 +173,7 @@ func (c comparison) cursor(ctx context.Context, e entry) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	db, err := history.At(ctx, c.reader.cache, e.Name, head, history.Point{TXID: &head.TXID}, history.AnyAge)
+	db, err := history.At(ctx, c.reader.cache, e.Name, head, history.Point{TXID: &head.TXID}, replay.Forever)
 	if err != nil {
 		return "", err
 	}

@@ -30,6 +30,7 @@ import (
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagestest"
+	"paddock/internal/worker/replay"
 	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/provision"
 )
@@ -282,7 +283,7 @@ func (r *rig) holds(id string, want map[string]books) error {
 			return fmt.Errorf("%s is %+v, and not at txid %d: %w", name, e.head, b.txid, err)
 		}
 		for txid, content := range b.past {
-			db, err := history.At(ctx, reader.cache, name, e.head, history.Point{TXID: &txid}, history.AnyAge)
+			db, err := history.At(ctx, reader.cache, name, e.head, history.Point{TXID: &txid}, replay.Forever)
 			if err != nil {
 				return fmt.Errorf("%s at txid %d: %w", name, txid, err)
 			}

@@ -23,7 +23,6 @@ import (
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
-	"paddock/internal/worker/tenant"
 )
 
 const (
@@ -211,7 +210,7 @@ func (e entry) templateName() string { return e.manifest().Template.Name }
 // asOf returns a time up to which the entry surely has every commit: that of its last.
 func (e entry) asOf() time.Time {
 	for _, logged := range slices.Backward(e.Log) {
-		if date, err := pages.ChangeTime(tenant.ChangeOf(logged)); err == nil { // a record that changes nothing has no time
+		if date, err := pages.ChangeTime(changeOf(logged)); err == nil { // a record that changes nothing has no time
 			return time.UnixMicro(date.Earliest).UTC()
 		}
 	}

@@ -8,7 +8,8 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/feed/outbox"
-	"paddock/internal/worker/tenant"
+	"paddock/internal/worker/pages"
+	logrecord "paddock/internal/worker/record"
 	"paddock/internal/worker/tenant/settings"
 )
 
@@ -143,10 +144,10 @@ func (c *copied) exists() bool { return c != nil && c.id != lease.TenantID{} }
 
 // extend moves the end past some records, and says whether any of them names files.
 func (c *copied) extend(records [][]byte) (namesFiles bool) {
-	for _, r := range records {
-		files, settings := tenant.Skim(r)
-		if c.end, namesFiles = c.end.Next(r), namesFiles || files; settings != nil {
-			c.settings[1] = xxh3.Hash(settings)
+	for _, logged := range records {
+		r, _ := logrecord.Decode(logged) // whoever replays it reports that
+		if c.end, namesFiles = c.end.Next(logged), namesFiles || pages.Uploaded(r.Change); r.Settings != nil {
+			c.settings[1] = xxh3.Hash(settings.Promised(r.Settings.Encode()))
 		}
 	}
 	return namesFiles

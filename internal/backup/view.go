@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
-	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/restore"
 	"paddock/internal/worker/tenant/migrate"
@@ -115,7 +114,7 @@ func (v *View) After(ctx context.Context, templates bool, name string) iter.Seq2
 }
 
 func (v *View) found(e entry) restore.Found {
-	f := restore.Found{Name: e.Name, Head: e.head, Last: e.head.TXID + lease.TXID(len(e.Log)), Data: viewed{v.place, e}, Lagging: v.lagging(e)}
+	f := restore.Found{Name: e.Name, Head: e.head, Log: e.Log, Data: viewed{v.place, e}, Lagging: v.lagging(e)}
 	for _, file := range e.Files {
 		f.Files = append(f.Files, storage.File{Name: file.Name, Size: file.Size})
 	}
@@ -147,8 +146,4 @@ func (d viewed) ReadAt(ctx context.Context, name string, offset int64, dst []byt
 		return d.entry.lacks(name)
 	}
 	return forRestore(d.place.ReadAt(ctx, d.entry.fileKey(d.entry.Files[i]), offset, dst))
-}
-
-func (d viewed) Records(ctx context.Context, visit func(lease.TXID, []byte) error) error {
-	return d.entry.records(ctx, visit)
 }

@@ -62,12 +62,12 @@ func TestAViewWithoutADamagedBlockShowsNoTenantAsItWasEarlier(t *testing.T) {
 					if view.hides(view.snapshot, name) {
 						delete(want, name)
 					}
-					if f, ok, err := view.Find(t.Context(), name); err != nil || f.Last != want[name].txid || f.Head.Tenant != want[name].id {
+					if f, ok, err := view.Find(t.Context(), name); err != nil || f.Last() != want[name].txid || f.Head.Tenant != want[name].id {
 						t.Fatalf("seed %d: %s is found as %+v, %v, %v", seed, name, f, ok, err)
 					}
 				}
 				for f, err := range view.After(t.Context(), false, "") {
-					if b, ok := want[f.Name]; err != nil || !ok || f.Last != b.txid {
+					if b, ok := want[f.Name]; err != nil || !ok || f.Last() != b.txid {
 						t.Fatalf("seed %d: the view lists %+v, %v", seed, f, err)
 					}
 					delete(want, f.Name)

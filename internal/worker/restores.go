@@ -12,8 +12,8 @@ import (
 	"paddock/internal/cluster/token"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/replay"
 	"paddock/internal/worker/restore"
-	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/settings"
 )
@@ -78,17 +78,14 @@ func (w *worker) revive(ctx context.Context, f restore.Found, claim func() (leas
 			return lease.Content{}, err
 		}
 	}
-	content, err := tenant.Fold(ctx, w.pages, f.Name, f.Head, f.Records, claim)
-	if err == nil && content.TXID != f.Last {
-		err = fmt.Errorf("%w: the records end at txid %d, and not at %d", pages.ErrCorrupt, content.TXID, f.Last)
-	}
+	content, err := replay.Fold(ctx, w.pages, f.Name, f.Head, f.Log, claim)
 	if errors.Is(err, pages.ErrCorrupt) || errors.Is(err, storage.ErrNoFile) {
 		err = fmt.Errorf("%w: %w", restore.ErrDamaged, err)
 	}
 	if f.Lagging != nil {
 		content.Settings = f.Lagging(content.Settings)
 	}
-	if !f.Head.Cold() || f.Last > f.Head.TXID {
+	if !f.Head.Cold() || len(f.Log) > 0 {
 		content.SweepAt = lease.SweepNow
 	}
 	return content, err

@@ -18,6 +18,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagestest"
+	"paddock/internal/worker/replay"
 	"paddock/internal/worker/tenant/history"
 )
 
@@ -93,7 +94,7 @@ func newFile(t testing.TB, script string) []byte {
 func (r *rig) restore(txid lease.TXID) {
 	r.checkpoint(time.Hour)
 	ctx := r.t.Context()
-	past := must(history.At(ctx, r.feeds.History.Pages, "acme", r.head(), history.Point{TXID: &txid}, history.AnyAge))
+	past := must(history.At(ctx, r.feeds.History.Pages, "acme", r.head(), history.Point{TXID: &txid}, replay.Forever))
 	defer past.Close()
 	must(0, r.sql.Exclusive(ctx, func(w *pages.Writer) error {
 		must(0, history.Restore(ctx, w, past.Snapshot()))

@@ -88,7 +88,7 @@ func (c *Cache) Open(ctx context.Context, source Source) (db *DB, err error) {
 			return nil, err
 		}
 	}
-	if err := db.replay(ctx, source.Log, source.Last, source.Store); err != nil {
+	if err := db.Replay(ctx, source.Log, source.Last, source.Store); err != nil {
 		db.Close()
 		return nil, fmt.Errorf("open %s: replay its log: %w", source.Name, err)
 	}

@@ -216,7 +216,7 @@ func (f *follower) replay(ctx context.Context, c *Cache, name string, l lead) (e
 		f.db, err = c.openCheckpoint(ctx, Source{Name: name, Head: f.head})
 	}
 	if err == nil {
-		err = f.db.replay(ctx, l.log, l.changed, nil)
+		err = f.db.Replay(ctx, l.log, l.changed, nil)
 	}
 	f.seen = l.upTo
 	if err != nil {

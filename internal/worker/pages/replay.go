@@ -39,8 +39,9 @@ type replay struct {
 	grown   int64            // bytes added on the way
 }
 
-// replay applies the log's changes, from where the database is up to last.
-func (db *DB) replay(ctx context.Context, log Log, last lease.TXID, store func(context.Context, *DB) error) error {
+// Replay applies the log's changes, from where the database is up to last. store is as in [Source].
+// Snapshots stay as they were, but there must be none if any of the changes was uploaded.
+func (db *DB) Replay(ctx context.Context, log Log, last lease.TXID, store func(context.Context, *DB) error) error {
 	after := db.TXID()
 	if last <= after {
 		return nil

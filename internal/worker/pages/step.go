@@ -38,11 +38,6 @@ func (log Log) LastUploaded(after, upTo lease.TXID) (last lease.TXID, err error)
 	return last, err
 }
 
-// Step applies a change that wasn't uploaded to a read-only database. Its snapshots stay as they were.
-func (db *DB) Step(ctx context.Context, txid lease.TXID, change []byte) error {
-	return db.replay(ctx, Only(txid, change), txid, nil)
-}
-
 // Only returns a log of one change.
 func Only(txid lease.TXID, change []byte) Log {
 	return func(_, _ lease.TXID, fn func(lease.TXID, []byte) error) error { return fn(txid, change) }

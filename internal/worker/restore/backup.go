@@ -30,12 +30,15 @@ type Backup interface {
 type Found struct {
 	Name  string
 	Head  lease.Head     // its last checkpoint
-	Last  lease.TXID     // its last record, or the head's txid if none follows that
+	Log   [][]byte       // the records after that, with no gap
 	Files []storage.File // all that the head and the records name
 	// Lagging is set if the copy may lack the rollback of a migration. It turns the settings after the last record into those to restore.
 	Lagging func(settings []byte) []byte
 	Data
 }
+
+// Last returns the txid of its last record, or the head's if none follows that.
+func (f Found) Last() lease.TXID { return f.Head.TXID + lease.TXID(len(f.Log)) }
 
 // Data reads what a backup has beneath one name.
 type Data interface {
@@ -43,6 +46,4 @@ type Data interface {
 	ReadFile(ctx context.Context, file string) ([]byte, error)
 	// ReadAt fills dst from a file. The blocks of a file have checksums of their own.
 	ReadAt(ctx context.Context, file string, offset int64, dst []byte) error
-	// Records passes visit each log record after the head's checkpoint, in order and with no gap. It may keep the bytes.
-	Records(ctx context.Context, visit func(txid lease.TXID, record []byte) error) error
 }

@@ -267,7 +267,7 @@ func TestNothingIsLostOrRevivedWhateverHappensDuringARestore(t *testing.T) {
 		var clients sync.WaitGroup
 		for _, f := range w.backup {
 			o := &owner{world: w, Found: f}
-			o.acknowledged.Store(uint64(f.Last))
+			o.acknowledged.Store(uint64(f.Last()))
 			owners = append(owners, o)
 			clients.Go(o.live)
 		}

@@ -147,7 +147,7 @@ func (s *source) complete(ctx context.Context, page storage.Page, prefix, after 
 		if has || s.leavesOut(f) {
 			continue
 		}
-		if f.Last > f.Head.TXID || f.Lagging != nil {
+		if f.Last() > f.Head.TXID || f.Lagging != nil {
 			unfolded[f.Name] = f
 		}
 		page.Entries = append(page.Entries, storage.Entry{Name: f.Name, Head: f.cold(f.floor(), f.Head.Content)})

@@ -105,7 +105,7 @@ func newWorld(t *testing.T, seed uint64, tenants int, cache *pages.Cache) *world
 			f.Name = storage.TemplatePrefix + "ledger"
 		}
 		f.Head = lease.Head{Version: lease.Version{Lease: 5}, Tenant: lease.TenantID{1, byte(i)}, Born: 1, Content: lease.Content{TXID: 10, Manifest: []byte("some")}}
-		f.Last = f.Head.TXID + lease.TXID(w.roll(2))
+		f.Log = make([][]byte, w.roll(2))
 		for n := range w.roll(4) {
 			f.Files = append(f.Files, storage.File{Name: fmt.Sprint(n+1, "-1"), Size: 3})
 		}
@@ -155,8 +155,6 @@ func (p placed) ReadAt(ctx context.Context, file string, offset int64, dst []byt
 	return p.w.travel(ctx)
 }
 
-func (placed) Records(context.Context, func(lease.TXID, []byte) error) error { return nil }
-
 // A worker hears of the record's changes late.
 type worker struct {
 	*Restorer
@@ -180,10 +178,10 @@ func (w *world) start(ctx context.Context, number int) {
 		Records: k, Logger: slog.New(slog.DiscardHandler),
 		Open: func(ctx context.Context, _ cluster.Source) (Backup, error) { return w, w.travel(ctx) },
 		Revive: func(ctx context.Context, f Found, claim func() (lease.Number, error)) (_ lease.Content, err error) {
-			if f.Last > f.Head.TXID {
+			if f.Last() > f.Head.TXID {
 				_, err = claim()
 			}
-			f.Head.TXID = f.Last
+			f.Head.TXID = f.Last()
 			return f.Head.Content, cmp.Or(err, w.travel(ctx))
 		},
 		Settled: func(ctx context.Context, name string) (lease.Head, error) { return k.provisioner.Settled(ctx, name) },

@@ -50,7 +50,7 @@ func TestATenantThatHasOnlyReadCommitsAKeyedWriteWithoutStorage(t *testing.T) {
 		defer f.storage.unreadable.Store(false)
 		ctx, cancel := context.WithTimeout(f.Context(), 50*time.Millisecond)
 		defer cancel()
-		_, _, err := d.book.Find(ctx, insert("acme", "later").Key, d.now())
+		_, _, err := d.book.Find(ctx, insert("acme", "later").Key, d.state.Now())
 		return err == nil
 	})
 	f.storage.unreadable.Store(true)

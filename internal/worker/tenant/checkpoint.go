@@ -11,17 +11,16 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/pulse"
-	"paddock/internal/base/receipt"
 	"paddock/internal/base/threads"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/replay"
 )
 
 const (
 	// A checkpoint costs about as much as replaying a thousand records, so age alone asks for one
 	// rarely. What bounds a failover's work is the log that is left: one tenant's, and all together.
-	// A larger checkpoint would also keep the disks and a core from commits for long enough to be felt.
-	checkpointBytes = 2 << 20
+	checkpointBytes = replay.SpanBytes
 	backlogBytes    = 256 << 20
 	// From busyRate commits a second for each core, a worker's CPU is worth more than storage. Compressing
 	// less then saves about 10 µs of each commit, and stores a third more.
@@ -60,7 +59,7 @@ func (t *tenant) dateBacklog() {
 	}
 	manifest, _ := pagefile.ParseManifest(head.Manifest)
 	oldest := manifest.Latest.Time // stands in for a record that has no date, or can't be read
-	_ = t.changes(head.TXID, head.TXID+1, func(_ lease.TXID, change []byte) error {
+	_ = t.log().Changes(head.TXID, head.TXID+1, func(_ lease.TXID, change []byte) error {
 		made, err := pages.ChangeTime(change)
 		if err == nil {
 			oldest = made
@@ -237,29 +236,14 @@ func (t *tenant) upload(ctx context.Context, d *data, cold bool) (lease.Content,
 }
 
 func (t *tenant) uploadOnce(ctx context.Context, d *data, cold bool) (lease.Content, error) {
-	var receipts *receipt.Saving
-	content, err := d.db.Checkpoint(ctx, pages.CheckpointOptions{
+	defer d.recountReceipts()
+	return d.state.Checkpoint(ctx, pages.CheckpointOptions{
 		Retention: t.retention(),
 		Confirm:   t.confirmRetention,
 		Cold:      cold,
 		Draft:     true,
 		Busy:      t.host.Load().CommitsPerS > busyRate*float64(threads.Cores()),
-		Sections: func(txid lease.TXID) (_ map[string][]byte, err error) {
-			if txid == d.booked {
-				return nil, nil
-			}
-			if receipts, err = d.book.Save(ctx, txid, d.now()); err != nil {
-				return nil, err
-			}
-			return receipts.Sections, nil
-		},
 	})
-	if err == nil && receipts != nil {
-		receipts.Done()
-		d.recountReceipts()
-		d.booked = content.TXID
-	}
-	return content, err
 }
 
 // sleep makes the tenant cold (F3), and returns a head like the one that it published.

@@ -11,8 +11,8 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/squeeze"
 	"paddock/internal/worker/feed/commits"
+	"paddock/internal/worker/record"
 	"paddock/internal/worker/tenant/settings"
 )
 
@@ -58,9 +58,9 @@ func (t *tenant) fill(tail *commits.Tail) error {
 	var size int
 	return t.tenure.Records(tail.After, tail.Last, func(_ lease.TXID, b []byte) error {
 		b = bytes.Clone(b)
-		r, err := readRecord(b)
-		tail.Records = append(tail.Records, commits.Record{Bytes: b, Change: r.change})
-		if size += squeeze.Len(b); err == nil && size >= tailBytes {
+		r, err := record.Decode(b)
+		tail.Records = append(tail.Records, commits.Record{Bytes: b, Change: r.Change})
+		if size += record.Size(b); err == nil && size >= tailBytes {
 			return errTailFull
 		}
 		return err

@@ -17,7 +17,6 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
-	"paddock/internal/base/wire"
 	"paddock/internal/worker/replication"
 	"paddock/internal/worker/tenant/migrate"
 	"paddock/internal/worker/tenant/settings"
@@ -411,19 +410,12 @@ func FuzzDecoders(f *testing.F) {
 	}
 	f.Add(all.Encode())
 	f.Add(offer{takeOver: true, pin: time.Minute, hints: []byte{1}}.encode())
-	f.Add(receipt.New(receipt.ClientKey(receipt.Plain, "k", 1), receipt.Print{}, []byte("answer"), nil).Append([]byte{recordFormat}))
-	f.Add(append(receipt.Receipt{}.Append([]byte{settingsRecord}), all.Encode()...))
-	f.Add(append(wire.Bytes(receipt.Receipt{}.Append([]byte{progressRecord}), all.Encode()), "a change"...))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if s, err := settings.Read(b); err == nil && must(settings.Read(s.Encode())) != s {
 			t.Errorf("%+v doesn't survive encoding", s)
 		}
 		if o, err := readOffer(b); err == nil && !reflect.DeepEqual(must(readOffer(o.encode())), o) {
 			t.Errorf("%+v doesn't survive encoding", o)
-		}
-		if r, err := readRecord(b); err == nil {
-			r.receipt.Hash = 0 // or the answer would be refused unread
-			_, _ = r.receipt.Answer(receipt.Print{})
 		}
 	})
 }

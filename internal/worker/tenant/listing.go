@@ -11,6 +11,7 @@ import (
 	"paddock/internal/cluster"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/replay"
 	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/migrate"
 )
@@ -57,7 +58,7 @@ func (h *Host) Foresee(ctx context.Context, name string, head lease.Head, plan *
 func lookAtStored[T any](ctx context.Context, h *Host, name string, head lease.Head,
 	look func(migrate.Query, migrate.Progress, lease.Head) (T, error),
 ) (at T, _ error) {
-	db, err := history.At(ctx, h.cfg.Pages, name, head, history.Point{TXID: &head.TXID}, history.AnyAge)
+	db, err := history.At(ctx, h.cfg.Pages, name, head, history.Point{TXID: &head.TXID}, replay.Forever)
 	if err != nil {
 		return at, err
 	}

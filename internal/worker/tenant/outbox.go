@@ -3,9 +3,7 @@ package tenant
 import (
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/feed/outbox"
-	"paddock/internal/worker/pages"
 	"paddock/internal/worker/replication"
-	"paddock/internal/worker/tenant/settings"
 )
 
 // This file is what a continuous backup needs to know of tenants.
@@ -30,20 +28,4 @@ func (h *Host) Logs() (logs []outbox.Log) {
 		logs = append(logs, t.tenure)
 	}
 	return logs
-}
-
-// Skim says whether a log record can't be replayed without files that were stored for it. If it has
-// new settings, it also returns what [settings.Promised] would of those.
-func Skim(record []byte) (namesFiles bool, promised []byte) {
-	r, _ := readRecord(record) // whoever replays it reports that
-	if r.settings != nil {
-		promised = settings.Promised(r.settings.Encode())
-	}
-	return pages.Uploaded(r.change), promised
-}
-
-// ChangeOf returns what a log record does to the pages, which may be nothing.
-func ChangeOf(record []byte) []byte {
-	r, _ := readRecord(record) // whoever replays it reports that
-	return r.change
 }

@@ -11,6 +11,7 @@ import (
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/record"
 	"paddock/internal/worker/tenant/migrate"
 	"paddock/internal/worker/tenant/settings"
 )
@@ -23,9 +24,9 @@ func TestAMigrationOrARestoreIsOneRecordWithItsCount(t *testing.T) {
 	lastRecordHas := func(level int) {
 		t.Helper()
 		last := a.tenure.Last()
-		must(0, a.records(last-1, last, func(_ lease.TXID, r record) error {
-			if len(r.change) == 0 || r.settings == nil || r.settings.Migration.Level != level {
-				t.Errorf("record %d has %d bytes of change, and the settings %+v", last, len(r.change), r.settings)
+		must(0, a.log().Records(last-1, last, func(_ lease.TXID, r record.Record) error {
+			if len(r.Change) == 0 || r.Settings == nil || r.Settings.Migration.Level != level {
+				t.Errorf("record %d has %d bytes of change, and the settings %+v", last, len(r.Change), r.Settings)
 			}
 			return nil
 		}))

@@ -7,6 +7,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/worker/query/job"
+	"paddock/internal/worker/replay"
 	"paddock/internal/worker/tenant/cold"
 	"paddock/internal/worker/tenant/history"
 )
@@ -18,7 +19,7 @@ func TestAQueryWakesATenantWithStaleIndexesOnlyIfItMust(t *testing.T) {
 	f.createStale("sound", "CREATE TABLE u(n); CREATE UNIQUE INDEX once ON u(n * 2); CREATE VIRTUAL TABLE s USING fts5(body); INSERT INTO u VALUES (5), (-6); INSERT INTO s VALUES ('rent')")
 	query := func(name, sql string) (string, error) {
 		h, head := f.workers[0], f.head(name)
-		content := must(history.At(t.Context(), h.cfg.Pages, name, head, history.Point{TXID: &head.TXID}, history.AnyAge))
+		content := must(history.At(t.Context(), h.cfg.Pages, name, head, history.Point{TXID: &head.TXID}, replay.Forever))
 		defer content.Close()
 		body, err := h.QueryCold(t.Context(), name, head, content, job.Order{Job: must(job.OfQuery(api.Query{SQL: sql}))})
 		return string(body), err

@@ -2,11 +2,9 @@ package tenant
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"paddock/internal/base/ctxtime"
-	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/pages"
@@ -100,19 +98,11 @@ func (h *Host) relieveReceipts(tenants []*tenant) {
 	if h.madeReceipts.Used() > madeShare*h.cfg.ReceiptMemory/4 {
 		for _, t := range tenants {
 			if d := t.data.Load(); d != nil {
-				d.book.Prune(d.now())
+				d.book.Prune(d.state.Now())
 				d.recountReceipts()
 			}
 		}
 	}
-}
-
-// openBook returns the receipts in a database's checkpoint.
-func openBook(ctx context.Context, db *pages.DB) (*receipt.Book, error) {
-	if !slices.Contains(db.Sections(), receipt.IndexSection) {
-		return receipt.NewBook(db.ReadSection), nil
-	}
-	return receipt.OpenBook(ctx, db.ReadSection)
 }
 
 // readKeysAhead lets the tenant commit keyed writes when storage is down.
@@ -122,51 +112,7 @@ func (t *tenant) readKeysAhead() {
 	}
 	ctx, cancel := context.WithTimeout(t.host.ctx, time.Minute)
 	defer cancel()
-	if d := t.data.Load(); d.book.ReadAhead(ctx, d.now()) != nil {
+	if d := t.data.Load(); d.book.ReadAhead(ctx, d.state.Now()) != nil {
 		d.keysDue.set(t.host.now() + readAheadRetry)
 	}
-}
-
-// readReceipts opens the checkpoint's book, and adds the receipts of the log up to last. It shows each record to see.
-// The writer before may have had more room, so whatever doesn't fit is stored on the way.
-func (t *tenant) readReceipts(ctx context.Context, d *data, last lease.TXID, see func(record)) (err error) {
-	if d.book, err = openBook(ctx, d.db); err != nil {
-		return err
-	}
-	d.book.KeepWith(t.host.keys.For(t.name))
-	if slices.Contains(d.db.Sections(), receipt.IndexSection) {
-		d.keysDue.set(t.host.now() + readAheadAfter)
-	}
-	err = t.records(d.booked, last, func(txid lease.TXID, r record) error {
-		see(r)
-		d.book.Add(txid, r.receipt, d.now())
-		if unsaved, _ := d.book.Memory(); unsaved < worthSaving || d.claimReceipts(receipt.Receipt{}) == nil {
-			return nil
-		}
-		saving, err := d.book.Save(ctx, txid, d.now())
-		if err == nil {
-			err = t.storeEarly(ctx, d.db, saving.Sections)
-		}
-		if err == nil {
-			saving.Done()
-			d.recountReceipts()
-		}
-		return err
-	})
-	d.recountReceipts()
-	return err
-}
-
-// storeEarly uploads a checkpoint while the tenant is being opened, to free memory. It may lack receipts and pages,
-// and is never published. The next one builds on it, and takes its place.
-func (t *tenant) storeEarly(ctx context.Context, db *pages.DB, sections map[string][]byte) error {
-	if err := t.tenure.AwaitClaim(ctx); err != nil {
-		return err
-	}
-	t.due.set(t.host.now())
-	_, err := db.Checkpoint(ctx, pages.CheckpointOptions{
-		Retention: t.retention(), Confirm: t.confirmRetention, Busy: true, Draft: true,
-		Sections: func(lease.TXID) (map[string][]byte, error) { return sections, nil },
-	})
-	return err
 }

@@ -9,6 +9,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/worker/record"
 	"paddock/internal/worker/tenant/settings"
 )
 
@@ -51,7 +52,7 @@ func (t *tenant) revokeAsStored(ctx context.Context) error {
 	t.opening.Lock()
 	defer t.opening.Unlock()
 	content := t.tenure.Head().Content
-	if d := t.data.Load(); d != nil && d.booked > content.TXID {
+	if d := t.data.Load(); d != nil && d.state.Checkpointed() > content.TXID {
 		return errLaterCheckpoint
 	}
 	stored, err := settings.Read(content.Settings)
@@ -76,9 +77,9 @@ func (t *tenant) logEpoch(after lease.TXID, epoch uint64) error {
 	}
 	var logged *Settings
 	last := t.tenure.Last()
-	err := t.records(after, last, func(_ lease.TXID, r record) error {
-		if r.settings != nil {
-			logged = r.settings
+	err := t.log().Records(after, last, func(_ lease.TXID, r record.Record) error {
+		if r.Settings != nil {
+			logged = r.Settings
 		}
 		return nil
 	})
@@ -86,5 +87,5 @@ func (t *tenant) logEpoch(after lease.TXID, epoch uint64) error {
 		return err
 	}
 	logged.Epoch = epoch
-	return t.tenure.Append(last+1, recordOf(*logged, receipt.Receipt{}))
+	return t.tenure.Append(last+1, record.Encode(record.Record{Settings: logged}))
 }

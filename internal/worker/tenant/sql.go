@@ -109,7 +109,7 @@ func (a *attempt) cursor(ctx context.Context) (outcome, error) {
 
 // Recall implements [engine.Log]. The txid is that of the receipt's record, unless SQL left it and changed no page.
 func (a *attempt) Recall(ctx context.Context) (answer []byte, txid lease.TXID, found bool, err error) {
-	r, found, err := a.d.book.Find(ctx, a.Key, a.d.now())
+	r, found, err := a.d.book.Find(ctx, a.Key, a.d.state.Now())
 	if !found {
 		if err == nil && a.Op.SQL() && a.t.migrated.Load() == nil {
 			err = errUnmigrated // it has waited for its turn behind a restore, and will be sent again

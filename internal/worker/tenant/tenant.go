@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"paddock/api"
-	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/prefetch"
@@ -19,6 +18,7 @@ import (
 	"paddock/internal/storage"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/replay"
 	"paddock/internal/worker/replication"
 	"paddock/internal/worker/tenant/migrate"
 	"paddock/internal/worker/tenant/settings"
@@ -71,14 +71,13 @@ type tenant struct {
 
 // data is a tenant's database, opened.
 type data struct {
-	db        *pages.DB
+	state     *replay.State // guarded by tenant.saving
+	db        *pages.DB     // the state's
+	book      *receipt.Book // likewise
 	sql       *engine.Database
-	book      *receipt.Book
 	keysDue   moment // for [tenant.readKeysAhead]
 	opened    time.Time
-	clock     *clock.Clock
 	appending sync.Mutex   // keeps the log, the book, the pages and the settings in one order
-	booked    lease.TXID   // up to which the book is saved; guarded by tenant.saving
 	users     sync.RWMutex // read-locked by those who may need db after the tenure, such as an export
 
 	// Guarded by appending.
@@ -151,32 +150,27 @@ func (t *tenant) open(ctx context.Context) (*data, error) {
 
 // read opens the checkpoint, and replays the log after it.
 func (t *tenant) read(ctx context.Context) (*data, error) {
-	head, last := t.tenure.Head(), t.tenure.Last()
-	settings, err := settings.Read(head.Settings)
-	if err != nil {
-		return nil, err
-	}
-	t.inherit(settings.Usage)
-	settings.Usage = api.Usage{}
-	db, err := t.host.cfg.Pages.Open(ctx, pages.Source{
-		Name: t.name, Head: head, Last: last, Log: t.changes,
+	d := &data{opened: time.Now(), receipts: receiptClaims{t.host.receipts.Claim(t.name), t.host.madeReceipts.Claim(t.name)}}
+	state, err := replay.Open(ctx, t.host.cfg.Pages, replay.Source{
+		Name: t.name, Head: t.tenure.Head(), Log: t.log(),
 		Lease: func() lease.Number { return t.tenure.Head().Lease }, Renew: t.tenure.Renew,
-		Store: func(ctx context.Context, db *pages.DB) error { return t.storeEarly(ctx, db, nil) },
-	})
+		Keeper: t.host.keys.For(t.name), Early: t.prepareEarly,
+		Crowded: func(bytes int) bool { return bytes >= worthSaving && d.receipts.unsaved.Share(steps(bytes)) != nil },
+	}, t.tenure.Last())
 	if err != nil {
+		d.releaseReceipts()
 		return nil, err
 	}
-	d := &data{db: db, opened: time.Now(), clock: t.host.cfg.Clock, booked: head.TXID}
-	d.receipts = receiptClaims{t.host.receipts.Claim(t.name), t.host.madeReceipts.Claim(t.name)}
-	err = t.readReceipts(ctx, d, last, func(r record) {
-		t.unsaved.Add(int64(len(r.change) + r.receipt.Size()))
-		if r.settings != nil {
-			settings = *r.settings
-		}
-	})
-	if err == nil {
-		err = t.tenure.AwaitClaim(ctx)
+	d.state, d.db, d.book = state, state.DB, state.Book
+	d.recountReceipts()
+	if state.HasSavedReceipts() {
+		d.keysDue.set(t.host.now() + readAheadAfter)
 	}
+	t.unsaved.Add(state.Replayed)
+	t.inherit(state.Settings.Usage)
+	settings := state.Settings
+	settings.Usage = api.Usage{}
+	err = t.tenure.AwaitClaim(ctx)
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -185,19 +179,22 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 	}
 	if err != nil {
 		d.releaseReceipts()
-		db.Close()
+		d.db.Close()
 		return nil, err
 	}
-	d.sql = t.host.cfg.Engine.Open(t.name, t.id, db, settings.EngineLimits(*t.defaults()))
+	d.sql = t.host.cfg.Engine.Open(t.name, t.id, d.db, settings.EngineLimits(*t.defaults()))
 	t.settings.Store(&settings)
 	t.data.Store(d)
 	return d, nil
 }
 
-func (d *data) now() receipt.Time {
-	return receipt.Time{
-		Open: time.Since(d.opened).Milliseconds(), Wall: d.clock.Now().UnixMilli(), Passed: max(d.clock.Passed().UnixMilli(), 0),
+// prepareEarly is the tenant's [replay.Source.Early].
+func (t *tenant) prepareEarly(ctx context.Context) (pages.CheckpointOptions, error) {
+	if err := t.tenure.AwaitClaim(ctx); err != nil {
+		return pages.CheckpointOptions{}, err
 	}
+	t.due.set(t.host.now())
+	return pages.CheckpointOptions{Retention: t.retention(), Confirm: t.confirmRetention, Busy: true}, nil
 }
 
 // hold keeps the pages readable until release, even if the tenant moves or sleeps meanwhile.

@@ -8,6 +8,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/worker/record"
 )
 
 // A record can commit before its writer has applied it, if that goroutine is held up.
@@ -19,7 +20,7 @@ func TestNoAnswerNamesATXIDThatAReadCannotSeeYet(t *testing.T) {
 	}
 	a := f.workers[0].lookup("a")
 	d := a.data.Load()
-	must(a.append(d, receipt.Receipt{}.Append([]byte{recordFormat}), receipt.Receipt{}, nil, func(txid lease.TXID) {
+	must(a.append(d, record.Encode(record.Record{}), receipt.Receipt{}, nil, func(txid lease.TXID) {
 		if first, second := txidOf("BEGIN CONCURRENT"), txidOf("SELECT * FROM t"); second < first {
 			t.Errorf("txid %d came after %d", second, first)
 		}

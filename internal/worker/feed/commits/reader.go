@@ -176,7 +176,7 @@ func (r *Reader) step(ctx context.Context, e entry) (*Commit, error) {
 			numbers, err = Differing(ctx, r.before, r.content)
 		}
 	default:
-		if err = r.db.Step(ctx, e.txid, e.change); err == nil {
+		if err = r.db.Replay(ctx, pages.Only(e.txid, e.change), e.txid, nil); err == nil {
 			r.before, r.content = r.content, r.db.Snapshot()
 		}
 	}

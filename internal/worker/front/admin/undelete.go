@@ -11,6 +11,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
+	"paddock/internal/worker/replay"
 	"paddock/internal/worker/tenant/deleted"
 	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/migrate"
@@ -130,7 +131,7 @@ func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, sin
 	}
 	opening, cancel := context.WithTimeout(ctx, replayTime)
 	defer cancel()
-	past, err := history.At(opening, t.Pages, old.Name, old.Head, point, history.AnyAge)
+	past, err := history.At(opening, t.Pages, old.Name, old.Head, point, replay.Forever)
 	if err != nil {
 		return lease.Head{}, err
 	}

@@ -14,6 +14,7 @@ import (
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagestest"
+	"paddock/internal/worker/replay"
 	"paddock/internal/worker/tenant/deleted"
 	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/provision"
@@ -111,7 +112,7 @@ func (s *story) purgeOldest() {
 
 // holds reads through an empty cache, so that only storage can have the page.
 func (s *story) holds(head lease.Head, mark byte) {
-	db, err := history.At(s.Context(), pagestest.NewCache(s, s.storage), name, head, history.Point{TXID: &head.TXID}, history.AnyAge)
+	db, err := history.At(s.Context(), pagestest.NewCache(s, s.storage), name, head, history.Point{TXID: &head.TXID}, replay.Forever)
 	s.must(err)
 	defer db.Close()
 	if got, err := pagestest.Bytes(s.Context(), db); err != nil || got[0] != mark {

@@ -25,9 +25,6 @@ type Point struct {
 	Time time.Time
 }
 
-// AnyAge takes the retention's place, to allow any point that a head's files still reach.
-const AnyAge = time.Duration(math.MaxInt64 / 2)
-
 // PointOf returns the point that a call names, or the txid latest if it names none.
 func PointOf(at api.Point, latest lease.TXID) (Point, error) {
 	switch {

@@ -1,8 +1,7 @@
-package tenant
+package replay_test
 
 import (
 	"bytes"
-	"context"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -14,6 +13,8 @@ import (
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/pages/pagestest"
+	"paddock/internal/worker/record"
+	"paddock/internal/worker/replay"
 	"paddock/internal/worker/tenant/history"
 )
 
@@ -31,7 +32,7 @@ func newBackedUp(t *testing.T) *backedUp {
 	s := memory.New()
 	b := &backedUp{T: t, writer: pagestest.Open(t, pagestest.NewCache(t, s), s, "acme"), random: rand.NewChaCha8([32]byte{}), contents: map[lease.TXID][]byte{}}
 	var err error
-	b.head, err = b.writer.Save(t.Context(), pages.CheckpointOptions{Retention: history.AnyAge})
+	b.head, err = b.writer.Save(t.Context(), pages.CheckpointOptions{Retention: replay.Forever})
 	b.check(err)
 	return b
 }
@@ -63,7 +64,7 @@ func (b *backedUp) write(size int) {
 func (b *backedUp) log(r receipt.Receipt) {
 	change, err := b.writer.Record(b.Context())
 	b.check(err)
-	b.records = append(b.records, append(r.Append([]byte{recordFormat}), change...))
+	b.records = append(b.records, record.Encode(record.Record{Receipt: r, Change: change}))
 }
 
 // restore folds the records under a new lease. A cut forces a checkpoint after so many, where 0.4.0 made one.
@@ -72,12 +73,7 @@ func (b *backedUp) restore(cuts ...int) lease.Head {
 	b.check(err)
 	cache := b.cache()
 	for _, end := range append(cuts, len(b.records)) {
-		head.Content, err = Fold(b.Context(), cache, "acme", head, func(_ context.Context, visit func(lease.TXID, []byte) error) (err error) {
-			for i := int(head.TXID); i < end && err == nil; i++ {
-				err = visit(lease.TXID(i+1), b.records[i])
-			}
-			return err
-		}, func() (lease.Number, error) { return head.Lease, nil })
+		head.Content, err = replay.Fold(b.Context(), cache, "acme", head, b.records[head.TXID:end], func() (lease.Number, error) { return head.Lease, nil })
 		b.check(err)
 	}
 	return head
@@ -85,7 +81,7 @@ func (b *backedUp) restore(cuts ...int) lease.Head {
 
 func (b *backedUp) wantAt(head lease.Head, at history.Point, txid lease.TXID) {
 	b.Helper()
-	db, err := history.At(b.Context(), b.cache(), "acme", head, at, history.AnyAge)
+	db, err := history.At(b.Context(), b.cache(), "acme", head, at, replay.Forever)
 	b.check(err)
 	defer db.Close()
 	if got, err := pagestest.Bytes(b.Context(), db); err != nil || !bytes.Equal(got, b.contents[txid]) {
@@ -152,7 +148,7 @@ func TestARestoredTenantHasItsCommitsAtTheirTimes(t *testing.T) {
 	t.Parallel()
 	b := newBackedUp(t)
 	b.write(100)
-	for size := 0; size < checkpointBytes; size += len(b.records[len(b.records)-1]) {
+	for size := 0; size < replay.SpanBytes; size += len(b.records[len(b.records)-1]) {
 		b.log(receipt.New(receipt.Key{Class: receipt.Plain, ID: [16]byte(b.noise(16))}, receipt.Print{}, b.noise(8<<10), nil))
 	}
 	idle := len(b.records)

@@ -1,0 +1,104 @@
+// Package record is the form of a tenant's log records. The writer, its standbys, the feeds and the backups all hold
+// the same bytes, which only an [Encoder] makes and only [Decode] opens.
+package record
+
+import (
+	"cmp"
+	"context"
+
+	"paddock/internal/base/level"
+	"paddock/internal/base/receipt"
+	"paddock/internal/base/squeeze"
+	"paddock/internal/base/wire"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/tenant/settings"
+)
+
+// A Record is all that one txid does to a tenant. Any part may be empty. They are one record so that all survive or none does (E2).
+type Record struct {
+	Receipt  receipt.Receipt
+	Settings *settings.Settings // in force from this record on
+	Change   []byte             // to the pages, with the commit's time
+}
+
+// A record's first byte is its form. Each has the receipt next.
+const (
+	plainForm    = 1    // then the change. Only this form is compressed
+	settingsForm = 0x81 // then the settings
+	fullForm     = 0x82 // then the settings' length, the settings and the change
+)
+
+// maxKept is the largest buffer that an encoder keeps for reuse.
+const maxKept = 64 << 10
+
+// An Encoder makes records. Each result lasts until its next call. The zero Encoder is ready for use.
+type Encoder struct{ plain, squeezed []byte }
+
+// Encode is [Encoder.Encode] for a caller that keeps the result.
+func Encode(r Record) []byte { return new(Encoder).Encode(r) }
+
+// Encode returns a record as the log holds it.
+func (e *Encoder) Encode(r Record) []byte { return e.finish(r, r.append(e.plain[:0])) }
+
+// EncodeDraft is Encode for a receipt and the change that a writer has drafted, which it seals with no copy.
+func (e *Encoder) EncodeDraft(ctx context.Context, receipt receipt.Receipt, w *pages.Writer) ([]byte, error) {
+	r := Record{Receipt: receipt}
+	plain, err := w.Seal(ctx, r.append(e.plain[:0]))
+	if err != nil {
+		return nil, err
+	}
+	return e.finish(r, plain), nil
+}
+
+func (r Record) append(b []byte) []byte {
+	switch {
+	case r.Settings == nil:
+		b = r.Receipt.Append(append(level.Pose(b), plainForm))
+	case len(r.Change) == 0:
+		b = append(r.Receipt.Append(append(b, settingsForm)), r.Settings.Encode()...)
+	default:
+		b = wire.Bytes(r.Receipt.Append(append(b, fullForm)), r.Settings.Encode())
+	}
+	return append(b, r.Change...)
+}
+
+// finish is the last step in making any record, as the first line of [Decode] is the first in reading one.
+func (e *Encoder) finish(r Record, plain []byte) []byte {
+	if cap(plain) <= maxKept {
+		e.plain = plain
+	}
+	if r.Settings != nil {
+		return plain
+	}
+	var shorter bool
+	if e.squeezed, shorter = squeeze.Append(e.squeezed[:0], plain); shorter {
+		return e.squeezed
+	}
+	return plain
+}
+
+// Decode reads a record of any release. The result may point into b.
+func Decode(b []byte) (Record, error) {
+	b, err := squeeze.Expand(b)
+	if err != nil {
+		return Record{}, err
+	}
+	in := wire.NewReader(level.Unpose(b))
+	var encoded func() []byte
+	switch {
+	case in.Skip([]byte{settingsForm}):
+		encoded = in.Rest
+	case in.Skip([]byte{fullForm}):
+		encoded = in.Bytes
+	default:
+		in.Version("a log record", plainForm)
+		return Record{Receipt: receipt.Read(in), Change: in.Rest()}, in.Close()
+	}
+	r := Record{Receipt: receipt.Read(in)}
+	s, err := settings.Read(encoded())
+	r.Settings, r.Change = &s, in.Rest()
+	return r, cmp.Or(in.Close(), err)
+}
+
+// Size returns the length of an encoded record before it was compressed, which is what it costs to replay.
+func Size(b []byte) int { return squeeze.Len(b) }

@@ -1,0 +1,172 @@
+// Package replay makes a tenant out of what is stored of it: a head's checkpoint, and the log after that.
+//
+// A [State] is all of a tenant at its last record, and makes its next checkpoint. The writer keeps one while the
+// tenant is open, and restores, backups and the janitor each use one briefly.
+package replay
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"paddock/internal/base/clock"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/record"
+	"paddock/internal/worker/tenant/settings"
+)
+
+// A Source says where a tenant comes from, and how its checkpoints are stored.
+type Source struct {
+	Name string
+	Head lease.Head
+	// Log has the records after the head's checkpoint. It is kept, since each checkpoint reads its span of history from it.
+	Log record.Log
+	// Lease and Renew are as in [pages.Source].
+	Lease func() lease.Number
+	Renew func(context.Context, lease.Number) bool
+	// Keeper, if set, bounds the memory for the indexes of saved receipts.
+	Keeper receipt.Keeper
+	// Crowded, if set, says after each record whether unsaved receipts of so many bytes must be stored now.
+	Crowded func(bytes int) bool
+	// Early comes before a checkpoint that frees memory in the middle of a replay, and returns its options. Whoever
+	// wrote the log may have had more room. Such a checkpoint is a draft that may lack receipts or pages, so it is never published.
+	Early func(context.Context) (pages.CheckpointOptions, error)
+}
+
+// A State is a tenant's pages, receipts and settings. Only [State.Now] is safe for concurrent use.
+//
+// A writer goes on to apply its own commits to the pages and the book, and keeps the settings itself.
+type State struct {
+	DB   *pages.DB
+	Book *receipt.Book
+	// Settings are those of the last record that was replayed, with the head's usage, which changes with no record.
+	Settings settings.Settings
+	// Replayed is about how many bytes of log that took.
+	Replayed int64
+
+	source Source
+	clock  *clock.Clock
+	opened time.Time
+	booked lease.TXID // up to which the book is saved
+}
+
+// Open opens the source's checkpoint, and replays its log up to last. The caller closes the state's DB.
+func Open(ctx context.Context, cache *pages.Cache, source Source, last lease.TXID) (*State, error) {
+	s := &State{source: source, clock: cache.Clock(), opened: time.Now(), booked: source.Head.TXID}
+	var err error
+	if s.Settings, err = settings.Read(source.Head.Settings); err != nil {
+		return nil, err
+	}
+	if s.DB, err = cache.Open(ctx, pages.Source{
+		Name: source.Name, Head: source.Head, Last: last, Log: source.Log.Changes,
+		Lease: source.Lease, Renew: source.Renew, Store: s.storePages,
+	}); err != nil {
+		return nil, err
+	}
+	if err = s.openBook(ctx); err == nil {
+		err = s.replayRest(ctx, source.Head.TXID, last)
+	}
+	if err != nil {
+		s.DB.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// HasSavedReceipts says whether the latest checkpoint has a book.
+func (s *State) HasSavedReceipts() bool {
+	return slices.Contains(s.DB.Sections(), receipt.IndexSection)
+}
+
+func (s *State) openBook(ctx context.Context) (err error) {
+	if s.HasSavedReceipts() {
+		s.Book, err = receipt.OpenBook(ctx, s.DB.ReadSection)
+	} else {
+		s.Book = receipt.NewBook(s.DB.ReadSection)
+	}
+	if err == nil && s.source.Keeper != nil {
+		s.Book.KeepWith(s.source.Keeper)
+	}
+	return err
+}
+
+// Advance replays more of the log, up to last. Nobody may be reading the pages. After an error the state is of no more use.
+func (s *State) Advance(ctx context.Context, last lease.TXID) error {
+	after := s.DB.TXID()
+	if err := s.DB.Replay(ctx, s.source.Log.Changes, last, s.storePages); err != nil {
+		return err
+	}
+	return s.replayRest(ctx, after, last)
+}
+
+// replayRest takes the receipts and the settings from records whose changes the pages have.
+func (s *State) replayRest(ctx context.Context, after, last lease.TXID) error {
+	if last <= after {
+		return nil
+	}
+	return s.source.Log.Records(after, last, func(txid lease.TXID, r record.Record) error {
+		s.Replayed += int64(len(r.Change) + r.Receipt.Size())
+		if r.Settings != nil {
+			r.Settings.Usage = s.Settings.Usage
+			s.Settings = *r.Settings
+		}
+		s.Book.Add(txid, r.Receipt, s.Now())
+		if unsaved, _ := s.Book.Memory(); s.source.Crowded == nil || !s.source.Crowded(unsaved) {
+			return nil
+		}
+		saving, err := s.Book.Save(ctx, txid, s.Now())
+		if err == nil {
+			err = s.storeEarly(ctx, s.DB, saving.Sections)
+		}
+		if err == nil {
+			saving.Done()
+		}
+		return err
+	})
+}
+
+func (s *State) storePages(ctx context.Context, db *pages.DB) error {
+	return s.storeEarly(ctx, db, nil)
+}
+
+func (s *State) storeEarly(ctx context.Context, db *pages.DB, sections map[string][]byte) error {
+	o, err := s.source.Early(ctx)
+	if err != nil {
+		return err
+	}
+	o.Draft, o.Sections = true, func(lease.TXID) (map[string][]byte, error) { return sections, nil }
+	_, err = db.Checkpoint(ctx, o)
+	return err
+}
+
+// Now returns the time by which the book's receipts age.
+func (s *State) Now() receipt.Time {
+	return receipt.Time{
+		Open: time.Since(s.opened).Milliseconds(), Wall: s.clock.Now().UnixMilli(), Passed: max(s.clock.Passed().UnixMilli(), 0),
+	}
+}
+
+// Checkpointed returns the txid of the state's latest whole checkpoint, published or not.
+func (s *State) Checkpointed() lease.TXID { return s.booked }
+
+// Checkpoint is [pages.DB.Checkpoint] with the receipts. Commits may go on meanwhile. The caller adds the settings to the content.
+func (s *State) Checkpoint(ctx context.Context, o pages.CheckpointOptions) (lease.Content, error) {
+	var receipts *receipt.Saving
+	o.Sections = func(txid lease.TXID) (_ map[string][]byte, err error) {
+		if txid == s.booked {
+			return nil, nil
+		}
+		if receipts, err = s.Book.Save(ctx, txid, s.Now()); err != nil {
+			return nil, err
+		}
+		return receipts.Sections, nil
+	}
+	content, err := s.DB.Checkpoint(ctx, o)
+	if err == nil && receipts != nil {
+		receipts.Done()
+		s.booked = content.TXID
+	}
+	return content, err
+}
