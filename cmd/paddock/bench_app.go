@@ -64,8 +64,8 @@ func (b *benchFlags) runApp(cmd *cobra.Command, plan app.Plan) (report app.Repor
 		}
 		return plan.RunIn(cmd.Context(), lab)
 	}
-	if plan.RoundTrip != 0 || plan.Roll.To != "" {
-		return report, errors.New("--zones and --upgrade-to need a cluster of the benchmark's own: leave out --url, PADDOCK_URL and --cluster")
+	if plan.RoundTrip != 0 || plan.Roll.To != "" || plan.Local || plan.OneWriter {
+		return report, errors.New("--zones, --local, --one-writer and --upgrade-to need a cluster of the benchmark's own: leave out --url, PADDOCK_URL and --cluster")
 	}
 	err = b.withSite(cmd, func(site *bench.Site) error {
 		return site.Deploy(cmd.Context(), b.own.Cluster.Binary, func(d *bench.Deployment) error {
@@ -83,6 +83,7 @@ func addAppFlags(cmd *cobra.Command, p *app.Population, h *app.Habits, tenants i
 	flags.Uint64Var(&p.Seed, "seed", 1, "decides the tenants' schemas and rows, and the traffic")
 	flags.Float64Var(&h.Busiest, "busiest", app.UsualHabits.Busiest, "the share of traffic for one tenant, which is another every 5 s")
 	flags.Float64Var(&h.Traced, "traced", app.UsualHabits.Traced, "the share of ORM transactions whose statements each carry another comment")
+	flags.DurationVar(&h.Pause, "pause", 0, "how long an ORM takes between the statements of a transaction, such as 0.2ms")
 }
 
 func addPlanFlags(cmd *cobra.Command, plan *app.Plan) {
@@ -92,6 +93,8 @@ func addPlanFlags(cmd *cobra.Command, plan *app.Plan) {
 	flags.DurationVar(&plan.Warmup, "warmup", 10*time.Second, "send each load for this long before measuring")
 	flags.DurationVar(&plan.Duration, "duration", 30*time.Second, "measure each load for this long")
 	flags.DurationVar(&plan.RoundTrip, "zones", 0, "put the servers in three zones with this round trip between them, such as 1ms; needs root")
+	flags.BoolVar(&plan.Local, "local", false, "send each page or commit from the zone of its tenant's writer, in place of any zone")
+	flags.BoolVar(&plan.OneWriter, "one-writer", false, "have one large worker write all of Paddock's tenants, with the others as its standbys")
 	flags.BoolVar(&plan.Concurrent, "concurrent", false, "give Paddock's tenants concurrent transactions, and run one again after a conflict")
 	flags.StringVar(&plan.NodeDir, "node-dir", "clients/bench", "for loads from Node.js: that `folder` of the source, after npm ci")
 }

@@ -69,23 +69,50 @@ func TestTheApplicationRunsInZonesOnBothSystems(t *testing.T) {
 	t.Parallel()
 	nodeDir, err := filepath.Abs("../../clients/bench")
 	devtest.Need(t, "npm ci in clients/bench", errors.Join(err, app.CheckNode(nodeDir)))
-	devtest.Need(t, "PostgreSQL's programs on PATH", postgres.Config{}.Check())
+	devtest.Need(t, "PostgreSQL's programs on PATH, and PgBouncer", postgres.Config{Pooled: true}.Check())
 	_, release, err := zones.Create()
 	devtest.Need(t, "root", err)
 	release()
 	out := devtest.Terminal{T: t, Dir: t.TempDir()}.Prints("", "bench compare --json --runs 1 --zones 4ms --postgres-wal-mb 32 --postgres-conns 6"+smallApp,
 		"--node-dir", nodeDir, "node:orm", "drizzle:orm", "mix")
-	var reports []app.Report
-	_, list, _ := strings.Cut(out, "[\n") // after the progress
-	if err := json.NewDecoder(strings.NewReader("[" + list)).Decode(&reports); err != nil || len(reports) != 2 {
-		t.Fatalf("%v in %s", err, out)
-	}
-	for _, r := range reports {
+	for _, r := range reportsIn(t, out, 3) {
 		mix := r.Loads[2]
-		if r.Books != "ok" || len(mix.Errors) > 0 || mix.Reads.Succeeded == 0 || mix.CPUPerRequest == 0 || mix.RoundTrip.P50 < 2 || mix.Commits.P50 < 2 {
+		_, pooled := mix.CPUByRole["pooler"]
+		if r.Books != "ok" || len(mix.Errors) > 0 || mix.Reads.Succeeded == 0 || mix.CPUPerRequest == 0 || mix.RoundTrip.P50 < 2 || mix.Commits.P50 < 2 ||
+			mix.CarriedPerCommit < 100 || pooled != (r.System == "pgbouncer") {
 			t.Errorf("%+v", r)
 		}
 	}
+}
+
+func TestLocalCallersSendNoReadAcrossZones(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	devtest.Need(t, "PostgreSQL's programs on PATH", postgres.Config{}.Check())
+	_, release, err := zones.Create()
+	devtest.Need(t, "root", err)
+	release()
+	const roundTripMS, pauseMS = 100, 30
+	out := devtest.Terminal{T: t, Dir: t.TempDir()}.Prints("", "bench compare --json --runs 1 --systems postgres,paddock --postgres-wal-mb 32 --postgres-conns 12"+smallApp,
+		"--local", "--one-writer", "--duration=3s", fmt.Sprint("--zones=", roundTripMS, "ms"), fmt.Sprint("--pause=", pauseMS, "ms"), "point", "orm")
+	reports := reportsIn(t, out, 2)
+	if got := reports[0].Loads[0].Reads.P50; got >= roundTripMS {
+		t.Errorf("a read of PostgreSQL took %v ms", got)
+	}
+	for _, r := range reports {
+		if got := r.Loads[1].Transactions.P50; r.Books != "ok" || got < 6*pauseMS {
+			t.Errorf("%s: a transaction took %v ms, and the books are %s", r.System, got, r.Books)
+		}
+	}
+}
+
+func reportsIn(t *testing.T, out string, want int) (reports []app.Report) {
+	t.Helper()
+	_, list, _ := strings.Cut(out, "[\n") // after the progress
+	if err := json.NewDecoder(strings.NewReader("[" + list)).Decode(&reports); err != nil || len(reports) != want {
+		t.Fatalf("%v in %s", err, out)
+	}
+	return reports
 }
 
 func TestCompareTabulatesConcurrentTransactionsOnOneTenant(t *testing.T) {

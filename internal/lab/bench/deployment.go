@@ -170,6 +170,36 @@ func (d *Deployment) Close() {
 	_ = process.Each(d.nodes, func(n *devcluster.Node) error { n.Kill(); return nil })
 }
 
+// ZoneOf returns the zone of a node that the benchmark started.
+func (d *Deployment) ZoneOf(node string) (zone int, known bool) {
+	i := slices.IndexFunc(d.nodes, func(n *devcluster.Node) bool { return n.Name == node })
+	return i % zones.Count, i >= 0
+}
+
+// Gather moves the tenants to the first worker.
+func (d *Deployment) Gather(ctx context.Context, tenants []*Tenant) error {
+	writer := d.nodes[slices.IndexFunc(d.nodes, func(n *devcluster.Node) bool { return n.Role == "worker" })].Name
+	_, err := d.Step(ctx, "moving tenants to "+writer, len(tenants), func(ctx context.Context, i int) error {
+		_, err := d.Admin.MoveTenant(ctx, tenants[i].Name, writer)
+		return err
+	})
+	return err
+}
+
+// Stored returns how many bytes the workers have put in storage. It counts them only on a cluster that the benchmark started.
+func (d *Deployment) Stored(ctx context.Context) (int64, error) {
+	if d.nodes == nil {
+		return 0, nil
+	}
+	var stored float64
+	for _, url := range d.config.URLs {
+		if err := d.AddMetrics(ctx, url, map[string]*float64{"paddock_pages_stored_bytes_total": &stored}); err != nil {
+			return 0, err
+		}
+	}
+	return int64(stored), nil
+}
+
 // ProxyCPU returns the processor time that the proxies have used.
 func (d *Deployment) ProxyCPU() (used time.Duration) {
 	for _, proxy := range d.proxies {

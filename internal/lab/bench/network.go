@@ -65,6 +65,14 @@ func (n *Network) Connect(ctx context.Context, homes map[string]int) error {
 // RelayCPU returns the processor time that the delay has taken.
 func (n *Network) RelayCPU() time.Duration { return n.relay.CPU() }
 
+// Carried returns how many bytes have crossed between zones. Without a delay it counts none.
+func (n *Network) Carried() (int64, error) {
+	if n.RoundTrip == 0 {
+		return 0, nil
+	}
+	return n.Plan.Carried()
+}
+
 // Watch times round trips between two zones, until stop is called. Without a delay it times none.
 func (n *Network) Watch(ctx context.Context) (stop func() (Waits, error)) {
 	if n.RoundTrip == 0 {

@@ -9,6 +9,7 @@ import (
 	"log"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"paddock/api"
@@ -193,6 +194,23 @@ func (s *Site) CPU(ctx context.Context) (time.Duration, error) {
 		return 0, fmt.Errorf("read the nodes' CPU time: %w", err)
 	}
 	return s.cpu.add(nodes) + s.ProxyCPU(), nil
+}
+
+// AddMetrics adds some metrics of the node at a URL to sums, by name.
+func (s *Site) AddMetrics(ctx context.Context, url string, sums map[string]*float64) error {
+	metrics, err := s.Admin.Metrics(ctx, url)
+	if err != nil {
+		return err
+	}
+	for name, sum := range sums {
+		var value float64
+		_, text, _ := strings.Cut(string(metrics), "\n"+name+" ")
+		if _, err := fmt.Sscan(text, &value); err != nil {
+			return fmt.Errorf("read %s of %s: %w", name, url, err)
+		}
+		*sum += value
+	}
+	return nil
 }
 
 // A cpuTally adds up the nodes' counters. It keeps what a node had used before it died or restarted.

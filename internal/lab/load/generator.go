@@ -173,11 +173,17 @@ func (g *Generator) waitUntil(t time.Time) bool {
 		if left <= 0 {
 			return true
 		}
-		// The runtime's timers can be a millisecond late, which would count as the server's time.
-		pause := unix.NsecToTimeval(int64(min(left, 50*time.Millisecond)))
-		_, _ = unix.Select(0, nil, nil, nil, &pause)
+		Pause(min(left, 50*time.Millisecond))
 	}
 	return false
+}
+
+// Pause holds its thread for d. The runtime's timers can be a millisecond late, which would count as the server's time.
+func Pause(d time.Duration) {
+	for end := time.Now().Add(d); d > 0; d = time.Until(end) {
+		pause := unix.NsecToTimeval(int64(d))
+		_, _ = unix.Select(0, nil, nil, nil, &pause) // a signal may end it early
+	}
 }
 
 func (g *Generator) recorded(class string, request Request) Act {

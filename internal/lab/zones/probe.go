@@ -2,7 +2,9 @@ package zones
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
@@ -18,13 +20,9 @@ func (p Plan) Probe(ctx context.Context, took func(time.Duration)) error {
 		return fmt.Errorf("probe the zones: %w", err)
 	}
 	defer conn.Close()
-	var ball [1]byte
 	for ctxtime.Sleep(ctx, probeEvery) {
 		start := time.Now()
-		if _, err = conn.Write(ball[:]); err == nil {
-			_, err = conn.Read(ball[:])
-		}
-		if err != nil {
+		if _, err := ask(conn); err != nil {
 			return fmt.Errorf("probe the zones: %w", err)
 		}
 		took(time.Since(start))
@@ -32,9 +30,29 @@ func (p Plan) Probe(ctx context.Context, took func(time.Duration)) error {
 	return nil
 }
 
-func echo(conn net.Conn) {
-	var ball [1]byte
-	for _, err := conn.Read(ball[:]); err == nil; _, err = conn.Read(ball[:]) {
+// Carried returns how many bytes have crossed between zones, without the probes' own or any packet's headers.
+func (p Plan) Carried() (int64, error) {
+	conn, err := net.Dial("tcp", p.Echo)
+	if err != nil {
+		return 0, fmt.Errorf("ask the relay: %w", err)
+	}
+	defer conn.Close()
+	return ask(conn)
+}
+
+func ask(conn net.Conn) (carried int64, err error) {
+	var ball [8]byte
+	if _, err = conn.Write(ball[:1]); err == nil {
+		_, err = io.ReadFull(conn, ball[:])
+	}
+	return int64(binary.BigEndian.Uint64(ball[:])), err
+}
+
+// answer gives the count of bytes carried, for each byte that it gets.
+func (r *relay) answer(conn net.Conn) {
+	var ball [8]byte
+	for _, err := conn.Read(ball[:1]); err == nil; _, err = conn.Read(ball[:1]) {
+		binary.BigEndian.PutUint64(ball[:], uint64(r.carried.Load()))
 		_, _ = conn.Write(ball[:]) // the next read fails too
 	}
 }

@@ -27,7 +27,8 @@ type Plan struct {
 const steerBy = 2 * time.Microsecond
 
 type relay struct {
-	delay atomic.Int64 // each way
+	delay   atomic.Int64 // each way
+	carried atomic.Int64 // bytes
 }
 
 // Relay joins the zones until ctx ends. Passing bytes on takes time of its own, more on an idle machine
@@ -35,15 +36,15 @@ type relay struct {
 func (p Plan) Relay(ctx context.Context) error {
 	r := &relay{}
 	r.delay.Store(int64(p.RoundTrip / 2))
-	if err := serve(ctx, p.Zones[1], p.Echo, echo); err != nil {
+	if err := serve(ctx, p.Zones[1], p.Echo, r.answer); err != nil {
 		return err
 	}
 	for address, home := range p.Homes {
-		if err := r.route(ctx, p.Zones[:], address, home); err != nil {
+		if err := r.route(ctx, p.Zones[:], address, home, &r.carried); err != nil {
 			return err
 		}
 	}
-	if err := r.route(ctx, p.Zones[:], p.Echo, 1); err != nil { // last, so that an echo means that all is ready
+	if err := r.route(ctx, p.Zones[:], p.Echo, 1, new(atomic.Int64)); err != nil { // last, so that an echo means that all is ready
 		return err
 	}
 	return p.Probe(ctx, func(took time.Duration) {
@@ -55,8 +56,8 @@ func (p Plan) Relay(ctx context.Context) error {
 	})
 }
 
-// route lets the other zones reach an address.
-func (r *relay) route(ctx context.Context, zones []Zone, address string, home int) error {
+// route lets the other zones reach an address, and counts the bytes.
+func (r *relay) route(ctx context.Context, zones []Zone, address string, home int, count *atomic.Int64) error {
 	for i, zone := range slices.Backward(zones) {
 		if i == home {
 			continue
@@ -67,8 +68,8 @@ func (r *relay) route(ctx context.Context, zones []Zone, address string, home in
 				return
 			}
 			var back sync.WaitGroup
-			back.Go(func() { r.carry(caller, server) })
-			r.carry(server, caller)
+			back.Go(func() { r.carry(caller, server, count) })
+			r.carry(server, caller, count)
 			back.Wait()
 		})
 		if err != nil {
@@ -96,7 +97,7 @@ func serve(ctx context.Context, zone Zone, address string, handle func(net.Conn)
 }
 
 // carry copies from src to dst, each read after the delay. When either ends, it closes both.
-func (r *relay) carry(dst, src net.Conn) {
+func (r *relay) carry(dst, src net.Conn, count *atomic.Int64) {
 	type parcel struct {
 		data []byte
 		due  time.Time
@@ -106,6 +107,7 @@ func (r *relay) carry(dst, src net.Conn) {
 		defer close(underWay)
 		buffer, in := make([]byte, 64<<10), rawconn.Wrap(src)
 		for n, err := in.Read(buffer); err == nil; n, err = in.Read(buffer) {
+			count.Add(int64(n))
 			underWay <- parcel{bytes.Clone(buffer[:n]), time.Now().Add(time.Duration(r.delay.Load()))}
 		}
 	}()

@@ -30,7 +30,7 @@ func TestZonesReachEachOtherOnlyThroughTheDelay(t *testing.T) {
 	}
 	r := &relay{}
 	r.delay.Store(int64(roundTrip / 2))
-	must(r.route(t.Context(), created[1:], server, 1))
+	must(r.route(t.Context(), created[1:], server, 1, &r.carried))
 
 	conn, err := created[1].Dial(t.Context(), "tcp", server)
 	must(err)
@@ -46,5 +46,8 @@ func TestZonesReachEachOtherOnlyThroughTheDelay(t *testing.T) {
 	}
 	if _, err = io.ReadFull(conn, back[1:]); err != nil || !bytes.Equal(sent, back) {
 		t.Errorf("other bytes came back (%v)", err)
+	}
+	if got := r.carried.Load(); got != int64(2*len(sent)) {
+		t.Errorf("it counted %d bytes, for %d each way", got, len(sent))
 	}
 }

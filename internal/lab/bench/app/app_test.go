@@ -119,6 +119,8 @@ func (l *local) Batch(ctx context.Context, _ int, _ *Tenant, statements []Statem
 
 func (l *local) Query(t *Tenant) ledger.Query { return queryBy(l, t) }
 
+func (*local) Zone(*Tenant) (int, bool)               { return 0, false }
+func (*local) Stored(context.Context) (int64, error)  { return 0, nil }
 func (*local) Address(*Tenant) (url, token string)    { return "", "" }
 func (*local) CPU(context.Context) (bench.CPU, error) { return bench.CPU{}, nil }
 

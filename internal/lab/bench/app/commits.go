@@ -10,6 +10,7 @@ import (
 	"paddock/client"
 	"paddock/internal/lab/bench"
 	"paddock/internal/lab/ledger"
+	"paddock/internal/lab/load"
 )
 
 const lastEntry = "{(SELECT max(id) FROM entries)|currval('entries_id_seq')}"
@@ -138,6 +139,7 @@ func (tx *ormTransaction) execute(ctx context.Context, s Statement) (result benc
 	}
 	if result, tx.err = tx.Execute(ctx, s); tx.err == nil {
 		tx.requests.Add(1)
+		load.Pause(tx.Pause)
 	}
 	return result
 }

@@ -25,6 +25,10 @@ type Database interface {
 	Query(t *Tenant) ledger.Query
 	// Address says how a program in zone 0 reaches the tenant.
 	Address(t *Tenant) (url, token string)
+	// Zone returns that of the server which writes the tenant, if it is known.
+	Zone(t *Tenant) (zone int, known bool)
+	// Stored returns how many bytes of history it has made so far, from which a past state can be restored.
+	Stored(context.Context) (int64, error)
 	// CPU returns what all its servers have used so far.
 	CPU(context.Context) (bench.CPU, error)
 }

@@ -3,6 +3,7 @@ package app
 import (
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -24,16 +25,49 @@ type Figures struct {
 	Transactions bench.Waits `json:"orm_transactions"`
 	Conflicts    int64       `json:"conflicts"` // after which a transaction was run again
 
+	Steadiness map[string]Steadiness `json:"steadiness,omitempty"` // by class, for a run of at least two spans
+
 	CPUPerRequest float64            `json:"cpu_us_per_request"` // of all servers, the proxies included
 	CPUPerCommit  float64            `json:"cpu_us_per_commit"`  // the same, so with the commit's reads
 	CPUByRole     map[string]float64 `json:"cpu_us_per_request_by_role"`
 	Cores         float64            `json:"cores"`                     // that the servers kept busy
 	ClientCPU     float64            `json:"client_cpu_us_per_request"` // the generator's or Node's
 
+	StoredPerCommit  float64 `json:"bytes_stored_per_commit"`
+	CarriedPerCommit float64 `json:"bytes_between_zones_per_commit,omitempty"` // with the commit's reads
+
 	RelayCPU  float64     `json:"relay_cpu_us_per_request,omitempty"`
 	RoundTrip bench.Waits `json:"round_trip,omitzero"` // between zones
 
 	Errors map[string]load.Errors `json:"errors,omitempty"` // those of the warm-up too
+}
+
+// span is how many seconds each p99 of a [Steadiness] covers.
+const span = 10
+
+// Steadiness says how the p99 varies over a run, in milliseconds. A stall that the whole run's p99 hides shows in the worst.
+type Steadiness struct {
+	Median float64 `json:"median_10s_p99_ms"`
+	Worst  float64 `json:"worst_10s_p99_ms"`
+}
+
+func steadiness(r *load.Recording, from, to int) map[string]Steadiness {
+	if to-from < 2*span {
+		return nil
+	}
+	all := map[string]Steadiness{}
+	for class := range r.Classes {
+		var p99s []float64
+		for at := from; at < to; at += span {
+			at := min(at, to-span) // the last overlaps the one before
+			window := r.Window(at, at+span, class)
+			window.Succeeded.Merge(window.Failed)
+			p99s = append(p99s, bench.MS(window.Succeeded.Quantile(0.99)))
+		}
+		slices.Sort(p99s)
+		all[class] = Steadiness{Median: p99s[(len(p99s)-1)/2], Worst: slices.Max(p99s)}
+	}
+	return all
 }
 
 // afterRoll is how many seconds a load goes on after a roll, at least.
@@ -51,6 +85,7 @@ type usage struct {
 	servers             bench.CPU
 	client, relay       time.Duration
 	requests, conflicts int64
+	stored, carried     int64 // bytes
 	roundTrip           bench.Waits
 }
 
@@ -61,10 +96,13 @@ func OwnCPU() time.Duration {
 	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 }
 
-func (m *meter) read(ctx context.Context) (u usage, err error) {
-	u.servers, err = m.db.CPU(ctx)
+func (m *meter) read(ctx context.Context) (u usage, _ error) {
+	var errs [3]error
+	u.stored, errs[0] = m.db.Stored(ctx)
+	u.carried, errs[1] = m.network.Carried()
+	u.servers, errs[2] = m.db.CPU(ctx)
 	u.client, u.relay, u.requests, u.conflicts = OwnCPU(), m.network.RelayCPU(), m.requests.Load(), m.conflicts.Load()
-	return u, err
+	return u, errors.Join(errs[:]...)
 }
 
 // during returns the usage while wait runs.
@@ -80,6 +118,10 @@ func (m *meter) during(ctx context.Context, wait func() error) (usage, error) {
 		u.servers[role] -= before.servers[role]
 	}
 	u.client, u.relay, u.requests, u.conflicts = u.client-before.client, u.relay-before.relay, u.requests-before.requests, u.conflicts-before.conflicts
+	u.stored, u.carried = u.stored-before.stored, u.carried-before.carried
+	if m.roll != nil {
+		u.stored = 0 // a restarted worker has lost its count
+	}
 	roundTrip, probeErr := stop()
 	u.roundTrip = roundTrip
 	return u, errors.Join(waitErr, err, probeErr)
@@ -104,7 +146,7 @@ func (p Plan) measure(ctx context.Context, m *meter, l Load) (Figures, error) {
 	})
 	recording := g.Stop()
 	f := used.figures(l, to-from, func(class string) load.Second { return recording.Window(from, to, class) })
-	f.Errors = recording.Errors
+	f.Errors, f.Steadiness = recording.Errors, steadiness(recording, from, to)
 	return f, errors.Join(err, bench.CheckAnswers(recording))
 }
 
@@ -122,6 +164,9 @@ func (u usage) figures(l Load, seconds int, class func(string) load.Second) Figu
 		Load: l.Name, Offered: l.Rate, CommitsPerS: perSecond(committed), ReadsPerS: perSecond(reads.Finished), RequestsPerS: perSecond(u.requests),
 		Reads: bench.Summarize(reads), Commits: bench.Summarize(commits), Transactions: bench.Summarize(transactions), Conflicts: u.conflicts,
 		CPUByRole: map[string]float64{}, ClientCPU: each(u.client, u.requests), RelayCPU: each(u.relay, u.requests), RoundTrip: u.roundTrip,
+	}
+	if committed > 0 {
+		f.StoredPerCommit, f.CarriedPerCommit = float64(u.stored)/float64(committed), float64(u.carried)/float64(committed)
 	}
 	var total time.Duration
 	for role, used := range u.servers {

@@ -88,6 +88,8 @@ func (p paddock) Begin(zone int, t *Tenant) Transaction {
 	return paddockTransaction{p.Fronts[zone].Begin(t.remote)}
 }
 
+func (p paddock) Zone(t *Tenant) (int, bool) { return p.ZoneOf(t.remote.Writer()) }
+
 func (p paddock) Query(t *Tenant) ledger.Query { return p.Site.Query(t.remote) }
 
 func (p paddock) Address(t *Tenant) (url, token string) {

@@ -7,6 +7,7 @@ import (
 	"log"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -62,6 +63,7 @@ type Plan struct {
 	Duration   time.Duration
 	RoundTrip  time.Duration // between zones
 	Concurrent bool          // Paddock's tenants have concurrent transactions
+	OneWriter  bool          // one of Paddock's workers writes all tenants, as PostgreSQL's primary does
 	NodeDir    string        // holds the program for Node.js
 	Roll       bench.Roll    // to make during the load, if it names a program
 
@@ -85,6 +87,9 @@ func (p Plan) Validate() error {
 	}
 	for _, l := range p.Loads {
 		if l.Client != "" {
+			if p.Local || p.Pause != 0 {
+				return fmt.Errorf("%s takes neither --local nor --pause: its callers are in one zone, and take their own time", l.Name)
+			}
 			if err := CheckNode(p.NodeDir); err != nil {
 				return err
 			}
@@ -144,6 +149,11 @@ func (p Plan) RunOn(ctx context.Context, d *bench.Deployment, network *bench.Net
 	if err != nil {
 		return Report{}, err
 	}
+	if p.OneWriter {
+		if err := d.Gather(ctx, Remotes(tenants)); err != nil {
+			return Report{}, err
+		}
+	}
 	if p.Roll.To != "" {
 		p.roll = func() error { return d.Roll(ctx, p.Roll) }
 	}
@@ -154,6 +164,9 @@ func (p Plan) RunOn(ctx context.Context, d *bench.Deployment, network *bench.Net
 
 // RunIn carries the plan out on a new cluster.
 func (p Plan) RunIn(ctx context.Context, lab bench.Lab) (report Report, err error) {
+	if p.OneWriter { // so that its tenants stay, and it may use all the cores
+		lab.Cluster.WorkerArgs = slices.Concat([]string{"--balance=false", "--idle-after=24h", "--workers-on-host=1"}, lab.Cluster.WorkerArgs)
+	}
 	err = bench.WithNetwork(p.RoundTrip, func(network *bench.Network) error {
 		return lab.Deploy(ctx, network, func(d *bench.Deployment) error {
 			report, err = p.RunOn(ctx, d, network)

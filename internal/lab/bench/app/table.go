@@ -22,16 +22,18 @@ func Rows(all []Figures) []Row {
 		{"reads/s", "%.0f", func(f Figures) float64 { return f.ReadsPerS }},
 		{"requests/s", "%.0f", func(f Figures) float64 { return f.RequestsPerS }},
 	}
-	waits := func(title string, of func(Figures) bench.Waits) {
+	waits := func(title, class string, of func(Figures) bench.Waits) {
 		rows = append(rows,
 			Row{title + ", p50 ms", "%.2f", func(f Figures) float64 { return of(f).P50 }},
 			Row{title + ", p99 ms", "%.2f", func(f Figures) float64 { return of(f).P99 }},
+			Row{title + ", p99 of the median 10 s", "%.2f", func(f Figures) float64 { return f.Steadiness[class].Median }},
+			Row{title + ", p99 of the worst 10 s", "%.2f", func(f Figures) float64 { return f.Steadiness[class].Worst }},
 			Row{title + ", p99.9 ms", "%.2f", func(f Figures) float64 { return of(f).P999 }},
 			Row{title + ", longest ms", "%.2f", func(f Figures) float64 { return of(f).Max }})
 	}
-	waits("reads", func(f Figures) bench.Waits { return f.Reads })
-	waits("one-request commits", func(f Figures) bench.Waits { return f.Commits })
-	waits("ORM transactions", func(f Figures) bench.Waits { return f.Transactions })
+	waits("reads", Reads, func(f Figures) bench.Waits { return f.Reads })
+	waits("one-request commits", Commits, func(f Figures) bench.Waits { return f.Commits })
+	waits("ORM transactions", Transactions, func(f Figures) bench.Waits { return f.Transactions })
 	rows = append(rows,
 		Row{"conflicts", "%.0f", func(f Figures) float64 { return float64(f.Conflicts) }},
 		Row{"CPU µs a commit, with its reads", "%.0f", func(f Figures) float64 { return f.CPUPerCommit }},
@@ -45,9 +47,11 @@ func Rows(all []Figures) []Row {
 	}
 	rows = append(rows,
 		Row{"cores in use", "%.1f", func(f Figures) float64 { return f.Cores }},
+		Row{"bytes stored for a commit", "%.0f", func(f Figures) float64 { return f.StoredPerCommit }},
+		Row{"bytes between zones for a commit, with its reads", "%.0f", func(f Figures) float64 { return f.CarriedPerCommit }},
 		Row{"the client's own CPU µs a request", "%.1f", func(f Figures) float64 { return f.ClientCPU }},
 		Row{"the relay's CPU µs a request", "%.1f", func(f Figures) float64 { return f.RelayCPU }})
-	waits("round trip between zones", func(f Figures) bench.Waits { return f.RoundTrip })
+	waits("round trip between zones", "", func(f Figures) bench.Waits { return f.RoundTrip })
 	rows = slices.DeleteFunc(rows, func(r Row) bool {
 		return !slices.ContainsFunc(all, func(f Figures) bool { return r.Of(f) != 0 })
 	})

@@ -43,8 +43,10 @@ const busiestFor = 5 * time.Second
 
 // Habits are how the application is used.
 type Habits struct {
-	Busiest float64 // the share of all traffic that goes to the tenant whose turn it is
-	Traced  float64 // the share of ORM transactions whose statements each carry another comment
+	Busiest float64       // the share of all traffic that goes to the tenant whose turn it is
+	Traced  float64       // the share of ORM transactions whose statements each carry another comment
+	Pause   time.Duration // that an ORM takes between the statements of a transaction
+	Local   bool          // each visit comes from the zone of its tenant's writer, and not from any
 }
 
 // UsualHabits are the defaults.
@@ -54,6 +56,9 @@ var UsualHabits = Habits{Busiest: 0.03, Traced: 0.33}
 func (h Habits) Validate() error {
 	if !(0 <= min(h.Busiest, h.Traced) && max(h.Busiest, h.Traced) <= 1) {
 		return errors.New("--busiest and --traced must be from 0 to 1")
+	}
+	if h.Pause < 0 {
+		return errors.New("--pause can't be negative")
 	}
 	return nil
 }
@@ -103,7 +108,8 @@ func (tr *Traffic) Send(ctx context.Context, g *load.Generator, work Work, rate 
 	act := func(due time.Time) {
 		number := tr.visits.Add(1)
 		v := visit{Traffic: tr, g: g, random: rand.New(rand.NewPCG(tr.seed, number))}
-		v.tenant, v.zone = tr.pick(v.random, due.Sub(start)), v.random.IntN(zones.Count)
+		v.tenant = tr.pick(v.random, due.Sub(start))
+		v.comeFrom(v.random.IntN(zones.Count))
 		switch {
 		case work == Point:
 			v.read(ctx, due, v.tenant.readBalance(v.random))
@@ -118,7 +124,7 @@ func (tr *Traffic) Send(ctx context.Context, g *load.Generator, work Work, rate 
 			v.showPage(ctx, due)
 		default:
 			if p, ok := v.pay(ctx, due, []string{Commits, Transactions}[number%2]); ok {
-				v.zone = (v.zone + 1 + v.random.IntN(zones.Count-1)) % zones.Count
+				v.comeFrom((v.zone + 1 + v.random.IntN(zones.Count-1)) % zones.Count)
 				v.read(ctx, time.Now(), v.tenant.readPayment(p))
 			}
 		}
@@ -150,6 +156,15 @@ type visit struct {
 	random *rand.Rand
 	tenant *Tenant
 	zone   int
+}
+
+// comeFrom puts the visit in a zone, unless callers stay with their tenants.
+func (v *visit) comeFrom(zone int) {
+	if v.zone = zone; v.Local {
+		if home, known := v.db.Zone(v.tenant); known {
+			v.zone = home
+		}
+	}
 }
 
 func (v visit) record(class string, due time.Time, err error) {

@@ -19,6 +19,7 @@ import (
 // The names of systems. Any other is the path of a build of Paddock.
 const (
 	Postgres = "postgres"
+	Pooled   = "pgbouncer" // PostgreSQL behind that
 	Paddock  = "paddock"
 )
 
@@ -35,12 +36,12 @@ func (c Config) validate() error {
 	for _, system := range c.Systems {
 		var err error
 		switch {
-		case system == Postgres:
-			err = c.Postgres.Check()
+		case system == Postgres || system == Pooled:
+			err = c.postgresFor(system).Check()
 		case strings.Contains(system, "/"):
 			_, err = exec.LookPath(system)
 		case system != Paddock:
-			err = fmt.Errorf("there is no system %q: give %s, %s, or the path of a build, such as ./paddock-0.3.0", system, Postgres, Paddock)
+			err = fmt.Errorf("there is no system %q: give %s, %s, %s, or the path of a build, such as ./paddock-0.3.0", system, Postgres, Pooled, Paddock)
 		}
 		if err != nil {
 			return err
@@ -68,9 +69,14 @@ func Compare(ctx context.Context, lab bench.Lab, c Config) (runs []app.Report, e
 	return runs, nil
 }
 
+func (c Config) postgresFor(system string) postgres.Config {
+	c.Postgres.Pooled = system == Pooled
+	return c.Postgres
+}
+
 func (c Config) run(ctx context.Context, lab bench.Lab, system string) (app.Report, error) {
-	if system == Postgres {
-		return c.Postgres.Run(ctx, lab, c.Plan, c.PostgresConns)
+	if system == Postgres || system == Pooled {
+		return c.postgresFor(system).Run(ctx, lab, c.Plan, c.PostgresConns)
 	}
 	if system != Paddock {
 		lab.Cluster.Binary = system

@@ -21,12 +21,15 @@ import (
 	"paddock/internal/lab/zones"
 )
 
-// Run carries the plan out on a new cluster, with so many connections from all zones together.
+// Run carries the plan out on a new cluster, with so many connections from all zones together. If the config has a pooler, they pass through that.
 func (c Config) Run(ctx context.Context, lab bench.Lab, plan app.Plan, conns int) (report app.Report, err error) {
 	err = bench.WithNetwork(plan.RoundTrip, func(network *bench.Network) error {
 		return c.With(ctx, lab, network, func(cluster *Cluster) error {
 			db, tenants := &database{Cluster: cluster}, plan.All()
 			if err := cluster.load(ctx, tenants); err != nil {
+				return err
+			}
+			if err := cluster.startPoolers(ctx); err != nil {
 				return err
 			}
 			for zone := range db.pools {
@@ -44,7 +47,7 @@ func (c Config) Run(ctx context.Context, lab bench.Lab, plan app.Plan, conns int
 
 // pool returns connections from a zone to the primary. Close it.
 func (c *Cluster) pool(ctx context.Context, zone, size int) (*pgxpool.Pool, error) {
-	config, err := pgxpool.ParseConfig(c.URL())
+	config, err := pgxpool.ParseConfig(c.urlFrom(zone))
 	if err != nil {
 		return nil, err
 	}
@@ -55,8 +58,12 @@ func (c *Cluster) pool(ctx context.Context, zone, size int) (*pgxpool.Pool, erro
 		return rawconn.Wrap(conn), err
 	}
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
+		var backend int // a pooler greets with an id of its own making
+		if err := conn.QueryRow(ctx, "SELECT pg_backend_pid()", pgx.QueryExecModeExec).Scan(&backend); err != nil {
+			return err
+		}
 		// So that a waking backend doesn't preempt one that holds a lock.
-		return exec.CommandContext(ctx, "chrt", "--batch", "--pid", "0", strconv.Itoa(int(conn.PgConn().PID()))).Run()
+		return exec.CommandContext(ctx, "chrt", "--batch", "--pid", "0", strconv.Itoa(backend)).Run()
 	}
 	return pgxpool.NewWithConfig(ctx, config)
 }
@@ -96,7 +103,20 @@ func (db *database) Query(t *app.Tenant) ledger.Query {
 	}
 }
 
-func (db *database) Address(*app.Tenant) (url, token string) { return db.URL(), "" }
+func (db *database) Address(*app.Tenant) (url, token string) { return db.urlFrom(0), "" }
+
+func (db *database) Zone(*app.Tenant) (int, bool) { return 0, true }
+
+// Stored returns the length of the log, which an archive would have to keep.
+func (db *database) Stored(ctx context.Context) (bytes int64, err error) {
+	conn, err := db.Connect(ctx) // the pools' may all be taken
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close(ctx)
+	err = conn.QueryRow(ctx, "SELECT (pg_current_wal_lsn() - '0/0')::bigint").Scan(&bytes)
+	return bytes, err
+}
 
 type transaction struct {
 	pool   *pgxpool.Pool

@@ -52,8 +52,9 @@ plan_cache_mode = force_generic_plan
 
 // Config says which PostgreSQL to run.
 type Config struct {
-	Bin   string // the folder of its programs; "" looks on the PATH
-	WALMB int    // the size of each server's log
+	Bin    string // the folder of its programs; "" looks on the PATH
+	WALMB  int    // the size of each server's log
+	Pooled bool   // callers go through a PgBouncer in their own zone
 }
 
 // A Cluster is a running primary with its standbys, each in a zone of its own.
@@ -61,18 +62,26 @@ type Cluster struct {
 	Config
 	lab       bench.Lab
 	network   *bench.Network
-	addresses []string // the primary's first
+	addresses []string // of the servers and then of the poolers, by zone
 	dir       string
 	owner     *syscall.Credential // nil unless we are root, which PostgreSQL refuses to be
 	password  string
 	url       string
-	servers   []*exec.Cmd
+	servers   []server
+}
+
+type server struct {
+	*exec.Cmd
+	role string
 }
 
 // Check reports a PostgreSQL that isn't installed.
 func (c Config) Check() error {
 	if _, err := exec.LookPath(filepath.Join(c.Bin, "initdb")); err != nil {
 		return fmt.Errorf("PostgreSQL was not found (%w): give the folder that holds initdb with --postgres-bin", err)
+	}
+	if _, err := exec.LookPath(pooler); err != nil && c.Pooled {
+		return fmt.Errorf("PgBouncer was not found (%w): install it, or leave it out of --systems", err)
 	}
 	return nil
 }
@@ -83,7 +92,7 @@ func (c Config) With(ctx context.Context, lab bench.Lab, network *bench.Network,
 	if err != nil {
 		return err
 	}
-	addresses, release := devcluster.Reserve(zones.Count)
+	addresses, release := devcluster.Reserve(2 * zones.Count)
 	defer release()
 	cluster := &Cluster{Config: c, lab: lab, network: network, addresses: addresses, password: rand.Text()}
 	defer func() { cluster.stop(); err = errors.Join(err, remove()) }()
@@ -115,20 +124,18 @@ func (c *Cluster) chooseOwner(context.Context) error {
 
 func (c *Cluster) joinZones(ctx context.Context) error {
 	homes := map[string]int{}
-	for zone, address := range c.addresses {
-		homes[address] = zone
+	for i, address := range c.addresses {
+		homes[address] = i % zones.Count
 	}
-	c.url = c.urlIn(0)
+	c.url = urlAt(c.addresses[0])
 	return c.network.Connect(ctx, homes)
 }
 
-// urlIn returns the URL of a zone's server, without the password.
-func (c *Cluster) urlIn(zone int) string {
-	return "postgres://bench@" + c.addresses[zone] + "/postgres?sslmode=disable"
-}
+// urlAt returns a server's URL, without the password.
+func urlAt(address string) string { return "postgres://bench@" + address + "/postgres?sslmode=disable" }
 
 func (c *Cluster) command(ctx context.Context, program string, args ...string) *exec.Cmd {
-	argv := slices.Concat(c.lab.Pin, []string{filepath.Join(c.Bin, program)}, args)
+	argv := slices.Concat(c.lab.Pin, []string{program}, args)
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	cmd.Dir, cmd.Env = c.dir, append(os.Environ(), "PGPASSWORD="+c.password, "HOME="+c.dir)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: c.owner}
@@ -136,7 +143,7 @@ func (c *Cluster) command(ctx context.Context, program string, args ...string) *
 }
 
 func (c *Cluster) run(ctx context.Context, program string, args ...string) error {
-	if out, err := c.command(ctx, program, args...).CombinedOutput(); err != nil {
+	if out, err := c.command(ctx, filepath.Join(c.Bin, program), args...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w: %s", program, err, out)
 	}
 	return nil
@@ -168,22 +175,27 @@ func (c *Cluster) startStandbys(ctx context.Context) error {
 	return nil
 }
 
-// serve starts a server on the named data folder, and returns once it takes connections.
+// serve starts a server on the named data folder.
 func (c *Cluster) serve(ctx context.Context, zone int, name string, args ...string) error {
 	_, port, _ := strings.Cut(c.addresses[zone], ":")
+	cmd := c.command(context.WithoutCancel(ctx), filepath.Join(c.Bin, "postgres"), append([]string{"-D", name, "-p", port}, args...)...)
+	return c.start(ctx, server{cmd, []string{"primary", "standby"}[min(zone, 1)]}, name, zone, c.addresses[zone])
+}
+
+// start returns once the server takes connections.
+func (c *Cluster) start(ctx context.Context, s server, name string, zone int, address string) error {
 	log, err := os.Create(filepath.Join(c.dir, name+".log"))
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	server := c.command(context.WithoutCancel(ctx), "postgres", append([]string{"-D", name, "-p", port}, args...)...)
-	server.Stdout, server.Stderr = log, log
-	if err := c.network.Zones[zone].Do(server.Start); err != nil {
+	s.Stdout, s.Stderr = log, log
+	if err := c.network.Zones[zone].Do(s.Start); err != nil {
 		return err
 	}
-	c.servers = append(c.servers, server)
+	c.servers = append(c.servers, s)
 	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(100 * time.Millisecond) {
-		err := c.exec(ctx, c.urlIn(zone))
+		err := c.exec(ctx, urlAt(address))
 		if err == nil {
 			return nil
 		}
@@ -223,24 +235,24 @@ func (c *Cluster) exec(ctx context.Context, url string, statements ...string) er
 	return nil
 }
 
-// CPU returns the processor time of all three servers and their children.
+// CPU returns the processor time of all servers and poolers, and of their children.
 func (c *Cluster) CPU(context.Context) (bench.CPU, error) {
 	const tick = 10 * time.Millisecond
 	processes, err := procfs.AllProcs()
 	used := bench.CPU{}
 	for _, process := range processes {
 		stat, err := process.Stat()
-		ours := func(server *exec.Cmd) bool { return server.Process.Pid == stat.PID || server.Process.Pid == stat.PPID }
+		ours := func(s server) bool { return s.Process.Pid == stat.PID || s.Process.Pid == stat.PPID }
 		if i := slices.IndexFunc(c.servers, ours); err == nil && i >= 0 {
-			used[[]string{"primary", "standby"}[min(i, 1)]] += time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime) * tick
+			used[c.servers[i].role] += time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime) * tick
 		}
 	}
 	return used, err
 }
 
 func (c *Cluster) stop() {
-	for _, server := range c.servers {
-		_ = server.Process.Signal(syscall.SIGQUIT) // immediate shutdown; it may have ended already
-		_ = server.Wait()
+	for _, s := range c.servers {
+		_ = s.Process.Signal(syscall.SIGQUIT) // immediate shutdown; it may have ended already
+		_ = s.Wait()
 	}
 }

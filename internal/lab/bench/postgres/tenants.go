@@ -78,5 +78,5 @@ func (c *Cluster) awaitStandbys(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return bench.ForEach(ctx, len(standbys), func(ctx context.Context, i int) error { return c.exec(ctx, c.urlIn(1+i), "CHECKPOINT") })
+	return bench.ForEach(ctx, len(standbys), func(ctx context.Context, i int) error { return c.exec(ctx, urlAt(c.addresses[1+i]), "CHECKPOINT") })
 }

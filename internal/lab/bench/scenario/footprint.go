@@ -48,19 +48,7 @@ func (s *stage) footprint(ctx context.Context) (f footprint, err error) {
 
 // addMetrics adds some of a node's metrics to sums, by name.
 func (s *stage) addMetrics(ctx context.Context, node *devcluster.Node, sums map[string]*float64) error {
-	metrics, err := s.Admin.Metrics(ctx, cmp.Or(node.URL, strings.TrimSuffix(node.MetricsURL, "/metrics")))
-	if err != nil {
-		return err
-	}
-	for name, sum := range sums {
-		var value float64
-		_, text, _ := strings.Cut(string(metrics), "\n"+name+" ")
-		if _, err := fmt.Sscan(text, &value); err != nil {
-			return fmt.Errorf("read %s of %s: %w", name, node.Name, err)
-		}
-		*sum += value
-	}
-	return nil
+	return s.AddMetrics(ctx, cmp.Or(node.URL, strings.TrimSuffix(node.MetricsURL, "/metrics")), sums)
 }
 
 func diskUse(dir string) (bytes float64) {
