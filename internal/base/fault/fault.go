@@ -53,6 +53,19 @@ const (
 	Timeouts     Rule = "timeouts"      // not a safeguard: with it off, a writer never doubts itself
 )
 
+// The rules of a tenant's life, named as in docs/internals/architecture.md.
+const (
+	J1Hold       Rule = "j1-hold"       // a drain holds the tenant's writes
+	J1Append     Rule = "j1-append"     // and the records that take no write turn
+	J2           Rule = "j2"            // one job at a time stores or publishes
+	J3Count      Rule = "j3-count"      // a tenant isn't idle while a request is counted
+	J3Admission  Rule = "j3-admission"  // no operation begins once it has been found idle
+	J4Answers    Rule = "j4-answers"    // a drain waits for the answers of transactions
+	J4Delegation Rule = "j4-delegation" // and leaves no answer's wait to others
+	J5           Rule = "j5"            // a drain that fails resumes the writes
+	J6           Rule = "j6"            // the data is freed only when nothing needs it
+)
+
 // A DiskOp is a step at which a disk can fail or stall.
 type DiskOp string
 

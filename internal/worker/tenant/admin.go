@@ -16,6 +16,7 @@ import (
 	"paddock/internal/base/receipt"
 	failover "paddock/internal/base/timing"
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/tenant/lifecycle"
 	"paddock/internal/worker/tenant/provision"
 	"paddock/internal/worker/tenant/settings"
 )
@@ -42,7 +43,7 @@ func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
 		return a.export(ctx)
 	case call.Sleep:
 		return a.detach(ctx, func(ctx context.Context, _ *attempt) (call.Answer, error) {
-			head, err := t.sleep(ctx, false)
+			head, err := t.sleep(ctx, lifecycle.Sleep)
 			if err != nil {
 				return call.Answer{}, err
 			}

@@ -8,6 +8,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/receipt"
 	"paddock/internal/worker/replication"
+	"paddock/internal/worker/tenant/lifecycle"
 )
 
 func TestAnAnswerThatCouldNotBeRepeatedIsNotDelegated(t *testing.T) {
@@ -18,7 +19,9 @@ func TestAnAnswerThatCouldNotBeRepeatedIsNotDelegated(t *testing.T) {
 		a := new(attempt)
 		a.Request, a.t = &call.Request{Sender: "w1"}, new(tenant)
 		a.held.answer.Body = make([]byte, c.bytes)
-		a.t.moving.Store(c.moving)
+		if c.moving {
+			a.t.life.Begin(lifecycle.Move, nil).Next(0, nil)
+		}
 		if got := a.recipient(); (got != replication.Recipient{}) != c.delegated {
 			t.Errorf("%+v: got %+v", c, got)
 		}

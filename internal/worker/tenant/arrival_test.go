@@ -154,7 +154,7 @@ func TestNoOpenTenantIsRefusedAsAColdOne(t *testing.T) {
 			for _, name := range []string{"one", "two"} {
 				must(w.provisioner.Empty(f.Context(), name, nil))
 				must(w.Serve(f.Context(), selectOne(name)))
-				w.lookup(name).working.Add(1) // so it keeps its place
+				w.lookup(name).life.work() // so it keeps its place
 			}
 			f.eventually("it is full", func() bool { return !w.hasPlace() })
 		},

@@ -9,12 +9,11 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/base/pace"
-	"paddock/internal/base/pulse"
 	"paddock/internal/base/threads"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/replay"
+	"paddock/internal/worker/tenant/lifecycle"
 )
 
 const (
@@ -25,8 +24,6 @@ const (
 	// From busyRate commits a second for each core, a worker's CPU is worth more than storage. Compressing
 	// less then saves about 10 µs of each commit, and stores a third more.
 	busyRate = 1500
-	// sleepEvery is the time between two batches of tenants that go to sleep.
-	sleepEvery = 50 * time.Millisecond
 	// retryPause is about how long a tenant waits after a failed checkpoint.
 	retryPause = 2 * time.Second
 	// tidyPause is the least time from a checkpoint to one that only deletes files, since that may fail or have to wait.
@@ -34,9 +31,6 @@ const (
 	// tidyPatience is how long such a one gives way to requests. The history of all open tenants may expire at once.
 	tidyPatience = 10 * time.Minute
 )
-
-// errInUse ends an attempt to put an idle tenant to sleep.
-var errInUse = errors.New("the tenant is in use again")
 
 // backlog is what a tenant has yet to checkpoint.
 type backlog struct {
@@ -118,45 +112,6 @@ func dueBytes(tenants []*tenant, excess int64) int64 {
 	return max(size, 1)
 }
 
-// newSleeps returns the queue of tenants that are only idle. They can wait, and after a storm there are
-// thousands. If memory runs short, they count as urgent chores.
-// They go in batches, since one that shares no packet or fsync costs three times as much. A larger batch would itself be a stall.
-func newSleeps(cores int) *queue {
-	n := float64(cores)
-	gate := pace.NewGate(pace.Config{Limits: pace.Limits{Floor: n, Usual: n, Ceiling: 2 * n}, Span: sleepEvery})
-	return newQueue(gate, func(t *tenant) {
-		t.tend()
-		for range pulse.Every(t.host.ctx, sleepEvery) {
-			break // so all the turns end, and the next begin, together
-		}
-	})
-}
-
-// tend is the job of the host's chores.
-func (t *tenant) tend() {
-	t.dateBacklog()
-	now := t.host.now()
-	if ended(t.tenure) || now < t.retry.get() {
-		return
-	}
-	ctx, cancel := context.WithTimeout(pace.WithRank(t.host.ctx, pace.Background), workTimeout)
-	defer cancel()
-	var err error
-	switch {
-	case t.isIdle(now):
-		_, err = t.sleep(ctx, true)
-	case t.isDue(now) || t.isUntidy(now):
-		_, err = t.checkpoint(ctx)
-	}
-	if err == nil || errors.Is(err, errInUse) || ended(t.tenure) || t.host.ctx.Err() != nil {
-		return
-	}
-	if t.retry.get() == 0 {
-		t.host.cfg.Logger.Warn("a checkpoint failed, and will be retried", "tenant", t.name, "err", err)
-	}
-	t.retry.set(t.host.now() + jitter(retryPause))
-}
-
 // checkpoint publishes everything so far, and returns a head with that content.
 func (t *tenant) checkpoint(ctx context.Context) (head lease.Head, err error) {
 	err = t.whileSaving(ctx, func(d *data) error {
@@ -181,37 +136,32 @@ func same(a, b lease.Content) bool {
 	return a.TXID == b.TXID && bytes.Equal(a.Manifest, b.Manifest) && bytes.Equal(a.Settings, b.Settings)
 }
 
-// whileSaving runs save as the tenant's only checkpoint. The backlog counts as cleared if it succeeds.
+// whileSaving runs save as the tenant's only checkpoint.
 func (t *tenant) whileSaving(ctx context.Context, save func(*data) error) error {
-	d, err := t.open(ctx)
-	if err != nil {
-		return err
-	}
-	release, err := d.hold()
-	if err != nil {
-		return err
-	}
-	defer release()
-	if err := t.saving.acquire(ctx); err != nil {
-		return err
-	}
-	defer t.saving.release()
+	return t.do(ctx, lifecycle.Checkpoint, func() error {
+		end := t.beginSaving()
+		return end(save(t.data.Load()))
+	})
+}
 
+// beginSaving comes before a checkpoint's snapshot. The backlog counts as cleared if end is given no error.
+func (t *tenant) beginSaving() (end func(error) error) {
 	start, unsaved := time.Now(), t.unsaved.Load()
 	t.saved.set(t.host.now())
-	t.due.set(0) // before the snapshot, so that any commit which misses it sets a new time
-	err = save(d)
-	if !errors.Is(err, errInUse) {
-		t.host.metrics.checkpoints.observe(start, err)
+	t.due.set(0) // so that any commit which misses the snapshot sets a new time
+	return func(err error) error {
+		if !errors.Is(err, lifecycle.ErrInUse) {
+			t.host.metrics.checkpoints.observe(start, err)
+		}
+		if err != nil {
+			t.due.set(t.host.now())
+			t.examine(err)
+			return err
+		}
+		t.unsaved.Add(-unsaved)
+		t.retry.set(0)
+		return nil
 	}
-	if err != nil {
-		t.due.set(t.host.now())
-		t.examine(err)
-		return err
-	}
-	t.unsaved.Add(-unsaved)
-	t.retry.set(0)
-	return nil
 }
 
 // upload writes pages, history and receipts to storage, and returns the content that names them.
@@ -244,46 +194,4 @@ func (t *tenant) uploadOnce(ctx context.Context, d *data, cold bool) (lease.Cont
 		Draft:     true,
 		Busy:      t.host.Load().CommitsPerS > busyRate*float64(threads.Cores()),
 	})
-}
-
-// sleep makes the tenant cold (F3), and returns a head like the one that it published.
-func (t *tenant) sleep(ctx context.Context, onlyIfIdle bool) (lease.Head, error) {
-	head, err := t.retire(ctx, onlyIfIdle, t.tenure.Sleep)
-	if err == nil {
-		t.host.arrivals.slept.Put(t.name, struct{}{})
-	}
-	return head, err
-}
-
-// retire stops the tenant's requests, stores all its commits, and has last publish that checkpoint (F3).
-func (t *tenant) retire(ctx context.Context, onlyIfIdle bool, last func(context.Context, lease.Content) error) (head lease.Head, err error) {
-	if err := t.leaving.acquire(ctx); err != nil {
-		return head, err
-	}
-	defer t.leaving.release()
-	defer t.dozing.Store(false)
-	err = t.whileSaving(ctx, func(d *data) error {
-		// The bulk goes up while writes go on, so they don't suffer if storage is slow or down.
-		if _, err := t.upload(ctx, d, true); err != nil {
-			return err
-		}
-		t.dozing.Store(onlyIfIdle) // before the look, as an operation counts itself before its own
-		if onlyIfIdle && !t.isIdle(t.host.now()) {
-			return errInUse
-		}
-		t.retiring.Store(true)
-		defer t.retiring.Store(false)
-		t.quiesce(ctx, d)
-		content, err := t.upload(ctx, d, true)
-		if err == nil {
-			head = lease.Head{Version: t.tenure.Head().Version, Tenant: t.id, Content: content}
-			d.db.Offer()
-			err = last(ctx, content)
-		}
-		if err != nil {
-			d.sql.Resume() // the tenure may go on; if it doesn't, its log takes nothing more
-		}
-		return err
-	})
-	return head, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"paddock/internal/base/call"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant/lifecycle"
 )
 
 // Embedded replicas rely on what these tests show: see [tenant.upload].
@@ -35,10 +36,10 @@ func TestAnAbandonedSleepLeavesNoCheckpointInTheHistory(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.create("a")
 	a := f.workers[0].lookup("a")
-	if _, err := a.sleep(t.Context(), true); !errors.Is(err, errInUse) {
+	if _, err := a.sleep(t.Context(), lifecycle.IdleSleep); !errors.Is(err, lifecycle.ErrInUse) {
 		t.Fatal(err)
 	}
-	release := must(a.standStill(t.Context()))
+	release := f.occupy("a", lifecycle.Configure)
 	before := f.checkpoints()
 	f.expect("a", "INSERT INTO t VALUES (1)", "")
 	release()

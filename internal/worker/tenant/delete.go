@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/tenant/lifecycle"
 )
 
 // remove keeps every acknowledged commit in storage, since the tombstone frees the replicas. A purge doesn't.
@@ -23,7 +24,7 @@ func remove(ctx context.Context, a *attempt) (call.Answer, error) {
 	if how.Purge {
 		return call.Answer{}, t.deleteAsStored(ctx, false)
 	}
-	_, err := t.retire(ctx, false, t.delete)
+	_, err := t.retire(ctx, lifecycle.Delete, t.delete)
 	switch {
 	case err == nil || ended(t.tenure):
 		return call.Answer{}, err
@@ -43,38 +44,20 @@ func damaged(err error) bool {
 	return errors.Is(err, storage.ErrNoFile) || errors.Is(err, pages.ErrCorrupt)
 }
 
-// standStill keeps the tenant from leaving, and its head from changing, until release.
-func (t *tenant) standStill(ctx context.Context) (release func(), _ error) {
-	if err := t.tenure.AwaitClaim(ctx); err != nil {
-		return nil, err
-	}
-	if err := t.leaving.acquire(ctx); err != nil {
-		return nil, err
-	}
-	if err := t.saving.acquire(ctx); err != nil {
-		t.leaving.release()
-		return nil, err
-	}
-	return func() {
-		t.saving.release()
-		t.leaving.release()
-	}, nil
-}
-
 func (t *tenant) allStored() bool { return t.tenure.Last() == t.tenure.Head().TXID }
 
 // deleteAsStored reads no file. If the tenant is to be kept, it fails unless the head has every commit.
 func (t *tenant) deleteAsStored(ctx context.Context, keep bool) error {
-	release, err := t.standStill(ctx)
-	if err != nil {
+	if err := t.tenure.AwaitClaim(ctx); err != nil {
 		return err
 	}
-	defer release()
-	var kept lease.Content
-	if keep {
-		kept = t.tenure.Head().Content
-	}
-	return t.delete(ctx, kept)
+	return t.do(ctx, lifecycle.Purge, func() error {
+		var kept lease.Content
+		if keep {
+			kept = t.tenure.Head().Content
+		}
+		return t.delete(ctx, kept)
+	})
 }
 
 func (t *tenant) delete(ctx context.Context, kept lease.Content) error {

@@ -15,6 +15,7 @@ import (
 	"paddock/internal/base/receipt"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/replication"
+	"paddock/internal/worker/tenant/lifecycle"
 )
 
 // This file is the only way out of an attempt. Every answer, each later part of a cursor and every
@@ -85,20 +86,8 @@ type exit struct {
 	done     func(call.Answer, error)
 	held     outcome
 	confirms bool                         // it waits for a standby's word on the lease
-	inside   bool                         // it is counted in its tenant's inside
+	ticket   lifecycle.Ticket             // counts it from its admission until all of its answer has left
 	release  func(lease.Condition, error) // attempt.settle, made once
-}
-
-// countInside counts a request in a transaction until its answer has left. A handover waits for that, since
-// the end of a transaction that wrote nothing has no receipt from which the next writer could repeat it.
-func (a *attempt) countInside(inside bool) {
-	switch {
-	case inside && !a.inside:
-		a.t.inside.Add(1)
-	case a.inside && !inside:
-		a.t.inside.Add(-1)
-	}
-	a.inside = inside
 }
 
 // leave ends an attempt that has run.
@@ -121,7 +110,7 @@ func (a *attempt) leave(out outcome, err error) {
 // recipient returns who may finish the answer's wait. Nobody can once the tenure has ended, and the request is then sent again.
 // So the writer does it all if the tenant is about to move or sleep, or if no receipt could repeat the answer.
 func (a *attempt) recipient() replication.Recipient {
-	if a.t.moving.Load() || a.t.retiring.Load() || len(a.held.answer.Body) > receipt.MaxAnswer/2 { // packing may lengthen it
+	if !a.t.life.State().Delegates() || len(a.held.answer.Body) > receipt.MaxAnswer/2 { // packing may lengthen it
 		return replication.Recipient{}
 	}
 	return replication.Recipient{Worker: a.Sender, Offer: a.Offer}
@@ -143,8 +132,9 @@ func (a *attempt) settle(condition lease.Condition, err error) {
 	answer.Condition = condition
 	if a.held.rest != nil {
 		answer.Rest = a.stream
+	} else {
+		a.ticket.Exit()
 	}
-	a.countInside(false)
 	a.logIfSlow(nil)
 	a.done(answer, nil)
 	if reusable {
@@ -183,6 +173,7 @@ func wantsLargeParts(proof time.Duration, sent int, since time.Duration) bool {
 // stream writes the later parts of a cursor whose first part has left. Each needs the lease proved anew, since a
 // successor may have revoked the token meanwhile.
 func (a *attempt) stream(w io.Writer) error {
+	defer a.ticket.Exit()
 	rest := a.held.rest
 	defer rest.stop()
 	for began, sent := time.Now(), 0; !rest.ended; {
@@ -213,7 +204,7 @@ func (a *attempt) fail(err error) {
 	if a.held.rest != nil {
 		a.held.rest.stop()
 	}
-	a.countInside(false)
+	a.ticket.Exit()
 	a.held.answer.Abandon()
 	a.held = outcome{}
 	if a.t != nil && !a.doubt && !a.sql.Cancelled() && ended(a.t.tenure) && time.Now().Before(a.deadline) {

@@ -18,6 +18,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/worker/replication"
+	"paddock/internal/worker/tenant/lifecycle"
 	"paddock/internal/worker/tenant/migrate"
 	"paddock/internal/worker/tenant/settings"
 )
@@ -131,7 +132,7 @@ func TestWritesGoOnAfterASleepThatStoppedThemAndThenFailed(t *testing.T) {
 		f.storage.beforePut.Store(new(func() { f.storage.down.Store(true); giveUp() }))
 		must(f.send(insert("a", ""))) // which the sleep must store once it has stopped the writes
 	}))
-	if _, err := f.workers[0].lookup("a").sleep(ctx, false); err == nil {
+	if _, err := f.workers[0].lookup("a").sleep(ctx, lifecycle.Sleep); err == nil {
 		t.Fatal("it went to sleep")
 	}
 	must(f.send(insert("a", "")))
@@ -146,7 +147,7 @@ func TestWritesGoOnAfterASleepThatMetAnEarlierHead(t *testing.T) {
 	a := f.workers[0].lookup("a")
 	_, _ = a.checkpoint(impatient) // leaves a head on its way
 	time.AfterFunc(time.Second, f.storage.heads.Unlock)
-	_, _ = a.sleep(t.Context(), false) // waits for that head
+	_, _ = a.sleep(t.Context(), lifecycle.Sleep) // waits for that head
 	must(f.send(insert("a", "")))
 }
 

@@ -14,6 +14,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/worker/replication"
+	"paddock/internal/worker/tenant/lifecycle"
 )
 
 func TestMovesUnderLoad(t *testing.T) {
@@ -38,7 +39,7 @@ func TestAFaultAtAnyStepOfAMoveStrandsNothing(t *testing.T) {
 		"the target dies after":  func(f *fleet, send func()) { send(); f.kill(1) },
 		"the target dies during": func(f *fleet, send func()) { time.AfterFunc(time.Millisecond, func() { f.kill(1) }); send() },
 		"the offer is lost":      func(*fleet, func()) {},
-		"the offer is late":      func(_ *fleet, send func()) { time.Sleep(holdLimit + 100*time.Millisecond); send() },
+		"the offer is late":      func(_ *fleet, send func()) { time.Sleep(lifecycle.HoldLimit + 100*time.Millisecond); send() },
 	}
 	for name, fault := range faults {
 		for _, takeOver := range []bool{false, true} {
@@ -88,7 +89,7 @@ func TestAMoveWaitsForAShortTransactionOnly(t *testing.T) {
 	var moving sync.WaitGroup
 	moving.Go(func() { f.admin("a", call.Move, `{"to":"w1"}`) })
 	<-warmed
-	time.Sleep(transactionGrace / 10)
+	time.Sleep(lifecycle.Grace / 10)
 	if code := commit(baton); code != "" {
 		t.Errorf("a short transaction got %s", code)
 	}
@@ -179,9 +180,7 @@ func TestAMoveWaitsBehindOthersOnlyForItsPatience(t *testing.T) {
 	f.create("a")
 	f.expect("a", "INSERT INTO t VALUES (zeroblob(5000000))", "") // its size alone would allow a minute
 	w := f.workers[0]
-	leaving := w.lookup("a").leaving
-	leaving <- struct{}{}
-	defer leaving.release()
+	f.occupy("a", lifecycle.Append)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	req := request("a", call.Move, `{"to":"w1"}`)
@@ -236,7 +235,7 @@ func TestAMoveWaitsForTheAnswerThatEndsAReadOnlyTransaction(t *testing.T) {
 		}
 		if open, _ := f.workers[0].Activity(t.Context(), "a", api.Cancel{}); len(open.Running) == 0 && committing.Swap(false) {
 			moving.Go(func() { f.admin("a", call.Move, `{"to":"w1"}`) })
-			time.Sleep(transactionGrace / 5)
+			time.Sleep(lifecycle.Grace / 5)
 		}
 		return nil
 	}})
@@ -255,7 +254,7 @@ func TestATenantThatIsGoingToSleepDelegatesNoAnswer(t *testing.T) {
 	f.create("a")
 	a := new(attempt)
 	a.Request, a.t = &call.Request{Sender: "w1"}, f.workers[0].lookup("a")
-	_, err := a.t.retire(t.Context(), false, func(ctx context.Context, content lease.Content) error {
+	_, err := a.t.retire(t.Context(), lifecycle.Sleep, func(ctx context.Context, content lease.Content) error {
 		if to := a.recipient().Worker; to != "" {
 			t.Errorf("an answer would be left to %s", to)
 		}

@@ -10,6 +10,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/worker/front/router"
+	"paddock/internal/worker/tenant/lifecycle"
 	"paddock/internal/worker/tenant/settings"
 )
 
@@ -75,7 +76,7 @@ func TestAForkWhoseWriterDiedIsNotMadeAgain(t *testing.T) {
 	f.create("a")
 	order := func() *call.Request { return keyed(request("a", call.Fork, `{"name":"b"}`), "fork") }
 	// The writer gets as far as the fork, but not to its receipt.
-	must(0, f.workers[0].lookup("a").leaving.acquire(t.Context()))
+	f.occupy("a", lifecycle.Append)
 	go f.workers[0].Serve(t.Context(), order()) //nolint:errcheck // it never answers
 	f.eventually("the fork is made", func() bool { return f.head("b").Exists() })
 	f.kill(0)

@@ -17,12 +17,12 @@ type pasts struct {
 // since the janitor knows of no readers.
 func (t *tenant) pinPast() (unpin func()) {
 	cutoff := t.host.now() - t.host.cfg.Retention()
-	t.working.Add(1)
+	ticket := t.life.work()
 	t.reading.Lock()
 	defer t.reading.Unlock()
 	t.cutoffs = append(t.cutoffs, cutoff)
 	return sync.OnceFunc(func() {
-		t.working.Add(-1)
+		ticket.Exit()
 		t.reading.Lock()
 		defer t.reading.Unlock()
 		i := slices.Index(t.cutoffs, cutoff)

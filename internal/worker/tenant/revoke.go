@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/worker/record"
+	"paddock/internal/worker/tenant/lifecycle"
 	"paddock/internal/worker/tenant/settings"
 )
 
@@ -35,7 +36,10 @@ func revoke(ctx context.Context, a *attempt) (call.Answer, error) {
 			return answer, err
 		}
 	}
-	if err := a.t.revokeAsStored(ctx); err != nil {
+	if err := a.t.tenure.AwaitClaim(ctx); err != nil {
+		return call.Answer{}, err
+	}
+	if err := a.t.do(ctx, lifecycle.Republish, func() error { return a.t.revokeAsStored(ctx) }); err != nil {
 		return call.Answer{}, err
 	}
 	return a.host.describe(a.t.name, a.t.tenure.Head())
@@ -44,13 +48,6 @@ func revoke(ctx context.Context, a *attempt) (call.Answer, error) {
 // revokeAsStored reads no file, and so has no receipt: another attempt revokes again. It publishes the same
 // content with a new epoch, and logs that only if the log would undo it. So a tenant whose head has every commit stays one.
 func (t *tenant) revokeAsStored(ctx context.Context) error {
-	release, err := t.standStill(ctx)
-	if err != nil {
-		return err
-	}
-	defer release()
-	t.opening.Lock()
-	defer t.opening.Unlock()
 	content := t.tenure.Head().Content
 	if d := t.data.Load(); d != nil && d.state.Checkpointed() > content.TXID {
 		return errLaterCheckpoint

@@ -18,6 +18,7 @@ import (
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/query/job"
 	"paddock/internal/worker/replication"
+	"paddock/internal/worker/tenant/lifecycle"
 )
 
 // An attempt is one request on its way through this writer. It starts in start.go, runs here, in
@@ -96,12 +97,10 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 	if err := a.authorize(); err != nil {
 		return outcome{}, err
 	}
+	if err := a.enter(ctx); err != nil {
+		return outcome{}, err
+	}
 	if !a.Op.SQL() {
-		a.t.working.Add(1)
-		defer a.t.working.Add(-1)
-		if err := a.awaitDoze(ctx); err != nil {
-			return outcome{}, err
-		}
 		a.Begin()
 		return a.administered(a.administer(ctx))
 	}
@@ -118,21 +117,33 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 	return a.pipeline(ctx, a.Body, a.Room[:0], nil)
 }
 
-// awaitDoze keeps an operation from beginning on a tenant that has just been found idle. If the tenant does
-// go to sleep, the attempt starts again and wakes it.
-func (a *attempt) awaitDoze(ctx context.Context) error {
-	if a.t.dozing.Load() && !a.Op.OpensNothing() {
+// enter counts the attempt in its tenant's life. An operation waits if the tenant has just been found idle. If that
+// does go to sleep, the attempt starts again and wakes it.
+func (a *attempt) enter(ctx context.Context) error {
+	earlier, wait := a.ticket, false // of a run that met stale indexes
+	a.ticket, wait = a.t.life.Admit(a.class())
+	earlier.Exit()
+	switch {
+	case wait:
 		ctx, cancel := context.WithDeadline(ctx, a.deadline)
 		defer cancel()
-		if err := a.t.leaving.acquire(ctx); err != nil {
-			return err
-		}
-		a.t.leaving.release()
-	}
-	if ended(a.t.tenure) {
+		return a.t.do(ctx, lifecycle.Admission, nil)
+	case !a.Op.SQL() && ended(a.t.tenure):
 		return replication.ErrStopped
 	}
 	return nil
+}
+
+func (a *attempt) class() lifecycle.Class {
+	switch {
+	case a.Op.SQL() && hrana.InTransaction(a.Body):
+		return lifecycle.Transaction
+	case a.Op.SQL(), a.Op == call.RollBack:
+		return lifecycle.Statement
+	case a.Op == call.Show, a.Op == call.Tail:
+		return lifecycle.Poll
+	}
+	return lifecycle.Operation
 }
 
 // take runs a step of a move at its target. The move's source decides whether to try it again.

@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/placement"
+	"paddock/internal/worker/tenant/lifecycle"
 )
 
 // drainWidth is how many moves a drain runs at once.
@@ -27,7 +28,7 @@ var shedLimits = pace.Limits{Floor: 0.5, Usual: 2, Ceiling: 2}
 func (h *Host) Shed(ctx context.Context, to string, commitsPerS float64, tenants int) (moved int) {
 	now := h.now()
 	free := slices.DeleteFunc(rankBy(h.all(), (*tenant).commitsPerS), func(r ranked) bool {
-		return r.t.pinned.get() > now || r.t.moving.Load() || r.t.hasWork()
+		return r.t.pinned.get() > now || r.t.life.State().Moving() || r.t.hasWork()
 	})
 	var count atomic.Int64
 	var moves errgroup.Group
@@ -60,7 +61,7 @@ func (h *Host) Shed(ctx context.Context, to string, commitsPerS float64, tenants
 
 func (t *tenant) hasWork() bool {
 	d := t.data.Load()
-	return t.working.Load() > 0 || d != nil && d.sql.Lasting()
+	return t.life.State().Count(lifecycle.Operation) > 0 || d != nil && d.sql.Lasting()
 }
 
 // maxShed bounds the tenants that one call moves for their commits.
@@ -109,7 +110,7 @@ func (t *tenant) leave(ctx context.Context) error {
 			return nil //nolint:nilerr // if the tenure has ended, the tenant has left
 		}
 	}
-	_, err := t.sleep(ctx, false)
+	_, err := t.sleep(ctx, lifecycle.Sleep)
 	return err
 }
 

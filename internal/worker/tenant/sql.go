@@ -9,12 +9,12 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/tenant/lifecycle"
 )
 
 var (
@@ -37,7 +37,6 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 	if a.Key.Class != receipt.None {
 		a.sql.Key = a.Key.ID[:]
 	}
-	a.countInside(hrana.InTransaction(body))
 	stall := &stallContext{caller: ctx, request: a}
 	defer stall.end()
 	answer, basis, err := a.d.sql.Serve(stall, &a.sql, room)
@@ -134,20 +133,23 @@ func partyOf(g call.Grant) txn.Party {
 }
 
 // Amend implements [engine.Log].
-func (a *attempt) Amend(ctx context.Context, change txn.Amendment, inTurn bool) (lease.TXID, error) {
-	if !inTurn { // whoever ends the tenure counts on the log to stand still once it has this and the turn
-		ctx, cancel := context.WithDeadline(ctx, a.deadline)
-		defer cancel()
-		if err := a.t.leaving.acquire(ctx); err != nil {
-			return 0, err
+func (a *attempt) Amend(ctx context.Context, change txn.Amendment, inTurn bool) (txid lease.TXID, err error) {
+	amend := func() error {
+		if err := a.recheck(); err != nil {
+			return err
 		}
-		defer a.t.leaving.release()
+		err := a.t.appendSettings(a.d, receipt.Receipt{}, func(s *Settings) { s.Notes = s.Notes.With(change) })
+		txid = a.d.db.TXID()
+		return err
 	}
-	if err := a.recheck(); err != nil {
-		return 0, err
+	if inTurn {
+		err = amend()
+		return txid, err
 	}
-	err := a.t.appendSettings(a.d, receipt.Receipt{}, func(s *Settings) { s.Notes = s.Notes.With(change) })
-	return a.d.db.TXID(), err
+	ctx, cancel := context.WithDeadline(ctx, a.deadline)
+	defer cancel()
+	err = a.t.do(ctx, lifecycle.Append, amend)
+	return txid, err
 }
 
 // Commit implements [engine.Log].

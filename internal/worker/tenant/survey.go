@@ -27,16 +27,11 @@ const (
 // activity is how much a tenant is used.
 type activity struct {
 	used       moment
-	working    atomic.Int32  // openings, migrations and operations under way; the engine counts SQL
-	dozing     atomic.Bool   // it is about to sleep for being idle, and no operation may begin
 	served     atomic.Bool   // it has had SQL from a client
 	commits    atomic.Uint64 // since the last survey
 	rate       atomic.Uint64 // commits per second, as the bits of a float64
 	pinned     moment        // until when the balancer leaves it here
-	moving     atomic.Bool
-	retiring   atomic.Bool
-	inside     atomic.Int32 // see [attempt.countInside]
-	demanding  atomic.Bool  // its standbys are kept warm
+	demanding  atomic.Bool   // its standbys are kept warm
 	contention contention
 	committed  highWater // of the answers that waited here for their commit
 }
@@ -47,14 +42,6 @@ func (a *activity) touch(now time.Duration) {
 }
 
 func (a *activity) commitsPerS() float64 { return math.Float64frombits(a.rate.Load()) }
-
-func (t *tenant) isIdle(now time.Duration) bool {
-	if now-t.used.get() < t.host.cfg.IdleAfter && t.used.get() >= t.host.surplusBefore.get() || t.moving.Load() || t.working.Load() > 0 {
-		return false
-	}
-	d := t.data.Load()
-	return d == nil || !d.sql.Busy()
-}
 
 // sleepSoonIfUnused follows work for the whole fleet, which may have woken the tenant.
 func (t *tenant) sleepSoonIfUnused() {
@@ -122,7 +109,7 @@ func (h *Host) survey(now, elapsed time.Duration) {
 		if retry != 0 {
 			load.FailingCheckpoints++
 		}
-		if t.moving.Load() {
+		if t.life.State().Moving() {
 			load.Moving++
 		}
 		load.Serving = load.Serving || t.served.Load() && now-t.used.get() < time.Second

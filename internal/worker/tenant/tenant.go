@@ -20,6 +20,7 @@ import (
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/replay"
 	"paddock/internal/worker/replication"
+	"paddock/internal/worker/tenant/lifecycle"
 	"paddock/internal/worker/tenant/migrate"
 	"paddock/internal/worker/tenant/settings"
 )
@@ -43,13 +44,9 @@ type tenant struct {
 	memory prefetch.List
 
 	flights singleflight.Group
-	moves   semaphore  // held for all of a move; taken before leaving
-	leaving semaphore  // held to hand over, sleep or delete; taken before saving
-	saving  semaphore  // held to checkpoint
-	opening sync.Mutex // held to read the data, or to change the settings without it; taken after saving
+	life    life
 
-	mu        sync.Mutex // orders changes to the next four
-	closed    bool
+	mu        sync.Mutex // orders changes to the next three
 	inherited api.Usage
 	data      atomic.Pointer[data]     // nil until it is needed
 	settings  atomic.Pointer[Settings] // set with data; in force, but perhaps not published yet
@@ -71,14 +68,13 @@ type tenant struct {
 
 // data is a tenant's database, opened.
 type data struct {
-	state     *replay.State // guarded by tenant.saving
+	state     *replay.State // only jobs that may publish use it (J2)
 	db        *pages.DB     // the state's
 	book      *receipt.Book // likewise
 	sql       *engine.Database
 	keysDue   moment // for [tenant.readKeysAhead]
 	opened    time.Time
-	appending sync.Mutex   // keeps the log, the book, the pages and the settings in one order
-	users     sync.RWMutex // read-locked by those who may need db after the tenure, such as an export
+	appending sync.Mutex // keeps the log, the book, the pages and the settings in one order
 
 	// Guarded by appending.
 	receipts receiptClaims // the book's memory
@@ -89,8 +85,8 @@ func newTenant(h *Host, tenure *replication.Tenure) *tenant {
 	head := tenure.Head()
 	t := &tenant{
 		host: h, tenure: tenure, name: tenure.Tenant(), id: head.Tenant, born: head.Born, openedAt: head.TXID,
-		moves: make(semaphore, 1), leaving: make(semaphore, 1), saving: make(semaphore, 1),
 	}
+	t.life.Free = func() { go t.free() }
 	t.member = h.Membership(head)
 	t.group = h.group(t.member.Group)
 	t.limit = jitter[int64](checkpointBytes)
@@ -112,8 +108,8 @@ func share[T any](ctx context.Context, t *tenant, name string, work func(context
 		return result, ctx.Err()
 	case r := <-t.flights.DoChan(name, func() (any, error) {
 		stack.Grow()
-		t.working.Add(1)
-		defer t.working.Add(-1)
+		ticket := t.life.work()
+		defer ticket.Exit()
 		return work(pace.WithRank(t.host.ctx, rank))
 	}):
 		return r.Val.(T), r.Err
@@ -137,19 +133,17 @@ func (t *tenant) open(ctx context.Context) (*data, error) {
 			return nil, err
 		}
 		defer turn.Leave()
-		t.opening.Lock()
-		defer t.opening.Unlock()
-		d, err := t.read(ctx)
+		err = t.do(ctx, lifecycle.Load, func() error { return t.read(ctx) })
 		t.host.metrics.opens.observe(start, err)
 		if err != nil && !ended(t.tenure) {
 			t.host.cfg.Logger.Warn("can't open a tenant", "tenant", t.name, "err", err)
 		}
-		return d, err
+		return t.data.Load(), err
 	})
 }
 
 // read opens the checkpoint, and replays the log after it.
-func (t *tenant) read(ctx context.Context) (*data, error) {
+func (t *tenant) read(ctx context.Context) error {
 	d := &data{opened: time.Now(), receipts: receiptClaims{t.host.receipts.Claim(t.name), t.host.madeReceipts.Claim(t.name)}}
 	state, err := replay.Open(ctx, t.host.cfg.Pages, replay.Source{
 		Name: t.name, Head: t.tenure.Head(), Log: t.log(),
@@ -159,7 +153,7 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 	}, t.tenure.Last())
 	if err != nil {
 		d.releaseReceipts()
-		return nil, err
+		return err
 	}
 	d.state, d.db, d.book = state, state.DB, state.Book
 	d.recountReceipts()
@@ -170,22 +164,17 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 	t.inherit(state.Settings.Usage)
 	settings := state.Settings
 	settings.Usage = api.Usage{}
-	err = t.tenure.AwaitClaim(ctx)
-
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if err == nil && t.closed {
-		err = engine.ErrClosed
-	}
-	if err != nil {
+	if err := t.tenure.AwaitClaim(ctx); err != nil {
 		d.releaseReceipts()
 		d.db.Close()
-		return nil, err
+		return err
 	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	d.sql = t.host.cfg.Engine.Open(t.name, t.id, d.db, settings.EngineLimits(*t.defaults()))
 	t.settings.Store(&settings)
 	t.data.Store(d)
-	return d, nil
+	return nil
 }
 
 // prepareEarly is the tenant's [replay.Source.Early].
@@ -195,31 +184,6 @@ func (t *tenant) prepareEarly(ctx context.Context) (pages.CheckpointOptions, err
 	}
 	t.due.set(t.host.now())
 	return pages.CheckpointOptions{Retention: t.retention(), Confirm: t.confirmRetention, Busy: true}, nil
-}
-
-// hold keeps the pages readable until release, even if the tenant moves or sleeps meanwhile.
-func (d *data) hold() (release func(), _ error) {
-	if !d.users.TryRLock() {
-		return nil, engine.ErrClosed
-	}
-	return d.users.RUnlock, nil
-}
-
-// close stops the tenure first, so that the log takes nothing from a request whose data is gone.
-func (t *tenant) close() {
-	t.tenure.Stop()
-	if note := t.host.cfg.Note; note != nil {
-		t.tell(note)
-	}
-	t.mu.Lock()
-	t.closed = true
-	t.mu.Unlock()
-	if d := t.data.Load(); d != nil {
-		d.sql.Close()
-		d.users.Lock() // for good
-		d.db.Close()
-		d.releaseReceipts()
-	}
 }
 
 // configure puts changed settings in force. The next checkpoint publishes them. The data is open.

@@ -26,15 +26,18 @@ const (
 
 // A leader keeps one other worker warm.
 type leader struct {
+	t        *tenant
 	node     string
-	head     lease.Head // that was last sent
+	patience time.Duration // for each offer, or 0 for the usual time
+	head     lease.Head    // that was last sent
 	progress pages.Progress
 	sentAt   time.Time
 	warmed   bool // it has had the pages of some head, if not of the latest
 }
 
 // lead sends the current head, and the changes up to a txid that the other worker lacks.
-func (t *tenant) lead(ctx context.Context, d *data, l *leader, upTo lease.TXID, patience time.Duration) error {
+func (l *leader) lead(ctx context.Context, d *data, upTo lease.TXID) error {
+	t := l.t
 	head := t.tenure.Head()
 	if !l.follows(head) {
 		l.head, l.progress.TXID = head, head.TXID
@@ -45,12 +48,12 @@ func (t *tenant) lead(ctx context.Context, d *data, l *leader, upTo lease.TXID, 
 	l.sentAt = time.Now()
 	lead, err := d.db.Lead(l.progress.TXID, max(upTo, l.progress.TXID))
 	if err != nil && !l.follows(t.tenure.Head()) {
-		return t.lead(ctx, d, l, upTo, patience) // a checkpoint has trimmed the log meanwhile
+		return l.lead(ctx, d, upTo) // a checkpoint has trimmed the log meanwhile
 	}
 	if err != nil {
 		return err
 	}
-	answer, err := t.offer(ctx, l.node, patience, offer{follow: true, head: head, hints: lead})
+	answer, err := l.send(ctx, offer{follow: true, head: head, hints: lead})
 	if err != nil {
 		return err
 	}
@@ -88,7 +91,7 @@ func (t *tenant) isDemanding(d *data) bool {
 
 // keepWarm leads whichever worker is the standby of that rank, until the tenure ends.
 func (t *tenant) keepWarm(d *data, rank int) {
-	l := leader{sentAt: time.Now()}
+	l := leader{t: t, sentAt: time.Now()}
 	for pause := time.Duration(0); ; {
 		select {
 		case <-t.tenure.Done():
@@ -104,7 +107,7 @@ func (t *tenant) keepWarm(d *data, rank int) {
 			continue
 		}
 		if l.node != standbys[rank] {
-			l = leader{node: standbys[rank], sentAt: l.sentAt}
+			l = leader{t: t, node: standbys[rank], sentAt: l.sentAt}
 		}
 		if rank == 0 {
 			upTo = t.tenure.Last()
@@ -115,7 +118,7 @@ func (t *tenant) keepWarm(d *data, rank int) {
 			continue
 		}
 		before := l.progress
-		err := t.lead(t.host.ctx, d, &l, upTo, 0)
+		err := l.lead(t.host.ctx, d, upTo)
 		if err != nil {
 			t.host.cfg.Logger.Debug("can't keep a standby warm", "tenant", t.name, "standby", l.node, "err", err)
 		}
@@ -126,15 +129,15 @@ func (t *tenant) keepWarm(d *data, rank int) {
 }
 
 // leadClosely leads a move's target until it has the files, and lacks only a few records.
-func (t *tenant) leadClosely(ctx context.Context, d *data, l *leader, patience time.Duration) error {
+func (l *leader) leadClosely(ctx context.Context, d *data) error {
 	for start, leads := time.Now(), 0; leads < catchUpLeads && time.Since(start) < copyPatience; {
-		if err := t.lead(ctx, d, l, t.tenure.Last(), patience); err != nil {
+		if err := l.lead(ctx, d, l.t.tenure.Last()); err != nil {
 			return err
 		}
 		if !l.progress.Copied {
 			continue
 		}
-		if t.tenure.Last()-l.progress.TXID <= closeBehind {
+		if l.t.tenure.Last()-l.progress.TXID <= closeBehind {
 			break
 		}
 		leads++

@@ -21,8 +21,8 @@ func (f *fleet) scatter() {
 // isWarm asks a worker how far it has followed w0's tenant "a", by a lead with no changes.
 func (f *fleet) isWarm(node string, changesToo bool) bool {
 	t := f.workers[0].lookup("a")
-	l := &leader{node: node}
-	err := t.lead(f.Context(), t.data.Load(), l, 0, 0)
+	l := &leader{t: t, node: node}
+	err := l.lead(f.Context(), t.data.Load(), 0)
 	return err == nil && l.progress.Copied && (!changesToo || l.progress.TXID == t.tenure.Last())
 }
 

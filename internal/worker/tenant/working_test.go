@@ -37,7 +37,7 @@ func TestTheBalancerLeavesAMigratingTenant(t *testing.T) {
 	f.create("a")
 	f.planEndless()
 	w := f.workers[0]
-	f.eventually("it migrates", func() bool { return w.lookup("a").working.Load() > 0 })
+	f.eventually("it migrates", func() bool { return w.lookup("a").hasWork() })
 	if moved := w.Shed(t.Context(), "w1", 0, 1); moved != 0 {
 		t.Error("it was moved")
 	}
