@@ -17,11 +17,11 @@ const auditMemory = 32 << 20
 
 // An auditor says whether copies are whole, and whether one continues another.
 type auditor struct {
-	storage.Storage // only ReadFile is called
-	place           Place
-	budget          budget
-	dir             string
-	cache           *pages.Cache // for catalogs
+	storage.Files // only ReadFile is called
+	place         Place
+	budget        budget
+	dir           string
+	cache         *pages.Cache // for catalogs
 }
 
 func newAuditor(place Place) (_ *auditor, err error) {
@@ -47,7 +47,7 @@ func readingWith(ctx context.Context, read fileReader) context.Context {
 	return context.WithValue(ctx, fileReaderKey{}, read)
 }
 
-func (*auditor) ReadFile(ctx context.Context, _, file string, offset int64, dst []byte) error {
+func (*auditor) ReadFile(ctx context.Context, _, file string, offset int64, dst []byte, _ ...storage.Part) error {
 	return ctx.Value(fileReaderKey{}).(fileReader)(ctx, file, offset, dst)
 }
 

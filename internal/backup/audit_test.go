@@ -31,8 +31,8 @@ type flipping struct {
 	times *atomic.Int64
 }
 
-func (s flipping) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
-	err := s.Storage.ReadFile(ctx, name, file, offset, dst)
+func (s flipping) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte, parts ...storage.Part) error {
+	err := s.Storage.ReadFile(ctx, name, file, offset, dst, parts...)
 	if file == s.file && s.times.Add(-1) >= 0 {
 		dst[s.at%len(dst)] ^= 1
 	}

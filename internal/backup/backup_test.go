@@ -249,14 +249,14 @@ type unsure struct {
 	back *atomic.Bool
 }
 
-func (s unsure) ListFiles(ctx context.Context, name string) ([]storage.File, error) {
+func (s unsure) ListFiles(ctx context.Context, name string, opts ...storage.FilesOption) ([]storage.File, error) {
 	if s.back.Load() {
-		return s.Storage.ListFiles(ctx, name)
+		return s.Storage.ListFiles(ctx, name, opts...)
 	}
-	if !storage.IsAtHand(ctx) {
+	if !slices.Contains(opts, storage.MayBeIncomplete) {
 		return nil, storage.ErrUnlisted
 	}
-	files, err := s.Storage.ListFiles(ctx, name)
+	files, err := s.Storage.ListFiles(ctx, name, opts...)
 	return slices.DeleteFunc(files, func(f storage.File) bool { return slices.Contains(s.away[name], f.Name) }), err
 }
 

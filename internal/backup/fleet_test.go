@@ -118,7 +118,7 @@ func (f *fleet) listChanged(req *http.Request) (api.StoredList, error) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	list, err := f.admin.ListStored(req.Context(), req.FormValue("of") == "templates", req.FormValue("after"))
+	list, err := f.admin.ListStored(req.Context(), req.FormValue("of") == "templates", req.FormValue("after"), 0)
 	list.Names = slices.DeleteFunc(list.Names, func(s api.Stored) bool {
 		at, _ := f.changed.Load(s.Name)
 		return at.(time.Time).Before(since)
@@ -178,7 +178,7 @@ func (w *writer) Committed(txid lease.TXID, _ time.Duration, done func(error)) {
 }
 
 // Publish adds what the protocol would.
-func (w *writer) Publish(ctx context.Context, name string, head lease.Head) error {
+func (w *writer) Publish(ctx context.Context, name string, head lease.Head, opts ...storage.PublishOption) error {
 	if end, _ := w.End(); head.TXID == end.TXID {
 		head.Sum, w.log = end.Sum, nil
 	} else {
@@ -188,7 +188,7 @@ func (w *writer) Publish(ctx context.Context, name string, head lease.Head) erro
 		head.Members = []lease.Member{{Node: w.at.name}}
 	}
 	w.head = head
-	return w.Storage.Publish(ctx, name, head)
+	return w.Storage.Publish(ctx, name, head, opts...)
 }
 
 // start starts a worker, or starts it again. The tenants that it had wait until something asks for them.

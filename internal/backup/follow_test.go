@@ -682,17 +682,17 @@ type spoiled struct {
 	mended  *atomic.Bool
 }
 
-func (s spoiled) ListFiles(ctx context.Context, name string) ([]storage.File, error) {
-	files, err := s.Storage.ListFiles(ctx, name)
+func (s spoiled) ListFiles(ctx context.Context, name string, opts ...storage.FilesOption) ([]storage.File, error) {
+	files, err := s.Storage.ListFiles(ctx, name, opts...)
 	return slices.DeleteFunc(files, func(f storage.File) bool { return f.Name == s.file && !s.damaged && !s.mended.Load() }), err
 }
 
-func (s spoiled) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
+func (s spoiled) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte, parts ...storage.Part) error {
 	if file == s.file && !s.mended.Load() {
 		clear(dst)
 		return nil
 	}
-	return s.Storage.ReadFile(ctx, name, file, offset, dst)
+	return s.Storage.ReadFile(ctx, name, file, offset, dst, parts...)
 }
 
 func TestAFollowerThatCantStartBlocksNoPrune(t *testing.T) {

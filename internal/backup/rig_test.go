@@ -149,7 +149,7 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	case path[0] != "names":
 	case len(path) == 1:
 		var list api.StoredList
-		list, err = r.admin.ListStored(req.Context(), req.FormValue("of") == "templates", req.FormValue("after"))
+		list, err = r.admin.ListStored(req.Context(), req.FormValue("of") == "templates", req.FormValue("after"), 0)
 		list.Names = slices.DeleteFunc(list.Names, func(s api.Stored) bool { return s.Name == r.unlisted.Load() })
 		answer = api.StoredList{Names: list.Names[:min(len(list.Names), 3)]}
 	case len(path) == 2:

@@ -87,7 +87,11 @@ func (n *Node) UseStorage(s storage.Bindable, location string, caches ...string)
 
 // Storage returns storage whose calls fail with [storage.ErrWrongStorage] while it isn't the worker's own.
 func (b *Binding) Storage() storage.Storage {
-	return marking{storage.Intercept(b.storage, b.guard), b}
+	var s storage.Storage = b.storage
+	if h, ok := s.(holdable); ok {
+		s = h.Holding(b.landmarks.Landmarks)
+	}
+	return marking{storage.Intercept(s, b.guard), b}
 }
 
 // Wrong returns an error, which says why, from when storage is found to be wrong until it is right again.

@@ -124,7 +124,7 @@ func TestSettlingAnOldHeadLeavesTheLandmarksAlone(t *testing.T) {
 	s.down[1].Store(true) // another caller's read fails between a read and its settling
 	_, _ = b.Storage().Read(ctx, "far-old")
 	s.down[1].Store(false)
-	must(t, storage.Settle(ctx, b.Storage(), "far-old", storagetest.Head(1, 1)))
+	must(t, b.Storage().Publish(ctx, "far-old", storagetest.Head(1, 1), storage.Settling))
 	if sought := b.landmarks.Sought(); len(sought) != 1 || sought[0].Name != "far-new" {
 		t.Errorf("the landmarks are %v", sought)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -28,7 +29,7 @@ type grouped interface {
 
 // holdable is storage that looks for the newest landmark as part of a call, which saves the calls of [Binding.prove].
 type holdable interface {
-	Holding(context.Context, *olddisk.Landmarks) context.Context
+	Holding(*olddisk.Landmarks) storage.Storage
 }
 
 // oneGroup describes S3.
@@ -52,19 +53,19 @@ type marking struct {
 }
 
 // Read, where that takes another call, proves only that a head is missing. One that is there is a mere hint (S3).
-func (m marking) Read(ctx context.Context, name string) (storage.State, error) {
-	state, err := m.Storage.Read(ctx, name)
+func (m marking) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
+	state, err := m.Storage.Read(ctx, name, opts...)
 	if _, held := m.binding.storage.(holdable); err == nil && !held && !state.Head.Exists() {
 		err = m.binding.recheck(ctx, m.binding.prove(ctx, name))
 	}
 	return state, err
 }
 
-func (m marking) Publish(ctx context.Context, name string, head lease.Head) error {
-	if storage.IsSettling(ctx) {
-		return m.Storage.Publish(ctx, name, head)
+func (m marking) Publish(ctx context.Context, name string, head lease.Head, opts ...storage.PublishOption) error {
+	if slices.Contains(opts, storage.Settling) {
+		return m.Storage.Publish(ctx, name, head, opts...)
 	}
-	return m.binding.leave(ctx, olddisk.Landmark{Name: name, Version: head.Version}, func() error { return m.Storage.Publish(ctx, name, head) })
+	return m.binding.leave(ctx, olddisk.Landmark{Name: name, Version: head.Version}, func() error { return m.Storage.Publish(ctx, name, head, opts...) })
 }
 
 func (m marking) Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error {

@@ -35,15 +35,15 @@ func (g twoGroups) of(name string) storage.Storage {
 	return []storage.Storage{g.unchecked, g.later}[g.GroupOf(name)]
 }
 
-func (g twoGroups) Read(ctx context.Context, name string) (storage.State, error) {
+func (g twoGroups) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
 	if g.down[g.GroupOf(name)].Load() {
 		return storage.State{}, errDown
 	}
-	return g.of(name).Read(ctx, name)
+	return g.of(name).Read(ctx, name, opts...)
 }
 
-func (g twoGroups) Publish(ctx context.Context, name string, head lease.Head) error {
-	return g.of(name).Publish(ctx, name, head)
+func (g twoGroups) Publish(ctx context.Context, name string, head lease.Head, opts ...storage.PublishOption) error {
+	return g.of(name).Publish(ctx, name, head, opts...)
 }
 
 func TestAnOldCopyOfALaterGroupIsRefused(t *testing.T) {
@@ -82,8 +82,8 @@ type switchable struct {
 	now *atomic.Pointer[storage.Storage]
 }
 
-func (s switchable) Read(ctx context.Context, name string) (storage.State, error) {
-	return (*s.now.Load()).Read(ctx, name)
+func (s switchable) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
+	return (*s.now.Load()).Read(ctx, name, opts...)
 }
 
 func TestAnOutageOfTheFirstGroupHoldsUpOnlyItsOwnCalls(t *testing.T) {

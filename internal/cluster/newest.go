@@ -92,8 +92,8 @@ func (b *Binding) tellParent(ctx context.Context) {
 
 // runProved makes a call, and holds storage to its newest landmark if anything may come to depend on that call.
 func (b *Binding) runProved(ctx context.Context, call storage.Call, run func(context.Context) error) (err error) {
-	if s, ok := b.storage.(holdable); ok {
-		err = run(s.Holding(ctx, b.landmarks.Landmarks))
+	if _, ok := b.storage.(holdable); ok {
+		err = run(ctx)
 		if exposure, old := errors.AsType[olddisk.Exposure](err); old {
 			b.landmarks.Doubt(exposure.Landmark)
 			return oldCopy(exposure.Landmark)

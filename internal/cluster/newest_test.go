@@ -20,14 +20,14 @@ type swapping struct {
 	swapped *atomic.Bool
 }
 
-func (s swapping) Read(ctx context.Context, name string) (storage.State, error) {
+func (s swapping) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
 	if name == "new" {
 		s.swapped.Store(true)
 	}
 	if s.swapped.Load() {
-		return s.old.Read(ctx, name)
+		return s.old.Read(ctx, name, opts...)
 	}
-	return s.Storage.Read(ctx, name)
+	return s.Storage.Read(ctx, name, opts...)
 }
 
 func (s swapping) Claim(ctx context.Context, name string, n lease.Number) (lease.Head, error) {
@@ -35,12 +35,12 @@ func (s swapping) Claim(ctx context.Context, name string, n lease.Number) (lease
 	return s.old.Claim(ctx, name, n)
 }
 
-func (s swapping) Publish(ctx context.Context, name string, head lease.Head) error {
+func (s swapping) Publish(ctx context.Context, name string, head lease.Head, opts ...storage.PublishOption) error {
 	if name[0] == '.' && !s.swapped.Load() {
-		return s.Storage.Publish(ctx, name, head)
+		return s.Storage.Publish(ctx, name, head, opts...)
 	}
 	s.swapped.Store(true)
-	return s.old.Publish(ctx, name, head)
+	return s.old.Publish(ctx, name, head, opts...)
 }
 
 func TestNoCallSucceedsOnACopyThatIsSwappedInDuringIt(t *testing.T) {
@@ -95,11 +95,11 @@ type changing struct {
 	changes *atomic.Int64
 }
 
-func (s changing) Publish(ctx context.Context, name string, head lease.Head) error {
+func (s changing) Publish(ctx context.Context, name string, head lease.Head, opts ...storage.PublishOption) error {
 	if name == "near" {
 		s.changes.Add(1)
 	}
-	return s.swapping.Publish(ctx, name, head)
+	return s.swapping.Publish(ctx, name, head, opts...)
 }
 
 func (s changing) DeleteFiles(context.Context, string, lease.Number, []string) error {

@@ -180,7 +180,7 @@ func (r *Records) read(ctx context.Context) error {
 			return nil
 		}
 		if version != 0 && version != r.node.announcedRecord.Load() {
-			err = storage.Settle(ctx, r.storage, recordName, state.Head)
+			err = r.storage.Publish(ctx, recordName, state.Head, storage.Settling)
 		}
 		switch {
 		case err == nil:

@@ -95,7 +95,7 @@ func TestAnAbandonedClaimDoesNotBlockReaders(t *testing.T) {
 
 type downStorage struct{ storage.Storage }
 
-func (downStorage) Read(context.Context, string) (storage.State, error) {
+func (downStorage) Read(context.Context, string, ...storage.ReadOption) (storage.State, error) {
 	return storage.State{}, errors.New("down")
 }
 

@@ -75,7 +75,7 @@ func (i Identity) encode() []byte {
 }
 
 // ReadIdentity changes nothing. What it returns may not be settled (S3).
-func ReadIdentity(ctx context.Context, s Storage) (Identity, error) {
+func ReadIdentity(ctx context.Context, s Heads) (Identity, error) {
 	state, err := s.Read(ctx, IdentityName)
 	if err != nil {
 		return Identity{}, err
@@ -88,7 +88,7 @@ func ReadIdentity(ctx context.Context, s Storage) (Identity, error) {
 type Reservation uint64
 
 // Reserve marks storage that is empty, in place of any earlier reservation. No node can use it yet.
-func Reserve(ctx context.Context, s Storage) (Reservation, error) {
+func Reserve(ctx context.Context, s Heads) (Reservation, error) {
 	reservation := 1 + rand.N(Reservation(math.MaxUint64))
 	if inUse, err := InUse(ctx, s); err != nil {
 		return 0, err
@@ -104,7 +104,7 @@ func Reserve(ctx context.Context, s Storage) (Reservation, error) {
 }
 
 // Found gives the storage that has a reservation to a cluster, for good. It may be repeated.
-func Found(ctx context.Context, s Storage, reservation Reservation, id clusterid.ID) error {
+func Found(ctx context.Context, s Heads, reservation Reservation, id clusterid.ID) error {
 	return changeIdentity(ctx, s, func(found Identity) (Identity, error) {
 		if found.Cluster != id && found.reservation != reservation {
 			return found, ErrNotReserved
@@ -114,7 +114,7 @@ func Found(ctx context.Context, s Storage, reservation Reservation, id clusterid
 }
 
 // Inherit gives an identity to storage that holds the data of release 0.1. It leaves any other storage as it is.
-func Inherit(ctx context.Context, s Storage, id clusterid.ID) error {
+func Inherit(ctx context.Context, s Heads, id clusterid.ID) error {
 	if found, err := ReadIdentity(ctx, s); err != nil || found.ID() != 0 {
 		return err
 	}
@@ -130,7 +130,7 @@ func Inherit(ctx context.Context, s Storage, id clusterid.ID) error {
 }
 
 // changeIdentity also tries the change on what it has only read, so that a refusal leaves no claim.
-func changeIdentity(ctx context.Context, s Storage, change func(Identity) (Identity, error)) error {
+func changeIdentity(ctx context.Context, s Heads, change func(Identity) (Identity, error)) error {
 	apply := func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		identity, err := IdentityOf(head)
 		if err == nil {
@@ -147,7 +147,7 @@ func changeIdentity(ctx context.Context, s Storage, change func(Identity) (Ident
 }
 
 // InUse says whether s has any head but its identity.
-func InUse(ctx context.Context, s Storage) (bool, error) {
+func InUse(ctx context.Context, s Heads) (bool, error) {
 	for _, prefix := range []string{".", ""} {
 		for entry, err := range Scan(ctx, s, prefix) {
 			if err != nil || entry.Name != IdentityName {

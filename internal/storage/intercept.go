@@ -32,24 +32,24 @@ func get[T any](ctx context.Context, s intercepted, call Call, run func(context.
 	return v, err
 }
 
-func (s intercepted) Read(ctx context.Context, name string) (State, error) {
-	return get(ctx, s, Call{"read", name, 0}, func(ctx context.Context) (State, error) { return s.inner.Read(ctx, name) })
+func (s intercepted) Read(ctx context.Context, name string, opts ...ReadOption) (State, error) {
+	return get(ctx, s, Call{"read", name, 0}, func(ctx context.Context) (State, error) { return s.inner.Read(ctx, name, opts...) })
 }
 
 func (s intercepted) Claim(ctx context.Context, name string, n lease.Number) (lease.Head, error) {
 	return get(ctx, s, Call{"claim", name, 0}, func(ctx context.Context) (lease.Head, error) { return s.inner.Claim(ctx, name, n) })
 }
 
-func (s intercepted) Publish(ctx context.Context, name string, head lease.Head) error {
-	return s.around(ctx, Call{"publish", name, 0}, func(ctx context.Context) error { return s.inner.Publish(ctx, name, head) })
+func (s intercepted) Publish(ctx context.Context, name string, head lease.Head, opts ...PublishOption) error {
+	return s.around(ctx, Call{"publish", name, 0}, func(ctx context.Context) error { return s.inner.Publish(ctx, name, head, opts...) })
 }
 
 func (s intercepted) Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error {
 	return s.around(ctx, Call{"reopen", name, 0}, func(ctx context.Context) error { return s.inner.Reopen(ctx, name, cold, head) })
 }
 
-func (s intercepted) List(ctx context.Context, prefix, after string, limit int) (Page, error) {
-	return get(ctx, s, Call{Kind: "list"}, func(ctx context.Context) (Page, error) { return s.inner.List(ctx, prefix, after, limit) })
+func (s intercepted) List(ctx context.Context, q Query) (Page, error) {
+	return get(ctx, s, Call{Kind: "list"}, func(ctx context.Context) (Page, error) { return s.inner.List(ctx, q) })
 }
 
 func (s intercepted) Leases(ctx context.Context) ([]Entry, error) {
@@ -64,14 +64,14 @@ func (s intercepted) PutFile(ctx context.Context, name string, n lease.Number, f
 	return s.around(ctx, Call{"put_file", name, len(data)}, func(ctx context.Context) error { return s.inner.PutFile(ctx, name, n, file, data) })
 }
 
-func (s intercepted) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
-	return s.around(ctx, Call{"read_file", name, len(dst)}, func(ctx context.Context) error { return s.inner.ReadFile(ctx, name, file, offset, dst) })
+func (s intercepted) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte, parts ...Part) error {
+	return s.around(ctx, Call{"read_file", name, len(dst)}, func(ctx context.Context) error { return s.inner.ReadFile(ctx, name, file, offset, dst, parts...) })
 }
 
 func (s intercepted) DeleteFiles(ctx context.Context, name string, n lease.Number, files []string) error {
 	return s.around(ctx, Call{"delete_files", name, 0}, func(ctx context.Context) error { return s.inner.DeleteFiles(ctx, name, n, files) })
 }
 
-func (s intercepted) ListFiles(ctx context.Context, name string) ([]File, error) {
-	return get(ctx, s, Call{"list_files", name, 0}, func(ctx context.Context) ([]File, error) { return s.inner.ListFiles(ctx, name) })
+func (s intercepted) ListFiles(ctx context.Context, name string, opts ...FilesOption) ([]File, error) {
+	return get(ctx, s, Call{"list_files", name, 0}, func(ctx context.Context) ([]File, error) { return s.inner.ListFiles(ctx, name, opts...) })
 }

@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"iter"
-	"time"
 
 	"paddock/internal/base/timing"
 )
@@ -12,42 +11,6 @@ const (
 	scanPage = 1000
 	pageWait = timing.Hold
 )
-
-// ListAfter returns the name after which [Storage.List] starts. No tenant's name sorts before Paddock's own.
-func ListAfter(prefix, after string) string {
-	if prefix == "" {
-		return max(after, ".~")
-	}
-	return after
-}
-
-type knowing struct{}
-
-// Knowing marks a listing whose caller has some heads already, and knows them by their [Entry.Tag]. Storage
-// that pays for each head that it reads may leave those unread.
-func Knowing(ctx context.Context, tags map[string]uint64) context.Context {
-	return context.WithValue(ctx, knowing{}, tags)
-}
-
-// KnownTags returns what [Knowing] was given, by name.
-func KnownTags(ctx context.Context) (tags map[string]uint64, given bool) {
-	tags, given = ctx.Value(knowing{}).(map[string]uint64)
-	return tags, given
-}
-
-type lately struct{}
-
-// Lately marks a listing that may leave out any tenant or template whose head hasn't changed within that time before it ends.
-// Storage that can tell which have is then quick, but fails if it doesn't remember that far back. A time of 0 leaves out none.
-func Lately(ctx context.Context, within time.Duration) context.Context {
-	return context.WithValue(ctx, lately{}, within)
-}
-
-// Within returns what [Lately] was given, or 0.
-func Within(ctx context.Context) time.Duration {
-	within, _ := ctx.Value(lately{}).(time.Duration)
-	return within
-}
 
 // FirstPage returns the first limit of some entries that are in order. If it leaves any, the page has a next.
 func FirstPage(entries []Entry, limit int) Page {
@@ -58,24 +21,33 @@ func FirstPage(entries []Entry, limit int) Page {
 }
 
 // Pages yields the pages of a listing. Each has its own time, so that a long listing fails only if storage does.
-func Pages(ctx context.Context, s Storage, prefix, after string, limit int) iter.Seq2[Page, error] {
+func Pages(ctx context.Context, s Heads, q Query) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		for next := after; ; {
+		for q := q; ; {
 			ctx, cancel := context.WithTimeout(ctx, pageWait)
-			page, err := s.List(ctx, prefix, next, limit)
+			page, err := s.List(ctx, q)
 			cancel()
 			if !yield(page, err) || err != nil || page.Next == "" {
 				return
 			}
-			next = page.Next
+			q.After = page.Next
 		}
 	}
 }
 
-// Scan yields the names with the prefix whose heads exist.
-func Scan(ctx context.Context, s Storage, prefix string) iter.Seq2[Entry, error] {
+// Scan yields the names with the prefix whose heads exist. It fails at one that can't be read.
+func Scan(ctx context.Context, s Heads, prefix string) iter.Seq2[Entry, error] {
+	return scan(ctx, s, Query{Prefix: prefix, Limit: scanPage})
+}
+
+// ScanReadable is [Scan], but passes over the heads that can't be read.
+func ScanReadable(ctx context.Context, s Heads, prefix string) iter.Seq2[Entry, error] {
+	return scan(ctx, s, Query{Prefix: prefix, Limit: scanPage, KeepUnreadable: true})
+}
+
+func scan(ctx context.Context, s Heads, q Query) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		for page, err := range Pages(ctx, s, prefix, "", scanPage) {
+		for page, err := range Pages(ctx, s, q) {
 			if err != nil {
 				yield(Entry{}, err)
 				return
@@ -89,9 +61,9 @@ func Scan(ctx context.Context, s Storage, prefix string) iter.Seq2[Entry, error]
 	}
 }
 
-// ScanLeases is [Storage.Leases] for storage that has no index of them.
-func ScanLeases(ctx context.Context, s Storage) (leases []Entry, _ error) {
-	for page, err := range Pages(ctx, s, "", "", scanPage) {
+// ScanLeases is [Heads.Leases] for storage that has no index of them.
+func ScanLeases(ctx context.Context, s Heads) (leases []Entry, _ error) {
+	for page, err := range Pages(ctx, s, Query{Limit: scanPage, KeepUnreadable: true}) {
 		if err != nil {
 			return leases, err
 		}
@@ -105,9 +77,9 @@ func ScanLeases(ctx context.Context, s Storage) (leases []Entry, _ error) {
 }
 
 // EverUsed says whether storage has had a tenant or a template, or the beginning of one.
-func EverUsed(ctx context.Context, s Storage) (bool, error) {
+func EverUsed(ctx context.Context, s Heads) (bool, error) {
 	for _, prefix := range []string{"", TemplatePrefix} {
-		for page, err := range Pages(Bearing(ctx), s, prefix, "", 1) {
+		for page, err := range Pages(ctx, s, Query{Prefix: prefix, Limit: 1, KeepUnreadable: true}) {
 			if err != nil || len(page.Entries) > 0 {
 				return err == nil, err
 			}

@@ -14,32 +14,21 @@ const RivalWait = timing.RivalTurn * 4 / 3
 // ErrUnsettled means that the name has an open tenant whose lease is being taken over.
 var ErrUnsettled = errors.New("the tenant is changing hands")
 
-type settling struct{}
-
-// Settle publishes a head that storage may have had for any time (S3). Such a head says nothing of how far storage has come,
-// so it must not go through a plain Publish.
-func Settle(ctx context.Context, s Storage, name string, head lease.Head) error {
-	return s.Publish(context.WithValue(ctx, settling{}, true), name, head)
-}
-
-// IsSettling says whether ctx comes from [Settle].
-func IsSettling(ctx context.Context) bool { return ctx.Value(settling{}) != nil }
-
 // Settles says whether name has a head that could be settled with no claim.
-func Settles(ctx context.Context, s Storage, name string, state State) bool {
-	return state.Head.Lease != 0 && Settle(ctx, s, name, state.Head) == nil
+func Settles(ctx context.Context, s Heads, name string, state State) bool {
+	return state.Head.Lease != 0 && s.Publish(ctx, name, state.Head, Settling) == nil
 }
 
 // SettledHead returns a name's head, after making sure that no later claim can miss it (S3). With
 // ErrUnsettled, it returns the head with members that it has found.
-func SettledHead(ctx context.Context, s Storage, name string) (lease.Head, error) {
+func SettledHead(ctx context.Context, s Heads, name string) (lease.Head, error) {
 	for range rivalPolls.Within(RivalWait).Tries(ctx) { // a claim of ours would undo the rival's work
 		state, err := s.Read(ctx, name)
 		if err != nil || state.Head.Lease == 0 {
 			return state.Head, err
 		}
 		if state.Admits(state.Head.Lease) {
-			if err := Settle(ctx, s, name, state.Head); !errors.Is(err, ErrStale) {
+			if err := s.Publish(ctx, name, state.Head, Settling); !errors.Is(err, ErrStale) {
 				return state.Head, err
 			}
 		}

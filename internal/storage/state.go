@@ -35,7 +35,7 @@ func (s State) Publish(head lease.Head) (State, bool) {
 	return s.Merge(State{Promised: head.Lease, Head: head}), true
 }
 
-// Reopen returns the state after [Storage.Reopen], and whether that is allowed.
+// Reopen returns the state after [Heads.Reopen], and whether that is allowed.
 func (s State) Reopen(cold lease.Version, head lease.Head) (State, bool) {
 	free := s.Head.Version == cold && s.Promised < head.Lease
 	repeated := s.Head.Lease == head.Lease && !s.Head.Cold() && s.Head.Members[0] == head.Members[0]

@@ -15,7 +15,7 @@ var (
 	ErrStale = errors.New("storage has promised a later lease")
 	// ErrNoFile means that the file doesn't exist.
 	ErrNoFile = errors.New("no such file in storage")
-	// ErrUnlisted means that a listing of files might lack some, until a store is back. See [AtHand].
+	// ErrUnlisted means that a listing of files might lack some, until a store is back. See [MayBeIncomplete].
 	ErrUnlisted = errors.New("files can't be listed while one store that holds them is down, since another has restarted")
 	// ErrDeleted means that a file can't be stored, since it was deleted lately. Not all storage remembers that.
 	ErrDeleted = errors.New("the file was deleted")
@@ -36,20 +36,12 @@ type Entry struct {
 	Head  lease.Head
 	Doubt Doubt
 
-	// These are set only under [Knowing].
+	// These are set only with [Query.Known].
 	Tag   uint64 // changes whenever the head does; 0 if the storage has no tags
 	Known bool   // the head was left unread
 
-	Unreadable bool // there is a head, which is damaged or refused. Only under [Bearing] is that no error
+	Unreadable bool // there is a head, which is damaged or refused. See [Query.KeepUnreadable]
 }
-
-type bearing struct{}
-
-// Bearing marks a listing whose caller deals with entries that are unreadable.
-func Bearing(ctx context.Context) context.Context { return context.WithValue(ctx, bearing{}, true) }
-
-// IsBearing says whether ctx comes from [Bearing].
-func IsBearing(ctx context.Context) bool { return ctx.Value(bearing{}) != nil }
 
 // Doubt says how far a listed head is from being settled (S3).
 type Doubt int
@@ -80,67 +72,53 @@ const TemplatePrefix = ".template."
 const AuditPrefix = ".audit-"
 
 // Storage is safe for concurrent use. Any error other than those above leaves the outcome unknown.
+// A call keeps its whole contract unless an argument relaxes it: a context gives only its time, and its rank in queues.
 //
-// A name is a tenant's, or starts with a dot and belongs to Paddock: ".cluster", ".template.NAME".
-// A file name is 1 to 128 characters of a-z, 0-9, '-' and '.', starts with no dot, and is never reused.
+// A name is a tenant's, or starts with a dot and belongs to Paddock: see names.go.
 type Storage interface {
+	Heads
+	Files
+}
+
+// Heads keeps one fenced [State] for each name.
+type Heads interface {
 	// Read returns a state at least as late as every Claim and Publish that succeeded before the
 	// call. Its head may be one whose Publish never succeeds.
-	Read(ctx context.Context, name string) (State, error)
+	Read(ctx context.Context, name string, opts ...ReadOption) (State, error)
 	// Claim succeeds only if n is above the promised number. It promises n and returns the head.
 	// A number is won at most once.
 	Claim(ctx context.Context, name string, n lease.Number) (lease.Head, error)
 	// Publish succeeds only if head.Lease is not below the promised number, and keeps the later of
 	// the two heads. A head whose Publish has succeeded is settled: no later claim misses it.
-	Publish(ctx context.Context, name string, head lease.Head) error
+	Publish(ctx context.Context, name string, head lease.Head, opts ...PublishOption) error
 	// Reopen is Claim and Publish in one step, for a head with members. It succeeds only if the name's
 	// head has the version cold and head.Lease is above the promised number, or if an earlier call with
 	// the same writer has. Storage that needs two steps anyway returns [errors.ErrUnsupported].
 	Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error
 
-	// List returns, in order, up to limit of the names after the given one that start with prefix and have
-	// a head, tombstones included. An empty prefix leaves out Paddock's own names. Its cost goes by limit alone.
-	List(ctx context.Context, prefix, after string, limit int) (Page, error)
+	// List returns, in order, the names that match and have a head, tombstones included. Its cost goes by the limit alone.
+	List(ctx context.Context, q Query) (Page, error)
 	// Due returns up to limit names, tombstones included, whose heads have 0 < SweepAt <= now.
 	// Its cost doesn't depend on how many names aren't due.
 	Due(ctx context.Context, now int64, limit int) ([]string, error)
-	// Leases returns, in order, the tenants whose heads have members, each with only its head's version and members. It shows at least
-	// what a listing would. On stores its cost doesn't depend on how many are cold. With an error it may still return some.
+	// Leases returns, in order, the tenants whose heads have members, each with only its head's version and members, and
+	// those that are [Entry.Unreadable]. It shows at least what a listing would. On stores its cost doesn't depend on how
+	// many are cold. With an error it may still return some.
 	Leases(ctx context.Context) ([]Entry, error)
+}
 
+// Files keeps immutable files beneath each name, fenced by that name's promised number.
+// A file's name is 1 to 128 characters of a-z, 0-9, '-' and '.', starts with no dot, and is never reused.
+type Files interface {
 	// PutFile stores a file durably. It is refused if n is below the promised number.
 	PutFile(ctx context.Context, name string, n lease.Number, file string, data []byte) error
 	// ReadFile fills dst from the file, starting at offset. A range past the end is an error.
-	ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error
+	//
+	// If it is given parts, which are in order and don't overlap, it need fill only those. The read is then one of very
+	// many, and may wait a moment to share a call with others.
+	ReadFile(ctx context.Context, name, file string, offset int64, dst []byte, parts ...Part) error
 	// DeleteFiles removes files, missing or not. It is refused if n is below the promised number.
 	DeleteFiles(ctx context.Context, name string, n lease.Number, files []string) error
 	// ListFiles returns all files beneath name.
-	ListFiles(ctx context.Context, name string) ([]File, error)
+	ListFiles(ctx context.Context, name string, opts ...FilesOption) ([]File, error)
 }
-
-type deferrable struct{}
-
-// Deferrable marks a read that starts new work, such as the opening of a tenant. Storage that is
-// overloaded may refuse it, so as to finish the work that it has.
-func Deferrable(ctx context.Context) context.Context {
-	return context.WithValue(ctx, deferrable{}, true)
-}
-
-// IsDeferrable says whether ctx comes from [Deferrable].
-func IsDeferrable(ctx context.Context) bool { return ctx.Value(deferrable{}) != nil }
-
-type atHand struct{}
-
-// AtHand marks a listing of files whose caller can bear, or will notice, that it lacks some. It doesn't fail with [ErrUnlisted].
-func AtHand(ctx context.Context) context.Context { return context.WithValue(ctx, atHand{}, true) }
-
-// IsAtHand says whether ctx comes from [AtHand].
-func IsAtHand(ctx context.Context) bool { return ctx.Value(atHand{}) != nil }
-
-type glance struct{}
-
-// Glance marks a read that only finds the number to claim. It may return an earlier state, but only one that is [State.Asleep].
-func Glance(ctx context.Context) context.Context { return context.WithValue(ctx, glance{}, true) }
-
-// IsGlance says whether ctx comes from [Glance].
-func IsGlance(ctx context.Context) bool { return ctx.Value(glance{}) != nil }

@@ -24,13 +24,13 @@ type Change = func(lease.Number, lease.Head) (lease.Head, error)
 // starts again, so change may run more than once, and may be shown its own earlier result.
 //
 // Update fences no replica. If the head has members, change must return an error.
-func Update(ctx context.Context, s Storage, name string, change Change) (lease.Head, error) {
+func Update(ctx context.Context, s Heads, name string, change Change) (lease.Head, error) {
 	return UpdateUnless(ctx, s, name, func(State) (bool, error) { return false, nil }, change)
 }
 
 // UpdateUnless is [Update], but asks before each claim whether that is needless, since it would disturb a writer
 // or undo a rival's work. If so, it returns the head as it was read.
-func UpdateUnless(ctx context.Context, s Storage, name string, needless func(State) (bool, error), change Change) (head lease.Head, err error) {
+func UpdateUnless(ctx context.Context, s Heads, name string, needless func(State) (bool, error), change Change) (head lease.Head, err error) {
 	for losses := range rivalPolls.Tries(ctx) {
 		state, failure := awaitTurn(ctx, s, name, losses > 0)
 		if failure != nil {
@@ -48,7 +48,7 @@ func UpdateUnless(ctx context.Context, s Storage, name string, needless func(Sta
 
 // awaitTurn reads a name's state. If it is known to be contested, that is once the latest claim has its head, or
 // has had its time. Those who waited then try the same number, so the losers undo nothing.
-func awaitTurn(ctx context.Context, s Storage, name string, contested bool) (State, error) {
+func awaitTurn(ctx context.Context, s Heads, name string, contested bool) (State, error) {
 	var rival lease.Number
 	var since time.Time
 	turn := timing.RivalTurn
@@ -68,7 +68,7 @@ func awaitTurn(ctx context.Context, s Storage, name string, contested bool) (Sta
 	}
 }
 
-func updateOnce(ctx context.Context, s Storage, name string, n lease.Number, change Change) (lease.Head, error) {
+func updateOnce(ctx context.Context, s Heads, name string, n lease.Number, change Change) (lease.Head, error) {
 	found, err := s.Claim(ctx, name, n)
 	if err != nil {
 		return lease.Head{}, err

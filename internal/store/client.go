@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/voting"
@@ -30,6 +32,12 @@ var retries = backoff.Policy{First: 8 * time.Millisecond, Last: 320 * time.Milli
 // A Client is the storage that a cluster's stores make up. A call is tried again until it has an
 // answer, its context ends, or 30 seconds have passed. An upload that has begun may take 30 more.
 type Client struct {
+	*connection
+	landmarks *olddisk.Landmarks // see [Client.Holding]
+}
+
+// A connection is what a client shares with those that are made from it.
+type connection struct {
 	stores     *stores
 	first      []string
 	known      atomic.Pointer[knownMap]
@@ -48,7 +56,7 @@ func NewClient(peers *peer.Transport, first []string) (*Client, error) {
 }
 
 func newClient(peers *caller, first []string) *Client {
-	c := &Client{stores: &stores{peers: peers}, first: first}
+	c := &Client{connection: &connection{stores: &stores{peers: peers}, first: first}}
 	c.known.Store(&knownMap{Map: slots.First(first)})
 	return c
 }
@@ -112,11 +120,15 @@ func (c *Client) write(ctx context.Context, req quorum.Request) (storage.State, 
 }
 
 // Read implements [storage.Storage].
-func (c *Client) Read(ctx context.Context, name string) (storage.State, error) {
-	if storage.IsDeferrable(ctx) {
-		return c.readInTurn(ctx, name)
+func (c *Client) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
+	q := quorum.Request{Op: quorum.Read, Name: name}
+	if slices.Contains(opts, storage.MayBeStale) {
+		q.Op = quorum.Glance
 	}
-	return c.readNow(ctx, name)
+	if slices.Contains(opts, storage.Deferrable) {
+		return c.readInTurn(ctx, q)
+	}
+	return c.head(ctx, q)
 }
 
 // Claim implements [storage.Storage].
@@ -126,7 +138,7 @@ func (c *Client) Claim(ctx context.Context, name string, n lease.Number) (lease.
 }
 
 // Publish implements [storage.Storage].
-func (c *Client) Publish(ctx context.Context, name string, head lease.Head) error {
+func (c *Client) Publish(ctx context.Context, name string, head lease.Head, _ ...storage.PublishOption) error {
 	_, err := c.write(ctx, quorum.PublishOf(name, head))
 	return err
 }
@@ -177,8 +189,8 @@ func trialUpload(name string, data []byte) quorum.Request {
 const replyHeader = 16
 
 // ReadFile implements [storage.Storage].
-func (c *Client) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
-	if parts := storage.PassingParts(ctx, dst); parts != nil && len(dst) <= maxPassingRead && c.readInPassing(name, file, offset, dst, parts) {
+func (c *Client) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte, parts ...storage.Part) error {
+	if len(parts) > 0 && len(dst) <= maxPassingRead && c.readInPassing(name, file, offset, dst, parts) {
 		return nil
 	}
 	room := buffer.Get(len(dst) + replyHeader)

@@ -143,7 +143,7 @@ func TestSlotsMoveUnderLoadWhileStoresFail(t *testing.T) {
 	stop()
 	must(t, load.Wait())
 
-	page, err := early.List(t.Context(), "", "", 1000)
+	page, err := early.List(t.Context(), storage.Query{Limit: 1000})
 	must(t, err)
 	if len(page.Entries) != idle+busy {
 		t.Errorf("listed %d tenants of %d", len(page.Entries), idle+busy)

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"paddock/internal/base/olddisk"
+	"paddock/internal/storage"
 	"paddock/internal/store/quorum"
 )
 
@@ -13,17 +14,13 @@ import (
 
 var errLacksLandmark = errors.New("the store's group lacks the call's landmark")
 
-type landmarksKey struct{}
-
-// Holding returns a context in which every call about a head, every listing and a deletion of files
+// Holding returns storage in which every call about a head, every listing and a deletion of files
 // fail with an [olddisk.Exposure] at a group that lacks its newest landmark. They then change nothing there.
-func (*Client) Holding(ctx context.Context, to *olddisk.Landmarks) context.Context {
-	return context.WithValue(ctx, landmarksKey{}, to)
-}
+func (c *Client) Holding(to *olddisk.Landmarks) storage.Storage { return &Client{c.connection, to} }
 
-func landmarkFor(ctx context.Context, group int) olddisk.Landmark {
-	if landmarks, held := ctx.Value(landmarksKey{}).(*olddisk.Landmarks); held {
-		if newest, known := landmarks.Newest(group); known {
+func (c *Client) landmarkFor(group int) olddisk.Landmark {
+	if c.landmarks != nil {
+		if newest, known := c.landmarks.Newest(group); known {
 			return newest
 		}
 	}
@@ -42,9 +39,9 @@ func (n *node) show(l olddisk.Landmark) error {
 	return err
 }
 
-// held makes a call at a group, with its newest landmark if the context has one.
+// held makes a call at a group, with its newest landmark if the client is held to any.
 func (c *Client) held(ctx context.Context, group []string, q *request) ([]byte, error) {
-	q.landmark = landmarkFor(ctx, c.known.Load().Group(group[0]))
+	q.landmark = c.landmarkFor(c.known.Load().Group(group[0]))
 	reply, err := c.stores.race(ctx, group, q)
 	if errors.Is(err, errLacksLandmark) {
 		err = errors.Join(err, olddisk.Exposure{Landmark: q.landmark})

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"paddock/internal/base/olddisk"
+	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 )
 
@@ -13,17 +14,17 @@ func TestAGroupThatLacksACallsLandmarkChangesNothing(t *testing.T) {
 	r := newRig(t, first)
 	r.fill(0, 2)
 	missing := olddisk.Landmark{Name: tenant(1), Version: storagetest.Head(2, 1).Version}
-	ctx := r.Holding(t.Context(), olddisk.NewLandmarks(r.GroupOf, missing, nil))
-	_, claim := r.Claim(ctx, tenant(0), 5)
-	_, read := r.Read(ctx, "absent")
-	_, hint := r.Read(ctx, tenant(0))
-	_, list := r.List(ctx, "", "", 10)
-	_, leases := r.Leases(ctx)
-	_, files := r.ListFiles(ctx, tenant(0))
+	ctx, held := t.Context(), r.Holding(olddisk.NewLandmarks(r.GroupOf, missing, nil))
+	_, claim := held.Claim(ctx, tenant(0), 5)
+	_, read := held.Read(ctx, "absent")
+	_, hint := held.Read(ctx, tenant(0))
+	_, list := held.List(ctx, storage.Query{Limit: 10})
+	_, leases := held.Leases(ctx)
+	_, files := held.ListFiles(ctx, tenant(0))
 	for call, err := range map[string]error{
 		"claim": claim, "read of no tenant": read, "read": hint, "listing": list, "listing of leases": leases, "listing of files": files,
-		"publish":  r.Publish(ctx, tenant(0), storagetest.Head(5, 1)),
-		"deletion": r.DeleteFiles(ctx, tenant(0), 5, []string{"1-a"}),
+		"publish":  held.Publish(ctx, tenant(0), storagetest.Head(5, 1)),
+		"deletion": held.DeleteFiles(ctx, tenant(0), 5, []string{"1-a"}),
 	} {
 		if !errors.Is(err, olddisk.Exposure{Landmark: missing}) {
 			t.Errorf("a %s got %v", call, err)
@@ -43,10 +44,10 @@ func TestALandmarkThatOneStoreHasMissedExposesNothing(t *testing.T) {
 	head := storagetest.Head(2, 1)
 	must(t, r.Publish(t.Context(), "landmark", head))
 	r.start(first[0])
-	ctx := r.Holding(t.Context(), olddisk.NewLandmarks(r.GroupOf, olddisk.Landmark{Name: "landmark", Version: head.Version}, nil))
-	fresh := r.newClient("fresh") // which has nothing against that store
+	landmarks := olddisk.NewLandmarks(r.GroupOf, olddisk.Landmark{Name: "landmark", Version: head.Version}, nil)
+	fresh := r.newClient("fresh").Holding(landmarks) // which has nothing against that store
 	for i := range 30 {
-		must(t, fresh.Publish(ctx, tenant(i), head))
+		must(t, fresh.Publish(t.Context(), tenant(i), head))
 	}
 }
 
@@ -57,5 +58,5 @@ func TestALandmarkInASealedSlotHoldsUpNoOtherTenant(t *testing.T) {
 	sealed := olddisk.Landmark{Name: tenant(numbers[0]), Version: head.Version}
 	must(t, r.Publish(t.Context(), sealed.Name, head))
 	r.seal(batch)
-	must(t, r.Publish(r.Holding(t.Context(), olddisk.NewLandmarks(r.GroupOf, sealed, nil)), ".pinned", head))
+	must(t, r.Holding(olddisk.NewLandmarks(r.GroupOf, sealed, nil)).Publish(t.Context(), ".pinned", head))
 }

@@ -24,13 +24,12 @@ func TestAListingOfWhatHasChangedNeedsTwoStoresThatRemember(t *testing.T) {
 		r.awaitUp()
 	}
 	restart("a")
-	ctx := storage.Lately(t.Context(), within-quorum.LongestCall)
 	r.await("only the heads that were just published", func() bool {
 		began := time.Now()
 		for _, name := range []string{"again", "new"} {
 			must(t, r.Publish(t.Context(), name, storagetest.Head(1, 1)))
 		}
-		page, err := r.List(ctx, "", "", 10)
+		page, err := r.List(t.Context(), storage.Query{Limit: 10, ChangedWithin: within - quorum.LongestCall})
 		if must(t, err); time.Since(began) >= within {
 			return false
 		}
@@ -40,9 +39,9 @@ func TestAListingOfWhatHasChangedNeedsTwoStoresThatRemember(t *testing.T) {
 		return len(page.Entries) == 2
 	})
 	restart("b")
-	ctx, cancel := context.WithTimeout(storage.Lately(t.Context(), time.Hour), time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	if page, err := r.List(ctx, "", "", 10); err == nil {
+	if page, err := r.List(ctx, storage.Query{Limit: 10, ChangedWithin: time.Hour}); err == nil {
 		t.Errorf("stores that can't remember list %+v", page.Entries)
 	}
 }

@@ -16,28 +16,28 @@ import (
 
 // List implements [storage.Storage]. It settles a head that only part of a quorum has, where it can, so
 // that no later listing shows an earlier one.
-func (c *Client) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
+func (c *Client) List(ctx context.Context, of storage.Query) (storage.Page, error) {
 	all, err := gather(ctx, c, func(ctx context.Context, group []string, owned []int) (heads []listed, err error) {
-		if slots.Pinned(prefix) && !slices.Contains(owned, slots.Of(prefix)) {
+		if slots.Pinned(of.Prefix) && !slices.Contains(owned, slots.Of(of.Prefix)) {
 			return nil, nil // those names share one slot, so they don't wait for the other groups
 		}
-		q := prefixQuery(disk.Heads, prefix, owned)
-		q.from, q.limit = max(q.from, disk.After(storage.ListAfter(prefix, after))), max(limit+1, 64)
-		if within := storage.Within(ctx); within != 0 { // a call that ended within that time may have reached some store earlier
-			q.within = within + quorum.LongestCall
+		q := prefixQuery(disk.Heads, of.Prefix, owned)
+		q.from, q.limit = max(q.from, disk.After(of.Start())), max(of.Limit+1, 64)
+		if of.ChangedWithin != 0 { // a call that ended within that time may have reached some store earlier
+			q.within = of.ChangedWithin + quorum.LongestCall
 		}
 		err = c.eachState(ctx, group, q, func(l listed) bool {
 			if l.Head.Lease != 0 {
 				heads = append(heads, l)
 			}
-			return len(heads) <= limit
+			return len(heads) <= of.Limit
 		})
 		return heads, err
 	})
 	if err != nil {
 		return storage.Page{}, err
 	}
-	return c.firstPage(ctx, all, limit)
+	return c.firstPage(ctx, all, of.Limit)
 }
 
 func (c *Client) firstPage(ctx context.Context, all []listed, limit int) (storage.Page, error) {
@@ -115,12 +115,12 @@ func (c *Client) Due(ctx context.Context, now int64, limit int) ([]string, error
 }
 
 // ListFiles implements [storage.Storage].
-func (c *Client) ListFiles(ctx context.Context, name string) (files []storage.File, err error) {
+func (c *Client) ListFiles(ctx context.Context, name string, opts ...storage.FilesOption) (files []storage.File, err error) {
 	slot := slots.Of(name)
 	err = c.retry(ctx, func(ctx context.Context, m *slots.Map) error {
 		files = nil
 		q := prefixQuery(disk.Files, disk.FileKey(name, ""), []int{slot})
-		q.atHand = storage.IsAtHand(ctx)
+		q.atHand = slices.Contains(opts, storage.MayBeIncomplete)
 		return c.eachFile(ctx, m.Groups[m.Owner[slot]], q, func(key string, info disk.FileInfo) {
 			if _, file := disk.SplitFileKey(key); info.DeletedAt == 0 {
 				files = append(files, storage.File{Name: file, Size: info.Size})

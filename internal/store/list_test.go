@@ -16,7 +16,7 @@ func TestAListingSettlesAHeadOrSaysThatItCannot(t *testing.T) {
 	}
 	_, err := r.Claim(ctx, "claimed", 2)
 	must(t, err)
-	page, err := r.List(ctx, "", "", 10)
+	page, err := r.List(ctx, storage.Query{Limit: 10})
 	must(t, err)
 	if page.Entries[0].Doubt == storage.Settled || page.Entries[1].Doubt != storage.Settled {
 		t.Errorf("the listing is %+v", page)
@@ -50,7 +50,7 @@ func TestAListingAsksNoPeerUntilItsLeaderHasGivenItsOwnPage(t *testing.T) {
 	if got := scans() - before; got != 1 {
 		t.Errorf("the peer was asked %v times, for one page of the leader's", got)
 	}
-	_, err := r.List(t.Context(), "", "", 10)
+	_, err := r.List(t.Context(), storage.Query{Limit: 10})
 	if must(t, err); r.calls("a", opGather)+r.calls("b", opGather) < 3 {
 		t.Error("no store led the client's listing")
 	}

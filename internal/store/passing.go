@@ -15,7 +15,7 @@ import (
 	"paddock/internal/store/slots"
 )
 
-// Reads that are [storage.Passing] share calls, since a call costs more than a small read does. That is only a short cut: it is
+// Reads that name their parts share calls, since a call costs more than a small read does. That is only a short cut: it is
 // tried once, at one store, and whatever it doesn't bring is read in the usual way, which finds out why and has damage repaired.
 
 const (

@@ -17,7 +17,7 @@ func (r *rig) checkInPassing(tenants int) {
 		const offset = 7
 		want := content(i)[offset:]
 		got, parts := make([]byte, len(want)), []storage.Part{{End: 10}, {Start: 10, End: 11}, {Start: len(want) / 2, End: len(want)}}
-		err := r.ReadFile(storage.Passing(ctx, got, parts), tenant(i), "1-a", offset, got)
+		err := r.ReadFile(ctx, tenant(i), "1-a", offset, got, parts...)
 		if i == tenants && errors.Is(err, storage.ErrNoFile) { // which its company doesn't suffer from
 			return nil
 		}

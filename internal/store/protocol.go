@@ -75,8 +75,8 @@ type query struct {
 	limit    int
 	slots    []int
 	sealed   bool          // the slots must be sealed, so that the page is final. With no slots: it must be on disk
-	atHand   bool          // for files, as in [storage.AtHand]
-	within   time.Duration // for heads, as in [storage.Lately]
+	atHand   bool          // for files, as in [storage.MayBeIncomplete]
+	within   time.Duration // for heads, as in [storage.Query.ChangedWithin]
 }
 
 // parts encodes the request without copying its data.

@@ -75,29 +75,21 @@ func newReadGate() *readGate {
 	return &readGate{Gate: pace.NewGate(pace.Config{Limits: readLimits}), glances: distance{sooner: slowAfter * 2 / 3}}
 }
 
-func (c *Client) readNow(ctx context.Context, name string) (storage.State, error) {
-	op := quorum.Read
-	if storage.IsGlance(ctx) {
-		op = quorum.Glance
-	}
-	return c.head(ctx, quorum.Request{Op: op, Name: name})
-}
-
 // readInTurn is for reads that are [storage.Deferrable].
-func (c *Client) readInTurn(ctx context.Context, name string) (storage.State, error) {
+func (c *Client) readInTurn(ctx context.Context, q quorum.Request) (storage.State, error) {
 	m := c.known.Load()
 	patience, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	gate := c.stores.reads.of(m.Groups[m.Owner[slots.Of(name)]], newReadGate)
+	gate := c.stores.reads.of(m.Groups[m.Owner[slots.Of(q.Name)]], newReadGate)
 	turn, err := gate.Await(patience, pace.Work{Rank: pace.RankOf(ctx)})
 	if err != nil {
 		return storage.State{}, fmt.Errorf("%w: its group is overloaded", errUnavailable)
 	}
 	began, few := time.Now(), float64(gate.running.Add(1)) <= readLimits.Floor
-	state, err := c.readNow(ctx, name)
+	state, err := c.head(ctx, q)
 	gate.running.Add(-1)
 	usual := &gate.distance
-	if storage.IsGlance(ctx) && state.Asleep() {
+	if q.Op == quorum.Glance && state.Asleep() {
 		usual = &gate.glances
 	}
 	outcome, proved := usual.judge(time.Since(began), err == nil, few)

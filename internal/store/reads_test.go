@@ -21,14 +21,14 @@ func TestAGroupThatIsSlowIsSentLittleNewWork(t *testing.T) {
 	r.stop("b")
 	r.stop("c")
 	const burst = 200
-	sent := func(ctx context.Context) int {
-		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	sent := func(opts ...storage.ReadOption) int {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 		defer cancel()
 		var reads sync.WaitGroup
 		var waited atomic.Int64
 		for i := range burst {
 			reads.Go(func() {
-				if _, err := r.Read(ctx, tenant(i)); errors.Is(err, context.DeadlineExceeded) {
+				if _, err := r.Read(ctx, tenant(i), opts...); errors.Is(err, context.DeadlineExceeded) {
 					waited.Add(1)
 				}
 			})
@@ -36,17 +36,17 @@ func TestAGroupThatIsSlowIsSentLittleNewWork(t *testing.T) {
 		reads.Wait()
 		return int(waited.Load())
 	}
-	before := sent(storage.Deferrable(t.Context()))
-	if after := sent(storage.Deferrable(t.Context())); before >= burst || after >= before {
+	before := sent(storage.Deferrable)
+	if after := sent(storage.Deferrable); before >= burst || after >= before {
 		t.Errorf("of %d reads, it was sent %d, and then %d", burst, before, after)
 	}
-	if n := sent(t.Context()); n != burst {
+	if n := sent(); n != burst {
 		t.Errorf("only %d reads were sent for work that is under way", n)
 	}
 	r.start("b")
 	r.start("c")
 	r.awaitUp()
-	_, err := r.Read(storage.Deferrable(t.Context()), tenant(0))
+	_, err := r.Read(t.Context(), tenant(0), storage.Deferrable)
 	must(t, err)
 }
 

@@ -36,7 +36,7 @@ func (c *claimant) Claim(ctx context.Context, name string, n lease.Number) (leas
 	return state.Head, err
 }
 
-func (c *claimant) Publish(ctx context.Context, name string, head lease.Head) error {
+func (c *claimant) Publish(ctx context.Context, name string, head lease.Head, _ ...storage.PublishOption) error {
 	_, err := c.headVia(ctx, boundPublish(name, head, c.id), &c.granter)
 	return err
 }

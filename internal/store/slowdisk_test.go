@@ -42,7 +42,7 @@ func TestAListingSettlesNoHeadThatAwaitsItsFsyncs(t *testing.T) {
 	began, published := time.Now(), make(chan error, 1)
 	go func() { published <- r.Publish(t.Context(), "acme", storagetest.Head(1, 1)) }()
 	r.await("a settled head", func() bool {
-		got, err := r.List(t.Context(), "", "", 10)
+		got, err := r.List(t.Context(), storage.Query{Limit: 10})
 		must(t, err)
 		return len(got.Entries) == 1 && got.Entries[0].Doubt == storage.Settled
 	})

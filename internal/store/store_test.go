@@ -38,7 +38,7 @@ func TestAClientThatReachesOnlyOneStoreCanList(t *testing.T) {
 	must(t, err)
 	const tenants = 100
 	r.fill(0, tenants) // each write may still be missing from b
-	if page, err := c.List(t.Context(), "", "", 2*tenants); err != nil || len(page.Entries) != tenants {
+	if page, err := c.List(t.Context(), storage.Query{Limit: 2 * tenants}); err != nil || len(page.Entries) != tenants {
 		t.Errorf("listed %d tenants, %v", len(page.Entries), err)
 	}
 	if files, err := c.ListFiles(t.Context(), tenant(tenants-1)); err != nil || len(files) != 1 {

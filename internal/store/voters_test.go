@@ -49,7 +49,7 @@ func (r *rig) wantSilent() {
 
 func (r *rig) wantListed(tenants int) {
 	r.Helper()
-	page, err := r.List(r.Context(), "tenant-", "", tenants+1)
+	page, err := r.List(r.Context(), storage.Query{Prefix: "tenant-", Limit: tenants + 1})
 	if must(r, err); len(page.Entries) != tenants || slices.ContainsFunc(page.Entries, func(e storage.Entry) bool { return e.Doubt != storage.Settled }) {
 		r.Fatalf("want %d settled heads, and got %+v", tenants, page.Entries)
 	}
@@ -83,7 +83,7 @@ func TestSixStoresServeAfterAPowerCutWithoutAZoneAndWithAnOldDisk(t *testing.T) 
 	if files, err := r.ListFiles(t.Context(), tenant(20)); !errors.Is(err, storage.ErrUnlisted) {
 		t.Errorf("two holders that haven't caught up listed %v: %v", files, err)
 	}
-	if files, err := r.ListFiles(storage.AtHand(t.Context()), tenant(20)); err != nil || len(files) != 1 {
+	if files, err := r.ListFiles(t.Context(), tenant(20), storage.MayBeIncomplete); err != nil || len(files) != 1 {
 		t.Errorf("they have %v at hand: %v", files, err)
 	}
 	if trouble := r.report("b").Trouble; !strings.Contains(trouble, "purges") {

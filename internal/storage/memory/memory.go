@@ -29,7 +29,7 @@ func New() *Storage {
 }
 
 // Read implements [storage.Storage].
-func (s *Storage) Read(ctx context.Context, name string) (storage.State, error) {
+func (s *Storage) Read(ctx context.Context, name string, _ ...storage.ReadOption) (storage.State, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.states[name], ctx.Err()
@@ -48,7 +48,7 @@ func (s *Storage) Claim(ctx context.Context, name string, n lease.Number) (lease
 }
 
 // Publish implements [storage.Storage].
-func (s *Storage) Publish(ctx context.Context, name string, head lease.Head) error {
+func (s *Storage) Publish(ctx context.Context, name string, head lease.Head, _ ...storage.PublishOption) error {
 	return s.change(ctx, name, func(old storage.State) (storage.State, bool) { return old.Publish(head) })
 }
 
@@ -69,16 +69,16 @@ func (s *Storage) change(ctx context.Context, name string, rule func(storage.Sta
 }
 
 // List implements [storage.Storage].
-func (s *Storage) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
+func (s *Storage) List(ctx context.Context, q storage.Query) (storage.Page, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var entries []storage.Entry
 	for _, name := range slices.Sorted(maps.Keys(s.states)) {
-		if head := s.states[name].Head; name > storage.ListAfter(prefix, after) && strings.HasPrefix(name, prefix) && head.Lease != 0 {
+		if head := s.states[name].Head; name > q.Start() && strings.HasPrefix(name, q.Prefix) && head.Lease != 0 {
 			entries = append(entries, storage.Entry{Name: name, Head: head})
 		}
 	}
-	return storage.FirstPage(entries, limit), ctx.Err()
+	return storage.FirstPage(entries, q.Limit), ctx.Err()
 }
 
 // Leases implements [storage.Storage].
@@ -116,7 +116,7 @@ func (s *Storage) PutFile(ctx context.Context, name string, n lease.Number, file
 }
 
 // ReadFile implements [storage.Storage].
-func (s *Storage) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
+func (s *Storage) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte, _ ...storage.Part) error {
 	s.mu.Lock()
 	data, ok := s.files[name][file]
 	s.mu.Unlock()
@@ -144,7 +144,7 @@ func (s *Storage) DeleteFiles(ctx context.Context, name string, n lease.Number, 
 }
 
 // ListFiles implements [storage.Storage].
-func (s *Storage) ListFiles(ctx context.Context, name string) (files []storage.File, _ error) {
+func (s *Storage) ListFiles(ctx context.Context, name string, _ ...storage.FilesOption) (files []storage.File, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, file := range slices.Sorted(maps.Keys(s.files[name])) {

@@ -38,7 +38,7 @@ func (s *Storage) PutFile(ctx context.Context, name string, n lease.Number, file
 }
 
 // ReadFile implements [storage.Storage].
-func (s *Storage) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
+func (s *Storage) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte, _ ...storage.Part) error {
 	err := s.getRange(ctx, filesFolder(name)+file, offset, dst)
 	if missing(err) {
 		err = cmp.Or(s.confirm(ctx), storage.ErrNoFile)
@@ -91,7 +91,7 @@ func (s *Storage) DeleteFiles(ctx context.Context, name string, n lease.Number, 
 }
 
 // ListFiles implements [storage.Storage].
-func (s *Storage) ListFiles(ctx context.Context, name string) (files []storage.File, _ error) {
+func (s *Storage) ListFiles(ctx context.Context, name string, _ ...storage.FilesOption) (files []storage.File, _ error) {
 	for page, err := range s.objects(ctx, filesFolder(name), "", 1000) {
 		if err != nil {
 			return nil, err

@@ -93,7 +93,7 @@ func unreadable(err error) bool {
 }
 
 // Read implements [storage.Storage].
-func (s *Storage) Read(ctx context.Context, name string) (storage.State, error) {
+func (s *Storage) Read(ctx context.Context, name string, _ ...storage.ReadOption) (storage.State, error) {
 	o, err := s.load(ctx, name)
 	if err == nil {
 		s.heads.Add(name, o)
@@ -158,7 +158,7 @@ func (s *Storage) Claim(ctx context.Context, name string, n lease.Number) (lease
 }
 
 // Publish implements [storage.Storage].
-func (s *Storage) Publish(ctx context.Context, name string, head lease.Head) error {
+func (s *Storage) Publish(ctx context.Context, name string, head lease.Head, _ ...storage.PublishOption) error {
 	return s.publish(ctx, name, func(old storage.State) (storage.State, bool) { return old.Publish(head) })
 }
 
@@ -183,15 +183,15 @@ func (s *Storage) publish(ctx context.Context, name string, rule func(storage.St
 const shortenAfter = 2 * time.Second
 
 // List implements [storage.Storage].
-func (s *Storage) List(ctx context.Context, prefix, after string, limit int) (page storage.Page, _ error) {
+func (s *Storage) List(ctx context.Context, q storage.Query) (page storage.Page, _ error) {
 	tags := map[string]uint64{}
-	names, next, err := s.firstNames(ctx, prefix, storage.ListAfter(prefix, after), limit, tags)
+	names, next, err := s.firstNames(ctx, q.Prefix, q.Start(), q.Limit, tags)
 	if err != nil {
 		return page, err
 	}
 	began := time.Now()
 	for some := range slices.Chunk(names, 4*readsAtOnce) {
-		entries, err := s.entries(ctx, some, tags)
+		entries, err := s.entries(ctx, q, some, tags)
 		if err != nil {
 			return storage.Page{}, err
 		}
@@ -201,7 +201,7 @@ func (s *Storage) List(ctx context.Context, prefix, after string, limit int) (pa
 			break
 		}
 	}
-	page = storage.FirstPage(page.Entries, limit)
+	page = storage.FirstPage(page.Entries, q.Limit)
 	page.Next = cmp.Or(page.Next, next)
 	return page, nil
 }
@@ -212,20 +212,19 @@ func (s *Storage) Leases(ctx context.Context) ([]storage.Entry, error) {
 }
 
 // entries returns those of the names that have heads. It reads none whose tag in the bucket's listing is known.
-func (s *Storage) entries(ctx context.Context, names []string, tags map[string]uint64) ([]storage.Entry, error) {
-	known, tagged := storage.KnownTags(ctx)
+func (s *Storage) entries(ctx context.Context, q storage.Query, names []string, tags map[string]uint64) ([]storage.Entry, error) {
 	entries := make([]storage.Entry, len(names))
 	err := inParallel(ctx, len(names), func(ctx context.Context, i int) error {
-		if tag := tags[names[i]]; tag != 0 && tag == known[names[i]] {
+		if tag := tags[names[i]]; tag != 0 && tag == q.Known[names[i]] {
 			entries[i] = storage.Entry{Name: names[i], Tag: tag, Known: true}
 			return nil
 		}
 		o, err := s.load(ctx, names[i])
-		if unreadable(err) && storage.IsBearing(ctx) {
+		if unreadable(err) && q.KeepUnreadable {
 			entries[i] = storage.Entry{Name: names[i], Unreadable: true}
 			return nil
 		}
-		if entries[i] = (storage.Entry{Name: names[i], Head: o.Head}); tagged {
+		if entries[i] = (storage.Entry{Name: names[i], Head: o.Head}); q.Known != nil {
 			entries[i].Tag = tagOf(o.etag)
 		}
 		return err

@@ -52,7 +52,7 @@ func TestOnARealServer(t *testing.T) {
 			files, err := s.ListFiles(ctx, "t")
 			must(t, err)
 			spoil.Store(true)
-			page, err := s.List(ctx, "", "", 10)
+			page, err := s.List(ctx, storage.Query{Limit: 10})
 			if err != nil || len(files) != 1 || len(page.Entries) != 1 {
 				t.Errorf("with fault %d there are the files %v and the heads %v: %v", fault, files, page, err)
 			}
@@ -67,10 +67,10 @@ func TestOnARealServer(t *testing.T) {
 			return s3test.None
 		}), "tagged"), t.Context()
 		must(t, errors.Join(s.Publish(ctx, "a", storagetest.Head(1, 0)), s.Publish(ctx, "b", storagetest.Head(1, 0))))
-		first, err := s.List(storage.Knowing(ctx, nil), "", "", 10)
+		first, err := s.List(ctx, storage.Query{Limit: 10, Known: map[string]uint64{}})
 		must(t, errors.Join(err, s.Publish(ctx, "b", storagetest.Head(2, 0))))
 		reads.Store(0)
-		page, err := s.List(storage.Knowing(ctx, map[string]uint64{"a": first.Entries[0].Tag, "b": first.Entries[1].Tag}), "", "", 10)
+		page, err := s.List(ctx, storage.Query{Limit: 10, Known: map[string]uint64{"a": first.Entries[0].Tag, "b": first.Entries[1].Tag}})
 		if must(t, err); !page.Entries[0].Known || page.Entries[1].Head.Lease != 2 || reads.Load() != 1 {
 			t.Errorf("%d reads gave %+v", reads.Load(), page)
 		}
@@ -90,10 +90,10 @@ func TestOnARealServer(t *testing.T) {
 				t.Errorf("%v are due: %v", names, err)
 			}
 		}
-		if page, err := s.List(ctx, "", "", 10); err == nil {
+		if page, err := s.List(ctx, storage.Query{Limit: 10}); err == nil {
 			t.Errorf("a plain listing gave %+v", page)
 		}
-		page, err := s.List(storage.Bearing(ctx), "", "", 10)
+		page, err := s.List(ctx, storage.Query{Limit: 10, KeepUnreadable: true})
 		if must(t, err); !page.Entries[0].Unreadable || !page.Entries[1].Unreadable || page.Entries[2].Head.SweepAt != 5 {
 			t.Errorf("a listing that bears them gave %+v", page)
 		}
@@ -147,7 +147,7 @@ func TestOnARealServer(t *testing.T) {
 			must(t, s.Publish(t.Context(), fmt.Sprint([]string{".deleted.t", "t"}[i%2], i), tombstone))
 		}
 		reads.Store(0)
-		if page, err := s.List(t.Context(), "", "", 2); err != nil || page.Next != "t11" || reads.Load() != 2 {
+		if page, err := s.List(t.Context(), storage.Query{Limit: 2}); err != nil || page.Next != "t11" || reads.Load() != 2 {
 			t.Errorf("%d reads gave %+v, %v", reads.Load(), page, err)
 		}
 	})
@@ -221,9 +221,9 @@ func TestOnARealServer(t *testing.T) {
 			}
 			return s3test.None
 		}), "distant")
-		first, err := distant.List(t.Context(), "", "", 1000)
+		first, err := distant.List(t.Context(), storage.Query{Limit: 1000})
 		must(t, err)
-		rest, err := near.List(t.Context(), "", first.Next, 1000)
+		rest, err := near.List(t.Context(), storage.Query{After: first.Next, Limit: 1000})
 		if err != nil || first.Next == "" || len(first.Entries)+len(rest.Entries) != names {
 			t.Errorf("the pages have %d names, up to %q, and %d: %v", len(first.Entries), first.Next, len(rest.Entries), err)
 		}

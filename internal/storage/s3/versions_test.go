@@ -54,7 +54,7 @@ func testVersioning(t *testing.T, server string) {
 	}
 	for limit := 1; limit <= len(names); limit++ {
 		var listed []string
-		for page, err := range storage.Pages(ctx, s, "", "", limit) {
+		for page, err := range storage.Pages(ctx, s, storage.Query{Limit: limit}) {
 			must(t, err)
 			for _, e := range page.Entries {
 				listed = append(listed, e.Name)

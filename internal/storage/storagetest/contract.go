@@ -158,7 +158,7 @@ func listing(t *testing.T, s storage.Storage) {
 	want(t, lease.Head{})(s.Claim(ctx, "t-only-claimed", 1))
 
 	list := func(prefix string, limit int) (names []string, err error) {
-		for page, err := range storage.Pages(ctx, s, prefix, "", limit) {
+		for page, err := range storage.Pages(ctx, s, storage.Query{Prefix: prefix, Limit: limit}) {
 			if err != nil {
 				return nil, err
 			}

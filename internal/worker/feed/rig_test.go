@@ -82,7 +82,7 @@ func (r *rig) head() lease.Head {
 	return source.Head
 }
 
-func (r *rig) Read(context.Context, string) (storage.State, error) {
+func (r *rig) Read(context.Context, string, ...storage.ReadOption) (storage.State, error) {
 	return storage.State{Head: r.head()}, nil
 }
 

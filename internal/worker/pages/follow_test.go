@@ -310,9 +310,10 @@ func TestRestartsKeepNoTenantThatHasLeft(t *testing.T) {
 	for _, life := range []time.Duration{time.Minute, 7 * time.Minute, 13 * time.Minute, 19 * time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			const secret = "the text of a tenant that has left"
-			config := pages.Config{Storage: newProbe(), Dir: t.TempDir()}
+			stored := newProbe()
+			config := pages.Config{Storage: stored, Dir: t.TempDir()}
 			cache := newCache(t, config)
-			tenant := pagestest.Open(t, cache, config.Storage, "books")
+			tenant := pagestest.Open(t, cache, stored, "books")
 			must(t, tenant.Write(t.Context(), append(noise(1, 100), secret...), 0))
 			save(t, tenant)
 			tenant.Close()

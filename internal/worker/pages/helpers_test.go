@@ -82,14 +82,14 @@ func (p *probe) PutFile(ctx context.Context, name string, n lease.Number, file s
 	return err
 }
 
-func (p *probe) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
+func (p *probe) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte, parts ...storage.Part) error {
 	p.reads.Add(1)
 	p.readBytes.Add(int64(len(dst)))
 	time.Sleep(p.delay)
 	if p.failReads.Load() {
 		return errDown
 	}
-	err := p.Storage.ReadFile(ctx, name, file, offset, dst)
+	err := p.Storage.ReadFile(ctx, name, file, offset, dst, parts...)
 	for i := 0; p.damageReads.Load() && i < len(dst); i += 500 {
 		dst[i]++
 	}

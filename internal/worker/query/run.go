@@ -104,7 +104,7 @@ func (r *Run) list(ctx context.Context, after string, deals chan<- *deal) error 
 	}
 	for {
 		page, err := persist(ctx, r.fleet, func(ctx context.Context) (storage.Page, error) {
-			return r.fleet.Storage.List(storage.Bearing(ctx), r.chosen.prefix, after, listPage)
+			return r.fleet.Storage.List(ctx, storage.Query{Prefix: r.chosen.prefix, After: after, Limit: listPage, KeepUnreadable: true})
 		})
 		if err == nil {
 			err = r.dealOut(ctx, r.itemsOf(page), page.Next, deals)

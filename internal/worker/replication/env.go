@@ -81,13 +81,13 @@ func callStorage[T any](r *Replicator, tenant string, rank pace.Rank, call func(
 
 func (h heads) Read(tenant string, done func(storage.State, error)) {
 	callStorage(h.Replicator, tenant, pace.Wake, func(ctx context.Context) (storage.State, error) {
-		return h.cfg.Storage.Read(storage.Deferrable(ctx), tenant)
+		return h.cfg.Storage.Read(ctx, tenant, storage.Deferrable)
 	}, done)
 }
 
 func (h heads) Glance(tenant string, done func(storage.State, error)) {
 	callStorage(h.Replicator, tenant, pace.Wake, func(ctx context.Context) (storage.State, error) {
-		return h.cfg.Storage.Read(storage.Glance(storage.Deferrable(ctx)), tenant)
+		return h.cfg.Storage.Read(ctx, tenant, storage.Deferrable, storage.MayBeStale)
 	}, done)
 }
 
@@ -103,7 +103,7 @@ func (h heads) Publish(tenant string, head lease.Head, done func(error)) {
 }
 
 func (h heads) Settle(tenant string, head lease.Head, done func(error)) {
-	h.write(tenant, func(ctx context.Context) error { return storage.Settle(ctx, h.cfg.Storage, tenant, head) }, done)
+	h.write(tenant, func(ctx context.Context) error { return h.cfg.Storage.Publish(ctx, tenant, head, storage.Settling) }, done)
 }
 
 func (h heads) Reopen(tenant string, cold lease.Version, head lease.Head, done func(error)) {

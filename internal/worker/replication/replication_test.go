@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -117,11 +118,11 @@ type sparingStorage struct {
 	overloaded atomic.Bool
 }
 
-func (s *sparingStorage) Read(ctx context.Context, name string) (storage.State, error) {
-	if s.overloaded.Load() && storage.IsDeferrable(ctx) {
+func (s *sparingStorage) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
+	if s.overloaded.Load() && slices.Contains(opts, storage.Deferrable) {
 		return storage.State{}, errors.New("overloaded")
 	}
-	return s.Storage.Read(ctx, name)
+	return s.Storage.Read(ctx, name, opts...)
 }
 
 func TestAnOpenStartsWithAReadThatMayBePutOff(t *testing.T) {

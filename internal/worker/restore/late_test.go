@@ -106,11 +106,11 @@ func (s *stage) After(context.Context, bool, string) iter.Seq2[Found, error] {
 // quiet is storage in which no head has changed lately.
 type quiet struct{ storage.Storage }
 
-func (q quiet) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
-	if storage.Within(ctx) > 0 {
+func (s quiet) List(ctx context.Context, q storage.Query) (storage.Page, error) {
+	if q.ChangedWithin > 0 {
 		return storage.Page{}, nil
 	}
-	return q.Storage.List(ctx, prefix, after, limit)
+	return s.Storage.List(ctx, q)
 }
 
 func TestAListingOfWhatChangedLatelyHasTheRestoreButRevivesNothing(t *testing.T) {
@@ -119,7 +119,7 @@ func TestAListingOfWhatChangedLatelyHasTheRestoreButRevivesNothing(t *testing.T)
 		s := newStage("", nil)
 		s.Storage = quiet{s.heads}
 		expect := func(when string, alive bool) {
-			page, err := s.List(storage.Lately(t.Context(), time.Minute), "", "", 10)
+			page, err := s.List(t.Context(), storage.Query{Limit: 10, ChangedWithin: time.Minute})
 			if err != nil || alive != (len(page.Entries) > 0 && page.Entries[0].Head.Exists()) {
 				t.Errorf("%s, the listing is %+v, %v", when, page, err)
 			}
@@ -140,8 +140,8 @@ type loneRecord struct {
 	head lease.Head
 }
 
-func (l loneRecord) Read(ctx context.Context, name string) (storage.State, error) {
-	state, err := l.Storage.Read(ctx, name)
+func (l loneRecord) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
+	state, err := l.Storage.Read(ctx, name, opts...)
 	if deleted.IsKey(name) {
 		state = state.Merge(storage.State{Head: l.head})
 	}

@@ -200,7 +200,7 @@ func (w *world) list(owners []*owner) {
 	for page, limit, first := (storage.Page{}), 1+w.roll(8), true; first || page.Next != ""; first = false {
 		after := page.Next
 		w.surely(func(ctx context.Context, k *worker) (err error) {
-			page, err = k.List(ctx, prefix, after, limit)
+			page, err = k.List(ctx, storage.Query{Prefix: prefix, After: after, Limit: limit})
 			return err
 		})
 		if entries = append(entries, page.Entries...); len(page.Entries) > limit {

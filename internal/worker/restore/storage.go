@@ -46,14 +46,14 @@ func (r *Restorer) lookBehind(ctx context.Context, name string, call func() (abs
 }
 
 // Read implements [storage.Storage]. It gives a name of the backup its first head.
-func (r *Restorer) Read(ctx context.Context, name string) (state storage.State, err error) {
+func (r *Restorer) Read(ctx context.Context, name string, opts ...storage.ReadOption) (state storage.State, err error) {
 	from, f, failure := r.lookBehind(ctx, name, func() bool {
-		state, err = r.Storage.Read(ctx, name)
+		state, err = r.Storage.Read(ctx, name, opts...)
 		return err == nil && state.Head.Lease == 0
 	})
 	for err = cmp.Or(failure, err); from != nil && err == nil && state.Head.Lease == 0; {
 		if _, err = r.adopt(ctx, from, f); err == nil {
-			state, err = r.Storage.Read(ctx, name) // since the adoption may have begun before this call
+			state, err = r.Storage.Read(ctx, name, opts...) // since the adoption may have begun before this call
 		}
 	}
 	return state, err
@@ -84,23 +84,24 @@ func (r *Restorer) Claim(ctx context.Context, name string, n lease.Number) (leas
 	return head, cmp.Or(err, storage.ErrStale)
 }
 
-// List implements [storage.Storage]. Under [storage.Lately], the backup's names count as changed when the restore began.
-func (r *Restorer) List(ctx context.Context, prefix, after string, limit int) (page storage.Page, err error) {
+// List implements [storage.Storage]. For [storage.Query.ChangedWithin], the backup's names count as changed when the restore began.
+func (r *Restorer) List(ctx context.Context, q storage.Query) (page storage.Page, err error) {
 	began := time.Now()
-	from, failure := r.behind(ctx, prefix, func() bool {
-		page, err = r.Storage.List(ctx, prefix, after, limit)
+	from, failure := r.behind(ctx, q.Prefix, func() bool {
+		page, err = r.Storage.List(ctx, q)
 		return err == nil
 	})
-	if within := storage.Within(ctx); from != nil && within > 0 { // so a name that the page lacks may well have a head
-		if began.Sub(from.since) > within {
+	if from != nil && q.ChangedWithin > 0 { // so a name that the page lacks may well have a head
+		if began.Sub(from.since) > q.ChangedWithin {
 			return page, nil
 		}
-		return r.List(storage.Lately(ctx, 0), prefix, after, limit)
+		q.ChangedWithin = 0
+		return r.List(ctx, q)
 	}
 	if from == nil {
 		return page, cmp.Or(failure, err)
 	}
-	page, unfolded, err := from.complete(ctx, page, prefix, after, limit)
+	page, unfolded, err := from.complete(ctx, page, q.Prefix, q.After, q.Limit)
 	if err != nil {
 		return storage.Page{}, unread(err)
 	}
@@ -165,9 +166,9 @@ func (s *source) complete(ctx context.Context, page storage.Page, prefix, after 
 }
 
 // ReadFile implements [storage.Storage]. What isn't copied yet comes from the place.
-func (r *Restorer) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) (err error) {
+func (r *Restorer) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte, parts ...storage.Part) (err error) {
 	_, f, failure := r.lookBehind(ctx, name, func() bool {
-		err = r.Storage.ReadFile(ctx, name, file, offset, dst)
+		err = r.Storage.ReadFile(ctx, name, file, offset, dst, parts...)
 		return errors.Is(err, storage.ErrNoFile)
 	})
 	i := slices.IndexFunc(f.Files, func(has storage.File) bool { return has.Name == file })
@@ -190,9 +191,9 @@ func (f Found) read(ctx context.Context, file storage.File, offset int64, dst []
 }
 
 // ListFiles implements [storage.Storage]. Until the copying ends, it goes on listing the backup's files that have been deleted.
-func (r *Restorer) ListFiles(ctx context.Context, name string) (files []storage.File, err error) {
+func (r *Restorer) ListFiles(ctx context.Context, name string, opts ...storage.FilesOption) (files []storage.File, err error) {
 	from, f, failure := r.lookBehind(ctx, name, func() bool {
-		files, err = r.Storage.ListFiles(ctx, name)
+		files, err = r.Storage.ListFiles(ctx, name, opts...)
 		return err == nil
 	})
 	if from == nil {

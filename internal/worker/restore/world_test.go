@@ -74,8 +74,8 @@ func (s *shaky) maybe(name string, head lease.Head) lease.Head {
 	return head
 }
 
-func (s *shaky) Read(ctx context.Context, name string) (storage.State, error) {
-	state, err := s.Storage.Read(ctx, name)
+func (s *shaky) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
+	state, err := s.Storage.Read(ctx, name, opts...)
 	state.Head = s.maybe(name, state.Head)
 	return state, err
 }
@@ -88,12 +88,12 @@ func (s *shaky) Claim(ctx context.Context, name string, n lease.Number) (lease.H
 	return s.maybe(name, head), nil
 }
 
-func (s *shaky) Publish(ctx context.Context, name string, head lease.Head) error {
+func (s *shaky) Publish(ctx context.Context, name string, head lease.Head, opts ...storage.PublishOption) error {
 	if s.w.roll(8) == 0 {
 		s.lone.Store(name, head)
 		return errFault
 	}
-	return s.Storage.Publish(ctx, name, head)
+	return s.Storage.Publish(ctx, name, head, opts...)
 }
 
 func newWorld(t *testing.T, seed uint64, tenants int, cache *pages.Cache) *world {

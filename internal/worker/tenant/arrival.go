@@ -157,8 +157,8 @@ func (a *arrival) queueAsWake(ctx context.Context) (err error) {
 func (a *arrival) whileCold(ctx context.Context) (_ context.Context, stop func()) {
 	h, name, seen := a.host, a.Tenant, a.Seen
 	ctx, cancel := context.WithCancelCause(ctx)
-	look := func(ctx context.Context, rank pace.Rank) {
-		switch route := h.lookUp(ctx, rank, name); {
+	look := func(ctx context.Context, rank pace.Rank, opts ...storage.ReadOption) {
+		switch route := h.lookUp(ctx, rank, name, opts...); {
 		case route.Writer == "":
 		case route.Lease > seen && route.Writer != h.cfg.Node:
 			cancel(call.Elsewhere(route))
@@ -168,7 +168,7 @@ func (a *arrival) whileCold(ctx context.Context) (_ context.Context, stop func()
 	}
 	quick := time.AfterFunc(lookAfter, func() {
 		if _, slept := h.arrivals.slept.Get(name); !slept {
-			look(storage.Glance(ctx), pace.Wake)
+			look(ctx, pace.Wake, storage.MayBeStale)
 		}
 	})
 	sure := time.AfterFunc(time.Until(a.deadline)/3, func() { look(ctx, pace.Background) })
@@ -176,13 +176,13 @@ func (a *arrival) whileCold(ctx context.Context) (_ context.Context, stop func()
 }
 
 // lookUp returns the route in a tenant's head, or none if ctx ends before that can be read.
-func (h *Host) lookUp(ctx context.Context, rank pace.Rank, name string) lease.Route {
+func (h *Host) lookUp(ctx context.Context, rank pace.Rank, name string, opts ...storage.ReadOption) lease.Route {
 	for range (backoff.Policy{First: lookAfter, Last: time.Second}).Tries(ctx) {
 		turn, err := h.arrivals.looks.Await(ctx, pace.Work{Rank: rank})
 		if err != nil {
 			break
 		}
-		state, err := h.cfg.Storage.Read(storage.Deferrable(pace.WithRank(ctx, rank)), name)
+		state, err := h.cfg.Storage.Read(pace.WithRank(ctx, rank), name, append(opts, storage.Deferrable)...)
 		if turn.Leave(); err == nil {
 			return state.Head.Route()
 		}

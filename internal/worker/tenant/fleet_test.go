@@ -63,21 +63,21 @@ type flakyStorage struct {
 	beforePut   atomic.Pointer[func()]
 }
 
-func (s *flakyStorage) Read(ctx context.Context, name string) (storage.State, error) {
-	if storage.IsGlance(ctx) && s.failsGlance.Swap(false) || s.hidesHeads.Load() {
+func (s *flakyStorage) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
+	if slices.Contains(opts, storage.MayBeStale) && s.failsGlance.Swap(false) || s.hidesHeads.Load() {
 		return storage.State{}, errors.New("storage is down")
 	}
-	if old := s.behind.Load(); old != nil && storage.IsGlance(ctx) {
+	if old := s.behind.Load(); old != nil && slices.Contains(opts, storage.MayBeStale) {
 		return *old, nil
 	}
-	state, err := s.Storage.Read(ctx, name)
+	state, err := s.Storage.Read(ctx, name, opts...)
 	if after, set := s.afterRead.LoadAndDelete(name); set {
 		after.(func())()
 	}
 	return state, err
 }
 
-func (s *flakyStorage) Publish(ctx context.Context, name string, head lease.Head) error {
+func (s *flakyStorage) Publish(ctx context.Context, name string, head lease.Head, opts ...storage.PublishOption) error {
 	if len(head.Members) == 3 {
 		s.fullHeads.Add(1)
 	}
@@ -86,7 +86,7 @@ func (s *flakyStorage) Publish(ctx context.Context, name string, head lease.Head
 	}
 	s.heads.RLock()
 	defer s.heads.RUnlock()
-	return s.Storage.Publish(ctx, name, head)
+	return s.Storage.Publish(ctx, name, head, opts...)
 }
 
 func (s *flakyStorage) PutFile(ctx context.Context, name string, n lease.Number, file string, data []byte) error {
@@ -102,9 +102,9 @@ func (s *flakyStorage) PutFile(ctx context.Context, name string, n lease.Number,
 	return s.Storage.PutFile(ctx, name, n, file, data)
 }
 
-func (s *flakyStorage) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
+func (s *flakyStorage) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte, parts ...storage.Part) error {
 	if !s.unreadable.Load() {
-		return s.Storage.ReadFile(ctx, name, file, offset, dst)
+		return s.Storage.ReadFile(ctx, name, file, offset, dst, parts...)
 	}
 	if s.hangs.Load() {
 		<-ctx.Done()

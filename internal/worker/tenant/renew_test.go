@@ -54,10 +54,10 @@ type unanswered struct {
 	requests int64 // the most that a head has counted
 }
 
-func (s *unanswered) Publish(ctx context.Context, name string, head lease.Head) error {
+func (s *unanswered) Publish(ctx context.Context, name string, head lease.Head, opts ...storage.PublishOption) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.Storage.Publish(ctx, name, head); err != nil || name != "a" {
+	if err := s.Storage.Publish(ctx, name, head, opts...); err != nil || name != "a" {
 		return err
 	}
 	requests := must(settings.Read(head.Settings)).Usage.Requests

@@ -17,7 +17,7 @@ type dozer struct {
 	head lease.Head
 }
 
-func (d *dozer) Read(context.Context, string) (storage.State, error) {
+func (d *dozer) Read(context.Context, string, ...storage.ReadOption) (storage.State, error) {
 	return storage.State{Head: d.head}, nil
 }
 

@@ -2,6 +2,7 @@ package notices
 
 import (
 	"context"
+	"slices"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -22,10 +23,10 @@ func beginsOrEnds(name string, head lease.Head) bool {
 	return head.Cold() && (head.Deleted || head.Lease == head.Born) && head.Tenant != lease.TenantID{} && lease.ValidName(name)
 }
 
-func (b *births) Publish(ctx context.Context, name string, head lease.Head) error {
-	err := b.Storage.Publish(ctx, name, head)
+func (b *births) Publish(ctx context.Context, name string, head lease.Head, opts ...storage.PublishOption) error {
+	err := b.Storage.Publish(ctx, name, head, opts...)
 	switch {
-	case !beginsOrEnds(name, head) || storage.IsSettling(ctx):
+	case !beginsOrEnds(name, head) || slices.Contains(opts, storage.Settling):
 	case err != nil: // and yet the head may stand
 		b.ledger.miss()
 	default:

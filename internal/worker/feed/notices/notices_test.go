@@ -39,14 +39,13 @@ type world struct {
 // tagging gives tags to the heads of half of the names, as S3 does to all.
 type tagging struct{ storage.Storage }
 
-func (s tagging) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
-	known, _ := storage.KnownTags(ctx)
-	page, err := s.Storage.List(ctx, prefix, after, limit)
+func (s tagging) List(ctx context.Context, q storage.Query) (storage.Page, error) {
+	page, err := s.Storage.List(ctx, q)
 	for i, e := range page.Entries {
 		if e.Name[len(e.Name)-1]%2 == 0 {
 			continue
 		}
-		if e.Tag = uint64(e.Head.Lease); e.Tag == known[e.Name] {
+		if e.Tag = uint64(e.Head.Lease); e.Tag == q.Known[e.Name] {
 			e.Head, e.Known = lease.Head{}, true
 		}
 		page.Entries[i] = e

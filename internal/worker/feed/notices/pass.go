@@ -110,7 +110,7 @@ func (p *pass) list(ctx context.Context, old []entry, after, upTo string) (found
 			tags[e.Name] = e.tag
 		}
 	}
-	for page, err := range storage.Pages(storage.Knowing(storage.Bearing(ctx), tags), p.Storage, "", after, listNames) {
+	for page, err := range storage.Pages(ctx, p.Storage, storage.Query{After: after, Limit: listNames, KeepUnreadable: true, Known: tags}) {
 		if err != nil {
 			return nil, "", err
 		}
@@ -195,7 +195,7 @@ func (p *pass) publish(ctx context.Context) error {
 
 // sweep deletes the files of this lease and earlier ones that the settled register doesn't name (F4).
 func (p *pass) sweep(ctx context.Context) error {
-	files, err := p.Storage.ListFiles(storage.AtHand(ctx), registerName) // a later pass finds any others
+	files, err := p.Storage.ListFiles(ctx, registerName, storage.MayBeIncomplete) // a later pass finds any others
 	named := map[string]bool{}
 	for _, s := range p.register.sheets {
 		named[s.file] = true

@@ -76,9 +76,9 @@ type watched struct {
 	outbox *Outbox
 }
 
-func (w watched) Publish(ctx context.Context, name string, head lease.Head) error {
+func (w watched) Publish(ctx context.Context, name string, head lease.Head, opts ...storage.PublishOption) error {
 	defer w.outbox.publish(name, head)()
-	err := w.Storage.Publish(ctx, name, head)
+	err := w.Storage.Publish(ctx, name, head, opts...)
 	if err == nil && head.Deleted {
 		for _, b := range *w.outbox.boxes.Load() {
 			b.addTombstone(head)

@@ -33,13 +33,14 @@ func checkStored(name string) error {
 }
 
 // ListStored returns a page of the tenants' settled heads, or of the templates', tombstones included. A name whose head can't be read has none.
-func (t *Tenants) ListStored(ctx context.Context, templates bool, after string) (api.StoredList, error) {
-	prefix := ""
+// For within, see [storage.Query.ChangedWithin].
+func (t *Tenants) ListStored(ctx context.Context, templates bool, after string, within time.Duration) (api.StoredList, error) {
+	q := storage.Query{After: after, Limit: maxPage, KeepUnreadable: true, ChangedWithin: within}
 	if templates {
-		prefix = provision.TemplatePrefix
+		q.Prefix = provision.TemplatePrefix
 	}
 	entries, err := read(ctx, func(ctx context.Context) ([]storage.Entry, error) {
-		for page, err := range storage.Pages(storage.Bearing(ctx), t.Storage, prefix, after, maxPage) {
+		for page, err := range storage.Pages(ctx, t.Storage, q) {
 			if err != nil || len(page.Entries) > 0 {
 				return page.Entries, cmp.Or(err, t.settle(ctx, page.Entries, true))
 			}
@@ -107,7 +108,7 @@ func (t *Tenants) withFiles(ctx context.Context, name string, head lease.Head) (
 	files, err := t.Storage.ListFiles(ctx, name) // it takes a call for each thousand
 	unsure := errors.Is(err, storage.ErrUnlisted)
 	if unsure { // a backup compares the files with what the head needs
-		files, err = t.Storage.ListFiles(storage.AtHand(ctx), name)
+		files, err = t.Storage.ListFiles(ctx, name, storage.MayBeIncomplete)
 	}
 	if err != nil {
 		return api.Stored{}, noStorage(err)

@@ -21,11 +21,11 @@ type loneHead struct {
 	read *atomic.Bool
 }
 
-func (s loneHead) Read(ctx context.Context, name string) (storage.State, error) {
+func (s loneHead) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
 	if !s.read.Swap(true) {
 		return storage.State{Promised: s.head.Lease, Head: s.head}, nil
 	}
-	return s.Storage.Read(ctx, name)
+	return s.Storage.Read(ctx, name, opts...)
 }
 
 func TestABackupGetsNoColdHeadThatWasOnlyRead(t *testing.T) {
@@ -49,7 +49,7 @@ func TestAStuckTakeoverHidesNoOtherTenantFromABackup(t *testing.T) {
 		_, _ = heads.Claim(t.Context(), "a", 2) // memory never fails
 		heads.stray = head
 		heads.stray.Seq++
-		list, err := (&Tenants{Storage: heads, Provisioner: provision.New(heads, nil, "", nil)}).ListStored(t.Context(), false, "")
+		list, err := (&Tenants{Storage: heads, Provisioner: provision.New(heads, nil, "", nil)}).ListStored(t.Context(), false, "", 0)
 		if err != nil || len(list.Names) != 2 || list.Names[0].Head != nil || list.Names[1].Head == nil {
 			t.Errorf("the listing is %+v, %v", list, err)
 		}

@@ -35,11 +35,9 @@ func (t *Tenants) List(ctx context.Context, only api.TenantFilter, limit int) (a
 	if err != nil {
 		return api.TenantList{}, err
 	}
-	listing := ctx
-	if only.Group == "" { // nobody knows the group of a tenant whose head can't be read
-		listing = storage.Bearing(ctx)
-	}
-	page, err := t.existing(listing, only.Prefix, only.After, min(limit, maxPage), func(head lease.Head) bool {
+	// Nobody knows the group of a tenant whose head can't be read.
+	q := storage.Query{Prefix: only.Prefix, After: only.After, Limit: min(limit, maxPage), KeepUnreadable: only.Group == ""}
+	page, err := t.existing(ctx, q, func(head lease.Head) bool {
 		return only.Group == "" || t.Migrations.Local.Membership(head).Group == group
 	})
 	list := api.TenantList{Tenants: []api.TenantEntry{}, Next: page.Next}
@@ -69,10 +67,12 @@ func (f *Fleet) down(node string) bool {
 }
 
 // existing returns a page of heads that are settled, exist and are wanted. It may be short, or empty, before the end.
-func (t *Tenants) existing(ctx context.Context, prefix, after string, limit int, wanted func(lease.Head) bool) (storage.Page, error) {
+func (t *Tenants) existing(ctx context.Context, q storage.Query, wanted func(lease.Head) bool) (storage.Page, error) {
+	limit := q.Limit
+	q.Limit = max(limit, leastRead)
 	return read(ctx, func(ctx context.Context) (found storage.Page, _ error) {
 		began := time.Now()
-		for page, err := range storage.Pages(ctx, t.Storage, prefix, after, max(limit, leastRead)) {
+		for page, err := range storage.Pages(ctx, t.Storage, q) {
 			if err == nil {
 				err = t.settle(ctx, page.Entries, false)
 			}
@@ -122,7 +122,7 @@ func (t *Tenants) settleEntry(ctx context.Context, e *storage.Entry, giveUp time
 			break
 		}
 	}
-	page, err := t.Storage.List(ctx, e.Name, "", 1)
+	page, err := t.Storage.List(ctx, storage.Query{Prefix: e.Name, Limit: 1})
 	if err != nil {
 		return err
 	}

@@ -17,8 +17,8 @@ import (
 	"paddock/internal/worker/tenant/provision"
 )
 
-func (s *withStray) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
-	page, err := s.Storage.List(ctx, prefix, after, limit)
+func (s *withStray) List(ctx context.Context, q storage.Query) (storage.Page, error) {
+	page, err := s.Storage.List(ctx, q)
 	for i, e := range page.Entries {
 		if s.stray.Compare(e.Head.Version) > 0 {
 			page.Entries[i].Head, page.Entries[i].Doubt = s.stray, storage.Lone
@@ -82,11 +82,11 @@ func TestAListingGetsPastAnyNumberOfDeletedTenants(t *testing.T) {
 // refusingFirst can't read the first head of a listing.
 type refusingFirst struct{ storage.Storage }
 
-func (s refusingFirst) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
-	if !storage.IsBearing(ctx) {
+func (s refusingFirst) List(ctx context.Context, q storage.Query) (storage.Page, error) {
+	if !q.KeepUnreadable {
 		return storage.Page{}, errors.New("InvalidObjectState")
 	}
-	page, err := s.Storage.List(ctx, prefix, after, limit)
+	page, err := s.Storage.List(ctx, q)
 	page.Entries[0] = storage.Entry{Name: page.Entries[0].Name, Unreadable: true}
 	return page, err
 }

@@ -98,7 +98,7 @@ func (r roll) forgotten(head lease.Head) bool {
 
 // eachLease visits the tenants whose heads have members, and returns those whose heads can't be read. If it fails, it may have visited some.
 func eachLease(ctx context.Context, s storage.Storage, visit func(storage.Entry)) (unreadable []string, _ error) {
-	leases, err := s.Leases(storage.Bearing(ctx))
+	leases, err := s.Leases(ctx)
 	for _, e := range leases {
 		if e.Unreadable {
 			unreadable = append(unreadable, e.Name)

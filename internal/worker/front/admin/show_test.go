@@ -19,8 +19,8 @@ type withStray struct {
 	stray lease.Head
 }
 
-func (s *withStray) Read(ctx context.Context, name string) (storage.State, error) {
-	state, err := s.Storage.Read(ctx, name)
+func (s *withStray) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
+	state, err := s.Storage.Read(ctx, name, opts...)
 	return state.Merge(storage.State{Promised: s.stray.Lease, Head: s.stray}), err
 }
 

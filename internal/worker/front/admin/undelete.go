@@ -24,7 +24,7 @@ const replayTime = time.Minute
 
 // Deleted returns a page of the tenants that can be brought back. One shows within seconds of its deletion.
 func (t *Tenants) Deleted(ctx context.Context, after string) (api.DeletedList, error) {
-	page, err := t.existing(ctx, deleted.Prefix, after, maxPage, func(lease.Head) bool { return true })
+	page, err := t.existing(ctx, storage.Query{Prefix: deleted.Prefix, After: after, Limit: maxPage}, func(lease.Head) bool { return true })
 	list := api.DeletedList{Tenants: []api.DeletedTenant{}, Next: page.Next}
 	for _, e := range page.Entries {
 		k, err := deleted.Read(e.Name, e.Head)

@@ -355,7 +355,7 @@ func (l *Log) store(ctx context.Context, b batch) error {
 	name := cmp.Or(b.Shelf, formerName(b.Hour))
 	if l.headed != name {
 		head := lease.Head{Version: lease.Version{Lease: n, Seq: 1}, Deleted: true, Content: lease.Content{SweepAt: b.Hour.Add(Retention).Unix()}}
-		if err := storage.Settle(ctx, l.Storage, name, head); err != nil { // another worker may have left it long ago
+		if err := l.Storage.Publish(ctx, name, head, storage.Settling); err != nil { // another worker may have left it long ago
 			return err
 		}
 		l.headed = name

@@ -27,7 +27,7 @@ const beneath = "@"
 func (l *Log) Hours(ctx context.Context) ([]string, error) {
 	hours, oldest := []string{}, l.Now().Add(-Retention).UTC().Format(HourLayout)
 	for _, prefix := range []string{formerPrefix, storage.AuditPrefix} {
-		for page, err := range storage.Pages(ctx, l.Storage, prefix, prefix+oldest, pageFiles) {
+		for page, err := range storage.Pages(ctx, l.Storage, storage.Query{Prefix: prefix, After: prefix + oldest, Limit: pageFiles}) {
 			if err != nil {
 				return nil, err
 			}
@@ -56,7 +56,7 @@ func (l *Log) Files(ctx context.Context, hour string) ([]api.StoredFile, error) 
 		return nil, err
 	}
 	names := []string{formerName(t)}
-	for page, err := range storage.Pages(ctx, l.Storage, hourPrefix(t), "", shelves) {
+	for page, err := range storage.Pages(ctx, l.Storage, storage.Query{Prefix: hourPrefix(t), Limit: shelves}) {
 		if err != nil {
 			return nil, err
 		}

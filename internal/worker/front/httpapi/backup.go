@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"time"
 
 	"paddock/api"
 )
@@ -23,12 +24,14 @@ func (s *Server) backupRoutes() {
 	s.restoreRoutes()
 }
 
-func (s *Server) listStored(w *exchange, r *http.Request) error {
+func (s *Server) listStored(w *exchange, r *http.Request) error { return s.listStoredWithin(w, r, 0) }
+
+func (s *Server) listStoredWithin(w *exchange, r *http.Request, within time.Duration) error {
 	of := r.FormValue("of")
 	if of != "" && of != "tenants" && of != "templates" {
 		return api.Errorf(api.BadRequest, "of must be tenants or templates")
 	}
-	list, err := s.Tenants.ListStored(r.Context(), of == "templates", r.FormValue("after"))
+	list, err := s.Tenants.ListStored(r.Context(), of == "templates", r.FormValue("after"), within)
 	return w.reply(http.StatusOK, list, err)
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/storage"
 )
 
 // followPath begins the calls that a continuous backup makes every few seconds.
@@ -42,7 +41,7 @@ func (s *Server) listChanged(w *exchange, r *http.Request) error {
 		return api.Errorf(api.BadRequest, "within must be a duration, such as 10s, and since a time")
 	}
 	within = min(max(within, s.Tenants.Pages.Clock().Now().Sub(since)), math.MaxInt64/2) // storage adds to it
-	return s.listStored(w, r.WithContext(storage.Lately(r.Context(), within)))
+	return s.listStoredWithin(w, r, within)
 }
 
 func (s *Server) captureTail(w *exchange, r *http.Request) error {

@@ -116,8 +116,8 @@ func (f *Files) sweep(ctx context.Context, n lease.Number, m Manifest, boundary 
 }
 
 // DeleteWrittenBy deletes, under lease n, every file whose writer's lease is doomed.
-func DeleteWrittenBy(ctx context.Context, s storage.Storage, name string, n lease.Number, doomed func(lease.Number) bool) error {
-	files, err := listFiles(ctx, s, name, func(id FileID) bool { return doomed(id.Lease) })
+func DeleteWrittenBy(ctx context.Context, s storage.Files, name string, n lease.Number, doomed func(lease.Number) bool, opts ...storage.FilesOption) error {
+	files, err := listFiles(ctx, s, name, func(id FileID) bool { return doomed(id.Lease) }, opts...)
 	if err != nil {
 		return err
 	}
@@ -129,8 +129,8 @@ func DeleteWrittenBy(ctx context.Context, s storage.Storage, name string, n leas
 
 const deleteBatch = 1000
 
-func listFiles(ctx context.Context, s storage.Storage, name string, wanted func(FileID) bool) (ids []FileID, _ error) {
-	listed, err := s.ListFiles(ctx, name)
+func listFiles(ctx context.Context, s storage.Files, name string, wanted func(FileID) bool, opts ...storage.FilesOption) (ids []FileID, _ error) {
+	listed, err := s.ListFiles(ctx, name, opts...)
 	if err != nil {
 		return nil, fmt.Errorf("list the files of %s: %w", name, err)
 	}
@@ -142,7 +142,7 @@ func listFiles(ctx context.Context, s storage.Storage, name string, wanted func(
 	return ids, nil
 }
 
-func deleteFiles(ctx context.Context, s storage.Storage, name string, n lease.Number, doomed []FileID) error {
+func deleteFiles(ctx context.Context, s storage.Files, name string, n lease.Number, doomed []FileID) error {
 	var files []string
 	for _, id := range doomed {
 		files = append(files, id.String())

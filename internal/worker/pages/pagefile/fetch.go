@@ -187,10 +187,11 @@ func (f *Files) fetchParts(ctx context.Context, id FileID, at extent, parts []st
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	start, buf := time.Now(), buffer.Get(at.len())
+	var only []storage.Part
 	if f.passes(id) && !f.passing.far {
-		ctx = storage.Passing(ctx, *buf, parts)
+		only = parts
 	}
-	if err := f.store.storage.ReadFile(ctx, f.owner(id).Name, id.String(), int64(at.start), *buf); err != nil {
+	if err := f.store.storage.ReadFile(ctx, f.owner(id).Name, id.String(), int64(at.start), *buf, only...); err != nil {
 		return fmt.Errorf("%w: read file %s of %s: %w", ErrUnavailable, id, f.owner(id).Name, err)
 	}
 	f.store.latency.note(time.Since(start), at.len() <= smallFetch)

@@ -150,7 +150,7 @@ func TestPatchedPagesReadBackThroughCompaction(t *testing.T) {
 func TestSmallChangesStoreAFractionOfTheirPages(t *testing.T) {
 	c := newChurn(t, 1, 4000, 1)
 	var stored int
-	c.files.store.storage = storage.Intercept(c.files.store.storage, func(ctx context.Context, call storage.Call, run func(context.Context) error) error {
+	c.files.store.storage = storage.Intercept(c.files.store.storage.(storage.Storage), func(ctx context.Context, call storage.Call, run func(context.Context) error) error {
 		if err := run(ctx); err != nil || call.Kind != "put_file" {
 			return err
 		}
@@ -170,7 +170,7 @@ func TestAPatchedPageTakesOneRoundOfReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newChurn(t, 1, 200, 1)
 		number, _ := c.patchedPage()
-		c.files.store.storage = storage.Intercept(c.files.store.storage, func(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
+		c.files.store.storage = storage.Intercept(c.files.store.storage.(storage.Storage), func(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
 			time.Sleep(time.Second)
 			return run(ctx)
 		})
@@ -215,13 +215,13 @@ func TestADamagedPatchInStorageIsAnError(t *testing.T) {
 }
 
 type spoiled struct {
-	storage.Storage
+	storage.Files
 	file string
 	at   int64
 }
 
-func (s spoiled) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
-	err := s.Storage.ReadFile(ctx, name, file, offset, dst)
+func (s spoiled) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte, parts ...storage.Part) error {
+	err := s.Files.ReadFile(ctx, name, file, offset, dst, parts...)
 	if at := s.at - offset; file == s.file && at >= 0 && at < int64(len(dst)) {
 		dst[at]++
 	}

@@ -26,7 +26,7 @@ const (
 
 // Config sizes a [Store].
 type Config struct {
-	Storage      storage.Storage
+	Storage      storage.Files
 	CachePath    string // the disk cache's file
 	KeepCache    bool   // use what an earlier process left there, rather than empty it
 	DiskBytes    int64
@@ -38,7 +38,7 @@ type Config struct {
 
 // A Store is one worker's way to all tenants' files: storage, with a disk cache in front of it.
 type Store struct {
-	storage   storage.Storage
+	storage   storage.Files
 	disk      *diskCache
 	nodes     *nodeCache
 	reads     *semaphore.Weighted

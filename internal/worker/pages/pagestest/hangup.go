@@ -16,9 +16,9 @@ type HangUp struct {
 }
 
 // ReadFile implements [storage.Storage].
-func (s *HangUp) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
+func (s *HangUp) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte, parts ...storage.Part) error {
 	if s.On.Load() {
 		return fmt.Errorf("get %s: %w", file, io.EOF)
 	}
-	return s.Storage.ReadFile(ctx, name, file, offset, dst)
+	return s.Storage.ReadFile(ctx, name, file, offset, dst, parts...)
 }

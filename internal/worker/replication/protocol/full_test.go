@@ -30,9 +30,9 @@ type unsureStorage struct {
 	takes bool
 }
 
-func (u unsureStorage) Publish(ctx context.Context, name string, head lease.Head) (err error) {
+func (u unsureStorage) Publish(ctx context.Context, name string, head lease.Head, opts ...storage.PublishOption) (err error) {
 	if u.takes {
-		err = u.Storage.Publish(ctx, name, head)
+		err = u.Storage.Publish(ctx, name, head, opts...)
 	}
 	return errors.Join(err, context.DeadlineExceeded)
 }

@@ -124,7 +124,7 @@ func TestWithoutStorageAReadWaitsForItsLateStandby(t *testing.T) {
 // absentStorage answers no call about a head.
 type absentStorage struct{ storage.Storage }
 
-func (absentStorage) Read(context.Context, string) (storage.State, error) {
+func (absentStorage) Read(context.Context, string, ...storage.ReadOption) (storage.State, error) {
 	return storage.State{}, context.DeadlineExceeded
 }
 
@@ -132,7 +132,7 @@ func (absentStorage) Claim(context.Context, string, lease.Number) (lease.Head, e
 	return lease.Head{}, context.DeadlineExceeded
 }
 
-func (absentStorage) Publish(context.Context, string, lease.Head) error {
+func (absentStorage) Publish(context.Context, string, lease.Head, ...storage.PublishOption) error {
 	return context.DeadlineExceeded
 }
 

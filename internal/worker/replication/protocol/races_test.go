@@ -230,8 +230,8 @@ type wavering struct {
 	reads int
 }
 
-func (w *wavering) Read(ctx context.Context, name string) (storage.State, error) {
-	state, err := w.Storage.Read(ctx, name)
+func (w *wavering) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
+	state, err := w.Storage.Read(ctx, name, opts...)
 	w.reads++
 	state.Promised += lease.Number(w.reads % 2)
 	return state, err

@@ -220,7 +220,7 @@ func (h scriptedHeads) Read(tenant string, done func(storage.State, error)) {
 }
 
 func (h scriptedHeads) Glance(tenant string, done func(storage.State, error)) {
-	h.w.later(func() { done(h.w.script.storage.Read(storage.Glance(context.Background()), tenant)) })
+	h.w.later(func() { done(h.w.script.storage.Read(context.Background(), tenant, storage.MayBeStale)) })
 }
 
 func (h scriptedHeads) Claim(tenant string, n lease.Number, done func(lease.Head, error)) {

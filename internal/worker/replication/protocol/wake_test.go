@@ -3,6 +3,7 @@ package protocol
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"paddock/internal/base/lease"
@@ -41,11 +42,11 @@ type behind struct {
 	earlier storage.State
 }
 
-func (b behind) Read(ctx context.Context, name string) (storage.State, error) {
-	if storage.IsGlance(ctx) {
+func (b behind) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
+	if slices.Contains(opts, storage.MayBeStale) {
 		return b.earlier, nil
 	}
-	return b.Storage.Read(ctx, name)
+	return b.Storage.Read(ctx, name, opts...)
 }
 
 func TestAGlanceAtAStoreThatIsBehindDeposesNoWriter(t *testing.T) {

@@ -29,17 +29,16 @@ type watched struct {
 	delay                time.Duration
 }
 
-func (w *watched) Read(ctx context.Context, name string) (storage.State, error) {
+func (w *watched) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
 	w.expired.Store(false)
-	return w.Storage.Read(ctx, name)
+	return w.Storage.Read(ctx, name, opts...)
 }
 
-func (w *watched) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
+func (w *watched) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte, parts ...storage.Part) error {
 	if w.expired.Load() {
 		return storage.ErrNoFile
 	}
 	time.Sleep(w.delay)
-	parts := storage.PassingParts(ctx, dst)
 	if parts == nil {
 		parts = []storage.Part{{End: len(dst)}}
 	}

@@ -177,9 +177,9 @@ type counting struct {
 	reads atomic.Int64
 }
 
-func (s *counting) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
+func (s *counting) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte, parts ...storage.Part) error {
 	s.reads.Add(1)
-	return s.Storage.ReadFile(ctx, name, file, offset, dst)
+	return s.Storage.ReadFile(ctx, name, file, offset, dst, parts...)
 }
 
 func TestASearchByTimeDoesNotReadAQuietStretchThrough(t *testing.T) {

@@ -56,7 +56,7 @@ func (j *Janitor) replan(ctx context.Context) error {
 		}
 	}
 	for began := time.Now(); len(p.prefixes) > 0 && time.Since(began) < janitorEvery; {
-		page, err := j.Storage.List(storage.Bearing(ctx), p.prefixes[0], p.after, janitorBatch)
+		page, err := j.Storage.List(ctx, storage.Query{Prefix: p.prefixes[0], After: p.after, Limit: janitorBatch, KeepUnreadable: true})
 		if err == nil {
 			err = j.advanceAll(ctx, page.Entries, retention)
 		}

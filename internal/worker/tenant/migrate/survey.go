@@ -38,7 +38,7 @@ func (f *Fleet) follows(head lease.Head) bool {
 
 // eachHead is [Fleet.each] with the tombstones too.
 func (f *Fleet) eachHead(ctx context.Context, after string, more func() bool, visit func(storage.Entry)) (next string, err error) {
-	for page, err := range storage.Pages(storage.Bearing(ctx), f.Storage, "", after, listPage) {
+	for page, err := range storage.Pages(ctx, f.Storage, storage.Query{After: after, Limit: listPage, KeepUnreadable: true}) {
 		if err != nil {
 			return after, api.Errorf(api.Unavailable, "listing tenants: %v", err)
 		}

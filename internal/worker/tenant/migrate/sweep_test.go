@@ -16,9 +16,9 @@ type meddling struct {
 	happen func()
 }
 
-func (m meddling) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
+func (m meddling) List(ctx context.Context, q storage.Query) (storage.Page, error) {
 	m.happen()
-	return m.Storage.List(ctx, prefix, after, limit)
+	return m.Storage.List(ctx, q)
 }
 
 func TestASweepOutlastsOtherChangesOfTheClusterRecord(t *testing.T) {

@@ -59,7 +59,7 @@ func (t *templates) progress(ctx context.Context, name string) (Progress, error)
 
 // having returns the templates that have a step. One that can't be read is left out, since no tenant of it would serve.
 func (t *templates) having(ctx context.Context, step int) (names []string, _ error) {
-	for e, err := range storage.Scan(ctx, t.fleet.Storage, provision.TemplatePrefix) {
+	for e, err := range storage.ScanReadable(ctx, t.fleet.Storage, provision.TemplatePrefix) {
 		if err != nil {
 			return nil, api.Errorf(api.Unavailable, "listing templates: %v", err)
 		}

@@ -184,7 +184,7 @@ func (p *Provisioner) replaceTombstone(ctx context.Context, name string, tombsto
 		err = deleted.Outlast(ctx, s, name, tombstone, p.cache.Clock().Now())
 	}
 	if err == nil && n > 1 {
-		err = deleted.Sweep(storage.AtHand(ctx), s, name, tombstone) // records lead the janitor to any others
+		err = deleted.Sweep(ctx, s, name, tombstone, storage.MayBeIncomplete) // records lead the janitor to any others
 	}
 	uploads := err == nil && from != nil
 	if uploads {

@@ -45,8 +45,8 @@ func newSite(t *testing.T) *site {
 	return s
 }
 
-func (s *site) Publish(ctx context.Context, name string, head lease.Head) error {
-	if err := s.Storage.Publish(ctx, name, head); err != nil {
+func (s *site) Publish(ctx context.Context, name string, head lease.Head, opts ...storage.PublishOption) error {
+	if err := s.Storage.Publish(ctx, name, head, opts...); err != nil {
 		return err
 	}
 	return s.publish(head)
@@ -302,11 +302,11 @@ type deaf struct {
 	toReads bool
 }
 
-func (d deaf) Read(ctx context.Context, name string) (storage.State, error) {
+func (d deaf) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
 	if d.toReads {
 		<-ctx.Done()
 	}
-	return d.Storage.Read(ctx, name)
+	return d.Storage.Read(ctx, name, opts...)
 }
 
 func (deaf) Claim(ctx context.Context, _ string, _ lease.Number) (lease.Head, error) {
@@ -418,11 +418,11 @@ func TestTheFilesOfAnAbandonedCreationGo(t *testing.T) {
 // unlisted is a group of six that can't vouch for a listing of files.
 type unlisted struct{ storage.Storage }
 
-func (s unlisted) ListFiles(ctx context.Context, name string) ([]storage.File, error) {
-	if !storage.IsAtHand(ctx) {
+func (s unlisted) ListFiles(ctx context.Context, name string, opts ...storage.FilesOption) ([]storage.File, error) {
+	if !slices.Contains(opts, storage.MayBeIncomplete) {
 		return nil, storage.ErrUnlisted
 	}
-	return s.Storage.ListFiles(ctx, name)
+	return s.Storage.ListFiles(ctx, name, opts...)
 }
 
 func TestANameIsUsedAgainWhileFilesCannotBeListedAndTheJanitorComesLater(t *testing.T) {

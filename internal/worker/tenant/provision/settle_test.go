@@ -15,8 +15,8 @@ import (
 // lagging reads from the stores that an opening's head never reached.
 type lagging struct{ storage.Storage }
 
-func (s lagging) Read(ctx context.Context, name string) (storage.State, error) {
-	state, err := s.Storage.Read(ctx, name)
+func (s lagging) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
+	state, err := s.Storage.Read(ctx, name, opts...)
 	state.Head = lease.Head{Version: lease.Version{Lease: 1, Seq: 1}}
 	return state, err
 }
