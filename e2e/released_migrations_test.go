@@ -50,59 +50,61 @@ func TestEveryReleaseKeepsItsLevelsAndHolds(t *testing.T) {
 			if release != quickRelease {
 				devtest.Long(t)
 			}
-			s, facts := startReleased(t, filepath.Join(migratedDir, release+".tar.gz"), "")
-			cli, before, shortAt := s.terminal(), facts.History[0].TXID, facts.History[1].TXID
-			if place := filepath.Join(s.Dir, backupDir); release != "0.1" {
-				cli.Prints("", "backup restore --as short-backup", place, "short")
-				cli.Prints("", "backup restore --as restored-backup", place, "restored")
-				cli.Prints("", "backup restore --as past-backup", place, "cold", fmt.Sprint("--at-txid=", facts.History[2].TXID))
-				s.admin("POST /v1/tenants/deleted/undelete", "").is(http.StatusCreated)
-			}
-			s.admin("POST /v1/tenants/tail/fork", fmt.Sprintf(`{"name": "past", "at_txid": %d}`, before)).is(http.StatusCreated)
-			s.admin("POST /v1/tenants/short/fork", fmt.Sprintf(`{"name": "short-past", "at_txid": %d}`, shortAt)).is(http.StatusCreated)
-			tenants["past"], tenants["short-past"] = state{"0;1;", api.HeldFork}, state{three, api.HeldFork}
-			if release != "0.1" { // which knew the txid of that step
-				tenants["short-past"] = state{three, ""}
-			}
-			for _, name := range []string{"cold", "tail", "behind"} {
-				tenants[name] = state{three, ""}
-			}
-			tenants["stuck"] = state{"0;1;", ""}
-
-			for name, want := range tenants {
-				s.sql(s.token(name, ""), takenSQL).gives(want.taken)
-				if got := s.show(name); got.Held != want.held || want.held == "" && got.Migration != strings.Count(want.taken, ";") {
-					t.Errorf("got %+v, want %+v", got, want)
+			atEachLevel(t, filepath.Join(migratedDir, release+".tar.gz"), "", func(s site, facts releasedFacts) {
+				t := s.t
+				cli, before, shortAt := s.terminal(), facts.History[0].TXID, facts.History[1].TXID
+				if place := filepath.Join(s.Dir, backupDir); release != "0.1" {
+					cli.Prints("", "backup restore --as short-backup", place, "short")
+					cli.Prints("", "backup restore --as restored-backup", place, "restored")
+					cli.Prints("", "backup restore --as past-backup", place, "cold", fmt.Sprint("--at-txid=", facts.History[2].TXID))
+					s.admin("POST /v1/tenants/deleted/undelete", "").is(http.StatusCreated)
 				}
-			}
-			s.admin("GET /v1/migrations", "").has("the year is closed")
-			for name, want := range tenants {
-				if name == "stuck" || want.held != "" && want.held != api.HeldUnclear { // which is in doubt only of the paused step
-					s.sql(s.token(name, ""), "CREATE TABLE too_soon(n)").refused(api.Conflict)
+				s.admin("POST /v1/tenants/tail/fork", fmt.Sprintf(`{"name": "past", "at_txid": %d}`, before)).is(http.StatusCreated)
+				s.admin("POST /v1/tenants/short/fork", fmt.Sprintf(`{"name": "short-past", "at_txid": %d}`, shortAt)).is(http.StatusCreated)
+				tenants["past"], tenants["short-past"] = state{"0;1;", api.HeldFork}, state{three, api.HeldFork}
+				if release != "0.1" { // which knew the txid of that step
+					tenants["short-past"] = state{three, ""}
 				}
-			}
-			s.repair("stuck", "DROP TRIGGER closed")
-			s.admin("POST /v1/migrations/step-2/retry", "").is(http.StatusOK)
-			s.sql(s.token("cold", ""), "DELETE FROM libsql_migrations", "INSERT INTO libsql_migrations VALUES ('step-3', 'never')").gives("")
-			if release != "0.1" {
-				cli.Prints(`tail +\d+\n`, "migrate tenants step-2")
-			}
+				for _, name := range []string{"cold", "tail", "behind"} {
+					tenants[name] = state{three, ""}
+				}
+				tenants["stuck"] = state{"0;1;", ""}
 
-			cli.Prints("", "migrate resume step-3")
-			for name, want := range tenants {
-				if want.held != "" {
+				for name, want := range tenants {
 					s.sql(s.token(name, ""), takenSQL).gives(want.taken)
-					release := fmt.Sprintf(`{"tenant": %q}`, name)
-					if s.admin("POST /v1/migrations/release", release).status == http.StatusConflict {
-						cli.Prints("", "migrate release --has", stepName(strings.Count(want.taken, ";")-1), name)
+					if got := s.show(name); got.Held != want.held || want.held == "" && got.Migration != strings.Count(want.taken, ";") {
+						t.Errorf("got %+v, want %+v", got, want)
 					}
 				}
-				if name == "skipper" {
-					s.sql(s.token(name, ""), takenSQL).gives("0;1;2;3;")
-				} else {
-					s.sql(s.token(name, ""), takenSQL).gives(five)
+				s.admin("GET /v1/migrations", "").has("the year is closed")
+				for name, want := range tenants {
+					if name == "stuck" || want.held != "" && want.held != api.HeldUnclear { // which is in doubt only of the paused step
+						s.sql(s.token(name, ""), "CREATE TABLE too_soon(n)").refused(api.Conflict)
+					}
 				}
-			}
+				s.repair("stuck", "DROP TRIGGER closed")
+				s.admin("POST /v1/migrations/step-2/retry", "").is(http.StatusOK)
+				s.sql(s.token("cold", ""), "DELETE FROM libsql_migrations", "INSERT INTO libsql_migrations VALUES ('step-3', 'never')").gives("")
+				if release != "0.1" {
+					cli.Prints(`tail +\d+\n`, "migrate tenants step-2")
+				}
+
+				cli.Prints("", "migrate resume step-3")
+				for name, want := range tenants {
+					if want.held != "" {
+						s.sql(s.token(name, ""), takenSQL).gives(want.taken)
+						release := fmt.Sprintf(`{"tenant": %q}`, name)
+						if s.admin("POST /v1/migrations/release", release).status == http.StatusConflict {
+							cli.Prints("", "migrate release --has", stepName(strings.Count(want.taken, ";")-1), name)
+						}
+					}
+					if name == "skipper" {
+						s.sql(s.token(name, ""), takenSQL).gives("0;1;2;3;")
+					} else {
+						s.sql(s.token(name, ""), takenSQL).gives(five)
+					}
+				}
+			})
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -15,6 +16,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/fault"
+	"paddock/internal/base/level"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage/s3/s3test"
@@ -124,7 +126,7 @@ func onEachArchive(t *testing.T, dir string, test func(site, releasedFacts)) {
 				if filepath.Base(archive) != quickRelease+".tar.gz" {
 					devtest.Long(t)
 				}
-				test(startReleased(t, archive, endpoint))
+				atEachLevel(t, archive, endpoint, test)
 			})
 		}
 	}
@@ -135,16 +137,36 @@ func onEachArchive(t *testing.T, dir string, test func(site, releasedFacts)) {
 	})
 }
 
+// atEachLevel tests an archive before the upgrade is finished. It tests the base release's again afterwards, on a new copy.
+func atEachLevel(t *testing.T, archive, endpoint string, test func(site, releasedFacts)) {
+	t.Run("unfinished", func(t *testing.T) { test(startReleased(t, archive, endpoint)) })
+	if strings.HasPrefix(filepath.Base(archive), level.Own.Oldest.Stamp().Release) {
+		t.Run("finished", func(t *testing.T) {
+			s, facts := startReleased(t, archive, endpoint)
+			if len(bodyOf[api.Upgrade](s.admin("GET /v1/upgrade", "")).Blocking) > 0 { // the archive's continuous backup, which this ends
+				s.operator().Prints("", "backup run", t.TempDir())
+			}
+			s.finishUpgrade()
+			test(s, facts)
+		})
+	}
+}
+
+func (s site) finishUpgrade() {
+	s.t.Helper()
+	s.operator().Prints("at level 4", "upgrade finish")
+}
+
 func (s site) opensWhole(facts releasedFacts) {
 	t := s.t
 	s.holds(facts)
 	if facts.LastAudited != "" {
 		s.awaitAudited(facts.LastAudited)
 	}
-	if got := bodyOf[api.Upgrade](s.admin("GET /v1/upgrade", "")); got.Level != max(1, facts.Level) || got.Target != 3 || len(got.Blocking) > 0 {
-		t.Fatalf("got %+v, want level %d, and every node able to run at level 3", got, max(1, facts.Level))
+	if got := bodyOf[api.Upgrade](s.admin("GET /v1/upgrade", "")); got.Level < max(3, facts.Level) || got.Target != 4 || len(got.Blocking) > 0 {
+		t.Fatalf("got %+v, want level %d or above, and every node able to run at level 4", got, max(3, facts.Level))
 	}
-	s.operator().Prints("at level 3", "upgrade finish")
+	s.finishUpgrade()
 	// Again from storage alone, now that this version has written on top of the old one.
 	for name := range facts.Tenants {
 		s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK)
@@ -184,7 +206,7 @@ func (s site) opensWhole(facts releasedFacts) {
 	}
 }
 
-// startReleased starts this version on an archive's disks, with the clocks set back to when it was
+// startReleased starts this version on an archive's disks, after `upgrade offline`, with the clocks set back to when it was
 // saved, so that no receipt and no history has expired. Only an archive with no stores needs an S3 endpoint.
 func startReleased(t *testing.T, archive, endpoint string) (site, releasedFacts) {
 	dir := t.TempDir()
@@ -209,6 +231,7 @@ func startReleased(t *testing.T, archive, endpoint string) (site, releasedFacts)
 	if err != nil {
 		t.Fatal(err)
 	}
+	devtest.Terminal{T: t}.Prints("can now run at level 3", "upgrade offline", dir)
 	s := startSite(t, config)
 	s.AdminToken = facts.AdminToken
 	return s, facts
@@ -301,5 +324,28 @@ func tar(t *testing.T, args ...string) {
 	t.Helper()
 	if out, err := exec.CommandContext(t.Context(), "tar", args...).CombinedOutput(); err != nil {
 		t.Fatalf("tar %v: %v\n%s", args, err, out)
+	}
+}
+
+func TestAnEarlierReleasesFolderIsRefusedAndLeftAsItIs(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{"0.1", "0.3.0", "0.4.0"} {
+		s := site{t: t}
+		dir, term := t.TempDir(), devtest.Terminal{T: t}
+		tar(t, "-xzf", filepath.Join(releasedDir, release+".tar.gz"), "-C", dir)
+		times := func() map[string]time.Time {
+			all := s.changeTimes(filepath.Join(dir, "store-0"))
+			maps.Copy(all, s.changeTimes(filepath.Join(dir, "worker-0")))
+			return all
+		}
+		before := times()
+		stores, _ := filepath.Glob(filepath.Join(dir, "store-*"))
+		term.Fails("paddock upgrade offline", fmt.Sprint("dev --port 0 --coordinators 1 --stores ", len(stores), " --dir"), dir)
+		term.Fails("paddock upgrade offline", "worker --name worker-0 --peer-listen 127.0.0.1:0 --listen 127.0.0.1:0 --coordinators c=127.0.0.1:0 --stores s=127.0.0.1:0",
+			"--secret-file", filepath.Join(dir, "secret"), "--dir", filepath.Join(dir, "worker-0"))
+		if !maps.Equal(before, times()) {
+			t.Errorf("a node changed its directory of %s", release)
+		}
+		term.Fails("is no node's directory", "upgrade offline", filepath.Join(dir, "worker-0", "log"))
 	}
 }

@@ -2,9 +2,6 @@ package e2e
 
 import (
 	"flag"
-	"net/http"
-	"regexp"
-	"strconv"
 	"testing"
 
 	"paddock/api"
@@ -13,6 +10,14 @@ import (
 )
 
 var earlierProgram = flag.String("earlier", "", "the `program` of the release before, in place of this one posing as it")
+
+// poseAsEarlier returns the pose of a node that runs the release before, which the real program doesn't need.
+func poseAsEarlier() string {
+	if *earlierProgram != "" {
+		return "0"
+	}
+	return "-1"
+}
 
 // install chooses the program of the nodes' next start. An empty one is this release's.
 func (s site) install(program string, nodes ...*devcluster.Node) {
@@ -24,26 +29,11 @@ func (s site) install(program string, nodes ...*devcluster.Node) {
 	}
 }
 
-// loggedBytes sums the sizes of the records that the running workers have made.
-func (s site) loggedBytes() (sum float64) {
-	for _, w := range s.Role("worker") {
-		metrics := s.through(w.Name).admin("GET /metrics", "").is(http.StatusOK).body
-		n, err := strconv.ParseFloat(string(regexp.MustCompile(`(?m)^paddock_commit_bytes_total (.*)`).FindSubmatch(metrics)[1]), 64)
-		s.must(err)
-		sum += n
-	}
-	return sum
-}
-
-func TestRecordsAreCompressedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
+func TestTheEarlierReleaseIsRefusedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
-	atFirst := "-2" // the pose that keeps a node at the first level
-	if *earlierProgram != "" {
-		atFirst = "-1"
-	}
 	s := startSite(t, devcluster.Config{Binary: *earlierProgram, Coordinators: 1, Prepare: func(n *devcluster.Node) {
-		n.Env = append(n.Env, "PADDOCK_POSE_AS="+atFirst)
+		n.Env = append(n.Env, "PADDOCK_POSE_AS="+poseAsEarlier())
 	}})
 	term, before, during, token := s.operator(), t.TempDir(), t.TempDir(), s.create("acme", "")
 	roll := func(program, pose string, nodes ...*devcluster.Node) {
@@ -51,34 +41,30 @@ func TestRecordsAreCompressedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 		s.restartAs(pose, nodes...)
 		s.must(s.WaitReady(t.Context()))
 	}
-	insert := func(compressed bool) {
+	insert := func() {
 		t.Helper()
-		logged := s.loggedBytes()
 		s.sql(token, "INSERT INTO t VALUES (1, replace(hex(zeroblob(100)), '00', hex(randomblob(10)))) RETURNING amount").gives("1")
-		if size := s.loggedBytes() - logged; compressed != (size < 1000) {
-			t.Errorf("a row of 2,000 repetitive bytes made a record of %v", size)
-		}
 	}
 	const count = "SELECT count(*) FROM t WHERE note = replace(hex(zeroblob(100)), '00', substr(note, 1, 20))"
 	s.sql(token, "CREATE TABLE t(amount, note)")
-	insert(false)
+	insert()
 	term.Prints("", "backup run "+before)
 	follower := s.followInto(during, s.AdminToken, "1/1")
 	roll("", "0", s.Nodes...)
-	insert(false)
-	roll(*earlierProgram, atFirst, s.Nodes...)
-	insert(false)
+	insert()
+	roll(*earlierProgram, poseAsEarlier(), s.Nodes...)
+	insert()
 	roll("", "0", s.Nodes...)
 	s.awaitCopied()
-	term.Prints("at level 3", "upgrade finish")
-	insert(true)
+	term.Prints("at level 4", "upgrade finish")
+	insert()
 	s.awaitCopied()
 	follower.Kill()
 
 	s.Kill()
 	for _, name := range []string{"worker-0", "store-0", "coordinator-0"} {
 		s.install(*earlierProgram, s.Node(name))
-		s.refusesAs(atFirst, s.Node(name), "too old: it runs at level 1, and the cluster is at level 3. Run release 0.5.0,")
+		s.refusesAs(poseAsEarlier(), s.Node(name), "and the cluster is at level 4. Run release 0.6.0,")
 	}
 	roll("", "0", s.Nodes...)
 	s.sql(token, count).gives("4")

@@ -16,15 +16,9 @@ import (
 func TestEveryReaderGetsTheRowsWrittenWhileTheLevelRose(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
-	for _, earlier := range []string{"-2", "-1"} {
-		t.Run(earlier, func(t *testing.T) { readRowsWrittenWhileTheLevelRose(t, earlier) })
-	}
-}
-
-func readRowsWrittenWhileTheLevelRose(t *testing.T, earlier string) {
 	const writers, each = 4, 15
 	s := startQuerySite(t, devcluster.Config{Binary: *earlierProgram, Coordinators: 1, Prepare: func(n *devcluster.Node) {
-		n.Env = append(n.Env, "PADDOCK_POSE_AS="+earlier)
+		n.Env = append(n.Env, "PADDOCK_POSE_AS="+poseAsEarlier())
 	}})
 	s.sql(s.create("acme", ""), "CREATE TABLE t(amount, word, size, note)").gives("")
 	const sound = "SELECT count(*) FROM t WHERE note = replace(hex(zeroblob(size)), '00', word)"
@@ -59,12 +53,12 @@ func readRowsWrittenWhileTheLevelRose(t *testing.T, earlier string) {
 	writeDuring(func() {})
 	crashInto("", "0")
 	writeDuring(killWriter)
-	crashInto(*earlierProgram, earlier)
+	crashInto(*earlierProgram, poseAsEarlier())
 	crashInto("", "0")
 	follower := s.followInto(place, s.AdminToken, "1/1")
 	both := s.replicas(s.url(), token).do("open", "sync").total(rows)
 	s.awaitCopied()
-	writeDuring(func() { term.Prints("at level 3", "upgrade finish") })
+	writeDuring(func() { term.Prints("at level 4", "upgrade finish") })
 	both.do("sync").total(rows)
 	writeDuring(killWriter)
 	s.must(s.Restart(t.Context()))
@@ -78,7 +72,7 @@ func readRowsWrittenWhileTheLevelRose(t *testing.T, earlier string) {
 	s.Kill()
 
 	term.Prints("", "backup check "+place)
-	s.operator("PADDOCK_POSE_AS="+earlier).Fails("needs level 3", "backup check "+place)
+	s.operator("PADDOCK_POSE_AS=-1").Fails("needs level 4", "backup check "+place)
 	fresh := startSite(t, devcluster.Config{Coordinators: 1})
 	fresh.AdminToken = fresh.operator().Prints("", "backup restore-cluster "+place)
 	fresh.operator().Prints(fmt.Sprint(rows), "shell acme", sound)

@@ -59,18 +59,18 @@ func TestAFleetOfTwoReleasesRollsBackAndForwardUnderFaults(t *testing.T) {
 	inflict("pause", "worker-2")
 	inflict("kill", "store-0")
 	roll("0", "zone-b", "zone-a")
-	term.Prints("at level 3, and no node", "upgrade status")
+	term.Prints("at level 4, and no node", "upgrade status")
 
 	roll("1", "zone-c", "zone-b", "zone-a")
 	tr.script(func() { // a worker is cut off as soon as the level has risen
-		term.Prints("every node can run at level 4", "upgrade status")
+		term.Prints("every node can run at level 5", "upgrade status")
 		_, err := tr.n.Call(t.Context(), http.MethodPost, tr.n.URLs()[0]+"/v1/upgrade/finish")
 		tr.check(err)
 		defer tr.n.Isolate("worker-1")()
 		tr.Pause(2 * time.Second)
 	})
 	inflict("kill", "worker-0")
-	term.Prints("at level 4, and no node", "upgrade status")
-	roll("2", "zone-b") // a release that has dropped the code of level 3
+	term.Prints("at level 5, and no node", "upgrade status")
+	roll("2", "zone-b") // a release that has dropped the code of level 4
 	tr.keptEveryPromise()
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"paddock/internal/base/clusterid"
 	"paddock/internal/base/peer"
@@ -58,9 +59,7 @@ An id is founded only once, so it is safe to interrupt this command, or to run i
 	flags.StringVar(&f.bucket, "storage", "", "s3://BUCKET/PREFIX, in place of --stores")
 	flags.StringVar(&f.plan, "plan", "", "the `folder` of 'paddock fleet plan', in place of those three flags")
 	flags.BoolVar(&f.adopt, "adopt", false, "found nothing, but write the id of the cluster that the bucket holds beside the secret")
-	flags.StringVar(&f.self.TLS.CA, "peer-ca", "", "your own authority's PEM certificate, if the stores use one")
-	flags.StringVar(&f.self.TLS.Cert, "peer-cert", "", "a PEM certificate from that authority, issued to "+founderName)
-	flags.StringVar(&f.self.TLS.Key, "peer-key", "", "the PEM key of that certificate")
+	addToolTLSFlags(flags, &f.self.TLS)
 	flags.BoolVar(&output.json, "json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := f.run(cmd.Context()); err != nil {
@@ -69,6 +68,13 @@ An id is founded only once, so it is safe to interrupt this command, or to run i
 		return output.printToken(cmd, token.Admin(f.self.Key()))
 	}
 	return cmd
+}
+
+// addToolTLSFlags is for a command that speaks to nodes as founderName.
+func addToolTLSFlags(flags *pflag.FlagSet, files *cluster.TLSFiles) {
+	flags.StringVar(&files.CA, "peer-ca", "", "your own authority's PEM certificate, if the nodes use one")
+	flags.StringVar(&files.Cert, "peer-cert", "", "a PEM certificate from that authority, issued to "+founderName)
+	flags.StringVar(&files.Key, "peer-key", "", "the PEM key of that certificate")
 }
 
 func (f *founder) files() founding.Files { return founding.Files(f.secretFile) }

@@ -15,7 +15,7 @@ import (
 func init() {
 	cmd := &cobra.Command{Use: "upgrade", Short: "Follow an upgrade, and finish it"}
 	conn := addConnectFlags(cmd)
-	root.AddCommand(group(cmd, conn.upgradeStatus(), conn.upgradeFinish()))
+	root.AddCommand(group(cmd, conn.upgradeStatus(), conn.upgradeFinish(), conn.upgradeOffline()))
 }
 
 func (conn *connection) upgradeStatus() *cobra.Command {

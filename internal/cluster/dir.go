@@ -21,14 +21,24 @@ import (
 	"paddock/internal/storage"
 )
 
+var errDirInUse = errors.New("another process is using")
+
+func lockPath(dir string) string { return filepath.Join(dir, "cluster", "lock") }
+
+// hasHeldNode says whether a node of any release has been started on dir.
+func hasHeldNode(dir string) bool {
+	_, err := os.Stat(lockPath(dir))
+	return err == nil
+}
+
 func lockDir(dir string) (*flock.Flock, error) {
 	if err := os.MkdirAll(filepath.Join(dir, "cluster"), 0o700); err != nil {
 		return nil, err
 	}
-	lock := flock.New(filepath.Join(dir, "cluster", "lock"))
+	lock := flock.New(lockPath(dir))
 	locked, err := lock.TryLock()
 	if err == nil && !locked {
-		err = fmt.Errorf("another process is using %s: stop it, or give this node a directory of its own", dir)
+		err = fmt.Errorf("%w %s: stop it, or give this node a directory of its own", errDirInUse, dir)
 	}
 	return lock, err
 }

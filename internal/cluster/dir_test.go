@@ -148,6 +148,8 @@ func TestALogOfTheFirstReleaseKeepsToItsStorage(t *testing.T) {
 	upgrade := func(name, dir string, s storage.Storage) error {
 		c := config(name, dir)
 		c.Cluster = clusterid.OfFirstRelease(c.Secret)
+		_, err := raiseOffline(t.Context(), c, false, dir)
+		must(t, err)
 		return reachAs(t, c, s, "")
 	}
 	enrolled := func(worker string) storage.Storage {
@@ -175,7 +177,8 @@ func TestALogOfTheFirstReleaseKeepsToItsStorage(t *testing.T) {
 	twin, chosen := config("a", t.TempDir()), enrolled("a") // of a cluster with the same secret, whose operator picks an id
 	twin.Cluster = clusterid.ID{Number: 7, Adopted: true}
 	must(t, os.CopyFS(twin.Dir, os.DirFS(dir)))
-	must(t, reachAs(t, twin, chosen, ""))
+	_, err := raiseOffline(t.Context(), twin, false, twin.Dir)
+	must(t, errors.Join(err, reachAs(t, twin, chosen, "")))
 	must(t, upgrade("a", dir, enrolled("a")))
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/ctxtime"
-	"paddock/internal/base/level"
 	"paddock/internal/base/peer"
 	"paddock/internal/cluster/token"
 )
@@ -166,7 +165,7 @@ func (r *Records) followEndings() {
 // mend gives a record what no copy of storage undoes: the endings, and the level. It says whether the record lacked any.
 func (n *Node) mend(r *Record) bool {
 	known := n.Level().Stamp()
-	behind := known.Level > max(r.Level.Level, level.First)
+	behind := known.Level > r.Level.Level
 	if behind {
 		r.Level = known
 	}

@@ -1,12 +1,19 @@
 package cluster
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"log/slog"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
+	"paddock/internal/storage"
 )
 
 // levelSaveLimit bounds how long news of a level waits for a disk that hangs, since the node's connections wait too.
@@ -18,11 +25,20 @@ type savedLevel struct {
 	level.Stamp
 }
 
-// followLevel fails if the directory knows of a level at which this release can't run. Otherwise the node ends as soon as it hears of one.
-func (n *Node) followLevel() error {
+func levelFile(dir string) cache {
+	return cache{filepath.Join(dir, "cluster", "level"), slog.New(slog.DiscardHandler)}
+}
+
+// followLevel fails, before the node has changed anything, if its directory is of a level at which this release can't run.
+// Otherwise the node ends as soon as it hears of one. used says whether a node has run on the directory before.
+func (n *Node) followLevel(used bool) error {
 	tracker, file := n.config.Level, n.cache("level")
 	var saved savedLevel
-	if file.load(&saved) && saved.Cluster == n.config.Cluster.Number {
+	known := file.load(&saved) && saved.Cluster == n.config.Cluster.Number
+	if !known && used && n.config.Cluster.Adopted && !n.cache("directory").load(new(uint64)) { // releases before levels wrote neither file
+		known, saved.Stamp = true, level.First.Stamp()
+	}
+	if known {
 		if err := tracker.Check(saved.Stamp); err != nil {
 			return fmt.Errorf("%s: %w", n.config.Dir, err)
 		}
@@ -66,10 +82,60 @@ func (n *Node) followLevel() error {
 // Level returns what the node knows of the cluster's level.
 func (n *Node) Level() *level.Tracker { return n.config.Level }
 
-// learnLevel takes a settled record's. A founded cluster's has none only until `paddock init` has finished.
-func (n *Node) learnLevel(r *Record) {
+// levelOf returns a record's level. A founded cluster's has none only until `paddock init` has finished.
+func (n *Node) levelOf(r *Record) level.Stamp {
 	if r.Level.Level == 0 && n.config.Cluster.Adopted {
-		n.config.Level.Learn(level.First.Stamp())
+		return level.First.Stamp()
 	}
-	n.config.Level.Learn(r.Level)
+	return r.Level
+}
+
+// AwaitLevel comes before a worker's [Node.OpenRecord], and fails if the cluster is below this release's levels. After an
+// [OfflineUpgrade] it raises the record, so that nothing is served or backed up while that still has the earlier level.
+func (n *Node) AwaitLevel(ctx context.Context, s storage.Storage) error {
+	tracker := n.config.Level
+	fits := func(r *Record) bool { return cmp.Or(n.levelOf(r).Level, tracker.Known()) >= tracker.Oldest }
+	if cached := new(Record); n.cache("record").read(cached) == nil && fits(cached) {
+		return nil
+	}
+	var refusal error
+	try := func() error {
+		ctx, cancel := context.WithTimeout(ctx, 2*readTimeout)
+		defer cancel()
+		state, err := s.Read(ctx, recordName)
+		if err != nil {
+			return err
+		}
+		switch record, err := readRecord(state.Head); {
+		case err != nil || fits(record):
+			return err
+		case tracker.Known() != 0:
+			return raiseRecord(ctx, s, tracker.Stamp(), tracker.Oldest)
+		case n.levelOf(record).Level != 0:
+			refusal = tracker.Check(n.levelOf(record))
+			return nil
+		}
+		return errors.New("the cluster has no level yet: run `paddock init` to its end, or if an earlier release has served this cluster, `paddock upgrade offline`")
+	}
+	for range recordRetries.Tries(ctx) {
+		err := try()
+		if err == nil {
+			return refusal
+		}
+		n.config.Logger.Warn("waiting for storage, to read the cluster record", "error", err)
+	}
+	return ctx.Err()
+}
+
+// raiseRecord gives the record a level, unless it has at least that of enough.
+func raiseRecord(ctx context.Context, s storage.Storage, to level.Stamp, enough level.Level) error {
+	_, err := storage.Update(ctx, s, recordName, func(n lease.Number, head lease.Head) (lease.Head, error) {
+		record, err := readRecord(head)
+		if record.Version = uint64(n); record.Level.Level < enough {
+			record.Level = to
+		}
+		head.Settings = encode(record)
+		return head, err
+	})
+	return err
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -38,10 +37,9 @@ func TestTheLevelOvertakesNoMessageAndOutlastsARestart(t *testing.T) {
 		}
 	}
 	must(t, b.Close())
-	for want, at := range map[string]level.Level{"too old": 1, "too new": 3} {
-		if _, err := joinAt("b", dir, at, at); err == nil || !strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "7.7") {
-			t.Errorf("got %v, want %q and the release", err, want)
-		}
+	for want, at := range map[string]level.Level{"too old: it runs at level 1, and the cluster is at level 2. Run release 7.7": 1, "too new": 3} {
+		_, err := joinAt("b", dir, at, at)
+		says(t, err, want)
 	}
 	b, err = joinAt("b", dir, 2, 3)
 	must(t, err)

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -69,8 +68,12 @@ func (n *Node) meetPeers() {
 		if before = self; view.Live {
 			continue
 		}
-		asked, _ := view.editions(n.config.Name)
-		var rest []string
+		var asked, rest []string
+		for _, m := range view.Workers() {
+			if m.Edition != Edition {
+				asked = append(asked, m.Name)
+			}
+		}
 		for _, name := range n.peers.Company() {
 			if m, known := view.Member(name); news || !known || !m.Up() {
 				asked = append(asked, name)
@@ -79,23 +82,12 @@ func (n *Node) meetPeers() {
 			}
 		}
 		rand.Shuffle(len(rest), reflect.Swapper(rest))
-		n.meetAll(append(asked, rest[:min(len(rest), revisited)]...))
+		var asking sync.WaitGroup
+		for _, name := range append(asked, rest[:min(len(rest), revisited)]...) {
+			asking.Go(func() { _ = n.meet(name) }) // the next round tries again
+		}
+		asking.Wait()
 	}
-}
-
-// meetAll returns, in order, those that run and refuse this worker for its edition.
-func (n *Node) meetAll(names []string) []string {
-	refusing := make([]string, len(names))
-	var asking sync.WaitGroup
-	for i, name := range names {
-		asking.Go(func() {
-			if errors.Is(n.meet(name), peer.ErrOtherEdition) {
-				refusing[i] = name
-			}
-		})
-	}
-	asking.Wait()
-	return slices.DeleteFunc(refusing, func(name string) bool { return name == "" })
 }
 
 func (n *Node) meet(name string) error {

@@ -82,10 +82,11 @@ func Join(c Config) (*Node, error) {
 	n := &Node{config: c, exit: os.Exit, recordNews: make(chan struct{}, 1), changed: make(chan struct{}, 1), ready: make(chan struct{})}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.trials, n.term.length = make(chan health.Trial), termLength
+	used := hasHeldNode(c.Dir)
 	if n.lock, err = lockDir(c.Dir); err != nil {
 		return nil, err
 	}
-	if err := n.followLevel(); err != nil {
+	if err := n.followLevel(used); err != nil {
 		return nil, errors.Join(err, n.lock.Unlock())
 	}
 	if c.Role == Worker {
@@ -159,6 +160,17 @@ func (n *Node) OnView(notify func(*View)) { n.view.subscribe(notify) }
 
 // Ready is closed once the view has come from the coordinator or from the cache.
 func (n *Node) Ready() <-chan struct{} { return n.ready }
+
+// AwaitView waits until the node is [Node.Ready], or for limit if the coordinators don't answer and the cache has no view.
+func (n *Node) AwaitView(ctx context.Context, limit time.Duration) error {
+	select {
+	case <-n.ready:
+	case <-ctx.Done():
+	case <-time.After(limit):
+		n.config.Logger.Warn("the coordinators don't answer, so this worker may know of no other yet")
+	}
+	return ctx.Err()
+}
 
 // SetState tells the cluster this node's state. A worker starts as [Up], and others as [CatchingUp].
 func (n *Node) SetState(s State) {

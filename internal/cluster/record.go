@@ -108,15 +108,7 @@ type RetiredGroup struct {
 
 // Found gives a new cluster's record the newest level. It leaves a level that is there already.
 func Found(ctx context.Context, s storage.Storage) error {
-	_, err := storage.Update(ctx, s, recordName, func(n lease.Number, head lease.Head) (lease.Head, error) {
-		record, err := readRecord(head)
-		if record.Version = uint64(n); record.Level.Level == 0 {
-			record.Level = level.Own.Newest.Stamp()
-		}
-		head.Settings = encode(record)
-		return head, err
-	})
-	return err
+	return raiseRecord(ctx, s, level.Own.Newest.Stamp(), level.First)
 }
 
 // HasRun says whether any worker has enrolled in the storage.

@@ -58,7 +58,7 @@ func (n *Node) OpenRecord(ctx context.Context, s storage.Storage) (*Records, err
 	if err := r.firstRead(ctx, cached); err != nil {
 		return nil, err
 	}
-	n.learnLevel(r.Current())
+	n.config.Level.Learn(n.levelOf(r.Current()))
 	if slices.Contains(r.Current().Removed, n.config.Name) {
 		return nil, ErrRemoved
 	}
@@ -222,7 +222,7 @@ func (r *Records) adopt(head lease.Head) error {
 // Learn takes a settled record, such as another worker's current one. When it returns, OnChange has shown
 // that version or a later one.
 func (r *Records) Learn(record *Record) {
-	r.node.learnLevel(record)
+	r.node.config.Level.Learn(r.node.levelOf(record))
 	r.record.update(func(old *Record) *Record {
 		if record.Version <= old.Version {
 			return old

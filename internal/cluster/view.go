@@ -81,3 +81,9 @@ func (v *View) Workers() []Member { return v.WithRole(Worker) }
 func (v *View) WithRole(role Role) []Member {
 	return slices.DeleteFunc(slices.Clone(v.Members), func(m Member) bool { return m.Role != role })
 }
+
+// Edition tells the releases that have levels from those before, with which they can't work. It was 1 in 0.3.0, and rises no more.
+const Edition = 2
+
+// OtherEdition says whether m is a running worker that this one can't work with.
+func (m Member) OtherEdition() bool { return m.Role == Worker && m.Up() && m.Edition != Edition }

@@ -125,8 +125,7 @@ func (w *worker) join(ctx context.Context) (err error) {
 		return err
 	}
 	w.closers = append(w.closers, w.node.Close)
-	// This comes before the first call to storage, which workers of another edition may be using.
-	if err := w.node.AwaitCluster(ctx, viewWait); err != nil {
+	if err := w.node.AwaitView(ctx, viewWait); err != nil {
 		return err
 	}
 	var shared interface {
@@ -150,6 +149,9 @@ func (w *worker) join(ctx context.Context) (err error) {
 		Uploader: shared, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 	w.ledger = notices.NewLedger(int(w.budget.heap / heapPerNotice))
+	if err := w.node.AwaitLevel(ctx, w.maroon.Storage()); err != nil {
+		return err
+	}
 	if w.records, err = w.node.OpenRecord(ctx, w.maroon.Storage()); err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // With PADDOCK_POSE_AS=1 a test's node poses as the next release, and with 2 as the one after it. Their level puts a mark
-// in front of some messages and stored values, which a node that doesn't pose can't read. With -1 it poses as the release before, and so lacks the newest level, and with -2 it lacks two.
+// in front of some messages and stored values, which a node that doesn't pose can't read. With -1 it poses as the release before, and so lacks the newest level.
 const (
 	posed     = newest + 1
 	posedMark = "\xfenext level"
@@ -19,8 +19,6 @@ func supported() Range {
 	switch os.Getenv("PADDOCK_POSE_AS") {
 	case "-1":
 		own = Range{oldest, newest - 1}
-	case "-2":
-		own = Range{oldest, newest - 2}
 	case "1":
 		own = Range{newest, posed}
 	case "2":

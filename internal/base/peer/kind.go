@@ -32,7 +32,7 @@ const (
 	AwaitRecord
 	Notices
 	Outbox
-	Endings // needs no level, since release 0.4.0 only rejects the call
+	Endings
 
 	kindCount
 )

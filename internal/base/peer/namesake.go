@@ -13,7 +13,7 @@ import (
 	"paddock/internal/base/wire"
 )
 
-// A greeting with no start is an inquiry, from level 3. It replaces no process. The node answers with
+// A greeting with no start is an inquiry. It replaces no process. The node answers with
 // what it knows of the sender's name, and hangs up.
 
 // A Holder is the process that has a name, as far as some node knows.
@@ -88,6 +88,24 @@ func (q inquirer) visit(ctx context.Context, h Holder) Presence {
 		return Absent
 	}
 	return Silent
+}
+
+// CheckFits returns nil if nothing listens at an address, or a node that can work with this release.
+// Its error is [ErrOtherEdition] for a node that can't, and any other leaves that open.
+func CheckFits(ctx context.Context, c Config, addr string) error {
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer raw.Close()
+	q := newInquirer(c)
+	ch, err := q.handshake(ctx, raw, addr, mainLane)
+	if err == nil && max(ch.remote.level.Level, ch.remote.levels.Oldest) < q.level.Oldest { // it knows no level, so it acts at its oldest
+		return ErrOtherEdition
+	}
+	return err
 }
 
 // inquire returns the name of the node at an address, and its answer.

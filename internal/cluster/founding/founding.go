@@ -130,7 +130,7 @@ func (f Files) Found(ctx context.Context, s storage.Storage) error {
 }
 
 // giveLevel leaves alone a cluster that has run since an earlier try, since its nodes may be of an earlier release.
-// `paddock upgrade finish` asks them.
+// Workers of this one wait for a level before they enrol.
 func giveLevel(ctx context.Context, s storage.Storage, again bool) error {
 	if again {
 		if ran, err := cluster.HasRun(ctx, s); ran || err != nil {
