@@ -34,7 +34,7 @@ type Load struct {
 	Moving      int          `json:"moving,omitempty"`
 	Unsaved     int          `json:"unsaved,omitempty"`   // tenants whose checkpoints are failing
 	LogUsed     float64      `json:"log_used,omitempty"`  // the share of the log's limit
-	Marooned    bool         `json:"marooned,omitempty"`  // others reach storage, and it doesn't
+	Isolated    bool         `json:"marooned,omitempty"`  // others reach storage, and it doesn't
 	Starting    bool         `json:"starting,omitempty"`  // a worker that takes no clients yet
 	Unchecked   bool         `json:"unchecked,omitempty"` // a worker that takes them, but hasn't got through its checks of storage
 	CommitsPerS float64      `json:"commits_per_s,omitempty"`

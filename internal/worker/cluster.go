@@ -14,11 +14,11 @@ import (
 	"paddock/internal/base/placement"
 	"paddock/internal/base/room"
 	"paddock/internal/cluster"
-	"paddock/internal/storage/maroon"
+	"paddock/internal/storage/isolation"
 	"paddock/internal/worker/front/admin"
 )
 
-// followCluster keeps the worker's parts told of the membership, of removed nodes, and of whether it is marooned.
+// followCluster keeps the worker's parts told of the membership, of removed nodes, and of whether it is isolated.
 func (w *worker) followCluster() {
 	var mu sync.Mutex // so that the last to tell has read the latest
 	tell := func() {
@@ -31,8 +31,8 @@ func (w *worker) followCluster() {
 			if m.OtherEdition() {
 				m.State = cluster.Down // the two don't talk
 			}
-			marooned := m.Name == w.Node.Name && w.withoutStorage() != nil
-			worker := placement.Worker{Name: m.Name, Domain: m.Domain, Up: m.Up(), Draining: m.Draining(), Marooned: marooned, Slow: m.State == cluster.Slow}
+			isolated := m.Name == w.Node.Name && w.withoutStorage() != nil
+			worker := placement.Worker{Name: m.Name, Domain: m.Domain, Up: m.Up(), Draining: m.Draining(), Isolated: isolated, Slow: m.State == cluster.Slow}
 			fleet = append(fleet, worker)
 			switch m.State {
 			case cluster.Up:
@@ -55,7 +55,7 @@ func (w *worker) followCluster() {
 	w.node.OnView(func(*cluster.View) { tell() })
 	w.records.OnChange(func(*cluster.Record) { tell() })
 	w.binding.OnChange(tell)
-	w.tasks.Go(func() { w.maroon.Run(w.ctx, tell) })
+	w.tasks.Go(func() { w.isolation.Run(w.ctx, tell) })
 }
 
 // withoutStorage says why this worker should leave its tenants to others, if it should.
@@ -63,8 +63,8 @@ func (w *worker) withoutStorage() error {
 	if err := w.binding.Wrong(); err != nil {
 		return err
 	}
-	if w.maroon.Marooned() {
-		return maroon.ErrMarooned
+	if w.isolation.Isolated() {
+		return isolation.ErrIsolated
 	}
 	return nil
 }
@@ -119,7 +119,7 @@ func (w *worker) load(clientTLS *tls.Config) cluster.Load {
 		Repairing: replicas.Repairing, Unprotected: replicas.Unprotected, Start: replicas.Start, Needs: replicas.Needs, Unheard: replicas.Unheard,
 		LogUsed: float64(replicas.LogBytes) / float64(max(replicas.LogLimit, 1)), // a closed log has no limit
 		Moving:  tenants.Moving, Unsaved: tenants.FailingCheckpoints, CommitsPerS: tenants.CommitsPerS,
-		Contended: tenants.Contended, Marooned: w.withoutStorage() != nil, WrongStorage: w.binding.Reason(),
+		Contended: tenants.Contended, Isolated: w.withoutStorage() != nil, WrongStorage: w.binding.Reason(),
 		Unchecked: !w.binding.Serves(), FailedMigrations: w.host.Failures(), Certificate: httpconn.OutOfDate(clientTLS, w.clock.Now()),
 		Directory: w.node.Directory(), Waiting: replicas.Waiting[:min(len(replicas.Waiting), maxWaitingNamed)],
 	}

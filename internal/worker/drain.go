@@ -124,7 +124,7 @@ func (w *worker) hasHeir(ctx context.Context) bool {
 	loads, _ := w.node.Loads(ctx)
 	return slices.ContainsFunc(w.node.View().Workers(), func(m cluster.Member) bool {
 		load, answered := loads[m.Name]
-		return m.Name != w.Node.Name && answered && m.Up() && !m.Draining() && !load.Starting && !load.Marooned && load.Disk == ""
+		return m.Name != w.Node.Name && answered && m.Up() && !m.Draining() && !load.Starting && !load.Isolated && load.Disk == ""
 	})
 }
 

@@ -21,7 +21,7 @@ import (
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
 	"paddock/internal/storage"
-	"paddock/internal/storage/maroon"
+	"paddock/internal/storage/isolation"
 	"paddock/internal/storage/metered"
 	"paddock/internal/storage/s3"
 	"paddock/internal/store"
@@ -59,16 +59,16 @@ type worker struct {
 	budget budget
 	disk   diskWatch
 
-	node    *cluster.Node
-	storage storage.Storage
-	stores  *store.Client // nil with S3
-	binding *cluster.Binding
-	maroon  *maroon.Watch
-	records *cluster.Records
-	clock   *clock.Clock
-	tokens  *token.Authority
-	outbox  *outbox.Outbox
-	ledger  *notices.Ledger
+	node      *cluster.Node
+	storage   storage.Storage
+	stores    *store.Client // nil with S3
+	binding   *cluster.Binding
+	isolation *isolation.Watch
+	records   *cluster.Records
+	clock     *clock.Clock
+	tokens    *token.Authority
+	outbox    *outbox.Outbox
+	ledger    *notices.Ledger
 
 	restorer *restore.Restorer
 
@@ -130,7 +130,7 @@ func (w *worker) join(ctx context.Context) (err error) {
 	}
 	var shared interface {
 		storage.Bindable
-		maroon.Uploader
+		isolation.Uploader
 	}
 	if w.Storage != "" {
 		shared, err = s3.Open(ctx, w.Storage)
@@ -144,18 +144,18 @@ func (w *worker) join(ctx context.Context) (err error) {
 	if w.binding, err = w.node.UseStorage(shared, w.Storage, w.pagesDir()); err != nil {
 		return err
 	}
-	w.maroon = maroon.New(maroon.Config{
+	w.isolation = isolation.New(isolation.Config{
 		Storage: metered.New(w.binding.Storage(), w.StorageDelay, w.Node.Metrics), Peers: w.node.Peers(), Witnesses: w.witnesses,
 		Uploader: shared, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 	w.ledger = notices.NewLedger(int(w.budget.heap / heapPerNotice))
-	if err := w.node.AwaitLevel(ctx, w.maroon.Storage()); err != nil {
+	if err := w.node.AwaitLevel(ctx, w.isolation.Storage()); err != nil {
 		return err
 	}
-	if w.records, err = w.node.OpenRecord(ctx, w.maroon.Storage()); err != nil {
+	if w.records, err = w.node.OpenRecord(ctx, w.isolation.Storage()); err != nil {
 		return err
 	}
-	w.restorer = w.newRestorer(w.maroon.Storage())
+	w.restorer = w.newRestorer(w.isolation.Storage())
 	w.outbox = outbox.New(w.budget.heap / heapPerOutboxByte)
 	w.storage = w.outbox.Watch(w.ledger.Watch(w.restorer))
 	w.clock = w.node.FollowTime()

@@ -8,12 +8,12 @@ const (
 	enoughEvidence evidence = 3
 	// After storage was down for all, workers reconnect at different times, and the later ones get longer.
 	leastEvidence evidence = -4
-	// A marooned worker stays so through a few rounds in which it happens to ask others like itself.
+	// An isolated worker stays so through a few rounds in which it happens to ask others like itself.
 	mostEvidence evidence = 10
 )
 
 // Witnessed notes a round in which storage gave this worker no answer, and whether it answered another
-// promptly. Enough of those make it [Marooned]. The result says whether the evidence still points that way.
+// promptly. Enough of those make it [Isolated]. The result says whether the evidence still points that way.
 func (t *Table) Witnessed(othersAnswered bool) (suspect bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -22,7 +22,7 @@ func (t *Table) Witnessed(othersAnswered bool) (suspect bool) {
 	} else {
 		t.evidence = max(t.evidence-1, leastEvidence)
 	}
-	t.setTrouble(Marooned, t.evidence >= enoughEvidence)
+	t.setTrouble(Isolated, t.evidence >= enoughEvidence)
 	return t.evidence > 0
 }
 
@@ -31,5 +31,5 @@ func (t *Table) Acquit() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.evidence = 0
-	t.setTrouble(Marooned, false)
+	t.setTrouble(Isolated, false)
 }

@@ -195,5 +195,5 @@ func (t *Table) Review(now time.Duration) (silenced int) {
 func (t *Table) Congested(now time.Duration) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return now < t.congestedUntil && !t.Has(anyTrouble) // a marooned worker finds many nodes late, and must ask others
+	return now < t.congestedUntil && !t.Has(anyTrouble) // an isolated worker finds many nodes late, and must ask others
 }

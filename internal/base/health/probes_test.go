@@ -90,11 +90,11 @@ func TestLosingStoresAndCoordinatorsIsNoLastingCongestion(t *testing.T) {
 	if congestedAt(0) || !congestedAt(time.Second) {
 		t.Fatal("at first they should look congested")
 	}
-	table.SetTrouble(Marooned, true)
+	table.SetTrouble(Isolated, true)
 	if congestedAt(2 * time.Second) {
-		t.Error("a marooned worker blames the network")
+		t.Error("an isolated worker blames the network")
 	}
-	table.SetTrouble(Marooned, false)
+	table.SetTrouble(Isolated, false)
 	if congestedAt(timing.StormSilence + time.Second) {
 		t.Error("nodes that are gone count as slow")
 	}

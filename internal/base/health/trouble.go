@@ -7,12 +7,12 @@ type Trouble uint32
 // The troubles.
 const (
 	StalledLog   Trouble = 1 << iota // a worker's fsyncs don't end
-	Marooned                         // storage answers other workers, but not this one
+	Isolated                         // storage answers other workers, but not this one
 	WrongStorage                     // the worker's directory belongs to other storage
 	NoQuorum                         // a store lacks the peers that it needs to answer a call
 	HungDisk                         // some other use of a worker's disk doesn't end
 
-	NoStorage  = Marooned | WrongStorage
+	NoStorage  = Isolated | WrongStorage
 	anyTrouble = ^Trouble(0)
 )
 

@@ -18,7 +18,7 @@ import (
 type Worker struct {
 	Name, Domain string
 	Up, Draining bool
-	Marooned     bool // others reach storage, and it doesn't; a worker knows this only of itself
+	Isolated     bool // others reach storage, and it doesn't; a worker knows this only of itself
 	Slow         bool // it is out of service for being slow, and is a standby only for want of another
 }
 

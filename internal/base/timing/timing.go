@@ -45,7 +45,7 @@ const (
 	// DiskStall is how long a disk finishes no fsync before it counts as broken.
 	DiskStall = 2 * Silence
 	// WitnessRound is how long a call to storage may take before other workers are asked to try it, and
-	// how often they are. Three rounds maroon a worker.
+	// how often they are. Three rounds isolate a worker.
 	WitnessRound = Silence / 2
 	// Locate is how long a waiting request gives another worker to say who writes.
 	Locate = Silence / 2
@@ -73,7 +73,7 @@ const (
 	_ = uint64(Hold - (Silence + OutsiderTurn + ReluctantTurn + RivalTurn + StorageCall))
 )
 
-// Nor unless it outlasts a failover from a stalled disk, and one from a marooned worker, each with one
+// Nor unless it outlasts a failover from a stalled disk, and one from an isolated worker, each with one
 // takeover that is given up.
 const (
 	_ = uint64(Hold - (DiskStall + Silence + SecondTurn + Fence + RivalTurn + Attach))

@@ -332,10 +332,10 @@ func (w *world) cutOffPair(pair []*worker, d time.Duration) {
 }
 
 // cutOffStores leaves a worker in reach of the other workers, but of no store. Its health
-// table gets the evidence that package maroon would gather.
-func (w *world) cutOffStores(d time.Duration) { w.maroon(oneOf(w.rand, w.workers...), d) }
+// table gets the evidence that package isolation would gather.
+func (w *world) cutOffStores(d time.Duration) { w.cutOffStoresFrom(oneOf(w.rand, w.workers...), d) }
 
-func (w *world) maroon(k *worker, d time.Duration) {
+func (w *world) cutOffStoresFrom(k *worker, d time.Duration) {
 	ways := 1 + w.rand.IntN(3)
 	w.logf("FAULT cut %s off from the stores", k.name)
 	for _, s := range w.stores {
@@ -345,7 +345,7 @@ func (w *world) maroon(k *worker, d time.Duration) {
 	for at := round + w.upTo(2*round); at < d; at += round {
 		w.after(at, func() {
 			k.health.Witnessed(!w.calm)
-			w.logf("%s is marooned: %v", k.name, k.health.Has(health.Marooned))
+			w.logf("%s is isolated: %v", k.name, k.health.Has(health.Isolated))
 		})
 	}
 	w.after(d+w.upTo(time.Second), func() { k.health.Acquit() })

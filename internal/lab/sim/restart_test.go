@@ -84,7 +84,7 @@ var aloneAndWhole = witnessed(func(w *world, members []*worker) {
 	k := members[2]
 	for _, other := range members[:2] {
 		w.sever(&k.process, &other.process, 3, 8*time.Second)
-		w.maroon(other, 8*time.Second)
+		w.cutOffStoresFrom(other, 8*time.Second)
 	}
 	w.restartAfter(&k.process, 0)
 	w.after(300*time.Millisecond, func() { w.moveTo(k, w.tenants[0].name) })

@@ -26,7 +26,7 @@ func TestRunsThatOnceFailed(t *testing.T) {
 				Workers: 3, Domains: 2, Standbys: 2, Tenants: 4, Clients: 6, StockClients: 1, LogLimit: 8 << 10, CheckpointEvery: 100 * ms, IdleAfter: 5 * time.Second,
 				Think: time.Second, Jitter: 20 * ms, Fsync: 30 * ms, Duration: 15 * time.Second, SingleFault: true, Bucket: true,
 			},
-			func(w *world) { w.after(892*ms, func() { w.maroon(w.workers[0], 20*time.Second) }) },
+			func(w *world) { w.after(892*ms, func() { w.cutOffStoresFrom(w.workers[0], 20*time.Second) }) },
 		}},
 		"8299, two moves refuse each other's claim": {unannounced: true, script: &script{
 			weather{
@@ -45,7 +45,7 @@ func TestRunsThatOnceFailed(t *testing.T) {
 				Workers: 5, Domains: 5, Standbys: 2, Tenants: 4, Clients: 4, StockClients: 1, LogLimit: 8 << 10, CheckpointEvery: 8 * time.Second, IdleAfter: 5 * time.Second,
 				Think: 50 * ms, Duration: 15 * time.Second, SingleFault: true,
 			},
-			func(w *world) { w.after(746*ms, func() { w.maroon(w.workers[2], 20*time.Second) }) },
+			func(w *world) { w.after(746*ms, func() { w.cutOffStoresFrom(w.workers[2], 20*time.Second) }) },
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

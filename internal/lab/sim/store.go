@@ -136,7 +136,7 @@ type heads struct{ *worker }
 
 var (
 	errTimeout  = errors.New("storage timed out")
-	errMarooned = errors.New("marooned")
+	errIsolated = errors.New("isolated")
 )
 
 func (h heads) call(request headCall, done func(storage.State, error)) {
@@ -149,8 +149,8 @@ func (h heads) call(request headCall, done func(storage.State, error)) {
 			done(state, err)
 		}
 	}
-	if h.health.Has(health.Marooned) {
-		h.after(0, func() { finish(storage.State{}, errMarooned) })
+	if h.health.Has(health.Isolated) {
+		h.after(0, func() { finish(storage.State{}, errIsolated) })
 		return
 	}
 	hear := func(a quorum.Answer) {

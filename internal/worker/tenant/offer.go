@@ -103,7 +103,7 @@ func (h *Host) checkTarget(node string) error {
 		return call.Refuse(api.Conflict, "%s is down", node)
 	case fleet[i].Draining:
 		return call.Refuse(api.Conflict, "%s is draining; undrain it first", node)
-	case fleet[i].Marooned:
+	case fleet[i].Isolated:
 		return call.Refuse(api.Conflict, "%s can't reach storage", node)
 	}
 	return nil

@@ -161,7 +161,7 @@ func (d departure) judgeHeirs(f *findings) {
 			}
 			domains[m.Domain] = true
 		case slices.Contains(d.drains, m.Name) && (d.gone(m.Name) || d.serves(m.Name) && load.OpenTenants+load.StandingBy == 0):
-		case !d.serves(m.Name) || !m.Up() || m.Draining() || load.Leaving || load.Unchecked || load.Marooned || load.Disk != "":
+		case !d.serves(m.Name) || !m.Up() || m.Draining() || load.Leaving || load.Unchecked || load.Isolated || load.Disk != "":
 			absent = append(absent, m.Name)
 		case m.State == cluster.Up:
 			heirs++

@@ -220,7 +220,7 @@ func behind(node store.NodeStatus, all []store.NodeStatus, view *cluster.View) b
 }
 
 func (s survey) judgeWorkers(f *findings) {
-	var down, silent, starting, stopping, marooned, disks, full []string
+	var down, silent, starting, stopping, isolated, disks, full []string
 	domains := map[string]bool{}
 	for _, m := range s.view.Workers() {
 		load, answered := s.loads[m.Name]
@@ -232,8 +232,8 @@ func (s survey) judgeWorkers(f *findings) {
 			down = append(down, m.Name)
 		case load.Starting:
 			starting = append(starting, m.Name)
-		case load.Marooned:
-			marooned = append(marooned, m.Name)
+		case load.Isolated:
+			isolated = append(isolated, m.Name)
 		case load.Unchecked:
 			starting = append(starting, m.Name)
 		case load.Disk != "":
@@ -266,9 +266,9 @@ func (s survey) judgeWorkers(f *findings) {
 	if len(stopping) > 0 {
 		f.note("Wait until they have handed their tenants over, and start them again.", "Workers that are stopping: %s.", names(stopping))
 	}
-	if len(marooned) > 0 {
+	if len(isolated) > 0 {
 		f.note("Check their network, and their keys if storage is S3. Others have their tenants until then.",
-			"Workers that can't reach storage, though others can: %s.", names(marooned))
+			"Workers that can't reach storage, though others can: %s.", names(isolated))
 	}
 	if len(disks) > 0 {
 		f.note("Free some room, or mend the disk. Others take their tenants until then, if they can.", "Workers whose disks are in trouble: %s.", names(disks))

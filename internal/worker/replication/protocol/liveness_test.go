@@ -22,7 +22,7 @@ func TestAStandbyWithAFullLogStillReplacesASilentWriter(t *testing.T) {
 }
 
 func TestStandbysWhoseLogsAreBothFullReplaceAFailedWriter(t *testing.T) {
-	for name, fail := range map[string]func(*scripted){"silent": func(w *scripted) { w.held = true }, "marooned": (*scripted).maroon} {
+	for name, fail := range map[string]func(*scripted){"silent": func(w *scripted) { w.held = true }, "isolated": (*scripted).isolate} {
 		s := newScript(t, "a", "b", "c")
 		s.beats = true
 		a, b, c := s.open("a"), s.workers["b"], s.workers["c"]

@@ -89,7 +89,7 @@ func (c Config) candidates(ctx context.Context) (workers []placement.Load) {
 	peers := c.Node.Peers()
 	for _, m := range c.Node.View().Members {
 		load, answered := loads[m.Name]
-		if answered && eligible(m) && !peers.KnownLate(m.Name) && load.Unprotected == 0 && !load.Marooned && !load.Starting {
+		if answered && eligible(m) && !peers.KnownLate(m.Name) && load.Unprotected == 0 && !load.Isolated && !load.Starting {
 			w := placement.Load{Name: m.Name, Domain: m.Domain, OpenTenants: load.OpenTenants, CommitsPerS: load.CommitsPerS, CPU: load.CPU, Cores: load.Cores}
 			for _, hot := range load.Hottest {
 				w.Hottest = append(w.Hottest, hot.CommitsPerS)

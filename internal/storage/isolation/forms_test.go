@@ -1,4 +1,4 @@
-package maroon
+package isolation
 
 import (
 	"testing"

@@ -1,4 +1,4 @@
-package maroon
+package isolation
 
 import (
 	"context"
@@ -68,13 +68,13 @@ func pair(t *testing.T) (a, b *worker) {
 			}),
 			Uploader: w, Peers: network.Start(name), Witnesses: func() []string { return []string{other} }, Logger: slog.New(slog.DiscardHandler),
 		})
-		go w.Run(t.Context(), func() { w.verdicts <- w.Marooned() })
+		go w.Run(t.Context(), func() { w.verdicts <- w.Isolated() })
 		return w
 	}
 	return start("a", "b"), start("b", "a")
 }
 
-func TestAWorkerIsMaroonedWhileOnlyItLacksStorage(t *testing.T) {
+func TestAWorkerIsIsolatedWhileOnlyItLacksStorage(t *testing.T) {
 	t.Parallel()
 	for name, trouble := range map[string]trouble{
 		"silence":   silence,
@@ -88,16 +88,16 @@ func TestAWorkerIsMaroonedWhileOnlyItLacksStorage(t *testing.T) {
 			if err := a.Storage().PutFile(t.Context(), "acme", 1, "file", nil); err == nil { // only the verdict ends a silence
 				t.Fatal("the upload succeeded")
 			}
-			if !<-a.verdicts || b.Marooned() {
-				t.Fatalf("a is marooned: %v; b: %v", a.Marooned(), b.Marooned())
+			if !<-a.verdicts || b.Isolated() {
+				t.Fatalf("a is isolated: %v; b: %v", a.Isolated(), b.Isolated())
 			}
-			if _, err := a.Storage().Read(t.Context(), "acme"); !errors.Is(err, ErrMarooned) {
+			if _, err := a.Storage().Read(t.Context(), "acme"); !errors.Is(err, ErrIsolated) {
 				t.Errorf("a read gave %v", err)
 			}
 
 			a.trouble.Store(nil)
 			if <-a.verdicts {
-				t.Fatal("it is still marooned")
+				t.Fatal("it is still isolated")
 			}
 			if _, err := a.Storage().Read(t.Context(), "acme"); err != nil {
 				t.Error(err)
@@ -106,7 +106,7 @@ func TestAWorkerIsMaroonedWhileOnlyItLacksStorage(t *testing.T) {
 	}
 }
 
-func TestNobodyIsMaroonedByTroubleThatAllShare(t *testing.T) {
+func TestNobodyIsIsolatedByTroubleThatAllShare(t *testing.T) {
 	t.Parallel()
 	for name, trouble := range map[string]trouble{
 		"silence": silence,
@@ -126,7 +126,7 @@ func TestNobodyIsMaroonedByTroubleThatAllShare(t *testing.T) {
 				_, _ = a.Storage().Read(ctx, "acme")
 			}
 			if len(a.verdicts) > 0 {
-				t.Error("it was marooned")
+				t.Error("it was isolated")
 			}
 		})
 	}
@@ -145,18 +145,18 @@ func onSlowAndDeadLinks(t *testing.T, test func(t *testing.T, a, b *worker)) {
 	}
 }
 
-func TestAWorkerIsMaroonedWhileOnlyItsUploadsAreSlow(t *testing.T) {
+func TestAWorkerIsIsolatedWhileOnlyItsUploadsAreSlow(t *testing.T) {
 	t.Parallel()
 	onSlowAndDeadLinks(t, func(t *testing.T, a, _ *worker) {
 		a.slowUploads.Store(true)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if err := a.Storage().PutFile(ctx, "acme", 1, "file", nil); !errors.Is(err, ErrMarooned) || !<-a.verdicts {
+		if err := a.Storage().PutFile(ctx, "acme", 1, "file", nil); !errors.Is(err, ErrIsolated) || !<-a.verdicts {
 			t.Fatalf("the upload gave %v", err)
 		}
 		a.slowUploads.Store(false)
 		if <-a.verdicts {
-			t.Fatal("it is still marooned")
+			t.Fatal("it is still isolated")
 		}
 	})
 }
@@ -167,11 +167,11 @@ func TestALargeUploadGetsTheTimeThatItNeeds(t *testing.T) {
 	a.slowUploads.Store(true) // as trials are, behind it
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 	defer cancel()
-	if err := a.Storage().PutFile(ctx, "acme", 1, "file", make([]byte, 16<<20)); errors.Is(err, ErrMarooned) {
+	if err := a.Storage().PutFile(ctx, "acme", 1, "file", make([]byte, 16<<20)); errors.Is(err, ErrIsolated) {
 		t.Fatal(err)
 	}
 	if !<-a.verdicts {
-		t.Fatal("it isn't marooned, though its trials are slow with the link to themselves")
+		t.Fatal("it isn't isolated, though its trials are slow with the link to themselves")
 	}
 }
 
@@ -182,12 +182,12 @@ func TestALargeUploadGetsNoTimeOnALinkThatPassesNone(t *testing.T) {
 	a.deadUploads.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second) // its size alone would give it 48
 	defer cancel()
-	if err := a.Storage().PutFile(ctx, "acme", 1, "file", make([]byte, 16<<20)); !errors.Is(err, ErrMarooned) {
+	if err := a.Storage().PutFile(ctx, "acme", 1, "file", make([]byte, 16<<20)); !errors.Is(err, ErrIsolated) {
 		t.Fatal(err)
 	}
 }
 
-func TestUploadsThatAreSlowForAllMaroonNobodyAndAddLittle(t *testing.T) {
+func TestUploadsThatAreSlowForAllIsolateNobodyAndAddLittle(t *testing.T) {
 	t.Parallel()
 	onSlowAndDeadLinks(t, func(t *testing.T, a, b *worker) {
 		a.slowUploads.Store(true)
@@ -199,7 +199,7 @@ func TestUploadsThatAreSlowForAllMaroonNobodyAndAddLittle(t *testing.T) {
 		if a.deadUploads.Load() {
 			little = 128 << 10 // its own small trials fail, so it goes on with them
 		}
-		if tried := a.trialBytes.Load() + b.trialBytes.Load(); errors.Is(err, ErrMarooned) || tried > little {
+		if tried := a.trialBytes.Load() + b.trialBytes.Load(); errors.Is(err, ErrIsolated) || tried > little {
 			t.Errorf("the upload gave %v, after trials of %d bytes", err, tried)
 		}
 	})
@@ -212,13 +212,13 @@ func TestWorkersThatEachLackAGroupGoOnServingTheOthers(t *testing.T) {
 	b.trouble.Store(lacks("bolt"))
 	go func() { _, _ = a.Storage().Read(t.Context(), "acme") }()
 	if !<-a.verdicts {
-		t.Fatal("it isn't marooned, though the other seems whole")
+		t.Fatal("it isn't isolated, though the other seems whole")
 	}
 	go func() { _, _ = b.Storage().Read(t.Context(), "bolt") }()
 	select {
 	case <-a.verdicts:
 	case <-time.After(time.Minute):
-		t.Fatal("it stays marooned for a worker that is no better off")
+		t.Fatal("it stays isolated for a worker that is no better off")
 	}
 	if _, err := a.Storage().Read(t.Context(), "bolt"); err != nil {
 		t.Error(err)
@@ -241,6 +241,6 @@ func TestAFailedUploadIsLookedIntoThoughAQuestionAboutReadsWaits(t *testing.T) {
 	select {
 	case <-a.verdicts:
 	case <-time.After(30 * time.Second):
-		t.Fatal("it isn't marooned")
+		t.Fatal("it isn't isolated")
 	}
 }

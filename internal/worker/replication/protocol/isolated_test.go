@@ -9,15 +9,15 @@ import (
 	"paddock/internal/base/timing"
 )
 
-func (w *scripted) maroon() { w.env.Health.SetTrouble(health.Marooned, true) }
+func (w *scripted) isolate() { w.env.Health.SetTrouble(health.Isolated, true) }
 
-func TestAMaroonedWriterCommitsUntilAStandbyTakesOver(t *testing.T) {
+func TestAnIsolatedWriterCommitsUntilAStandbyTakesOver(t *testing.T) {
 	s := newScript(t, "a", "b", "c", "d")
 	s.beats = true
 	a := s.open("a")
 	heir := a.tenure.Head().Members[1].Node
 	s.tick(10)
-	a.maroon()
+	a.isolate()
 	s.tick(10)
 	commit := a.append("one")
 	s.run()
@@ -31,7 +31,7 @@ func TestAMaroonedWriterCommitsUntilAStandbyTakesOver(t *testing.T) {
 	expectRecords(t, s.open(heir), "one")
 }
 
-func TestAMaroonedWriterThatCantCommitStops(t *testing.T) {
+func TestAnIsolatedWriterThatCantCommitStops(t *testing.T) {
 	for _, others := range [][]string{nil, {"b", "c"}} {
 		s := newScript(t, append(others, "a")...)
 		a := s.open("a")
@@ -39,7 +39,7 @@ func TestAMaroonedWriterThatCantCommitStops(t *testing.T) {
 			s.workers[name].held = true
 		}
 		commit := a.append("one")
-		a.maroon()
+		a.isolate()
 		for end := a.now + 2*timing.Silence; a.now < end; s.run() {
 			a.Tick(a.now + TickInterval)
 		}
@@ -47,12 +47,12 @@ func TestAMaroonedWriterThatCantCommitStops(t *testing.T) {
 	}
 }
 
-func TestAMaroonedStandbyHoldsNoRequest(t *testing.T) {
+func TestAnIsolatedStandbyHoldsNoRequest(t *testing.T) {
 	s := newScript(t, "a", "b", "c")
 	s.open("a")
 	b := s.workers["b"]
 	b.env.Health.Refused("a")
 	b.fleet.draining = true // so that it isn't its turn yet
-	b.maroon()
+	b.isolate()
 	expect(t, "the request", &s.open("b").refusal, ErrUnavailable)
 }

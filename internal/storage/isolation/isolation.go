@@ -1,10 +1,10 @@
-// Package maroon finds out whether a worker is marooned: storage answers other workers, but not this
+// Package isolation finds out whether a worker is isolated: storage answers other workers, but not this
 // one. It should then leave its tenants to them. If storage answers nobody, it must keep them, since
 // nobody could take them over.
 //
 // It gathers the evidence, which the health table weighs. That costs nothing until a call to storage fails or is slow.
 // A wrong verdict costs time, never data.
-package maroon
+package isolation
 
 import (
 	"context"
@@ -29,7 +29,7 @@ import (
 
 const (
 	round = timing.WitnessRound
-	// A witness must be far quicker than this worker, or storage that is slow for all would maroon some.
+	// A witness must be far quicker than this worker, or storage that is slow for all would isolate some.
 	witnessWait = round * 4 / 5
 	ownWait     = timing.StorageCall
 
@@ -38,8 +38,8 @@ const (
 	maxRounds = 20
 )
 
-// ErrMarooned is the error of every call to storage while the worker is marooned.
-var ErrMarooned = errors.New("this worker can't reach storage, though others can")
+// ErrIsolated is the error of every call to storage while the worker is isolated.
+var ErrIsolated = errors.New("this worker can't reach storage, though others can")
 
 // Config ties a Watch to one worker.
 type Config struct {
@@ -81,7 +81,7 @@ func (q question) encode() []byte {
 	return []byte(q.name)
 }
 
-// A spell is a time in reach of storage. It ends when the worker is marooned.
+// A spell is a time in reach of storage. It ends when the worker is isolated.
 type spell struct {
 	context.Context
 	end context.CancelFunc
@@ -100,7 +100,7 @@ func New(cfg Config) *Watch {
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_storage_marooned", Help: "1 while storage answers other workers but not this one, which then holds no tenants.",
 	}, func() float64 {
-		if w.Marooned() {
+		if w.Isolated() {
 			return 1
 		}
 		return 0
@@ -121,17 +121,17 @@ func (w *Watch) testify(r *peer.Request) (err error) {
 	return err
 }
 
-// Marooned gives the table's verdict.
-func (w *Watch) Marooned() bool { return w.cfg.Peers.Health().Has(health.Marooned) }
+// Isolated gives the table's verdict.
+func (w *Watch) Isolated() bool { return w.cfg.Peers.Health().Has(health.Isolated) }
 
-// Storage returns the storage that is watched. Once the worker is marooned its calls fail, even those
+// Storage returns the storage that is watched. Once the worker is isolated its calls fail, even those
 // under way, so that their requests can go elsewhere.
 func (w *Watch) Storage() storage.Storage { return storage.Intercept(w.cfg.Storage, w.guard) }
 
 func (w *Watch) guard(ctx context.Context, call storage.Call, run func(context.Context) error) error {
 	spell := w.spell.Load()
 	if spell.Err() != nil {
-		return ErrMarooned
+		return ErrIsolated
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -148,7 +148,7 @@ func (w *Watch) guard(ctx context.Context, call storage.Call, run func(context.C
 	switch {
 	case err == nil || errors.Is(err, storage.ErrStale) || errors.Is(err, storage.ErrNoFile):
 	case spell.Err() != nil:
-		return ErrMarooned
+		return ErrIsolated
 	default:
 		w.suspect(call)
 	}
@@ -268,10 +268,10 @@ func (w *Watch) witness(ctx context.Context, q question, before string) (whole s
 
 // follow ends or begins a spell if the verdict has changed.
 func (w *Watch) follow(changed func()) {
-	switch marooned := w.Marooned(); {
-	case marooned == (w.spell.Load().Err() != nil):
+	switch isolated := w.Isolated(); {
+	case isolated == (w.spell.Load().Err() != nil):
 		return
-	case marooned:
+	case isolated:
 		w.spell.Load().end()
 		w.cfg.Logger.Warn("storage answers other workers but not this one, so they take its tenants; check its network, and its keys if storage is S3")
 	default:
