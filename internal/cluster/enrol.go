@@ -12,10 +12,9 @@ import (
 	"paddock/internal/storage"
 )
 
-// Each worker that has ever run has a head under this prefix, whose settings are an enrolment. Unlike a
-// view, that list is never behind. A worker writes its head and then reads the record, and whoever
+// Each worker that has ever run has a head under [storage.EnrolmentPrefix], whose settings are an enrolment.
+// Unlike a view, that list is never behind. A worker writes its head and then reads the record, and whoever
 // changes the record and then lists the heads either finds the worker, or was read by it.
-const enrolledPrefix = ".worker."
 
 var errNotEnrolled = errors.New("this worker hasn't reached storage since it started, so it doesn't know which tokens were revoked")
 
@@ -55,7 +54,7 @@ func (e enrolment) bars(s start) bool {
 
 // enrolmentName hashes a worker's name, since storage's names have no capitals.
 func enrolmentName(worker string) string {
-	return fmt.Sprintf("%s%x", enrolledPrefix, sha256.Sum256([]byte(worker)))
+	return fmt.Sprintf("%s%x", storage.EnrolmentPrefix, sha256.Sum256([]byte(worker)))
 }
 
 // Enrolled is closed once this worker is in [Records.Workers], and OnChange has since shown a record
@@ -145,7 +144,7 @@ func (r *Records) changeEnrolment(ctx context.Context, worker string, change fun
 // Directories returns the directory on which each worker that has ever enrolled last did so, or 0 if that isn't known.
 func (r *Records) Directories(ctx context.Context) (map[string]lease.DirectoryID, error) {
 	directories := map[string]lease.DirectoryID{}
-	for entry, err := range storage.Scan(ctx, r.storage, enrolledPrefix) {
+	for entry, err := range storage.Scan(ctx, r.storage, storage.EnrolmentPrefix) {
 		if err != nil {
 			return nil, fmt.Errorf("listing the workers: %w", err)
 		}

@@ -18,9 +18,8 @@ import (
 	"paddock/internal/storage"
 )
 
-// Each part of a continuous backup has a head under this prefix, whose settings are its mark. Marks change every
+// Each part of a continuous backup has a head under [storage.FollowedPrefix], whose settings are its mark. Marks change every
 // few seconds, so they aren't in the record, which every worker follows.
-const markPrefix = ".followed."
 
 const lagWait = 2 * time.Second
 
@@ -39,7 +38,7 @@ func readMarks(head lease.Head) (placeMarks, error) {
 }
 
 func (r *Records) changeMarks(ctx context.Context, part int, change func(placeMarks) placeMarks) error {
-	_, err := storage.Update(ctx, r.storage, fmt.Sprint(markPrefix, part), func(_ lease.Number, head lease.Head) (lease.Head, error) {
+	_, err := storage.Update(ctx, r.storage, fmt.Sprint(storage.FollowedPrefix, part), func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		all, _ := readMarks(head) // the first report finds none, and the next ones replace any that are damaged
 		if all = change(all); len(all) > 0 {
 			head.Settings = encode(storedMarks{all[0], all[1:]})
@@ -81,7 +80,7 @@ func (r *Records) Unfollow(ctx context.Context, place uint64) (parts int, _ erro
 
 func (r *Records) scanMarks(ctx context.Context) (map[int]placeMarks, error) {
 	byPart := map[int]placeMarks{}
-	for entry, err := range storage.Scan(ctx, r.storage, markPrefix) {
+	for entry, err := range storage.Scan(ctx, r.storage, storage.FollowedPrefix) {
 		var all placeMarks
 		if err == nil {
 			all, err = readMarks(entry.Head)

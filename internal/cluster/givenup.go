@@ -3,6 +3,8 @@ package cluster
 import (
 	"context"
 	"slices"
+
+	"paddock/internal/storage"
 )
 
 // A worker may be off while the operator goes on with an old copy, and return with marks of the lost history. Those must stop only itself.
@@ -36,7 +38,7 @@ func (b *Binding) peekRecord() error {
 	}
 	ctx, cancel := context.WithTimeout(b.node.ctx, readTimeout)
 	defer cancel()
-	state, err := b.storage.Read(ctx, recordName)
+	state, err := b.storage.Read(ctx, storage.RecordName)
 	if err != nil {
 		return err
 	}

@@ -102,7 +102,7 @@ func (n *Node) AwaitLevel(ctx context.Context, s storage.Storage) error {
 	try := func() error {
 		ctx, cancel := context.WithTimeout(ctx, 2*readTimeout)
 		defer cancel()
-		state, err := s.Read(ctx, recordName)
+		state, err := s.Read(ctx, storage.RecordName)
 		if err != nil {
 			return err
 		}
@@ -129,7 +129,7 @@ func (n *Node) AwaitLevel(ctx context.Context, s storage.Storage) error {
 
 // raiseRecord gives the record a level, unless it has at least that of enough.
 func raiseRecord(ctx context.Context, s storage.Storage, to level.Stamp, enough level.Level) error {
-	_, err := storage.Update(ctx, s, recordName, func(n lease.Number, head lease.Head) (lease.Head, error) {
+	_, err := storage.Update(ctx, s, storage.RecordName, func(n lease.Number, head lease.Head) (lease.Head, error) {
 		record, err := readRecord(head)
 		if record.Version = uint64(n); record.Level.Level < enough {
 			record.Level = to

@@ -13,9 +13,8 @@ import (
 )
 
 // A copy of a worker's directory is what a power cut at that moment would have left, so only something outside it
-// can tell the two apart. A worker therefore notes in storage how far its log is on disk, in a head under this prefix.
+// can tell the two apart. A worker therefore notes in storage how far its log is on disk, in a head under [storage.LogNotePrefix].
 // No commit waits for that, and a note that is missing or late only lets a copy pass.
-const logNotePrefix = ".log."
 
 const logNoteEvery = 5 * time.Second
 
@@ -36,7 +35,7 @@ type logNote struct {
 }
 
 func (l label) noteName() string {
-	return fmt.Sprintf("%s%x", logNotePrefix, sha256.Sum256(fmt.Appendf(nil, "%s/%d/%d", l.Worker, uint64(l.Directory), l.Branch)))
+	return fmt.Sprintf("%s%x", storage.LogNotePrefix, sha256.Sum256(fmt.Appendf(nil, "%s/%d/%d", l.Worker, uint64(l.Directory), l.Branch)))
 }
 
 func notedOffset(head lease.Head) uint64 {

@@ -85,7 +85,7 @@ func (b *Binding) loadMark(caches []string) error {
 	b.frontier.prepare()
 	b.marks = marks{written: make(chan struct{}, 1), known: map[string]lease.Version{n.config.Name: own.Version}}
 	if cached := new(Record); n.cache("record").load(cached) {
-		b.marks.record = olddisk.Landmark{Name: recordName, Version: lease.Version{Lease: lease.Number(cached.Version)}}
+		b.marks.record = olddisk.Landmark{Name: storage.RecordName, Version: lease.Version{Lease: lease.Number(cached.Version)}}
 		b.marks.era = cached.Era("")
 		b.marks.firstRecord.Store(cached)
 	}
@@ -221,7 +221,7 @@ func (b *Binding) checkRecord(ctx context.Context) error {
 	if b.marks.record.Version.Lease == 0 {
 		return nil
 	}
-	state, err := b.storage.Read(ctx, recordName)
+	state, err := b.storage.Read(ctx, storage.RecordName)
 	if err == nil && b.marks.record.Exposes(state.Head) {
 		// With no landmark, since others who heard of it would stop too, on storage that the operator has accepted.
 		return &wrongStorage{why: "the storage is an old copy: this worker has a later cluster record. If you mean to go on with the copy, " +

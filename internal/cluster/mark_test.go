@@ -77,7 +77,7 @@ func TestAWorkerWithAnOldMarkKeepsNoRecordOfALostHistory(t *testing.T) {
 	other := *lost
 	other.Removed = []string{"z"}
 	head := lease.Head{Version: lease.Version{Lease: lease.Number(lost.Version), Seq: 1}, Content: lease.Content{Settings: encode(&other)}}
-	must(t, old.Publish(t.Context(), recordName, head))
+	must(t, old.Publish(t.Context(), storage.RecordName, head))
 	if got := open(t, join(t, "a", dir), old).Current().Removed; strings.Join(got, " ") != "z" {
 		t.Errorf("on a copy that has come as far, the record has %q", got)
 	}

@@ -161,7 +161,7 @@ func TestAnOfflineUpgradeLowersNoLevelAndGoesOnAfterAFailure(t *testing.T) {
 func TestOnlyARaisedWorkerRaisesTheRecord(t *testing.T) {
 	t.Parallel()
 	stored := func(s storage.Storage) level.Level {
-		state, err := s.Read(t.Context(), recordName)
+		state, err := s.Read(t.Context(), storage.RecordName)
 		must(t, err)
 		record, err := readRecord(state.Head)
 		must(t, err)

@@ -14,9 +14,6 @@ import (
 	"paddock/internal/storage"
 )
 
-// recordName is the name in storage whose head's settings are the record.
-const recordName = ".cluster"
-
 // A Record holds the operator's decisions about the whole cluster. It lives in storage, so it outlasts
 // the coordinators. One that has been shared is never changed.
 type Record struct {
@@ -113,7 +110,7 @@ func Found(ctx context.Context, s storage.Storage) error {
 
 // HasRun says whether any worker has enrolled in the storage.
 func HasRun(ctx context.Context, s storage.Storage) (bool, error) {
-	for _, err := range storage.Scan(ctx, s, enrolledPrefix) {
+	for _, err := range storage.Scan(ctx, s, storage.EnrolmentPrefix) {
 		return err == nil, err
 	}
 	return false, nil

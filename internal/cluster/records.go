@@ -168,7 +168,7 @@ func (r *Records) refreshWithin(ctx context.Context, limit time.Duration) error 
 // read adopts the record in storage, first settling it (S3) unless its writer has said that it is.
 func (r *Records) read(ctx context.Context) error {
 	for try := 0; ; try++ {
-		state, err := r.storage.Read(ctx, recordName)
+		state, err := r.storage.Read(ctx, storage.RecordName)
 		if err != nil {
 			return err
 		}
@@ -180,7 +180,7 @@ func (r *Records) read(ctx context.Context) error {
 			return nil
 		}
 		if version != 0 && version != r.node.announcedRecord.Load() {
-			err = r.storage.Publish(ctx, recordName, state.Head, storage.Settling)
+			err = r.storage.Publish(ctx, storage.RecordName, state.Head, storage.Settling)
 		}
 		switch {
 		case err == nil:
@@ -241,7 +241,7 @@ func (r *Records) Update(ctx context.Context, change func(*Record) error) (*Reco
 func (r *Records) update(ctx context.Context, check func(storage.State) error, change func(*Record) error) (*Record, error) {
 	var refusal error
 	checked := func(state storage.State) (bool, error) { return false, check(state) }
-	head, err := storage.UpdateUnless(ctx, r.storage, recordName, checked, func(n lease.Number, head lease.Head) (lease.Head, error) {
+	head, err := storage.UpdateUnless(ctx, r.storage, storage.RecordName, checked, func(n lease.Number, head lease.Head) (lease.Head, error) {
 		record, err := readRecord(head)
 		if err != nil {
 			return head, err

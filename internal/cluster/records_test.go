@@ -85,7 +85,7 @@ func TestARefusedChangeLeavesNothing(t *testing.T) {
 func TestAnAbandonedClaimDoesNotBlockReaders(t *testing.T) {
 	s := memory.New()
 	remove(t, open(t, join(t, "a", t.TempDir()), s), "x")
-	if _, err := s.Claim(t.Context(), recordName, 50); err != nil {
+	if _, err := s.Claim(t.Context(), storage.RecordName, 50); err != nil {
 		t.Fatal(err)
 	}
 	if got := open(t, join(t, "b", t.TempDir()), s).Current(); len(got.Removed) != 1 || got.Version <= 50 {

@@ -18,9 +18,6 @@ type ID uint64
 
 func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
-// IdentityName is the name whose head's settings are the storage's [Identity].
-const IdentityName = ".identity"
-
 var (
 	// ErrWrongStorage means that a call reached storage that is empty, or is another cluster's.
 	ErrWrongStorage = errors.New("the storage is empty, or is another cluster's")

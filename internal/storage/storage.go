@@ -65,12 +65,6 @@ type File struct {
 	Size int64
 }
 
-// TemplatePrefix is what a template's name starts with.
-const TemplatePrefix = ".template."
-
-// AuditPrefix is what the names of the audit log start with. Every worker writes there, so they are spread over the groups of stores as tenants are.
-const AuditPrefix = ".audit-"
-
 // Storage is safe for concurrent use. Any error other than those above leaves the outcome unknown.
 // A call keeps its whole contract unless an argument relaxes it: a context gives only its time, and its rank in queues.
 //

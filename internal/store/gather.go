@@ -69,7 +69,7 @@ func (n *node) ownsFiles(q query, forPeer bool) error {
 	if q.table != disk.Files || forPeer || n.holdersDecide() {
 		return nil
 	}
-	state, err := n.heads.call(n.ctx, quorum.Request{Op: quorum.Read, Name: quorum.MapName})
+	state, err := n.heads.call(n.ctx, quorum.Request{Op: quorum.Read, Name: storage.SlotMapName})
 	if err != nil {
 		return err
 	}

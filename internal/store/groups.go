@@ -54,7 +54,7 @@ func (c *Client) refresh(ctx context.Context) (*knownMap, error) {
 
 // readMapAt returns the map as a group has it now.
 func (c *Client) readMapAt(ctx context.Context, group []string) (*knownMap, error) {
-	reply, err := c.stores.race(ctx, group, headRequest(quorum.Request{Op: quorum.Read, Name: quorum.MapName}))
+	reply, err := c.stores.race(ctx, group, headRequest(quorum.Request{Op: quorum.Read, Name: storage.SlotMapName}))
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func (c *Client) refreshTogether(ctx context.Context) (*knownMap, error) {
 
 // updateMap changes the map at the first group, and returns the settled head.
 func (c *Client) updateMap(ctx context.Context, change func(*slots.Map) (*slots.Map, error)) (lease.Head, error) {
-	return storage.Update(ctx, &claimant{Client: c}, quorum.MapName, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+	return storage.Update(ctx, &claimant{Client: c}, storage.SlotMapName, func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		m, err := decodeMap(head, c.first)
 		if err == nil {
 			m, err = change(m)

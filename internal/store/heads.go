@@ -45,7 +45,7 @@ type heads struct {
 
 func newHeads(cfg Config, d *disk.Disk, m *metrics) (*heads, error) {
 	t := &table{disk: d, holder: cfg.Group[0], first: cfg.First, log: cfg.Logger}
-	if err := t.setPlace(d.State(quorum.MapName).Head); err != nil {
+	if err := t.setPlace(d.State(storage.SlotMapName).Head); err != nil {
 		return nil, err
 	}
 	h := &heads{table: t, start: rand.Uint64(), metrics: m, health: cfg.Peers.Health(), dirty: make(chan struct{}, 1), roused: make(chan struct{}, 1)}
@@ -241,7 +241,7 @@ func (t *table) Scan(after string) iter.Seq2[string, storage.State] { return t.d
 
 func (t *table) Put(name string, old, next storage.State) {
 	t.disk.PutState(name, old, next)
-	if name == quorum.MapName {
+	if name == storage.SlotMapName {
 		if err := t.setPlace(next.Head); err != nil {
 			t.log.Error("serving nothing, since the store map can't be read", "error", err)
 		}
@@ -250,7 +250,7 @@ func (t *table) Put(name string, old, next storage.State) {
 
 func (t *table) Serves(name string) bool {
 	p := t.place.Load()
-	return name == quorum.MapName || strings.HasPrefix(name, filledPrefix) || p.Serves(p.group, slots.Of(name))
+	return name == storage.SlotMapName || strings.HasPrefix(name, storage.FilledPrefix) || p.Serves(p.group, slots.Of(name))
 }
 
 func (t *table) Full() bool {

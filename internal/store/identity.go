@@ -94,7 +94,7 @@ func (m *mover) joinFirstGroup(ctx context.Context, owned int) (bool, error) {
 	if n.calls.storage() != 0 {
 		return true, nil
 	}
-	copied, err := n.heads.call(ctx, quorum.Request{Op: quorum.Read, Name: quorum.MapName})
+	copied, err := n.heads.call(ctx, quorum.Request{Op: quorum.Read, Name: storage.SlotMapName})
 	if err != nil {
 		return false, err
 	}

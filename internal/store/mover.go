@@ -134,7 +134,7 @@ func (m *mover) step(ctx context.Context) (more bool, err error) {
 
 // updateCopy gives this group a map that was only read, and so must first be settled (S3).
 func (m *mover) updateCopy(ctx context.Context, now *knownMap) error {
-	_, err := m.client.stores.race(ctx, m.node.First, headRequest(boundPublish(quorum.MapName, now.head, newClaimantID())))
+	_, err := m.client.stores.race(ctx, m.node.First, headRequest(boundPublish(storage.SlotMapName, now.head, newClaimantID())))
 	if err == nil {
 		err = m.announce(ctx, now.head, m.node.Group)
 	}
@@ -204,7 +204,7 @@ func (m *mover) fill(ctx context.Context, files *copier) error {
 
 // announce settles a head of the map at a later group.
 func (m *mover) announce(ctx context.Context, head lease.Head, group []string) error {
-	_, err := m.client.stores.race(ctx, group, headRequest(quorum.PublishOf(quorum.MapName, head)))
+	_, err := m.client.stores.race(ctx, group, headRequest(quorum.PublishOf(storage.SlotMapName, head)))
 	return err
 }
 

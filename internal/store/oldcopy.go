@@ -14,12 +14,9 @@ import (
 	"paddock/internal/store/quorum"
 )
 
-// filledPrefix, with a slot's number, names an empty head. It says that the group has all of that slot.
-const filledPrefix = ".filled-"
-
 var errUnfilled = errors.New("the group has not noted that it has all of a slot")
 
-func filledName(slot int) string { return filledPrefix + strconv.Itoa(slot) }
+func filledName(slot int) string { return storage.FilledPrefix + strconv.Itoa(slot) }
 
 func eachSlot(ctx context.Context, batch []int, do func(ctx context.Context, slot int) error) error {
 	calls, ctx := errgroup.WithContext(ctx)
@@ -46,7 +43,7 @@ func (m *mover) judgeAge(ctx context.Context, now *knownMap, group int) error {
 		m.age.Clear()
 		return nil
 	}
-	state, err := heads.call(ctx, quorum.Request{Op: quorum.Read, Name: quorum.MapName}) // this store's own may be behind the group's
+	state, err := heads.call(ctx, quorum.Request{Op: quorum.Read, Name: storage.SlotMapName}) // this store's own may be behind the group's
 	if err != nil {
 		return err
 	}
@@ -70,7 +67,7 @@ func (m *mover) judgeAge(ctx context.Context, now *knownMap, group int) error {
 // refuseInDoubt lets others only read the map of a group in doubt. A later map would hide that it is old.
 func (n *node) refuseInDoubt(from string, q *request) error {
 	doubt := n.mover.age.Doubt()
-	if doubt == nil || n.isPeer(from) || q.op == opHead && q.head.Op == quorum.Read && q.head.Name == quorum.MapName {
+	if doubt == nil || n.isPeer(from) || q.op == opHead && q.head.Op == quorum.Read && q.head.Name == storage.SlotMapName {
 		return nil
 	}
 	return fmt.Errorf("%w: %s", errUnavailable, doubt.Error())

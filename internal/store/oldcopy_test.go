@@ -11,6 +11,7 @@ import (
 
 	"paddock/internal/base/olddisk"
 	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/quorum"
 	"paddock/internal/store/slots"
@@ -50,7 +51,7 @@ func (r *rig) copyUnderTheLastSeal(prepare func(owed []int)) (putBack func()) {
 	must(r, err)
 	head := storagetest.Head(1, 0)
 	head.Settings = m.Encode()
-	r.tell(second, quorum.PublishOf(quorum.MapName, head))
+	r.tell(second, quorum.PublishOf(storage.SlotMapName, head))
 	prepare(owed)
 	putBack = r.copyGroup(second)
 	for _, store := range second {
@@ -125,7 +126,7 @@ func TestACopyOfAGroupFromBeforeASealNeverServesThoseSlots(t *testing.T) {
 	must(t, err)
 	for _, store := range second { // so that none serves the slots before the copy is back either
 		r.await(store+" to take the seal", func() bool {
-			_, err := ask(t.Context(), r.stores.peers, store, headRequest(quorum.PublishOf(quorum.MapName, head)))
+			_, err := ask(t.Context(), r.stores.peers, store, headRequest(quorum.PublishOf(storage.SlotMapName, head)))
 			return err == nil
 		})
 	}

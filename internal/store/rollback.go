@@ -141,7 +141,7 @@ func (m *mover) reopen(ctx context.Context, now *slots.Map, to int) error {
 // refuseEarlierMap keeps a later group's copy of the map from going back, whatever lease is offered.
 // The first group can't do so: a head that it hasn't settled may rightly be undone.
 func (n *node) refuseEarlierMap(q quorum.Request) error {
-	if q.Op != quorum.Publish || q.Name != quorum.MapName || slices.Equal(n.Group, n.First) {
+	if q.Op != quorum.Publish || q.Name != storage.SlotMapName || slices.Equal(n.Group, n.First) {
 		return nil
 	}
 	state, err := n.heads.call(n.ctx, quorum.Request{Op: quorum.Read, Name: q.Name}) // this store's own may be behind the group's

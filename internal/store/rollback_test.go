@@ -97,16 +97,16 @@ func TestAMapThatWasReadBeforeTheFirstGroupWentBackIsNotSettled(t *testing.T) {
 func TestAStoreThatMissedAClaimDoesNotUndoIt(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, first)
-	usual := r.newClient("fresh").stores.order(first, quorum.MapName)[0] // the rig's may take that one for slow
+	usual := r.newClient("fresh").stores.order(first, storage.SlotMapName)[0] // the rig's may take that one for slow
 	r.stop(usual)
 	c := &claimant{Client: r.Client}
-	_, err := c.Claim(t.Context(), quorum.MapName, 1)
+	_, err := c.Claim(t.Context(), storage.SlotMapName, 1)
 	must(t, err)
 	r.start(usual)
 	r.awaitUp()
 	c.Client = r.newClient("another") // which holds nothing against that store
-	r.await("the store to be tried first", func() bool { return c.stores.order(first, quorum.MapName)[0] == usual })
-	must(t, c.Publish(t.Context(), quorum.MapName, mapHead(1, slots.First(first))))
+	r.await("the store to be tried first", func() bool { return c.stores.order(first, storage.SlotMapName)[0] == usual })
+	must(t, c.Publish(t.Context(), storage.SlotMapName, mapHead(1, slots.First(first))))
 }
 
 func TestAGroupThatGetsAheadWhileAMoverWaitsStopsIt(t *testing.T) {
@@ -122,7 +122,7 @@ func TestAGroupThatGetsAheadWhileAMoverWaitsStopsIt(t *testing.T) {
 			return m, nil
 		}
 		waited = true
-		h.tell(second, quorum.PublishOf(quorum.MapName, mapHead(1, ahead)))
+		h.tell(second, quorum.PublishOf(storage.SlotMapName, mapHead(1, ahead)))
 		return nil, storage.ErrStale // as if a rival had claimed
 	}, second)
 	if !errors.Is(err, errAhead) {
@@ -142,7 +142,7 @@ func TestALaterGroupTakesNoMapThatGoesBack(t *testing.T) {
 	h.awaitVerdicts()
 	ahead, err := h.handOver(slots.First(first))
 	must(t, err)
-	h.tell(second, quorum.PublishOf(quorum.MapName, mapHead(1, ahead)))
+	h.tell(second, quorum.PublishOf(storage.SlotMapName, mapHead(1, ahead)))
 	if err := h.mover.announce(t.Context(), mapHead(2, slots.First(first)), second); err == nil || !strings.Contains(err.Error(), errAhead.Error()) {
 		t.Errorf("announcing an earlier map under a later lease: %v", err)
 	}
@@ -183,7 +183,7 @@ func TestABatchThatWasSealedFromACopyUntilItsRestoreIsFinished(t *testing.T) {
 	must(t, err)
 	putBack()
 	for _, store := range second { // which has heard of that map, and has got nowhere with its batch
-		r.giveStates(store, map[string][]storage.State{quorum.MapName: {{Promised: lost.Lease, Head: lost}}})
+		r.giveStates(store, map[string][]storage.State{storage.SlotMapName: {{Promised: lost.Lease, Head: lost}}})
 	}
 	r.all(second, r.start)
 	r.check(numbers[2] + 1)

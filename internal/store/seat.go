@@ -64,7 +64,7 @@ func (n *node) loadSeat() (err error) {
 	n.disk.Note(disk.TicketsNote, &m.Tickets)
 	switch {
 	case n.disk.Note(disk.RosterNote, &m.Roster) || directory != disk.EarlierDirectory:
-	case !slices.Equal(n.Group, n.First) && n.disk.Storage() == 0 && n.disk.State(quorum.MapName).Head.Lease == 0:
+	case !slices.Equal(n.Group, n.First) && n.disk.Storage() == 0 && n.disk.State(storage.SlotMapName).Head.Lease == 0:
 		// A later group gets the identity and the map before any data, so a directory with neither says nothing of its
 		// peers'. Once it has them, only the note can tell so.
 		err = n.disk.SetNote(disk.RosterNote, m.Roster)

@@ -230,7 +230,7 @@ func (s *Store) claim(old storage.State, req Request) (storage.State, bool) {
 // for a claim that has no head: its reader gives that claimant a turn, which mustn't pass while the claimant itself still waits here.
 func (s *Store) whenDurable(req Request, found storage.State, run func()) {
 	switch {
-	case s.disk.latest[req.Name] == 0 && s.disk.latest[MapName] == 0, req.Op == Read && found.Promised <= found.Head.Lease:
+	case s.disk.latest[req.Name] == 0 && s.disk.latest[storage.SlotMapName] == 0, req.Op == Read && found.Promised <= found.Head.Lease:
 		run()
 	case req.Op == Read, req.Unhurried:
 		s.disk.afterAnySync(run)

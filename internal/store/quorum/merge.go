@@ -109,7 +109,7 @@ func (s *Store) askName(name string, d *demand) {
 func (s *Store) onAskName(p int, m message) {
 	s.send(p, message{
 		kind: nameReply, start: m.start, name: m.name,
-		mapState: s.cfg.Table.Get(MapName), entries: []entry{{m.name, s.cfg.Table.Get(m.name)}},
+		mapState: s.cfg.Table.Get(storage.SlotMapName), entries: []entry{{m.name, s.cfg.Table.Get(m.name)}},
 	})
 }
 
@@ -118,7 +118,7 @@ func (s *Store) onNameReply(p int, m message) {
 	if d == nil || d.heard.has(p) || s.cfg.Table.Full() {
 		return
 	}
-	s.takeIn(MapName, m.mapState)
+	s.takeIn(storage.SlotMapName, m.mapState)
 	for _, e := range m.entries {
 		s.takeIn(e.Name, e.State)
 	}
@@ -155,7 +155,7 @@ func (s *Store) askPage(p int) {
 }
 
 func (s *Store) onAskPage(p int, m message) {
-	reply := message{kind: pageReply, start: m.start, id: m.id, mapState: s.cfg.Table.Get(MapName), last: true}
+	reply := message{kind: pageReply, start: m.start, id: m.id, mapState: s.cfg.Table.Get(storage.SlotMapName), last: true}
 	size, names := 0, s.merge.pagers[p].next(s.now, m.name == "")
 	for name, state := range s.cfg.Table.Scan(m.name) {
 		if len(reply.entries) == names || size >= names*(pageBytes/pageNames) {
@@ -173,7 +173,7 @@ func (s *Store) onPageReply(p int, m message) {
 	if !sc.running || m.id != sc.id || s.cfg.Table.Full() {
 		return
 	}
-	s.takeIn(MapName, m.mapState)
+	s.takeIn(storage.SlotMapName, m.mapState)
 	s.takeInPage(sc.after, m.entries)
 	if n := len(m.entries); n > 0 {
 		sc.after = m.entries[n-1].Name

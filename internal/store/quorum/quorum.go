@@ -21,9 +21,8 @@ const TickEvery = 25 * time.Millisecond
 // LongestCall is when a store gives up a call that it leads.
 const LongestCall = giveUpTicks * TickEvery
 
-// MapName is the name whose head says which names a group serves. S2 merges it along with every
+// The head [storage.SlotMapName] says which names a group serves. S2 merges it along with every
 // other name, so a store with an old disk never serves a name that has left its group.
-const MapName = ".stores"
 
 // A Table holds one store's states. A Put shows at once, and is durable after the next fsync.
 type Table interface {
@@ -32,7 +31,7 @@ type Table interface {
 	Put(name string, old, next storage.State)
 	// Scan yields the names after the given one, in order.
 	Scan(after string) iter.Seq2[string, storage.State]
-	// Serves says whether the group serves name, going by the head of MapName.
+	// Serves says whether the group serves name, going by the head of storage.SlotMapName.
 	Serves(name string) bool
 	// Full says that the disk has no room for a Put.
 	Full() bool

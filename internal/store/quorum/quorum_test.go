@@ -379,7 +379,7 @@ func TestAnFsyncCoversNoHeadThatCameWhileItRan(t *testing.T) {
 func TestEveryPublishWaitsForTheMapsFsync(t *testing.T) {
 	g, publish := newGroup(), quorum.PublishOf("t", head(1, 1))
 	g.call(0, publish)
-	g.ask(0, quorum.ClaimOf(quorum.MapName, 1, 7))
+	g.ask(0, quorum.ClaimOf(storage.SlotMapName, 1, 7))
 	repeated := g.ask(0, publish)
 	if repeated.Result == quorum.OK {
 		t.Error("a head was settled under a map that is on no disk")

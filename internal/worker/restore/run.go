@@ -189,7 +189,7 @@ func (o outcome) tally(f Found) (t api.RestoreTally) {
 
 // finish ends the copying, if this worker is the one to, and every share is done (B6).
 func (w *round) finish(ctx context.Context) error {
-	if !w.cfg.Mine(sharePrefix) {
+	if !w.cfg.Mine(storage.RestorePrefix) {
 		return nil
 	}
 	for share, done := range w.done {

@@ -23,7 +23,6 @@ const (
 	mostRanges  = 1024
 	leastShares = 16
 
-	sharePrefix = ".restore."
 	shareFormat = 1
 	mostNamed   = 20 // in each list of a tally
 )
@@ -73,7 +72,7 @@ type progress struct {
 
 func (p progress) done() bool { return p.Passed > 0 && p.Failed == 0 }
 
-func shareName(share int) string { return fmt.Sprintf("%s%04d", sharePrefix, share) }
+func shareName(share int) string { return fmt.Sprintf("%s%04d", storage.RestorePrefix, share) }
 
 func progressOf(head lease.Head) (p progress, _ error) {
 	if head.Lease == 0 {
@@ -136,7 +135,7 @@ func Progress(ctx context.Context, s storage.Storage, record *cluster.Record) (a
 		return api.RestoreProgress{}, nil
 	}
 	sum, passed := api.RestoreProgress{Snapshot: record.Restoring + record.Restored, Cut: order.Cut, Done: !record.Copying()}, 0
-	for e, err := range storage.Scan(ctx, s, sharePrefix) {
+	for e, err := range storage.Scan(ctx, s, storage.RestorePrefix) {
 		p, unreadable := progressOf(e.Head)
 		if err := cmp.Or(err, unreadable); err != nil {
 			return sum, err

@@ -216,8 +216,8 @@ func TestTheCensusOutlivesItsSheetsButNotItsCluster(t *testing.T) {
 			state = w.change(0, "acme", false)
 			must(0, w.workers[0].Census.passOver(ctx))
 		}
-		files := must(w.storage.ListFiles(ctx, registerName))
-		must(0, w.storage.DeleteFiles(ctx, registerName, 3, []string{files[0].Name}))
+		files := must(w.storage.ListFiles(ctx, storage.ChangesName))
+		must(0, w.storage.DeleteFiles(ctx, storage.ChangesName, 3, []string{files[0].Name}))
 		must(w.poll(0, c))
 		must(0, w.workers[0].Census.passOver(ctx))
 		if must(w.poll(0, c)); len(files) != 1 || c.got[state] != 1 {

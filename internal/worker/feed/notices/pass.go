@@ -64,7 +64,7 @@ func (p *pass) step(ctx context.Context, work func(context.Context) error) error
 }
 
 func (p *pass) begin(ctx context.Context) (err error) {
-	if p.head, err = p.Settled(ctx, registerName); err != nil {
+	if p.head, err = p.Settled(ctx, storage.ChangesName); err != nil {
 		return err
 	}
 	if p.register, err = readRegister(p.head); err == nil {
@@ -156,7 +156,7 @@ func (p *pass) replace(ctx context.Context, i int, last string, entries, later [
 	for _, last := range slices.Compact([]string{last, p.register.sheets[i].last}) {
 		p.files++
 		s, data := newSheet(last, fmt.Sprintf("%d-%d", p.head.Lease, p.files), entries)
-		if err := p.Storage.PutFile(ctx, registerName, p.head.Lease, s.file, data); err != nil {
+		if err := p.Storage.PutFile(ctx, storage.ChangesName, p.head.Lease, s.file, data); err != nil {
 			return err
 		}
 		sheets, entries = append(sheets, s), later
@@ -170,7 +170,7 @@ func (p *pass) claim(ctx context.Context) (err error) {
 		return nil
 	}
 	read := p.head.Settings
-	p.head, err = storage.Update(ctx, p.Storage, registerName, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+	p.head, err = storage.Update(ctx, p.Storage, storage.ChangesName, func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		if !bytes.Equal(head.Settings, read) {
 			return head, errOvertaken
 		}
@@ -186,7 +186,7 @@ func (p *pass) publish(ctx context.Context) error {
 	p.register.published, p.next, p.since = max(p.register.published, p.next), 0, time.Now()
 	p.head.Seq++
 	p.head.Settings = p.register.encode()
-	err := p.Storage.Publish(ctx, registerName, p.head)
+	err := p.Storage.Publish(ctx, storage.ChangesName, p.head)
 	if err == nil {
 		p.published.Store(uint64(p.register.published))
 	}
@@ -195,7 +195,7 @@ func (p *pass) publish(ctx context.Context) error {
 
 // sweep deletes the files of this lease and earlier ones that the settled register doesn't name (F4).
 func (p *pass) sweep(ctx context.Context) error {
-	files, err := p.Storage.ListFiles(ctx, registerName, storage.MayBeIncomplete) // a later pass finds any others
+	files, err := p.Storage.ListFiles(ctx, storage.ChangesName, storage.MayBeIncomplete) // a later pass finds any others
 	named := map[string]bool{}
 	for _, s := range p.register.sheets {
 		named[s.file] = true
@@ -207,7 +207,7 @@ func (p *pass) sweep(ctx context.Context) error {
 		}
 	}
 	for batch := range slices.Chunk(doomed, 1000) {
-		err = errors.Join(err, p.Storage.DeleteFiles(ctx, registerName, p.head.Lease, batch))
+		err = errors.Join(err, p.Storage.DeleteFiles(ctx, storage.ChangesName, p.head.Lease, batch))
 	}
 	return err
 }

@@ -12,9 +12,8 @@ import (
 	"paddock/internal/storage"
 )
 
-// The census keeps its register in the settings of this head, and its entries in the files beneath.
+// The census keeps its register in the settings of the head [storage.ChangesName], and its entries in the files beneath.
 const (
-	registerName   = ".changes"
 	registerFormat = 1
 	sheetFormat    = 2 // 1 has no tags
 )
@@ -71,11 +70,11 @@ func (s sheet) read(ctx context.Context, from storage.Storage) ([]entry, error) 
 		return nil, nil
 	}
 	data := make([]byte, s.size)
-	if err := from.ReadFile(ctx, registerName, s.file, 0, data); err != nil {
+	if err := from.ReadFile(ctx, storage.ChangesName, s.file, 0, data); err != nil {
 		return nil, err
 	}
 	if xxh3.Hash(data) != s.hash {
-		return nil, fmt.Errorf("%w: %s of %s is damaged", storage.ErrNoFile, s.file, registerName)
+		return nil, fmt.Errorf("%w: %s of %s is damaged", storage.ErrNoFile, s.file, storage.ChangesName)
 	}
 	r := wire.NewReader(data)
 	return readEntries(r, r.VersionUpTo("a sheet of changed tenants", sheetFormat) > 1)

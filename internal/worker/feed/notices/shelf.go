@@ -57,7 +57,7 @@ func (s *shelf) registerFor(ctx context.Context, c *Cursor, published stamp) (*r
 func (s *shelf) load(ctx context.Context) (*register, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storageWait)
 	defer cancel()
-	head, err := s.Settled(ctx, registerName)
+	head, err := s.Settled(ctx, storage.ChangesName)
 	if err != nil {
 		return nil, err
 	}

@@ -23,13 +23,10 @@ import (
 // A store reports the files that it lists and can't read. It can't know which tenants need a template's, nor, once a loss
 // of its peers is accepted, which files only they had. Those take a look at every head.
 
-const (
-	// inspectedName is the head whose settings are the last [inspection], as JSON.
-	inspectedName  = ".inspected"
-	inspectsAtOnce = 16
-)
+const inspectsAtOnce = 16
 
 // An inspection is the one look at the files of every tenant and template that follows an accepted loss.
+// The last is the settings of the head [storage.InspectedName], as JSON.
 type inspection struct {
 	Losses  uint64   `json:"losses"`
 	Lacking []string `json:"lacking,omitempty"`
@@ -115,7 +112,7 @@ func (f *Fleet) searchDamage(ctx context.Context, losses uint64, templates []str
 
 // inspection returns the one for these losses, and makes it if no worker has.
 func (f *Fleet) inspection(ctx context.Context, losses uint64) (found inspection, _ error) {
-	state, err := read(ctx, func(ctx context.Context) (storage.State, error) { return f.Storage.Read(ctx, inspectedName) })
+	state, err := read(ctx, func(ctx context.Context) (storage.State, error) { return f.Storage.Read(ctx, storage.InspectedName) })
 	_ = json.Unmarshal(state.Head.Settings, &found) // with none, it has no losses
 	if err != nil || found.Losses == losses {
 		return found, err
@@ -146,7 +143,7 @@ func (f *Fleet) inspection(ctx context.Context, losses uint64) (found inspection
 	}
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	_, err = storage.Update(ctx, f.Storage, inspectedName, func(_ lease.Number, head lease.Head) (_ lease.Head, err error) {
+	_, err = storage.Update(ctx, f.Storage, storage.InspectedName, func(_ lease.Number, head lease.Head) (_ lease.Head, err error) {
 		head.Settings, err = json.Marshal(found)
 		return head, err
 	})

@@ -18,9 +18,7 @@ import (
 // those of a tenant that was just opening. To find such leases takes a scan of all leases. But one member that
 // still runs is enough to report a lease. So storage remembers with which starts of the workers every lease was
 // last known to be sound, and there is no scan until two workers differ from that.
-
-// checkedName is the head whose settings are those starts, as JSON.
-const checkedName = ".starts"
+// Those starts are the settings of the head [storage.CheckedStartsName], as JSON.
 
 // removedStart makes a removal count as a restart.
 const removedStart = 1
@@ -121,7 +119,9 @@ func (s survey) repaired() bool {
 }
 
 func (f *Fleet) searchHeads(ctx context.Context, s survey) error {
-	state, err := read(ctx, func(ctx context.Context) (storage.State, error) { return f.Storage.Read(ctx, checkedName) })
+	state, err := read(ctx, func(ctx context.Context) (storage.State, error) {
+		return f.Storage.Read(ctx, storage.CheckedStartsName)
+	})
 	if err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func (f *Fleet) searchHeads(ctx context.Context, s survey) error {
 	now := s.starts()
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	_, err = storage.Update(ctx, f.Storage, checkedName, func(_ lease.Number, head lease.Head) (_ lease.Head, err error) {
+	_, err = storage.Update(ctx, f.Storage, storage.CheckedStartsName, func(_ lease.Number, head lease.Head) (_ lease.Head, err error) {
 		head.Settings, err = json.Marshal(now)
 		return head, err
 	})

@@ -54,13 +54,11 @@ const shelves = 32
 // HourLayout spells an hour, in UTC.
 const HourLayout = "2006010215"
 
-const formerPrefix = ".audit."
-
 // hourPrefix begins the names for the hour that a time is in.
 func hourPrefix(t time.Time) string { return storage.AuditPrefix + t.UTC().Format(HourLayout) + "." }
 
 // formerName is the one name that releases up to 0.3 had for an hour.
-func formerName(t time.Time) string { return formerPrefix + t.UTC().Format(HourLayout) }
+func formerName(t time.Time) string { return storage.FormerAuditPrefix + t.UTC().Format(HourLayout) }
 
 func (l *Log) shelf(t time.Time) string {
 	return fmt.Sprint(hourPrefix(t), xxh3.HashString(l.Worker)%shelves)

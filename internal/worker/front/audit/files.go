@@ -26,7 +26,7 @@ const beneath = "@"
 // Hours returns those that have any events, in order.
 func (l *Log) Hours(ctx context.Context) ([]string, error) {
 	hours, oldest := []string{}, l.Now().Add(-Retention).UTC().Format(HourLayout)
-	for _, prefix := range []string{formerPrefix, storage.AuditPrefix} {
+	for _, prefix := range []string{storage.FormerAuditPrefix, storage.AuditPrefix} {
 		for page, err := range storage.Pages(ctx, l.Storage, storage.Query{Prefix: prefix, After: prefix + oldest, Limit: pageFiles}) {
 			if err != nil {
 				return nil, err

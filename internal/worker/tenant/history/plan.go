@@ -15,11 +15,8 @@ import (
 )
 
 // A head's sweep time is planned under the retention of its day. So when that is lowered, the janitor goes over all the heads.
-// The head planName keeps the terms that it has done so for, in case the janitor changes meanwhile.
-const (
-	planName   = ".janitor"
-	planFormat = 1
-)
+// The head storage.JanitorName keeps the terms that it has done so for, in case the janitor changes meanwhile.
+const planFormat = 1
 
 // terms has the count too, since a retention may come and go between two rounds.
 type terms struct {
@@ -30,7 +27,7 @@ type terms struct {
 // A plan is how far one janitor has checked the sweep times against its terms.
 type plan struct {
 	terms
-	stored   terms    // in the head planName
+	stored   terms    // in the head storage.JanitorName
 	prefixes []string // that are left to go over
 	after    string   // in the first of those
 	unread   []string // whose heads have been passed over
@@ -81,7 +78,7 @@ func (j *Janitor) replan(ctx context.Context) error {
 	if len(p.prefixes) > 0 || p.stored == p.terms {
 		return nil
 	}
-	_, err := storage.Update(ctx, j.Storage, planName, func(lease.Number, lease.Head) (lease.Head, error) {
+	_, err := storage.Update(ctx, j.Storage, storage.JanitorName, func(lease.Number, lease.Head) (lease.Head, error) {
 		return lease.Head{Content: lease.Content{Settings: wire.Uint(wire.Int([]byte{planFormat}, retention), lowerings)}}, nil
 	})
 	if err == nil {
@@ -92,7 +89,7 @@ func (j *Janitor) replan(ctx context.Context) error {
 
 // readPlan returns no retention if no janitor has gone over the heads yet.
 func (j *Janitor) readPlan(ctx context.Context) (terms, error) {
-	state, err := j.Storage.Read(ctx, planName)
+	state, err := j.Storage.Read(ctx, storage.JanitorName)
 	if err != nil || len(state.Head.Settings) == 0 {
 		return terms{}, err
 	}

@@ -1,0 +1,44 @@
+package storage
+
+// These are all the names that belong to Paddock, which start with a dot. Storage keeps them for ever, so none may change,
+// be used for anything else, or start with another. The package that is named owns the head's content.
+const (
+	// IdentityName says which cluster the storage belongs to. See [Identity].
+	IdentityName = ".identity"
+	// RecordName has the cluster record (cluster).
+	RecordName = ".cluster"
+	// EnrolmentPrefix, with a worker's name, has its latest start. That head's version is also its mark (cluster).
+	EnrolmentPrefix = ".worker."
+	// LogNotePrefix starts the name of a worker's note of how far its log is on disk (cluster).
+	LogNotePrefix = ".log."
+	// FollowedPrefix, with a number, says how far that part of a continuous backup has come (cluster).
+	FollowedPrefix = ".followed."
+
+	// SlotMapName says which group of stores serves which names (store).
+	SlotMapName = ".stores"
+	// FilledPrefix, with a slot's number, names an empty head. It says that a move has brought the group all of that slot (store).
+	FilledPrefix = ".filled-"
+
+	// TemplatePrefix, with a template's name, has a head and files like a cold tenant's (tenant/provision).
+	TemplatePrefix = ".template."
+	// DeletedPrefix starts the name of the record of a deleted tenant (tenant/deleted).
+	DeletedPrefix = ".deleted."
+	// ExpiryPrefix starts the name of a reminder that a tenant expires (tenant/history).
+	ExpiryPrefix = ".expiry."
+	// JanitorName has the terms of retention by which the janitor last went over all heads (tenant/history).
+	JanitorName = ".janitor"
+	// ChangesName has the register of the feed of all tenants, with its entries in the files beneath (feed/notices).
+	ChangesName = ".changes"
+	// RestorePrefix starts the name of the progress of one share of a cluster's restore (worker/restore).
+	RestorePrefix = ".restore."
+
+	// CheckedStartsName has the workers' starts for which lost commits have been looked for (front/admin).
+	CheckedStartsName = ".starts"
+	// InspectedName has the last inspection of damaged tenants (front/admin).
+	InspectedName = ".inspected"
+	// AuditPrefix starts the names of the audit log (front/audit). Every worker writes there, so these alone are spread
+	// over the groups of stores as tenants are. The others all stay in the first group.
+	AuditPrefix = ".audit-"
+	// FormerAuditPrefix is where earlier releases kept the audit log, in the first group.
+	FormerAuditPrefix = ".audit."
+)
