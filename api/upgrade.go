@@ -12,7 +12,7 @@ type Upgrade struct {
 	Level int `json:"level"` // the cluster's
 	// Target is the newest level that any node can run at. While it is above Level, an upgrade is under way.
 	Target   int           `json:"target"`
-	Blocking []string      `json:"blocking"` // the nodes that keep the level from rising to Target
+	Blocking []string      `json:"blocking"` // the nodes, backups and clients that keep the level from rising to Target
 	Summary  string        `json:"summary"`
 	Nodes    []NodeRelease `json:"nodes"`
 }

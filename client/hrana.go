@@ -23,7 +23,7 @@ var (
 	closeRequest      = []byte(`{"type":"close"}`)
 	commitRequest     = []byte(`{"type":"execute","stmt":{"sql":"COMMIT"}}`)
 	rollbackRequest   = []byte(`{"type":"execute","stmt":{"sql":"ROLLBACK"}}`)
-	autocommitRequest = []byte(`{"type": "get_autocommit"}`) // without the space, a script would be [hrana.Forgetful]
+	autocommitRequest = []byte(`{"type": "get_autocommit"}`) // without the space, release 0.5.0 takes a script for @tursodatabase/serverless's
 )
 
 var errNotUTF8 = errors.New("text is not valid UTF-8: convert it, or pass bytes as a []byte argument")

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/base/hrana"
 	"paddock/internal/clients/delivery"
 )
 
@@ -399,7 +398,7 @@ func TestNoStatementRunsAfterOneHasEndedItsTransaction(t *testing.T) {
 func TestASessionsPragmaShowsThatItKeepsItsStreamAndMayHaveAPool(t *testing.T) {
 	inTransaction := answer(`{"baton":"+b","results":[{},{}]}`)
 	check := func(w http.ResponseWriter, r *http.Request) {
-		if body, _ := io.ReadAll(r.Body); !strings.Contains(string(body), "get_autocommit") || hrana.Forgetful(body) {
+		if body, _ := io.ReadAll(r.Body); !strings.Contains(string(body), "get_autocommit") {
 			t.Errorf("it sent %s", body)
 		}
 		inTransaction(w, r)

@@ -112,6 +112,7 @@ func javaScriptClients(r *clientRig) { r.runJavaScript(nil, "dist/test") }
 
 func (r *clientRig) runJavaScript(env []string, tests ...string) {
 	needNode(r.t, jsClients)
+	r.decide(api.Allow, "libsql")
 	var mu sync.Mutex
 	control := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		mu.Lock()

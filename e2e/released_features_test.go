@@ -158,6 +158,7 @@ func (s site) restoreOnce() uint64 {
 }
 
 func (s site) synced(token, path string) string {
+	s.decide(api.Allow, "libsql")
 	return fmt.Sprintf("%x", sha256.Sum256(s.send(token, "GET "+path, "").is(http.StatusOK).body))
 }
 

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/deploy/process"
@@ -40,8 +41,13 @@ type replicas []*embedded
 
 const withChanges = `{"changes": true}`
 
-// replicas returns some that aren't open yet.
-func (s querySite) replicas(url, token string) (both replicas) {
+// replicas allows both clients, and returns replicas that aren't open yet.
+func (s querySite) replicas(url, token string) replicas {
+	s.decide(api.Allow, "libsql", "turso-sync")
+	return s.startReplicas(url, token)
+}
+
+func (s querySite) startReplicas(url, token string) (both replicas) {
 	needNode(s.t, jsClients)
 	if out, err := buildJSClients(); err != nil {
 		s.t.Fatalf("%v\n%s", err, out)
@@ -354,6 +360,7 @@ func TestADownloadThatFailsDoesNotEndCleanly(t *testing.T) {
 	t.Parallel()
 	s := startQuerySite(t, devcluster.Config{})
 	s.addPadded(50000) // more than the sockets hold
+	s.decide(api.Allow, "turso-sync")
 	for _, url := range []string{s.url(), s.startProxy().URL} {
 		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/pull-updates", nil)
 		request.Header.Set("Authorization", "Bearer "+s.token("acme", ""))
@@ -449,6 +456,7 @@ func TestReplicasStartAfreshOnceAStoreHasAcceptedALoss(t *testing.T) {
 	t.Parallel()
 	s := startQuerySite(t, devcluster.Config{})
 	token, stores := s.addPadded(1), s.Role("store")
+	s.decide(api.Allow, "libsql", "turso-sync") // before the commits that will be lost
 	s.putToSleep("acme")
 	s.must(stores[2].Stop())
 	s.start(stores[2]) // so that it surely has every head

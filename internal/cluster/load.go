@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
@@ -62,6 +63,8 @@ type Load struct {
 	FailedMigrations map[string]uint64 `json:"failed_migrations,omitempty"`
 
 	// Filled in by this package.
+	ClientUses map[string]api.ClientUse `json:"client_uses,omitempty"` // that the record may lack
+
 	Unreached  []string    `json:"unreached,omitempty"` // only from [Node.LoadsAndLinks]
 	Leaving    bool        `json:"leaving,omitempty"`   // it is draining or stopping, which views show only later
 	Levels     level.Range `json:"levels"`              // of its release
@@ -155,6 +158,7 @@ func (n *Node) tellLoad(r *peer.Request) error {
 	load := (*m.measure.Load())()
 	load.Unreached = n.unreached(r.Context(), links)
 	load.Version, load.Leaving = version.String(), n.member().Draining()
+	load.ClientUses = n.clientUses.report()
 	load.Levels, load.Level = n.Level().Range, n.Level().Now()
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {

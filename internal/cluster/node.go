@@ -44,7 +44,8 @@ type Node struct {
 	clock clock.Clock // of a worker
 	term  term
 
-	endings endings
+	endings    endings
+	clientUses clientUses
 
 	overloaded atomic.Bool // in the current window of the vitals
 	trials     chan health.Trial

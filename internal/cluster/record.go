@@ -43,6 +43,8 @@ type Record struct {
 	// Ended has what the latest changes of Keys have ended. See endings.go.
 	Ended []token.Ending `json:"ended,omitempty"`
 
+	Clients ClientRules `json:"clients,omitempty"`
+
 	Backup    Backup `json:"backup,omitzero"`
 	Restoring string `json:"restoring,omitempty"` // the snapshot that is being restored into this cluster
 	Restored  string `json:"restored,omitempty"`  // the one whose restore has finished

@@ -202,7 +202,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 			return w.router.Ask(ctx, node, req)
 		},
 		Revive:     (&migrate.Fleet{Config: migrate.Config{Records: w.records}}).ReviveGroup, // a tenant may open before w.migrations is set
-		Concurrent: w.concurrent, Retention: w.retention, Reread: w.records.Reread, Planned: w.records.Enrolled(), Replan: w.records.CatchUp,
+		Concurrent: w.concurrent, Clients: w.records, Retention: w.retention, Reread: w.records.Reread, Planned: w.records.Enrolled(), Replan: w.records.CatchUp,
 		StorageSilence: w.node.StorageSilence,
 		IdleAfter:      w.IdleAfter, CheckpointAfter: w.CheckpointAfter, Promised: migrate.Promised(w.records),
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
@@ -304,7 +304,7 @@ func (w *worker) serveClients(context.Context) error {
 	feeds := w.newFeeds()
 	w.server = httpapi.New(httpapi.Config{
 		Config: sql, URLOf: w.urlOf, Ready: w.ready, Vouch: w.replicator.Vouch, Fleet: fleet, Migrations: w.migrations,
-		Site: site, Tenants: w.tenants, Queries: w.newQueries(), Feeds: feeds, Followers: w.newFollowers(feeds.History),
+		Site: site, Clients: w.records, Tenants: w.tenants, Queries: w.newQueries(), Feeds: feeds, Followers: w.newFollowers(feeds.History),
 		TLS: tlsConfig, Connections: w.budget.connections(tlsConfig != nil),
 	})
 

@@ -1,6 +1,6 @@
 # The libsql package turns names that are also keywords into capitals
 
-Status: open
+Status: client
 Area: clients
 Severity: wrong
 
@@ -18,3 +18,5 @@ But such a query is right for a program that reads its columns by position, so a
 **To avoid it,** quote such names, and give expressions an alias.
 
 **Test** The case of this name in `openbugs`.
+
+**Not fixed, but [refused by default](../refused-clients.md).** It shows only after `paddock clients allow libsql`.

@@ -1,6 +1,6 @@
 # exec() of the libsql package swaps the numbers of LIMIT a, b
 
-Status: open
+Status: client
 Area: clients
 Severity: loss
 
@@ -15,3 +15,5 @@ An independent tester (a model) found it. A `DELETE` whose subquery had `LIMIT 2
 **Why it is open** That is also what it sends for a correct `LIMIT 2 OFFSET -1`. So Paddock could only refuse every `OFFSET` in that client's scripts.
 
 **To avoid it,** write `LIMIT b OFFSET a`.
+
+**Not fixed, but [refused by default](../refused-clients.md).** It shows only after `paddock clients allow libsql`.

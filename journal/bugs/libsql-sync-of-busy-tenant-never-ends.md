@@ -1,6 +1,6 @@
 # A sync of libSQL doesn't end while its tenant is busy
 
-Status: open
+Status: client
 Area: clients
 Severity: outage
 
@@ -30,3 +30,5 @@ A call names just a frame. So take a client that got frames up to N, and a commi
 | Say "nothing" once for each answer that ended at N | A restarted client, or another replica, can take that turn and miss its own write. Workers don't share such counts either |
 | Say it only within a few milliseconds of that answer | The bug needs a long round trip, so the window must be long too |
 | Make it true, by holding the tenant's commits for a round trip | It is the only safe one. But any reader on a slow link could then stall a hot tenant's writes at each sync, and the worker that serves a sync would need a new message to the writer |
+
+**Not fixed, but [refused by default](../refused-clients.md).** It shows only after `paddock clients allow libsql`.

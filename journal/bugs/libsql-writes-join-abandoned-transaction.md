@@ -1,6 +1,6 @@
 # After an outage in db.transaction() of the libsql package, later writes succeed and are lost
 
-Status: open
+Status: client
 Area: clients
 Severity: loss
 
@@ -25,3 +25,5 @@ The fix belongs in the client, which should give up its stream when a `ROLLBACK`
 **To avoid it,** send `ROLLBACK` after an error of `db.transaction()` until `db.inTransaction` is false, or open a new `Database`. With that `ROLLBACK` added, the tester's program kept all three rows.
 
 **Test.** The case of this name in `openbugs`.
+
+**Not fixed, but [refused by default](../refused-clients.md).** It shows only after `paddock clients allow libsql`.

@@ -1,6 +1,6 @@
 # On a replica of @libsql/client, a lone BEGIN succeeds and does nothing
 
-Status: open
+Status: client
 Area: clients
 Severity: loss
 
@@ -18,3 +18,5 @@ Its script's request is that of a correct `exec()` whose transaction goes on. So
 **To avoid it,** use `transaction()` or `batch()`.
 
 **Test** The case of this name in `openbugs`.
+
+**Not fixed, but [refused by default](../refused-clients.md).** It shows only after `paddock clients allow libsql`.

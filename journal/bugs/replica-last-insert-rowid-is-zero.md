@@ -1,6 +1,6 @@
 # On a libSQL replica, last_insert_rowid() is 0 after an insert
 
-Status: open
+Status: client
 Area: clients
 Severity: wrong
 
@@ -15,3 +15,5 @@ An independent tester (a model) found it, as what remains of [a fixed bug](libsq
 **Why it is open** Paddock gets no request for that query, and the 0 comes back as an ordinary argument. The count belongs to the client's connection, so no page of the file can set it. No fix was built.
 
 **To avoid it,** use the result of the write itself, or a transaction.
+
+**Not fixed, but [refused by default](../refused-clients.md).** It shows only after `paddock clients allow libsql`.

@@ -1,6 +1,6 @@
 # After a change of schema, a libSQL replica's first SELECT * has the old names
 
-Status: open
+Status: client
 Area: clients
 Severity: wrong
 
@@ -15,3 +15,5 @@ An independent tester (a model) found it. A replica of `@libsql/client` had read
 **Why it is open** The replica's pages are right, and the query sends no request. The server could only refuse each sync that changes a table's columns, which would end every replica at each migration.
 
 **To avoid it,** name the columns, or run `SELECT 1 FROM sqlite_schema` after each sync.
+
+**Not fixed, but [refused by default](../refused-clients.md).** It shows only after `paddock clients allow libsql`.

@@ -1,6 +1,6 @@
 # On a libSQL replica, a query that was prepared earlier misses its transaction's writes
 
-Status: open
+Status: client
 Area: clients
 Severity: loss
 
@@ -16,3 +16,5 @@ An independent tester (a model) found it. With the `libsql` package, a transacti
 The server has no say in local reads, since the file changes only in a sync. Prepare queries inside their transaction, as `@libsql/client` does.
 
 **Checked** by a second developer (a model), on paper. The read reaches neither the server nor anything that an answer can change, and its stale value comes back as an ordinary argument. So only the package can mend it.
+
+**Not fixed, but [refused by default](../refused-clients.md).** It shows only after `paddock clients allow libsql`.

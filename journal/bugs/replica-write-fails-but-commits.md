@@ -1,6 +1,6 @@
 # A write through a libSQL replica reports an error, and has committed
 
-Status: open
+Status: client
 Area: clients
 Severity: wrong
 
@@ -14,3 +14,5 @@ The manual has long stated it. libSQL syncs after each write, and reports a fail
 The error begins with `Sync(`, so an application can tell, and should sync and look before it repeats the write.
 
 **Checked** by a second developer (a model), on paper. To commit only when the sync arrives wouldn't help, since that sync's answer can be lost as well. Only the client can report the two apart.
+
+**Not fixed, but [refused by default](../refused-clients.md).** It shows only after `paddock clients allow libsql`.

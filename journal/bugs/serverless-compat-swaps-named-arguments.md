@@ -1,6 +1,6 @@
 # execute() of serverless/compat gives named arguments to the wrong parameters
 
-Status: open
+Status: client
 Area: clients
 Severity: loss
 
@@ -15,3 +15,5 @@ An independent tester (a model) found it. With `@tursodatabase/serverless/compat
 **Why it is open** The names never arrive. What does is also the request of a correct call: an array for named parameters, or an object in the statement's order. To refuse one would refuse those.
 
 **To avoid it,** use `?` with an array, or `connect()` of the same package, or `@libsql/client`.
+
+**Not fixed, but [refused by default](../refused-clients.md).** It shows only after `paddock clients allow serverless-arguments`. So does the swap of `$2` and `$1` that are given as an object, in any of its calls.

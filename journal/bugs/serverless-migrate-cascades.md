@@ -1,6 +1,6 @@
 # migrate() of Turso's serverless client cascades
 
-Status: open
+Status: client
 Area: clients
 Severity: loss
 
@@ -15,3 +15,5 @@ An independent tester (a model) noticed it. `migrate()` of `@libsql/client` turn
 **Why it stays** Its bytes are those of any batch, whose cascades are meant. Only the client can mend it.
 
 **Checked** by a second developer (a model), against the source of 1.4.1. That call is the whole of `migrate()`, so not even a header differs. To refuse it would refuse every cascade in that client's batches.
+
+**Not fixed, but [refused by default](../refused-clients.md).** It shows only after `paddock clients allow serverless-cascades`.

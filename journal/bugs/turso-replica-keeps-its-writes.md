@@ -1,6 +1,6 @@
 # A Turso replica reports writes that the tenant never gets
 
-Status: open
+Status: client
 Area: clients
 Severity: loss
 
@@ -18,3 +18,5 @@ To refuse every pull would end the replicas that only read. `PRAGMA query_only =
 Its `SAVEPOINT`, which begins no transaction, can no longer harm the tenant, since [it is refused](turso-replica-commits-half.md).
 
 **Checked** by a second developer (a model), on paper. With no request to refuse, only the file's content could stop the write. A failing trigger on each table would need pages that the tenant doesn't have, and the replica would no longer equal it. That was not built.
+
+**Not fixed, but [refused by default](../refused-clients.md).** It shows only after `paddock clients allow turso-sync`. A replica whose file exists already still runs on that file, though its pulls fail.

@@ -1,6 +1,6 @@
 # A Turso replica computes other values than its tenant
 
-Status: open
+Status: client
 Area: clients
 Severity: wrong
 
@@ -15,3 +15,5 @@ Severity: wrong
 **Cause.** It appears to be the client's own engine, which isn't SQLite. No fix has been tried: a libSQL replica reads the same pages rightly, and Paddock takes no part in either replica's reads.
 
 **Test.** The case of this name in `openbugs`.
+
+**Not fixed, but [refused by default](../refused-clients.md).** It shows only after `paddock clients allow turso-sync`. A replica whose file exists already still runs on that file, though its pulls fail.

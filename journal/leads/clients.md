@@ -14,7 +14,6 @@ These are suspicions and oddities that are still open. [The trials](../trials/cl
 - With no trusted authority and one worker dead, a command takes its whole 15 s to report the certificate.
 - After its stream has expired with temporary tables, or its baton was refused, the shell's prompt answers every statement by saying that the session has ended.
 - Ctrl-C waits behind a paste of over 4 KB that came while a statement ran, so it doesn't interrupt that statement.
-- `@tursodatabase/serverless` swaps `$2` and `$1` if they come in that order and are given as an object. Its `compat` layer rounds large integers.
 - A half-sent request keeps a stopping proxy alive for 90 s.
 - With three of seven clocks wrong, a gateway that takes the workers in turn gets administrative calls refused as late.
 

@@ -11,7 +11,7 @@ def check(w: World) -> Verdict:
     stream = Stream(tool)
     schema = "CREATE TABLE p(id INTEGER PRIMARY KEY)", "CREATE TABLE c(p REFERENCES p ON DELETE CASCADE)"
     script = "; ".join(["PRAGMA foreign_keys=OFF", "BEGIN" if w.control else "BEGIN TRANSACTION", *schema, "COMMIT"])
-    assert stream.send({"type": "sequence", "sql": script}, {"type": "get_autocommit"}).ok
+    assert stream.send({"type": "sequence", "sql": script}, {"type": "get_autocommit"}, headers={"Paddock-Public-Url": "none"}).ok
     stream.do("INSERT INTO p VALUES (1)", "INSERT INTO c VALUES (1)")
     tool.insist("REPLACE INTO p VALUES (1)")
     [(left,)] = t.do("SELECT count(*) FROM c")

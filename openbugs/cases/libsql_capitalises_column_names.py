@@ -14,6 +14,7 @@ console.log(JSON.stringify(rows));
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
+    w.must(cluster, "clients", "allow", "libsql")
     t = cluster.tenant("acme")
     rows = javascript.run(APP, cluster.workers[0].url, t.token, '"action"' if w.control else "action")
     stored = t.do("SELECT name FROM pragma_table_info('events')")

@@ -12,6 +12,7 @@ console.log("done");
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
+    w.must(cluster, "clients", "allow", "libsql")
     t = cluster.tenant("acme", "CREATE TABLE t(id INTEGER PRIMARY KEY)", "INSERT INTO t VALUES (1), (2), (3), (4), (5)")
     token = w.must(cluster, "tenant", "token", "acme").strip()
     javascript.run(APP, cluster.workers[0].url, token, "LIMIT -1 OFFSET 2" if w.control else "LIMIT 2, -1")

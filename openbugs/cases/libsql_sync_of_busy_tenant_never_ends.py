@@ -8,6 +8,7 @@ CALLS = 200
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
+    w.must(cluster, "clients", "allow", "libsql")
     t = cluster.tenant("acme", "CREATE TABLE t(v)")
 
     def get(path: str) -> web.Reply:

@@ -35,6 +35,7 @@ console.log(`=${acknowledged.join()}`);
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
+    w.must(cluster, "clients", "allow", "libsql")
     t = cluster.tenant("acme", "CREATE TABLE t(v)")
     told = javascript.run(APP, w.binary, cluster.workers[0].url, t.token, "" if w.control else "outage")[1:]
     t.do("DELETE FROM t WHERE 0")  # it waits until no transaction is open

@@ -21,6 +21,7 @@ console.log(await db.executeMultiple("BEGIN; INSERT INTO accounts VALUES (3, 0);
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
+    w.must(cluster, "clients", "allow", "libsql")
     t = cluster.tenant(
         "acme", "CREATE TABLE accounts(id INTEGER PRIMARY KEY, balance NOT NULL)", "INSERT INTO accounts VALUES (1, 100), (2, 0)"
     )

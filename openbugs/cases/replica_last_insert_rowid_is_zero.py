@@ -14,6 +14,7 @@ console.log(String(control ? lastInsertRowid : db.prepare("SELECT last_insert_ro
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
+    w.must(cluster, "clients", "allow", "libsql")
     cluster.tenant("acme", "CREATE TABLE t(id INTEGER PRIMARY KEY)")
     token = w.must(cluster, "tenant", "token", "acme", "--changes").strip()
     got = javascript.run(APP, w.path("replica.db"), cluster.workers[0].url, token, "yes" if w.control else "")

@@ -17,6 +17,7 @@ console.log(String((await replica.execute("SELECT * FROM invoice")).rows[0].net)
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
+    w.must(cluster, "clients", "allow", "libsql")
     cluster.tenant("acme", "CREATE TABLE invoice(note, net, tax)", "INSERT INTO invoice VALUES ('x', 1000, 190)")
     token = w.must(cluster, "tenant", "token", "acme", "--changes").strip()
     net = javascript.run(APP, w.path("replica.db"), cluster.workers[0].url, token, "yes" if w.control else "")

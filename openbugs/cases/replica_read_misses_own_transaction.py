@@ -17,6 +17,7 @@ console.log("committed");
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
+    w.must(cluster, "clients", "allow", "libsql")
     t = cluster.tenant("acme", "CREATE TABLE t AS SELECT 100 AS v")
     token = w.must(cluster, "tenant", "token", "acme", "--changes").strip()
     javascript.run(APP, w.path("replica.db"), cluster.workers[0].url, token, "inside" if w.control else "outside")

@@ -16,6 +16,7 @@ console.log(await db.execute("INSERT INTO t VALUES (1)").then(() => "succeeded",
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
+    w.must(cluster, "clients", "allow", "libsql")
     t = cluster.tenant("acme", "CREATE TABLE t(v)")
     token = w.must(cluster, "tenant", "token", "acme", "--changes").strip()
 

@@ -6,7 +6,9 @@ from rig import Verdict, World
 
 
 def check(w: World) -> Verdict:
-    t = w.cluster().tenant("acme", "CREATE TABLE t(v)")
+    cluster = w.cluster()
+    w.must(cluster, "clients", "allow", "turso-sync")
+    t = cluster.tenant("acme", "CREATE TABLE t(v)")
     requests = [{"type": "sequence", "sql": "BEGIN IMMEDIATE"}]
     baton = t.post({"requests": [{"type": "sequence", "sql": "SELECT 1"}]}).json["baton"] if w.control else None
     reply = t.post(json.dumps({"baton": baton, "requests": requests}, separators=(",", ":")).encode())

@@ -12,6 +12,7 @@ console.log("done");
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
+    w.must(cluster, "clients", "allow", "serverless-arguments")
     t = cluster.tenant("acme", "CREATE TABLE accounts(id INTEGER PRIMARY KEY, balance)", "INSERT INTO accounts VALUES (1, 100), (2, 100)")
     token = w.must(cluster, "tenant", "token", "acme").strip()
     javascript.run(APP, cluster.workers[0].url, token, "@libsql/client" if w.control else "@tursodatabase/serverless/compat")

@@ -14,6 +14,7 @@ console.log("done");
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
+    w.must(cluster, "clients", "allow", "serverless-cascades")
     t = cluster.tenant("acme", "CREATE TABLE p(id INTEGER PRIMARY KEY)", "CREATE TABLE c(p REFERENCES p ON DELETE CASCADE)")
     t.do("INSERT INTO p VALUES (1)", "INSERT INTO c VALUES (1)")
     token = w.must(cluster, "tenant", "token", "acme").strip()

@@ -14,6 +14,7 @@ process.exit(0);
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
+    w.must(cluster, "clients", "allow", "turso-sync")
     t = cluster.tenant("acme", "CREATE TABLE t(v)")
     token = w.must(cluster, "tenant", "token", "acme", "--read-only").strip()
     told = javascript.run(APP, w.path("replica.db"), cluster.workers[0].url, token, f"PRAGMA query_only = {int(w.control)}")

@@ -17,6 +17,7 @@ process.exit(0);
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
+    w.must(cluster, "clients", "allow", "turso-sync")
     t = cluster.tenant("acme", "CREATE TABLE t(id INTEGER PRIMARY KEY, net REAL, vat AS (round(net * 0.15, 2)))")
     t.do("INSERT INTO t VALUES (1, 7.5)", "ALTER TABLE t ADD rate TEXT DEFAULT 1.10")
     token = w.must(cluster, "tenant", "token", "acme", "--changes").strip()

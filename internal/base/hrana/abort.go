@@ -81,7 +81,7 @@ func (r *Request) RolledBackUnasked(outcomes []Outcome, inherited bool) bool {
 }
 
 // ErrSevered is what the statements of a pipeline get, and its close, if it [txn.Setup.Severs] its transaction.
-var ErrSevered = ownError("STREAM_EXPIRED", "the transaction was rolled back, since this request runs a statement in it and then closes its stream. "+
+var ErrSevered = NewError("STREAM_EXPIRED", "the transaction was rolled back, since this request runs a statement in it and then closes its stream. "+
 	"The libsql package does so for a statement that was prepared outside the transaction. Send ROLLBACK, and prepare it inside")
 
 // AsksBeforeClose says whether the requests before a close end by asking how the others have left their transaction.
@@ -121,13 +121,13 @@ type Refusal struct {
 func (why *Refusal) loss(baton []byte) *Error {
 	cause := why.Code + ": " + why.Message
 	if mark, _ := CutMark(baton); mark == Open && why.RollBack != nil && why.RollBack(baton) {
-		return ownError("STREAM_EXPIRED", "the transaction was rolled back, since this request"+refusedWith+cause)
+		return NewError("STREAM_EXPIRED", "the transaction was rolled back, since this request"+refusedWith+cause)
 	}
 	advice := "send ROLLBACK"
 	if code := api.Code(why.Code); code == api.Overloaded || code.Status() >= http.StatusInternalServerError { // any other would meet the next run too
 		advice += ", then run it again"
 	}
-	return ownError("STREAM_EXPIRED", "the transaction can't go on: "+advice+". This request"+refusedWith+cause)
+	return NewError("STREAM_EXPIRED", "the transaction can't go on: "+advice+". This request"+refusedWith+cause)
 }
 
 const refusedWith = " was refused with "
@@ -137,7 +137,7 @@ func LostToRefusal(message string, codes ...api.Code) bool {
 	return slices.ContainsFunc(codes, func(code api.Code) bool { return strings.Contains(message, refusedWith+string(code)+": ") })
 }
 
-var errDropped = ownError("STREAM_EXPIRED", "the client dropped its transaction's baton, after a timeout or a broken connection, so this "+
+var errDropped = NewError("STREAM_EXPIRED", "the client dropped its transaction's baton, after a timeout or a broken connection, so this "+
 	"statement was not run. Send ROLLBACK. If it was the answer to a COMMIT that was lost, read the data to find out whether that applied")
 
 // Abort returns the 200 answer to send in place of a refusal, if the request is inside a transaction.
@@ -155,7 +155,7 @@ func Abort(body []byte, rest io.Reader, cursor bool, why Refusal) (answer []byte
 	if mark != Open && mark != Aborted {
 		return nil, false
 	}
-	a := standIn{state: txn.Lost(), refused: ownError(why.Code, why.Message)}
+	a := standIn{state: txn.Lost(), refused: NewError(why.Code, why.Message)}
 	_, dropped := Dropped(sent)
 	if dropped {
 		a.lost, why.MaybeApplied = errDropped, false
@@ -167,7 +167,7 @@ func Abort(body []byte, rest io.Reader, cursor bool, why Refusal) (answer []byte
 	}
 	a.answer.Reset(nil, cursor)
 	var parsed Body
-	if rest == nil && parsed.outline(body, cursor) == nil {
+	if rest == nil && parsed.Outline(body, cursor) == nil {
 		resolveStored(parsed.Requests)
 		intent := intentOf(parsed.Requests)
 		if a.severs = intent.severs; why.MaybeApplied && intent.mayCommit {
@@ -210,8 +210,8 @@ func Abort(body []byte, rest io.Reader, cursor bool, why Refusal) (answer []byte
 	return a.answer.Finish(append(baton, signed...)), true
 }
 
-// ownError repeats the code in the message, because one stock client shows nothing else.
-func ownError(code, message string) *Error { return &Error{Code: code, Message: code + ": " + message} }
+// NewError repeats the code in the message, because one stock client shows nothing else.
+func NewError(code, message string) *Error { return &Error{Code: code, Message: code + ": " + message} }
 
 // leadingBaton returns the baton of a body that may be cut short or invalid after it.
 func leadingBaton(body []byte) []byte {
@@ -299,7 +299,7 @@ type standIn struct {
 
 // doubt is for a request that may have committed.
 func (a *standIn) doubt(why Refusal) {
-	a.lost = ownError("OUTCOME_UNKNOWN", "if this request commits, it may have been applied, whole; otherwise its transaction "+
+	a.lost = NewError("OUTCOME_UNKNOWN", "if this request commits, it may have been applied, whole; otherwise its transaction "+
 		"can't go on. Send ROLLBACK, and read the data to find out. It was refused with "+why.Code+": "+why.Message)
 	a.refused = a.lost
 }

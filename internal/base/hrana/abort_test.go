@@ -46,7 +46,11 @@ func TestAnAnswerThatNeedsNoTokenStaysSmall(t *testing.T) {
 	} {
 		body := `"requests":[` + requests + `{"type":"get_autocommit"}]}`
 		aborted, _ := Abort([]byte(`{"baton":"+x",`+body), nil, false, why)
-		for baton, answer := range map[string][]byte{"!?x": aborted, "": RefuseBeginning([]byte("{"+body), false, why.Code, why.Message)} {
+		var begins Body
+		if err := begins.Outline([]byte("{"+body), false); err != nil {
+			t.Fatal(err)
+		}
+		for baton, answer := range map[string][]byte{"!?x": aborted, "": begins.RefuseBeginning(why.Code, why.Message)} {
 			if reply, err := DecodeReply(answer); err != nil || len(answer) > 2*maxStandIn || len(reply.Results) != results || reply.Baton != baton {
 				t.Errorf("got %d bytes with %d results and the baton %q (%v), want %d and %q", len(answer), len(reply.Results), reply.Baton, err, results, baton)
 			}

@@ -198,7 +198,7 @@ func RowBytes(values []Value) (size int, _ error) {
 		case Text:
 			length, valid := escapedLen(v.Bytes)
 			if !valid {
-				return 0, ownError("SQLITE_MISMATCH", "column "+strconv.Itoa(i+1)+" of the result has text that isn't valid UTF-8: CAST it AS BLOB to read its bytes")
+				return 0, NewError("SQLITE_MISMATCH", "column "+strconv.Itoa(i+1)+" of the result has text that isn't valid UTF-8: CAST it AS BLOB to read its bytes")
 			}
 			size += length
 		case Blob:

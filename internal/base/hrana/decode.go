@@ -29,13 +29,14 @@ func (b *Body) decode(data []byte, cursor bool, values *[]span) error {
 // maxOutline bounds the memory of a body that is decoded where nothing has claimed any: some 100,000 statements.
 const maxOutline = 16 << 20
 
-var errLongOutline = errors.New("the request has too many statements to be read here")
+// ErrLongOutline says nothing of whether the body is valid.
+var ErrLongOutline = errors.New("the request has too many statements to be read here")
 
-// outline is decode, but it drops the arguments.
-func (b *Body) outline(data []byte, cursor bool) error {
+// Outline is Decode in bounded memory, and drops the arguments.
+func (b *Body) Outline(data []byte, cursor bool) error {
 	n := Measure(data)
 	if n.args = 0; n.Memory() > maxOutline {
-		return errLongOutline
+		return ErrLongOutline
 	}
 	b.MakeRoom(n)
 	d := b.newDecoder(data)
@@ -45,8 +46,8 @@ func (b *Body) outline(data []byte, cursor bool) error {
 
 // Invalid says whether a body surely isn't Hrana.
 func Invalid(body []byte, cursor bool) bool {
-	err := new(Body).outline(body, cursor)
-	return err != nil && !errors.Is(err, errLongOutline)
+	err := new(Body).Outline(body, cursor)
+	return err != nil && !errors.Is(err, ErrLongOutline)
 }
 
 // MakeRoom saves the next decoding from measuring a large body itself. Room matters since what is decoded points into the lists, and so would keep every array that they outgrew.
@@ -70,7 +71,7 @@ func (d *decoder) whole(cursor bool) error {
 	if d.pos < len(d.in) {
 		d.fail("text follows the request")
 	}
-	d.out.text = d.text
+	d.out.text, d.out.Cursor, d.out.Traits = d.text, cursor, d.traits
 	return d.err
 }
 
@@ -79,6 +80,7 @@ type decoder struct {
 	out    *Body
 	values *[]span
 
+	traits    Fields
 	dropsArgs bool
 }
 
@@ -91,8 +93,13 @@ func (b *Body) newDecoder(data []byte) decoder {
 // object's end it returns false. more says whether any field is left.
 func (d *decoder) nextPresent(more bool) ([]byte, bool) {
 	for ; more; more = d.nextField() {
-		if name, present := d.field(); present {
+		switch name, present := d.field(); {
+		case present:
 			return name, d.err == nil
+		case string(name) == "baton":
+			d.traits |= NullBaton
+		case string(name) == "replication_index":
+			d.traits |= NullIndex
 		}
 	}
 	return nil, false
@@ -163,6 +170,9 @@ func (d *decoder) request() (r Request) {
 		case "batch":
 			r.Steps, hasBatch = d.batch(), true
 		default:
+			if r.Type == 0 {
+				d.traits |= Reordered
+			}
 			d.sqlField(name, &r.SQL)
 		}
 	}
@@ -282,18 +292,21 @@ func (d *decoder) stmt(step *Step) {
 			for more := d.array(); more; more = d.nextItem() {
 				d.addArg(Arg{Value: d.value()})
 			}
-			step.Args = d.out.args[start:]
+			step.Args, step.Fields = d.out.args[start:], step.Fields|HasArgs
 		case "named_args":
 			start := len(d.out.args)
 			for more := d.array(); more; more = d.nextItem() {
 				d.addArg(d.namedArg())
 			}
-			step.NamedArgs = d.out.args[start:]
+			step.NamedArgs, step.Fields = d.out.args[start:], step.Fields|HasNamedArgs
 		case "replication_index":
 			d.echo()
 		case "want_rows":
-			step.SkipRows = !d.bool()
+			step.SkipRows, step.Fields = !d.bool(), step.Fields|HasWantRows
 		default:
+			if step.Fields != 0 {
+				d.traits |= Reordered
+			}
 			d.sqlField(name, &step.SQL)
 		}
 	}
@@ -366,7 +379,7 @@ func (d *decoder) scalar(f *valueFields) {
 }
 
 func (d *decoder) anyValue() (f valueFields) {
-	typed := false
+	typed, traits := false, d.traits
 	for name := range d.fields {
 		switch string(name) {
 		case "type":
@@ -380,6 +393,7 @@ func (d *decoder) anyValue() (f valueFields) {
 		}
 	}
 	d.require(typed, "type")
+	d.traits = traits // a value is no part of a shape
 	return f
 }
 

@@ -31,11 +31,11 @@ func TestDecode(t *testing.T) {
 	want := []Request{
 		{Type: StoreSQL, SQL: SQL{Text: []byte("SELECT \"é😀\n\""), HasText: true, HasID: true}},
 		{Type: Batch, Steps: []Step{
-			{SQL: SQL{HasID: true}, SkipRows: true, Args: []Arg{
+			{SQL: SQL{HasID: true}, SkipRows: true, Fields: HasArgs | HasWantRows, Args: []Arg{
 				{Value: Value{Type: Integer, Int: -42}}, {Value: Value{Type: Float, Float: math.Inf(1)}}, {Value: Value{Type: Blob, Bytes: []byte{1}}}, {},
 			}},
 			{
-				SQL: SQL{Text: []byte{}, HasText: true}, NamedArgs: []Arg{{[]byte("a"), Value{Type: Text, Bytes: []byte{}}}},
+				SQL: SQL{Text: []byte{}, HasText: true}, Fields: HasNamedArgs, NamedArgs: []Arg{{[]byte("a"), Value{Type: Text, Bytes: []byte{}}}},
 				Condition: Condition{{condAnd, -1, 4}, {condNot, -1, 2}, {condError, 0, 1}, {condAutocommit, -1, 1}},
 			},
 		}},

@@ -35,41 +35,26 @@ func ParseName(name []byte) (stream uint64, ok bool) {
 	return stream, err == nil && len(name) <= maxNameBytes
 }
 
-// Forgetful says whether a body is framed as that client frames every one. Such a guess may decide between serving and refusing.
-func Forgetful(body []byte) bool {
-	if !bytes.HasSuffix(body, []byte(`,{"type":"get_autocommit"}]}`)) && !bytes.HasSuffix(body, []byte(`,"condition":{"type":"is_autocommit"}}]}}`)) {
-		return false
-	}
-	baton, rest, _ := bytes.Cut(body, []byte(","))
-	return bytes.HasPrefix(baton, []byte(`{"baton":`)) &&
-		slices.ContainsFunc(forgetfulStarts, func(start string) bool { return bytes.HasPrefix(rest, []byte(start)) })
-}
-
-var forgetfulStarts = []string{
-	`"requests":[{"type":"sequence","sql":`, `"requests":[{"type":"batch","batch":{"steps":[{"stmt":{"sql":`, `"batch":{"steps":[{"stmt":{"sql":`,
-}
-
-// RefuseBeginning answers a [Forgetful] body with an error, if it means to begin a transaction and leave that open. Otherwise it returns nil.
+// RefuseBeginning answers a body with an error, if it may leave a transaction of its own open. Otherwise it returns nil.
 // The stream stays as it was. The error is inside an answer, since that client shows only the status of a pipeline that is refused.
-func RefuseBeginning(body []byte, cursor bool, code, message string) []byte {
-	var parsed Body
-	baton := leadingBaton(body)
-	if mark, _ := CutMark(baton); mark == Open || mark == Aborted || parsed.outline(body, cursor) != nil || len(parsed.Requests) == 0 {
+func (b *Body) RefuseBeginning(code, message string) []byte {
+	if mark, _ := CutMark(b.Baton); mark == Open || mark == Aborted || len(b.Requests) == 0 {
 		return nil
 	}
 	var plan txn.Plan
 	plan.Start(new(txn.State), false)
-	if new(Planner).Add(&plan, 0, &parsed.Requests[0], nil); !plan.Open() {
+	new(Planner).Add(&plan, 0, &b.Requests[0], nil)
+	if mayStopInside := plan.Begins && b.Requests[0].Type == Sequence; !plan.Open() && !mayStopInside {
 		return nil
 	}
-	why := ownError(code, message)
+	why := NewError(code, message)
 	a := standIn{lost: why, refused: why}
-	a.answer.Reset(nil, cursor)
-	if a.requests(parsed.Requests); a.overflows() {
-		a.answer.Reset(nil, cursor)
-		a.unread(min(len(parsed.Requests), maxUnreadRequests))
+	a.answer.Reset(nil, b.Cursor)
+	if a.requests(b.Requests); a.overflows() {
+		a.answer.Reset(nil, b.Cursor)
+		a.unread(min(len(b.Requests), maxUnreadRequests))
 	}
-	return a.answer.Finish(baton)
+	return a.answer.Finish(b.Baton)
 }
 
 // droppedBaton, with a name after it, stands in for the baton that a client has dropped. Nobody has signed it, so no

@@ -10,9 +10,7 @@ import "paddock/internal/base/buffer"
 type Body struct {
 	Baton    []byte // empty on a new stream
 	Requests []Request
-	MayClose bool   // its sender can't tell yet whether a close comes next: see [Body.Foresee]
-	Pinned   bool   // its sender declares that it never goes on with another stream, so its PRAGMAs may outlast the request
-	Echo     uint64 // the highest replication_index that its connection has been given: see [Answer.Mark]
+	Options
 
 	steps  []Step
 	args   []Arg
@@ -20,6 +18,15 @@ type Body struct {
 	conds  []Cond
 	text   []byte // strings that had escapes, and blobs
 	roomy  bool   // the lists have room for the next body
+}
+
+// Options are what a body says besides its baton and its requests.
+type Options struct {
+	Cursor   bool   // it asks for one
+	MayClose bool   // its sender can't tell yet whether a close comes next: see [Body.Foresee]
+	Pinned   bool   // its sender declares that it never goes on with another stream, so its PRAGMAs may outlast the request
+	Traits   Fields // of NullBaton, NullIndex and Reordered, those that it has
+	Echo     uint64 // the highest replication_index that its connection has been given: see [Answer.Mark]
 }
 
 // Release empties a body, and gives up its memory for others' use.
@@ -70,8 +77,22 @@ type Step struct {
 	Args      []Arg
 	NamedArgs []Arg
 	SkipRows  bool
+	Fields    Fields    // of HasArgs, HasNamedArgs and HasWantRows, those that it has
 	Condition Condition // empty if it always runs
 }
+
+// Fields notes which optional ones were sent, and how. That changes no request's meaning, but package stock tells clients apart by it.
+type Fields uint8
+
+// The fields.
+const (
+	NullBaton Fields = 1 << iota
+	NullIndex        // a replication_index that is null
+	Reordered        // a script comes before its type, or a statement's text after its other fields
+	HasArgs
+	HasNamedArgs
+	HasWantRows
+)
 
 // An Arg is a value to bind.
 type Arg struct {
@@ -157,4 +178,17 @@ func (c Condition) Holds(earlier []Outcome, autocommit bool) bool {
 		}
 		return !decisive
 	}
+}
+
+// AsksAutocommit says whether a body ends by asking if its stream is in a transaction. A cursor can do that only with a step's condition.
+func (b *Body) AsksAutocommit() bool {
+	if len(b.Requests) == 0 {
+		return false
+	}
+	last := &b.Requests[len(b.Requests)-1]
+	if len(last.Steps) == 0 {
+		return last.Type == GetAutocommit
+	}
+	condition := last.Steps[len(last.Steps)-1].Condition
+	return len(condition) == 1 && condition[0].kind == condAutocommit
 }

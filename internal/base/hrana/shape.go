@@ -22,11 +22,10 @@ const (
 // and again, and one of a known shape is decoded by comparing bytes, and reading only its values.
 // A shape never changes.
 type shape struct {
-	text             string    // the pipeline, with numbers for values
-	between          [][]byte  // the JSON before each value, and after the last
-	requests         []Request // each argument is an integer: the number of its value
-	echo             uint64
-	mayClose, pinned bool
+	text     string    // the pipeline, with numbers for values
+	between  [][]byte  // the JSON before each value, and after the last
+	requests []Request // each argument is an integer: the number of its value
+	options  Options
 }
 
 // Tenants share the memory of their shapes. One that was forgotten comes back under a new number.
@@ -114,8 +113,7 @@ func shapeOf(data []byte) *shape {
 	var b Body
 	numbered = append(numbered, data[at:]...)
 	_ = b.decode(numbered, false, nil) // one value is as valid as another
-	s.text, s.requests, s.mayClose, s.pinned = string(numbered), b.Requests, b.MayClose, b.Pinned
-	s.echo = b.Echo
+	s.text, s.requests, s.options = string(numbered), b.Requests, b.Options
 	return &s
 }
 
@@ -132,7 +130,7 @@ func (b *Body) decodeAs(s *shape, data []byte) bool {
 			b.values = append(b.values, d.value())
 		}
 	}
-	b.text, b.MayClose, b.Pinned, b.Echo = d.text, s.mayClose, s.pinned, s.echo
+	b.text, b.Options = d.text, s.options
 	if d.err != nil || d.pos < len(data) {
 		return false
 	}

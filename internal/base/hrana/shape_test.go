@@ -26,7 +26,7 @@ func FuzzShape(f *testing.F) {
 		if !got.decodeAs(s, second) {
 			return
 		}
-		if err := want.decode(second, false, nil); err != nil || want.Baton != nil || len(want.Requests) > 0 && !reflect.DeepEqual(got.Requests, want.Requests) {
+		if err := want.decode(second, false, nil); err != nil || want.Baton != nil || got.Options != want.Options || len(want.Requests) > 0 && !reflect.DeepEqual(got.Requests, want.Requests) {
 			t.Fatalf("got %+v, want %+v, %v", got.Requests, want.Requests, err)
 		}
 	})

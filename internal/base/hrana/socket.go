@@ -217,7 +217,7 @@ func Held(baton []byte) bool {
 
 // AppendRefusal appends the JSON of the error that stands for a refusal.
 func AppendRefusal(b []byte, code, message string) []byte {
-	return appendError(b, ownError(code, message))
+	return appendError(b, NewError(code, message))
 }
 
 // TokenCheck is a pipeline that a worker answers with [TokenAccepted] once it has accepted the token, without waking the tenant.

@@ -2,6 +2,7 @@ package httpconn
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/stock"
 )
 
 // A transaction's URL must be absolute, since the client that needs one resolves no other. A wrong one breaks a client, so
@@ -51,13 +53,18 @@ const unknownURL = "@tursodatabase/serverless would commit the rest of a transac
 	"it uses, and this server can't tell. Start the server with --public-url, or send your database's URL in the header " + api.HeaderPublicURL
 
 // Vet notes whether a request is from the client that forgets its transactions. It returns the answer to send in place
-// of running the request, if that would begin a transaction that can have no URL.
+// of running the request, if that may leave a transaction open which can have no URL.
 func (s *Site) Vet(x *fasthttp.RequestCtx, t *Target, body []byte) []byte {
-	t.forgetful = t.Endpoint != PipelineV2 && hrana.Forgetful(body) && string(x.Request.Header.Peek(api.HeaderPublicURL)) != api.NoPublicURL
+	if t.Endpoint == PipelineV2 || string(x.Request.Header.Peek(api.HeaderPublicURL)) == api.NoPublicURL || s.databaseURL(x, *t) != "" {
+		return nil
+	}
+	var decoded hrana.Body
+	err := decoded.Outline(body, t.Endpoint == Cursor)
+	t.forgetful = errors.Is(err, hrana.ErrLongOutline) || err == nil && stock.Recognise(&decoded).ForgetsTransactions
 	if !t.forgetful || s.databaseURL(x, *t) != "" {
 		return nil
 	}
-	return hrana.RefuseBeginning(body, t.Endpoint == Cursor, string(api.BadRequest), unknownURL)
+	return decoded.RefuseBeginning(string(api.BadRequest), unknownURL)
 }
 
 // Rebase gives a pipeline's answer, or its end, or the beginning of a cursor's, the base_url that the request's client needs.

@@ -87,7 +87,9 @@ func TestATransactionGetsAURLOnlyIfTheClientsIsKnown(t *testing.T) {
 		{body: forgetful, headers: "Host: w1.internal:PORT" + nodeHTTP, want: refused},
 		{body: forgetful, headers: "Host: workers\nX-Forwarded-Proto: https", want: refused},
 		{body: forgetful, headers: told + "none"},
-		{body: strings.Replace(forgetful, "BEGIN", "BEGIN; COMMIT", 1), headers: "Host: OWN"},
+		{body: strings.Replace(forgetful, "BEGIN", "BEGIN; COMMIT", 1), headers: "Host: OWN", want: refused}, // it may fail in between
+		{body: strings.Replace(forgetful, "BEGIN", "SELECT 1; SELECT 2", 1), headers: "Host: OWN"},
+		{body: strings.ReplaceAll(forgetful, ":", " : "), headers: "Host: OWN", want: refused},
 		{body: strings.Replace(forgetful, "BEGIN", "SAVEPOINT a", 1), headers: "Host: OWN", want: refused},
 		{headers: kept},
 		{headers: kept, path: "/db/acme/tx/k3/v3/pipeline", want: "https://db.example/db/acme/tx/k3"},

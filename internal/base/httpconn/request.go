@@ -56,6 +56,10 @@ func ParseTarget(uri *fasthttp.URI) (Target, error) {
 	if target.lostTenant && target.RunsSQL() {
 		return Target{}, errLostTenant
 	}
+	if target.RunsSQL() && len(uri.QueryString()) > 0 {
+		return Target{}, api.Errorf(api.BadRequest, "a URL for SQL takes no parameters, and this one has %.200q. SQL always sees the present: "+
+			"to query the past, make a fork with `paddock tenant fork --at-txid` or --at-time", uri.QueryString())
+	}
 	return target, nil
 }
 
@@ -63,6 +67,7 @@ func ParseTarget(uri *fasthttp.URI) (Target, error) {
 func socketTenant(uri *fasthttp.URI) ([]byte, error) {
 	var pipeline fasthttp.URI
 	pipeline.SetPath(string(bytes.TrimSuffix(uri.PathOriginal(), []byte("/"))) + suffixes[PipelineV2])
+	pipeline.SetQueryStringBytes(uri.QueryString())
 	target, err := ParseTarget(&pipeline)
 	if err == nil && (!target.RunsSQL() || len(target.Transaction) > 0) {
 		err = api.Errorf(api.NotFound, "a WebSocket's path is /db/TENANT/, or / for the token's tenant")

@@ -1,7 +1,6 @@
 package httpconn
 
 import (
-	"bytes"
 	"context"
 	"math"
 	"net/http"
@@ -15,6 +14,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/duplex"
+	"paddock/internal/base/stock"
 )
 
 // A server that has closed its port waits for its requests. Those may wait for a transaction, whose next request
@@ -86,12 +86,7 @@ func Admit(x *fasthttp.RequestCtx, inTransaction bool) bool {
 
 func retries(h *fasthttp.RequestHeader) bool { return len(h.Peek(api.HeaderKey)) > 0 }
 
-// followsRedirects knows fetch and libsql-client-go.
-func followsRedirects(h *fasthttp.RequestHeader) bool {
-	return len(h.Peek("Sec-Fetch-Mode")) > 0 || bytes.HasPrefix(h.Peek("X-Libsql-Client-Version"), []byte("libsql-remote-go"))
-}
-
-func sendsAgain(h *fasthttp.RequestHeader) bool { return retries(h) || followsRedirects(h) }
+func sendsAgain(h *fasthttp.RequestHeader) bool { return retries(h) || stock.FollowsRedirects(h.Peek) }
 
 // WindDown goes on serving until no request is under way, or ctx ends, and closes the listener at that moment.
 // kept says that another process keeps the port, so that connections can wait there for the next server.
@@ -127,7 +122,7 @@ func (s *Server) EndTransactions(ctx context.Context) {
 	if l := s.clients.Load(); l != nil {
 		h := &hold{over: make(chan struct{})}
 		// A client that retries takes its transaction to another server.
-		h.takes = func(h *fasthttp.RequestHeader) bool { return !retries(h) && followsRedirects(h) }
+		h.takes = func(h *fasthttp.RequestHeader) bool { return !retries(h) && stock.FollowsRedirects(h.Peek) }
 		h.passed.Store(true) // one may be between two requests just now
 		l.grace = fullGrace
 		l.holdBack(ctx, h)

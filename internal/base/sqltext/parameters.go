@@ -72,3 +72,13 @@ func numberOf(parameter string) (int, error) {
 	}
 	return strconv.Atoi(parameter[1:])
 }
+
+// HasNamedParameter says whether sql has one that doesn't begin with ?.
+func HasNamedParameter(sql []byte) bool {
+	for p := range parameters(sql) {
+		if p[0] != '?' {
+			return true
+		}
+	}
+	return false
+}

@@ -21,6 +21,7 @@ import (
 	"paddock/internal/base/clock"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/stock"
 	"paddock/internal/base/threads"
 	"paddock/internal/base/txn"
 	"paddock/internal/worker/admit"
@@ -56,15 +57,16 @@ type Limits = sqlite.Limits
 type Request struct {
 	Body       []byte
 	Cursor     bool
-	ReadOnly   bool        // as the token says
-	Operator   bool        // it has the admin token
-	Migrated   bool        // the tenant has taken a migration
-	Notes      txn.Notes   // the lone switches that stand for the tenant
-	Party      txn.Party   // as the token says
-	Concurrent bool        // the tenant's setting: any BEGIN but an exclusive one is concurrent
-	Key        []byte      // the same in every attempt (E1); may be nil
-	Deadline   time.Time   // for waiting in queues; 8 s from now if zero
-	Client     call.Client // may be nil
+	ReadOnly   bool         // as the token says
+	Operator   bool         // it has the admin token
+	Migrated   bool         // the tenant has taken a migration
+	Notes      txn.Notes    // the lone switches that stand for the tenant
+	Party      txn.Party    // as the token says
+	Concurrent bool         // the tenant's setting: any BEGIN but an exclusive one is concurrent
+	Key        []byte       // the same in every attempt (E1); may be nil
+	Deadline   time.Time    // for waiting in queues; 8 s from now if zero
+	Client     call.Client  // may be nil
+	Clients    stock.Policy // may be nil
 	Log        Log
 	Horizon    Horizon // without one, every read sees the latest version
 

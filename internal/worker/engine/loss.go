@@ -84,9 +84,10 @@ func (r *run) settle(kind sqltext.Kind, sql []byte, err error) txn.Change {
 	return change
 }
 
-// beginsAnother says whether Knex begins a transaction after the failed COMMIT of a lost one. That counts as the
-// ROLLBACK which it never sends. Other clients do send one, which on a shared stream might end the new transaction.
-func (r *run) beginsAnother() bool { return r.concluded && r.state.Lost() && r.body.LikeKnexBegin() }
+// beginsAnother says whether a client begins a transaction in place of the ROLLBACK that should follow the failed COMMIT of a lost one.
+func (r *run) beginsAnother() bool {
+	return r.concluded && r.state.Lost() && r.guard.Client().OmitsRollback
+}
 
 // causeOfFailure is the cause of whatever a failed statement takes with it.
 func (r *run) causeOfFailure(result txn.Result) cause {

@@ -6,6 +6,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/stock"
 	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
@@ -60,7 +61,7 @@ func (r *run) request(index int, req *hrana.Request, inherited bool) error {
 		return nil
 	case hrana.Sequence:
 		if err := r.sequence(index, req.SQL); err != nil {
-			if !inherited && r.open() && r.plan.Autocommit() && hrana.Forgetful(r.req.Body) {
+			if !inherited && r.open() && r.plan.Autocommit() && r.guard.Client().ForgetsTransactions {
 				r.tx.unnoticed = true
 			}
 			return err
@@ -119,8 +120,8 @@ func (r *run) steps(index int, req *hrana.Request) error {
 			r.answer.SkipStep()
 		} else if effect, err := r.statement(step, r); err == nil {
 			outcome = hrana.Succeeded
-			r.answer.EndStep(effect)
-		} else if _, own := errors.AsType[*hrana.Error](err); own && inherited && hrana.LikeGoChunk(r.req.Body) {
+			r.answer.EndStep(r.guard.Withhold(effect))
+		} else if _, own := errors.AsType[*hrana.Error](err); own && inherited && r.guard.Client().IgnoresFailedSteps {
 			r.loseTransaction(byMissedCommit)
 			r.answer.DropSteps()
 			return err
@@ -190,8 +191,6 @@ func (r *run) unusable(sql hrana.SQL) error {
 	return nil
 }
 
-var errSwappedLimit = sqlite.NewError("SQLITE_MISUSE", "the libsql package would run this statement's LIMIT a, b with its numbers swapped: write LIMIT b OFFSET a")
-
 func (r *run) describe(sql hrana.SQL) error {
 	if r.answer.DescribeRollback(&r.state, sql.Text) {
 		return nil
@@ -199,8 +198,8 @@ func (r *run) describe(sql hrana.SQL) error {
 	if err := r.unusable(sql); err != nil {
 		return err
 	}
-	if hrana.SwapsLimit(r.req.Body, sql.Text) {
-		return errSwappedLimit
+	if err := r.guard.Check(stock.Statement{SQL: sql.Text, Described: true}); err != nil {
+		return err
 	}
 	if _, ok := alter.Parse(sql.Text); ok {
 		r.answer.Describe(nil, hrana.NoColumns, false, false)

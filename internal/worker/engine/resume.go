@@ -7,6 +7,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/stock"
 	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine/sqlite"
 )
@@ -35,6 +36,7 @@ func (r *run) read(tenant string, known *hrana.Shapes) (b baton, err error) {
 	if err := r.body.Decode(r.req.Body, r.req.Cursor, known); err != nil {
 		return b, fmt.Errorf("%w: %w", ErrBadRequest, err)
 	}
+	r.guard = stock.NewGuard(&r.body, r.req.Clients, tenant)
 	b.session.Unknown = sqlite.Unknown{LastRowID: true, Changes: true}
 	if len(r.body.Baton) > 0 {
 		b, err = r.engine.batons.decode(&r.batons, tenant, r.body.Baton)

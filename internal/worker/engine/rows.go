@@ -11,6 +11,9 @@ func (r *run) Begin(columns hrana.Columns) { r.answer.BeginStep(columns) }
 
 // Row adds a row to the answer.
 func (r *run) Row(values []hrana.Value) error {
+	if err := r.guard.CheckRow(values); err != nil {
+		return err
+	}
 	more, err := hrana.RowBytes(values)
 	if err != nil {
 		return err

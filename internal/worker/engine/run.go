@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/stock"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -17,6 +18,7 @@ type run struct {
 	req    *Request
 	limits *Limits
 	plan   plan
+	guard  stock.Guard
 
 	holdings
 	standing

@@ -23,8 +23,6 @@ var (
 		"so nothing from its BEGIN on was run. Use your client's transaction() or batch(). If it is a script: is its COMMIT missing?")
 	errLoneTemp = sqlite.NewError("SQLITE_MISUSE", "this request makes a temporary table, view or trigger and then closes its stream, which would drop it. "+
 		"Send the statements that use it in the same request or transaction")
-	errTursoTransaction = sqlite.NewError("SQLITE_MISUSE", "a replica of @tursodatabase/sync can't begin a transaction on its tenant, since it may send only "+
-		"half of it. Use an ordinary client. If this is another client, update it, or end this request with get_autocommit")
 	errLegacyExpected = sqlite.NewError("SQLITE_MISUSE", "PRAGMA legacy_alter_table=ON was sent by itself, so this stream lacks it, and a rebuild "+
 		"that counts on it would damage the schema. Send the whole rebuild on one connection, or first send PRAGMA legacy_alter_table=OFF. "+
 		"If the client that sent it has gone, send PRAGMA "+txn.ForAllClients+" legacy_alter_table=OFF with the admin token")
@@ -60,8 +58,6 @@ func (r *run) refuseSetup(kind sqltext.Kind, sql []byte) error {
 	switch {
 	case r.plan.Unended(r.at):
 		return r.undone(errUnended)
-	case txn.Opens(kind) && r.at != 0 && !r.plan.Autocommit() && r.body.LikeTursoReplica(r.req.Body):
-		return errTursoTransaction
 	case kind != sqltext.Define:
 		return nil
 	case r.plan.Final() && r.plan.Last(r.at) && sqltext.CreatesTemp(sql):
@@ -181,7 +177,7 @@ func (r *run) noteSwitch(s txn.Switch, stands bool) {
 		if len(r.req.Key) > 0 {
 			r.sender = txn.SenderOf(xxh3.Hash(r.req.Key)) // the same in every attempt
 		}
-		if hrana.Forgetful(r.req.Body) { // that client has no pool
+		if r.guard.Client().ForgetsTransactions { // that client has no pool
 			r.sender = r.sender.Owned()
 		} else if r.followsStream() {
 			r.sender = r.sender.Kept()

@@ -6,6 +6,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/stock"
 	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
@@ -40,6 +41,10 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 	}
 	if err := r.unusable(step.SQL); err != nil {
 		r.settle(kind, nil, err)
+		return effect, err
+	}
+	opens := txn.Opens(kind) && !r.plan.Autocommit()
+	if err := r.guard.Check(stock.Statement{SQL: step.SQL.Text, Positional: len(step.Args), Opens: opens}); err != nil {
 		return effect, err
 	}
 	if err := r.refuseSetup(kind, step.SQL.Text); err != nil {
@@ -108,9 +113,17 @@ func (r *run) prepareFor(kind sqltext.Kind) error {
 	return r.permits(kind)
 }
 
-func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hrana.Effect, error) {
+func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (_ hrana.Effect, err error) {
 	defer r.chance.endStatement()
 	r.session.SparesChildren = r.sparing || r.tx.spares || r.lacks(txn.KeysOff)
+	if refusal := r.guard.CascadeError(kind); refusal != nil && !r.session.SparesChildren {
+		r.session.SparesChildren = true
+		defer func() {
+			if errors.Is(err, sqlite.ErrKeyAction) {
+				err = refusal
+			}
+		}()
+	}
 	if kind == sqltext.Define {
 		if restores, err := r.restoresSchema(step.SQL.Text); err != nil {
 			return hrana.Effect{}, err

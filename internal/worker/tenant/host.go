@@ -23,6 +23,7 @@ import (
 	"paddock/internal/base/clock"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/slowlog"
+	"paddock/internal/base/stock"
 	"paddock/internal/base/threads"
 	"paddock/internal/storage"
 	"paddock/internal/worker/admit"
@@ -60,7 +61,9 @@ type Config struct {
 	Ask func(ctx context.Context, node string, req *call.Request) (call.Answer, error)
 	// Concurrent, if set, returns the cluster's setting for concurrent transactions.
 	Concurrent func() bool
-	Retention  func() time.Duration // of history
+	// Clients, if set, says which client libraries are refused.
+	Clients   stock.Policy
+	Retention func() time.Duration // of history
 	// Reread, if set, returns once Retention has every change from before the call. No history expires without that.
 	Reread func(context.Context) error
 	// Planned, if set, is closed once the plan of migrations can be trusted. No SQL runs before that.

@@ -25,7 +25,7 @@ var (
 func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]byte, engine.Basis) error) (outcome, error) {
 	a.sql = engine.Request{
 		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly, Migrated: a.settings.Migration.Level > 0,
-		Operator: a.Grant.Source.Kind == call.AdminToken,
+		Operator: a.Grant.Source.Kind == call.AdminToken, Clients: a.host.cfg.Clients,
 		// A key that stands for a whole transaction would keep a conflict as its answer for good.
 		Deadline: a.deadline, Client: a.Client, Notes: a.settings.Notes, Party: partyOf(a.Grant), Log: a, Horizon: a.t.tenure, Flush: flush,
 		Concurrent: a.concurrent() && !bytes.HasPrefix(body, []byte(receipt.TransactionMark)),

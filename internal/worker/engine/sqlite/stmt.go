@@ -1,7 +1,6 @@
 package sqlite
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -79,9 +78,6 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 	if s := c.cached(sql); s != nil {
 		c.guard.running = s
 		return s, nil
-	}
-	if bytes.HasSuffix(sql, []byte(pushProbe)) {
-		return nil, errPush
 	}
 	first, rest := sqltext.Cut(sql)
 	if sqltext.Classify(rest) != sqltext.Empty {

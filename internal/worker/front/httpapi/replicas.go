@@ -11,6 +11,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/httpconn"
+	"paddock/internal/base/stock"
 	"paddock/internal/worker/feed"
 	"paddock/internal/worker/feed/replica"
 	"paddock/internal/worker/front/audit"
@@ -42,8 +43,8 @@ func showsOnlyThePresent(r *http.Request) bool {
 
 func (s *Server) replicaRoutes() {
 	for route, h := range map[string]bodyHandler{
-		exportRoute: s.serveDownload(s.beginExport), framesRoute: s.serveDownload(s.beginFrames), pullRoute: s.serveDownload(s.beginPull),
-		pushRoute: refusePush,
+		exportRoute: s.serveDownload(stock.LibSQL, s.beginExport), framesRoute: s.serveDownload(stock.LibSQL, s.beginFrames),
+		pullRoute: s.serveDownload(stock.TursoSync, s.beginPull), pushRoute: refusePush,
 	} {
 		s.adminReading(route, h)
 		s.adminReading(belowTenant(route), h)
@@ -122,9 +123,12 @@ func (s *Server) beginPull(ctx context.Context, c syncCall) (*feed.Download, err
 	return s.Feeds.Pull(ctx, c.caller, pull)
 }
 
-func (s *Server) serveDownload(begin func(context.Context, syncCall) (*feed.Download, error)) bodyHandler {
+func (s *Server) serveDownload(rule *stock.Rule, begin func(context.Context, syncCall) (*feed.Download, error)) bodyHandler {
 	return func(w *exchange, r *http.Request) error {
 		caller, by, err := s.replicaOf(w, r)
+		if err == nil && s.Clients != nil && s.Clients.Refuses(rule, caller.Tenant) {
+			err = rule.Err()
+		}
 		if err == nil {
 			err = httpconn.CanStream(w.x) // neither protocol marks its end, so a failure must show as a broken answer
 		}

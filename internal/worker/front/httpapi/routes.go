@@ -39,6 +39,8 @@ func (s *Server) routes() {
 	s.adminReading("POST /v1/store-groups", withBody(http.StatusAccepted, s.Fleet.AddStores))
 	s.admin("GET /v1/settings", whole(http.StatusOK, s.Fleet.Settings))
 	s.adminReading("PUT /v1/settings", irreversibleIf(settingsLose, http.StatusOK, s.Fleet.SetSettings))
+	s.admin("GET /v1/clients", whole(http.StatusOK, s.Fleet.Clients))
+	s.adminReading("PUT /v1/clients/{name}", withBody(http.StatusOK, s.Fleet.DecideClient))
 
 	s.admin("GET /v1/templates", whole(http.StatusOK, s.Tenants.Templates))
 	s.adminReading("PUT /v1/templates/{name}", s.putTemplate, "allow_missing", "float_digits", onlyEmpty+"has")

@@ -18,6 +18,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/stock"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/feed"
 	"paddock/internal/worker/front/admin"
@@ -33,6 +34,8 @@ type Config struct {
 	URLOf func(node string) string
 	Ready func() error // says why a load balancer should send nothing here
 	Vouch mux.Judge
+	// Clients, if set, may refuse a replica's sync.
+	Clients stock.Policy
 
 	Tenants    *admin.Tenants
 	Fleet      *admin.Fleet

@@ -1,0 +1,85 @@
+package stock
+
+import (
+	"slices"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
+)
+
+// A Guard applies the table to one request. The zero Guard is that of no client, and refuses nothing.
+type Guard struct {
+	client *Client
+	body   *hrana.Body
+	policy Policy
+	tenant string
+}
+
+// NewGuard takes a body that stays as it is for as long as the guard is used. With no policy, every [Rule] is lifted.
+func NewGuard(body *hrana.Body, policy Policy, tenant string) Guard {
+	if c := Recognise(body); c != unknown {
+		return Guard{c, body, policy, tenant}
+	}
+	return Guard{}
+}
+
+// Client returns the request's.
+func (g Guard) Client() *Client {
+	if g.client == nil {
+		return unknown
+	}
+	return g.client
+}
+
+// A Statement is what a guard needs to know of one.
+type Statement struct {
+	SQL        []byte
+	Positional int  // how many arguments it has by position
+	Described  bool // it is only to be described
+	Opens      bool // it begins a transaction that its request leaves open
+}
+
+// Check returns the refusal of a statement, or nil. A ROLLBACK is never refused.
+func (g Guard) Check(s Statement) error {
+	if g.client == nil || sqltext.Classify(s.SQL) == sqltext.Rollback {
+		return nil
+	}
+	if err := g.enforce(g.client.everything); err != nil || g.client.check == nil {
+		return err
+	}
+	return g.client.check(g, s)
+}
+
+// CascadeError returns the error for a statement of that kind in which a foreign key's action would change a row, or nil if it may.
+func (g Guard) CascadeError(kind sqltext.Kind) error {
+	if g.client == nil || g.client.cascades == nil || !kind.Writes() || !isWriteBatch(g.body) {
+		return nil
+	}
+	return g.enforce(g.client.cascades)
+}
+
+// CheckRow refuses a row that the client would read wrongly.
+func (g Guard) CheckRow(values []hrana.Value) error {
+	if g.client == nil || g.client.integers == nil || !slices.ContainsFunc(values, func(v hrana.Value) bool { return v.Type == hrana.Integer && inexact(v.Int) }) {
+		return nil
+	}
+	return g.enforce(g.client.integers)
+}
+
+// Withhold takes from an effect a rowid that the client would read wrongly. By then it is too late to refuse the insert.
+func (g Guard) Withhold(e hrana.Effect) hrana.Effect {
+	if g.client != nil && e.Inserted && inexact(e.RowID) && g.enforce(g.client.integers) != nil {
+		e.Inserted = false
+	}
+	return e
+}
+
+func inexact(n int64) bool { return n > 1<<53 || n < -1<<53 }
+
+// enforce takes a rule that covers the call, or nil.
+func (g Guard) enforce(rule *Rule) error {
+	if rule != nil && g.policy != nil && g.policy.Refuses(rule, g.tenant) {
+		return rule.statementError()
+	}
+	return nil
+}

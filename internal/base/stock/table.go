@@ -1,0 +1,198 @@
+// Package stock holds all that Paddock knows of particular clients, in one table. Nothing else may recognise a client
+// by what it sends. The table looks at decoded requests, so neither their spacing nor their way in matters.
+//
+// To be recognised gets a client more refusals, so a wrong match costs an error and never data. The one exception is
+// [Client.OmitsRollback]. TestEachRowOfTheTableOfClientsKnowsItsRealClient, in e2e, checks each row.
+package stock
+
+import (
+	"bytes"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
+)
+
+// A Client is a row of the table.
+type Client struct {
+	Package string
+	// ForgetsTransactions says that it drops its baton after a request that fails on the way, and sends no ROLLBACK after a failed script.
+	ForgetsTransactions bool
+	// IgnoresFailedSteps says that it commits whatever the errors of a batch's steps are, and stops only for one of a whole request.
+	IgnoresFailedSteps bool
+	// OmitsRollback says that the request is the BEGIN with which it goes on after a failed COMMIT. That counts as the
+	// ROLLBACK which it never sends. Other clients do send one, which on a shared stream might end the new transaction.
+	OmitsRollback bool
+
+	sends func(*hrana.Body) bool
+	// check returns the refusal of a statement that would otherwise run.
+	check func(Guard, Statement) error
+	// The rules for all of its SQL, for a foreign key's action in a write batch, and for integers beyond a float's precision.
+	everything, cascades, integers *Rule
+}
+
+// The first row that knows a request counts.
+var table = []*Client{
+	{Package: "@tursodatabase/sync", sends: likeTursoSync, everything: TursoSync, check: checkTursoSync},
+	{Package: "libsql", sends: likeLibSQL, everything: LibSQL, check: checkLibSQL},
+	{
+		Package: "@tursodatabase/serverless", sends: likeServerless, ForgetsTransactions: true,
+		check: checkServerless, cascades: serverlessCascades, integers: serverlessIntegers,
+	},
+	{Package: "libsql-client-go", sends: likePartOfGoScript, IgnoresFailedSteps: true},
+	{Package: "knex", sends: likeKnexBegin, OmitsRollback: true},
+}
+
+var unknown = new(Client)
+
+// Recognise returns the client that sends such a body. For most bodies that is the zero Client.
+func Recognise(b *hrana.Body) *Client {
+	if len(b.Requests) > 0 {
+		for _, c := range table {
+			if c.sends(b) {
+				return c
+			}
+		}
+	}
+	return unknown
+}
+
+// Packages returns that of each row.
+func Packages() (names []string) {
+	for _, c := range table {
+		names = append(names, c.Package)
+	}
+	return names
+}
+
+// The rules that `paddock clients allow` can lift. LibSQL and TursoSync also cover the calls by which those clients' replicas sync.
+var (
+	LibSQL = &Rule{
+		Name: "libsql", Covers: "libSQL's native library: the libsql package, and embedded replicas of @libsql/client",
+		fault:   "it can swap the numbers of a LIMIT, rename columns, drop a BEGIN, and report writes that never commit",
+		instead: "Use @libsql/client with an http:// or ws:// URL and no syncUrl",
+	}
+	TursoSync = &Rule{
+		Name: "turso-sync", Covers: "@tursodatabase/sync, and old versions of @tursodatabase/serverless, which send the same",
+		fault:   "the replica keeps some writes in its own file, and computes other values than SQLite",
+		instead: `Use @libsql/client, or @tursodatabase/serverless 1.4.1. If this is a client of your own, leave out "baton": null`,
+	}
+	serverlessArguments = &Rule{
+		Name: "serverless-arguments", Covers: "named parameters that @tursodatabase/serverless fills by position",
+		fault:   "that client drops the names of some arguments, so they may go to the wrong parameters",
+		instead: "Write ? for each parameter, and pass an array",
+	}
+	serverlessCascades = &Rule{
+		Name: "serverless-cascades", Covers: `a foreign key's ON DELETE or ON UPDATE in a "write" batch of @tursodatabase/serverless`,
+		fault:   "that is also what its migrate() sends, which should have turned foreign keys off",
+		instead: `If the rows should change, give batch() the mode "deferred". For a migration, use migrate() of @libsql/client`,
+	}
+	serverlessIntegers = &Rule{
+		Name: "serverless-integers", Covers: "integers beyond 2^53 in results for @tursodatabase/serverless",
+		fault:   "that client rounds them, unless it was told to use safeIntegers",
+		instead: "Select CAST(x AS TEXT), or use @libsql/client with intMode",
+	}
+	// Rules has them all.
+	Rules = []*Rule{LibSQL, TursoSync, serverlessArguments, serverlessCascades, serverlessIntegers}
+)
+
+// everyField is what Turso's clients give each statement.
+const everyField = hrana.HasArgs | hrana.HasNamedArgs | hrana.HasWantRows
+
+// startsLikeTurso says whether a request's first step is written as Turso's clients write it.
+func startsLikeTurso(r *hrana.Request) bool {
+	return r.Type == hrana.Batch && len(r.Steps) > 0 && r.Steps[0].Fields == everyField && r.Steps[0].SQL.HasText && len(r.Steps[0].Condition) == 0
+}
+
+// likeTursoSync knows the start of a push, and the first request of a remote write, for which the replica opens a stream each time.
+func likeTursoSync(b *hrana.Body) bool {
+	first := &b.Requests[0]
+	if len(first.Steps) > 0 && beginsPush(first.Steps[0].SQL.Text) {
+		return true
+	}
+	return b.Traits == hrana.NullBaton && len(b.Baton) == 0 && len(b.Requests) == 1 &&
+		(first.Type == hrana.Sequence && first.SQL.HasText || b.Cursor && startsLikeTurso(first) && !b.AsksAutocommit())
+}
+
+// beginsPush finds the only place to stop a push, since the replica's next request carries on after a step has failed.
+func beginsPush(sql []byte) bool {
+	return bytes.HasSuffix(sql, []byte(" FROM turso_sync_last_change_id WHERE client_id = ?"))
+}
+
+var (
+	errPush = hrana.NewError("SQLITE_AUTH", "Paddock takes no pushes from a replica, since a push can overwrite what others have committed, "+
+		"or commit half a transaction. Write with another client")
+	errTursoTransaction = hrana.NewError("SQLITE_MISUSE", "a replica of @tursodatabase/sync can't begin a transaction on its tenant, since it may send only "+
+		"half of it. Use an ordinary client. If this is another client, update it, or end this request with get_autocommit")
+)
+
+func checkTursoSync(_ Guard, s Statement) error {
+	switch {
+	case beginsPush(s.SQL):
+		return errPush
+	case s.Opens:
+		return errTursoTransaction
+	}
+	return nil
+}
+
+// likeLibSQL knows the library by a field that it always sends, and always as null. It also names itself in a header, but no proxy passes that on.
+func likeLibSQL(b *hrana.Body) bool { return b.Traits&hrana.NullIndex != 0 }
+
+var errSwappedLimit = hrana.NewError("SQLITE_MISUSE", "the libsql package would run this statement's LIMIT a, b with its numbers swapped: write LIMIT b OFFSET a")
+
+// checkLibSQL stops a statement that the library would next print anew with LIMIT a OFFSET b. It leaves only a CREATE TABLE as it is.
+func checkLibSQL(_ Guard, s Statement) error {
+	if s.Described && sqltext.HasCommaLimit(s.SQL) && !sqltext.Starts(s.SQL, "create", "table") &&
+		!sqltext.Starts(s.SQL, "create", "temp", "table") && !sqltext.Starts(s.SQL, "create", "temporary", "table") {
+		return errSwappedLimit
+	}
+	return nil
+}
+
+// likeServerless knows its scripts, batches and cursors, each of which ends by asking whether the stream is in a transaction.
+func likeServerless(b *hrana.Body) bool {
+	first := &b.Requests[0]
+	switch {
+	case b.Pinned || b.Traits&hrana.Reordered != 0 || len(b.Baton) == 0 && b.Traits&hrana.NullBaton == 0:
+		return false
+	case b.Cursor:
+		return startsLikeTurso(first) && b.AsksAutocommit()
+	}
+	return len(b.Requests) == 2 && b.Requests[1].Type == hrana.GetAutocommit && (first.Type == hrana.Sequence && first.SQL.HasText || startsLikeTurso(first))
+}
+
+// checkServerless refuses arguments whose names may be lost. Its cursors may drop any name, and its batches those that are numbers.
+func checkServerless(g Guard, s Statement) error {
+	if s.Positional < 2 {
+		return nil
+	}
+	if misnumbered, _ := sqltext.Misnumbered(s.SQL, s.Positional); misnumbered != "" || g.body.Cursor && sqltext.HasNamedParameter(s.SQL) {
+		return g.enforce(serverlessArguments)
+	}
+	return nil
+}
+
+// isWriteBatch says whether a body is a batch for which its client has written BEGIN IMMEDIATE.
+func isWriteBatch(b *hrana.Body) bool {
+	steps := b.Requests[0].Steps
+	return !b.Cursor && len(steps) > 0 && steps[0].SkipRows && string(steps[0].SQL.Text) == "BEGIN IMMEDIATE"
+}
+
+// likePartOfGoScript knows each part of a script of over 20 MiB.
+func likePartOfGoScript(b *hrana.Body) bool {
+	steps := b.Requests[0].Steps
+	if len(b.Baton) == 0 || b.Cursor || len(b.Requests) > 1 || b.Requests[0].Type != hrana.Batch || len(steps) == 0 {
+		return false
+	}
+	last := &steps[len(steps)-1]
+	return last.Fields == hrana.HasWantRows && last.SQL.HasText && len(last.Condition) == 0
+}
+
+func likeKnexBegin(b *hrana.Body) bool {
+	return len(b.Requests) == 1 && b.Requests[0].Type == hrana.Execute && string(b.Requests[0].Steps[0].SQL.Text) == "BEGIN;"
+}
+
+// FollowsRedirects says whether a stopping server may turn a request away with a redirect, as it may one of fetch or of libsql-client-go.
+func FollowsRedirects(header func(name string) []byte) bool {
+	return len(header("Sec-Fetch-Mode")) > 0 || bytes.HasPrefix(header("X-Libsql-Client-Version"), []byte("libsql-remote-go"))
+}
