@@ -44,6 +44,7 @@ type operation struct {
 	known   int  // how many postings had been shown to anyone when it began
 	gone    bool // the tenant was known to be deleted by then
 	proxied bool
+	commits bool // it ends a transaction that has only read
 	began   time.Duration
 	tries   int
 	done    func()
@@ -113,7 +114,7 @@ func (w *world) attempt(op *operation, name string) {
 		})
 	}
 	w.send("", k.name, nil, func() {
-		k.open(op.history.name, func(l *ledger, err error) {
+		k.reach(op, func(l *ledger, err error) {
 			if err != nil {
 				answer(nil, lease.Condition{}, err)
 			} else {

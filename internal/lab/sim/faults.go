@@ -34,6 +34,7 @@ type weather struct {
 	FullHeads                                    bool // commits wait for all three members
 	Fickle                                       bool // and each worker is told otherwise now and then
 	LateReplies                                  bool // from storage, during which requests go straight to an open tenant, as in package tenant
+	Orderly                                      bool // tenants open, drain and leave as in package tenant, and operators ask them to
 	LargeRecords                                 bool // some records fill a message
 }
 
@@ -70,6 +71,11 @@ func drawWeather(r *rand.Rand) weather {
 }
 
 func (w *world) scheduleFaults() {
+	if w.Orderly {
+		if w.scheduleOrders(); w.Healthy { // its moves are orderly too
+			return
+		}
+	}
 	if w.SingleFault && !w.Healthy {
 		w.after(w.upTo(2*time.Second), func() {
 			oneOf(w.rand, w.kill, w.pause, w.isolate, w.cutLink, w.slowDisk, w.drain, w.loseDisk, w.cutOffStores)(20 * time.Second)

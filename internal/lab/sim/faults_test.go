@@ -54,3 +54,21 @@ func TestCatchesAWriterThatAnswersAProxyWhileItCloses(t *testing.T) {
 		}
 	}
 }
+
+func TestCatchesEachRuleOfATenantsLifeSwitchedOff(t *testing.T) {
+	devtest.Long(t)
+	defer fault.Set(fault.Plan{})
+	for rule, want := range map[fault.Rule]string{
+		fault.J1Hold: "past its last checkpoint", fault.J1Append: "past its last checkpoint", fault.J2: "store checkpoints at once",
+		fault.J3Count: "under an operation", fault.J3Admission: "under an operation",
+		fault.J4Answers: "transaction is lost", fault.J4Delegation: "transaction is lost", fault.J5: "still held", fault.J6: "freed under",
+	} {
+		fault.Set(fault.Plan{Off: []fault.Rule{rule}})
+		found := func(err error) bool { return errors.Is(err, errRule) && strings.Contains(err.Error(), want) }
+		if _, failures := (scenario{orderly: true}).search(2000, 1, found); len(failures) == 0 {
+			t.Errorf("with %s off, no run ended with %q", rule, want)
+		} else {
+			t.Logf("%s off: %v", rule, failures[0])
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/store/quorum"
+	"paddock/internal/worker/tenant/lifecycle"
 )
 
 // This file has the faults in which storage takes a head, and its reply is late. Others act on the head meanwhile.
@@ -24,7 +25,7 @@ func (k *worker) hearLate(request headCall, a quorum.Answer, hear func(quorum.An
 type lateChange func(w *world, l *ledger) *worker
 
 func (*world) sleepLate(l *ledger) *worker {
-	l.checkpoint(true)
+	l.chore(lifecycle.Sleep)
 	return l.worker
 }
 

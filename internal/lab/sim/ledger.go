@@ -11,8 +11,8 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/wire"
-	"paddock/internal/storage"
 	"paddock/internal/worker/replication/protocol"
+	"paddock/internal/worker/tenant/lifecycle"
 )
 
 // A ledger stands in for a tenant's database on its writer: a list of postings, one for each txid,
@@ -23,35 +23,48 @@ type ledger struct {
 	postings []uint64
 	book     *receipt.Book
 	sections map[string][]byte
+	life     life
 
 	openedAt, usedAt time.Duration
 	saving, stopped  bool
 }
 
 func openLedger(k *worker, t *protocol.Tenure) *ledger {
-	w, head := k.world, t.Head()
+	w := k.world
 	l := &ledger{worker: k, tenure: t, openedAt: w.now, usedAt: w.now, sections: map[string][]byte{}}
+	l.life.Free = func() { l.life.freed = true }
+	if !w.Orderly {
+		l.open(func(error) {})
+	}
+	l.tend()
+	return l
+}
+
+// read opens the checkpoint, and replays the log after it.
+func (l *ledger) read() (err error) {
+	if l.stopped {
+		return protocol.ErrStopped
+	}
+	k, t, head := l.worker, l.tenure, l.tenure.Head()
 	source := func(_ context.Context, section string) ([]byte, error) { return l.sections[section], nil }
 	l.book = receipt.NewBook(source)
-	var err error
 	if head.Manifest != nil {
 		r := wire.NewReader(head.Manifest)
-		l.sections = w.files[r.Uint()]
+		l.sections = k.world.files[r.Uint()]
 		for r.More() {
 			l.postings = append(l.postings, r.Uint())
 		}
 		l.book, err = receipt.OpenBook(context.Background(), source)
 	}
 	refs, refsErr := t.Refs(head.TXID, t.Last())
-	err = errors.Join(err, refsErr)
-	if err != nil {
-		w.fail("%s opens %s: %v", k.name, t.Tenant(), err)
+	if err = errors.Join(err, refsErr); err != nil {
+		k.world.fail("%s opens %s: %v", k.name, t.Tenant(), err)
 	}
 	for _, ref := range refs {
 		l.apply(protocol.Payload(k.disk.mustRead(ref)))
 	}
-	l.tend()
-	return l
+	l.life.loaded = true
+	return nil
 }
 
 func (l *ledger) time() receipt.Time {
@@ -71,12 +84,21 @@ func (l *ledger) apply(record []byte) {
 // serve runs one attempt at an operation. It answers with the list as the operation left it, and with
 // a condition if the sender is a worker that must finish the wait, or a proxy that has offered to.
 func (l *ledger) serve(op *operation, sender string, offer lease.Offer, answer func([]uint64, lease.Condition, error)) {
+	class := lifecycle.Statement
+	if op.commits {
+		class = lifecycle.Transaction
+	}
+	ticket, _ := l.life.Admit(class)
+	if l.worker.world.Orderly && !l.life.State().Delegates() {
+		sender, offer = "", lease.Offer{}
+	}
 	l.usedAt = l.worker.world.now
 	upTo := l.txid()
 	if op.posting != 0 {
 		var err error
 		l.tenure.Favour(offer)
 		if upTo, err = l.post(op, sender); err != nil {
+			ticket.Exit()
 			answer(nil, lease.Condition{}, err)
 			return
 		}
@@ -85,7 +107,10 @@ func (l *ledger) serve(op *operation, sender string, offer lease.Offer, answer f
 	}
 	postings := l.postings[:upTo]
 	var condition lease.Condition
-	done := func(err error) { answer(postings, condition, err) }
+	done := func(err error) {
+		ticket.Exit()
+		answer(postings, condition, err)
+	}
 	if op.history.hint(l.tenure.Head()); offer.Replica != 0 {
 		l.tenure.Entrust(offer, upTo, op.posting == 0, &condition, done)
 	} else {
@@ -119,26 +144,18 @@ func (l *ledger) post(op *operation, sender string) (lease.TXID, error) {
 	return txid, nil
 }
 
-// tend checkpoints now and then, and puts the ledger to sleep when it is idle.
-func (l *ledger) tend() {
-	w := l.worker.world
-	l.worker.after(w.upTo(w.CheckpointEvery), func() {
-		if !l.stopped {
-			l.checkpoint(w.now-l.usedAt > w.IdleAfter)
-			l.tend()
-		}
-	})
+// A checkpoint has the ledger up to some txid.
+type checkpoint struct {
+	lease.Content
+	published func()
 }
 
-func (l *ledger) checkpoint(sleep bool) {
-	if l.saving || l.stopped {
-		return
-	}
+func (l *ledger) cut() checkpoint {
 	w, txid := l.worker.world, l.txid()
 	saving, err := l.book.Save(context.Background(), txid, l.time())
 	if err != nil {
 		w.fail("%s saves receipts: %v", l.worker.name, err)
-		return
+		return checkpoint{}
 	}
 	sections := maps.Clone(l.sections)
 	maps.Copy(sections, saving.Sections)
@@ -147,29 +164,10 @@ func (l *ledger) checkpoint(sleep bool) {
 	for _, posting := range l.postings {
 		content.Manifest = wire.Uint(content.Manifest, posting)
 	}
-	done := func(err error) {
-		l.saving = false
-		if err == nil {
-			l.sections = sections
-			saving.Done()
-		}
-	}
-	l.saving = true
-	if sleep {
-		l.tenure.Sleep(content, done)
-		return
-	}
-	// Writing the file takes a while, and storage refuses it if the lease has been superseded.
-	number := l.tenure.Head().Lease
-	heads{l.worker}.Read(l.tenure.Tenant(), func(state storage.State, err error) {
-		switch {
-		case err == nil && state.Promised > number && w.chance(0.5):
-			l.saving = false
-			l.tenure.Doubt()
-		default:
-			l.tenure.Publish(content, done)
-		}
-	})
+	return checkpoint{content, func() {
+		l.sections = sections
+		saving.Done()
+	}}
 }
 
 // agree says whether one list continues the other.

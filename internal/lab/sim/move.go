@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"paddock/internal/storage"
+	"paddock/internal/worker/tenant/lifecycle"
 )
 
 // As in package tenant, whose moves checkpoint so many times to leave the target no more log than this.
@@ -26,7 +27,7 @@ func (k *worker) take(tenant string, state storage.State, rounds int) {
 		return
 	}
 	if !l.saving {
-		l.worker.run(func() { l.checkpoint(false) })
+		l.worker.run(func() { l.chore(lifecycle.Checkpoint) })
 		rounds--
 	}
 	k.after(10*time.Millisecond, func() { k.take(tenant, state, rounds) })

@@ -76,7 +76,8 @@ func (w *world) sendOnce(k *worker, op *operation) {
 					w.fail("%w: %s says that posting %d of %s wasn't applied, and it has been shown", ErrWrong, k.name, op.posting, h.name)
 				}
 			}
-			if api.CodeOf(o.err) == api.Overloaded {
+			// A write that meets its tenant's deletion has no receipt left to ask.
+			if code := api.CodeOf(o.err); code == api.Overloaded || h.doomed && (code == api.TenantNotFound || code == api.OutcomeUnknown) {
 				w.finish(op, k)
 			}
 			hangUp(o.err.Error())
@@ -235,7 +236,7 @@ func (r router) serve(op *operation, sender string, patience time.Duration, done
 		expired = true
 		return refuse(errTimeout)
 	}, done)
-	r.worker.open(op.history.name, func(l *ledger, err error) {
+	r.worker.reach(op, func(l *ledger, err error) {
 		if err != nil || expired {
 			finish(outcome{err: refuse(err)})
 			return

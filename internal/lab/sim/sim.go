@@ -1,4 +1,4 @@
-// Package sim runs Paddock's production decision code (the lease protocol, routing, the stores'
+// Package sim runs Paddock's production decision code (the lease protocol, a tenant's life, routing, the stores'
 // quorum and the receipt book) on a fake network, fake disks and fake time, under faults drawn from a seed.
 // It checks what clients are told against the promises. A seed always gives the same run.
 package sim
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -18,6 +19,7 @@ import (
 	"paddock/internal/base/voting"
 	"paddock/internal/storage"
 	"paddock/internal/worker/replication/protocol"
+	"paddock/internal/worker/tenant/lifecycle"
 )
 
 // ErrWrong marks a broken promise of safety, as opposed to one of time.
@@ -27,14 +29,16 @@ var ErrWrong = errors.New("wrong answer")
 type Result struct {
 	Operations, Faults, Takeovers int
 	Relays, Delegations           int
-	Swaps                         int    // of a standby for a buddy
-	Losses                        int    // tenants that lost commits, once the operator had accepted that
-	Returns                       int    // of a directory that a tenant waited for
-	Holes                         int    // times that a log's loss was one that a start might notice
-	Proofs                        int    // times that a restarted node counted, because it had proved its disk
-	Fallbacks                     int    // from a full head to commits on two disks
-	LateReplies                   int    // from storage, to heads that had taken effect
-	Digest                        uint64 // of every message sent, to show that a run repeats
+	Swaps                         int                         // of a standby for a buddy
+	Losses                        int                         // tenants that lost commits, once the operator had accepted that
+	Returns                       int                         // of a directory that a tenant waited for
+	Holes                         int                         // times that a log's loss was one that a start might notice
+	Proofs                        int                         // times that a restarted node counted, because it had proved its disk
+	Fallbacks                     int                         // from a full head to commits on two disks
+	LateReplies                   int                         // from storage, to heads that had taken effect
+	Left                          [lifecycle.Handover + 1]int // tenures that drained and left, by their reason
+	Transactions                  int                         // whose COMMIT the writer itself answered
+	Digest                        uint64                      // of every message sent, to show that a run repeats
 }
 
 // A world is one run.
@@ -82,6 +86,8 @@ type scenario struct {
 	fullHeads bool
 	// Half of the attempts go through another worker, as in a large fleet.
 	goBetweens bool
+	// The weather is Orderly.
+	orderly bool
 	// A script sets the weather and schedules the faults, which leaves the seed only the timing.
 	script *script
 }
@@ -98,6 +104,7 @@ func (s scenario) run(seed uint64, trace io.Writer) (Result, error) {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, byName: map[string]*process{}, cut: map[[2]string]bool{}, bucket: bucket{}, elsewhere: bucket{}}
 	if s.script == nil {
 		s.script = &script{drawWeather(w.rand), (*world).scheduleFaults}
+		s.script.weather.Orderly = s.orderly
 		s.script.weather.FullHeads, s.script.weather.Fickle = s.fullHeads, s.fullHeads && seed%3 == 0
 	}
 	w.scenario, w.weather, w.notes = s, s.script.weather, map[noteName]protocol.Offset{}
@@ -164,7 +171,7 @@ func (w *world) build() {
 func (w *world) empty() bool {
 	for _, k := range w.workers {
 		if k.up {
-			if s := k.node.Status(); s.Writing+s.StandingBy > 0 {
+			if s := k.node.Status(); s.Writing+s.StandingBy > 0 || slices.ContainsFunc(k.opened, func(l *ledger) bool { return !l.life.freed || !l.life.State().Quiet() }) {
 				return false
 			}
 		}

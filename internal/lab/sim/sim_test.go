@@ -22,6 +22,7 @@ var (
 	unannounced = flag.Bool("unannounced", false, "don't tell workers of those that start after them")
 	groupSize   = flag.Int("stores", 3, "how many stores the group has: 3 or 6")
 	fullHeads   = flag.Bool("full", false, "with -trace, let commits wait for all three members")
+	orderly     = flag.Bool("orderly", false, "with -trace, let tenants open and leave as real ones do")
 	noticed     = flag.Bool("noticed", false, "with -trace, let a start notice the holes in its log")
 )
 
@@ -67,6 +68,10 @@ func (s scenario) search(count uint64, limit int, counts func(error) bool) (tota
 				total.Swaps, total.Losses, total.Returns = total.Swaps+r.Swaps, total.Losses+r.Losses, total.Returns+r.Returns
 				total.Relays, total.Holes, total.Fallbacks = total.Relays+r.Relays, total.Holes+r.Holes, total.Fallbacks+r.Fallbacks
 				total.Delegations, total.Proofs = total.Delegations+r.Delegations, total.Proofs+r.Proofs
+				total.Transactions += r.Transactions
+				for reason, n := range r.Left {
+					total.Left[reason] += n
+				}
 				if counts(err) {
 					failures = append(failures, fmt.Errorf("seed %d: %w", *first+i, err))
 					if len(failures) >= limit {
@@ -83,7 +88,7 @@ func (s scenario) search(count uint64, limit int, counts func(error) bool) (tota
 
 func TestPromisesHold(t *testing.T) {
 	if *trace != 0 {
-		if _, err := (scenario{unannounced: *unannounced, noticed: *noticed, fullHeads: *fullHeads, groupSize: *groupSize}).run(*trace, os.Stdout); err != nil {
+		if _, err := (scenario{unannounced: *unannounced, noticed: *noticed, fullHeads: *fullHeads, orderly: *orderly, groupSize: *groupSize}).run(*trace, os.Stdout); err != nil {
 			t.Fatal(err)
 		}
 		return

@@ -11,6 +11,7 @@ import (
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/replication/protocol"
+	"paddock/internal/worker/tenant/lifecycle"
 )
 
 // A worker is a [protocol.Node] with its environment.
@@ -30,6 +31,7 @@ type worker struct {
 	lapsedUntil time.Duration                     // it has no term until then
 	lateUntil   time.Duration                     // it hears of no head that it has sent until then
 	ledgers     map[string]*ledger                // the last that this start opened, by tenant
+	opened      []*ledger                         // all that this start opened
 	waiting     map[string][]func(*ledger, error) // for Answer
 	held        map[string][]func()               // unhurried messages, by receiver
 	fleet       []protocol.Worker                 // as far as it has heard
@@ -63,7 +65,7 @@ func (k *worker) boot() {
 	k.health = health.New(k.name, func(node string) string { return w.worker(node).domain })
 	k.router = newRouter(k)
 	k.waiting = map[string][]func(*ledger, error){}
-	k.ledgers = map[string]*ledger{}
+	k.ledgers, k.opened = map[string]*ledger{}, nil
 	k.held = map[string][]func(){}
 	k.minted = map[lease.ReplicaID]bool{}
 	k.keepMarks()
@@ -187,6 +189,7 @@ func (k *worker) Opened(t *protocol.Tenure) {
 	k.world.logf("%s opens %s under lease %d at txid %d", k.name, t.Tenant(), t.Head().Lease, t.Last())
 	k.world.result.Takeovers++
 	l := openLedger(k, t)
+	k.opened = append(k.opened, l)
 	t.Data, k.ledgers[t.Tenant()], k.world.history(t.Tenant()).ledger = l, l, l
 }
 
@@ -212,12 +215,12 @@ func (k *worker) Endangered(tenant string, _ lease.TXID) {
 }
 
 func (k *worker) Hurry(t *protocol.Tenure) {
-	k.after(0, func() { t.Data.(*ledger).checkpoint(false) })
+	k.after(0, func() { t.Data.(*ledger).chore(lifecycle.Checkpoint) })
 }
 
 func (k *worker) Stopped(t *protocol.Tenure) {
 	k.world.logf("%s stops writing %s", k.name, t.Tenant())
-	t.Data.(*ledger).stopped = true
+	t.Data.(*ledger).close()
 }
 
 func (k *worker) Answer(tenant string, t *protocol.Tenure, err error) {
@@ -251,10 +254,27 @@ func (k *worker) Count(e protocol.Event) {
 }
 
 func (k *worker) open(tenant string, fn func(*ledger, error)) {
-	if l := k.ledgers[tenant]; k.world.LateReplies && l != nil && !l.stopped && !l.tenure.Unclaimed() {
+	if l := k.ledgers[tenant]; (k.world.LateReplies || k.world.Orderly) && l != nil && !l.stopped && !l.tenure.Unclaimed() {
 		fn(l, nil)
 		return
 	}
 	k.waiting[tenant] = append(k.waiting[tenant], fn)
 	k.node.Open(tenant)
+}
+
+// reach is open for an operation of a client's. It also waits until the ledger has been read, and a write until writes aren't held.
+func (k *worker) reach(op *operation, fn func(*ledger, error)) {
+	k.open(op.history.name, func(l *ledger, err error) {
+		if err != nil {
+			fn(nil, err)
+			return
+		}
+		l.open(func(err error) {
+			if err != nil || op.posting == 0 {
+				fn(l, err)
+			} else {
+				l.whenWritable(func() { fn(l, nil) })
+			}
+		})
+	})
 }
