@@ -66,7 +66,7 @@ linters:
           allow: [paddock/api, paddock/internal/base, paddock/client, paddock/internal/cluster, paddock/internal/deploy]
           deny: [{pkg: paddock/}]
         decisions:
-          files: ["**/internal/worker/replication/protocol/*.go", "**/internal/store/quorum/*.go", "**/internal/base/health/*.go", "**/internal/base/olddisk/*.go", "!$test"]
+          files: ["**/internal/worker/replication/protocol/*.go", "**/internal/worker/tenant/lifecycle/*.go", "**/internal/store/quorum/*.go", "**/internal/base/health/*.go", "**/internal/base/olddisk/*.go", "!$test"]
           list-mode: lax
           deny: [{pkg: net}, {pkg: os}, {pkg: syscall}]
     misspell:

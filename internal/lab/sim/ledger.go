@@ -88,7 +88,7 @@ func (l *ledger) serve(op *operation, sender string, offer lease.Offer, answer f
 	if op.commits {
 		class = lifecycle.Transaction
 	}
-	ticket, _ := l.life.Admit(class)
+	visit, _ := l.life.Admit(class)
 	if l.worker.world.Orderly && !l.life.State().Delegates() {
 		sender, offer = "", lease.Offer{}
 	}
@@ -98,7 +98,7 @@ func (l *ledger) serve(op *operation, sender string, offer lease.Offer, answer f
 		var err error
 		l.tenure.Favour(offer)
 		if upTo, err = l.post(op, sender); err != nil {
-			ticket.Exit()
+			visit.Exit()
 			answer(nil, lease.Condition{}, err)
 			return
 		}
@@ -108,7 +108,7 @@ func (l *ledger) serve(op *operation, sender string, offer lease.Offer, answer f
 	postings := l.postings[:upTo]
 	var condition lease.Condition
 	done := func(err error) {
-		ticket.Exit()
+		visit.Exit()
 		answer(postings, condition, err)
 	}
 	if op.history.hint(l.tenure.Head()); offer.Replica != 0 {

@@ -166,7 +166,7 @@ func (l *ledger) open(done func(error)) {
 	if l.life.loading = append(l.life.loading, done); len(l.life.loading) > 1 {
 		return
 	}
-	ticket, _ := l.life.Admit(lifecycle.Operation)
+	visit, _ := l.life.Admit(lifecycle.Operation)
 	l.do(lifecycle.Load, func(j *driver) {
 		l.withFiles(func(err error) {
 			if err == nil {
@@ -175,7 +175,7 @@ func (l *ledger) open(done func(error)) {
 			j.next(err)
 		})
 	}, func(err error) {
-		ticket.Exit()
+		visit.Exit()
 		waiting := l.life.loading
 		l.life.loading = nil
 		for _, done := range waiting {

@@ -53,14 +53,14 @@ func (l *ledger) purge() {
 
 // export reads the ledger for a while, whatever becomes of its tenure.
 func (l *ledger) export() {
-	if l.life.Pin() != nil {
+	if l.life.Retain() != nil {
 		return
 	}
 	l.worker.after(l.worker.world.upTo(time.Second), func() {
 		if l.life.freed {
 			l.breaks("its data was freed under an export")
 		}
-		l.life.Unpin()
+		l.life.Release()
 	})
 }
 
@@ -69,17 +69,17 @@ func (l *ledger) export() {
 func (l *ledger) operate() {
 	k, w := l.worker, l.worker.world
 	k.after(w.upTo(300*time.Millisecond), func() {
-		ticket, wait := l.life.Admit(lifecycle.Operation)
+		visit, wait := l.life.Admit(lifecycle.Operation)
 		begin := func(err error) {
 			if err != nil || l.stopped {
-				ticket.Exit()
+				visit.Exit()
 				return
 			}
 			l.life.operations++
 			k.after(w.upTo(300*time.Millisecond), func() {
 				l.note(func(error) {
 					l.life.operations--
-					ticket.Exit()
+					visit.Exit()
 				})
 			})
 		}

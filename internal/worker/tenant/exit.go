@@ -86,7 +86,7 @@ type exit struct {
 	done     func(call.Answer, error)
 	held     outcome
 	confirms bool                         // it waits for a standby's word on the lease
-	ticket   lifecycle.Ticket             // counts it from its admission until all of its answer has left
+	visit    lifecycle.Visit              // counts it from its admission until all of its answer has left
 	release  func(lease.Condition, error) // attempt.settle, made once
 }
 
@@ -133,7 +133,7 @@ func (a *attempt) settle(condition lease.Condition, err error) {
 	if a.held.rest != nil {
 		answer.Rest = a.stream
 	} else {
-		a.ticket.Exit()
+		a.visit.Exit()
 	}
 	a.logIfSlow(nil)
 	a.done(answer, nil)
@@ -173,7 +173,7 @@ func wantsLargeParts(proof time.Duration, sent int, since time.Duration) bool {
 // stream writes the later parts of a cursor whose first part has left. Each needs the lease proved anew, since a
 // successor may have revoked the token meanwhile.
 func (a *attempt) stream(w io.Writer) error {
-	defer a.ticket.Exit()
+	defer a.visit.Exit()
 	rest := a.held.rest
 	defer rest.stop()
 	for began, sent := time.Now(), 0; !rest.ended; {
@@ -204,7 +204,7 @@ func (a *attempt) fail(err error) {
 	if a.held.rest != nil {
 		a.held.rest.stop()
 	}
-	a.ticket.Exit()
+	a.visit.Exit()
 	a.held.answer.Abandon()
 	a.held = outcome{}
 	if a.t != nil && !a.doubt && !a.sql.Cancelled() && ended(a.t.tenure) && time.Now().Before(a.deadline) {

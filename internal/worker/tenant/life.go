@@ -16,22 +16,22 @@ type life struct {
 	mu sync.Mutex
 }
 
-// work counts something in the background as an operation, until its ticket's Exit. It doesn't wait for a tenant that
+// work counts something in the background as an operation, until its visit's Exit. It doesn't wait for a tenant that
 // has been found idle: it either serves a request that has, or is tried again.
-func (l *life) work() lifecycle.Ticket {
-	ticket, _ := l.Admit(lifecycle.Operation)
-	return ticket
+func (l *life) work() lifecycle.Visit {
+	visit, _ := l.Admit(lifecycle.Operation)
+	return visit
 }
 
-// pin keeps the pages readable until unpin, even if the tenant moves or sleeps meanwhile.
-func (l *life) pin() (unpin func(), _ error) {
+// retain keeps the pages readable until release, even if the tenant moves or sleeps meanwhile.
+func (l *life) retain() (release func(), _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.Unpin()
-	}, l.Pin()
+		l.Release()
+	}, l.Retain()
 }
 
 func (l *life) close() {
@@ -48,7 +48,7 @@ func (t *tenant) close() {
 	}
 	t.life.close()
 	if d := t.data.Load(); d != nil {
-		d.sql.Close() // its requests don't wait for those who have pinned the pages
+		d.sql.Close() // its requests don't wait for those who have retained the pages
 	}
 }
 

@@ -17,12 +17,12 @@ type pasts struct {
 // since the janitor knows of no readers.
 func (t *tenant) pinPast() (unpin func()) {
 	cutoff := t.host.now() - t.host.cfg.Retention()
-	ticket := t.life.work()
+	visit := t.life.work()
 	t.reading.Lock()
 	defer t.reading.Unlock()
 	t.cutoffs = append(t.cutoffs, cutoff)
 	return sync.OnceFunc(func() {
-		ticket.Exit()
+		visit.Exit()
 		t.reading.Lock()
 		defer t.reading.Unlock()
 		i := slices.Index(t.cutoffs, cutoff)

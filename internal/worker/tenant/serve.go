@@ -120,9 +120,9 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 // enter counts the attempt in its tenant's life. An operation waits if the tenant has just been found idle. If that
 // does go to sleep, the attempt starts again and wakes it.
 func (a *attempt) enter(ctx context.Context) error {
-	earlier, wait := a.ticket, false // of a run that met stale indexes
-	a.ticket, wait = a.t.life.Admit(a.class())
-	earlier.Exit()
+	visit, wait := a.t.life.Admit(a.class())
+	a.visit.Exit() // of an earlier run that met stale indexes
+	a.visit = visit
 	switch {
 	case wait:
 		ctx, cancel := context.WithDeadline(ctx, a.deadline)

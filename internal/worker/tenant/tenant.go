@@ -108,8 +108,8 @@ func share[T any](ctx context.Context, t *tenant, name string, work func(context
 		return result, ctx.Err()
 	case r := <-t.flights.DoChan(name, func() (any, error) {
 		stack.Grow()
-		ticket := t.life.work()
-		defer ticket.Exit()
+		visit := t.life.work()
+		defer visit.Exit()
 		return work(pace.WithRank(t.host.ctx, rank))
 	}):
 		return r.Val.(T), r.Err

@@ -5,7 +5,7 @@
 //
 // Any phase ends in closed when the lease is lost. A tenant whose files are damaged is purged without opening.
 //
-// The package has no goroutine, lock, file or clock. Its caller counts each request with a [Ticket], and runs all
+// The package has no goroutine, lock, file or clock. Its caller counts each request with a [Visit], and runs all
 // other work as a [Job], whose steps it carries out. The same calls always give the same steps, so the simulation runs it.
 //
 // That no commit is lost or shown stale rests on package protocol alone. The rules here keep a planned change from

@@ -156,7 +156,7 @@ func (j *Job) advance(now time.Duration) Step {
 	}
 	j.endDrain()
 	for l := range locks {
-		j.machine.release(l, j)
+		j.machine.unlock(l, j)
 	}
 	j.machine.freeIfUnused()
 	return Done

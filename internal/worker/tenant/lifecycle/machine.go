@@ -9,16 +9,16 @@ import (
 
 // A Machine is the life of one tenure. It begins as [Opening].
 //
-// [Machine.State], [Machine.Admit] and [Ticket.Exit] are all that a request calls, and any goroutine may call them at any
+// [Machine.State], [Machine.Admit] and [Visit.Exit] are all that a request calls, and any goroutine may call them at any
 // time. The other calls, and those of its jobs, come one at a time.
 type Machine struct {
 	// Free is called once, when the tenure has closed and nothing needs its data any more (J6). It must not call the machine.
 	Free func()
 
-	state  atomic.Uint64
-	queues [locks][]*Job // the first in each holds the lock, and the others wait in order
-	pins   int
-	freed  bool
+	state   atomic.Uint64
+	queues  [locks][]*Job // the first in each holds the lock, and the others wait in order
+	readers int           // that have retained the data
+	freed   bool
 }
 
 // A lock is held by one job at a time. Jobs take them in this order, so none waits for another in a circle.
@@ -35,39 +35,39 @@ const (
 // State returns the state at this moment.
 func (m *Machine) State() State { return State(m.state.Load()) }
 
-// A Ticket counts one request, or one piece of work in the background. The zero value counts nothing.
-type Ticket struct {
+// A Visit counts one request, or one piece of work in the background. The zero value counts nothing.
+type Visit struct {
 	machine *Machine
 	class   Class
 }
 
-// Admit counts a request until its ticket's Exit. If wait is set, the tenant has just been found idle, and the
+// Admit counts a request until its visit's Exit. If wait is set, the tenant has just been found idle, and the
 // request must not begin before a job of the kind [Admission] has succeeded (J3).
-func (m *Machine) Admit(c Class) (_ Ticket, wait bool) {
+func (m *Machine) Admit(c Class) (_ Visit, wait bool) {
 	s := State(m.state.Add(uint64(c)))
-	return Ticket{m, c}, c == Operation && s.Reason() == Idleness && !fault.Off(fault.J3Admission)
+	return Visit{m, c}, c == Operation && s.Reason() == Idleness && !fault.Off(fault.J3Admission)
 }
 
 // Exit ends the count. A second call does nothing.
-func (t *Ticket) Exit() {
+func (t *Visit) Exit() {
 	if t.machine != nil {
 		t.machine.state.Add(-uint64(t.class))
-		*t = Ticket{}
+		*t = Visit{}
 	}
 }
 
-// Pin keeps the data readable until Unpin, even if the tenant leaves meanwhile. It fails if the tenure has closed.
-func (m *Machine) Pin() error {
+// Retain keeps the data readable until Release, even if the tenant leaves meanwhile. It fails if the tenure has closed.
+func (m *Machine) Retain() error {
 	if m.State().Phase() == Closed {
 		return ErrClosed
 	}
-	m.pins++
+	m.readers++
 	return nil
 }
 
-// Unpin undoes a Pin that succeeded.
-func (m *Machine) Unpin() {
-	m.pins--
+// Release undoes a Retain that succeeded.
+func (m *Machine) Release() {
+	m.readers--
 	m.freeIfUnused()
 }
 
@@ -85,7 +85,7 @@ func (m *Machine) Close() {
 }
 
 func (m *Machine) freeIfUnused() {
-	used := m.pins > 0 || len(m.queues[headLock]) > 0 || len(m.queues[dataLock]) > 0
+	used := m.readers > 0 || len(m.queues[headLock]) > 0 || len(m.queues[dataLock]) > 0
 	if m.State().Phase() == Closed && !m.freed && (!used || fault.Off(fault.J6)) {
 		m.freed = true
 		m.Free()
@@ -123,8 +123,8 @@ func (m *Machine) take(l lock, j *Job) bool {
 	return true
 }
 
-// release gives up a lock, or the job's place in its queue.
-func (m *Machine) release(l lock, j *Job) {
+// unlock gives up a lock, or the job's place in its queue.
+func (m *Machine) unlock(l lock, j *Job) {
 	if !j.queued[l] {
 		return
 	}

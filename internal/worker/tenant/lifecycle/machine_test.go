@@ -41,8 +41,8 @@ func TestAnyJobsInAnyOrderKeepTheRulesAndEnd(t *testing.T) {
 	for seed := range uint64(3000) {
 		r, random := newRig(t), rand.New(rand.NewPCG(seed, 0))
 		var jobs []*runner
-		var tickets []Ticket
-		pins := 0
+		var visits []Visit
+		readers := 0
 		count := func(does func(*runner) bool) int {
 			return len(slices.DeleteFunc(slices.Clone(jobs), func(j *runner) bool { return !does(j) }))
 		}
@@ -57,8 +57,8 @@ func TestAnyJobsInAnyOrderKeepTheRulesAndEnd(t *testing.T) {
 				t.Fatalf("seed %d: a job of kind %d has left the writes held", seed, j.kind)
 			}
 			jobs = slices.DeleteFunc(jobs, func(j *runner) bool { return j.step == Done })
-			publishers, readers := count((*runner).publishes), count((*runner).readsData)
-			if publishers > 1 || readers > 1 || count((*runner).ownsLog) > 1 || r.frees > 0 && publishers+readers+pins > 0 {
+			publishers, loaders := count((*runner).publishes), count((*runner).readsData)
+			if publishers > 1 || loaders > 1 || count((*runner).ownsLog) > 1 || r.frees > 0 && publishers+loaders+readers > 0 {
 				t.Fatalf("seed %d: a job of kind %d has been given step %d", seed, j.kind, j.step)
 			}
 		}
@@ -69,13 +69,13 @@ func TestAnyJobsInAnyOrderKeepTheRulesAndEnd(t *testing.T) {
 				j.Job = r.Begin(Kind(random.IntN(len(scripts))), func() { j.woken = true })
 				jobs = append(jobs, j)
 			case n < 23:
-				ticket, _ := r.Admit([]Class{Poll, Statement, Transaction, Operation}[random.IntN(4)])
-				tickets = append(tickets, ticket)
-			case n < 29 && len(tickets) > 0:
-				tickets[0].Exit()
-				tickets = tickets[1:]
-			case n == 29 && r.Pin() == nil:
-				pins++
+				visit, _ := r.Admit([]Class{Poll, Statement, Transaction, Operation}[random.IntN(4)])
+				visits = append(visits, visit)
+			case n < 29 && len(visits) > 0:
+				visits[0].Exit()
+				visits = visits[1:]
+			case n == 29 && r.Retain() == nil:
+				readers++
 			case n == 30:
 				r.Close()
 			case len(jobs) > 0:
@@ -91,11 +91,11 @@ func TestAnyJobsInAnyOrderKeepTheRulesAndEnd(t *testing.T) {
 			}
 			advance(jobs[i])
 		}
-		for i := range tickets {
-			tickets[i].Exit()
+		for i := range visits {
+			visits[i].Exit()
 		}
-		for r.Close(); pins > 0; pins-- {
-			r.Unpin()
+		for r.Close(); readers > 0; readers-- {
+			r.Release()
 		}
 		if s := r.State(); !s.Quiet() || s.Reason() != Staying || r.frees != 1 {
 			t.Fatalf("seed %d: it ends in state %b, and was freed %d times", seed, s, r.frees)
@@ -113,12 +113,12 @@ func TestNoOperationRunsBesideAnIdleSleep(t *testing.T) {
 	for range 2 {
 		requests.Go(func() {
 			for !over.Load() {
-				ticket, wait := r.Admit(Operation)
+				visit, wait := r.Admit(Operation)
 				if !wait {
 					running.Add(1)
 					running.Add(-1)
 				}
-				ticket.Exit()
+				visit.Exit()
 			}
 		})
 	}
@@ -137,8 +137,8 @@ func TestNoOperationRunsBesideAnIdleSleep(t *testing.T) {
 func TestARequestAllocatesNothing(t *testing.T) {
 	r := serving(t)
 	if n := testing.AllocsPerRun(100, func() {
-		ticket, _ := r.Admit(Statement)
-		ticket.Exit()
+		visit, _ := r.Admit(Statement)
+		visit.Exit()
 	}); n > 0 {
 		t.Errorf("it made %v allocations", n)
 	}
@@ -147,7 +147,7 @@ func TestARequestAllocatesNothing(t *testing.T) {
 func BenchmarkAdmitAndExit(b *testing.B) {
 	var m Machine
 	for b.Loop() {
-		ticket, _ := m.Admit(Statement)
-		ticket.Exit()
+		visit, _ := m.Admit(Statement)
+		visit.Exit()
 	}
 }

@@ -95,11 +95,11 @@ func TestOnlyAPollLetsATenantFallAsleep(t *testing.T) {
 	for _, class := range []Class{Statement, Transaction, Operation} {
 		r := serving(t)
 		sleep := r.begin(IdleSleep).takes(Store)
-		ticket, _ := r.Admit(class)
+		visit, _ := r.Admit(class)
 		sleep.takes(Done).endedWith(ErrInUse)
 		r.is(Serving)
-		ticket.Exit()
-		ticket.Exit()
+		visit.Exit()
+		visit.Exit()
 		r.Admit(Poll)
 		r.begin(IdleSleep).takes(Store, ConfirmIdle)
 	}
@@ -130,12 +130,12 @@ func TestAnOperationThatComesJustTooLateWaitsForTheSleep(t *testing.T) {
 func TestADrainWaitsForATransactionsAnswerUntilItsGraceEnds(t *testing.T) {
 	for _, answered := range []bool{false, true} {
 		r := serving(t)
-		ticket, _ := r.Admit(Transaction)
+		visit, _ := r.Admit(Transaction)
 		r.Admit(Statement) // which may be held
 		move := r.begin(Move).takes(Warm, HoldWrites, AwaitAnswers)
 		r.now += Grace - 1
 		if move.takes(AwaitAnswers); answered {
-			ticket.Exit()
+			visit.Exit()
 		} else {
 			r.now++
 		}
