@@ -29,6 +29,9 @@ type Baseline struct {
 type Amendment struct {
 	Name string  `json:"name,omitempty"` // if given, the same as in the path
 	SQL  *string `json:"sql"`            // required; an empty one withdraws the migration
+	// Keep says that the earlier SQL was right for the tenants that took it. Without it, the amendment is refused if there
+	// are such tenants and no rollback came first, and any that turns up later is held as HeldOutdated.
+	Keep bool `json:"keep,omitempty"`
 }
 
 // An Audience is the tenants that are listed, and a share of the others. It is the body of
@@ -57,6 +60,9 @@ type Taker struct {
 	ID     string `json:"id"`
 	TXID   uint64 `json:"txid,omitempty"` // of the migration's commit; 0 if that isn't known
 	Held   Hold   `json:"held,omitempty"`
+	// Unconfirmed says that an earlier release noted only the migration's place in the order, which may have been another's.
+	// A restore to before TXID should then name the migration in Undoes.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Unreadable says that it can't be read from storage, so it may or may not be any of those.
 	Unreadable bool `json:"unreadable,omitempty"`
 }
@@ -96,7 +102,7 @@ const (
 	HeldUnlisted Hold = "unlisted" // it lists fewer than release 0.1.0 had counted
 	HeldUnclear  Hold = "unclear"  // its tables leave in doubt whether it has the next migration
 	HeldAstray   Hold = "astray"   // it has taken migrations that its group has lost
-	HeldOutdated Hold = "outdated" // it has a version of a migration that was rolled back, and has been amended
+	HeldOutdated Hold = "outdated" // it has a version of a migration that has been amended, and was rolled back or not kept
 	HeldStay     Hold = "staying"  // an operator has said that its application does without the migrations that it lacked then
 )
 

@@ -83,11 +83,17 @@ type Move struct {
 	To string `json:"to"`
 }
 
-// A Point names a moment in a tenant's history, by at most one of its fields. It is the body of
-// POST /v1/tenants/{tenant}/restore.
+// A Point names a moment in a tenant's history, by at most one of its fields.
 type Point struct {
 	AtTXID *uint64    `json:"at_txid,omitempty"`
 	AtTime *time.Time `json:"at_time,omitempty"` // RFC 3339
+}
+
+// Restore is the body of POST /v1/tenants/{tenant}/restore.
+type Restore struct {
+	Point
+	// Undoes has it refused unless the tenant's own list shows that the commit after that point ran the migration of this name.
+	Undoes string `json:"undoes,omitempty"`
 }
 
 // Fork is the body of POST /v1/tenants/{tenant}/fork. An empty Point means now. The copy is in its source's group.

@@ -85,7 +85,7 @@ func TestADeletedTenantsCopyThatRightlyKeptAFirstVersionIsRestored(t *testing.T)
 		cli.With("CREATE TABLE t(x)").Prints("", "migrate add - --name first")
 		s.sql(s.create("acme", ""), "INSERT INTO t VALUES (7)").gives("")
 		s.admin("POST /v1/tenants/acme/sleep", "").is(http.StatusOK)
-		cli.With("CREATE TABLE IF NOT EXISTS t(x)").Prints("", "migrate amend first -")
+		cli.With("CREATE TABLE IF NOT EXISTS t(x)").Prints("", "migrate amend first - --keep")
 		if followed {
 			s.awaitCopied()
 		}
@@ -107,7 +107,7 @@ func TestTheRefusalOfADeletedTenantsCopyNamesAMigrationThatItsBackupLacked(t *te
 	acme := s.create("acme", "")
 	s.sql(acme, "INSERT INTO t VALUES (7)").gives("")
 	cli.Prints("", "backup run", place)
-	cli.With("CREATE TABLE IF NOT EXISTS t(x)").Prints("", "migrate amend first -")
+	cli.With("CREATE TABLE IF NOT EXISTS t(x)").Prints("", "migrate amend first - --keep")
 	cli.With("UPDATE t SET x = x * 100").Prints("", "migrate add - --name cents")
 	s.sql(acme, "UPDATE t SET x = x + 1").gives("")
 	cli.Prints("", "tenant delete --yes acme")

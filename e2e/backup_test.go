@@ -44,7 +44,7 @@ func testBackup(t *testing.T, place string) {
 	s.sql(seed, "CREATE TABLE t(n, scan)", "INSERT INTO t VALUES (1, randomblob(100000))").is(http.StatusOK)
 	cli().Prints("", "tenant export seed seed.db")
 	cli().Prints("", "template create ledger seed.db")
-	s.admin("POST /v1/migrations", `{"name": "times-ten", "sql": "UPDATE t SET n = n * 10"}`).is(http.StatusCreated)
+	s.admin("POST /v1/migrations", `{"has": "none", "name": "times-ten", "sql": "UPDATE t SET n = n * 10"}`).is(http.StatusCreated)
 	s.admin("POST /v1/keys", "").is(http.StatusOK)
 	s.admin("PUT /v1/settings", `{"retention_s": 99999}`).is(http.StatusOK)
 	s.admin("DELETE /v1/tenants/seed", "").is(http.StatusNoContent)

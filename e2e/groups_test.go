@@ -189,6 +189,7 @@ func TestABranchsFileIsInDoubtBeforeItsGroupsFirstMigration(t *testing.T) {
 	cli.Prints("", "tenant import early pr.db")
 	s.admin("POST /v1/migrations", `{"name": "1_cents", "sql": "`+cents+`"}`).is(http.StatusConflict).has("early")
 	s.admin("POST /v1/migrations", `{"hold": true, "name": "1_cents", "sql": "`+cents+`"}`).is(http.StatusCreated)
+	cli.Prints("", "migrate release acme --has none")
 	for _, name := range []string{"acme", "early"} {
 		s.sql(s.token(name, ""), groupRows+" WHERE n < 1000").gives("700")
 	}

@@ -25,7 +25,7 @@ func TestAMigrationFailsByNameWhileAllDisksAreFull(t *testing.T) {
 	s.sql(token, "CREATE TABLE t(v)").gives("")
 	s.admin("POST /v1/tenants/books/sleep", "").is(http.StatusOK)
 	s.ok(os.WriteFile(file, []byte("INSERT INTO t SELECT zeroblob(3900) FROM generate_series(1, 30000)"), 0o600))
-	s.migrate(true, "1-large", "add", file)
+	s.migrate(true, "1-large", "add", file, "--has", "none")
 	awaitRows := func(want string) {
 		for start := time.Now(); ; {
 			if reply := s.sql(token, "SELECT count(*) FROM t"); reply.status == http.StatusOK || time.Since(start) > 2*time.Minute {

@@ -77,7 +77,7 @@ func TestAMigrationNamesAWorkerThatOnlyStorageKnows(t *testing.T) {
 }
 
 func (s site) migrationNamesUntilRemoved(silent *devcluster.Node) {
-	rollout := bodyOf[api.Rollout](s.admin("POST /v1/migrations", `{"name":"1","sql":"INSERT INTO t VALUES (1)"}`).is(http.StatusCreated))
+	rollout := bodyOf[api.Rollout](s.admin("POST /v1/migrations", `{"has":"none","name":"1","sql":"INSERT INTO t VALUES (1)"}`).is(http.StatusCreated))
 	if !slices.Contains(rollout.Silent, silent.Name) {
 		s.t.Errorf("the answer is %+v, from a worker that can't have told %s", rollout, silent.Name)
 	}
@@ -155,7 +155,7 @@ func TestAddingNeverSucceedsWhileAnOldSchemaIsServed(t *testing.T) {
 	cli := s.through(tenant.Standbys[0]).terminal()
 	heal := network.Split([]string{tenant.Writer}, []string{"store-0", "store-1", "store-2"})
 
-	add := exec.CommandContext(t.Context(), devtest.Binary(t), "migrate", "add", "-", "--name", "1")
+	add := exec.CommandContext(t.Context(), devtest.Binary(t), "migrate", "add", "-", "--name", "1", "--has", "none")
 	add.Env, add.Stdin = append(os.Environ(), cli.Env...), strings.NewReader("INSERT INTO t VALUES (1)")
 	if output, err := add.CombinedOutput(); err == nil { // as it may, if the tenant has left that writer
 		s.through(tenant.Writer).sql(token, "SELECT count(*) FROM t").gives("1")
@@ -167,7 +167,7 @@ func TestAddingNeverSucceedsWhileAnOldSchemaIsServed(t *testing.T) {
 	s.sql(token, "SELECT count(*) FROM t").gives("1")
 }
 
-const endlessMigration = `{"name":"1","sql":"WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) INSERT INTO t SELECT count(*) FROM n"}`
+const endlessMigration = `{"has":"none","name":"1","sql":"WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) INSERT INTO t SELECT count(*) FROM n"}`
 
 func TestTheTenantsOfAWorkerListedAsDownAreAwaited(t *testing.T) {
 	devtest.Long(t)

@@ -54,7 +54,7 @@ func TestARollBackNamesAnImportThatMayHaveTheMigration(t *testing.T) {
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.sql(s.create("acme", ""), "CREATE TABLE e(amount)").gives("")
 	file := s.admin("GET /v1/tenants/acme/export", "").is(http.StatusOK).body
-	s.admin("POST /v1/migrations", `{"name": "1_books", "sql": "CREATE TABLE books(n)"}`).is(http.StatusCreated)
+	s.admin("POST /v1/migrations", `{"has": "none", "name": "1_books", "sql": "CREATE TABLE books(n)"}`).is(http.StatusCreated)
 	s.admin("POST /v1/migrations", `{"name": "2_cents", "sql": "UPDATE e SET amount = amount * 100"}`).is(http.StatusCreated)
 	s.importFile("stranger", file).is(http.StatusCreated)
 	out, err := exec.Command(devtest.Binary(t), "migrate", "roll-back", "2_cents", "--dry-run", "--url", s.URLs()[0], "--token", s.AdminToken).CombinedOutput()

@@ -18,7 +18,7 @@ func TestAHandoverInAMigrationServesWhatWasPromised(t *testing.T) {
 		s.sql(token, "CREATE TABLE t(v)", "INSERT INTO t VALUES (1)").is(http.StatusOK)
 	}
 	s.admin("POST /v1/tenants/cold/sleep", "").is(http.StatusOK)
-	s.admin("POST /v1/migrations", `{"name":"endless","sql":"UPDATE t SET v = 2; `+
+	s.admin("POST /v1/migrations", `{"has":"none","name":"endless","sql":"UPDATE t SET v = 2; `+
 		`WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n"}`).is(http.StatusCreated)
 	waiting := func() int {
 		return bodyOf[api.MigrationStatus](s.admin("GET /v1/migrations", "").is(http.StatusOK)).OpenWaiting

@@ -166,7 +166,7 @@ func (l *life) add() {
 
 func (l *life) amend() {
 	step := l.random.IntN(l.steps)
-	l.change("PUT /v1/migrations/"+stepName(step), fmt.Sprintf(`{"sql": "%s -- %d"}`, stepSQL(step), l.random.Uint64()))
+	l.change("PUT /v1/migrations/"+stepName(step), fmt.Sprintf(`{"keep": true, "sql": "%s -- %d"}`, stepSQL(step), l.random.Uint64()))
 }
 
 // pause adds a migration that is paused, or else resumes the one that is.

@@ -7,7 +7,7 @@ import (
 	"paddock/internal/deploy/devcluster"
 )
 
-func TestAFirstMigrationOfRowsDoubtsADumpButNotATenantsOwnTables(t *testing.T) {
+func TestAFirstMigrationOfRowsDoubtsEveryTenantWithTables(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.sql(s.create("own", ""), "CREATE TABLE t(cents)", "INSERT INTO t VALUES(7)").gives("")
@@ -17,6 +17,7 @@ func TestAFirstMigrationOfRowsDoubtsADumpButNotATenantsOwnTables(t *testing.T) {
 	s.sql(s.create("python", ""), "BEGIN TRANSACTION", "CREATE TABLE t(cents)", `INSERT INTO "t" VALUES(700)`, "COMMIT").gives("")
 	s.migrate(false, "imported: loaded", "add", folder)
 	s.migrate(true, "", "add", folder, "--hold")
+	s.migrate(true, "", "release", "own", "--has", "none")
 	s.migrate(true, "", "add", folder, "--has", "1_cents")
 	for _, name := range []string{"own", "loaded", "python"} {
 		s.sql(s.token(name, ""), "SELECT cents FROM t").gives("700")

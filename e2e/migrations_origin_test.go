@@ -53,7 +53,7 @@ func TestNoOriginMakesAMigrationRunTwiceOrNever(t *testing.T) {
 	s.migrate(false, "may have some of the migrations", "add", folder)
 	refusal := s.admin("POST /v1/migrations", fmt.Sprintf(`{"name": "1_a", "sql": %q}`, first)).is(http.StatusConflict)
 	for _, name := range names {
-		if strings.Contains(string(refusal.body), name) == strings.HasPrefix(name, "plain") {
+		if !strings.Contains(string(refusal.body), name) {
 			t.Errorf("the refusal is wrong about %s: %s", name, refusal.body)
 		}
 	}
@@ -66,6 +66,8 @@ func TestNoOriginMakesAMigrationRunTwiceOrNever(t *testing.T) {
 	s.migrate(false, "several kinds", "add", folder, "--has", "1_a")
 	s.migrate(true, "", "release", "by-tool-open", "--has", "1_a")
 	s.migrate(true, "", "release", "by-tool-cold", "--has", "1_a")
+	s.migrate(true, "", "release", "plain-open", "--has", "none")
+	s.migrate(true, "", "release", "plain-cold", "--has", "none")
 	for range 2 {
 		s.migrate(true, "", "add", folder, "--has", "1_a")
 	}

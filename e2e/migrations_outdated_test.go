@@ -37,7 +37,7 @@ func TestEveryCopyOfAVersionThatWasRolledBackIsHeld(t *testing.T) {
 		t.Errorf("that advice helps no outdated tenant: %s", said)
 	}
 	good := append(copies("good"), "acme")
-	cli.With("UPDATE t SET x = 100 * x").Prints("", "migrate amend cents -") // with no rollback, so tenants keep what they took
+	cli.With("UPDATE t SET x = 100 * x").Prints("", "migrate amend cents - --keep")
 
 	cli.Prints("rolled back", fmt.Sprint("tenant fork acme past --at-txid ", took))
 	cli.Prints("rolled back", "tenant undelete deleted")
@@ -72,7 +72,8 @@ func TestContentThatATenantItselfHasUndoneIsHeldAfterAnAmendment(t *testing.T) {
 	cli.With("UPDATE t SET x = x * 1000").Prints("", "migrate add - --name cents --has none")
 	took, kept := s.show("acme").TXID, s.show("keeper").TXID
 	restore("", "acme", took-1)
-	cli.With("UPDATE t SET x = x * 100").Prints("", "migrate amend cents -")
+	cli.With("UPDATE t SET x = x * 100").Fails("such as keeper", "migrate amend cents -")
+	cli.With("UPDATE t SET x = x * 100").Prints("", "migrate amend cents - --keep")
 	for range 2 {
 		cli.Prints("", "migrate release acme")
 		s.sql(acme, write).gives("701")

@@ -274,7 +274,7 @@ func TestNoTenantAnswersAQueryFromAnotherSchemaUnnoticed(t *testing.T) {
 	}
 	s.queried(interrupted, "open 2; stuck 3")
 
-	s.admin("POST /v1/migrations", `{"name": "cents", "sql": "UPDATE t SET amount = amount * 100"}`).is(http.StatusCreated)
+	s.admin("POST /v1/migrations", `{"has": "none", "name": "cents", "sql": "UPDATE t SET amount = amount * 100"}`).is(http.StatusCreated)
 	s.queried(onAll(sumOfAmounts), "cold 100; open 200; stuck WRONG_SCHEMA")
 	s.queried(interrupted, "open WRONG_SCHEMA; stuck 3")
 	s.putToSleep("stuck")

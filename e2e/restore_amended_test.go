@@ -56,7 +56,7 @@ func restoreWithoutSomeRollbacks(t *testing.T, commands int, byHand bool) {
 	second.Kill()
 	mending := []string{"roll-back 1_cents --yes", "amend 1_cents " + good + "/1_cents.sql", "resume 1_cents", "release-all 1_cents"}
 	if byHand {
-		mending[0] = "pause 1_cents"
+		mending[0], mending[1] = "pause 1_cents", mending[1]+" --keep"
 		cli.Prints("", "migrate "+mending[0]) // first, so that a part which has the rollback has the pause too
 		for name, txid := range beforeCents {
 			cli.Prints("", fmt.Sprint("tenant restore --yes --at-txid ", txid), name)

@@ -23,7 +23,7 @@ func TestATenantThatIsNotCopiedYetIsAbsentToNobody(t *testing.T) {
 		s.sql(s.create(name, ""), "CREATE TABLE t AS SELECT 7 AS v").gives("")
 	}
 	file := s.admin("GET /v1/tenants/idle/export", "").is(http.StatusOK).body
-	s.admin("POST /v1/migrations", `{"name": "more", "sql": "ALTER TABLE t ADD w", "paused": true}`).is(http.StatusCreated)
+	s.admin("POST /v1/migrations", `{"has": "none", "name": "more", "sql": "ALTER TABLE t ADD w", "paused": true}`).is(http.StatusCreated)
 	s.afterDisaster(place)
 	s.admin("GET /v1/tenants/idle", "").refused(api.TenantNotFound) // which must not stick, nor bar the restore
 	s.restoreNoFiles(place)                                         // so the workers leave every tenant alone for now

@@ -43,7 +43,7 @@ func TestASweepOfMigrationsGoesOnAfterARestore(t *testing.T) {
 		s.sql(s.create(name, ""), "CREATE TABLE t(v)").gives("")
 		s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK)
 	}
-	s.admin("POST /v1/migrations", `{"name": "more", "sql": "ALTER TABLE t ADD w"}`).is(http.StatusCreated)
+	s.admin("POST /v1/migrations", `{"has": "none", "name": "more", "sql": "ALTER TABLE t ADD w"}`).is(http.StatusCreated)
 	s.admin("POST /v1/migrations/sweep", `{"per_s": 0.1}`).is(http.StatusOK)
 	s.afterDisaster(place)
 	s.restoreSlowly(place, 3*time.Second)
@@ -55,7 +55,7 @@ func TestASweepThatWaitsSaysWhy(t *testing.T) {
 	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
 	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")
 	s.admin("POST /v1/tenants/acme/sleep", "").is(http.StatusOK)
-	s.admin("POST /v1/migrations", `{"name": "more", "sql": "ALTER TABLE t ADD w", "paused": true}`).is(http.StatusCreated)
+	s.admin("POST /v1/migrations", `{"has": "none", "name": "more", "sql": "ALTER TABLE t ADD w", "paused": true}`).is(http.StatusCreated)
 	s.restoreTerminal().Prints("A sweep is waiting, since more is paused", "migrate sweep")
 	s.afterDisaster(place)
 	s.restoreNoFiles(place)

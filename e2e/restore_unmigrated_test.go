@@ -30,7 +30,9 @@ func TestARestoredTenantThatHadNoMigrationYetIsNoUnknownImport(t *testing.T) {
 	}
 	before := fmt.Sprint("--at-txid=", s.show("past").TXID)
 	s.admin("POST /v1/migrations", `{"name": "1_cents.up", "sql": "UPDATE t SET v = v * 100"}`).is(http.StatusConflict).has("dirty")
-	s.admin("POST /v1/migrations", `{"hold": true, "name": "1_cents.up", "sql": "UPDATE t SET v = v * 100"}`).is(http.StatusCreated)
+	s.admin("DELETE /v1/tenants/dirty", "").is(http.StatusNoContent) // so that --has doesn't speak for it
+	s.admin("POST /v1/migrations", `{"has": "none", "name": "1_cents.up", "sql": "UPDATE t SET v = v * 100"}`).is(http.StatusCreated)
+	s.admin("POST /v1/tenants/dirty/undelete", "").is(http.StatusCreated)
 	s.sql(s.token("past", ""), "SELECT v FROM t").gives("100")
 	s.create("unused", `{"template": "books"}`)
 	s.importFile("unknown", file).is(http.StatusCreated)
@@ -72,7 +74,7 @@ func TestARestoreToAfterAMigrationHoldsNoTenantThatSleptThroughIt(t *testing.T) 
 		s.sql(s.create(name, ""), "CREATE TABLE t AS SELECT 7 v").gives("")
 		cli.Prints("", "tenant sleep", name)
 	}
-	cli.With("UPDATE t SET v = v * 100").Prints("", "migrate add - --name cents --paused")
+	cli.With("UPDATE t SET v = v * 100").Prints("", "migrate add - --name cents --paused --has none")
 	paused := time.Now().Format(time.RFC3339Nano)
 	cli.Prints("", "migrate resume cents")
 	resumed := fmt.Sprintf(`{"at_time": %q}`, time.Now().Format(time.RFC3339Nano))

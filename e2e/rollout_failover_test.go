@@ -26,7 +26,7 @@ func TestARollbackFindsATenantThatHasFailedOver(t *testing.T) {
 	}
 	token := s.create("a", "")
 	s.sql(token, "CREATE TABLE t(n)", "INSERT INTO t VALUES (1)").is(http.StatusOK)
-	cli.With("UPDATE t SET n = n * 1000").Prints("", "migrate add - --name cents")
+	cli.With("UPDATE t SET n = n * 1000").Prints("", "migrate add - --name cents --has none")
 	cli.Prints("", "migrate pause cents")
 	failOver()
 	cli.Prints("", "migrate roll-back cents")
@@ -44,7 +44,7 @@ func TestTheStatusOfMigrationsIsRightOrUnknownAfterAFailover(t *testing.T) {
 	s := startSite(t, devcluster.Config{Coordinators: 1, Workers: 4})
 	token := s.create("a", "")
 	s.sql(token, "CREATE TABLE t(n)").is(http.StatusOK)
-	s.admin("POST /v1/migrations", `{"name":"1","sql":"INSERT INTO t VALUES (1)"}`).is(http.StatusCreated)
+	s.admin("POST /v1/migrations", `{"has":"none","name":"1","sql":"INSERT INTO t VALUES (1)"}`).is(http.StatusCreated)
 	s.sql(token, "SELECT n FROM t").gives("1")
 	before := s.showComplete("a")
 	other := s.through(before.Standbys[0])

@@ -16,7 +16,7 @@ func TestShowMarksWhatIsOldOrHeld(t *testing.T) {
 	acme := s.create("acme", "")
 	s.sql(acme, "CREATE TABLE t(v)").gives("")
 	file := s.admin("GET /v1/tenants/acme/export", "").is(http.StatusOK).body
-	s.admin("POST /v1/migrations", `{"name": "1_more", "sql": "CREATE TABLE more(v)"}`).is(http.StatusCreated)
+	s.admin("POST /v1/migrations", `{"has": "none", "name": "1_more", "sql": "CREATE TABLE more(v)"}`).is(http.StatusCreated)
 	s.admin("PUT /v1/tenants/imported", string(file)).is(http.StatusCreated)
 	term := devtest.Terminal{T: t, Env: []string{"PADDOCK_TOKEN=" + s.AdminToken}}
 	term.Prints(`Held +imported: it takes no write`, "tenant show imported --url "+s.url())

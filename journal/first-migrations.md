@@ -30,3 +30,7 @@ It needs level 3, since a worker of 0.4.0 would drop the field, and run the migr
 The look before `add` is bounded to a few seconds. From level 3 it is only an early warning, since the writer holds a tenant in any case. Before that level an incomplete look refuses.
 
 A wrong guess: at first, any row in `libsql_migrations` kept the answer from applying. But Paddock itself lists a later migration that a tool's baseline shows, so a tenant that had been held once was never settled.
+
+## Every tenant with tables, after all
+
+The signs never ended: dumps in new spellings, old imports, tables filled by hand. Two tenants with the same bytes can need opposite answers, so 0.6.0 takes the second option above, and asks. [The bug's entry](bugs/dump-loaded-as-sql-reruns-first-migration.md) has the cost.

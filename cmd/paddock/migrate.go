@@ -61,8 +61,8 @@ with the same SQL is left alone, so a deploy script can add a whole folder each 
 The layouts of Atlas, dbmate, diesel, Drizzle, Flyway, golang-migrate, goose, Prisma and sqlx work as
 they are. Files and halves of files that undo a migration are left out. It adds all of the others, or none.
 
-A group's first migrations are refused if a tenant that was imported, or migrated by another tool, may have some of
-them already and its tables don't say. Then give --has or --hold, which concern only such tenants.`,
+A group's first migrations are refused if a tenant has tables, and nothing says whether it has some of them
+already. Then give --has or --hold, which concern only such tenants.`,
 		Example: `  paddock migrate add migrations
   echo 'ALTER TABLE entries ADD COLUMN due INTEGER' | paddock migrate add - --name due-dates`,
 	}, func(cmd *cobra.Command, c *client.Client, paths []string) error {
@@ -113,19 +113,23 @@ func (m migrator) checkReleased(cmd *cobra.Command, c *client.Client, files []mi
 }
 
 func (m migrator) amend() *cobra.Command {
-	return m.command(&cobra.Command{
+	var keep bool
+	cmd := m.command(&cobra.Command{
 		Use:   "amend NAME FILE",
 		Short: "Replace a migration's SQL for the tenants that haven't taken it",
 		Long: `Replace a migration's SQL for the tenants that haven't taken it, and retry those on which it failed.
-An empty file withdraws the migration. Tenants that have taken it stay as they are.`,
-		Example: "  paddock migrate amend 0007_due_dates 0007_due_dates.sql",
+An empty file withdraws the migration. If some tenants have taken it, give --keep to leave them as they are,
+or roll it back first.`,
+		Example: "  paddock migrate amend 0007_due_dates 0007_due_dates.sql --keep",
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		sql, err := readScript(cmd, args[1])
 		if err != nil {
 			return err
 		}
-		return m.change(cmd, c, http.MethodPut, url.PathEscape(args[0]), api.Amendment{SQL: &sql})
+		return m.change(cmd, c, http.MethodPut, url.PathEscape(args[0]), api.Amendment{SQL: &sql, Keep: keep})
 	})
+	cmd.Flags().BoolVar(&keep, "keep", false, "what the earlier SQL did to the tenants that took it is right")
+	return cmd
 }
 
 func (m migrator) signal(verb, short string) *cobra.Command {
@@ -222,7 +226,7 @@ func heldNote(t api.Tenant) string {
 		return fmt.Sprintf("\nIt isn't clear which migrations it has, and `paddock migrate status` says why. It takes none, and no write, until you say: "+
 			"`paddock migrate release %s --has NAME`.", t.Name)
 	case api.HeldOutdated:
-		return "\nIt has a version of a migration that was rolled back, and has been amended. It takes no migration, nor its application's writes: " +
+		return "\nIt has a version of a migration that was rolled back and has been amended, or was amended without --keep. It takes no migration, nor its application's writes: " +
 			"`paddock migrate status` says how to go on."
 	case api.HeldStay:
 		return fmt.Sprintf("\nIt stays before a migration, and takes none until `paddock migrate release %s`.", t.Name)

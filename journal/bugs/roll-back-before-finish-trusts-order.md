@@ -1,12 +1,8 @@
 # Before `upgrade finish`, a rollback goes to the wrong commit if lost migrations came back in another order
 
-Status: open
+Status: fixed
 Area: migrations
 Severity: loss
-
-- Symptom: `migrate roll-back` undoes the wrong migration, and succeeds
-- Trigger: Before `upgrade finish`, migrations that an old copy of storage lost were added again in another order
-- Remedy: Add them in the order of their deployment, or finish the upgrade first
 
 It is what is left of [an earlier bug](readded-folder-misleads-roll-back.md). A developer (a model) showed it on real processes.
 
@@ -17,4 +13,9 @@ A tenant took `2_cents` and then `1_notes`, and an old copy of storage lost both
 **What we tried** We took no commit without a trail for any step. Then no migration from before `upgrade finish` can be rolled back, as it can in 0.4.0, and three tests failed, so we undid it.
 A plan can't know that a step is being added again, and a head has no dates for its commits. Comparing each commit's date with its step's was not built: it would rest on two workers' clocks, and a tenant often takes a step within milliseconds.
 
-**To avoid it,** add lost migrations again in the order in which they were deployed, or run `upgrade finish` first. The rollback then says that it doesn't know the commit.
+**It was wider than that.** A reviewer (a model) showed the same wrong rollback after `upgrade finish`, and also when one migration came before the finish and one after. A tenant's first trail covers all its steps at once, so it doesn't say which of them that commit ran.
+
+**Fix.** The list of a migration's tenants marks each commit as `unconfirmed` unless the timeline has the step's own name. `roll-back` then sends that name with the restore, and the writer checks that this very commit added it to `libsql_migrations`, and added no other. A writer of 0.5.0 would ignore the name, so before level 4 such a restore is refused.
+The review's patch asked only whether the name had appeared, which any migration's commit does after SQL has dropped the list.
+
+**Tests.** `TestOnlyACommitThatTheTimelineNamesNeedsNoConfirming` has all three cases. `TestARollbackOfAnEarlierReleasesCommitNeedsTheTenantsOwnList` runs on the data of 0.4.0.

@@ -33,7 +33,7 @@ var (
 	maybeUndoName = regexp.MustCompile(`(?i)^(.*[-_])(down|undo|rollback)$`)
 	// notOnceName matches Flyway's repeatable migrations, baselines and callbacks.
 	notOnceName = regexp.MustCompile(`^(R__|B\d[\d._]*(__|$)|(before|after)(Each)?[A-Z][A-Za-z]*(__|$))`)
-	codeFile    = regexp.MustCompile(`\.(go|java|kt|py|rb|rs|php|[cm]?[jt]s)$`)
+	codeFile    = regexp.MustCompile(`(?i)\.(go|java|kts?|scala|groovy|clj|cs|exs?|swift|dart|lua|pl|py|rb|rs|php|fizz|[cm]?[jt]s|sh|bash|ps1|bat|cmd)$`)
 )
 
 // Read returns the migrations in some files, or in one folder, in the order of applying. It also

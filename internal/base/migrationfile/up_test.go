@@ -147,3 +147,18 @@ func TestPlaysEscapesMeanNothingInAComment(t *testing.T) {
 		t.Errorf("got %q, %v", got, err)
 	}
 }
+
+func TestAToolsCommentInPlaceOfAStepIsRefused(t *testing.T) {
+	for sql, line := range map[string]string{
+		"BEGIN;\n--\n-- Raw Python operation\n--\n-- THIS OPERATION CANNOT BE WRITTEN AS SQL\nCOMMIT;":                                   "line 5:",
+		"ALTER TABLE t ADD n;\n-- MIGRATION NOW PERFORMS OPERATION THAT CANNOT BE WRITTEN AS SQL:\n-- Raw Python operation\n":            "line 2:",
+		"/*\n SQLite does not support \"x\" out of the box, we do not generate\n automatic migration for that, so it has to be done\n*/": "line 1:",
+		"-- If you want to run this migration please uncomment this code before executing migrations\n/* CREATE TABLE t(n); */":          "line 1:",
+		"INSERT INTO notes VALUES ('-- THIS OPERATION CANNOT BE WRITTEN AS SQL')":                                                        "",
+		"--\n-- Change Meta options on entry\n--\n-- (no-op)\n":                                                                          "",
+	} {
+		if err := CheckWhole(sql); (err == nil) != (line == "") || err != nil && !strings.HasPrefix(err.Error(), line) {
+			t.Errorf("%q: got %v", sql, err)
+		}
+	}
+}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/migrate"
 )
 
@@ -142,4 +144,31 @@ func (a *attempt) dryRun(ctx context.Context, sql string, then []string) (result
 		result.Error, err = failure.Message, nil
 	}
 	return result, err
+}
+
+// checkRan refuses unless the commit after past added a migration to the tenant's list, and no other.
+func (a *attempt) checkRan(ctx context.Context, past *pages.Snapshot, migration string) error {
+	next, release, err := a.snapshotAt(ctx, api.Point{AtTXID: new(uint64(past.TXID()) + 1)})
+	if err != nil {
+		return err
+	}
+	defer release()
+	ctx, cancel := a.allow(ctx, 0)
+	defer cancel()
+	var lists [2][]string
+	for i, content := range []*pages.Snapshot{past, next} {
+		_, err := a.host.cfg.Engine.Edit(ctx, content.Reader(ctx), func(query func(string) ([][]any, error)) (err error) {
+			lists[i], err = migrate.Listed(query)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	added := slices.DeleteFunc(lists[1], func(name string) bool { return slices.Contains(lists[0], name) })
+	if !slices.Equal(added, []string{migration}) {
+		return call.Refuse(api.Conflict, "the tenant's own list doesn't show that its commit %d ran %s, so nothing was restored. "+
+			"Find the commit that did, and run `paddock tenant restore` with the txid before it", next.TXID(), migration)
+	}
+	return nil
 }

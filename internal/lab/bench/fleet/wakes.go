@@ -101,7 +101,7 @@ func (w Wakes) prepare(ctx context.Context, site *bench.Site, shard Shard) ([]*b
 		return tenants, nil
 	}
 	name := fmt.Sprint("due_", time.Now().UnixMilli())
-	migration := api.Migration{Name: name, SQL: "ALTER TABLE entries ADD COLUMN " + name + " INTEGER"}
+	migration := api.AddMigrations{Migration: api.Migration{Name: name, SQL: "ALTER TABLE entries ADD COLUMN " + name + " INTEGER"}, Baseline: api.Baseline{Has: api.HasNone}}
 	return tenants, bench.Persist(ctx, func() error {
 		return site.Admin.Call(ctx, http.MethodPost, "/v1/migrations?group="+idleGroup, migration, new(api.Rollout))
 	})

@@ -33,7 +33,7 @@ func (c Migrate) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 
 		start := time.Now()
 		var status api.MigrationStatus
-		err = s.Admin.Call(ctx, http.MethodPost, path, api.Migration{Name: "bench", SQL: c.SQL}, &status.Rollout)
+		err = s.Admin.Call(ctx, http.MethodPost, path, api.AddMigrations{Migration: api.Migration{Name: "bench", SQL: c.SQL}, Baseline: api.Baseline{Has: api.HasNone}}, &status.Rollout)
 		for ; err == nil && status.OpenWaiting > 0; time.Sleep(500 * time.Millisecond) {
 			err = s.Admin.Call(ctx, http.MethodGet, path+"?after=~", nil, &status) // lists no tenants
 		}

@@ -47,7 +47,7 @@ func (c Wakes) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 		if err := forget(ctx, s, cold, nil); err != nil {
 			return err
 		}
-		migration := api.Migration{Name: "bench", SQL: "ALTER TABLE entries ADD COLUMN due INTEGER"}
+		migration := api.AddMigrations{Migration: api.Migration{Name: "bench", SQL: "ALTER TABLE entries ADD COLUMN due INTEGER"}, Baseline: api.Baseline{Has: api.HasNone}}
 		if err := s.Admin.Call(ctx, http.MethodPost, "/v1/migrations", migration, new(api.Rollout)); err != nil {
 			return err
 		}

@@ -151,7 +151,7 @@ func (t *Tenants) settingsOfRevived(ctx context.Context, old deleted.Tenant, at 
 	if err != nil {
 		return nil, err
 	}
-	if !was.Branch && (at != (api.Point{}) || was.Migration.AwaitsBaseline()) {
+	if !was.Branch && (at != (api.Point{}) || was.Migration.AwaitsPlan(old.Head)) {
 		record, err := read(ctx, t.Fleet.Records.Refresh)
 		if err != nil {
 			return nil, err
@@ -162,6 +162,8 @@ func (t *Tenants) settingsOfRevived(ctx context.Context, old deleted.Tenant, at 
 		}
 		if at != (api.Point{}) {
 			was.Migration = plan.Rewound(was.Migration, txid, api.HeldFork)
+		} else {
+			was.Migration = plan.ForCopy(was.Migration, old.Head)
 		}
 		was.Migration = plan.Revived(was.Migration)
 	}

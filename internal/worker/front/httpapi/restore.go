@@ -35,7 +35,7 @@ func (s *Server) beginRebuild(w *exchange, r *http.Request) error {
 }
 
 func (s *Server) restoreTenant(w *exchange, r *http.Request) error {
-	var at api.Point
+	var at api.Restore
 	if err := w.decode(r, &at); err != nil {
 		return err
 	}

@@ -5,23 +5,10 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/worker/pages/pagefile"
 )
 
-func belowTheThirdLevel(t *testing.T) {
-	before := level.Own
-	level.Own = level.NewTracker(before.Range)
-	t.Cleanup(func() { level.Own = before })
-}
-
-func atTheThirdLevel(t *testing.T) {
-	belowTheThirdLevel(t)
-	level.Saw(level.Third)
-}
-
 func TestADatabaseFromElsewhereTakesTheFirstStepOnlyIfItIsKnownToLackIt(t *testing.T) {
-	atTheThirdLevel(t)
 	const atlas = "atlas_schema_revisions(version, description, applied, total)"
 	baselines := []api.Baseline{{Hold: true}, {Has: api.HasNone}, {Has: "1_a"}, {Has: "2_b"}}
 	for name, c := range map[string]struct {
@@ -59,7 +46,6 @@ func TestADatabaseFromElsewhereTakesTheFirstStepOnlyIfItIsKnownToLackIt(t *testi
 }
 
 func TestABaselineSpeaksForNoTenantThatHasBeenSpokenFor(t *testing.T) {
-	atTheThirdLevel(t)
 	p := planOf("1_a", first, "2_b", second)
 	p.Baseline.Has = "2_b"
 	early, _ := new(Plan).Imported("")
@@ -109,13 +95,29 @@ func TestAnImportersWordIsObeyedOrRefused(t *testing.T) {
 }
 
 func TestAWriterHoldsAToolsTenantThatNobodyHasSpokenFor(t *testing.T) {
-	atTheThirdLevel(t)
 	for _, baseline := range []api.Baseline{{}, {Has: api.HasNone}, {Has: "2_b"}} {
 		db, p := withTable(t, "d1_migrations(name)", "('1_a.sql')"), planOf("1_a", first, "2_b", second)
 		p.Baseline = baseline
 		db.note(p.Look(db.Query, db.at, lease.Head{}))
 		if db.catchUp(p); db.outcome() != "held" {
 			t.Errorf("%+v: got %q", baseline, db.outcome())
+		}
+	}
+}
+
+func TestAPlanOfAnEarlierReleaseDoubtsTablesOnceItsFirstStepMayRunTwice(t *testing.T) {
+	amended, blind := planOf("a", "CREATE TABLE t(n)", "b", second), planOf("a", first, "b", second)
+	amended.amend(0, first, 0)
+	blind.Scope.Blind = true
+	for _, p := range []*Plan{amended, blind} {
+		db := newDatabase(t, "CREATE TABLE t(n)")
+		db.at = db.at.Pinned(noRows)
+		for _, c := range [][2]string{{"", "held"}, {api.HasNone, "12"}} {
+			p.Baseline.Has = c[0]
+			db.note(p.Look(db.Query, db.at, lease.Head{}))
+			if db.catchUp(p); db.outcome() != c[1] {
+				t.Errorf("%+v, with --has %q: got %q", p.Scope, c[0], db.outcome())
+			}
 		}
 	}
 }

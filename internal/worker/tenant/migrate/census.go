@@ -26,6 +26,7 @@ type census struct {
 	plan      *Plan
 	sightings map[string]Sighting
 	unsure    []storage.Entry // tenants whose writers must be asked
+	takers    []string        // for each step, a tenant on which it [Plan.stands]
 	templates *templates
 	seen      trial
 }
@@ -104,7 +105,7 @@ func (f *Fleet) takeCensus(ctx context.Context, plan *Plan, after string) (*cens
 }
 
 func newCensus(plan *Plan, templates *templates) *census {
-	c := &census{plan: plan, templates: templates}
+	c := &census{plan: plan, templates: templates, takers: make([]string, len(plan.Steps))}
 	c.Failures, c.Held, c.SweepPerS = []api.MigrationResult{}, []api.MigrationResult{}, plan.SweepPerS
 	c.Migrations = make([]api.MigrationProgress, len(plan.Steps))
 	for i, step := range plan.Steps {
@@ -155,6 +156,9 @@ func (c *census) count(ctx context.Context, e storage.Entry, at Progress) {
 	for i := range c.plan.Steps {
 		if at.Has(i) && !c.plan.Steps[i].rejects(at.marks) {
 			c.Migrations[i].Applied++
+		}
+		if c.takers[i] == "" && c.plan.stands(at, i) {
+			c.takers[i] = e.Name
 		}
 	}
 	c.seen.add(c.plan, at)

@@ -22,7 +22,6 @@ func (a asleep) Inspect(_ context.Context, _ string, head lease.Head, p *Plan) (
 }
 
 func TestACensusCountsAColdTenantAnewOnceThePlanIsWhole(t *testing.T) {
-	atTheThirdLevel(t)
 	db, next := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "c", "SELECT 1")
 	db.catchUp(planOf("a", first, "b", second))
 	db.catchUp(next)
@@ -40,8 +39,8 @@ func TestACensusCountsAColdTenantAnewOnceThePlanIsWhole(t *testing.T) {
 }
 
 func TestARollbackReadsAColdTenantWhoseCountIsOlderThanTheStep(t *testing.T) {
-	belowTheThirdLevel(t)
 	db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "c", "SELECT 1")
+	db.untraced = true
 	db.catchUp(planOf("a", first, "b", second))
 	p.Steps[1].Added = later
 	f := &Fleet{Config: Config{Local: asleep{db: db}}}

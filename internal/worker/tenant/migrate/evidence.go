@@ -196,8 +196,6 @@ type evidence struct {
 	tools   []reading
 	// unfinished means that some tool has begun a migration, and not ended it.
 	unfinished bool
-	// wasFile means that another SQLite wrote the database. It is read only if the scope is blind.
-	wasFile bool
 }
 
 const readingLists = "reading " + listTable + ", or another tool's list"
@@ -216,13 +214,6 @@ func (p *Plan) readEvidence(q Query, withList bool) (e evidence, _ error) {
 	}
 	if err != nil {
 		return e, err
-	}
-	if withList && p.Scope.Blind { // only an import spells floats with 15 digits
-		spelled, err := q.keys("0.1 + 0.2", "(SELECT 1)")
-		if err != nil {
-			return e, err
-		}
-		e.wasFile = hasKey(spelled, "0.3")
 	}
 	e.tables, e.none = tables, len(tables) == 0 || hasKey(e.listed, p.beforeRow())
 	for _, t := range tools {

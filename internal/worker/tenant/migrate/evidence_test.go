@@ -132,8 +132,8 @@ func TestAToolsVersionOfAnAmendedStepCounts(t *testing.T) {
 		"goose_db_version(id, version_id, is_applied)": "(1,1,1)",
 	} {
 		db, p := withTable(t, table, rows), planOf("001_a", "-- +goose Up\n"+first)
-		p.Steps[0].amend(second)
-		p.Steps[0].amend(second + second)
+		p.amend(0, second, 0)
+		p.amend(0, second+second, 0)
 		db.catchUp(p)
 		if got := db.outcome(); got != "" || db.at.Level != 1 {
 			t.Errorf("%s: got %q, at %+v", table, got, db.at)

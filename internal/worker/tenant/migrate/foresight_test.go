@@ -29,7 +29,6 @@ func (a alike) Foresee(_ context.Context, _ string, head lease.Head, p *Plan) (F
 }
 
 func coldFleet(t *testing.T, q Query, names ...string) *Fleet {
-	belowTheThirdLevel(t)
 	s := memory.New()
 	for _, name := range names {
 		var head lease.Head

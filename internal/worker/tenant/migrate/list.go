@@ -159,7 +159,7 @@ func (p *Plan) Mend(q Query, at Progress) error {
 	if err == nil && len(p.Steps) > 0 && at.unspoken() { // which only its writer can tell
 		var e evidence
 		e, err = p.readEvidence(q, true)
-		at.unsure = at.unsure || !e.none && p.sign(e, at) != ""
+		at.unsure = at.unsure || !e.none && p.sign(e) != ""
 	}
 	if _, spoilt := errors.AsType[*hrana.Error](err); spoilt {
 		return nil

@@ -31,6 +31,8 @@ type database struct {
 	conn *sqlite3.Conn
 	at   Progress
 	txid lease.TXID
+	// untraced has it log no trail, as release 0.4.0 did.
+	untraced bool
 }
 
 func newDatabase(t *testing.T, sql string) *database {
@@ -81,6 +83,13 @@ func (db *database) value(sql string) string {
 func (db *database) commit(at func(lease.TXID) Progress) {
 	db.txid++
 	db.at = ReadProgress(wire.NewReader(at(db.txid).Append(nil)))
+	if db.untraced {
+		entries := db.at.past.entries()
+		for i := range entries {
+			entries[i].trail = 0
+		}
+		db.at.trail, db.at.past = 0, timelineOf(entries)
+	}
 }
 
 func (db *database) note(at Progress, err error) {

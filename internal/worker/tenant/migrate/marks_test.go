@@ -12,7 +12,6 @@ import (
 )
 
 func TestAProgressKeepsTheMarksOfEachOfItsStandings(t *testing.T) {
-	atTheThirdLevel(t)
 	rapid.Check(t, func(t *rapid.T) {
 		var at Progress
 		want := []entry{{}}
@@ -30,7 +29,6 @@ func TestAProgressKeepsTheMarksOfEachOfItsStandings(t *testing.T) {
 }
 
 func TestOnlyAVersionThatWasBothRolledBackAndReplacedIsOutdated(t *testing.T) {
-	atTheThirdLevel(t)
 	// The tenant takes the step at T. It is amended at A, and rolled back on other tenants at R.
 	for events, want := range map[string]bool{
 		"TA": false, "TR": false, "TRA": true, "TAR": true, "ATR": false, "ATRA": true,
@@ -43,7 +41,7 @@ func TestOnlyAVersionThatWasBothRolledBackAndReplacedIsOutdated(t *testing.T) {
 				p.Steps[0].Paused = false
 				db.catchUp(p)
 			case 'A':
-				db.must(p.amend("b", p.Steps[1].SQL+"; SELECT 1"))
+				p.amend(1, p.Steps[1].SQL+"; SELECT 1", 0)
 			case 'R':
 				db.must(p.rollBack("a", mark(100*i+1)))
 			}
@@ -55,7 +53,6 @@ func TestOnlyAVersionThatWasBothRolledBackAndReplacedIsOutdated(t *testing.T) {
 }
 
 func TestAReleaseVouchesOnlyForTheStepsThatItNames(t *testing.T) {
-	atTheThirdLevel(t)
 	for _, c := range []struct {
 		has          string
 		paused, held bool
@@ -63,21 +60,20 @@ func TestAReleaseVouchesOnlyForTheStepsThatItNames(t *testing.T) {
 		db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "b", second)
 		db.catchUp(p)
 		db.must(p.rollBack("a", 1))
-		db.must(p.amend("a", "SELECT 1"))
+		p.amend(0, "SELECT 1", 0)
 		p.Steps[0].Paused = c.paused
 		db.note(p.Release(db.at, c.has))
-		if db.must(p.amend("b", "SELECT 2")); p.Behind("acme", db.at) != c.held {
+		if p.amend(1, "SELECT 2", 0); p.Behind("acme", db.at) != c.held {
 			t.Errorf("%+v: got %+v", c, db.at)
 		}
 	}
 }
 
 func TestABackupsCopyOfAnEarlierVersionIsRefusedOnlyIfItPredatesTheAmendment(t *testing.T) {
-	atTheThirdLevel(t)
 	early, late, p := newDatabase(t, "CREATE TABLE t(n)"), newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first)
 	early.catchUp(p)
 	steps, before, amended, after := slices.Clone(p.Steps), time.Unix(1, 0), time.Unix(2, 0), time.Unix(3, 0)
-	early.must(p.amend("a", second))
+	p.amend(0, second, 0)
 	p.date(steps, amended)
 	late.catchUp(p)
 	late.must(p.CheckCurrent(late.at, 100, before, p))
@@ -88,7 +84,6 @@ func TestABackupsCopyOfAnEarlierVersionIsRefusedOnlyIfItPredatesTheAmendment(t *
 }
 
 func TestARestoredCopyIsOutdatedOnlyIfItMayLackARollbackAndItsStepIsAmended(t *testing.T) {
-	atTheThirdLevel(t)
 	// The tenant takes the step at T, and is copied at C. The step is amended at A, and paused at P. The cluster is restored
 	// from that copy at L, or at M if the backup has missed the tenant. An operator vouches for it at V.
 	for events, want := range map[string]bool{
@@ -105,7 +100,7 @@ func TestARestoredCopyIsOutdatedOnlyIfItMayLackARollbackAndItsStepIsAmended(t *t
 			case 'C':
 				copied = now
 			case 'A':
-				db.must(p.amend("a", p.Steps[0].SQL+"; SELECT 1"))
+				p.amend(0, p.Steps[0].SQL+"; SELECT 1", 0)
 			case 'P':
 				p.Steps[0].Paused = true
 			case 'L', 'M':

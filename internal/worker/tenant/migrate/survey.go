@@ -3,6 +3,7 @@ package migrate
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -61,11 +62,14 @@ func within(d time.Duration) func() bool {
 
 // DryRun runs SQL on some tenants, after the migrations that they are due, and drops what it changes.
 func (f *Fleet) DryRun(ctx context.Context, d api.DryRun) (api.DryRunReport, error) {
-	sql, err := upHalf(d.SQL)
-	order, tenants := Order{DryRun: sql, Then: make([]string, len(d.Then))}, d.Tenants
-	for i := 0; i < len(d.Then) && err == nil; i++ {
-		order.Then[i], err = upHalf(d.Then[i])
+	var err error
+	scripts := append([]string{d.SQL}, d.Then...)
+	for i := 0; i < len(scripts) && err == nil; i++ {
+		if scripts[i], err = upHalf(scripts[i]); err == nil {
+			err = checkWhole(fmt.Sprint(i+1, " of the dry run"), scripts[i])
+		}
 	}
+	order, tenants := Order{DryRun: scripts[0], Then: scripts[1:]}, d.Tenants
 	switch {
 	case err != nil:
 		return api.DryRunReport{}, err

@@ -57,8 +57,8 @@ func (t *templates) progress(ctx context.Context, name string) (Progress, error)
 	return template.at, template.err
 }
 
-// having returns the templates that have a step. One that can't be read is left out, since no tenant of it would serve.
-func (t *templates) having(ctx context.Context, step int) (names []string, _ error) {
+// having returns the templates whose progress passes a test. One that can't be read is left out, since no tenant of it would serve.
+func (t *templates) having(ctx context.Context, has func(Progress) bool) (names []string, _ error) {
 	for e, err := range storage.ScanReadable(ctx, t.fleet.Storage, provision.TemplatePrefix) {
 		if err != nil {
 			return nil, api.Errorf(api.Unavailable, "listing templates: %v", err)
@@ -66,7 +66,7 @@ func (t *templates) having(ctx context.Context, step int) (names []string, _ err
 		if !e.Head.Exists() {
 			continue
 		}
-		if at, _ := t.progress(ctx, e.Name); at.Has(step) {
+		if at, _ := t.progress(ctx, e.Name); has(at) {
 			names = append(names, strings.TrimPrefix(e.Name, provision.TemplatePrefix))
 		}
 	}

@@ -119,21 +119,27 @@ func (at Progress) OfCopy() Progress {
 // TookAt returns the txid at which the tenant's present content took a step, or 0 if it never ran on this
 // tenant or that is no longer known. It follows restores back to their sources.
 func (p *Plan) TookAt(at Progress, step int) lease.TXID {
+	txid, _ := p.commitOf(at, step)
+	return txid
+}
+
+// commitOf is [Plan.TookAt], and also says whether the timeline has the step's name.
+func (p *Plan) commitOf(at Progress, step int) (_ lease.TXID, byName bool) {
 	for entries := at.past.entries(); len(entries) > 0; {
 		last, before := entries[len(entries)-1], entry{}
 		if entries = entries[:len(entries)-1]; len(entries) > 0 {
 			before = entries[len(entries)-1]
 		}
-		switch {
-		case p.ran(step, before.Standing, last):
-			return last.from
+		switch ran, byName := p.ran(step, before.Standing, last); {
+		case ran:
+			return last.from, byName
 		case !last.Has(step) && !p.diverges(last.Standing):
-			return 0
+			return 0, false
 		case last.restored:
 			entries = upTo(entries, last.source)
 		}
 	}
-	return 0
+	return 0, false
 }
 
 // Rewound returns the progress of the content that a tenant had at txid. It is held unless that has all that the

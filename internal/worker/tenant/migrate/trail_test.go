@@ -8,7 +8,6 @@ import (
 )
 
 func TestAPlanThatHasGoneBackMakesNoStepRunTwiceOrNever(t *testing.T) {
-	atTheThirdLevel(t)
 	const third = "INSERT INTO t VALUES (3)"
 	old, next, whole := planOf("a", first), planOf("a", first, "c", third), planOf("a", first, "c", third, "b", second)
 	for _, kind := range []string{"open", "cold", "from before trails", "with no list", "staying"} {
@@ -54,11 +53,10 @@ func TestAColdTenantWithNoTrailSkipsNoStep(t *testing.T) {
 	next.Steps[1].Added, whole.Steps[1].Added = later, later
 	for _, finished := range []bool{false, true} {
 		for _, wakesUnder := range []*Plan{next, whole} {
-			belowTheThirdLevel(t)
 			db := newDatabase(t, "CREATE TABLE t(n)")
-			if db.catchUp(planOf("a", first, "b", second)); finished {
-				atTheThirdLevel(t)
-			}
+			db.untraced = true
+			db.catchUp(planOf("a", first, "b", second))
+			db.untraced = !finished
 			for _, at := range []Progress{db.at.OfCopy(), db.at} {
 				db.at = at
 				if db.catchUp(wakesUnder); db.at.Held() != api.HeldAstray || !wakesUnder.Behind("acme", db.at) {
@@ -80,8 +78,8 @@ func TestAColdTenantWithNoTrailSkipsNoStep(t *testing.T) {
 }
 
 func TestSQLThatRenamesAListedStepUndoesNoCount(t *testing.T) {
-	belowTheThirdLevel(t)
 	db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "b", second)
+	db.untraced = true
 	db.catchUp(p)
 	p.Steps[1].Added = later
 	db.must(db.Exec("UPDATE libsql_migrations SET name = 'x' WHERE name = 'b'"))
@@ -97,10 +95,8 @@ func TestAStepsCommitIsFoundByItsNameOrNotAtAll(t *testing.T) {
 	lost, sorted, other := planOf("a", first, "c", third, "b", second), planOf("a", first, "b", second, "c", third), planOf("a", first, "x", third, "y", second)
 	other.Steps[1].Added = later
 	for _, traced := range []bool{true, false} {
-		if belowTheThirdLevel(t); traced {
-			atTheThirdLevel(t)
-		}
 		db := newDatabase(t, "CREATE TABLE t(n)")
+		db.untraced = !traced
 		db.catchUp(lost)
 		b, c := lost.TookAt(db.at, 2), lost.TookAt(db.at, 1)
 		if sorted.Steps[1].Strict, sorted.Steps[2].Strict = true, true; !traced {
@@ -116,7 +112,6 @@ func TestAStepsCommitIsFoundByItsNameOrNotAtAll(t *testing.T) {
 }
 
 func TestATenantWithMoreStepsThanThePlanIsNoTakerOfANewOne(t *testing.T) {
-	atTheThirdLevel(t)
 	db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "x", "SELECT 1")
 	db.catchUp(planOf("a", first, "b", second, "c", "SELECT 1"))
 	db.catchUp(p)
@@ -125,5 +120,27 @@ func TestATenantWithMoreStepsThanThePlanIsNoTakerOfANewOne(t *testing.T) {
 	}
 	if got, _ := p.taker(db.at, 0); got.TXID == 0 {
 		t.Errorf("for the step that it ran: got %+v", got)
+	}
+}
+
+// A tenant took b and then a. Its group lost both, and got them again in the other order.
+func TestOnlyACommitThatTheTimelineNamesNeedsNoConfirming(t *testing.T) {
+	lost, sorted := planOf("b", second, "a", first), planOf("a", first, "b", second)
+	for untraced := range 3 { // how many of them it took under release 0.4.0
+		db := newDatabase(t, "CREATE TABLE t(n)")
+		var commits []uint64
+		for i := range lost.Steps {
+			db.untraced = i < untraced
+			db.catchUp(&Plan{Steps: lost.Steps[:i+1]})
+			commits = append(commits, uint64(lost.TookAt(db.at, i)))
+		}
+		db.untraced = false
+		db.catchUp(sorted)
+		for step := range sorted.Steps {
+			got, _ := sorted.taker(db.at, step)
+			if sure := got.TXID != 0 && !got.Unconfirmed; sure != (untraced == 0) || sure && got.TXID != commits[1-step] {
+				t.Errorf("with %d untraced, step %d: got %+v, of the commits %v", untraced, step, got, commits)
+			}
+		}
 	}
 }
