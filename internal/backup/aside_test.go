@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -18,6 +19,7 @@ import (
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/tenant/deleted"
+	"paddock/internal/worker/tenant/history"
 )
 
 func (r *rig) asides() []*Snapshot {
@@ -118,6 +120,29 @@ func TestACopyThatIsContinuedIsNotSetAside(t *testing.T) {
 	}
 	if all := c.asides(); len(all) > 0 {
 		t.Errorf("%d copies were set aside", len(all))
+	}
+}
+
+func TestACopyThatIsContinuedAfterACompactionIsNotSetAside(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.touch("a", "a")
+	r.mustRun()
+	_, err := storage.Update(t.Context(), r.storage, "a", func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		head.SweepAt = lease.SweepNow
+		return head, nil
+	})
+	r.must(err)
+	before := r.files("a")
+	janitor := history.Janitor{Storage: r.storage, Cache: r.cache, Retention: func() time.Duration { return 0 }, Logger: slog.Default()}
+	if janitor.Round(t.Context()); slices.ContainsFunc(r.files("a"), func(f string) bool { return slices.Contains(before, f) }) {
+		t.Fatalf("the files were %q, and are %q", before, r.files("a"))
+	}
+	clear(r.tenants["a"].past)
+	r.touch("a")
+	r.mustRun()
+	if r.must(r.holds("", r.tenants)); len(r.asides()) > 0 {
+		t.Error("the copy was set aside")
 	}
 }
 

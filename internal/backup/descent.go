@@ -55,8 +55,12 @@ func (a *auditor) continues(ctx context.Context, is, was entry, read fileReader)
 		}
 	}
 	last := was.manifest().Latest
-	if last.Number < m.Oldest.Number {
-		return false, errExpired
+	if last.Number < m.Oldest.Number { // a compaction, or a checkpoint that only tidies, ends the history of the same commits
+		oldest, err := files.Catalog(ctx, m.Oldest.Catalog)
+		if err == nil && (m.Oldest.TXID != last.TXID || !slices.ContainsFunc(oldest.Back, func(l pagefile.Link) bool { return l.Catalog == last.Catalog })) {
+			err = errExpired
+		}
+		return err == nil, err
 	}
 	found, _, err := files.Search(ctx, m, func(l pagefile.Link) bool { return l.Number > last.Number })
 	return err == nil && found.Catalog == last.Catalog, err

@@ -72,9 +72,17 @@ func (d date) later(other date) date {
 	return date{max(d.open, other.open), max(d.wall, other.wall)}
 }
 
+// end returns the Unix time by which keep has surely gone by since the date, or 0 if only the time spent open can tell.
+func (d date) end(keep time.Duration) int64 {
+	if d.wall == 0 {
+		return 0
+	}
+	return d.wall + (keep + MaxSkew).Milliseconds()
+}
+
 // outlived says whether, at t, keep has surely gone by since then.
 func (t Time) outlived(keep time.Duration, then date) bool {
-	return t.Open-then.open >= keep.Milliseconds() || then.wall != 0 && t.Passed-then.wall >= (keep+MaxSkew).Milliseconds()
+	return t.Open-then.open >= keep.Milliseconds() || then.wall != 0 && t.Passed >= then.end(keep)
 }
 
 // A Source reads a section that an earlier [Book.Save] returned.
@@ -135,6 +143,26 @@ func (b *Book) Prune(now Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.made.prune(b.lifetime(now))
+}
+
+// Expiry returns the Unix millisecond from which a Save forgets all the receipts that can expire while the tenant is cold, or 0 if
+// there are none. It goes by those that are saved.
+func (b *Book) Expiry() (last int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, from := range b.made.byID {
+		for _, h := range from.held {
+			last = max(last, h.at.end(KeepMade))
+		}
+	}
+	for _, s := range b.shelves() {
+		for _, v := range s.volumes {
+			if end := v.at.end(s.keep()); end != 0 {
+				last = max(last, end, v.stamp+s.keep().Milliseconds())
+			}
+		}
+	}
+	return last
 }
 
 // Pin keeps a made key from expiring until Unpin, however long its attempt waits or runs.

@@ -74,6 +74,8 @@ type CheckpointOptions struct {
 	// Cold says that the tenant is going to sleep. A small one is then packed into one file, and
 	// the content says when a janitor should expire its history.
 	Cold bool
+	// Compact makes the checkpoint one round of a compaction: see [DB.Compacted]. It is only for a cold tenant with no history.
+	Compact bool
 	// Busy says that the worker is short of CPU, so that the checkpoint compresses less.
 	Busy bool
 	// Draft promises a call of [DB.Offer] before the checkpoint goes into a head. Without one, the next takes its place in the history.
@@ -142,11 +144,16 @@ func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32
 			return catalog, err
 		}
 	}
+	if o.Compact {
+		if blobs, err = db.withStaleSections(ctx, blobs); err != nil {
+			return catalog, err
+		}
+	}
 	pack := o.Cold && s.base.image.Scattered()
 	m := db.expired(ctx, o)
 	// Expiry alone gets a checkpoint too. So some history is always left, to call the janitor if the sweep is cut short.
 	untidy := m.Oldest.Number > a.manifest.Oldest.Number || a.littered || o.Cold && s.base.image.Wasteful()
-	if s.TXID() == m.Latest.TXID && len(blobs) == 0 && !pack && !untidy {
+	if s.TXID() == m.Latest.TXID && len(blobs) == 0 && !pack && !untidy && !o.Compact {
 		a.manifest = m // with less doubt, perhaps
 		return pagefile.Catalog{Image: s.base.image, Sections: db.sections()}, nil
 	}
@@ -158,13 +165,16 @@ func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32
 	if catalog.Span, err = writeSpan(builder, a.log, m.Latest.TXID, s.TXID()); err != nil {
 		return catalog, err
 	}
-	if a.draft.Load() {
+	switch {
+	case a.draft.Load():
 		m.Latest, catalog.Back, catalog.Span = a.back[0], a.back, slices.Concat(a.span, catalog.Span)
-	} else {
+	case o.Compact:
+		catalog.Back = pagefile.Twins(m.Latest, a.back)
+	default:
 		catalog.Back = pagefile.BackLinks(m.Latest, a.back, m.Oldest.Number)
 	}
 	catalog.Sections = db.writeSections(builder, blobs)
-	if catalog.Image, err = s.writeImage(ctx, builder, changed, patch, pack); err != nil {
+	if catalog.Image, err = s.writeImage(ctx, builder, pagefile.Edit{Changed: changed, Patch: patch, Pack: pack, Compact: o.Compact}); err != nil {
 		return catalog, err
 	}
 	block, preload, err := builder.Finish(catalog)
@@ -225,19 +235,38 @@ func (db *DB) Untidy(retention time.Duration) bool {
 	return failed || a.swept < a.manifest.Oldest.Number || a.expires(db.cache.clock.Passed(), retention)
 }
 
-func (s *Snapshot) writeImage(ctx context.Context, builder *pagefile.Builder, changed []uint32, patch, pack bool) (*pagefile.Image, error) {
-	image, err := builder.Rewrite(s.base.image, pagefile.Edit{
-		Size: s.Size(), Changed: below(changed, s.Size()), Patch: patch, Pack: pack,
-		Read: func(number uint32, dst *page) error {
-			return s.read(ctx, number, dst, false)
-		},
-	})
+func (s *Snapshot) writeImage(ctx context.Context, builder *pagefile.Builder, edit pagefile.Edit) (*pagefile.Image, error) {
+	edit.Size, edit.Changed = s.Size(), below(edit.Changed, s.Size())
+	edit.Read = func(number uint32, dst *page) error { return s.read(ctx, number, dst, false) }
+	image, err := builder.Rewrite(s.base.image, edit)
 	if err != nil || image.Sum == s.state.sum {
 		return image, err
 	}
 	s.db.mu.Lock()
 	defer s.db.mu.Unlock()
 	return nil, s.db.fail(fmt.Errorf("%w: the pages in memory have checksum %016x, but the log says %016x", ErrCorrupt, image.Sum, s.state.sum))
+}
+
+// Compacted says whether the latest checkpoint needs no file that an earlier lease wrote with a span of the log, with a section,
+// or with pages of which many have been replaced. Each checkpoint with the option Compact brings that nearer.
+func (db *DB) Compacted() bool { return db.catalog().Compacted(db.archive.lease()) }
+
+func (db *DB) catalog() pagefile.Catalog {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	return pagefile.Catalog{Image: db.base.image, Sections: db.archive.sections}
+}
+
+// withStaleSections adds to a checkpoint's blobs those that a compaction moves next.
+func (db *DB) withStaleSections(ctx context.Context, blobs map[string][]byte) (all map[string][]byte, err error) {
+	all = map[string][]byte{}
+	maps.Copy(all, blobs)
+	for _, name := range db.catalog().StaleSections(db.archive.lease()) {
+		if _, replaced := all[name]; !replaced && err == nil {
+			all[name], err = db.ReadSection(ctx, name)
+		}
+	}
+	return all, err
 }
 
 func (db *DB) writeSections(builder *pagefile.Builder, blobs map[string][]byte) map[string][]pagefile.Block {
@@ -253,11 +282,7 @@ func (db *DB) writeSections(builder *pagefile.Builder, blobs map[string][]byte) 
 	return sections
 }
 
-func (db *DB) sections() map[string][]pagefile.Block {
-	db.mu.Lock()
-	defer db.mu.Unlock()
-	return db.archive.sections
-}
+func (db *DB) sections() map[string][]pagefile.Block { return db.catalog().Sections }
 
 // Sections returns the names of the latest checkpoint's sections, in order.
 func (db *DB) Sections() []string { return slices.Sorted(maps.Keys(db.sections())) }

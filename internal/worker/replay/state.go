@@ -155,7 +155,7 @@ func (s *State) Checkpointed() lease.TXID { return s.booked }
 func (s *State) Checkpoint(ctx context.Context, o pages.CheckpointOptions) (lease.Content, error) {
 	var receipts *receipt.Saving
 	o.Sections = func(txid lease.TXID) (_ map[string][]byte, err error) {
-		if txid == s.booked {
+		if prunes := o.Compact && s.HasSavedReceipts(); txid == s.booked && !prunes {
 			return nil, nil
 		}
 		if receipts, err = s.Book.Save(ctx, txid, s.Now()); err != nil {
@@ -168,5 +168,16 @@ func (s *State) Checkpoint(ctx context.Context, o pages.CheckpointOptions) (leas
 		receipts.Done()
 		s.booked = content.TXID
 	}
+	if err == nil && o.Cold && content.SweepAt == 0 {
+		content.SweepAt = s.receiptsExpireAt()
+	}
 	return content, err
+}
+
+// receiptsExpireAt returns the Unix second at which a compaction would drop the saved receipts, or 0.
+func (s *State) receiptsExpireAt() int64 {
+	if last := s.Book.Expiry(); last != 0 {
+		return last/1000 + 1
+	}
+	return 0
 }

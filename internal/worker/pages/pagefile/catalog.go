@@ -41,6 +41,18 @@ func BackLinks(previous Link, itsBack []Link, oldest uint64) []Link {
 	return links
 }
 
+// Twins returns Back for a checkpoint that takes the place of previous as all of the history, given previous's own. It leads to
+// previous, and to the first that had the same txid. Replicas and backups that know one of those can tell that they lack nothing.
+func Twins(previous Link, itsBack []Link) []Link {
+	links := []Link{previous}
+	for _, l := range itsBack {
+		if l.TXID == previous.TXID {
+			links = append(links[:1], l)
+		}
+	}
+	return links
+}
+
 func (l Link) inDoubt() bool { return !l.Time.Sure() }
 
 func (l Link) append(b []byte, doubt bool) []byte {

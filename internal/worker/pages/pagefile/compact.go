@@ -2,7 +2,10 @@ package pagefile
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+
+	"paddock/internal/base/lease"
 )
 
 const (
@@ -20,6 +23,8 @@ const (
 	// An image is worth packing if it has over packFiles files, and at most packLimit bytes in them.
 	packFiles = 3
 	packLimit = wholeFile / 2
+	// A compaction leaves a file with at most one byte of replaced pages for so many live ones.
+	livePerDead = 8
 )
 
 // Scattered says whether the image is small enough to arrive in one read, but lies in many files.
@@ -89,4 +94,43 @@ func chooseVictims(files []usage, pack bool) map[int]bool {
 		}
 	}
 	return victims
+}
+
+// A compaction under lease n is for a tenant whose history has all expired. A file stays for as long as any of it is
+// needed, so the compaction moves what is needed out of every file that has a span of the log, a section, or many replaced
+// pages. It works in rounds, and never empties a file of its own lease, so it ends.
+
+// stale says whether a compaction under lease n empties the file. Spans and sections come before a file's pages.
+func (u usage) stale(n lease.Number) bool {
+	return u.live > 0 && !u.file.Shared && u.file.Lease < n && (u.pages.start > 1 || u.garbage()*livePerDead > u.live)
+}
+
+// staleVictims is chooseVictims for one round of a compaction.
+func staleVictims(files []usage, n lease.Number) map[int]bool {
+	victims, moved := map[int]bool{}, 0
+	for slot, u := range files {
+		if u.stale(n) && moved < moveBudget {
+			victims[slot], moved = true, moved+u.live
+		}
+	}
+	return victims
+}
+
+// StaleSections returns the sections that the next round of a compaction under lease n is to store again.
+func (c Catalog) StaleSections(n lease.Number) (names []string) {
+	moved := 0
+	for _, name := range slices.Sorted(maps.Keys(c.Sections)) {
+		if blocks := c.Sections[name]; len(blocks) > 0 && blocks[0].file.Lease < n && moved < moveBudget {
+			names = append(names, name)
+			for _, k := range blocks {
+				moved += k.at.len()
+			}
+		}
+	}
+	return names
+}
+
+// Compacted says whether a compaction under lease n has nothing left to move.
+func (c Catalog) Compacted(n lease.Number) bool {
+	return len(staleVictims(c.Image.files, n))+len(c.StaleSections(n)) == 0
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -13,6 +14,8 @@ import (
 	"paddock/internal/base/pace"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/replay"
 	"paddock/internal/worker/tenant/deleted"
 )
 
@@ -21,6 +24,8 @@ const (
 	janitorBatch = 1000
 	tidyTimeout  = 5 * time.Minute
 	stragglers   = 30 * time.Second
+	// compactRetry is how long a tenant waits after a compaction that failed. It costs far more than a sweep, and can wait.
+	compactRetry = time.Hour
 	// lastStraggler is how long after a deletion an upload is still looked for.
 	lastStraggler = 24 * time.Hour
 )
@@ -163,9 +168,45 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 	}
 	if head.Deleted {
 		head = deleted.Emptied(name, head)
+	} else if historyIsOver(name, head) {
+		if head, err = j.compact(ctx, name, head); err != nil {
+			return err
+		}
 	}
 	head.Seq++
 	return j.Storage.Publish(ctx, name, head)
+}
+
+// historyIsOver says whether a head is that of a tenant which has had a history, and has none left. A template's files never
+// move, since other heads name them.
+func historyIsOver(name string, head lease.Head) bool {
+	m, err := pagefile.ParseManifest(head.Manifest)
+	return err == nil && lease.ValidName(name) && m.Latest.Number > 0 && m.Oldest.Number == m.Latest.Number
+}
+
+// compact moves such a tenant's content out of the files that it shares with the expired history, and deletes those.
+// It comes after the sweep, so that full storage or a damaged page never keeps the rest from expiring.
+// The head that it returns is the last that it settled, with the next sweep time.
+func (j *Janitor) compact(ctx context.Context, name string, head lease.Head) (lease.Head, error) {
+	compacting, cancel := context.WithTimeout(pace.WithRank(ctx, pace.Background), tidyTimeout/2)
+	defer cancel()
+	content, err := replay.Compact(compacting, j.Cache, name, head)
+	if errors.Is(err, storage.ErrStale) || ctx.Err() != nil {
+		return head, cmp.Or(err, ctx.Err())
+	}
+	if err != nil {
+		j.Logger.Warn("can't move a cold tenant out of the files of its expired history; will try again", "tenant", name, "error", err)
+		head.SweepAt = j.Cache.Clock().Now().Add(compactRetry).Unix()
+		return head, nil
+	}
+	head.Seq, head.Content = head.Seq+1, content
+	head.SweepAt = lease.SweepNow
+	if err := j.Storage.Publish(ctx, name, head); err != nil {
+		return head, err
+	}
+	_, err = j.sweep(ctx, name, head, 0)
+	head.SweepAt = content.SweepAt
+	return head, err
 }
 
 // review ends the record of a deleted tenant that has outlived the retention, and dates one that has no date.
