@@ -7,8 +7,7 @@ import (
 	"slices"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/worker/pages"
-	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/replay"
 )
 
 // This file says whether one copy of a tenant has all the commits of another. Txids can't, since they are used again after a loss.
@@ -44,42 +43,30 @@ func (a *auditor) continues(ctx context.Context, is, was entry, read fileReader)
 	if is.head.Tenant != was.head.Tenant || is.head.TXID <= end.TXID {
 		return is.passes(was.head.Tenant, end), nil
 	}
-	files, m, err := a.cache.Files(is.Name, is.head)
+	h, err := replay.HistoryOf(a.cache, is.Name, is.head)
 	if err != nil {
 		return false, err
 	}
 	ctx = readingWith(ctx, read)
 	for i, logged := range slices.Backward(was.Log) {
 		if change := changeOf(logged); len(change) > 0 {
-			return hasChange(ctx, files, m, was.head.TXID+lease.TXID(i)+1, change)
+			return hasChange(ctx, h, was.head.TXID+lease.TXID(i)+1, change)
 		}
 	}
 	last := was.manifest().Latest
-	if last.Number < m.Oldest.Number { // a compaction, or a checkpoint that only tidies, ends the history of the same commits
-		oldest, err := files.Catalog(ctx, m.Oldest.Catalog)
-		if err == nil && (m.Oldest.TXID != last.TXID || !slices.ContainsFunc(oldest.Back, func(l pagefile.Link) bool { return l.Catalog == last.Catalog })) {
-			err = errExpired
-		}
-		return err == nil, err
+	link, found, err := h.Checkpoint(ctx, last.Number)
+	if err == nil && (!found || link.Number != last.Number) {
+		err = errExpired
 	}
-	found, _, err := files.Search(ctx, m, func(l pagefile.Link) bool { return l.Number > last.Number })
-	return err == nil && found.Catalog == last.Catalog, err
+	return err == nil && link.Catalog == last.Catalog, err
 }
 
 // hasChange looks in a history for a change, which has its time and the checksum of the whole database.
-func hasChange(ctx context.Context, files *pagefile.Files, m pagefile.Manifest, txid lease.TXID, change []byte) (has bool, _ error) {
-	if txid <= m.Oldest.TXID {
+func hasChange(ctx context.Context, h replay.History, txid lease.TXID, change []byte) (has bool, _ error) {
+	if txid <= h.Oldest.TXID {
 		return false, errExpired
 	}
-	_, next, err := files.Search(ctx, m, func(l pagefile.Link) bool { return l.TXID >= txid })
-	if err != nil {
-		return false, err
-	}
-	catalog, err := files.Catalog(ctx, next.Catalog)
-	if err != nil {
-		return false, err
-	}
-	err = pages.SpanLog(ctx, files, catalog.Span)(txid-1, txid, func(_ lease.TXID, stored []byte) error {
+	err := h.Log(ctx)(txid-1, txid, func(_ lease.TXID, stored []byte) error {
 		has = bytes.Equal(stored, change)
 		return nil
 	})

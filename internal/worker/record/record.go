@@ -8,7 +8,6 @@ import (
 
 	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
-	"paddock/internal/base/squeeze"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/settings"
@@ -21,18 +20,20 @@ type Record struct {
 	Change   []byte             // to the pages, with the commit's time
 }
 
-// A record's first byte is its form. Each has the receipt next.
+// A record's first byte is its form. The first three have the receipt next.
 const (
 	plainForm    = 1    // then the change. Only this form is compressed
 	settingsForm = 0x81 // then the settings
 	fullForm     = 0x82 // then the settings' length, the settings and the change
+
+	compressedForm = 0x83 // then a whole record in S2
 )
 
 // maxKept is the largest buffer that an encoder keeps for reuse.
 const maxKept = 64 << 10
 
 // An Encoder makes records. Each result lasts until its next call. The zero Encoder is ready for use.
-type Encoder struct{ plain, squeezed []byte }
+type Encoder struct{ plain, compressed []byte }
 
 // Encode is [Encoder.Encode] for a caller that keeps the result.
 func Encode(r Record) []byte { return new(Encoder).Encode(r) }
@@ -71,15 +72,15 @@ func (e *Encoder) finish(r Record, plain []byte) []byte {
 		return plain
 	}
 	var shorter bool
-	if e.squeezed, shorter = squeeze.Append(e.squeezed[:0], plain); shorter {
-		return e.squeezed
+	if e.compressed, shorter = compress(e.compressed[:0], plain); shorter {
+		return e.compressed
 	}
 	return plain
 }
 
 // Decode reads a record of any release. The result may point into b.
 func Decode(b []byte) (Record, error) {
-	b, err := squeeze.Expand(b)
+	b, err := expand(b)
 	if err != nil {
 		return Record{}, err
 	}
@@ -99,6 +100,3 @@ func Decode(b []byte) (Record, error) {
 	r.Settings, r.Change = &s, in.Rest()
 	return r, cmp.Or(in.Close(), err)
 }
-
-// Size returns the length of an encoded record before it was compressed, which is what it costs to replay.
-func Size(b []byte) int { return squeeze.Len(b) }

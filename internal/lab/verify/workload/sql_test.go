@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"paddock/internal/base/squeeze"
 	"paddock/internal/worker/engine/enginetest"
+	"paddock/internal/worker/record"
 )
 
 func TestOnlyShortFillersCompress(t *testing.T) {
@@ -16,8 +16,8 @@ func TestOnlyShortFillersCompress(t *testing.T) {
 		if err != nil || len(body) < 8*size {
 			t.Fatalf("size %d gave %d bytes, %v", size, len(body), err)
 		}
-		if squeezed, _ := squeeze.Append(nil, []byte(body)); (len(squeezed) < 8*size) != (size < shortFiller) {
-			t.Errorf("a filler of size %d compresses to %d bytes", size, len(squeezed))
+		if encoded := record.Encode(record.Record{Change: []byte(body)}); (len(encoded) < 8*size) != (size < shortFiller) {
+			t.Errorf("a filler of size %d compresses to %d bytes", size, len(encoded))
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package commits is the one reader of a tenant's committed history. It works on any worker, needs no lease, and
+// Package commits follows a tenant's commits, through its history and on into its writer's log. It works on any worker, needs no lease, and
 // neither wakes a tenant nor keeps one awake.
 //
 // [History.Tail] gives the log's records, and a [Reader] the pages before and after each commit. Package rows turns those into rows.

@@ -7,20 +7,17 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages"
-	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/replay"
 )
 
 // A log goes through a tenant's changes in order: those in the checkpoints' spans, and then those in the tail.
 type log struct {
-	history  *History
-	tail     *Tail
-	files    *pagefile.Files
-	manifest pagefile.Manifest
+	history *History
+	tail    *Tail
+	stored  replay.History // as the tail's head has it
 
 	queue   []entry
-	fetched lease.TXID       // all changes up to here are in the queue, or have been
-	span    []pagefile.Block // what is left of the span that ends at spanEnd
-	spanEnd lease.TXID
+	fetched replay.Cursor // all changes up to here are in the queue, or have been
 }
 
 type entry struct {
@@ -37,30 +34,30 @@ func (l *log) adopt(t *Tail, err error) error {
 		return errNamesake
 	case l.tail != nil && (t.Name != l.tail.Name || t.Head.Born != l.tail.Head.Born):
 		return errors.New("the tenant was deleted and brought back, with other files")
-	case t.Last < l.fetched:
-		return startAfresh("the tenant has been put back from txid %d to %d", l.fetched, t.Last)
+	case t.Last < l.fetched.TXID:
+		return startAfresh("the tenant has been put back from txid %d to %d", l.fetched.TXID, t.Last)
 	}
 	if l.tail == nil || !bytes.Equal(t.Head.Manifest, l.tail.Head.Manifest) {
-		l.files, l.manifest, err = l.history.Pages.Files(t.Name, t.Head)
+		l.stored, err = replay.HistoryOf(l.history.Pages, t.Name, t.Head)
 	}
 	l.tail = t
 	return err
 }
 
-// around returns the last checkpoint that isn't after a txid, and the one that follows it, if any.
-func (l *log) around(ctx context.Context, txid lease.TXID) (found, next pagefile.Link, _ error) {
-	if oldest := l.manifest.Oldest.TXID; txid < oldest {
-		return found, next, startAfresh("txid %d has passed the retention, and the tenant's history now begins at %d", txid, oldest)
+// reaches fails if the history begins after a txid.
+func (l *log) reaches(txid lease.TXID) error {
+	if oldest := l.stored.Oldest.TXID; txid < oldest {
+		return startAfresh("txid %d has passed the retention, and the tenant's history now begins at %d", txid, oldest)
 	}
-	return l.files.Search(ctx, l.manifest, func(link pagefile.Link) bool { return link.TXID > txid })
+	return nil
 }
 
 // rewind makes the log go on after a txid.
-func (l *log) rewind(after lease.TXID) { l.queue, l.fetched, l.span = nil, after, nil }
+func (l *log) rewind(after lease.TXID) { l.queue, l.fetched = nil, replay.Cursor{TXID: after} }
 
 // next returns the next change, or none if it would be after upTo. That mustn't be beyond the tail's Last.
 func (l *log) next(ctx context.Context, upTo lease.TXID) (e entry, _ error) {
-	for len(l.queue) == 0 && l.fetched < upTo {
+	for len(l.queue) == 0 && l.fetched.TXID < upTo {
 		if err := l.fetch(ctx); err != nil {
 			return e, err
 		}
@@ -73,52 +70,31 @@ func (l *log) next(ctx context.Context, upTo lease.TXID) (e entry, _ error) {
 }
 
 func (l *log) fetch(ctx context.Context) error {
-	t := l.tail
+	t, at := l.tail, l.fetched.TXID
 	switch {
-	case len(l.span) > 0:
-		return l.fetchPiece(ctx)
-	case l.fetched < t.Head.TXID:
-		return l.findSpan(ctx)
-	case l.fetched < t.After || l.fetched >= t.After+lease.TXID(len(t.Records)):
-		return l.adopt(l.history.Tail(ctx, t.Name, l.fetched))
+	case at < t.Head.TXID:
+		if err := l.reaches(at); err != nil {
+			return err
+		}
+		return l.stored.Read(ctx, &l.fetched, func(txid lease.TXID, change []byte) error {
+			l.queue = append(l.queue, entry{txid, bytes.Clone(change)})
+			return nil
+		})
+	case at < t.After || at >= t.After+lease.TXID(len(t.Records)):
+		return l.adopt(l.history.Tail(ctx, t.Name, at))
 	}
-	for _, r := range t.Records[l.fetched-t.After:] {
-		if l.fetched++; len(r.Change) > 0 {
-			l.queue = append(l.queue, entry{l.fetched, r.Change})
+	for _, r := range t.Records[at-t.After:] {
+		if at++; len(r.Change) > 0 {
+			l.queue = append(l.queue, entry{at, r.Change})
 		}
 	}
+	l.fetched = replay.Cursor{TXID: at}
 	t.Records = nil // a reader that waits keeps none
 	return nil
 }
 
-func (l *log) findSpan(ctx context.Context) error {
-	_, next, err := l.around(ctx, l.fetched)
-	if err != nil {
-		return err
-	}
-	catalog, err := l.files.Catalog(ctx, next.Catalog)
-	if l.span, l.spanEnd = catalog.Span, next.TXID; err == nil && len(l.span) == 0 {
-		l.fetched = l.spanEnd
-	}
-	return err
-}
-
-func (l *log) fetchPiece(ctx context.Context) error {
-	err := pages.SpanLog(ctx, l.files, l.span[:1])(l.fetched, l.spanEnd, func(txid lease.TXID, change []byte) error {
-		l.queue, l.fetched = append(l.queue, entry{txid, bytes.Clone(change)}), txid
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	if l.span = l.span[1:]; len(l.span) == 0 {
-		l.fetched = l.spanEnd
-	}
-	return nil
-}
-
-// replay returns the log as package pages takes it.
-func (l *log) replay(ctx context.Context) pages.Log {
+// changes returns the log as package pages takes it.
+func (l *log) changes(ctx context.Context) pages.Log {
 	return func(after, upTo lease.TXID, fn func(lease.TXID, []byte) error) error {
 		own := *l // since fn may call the log again
 		for own.rewind(after); ; {

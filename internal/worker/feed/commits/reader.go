@@ -51,7 +51,7 @@ func (h *History) Open(ctx context.Context, t *Tail, txid lease.TXID) (*Reader, 
 	if err := r.log.adopt(t, nil); err != nil {
 		return nil, err
 	}
-	r.oldest, r.lease = r.log.manifest.Oldest.Number, t.Head.Lease
+	r.oldest, r.lease = r.log.stored.Oldest.Number, t.Head.Lease
 	r.log.rewind(txid)
 	if err := r.rebase(ctx); err != nil {
 		return nil, err
@@ -84,14 +84,13 @@ func (h *History) Resume(ctx context.Context, t *Tail, at Position) (*Reader, er
 // confirm fails unless a new reader's history is the one that led to a position.
 func (r *Reader) confirm(ctx context.Context, at Position) error {
 	if r.at.Sum != at.Sum {
-		_, _, err := r.log.around(ctx, at.TXID)
-		return cmp.Or(err, errOtherContent)
+		return cmp.Or(r.log.reaches(at.TXID), errOtherContent)
 	}
-	if at.commit <= r.log.manifest.Oldest.TXID {
+	if at.commit <= r.log.stored.Oldest.TXID {
 		return nil
 	}
 	var made clock.Date
-	err := r.log.replay(ctx)(at.commit-1, at.commit, func(_ lease.TXID, change []byte) (err error) {
+	err := r.log.changes(ctx)(at.commit-1, at.commit, func(_ lease.TXID, change []byte) (err error) {
 		made, err = pages.ChangeTime(change)
 		return err
 	})
@@ -117,7 +116,7 @@ func (r *Reader) Adopt(t *Tail) bool { return r.log.adopt(t, nil) == nil && !r.o
 
 // Refresh brings the reader's tail up to date.
 func (r *Reader) Refresh(ctx context.Context) error {
-	after := r.log.fetched
+	after := r.log.fetched.TXID
 	if after < r.log.tail.Last {
 		after = None // it has enough to go on with
 	}
@@ -211,15 +210,18 @@ func Differing(ctx context.Context, a, b *pages.Snapshot) (numbers []uint32, _ e
 
 // outdated says whether the reader's files may have expired, or a later writer may have gone on without commits that it has read.
 func (r *Reader) outdated() bool {
-	return r.oldest != r.log.manifest.Oldest.Number || r.lease != r.log.tail.Head.Lease
+	return r.oldest != r.log.stored.Oldest.Number || r.lease != r.log.tail.Head.Lease
 }
 
 // rebase puts the reader's pages on the last checkpoint before its position, unless they are there already.
 func (r *Reader) rebase(ctx context.Context) error {
-	checkpoint, _, err := r.log.around(ctx, r.at.TXID)
+	if err := r.log.reaches(r.at.TXID); err != nil {
+		return err
+	}
+	checkpoint, _, err := r.log.stored.Around(ctx, r.at.TXID)
 	if err == nil && (r.db == nil || checkpoint.TXID > r.base) {
 		r.base = checkpoint.TXID
-		err = r.open(ctx, checkpoint, r.at.TXID, r.log.replay(ctx))
+		err = r.open(ctx, checkpoint, r.at.TXID, r.log.changes(ctx))
 	}
 	if err != nil {
 		return err
@@ -231,9 +233,7 @@ func (r *Reader) rebase(ctx context.Context) error {
 
 // open gives the reader new content, and keeps the present as its before.
 func (r *Reader) open(ctx context.Context, checkpoint pagefile.Link, txid lease.TXID, log pages.Log) error {
-	head := r.log.tail.Head
-	head.TXID, head.Manifest = checkpoint.TXID, r.log.manifest.At(checkpoint).Bytes()
-	db, err := r.log.history.Pages.Open(ctx, pages.Source{Name: r.log.tail.Name, Head: head, Last: txid, Log: log})
+	db, err := r.log.stored.Open(ctx, checkpoint, txid, log)
 	if err == nil {
 		r.former, r.before, r.db, r.content = r.db, r.content, db, db.Snapshot()
 	}

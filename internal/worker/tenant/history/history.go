@@ -5,7 +5,6 @@ package history
 import (
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"paddock/api"
@@ -14,6 +13,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/replay"
 )
 
 // clockSlack is how far another machine's clock may be ahead of this one.
@@ -65,39 +65,33 @@ func (e *RangeError) Error() string {
 		e.OldestTXID, e.NewestTXID, e.Oldest.UTC().Format(time.RFC3339Nano), e.Newest.UTC().Format(time.RFC3339Nano))
 }
 
-// A past is the history that one head leads to.
-type past struct {
-	files    *pagefile.Files
-	manifest pagefile.Manifest
-}
+// A past finds points in a history.
+type past struct{ replay.History }
 
 // At opens a tenant, read-only, as it was at a point. It reads storage alone, so it sees nothing
 // after the head's checkpoint. The caller closes the database.
 func At(ctx context.Context, cache *pages.Cache, name string, head lease.Head, point Point, retention time.Duration) (*pages.DB, error) {
-	files, manifest, err := cache.Files(name, head)
+	h, err := replay.HistoryOf(cache, name, head)
 	if err != nil {
 		return nil, err
 	}
-	p := past{files, manifest}
-	txid, err := p.resolve(ctx, point, cache.Clock().Now(), retention)
+	txid, err := past{h}.resolve(ctx, point, cache.Clock().Now(), retention)
 	if err != nil {
 		return nil, err
 	}
-	s, err := p.search(ctx, func(l pagefile.Link) bool { return l.TXID > txid })
+	from, _, err := h.Around(ctx, txid)
 	if err != nil {
 		return nil, err
 	}
-	head.TXID = s.from.TXID
-	head.Manifest = manifest.At(s.from).Bytes()
-	return cache.Open(ctx, pages.Source{Name: name, Head: head, Last: txid, Log: s.log})
+	return h.Open(ctx, from, txid, h.Log(ctx))
 }
 
 // resolve returns the point's txid, if it is within the retention.
 func (p past) resolve(ctx context.Context, point Point, now time.Time, retention time.Duration) (lease.TXID, error) {
 	now = now.Truncate(time.Microsecond)
 	kept := &RangeError{
-		OldestTXID: p.manifest.Oldest.TXID, Oldest: time.UnixMicro(p.manifest.Oldest.Time.Earliest),
-		NewestTXID: p.manifest.Latest.TXID, Newest: time.UnixMicro(max(now.UnixMicro(), p.manifest.Latest.Time.Earliest)),
+		OldestTXID: p.Oldest.TXID, Oldest: time.UnixMicro(p.Oldest.Time.Earliest),
+		NewestTXID: p.Latest.TXID, Newest: time.UnixMicro(max(now.UnixMicro(), p.Latest.Time.Earliest)),
 	}
 	if cutoff := now.Add(-retention); cutoff.After(kept.Oldest) {
 		last, _, err := p.around(ctx, func(d clock.Date) bool { return d.Latest > cutoff.UnixMicro() })
@@ -145,15 +139,15 @@ func (p past) around(ctx context.Context, after func(clock.Date) bool) (last, ne
 		}
 		return err
 	}
-	first, err := p.search(ctx, func(l pagefile.Link) bool { return after(l.Time) })
-	last = commit{first.from.TXID, first.from.Time}
+	from, to, err := p.Search(ctx, func(l pagefile.Link) bool { return after(l.Time) })
+	last = commit{from.TXID, from.Time}
 	// A checkpoint of a restore by 0.4.0 may have a later date than the commits that the same restore put after it.
-	for s := first; err == nil && mayShareRestore(first.to, s.to); {
-		if err = s.log(s.from.TXID, math.MaxUint64, visit); err != nil || next.txid != 0 || s.from.Number+1 >= p.manifest.Latest.Number {
+	for first := to; err == nil && mayShareRestore(first, to); {
+		if err = p.Log(ctx)(from.TXID, to.TXID, visit); err != nil || next.txid != 0 || from.Number+1 >= p.Latest.Number {
 			break
 		}
-		following := s.to.Number
-		s, err = p.search(ctx, func(l pagefile.Link) bool { return l.Number > following })
+		following := to.Number
+		from, to, err = p.Search(ctx, func(l pagefile.Link) bool { return l.Number > following })
 	}
 	return last, next, err
 }
@@ -161,20 +155,4 @@ func (p past) around(ctx context.Context, after func(clock.Date) bool) (last, ne
 // mayShareRestore says whether one restore by 0.4.0 may have made both checkpoints. It had one lease, and gave up after 10 minutes.
 func mayShareRestore(a, b pagefile.Link) bool {
 	return a.Catalog.Lease() == b.Catalog.Lease() && b.Time.Earliest-a.Time.Latest <= (10*time.Minute+clockSlack).Microseconds()
-}
-
-// A span is the log from one checkpoint to the next.
-type span struct {
-	from, to pagefile.Link
-	log      pages.Log
-}
-
-// search returns the span from the last checkpoint that isn't after a point.
-func (p past) search(ctx context.Context, after func(pagefile.Link) bool) (span, error) {
-	from, to, err := p.files.Search(ctx, p.manifest, after)
-	if err != nil {
-		return span{}, err
-	}
-	catalog, err := p.files.Catalog(ctx, to.Catalog)
-	return span{from, to, pages.SpanLog(ctx, p.files, catalog.Span)}, err
 }
