@@ -16,12 +16,13 @@ test("@tursodatabase/serverless", async (t) => {
   await db.exec("CREATE TABLE t(a)");
   if (process.env.PADDOCK_URL_IS === "unknown") {
     // It may begin no transaction that it could forget, until it says which URL it uses. All else works.
-    for (const begin of [() => db.exec("BEGIN; INSERT INTO t VALUES (7)"), () => db.run("BEGIN IMMEDIATE"), () => db.batch(["SAVEPOINT a"])]) {
+    const scripts = ["", "; COMMIT"].map((end) => () => db.exec(`BEGIN; INSERT INTO t VALUES (7)${end}`));
+    for (const begin of [...scripts, () => db.run("BEGIN IMMEDIATE"), () => db.batch(["SAVEPOINT a"])]) {
       await assert.rejects(begin(), { code: "BAD_REQUEST", message: /--public-url/ });
       assert.equal(db.inTransaction, false);
     }
     await db.batch(["INSERT INTO t VALUES (-1)"], "immediate");
-    await db.exec("BEGIN; INSERT INTO t VALUES (1); COMMIT");
+    await db.exec("INSERT INTO t VALUES (0); INSERT INTO t VALUES (1)");
     db = connect(told);
   } else if (process.env.PADDOCK_URL_IS === "wrong") {
     // A gateway has stripped a prefix and left no trace. Nothing commits, and no request leaves the origin.
