@@ -25,7 +25,7 @@ type Tenant struct {
 	Held      Hold     `json:"held,omitempty"`      // why it takes no more until it is released
 	Usage     Usage    `json:"usage,omitzero"`
 	Kind
-	// LonePragmas are those that a client has sent alone, and that the tenant remembers, such as "foreign_keys=OFF".
+	// LonePragmas are those that an earlier release remembered, and that no operator has cleared yet, such as "foreign_keys=OFF".
 	LonePragmas []string `json:"lone_pragmas,omitempty"`
 	// WritesRefused says why its migrations keep an open tenant from taking writes, and what to do.
 	WritesRefused string `json:"writes_refused,omitempty"`

@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"path"
 	"strings"
-	"sync"
 )
 
 func init() { sql.Register("paddock", Driver{}) }
@@ -65,48 +64,20 @@ func parseSource(source string) (config Config, tenant string, err error) {
 // Connector returns the database as [sql.OpenDB] takes it. Closing that leaves the Client open.
 func (db *DB) Connector() driver.Connector { return &connector{db: db, close: func() {}} }
 
-// A connector stands for a pool, whose user may count on a PRAGMA until the whole pool is closed.
 type connector struct {
 	db    *DB
 	close func()
-
-	mu      sync.Mutex
-	dropped []Session // that may have left notes, as they were before that
 }
 
-// maxDropped is as many streams as a tenant's notes can name.
-const maxDropped = 256
-
 func (c *connector) Connect(context.Context) (driver.Conn, error) {
-	return &driverConn{session: c.db.Session(), pool: c}, nil
+	session := c.db.Session()
+	session.pooled = true
+	return &driverConn{session: session}, nil
 }
 
 func (*connector) Driver() driver.Driver { return Driver{} }
 
-// drop ends a connection's session, and leaves its notes for [connector.Close].
-func (c *connector) drop(s *Session) {
-	c.mu.Lock()
-	if s.noted && s.baton != "" {
-		c.dropped = append(c.dropped[max(len(c.dropped)+1-maxDropped, 0):], *s)
-	}
-	c.mu.Unlock()
-	s.abandon(context.Background())
-}
-
-// Close comes after that of the pool's idle connections.
 func (c *connector) Close() error {
-	defer c.close()
-	c.mu.Lock()
-	dropped := c.dropped
-	c.dropped = nil
-	c.mu.Unlock()
-	for _, s := range dropped {
-		ctx, cancel := briefly(context.Background())
-		_ = s.Close(ctx) // a note that stays only refuses, and its error says how to end it
-		silent := ctx.Err() != nil
-		if cancel(); silent {
-			break
-		}
-	}
+	c.close()
 	return nil
 }

@@ -13,7 +13,6 @@ import (
 // A driverConn is a [Session] as package sql sees it. That package runs a call again after
 // [driver.ErrBadConn], so no call here returns it.
 type driverConn struct {
-	pool    *connector
 	session *Session
 	tx      *Tx // nil outside a transaction that BeginTx began
 }
@@ -43,21 +42,32 @@ func (c *driverConn) Ping(ctx context.Context) error {
 }
 
 func (c *driverConn) Close() error {
-	c.pool.drop(c.session)
+	c.session.abandon(context.Background())
 	return nil
 }
 
 func (c *driverConn) ExecContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Result, error) {
 	if len(args) == 0 && isScript(query) {
-		return driver.ResultNoRows, c.runner().Script(ctx, query)
+		return driver.ResultNoRows, c.refuseOpen(ctx, c.runner().Script(ctx, query))
 	}
 	result, err := c.runner().Exec(ctx, query, arguments(args)...)
-	return driverResult{result}, err
+	return driverResult{result}, c.refuseOpen(ctx, err)
 }
 
 func (c *driverConn) QueryContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Rows, error) {
 	result, err := c.runner().Query(ctx, query, arguments(args)...)
-	return &driverRows{of: result}, err
+	return &driverRows{of: result}, c.refuseOpen(ctx, err)
+}
+
+var errLeftOpen = errors.New("the call left a transaction open, which was rolled back, since a pool may send the next call on another connection: use BeginTx")
+
+// refuseOpen fails a call that has begun a transaction of which package sql doesn't know.
+func (c *driverConn) refuseOpen(ctx context.Context, err error) error {
+	if err != nil || c.tx != nil || c.session.ended != nil || c.session.autocommits() {
+		return err
+	}
+	c.session.abandon(ctx)
+	return errLeftOpen
 }
 
 func isScript(query string) bool {
@@ -118,7 +128,7 @@ func (t driverTx) end(ctx context.Context, requests ...[]byte) error {
 	}
 	_, _, err := s.send(ctx, ordinary, requests...)
 	if err != nil && !s.autocommits() {
-		t.conn.pool.drop(s) // it may still be in the transaction, where the pool's next statement must not land
+		s.abandon(ctx) // it may still be in the transaction, where the pool's next statement must not land
 	}
 	return err
 }

@@ -33,11 +33,17 @@ type opening string
 
 const (
 	ordinary opening = "{"
+	// pinned declares that the sender fails rather than go on with another stream. It is said at the end, since a baton must come first.
+	pinned opening = `,"pinned":true}`
 	// keyedTransaction binds the request's key to a whole transaction, and not to the rest of the body.
 	keyedTransaction opening = receipt.TransactionMark
 )
 
 func pipeline(start opening, baton string, requests [][]byte) []byte {
+	end := opening("}")
+	if start == pinned {
+		start, end = ordinary, pinned
+	}
 	b := append(make([]byte, 0, 128+len(baton)+len(requests[0])), start...)
 	if baton != "" {
 		b = append(hrana.AppendString(append(b, `"baton":`...), baton), ',')
@@ -46,7 +52,7 @@ func pipeline(start opening, baton string, requests [][]byte) []byte {
 	for _, request := range requests {
 		b = append(comma(b), request...)
 	}
-	return append(b, "]}"...)
+	return append(append(b, ']'), end...)
 }
 
 // comma goes before each item of a list.

@@ -395,10 +395,10 @@ func TestNoStatementRunsAfterOneHasEndedItsTransaction(t *testing.T) {
 	}
 }
 
-func TestASessionsPragmaShowsThatItKeepsItsStreamAndMayHaveAPool(t *testing.T) {
+func TestASessionsPragmaDeclaresThatItKeepsItsStream(t *testing.T) {
 	inTransaction := answer(`{"baton":"+b","results":[{},{}]}`)
 	check := func(w http.ResponseWriter, r *http.Request) {
-		if body, _ := io.ReadAll(r.Body); !strings.Contains(string(body), "get_autocommit") {
+		if body, _ := io.ReadAll(r.Body); !strings.Contains(string(body), "get_autocommit") || !strings.Contains(string(body), `"pinned":true`) {
 			t.Errorf("it sent %s", body)
 		}
 		inTransaction(w, r)

@@ -28,7 +28,9 @@ type Session struct {
 	ended error
 	begin string // the statement that a lazy transaction has yet to begin with
 	left  bool   // a statement of the present [Tx] has ended its transaction
-	noted bool   // the tenant may have a note of one of its PRAGMAs
+	noted bool   // a writer of 0.5.0 may remember one of its PRAGMAs
+
+	pooled bool // package sql may replace it unnoticed
 }
 
 // Session starts a session. It sends nothing until the first statement.
@@ -38,12 +40,16 @@ func (db *DB) Session() *Session {
 		if keyOf(ctx) != "" {
 			return nil, 0, errSessionKey
 		}
-		// By asking, it shows that it keeps its stream. The writer otherwise takes a last PRAGMA for one that a pool will drop.
-		if bytes.Contains(bytes.ToLower(request), []byte("pragma")) {
-			s.noted = s.noted || notedPragma.Match(keysOn.ReplaceAll(request, nil))
-			return s.send(ctx, ordinary, request, autocommitRequest)
+		if !bytes.Contains(bytes.ToLower(request), []byte("pragma")) {
+			return s.send(ctx, ordinary, request)
 		}
-		return s.send(ctx, ordinary, request)
+		start := pinned
+		if s.pooled {
+			start = ordinary
+		}
+		// By the question, a writer of 0.5.0 knows a client that keeps its stream.
+		s.noted = s.noted || notedPragma.Match(keysOn.ReplaceAll(request, nil))
+		return s.send(ctx, start, request, autocommitRequest)
 	}
 	return s
 }
@@ -93,7 +99,7 @@ func (s *Session) InTransaction(ctx context.Context) (bool, error) {
 	return err == nil && !answer.Autocommit, err
 }
 
-// While a stream has changed one of these PRAGMAs, its tenant refuses what would do harm without it.
+// While a stream has changed one of these PRAGMAs, a writer of 0.5.0 refuses other streams what would do harm without it.
 var notedPragma = regexp.MustCompile(`(?i)foreign_keys|legacy_alter_table`)
 
 // Many programs send this on each connection, and it leaves no note.
@@ -102,7 +108,7 @@ var keysOn = regexp.MustCompile(`(?i)foreign_keys *= *(on|1|true)\b`)
 // resetRequest sets each before it puts it back, so that it ends no other client's note.
 var resetRequest = []byte(`{"type":"sequence","sql":"PRAGMA foreign_keys=OFF; PRAGMA foreign_keys=ON; PRAGMA legacy_alter_table=ON; PRAGMA legacy_alter_table=OFF"}`)
 
-// Close ends the session, rolls back any open transaction, and turns foreign keys on again. Closing it again does nothing.
+// Close ends the session, and rolls back any open transaction. Closing it again does nothing.
 func (s *Session) Close(ctx context.Context) error {
 	if !s.noted || s.baton == "" {
 		return s.drop(ctx)

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"database/sql"
+	"errors"
 	"net/http"
 	"testing"
 
@@ -33,12 +34,17 @@ func TestAPoolKeepsOnlyConnectionsThatCommit(t *testing.T) {
 		}
 	}
 
-	// A connection that its user holds keeps its transaction, until it is given back.
+	// The driver can't tell a connection that its user holds from the pool's.
 	conn, err := db.Conn(t.Context())
 	s.must(err)
-	for _, statement := range []string{"BEGIN", "INSERT INTO t VALUES (2)", "COMMIT", "BEGIN", "INSERT INTO t VALUES (3)"} {
-		_, err := conn.ExecContext(t.Context(), statement)
-		s.must(err)
+	tx, err := conn.BeginTx(t.Context(), nil)
+	s.must(err)
+	_, err = tx.Exec("INSERT INTO t VALUES (2)")
+	s.must(errors.Join(err, tx.Commit()))
+	for _, statement := range []string{"BEGIN", "INSERT INTO t VALUES (3)"} { // from a program that ignores the first error
+		if _, err := conn.ExecContext(t.Context(), statement); err == nil {
+			t.Errorf("%s succeeded", statement)
+		}
 	}
 	s.must(conn.Close())
 	var rows string

@@ -4,47 +4,134 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
+	"github.com/tursodatabase/libsql-client-go/libsql"
+
+	"paddock/api"
 	"paddock/internal/deploy/devcluster"
 )
 
-func TestASessionEndsItsNoteAndAPoolsConnectionDoesNot(t *testing.T) {
+const (
+	family = `CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p ON DELETE CASCADE);
+		INSERT INTO p VALUES (1); INSERT INTO c VALUES (1)`
+	keysOff, keysOn, replaceParent = "PRAGMA foreign_keys=OFF", "PRAGMA foreign_keys=ON", "REPLACE INTO p VALUES (1)"
+	countChildren                  = "SELECT count(*) FROM c"
+)
+
+// eachPool runs a test with Paddock's driver and with libsql-client-go, each on a tenant that has a parent and a child.
+func eachPool(t *testing.T, test func(s querySite, tenant string, open func(token string) *sql.DB)) {
+	s := startQuerySite(t, devcluster.Config{Coordinators: 1})
+	for _, driver := range []string{"paddock", "libsql"} {
+		s.create(driver, "")
+		s.script(driver, family)
+		s.run(driver, func(inner site) {
+			test(querySite{inner, s.c}, driver, func(token string) *sql.DB {
+				connector, err := libsql.NewConnector(s.url()+"/db/"+driver+"/", libsql.WithAuthToken(token))
+				if inner.ok(err); driver == "paddock" {
+					connector = s.c.Tenant(driver).WithToken(token).Connector()
+				}
+				pool := sql.OpenDB(connector)
+				inner.t.Cleanup(func() { _ = pool.Close() })
+				return pool
+			})
+		})
+	}
+}
+
+// executes requires an error with the given text, or none.
+func (s site) executes(pool *sql.DB, query, refusal string) {
+	s.t.Helper()
+	if _, err := pool.ExecContext(s.t.Context(), query); (err == nil) != (refusal == "") || !strings.Contains(fmt.Sprint(err), refusal) {
+		s.t.Fatalf("%s gave %v, want %q", query, err, refusal)
+	}
+}
+
+func TestAPoolTurnsKeysOffOnlyWithinACallOrWithASchemaToolsToken(t *testing.T) {
 	t.Parallel()
-	s, ctx := startQuerySite(t, devcluster.Config{}), t.Context()
-	token := s.create("acme", "")
-	s.script("acme", "CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p ON DELETE CASCADE); INSERT INTO p VALUES (1); INSERT INTO c VALUES (1)")
-	for _, script := range []string{"PRAGMA foreign_keys=OFF", "PRAGMA foreign_keys=OFF; PRAGMA legacy_alter_table=ON; BEGIN; DELETE FROM c"} {
-		session := s.c.Tenant("acme").Session()
-		s.must(session.Script(ctx, script))
-		during := s.show("acme").LonePragmas
-		s.must(session.Close(ctx))
-		if after := s.show("acme").LonePragmas; during == nil || after != nil {
-			t.Errorf("%s left %q, and its session's close %q", script, during, after)
+	eachPool(t, func(s querySite, tenant string, open func(string) *sql.DB) {
+		own := s.token(tenant, "")
+		application := open(own)
+		s.executes(application, keysOff, "--rebuild")
+		s.executes(application, keysOff+";"+replaceParent, "--rebuild")
+		s.executes(application, keysOff+";"+replaceParent+";"+keysOn, "")
+
+		named := s.terminal().Prints("^paddock-admin-n", "token create --scope sql,rebuild", tenant)
+		for _, token := range []string{s.terminal().Prints("^ey", "tenant token --rebuild", tenant), named} {
+			tool := open(token)
+			tool.SetMaxIdleConns(0) // so no call has the stream of the one before
+			s.executes(tool, keysOff, "")
+			s.executes(open(token), keysOn, "") // an application connects with the same token
+			s.putToSleep(tenant)
+			s.executes(tool, replaceParent, "schema tool's")
+			for _, step := range []string{"CREATE TABLE new(id INTEGER PRIMARY KEY)", "INSERT INTO new SELECT * FROM p", "DROP TABLE p", "ALTER TABLE new RENAME TO p"} {
+				s.executes(tool, step, "")
+			}
+			s.sql(own, countChildren).gives("1")
 		}
-	}
-	session := s.c.Tenant("acme").Session()
-	s.must(errors.Join(session.Script(ctx, "PRAGMA foreign_keys=OFF"), session.Script(ctx, "REPLACE INTO p VALUES (1); PRAGMA foreign_keys=ON")))
-	if left := s.show("acme").LonePragmas; left != nil {
-		t.Errorf("a write and an ON left %q", left)
-	}
+		s.executes(application, "DELETE FROM p", "") // though no tool has turned keys on again
+		s.sql(own, countChildren).gives("0")
+	})
+}
 
-	pool, err := sql.Open("paddock", s.url()+"/db/acme?authToken="+token)
-	s.must(err)
-	pool.SetMaxIdleConns(0)
-	_, err = pool.ExecContext(ctx, "PRAGMA foreign_keys=OFF")
-	_, refusal := pool.ExecContext(ctx, "DELETE FROM p")
-	if s.must(errors.Join(err, pool.Close())); !strings.Contains(fmt.Sprint(refusal), "foreign_keys=OFF") {
-		t.Errorf("on the pool's next connection, the DELETE gave %v", refusal)
-	}
-	if left := s.show("acme").LonePragmas; left != nil {
-		t.Errorf("the pool's close left %q", left)
-	}
+func TestAPoolsLoneBeginCausesAnError(t *testing.T) {
+	t.Parallel()
+	eachPool(t, func(s querySite, tenant string, open func(string) *sql.DB) {
+		own, ctx := s.token(tenant, ""), s.t.Context()
+		pool := open(own)
+		for _, begin := range []string{"BEGIN", "BEGIN IMMEDIATE", "SAVEPOINT a", "BEGIN; INSERT INTO p VALUES (2)"} {
+			if tenant == "paddock" {
+				s.executes(pool, begin, "use BeginTx")
+			} else {
+				s.executes(pool, begin, "")
+				s.executes(pool, "DELETE FROM c", "your pool has dropped the transaction")
+			}
+			s.executes(pool, "UPDATE p SET id = id", "") // which waits until that transaction is gone
+			s.sql(own, "SELECT count(*) FROM p, c").gives("1")
+		}
+		if tenant == "libsql" {
+			s.executes(pool, "CREATE TEMP TABLE c(p)", "")
+			s.executes(pool, "DELETE FROM c", "the temporary table")
+		}
 
-	pool = sql.OpenDB(s.c.Tenant("acme").WithToken(token).Connector())
-	_, err = pool.ExecContext(ctx, "PRAGMA foreign_keys=OFF; BEGIN; DELETE FROM c")
-	if s.must(errors.Join(err, pool.Close())); s.show("acme").LonePragmas != nil {
-		t.Error("a connection that was dropped in its transaction has left its note")
-	}
+		// Transactions and connections of which the pool knows are as ever, and so are the calls after them.
+		for _, end := range []func(*sql.Tx) error{(*sql.Tx).Commit, (*sql.Tx).Rollback} {
+			for statements := range 3 {
+				tx, err := pool.BeginTx(ctx, nil)
+				s.must(err)
+				for _, query := range []string{"SELECT nonsense", "UPDATE p SET id = id"}[:statements] {
+					if _, err := tx.ExecContext(ctx, query); (err == nil) != (query[0] == 'U') {
+						s.t.Fatalf("%s gave %v", query, err)
+					}
+				}
+				s.must(end(tx))
+				s.executes(pool, countChildren, "")
+			}
+		}
+		conn, err := pool.Conn(ctx)
+		s.must(err)
+		_, made := conn.ExecContext(ctx, "CREATE TEMP TABLE scratch(n)")
+		_, used := conn.ExecContext(ctx, "INSERT INTO scratch VALUES (1)")
+		s.must(errors.Join(made, used, conn.Close()))
+		s.executes(pool, countChildren, "")
+		s.sql(own, countChildren).gives("1")
+	})
+}
+
+func TestASessionKeepsItsKeysOffAndStopsNoOtherClientsCascade(t *testing.T) {
+	t.Parallel()
+	s, ctx := startQuerySite(t, devcluster.Config{Coordinators: 1}), t.Context()
+	own := s.create("acme", "")
+	s.script("acme", family)
+	session := s.clientOf(s.startProxy().URL).Tenant("acme").WithToken(own).Session()
+	s.must(session.Script(ctx, keysOff))
+	s.putToSleep("acme")
+	s.must(session.Script(ctx, replaceParent))
+	s.sql(own, countChildren).gives("1")
+	s.sql(own, "DELETE FROM p", countChildren).gives("0")
+	s.must(session.Close(ctx))
+
+	s.admin("POST /v1/tenants/acme/tokens", `{"read_only": true, "rebuild": true}`).is(http.StatusBadRequest).refused(api.BadRequest)
 }

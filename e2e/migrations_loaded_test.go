@@ -11,7 +11,8 @@ func TestAFirstMigrationOfRowsDoubtsEveryTenantWithTables(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.sql(s.create("own", ""), "CREATE TABLE t(cents)", "INSERT INTO t VALUES(7)").gives("")
-	s.sql(s.create("loaded", ""), "PRAGMA foreign_keys=OFF", "BEGIN TRANSACTION", "CREATE TABLE t(cents)", "INSERT INTO t VALUES(700)", "COMMIT").gives("")
+	s.sql(s.create("loaded", ""), "PRAGMA foreign_keys=OFF", "BEGIN TRANSACTION", "CREATE TABLE t(cents)", "INSERT INTO t VALUES(700)", "COMMIT",
+		"PRAGMA foreign_keys=ON").gives("")
 	s.admin("POST /v1/tenants/loaded/sleep", "").is(http.StatusOK)
 	folder := s.folderOf("1_cents.sql", "UPDATE t SET cents = cents * 100")
 	s.sql(s.create("python", ""), "BEGIN TRANSACTION", "CREATE TABLE t(cents)", `INSERT INTO "t" VALUES(700)`, "COMMIT").gives("")

@@ -36,12 +36,6 @@ func TestBehavesLikePlainSQLite(t *testing.T) {
 			}
 			c.compare(enginetest.Audit...)
 		}
-		for _, sql := range []string{`BEGIN`, `PRAGMA legacy_alter_table = on`, `PRAGMA legacy_alter_table`, `COMMIT`, `PRAGMA foreign_keys = on`} {
-			c.compare(sql)
-		}
-		if left := s.show(name).LonePragmas; left != nil {
-			t.Errorf("%s is left with %q", name, left)
-		}
 	}
 }
 
@@ -54,10 +48,7 @@ type plainTwin struct {
 
 func (c *plainTwin) compare(sql ...string) {
 	c.t.Helper()
-	body := statements(c.baton, sql...)
-	if strings.Contains(body, "foreign_keys = off") || strings.Contains(body, "foreign_keys = 0") { // which a tenant's token can't send without asking
-		body = strings.TrimSuffix(body, "]}") + `,{"type":"get_autocommit"}]}`
-	}
+	body := strings.TrimSuffix(statements(c.baton, sql...), "}") + `,"pinned":true}`
 	answer := bodyOf[siteResults](c.send(c.token, "POST /v3/pipeline", body).is(http.StatusOK))
 	c.baton = answer.Baton
 	for i, result := range answer.Results[:len(sql)] {

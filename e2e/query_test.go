@@ -251,7 +251,7 @@ func TestAFixsKeyOutlastsToolsThatDropUnknownTablesAndGoesWithADump(t *testing.T
 	}
 	_, err := s.c.ImportTenant(t.Context(), "imported", strings.NewReader(strings.Join(dump, ";\n")))
 	s.must(err)
-	s.sql(s.create("loaded", ""), dump...)
+	s.sql(s.create("loaded", ""), append(dump, "PRAGMA foreign_keys=ON")...)
 	s.addOpen("other", 2) // whose own row hasn't had the fix
 	s.sql(s.token("other", "{}"), "BEGIN", dump[3], dump[5], "COMMIT").has("SQLITE_AUTH")
 	s.fixed(fix, "a changed 1 already; imported changed 1 already; loaded changed 1 already; other changed 1")

@@ -57,10 +57,12 @@ func TestEveryReleaseKeepsItsGroupsFixesAndFeeds(t *testing.T) {
 				s.t.Errorf("a replica gets other pages from %s", path)
 			}
 		}
-		s.admin("GET /v1/tenants/cold", "").has("foreign_keys=OFF")
-		s.sql(facts.Features.Tokens["cold"], "PRAGMA foreign_keys=ON").gives("")
+		if facts.Features.Shown["cold"].LonePragmas != nil { // as releases up to 0.5.0 left them
+			s.terminal().Prints(`Lone PRAGMA +foreign_keys=OFF`, "tenant show cold")
+			s.terminal().Prints("", "shell cold", "PRAGMA /* for all clients */ foreign_keys=ON")
+		}
 		if left := s.show("cold").LonePragmas; left != nil {
-			s.t.Errorf("a tenant's token can't end its saved note %q", left)
+			s.t.Errorf("the operator can't clear the saved note %q", left)
 		}
 		s.awaitExpiry("brief")
 		s.terminal().Prints("is sound", "backup check --pages", backupDir)
@@ -122,9 +124,6 @@ func (s site) fillFeatures() releasedFacts {
 	post("acme", 2)
 	q.fixed(savedFix, "acme changed 2; cold changed 1")
 	s.admin("PUT /v1/tenants/cold/limits", `{"concurrent": false}`).is(http.StatusOK)
-	s.send(s.token("cold", ""), "POST /v3/pipeline",
-		`{"requests": [{"type": "sequence", "sql": "PRAGMA foreign_keys=OFF"}, {"type": "close"}]}`).is(http.StatusOK) // refused, and noted all the same
-	s.admin("GET /v1/tenants/cold", "").has("foreign_keys=OFF")
 	q.putToSleep("acme", "cold", "behind")
 	s.admin("POST /v1/migrations?group=directory", `{"name": "times-ten", "sql": "UPDATE t SET amount = amount * 10"}`).is(http.StatusCreated)
 	notices := client.NoticeOptions{Follow: true}

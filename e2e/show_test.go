@@ -20,8 +20,6 @@ func TestShowMarksWhatIsOldOrHeld(t *testing.T) {
 	s.admin("PUT /v1/tenants/imported", string(file)).is(http.StatusCreated)
 	term := devtest.Terminal{T: t, Env: []string{"PADDOCK_TOKEN=" + s.AdminToken}}
 	term.Prints(`Held +imported: it takes no write`, "tenant show imported --url "+s.url())
-	s.admin("POST /db/acme/v2/pipeline", `{"requests": [{"type": "sequence", "sql": "PRAGMA foreign_keys=0"}, {"type": "close"}]}`).is(http.StatusOK)
-	term.Prints(`Lone PRAGMA +foreign_keys=OFF`, "tenant show acme --url "+s.url())
 
 	var open api.Tenant
 	waitUntil(t, "its writer describes it, with its standbys", func() bool {

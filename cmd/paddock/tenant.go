@@ -132,7 +132,7 @@ func (conn *connection) tenantShow() *cobra.Command {
 				fmt.Fprintf(w, "Writes\trefused: %s\n", t.WritesRefused)
 			}
 			for _, pragma := range t.LonePragmas {
-				fmt.Fprintf(w, "Lone PRAGMA\t%s: some statements are refused until its client sends its opposite alone, or the admin token does with /* for all clients */ after PRAGMA\n", pragma)
+				fmt.Fprintf(w, "Lone PRAGMA\t%s: an earlier release remembered it. Some statements are refused until the admin token sends its opposite, with /* for all clients */ after PRAGMA\n", pragma)
 			}
 		})
 	})

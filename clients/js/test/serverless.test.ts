@@ -32,7 +32,7 @@ test("a result beyond the limit streams through a cursor", async () => {
 test("the writer dies in a transaction, and beside an idle connection", async () => {
   const { tenant, db } = await start();
   const idle = connect(tenant);
-  await idle.exec("PRAGMA foreign_keys = off; INSERT INTO t VALUES ('before')");
+  await idle.exec("PRAGMA automatic_index = off; INSERT INTO t VALUES ('before')");
   await db.exec("BEGIN");
   await db.run("INSERT INTO t VALUES ('first half')");
   await tenant.killWriter();
@@ -43,7 +43,7 @@ test("the writer dies in a transaction, and beside an idle connection", async ()
   assert.equal(db.inTransaction, true);
   await db.exec("ROLLBACK");
   assert.deepEqual(await column(db), ["before"]);
-  assert.deepEqual(await idle.get("SELECT * FROM pragma_foreign_keys"), { foreign_keys: 0 });
+  assert.deepEqual(await idle.get("SELECT * FROM pragma_automatic_index"), { automatic_index: 0 });
 });
 
 test("whatever refuses a statement in a transaction, the later ones don't commit", async () => {

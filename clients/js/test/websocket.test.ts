@@ -49,7 +49,7 @@ test("a stream's first request is refused if a close would undo it, though none 
   ]) {
     const stream = client.openStream();
     await Promise.all([
-      assert.rejects(first(stream), { code: "SQLITE_MISUSE", message: /such as SELECT 1/ }),
+      assert.rejects(first(stream), { code: "SQLITE_MISUSE", message: /such as SELECT 1|gone by your next call/ }),
       assert.rejects(stream.run("INSERT INTO t VALUES (2)"), { code: "STREAM_EXPIRED" }),
     ]);
   }

@@ -23,11 +23,3 @@ func LikelyCommits(body []byte) bool {
 	}
 	return HasTurn(head)
 }
-
-// FromEarlierShell says whether a body has the very bytes that the shell of 0.4.0 puts around a PRAGMA.
-// They come from its Session.Run, which no pool calls, and a session never goes on with another stream.
-func FromEarlierShell(body []byte) bool {
-	const start, end = `"requests":[{"type":"batch","batch":{"steps":[{"stmt":{"sql":"`, `","args":[]}}]}},{"type":"get_autocommit"}]}`
-	return bytes.HasSuffix(body, []byte(end)) &&
-		(bytes.HasPrefix(body, []byte("{"+start)) || bytes.HasPrefix(body, []byte(`{"baton":"`+string(leadingBaton(body))+`",`+start)))
-}

@@ -17,9 +17,9 @@ type Setup struct {
 	runs    bool     // any statement
 	beganAt Position // that transaction, unless the pipeline inherited it
 
-	// The last statement that uses tables, that reads a PRAGMA, that is an ALTER, and that sets each PRAGMA.
-	usedAt, inspectedAt, alteredAt Position
-	setAt                          map[string]Position
+	// The last statement that uses tables, that reads a PRAGMA, and that sets each PRAGMA.
+	usedAt, inspectedAt Position
+	setAt               map[string]Position
 }
 
 func (u *Setup) follow(s *Statement) {
@@ -33,9 +33,6 @@ func (u *Setup) follow(s *Statement) {
 	case sqltext.Define:
 		if !sqltext.CreatesTemp(s.SQL) {
 			u.usedAt = s.At
-		}
-		if sqltext.Starts(sqltext.First(s.SQL), "alter") {
-			u.alteredAt = s.At
 		}
 	case sqltext.Pragma:
 		name, hasArgument := sqltext.PragmaOf(sqltext.First(s.SQL))
@@ -80,15 +77,5 @@ func (u *Setup) Unended(at Position) bool {
 // Last says whether no later statement can use a temporary table that this one makes.
 func (u *Setup) Last(at Position) bool { return at > max(u.usedAt, u.inspectedAt) }
 
-// Lone says whether a statement has the last word on a PRAGMA, and no later one is affected by it.
-func (u *Setup) Lone(at Position, pragma string) bool {
-	switch {
-	case u.setAt[pragma] > at:
-		return false
-	case pragma == KeysOff.Pragma():
-		return at > max(u.usedAt, u.beganAt) // to read it back is no use of it, but an empty dump's transaction is
-	case pragma == LegacyAlter.Pragma():
-		return at > u.alteredAt
-	}
-	return u.Last(at)
-}
+// LastWord says whether no later statement sets the PRAGMA that this one sets.
+func (u *Setup) LastWord(at Position, pragma string) bool { return u.setAt[pragma] <= at }

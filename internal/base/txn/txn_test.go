@@ -113,48 +113,16 @@ func TestALimitLosesATransactionThatWritesOrIsAboutTo(t *testing.T) {
 	}
 }
 
-func TestNotesOfManyPartiesAreBoundedAndNoneIsLost(t *testing.T) {
-	t.Parallel()
-	var notes txn.Notes
-	for id := range 1000 {
-		add := txn.Amendment{Add: txn.KeysOff, By: 1, Party: txn.NamedParty(id)}
-		if notes = notes.With(add); notes.With(add) != notes || len(notes) > 8*513 {
-			t.Fatalf("%d notes are %q", id, notes)
+func TestNotesAreReadAsReleasesHaveStoredThem(t *testing.T) {
+	const refused, named, legacy = "\x01\x00\x00\x00\x00\x01\x00\x00", "\x01\x07\x00\x00\x00\x01\x01\x00", "\x02\x01\x00\x00\x00\xff\xff\xff"
+	for notes, want := range map[txn.Notes][2]txn.Switch{
+		"": {}, refused: {txn.KeysOff, 0}, named: {txn.KeysOff, txn.KeysOff}, refused + legacy: {txn.KeysOff | txn.LegacyAlter, txn.LegacyAlter},
+	} {
+		if got := [2]txn.Switch{notes.Binding(true), notes.Binding(false)}; got != want {
+			t.Errorf("%q binds a tenant's token and another with %v, want %v", notes, got, want)
 		}
 	}
-	for id := range 999 {
-		notes = notes.With(txn.Amendment{End: txn.KeysOff, Party: txn.NamedParty(id)})
-	}
-	if !notes.Has(txn.KeysOff) {
-		t.Error("the last party's note was ended by others")
-	}
-}
-
-func TestNotesAreBoundedAndOutlastAllThatDoNotEndThem(t *testing.T) {
-	t.Parallel()
-	notes := txn.Notes("").With(txn.Amendment{Add: txn.LegacyAlter, By: 1})
-	for by := range txn.Sender(1000) {
-		add := txn.Amendment{Add: txn.KeysOff, By: by + 2}
-		if notes = notes.With(add); notes.With(add) != notes || len(notes) > 8*257 {
-			t.Fatalf("%d notes are %q", by, notes)
-		}
-	}
-	for by := range txn.Sender(1000) {
-		notes = notes.With(txn.Amendment{Withdraw: by + 2})
-	}
-	if !notes.Has(txn.KeysOff) {
-		t.Error("a sender that found no room was withdrawn")
-	}
-	if got := notes.With(txn.Amendment{End: txn.KeysOff}); got != "\x02\x01\x00\x00\x00\x00\x00\x00" {
-		t.Errorf("got %q", got)
-	}
-}
-
-func TestANamedTokenHasThePartyThatReleasesHaveStored(t *testing.T) {
-	t.Parallel()
-	for id, want := range map[int]txn.Party{1: 3, 1 << 24: 4, 1 << 30: 130} {
-		if got := txn.NamedParty(id); got != want {
-			t.Errorf("the token %d has the party %d, and had %d", id, got, want)
-		}
+	if got := txn.Notes(refused + legacy + named).Without(txn.KeysOff); got != legacy {
+		t.Errorf("clearing one switch left %q", got)
 	}
 }

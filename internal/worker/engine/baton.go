@@ -12,7 +12,6 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/txn"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/engine/sqlite"
 )
@@ -34,9 +33,7 @@ type baton struct {
 	session sqlite.Session
 	stored  storedSQL // unless it is over maxBatonSQL
 
-	// These are left out if there are none.
-	dump   dumpStage  // outside a transaction
-	sender txn.Sender // of the lone switches with which its last request ended
+	dump dumpStage // outside a transaction; it is left out if there is none
 }
 
 const (
@@ -104,11 +101,8 @@ func (s *signer) encode(room *batonRoom, tenant string, b *baton) []byte {
 	for _, sql := range b.stored {
 		raw = wire.Bytes(wire.Int(raw, int64(sql.id)), sql.text)
 	}
-	if b.dump != noDump || b.sender != 0 {
+	if b.dump != noDump {
 		raw = append(raw, byte(b.dump))
-	}
-	if b.sender != 0 {
-		raw = wire.Uint(raw, b.sender)
 	}
 	room.raw = s.sign(tenant, raw)
 	text := room.text[:0]
@@ -159,7 +153,7 @@ func (s *signer) decode(room *batonRoom, tenant string, text []byte) (b baton, e
 		b.dump = dumpStage(r.Byte())
 	}
 	if r.More() {
-		b.sender = txn.Sender(r.Uint())
+		r.Uint() // 0.5.0 names the stream's note here
 	}
 	if err := r.Close(); err != nil {
 		return b, fmt.Errorf("%w: %w", ErrBadRequest, err)

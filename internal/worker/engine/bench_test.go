@@ -61,7 +61,7 @@ func (l *sealingLog) Commit(ctx context.Context, w *pages.Writer, _ []byte, _ le
 	return l.db.TXID(), err
 }
 
-func (*sealingLog) Amend(context.Context, txn.Amendment, bool) (lease.TXID, error) { return 0, nil }
+func (*sealingLog) ClearNotes(context.Context, txn.Switch) (lease.TXID, error) { return 0, nil }
 
 func (*sealingLog) Recall(context.Context) ([]byte, lease.TXID, bool, error) {
 	return nil, 0, false, nil

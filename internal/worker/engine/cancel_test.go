@@ -42,7 +42,6 @@ func TestACancelledRequestCommitsNothingAndIsRefusedForGood(t *testing.T) {
 			must(t, err)
 			equal(t, string(again), string(answer))
 		}
-		equal(t, tn.notes, "")
 		tn.stream().want(count, "0")
 	}
 }

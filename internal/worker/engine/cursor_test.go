@@ -17,7 +17,7 @@ import (
 
 // cursor runs a batch as a cursor, takes on its baton, and counts its rows.
 func (s *stream) cursor(t *testing.T, request object) (rows int, err error) {
-	body, err := json.Marshal(object{"baton": s.baton, "batch": request["batch"]})
+	body, err := json.Marshal(object{"baton": s.baton, "batch": request["batch"], "pinned": true})
 	must(t, err)
 	var all []byte
 	req := s.tn.request("", body)

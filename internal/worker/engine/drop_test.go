@@ -5,12 +5,13 @@ import (
 	"testing"
 
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/txn"
 )
 
 // apart sends each statement with a close, as ORMs do, and returns the message of the first that fails, or "".
 func (tn *tenant) apart(script string) string {
 	for stmt, rest := sqltext.Cut([]byte(script)); stmt != nil; stmt, rest = sqltext.Cut(rest) {
-		if failure := tn.stream().send(execute(string(stmt)), object{"type": "close"})[0].Error; failure != nil {
+		if failure := tn.stock().send(execute(string(stmt)), object{"type": "close"})[0].Error; failure != nil {
 			return failure.Message
 		}
 	}
@@ -21,14 +22,16 @@ const keysOff, keysOn = "PRAGMA foreign_keys=OFF;", "PRAGMA foreign_keys=ON;"
 
 func TestARebuildWithEachStatementApartKeepsTheRowsThatReferToIt(t *testing.T) {
 	tn := newTenant(t, newEngine(t), invoices+"; CREATE TABLE cards(account REFERENCES accounts ON DELETE RESTRICT); INSERT INTO cards VALUES (1)")
+	tn.toolsToken = true
 	equal(t, tn.pooled(keysOff+rebuildAccounts+keysOn), "")
 	equal(t, tn.apart("PRAGMA defer_foreign_keys=ON;"+keysOff+rebuildAccounts+rebuildInvoices), "")
 	tn.stream().want(allInvoices, "2,3,2")
 
-	s := tn.stream().script("BEGIN;" + rebuildAccounts)
+	s := tn.stock().script("BEGIN;" + rebuildAccounts)
 	s.want("INSERT INTO lines VALUES (7, 7)", "SQLITE_CONSTRAINT")
 	s.script("COMMIT").want(allInvoices, "2,3,2")
 
+	tn.toolsToken = false
 	equal(t, tn.apart(keysOn+"DROP TABLE cards; DELETE FROM invoices WHERE id = 2"), "")
 	tn.stream().want(allInvoices, "1,2,1")
 	tn.stream().want("DROP TABLE accounts", "SQLITE_CONSTRAINT")
@@ -37,7 +40,8 @@ func TestARebuildWithEachStatementApartKeepsTheRowsThatReferToIt(t *testing.T) {
 func TestADropThatWouldChangeOtherTablesIsRefused(t *testing.T) {
 	for why, before := range map[string]func(*tenant){
 		"no PRAGMA":               func(*tenant) {},
-		"on again":                func(tn *tenant) { tn.apart(keysOff + keysOn) },
+		"one that was refused":    func(tn *tenant) { tn.apart(keysOff) },
+		"a note of 0.5.0":         func(tn *tenant) { tn.noted = txn.KeysOff },
 		"a stream that used it":   func(tn *tenant) { tn.stream().send(execute(keysOff), execute("SELECT 1"), object{"type": "close"}) },
 		"a stream that is kept":   func(tn *tenant) { tn.stream().send(execute(keysOff), getAutocommit) },
 		"too late to take effect": func(tn *tenant) { tn.stream().send(execute("BEGIN"), execute(keysOff), object{"type": "close"}) },

@@ -60,8 +60,8 @@ type Request struct {
 	ReadOnly   bool         // as the token says
 	Operator   bool         // it has the admin token
 	Migrated   bool         // the tenant has taken a migration
-	Notes      txn.Notes    // the lone switches that stand for the tenant
-	Party      txn.Party    // as the token says
+	Rebuilds   bool         // its token is a schema tool's
+	Noted      txn.Switch   // the switches whose notes bind it: see [txn.Notes]
 	Concurrent bool         // the tenant's setting: any BEGIN but an exclusive one is concurrent
 	Key        []byte       // the same in every attempt (E1); may be nil
 	Deadline   time.Time    // for waiting in queues; 8 s from now if zero
@@ -103,8 +103,8 @@ type Log interface {
 	Running()
 	// Busy is called again and again while it waits for a core or for memory, and while a long rehearsal reads its pages.
 	Busy()
-	// Amend appends a record that changes the tenant's [Request.Notes], and returns its txid. inTurn says that the caller has the write turn.
-	Amend(ctx context.Context, change txn.Amendment, inTurn bool) (lease.TXID, error)
+	// ClearNotes appends a record that ends the tenant's notes of these switches, and returns its txid. It is called outside the write turn.
+	ClearNotes(ctx context.Context, of txn.Switch) (lease.TXID, error)
 	// Commit appends one record with w's draft, which may be empty, and the request's receipt, and
 	// applies it. It is called in the write turn. After an error nothing was appended.
 	// The answer shows that record, or if the draft is empty only the pages as of pagesAt.

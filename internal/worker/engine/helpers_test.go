@@ -50,7 +50,9 @@ type tenant struct {
 	mu        sync.Mutex
 	receipts  map[string]receipt
 	commitErr error
-	notes     txn.Notes
+	noted     txn.Switch
+
+	toolsToken bool // its stock clients have a schema tool's token
 }
 
 type receipt struct {
@@ -105,10 +107,10 @@ func (l requestLog) Recall(context.Context) ([]byte, lease.TXID, bool, error) {
 	return r.answer, r.txid, found, nil
 }
 
-func (l requestLog) Amend(_ context.Context, change txn.Amendment, _ bool) (lease.TXID, error) {
+func (l requestLog) ClearNotes(_ context.Context, of txn.Switch) (lease.TXID, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.notes = l.notes.With(change)
+	l.noted &^= of
 	return l.pages.TXID(), nil
 }
 
@@ -135,7 +137,7 @@ func (l requestLog) Commit(_ context.Context, w *pages.Writer, answer []byte, sh
 func (tn *tenant) request(key string, body []byte) *engine.Request {
 	tn.mu.Lock()
 	defer tn.mu.Unlock()
-	return &engine.Request{Body: body, Key: []byte(key), Notes: tn.notes, Log: requestLog{tn, key}}
+	return &engine.Request{Body: body, Key: []byte(key), Noted: tn.noted, Log: requestLog{tn, key}}
 }
 
 type object = map[string]any
@@ -234,7 +236,9 @@ type stream struct {
 	tn         *tenant
 	baton      *string
 	readOnly   bool
-	party      txn.Party
+	stock      bool // it doesn't declare that it never replaces its stream
+	rebuilds   bool
+	operator   bool
 	concurrent bool   // by the tenant's setting
 	key        string // of the next request only
 	horizon    engine.Horizon
@@ -244,15 +248,21 @@ type stream struct {
 
 func (tn *tenant) stream() *stream { return &stream{tn: tn} }
 
+// stock returns a stream of a client that may replace it unnoticed.
+func (tn *tenant) stock() *stream { return &stream{tn: tn, stock: true, rebuilds: tn.toolsToken} }
+
 func (s *stream) body(requests ...object) []byte {
 	body, err := json.Marshal(object{"baton": s.baton, "requests": requests})
 	must(s.tn.t, err)
+	if !s.stock && bytes.Contains(bytes.ToLower(body), []byte("pragma")) { // as the Go client's Session does
+		body = append(body[:len(body)-1], `,"pinned":true}`...)
+	}
 	return body
 }
 
 func (s *stream) try(requests ...object) ([]result, error) {
 	req := s.tn.request(s.key, s.body(requests...))
-	req.ReadOnly, req.Party, s.key = s.readOnly, s.party, ""
+	req.ReadOnly, req.Rebuilds, req.Operator, s.key = s.readOnly, s.rebuilds, s.operator, ""
 	if s.patience != 0 {
 		req.Deadline = time.Now().Add(s.patience)
 	}

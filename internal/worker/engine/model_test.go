@@ -8,7 +8,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/enginetest"
 )
@@ -56,7 +55,6 @@ func TestTenantsBehaveLikeSeparateDatabases(t *testing.T) {
 type twin struct {
 	*tenant
 	streamState
-	switches
 	client *stream
 	plain  *enginetest.Plain
 	secret string
@@ -64,6 +62,7 @@ type twin struct {
 
 type streamState struct {
 	lost     bool // its transaction is, until ROLLBACK
+	ignored  bool // the open transaction's last PRAGMA foreign_keys was OFF
 	refused  bool // a cascade, in this request
 	madeTemp bool // so a refusal may close it
 	closed   bool
@@ -79,7 +78,6 @@ func (tw *twin) request(statements []string, args ...[]any) {
 	for i, sql := range statements {
 		requests = append(requests, execute(sql, args[i]...))
 	}
-	tw.client.party, tw.waived = txn.TenantTokens, 0
 	for i, result := range tw.client.send(append(requests, getAutocommit)...)[:len(requests)] {
 		got := result.String()
 		if result.Error != nil {
@@ -87,12 +85,13 @@ func (tw *twin) request(statements []string, args ...[]any) {
 		}
 		tw.said = append(tw.said, fmt.Sprint(statements[i], args[i]))
 		if err := tw.expect(strings.Replace(statements[i], "CONCURRENT", "DEFERRED", 1), got, args[i]); err != nil {
-			tw.t.Fatalf("%v\nwhile the tenant remembers %q, on a stream that has sent:\n%s", err, tw.notes.Pragmas(), strings.Join(tw.said, "\n"))
+			tw.t.Fatalf("%v\non a stream that has sent:\n%s", err, strings.Join(tw.said, "\n"))
 		}
 	}
-	if tw.refused {
-		tw.heedRefusal()
+	if tw.refused && tw.madeTemp {
+		tw.reconnect()
 	}
+	tw.refused = false
 }
 
 func (tw *twin) expect(sql, got string, args []any) error {
@@ -117,10 +116,7 @@ func (tw *twin) expect(sql, got string, args []any) error {
 		return nil
 	}
 	tw.madeTemp = tw.madeTemp || strings.HasPrefix(sql, "CREATE TEMP") || strings.HasPrefix(sql, "CREATE VIRTUAL TABLE temp.")
-	switch tw.followSwitch(sql); {
-	case tw.refusesDrop(sql):
-		return fails(legacyRefusal)
-	case tw.refusesCascade(sql, args):
+	if tw.followSwitch(sql); tw.refusesCascade(sql, args) {
 		tw.refused = true
 		tw.lose()
 		return fails(cascadeRefusal)

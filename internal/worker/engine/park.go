@@ -59,9 +59,9 @@ func (r *run) nextBaton() []byte {
 
 func (r *run) batonOf(inTransaction, held bool) []byte {
 	b := baton{tenant: r.db.id, inTransaction: inTransaction, lost: r.state.Lost(), session: r.session}
-	b.needsWriter = r.gone && !r.renewed || r.needsWriter()
-	b.turnless, b.sender, b.concluded = r.turn != writing, r.sender, r.concluded && b.lost
-	if b.lost || r.gone && !r.renewed {
+	b.needsWriter = r.gone || r.needsWriter()
+	b.turnless, b.concluded = r.turn != writing, r.concluded && b.lost
+	if b.lost || r.gone {
 		b.cause = r.cause
 	}
 	if !inTransaction {

@@ -105,7 +105,16 @@ func (r *run) closeStream(followed bool) error {
 	return nil
 }
 
+var errPoolDropped = sqlite.NewError("SQLITE_MISUSE", "this statement was not run, since your pool has dropped the transaction or the temporary table "+
+	"that this connection's last call began. Use db.Begin, or a sql.Conn")
+
 func (r *run) steps(index int, req *hrana.Request) error {
+	// An odd mark says that a stream's first call left something on it, and that no later call on that stream has succeeded.
+	first, marked := len(r.body.Baton) == 0, r.body.Echo%2 == 1
+	if first && marked && !r.req.Cursor {
+		r.closed, r.finished = true, true // so the pool takes another connection
+		return errPoolDropped
+	}
 	r.answer.BeginSteps(req.Type)
 	r.outcomes = r.outcomes[:0]
 	inherited := r.state.Inside()
@@ -140,6 +149,9 @@ func (r *run) steps(index int, req *hrana.Request) error {
 		r.loseTransaction(byScript)
 	}
 	r.answer.EndSteps()
+	if marked || first && len(r.body.Requests) == 1 && (r.state.Inside() || r.conn != nil && r.conn.Private()) {
+		r.answer.Mark(r.body.Echo + 1)
+	}
 	return nil
 }
 
@@ -175,9 +187,6 @@ func (r *run) unusable(sql hrana.SQL) error {
 		return r.lossError()
 	case r.req.Cancelled():
 		return errCancelled
-	case r.gone && r.sender == r.sender.Owned():
-		r.renewed = true // its client would go on with a new stream, which would lack the switch, and couldn't end its note
-		return r.cause.streamGone()
 	case r.gone:
 		r.closed = true // not before its client has had an error, as some take a missing baton for a new stream
 		return r.cause.streamGone()

@@ -21,7 +21,6 @@ type standing struct {
 	cause    cause // of that, or of the transaction's loss
 	closed   bool  // the answer gets no baton
 	finished bool  // the client has closed it
-	renewed  bool  // its client has heard that it is gone, so the next request goes on with what the baton holds
 	lingers  bool  // see [run.linger]
 	failure  error // the last in its answer
 
@@ -42,7 +41,6 @@ func (r *run) read(tenant string, known *hrana.Shapes) (b baton, err error) {
 		b, err = r.engine.batons.decode(&r.batons, tenant, r.body.Baton)
 	}
 	r.session, r.stored, r.dump = b.session, append(r.stored, b.stored...), b.dump
-	r.heedNotes(b.sender)
 	if !b.inTransaction {
 		r.session.StopDeferring()
 	}

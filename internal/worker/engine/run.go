@@ -6,6 +6,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/stock"
+	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -23,12 +24,13 @@ type run struct {
 	holdings
 	standing
 	beginning
-	setup
 	attachment
 	exposure
 	meter
 	watched
 
+	at          txn.Position // of the running statement; 0 in a script
+	switches    switches
 	chance      chance
 	forecast    forecast
 	largeChunks bool // its cursor has the memory for those

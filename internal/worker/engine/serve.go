@@ -144,15 +144,12 @@ func (r *run) perform(dst []byte) (reply, error) {
 	if !inherited { // others have had the turn since its last request
 		r.doubtDump()
 	}
-	before := outset{r.session, r.setup, r.state.Inside()}
+	before := outset{r.session, r.switches, r.state.Inside()}
 	err := r.metered(r.requests)
 	if err == nil && r.req.Cancelled() && r.turn == writing && r.db.pages.Writer().Drafted() {
 		err = r.undoCancelled(dst, before)
 	}
 	if err == nil {
-		if before.inside && r.closed && r.plan.Runs() { // its client kept the stream only for that transaction
-			r.endNotes()
-		}
 		err = r.conclude()
 	}
 	if err != nil && r.req.Cancelled() {
@@ -183,7 +180,6 @@ func (r *run) perform(dst []byte) (reply, error) {
 		r.lingers = inherited && (r.plan.Writes || r.plan.Sketches) && !r.held() && !r.flushed
 	}
 	r.detach()
-	r.withdrawNotes()
 	if s := r.stream; s != nil && (r.held() || r.lingers) {
 		s.seq++
 		r.engine.forgetLast(s)
@@ -204,7 +200,7 @@ func (r *run) conclude() error {
 	if r.open() && r.req.keyedTransaction() && r.needsReceipt() { // its COMMIT failed or was skipped
 		r.loseTransaction(byFailedCommit)
 	}
-	if err := r.amendNotes(); err != nil {
+	if err := r.clearNotes(); err != nil {
 		return err
 	}
 	return r.holdIfNeeded()

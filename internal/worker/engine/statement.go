@@ -51,7 +51,6 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 		return effect, err
 	}
 	r.exposed = r.exposed || kind.Writes() && !r.state.Inside()
-	endsDump := kind == sqltext.Commit && r.isWholeDump()
 	if err := r.followDump(kind, step.SQL.Text); err != nil {
 		return effect, err
 	}
@@ -62,14 +61,12 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 	r.current, r.sighted = step.SQL.Text, false
 	if err = r.prepareFor(kind); err == nil {
 		effect, err = r.execute(kind, step, rows)
+		err = r.explainCascade(err)
 		if err == nil && kind == sqltext.Pragma {
 			err = r.judgePragma(step.SQL.Text, session)
 		}
 		if err == nil && kind == sqltext.Define {
 			r.session.Unknown.Changes = false
-		}
-		if err == nil && endsDump {
-			r.endNotes()
 		}
 		r.req.tab.rowsWritten += effect.Affected
 		if errors.Is(err, pages.ErrTooLarge) {
@@ -115,7 +112,7 @@ func (r *run) prepareFor(kind sqltext.Kind) error {
 
 func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (_ hrana.Effect, err error) {
 	defer r.chance.endStatement()
-	r.session.SparesChildren = r.sparing || r.tx.spares || r.lacks(txn.KeysOff)
+	r.session.SparesChildren = r.sparing || r.tx.spares || r.rebuilding() || r.noted(txn.KeysOff)
 	if refusal := r.guard.CascadeError(kind); refusal != nil && !r.session.SparesChildren {
 		r.session.SparesChildren = true
 		defer func() {
@@ -147,7 +144,7 @@ func (r *run) dispatch(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (h
 		case sqltext.Starts(first, "vacuum"):
 			r.db.rowIDs.spoil()
 		case alter.IsDrop(first):
-			return r.conn.DropTable(step, rows, r.migrating || r.lacks(txn.KeysOff) && r.notes.HasLone(txn.KeysOff))
+			return r.conn.DropTable(step, rows, r.migrating || r.rebuilding())
 		}
 		if change, ok := alter.Parse(step.SQL.Text); ok {
 			rows.Begin(hrana.NoColumns)

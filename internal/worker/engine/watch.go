@@ -127,9 +127,9 @@ func (r *run) heedCancel() {
 
 // An outset is how a request found its stream.
 type outset struct {
-	session sqlite.Session
-	setup   setup
-	inside  bool // a transaction
+	session  sqlite.Session
+	switches switches
+	inside   bool // a transaction
 }
 
 // undoCancelled takes back all that the request did, and answers it anew with each statement failing.
@@ -140,7 +140,7 @@ func (r *run) undoCancelled(dst []byte, before outset) error {
 	r.closeConn()
 	r.db.pages.Writer().Discard()
 	r.endTransaction()
-	r.session, r.setup, r.state = before.session, before.setup, lostIf(before.inside)
+	r.session, r.switches, r.state = before.session, before.switches, lostIf(before.inside)
 	r.cause, r.closed, r.finished, r.exposed = byOperator, false, false, true
 	r.answer.Reset(dst, r.req.Cursor)
 	err := r.metered(r.requests)

@@ -166,7 +166,6 @@ func (t *tenant) beginSaving() (end func(error) error) {
 
 // upload writes pages, history and receipts to storage, and returns the content that names them.
 // It goes on until the settings have stood still, since they must be those of the content's txid.
-// The notes alone may be later ones, which at worst are those of a request in doubt. Clients may change them without a pause.
 //
 // Embedded replicas need each checkpoint in the history to have all that was committed before the previous one was published.
 // So none is cut while a head is on its way, and each is a draft until it is sent.
@@ -178,7 +177,7 @@ func (t *tenant) upload(ctx context.Context, d *data, cold bool) (lease.Content,
 		before := *t.settingsApplied(d)
 		content, err := t.uploadOnce(ctx, d, cold)
 		after := *t.settings.Load()
-		if before.Notes = after.Notes; err != nil || before == after {
+		if err != nil || before == after {
 			content.Settings = t.forHead(d, after)
 			return content, err
 		}

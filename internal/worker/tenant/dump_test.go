@@ -3,6 +3,7 @@ package tenant
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 
 	"paddock/internal/base/call"
@@ -16,7 +17,7 @@ func TestNoClientLoadsADumpIntoATenantThatHasTakenMigrations(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.create("a")
 	script := func(sql string) bool {
-		body := fmt.Sprintf(`{"requests":[{"type":"sequence","sql":%q},{"type":"close"}]}`, sql)
+		body := fmt.Sprintf(`{"requests":[{"type":"sequence","sql":%q},{"type":"close"}]}`, sql+"PRAGMA foreign_keys=ON")
 		return !bytes.Contains(must(f.send(request("a", call.PipelineV2, body))).Body, []byte(`"error"`))
 	}
 	if !script(off + begin + table + row + "COMMIT;") {
@@ -37,7 +38,8 @@ func TestNoClientLoadsADumpIntoATenantThatHasTakenMigrations(t *testing.T) {
 	for _, dump := range [][]string{{off, begin, table, row, row, "COMMIT"}, {"PRAGMA defer_foreign_keys=TRUE;", table, row, row}} {
 		baton := ""
 		for _, sql := range dump { // by a client that ignores errors
-			baton = parse(must(f.send(request("a", call.PipelineV2, pipeline(baton, false, sql))))).Baton
+			pinned := strings.TrimSuffix(pipeline(baton, false, sql), "}") + `,"pinned":true}`
+			baton = parse(must(f.send(request("a", call.PipelineV2, pinned)))).Baton
 		}
 	}
 	if script(d1) || script(begin) { // the openings of dumps whose statements come apart

@@ -25,9 +25,10 @@ var (
 func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]byte, engine.Basis) error) (outcome, error) {
 	a.sql = engine.Request{
 		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly, Migrated: a.settings.Migration.Level > 0,
-		Operator: a.Grant.Source.Kind == call.AdminToken, Clients: a.host.cfg.Clients,
+		Operator: a.Grant.Source.Kind == call.AdminToken, Rebuilds: a.Grant.Rebuilds, Noted: a.settings.Notes.Binding(!a.Grant.Admin),
+		Clients: a.host.cfg.Clients,
 		// A key that stands for a whole transaction would keep a conflict as its answer for good.
-		Deadline: a.deadline, Client: a.Client, Notes: a.settings.Notes, Party: partyOf(a.Grant), Log: a, Horizon: a.t.tenure, Flush: flush,
+		Deadline: a.deadline, Client: a.Client, Log: a, Horizon: a.t.tenure, Flush: flush,
 		Concurrent: a.concurrent() && !bytes.HasPrefix(body, []byte(receipt.TransactionMark)),
 	}
 	if a.Escort != nil && flush == nil {
@@ -122,34 +123,20 @@ func (a *attempt) Recall(ctx context.Context) (answer []byte, txid lease.TXID, f
 	return answer, r.Shown(cmp.Or(r.TXID, a.d.db.TXID())), err == nil, err
 }
 
-func partyOf(g call.Grant) txn.Party {
-	switch {
-	case g.Source.Kind == call.NamedToken:
-		return txn.NamedParty(g.Source.Number)
-	case g.Admin:
-		return txn.Operator
-	}
-	return txn.TenantTokens
-}
-
-// Amend implements [engine.Log].
-func (a *attempt) Amend(ctx context.Context, change txn.Amendment, inTurn bool) (txid lease.TXID, err error) {
-	amend := func() error {
-		if err := a.recheck(); err != nil {
-			return err
-		}
-		err := a.t.appendSettings(a.d, receipt.Receipt{}, func(s *Settings) { s.Notes = s.Notes.With(change) })
-		txid = a.d.db.TXID()
-		return err
-	}
-	if inTurn {
-		err = amend()
-		return txid, err
+// ClearNotes implements [engine.Log].
+func (a *attempt) ClearNotes(ctx context.Context, of txn.Switch) (lease.TXID, error) {
+	if notes := a.settings.Notes; notes.Without(of) == notes {
+		return 0, nil
 	}
 	ctx, cancel := context.WithDeadline(ctx, a.deadline)
 	defer cancel()
-	err = a.t.do(ctx, lifecycle.Append, amend)
-	return txid, err
+	err := a.t.do(ctx, lifecycle.Append, func() error {
+		if err := a.recheck(); err != nil {
+			return err
+		}
+		return a.t.appendSettings(a.d, receipt.Receipt{}, func(s *Settings) { s.Notes = s.Notes.Without(of) })
+	})
+	return a.d.db.TXID(), err
 }
 
 // Commit implements [engine.Log].

@@ -8,7 +8,6 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
-	"paddock/internal/base/txn"
 )
 
 // Rows takes a statement's result. The values are valid during the call, and an error ends the
@@ -22,11 +21,14 @@ type Rows interface {
 var ErrInDoubt = errors.New("SQLite failed just after a commit")
 
 // ErrKeyAction is the failure of a statement under [Session.SparesChildren].
-var ErrKeyAction = &hrana.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CONSTRAINT_FOREIGNKEY",
-	Message: "FOREIGN KEY constraint failed: a key's ON DELETE or ON UPDATE would change rows, though a client has sent PRAGMA foreign_keys=OFF. " +
-		"That holds only on its own stream, and does nothing inside a transaction or batch(), so send it in one script with this statement, before any BEGIN. " +
-		"If the rows should change, send PRAGMA foreign_keys=ON in one request with it. If the client that turned keys off has gone, " +
-		"send PRAGMA " + txn.ForAllClients + " foreign_keys=ON by itself with the admin token"}
+var ErrKeyAction = KeyActionError("though your client has sent PRAGMA foreign_keys=OFF. That does nothing inside a transaction or batch(), " +
+	"so send it in one script with this statement, before any BEGIN, and end that script with PRAGMA foreign_keys=ON")
+
+// KeyActionError returns an error like [ErrKeyAction], with another reason.
+func KeyActionError(why string) *hrana.Error {
+	return &hrana.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CONSTRAINT_FOREIGNKEY",
+		Message: "FOREIGN KEY constraint failed: a key's ON DELETE or ON UPDATE would change rows, " + why}
+}
 
 var errUnknownCount = NewError("SQLITE_MISUSE", "last_insert_rowid() needs an earlier INSERT on its own stream, and changes() an earlier write. "+
 	"Most clients take a new stream for each call. Use the result of the write itself, or RETURNING, or send both in one batch or transaction")

@@ -75,7 +75,7 @@ function heading({ name, state, writer, stale, held, branch, expires_at, writes_
     held && `It is held as ${held}, and takes no ${held === "staying" ? "migration" : "write or migration"} until: paddock migrate release`,
     writes_refused && `Writes are refused: ${writes_refused}`,
     expires_at && `It will be deleted at ${new Date(expires_at).toLocaleString()}.`,
-    ...lone_pragmas.map((pragma) => `PRAGMA ${pragma} was sent alone, so some statements are refused until a client sends its opposite alone.`),
+    ...lone_pragmas.map((pragma) => `PRAGMA ${pragma} was remembered by an earlier release, so some statements are refused until an operator clears it.`),
   ];
   return h("div", {}, h("h1", {}, name, ...marks.flatMap((mark) => [" ", badge(mark)])), ...cautions.map((text) => (text ? caution(text) : "")));
 }
