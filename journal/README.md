@@ -80,7 +80,8 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Stale indexes](stale-indexes.md) | Rebuilt at first use, by the version in SQLite's own header |
 | [The values of another SQLite](dialects.md) | Each database keeps its writer's defaults and rounding, and only wrong indexes are rebuilt |
 | [Our own SQL](own-sql.md) | A tenant's text reaches it only as a value or a quoted name |
-| [Keys that are off](keys-off.md) | An accepted `foreign_keys=OFF` holds, or cascades fail |
+| [Keys that are off](keys-off.md) | An accepted `foreign_keys=OFF` holds, or cascades fail. The next entry replaces it |
+| [PRAGMAs](pragmas.md) | None outlasts its request, unless its connection is pinned or its token is a schema tool's |
 | [Schemas](schemas.md) | Tenants share by what their schemas say: root pages, statistics and tables are looked up on demand |
 | [Statements](statements.md) | One connection serves all schemas, statements are kept by their form, and plans by classes of arguments |
 | [Taking turns](sharing-sql.md) | A deferred transaction takes the turn at its first read, and gives it up when that hurts |

@@ -1,12 +1,8 @@
 # A refused `foreign_keys=OFF` leaves its tenant refusing cascades
 
-Status: open
+Status: fixed
 Area: sql
 Severity: outage
-
-- Symptom: Cascades fail after `foreign_keys=OFF` was refused
-- Trigger: A program sent it alone with a tenant's token, and stopped at the error
-- Remedy: Run the program again with a named token, or send `PRAGMA foreign_keys=ON` with the admin token
 
 **Found by** an independent tester (a model). 0.4.0 doesn't have it.
 
@@ -19,4 +15,6 @@ Severity: outage
 **Partly fixed** by a second developer (a model). The note now binds only the tenant's own tokens, so applications with a named token or the admin token go on.
 And it ends when the tool follows the error's advice, and finishes with a named token. `TestARefusedSwitchBindsOnlyTheTenantsOwnTokens` shows both.
 
-**What is left.** A tenant's tokens have no id, so the application's `DELETE` is that of a tool that has carried on. A note that ends after some minutes would shorten the outage, but let a slow tool lose rows that 0.4.0 kept.
+**What was left.** A tenant's tokens have no id, so the application's `DELETE` is that of a tool that has carried on. A note that ends after some minutes would shorten the outage, but let a slow tool lose rows that 0.4.0 kept.
+
+**Fix** A refusal leaves nothing behind. A program that ignores it can cascade, but it has had an error: see [the rule](../pragmas.md). `TestNoSwitchOutlastsItsRequest` shows it.

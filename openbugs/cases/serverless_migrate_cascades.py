@@ -6,7 +6,7 @@ APP = """
 import { createClient } from "@tursodatabase/serverless/compat";
 const [url, authToken, control] = process.argv.slice(1);
 const db = createClient({ url, authToken });
-await (control ? db.executeMultiple("PRAGMA foreign_keys=OFF; DELETE FROM p") : db.migrate(["DELETE FROM p"]));
+await (control ? db.executeMultiple("PRAGMA foreign_keys=OFF; DELETE FROM p; PRAGMA foreign_keys=ON") : db.migrate(["DELETE FROM p"]));
 await db.close();
 console.log("done");
 """

@@ -61,7 +61,7 @@ func (r *run) rebuilding() bool { return r.req.Rebuilds && r.switches.stated&txn
 // refuseForSwitch says why a statement may not run for want of a switch.
 func (r *run) refuseForSwitch(kind sqltext.Kind, sql []byte) error {
 	switch {
-	case r.switches.refusal != nil && kind != sqltext.Rollback:
+	case r.switches.refusal != nil && !cleansUp(kind, sql):
 		return r.switches.refusal
 	case kind == sqltext.Define && r.noted(txn.LegacyAlter):
 		if sql = sqltext.First(sql); alter.IsDrop(sql) || sqltext.Starts(sql, "alter", "table") {
@@ -69,6 +69,12 @@ func (r *run) refuseForSwitch(kind sqltext.Kind, sql []byte) error {
 		}
 	}
 	return nil
+}
+
+// cleansUp says whether a statement may run behind a refusal. Clients send these whatever has failed, and some don't expect their errors.
+func cleansUp(kind sqltext.Kind, sql []byte) bool {
+	name, _ := sqltext.PragmaOf(sqltext.First(sql))
+	return kind == sqltext.Rollback || kind == sqltext.Pragma && sqlite.IsSwitch(name)
 }
 
 // explainCascade has the refusal of a cascade name its cause.

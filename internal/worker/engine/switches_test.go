@@ -44,6 +44,10 @@ func TestNothingRunsBehindARefusedSwitch(t *testing.T) {
 	steps := []object{{"stmt": stmt(keysOff)}, {"stmt": stmt(reload)}}
 	equal(t, tn.stock().send(object{"type": "batch", "batch": object{"steps": steps}})[0].Response.Result.Errors[1].Code, "SQLITE_MISUSE")
 
+	s := tn.stock()
+	equal(t, fmt.Sprint(s.send(execute(keysOff), execute(legacyOn), execute("PRAGMA user_version=1"), execute(keysOn))), "[ SQLITE_MISUSE SQLITE_MISUSE ]")
+	s.want("SELECT * FROM pragma_foreign_keys, pragma_user_version", "1,0")
+
 	// A WebSocket's client may have sent the next request already.
 	answer, _, err := tn.Serve(t.Context(), tn.request("", []byte(`{"may_close":true,"requests":[{"type":"execute","stmt":{"sql":"`+keysOff+`"}}]}`)), nil)
 	if !strings.Contains(string(answer), `--rebuild`) || !strings.Contains(string(answer), `"baton":null`) {
