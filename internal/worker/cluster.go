@@ -87,8 +87,6 @@ func (w *worker) elected(chore string) func() bool {
 
 func (w *worker) retention() time.Duration { return admin.Retention(w.records.Current()) }
 
-func (w *worker) concurrent() bool { return w.records.Current().Concurrent }
-
 func (w *worker) urlOf(node string) string {
 	m, _ := w.node.View().Member(node)
 	return m.URL

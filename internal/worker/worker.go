@@ -196,15 +196,13 @@ func (w *worker) openData(context.Context) (err error) {
 
 func (w *worker) startTenants(ctx context.Context) (err error) {
 	w.host = tenant.New(tenant.Config{
-		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Clock: w.clock, Recheck: w.tokens.Recheck, While: w.tokens.While,
+		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Clock: w.clock,
+		Cluster: hostCluster{w.records, w.node}, Tokens: w.tokens, Plans: hostPlans{w.records}, Clients: w.records,
 		ReceiptMemory: w.budget.receipts, TempDir: w.tempDir(), Crowded: w.budget.crowded, Note: w.ledger.Note, Outbox: w.outbox,
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 			return w.router.Ask(ctx, node, req)
 		},
-		Revive:     (&migrate.Fleet{Config: migrate.Config{Records: w.records}}).ReviveGroup, // a tenant may open before w.migrations is set
-		Concurrent: w.concurrent, Clients: w.records, Retention: w.retention, Reread: w.records.Reread, Planned: w.records.Enrolled(), Replan: w.records.CatchUp,
-		StorageSilence: w.node.StorageSilence,
-		IdleAfter:      w.IdleAfter, CheckpointAfter: w.CheckpointAfter, Promised: migrate.Promised(w.records),
+		IdleAfter: w.IdleAfter, CheckpointAfter: w.CheckpointAfter,
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 	_ = w.awaitTerm(ctx, termWaitAtStart) // without one it still answers fences

@@ -89,10 +89,8 @@ func (a *attempt) detach(ctx context.Context, op operation) (call.Answer, error)
 	answer, err := share(ctx, a.t, name, func(ctx context.Context) (call.Answer, error) {
 		ctx, cancel := context.WithTimeout(ctx, time.Hour)
 		defer cancel()
-		if while := own.host.cfg.While; while != nil {
-			ctx, cancel = while(ctx, req.Grant.Source)
-			defer cancel()
-		}
+		ctx, cancel = own.host.cfg.Tokens.While(ctx, req.Grant.Source)
+		defer cancel()
 		return op(ctx, &own)
 	})
 	a.doubt = err == nil || !final(classify(err))
@@ -106,14 +104,13 @@ func (a *attempt) callersWait(ctx context.Context) (context.Context, context.Can
 		return context.WithDeadline(ctx, a.deadline)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	if silence, pause := a.host.cfg.StorageSilence, time.Until(a.deadline); silence != nil {
-		go func() {
-			for ctxtime.Sleep(ctx, pause) && silence() < failover.Hold {
-				pause = failover.Heartbeat
-			}
-			cancel()
-		}()
-	}
+	cluster, pause := a.host.cfg.Cluster, time.Until(a.deadline)
+	go func() {
+		for ctxtime.Sleep(ctx, pause) && cluster.StorageSilence() < failover.Hold {
+			pause = failover.Heartbeat
+		}
+		cancel()
+	}()
 	return ctx, cancel
 }
 
@@ -131,7 +128,7 @@ func once(op operation) operation {
 			var answer call.Answer
 			if answer, err = op(ctx, a); err == nil {
 				body = answer.Body
-				txid, err = a.t.note(ctx, a.d, receipt.New(a.Key, a.hash, body, nil))
+				txid, err = a.d.note(ctx, receipt.New(a.Key, a.hash, body, nil))
 			}
 		}
 		if err != nil {
@@ -160,7 +157,7 @@ func (a *attempt) show(ctx context.Context) (call.Answer, error) {
 		return call.Answer{}, err
 	}
 	head := a.t.tenure.Head()
-	head.TXID, head.Size, head.Settings = txid, size, a.t.forHead(a.d, *current)
+	head.TXID, head.Size, head.Settings = txid, size, a.d.forHead(*current)
 	tenant, err := settings.Describe(a.t.name, head)
 	if plan := a.t.currentPlan(); plan.Result(a.Tenant, current.Migration).RefusesWrites {
 		tenant.Held, tenant.WritesRefused = plan.Held(current.Migration), plan.Remedy(a.Tenant, current.Migration)
@@ -189,7 +186,7 @@ func (a *attempt) grant() (call.Answer, error) {
 }
 
 func flush(ctx context.Context, a *attempt) (call.Answer, error) {
-	head, err := a.t.checkpoint(ctx)
+	head, err := a.t.saver.checkpoint(ctx)
 	return call.Answer{TXID: head.TXID, Route: a.t.tenure.Route()}, err
 }
 
@@ -230,12 +227,12 @@ func setLimits(ctx context.Context, a *attempt) (call.Answer, error) {
 func (a *attempt) reconfigure(ctx context.Context, change func(*Settings)) (call.Answer, error) {
 	_, _, found, err := a.Recall(ctx)
 	if err == nil && !found {
-		err = a.t.reconfigure(ctx, a.d, receipt.New(a.Key, a.hash, nil, nil), change)
+		err = a.d.reconfigure(ctx, receipt.New(a.Key, a.hash, nil, nil), change)
 	}
 	if err != nil {
 		return call.Answer{}, err
 	}
-	if _, err := a.t.checkpoint(ctx); err != nil {
+	if _, err := a.t.saver.checkpoint(ctx); err != nil {
 		return call.Answer{}, err
 	}
 	return a.show(ctx)

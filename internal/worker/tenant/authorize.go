@@ -34,10 +34,7 @@ func (a *attempt) authorize() error {
 
 // checkSource refuses a named token, an admin token or a key that has ended since a worker took the request.
 func (a *attempt) checkSource() error {
-	if a.host.cfg.Recheck == nil {
-		return nil
-	}
-	if err := a.host.cfg.Recheck(a.source()); err != nil {
+	if err := a.host.cfg.Tokens.Recheck(a.source()); err != nil {
 		return call.AsRefusal(err)
 	}
 	return nil

@@ -32,9 +32,12 @@ const (
 	tidyPatience = 10 * time.Minute
 )
 
-// backlog is what a tenant has yet to checkpoint.
-type backlog struct {
-	unsaved atomic.Int64 // bytes of log
+// A saver says when one tenant needs a checkpoint, and makes it.
+type saver struct {
+	t *tenant
+	pasts
+
+	unsaved atomic.Int64 // bytes of log that no checkpoint has
 	limit   int64        // of those, from which a checkpoint is due at once
 	due     moment       // 0 if there is nothing
 	retry   moment       // after a failure, nothing is tried before this; 0 after a success
@@ -43,57 +46,57 @@ type backlog struct {
 }
 
 // dateBacklog counts the time to a checkpoint from the oldest commit in the log, so that no move or failover puts it off.
-func (t *tenant) dateBacklog() {
-	if !t.undated.Swap(false) {
+func (s *saver) dateBacklog() {
+	if !s.undated.Swap(false) {
 		return
 	}
-	head := t.tenure.Head()
-	if t.tenure.Last() == head.TXID {
+	head := s.t.tenure.Head()
+	if s.t.tenure.Last() == head.TXID {
 		return
 	}
 	manifest, _ := pagefile.ParseManifest(head.Manifest)
 	oldest := manifest.Latest.Time // stands in for a record that has no date, or can't be read
-	_ = t.log().Changes(head.TXID, head.TXID+1, func(_ lease.TXID, change []byte) error {
+	_ = s.t.log().Changes(head.TXID, head.TXID+1, func(_ lease.TXID, change []byte) error {
 		made, err := pages.ChangeTime(change)
 		if err == nil {
 			oldest = made
 		}
 		return err
 	})
-	wait := jitter(t.host.cfg.CheckpointAfter)
-	age := min(t.host.cfg.Clock.Date().Latest-oldest.Earliest, wait.Microseconds())
-	t.due.lower(t.host.now() + wait - time.Duration(max(age, 0))*time.Microsecond)
+	wait := jitter(s.t.host.cfg.CheckpointAfter)
+	age := min(s.t.host.cfg.Clock.Date().Latest-oldest.Earliest, wait.Microseconds())
+	s.due.lower(s.t.host.now() + wait - time.Duration(max(age, 0))*time.Microsecond)
 }
 
 // changed notes that there is more to checkpoint.
-func (t *tenant) changed(logBytes int) {
-	if t.due.get() == 0 {
-		t.due.set(t.host.now() + jitter(t.host.cfg.CheckpointAfter))
+func (s *saver) changed(logBytes int) {
+	if s.due.get() == 0 {
+		s.due.set(s.t.host.now() + jitter(s.t.host.cfg.CheckpointAfter))
 	}
-	if n := t.unsaved.Add(int64(logBytes)); n >= t.limit && n-int64(logBytes) < t.limit {
-		t.hurry()
+	if n := s.unsaved.Add(int64(logBytes)); n >= s.limit && n-int64(logBytes) < s.limit {
+		s.hurry()
 	}
 }
 
 // jitter keeps tenants that woke together, or are equally busy, from checkpointing together.
 func jitter[T ~int64](mean T) T { return mean/2 + rand.N(mean) }
 
-func (t *tenant) hurry() {
-	now := t.host.now()
-	t.due.set(now)
-	if now >= t.retry.get() {
-		t.host.chores.push(t, urgent)
+func (s *saver) hurry() {
+	now := s.t.host.now()
+	s.due.set(now)
+	if now >= s.retry.get() {
+		s.t.host.chores.push(s.t, urgent)
 	}
 }
 
-func (t *tenant) isDue(now time.Duration) bool {
-	due := t.due.get()
-	return due != 0 && due <= now || t.unsaved.Load() >= min(t.limit, t.host.dueBytes.Load())
+func (s *saver) isDue(now time.Duration) bool {
+	due := s.due.get()
+	return due != 0 && due <= now || s.unsaved.Load() >= min(s.limit, s.t.host.dueBytes.Load())
 }
 
-func (t *tenant) isUntidy(now time.Duration) bool {
-	d, saved := t.data.Load(), t.saved.get()
-	return d != nil && (saved == 0 || now-saved >= tidyPause) && d.db.Untidy(t.retention())
+func (s *saver) isUntidy(now time.Duration) bool {
+	d, saved := s.t.data.Load(), s.saved.get()
+	return d != nil && (saved == 0 || now-saved >= tidyPause) && d.db.Untidy(s.retention())
 }
 
 // dueBytes returns the size of log from which tenants must checkpoint to remove so much excess.
@@ -103,7 +106,7 @@ func dueBytes(tenants []*tenant, excess int64) int64 {
 	if excess <= 0 {
 		return size
 	}
-	for _, r := range rankBy(tenants, func(t *tenant) float64 { return float64(t.unsaved.Load()) }) {
+	for _, r := range rankBy(tenants, func(t *tenant) float64 { return float64(t.saver.unsaved.Load()) }) {
 		size, excess = int64(r.score), excess-int64(r.score)
 		if excess <= 0 {
 			break
@@ -113,19 +116,19 @@ func dueBytes(tenants []*tenant, excess int64) int64 {
 }
 
 // checkpoint publishes everything so far, and returns a head with that content.
-func (t *tenant) checkpoint(ctx context.Context) (head lease.Head, err error) {
-	err = t.whileSaving(ctx, func(d *data) error {
-		content, err := t.upload(ctx, d, false)
-		head = t.tenure.Head()
+func (s *saver) checkpoint(ctx context.Context) (head lease.Head, err error) {
+	err = s.whileSaving(ctx, func(d *data) error {
+		content, err := s.upload(ctx, d, false)
+		head = s.t.tenure.Head()
 		if err == nil && !same(head.Content, content) {
 			d.db.Offer()
-			head.Content, err = content, t.tenure.Publish(ctx, content)
+			head.Content, err = content, s.t.tenure.Publish(ctx, content)
 		}
 		if err != nil {
 			return err
 		}
 		if err := d.db.Settled(ctx, content); err != nil { // F4: only now may files be deleted
-			t.host.cfg.Logger.Debug("files are left for a later clean-up", "tenant", t.name, "err", err)
+			s.t.host.cfg.Logger.Debug("files are left for a later clean-up", "tenant", s.t.name, "err", err)
 		}
 		return nil
 	})
@@ -137,29 +140,29 @@ func same(a, b lease.Content) bool {
 }
 
 // whileSaving runs save as the tenant's only checkpoint.
-func (t *tenant) whileSaving(ctx context.Context, save func(*data) error) error {
-	return t.do(ctx, lifecycle.Checkpoint, func() error {
-		end := t.beginSaving()
-		return end(save(t.data.Load()))
+func (s *saver) whileSaving(ctx context.Context, save func(*data) error) error {
+	return s.t.do(ctx, lifecycle.Checkpoint, func() error {
+		end := s.beginSaving()
+		return end(save(s.t.data.Load()))
 	})
 }
 
 // beginSaving comes before a checkpoint's snapshot. The backlog counts as cleared if end is given no error.
-func (t *tenant) beginSaving() (end func(error) error) {
-	start, unsaved := time.Now(), t.unsaved.Load()
-	t.saved.set(t.host.now())
-	t.due.set(0) // so that any commit which misses the snapshot sets a new time
+func (s *saver) beginSaving() (end func(error) error) {
+	start, unsaved := time.Now(), s.unsaved.Load()
+	s.saved.set(s.t.host.now())
+	s.due.set(0) // so that any commit which misses the snapshot sets a new time
 	return func(err error) error {
 		if !errors.Is(err, lifecycle.ErrInUse) {
-			t.host.metrics.checkpoints.observe(start, err)
+			s.t.host.metrics.checkpoints.observe(start, err)
 		}
 		if err != nil {
-			t.due.set(t.host.now())
-			t.examine(err)
+			s.due.set(s.t.host.now())
+			s.t.examine(err)
 			return err
 		}
-		t.unsaved.Add(-unsaved)
-		t.retry.set(0)
+		s.unsaved.Add(-unsaved)
+		s.retry.set(0)
 		return nil
 	}
 }
@@ -169,28 +172,37 @@ func (t *tenant) beginSaving() (end func(error) error) {
 //
 // Embedded replicas need each checkpoint in the history to have all that was committed before the previous one was published.
 // So none is cut while a head is on its way, and each is a draft until it is sent.
-func (t *tenant) upload(ctx context.Context, d *data, cold bool) (lease.Content, error) {
-	if err := t.tenure.FinishPublish(ctx); err != nil {
+func (s *saver) upload(ctx context.Context, d *data, cold bool) (lease.Content, error) {
+	if err := s.t.tenure.FinishPublish(ctx); err != nil {
 		return lease.Content{}, err
 	}
 	for {
-		before := *t.settingsApplied(d)
-		content, err := t.uploadOnce(ctx, d, cold)
-		after := *t.settings.Load()
+		before := *d.settingsApplied()
+		content, err := s.uploadOnce(ctx, d, cold)
+		after := *s.t.settings.Load()
 		if err != nil || before == after {
-			content.Settings = t.forHead(d, after)
+			content.Settings = d.forHead(after)
 			return content, err
 		}
 	}
 }
 
-func (t *tenant) uploadOnce(ctx context.Context, d *data, cold bool) (lease.Content, error) {
+func (s *saver) uploadOnce(ctx context.Context, d *data, cold bool) (lease.Content, error) {
 	defer d.recountReceipts()
 	return d.state.Checkpoint(ctx, pages.CheckpointOptions{
-		Retention: t.retention(),
-		Confirm:   t.confirmRetention,
+		Retention: s.retention(),
+		Confirm:   s.confirmRetention,
 		Cold:      cold,
 		Draft:     true,
-		Busy:      t.host.Load().CommitsPerS > busyRate*float64(threads.Cores()),
+		Busy:      s.t.host.Load().CommitsPerS > busyRate*float64(threads.Cores()),
 	})
+}
+
+// prepareEarly is the tenant's [replay.Source.Early].
+func (s *saver) prepareEarly(ctx context.Context) (pages.CheckpointOptions, error) {
+	if err := s.t.tenure.AwaitClaim(ctx); err != nil {
+		return pages.CheckpointOptions{}, err
+	}
+	s.due.set(s.t.host.now())
+	return pages.CheckpointOptions{Retention: s.retention(), Confirm: s.confirmRetention, Busy: true}, nil
 }

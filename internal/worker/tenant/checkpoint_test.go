@@ -11,7 +11,7 @@ import (
 	"paddock/internal/worker/tenant/lifecycle"
 )
 
-// Embedded replicas rely on what these tests show: see [tenant.upload].
+// Embedded replicas rely on what these tests show: see [saver.upload].
 
 func (f *fleet) checkpoints() uint64 {
 	return must(pagefile.ParseManifest(f.head("a").Manifest)).Latest.Number
@@ -43,7 +43,7 @@ func TestAnAbandonedSleepLeavesNoCheckpointInTheHistory(t *testing.T) {
 	before := f.checkpoints()
 	f.expect("a", "INSERT INTO t VALUES (1)", "")
 	release()
-	if must(a.checkpoint(t.Context())); f.checkpoints() != before+1 {
+	if must(a.saver.checkpoint(t.Context())); f.checkpoints() != before+1 {
 		t.Errorf("the history went from %d checkpoints to %d", before, f.checkpoints())
 	}
 }
@@ -61,7 +61,7 @@ func TestNoCheckpointIsCutWhileAHeadIsOnItsWay(t *testing.T) {
 	defer f.storage.beforePut.Store(nil)
 	impatient, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
-	if _, err := a.checkpoint(impatient); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := a.saver.checkpoint(impatient); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -71,7 +71,7 @@ func TestNoCheckpointIsCutWhileAHeadThatFailedMayStillWin(t *testing.T) {
 	f.create("a")
 	a := f.workers[0].lookup("a")
 	f.storage.losesHeads.Store(true)
-	if _, err := a.checkpoint(t.Context()); err == nil {
+	if _, err := a.saver.checkpoint(t.Context()); err == nil {
 		t.Fatal("it was published")
 	}
 	f.storage.beforePut.Store(new(func() {
@@ -82,5 +82,5 @@ func TestNoCheckpointIsCutWhileAHeadThatFailedMayStillWin(t *testing.T) {
 	defer f.storage.beforePut.Store(nil)
 	f.expect("a", "INSERT INTO t VALUES (1)", "")
 	f.storage.losesHeads.Store(false)
-	must(a.checkpoint(t.Context()))
+	must(a.saver.checkpoint(t.Context()))
 }

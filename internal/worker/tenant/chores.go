@@ -29,9 +29,9 @@ func newSleeps(cores int) *queue {
 
 // tend is the job of the host's chores.
 func (t *tenant) tend() {
-	t.dateBacklog()
+	t.saver.dateBacklog()
 	now := t.host.now()
-	if ended(t.tenure) || now < t.retry.get() {
+	if ended(t.tenure) || now < t.saver.retry.get() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(pace.WithRank(t.host.ctx, pace.Background), workTimeout)
@@ -40,14 +40,14 @@ func (t *tenant) tend() {
 	switch {
 	case t.isIdle(now):
 		_, err = t.sleep(ctx, lifecycle.IdleSleep)
-	case t.isDue(now) || t.isUntidy(now):
-		_, err = t.checkpoint(ctx)
+	case t.saver.isDue(now) || t.saver.isUntidy(now):
+		_, err = t.saver.checkpoint(ctx)
 	}
 	if err == nil || errors.Is(err, lifecycle.ErrInUse) || ended(t.tenure) || t.host.ctx.Err() != nil {
 		return
 	}
-	if t.retry.get() == 0 {
+	if t.saver.retry.get() == 0 {
 		t.host.cfg.Logger.Warn("a checkpoint failed, and will be retried", "tenant", t.name, "err", err)
 	}
-	t.retry.set(t.host.now() + jitter(retryPause))
+	t.saver.retry.set(t.host.now() + jitter(retryPause))
 }

@@ -30,10 +30,10 @@ func TestNoRecordIsAppendedOnceTheDataIsClosed(t *testing.T) {
 				w.Commit()
 				closeData(host, d)
 				f.eventually("the data is closed", func() bool { return d.db.Err() != nil })
-				_, err := a.commit(t.Context(), d, w, by, []byte("done"), 0)
+				_, err := d.commit(t.Context(), w, by, []byte("done"), 0)
 				return err
 			})
-			_, noted := a.note(t.Context(), d, receipt.Receipt{})
+			_, noted := d.note(t.Context(), receipt.Receipt{})
 			if err == nil || noted == nil || a.tenure.Last() != last {
 				t.Errorf("the commit gave %v and the note %v, and the log went from txid %d to %d", err, noted, last, a.tenure.Last())
 			}

@@ -40,7 +40,7 @@ func (h *Host) thinOut(tenants []*tenant, now time.Duration) {
 	unused := rankBy(tenants, func(t *tenant) float64 { return float64(now - t.used.get()) })[:surplus]
 	h.surplusBefore.set(now - max(time.Duration(unused[surplus-1].score)-1, leastIdle))
 	for _, r := range unused {
-		if now >= r.t.retry.get() && r.t.isIdle(now) {
+		if now >= r.t.saver.retry.get() && r.t.isIdle(now) {
 			h.chores.push(r.t, urgent)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 func TestALargeTenantsForkAndMoveEndOnAWriterThatHearsNoStorage(t *testing.T) {
-	f := newFleet(t, 3, Config{StorageSilence: func() time.Duration { return time.Minute }})
+	f := newFleet(t, 3, Config{Cluster: stub{silence: time.Minute}})
 	f.create("a")
 	f.expect("a", "INSERT INTO t VALUES (zeroblob(5000000))", "") // its size alone would allow far longer
 	for len(f.head("a").Route().Standbys) < 2 {

@@ -33,7 +33,7 @@ func remove(ctx context.Context, a *attempt) (call.Answer, error) {
 	case !damaged(err):
 		return call.Answer{}, err
 	}
-	if _, unsaved := t.checkpoint(ctx); unsaved != nil && !t.allStored() { // it reads less than a last one does
+	if _, unsaved := t.saver.checkpoint(ctx); unsaved != nil && !t.allStored() { // it reads less than a last one does
 		return call.Answer{}, call.Refuse(api.Conflict, "the tenant's latest commits can't be kept, since its files are damaged: put those back, or purge it (%v)", err)
 	}
 	return call.Answer{}, t.deleteAsStored(ctx, true)

@@ -28,7 +28,7 @@ func TestTheWriterConfirmsADeletion(t *testing.T) {
 			t.Run(fmt.Sprint(how, damaged), func(t *testing.T) {
 				f := newFleet(t, 3, Config{})
 				f.create("a")
-				must(f.workers[0].lookup("a").checkpoint(t.Context()))
+				must(f.workers[0].lookup("a").saver.checkpoint(t.Context()))
 				if damaged {
 					f.damage()
 				}
@@ -71,7 +71,7 @@ func TestADamagedTenantCanBeDeletedOrPurged(t *testing.T) {
 func TestOnlyAPurgeGivesUpCommitsThatADamagedTenantCannotStore(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.create("a")
-	must(f.workers[0].lookup("a").checkpoint(t.Context()))
+	must(f.workers[0].lookup("a").saver.checkpoint(t.Context()))
 	f.expect("a", "INSERT INTO t VALUES (1)", "")
 	f.damage()
 	f.kill(0)

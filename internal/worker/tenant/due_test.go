@@ -28,12 +28,12 @@ func (f *fleet) stored() (size int64) {
 // retaining returns a fleet whose retention is an hour, until the returned function makes it next to nothing.
 func retaining(t *testing.T) (_ *fleet, lower func()) {
 	var lowered atomic.Bool
-	return newFleet(t, 3, Config{Retention: func() time.Duration {
+	return newFleet(t, 3, Config{Cluster: stub{retention: func() time.Duration {
 		if lowered.Load() {
 			return time.Millisecond
 		}
 		return time.Hour
-	}}), func() { lowered.Store(true) }
+	}}}), func() { lowered.Store(true) }
 }
 
 func TestMovesDoNotPutOffACheckpoint(t *testing.T) {
@@ -54,10 +54,10 @@ func TestAnOpenTenantExpiresItsHistoryWithoutWriting(t *testing.T) {
 	f.create("a")
 	tenant := f.workers[0].lookup("a")
 	f.expect("a", "INSERT INTO t VALUES (randomblob(3000000))", "")
-	must(tenant.checkpoint(t.Context()))
+	must(tenant.saver.checkpoint(t.Context()))
 	f.expect("a", "DELETE FROM t", "")
 	f.expect("a", "VACUUM", "")
-	must(tenant.checkpoint(t.Context()))
+	must(tenant.saver.checkpoint(t.Context()))
 	lower()
 	f.eventually("the files are gone", func() bool { return f.stored() < 1e5 })
 	if d := tenant.data.Load(); ended(tenant.tenure) {
@@ -74,7 +74,7 @@ func TestATenantThatShrinksAndSleepsKeepsOnlyItsContent(t *testing.T) {
 	f.expect("a", "INSERT INTO t VALUES (randomblob(3000000))", "")
 	f.expect("a", "DELETE FROM t", "")
 	f.expect("a", "VACUUM", "")
-	must(f.workers[0].lookup("a").checkpoint(t.Context()))
+	must(f.workers[0].lookup("a").saver.checkpoint(t.Context()))
 	f.admin("a", call.Sleep, "")
 	needs := pagefile.Needs{}
 	must(0, f.workers[0].cfg.Pages.AddLatest(t.Context(), needs, "a", f.head("a")))
@@ -89,7 +89,7 @@ func TestTheFilesOfAChangeThatWasNeverLoggedExpire(t *testing.T) {
 	f, lower := retaining(t)
 	f.create("a")
 	tenant := f.workers[0].lookup("a")
-	must(tenant.checkpoint(t.Context()))
+	must(tenant.saver.checkpoint(t.Context()))
 	before := f.stored()
 	w := tenant.data.Load().db.Writer()
 	noise := make([]byte, 3e6)
@@ -103,7 +103,7 @@ func TestTheFilesOfAChangeThatWasNeverLoggedExpire(t *testing.T) {
 	}
 	lower()
 	f.eventually("the files are gone", func() bool {
-		must(tenant.checkpoint(t.Context()))
+		must(tenant.saver.checkpoint(t.Context()))
 		return f.stored() < 1e5
 	})
 }
@@ -119,7 +119,7 @@ func TestExpiryWaitsForAnExportOfThePast(t *testing.T) {
 	export := must(f.workers[0].Serve(t.Context(), request("a", call.Export, `{"at_txid":2}`)))
 	lower()
 	time.Sleep(2 * time.Second) // expiry goes by whole seconds
-	must(tenant.checkpoint(t.Context()))
+	must(tenant.saver.checkpoint(t.Context()))
 	f.refused(request("a", call.Export, `{"at_txid":2}`), api.OutOfRange)
 	must(f.workers[0].provisioner.FromFile(t.Context(), "copy", bytes.NewReader(rest(export)), api.Import{MaxBytes: 1 << 30}, nil))
 	f.expect("copy", "SELECT length(n) FROM t", "3000000")
@@ -128,25 +128,25 @@ func TestExpiryWaitsForAnExportOfThePast(t *testing.T) {
 
 func TestAWriterThatMissedARaiseOfTheRetentionKeepsItsHistory(t *testing.T) {
 	var reachable, raised atomic.Bool
-	f := newFleet(t, 3, Config{
-		Retention: func() time.Duration {
+	f := newFleet(t, 3, Config{Cluster: stub{
+		retention: func() time.Duration {
 			if raised.Load() {
 				return time.Hour
 			}
 			return time.Millisecond
 		},
-		Reread: func(context.Context) error {
+		reread: func(context.Context) error {
 			if !reachable.Load() {
 				return errors.New("cut off")
 			}
 			raised.Store(true)
 			return nil
 		},
-	})
+	}})
 	f.create("a")
 	tenant := f.workers[0].lookup("a")
 	oldest := func() any {
-		return must(pagefile.ParseManifest(must(tenant.checkpoint(t.Context())).Manifest)).Oldest.Number
+		return must(pagefile.ParseManifest(must(tenant.saver.checkpoint(t.Context())).Manifest)).Oldest.Number
 	}
 	before := oldest()
 	f.expect("a", "INSERT INTO t VALUES (1)", "")

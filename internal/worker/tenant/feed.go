@@ -43,7 +43,7 @@ func (a *attempt) tail(ctx context.Context) (call.Answer, error) {
 		if a.t.tenure.Head().Version != head.Version { // replicas rely on those two being of one moment
 			continue
 		}
-		t.Facts = a.host.facts(a.t.settingsApplied(a.d))
+		t.Facts = a.host.facts(a.d.settingsApplied())
 		err := a.t.fill(&t)
 		if err == nil || errors.Is(err, errTailFull) {
 			return call.Answer{TXID: t.Last, Route: a.t.tenure.Route(), Body: t.Append(nil)}, nil

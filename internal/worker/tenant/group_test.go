@@ -15,14 +15,14 @@ import (
 func TestAWorkerReadsTheRecordForAGroupThatItHasNotHeardOf(t *testing.T) {
 	var f *fleet
 	var created atomic.Pointer[time.Time]
-	f = newFleet(t, 4, Config{Replan: func(_ context.Context, moment time.Time) error {
+	f = newFleet(t, 4, Config{Plans: stub{replan: func(_ context.Context, moment time.Time) error {
 		for _, w := range f.workers {
 			if moment.After(*created.Load()) { // or else its last read of the record will do
 				w.SetPlan(&migrate.Plan{Group: "g", Revision: 1, Limits: api.Limits{ResultBytes: 2000}, Steps: []migrate.Step{step("one", "CREATE TABLE t AS SELECT 5 n")}})
 			}
 		}
 		return nil
-	}})
+	}}})
 	created.Store(new(time.Now()))
 	must(f.workers[0].provisioner.Empty(t.Context(), "a", settings.First(migrate.Membership{Group: "g"}, migrate.Progress{}, api.Limits{})))
 	must(f.workers[0].Serve(t.Context(), request("a", call.PipelineV2, pipeline("", true, "UPDATE t SET n = 6"))))

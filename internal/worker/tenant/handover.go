@@ -37,10 +37,10 @@ func (t *tenant) awaitSchema(ctx context.Context) error {
 // serveMeanwhile lets a tenant that was open under its last writer serve as in a rollout, unless it lacks a step that
 // has been promised. It needs the write turn.
 func (t *tenant) serveMeanwhile(ctx context.Context, q migrate.Query, at migrate.Progress) error {
-	if t.migrated.Load() != nil || !t.tenure.Inherited() || t.host.cfg.Promised == nil {
+	if t.migrated.Load() != nil || !t.tenure.Inherited() {
 		return nil
 	}
-	promised, err := t.host.cfg.Promised(ctx, t.member.Group)
+	promised, err := t.host.cfg.Plans.Promised(ctx, t.member.Group)
 	if err != nil {
 		return nil //nolint:nilerr // it serves when it has taken the step
 	}

@@ -9,7 +9,6 @@ package tenant
 import (
 	"cmp"
 	"context"
-	"log/slog"
 	"maps"
 	"os"
 	"slices"
@@ -17,22 +16,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
-	"paddock/internal/base/call"
-	"paddock/internal/base/clock"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/slowlog"
-	"paddock/internal/base/stock"
 	"paddock/internal/base/threads"
-	"paddock/internal/storage"
 	"paddock/internal/worker/admit"
-	"paddock/internal/worker/engine"
-	"paddock/internal/worker/feed/notices"
-	"paddock/internal/worker/feed/outbox"
-	"paddock/internal/worker/pages"
 	"paddock/internal/worker/replication"
-	"paddock/internal/worker/tenant/migrate"
 	"paddock/internal/worker/tenant/stash"
 )
 
@@ -49,53 +37,6 @@ var choreLimits = pace.Limits{Floor: 0.25, Usual: 0.5, Ceiling: saveWidth}
 
 const chorePatience = 2 * time.Second
 
-// Config is what a Host needs.
-type Config struct {
-	Node    string
-	Storage storage.Storage
-	Pages   *pages.Cache
-	Engine  *engine.Engine
-	Clock   *clock.Clock
-	Outbox  *outbox.Outbox // may be nil
-	// Ask makes one attempt of a request at the given worker.
-	Ask func(ctx context.Context, node string, req *call.Request) (call.Answer, error)
-	// Concurrent, if set, returns the cluster's setting for concurrent transactions.
-	Concurrent func() bool
-	// Clients, if set, says which client libraries are refused.
-	Clients   stock.Policy
-	Retention func() time.Duration // of history
-	// Reread, if set, returns once Retention has every change from before the call. No history expires without that.
-	Reread func(context.Context) error
-	// Planned, if set, is closed once the plan of migrations can be trusted. No SQL runs before that.
-	Planned <-chan struct{}
-	// Replan, if set, returns once the plan in force has every change from before the given moment.
-	Replan func(context.Context, time.Time) error
-	// Revive, if set, makes a tenant's group again if it was deleted while the tenant was being made.
-	Revive func(ctx context.Context, group string) error
-	// Promised, if set, returns the plan that operators may by now have been told is in force everywhere.
-	Promised func(ctx context.Context, group string) (*migrate.Plan, error)
-	// Recheck, if set, refuses a token that the cluster has ended. It must not block.
-	Recheck func(call.Source) error
-	// StorageSilence, if set, says how long this worker has been without an answer from storage.
-	StorageSilence func() time.Duration
-	// While, if set, returns a context that ends with the token.
-	While func(context.Context, call.Source) (context.Context, context.CancelFunc)
-	// Note, if set, is given the last state of a tenant that leaves, unless [Host.Changed] has told of it.
-	Note func(notices.State)
-
-	IdleAfter       time.Duration // without a request until a tenant goes cold; 0 is 2 minutes
-	CheckpointAfter time.Duration // from a commit until its checkpoint, on average; 0 is 10 minutes
-
-	// Crowded, if set, says whether the worker's memory is too full for more than so many open tenants.
-	Crowded func(open int) bool
-
-	ReceiptMemory int64  // bytes for the unsaved receipts of clients' keys, and as many for the index of the saved; 0 is 256 MiB
-	TempDir       string // for the rest of that index; "" is the system's
-
-	Metrics prometheus.Registerer
-	Logger  *slog.Logger
-}
-
 // A Host is the [call.Starter] of the tenants that this worker writes. It is safe for concurrent use.
 type Host struct {
 	cfg        Config
@@ -110,7 +51,7 @@ type Host struct {
 	keys                   *stash.Stash
 
 	reading           *pace.Gate // of tenants' data
-	keysAhead         *pace.Gate // see [tenant.readKeysAhead]
+	keysAhead         *pace.Gate // see [data.readKeysAhead]
 	cramped           semaphore  // held by a migration that has been refused room, while it tries again
 	arrivals          *arrivals
 	chores, migrating *queue
@@ -216,7 +157,7 @@ func (h *Host) Stopped(tenure *replication.Tenure) {
 // Hurry has the tenure checkpointed before those that are merely due.
 func (h *Host) Hurry(tenure *replication.Tenure) {
 	if t := h.lookup(tenure.Tenant()); t != nil {
-		t.hurry()
+		t.saver.hurry()
 	}
 }
 

@@ -36,7 +36,7 @@ func TestAKeyKeepsItsAnswerWhereverTheTenantGoes(t *testing.T) {
 		do   func()
 	}{
 		{"nothing", func() {}},
-		{"a checkpoint", func() { must(f.workers[0].lookup("a").checkpoint(t.Context())) }},
+		{"a checkpoint", func() { must(f.workers[0].lookup("a").saver.checkpoint(t.Context())) }},
 		{"a move", func() { f.admin("a", call.Move, `{"to":"w1"}`) }},
 		{"a failover", func() { f.kill(1) }},
 		{"a sleep", func() { f.admin("a", call.Sleep, "") }},
@@ -145,7 +145,7 @@ func TestWritesGoOnAfterASleepThatMetAnEarlierHead(t *testing.T) {
 	impatient, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
 	a := f.workers[0].lookup("a")
-	_, _ = a.checkpoint(impatient) // leaves a head on its way
+	_, _ = a.saver.checkpoint(impatient) // leaves a head on its way
 	time.AfterFunc(time.Second, f.storage.heads.Unlock)
 	_, _ = a.sleep(t.Context(), lifecycle.Sleep) // waits for that head
 	must(f.send(insert("a", "")))
@@ -173,7 +173,7 @@ func TestTheLargestLogsAreCheckpointedFirst(t *testing.T) {
 	tenants := make([]*tenant, 4)
 	for i, size := range []int64{300, 0, 900, 500} {
 		tenants[i] = new(tenant)
-		tenants[i].unsaved.Store(size)
+		tenants[i].saver.unsaved.Store(size)
 	}
 	for excess, want := range map[int64]int64{0: backlogBytes, 1: 900, 900: 900, 901: 500, 1500: 300, 9999: 1} {
 		if got := dueBytes(tenants, excess); got != want {
@@ -332,7 +332,7 @@ func TestWhatHasAppliedIsNeverRefusedAsOverloaded(t *testing.T) {
 		}
 	}
 	// A standby may lack the records, unless the tenure lasts for a checkpoint. A starved writer is rightly replaced.
-	_, unsaved := open.checkpoint(t.Context())
+	_, unsaved := open.saver.checkpoint(t.Context())
 	if unsaved != nil {
 		if !errors.Is(unsaved, replication.ErrStopped) && !ended(tenure) {
 			t.Fatalf("the checkpoint failed, though the tenure goes on: %v", unsaved)

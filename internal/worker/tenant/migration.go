@@ -150,21 +150,20 @@ func (t *tenant) migrateIfFree() {
 
 // plan returns the plan in force, once this worker can trust it.
 func (t *tenant) plan(ctx context.Context) (*migrate.Plan, error) {
-	if planned := t.host.cfg.Planned; planned != nil {
-		select {
-		case <-planned:
-		case <-ctx.Done():
-			return nil, errNoPlan
-		}
+	plans := t.host.cfg.Plans
+	select {
+	case <-plans.Planned():
+	case <-ctx.Done():
+		return nil, errNoPlan
 	}
-	if replan := t.host.cfg.Replan; replan != nil && !t.planned.Load() {
+	if !t.planned.Load() {
 		since := t.tenure.Claimed().Add(-planAge)
 		if t.member.Group != "" && t.group.plan.Load().Revision == 0 { // this worker has yet to hear of the group
 			since = time.Now()
 		}
-		err := replan(ctx, since)
-		if revive := t.host.cfg.Revive; revive != nil && err == nil {
-			err = revive(ctx, t.member.Group)
+		err := plans.Replan(ctx, since)
+		if err == nil {
+			err = plans.Revive(ctx, t.member.Group)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%w: %v", errOldPlan, err) //nolint:errorlint // it says nothing about the tenant's own storage
@@ -253,9 +252,9 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 		return t.noteProgress(d, plan.Took(at)(t.tenure.Last()+1)) // it was listed already, and changed no page
 	}, func(w *pages.Writer) (lease.TXID, error) {
 		if !due {
-			return t.commit(ctx, d, w, nil, nil, 0)
+			return d.commit(ctx, w, nil, nil, 0)
 		}
-		txid, err := t.commitProgress(ctx, d, w, nil, receipt.Receipt{}, plan.Took(at))
+		txid, err := d.commitProgress(ctx, w, nil, receipt.Receipt{}, plan.Took(at))
 		if err != nil {
 			return txid, err
 		}
@@ -320,7 +319,7 @@ func (t *tenant) noteProgress(d *data, at migrate.Progress) error {
 		t.catchingUp.Store(true) // this worker's plan may not say that its steps were promised
 		t.lookAgain()
 	}
-	return t.appendSettings(d, receipt.Receipt{}, func(s *Settings) { s.Migration = at.Since(t.tenure.Last() + 1) })
+	return d.appendSettings(receipt.Receipt{}, func(s *Settings) { s.Migration = at.Since(t.tenure.Last() + 1) })
 }
 
 // lookAgain has the tenant brought up to the plan once more. It goes on serving, as in a rollout.

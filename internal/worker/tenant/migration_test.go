@@ -153,7 +153,7 @@ func TestACheckpointThatAMigrationOvertakesCountsIt(t *testing.T) {
 		}})
 	})
 	<-blocking
-	saving.Go(func() { must(writer.checkpoint(t.Context())) })
+	saving.Go(func() { must(writer.saver.checkpoint(t.Context())) })
 	time.Sleep(100 * time.Millisecond) // until it waits; if it comes later, the result is the same
 	f.plan(step("seed", "INSERT INTO t VALUES (7)"))
 	f.expect("a", "DROP TABLE libsql_migrations", "")

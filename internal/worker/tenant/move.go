@@ -137,7 +137,7 @@ func (m *mover) wait(ctx context.Context) error {
 // handOver has the target take over.
 func (m *mover) handOver(ctx context.Context, from lease.Version) {
 	t, start := m.t, time.Now()
-	answer, err := m.target.send(ctx, offer{takeOver: true, pin: m.pin, head: lease.Head{Version: from}, usage: t.usage(t.data.Load())})
+	answer, err := m.target.send(ctx, offer{takeOver: true, pin: m.pin, head: lease.Head{Version: from}, usage: t.data.Load().usage()})
 	if m.outcome <- err; err != nil {
 		close(m.refused)
 		return
@@ -188,8 +188,8 @@ func (m *mover) warmInRounds(ctx, offering context.Context, d *data) error {
 	}
 	for round := 1; ; round++ {
 		var err error
-		if t.unsaved.Load() > tail {
-			_, err = t.checkpoint(ctx)
+		if t.saver.unsaved.Load() > tail {
+			_, err = t.saver.checkpoint(ctx)
 		}
 		switch {
 		case err != nil:
@@ -200,7 +200,7 @@ func (m *mover) warmInRounds(ctx, offering context.Context, d *data) error {
 			_, err = target.send(offering, offer{head: t.tenure.Head(), hints: hot})
 			target.warmed = target.warmed || err == nil
 		}
-		if err != nil || t.unsaved.Load() <= tail || round == warmRounds {
+		if err != nil || t.saver.unsaved.Load() <= tail || round == warmRounds {
 			return err
 		}
 	}

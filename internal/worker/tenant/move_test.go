@@ -229,7 +229,7 @@ func TestAMoveWaitsForTheAnswerThatEndsAReadOnlyTransaction(t *testing.T) {
 	var f *fleet
 	var committing atomic.Bool
 	var moving sync.WaitGroup
-	f = newFleet(t, 3, Config{Recheck: func(call.Source) error { // its last call comes between the SQL and the answer
+	f = newFleet(t, 3, Config{Tokens: stub{recheck: func(call.Source) error { // its last call comes between the SQL and the answer
 		if !committing.Load() {
 			return nil
 		}
@@ -238,7 +238,7 @@ func TestAMoveWaitsForTheAnswerThatEndsAReadOnlyTransaction(t *testing.T) {
 			time.Sleep(lifecycle.Grace / 5)
 		}
 		return nil
-	}})
+	}}})
 	f.create("a")
 	baton := parse(must(f.send(request("a", call.PipelineV2, pipeline("", false, "BEGIN TRANSACTION READONLY", "SELECT count(*) FROM sqlite_schema"))))).Baton
 	committing.Store(true)

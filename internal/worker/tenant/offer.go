@@ -86,7 +86,7 @@ func (h *Host) receive(ctx context.Context, a *attempt) (call.Answer, error) {
 	}
 	a.t.pinned.set(h.now() + o.pin)
 	a.t.inherit(o.usage)
-	a.t.changed(0)
+	a.t.saver.changed(0)
 	if a.d, err = a.t.open(ctx); err != nil {
 		return call.Answer{}, err
 	}

@@ -36,7 +36,7 @@ func TestALargeWriteWaitsForStorageOutsideTheWriteTurn(t *testing.T) {
 }
 
 func TestAConcurrentInsertWaitsForStorageWithoutTheRowIDs(t *testing.T) {
-	f := newFleet(t, 3, Config{Concurrent: func() bool { return true }})
+	f := newFleet(t, 3, Config{Cluster: stub{concurrent: true}})
 	f.create("a")
 	f.expect("a", "CREATE TABLE cold AS SELECT randomblob(3000) v FROM generate_series(1, 8000)", "")
 	f.kill(0) // so that a worker which lacks those pages takes over

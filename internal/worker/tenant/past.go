@@ -15,38 +15,36 @@ type pasts struct {
 
 // pinPast keeps the history that is within the retention now, until unpin. The tenant doesn't go cold meanwhile,
 // since the janitor knows of no readers.
-func (t *tenant) pinPast() (unpin func()) {
-	cutoff := t.host.now() - t.host.cfg.Retention()
-	visit := t.life.work()
-	t.reading.Lock()
-	defer t.reading.Unlock()
-	t.cutoffs = append(t.cutoffs, cutoff)
+func (s *saver) pinPast() (unpin func()) {
+	cutoff := s.t.host.now() - s.t.host.cfg.Cluster.Retention()
+	visit := s.t.life.work()
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	s.cutoffs = append(s.cutoffs, cutoff)
 	return sync.OnceFunc(func() {
 		visit.Exit()
-		t.reading.Lock()
-		defer t.reading.Unlock()
-		i := slices.Index(t.cutoffs, cutoff)
-		t.cutoffs = slices.Delete(t.cutoffs, i, i+1)
+		s.reading.Lock()
+		defer s.reading.Unlock()
+		i := slices.Index(s.cutoffs, cutoff)
+		s.cutoffs = slices.Delete(s.cutoffs, i, i+1)
 	})
 }
 
 // confirmRetention is like retention, but misses no change from before the call.
-func (t *tenant) confirmRetention(ctx context.Context) (time.Duration, error) {
-	if reread := t.host.cfg.Reread; reread != nil {
-		if err := reread(ctx); err != nil {
-			return 0, err
-		}
+func (s *saver) confirmRetention(ctx context.Context) (time.Duration, error) {
+	if err := s.t.host.cfg.Cluster.Reread(ctx); err != nil {
+		return 0, err
 	}
-	return t.retention(), nil
+	return s.retention(), nil
 }
 
 // retention returns how much history must stay.
-func (t *tenant) retention() time.Duration {
-	retention := t.host.cfg.Retention()
-	t.reading.Lock()
-	defer t.reading.Unlock()
-	for _, cutoff := range t.cutoffs {
-		retention = max(retention, t.host.now()-cutoff)
+func (s *saver) retention() time.Duration {
+	retention := s.t.host.cfg.Cluster.Retention()
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	for _, cutoff := range s.cutoffs {
+		retention = max(retention, s.t.host.now()-cutoff)
 	}
 	return retention
 }

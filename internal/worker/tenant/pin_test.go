@@ -54,7 +54,7 @@ func TestTheListOfAFileCountsUntilTheTenantChangesIt(t *testing.T) {
 	f.create("source")
 	f.expect("source", "INSERT INTO t VALUES (500)", "")
 	f.expect("source", listCents, "")
-	f.workers[0].lookup("source").configure(func(s *Settings) { s.Migration = migrate.Progress{} }) // as if another cluster had written it
+	f.workers[0].lookup("source").data.Load().configure(func(s *Settings) { s.Migration = migrate.Progress{} }) // as if another cluster had written it
 	changes := map[string]string{"kept": "CREATE TABLE other(n)", "dropped": "DROP TABLE libsql_migrations"}
 	for name, sql := range changes {
 		f.copyByFile("source", name)
@@ -68,12 +68,12 @@ func TestTheListOfAFileCountsUntilTheTenantChangesIt(t *testing.T) {
 
 func TestATenantWakesOnlyWithARecentPlan(t *testing.T) {
 	var missed atomic.Pointer[func() error]
-	f := newFleet(t, 3, Config{Replan: func(_ context.Context, _ time.Time) error {
+	f := newFleet(t, 3, Config{Plans: stub{replan: func(_ context.Context, _ time.Time) error {
 		if missed.Load() == nil {
 			return nil
 		}
 		return (*missed.Load())()
-	}})
+	}}})
 	f.create("a")
 	f.expect("a", "INSERT INTO t VALUES (5)", "")
 	f.admin("a", call.Sleep, "")
@@ -92,12 +92,12 @@ func TestATenantWakesOnlyWithARecentPlan(t *testing.T) {
 
 func TestAMovedTenantNeedsNoPlanFromAfterItsMove(t *testing.T) {
 	var lastRead atomic.Pointer[time.Time]
-	f := newFleet(t, 3, Config{Replan: func(_ context.Context, moment time.Time) error {
+	f := newFleet(t, 3, Config{Plans: stub{replan: func(_ context.Context, moment time.Time) error {
 		if last := lastRead.Load(); last != nil && moment.After(*last) {
 			return errors.New("storage is down")
 		}
 		return nil
-	}})
+	}}})
 	f.create("a")
 	f.admin("a", call.Move, `{"to":"w1"}`)
 	lastRead.Store(new(time.Now().Add(-planAge)))

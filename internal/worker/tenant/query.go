@@ -85,8 +85,8 @@ func (a *attempt) migrateFor(ctx context.Context, order job.Order) error {
 	ctx, cancel := context.WithDeadline(ctx, a.deadline)
 	defer cancel()
 	err := a.t.migrate(ctx, nil)
-	if replan := a.host.cfg.Replan; err == nil && replan != nil && order.Behind(a.host.schemaOf(a.Tenant, a.t.settings.Load())) {
-		if replan(ctx, time.Now()) != nil {
+	if err == nil && order.Behind(a.host.schemaOf(a.Tenant, a.t.settings.Load())) {
+		if a.host.cfg.Plans.Replan(ctx, time.Now()) != nil {
 			return errOldPlan
 		}
 		err = a.t.migrate(ctx, nil)
@@ -100,9 +100,9 @@ func (a *attempt) runOrder(ctx context.Context, s *engine.Script, order job.Orde
 			return body, err
 		}
 	}
-	settings := a.t.settingsApplied(a.d)
+	settings := a.d.settingsApplied()
 	body, err := order.Run(s, a.host.schemaOf(a.Tenant, settings))
-	if a.t.settingsApplied(a.d).Migration != settings.Migration {
+	if a.d.settingsApplied().Migration != settings.Migration {
 		return nil, errSchemaMoved
 	}
 	return body, err

@@ -81,9 +81,9 @@ func (a *attempt) makeRoomFor(ctx context.Context, r receipt.Receipt) error {
 	if err == nil || r.Key.Class == receipt.Made {
 		return err
 	}
-	a.t.hurry()
+	a.t.saver.hurry()
 	start := time.Now()
-	for err != nil && a.t.retry.get() == 0 && !ended(a.t.tenure) && ctx.Err() == nil && time.Since(start) < min(receiptWait, a.patience()/2) {
+	for err != nil && a.t.saver.retry.get() == 0 && !ended(a.t.tenure) && ctx.Err() == nil && time.Since(start) < min(receiptWait, a.patience()/2) {
 		ctxtime.Sleep(ctx, 10*time.Millisecond)
 		err = a.d.claimReceipts(r)
 	}
@@ -106,13 +106,13 @@ func (h *Host) relieveReceipts(tenants []*tenant) {
 }
 
 // readKeysAhead lets the tenant commit keyed writes when storage is down.
-func (t *tenant) readKeysAhead() {
-	if ended(t.tenure) {
+func (d *data) readKeysAhead() {
+	if ended(d.t.tenure) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(t.host.ctx, time.Minute)
+	ctx, cancel := context.WithTimeout(d.t.host.ctx, time.Minute)
 	defer cancel()
-	if d := t.data.Load(); d.book.ReadAhead(ctx, d.state.Now()) != nil {
-		d.keysDue.set(t.host.now() + readAheadRetry)
+	if d.book.ReadAhead(ctx, d.state.Now()) != nil {
+		d.keysDue.set(d.t.host.now() + readAheadRetry)
 	}
 }

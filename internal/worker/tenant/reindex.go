@@ -23,7 +23,7 @@ func (t *tenant) reindexIfStale(ctx context.Context, err error) error {
 	defer cancel()
 	_, err = share(waiting, t, "reindex", func(ctx context.Context) (struct{}, error) {
 		d := t.data.Load()
-		unmended, err := d.sql.Reindex(ctx, func(w *pages.Writer) (lease.TXID, error) { return t.commit(ctx, d, w, nil, nil, 0) })
+		unmended, err := d.sql.Reindex(ctx, func(w *pages.Writer) (lease.TXID, error) { return d.commit(ctx, w, nil, nil, 0) })
 		if len(unmended.Dropped)+len(unmended.Left) > 0 || err != nil && !ended(t.tenure) {
 			t.host.cfg.Logger.Warn("can't rebuild all of a tenant's indexes", "tenant", t.name, "dropped", unmended.Dropped, "left", unmended.Left, "err", err)
 		}

@@ -77,7 +77,7 @@ func TestUsageDoesNotFallAfterACheckpointThatGotNoAnswer(t *testing.T) {
 	var head lease.Head
 	f.eventually("storage has a checkpoint", func() bool {
 		if writer := f.workers[0].lookup("a"); writer != nil {
-			_, _ = writer.checkpoint(t.Context())
+			_, _ = writer.saver.checkpoint(t.Context())
 		}
 		head = f.head("a")
 		return len(head.Members) > 1 && must(settings.Read(head.Settings)).Usage.Requests > 0

@@ -70,7 +70,7 @@ func (t *tenant) revokeAsStored(ctx context.Context) error {
 // logEpoch replaces the epoch of the settings that are in force, or of the last in the log after the head's txid.
 func (t *tenant) logEpoch(after lease.TXID, epoch uint64) error {
 	if d := t.data.Load(); d != nil {
-		return t.appendSettings(d, receipt.Receipt{}, func(s *Settings) { s.Epoch = epoch })
+		return d.appendSettings(receipt.Receipt{}, func(s *Settings) { s.Epoch = epoch })
 	}
 	var logged *Settings
 	last := t.tenure.Last()

@@ -13,11 +13,11 @@ func TestADamagedTenantsTokensCanBeRevoked(t *testing.T) {
 	for name, before := range map[string]func(*fleet){
 		"cold": func(f *fleet) { f.admin("a", call.Sleep, "") },
 		"with commits in its log": func(f *fleet) {
-			must(f.workers[0].lookup("a").checkpoint(f.Context()))
+			must(f.workers[0].lookup("a").saver.checkpoint(f.Context()))
 			f.expect("a", "UPDATE t SET n = 2", "")
 		},
 		"with settings in its log": func(f *fleet) {
-			must(f.workers[0].lookup("a").checkpoint(f.Context()))
+			must(f.workers[0].lookup("a").saver.checkpoint(f.Context()))
 			f.plan(step("one", "UPDATE t SET n = 2"))
 			f.expect("a", "SELECT n FROM t", "2")
 		},

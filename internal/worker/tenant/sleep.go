@@ -36,9 +36,9 @@ func (t *tenant) retire(ctx context.Context, kind lifecycle.Kind, publish func(c
 		switch d := t.data.Load(); step {
 		case lifecycle.Store:
 			if endSaving == nil {
-				endSaving = t.beginSaving()
+				endSaving = t.saver.beginSaving()
 			}
-			head.Content, err = t.upload(ctx, d, true)
+			head.Content, err = t.saver.upload(ctx, d, true)
 			return err
 		case lifecycle.Retire:
 			head.Version = t.tenure.Head().Version

@@ -41,7 +41,7 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 	stall := &stallContext{caller: ctx, request: a}
 	defer stall.end()
 	answer, basis, err := a.d.sql.Serve(stall, &a.sql, room)
-	a.t.changed(0) // its usage
+	a.t.saver.changed(0) // its usage
 	if err != nil {
 		stall.sitOut()
 		return outcome{}, cmp.Or(context.Cause(stall), err)
@@ -54,7 +54,7 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 
 // concurrent goes by the tenant's own setting, or else its group's, or else the cluster's.
 func (a *attempt) concurrent() bool {
-	ofCluster := api.Limits{Concurrent: a.host.cfg.Concurrent != nil && a.host.cfg.Concurrent()}
+	ofCluster := api.Limits{Concurrent: a.host.cfg.Cluster.Concurrent()}
 	return a.settings.Limits.ConcurrentUnder(a.t.defaults().Or(ofCluster))
 }
 
@@ -134,7 +134,7 @@ func (a *attempt) ClearNotes(ctx context.Context, of txn.Switch) (lease.TXID, er
 		if err := a.recheck(); err != nil {
 			return err
 		}
-		return a.t.appendSettings(a.d, receipt.Receipt{}, func(s *Settings) { s.Notes = s.Notes.Without(of) })
+		return a.d.appendSettings(receipt.Receipt{}, func(s *Settings) { s.Notes = s.Notes.Without(of) })
 	})
 	return a.d.db.TXID(), err
 }
@@ -144,7 +144,7 @@ func (a *attempt) Commit(ctx context.Context, w *pages.Writer, answer []byte, pa
 	if a.Report != nil && w.Large() {
 		defer a.keepBusy()()
 	}
-	txid, err := a.t.commit(ctx, a.d, w, a, answer, pagesAt)
+	txid, err := a.d.commit(ctx, w, a, answer, pagesAt)
 	a.doubt = a.doubt || err == nil
 	return txid, err
 }

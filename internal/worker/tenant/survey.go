@@ -80,14 +80,14 @@ func (h *Host) survey(now, elapsed time.Duration) {
 	h.thinOut(tenants, now)
 	load, weight := Load{Open: len(tenants)}, 1-math.Exp(-elapsed.Seconds()/rateMemory.Seconds())
 	for _, t := range tenants {
-		retry := t.retry.get()
+		retry := t.saver.retry.get()
 		switch {
 		case now < retry:
-		case t.undated.Load() || t.isDue(now):
+		case t.saver.undated.Load() || t.saver.isDue(now):
 			h.chores.push(t, routine)
 		case t.isIdle(now):
 			h.sleeps.push(t, routine)
-		case t.isUntidy(now):
+		case t.saver.isUntidy(now):
 			h.tidying.push(t, routine)
 		}
 		if t.awaitsMigration() {
@@ -97,7 +97,7 @@ func (h *Host) survey(now, elapsed time.Duration) {
 			d.sql.DropEarlier()
 			if due := d.keysDue.get(); due != 0 && due <= now {
 				d.keysDue.set(0)
-				h.keysAhead.Go(pace.Work{}, t.readKeysAhead)
+				h.keysAhead.Go(pace.Work{}, d.readKeysAhead)
 			}
 			if t.contention.sample(d.sql.TakeContention(), elapsed, weight) && len(load.Contended) < maxContended {
 				load.Contended = append(load.Contended, t.name)
@@ -113,7 +113,7 @@ func (h *Host) survey(now, elapsed time.Duration) {
 			load.Moving++
 		}
 		load.Serving = load.Serving || t.served.Load() && now-t.used.get() < time.Second
-		load.BacklogBytes += t.unsaved.Load()
+		load.BacklogBytes += t.saver.unsaved.Load()
 		load.count(t.name, t.sample(elapsed, weight))
 	}
 	h.load.Store(&load)
@@ -157,7 +157,7 @@ func relieve(tenants []*tenant, unsaved func(*data) float64) {
 	})
 	for _, r := range dirtiest[:min(len(dirtiest), strainRelief)] {
 		if r.score > 0 {
-			r.t.hurry()
+			r.t.saver.hurry()
 		}
 	}
 }

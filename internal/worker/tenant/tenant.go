@@ -18,6 +18,7 @@ import (
 	"paddock/internal/storage"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/record"
 	"paddock/internal/worker/replay"
 	"paddock/internal/worker/replication"
 	"paddock/internal/worker/tenant/lifecycle"
@@ -51,14 +52,11 @@ type tenant struct {
 	data      atomic.Pointer[data]     // nil until it is needed
 	settings  atomic.Pointer[Settings] // set with data; in force, but perhaps not published yet
 
-	backlog
-	pasts
+	saver  saver
+	teller teller
 	activity
 	outage   outage
 	appended bell                         // for the readers of its commits
-	openedAt lease.TXID                   // the checkpoint that the tenure began with
-	told     atomic.Uint64                // one more than the last txid in a notice, or 0
-	askedFor atomic.Uint64                // likewise for the last whose commit a notice has waited for
 	migrated atomic.Pointer[migrate.Plan] // the plan that it was last brought up to
 	planned  atomic.Bool                  // the worker's plan has been found recent in this tenure
 	pin      atomic.Uint64                // for its first write to log: see [migrate.Progress.Pinned]
@@ -66,13 +64,14 @@ type tenant struct {
 	catchingUp atomic.Bool
 }
 
-// data is a tenant's database, opened.
+// data is a tenant's database, opened. All that adds to its log goes through it: see append.go.
 type data struct {
+	t         *tenant
 	state     *replay.State // only jobs that may publish use it (J2)
 	db        *pages.DB     // the state's
 	book      *receipt.Book // likewise
 	sql       *engine.Database
-	keysDue   moment // for [tenant.readKeysAhead]
+	keysDue   moment // for [data.readKeysAhead]
 	opened    time.Time
 	appending sync.Mutex // keeps the log, the book, the pages and the settings in one order
 
@@ -84,17 +83,18 @@ type data struct {
 func newTenant(h *Host, tenure *replication.Tenure) *tenant {
 	head := tenure.Head()
 	t := &tenant{
-		host: h, tenure: tenure, name: tenure.Tenant(), id: head.Tenant, born: head.Born, openedAt: head.TXID,
+		host: h, tenure: tenure, name: tenure.Tenant(), id: head.Tenant, born: head.Born,
 	}
 	t.life.Free = func() { go t.free() }
 	t.member = h.Membership(head)
 	t.group = h.group(t.member.Group)
-	t.limit = jitter[int64](checkpointBytes)
+	t.saver.t, t.saver.limit = t, jitter[int64](checkpointBytes)
+	t.teller.t, t.teller.openedAt = t, head.TXID
 	t.used.set(h.now())
 	h.tap(tenure)
 	if tenure.Last() > head.TXID {
-		t.changed(0)
-		t.undated.Store(true)
+		t.saver.changed(0)
+		t.saver.undated.Store(true)
 	}
 	return t
 }
@@ -144,11 +144,11 @@ func (t *tenant) open(ctx context.Context) (*data, error) {
 
 // read opens the checkpoint, and replays the log after it.
 func (t *tenant) read(ctx context.Context) error {
-	d := &data{opened: time.Now(), receipts: receiptClaims{t.host.receipts.Claim(t.name), t.host.madeReceipts.Claim(t.name)}}
+	d := &data{t: t, opened: time.Now(), receipts: receiptClaims{t.host.receipts.Claim(t.name), t.host.madeReceipts.Claim(t.name)}}
 	state, err := replay.Open(ctx, t.host.cfg.Pages, replay.Source{
 		Name: t.name, Head: t.tenure.Head(), Log: t.log(),
 		Lease: func() lease.Number { return t.tenure.Head().Lease }, Renew: t.tenure.Renew,
-		Keeper: t.host.keys.For(t.name), Early: t.prepareEarly,
+		Keeper: t.host.keys.For(t.name), Early: t.saver.prepareEarly,
 		Crowded: func(bytes int) bool { return bytes >= worthSaving && d.receipts.unsaved.Share(steps(bytes)) != nil },
 	}, t.tenure.Last())
 	if err != nil {
@@ -160,7 +160,7 @@ func (t *tenant) read(ctx context.Context) error {
 	if state.HasSavedReceipts() {
 		d.keysDue.set(t.host.now() + readAheadAfter)
 	}
-	t.unsaved.Add(state.Replayed)
+	t.saver.unsaved.Add(state.Replayed)
 	t.inherit(state.Settings.Usage)
 	settings := state.Settings
 	settings.Usage = api.Usage{}
@@ -177,39 +177,18 @@ func (t *tenant) read(ctx context.Context) error {
 	return nil
 }
 
-// prepareEarly is the tenant's [replay.Source.Early].
-func (t *tenant) prepareEarly(ctx context.Context) (pages.CheckpointOptions, error) {
-	if err := t.tenure.AwaitClaim(ctx); err != nil {
-		return pages.CheckpointOptions{}, err
-	}
-	t.due.set(t.host.now())
-	return pages.CheckpointOptions{Retention: t.retention(), Confirm: t.confirmRetention, Busy: true}, nil
-}
-
-// configure puts changed settings in force. The next checkpoint publishes them. The data is open.
-func (t *tenant) configure(change func(*Settings)) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	old := t.settings.Load()
-	settings := *old
-	change(&settings)
-	if settings != *old {
-		t.data.Load().sql.SetLimits(settings.EngineLimits(*t.defaults())) // first, so that whoever sees the settings runs under them
-		t.settings.Store(&settings)
-		t.changed(0)
-	}
-}
-
 // examine reacts to an error that may say something about the whole tenant.
 func (t *tenant) examine(err error) {
 	if errors.Is(err, storage.ErrStale) {
 		t.tenure.Doubt()
 	}
 	if errors.Is(err, pages.ErrFull) {
-		t.hurry()
+		t.saver.hurry()
 	}
 	if d := t.data.Load(); d != nil && d.db.Err() != nil && !ended(t.tenure) {
 		t.host.cfg.Logger.Error("a tenant's pages are damaged here, so it will be opened afresh", "tenant", t.name, "err", d.db.Err())
 		t.tenure.Stop()
 	}
 }
+
+func (t *tenant) log() record.Log { return t.tenure.Records }

@@ -17,8 +17,8 @@ func TestTenantsWhoseHistoryExpiresTogetherDoNotAllCheckpointAtOnce(t *testing.T
 		name := fmt.Sprint("t", i)
 		f.create(name)
 		tenant := f.workers[0].lookup(name)
-		must(tenant.checkpoint(t.Context()))
-		tenant.saved.set(0)
+		must(tenant.saver.checkpoint(t.Context()))
+		tenant.saver.saved.set(0)
 		f.expect(name, "INSERT INTO t VALUES (1)", "")
 		tenants = append(tenants, tenant)
 	}
@@ -27,7 +27,7 @@ func TestTenantsWhoseHistoryExpiresTogetherDoNotAllCheckpointAtOnce(t *testing.T
 	f.storage.beforePut.Store(new(func() { uploading.Store(true); <-released }))
 	begun := func() (n int) {
 		for _, tenant := range tenants {
-			if tenant.saved.get() != 0 {
+			if tenant.saver.saved.get() != 0 {
 				n++
 			}
 		}

@@ -47,15 +47,15 @@ func (t *tenant) inherit(totals api.Usage) {
 }
 
 // usage returns the tenant's totals.
-func (t *tenant) usage(d *data) api.Usage {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return combine(t.inherited, d.sql.Usage(), func(a, b int64) int64 { return a + b })
+func (d *data) usage() api.Usage {
+	d.t.mu.Lock()
+	defer d.t.mu.Unlock()
+	return combine(d.t.inherited, d.sql.Usage(), func(a, b int64) int64 { return a + b })
 }
 
 // forHead encodes settings with the present usage.
-func (t *tenant) forHead(d *data, settings Settings) []byte {
-	settings.Usage = t.usage(d)
+func (d *data) forHead(settings Settings) []byte {
+	settings.Usage = d.usage()
 	return settings.Encode()
 }
 

@@ -14,7 +14,7 @@ func (f *fleet) scatter() {
 	f.expect("a", "UPDATE wide SET n = n + 1", "")
 	t := f.workers[0].lookup("a")
 	f.eventually("the tenant counts as demanding", func() bool { return f.sql("a", "SELECT 1") == "1" && t.demanding.Load() })
-	must(t.checkpoint(f.Context()))
+	must(t.saver.checkpoint(f.Context()))
 	f.expect("a", "UPDATE wide SET n = n + 1", "")
 }
 

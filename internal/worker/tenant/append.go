@@ -24,7 +24,7 @@ var scratches = sync.Pool{New: func() any { return &scratch{packed: make([]byte,
 
 // commit appends a record of w's draft and the request's receipt, and applies it here. It doesn't
 // wait for any disk (C1). The caller has the write turn. After an error nothing is applied.
-func (t *tenant) commit(ctx context.Context, d *data, w *pages.Writer, by *attempt, answer []byte, pagesAt lease.TXID) (lease.TXID, error) {
+func (d *data) commit(ctx context.Context, w *pages.Writer, by *attempt, answer []byte, pagesAt lease.TXID) (lease.TXID, error) {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	var r receipt.Receipt
@@ -36,32 +36,32 @@ func (t *tenant) commit(ctx context.Context, d *data, w *pages.Writer, by *attem
 			return 0, err
 		}
 	}
-	if t.pin.Load() != 0 && by != nil && w.Drafted() {
-		return t.commitFirst(ctx, d, w, by, r)
+	if d.t.pin.Load() != 0 && by != nil && w.Drafted() {
+		return d.commitFirst(ctx, w, by, r)
 	}
 	encoded, err := s.EncodeDraft(ctx, r, w)
 	if err != nil {
 		return 0, err
 	}
-	return t.append(d, encoded, r, by, w.Apply)
+	return d.append(encoded, r, by, w.Apply)
 }
 
 // commitFirst commits the first write of a tenant's own SQL, with the pin of the list of migrations that it had before.
-func (t *tenant) commitFirst(ctx context.Context, d *data, w *pages.Writer, by *attempt, r receipt.Receipt) (lease.TXID, error) {
-	at := t.settings.Load().Migration.Pinned(t.pin.Load())
+func (d *data) commitFirst(ctx context.Context, w *pages.Writer, by *attempt, r receipt.Receipt) (lease.TXID, error) {
+	at := d.t.settings.Load().Migration.Pinned(d.t.pin.Load())
 	if d.sql.SawDump() {
-		at = t.currentPlan().Loaded(at)
+		at = d.t.currentPlan().Loaded(at)
 	}
-	txid, err := t.commitProgress(ctx, d, w, by, r, at.Since)
+	txid, err := d.commitProgress(ctx, w, by, r, at.Since)
 	if err == nil {
-		t.pin.Store(0)
+		d.t.pin.Store(0)
 	}
 	return txid, err
 }
 
 // commitProgress is like commit, for a draft that changes what the tenant has of the migrations. The receipt is
 // empty unless there is a request.
-func (t *tenant) commitProgress(ctx context.Context, d *data, w *pages.Writer, by *attempt, r receipt.Receipt, at func(lease.TXID) migrate.Progress) (lease.TXID, error) {
+func (d *data) commitProgress(ctx context.Context, w *pages.Writer, by *attempt, r receipt.Receipt, at func(lease.TXID) migrate.Progress) (lease.TXID, error) {
 	change, err := w.Seal(ctx, nil)
 	if err != nil {
 		return 0, err
@@ -72,59 +72,59 @@ func (t *tenant) commitProgress(ctx context.Context, d *data, w *pages.Writer, b
 	if err != nil {
 		return 0, err
 	}
-	settings := *t.settings.Load()
-	settings.Migration = at(t.tenure.Last() + 1)
+	settings := *d.t.settings.Load()
+	settings.Migration = at(d.t.tenure.Last() + 1)
 	encoded := record.Encode(record.Record{Receipt: r, Settings: &settings, Change: change})
-	return t.appendLocked(d, encoded, r, sender, func(txid lease.TXID) {
-		t.configure(func(s *Settings) { *s = settings })
+	return d.appendLocked(encoded, r, sender, func(txid lease.TXID) {
+		d.configure(func(s *Settings) { *s = settings })
 		w.Apply(txid)
 	})
 }
 
 // settingsApplied returns the settings in force, at a moment when the pages have all the records that they reflect.
-func (t *tenant) settingsApplied(d *data) *Settings {
+func (d *data) settingsApplied() *Settings {
 	d.appending.Lock()
 	defer d.appending.Unlock()
-	return t.settings.Load()
+	return d.t.settings.Load()
 }
 
 // note appends a record that holds only a receipt. It needs no write turn, so it neither waits for
 // an open transaction nor ends one.
-func (t *tenant) note(ctx context.Context, d *data, r receipt.Receipt) (txid lease.TXID, err error) {
-	err = t.do(ctx, lifecycle.Append, func() (err error) {
-		txid, err = t.append(d, record.Encode(record.Record{Receipt: r}), r, nil, d.db.Advance)
+func (d *data) note(ctx context.Context, r receipt.Receipt) (txid lease.TXID, err error) {
+	err = d.t.do(ctx, lifecycle.Append, func() (err error) {
+		txid, err = d.append(record.Encode(record.Record{Receipt: r}), r, nil, d.db.Advance)
 		return err
 	})
 	return txid, err
 }
 
 // reconfigure is like note, for a record that also changes the settings.
-func (t *tenant) reconfigure(ctx context.Context, d *data, r receipt.Receipt, change func(*Settings)) error {
-	return t.do(ctx, lifecycle.Configure, func() error { return t.appendSettings(d, r, change) })
+func (d *data) reconfigure(ctx context.Context, r receipt.Receipt, change func(*Settings)) error {
+	return d.t.do(ctx, lifecycle.Configure, func() error { return d.appendSettings(r, change) })
 }
 
 // appendSettings appends a record that changes the settings, and puts them in force.
-func (t *tenant) appendSettings(d *data, r receipt.Receipt, change func(*Settings)) error {
+func (d *data) appendSettings(r receipt.Receipt, change func(*Settings)) error {
 	d.appending.Lock()
 	defer d.appending.Unlock()
-	settings := *t.settings.Load()
+	settings := *d.t.settings.Load()
 	change(&settings)
-	_, err := t.appendLocked(d, record.Encode(record.Record{Receipt: r, Settings: &settings}), r, replication.Recipient{}, func(txid lease.TXID) {
-		t.configure(func(s *Settings) { *s = settings }) // before any later record, and before any read shows this one
+	_, err := d.appendLocked(record.Encode(record.Record{Receipt: r, Settings: &settings}), r, replication.Recipient{}, func(txid lease.TXID) {
+		d.configure(func(s *Settings) { *s = settings }) // before any later record, and before any read shows this one
 		d.db.Advance(txid)
 	})
 	return err
 }
 
 // append refuses a request's record if the settings that it ran under are no longer in force.
-func (t *tenant) append(d *data, encoded []byte, r receipt.Receipt, by *attempt, apply func(lease.TXID)) (lease.TXID, error) {
+func (d *data) append(encoded []byte, r receipt.Receipt, by *attempt, apply func(lease.TXID)) (lease.TXID, error) {
 	d.appending.Lock()
 	defer d.appending.Unlock()
 	sender, err := by.mayAppend()
 	if err != nil {
 		return 0, err
 	}
-	return t.appendLocked(d, encoded, r, sender, apply)
+	return d.appendLocked(encoded, r, sender, apply)
 }
 
 // mayAppend also returns whoever waits for the request's record. A nil request is the writer's own.
@@ -135,23 +135,35 @@ func (a *attempt) mayAppend() (replication.Recipient, error) {
 	return a.recipient(), cmp.Or(a.recheck(), a.mayWrite())
 }
 
-func (t *tenant) appendLocked(d *data, encoded []byte, r receipt.Receipt, sender replication.Recipient, apply func(lease.TXID)) (lease.TXID, error) {
+func (d *data) appendLocked(encoded []byte, r receipt.Receipt, sender replication.Recipient, apply func(lease.TXID)) (lease.TXID, error) {
 	if err := d.db.Err(); err != nil {
 		return 0, err
 	}
-	txid := t.tenure.Last() + 1
-	if err := t.tenure.AppendFor(sender, txid, encoded); err != nil {
+	txid := d.t.tenure.Last() + 1
+	if err := d.t.tenure.AppendFor(sender, txid, encoded); err != nil {
 		return 0, err
 	}
 	d.book.Add(txid, r, d.state.Now()) // first, since a checkpoint may begin at any txid that is applied
 	d.countReceipts()
 	apply(txid)
-	t.commits.Add(1)
-	t.host.metrics.commits.Inc()
-	t.host.metrics.logBytes.Add(float64(len(encoded)))
-	t.changed(record.Size(encoded)) // which is what a replay costs
-	t.appended.ring()
+	d.t.commits.Add(1)
+	d.t.host.metrics.commits.Inc()
+	d.t.host.metrics.logBytes.Add(float64(len(encoded)))
+	d.t.saver.changed(record.Size(encoded)) // which is what a replay costs
+	d.t.appended.ring()
 	return txid, nil
 }
 
-func (t *tenant) log() record.Log { return t.tenure.Records }
+// configure puts changed settings in force. The next checkpoint publishes them.
+func (d *data) configure(change func(*Settings)) {
+	d.t.mu.Lock()
+	defer d.t.mu.Unlock()
+	old := d.t.settings.Load()
+	settings := *old
+	change(&settings)
+	if settings != *old {
+		d.sql.SetLimits(settings.EngineLimits(*d.t.defaults())) // first, so that whoever sees the settings runs under them
+		d.t.settings.Store(&settings)
+		d.t.saver.changed(0)
+	}
+}

@@ -1,0 +1,40 @@
+package worker
+
+import (
+	"context"
+	"time"
+
+	"paddock/internal/cluster"
+	"paddock/internal/worker/front/admin"
+	"paddock/internal/worker/tenant/migrate"
+)
+
+// This file has what the host of tenants asks of the cluster.
+
+// hostCluster implements tenant.Cluster.
+type hostCluster struct {
+	records *cluster.Records
+	node    *cluster.Node
+}
+
+func (c hostCluster) Concurrent() bool                 { return c.records.Current().Concurrent }
+func (c hostCluster) Retention() time.Duration         { return admin.Retention(c.records.Current()) }
+func (c hostCluster) Reread(ctx context.Context) error { return c.records.Reread(ctx) }
+func (c hostCluster) StorageSilence() time.Duration    { return c.node.StorageSilence() }
+
+// hostPlans implements tenant.Plans. It needs only the records, since a tenant may open before the rest of the worker has started.
+type hostPlans struct{ records *cluster.Records }
+
+func (p hostPlans) Planned() <-chan struct{} { return p.records.Enrolled() }
+
+func (p hostPlans) Replan(ctx context.Context, since time.Time) error {
+	return p.records.CatchUp(ctx, since)
+}
+
+func (p hostPlans) Revive(ctx context.Context, group string) error {
+	return (&migrate.Fleet{Config: migrate.Config{Records: p.records}}).ReviveGroup(ctx, group)
+}
+
+func (p hostPlans) Promised(ctx context.Context, group string) (*migrate.Plan, error) {
+	return migrate.Promised(p.records)(ctx, group)
+}

@@ -1,0 +1,82 @@
+package tenant
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"paddock/internal/base/call"
+	"paddock/internal/base/clock"
+	"paddock/internal/base/stock"
+	"paddock/internal/storage"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/feed/notices"
+	"paddock/internal/worker/feed/outbox"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/tenant/migrate"
+)
+
+// Config is what a Host needs.
+type Config struct {
+	Node    string
+	Storage storage.Storage
+	Pages   *pages.Cache
+	Engine  *engine.Engine
+	Clock   *clock.Clock
+	Cluster Cluster
+	Tokens  Tokens
+	Plans   Plans
+	Clients stock.Policy   // if set, says which client libraries are refused
+	Outbox  *outbox.Outbox // may be nil
+
+	// Ask makes one attempt of a request at the given worker.
+	Ask func(ctx context.Context, node string, req *call.Request) (call.Answer, error)
+	// Note, if set, is given the last state of a tenant that leaves, unless [Host.Changed] has told of it.
+	Note func(notices.State)
+
+	IdleAfter       time.Duration // without a request until a tenant goes cold; 0 is 2 minutes
+	CheckpointAfter time.Duration // from a commit until its checkpoint, on average; 0 is 10 minutes
+
+	// Crowded, if set, says whether the worker's memory is too full for more than so many open tenants.
+	Crowded func(open int) bool
+
+	ReceiptMemory int64  // bytes for the unsaved receipts of clients' keys, and as many for the index of the saved; 0 is 256 MiB
+	TempDir       string // for the rest of that index; "" is the system's
+
+	Metrics prometheus.Registerer
+	Logger  *slog.Logger
+}
+
+// A Cluster is what this worker knows of its cluster's settings and storage.
+type Cluster interface {
+	// Concurrent returns the setting for concurrent transactions.
+	Concurrent() bool
+	// Retention returns how long history is kept.
+	Retention() time.Duration
+	// Reread returns once Retention has every change from before the call. No history expires without that.
+	Reread(context.Context) error
+	// StorageSilence says how long this worker has been without an answer from storage.
+	StorageSilence() time.Duration
+}
+
+// Tokens say whether a request's token has ended since a worker checked it.
+type Tokens interface {
+	// Recheck refuses a token that the cluster has ended. It must not block.
+	Recheck(call.Source) error
+	// While returns a context that ends with the token.
+	While(context.Context, call.Source) (context.Context, context.CancelFunc)
+}
+
+// Plans say how far the plans of migrations can be trusted, which arrive through [Host.SetPlan].
+type Plans interface {
+	// Planned is closed once they can be trusted at all. No SQL runs before that.
+	Planned() <-chan struct{}
+	// Replan returns once the plans in force have every change from before the given moment.
+	Replan(context.Context, time.Time) error
+	// Revive makes a tenant's group again if it was deleted while the tenant was being made.
+	Revive(ctx context.Context, group string) error
+	// Promised returns the plan that operators may by now have been told is in force everywhere.
+	Promised(ctx context.Context, group string) (*migrate.Plan, error)
+}
