@@ -1,16 +1,12 @@
 """The first query after an upgrade wakes a cold tenant whose virtual column will read otherwise."""
 
 from rig import Verdict, World
-from rig.levels import unfinished
-from rig.saved import imported
+from rig.saved import restored
 
 
 def check(w: World) -> Verdict:
-    cluster = unfinished(w)
-    t = imported(w, "replaced-float" if w.control else "negative-zero-0.3.0", cluster)
-    cluster.must("POST", t.path + "/sleep")
-    w.must(cluster, "upgrade", "finish")
-    cluster.await_well()
+    cluster = restored(w, "backup-0.3.0")
+    t = cluster.as_admin("steady" if w.control else "changing")
     before = cluster.show(t)["lease"]
     w.must(cluster, "query", "--all", "SELECT count(*) FROM sqlite_schema")
     after = cluster.show(t)["lease"]
