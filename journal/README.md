@@ -26,6 +26,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Identities](identity.md) | Storage has an identity, which every call carries |
 | [Founding](founding.md) | `paddock init` draws a cluster's id once, and no node founds anything |
 | [Upgrades](upgrades.md) | One level governs formats, messages and SQL, and travels ahead of whatever is written at it |
+| [Serving nothing below level 3](offline-upgrade.md) | A node refuses an earlier directory, and one command on each host raises it once no earlier node answers |
 | [Two signals](alarms.md) | "Redundant" is judged from each lease's members being intact |
 | [Full disks](full-disks.md) | Everything but the log asks what is really free, and a full worker drains only if another has room |
 | [Marooned workers](marooned.md) | A worker that lacks storage asks others, and steps aside only if they have it |

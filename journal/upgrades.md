@@ -51,7 +51,7 @@ A snapshot's record is read after its tenants, so its level covers them all. A r
 It refuses a snapshot of a higher one.
 
 A record with no level is from 0.3.0 or earlier, and counts as the first. Once a release drops the first level, such directories, and the archives in `e2e/testdata/released`, must pass through an earlier release or a backup,
-unless that release lets a stopped cluster take its oldest level. That is left to the release that first drops one.
+unless that release lets a stopped cluster take its oldest level. [`paddock upgrade offline`](offline-upgrade.md) does that.
 
 ## `node can-stop`
 

@@ -10,7 +10,7 @@ import (
 // This file decides which places count, of those for which one part has reported. Each counts until it is ended, or a new one
 // takes its location, as when a place was emptied. One that goes on reporting beside that counts again.
 
-// mayBeSame says whether two locations may be one. None is known below level 3.
+// mayBeSame says whether two locations may be one. A mark from below level 3 has none.
 func mayBeSame(a, b string) bool { return a == b || a == "" || b == "" }
 
 const (

@@ -32,3 +32,6 @@ The same stale cache made workers that were upgraded with no coordinators take e
 `TestAWorkerWaitsWhileTheClusterRunsOnAnEarlierEdition` that required going on unasked. The tester's script gives a right result with 0.2.0's program.
 
 **Checked** by an independent tester (a model), who wrote none of it. The replaced case required the bug, and the tests are as strict without it.
+
+**Since** a node [refuses a directory from before levels](../offline-upgrade.md), no worker waits among old ones. `TestAnEarlierDirectoryIsLeftAsItIsUntilTheOperatorRaisesIt`,
+`TestAnOfflineUpgradeChangesNothingWhileTheClusterMayRun` and `TestOnlyARaisedWorkerRaisesTheRecord` have replaced the tests of that wait.

@@ -29,3 +29,6 @@ With 0.2.0's program and four workers upgraded in turn, all eight tenants took a
 **Cost** A worker whose cached view has running workers of the old edition waits up to 3 s for the coordinators. After old workers were killed, it waits for their sessions to expire.
 
 **Tests** `TestAWorkerWaitsWhileTheClusterRunsOnAnEarlierEdition` in `cluster`, and `TestStatus` in `worker/front/admin`. No test runs 0.2.0's program.
+
+**Since** a node [refuses a directory from before levels](../offline-upgrade.md), no worker waits among old ones. `TestAnEarlierDirectoryIsLeftAsItIsUntilTheOperatorRaisesIt`,
+`TestAnOfflineUpgradeChangesNothingWhileTheClusterMayRun` and `TestOnlyARaisedWorkerRaisesTheRecord` have replaced the tests of that wait.

@@ -43,7 +43,7 @@ const (
 	framePart
 	frameLargeCall // a call of the body that has come in parts
 	frameLevel     // the cluster's
-	frameRewound   // the sender has known the receiver's process older than it is; from level 3
+	frameRewound   // the sender has known the receiver's process older than it is
 
 	frameTypeCount
 )
