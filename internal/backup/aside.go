@@ -21,7 +21,7 @@ import (
 // Only a prune takes commits out of reach. So before a run or a follower drops a tenant's copy, or replaces it with one that
 // doesn't continue it, it sets that copy aside. An aside is a snapshot of only such copies. Nothing is ever built on one.
 
-// setAside stores copies as one aside, or as several if some have the same name, of which the later then get the later ids. Their files are in the place, and their templates on the shelf.
+// setAside stores copies as one aside, or as several if some have the same name, of which the later then get the later ids. Their files and their templates are in the place.
 // A copy may have taken migrations since the place was as then. So it gets the present record, unless that has lost its group, or has lost or changed any of its migrations.
 func (c *copier) setAside(ctx context.Context, run string, then Snapshot, copies []entry) error {
 	if len(copies) == 0 {
@@ -80,7 +80,7 @@ func (c *copier) storeAsides(ctx context.Context, run string, digits int, then a
 func (c *copier) storeAside(ctx context.Context, run, id string, then api.StoredCluster, copies []entry, until func(entry) time.Time) error {
 	slices.SortFunc(copies, func(a, b entry) int { return strings.Compare(a.Name, b.Name) })
 	t := &tip{Format: format, claim: claim{Share: Share{Parts: 1}}, Run: run, Tenants: len(copies), Time: until(copies[0])}
-	s := &Snapshot{Format: format, ID: id, Time: then.Time.UTC(), Cluster: then, Templates: c.shelf.all(), Tips: []*tip{t}}
+	s := &Snapshot{Format: format, ID: id, Time: then.Time.UTC(), Cluster: then, Templates: c.templates.all(), Tips: []*tip{t}}
 	for _, e := range copies {
 		s.Aside, t.Bytes = append(s.Aside, e.Name), t.Bytes+e.bytes()
 		if whole := until(e); whole.Before(t.Time) {
@@ -98,12 +98,7 @@ func (c *copier) storeAside(ctx context.Context, run, id string, then api.Stored
 		return err
 	}
 	t.Layers = []*layer{l}
-	h := hold{Cut: s.Cut(), Snapshot: s}
-	if days, err := KeptDays(ctx, c.place, ""); err == nil { // only release 0.4.0 goes by this
-		now, _ := time.Parse(idLayout, run)
-		h.Lapses = now.AddDate(0, 0, days+1)
-	}
-	if err := save(ctx, c.place, snapshotKey(s.ID), h); err != nil {
+	if err := save(ctx, c.place, snapshotKey(s.ID), hold{Cut: s.Cut(), Snapshot: s}); err != nil {
 		return err
 	}
 	c.log.Info("set aside the copies of tenants that were deleted, have gone back, or have lost recent history", "snapshot", s.ID, "tenants", len(copies), "first", copies[0].Name)

@@ -2,53 +2,28 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/replay"
 )
-
-const auditMemory = 32 << 20
 
 // An auditor says whether copies are whole, and whether one continues another.
 type auditor struct {
-	storage.Files // only ReadFile is called
-	place         Place
-	budget        budget
-	dir           string
-	cache         *pages.Cache // for catalogs
+	place  Place
+	budget budget
 }
 
-func newAuditor(place Place) (_ *auditor, err error) {
-	a := &auditor{place: place, budget: newBudget()}
-	if a.dir, err = os.MkdirTemp("", "paddock-backup-"); err != nil {
-		return nil, err
-	}
-	if a.cache, err = pages.NewCache(pages.Config{Storage: a, Dir: a.dir, MemoryBytes: auditMemory, DiskBytes: auditMemory}); err != nil {
-		return nil, errors.Join(err, os.RemoveAll(a.dir))
-	}
-	return a, nil
-}
+func newAuditor(place Place) *auditor { return &auditor{place, newBudget()} }
 
-func (a *auditor) close() error { return errors.Join(a.cache.Close(), os.RemoveAll(a.dir)) }
-
-// A fileReader fills dst from one of a copy's files.
-type fileReader func(ctx context.Context, file string, offset int64, dst []byte) error
-
-type fileReaderKey struct{}
-
-// readingWith says where the auditor's cache finds files. Their name wouldn't do, since two copies of a tenant may be read at once.
-func readingWith(ctx context.Context, read fileReader) context.Context {
-	return context.WithValue(ctx, fileReaderKey{}, read)
-}
-
-func (*auditor) ReadFile(ctx context.Context, _, file string, offset int64, dst []byte, _ ...storage.Part) error {
-	return ctx.Value(fileReaderKey{}).(fileReader)(ctx, file, offset, dst)
+// history returns that of a copy, whose files read gives.
+func (e entry) history(read pagefile.ReadFunc) (replay.History, error) {
+	m, err := pages.ManifestOf(e.Name, e.head)
+	return replay.History{Manifest: m, Blocks: pagefile.Uncached(read)}, err
 }
 
 // An audited copy comes with all that it takes to judge it.
@@ -85,7 +60,10 @@ func (a *auditor) judge(ctx context.Context, q audited) verdict {
 	}
 	defer a.budget.Release(largest)
 	own, shared := q.reader(a.place, q.atHand), q.template.reader(a.place, newSmallFiles())
-	ctx = readingWith(ctx, own)
+	h, err := q.history(own)
+	if err != nil {
+		return verdict{content: err}
+	}
 	lacking := func(err error) error {
 		for _, name := range slices.Sorted(maps.Keys(v.needs)) {
 			if files[name].Size < v.needs[name] {
@@ -98,9 +76,9 @@ func (a *auditor) judge(ctx context.Context, q audited) verdict {
 	verify := func(oldest pagefile.Link, catalogs ...pagefile.Block) error {
 		verifier := pagefile.NewVerifier(func(ctx context.Context, id pagefile.FileID, offset int64, dst []byte) error {
 			if id.Shared {
-				return shared(ctx, id.String(), offset, dst)
+				return shared(ctx, id, offset, dst)
 			}
-			return own(ctx, id.String(), offset, dst)
+			return own(ctx, id, offset, dst)
 		})
 		err, trusted := verifier.Trust(ctx, known.Catalog), q.passed.uploads()
 		for _, k := range slices.Concat(catalogs, uploads) {
@@ -112,15 +90,15 @@ func (a *auditor) judge(ctx context.Context, q audited) verdict {
 		}
 		return err
 	}
-	if v.content = lacking(a.cache.AddLatest(ctx, v.needs, q.Name, q.head, uploads...)); v.content != nil {
+	if v.content = lacking(pages.AddCatalogs(ctx, v.needs, h.Blocks, append([]pagefile.Block{h.Latest.Catalog}, uploads...)...)); v.content != nil {
 		return v
 	}
-	catalogs, err := a.cache.AddHistory(ctx, v.needs, q.Name, q.head, known)
+	catalogs, err := pages.AddHistory(ctx, v.needs, h.Blocks, h.Manifest, known)
 	if v.history = lacking(err); v.history == nil {
-		v.history = verify(q.manifest().Oldest, catalogs...)
+		v.history = verify(h.Oldest, catalogs...)
 	}
-	if latest := q.manifest().Latest; v.history != nil {
-		if v.content = verify(latest, latest.Catalog); v.content != nil {
+	if v.history != nil {
+		if v.content = verify(h.Latest, h.Latest.Catalog); v.content != nil {
 			v.history = nil
 		}
 	}

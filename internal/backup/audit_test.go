@@ -80,7 +80,7 @@ func (r *rig) damageAsCopied() {
 	e.Files[0].Hash = xxh3.Hash(data)
 	r.place.objects.Store(e.fileKey(e.Files[0]), data)
 	s.Verified = false
-	r.must(errors.Join(save(r.Context(), r.place, s.Tenants[0].key(), []record{e.record}), save(r.Context(), r.place, snapshotKey(s.ID), s)))
+	r.must(errors.Join(save(r.Context(), r.place, s.Tenants[0].key(), []row{e.row}), save(r.Context(), r.place, snapshotKey(s.ID), s)))
 }
 
 func TestDamageThatAnEarlierReleaseCopiedIsFoundAndCopiedAgain(t *testing.T) {

@@ -40,8 +40,8 @@ const lossPrefix = auditFolder + "/lost-"
 // A bundle has the content of some files, by name.
 type bundle map[string][]byte
 
-// An eventShelf is a place's copy of the audit log. It is an [audit.Archive], for one reader.
-type eventShelf struct {
+// An eventArchive is a place's copy of the audit log. It is an [audit.Archive], for one reader.
+type eventArchive struct {
 	place  Place
 	keys   map[string][]string // by hour
 	counts map[string]int      // of files, by hour
@@ -50,15 +50,15 @@ type eventShelf struct {
 	open   bundle              // the last hour that was listed
 }
 
-func openEvents(ctx context.Context, place Place) (*eventShelf, error) {
-	s := &eventShelf{place: place, keys: map[string][]string{}, counts: map[string]int{}}
+func openEvents(ctx context.Context, place Place) (*eventArchive, error) {
+	s := &eventArchive{place: place, keys: map[string][]string{}, counts: map[string]int{}}
 	return s, place.List(ctx, auditFolder, func(key string, _ Tier) error {
 		s.add(key)
 		return nil
 	})
 }
 
-func (s *eventShelf) add(key string) {
+func (s *eventArchive) add(key string) {
 	if hour, ok := strings.CutPrefix(key, lossPrefix); ok {
 		s.noted = append(s.noted, hour)
 	}
@@ -70,7 +70,7 @@ func (s *eventShelf) add(key string) {
 }
 
 // hour passes over the bundles that are lost or damaged.
-func (s *eventShelf) hour(ctx context.Context, hour string) (bundle, error) {
+func (s *eventArchive) hour(ctx context.Context, hour string) (bundle, error) {
 	return gatherAll(ctx, s.keys[hour], func(ctx context.Context, key string) (b bundle, _ error) {
 		if err := load(ctx, s.place, key, &b); !ruined(err) {
 			return b, err
@@ -97,7 +97,7 @@ func gatherAll[T any](ctx context.Context, from []T, read func(context.Context, 
 	return all, group.Wait()
 }
 
-func (s *eventShelf) Files(ctx context.Context, hour string) (files []api.StoredFile, err error) {
+func (s *eventArchive) Files(ctx context.Context, hour string) (files []api.StoredFile, err error) {
 	if s.open, err = s.hour(ctx, hour); err == nil && len(s.open) < s.counts[hour] && !slices.Contains(s.short, hour) {
 		s.short = append(s.short, hour)
 		_ = s.place.Put(ctx, lossPrefix+hour, nil) // it may be read-only
@@ -108,31 +108,31 @@ func (s *eventShelf) Files(ctx context.Context, hour string) (files []api.Stored
 	return files, err
 }
 
-func (s *eventShelf) ReadFile(_ context.Context, _, file string, _ int) ([]byte, error) {
+func (s *eventArchive) ReadFile(_ context.Context, _, file string, _ int) ([]byte, error) {
 	return s.open[file], nil
 }
 
 // Events yields those events of the place's audit log that match, in order. An error ends the sequence.
 func Events(ctx context.Context, place Place, q audit.Query) iter.Seq2[api.AuditEvent, error] {
 	return func(yield func(api.AuditEvent, error) bool) {
-		shelf, err := openEvents(ctx, place)
+		archive, err := openEvents(ctx, place)
 		for page := (api.AuditPage{Next: q.Since}); err == nil && !page.Next.IsZero(); {
 			q.Since = page.Next
-			page, err = audit.Read(ctx, shelf, time.Now(), q)
+			page, err = audit.Read(ctx, archive, time.Now(), q)
 			for _, e := range page.Events {
 				if !yield(e, nil) {
 					return
 				}
 			}
 		}
-		if err := cmp.Or(err, shelf.loss()); err != nil {
+		if err := cmp.Or(err, archive.loss()); err != nil {
 			yield(api.AuditEvent{}, err)
 		}
 	}
 }
 
 // loss reports the hours that were read, and lack files.
-func (s *eventShelf) loss() error {
+func (s *eventArchive) loss() error {
 	if len(s.short) == 0 {
 		return nil
 	}
@@ -141,14 +141,14 @@ func (s *eventShelf) loss() error {
 
 // CheckEvents reads the place's audit log, but for the hours that a prune may be deleting.
 func CheckEvents(ctx context.Context, place Place) error {
-	shelf, err := openEvents(ctx, place)
+	archive, err := openEvents(ctx, place)
 	oldest := time.Now().UTC().Add(-audit.Retention).Format(audit.HourLayout)
-	for _, hour := range slices.Sorted(maps.Keys(shelf.keys)) {
+	for _, hour := range slices.Sorted(maps.Keys(archive.keys)) {
 		if err == nil && hour > oldest {
-			_, err = shelf.Files(ctx, hour)
+			_, err = archive.Files(ctx, hour)
 		}
 	}
-	return cmp.Or(err, shelf.loss())
+	return cmp.Or(err, archive.loss())
 }
 
 // FollowEvents copies the cluster's audit log to the place, until ctx ends.
@@ -164,7 +164,7 @@ func FollowEvents(ctx context.Context, cluster *Cluster, place Place, log *slog.
 type eventCopier struct {
 	cluster *Cluster
 	place   Place
-	shelf   *eventShelf
+	archive *eventArchive
 	swept   time.Time
 	lost    []string                   // hours of which a bundle is lost
 	owed    []string                   // hours that failed
@@ -205,20 +205,20 @@ func (c *eventCopier) copy(ctx context.Context) error {
 
 // reopen lists the place's bundles afresh, and notes the hours that have lost any.
 func (c *eventCopier) reopen(ctx context.Context) error {
-	shelf, err := openEvents(ctx, c.place)
+	archive, err := openEvents(ctx, c.place)
 	if err != nil {
 		return err
 	}
-	if c.shelf == nil {
+	if c.archive == nil {
 		c.sums = map[string]uint64{}
 	}
-	c.lost = append(c.lost, shelf.noted...)
-	for hour, keys := range cmp.Or(c.shelf, shelf).keys {
-		if len(shelf.keys[hour]) < len(keys) {
+	c.lost = append(c.lost, archive.noted...)
+	for hour, keys := range cmp.Or(c.archive, archive).keys {
+		if len(archive.keys[hour]) < len(keys) {
 			c.lost = append(c.lost, hour)
 		}
 	}
-	c.shelf, c.lost = shelf, slices.Compact(slices.Sorted(slices.Values(c.lost)))
+	c.archive, c.lost = archive, slices.Compact(slices.Sorted(slices.Values(c.lost)))
 	return nil
 }
 
@@ -233,7 +233,7 @@ func (c *eventCopier) copyHour(ctx context.Context, hour, run string) error {
 		sum += xxh3.HashString(f.Name)
 	}
 	last, known := c.sums[hour]
-	if slices.Contains(c.lost, hour) || known && sum != last || !known && !c.shelf.seemsToHave(ctx, hour, files) {
+	if slices.Contains(c.lost, hour) || known && sum != last || !known && !c.archive.seemsToHave(ctx, hour, files) {
 		err = c.copyLacking(ctx, hour, run, files)
 	}
 	if err == nil {
@@ -243,7 +243,7 @@ func (c *eventCopier) copyHour(ctx context.Context, hour, run string) error {
 }
 
 // seemsToHave spares a start the reading of every bundle. Counts alone may agree by chance after storage has gone back, so it also looks for the latest file.
-func (s *eventShelf) seemsToHave(ctx context.Context, hour string, files []api.StoredFile) bool {
+func (s *eventArchive) seemsToHave(ctx context.Context, hour string, files []api.StoredFile) bool {
 	if len(files) == 0 || len(files) != s.counts[hour] {
 		return len(files) == 0
 	}
@@ -262,7 +262,7 @@ func (s *eventShelf) seemsToHave(ctx context.Context, hour string, files []api.S
 func (c *eventCopier) copyLacking(ctx context.Context, hour, run string, files []api.StoredFile) (err error) {
 	has := c.names[hour]
 	if has == nil {
-		stored, err := c.shelf.hour(ctx, hour)
+		stored, err := c.archive.hour(ctx, hour)
 		if err != nil {
 			return err
 		}
@@ -287,7 +287,7 @@ func (c *eventCopier) copyLacking(ctx context.Context, hour, run string, files [
 		if err := save(ctx, c.place, key, b); err != nil {
 			return err
 		}
-		c.shelf.add(key)
+		c.archive.add(key)
 		for name := range b {
 			has[name] = true
 		}

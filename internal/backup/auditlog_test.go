@@ -30,10 +30,10 @@ func TestAFileOfTheAuditLogThatCantBeReadHoldsUpNoOther(t *testing.T) {
 	for i, unreadable := range []string{"a", ""} {
 		r.unreadable.Store(unreadable)
 		failure := c.copy(t.Context())
-		shelf, err := openEvents(t.Context(), r.place)
+		archive, err := openEvents(t.Context(), r.place)
 		r.must(err)
 		for _, hour := range hours {
-			if files, err := shelf.Files(t.Context(), hour); err != nil || len(files) != i+1 || (failure == nil) != (unreadable == "") {
+			if files, err := archive.Files(t.Context(), hour); err != nil || len(files) != i+1 || (failure == nil) != (unreadable == "") {
 				t.Errorf("try %d gave %v, and left %v in the hour %s: %v", i, failure, files, hour, err)
 			}
 		}
@@ -55,11 +55,11 @@ func TestALostBundleOfTheAuditLogIsNoticedAndCopiedAgain(t *testing.T) {
 			r.must(c.copy(t.Context()))
 		}
 		read := func() (files int, short []string) {
-			shelf, err := openEvents(t.Context(), r.place)
+			archive, err := openEvents(t.Context(), r.place)
 			r.must(err)
-			listed, err := shelf.Files(t.Context(), hour)
+			listed, err := archive.Files(t.Context(), hour)
 			r.must(err)
-			return len(listed), shelf.short
+			return len(listed), archive.short
 		}
 		r.place.objects.Delete(r.place.keys(auditFolder)[0])
 		r.ahead.Add(int64(time.Hour))
@@ -105,9 +105,9 @@ func TestAnHourIsCopiedAgainIfItHasOtherFilesThoughAsMany(t *testing.T) {
 				c = &eventCopier{cluster: r.cluster, place: r.place}
 			}
 		}
-		shelf, err := openEvents(t.Context(), r.place)
+		archive, err := openEvents(t.Context(), r.place)
 		r.must(err)
-		if files, err := shelf.Files(t.Context(), hour); len(files) != 3 {
+		if files, err := archive.Files(t.Context(), hour); len(files) != 3 {
 			t.Errorf("restarted: %v, and the hour has %v: %v", restarted, files, err)
 		}
 	}

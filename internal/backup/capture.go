@@ -28,13 +28,13 @@ func (e placeError) Unwrap() error { return e.error }
 
 // A copier brings names from a cluster to a place.
 type copier struct {
-	cluster *Cluster
-	place   Place
-	log     *slog.Logger
-	budget  budget
-	auditor *auditor
-	present keySet // what the place had at the start; nil takes it to have all that its entries name
-	shelf   shelf
+	cluster   *Cluster
+	place     Place
+	log       *slog.Logger
+	budget    budget
+	auditor   *auditor
+	present   keySet // what the place had at the start; nil takes it to have all that its entries name
+	templates templateSet
 	// described says how recent the place's copies are. It has the cluster as of them, since a tenant's group may be deleted with it.
 	described Snapshot
 
@@ -43,9 +43,8 @@ type copier struct {
 	changed, copied atomic.Int64 // names that were read, and bytes
 }
 
-func newCopier(cluster *Cluster, place Place, log *slog.Logger) (*copier, error) {
-	auditor, err := newAuditor(place)
-	return &copier{cluster: cluster, place: place, log: log, budget: newBudget(), auditor: auditor, shelf: shelf{lacked: map[lease.TenantID]string{}}}, err
+func newCopier(cluster *Cluster, place Place, log *slog.Logger) *copier {
+	return &copier{cluster: cluster, place: place, log: log, budget: newBudget(), auditor: newAuditor(place), templates: templateSet{lacked: map[lease.TenantID]string{}}}
 }
 
 func (c *copier) lost(key string) bool { return c.present != nil && !c.present.has(key) }
@@ -113,7 +112,7 @@ func (c *capture) try(ctx context.Context) (entry, error) {
 	if err != nil {
 		return entry{}, err
 	}
-	e, err := newEntry(record{Name: c.name, Head: stored.Head, Log: stored.Log, Checked: true})
+	e, err := newEntry(row{Name: c.name, Head: stored.Head, Log: stored.Log, Checked: true})
 	if err != nil {
 		return entry{}, err
 	}
@@ -127,7 +126,7 @@ func (c *capture) try(ctx context.Context) (entry, error) {
 
 func (c *capture) rehearse(ctx context.Context, e entry, stored api.StoredTail, left leftover) error {
 	c.turnTo(e.head.Tenant)
-	files, err := entry{record{Files: left.files}, e.head}.filesIn(ctx, c.place)
+	files, err := entry{row{Files: left.files}, e.head}.filesIn(ctx, c.place)
 	if err != nil {
 		return placeError{err}
 	}

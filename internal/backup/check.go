@@ -26,12 +26,8 @@ type Problem struct {
 
 // Check reads every file of the snapshot, compares it with its checksum, and judges each copy as a run does.
 // With pages it also puts together each tenant's every page, as a restore would.
-func (r *Reader) Check(ctx context.Context, pages bool) (_ []Problem, err error) {
-	auditor, err := newAuditor(r.place)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, auditor.close()) }()
+func (r *Reader) Check(ctx context.Context, pages bool) ([]Problem, error) {
+	auditor := newAuditor(r.place)
 	budget := newBudget()
 	return (&source{place: r.place}).problems(ctx, r.snapshot, func(ctx context.Context, e entry) error {
 		q := audited{entry: e, template: findTemplate(e.manifest().Template, r.files.entry), atHand: newSmallFiles()}
@@ -59,12 +55,8 @@ func (r *Reader) Check(ctx context.Context, pages bool) (_ []Problem, err error)
 }
 
 // unsound returns the names whose files are as they were copied, but don't give their content. It passes over those that were given up.
-func (v *View) unsound(ctx context.Context, without []string) (_ []Problem, err error) {
-	auditor, err := newAuditor(v.place)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, auditor.close()) }()
+func (v *View) unsound(ctx context.Context, without []string) ([]Problem, error) {
+	auditor := newAuditor(v.place)
 	v.giveUp(without)
 	return v.problems(ctx, v.snapshot, func(ctx context.Context, e entry) error {
 		if v.leavesOut(ctx, e) {

@@ -18,6 +18,7 @@ import (
 	"paddock/client"
 	"paddock/internal/base/level"
 	"paddock/internal/clients/delivery"
+	"paddock/internal/worker/pages/pagefile"
 )
 
 const (
@@ -140,9 +141,9 @@ func (c *Cluster) readFile(ctx context.Context, name string, f file) ([]byte, er
 }
 
 // reader reads the files beneath a name from the cluster's storage.
-func (c *Cluster) reader(name string) fileReader {
-	return func(ctx context.Context, stored string, offset int64, dst []byte) error {
-		data, err := c.readFile(ctx, name, file{StoredFile: api.StoredFile{Name: stored, Size: offset + int64(len(dst))}})
+func (c *Cluster) reader(name string) pagefile.ReadFunc {
+	return func(ctx context.Context, id pagefile.FileID, offset int64, dst []byte) error {
+		data, err := c.readFile(ctx, name, file{StoredFile: api.StoredFile{Name: id.String(), Size: offset + int64(len(dst))}})
 		if err == nil {
 			_, err = bytes.NewReader(data).ReadAt(dst, offset)
 		}

@@ -195,7 +195,7 @@ func TestNoTipDropsACopyThatThePlaceRefusesForAWhile(t *testing.T) {
 	c := chaseOn(r, 0)
 	c.withColdAndOpen()
 	f := c.followers[0]
-	f.unsent, f.reach.doubted = map[string]piece{"cold": {record: record{Name: "cold"}, gone: true}}, []string{"cold"}
+	f.unsent, f.reach.doubted = map[string]piece{"cold": {row: row{Name: "cold"}, gone: true}}, []string{"cold"}
 	bucket.Set(layersFolder, unreadables["a denying policy"])
 	if err := f.step(f.ctx); !errors.Is(err, errOvertaken) {
 		t.Errorf("a round gave %v", err)

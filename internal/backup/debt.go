@@ -50,9 +50,9 @@ func (c *copier) lastOf(ctx context.Context, d debt, was entry, known lease.Pos,
 	stored, err := get[api.StoredTail](ctx, c.cluster, namePath(name)+"/deleted/"+id)
 	var last entry
 	if err == nil {
-		last, err = newEntry(record{Name: name, Head: stored.Head})
+		last, err = newEntry(row{Name: name, Head: stored.Head})
 	}
-	if api.CodeOf(err) == api.NotFound || err == nil && was.covers(last, known) { // release 0.4.0 finds none
+	if api.CodeOf(err) == api.NotFound || err == nil && was.covers(last, known) {
 		return entry{}, nil
 	}
 	if err == nil {

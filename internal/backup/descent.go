@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/replay"
 )
 
@@ -38,16 +39,15 @@ func (e entry) covers(other entry, end lease.Pos) bool {
 var errExpired = errors.New("the history that would tell has expired")
 
 // continues says whether the copy is, whose files read gives, has every commit of was.
-func (a *auditor) continues(ctx context.Context, is, was entry, read fileReader) (bool, error) {
+func continues(ctx context.Context, is, was entry, read pagefile.ReadFunc) (bool, error) {
 	end := was.end()
 	if is.head.Tenant != was.head.Tenant || is.head.TXID <= end.TXID {
 		return is.passes(was.head.Tenant, end), nil
 	}
-	h, err := replay.HistoryOf(a.cache, is.Name, is.head)
+	h, err := is.history(read)
 	if err != nil {
 		return false, err
 	}
-	ctx = readingWith(ctx, read)
 	for i, logged := range slices.Backward(was.Log) {
 		if change := changeOf(logged); len(change) > 0 {
 			return hasChange(ctx, h, was.head.TXID+lease.TXID(i)+1, change)
@@ -78,6 +78,6 @@ func (a *auditor) drops(ctx context.Context, is, was entry) bool {
 	if was.Name == "" {
 		return false
 	}
-	continues, _ := a.continues(ctx, is, was, is.reader(a.place, newSmallFiles()))
-	return !continues
+	continued, _ := continues(ctx, is, was, is.reader(a.place, newSmallFiles()))
+	return !continued
 }

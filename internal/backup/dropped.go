@@ -60,7 +60,7 @@ func (f *follower) droppedBy(ctx context.Context, was entry, later []piece) (dro
 		var is entry
 		next, err := was.piece().then(p)
 		if err == nil && !p.gone {
-			is, err = newEntry(next.record)
+			is, err = newEntry(next.row)
 		}
 		if err != nil {
 			return nil, err

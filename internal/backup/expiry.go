@@ -47,7 +47,7 @@ func (h *savedHistory) outrunIn(batch map[string]piece) (names []string) {
 		if p.Head == nil {
 			continue
 		}
-		if e, err := newEntry(p.record); err == nil && h.outrunBy(e) {
+		if e, err := newEntry(p.row); err == nil && h.outrunBy(e) {
 			names = append(names, name)
 		}
 	}

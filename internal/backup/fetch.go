@@ -184,7 +184,7 @@ func (f *follower) fetchTenant(ctx context.Context, name, run string) (haul, err
 			return haul{}, err
 		}
 		if tail.Continues {
-			e, err := newEntry(record{Name: name, Head: tail.Head})
+			e, err := newEntry(row{Name: name, Head: tail.Head})
 			c.extend(tail.Log)
 			return haul{news: []outbox.Item{{Name: name, Head: e.head, End: c.end, Records: tail.Log}}}, err
 		}
@@ -224,7 +224,7 @@ func (f *follower) lookUp(ctx context.Context, name string) (entry, error) {
 	case !c.exists():
 		return entry{}, nil
 	case p.Head != nil:
-		return newEntry(p.record)
+		return newEntry(p.row)
 	}
 	for p, err := range (&source{place: f.place}).layer(ctx, in, name) {
 		if err != nil {
@@ -234,7 +234,7 @@ func (f *follower) lookUp(ctx context.Context, name string) (entry, error) {
 			return entry{}, err
 		}
 		if p.Name == name {
-			return newEntry(p.record)
+			return newEntry(p.row)
 		}
 		break
 	}
@@ -243,7 +243,7 @@ func (f *follower) lookUp(ctx context.Context, name string) (entry, error) {
 
 // sawTemplate takes news of a template. The caller has the mutex.
 func (f *follower) sawTemplate(name string, head lease.Head) {
-	if e := f.shelf.get(name); head.Exists() && (!e.Checked || e.head.Tenant != head.Tenant) {
+	if e := f.templates.get(name); head.Exists() && (!e.Checked || e.head.Tenant != head.Tenant) {
 		f.newTemplates[name] = head.Tenant
 		f.want(name, wanting{true, true}, f.proved)
 	}
@@ -251,12 +251,12 @@ func (f *follower) sawTemplate(name string, head lease.Head) {
 
 // fetchTemplate copies all templates as a pass does, unless another fetch has brought that one.
 func (f *follower) fetchTemplate(ctx context.Context, name, run string) error {
-	f.shelf.scanning.Lock()
-	defer f.shelf.scanning.Unlock()
+	f.templates.scanning.Lock()
+	defer f.templates.scanning.Unlock()
 	f.mu.Lock()
 	id, seen := f.newTemplates[name]
 	f.mu.Unlock()
-	if e := f.shelf.get(name); e.Checked && (!seen || e.head.Tenant == id) {
+	if e := f.templates.get(name); e.Checked && (!seen || e.head.Tenant == id) {
 		return nil
 	}
 	if missed, err := f.scanTemplates(ctx, run); err != nil || !slices.Contains(missed, name) {

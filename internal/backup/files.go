@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"paddock/internal/worker/pages/pagefile"
 )
 
 // A file of up to smallFile is fetched whole, since a checkpoint's catalog, log and pages mostly share one.
@@ -52,12 +54,13 @@ type fileError struct {
 func (e fileError) Unwrap() error { return e.error }
 
 // reader reads the entry's files from the place, unless they are at hand.
-func (e entry) reader(place Place, atHand *smallFiles) fileReader {
+func (e entry) reader(place Place, atHand *smallFiles) pagefile.ReadFunc {
 	files := make(map[string]file, len(e.Files))
 	for _, f := range e.Files {
 		files[f.Name] = f
 	}
-	return func(ctx context.Context, name string, offset int64, dst []byte) (err error) {
+	return func(ctx context.Context, id pagefile.FileID, offset int64, dst []byte) (err error) {
+		name := id.String()
 		f := files[name]
 		if offset+int64(len(dst)) > f.Size {
 			return e.lacks(name)

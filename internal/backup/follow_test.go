@@ -57,10 +57,9 @@ func chaseOn(r *rig, seed uint64) *chase {
 }
 
 func (c *chase) follow(share Share) *chaser {
-	f, err := newFollower(c.cluster, c.used, share, slog.New(slog.NewTextHandler(c.Output(), nil)))
-	c.must(err)
+	f := newFollower(c.cluster, c.used, share, slog.New(slog.NewTextHandler(c.Output(), nil)))
 	ctx, cancel := context.WithCancel(c.Context())
-	c.Cleanup(func() { _ = f.close() })
+	c.Cleanup(f.tasks.Wait)
 	c.must(f.start(ctx))
 	c.running.Store(f, true)
 	return &chaser{f, ctx, func() { cancel(); c.running.Delete(f) }}
@@ -516,7 +515,7 @@ func TestMergedLayersOfManyPacksGiveEachNamesLatest(t *testing.T) {
 	for range 4 {
 		l, err := writeLayer(t.Context(), r.place, "", func(yield func(piece, error) bool) {
 			for i := dice.IntN(3); i < 3000; i += 1 + dice.IntN(3) {
-				p := piece{record: record{Name: fmt.Sprintf("t%04d", i), Log: [][]byte{make([]byte, dice.IntN(12<<10))}}}
+				p := piece{row: row{Name: fmt.Sprintf("t%04d", i), Log: [][]byte{make([]byte, dice.IntN(12<<10))}}}
 				_, _ = r.random.Read(p.Log[0]) // it never fails
 				switch was := want[p.Name]; {
 				case dice.IntN(20) == 0:
@@ -552,7 +551,7 @@ func TestMergedLayersOfManyPacksGiveEachNamesLatest(t *testing.T) {
 }
 
 func FuzzPiece(f *testing.F) {
-	f.Add(piece{record: record{Name: "a", Head: []byte{2}, Files: []file{{Run: "r"}}, Log: [][]byte{{1, 2}}}, after: 7}.append(nil))
+	f.Add(piece{row: row{Name: "a", Head: []byte{2}, Files: []file{{Run: "r"}}, Log: [][]byte{{1, 2}}}, after: 7}.append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		in := wire.NewReader(data)
 		if once := readPiece(in).append(nil); in.Close() == nil && !bytes.Equal(readPiece(wire.NewReader(once)).append(nil), once) {
@@ -596,7 +595,7 @@ func TestALayerWithAnyByteChangedOrCutOffIsCalledDamaged(t *testing.T) {
 	r.must(err)
 	l, err := writeLayer(t.Context(), place, "", func(yield func(piece, error) bool) {
 		for i := range blockNames + 1 {
-			yield(piece{record: record{Name: fmt.Sprintf("t%04d", i), Head: []byte{1}}}, nil)
+			yield(piece{row: row{Name: fmt.Sprintf("t%04d", i), Head: []byte{1}}}, nil)
 		}
 	})
 	r.must(err)

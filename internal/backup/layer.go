@@ -25,12 +25,12 @@ const (
 
 // A piece is what a layer says of one name. With a head it replaces all that earlier layers have. Otherwise it adds to their log.
 type piece struct {
-	record
+	row
 	after lease.TXID // the txid that its log follows
 	gone  bool       // the tenant has been deleted
 }
 
-func (e entry) piece() piece { return piece{record: e.record, after: e.head.TXID} }
+func (e entry) piece() piece { return piece{row: e.row, after: e.head.TXID} }
 
 func (p piece) standsAlone() bool { return p.Head != nil || p.gone }
 

@@ -216,7 +216,7 @@ func (f *follower) listNames(ctx context.Context, of string, round uint64, since
 			if !isTemplate(stored.Name) && !f.Has(stored.Name) {
 				continue
 			}
-			switch e, err := newEntry(record{Name: stored.Name, Head: stored.Head}); {
+			switch e, err := newEntry(row{Name: stored.Name, Head: stored.Head}); {
 			case err != nil:
 				f.want(e.Name, wanting{true, true}, f.proved) // which reports it
 			case isTemplate(e.Name):

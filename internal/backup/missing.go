@@ -31,7 +31,6 @@ type Difference struct {
 type comparison struct {
 	cluster *Cluster
 	view    *View
-	auditor *auditor
 	reader  *Reader
 }
 
@@ -48,10 +47,6 @@ func Missing(ctx context.Context, old *Cluster, place Place, visit func(Differen
 		return err
 	}
 	defer func() { err = errors.Join(err, c.reader.Close()) }()
-	if c.auditor, err = newAuditor(place); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, c.auditor.close()) }()
 	for after := ""; ; {
 		page, err := get[api.StoredList](ctx, old, "names?of=tenants&after="+url.QueryEscape(after))
 		if err != nil {
@@ -121,7 +116,7 @@ func (c comparison) page(ctx context.Context, names []api.Stored, restored iter.
 
 func (c comparison) compare(ctx context.Context, stored api.Stored, restored restore.Found) (Difference, error) {
 	d := Difference{Tenant: stored.Name}
-	old, err := newEntry(record{Name: stored.Name, Head: stored.Head})
+	old, err := newEntry(row{Name: stored.Name, Head: stored.Head})
 	switch has, had := old.head.Exists(), restored.Name != ""; {
 	case err != nil || !has && !had:
 	case has && c.view.leavesOut(ctx, old):
@@ -144,7 +139,7 @@ func (c comparison) histories(ctx context.Context, old entry) (what, after strin
 	if err == nil && !old.head.Cold() {
 		var stored api.Stored
 		if stored, err = get[api.Stored](ctx, c.cluster, namePath(old.Name)); err == nil {
-			old, err = newEntry(record{Name: old.Name, Head: stored.Head})
+			old, err = newEntry(row{Name: old.Name, Head: stored.Head})
 		}
 	}
 	if err != nil {
@@ -155,10 +150,10 @@ func (c comparison) histories(ctx context.Context, old entry) (what, after strin
 	if ahead {
 		later, earlier, read = old, restored, c.cluster.reader(old.Name)
 	}
-	switch continues, err := c.auditor.continues(ctx, later, earlier, read); {
+	switch continued, err := continues(ctx, later, earlier, read); {
 	case err != nil && !errors.Is(err, errExpired):
 		return "", "", err
-	case !continues:
+	case !continued:
 		return "diverged", "", nil
 	case !ahead:
 		return "", "", nil

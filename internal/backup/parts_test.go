@@ -132,7 +132,7 @@ func TestTenantsThatWaitHoldUpNoOtherInAPass(t *testing.T) {
 		case req.FormValue("of") == "tenants": // all open, and on one page
 			list, _ := r.admin.ListStored(req.Context(), false, req.FormValue("after"), 0)
 			for i, stored := range list.Names {
-				e, _ := newEntry(record{Head: stored.Head})
+				e, _ := newEntry(row{Head: stored.Head})
 				e.head.Members = []lease.Member{{Node: "w"}}
 				list.Names[i].Head = e.head.Append(nil)
 			}

@@ -213,7 +213,7 @@ func (p *pruning) needSnapshot(ctx context.Context, id string) error {
 	if err != nil {
 		return p.unread(snapshotKey(id), err, id == p.latest)
 	}
-	return p.need(ctx, snapshotKey(id), s, id == p.latest) // the newest has less than that, while a follower mends a loss
+	return p.need(ctx, snapshotKey(id), s, id == p.latest) // the newest has less than that, while a follower repairs a loss
 }
 
 // spare says whether the key is new to the pruning.

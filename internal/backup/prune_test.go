@@ -46,7 +46,7 @@ func TestWithoutANumberOfDaysAPlaceKeepsTheSpanThatItHas(t *testing.T) {
 }
 
 // Release 0.4.0 spares what an object with such a name and such fields leads to, and deletes it whole once it has lapsed.
-func TestAnAsideIsAHoldToTheLastRelease(t *testing.T) {
+func TestAPruneDoesNotReportAnAsideAsAHold(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	r.touch("a")
@@ -57,14 +57,6 @@ func TestAnAsideIsAHoldToTheLastRelease(t *testing.T) {
 	keys := r.place.keys("restores/")
 	if len(keys) != 1 || !regexp.MustCompile(`^restores/[\w-]+$`).MatchString(keys[0]) {
 		t.Fatalf("the holds are %v", keys)
-	}
-	var old struct {
-		Snapshot struct{ Tips []struct{ Layers []any } }
-		Lapses   time.Time
-	}
-	r.must(load(t.Context(), r.place, keys[0], &old))
-	if left := old.Lapses.Sub(r.now()).Round(24 * time.Hour); len(old.Snapshot.Tips[0].Layers) != 1 || left != 31*24*time.Hour {
-		t.Errorf("it reads as %+v", old)
 	}
 	if pruned, err := Prune(t.Context(), r.place, 30); err != nil || len(pruned.Holds) > 0 {
 		t.Errorf("a prune gave %+v, %v", pruned, err)

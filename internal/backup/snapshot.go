@@ -129,8 +129,8 @@ func (s *Snapshot) Size() (tenants int, bytes int64) {
 	return tenants, bytes + s.Templates.bytes()
 }
 
-// A record is one name in an index.
-type record struct {
+// A row is one name in an index.
+type row struct {
 	Name  string `json:"name"`
 	Head  []byte `json:"head"`
 	Files []file `json:"files,omitempty"`
@@ -140,7 +140,7 @@ type record struct {
 	Log [][]byte `json:"log,omitempty"`
 }
 
-func (r record) bytes() (n int64) {
+func (r row) bytes() (n int64) {
 	for _, f := range r.Files {
 		n += f.Size
 	}
@@ -152,13 +152,13 @@ type file struct {
 	Run string `json:"run,omitempty"` // that stored it
 }
 
-// An entry is a record with its head decoded.
+// An entry is a row with its head decoded.
 type entry struct {
-	record
+	row
 	head lease.Head
 }
 
-func newEntry(r record) (entry, error) {
+func newEntry(r row) (entry, error) {
 	in := wire.NewReader(r.Head)
 	e := entry{r, lease.ReadHead(in)}
 	if err := in.Close(); err != nil {
@@ -256,7 +256,7 @@ func save(ctx context.Context, place Place, key string, value any) error {
 	return place.Put(ctx, key, data)
 }
 
-func newPart(entries []record) (part, []byte, error) {
+func newPart(entries []row) (part, []byte, error) {
 	data, err := encode(entries)
 	sum := sha256.Sum256(data)
 	p := part{Hash: hex.EncodeToString(sum[:]), Last: entries[len(entries)-1].Name, Names: len(entries)}
@@ -267,10 +267,10 @@ func newPart(entries []record) (part, []byte, error) {
 }
 
 func (p part) read(ctx context.Context, place Place) (listed []piece, _ error) {
-	var records []record
-	err := load(ctx, place, p.key(), &records)
-	for _, r := range records {
-		listed = append(listed, piece{record: r})
+	var rows []row
+	err := load(ctx, place, p.key(), &rows)
+	for _, r := range rows {
+		listed = append(listed, piece{row: r})
 	}
 	return listed, err
 }
@@ -303,7 +303,7 @@ func (s *Snapshot) tenants(ctx context.Context, place Place) iter.Seq2[entry, er
 // ErrEmpty means that a place has no snapshot.
 var ErrEmpty = errors.New("there is no finished backup there")
 
-var errMending = errors.New("the place lost part of the continuous backup, which isn't all copied again: choose a --snapshot from `paddock backup list`, and check it")
+var errRepairing = errors.New("the place lost part of the continuous backup, which isn't all copied again: choose a --snapshot from `paddock backup list`, and check it")
 
 // IDs returns the ids of the place's snapshots, the oldest first.
 func IDs(ctx context.Context, place Place) (ids []string, _ error) {
@@ -346,7 +346,7 @@ func Load(ctx context.Context, place Place, id string) (*Snapshot, error) {
 	case id != "" && id != Newest && id != found.newest.ID:
 		return nil, fmt.Errorf("there is no snapshot %q: `paddock backup list` shows them", id)
 	case found.newest.Time.IsZero():
-		return nil, errMending
+		return nil, errRepairing
 	default:
 		return found.newest, nil
 	}

@@ -92,7 +92,7 @@ func entries(all pieces) iter.Seq2[entry, error] {
 			if err == nil && p.Head == nil {
 				err = fmt.Errorf("the log of %s %w: it follows no head", p.Name, errDamaged)
 			} else if err == nil {
-				e, err = newEntry(p.record)
+				e, err = newEntry(p.row)
 			}
 			if !yield(e, err) || err != nil {
 				return

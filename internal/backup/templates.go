@@ -15,9 +15,9 @@ import (
 	"paddock/internal/worker/restore"
 )
 
-// A shelf has the templates that a copier has brought to the place, or found there. They never change. But if storage loses one, its name may be
+// A templateSet has the templates that a copier has brought to the place, or found there. They never change. But if storage loses one, its name may be
 // used again. The earlier one is then retired: it stays under its name and its id, for the copies that were made from it.
-type shelf struct {
+type templateSet struct {
 	scanning sync.Mutex
 	lacked   map[lease.TenantID]string // for each that a scan didn't bring, its run
 
@@ -26,13 +26,13 @@ type shelf struct {
 	entries map[string]entry
 }
 
-func (s *shelf) all() index {
+func (s *templateSet) all() index {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.index
 }
 
-func (s *shelf) get(name string) entry {
+func (s *templateSet) get(name string) entry {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.entries[name]
@@ -60,8 +60,8 @@ func findTemplate(wanted pagefile.Owner, get func(name string) entry) entry {
 	return entry{}
 }
 
-// shelve takes an index of templates. Unless that is verified, none of them counts as checked.
-func (c *copier) shelve(ctx context.Context, x index, verified bool) error {
+// takeTemplates takes an index of templates. Unless that is verified, none of them counts as checked.
+func (c *copier) takeTemplates(ctx context.Context, x index, verified bool) error {
 	entries, err := c.templatesIn(ctx, x)
 	if err != nil {
 		return err
@@ -70,9 +70,9 @@ func (c *copier) shelve(ctx context.Context, x index, verified bool) error {
 		e.Checked = e.Checked && verified
 		entries[name] = e
 	}
-	c.shelf.mu.Lock()
-	defer c.shelf.mu.Unlock()
-	c.shelf.index, c.shelf.entries = x, entries
+	c.templates.mu.Lock()
+	defer c.templates.mu.Unlock()
+	c.templates.index, c.templates.entries = x, entries
 	return nil
 }
 
@@ -89,13 +89,13 @@ func (c *copier) templatesIn(ctx context.Context, x index) (map[string]entry, er
 
 // template returns a template once the place has it whole. If it hasn't, that takes a scan, of which a run makes one for each template.
 func (c *copier) template(ctx context.Context, wanted pagefile.Owner, run string) (entry, error) {
-	find := func() entry { return findTemplate(wanted, c.shelf.get) }
+	find := func() entry { return findTemplate(wanted, c.templates.get) }
 	if e := find(); wanted.Name == "" || e.Checked {
 		return e, nil
 	}
-	c.shelf.scanning.Lock()
-	defer c.shelf.scanning.Unlock()
-	if !find().Checked && c.shelf.lacked[wanted.ID] != run {
+	c.templates.scanning.Lock()
+	defer c.templates.scanning.Unlock()
+	if !find().Checked && c.templates.lacked[wanted.ID] != run {
 		if _, err := c.scanTemplates(ctx, run); err != nil {
 			return entry{}, err
 		}
@@ -103,20 +103,20 @@ func (c *copier) template(ctx context.Context, wanted pagefile.Owner, run string
 	if e := find(); e.Checked {
 		return e, nil
 	}
-	c.shelf.lacked[wanted.ID] = run
+	c.templates.lacked[wanted.ID] = run
 	return entry{}, fmt.Errorf("%s, from which it was made, is lost or can't be read", wanted.Name)
 }
 
-// scanTemplates copies those that the shelf lacks, and returns the names that it missed.
+// scanTemplates copies those that the place lacks, and returns the names that it missed.
 func (c *copier) scanTemplates(ctx context.Context, run string) (missed []string, _ error) {
-	before, err := c.templatesIn(ctx, c.shelf.all())
+	before, err := c.templatesIn(ctx, c.templates.all())
 	if err != nil {
 		return nil, err
 	}
-	p := newPass(c, &Snapshot{ID: run}, c.shelf.all())
+	p := newPass(c, &Snapshot{ID: run}, c.templates.all())
 	if err := p.scan(ctx, "templates", func(yield func(entry, error) bool) {
 		for _, name := range slices.Sorted(maps.Keys(before)) {
-			if !isRetired(name) && !yield(c.shelf.get(name), nil) {
+			if !isRetired(name) && !yield(c.templates.get(name), nil) {
 				return
 			}
 		}
@@ -129,22 +129,22 @@ func (c *copier) scanTemplates(ctx context.Context, run string) (missed []string
 	}
 	inUse := len(now)
 	for name := range before {
-		if e := c.shelf.get(name); now[name].head.Tenant != e.head.Tenant {
+		if e := c.templates.get(name); now[name].head.Tenant != e.head.Tenant {
 			e.Name = retiredName(pagefile.Owner{Name: nameInUse(name), ID: e.head.Tenant})
 			now[e.Name] = e
 		}
 	}
 	if len(now) > inUse {
-		var all []record
+		var all []row
 		for _, name := range slices.Sorted(maps.Keys(now)) {
-			all = append(all, now[name].record)
+			all = append(all, now[name].row)
 		}
 		p.next.Templates = nil
 		if err := p.addPart(ctx, all, &p.next.Templates); err != nil {
 			return nil, err
 		}
 	}
-	return p.next.Missed, c.shelve(ctx, p.next.Templates, true)
+	return p.next.Missed, c.takeTemplates(ctx, p.next.Templates, true)
 }
 
 // restoredName returns the name that a retired template gets in a restored cluster, where a later one has its own.

@@ -9,7 +9,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/feed/outbox"
 	"paddock/internal/worker/pages"
-	logrecord "paddock/internal/worker/record"
+	"paddock/internal/worker/record"
 	"paddock/internal/worker/tenant/settings"
 )
 
@@ -145,7 +145,7 @@ func (c *copied) exists() bool { return c != nil && c.id != lease.TenantID{} }
 // extend moves the end past some records, and says whether any of them names files.
 func (c *copied) extend(records [][]byte) (namesFiles bool) {
 	for _, logged := range records {
-		r, _ := logrecord.Decode(logged) // whoever replays it reports that
+		r, _ := record.Decode(logged) // whoever replays it reports that
 		if c.end, namesFiles = c.end.Next(logged), namesFiles || pages.Uploaded(r.Change); r.Settings != nil {
 			c.settings[1] = xxh3.Hash(settings.Promised(r.Settings.Encode()))
 		}
@@ -168,7 +168,7 @@ func (t *tracker) remove(name string) {
 		t.touch(name)
 		t.supersede(name)
 		t.forget(name)
-		t.add(piece{record: record{Name: name}, gone: true})
+		t.add(piece{row: row{Name: name}, gone: true})
 	}
 	delete(t.copies, name)
 	delete(t.gaps, name)
@@ -191,7 +191,7 @@ func (t *tracker) touch(name string) {
 func (t *tracker) doubted() (names []string) {
 	for name, was := range t.before {
 		if p := t.pending[name]; was.exists() && p.standsAlone() || t.superseded[name] != nil {
-			if e, err := newEntry(p.record); err != nil || !e.passes(was.id, was.end) {
+			if e, err := newEntry(p.row); err != nil || !e.passes(was.id, was.end) {
 				names = append(names, name)
 			}
 		}
@@ -293,7 +293,7 @@ func (t *tracker) follow(c *copied, news outbox.Item) wanting {
 	}
 	if len(records) > 0 {
 		t.touch(news.Name)
-		t.add(piece{record: record{Name: news.Name, Log: records}, after: c.end.TXID})
+		t.add(piece{row: row{Name: news.Name, Log: records}, after: c.end.TXID})
 	}
 	*c = extended
 	c.lease = max(c.lease, news.Head.Lease)
@@ -341,7 +341,7 @@ func (t *tracker) enqueue(name string) {
 	n.resting, *queue = false, append(*queue, name)
 }
 
-// retryChanged has a snapshot wait for a fresh try at each missed tenant that an operator may have mended.
+// retryChanged has a snapshot wait for a fresh try at each missed tenant that an operator may have repaired.
 func (t *tracker) retryChanged() {
 	for name, n := range t.needs {
 		if n.changed && n.failures >= missedAfter || isDebt(name) && !slices.Contains(t.newDebts, debt(name)) {

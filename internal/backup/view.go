@@ -121,7 +121,7 @@ func (v *View) found(e entry) restore.Found {
 	return f
 }
 
-// forRestore marks an error that waiting won't mend.
+// forRestore marks an error that waiting won't cure.
 func forRestore(err error) error {
 	if destroyed(err) || errors.Is(err, syscall.EIO) {
 		return fmt.Errorf("%w: %w", restore.ErrDamaged, err)

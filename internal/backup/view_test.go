@@ -85,7 +85,7 @@ func TestTheCacheOfAViewGoesByBytesButKeepsTheLatest(t *testing.T) {
 	t.Parallel()
 	c := newPieceCache(10_000)
 	for i, step := range []struct{ bytes, kept int }{{3000, 1}, {3000, 2}, {3000, 3}, {3000, 3}, {50_000, 1}, {10, 1}, {10, 2}} {
-		c.add(fmt.Sprint(i), []piece{{record: record{Log: [][]byte{make([]byte, step.bytes)}}}})
+		c.add(fmt.Sprint(i), []piece{{row: row{Log: [][]byte{make([]byte, step.bytes)}}}})
 		if _, ok := c.get(fmt.Sprint(i)); !ok || c.lists.Len() != step.kept {
 			t.Fatalf("after step %d it has %v", i, c.lists.Keys())
 		}

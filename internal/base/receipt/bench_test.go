@@ -57,7 +57,7 @@ func BenchmarkPosting(b *testing.B) {
 			}
 			b.ReportMetric(float64(len(answers[0])), "answer-B")
 			b.ReportMetric(float64(len(record)), "log-B")
-			if s := w.book.shelf(class); s.keys > 0 {
+			if s := w.book.partition(class); s.keys > 0 {
 				b.ReportMetric(float64(s.stored)/float64(s.keys), "stored-B")
 			}
 		})

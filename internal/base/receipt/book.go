@@ -98,16 +98,16 @@ type Book struct {
 
 	mu             sync.Mutex
 	made           origins
-	stamped, plain shelf
+	stamped, plain partition
 	sections       uint64 // how many segments and tables were ever named
 }
 
 // NewBook returns an empty book.
 func NewBook(source Source) *Book {
-	return &Book{source: source, keeper: unbounded{}, stamped: shelf{class: Stamped}, plain: shelf{class: Plain}}
+	return &Book{source: source, keeper: unbounded{}, stamped: partition{class: Stamped}, plain: partition{class: Plain}}
 }
 
-func (b *Book) shelf(c Class) *shelf {
+func (b *Book) partition(c Class) *partition {
 	if c == Plain {
 		return &b.plain
 	}
@@ -127,7 +127,7 @@ func (b *Book) Add(txid lease.TXID, r Receipt, now Time) {
 	case Made:
 		b.made.add(txid, r, b.lifetime(now))
 	case Stamped, Plain:
-		b.shelf(r.Key.Class).recent.add(txid, r)
+		b.partition(r.Key.Class).recent.add(txid, r)
 	}
 }
 
@@ -155,7 +155,7 @@ func (b *Book) Expiry() (last int64) {
 			last = max(last, h.at.end(KeepMade))
 		}
 	}
-	for _, s := range b.shelves() {
+	for _, s := range b.partitions() {
 		for _, v := range s.volumes {
 			if end := v.at.end(s.keep()); end != 0 {
 				last = max(last, end, v.stamp+s.keep().Milliseconds())
@@ -196,11 +196,11 @@ func (b *Book) Find(ctx context.Context, key Key, now Time) (r Receipt, found bo
 		return b.made.find(key, now.Wall)
 	}
 
-	// A client's key is one key, whatever stamp each send has or lacks, so both shelves may hold it.
+	// A client's key is one key, whatever stamp each send has or lacks, so both partitions may hold it.
 	// The volumes and the verdict must be of one moment, or a receipt could expire between them.
 	volumes := make([]*volume, 0, usualVolumes)
 	b.mu.Lock()
-	for _, s := range b.shelves() {
+	for _, s := range b.partitions() {
 		r, found = s.recent.find(key.ID)
 		if found {
 			b.mu.Unlock()

@@ -18,7 +18,7 @@ const (
 	// mergeAt is how many segments of one level make one of the next. It is above the number of
 	// checkpoints that a stamped key outlives, so only hot tenants ever rewrite those.
 	mergeAt = 14
-	// bindAt is how many loose volumes a shelf may have before the oldest are bound. Those then merge
+	// bindAt is how many loose volumes a partition may have before the oldest are bound. Those then merge
 	// no more, so the latest stay loose. A tenant with few keys never gets so many.
 	bindAt = maxSlots + mergeAt
 )
@@ -40,7 +40,7 @@ func OpenBook(ctx context.Context, source Source) (*Book, error) {
 	}
 	b.before, b.sections = in.Int(), in.Uint()
 	b.made.read(in, withTXIDs)
-	for _, s := range b.shelves() {
+	for _, s := range b.partitions() {
 		s.horizon = in.Int()
 		volumes := make([]volume, in.Len())
 		for i := range volumes {
@@ -54,18 +54,18 @@ func OpenBook(ctx context.Context, source Source) (*Book, error) {
 	return b, nil
 }
 
-func (b *Book) shelves() [2]*shelf { return [2]*shelf{&b.stamped, &b.plain} }
+func (b *Book) partitions() [2]*partition { return [2]*partition{&b.stamped, &b.plain} }
 
 // A Saving is a book's share of one checkpoint.
 type Saving struct {
 	// Sections are to be stored by name. One that is nil is to be dropped, and those not mentioned stay.
 	Sections map[string][]byte
 
-	book    *Book
-	txid    lease.TXID
-	now     Time
-	named   uint64
-	shelves [2]shelf // as they will be
+	book       *Book
+	txid       lease.TXID
+	now        Time
+	named      uint64
+	partitions [2]partition // as they will be
 }
 
 // Save prepares the sections for a checkpoint at txid, and leaves out what has expired. The book
@@ -75,26 +75,26 @@ func (b *Book) Save(ctx context.Context, txid lease.TXID, now Time) (*Saving, er
 	b.mu.Lock()
 	b.made.prune(v.now)
 	made := b.made.append(nil, txid)
-	v.named, v.shelves = b.sections, [2]shelf{b.stamped, b.plain}
+	v.named, v.partitions = b.sections, [2]partition{b.stamped, b.plain}
 	b.mu.Unlock()
 
-	var shelves []byte
-	for i := range v.shelves {
-		s := &v.shelves[i]
-		if err := v.shelve(ctx, s); err != nil {
+	var partitions []byte
+	for i := range v.partitions {
+		s := &v.partitions[i]
+		if err := v.update(ctx, s); err != nil {
 			return nil, err
 		}
-		shelves = wire.Len(wire.Int(shelves, s.horizon), len(s.volumes))
+		partitions = wire.Len(wire.Int(partitions, s.horizon), len(s.volumes))
 		for _, volume := range s.volumes {
-			shelves = volume.append(shelves)
+			partitions = volume.append(partitions)
 		}
 	}
-	v.Sections[IndexSection] = slices.Concat(wire.Uint(wire.Int([]byte{bookFormat}, v.now.Open), v.named), made, shelves)
+	v.Sections[IndexSection] = slices.Concat(wire.Uint(wire.Int([]byte{bookFormat}, v.now.Open), v.named), made, partitions)
 	return v, nil
 }
 
-// shelve prunes s, merges and binds some of its segments, and turns its recent receipts into new ones.
-func (v *Saving) shelve(ctx context.Context, s *shelf) (err error) {
+// update prunes s, merges and binds some of its segments, and turns its recent receipts into new ones.
+func (v *Saving) update(ctx context.Context, s *partition) (err error) {
 	old, volumes := s.sections(), s.prune(v.now)
 	firstLoose := len(volumes)
 	for firstLoose > 0 && !volumes[firstLoose-1].bound {
@@ -217,9 +217,9 @@ func (v *Saving) Done() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.sections = v.named
-	for i, s := range b.shelves() {
+	for i, s := range b.partitions() {
 		recent := s.recent.after(v.txid)
-		*s = v.shelves[i]
+		*s = v.partitions[i]
 		s.recent = recent
 	}
 }

@@ -122,7 +122,7 @@ func (b *Book) ReadAhead(ctx context.Context, now Time) error {
 	var volumes []*volume
 	var missing []int
 	b.mu.Lock()
-	for _, s := range b.shelves() {
+	for _, s := range b.partitions() {
 		for i := range s.volumes {
 			if v := &s.volumes[i]; v.table.Load() == nil && !s.expired(v.at, v.stamp, b.lifetime(now)) {
 				volumes, missing = append(volumes, v), append(missing, len(volumes))

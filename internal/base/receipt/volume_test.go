@@ -98,7 +98,7 @@ func TestVersion1OfTheBookOpensAndIsBound(t *testing.T) {
 	w := newWorld(t)
 	w.busy(bindAt - 1)
 	v1 := w.book.made.append(wire.Uint(wire.Int([]byte{1}, w.elapsed), w.book.sections), w.saved)
-	for _, s := range w.book.shelves() {
+	for _, s := range w.book.partitions() {
 		v1 = wire.Len(wire.Int(v1, s.horizon), len(s.volumes))
 		for _, v := range s.volumes {
 			v1 = v.segments[0].append(v1)
@@ -155,7 +155,7 @@ func TestVersion2OfTheBookKeepsItsMadeKeys(t *testing.T) {
 	v2 := wire.Len(wire.Int(wire.Uint(wire.Int([]byte{2}, 0), uint64(0)), 0), 1)
 	v2 = wire.Len(wire.Int(wire.Uint(wire.Fixed(v2, key.ID.origin()), key.Floor), key.Stamp), 1)
 	v2 = wire.Bytes(appendDate(wire.Uint(v2, key.ID.seq()), date{}), "first")
-	w.sections[IndexSection] = append(v2, 0, 0, 0, 0) // two empty shelves
+	w.sections[IndexSection] = append(v2, 0, 0, 0, 0) // two empty partitions
 	w.reopen()
 	if answer, ran, err := w.send(key); answer != "first" || ran || err != nil {
 		t.Error(answer, ran, err)

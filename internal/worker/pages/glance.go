@@ -24,7 +24,7 @@ func (c *Cache) Glance(ctx context.Context, name string, head lease.Head, scans 
 	if head.Size > maxPassing {
 		return c.openCheckpoint(ctx, source)
 	}
-	m, err := manifestOf(name, head)
+	m, err := ManifestOf(name, head)
 	if err != nil {
 		return nil, err
 	}

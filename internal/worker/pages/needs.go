@@ -10,30 +10,32 @@ import (
 	"paddock/internal/worker/pages/pagefile"
 )
 
-// AddLatest adds the files that it takes to open a head's checkpoint, and the catalogs of any large changes after it.
-func (c *Cache) AddLatest(ctx context.Context, needs pagefile.Needs, name string, head lease.Head, uploads ...pagefile.Block) error {
-	files, m, err := c.Files(name, head)
-	for _, catalog := range append([]pagefile.Block{m.Latest.Catalog}, uploads...) {
-		if err == nil {
-			_, err = addCatalog(ctx, needs, files, catalog)
-		}
+// AddCatalogs adds the files that it takes to open some checkpoints or large changes.
+func AddCatalogs(ctx context.Context, needs pagefile.Needs, blocks pagefile.Blocks, catalogs ...pagefile.Block) (err error) {
+	for i := 0; i < len(catalogs) && err == nil; i++ {
+		_, err = addCatalog(ctx, needs, blocks, catalogs[i])
 	}
 	return err
+}
+
+// AddLatest adds the files that it takes to open a head's checkpoint.
+func (c *Cache) AddLatest(ctx context.Context, needs pagefile.Needs, name string, head lease.Head) error {
+	files, m, err := c.Files(name, head)
+	if err != nil {
+		return err
+	}
+	return AddCatalogs(ctx, needs, files.Blocks, m.Latest.Catalog)
 }
 
 // AddHistory adds the files that it takes to open any earlier point. It leaves out the history up to the checkpoint
 // known, but for the oldest checkpoint. It returns the catalogs of that history which follow known, the oldest first.
 // After an error it has added what it could.
-func (c *Cache) AddHistory(ctx context.Context, needs pagefile.Needs, name string, head lease.Head, known pagefile.Link) (catalogs []pagefile.Block, _ error) {
-	files, m, err := c.Files(name, head)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := addCatalog(ctx, needs, files, m.Oldest.Catalog); err != nil {
+func AddHistory(ctx context.Context, needs pagefile.Needs, blocks pagefile.Blocks, m pagefile.Manifest, known pagefile.Link) ([]pagefile.Block, error) {
+	if _, err := addCatalog(ctx, needs, blocks, m.Oldest.Catalog); err != nil {
 		return nil, err
 	}
 	var last pagefile.Link
-	catalogs, err = addCheckpoints(ctx, needs, files, m.Latest, func(l pagefile.Link) bool {
+	catalogs, err := addCheckpoints(ctx, needs, blocks, m.Latest, func(l pagefile.Link) bool {
 		last = l
 		return l.Number > m.Oldest.Number && l.Catalog != known.Catalog
 	})
@@ -45,10 +47,10 @@ func (c *Cache) AddHistory(ctx context.Context, needs pagefile.Needs, name strin
 
 // addCheckpoints goes back from link while checkpoints are wanted, and adds their files and those of the changes that led to them.
 // It returns the catalogs of both, the oldest first.
-func addCheckpoints(ctx context.Context, needs pagefile.Needs, files *pagefile.Files, link pagefile.Link, wanted func(pagefile.Link) bool) (catalogs []pagefile.Block, _ error) {
+func addCheckpoints(ctx context.Context, needs pagefile.Needs, blocks pagefile.Blocks, link pagefile.Link, wanted func(pagefile.Link) bool) (catalogs []pagefile.Block, _ error) {
 	for wanted(link) {
 		catalogs = append(catalogs, link.Catalog)
-		catalog, err := addCatalog(ctx, needs, files, link.Catalog)
+		catalog, err := addCatalog(ctx, needs, blocks, link.Catalog)
 		if err != nil {
 			return nil, err
 		}
@@ -59,10 +61,10 @@ func addCheckpoints(ctx context.Context, needs pagefile.Needs, files *pagefile.F
 			needs.AddBlock(block)
 		}
 		first := len(catalogs)
-		if err := SpanLog(ctx, files, catalog.Span)(0, link.TXID, func(_ lease.TXID, change []byte) (err error) {
+		if err := SpanLog(ctx, blocks, catalog.Span)(0, link.TXID, func(_ lease.TXID, change []byte) (err error) {
 			if uploaded, ok := UploadedCatalog(change); ok {
 				catalogs = append(catalogs, uploaded)
-				_, err = addCatalog(ctx, needs, files, uploaded)
+				_, err = addCatalog(ctx, needs, blocks, uploaded)
 			}
 			return err
 		}); err != nil {
@@ -84,12 +86,12 @@ func UploadedCatalog(change []byte) (_ pagefile.Block, ok bool) {
 	return pagefile.ReadBlock(in), true
 }
 
-func addCatalog(ctx context.Context, needs pagefile.Needs, files *pagefile.Files, block pagefile.Block) (pagefile.Catalog, error) {
+func addCatalog(ctx context.Context, needs pagefile.Needs, blocks pagefile.Blocks, block pagefile.Block) (pagefile.Catalog, error) {
 	needs.AddBlock(block)
 	if block.Shared() { // the template has all of it
 		return pagefile.Catalog{}, nil
 	}
-	catalog, err := files.Catalog(ctx, block)
+	catalog, err := blocks.Catalog(ctx, block)
 	if err == nil {
 		needs.AddCatalog(catalog)
 	}

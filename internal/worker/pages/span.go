@@ -46,10 +46,10 @@ func writeSpan(builder *pagefile.Builder, log Log, after, upTo lease.TXID) (span
 }
 
 // SpanLog returns a checkpoint's span as a log.
-func SpanLog(ctx context.Context, files *pagefile.Files, span []pagefile.Block) Log {
+func SpanLog(ctx context.Context, blocks pagefile.Blocks, span []pagefile.Block) Log {
 	return func(after, upTo lease.TXID, fn func(lease.TXID, []byte) error) error {
 		for _, block := range span {
-			piece, err := files.Read(ctx, block)
+			piece, err := blocks(ctx, block)
 			if err != nil {
 				return err
 			}

@@ -25,6 +25,6 @@ func foldedNeeds(ctx context.Context, files *pagefile.Files, m pagefile.Manifest
 		return nil, false, err
 	}
 	needs := pagefile.Needs{}
-	_, err = addCheckpoints(ctx, needs, files, last, func(l pagefile.Link) bool { return l.Number > m.Oldest.Number })
+	_, err = addCheckpoints(ctx, needs, files.Blocks, last, func(l pagefile.Link) bool { return l.Number > m.Oldest.Number })
 	return needs, last == m.Latest || next.Catalog.WrittenBy() > m.Oldest.Catalog.WrittenBy(), err
 }

@@ -8,25 +8,24 @@ import (
 	"paddock/internal/worker/pages/pagefile"
 )
 
-// A History is the checkpoints that one head leads to, and the changes between them. It reads storage alone, and needs no lease.
+// A History is the checkpoints that one head leads to, and the changes between them. It needs no lease.
 type History struct {
 	pagefile.Manifest
-
-	cache *pages.Cache
-	files *pagefile.Files
-	name  string
-	head  lease.Head
+	Blocks pagefile.Blocks
 }
 
-// HistoryOf reads nothing.
+// HistoryOf returns the history of a tenant in storage. It reads nothing.
 func HistoryOf(cache *pages.Cache, name string, head lease.Head) (History, error) {
 	files, manifest, err := cache.Files(name, head)
-	return History{manifest, cache, files, name, head}, err
+	if err != nil {
+		return History{}, err
+	}
+	return History{manifest, files.Blocks}, nil
 }
 
-// Search is [pagefile.Files.Search].
+// Search is [pagefile.Blocks.Search].
 func (h History) Search(ctx context.Context, after func(pagefile.Link) bool) (found, next pagefile.Link, _ error) {
-	return h.files.Search(ctx, h.Manifest, after)
+	return h.Blocks.Search(ctx, h.Manifest, after)
 }
 
 // Around returns the last checkpoint that isn't after a txid, and the one that follows it, if any.
@@ -41,21 +40,13 @@ func (h History) Checkpoint(ctx context.Context, number uint64) (_ pagefile.Link
 		link, _, err := h.Search(ctx, func(l pagefile.Link) bool { return l.Number > number })
 		return link, err == nil, err
 	}
-	oldest, err := h.files.Catalog(ctx, h.Oldest.Catalog)
+	oldest, err := h.Blocks.Catalog(ctx, h.Oldest.Catalog)
 	for _, link := range oldest.Back {
 		if link.Number <= number && link.TXID == h.Oldest.TXID {
 			return link, true, nil
 		}
 	}
 	return pagefile.Link{}, false, err
-}
-
-// Open returns the tenant's pages, read-only, as they were at a txid. It replays the log from a checkpoint that isn't after that.
-// The log may go on beyond the history. The caller closes the database.
-func (h History) Open(ctx context.Context, from pagefile.Link, txid lease.TXID, log pages.Log) (*pages.DB, error) {
-	head := h.head
-	head.TXID, head.Manifest = from.TXID, h.At(from).Bytes()
-	return h.cache.Open(ctx, pages.Source{Name: h.name, Head: head, Last: txid, Log: log})
 }
 
 // A Cursor is a place among a history's changes. It stays good for a later head of the same tenant.
@@ -74,14 +65,14 @@ func (h History) Read(ctx context.Context, c *Cursor, fn func(lease.TXID, []byte
 		if err != nil {
 			return err
 		}
-		catalog, err := h.files.Catalog(ctx, next.Catalog)
+		catalog, err := h.Blocks.Catalog(ctx, next.Catalog)
 		if err != nil {
 			return err
 		}
 		c.span, c.end = catalog.Span, next.TXID
 	}
 	piece := c.span[:min(len(c.span), 1)]
-	if err := pages.SpanLog(ctx, h.files, piece)(c.TXID, c.end, func(txid lease.TXID, change []byte) error {
+	if err := pages.SpanLog(ctx, h.Blocks, piece)(c.TXID, c.end, func(txid lease.TXID, change []byte) error {
 		c.TXID = txid
 		return fn(txid, change)
 	}); err != nil {
@@ -106,4 +97,15 @@ func (h History) Log(ctx context.Context) pages.Log {
 		}
 		return err
 	}
+}
+
+// At returns the pages of a head's tenant, read-only, as they were at a txid. It replays the log from one of the history's
+// checkpoints that isn't after that. The log may go on beyond the history. The caller closes the database.
+func At(ctx context.Context, cache *pages.Cache, name string, head lease.Head, from pagefile.Link, txid lease.TXID, log pages.Log) (*pages.DB, error) {
+	m, err := pages.ManifestOf(name, head)
+	if err != nil {
+		return nil, err
+	}
+	head.TXID, head.Manifest = from.TXID, m.At(from).Bytes()
+	return cache.Open(ctx, pages.Source{Name: name, Head: head, Last: txid, Log: log})
 }

@@ -1,8 +1,8 @@
 // Package replay makes a tenant out of what is stored of it: a head's checkpoint, and the log after that.
 //
 // A [State] is all of a tenant at its last record, and makes its next checkpoint. The writer keeps one while the
-// tenant is open, and restores, backups and the janitor each use one briefly. A [History] gives the pages at any earlier
-// txid, and the changes that led there, to forks, exports, feeds and backups.
+// tenant is open, and restores, backups and the janitor each use one briefly. A [History] has the changes that led there, and
+// [At] the pages at any earlier txid, for forks, exports, feeds and backups.
 package replay
 
 import (

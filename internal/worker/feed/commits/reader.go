@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/replay"
 )
 
 // shedBytes is how much more of changed pages a reader holds, each time, before it looks for a later checkpoint that has them.
@@ -233,7 +234,7 @@ func (r *Reader) rebase(ctx context.Context) error {
 
 // open gives the reader new content, and keeps the present as its before.
 func (r *Reader) open(ctx context.Context, checkpoint pagefile.Link, txid lease.TXID, log pages.Log) error {
-	db, err := r.log.stored.Open(ctx, checkpoint, txid, log)
+	db, err := replay.At(ctx, r.log.history.Pages, r.log.tail.Name, r.log.tail.Head, checkpoint, txid, log)
 	if err == nil {
 		r.former, r.before, r.db, r.content = r.db, r.content, db, db.Snapshot()
 	}

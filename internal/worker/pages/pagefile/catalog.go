@@ -2,7 +2,6 @@ package pagefile
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"math/bits"
 	"slices"
@@ -123,34 +122,10 @@ func parseCatalog(b []byte) (Catalog, error) {
 	return c, r.Close()
 }
 
-// Catalog reads a catalog.
-func (f *Files) Catalog(ctx context.Context, k Block) (Catalog, error) {
-	return f.catalog(ctx, k, k.at)
-}
-
 // Latest reads the manifest's latest catalog. If its file is small, the same call to storage
 // brings the pages and sections in it.
 func (f *Files) Latest(ctx context.Context, m Manifest) (Catalog, error) {
-	k := m.Latest.Catalog
-	return f.catalog(ctx, k, extent{min(m.Preload, k.at.start), k.at.end})
-}
-
-func (f *Files) catalog(ctx context.Context, k Block, around extent) (Catalog, error) {
-	if k == (Block{}) {
-		return Catalog{Image: &Image{}}, nil
-	}
-	data, err := f.readBlock(ctx, k, around)
-	if err != nil {
-		return Catalog{}, err
-	}
-	c, err := parseCatalog(data)
-	if err != nil {
-		return Catalog{}, fmt.Errorf("read the catalog in file %s of %s: %w", k.file, f.owner(k.file).Name, err)
-	}
-	if k.file.Shared {
-		for i := range c.Image.files {
-			c.Image.files[i].file.Shared = true
-		}
-	}
-	return c, nil
+	return Blocks(func(ctx context.Context, k Block) ([]byte, error) {
+		return f.readBlock(ctx, k, extent{min(m.Preload, k.at.start), k.at.end})
+	}).Catalog(ctx, m.Latest.Catalog)
 }

@@ -13,18 +13,18 @@ import (
 
 // Search returns the last retained checkpoint for which after is false, or the oldest if there is
 // none, and the checkpoint that follows it. next is the zero Link if found is the latest.
-func (f *Files) Search(ctx context.Context, m Manifest, after func(Link) bool) (found, next Link, err error) {
+func (b Blocks) Search(ctx context.Context, m Manifest, after func(Link) bool) (found, next Link, err error) {
 	beyond := func(l Link) bool { return l.Number > m.Oldest.Number && after(l) }
 	if !beyond(m.Latest) {
 		return m.Latest, Link{}, nil
 	}
 	for next = m.Latest; ; {
-		c, err := f.Catalog(ctx, next.Catalog)
+		c, err := b.Catalog(ctx, next.Catalog)
 		if err != nil {
 			return Link{}, Link{}, err
 		}
 		if len(c.Back) == 0 || c.Back[0].Number != next.Number-1 {
-			return Link{}, Link{}, fmt.Errorf("%w: checkpoint %d of %s doesn't lead to the one before", ErrCorrupt, next.Number, f.own.Name)
+			return Link{}, Link{}, fmt.Errorf("%w: checkpoint %d doesn't lead to the one before", ErrCorrupt, next.Number)
 		}
 		if !beyond(c.Back[0]) {
 			return c.Back[0], next, nil

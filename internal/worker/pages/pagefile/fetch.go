@@ -260,19 +260,6 @@ func (f *Files) readBlock(ctx context.Context, k Block, around extent) (data []b
 	return data, err
 }
 
-// Read returns what [Builder.Add] stored.
-func (f *Files) Read(ctx context.Context, blocks ...Block) ([]byte, error) {
-	var all []byte
-	for _, k := range blocks {
-		data, err := f.readBlock(ctx, k, k.at)
-		if err != nil || len(blocks) == 1 {
-			return data, err
-		}
-		all = append(all, data...)
-	}
-	return all, nil
-}
-
 // PrefetchBlocks brings blocks into the disk cache.
 func (f *Files) PrefetchBlocks(ctx context.Context, blocks []Block) error {
 	for _, k := range blocks {

@@ -1,6 +1,7 @@
 package pagefile
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -115,6 +116,7 @@ type Owner struct {
 
 // Files reads and writes the files of one tenant, and reads those of its template.
 type Files struct {
+	Blocks
 	store         *Store
 	own, template Owner
 	reads         *semaphore.Weighted
@@ -124,7 +126,9 @@ type Files struct {
 
 // Files returns the way to one tenant's files.
 func (s *Store) Files(own, template Owner) *Files {
-	return &Files{store: s, own: own, template: template, reads: semaphore.NewWeighted(tenantReads)}
+	f := &Files{store: s, own: own, template: template, reads: semaphore.NewWeighted(tenantReads)}
+	f.Blocks = func(ctx context.Context, k Block) ([]byte, error) { return f.readBlock(ctx, k, k.at) }
+	return f
 }
 
 // Owners returns the ids of the tenant and of its template.

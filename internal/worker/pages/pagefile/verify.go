@@ -29,13 +29,13 @@ func damageIn(files ...FileID) error {
 //
 // Each image is built on the one before it. So if it gets the oldest catalog first, it reads each piece about once.
 type Verifier struct {
-	read   func(ctx context.Context, id FileID, offset int64, dst []byte) error
+	read   ReadFunc
 	files  map[FileID]bool // of the images that have passed
 	blocks map[Block]bool  // that have passed
 }
 
-// NewVerifier returns one that gets its bytes from read, which it calls side by side.
-func NewVerifier(read func(ctx context.Context, id FileID, offset int64, dst []byte) error) *Verifier {
+// NewVerifier returns one that gets its bytes from read.
+func NewVerifier(read ReadFunc) *Verifier {
 	return &Verifier{read, map[FileID]bool{}, map[Block]bool{}}
 }
 
@@ -59,7 +59,7 @@ func (v *Verifier) Verify(ctx context.Context, k Block, withSpan bool) error {
 	}
 	for _, k := range c.blocks() {
 		if !v.blocks[k] && !k.Shared() {
-			if _, err := v.block(ctx, k); err != nil {
+			if _, err := Uncached(v.read)(ctx, k); err != nil {
 				return err
 			}
 		}
@@ -94,26 +94,10 @@ func (v *Verifier) pass(c Catalog) {
 }
 
 func (v *Verifier) catalog(ctx context.Context, k Block) (Catalog, error) {
-	if k == (Block{}) || k.Shared() {
-		return Catalog{Image: &Image{}}, nil
+	if k.Shared() {
+		k = Block{}
 	}
-	data, err := v.block(ctx, k)
-	if err != nil {
-		return Catalog{}, err
-	}
-	return parseCatalog(data)
-}
-
-func (v *Verifier) block(ctx context.Context, k Block) ([]byte, error) {
-	stored := make([]byte, k.at.len())
-	if err := v.read(ctx, k.file, int64(k.at.start), stored); err != nil {
-		return nil, err
-	}
-	data, err := decodeBlock(stored, k.hash)
-	if err != nil {
-		return nil, damageIn(k.file)
-	}
-	return data, nil
+	return Uncached(v.read).Catalog(ctx, k)
 }
 
 // refs checks pages, or nodes with so many levels beneath them. It passes over those that lie wholly in files that have passed.

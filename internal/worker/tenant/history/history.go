@@ -83,7 +83,7 @@ func At(ctx context.Context, cache *pages.Cache, name string, head lease.Head, p
 	if err != nil {
 		return nil, err
 	}
-	return h.Open(ctx, from, txid, h.Log(ctx))
+	return replay.At(ctx, cache, name, head, from, txid, h.Log(ctx))
 }
 
 // resolve returns the point's txid, if it is within the retention.

@@ -123,8 +123,8 @@ func TestAPlaceThatRefusesFilesIsNamedInTheLogAndARunSaysWhatItWaitsFor(t *testi
 	c.roundsUntil(func() bool { return d.has(errFull.Error()) && d.has("waiting for") })
 }
 
-// mendInVain starts the follower again after a loss, with a place that takes no files.
-func (c *chase) mendInVain(lost string) {
+// repairInVain starts the follower again after a loss, with a place that takes no files.
+func (c *chase) repairInVain(lost string) {
 	c.place.before.Store(new(func(key string) error { return map[bool]error{true: errFull}[strings.HasPrefix(key, filesFolder)] }))
 	c.place.objects.Delete(lost)
 	c.place.objects.Delete(c.followers[0].key())
@@ -137,7 +137,7 @@ func TestATenantWhoseLostFileIsNotBackYetCountsAsDamaged(t *testing.T) {
 	c := newChase(t, 0)
 	c.withColdAndOpen()
 	c.snapshot()
-	c.mendInVain(c.place.keys(filesFolder)[0])
+	c.repairInVain(c.place.keys(filesFolder)[0])
 	for range 2 { // and after a restart, which knows of no loss
 		view, err := viewOf(t.Context(), c.place, c.reader("").snapshot)
 		c.must(err)
@@ -171,7 +171,7 @@ func TestWhileALossIsBeingMendedTheLastWholeSnapshotIsKeptAndOffered(t *testing.
 	c.snapshot()
 	ids, err := IDs(t.Context(), c.place)
 	c.must(err)
-	c.mendInVain(c.reader(ids[1]).snapshot.layers()[0].key(0))
+	c.repairInVain(c.reader(ids[1]).snapshot.layers()[0].key(0))
 	if _, err := Load(t.Context(), c.place, ""); err == nil || !strings.Contains(err.Error(), "--snapshot") {
 		t.Errorf("asking for the newest gave %v", err)
 	}

@@ -14,8 +14,8 @@ const maxAhead = 24 * time.Hour
 // have had a stamp, by a clock that is ahead. It is as much as leaves every new stamp its time.
 const plainLead = KeepPlain - KeepStamped - MaxSkew
 
-// A shelf holds the receipts of one class of client keys.
-type shelf struct {
+// A partition holds the receipts of one class of client keys.
+type partition struct {
 	class        Class
 	horizon      int64 // the latest stamp of any receipt that was forgotten
 	recent       run
@@ -23,7 +23,7 @@ type shelf struct {
 	keys, stored int      // of their segments together
 }
 
-func (s *shelf) setVolumes(volumes []volume) {
+func (s *partition) setVolumes(volumes []volume) {
 	s.volumes, s.keys, s.stored = volumes, 0, 0
 	for _, v := range volumes {
 		for _, g := range v.segments {
@@ -32,8 +32,8 @@ func (s *shelf) setVolumes(volumes []volume) {
 	}
 }
 
-// sections returns the names of all that the shelf has stored.
-func (s *shelf) sections() map[string]bool {
+// sections returns the names of all that the partition has stored.
+func (s *partition) sections() map[string]bool {
 	names := map[string]bool{}
 	for _, v := range s.volumes {
 		names[v.indexSection()] = true
@@ -44,15 +44,15 @@ func (s *shelf) sections() map[string]bool {
 	return names
 }
 
-func (s *shelf) keep() time.Duration {
+func (s *partition) keep() time.Duration {
 	if s.class == Plain {
 		return KeepPlain
 	}
 	return KeepStamped
 }
 
-// horizonFor returns the latest stamp of a class that is refused once this shelf has forgotten a receipt with that stamp.
-func (s *shelf) horizonFor(class Class, forgotten int64) int64 {
+// horizonFor returns the latest stamp of a class that is refused once this partition has forgotten a receipt with that stamp.
+func (s *partition) horizonFor(class Class, forgotten int64) int64 {
 	if s.class == Plain && class == Stamped && forgotten != 0 {
 		return forgotten + plainLead.Milliseconds()
 	}
@@ -61,7 +61,7 @@ func (s *shelf) horizonFor(class Class, forgotten int64) int64 {
 
 // admit says whether a key that has no receipt may run.
 func (b *Book) admit(key Key, wall int64) error {
-	s := b.shelf(key.Class)
+	s := b.partition(key.Class)
 	horizon := max(s.horizon, b.plain.horizonFor(key.Class, b.plain.horizon))
 	if key.Stamp <= horizon || key.Stamp > max(wall, horizon)+maxAhead.Milliseconds() {
 		return &ExpiredError{Clock: max(wall, horizon+1)}
@@ -76,7 +76,7 @@ func (b *Book) admit(key Key, wall int64) error {
 // prune forgets the segments that are old enough. It keeps one with a stamp that isn't, so that no
 // clock that is ahead, a sender's or the writer's, can raise the horizon past everybody else's stamps.
 // It returns the volumes that are left. A bound one loses its segments in order.
-func (s *shelf) prune(now Time) (left []volume) {
+func (s *partition) prune(now Time) (left []volume) {
 	for _, v := range s.volumes {
 		for len(v.segments) > 0 && s.expired(v.segments[0].at, v.segments[0].stamp, now) {
 			s.horizon = max(s.horizon, v.segments[0].stamp)
@@ -89,13 +89,13 @@ func (s *shelf) prune(now Time) (left []volume) {
 	return left
 }
 
-func (s *shelf) expired(at date, stamp int64, now Time) bool {
+func (s *partition) expired(at date, stamp int64, now Time) bool {
 	return now.outlived(s.keep(), at) && now.Passed-stamp >= s.keep().Milliseconds()
 }
 
 // appendCandidates appends the volumes in which to look for the key. It leaves out those that could
 // be forgotten now without refusing it, so a tenant that wakes after days reads none of its old ones.
-func (s *shelf) appendCandidates(volumes []*volume, key Key, now Time) []*volume {
+func (s *partition) appendCandidates(volumes []*volume, key Key, now Time) []*volume {
 	for i := range s.volumes {
 		if v := &s.volumes[i]; key.Stamp <= s.horizonFor(key.Class, v.stamp) || !s.expired(v.at, v.stamp, now) {
 			volumes = append(volumes, v)

@@ -1,0 +1,61 @@
+package pagefile
+
+import (
+	"context"
+	"fmt"
+)
+
+// Blocks returns the data of one tenant's blocks, once that has matched its checksum. Catalogs, sections and spans are all blocks.
+type Blocks func(context.Context, Block) ([]byte, error)
+
+// A ReadFunc fills dst from one of a tenant's files. It may be called side by side.
+type ReadFunc func(ctx context.Context, id FileID, offset int64, dst []byte) error
+
+// Uncached reads blocks from files that aren't in storage, such as a backup's.
+func Uncached(read ReadFunc) Blocks {
+	return func(ctx context.Context, k Block) ([]byte, error) {
+		stored := make([]byte, k.at.len())
+		if err := read(ctx, k.file, int64(k.at.start), stored); err != nil {
+			return nil, err
+		}
+		data, err := decodeBlock(stored, k.hash)
+		if err != nil {
+			return nil, damageIn(k.file)
+		}
+		return data, nil
+	}
+}
+
+// Read returns what [Builder.Add] stored.
+func (b Blocks) Read(ctx context.Context, blocks ...Block) ([]byte, error) {
+	var all []byte
+	for _, k := range blocks {
+		data, err := b(ctx, k)
+		if err != nil || len(blocks) == 1 {
+			return data, err
+		}
+		all = append(all, data...)
+	}
+	return all, nil
+}
+
+// Catalog reads a catalog.
+func (b Blocks) Catalog(ctx context.Context, k Block) (Catalog, error) {
+	if k == (Block{}) {
+		return Catalog{Image: &Image{}}, nil
+	}
+	data, err := b(ctx, k)
+	if err != nil {
+		return Catalog{}, err
+	}
+	c, err := parseCatalog(data)
+	if err != nil {
+		return Catalog{}, fmt.Errorf("read the catalog in file %s: %w", k.file, err)
+	}
+	if k.file.Shared {
+		for i := range c.Image.files {
+			c.Image.files[i].file.Shared = true
+		}
+	}
+	return c, nil
+}
