@@ -7,9 +7,11 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 
 	"paddock/api"
+	"paddock/internal/clients/dbfile"
 	"paddock/internal/clients/delivery"
 )
 
@@ -22,7 +24,7 @@ func (c *Client) PutTemplate(ctx context.Context, name string, file io.Reader) (
 
 // PutTemplateWith is like [Client.PutTemplate], and heeds the options FloatDigits and AllowMissing.
 func (c *Client) PutTemplateWith(ctx context.Context, name string, how api.Import, file io.Reader) (t api.Template, err error) {
-	err = c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: "/v1/templates/" + url.PathEscape(name) + importQuery(how), Upload: file}, nil, &t)
+	err = c.upload(ctx, "/v1/templates/"+url.PathEscape(name)+importQuery(how), file, &t)
 	return t, err
 }
 
@@ -49,7 +51,8 @@ func (c *Client) CreateTenantWith(ctx context.Context, name string, how api.Crea
 	return t, err
 }
 
-// ImportTenant creates a tenant from an SQLite file or an SQL dump, gzipped or not.
+// ImportTenant creates a tenant from an SQLite file or an SQL dump, gzipped or not. Pass a database as its [os.File], and not wrapped
+// in another reader: then it is refused if it is in use, or has commits in a journal beside it. The same goes for a template.
 func (c *Client) ImportTenant(ctx context.Context, name string, file io.Reader) (t api.Tenant, err error) {
 	return c.ImportMigratedTenant(ctx, name, "", file)
 }
@@ -62,8 +65,18 @@ func (c *Client) ImportMigratedTenant(ctx context.Context, name, has string, fil
 
 // ImportTenantWith is like [Client.ImportTenant], with all the options.
 func (c *Client) ImportTenantWith(ctx context.Context, name string, how api.Import, file io.Reader) (t api.Tenant, err error) {
-	err = c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: tenantPath(name) + importQuery(how), Upload: file}, nil, &t)
+	err = c.upload(ctx, tenantPath(name)+importQuery(how), file, &t)
 	return t, err
+}
+
+func (c *Client) upload(ctx context.Context, path string, content io.Reader, out any) error {
+	send := func(content io.Reader) error {
+		return c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: path, Upload: content}, nil, out)
+	}
+	if file, is := content.(*os.File); is {
+		return dbfile.Send(file, send)
+	}
+	return send(content)
 }
 
 func importQuery(how api.Import) string {

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"time"
 
@@ -19,6 +18,7 @@ import (
 	"paddock/api"
 	"paddock/client"
 	"paddock/internal/base/fsutil"
+	"paddock/internal/clients/dbfile"
 	"paddock/internal/worker/pages/sqlitefile"
 )
 
@@ -31,42 +31,29 @@ func upload[T any](cmd *cobra.Command, path string, send func(io.Reader) (T, err
 		}
 		defer file.Close()
 	}
-	source := bufio.NewReader(file)
-	size, err := checkDatabaseFile(file, source)
+	info, err := file.Stat()
 	if err != nil {
 		return answer, err
 	}
-	metered, stop := showReading(cmd, "Uploading", source, size)
-	defer stop()
-	return send(metered)
-}
-
-// checkDatabaseFile returns the file's size, unless part of the database is in another file, or may be.
-func checkDatabaseFile(file *os.File, content *bufio.Reader) (int64, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return 0, err
-	}
-	if info.IsDir() {
-		return 0, fmt.Errorf("%s is a folder, not an SQLite file", file.Name())
-	}
-	path, err := filepath.EvalSymlinks(file.Name()) // for /dev/stdin too, if a file was redirected to it
-	if err != nil || !info.Mode().IsRegular() {
-		if header := sqlitefile.PeekHeader(content); header.InWAL() {
-			return 0, errors.New("this database is in WAL mode, and through a pipe it can't be seen whether its -wal file has more commits: " +
-				"name the file, or pipe a whole copy from `sqlite3 FILE \"VACUUM INTO 'copy.db'\"`" + header.CopyAdvice())
+	err = dbfile.Send(file, func(content io.Reader) (err error) {
+		source, size := bufio.NewReader(content), info.Size()
+		if _, err := filepath.EvalSymlinks(file.Name()); err != nil || !info.Mode().IsRegular() {
+			if header := sqlitefile.PeekHeader(source); header.InWAL() {
+				return errors.New("this database is in WAL mode, and through a pipe it can't be seen whether its -wal file has more commits: " +
+					"name the file, or pipe a whole copy from `sqlite3 FILE \"VACUUM INTO 'copy.db'\"`" + header.CopyAdvice())
+			}
+			size = 0
 		}
-		return 0, nil
+		metered, stop := showReading(cmd, "Uploading", source, size)
+		defer stop()
+		answer, err = send(metered)
+		return err
+	})
+	if errors.Is(err, dbfile.ErrInUse) {
+		header := sqlitefile.PeekHeader(bufio.NewReader(io.NewSectionReader(file, 0, info.Size())))
+		err = fmt.Errorf("%w%s", err, header.CopyAdvice())
 	}
-	path = strings.TrimSuffix(path, ".gz") // gzip leaves the others where they were
-	for _, suffix := range []string{"-wal", "-journal"} {
-		if beside, err := os.Stat(path + suffix); err == nil && beside.Size() > 0 {
-			header := sqlitefile.PeekHeader(bufio.NewReader(io.NewSectionReader(file, 0, info.Size()))) // standard input keeps its place
-			return 0, fmt.Errorf("%[1]s may lack changes that are in %[1]s%[2]s: make a whole copy with `sqlite3 %[1]s \"VACUUM INTO 'copy.db'\"`, and use that%[3]s",
-				path, suffix, header.CopyAdvice())
-		}
-	}
-	return info.Size(), nil
+	return answer, err
 }
 
 func (conn *connection) tenantImport() *cobra.Command {
