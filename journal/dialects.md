@@ -24,13 +24,12 @@ Two fixes don't wait for the level, since 0.4.0 reads their results alike, and w
 
 It took a rebuild for harmless, and so rebuilt on any doubt. Its tests asked whether wrong tenants became right, and hardly whether sound ones stayed so.
 But an application may [fill a search index itself](bugs/mend-overwrites-applications-search-index.md) or [set a PRAGMA](bugs/mend-breaks-index-under-case-sensitive-like.md), and a rebuild that doesn't fit [ends in a drop](bugs/mend-drops-sound-unique-constraint.md).
-Now a mend needs proof. An error is none, and neither is a mismatch that triggers or a PRAGMA could explain.
+Now a mend needs proof. An error is none, and neither is a mismatch that triggers or a PRAGMA could explain. From level 4, [no PRAGMA can](stored-like.md).
 It also [changed what imported tenants read](bugs/finish-alters-added-column-of-imported-tenant.md) on a guess, and [ended open transactions](bugs/finish-ends-open-transactions.md).
 
 ## What is left
 
 - [An earlier import's default](bugs/earlier-import-keeps-altered-default.md) may stay wrong, where there is no proof.
-- A partial index [may lack a row](bugs/like-hides-missing-index-entry.md) that a sensitive `LIKE` would have left out too.
 - An FTS5 index that has no content to compare with is [mended only for deleted rows](bugs/contentless-search-index-stays-wrong.md).
 - Virtual columns and views keep the functions of 0.4.0, such as its exact `pow`, also in tenants of 0.3.0. Those that it has written keep [its `abs`](bugs/upgrade-changes-abs-of-negative-zero.md) too.
 - A file keeps its old rounding only if its schema rounds. Otherwise queries round as Paddock does.

@@ -1,12 +1,8 @@
 # A column that an older SQLite adds to an export may read another default after the import
 
-Status: open
+Status: fixed
 Area: sql
 Severity: wrong
-
-- Symptom: Older rows read `'2.5'` where an edited export had `'2.50'`
-- Trigger: A tenant from 0.4.0 has a text column whose default is a decimal with no quotes. An SQLite before 3.55 adds another to its export, which is then imported
-- Remedy: Put the default in quotes, or add the column after the import
 
 **Found** by an independent tester (a model).
 
@@ -18,9 +14,9 @@ At first only a mended tenant had it. [Another fix](restored-cluster-alters-adde
 **Tried** We let an older SQLite's stamp win over the mark. On real processes this case then read `'2.50'`. But then 0.4.0 added `discount` to a table with a row, and SQLite 3.40.1 only created another table in the export.
 The tenant read `'0.0'`, and its import `'0.00'`. So any edit of an export would alter rows that it never touched, which takes less than this bug does. We undid that.
 
-**Why it stays open** A file can have columns of both kinds, and nothing in it says who added which. A fix needs a mark for each column, or an export that writes the defaults into the older rows. We built neither.
-Nor did we try to refuse such a file, which would also refuse the edited exports that are imported rightly today.
+**Fix** A file can have columns of both kinds, and nothing in it says who added which. So the import reads each doubtful column both ways, and refuses the file if any row differs. The message names the column, and after one `UPDATE` the file passes.
+That goes too for an export that is marked as spelling its defaults, and that SQLite 3.55 has edited. It also refuses some edited exports that were imported rightly before.
 
-Put the new column's default in quotes, or add the column after the import.
+**What it can't see** Most exports have no such mark. Their older rows read as the file's last writer read them, as those of any file do.
 
-**Test** The case in `openbugs` imports such an edited export. Its control imports one that got no mark.
+**Tests** `TestAnEditedExportWhoseRowsHaveTwoReadingsIsRefused`, and `TestAnEditedExportIsImportedOnceItsRowsStoreTheirValues` with the tester's file.

@@ -1,12 +1,8 @@
 # A partial index with LIKE stays wrong if the other setting would explain it
 
-Status: open
+Status: fixed
 Area: sql
 Severity: wrong
-
-- Symptom: A query through a partial index misses a row after an upgrade or import
-- Trigger: Its condition has `LIKE` and a function whose result has changed, and the row matches only by ignoring case
-- Remedy: Run `REINDEX` on it
 
 **Found** by a developer (a model), who tried what [an earlier fix](mend-leaves-doubtful-index-wrong.md) had left.
 
@@ -14,14 +10,11 @@ An index has `WHERE kind LIKE 'loan%' AND pow(amount, 1.5) <= 1000`. Release 0.3
 meets the condition, and a query through the index still misses it. It takes a condition whose result has changed, on rows that `LIKE` matches only by ignoring case.
 If that index's values have changed too, in all its rows, a [mend](../dialects.md) takes it for one of the other setting, and rebuilds it without those rows.
 
-**Why it stays open** An application that had `case_sensitive_like` on leaves the same row out. We had 0.3.0 insert it under each setting, in two tenants, and their exports were equal, byte for byte.
-So whatever a mend does to one, it does to the other:
+**Why no repair could tell** An application that had `case_sensitive_like` on leaves the same row out. We had 0.3.0 insert it under each setting, in two tenants, and their exports were equal, byte for byte.
+Rebuilding with the setting off [harmed that application](mend-breaks-index-under-case-sensitive-like.md), and setting the index aside [stopped its writes](backup-restore-refuses-like-index.md).
 
-| Way | What it does to the application that has the setting on |
-|---|---|
-| Rebuild with the setting off, as 0.4.0 did | [Its queries get rows that don't match, or it loses a unique index](mend-breaks-index-under-case-sensitive-like.md) |
-| Set the index aside | That was built. [It stopped the table's writes, and the tenant's restore](backup-restore-refuses-like-index.md) |
+**Fix** From level 4 there is one truth: [`LIKE` in an index always ignores case](../stored-like.md). Each tenant with such an index is repaired once more, by that rule.
 
-**To avoid it,** run `REINDEX` on such an index, with your application's setting. `PRAGMA integrity_check` names it.
+**Of the same kind** Of 80 generated indexes with `LIKE` from 0.3.0, one with `pow` in its key had kept a stale value, and 17 were wrong under `case_sensitive_like` once 0.4.0 had written them.
 
-The case in `openbugs` imports that export.
+**Tests** `TestAnImportRepairsAnIndexThatAnotherLikeWouldExplain` imports that export. `TestNoSettingOfLikeHidesAWrongEntry` has a changed function in the condition and in the key, under each setting.

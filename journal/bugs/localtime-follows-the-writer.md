@@ -10,7 +10,7 @@ Severity: wrong
 
 **Cause** SQLite's `localtime_r` went by the zone of the writer's process.
 
-**Fix** From level 4, local time is UTC. A transaction keeps the zone with which it began. A cluster whose hosts all have one other zone sees a change at `upgrade finish`, so an advisory finds the schemas that it concerns.
+**Fix** From level 4, local time is UTC. A transaction keeps the zone with which it began. A cluster whose hosts all have one other zone sees a change at `upgrade finish`, so [an advisory](../../docs/advisories.md#local-time) finds the schemas that it concerns.
 A zone for each cluster or tenant would keep those answers, but its rules would come from each host's own `tzdata`, and differ again.
 
 **Of the same kind** We read all that the generated SQLite and its two extensions take from Go. `'now'` came from the writer's own clock, and now comes from [the one that machines agree on](../clocks.md). Only the SQL of an imported dump still reads its worker's.

@@ -12,7 +12,6 @@ These are suspicions and oddities that are still open. None is known to lose dat
 - One resend of a write in an open concurrent transaction got `STREAM_EXPIRED`, with no fault but a very busy machine. The same steps then passed 400 times.
 - With `--memory` of 128 to 256 MiB, small transactions now and then got 429 for their share of the writer's memory, with only three or four open.
 - Cursors share their tenant's `memory_bytes`, so one of 40 with rows of 5 MB can end with `SQLITE_NOMEM`. In one run of four, 5 of 40 with rows of 2 MB failed on a worker of 1 GiB, and their errors weren't kept.
-- Of 80 generated indexes with `LIKE` from 0.3.0, three had `pow` in their key too. A mend set two of those aside, and one kept a stale value, perhaps as in [this bug](../bugs/like-hides-missing-index-entry.md). Once 0.4.0 had written those tenants, 17 were wrong, all under `case_sensitive_like`.
 - `ALTER COLUMN` is needlessly refused if a trigger that fills a search index has `EXISTS (SELECT t.* ...)` or `DISTINCT *`.
 
 ## Only read

@@ -16,12 +16,13 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/level"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/sqlite"
 )
 
-// maxFullCheckBytes is the largest file whose indexes Check compares with their tables. That takes
-// a random read for each row.
+// maxFullCheckBytes is the largest file whose indexes SQLite compares with their tables. That takes a random read
+// for each entry, so those of larger files are scanned.
 const maxFullCheckBytes = 256 << 20
 
 // maxCheckedValue is SQLite's own limit on a value.
@@ -39,16 +40,23 @@ func (e *Engine) Check(ctx context.Context, file io.ReaderAt, size int64) error 
 		return err
 	}
 	defer c.close()
-	if size > maxFullCheckBytes {
-		return c.verify(quickCheck)
-	}
-	err := c.verify(fullCheck)
-	if err != nil && !c.conn.Broken() && c.caseSensitively(func() error { return c.verify(fullCheck) }) == nil {
-		return nil // its application sets that
-	} else if err != nil && c.mixesLikes() {
-		return c.verify(quickCheck)
+	err := c.verifyAll()
+	if err != nil && !c.conn.Broken() && !level.Has(level.Fourth) {
+		return c.verifyUnderEitherLike(err)
 	}
 	return err
+}
+
+// verifyAll checks the pages, and compares each index with its table.
+func (c *check) verifyAll() error {
+	pragma := fullCheck
+	if c.Size() > maxFullCheckBytes {
+		pragma = quickCheck
+	}
+	if err := c.verify(pragma); err != nil {
+		return err
+	}
+	return c.verifyIndexes(pragma)
 }
 
 // verify runs one of SQLite's checks. A row that only breaks a rule of its table is no damage, since it may have kept
@@ -104,6 +112,9 @@ type check struct {
 	conn     *sqlite.Conn
 	memory   *admit.Claim
 	excused  []string // the starts of findings that are no damage
+
+	uncomputed map[string]bool // the folded names of the tables whose check a failing column has cut short
+	eitherLike bool            // see likes.go
 }
 
 // uploads stands for a tenant's name in the pool, so all files together get one share. No tenant can have it.
@@ -137,6 +148,10 @@ func (c *check) execute(step *hrana.Step, rows sqlite.Rows) error {
 			"it has a very large value or schema", c.engine.cfg.StatementMemory)
 	}
 	return err
+}
+
+func (c *check) scan(query string, rows sqlite.Rows) error {
+	return c.execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(query)}}, rows)
 }
 
 func (c *check) ReadAt(_ context.Context, p []byte, off int64) (int, error) {

@@ -7,6 +7,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
 // verifyEachTable goes on with a check that failed, if the cause is a virtual column that can't be computed for some row.
@@ -16,29 +17,28 @@ func (c *check) verifyEachTable(pragma string, failure error) error {
 	if err != nil || !slices.ContainsFunc(tables, func(row []any) bool { return c.failsToCompute(fmt.Sprint(row[0]), failure) }) {
 		return failure
 	}
+	c.uncomputed = map[string]bool{}
 	for _, row := range tables {
 		table := fmt.Sprint(row[0])
 		if damage, err := c.firstFinding(pragma, table); damage != "" {
 			return fmt.Errorf("PRAGMA %s says: %s", pragma, damage)
 		} else if err != nil && !c.failsToCompute(table, err) {
 			return fmt.Errorf("check the table %s: %w", quoteName(table), err)
+		} else if err != nil {
+			c.uncomputed[core.Fold(table)] = true
 		}
 	}
 	return nil
 }
 
-// mixesLikes says whether some indexes depend on case_sensitive_like, and all others agree with their tables. An application
-// may set that while its migrations don't, and SQLite's check then fails with either setting.
-func (c *check) mixesLikes() (some bool) {
-	indexes, _ := c.query("SELECT name, tbl_name, coalesce(sql, '') FROM main.sqlite_schema WHERE type = 'index'")
-	for _, row := range indexes {
-		off, on, err := c.underBothSettings(sqlite.Definition{Kind: "index", Name: fmt.Sprint(row[0]), Table: fmt.Sprint(row[1]), SQL: fmt.Sprint(row[2])})
-		if err != nil || off == on && off != "" {
-			return false
-		}
-		some = some || off != on
+// definitions returns the rows of sqlite_schema.
+func (c *check) definitions() ([]sqlite.Definition, error) {
+	rows, err := c.query("SELECT type, name, tbl_name, coalesce(sql, '') FROM main.sqlite_schema")
+	schema := make([]sqlite.Definition, len(rows))
+	for i, row := range rows {
+		schema[i] = sqlite.Definition{Kind: fmt.Sprint(row[0]), Name: fmt.Sprint(row[1]), Table: fmt.Sprint(row[2]), SQL: fmt.Sprint(row[3])}
 	}
-	return some
+	return schema, err
 }
 
 // failsToCompute says whether a table has a virtual column that compiles, but gives this failure for some row.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"math"
 	"slices"
 	"strings"
 
@@ -30,7 +31,7 @@ type mismatch struct {
 	index    []sqlite.Definition // the one that it concerns, if that was asked about. Other damage is beyond a rebuild, which might spread it
 }
 
-// suspects takes some indexes of one table, and returns the first that is shown to disagree with it, however LIKE treats case.
+// suspects takes some indexes of one table, and returns the first that is shown to disagree with it.
 // It doesn't go on, since SQLite's check reads a whole index on an expression for each row that it misses there.
 func (c *check) suspects(indexes []sqlite.Definition) ([]sqlite.Definition, error) {
 	if first := indexes[0]; core.IsVirtual(first.Kind, first.SQL) {
@@ -47,71 +48,10 @@ func (c *check) suspects(indexes []sqlite.Definition) ([]sqlite.Definition, erro
 			return nil, err
 		}
 	}
-	var sensitive mismatch
-	if err := c.caseSensitively(func() (err error) {
-		sensitive, err = c.compareIndexes(indexes)
-		return err
-	}); err != nil || sensitive.evidence == "" || len(usual.index)+len(sensitive.index) == 0 {
-		return nil, err
+	if c.eitherLike {
+		return c.suspectsUnderEitherLike(indexes, usual)
 	}
-	for _, index := range slices.Concat(usual.index, sensitive.index) {
-		if likes, err := c.mayLike(index); !likes {
-			return []sqlite.Definition{index}, err
-		}
-	}
-	// Each stream has its own setting, so the application may have caused this mismatch, which hides any other.
-	for i, index := range indexes {
-		off, on, err := c.underBothSettings(index)
-		wrong := off == on && (off != "" || sensitive.evidence == usual.evidence && slices.Contains(usual.index, index))
-		// With the setting on, a LIKE on the first column reads only a range of the index, so the check may have found more.
-		if err == nil && off != on && off != "" && (on != "" || slices.Contains(sensitive.index, index)) {
-			var need remedy
-			need, err = c.remedyFor(index)
-			wrong = need != noRemedy
-		}
-		if err != nil || wrong {
-			return indexes[i : i+1], err
-		}
-	}
-	return nil, nil
-}
-
-// mayLike says whether an index may depend on how LIKE treats case.
-func (c *check) mayLike(index sqlite.Definition) (bool, error) {
-	generating, err := c.query("SELECT sql FROM main.sqlite_schema AS s, pragma_table_xinfo(%s, 'main') WHERE s.type = 'table' AND s.name = %[1]s AND hidden = 2 LIMIT 1",
-		quoteText(index.Table))
-	return err == nil && index.Kind == "index" && (sqlite.UsesLike(index.SQL) || len(generating) > 0 && sqlite.UsesLike(fmt.Sprint(generating[0][0]))), err
-}
-
-// underBothSettings returns an index's [check.otherEntries] with case_sensitive_like off, and on.
-func (c *check) underBothSettings(index sqlite.Definition) (off, on string, err error) {
-	if c.conn.Broken() {
-		return "", "", nil
-	}
-	if off, err = c.otherEntries(index); off == otherOrder { // so it was written with that setting
-		return off, off, nil
-	} else if err == nil {
-		err = c.caseSensitively(func() (err error) {
-			on, err = c.otherEntries(index)
-			return err
-		})
-	}
-	if isContentsFault(err) {
-		return "", "", nil
-	}
-	return off, on, err
-}
-
-func (c *check) caseSensitively(fn func() error) error {
-	if _, err := c.query("PRAGMA case_sensitive_like = ON"); err != nil {
-		return err
-	}
-	failure := fn()
-	if c.conn.Broken() {
-		return failure
-	}
-	_, err := c.query("PRAGMA case_sensitive_like = OFF")
-	return cmp.Or(failure, err)
+	return usual.index, nil
 }
 
 func (c *check) compareIndexes(indexes []sqlite.Definition) (mismatch, error) {
@@ -141,26 +81,34 @@ func (c *check) compareIndexes(indexes []sqlite.Definition) (mismatch, error) {
 
 // otherEntries reads the values of an index from it and from its table, and describes any difference.
 func (c *check) otherEntries(index sqlite.Definition) (string, error) {
-	kept, due, sorted, err := c.entryQueries(index)
-	if kept == "" {
+	q, err := c.entryQueries(index)
+	if q.kept == "" {
 		return "", err
 	}
-	evidence, err := c.compareRows(kept, due, false)
-	if err != nil || evidence != "" || sorted == "" {
+	evidence, err := c.compareRows(q.kept, q.due, false)
+	if err != nil || evidence != "" || q.fixedOrder {
 		return evidence, err
 	}
-	return c.compareRows(kept+sorted, due+sorted, true)
+	return c.compareRows(q.kept+q.orderBy, q.due+q.orderBy, true)
 }
 
-// entryQueries returns queries for the entries that an index has kept and for those that are due, and their ORDER BY unless its order is fixed.
-func (c *check) entryQueries(index sqlite.Definition) (kept, due, sorted string, _ error) {
-	columns, err := c.query(`SELECT cid, name, coll, iif("desc", 'DESC', ''), upper(coll) IN ('BINARY', 'NOCASE', 'RTRIM') FROM pragma_index_xinfo(%s, 'main') WHERE key OR %t`,
+// entryQueries give the entries that an index has kept, and those that are due.
+type entryQueries struct {
+	kept, due  string
+	orderBy    string // the index's own order, to follow either
+	order      []sortColumn
+	fixedOrder bool // it has only the collations that are part of SQLite's file format
+}
+
+func (c *check) entryQueries(index sqlite.Definition) (q entryQueries, _ error) {
+	columns, err := c.query(`SELECT cid, name, lower(coll), iif("desc", 'DESC', '') FROM pragma_index_xinfo(%s, 'main') WHERE key OR %t`,
 		quoteText(index.Name), index.Kind == "index")
 	if err != nil || len(columns) == 0 {
-		return "", "", "", err
+		return q, err
 	}
 	const rowID, expression = int64(-1), int64(-2)
-	terms, order, fixedOrder := make([]string, len(columns)), make([]string, len(columns)), true
+	terms, order := make([]string, len(columns)), make([]string, len(columns))
+	q.fixedOrder = true
 	for i, column := range columns {
 		switch column[0] {
 		case rowID:
@@ -170,18 +118,19 @@ func (c *check) entryQueries(index sqlite.Definition) (kept, due, sorted string,
 		default:
 			terms[i] = quoteName(fmt.Sprint(column[1]))
 		}
-		order[i], fixedOrder = fmt.Sprintf("%d COLLATE %s %s", i+1, quoteName(fmt.Sprint(column[2])), column[3]), fixedOrder && column[4] == int64(1)
+		collation := fmt.Sprint(column[2])
+		order[i] = fmt.Sprintf("%d COLLATE %s %s", i+1, quoteName(collation), column[3])
+		q.order = append(q.order, sortColumn{collation, column[3] != ""})
+		q.fixedOrder = q.fixedOrder && slices.Contains([]string{"binary", "nocase", "rtrim"}, collation)
 	}
 	by, condition := "NOT INDEXED", "1" // for the key of a table WITHOUT ROWID
 	if index.Kind == "index" {
 		by, condition = "INDEXED BY "+quoteName(index.Name), cmp.Or(alter.Condition(index.SQL), "1")
 	}
-	kept = fmt.Sprintf("SELECT %s FROM main.%s %s WHERE %s", strings.Join(terms, ", "), quoteName(index.Table), by, condition)
-	due = fmt.Sprintf("SELECT +(%s) FROM main.%s NOT INDEXED WHERE CASE WHEN %s THEN 1 END", strings.Join(terms, "), +("), quoteName(index.Table), condition)
-	if !fixedOrder {
-		sorted = " ORDER BY " + strings.Join(order, ", ")
-	}
-	return kept, due, sorted, nil
+	q.kept = fmt.Sprintf("SELECT %s FROM main.%s %s WHERE %s", strings.Join(terms, ", "), quoteName(index.Table), by, condition)
+	q.due = fmt.Sprintf("SELECT +(%s) FROM main.%s NOT INDEXED WHERE CASE WHEN %s THEN 1 END", strings.Join(terms, "), +("), quoteName(index.Table), condition)
+	q.orderBy = " ORDER BY " + strings.Join(order, ", ")
+	return q, nil
 }
 
 const otherOrder = "the right entries in another order"
@@ -190,7 +139,7 @@ const otherOrder = "the right entries in another order"
 func (c *check) compareRows(kept, due string, ordered bool) (string, error) {
 	sums := [2]rowSum{{ordered: ordered}, {ordered: ordered}}
 	for i, sql := range []string{kept, due} {
-		if err := c.execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql)}}, &sums[i]); sql == due && codeOf(err) == "SQLITE_ERROR" {
+		if err := c.scan(sql, &sums[i]); sql == due && codeOf(err) == "SQLITE_ERROR" {
 			_, err = c.query("%s LIMIT 0", due) // which fails too if only a function is missing
 			return "an entry that can no longer be computed", err
 		} else if err != nil {
@@ -218,17 +167,18 @@ func (*rowSum) Begin(hrana.Columns) {}
 func (s *rowSum) Row(values []hrana.Value) error {
 	var sum uint64
 	for _, v := range values {
-		var own uint64
-		switch v.Type {
-		case hrana.Integer:
-			own = maphash.Comparable(rowSeed, float64(v.Int))
-		case hrana.Float:
-			own = maphash.Comparable(rowSeed, v.Float)
-		case hrana.Text, hrana.Blob:
+		kind, own := v.Type, uint64(0)
+		switch {
+		case kind == hrana.Integer:
+			own = uint64(v.Int)
+		case kind == hrana.Float && v.Float == math.Trunc(v.Float) && v.Float >= -1<<63 && v.Float < 1<<63:
+			kind, own = hrana.Integer, uint64(int64(v.Float))
+		case kind == hrana.Float:
+			own = math.Float64bits(v.Float)
+		case kind != hrana.Null:
 			own = maphash.Bytes(rowSeed, v.Bytes)
-		case hrana.Null:
 		}
-		sum = maphash.Comparable(rowSeed, [2]uint64{sum, own})
+		sum = maphash.Comparable(rowSeed, [3]uint64{sum, uint64(kind), own})
 	}
 	if s.ordered {
 		s.sum = maphash.Comparable(rowSeed, s.sum)

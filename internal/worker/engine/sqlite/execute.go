@@ -96,6 +96,9 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 		err = c.admitFixes(s, step.SQL.Text)
 	}
 	if err == nil {
+		err = c.admitLikes(s, step.SQL.Text)
+	}
+	if err == nil {
 		err = s.Bind(args)
 	}
 	if err != nil {

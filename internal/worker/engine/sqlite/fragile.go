@@ -25,7 +25,9 @@ type Fragility struct {
 	Witnesses []Definition
 	// Searches are the FTS5 tables whose content is external or absent.
 	Searches []Definition
-	Habits   sqlitefile.Habits // that make a difference to it
+	// Printed are the columns whose default depends on [sqlitefile.PrintsDefaults].
+	Printed []Definition
+	Habits  sqlitefile.Habits // that make a difference to it
 }
 
 // FragilityOf judges a schema by its text.
@@ -41,6 +43,9 @@ func FragilityOf(schema []Definition) (f Fragility) {
 		if d.Kind == "table" && !core.IsVirtual(d.Kind, d.SQL) {
 			t := traitsOf(d.SQL)
 			tables[core.Fold(d.Name)], f.Habits = t, f.Habits|t.habits
+			for _, column := range t.printed {
+				f.Printed = append(f.Printed, Definition{Name: column, Table: d.Name})
+			}
 		}
 	}
 	for _, d := range schema {
@@ -182,12 +187,6 @@ func isPlainIndex(words []string) bool {
 		}
 	}
 	return !namesCollation(words)
-}
-
-// UsesLike says whether sql has LIKE, whose result depends on a PRAGMA.
-func UsesLike(sql string) bool {
-	words := wordsOf(sql)
-	return slices.Contains(words, "like") || calls(words, "like")
 }
 
 func calls(words []string, functions ...string) bool {

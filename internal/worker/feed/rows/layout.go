@@ -2,11 +2,10 @@ package rows
 
 import (
 	"bytes"
-	"cmp"
 	"math"
-	"math/big"
 	"slices"
-	"strings"
+
+	"paddock/internal/worker/pages/sqlitefile"
 )
 
 // A layout is all that it takes to read a table's records. It follows from its [origin], and never changes.
@@ -73,74 +72,13 @@ func (l *layout) appendValues(values []any, rowID int64, stored []any) []any {
 // compareKeys orders two records as their b-tree does.
 func (l *layout) compareKeys(a, b []any) int {
 	for i, part := range l.order {
-		if order := compareValues(a[i], b[i], part.collation); order != 0 && part.descending {
+		if order := sqlitefile.CompareValues(a[i], b[i], part.collation); order != 0 && part.descending {
 			return -order
 		} else if order != 0 {
 			return order
 		}
 	}
 	return 0
-}
-
-// compareValues follows https://sqlite.org/datatype3.html. It knows only the three collations that are described there.
-func compareValues(a, b any, collation string) int {
-	if order := cmp.Compare(class(a), class(b)); order != 0 {
-		return order
-	}
-	switch a := a.(type) {
-	case nil:
-		return 0
-	case string:
-		return compareText(a, b.(string), collation)
-	case []byte:
-		return bytes.Compare(a, b.([]byte))
-	case int64:
-		if b, ok := b.(int64); ok {
-			return cmp.Compare(a, b)
-		}
-	}
-	return exact(a).Cmp(exact(b))
-}
-
-func class(v any) int {
-	switch v.(type) {
-	case nil:
-		return 0
-	case string:
-		return 2
-	case []byte:
-		return 3
-	}
-	return 1
-}
-
-func exact(v any) *big.Float {
-	if f, ok := v.(float64); ok {
-		return big.NewFloat(f)
-	}
-	return new(big.Float).SetInt64(v.(int64))
-}
-
-func compareText(a, b, collation string) int {
-	switch collation {
-	case "rtrim":
-		a, b = strings.TrimRight(a, " "), strings.TrimRight(b, " ")
-	case "nocase": // which after a NUL goes by the length alone
-		throughNUL := func(s string) string { return foldCase(s[:cmp.Or(strings.IndexByte(s, 0)+1, len(s))]) }
-		return cmp.Or(strings.Compare(throughNUL(a), throughNUL(b)), cmp.Compare(len(a), len(b)))
-	}
-	return strings.Compare(a, b)
-}
-
-// foldCase knows only ASCII, as SQLite does.
-func foldCase(s string) string {
-	b := []byte(s)
-	for i, c := range b {
-		if 'A' <= c && c <= 'Z' {
-			b[i] += 'a' - 'A'
-		}
-	}
-	return string(b)
 }
 
 // identical tells 1 from 1.0, and 0.0 from -0.0, which SQL doesn't.

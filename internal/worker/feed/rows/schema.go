@@ -33,7 +33,9 @@ type schema struct {
 // These are about what an object and a column take beside their text.
 const objectBytes, columnBytes = 256, 80
 
-func (s *schema) find(kind, name string) *Object { return s.byName[[2]string{kind, foldCase(name)}] }
+func (s *schema) find(kind, name string) *Object {
+	return s.byName[[2]string{kind, sqlitefile.FoldCase(name)}]
+}
 
 // rootOf returns 0 if the schema has no such tree.
 func (s *schema) rootOf(tree uint32) uint32 { return s.roots[tree] }
@@ -83,7 +85,7 @@ func (s *schema) add(c *cursor) error {
 	if o.Kind == "table" && number(v[3]) != 0 {
 		o.root, s.tables = uint32(number(v[3])), append(s.tables, o)
 	}
-	s.objects, s.byName[[2]string{o.Kind, foldCase(o.Name)}] = append(s.objects, o), o
+	s.objects, s.byName[[2]string{o.Kind, sqlitefile.FoldCase(o.Name)}] = append(s.objects, o), o
 	return nil
 }
 

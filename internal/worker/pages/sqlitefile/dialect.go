@@ -55,8 +55,10 @@ const (
 	Unsettled = 900 + iota
 	// Mending says that the dialect is settled, but that indexes may not agree with it yet.
 	Mending
-	// Checked says that they do.
+	// Checked says that they do, though one with LIKE may have been written with case_sensitive_like on.
 	Checked
+	// Rechecked says that they all do, with LIKE ignoring case. It came with the fourth level.
+	Rechecked
 )
 
 // Stamp returns the version of the SQLite that last wrote the file. One that noted none is older than 3.7.0.
@@ -103,6 +105,15 @@ func (h *Header) Writers() Habits {
 		return habits | SpellsDefaults | KeepsNegativeZero
 	}
 	return habits | PrintsDefaults
+}
+
+// HasTwoReadings says whether the file is an export that is marked with one way to read defaults, and an SQLite that has the other has edited it.
+func (h *Header) HasTwoReadings() bool {
+	habits, stamp := h.marked().Habits, h.Stamp()
+	if stamp < printedDefaultsSince {
+		return habits&PrintsDefaults != 0
+	}
+	return stamp%1000 < Unsettled && habits&SpellsDefaults != 0
 }
 
 // arriving returns the mark for a file that comes from elsewhere. One that has never had a table is as good as new.

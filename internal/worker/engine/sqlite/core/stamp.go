@@ -13,7 +13,11 @@ const (
 	UnsettledStamp = sqliteVersion + sqlitefile.Unsettled
 	MendingStamp   = sqliteVersion + sqlitefile.Mending
 	CheckedStamp   = sqliteVersion + sqlitefile.Checked
+	RecheckedStamp = sqliteVersion + sqlitefile.Rechecked
 )
+
+// IsOwnStamp says whether a stamp is one of those.
+func IsOwnStamp(stamp uint32) bool { return UnsettledStamp <= stamp && stamp <= RecheckedStamp }
 
 // StampAt is where the header has it.
 const StampAt = 96
