@@ -51,7 +51,6 @@ type Database struct {
 	share       admit.Share
 	usage       usage
 	watch       watch
-	active      atomic.Int32 // requests in Serve
 	idleCursors atomic.Int32
 	contention  atomic.Int64 // see TakeContention
 	tempBytes   atomic.Int64
@@ -105,11 +104,11 @@ func (d *Database) SetLimits(limits Limits) {
 	d.limits.Store(&limits)
 }
 
-// Busy says whether a request is under way or a stream is held, for more than a resend of its last request.
+// Busy says whether a stream is held for more than a resend of its last request.
 func (d *Database) Busy() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.active.Load() > 0 || d.streamsInUse() > 0
+	return d.streamsInUse() > 0
 }
 
 // refusal explains why a queue turned a request away.

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,6 +48,8 @@ type tenant struct {
 	name  string
 	pages *pages.DB
 
+	serving atomic.Int32 // requests
+
 	mu        sync.Mutex
 	receipts  map[string]receipt
 	commitErr error
@@ -72,11 +75,17 @@ func newTenantOn(t testing.TB, e *engine.Engine, db *pages.DB, schema string) *t
 	return tn
 }
 
+func (tn *tenant) Serve(ctx context.Context, req *engine.Request, dst []byte) ([]byte, engine.Basis, error) {
+	tn.serving.Add(1)
+	defer tn.serving.Add(-1)
+	return tn.Database.Serve(ctx, req, dst)
+}
+
 // moveTo gives the tenant a new writer.
 func (tn *tenant) moveTo(e *engine.Engine) {
 	if tn.Database != nil {
 		tn.Close()
-		for tn.Busy() {
+		for tn.serving.Load() > 0 || tn.Busy() {
 			time.Sleep(time.Millisecond)
 		}
 	}

@@ -18,8 +18,6 @@ type reply struct {
 
 // Serve answers a request at the end of dst. After an error this attempt was not applied.
 func (d *Database) Serve(ctx context.Context, req *Request, dst []byte) ([]byte, Basis, error) {
-	d.active.Add(1)
-	defer d.active.Add(-1)
 	d.usage.requests.Add(1)
 	req.tab.open(d.engine.now())
 	req.tab.bytes = int64(len(req.Body))
