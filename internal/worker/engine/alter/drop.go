@@ -21,7 +21,8 @@ func JudgeDrop(conn Conn, stmt []byte, expectedOff bool) (unenforced bool, _ err
 	for _, k := range keys {
 		if k.acts && !sameName(k.child, k.parent) && s.used(k) {
 			s.violate("FOREIGNKEY", "FOREIGN KEY constraint failed: dropping %s would delete or change rows of %s. If it should, delete the rows of %[1]s first. "+
-				"To rebuild it and keep them, send PRAGMA foreign_keys=OFF before, outside any transaction", k.parent, k.child)
+				"To rebuild it and keep them, send PRAGMA foreign_keys=OFF before, outside any transaction. "+
+				"A schema tool needs a token from `paddock tenant token TENANT --rebuild`", k.parent, k.child)
 		}
 	}
 	return false, s.err
