@@ -47,6 +47,11 @@ linters:
           list-mode: lax
           allow: [paddock/api, paddock/internal/base, paddock/internal/worker/pages, paddock/internal/worker/admit, paddock/internal/worker/engine]
           deny: [{pkg: paddock/}]
+        convert:
+          files: ["**/internal/worker/convert/**", "!$test"]
+          list-mode: lax
+          allow: [paddock/api, paddock/internal/base, paddock/internal/worker/pages, paddock/internal/worker/engine]
+          deny: [{pkg: paddock/}]
         tenant:
           files: ["**/internal/worker/tenant/**", "!$test"]
           list-mode: lax

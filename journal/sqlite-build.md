@@ -88,7 +88,7 @@ Run on 3.54.1, the patterns gave that release's offsets, and failed in just the 
 
 We had assumed that a newer release could only be better. One of our tests then failed on minus zero, so we read what SQLite's trunk had mended since. 3.55.0 has four regressions that would have hurt ledgers:
 
-| In 3.55.0 | Our mend, in `core/mends.go` |
+| In 3.55.0 | Our mend, in `core/corrections.go` |
 |---|---|
 | `-0.0`, which JavaScript makes of `-amount`, stays a real in an `INTEGER` column, and a `STRICT` one refuses it | It becomes 0 in every numeric column, as before |
 | After `ANALYZE`, `min()` over an `IN` can be wrong | No seek-scans. Each value of the `IN` takes an ordinary search |

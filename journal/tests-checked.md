@@ -62,7 +62,7 @@ The rows that left `openbugs/table_test.go` weren't checked against their fixes.
 
 ## Tests that could fail now and then
 
-The packages' tests that were added since bdd0df03 passed ten runs each under `-race`, on two cores. The long `TestASearchIndexOrAKeyIsMendedOverSeveralCommits` was left out, as were the few that were added during this review.
+The packages' tests that were added since bdd0df03 passed ten runs each under `-race`, on two cores. The long `TestASearchIndexOrAKeyIsRepairedOverSeveralCommits` was left out, as were the few that were added during this review.
 The 26 new tests of `e2e` passed once or twice each, without `-race`, before the reviewer's limit of six minutes ended the run.
 
 One weakness showed by reading, and never in a run. `crashAfterPublishing` in `cluster/frontier_test.go` allowed for a slow disk only if the publish itself had waited.

@@ -26,6 +26,7 @@ import (
 	"paddock/internal/storage/s3"
 	"paddock/internal/store"
 	"paddock/internal/worker/admit"
+	"paddock/internal/worker/convert"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/feed/notices"
 	"paddock/internal/worker/feed/outbox"
@@ -74,6 +75,7 @@ type worker struct {
 
 	pages       *pages.Cache
 	engine      *engine.Engine
+	converter   convert.Converter
 	provisioner *provision.Provisioner
 	host        *tenant.Host
 	replicator  *replication.Replicator
@@ -181,7 +183,6 @@ func (w *worker) openData(context.Context) (err error) {
 	if w.engine, err = engine.New(engine.Config{
 		BatonKey: token.BatonKey(w.Node.Key()), TempDir: temp,
 		Memory: w.budget.idle, BusyMemory: w.budget.sqlite, StatementMemory: w.budget.statement, Overdrawn: keeper.makeRoomForSQLite,
-		Young:    func() bool { return w.records.Current().Young(w.Node.Cluster) },
 		LongWork: threads.LongWork, Clock: w.clock, Metrics: w.Node.Metrics,
 	}); err != nil {
 		return err
@@ -189,14 +190,15 @@ func (w *worker) openData(context.Context) (err error) {
 	if tunesCollector() {
 		w.tasks.Go(func() { keeper.followHeap(w.ctx, w.engine.CountUnclaimed) })
 	}
-	w.provisioner = provision.New(w.storage, w.pages, temp, w.engine.Check)
-	w.provisioner.Editor, w.provisioner.Admit = w.engine, tenant.CheckOrigin(w.engine, w.records)
+	w.converter = convert.Converter{Engine: w.engine, Young: func() bool { return w.records.Current().Young(w.Node.Cluster) }}
+	w.provisioner = provision.New(w.storage, w.pages, temp, w.converter.Check)
+	w.provisioner.Editor, w.provisioner.Admit = w.converter, tenant.CheckOrigin(w.engine, w.records)
 	return nil
 }
 
 func (w *worker) startTenants(ctx context.Context) (err error) {
 	w.host = tenant.New(tenant.Config{
-		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Clock: w.clock,
+		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Converter: w.converter, Clock: w.clock,
 		Cluster: hostCluster{w.records, w.node}, Tokens: w.tokens, Plans: hostPlans{w.records}, Clients: w.records,
 		ReceiptMemory: w.budget.receipts, TempDir: w.tempDir(), Crowded: w.budget.crowded, Note: w.ledger.Note, Outbox: w.outbox,
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {

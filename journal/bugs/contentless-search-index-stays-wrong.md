@@ -18,4 +18,4 @@ And it rebuilds an index with external content once it has shown that [the appli
 **Why the rest can't be repaired** With `content=''`, or with other text than the content's, the index has two words in one place, and nothing says which is meant. We had 0.4.0 change 50.7 to 50.3 in one tenant, and 50.3 to 50.7 in another, and optimize both. The records of their indexes were equal, byte for byte. Have the application run `delete-all` and fill the index again.
 By the code, an index over a virtual column whose function has changed stays wrong too, and so does one with external content whose rebuild is too large for one commit. The worker's log names the latter.
 
-**Tests** `TestAMendRemovesTheDigitsOfDeletedRowsFromAnIndexWithoutContent` and `TestAMendRemovesTheOldDigitsOfUpdatedRowsIfTheContentTells` show what is fixed. The case in `openbugs` imports an export that 0.4.0 made.
+**Tests** `TestARepairRemovesTheDigitsOfDeletedRowsFromAnIndexWithoutContent` and `TestARepairRemovesTheOldDigitsOfUpdatedRowsIfTheContentTells` show what is fixed. The case in `openbugs` imports an export that 0.4.0 made.

@@ -12,4 +12,4 @@ Severity: refusal
 
 **Fix.** A statement that fails in either way while it runs on stale content counts as needing an unchecked index. So a real error of that kind shows only after the mend.
 
-**Test.** `TestWhatAMendWouldSpoilOrFailWaitsForIt`.
+**Test.** `TestWhatARepairWouldSpoilOrFailWaitsForIt`.

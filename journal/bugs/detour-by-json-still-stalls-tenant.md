@@ -12,4 +12,4 @@ Severity: outage
 
 **Fix.** A detour also ends after a second.
 
-**Test.** `TestDuringAMendPlainIndexesServeAndALongDetourWaits`.
+**Test.** `TestDuringARepairPlainIndexesServeAndALongDetourWaits`.

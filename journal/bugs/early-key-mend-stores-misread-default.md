@@ -12,4 +12,4 @@ Severity: loss
 
 **Fix.** The key of a table with such a default waits for level 3. Until then it is as wrong as in 0.4.0, and the log names it.
 
-**Test.** `TestAKeyIsMendedBeforeItsTablesIndexesAndKeepsItsDefaults`.
+**Test.** `TestAKeyIsRepairedBeforeItsTablesIndexesAndKeepsItsDefaults`.

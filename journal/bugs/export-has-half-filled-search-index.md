@@ -12,4 +12,4 @@ Severity: wrong
 
 **Fix.** A copy is filled, and swapped in by the last commit. An export from meanwhile has the old index and that copy, which an import drops.
 
-**Test.** `TestASearchIndexOrAKeyIsMendedOverSeveralCommits` reads the file after a mend was cut short.
+**Test.** `TestASearchIndexOrAKeyIsRepairedOverSeveralCommits` reads the file after a mend was cut short.

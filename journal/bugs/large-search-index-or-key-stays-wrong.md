@@ -19,4 +19,4 @@ All 16 results were mended, and kept nothing of that copy.
 
 **Cost** The index or the table takes twice its room for a while, and a feed may show the copy come and go. If even the smallest step doesn't fit, the tenant refuses SQL until `--cache-disk` is raised.
 
-**Test** `TestASearchIndexOrAKeyIsMendedOverSeveralCommits`.
+**Test** `TestASearchIndexOrAKeyIsRepairedOverSeveralCommits`.

@@ -8,6 +8,6 @@ Severity: wrong
 
 **Cause** One user of the CTE stored its rows without their `ORDER BY`, and the other took them for sorted.
 
-**Fix** A CTE with several users keeps its order. See `core/mends.go`.
+**Fix** A CTE with several users keeps its order. See `core/corrections.go`.
 
 **Test** `TestBugsOfSQLiteAreMended`.

@@ -12,4 +12,4 @@ After an upgrade, a sum through a partial index with `NOT LIKE` gave 5 for 12, a
 
 **Fix** An index that may depend on `LIKE` is wrong only if both settings show the same mismatch. The check of an imported file accepts either setting too. A table that fails is read twice.
 
-**Test** `TestAMendLeavesIndexesThatCaseSensitiveLikeExplains`.
+**Test** `TestARepairLeavesIndexesThatCaseSensitiveLikeExplains`.

@@ -12,4 +12,4 @@ Severity: refusal
 
 **Fix.** Outside a transaction, such a stream waits for the whole mend if a unique or a full-text index is in doubt.
 
-**Test.** `TestAStreamWithATemporaryTableWaitsForAMendAndOutlastsIt`.
+**Test.** `TestAStreamWithATemporaryTableWaitsForARepairAndOutlastsIt`.

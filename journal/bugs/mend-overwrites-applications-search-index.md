@@ -12,4 +12,4 @@ Triggers put a row's body and tags into an FTS5 index with external content. Aft
 
 **Fix** It never rebuilds an index with external content, so a wrong one [stays wrong](contentless-search-index-stays-wrong.md). One that fits just one reading of a default now tells which to keep.
 
-**Test** `TestAMendLeavesASearchIndexThatTheApplicationFills` and `TestASearchIndexShowsHowADefaultWasRead`.
+**Test** `TestARepairLeavesASearchIndexThatTheApplicationFills` and `TestASearchIndexShowsHowADefaultWasRead`.

@@ -12,4 +12,4 @@ Severity: wrong
 
 **Fix.** Writes to the content wait too, once a mend has begun to change the tenant. If the content is a view, all writes do.
 
-**Test.** `TestWhatAMendWouldSpoilOrFailWaitsForIt`.
+**Test.** `TestWhatARepairWouldSpoilOrFailWaitsForIt`.

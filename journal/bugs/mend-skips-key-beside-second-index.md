@@ -12,4 +12,4 @@ Severity: wrong
 
 **Fix.** The key is checked and rebuilt first.
 
-**Test.** `TestAKeyIsMendedBeforeItsTablesIndexesAndKeepsItsDefaults`.
+**Test.** `TestAKeyIsRepairedBeforeItsTablesIndexesAndKeepsItsDefaults`.

@@ -12,4 +12,4 @@ Severity: refusal
 
 **Fix.** It does so only if the statement was planned without one.
 
-**Test.** `TestWhatAMendWouldSpoilOrFailWaitsForIt`.
+**Test.** `TestWhatARepairWouldSpoilOrFailWaitsForIt`.

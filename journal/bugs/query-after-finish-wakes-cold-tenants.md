@@ -16,4 +16,4 @@ At first it still woke a tenant if the statement couldn't do without one, or fai
 
 **Cost.** Until the tenant next wakes, each such query may scan a table, or check the tenant's indexes for up to 2 s.
 
-**Tests.** `TestAQueryWakesATenantWithStaleIndexesOnlyIfItMust` and `TestContentIsNotServedUnmendedIfAMendWouldReadItOtherwise`.
+**Tests.** `TestAQueryWakesATenantWithStaleIndexesOnlyIfItMust` and `TestContentIsNotServedUnrepairedIfARepairWouldReadItOtherwise`.

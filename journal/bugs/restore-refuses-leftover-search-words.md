@@ -12,4 +12,4 @@ Severity: refusal
 
 **Fix.** That first check passes over this finding in a file that has 15 digits, and the stamp of 0.4.0 or of an unfinished mend. The check after the mend is as strict as before.
 
-**Test.** `TestACopyOfATenantWithLeftoverWordsIsMendedAsItIsImported`.
+**Test.** `TestACopyOfATenantWithLeftoverWordsIsRepairedAsItIsImported`.

@@ -12,4 +12,4 @@ Severity: refusal
 
 **Fix.** That first check passes over the order of a key which the mend examines. The check after the mend is as strict as before.
 
-**Test.** `TestAKeyIsMendedBeforeItsTablesIndexesAndKeepsItsDefaults`.
+**Test.** `TestAKeyIsRepairedBeforeItsTablesIndexesAndKeepsItsDefaults`.

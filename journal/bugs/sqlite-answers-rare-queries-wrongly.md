@@ -8,7 +8,7 @@ Severity: wrong
 We first left most of them open, as more than a patch of translated code could do. That was too timid: none needed a refusal, or an optimization turned off for common queries.
 [The others that this found](sqlite-stores-and-answers-wrongly.md) were mended first.
 
-| What was wrong | Our mend, in `core/*mends.go` |
+| What was wrong | Our mend, in `core/corrections*.go` |
 |---|---|
 | `RETURNING` on an `INSERT` into a view ignored its columns' affinities, and into FTS5 or an R\*Tree gave the rowid -1 | It runs after the insertion, with the affinities |
 | A subquery in `FROM` lost the affinity and collation of an outer subquery's column | A query's `FROM` gets its types before its expressions |

@@ -7,7 +7,7 @@ Severity: loss
 **Found** in part at [the move to 3.55.0](../sqlite-build.md#the-move-to-3550), which left five. An independent tester (a model) found the rest with the tests that SQLite's trunk has gained since.
 Only those marked * were new in 3.55.0.
 
-| These stored something wrong | Our mend, in `core/writemends.go` |
+| These stored something wrong | Our mend, in `core/corrections_write.go` |
 |---|---|
 | `UPDATE OR REPLACE` on a `WITHOUT ROWID` table let a duplicate into a unique index, if a trigger kept the other row | The second check jumps to the error |
 | `INSERT ... SELECT *` left rows out of an index, between `WITHOUT ROWID` tables with different keys | A primary key is copied only to a primary key |
@@ -18,7 +18,7 @@ Only those marked * were new in 3.55.0.
 | `CREATE TABLE AS` of a compound of casts declared `NUM` (*), and stored its first rows unlike later ones | It keeps an affinity that all terms share |
 | A trigger's `SELECT` ignored `ORDER BY` | It is compiled as an ordinary one |
 
-| These answered wrongly | Our mend, in `core/*mends.go` or the generator |
+| These answered wrongly | Our mend, in `core/corrections*.go` or the generator |
 |---|---|
 | `IN` (*) and `HAVING` on a `FULL JOIN`'s column that is text on one side | Its values are compared one by one |
 | A `DISTINCT` aggregate with a `FILTER` | Its loop skips no rows |

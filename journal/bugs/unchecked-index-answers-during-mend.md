@@ -17,4 +17,4 @@ With those rules a tenant can also be served while its indexes are rebuilt, and 
 
 **What we didn't take.** Waiting inside the statement would hold the write turn, which the mend needs. Trusting `lower()` would free the commonest index, but a SQLite with ICU computes it otherwise.
 
-**Tests.** `TestNothingRestsOnAnIndexThatIsBeingChecked` and `TestAStreamWithATemporaryTableWaitsForAMendAndOutlastsIt`.
+**Tests.** `TestNothingRestsOnAnIndexThatIsBeingChecked` and `TestAStreamWithATemporaryTableWaitsForARepairAndOutlastsIt`.

@@ -12,4 +12,4 @@ Severity: outage
 
 **Fix.** A plain index stays in use if none of its own columns may read otherwise. And a request whose statements take 30 million steps without an index stops, and waits for the mend.
 
-**Test.** `TestDuringAMendPlainIndexesServeAndALongDetourWaits`.
+**Test.** `TestDuringARepairPlainIndexesServeAndALongDetourWaits`.

@@ -78,10 +78,8 @@ func (r *run) bind() error {
 // connect attaches a connection that is reading nothing, or gets one.
 func (r *run) connect(on sqlite.Binding) error {
 	schema, err := r.db.schemaOf(on, &r.probe)
-	if err == nil && schema.Stale() && r.ctx.Value(reindexing{}) == nil && (r.db.mending.Load() != vouched || schema.Misreads()) {
-		err = r.refuseStale(schema)
-	} else {
-		on.Gate = nil
+	if err == nil {
+		on.Gate, err = r.gate(schema)
 	}
 	if err == nil && r.conn == nil {
 		if r.conn, err = r.engine.pool.Get(on, schema); err == nil {

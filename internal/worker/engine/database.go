@@ -56,7 +56,7 @@ type Database struct {
 	tempBytes   atomic.Int64
 	memory      atomic.Int64 // what its connections take beyond the ordinary
 
-	mending  atomic.Int32 // see [notMending]
+	repair   atomic.Int32 // a [RepairStage]
 	dumped   atomic.Bool
 	closed   atomic.Bool
 	evicting atomic.Bool // whoever holds the turn must give it up now

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
 
 	"paddock/internal/base/hrana"
-	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -26,15 +24,10 @@ type Edits struct{ overlay }
 // Edit lets fn run single statements on a file, which it only reads, and returns what they changed. A statement's own
 // failure is a *hrana.Error. After a write has failed, the edits are of no use.
 func (e *Engine) Edit(ctx context.Context, file *io.SectionReader, fn func(query func(sql string) ([][]any, error)) error) (Edits, error) {
-	watcher, draft := &check{engine: e, ctx: ctx, file: file, memory: e.running.Claim(uploads)}, new(editing)
-	defer watcher.memory.Release()
-	draft.over(watcher)
-	e.cpu.Start(&watcher.task, new(admit.Share), e.now())
-	defer watcher.task.End()
-	limits := Limits{DatabaseBytes: file.Size() + maxEdits}.WithDefaults()
-	conn, err := e.pool.OpenAlone(sqlite.Binding{
-		Ctx: ctx, Pages: draft, Draft: draft, Limits: &limits, TempBytes: new(atomic.Int64), Session: new(sqlite.Session), Watcher: watcher,
-	})
+	watcher, draft := e.startFileConn(ctx), new(editing)
+	defer watcher.Close()
+	draft.over(sqlite.FilePages{File: file})
+	conn, err := watcher.connect(draft, draft, Limits{DatabaseBytes: file.Size() + maxEdits})
 	if err != nil {
 		return Edits{}, err
 	}
@@ -43,7 +36,7 @@ func (e *Engine) Edit(ctx context.Context, file *io.SectionReader, fn func(query
 		if change, ok := alter.Parse([]byte(sql)); ok {
 			return nil, conn.AlterColumn(change)
 		}
-		var rows table
+		var rows sqlite.Table
 		_, err := conn.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql)}}, &rows)
 		return rows, err
 	})

@@ -44,10 +44,8 @@ type Config struct {
 	Overdrawn func(bytes int64)
 	// LongWork, if set, hears when long statements begin to run, and when there are no more.
 	LongWork func(bool)
-	// Young, if set, says whether the cluster is known to have no tenant from a release before 0.4.0.
-	Young   func() bool
-	Clock   *clock.Clock // gives SQL its 'now'; this machine's if nil
-	Metrics prometheus.Registerer
+	Clock    *clock.Clock // gives SQL its 'now'; this machine's if nil
+	Metrics  prometheus.Registerer
 }
 
 // Limits bound what one tenant's SQL may use. A zero field takes its default.
@@ -85,6 +83,7 @@ type Request struct {
 	memory *admit.Claim // nil until it needs one
 
 	onlyLooks bool // see [Script.OnlyLooks]
+	repairs   bool // see [Database.UpdateStale]
 
 	// Of a large body: what its decoded lists take, and the least that it claims.
 	decoded, bodyMemory int64

@@ -9,6 +9,3 @@ func (e *Engine) ShelfLocks() (queue *sync.Mutex, access *sync.RWMutex) {
 
 // Prepares counts the tenants' statements that have been compiled.
 func (e *Engine) Prepares() int64 { return e.pool.Prepares() }
-
-// AsIfMending serves stale content as in the middle of a long mend.
-func (d *Database) AsIfMending() { d.mending.Store(serving) }

@@ -6,18 +6,12 @@ import (
 
 	"paddock/internal/base/clock"
 	"paddock/internal/base/level"
+	"paddock/internal/base/level/leveltest"
 	"paddock/internal/worker/engine"
 )
 
-// beforeFourth gives the process the third level, so its tests can't be parallel.
-func beforeFourth(t *testing.T) {
-	own := level.Own
-	level.Own = level.NewTracker(own.Range)
-	t.Cleanup(func() { level.Own = own })
-}
-
 func TestLocalTimeIsUTCOnAnyHostOnceTheLevelAllows(t *testing.T) {
-	beforeFourth(t)
+	leveltest.AtOldest(t)
 	_, _ = time.Now().Zone() // which loads it
 	host := *time.Local
 	*time.Local = *time.FixedZone("ahead", 13*60*60)

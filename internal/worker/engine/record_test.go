@@ -148,15 +148,3 @@ func (tn *tenant) file(t *testing.T) []byte {
 	must(tn.t, err)
 	return file
 }
-
-func TestCheck(t *testing.T) {
-	e := newEngine(t)
-	file := newTenant(t, e, counter).file(t)
-	must(t, e.Check(t.Context(), bytes.NewReader(file), int64(len(file))))
-	for _, at := range []int{4096, 100, 16} {
-		file[at]++
-		if e.Check(t.Context(), bytes.NewReader(file), int64(len(file))) == nil {
-			t.Fatalf("damage at byte %d passed", at)
-		}
-	}
-}

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -97,7 +96,7 @@ func (s *Script) Changes() int64 { return s.changes }
 // Query runs one statement. Arguments and values are nil, int64, float64, string or []byte, and an
 // argument may be an int too.
 func (s *Script) Query(sql string, args ...any) ([][]any, error) {
-	var rows table
+	var rows sqlite.Table
 	_, err := s.Execute(&rows, sql, args...)
 	return rows, err
 }
@@ -124,26 +123,4 @@ func (s *Script) Execute(rows sqlite.Rows, sql string, args ...any) (changed int
 	}
 	effect, err := s.run.statement(&step, rows)
 	return effect.Affected, err
-}
-
-type table [][]any
-
-func (*table) Begin(hrana.Columns) {}
-
-func (t *table) Row(values []hrana.Value) error {
-	row := make([]any, len(values))
-	for i, v := range values {
-		switch v.Type {
-		case hrana.Integer:
-			row[i] = v.Int
-		case hrana.Float:
-			row[i] = v.Float
-		case hrana.Text:
-			row[i] = string(v.Bytes)
-		case hrana.Blob:
-			row[i] = bytes.Clone(v.Bytes)
-		}
-	}
-	*t = append(*t, row)
-	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"paddock/internal/base/clock"
 	"paddock/internal/base/stock"
 	"paddock/internal/storage"
+	"paddock/internal/worker/convert"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/feed/notices"
 	"paddock/internal/worker/feed/outbox"
@@ -20,16 +21,17 @@ import (
 
 // Config is what a Host needs.
 type Config struct {
-	Node    string
-	Storage storage.Storage
-	Pages   *pages.Cache
-	Engine  *engine.Engine
-	Clock   *clock.Clock
-	Cluster Cluster
-	Tokens  Tokens
-	Plans   Plans
-	Clients stock.Policy   // if set, says which client libraries are refused
-	Outbox  *outbox.Outbox // may be nil
+	Node      string
+	Storage   storage.Storage
+	Pages     *pages.Cache
+	Engine    *engine.Engine
+	Converter convert.Converter
+	Clock     *clock.Clock
+	Cluster   Cluster
+	Tokens    Tokens
+	Plans     Plans
+	Clients   stock.Policy   // if set, says which client libraries are refused
+	Outbox    *outbox.Outbox // may be nil
 
 	// Ask makes one attempt of a request at the given worker.
 	Ask func(ctx context.Context, node string, req *call.Request) (call.Answer, error)

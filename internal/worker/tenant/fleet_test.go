@@ -137,7 +137,8 @@ func (f *fleet) start(i int, network *peertest.Network, cfg Config) *worker {
 	cfg.Node, cfg.Storage, cfg.Logger = name, f.storage, slog.New(slog.DiscardHandler)
 	cfg.Pages = must(pages.NewCache(pages.Config{Storage: f.storage, Dir: f.TempDir(), MemoryBytes: 32 << 20, DiskBytes: 64 << 20}))
 	cfg.Engine = must(engine.New(engine.Config{BatonKey: make([]byte, 32), TempDir: dir, Metrics: cfg.Metrics}))
-	w.provisioner = provision.New(f.storage, cfg.Pages, dir, cfg.Engine.Check)
+	cfg.Converter.Engine = cfg.Engine
+	w.provisioner = provision.New(f.storage, cfg.Pages, dir, cfg.Converter.Check)
 	cfg.Cluster, cfg.Tokens, cfg.Plans = cmp.Or[Cluster](cfg.Cluster, stub{}), cmp.Or[Tokens](cfg.Tokens, stub{}), cmp.Or[Plans](cfg.Plans, stub{})
 	cfg.Ask = func(ctx context.Context, node string, req *call.Request) (answer call.Answer, err error) {
 		send := func() { answer, err = w.router.Ask(ctx, node, req) }

@@ -200,7 +200,7 @@ func (t *tenant) catchUp(ctx context.Context, working chan<- struct{}) error {
 	d, err := t.open(ctx)
 	for done := false; !done && err == nil; {
 		done, err = t.takeNextWithRoom(ctx, d, working)
-		err = t.reindexIfStale(ctx, err)
+		err = t.repairIfStale(ctx, err)
 	}
 	if err != nil && ctx.Err() == nil && !ended(t.tenure) {
 		t.host.cfg.Logger.Warn("can't bring a tenant up to its migrations; will try again", "tenant", t.name, "err", err)

@@ -140,7 +140,7 @@ func (h *Host) QueryCold(ctx context.Context, name string, head lease.Head, cont
 		_, err := db.Errand(ctx, req, run, nil)
 		return err
 	}
-	if db.ServeUnmended(ctx) != nil {
+	if h.cfg.Converter.ServeUnrepaired(ctx, db) != nil {
 		return nil, cold.ErrOpen
 	}
 	if err = again(); !errors.Is(err, engine.ErrStaleIndexes) && !mayLackIndex(err) {
@@ -148,7 +148,7 @@ func (h *Host) QueryCold(ctx context.Context, name string, head lease.Head, cont
 	}
 	surveying, cancel := context.WithTimeout(ctx, surveyWait) // a longer check is for a writer, which needs it only once
 	defer cancel()
-	if db.ServeIfSound(surveying) != nil {
+	if h.cfg.Converter.ServeIfSound(surveying, db) != nil {
 		return nil, cold.ErrOpen
 	}
 	err = again()

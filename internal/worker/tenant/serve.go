@@ -75,7 +75,7 @@ func (a *attempt) serve() {
 	if a.Key.Class != receipt.Made {
 		a.hash = receipt.Hash(a.Body)
 	}
-	a.leave(a.runReindexed(a.caller))
+	a.leave(a.runRepaired(a.caller))
 }
 
 func (a *attempt) run(ctx context.Context) (outcome, error) {

@@ -8,6 +8,7 @@ package sqlite
 
 import (
 	"context"
+	"io"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,17 @@ type Pages interface {
 	ReadAt(ctx context.Context, p []byte, off int64) (int, error)
 	Size() int64
 }
+
+// FilePages are the [Pages] of a file that needs no context.
+type FilePages struct{ File *io.SectionReader }
+
+// ReadAt reads the file.
+func (f FilePages) ReadAt(_ context.Context, p []byte, off int64) (int, error) {
+	return f.File.ReadAt(p, off)
+}
+
+// Size returns the file's.
+func (f FilePages) Size() int64 { return f.File.Size() }
 
 // A Draft takes the writes to a database file. Commit keeps those made since the last Commit, and
 // Rollback drops them.

@@ -11,7 +11,7 @@ import (
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
-// Stale content is served while it is mended, but no answer and no constraint may rest on an index that could be wrong.
+// Stale content is served while it is repaired, but no answer and no constraint may rest on an index that could be wrong.
 // Plans do without those. A statement that needs one all the same gets the error of its binding's [Gate].
 
 // A Gate stands before the indexes of stale content.

@@ -53,8 +53,8 @@ const (
 const (
 	// Unsettled is the stamp of release 0.4.0, which heeds no habit, and overlooked some indexes that had gone wrong.
 	Unsettled = 900 + iota
-	// Mending says that the dialect is settled, but that indexes may not agree with it yet.
-	Mending
+	// Repairing says that the dialect is settled, but that indexes may not agree with it yet.
+	Repairing
 	// Checked says that they do, though one with LIKE may have been written with case_sensitive_like on.
 	Checked
 	// Rechecked says that they all do, with LIKE ignoring case. It came with the fourth level.

@@ -11,7 +11,7 @@ import (
 // change while SQLite's version stays.
 const (
 	UnsettledStamp = sqliteVersion + sqlitefile.Unsettled
-	MendingStamp   = sqliteVersion + sqlitefile.Mending
+	RepairingStamp = sqliteVersion + sqlitefile.Repairing
 	CheckedStamp   = sqliteVersion + sqlitefile.Checked
 	RecheckedStamp = sqliteVersion + sqlitefile.Rechecked
 )

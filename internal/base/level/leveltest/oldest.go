@@ -1,0 +1,14 @@
+package leveltest
+
+import (
+	"testing"
+
+	"paddock/internal/base/level"
+)
+
+// AtOldest puts the process at its oldest level for the length of a test, which [level.Saw] can raise. The test can't be parallel.
+func AtOldest(t *testing.T) {
+	own := level.Own
+	level.Own = level.NewTracker(own.Range)
+	t.Cleanup(func() { level.Own = own })
+}

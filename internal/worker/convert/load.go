@@ -1,0 +1,128 @@
+package convert
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/fsutil"
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlscript"
+	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite"
+)
+
+// maxLoadedStatement is how long one statement of a dump may run. It is enough to index the largest table.
+const maxLoadedStatement = 30 * time.Minute
+
+var (
+	errNoCommit = errors.New("it ends inside a transaction: was it cut short?")
+	errNoSQL    = errors.New("it has neither a table nor a transaction: was it cut short?")
+)
+
+// Load runs a dump on an empty database, as sqlite3 would but only up to the first error, and returns the file's new size.
+// It refuses one that needs what Paddock lacks.
+func (v Converter) Load(ctx context.Context, dump io.Reader, file *fsutil.TempFile, size int64, how api.Import) (int64, error) {
+	size, err := v.editFile(ctx, file, size, how.MaxBytes, func(f *editedFile) error {
+		defer f.Conn().AllowQuoted(sqlite.TextAnywhere)()
+		l := loader{editedFile: f, mender: sqlscript.Mender{IntoEmpty: true}}
+		err := l.load(bufio.NewReaderSize(awaited{dump, &f.check}, 256<<10))
+		own, _ := errors.AsType[*hrana.Error](err)
+		switch {
+		case err == nil, api.CodeOf(err) != "", ctx.Err() != nil:
+			return err
+		case own != nil && own.Code == "SQLITE_FULL":
+			return api.Errorf(api.TooLarge, "the dump is too large: the limit on a database's size is %d bytes", how.MaxBytes)
+		}
+		return api.Errorf(api.BadDatabase, "the dump can't be loaded: %v", explainSchema(err))
+	})
+	if err != nil {
+		return 0, err
+	}
+	// Only a new connection sees the virtual tables that the dump has declared.
+	return v.editFile(ctx, file, size, how.MaxBytes, func(f *editedFile) error { return f.refuseMissing(how.AllowMissing) })
+}
+
+// awaited is a reader for which a check gives up its core.
+type awaited struct {
+	io.Reader
+	by *check
+}
+
+func (r awaited) Read(p []byte) (int, error) {
+	r.by.Stall()
+	return r.Reader.Read(p)
+}
+
+type loader struct {
+	*editedFile
+	mender    sqlscript.Mender
+	gathering bool // rows that have no transaction, in one of its own
+	began     bool // the dump has had more than PRAGMAs
+}
+
+func (l *loader) load(dump io.Reader) error {
+	if err := l.run("PRAGMA foreign_keys=OFF"); err != nil {
+		return err
+	}
+	for next, err := range sqlscript.Read(dump) {
+		if err != nil {
+			return err
+		}
+		for _, s := range l.mender.Mend(next) {
+			if err := l.statement(s); err != nil {
+				return fmt.Errorf("line %d: %w", s.Line, err)
+			}
+		}
+	}
+	switch err := l.gather(false); {
+	case err != nil:
+		return err
+	case l.Conn().InTransaction():
+		return errNoCommit
+	case !l.began:
+		return errNoSQL
+	}
+	return nil
+}
+
+func (l *loader) statement(s sqlscript.Statement) error {
+	step := hrana.Step{SQL: hrana.SQL{Text: []byte(s.Text)}, SkipRows: true}
+	kind := sqltext.Classify(step.SQL.Text)
+	switch {
+	case s.IsCommand():
+		return fmt.Errorf("%.40q is a command of sqlite3, and no SQL: remove that line", s.Text)
+	case s.Unended && kind != sqltext.Commit:
+		return sqlscript.ErrUnended
+	}
+	l.began = l.began || kind != sqltext.Pragma
+	l.Allow(maxLoadedStatement)
+	const copies = 4 // that reading a statement makes of it
+	if err := cmp.Or(l.Grow(copies*int64(len(s.Text))), l.Tick(), l.gather(kind == sqltext.Insert)); err != nil {
+		return err
+	}
+	return l.Execute(&step, new(sqlite.Table))
+}
+
+// gather begins or ends a transaction around rows that have none. It spares each a commit.
+func (l *loader) gather(rows bool) error {
+	switch {
+	case rows && !l.Conn().InTransaction():
+		l.gathering = true
+		return l.run("BEGIN")
+	case !rows && l.gathering:
+		l.gathering = false
+		return l.run("COMMIT")
+	}
+	return nil
+}
+
+func (l *loader) run(sql string) error {
+	_, err := l.query("%s", sql)
+	return err
+}
