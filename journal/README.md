@@ -4,7 +4,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 those of their day. [The manual](../docs/performance.md) has the current ones. An entry may also name a test or a file that has gone since, which `git log -S NAME` finds.
 
 [`bugs/`](bugs/README.md) has an index by area and severity, and a file for each bug, open or fixed: who found it, how it showed, its cause, and its fix with the cost. The open ones are the
-[known issues](../README.md#known-issues). [`leads/`](leads) has what is suspected and still open, by area. [`trials/`](trials) has what testers tried, how, and what held.
+[known issues](../docs/known-issues.md). [`leads/`](leads) has what is suspected and still open, by area. [`trials/`](trials) has what testers tried, how, and what held.
 [`results/`](../results) has the full output of the longer runs.
 
 ## Leases and failures
@@ -162,6 +162,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [What grows with the fleet](fleet-size.md) | Every worker polled every group of stores, and a few lookouts do as well |
 | [Go-betweens, for a cold mesh](go-betweens.md) | In a large fleet, a request takes one more hop until its pair of workers has earned a connection |
 | [The grown fleet](grown-fleet.md) | What an application's traffic meets on many real machines |
+| [Where the time goes](where-the-time-goes.md) | Trips and queues, and not SQL. The write turn is the commits' tail, and gives way before the cores do |
 | [The simulation](simulation.md) | The deciding code runs from a seed |
 | [The checker](checker.md) | A chained hash makes the order of writes exact |
 | [Earlier runs of the verifier](verify-runs.md) | Its long runs up to release 0.3.0, with every failure |

@@ -65,7 +65,7 @@ For the cluster, in this order:
 
 Applications may need these changes:
 
-- **Write strings in single quotes.** A word in [double quotes](../docs/reference/sql.md#double-quotes) that names no column is now an error, in requests and in migrations that you add or amend, as all are on a new cluster. Run your application's tests before you upgrade it in production: the error names the word. Strings in stored schemas and migrations work as before, so a wrong name in one of those migrations [may still be text](../README.md#known-issues). Where it plainly is a name, as in drizzle-kit's rebuild of a table, the migration now fails on tenants whose rows it would change: `amend` it.
+- **Write strings in single quotes.** A word in [double quotes](../docs/reference/sql.md#double-quotes) that names no column is now an error, in requests and in migrations that you add or amend, as all are on a new cluster. Run your application's tests before you upgrade it in production: the error names the word. Strings in stored schemas and migrations work as before, so a wrong name in one of those migrations [may still be text](../docs/known-issues.md). Where it plainly is a name, as in drizzle-kit's rebuild of a table, the migration now fails on tenants whose rows it would change: `amend` it.
 - A request's [`DROP TABLE`](../docs/reference/sql.md#dropping-and-rebuilding-a-table) that would delete or change another table's rows is refused. If it should, `DELETE` the table's rows first, or drop the tables that refer to it first.
 - A table's [rename](../docs/reference/sql.md#dropping-and-rebuilding-a-table) is refused if it counts on a `PRAGMA legacy_alter_table=ON` or `foreign_keys=OFF` that has ended with its stream. It left other tables' keys, views and triggers with the wrong name. Send the rebuild on one stream.
 - A transaction that changes more than about two thirds of `--cache-disk` now gets `TRANSACTION_TOO_LARGE`. For the default `transaction_bytes`, give workers 3 GiB of it, which is the default on a disk of 12 GiB.
@@ -111,7 +111,7 @@ Scripts and runbooks may need these:
 
 ### Fixed
 
-Bugs that are still open are in the [known issues](../README.md#known-issues).
+Bugs that are still open are in the [known issues](../docs/known-issues.md).
 
 #### Lost, altered or doubled data
 
