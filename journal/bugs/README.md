@@ -8,18 +8,18 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, not fixed |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 35 | 44 | 0 | 19 | 29 | 8 | 11 |
+| [sql](#sql) | 35 | 46 | 0 | 19 | 29 | 8 | 5 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
-| [migrations](#migrations) | 65 | 21 | 0 | 19 | 10 | 7 | 3 |
-| [imports](#imports) | 7 | 9 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 14 | 18 | 13 | 0 | 6 | 7 | 1 |
-| [backups](#backups) | 44 | 31 | 2 | 21 | 14 | 10 | 1 |
+| [migrations](#migrations) | 65 | 22 | 0 | 19 | 10 | 7 | 1 |
+| [imports](#imports) | 8 | 10 | 0 | 1 | 7 | 1 | 0 |
+| [tenants](#tenants) | 14 | 18 | 14 | 0 | 6 | 7 | 1 |
+| [backups](#backups) | 45 | 31 | 2 | 22 | 14 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 20 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 10 | 3 |
 | [cluster](#cluster) | 5 | 4 | 0 | 28 | 1 | 4 | 4 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
-| [clients](#clients) | 44 | 29 | 2 | 28 | 31 | 14 | 24 |
+| [clients](#clients) | 45 | 31 | 2 | 28 | 31 | 14 | 22 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
@@ -55,7 +55,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A neighbour that leaves `recursive_triggers` off corrupts the full-text index of a tenant that turns it on](recursive-triggers-corrupt-full-text-index.md) |
 | loss | [A refused request is told that its SQL was stored, and the id then runs the old text](refused-store-sql-runs-old-text.md) |
 | loss | [Dropping a table that refers to itself deleted other tables' rows](self-cascade-fires-triggers.md) |
-| loss, **open** | [An application with a tool's token ends the protection of its rebuild](shared-named-token-ends-note.md) |
+| loss | [An application with a tool's token ends the protection of its rebuild](shared-named-token-ends-note.md) |
 | loss | [One tenant's `PRAGMA foreign_keys = OFF` corrupts another tenant's full-text index](shared-statement-corrupts-full-text-index.md) |
 | loss | [SQLite 3.55.0 stored or answered wrongly in over twenty ways](sqlite-stores-and-answers-wrongly.md) |
 | loss | [Updating another column corrupts a stored generated column's index](update-corrupts-index-of-stored-column.md) |
@@ -68,18 +68,20 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [`ALTER COLUMN` leaves a full-text index wrong if a second trigger fills it](alter-column-misses-index-behind-trigger-chain.md) |
 | wrong | [ALTER COLUMN overlooked an FTS5 index behind views](alter-column-misses-index-behind-view.md) |
 | wrong | [A view's columns changed their names when its table was made again](backquotes-rename-a-views-columns.md) |
-| wrong, **open** | [A contentless FTS5 index keeps the digits of a float that 0.4.0 replaced](contentless-search-index-stays-wrong.md) |
+| wrong, **damage** | [A contentless FTS5 index keeps the digits of a float that 0.4.0 replaced](contentless-search-index-stays-wrong.md) |
 | wrong | [`PRAGMA data_version` answers 0 after a write and a `BEGIN` in one request](data-version-falls-to-zero.md) |
 | wrong | [In a tenant with 15 digits, deleting a row with a float corrupts its FTS5 index](delete-corrupts-fts-in-imported-tenant.md) |
 | wrong | [`describe` gives a table's old columns after its own transaction has changed them](describe-gives-old-columns.md) |
-| wrong, **open** | [A file that 0.4.0 imported may keep 0.4.0's reading of an added column](earlier-import-keeps-altered-default.md) |
-| wrong, **open** | [A column that an older SQLite adds to an export may read another default after the import](edited-export-alters-added-column.md) |
+| wrong, **damage** | [A file that 0.4.0 imported may keep 0.4.0's reading of an added column](earlier-import-keeps-altered-default.md) |
+| wrong | [A column that an older SQLite adds to an export may read another default after the import](edited-export-alters-added-column.md) |
 | wrong | [An export had half a search index while a mend was unfinished](export-has-half-filled-search-index.md) |
 | wrong | [After a failed R*Tree write, a stream outside any transaction reads old data, and can't write](failed-rtree-write-pins-old-snapshot.md) |
 | wrong | [Finishing an upgrade alters a column that 0.4.0 added to an imported tenant](finish-alters-added-column-of-imported-tenant.md) |
 | wrong | [A wrong FTS5 table or WITHOUT ROWID key stayed wrong if it was too large for one commit](large-search-index-or-key-stays-wrong.md) |
 | wrong | [last_insert_rowid() is still 0 on a new stream that stays open](libsql-still-stores-rowid-zero.md) |
-| wrong, **open** | [A partial index with LIKE stays wrong if the other setting would explain it](like-hides-missing-index-entry.md) |
+| wrong | [A partial index with LIKE stays wrong if the other setting would explain it](like-hides-missing-index-entry.md) |
+| wrong | [Two streams that differ in case_sensitive_like break an index](like-setting-breaks-index.md) |
+| wrong | [A tenant's local time changes when it moves](localtime-follows-the-writer.md) |
 | wrong | [last_insert_rowid() in a call of its own is silently 0](lone-last-insert-rowid-is-zero.md) |
 | wrong | [A view or a trigger that outlived its table or column read the name as text](lost-table-turns-name-into-text.md) |
 | wrong | [`pow`, `exp` and the logarithms answer otherwise than SQLite's](math-functions-are-inexact.md) |
@@ -91,7 +93,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A mend left a key out of order if its table had a second index](mend-skips-key-beside-second-index.md) |
 | wrong | [A mend left an index out of order if it also used LIKE](mend-skips-unordered-index-with-like.md) |
 | wrong | [One named argument overwrote another](named-arguments-overwrite.md) |
-| wrong, **open** | [A partial index with a negated string in its condition serves a query that it shouldn't](negated-string-misleads-partial-index.md) |
+| wrong | [A partial index with a negated string in its condition serves a query that it shouldn't](negated-string-misleads-partial-index.md) |
 | wrong | [A column that was altered to `AUTOINCREMENT` used its ids again](new-autoincrement-reuses-ids.md) |
 | wrong | [A quoted rowid in a new generated column was read as text](quoted-rowid-in-added-column-is-text.md) |
 | wrong | [A `DELETE` that passes for a query commits in a read-only transaction](readonly-transaction-deletes-rows.md) |
@@ -112,7 +114,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A slow scan of JSON still held up its tenant during a mend](detour-by-json-still-stalls-tenant.md) |
 | outage | [A dump's `INSERT` into `sqlite_schema` can commit a malformed schema](dumped-virtual-table-corrupts-schema.md) |
 | outage | [A dump through the driver of 0.4.0 leaves cascades refused](earlier-drivers-dump-outlasts-close.md) |
-| outage, **open** | [A program that exits with keys off leaves cascades refused](exit-with-keys-off-leaves-cascades-refused.md) |
+| outage | [A program that exits with keys off leaves cascades refused](exit-with-keys-off-leaves-cascades-refused.md) |
 | outage | [A long `UPDATE` that SQLite has refused keeps the write turn for minutes](failed-update-ignores-time-limit.md) |
 | outage | [Finishing an upgrade stopped each tenant while its indexes were checked](finish-stops-open-tenants-while-they-mend.md) |
 | outage | [A program that finishes leaves its tenant refusing cascades](finished-script-leaves-cascades-refused.md) |
@@ -122,7 +124,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A rebuild that renames the old table first leaves its children referring to no table](lone-pragma-rename-strands-children.md) |
 | outage | [A connection that loses its temporary table leaves cascades refused](lost-temp-table-leaves-cascades-refused.md) |
 | outage | [A rebuild was refused its last step, and left the table missing](rebuild-stops-after-its-drop.md) |
-| outage, **open** | [A refused `foreign_keys=OFF` leaves its tenant refusing cascades](refused-keys-off-leaves-cascades-refused.md) |
+| outage | [A refused `foreign_keys=OFF` leaves its tenant refusing cascades](refused-keys-off-leaves-cascades-refused.md) |
 | outage | [A view stops a rebuild at its last step, and the table is missing](view-stops-rebuild-after-its-drop.md) |
 | outage | [A write without its index held up its tenant during a mend](write-without-index-stalls-mend-and-tenant.md) |
 | refusal | [`ALTER COLUMN` is refused for an unindexed column, if a trigger has `SELECT *`](alter-column-refused-for-exists-star.md) |
@@ -161,7 +163,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [A tenant that keeps 0.4.0's defaults read a new column's that way too](new-column-reads-otherwise-than-changelog-says.md) |
 | minor | [A query woke cold tenants after an upgrade](query-after-finish-wakes-cold-tenants.md) |
 | minor, **open** | [After an upgrade, a query wakes a cold tenant that a mend must change](query-wakes-tenant-that-needs-mend.md) |
-| minor, **open** | [After an upgrade from 0.3.0, abs(-0.0) loses its sign](upgrade-changes-abs-of-negative-zero.md) |
+| minor, **damage** | [After an upgrade from 0.3.0, abs(-0.0) loses its sign](upgrade-changes-abs-of-negative-zero.md) |
 
 ## transactions
 
@@ -260,7 +262,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An early row of Drizzle's still skips a new migration, if the files are named by timestamps](drizzle-timestamps-skip-migration.md) |
 | loss | [A dump that is sent a statement at a time, each on a stream of its own, never takes the migrations that it lacks](dump-as-sql-misses-migrations.md) |
 | loss | [A dump that was loaded into a migrated tenant never took the migrations that it lacked](dump-into-cluster-with-migrations.md) |
-| loss, **open** | [A tenant that was loaded with SQL takes first migrations that it has already](dump-loaded-as-sql-reruns-first-migration.md) |
+| loss | [A tenant that was loaded with SQL takes first migrations that it has already](dump-loaded-as-sql-reruns-first-migration.md) |
 | loss | [A tenant with no migration yet could skip one by listing it](early-list-row-skips-migration.md) |
 | loss | [Files that Drizzle has applied run again after a formatter has touched them all, unless the first is named `0000_`](edited-drizzle-files-run-again.md) |
 | loss | [A copy silently skipped the first migration, if an operator had overruled the tenant's list](export-keeps-overruled-list.md) |
@@ -292,7 +294,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A released import took writes before its migrations, which then converted them](released-import-takes-writes-too-soon.md) |
 | loss | [A restore or a fork of the past let an unknown import take writes](restore-ends-import-hold.md) |
 | loss | [After a restore, a migration that the content had ran again](restore-repeats-migration.md) |
-| loss, **open** | [Before `upgrade finish`, a rollback goes to the wrong commit if lost migrations came back in another order](roll-back-before-finish-trusts-order.md) |
+| loss | [Before `upgrade finish`, a rollback goes to the wrong commit if lost migrations came back in another order](roll-back-before-finish-trusts-order.md) |
 | loss | [Undoing a rollback at the txid that it reported lost commits](roll-back-names-stale-txid.md) |
 | loss | [Rolling back one migration made a tenant take an earlier one twice](roll-back-repeats-earlier-migration.md) |
 | loss | [`roll-back`'s advice left a fork without the amended migration](roll-backs-advice-leaves-fork-unmigrated.md) |
@@ -329,6 +331,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A rollback didn't name cold tenants that had the migration from a template](roll-back-misses-template-tenants.md) |
 | wrong | [A rollback said nothing of a deleted tenant](roll-back-passes-over-deleted-tenant.md) |
 | wrong | [`roll-back` could say that it would undo no commits, and then undo many](roll-back-understates-its-cost.md) |
+| wrong | [A tool's comment in place of a step is added as a migration, and does nothing](tools-placeholder-passes-for-a-step.md) |
 | wrong | [A tenant that was held as unclear took writes that the migration in doubt never converted](unclear-tenant-takes-writes.md) |
 | outage | [A chosen value made a migration neither end nor fail](chosen-value-hangs-migration.md) |
 | outage | [A tenant that went to sleep as astray failed every later `migrate add`](cold-astray-tenant-fails-every-add.md) |
@@ -377,6 +380,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Exports and backups drop the rows of a tenant's own `libsql_migrations`, in a cluster that has no migrations](export-empties-own-list.md) |
 | loss | [A gzipped file in WAL mode went through a pipe, and lost its last commits](gzip-hides-wal-mode.md) |
 | loss | [An import from standard input lost the commits in a live -wal file](import-from-stdin-ignores-wal.md) |
+| loss | [An import of a file that is in use held half of some transactions](import-of-live-file-is-torn.md) |
 | loss | [A file in WAL mode was imported without the commits in its -wal file](wal-file-imports-as-empty.md) |
 | wrong | [Following the advice to copy a file changed how its floats are spelled](advised-copy-changes-float-digits.md) |
 | wrong | [An import alters the values of an added text column](import-alters-added-column.md) |
@@ -385,6 +389,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [An import doesn't rebuild an index that reads text as a number](import-leaves-index-on-text-as-number.md) |
 | wrong | [A large tenant's export gets no mark, so its import reads another default](large-export-alters-added-column.md) |
 | wrong | [An imported index on an expression missed rows, or its file was called damaged](large-import-has-stale-index.md) |
+| wrong | [A large import kept an index that disagreed with its table](large-import-keeps-wrong-index.md) |
 | wrong | [An import of over 256 MiB with an index on an unknown function was accepted](large-import-with-unknown-function.md) |
 | wrong | [A number that libSQL had stored as text wasn't found after an import](number-in-text-column-is-lost.md) |
 | outage | [A dump of one long line took 2.4 GB of a worker's memory](one-line-dump-fills-memory.md) |
@@ -435,6 +440,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A listing's usage fell when a writer took its own next lease](usage-falls-at-a-writers-next-lease.md) |
 | leak | [A tenant that goes to sleep while the retention is briefly raised keeps its history for the longer time](brief-raise-keeps-history.md) |
 | leak | [A cold tenant keeps its history after the retention is lowered](cold-tenant-ignores-lower-retention.md) |
+| leak | [A cold tenant keeps the files of its expired history](cold-tenant-keeps-expired-history.md) |
 | leak | [A deleted tenant outlived a retention that was lowered](deleted-outlives-retention.md) |
 | leak | [A purge leaves a tenant's value on the stores, in a migration's error](purge-keeps-value-in-migration-error.md) |
 | leak | [A purge left the late upload of an import that had failed and been repeated](purge-leaves-failed-imports-upload.md) |
@@ -467,6 +473,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [After an old copy of storage was accepted, backups keep the lost history's files, and are called sound](accepted-copy-poisons-backups.md) |
 | loss | [After an accepted loss, the continuous backup dropped the commits that only it had](accepted-loss-erases-backed-up-commits.md) |
 | loss | [A single run deleted the days that the service's `--keep-days` kept](advised-run-prunes-kept-days.md) |
+| loss | [A backup passes as whole, though its files are archived and can't be read](archived-backup-passes-as-whole.md) |
 | loss | [The copy of a deleted tenant lacked its last commits](aside-lacks-last-commits-before-deletion.md) |
 | loss | [A backup skipped the last commits of a deleted tenant that had gone back](aside-misses-commits-after-going-back.md) |
 | loss | [A backup copied a damaged file from S3, and every command called it sound](backup-copies-damage-as-sound.md) |
@@ -534,13 +541,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [`restore-cluster` restores a name that was misspelt in `--without`, and misreports what earlier runs did](restore-cluster-misreports.md) |
 | wrong | [restore-cluster reported success and restored nothing, where the tenants had been deleted](restore-cluster-restores-nothing.md) |
 | wrong | [A restore of the cluster brought back a deleted tenant that its run had missed](restore-revives-deleted-tenant-that-was-missed.md) |
-| wrong, **open** | [A restored cluster passes a bad migration as amended, if the plan never noted its rollback](restored-cluster-misses-unnoted-rollback.md) |
+| wrong | [A restored cluster passes a bad migration as amended, if the plan never noted its rollback](restored-cluster-misses-unnoted-rollback.md) |
 | wrong | [After an interrupted backup, the next snapshot had tenants twice](resumed-backup-doubles-tenants.md) |
 | wrong | [With `backup run --every` to two places, the death of one was never reported](second-series-silences-dead-backup.md) |
 | wrong | [A snapshot that lacked a tenant's template succeeded, and passed its check](snapshot-lacks-its-tenants-template.md) |
 | wrong | [A snapshot paired a bad migration's rows with the amended plan](snapshot-pairs-bad-migration-with-amended-plan.md) |
 | leak | [A tenant that a backup missed was given its purged namesake's books](missed-tenant-keeps-purged-namesake.md) |
 | leak | [A prune could leave an erased tenant in the place without a word](prune-hides-what-it-kept.md) |
+| outage | [One archived file ends a tenant's backups for good](archived-file-ends-tenants-backups.md) |
 | outage | [A backup's program ignored the cluster's level](backup-ignored-the-level.md) |
 | outage | [A backup run started hundreds of checkpoints at once, and none finished](backup-run-floods-slow-storage.md) |
 | outage | [A damaged part of the index keeps a restore from ever ending](damaged-index-never-ends-a-restore.md) |
@@ -897,12 +905,13 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| loss, **limit** | [Closing a WebSocket's stream rolls back its transaction, with no error](closed-websocket-stream-rolls-back.md) |
 | loss | [In the Go client, `$2` before `$1` swapped their arguments](dollar-numbers-swap-arguments.md) |
-| loss, **open** | [A BEGIN on a stream that is then closed does nothing, with no error](dropped-stream-forgets-its-begin.md) |
+| loss | [A BEGIN on a stream that is then closed does nothing, with no error](dropped-stream-forgets-its-begin.md) |
 | loss | [Behind a gateway that echoes headers, a write would apply twice](echoed-stamp-repeats-a-write.md) |
 | loss | [A Turso replica whose file exists still commits half a transaction](existing-turso-replica-still-commits-half.md) |
-| loss, **open** | [After a failed script, serverless can forget its transaction unnoticed](failed-script-leaves-unguarded-transaction.md) |
-| loss, **open** | [An application's first schema passes for a dump, so a later `REPLACE` may cascade](first-schema-ends-keys-off-note.md) |
+| loss | [After a failed script, serverless can forget its transaction unnoticed](failed-script-leaves-unguarded-transaction.md) |
+| loss | [An application's first schema passes for a dump, so a later `REPLACE` may cascade](first-schema-ends-keys-off-note.md) |
 | loss | [A fix that is sent over HTTP loses the CR in its quoted text](fix-drops-cr-in-quoted-text.md) |
 | loss | [The Go client swaps the arguments of `:2, :1` and `@p2, @p1`](go-client-swaps-numbered-arguments.md) |
 | loss | [The Go driver's pool loses foreign_keys=OFF, and a DELETE cascades](go-pool-loses-keys-off-and-cascades.md) |
@@ -914,32 +923,32 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [The JavaScript `transaction` commits twice through an embedded replica](js-transaction-commits-twice-on-replica.md) |
 | loss | [paddock-fetch's transaction applies twice what precedes a script's own COMMIT](js-transaction-script-commits-twice.md) |
 | loss | [In the Go client, a foreign_keys=OFF behind a COMMIT leaves no note](keys-off-behind-commit-leaves-no-note.md) |
-| loss, **open** | [exec() of the libsql package swaps the numbers of LIMIT a, b](libsql-exec-swaps-limit-and-offset.md) |
+| loss, **client** | [exec() of the libsql package swaps the numbers of LIMIT a, b](libsql-exec-swaps-limit-and-offset.md) |
 | loss | [With the libsql package, the rest of a transaction commits alone after its COMMIT has failed](libsql-failed-commit-commits-the-rest.md) |
 | loss | [The libsql package's pragma() loses foreign_keys=OFF, and a DELETE cascades](libsql-pragma-call-loses-keys-off-and-cascades.md) |
 | loss | [prepare() of the libsql package swaps the numbers of LIMIT a, b](libsql-prepare-swaps-limit-and-offset.md) |
 | loss | [A replica of libSQL reports a write that the tenant never gets](libsql-replicas-write-to-themselves.md) |
 | loss | [After a failed script, the libsql package reports a transaction that is gone](libsql-script-failed-commit-commits-the-rest.md) |
-| loss, **open** | [After an outage in db.transaction() of the libsql package, later writes succeed and are lost](libsql-writes-join-abandoned-transaction.md) |
+| loss, **client** | [After an outage in db.transaction() of the libsql package, later writes succeed and are lost](libsql-writes-join-abandoned-transaction.md) |
 | loss | [A pasted CREATE TRIGGER with a long line runs the rest of its body on the tenant](long-pasted-line-runs-trigger-body.md) |
 | loss | [A URL with no last slash wrote to the token's tenant](missing-slash-writes-elsewhere.md) |
 | loss | [An older command's fix from a CRLF file deletes other rows](old-commands-crlf-fix-deletes-other-rows.md) |
 | loss | [The Go client reported success for a script that it had rolled back](open-script-reports-success.md) |
 | loss | [Text that is pasted while the shell's prompt runs a statement is cut or altered, and runs](paste-during-statement-is-cut.md) |
 | loss | [A `database/sql` connection returned to its pool inside a transaction, and acknowledged INSERTs vanished](pool-keeps-open-transaction.md) |
-| loss, **open** | [A PRAGMA with other SQL behind it ends with its stream, and a later DELETE cascades](pragma-ends-with-its-request.md) |
+| loss | [A PRAGMA with other SQL behind it ends with its stream, and a later DELETE cascades](pragma-ends-with-its-request.md) |
 | loss | [The proxy dropped a restore's key, so a resend restored again](proxy-drops-restore-key.md) |
 | loss, **limit** | [After a script has failed at its COMMIT, a repair commits without the script's writes](repair-after-failed-script-commits-alone.md) |
-| loss, **open** | [On a replica of @libsql/client, a lone BEGIN succeeds and does nothing](replica-drops-lone-begin.md) |
-| loss, **open** | [On a libSQL replica, a query that was prepared earlier misses its transaction's writes](replica-read-misses-own-transaction.md) |
+| loss, **client** | [On a replica of @libsql/client, a lone BEGIN succeeds and does nothing](replica-drops-lone-begin.md) |
+| loss, **client** | [On a libSQL replica, a query that was prepared earlier misses its transaction's writes](replica-read-misses-own-transaction.md) |
 | loss | [After a failed script of serverless/compat, later writes succeed and vanish](serverless-compat-failed-script-swallows-later-writes.md) |
-| loss, **open** | [execute() of serverless/compat gives named arguments to the wrong parameters](serverless-compat-swaps-named-arguments.md) |
+| loss, **client** | [execute() of serverless/compat gives named arguments to the wrong parameters](serverless-compat-swaps-named-arguments.md) |
 | loss | [After a failed request, serverless loses foreign_keys=OFF, and a DELETE cascades](serverless-loses-keys-off-and-cascades.md) |
-| loss, **open** | [migrate() of Turso's serverless client cascades](serverless-migrate-cascades.md) |
+| loss, **client** | [migrate() of Turso's serverless client cascades](serverless-migrate-cascades.md) |
 | loss | [An indented command in the shell drops the next statement](shell-indented-command-drops-statement.md) |
 | loss | [Text that was pasted at the shell's prompt was stored altered](shell-paste-alters-text.md) |
 | loss | [A Turso replica commits a debit without its credit](turso-replica-commits-half.md) |
-| loss, **open** | [A Turso replica reports writes that the tenant never gets](turso-replica-keeps-its-writes.md) |
+| loss, **client** | [A Turso replica reports writes that the tenant never gets](turso-replica-keeps-its-writes.md) |
 | loss | [After a `COMMIT` statement, a Go transaction's later statements committed one by one](tx-goes-on-after-its-commit.md) |
 | wrong | [The shell's CSV printed NULL and the empty text alike](csv-null-and-empty-alike.md) |
 | wrong | [A takeover that runs out of memory damages an embedded replica](early-checkpoints-take-replicas-back.md) |
@@ -952,24 +961,26 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A Commit inside Transact commits without the key, and the call reports a failure](go-transact-own-commit-applies-twice.md) |
 | wrong | [`retryingFetch` took a gateway's `UNAVAILABLE` for "not applied"](js-believes-gateway.md) |
 | wrong | [A stopping server says "not run" to a fetch of a cursor whose batch has committed](late-fetch-says-committed-cursor-not-run.md) |
-| wrong, **open** | [The libsql package turns names that are also keywords into capitals](libsql-capitalises-column-names.md) |
+| wrong, **client** | [The libsql package turns names that are also keywords into capitals](libsql-capitalises-column-names.md) |
 | wrong | [A neighbour's old file makes a tenant's feed delete rows that it still has](neighbours-old-file-makes-feed-delete-rows.md) |
 | wrong | [The proxy resent an admin call that had an `Idempotency-Key` and no body](proxy-resends-admin-call.md) |
 | wrong | [The Go client didn't mark a RELEASE that may have committed as `ErrOutcomeUnknown`](release-unknown-unmarked.md) |
-| wrong, **open** | [On a libSQL replica, last_insert_rowid() is 0 after an insert](replica-last-insert-rowid-is-zero.md) |
-| wrong, **open** | [After a change of schema, a libSQL replica's first SELECT * has the old names](replica-names-columns-by-old-schema.md) |
-| wrong, **open** | [A write through a libSQL replica reports an error, and has committed](replica-write-fails-but-commits.md) |
+| wrong, **client** | [On a libSQL replica, last_insert_rowid() is 0 after an insert](replica-last-insert-rowid-is-zero.md) |
+| wrong, **client** | [After a change of schema, a libSQL replica's first SELECT * has the old names](replica-names-columns-by-old-schema.md) |
+| wrong, **client** | [A write through a libSQL replica reports an error, and has committed](replica-write-fails-but-commits.md) |
 | wrong | [An embedded replica keeps lost rows after storage has gone back to a copy](replicas-keep-rows-that-an-old-copy-lacks.md) |
 | wrong | [An embedded replica keeps lost rows after `store --accept-loss`](replicas-keep-rows-that-stores-lost.md) |
 | wrong | [An embedded replica keeps lost rows on a copy from before the upgrade, or beside a damaged mark](replicas-trust-storage-without-a-mark.md) |
 | wrong | [`DB.Script` reported a rollback of a write that had applied](savepoint-name-cut-short.md) |
 | wrong | [A time that `database/sql` scanned into a string no longer found its row](scanned-time-misses-its-row.md) |
+| wrong, **client** | [@tursodatabase/serverless rounds large integers](serverless-rounds-large-integers.md) |
 | wrong | [The shell keeps foreign keys off after a script's COMMIT](shell-keeps-keys-off-after-commit.md) |
 | wrong | [After a long dump, the shell ran the next transaction with foreign keys off](shell-takes-next-transaction-for-dump.md) |
+| wrong | [SQL with ?at_txid= answers with today's data](sql-ignores-at-txid.md) |
 | wrong | [A stopping server says "not run" after a call's own answer, or passes a dropped cursor for empty](stop-answers-a-call-twice.md) |
 | wrong | [A stopping server said that a cursor's committed batch was not run](stopped-socket-says-committed-cursor-not-run.md) |
 | wrong | [Paddock's own clients run a cancelled transaction again, and commit it](transact-reruns-cancelled-transaction.md) |
-| wrong, **open** | [A Turso replica computes other values than its tenant](turso-replica-reads-otherwise.md) |
+| wrong, **client** | [A Turso replica computes other values than its tenant](turso-replica-reads-otherwise.md) |
 | leak | [One `retryingFetch` sent a cluster's token and SQL to another cluster, and from https to http](js-crosses-clusters.md) |
 | leak | [Bun and browsers were sent from https to http behind a local tunnel](loopback-tunnel-is-taken-for-http.md) |
 | outage | [Eight small requests in chunks left the proxy unable to retry large ones](chunked-requests-take-proxys-room.md) |
@@ -982,7 +993,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage, **open** | [After a transaction is lost at its COMMIT, Knex fails its calls until its next transaction](knex-stays-in-transaction-after-failed-commit.md) |
 | outage | [A large view or a wide table stops a tenant's feed for good](large-view-stops-feed-for-good.md) |
 | outage | [Long after a partition has healed, tenants' writes stop for 5 s](late-begin-holds-the-turn.md) |
-| outage, **open** | [A sync of libSQL doesn't end while its tenant is busy](libsql-sync-of-busy-tenant-never-ends.md) |
+| outage, **client** | [A sync of libSQL doesn't end while its tenant is busy](libsql-sync-of-busy-tenant-never-ends.md) |
 | outage | [A long cursor hangs if its link drops only large packets](long-cursor-hangs-on-lossy-link.md) |
 | outage | [Slow SQL hangs when a proxy reaches the workers through nginx](nginx-passes-progress-and-slow-sql-hangs.md) |
 | outage | [Some notices came many minutes late](notices-left-to-a-resting-census.md) |
@@ -993,7 +1004,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [The proxy keeps a replica's sync at a worker that is cut off](proxy-pins-replica-to-sick-worker.md) |
 | outage | [The proxy resends a cursor on a second dead connection](proxy-resends-on-another-dead-connection.md) |
 | outage | [The proxy waits without end for an answer that its link drops](proxy-waits-for-ever-for-stuck-answer.md) |
-| outage, **open** | [Old versions of @tursodatabase/serverless can't begin with a transaction](serverless-1-1-transactions-refused.md) |
+| outage, **client** | [Old versions of @tursodatabase/serverless can't begin with a transaction](serverless-1-1-transactions-refused.md) |
 | outage, **open** | [A connection of @tursodatabase/serverless fails for good once its ROLLBACK is lost](serverless-connection-stuck-after-proxy-restart.md) |
 | outage | [After a failed SAVEPOINT script, a serverless connection refuses everything](serverless-savepoint-script-wedges-connection.md) |
 | outage | [A tenant fails for good once its former writer's address belongs to another cluster](stale-writer-address-fails-tenant-for-good.md) |
