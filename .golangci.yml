@@ -70,6 +70,20 @@ linters:
           list-mode: lax
           allow: [paddock/api, paddock/internal/base, paddock/client, paddock/internal/cluster, paddock/internal/deploy]
           deny: [{pkg: paddock/}]
+        hrana: # Only the adapters at the edges read or write its bytes. All others have package sqlcall's types.
+          files:
+            - $all
+            - "!$test"
+            - "!**/client/*.go"
+            - "!**/internal/base/{hrana,httpconn,websocket}/*.go"
+            - "!**/internal/clients/proxy/*.go"
+            - "!**/internal/clients/delivery/beside.go"
+            - "!**/internal/worker/front/entry/*.go"
+            - "!**/internal/worker/front/router/guest.go"
+            - "!**/internal/worker/engine/**"
+            - "!**/internal/lab/**"
+          list-mode: lax
+          deny: [{pkg: paddock/internal/base/hrana, desc: use the call's sqlcall.Header}]
         decisions:
           files: ["**/internal/worker/replication/protocol/*.go", "**/internal/worker/tenant/lifecycle/*.go", "**/internal/store/quorum/*.go", "**/internal/base/health/*.go", "**/internal/base/olddisk/*.go", "!$test"]
           list-mode: lax

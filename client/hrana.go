@@ -14,7 +14,8 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/hrana"
-	"paddock/internal/base/receipt"
+	"paddock/internal/base/jsonstr"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 )
 
@@ -36,7 +37,7 @@ const (
 	// pinned declares that the sender fails rather than go on with another stream. It is said at the end, since a baton must come first.
 	pinned opening = `,"pinned":true}`
 	// keyedTransaction binds the request's key to a whole transaction, and not to the rest of the body.
-	keyedTransaction opening = receipt.TransactionMark
+	keyedTransaction opening = hrana.KeyedStart
 )
 
 func pipeline(start opening, baton string, requests [][]byte) []byte {
@@ -46,7 +47,7 @@ func pipeline(start opening, baton string, requests [][]byte) []byte {
 	}
 	b := append(make([]byte, 0, 128+len(baton)+len(requests[0])), start...)
 	if baton != "" {
-		b = append(hrana.AppendString(append(b, `"baton":`...), baton), ',')
+		b = append(jsonstr.AppendText(append(b, `"baton":`...), baton), ',')
 	}
 	b = append(b, `"requests":[`...)
 	for _, request := range requests {
@@ -84,7 +85,7 @@ func (s Statement) append(b []byte, wantRows bool) (_ []byte, err error) {
 	if !utf8.ValidString(s.SQL) {
 		return nil, errNotUTF8
 	}
-	b = append(hrana.AppendString(append(b, `{"sql":`...), s.SQL), `,"args":[`...)
+	b = append(jsonstr.AppendText(append(b, `{"sql":`...), s.SQL), `,"args":[`...)
 	var named []byte
 	positional := 0
 	for i, arg := range s.Args {
@@ -92,7 +93,7 @@ func (s Statement) append(b []byte, wantRows bool) (_ []byte, err error) {
 			if named == nil {
 				named = []byte(`],"named_args":[`)
 			}
-			named = append(hrana.AppendString(append(comma(named), `{"name":`...), n.Name), `,"value":`...)
+			named = append(jsonstr.AppendText(append(comma(named), `{"name":`...), n.Name), `,"value":`...)
 			named, err = appendArg(named, n.Value)
 			named = append(named, '}')
 		} else {
@@ -117,16 +118,16 @@ func (s Statement) append(b []byte, wantRows bool) (_ []byte, err error) {
 
 func appendArg(b []byte, arg any) ([]byte, error) {
 	arg, err := sqlValue(arg)
-	var value hrana.Value
+	var value sqlcall.Value
 	switch v := arg.(type) {
 	case int64:
-		value = hrana.Value{Type: hrana.Integer, Int: v}
+		value = sqlcall.Value{Type: sqlcall.Integer, Int: v}
 	case float64:
-		value = hrana.Value{Type: hrana.Float, Float: v}
+		value = sqlcall.Value{Type: sqlcall.Float, Float: v}
 	case string:
-		value = hrana.Value{Type: hrana.Text, Bytes: []byte(v)}
+		value = sqlcall.Value{Type: sqlcall.Text, Bytes: []byte(v)}
 	case []byte:
-		value = hrana.Value{Type: hrana.Blob, Bytes: v}
+		value = sqlcall.Value{Type: sqlcall.Blob, Bytes: v}
 	}
 	return hrana.AppendValue(b, value), err
 }
@@ -158,7 +159,7 @@ func sqlValue(arg any) (any, error) {
 }
 
 // sqlError drops the code from the message, where it is repeated for clients that show nothing else.
-func sqlError(e *hrana.Error) error {
+func sqlError(e *sqlcall.Error) error {
 	err := &Error{Code: api.Code(e.Code), Message: strings.TrimPrefix(e.Message, e.Code+": ")}
 	switch {
 	case inDoubt(e):
@@ -169,7 +170,7 @@ func sqlError(e *hrana.Error) error {
 	return err
 }
 
-func inDoubt(e *hrana.Error) bool { return e != nil && api.Code(e.Code) == api.OutcomeUnknown }
+func inDoubt(e *sqlcall.Error) bool { return e != nil && api.Code(e.Code) == api.OutcomeUnknown }
 
 // leavesDoubt says whether a request's result, or one of its steps, has an unknown outcome.
 func leavesDoubt(result *hrana.Reply) bool {

@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/jsonstr"
 	"paddock/internal/base/sqltext"
 )
 
@@ -103,7 +104,7 @@ func (r runner) Script(ctx context.Context, sql string) error {
 			return err
 		}
 	}
-	_, _, err := r.run(ctx, append(hrana.AppendString([]byte(`{"type":"sequence","sql":`), sql), '}'))
+	_, _, err := r.run(ctx, append(jsonstr.AppendText([]byte(`{"type":"sequence","sql":`), sql), '}'))
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/trace"
 )
 
@@ -112,7 +113,9 @@ type Request struct {
 	// Ran is how long this attempt's SQL is known to have run. Report, if set, hears of each rise. Neither travels.
 	Ran    time.Duration
 	Report func(ran time.Duration)
-	Body   []byte // valid only until the request has its answer
+	// SQL is the header of Body, if the operation is SQL. It doesn't travel, so whoever receives such a request reads it.
+	SQL  sqlcall.Header
+	Body []byte // valid only until the request has its answer
 	// Room is memory that the answer's body may use, if the answer has no rest. It may be nil.
 	Room []byte
 	// Escort, if set, accounts for the memory of a large answer until whoever made the request has passed that on.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"paddock/api"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/base/txn"
 )
@@ -53,54 +54,9 @@ func CutSpoilt(rest []byte) (signed []byte, has, mayHave bool) {
 	return signed, bytes.Contains(signs, []byte(spoilt)), bytes.Contains(signs, []byte(unread))
 }
 
-// RolledBackUnasked says whether a batch has ended a transaction by a ROLLBACK that the application may
-// not know of. One stock client adds that to any script, on the condition that a statement fails. The
-// transaction then counts as lost, or its later statements would commit. inherited says that the batch
-// began inside one.
-func (r *Request) RolledBackUnasked(outcomes []Outcome, inherited bool) bool {
-	last := len(r.Steps) - 1
-	if last < 1 || outcomes[last] != Succeeded || len(r.Steps[last].Condition) == 0 || sqltext.Classify(r.Steps[last].SQL.Text) != sqltext.Rollback {
-		return false
-	}
-	if r.Steps[last].Condition.Holds(slices.Repeat([]Outcome{Succeeded}, last), false) {
-		return false // it is the application's own, which needs no failure
-	}
-	var meant txn.State // the transaction, as the script means it to be
-	if inherited {
-		meant = txn.Open()
-	}
-	own := !inherited
-	for i, step := range r.Steps[:last] {
-		kind := sqltext.Classify(step.SQL.Text)
-		own = own || txn.Opens(kind) && kind != sqltext.Savepoint && outcomes[i] == Succeeded
-		if own || outcomes[i] != Skipped || kind != sqltext.Commit && kind != sqltext.Rollback {
-			meant.Suppose(kind, step.SQL.Text)
-		}
-	}
-	return meant.Inside()
-}
-
 // ErrSevered is what the statements of a pipeline get, and its close, if it [txn.Setup.Severs] its transaction.
-var ErrSevered = NewError("STREAM_EXPIRED", "the transaction was rolled back, since this request runs a statement in it and then closes its stream. "+
+var ErrSevered = sqlcall.NewError("STREAM_EXPIRED", "the transaction was rolled back, since this request runs a statement in it and then closes its stream. "+
 	"The libsql package does so for a statement that was prepared outside the transaction. Send ROLLBACK, and prepare it inside")
-
-// AsksBeforeClose says whether the requests before a close end by asking how the others have left their transaction.
-// Their client goes on with one that they have failed to end, so that close fails too.
-func AsksBeforeClose(before []Request) bool {
-	return len(before) > 1 && before[len(before)-1].Type == GetAutocommit
-}
-
-// InTransaction says whether a request's baton belongs to a transaction that may still commit.
-func InTransaction(body []byte) bool {
-	mark, _ := CutMark(leadingBaton(body[:min(len(body), HeadBytes)]))
-	return mark == Open
-}
-
-// HasTurn says whether a request's baton belongs to a transaction for which the tenant's other writers may be waiting.
-func HasTurn(body []byte) bool {
-	mark, rest := CutMark(leadingBaton(body[:min(len(body), HeadBytes)]))
-	return mark == Open && !bytes.HasPrefix(rest, []byte(Turnless))
-}
 
 // HeadBytes is as much of a body as [Abort] needs to find any baton that comes first in it.
 const HeadBytes = 16 << 10
@@ -118,16 +74,16 @@ type Refusal struct {
 
 // loss returns what the statements of the refused request get. Only the writer can say that a transaction was rolled back:
 // until it hears, the refused baton still works.
-func (why *Refusal) loss(baton []byte) *Error {
+func (why *Refusal) loss(baton []byte) *sqlcall.Error {
 	cause := why.Code + ": " + why.Message
 	if mark, _ := CutMark(baton); mark == Open && why.RollBack != nil && why.RollBack(baton) {
-		return NewError("STREAM_EXPIRED", "the transaction was rolled back, since this request"+refusedWith+cause)
+		return sqlcall.NewError("STREAM_EXPIRED", "the transaction was rolled back, since this request"+refusedWith+cause)
 	}
 	advice := "send ROLLBACK"
 	if code := api.Code(why.Code); code == api.Overloaded || code.Status() >= http.StatusInternalServerError { // any other would meet the next run too
 		advice += ", then run it again"
 	}
-	return NewError("STREAM_EXPIRED", "the transaction can't go on: "+advice+". This request"+refusedWith+cause)
+	return sqlcall.NewError("STREAM_EXPIRED", "the transaction can't go on: "+advice+". This request"+refusedWith+cause)
 }
 
 const refusedWith = " was refused with "
@@ -137,7 +93,7 @@ func LostToRefusal(message string, codes ...api.Code) bool {
 	return slices.ContainsFunc(codes, func(code api.Code) bool { return strings.Contains(message, refusedWith+string(code)+": ") })
 }
 
-var errDropped = NewError("STREAM_EXPIRED", "the client dropped its transaction's baton, after a timeout or a broken connection, so this "+
+var errDropped = sqlcall.NewError("STREAM_EXPIRED", "the client dropped its transaction's baton, after a timeout or a broken connection, so this "+
 	"statement was not run. Send ROLLBACK. If it was the answer to a COMMIT that was lost, read the data to find out whether that applied")
 
 // Abort returns the 200 answer to send in place of a refusal, if the request is inside a transaction.
@@ -155,7 +111,7 @@ func Abort(body []byte, rest io.Reader, cursor bool, why Refusal) (answer []byte
 	if mark != Open && mark != Aborted {
 		return nil, false
 	}
-	a := standIn{state: txn.Lost(), refused: NewError(why.Code, why.Message)}
+	a := standIn{state: txn.Lost(), refused: sqlcall.NewError(why.Code, why.Message)}
 	_, dropped := Dropped(sent)
 	if dropped {
 		a.lost, why.MaybeApplied = errDropped, false
@@ -210,29 +166,6 @@ func Abort(body []byte, rest io.Reader, cursor bool, why Refusal) (answer []byte
 	return a.answer.Finish(append(baton, signed...)), true
 }
 
-// NewError repeats the code in the message, because one stock client shows nothing else.
-func NewError(code, message string) *Error { return &Error{Code: code, Message: code + ": " + message} }
-
-// leadingBaton returns the baton of a body that may be cut short or invalid after it.
-func leadingBaton(body []byte) []byte {
-	if !bytes.Contains(body, []byte("baton")) && !bytes.Contains(body, []byte(`\u`)) {
-		return nil // far sooner than by parsing it, which was most of what a refusal cost
-	}
-	d := decoder{scanner: scanner{in: body}}
-	d.word("\uFEFF")
-	for name := range d.fields {
-		if string(name) == "baton" {
-			baton := d.string()
-			if d.err != nil {
-				return nil
-			}
-			return baton
-		}
-		d.skip()
-	}
-	return nil
-}
-
 // An intent is what requests that arrive inside a transaction mean to do with it.
 type intent struct {
 	mayCommit bool
@@ -240,35 +173,35 @@ type intent struct {
 	severs    bool
 }
 
-func intentOf(requests []Request) intent {
-	var planner Planner
+func intentOf(requests []sqlcall.Request) intent {
+	var planner sqlcall.Planner
 	var plan txn.Plan
 	open, unknown := txn.Open(), false
 	plan.Start(&open, false)
 	for i := 0; i < len(requests) && !plan.Closes(); i++ {
 		req := &requests[i]
 		planner.Add(&plan, i, req, nil)
-		unknown = unknown || req.Type == Sequence && !req.SQL.HasText || slices.ContainsFunc(req.Steps, func(s Step) bool { return !s.SQL.HasText })
+		unknown = unknown || req.Type == sqlcall.Sequence && !req.SQL.HasText || slices.ContainsFunc(req.Steps, func(s sqlcall.Step) bool { return !s.SQL.HasText })
 	}
 	// Only the writer has the text of stored SQL, and the clients that store any stop at a status.
 	return intent{mayCommit: unknown || plan.Commits || plan.Outlasts, staysOpen: !unknown && plan.Open(), severs: plan.Severs()}
 }
 
 // resolveStored fills in the SQL that the requests store themselves.
-func resolveStored(requests []Request) {
-	stored := map[int32]SQL{}
-	resolve := func(sql *SQL) {
+func resolveStored(requests []sqlcall.Request) {
+	stored := map[int32]sqlcall.SQL{}
+	resolve := func(sql *sqlcall.SQL) {
 		if known, ok := stored[sql.ID]; ok && !sql.HasText {
 			*sql = known
 		}
 	}
 	for i := range requests {
 		switch req := &requests[i]; req.Type {
-		case StoreSQL:
+		case sqlcall.StoreSQL:
 			stored[req.SQL.ID] = req.SQL
-		case CloseSQL:
+		case sqlcall.CloseSQL:
 			delete(stored, req.SQL.ID)
-		case Execute, Batch:
+		case sqlcall.Execute, sqlcall.Batch:
 			for j := range req.Steps {
 				resolve(&req.Steps[j].SQL)
 			}
@@ -281,7 +214,7 @@ func resolveStored(requests []Request) {
 func (a *Answer) DescribeRollback(state *txn.State, sql []byte) bool {
 	ends := state.Lost() && sqltext.Classify(sql) == sqltext.Rollback
 	if ends {
-		a.Describe(nil, NoColumns, false, true)
+		a.Describe(nil, sqlcall.NoColumns, false, true)
 	}
 	return ends
 }
@@ -292,14 +225,14 @@ type standIn struct {
 	state         txn.State
 	severs        bool // see [ErrSevered]
 	closed        bool
-	spoils        bool   // it has passed over a change of the stored SQL
-	guesses       bool   // at requests that it couldn't read
-	lost, refused *Error // for a statement before the ROLLBACK, and after it
+	spoils        bool           // it has passed over a change of the stored SQL
+	guesses       bool           // at requests that it couldn't read
+	lost, refused *sqlcall.Error // for a statement before the ROLLBACK, and after it
 }
 
 // doubt is for a request that may have committed.
 func (a *standIn) doubt(why Refusal) {
-	a.lost = NewError("OUTCOME_UNKNOWN", "if this request commits, it may have been applied, whole; otherwise its transaction "+
+	a.lost = sqlcall.NewError("OUTCOME_UNKNOWN", "if this request commits, it may have been applied, whole; otherwise its transaction "+
 		"can't go on. Send ROLLBACK, and read the data to find out. It was refused with "+why.Code+": "+why.Message)
 	a.refused = a.lost
 }
@@ -313,7 +246,7 @@ func (a *standIn) unread(n int) {
 	}
 	for why := a.lost; n > 0; n-- {
 		if len(a.answer.buf) > maxStandIn/4 {
-			why = &Error{Code: why.Code, Message: why.Code}
+			why = &sqlcall.Error{Code: why.Code, Message: why.Code}
 		}
 		a.answer.Fail(why)
 	}
@@ -325,46 +258,46 @@ const maxStandIn = 64 << 10
 // overflows says whether the answer must be given up for one that [standIn.unread] gives.
 func (a *standIn) overflows() bool { return a.answer.Len() > maxStandIn }
 
-func (a *standIn) requests(requests []Request) {
+func (a *standIn) requests(requests []sqlcall.Request) {
 	for i := 0; i < len(requests) && !a.overflows(); i++ {
 		switch req := &requests[i]; {
 		case a.closed:
 			a.answer.Fail(a.refused)
-		case req.Type == Execute || req.Type == Batch:
+		case req.Type == sqlcall.Execute || req.Type == sqlcall.Batch:
 			a.steps(req)
-		case req.Type == Sequence:
+		case req.Type == sqlcall.Sequence:
 			a.sequence(req)
-		case req.Type == Describe:
+		case req.Type == sqlcall.Describe:
 			if !a.answer.DescribeRollback(&a.state, req.SQL.Text) {
 				a.answer.Fail(a.run(nil))
 			}
-		case req.Type == GetAutocommit:
+		case req.Type == sqlcall.GetAutocommit:
 			a.answer.Autocommit(!a.state.Inside())
-		case req.Type == Close && (a.severs || a.state.Inside() && AsksBeforeClose(requests[:i])):
+		case req.Type == sqlcall.Close && (a.severs || a.state.Inside() && sqlcall.AsksBeforeClose(requests[:i])):
 			a.closed, a.severs = true, true
 			a.answer.Fail(a.lost)
 		default:
-			a.closed, a.spoils = req.Type == Close, true
+			a.closed, a.spoils = req.Type == sqlcall.Close, true
 			a.answer.Done(req.Type)
 		}
 	}
 }
 
-func (a *standIn) steps(req *Request) {
+func (a *standIn) steps(req *sqlcall.Request) {
 	a.answer.BeginSteps(req.Type)
-	outcomes, inherited := make([]Outcome, len(req.Steps)), a.state.Inside()
+	outcomes, inherited := make([]sqlcall.Outcome, len(req.Steps)), a.state.Inside()
 	for i := 0; i < len(req.Steps) && !a.overflows(); i++ {
 		step := &req.Steps[i]
 		if !step.Condition.Holds(outcomes[:i], !a.state.Inside()) {
-			outcomes[i] = Skipped
+			outcomes[i] = sqlcall.Skipped
 			a.answer.SkipStep()
 		} else if err := a.run(step.SQL.Text); err != nil {
-			outcomes[i] = Failed
+			outcomes[i] = sqlcall.Failed
 			a.answer.FailStep(err)
 		} else {
-			outcomes[i] = Succeeded
-			a.answer.BeginStep(NoColumns)
-			a.answer.EndStep(Effect{})
+			outcomes[i] = sqlcall.Succeeded
+			a.answer.BeginStep(sqlcall.NoColumns)
+			a.answer.EndStep(sqlcall.Effect{})
 		}
 	}
 	if req.RolledBackUnasked(outcomes, inherited) {
@@ -373,7 +306,7 @@ func (a *standIn) steps(req *Request) {
 	a.answer.EndSteps()
 }
 
-func (a *standIn) sequence(req *Request) {
+func (a *standIn) sequence(req *sqlcall.Request) {
 	if !req.SQL.HasText {
 		a.answer.Fail(a.run(nil))
 		return
@@ -384,11 +317,11 @@ func (a *standIn) sequence(req *Request) {
 			return
 		}
 	}
-	a.answer.Done(Sequence)
+	a.answer.Done(sqlcall.Sequence)
 }
 
 // run returns a statement's error. Only the first ROLLBACK has none.
-func (a *standIn) run(sql []byte) *Error {
+func (a *standIn) run(sql []byte) *sqlcall.Error {
 	switch a.state.Admit(sqltext.Classify(sql)) {
 	case txn.Acknowledge:
 		return nil

@@ -6,6 +6,8 @@ import (
 	"strconv"
 
 	"paddock/internal/base/buffer"
+	"paddock/internal/base/jsonstr"
+	"paddock/internal/base/sqlcall"
 )
 
 // An Answer encodes the answer to a pipeline or a cursor while its requests run. Each request is
@@ -18,7 +20,7 @@ type Answer struct {
 	cursor bool
 	headed bool // the cursor's first line is out
 
-	request    RequestType
+	request    sqlcall.RequestType
 	requestAt  int    // where the current request's result begins
 	step       int    // index of the current step
 	stepAt     int    // where its result begins
@@ -55,7 +57,7 @@ func (a *Answer) Finish(baton []byte) []byte {
 }
 
 func appendBaton(b, baton []byte) []byte {
-	return append(appendOptional(append(b, `"baton":`...), baton), `,"base_url":null}`...)
+	return append(jsonstr.AppendOptional(append(b, `"baton":`...), baton), `,"base_url":null}`...)
 }
 
 // Chunk takes the lines of a cursor that are waiting. They are valid until the next call on a.
@@ -66,38 +68,38 @@ func (a *Answer) Chunk(baton []byte) []byte {
 	return chunk
 }
 
-func (a *Answer) beginResponse(t RequestType) {
+func (a *Answer) beginResponse(t sqlcall.RequestType) {
 	a.request, a.requestAt = t, len(a.buf)
 	a.buf = comma(a.buf)
 	a.write(`{"type":"ok","response":{"type":"`)
-	a.write(t.String())
+	a.write(requestNames[t])
 	a.write(`"`)
 }
 
 // Fail answers a request with an error.
-func (a *Answer) Fail(e *Error) {
+func (a *Answer) Fail(e *sqlcall.Error) {
 	a.buf = append(appendError(append(comma(a.buf), `{"type":"error","error":`...), e), '}')
 }
 
 // Done answers a request that has no result.
-func (a *Answer) Done(t RequestType) {
+func (a *Answer) Done(t sqlcall.RequestType) {
 	a.beginResponse(t)
 	a.write("}}")
 }
 
 // Autocommit answers GetAutocommit.
 func (a *Answer) Autocommit(on bool) {
-	a.beginResponse(GetAutocommit)
+	a.beginResponse(sqlcall.GetAutocommit)
 	a.buf = strconv.AppendBool(append(a.buf, `,"is_autocommit":`...), on)
 	a.write("}}")
 }
 
 // Describe answers Describe. A parameter without a name is an empty string.
-func (a *Answer) Describe(params []string, cols Columns, explain, readOnly bool) {
-	a.beginResponse(Describe)
+func (a *Answer) Describe(params []string, cols sqlcall.Columns, explain, readOnly bool) {
+	a.beginResponse(sqlcall.Describe)
 	a.write(`,"result":{"params":[`)
 	for _, name := range params {
-		a.buf = append(appendOptional(append(comma(a.buf), `{"name":`...), []byte(name)), '}')
+		a.buf = append(jsonstr.AppendOptional(append(comma(a.buf), `{"name":`...), []byte(name)), '}')
 	}
 	a.write(`],"cols":`)
 	a.write(string(cols))
@@ -107,11 +109,11 @@ func (a *Answer) Describe(params []string, cols Columns, explain, readOnly bool)
 }
 
 // BeginSteps starts the answer to Execute or Batch.
-func (a *Answer) BeginSteps(t RequestType) {
+func (a *Answer) BeginSteps(t sqlcall.RequestType) {
 	if !a.cursor {
 		a.beginResponse(t)
 		a.write(`,"result":`)
-		if t == Batch {
+		if t == sqlcall.Batch {
 			a.write(`{"step_results":[`)
 			a.stepErrors = append(a.stepErrors[:0], `],"step_errors":[`...)
 		}
@@ -122,7 +124,7 @@ func (a *Answer) BeginSteps(t RequestType) {
 // DropSteps takes back a pipeline's BeginSteps, and all since.
 func (a *Answer) DropSteps() { a.buf, a.stepErrors = a.buf[:a.requestAt], a.stepErrors[:0] }
 
-func (a *Answer) inBatch() bool { return !a.cursor && a.request == Batch }
+func (a *Answer) inBatch() bool { return !a.cursor && a.request == sqlcall.Batch }
 
 // EndSteps ends what BeginSteps started.
 func (a *Answer) EndSteps() {
@@ -140,7 +142,7 @@ func (a *Answer) Mark(n uint64) {
 }
 
 // nextStep moves on from a step that failed with e, if that isn't nil.
-func (a *Answer) nextStep(e *Error) {
+func (a *Answer) nextStep(e *sqlcall.Error) {
 	if a.inBatch() {
 		a.stepErrors = comma(a.stepErrors)
 		if e == nil {
@@ -161,13 +163,13 @@ func (a *Answer) SkipStep() {
 }
 
 // FailStep answers a step with an error, and takes back its rows as far as they are still waiting.
-func (a *Answer) FailStep(e *Error) {
+func (a *Answer) FailStep(e *sqlcall.Error) {
 	a.buf = a.buf[:a.stepAt]
 	switch {
 	case a.cursor:
 		a.buf = strconv.AppendInt(append(a.buf, `{"type":"step_error","step":`...), int64(a.step), 10)
 		a.buf = append(appendError(append(a.buf, `,"error":`...), e), "}\n"...)
-	case a.request == Batch:
+	case a.request == sqlcall.Batch:
 		a.buf = append(comma(a.buf), "null"...)
 	default:
 		a.buf = a.buf[:a.requestAt]
@@ -177,42 +179,24 @@ func (a *Answer) FailStep(e *Error) {
 }
 
 // BeginStep starts a step's result.
-func (a *Answer) BeginStep(cols Columns) {
+func (a *Answer) BeginStep(cols sqlcall.Columns) {
 	a.buf = buffer.Regrow(a.buf, len(cols)+2*markup)
 	if a.cursor {
 		a.buf = strconv.AppendInt(append(a.buf, `{"type":"step_begin","step":`...), int64(a.step), 10)
 		a.buf = append(append(append(a.buf, `,"cols":`...), cols...), "}\n"...)
 		return
 	}
-	if a.request == Batch {
+	if a.request == sqlcall.Batch {
 		a.buf = comma(a.buf)
 	}
 	a.buf = append(append(append(a.buf, `{"cols":`...), cols...), `,"rows":[`...)
 }
 
-// RowBytes returns how many bytes a row's texts and blobs take in an answer. The rest is a few dozen for each value.
-// It fails if JSON can't carry the row unchanged.
-func RowBytes(values []Value) (size int, _ error) {
-	for i := range values {
-		switch v := &values[i]; v.Type {
-		case Text:
-			length, valid := escapedLen(v.Bytes)
-			if !valid {
-				return 0, NewError("SQLITE_MISMATCH", "column "+strconv.Itoa(i+1)+" of the result has text that isn't valid UTF-8: CAST it AS BLOB to read its bytes")
-			}
-			size += length
-		case Blob:
-			size += len(v.Bytes) * 4 / 3
-		}
-	}
-	return size, nil
-}
-
 // RowMarkup returns the most that the rest of a row takes.
-func RowMarkup(values []Value) int { return markup * (len(values) + 2) }
+func RowMarkup(values []sqlcall.Value) int { return markup * (len(values) + 2) }
 
 // Row adds a row to the current step. size is its [RowBytes].
-func (a *Answer) Row(values []Value, size int) {
+func (a *Answer) Row(values []sqlcall.Value, size int) {
 	b := buffer.Regrow(a.buf, size+RowMarkup(values))
 	if a.cursor {
 		b = append(b, `{"type":"row","row":[`...)
@@ -229,15 +213,8 @@ func (a *Answer) Row(values []Value, size int) {
 	}
 }
 
-// An Effect is what a statement did.
-type Effect struct {
-	Affected int64
-	RowID    int64
-	Inserted bool // whether RowID applies
-}
-
 // EndStep ends a step that succeeded.
-func (a *Answer) EndStep(e Effect) {
+func (a *Answer) EndStep(e sqlcall.Effect) {
 	if a.cursor {
 		a.write(`{"type":"step_end"`)
 	} else {
@@ -252,7 +229,7 @@ func (a *Answer) EndStep(e Effect) {
 	switch {
 	case a.cursor:
 		a.write("\n")
-	case a.request == Execute:
+	case a.request == sqlcall.Execute:
 		a.write("}}")
 	}
 	a.nextStep(nil)

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"paddock/internal/base/buffer"
+	"paddock/internal/base/sqlcall"
 )
 
 // Decode replaces b with what data holds: a cursor request if cursor is set, else a pipeline.
@@ -80,12 +81,12 @@ type decoder struct {
 	out    *Body
 	values *[]span
 
-	traits    Fields
+	traits    sqlcall.Fields
 	dropsArgs bool
 }
 
 func (b *Body) newDecoder(data []byte) decoder {
-	*b = Body{Requests: b.Requests[:0], steps: b.steps[:0], args: b.args[:0], values: b.values[:0], conds: b.conds[:0], text: b.text[:0]}
+	*b = Body{Call: sqlcall.Call{Requests: b.Requests[:0]}, steps: b.steps[:0], args: b.args[:0], values: b.values[:0], conds: b.conds[:0], text: b.text[:0]}
 	return decoder{scanner: scanner{in: data, text: b.text}, out: b}
 }
 
@@ -97,9 +98,9 @@ func (d *decoder) nextPresent(more bool) ([]byte, bool) {
 		case present:
 			return name, d.err == nil
 		case string(name) == "baton":
-			d.traits |= NullBaton
+			d.traits |= sqlcall.NullBaton
 		case string(name) == "replication_index":
-			d.traits |= NullIndex
+			d.traits |= sqlcall.NullIndex
 		}
 	}
 	return nil, false
@@ -142,7 +143,7 @@ func (d *decoder) body(cursor bool) {
 		case string(name) == "pinned":
 			d.out.Pinned = d.bool()
 		case cursor && string(name) == "batch":
-			d.out.Requests, found = append(d.out.Requests[:0], Request{Type: Batch, Steps: d.batch()}), true
+			d.out.Requests, found = append(d.out.Requests[:0], sqlcall.Request{Type: sqlcall.Batch, Steps: d.batch()}), true
 		case !cursor && string(name) == "requests":
 			d.out.Requests, found = d.out.Requests[:0], true
 			for more := d.array(); more; more = d.nextItem() {
@@ -156,47 +157,47 @@ func (d *decoder) body(cursor bool) {
 	d.require(found, "requests")
 }
 
-func (d *decoder) request() (r Request) {
-	var stmt []Step
+func (d *decoder) request() (r sqlcall.Request) {
+	var stmt []sqlcall.Step
 	hasBatch := false
 	for name := range d.fields {
 		switch string(name) {
 		case "type":
-			r.Type = RequestType(d.oneOf(requestNames[:], "request"))
+			r.Type = sqlcall.RequestType(d.oneOf(requestNames[:], "request"))
 		case "stmt":
-			d.out.steps = append(d.out.steps, Step{})
+			d.out.steps = append(d.out.steps, sqlcall.Step{})
 			stmt = d.out.steps[len(d.out.steps)-1:]
 			d.stmt(&stmt[0])
 		case "batch":
 			r.Steps, hasBatch = d.batch(), true
 		default:
 			if r.Type == 0 {
-				d.traits |= Reordered
+				d.traits |= sqlcall.Reordered
 			}
 			d.sqlField(name, &r.SQL)
 		}
 	}
 	d.require(r.Type != 0, "type")
-	if r.Type != Batch {
+	if r.Type != sqlcall.Batch {
 		r.Steps = nil
 	}
 	switch r.Type {
-	case Execute:
+	case sqlcall.Execute:
 		d.require(stmt != nil, "stmt")
 		r.Steps = stmt
-	case Batch:
+	case sqlcall.Batch:
 		d.require(hasBatch, "batch")
-	case Sequence, Describe:
+	case sqlcall.Sequence, sqlcall.Describe:
 		d.requireOneSQL(r.SQL)
-	case StoreSQL, CloseSQL:
+	case sqlcall.StoreSQL, sqlcall.CloseSQL:
 		d.require(r.SQL.HasID, "sql_id")
-		d.require(r.SQL.HasText || r.Type == CloseSQL, "sql")
+		d.require(r.SQL.HasText || r.Type == sqlcall.CloseSQL, "sql")
 	}
 	return r
 }
 
 // sqlField takes the value of "sql" or "sql_id", and skips any other.
-func (d *decoder) sqlField(name []byte, sql *SQL) {
+func (d *decoder) sqlField(name []byte, sql *sqlcall.SQL) {
 	switch string(name) {
 	case "sql":
 		sql.Text, sql.HasText = d.string(), true
@@ -207,13 +208,13 @@ func (d *decoder) sqlField(name []byte, sql *SQL) {
 	}
 }
 
-func (d *decoder) requireOneSQL(sql SQL) {
+func (d *decoder) requireOneSQL(sql sqlcall.SQL) {
 	if sql.HasText == sql.HasID {
 		d.fail(`exactly one of "sql" and "sql_id" is needed`)
 	}
 }
 
-func (d *decoder) batch() []Step {
+func (d *decoder) batch() []sqlcall.Step {
 	start := -1
 	for name := range d.fields {
 		if string(name) == "replication_index" {
@@ -225,7 +226,7 @@ func (d *decoder) batch() []Step {
 		}
 		start = len(d.out.steps)
 		for more := d.array(); more; more = d.nextItem() {
-			d.out.steps = append(d.out.steps, Step{})
+			d.out.steps = append(d.out.steps, sqlcall.Step{})
 			last := len(d.out.steps) - 1
 			d.step(&d.out.steps[last], int32(last-start))
 		}
@@ -234,7 +235,7 @@ func (d *decoder) batch() []Step {
 	return d.out.steps[max(start, 0):]
 }
 
-func (d *decoder) step(step *Step, index int32) {
+func (d *decoder) step(step *sqlcall.Step, index int32) {
 	hasStmt := false
 	for name := range d.fields {
 		switch string(name) {
@@ -255,14 +256,14 @@ func (d *decoder) step(step *Step, index int32) {
 // cond appends the condition of the step with the given index.
 func (d *decoder) cond(index int32) {
 	at := len(d.out.conds)
-	d.out.conds = append(d.out.conds, Cond{})
-	node, operands := Cond{step: -1}, 0
+	d.out.conds = append(d.out.conds, sqlcall.Cond{})
+	node, operands := sqlcall.Cond{Step: -1}, 0
 	for name := range d.fields {
 		switch string(name) {
 		case "type":
-			node.kind = condKind(d.oneOf(condNames[:], "condition"))
+			node.Kind = sqlcall.CondKind(d.oneOf(condNames[:], "condition"))
 		case "step":
-			node.step = d.int32()
+			node.Step = d.int32()
 		case "cond":
 			d.cond(index)
 			operands++
@@ -275,37 +276,37 @@ func (d *decoder) cond(index int32) {
 			d.skip()
 		}
 	}
-	d.require(node.kind != 0, "type")
-	d.require(node.kind != condNot || operands == 1, "cond")
-	if (node.kind == condOK || node.kind == condError) && (node.step < 0 || node.step >= index) {
+	d.require(node.Kind != 0, "type")
+	d.require(node.Kind != sqlcall.IfNot || operands == 1, "cond")
+	if (node.Kind == sqlcall.IfOK || node.Kind == sqlcall.IfError) && (node.Step < 0 || node.Step >= index) {
 		d.fail("the condition of step %d must name an earlier step", index)
 	}
-	node.size = int32(len(d.out.conds) - at)
+	node.Size = int32(len(d.out.conds) - at)
 	d.out.conds[at] = node
 }
 
-func (d *decoder) stmt(step *Step) {
+func (d *decoder) stmt(step *sqlcall.Step) {
 	for name := range d.fields {
 		switch string(name) {
 		case "args":
 			start := len(d.out.args)
 			for more := d.array(); more; more = d.nextItem() {
-				d.addArg(Arg{Value: d.value()})
+				d.addArg(sqlcall.Arg{Value: d.value()})
 			}
-			step.Args, step.Fields = d.out.args[start:], step.Fields|HasArgs
+			step.Args, step.Fields = d.out.args[start:], step.Fields|sqlcall.HasArgs
 		case "named_args":
 			start := len(d.out.args)
 			for more := d.array(); more; more = d.nextItem() {
 				d.addArg(d.namedArg())
 			}
-			step.NamedArgs, step.Fields = d.out.args[start:], step.Fields|HasNamedArgs
+			step.NamedArgs, step.Fields = d.out.args[start:], step.Fields|sqlcall.HasNamedArgs
 		case "replication_index":
 			d.echo()
 		case "want_rows":
-			step.SkipRows, step.Fields = !d.bool(), step.Fields|HasWantRows
+			step.SkipRows, step.Fields = !d.bool(), step.Fields|sqlcall.HasWantRows
 		default:
 			if step.Fields != 0 {
-				d.traits |= Reordered
+				d.traits |= sqlcall.Reordered
 			}
 			d.sqlField(name, &step.SQL)
 		}
@@ -321,13 +322,13 @@ func (d *decoder) echo() {
 	}
 }
 
-func (d *decoder) addArg(arg Arg) {
+func (d *decoder) addArg(arg sqlcall.Arg) {
 	if !d.dropsArgs {
 		d.out.args = append(d.out.args, arg)
 	}
 }
 
-func (d *decoder) namedArg() (arg Arg) {
+func (d *decoder) namedArg() (arg sqlcall.Arg) {
 	hasValue := false
 	for name := range d.fields {
 		switch string(name) {
@@ -344,21 +345,21 @@ func (d *decoder) namedArg() (arg Arg) {
 	return arg
 }
 
-var valueNames = [...]string{Null: "null", Integer: "integer", Float: "float", Text: "text", Blob: "blob"}
+var valueNames = [...]string{sqlcall.Null: "null", sqlcall.Integer: "integer", sqlcall.Float: "float", sqlcall.Text: "text", sqlcall.Blob: "blob"}
 
 // valueFields are what a value's JSON holds, before its type gives them a meaning.
 type valueFields struct {
-	typ                   ValueType
+	typ                   sqlcall.ValueType
 	text, number, encoded []byte
 }
 
 // usualStarts are how clients begin the values that they send most.
-var usualStarts = [...]string{Integer: `{"type":"integer","value":`, Float: `{"type":"float","value":`, Text: `{"type":"text","value":`}
+var usualStarts = [...]string{sqlcall.Integer: `{"type":"integer","value":`, sqlcall.Float: `{"type":"float","value":`, sqlcall.Text: `{"type":"text","value":`}
 
 // usualValue takes a value that has a usual start and no other field, or else takes nothing.
 func (d *decoder) usualValue() (f valueFields, ok bool) {
 	from := d.pos
-	for f.typ = Integer; f.typ <= Text; f.typ++ {
+	for f.typ = sqlcall.Integer; f.typ <= sqlcall.Text; f.typ++ {
 		if d.word(usualStarts[f.typ]) && d.peek() != 'n' {
 			d.scalar(&f)
 			if d.take('}') || d.err != nil {
@@ -383,7 +384,7 @@ func (d *decoder) anyValue() (f valueFields) {
 	for name := range d.fields {
 		switch string(name) {
 		case "type":
-			f.typ, typed = ValueType(d.oneOf(valueNames[:], "value")), true
+			f.typ, typed = sqlcall.ValueType(d.oneOf(valueNames[:], "value")), true
 		case "value":
 			d.scalar(&f)
 		case "base64":
@@ -397,7 +398,7 @@ func (d *decoder) anyValue() (f valueFields) {
 	return f
 }
 
-func (d *decoder) value() (v Value) {
+func (d *decoder) value() (v sqlcall.Value) {
 	from := d.pos
 	f, ok := d.usualValue()
 	if !ok {
@@ -409,17 +410,17 @@ func (d *decoder) value() (v Value) {
 	v.Type = f.typ
 	var err error
 	switch v.Type {
-	case Integer:
+	case sqlcall.Integer:
 		if v.Int, err = strconv.ParseInt(string(f.text), 10, 64); err != nil {
 			d.fail("an integer's value must be a string of digits that fits 64 bits")
 		}
-	case Float:
+	case sqlcall.Float:
 		d.require(f.number != nil, "value")
 		v.Float, _ = strconv.ParseFloat(string(f.number), 64) // 1e999 is how infinity is written
-	case Text:
+	case sqlcall.Text:
 		d.require(f.text != nil, "value")
 		v.Bytes = f.text
-	case Blob:
+	case sqlcall.Blob:
 		d.require(f.encoded != nil, "base64")
 		v.Bytes = d.blob(f.encoded)
 	}

@@ -21,5 +21,5 @@ func LikelyCommits(body []byte) bool {
 			return true
 		}
 	}
-	return HasTurn(head)
+	return ReadHeader(head).HasTurn()
 }

@@ -11,6 +11,9 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"paddock/internal/base/jsonstr"
+	"paddock/internal/base/sqlcall"
+
 	"pgregory.net/rapid"
 )
 
@@ -28,24 +31,24 @@ func TestDecode(t *testing.T) {
 	if err := b.Decode([]byte("\uFEFF"+pipeline), false, nil); err != nil {
 		t.Fatal(err)
 	}
-	want := []Request{
-		{Type: StoreSQL, SQL: SQL{Text: []byte("SELECT \"é😀\n\""), HasText: true, HasID: true}},
-		{Type: Batch, Steps: []Step{
-			{SQL: SQL{HasID: true}, SkipRows: true, Fields: HasArgs | HasWantRows, Args: []Arg{
-				{Value: Value{Type: Integer, Int: -42}}, {Value: Value{Type: Float, Float: math.Inf(1)}}, {Value: Value{Type: Blob, Bytes: []byte{1}}}, {},
+	want := []sqlcall.Request{
+		{Type: sqlcall.StoreSQL, SQL: sqlcall.SQL{Text: []byte("SELECT \"é😀\n\""), HasText: true, HasID: true}},
+		{Type: sqlcall.Batch, Steps: []sqlcall.Step{
+			{SQL: sqlcall.SQL{HasID: true}, SkipRows: true, Fields: sqlcall.HasArgs | sqlcall.HasWantRows, Args: []sqlcall.Arg{
+				{Value: sqlcall.Value{Type: sqlcall.Integer, Int: -42}}, {Value: sqlcall.Value{Type: sqlcall.Float, Float: math.Inf(1)}}, {Value: sqlcall.Value{Type: sqlcall.Blob, Bytes: []byte{1}}}, {},
 			}},
 			{
-				SQL: SQL{Text: []byte{}, HasText: true}, Fields: HasNamedArgs, NamedArgs: []Arg{{[]byte("a"), Value{Type: Text, Bytes: []byte{}}}},
-				Condition: Condition{{condAnd, -1, 4}, {condNot, -1, 2}, {condError, 0, 1}, {condAutocommit, -1, 1}},
+				SQL: sqlcall.SQL{Text: []byte{}, HasText: true}, Fields: sqlcall.HasNamedArgs, NamedArgs: []sqlcall.Arg{{Name: []byte("a"), Value: sqlcall.Value{Type: sqlcall.Text, Bytes: []byte{}}}},
+				Condition: sqlcall.Condition{{Kind: sqlcall.IfAll, Step: -1, Size: 4}, {Kind: sqlcall.IfNot, Step: -1, Size: 2}, {Kind: sqlcall.IfError, Step: 0, Size: 1}, {Kind: sqlcall.IfAutocommit, Step: -1, Size: 1}},
 			},
 		}},
-		{Type: Close},
+		{Type: sqlcall.Close},
 	}
 	if !reflect.DeepEqual(b.Requests, want) {
 		t.Fatalf("got  %+v\nwant %+v", b.Requests, want)
 	}
 	holds := b.Requests[1].Steps[1].Condition.Holds
-	if !holds([]Outcome{Skipped}, true) || holds([]Outcome{Failed}, true) || holds([]Outcome{Succeeded}, false) {
+	if !holds([]sqlcall.Outcome{sqlcall.Skipped}, true) || holds([]sqlcall.Outcome{sqlcall.Failed}, true) || holds([]sqlcall.Outcome{sqlcall.Succeeded}, false) {
 		t.Error("the condition is evaluated wrongly")
 	}
 }
@@ -101,7 +104,7 @@ func FuzzDecode(f *testing.F) {
 		}
 		for _, r := range b.Requests {
 			for i, step := range r.Steps {
-				step.Condition.Holds(make([]Outcome, i), true)
+				step.Condition.Holds(make([]sqlcall.Outcome, i), true)
 			}
 		}
 	})
@@ -135,18 +138,18 @@ func TestValuesEncodeAsJSONReadsThem(t *testing.T) {
 		n, x := rapid.Int64().Draw(t, "integer"), rapid.Float64().Draw(t, "float")
 		var a Answer
 		a.Reset([]byte(" "), false)
-		a.BeginSteps(Execute)
-		a.BeginStep(NoColumns)
-		row := []Value{{Type: Text, Bytes: text}, {Type: Blob, Bytes: text}, {Type: Integer, Int: n}, {Type: Float, Float: x}, {}}
-		size, unfit := RowBytes(row)
+		a.BeginSteps(sqlcall.Execute)
+		a.BeginStep(sqlcall.NoColumns)
+		row := []sqlcall.Value{{Type: sqlcall.Text, Bytes: text}, {Type: sqlcall.Blob, Bytes: text}, {Type: sqlcall.Integer, Int: n}, {Type: sqlcall.Float, Float: x}, {}}
+		size, unfit := sqlcall.RowBytes(row)
 		if (unfit == nil) != utf8.Valid(text) {
 			t.Fatalf("the row's measure gave %v", unfit)
 		}
 		a.Row(row, size)
-		if want := len(appendString(nil, text)) - len(`""`) + base64.RawStdEncoding.EncodedLen(len(text)); unfit == nil && size != want && size != want-1 {
+		if want := len(jsonstr.Append(nil, text)) - len(`""`) + base64.RawStdEncoding.EncodedLen(len(text)); unfit == nil && size != want && size != want-1 {
 			t.Fatalf("the row was measured at %d bytes, and has %d", size, want)
 		}
-		a.EndStep(Effect{})
+		a.EndStep(sqlcall.Effect{})
 		a.EndSteps()
 		var got struct {
 			Results []struct {

@@ -1,6 +1,11 @@
 package hrana
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"paddock/internal/base/jsonstr"
+	"paddock/internal/base/sqlcall"
+)
 
 // A Size is at least what decoding a body makes.
 type Size struct{ requests, steps, args, conds, text int }
@@ -10,8 +15,8 @@ const measuredFrom = 64 << 10
 
 // Memory returns how many bytes the lists of the decoded body take. Its values take at most the body's own size again.
 func (n Size) Memory() int64 {
-	return int64(n.requests)*int64(unsafe.Sizeof(Request{})) + int64(n.steps)*int64(unsafe.Sizeof(Step{})) +
-		int64(n.args)*int64(unsafe.Sizeof(Arg{})) + int64(n.conds)*int64(unsafe.Sizeof(Cond{}))
+	return int64(n.requests)*int64(unsafe.Sizeof(sqlcall.Request{})) + int64(n.steps)*int64(unsafe.Sizeof(sqlcall.Step{})) +
+		int64(n.args)*int64(unsafe.Sizeof(sqlcall.Arg{})) + int64(n.conds)*int64(unsafe.Sizeof(sqlcall.Cond{}))
 }
 
 // Measure returns the size of a body without decoding it. It goes by the names of fields, wherever they stand. It counts up to the first error, as far as the decoder could come.
@@ -85,7 +90,7 @@ func (m *measurer) rawString() (length int, plain bool) {
 	m.pos++
 	start := m.pos
 	for plain = true; ; plain = false {
-		m.pos += plainRun(m.in[m.pos:])
+		m.pos += jsonstr.PlainRun(m.in[m.pos:])
 		if m.pos == len(m.in) || m.word(`"`) {
 			return m.pos - start, plain
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 
+	"paddock/internal/base/jsonstr"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/txn"
 )
 
@@ -43,11 +45,11 @@ func (b *Body) RefuseBeginning(code, message string) []byte {
 	}
 	var plan txn.Plan
 	plan.Start(new(txn.State), false)
-	new(Planner).Add(&plan, 0, &b.Requests[0], nil)
-	if mayStopInside := plan.Begins && b.Requests[0].Type == Sequence; !plan.Open() && !mayStopInside {
+	new(sqlcall.Planner).Add(&plan, 0, &b.Requests[0], nil)
+	if mayStopInside := plan.Begins && b.Requests[0].Type == sqlcall.Sequence; !plan.Open() && !mayStopInside {
 		return nil
 	}
-	why := NewError(code, message)
+	why := sqlcall.NewError(code, message)
 	a := standIn{lost: why, refused: why}
 	a.answer.Reset(nil, b.Cursor)
 	if a.requests(b.Requests); a.overflows() {
@@ -104,5 +106,5 @@ func Rebase(answer []byte, baseURL func(name []byte) string) (keep int, ending [
 	if url == "" && string(answer[keep:]) == baseField+"null}" {
 		return len(answer), nil
 	}
-	return keep, append(appendOptional([]byte(baseField), []byte(url)), '}')
+	return keep, append(jsonstr.AppendOptional([]byte(baseField), []byte(url)), '}')
 }

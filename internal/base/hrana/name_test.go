@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"slices"
 	"testing"
+
+	"paddock/internal/base/sqlcall"
 )
 
 func FuzzReattach(f *testing.F) {
@@ -37,7 +39,7 @@ func FuzzRebase(f *testing.F) {
 		}
 		var a Answer
 		a.Reset(nil, false)
-		a.Fail(&Error{Message: text})
+		a.Fail(&sqlcall.Error{Message: text})
 		answer := a.Finish(baton)
 		for range 2 { // at a worker, and at the proxy
 			keep, ending := Rebase(answer, func(name []byte) string {

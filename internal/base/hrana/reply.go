@@ -1,29 +1,30 @@
 package hrana
 
-import "strconv"
+import (
+	"strconv"
+
+	"paddock/internal/base/sqlcall"
+)
 
 // This file is the clients' half of the protocol.
 
 // AppendValue appends a value's JSON.
-func AppendValue(b []byte, v Value) []byte { return appendValue(b, &v) }
-
-// AppendString appends text as a JSON string.
-func AppendString(b []byte, text string) []byte { return appendString(b, []byte(text)) }
+func AppendValue(b []byte, v sqlcall.Value) []byte { return appendValue(b, &v) }
 
 // A Reply is any part of an answer, as a client reads it: a whole pipeline's, one request's, one
 // step's, or a line of a cursor. Each has only some of the fields.
 type Reply struct {
 	Baton      string
 	Results    []*Reply // of a pipeline's requests, or a batch's steps; nil for a step that didn't succeed
-	StepErrors []*Error
-	Error      *Error
+	StepErrors []*sqlcall.Error
+	Error      *sqlcall.Error
 	Columns    []string
 	Types      []string // as the columns were declared
 	Rows       [][]any  // of nil, int64, float64, string and []byte
 	Row        []any    // in a cursor
 	Ended      bool     // the line ends a cursor's step
 	Autocommit bool
-	Effect
+	sqlcall.Effect
 }
 
 // DecodeReply decodes a pipeline's answer, or a line of a cursor's. It keeps no reference to data.
@@ -105,11 +106,11 @@ func (d *decoder) optionalReply() *Reply {
 	return r
 }
 
-func (d *decoder) optionalError() *Error {
+func (d *decoder) optionalError() *sqlcall.Error {
 	if d.null() {
 		return nil
 	}
-	e := &Error{}
+	e := &sqlcall.Error{}
 	for name := range d.fields {
 		switch string(name) {
 		case "code":
@@ -144,13 +145,13 @@ func (d *decoder) row() []any { return list(d, d.cell) }
 func (d *decoder) cell() any {
 	d.text = d.text[:0]
 	switch v := d.value(); v.Type {
-	case Integer:
+	case sqlcall.Integer:
 		return v.Int
-	case Float:
+	case sqlcall.Float:
 		return v.Float
-	case Text:
+	case sqlcall.Text:
 		return string(v.Bytes)
-	case Blob:
+	case sqlcall.Blob:
 		return append([]byte{}, v.Bytes...)
 	}
 	return nil

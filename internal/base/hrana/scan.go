@@ -1,14 +1,13 @@
 package hrana
 
 import (
-	"encoding/binary"
 	"fmt"
-	"math/bits"
 	"strconv"
 	"unicode/utf16"
 	"unicode/utf8"
 
 	"paddock/internal/base/buffer"
+	"paddock/internal/base/jsonstr"
 )
 
 const maxDepth = 100
@@ -146,27 +145,11 @@ func (s *scanner) int32() int32 {
 	return int32(n)
 }
 
-// plainRun counts the leading bytes of b that are ASCII and stand for themselves in a JSON string.
-func plainRun(b []byte) int {
-	const ones, highs = 0x0101010101010101, 0x8080808080808080
-	n := 0
-	for ; n+8 <= len(b); n += 8 {
-		w := binary.LittleEndian.Uint64(b[n:])
-		if special := (w | (w - ones*' ') | (w ^ ones*'"' - ones) | (w ^ ones*'\\' - ones)) & highs; special != 0 {
-			return n + bits.TrailingZeros64(special)/8
-		}
-	}
-	for n < len(b) && b[n] >= ' ' && b[n] < utf8.RuneSelf && b[n] != '"' && b[n] != '\\' {
-		n++
-	}
-	return n
-}
-
 // string takes a string. The result is nil only after an error.
 func (s *scanner) string() []byte {
 	s.expect('"')
 	rest := s.in[s.pos:]
-	if n := plainRun(rest); n < len(rest) && rest[n] == '"' {
+	if n := jsonstr.PlainRun(rest); n < len(rest) && rest[n] == '"' {
 		s.pos += n + 1
 		return rest[:n:n]
 	}
@@ -176,7 +159,7 @@ func (s *scanner) string() []byte {
 func (s *scanner) escapedString() []byte {
 	start := len(s.text)
 	for {
-		n := plainRun(s.in[s.pos:])
+		n := jsonstr.PlainRun(s.in[s.pos:])
 		s.text = buffer.Append(s.text, s.in[s.pos:s.pos+n])
 		s.pos += n
 		if s.word(`\"`) { // as around each name in an ORM's SQL

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/hint"
+	"paddock/internal/base/sqlcall"
 )
 
 const (
@@ -22,10 +23,10 @@ const (
 // and again, and one of a known shape is decoded by comparing bytes, and reading only its values.
 // A shape never changes.
 type shape struct {
-	text     string    // the pipeline, with numbers for values
-	between  [][]byte  // the JSON before each value, and after the last
-	requests []Request // each argument is an integer: the number of its value
-	options  Options
+	text     string            // the pipeline, with numbers for values
+	between  [][]byte          // the JSON before each value, and after the last
+	requests []sqlcall.Request // each argument is an integer: the number of its value
+	options  sqlcall.Options
 }
 
 // Tenants share the memory of their shapes. One that was forgotten comes back under a new number.
@@ -149,13 +150,13 @@ func (b *Body) decodeAs(s *shape, data []byte) bool {
 }
 
 // fill returns a shape's arguments with their values.
-func (b *Body) fill(numbered []Arg) []Arg {
+func (b *Body) fill(numbered []sqlcall.Arg) []sqlcall.Arg {
 	if len(numbered) == 0 {
 		return numbered
 	}
 	start := len(b.args)
 	for i := range numbered {
-		b.args = append(b.args, Arg{numbered[i].Name, b.values[numbered[i].Int]})
+		b.args = append(b.args, sqlcall.Arg{Name: numbered[i].Name, Value: b.values[numbered[i].Int]})
 	}
 	return b.args[start:]
 }

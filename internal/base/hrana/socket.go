@@ -3,6 +3,8 @@ package hrana
 import (
 	"encoding/json"
 	"strconv"
+
+	"paddock/internal/base/sqlcall"
 )
 
 // A MessageType says what a client's message on a WebSocket asks for.
@@ -133,7 +135,7 @@ func (d *messageDecoder) choose(stmt, batch, text, id span) {
 	case BatchOn, OpenCursor:
 		d.keep("batch", batch)
 	case SequenceOn, DescribeOn:
-		if d.requireOneSQL(SQL{HasText: text.to > 0, HasID: id.to > 0}); text.to > 0 {
+		if d.requireOneSQL(sqlcall.SQL{HasText: text.to > 0, HasID: id.to > 0}); text.to > 0 {
 			d.keep("sql", text)
 		} else {
 			d.keep("sql_id", id)
@@ -174,7 +176,7 @@ func (d *messageDecoder) use() {
 }
 
 func (d *messageDecoder) findSQL() {
-	var sql SQL
+	var sql sqlcall.SQL
 	for name := range d.fields {
 		switch string(name) {
 		case "sql":
@@ -217,14 +219,8 @@ func Held(baton []byte) bool {
 
 // AppendRefusal appends the JSON of the error that stands for a refusal.
 func AppendRefusal(b []byte, code, message string) []byte {
-	return appendError(b, NewError(code, message))
+	return appendError(b, sqlcall.NewError(code, message))
 }
-
-// TokenCheck is a pipeline that a worker answers with [TokenAccepted] once it has accepted the token, without waking the tenant.
-const TokenCheck = `{"token_check":true,"requests":[]}`
-
-// Renewal is a pipeline whose token replaces that of the running cursor with the same request id.
-const Renewal = `{"renewal":true,"requests":[]}`
 
 // HoldersIn returns the name in what [TokenAccepted] has made, or "".
 func HoldersIn(answer []byte) string {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+
+	"paddock/internal/base/sqlcall"
 )
 
 func FuzzAMessageIsJSONWithItsIDsWhereItSays(f *testing.F) {
@@ -32,8 +34,8 @@ func FuzzAnAnswerSplitsIntoItsResults(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second string, step uint8) {
 		var a Answer
 		a.Reset(nil, false)
-		a.Fail(&Error{Message: first})
-		a.Describe([]string{second}, NoColumns, false, true)
+		a.Fail(&sqlcall.Error{Message: first})
+		a.Describe([]string{second}, sqlcall.NoColumns, false, true)
 		answer := a.Finish([]byte("+baton/1"))
 		var want struct{ Results []json.RawMessage }
 		if err := json.Unmarshal(answer, &want); err != nil {

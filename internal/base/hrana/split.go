@@ -1,5 +1,7 @@
 package hrana
 
+import "paddock/internal/base/jsonstr"
+
 // maxEnvelope is more than a pipeline's answer has apart from its results.
 const maxEnvelope = HeadBytes + EndBytes
 
@@ -16,7 +18,7 @@ func (s *Splitter) Next(b []byte) (part []byte, ended bool, rest []byte) {
 	from := 0
 	for i := 0; i < len(b); i++ {
 		if s.inString && !s.escaped && s.depth > inResults {
-			if i += plainRun(b[i:]); i == len(b) {
+			if i += jsonstr.PlainRun(b[i:]); i == len(b) {
 				break
 			}
 		}

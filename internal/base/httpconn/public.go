@@ -60,7 +60,7 @@ func (s *Site) Vet(x *fasthttp.RequestCtx, t *Target, body []byte) []byte {
 	}
 	var decoded hrana.Body
 	err := decoded.Outline(body, t.Endpoint == Cursor)
-	t.forgetful = errors.Is(err, hrana.ErrLongOutline) || err == nil && stock.Recognise(&decoded).ForgetsTransactions
+	t.forgetful = errors.Is(err, hrana.ErrLongOutline) || err == nil && stock.Recognise(&decoded.Call).ForgetsTransactions
 	if !t.forgetful || s.databaseURL(x, *t) != "" {
 		return nil
 	}

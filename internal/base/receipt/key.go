@@ -6,7 +6,6 @@
 package receipt
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -43,10 +42,6 @@ func ClientKey(class Class, text string, stamp int64) Key {
 	return Key{Class: class, ID: ID(sum[:len(ID{})]), Stamp: stamp}
 }
 
-// TransactionMark begins the body of a request whose key stands for a whole interactive transaction.
-// Its BEGIN and its COMMIT both carry the key, and its batons differ from run to run.
-const TransactionMark = `{"keyed_transaction":true,`
-
 // A Print is what a receipt keeps of its request's body.
 type Print struct {
 	hash   uint64 // its XXH3, which anybody can make equal for two bodies
@@ -55,12 +50,13 @@ type Print struct {
 
 // Hash returns a body's print.
 func Hash(body []byte) Print {
-	if bytes.HasPrefix(body, []byte(TransactionMark)) {
-		body = body[:len(TransactionMark)]
-	}
 	digest := sha256.Sum256(body)
 	return Print{xxh3.Hash(body), binary.LittleEndian.Uint64(digest[:])}
 }
+
+// TransactionPrint is that of every request whose key stands for a whole interactive transaction. Its BEGIN and
+// its COMMIT both carry the key, and its batons differ from run to run. Stored receipts have it, so it can't change.
+var TransactionPrint = Hash([]byte(`{"keyed_transaction":true,`))
 
 func madeID(origin, seq uint64) (id ID) {
 	binary.LittleEndian.PutUint64(id[:8], origin)

@@ -3,20 +3,20 @@ package stock
 import (
 	"slices"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 )
 
 // A Guard applies the table to one request. The zero Guard is that of no client, and refuses nothing.
 type Guard struct {
 	client *Client
-	body   *hrana.Body
+	body   *sqlcall.Call
 	policy Policy
 	tenant string
 }
 
 // NewGuard takes a body that stays as it is for as long as the guard is used. With no policy, every [Rule] is lifted.
-func NewGuard(body *hrana.Body, policy Policy, tenant string) Guard {
+func NewGuard(body *sqlcall.Call, policy Policy, tenant string) Guard {
 	if c := Recognise(body); c != unknown {
 		return Guard{c, body, policy, tenant}
 	}
@@ -59,15 +59,15 @@ func (g Guard) CascadeError(kind sqltext.Kind) error {
 }
 
 // CheckRow refuses a row that the client would read wrongly.
-func (g Guard) CheckRow(values []hrana.Value) error {
-	if g.client == nil || g.client.integers == nil || !slices.ContainsFunc(values, func(v hrana.Value) bool { return v.Type == hrana.Integer && inexact(v.Int) }) {
+func (g Guard) CheckRow(values []sqlcall.Value) error {
+	if g.client == nil || g.client.integers == nil || !slices.ContainsFunc(values, func(v sqlcall.Value) bool { return v.Type == sqlcall.Integer && inexact(v.Int) }) {
 		return nil
 	}
 	return g.enforce(g.client.integers)
 }
 
 // Withhold takes from an effect a rowid that the client would read wrongly. By then it is too late to refuse the insert.
-func (g Guard) Withhold(e hrana.Effect) hrana.Effect {
+func (g Guard) Withhold(e sqlcall.Effect) sqlcall.Effect {
 	if g.client != nil && e.Inserted && inexact(e.RowID) && g.enforce(g.client.integers) != nil {
 		e.Inserted = false
 	}

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"paddock/api"
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 // A Rule refuses calls in which a client may lose data or answer wrongly, along with the correct calls that look the same.
@@ -37,7 +37,7 @@ func (r *Rule) message() string {
 func (r *Rule) Err() error { return api.Errorf(api.Forbidden, "%s", r.message()) }
 
 // statementError goes inside an answer, since some clients show only the status of a request that is refused.
-func (r *Rule) statementError() error { return hrana.NewError(string(api.Forbidden), r.message()) }
+func (r *Rule) statementError() error { return sqlcall.NewError(string(api.Forbidden), r.message()) }
 
 // A Policy has the operator's decisions.
 type Policy interface {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 )
 
@@ -17,13 +18,13 @@ const (
 	rust  = `{"condition":null,"stmt":{"sql":"SELECT 1;","sql_id":null,"args":[],"named_args":[],"want_rows":true,"replication_index":null}}`
 )
 
-func decoded(t *testing.T, text string) *hrana.Body {
+func decoded(t *testing.T, text string) *sqlcall.Call {
 	t.Helper()
 	body := new(hrana.Body)
 	if err := body.Decode([]byte(text), !strings.Contains(text, "requests"), nil); err != nil {
 		t.Fatal(text, err)
 	}
-	return body
+	return &body.Call
 }
 
 func TestAClientIsKnownHoweverItsJSONIsSpaced(t *testing.T) {
@@ -66,8 +67,8 @@ func TestAClientIsStillKnownOnceItsShapeIsLearnt(t *testing.T) {
 	var body hrana.Body
 	var known hrana.Shapes
 	for i := range 2000 {
-		if err := body.Decode(text, false, &known); err != nil || Recognise(&body).Package != "libsql" {
-			t.Fatalf("request %d: %+v, %v", i, Recognise(&body), err)
+		if err := body.Decode(text, false, &known); err != nil || Recognise(&body.Call).Package != "libsql" {
+			t.Fatalf("request %d: %+v, %v", i, Recognise(&body.Call), err)
 		}
 	}
 }
@@ -88,14 +89,14 @@ func TestThePolicyHearsOnlyOfCallsThatARuleCovers(t *testing.T) {
 		g.Check(Statement{SQL: []byte("SELECT ?, ?2, ':a' -- :b"), Positional: 2}),
 		g.Check(Statement{SQL: []byte("SELECT :a, :a"), Positional: 1}),
 		g.CascadeError(sqltext.Modify),
-		g.CheckRow([]hrana.Value{{Type: hrana.Integer, Int: -1 << 53}, {Type: hrana.Float, Float: 1e300}}),
+		g.CheckRow([]sqlcall.Value{{Type: sqlcall.Integer, Int: -1 << 53}, {Type: sqlcall.Float, Float: 1e300}}),
 		NewGuard(decoded(t, `{"batch":{"steps":[`+rust+`]}}`), &asked, "acme").Check(Statement{SQL: []byte("ROLLBACK;")}),
 	} {
 		if err != nil || len(asked) > 0 {
 			t.Fatal(err, asked)
 		}
 	}
-	if g.CheckRow([]hrana.Value{{Type: hrana.Integer, Int: -1<<53 - 1}}) == nil || g.Check(Statement{SQL: []byte("SELECT ?, @b"), Positional: 2}) == nil {
+	if g.CheckRow([]sqlcall.Value{{Type: sqlcall.Integer, Int: -1<<53 - 1}}) == nil || g.Check(Statement{SQL: []byte("SELECT ?, @b"), Positional: 2}) == nil {
 		t.Errorf("only %v refused", asked)
 	}
 }

@@ -8,7 +8,7 @@ package stock
 import (
 	"bytes"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 )
 
@@ -23,7 +23,7 @@ type Client struct {
 	// ROLLBACK which it never sends. Other clients do send one, which on a shared stream might end the new transaction.
 	OmitsRollback bool
 
-	sends func(*hrana.Body) bool
+	sends func(*sqlcall.Call) bool
 	// check returns the refusal of a statement that would otherwise run.
 	check func(Guard, Statement) error
 	// The rules for all of its SQL, for a foreign key's action in a write batch, and for integers beyond a float's precision.
@@ -45,7 +45,7 @@ var table = []*Client{
 var unknown = new(Client)
 
 // Recognise returns the client that sends such a body. For most bodies that is the zero Client.
-func Recognise(b *hrana.Body) *Client {
+func Recognise(b *sqlcall.Call) *Client {
 	if len(b.Requests) > 0 {
 		for _, c := range table {
 			if c.sends(b) {
@@ -96,21 +96,21 @@ var (
 )
 
 // everyField is what Turso's clients give each statement.
-const everyField = hrana.HasArgs | hrana.HasNamedArgs | hrana.HasWantRows
+const everyField = sqlcall.HasArgs | sqlcall.HasNamedArgs | sqlcall.HasWantRows
 
 // startsLikeTurso says whether a request's first step is written as Turso's clients write it.
-func startsLikeTurso(r *hrana.Request) bool {
-	return r.Type == hrana.Batch && len(r.Steps) > 0 && r.Steps[0].Fields == everyField && r.Steps[0].SQL.HasText && len(r.Steps[0].Condition) == 0
+func startsLikeTurso(r *sqlcall.Request) bool {
+	return r.Type == sqlcall.Batch && len(r.Steps) > 0 && r.Steps[0].Fields == everyField && r.Steps[0].SQL.HasText && len(r.Steps[0].Condition) == 0
 }
 
 // likeTursoSync knows the start of a push, and the first request of a remote write, for which the replica opens a stream each time.
-func likeTursoSync(b *hrana.Body) bool {
+func likeTursoSync(b *sqlcall.Call) bool {
 	first := &b.Requests[0]
 	if len(first.Steps) > 0 && beginsPush(first.Steps[0].SQL.Text) {
 		return true
 	}
-	return b.Traits == hrana.NullBaton && len(b.Baton) == 0 && len(b.Requests) == 1 &&
-		(first.Type == hrana.Sequence && first.SQL.HasText || b.Cursor && startsLikeTurso(first) && !b.AsksAutocommit())
+	return b.Traits == sqlcall.NullBaton && len(b.Baton) == 0 && len(b.Requests) == 1 &&
+		(first.Type == sqlcall.Sequence && first.SQL.HasText || b.Cursor && startsLikeTurso(first) && !b.AsksAutocommit())
 }
 
 // beginsPush finds the only place to stop a push, since the replica's next request carries on after a step has failed.
@@ -119,9 +119,9 @@ func beginsPush(sql []byte) bool {
 }
 
 var (
-	errPush = hrana.NewError("SQLITE_AUTH", "Paddock takes no pushes from a replica, since a push can overwrite what others have committed, "+
+	errPush = sqlcall.NewError("SQLITE_AUTH", "Paddock takes no pushes from a replica, since a push can overwrite what others have committed, "+
 		"or commit half a transaction. Write with another client")
-	errTursoTransaction = hrana.NewError("SQLITE_MISUSE", "a replica of @tursodatabase/sync can't begin a transaction on its tenant, since it may send only "+
+	errTursoTransaction = sqlcall.NewError("SQLITE_MISUSE", "a replica of @tursodatabase/sync can't begin a transaction on its tenant, since it may send only "+
 		"half of it. Use an ordinary client. If this is another client, update it, or end this request with get_autocommit")
 )
 
@@ -136,9 +136,9 @@ func checkTursoSync(_ Guard, s Statement) error {
 }
 
 // likeLibSQL knows the library by a field that it always sends, and always as null. It also names itself in a header, but no proxy passes that on.
-func likeLibSQL(b *hrana.Body) bool { return b.Traits&hrana.NullIndex != 0 }
+func likeLibSQL(b *sqlcall.Call) bool { return b.Traits&sqlcall.NullIndex != 0 }
 
-var errSwappedLimit = hrana.NewError("SQLITE_MISUSE", "the libsql package would run this statement's LIMIT a, b with its numbers swapped: write LIMIT b OFFSET a")
+var errSwappedLimit = sqlcall.NewError("SQLITE_MISUSE", "the libsql package would run this statement's LIMIT a, b with its numbers swapped: write LIMIT b OFFSET a")
 
 // checkLibSQL stops a statement that the library would next print anew with LIMIT a OFFSET b. It leaves only a CREATE TABLE as it is.
 func checkLibSQL(_ Guard, s Statement) error {
@@ -150,15 +150,15 @@ func checkLibSQL(_ Guard, s Statement) error {
 }
 
 // likeServerless knows its scripts, batches and cursors, each of which ends by asking whether the stream is in a transaction.
-func likeServerless(b *hrana.Body) bool {
+func likeServerless(b *sqlcall.Call) bool {
 	first := &b.Requests[0]
 	switch {
-	case b.Pinned || b.Traits&hrana.Reordered != 0 || len(b.Baton) == 0 && b.Traits&hrana.NullBaton == 0:
+	case b.Pinned || b.Traits&sqlcall.Reordered != 0 || len(b.Baton) == 0 && b.Traits&sqlcall.NullBaton == 0:
 		return false
 	case b.Cursor:
 		return startsLikeTurso(first) && b.AsksAutocommit()
 	}
-	return len(b.Requests) == 2 && b.Requests[1].Type == hrana.GetAutocommit && (first.Type == hrana.Sequence && first.SQL.HasText || startsLikeTurso(first))
+	return len(b.Requests) == 2 && b.Requests[1].Type == sqlcall.GetAutocommit && (first.Type == sqlcall.Sequence && first.SQL.HasText || startsLikeTurso(first))
 }
 
 // checkServerless refuses arguments whose names may be lost. Its cursors may drop any name, and its batches those that are numbers.
@@ -173,23 +173,23 @@ func checkServerless(g Guard, s Statement) error {
 }
 
 // isWriteBatch says whether a body is a batch for which its client has written BEGIN IMMEDIATE.
-func isWriteBatch(b *hrana.Body) bool {
+func isWriteBatch(b *sqlcall.Call) bool {
 	steps := b.Requests[0].Steps
 	return !b.Cursor && len(steps) > 0 && steps[0].SkipRows && string(steps[0].SQL.Text) == "BEGIN IMMEDIATE"
 }
 
 // likePartOfGoScript knows each part of a script of over 20 MiB.
-func likePartOfGoScript(b *hrana.Body) bool {
+func likePartOfGoScript(b *sqlcall.Call) bool {
 	steps := b.Requests[0].Steps
-	if len(b.Baton) == 0 || b.Cursor || len(b.Requests) > 1 || b.Requests[0].Type != hrana.Batch || len(steps) == 0 {
+	if len(b.Baton) == 0 || b.Cursor || len(b.Requests) > 1 || b.Requests[0].Type != sqlcall.Batch || len(steps) == 0 {
 		return false
 	}
 	last := &steps[len(steps)-1]
-	return last.Fields == hrana.HasWantRows && last.SQL.HasText && len(last.Condition) == 0
+	return last.Fields == sqlcall.HasWantRows && last.SQL.HasText && len(last.Condition) == 0
 }
 
-func likeKnexBegin(b *hrana.Body) bool {
-	return len(b.Requests) == 1 && b.Requests[0].Type == hrana.Execute && string(b.Requests[0].Steps[0].SQL.Text) == "BEGIN;"
+func likeKnexBegin(b *sqlcall.Call) bool {
+	return len(b.Requests) == 1 && b.Requests[0].Type == sqlcall.Execute && string(b.Requests[0].Steps[0].SQL.Text) == "BEGIN;"
 }
 
 // FollowsRedirects says whether a stopping server may turn a request away with a redirect, as it may one of fetch or of libsql-client-go.

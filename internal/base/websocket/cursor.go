@@ -12,6 +12,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/trace"
 )
 
@@ -123,7 +124,7 @@ func (c *cursor) respond(entries []byte) {
 // renew tells the writer of the socket's latest token, since the writer ends a cursor whose own has expired.
 func (c *cursor) renew() {
 	if g := c.greeting; c.by != nil && c.by != g && c.by.owner == g.owner {
-		go c.Start(c.ctx, mux.Request[[]byte]{Tenant: c.Tenant, Token: g.token, Tag: trace.Tag{ID: c.call}, Body: []byte(hrana.Renewal)}, make(recheck, 1))
+		go c.Start(c.ctx, mux.Request[[]byte]{Tenant: c.Tenant, Token: g.token, Tag: trace.Tag{ID: c.call}, Body: hrana.Upkeep(sqlcall.RenewCursor)}, make(recheck, 1))
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/mux"
 )
 
@@ -17,7 +16,7 @@ func (r *rig) helloBesideCursor() call {
 	r.call(`"batch"`).to.Answer(mux.Answer{Status: http.StatusOK, Body: []byte("{\"baton\":\"b\"}\n{\"n\":1}\n")})
 	r.hear("open_cursor")
 	r.say(`{"type":"hello","jwt":"second"}`)
-	return r.call(hrana.TokenCheck)
+	return r.call(tokenCheck)
 }
 
 func TestARefusedHelloDoesNotSayThatACursorsBatchWasNotRun(t *testing.T) {
@@ -33,7 +32,7 @@ func TestACursorGoesByTheTokenThatHasRenewedItsOwn(t *testing.T) {
 		r.hear("hello_ok")
 		time.Sleep(2 * recheckEvery)
 		r.say(ask(2, "fetch_cursor", 0, `,"cursor_id":7,"max_count":2`))
-		check := r.call(hrana.TokenCheck)
+		check := r.call(tokenCheck)
 		if check.answer(""); string(check.request.Token) != "second" {
 			r.Errorf("it asked about the token %s", check.request.Token)
 		}

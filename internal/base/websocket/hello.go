@@ -10,6 +10,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/sqlcall"
 )
 
 // A greeting is one hello, and the [mux.Answerer] of its check. Nothing that follows it is read until that has ended.
@@ -27,7 +28,7 @@ func (s *socket) greet(token []byte) {
 	}
 	s.greeting = &greeting{socket: s, token: token}
 	s.calls++
-	go s.Start(s.ctx, mux.Request[[]byte]{Tenant: s.Tenant, Token: token, Body: []byte(hrana.TokenCheck)}, s.greeting)
+	go s.Start(s.ctx, mux.Request[[]byte]{Tenant: s.Tenant, Token: token, Body: hrana.Upkeep(sqlcall.CheckToken)}, s.greeting)
 }
 
 func (g *greeting) Answer(a mux.Answer) {
@@ -87,7 +88,7 @@ func (s *socket) recheck(g *greeting) *api.Error {
 	ended, token := make(recheck, 1), g.token
 	s.unlock()
 	defer s.mu.Lock()
-	s.Start(s.ctx, mux.Request[[]byte]{Tenant: s.Tenant, Token: token, Body: []byte(hrana.TokenCheck)}, ended)
+	s.Start(s.ctx, mux.Request[[]byte]{Tenant: s.Tenant, Token: token, Body: hrana.Upkeep(sqlcall.CheckToken)}, ended)
 	return <-ended
 }
 

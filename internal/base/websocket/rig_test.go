@@ -61,7 +61,7 @@ func newRig(t *testing.T, memory *Memory, tenant string) *rig {
 
 func (r *rig) greet() {
 	r.say(`{"type":"hello","jwt":"first"}`)
-	r.call(hrana.TokenCheck).answer("")
+	r.call(tokenCheck).answer("")
 	r.hear("hello_ok")
 }
 
@@ -213,3 +213,6 @@ func answerOf(baton string, results ...string) string {
 func (c call) answer(baton string, results ...string) {
 	c.to.Answer(mux.Answer{Status: http.StatusOK, Body: []byte(answerOf(baton, results...))})
 }
+
+// Workers of 0.5.0 know a token's check only by these very bytes.
+const tokenCheck = `{"token_check":true,"requests":[]}`

@@ -12,7 +12,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/duplex"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/mux"
 )
 
@@ -90,7 +89,7 @@ func TestARequestHasTheSQLAndTheTokenOfItsArrival(t *testing.T) {
 		slow := r.call("SELECT 1")
 		r.say(ask(2, "store_sql", 0, `,"sql_id":0,"sql":"OLD"`), ask(3, "sequence", 1, `,"sql_id":0`), ask(4, "close_sql", 0, `,"sql_id":0`),
 			ask(5, "store_sql", 0, `,"sql_id":0,"sql":"NEW"`), `{"type":"hello","jwt":"second"}`, ask(6, "execute", 1, `,"stmt":{"sql_id":0}`))
-		r.call(hrana.TokenCheck).answer("")
+		r.call(tokenCheck).answer("")
 		slow.answer("b", "1")
 		for _, want := range [][2]string{{"OLD", "first"}, {"NEW", "second"}} {
 			c := r.call(want[0])
@@ -104,7 +103,7 @@ func TestARequestHasTheSQLAndTheTokenOfItsArrival(t *testing.T) {
 func TestNothingRunsBehindARefusedHello(t *testing.T) {
 	onSocket(t, func(r *rig) {
 		r.say(`{"type":"hello"}`, ask(1, "open_stream", 1, ""), execute(2, 1, "SELECT 1"))
-		r.call(hrana.TokenCheck).to.Answer(mux.Refuse(api.Errorf(api.Unauthorized, "no"), 0))
+		r.call(tokenCheck).to.Answer(mux.Refuse(api.Errorf(api.Unauthorized, "no"), 0))
 		r.hear(`"hello_error"`)
 		if r.hearClose(codePolicy, "UNAUTHORIZED") > 0 {
 			r.Error("a request was answered")
@@ -259,7 +258,7 @@ func TestAStrangerHoldsNoMemoryInATenantsName(t *testing.T) {
 			stranger.write(clientFrame(opPing, true, strings.Repeat("p", maxControl)))
 		}
 		stranger.say(`{"type":"hello"}`)
-		stranger.call(hrana.TokenCheck).to.Answer(mux.Refuse(api.Errorf(api.Unauthorized, "no"), 0))
+		stranger.call(tokenCheck).to.Answer(mux.Refuse(api.Errorf(api.Unauthorized, "no"), 0))
 		r.memory.mu.Lock()
 		defer r.memory.mu.Unlock()
 		if held := r.memory.held; held["acme"] > 0 || len(held) == 0 {

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"paddock/api"
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 // noStatements is a pipeline that reaches the writer and does nothing there.
@@ -19,7 +19,7 @@ var noStatements = []byte(`{"requests":[{"type":"close"}]}`)
 // that the caller gave, or a transaction's baton. A refusal of that would come as a 200, and never correct an old lease.
 func (r *Request) mayReachNamesake() bool {
 	return r.Kind.sql() && r.Upload == nil && strings.HasPrefix(r.Token, api.AdminTokenPrefix) &&
-		r.Tenant != "" && !strings.Contains(r.Tenant, api.LeaseSeparator) && !hrana.InTransaction(r.Body) && string(r.Body) != hrana.TokenCheck
+		r.Tenant != "" && !strings.Contains(r.Tenant, api.LeaseSeparator) && !r.SQL.InTransaction() && r.SQL.Purpose != sqlcall.CheckToken
 }
 
 // sendToOneTenant names a lease that the tenant had before any attempt could run, so that a tenant

@@ -16,6 +16,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/timing"
 	"paddock/internal/base/trace"
 )
@@ -48,12 +49,13 @@ type Request struct {
 	UploadBytes  int64     // its size, if known
 
 	// Of SQL.
-	Tenant     string    // "" for the token's
-	Writer     string    // the URL to try first, if known
-	Lease      uint64    // the tenant's, in an earlier answer; 0 if there was none
-	Standbys   Standbys  // as an earlier request was left with them
-	Key, Stamp string    // the caller's. Without a key, the Sender makes both.
-	Tag        trace.Tag // with no id, each attempt gets its own from its worker
+	Tenant     string         // "" for the token's
+	SQL        sqlcall.Header // of Body
+	Writer     string         // the URL to try first, if known
+	Lease      uint64         // the tenant's, in an earlier answer; 0 if there was none
+	Standbys   Standbys       // as an earlier request was left with them
+	Key, Stamp string         // the caller's. Without a key, the Sender makes both.
+	Tag        trace.Tag      // with no id, each attempt gets its own from its worker
 	// Patience, unless it is 0, is how long all attempts together may be kept waiting. It needs KeepPromise.
 	Patience time.Duration
 
@@ -79,7 +81,6 @@ type Request struct {
 	ran       time.Duration // the SQL of the last attempt, as far as is known
 	reruns    timing.Reruns
 	patience  time.Duration // how long this attempt's worker may hold it; 0 for as long as usual
-	urgent    bool          // it skips the throttle, since its transaction is under way
 	hasLeft   bool          // it has had its turn to leave a failed worker
 	isProbe   bool          // it has a connection whatever the bound
 	throttled bool          // it will be sent again if it is shed

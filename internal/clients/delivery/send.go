@@ -15,7 +15,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/timing"
 	"paddock/internal/clients/picker"
@@ -49,7 +48,6 @@ func (s *Sender) prepare(r *Request) {
 	if r.Kind.sql() && r.Key == "" {
 		s.makeKey(r, r.began)
 	}
-	r.urgent = r.Kind.sql() && hrana.InTransaction(r.Body)
 }
 
 // correctClock gives a request a new key, if the reply has refused the stamp of one that we made. No attempt
@@ -344,7 +342,7 @@ func followProgress(ctx context.Context, watch *picker.Watch) context.Context {
 // post calls arriving before each read of an answer that doesn't stream.
 func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request, arriving func()) (reply Reply, err error) {
 	web, conns := s.http, s.connsTo(w)
-	needsPlace := !r.isProbe && !r.Endless && (!r.urgent || !hrana.HasTurn(r.Body))
+	needsPlace := !r.isProbe && !r.Endless && !r.SQL.HasTurn()
 	if needsPlace {
 		var deadline time.Time
 		if s.promises(r) {

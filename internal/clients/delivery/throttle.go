@@ -195,7 +195,7 @@ type place struct {
 
 // tryEnter gives r a place, if that needs no wait.
 func (t *throttle) tryEnter(r *Request) (p place) {
-	if p.entered = r.urgent; !p.entered {
+	if p.entered = r.SQL.InTransaction(); !p.entered {
 		p.turn, p.entered = t.gate.TryEnter()
 	}
 	return p

@@ -47,7 +47,7 @@ func (e *errand) check(from httpconn.Peer) error {
 	if e.sentBefore && from.HungUp() {
 		return api.Errorf(api.Unavailable, "the client has closed its connection, so this send wasn't passed on")
 	}
-	if err := e.proxy.answers.check(e.tenant); err != nil && !hrana.InTransaction(e.Body) {
+	if err := e.proxy.answers.check(e.tenant); err != nil && !e.SQL.InTransaction() {
 		return err
 	}
 	return nil
@@ -96,7 +96,7 @@ var errands = sync.Pool{New: func() any { return &errand{Request: delivery.Reque
 func (p *Proxy) start(ctx context.Context, from httpconn.Peer, in mux.Request[[]byte], to mux.Answerer) {
 	e := errands.Get().(*errand)
 	p.prepare(e, in)
-	e.Body, e.to = append(e.Body, in.Body...), to
+	e.Body, e.SQL, e.to = append(e.Body, in.Body...), hrana.ReadHeader(in.Body), to
 	if err := e.check(from); err != nil {
 		to.Answer(e.refuse(err, 0, nil))
 	} else {

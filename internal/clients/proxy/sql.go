@@ -40,7 +40,7 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag tra
 	read := bytes.NewBuffer((*memory)[:0])
 	reserved, err := p.keep(read, body)
 	defer p.bodyRoom.Add(reserved)
-	e.Body = read.Bytes()
+	e.Body, e.SQL = read.Bytes(), hrana.ReadHeader(read.Bytes())
 	if err != nil {
 		return call.Unreadable(err)
 	}
@@ -48,7 +48,7 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag tra
 		x.Success(api.ContentJSON, answer)
 		return nil
 	}
-	if !httpconn.Admit(x, hrana.InTransaction(e.Body)) {
+	if !httpconn.Admit(x, e.SQL.InTransaction()) {
 		return nil
 	}
 	var unread io.Reader

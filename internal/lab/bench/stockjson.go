@@ -7,6 +7,8 @@ import (
 	"paddock/api"
 	"paddock/client"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/jsonstr"
+	"paddock/internal/base/sqlcall"
 )
 
 // This file writes, byte for byte, the bodies that @libsql/client 0.18 sends, and reads the answers.
@@ -21,7 +23,7 @@ const closeStream = `{"type":"close"}]}`
 
 // appendExecute appends what execute() sends.
 func appendExecute(b []byte, s client.Statement) []byte {
-	b = hrana.AppendString(append(b, `{"requests":[{"type":"execute","stmt":{"sql":`...), s.SQL)
+	b = jsonstr.AppendText(append(b, `{"requests":[{"type":"execute","stmt":{"sql":`...), s.SQL)
 	return append(appendArgs(b, s.Args), `},`+closeStream...)
 }
 
@@ -51,7 +53,7 @@ func (s *stream) appendStart(b []byte) []byte {
 	if s.baton == "" {
 		return append(b, `{"requests":[`...)
 	}
-	return append(hrana.AppendString(append(b, `{"baton":`...), s.baton), `,"requests":[`...)
+	return append(jsonstr.AppendText(append(b, `{"baton":`...), s.baton), `,"requests":[`...)
 }
 
 // appendExecute appends what the transaction's execute() sends. The first takes the BEGIN along.
@@ -78,7 +80,7 @@ func (s *storedSQL) store(b []byte, sql string) []byte {
 	}
 	b = strconv.AppendInt(append(b, `{"type":"store_sql","sql_id":`...), int64(len(*s)), 10)
 	*s = append(*s, sql)
-	return append(hrana.AppendString(append(b, `,"sql":`...), sql), `},`...)
+	return append(jsonstr.AppendText(append(b, `,"sql":`...), sql), `},`...)
 }
 
 func (s *storedSQL) appendStatement(b []byte, statement client.Statement) []byte {
@@ -107,7 +109,7 @@ func appendArgs(b []byte, args []any) []byte {
 		case int64:
 			b = appendNumber(b, arg)
 		default:
-			b = append(hrana.AppendString(append(b, `{"type":"text","value":`...), arg.(string)), `},`...)
+			b = append(jsonstr.AppendText(append(b, `{"type":"text","value":`...), arg.(string)), `},`...)
 		}
 	}
 	if len(args) > 0 {
@@ -195,7 +197,7 @@ func decodeSteps(body []byte, batch *hrana.Reply, steps, first int) ([]Result, e
 	return results, nil
 }
 
-func sqlError(e *hrana.Error) error { return &api.Error{Code: api.Code(e.Code), Message: e.Message} }
+func sqlError(e *sqlcall.Error) error { return &api.Error{Code: api.Code(e.Code), Message: e.Message} }
 
 func wrongAnswer(body []byte) error { return api.Errorf(WrongAnswer, "%.1000s", body) }
 

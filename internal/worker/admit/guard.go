@@ -11,7 +11,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/pace"
 )
 
@@ -130,9 +129,9 @@ func (g *Guard) queue(req *call.Request, p *Pass, later func(error)) {
 	}
 	g.Throttle.refresh()
 	since, patience := p.began, cmp.Or(req.Patience, g.Patience, pace.MaxWait)
-	work := pace.Work{Rank: p.rank, Tenant: req.Tenant, Patience: min(patience, pace.MaxWait), UnderWay: hrana.InTransaction(req.Body)}
+	work := pace.Work{Rank: p.rank, Tenant: req.Tenant, Patience: min(patience, pace.MaxWait), UnderWay: req.SQL.InTransaction()}
 	// Nobody has checked the baton yet. But a tenant has only one turn, whose holder sends one request at a time.
-	if ahead := g.ahead.of(p.hash); work.UnderWay && hrana.HasTurn(req.Body) && ahead.CompareAndSwap(0, 1) {
+	if ahead := g.ahead.of(p.hash); req.SQL.HasTurn() && ahead.CompareAndSwap(0, 1) {
 		work.Blocking, p.ahead = true, ahead
 	}
 	work.Throttled = req.Throttled && (p.gate == g.Gate || !g.Throttle.isCalm(since)) // or its client would hold back open tenants too

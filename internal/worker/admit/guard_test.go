@@ -13,6 +13,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/sqlcall"
 )
 
 // A server answers one request a millisecond, in order. Those of the tenants "held…" wait 3 s for something else.
@@ -217,7 +218,7 @@ func TestATransactionThatHasTheWriteTurnPassesACrowdOfLightTenants(t *testing.T)
 		}
 		for trip := range 3 {
 			start := time.Now()
-			if err := <-submit(g, call.Request{Tenant: "busy", Body: []byte(`{"baton":"+x","requests":[]}`)}); err != nil || time.Since(start) > 100*time.Millisecond {
+			if err := <-submit(g, call.Request{Tenant: "busy", SQL: sqlcall.Header{Transaction: sqlcall.HoldsTurn}}); err != nil || time.Since(start) > 100*time.Millisecond {
 				t.Errorf("round trip %d got %v after %v", trip, err, time.Since(start))
 			}
 		}
@@ -233,7 +234,7 @@ func TestAFloodThatClaimsTheWriteTurnStarvesNoOtherTenant(t *testing.T) {
 		light := offer(&clients, g, "light", 200, 100, call.PipelineV2)
 		for range 50_000 {
 			time.Sleep(200 * time.Microsecond)
-			submit(g, call.Request{Tenant: "flood", Body: []byte(`{"baton":"+x","requests":[]}`)})
+			submit(g, call.Request{Tenant: "flood", SQL: sqlcall.Header{Transaction: sqlcall.HoldsTurn}})
 		}
 		if clients.Wait(); light.refused > 0 || light.longest > 200*time.Millisecond {
 			t.Errorf("light tenants had %d requests served and %d refused, and waited up to %v", light.served, light.refused, light.longest)

@@ -68,6 +68,9 @@ type Request struct {
 	Log        Log
 	Horizon    Horizon // without one, every read sees the latest version
 
+	// KeyedTransaction says that Key stands for a whole transaction. All of that one's requests would find its receipt, so it has none while it is open.
+	KeyedTransaction bool
+
 	// Flush, if set, takes the leading chunks of a large cursor that only reads.
 	Flush func(chunk []byte, basis Basis) error
 	// LargeChunks asks for those, as far as memory is free. Flush sets it for a cursor that small ones would hold back.

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine"
@@ -146,7 +147,7 @@ func (l requestLog) Commit(_ context.Context, w *pages.Writer, answer []byte, sh
 func (tn *tenant) request(key string, body []byte) *engine.Request {
 	tn.mu.Lock()
 	defer tn.mu.Unlock()
-	return &engine.Request{Body: body, Key: []byte(key), Noted: tn.noted, Log: requestLog{tn, key}}
+	return &engine.Request{Body: body, Key: []byte(key), KeyedTransaction: hrana.ReadHeader(body).KeyedTransaction, Noted: tn.noted, Log: requestLog{tn, key}}
 }
 
 type object = map[string]any

@@ -303,7 +303,7 @@ func TestABatonSaysWhetherItsTransactionHasTheTurn(t *testing.T) {
 		count: false, `BEGIN; ` + count: false, `BEGIN TRANSACTION READONLY`: false, `BEGIN CONCURRENT; ` + increment: false,
 	} {
 		s := tn.stream().script(sql)
-		if got := hrana.HasTurn(s.body()); got != want {
+		if got := hrana.ReadHeader(s.body()).HasTurn(); got != want {
 			t.Errorf("after %s: %v", sql, got)
 		}
 		s.run(`ROLLBACK`)

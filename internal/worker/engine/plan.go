@@ -39,7 +39,7 @@ func (r *run) makePlan() error {
 		r.planner.Add(&p.Plan, i, &r.body.Requests[i], r.planStatement)
 	}
 	r.body.Foresee(&p.Plan)
-	if p.Open() && p.Concludes && r.req.keyedTransaction() {
+	if p.Open() && p.Concludes && r.req.KeyedTransaction {
 		return errKeyedInParts
 	}
 	// A concurrent transaction gets the turn if it shouldn't go on without it.

@@ -1,20 +1,11 @@
 package engine
 
 import (
-	"bytes"
 	"fmt"
-
-	"paddock/internal/base/receipt"
 )
 
 var errKeyedInParts = fmt.Errorf("%w: a body with keyed_transaction can't both commit and leave a transaction open, since its key "+
 	"stands for one commit. Send what comes before the BEGIN, or after the COMMIT, in a request of its own", ErrBadRequest)
-
-// keyedTransaction says whether the request's key stands for a whole transaction. All of that one's requests
-// would find its receipt, so it has none while it is open.
-func (req *Request) keyedTransaction() bool {
-	return bytes.HasPrefix(req.Body, []byte(receipt.TransactionMark))
-}
 
 // mayHaveReceipt says whether an earlier attempt could have left one (E3).
 func (r *run) mayHaveReceipt() bool {
@@ -29,7 +20,7 @@ func (r *run) needsReceipt() bool {
 		return false
 	case r.db.pages.Writer().Drafted() || r.exposed:
 		return true
-	case r.req.keyedTransaction(): // one that never came to its COMMIT leaves the key for the next run
+	case r.req.KeyedTransaction: // one that never came to its COMMIT leaves the key for the next run
 		return p.Concludes && p.Begins || r.stream != nil && r.stream.committing
 	default:
 		return p.Concludes || p.Commits || p.Risks || p.Writes && (p.Ends || !r.open())

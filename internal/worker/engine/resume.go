@@ -35,7 +35,7 @@ func (r *run) read(tenant string, known *hrana.Shapes) (b baton, err error) {
 	if err := r.body.Decode(r.req.Body, r.req.Cursor, known); err != nil {
 		return b, fmt.Errorf("%w: %w", ErrBadRequest, err)
 	}
-	r.guard = stock.NewGuard(&r.body, r.req.Clients, tenant)
+	r.guard = stock.NewGuard(&r.body.Call, r.req.Clients, tenant)
 	b.session.Unknown = sqlite.Unknown{LastRowID: true, Changes: true}
 	if len(r.body.Baton) > 0 {
 		b, err = r.engine.batons.decode(&r.batons, tenant, r.body.Baton)

@@ -68,3 +68,6 @@ func (r *run) checkAnswer() error {
 	}
 	return nil // a cancel, which the next statement hears of
 }
+
+// CursorFailure returns the end of a cursor whose next chunk can't leave.
+func CursorFailure(code, message string) []byte { return hrana.CursorError(nil, code, message) }

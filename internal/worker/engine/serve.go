@@ -195,7 +195,7 @@ func (r *run) perform(dst []byte) (reply, error) {
 // conclude settles what becomes of the stream, after its statements have run.
 func (r *run) conclude() error {
 	r.heedCancel()
-	if r.open() && r.req.keyedTransaction() && r.needsReceipt() { // its COMMIT failed or was skipped
+	if r.open() && r.req.KeyedTransaction && r.needsReceipt() { // its COMMIT failed or was skipped
 		r.loseTransaction(byFailedCommit)
 	}
 	if err := r.clearNotes(); err != nil {

@@ -8,7 +8,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/loop"
 	"paddock/internal/base/pace"
@@ -189,7 +188,7 @@ func (a *attempt) stream(w io.Writer) error {
 		}
 		if err != nil {
 			r := classify(err)
-			_, err = w.Write(hrana.CursorError(nil, string(r.Code), r.Error()))
+			_, err = w.Write(engine.CursorFailure(string(r.Code), r.Error()))
 			return err
 		}
 		if _, err := w.Write(part.answer.Body); err != nil {

@@ -16,6 +16,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer/peertest"
 	"paddock/internal/base/placement"
@@ -211,7 +212,7 @@ func (f *fleet) homes() (names []string) {
 }
 
 func request(tenant string, op call.Op, body string) *call.Request {
-	return &call.Request{Tenant: tenant, Op: op, Grant: call.Grant{Admin: true}, Patience: 9 * time.Second, Body: []byte(body)}
+	return &call.Request{Tenant: tenant, Op: op, Grant: call.Grant{Admin: true}, Patience: 9 * time.Second, Body: []byte(body), SQL: hrana.ReadHeader([]byte(body))}
 }
 
 func keyed(req *call.Request, key string) *call.Request {

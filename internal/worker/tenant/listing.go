@@ -6,8 +6,8 @@ import (
 	"io"
 
 	"paddock/api"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/cluster"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
@@ -67,7 +67,7 @@ func lookAtStored[T any](ctx context.Context, h *Host, name string, head lease.H
 	defer content.Release()
 	_, err = h.cfg.Engine.Edit(ctx, content.Reader(ctx), func(query func(string) ([][]any, error)) (err error) {
 		at, err = look(query, h.Progress(head), head)
-		if _, spoilt := errors.AsType[*hrana.Error](err); spoilt { // so it will take no step
+		if _, spoilt := errors.AsType[*sqlcall.Error](err); spoilt { // so it will take no step
 			return nil
 		}
 		return err

@@ -10,10 +10,10 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/migrate"
@@ -225,7 +225,7 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 		}
 		at, err = t.look(d, s, plan)
 		step, due = plan.For(t.name).Next(at)
-		if _, spoilt := errors.AsType[*hrana.Error](err); !due && (err == nil || spoilt) {
+		if _, spoilt := errors.AsType[*sqlcall.Error](err); !due && (err == nil || spoilt) {
 			if plan.Failed(at) {
 				t.host.noteFailure(plan, plan.Steps[at.Level]) // an earlier writer may have died before it could
 			}
@@ -265,7 +265,7 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 		return txid, nil
 	})
 	err = ownFailure(err, lastTry)
-	failure, failed := errors.AsType[*hrana.Error](err)
+	failure, failed := errors.AsType[*sqlcall.Error](err)
 	switch {
 	case err != nil && (!failed || plan == nil):
 		return false, err

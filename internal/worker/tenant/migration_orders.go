@@ -9,7 +9,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/migrate"
@@ -90,7 +90,7 @@ func (a *attempt) steer(ctx context.Context, order migrate.Order) (api.Migration
 func (t *tenant) override(ctx context.Context, d *data, order migrate.Order) error {
 	return t.inTurn(ctx, d, func(s *engine.Script, plan *migrate.Plan) error {
 		at, err := t.look(d, s, plan)
-		if _, spoilt := errors.AsType[*hrana.Error](err); err != nil && !spoilt {
+		if _, spoilt := errors.AsType[*sqlcall.Error](err); err != nil && !spoilt {
 			return err
 		}
 		if order.Release != nil {
@@ -140,7 +140,7 @@ func (a *attempt) dryRun(ctx context.Context, sql string, then []string) (result
 		}
 		return err
 	})
-	if failure, failed := errors.AsType[*hrana.Error](err); failed && stall.Err() == nil {
+	if failure, failed := errors.AsType[*sqlcall.Error](err); failed && stall.Err() == nil {
 		result.Error, err = failure.Message, nil
 	}
 	return result, err

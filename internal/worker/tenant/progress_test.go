@@ -8,8 +8,8 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/record"
 	"paddock/internal/worker/tenant/migrate"
@@ -108,7 +108,7 @@ func TestAPageThatCannotBeFetchedIsNoErrorOfTheCopysSQL(t *testing.T) {
 		_, err := query("SELECT sum(length(hex(n))) FROM t")
 		return err
 	})
-	if _, own := errors.AsType[*hrana.Error](err); own || err == nil {
+	if _, own := errors.AsType[*sqlcall.Error](err); own || err == nil {
 		t.Errorf("got %v", err)
 	}
 }

@@ -10,9 +10,9 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/feed/commits"
 	"paddock/internal/worker/pages"
@@ -169,7 +169,7 @@ func locate(plan *migrate.Plan, name string, settings *Settings, s *engine.Scrip
 		return settings.Migration, nil
 	}
 	at, err := plan.Locate(queryOf(s), settings.Migration)
-	_, spoilt := errors.AsType[*hrana.Error](err)
+	_, spoilt := errors.AsType[*sqlcall.Error](err)
 	if _, due := plan.For(name).Next(at); spoilt || due && err == nil {
 		err = cold.ErrOpen
 	}

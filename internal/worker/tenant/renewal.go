@@ -7,7 +7,7 @@ import (
 	"paddock/internal/base/call"
 )
 
-// A WebSocket's client may renew its token while a cursor streams. The socket then sends [hrana.Renewal] with the new
+// A WebSocket's client may renew its token while a cursor streams. The socket then sends [sqlcall.RenewCursor] with the new
 // token, under the cursor's request id. So a cursor always goes by a token that a worker has checked.
 
 // A cursorName is a request's id, and its rights. Only a token with the same rights can renew it.

@@ -9,10 +9,10 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/loop"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/stack"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine"
@@ -72,7 +72,11 @@ func (a *attempt) Run() {
 func (t *tenant) serves() bool { return t != nil && !ended(t.tenure) && t.migrated.Load() != nil }
 
 func (a *attempt) serve() {
-	if a.Key.Class != receipt.Made {
+	switch {
+	case a.Key.Class == receipt.Made:
+	case a.SQL.KeyedTransaction:
+		a.hash = receipt.TransactionPrint
+	default:
 		a.hash = receipt.Hash(a.Body)
 	}
 	a.leave(a.runRepaired(a.caller))
@@ -111,7 +115,7 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 	if a.Op == call.Cursor {
 		return a.renewableCursor(ctx)
 	}
-	if string(a.Body) == hrana.Renewal {
+	if a.SQL.Purpose == sqlcall.RenewCursor {
 		a.renewCursor()
 	}
 	return a.pipeline(ctx, a.Body, a.Room[:0], nil)
@@ -136,7 +140,7 @@ func (a *attempt) enter(ctx context.Context) error {
 
 func (a *attempt) class() lifecycle.Class {
 	switch {
-	case a.Op.SQL() && hrana.InTransaction(a.Body):
+	case a.SQL.InTransaction():
 		return lifecycle.Transaction
 	case a.Op.SQL(), a.Op == call.RollBack:
 		return lifecycle.Statement

@@ -26,10 +26,10 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 	a.sql = engine.Request{
 		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly, Migrated: a.settings.Migration.Level > 0,
 		Operator: a.Grant.Source.Kind == call.AdminToken, Rebuilds: a.Grant.Rebuilds, Noted: a.settings.Notes.Binding(!a.Grant.Admin),
-		Clients: a.host.cfg.Clients,
-		// A key that stands for a whole transaction would keep a conflict as its answer for good.
+		Clients:  a.host.cfg.Clients,
 		Deadline: a.deadline, Client: a.Client, Log: a, Horizon: a.t.tenure, Flush: flush,
-		Concurrent: a.concurrent() && !bytes.HasPrefix(body, []byte(receipt.TransactionMark)),
+		// A key that stands for a whole transaction would keep a conflict as its answer for good.
+		Concurrent: a.concurrent() && !a.SQL.KeyedTransaction, KeyedTransaction: a.SQL.KeyedTransaction,
 	}
 	if a.Escort != nil && flush == nil {
 		a.Escort.Keep(nil) // an earlier attempt's, which this one might otherwise wait for

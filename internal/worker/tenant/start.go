@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/loop"
 )
 
@@ -35,7 +34,7 @@ func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answ
 
 // holdsOthersUp says whether a request continues a transaction for whose write turn others are queuing.
 func (h *Host) holdsOthersUp(req *call.Request) bool {
-	if !req.Op.SQL() || !hrana.HasTurn(req.Body) {
+	if !req.SQL.HasTurn() {
 		return false
 	}
 	t := h.lookup(req.Tenant)

@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"paddock/internal/base/hint"
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite"
@@ -166,7 +166,7 @@ func (d *Describer) evaluate(f *file, defaults []declared) error {
 func (d declared) evaluate(ask query, name string) (any, error) {
 	for _, expr := range []string{"(" + d.expr + "\n)", d.expr} { // a bare word is text only without the brackets
 		_, err := ask("ALTER TABLE t ADD " + name + " " + d.affinity + " DEFAULT " + d.mark + expr)
-		if refusal, ok := errors.AsType[*hrana.Error](err); ok && (refusal.Code == "SQLITE_ERROR" || refusal.Code == "SQL_PARSE_ERROR") {
+		if refusal, ok := errors.AsType[*sqlcall.Error](err); ok && (refusal.Code == "SQLITE_ERROR" || refusal.Code == "SQL_PARSE_ERROR") {
 			continue
 		} else if err != nil {
 			return nil, err

@@ -21,7 +21,7 @@ const (
 
 // refuse is abort for a caller that must not block. A refusal inside a transaction waits for the writer.
 func (r *request) refuse(err error) {
-	if hrana.InTransaction(r.body) {
+	if r.SQL.InTransaction() {
 		go r.abort(nil, err)
 	} else {
 		r.abort(nil, err)

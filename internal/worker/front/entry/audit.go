@@ -9,6 +9,7 @@ import (
 
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/audit"
@@ -60,7 +61,7 @@ func statementsOf(body []byte, cursor bool) (_ string, hasSQL bool) {
 	}
 	var text []byte
 	var listed [][]byte
-	add := func(sql hrana.SQL) {
+	add := func(sql sqlcall.SQL) {
 		before := len(text)
 		text = sqltext.AppendMasked(text, sql.Text, audit.MaxDetail)
 		if len(text) > before {
@@ -73,7 +74,7 @@ func statementsOf(body []byte, cursor bool) (_ string, hasSQL bool) {
 		}
 	}
 	for _, request := range decoded.Requests {
-		hasSQL = hasSQL || request.Type != hrana.GetAutocommit && request.Type != hrana.Close
+		hasSQL = hasSQL || request.Type != sqlcall.GetAutocommit && request.Type != sqlcall.Close
 		add(request.SQL)
 		for _, step := range request.Steps {
 			add(step.SQL)

@@ -17,7 +17,9 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hint"
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/trace"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/admit"
@@ -78,10 +80,10 @@ type Call struct {
 	// The rest are optional.
 	Tag      trace.Tag
 	Report   func(ran time.Duration)
-	Offer    lease.Offer              // as in [call.Request]
-	Invalid  error                    // why the transport refuses it, if its token is good
-	NoStream error                    // why its client can't take an answer that has a rest
-	Vet      func(body []byte) []byte // may return an answer to give without running it
+	Offer    lease.Offer                         // as in [call.Request]
+	Invalid  error                               // why the transport refuses it, if its token is good
+	NoStream error                               // why its client can't take an answer that has a rest
+	Vet      func(sqlcall.Header, []byte) []byte // may return an answer to give without running it
 }
 
 // An Origin is the connection on which calls come.
@@ -98,7 +100,7 @@ var ErrNoToken = api.Errorf(api.Unauthorized, "send a token, as the header \"Aut
 // That must not block either. ctx ends when the client no longer waits.
 func (e *Entry) Start(ctx context.Context, c Call, done func(*Reply)) {
 	r := e.newRequest(ctx, &c, done)
-	r.body, r.counted = append(r.body, c.Body...), true
+	r.body, r.SQL, r.counted = append(r.body, c.Body...), hrana.ReadHeader(c.Body), true
 	claims, err := e.checkNow(c.Token)
 	if e.underWay.Add(1) > maxUnderWay {
 		err = api.Errorf(api.Overloaded, "this worker has %d requests under way", maxUnderWay)
@@ -124,6 +126,7 @@ func (e *Entry) StartFrom(ctx context.Context, c Call, from Upload, done func(*R
 		r.abortUnread(from, err)
 		return
 	}
+	r.SQL = hrana.ReadHeader(r.body)
 	r.dispatch(c.Vet)
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/timing"
 	"paddock/internal/base/trace"
 	"paddock/internal/cluster/token"
@@ -93,17 +93,17 @@ func (r *request) start(c *Call, claims token.Claims, err error) {
 }
 
 // dispatch sends on a request that has been let in and read.
-func (r *request) dispatch(vet func([]byte) []byte) {
+func (r *request) dispatch(vet func(sqlcall.Header, []byte) []byte) {
 	if err := r.entry.Tokens.Recheck(r.Grant.Source); err != nil { // its body may have taken any time
 		r.refuse(err)
 		return
 	}
-	if string(r.body) == hrana.TokenCheck && r.Op != call.Cursor {
+	if r.SQL.Purpose == sqlcall.CheckToken && r.Op != call.Cursor {
 		go r.checkToken()
 		return
 	}
 	if vet != nil {
-		if answer := vet(r.body); answer != nil {
+		if answer := vet(r.SQL, r.body); answer != nil {
 			r.end(call.Answer{Body: answer}, nil)
 			return
 		}

@@ -34,7 +34,7 @@ func (r *request) vouch() error {
 	return r.entry.CheckGrant(r.ctx, r.Tenant, r.Grant)
 }
 
-// checkToken answers [hrana.TokenCheck].
+// checkToken answers [sqlcall.CheckToken].
 func (r *request) checkToken() {
 	if err := r.vouch(); err != nil {
 		r.abort(nil, err)

@@ -9,9 +9,9 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/trace"
 	"paddock/internal/worker/front/entry"
 )
@@ -30,8 +30,8 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag tr
 	c := entry.Call{
 		Op: ops[target.Endpoint], Tenant: target.Tenant, Key: x.Request.Header.Peek(api.HeaderKey), Stamp: x.Request.Header.Peek(api.HeaderStamp),
 		Tag: tag, Origin: originOf(x), NoStream: httpconn.CanStream(x),
-		Vet: func(body []byte) []byte {
-			if admitted = httpconn.Admit(x, hrana.InTransaction(body)); !admitted {
+		Vet: func(header sqlcall.Header, body []byte) []byte {
+			if admitted = httpconn.Admit(x, header.InTransaction()); !admitted {
 				return []byte{} // so that nothing runs
 			}
 			return s.Site.Vet(x, &target, body)

@@ -8,8 +8,10 @@ import (
 	"paddock/api"
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/loop"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/router/routing"
@@ -47,7 +49,10 @@ func (r *Router) accept(in *peer.Request) {
 		in.HandOver(fail(err))
 		return
 	}
-	g.req.Sender, g.req.Ran = "", 0
+	g.req.Sender, g.req.Ran, g.req.SQL = "", 0, sqlcall.Header{}
+	if g.req.Op.SQL() && g.wanted.Mode != locate {
+		g.req.SQL = hrana.ReadHeader(g.req.Body)
+	}
 	if g.req.Op.Pipeline() {
 		g.req.Sender = in.From
 	}

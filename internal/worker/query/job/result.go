@@ -1,11 +1,11 @@
 package job
 
 import (
-	"encoding/json"
 	"strconv"
 
 	"paddock/api"
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/jsonstr"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine"
 )
 
@@ -18,12 +18,12 @@ type result struct {
 }
 
 type columns struct {
-	of    hrana.Columns
+	of    sqlcall.Columns
 	names []byte
 }
 
-func (r *result) Begin(of hrana.Columns) {
-	if of == hrana.NoColumns {
+func (r *result) Begin(of sqlcall.Columns) {
+	if of == sqlcall.NoColumns {
 		return
 	}
 	known := r.Job.columns.Load()
@@ -34,11 +34,9 @@ func (r *result) Begin(of hrana.Columns) {
 	r.columns, r.rows = known.names, r.rows[:0]
 }
 
-func namesOf(encoded hrana.Columns) (names []byte) {
-	var all []hrana.Column
-	_ = json.Unmarshal([]byte(encoded), &all) // the engine's own
-	for _, c := range all {
-		names = hrana.AppendString(comma(names), c.Name)
+func namesOf(encoded sqlcall.Columns) (names []byte) {
+	for _, c := range encoded.List() {
+		names = jsonstr.AppendText(comma(names), c.Name)
 	}
 	return names
 }
@@ -50,8 +48,8 @@ func comma(list []byte) []byte {
 	return append(list, ',')
 }
 
-func (r *result) Row(values []hrana.Value) error {
-	more, err := hrana.RowBytes(values)
+func (r *result) Row(values []sqlcall.Value) error {
+	more, err := sqlcall.RowBytes(values)
 	if err == nil {
 		err = r.fits(more)
 	}
@@ -61,13 +59,13 @@ func (r *result) Row(values []hrana.Value) error {
 	b := append(comma(r.rows), '[')
 	for _, v := range values {
 		switch b = comma(b); v.Type {
-		case hrana.Integer:
+		case sqlcall.Integer:
 			b = strconv.AppendInt(b, v.Int, 10)
-		case hrana.Text:
-			b = hrana.AppendString(b, string(v.Bytes))
-		case hrana.Float:
+		case sqlcall.Text:
+			b = jsonstr.AppendText(b, string(v.Bytes))
+		case sqlcall.Float:
 			b, err = api.AppendValue(b, v.Float)
-		case hrana.Blob:
+		case sqlcall.Blob:
 			b, err = api.AppendValue(b, v.Bytes)
 		default:
 			b, err = api.AppendValue(b, nil)
@@ -99,6 +97,6 @@ func (r *result) fields() []byte {
 
 // Line returns a tenant's line, given what [Order.Run] returned.
 func Line(tenant string, txid uint64, fields []byte) []byte {
-	b := hrana.AppendString(append(make([]byte, 0, len(tenant)+len(fields)+48), `{"tenant":`...), tenant)
+	b := jsonstr.AppendText(append(make([]byte, 0, len(tenant)+len(fields)+48), `{"tenant":`...), tenant)
 	return append(append(strconv.AppendUint(append(b, `,"txid":`...), txid, 10), fields...), "}\n"...)
 }

@@ -7,7 +7,8 @@ import (
 	"strings"
 
 	"paddock/api"
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/jsonstr"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite"
 )
@@ -54,7 +55,7 @@ func (o Order) Run(s *engine.Script, schema Schema) (fields []byte, err error) {
 		fields = r.fields()
 	}
 	if o.Behind(schema) {
-		fields = hrana.AppendString(append(fields, `,"lacks":`...), schema.Lacks)
+		fields = jsonstr.AppendText(append(fields, `,"lacks":`...), schema.Lacks)
 	}
 	return fields, asFailure(err)
 }
@@ -71,7 +72,7 @@ func (j *Job) execute(s *engine.Script, r *result) (changes int64, _ error) {
 }
 
 func asFailure(err error) error {
-	if e, own := errors.AsType[*hrana.Error](err); own {
+	if e, own := errors.AsType[*sqlcall.Error](err); own {
 		return &api.Error{Code: api.Code(e.Code), Message: strings.TrimPrefix(e.Message, e.Code+": ")}
 	}
 	return err

@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"paddock/api"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/migrationfile"
+	"paddock/internal/base/sqlcall"
 )
 
 // A tenant can put anything into its tables, so only so much of one is read.
@@ -19,7 +19,7 @@ const (
 	maxKey  = 200
 )
 
-// A Query runs one statement on a database. Its own failure is a *hrana.Error.
+// A Query runs one statement on a database. Its own failure is a *sqlcall.Error.
 type Query func(sql string) ([][]any, error)
 
 // A row stands for one migration in a table.
@@ -222,7 +222,7 @@ func (p *Plan) readEvidence(q Query, withList bool) (e evidence, _ error) {
 		}
 		rows, err := q.rows(t.rows)
 		e.unfinished = e.unfinished || slices.ContainsFunc(rows, func(r row) bool { return !r.ended })
-		failure, failed := errors.AsType[*hrana.Error](err)
+		failure, failed := errors.AsType[*sqlcall.Error](err)
 		switch {
 		case failed && strings.HasPrefix(failure.Message, "no such column"): // the table is another tool's
 		case err != nil:

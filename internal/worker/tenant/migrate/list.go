@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"paddock/api"
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 // listTable has the steps that a database has taken, for the sake of its copies. Tools that compare
@@ -89,8 +89,8 @@ func unlisted(names []string, listed map[string]bool) []string {
 
 // during adds to an error of SQL what Paddock was doing, since it is none of the migration's.
 func during(what string, err error) error {
-	if failure, failed := errors.AsType[*hrana.Error](err); failed {
-		return &hrana.Error{Code: failure.Code, Message: what + ": " + failure.Message}
+	if failure, failed := errors.AsType[*sqlcall.Error](err); failed {
+		return &sqlcall.Error{Code: failure.Code, Message: what + ": " + failure.Message}
 	}
 	return err
 }
@@ -130,7 +130,7 @@ func (p *Plan) Advance(q Query, run func(sql string) error, at Progress) error {
 	}
 	listed, err := q.listed()
 	if missing := unlisted(p.names(after.Standing), listed); err == nil && len(missing) > 0 {
-		err = &hrana.Error{Code: "SQLITE_CONSTRAINT", Message: "afterwards " + listTable + " wouldn't list " + missing[0] +
+		err = &sqlcall.Error{Code: "SQLITE_CONSTRAINT", Message: "afterwards " + listTable + " wouldn't list " + missing[0] +
 			"; neither a migration nor a trigger may change that table"}
 	}
 	return err
@@ -161,7 +161,7 @@ func (p *Plan) Mend(q Query, at Progress) error {
 		e, err = p.readEvidence(q, true)
 		at.unsure = at.unsure || !e.none && p.sign(e) != ""
 	}
-	if _, spoilt := errors.AsType[*hrana.Error](err); spoilt {
+	if _, spoilt := errors.AsType[*sqlcall.Error](err); spoilt {
 		return nil
 	} else if err != nil {
 		return err

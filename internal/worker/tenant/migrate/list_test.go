@@ -11,8 +11,8 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"paddock/api"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/wire"
 )
 
@@ -57,7 +57,7 @@ func sqlError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return &hrana.Error{Message: strings.TrimPrefix(err.Error(), "sqlite3: SQL logic error: ")}
+	return &sqlcall.Error{Message: strings.TrimPrefix(err.Error(), "sqlite3: SQL logic error: ")}
 }
 
 func (db *database) Exec(sql string) error { return sqlError(db.conn.Exec(sql)) }

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/zeebo/xxh3"
+	"paddock/internal/base/sqlcall"
 
-	"paddock/internal/base/hrana"
+	"github.com/zeebo/xxh3"
 )
 
 // A list speaks for the file that a tenant came from, and the migrations that it names may be added long afterwards.
@@ -40,7 +40,7 @@ func (s Standing) Pin(q Query) (uint64, error) {
 		return 0, nil
 	}
 	listed, err := q.list()
-	if _, unreadable := errors.AsType[*hrana.Error](err); err != nil && !unreadable {
+	if _, unreadable := errors.AsType[*sqlcall.Error](err); err != nil && !unreadable {
 		return 0, err
 	}
 	return pinOf(listed), nil

@@ -1,4 +1,4 @@
-package hrana
+package sqlcall
 
 import (
 	"slices"
@@ -52,12 +52,45 @@ func (p *Planner) Add(plan *txn.Plan, index int, req *Request, hook func(*txn.St
 //
 // The exception is a transaction that a client library begins for itself, and so means to go on with. Its BEGIN is in a batch,
 // or asks for no rows. SQL that an application hands to execute() always asks for rows, since the library doesn't read it.
-func (b *Body) Foresee(plan *txn.Plan) {
-	if b.MayClose && (plan.Autocommit() || !slices.ContainsFunc(b.Requests, mayBeLibrarys)) {
+func (c *Call) Foresee(plan *txn.Plan) {
+	if c.MayClose && (plan.Autocommit() || !slices.ContainsFunc(c.Requests, mayBeLibrarys)) {
 		plan.MayClose()
 	}
 }
 
 func mayBeLibrarys(r Request) bool {
 	return r.Type == Batch || r.Type == Execute && r.Steps[0].SkipRows
+}
+
+// RolledBackUnasked says whether a batch has ended a transaction by a ROLLBACK that the application may
+// not know of. One stock client adds that to any script, on the condition that a statement fails. The
+// transaction then counts as lost, or its later statements would commit. inherited says that the batch
+// began inside one.
+func (r *Request) RolledBackUnasked(outcomes []Outcome, inherited bool) bool {
+	last := len(r.Steps) - 1
+	if last < 1 || outcomes[last] != Succeeded || len(r.Steps[last].Condition) == 0 || sqltext.Classify(r.Steps[last].SQL.Text) != sqltext.Rollback {
+		return false
+	}
+	if r.Steps[last].Condition.Holds(slices.Repeat([]Outcome{Succeeded}, last), false) {
+		return false // it is the application's own, which needs no failure
+	}
+	var meant txn.State // the transaction, as the script means it to be
+	if inherited {
+		meant = txn.Open()
+	}
+	own := !inherited
+	for i, step := range r.Steps[:last] {
+		kind := sqltext.Classify(step.SQL.Text)
+		own = own || txn.Opens(kind) && kind != sqltext.Savepoint && outcomes[i] == Succeeded
+		if own || outcomes[i] != Skipped || kind != sqltext.Commit && kind != sqltext.Rollback {
+			meant.Suppose(kind, step.SQL.Text)
+		}
+	}
+	return meant.Inside()
+}
+
+// AsksBeforeClose says whether the requests before a close end by asking how the others have left their transaction.
+// Their client goes on with one that they have failed to end, so that close fails too.
+func AsksBeforeClose(before []Request) bool {
+	return len(before) > 1 && before[len(before)-1].Type == GetAutocommit
 }

@@ -1,38 +1,22 @@
-// Package hrana decodes the requests and encodes the answers of Hrana, libSQL's protocol, as JSON
-// over HTTP. It uses no reflection, and allocates nothing once its buffers have grown.
-package hrana
+// Package sqlcall has what a client asks of a tenant's SQL, and what comes of it, in no protocol's encoding.
+// An adapter, such as package hrana, decodes a [Call] and its [Header], and encodes the results.
+package sqlcall
 
-import "paddock/internal/base/buffer"
-
-// A Body is one decoded HTTP request: a pipeline, or a cursor as a pipeline of one batch. Its
-// slices point into the JSON and into buffers that the next decoding reuses. Requests and their steps
+// A Call is requests that run in order on one session. Its requests and their steps
 // may be changed, but not the bytes and conditions that they point to.
-type Body struct {
-	Baton    []byte // empty on a new stream
+type Call struct {
+	Baton    []byte // names the session, and is empty for a new one
 	Requests []Request
 	Options
-
-	steps  []Step
-	args   []Arg
-	values []Value
-	conds  []Cond
-	text   []byte // strings that had escapes, and blobs
-	roomy  bool   // the lists have room for the next body
 }
 
-// Options are what a body says besides its baton and its requests.
+// Options are what a call says besides its baton and its requests.
 type Options struct {
 	Cursor   bool   // it asks for one
-	MayClose bool   // its sender can't tell yet whether a close comes next: see [Body.Foresee]
+	MayClose bool   // its sender can't tell yet whether a close comes next: see [Call.Foresee]
 	Pinned   bool   // its sender declares that it never goes on with another stream, so its PRAGMAs may outlast the request
 	Traits   Fields // of NullBaton, NullIndex and Reordered, those that it has
-	Echo     uint64 // the highest replication_index that its connection has been given: see [Answer.Mark]
-}
-
-// Release empties a body, and gives up its memory for others' use.
-func (b *Body) Release() {
-	buffer.Release(b.text)
-	*b = Body{}
+	Echo     uint64 // the highest replication_index that its connection has been given
 }
 
 // A RequestType says what a Request asks for.
@@ -49,13 +33,6 @@ const (
 	GetAutocommit
 	Close
 )
-
-var requestNames = [...]string{
-	Execute: "execute", Batch: "batch", Sequence: "sequence", Describe: "describe",
-	StoreSQL: "store_sql", CloseSQL: "close_sql", GetAutocommit: "get_autocommit", Close: "close",
-}
-
-func (t RequestType) String() string { return requestNames[t] }
 
 // A Request is one request on a stream.
 type Request struct {
@@ -125,25 +102,23 @@ type Condition []Cond
 
 // A Cond is one node of a Condition.
 type Cond struct {
-	kind condKind
-	step int32
-	size int32 // nodes in this subtree
+	Kind CondKind
+	Step int32 // for IfOK and IfError
+	Size int32 // nodes in this subtree
 }
 
-type condKind uint8
+// A CondKind says what a Cond asks.
+type CondKind uint8
 
+// The kinds of condition.
 const (
-	condOK condKind = iota + 1
-	condError
-	condNot
-	condAnd
-	condOr
-	condAutocommit
+	IfOK CondKind = iota + 1
+	IfError
+	IfNot
+	IfAll
+	IfAny
+	IfAutocommit
 )
-
-var condNames = [...]string{
-	condOK: "ok", condError: "error", condNot: "not", condAnd: "and", condOr: "or", condAutocommit: "is_autocommit",
-}
 
 // An Outcome is what became of a step.
 type Outcome uint8
@@ -160,18 +135,18 @@ func (c Condition) Holds(earlier []Outcome, autocommit bool) bool {
 	if len(c) == 0 {
 		return true
 	}
-	switch root := c[0]; root.kind {
-	case condOK:
-		return earlier[root.step] == Succeeded
-	case condError:
-		return earlier[root.step] == Failed
-	case condAutocommit:
+	switch root := c[0]; root.Kind {
+	case IfOK:
+		return earlier[root.Step] == Succeeded
+	case IfError:
+		return earlier[root.Step] == Failed
+	case IfAutocommit:
 		return autocommit
-	case condNot:
+	case IfNot:
 		return !c[1:].Holds(earlier, autocommit)
 	default:
-		decisive := root.kind == condOr
-		for rest := c[1:root.size]; len(rest) > 0; rest = rest[rest[0].size:] {
+		decisive := root.Kind == IfAny
+		for rest := c[1:root.Size]; len(rest) > 0; rest = rest[rest[0].Size:] {
 			if rest.Holds(earlier, autocommit) == decisive {
 				return decisive
 			}
@@ -180,15 +155,15 @@ func (c Condition) Holds(earlier []Outcome, autocommit bool) bool {
 	}
 }
 
-// AsksAutocommit says whether a body ends by asking if its stream is in a transaction. A cursor can do that only with a step's condition.
-func (b *Body) AsksAutocommit() bool {
-	if len(b.Requests) == 0 {
+// AsksAutocommit says whether a call ends by asking if its stream is in a transaction. A cursor can do that only with a step's condition.
+func (c *Call) AsksAutocommit() bool {
+	if len(c.Requests) == 0 {
 		return false
 	}
-	last := &b.Requests[len(b.Requests)-1]
+	last := &c.Requests[len(c.Requests)-1]
 	if len(last.Steps) == 0 {
 		return last.Type == GetAutocommit
 	}
 	condition := last.Steps[len(last.Steps)-1].Condition
-	return len(condition) == 1 && condition[0].kind == condAutocommit
+	return len(condition) == 1 && condition[0].Kind == IfAutocommit
 }
