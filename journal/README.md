@@ -37,6 +37,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Clocks](clocks.md) | Nothing expires except by a vote of several machines |
 | [The coordinator](coordinator.md) | It keeps membership alone, and can be rebuilt from nothing |
 | [Moves](moves.md) | An ordinary takeover, after warming the target |
+| [A tenant's life](tenant-life.md) | One state machine hands out the steps of opening, sleeping, moving and deleting, and the simulation runs it |
 | [When a zone's survivors are busy](busy-survivors.md) | A client's window widens by time, and nothing is forwarded to a silent partner. The cores remain the limit |
 | [Dealing out the buddies](buddies.md) | Each worker is drawn equally often from each zone, so a lost zone's tenants fall evenly |
 | [Zones](zones.md) | Standbys stay out of their writer's zone, a third worker relays fences, and a worker's partners tell it that it flaps |

@@ -7,13 +7,14 @@ import (
 	"paddock/internal/worker/query/job"
 )
 
+const tailIfOpen = "\x00\x00\x01"
+
 func TestATailThatMeetsASleepWakesNobody(t *testing.T) {
 	f := newFleet(t, 1, Config{})
 	f.create("a")
 	must(f.send(request("a", call.Sleep, "")))
 	asleep := f.head("a").Version
-	const ifOpen = "\x00\x00\x01"
-	f.refused(request("a", call.Tail, ifOpen), job.ErrAsleep.Code)
+	f.refused(request("a", call.Tail, tailIfOpen), job.ErrAsleep.Code)
 	if now := f.head("a").Version; now != asleep {
 		t.Errorf("the head went from %v to %v", asleep, now)
 	}

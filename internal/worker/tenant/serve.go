@@ -121,14 +121,14 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 	return a.pipeline(ctx, a.Body, a.Room[:0], nil)
 }
 
-// enter counts the attempt in its tenant's life. An operation waits if the tenant has just been found idle. If that
+// enter counts the attempt in its tenant's life. A call other than SQL waits if the tenant has just been found idle. If that
 // does go to sleep, the attempt starts again and wakes it.
 func (a *attempt) enter(ctx context.Context) error {
 	visit, wait := a.t.life.Admit(a.class())
 	a.visit.Exit() // of an earlier run that met stale indexes
 	a.visit = visit
 	switch {
-	case wait:
+	case wait && !a.Op.OpensNothing(): // those couldn't wake it afterwards
 		ctx, cancel := context.WithDeadline(ctx, a.deadline)
 		defer cancel()
 		return a.t.do(ctx, lifecycle.Admission, nil)
@@ -142,7 +142,7 @@ func (a *attempt) class() lifecycle.Class {
 	switch {
 	case a.SQL.InTransaction():
 		return lifecycle.Transaction
-	case a.Op.SQL(), a.Op == call.RollBack:
+	case a.Op.SQL():
 		return lifecycle.Statement
 	case a.Op == call.Show, a.Op == call.Tail:
 		return lifecycle.Poll

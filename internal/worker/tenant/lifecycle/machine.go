@@ -45,7 +45,7 @@ type Visit struct {
 // request must not begin before a job of the kind [Admission] has succeeded (J3).
 func (m *Machine) Admit(c Class) (_ Visit, wait bool) {
 	s := State(m.state.Add(uint64(c)))
-	return Visit{m, c}, c == Operation && s.Reason() == Idleness && !fault.Off(fault.J3Admission)
+	return Visit{m, c}, (c == Operation || c == Poll) && s.Reason() == Idleness && !fault.Off(fault.J3Admission)
 }
 
 // Exit ends the count. A second call does nothing.

@@ -44,7 +44,7 @@ type Class State
 
 // The classes.
 const (
-	// A Poll only looks, and may come without a pause, so it keeps no tenant awake.
+	// A Poll only looks, and may come without a pause, so it keeps no tenant awake. It waits for an idle sleep as an operation does.
 	Poll Class = 0
 	// A Statement is SQL. If the tenant leaves first it has had no effect, or has a receipt, so it can be sent again.
 	Statement Class = 1 << firstCount
