@@ -20,7 +20,7 @@ linters:
         cluster:
           files: ["**/internal/cluster/**", "**/internal/coordinator/**", "!$test"]
           list-mode: lax
-          allow: [paddock/api, paddock/internal/base, paddock/internal/storage$, paddock/internal/cluster]
+          allow: [paddock/api, paddock/internal/base, paddock/internal/storage$, paddock/internal/storage/oldcopy, paddock/internal/cluster]
           deny: [{pkg: paddock/}]
         store:
           files: ["**/internal/store/**", "!$test"]
@@ -85,7 +85,7 @@ linters:
           list-mode: lax
           deny: [{pkg: paddock/internal/base/hrana, desc: use the call's sqlcall.Header}]
         decisions:
-          files: ["**/internal/worker/replication/protocol/*.go", "**/internal/worker/tenant/lifecycle/*.go", "**/internal/store/quorum/*.go", "**/internal/base/health/*.go", "**/internal/base/olddisk/*.go", "!$test"]
+          files: ["**/internal/worker/replication/protocol/*.go", "**/internal/worker/tenant/lifecycle/*.go", "**/internal/store/quorum/*.go", "**/internal/base/health/*.go", "**/internal/base/olddisk/*.go", "**/internal/storage/oldcopy/watermark/*.go", "!$test"]
           list-mode: lax
           deny: [{pkg: net}, {pkg: os}, {pkg: syscall}]
     misspell:

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"paddock/internal/base/clusterid"
+	"paddock/internal/base/statefile"
 )
 
 // ErrNoCluster means that a directory doesn't say which cluster it belongs to.
@@ -54,7 +55,7 @@ func (c Config) OwnCluster() (clusterid.ID, error) {
 }
 
 func savedViewOf(dir string) (saved savedView) {
-	if (cache{path: filepath.Join(dir, "cluster", "view")}).read(&saved) != nil {
+	if (statefile.File{Path: filepath.Join(dir, "cluster", "view")}).Read(&saved) != nil {
 		return nil
 	}
 	return saved

@@ -45,12 +45,13 @@ func TestAWorkerThatStartedBeforeTheFoundingGoesOnAfterIt(t *testing.T) {
 	s, n := memory.New(), join(t, "new", t.TempDir())
 	b, err := n.UseStorage(unchecked{s}, "")
 	must(t, err)
-	if err := b.confirm(t.Context()); !errors.Is(err, storage.ErrWrongStorage) {
+	call := func() error { _, err := b.Storage().Read(t.Context(), "acme"); return err }
+	if err := call(); !errors.Is(err, storage.ErrWrongStorage) {
 		t.Fatal(err)
 	}
 	storagetest.Found(t, s, storagetest.Cluster)
 	_, err = s.Claim(t.Context(), storage.IdentityName, 100) // by a repeated founding that was cut off
-	if err = errors.Join(err, b.confirm(t.Context())); err != nil || b.Wrong() != nil || !n.member().Up() {
+	if err = errors.Join(err, call()); err != nil || b.Wrong() != nil || !n.member().Up() {
 		t.Errorf("got %v and %v, and the worker is %s", err, b.Wrong(), n.member().State)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"paddock/internal/base/clusterid"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/statefile"
 	"paddock/internal/storage"
 )
 
@@ -43,8 +44,11 @@ func lockDir(dir string) (*flock.Flock, error) {
 	return lock, err
 }
 
-func (n *Node) cache(name string) cache {
-	return cache{filepath.Join(n.config.Dir, "cluster", name), n.config.Logger}
+// All that this package stores or sends has the form of a state file.
+var encode, decode = statefile.Encode, statefile.Decode
+
+func (n *Node) cache(name string) statefile.File {
+	return statefile.File{Path: filepath.Join(n.config.Dir, "cluster", name), Log: n.config.Logger}
 }
 
 // A label says whose a worker's directory is. A store keeps the like in its index, and a coordinator
@@ -127,7 +131,7 @@ func (n *Node) ownDir() (err error) {
 
 	l, err := readLabel(dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = n.cache("worker").read(&l.Worker) // all that release 0.1 wrote
+		err = n.cache("worker").Read(&l.Worker) // all that release 0.1 wrote
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		err = n.checkUnmarked()
@@ -163,8 +167,8 @@ func holdsLog(dir string) (bool, error) {
 // checkUnmarked passes a directory that names no worker only if it is from before that was written down. Whatever
 // writes a name also notes where storage is, before it saves a record.
 func (n *Node) checkUnmarked() error {
-	_, record := os.Stat(n.cache("record").path)
-	if _, location := os.Stat(n.cache("storage").path); record == nil && errors.Is(location, fs.ErrNotExist) {
+	_, record := os.Stat(n.cache("record").Path)
+	if _, location := os.Stat(n.cache("storage").Path); record == nil && errors.Is(location, fs.ErrNotExist) {
 		return nil
 	}
 	return errors.New("log/label and cluster/label are both missing")

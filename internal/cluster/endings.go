@@ -12,6 +12,7 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/statefile"
 	"paddock/internal/cluster/token"
 )
 
@@ -22,10 +23,11 @@ const (
 	maxEndings         = 4096 // of sources, and as many of tenants
 	maxEndingsInRecord = 128
 	tradeWait          = time.Second
+	tradeEvery         = 2 * time.Second
 )
 
 type endings struct {
-	saver
+	statefile.Saver
 	sources, tenants feed[[]token.Ending]
 }
 
@@ -42,13 +44,13 @@ type endingsNote struct {
 func (n *Node) keepEndings() {
 	e, file := &n.endings, n.cache("endings")
 	var saved endingsNote
-	if !file.load(&saved) || saved.Cluster != n.config.Cluster.Number {
+	if !file.Load(&saved) || saved.Cluster != n.config.Cluster.Number {
 		saved = endingsNote{}
 	}
 	e.sources.publish(&saved.Sources)
 	e.tenants.publish(&saved.Tenants)
-	e.save = func() {
-		file.save(endingsNote{Cluster: n.config.Cluster.Number, Sources: n.Endings(), Tenants: *e.tenants.current()})
+	e.Save = func() {
+		file.Save(endingsNote{Cluster: n.config.Cluster.Number, Sources: n.Endings(), Tenants: *e.tenants.current()})
 	}
 	n.peers.Handle(peer.Endings, func(r *peer.Request) error {
 		var told, reply endingsNote
@@ -56,7 +58,7 @@ func (n *Node) keepEndings() {
 			return err
 		}
 		if e.take(told) {
-			e.await(r.Context())
+			e.Await(r.Context())
 		}
 		if reply.Digest = e.digest(); reply.Digest != told.Digest {
 			reply.Sources = n.Endings()
@@ -84,7 +86,7 @@ func (e *endings) take(note endingsNote) (news bool) {
 	}
 	add(&e.sources, note.Sources)
 	if add(&e.tenants, note.Tenants); news {
-		e.ask()
+		e.Ask()
 	}
 	return news
 }
@@ -105,7 +107,7 @@ func (n *Node) SpreadEndings(ctx context.Context, tenants ...token.Ending) {
 	note := endingsNote{Tenants: tenants}
 	n.endings.take(note)
 	n.tradeEndings(ctx, tradeWait, n.keepers(), note)
-	n.endings.await(ctx)
+	n.endings.Await(ctx)
 }
 
 // GatherEndings takes in those of every worker and keeper that answers, and returns the tenants'.
@@ -149,7 +151,7 @@ func (n *Node) tradeEndings(ctx context.Context, wait time.Duration, nodes []str
 // It also mends a record that has gone back.
 func (r *Records) followEndings() {
 	n := r.node
-	for enrolled, running := false, true; running; running = ctxtime.Sleep(n.ctx, lookEvery) {
+	for enrolled, running := false, true; running; running = ctxtime.Sleep(n.ctx, tradeEvery) {
 		if !enrolled || r.failing.Load() || n.announcedRecord.Load() > r.Current().Version {
 			enrolled = n.Start() != 0
 			n.tradeEndings(n.ctx, tradeWait, append(n.keepers(), n.someCompany(revisited)...), endingsNote{})

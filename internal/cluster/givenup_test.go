@@ -4,7 +4,10 @@ import (
 	"errors"
 	"testing"
 
+	"paddock/internal/base/peer"
 	"paddock/internal/storage"
+	"paddock/internal/storage/oldcopy/watermark"
+	"paddock/internal/storage/storagetest"
 )
 
 func TestAReturningWorkerStopsOthersUnlessItsEraWasGivenUp(t *testing.T) {
@@ -41,9 +44,8 @@ func TestAReturningWorkerStopsOthersUnlessItsEraWasGivenUp(t *testing.T) {
 				from.rebuild()
 			}
 			for range 2 { // before its first check, and after
-				if returning.exchange(t.Context(), "b").Clock == 0 {
-					t.Fatal("the other worker didn't answer")
-				}
+				_, err := returning.node.peers.Call(t.Context(), "b", peer.Mark, reportOf(t, "a", other.node))
+				must(t, err)
 				if _, err := other.Storage().Read(t.Context(), "acme"); errors.Is(err, storage.ErrWrongStorage) != c.stops {
 					t.Errorf("the other worker got %v", err)
 				}
@@ -58,7 +60,37 @@ func TestMarksOfAWorkerThatServesCountInAnyEra(t *testing.T) {
 	b, err := join(t, "a", dir).UseStorage(unchecked{own}, "")
 	must(t, err)
 	_, err = b.Storage().Read(t.Context(), "acme")
-	if era := b.withNews(mark{}, 0).Era; err != nil || era != "" {
-		t.Errorf("its marks are of the era %q (%v)", era, err)
+	asker := dial(t, "b", Worker, b.node)
+	learnsOf(t, asker, b.node)
+	var report watermark.Report
+	if err := errors.Join(err, decode("its report", reportOf(t, "a", asker), &report)); err != nil || report.Era != "" {
+		t.Errorf("its marks are of the era %q (%v)", report.Era, err)
+	}
+}
+
+func reportOf(t *testing.T, worker string, asker *Node) []byte {
+	t.Helper()
+	report, err := asker.peers.Call(t.Context(), worker, peer.Mark, encode(watermark.Report{}))
+	must(t, err)
+	return report
+}
+
+func TestATenantsHeadIsMirroredToAWorkerOfTheView(t *testing.T) {
+	writer, second := join(t, "a", t.TempDir()), join(t, "b", t.TempDir())
+	told := make(chan watermark.Report, 1)
+	second.peers.Handle(peer.Mark, func(r *peer.Request) error {
+		var report watermark.Report
+		if decode("a report", r.Body, &report) == nil && len(report.Frontier) > 0 {
+			told <- report
+		}
+		return nil
+	})
+	writer.change(func() { writer.roster.announced(second.member()) })
+	writer.rebuild()
+	b, err := writer.UseStorage(unchecked{founded(t)}, "")
+	must(t, err)
+	must(t, b.Storage().Publish(t.Context(), "acme", storagetest.Head(1, 1)))
+	if got := (<-told).Frontier; got[0].Name != "acme" {
+		t.Errorf("it was given %v", got)
 	}
 }

@@ -47,7 +47,7 @@ func (v savedView) ofFirstRelease() bool {
 // loadView returns the cached view, unless it is another cluster's.
 func (n *Node) loadView() (members []Member, found bool) {
 	var saved savedView
-	if !n.cache("view").load(&saved) {
+	if !n.cache("view").Load(&saved) {
 		return nil, false
 	}
 	if id, known := saved.cluster(); known && id.Number != n.config.Cluster.Number {
@@ -84,7 +84,7 @@ func (n *Node) saveView() {
 		}
 		saved = append(saved, entry)
 	}
-	n.cache("view").save(saved)
+	n.cache("view").Save(saved)
 }
 
 // announcements returns the members with no wishes applied, since those may be withdrawn.

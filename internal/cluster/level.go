@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
+	"paddock/internal/base/statefile"
 	"paddock/internal/storage"
 )
 
@@ -25,8 +26,8 @@ type savedLevel struct {
 	level.Stamp
 }
 
-func levelFile(dir string) cache {
-	return cache{filepath.Join(dir, "cluster", "level"), slog.New(slog.DiscardHandler)}
+func levelFile(dir string) statefile.File {
+	return statefile.File{Path: filepath.Join(dir, "cluster", "level"), Log: slog.New(slog.DiscardHandler)}
 }
 
 // followLevel fails, before the node has changed anything, if its directory is of a level at which this release can't run.
@@ -34,8 +35,8 @@ func levelFile(dir string) cache {
 func (n *Node) followLevel(used bool) error {
 	tracker, file := n.config.Level, n.cache("level")
 	var saved savedLevel
-	known := file.load(&saved) && saved.Cluster == n.config.Cluster.Number
-	if !known && used && n.config.Cluster.Adopted && !n.cache("directory").load(new(uint64)) { // releases before levels wrote neither file
+	known := file.Load(&saved) && saved.Cluster == n.config.Cluster.Number
+	if !known && used && n.config.Cluster.Adopted && !n.cache("directory").Load(new(uint64)) { // releases before levels wrote neither file
 		known, saved.Stamp = true, level.First.Stamp()
 	}
 	if known {
@@ -49,7 +50,7 @@ func (n *Node) followLevel(used bool) error {
 		saving.Lock()
 		defer saving.Unlock()
 		if next.Level > saved.Level || next.Cluster != saved.Cluster {
-			if err = file.replace(encode(next)); err == nil {
+			if err = file.Replace(encode(next)); err == nil {
 				saved = next
 			}
 		}
@@ -95,7 +96,7 @@ func (n *Node) levelOf(r *Record) level.Stamp {
 func (n *Node) AwaitLevel(ctx context.Context, s storage.Storage) error {
 	tracker := n.config.Level
 	fits := func(r *Record) bool { return cmp.Or(n.levelOf(r).Level, tracker.Known()) >= tracker.Oldest }
-	if cached := new(Record); n.cache("record").read(cached) == nil && fits(cached) {
+	if cached := new(Record); n.cache("record").Read(cached) == nil && fits(cached) {
 		return nil
 	}
 	var refusal error

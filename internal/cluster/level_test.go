@@ -110,11 +110,11 @@ func TestALevelThatCouldNotBeSavedIsSavedOnceTheDiskWorks(t *testing.T) {
 	must(t, err)
 	defer n.Close()
 	file := n.cache("level")
-	must(t, os.MkdirAll(filepath.Join(file.path, "in the way"), 0o700))
+	must(t, os.MkdirAll(filepath.Join(file.Path, "in the way"), 0o700))
 	n.Level().Learn(level.Stamp{Level: 2, Release: "7.7"})
-	must(t, os.RemoveAll(file.path))
+	must(t, os.RemoveAll(file.Path))
 	var saved savedLevel
-	for deadline := time.Now().Add(30 * time.Second); file.read(&saved) != nil || saved.Level != 2; time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(30 * time.Second); file.Read(&saved) != nil || saved.Level != 2; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("the directory has %+v, so the earlier release would start on it", saved)
 		}

@@ -82,7 +82,7 @@ type TenantLoad struct {
 }
 
 // Serves says whether the worker is enrolled, and storage has passed its latest check.
-func (b *Binding) Serves() bool { return b.confirmed.Load() && b.node.Start() != 0 }
+func (b *Binding) Serves() bool { return b.Confirmed() && b.node.Start() != 0 }
 
 // ReportLoad has measure called whenever another node asks for this one's load. Until then a
 // worker says that it is starting.

@@ -1,20 +1,18 @@
 package cluster
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/base/olddisk"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
+	"paddock/internal/storage/oldcopy"
 )
 
 // work runs a worker until it has enrolled and changed the cluster record, and stops it cleanly.
@@ -70,8 +68,8 @@ func TestAWorkerWithAnOldMarkKeepsNoRecordOfALostHistory(t *testing.T) {
 	must(t, errors.Join(err, os.WriteFile(path, idle, 0o600)))
 	if err := reach(t, dir, old, ""); !errors.Is(err, storage.ErrWrongStorage) {
 		t.Errorf("on a copy with an earlier record: %v", err)
-	} else if wrong, _ := errors.AsType[*wrongStorage](err); wrong.lacks.Name != "" {
-		t.Errorf("it would stop other workers, by telling them of %v", wrong.lacks)
+	} else if wrong, _ := errors.AsType[*oldcopy.WrongStorage](err); wrong.Missing.Name != "" {
+		t.Errorf("it would stop other workers, by telling them of %v", wrong.Missing)
 	}
 
 	other := *lost
@@ -129,23 +127,4 @@ func TestAReplacedWorkerEndsThoughNoPeerTellsIt(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Error("both still run")
 	}
-}
-
-func TestComparingManyMarksTakesAsLongAsOneRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		slow := storage.Intercept(founded(t), func(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
-			time.Sleep(time.Second)
-			return run(ctx)
-		})
-		b := &Binding{node: &Node{config: Config{Name: "a"}}, storage: unchecked{slow}, marks: marks{known: map[string]lease.Version{}}}
-		b.landmarks.grouped, b.landmarks.Landmarks = oneGroup{}, olddisk.NewLandmarks(oneGroup{}.GroupOf, olddisk.Landmark{}, nil)
-		began := time.Now()
-		_, err := b.compare(t.Context(), map[string]lease.Version{"a": {}, "b": {}, "c": {Lease: 1}, "d": {}})
-		if took := time.Since(began); took != time.Second || !errors.Is(err, storage.ErrWrongStorage) {
-			t.Errorf("after %v: %v", took, err)
-		}
-		if _, kept := b.marks.all()["c"]; !kept {
-			t.Error("the mark that storage fell short of is forgotten")
-		}
-	})
 }

@@ -69,7 +69,7 @@ func TestACacheDoesNotKeepAStoppedWorkerDrained(t *testing.T) {
 	dir := t.TempDir()
 	n, err := Join(config("a", dir))
 	must(t, errors.Join(err, n.Close()))
-	n.cache("view").save([]Member{{Name: "b", Role: Worker, State: Drained}, {Name: "c", Role: Worker, State: Draining}})
+	n.cache("view").Save([]Member{{Name: "b", Role: Worker, State: Drained}, {Name: "c", Role: Worker, State: Draining}})
 	if view := join(t, "a", dir).View(); len(view.Members) != 3 || slices.ContainsFunc(view.Members, Member.Draining) {
 		t.Errorf("it knows %+v", view.Members)
 	}

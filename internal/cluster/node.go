@@ -143,7 +143,7 @@ func Join(c Config) (*Node, error) {
 func (n *Node) Close() error {
 	n.stop()
 	n.tasks.Wait()
-	n.endings.close()
+	n.endings.Close()
 	return errors.Join(n.peers.Close(), n.lock.Unlock())
 }
 

@@ -67,7 +67,7 @@ func (u OfflineUpgrade) Run(ctx context.Context) (raised int, err error) {
 	var due []string
 	for _, dir := range u.Dirs {
 		var saved savedLevel
-		if levelFile(dir).read(&saved) != nil || saved.Cluster != target.Cluster || saved.Level < target.Level {
+		if levelFile(dir).Read(&saved) != nil || saved.Cluster != target.Cluster || saved.Level < target.Level {
 			due = append(due, dir)
 		}
 	}
@@ -76,7 +76,7 @@ func (u OfflineUpgrade) Run(ctx context.Context) (raised int, err error) {
 	}
 	for _, dir := range u.Dirs {
 		if slices.Contains(due, dir) {
-			err = levelFile(dir).replace(encode(target))
+			err = levelFile(dir).Replace(encode(target))
 		}
 		if err = cmp.Or(err, giveToOwner(dir)); err != nil {
 			return 0, fmt.Errorf("%w: correct that, and run this again", err)
@@ -91,7 +91,7 @@ func giveToOwner(dir string) error {
 	if err != nil {
 		return err
 	}
-	return os.Lchown(levelFile(dir).path, int(lock.Sys().(*syscall.Stat_t).Uid), -1)
+	return os.Lchown(levelFile(dir).Path, int(lock.Sys().(*syscall.Stat_t).Uid), -1)
 }
 
 // cluster returns the id that all the directories share.

@@ -28,7 +28,7 @@ func earlierDir(t *testing.T, at level.Level, members ...Member) string {
 	dir := withView(t, saved...)
 	must(t, os.WriteFile(lockPath(dir), nil, 0o600))
 	if at != 0 {
-		must(t, levelFile(dir).replace(encode(savedLevel{config("", "").Cluster.Number, at.Stamp()})))
+		must(t, levelFile(dir).Replace(encode(savedLevel{config("", "").Cluster.Number, at.Stamp()})))
 	}
 	return dir
 }
@@ -137,10 +137,10 @@ func TestAnOfflineUpgradeChangesNothingWhileTheClusterMayRun(t *testing.T) {
 func TestAnOfflineUpgradeLowersNoLevelAndGoesOnAfterAFailure(t *testing.T) {
 	t.Parallel()
 	c, dirs := config("tool", ""), []string{earlierDir(t, level.Fourth), earlierDir(t, level.First), earlierDir(t, 0)}
-	must(t, os.MkdirAll(filepath.Join(levelFile(dirs[2]).path, "in the way"), 0o700))
+	must(t, os.MkdirAll(filepath.Join(levelFile(dirs[2]).Path, "in the way"), 0o700))
 	_, err := raiseOffline(t.Context(), c, false, dirs...)
 	says(t, err, "run this again")
-	must(t, os.RemoveAll(levelFile(dirs[2]).path))
+	must(t, os.RemoveAll(levelFile(dirs[2]).Path))
 	owner := os.Getuid()
 	if owner == 0 { // as with sudo
 		owner = 1234
@@ -149,11 +149,11 @@ func TestAnOfflineUpgradeLowersNoLevelAndGoesOnAfterAFailure(t *testing.T) {
 	_, err = raiseOffline(t.Context(), c, false, dirs...)
 	must(t, err)
 	for i, want := range []level.Level{level.Fourth, level.Third, level.Third} {
-		if saved := new(savedLevel); levelFile(dirs[i]).read(saved) != nil || saved.Level != want {
+		if saved := new(savedLevel); levelFile(dirs[i]).Read(saved) != nil || saved.Level != want {
 			t.Errorf("directory %d is at level %d, want %d", i, saved.Level, want)
 		}
 	}
-	if info, err := os.Stat(levelFile(dirs[2]).path); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != owner {
+	if info, err := os.Stat(levelFile(dirs[2]).Path); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != owner {
 		t.Errorf("the node's user can't read its level: %v", err)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/statefile"
 	"paddock/internal/storage"
 )
 
@@ -53,7 +54,7 @@ type Records struct {
 func (n *Node) OpenRecord(ctx context.Context, s storage.Storage) (*Records, error) {
 	r := &Records{node: n, storage: s, turn: make(chan struct{}, 1), enrolled: make(chan struct{})}
 	record := &Record{}
-	cached := n.cache("record").load(record)
+	cached := n.cache("record").Load(record)
 	r.record.publish(record)
 	if err := r.firstRead(ctx, cached); err != nil {
 		return nil, err
@@ -274,10 +275,10 @@ func (r *Records) update(ctx context.Context, check func(storage.State) error, c
 
 func (r *Records) follow() {
 	n := r.node
-	save, finish := n.cache("record").keep(func() any { return r.Current() })
-	defer finish()
-	defer save() // an earlier one may have failed
-	r.OnChange(func(*Record) { save() })
+	saver := statefile.Saver{Save: func() { n.cache("record").Save(r.Current()) }}
+	defer saver.Close()
+	defer saver.Ask() // an earlier one may have failed
+	r.OnChange(func(*Record) { saver.Ask() })
 	for {
 		wait := pollEvery
 		if r.failing.Load() || !n.View().Live {

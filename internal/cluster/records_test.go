@@ -114,10 +114,10 @@ func TestTheCachedRecordServesWhileStorageIsDown(t *testing.T) {
 
 func FuzzReadRecord(f *testing.F) {
 	f.Add(encode(Record{Version: 3, Removed: []string{"a"}, Keys: []byte{1}}))
-	f.Add([]byte{format + 1})
+	f.Add([]byte{2})
 	f.Fuzz(func(t *testing.T, b []byte) {
 		_, err := readRecord(lease.Head{Version: lease.Version{Lease: 1}, Content: lease.Content{Settings: b}})
-		if len(b) > 0 && b[0] != format && !errors.Is(err, wire.ErrVersion) {
+		if len(b) > 0 && b[0] != 1 && !errors.Is(err, wire.ErrVersion) {
 			t.Errorf("version %d gave %v", b[0], err)
 		}
 	})
@@ -185,7 +185,7 @@ func TestTheRecordIsFollowedWhileItsSaveHangs(t *testing.T) {
 	must(t, err)
 	defer n.Close()
 	defer close(w.released)
-	must(t, os.Mkdir(n.cache("record").path, 0o700))
+	must(t, os.Mkdir(n.cache("record").Path, 0o700))
 	r := open(t, n, s)
 	<-w.stuck
 	<-r.Enrolled()

@@ -15,11 +15,11 @@ import (
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/olddisk"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/voting"
 	"paddock/internal/storage"
+	"paddock/internal/storage/oldcopy/watermark"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"
 	"paddock/internal/store/slots"
@@ -33,7 +33,7 @@ var retries = backoff.Policy{First: 8 * time.Millisecond, Last: 320 * time.Milli
 // answer, its context ends, or 30 seconds have passed. An upload that has begun may take 30 more.
 type Client struct {
 	*connection
-	landmarks *olddisk.Landmarks // see [Client.Holding]
+	marks *watermark.Set // see [Client.Holding]
 }
 
 // A connection is what a client shares with those that are made from it.
@@ -84,7 +84,7 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *slots.Map
 
 // final says whether asking again, or asking another store, would be of no use.
 func final(err error) bool {
-	return err == nil || errors.Is(err, storage.ErrStale) || errors.Is(err, errInvalid) || errors.Is(err, errLacksLandmark) || errors.Is(err, storage.ErrUnlisted) ||
+	return err == nil || errors.Is(err, storage.ErrStale) || errors.Is(err, errInvalid) || errors.Is(err, errLacksMark) || errors.Is(err, storage.ErrUnlisted) ||
 		errors.Is(err, storage.ErrNoFile) || errors.Is(err, disk.ErrDeleted) || errors.Is(err, storage.ErrWrongStorage)
 }
 

@@ -154,7 +154,7 @@ func (n *node) dispatch(caller context.Context, from string, q *request) ([]byte
 		return nil, n.fenced(q, func() error { return n.files.put(n.ctx, *q) })
 	case opDelete:
 		// A deletion spreads from one store, so two must allow it before this one makes it.
-		if err := cmp.Or(n.show(q.landmark), n.heads.admit(n.ctx, quorum.Read, q.name, q.lease)); err != nil {
+		if err := cmp.Or(n.show(q.mark), n.heads.admit(n.ctx, quorum.Read, q.name, q.lease)); err != nil {
 			return nil, err
 		}
 		return nil, n.fenced(q, func() error { return n.files.delete(n.ctx, *q) })
@@ -166,7 +166,7 @@ func (n *node) dispatch(caller context.Context, from string, q *request) ([]byte
 		p, err := n.scan(caller, q.query, n.isPeer(from), q.op == opScanBehind)
 		return p.encode(), err
 	case opGather:
-		if err := n.show(q.landmark); err != nil {
+		if err := n.show(q.mark); err != nil {
 			return nil, err
 		}
 		return n.gather(caller, q.query)
@@ -194,7 +194,7 @@ func (n *node) dispatch(caller context.Context, from string, q *request) ([]byte
 }
 
 func (n *node) head(q *request) (storage.State, error) {
-	if err := cmp.Or(n.refuseEarlierMap(q.head), n.show(q.landmark)); err != nil {
+	if err := cmp.Or(n.refuseEarlierMap(q.head), n.show(q.mark)); err != nil {
 		return storage.State{}, err
 	}
 	return n.heads.call(n.ctx, q.head)

@@ -9,10 +9,10 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
-	"paddock/internal/base/olddisk"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
+	"paddock/internal/storage/oldcopy/watermark"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"
 	"paddock/internal/store/slots"
@@ -52,11 +52,11 @@ var opNames = [ops]string{
 
 type request struct {
 	op             op
-	rank           pace.Rank        // of its caller, as it arrives
-	head           quorum.Request   // opHead
-	landmark       olddisk.Landmark // that the group must have, if any
-	query          query            // for the scans
-	name           string           // the rest is for calls about files
+	rank           pace.Rank      // of its caller, as it arrives
+	head           quorum.Request // opHead
+	mark           watermark.Mark // that the group must have, if any
+	query          query          // for the scans
+	name           string         // the rest is for calls about files
 	lease          lease.Number
 	unhurried      bool     // as in a quorum.Request
 	moving         bool     // the change comes from the slot's old group, and passed the fence there
@@ -82,7 +82,7 @@ type query struct {
 // parts encodes the request without copying its data.
 func (q *request) parts(rank pace.Rank) [][]byte {
 	b := append(make([]byte, 0, 256), protocolFormat, byte(q.op), byte(rank))
-	b = wire.Uint(wire.Uint(wire.Bytes(b, q.landmark.Name), q.landmark.Version.Lease), q.landmark.Version.Seq)
+	b = wire.Uint(wire.Uint(wire.Bytes(b, q.mark.Name), q.mark.Version.Lease), q.mark.Version.Seq)
 	switch q.op {
 	case opHead:
 		b = q.head.Append(b)
@@ -103,7 +103,7 @@ func decodeRequest(b []byte) (*request, error) {
 	r := wire.NewReader(b)
 	r.Version("a call to a store", protocolFormat)
 	q := &request{op: op(r.Byte()), rank: min(pace.Rank(r.Byte()), pace.Open)}
-	q.landmark = olddisk.Landmark{Name: r.Text(), Version: lease.Version{Lease: lease.Number(r.Uint()), Seq: r.Uint()}}
+	q.mark = watermark.Mark{Name: r.Text(), Version: lease.Version{Lease: lease.Number(r.Uint()), Seq: r.Uint()}}
 	switch q.op {
 	case opHead:
 		q.head = quorum.ReadRequest(r)
@@ -218,7 +218,7 @@ var (
 // A reply is a version, an index into replyErrors, and then the result or the error's text.
 var replyErrors = []error{
 	nil, errUnavailable, storage.ErrStale, errElsewhere, errInvalid, storage.ErrNoFile, disk.ErrDeleted, disk.ErrDamaged,
-	storage.ErrWrongStorage, errLacksLandmark, storage.ErrUnlisted,
+	storage.ErrWrongStorage, errLacksMark, storage.ErrUnlisted,
 }
 
 func encodeReply(result []byte, err error) [][]byte {

@@ -18,17 +18,17 @@ import (
 // Stores can accept a loss with no worker's help. So they are asked, once for each head that a replica is served from.
 type eras struct {
 	*worker
-	acquaintance *cluster.Acquaintance
-	checked      *hint.Cache[xxh3.Uint128, struct{}]
-	noting       singleflight.Group
+	check   *cluster.EraCheck
+	checked *hint.Cache[xxh3.Uint128, struct{}]
+	noting  singleflight.Group
 }
 
 func (w *worker) newEras() *eras {
-	return &eras{worker: w, acquaintance: w.binding.Acquaint(w.records), checked: hint.New[xxh3.Uint128, struct{}](1 << 14)}
+	return &eras{worker: w, check: w.binding.CheckEras(w.records), checked: hint.New[xxh3.Uint128, struct{}](1 << 14)}
 }
 
 func (e *eras) of(ctx context.Context, tenant string, head lease.Head) (string, error) {
-	if err := e.acquaintance.Ensure(ctx); err != nil {
+	if err := e.check.Ensure(ctx); err != nil {
 		return "", err
 	}
 	key := xxh3.Hash128(head.Append(nil))

@@ -4,7 +4,7 @@
 //   - A worker's log is held to its witness and to its note in storage: see [Inquest] and [Lineage].
 //   - A store's directory is held to its witness or its ticket, and to what its peers remember: see [Seating] and [Roster].
 //   - A later group of stores is held to the first group's map of slots: see [Age].
-//   - Storage as a whole is held to the heads that workers have seen there: see [Landmarks].
+//   - Storage as a whole is held to the heads that workers have seen there: see package oldcopy.
 //
 // The package makes no I/O and reads no clock, and the simulation runs all of it but [Age]. The rules are named as in docs/internals/protocol.md.
 package olddisk

@@ -28,7 +28,7 @@ type weather struct {
 	Strangers                                    bool // any workers may start with other directories, and later with their own
 	Bucket                                       bool // storage is like S3
 	Notes                                        bool // workers note in storage how far their logs are
-	Marks                                        bool // workers hold a bucket to their landmarks
+	Marks                                        bool // workers hold a bucket to their marks
 	Witnesses                                    bool // machines keep witnesses, by which a start can prove its disk
 	Lapses                                       bool // workers' terms end now and then
 	FullHeads                                    bool // commits wait for all three members

@@ -5,35 +5,35 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/base/olddisk"
+	"paddock/internal/storage/oldcopy/watermark"
 	"paddock/internal/store/quorum"
 )
 
-// This file stands in for package cluster's calls around [olddisk.Landmarks], if the weather has marks.
+// This file stands in for package oldcopy's calls around [watermark.Set], if the weather has marks.
 
 const markEvery = time.Second
 
 type marks struct {
-	mark      olddisk.Landmark // as the worker's disk has it
-	landmarks *olddisk.Landmarks
+	mark  watermark.Mark // as the worker's disk has it
+	known *watermark.Set
 }
 
-// keepMarks leaves a landmark now and then, and trades rumours with the first worker.
+// keepMarks leaves a mark now and then, and trades gossip with the first worker.
 func (k *worker) keepMarks() {
 	w := k.world
 	k.mark.Name = ".worker." + k.name
-	if k.landmarks = olddisk.NewLandmarks(func(string) int { return 0 }, k.mark, nil); !w.Marks {
+	if k.known = watermark.NewSet(func(string) int { return 0 }, k.mark, nil); !w.Marks {
 		return
 	}
 	tell := func(from, to *worker) {
-		rumours := from.landmarks.Rumours(from.clock())
-		w.send(from.name, to.name, nil, func() { to.landmarks.Hear(rumours, to.clock()) })
+		gossip := from.known.Gossip(from.clock())
+		w.send(from.name, to.name, nil, func() { to.known.Hear(gossip, to.clock()) })
 	}
 	k.every(markEvery, func() {
 		if !k.onOldStorage() && !k.mark.Exposes(w.bucket[k.mark.Name].Head) {
 			k.mark.Version = lease.Version{Lease: 1, Seq: k.mark.Version.Seq + 1}
 			w.bucket.call(headCall{Request: quorum.PublishOf(k.mark.Name, lease.Head{Version: k.mark.Version})})
-			k.landmarks.Leave(k.mark, k.clock())
+			k.known.Leave(k.mark, k.clock())
 		}
 		if first := w.workers[0]; first.up {
 			tell(k, first)
@@ -43,7 +43,7 @@ func (k *worker) keepMarks() {
 }
 
 func (k *worker) onOldStorage() bool {
-	newest, known := k.landmarks.Newest(0)
+	newest, known := k.known.Newest(0)
 	return known && newest.Exposes(k.world.bucket[newest.Name].Head)
 }
 

@@ -3,10 +3,8 @@ package cluster
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -60,32 +58,6 @@ func TestNoCallSucceedsOnACopyThatIsSwappedInDuringIt(t *testing.T) {
 		if err := call(b.Storage()); !errors.Is(err, storage.ErrWrongStorage) || b.Wrong() == nil {
 			t.Errorf("%s gave %v, and the verdict is %v", kind, err, b.Wrong())
 		}
-	}
-}
-
-func TestIdleWorkersKnowTheNewestMarkOfOneThatTheyNeverAsk(t *testing.T) {
-	own := founded(t)
-	s := swapping{own, copyOf(t, own), new(atomic.Bool)}
-	var bindings []*Binding
-	for i := range 3 {
-		b, err := join(t, fmt.Sprint("w", i), t.TempDir()).UseStorage(unchecked{s}, "")
-		must(t, err)
-		_, err = b.Storage().Read(t.Context(), "near")
-		must(t, err)
-		if bindings = append(bindings, b); i > 0 { // each knows only the first
-			b.node.change(func() { b.node.roster.announced(bindings[0].node.member()) })
-			b.node.rebuild()
-		}
-	}
-	busy, idle := bindings[1], bindings[2]
-	must(t, busy.raise(t.Context(), storagetest.Head(1, 1)))
-	for start := time.Now(); len(idle.landmarks.Rumours(0)) == 0; time.Sleep(10 * time.Millisecond) {
-		if time.Since(start) > time.Minute {
-			t.Fatal("the mark didn't spread")
-		}
-	}
-	if _, err := idle.Storage().Claim(t.Context(), "near", 1); !errors.Is(err, storage.ErrWrongStorage) {
-		t.Errorf("the copy gave %v", err)
 	}
 }
 

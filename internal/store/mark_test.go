@@ -4,17 +4,17 @@ import (
 	"errors"
 	"testing"
 
-	"paddock/internal/base/olddisk"
 	"paddock/internal/storage"
+	"paddock/internal/storage/oldcopy/watermark"
 	"paddock/internal/storage/storagetest"
 )
 
-func TestAGroupThatLacksACallsLandmarkChangesNothing(t *testing.T) {
+func TestAGroupThatLacksACallsMarkChangesNothing(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, first)
 	r.fill(0, 2)
-	missing := olddisk.Landmark{Name: tenant(1), Version: storagetest.Head(2, 1).Version}
-	ctx, held := t.Context(), r.Holding(olddisk.NewLandmarks(r.GroupOf, missing, nil))
+	missing := watermark.Mark{Name: tenant(1), Version: storagetest.Head(2, 1).Version}
+	ctx, held := t.Context(), r.Holding(watermark.NewSet(r.GroupOf, missing, nil))
 	_, claim := held.Claim(ctx, tenant(0), 5)
 	_, read := held.Read(ctx, "absent")
 	_, hint := held.Read(ctx, tenant(0))
@@ -26,7 +26,7 @@ func TestAGroupThatLacksACallsLandmarkChangesNothing(t *testing.T) {
 		"publish":  held.Publish(ctx, tenant(0), storagetest.Head(5, 1)),
 		"deletion": held.DeleteFiles(ctx, tenant(0), 5, []string{"1-a"}),
 	} {
-		if !errors.Is(err, olddisk.Exposure{Landmark: missing}) {
+		if !errors.Is(err, watermark.Missing{Mark: missing}) {
 			t.Errorf("a %s got %v", call, err)
 		}
 	}
@@ -36,27 +36,27 @@ func TestAGroupThatLacksACallsLandmarkChangesNothing(t *testing.T) {
 	r.check(2)
 }
 
-func TestALandmarkThatOneStoreHasMissedExposesNothing(t *testing.T) {
+func TestAMarkThatOneStoreHasMissedExposesNothing(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, first)
 	must(t, r.cleanStops[first[0]]())
 	r.stop(first[0])
 	head := storagetest.Head(2, 1)
-	must(t, r.Publish(t.Context(), "landmark", head))
+	must(t, r.Publish(t.Context(), "mark", head))
 	r.start(first[0])
-	landmarks := olddisk.NewLandmarks(r.GroupOf, olddisk.Landmark{Name: "landmark", Version: head.Version}, nil)
-	fresh := r.newClient("fresh").Holding(landmarks) // which has nothing against that store
+	marks := watermark.NewSet(r.GroupOf, watermark.Mark{Name: "mark", Version: head.Version}, nil)
+	fresh := r.newClient("fresh").Holding(marks) // which has nothing against that store
 	for i := range 30 {
 		must(t, fresh.Publish(t.Context(), tenant(i), head))
 	}
 }
 
-func TestALandmarkInASealedSlotHoldsUpNoOtherTenant(t *testing.T) {
+func TestAMarkInASealedSlotHoldsUpNoOtherTenant(t *testing.T) {
 	t.Parallel()
 	r, head := newRig(t, first), storagetest.Head(1, 1)
 	batch, numbers := firstBatch(t, 1)
-	sealed := olddisk.Landmark{Name: tenant(numbers[0]), Version: head.Version}
+	sealed := watermark.Mark{Name: tenant(numbers[0]), Version: head.Version}
 	must(t, r.Publish(t.Context(), sealed.Name, head))
 	r.seal(batch)
-	must(t, r.Holding(olddisk.NewLandmarks(r.GroupOf, sealed, nil)).Publish(t.Context(), ".pinned", head))
+	must(t, r.Holding(watermark.NewSet(r.GroupOf, sealed, nil)).Publish(t.Context(), ".pinned", head))
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // withWorker runs a worker while it does something, and stops it cleanly.
-func withWorker(t *testing.T, name, dir string, s storage.Storage, do func(*Acquaintance, *Records)) {
+func withWorker(t *testing.T, name, dir string, s storage.Storage, do func(*EraCheck, *Records)) {
 	t.Helper()
 	n, err := Join(config(name, dir))
 	must(t, err)
@@ -19,7 +19,7 @@ func withWorker(t *testing.T, name, dir string, s storage.Storage, do func(*Acqu
 	b, err := n.UseStorage(unchecked{s}, "")
 	must(t, err)
 	r := open(t, n, b.Storage())
-	a := b.Acquaint(r)
+	a := b.CheckEras(r)
 	<-r.Enrolled()
 	<-a.enrolled
 	do(a, r)
@@ -45,7 +45,7 @@ func eraEndsOnceAfter(t *testing.T, lose func(path string) error) {
 	t.Helper()
 	dir, s := t.TempDir(), founded(t)
 	era := func() (era string) {
-		withWorker(t, "a", dir, s, func(a *Acquaintance, r *Records) {
+		withWorker(t, "a", dir, s, func(a *EraCheck, r *Records) {
 			change(t, r, func(r *Record) { r.Used = true })
 			must(t, a.Ensure(t.Context()))
 			era = r.Current().Era("acme")
@@ -63,11 +63,11 @@ func eraEndsOnceAfter(t *testing.T, lose func(path string) error) {
 	}
 }
 
-func TestAStrangerThatIsAloneNeitherServesReplicasNorEndsTheirEra(t *testing.T) {
+func TestAnAmnesiacThatIsAloneNeitherServesReplicasNorEndsTheirEra(t *testing.T) {
 	t.Parallel()
 	s := founded(t)
-	withWorker(t, "a", t.TempDir(), s, func(_ *Acquaintance, r *Records) { change(t, r, func(r *Record) { r.Used = true }) })
-	withWorker(t, "b", t.TempDir(), s, func(a *Acquaintance, r *Records) {
+	withWorker(t, "a", t.TempDir(), s, func(_ *EraCheck, r *Records) { change(t, r, func(r *Record) { r.Used = true }) })
+	withWorker(t, "b", t.TempDir(), s, func(a *EraCheck, r *Records) {
 		if err := a.Ensure(t.Context()); err == nil || !strings.Contains(err.Error(), "accept-loss --all") || len(r.Current().Losses) > 0 {
 			t.Errorf("got %v, and the losses %v", err, r.Current().Losses)
 		}
@@ -81,7 +81,7 @@ func TestACopyFromBeforeTheUpgradeIsNoNewCluster(t *testing.T) {
 	t.Parallel()
 	s := founded(t)
 	must(t, s.Publish(t.Context(), "acme", storagetest.Head(1, 1)))
-	withWorker(t, "a", t.TempDir(), s, func(a *Acquaintance, r *Records) {
+	withWorker(t, "a", t.TempDir(), s, func(a *EraCheck, r *Records) {
 		if must(t, a.Ensure(t.Context())); r.Current().Era("acme") == new(Record).Era("acme") {
 			t.Error("no era has begun")
 		}
@@ -91,15 +91,15 @@ func TestACopyFromBeforeTheUpgradeIsNoNewCluster(t *testing.T) {
 func TestANewClustersWorkerVouchesBeforeItHasRaisedItsMark(t *testing.T) {
 	t.Parallel()
 	s := founded(t)
-	withWorker(t, "a", t.TempDir(), s, func(_ *Acquaintance, r *Records) { change(t, r, func(r *Record) { r.Used = true }) })
+	withWorker(t, "a", t.TempDir(), s, func(_ *EraCheck, r *Records) { change(t, r, func(r *Record) { r.Used = true }) })
 	first := unwatched(t, "a", unchecked{s})
-	first.marks.stranger.Store(false)
+	first.EndAmnesia()
 	late := dial(t, "b", Worker, first.node)
 	learnsOf(t, late, first.node)
 	b, err := late.UseStorage(unchecked{s}, "")
 	must(t, err)
 	r := open(t, late, b.Storage())
-	if err := b.Acquaint(r).Ensure(t.Context()); err != nil || len(r.Current().Losses) > 0 {
+	if err := b.CheckEras(r).Ensure(t.Context()); err != nil || len(r.Current().Losses) > 0 {
 		t.Errorf("got %v, and the losses %v", err, r.Current().Losses)
 	}
 }
