@@ -24,6 +24,8 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Terms](terms.md) | A worker that was given up stops by its own clock, and so no outage of storage can be ridden out for ever |
 | [Lost directories](lost-directories.md) | A member is a directory, and a tenant that has lost two waits for the operator |
 | [Identities](identity.md) | Storage has an identity, which every call carries |
+| [The checks for old copies of storage](old-copies.md) | The promise stays, in one package. Heads in a burst share an fsync and a call, at most one each 2 ms |
+| [What a call to storage promises](storage-options.md) | Typed options relax it, and no context does |
 | [Founding](founding.md) | `paddock init` draws a cluster's id once, and no node founds anything |
 | [Upgrades](upgrades.md) | One level governs formats, messages and SQL, and travels ahead of whatever is written at it |
 | [Serving nothing below level 3](offline-upgrade.md) | A node refuses an earlier directory, and one command on each host raises it once no earlier node answers |

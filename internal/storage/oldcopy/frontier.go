@@ -27,6 +27,8 @@ import (
 const (
 	// frontierRoom is taken at the start, so that a full disk stops no save, and an fsync has no metadata to write.
 	frontierRoom = 64 << 10
+	// saveGap leaves a burst a half to a third of its fsyncs, for under 1 ms a head. See journal/old-copies.md.
+	saveGap = 2 * time.Millisecond
 	// After mirrorPatience the next worker is asked too, so that one which has paused holds up no failover.
 	mirrorPatience = 20 * time.Millisecond
 )

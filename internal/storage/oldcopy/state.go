@@ -39,6 +39,7 @@ func (g *Guard) load() error {
 	f := &g.frontier
 	f.Frontier, f.files = watermark.NewFrontier(), frontierFiles{id: rand.Uint64() | 1, pair: [2]statefile.File{g.file("frontier.0"), g.file("frontier.1")}}
 	f.disk.Save, f.mirror.Save = func() { f.files.write(f.All()) }, g.sendMirror
+	f.disk.Gap, f.mirror.Gap = saveGap, saveGap
 	f.Expect(last.Pending)
 	f.Expect(f.files.read(last.Frontier))
 	last.Frontier, last.Pending = f.files.id, f.Pending()
