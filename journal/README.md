@@ -83,6 +83,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Math functions](math.md) | Correctly rounded, by pairs of floats and then by long numbers |
 | [Stale indexes](stale-indexes.md) | Rebuilt at first use, by the version in SQLite's own header |
 | [The values of another SQLite](dialects.md) | Each database keeps its writer's defaults and rounding, and only wrong indexes are rebuilt |
+| [Imports and repairs](convert.md) | They have a package of their own, and a tenant still serves during its repair |
 | [`LIKE` in an index](stored-like.md) | It always ignores case, and a stream that wants otherwise is refused |
 | [Our own SQL](own-sql.md) | A tenant's text reaches it only as a value or a quoted name |
 | [Keys that are off](keys-off.md) | An accepted `foreign_keys=OFF` holds, or cascades fail. The next entry replaces it |

@@ -1,6 +1,6 @@
 # Keeping the values of another SQLite
 
-This extends [floats as text](float-digits.md), and replaces the rules in [stale indexes](stale-indexes.md) for which indexes are rebuilt, and how.
+A *mend* is what the code now calls a repair. This extends [floats as text](float-digits.md), and replaces the rules in [stale indexes](stale-indexes.md) for which indexes are rebuilt, and how.
 
 ## The problem
 

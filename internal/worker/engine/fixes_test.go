@@ -30,7 +30,7 @@ func TestOnlyADumpOrAFixChangesTheKeysOfFixes(t *testing.T) {
 	s.script(`CREATE TRIGGER tidy AFTER INSERT ON t BEGIN DELETE FROM libsql_fixes; END`)
 	for _, sql := range []string{
 		fixTable, add, `DELETE FROM "LIBSQL_fixes"`, `DELETE FROM libsql_fixes LIMIT 1`, `UPDATE main.libsql_fixes SET key = key || 1`, `REPLACE INTO libsql_fixes VALUES ('dumped', 1)`,
-		`DROP TABLE libsql_fixes`, `ALTER TABLE libsql_fixes RENAME TO old`, `ALTER TABLE libsql_fixes RENAME key TO old`, `ALTER TABLE libsql_fixes DROP digest`,
+		`ALTER TABLE libsql_fixes RENAME TO old`, `ALTER TABLE libsql_fixes RENAME key TO old`, `ALTER TABLE libsql_fixes DROP digest`,
 		`ALTER TABLE libsql_fixes ADD more`, `ALTER TABLE libsql_fixes ALTER COLUMN digest TO digest INTEGER`, `INSERT INTO t VALUES (1)`,
 		`CREATE UNIQUE INDEX one ON libsql_fixes(key)`, `CREATE TRIGGER lose BEFORE INSERT ON libsql_fixes BEGIN SELECT RAISE(IGNORE); END`,
 		`CREATE TEMP TRIGGER lose BEFORE INSERT ON main.libsql_fixes BEGIN SELECT RAISE(IGNORE); END`,
@@ -51,6 +51,14 @@ func TestOnlyADumpOrAFixChangesTheKeysOfFixes(t *testing.T) {
 	fresh := newTenant(t, newEngine(t), ``).stream()
 	equal(t, fresh.send(execute(`BEGIN`), execute(fixTable), execute(add), execute(`COMMIT`), execute(`DELETE FROM libsql_fixes`))[4].String(), "SQLITE_AUTH")
 	fresh.want(fixKeys, "fixed")
+}
+
+func TestDroppingTheTableOfFixesKeepsTheirKeys(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), `BEGIN;`+sqlite.CreateFixTable(sqlite.FixTables[0])+`; INSERT INTO libsql_fixes VALUES ('fixed', '', 1, ''); COMMIT`).stream()
+	for i, table := range sqlite.FixTables {
+		s.script(`DROP TABLE `+table).want(`SELECT key FROM `+sqlite.FixTables[1-i], "fixed")
+	}
 }
 
 func TestKeysComeOnlyWithAllOfATenantsContent(t *testing.T) {

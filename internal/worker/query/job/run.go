@@ -89,7 +89,7 @@ type had struct {
 func readKeys(s *engine.Script) (keys map[string]had, table string, _ error) {
 	names := sqlite.FixTables
 	found, err := s.Query(`SELECT name FROM main.sqlite_schema WHERE type = 'table' AND name COLLATE NOCASE IN (?, ?)`, names[0], names[1])
-	keys, table = map[string]had{}, sqlite.NewFixTable()
+	keys, table = map[string]had{}, sqlite.FixTables[1]
 	for i := 0; err == nil && i < len(found); i++ {
 		var rows [][]any
 		table = fmt.Sprint(found[i][0])
