@@ -11,7 +11,7 @@ type ClientList struct {
 type ClientRule struct {
 	Name     string    `json:"name"`
 	Covers   string    `json:"covers"`
-	Reason   string    `json:"reason"`
+	Fault    string    `json:"fault"`              // what the client gets wrong
 	Decision Decision  `json:"decision,omitempty"` // empty until an operator makes one
 	Refused  bool      `json:"refused"`            // at present
 	LastUse  ClientUse `json:"last_use,omitzero"`  // to within two hours, whether it was refused or not

@@ -85,14 +85,15 @@ var realClients = map[string]func(application){
 			await show(() => db.migrate(["UPDATE t SET amount = 7", "DELETE FROM p WHERE id = 1"]));
 			await show(async () => (await db.batch(["SELECT count(*) FROM c", "DELETE FROM p WHERE id = 1"], "deferred"))[0].rows);
 			await show(() => db.migrate(["UPDATE t SET amount = amount"]));
-			await show(() => db.execute("SELECT 9007199254740993"));
+			await show(() => db.execute("UPDATE t SET amount = 9007199254740993 RETURNING amount"));
+			await show(async () => (await db.execute("SELECT amount FROM t")).rows);
 			await show(async () => (await db.execute("SELECT 9007199254740992")).rows);
 			await show(async () => typeof (await db.execute("INSERT INTO p VALUES (9007199254740993)")).lastInsertRowid);
 			await show(() => db.executeMultiple("BEGIN; UPDATE t SET amount = 8; SELECT nonsense; COMMIT"));
 			await show(() => db.execute("UPDATE t SET amount = 9"));
 			await show(() => db.execute("ROLLBACK"));`,
 			lifts("serverless-arguments"), "[[2,", ":2}]", lifts("serverless-arguments"), lifts("serverless-cascades"), ":2}]", "gave",
-			lifts("serverless-integers"), "[[9007199254740992]]", `"undefined"`, "nonsense", "STREAM_EXPIRED", "gave")
+			lifts("serverless-integers"), "[[1]]", "[[9007199254740992]]", `"undefined"`, "nonsense", "STREAM_EXPIRED", "gave")
 		a.run(serverless+`
 			await show(async () => (await db.prepare("SELECT $2 - $1 AS n")).all({ 1: 1, 2: 3 }));
 			await show(async () => (await db.prepare("SELECT :a - :b AS n")).all({ b: 1, a: 3 }));`, lifts("serverless-arguments"), `[{"n":2}]`)

@@ -72,6 +72,6 @@ func (conn *connection) clientsDecide(decision api.Decision, short string) *cobr
 		if r.Refused {
 			return conn.printLine(cmd, r, "Paddock now refuses %s.", r.Covers)
 		}
-		return conn.printLine(cmd, r, "Paddock now serves %s. The risk is that %s. `paddock clients refuse %s` undoes this.", r.Covers, r.Reason, r.Name)
+		return conn.printLine(cmd, r, "Paddock now serves %s. The risk is that %s, with no error. `paddock clients refuse %s` undoes this.", r.Covers, r.Fault, r.Name)
 	})
 }

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 
+	"paddock/internal/base/stock"
+
 	"github.com/valyala/fasthttp"
 )
 
@@ -25,7 +27,7 @@ var gatewayHeaders = []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarde
 
 func (s *Site) look(x *fasthttp.RequestCtx) (seen sighting) {
 	h := &x.Request.Header
-	gateway := !framedByFetch(h) || slices.ContainsFunc(gatewayHeaders, func(name string) bool { return len(h.Peek(name)) > 0 })
+	gateway := !h.IsHTTP11() || !stock.FramedByFetch(h) || slices.ContainsFunc(gatewayHeaders, func(name string) bool { return len(h.Peek(name)) > 0 })
 	overTLS, scheme := connOf(x).from.tls != nil, schemeOf(h)
 	seen.secure = overTLS || scheme == "https"
 
@@ -60,25 +62,9 @@ func (s *Site) look(x *fasthttp.RequestCtx) (seen sighting) {
 	return seen
 }
 
-// framedByFetch says whether a request has the form that JavaScript's runtimes give it. Hardly any gateway keeps that, even if it adds no header.
-// Browsers, Node.js and Bun ask to keep the connection. Deno doesn't, but puts Host after other headers, where gateways put it first.
-func framedByFetch(h *fasthttp.RequestHeader) bool {
-	connection := h.Peek("Connection")
-	return h.IsHTTP11() && (bytes.EqualFold(connection, []byte("keep-alive")) ||
-		len(connection) == 0 && bytes.HasPrefix(h.UserAgent(), []byte("Deno/")) && bytes.Contains(h.RawHeaders(), []byte("\nhost: ")))
-}
-
 // schemeOf returns the scheme that a request's headers show, or "". Any sign of https counts, since the gateway that ended TLS may stand before another.
 func schemeOf(h *fasthttp.RequestHeader) string {
-	signs := strings.ToLower(forwarded(h, "proto") + "," + string(h.Peek("X-Forwarded-Proto")))
-	// Node.js offers Brotli over https alone, and then first. That shows even through a tunnel that adds no header.
-	if encodings := string(h.Peek("Accept-Encoding")); len(h.Peek("Sec-Fetch-Mode")) > 0 {
-		if strings.HasPrefix(encodings, "br, gzip") {
-			signs += "https"
-		} else if encodings == "gzip, deflate" && len(h.Peek("Sec-Fetch-Site")) == 0 { // which a browser would send
-			signs += "http"
-		}
-	}
+	signs := strings.ToLower(forwarded(h, "proto") + "," + string(h.Peek("X-Forwarded-Proto")) + "," + stock.SchemeOfFetch(h))
 	for _, scheme := range []string{"https", "http"} {
 		if strings.Contains(signs, scheme) {
 			return scheme

@@ -86,7 +86,7 @@ func Admit(x *fasthttp.RequestCtx, inTransaction bool) bool {
 
 func retries(h *fasthttp.RequestHeader) bool { return len(h.Peek(api.HeaderKey)) > 0 }
 
-func sendsAgain(h *fasthttp.RequestHeader) bool { return retries(h) || stock.FollowsRedirects(h.Peek) }
+func sendsAgain(h *fasthttp.RequestHeader) bool { return retries(h) || stock.FollowsRedirects(h) }
 
 // WindDown goes on serving until no request is under way, or ctx ends, and closes the listener at that moment.
 // kept says that another process keeps the port, so that connections can wait there for the next server.
@@ -122,7 +122,7 @@ func (s *Server) EndTransactions(ctx context.Context) {
 	if l := s.clients.Load(); l != nil {
 		h := &hold{over: make(chan struct{})}
 		// A client that retries takes its transaction to another server.
-		h.takes = func(h *fasthttp.RequestHeader) bool { return !retries(h) && stock.FollowsRedirects(h.Peek) }
+		h.takes = func(h *fasthttp.RequestHeader) bool { return !retries(h) && stock.FollowsRedirects(h) }
 		h.passed.Store(true) // one may be between two requests just now
 		l.grace = fullGrace
 		l.holdBack(ctx, h)

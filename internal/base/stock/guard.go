@@ -10,15 +10,15 @@ import (
 // A Guard applies the table to one request. The zero Guard is that of no client, and refuses nothing.
 type Guard struct {
 	client *Client
-	body   *sqlcall.Call
+	call   *sqlcall.Call
 	policy Policy
 	tenant string
 }
 
-// NewGuard takes a body that stays as it is for as long as the guard is used. With no policy, every [Rule] is lifted.
-func NewGuard(body *sqlcall.Call, policy Policy, tenant string) Guard {
-	if c := Recognise(body); c != unknown {
-		return Guard{c, body, policy, tenant}
+// NewGuard takes a call that stays as it is for as long as the guard is used. With no policy, every [Rule] is lifted.
+func NewGuard(call *sqlcall.Call, policy Policy, tenant string) Guard {
+	if c := Recognise(call); c != unknown {
+		return Guard{c, call, policy, tenant}
 	}
 	return Guard{}
 }
@@ -52,7 +52,7 @@ func (g Guard) Check(s Statement) error {
 
 // CascadeError returns the error for a statement of that kind in which a foreign key's action would change a row, or nil if it may.
 func (g Guard) CascadeError(kind sqltext.Kind) error {
-	if g.client == nil || g.client.cascades == nil || !kind.Writes() || !isWriteBatch(g.body) {
+	if g.client == nil || g.client.cascades == nil || !kind.Writes() || !isWriteBatch(g.call) {
 		return nil
 	}
 	return g.enforce(g.client.cascades)

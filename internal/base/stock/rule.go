@@ -12,8 +12,9 @@ import (
 type Rule struct {
 	Name   string // in `paddock clients`
 	Covers string // what it refuses
+	Fault  string // what the client gets wrong
 
-	fault, instead string
+	instead string
 }
 
 // Named returns the rule with that name, or nil.
@@ -26,11 +27,9 @@ func Named(name string) *Rule {
 	return nil
 }
 
-// Reason says why the rule exists, and what to do instead.
-func (r *Rule) Reason() string { return r.fault + ", with no error. " + r.instead }
-
 func (r *Rule) message() string {
-	return fmt.Sprintf("Paddock refuses %s, because %s. To accept that risk, an operator can lift this refusal with `paddock clients allow %s`", r.Covers, r.Reason(), r.Name)
+	return fmt.Sprintf("Paddock refuses %s, because %s, with no error. %s. To accept that risk, an operator can lift this refusal with `paddock clients allow %s`",
+		r.Covers, r.Fault, r.instead, r.Name)
 }
 
 // Err returns the refusal of a call other than SQL.

@@ -44,12 +44,12 @@ var table = []*Client{
 
 var unknown = new(Client)
 
-// Recognise returns the client that sends such a body. For most bodies that is the zero Client.
-func Recognise(b *sqlcall.Call) *Client {
-	if len(b.Requests) > 0 {
-		for _, c := range table {
-			if c.sends(b) {
-				return c
+// Recognise returns the client that sends such a call. For most calls that is the zero Client.
+func Recognise(c *sqlcall.Call) *Client {
+	if len(c.Requests) > 0 {
+		for _, client := range table {
+			if client.sends(c) {
+				return client
 			}
 		}
 	}
@@ -67,28 +67,28 @@ func Packages() (names []string) {
 // The rules that `paddock clients allow` can lift. LibSQL and TursoSync also cover the calls by which those clients' replicas sync.
 var (
 	LibSQL = &Rule{
-		Name: "libsql", Covers: "libSQL's native library: the libsql package, and embedded replicas of @libsql/client",
-		fault:   "it can swap the numbers of a LIMIT, rename columns, drop a BEGIN, and report writes that never commit",
+		Name: "libsql", Covers: "libSQL's native library (the libsql package, and embedded replicas of @libsql/client)",
+		Fault:   "it can swap the numbers of a LIMIT, rename columns, drop a BEGIN, and report writes that never commit",
 		instead: "Use @libsql/client with an http:// or ws:// URL and no syncUrl",
 	}
 	TursoSync = &Rule{
-		Name: "turso-sync", Covers: "@tursodatabase/sync, and old versions of @tursodatabase/serverless, which send the same",
-		fault:   "the replica keeps some writes in its own file, and computes other values than SQLite",
+		Name: "turso-sync", Covers: "@tursodatabase/sync (and old versions of @tursodatabase/serverless, whose requests are the same)",
+		Fault:   "the replica keeps some writes in its own file, and computes other values than SQLite",
 		instead: `Use @libsql/client, or @tursodatabase/serverless 1.4.1. If this is a client of your own, leave out "baton": null`,
 	}
 	serverlessArguments = &Rule{
 		Name: "serverless-arguments", Covers: "named parameters that @tursodatabase/serverless fills by position",
-		fault:   "that client drops the names of some arguments, so they may go to the wrong parameters",
+		Fault:   "that client drops the names of some arguments, so they may go to the wrong parameters",
 		instead: "Write ? for each parameter, and pass an array",
 	}
 	serverlessCascades = &Rule{
 		Name: "serverless-cascades", Covers: `a foreign key's ON DELETE or ON UPDATE in a "write" batch of @tursodatabase/serverless`,
-		fault:   "that is also what its migrate() sends, which should have turned foreign keys off",
+		Fault:   "that is also what its migrate() sends, which should have turned foreign keys off",
 		instead: `If the rows should change, give batch() the mode "deferred". For a migration, use migrate() of @libsql/client`,
 	}
 	serverlessIntegers = &Rule{
 		Name: "serverless-integers", Covers: "integers beyond 2^53 in results for @tursodatabase/serverless",
-		fault:   "that client rounds them, unless it was told to use safeIntegers",
+		Fault:   "that client rounds them, unless it was told to use safeIntegers",
 		instead: "Select CAST(x AS TEXT), or use @libsql/client with intMode",
 	}
 	// Rules has them all.
@@ -104,13 +104,13 @@ func startsLikeTurso(r *sqlcall.Request) bool {
 }
 
 // likeTursoSync knows the start of a push, and the first request of a remote write, for which the replica opens a stream each time.
-func likeTursoSync(b *sqlcall.Call) bool {
-	first := &b.Requests[0]
+func likeTursoSync(c *sqlcall.Call) bool {
+	first := &c.Requests[0]
 	if len(first.Steps) > 0 && beginsPush(first.Steps[0].SQL.Text) {
 		return true
 	}
-	return b.Traits == sqlcall.NullBaton && len(b.Baton) == 0 && len(b.Requests) == 1 &&
-		(first.Type == sqlcall.Sequence && first.SQL.HasText || b.Cursor && startsLikeTurso(first) && !b.AsksAutocommit())
+	return c.Traits == sqlcall.NullBaton && len(c.Baton) == 0 && len(c.Requests) == 1 &&
+		(first.Type == sqlcall.Sequence && first.SQL.HasText || c.Cursor && startsLikeTurso(first) && !c.AsksAutocommit())
 }
 
 // beginsPush finds the only place to stop a push, since the replica's next request carries on after a step has failed.
@@ -136,7 +136,7 @@ func checkTursoSync(_ Guard, s Statement) error {
 }
 
 // likeLibSQL knows the library by a field that it always sends, and always as null. It also names itself in a header, but no proxy passes that on.
-func likeLibSQL(b *sqlcall.Call) bool { return b.Traits&sqlcall.NullIndex != 0 }
+func likeLibSQL(c *sqlcall.Call) bool { return c.Traits&sqlcall.NullIndex != 0 }
 
 var errSwappedLimit = sqlcall.NewError("SQLITE_MISUSE", "the libsql package would run this statement's LIMIT a, b with its numbers swapped: write LIMIT b OFFSET a")
 
@@ -150,15 +150,15 @@ func checkLibSQL(_ Guard, s Statement) error {
 }
 
 // likeServerless knows its scripts, batches and cursors, each of which ends by asking whether the stream is in a transaction.
-func likeServerless(b *sqlcall.Call) bool {
-	first := &b.Requests[0]
+func likeServerless(c *sqlcall.Call) bool {
+	first := &c.Requests[0]
 	switch {
-	case b.Pinned || b.Traits&sqlcall.Reordered != 0 || len(b.Baton) == 0 && b.Traits&sqlcall.NullBaton == 0:
+	case c.Pinned || c.Traits&sqlcall.Reordered != 0 || len(c.Baton) == 0 && c.Traits&sqlcall.NullBaton == 0:
 		return false
-	case b.Cursor:
-		return startsLikeTurso(first) && b.AsksAutocommit()
+	case c.Cursor:
+		return startsLikeTurso(first) && c.AsksAutocommit()
 	}
-	return len(b.Requests) == 2 && b.Requests[1].Type == sqlcall.GetAutocommit && (first.Type == sqlcall.Sequence && first.SQL.HasText || startsLikeTurso(first))
+	return len(c.Requests) == 2 && c.Requests[1].Type == sqlcall.GetAutocommit && (first.Type == sqlcall.Sequence && first.SQL.HasText || startsLikeTurso(first))
 }
 
 // checkServerless refuses arguments whose names may be lost. Its cursors may drop any name, and its batches those that are numbers.
@@ -166,33 +166,28 @@ func checkServerless(g Guard, s Statement) error {
 	if s.Positional < 2 {
 		return nil
 	}
-	if misnumbered, _ := sqltext.Misnumbered(s.SQL, s.Positional); misnumbered != "" || g.body.Cursor && sqltext.HasNamedParameter(s.SQL) {
+	if misnumbered, _ := sqltext.Misnumbered(s.SQL, s.Positional); misnumbered != "" || g.call.Cursor && sqltext.HasNamedParameter(s.SQL) {
 		return g.enforce(serverlessArguments)
 	}
 	return nil
 }
 
-// isWriteBatch says whether a body is a batch for which its client has written BEGIN IMMEDIATE.
-func isWriteBatch(b *sqlcall.Call) bool {
-	steps := b.Requests[0].Steps
-	return !b.Cursor && len(steps) > 0 && steps[0].SkipRows && string(steps[0].SQL.Text) == "BEGIN IMMEDIATE"
+// isWriteBatch says whether a call is a batch for which its client has written BEGIN IMMEDIATE.
+func isWriteBatch(c *sqlcall.Call) bool {
+	steps := c.Requests[0].Steps
+	return !c.Cursor && len(steps) > 0 && steps[0].SkipRows && string(steps[0].SQL.Text) == "BEGIN IMMEDIATE"
 }
 
 // likePartOfGoScript knows each part of a script of over 20 MiB.
-func likePartOfGoScript(b *sqlcall.Call) bool {
-	steps := b.Requests[0].Steps
-	if len(b.Baton) == 0 || b.Cursor || len(b.Requests) > 1 || b.Requests[0].Type != sqlcall.Batch || len(steps) == 0 {
+func likePartOfGoScript(c *sqlcall.Call) bool {
+	steps := c.Requests[0].Steps
+	if len(c.Baton) == 0 || c.Cursor || len(c.Requests) > 1 || c.Requests[0].Type != sqlcall.Batch || len(steps) == 0 {
 		return false
 	}
 	last := &steps[len(steps)-1]
 	return last.Fields == sqlcall.HasWantRows && last.SQL.HasText && len(last.Condition) == 0
 }
 
-func likeKnexBegin(b *sqlcall.Call) bool {
-	return len(b.Requests) == 1 && b.Requests[0].Type == sqlcall.Execute && string(b.Requests[0].Steps[0].SQL.Text) == "BEGIN;"
-}
-
-// FollowsRedirects says whether a stopping server may turn a request away with a redirect, as it may one of fetch or of libsql-client-go.
-func FollowsRedirects(header func(name string) []byte) bool {
-	return len(header("Sec-Fetch-Mode")) > 0 || bytes.HasPrefix(header("X-Libsql-Client-Version"), []byte("libsql-remote-go"))
+func likeKnexBegin(c *sqlcall.Call) bool {
+	return len(c.Requests) == 1 && c.Requests[0].Type == sqlcall.Execute && string(c.Requests[0].Steps[0].SQL.Text) == "BEGIN;"
 }

@@ -57,7 +57,7 @@ func clientRule(r *stock.Rule, record *cluster.Record, loads map[string]cluster.
 			stored.LastUse = use
 		}
 	}
-	return api.ClientRule{Name: r.Name, Covers: r.Covers, Reason: r.Reason(), Decision: stored.Decision, Refused: record.Refuses(r), LastUse: stored.LastUse}
+	return api.ClientRule{Name: r.Name, Covers: r.Covers, Fault: r.Fault, Decision: stored.Decision, Refused: record.Refuses(r), LastUse: stored.LastUse}
 }
 
 // undecidedClients returns the rules that the next level would enforce on a client that was ever seen, with no word

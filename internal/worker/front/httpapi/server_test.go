@@ -245,7 +245,8 @@ func BenchmarkFront(b *testing.B) {
 	r := newRig(b, front.Serve)
 	bearer, _ := r.Tokens.Issue(0, token.Claims{Tenant: "acme"})
 	request := fmt.Appendf(nil, "POST /db/acme/v2/pipeline HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n"+
-		"Content-Type: application/json\r\nContent-Length: 2000\r\n\r\n%2000s", bearer, "")
+		"Content-Type: application/json\r\nContent-Length: 2000\r\n\r\n%-2000s", bearer,
+		`{"requests":[`+strings.Repeat(`{"type":"execute","stmt":{"sql":"SELECT balance FROM accounts WHERE id = 7"}},`, 25)+`{"type":"close"}]}`)
 	b.ReportAllocs()
 	b.SetParallelism(32)
 	b.RunParallel(func(pb *testing.PB) {
