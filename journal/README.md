@@ -118,6 +118,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Bytes stored](stored-bytes.md) | A page is a whole version and up to two patches |
 | [Checkpoints](checkpoints.md) | Rare by age, and bounded by the size of the log |
 | [History](history.md) | Checkpoints link back at powers of two |
+| [One record, and one replay](one-replay.md) | The writer, feeds, backups and the janitor share them. A periodic backup stays a pass |
 | [Stores](stores.md) | Groups of three, with the lease number as the ballot |
 | [A store's files](store-files.md) | Appended to packs |
 | [Uploads](uploads.md) | Bounded by how promptly they end |

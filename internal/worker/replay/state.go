@@ -94,6 +94,7 @@ func (s *State) openBook(ctx context.Context) (err error) {
 }
 
 // Advance replays more of the log, up to last. Nobody may be reading the pages. After an error the state is of no more use.
+// The state must have stored no checkpoint before an uploaded change that is yet to come: see [pages.Log.LastUploaded].
 func (s *State) Advance(ctx context.Context, last lease.TXID) error {
 	after := s.DB.TXID()
 	if err := s.DB.Replay(ctx, s.source.Log.Changes, last, s.storePages); err != nil {
