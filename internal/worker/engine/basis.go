@@ -28,24 +28,23 @@ func basisOf(shown, known lease.TXID) Basis {
 	return Basis{TXID: max(shown, known), Unseen: known - min(shown, known)}
 }
 
-// An exposure is what a run has done that decides what its answer rests on.
+// An exposure is what a request has done that decides what its answer rests on.
 type exposure struct {
 	shown   bool       // it may show something of the database
 	txid    lease.TXID // the last that it may have seen
 	pagesAt lease.TXID // that of the pages that it was last on
 	took    lease.TXID // that of the last snapshot that it took, behind which no later one may lie
 	exposed bool       // it came to a write outside any transaction
-	flushed bool       // part of the answer has left
 }
 
-// startExposure comes before a run's first statement.
-func (r *run) startExposure() {
-	r.pagesAt = r.version().TXID
-	r.txid = r.db.pages.TXID()
-	r.shown = r.snapshot != nil // every answer of a transaction names its snapshot
-	if r.snapshot != nil && r.turn != writing {
+// startExposure comes before a request's first statement.
+func (x *executor) startExposure() {
+	x.pagesAt = x.version().TXID
+	x.txid = x.db.pages.TXID()
+	x.shown = x.snapshot != nil // every answer of a transaction names its snapshot
+	if x.snapshot != nil && x.turn != writing {
 		// It can't see later commits, and on a busy tenant one is always under way.
-		r.txid = r.db.plain.before(r.txid)
+		x.txid = x.db.plain.before(x.txid)
 	}
 }
 
@@ -71,12 +70,12 @@ func (p *plainCommits) before(txid lease.TXID) lease.TXID {
 }
 
 // look comes before anything that may show the database.
-func (r *run) look() { r.shown = true }
+func (x *executor) look() { x.shown = true }
 
 // basis returns what an answer with no record of its own rests on.
-func (r *run) basis() Basis {
-	if !r.shown {
+func (x *executor) basis() Basis {
+	if !x.shown {
 		return Basis{}
 	}
-	return basisOf(r.pagesAt, r.txid)
+	return basisOf(x.pagesAt, x.txid)
 }

@@ -21,7 +21,7 @@ type baton struct {
 	tenant        lease.TenantID
 	inTransaction bool  // as far as the client knows
 	lost          bool  // the client's transaction has been rolled back
-	concluded     bool  // and its COMMIT has failed: see [run.beginsAnother]
+	concluded     bool  // and its COMMIT has failed
 	needsWriter   bool  // it has temporary tables or much stored SQL, and so can't outlast the stream that the writer holds
 	cause         cause // of its loss, if it has had one
 	spoilt        bool  // see [hrana.CutSpoilt]

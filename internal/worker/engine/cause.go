@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"math/rand/v2"
 	"sync/atomic"
 )
 
@@ -76,22 +75,4 @@ func (l *lateCauses) of(b *baton) cause {
 		return cause(entry)
 	}
 	return unknownCause
-}
-
-// The ids of one Database's streams share their first bits, so that it can nearly always tell those of another.
-const ownIDBits = 52
-
-func (d *Database) newStreamID() uint64 {
-	return d.idPrefix>>ownIDBits<<ownIDBits | rand.Uint64N(1<<ownIDBits) | 1
-}
-
-// causeOf says why the writer no longer holds what a baton names.
-func (d *Database) causeOf(b *baton) cause {
-	switch late := d.engine.causes.of(b); {
-	case late != unknownCause:
-		return late
-	case b.cause == unknownCause && b.stream>>ownIDBits != d.idPrefix>>ownIDBits:
-		return byNewWriter
-	}
-	return b.cause
 }

@@ -10,18 +10,17 @@ import (
 	"paddock/internal/worker/engine/sqlite"
 )
 
-// chance is a run's [sqlite.Chance]. For a statement of a transcript it defers to that one's take.
+// chance is a request's [sqlite.Chance]. For a statement of a transcript it defers to that one's take.
 type chance struct {
 	clock   *clock.Clock
 	take    *take
-	order   *sqlite.Order     // the transaction's
-	stream  *mathrand.ChaCha8 // of random bytes, if the run has been rehearsed
+	stream  *mathrand.ChaCha8 // of random bytes, if the request has been rehearsed
 	numbers *rowIDs           // nil in a rehearsal
-	txid    lease.TXID        // of the pages that the run is attached to
+	txid    lease.TXID        // of the pages that the request is attached to
 	cleared row               // the last whose rowid is known to be reserved for no other
 
-	run    *run
-	floors []row // the statement's first new rowid in each table. With any, it holds [rowIDs.numbering]
+	meter  *meter // nil in a rehearsal
+	floors []row  // the statement's first new rowid in each table. With any, it holds [rowIDs.numbering]
 }
 
 type row struct {
@@ -65,7 +64,7 @@ func (c *chance) NewRowID(table uint32, proposed int64, counted bool) int64 {
 		id, intact = c.next(table, proposed, unwatched), true
 		c.numbers.take(table, id)
 	} else {
-		c.order.Lost = c.order.Lost || id < proposed
+		c.Order().Lost = c.Order().Lost || id < proposed
 		c.numbers.claim(table, id)
 	}
 	if c.cleared = (row{}); intact {
@@ -81,10 +80,10 @@ func (c *chance) next(table uint32, proposed int64, snapshot lease.TXID) int64 {
 			return max(floor.id, proposed)
 		}
 	}
-	if len(c.floors) == 0 && !c.numbers.numbering.TryLock() && c.run.conn.Wait(c.run.awaitNumbering) != nil {
+	if len(c.floors) == 0 && !c.numbers.numbering.TryLock() && c.meter.session.conn.Wait(c.meter.awaitNumbering) != nil {
 		return proposed // the statement fails
 	}
-	c.run.req.tab.numbering.Store(c.numbers)
+	c.meter.req.tab.numbering.Store(c.numbers)
 	id := c.numbers.floor(table, proposed, snapshot)
 	c.floors = append(c.floors, row{table, id})
 	return id
@@ -94,7 +93,7 @@ func (c *chance) next(table uint32, proposed int64, snapshot lease.TXID) int64 {
 func (c *chance) endStatement() {
 	if len(c.floors) > 0 {
 		c.floors = c.floors[:0]
-		c.run.req.tab.numbering.Store(nil)
+		c.meter.req.tab.numbering.Store(nil)
 		c.numbers.numbering.Unlock()
 	}
 }
@@ -114,21 +113,21 @@ const numberingCheck = 100 * time.Millisecond
 
 // awaitNumbering waits for the statement of another transaction that is adding rows. That one may need this one's core.
 // All such waits, and the long ones for storage, share the time that the request had left when its SQL began.
-func (r *run) awaitNumbering() error {
-	r.req.task.Pause()
-	r.db.rowIDs.waiting.Add(1)
-	defer r.db.rowIDs.waiting.Add(-1)
-	start := r.engine.now()
-	left := max(time.Until(r.deadline())+start-r.meteredAt, numberingCheck) - r.req.Delay()
-	defer func() { r.req.Delayed(r.engine.now() - start) }()
-	return r.offTheClock(func() error {
-		for end := start + min(left, blockingIdle); r.engine.now() < end; {
+func (m *meter) awaitNumbering() error {
+	m.req.task.Pause()
+	m.db.rowIDs.waiting.Add(1)
+	defer m.db.rowIDs.waiting.Add(-1)
+	start := m.engine.now()
+	left := max(time.Until(m.deadline())+start-m.meteredAt, numberingCheck) - m.req.Delay()
+	defer func() { m.req.Delayed(m.engine.now() - start) }()
+	return m.offTheClock(func() error {
+		for end := start + min(left, blockingIdle); m.engine.now() < end; {
 			select {
-			case r.db.rowIDs.numbering <- struct{}{}:
+			case m.db.rowIDs.numbering <- struct{}{}:
 				return nil
-			case <-time.After(min(numberingCheck, end-r.engine.now())):
+			case <-time.After(min(numberingCheck, end-m.engine.now())):
 			}
-			if err := r.waiting(); err != nil {
+			if err := m.waiting(); err != nil {
 				return err
 			}
 		}
@@ -145,7 +144,12 @@ func (c *chance) Inserted(table uint32, id int64) {
 	}
 }
 
-func (c *chance) Order() *sqlite.Order { return c.order }
+func (c *chance) Order() *sqlite.Order {
+	if c.meter == nil {
+		return nil
+	}
+	return c.meter.session.tx.order
+}
 
 // drafting says whether the statement writes to an overlay, if at all.
 func (c *chance) drafting() bool { return c.take != nil && !c.take.again }
@@ -154,8 +158,8 @@ func (c *chance) Wrote(table uint32, key int64, content []byte) {
 	const schemaTable = 1 // of whose rows only a deletion is heard
 	if table == schemaTable && c.numbers != nil {
 		c.numbers.spoil()
-		if c.order != nil { // which goes by root pages too
-			c.order.Mattered = true
+		if order := c.Order(); order != nil { // which goes by root pages too
+			order.Mattered = true
 		}
 	}
 	if c.take != nil {

@@ -15,8 +15,8 @@ import (
 // A cursor is sent in chunks of these sizes.
 const smallChunk, largeChunk = 128 << 10, 1 << 20
 
-func (r *run) chunkBytes() int64 {
-	if r.largeChunks {
+func (o *output) chunkBytes() int64 {
+	if o.largeChunks {
 		return largeChunk
 	}
 	return smallChunk
@@ -32,8 +32,8 @@ var ErrReaderLeft = errors.New("the cursor was closed before its end")
 var errCursorClosed = sqlite.NewError("SQLITE_INTERRUPT", ErrReaderLeft.Error())
 
 // readerLeft returns the error with which a cursor then ends.
-func (r *run) readerLeft() error {
-	if r.open() && r.forecast.boundary < r.stepNumber() {
+func (o *output) readerLeft() error {
+	if o.x.open() && o.forecast.boundary < o.stepNumber() {
 		return errCursorClosed // all that is left of the cursor only reads
 	}
 	return ErrReaderLeft
@@ -48,25 +48,25 @@ type forecast struct {
 }
 
 // streams says whether the answer so far may leave.
-func (r *run) streams() bool {
-	if !r.req.Cursor || r.req.Flush == nil || r.turn == writing {
+func (o *output) streams() bool {
+	if !o.x.req.Cursor || o.x.req.Flush == nil || o.x.turn == writing {
 		return false
 	}
-	if !r.forecast.made {
-		r.foresee()
+	if !o.forecast.made {
+		o.foresee()
 	}
 	// A COMMIT of writes may fail, or never run. Its early baton would then let the client's next writes commit alone.
 	// Likewise only running the steps shows whether the transaction that they leave open is one that has deferred its keys.
-	unsure := r.state.TriedToWrite() || r.session.Defers() && r.plan.Open()
-	return r.forecast.unknown < r.stepNumber() && (r.forecast.boundary < r.stepNumber() || !unsure)
+	unsure := o.x.state.TriedToWrite() || o.x.vars.Defers() && o.x.plan.Open()
+	return o.forecast.unknown < o.stepNumber() && (o.forecast.boundary < o.stepNumber() || !unsure)
 }
 
-func (r *run) stepNumber() int { return len(r.outcomes) + 1 }
+func (o *output) stepNumber() int { return len(o.outcomes) + 1 }
 
-func (r *run) foresee() {
+func (o *output) foresee() {
 	f := forecast{made: true}
-	sure, commits, mayBeOpen := true, false, r.open() || r.plan.Begins
-	for i, step := range r.body.Requests[0].Steps {
+	sure, commits, mayBeOpen := true, false, o.x.open() || o.x.plan.Begins
+	for i, step := range o.call.Requests[0].Steps {
 		switch kind := sqltext.Classify(step.SQL.Text); kind {
 		case sqltext.Query, sqltext.Explain:
 		case sqltext.Pragma:
@@ -84,60 +84,66 @@ func (r *run) foresee() {
 	if !sure {
 		f.unknown = max(f.unknown, f.boundary)
 	}
-	r.forecast = f
+	o.forecast = f
 }
 
 // flush sends the cursor's lines so far. A slow client holds up nobody, and uses no SQL time.
-func (r *run) flush() error {
-	r.req.task.Pause()
-	r.leaveTurn(r.db)
-	return r.offTheClock(func() (err error) {
-		if err := r.keepCursor(); err != nil {
+func (o *output) flush() error {
+	o.x.req.task.Pause()
+	o.x.leaveTurn()
+	return o.x.meter.offTheClock(func() (err error) {
+		if err := o.keepCursor(); err != nil {
 			return err
 		}
 		var baton []byte
-		if !r.flushed {
-			if baton, err = r.earlyBaton(); err != nil {
+		if !o.x.meter.flushed {
+			if o.forecast.promised = o.x.open(); o.forecast.boundary >= o.stepNumber() {
+				o.forecast.promised = o.x.plan.Open()
+			}
+			if baton, err = o.checkout.earlyBaton(o.forecast.promised); err != nil {
 				return err
 			}
 		}
-		r.flushed, r.req.task.Refusable = true, false
-		chunk := r.answer.Chunk(baton)
-		r.req.tab.bytes += int64(len(chunk))
-		if r.stream != nil {
-			r.stream.sending.Store(true)
+		o.x.meter.flushed, o.x.req.task.Refusable = true, false
+		chunk := o.answer.Chunk(baton)
+		o.x.req.tab.bytes += int64(len(chunk))
+		if o.x.stream != nil {
+			o.x.stream.sending.Store(true)
 		}
-		err = r.whileNotReading(func() error { return r.req.Flush(chunk, r.basis()) })
+		err = o.admission.whileNotReading(func() error { return o.x.req.Flush(chunk, o.x.basis()) })
 		if errors.Is(err, ErrReaderLeft) {
-			return r.readerLeft()
+			return o.readerLeft()
 		}
-		r.largeChunks = r.req.LargeChunks && r.kept.Share(r.cursorMemory(largeChunk)) == nil // speed is no reason to overdraw
+		o.largeChunks = o.x.req.LargeChunks && o.x.kept.Share(o.cursorMemory(largeChunk)) == nil // speed is no reason to overdraw
 		return err
 	})
 }
 
-// earlyBaton returns the baton for the stream as the cursor will leave it.
-func (r *run) earlyBaton() (_ []byte, err error) {
-	f := &r.forecast
-	f.promised = r.open()
-	if f.boundary >= r.stepNumber() {
-		f.promised = r.plan.Open()
+// cursorMemory is what the request holds while it waits for its client to take a chunk of so many bytes.
+func (o *output) cursorMemory(chunk int) int64 {
+	return o.checkout.keptMemory(o.keptBytes()) + 2*int64(chunk) + o.x.req.bodyMemory
+}
+
+// keepCursor moves a cursor's memory out of the pool for running statements, where a slow reader
+// would hold up others. A later chunk can't wait for room, since it would keep that memory meanwhile.
+func (o *output) keepCursor() (err error) {
+	defer o.x.engine.makeRoom()
+	switch bytes := o.cursorMemory(o.answer.Len()); {
+	case o.x.meter.flushed:
+		err = o.x.kept.Stretch(bytes)
+	case o.x.kept.Keep(bytes) != nil:
+		err = o.x.kept.Await(bytes, cursorPatience, o.x.meter.unwanted)
 	}
-	held := f.promised || r.needsWriter()
-	if held && r.stream == nil {
-		if r.stream, err = r.db.newStream(r.req, nil); err != nil {
-			return nil, err
-		}
-	}
-	return r.batonOf(f.promised, held), nil
+	o.x.meter.releaseMemory()
+	return err
 }
 
 // keepPromise fails a cursor whose baton has turned out wrong, once its steps' own errors have left.
-func (r *run) keepPromise() error {
-	if !r.flushed || r.forecast.promised == r.state.Inside() {
+func (o *output) keepPromise() error {
+	if !o.x.meter.flushed || o.forecast.promised == o.x.state.Inside() {
 		return nil
 	}
-	if err := r.flush(); err != nil {
+	if err := o.flush(); err != nil {
 		return err
 	}
 	return errNotAsForeseen

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,7 +32,6 @@ type Database struct {
 	name     string
 	id       lease.TenantID
 	serial   uint64 // tells it from every other Database of the engine, earlier ones too
-	idPrefix uint64 // see [ownIDBits]
 	pages    *pages.DB
 	limits   atomic.Pointer[Limits]
 	schema   atomic.Pointer[sqlite.Schema] // as last seen; may be nil
@@ -60,22 +58,20 @@ type Database struct {
 	dumped   atomic.Bool
 	closed   atomic.Bool
 	evicting atomic.Bool // whoever holds the turn must give it up now
+	drained  atomic.Bool // Drain holds the turn
 
-	mu         sync.Mutex
-	streams    map[uint64]*stream
-	beginnings beginnings
-	resumed    chan struct{} // not nil from Drain until Resume or Close, which close it
-	drained    bool          // Drain holds the turn
+	streams streamTable
 }
 
 // Open returns a Database on a tenant's pages. It does no work and holds no connection.
 func (e *Engine) Open(name string, id lease.TenantID, db *pages.DB, limits Limits) *Database {
 	d := &Database{
-		engine: e, name: name, id: id, serial: e.opened.Add(1), idPrefix: rand.Uint64(), pages: db, rowIDs: newRowIDs(),
+		engine: e, name: name, id: id, serial: e.opened.Add(1), pages: db, rowIDs: newRowIDs(),
 		turn:       fair.Queue{Holders: 1, Waiters: maxWaitingWrites, Crew: e.crew},
 		rehearsals: fair.Queue{Holders: rehearsalsFor(db.StorageLatency()), Waiters: maxWaitingWrites},
 		reads:      fair.Queue{Holders: maxReads, Waiters: maxWaitingReads},
 	}
+	d.streams.db, d.streams.idPrefix = d, rand.Uint64()
 	d.SetLimits(limits)
 	return d
 }
@@ -105,11 +101,7 @@ func (d *Database) SetLimits(limits Limits) {
 }
 
 // Busy says whether a stream is held for more than a resend of its last request.
-func (d *Database) Busy() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.streamsInUse() > 0
-}
+func (d *Database) Busy() bool { return d.streams.busy() }
 
 // refusal explains why a queue turned a request away.
 func (d *Database) refusal(q *fair.Queue, err error) error {
@@ -150,15 +142,10 @@ func (d *Database) Exclusive(ctx context.Context, fn func(*pages.Writer) error) 
 // Then it holds the write turn, so nothing commits. Writes and new transactions wait for Resume or
 // Close.
 func (d *Database) Drain(ctx context.Context) {
-	d.mu.Lock()
-	if d.resumed != nil || d.closed.Load() {
-		d.mu.Unlock()
+	if !d.streams.pause() {
 		return
 	}
-	d.resumed = make(chan struct{})
-	d.mu.Unlock()
-
-	for d.inTransaction() && ctx.Err() == nil {
+	for d.streams.inTransaction() && ctx.Err() == nil {
 		select {
 		case <-time.After(time.Millisecond):
 		case <-ctx.Done():
@@ -167,26 +154,17 @@ func (d *Database) Drain(ctx context.Context) {
 	err := d.turn.EnterFirst(ctx, never())
 	if err != nil {
 		d.evicting.Store(true)
-		d.checkStreams()
+		d.streams.checkAll()
 		err = d.turn.EnterFirst(context.WithoutCancel(ctx), never())
 		d.evicting.Store(false)
 	}
-
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.drained = err == nil
+	d.drained.Store(err == nil)
 }
 
 // Resume undoes Drain.
 func (d *Database) Resume() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.resumed != nil {
-		close(d.resumed)
-		d.resumed = nil
-	}
-	if d.drained {
-		d.drained = false
+	d.streams.resume()
+	if d.drained.Swap(false) {
 		d.turn.Leave()
 	}
 }
@@ -199,7 +177,7 @@ func (d *Database) Close() {
 	d.reads.Close()
 	d.rehearsals.Close()
 	d.Resume()
-	d.checkStreams()
+	d.streams.checkAll()
 }
 
 // schemaOf returns the schema of on's pages, from memory if it hasn't changed.

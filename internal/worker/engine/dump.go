@@ -22,47 +22,47 @@ const (
 )
 
 // followDump notes the stage. It keeps the rows of a dump out of a tenant that has taken migrations, since they would never take those.
-func (r *run) followDump(kind sqltext.Kind, sql []byte) error {
-	if kind == sqltext.Insert && !r.req.Migrated && r.db.pages.Size() == 0 && sqltext.IsQuotedDumpRow(sql) {
-		r.db.dumped.Store(true)
+func (x *executor) followDump(kind sqltext.Kind, sql []byte) error {
+	if kind == sqltext.Insert && !x.req.Migrated && x.db.pages.Size() == 0 && sqltext.IsQuotedDumpRow(sql) {
+		x.db.dumped.Store(true)
 	}
-	if r.dump == noDump && kind != sqltext.Begin && kind != sqltext.Pragma {
+	if x.dump == noDump && kind != sqltext.Begin && kind != sqltext.Pragma {
 		return nil
 	}
 	sql = bytes.TrimRight(sqltext.TrimStart(sql), "; \t\r\n")
 	switch row := kind == sqltext.Insert && sqltext.IsDumpRow(sql); {
-	case string(sql) == sqltext.DumpDeferral && r.req.Migrated && r.plan.Final() && r.plan.Last(r.at):
-		return r.undone(errDump) // the rest would come on other streams, where nothing tells it from an application's SQL
-	case string(sql) == sqltext.DumpDeferral, string(sql) == sqltext.DumpBegin && !r.session.ChecksKeys():
-		r.dump, r.early = dumpOpened, nil
+	case string(sql) == sqltext.DumpDeferral && x.req.Migrated && x.plan.Final() && x.plan.Last(x.at):
+		return x.undone(errDump) // the rest would come on other streams, where nothing tells it from an application's SQL
+	case string(sql) == sqltext.DumpDeferral, string(sql) == sqltext.DumpBegin && !x.vars.ChecksKeys():
+		x.dump, x.early = dumpOpened, nil
 	case bytes.HasPrefix(sql, []byte(sqltext.DumpTable)):
-		r.dump = max(r.dump, dumpHasTable)
-	case row && r.dump >= dumpHasTable && r.req.Migrated:
-		r.dump = noDump
-		r.loseTransaction(byDump) // so that a client that goes on after errors loads no later row
+		x.dump = max(x.dump, dumpHasTable)
+	case row && x.dump >= dumpHasTable && x.req.Migrated:
+		x.dump = noDump
+		x.loseTransaction(byDump) // so that a client that goes on after errors loads no later row
 		return errDump
 	case !row && !sqltext.IsDumpChore(sql) && kind != sqltext.Define && kind != sqltext.Pragma && kind != sqltext.Begin && kind != sqltext.BeginWrite:
-		r.dump = noDump
+		x.dump = noDump
 	}
 	return nil
 }
 
 // restoresSchema says whether a statement that defines something is part of a dump, whose schema may have had strings in
 // double quotes. Scripts that rebuild a table open just as dumps do. But a dump is a whole database, and alters nothing.
-func (r *run) restoresSchema(sql []byte) (bool, error) {
+func (x *executor) restoresSchema(sql []byte) (bool, error) {
 	switch sql = sqltext.First(sql); {
-	case r.dump != noDump && r.lenient:
+	case x.dump != noDump && x.lenient:
 		return true, nil
-	case r.dump == noDump || r.migrating || !sqltext.Starts(sql, "create"):
+	case x.dump == noDump || x.migrating || !sqltext.Starts(sql, "create"):
 		return false, nil
-	case r.dump == dumpHasAll:
+	case x.dump == dumpHasAll:
 		return true, nil
 	}
-	if has, err := r.conn.HasTables(); has || err != nil {
+	if has, err := x.conn.HasTables(); has || err != nil {
 		return false, err
 	}
-	r.dump = dumpHasAll
-	r.db.dumped.Store(true)
+	x.dump = dumpHasAll
+	x.db.dumped.Store(true)
 	return true, nil
 }
 
@@ -70,4 +70,4 @@ func (r *run) restoresSchema(sql []byte) (bool, error) {
 func (d *Database) SawDump() bool { return d.dumped.Load() }
 
 // doubtDump follows whatever may have brought the tenant tables that aren't the dump's.
-func (r *run) doubtDump() { r.dump = min(r.dump, dumpHasTable) }
+func (s *session) doubtDump() { s.dump = min(s.dump, dumpHasTable) }

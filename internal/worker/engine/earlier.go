@@ -77,12 +77,12 @@ func (e *earlier) drop(oldest int) {
 }
 
 // takeSnapshot returns the latest version, or the earliest that will do if the request only reads and leaves nothing open.
-func (r *run) takeSnapshot() *pages.Snapshot {
-	d, e := r.db, &r.db.earlier
-	if !r.glances || !e.any.Load() {
+func (x *executor) takeSnapshot() *pages.Snapshot {
+	d, e := x.db, &x.db.earlier
+	if !x.glances || !e.any.Load() {
 		return d.pages.Snapshot()
 	}
-	earliest := max(r.req.Horizon.Earliest(), r.took, 1) // a [Basis] can't name txid 0
+	earliest := max(x.req.Horizon.Earliest(), x.took, 1) // a [Basis] can't name txid 0
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	first := slices.IndexFunc(e.versions, func(s *pages.Snapshot) bool { return s.TXID() >= earliest })
@@ -92,6 +92,6 @@ func (r *run) takeSnapshot() *pages.Snapshot {
 	}
 	e.drop(first)
 	d.WantEarlier()
-	r.engine.metrics.earlier.Inc()
+	x.engine.metrics.earlier.Inc()
 	return e.versions[0].Clone()
 }

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -22,7 +22,7 @@ var errTooManyEdits = fmt.Errorf("that would change over %d bytes of a copy", ma
 type Edits struct{ overlay }
 
 // Edit lets fn run single statements on a file, which it only reads, and returns what they changed. A statement's own
-// failure is a *hrana.Error. After a write has failed, the edits are of no use.
+// failure is a *sqlcall.Error. After a write has failed, the edits are of no use.
 func (e *Engine) Edit(ctx context.Context, file *io.SectionReader, fn func(query func(sql string) ([][]any, error)) error) (Edits, error) {
 	watcher, draft := e.startFileConn(ctx), new(editing)
 	defer watcher.Close()
@@ -37,7 +37,7 @@ func (e *Engine) Edit(ctx context.Context, file *io.SectionReader, fn func(query
 			return nil, conn.AlterColumn(change)
 		}
 		var rows sqlite.Table
-		_, err := conn.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql)}}, &rows)
+		_, err := conn.Execute(&sqlcall.Step{SQL: sqlcall.SQL{Text: []byte(sql)}}, &rows)
 		return rows, err
 	})
 	return Edits{draft.overlay}, err

@@ -14,11 +14,11 @@ import (
 // errandOwner has the prepared statements of all errands, whose values are no tenant's secret.
 const errandOwner = math.MaxUint64
 
-func (r *run) owner() uint64 {
-	if r.req.tab.errand {
+func (x *executor) statementsOwner() uint64 {
+	if x.req.tab.errand {
 		return errandOwner
 	}
-	return r.db.serial
+	return x.db.serial
 }
 
 // Errand calls fn on a snapshot if req is ReadOnly, and else in the write turn. If fn succeeds, commit gets all that
@@ -30,16 +30,16 @@ func (d *Database) Errand(ctx context.Context, req *Request, fn func(*Script) er
 		queue = &d.reads
 	}
 	req.tab.errand = true
-	r := d.newRun(ctx, req)
-	defer r.free()
-	if err := queue.Enter(ctx, r.deadline()); err != nil {
+	s := d.newScript(ctx, req)
+	if err := queue.Enter(ctx, s.exec.deadline()); err != nil {
 		return 0, d.refusal(queue, err)
 	}
-	if r.reading = req.ReadOnly; r.reading {
-		return r.view(1, fn)
+	if req.ReadOnly {
+		defer queue.Leave()
+		return s.view(1, fn)
 	}
-	return r.update(1, fn, commit)
+	return s.update(1, fn, commit)
 }
 
 // Limits returns those that the script runs under. Its caller must keep a result within them.
-func (s *Script) Limits() *Limits { return s.run.limits }
+func (s *Script) Limits() *Limits { return s.exec.limits }

@@ -11,7 +11,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/sqlite"
 )
@@ -73,10 +73,10 @@ func (c *FileConn) Close() {
 // Conn returns SQLite's connection.
 func (c *FileConn) Conn() *sqlite.Conn { return c.conn }
 
-// Execute runs one statement. Its own failure is a *hrana.Error.
-func (c *FileConn) Execute(step *hrana.Step, rows sqlite.Rows) error {
+// Execute runs one statement. Its own failure is a *sqlcall.Error.
+func (c *FileConn) Execute(step *sqlcall.Step, rows sqlite.Rows) error {
 	_, err := c.conn.Execute(step, rows)
-	if own, is := errors.AsType[*hrana.Error](err); is && own.Code == "SQLITE_NOMEM" && c.engine.cfg.StatementMemory < 1<<30 && c.engine.cfg.StatementMemory > 0 {
+	if own, is := errors.AsType[*sqlcall.Error](err); is && own.Code == "SQLITE_NOMEM" && c.engine.cfg.StatementMemory < 1<<30 && c.engine.cfg.StatementMemory > 0 {
 		return call.Refuse(api.TooLarge, "examining the file takes more than the %d bytes that this worker's --memory allows a statement; "+
 			"it has a very large value or schema", c.engine.cfg.StatementMemory)
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 )
 
@@ -35,12 +35,9 @@ func (l *longSQL) any(now time.Duration) bool { return int64(now) < l.until.Load
 func (l *longSQL) has(sum uint64) bool        { return sum != 0 && l.place(sum).Load() == sum }
 func (l *longSQL) remove(sum uint64)          { l.place(sum).CompareAndSwap(sum, 0) }
 
-// sumSQL hashes the request's statements, without their arguments or literals, so that no tenant can test a guess at
-// another's. It is 0 for a script.
-func (r *run) sumSQL() (sum uint64) {
-	if r.req.Log == nil {
-		return 0
-	}
+// sumSQL hashes requests' statements, without their arguments or literals, so that no tenant can test a guess at
+// another's.
+func sumSQL(requests []sqlcall.Request) (sum uint64) {
 	var room [maskedBytes]byte
 	var last, masked []byte
 	add := func(sql []byte) uint64 {
@@ -49,9 +46,9 @@ func (r *run) sumSQL() (sum uint64) {
 		}
 		return xxh3.HashSeed(masked, sum)
 	}
-	for i := range r.body.Requests {
-		req := &r.body.Requests[i]
-		if req.Type != hrana.StoreSQL { // whose text counts where it is used
+	for i := range requests {
+		req := &requests[i]
+		if req.Type != sqlcall.StoreSQL { // whose text counts where it is used
 			sum = add(req.SQL.Text)
 		}
 		for j := range req.Steps {

@@ -1,11 +1,11 @@
 package engine
 
 import (
-	"context"
 	"errors"
 	"sync/atomic"
 
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine/sqlite"
@@ -22,77 +22,78 @@ func (c cause) streamGone() error {
 }
 
 // loseTransaction rolls back whatever is left of the client's transaction. Nothing else does so and keeps the stream.
-func (r *run) loseTransaction(why cause) {
-	r.cause = why
-	if r.open() && (!r.conn.Private() || r.attach() != nil || r.rewind() != nil) {
-		r.conn.Break() // closing it is the quickest rollback
+func (x *executor) loseTransaction(why cause) {
+	x.cause = why
+	if x.open() && (!x.conn.Private() || x.attach() != nil || x.rewind() != nil) {
+		x.conn.Break() // closing it is the quickest rollback
 	}
-	r.closeIfBroken()
-	r.endTransaction()
-	r.state = txn.Lost()
+	x.closeIfBroken()
+	x.endTransaction()
+	x.state = txn.Lost()
 }
 
 // forfeit is loseTransaction between requests.
-func (r *run) forfeit(why cause) {
-	r.loseTransaction(why)
-	r.detach()
-	r.shed()
+func (x *executor) forfeit(why cause) {
+	x.loseTransaction(why)
+	x.detach()
+	x.shed(x.limits)
 }
 
-// forfeit loses the transaction of a locked stream, and ends the stream if its baton has all the rest.
-func (d *Database) forfeit(s *stream, why cause) {
-	d.engine.causes.add(s, why)
-	ctx, cancel := context.WithTimeout(context.Background(), blockingIdle)
-	defer cancel()
-	r := d.newRun(ctx, &Request{})
-	defer r.free()
-	r.holdings, r.session, r.stored = s.holdings, s.session, append(r.stored, s.stored...)
-	needed := r.needsWriter() // as its client's baton says, even if the rollback ends the need
-	r.forfeit(why)
-	d.mu.Lock()
-	s.opener = nil // or the next run with its key would get the lost transaction's baton
-	d.mu.Unlock()
-	r.park(s, needed && !r.gone, s.lastAt)
-}
-
-func (r *run) closeIfBroken() {
-	if r.conn != nil && r.conn.Broken() {
-		r.gone = r.gone || r.conn.Private()
-		r.closeConn()
+func (x *executor) closeIfBroken() {
+	if x.conn != nil && x.conn.Broken() {
+		x.gone = x.gone || x.conn.Private()
+		x.closeConn()
 	}
 }
 
 // settle tells the state machine what a statement, or a call that ran none, has left of the transaction.
-func (r *run) settle(kind sqltext.Kind, sql []byte, err error) txn.Change {
-	result := txn.Result{Failed: err != nil || r.conn != nil && r.conn.Broken()}
-	if own, is := errors.AsType[*hrana.Error](err); is {
+func (x *executor) settle(kind sqltext.Kind, sql []byte, err error) txn.Change {
+	result := txn.Result{Failed: err != nil || x.conn != nil && x.conn.Broken()}
+	if own, is := errors.AsType[*sqlcall.Error](err); is {
 		result.CutShort = own.Imposed
 	}
-	if result.Failed && !r.state.Lost() && !r.gone {
-		r.cause = r.causeOfFailure(result)
+	if result.Failed && !x.state.Lost() && !x.gone {
+		x.cause = x.causeOfFailure(result)
 	}
-	r.closeIfBroken()
-	result.Open = r.open()
-	change := r.state.Settle(kind, sql, result)
+	x.closeIfBroken()
+	result.Open = x.open()
+	change := x.state.Settle(kind, sql, result)
 	switch change {
 	case txn.Ends:
-		r.endTransaction()
+		x.endTransaction()
 	case txn.Loses:
-		r.loseTransaction(r.cause)
+		x.loseTransaction(x.cause)
 	}
-	r.concluded = r.state.Lost() && (r.concluded || kind == sqltext.Commit)
+	x.concluded = x.state.Lost() && (x.concluded || kind == sqltext.Commit)
 	return change
 }
 
-// beginsAnother says whether a client begins a transaction in place of the ROLLBACK that should follow the failed COMMIT of a lost one.
-func (r *run) beginsAnother() bool {
-	return r.concluded && r.state.Lost() && r.guard.Client().OmitsRollback
+// heedCancel comes before each statement, and after the last.
+func (x *executor) heedCancel() {
+	if !x.tracker.cancelled() {
+		return
+	}
+	if x.stream != nil {
+		x.stream.cancelled.Store(false)
+	}
+	if x.open() {
+		x.loseTransaction(byOperator)
+	}
+}
+
+// heedFailedScript loses the transaction that a script has left open, unless the next statement shows that its sender knows of that.
+// Users of some clients may take it for rolled back. Their later writes would join it, and never commit.
+func (x *executor) heedFailedScript(next sqltext.Kind) {
+	if x.tx.unnoticed && next != sqltext.Rollback && next != sqltext.RollbackTo {
+		x.loseTransaction(byMissedCommit)
+	}
+	x.tx.unnoticed = false
 }
 
 // causeOfFailure is the cause of whatever a failed statement takes with it.
-func (r *run) causeOfFailure(result txn.Result) cause {
+func (x *executor) causeOfFailure(result txn.Result) cause {
 	switch {
-	case r.cancelled():
+	case x.tracker.cancelled():
 		return byOperator
 	case result.CutShort:
 		return byLimit
@@ -101,24 +102,24 @@ func (r *run) causeOfFailure(result txn.Result) cause {
 }
 
 // lossError is what a statement of a lost transaction gets.
-func (r *run) lossError() error {
+func (x *executor) lossError() error {
 	const gone = "the transaction is gone, and this request didn't commit it. Unless you have sent its COMMIT before, "
 	subject := "the transaction"
 	switch {
-	case r.cause == byCommit:
+	case x.cause == byCommit:
 		return errBatonSpent
-	case r.cause == bySevering && r.plan.Severs():
+	case x.cause == bySevering && x.plan.Severs():
 		return hrana.ErrSevered
-	case r.orphaned && r.plan.Commits:
+	case x.orphaned && x.plan.Commits:
 		subject = gone + "without this request's idempotency key, it"
-	case !r.cause.witnessed():
+	case !x.cause.witnessed():
 		subject = gone + "it"
 	}
 	advice := ". Send ROLLBACK"
-	if r.cause != byOperator {
+	if x.cause != byOperator {
 		advice += ", then run it again"
 	}
-	return sqlite.NewError("STREAM_EXPIRED", subject+" was rolled back, because "+r.cause.String()+advice)
+	return sqlite.NewError("STREAM_EXPIRED", subject+" was rolled back, because "+x.cause.String()+advice)
 }
 
 // spentBatons remembers the batons on which transactions have lately committed. A stream is gone after

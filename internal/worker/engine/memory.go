@@ -10,27 +10,27 @@ import (
 	"paddock/internal/worker/admit"
 )
 
-// This file charges runs and held streams for their memory. A statement's needs show only as it
+// This file charges requests for their memory. A statement's needs show only as it
 // runs, so it claims them as it grows. If it can't, it lets go of everything and starts again once
 // they are free, so that those who wait hold nothing.
 
 const (
-	// freeMemory is what a run may take without a claim.
+	// freeMemory is what a request may take without a claim.
 	freeMemory = 512 << 10
 	// freeAnswer is by how much an answer may grow between two claims.
 	freeAnswer = 192 << 10
 	// bodyCopies is how often a large body is in memory again: decoded, bound, as a row, and in its log record.
 	bodyCopies = 4
-	// A run pays for what its connection came with once it has run for so long.
+	// A request pays for what its connection came with once it has run for so long.
 	inheritFor = 100 * time.Millisecond
-	// A run that has come so far waits where it is, rather than start again.
+	// A request that has come so far waits where it is, rather than start again.
 	restartWithin = 250 * time.Millisecond
 
 	memoryPatience = 2 * time.Minute // of work that has no deadline
 	cursorPatience = 5 * time.Second
 )
 
-// A restartError ends a run that will be made again, once it has so many bytes.
+// A restartError ends a request that will be made again, once it has so many bytes.
 type restartError struct{ bytes int64 }
 
 func (*restartError) Error() string { return "the request needs more memory than is free" }
@@ -72,88 +72,48 @@ func (d *Database) reserve(ctx context.Context, req *Request, bytes int64) error
 	return err
 }
 
-// claimAnswer claims the memory for the answer with so many bytes more, before they are added.
-func (r *run) claimAnswer(more int) error {
-	size := r.answer.Len() + more
-	if size <= r.answerClaimed+freeAnswer {
+// claimAnswer claims the memory for an answer of so many bytes, before it has them.
+func (m *meter) claimAnswer(size int) error {
+	if size <= m.answerClaimed+freeAnswer {
 		return nil
 	}
-	r.answerClaimed = size
-	return r.offTheClock(func() error { return r.claimMemory(0) })
+	m.answerClaimed = size
+	return m.offTheClock(func() error { return m.claimMemory(0) })
 }
 
 // claimMemory claims what the running statement has come to use, and so many bytes more.
-func (r *run) claimMemory(more int64) error {
-	ran, paid := r.req.task.Ran(), r.kept.Bytes()
+func (m *meter) claimMemory(more int64) error {
+	ran, paid := m.req.task.Ran(), m.session.kept.Bytes()
 	if ran < inheritFor {
-		paid = max(paid, r.inherited)
+		paid = max(paid, m.inherited)
 	}
 	// Sorts keep the ends of their files in memory, and an answer is copied as it grows.
-	if r.conn != nil {
-		more += r.footprint()
-	}
-	sql := max(0, more-paid)
-	need := max(sql+sql/4+r.req.decoded, r.req.bodyMemory) + 2*int64(max(r.answer.Len(), r.answerClaimed))
-	if need <= max(freeMemory, r.req.memory.Bytes()) {
+	sql := max(0, more+m.session.footprint()-paid)
+	need := max(sql+sql/4+m.req.decoded, m.req.bodyMemory) + 2*int64(max(m.answerBytes(), m.answerClaimed))
+	if need <= max(freeMemory, m.req.memory.Bytes()) {
 		return nil
 	}
-	defer r.engine.makeRoom()
-	claim := r.db.claim(r.req)
+	defer m.engine.makeRoom()
+	claim := m.db.claim(m.req)
 	switch {
 	case claim.Grow(need) == nil:
 		return nil
-	case r.repeatable() && ran < restartWithin:
+	case m.repeatable() && ran < restartWithin:
 		return &restartError{need + min(need, ordinaryMemory)}
 	}
-	r.req.task.Pause()
-	return r.delayed(func(patience time.Duration) error {
-		if !r.awaited() {
+	m.req.task.Pause()
+	return m.delayed(func(patience time.Duration) error {
+		if !m.awaited() {
 			patience = memoryPatience
 		}
-		return claim.Await(need+need/4, patience+ran, r.waiting)
+		return claim.Await(need+need/4, patience+ran, m.waiting)
 	})
 }
 
-// keptMemory is what the run holds while it waits for its client.
-func (r *run) keptMemory() int64 {
-	bytes := int64(r.stored.size())
-	if !r.flushed { // or no copy is kept for a resend
-		bytes += int64(min(r.answer.Len(), maxReplayBytes))
-	}
-	if r.conn != nil {
-		bytes += r.footprint()
-	}
-	if r.kept == nil {
-		r.kept = r.engine.held.Claim(r.db.name)
-	}
-	return bytes
-}
-
-// cursorMemory is keptMemory for a cursor whose chunk has so many bytes.
-func (r *run) cursorMemory(chunk int) int64 {
-	return r.keptMemory() + 2*int64(chunk) + r.req.bodyMemory
-}
-
-// keepStream claims the memory of a stream that the writer is about to hold.
-func (r *run) keepStream() error {
-	defer r.engine.makeRoom()
-	bytes := r.keptMemory()
-	return r.kept.Keep(bytes)
-}
-
-// keepCursor moves a cursor's memory out of the pool for running statements, where a slow reader
-// would hold up others. A later chunk can't wait for room, since it would keep that memory meanwhile.
-func (r *run) keepCursor() (err error) {
-	defer r.engine.makeRoom()
-	switch bytes := r.cursorMemory(r.answer.Len()); {
-	case r.flushed:
-		err = r.kept.Stretch(bytes)
-	case r.kept.Keep(bytes) != nil:
-		err = r.kept.Await(bytes, cursorPatience, r.unwanted)
-	}
-	r.req.memory.Release()
-	r.answerClaimed = 0
-	return err
+// releaseMemory follows the claim for a cursor that waits for its client, which covers all that the request has.
+func (m *meter) releaseMemory() {
+	m.req.memory.Release()
+	m.answerClaimed = 0
 }
 
 // CountUnclaimed takes in the connections of the requests that are too small for a claim. Usually there are a few,

@@ -7,18 +7,49 @@ import (
 	"paddock/internal/worker/admit"
 )
 
-// A meter is what a run has used of its worker.
+// A meter charges a request for the time, the cores and the memory that its statements use, and stops those that must stop.
+// It is their [sqlite.Watcher].
 type meter struct {
-	timeUpAt  time.Duration
-	ticks     int
-	notedLong bool
-	offLoop   bool  // it has let the loop go on without it
-	inherited int64 // the memory that its connection came with, which the pool had counted
+	*scope
+	session *session
+	tracker *tracker
+	client  client // nil for a script
+
+	heavy   bool // the request has a statement that goes through a whole table, or more
+	flushed bool // part of its answer has left
 
 	meteredAt time.Duration // when its SQL began
+	timeUpAt  time.Duration
+	leftThen  time.Duration // of the limit on time, when the present statement began
+	ticks     int
+	notedLong bool
+	offLoop   bool // it has let the loop go on without it
 
+	inherited     int64 // the memory that its connection came with, which the pool had counted
 	answerClaimed int   // the answer's size at its last claim
-	fullAt        int64 // its size when it first passed the limit
+}
+
+// A client is the request of one, as its meter sees it.
+type client interface {
+	answerBytes() int
+	sumSQL() uint64
+	// readerLeft returns the error with which a cursor ends once nobody reads it.
+	readerLeft() error
+}
+
+func (m *meter) answerBytes() int {
+	if m.client == nil {
+		return 0
+	}
+	return m.client.answerBytes()
+}
+
+// sumSQL is 0 for a script.
+func (m *meter) sumSQL() uint64 {
+	if m.client == nil {
+		return 0
+	}
+	return m.client.sumSQL()
 }
 
 // Stalled says that the request has begun to wait for storage. Any goroutine may call it.
@@ -30,26 +61,26 @@ func (req *Request) Stalled() {
 // Lasting says whether SQL is under way that would lose much by starting again.
 func (d *Database) Lasting() bool { return d.share.Lasting() }
 
-// metered calls fn as a task on the shared CPU, under the limit on time.
-func (r *run) metered(fn func() error) error {
-	now, task := r.engine.now(), &r.req.task
-	r.timeUpAt, r.leftThen = now+r.limits.SQLTime, r.limits.SQLTime
-	r.meteredAt = now
-	r.req.tab.charge(&r.db.usage, now)
-	r.req.tab.began = true
-	defer r.hide()
-	crowded := r.engine.cpu.Start(task, &r.db.share, now)
+// run calls fn as a task on the shared CPU, under the limit on time.
+func (m *meter) run(fn func() error) error {
+	now, task := m.engine.now(), &m.req.task
+	m.timeUpAt, m.leftThen = now+m.limits.SQLTime, m.limits.SQLTime
+	m.meteredAt = now
+	m.req.tab.charge(&m.db.usage, now)
+	m.req.tab.began = true
+	defer m.tracker.hide()
+	crowded := m.engine.cpu.Start(task, &m.db.share, now)
 	defer task.End()
-	task.Refusable = r.repeatable()
-	expected := r.engine.longSQL.any(now) && r.engine.longSQL.has(r.sumSQL())
-	if expected || r.plan.rebuilds || crowded && r.turn == noTurn || len(r.req.Body) > longBytes {
-		if err := r.offTheClock(r.yield); err != nil {
+	task.Refusable = m.repeatable()
+	expected := m.engine.longSQL.any(now) && m.engine.longSQL.has(m.sumSQL())
+	if expected || m.heavy || crowded && m.session.turn == noTurn || len(m.req.Body) > longBytes {
+		if err := m.offTheClock(m.yield); err != nil {
 			return err
 		}
 	}
 	err := fn()
-	if expected && err == nil && !r.notedLong {
-		r.engine.longSQL.remove(r.sumSQL())
+	if expected && err == nil && !m.notedLong {
+		m.engine.longSQL.remove(m.sumSQL())
 	}
 	return err
 }
@@ -57,80 +88,80 @@ func (r *run) metered(fn func() error) error {
 // longBytes is how many take over a quantum to decode or to fill, with no call of Tick meanwhile.
 const longBytes = 2 << 20
 
-// repeatable says whether the run could be undone and done again, without its client's noticing.
-func (r *run) repeatable() bool { return r.req.Log != nil && r.stream == nil && !r.flushed }
+// repeatable says whether the request could be undone and done again, without its client's noticing.
+func (m *meter) repeatable() bool { return m.req.Log != nil && m.session.stream == nil && !m.flushed }
 
-// shortTime is for how long a run may hold up the loop.
+// shortTime is for how long a request may hold up the loop.
 const shortTime = 500 * time.Microsecond
 
 // Tick stops a statement that has to stop, and lets others run beside a long one.
-func (r *run) Tick() error {
-	now := r.engine.now()
-	r.ticks++
-	if !r.offLoop && r.req.task.Since(now) > shortTime {
-		r.offLoop = true
+func (m *meter) Tick() error {
+	now := m.engine.now()
+	m.ticks++
+	if !m.offLoop && m.req.task.Since(now) > shortTime {
+		m.offLoop = true
 		loop.Block()
 	}
 	switch {
-	case now > r.timeUpAt:
-		return r.limits.TimeError()
-	case !r.req.task.Due(now):
+	case now > m.timeUpAt:
+		return m.limits.TimeError()
+	case !m.req.task.Due(now):
 		return nil
 	}
-	r.req.tab.charge(&r.db.usage, now)
-	r.show()
-	if err := r.unwanted(); err != nil {
+	m.req.tab.charge(&m.db.usage, now)
+	m.tracker.show()
+	if err := m.unwanted(); err != nil {
 		return err
 	}
-	if err := r.countMemory(); err != nil {
+	if err := m.session.countMemory(m.limits); err != nil {
 		return err
 	}
-	if err := r.offTheClock(func() error { return r.claimMemory(0) }); err != nil {
+	if err := m.offTheClock(func() error { return m.claimMemory(0) }); err != nil {
 		return err
 	}
-	if r.ticks < freeTicks && r.req.task.Since(now) < freeTime && !r.plan.rebuilds {
+	if m.ticks < freeTicks && m.req.task.Since(now) < freeTime && !m.heavy {
 		return nil
 	}
-	if !r.notedLong && r.req.task.Ran() >= 2*admit.Quantum {
-		r.notedLong = true
-		r.engine.longSQL.add(r.sumSQL(), now)
+	if !m.notedLong && m.req.task.Ran() >= 2*admit.Quantum {
+		m.notedLong = true
+		m.engine.longSQL.add(m.sumSQL(), now)
 	}
-	return r.offTheClock(r.yield)
+	return m.offTheClock(m.yield)
 }
 
 // PageRead tells of the progress of a statement that waits for storage, where the next Tick may be many
 // seconds away. Only a page that has come counts, so a read that hangs earns no time.
-func (r *run) PageRead() {
-	if r.req.tab.waited.Load() > 0 && r.req.Log != nil {
-		r.req.Log.Running()
+func (m *meter) PageRead() {
+	if m.req.tab.waited.Load() > 0 && m.req.Log != nil {
+		m.req.Log.Running()
 	}
 }
 
 // Stuck stops a statement that has to stop, where SQLite calls no Tick.
-func (r *run) Stuck() error {
-	if r.engine.now() > r.timeUpAt {
-		return r.limits.TimeError()
+func (m *meter) Stuck() error {
+	if m.engine.now() > m.timeUpAt {
+		return m.limits.TimeError()
 	}
-	r.show()
-	return r.unwanted()
+	m.tracker.show()
+	return m.unwanted()
 }
 
 // Grow claims memory before SQLite takes it. To fill a large piece takes long, so that needs a core too.
-func (r *run) Grow(bytes int64) error {
-	if r.req.task.Since(r.engine.now()) >= time.Second { // a call that keeps growing never seems stuck
-		if err := r.Stuck(); err != nil {
+func (m *meter) Grow(bytes int64) error {
+	if m.req.task.Since(m.engine.now()) >= time.Second { // a call that keeps growing never seems stuck
+		if err := m.Stuck(); err != nil {
 			return err
 		}
 	}
-	return r.offTheClock(func() error {
-		if err := r.claimMemory(bytes); err != nil || bytes <= longBytes {
+	return m.offTheClock(func() error {
+		if err := m.claimMemory(bytes); err != nil || bytes <= longBytes {
 			return err
 		}
-		return r.yield()
+		return m.yield()
 	})
 }
 
-// A run that has done this little was most likely kept from its core, or waited for storage. It
+// A request that has done this little was most likely kept from its core, or waited for storage. It
 // shouldn't queue behind long ones for that, unless it is known to be one.
 const (
 	freeTicks = 64
@@ -138,82 +169,69 @@ const (
 )
 
 // yield waits for a core.
-func (r *run) yield() error {
-	return r.delayed(func(patience time.Duration) error {
-		task := &r.req.task
-		if task.Until = 0; r.awaited() {
-			task.Until = max(r.engine.now()+patience, 1)
+func (m *meter) yield() error {
+	return m.delayed(func(patience time.Duration) error {
+		task := &m.req.task
+		if task.Until = 0; m.awaited() {
+			task.Until = max(m.engine.now()+patience, 1)
 		}
-		return task.Yield(r.engine.now, r.waiting)
+		return task.Yield(m.engine.now, m.waiting)
 	})
 }
 
 // awaited says whether a client still waits for the answer to begin, which is what the deadline is for.
-func (r *run) awaited() bool { return r.req.Log != nil && !r.req.Deadline.IsZero() && !r.flushed }
+func (m *meter) awaited() bool { return m.req.Log != nil && !m.req.Deadline.IsZero() && !m.flushed }
 
 // leastPatience lets a request run that got its turn at the last moment.
 const leastPatience = 250 * time.Millisecond
 
 // delayed calls wait with what is left of the time that the request had when its SQL began, and takes the wait out of that.
-func (r *run) delayed(wait func(patience time.Duration) error) error {
-	start := r.engine.now()
-	err := wait(max(time.Until(r.deadline())+start-r.meteredAt, leastPatience) - r.req.Delay())
-	r.req.tab.queued.Add(int64(r.engine.now() - start))
+func (m *meter) delayed(wait func(patience time.Duration) error) error {
+	start := m.engine.now()
+	err := wait(max(time.Until(m.deadline())+start-m.meteredAt, leastPatience) - m.req.Delay())
+	m.req.tab.queued.Add(int64(m.engine.now() - start))
 	return err
 }
 
-// waiting is called again and again while the run waits for a core or for memory. It says why that wait must end, if it must.
-func (r *run) waiting() error {
-	if r.req.Log != nil {
-		r.req.Log.Busy()
+// waiting is called again and again while the request waits for a core or for memory. It says why that wait must end, if it must.
+func (m *meter) waiting() error {
+	if m.req.Log != nil {
+		m.req.Log.Busy()
 	}
-	return r.unwanted()
+	return m.unwanted()
 }
 
 // offTheClock calls a function that waits for others. That doesn't count against the limit on time.
-func (r *run) offTheClock(wait func() error) error {
-	start := r.engine.now()
+func (m *meter) offTheClock(wait func() error) error {
+	start := m.engine.now()
 	err := wait()
-	waited := r.engine.now() - start
-	r.timeUpAt += waited
-	r.req.Waited(waited)
-	r.req.tab.yielded += waited
+	waited := m.engine.now() - start
+	m.timeUpAt += waited
+	m.req.Waited(waited)
+	m.req.tab.yielded += waited
 	return err
 }
 
-// unwanted says why the run must end now, if it must. It also gives up a turn that it only holds in reserve.
-func (r *run) unwanted() error {
-	switch d := r.db; {
-	case d.closed.Load() || r.turn == writing && d.evicting.Load():
+// unwanted says why the request must end now, if it must. It also gives up a turn that it only holds in reserve.
+func (m *meter) unwanted() error {
+	switch d := m.db; {
+	case d.closed.Load() || m.session.turn == writing && d.evicting.Load():
 		return ErrClosed
-	case r.cancelled():
+	case m.tracker.cancelled():
 		return errCancelled
-	case r.req.Reader != nil && r.req.Reader.Err() != nil:
-		return r.readerLeft()
-	case r.turn == reserved && (d.evicting.Load() || r.engine.now()-r.turnAt >= reservedTotal && d.turn.Contended()):
-		r.leaveTurn(d)
+	case m.req.Reader != nil && m.req.Reader.Err() != nil:
+		return m.client.readerLeft()
+	case m.session.turn == reserved && (d.evicting.Load() || m.engine.now()-m.session.turnAt >= reservedTotal && d.turn.Contended()):
+		m.session.leaveTurn()
 	}
-	return r.ctx.Err()
+	return m.ctx.Err()
 }
 
-// ordinaryMemory is what a connection may take without counting towards its tenant's total.
-const ordinaryMemory = 8 << 20
-
-// footprint returns the memory of the run's connection and its transaction.
-func (r *run) footprint() int64 { return r.conn.Memory() + r.tx.memory() }
-
-// countMemory fails if the connection has grown, and the tenant's together are now over the limit.
-func (r *run) countMemory() error {
-	growth := max(0, r.footprint()-max(ordinaryMemory, r.conn.Inherited())) - r.memory
-	if growth == 0 {
-		return nil
-	}
-	r.memory += growth
-	if r.db.memory.Add(growth) > r.limits.MemoryBytes {
-		r.conn.Break() // only closing it gives the memory back
-		return r.limits.MemoryError()
-	}
-	return nil
+// endStatement tells the tracker how much of the limit on time the statement has taken.
+func (m *meter) endStatement() {
+	left := m.timeUpAt - m.engine.now()
+	m.tracker.endStatement(m.leftThen - left)
+	m.leftThen = left
 }
 
 // claim returns the request's claim on the memory for running statements.

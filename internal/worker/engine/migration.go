@@ -1,9 +1,7 @@
 package engine
 
 import (
-	"errors"
-
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
@@ -13,8 +11,8 @@ import (
 // transaction open. If they have none of their own they share one, so that deferred foreign keys
 // are judged at the end. Dropping a table deletes no row of another: see [alter.Drops] and [alter.Actions].
 func (s *Script) Exec(sql string) error {
-	s.run.migrating = true
-	defer func() { s.run.migrating = false }()
+	s.exec.migrating = true
+	defer func() { s.exec.migrating = false }()
 	drops, wrap := alter.WatchDrops(s.scan, []byte(sql)), !needsAutocommit([]byte(sql))
 	var actions alter.Actions
 	names, err := alter.WatchNames(s.scan, []byte(sql))
@@ -34,7 +32,7 @@ func (s *Script) Exec(sql string) error {
 			return err
 		}
 	}
-	if !wrap && s.run.state.Inside() {
+	if !wrap && s.exec.state.Inside() {
 		return errLeftOpen
 	}
 	if err := drops.Check(); err != nil {
@@ -49,8 +47,8 @@ func (s *Script) Exec(sql string) error {
 // ExecLeniently is Exec for a migration that was stored under release 0.4.0's rule. If it opens as a dump does, its
 // definitions may have strings in double quotes.
 func (s *Script) ExecLeniently(sql string) error {
-	s.run.lenient = true
-	defer func() { s.run.lenient = false }()
+	s.exec.lenient = true
+	defer func() { s.exec.lenient = false }()
 	return s.Exec(sql)
 }
 
@@ -58,21 +56,17 @@ func (s *Script) checkNames(names alter.Names) error {
 	if names.Idle() {
 		return nil
 	}
-	defer s.run.chance.endStatement() // it may add a row to sqlite_schema
-	return s.run.conn.CheckNames(names)
+	defer s.exec.chance.endStatement() // it may add a row to sqlite_schema
+	return s.exec.conn.CheckNames(names)
 }
 
 var errUnsaidKeys = sqlite.NewError("SQLITE_CONSTRAINT", "a foreign key's ON DELETE or ON UPDATE would change rows, which a tool that leaves foreign keys off "+
 	"would keep. Begin the migration, before any BEGIN, with PRAGMA foreign_keys=OFF to keep them, or with PRAGMA foreign_keys=ON to change them")
 
 func (s *Script) execSparing(stmt []byte, sparing bool) error {
-	s.run.sparing = sparing
-	defer func() { s.run.sparing = false }()
-	err := s.exec(stmt)
-	if errors.Is(err, sqlite.ErrKeyAction) {
-		return errUnsaidKeys
-	}
-	return err
+	s.sparing = sparing
+	defer func() { s.sparing = false }()
+	return s.step(stmt)
 }
 
 // needsAutocommit says whether a script has a statement that controls transactions, or can't run in one.
@@ -95,27 +89,27 @@ func (s *Script) wrap(stmt []byte) error {
 	switch pragma, sets := sqltext.PragmaOf(stmt); {
 	case sets && (pragma == "foreign_keys" || pragma == "defer_foreign_keys"):
 		return s.commit()
-	case s.run.state.Inside():
+	case s.exec.state.Inside():
 		return nil
 	}
-	return s.exec([]byte("BEGIN IMMEDIATE"))
+	return s.step([]byte("BEGIN IMMEDIATE"))
 }
 
 func (s *Script) commit() error {
-	if !s.run.state.Inside() {
+	if !s.exec.state.Inside() {
 		return nil
 	}
-	return s.exec([]byte("COMMIT"))
+	return s.step([]byte("COMMIT"))
 }
 
-func (s *Script) exec(stmt []byte) error {
-	effect, err := s.run.statement(&hrana.Step{SQL: hrana.SQL{Text: stmt, HasText: true}, SkipRows: true}, noRows{})
+func (s *Script) step(stmt []byte) error {
+	effect, err := s.exec.statement(&sqlcall.Step{SQL: sqlcall.SQL{Text: stmt, HasText: true}, SkipRows: true}, noRows{})
 	s.changes += effect.Affected
 	return err
 }
 
 // scan is an [alter.Conn].
 func (s *Script) scan(sql string, each alter.EachRow) error {
-	_, err := s.run.statement(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql), HasText: true}}, each)
+	_, err := s.exec.statement(&sqlcall.Step{SQL: sqlcall.SQL{Text: []byte(sql), HasText: true}}, each)
 	return err
 }

@@ -7,7 +7,7 @@ import (
 	"io"
 	"slices"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/pages/sqlitefile"
@@ -47,7 +47,7 @@ func (q *Quoted) try(query func(string) ([][]any, error), stmt string) error {
 			return q.try(query, mended)
 		}
 	}
-	failure, own := errors.AsType[*hrana.Error](err)
+	failure, own := errors.AsType[*sqlcall.Error](err)
 	if !own {
 		return err
 	}

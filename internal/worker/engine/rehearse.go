@@ -7,7 +7,7 @@ import (
 	mathrand "math/rand/v2"
 	"time"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/sqlite"
@@ -32,7 +32,7 @@ const (
 
 var (
 	errRehearsed = errors.New("the rehearsal has gone on for long enough")
-	begin        = hrana.Step{SQL: hrana.SQL{Text: []byte("BEGIN"), HasText: true}}
+	begin        = sqlcall.Step{SQL: sqlcall.SQL{Text: []byte("BEGIN"), HasText: true}}
 )
 
 func rehearsalsFor(storageLatency time.Duration) int {
@@ -42,7 +42,7 @@ func rehearsalsFor(storageLatency time.Duration) int {
 	return min(max(int(storageLatency.Seconds()*missRate), minRehearsals), maxRehearsals)
 }
 
-// A rehearsal is a run's first time through its statements.
+// A rehearsal is a request's first time through its statements.
 type rehearsal struct {
 	ctx     context.Context
 	log     Log
@@ -55,25 +55,25 @@ type rehearsal struct {
 }
 
 // worthRehearsing is asked by a request that needs the write turn.
-func (r *run) worthRehearsing() bool {
-	return r.db.pages.Stalling() && r.conn == nil && !r.state.Lost() && len(r.req.Body) <= admit.SmallBody
+func (x *executor) worthRehearsing() bool {
+	return x.db.pages.Stalling() && x.conn == nil && !x.state.Lost() && len(x.req.Body) <= admit.SmallBody
 }
 
-func (r *run) rehearse() {
-	d := r.db
-	if d.rehearsals.Enter(r.ctx, r.deadline()) != nil {
+func (x *executor) rehearse(requests []sqlcall.Request) {
+	d := x.db
+	if d.rehearsals.Enter(x.ctx, x.deadline()) != nil {
 		return
 	}
 	defer d.rehearsals.Leave()
 	if !d.pages.Stalling() { // any more
 		return
 	}
-	memory := r.engine.running.Claim(d.name)
+	memory := x.engine.running.Claim(d.name)
 	defer memory.Release()
-	if memory.Await(rehearsalBytes/2, time.Until(r.deadline()), r.ctx.Err) != nil {
+	if memory.Await(rehearsalBytes/2, time.Until(x.deadline()), x.ctx.Err) != nil {
 		return
 	}
-	ctx, cancel := context.WithDeadline(r.ctx, r.deadline())
+	ctx, cancel := context.WithDeadline(x.ctx, x.deadline())
 	defer cancel()
 	snapshot := d.pages.Snapshot()
 	defer snapshot.Release()
@@ -81,60 +81,60 @@ func (r *run) rehearse() {
 	// Both runs draw the same random numbers, since keys may be made of them.
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // it never fails
-	h := &rehearsal{ctx: ctx, log: r.req.Log, began: time.Now(), session: r.session, chance: chance{clock: r.engine.cfg.Clock, stream: mathrand.NewChaCha8(seed)}}
-	r.chance.stream = mathrand.NewChaCha8(seed)
+	h := &rehearsal{ctx: ctx, log: x.req.Log, began: time.Now(), session: x.vars, chance: chance{clock: x.engine.cfg.Clock, stream: mathrand.NewChaCha8(seed)}}
+	x.chance.stream = mathrand.NewChaCha8(seed)
 	h.pages.over(snapshot)
 	limits := Limits{
-		DatabaseBytes: r.limits.DatabaseBytes, SQLTime: r.limits.SQLTime,
+		DatabaseBytes: x.limits.DatabaseBytes, SQLTime: x.limits.SQLTime,
 		ResultBytes: rehearsalBytes, TransactionBytes: rehearsalBytes, MemoryBytes: rehearsalBytes,
 	}
 	on := sqlite.Binding{
 		Ctx: ctx, Owner: d.serial, Pages: &h.pages, Draft: &h.pages, Version: sqlite.Version{Database: d.serial, TXID: snapshot.TXID()},
 		Limits: &limits, TempBytes: &d.tempBytes, Session: &h.session, Watcher: h, Chance: &h.chance,
 	}
-	schema, err := d.schemaOf(on, &r.probe)
+	schema, err := d.schemaOf(on, &x.probe)
 	if err == nil {
-		h.conn, err = r.engine.pool.Get(on, schema)
+		h.conn, err = x.engine.pool.Get(on, schema)
 	}
 	if err != nil {
 		return
 	}
-	r.engine.metrics.rehearsals.Inc()
+	x.engine.metrics.rehearsals.Inc()
 	if h.conn.Attach(on, schema) == nil && h.execute(&begin) {
-		h.requests(r.body.Requests)
+		h.requests(requests)
 	}
 	if !h.conn.Broken() && h.conn.InTransaction() {
 		h.execute(&rollback)
 	}
 	h.conn.Detach(sqlite.Version{})
-	r.engine.pool.Put(h.conn)
+	x.engine.pool.Put(h.conn)
 }
 
 // requests runs the statements in one transaction, whatever their conditions, until one fails.
-func (h *rehearsal) requests(requests []hrana.Request) {
+func (h *rehearsal) requests(requests []sqlcall.Request) {
 	for i := range requests {
 		req := &requests[i]
 		switch req.Type {
-		case hrana.Execute, hrana.Batch:
+		case sqlcall.Execute, sqlcall.Batch:
 			for j := range req.Steps {
 				if !h.statement(&req.Steps[j]) {
 					return
 				}
 			}
-		case hrana.Sequence:
+		case sqlcall.Sequence:
 			for text, rest := sqltext.Cut(req.SQL.Text); text != nil; text, rest = sqltext.Cut(rest) {
-				if !h.statement(&hrana.Step{SQL: hrana.SQL{Text: text, HasText: true}}) {
+				if !h.statement(&sqlcall.Step{SQL: sqlcall.SQL{Text: text, HasText: true}}) {
 					return
 				}
 			}
-		case hrana.Close:
+		case sqlcall.Close:
 			return
 		}
 	}
 }
 
 // statement runs only what reads or changes rows, and says whether to go on.
-func (h *rehearsal) statement(step *hrana.Step) bool {
+func (h *rehearsal) statement(step *sqlcall.Step) bool {
 	switch sqltext.Classify(step.SQL.Text) {
 	case sqltext.Query, sqltext.Insert, sqltext.Modify:
 		return h.conn.InTransaction() && h.execute(step)
@@ -144,7 +144,7 @@ func (h *rehearsal) statement(step *hrana.Step) bool {
 	return true
 }
 
-func (h *rehearsal) execute(step *hrana.Step) bool {
+func (h *rehearsal) execute(step *sqlcall.Step) bool {
 	_, err := h.conn.Execute(step, noRows{})
 	return err == nil && !h.conn.Broken()
 }

@@ -5,17 +5,39 @@ import (
 	"fmt"
 	"time"
 
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/sqlcall"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages"
 )
 
 // A Script runs Paddock's own SQL, or an operator's, on one stream and in the tenant's sandbox.
-// SQL errors are *hrana.Error.
+// SQL errors are *sqlcall.Error.
 type Script struct {
-	run     *run
+	exec    executor
 	changes int64
+	sparing bool // no foreign key's action may change a row in its present statement
+}
+
+func (d *Database) newScript(ctx context.Context, req *Request) *Script {
+	s := new(Script)
+	s.exec.start(ctx, d, req, (*scriptPolicy)(s))
+	return s
+}
+
+// A scriptPolicy is a script as its executor's [policy]. A script keeps its session, so it needs none of a client's rules.
+type scriptPolicy Script
+
+func (*scriptPolicy) refuse(sqltext.Kind, *sqlcall.Step) error { return nil }
+func (*scriptPolicy) judgePragma([]byte, sqlite.Session) error { return nil }
+func (s *scriptPolicy) keepsChildren() bool                    { return s.exec.migrating }
+
+func (s *scriptPolicy) cascadeError(sqltext.Kind) error {
+	if s.sparing {
+		return errUnsaidKeys
+	}
+	return nil
 }
 
 // scriptTimeFactor is how many times a request's SQL time a script may take.
@@ -28,56 +50,54 @@ func (d *Database) Update(ctx context.Context, fn func(*Script) error, commit fu
 	if err := d.turn.EnterFirst(ctx, never()); err != nil {
 		return 0, d.refusal(&d.turn, err)
 	}
-	r := d.newRun(ctx, &Request{})
-	defer r.free()
-	return r.update(scriptTimeFactor, fn, commit)
+	return d.newScript(ctx, &Request{}).update(scriptTimeFactor, fn, commit)
 }
 
 // update needs the write turn, and leaves it.
-func (r *run) update(timeFactor time.Duration, fn func(*Script) error, commit func(*pages.Writer) (lease.TXID, error)) (lease.TXID, error) {
-	d := r.db
-	r.turn = writing
-	defer r.leave()
-	w, err := d.pages.Writer(), r.script(timeFactor, fn)
+func (s *Script) update(timeFactor time.Duration, fn func(*Script) error, commit func(*pages.Writer) (lease.TXID, error)) (lease.TXID, error) {
+	x := &s.exec
+	x.turn = writing
+	defer x.release()
+	w, err := x.db.pages.Writer(), s.run(timeFactor, fn)
 	if err == nil && w.Drafted() && commit != nil {
 		_, err = commit(w)
 	}
 	if err != nil || w.Drafted() {
-		r.abandon()
+		x.abandon()
 	}
-	r.detach()
-	return d.pages.TXID(), err
+	x.detach()
+	return x.db.pages.TXID(), err
 }
 
 // View calls fn on a snapshot, and returns its txid, which may not be committed yet.
 func (d *Database) View(ctx context.Context, fn func(*Script) error) (lease.TXID, error) {
-	r := d.newRun(ctx, &Request{ReadOnly: true})
-	defer r.free()
-	return r.view(scriptTimeFactor, fn)
+	return d.newScript(ctx, &Request{ReadOnly: true}).view(scriptTimeFactor, fn)
 }
 
-func (r *run) view(timeFactor time.Duration, fn func(*Script) error) (lease.TXID, error) {
-	defer r.leave()
-	r.txid = r.db.pages.TXID()
-	err := r.script(timeFactor, fn)
-	r.detach()
-	return r.txid, err
+func (s *Script) view(timeFactor time.Duration, fn func(*Script) error) (lease.TXID, error) {
+	x := &s.exec
+	defer x.release()
+	x.txid = x.db.pages.TXID()
+	err := s.run(timeFactor, fn)
+	x.detach()
+	return x.txid, err
 }
 
 var errLeftOpen = sqlite.NewError("SQLITE_ERROR", "the script leaves a transaction open; end it with COMMIT")
 
-func (r *run) script(timeFactor time.Duration, fn func(*Script) error) error {
-	r.req.tab.open(r.engine.now())
-	defer r.db.finish(r.req)
-	err := r.metered(func() error {
-		r.timeUpAt += (timeFactor - 1) * r.limits.SQLTime
-		r.leftThen = timeFactor * r.limits.SQLTime
-		return fn(&Script{run: r})
+func (s *Script) run(timeFactor time.Duration, fn func(*Script) error) error {
+	x := &s.exec
+	x.req.tab.open(x.engine.now())
+	defer x.db.finish(x.req)
+	err := x.meter.run(func() error {
+		x.meter.timeUpAt += (timeFactor - 1) * x.limits.SQLTime
+		x.meter.leftThen = timeFactor * x.limits.SQLTime
+		return fn(s)
 	})
-	if err == nil && r.req.Cancelled() {
+	if err == nil && x.req.Cancelled() {
 		return errCancelled
 	}
-	if err == nil && r.state.Inside() {
+	if err == nil && x.state.Inside() {
 		return errLeftOpen
 	}
 	return err
@@ -85,10 +105,10 @@ func (r *run) script(timeFactor time.Duration, fn func(*Script) error) error {
 
 // OnlyLooks says, before the first statement, that the script isn't expected to change the schema. It then
 // gets a connection that has its statements prepared, and not a new one. A wrong guess costs only time.
-func (s *Script) OnlyLooks() { s.run.req.onlyLooks = true }
+func (s *Script) OnlyLooks() { s.exec.req.onlyLooks = true }
 
 // Changed says whether the script has changed any page so far, outside a transaction that is still open.
-func (s *Script) Changed() bool { return s.run.db.pages.Writer().Drafted() }
+func (s *Script) Changed() bool { return s.exec.db.pages.Writer().Drafted() }
 
 // Changes counts the rows that the statements of [Script.Exec] have changed themselves.
 func (s *Script) Changes() int64 { return s.changes }
@@ -103,24 +123,24 @@ func (s *Script) Query(sql string, args ...any) ([][]any, error) {
 
 // Execute is like [Script.Query], but passes the rows on. It returns how many the statement itself has changed.
 func (s *Script) Execute(rows sqlite.Rows, sql string, args ...any) (changed int64, _ error) {
-	step := hrana.Step{SQL: hrana.SQL{Text: []byte(sql), HasText: true}, Args: make([]hrana.Arg, len(args))}
+	step := sqlcall.Step{SQL: sqlcall.SQL{Text: []byte(sql), HasText: true}, Args: make([]sqlcall.Arg, len(args))}
 	for i, arg := range args {
 		switch v := &step.Args[i].Value; arg := arg.(type) {
 		case nil:
 		case int:
-			*v = hrana.Value{Type: hrana.Integer, Int: int64(arg)}
+			*v = sqlcall.Value{Type: sqlcall.Integer, Int: int64(arg)}
 		case int64:
-			*v = hrana.Value{Type: hrana.Integer, Int: arg}
+			*v = sqlcall.Value{Type: sqlcall.Integer, Int: arg}
 		case float64:
-			*v = hrana.Value{Type: hrana.Float, Float: arg}
+			*v = sqlcall.Value{Type: sqlcall.Float, Float: arg}
 		case string:
-			*v = hrana.Value{Type: hrana.Text, Bytes: []byte(arg)}
+			*v = sqlcall.Value{Type: sqlcall.Text, Bytes: []byte(arg)}
 		case []byte:
-			*v = hrana.Value{Type: hrana.Blob, Bytes: arg}
+			*v = sqlcall.Value{Type: sqlcall.Blob, Bytes: arg}
 		default:
 			return 0, fmt.Errorf("SQLite has no value of type %T", arg)
 		}
 	}
-	effect, err := s.run.statement(&step, rows)
+	effect, err := s.exec.statement(&step, rows)
 	return effect.Affected, err
 }

@@ -1,13 +1,12 @@
 package engine
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 
 	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite"
 )
 
 // A reply is an answer that may not leave yet.
@@ -29,12 +28,11 @@ func (d *Database) Serve(ctx context.Context, req *Request, dst []byte) ([]byte,
 		if err := d.reserve(ctx, req, need); err != nil {
 			return nil, Basis{}, err
 		}
-		r := d.newRun(ctx, req)
-		r.ofClient = true
-		reply, err := r.serve(dst)
-		r.endBeginning()
-		r.endSighting(err)
-		r.free()
+		p := d.newPipeline(ctx, req)
+		reply, err := p.serve(dst)
+		p.admission.end()
+		p.exec.tracker.end(err)
+		p.free()
 		if err == nil {
 			req.tab.bytes += int64(len(reply.body) - len(dst))
 			req.handOver(reply.body)
@@ -63,143 +61,210 @@ func (d *Database) finish(req *Request) {
 	req.tab.charge(&d.usage, d.engine.now())
 }
 
-func (r *run) serve(dst []byte) (reply, error) {
-	b, err := r.read(r.db.name, &r.db.shapes)
-	if err != nil {
-		return r.refuse(dst, r.refuseBaton(err))
+func (p *pipeline) serve(dst []byte) (reply, error) {
+	if err := p.decode(); err != nil {
+		return reply{}, err
 	}
-	if len(r.body.Baton) > 0 && b.tenant != r.db.id {
-		return reply{}, errBaton
-	}
-	last, err := r.resume(&b)
-	if last == nil && err == nil {
-		if r.concluded = b.concluded; r.beginsAnother() {
-			r.state.Admit(sqltext.Rollback)
-			r.endTransaction()
-		}
-		if err = r.makePlan(); err == nil && r.plan.Begins && b.stream == 0 {
-			last, err = r.resent()
-		}
-	}
-	if last == nil && err == nil {
-		if r.plan.Severs() {
-			if !r.state.Lost() {
-				r.cause = bySevering
-			}
-			r.forfeit(r.cause)
-		}
-		if err = r.spareStream(); err == nil {
-			err = r.admit()
-		}
-	}
-	if errors.Is(err, errMustQueue) {
-		return r.queue(dst)
-	}
-	if last != nil || err != nil {
-		r.leave()
-		return r.replay(dst, last), err
-	}
-	return r.proceed(dst)
-}
-
-// refuse answers a request that can't be read. Its baton may be that of the cluster whose backup this one was
-// restored from, and it may have committed there.
-func (r *run) refuse(dst []byte, why error) (reply, error) {
-	if errors.Is(why, errBaton) {
-		if first, found, err := r.recall(dst); found || err != nil {
+	b, err := p.checkout.read(p.body.Baton)
+	if errors.Is(err, errBaton) {
+		// It may be the baton of the cluster whose backup this one was restored from, and the request may have committed there.
+		if first, found, err := p.recall(dst); found || err != nil {
 			return first, err
 		}
 	}
-	return reply{}, why
+	if err != nil {
+		return reply{}, err
+	}
+	if len(p.body.Baton) > 0 && b.tenant != p.db.id {
+		return reply{}, errBaton
+	}
+	last, err := p.prepare(&b)
+	if last == nil && err == nil {
+		err = p.admission.enter(p.body.Requests)
+	}
+	switch {
+	case errors.Is(err, errMustQueue):
+		return p.queue(dst)
+	case last != nil:
+		p.leave()
+		return reply{append(dst, last.answer...), basisOf(last.shown, p.db.pages.TXID())}, nil
+	case err != nil:
+		p.leave()
+		return reply{}, err
+	}
+	return p.proceed(dst)
+}
+
+// prepare gets the baton's session and makes the plan. If the request has been answered before, it returns that answer instead.
+func (p *pipeline) prepare(b *baton) (*exchange, error) {
+	x := &p.exec
+	if last, err := p.checkout.resume(b, p.body.Requests); last != nil || err != nil {
+		return last, err
+	}
+	// Some clients begin a transaction in place of the ROLLBACK that should follow the failed COMMIT of a lost one.
+	if x.concluded = b.concluded; x.concluded && x.state.Lost() && p.guard.stock.Client().OmitsRollback {
+		x.state.Admit(sqltext.Rollback)
+		x.endTransaction()
+	}
+	if err := p.makePlan(); err != nil {
+		return nil, err
+	}
+	if x.plan.Begins && b.stream == 0 {
+		if err := p.admission.awaitFirstSend(p.checkout.opener()); err != nil {
+			return nil, err
+		}
+		if last, err := p.checkout.resent(); last != nil || err != nil {
+			return last, err
+		}
+	}
+	if x.plan.Severs() {
+		if !x.state.Lost() {
+			x.cause = bySevering
+		}
+		x.forfeit(x.cause)
+	}
+	return nil, x.spareStream()
+}
+
+// leave gives up what the session doesn't need until its next request.
+func (p *pipeline) leave() {
+	p.admission.leave()
+	p.checkout.giveBack(p.out.keptBytes())
+}
+
+// A queued pipeline proceeds once it has the write turn, perhaps on another goroutine.
+type queued struct {
+	pipeline *pipeline
+	reply    reply // its body is where to put the answer, until then
+	err      error
+	admitted bool
+}
+
+// Do implements [fair.Job].
+func (q *queued) Do() {
+	if q.admitted = q.pipeline.admission.gotTurn(); q.admitted {
+		q.reply, q.err = q.pipeline.proceed(q.reply.body)
+	}
+}
+
+func (p *pipeline) queue(dst []byte) (reply, error) {
+	for {
+		p.queued = queued{pipeline: p, reply: reply{body: dst}}
+		err := p.admission.queue(&p.queued)
+		if p.queued.admitted {
+			return p.queued.reply, p.queued.err
+		}
+		if err == nil {
+			err = p.admission.awaitNewTransaction()
+		}
+		if err != nil {
+			p.leave()
+			return reply{}, err
+		}
+	}
 }
 
 // recall returns the answer that the request's receipt has.
-func (r *run) recall(dst []byte) (_ reply, found bool, _ error) {
-	answer, shown, found, err := r.req.Log.Recall(r.ctx)
+func (p *pipeline) recall(dst []byte) (_ reply, found bool, _ error) {
+	answer, shown, found, err := p.req.Log.Recall(p.ctx)
 	if !found {
 		return reply{}, false, err
 	}
-	return reply{append(dst, answer...), basisOf(shown, r.db.pages.TXID())}, true, err
+	return reply{append(dst, answer...), basisOf(shown, p.db.pages.TXID())}, true, err
 }
 
 // proceed answers a request that has been admitted.
-func (r *run) proceed(dst []byte) (reply, error) {
-	defer r.leave()
-	if r.mayHaveReceipt() {
-		if first, found, err := r.recall(dst); found || err != nil {
+func (p *pipeline) proceed(dst []byte) (reply, error) {
+	defer p.leave()
+	if p.mayHaveReceipt() {
+		if first, found, err := p.recall(dst); found || err != nil {
 			return first, err
 		}
 	}
-	r.req.Log.Begin()
-	return r.perform(dst)
+	p.req.Log.Begin()
+	out, err := p.perform(dst)
+	if err != nil {
+		p.exec.abandon()
+		return reply{}, err
+	}
+	p.exec.detach()
+	p.checkout.remember(out.body[len(dst):], cmp.Or(out.Shown(), p.exec.pagesAt))
+	return out, nil
 }
 
 // perform runs the request, and appends its record if it needs one.
-func (r *run) perform(dst []byte) (reply, error) {
-	r.startExposure()
-	r.answer.Reset(dst, r.req.Cursor)
-	inherited := r.open()
-	if !inherited { // others have had the turn since its last request
-		r.doubtDump()
-	}
-	before := outset{r.session, r.switches, r.state.Inside()}
-	err := r.metered(r.requests)
-	if err == nil && r.req.Cancelled() && r.turn == writing && r.db.pages.Writer().Drafted() {
-		err = r.undoCancelled(dst, before)
-	}
-	if err == nil {
-		err = r.conclude()
-	}
-	if err != nil && r.req.Cancelled() {
+func (p *pipeline) perform(dst []byte) (out reply, err error) {
+	x := &p.exec
+	inherited := x.open()
+	if err = p.run(dst); err != nil && p.req.Cancelled() {
 		err = ErrCancelled
 	}
 	if err != nil {
-		r.abandon()
 		return reply{}, err
 	}
-	out := reply{r.answer.Finish(r.nextBaton()), r.basis()}
-	if r.needsReceipt() {
-		w := r.db.pages.Writer()
-		changes := w.Drafted()
-		out.Basis = Basis{Vouched: true}
-		r.db.keepEarlier()
-		if out.TXID, err = r.req.Log.Commit(r.ctx, w, out.body[len(dst):], r.pagesAt); err != nil {
-			r.db.DropEarlier()
-			r.abandon()
-			return reply{}, err
-		}
-		r.db.plain.add(out.TXID)
-		if !changes {
-			out.Unseen = out.TXID - r.pagesAt
-		} else if inherited {
-			r.engine.spent.add(r.stream.id, r.stream.seq)
-		}
-	} else {
-		r.lingers = inherited && (r.plan.Writes || r.plan.Sketches) && !r.held() && !r.flushed
+	out = reply{p.out.answer.Finish(p.checkout.nextBaton()), x.basis()}
+	if !p.needsReceipt() {
+		p.checkout.lingers = inherited && (x.plan.Writes || x.plan.Sketches) && !p.checkout.held() && !x.meter.flushed
+		return out, nil
 	}
-	r.detach()
-	if s := r.stream; s != nil && (r.held() || r.lingers) {
-		s.seq++
-		r.engine.forgetLast(s)
-		s.last = exchange{request: sha256.Sum256(r.req.Body), shown: cmp.Or(out.Shown(), r.pagesAt)}
-		if answer := out.body[len(dst):]; len(answer) <= maxReplayBytes && !r.flushed {
-			s.last.answer = bytes.Clone(answer)
-		}
-		if r.plan.stores || s.seq == 1 {
-			s.stored = r.stored.clone()
-		}
+	w := p.db.pages.Writer()
+	changes := w.Drafted()
+	out.Basis = Basis{Vouched: true}
+	p.db.keepEarlier()
+	if out.TXID, err = p.req.Log.Commit(p.ctx, w, out.body[len(dst):], x.pagesAt); err != nil {
+		p.db.DropEarlier()
+		return reply{}, err
+	}
+	p.db.plain.add(out.TXID)
+	if !changes {
+		out.Unseen = out.TXID - x.pagesAt
+	} else if inherited {
+		p.engine.spent.add(x.stream.id, x.stream.seq)
 	}
 	return out, nil
 }
 
-// conclude settles what becomes of the stream, after its statements have run.
-func (r *run) conclude() error {
-	r.heedCancel()
-	if r.open() && r.req.KeyedTransaction && r.needsReceipt() { // its COMMIT failed or was skipped
-		r.loseTransaction(byFailedCommit)
+// run runs the statements, and settles what becomes of the session.
+func (p *pipeline) run(dst []byte) error {
+	x := &p.exec
+	x.startExposure()
+	p.out.answer.Reset(dst, p.req.Cursor)
+	if !x.open() { // others have had the turn since its last request
+		x.doubtDump()
 	}
-	if err := r.clearNotes(); err != nil {
+	vars, inside := x.vars, x.state.Inside()
+	err := x.meter.run(p.requests)
+	if err == nil && p.req.Cancelled() && x.turn == writing && p.db.pages.Writer().Drafted() {
+		err = p.undoCancelled(dst, vars, inside)
+	}
+	if err != nil {
 		return err
 	}
-	return r.holdIfNeeded()
+	x.heedCancel()
+	if x.open() && p.req.KeyedTransaction && p.needsReceipt() { // its COMMIT failed or was skipped
+		x.loseTransaction(byFailedCommit)
+	}
+	if err := p.guard.clearNotes(); err != nil {
+		return err
+	}
+	return p.checkout.holdIfNeeded(p.out.keptBytes())
+}
+
+// undoCancelled takes back all that the request did, to the given vars and state, and answers it anew with each statement failing.
+// That answer gets a receipt, so that no resend runs.
+func (p *pipeline) undoCancelled(dst []byte, vars sqlite.Session, wasInside bool) error {
+	x := &p.exec
+	inside := x.state.Inside()
+	x.gone = x.gone || x.private()
+	x.closeConn()
+	p.db.pages.Writer().Discard()
+	x.endTransaction()
+	x.vars, x.state, x.cause, x.closed, x.exposed = vars, lostIf(wasInside), byOperator, false, true
+	p.guard.switches, p.finished = switches{}, false
+	p.out.answer.Reset(dst, p.req.Cursor)
+	err := x.meter.run(p.requests)
+	if inside { // its BEGIN has now failed, but its client may carry on
+		x.state = lostIf(true)
+	}
+	return err
 }

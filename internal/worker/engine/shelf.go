@@ -133,7 +133,7 @@ func (h *shelf) vacate(s *shelved) {
 
 // crowds says whether a locked stream's answer should go to the shelf.
 func (e *Engine) crowds(s *stream) bool {
-	return s.repeatOnly && s.conn == nil && len(s.last.answer) > leastShelf && e.held.Used() > e.cfg.BusyMemory/16
+	return s.repeatOnly && s.session.conn == nil && len(s.last.answer) > leastShelf && e.held.Used() > e.cfg.BusyMemory/16
 }
 
 // shelve starts to move a locked stream's answer there. The stream's requests don't wait for that: they use
@@ -157,7 +157,7 @@ func (e *Engine) shelve(s *stream) {
 			return
 		}
 		s.last.answer, s.last.shelved = nil, put
-		s.kept.Force(int64(s.stored.size()))
+		s.session.kept.Force(int64(s.stored.size()))
 	}()
 }
 

@@ -3,10 +3,10 @@ package engine
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
-	"paddock/internal/base/stock"
 	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
@@ -16,105 +16,99 @@ import (
 var (
 	errReadOnlyToken       = sqlite.NewError("SQLITE_READONLY", "the token is read-only")
 	errReadOnlyTransaction = sqlite.NewError("SQLITE_READONLY", "the transaction is read-only")
-	errBehind              = &hrana.Error{Code: "SQLITE_BUSY", Extended: "SQLITE_BUSY_SNAPSHOT",
+	errBehind              = &sqlcall.Error{Code: "SQLITE_BUSY", Extended: "SQLITE_BUSY_SNAPSHOT",
 		Message: "SQLITE_BUSY: database is locked: another transaction has written since this one began to read. " +
 			"Roll back and run it again, best with BEGIN IMMEDIATE"}
 )
 
 // statement runs one statement.
-func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect, err error) {
-	r.heedCancel()
-	kind, session := sqltext.Classify(step.SQL.Text), r.session
-	r.heedFailedScript(kind)
-	concurrent := r.req.beginsConcurrent(kind, step.SQL.Text)
-	if concurrent || kind == sqltext.BeginWrite && r.tx.concurrent() {
+func (x *executor) statement(step *sqlcall.Step, rows sqlite.Rows) (effect sqlcall.Effect, err error) {
+	x.heedCancel()
+	kind, vars := sqltext.Classify(step.SQL.Text), x.vars
+	x.heedFailedScript(kind)
+	concurrent := x.req.beginsConcurrent(kind, step.SQL.Text)
+	if concurrent || kind == sqltext.BeginWrite && x.tx.concurrent() {
 		step = asDeferred(step)
 		kind = sqltext.Classify(step.SQL.Text)
 	}
 	if kind != sqltext.Begin && kind != sqltext.BeginWrite {
-		r.look()
+		x.look()
 	}
-	if r.state.Admit(kind) == txn.Acknowledge {
-		r.endTransaction()
-		rows.Begin(hrana.NoColumns)
+	if x.state.Admit(kind) == txn.Acknowledge {
+		x.endTransaction()
+		rows.Begin(sqlcall.NoColumns)
 		return effect, nil
 	}
-	if err := r.unusable(step.SQL); err != nil {
-		r.settle(kind, nil, err)
+	if err := x.unusable(step.SQL); err != nil {
+		x.settle(kind, nil, err)
 		return effect, err
 	}
-	opens := txn.Opens(kind) && !r.plan.Autocommit()
-	if err := r.guard.Check(stock.Statement{SQL: step.SQL.Text, Positional: len(step.Args), Opens: opens}); err != nil {
+	if err := x.policy.refuse(kind, step); err != nil {
 		return effect, err
 	}
-	if err := r.refuseSetup(kind, step.SQL.Text); err != nil {
+	x.exposed = x.exposed || kind.Writes() && !x.state.Inside()
+	if err := x.followDump(kind, step.SQL.Text); err != nil {
 		return effect, err
 	}
-	r.exposed = r.exposed || kind.Writes() && !r.state.Inside()
-	if err := r.followDump(kind, step.SQL.Text); err != nil {
-		return effect, err
-	}
-	r.defines = r.defines || kind == sqltext.Define
+	x.defines = x.defines || kind == sqltext.Define
 	if kind.Writes() || kind == sqltext.Commit || kind == sqltext.Rollback {
-		r.noteHabit(kind.Writes())
+		x.noteHabit(kind.Writes())
 	}
-	r.current, r.sighted = step.SQL.Text, false
-	if err = r.prepareFor(kind); err == nil {
-		effect, err = r.execute(kind, step, rows)
-		err = r.explainCascade(err)
+	x.tracker.beginStatement(step.SQL.Text)
+	if err = x.prepareFor(kind); err == nil {
+		effect, err = x.execute(kind, step, rows)
 		if err == nil && kind == sqltext.Pragma {
-			err = r.judgePragma(step.SQL.Text, session)
+			err = x.policy.judgePragma(step.SQL.Text, vars)
 		}
 		if err == nil && kind == sqltext.Define {
-			r.session.Unknown.Changes = false
+			x.vars.Unknown.Changes = false
 		}
-		r.req.tab.rowsWritten += effect.Affected
+		x.req.tab.rowsWritten += effect.Affected
 		if errors.Is(err, pages.ErrTooLarge) {
 			err = sqlite.Imposed("TRANSACTION_TOO_LARGE", err.Error())
 		}
 	}
-	r.timeStatement()
-	if _, own := errors.AsType[*hrana.Error](err); err == nil || own {
-		err = cmp.Or(r.checkOrder(kind), err)
+	x.meter.endStatement()
+	if _, own := errors.AsType[*sqlcall.Error](err); err == nil || own {
+		err = cmp.Or(x.checkOrder(kind), err)
 	}
 	if err != nil {
-		r.look()
+		x.look()
 	}
-	if r.settle(kind, step.SQL.Text, err) == txn.Begins {
-		r.begin(kind, concurrent, step.SQL.Text, session)
+	if x.settle(kind, step.SQL.Text, err) == txn.Begins {
+		x.begin(kind, concurrent, step.SQL.Text, vars)
 	}
 	return effect, err
 }
 
-func asDeferred(begin *hrana.Step) *hrana.Step {
+func asDeferred(begin *sqlcall.Step) *sqlcall.Step {
 	deferred := *begin
 	deferred.SQL.Text = sqltext.AsDeferred(begin.SQL.Text)
 	return &deferred
 }
 
 // prepareFor puts the connection on the pages for a statement, and says why it may not run, if so.
-func (r *run) prepareFor(kind sqltext.Kind) error {
-	if err := r.attach(); err != nil {
+func (x *executor) prepareFor(kind sqltext.Kind) error {
+	if err := x.attach(); err != nil {
 		return err
 	}
-	if r.mustCatchUp(kind) {
-		if err := r.catchUp(); err != nil {
+	if x.mustCatchUp(kind) {
+		if err := x.catchUp(); err != nil {
 			return err
 		}
 	}
-	if r.state.MayCommit(kind) {
-		if err := r.shutOutCancel(); err != nil {
+	if x.state.MayCommit(kind) {
+		if err := x.tracker.shutOutCancel(); err != nil {
 			return err
 		}
 	}
-	return r.permits(kind)
+	return x.permits(kind)
 }
 
-func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (_ hrana.Effect, err error) {
-	defer r.chance.endStatement()
-	r.session.SparesChildren = r.sparing || r.tx.spares || r.rebuilding() || r.noted(txn.KeysOff)
-	if refusal := r.guard.CascadeError(kind); refusal != nil && !r.session.SparesChildren {
-		r.session.SparesChildren = true
+func (x *executor) execute(kind sqltext.Kind, step *sqlcall.Step, rows sqlite.Rows) (_ sqlcall.Effect, err error) {
+	defer x.chance.endStatement()
+	refusal := x.policy.cascadeError(kind)
+	if x.vars.SparesChildren = refusal != nil; refusal != nil {
 		defer func() {
 			if errors.Is(err, sqlite.ErrKeyAction) {
 				err = refusal
@@ -122,57 +116,114 @@ func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (_ 
 		}()
 	}
 	if kind == sqltext.Define {
-		if restores, err := r.restoresSchema(step.SQL.Text); err != nil {
-			return hrana.Effect{}, err
+		if restores, err := x.restoresSchema(step.SQL.Text); err != nil {
+			return sqlcall.Effect{}, err
 		} else if restores {
-			defer r.conn.AllowQuoted(sqlite.TextInDefinitions)()
-		} else if r.dump != noDump && !r.migrating {
-			if r.early == nil {
-				r.early = map[string]bool{}
+			defer x.conn.AllowQuoted(sqlite.TextInDefinitions)()
+		} else if x.dump != noDump && !x.migrating {
+			if x.early == nil {
+				x.early = map[string]bool{}
 			}
-			defer r.conn.JudgeLater(r.early)()
+			defer x.conn.JudgeLater(x.early)()
 		}
 		// A migration is judged as a whole.
-		return r.conn.KeepingNames(step.SQL.Text, r.migrating, func() (hrana.Effect, error) { return r.dispatch(kind, step, rows) })
+		return x.conn.KeepingNames(step.SQL.Text, x.migrating, func() (sqlcall.Effect, error) { return x.dispatch(kind, step, rows) })
 	}
-	return r.dispatch(kind, step, rows)
+	return x.dispatch(kind, step, rows)
 }
 
-func (r *run) dispatch(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hrana.Effect, error) {
+func (x *executor) dispatch(kind sqltext.Kind, step *sqlcall.Step, rows sqlite.Rows) (sqlcall.Effect, error) {
 	if kind == sqltext.Define {
 		switch first, _ := sqltext.Cut(step.SQL.Text); {
 		case sqltext.Starts(first, "vacuum"):
-			r.db.rowIDs.spoil()
+			x.db.rowIDs.spoil()
 		case alter.IsDrop(first):
-			return r.conn.DropTable(step, rows, r.migrating || r.rebuilding())
+			return x.conn.DropTable(step, rows, x.policy.keepsChildren())
 		}
 		if change, ok := alter.Parse(step.SQL.Text); ok {
-			rows.Begin(hrana.NoColumns)
-			return hrana.Effect{}, r.conn.AlterColumn(change)
+			rows.Begin(sqlcall.NoColumns)
+			return sqlcall.Effect{}, x.conn.AlterColumn(change)
 		}
 	}
-	if r.tx.transcript != nil && kind != sqltext.Commit && kind != sqltext.Rollback {
-		return r.record(step, rows)
+	if x.tx.transcript != nil && kind != sqltext.Commit && kind != sqltext.Rollback {
+		return x.record(step, rows)
 	}
-	return r.conn.Execute(step, rows)
+	return x.conn.Execute(step, rows)
 }
 
-func (r *run) permits(kind sqltext.Kind) error {
+func (x *executor) permits(kind sqltext.Kind) error {
 	switch {
-	case kind == sqltext.Commit && r.tx.concurrent() && r.conn.Writing():
+	case kind == sqltext.Commit && x.tx.concurrent() && x.conn.Writing():
 		return errBehind // the plan gives a COMMIT the turn, and so a chance to catch up
 	case !kind.Writes() && kind != sqltext.BeginWrite:
 		return nil
-	case r.req.ReadOnly:
+	case x.req.ReadOnly:
 		return errReadOnlyToken
-	case r.state.ReadOnly():
+	case x.state.ReadOnly():
 		return errReadOnlyTransaction
-	case r.tx.concurrent() && changesRows(kind):
+	case x.tx.concurrent() && changesRows(kind):
 		return nil
-	case r.snapshot != nil:
+	case x.snapshot != nil:
 		return errBehind
 	}
 	return nil
 }
 
 func changesRows(kind sqltext.Kind) bool { return kind == sqltext.Insert || kind == sqltext.Modify }
+
+type noRows struct{}
+
+func (noRows) Begin(sqlcall.Columns)     {}
+func (noRows) Row([]sqlcall.Value) error { return nil }
+
+// quickSQLBytes is how much SQL may be read before the first Tick looks at the time.
+const quickSQLBytes = 1 << 10
+
+// unusable says why sql can't be handed to SQLite, if it can't.
+func (x *executor) unusable(sql sqlcall.SQL) error {
+	switch {
+	case x.state.Lost():
+		return x.lossError()
+	case x.req.Cancelled():
+		return errCancelled
+	case x.gone:
+		x.closed = true // not before its client has had an error, as some take a missing baton for a new stream
+		return x.cause.streamGone()
+	case !sql.HasText:
+		return sqlite.NewError("SQL_NOT_FOUND", fmt.Sprintf("no SQL is stored as %d on this stream", sql.ID))
+	case int64(x.meter.answerBytes()) > x.limits.ResultBytes && sqltext.Classify(sql.Text) != sqltext.Rollback:
+		return x.limits.ResultError() // names of columns fill an answer as well as rows do
+	case len(sql.Text) > quickSQLBytes && x.engine.now() > x.meter.timeUpAt && sqltext.Classify(sql.Text) != sqltext.Rollback:
+		return x.limits.TimeError()
+	}
+	return nil
+}
+
+// describe tells what a statement takes and gives, without running it.
+func (x *executor) describe(sql []byte, to sqlite.Description) error {
+	if _, ok := alter.Parse(sql); ok {
+		to.Describe(nil, sqlcall.NoColumns, false, false)
+		return nil
+	}
+	if x.req.beginsConcurrent(sqltext.Classify(sql), sql) {
+		sql = sqltext.AsDeferred(sql)
+	}
+	x.look()
+	err := x.attach()
+	if err == nil {
+		err = x.conn.Describe(sql, to)
+	}
+	x.settle(sqltext.Query, nil, err)
+	return err
+}
+
+// undone returns the error for a statement that a close would undo. If that close was only supposed, the session ends all
+// the same, so that nothing runs which was sent behind the statement and counts on it.
+func (x *executor) undone(why *sqlcall.Error) error {
+	if x.plan.Closes() {
+		return why
+	}
+	x.closed = true
+	return sqlite.NewError(why.Code, why.Message+" (Over WebSocket, a stream's first request is judged as if the stream closed after it. "+
+		"If you keep your stream or connection, open a new one, and begin it with another statement, such as SELECT 1.)")
+}

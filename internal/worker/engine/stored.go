@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -34,8 +34,10 @@ func (s storedSQL) size() (n int) {
 	return n
 }
 
+func (s storedSQL) fitsBaton() bool { return s.size() <= maxBatonSQL }
+
 // add keeps a reference to sql's text.
-func (s *storedSQL) add(sql hrana.SQL) *hrana.Error {
+func (s *storedSQL) add(sql sqlcall.SQL) *sqlcall.Error {
 	switch {
 	case s.index(sql.ID) >= 0:
 		return sqlite.NewError("SQL_ID_IN_USE", fmt.Sprintf("SQL is already stored as %d; close it first", sql.ID))
@@ -55,7 +57,7 @@ func (s *storedSQL) remove(id int32) {
 }
 
 // resolve fills in the text that sql names, if there is one.
-func (s storedSQL) resolve(sql *hrana.SQL) {
+func (s storedSQL) resolve(sql *sqlcall.SQL) {
 	if sql.HasID {
 		if i := s.index(sql.ID); i >= 0 {
 			sql.Text, sql.HasText = s[i].text, true

@@ -12,7 +12,7 @@ import (
 // A deferred transaction does that at its first write. A concurrent one writes to an overlay
 // meanwhile, and does it at its COMMIT.
 type transaction struct {
-	unnoticed bool // see [run.heedFailedScript]
+	unnoticed bool // see [executor.heedFailedScript]
 
 	spares    bool // it has asked for foreign keys off, too late for that to take effect
 	keepsTurn bool // it was concurrent, and has caught up
@@ -51,17 +51,6 @@ func (t *transaction) end(d *Database) {
 	*t = transaction{}
 }
 
-// open says whether SQLite has a transaction open.
-func (r *run) open() bool { return r.conn != nil && r.conn.InTransaction() }
-
-// endTransaction follows a commit or a rollback.
-func (r *run) endTransaction() {
-	r.tx.end(r.db)
-	r.chance.order = nil
-	r.session.StopDeferring()
-	r.doubtDump() // a rollback may bring back other tables
-}
-
 // beginsConcurrent says whether a statement asks for a concurrent transaction, or the tenant's setting makes it one.
 func (req *Request) beginsConcurrent(kind sqltext.Kind, sql []byte) bool {
 	if kind != sqltext.Begin && kind != sqltext.BeginWrite {
@@ -71,24 +60,24 @@ func (req *Request) beginsConcurrent(kind sqltext.Kind, sql []byte) bool {
 	return mode == sqltext.Concurrent || req.Concurrent && !req.ReadOnly && mode != sqltext.Exclusive
 }
 
-// begin notes the transaction that a statement has begun, from the given session.
-func (r *run) begin(kind sqltext.Kind, concurrent bool, sql []byte, session sqlite.Session) {
-	endsInTheTurn := r.turn == writing && !r.plan.Open()
-	if kind == sqltext.BeginWrite || r.state.ReadOnly() || r.req.ReadOnly || endsInTheTurn || !concurrent && !r.plan.Open() {
+// begin notes the transaction that a statement has begun, from the given vars.
+func (x *executor) begin(kind sqltext.Kind, concurrent bool, sql []byte, vars sqlite.Session) {
+	endsInTheTurn := x.turn == writing && !x.plan.Open()
+	if kind == sqltext.BeginWrite || x.state.ReadOnly() || x.req.ReadOnly || endsInTheTurn || !concurrent && !x.plan.Open() {
 		return
 	}
-	r.tx.transcript = newTranscript(sql, session)
+	x.tx.transcript = newTranscript(sql, vars)
 	if concurrent {
-		r.db.rowIDs.join()
-		r.tx.overlay = new(overlay)
+		x.db.rowIDs.join()
+		x.tx.overlay = new(overlay)
 	}
-	r.attachment = pinned // the next statement needs another binding
+	x.attachment = pinned // the next statement needs another binding
 }
 
 // noteHabit teaches the tenant whether transactions that begin as this one did go on to write.
-func (r *run) noteHabit(wrote bool) {
-	if r.tx.habit != 0 {
-		r.db.habits.note(r.tx.habit, wrote)
-		r.tx.habit = 0
+func (s *session) noteHabit(wrote bool) {
+	if s.tx.habit != 0 {
+		s.owner.habits.note(s.tx.habit, wrote)
+		s.tx.habit = 0
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/engine/sqlite"
 )
@@ -23,7 +23,7 @@ const maxTranscriptBytes = 4 << 20
 // A transcript is what a transaction has done on its snapshot, and what its client has seen of that. It is
 // enough to run the transaction again on later pages, and to tell whether the client could notice.
 type transcript struct {
-	begin   hrana.Step
+	begin   sqlcall.Step
 	session sqlite.Session // before that
 	entries []*entry
 	fresh   map[uint32]int64 // by table, the lowest rowid that SQLite proposed on the snapshot
@@ -33,7 +33,7 @@ type transcript struct {
 
 // An entry is one statement of a transcript, with all that chance gave it.
 type entry struct {
-	step   hrana.Step
+	step   sqlcall.Step
 	at     time.Time
 	seed   *[32]byte          // of its random bytes; nil if it took none
 	rowIDs map[uint32][]int64 // of its new rows, by table
@@ -47,14 +47,14 @@ type entry struct {
 // A cutOff is a query's failure that its request caused, and not its data: the answer refused a row, or the time was up.
 // Later takes have no answer and another clock, so they are ended at the same row.
 type cutOff struct {
-	why  *hrana.Error // nil if there was none
-	rows int64        // that the query had found by then
+	why  *sqlcall.Error // nil if there was none
+	rows int64          // that the query had found by then
 }
 
 type digest = [sha256.Size]byte
 
 func newTranscript(begin []byte, session sqlite.Session) *transcript {
-	return &transcript{begin: hrana.Step{SQL: hrana.SQL{Text: bytes.Clone(begin), HasText: true}}, session: session, fresh: map[uint32]int64{}, bytes: int64(len(begin))}
+	return &transcript{begin: sqlcall.Step{SQL: sqlcall.SQL{Text: bytes.Clone(begin), HasText: true}}, session: session, fresh: map[uint32]int64{}, bytes: int64(len(begin))}
 }
 
 func (t *transcript) full(limits *Limits) bool {
@@ -62,13 +62,13 @@ func (t *transcript) full(limits *Limits) bool {
 }
 
 // add copies step, whose memory is its request's.
-func (t *transcript) add(step *hrana.Step, now time.Time) *entry {
+func (t *transcript) add(step *sqlcall.Step, now time.Time) *entry {
 	const overhead = 256
 	keep := func(b []byte) []byte {
 		t.bytes += int64(len(b))
 		return bytes.Clone(b)
 	}
-	keepArgs := func(args []hrana.Arg) []hrana.Arg {
+	keepArgs := func(args []sqlcall.Arg) []sqlcall.Arg {
 		args = slices.Clone(args)
 		for i := range args {
 			args[i].Name, args[i].Bytes = keep(args[i].Name), keep(args[i].Bytes)
@@ -76,8 +76,8 @@ func (t *transcript) add(step *hrana.Step, now time.Time) *entry {
 		}
 		return args
 	}
-	e := &entry{at: now, step: hrana.Step{
-		SQL: hrana.SQL{Text: keep(step.SQL.Text), HasText: true}, Args: keepArgs(step.Args), NamedArgs: keepArgs(step.NamedArgs), SkipRows: step.SkipRows,
+	e := &entry{at: now, step: sqlcall.Step{
+		SQL: sqlcall.SQL{Text: keep(step.SQL.Text), HasText: true}, Args: keepArgs(step.Args), NamedArgs: keepArgs(step.NamedArgs), SkipRows: step.SkipRows,
 	}}
 	t.entries, t.bytes = append(t.entries, e), t.bytes+overhead
 	return e
@@ -159,12 +159,12 @@ func (t *take) noteWrite(table uint32, rowID int64, record []byte) {
 	t.wrote.add(record)
 }
 
-func (t *take) Begin(columns hrana.Columns) {
+func (t *take) Begin(columns sqlcall.Columns) {
 	t.seen.add([]byte(columns))
 	t.rows.Begin(columns)
 }
 
-func (t *take) Row(values []hrana.Value) error {
+func (t *take) Row(values []sqlcall.Value) error {
 	for i := range values {
 		v := &values[i]
 		t.scratch = wire.Len(wire.Int(append(t.scratch[:0], byte(v.Type)), v.Int), len(v.Bytes))
@@ -180,18 +180,18 @@ func (t *take) Row(values []hrana.Value) error {
 
 // noteCutOff follows a first take.
 func (t *take) noteCutOff(err error) {
-	if own, ok := errors.AsType[*hrana.Error](err); ok && (t.refusal != nil || own.Code == "SQL_TIMEOUT") {
+	if own, ok := errors.AsType[*sqlcall.Error](err); ok && (t.refusal != nil || own.Code == "SQL_TIMEOUT") {
 		t.cutOff = cutOff{own, t.found}
 	}
 }
 
 // finish returns the hashes of what the client sees of the statement, and of what a subquery may have decided.
-func (t *take) finish(effect hrana.Effect, err error, subqueried bool) (seen, wrote digest) {
+func (t *take) finish(effect sqlcall.Effect, err error, subqueried bool) (seen, wrote digest) {
 	t.scratch = wire.Int(wire.Int(t.scratch[:0], effect.Affected), t.gaps)
 	if effect.Inserted {
 		t.scratch = wire.Int(t.scratch, effect.RowID)
 	}
-	if own, ok := errors.AsType[*hrana.Error](err); ok {
+	if own, ok := errors.AsType[*sqlcall.Error](err); ok {
 		t.scratch = wire.Bytes(wire.Bytes(t.scratch[:0], own.Code), own.Message)
 	}
 	t.seen.add(wire.Bool(t.scratch, err != nil))

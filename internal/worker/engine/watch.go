@@ -36,7 +36,7 @@ type watch struct {
 	slowest []api.SlowStatement
 }
 
-// A sighting is a run that has outlasted its first quantum.
+// A sighting is a request that has outlasted its first quantum.
 type sighting struct {
 	api.Running      // guarded by the watch
 	committing  bool // likewise: its statement is a commit, which it is too late to cancel
@@ -46,126 +46,89 @@ type sighting struct {
 	failure     error         // what ended it, if it has no answer, and so no receipt
 }
 
-// watched is a run's part in the watch.
-type watched struct {
+// A tracker is a request's part in the watch, through which an operator can see it and cancel it.
+type tracker struct {
+	*scope
+	session *session
+
 	sighting *sighting
-	ofClient bool
-	current  []byte        // the statement that runs
-	sighted  bool          // the sighting has that one
-	commits  bool          // that one has shut out a cancel
-	leftThen time.Duration // of the limit on time, when it began
+	current  []byte // the statement that runs
+	sighted  bool   // the sighting has that one
+	commits  bool   // that one has shut out a cancel
 }
 
 func masked(sql []byte) string { return string(sqltext.AppendMasked(nil, sql, maxShown)) }
 
 func idText(id uint64) string { return strconv.FormatUint(id>>24, 36) }
 
-// show lists the run as running, with its present statement.
-func (r *run) show() {
-	if r.req.Log != nil {
-		r.req.Log.Running()
+// show lists the request as running, with its present statement.
+func (t *tracker) show() {
+	if t.req.Log != nil {
+		t.req.Log.Running()
 	}
-	if r.sighted {
+	if t.sighted {
 		return
 	}
-	w, sql := &r.db.watch, masked(r.current)
+	w, sql := &t.db.watch, masked(t.current)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if r.sighting == nil {
+	if t.sighting == nil {
 		id := rand.Uint64()
-		if r.stream != nil {
-			id = r.stream.id // so that a transaction has one name, whether or not a request runs in it
+		if t.session.stream != nil {
+			id = t.session.stream.id // so that a transaction has one name, whether or not a request runs in it
 		}
-		r.sighting = &sighting{Running: api.Running{ID: idText(id)}, arrived: r.req.tab.opened}
-		if r.ofClient {
-			r.sighting.ended = make(chan struct{})
+		t.sighting = &sighting{Running: api.Running{ID: idText(id)}, arrived: t.req.tab.opened}
+		if t.req.Log != nil {
+			t.sighting.ended = make(chan struct{})
 		}
 		if w.running == nil {
 			w.running = map[*sighting]struct{}{}
 		}
-		w.running[r.sighting] = struct{}{}
+		w.running[t.sighting] = struct{}{}
 	}
-	r.sighting.SQL, r.sighting.Writing, r.sighted = sql, r.turn == writing, true
-	r.sighting.committing = r.commits
+	t.sighting.SQL, t.sighting.Writing, t.sighted = sql, t.session.turn == writing, true
+	t.sighting.committing = t.commits
 }
 
-// hide ends the time in which the run can be cancelled.
-func (r *run) hide() {
-	if w := &r.db.watch; r.sighting != nil {
+// hide ends the time in which the request can be cancelled.
+func (t *tracker) hide() {
+	if w := &t.db.watch; t.sighting != nil {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		delete(w.running, r.sighting)
-		r.req.tab.cancelled = r.sighting.cancelled.Load()
+		delete(w.running, t.sighting)
+		t.req.tab.cancelled = t.sighting.cancelled.Load()
 	}
 }
 
-// endSighting comes once the run has appended its record, if it has one.
-func (r *run) endSighting(failure error) {
-	if s := r.sighting; s != nil {
+// end comes once the request has appended its record, if it has one.
+func (t *tracker) end(failure error) {
+	if s := t.sighting; s != nil {
 		s.failure = failure
 		close(s.ended)
 	}
 }
 
 // cancelled says whether an operator has ended the request, or its transaction.
-func (r *run) cancelled() bool {
-	return r.sighting != nil && r.sighting.cancelled.Load() || r.stream != nil && r.stream.cancelled.Load()
-}
-
-// heedCancel comes before each statement, and after the last.
-func (r *run) heedCancel() {
-	if !r.cancelled() {
-		return
-	}
-	if r.stream != nil {
-		r.stream.cancelled.Store(false)
-	}
-	if r.open() {
-		r.loseTransaction(byOperator)
-	}
-}
-
-// An outset is how a request found its stream.
-type outset struct {
-	session  sqlite.Session
-	switches switches
-	inside   bool // a transaction
-}
-
-// undoCancelled takes back all that the request did, and answers it anew with each statement failing.
-// That answer gets a receipt, so that no resend runs.
-func (r *run) undoCancelled(dst []byte, before outset) error {
-	inside := r.state.Inside()
-	r.gone = r.gone || r.conn != nil && r.conn.Private()
-	r.closeConn()
-	r.db.pages.Writer().Discard()
-	r.endTransaction()
-	r.session, r.switches, r.state = before.session, before.switches, lostIf(before.inside)
-	r.cause, r.closed, r.finished, r.exposed = byOperator, false, false, true
-	r.answer.Reset(dst, r.req.Cursor)
-	err := r.metered(r.requests)
-	if inside { // its BEGIN has now failed, but its client may carry on
-		r.state = lostIf(true)
-	}
-	return err
+func (t *tracker) cancelled() bool {
+	return t.sighting != nil && t.sighting.cancelled.Load() || t.session.stream != nil && t.session.stream.cancelled.Load()
 }
 
 // shutOutCancel comes just before a commit. An operator is not told afterwards that its transaction was cancelled.
-func (r *run) shutOutCancel() error {
-	s := r.stream
+func (t *tracker) shutOutCancel() error {
+	s := t.session.stream
 	if s != nil {
-		r.db.mu.Lock()
-		defer r.db.mu.Unlock()
+		t.db.streams.mu.Lock()
+		defer t.db.streams.mu.Unlock()
 	}
-	if r.sighting != nil {
-		r.db.watch.mu.Lock()
-		defer r.db.watch.mu.Unlock()
+	if t.sighting != nil {
+		t.db.watch.mu.Lock()
+		defer t.db.watch.mu.Unlock()
 	}
-	if r.open() && r.cancelled() {
+	if t.session.open() && t.cancelled() {
 		return errCancelled
 	}
-	if r.commits = true; r.sighting != nil {
-		r.sighting.committing = true
+	if t.commits = true; t.sighting != nil {
+		t.sighting.committing = true
 	}
 	if s != nil {
 		s.committing = true
@@ -173,13 +136,13 @@ func (r *run) shutOutCancel() error {
 	return nil
 }
 
-// timeStatement ends the time of the present statement, and keeps it if it was slow.
-func (r *run) timeStatement() {
-	left := r.timeUpAt - r.engine.now()
-	if took := r.leftThen - left; took >= slowAfter {
-		r.db.watch.noteSlow(masked(r.current), took)
+func (t *tracker) beginStatement(sql []byte) { t.current, t.sighted = sql, false }
+
+// endStatement keeps the statement if it was slow.
+func (t *tracker) endStatement(took time.Duration) {
+	if t.commits = false; took >= slowAfter {
+		t.db.watch.noteSlow(masked(t.current), took)
 	}
-	r.leftThen, r.commits = left, false
 }
 
 func (w *watch) noteSlow(sql string, took time.Duration) {
@@ -248,13 +211,13 @@ func (d *Database) Activity(cancel api.Cancel) (a Activity) {
 	}
 	d.watch.mu.Unlock()
 
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, s := range d.streams {
+	d.streams.mu.Lock()
+	defer d.streams.mu.Unlock()
+	for _, s := range d.streams.held {
 		if id := idText(s.id); s.inTransaction && !s.committing && !s.cancelled.Load() && !sighted[id] {
 			list(api.Running{ID: id, Writing: s.writing}, s.lastAt, func() {
 				s.cancelled.Store(true)
-				go d.check(s)
+				go d.streams.check(s)
 			})
 		}
 	}

@@ -195,8 +195,13 @@ func (c *Conn) readRow(s *stmt) []hrana.Value {
 	return c.row
 }
 
+// A Description takes what a statement's parameters and columns are.
+type Description interface {
+	Describe(params []string, columns hrana.Columns, explain, readOnly bool)
+}
+
 // Describe answers a request to describe sql, without running it.
-func (c *Conn) Describe(sql []byte, answer *hrana.Answer) error {
+func (c *Conn) Describe(sql []byte, answer Description) error {
 	return c.safely(func() error {
 		if c.whole { // its schema may have changed, which a statement notices only when it runs
 			c.stmts.clear()

@@ -2,24 +2,37 @@ package engine
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/stock"
 	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 )
 
-// Most clients replace a stream without telling their application, and a switch such as foreign_keys goes with it.
+// A guard is the [policy] for a client's request. It refuses what the client would get wrong, or would count on in vain.
+//
+// A request fails where its own close would undo what it sets up: see [txn.Setup].
+// And most clients replace a stream without telling their application, and a switch such as foreign_keys goes with it.
 // So a request must put back any switch that it changes, unless:
 //
 //   - its client declares that it never replaces the stream;
 //   - it leaves a transaction open, whose stream can't be lost unnoticed. That doesn't do for foreign_keys, which can't be put back there;
 //   - the switch is foreign_keys, and the token can't cascade: a read-only one, or a schema tool's.
+type guard struct {
+	x        *executor
+	stock    stock.Guard
+	pinned   bool // see [sqlcall.Options]
+	switches switches
+}
 
 var (
+	errUnended = sqlite.NewError("SQLITE_MISUSE", "this request begins a transaction and then closes its stream, which would roll that back, "+
+		"so nothing from its BEGIN on was run. Use your client's transaction() or batch(). If it is a script: is its COMMIT missing?")
+	errLoneTemp = sqlite.NewError("SQLITE_MISUSE", "this request makes a temporary table, view or trigger and then closes its stream, which would drop it. "+
+		"Send the statements that use it in the same request or transaction")
 	errKeysLeftOff = sqlite.NewError("SQLITE_MISUSE", "PRAGMA foreign_keys=OFF might be gone by your next call, so neither it nor the rest of this request was run. "+
 		"Send it in one script with the statements that need it, before any BEGIN, and end that script with PRAGMA foreign_keys=ON. "+
 		"A schema tool needs a token of its own, from `paddock tenant token TENANT --rebuild`")
@@ -35,7 +48,7 @@ func clearingAdvice(setting string) string {
 	return fmt.Sprintf("Once the client that sent it has stopped, send PRAGMA %s %s by itself with the admin token", txn.ForAllClients, setting)
 }
 
-func errSwitchLeft(name string) *hrana.Error {
+func errSwitchLeft(name string) *sqlcall.Error {
 	if name == txn.KeysOff.Pragma() {
 		return errKeysLeftOff
 	}
@@ -51,19 +64,26 @@ type switches struct {
 }
 
 // noted says whether the tenant has a note of a switch on which the request may count, though its stream lacks it.
-func (r *run) noted(s txn.Switch) bool {
-	return r.req.Noted&^r.switches.stated&s != 0 && !r.session.Changed(s.Pragma())
+func (g *guard) noted(s txn.Switch) bool {
+	return g.x.req.Noted&^g.switches.stated&s != 0 && !g.x.vars.Changed(s.Pragma())
 }
 
-// rebuilding says whether the request is a schema tool's, which may have turned foreign keys off on another stream.
-func (r *run) rebuilding() bool { return r.req.Rebuilds && r.switches.stated&txn.KeysOff == 0 }
+// keepsChildren says whether the request is a schema tool's, which may have turned foreign keys off on another stream.
+func (g *guard) keepsChildren() bool { return g.x.req.Rebuilds && g.switches.stated&txn.KeysOff == 0 }
 
-// refuseForSwitch says why a statement may not run for want of a switch.
-func (r *run) refuseForSwitch(kind sqltext.Kind, sql []byte) error {
+func (g *guard) refuse(kind sqltext.Kind, step *sqlcall.Step) error {
+	sql, plan := step.SQL.Text, &g.x.plan
+	if err := g.stock.Check(stock.Statement{SQL: sql, Positional: len(step.Args), Opens: txn.Opens(kind) && !plan.Autocommit()}); err != nil {
+		return err
+	}
 	switch {
-	case r.switches.refusal != nil && !cleansUp(kind, sql):
-		return r.switches.refusal
-	case kind == sqltext.Define && r.noted(txn.LegacyAlter):
+	case plan.Unended(g.x.at):
+		return g.x.undone(errUnended)
+	case kind == sqltext.Define && plan.Final() && plan.Last(g.x.at) && sqltext.CreatesTemp(sql):
+		return g.x.undone(errLoneTemp)
+	case g.switches.refusal != nil && !cleansUp(kind, sql):
+		return g.switches.refusal
+	case kind == sqltext.Define && g.noted(txn.LegacyAlter):
 		if sql = sqltext.First(sql); alter.IsDrop(sql) || sqltext.Starts(sql, "alter", "table") {
 			return errNotedLegacy
 		}
@@ -77,54 +97,54 @@ func cleansUp(kind sqltext.Kind, sql []byte) bool {
 	return kind == sqltext.Rollback || kind == sqltext.Pragma && sqlite.IsSwitch(name)
 }
 
-// explainCascade has the refusal of a cascade name its cause.
-func (r *run) explainCascade(err error) error {
+func (g *guard) cascadeError(kind sqltext.Kind) error {
 	switch {
-	case !errors.Is(err, sqlite.ErrKeyAction), r.tx.spares:
-	case r.rebuilding():
+	case g.x.tx.spares:
+		return sqlite.ErrKeyAction
+	case g.keepsChildren():
 		return errToolCascades
-	case r.noted(txn.KeysOff):
+	case g.noted(txn.KeysOff):
 		return errNotedKeys
 	}
-	return err
+	return g.stock.CascadeError(kind)
 }
 
-// judgePragma follows a PRAGMA that has succeeded. Only SQLite reads its argument right, so one that has to fail is taken back here.
-func (r *run) judgePragma(sql []byte, before sqlite.Session) error {
+// judgePragma takes back a PRAGMA that has to fail, since only SQLite reads its argument right.
+func (g *guard) judgePragma(sql []byte, before sqlite.Session) error {
 	name, sets := sqltext.PragmaOf(sqltext.First(sql))
-	if !sets || r.at == 0 || !sqlite.Matters(name) {
+	if !sets || !sqlite.Matters(name) {
 		return nil
 	}
-	s, changed, mayLast := txn.SwitchOf(name), r.session.Changed(name), !r.plan.Autocommit()
+	s, changed, mayLast := txn.SwitchOf(name), g.x.vars.Changed(name), !g.x.plan.Autocommit()
 	if s == txn.KeysOff {
-		changed, mayLast = changed && r.session.AskedKeysOff, r.req.Rebuilds || r.req.ReadOnly
+		changed, mayLast = changed && g.x.vars.AskedKeysOff, g.x.req.Rebuilds || g.x.req.ReadOnly
 	}
-	if changed && !mayLast && !r.body.Pinned && r.plan.LastWord(r.at, name) {
+	if changed && !mayLast && !g.pinned && g.x.plan.LastWord(g.x.at, name) {
 		// If a close may follow, the stream ends all the same, so that nothing runs which was sent behind the request.
-		r.session, r.switches.refusal, r.closed = before, errSwitchLeft(name), r.closed || r.plan.Final() && !r.plan.Closes()
-		return r.switches.refusal
+		g.x.vars, g.switches.refusal, g.x.closed = before, errSwitchLeft(name), g.x.closed || g.x.plan.Final() && !g.x.plan.Closes()
+		return g.switches.refusal
 	}
 	switch {
-	case s == txn.KeysOff && r.open(): // where it does nothing
-		r.tx.spares = r.session.AskedKeysOff
+	case s == txn.KeysOff && g.x.open(): // where it does nothing
+		g.x.tx.spares = g.x.vars.AskedKeysOff
 	case changed:
-		r.switches.stated &^= s
+		g.switches.stated &^= s
 	default:
-		r.switches.stated |= s
-		if r.req.Operator && bytes.Contains(sql, []byte(txn.ForAllClients)) {
-			r.switches.cleared |= s
+		g.switches.stated |= s
+		if g.x.req.Operator && bytes.Contains(sql, []byte(txn.ForAllClients)) {
+			g.switches.cleared |= s
 		}
 	}
 	return nil
 }
 
 // clearNotes does as the operator has asked. A request in the write turn clears none, since a resend of its writes would find them gone.
-func (r *run) clearNotes() error {
-	if r.switches.cleared == 0 || r.turn != noTurn {
+func (g *guard) clearNotes() error {
+	if g.switches.cleared == 0 || g.x.turn != noTurn {
 		return nil
 	}
-	txid, err := r.req.Log.ClearNotes(r.ctx, r.switches.cleared)
-	r.txid = max(r.txid, txid)
-	r.look()
+	txid, err := g.x.req.Log.ClearNotes(g.x.ctx, g.switches.cleared)
+	g.x.txid = max(g.x.txid, txid)
+	g.x.look()
 	return err
 }

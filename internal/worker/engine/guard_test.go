@@ -176,12 +176,12 @@ func TestOnlyTheOperatorsWordClearsANote(t *testing.T) {
 	t.Parallel()
 	tn := newTenant(t, newEngine(t), cascading)
 	tn.noted = txn.KeysOff | txn.LegacyAlter
-	const clear = "PRAGMA " + txn.ForAllClients + " foreign_keys=ON;"
+	const forAll = "PRAGMA " + txn.ForAllClients + " foreign_keys=ON;"
 	operator := &stream{tn: tn, operator: true}
-	tn.stream().script(clear)
-	operator.script(keysOn).script("BEGIN;" + clear + "COMMIT").script(clear + "INSERT INTO p VALUES (3, 'c')")
+	tn.stream().script(forAll)
+	operator.script(keysOn).script("BEGIN;" + forAll + "COMMIT").script(forAll + "INSERT INTO p VALUES (3, 'c')")
 	equal(t, tn.noted, txn.KeysOff|txn.LegacyAlter)
-	operator.script(clear)
+	operator.script(forAll)
 	equal(t, tn.noted, txn.LegacyAlter)
 }
 
