@@ -87,6 +87,11 @@ func (s querySite) holdsFeatures(facts releasedFacts) {
 		s.t.Errorf("the restore can be undone at txid %d, and at first at %d", got, saved.Undo)
 	}
 	s.fixed(savedFix, "acme changed 2 already; cold changed 1 already")
+	if facts.Level == 3 { // 0.5.0 noted that the group's first migration could run twice, and this tenant has yet to take it
+		s.sql(saved.Tokens["behind"], amountsSQL).gives("1")
+		s.sql(saved.Tokens["behind"], "DELETE FROM t").refused(api.Conflict)
+		s.terminal().Prints("", "migrate release behind --has none")
+	}
 	for name, want := range saved.Shown {
 		s.sql(saved.Tokens[name], amountsSQL).gives(savedAmounts[name])
 		s.sql(saved.Tokens[name], "PRAGMA integrity_check").gives("ok")
