@@ -10,8 +10,8 @@ import (
 	"regexp"
 	"slices"
 
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/level"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite"
 )
@@ -65,10 +65,10 @@ func (c *check) verify(pragma string) error {
 	// The pages come first, and SQLite gathers all that is wrong with them in memory. So ask for more only if they are sound.
 	for _, most := range []int{1, math.MaxInt32} {
 		found := findings{excused: c.excused}
-		err := c.Execute(&hrana.Step{SQL: hrana.SQL{Text: fmt.Appendf(nil, "PRAGMA %s(%d)", pragma, most)}}, &found)
+		err := c.Execute(&sqlcall.Step{SQL: sqlcall.SQL{Text: fmt.Appendf(nil, "PRAGMA %s(%d)", pragma, most)}}, &found)
 		if found.damage != "" {
 			return fmt.Errorf("PRAGMA %s says: %s", pragma, found.damage)
-		} else if own, is := errors.AsType[*hrana.Error](err); is && own.Code == "SQLITE_ERROR" {
+		} else if own, is := errors.AsType[*sqlcall.Error](err); is && own.Code == "SQLITE_ERROR" {
 			return c.verifyEachTable(pragma, err)
 		} else if err != nil || !found.brokenRule {
 			return err
@@ -86,9 +86,9 @@ type findings struct {
 
 var brokenRule = regexp.MustCompile(`^(NULL|NUMERIC|TEXT|non-[A-Z]+) value in `)
 
-func (*findings) Begin(hrana.Columns) {}
+func (*findings) Begin(sqlcall.Columns) {}
 
-func (f *findings) Row(values []hrana.Value) error {
+func (f *findings) Row(values []sqlcall.Value) error {
 	switch finding := values[0].Bytes; {
 	case brokenRule.Match(finding), slices.ContainsFunc(f.excused, func(start string) bool { return bytes.HasPrefix(finding, []byte(start)) }):
 		f.brokenRule = true
@@ -110,7 +110,7 @@ type check struct {
 }
 
 func (c *check) scan(query string, rows sqlite.Rows) error {
-	return c.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(query)}}, rows)
+	return c.Execute(&sqlcall.Step{SQL: sqlcall.SQL{Text: []byte(query)}}, rows)
 }
 
 // query is a [query].

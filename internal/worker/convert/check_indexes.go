@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/sqlitefile"
@@ -87,7 +87,7 @@ type orderedEntries struct {
 	fault         string
 }
 
-func (e *orderedEntries) Row(values []hrana.Value) error {
+func (e *orderedEntries) Row(values []sqlcall.Value) error {
 	if err := cmp.Or(e.rowSum.Row(values), e.rows.Row(values)); err != nil || len(e.rows) < 2 {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"paddock/api"
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 )
@@ -45,7 +45,7 @@ func (c *check) refuseMissing(allowMissing bool) error {
 		rows, failure := c.query(format, args...)
 		if need := needOf(schema, failure); need != "" && !slices.Contains(needs, need) {
 			needs = append(needs, need)
-		} else if _, own := errors.AsType[*hrana.Error](failure); !own || c.Conn().Broken() || unparsed.MatchString(failure.Error()) {
+		} else if _, own := errors.AsType[*sqlcall.Error](failure); !own || c.Conn().Broken() || unparsed.MatchString(failure.Error()) {
 			err = failure
 		}
 		return rows

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/engine/sqlite/core"
 )
@@ -43,7 +43,7 @@ func (c *check) definitions() ([]sqlite.Definition, error) {
 
 // failsToCompute says whether a table has a virtual column that compiles, but gives this failure for some row.
 func (c *check) failsToCompute(table string, failure error) bool {
-	if own, is := errors.AsType[*hrana.Error](failure); !is || own.Code != "SQLITE_ERROR" {
+	if own, is := errors.AsType[*sqlcall.Error](failure); !is || own.Code != "SQLITE_ERROR" {
 		return false
 	}
 	columns, _ := c.query("SELECT name FROM pragma_table_xinfo(%s, 'main') WHERE hidden = 2", quoteText(table))

@@ -11,7 +11,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/fsutil"
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqlscript"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite"
@@ -32,7 +32,7 @@ func (v Converter) Load(ctx context.Context, dump io.Reader, file *fsutil.TempFi
 		defer f.Conn().AllowQuoted(sqlite.TextAnywhere)()
 		l := loader{editedFile: f, mender: sqlscript.Mender{IntoEmpty: true}}
 		err := l.load(bufio.NewReaderSize(awaited{dump, &f.check}, 256<<10))
-		own, _ := errors.AsType[*hrana.Error](err)
+		own, _ := errors.AsType[*sqlcall.Error](err)
 		switch {
 		case err == nil, api.CodeOf(err) != "", ctx.Err() != nil:
 			return err
@@ -92,7 +92,7 @@ func (l *loader) load(dump io.Reader) error {
 }
 
 func (l *loader) statement(s sqlscript.Statement) error {
-	step := hrana.Step{SQL: hrana.SQL{Text: []byte(s.Text)}, SkipRows: true}
+	step := sqlcall.Step{SQL: sqlcall.SQL{Text: []byte(s.Text)}, SkipRows: true}
 	kind := sqltext.Classify(step.SQL.Text)
 	switch {
 	case s.IsCommand():

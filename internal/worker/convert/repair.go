@@ -12,8 +12,8 @@ import (
 	"sync"
 
 	"paddock/api"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/level"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -262,7 +262,7 @@ func (r *repair) rebuild(d sqlitefile.Dialect, index sqlite.Definition) (dropped
 	} else if large && key {
 		err = r.refillKey(index, true, takingRows(index.Table, ""))
 	}
-	failure, _ := errors.AsType[*hrana.Error](err)
+	failure, _ := errors.AsType[*sqlcall.Error](err)
 	switch code := codeOf(err); {
 	case !slices.Contains([]string{"SQLITE_CONSTRAINT", "SQLITE_ERROR", "SQLITE_CORRUPT", "SQLITE_TOOBIG", "SQLITE_NOMEM", tooLarge}, code), large && search:
 		return false, err
@@ -277,7 +277,7 @@ const tooLarge = "TRANSACTION_TOO_LARGE"
 
 // codeOf returns that of a statement's own failure, or "".
 func codeOf(err error) string {
-	if failure, own := errors.AsType[*hrana.Error](err); own {
+	if failure, own := errors.AsType[*sqlcall.Error](err); own {
 		return failure.Code
 	}
 	return ""

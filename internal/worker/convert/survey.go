@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"paddock/api"
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -19,7 +19,7 @@ import (
 
 // isContentsFault says whether a statement would fail again on the same content.
 func isContentsFault(err error) bool {
-	_, own := errors.AsType[*hrana.Error](err)
+	_, own := errors.AsType[*sqlcall.Error](err)
 	return own || api.CodeOf(err) == api.TooLarge || errors.Is(err, sqlitefile.ErrDamaged)
 }
 
@@ -162,20 +162,20 @@ type rowSum struct {
 
 var rowSeed = maphash.MakeSeed()
 
-func (*rowSum) Begin(hrana.Columns) {}
+func (*rowSum) Begin(sqlcall.Columns) {}
 
-func (s *rowSum) Row(values []hrana.Value) error {
+func (s *rowSum) Row(values []sqlcall.Value) error {
 	var sum uint64
 	for _, v := range values {
 		kind, own := v.Type, uint64(0)
 		switch {
-		case kind == hrana.Integer:
+		case kind == sqlcall.Integer:
 			own = uint64(v.Int)
-		case kind == hrana.Float && v.Float == math.Trunc(v.Float) && v.Float >= -1<<63 && v.Float < 1<<63:
-			kind, own = hrana.Integer, uint64(int64(v.Float))
-		case kind == hrana.Float:
+		case kind == sqlcall.Float && v.Float == math.Trunc(v.Float) && v.Float >= -1<<63 && v.Float < 1<<63:
+			kind, own = sqlcall.Integer, uint64(int64(v.Float))
+		case kind == sqlcall.Float:
 			own = math.Float64bits(v.Float)
-		case kind != hrana.Null:
+		case kind != sqlcall.Null:
 			own = maphash.Bytes(rowSeed, v.Bytes)
 		}
 		sum = maphash.Comparable(rowSeed, [3]uint64{sum, uint64(kind), own})
@@ -193,7 +193,7 @@ func (c *check) firstFinding(pragma, table string) (string, error) {
 		return "", err
 	}
 	var found countedFindings
-	err := c.Execute(&hrana.Step{SQL: hrana.SQL{Text: fmt.Appendf(nil, "PRAGMA main.%s(%s)", pragma, quoteName(table))}}, &found)
+	err := c.Execute(&sqlcall.Step{SQL: sqlcall.SQL{Text: fmt.Appendf(nil, "PRAGMA main.%s(%s)", pragma, quoteName(table))}}, &found)
 	const most = 100 // after which the check of one table ends
 	if found.damage != "" {
 		return found.damage, nil
@@ -208,7 +208,7 @@ type countedFindings struct {
 	count int
 }
 
-func (f *countedFindings) Row(values []hrana.Value) error {
+func (f *countedFindings) Row(values []sqlcall.Value) error {
 	f.count++
 	return f.findings.Row(values)
 }

@@ -8,9 +8,9 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages"
@@ -34,7 +34,7 @@ func (v Converter) Repair(ctx context.Context, d *engine.Database, commit func(*
 		if err != nil && fourth != level.Has(level.Fourth) { // which refuses some of the third level's SQL
 			continue
 		}
-		if failure, own := errors.AsType[*hrana.Error](err); own {
+		if failure, own := errors.AsType[*sqlcall.Error](err); own {
 			err = call.Refuse(api.Conflict, "%v, and that failed: %s. Each request tries again. If it goes on failing, export the tenant, repair the file with sqlite3 "+
 				"until REINDEX passes, and import it", engine.ErrStaleIndexes, failure.Message)
 		}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 // A key is a foreign key. Its orphans are the child's rows that refer to no row.
@@ -132,7 +132,7 @@ func (s *steps) enforceable(k key) bool {
 	}
 	s.run("CREATE TABLE main.%s(%s, FOREIGN KEY (%[2]s) REFERENCES %s%s)", probe, columns, name(k.parent), to)
 	s.run("SELECT 1 FROM pragma_foreign_key_check(%s, 'main')", text(probe))
-	failure, failed := errors.AsType[*hrana.Error](s.err)
+	failure, failed := errors.AsType[*sqlcall.Error](s.err)
 	mismatch := failed && strings.HasPrefix(failure.Message, "foreign key mismatch")
 	if mismatch {
 		s.err = nil

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 )
 
@@ -77,7 +77,7 @@ func (s *steps) columnsOf(tables []string) func(word string) bool {
 			columns[fold(column)] = true
 		}
 	}
-	if failure, own := errors.AsType[*hrana.Error](s.err); own && !failure.Imposed {
+	if failure, own := errors.AsType[*sqlcall.Error](s.err); own && !failure.Imposed {
 		s.err = nil
 		return everyWord
 	}

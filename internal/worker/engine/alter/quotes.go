@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 )
 
@@ -19,7 +19,7 @@ var quotedText = regexp.MustCompile(`(?s)no such column: "(.*)" - should this be
 
 // QuotedText returns the word in double quotes that an error says is no column, if it says so.
 func QuotedText(err error) (word string, is bool) {
-	if failure, own := errors.AsType[*hrana.Error](err); own {
+	if failure, own := errors.AsType[*sqlcall.Error](err); own {
 		if match := quotedText.FindStringSubmatch(failure.Message); match != nil {
 			return match[1], true
 		}
@@ -118,8 +118,8 @@ func (s *steps) judgeQuotes(sql string, parts []part, atRisk func(word string) b
 			unchecked = append(unchecked, quoted...)
 			continue
 		}
-		err := s.conn("EXPLAIN "+probe, func([]hrana.Value) {})
-		failure, own := errors.AsType[*hrana.Error](err)
+		err := s.conn("EXPLAIN "+probe, func([]sqlcall.Value) {})
+		failure, own := errors.AsType[*sqlcall.Error](err)
 		if _, isText := QuotedText(err); own && !isText && !failure.Imposed {
 			unchecked = append(unchecked, quoted...)
 		} else {

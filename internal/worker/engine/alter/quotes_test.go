@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 // Whatever the statement, judging it changes nothing but quotes and their marks.
@@ -16,7 +16,7 @@ func FuzzJudgeQuotes(f *testing.F) {
 	} {
 		f.Add(sql)
 	}
-	missing := func(string, EachRow) error { return &hrana.Error{Message: "no such table"} }
+	missing := func(string, EachRow) error { return &sqlcall.Error{Message: "no such table"} }
 	bare := strings.NewReplacer(`"`, "", "`", "", wasQuoted, "").Replace
 	f.Fuzz(func(t *testing.T, sql string) {
 		if !StoresExpressions([]byte(sql)) {

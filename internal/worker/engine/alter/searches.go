@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 // A search is an FTS5 index that has words of the table's values, but no copy of them. It can take a row out only by the text that went in.
@@ -132,9 +132,9 @@ func (j *job) sumText(columns []string) (sum uint64) {
 	for i, column := range columns {
 		casts[i] = "CAST(" + name(column) + " AS TEXT)"
 	}
-	j.scan(func(row []hrana.Value) {
+	j.scan(func(row []sqlcall.Value) {
 		for _, v := range row {
-			if v.Type == hrana.Text {
+			if v.Type == sqlcall.Text {
 				sum += maphash.Bytes(j.seed, v.Bytes)
 			}
 		}
@@ -147,7 +147,7 @@ func (j *job) agrees(search string) bool {
 		return false
 	}
 	j.run("INSERT INTO main.%s(%[1]s, rank) VALUES ('integrity-check', 1)", name(search))
-	if failure, own := errors.AsType[*hrana.Error](j.err); own && !failure.Imposed && (failure.Code == "SQLITE_CORRUPT" || failure.Code == "SQLITE_ERROR") {
+	if failure, own := errors.AsType[*sqlcall.Error](j.err); own && !failure.Imposed && (failure.Code == "SQLITE_CORRUPT" || failure.Code == "SQLITE_ERROR") {
 		j.err = nil
 		return false
 	}

@@ -5,20 +5,20 @@ import (
 	"strconv"
 	"strings"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 // A Conn runs one statement as the tenant's own.
 type Conn func(sql string, each EachRow) error
 
 // EachRow takes a statement's rows. The values are valid during the call.
-type EachRow func([]hrana.Value)
+type EachRow func([]sqlcall.Value)
 
 // Begin ignores the columns.
-func (EachRow) Begin(hrana.Columns) {}
+func (EachRow) Begin(sqlcall.Columns) {}
 
 // Row takes one row.
-func (each EachRow) Row(values []hrana.Value) error {
+func (each EachRow) Row(values []sqlcall.Value) error {
 	each(values)
 	return nil
 }
@@ -37,13 +37,13 @@ func (s *steps) scan(each EachRow, format string, args ...any) {
 
 // run returns the rows' texts and integers, as text.
 func (s *steps) run(format string, args ...any) (rows [][]string) {
-	s.scan(func(values []hrana.Value) {
+	s.scan(func(values []sqlcall.Value) {
 		row := make([]string, len(values))
 		for i, v := range values {
 			switch v.Type {
-			case hrana.Integer:
+			case sqlcall.Integer:
 				row[i] = strconv.FormatInt(v.Int, 10)
-			case hrana.Text:
+			case sqlcall.Text:
 				row[i] = string(v.Bytes)
 			}
 		}
@@ -67,13 +67,13 @@ func (s *steps) value(format string, args ...any) string {
 
 func (s *steps) refuse(format string, args ...any) {
 	if s.err == nil {
-		s.err = &hrana.Error{Code: "SQLITE_ERROR", Message: fmt.Sprintf(format, args...)}
+		s.err = &sqlcall.Error{Code: "SQLITE_ERROR", Message: fmt.Sprintf(format, args...)}
 	}
 }
 
 func (s *steps) violate(constraint, format string, args ...any) {
 	if s.err == nil {
-		s.err = &hrana.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CONSTRAINT_" + constraint, Message: fmt.Sprintf(format, args...)}
+		s.err = &sqlcall.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CONSTRAINT_" + constraint, Message: fmt.Sprintf(format, args...)}
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"hash/maphash"
 	"strings"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 // A tally stands for what a rebuild must leave as it is. It is a sum of hashes, so the order of rows doesn't
@@ -13,7 +13,7 @@ import (
 type tally uint64
 
 // hash returns the tally of one row.
-func (j *job) hash(row []hrana.Value) (sum tally) {
+func (j *job) hash(row []sqlcall.Value) (sum tally) {
 	type hashed struct {
 		before  tally
 		typ     uint8
@@ -35,7 +35,7 @@ type content struct {
 
 func (j *job) contentOf(columns []string) content {
 	c := content{columns, make([]tally, len(columns))}
-	j.scan(func(row []hrana.Value) {
+	j.scan(func(row []sqlcall.Value) {
 		for i := range row {
 			c.tallies[i] += j.hash(row[i : i+1])
 		}
@@ -91,7 +91,7 @@ func (j *job) noteLinks(keys []key) links {
 	for _, k := range keys {
 		if to := j.parentColumns(k); to != nil {
 			var sum tally
-			j.scan(func(row []hrana.Value) { sum += j.hash(row) }, "SELECT 1%s%s FROM main.%s AS c CROSS JOIN main.%s AS p ON %s",
+			j.scan(func(row []sqlcall.Value) { sum += j.hash(row) }, "SELECT 1%s%s FROM main.%s AS c CROSS JOIN main.%s AS p ON %s",
 				j.identify("c", k.child), j.identify("p", k.parent), name(k.child), name(k.parent), k.join(to))
 			all[k.id()+fold(strings.Join(to, ""))] = sum
 		}

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 // checkValues converts the column's old values as the new table will, and fails if one of them
@@ -16,7 +16,7 @@ func (j *job) checkValues(values, typ string) {
 	j.run("CREATE TABLE %s AS SELECT NULL AS old, %s AS new FROM main.%s WHERE 0", trial, name(j.name), name(j.table))
 	j.run("INSERT INTO %s SELECT old, old FROM %s", trial, values)
 	var rounded string
-	j.scan(func(row []hrana.Value) {
+	j.scan(func(row []sqlcall.Value) {
 		if rounded == "" && !sameNumber(row[0], row[1]) {
 			rounded = spell(row[0])
 		}
@@ -29,26 +29,26 @@ func (j *job) checkValues(values, typ string) {
 
 // sameNumber says whether a conversion to another type has kept a value. Text must read back with
 // the digits that it had.
-func sameNumber(old, now hrana.Value) bool {
+func sameNumber(old, now sqlcall.Value) bool {
 	switch {
-	case old.Type == hrana.Integer && now.Type == hrana.Float:
+	case old.Type == sqlcall.Integer && now.Type == sqlcall.Float:
 		return now.Float < math.MaxInt64 && int64(now.Float) == old.Int
-	case old.Type == hrana.Float && now.Type == hrana.Integer:
+	case old.Type == sqlcall.Float && now.Type == sqlcall.Integer:
 		return sameNumber(now, old)
-	case old.Type == hrana.Float:
+	case old.Type == sqlcall.Float:
 		back, err := strconv.ParseFloat(string(now.Bytes), 64)
 		return err == nil && back == old.Float && !math.IsInf(back, 0)
-	case now.Type == hrana.Float && !bytes.ContainsAny(old.Bytes, ".eE"): // a whole number, whose last zeros count too
+	case now.Type == sqlcall.Float && !bytes.ContainsAny(old.Bytes, ".eE"): // a whole number, whose last zeros count too
 		return parseDecimal(spell(old)) == parseDecimal(strconv.FormatFloat(now.Float, 'f', 0, 64))
 	}
 	return parseDecimal(spell(old)) == parseDecimal(spell(now))
 }
 
-func spell(v hrana.Value) string {
+func spell(v sqlcall.Value) string {
 	switch v.Type {
-	case hrana.Integer:
+	case sqlcall.Integer:
 		return strconv.FormatInt(v.Int, 10)
-	case hrana.Float:
+	case sqlcall.Float:
 		return strconv.FormatFloat(v.Float, 'g', -1, 64)
 	}
 	return string(v.Bytes)

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -48,12 +48,12 @@ func (c *Conn) asOne(statements func() error) error {
 }
 
 // DropTable runs a DROP TABLE, and changes no row of another table: see [alter.JudgeDrop].
-func (c *Conn) DropTable(step *hrana.Step, rows Rows, keysExpectedOff bool) (hrana.Effect, error) {
+func (c *Conn) DropTable(step *sqlcall.Step, rows Rows, keysExpectedOff bool) (sqlcall.Effect, error) {
 	stmt, rest := sqltext.Cut(step.SQL.Text)
 	effect, err := c.dropTable(step, stmt, rows, keysExpectedOff)
-	if failure, own := errors.AsType[*hrana.Error](err); own && !c.broken {
+	if failure, own := errors.AsType[*sqlcall.Error](err); own && !c.broken {
 		if i := slices.Index(errDropFixes, failure); i >= 0 && sqltext.Classify(rest) == sqltext.Empty {
-			rows.Begin(hrana.NoColumns)
+			rows.Begin(sqlcall.NoColumns)
 			return effect, c.moveFixes(FixTables[i], FixTables[1-i])
 		}
 		if _, module, missing := strings.Cut(failure.Message, "no such module: "); missing {
@@ -75,13 +75,13 @@ func (c *Conn) dropModuleless(stmt []byte, module string, rows Rows, refusal err
 	for _, shadow := range shadows {
 		sql += ownf("; DROP TABLE IF EXISTS main.%s", shadow)
 	}
-	rows.Begin(hrana.NoColumns)
+	rows.Begin(sqlcall.NoColumns)
 	return c.asOne(func() error {
 		return c.safely(func() error { return c.define(sql) })
 	})
 }
 
-func (c *Conn) dropTable(step *hrana.Step, stmt []byte, rows Rows, keysExpectedOff bool) (effect hrana.Effect, err error) {
+func (c *Conn) dropTable(step *sqlcall.Step, stmt []byte, rows Rows, keysExpectedOff bool) (effect sqlcall.Effect, err error) {
 	if !c.on.Session.ChecksKeys() {
 		return c.Execute(step, rows)
 	}
@@ -113,6 +113,6 @@ func (c *Conn) enforceForeignKeys(on bool) error {
 
 // runText is an [alter.Conn].
 func (c *Conn) runText(sql string, each alter.EachRow) error {
-	_, err := c.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql), HasText: true}}, each)
+	_, err := c.Execute(&sqlcall.Step{SQL: sqlcall.SQL{Text: []byte(sql), HasText: true}}, each)
 	return err
 }

@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 )
 
@@ -15,7 +15,7 @@ func argsError(format string, args ...any) error {
 }
 
 // arguments returns one for each of a statement's parameters. Those that EXPLAIN lacks are null.
-func (c *Conn) arguments(s *stmt, step *hrana.Step) ([]hrana.Arg, error) {
+func (c *Conn) arguments(s *stmt, step *sqlcall.Step) ([]sqlcall.Arg, error) {
 	if len(step.Args) > len(s.params) {
 		return nil, argsError("the statement has %d parameters, but got %d arguments", len(s.params), len(step.Args))
 	}
@@ -40,7 +40,7 @@ func (c *Conn) arguments(s *stmt, step *hrana.Step) ([]hrana.Arg, error) {
 
 // matchNames gives each argument to the parameter of exactly its name, or else to all those of that
 // name with a prefix that have no argument of their own. An argument whose value would go unused is refused.
-func (s *stmt) matchNames(args []hrana.Arg) ([]*hrana.Value, error) {
+func (s *stmt) matchNames(args []sqlcall.Arg) ([]*sqlcall.Value, error) {
 	if s.byName == nil {
 		s.byName = map[string][]int{}
 		for i, name := range s.params {
@@ -50,7 +50,7 @@ func (s *stmt) matchNames(args []hrana.Arg) ([]*hrana.Value, error) {
 			}
 		}
 	}
-	chosen := make([]*hrana.Value, len(s.params))
+	chosen := make([]*sqlcall.Value, len(s.params))
 	for n := range args {
 		for _, i := range s.byName[string(args[n].Name)] {
 			if chosen[i] == nil || s.params[i] == string(args[n].Name) {
@@ -70,6 +70,6 @@ func (s *stmt) matchNames(args []hrana.Arg) ([]*hrana.Value, error) {
 	return chosen, nil
 }
 
-func sameValue(a, b *hrana.Value) bool {
+func sameValue(a, b *sqlcall.Value) bool {
 	return a.Type == b.Type && a.Int == b.Int && math.Float64bits(a.Float) == math.Float64bits(b.Float) && bytes.Equal(a.Bytes, b.Bytes)
 }

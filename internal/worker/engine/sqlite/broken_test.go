@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 var errPause = errors.New("storage didn't answer in time")
@@ -38,7 +38,7 @@ func TestAStatementFailsWhicheverOfItsReadsDoes(t *testing.T) {
 		}
 		defer c.Close()
 		arm()
-		_, err = c.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql)}}, new(texts))
+		_, err = c.Execute(&sqlcall.Step{SQL: sqlcall.SQL{Text: []byte(sql)}}, new(texts))
 		return err
 	}
 	if err := run(file, file, func() {}, `CREATE VIRTUAL TABLE notes USING fts5(body)`); err != nil {

@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/sqlitefile"
@@ -115,12 +115,12 @@ type Conn struct {
 	inherited      inheritance
 	guard          guard
 	stmts          stmtCache
-	form           sqltext.Form // of the running statement
-	args           []hrana.Arg  // likewise, unless they are the request's own
+	form           sqltext.Form  // of the running statement
+	args           []sqlcall.Arg // likewise, unless they are the request's own
 	statisticsRoom statisticsRoom
 	progresses     uint64 // each is about a thousand steps of SQLite's machine
 	pageRoom       []byte
-	row            []hrana.Value
+	row            []sqlcall.Value
 
 	whole               bool  // SQLite has read the schema itself: see parse.go
 	spells              bool  // see spellDefault

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -109,7 +109,7 @@ func (c *Conn) blameDoubts(s *stmt, err error) error {
 	if c.doubts == nil || c.committed {
 		return err
 	}
-	if own, is := errors.AsType[*hrana.Error](c.translate(err)); is && !own.Imposed && (own.Code == "SQLITE_CORRUPT" || own.Code == "SQLITE_ERROR" && s.lacksIndex) {
+	if own, is := errors.AsType[*sqlcall.Error](c.translate(err)); is && !own.Imposed && (own.Code == "SQLITE_CORRUPT" || own.Code == "SQLITE_ERROR" && s.lacksIndex) {
 		return c.on.Gate.Unchecked()
 	}
 	return err

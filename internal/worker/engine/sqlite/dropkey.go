@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite/core"
 )
@@ -82,7 +82,7 @@ func (c *Conn) redefine(table string, columns []string, primary, copied bool, ed
 func (c *Conn) keysOf(table string) (keys []key, err error) {
 	defer c.trust()()
 	err = c.eachRow(ownf(`SELECT l.name, l.origin = 'pk', x.name, x.coll FROM pragma_index_list(%s, 'main') AS l, pragma_index_xinfo(l.name, 'main') AS x
-		WHERE l.origin <> 'c' AND x.key ORDER BY length(l.name), l.name, x.seqno`, table), 4, func(row []hrana.Value) {
+		WHERE l.origin <> 'c' AND x.key ORDER BY length(l.name), l.name, x.seqno`, table), 4, func(row []sqlcall.Value) {
 		if name := string(row[0].Bytes); len(keys) == 0 || keys[len(keys)-1].name != name {
 			keys = append(keys, key{name: name, primary: row[1].Int != 0})
 		}

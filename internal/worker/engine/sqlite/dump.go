@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"regexp"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite/core"
 )
@@ -23,11 +23,11 @@ func (c *Conn) runDumped(sql []byte, rows Rows, err error) error {
 		return err
 	}
 	if match := dumpedVirtualTable.FindSubmatch(sql); match != nil {
-		rows.Begin(hrana.NoColumns)
+		rows.Begin(sqlcall.NoColumns)
 		return c.declareVirtualTable(match[1])
 	}
 	if dumpedSequence.Match(sql) {
-		rows.Begin(hrana.NoColumns)
+		rows.Begin(sqlcall.NoColumns)
 		return c.define(`CREATE TABLE libsql_sequence(id INTEGER PRIMARY KEY AUTOINCREMENT); DROP TABLE libsql_sequence`)
 	}
 	return err
@@ -86,12 +86,12 @@ func (c *Conn) refuseTaken(query ownSQL) error {
 }
 
 // keepingDeclared wraps a statement that defines something, so that it can't take the name of a table which SQLite doesn't see yet.
-func (c *Conn) keepingDeclared(sql []byte, run func() (hrana.Effect, error)) func() (hrana.Effect, error) {
+func (c *Conn) keepingDeclared(sql []byte, run func() (sqlcall.Effect, error)) func() (sqlcall.Effect, error) {
 	if c.guard.declared == nil || !c.guard.declared.MayTake(sqltext.First(sql)) {
 		return run
 	}
-	return func() (hrana.Effect, error) {
-		return hrana.Effect{}, c.asOne(func() error {
+	return func() (sqlcall.Effect, error) {
+		return sqlcall.Effect{}, c.asOne(func() error {
 			if _, err := run(); err != nil {
 				return err
 			}

@@ -5,24 +5,24 @@ import (
 	"runtime/debug"
 	"strings"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
 // NewError returns an error of our own. Its message repeats the code, because one stock client
 // shows nothing else.
-func NewError(code, message string) *hrana.Error {
-	return &hrana.Error{Code: code, Message: code + ": " + message}
+func NewError(code, message string) *sqlcall.Error {
+	return &sqlcall.Error{Code: code, Message: code + ": " + message}
 }
 
 // Imposed is NewError for a limit or a cancel.
-func Imposed(code, message string) *hrana.Error {
+func Imposed(code, message string) *sqlcall.Error {
 	e := NewError(code, message)
 	e.Imposed = true
 	return e
 }
 
-// safely calls into SQLite. What the statement did wrong comes back as a *hrana.Error; any other
+// safely calls into SQLite. What the statement did wrong comes back as a *sqlcall.Error; any other
 // error is from the pages or the Watcher. A broken connection never succeeds, though SQLite may overlook why.
 func (c *Conn) safely(call func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
@@ -60,7 +60,7 @@ func (c *Conn) translate(err error) error {
 	if code < len(codeNames) {
 		name = codeNames[code]
 	}
-	e := &hrana.Error{Code: "SQLITE_" + name, Message: own.Message}
+	e := &sqlcall.Error{Code: "SQLITE_" + name, Message: own.Message}
 	if code == core.Constraint && detail > 0 && detail <= len(constraintNames) {
 		e.Extended = e.Code + "_" + constraintNames[detail-1]
 	}

@@ -7,14 +7,15 @@ import (
 	"slices"
 
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 )
 
 // Rows takes a statement's result. The values are valid during the call, and an error ends the
 // statement.
 type Rows interface {
-	Begin(hrana.Columns)
-	Row([]hrana.Value) error
+	Begin(sqlcall.Columns)
+	Row([]sqlcall.Value) error
 }
 
 // ErrInDoubt means that a statement failed after it had committed to the draft.
@@ -25,17 +26,17 @@ var ErrKeyAction = KeyActionError("though your client has sent PRAGMA foreign_ke
 	"so send it in one script with this statement, before any BEGIN, and end that script with PRAGMA foreign_keys=ON")
 
 // KeyActionError returns an error like [ErrKeyAction], with another reason.
-func KeyActionError(why string) *hrana.Error {
-	return &hrana.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CONSTRAINT_FOREIGNKEY",
+func KeyActionError(why string) *sqlcall.Error {
+	return &sqlcall.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CONSTRAINT_FOREIGNKEY",
 		Message: "FOREIGN KEY constraint failed: a key's ON DELETE or ON UPDATE would change rows, " + why}
 }
 
 var errUnknownCount = NewError("SQLITE_MISUSE", "last_insert_rowid() needs an earlier INSERT on its own stream, and changes() an earlier write. "+
 	"Most clients take a new stream for each call. Use the result of the write itself, or RETURNING, or send both in one batch or transaction")
 
-// Execute runs one statement to its end. A *hrana.Error is the statement's own failure; after any
+// Execute runs one statement to its end. A *sqlcall.Error is the statement's own failure; after any
 // error, check Broken.
-func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err error) {
+func (c *Conn) Execute(step *sqlcall.Step, rows Rows) (effect sqlcall.Effect, err error) {
 	if step, err = c.judgeQuotes(c.spellDefault(step)); err != nil {
 		return effect, err
 	}
@@ -49,7 +50,7 @@ func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err er
 	})
 	if c.broken && c.committed {
 		err = fmt.Errorf("%w: %s", ErrInDoubt, err) //nolint:errorlint // it must not pass for the statement's own
-	} else if own, failed := errors.AsType[*hrana.Error](err); failed && c.committed && c.main.written > 0 {
+	} else if own, failed := errors.AsType[*sqlcall.Error](err); failed && c.committed && c.main.written > 0 {
 		kept := *own
 		kept.Kept, err = true, &kept
 	}
@@ -67,22 +68,22 @@ type Selection struct {
 // Selected returns the last statement's.
 func (c *Conn) Selected() Selection { return c.guard.selected }
 
-func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
+func (c *Conn) execute(step *sqlcall.Step, rows Rows) (sqlcall.Effect, error) {
 	if err := c.applySettings(); err != nil {
-		return hrana.Effect{}, c.abort(err)
+		return sqlcall.Effect{}, c.abort(err)
 	}
 	c.guard.ownsFixes = c.guard.ownsFixes && c.InTransaction()
 	s, args, err := c.statement(step)
 	if err != nil {
-		return hrana.Effect{}, c.runDumped(step.SQL.Text, rows, c.explainMismatch(err))
+		return sqlcall.Effect{}, c.runDumped(step.SQL.Text, rows, c.explainMismatch(err))
 	}
 	if s.pragma.name != "" {
 		if err := c.setSwitch(s.pragma); err != nil {
-			return hrana.Effect{}, err
+			return sqlcall.Effect{}, err
 		}
 		if query := c.pragmaQuery(s.pragma); query != "" {
 			c.finish()
-			return c.execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(query)}, SkipRows: step.SkipRows}, rows)
+			return c.execute(&sqlcall.Step{SQL: sqlcall.SQL{Text: []byte(query)}, SkipRows: step.SkipRows}, rows)
 		}
 	}
 	if args == nil {
@@ -102,7 +103,7 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 		err = s.Bind(args)
 	}
 	if err != nil {
-		return hrana.Effect{}, err
+		return sqlcall.Effect{}, err
 	}
 	if s.kind == sqltext.Define {
 		c.schema = Schema{}
@@ -110,7 +111,7 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	c.main.adds = s.adds || c.main.adds && c.Writing()
 	if s.checks && c.extended {
 		if err := c.refreshVirtualTables(); err != nil {
-			return hrana.Effect{}, err
+			return sqlcall.Effect{}, err
 		}
 	}
 	if s.vacuums {
@@ -137,16 +138,16 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	}
 	s.BarCounts(Unknown{}, false)
 	if c.broken {
-		return hrana.Effect{}, cmp.Or(err, c.cause)
+		return sqlcall.Effect{}, cmp.Or(err, c.cause)
 	}
 	if failure := c.settle(s); failure != nil {
-		return hrana.Effect{}, c.abort(c.translate(failure))
+		return sqlcall.Effect{}, c.abort(c.translate(failure))
 	}
 	c.count()
 	if !s.changesRows() {
-		return hrana.Effect{}, err
+		return sqlcall.Effect{}, err
 	}
-	return hrana.Effect{Affected: c.on.Session.Changes, RowID: c.on.Session.LastRowID, Inserted: inserts}, err
+	return sqlcall.Effect{Affected: c.on.Session.Changes, RowID: c.on.Session.LastRowID, Inserted: inserts}, err
 }
 
 // settle follows a statement, whether or not that failed.
@@ -189,7 +190,7 @@ func (c *Conn) run(s *stmt, rows Rows, skipRows bool) error {
 	return cmp.Or(c.cause, err, reset)
 }
 
-func (c *Conn) readRow(s *stmt) []hrana.Value {
+func (c *Conn) readRow(s *stmt) []sqlcall.Value {
 	c.row = slices.Grow(c.row[:0], s.width)[:s.width]
 	s.ReadRow(c.row)
 	return c.row

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 // A vandal stands in for a bug in SQLite. It overwrites the connection's memory while a statement runs.
@@ -35,7 +35,7 @@ func TestStrayPointerEndsOnlyItsStatement(t *testing.T) {
 			t.Fatal(err)
 		}
 		v.conn = conn
-		_, err = conn.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(`SELECT sum(value) FROM t, generate_series(1, 1e6)`)}}, new(texts))
+		_, err = conn.Execute(&sqlcall.Step{SQL: sqlcall.SQL{Text: []byte(`SELECT sum(value) FROM t, generate_series(1, 1e6)`)}}, new(texts))
 		if !errors.Is(err, errBug) || !conn.Broken() {
 			t.Fatalf("with %#x: %v", with, err)
 		}

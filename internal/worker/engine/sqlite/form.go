@@ -4,14 +4,14 @@ import (
 	"bytes"
 	"strconv"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 )
 
 // statement returns what to run for a step, with an argument for each parameter, and makes it the running
 // statement. If it can, it takes the step's [sqltext.Form], which far more requests have in common than its text.
 // The caller calls finish.
-func (c *Conn) statement(step *hrana.Step) (_ *stmt, filled []hrana.Arg, _ error) {
+func (c *Conn) statement(step *sqlcall.Step) (_ *stmt, filled []sqlcall.Arg, _ error) {
 	sql := step.SQL.Text
 	if s := c.cached(sql); s != nil {
 		c.guard.running = s
@@ -42,17 +42,17 @@ func (c *Conn) formPays(sql []byte, kind sqltext.Kind) bool {
 }
 
 // fillSlots returns the form's arguments. The result isn't nil.
-func (c *Conn) fillSlots(given []hrana.Arg) []hrana.Arg {
+func (c *Conn) fillSlots(given []sqlcall.Arg) []sqlcall.Arg {
 	args := c.argsRoom(len(c.form.Slots))
 	for i, slot := range c.form.Slots {
 		switch v, literal := &args[i].Value, slot.Literal; {
 		case literal == nil:
 			*v = given[slot.Arg].Value
 		case literal[0] != '\'':
-			v.Type = hrana.Integer
+			v.Type = sqlcall.Integer
 			v.Int, _ = strconv.ParseInt(string(literal), 10, 64) // it is known to fit
 		default:
-			if v.Type, v.Bytes = hrana.Text, literal[1:len(literal)-1]; bytes.IndexByte(v.Bytes, '\'') >= 0 {
+			if v.Type, v.Bytes = sqlcall.Text, literal[1:len(literal)-1]; bytes.IndexByte(v.Bytes, '\'') >= 0 {
 				v.Bytes = bytes.ReplaceAll(v.Bytes, []byte("''"), []byte("'"))
 			}
 		}
@@ -61,9 +61,9 @@ func (c *Conn) fillSlots(given []hrana.Arg) []hrana.Arg {
 }
 
 // argsRoom returns so many nulls, which last until the statement ends.
-func (c *Conn) argsRoom(count int) []hrana.Arg {
+func (c *Conn) argsRoom(count int) []sqlcall.Arg {
 	if c.args == nil || count > cap(c.args) {
-		c.args = make([]hrana.Arg, count)
+		c.args = make([]sqlcall.Arg, count)
 	}
 	c.args = c.args[:count]
 	return c.args

@@ -11,7 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
@@ -54,7 +54,7 @@ func (g *gauge) same(other gauge) bool {
 }
 
 // read returns the same for arguments that select about as many rows, within a factor of two.
-func (g *gauge) read(args []hrana.Arg) (class uint64) {
+func (g *gauge) read(args []sqlcall.Arg) (class uint64) {
 	if len(g.samples) == 0 {
 		return 0
 	}
@@ -78,14 +78,14 @@ func (g *gauge) read(args []hrana.Arg) (class uint64) {
 	return mix(class, uint64(bits.Len64(uint64(rows))))
 }
 
-func (g *gauge) key(v *hrana.Value) sampleKey {
-	number, isNumber := v.Float+float64(v.Int), v.Type == hrana.Integer || v.Type == hrana.Float
+func (g *gauge) key(v *sqlcall.Value) sampleKey {
+	number, isNumber := v.Float+float64(v.Int), v.Type == sqlcall.Integer || v.Type == sqlcall.Float
 	if digits := bytes.TrimPrefix(v.Bytes, []byte("-")); len(digits) > 0 && len(digits) < 16 && len(bytes.TrimLeft(digits, "0123456789")) == 0 {
 		number, _ = strconv.ParseFloat(string(v.Bytes), 64)
 		isNumber = true
 	}
 	switch ordered := math.Float64bits(number); {
-	case v.Type == hrana.Null:
+	case v.Type == sqlcall.Null:
 		return sampleKey{}
 	case isNumber && number < 0:
 		return sampleKey{1, ^ordered}
@@ -105,7 +105,7 @@ func (g *gauge) key(v *hrana.Value) sampleKey {
 }
 
 // valueAt returns a column of a record, or null if that is damaged.
-func valueAt(record []byte, column int) hrana.Value {
+func valueAt(record []byte, column int) sqlcall.Value {
 	at, n := varint(record)
 	var serial uint64
 	for ; column >= 0; column-- {
@@ -114,21 +114,21 @@ func valueAt(record []byte, column int) hrana.Value {
 		serial, n = next, n+size
 	}
 	if at > uint64(len(record)) || serialSize(serial) > uint64(len(record))-at {
-		return hrana.Value{}
+		return sqlcall.Value{}
 	}
 	switch body := record[at:][:serialSize(serial)]; {
 	case serial >= 12:
-		return hrana.Value{Type: hrana.Blob - hrana.ValueType(serial&1), Bytes: body}
+		return sqlcall.Value{Type: sqlcall.Blob - sqlcall.ValueType(serial&1), Bytes: body}
 	case serial == 7:
-		return hrana.Value{Type: hrana.Float, Float: math.Float64frombits(binary.BigEndian.Uint64(body))}
+		return sqlcall.Value{Type: sqlcall.Float, Float: math.Float64frombits(binary.BigEndian.Uint64(body))}
 	case serial == 8 || serial == 9:
-		return hrana.Value{Type: hrana.Integer, Int: int64(serial - 8)}
+		return sqlcall.Value{Type: sqlcall.Integer, Int: int64(serial - 8)}
 	case len(body) > 0:
 		number := int64(int8(body[0]))
 		for _, b := range body[1:] {
 			number = number<<8 | int64(b)
 		}
-		return hrana.Value{Type: hrana.Integer, Int: number}
+		return sqlcall.Value{Type: sqlcall.Integer, Int: number}
 	}
-	return hrana.Value{}
+	return sqlcall.Value{}
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite/core"
 )
@@ -43,7 +43,7 @@ func (c *Conn) keyOf(schema, table string) (_ string, err error) {
 	}
 	const columnName, indexName, indexCollation, inKey = 1, 2, 4, 5
 	var key []string
-	err = c.eachRow(ownf("PRAGMA %s.index_xinfo(%s)", schema, table), inKey+1, func(row []hrana.Value) {
+	err = c.eachRow(ownf("PRAGMA %s.index_xinfo(%s)", schema, table), inKey+1, func(row []sqlcall.Value) {
 		if row[inKey].Int != 0 {
 			key = append(key, quote(`"`, string(row[indexName].Bytes))+" COLLATE "+quote(`"`, string(row[indexCollation].Bytes)))
 		}
@@ -52,7 +52,7 @@ func (c *Conn) keyOf(schema, table string) (_ string, err error) {
 		return strings.Join(key, ", "), err
 	}
 	names := []string{"_rowid_", "rowid", "oid", ""} // the last is a syntax error
-	err = c.eachRow(ownf("PRAGMA %s.table_xinfo(%s)", schema, table), columnName+1, func(row []hrana.Value) {
+	err = c.eachRow(ownf("PRAGMA %s.table_xinfo(%s)", schema, table), columnName+1, func(row []sqlcall.Value) {
 		names = slices.DeleteFunc(names, func(name string) bool { return name != "" && name == core.Fold(string(row[columnName].Bytes)) })
 	})
 	return names[0], err
@@ -62,7 +62,7 @@ func (c *Conn) keyOf(schema, table string) (_ string, err error) {
 func (c *Conn) schemaOf(table string) (schema string, err error) {
 	if schema = "main"; c.guard.usedTemp {
 		err = c.eachRow(ownf("SELECT 1 FROM temp.sqlite_schema WHERE type IN ('table', 'view') AND name = %s COLLATE NOCASE", table), 0,
-			func([]hrana.Value) { schema = "temp" })
+			func([]sqlcall.Value) { schema = "temp" })
 	}
 	return schema, err
 }

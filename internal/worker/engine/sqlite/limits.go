@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
@@ -36,39 +36,39 @@ func (l Limits) WithDefaults() Limits {
 	}
 }
 
-func exceeded(code, what, limit string, value int64, advice string) *hrana.Error {
+func exceeded(code, what, limit string, value int64, advice string) *sqlcall.Error {
 	return Imposed(code, fmt.Sprintf("%s exceeds the limit %s = %d; %s", what, limit, value, advice))
 }
 
-func (l *Limits) databaseError() *hrana.Error {
+func (l *Limits) databaseError() *sqlcall.Error {
 	return exceeded("SQLITE_FULL", "the database", "database_bytes", l.DatabaseBytes, "delete data or raise the limit")
 }
 
-func (l *Limits) deleteError() *hrana.Error {
+func (l *Limits) deleteError() *sqlcall.Error {
 	return exceeded("SQLITE_FULL", "the database", "database_bytes", l.DatabaseBytes,
 		fmt.Sprintf("deletions may take it to %d bytes and no further, so delete less at a time, drop a full-text index, or raise the limit", l.deleteBytes()))
 }
 
-func (l *Limits) transactionError(what string) *hrana.Error {
+func (l *Limits) transactionError(what string) *sqlcall.Error {
 	return exceeded("TRANSACTION_TOO_LARGE", what, "transaction_bytes", l.TransactionBytes, "do the work in smaller parts")
 }
 
-func (l *Limits) valueError() *hrana.Error {
+func (l *Limits) valueError() *sqlcall.Error {
 	return exceeded("SQLITE_TOOBIG", "a string, blob or row", "result_bytes", l.ResultBytes, "store it in smaller parts")
 }
 
 // ResultError reports an answer over the limit.
-func (l *Limits) ResultError() *hrana.Error {
+func (l *Limits) ResultError() *sqlcall.Error {
 	return exceeded("RESPONSE_TOO_LARGE", "the result", "result_bytes", l.ResultBytes, "fetch fewer rows, or use a cursor")
 }
 
 // MemoryError reports memory use over the limit.
-func (l *Limits) MemoryError() *hrana.Error {
+func (l *Limits) MemoryError() *sqlcall.Error {
 	return exceeded("SQLITE_NOMEM", "the memory needed", "memory_bytes", l.MemoryBytes, "work on less data at once")
 }
 
 // TimeError reports a request that ran for too long.
-func (l *Limits) TimeError() *hrana.Error {
+func (l *Limits) TimeError() *sqlcall.Error {
 	return exceeded("SQL_TIMEOUT", "the request's running time", "sql_time_ms", l.SQLTime.Milliseconds(), "add an index, or do the work in smaller parts")
 }
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 // ownSQL is SQL of our own, which may run with the sandbox lifted. It is made only of constants and of what [ownf]
@@ -39,9 +39,9 @@ func (c *Conn) exec(sql ownSQL) error {
 }
 
 // query is like exec for one statement, and returns the first column of its rows. Text is cloned.
-func (c *Conn) query(sql ownSQL) (values []hrana.Value, err error) {
+func (c *Conn) query(sql ownSQL) (values []sqlcall.Value, err error) {
 	defer c.trust()()
-	err = c.eachRow(sql, 1, func(row []hrana.Value) {
+	err = c.eachRow(sql, 1, func(row []sqlcall.Value) {
 		row[0].Bytes = slices.Clone(row[0].Bytes)
 		values = append(values, row[0])
 	})
@@ -50,13 +50,13 @@ func (c *Conn) query(sql ownSQL) (values []hrana.Value, err error) {
 }
 
 // eachRow runs a statement, and passes on so many columns of each row. It leaves the sandbox as it is.
-func (c *Conn) eachRow(sql ownSQL, columns int, each func([]hrana.Value)) error {
+func (c *Conn) eachRow(sql ownSQL, columns int, each func([]sqlcall.Value)) error {
 	s, _, err := c.prepareLeashed([]byte(sql))
 	if err != nil {
 		return err
 	}
 	defer s.Close()
-	for row := make([]hrana.Value, columns); ; {
+	for row := make([]sqlcall.Value, columns); ; {
 		more, err := c.step(s)
 		if !more {
 			return err

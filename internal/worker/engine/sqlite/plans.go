@@ -9,7 +9,7 @@ import (
 	"strings"
 	"sync"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
@@ -46,7 +46,7 @@ type chosen struct {
 }
 
 // planned returns s or another plan of it, as suits the database and the arguments, and makes that the running statement.
-func (c *Conn) planned(s *stmt, args []hrana.Arg) (*stmt, error) {
+func (c *Conn) planned(s *stmt, args []sqlcall.Arg) (*stmt, error) {
 	if !s.Planned || !c.schema.catalog.Analyzed && classOf(s.Hints, args) == 0 {
 		return s, nil
 	}
@@ -66,7 +66,7 @@ func (c *Conn) planned(s *stmt, args []hrana.Arg) (*stmt, error) {
 }
 
 // withPlan returns the program of s that has a plan and is right for the arguments, or nil.
-func (c *Conn) withPlan(s *stmt, plan uint64, args []hrana.Arg) *stmt {
+func (c *Conn) withPlan(s *stmt, plan uint64, args []sqlcall.Arg) *stmt {
 	if s.Plan == plan {
 		return s
 	}
@@ -78,7 +78,7 @@ func (c *Conn) withPlan(s *stmt, plan uint64, args []hrana.Arg) *stmt {
 	return nil
 }
 
-func (c *Conn) replan(s *stmt, args []hrana.Arg) (*stmt, error) {
+func (c *Conn) replan(s *stmt, args []sqlcall.Arg) (*stmt, error) {
 	made, heap := &stmt{facts: s.facts}, c.db.HeapUsed()
 	c.guard.running = made
 	c.pool.prepares.Add(1)
@@ -112,7 +112,7 @@ func (c *Conn) replan(s *stmt, args []hrana.Arg) (*stmt, error) {
 }
 
 // recall returns the plan that a statement got for such arguments.
-func (all *choices) recall(text uint64, args []hrana.Arg) (plan uint64, known bool) {
+func (all *choices) recall(text uint64, args []sqlcall.Arg) (plan uint64, known bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if p := all.byText[text].find(args); p != nil {
@@ -122,7 +122,7 @@ func (all *choices) recall(text uint64, args []hrana.Arg) (plan uint64, known bo
 }
 
 // noteLong follows a long run.
-func (all *choices) noteLong(text uint64, args []hrana.Arg) {
+func (all *choices) noteLong(text uint64, args []sqlcall.Arg) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if p := all.byText[text].find(args); p != nil {
@@ -131,7 +131,7 @@ func (all *choices) noteLong(text uint64, args []hrana.Arg) {
 }
 
 // find returns what was chosen for such arguments, or nil. c may be nil too.
-func (c *choice) find(args []hrana.Arg) *chosen {
+func (c *choice) find(args []sqlcall.Arg) *chosen {
 	if c == nil {
 		return nil
 	}
@@ -144,7 +144,7 @@ func (c *choice) find(args []hrana.Arg) *chosen {
 	return nil
 }
 
-func (all *choices) note(text uint64, args []hrana.Arg, compiled *core.Compiled) {
+func (all *choices) note(text uint64, args []sqlcall.Arg, compiled *core.Compiled) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	c := all.byText[text]
@@ -181,7 +181,7 @@ func (c *choice) learn(w *core.Weighed) {
 	}
 }
 
-func (c *choice) classOf(args []hrana.Arg) uint64 {
+func (c *choice) classOf(args []sqlcall.Arg) uint64 {
 	class := classOf(c.hints, args)
 	for i := range c.gauges {
 		class = mix(class, c.gauges[i].read(args))
@@ -190,15 +190,15 @@ func (c *choice) classOf(args []hrana.Arg) uint64 {
 }
 
 // classOf is 0 if the planner would make nothing of the arguments.
-func classOf(hints []core.Hint, args []hrana.Arg) (class uint64) {
+func classOf(hints []core.Hint, args []sqlcall.Arg) (class uint64) {
 	for i := range hints {
 		h, kind := &hints[i], 0
 		switch v := &args[h.Param].Value; {
 		case h.Kind == core.Limit:
 			kind = bits.Len64(uint64(max(v.Int, 0)))
-		case h.Kind == core.Pattern && v.Type == hrana.Text && len(v.Bytes) > 0:
+		case h.Kind == core.Pattern && v.Type == sqlcall.Text && len(v.Bytes) > 0:
 			kind = prefixClass(v.Bytes)
-		case h.Kind == core.Flag && v.Type == hrana.Integer && uint64(v.Int) <= 1,
+		case h.Kind == core.Flag && v.Type == sqlcall.Integer && uint64(v.Int) <= 1,
 			h.Kind == core.Compared && core.Equal(v, &h.Literal):
 			kind = 1
 		}

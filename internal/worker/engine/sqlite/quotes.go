@@ -3,7 +3,7 @@ package sqlite
 import (
 	"cmp"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite/core"
 )
@@ -32,7 +32,7 @@ func (c *Conn) JudgeLater(early map[string]bool) (end func()) {
 }
 
 // judgeQuotes returns the step to run in place of one that may define something: see [alter.JudgeQuotes].
-func (c *Conn) judgeQuotes(step *hrana.Step) (*hrana.Step, error) {
+func (c *Conn) judgeQuotes(step *sqlcall.Step) (*sqlcall.Step, error) {
 	if c.quoting != core.TextInSchema || !alter.StoresExpressions(step.SQL.Text) {
 		return step, nil
 	}
@@ -62,7 +62,7 @@ func (c *Conn) keepingChanges(check func() error) error {
 
 // KeepingNames runs a statement that defines something. It lets that turn no stored name into text, unless the caller has a watch of its own:
 // see [alter.Names]. Afterwards it stores what is [alter.Restored].
-func (c *Conn) KeepingNames(stmt []byte, watched bool, run func() (hrana.Effect, error)) (effect hrana.Effect, _ error) {
+func (c *Conn) KeepingNames(stmt []byte, watched bool, run func() (sqlcall.Effect, error)) (effect sqlcall.Effect, _ error) {
 	run = c.keepingDeclared(stmt, run)
 	var names alter.Names
 	waiting, err := alter.Waiting(c.runText, stmt)

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 type patient struct{}
@@ -19,9 +19,9 @@ func (patient) Stuck() error     { return nil }
 
 type texts []string
 
-func (*texts) Begin(hrana.Columns) {}
+func (*texts) Begin(sqlcall.Columns) {}
 
-func (t *texts) Row(values []hrana.Value) error {
+func (t *texts) Row(values []sqlcall.Value) error {
 	*t = append(*t, string(values[0].Bytes))
 	return nil
 }
@@ -55,7 +55,7 @@ func tryOn(p *Pool, on Binding, sql string) (string, error) {
 		return "", err
 	}
 	var rows texts
-	if _, err := c.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql)}}, &rows); err != nil {
+	if _, err := c.Execute(&sqlcall.Step{SQL: sqlcall.SQL{Text: []byte(sql)}}, &rows); err != nil {
 		return "", err
 	}
 	return strings.Join(rows, " "), nil

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite/core"
 )
@@ -32,7 +32,7 @@ type facts struct {
 	byName       map[string][]int // made when first needed
 	anonymous    bool             // it has a bare ?, so a parameter with no name may be more than a gap before a ?3
 	width        int
-	columns      hrana.Columns
+	columns      sqlcall.Columns
 	prepares     int    // how often SQLite had prepared it again when columns was encoded
 	pragma       pragma // what the authorizer kept from SQLite
 	ownPragma    string // that its text names; virtual tables run others
@@ -46,7 +46,7 @@ type facts struct {
 	checks       bool             // the database's integrity, perhaps through a view or a trigger
 	virtualTable string           // that it creates
 	limited      *sqltext.Limited // what it was, if it has been rewritten for its table as that is now
-	named        []hrana.Column   // its columns as they were called before that
+	named        []sqlcall.Column // its columns as they were called before that
 	namesComment bool             // a column's name has a [sqltext.CommentMark]
 }
 
@@ -58,7 +58,7 @@ func (s *stmt) describe(limits *Limits) error {
 	if s.limited == nil {
 		columns = s.Columns()
 	}
-	encoded, fits := hrana.EncodeColumns(columns, int(limits.valueBytes()))
+	encoded, fits := sqlcall.EncodeColumns(columns, int(limits.valueBytes()))
 	if !fits {
 		return limits.ResultError()
 	}

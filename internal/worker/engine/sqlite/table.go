@@ -3,27 +3,27 @@ package sqlite
 import (
 	"bytes"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 // A Table is [Rows] that keeps them. Its values are nil, int64, float64, string or []byte.
 type Table [][]any
 
 // Begin does nothing.
-func (*Table) Begin(hrana.Columns) {}
+func (*Table) Begin(sqlcall.Columns) {}
 
 // Row copies one.
-func (t *Table) Row(values []hrana.Value) error {
+func (t *Table) Row(values []sqlcall.Value) error {
 	row := make([]any, len(values))
 	for i, v := range values {
 		switch v.Type {
-		case hrana.Integer:
+		case sqlcall.Integer:
 			row[i] = v.Int
-		case hrana.Float:
+		case sqlcall.Float:
 			row[i] = v.Float
-		case hrana.Text:
+		case sqlcall.Text:
 			row[i] = string(v.Bytes)
-		case hrana.Blob:
+		case sqlcall.Blob:
 			row[i] = bytes.Clone(v.Bytes)
 		}
 	}

@@ -4,15 +4,15 @@ import (
 	"encoding/hex"
 	"slices"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 // totals count rows, and sum up each place of their lists of varints.
 type totals []uint64
 
-func (t *totals) Begin(hrana.Columns) { *t = totals{0} }
+func (t *totals) Begin(sqlcall.Columns) { *t = totals{0} }
 
-func (t *totals) Row(values []hrana.Value) error {
+func (t *totals) Row(values []sqlcall.Value) error {
 	(*t)[0]++
 	for place, list := 1, values[0].Bytes; len(list) > 0; place++ {
 		if place == len(*t) {
@@ -31,7 +31,7 @@ func (c *Conn) DueTotals(search string) (record []byte, _ error) {
 		"SELECT block FROM main." + quote(`"`, search+"_data") + " WHERE id = 1": &kept,
 		"SELECT sz FROM main." + quote(`"`, search+"_docsize"):                   &due,
 	} {
-		if _, err := c.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql)}}, sums); err != nil {
+		if _, err := c.Execute(&sqlcall.Step{SQL: sqlcall.SQL{Text: []byte(sql)}}, sums); err != nil {
 			return nil, err
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 // SQLite's compiler looks at some arguments, and then has the statement prepared again for each run. A shared
@@ -24,7 +24,7 @@ type Weighed struct {
 type Hint struct {
 	Param   int // from 0
 	Kind    HintKind
-	Literal hrana.Value // for Compared
+	Literal sqlcall.Value // for Compared
 }
 
 // A HintKind is a reason for looking at an argument.
@@ -57,12 +57,12 @@ type ProbedSample struct {
 // A Guard says that a program is right only while an argument has one value.
 type Guard struct {
 	Param   int
-	Value   hrana.Value
+	Value   sqlcall.Value
 	Literal bool // the value is from the schema or the statement's text, and isn't the argument itself
 }
 
 // Admits says whether arguments pass the guards.
-func (w *Weighed) Admits(args []hrana.Arg) bool {
+func (w *Weighed) Admits(args []sqlcall.Arg) bool {
 	for i := range w.Guards {
 		if g := &w.Guards[i]; !Equal(&args[g.Param].Value, &g.Value) {
 			return false
@@ -72,16 +72,16 @@ func (w *Weighed) Admits(args []hrana.Arg) bool {
 }
 
 // Equal says whether one value can stand for the other in any expression. 100 can't for 100.0, since they divide differently.
-func Equal(a, b *hrana.Value) bool {
+func Equal(a, b *sqlcall.Value) bool {
 	return a.Type == b.Type && a.Int == b.Int && a.Float == b.Float && bytes.Equal(a.Bytes, b.Bytes)
 }
 
 // weighing is the state of the hooks.
 type weighing struct {
-	args     []hrana.Arg // nil if the compiler sees none
-	sampling bool        // it wants a value to compare with samples
-	probe    *Probe      // of those, if they are known
-	prefixes []Guard     // which apply if the program uses a pattern's prefix
+	args     []sqlcall.Arg // nil if the compiler sees none
+	sampling bool          // it wants a value to compare with samples
+	probe    *Probe        // of those, if they are known
+	prefixes []Guard       // which apply if the program uses a pattern's prefix
 }
 
 // preparePlainly is how SQLite prepares statements of its own, perhaps in the middle of a shared one.
@@ -193,7 +193,7 @@ func (m *machine) argumentIfEqual(literal, bound, param int32) int32 {
 	return m._sqlite3VdbeGetBoundValue(bound, param)
 }
 
-func (m *machine) copyValue(at int32) (v hrana.Value) {
+func (m *machine) copyValue(at int32) (v sqlcall.Value) {
 	m.readValue(at, &v)
 	v.Bytes = bytes.Clone(v.Bytes)
 	return v

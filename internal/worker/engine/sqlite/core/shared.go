@@ -6,9 +6,9 @@ import (
 	"slices"
 	"unique"
 
-	"github.com/zeebo/xxh3"
+	"paddock/internal/base/sqlcall"
 
-	"paddock/internal/base/hrana"
+	"github.com/zeebo/xxh3"
 )
 
 // A shared statement serves any database whose schema says the same about its [Needs], whatever else that says.
@@ -51,9 +51,9 @@ func (c *Conn) PrepareShared(sql []byte) (s *Stmt, rest int, err error) {
 
 // Replan returns another shared statement for the same SQL, with the plan that the current database's statistics
 // and these arguments give. It is right only for arguments that pass its [Weighed.Guards].
-func (s *Stmt) Replan(args []hrana.Arg) (other *Stmt, err error) {
+func (s *Stmt) Replan(args []sqlcall.Arg) (other *Stmt, err error) {
 	if args == nil {
-		args = []hrana.Arg{}
+		args = []sqlcall.Arg{}
 	}
 	if err = s.Bind(args); err == nil {
 		other, _, err = s.m.prepareShared([]byte(s.m.peekString(s.m.Xsqlite3_sql(s.at))), s.at, args)
@@ -68,7 +68,7 @@ func (s *Stmt) Shared() bool { return s.home != nil }
 // Stale says whether SQLite has prepared a shared statement again by itself, or would. It then serves no other database.
 func (s *Stmt) Stale() bool { return s.m.memory[s.at+stmtExpired] != 0 || s.Prepares() > 0 }
 
-func (m *machine) prepareShared(sql []byte, bound int32, args []hrana.Arg) (s *Stmt, rest int, err error) {
+func (m *machine) prepareShared(sql []byte, bound int32, args []sqlcall.Arg) (s *Stmt, rest int, err error) {
 	p, c := m.sharedParse(), &compiled{weighing: weighing{args: args}}
 	m.swap(p)
 	m.compiled = c

@@ -3,7 +3,7 @@ package core
 import (
 	"strings"
 
-	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 )
 
 // A Stmt is a prepared statement.
@@ -77,9 +77,9 @@ func (s *Stmt) Params() []string {
 }
 
 // Columns describes the result.
-func (s *Stmt) Columns() []hrana.Column {
+func (s *Stmt) Columns() []sqlcall.Column {
 	m := s.m
-	columns := make([]hrana.Column, m.Xsqlite3_column_count(s.at))
+	columns := make([]sqlcall.Column, m.Xsqlite3_column_count(s.at))
 	for i := range columns {
 		columns[i].Name = strings.Clone(m.peekString(m.Xsqlite3_column_name(s.at, int32(i))))
 		columns[i].DeclType = strings.Clone(m.peekString(m.Xsqlite3_column_decltype(s.at, int32(i))))
@@ -88,23 +88,23 @@ func (s *Stmt) Columns() []hrana.Column {
 }
 
 // Bind gives values to the first parameters.
-func (s *Stmt) Bind(args []hrana.Arg) (err error) {
+func (s *Stmt) Bind(args []sqlcall.Arg) (err error) {
 	for i := 0; i < len(args) && err == nil; i++ {
 		err = s.bind(i, &args[i].Value)
 	}
 	return err
 }
 
-func (s *Stmt) bind(index int, v *hrana.Value) error {
+func (s *Stmt) bind(index int, v *sqlcall.Value) error {
 	m, param := s.m, int32(index+1)
 	switch v.Type {
-	case hrana.Integer:
+	case sqlcall.Integer:
 		return m.check(m.Xsqlite3_bind_int64(s.at, param, v.Int))
-	case hrana.Float:
+	case sqlcall.Float:
 		return m.check(m.Xsqlite3_bind_double(s.at, param, v.Float))
-	case hrana.Text:
+	case sqlcall.Text:
 		return m.check(m.Xsqlite3_bind_text_go(s.at, param, m.newString(borrow(v.Bytes)), int64(len(v.Bytes))))
-	case hrana.Blob:
+	case sqlcall.Blob:
 		return m.check(m.Xsqlite3_bind_blob_go(s.at, param, m.newString(borrow(v.Bytes)), int64(len(v.Bytes))))
 	}
 	return m.check(m.Xsqlite3_bind_null(s.at, param))
@@ -120,7 +120,7 @@ const (
 )
 
 // ReadRow fills values from the first columns of the current row. They are valid until the next call.
-func (s *Stmt) ReadRow(values []hrana.Value) {
+func (s *Stmt) ReadRow(values []sqlcall.Value) {
 	m := s.m
 	for i := range values {
 		m.readValue(m._columnMem(s.at, int32(i)), &values[i])
@@ -128,25 +128,25 @@ func (s *Stmt) ReadRow(values []hrana.Value) {
 }
 
 // readValue copies one of SQLite's, but for its bytes.
-func (m *machine) readValue(at int32, v *hrana.Value) {
+func (m *machine) readValue(at int32, v *sqlcall.Value) {
 	switch m.Xsqlite3_value_type(at) {
 	case integerType:
-		*v = hrana.Value{Type: hrana.Integer, Int: m.Xsqlite3_value_int64(at)}
+		*v = sqlcall.Value{Type: sqlcall.Integer, Int: m.Xsqlite3_value_int64(at)}
 	case floatType:
-		*v = hrana.Value{Type: hrana.Float, Float: m.Xsqlite3_value_double(at)}
+		*v = sqlcall.Value{Type: sqlcall.Float, Float: m.Xsqlite3_value_double(at)}
 	case textType:
 		text := m.Xsqlite3_value_text(at)
 		if text == 0 {
 			panic(ErrNoMemory)
 		}
-		*v = hrana.Value{Type: hrana.Text, Bytes: m.bytes(text, m.Xsqlite3_value_bytes(at))}
+		*v = sqlcall.Value{Type: sqlcall.Text, Bytes: m.bytes(text, m.Xsqlite3_value_bytes(at))}
 	case blobType:
 		size, blob := m.Xsqlite3_value_bytes(at), m.Xsqlite3_value_blob(at)
 		if blob == 0 && size > 0 {
 			panic(ErrNoMemory)
 		}
-		*v = hrana.Value{Type: hrana.Blob, Bytes: m.bytes(blob, size)}
+		*v = sqlcall.Value{Type: sqlcall.Blob, Bytes: m.bytes(blob, size)}
 	default:
-		*v = hrana.Value{}
+		*v = sqlcall.Value{}
 	}
 }
