@@ -18,8 +18,8 @@ type AddMigrations struct {
 	Baseline
 }
 
-// A Baseline says what becomes of the tenants that came from elsewhere before their group had migrations, and whose
-// tables leave in doubt whether they have the first. With neither field, such a tenant makes the adding of the first fail.
+// A Baseline says what becomes of the tenants that had tables before their group had migrations, and of which nothing says
+// whether they have the first. With neither Has nor Hold, such a tenant makes the adding of the first fail.
 type Baseline struct {
 	Has  string `json:"has,omitempty"`  // the last migration that they all have, or HasNone
 	Hold bool   `json:"hold,omitempty"` // each is held until it is released

@@ -100,6 +100,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Large transactions](large-transactions.md) | They are uploaded as an image, which their record names |
 | [Migrations](migrations.md) | Listed in the tenant's own database, and taken when it is next used |
 | [A group's first migrations](first-migrations.md) | Whom Paddock doubts, and how one flag settles them |
+| [Declared migrations](declared-migrations.md) | Another tool's table suggests a `--has` or holds a tenant, and never counts. Why the record keeps its form |
 | [The count of migrations](levels.md) | One record that commits with the pages, with a history by txid. A doubt holds the tenant |
 | [Groups and branches](groups.md) | A plan for each group, and a tenant's group never changes. A branch follows none, and a reminder in storage's index of due heads expires it |
 | [Queries and fixes across tenants](queries.md) | Cold tenants are read with no lease, lines leave in order of name, and a fix keeps its key in the tenant |

@@ -22,6 +22,8 @@ Now SQLite edits an overlay of the snapshot. It makes a new table rather than wr
 
 ## When tables count
 
+Since 0.6.0, [other tools' tables never count](declared-migrations.md).
+
 | Rule | Trouble |
 |---|---|
 | Only at an import | Fleets import first and add their folder later |

@@ -22,6 +22,6 @@ The second mark is there because of a wrong first design, in which a rollback co
 ## What it doesn't cover
 
 - Marks wait for level 3, since 0.4.0 would drop them. Until then a rollback only names the copies.
-- A rollback by hand, or by the command of 0.4.0, tells the plan nothing. Then only that tenant's own past is known to be outdated, from its timeline, and `backup restore` still compares the snapshot's SQL with the cluster's. A restore of the cluster [marks the copies that may lack one](bugs/restored-cluster-misses-unnoted-rollback.md).
+- Since 0.6.0 an amendment without `--keep` notes a rollback itself. Before that, a rollback by hand, or by the command of 0.4.0, told the plan nothing. Then only that tenant's own past is known to be outdated, from its timeline, and `backup restore` still compares the snapshot's SQL with the cluster's. A restore of the cluster [marks the copies that may lack one](bugs/restored-cluster-misses-unnoted-rollback.md).
 - Another tool's table doesn't say which version that tool ran. We count it as current, since otherwise every template that is built with the tool would be held for ever after one rollback.
 - A rollback that is given up, or undone on every tenant, stays noted. A later amendment holds all those tenants, and each needs `release --has`. A `resume` could clear the note, but then `resume` before `amend` would let bad copies pass.

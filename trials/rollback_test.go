@@ -85,7 +85,7 @@ func TestMigrationsRollOutAndBackUnderFaults(t *testing.T) {
 	admin, err := client.New(client.Config{URLs: tr.n.URLs(), Token: tr.n.AdminToken, RetryFor: time.Minute})
 	tr.check(err)
 	defer admin.Close()
-	tr.insist("CREATE TABLE entries(id PRIMARY KEY, bad); CREATE TABLE steps(round, version)", "add - --name tables")
+	tr.insist("CREATE TABLE entries(id PRIMARY KEY, bad); CREATE TABLE steps(round, version)", "add - --name tables --has none")
 
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup

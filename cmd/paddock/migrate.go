@@ -40,7 +40,7 @@ Each group of tenants has its own migrations. Without --group, a command is abou
 	m := migrator{addConnectFlags(cmd), new(string)}
 	cmd.PersistentFlags().StringVar(m.group, "group", "", "the `group` of tenants whose migrations are meant (default \"default\")")
 	_ = cmd.PersistentFlags().SetAnnotation("group", variable, []string{""}) // no variable sets it, since none would for a new tenant
-	return group(cmd, m.add(), m.dryRun(), m.status(), m.sweep(), m.amend(), m.skip(), m.release(),
+	return group(cmd, m.add(), m.suggest(), m.dryRun(), m.status(), m.sweep(), m.amend(), m.skip(), m.release(),
 		m.rollOut(), m.tenants(), m.rollBack(), m.releaseAll(), m.pause(),
 		m.signal("resume", "Go on with a paused migration"),
 		m.signal("retry", "Have the tenants on which a migration failed try again"))
@@ -62,7 +62,8 @@ The layouts of Atlas, dbmate, diesel, Drizzle, Flyway, golang-migrate, goose, Pr
 they are. Files and halves of files that undo a migration are left out. It adds all of the others, or none.
 
 A group's first migrations are refused if a tenant has tables, and nothing says whether it has some of them
-already. Then give --has or --hold, which concern only such tenants.`,
+already. Then give --has or --hold, which concern only such tenants. If one of those tools has migrated them,
+the refusal suggests a --has, and a tenant whose table contradicts that is held.`,
 		Example: `  paddock migrate add migrations
   echo 'ALTER TABLE entries ADD COLUMN due INTEGER' | paddock migrate add - --name due-dates`,
 	}, func(cmd *cobra.Command, c *client.Client, paths []string) error {
@@ -76,7 +77,9 @@ already. Then give --has or --hold, which concern only such tenants.`,
 		}
 		order := api.AddMigrations{Migration: all[0], Then: all[1:], Baseline: baseline}
 		add := func() error { return m.call(cmd.Context(), c, http.MethodPost, "", order, nil) }
-		if err := makingGroup(cmd, c, *m.group, add); err != nil {
+		if err := makingGroup(cmd, c, *m.group, add); api.CodeOf(err) == api.Conflict {
+			return fmt.Errorf("%w%s", err, m.firstNote(cmd, c, files))
+		} else if err != nil {
 			return err
 		}
 		if err = m.follow(cmd, c); err == nil && !paused && audience() == nil {

@@ -73,7 +73,7 @@ The tenant appears only once all of it is loaded and checked.`,
 		if err != nil {
 			return err
 		}
-		return conn.printLine(cmd, t, "Created %s, of %s.%s", t.Name, bytesText(t.SizeBytes), heldNote(t))
+		return conn.printLine(cmd, t, "Created %s, of %s.%s%s", t.Name, bytesText(t.SizeBytes), heldNote(t), conn.toolsNote(cmd, c, t))
 	})
 	addHasFlag(cmd, &how.Has)
 	cmd.Flags().StringVar(&how.Group, "group", "", groupHelp)

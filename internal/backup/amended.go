@@ -29,7 +29,7 @@ func checkUnamended(before, after api.StoredCluster) error {
 			return err
 		}
 		for i, step := range now.Steps {
-			if i < len(old.Steps) && step.SQL != old.Steps[i].SQL || i >= len(old.Steps) && len(step.Was) > 0 {
+			if i < len(old.Steps) && step.SQL != old.Steps[i].SQL || i >= len(old.Steps) && step.Amendments > 0 {
 				return errAmended
 			}
 		}

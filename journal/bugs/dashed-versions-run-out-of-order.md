@@ -31,3 +31,5 @@ A dashed one and a plain one, such as a row of diesel's, go by their digits as t
 Flyway's files with no description, as `V2.sql`, weren't known for its own, so a baseline didn't stop them from running again.
 A first fix joined only times with seconds, so that `11-30` came before `10-15-00`, as a further tester found. Any two dates with times now compare as text.
 That in turn put `9-30-00` after `10-15-00`, so a lone digit is now padded.
+
+Since 0.6.0 [no tool's table counts](../declared-migrations.md), which ends the whole kind. The tests of that reading gave way to `TestAToolsTableSuggestsOnlyWhatItPlainlyShows` and `TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo`.

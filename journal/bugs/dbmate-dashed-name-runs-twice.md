@@ -13,3 +13,5 @@ Severity: loss
 **Fix.** It is the leading number, as for dbmate. A row that still matches nothing holds the tenant. See [the count of migrations](../levels.md).
 
 **Tests.** `TestWhatAnotherToolAppliedCountsAsTaken`.
+
+Since 0.6.0 [no tool's table counts](../declared-migrations.md), which ends the whole kind. The tests of that reading gave way to `TestAToolsTableSuggestsOnlyWhatItPlainlyShows` and `TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo`.

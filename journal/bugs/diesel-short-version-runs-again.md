@@ -24,3 +24,5 @@ The amount is 50,000, and nothing is held.
 **Cost.** Such tenants need `release --has`.
 
 **Test.** `TestWhatAnotherToolAppliedCountsAsTaken`.
+
+Since 0.6.0 [no tool's table counts](../declared-migrations.md), which ends the whole kind. The tests of that reading gave way to `TestAToolsTableSuggestsOnlyWhatItPlainlyShows` and `TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo`.

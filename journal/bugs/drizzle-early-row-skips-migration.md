@@ -23,3 +23,5 @@ the plan begins at or after the table's end.
 **Fix.** Only rows from the plan's first number on count. An earlier row with a step's hash holds the tenant: running the step would be wrong if the files' numbers have a gap.
 
 **Test.** `TestWhatAnotherToolAppliedCountsAsTaken`.
+
+Since 0.6.0 [no tool's table counts](../declared-migrations.md), which ends the whole kind. The tests of that reading gave way to `TestAToolsTableSuggestsOnlyWhatItPlainlyShows` and `TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo`.

@@ -21,3 +21,5 @@ Found by an independent tester (a model), from another's lead.
 **Fix** They are no strays. If the first migration was itself edited and a later one matches, the gap still holds the tenant. It costs nothing.
 
 **Test** `TestWhatAnotherToolAppliedCountsAsTaken`.
+
+Since 0.6.0 [no tool's table counts](../declared-migrations.md), which ends the whole kind. The tests of that reading gave way to `TestAToolsTableSuggestsOnlyWhatItPlainlyShows` and `TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo`.

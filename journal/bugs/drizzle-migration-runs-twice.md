@@ -13,3 +13,5 @@ Severity: loss
 **Fix.** Such a row now holds the tenant, and the status names it. A hash is also tried with a BOM. Going by the times in Drizzle's journal would spare the hold, but only the command sees that journal, and earlier plans lack it. See [the count of migrations](../levels.md).
 
 **Tests.** `TestWhatAnotherToolAppliedCountsAsTaken`.
+
+Since 0.6.0 [no tool's table counts](../declared-migrations.md), which ends the whole kind. The tests of that reading gave way to `TestAToolsTableSuggestsOnlyWhatItPlainlyShows` and `TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo`.

@@ -13,3 +13,5 @@ Severity: loss
 **Fix.** Rows and steps are paired one to one, in order. See [the count of migrations](../levels.md).
 
 **Tests.** `TestARowOfAToolStandsForOneStep`.
+
+Since 0.6.0 [no tool's table counts](../declared-migrations.md), which ends the whole kind. The tests of that reading gave way to `TestAToolsTableSuggestsOnlyWhatItPlainlyShows` and `TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo`.

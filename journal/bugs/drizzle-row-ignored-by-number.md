@@ -11,3 +11,5 @@ Severity: loss
 **Fix** Those two can't be told apart, so a step whose hash is there holds the tenant. A case of `TestWhatAnotherToolAppliedCountsAsTaken` expected it to run. The tester judged that wrong, and it now expects the hold, beside one with new text that runs.
 
 **Test** `TestRowsFromBeforeThePlanHoldNobodyAndAKnownHashNeverRunsAgain`.
+
+Since 0.6.0 [no tool's table counts](../declared-migrations.md), which ends the whole kind. The tests of that reading gave way to `TestAToolsTableSuggestsOnlyWhatItPlainlyShows` and `TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo`.

@@ -23,3 +23,5 @@ By reading, numbered files are open to it too if two early ones share a number, 
 **Fix** So it is. And if no number says where the plan begins, its rows count only if they begin the table or reach its end. Otherwise they hold the tenant.
 
 **Test** `TestWhatAnotherToolAppliedCountsAsTaken`.
+
+Since 0.6.0 [no tool's table counts](../declared-migrations.md), which ends the whole kind. The tests of that reading gave way to `TestAToolsTableSuggestsOnlyWhatItPlainlyShows` and `TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo`.

@@ -11,3 +11,5 @@ Severity: outage
 **Fix** Whole versions are compared, for that table too.
 
 **Test** `TestRowsFromBeforeThePlanHoldNobodyAndAKnownHashNeverRunsAgain`.
+
+Since 0.6.0 [no tool's table counts](../declared-migrations.md), which ends the whole kind. The tests of that reading gave way to `TestAToolsTableSuggestsOnlyWhatItPlainlyShows` and `TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo`.

@@ -25,3 +25,5 @@ But each row has the time when its file was made, so a row that is older than th
 **Cost** A tenant with a table of Drizzle's is now held if the cluster's first migration looks so, and neither its number nor its time puts the rows before it.
 
 **Test** `TestWhatAnotherToolAppliedCountsAsTaken`.
+
+Since 0.6.0 [no tool's table counts](../declared-migrations.md), which ends the whole kind. The tests of that reading gave way to `TestAToolsTableSuggestsOnlyWhatItPlainlyShows` and `TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo`.

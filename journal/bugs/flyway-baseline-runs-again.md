@@ -22,3 +22,5 @@ It runs, and the table is empty.
 **Fix.** A version's last zeros don't count. Rows of version 0 were ignored too, so `V0__init.sql` ran again: now only Flyway's note that it made the schema is.
 
 **Test.** `TestWhatAnotherToolAppliedCountsAsTaken`.
+
+Since 0.6.0 [no tool's table counts](../declared-migrations.md), which ends the whole kind. The tests of that reading gave way to `TestAToolsTableSuggestsOnlyWhatItPlainlyShows` and `TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo`.

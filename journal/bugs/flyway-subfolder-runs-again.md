@@ -23,3 +23,5 @@ version. That is below 1.0.1, so the rows count as from before the first migrati
 **Fix.** A row's folder is dropped, with either kind of slash.
 
 **Test.** `TestWhatAnotherToolAppliedCountsAsTaken`.
+
+Since 0.6.0 [no tool's table counts](../declared-migrations.md), which ends the whole kind. The tests of that reading gave way to `TestAToolsTableSuggestsOnlyWhatItPlainlyShows` and `TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo`.

@@ -13,3 +13,5 @@ Severity: refusal
 **Fix.** A single first migration isn't refused for a row that a later file may explain: the tenant is held until that comes, as in 0.4.0. `--has none` works before level 3, where it needs nothing stored.
 
 **Tests.** `TestTheFirstFileOfAToolsFolderMayComeAlone`, `TestBeforeTheThirdLevelALookMustMissNoTenantAndCanBeAnswered`.
+
+Since 0.6.0 [no tool's table counts](../declared-migrations.md), which ends the whole kind. The tests of that reading gave way to `TestAToolsTableSuggestsOnlyWhatItPlainlyShows` and `TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo`.

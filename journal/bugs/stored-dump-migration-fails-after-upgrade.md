@@ -10,6 +10,6 @@ Severity: outage
 
 **Fix.** A migration that is added or amended at level 3 is marked as strict in the plan. Any other runs by the rule of 0.4.0, for good. A dry run is always strict.
 Below level 3, new SQL to which that rule could apply is refused, since the two releases would have to differ or both read a wrong name as text.
-`TestOnlyAnEarlierReleasesMigrationPassesForADump` and `TestNoNewMigrationPassesForADump` show it.
+`TestOnlyAnEarlierReleasesMigrationPassesForADump` and `TestNoNewSQLPassesForADump` show it.
 
 **Rejected.** Going by the cluster's level alone would only have put off the failure until `upgrade finish`.

@@ -13,3 +13,5 @@ Severity: loss
 **Fix.** Flyway's last row of each version counts. An unfinished row of any tool holds the tenant. golang-migrate's number speaks only for the steps up to the one that it names, and any other lower number holds. See [the count of migrations](../levels.md).
 
 **Tests.** `TestWhatAnotherToolAppliedCountsAsTaken`, which had expected half-applied steps to run.
+
+Since 0.6.0 [no tool's table counts](../declared-migrations.md), which ends the whole kind. The tests of that reading gave way to `TestAToolsTableSuggestsOnlyWhatItPlainlyShows` and `TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo`.

@@ -28,8 +28,8 @@ func version(name string) string {
 	return ""
 }
 
-// CompareVersions orders the names of migrations, and the keys in tools' tables, by the numbers that they start with.
-func CompareVersions(a, b string) int { return compareVersions(a, b, false) }
+// Precedes says whether a migration's name has a number, and that is below another's.
+func Precedes(a, b string) bool { return version(a) != "" && compareVersions(a, b, false) < 0 }
 
 // byVersion compares dates as text where Prisma, diesel, dbmate and Atlas do.
 func byVersion(a, b File) int {

@@ -45,8 +45,9 @@ func (w *Workload) addMigration(n int, sql string) request {
 
 // addFirstMigration runs before any tenant exists, so that each has the tables that migratedSQL reads.
 func (w *Workload) addFirstMigration(ctx context.Context) error {
-	for w.Disposable {
-		if r, err := w.persist(ctx, w.addMigration(1, w.migrationSQL(1))); err != nil || ctx.Err() != nil || rolledOut(r) {
+	for w.Disposable { // an earlier run's tenants have tables, but none of this run's migrations
+		first := object{"name": w.migrationName(1), "sql": w.migrationSQL(1), "has": "none"}
+		if r, err := w.persist(ctx, w.admin(http.MethodPost, "migrations", first)); err != nil || ctx.Err() != nil || rolledOut(r) {
 			return err
 		}
 	}

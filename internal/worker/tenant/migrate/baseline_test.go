@@ -18,7 +18,7 @@ func TestADatabaseFromElsewhereTakesTheFirstStepOnlyIfItIsKnownToLackIt(t *testi
 	}{
 		"no list":              {"fees(n)", "(7)", [4]string{"held", "12", "2", ""}, true},
 		"an unknown list":      {"d1_migrations(name)", "('1_a.sql')", [4]string{"held", "12", "2", ""}, false},
-		"a list that is clear": {atlas, "('1','a',1,1)", [4]string{"2", "2", "2", "2"}, false},
+		"a list that is clear": {atlas, "('1','a',1,1)", [4]string{"held", "held", "2", "held"}, false},
 		"a tool's baseline":    {atlas, "('2','b',0,0)", [4]string{"held", "held", "held", ""}, false},
 		"an unfinished step":   {atlas, "('1','a',1,2)", [4]string{"held", "held", "held", "held"}, false},
 		"a list of no step":    {"libsql_migrations(name, applied_at)", "('(before 1_a)', 0)", [4]string{"12", "12", "12", "12"}, false},

@@ -41,12 +41,10 @@ func coldFleet(t *testing.T, q Query, names ...string) *Fleet {
 	return &Fleet{Config: Config{Local: alike{query: q}, Storage: s, Logger: slog.New(slog.DiscardHandler)}}
 }
 
-func TestTheFirstFileOfAToolsFolderMayComeAlone(t *testing.T) {
-	for row, want := range map[string]int{"(2, 0)": 0, "(2, 1)": 1} {
-		f := coldFleet(t, withTable(t, "schema_migrations(version, dirty)", row).Query, "acme")
-		if found, err := f.findDoubts(t.Context(), *planOf("1_a.up", first)); err != nil || len(found) != want {
-			t.Errorf("%s: got %v, %v", row, found, err)
-		}
+func TestAToolsTableSettlesNoDoubtOfAFirstStep(t *testing.T) {
+	f := coldFleet(t, withTable(t, "schema_migrations(version, dirty)", "(1, 0)").Query, "acme")
+	if found, err := f.findDoubts(t.Context(), *planOf("1_a.up", first)); err != nil || len(found) != 1 {
+		t.Errorf("got %v, %v", found, err)
 	}
 }
 

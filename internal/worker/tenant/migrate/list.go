@@ -3,6 +3,7 @@ package migrate
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -24,35 +25,44 @@ const (
 
 func (p *Plan) beforeRow() string { return beforeMark + p.Steps[0].Name + ")" }
 
-func (q Query) tables() ([]row, error) {
+// A tenant can put anything into its tables, so only so much of one is read.
+const (
+	maxRows = 50_000
+	maxKey  = 200
+)
+
+// A Query runs one statement on a database. Its own failure is a *sqlcall.Error.
+type Query func(sql string) ([][]any, error)
+
+// A set has the names of tables, or the rows of a list.
+type set map[string]bool
+
+func (s set) sorted() []string { return slices.Sorted(maps.Keys(s)) }
+
+// keys returns the values of an expression. Each tenant that migrates compiles it three times, so it has no subquery.
+func (q Query) keys(key, from string) (set, error) {
+	values, err := q(fmt.Sprintf(`SELECT substr(CAST(%s AS TEXT), 1, %d) FROM %s LIMIT %d`, key, maxKey, from, maxRows))
+	keys := make(set, len(values))
+	for _, v := range values {
+		text, _ := v[0].(string)
+		keys[text] = true
+	}
+	return keys, err
+}
+
+func (q Query) tables() (set, error) {
 	return q.keys(`lower(name)`, `sqlite_schema WHERE type = 'table'`)
 }
 
-func (q Query) list() ([]row, error) { return q.keys(`name`, listTable) }
+func (q Query) list() (set, error) { return q.keys(`name`, listTable) }
 
-// keys is [Query.rows] for rows that have all ended. Each tenant that migrates compiles it three times, so it has no subquery.
-func (q Query) keys(key, from string) ([]row, error) {
-	values, err := q(fmt.Sprintf(`SELECT substr(CAST(%s AS TEXT), 1, %d) FROM %s LIMIT %d`, key, maxKey, from, maxRows))
-	rows := make([]row, len(values))
-	for i, v := range values {
-		rows[i].key, _ = v[0].(string)
-		rows[i].ended = true
-	}
-	return rows, err
-}
-
-// listed returns the names in the database's list, if it has one.
-func (q Query) listed() (map[string]bool, error) {
-	rows, err := q.tables()
-	if err != nil || !hasKey(rows, listTable) {
+// listed is [Query.list] for a database that may have none.
+func (q Query) listed() (set, error) {
+	tables, err := q.tables()
+	if err != nil || !tables[listTable] {
 		return nil, err
 	}
-	rows, err = q.list()
-	names := make(map[string]bool, len(rows))
-	for _, r := range rows {
-		names[r.key] = true
-	}
-	return names, err
+	return q.list()
 }
 
 func (q Query) enlist(names []string) error {
@@ -76,14 +86,7 @@ func (p *Plan) names(s Standing) (names []string) {
 	return names
 }
 
-func rowsOf(listed map[string]bool) (rows []row) {
-	for name := range listed {
-		rows = append(rows, row{key: name})
-	}
-	return rows
-}
-
-func unlisted(names []string, listed map[string]bool) []string {
+func unlisted(names []string, listed set) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return listed[name] })
 }
 
@@ -109,7 +112,7 @@ func (p *Plan) relist(q Query, at Progress) error {
 		return nil
 	}
 	listed, err := q.listed()
-	if err == nil && foreign(rowsOf(listed), p.Group) != "" { // its rows would pass for this group's
+	if err == nil && foreign(listed, p.Group) != "" { // its rows would pass for this group's
 		listed = nil
 		_, err = q(`DELETE FROM ` + listTable)
 	}
@@ -149,7 +152,7 @@ func (p *Plan) Mend(q Query, at Progress) error {
 		return nil
 	}
 	tables, err := q.tables()
-	var listed map[string]bool
+	var listed set
 	if err == nil {
 		listed, err = q.listed()
 	}
@@ -158,8 +161,8 @@ func (p *Plan) Mend(q Query, at Progress) error {
 	}
 	if err == nil && len(p.Steps) > 0 && at.unspoken() { // which only its writer can tell
 		var e evidence
-		e, err = p.readEvidence(q, true)
-		at.unsure = at.unsure || !e.none && p.sign(e) != ""
+		e, err = p.readEvidence(q, at.Standing)
+		at.unsure = at.unsure || !e.none && p.sign(e, at.origin == blank) != ""
 	}
 	if _, spoilt := errors.AsType[*sqlcall.Error](err); spoilt {
 		return nil
@@ -171,7 +174,7 @@ func (p *Plan) Mend(q Query, at Progress) error {
 	if at.hold == api.HeldAstray {
 		names, beyond = nil, true
 	}
-	altered := at.altered(rowsOf(listed))
+	altered := at.altered(listed)
 	switch s := at.remembered(); {
 	case len(names) == 0 && len(tables) == 0 && !beyond: // an empty file says enough
 	case beyond || altered || s.unsure || s.unvouched:
@@ -182,8 +185,8 @@ func (p *Plan) Mend(q Query, at Progress) error {
 	if at.hold != api.HeldAstray {
 		names = append(names, p.markRows(at)...)
 	}
-	mayList := beyond || len(p.Steps) == 0 || at.basis == byTables && !altered
-	if names = p.marked(names); len(names) > 0 && foreign(rowsOf(listed), p.Group) != "" {
+	mayList := beyond || len(p.Steps) == 0 || at.basis == byList && !altered
+	if names = p.marked(names); len(names) > 0 && foreign(listed, p.Group) != "" {
 		mayList = false
 	}
 	if len(unlisted(names, listed)) == 0 && (mayList || len(listed) == len(names)) {
@@ -195,18 +198,18 @@ func (p *Plan) Mend(q Query, at Progress) error {
 // rewriteList makes a new list of the names, and of the old one's other rows if they are to be kept. The old table
 // is never written, since it may have triggers.
 func (q Query) rewriteList(names []string, keepOthers bool) error {
-	taken, err := q.rows(`SELECT type, 1 FROM sqlite_schema WHERE lower(name) = '` + listTable + `' AND type <> 'trigger'`)
+	taken, err := q.keys(`type`, `sqlite_schema WHERE lower(name) = '`+listTable+`' AND type <> 'trigger'`)
 	switch {
 	case err != nil:
 		return err
 	case len(taken) == 0:
 		return q.enlist(names)
-	case !hasKey(taken, "table"):
+	case !taken["table"]:
 		return nil
 	}
-	dates, err := q.rows(`SELECT name, 1 FROM pragma_table_info('` + listTable + `')`)
+	dates, err := q.keys(`name`, `pragma_table_info('`+listTable+`')`)
 	date, kept := "NULL", "name IN ('"+strings.Join(names, "', '")+"')"
-	if hasKey(dates, "applied_at") {
+	if dates["applied_at"] {
 		date = "applied_at"
 	}
 	if keepOthers {

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"paddock/api"
@@ -21,10 +22,10 @@ func (p *Plan) marked(names []string) []string {
 }
 
 // foreign returns the name of the group that a list is of, or "" if it is empty or the given group's.
-func foreign(listed []row, group string) string {
+func foreign(listed set, group string) string {
 	own := group == "" || len(listed) == 0
-	for _, r := range listed {
-		if name, marks := strings.CutPrefix(r.key, groupMark); marks && name != group+")" {
+	for _, row := range listed.sorted() {
+		if name, marks := strings.CutPrefix(row, groupMark); marks && name != group+")" {
 			return GroupName(strings.TrimSuffix(name, ")"))
 		} else if marks {
 			own = true
@@ -47,7 +48,7 @@ func CheckOrigin(q Query, name string) error {
 	return nil
 }
 
-// CheckHas refuses a file whose tables list more migrations than its importer has said. Either may be wrong.
+// CheckHas refuses a file that lists more migrations than its importer has said. Either may be wrong.
 func (p *Plan) CheckHas(q Query, has string) error {
 	stated, err := p.Imported(has)
 	if err != nil {
@@ -56,16 +57,17 @@ func (p *Plan) CheckHas(q Query, has string) error {
 	found, _ := p.Locate(q, stated) // one that can't be read takes no step
 	more := p.names(found.Standing)[stated.Level:]
 	if listed, _ := q.list(); len(p.Steps) == 0 && foreign(listed, p.Group) == "" {
-		for _, r := range listed {
-			if validName.MatchString(r.key) {
-				more = append(more, r.key)
-			}
+		more = slices.DeleteFunc(listed.sorted(), func(name string) bool { return !validName.MatchString(name) })
+	}
+	if tables, err := q.tables(); err == nil {
+		if tool, _, _ := p.readTools(q, tables); tool.Count > stated.Level {
+			more = append(more, p.Steps[tool.Count-1].Name)
 		}
 	}
 	if len(more) == 0 {
 		return nil
 	}
-	return api.Errorf(api.Conflict, "the file lists %s as applied, in %s or in its tool's table, and --has says %s. If the file is right, leave out --has. "+
+	return api.Errorf(api.Conflict, "the file lists %s as applied, in %s or in its tool's table, and --has says %s. If the file is right, say --has %[1]s. "+
 		"If not, delete the rows that are wrong from that table, and import it again", more[len(more)-1], listTable, has)
 }
 

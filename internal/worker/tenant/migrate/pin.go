@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"errors"
-	"slices"
 	"strings"
 
 	"paddock/internal/base/sqlcall"
@@ -18,21 +17,15 @@ const (
 	lostPin = 2 // the pin of forgotten content, which no list has
 )
 
-func pinOf(listed []row) uint64 {
+func pinOf(listed set) uint64 {
 	if len(listed) == 0 {
 		return noRows
 	}
-	names := make([]string, len(listed))
-	for i, r := range listed {
-		names[i] = r.key
-	}
-	slices.Sort(names)
-	names = slices.Compact(names)
-	return max(lostPin+1, xxh3.HashString(strings.Join(names, "\n")))
+	return max(lostPin+1, xxh3.HashString(strings.Join(listed.sorted(), "\n")))
 }
 
 // Unpinned says whether the list would be believed, whatever it said.
-func (s Standing) Unpinned() bool { return s.basis == byTables && s.pin == 0 }
+func (s Standing) Unpinned() bool { return s.basis == byList && s.pin == 0 }
 
 // Pin returns what to give [Progress.Pinned] if the tenant's SQL writes next, or 0 if there is no need.
 func (s Standing) Pin(q Query) (uint64, error) {
@@ -55,4 +48,4 @@ func (at Progress) Pinned(pin uint64) Progress {
 }
 
 // altered says whether the list isn't the one that was pinned.
-func (s Standing) altered(listed []row) bool { return s.pin != 0 && s.pin != pinOf(listed) }
+func (s Standing) altered(listed set) bool { return s.pin != 0 && s.pin != pinOf(listed) }

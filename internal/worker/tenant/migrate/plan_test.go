@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -43,7 +44,7 @@ func TestARenamedFileDoesNotChangeRowsAgain(t *testing.T) {
 		"-- again\nUPDATE t SET n = n * 100;": "",
 		"ANALYZE;":                            "",
 	} {
-		if err := p.add(api.Migration{Name: digest(sql), SQL: sql}); api.CodeOf(err) != want {
+		if err := p.add(api.Migration{Name: fmt.Sprint("copy-", len(sql)), SQL: sql}); api.CodeOf(err) != want {
 			t.Errorf("%q gave %v", sql, err)
 		}
 	}

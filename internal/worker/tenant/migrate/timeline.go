@@ -48,7 +48,7 @@ func (t timeline) listed() bool {
 			return !e.unsure
 		}
 	}
-	return entries[0].Level == 0 || entries[0].basis != byTables
+	return entries[0].Level == 0 || entries[0].basis != byList
 }
 
 // renumbered returns the timeline of a tenant whose steps have had other indexes. Only a trail still says which one a commit ran.
