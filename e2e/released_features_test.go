@@ -87,10 +87,10 @@ func (s querySite) holdsFeatures(facts releasedFacts) {
 		s.t.Errorf("the restore can be undone at txid %d, and at first at %d", got, saved.Undo)
 	}
 	s.fixed(savedFix, "acme changed 2 already; cold changed 1 already")
-	if facts.Level == 3 { // 0.5.0 noted that the group's first migration could run twice, and this tenant has yet to take it
+	if facts.Level == 3 { // release 0.5.0 guessed that this cold tenant lacks its group's first migration, so the upgrade asks
 		s.sql(saved.Tokens["behind"], amountsSQL).gives("1")
 		s.sql(saved.Tokens["behind"], "DELETE FROM t").refused(api.Conflict)
-		s.terminal().Prints("", "migrate release behind --has none")
+		s.terminal().With("UPDATE t SET amount = amount * 10").Prints("", "migrate add - --name times-ten --group directory --has none")
 	}
 	for name, want := range saved.Shown {
 		s.sql(saved.Tokens[name], amountsSQL).gives(savedAmounts[name])
@@ -130,7 +130,7 @@ func (s site) fillFeatures() releasedFacts {
 	q.fixed(savedFix, "acme changed 2; cold changed 1")
 	s.admin("PUT /v1/tenants/cold/limits", `{"concurrent": false}`).is(http.StatusOK)
 	q.putToSleep("acme", "cold", "behind")
-	s.admin("POST /v1/migrations?group=directory", `{"name": "times-ten", "sql": "UPDATE t SET amount = amount * 10"}`).is(http.StatusCreated)
+	s.admin("POST /v1/migrations?group=directory", `{"has": "none", "name": "times-ten", "sql": "UPDATE t SET amount = amount * 10"}`).is(http.StatusCreated)
 	notices := client.NoticeOptions{Follow: true}
 	q.notices(q.c, &notices, fmt.Sprint("acme:", s.show("acme").TXID))
 	saved.Notices = notices.After

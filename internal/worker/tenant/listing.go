@@ -16,9 +16,9 @@ import (
 	"paddock/internal/worker/tenant/migrate"
 )
 
-// MendList returns the edits after which a copy of a snapshot lists just the migrations that it has.
-func MendList(ctx context.Context, e *engine.Engine, content *pages.Snapshot, plan *migrate.Plan, at migrate.Progress) (engine.Edits, error) {
-	return e.Edit(ctx, content.Reader(ctx), func(query func(string) ([][]any, error)) error { return plan.Mend(query, at) })
+// repairList returns the edits after which a copy of a snapshot lists just the migrations that it has.
+func repairList(ctx context.Context, e *engine.Engine, content *pages.Snapshot, plan *migrate.Plan, at migrate.Progress) (engine.Edits, error) {
+	return e.Edit(ctx, content.Reader(ctx), func(query func(string) ([][]any, error)) error { return plan.RepairList(query, at) })
 }
 
 // CheckOrigin returns what refuses an import of another group's file, unless the importer has said which migrations it has.

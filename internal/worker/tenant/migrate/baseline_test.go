@@ -71,7 +71,7 @@ func TestABaselineSpeaksForNoTenantThatHasBeenSpokenFor(t *testing.T) {
 func TestAColdTenantsCopyDoesNotDenyWhatABaselineSays(t *testing.T) {
 	db, p := withTable(t, "d1_migrations(name)", "('1_a.sql')"), planOf("1_a", first)
 	p.Baseline.Has = "1_a"
-	db.must(p.Mend(db.Query, db.at))
+	db.must(p.RepairList(db.Query, db.at))
 	db.note(p.Imported(""))
 	if db.catchUp(p); db.at.Held() == "" {
 		t.Errorf("got %+v", db.at)

@@ -60,7 +60,7 @@ func (f *Fleet) status(ctx context.Context, after string) (api.MigrationStatus, 
 	if !plan.exceedsPromise() || after != "" || c.OpenWaiting > 0 || len(c.Silent) > 0 && c.Unknown > 0 {
 		return c.MigrationStatus, nil
 	}
-	revision, flop, err := f.promise(ctx, plan, c.seen)
+	revision, failing, err := f.promise(ctx, plan, c.seen)
 	if err == nil && revision != plan.Revision {
 		return f.Status(ctx, after) // whose counts must be of the new revision
 	}
@@ -70,7 +70,7 @@ func (f *Fleet) status(ctx context.Context, after string) (api.MigrationStatus, 
 	if c, err = f.takeCensus(ctx, plan, after); err != nil {
 		return api.MigrationStatus{}, err
 	}
-	c.FailedEverywhere = flop
+	c.FailedEverywhere = failing
 	return c.MigrationStatus, nil
 }
 

@@ -54,7 +54,7 @@ func TestOnlyAnOperatorSpeaksForForgottenContent(t *testing.T) {
 		"restored": func(*database) {},
 		"copied":   func(db *database) { db.at = db.at.OfCopy() },
 		"exported": func(db *database) {
-			db.must(abc.Mend(db.Query, db.at))
+			db.must(abc.RepairList(db.Query, db.at))
 			db.note(abc.Imported(""))
 		},
 	} {

@@ -145,9 +145,9 @@ func (p *Plan) Concerns(at Progress) bool {
 	return len(p.Steps) > 0 || at.Level > 0 || at.pin > noRows || at == OfBranch
 }
 
-// Mend makes the list in a copy of a tenant say what the tenant's progress does, since an import has nothing else to
+// RepairList makes the list in a copy of a tenant say what the tenant's progress does, since an import has nothing else to
 // go by. It changes nothing if the two agree, or if the list can't be read: an import then takes no step.
-func (p *Plan) Mend(q Query, at Progress) error {
+func (p *Plan) RepairList(q Query, at Progress) error {
 	if !p.Concerns(at) {
 		return nil
 	}

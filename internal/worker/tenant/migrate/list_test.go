@@ -205,7 +205,7 @@ func TestTheListOfACopySaysWhatTheCountDoes(t *testing.T) {
 		"from an unknown moment": {listing("a"), abc.Rewound(firstProgress(3), 5, api.HeldFork), unsureRow + " a"},
 	} {
 		db := newDatabase(t, c.content)
-		db.must(abc.Mend(db.Query, c.at))
+		db.must(abc.RepairList(db.Query, c.at))
 		if list := db.value("SELECT group_concat(name, ' ' ORDER BY name) FROM libsql_migrations"); list != c.list || db.value("SELECT count(*) FROM t") != "0" {
 			t.Errorf("%s: it lists %q, want %q", name, list, c.list)
 		}
@@ -261,7 +261,7 @@ func TestNoOrderOfOrdinaryActionsRunsAStepTwice(t *testing.T) {
 					db.must(db.Exec("DROP TABLE IF EXISTS libsql_migrations"))
 					frozen = true
 				} else {
-					db.must(p.Mend(db.Query, db.at))
+					db.must(p.RepairList(db.Query, db.at))
 					db.must(db.Exec("DROP TABLE IF EXISTS temp.kept"))
 					frozen = false
 				}
@@ -329,11 +329,11 @@ func TestACopysWordOnTheFirstStepHoldsWhereverItGoes(t *testing.T) {
 		"in doubt, and it lost its list": {unknown, new(Plan), "DROP TABLE libsql_migrations", abc, api.HeldUnclear},
 	} {
 		db := newDatabase(t, "CREATE TABLE t(n)")
-		db.must(abc.Mend(db.Query, c.at))
+		db.must(abc.RepairList(db.Query, c.at))
 		db.note(c.by.Imported(""))
 		if c.between != "" { // and then it is copied once more
 			pin, err := db.at.Pin(db.Query)
-			db.must(errors.Join(err, db.Exec(c.between), c.by.Mend(db.Query, db.at.Pinned(pin))))
+			db.must(errors.Join(err, db.Exec(c.between), c.by.RepairList(db.Query, db.at.Pinned(pin))))
 			db.note(c.by.Imported(""))
 		}
 		db.catchUp(c.then)

@@ -67,7 +67,7 @@ func TestAToolsTableCountsOnlyOnceAnOperatorHasSaidSo(t *testing.T) {
 func TestACopyOfAToolsTemplateDoesNotSayThatItHasNone(t *testing.T) {
 	t.Parallel()
 	db := withTable(t, "gorp_migrations(id)", "('a.sql')")
-	db.must(abc.Mend(db.Query, abc.ForCopy(db.at, ofATemplate())))
+	db.must(abc.RepairList(db.Query, abc.ForCopy(db.at, ofATemplate())))
 	db.note(abc.Imported(""))
 	db.waits(abc)
 }
@@ -156,7 +156,7 @@ func TestAnExportIsHeldByTheRowsThatWouldHoldItsTenant(t *testing.T) {
 			db.catchUp(then)
 			then.Steps = c.plan.Steps[:added]
 			db.catchUp(then)
-			db.must(then.Mend(db.Query, db.at))
+			db.must(then.RepairList(db.Query, db.at))
 			db.at = Progress{}
 			db.catchUp(c.plan)
 			if got := db.outcome(); got != "1held" {

@@ -14,7 +14,7 @@ func TestAnotherGroupsListCountsForNothing(t *testing.T) {
 			for has, ran := range map[string]string{api.HasNone: "ababc", "a": "abbc", "c": "ab"} {
 				db, target := newDatabase(t, ""), in(to, 3)
 				db.catchUp(in(from, 2))
-				db.must(in(from, 2).Mend(db.Query, db.at))
+				db.must(in(from, 2).RepairList(db.Query, db.at))
 				if refused := CheckOrigin(db.Query, GroupName(to)) != nil; refused != (from != to) {
 					t.Errorf("from %q to %q: refused is %v", from, to, refused)
 				}
@@ -41,7 +41,7 @@ func TestACopyOfAHeldTenantDoesNotPassOffAnotherGroupsRows(t *testing.T) {
 	t.Parallel()
 	db, p := newDatabase(t, listing("a", "b")), &Plan{Group: "g", Steps: abc.Steps}
 	db.catchUp(p)
-	db.must(p.Mend(db.Query, db.at))
+	db.must(p.RepairList(db.Query, db.at))
 	db.note(p.Imported(""))
 	if db.catchUp(p); db.at.Level != 0 || db.at.Held() == "" {
 		t.Errorf("it is at %+v", db.at)

@@ -56,16 +56,16 @@ func Promised(records *cluster.Records) func(ctx context.Context, group string) 
 	}
 }
 
-// promise stores that the plan's steps are promised as they now stand, up to one that is a [Plan.flop]. It returns the revision that
+// promise stores that the plan's steps are promised as they now stand, up to one that is [Plan.failing]. It returns the revision that
 // workers must have before anybody is told, and that step's name. A promise alone is no revision, since no tenant has more to do.
-func (f *Fleet) promise(ctx context.Context, plan *Plan, seen trial) (revision uint64, flop string, _ error) {
+func (f *Fleet) promise(ctx context.Context, plan *Plan, seen trial) (revision uint64, failing string, _ error) {
 	told := &Plan{Group: plan.Group, Steps: slices.Clone(plan.Steps)}
 	news := told.note(seen.failed)
-	if i := told.flop(seen); i >= 0 {
-		told.Steps, flop = told.Steps[:i], told.Steps[i].Name
+	if i := told.failing(seen); i >= 0 {
+		told.Steps, failing = told.Steps[:i], told.Steps[i].Name
 	}
 	if !news && !told.exceedsPromise() {
-		return plan.Revision, flop, nil
+		return plan.Revision, failing, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
@@ -84,7 +84,7 @@ func (f *Fleet) promise(ctx context.Context, plan *Plan, seen trial) (revision u
 		now.storeIn(r)
 		return err
 	})
-	return revision, flop, err
+	return revision, failing, err
 }
 
 // rollOut has the workers learn of a plan, and waits a little for their open tenants.
@@ -112,7 +112,7 @@ func (f *Fleet) rollOut(ctx context.Context, workers []string, plan *Plan) (roll
 	for _, sighting := range sightings {
 		seen.add(plan, sighting.Progress)
 	}
-	revision, flop, err := f.promise(ctx, plan, seen)
+	revision, failing, err := f.promise(ctx, plan, seen)
 	if err == nil {
 		workers, err = f.workers(ctx) // one may have started meanwhile
 	}
@@ -121,6 +121,6 @@ func (f *Fleet) rollOut(ctx context.Context, workers []string, plan *Plan) (roll
 		return api.Rollout{OpenWaiting: 1} // for all that is known
 	}
 	done(poll{Revision: revision, Wait: rolloutWait})
-	rollout.FailedEverywhere, rollout.HeldBy = flop, flop
+	rollout.FailedEverywhere, rollout.HeldBy = failing, failing
 	return rollout
 }

@@ -41,8 +41,8 @@ func (t *trial) add(p *Plan, at Progress) {
 	t.failed[p.Key(p.Steps[at.Level])] = p.Steps[at.Level].Attempt
 }
 
-// flop returns the index of the first unpromised step that has failed and that none of those tenants has taken, or -1.
-func (p *Plan) flop(seen trial) int {
+// failing returns the index of the first unpromised step that has failed and that none of those tenants has taken, or -1.
+func (p *Plan) failing(seen trial) int {
 	taken := min(seen.taken, len(p.Steps))
 	if i := slices.IndexFunc(p.Steps[taken:], Step.failedUnpromised); i >= 0 {
 		return taken + i
