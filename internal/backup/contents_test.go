@@ -3,8 +3,10 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"strings"
+	"syscall"
 	"testing"
 
 	"paddock/api"
@@ -155,16 +157,7 @@ func TestAFollowerCopiesAgainWhatThePlaceWontGiveAtOnce(t *testing.T) {
 				before := c.followers[0].placeID
 				bucket.Set(prefix, condition)
 				bucket.Set(placeIDKey, condition)
-				failure := make(chan error, 1)
-				go func() {
-					result, err := c.run()
-					for len(result.Missed) > 0 { // while its file is on its way
-						result, err = c.run()
-					}
-					failure <- err
-				}()
-				c.supervised(func() bool { return len(failure) > 0 })
-				c.must(<-failure)
+				c.snapshotAfterRepair()
 				if c.must(c.holds("", c.tenants)); c.followers[0].placeID == before {
 					t.Error("marks from before still count")
 				}
@@ -202,4 +195,14 @@ func TestNoTipDropsACopyThatThePlaceRefusesForAWhile(t *testing.T) {
 	}
 	bucket.Set(layersFolder, s3test.Condition{})
 	c.must(c.holds("", c.tenants))
+}
+
+// Root may read any file, so this can't use a real one.
+func TestADirectoryRefusesAFileThatItsModeOrItsDiskDenies(t *testing.T) {
+	t.Parallel()
+	for errno, refused := range map[syscall.Errno]bool{syscall.EACCES: true, syscall.EIO: true, syscall.ENOENT: false, syscall.EMFILE: false} {
+		if err := readError(&fs.PathError{Op: "open", Err: errno}); errors.Is(err, s3.ErrRefused) != refused || !errors.Is(err, errno) {
+			t.Errorf("%v gave %#v", errno, err)
+		}
+	}
 }

@@ -25,6 +25,20 @@ func (c *chase) supervised(done func() bool) {
 	}
 }
 
+// snapshotAfterRepair runs backups beside a supervised follower, until one misses no tenant.
+func (c *chase) snapshotAfterRepair() {
+	failure := make(chan error, 1)
+	go func() {
+		result, err := c.run()
+		for len(result.Missed) > 0 { // while its file is on its way
+			result, err = c.run()
+		}
+		failure <- err
+	}()
+	c.supervised(func() bool { return len(failure) > 0 })
+	c.must(<-failure)
+}
+
 func (c *chase) withColdAndOpen() {
 	c.commits("cold", 2)
 	c.sleep("cold")
@@ -57,16 +71,7 @@ func TestWhatThePlaceLosesIsCopiedAgainBeforeASnapshotIsCalledGood(t *testing.T)
 			c.withColdAndOpen()
 			before := c.followers[0].placeID
 			lose(c)
-			failure := make(chan error, 1)
-			go func() {
-				result, err := c.run()
-				for len(result.Missed) > 0 { // while its file is on its way
-					result, err = c.run()
-				}
-				failure <- err
-			}()
-			c.supervised(func() bool { return len(failure) > 0 })
-			c.must(<-failure)
+			c.snapshotAfterRepair()
 			if c.must(c.holds("", c.tenants)); c.followers[0].placeID == before {
 				t.Error("marks from before the loss still count")
 			}

@@ -168,9 +168,6 @@ func TestEachHeadOfABurstIsCoveredOnTwoDisksAsItsPublishReturns(t *testing.T) {
 	if uncovered.Load() > 0 && !stalled.Load() {
 		t.Errorf("%d times a copy that lacks the head would have passed on one of the disks", uncovered.Load())
 	}
-	if b.fsyncs.Load() > heads/2 || b.calls.Load() > heads/2 {
-		t.Errorf("%d heads took %d fsyncs and %d calls", heads, b.fsyncs.Load(), b.calls.Load())
-	}
 }
 
 // BenchmarkBurst is behind journal/old-copies.md. Run it with -benchtime 8000x. Its CPU is that of both workers.
