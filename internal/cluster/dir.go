@@ -156,7 +156,7 @@ func (n *Node) ownDir() (err error) {
 			return err
 		}
 	}
-	return l.write(dir) // which also mends a damaged copy
+	return l.write(dir) // which also repairs a damaged copy
 }
 
 func holdsLog(dir string) (bool, error) {

@@ -148,7 +148,7 @@ func (n *Node) tradeEndings(ctx context.Context, wait time.Duration, nodes []str
 }
 
 // followEndings runs until a worker closes. It asks other nodes until it has enrolled, and then while its record may be behind.
-// It also mends a record that has gone back.
+// It also repairs a record that has gone back.
 func (r *Records) followEndings() {
 	n := r.node
 	for enrolled, running := false, true; running; running = ctxtime.Sleep(n.ctx, tradeEvery) {
@@ -156,7 +156,7 @@ func (r *Records) followEndings() {
 			enrolled = n.Start() != 0
 			n.tradeEndings(n.ctx, tradeWait, append(n.keepers(), n.someCompany(revisited)...), endingsNote{})
 		}
-		if enrolled && !r.failing.Load() && n.mend(new(*r.Current())) {
+		if enrolled && !r.failing.Load() && n.repair(new(*r.Current())) {
 			ctx, cancel := context.WithTimeout(n.ctx, readTimeout)
 			_, _ = r.Update(ctx, func(*Record) error { return nil }) // the next round tries again
 			cancel()
@@ -164,8 +164,8 @@ func (r *Records) followEndings() {
 	}
 }
 
-// mend gives a record what no copy of storage undoes: the endings, and the level. It says whether the record lacked any.
-func (n *Node) mend(r *Record) bool {
+// repair gives a record what no copy of storage undoes: the endings, and the level. It says whether the record lacked any.
+func (n *Node) repair(r *Record) bool {
 	known := n.Level().Stamp()
 	behind := known.Level > r.Level.Level
 	if behind {

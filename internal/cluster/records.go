@@ -247,7 +247,7 @@ func (r *Records) update(ctx context.Context, check func(storage.State) error, c
 		if err != nil {
 			return head, err
 		}
-		r.node.mend(record)
+		r.node.repair(record)
 		keys := record.Keys
 		// A claim with no publish would keep readers from settling the old head, so a refused change
 		// publishes that again.

@@ -24,8 +24,8 @@ const (
 	batchTime = 5 * time.Second
 	// lookEvery is how often a worker looks for shares that have become its own, and tries again after trouble.
 	lookEvery = 500 * time.Millisecond
-	// mendEvery is how often damage is looked at again unasked. A directory that isn't mounted looks like damage too.
-	mendEvery = 10 * time.Minute
+	// retryDamageEvery is how often damage is looked at again unasked. A directory that isn't mounted looks like damage too.
+	retryDamageEvery = 10 * time.Minute
 )
 
 // Run does this worker's part of any restore, until ctx ends. news tells it of changes to the cluster record.
@@ -97,7 +97,7 @@ func (w *round) current() bool {
 	return now.Copying() && now.Restore.Round == w.record.Restore.Round
 }
 
-func (w *round) due(share int) bool { return time.Since(w.stuck[share]) >= mendEvery }
+func (w *round) due(share int) bool { return time.Since(w.stuck[share]) >= retryDamageEvery }
 
 func (w *round) owns(share int) bool { return w.current() && w.cfg.Mine(shareName(share)) }
 
