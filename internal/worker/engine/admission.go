@@ -50,7 +50,7 @@ func (a *admission) awaitPlace(requests []sqlcall.Request) error {
 		// A deferred transaction is about to pick its snapshot, and may be unable to write once that is
 		// out of date. But it may be only a reader, so it doesn't wait for a writer that stands still.
 		p.habit = sqltext.Shape(p.FirstRead)
-		if d.habits.onlyReads(p.habit) {
+		if d.habits.OnlyReads(p.habit) {
 			break
 		}
 		err := d.turn.EnterIfMoving(x.ctx, x.deadline(), reservedIdle)

@@ -53,9 +53,9 @@ func (x *executor) bind() error {
 	}
 	x.pagesAt = x.version().TXID
 	on.TXID = x.pagesAt
-	x.chance.txid = x.pagesAt
+	x.chance.TXID = x.pagesAt
 	if x.snapshot == nil && on.Version != (sqlite.Version{}) && (x.conn == nil || !x.conn.Writing()) {
-		x.chance.numbers.watch(x.chance.txid)
+		x.db.rowIDs.Watch(x.chance.TXID)
 	}
 	x.attachment = current
 	if x.snapshot != nil && (x.hasRead() || x.tx.concurrent()) {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 
 	"paddock/internal/base/call"
@@ -14,6 +13,7 @@ import (
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/base/txn"
+	"paddock/internal/worker/engine/baton"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -21,33 +21,34 @@ import (
 // names, and afterwards hands that to a [stream], or puts it into the next baton.
 type checkout struct {
 	x    *executor
-	room batonRoom
+	room baton.Room
 
-	stored  storedSQL // a refused request's changes to it are dropped
-	stores  bool      // the request has changed that
-	lingers bool      // see [checkout.linger]
+	stored  baton.StoredSQL // a refused request's changes to it are dropped
+	stores  bool            // the request has changed that
+	lingers bool            // see [checkout.linger]
 }
 
 var errDropped = fmt.Errorf("%w: the client has dropped its transaction's baton", ErrBadRequest)
 
 // read takes on the part of a session that a baton carries. An empty one is that of a new session.
-func (c *checkout) read(text []byte) (b baton, err error) {
+func (c *checkout) read(text []byte) (b baton.Baton, err error) {
 	x := c.x
-	b.session.Unknown = sqlite.Unknown{LastRowID: true, Changes: true}
+	b.Session.Unknown = sqlite.Unknown{LastRowID: true, Changes: true}
 	if len(text) > 0 {
-		b, err = x.engine.batons.decode(&c.room, x.db.name, text)
+		b, err = x.engine.batons.Decode(&c.room, x.db.name, text)
 	}
-	if errors.Is(err, errBaton) {
+	if err != nil {
 		if id, dropped := hrana.Dropped(text); dropped {
 			c.endDropped(id)
 			return b, errDropped
 		}
+		return b, fmt.Errorf("%w: %w", ErrBadRequest, err)
 	}
-	x.vars, x.dump, c.stored = b.session, b.dump, append(c.stored, b.stored...)
-	if !b.inTransaction {
+	x.vars, x.dump, c.stored = b.Session, dumpStage(b.Dump), append(c.stored, b.Stored...)
+	if !b.InTransaction {
 		x.vars.StopDeferring()
 	}
-	return b, err
+	return b, nil
 }
 
 // endDropped ends the stream whose baton its client has dropped, so that nobody waits for it, and no COMMIT that is still on its way can follow.
@@ -69,13 +70,13 @@ func (c *checkout) endDropped(id uint64) {
 }
 
 // resume takes on the session that the writer holds for b. If the request is that stream's last one again, it returns the answer instead.
-func (c *checkout) resume(b *baton, requests []sqlcall.Request) (*exchange, error) {
+func (c *checkout) resume(b *baton.Baton, requests []sqlcall.Request) (*exchange, error) {
 	x, streams := c.x, &c.x.db.streams
-	if b.stream == 0 {
-		x.state, x.gone, x.cause = lostIf(b.lost), b.needsWriter, b.cause
+	if b.Stream == 0 {
+		x.state, x.gone, x.cause = lostIf(b.Lost), b.NeedsWriter, b.Cause
 		return nil, nil
 	}
-	s, err := streams.lock(x.ctx, b.stream, x.deadline())
+	s, err := streams.lock(x.ctx, b.Stream, x.deadline())
 	if err != nil {
 		return nil, err
 	}
@@ -84,38 +85,38 @@ func (c *checkout) resume(b *baton, requests []sqlcall.Request) (*exchange, erro
 		case s.readOnlyToken != x.req.ReadOnly:
 			s.mu.Unlock()
 			return nil, fmt.Errorf("%w: the stream was opened with a token of other rights", ErrBadRequest)
-		case b.spoilt:
+		case b.Spoilt:
 			streams.end(s)
-		case b.seq == s.seq:
+		case b.Seq == s.seq:
 			c.take(s, b)
 			return nil, nil
-		case b.seq == s.seq-1:
+		case b.Seq == s.seq-1:
 			if last, err := c.repeats(s); last != nil || err != nil {
 				s.mu.Unlock()
 				return last, err
 			}
 			// Its client got a refusal in place of the last answer, or is about to be told of a loss instead, or has given up waiting.
-			if b.lost || b.inTransaction && s.inTransaction && (s.last.request == sha256.Sum256(x.req.Body) || c.givesUp(requests)) {
-				b.cause = cmp.Or(b.cause, byLostAnswer)
+			if b.Lost || b.InTransaction && s.inTransaction && (s.last.request == sha256.Sum256(x.req.Body) || c.givesUp(requests)) {
+				b.Cause = cmp.Or(b.Cause, txn.ByLostAnswer)
 				streams.end(s)
 			}
 		}
 		s.mu.Unlock()
 	}
 	x.orphaned = true
-	x.state, x.gone, x.cause = lostIf(b.inTransaction), b.needsWriter || !b.inTransaction, streams.causeOf(b)
-	if !b.lost && x.engine.spent.has(b.stream, b.seq) {
-		x.cause = byCommit
+	x.state, x.gone, x.cause = lostIf(b.InTransaction), b.NeedsWriter || !b.InTransaction, streams.causeOf(b)
+	if !b.Lost && x.engine.spent.has(b.Stream, b.Seq) {
+		x.cause = txn.ByCommit
 	}
 	return nil, nil
 }
 
 // take moves a locked stream's session to the executor, and makes it agree with what the baton has told the client.
-func (c *checkout) take(s *stream, b *baton) {
+func (c *checkout) take(s *stream, b *baton.Baton) {
 	x, vars := c.x, c.x.vars
 	x.resume(s)
 	x.stream, x.vars, c.stored = s, vars, append(c.stored[:0], s.stored...)
-	if b.lost || b.inTransaction && !x.open() {
+	if b.Lost || b.InTransaction && !x.open() {
 		x.forfeit(x.db.streams.causeOf(b))
 	} else if !x.open() {
 		x.state = txn.State{}
@@ -136,7 +137,7 @@ func (c *checkout) givesUp(requests []sqlcall.Request) bool {
 		if len(req.Steps) > 0 {
 			sql = req.Steps[0].SQL
 		}
-		c.stored.resolve(&sql)
+		c.stored.Resolve(&sql)
 		if req.Type == sqlcall.Close || i == 0 && req.Type != sqlcall.StoreSQL && req.Type != sqlcall.Describe && sqltext.Classify(sql.Text) == sqltext.Rollback {
 			return true
 		}
@@ -150,8 +151,8 @@ func (c *checkout) repeats(s *stream) (_ *exchange, err error) {
 	if last.request != sha256.Sum256(x.req.Body) {
 		return nil, nil
 	}
-	if last.shelved != nil {
-		last.answer, err = x.engine.shelf.get(x.ctx, x.deadline(), last.shelved)
+	if last.spilled != nil {
+		last.answer, err = x.engine.spill.get(x.ctx, x.deadline(), last.spilled)
 	}
 	if last.answer == nil {
 		return nil, err
@@ -183,7 +184,7 @@ func (c *checkout) resent() (*exchange, error) {
 }
 
 // needsWriter says whether the session has state that outlasts a transaction, and that no baton can carry.
-func (c *checkout) needsWriter() bool { return c.x.private() || !c.stored.fitsBaton() }
+func (c *checkout) needsWriter() bool { return c.x.private() || !c.stored.FitsBaton() }
 
 // held says whether a stream keeps the session until its next request.
 func (c *checkout) held() bool {
@@ -228,7 +229,7 @@ func (c *checkout) keptMemory(answerBytes int) int64 {
 	if c.x.kept == nil {
 		c.x.kept = c.x.engine.held.Claim(c.x.db.name)
 	}
-	return int64(c.stored.size()+answerBytes) + c.x.footprint()
+	return int64(c.stored.Size()+answerBytes) + c.x.footprint()
 }
 
 // keep claims the memory of a stream that the writer is about to hold.
@@ -259,22 +260,22 @@ func (c *checkout) earlyBaton(inTransaction bool) ([]byte, error) {
 
 func (c *checkout) batonOf(inTransaction, held bool) []byte {
 	x := c.x
-	b := baton{tenant: x.db.id, inTransaction: inTransaction, lost: x.state.Lost(), session: x.vars}
-	b.needsWriter = x.gone || c.needsWriter()
-	b.turnless, b.concluded = x.turn != writing, x.concluded && b.lost
-	if b.lost || x.gone {
-		b.cause = x.cause
+	b := baton.Baton{Tenant: x.db.id, InTransaction: inTransaction, Lost: x.state.Lost(), Session: x.vars}
+	b.NeedsWriter = x.gone || c.needsWriter()
+	b.Turnless, b.Concluded = x.turn != writing, x.concluded && b.Lost
+	if b.Lost || x.gone {
+		b.Cause = x.cause
 	}
 	if !inTransaction {
-		b.dump = x.dump
+		b.Dump = byte(x.dump)
 	}
 	if held {
-		b.stream, b.seq = x.stream.id, x.stream.seq+1
+		b.Stream, b.Seq = x.stream.id, x.stream.seq+1
 	}
-	if c.stored.fitsBaton() {
-		b.stored = c.stored
+	if c.stored.FitsBaton() {
+		b.Stored = c.stored
 	}
-	return x.engine.batons.encode(&c.room, x.db.name, &b)
+	return x.engine.batons.Encode(&c.room, x.db.name, &b)
 }
 
 // remember moves the stream on to its next baton, with the answer for a resend of this one.
@@ -290,7 +291,7 @@ func (c *checkout) remember(answer []byte, shown lease.TXID) {
 		s.last.answer = bytes.Clone(answer)
 	}
 	if c.stores || s.seq == 1 {
-		s.stored = c.stored.clone()
+		s.stored = c.stored.Clone()
 	}
 }
 
@@ -314,7 +315,7 @@ func (c *checkout) giveBack(answerBytes int) {
 	x.shed(x.limits)
 	repeatOnly := c.lingers || c.owesRepeat() && !x.open() && !c.needsWriter()
 	if repeatOnly && x.conn == nil && x.kept != nil {
-		x.kept.Force(int64(c.stored.size() + len(s.last.answer)))
+		x.kept.Force(int64(c.stored.Size() + len(s.last.answer)))
 	}
 	x.db.streams.park(s, &x.session, repeatOnly, x.engine.now())
 }

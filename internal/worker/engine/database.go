@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/prefetch"
 	"paddock/internal/worker/admit"
+	"paddock/internal/worker/engine/concurrent"
 	"paddock/internal/worker/engine/fair"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages"
@@ -36,9 +37,9 @@ type Database struct {
 	limits   atomic.Pointer[Limits]
 	schema   atomic.Pointer[sqlite.Schema] // as last seen; may be nil
 	shapes   hrana.Shapes
-	habits   habits
-	hotspots hotspots
-	rowIDs   *rowIDs
+	habits   concurrent.Habits
+	hotspots concurrent.Hotspots
+	rowIDs   *concurrent.RowIDs
 	earlier  earlier
 	plain    plainCommits
 
@@ -48,7 +49,7 @@ type Database struct {
 	rehearsals  fair.Queue
 	share       admit.Share
 	usage       usage
-	watch       watch
+	activity    activityList
 	idleCursors atomic.Int32
 	contention  atomic.Int64 // see TakeContention
 	tempBytes   atomic.Int64
@@ -66,7 +67,7 @@ type Database struct {
 // Open returns a Database on a tenant's pages. It does no work and holds no connection.
 func (e *Engine) Open(name string, id lease.TenantID, db *pages.DB, limits Limits) *Database {
 	d := &Database{
-		engine: e, name: name, id: id, serial: e.opened.Add(1), pages: db, rowIDs: newRowIDs(),
+		engine: e, name: name, id: id, serial: e.opened.Add(1), pages: db, rowIDs: concurrent.NewRowIDs(),
 		turn:       fair.Queue{Holders: 1, Waiters: maxWaitingWrites, Crew: e.crew},
 		rehearsals: fair.Queue{Holders: rehearsalsFor(db.StorageLatency()), Waiters: maxWaitingWrites},
 		reads:      fair.Queue{Holders: maxReads, Waiters: maxWaitingReads},
@@ -130,7 +131,7 @@ func (d *Database) Exclusive(ctx context.Context, fn func(*pages.Writer) error) 
 		return d.refusal(&d.turn, err)
 	}
 	defer d.turn.Leave()
-	d.rowIDs.forget()
+	d.rowIDs.Forget()
 	err := fn(d.pages.Writer())
 	if err != nil {
 		d.pages.Writer().Discard()

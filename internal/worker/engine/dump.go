@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -39,7 +40,7 @@ func (x *executor) followDump(kind sqltext.Kind, sql []byte) error {
 		x.dump = max(x.dump, dumpHasTable)
 	case row && x.dump >= dumpHasTable && x.req.Migrated:
 		x.dump = noDump
-		x.loseTransaction(byDump) // so that a client that goes on after errors loads no later row
+		x.loseTransaction(txn.ByDump) // so that a client that goes on after errors loads no later row
 		return errDump
 	case !row && !sqltext.IsDumpChore(sql) && kind != sqltext.Define && kind != sqltext.Pragma && kind != sqltext.Begin && kind != sqltext.BeginWrite:
 		x.dump = noDump

@@ -25,6 +25,7 @@ import (
 	"paddock/internal/base/threads"
 	"paddock/internal/base/txn"
 	"paddock/internal/worker/admit"
+	"paddock/internal/worker/engine/baton"
 	"paddock/internal/worker/engine/fair"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages"
@@ -131,8 +132,8 @@ type Engine struct {
 	longSQL longSQL
 	spent   spentBatons
 	causes  lateCauses
-	shelf   shelf
-	batons  *signer
+	spill   spillFile
+	batons  *baton.Signer
 	metrics *metrics
 	born    time.Time
 
@@ -167,8 +168,8 @@ func New(cfg Config) (*Engine, error) {
 		running: admit.NewPool("writer's memory for running statements", cfg.BusyMemory/2),
 		held:    admit.NewPool("writer's memory for open transactions and cursors", cfg.BusyMemory/2),
 		crew:    fair.NewCrew(),
-		shelf:   shelf{dir: tempDir},
-		batons:  newSigner(cfg.BatonKey),
+		spill:   spillFile{dir: tempDir},
+		batons:  baton.NewSigner(cfg.BatonKey),
 		born:    time.Now(),
 		stop:    stop,
 	}

@@ -8,6 +8,7 @@ import (
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/base/txn"
+	"paddock/internal/worker/engine/concurrent"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -53,7 +54,7 @@ type executor struct {
 	at      txn.Position // of the running statement in the plan; 0 in a script
 	meter   meter
 	tracker tracker
-	chance  chance
+	chance  concurrent.Chance
 
 	attachment attachment
 	probe      sqlite.Probe
@@ -89,7 +90,7 @@ func (x *executor) start(ctx context.Context, d *Database, req *Request, p polic
 	x.owner, x.hasTurn, x.policy = d, &req.tab.hasTurn, p
 	x.tracker.scope, x.tracker.session = &x.scope, &x.session
 	x.meter.scope, x.meter.session, x.meter.tracker = &x.scope, &x.session, &x.tracker
-	x.chance.clock, x.chance.numbers, x.chance.meter = d.engine.cfg.Clock, d.rowIDs, &x.meter
+	x.chance.Clock, x.chance.RowIDs, x.chance.Waiter, x.chance.Holding, x.chance.RowOrder = d.engine.cfg.Clock, d.rowIDs, &x.meter, &req.tab.numbering, &x.tx.order
 }
 
 // resume replaces the new session by the one that a locked stream holds.

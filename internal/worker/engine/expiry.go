@@ -1,6 +1,10 @@
 package engine
 
-import "time"
+import (
+	"time"
+
+	"paddock/internal/base/txn"
+)
 
 // How long a held stream may be silent.
 const (
@@ -29,7 +33,7 @@ func (t *streamTable) check(s *stream) {
 		t.police(s)
 	}
 	if t.db.engine.crowds(s) {
-		t.db.engine.shelve(s)
+		t.db.engine.spillAnswer(s)
 	}
 }
 
@@ -55,19 +59,19 @@ func (t *streamTable) police(s *stream) {
 	}
 	switch cancelled := s.cancelled.Swap(false); {
 	case d.closed.Load(), held.turn == writing && evicted:
-		t.expire(s, byHandover)
+		t.expire(s, txn.ByHandover)
 	case idle >= streamIdle:
-		t.expire(s, byIdleness)
+		t.expire(s, txn.ByIdleness)
 	case s.surplus.Swap(false) && s.repeatOnly:
-		t.expire(s, unknownCause) // its baton has the cause
+		t.expire(s, txn.UnknownCause) // its baton has the cause
 	case idle >= limit:
 		d.engine.metrics.expired.Inc()
-		t.forfeit(s, bySilence)
+		t.forfeit(s, txn.BySilence)
 	case forsaken:
 		d.engine.metrics.expired.Inc()
-		t.forfeit(s, byBlocking)
+		t.forfeit(s, txn.ByBlocking)
 	case cancelled && s.inTransaction:
-		t.forfeit(s, byOperator)
+		t.forfeit(s, txn.ByOperator)
 	case held.turn == noTurn:
 		s.timer.Reset(limit - idle)
 	default:
@@ -75,7 +79,7 @@ func (t *streamTable) police(s *stream) {
 	}
 }
 
-func (t *streamTable) expire(s *stream, why cause) {
+func (t *streamTable) expire(s *stream, why txn.Cause) {
 	t.db.engine.metrics.expired.Inc()
 	t.db.engine.causes.add(s, why)
 	t.end(s)

@@ -2,9 +2,9 @@ package engine
 
 import "sync"
 
-// ShelfLocks returns what a slow disk keeps locked: for an answer's writing or erasure, and for one call of that.
-func (e *Engine) ShelfLocks() (queue *sync.Mutex, access *sync.RWMutex) {
-	return &e.shelf.mu, &e.shelf.access
+// SpillLocks returns what a slow disk keeps locked: for an answer's writing or erasure, and for one call of that.
+func (e *Engine) SpillLocks() (queue *sync.Mutex, access *sync.RWMutex) {
+	return &e.spill.mu, &e.spill.access
 }
 
 // Prepares counts the tenants' statements that have been compiled.

@@ -3,6 +3,9 @@ package engine
 import (
 	"context"
 	"errors"
+
+	"paddock/internal/base/txn"
+	"paddock/internal/worker/engine/baton"
 )
 
 // A transaction can be given up from outside its stream: by a worker that has refused one of its requests.
@@ -12,27 +15,27 @@ var ErrNotRolledBack = errors.New("the transaction is no longer as its baton lef
 
 // Signed says whether this cluster has made the baton for a tenant of that name, whose writer held its transaction.
 func (e *Engine) Signed(tenant string, text []byte) bool {
-	b, err := e.batons.decode(new(batonRoom), tenant, text)
-	return err == nil && b.inTransaction && b.stream != 0
+	b, err := e.batons.Decode(new(baton.Room), tenant, text)
+	return err == nil && b.InTransaction && b.Stream != 0
 }
 
 // RollBack loses the transaction of a baton, unless a request has run on that baton. Whoever refused that request may
 // be late, and another may have delivered it. After a nil, no baton can commit the transaction.
 func (d *Database) RollBack(ctx context.Context, text []byte) error {
-	b, err := d.engine.batons.decode(new(batonRoom), d.name, text)
-	s := d.streams.find(b.stream)
-	if err != nil || b.tenant != d.id || !b.inTransaction || s == nil {
+	b, err := d.engine.batons.Decode(new(baton.Room), d.name, text)
+	s := d.streams.find(b.Stream)
+	if err != nil || b.Tenant != d.id || !b.InTransaction || s == nil {
 		return ErrNotRolledBack
 	}
 	if err := s.lockWhile(ctx); err != nil {
 		return err
 	}
 	defer s.mu.Unlock()
-	if s.gone || s.seq != b.seq {
+	if s.gone || s.seq != b.Seq {
 		return ErrNotRolledBack
 	}
 	if s.inTransaction {
-		d.streams.forfeit(s, byRefusal)
+		d.streams.forfeit(s, txn.ByRefusal)
 	}
 	return nil
 }

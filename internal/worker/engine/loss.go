@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"sync/atomic"
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqlcall"
@@ -17,12 +16,12 @@ import (
 var errBatonSpent = sqlite.NewError("OUTCOME_UNKNOWN", "an earlier request with this baton may have committed the transaction, "+
 	"and this one did nothing. Send ROLLBACK, and read the data to find out. With an idempotency key, a resend gets the first answer")
 
-func (c cause) streamGone() error {
+func errSessionGone(c txn.Cause) error {
 	return sqlite.NewError("STREAM_EXPIRED", "the stream has lost its temporary tables or stored SQL, because "+c.String()+". Start a new stream")
 }
 
 // loseTransaction rolls back whatever is left of the client's transaction. Nothing else does so and keeps the stream.
-func (x *executor) loseTransaction(why cause) {
+func (x *executor) loseTransaction(why txn.Cause) {
 	x.cause = why
 	if x.open() && (!x.conn.Private() || x.attach() != nil || x.rewind() != nil) {
 		x.conn.Break() // closing it is the quickest rollback
@@ -33,7 +32,7 @@ func (x *executor) loseTransaction(why cause) {
 }
 
 // forfeit is loseTransaction between requests.
-func (x *executor) forfeit(why cause) {
+func (x *executor) forfeit(why txn.Cause) {
 	x.loseTransaction(why)
 	x.detach()
 	x.shed(x.limits)
@@ -77,7 +76,7 @@ func (x *executor) heedCancel() {
 		x.stream.cancelled.Store(false)
 	}
 	if x.open() {
-		x.loseTransaction(byOperator)
+		x.loseTransaction(txn.ByOperator)
 	}
 }
 
@@ -85,20 +84,20 @@ func (x *executor) heedCancel() {
 // Users of some clients may take it for rolled back. Their later writes would join it, and never commit.
 func (x *executor) heedFailedScript(next sqltext.Kind) {
 	if x.tx.unnoticed && next != sqltext.Rollback && next != sqltext.RollbackTo {
-		x.loseTransaction(byMissedCommit)
+		x.loseTransaction(txn.ByMissedCommit)
 	}
 	x.tx.unnoticed = false
 }
 
 // causeOfFailure is the cause of whatever a failed statement takes with it.
-func (x *executor) causeOfFailure(result txn.Result) cause {
+func (x *executor) causeOfFailure(result txn.Result) txn.Cause {
 	switch {
 	case x.tracker.cancelled():
-		return byOperator
+		return txn.ByOperator
 	case result.CutShort:
-		return byLimit
+		return txn.ByLimit
 	}
-	return bySQLite
+	return txn.BySQLite
 }
 
 // lossError is what a statement of a lost transaction gets.
@@ -106,28 +105,18 @@ func (x *executor) lossError() error {
 	const gone = "the transaction is gone, and this request didn't commit it. Unless you have sent its COMMIT before, "
 	subject := "the transaction"
 	switch {
-	case x.cause == byCommit:
+	case x.cause == txn.ByCommit:
 		return errBatonSpent
-	case x.cause == bySevering && x.plan.Severs():
+	case x.cause == txn.BySevering && x.plan.Severs():
 		return hrana.ErrSevered
 	case x.orphaned && x.plan.Commits:
 		subject = gone + "without this request's idempotency key, it"
-	case !x.cause.witnessed():
+	case !x.cause.Witnessed():
 		subject = gone + "it"
 	}
 	advice := ". Send ROLLBACK"
-	if x.cause != byOperator {
+	if x.cause != txn.ByOperator {
 		advice += ", then run it again"
 	}
 	return sqlite.NewError("STREAM_EXPIRED", subject+" was rolled back, because "+x.cause.String()+advice)
 }
-
-// spentBatons remembers the batons on which transactions have lately committed. A stream is gone after
-// a commit as it is after a loss, and only a request with a key finds its receipt.
-type spentBatons [1 << 16]atomic.Uint64
-
-func (b *spentBatons) add(stream, seq uint64) { b.place(stream + seq).Store(stream + seq) }
-
-func (b *spentBatons) has(stream, seq uint64) bool { return b.place(stream+seq).Load() == stream+seq }
-
-func (b *spentBatons) place(sum uint64) *atomic.Uint64 { return &b[sum%uint64(len(b))] }

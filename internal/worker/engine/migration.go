@@ -56,7 +56,7 @@ func (s *Script) checkNames(names alter.Names) error {
 	if names.Idle() {
 		return nil
 	}
-	defer s.exec.chance.endStatement() // it may add a row to sqlite_schema
+	defer s.exec.chance.EndStatement() // it may add a row to sqlite_schema
 	return s.exec.conn.CheckNames(names)
 }
 
@@ -103,7 +103,7 @@ func (s *Script) commit() error {
 }
 
 func (s *Script) step(stmt []byte) error {
-	effect, err := s.exec.statement(&sqlcall.Step{SQL: sqlcall.SQL{Text: stmt, HasText: true}, SkipRows: true}, noRows{})
+	effect, err := s.exec.statement(&sqlcall.Step{SQL: sqlcall.SQL{Text: stmt, HasText: true}, SkipRows: true}, sqlite.NoRows{})
 	s.changes += effect.Affected
 	return err
 }

@@ -57,9 +57,9 @@ func (p *pipeline) free() {
 	p.scope, p.admission, p.guard, p.queued, p.refusedStores, p.finished = nil, admission{}, guard{}, queued{}, nil, false
 	p.checkout = checkout{stored: p.checkout.stored[:0], room: p.checkout.room}
 	p.out = output{answer: p.out.answer, outcomes: p.out.outcomes}
-	floors := p.exec.chance.floors[:0]
+	chance := p.exec.chance.Unused()
 	p.exec = executor{}
-	p.exec.chance.floors = floors
+	p.exec.chance = chance
 	pipelines.Put(p)
 }
 

@@ -30,7 +30,7 @@ func (p *pipeline) makePlan() error {
 	}
 	// A concurrent transaction gets the turn if it shouldn't go on without it.
 	plan.hot = plan.hot && plan.Open()
-	plan.Writes = plan.Writes || plan.hot || plan.Drafts && p.exec.tx.transcript != nil && p.exec.tx.transcript.full(p.limits)
+	plan.Writes = plan.Writes || plan.hot || plan.Drafts && p.exec.tx.transcript != nil && p.exec.tx.transcript.Full(p.limits.SQLTime)
 	return nil
 }
 
@@ -39,20 +39,20 @@ func (p *pipeline) store(index int, req *sqlcall.Request) (size int) {
 	switch req.Type {
 	case sqlcall.Execute, sqlcall.Batch:
 		for i := range req.Steps {
-			p.checkout.stored.resolve(&req.Steps[i].SQL)
+			p.checkout.stored.Resolve(&req.Steps[i].SQL)
 			size += len(req.Steps[i].SQL.Text)
 		}
 	case sqlcall.Sequence, sqlcall.Describe:
-		p.checkout.stored.resolve(&req.SQL)
+		p.checkout.stored.Resolve(&req.SQL)
 		size = len(req.SQL.Text)
 	case sqlcall.StoreSQL:
 		p.checkout.stores = true
-		if err := p.checkout.stored.add(req.SQL); err != nil {
+		if err := p.checkout.stored.Add(req.SQL); err != nil {
 			p.refuseStore(index, err)
 		}
 	case sqlcall.CloseSQL:
 		p.checkout.stores = true
-		p.checkout.stored.remove(req.SQL.ID)
+		p.checkout.stored.Remove(req.SQL.ID)
 	}
 	return size
 }
@@ -71,7 +71,7 @@ func (p *pipeline) planStatement(s *txn.Statement) {
 	if s.Kind == sqltext.Define && scansTables(s.SQL) {
 		p.exec.meter.heavy = true
 	}
-	if p.req.Concurrent && plan.Concurrent() && p.db.hotspots.use(s.SQL) {
+	if p.req.Concurrent && plan.Concurrent() && p.db.hotspots.Use(s.SQL) {
 		plan.hot = true
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/admit"
+	"paddock/internal/worker/engine/concurrent"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -50,7 +51,7 @@ type rehearsal struct {
 	conn    *sqlite.Conn
 	pages   overlay
 	session sqlite.Session
-	chance  chance
+	chance  concurrent.Chance
 	ticks   int
 }
 
@@ -81,8 +82,8 @@ func (x *executor) rehearse(requests []sqlcall.Request) {
 	// Both runs draw the same random numbers, since keys may be made of them.
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // it never fails
-	h := &rehearsal{ctx: ctx, log: x.req.Log, began: time.Now(), session: x.vars, chance: chance{clock: x.engine.cfg.Clock, stream: mathrand.NewChaCha8(seed)}}
-	x.chance.stream = mathrand.NewChaCha8(seed)
+	h := &rehearsal{ctx: ctx, log: x.req.Log, began: time.Now(), session: x.vars, chance: concurrent.Chance{Clock: x.engine.cfg.Clock, Stream: mathrand.NewChaCha8(seed)}}
+	x.chance.Stream = mathrand.NewChaCha8(seed)
 	h.pages.over(snapshot)
 	limits := Limits{
 		DatabaseBytes: x.limits.DatabaseBytes, SQLTime: x.limits.SQLTime,
@@ -145,7 +146,7 @@ func (h *rehearsal) statement(step *sqlcall.Step) bool {
 }
 
 func (h *rehearsal) execute(step *sqlcall.Step) bool {
-	_, err := h.conn.Execute(step, noRows{})
+	_, err := h.conn.Execute(step, sqlite.NoRows{})
 	return err == nil && !h.conn.Broken()
 }
 

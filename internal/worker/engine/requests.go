@@ -73,7 +73,7 @@ func (p *pipeline) closeStream(followed bool) error {
 		return p.exec.lossError()
 	case followed && p.exec.state.Inside() && p.out.failure != nil:
 		if p.exec.open() {
-			p.exec.loseTransaction(byMissedCommit)
+			p.exec.loseTransaction(txn.ByMissedCommit)
 		}
 		return p.out.failure // since that package shows only the error of the close
 	}
@@ -107,7 +107,7 @@ func (p *pipeline) steps(index int, req *sqlcall.Request) error {
 			outcome = sqlcall.Succeeded
 			p.out.answer.EndStep(p.guard.stock.Withhold(effect))
 		} else if _, own := errors.AsType[*sqlcall.Error](err); own && inherited && p.guard.stock.Client().IgnoresFailedSteps {
-			p.exec.loseTransaction(byMissedCommit)
+			p.exec.loseTransaction(txn.ByMissedCommit)
 			p.out.answer.DropSteps()
 			return err
 		} else if own := p.out.ownFailure(err); own != nil {
@@ -122,7 +122,7 @@ func (p *pipeline) steps(index int, req *sqlcall.Request) error {
 		}
 	}
 	if req.RolledBackUnasked(p.out.outcomes, inherited) {
-		p.exec.loseTransaction(byScript)
+		p.exec.loseTransaction(txn.ByScript)
 	}
 	p.out.answer.EndSteps()
 	if marked || first && len(p.body.Requests) == 1 && (p.exec.state.Inside() || p.exec.private()) {
@@ -140,7 +140,7 @@ func (p *pipeline) sequence(index int, sql sqlcall.SQL) error {
 	p.exec.at = txn.PositionOf(index, 0)
 	for text, rest := sqltext.Cut(sql.Text); text != nil; text, rest = sqltext.Cut(rest) {
 		step.SQL.Text = text
-		if _, err := p.exec.statement(&step, noRows{}); err != nil {
+		if _, err := p.exec.statement(&step, sqlite.NoRows{}); err != nil {
 			return err
 		}
 		p.exec.at++

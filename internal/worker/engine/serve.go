@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/txn"
+	"paddock/internal/worker/engine/baton"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -66,7 +69,7 @@ func (p *pipeline) serve(dst []byte) (reply, error) {
 		return reply{}, err
 	}
 	b, err := p.checkout.read(p.body.Baton)
-	if errors.Is(err, errBaton) {
+	if errors.Is(err, baton.ErrForeign) {
 		// It may be the baton of the cluster whose backup this one was restored from, and the request may have committed there.
 		if first, found, err := p.recall(dst); found || err != nil {
 			return first, err
@@ -75,8 +78,8 @@ func (p *pipeline) serve(dst []byte) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	if len(p.body.Baton) > 0 && b.tenant != p.db.id {
-		return reply{}, errBaton
+	if len(p.body.Baton) > 0 && b.Tenant != p.db.id {
+		return reply{}, fmt.Errorf("%w: %w", ErrBadRequest, baton.ErrForeign)
 	}
 	last, err := p.prepare(&b)
 	if last == nil && err == nil {
@@ -96,20 +99,20 @@ func (p *pipeline) serve(dst []byte) (reply, error) {
 }
 
 // prepare gets the baton's session and makes the plan. If the request has been answered before, it returns that answer instead.
-func (p *pipeline) prepare(b *baton) (*exchange, error) {
+func (p *pipeline) prepare(b *baton.Baton) (*exchange, error) {
 	x := &p.exec
 	if last, err := p.checkout.resume(b, p.body.Requests); last != nil || err != nil {
 		return last, err
 	}
 	// Some clients begin a transaction in place of the ROLLBACK that should follow the failed COMMIT of a lost one.
-	if x.concluded = b.concluded; x.concluded && x.state.Lost() && p.guard.stock.Client().OmitsRollback {
+	if x.concluded = b.Concluded; x.concluded && x.state.Lost() && p.guard.stock.Client().OmitsRollback {
 		x.state.Admit(sqltext.Rollback)
 		x.endTransaction()
 	}
 	if err := p.makePlan(); err != nil {
 		return nil, err
 	}
-	if x.plan.Begins && b.stream == 0 {
+	if x.plan.Begins && b.Stream == 0 {
 		if err := p.admission.awaitFirstSend(p.checkout.opener()); err != nil {
 			return nil, err
 		}
@@ -119,7 +122,7 @@ func (p *pipeline) prepare(b *baton) (*exchange, error) {
 	}
 	if x.plan.Severs() {
 		if !x.state.Lost() {
-			x.cause = bySevering
+			x.cause = txn.BySevering
 		}
 		x.forfeit(x.cause)
 	}
@@ -242,7 +245,7 @@ func (p *pipeline) run(dst []byte) error {
 	}
 	x.heedCancel()
 	if x.open() && p.req.KeyedTransaction && p.needsReceipt() { // its COMMIT failed or was skipped
-		x.loseTransaction(byFailedCommit)
+		x.loseTransaction(txn.ByFailedCommit)
 	}
 	if err := p.guard.clearNotes(); err != nil {
 		return err
@@ -259,7 +262,7 @@ func (p *pipeline) undoCancelled(dst []byte, vars sqlite.Session, wasInside bool
 	x.closeConn()
 	p.db.pages.Writer().Discard()
 	x.endTransaction()
-	x.vars, x.state, x.cause, x.closed, x.exposed = vars, lostIf(wasInside), byOperator, false, true
+	x.vars, x.state, x.cause, x.closed, x.exposed = vars, lostIf(wasInside), txn.ByOperator, false, true
 	p.guard.switches, p.finished = switches{}, false
 	p.out.answer.Reset(dst, p.req.Cursor)
 	err := x.meter.run(p.requests)

@@ -39,11 +39,11 @@ type inUse struct {
 	stream  *stream      // that holds the session between requests, if one does. It is locked
 	hasTurn *atomic.Bool // see [Request.HasTurn]
 
-	closed    bool  // it takes no further request
-	gone      bool  // its temporary tables or stored SQL are, so its next statement outside a lost transaction closes it
-	orphaned  bool  // the writer doesn't hold the stream that its client names, or no longer in that state
-	concluded bool  // the COMMIT of its lost transaction has failed
-	cause     cause // of its transaction's loss, or of its being gone
+	closed    bool      // it takes no further request
+	gone      bool      // its temporary tables or stored SQL are, so its next statement outside a lost transaction closes it
+	orphaned  bool      // the writer doesn't hold the stream that its client names, or no longer in that state
+	concluded bool      // the COMMIT of its lost transaction has failed
+	cause     txn.Cause // of its transaction's loss, or of its being gone
 }
 
 // turnState is a session's claim to the write turn.
@@ -123,7 +123,7 @@ func (s *session) settleSchema() {
 	if s.defines && (s.conn == nil || !s.conn.Writing()) {
 		s.defines = false
 		if s.turn == writing {
-			s.owner.rowIDs.forgetIfStale()
+			s.owner.rowIDs.ForgetIfStale()
 		}
 		s.owner.schema.Store(nil)
 	}
@@ -168,7 +168,7 @@ func (s *session) forgetConn() {
 
 // shed gives up whatever the session's state doesn't depend on, before it waits for its client. The connection must be detached.
 func (s *session) shed(limits *Limits) {
-	if t := s.tx.transcript; t != nil && !s.state.TriedToWrite() && t.full(limits) {
+	if t := s.tx.transcript; t != nil && !s.state.TriedToWrite() && t.Full(limits.SQLTime) {
 		s.tx.makeOrdinary(s.owner)
 	}
 	switch {

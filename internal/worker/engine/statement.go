@@ -106,7 +106,7 @@ func (x *executor) prepareFor(kind sqltext.Kind) error {
 }
 
 func (x *executor) execute(kind sqltext.Kind, step *sqlcall.Step, rows sqlite.Rows) (_ sqlcall.Effect, err error) {
-	defer x.chance.endStatement()
+	defer x.chance.EndStatement()
 	refusal := x.policy.cascadeError(kind)
 	if x.vars.SparesChildren = refusal != nil; refusal != nil {
 		defer func() {
@@ -136,7 +136,7 @@ func (x *executor) dispatch(kind sqltext.Kind, step *sqlcall.Step, rows sqlite.R
 	if kind == sqltext.Define {
 		switch first, _ := sqltext.Cut(step.SQL.Text); {
 		case sqltext.Starts(first, "vacuum"):
-			x.db.rowIDs.spoil()
+			x.db.rowIDs.Spoil()
 		case alter.IsDrop(first):
 			return x.conn.DropTable(step, rows, x.policy.keepsChildren())
 		}
@@ -171,11 +171,6 @@ func (x *executor) permits(kind sqltext.Kind) error {
 
 func changesRows(kind sqltext.Kind) bool { return kind == sqltext.Insert || kind == sqltext.Modify }
 
-type noRows struct{}
-
-func (noRows) Begin(sqlcall.Columns)     {}
-func (noRows) Row([]sqlcall.Value) error { return nil }
-
 // quickSQLBytes is how much SQL may be read before the first Tick looks at the time.
 const quickSQLBytes = 1 << 10
 
@@ -188,7 +183,7 @@ func (x *executor) unusable(sql sqlcall.SQL) error {
 		return errCancelled
 	case x.gone:
 		x.closed = true // not before its client has had an error, as some take a missing baton for a new stream
-		return x.cause.streamGone()
+		return errSessionGone(x.cause)
 	case !sql.HasText:
 		return sqlite.NewError("SQL_NOT_FOUND", fmt.Sprintf("no SQL is stored as %d on this stream", sql.ID))
 	case int64(x.meter.answerBytes()) > x.limits.ResultBytes && sqltext.Classify(sql.Text) != sqltext.Rollback:

@@ -3,12 +3,14 @@ package engine
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/loop"
+	"paddock/internal/worker/engine/baton"
 )
 
 const maxReplayBytes = 1 << 20
@@ -27,7 +29,7 @@ type stream struct {
 
 	mu      latch // held by the request that runs on it, which has the session meanwhile
 	session session
-	stored  storedSQL
+	stored  baton.StoredSQL
 	seq     uint64
 	last    exchange
 	gone    bool
@@ -59,9 +61,9 @@ type status struct {
 
 // An exchange is a stream's last request and its answer, kept in case it is sent again.
 type exchange struct {
-	request digest // of the body
-	answer  []byte // nil if it was too large, or is shelved
-	shelved *shelved
+	request [sha256.Size]byte // of the body
+	answer  []byte            // nil if it was too large, or is spilled
+	spilled *spilled
 	shown   lease.TXID // the last commit that the answer shows
 }
 

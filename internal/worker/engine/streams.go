@@ -10,6 +10,9 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"paddock/internal/base/txn"
+	"paddock/internal/worker/engine/baton"
 )
 
 const (
@@ -161,14 +164,14 @@ func (t *streamTable) end(s *stream) {
 }
 
 // forfeit loses the transaction of a locked stream, and ends the stream if its baton has all the rest.
-func (t *streamTable) forfeit(s *stream, why cause) {
+func (t *streamTable) forfeit(s *stream, why txn.Cause) {
 	t.db.engine.causes.add(s, why)
 	ctx, cancel := context.WithTimeout(context.Background(), blockingIdle)
 	defer cancel()
 	x := new(executor)
 	x.start(ctx, t.db, new(Request), nil)
 	x.resume(s)
-	needed := x.private() || !s.stored.fitsBaton() // as its client's baton says, even if the rollback ends the need
+	needed := x.private() || !s.stored.FitsBaton() // as its client's baton says, even if the rollback ends the need
 	x.forfeit(why)
 	t.forgetOpener(s)
 	if needed && !x.gone {
@@ -180,14 +183,14 @@ func (t *streamTable) forfeit(s *stream, why cause) {
 }
 
 // causeOf says why the table no longer holds what a baton names.
-func (t *streamTable) causeOf(b *baton) cause {
+func (t *streamTable) causeOf(b *baton.Baton) txn.Cause {
 	switch late := t.db.engine.causes.of(b); {
-	case late != unknownCause:
+	case late != txn.UnknownCause:
 		return late
-	case b.cause == unknownCause && b.stream>>ownIDBits != t.idPrefix>>ownIDBits:
-		return byNewWriter
+	case b.Cause == txn.UnknownCause && b.Stream>>ownIDBits != t.idPrefix>>ownIDBits:
+		return txn.ByNewWriter
 	}
-	return b.cause
+	return b.Cause
 }
 
 // busy says whether a stream is held for more than a resend of its last request.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/concurrent"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -14,14 +15,12 @@ import (
 type transaction struct {
 	unnoticed bool // see [executor.heedFailedScript]
 
-	spares    bool // it has asked for foreign keys off, too late for that to take effect
-	keepsTurn bool // it was concurrent, and has caught up
-	// disorder is then the shape of the statement that gave a row a rowid out of order, if one did.
-	disorder uint64
-	order    *sqlite.Order // while it catches up, and afterwards if there is disorder
-	habit    uint64        // the shape of its first query, if it is deferred and hasn't written
+	spares    bool             // it has asked for foreign keys off, too late for that to take effect
+	keepsTurn bool             // it was concurrent, and has caught up
+	order     concurrent.Order // of its rowids since then
+	habit     uint64           // the shape of its first query, if it is deferred and hasn't written
 
-	transcript *transcript
+	transcript *concurrent.Transcript
 	overlay    *overlay
 }
 
@@ -30,7 +29,7 @@ func (t *transaction) concurrent() bool { return t.overlay != nil }
 // memory returns the bytes that it holds outside SQLite.
 func (t *transaction) memory() (bytes int64) {
 	if t.transcript != nil {
-		bytes += t.transcript.bytes
+		bytes += t.transcript.Bytes()
 	}
 	if t.overlay != nil {
 		bytes += t.overlay.PendingBytes()
@@ -41,7 +40,7 @@ func (t *transaction) memory() (bytes int64) {
 // makeOrdinary ends its chance to catch up. Nothing may be pending in its overlay.
 func (t *transaction) makeOrdinary(d *Database) {
 	if t.overlay != nil {
-		d.rowIDs.leave()
+		d.rowIDs.Leave()
 	}
 	t.transcript, t.overlay = nil, nil
 }
@@ -61,14 +60,14 @@ func (req *Request) beginsConcurrent(kind sqltext.Kind, sql []byte) bool {
 }
 
 // begin notes the transaction that a statement has begun, from the given vars.
-func (x *executor) begin(kind sqltext.Kind, concurrent bool, sql []byte, vars sqlite.Session) {
+func (x *executor) begin(kind sqltext.Kind, isConcurrent bool, sql []byte, vars sqlite.Session) {
 	endsInTheTurn := x.turn == writing && !x.plan.Open()
-	if kind == sqltext.BeginWrite || x.state.ReadOnly() || x.req.ReadOnly || endsInTheTurn || !concurrent && !x.plan.Open() {
+	if kind == sqltext.BeginWrite || x.state.ReadOnly() || x.req.ReadOnly || endsInTheTurn || !isConcurrent && !x.plan.Open() {
 		return
 	}
-	x.tx.transcript = newTranscript(sql, vars)
-	if concurrent {
-		x.db.rowIDs.join()
+	x.tx.transcript = concurrent.NewTranscript(sql, vars)
+	if isConcurrent {
+		x.db.rowIDs.Join()
 		x.tx.overlay = new(overlay)
 	}
 	x.attachment = pinned // the next statement needs another binding
@@ -77,7 +76,7 @@ func (x *executor) begin(kind sqltext.Kind, concurrent bool, sql []byte, vars sq
 // noteHabit teaches the tenant whether transactions that begin as this one did go on to write.
 func (s *session) noteHabit(wrote bool) {
 	if s.tx.habit != 0 {
-		s.owner.habits.note(s.tx.habit, wrote)
+		s.owner.habits.Note(s.tx.habit, wrote)
 		s.tx.habit = 0
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/worker/engine/concurrent"
 )
 
 // usage is what a Database's requests have used.
@@ -34,7 +35,7 @@ type tab struct {
 	yielded                      time.Duration // in all
 	rowsRead, rowsWritten, bytes int64
 
-	numbering atomic.Pointer[rowIDs] // while its statement holds theirs
+	numbering atomic.Pointer[concurrent.RowIDs] // while its statement holds theirs
 }
 
 // Waited says that the request has spent so long waiting. Any goroutine may call it.

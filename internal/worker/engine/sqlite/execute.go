@@ -18,6 +18,15 @@ type Rows interface {
 	Row([]sqlcall.Value) error
 }
 
+// NoRows are [Rows] that nobody wants.
+type NoRows struct{}
+
+// Begin implements [Rows].
+func (NoRows) Begin(sqlcall.Columns) {}
+
+// Row implements [Rows].
+func (NoRows) Row([]sqlcall.Value) error { return nil }
+
 // ErrInDoubt means that a statement failed after it had committed to the draft.
 var ErrInDoubt = errors.New("SQLite failed just after a commit")
 

@@ -1,4 +1,4 @@
-package engine
+package concurrent
 
 import (
 	"sync"
@@ -15,16 +15,16 @@ const (
 	maxHotSQLBytes = 16 << 10
 )
 
-// hotspots is the statements over which a tenant's concurrent transactions conflict, by their shapes. With the
+// Hotspots is the statements over which a tenant's concurrent transactions conflict, by their shapes. With the
 // tenant's setting, a transaction takes the write turn before a hot one, much as it would lock a row elsewhere.
 // Otherwise an ORM that reads back a shared counter would do worse than without the setting.
-type hotspots struct {
+type Hotspots struct {
 	mu   sync.Mutex
 	heat map[uint64]int // below 0, it is hot for so many more uses
 }
 
-// blame notes that a statement of this shape caused a conflict.
-func (h *hotspots) blame(shape uint64) {
+// Blame notes that a statement of this shape caused a conflict.
+func (h *Hotspots) Blame(shape uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.heat == nil || len(h.heat) == maxHotspots {
@@ -39,8 +39,8 @@ func (h *hotspots) blame(shape uint64) {
 	}
 }
 
-// use notes that a concurrent transaction is about to run sql, and says whether that is hot.
-func (h *hotspots) use(sql []byte) bool {
+// Use notes that a concurrent transaction is about to run sql, and says whether that is hot.
+func (h *Hotspots) Use(sql []byte) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.heat) == 0 || len(sql) > maxHotSQLBytes {

@@ -1,4 +1,4 @@
-package engine
+package concurrent
 
 import (
 	"bytes"
@@ -20,9 +20,9 @@ import (
 // maxTranscriptBytes is the size from which a transaction takes the write turn, or can't catch up any more.
 const maxTranscriptBytes = 4 << 20
 
-// A transcript is what a transaction has done on its snapshot, and what its client has seen of that. It is
+// A Transcript is what a transaction has done on its snapshot, and what its client has seen of that. It is
 // enough to run the transaction again on later pages, and to tell whether the client could notice.
-type transcript struct {
+type Transcript struct {
 	begin   sqlcall.Step
 	session sqlite.Session // before that
 	entries []*entry
@@ -53,16 +53,27 @@ type cutOff struct {
 
 type digest = [sha256.Size]byte
 
-func newTranscript(begin []byte, session sqlite.Session) *transcript {
-	return &transcript{begin: sqlcall.Step{SQL: sqlcall.SQL{Text: bytes.Clone(begin), HasText: true}}, session: session, fresh: map[uint32]int64{}, bytes: int64(len(begin))}
+// NewTranscript starts that of a transaction, with its BEGIN and its session before that.
+func NewTranscript(begin []byte, session sqlite.Session) *Transcript {
+	return &Transcript{begin: sqlcall.Step{SQL: sqlcall.SQL{Text: bytes.Clone(begin), HasText: true}}, session: session, fresh: map[uint32]int64{}, bytes: int64(len(begin))}
 }
 
-func (t *transcript) full(limits *Limits) bool {
-	return t.bytes > maxTranscriptBytes || t.spent > limits.SQLTime
+// Full says whether it has become too large, or would take too long, to run again.
+func (t *Transcript) Full(sqlTime time.Duration) bool {
+	return t.bytes > maxTranscriptBytes || t.spent > sqlTime
 }
+
+// Bytes returns its memory.
+func (t *Transcript) Bytes() int64 { return t.bytes }
+
+// Spent returns the time that its statements have taken.
+func (t *Transcript) Spent() time.Duration { return t.spent }
+
+// Spend adds to that.
+func (t *Transcript) Spend(d time.Duration) { t.spent += d }
 
 // add copies step, whose memory is its request's.
-func (t *transcript) add(step *sqlcall.Step, now time.Time) *entry {
+func (t *Transcript) add(step *sqlcall.Step, now time.Time) *entry {
 	const overhead = 256
 	keep := func(b []byte) []byte {
 		t.bytes += int64(len(b))

@@ -1,22 +1,23 @@
-package engine
+package concurrent
 
 import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"paddock/internal/base/lease"
 )
 
-// rowIDs keeps a tenant's concurrent transactions from numbering their new rows alike. Each sees only
+// RowIDs keeps a tenant's concurrent transactions from numbering their new rows alike. Each sees only
 // its own snapshot, in which the next rowid is the same for all. Tables go by their root pages.
 //
 // SQLite never takes a rowid that is in use. But AUTOINCREMENT must not give one that was, so it also
 // knows since when it has seen every new row, and which rows got their rowids past it.
-type rowIDs struct {
+type RowIDs struct {
 	// numbering is held by a statement from its first new rowid to its end. Clients take its rowids to be consecutive.
-	numbering latch
-	waiting   atomic.Int32 // statements, for that
+	numbering chan struct{} // has room for one
+	waiting   atomic.Int32  // statements, for that
 
 	mu       sync.Mutex
 	users    int              // concurrent transactions that are open
@@ -72,21 +73,52 @@ type ground struct {
 	forgets  uint64
 }
 
-// unwatched is rowIDs.since while a write may be under way that it hasn't heard all of.
+// unwatched is RowIDs.since while a write may be under way that it hasn't heard all of.
 const unwatched lease.TXID = math.MaxUint64
 
-func newRowIDs() *rowIDs {
-	return &rowIDs{numbering: make(latch, 1), reserved: map[uint32]int64{}}
+// NewRowIDs returns those of a tenant that has just been opened.
+func NewRowIDs() *RowIDs {
+	return &RowIDs{numbering: make(chan struct{}, 1), reserved: map[uint32]int64{}}
 }
 
-func (n *rowIDs) join() {
+func (n *RowIDs) tryNumbering() bool {
+	select {
+	case n.numbering <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// Await waits up to patience for the statement that is numbering its rows, and then takes its place. At each interval it asks whether to stop.
+func (n *RowIDs) Await(patience, interval time.Duration, stop func() error) (got bool, _ error) {
+	n.waiting.Add(1)
+	defer n.waiting.Add(-1)
+	for end := time.Now().Add(patience); time.Until(end) > 0; {
+		select {
+		case n.numbering <- struct{}{}:
+			return true, nil
+		case <-time.After(min(interval, time.Until(end))):
+		}
+		if err := stop(); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+// Awaited says whether any statement waits for that.
+func (n *RowIDs) Awaited() bool { return n.waiting.Load() > 0 }
+
+// Join counts a concurrent transaction as open.
+func (n *RowIDs) Join() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.users++
 }
 
-// leave frees the reserved rowids once nobody could use them, so a lone transaction leaves no gap.
-func (n *rowIDs) leave() {
+// Leave frees the reserved rowids once nobody could use them, so a lone transaction leaves no gap.
+func (n *RowIDs) Leave() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.users--
@@ -95,25 +127,25 @@ func (n *rowIDs) leave() {
 	}
 }
 
-// spoil hears of a DROP or a VACUUM in the main database.
-func (n *rowIDs) spoil() {
+// Spoil hears of a DROP or a VACUUM in the main database.
+func (n *RowIDs) Spoil() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.stale = true
 }
 
-// forgetIfStale follows the end of a transaction that may have changed the schema.
-func (n *rowIDs) forgetIfStale() {
+// ForgetIfStale follows the end of a transaction that may have changed the schema.
+func (n *RowIDs) ForgetIfStale() {
 	n.mu.Lock()
 	stale := n.stale
 	n.mu.Unlock()
 	if stale {
-		n.forget()
+		n.Forget()
 	}
 }
 
-// forget follows a change after which a root page may be another table's.
-func (n *rowIDs) forget() {
+// Forget follows a change after which a root page may be another table's.
+func (n *RowIDs) Forget() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	clear(n.reserved)
@@ -121,8 +153,8 @@ func (n *rowIDs) forget() {
 	n.forgets++
 }
 
-// watch is called in the write turn, when nothing has been written on top of the latest commit.
-func (n *rowIDs) watch(latest lease.TXID) {
+// Watch is called in the write turn, when nothing has been written on top of the latest commit.
+func (n *RowIDs) Watch(latest lease.TXID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.since = min(n.since, latest)
@@ -131,14 +163,14 @@ func (n *rowIDs) watch(latest lease.TXID) {
 }
 
 // noteStray hears of a row in the write turn whose rowid was not kept clear of the reserved ones.
-func (n *rowIDs) noteStray(table uint32, id int64) {
+func (n *RowIDs) noteStray(table uint32, id int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.strays.raise(table, id)
 }
 
 // intact says whether no other row can have had a rowid that was reserved on that ground.
-func (n *rowIDs) intact(table uint32, id int64, on ground) bool {
+func (n *RowIDs) intact(table uint32, id int64, on ground) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	highest, unseen := n.strays.unseen(table, on.snapshot)
@@ -147,7 +179,7 @@ func (n *rowIDs) intact(table uint32, id int64, on ground) bool {
 
 // floor returns the rowid from which a statement on that snapshot can number a table's rows, where SQLite proposes one.
 // It holds numbering. In the write turn its snapshot is unwatched.
-func (n *rowIDs) floor(table uint32, proposed int64, snapshot lease.TXID) int64 {
+func (n *RowIDs) floor(table uint32, proposed int64, snapshot lease.TXID) int64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if last, found := n.reserved[table]; found {
@@ -160,7 +192,7 @@ func (n *rowIDs) floor(table uint32, proposed int64, snapshot lease.TXID) int64 
 }
 
 // reserve notes the rowid of a concurrent transaction's row.
-func (n *rowIDs) reserve(table uint32, id int64) (forgets uint64) {
+func (n *RowIDs) reserve(table uint32, id int64) (forgets uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if last, found := n.reserved[table]; !found || id > last {
@@ -170,14 +202,14 @@ func (n *rowIDs) reserve(table uint32, id int64) (forgets uint64) {
 }
 
 // take is reserve for a row that is made in the write turn, on top of the latest commit.
-func (n *rowIDs) take(table uint32, id int64) {
+func (n *RowIDs) take(table uint32, id int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.written.set(table, id)
 }
 
 // claim notes that a reserved rowid is being written.
-func (n *rowIDs) claim(table uint32, id int64) {
+func (n *RowIDs) claim(table uint32, id int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.written.raise(table, id)

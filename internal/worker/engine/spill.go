@@ -16,17 +16,17 @@ import (
 // begins to fill, they go to the disk. One that the disk has no room for stays in memory.
 
 const (
-	shelfBlock = 16 << 10
-	leastShelf = 2 << 10 // smaller answers stay, which makes 16 KiB for a tenant
-	shelfRetry = 100 * time.Millisecond
+	spillBlock = 16 << 10
+	leastSpill = 2 << 10 // smaller answers stay, which makes 16 KiB for a tenant
+	spillRetry = 100 * time.Millisecond
 )
 
-var blankBlock [shelfBlock]byte
+var blankBlock [spillBlock]byte
 
-var errShelfSlow = fmt.Errorf("%w: the answer that is kept for this request is on a disk that is too slow; send it again", ErrOverloaded)
+var errSpillSlow = fmt.Errorf("%w: the answer that is kept for this request is on a disk that is too slow; send it again", ErrOverloaded)
 
-// A shelf is one temporary file for the answers of all tenants. It exists while it holds any.
-type shelf struct {
+// A spillFile is one temporary file for the answers of all tenants. It exists while it holds any.
+type spillFile struct {
 	dir string
 
 	// The file can't be read beside a change. A change holds this for one call, so reads pass all that are queued.
@@ -38,16 +38,16 @@ type shelf struct {
 	free []int64 // offsets of blocks
 }
 
-// A shelved answer is in these blocks.
-type shelved struct {
+// A spilled answer is in these blocks.
+type spilled struct {
 	file   *fsutil.TempFile
 	blocks []int64
 	size   int
 }
 
 // put stores an answer, or returns nil. It leaves others as much of the disk as it takes. The caller holds h.mu.
-func (h *shelf) put(answer []byte) *shelved {
-	if len(answer) > len(h.free)*shelfBlock && room.Local().Fits(h.size+2*room.Step) != nil {
+func (h *spillFile) put(answer []byte) *spilled {
+	if len(answer) > len(h.free)*spillBlock && room.Local().Fits(h.size+2*room.Step) != nil {
 		return nil
 	}
 	var err error
@@ -56,10 +56,10 @@ func (h *shelf) put(answer []byte) *shelved {
 			return nil
 		}
 	}
-	s := &shelved{file: h.file, size: len(answer)}
-	for part := range slices.Chunk(answer, shelfBlock) {
+	s := &spilled{file: h.file, size: len(answer)}
+	for part := range slices.Chunk(answer, spillBlock) {
 		if len(h.free) == 0 {
-			h.free, h.size = append(h.free, h.size), h.size+shelfBlock
+			h.free, h.size = append(h.free, h.size), h.size+spillBlock
 		}
 		at := h.free[len(h.free)-1]
 		h.free, s.blocks = h.free[:len(h.free)-1], append(s.blocks, at)
@@ -72,7 +72,7 @@ func (h *shelf) put(answer []byte) *shelved {
 }
 
 // write changes one block. The caller holds h.mu.
-func (h *shelf) write(part []byte, at int64) error {
+func (h *spillFile) write(part []byte, at int64) error {
 	h.access.Lock()
 	defer h.access.Unlock()
 	_, err := h.file.WriteAt(part, at)
@@ -80,7 +80,7 @@ func (h *shelf) write(part []byte, at int64) error {
 }
 
 // get returns a locked stream's answer, or nil if the disk has lost it.
-func (h *shelf) get(ctx context.Context, deadline time.Time, s *shelved) ([]byte, error) {
+func (h *spillFile) get(ctx context.Context, deadline time.Time, s *spilled) ([]byte, error) {
 	wait, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	read := make(chan []byte, 1)
@@ -92,11 +92,11 @@ func (h *shelf) get(ctx context.Context, deadline time.Time, s *shelved) ([]byte
 		}
 	case <-wait.Done():
 	}
-	return nil, cmp.Or(ctx.Err(), errShelfSlow)
+	return nil, cmp.Or(ctx.Err(), errSpillSlow)
 }
 
 // read may outlast the get that started it, and so the answer. What it returns then is not used.
-func (h *shelf) read(ctx context.Context, s *shelved) []byte {
+func (h *spillFile) read(ctx context.Context, s *spilled) []byte {
 	h.access.RLock()
 	defer h.access.RUnlock()
 	answer := make([]byte, s.size)
@@ -104,22 +104,22 @@ func (h *shelf) read(ctx context.Context, s *shelved) []byte {
 		if ctx.Err() != nil {
 			return nil
 		}
-		if _, err := s.file.ReadAt(answer[i*shelfBlock:min((i+1)*shelfBlock, s.size)], at); err != nil {
+		if _, err := s.file.ReadAt(answer[i*spillBlock:min((i+1)*spillBlock, s.size)], at); err != nil {
 			return nil
 		}
 	}
 	return answer
 }
 
-func (h *shelf) drop(s *shelved) {
+func (h *spillFile) drop(s *spilled) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.vacate(s)
 }
 
 // vacate erases an answer, since the file may outlast its tenant. The caller holds h.mu.
-func (h *shelf) vacate(s *shelved) {
-	if h.free = append(h.free, s.blocks...); int64(len(h.free))*shelfBlock == h.size {
+func (h *spillFile) vacate(s *spilled) {
+	if h.free = append(h.free, s.blocks...); int64(len(h.free))*spillBlock == h.size {
 		h.access.Lock()
 		defer h.access.Unlock()
 		_ = h.file.Close() // nothing in it is needed
@@ -131,40 +131,40 @@ func (h *shelf) vacate(s *shelved) {
 	}
 }
 
-// crowds says whether a locked stream's answer should go to the shelf.
+// crowds says whether a locked stream's answer should go to the disk.
 func (e *Engine) crowds(s *stream) bool {
-	return s.repeatOnly && s.session.conn == nil && len(s.last.answer) > leastShelf && e.held.Used() > e.cfg.BusyMemory/16
+	return s.repeatOnly && s.session.conn == nil && len(s.last.answer) > leastSpill && e.held.Used() > e.cfg.BusyMemory/16
 }
 
-// shelve starts to move a locked stream's answer there. The stream's requests don't wait for that: they use
+// spillAnswer starts to move a locked stream's answer there. The stream's requests don't wait for that: they use
 // the answer in memory meanwhile, or replace it.
-func (e *Engine) shelve(s *stream) {
-	if !e.shelf.mu.TryLock() {
-		s.timer.Reset(shelfRetry)
+func (e *Engine) spillAnswer(s *stream) {
+	if !e.spill.mu.TryLock() {
+		s.timer.Reset(spillRetry)
 		return
 	}
 	answer, seq := s.last.answer, s.seq
 	go func() {
-		put := e.shelf.put(answer)
-		e.shelf.mu.Unlock()
+		put := e.spill.put(answer)
+		e.spill.mu.Unlock()
 		if put == nil {
 			return
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.seq != seq || !e.crowds(s) {
-			go e.shelf.drop(put)
+			go e.spill.drop(put)
 			return
 		}
-		s.last.answer, s.last.shelved = nil, put
-		s.session.kept.Force(int64(s.stored.size()))
+		s.last.answer, s.last.spilled = nil, put
+		s.session.kept.Force(int64(s.stored.Size()))
 	}()
 }
 
 // forgetLast drops a locked stream's last exchange.
 func (e *Engine) forgetLast(s *stream) {
-	if s.last.shelved != nil {
-		go e.shelf.drop(s.last.shelved)
+	if s.last.spilled != nil {
+		go e.spill.drop(s.last.spilled)
 	}
 	s.last = exchange{}
 }

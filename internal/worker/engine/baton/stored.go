@@ -1,4 +1,4 @@
-package engine
+package baton
 
 import (
 	"fmt"
@@ -14,50 +14,52 @@ const (
 	maxBatonSQL    = 8 << 10 // a stream with more stored than this is held by the writer
 )
 
-// storedSQL is the texts that a stream has given ids to.
-type storedSQL []storedText
+// StoredSQL is the texts that a stream has given ids to.
+type StoredSQL []storedText
 
 type storedText struct {
 	id   int32
 	text []byte
 }
 
-func (s storedSQL) index(id int32) int {
+func (s StoredSQL) index(id int32) int {
 	return slices.IndexFunc(s, func(t storedText) bool { return t.id == id })
 }
 
-// size returns about the bytes that s takes in a baton.
-func (s storedSQL) size() (n int) {
+// Size returns about the bytes that s takes in a baton.
+func (s StoredSQL) Size() (n int) {
 	for _, t := range s {
 		n += 4 + len(t.text)
 	}
 	return n
 }
 
-func (s storedSQL) fitsBaton() bool { return s.size() <= maxBatonSQL }
+// FitsBaton says whether a baton can carry it. If not, the writer must hold the stream.
+func (s StoredSQL) FitsBaton() bool { return s.Size() <= maxBatonSQL }
 
-// add keeps a reference to sql's text.
-func (s *storedSQL) add(sql sqlcall.SQL) *sqlcall.Error {
+// Add keeps a reference to sql's text.
+func (s *StoredSQL) Add(sql sqlcall.SQL) *sqlcall.Error {
 	switch {
 	case s.index(sql.ID) >= 0:
 		return sqlite.NewError("SQL_ID_IN_USE", fmt.Sprintf("SQL is already stored as %d; close it first", sql.ID))
 	case len(*s) >= maxStoredTexts:
 		return sqlite.NewError("SQL_STORE_TOO_MANY", fmt.Sprintf("a stream can store %d SQL texts; close some", maxStoredTexts))
-	case s.size()+len(sql.Text) > maxStoredBytes:
+	case s.Size()+len(sql.Text) > maxStoredBytes:
 		return sqlite.NewError("SQL_STORE_TOO_LARGE", fmt.Sprintf("a stream can store %d bytes of SQL; close some", maxStoredBytes))
 	}
 	*s = append(*s, storedText{sql.ID, sql.Text})
 	return nil
 }
 
-func (s *storedSQL) remove(id int32) {
+// Remove drops the text with that id, if there is one.
+func (s *StoredSQL) Remove(id int32) {
 	if i := s.index(id); i >= 0 {
 		*s = slices.Delete(*s, i, i+1)
 	}
 }
 
-// resolve fills in the text that sql names, if there is one.
-func (s storedSQL) resolve(sql *sqlcall.SQL) {
+// Resolve fills in the text that sql names, if there is one.
+func (s StoredSQL) Resolve(sql *sqlcall.SQL) {
 	if sql.HasID {
 		if i := s.index(sql.ID); i >= 0 {
 			sql.Text, sql.HasText = s[i].text, true
@@ -65,9 +67,9 @@ func (s storedSQL) resolve(sql *sqlcall.SQL) {
 	}
 }
 
-// clone returns a copy that outlives the request.
-func (s storedSQL) clone() storedSQL {
-	c, all := slices.Clone(s), make([]byte, 0, s.size())
+// Clone returns a copy that outlives the request.
+func (s StoredSQL) Clone() StoredSQL {
+	c, all := slices.Clone(s), make([]byte, 0, s.Size())
 	for i := range c {
 		all = append(all[len(all):], c[i].text...)
 		c[i].text = slices.Clip(all)

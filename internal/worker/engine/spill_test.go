@@ -103,7 +103,7 @@ func TestAKeptAnswerThatTheDiskHasDamagedIsNeverSent(t *testing.T) {
 func TestAResendPassesTheAnswersThatWaitToBeErased(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		e, kept := keepAnswers(t, t.TempDir())
-		queue, _ := e.ShelfLocks()
+		queue, _ := e.SpillLocks()
 		queue.Lock()
 		defer queue.Unlock()
 		kept[len(kept)-9].tn.Close()
@@ -115,7 +115,7 @@ func TestAResendPassesTheAnswersThatWaitToBeErased(t *testing.T) {
 func TestAResendThatTheDiskKeepsPastItsDeadlineIsRefusedAndMayBeSentAgain(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		e, kept := keepAnswers(t, t.TempDir())
-		_, access := e.ShelfLocks()
+		_, access := e.SpillLocks()
 		for _, k := range kept[len(kept)-2:] {
 			req := k.tn.request("k", k.body)
 			req.Deadline = time.Now()
@@ -133,7 +133,7 @@ func TestAStreamGoesOnWhileItsAnswerIsWrittenToTheDisk(t *testing.T) {
 	e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: dir, BusyMemory: 8 << 20})
 	must(t, err)
 	t.Cleanup(e.Close)
-	_, access := e.ShelfLocks()
+	_, access := e.SpillLocks()
 	tn := newTenant(t, e, bank)
 	s := tn.stream().script(`BEGIN CONCURRENT`)
 	large, undo := execute(`SELECT hex(randomblob(400000))`), execute(`INSERT OR ROLLBACK INTO accounts VALUES (1, 0)`)

@@ -29,16 +29,16 @@ var ErrCancelled = api.Errorf(api.Conflict, "an operator cancelled the request, 
 // Cancelled says whether an operator has been told that the request is cancelled. It has then changed nothing.
 func (req *Request) Cancelled() bool { return req.tab.cancelled }
 
-// A watch is what an operator can see of a Database. Only long requests touch it.
-type watch struct {
+// An activityList is what an operator can see of a Database. Only long requests touch it.
+type activityList struct {
 	mu      sync.Mutex
-	running map[*sighting]struct{}
+	running map[*listedRequest]struct{}
 	slowest []api.SlowStatement
 }
 
-// A sighting is a request that has outlasted its first quantum.
-type sighting struct {
-	api.Running      // guarded by the watch
+// A listedRequest is a request that has outlasted its first quantum.
+type listedRequest struct {
+	api.Running      // guarded by the activityList
 	committing  bool // likewise: its statement is a commit, which it is too late to cancel
 	arrived     time.Duration
 	cancelled   atomic.Bool
@@ -46,15 +46,15 @@ type sighting struct {
 	failure     error         // what ended it, if it has no answer, and so no receipt
 }
 
-// A tracker is a request's part in the watch, through which an operator can see it and cancel it.
+// A tracker is a request's part in the activityList, through which an operator can see it and cancel it.
 type tracker struct {
 	*scope
 	session *session
 
-	sighting *sighting
-	current  []byte // the statement that runs
-	sighted  bool   // the sighting has that one
-	commits  bool   // that one has shut out a cancel
+	listed  *listedRequest
+	current []byte // the statement that runs
+	shown   bool   // the list has that one
+	commits bool   // that one has shut out a cancel
 }
 
 func masked(sql []byte) string { return string(sqltext.AppendMasked(nil, sql, maxShown)) }
@@ -66,43 +66,43 @@ func (t *tracker) show() {
 	if t.req.Log != nil {
 		t.req.Log.Running()
 	}
-	if t.sighted {
+	if t.shown {
 		return
 	}
-	w, sql := &t.db.watch, masked(t.current)
+	w, sql := &t.db.activity, masked(t.current)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if t.sighting == nil {
+	if t.listed == nil {
 		id := rand.Uint64()
 		if t.session.stream != nil {
 			id = t.session.stream.id // so that a transaction has one name, whether or not a request runs in it
 		}
-		t.sighting = &sighting{Running: api.Running{ID: idText(id)}, arrived: t.req.tab.opened}
+		t.listed = &listedRequest{Running: api.Running{ID: idText(id)}, arrived: t.req.tab.opened}
 		if t.req.Log != nil {
-			t.sighting.ended = make(chan struct{})
+			t.listed.ended = make(chan struct{})
 		}
 		if w.running == nil {
-			w.running = map[*sighting]struct{}{}
+			w.running = map[*listedRequest]struct{}{}
 		}
-		w.running[t.sighting] = struct{}{}
+		w.running[t.listed] = struct{}{}
 	}
-	t.sighting.SQL, t.sighting.Writing, t.sighted = sql, t.session.turn == writing, true
-	t.sighting.committing = t.commits
+	t.listed.SQL, t.listed.Writing, t.shown = sql, t.session.turn == writing, true
+	t.listed.committing = t.commits
 }
 
 // hide ends the time in which the request can be cancelled.
 func (t *tracker) hide() {
-	if w := &t.db.watch; t.sighting != nil {
+	if w := &t.db.activity; t.listed != nil {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		delete(w.running, t.sighting)
-		t.req.tab.cancelled = t.sighting.cancelled.Load()
+		delete(w.running, t.listed)
+		t.req.tab.cancelled = t.listed.cancelled.Load()
 	}
 }
 
 // end comes once the request has appended its record, if it has one.
 func (t *tracker) end(failure error) {
-	if s := t.sighting; s != nil {
+	if s := t.listed; s != nil {
 		s.failure = failure
 		close(s.ended)
 	}
@@ -110,7 +110,7 @@ func (t *tracker) end(failure error) {
 
 // cancelled says whether an operator has ended the request, or its transaction.
 func (t *tracker) cancelled() bool {
-	return t.sighting != nil && t.sighting.cancelled.Load() || t.session.stream != nil && t.session.stream.cancelled.Load()
+	return t.listed != nil && t.listed.cancelled.Load() || t.session.stream != nil && t.session.stream.cancelled.Load()
 }
 
 // shutOutCancel comes just before a commit. An operator is not told afterwards that its transaction was cancelled.
@@ -120,15 +120,15 @@ func (t *tracker) shutOutCancel() error {
 		t.db.streams.mu.Lock()
 		defer t.db.streams.mu.Unlock()
 	}
-	if t.sighting != nil {
-		t.db.watch.mu.Lock()
-		defer t.db.watch.mu.Unlock()
+	if t.listed != nil {
+		t.db.activity.mu.Lock()
+		defer t.db.activity.mu.Unlock()
 	}
 	if t.session.open() && t.cancelled() {
 		return errCancelled
 	}
-	if t.commits = true; t.sighting != nil {
-		t.sighting.committing = true
+	if t.commits = true; t.listed != nil {
+		t.listed.committing = true
 	}
 	if s != nil {
 		s.committing = true
@@ -136,16 +136,16 @@ func (t *tracker) shutOutCancel() error {
 	return nil
 }
 
-func (t *tracker) beginStatement(sql []byte) { t.current, t.sighted = sql, false }
+func (t *tracker) beginStatement(sql []byte) { t.current, t.shown = sql, false }
 
 // endStatement keeps the statement if it was slow.
 func (t *tracker) endStatement(took time.Duration) {
 	if t.commits = false; took >= slowAfter {
-		t.db.watch.noteSlow(masked(t.current), took)
+		t.db.activity.noteSlow(masked(t.current), took)
 	}
 }
 
-func (w *watch) noteSlow(sql string, took time.Duration) {
+func (w *activityList) noteSlow(sql string, took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	i := slices.IndexFunc(w.slowest, func(s api.SlowStatement) bool { return s.SQL == sql })
@@ -161,7 +161,7 @@ func (w *watch) noteSlow(sql string, took time.Duration) {
 // An Activity is what an operator has seen, or has cancelled.
 type Activity struct {
 	api.Activity
-	writes []*sighting // the cancelled requests that have the write turn
+	writes []*listedRequest // the cancelled requests that have the write turn
 }
 
 // CancelsWrite says whether a request was cancelled that would commit if it were sent again, but for its receipt.
@@ -196,11 +196,11 @@ func (d *Database) Activity(cancel api.Cancel) (a Activity) {
 		}
 	}
 
-	d.watch.mu.Lock()
-	a.Slowest = slices.Clone(d.watch.slowest)
-	sighted := map[string]bool{}
-	for s := range d.watch.running {
-		sighted[s.ID] = true
+	d.activity.mu.Lock()
+	a.Slowest = slices.Clone(d.activity.slowest)
+	shown := map[string]bool{}
+	for s := range d.activity.running {
+		shown[s.ID] = true
 		if !s.committing || cancel == (api.Cancel{}) {
 			list(s.Running, s.arrived, func() {
 				if s.cancelled.Store(true); s.Writing && s.ended != nil {
@@ -209,12 +209,12 @@ func (d *Database) Activity(cancel api.Cancel) (a Activity) {
 			})
 		}
 	}
-	d.watch.mu.Unlock()
+	d.activity.mu.Unlock()
 
 	d.streams.mu.Lock()
 	defer d.streams.mu.Unlock()
 	for _, s := range d.streams.held {
-		if id := idText(s.id); s.inTransaction && !s.committing && !s.cancelled.Load() && !sighted[id] {
+		if id := idText(s.id); s.inTransaction && !s.committing && !s.cancelled.Load() && !shown[id] {
 			list(api.Running{ID: id, Writing: s.writing}, s.lastAt, func() {
 				s.cancelled.Store(true)
 				go d.streams.check(s)

@@ -1,4 +1,4 @@
-package engine
+package concurrent
 
 import "sync"
 
@@ -10,20 +10,22 @@ const (
 	maxHabits           = 256
 )
 
-// habits is what a tenant's deferred transactions have done, by the shape of their first query.
-type habits struct {
+// Habits is what a tenant's deferred transactions have done, by the shape of their first query.
+type Habits struct {
 	mu      sync.Mutex
 	toTrust map[uint64]uint16 // how many more must only read
 }
 
-func (h *habits) onlyReads(shape uint64) bool {
+// OnlyReads says whether a transaction that begins with a query of this shape is taken for a reader.
+func (h *Habits) OnlyReads(shape uint64) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	left, known := h.toTrust[shape]
 	return known && left == 0
 }
 
-func (h *habits) note(shape uint64, wrote bool) {
+// Note follows the first write of such a transaction, or else its end.
+func (h *Habits) Note(shape uint64, wrote bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	left, known := h.toTrust[shape]
