@@ -80,7 +80,8 @@ linters:
             - "!**/internal/clients/delivery/beside.go"
             - "!**/internal/worker/front/entry/*.go"
             - "!**/internal/worker/front/router/guest.go"
-            - "!**/internal/worker/engine/**"
+            - "!**/internal/worker/engine/{engine,database,pipeline,checkout,output}.go"
+            - "!**/internal/worker/engine/baton/*.go"
             - "!**/internal/lab/**"
           list-mode: lax
           deny: [{pkg: paddock/internal/base/hrana, desc: use the call's sqlcall.Header}]

@@ -54,10 +54,6 @@ func CutSpoilt(rest []byte) (signed []byte, has, mayHave bool) {
 	return signed, bytes.Contains(signs, []byte(spoilt)), bytes.Contains(signs, []byte(unread))
 }
 
-// ErrSevered is what the statements of a pipeline get, and its close, if it [txn.Setup.Severs] its transaction.
-var ErrSevered = sqlcall.NewError("STREAM_EXPIRED", "the transaction was rolled back, since this request runs a statement in it and then closes its stream. "+
-	"The libsql package does so for a statement that was prepared outside the transaction. Send ROLLBACK, and prepare it inside")
-
 // HeadBytes is as much of a body as [Abort] needs to find any baton that comes first in it.
 const HeadBytes = 16 << 10
 
@@ -223,7 +219,7 @@ func (a *Answer) DescribeRollback(state *txn.State, sql []byte) bool {
 type standIn struct {
 	answer        Answer
 	state         txn.State
-	severs        bool // see [ErrSevered]
+	severs        bool // see [sqlcall.ErrSevered]
 	closed        bool
 	spoils        bool           // it has passed over a change of the stored SQL
 	guesses       bool           // at requests that it couldn't read

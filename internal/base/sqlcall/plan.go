@@ -94,3 +94,7 @@ func (r *Request) RolledBackUnasked(outcomes []Outcome, inherited bool) bool {
 func AsksBeforeClose(before []Request) bool {
 	return len(before) > 1 && before[len(before)-1].Type == GetAutocommit
 }
+
+// ErrSevered is what the statements of a call get, and its close, if it [txn.Setup.Severs] its transaction.
+var ErrSevered = NewError("STREAM_EXPIRED", "the transaction was rolled back, since this request runs a statement in it and then closes its stream. "+
+	"The libsql package does so for a statement that was prepared outside the transaction. Send ROLLBACK, and prepare it inside")

@@ -1,9 +1,12 @@
-// Package engine answers Hrana requests on the tenants that a worker writes.
+// Package engine runs SQL on the tenants that a worker writes.
+//
+// A [session] is one connection's state, and an [executor] runs statements on it. Neither knows a protocol. A [Script]
+// is those two alone. A [pipeline] adds what a client's request needs, and a [streamTable] owns the sessions between requests.
 //
 // A request that can write holds its tenant's write turn from looking up its receipt until its one
 // log record is appended (C1, E2, E3). Its caller waits for the commit. Any other request
-// reads a snapshot. Between requests a stream is only its baton, unless it has an open transaction
-// or temporary tables: then the writer holds it, with its connection.
+// reads a snapshot. Between requests a session is only its baton, unless it has an open transaction
+// or temporary tables: then a [stream] holds it, with its connection.
 package engine
 
 import (

@@ -3,7 +3,6 @@ package engine
 import (
 	"errors"
 
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/base/txn"
@@ -108,7 +107,7 @@ func (x *executor) lossError() error {
 	case x.cause == txn.ByCommit:
 		return errBatonSpent
 	case x.cause == txn.BySevering && x.plan.Severs():
-		return hrana.ErrSevered
+		return sqlcall.ErrSevered
 	case x.orphaned && x.plan.Commits:
 		subject = gone + "without this request's idempotency key, it"
 	case !x.cause.Witnessed():

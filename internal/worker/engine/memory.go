@@ -3,11 +3,6 @@ package engine
 import (
 	"context"
 	"time"
-
-	"paddock/api"
-	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
-	"paddock/internal/worker/admit"
 )
 
 // This file charges requests for their memory. A statement's needs show only as it
@@ -34,22 +29,6 @@ const (
 type restartError struct{ bytes int64 }
 
 func (*restartError) Error() string { return "the request needs more memory than is free" }
-
-// measureBody works out what a large body will take once it is decoded, and refuses one that can never have that.
-func (e *Engine) measureBody(req *Request) error {
-	if len(req.Body) <= admit.SmallBody {
-		req.measured = nil
-		return nil
-	}
-	measured := hrana.Measure(req.Body)
-	lists, size := measured.Memory(), int64(len(req.Body))
-	if most := e.cfg.StatementMemory; most > 0 && lists > most {
-		return call.Refuse(api.TooLarge, "the request has so many statements and arguments that they take %d bytes, and its writer's "+
-			"--memory allows one request %d; send it in parts", lists, most)
-	}
-	req.measured, req.decoded, req.bodyMemory = &measured, lists, max(bodyCopies*size, lists+size)
-	return nil
-}
 
 // reserve waits until the request has so many bytes, before it holds anything else.
 func (d *Database) reserve(ctx context.Context, req *Request, bytes int64) error {

@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"sync"
 
+	"paddock/api"
+	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/stock"
+	"paddock/internal/worker/admit"
 )
 
 // A pipeline is one of a client's requests while it is served. It takes that through these steps:
@@ -61,6 +64,22 @@ func (p *pipeline) free() {
 	p.exec = executor{}
 	p.exec.chance = chance
 	pipelines.Put(p)
+}
+
+// measureBody works out what a large body will take once it is decoded, and refuses one that can never have that.
+func (e *Engine) measureBody(req *Request) error {
+	if len(req.Body) <= admit.SmallBody {
+		req.measured = nil
+		return nil
+	}
+	measured := hrana.Measure(req.Body)
+	lists, size := measured.Memory(), int64(len(req.Body))
+	if most := e.cfg.StatementMemory; most > 0 && lists > most {
+		return call.Refuse(api.TooLarge, "the request has so many statements and arguments that they take %d bytes, and its writer's "+
+			"--memory allows one request %d; send it in parts", lists, most)
+	}
+	req.measured, req.decoded, req.bodyMemory = &measured, lists, max(bodyCopies*size, lists+size)
+	return nil
 }
 
 func (p *pipeline) decode() error {

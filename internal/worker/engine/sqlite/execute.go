@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 )
@@ -207,7 +206,7 @@ func (c *Conn) readRow(s *stmt) []sqlcall.Value {
 
 // A Description takes what a statement's parameters and columns are.
 type Description interface {
-	Describe(params []string, columns hrana.Columns, explain, readOnly bool)
+	Describe(params []string, columns sqlcall.Columns, explain, readOnly bool)
 }
 
 // Describe answers a request to describe sql, without running it.
