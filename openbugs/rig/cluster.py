@@ -139,13 +139,6 @@ class Cluster:
         for node in nodes:
             node.resume()
 
-    def start_workers_without_marks(self) -> None:
-        """Has stopped workers go on with storage that has gone back."""
-        for worker in self.workers:
-            (worker.folder / "cluster/mark").unlink()
-            worker.start()
-        assert until(lambda: all(worker.is_ready() for worker in self.workers), 60), self.told()
-
     def call(
         self, method: str, path: str, body: Body = None, via: int = 0, headers: dict[str, str] | None = None, timeout: float = 40
     ) -> Reply:
