@@ -47,7 +47,7 @@ A developer (a model) ran each release's real program: 0.1.0, 0.2.0, 0.3.0, 0.4.
 | A roll under load from 0.5.0: half-way, back, all the way, and `finish` | No request failed, and the books were right. The longest transaction took 729 ms, on a busy machine |
 
 **What is left.** We looked for something in storage that 0.2.0 and 0.3.0 would refuse and 0.5.0 would read, to shut such a worker out. The record and the storage's identity have no such field.
-So the manual states it, as it did for 0.4.0. `upgrade finish` names the worker, and `paddock node remove` ends it.
+That was wrong: the identity's head has one. And [such a worker could erase the groups](bugs/overlooked-worker-erases-groups.md), so it is now shut out when it starts. One that never stopped is not.
 Those releases also ignore the level's file, so they still start on a raised directory until the new release has written there.
 
 **A wrong guess.** The first version left the file to whoever ran the command. After `sudo`, the node couldn't have read it. It now goes to the owner of the directory's lock.

@@ -111,6 +111,9 @@ func (n *Node) AwaitLevel(ctx context.Context, s storage.Storage) error {
 		case err != nil || fits(record):
 			return err
 		case tracker.Known() != 0:
+			if err := storage.BarEarlyReleases(ctx, s); err != nil { // first, since nobody comes here once the record is raised
+				return err
+			}
 			return raiseRecord(ctx, s, tracker.Stamp(), tracker.Oldest)
 		case n.levelOf(record).Level != 0:
 			refusal = tracker.Check(n.levelOf(record))

@@ -186,6 +186,29 @@ func TestOnlyARaisedWorkerRaisesTheRecord(t *testing.T) {
 	}
 }
 
+// Releases 0.2.0 and 0.3.0 know no levels, and would write the record again without its groups. They first read the identity's head.
+func TestARaisedClustersStorageIsUnreadableToReleasesBeforeLevels(t *testing.T) {
+	t.Parallel()
+	const theirNewestHead = 2
+	s, c := memory.New(), config("a", earlierDir(t, 0))
+	c.Cluster.Adopted = true
+	must(t, raiseRecord(t.Context(), s, level.Stamp{}, level.First))
+	must(t, storage.Inherit(t.Context(), s, c.Cluster))
+	_, err := raiseOffline(t.Context(), c, false, c.Dir)
+	must(t, err)
+	n, err := Join(c)
+	must(t, err)
+	must(t, errors.Join(n.AwaitLevel(t.Context(), s), n.Close()))
+	state, err := s.Read(t.Context(), storage.IdentityName)
+	must(t, err)
+	if format := state.Head.Append(nil)[0]; format <= theirNewestHead {
+		t.Errorf("the identity's head has format %d", format)
+	}
+	if found, err := storage.IdentityOf(state.Head); err != nil || found != (storage.Identity{Cluster: c.Cluster, Inherited: true}) {
+		t.Errorf("the identity is now %+v: %v", found, err)
+	}
+}
+
 // Beside it, a worker of 0.5.0 that knows no level would act at the first.
 func TestAWorkerWaitsForTheLevelOfANewCluster(t *testing.T) {
 	t.Parallel()

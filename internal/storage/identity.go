@@ -126,6 +126,19 @@ func Inherit(ctx context.Context, s Heads, id clusterid.ID) error {
 	})
 }
 
+// BarEarlyReleases keeps workers of 0.2.0 and 0.3.0, which know no levels, from starting on the storage. They use none whose
+// identity they can't read. So its head gets a floor, which means nothing there, but needs a format that came with 0.5.0.
+func BarEarlyReleases(ctx context.Context, s Heads) error {
+	if found, err := ReadIdentity(ctx, s); err != nil || !found.Cluster.Adopted { // they can't read a founded cluster's anyway
+		return err
+	}
+	_, err := Update(ctx, s, IdentityName, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		head.Floor = 1
+		return head, nil
+	})
+	return err
+}
+
 // changeIdentity also tries the change on what it has only read, so that a refusal leaves no claim.
 func changeIdentity(ctx context.Context, s Heads, change func(Identity) (Identity, error)) error {
 	apply := func(_ lease.Number, head lease.Head) (lease.Head, error) {
