@@ -12,4 +12,6 @@ A unique index had `WHERE kind LIKE 'loan%'`. A stream with the setting on inser
 
 **Fix** From level 4, [such a `LIKE` always ignores case](../stored-like.md), and a stream with the setting on is refused on that tenant.
 
-**Tests** `TestNoStreamKeepsAnIndexByAnotherLike`, `TestAnIndexWithLikeIsRepairedOnceMoreAtTheFourthLevel` and `TestDuplicatesThatTheSettingLetInAreKeptAndStopWrites`.
+An independent tester (a model) then broke an index in two more ways, which are refused too: on a temporary table, and with `1. LIKE`, whose point passed for that of a qualified column named `like`.
+
+**Tests** `TestNoStreamKeepsATemporaryIndexByAnotherLike`, `TestOnlyALikeThatIsStoredRulesOutTheSetting`, `TestNoStreamKeepsAnIndexByAnotherLike`, `TestAnIndexWithLikeIsRepairedOnceMoreAtTheFourthLevel` and `TestDuplicatesThatTheSettingLetInAreKeptAndStopWrites`.

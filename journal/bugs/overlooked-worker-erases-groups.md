@@ -1,7 +1,7 @@
 # A worker that an offline upgrade overlooked erases the groups
 
 Status: fixed
-Area: upgrades
+Area: cluster
 Severity: loss
 
 **Found** by an independent tester (a model), with the real programs of 0.2.0 and 0.3.0 on SeaweedFS. No release had `upgrade offline` yet.

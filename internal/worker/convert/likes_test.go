@@ -34,12 +34,24 @@ func TestNoStreamKeepsAnIndexByAnotherLike(t *testing.T) {
 	s.want("INSERT INTO t VALUES ('LOAN-1', 1) RETURNING kind LIKE 'loan%'", "0")
 }
 
+func TestNoStreamKeepsATemporaryIndexByAnotherLike(t *testing.T) {
+	leveltest.AtOldest(t)
+	level.Saw(level.Fourth)
+	s := newTenant(t, newConverter(t), "CREATE TABLE other(a)").stream()
+	s.script(strings.Replace(loans, "TABLE", "TEMP TABLE", 1) + "INSERT INTO t VALUES ('LOAN-1', 1);" + heedCase)
+	s.want("INSERT INTO t VALUES ('LOAN-1', 1)", "SQLITE_MISUSE")
+	s.script("PRAGMA case_sensitive_like = OFF; DROP INDEX loans;" + heedCase)
+	s.want("INSERT INTO t VALUES ('LOAN-1', 1) RETURNING kind LIKE 'loan%'", "0")
+}
+
 func TestOnlyALikeThatIsStoredRulesOutTheSetting(t *testing.T) {
 	leveltest.AtOldest(t)
 	level.Saw(level.Fourth)
 	e := newConverter(t)
 	for sql, want := range map[string]string{
 		"CREATE INDEX i ON t(a) WHERE a NOT LIKE 'x%'":                      "SQLITE_MISUSE",
+		"CREATE INDEX i ON t(a) WHERE a || 1. LIKE 'x%'":                    "SQLITE_MISUSE",
+		"CREATE INDEX i ON t(a) WHERE t.like > 0":                           "",
 		`CREATE UNIQUE INDEX i ON t("like"('x%', a))`:                       "SQLITE_MISUSE",
 		"CREATE TABLE u(a, b AS (CAST(a AS TEXT) LIKE 'x%') STORED)":        "SQLITE_MISUSE",
 		"ALTER TABLE t ADD b GENERATED ALWAYS AS ((a) LIKE ('x%'))":         "SQLITE_MISUSE",

@@ -3,6 +3,7 @@ package sqlite
 import (
 	"slices"
 	"strings"
+	"unicode"
 
 	"paddock/internal/base/level"
 	"paddock/internal/base/sqltext"
@@ -22,8 +23,15 @@ func (c *Conn) admitLikes(s *stmt, sql []byte) error {
 		return nil
 	}
 	stores := c.schema.storesLike || s.kind == sqltext.Define && storesLike(string(sql))
+	var unread []ownSQL          // the databases that c.schema doesn't speak for
 	if c.schema.catalog == nil { // it has just changed, or only SQLite can read it
-		all, err := c.query(`SELECT sql FROM main.sqlite_schema WHERE instr(lower(sql), 'like')`)
+		unread = append(unread, "main")
+	}
+	if c.guard.hasTemp {
+		unread = append(unread, "temp")
+	}
+	for _, database := range unread {
+		all, err := c.query(`SELECT sql FROM ` + database + `.sqlite_schema WHERE instr(lower(sql), 'like')`)
 		if err != nil {
 			return err
 		}
@@ -86,7 +94,8 @@ func inBrackets(words []string) []string {
 // hasLike says whether an expression has the operator or the function. A column may have that name too.
 func hasLike(words []string) bool {
 	for i := 1; i+1 < len(words); i++ {
-		beginsOperand := slices.Contains([]string{"(", ",", ".", "where", "and", "or"}, words[i-1])
+		qualified := i > 1 && words[i-1] == "." && !unicode.IsDigit(rune(words[i-2][0])) // a number may end in a point too
+		beginsOperand := qualified || slices.Contains([]string{"(", ",", "where", "and", "or"}, words[i-1])
 		if words[i] == "like" && !beginsOperand && words[i+1] != ")" && words[i+1] != "," {
 			return true
 		}
