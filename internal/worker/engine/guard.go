@@ -40,6 +40,8 @@ var (
 		"If the rows should change, send PRAGMA foreign_keys=ON in one script with this statement, before any BEGIN. Give an application an ordinary token")
 	errNotedKeys = sqlite.KeyActionError("and the tenant remembers a PRAGMA foreign_keys=OFF from before Paddock's upgrade. " +
 		clearingAdvice("foreign_keys=ON"))
+	errLegacyRename = sqlite.NewError("SQLITE_MISUSE", "under legacy_alter_table, foreign keys follow a renamed table only while they are on, "+
+		"and an earlier call may have turned them off. Send PRAGMA foreign_keys=OFF or ON in one script with this statement, before any BEGIN")
 	errNotedLegacy = sqlite.NewError("SQLITE_MISUSE", "the tenant remembers a PRAGMA legacy_alter_table=ON from before Paddock's upgrade, which this stream lacks, "+
 		"and a rebuild that counts on it would damage the schema. "+clearingAdvice("legacy_alter_table=OFF"))
 )
@@ -86,6 +88,10 @@ func (g *guard) refuse(kind sqltext.Kind, step *sqlcall.Step) error {
 	case kind == sqltext.Define && g.noted(txn.LegacyAlter):
 		if sql = sqltext.First(sql); alter.IsDrop(sql) || sqltext.Starts(sql, "alter", "table") {
 			return errNotedLegacy
+		}
+	case kind == sqltext.Define && g.x.vars.Changed(txn.LegacyAlter.Pragma()) && g.x.vars.ChecksKeys() && (g.keepsChildren() || g.noted(txn.KeysOff)):
+		if sqltext.Starts(sqltext.First(sql), "alter", "table") && sqltext.NewName(sql) != "" {
+			return errLegacyRename
 		}
 	}
 	return nil

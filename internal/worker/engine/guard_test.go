@@ -164,6 +164,24 @@ func TestNoKeyActsWhenSuchAClientsTransactionIsRunAgain(t *testing.T) {
 	})
 }
 
+// With keys on, SQLite has the children follow the old table, even under legacy_alter_table.
+func TestSuchAClientsLegacyRenameMustSayWhetherKeysAreOn(t *testing.T) {
+	t.Parallel()
+	eachBar(t, func(bar func(*tenant, bool), _ string) {
+		tn := newTenant(t, newEngine(t), parent+child)
+		bar(tn, true)
+		equal(t, tn.once(legacyOn+"BEGIN;"+renameFirst+"COMMIT;"+legacyOff), "SQLITE_MISUSE")
+		tn.stock().script("BEGIN").script(legacyOn).want("ALTER TABLE accounts RENAME TO old", "SQLITE_MISUSE")
+		tn.moveTo(newEngine(t)) // which ends that transaction
+		tn.stream().want(childsKey, "accounts")
+
+		equal(t, tn.once(keysOff+legacyOn+renameFirst+"ALTER TABLE accounts RENAME name TO title;"+legacyOff+keysOn), "")
+		tn.stream().want(childsKey, "accounts")
+		equal(t, tn.once(keysOn+legacyOn+"ALTER TABLE accounts RENAME TO other;"+legacyOff), "")
+		tn.stream().want(childsKey, "other")
+	})
+}
+
 func TestASchemaToolStopsNoOtherClientsCascade(t *testing.T) {
 	t.Parallel()
 	tn := newTenant(t, newEngine(t), cascading)
