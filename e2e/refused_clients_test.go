@@ -54,6 +54,10 @@ const (
 	serverless    = `import { connect } from "@tursodatabase/serverless"; const db = connect({ url, authToken });`
 )
 
+func ofVersion(module, version string) string {
+	return strings.Replace(module, "@tursodatabase/serverless", "serverless-"+version, 1)
+}
+
 // Each check gets a tenant with one row in t, whose amount is 1, and must leave that so.
 var realClients = map[string]func(application){
 	"libsql": func(a application) {
@@ -69,6 +73,13 @@ var realClients = map[string]func(application){
 	},
 	"@tursodatabase/sync": func(a application) {
 		replica := a.refusesReplica(1, "turso-sync")
+		for _, version := range []string{"1.1.3", "1.2.3"} {
+			a.run(ofVersion(compatLayer, version)+`import { connect } from "serverless-`+version+`"; const other = connect({ url, authToken });
+				for (const _ of [1, 2]) await show(() => db.execute({ sql: "UPDATE t SET amount = :a - :b", args: { b: 1, a: 3 } }));
+				await show(() => db.migrate(["DELETE FROM t"]));
+				await show(async () => (await other.prepare("SELECT 9007199254740993")).all());`, slices.Repeat([]string{lifts("turso-sync")}, 4)...)
+		}
+		a.run(ofVersion(compatLayer, "1.1.3")+`for (const _ of [1, 2]) await show(() => db.executeMultiple("DELETE FROM t"));`, lifts("turso-sync"), lifts("turso-sync"))
 		a.decide(api.Allow, "turso-sync")
 		replica.fail("transaction UPDATE t SET amount = 5", "half of it").do("close")
 		replica[0].More = map[string]any{"remoteWritesExperimental": false}
@@ -94,6 +105,8 @@ var realClients = map[string]func(application){
 			await show(() => db.execute("ROLLBACK"));`,
 			lifts("serverless-arguments"), "[[2,", ":2}]", lifts("serverless-arguments"), lifts("serverless-cascades"), ":2}]", "gave",
 			lifts("serverless-integers"), "[[1]]", "[[9007199254740992]]", `"undefined"`, "nonsense", "STREAM_EXPIRED", "gave")
+		a.run(compatLayer+`await show(() => db.execute({ sql: "SELECT ?1 - ?2", args: { "?2": 1, "?1": 3 } }));`, lifts("serverless-arguments"))
+		a.run(ofVersion(named, "1.4.0")+`await show(() => db.migrate(["DELETE FROM p WHERE id = 2"]));`, lifts("serverless-arguments"), lifts("serverless-cascades"))
 		a.run(serverless+`
 			await show(async () => (await db.prepare("SELECT $2 - $1 AS n")).all({ 1: 1, 2: 3 }));
 			await show(async () => (await db.prepare("SELECT :a - :b AS n")).all({ b: 1, a: 3 }));`, lifts("serverless-arguments"), `[{"n":2}]`)
@@ -160,6 +173,14 @@ func TestEachRowOfTheTableOfClientsKnowsItsRealClient(t *testing.T) {
 				await show(async () => (await tx.batch([statement]))[0].rows);
 				await show(() => tx.commit());`, "740993", "740993", "gave", "740993", "gave")
 		}
+		application{s.site, strings.Replace(front, "http", "ws", 1) + "/db/acme/", token}.run(`
+			import { openWs } from "@libsql/hrana-client"; const stream = openWs(url, authToken, 3).openStream();
+			await stream.client().getVersion();
+			for (const _ of [1, 2]) await show(async () => {
+				const cursor = stream.batch(true), amount = cursor.step().queryValue("SELECT amount FROM t");
+				await cursor.execute();
+				return (await amount).value;
+			});`, "gave 1", "gave 1")
 	}
 }
 

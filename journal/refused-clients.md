@@ -22,9 +22,17 @@ We considered making `upgrade finish` wait a day for rare jobs. That would hold 
 
 ## What it costs
 
-- A hand-written client that sends `"baton": null` with a lone script, or with a cursor in Turso's form, is taken for `@tursodatabase/sync`. The message says what to leave out.
+- A hand-written client that sends `"baton": null` with a lone script, or with a cursor in Turso's form, is taken for `@tursodatabase/sync`. The message says to add a field `"client"`, which no row of the table then looks past.
 - Any write in a "write" batch of `@tursodatabase/serverless` counts as a use of `serverless-cascades`, since only a run with cascades barred would show whether it has one.
-- An old `@tursodatabase/serverless` sends cursors with no mark of its own. Those with a baton look like a WebSocket's, so they pass unchecked.
+- A cursor on a WebSocket has the fields of an old `@tursodatabase/serverless`. Our sockets now name themselves, but those of a proxy of 0.5.0 don't, so their cursors are refused after a stream's first request.
+
+## Wrong guesses
+
+A reviewer (a model) tried six versions of `@tursodatabase/serverless`, and got past the first table in three ways. The test of the table now has those versions.
+
+- We took an old version's cursor for its own only if it had no baton. But the refusal handed one out, as did a describe, so every later call passed. Its cursors now count with a baton too, and a refused client gets none.
+- We took a "write" batch for a pipeline, as in 1.4.1. Version 1.4.0 sends a cursor, and its `migrate()` cascaded.
+- We took `?2` for safe. An object may have the keys `"?2"` and `"?1"` in that order.
 
 ## The exception
 

@@ -140,6 +140,8 @@ func (d *decoder) body(cursor bool) {
 			d.out.Baton = d.string()
 		case !cursor && string(name) == "may_close":
 			d.out.MayClose = d.bool()
+		case string(name) == "client" && d.peek() == '"':
+			d.out.Named = len(d.string()) > 0
 		case string(name) == "pinned":
 			d.out.Pinned = d.bool()
 		case cursor && string(name) == "batch":

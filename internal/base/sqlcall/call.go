@@ -15,6 +15,7 @@ type Options struct {
 	Cursor   bool   // it asks for one
 	MayClose bool   // its sender can't tell yet whether a close comes next: see [Call.Foresee]
 	Pinned   bool   // its sender declares that it never goes on with another stream, so its PRAGMAs may outlast the request
+	Named    bool   // its sender has named itself, and so is no stock client
 	Traits   Fields // of NullBaton, NullIndex and Reordered, those that it has
 	Echo     uint64 // the highest replication_index that its connection has been given
 }

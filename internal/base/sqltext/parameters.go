@@ -73,10 +73,10 @@ func numberOf(parameter string) (int, error) {
 	return strconv.Atoi(parameter[1:])
 }
 
-// HasNamedParameter says whether sql has one that doesn't begin with ?.
-func HasNamedParameter(sql []byte) bool {
+// HasLabelledParameter says whether sql has one with a name or a number.
+func HasLabelledParameter(sql []byte) bool {
 	for p := range parameters(sql) {
-		if p[0] != '?' {
+		if p != "?" {
 			return true
 		}
 	}

@@ -50,6 +50,12 @@ func (g Guard) Check(s Statement) error {
 	return g.client.check(g, s)
 }
 
+// Bars says whether the call would open a stream for a client that is refused. That must get no baton, with which its
+// next call might pass for another client's.
+func (g Guard) Bars() bool {
+	return g.client != nil && len(g.call.Baton) == 0 && g.enforce(g.client.everything) != nil
+}
+
 // CascadeError returns the error for a statement of that kind in which a foreign key's action would change a row, or nil if it may.
 func (g Guard) CascadeError(kind sqltext.Kind) error {
 	if g.client == nil || g.client.cascades == nil || !kind.Writes() || !isWriteBatch(g.call) {

@@ -45,7 +45,10 @@ func TestAClientIsKnownHoweverItsJSONIsSpaced(t *testing.T) {
 		`{"baton":null,"requests":[]}`:                                                                                        "",
 		`{"baton":null,"requests":[{"type":"sequence","sql":"SELECT 1"},{"type":"close"}]}`:                                   "",
 		`{"baton":null,"batch":{"steps":[{"stmt":{"sql":"SELECT '\"replication_index\":null'"}}]}}`:                           "",
-		`{"baton":"b","batch":{"steps":[` + turso + `]}}`:                                                                     "",
+		`{"baton":"b","batch":{"steps":[` + turso + `]}}`:                                                                     "@tursodatabase/sync",
+		`{"baton":"b","client":"websocket","batch":{"steps":[` + turso + `]}}`:                                                "",
+		`{"baton":null,"client":"mine","requests":[{"type":"sequence","sql":"BEGIN"}]}`:                                       "",
+		`{"baton":"b","requests":[{"type":"sequence","sql":"BEGIN"}]}`:                                                        "",
 		`{"pinned":true,"baton":"b","requests":[{"type":"sequence","sql":"BEGIN"}` + asks:                                     "",
 		`{"baton":"b","requests":[{"type":"batch","batch":{"steps":[{"stmt":{"sql":"SELECT 1","args":[]}}]}}` + asks:          "",
 		`{"requests":[{"type":"execute","stmt":{"sql":"SELECT 1","want_rows":true,"replication_index":2}},{"type":"close"}]}`: "",
@@ -86,7 +89,7 @@ func TestThePolicyHearsOnlyOfCallsThatARuleCovers(t *testing.T) {
 	var asked strict
 	g := NewGuard(decoded(t, `{"baton":null,"batch":{"steps":[`+turso+`,`+probe+`]}}`), &asked, "acme")
 	for _, err := range []error{
-		g.Check(Statement{SQL: []byte("SELECT ?, ?2, ':a' -- :b"), Positional: 2}),
+		g.Check(Statement{SQL: []byte("SELECT ?, ?, ':a' -- :b"), Positional: 2}),
 		g.Check(Statement{SQL: []byte("SELECT :a, :a"), Positional: 1}),
 		g.CascadeError(sqltext.Modify),
 		g.CheckRow([]sqlcall.Value{{Type: sqlcall.Integer, Int: -1 << 53}, {Type: sqlcall.Float, Float: 1e300}}),

@@ -44,9 +44,9 @@ var table = []*Client{
 
 var unknown = new(Client)
 
-// Recognise returns the client that sends such a call. For most calls that is the zero Client.
+// Recognise returns the client that sends such a call. For most calls, and any that names its client, that is the zero Client.
 func Recognise(c *sqlcall.Call) *Client {
-	if len(c.Requests) > 0 {
+	if len(c.Requests) > 0 && !c.Named {
 		for _, client := range table {
 			if client.sends(c) {
 				return client
@@ -74,12 +74,12 @@ var (
 	TursoSync = &Rule{
 		Name: "turso-sync", Covers: "@tursodatabase/sync (and old versions of @tursodatabase/serverless, whose requests are the same)",
 		Fault:   "the replica keeps some writes in its own file, and computes other values than SQLite",
-		instead: `Use @libsql/client, or @tursodatabase/serverless 1.4.1. If this is a client of your own, leave out "baton": null`,
+		instead: `Use @libsql/client, or @tursodatabase/serverless 1.4.1. If this is a client of your own, add "client": "ITS NAME" to each request's JSON`,
 	}
 	serverlessArguments = &Rule{
-		Name: "serverless-arguments", Covers: "named parameters that @tursodatabase/serverless fills by position",
+		Name: "serverless-arguments", Covers: "named or numbered parameters that @tursodatabase/serverless fills by position",
 		Fault:   "that client drops the names of some arguments, so they may go to the wrong parameters",
-		instead: "Write ? for each parameter, and pass an array",
+		instead: "Write a plain ? for each parameter, and pass an array",
 	}
 	serverlessCascades = &Rule{
 		Name: "serverless-cascades", Covers: `a foreign key's ON DELETE or ON UPDATE in a "write" batch of @tursodatabase/serverless`,
@@ -98,19 +98,28 @@ var (
 // everyField is what Turso's clients give each statement.
 const everyField = sqlcall.HasArgs | sqlcall.HasNamedArgs | sqlcall.HasWantRows
 
+// sendsBatonLikeTurso says whether a call has a baton even if that is null, and nothing that Turso's clients don't send.
+func sendsBatonLikeTurso(c *sqlcall.Call) bool {
+	return !c.Pinned && (c.Traits == sqlcall.NullBaton || c.Traits == 0 && len(c.Baton) > 0)
+}
+
 // startsLikeTurso says whether a request's first step is written as Turso's clients write it.
 func startsLikeTurso(r *sqlcall.Request) bool {
 	return r.Type == sqlcall.Batch && len(r.Steps) > 0 && r.Steps[0].Fields == everyField && r.Steps[0].SQL.HasText && len(r.Steps[0].Condition) == 0
 }
 
-// likeTursoSync knows the start of a push, and the first request of a remote write, for which the replica opens a stream each time.
+// likeTursoSync knows the start of a push, and the requests of the old @tursodatabase/serverless on which the replica's remote
+// writes run. Any client might send its scripts and describes, so those count only as a stream's first request.
 func likeTursoSync(c *sqlcall.Call) bool {
-	first := &c.Requests[0]
-	if len(first.Steps) > 0 && beginsPush(first.Steps[0].SQL.Text) {
+	switch first := &c.Requests[0]; {
+	case len(first.Steps) > 0 && beginsPush(first.Steps[0].SQL.Text):
 		return true
+	case c.Cursor:
+		return sendsBatonLikeTurso(c) && startsLikeTurso(first) && !c.AsksAutocommit()
+	default:
+		return sendsBatonLikeTurso(c) && len(c.Baton) == 0 && len(c.Requests) == 1 && first.SQL.HasText &&
+			(first.Type == sqlcall.Sequence || first.Type == sqlcall.Describe)
 	}
-	return c.Traits == sqlcall.NullBaton && len(c.Baton) == 0 && len(c.Requests) == 1 &&
-		(first.Type == sqlcall.Sequence && first.SQL.HasText || c.Cursor && startsLikeTurso(first) && !c.AsksAutocommit())
 }
 
 // beginsPush finds the only place to stop a push, since the replica's next request carries on after a step has failed.
@@ -122,14 +131,14 @@ var (
 	errPush = sqlcall.NewError("SQLITE_AUTH", "Paddock takes no pushes from a replica, since a push can overwrite what others have committed, "+
 		"or commit half a transaction. Write with another client")
 	errTursoTransaction = sqlcall.NewError("SQLITE_MISUSE", "a replica of @tursodatabase/sync can't begin a transaction on its tenant, since it may send only "+
-		"half of it. Use an ordinary client. If this is another client, update it, or end this request with get_autocommit")
+		`half of it. Use an ordinary client. If this is another client, update it, or add "client": "ITS NAME" to each request's JSON`)
 )
 
-func checkTursoSync(_ Guard, s Statement) error {
+func checkTursoSync(g Guard, s Statement) error {
 	switch {
 	case beginsPush(s.SQL):
 		return errPush
-	case s.Opens:
+	case s.Opens && len(g.call.Baton) == 0: // the replica opens a stream for each transaction
 		return errTursoTransaction
 	}
 	return nil
@@ -153,7 +162,7 @@ func checkLibSQL(_ Guard, s Statement) error {
 func likeServerless(c *sqlcall.Call) bool {
 	first := &c.Requests[0]
 	switch {
-	case c.Pinned || c.Traits&sqlcall.Reordered != 0 || len(c.Baton) == 0 && c.Traits&sqlcall.NullBaton == 0:
+	case !sendsBatonLikeTurso(c):
 		return false
 	case c.Cursor:
 		return startsLikeTurso(first) && c.AsksAutocommit()
@@ -161,21 +170,21 @@ func likeServerless(c *sqlcall.Call) bool {
 	return len(c.Requests) == 2 && c.Requests[1].Type == sqlcall.GetAutocommit && (first.Type == sqlcall.Sequence && first.SQL.HasText || startsLikeTurso(first))
 }
 
-// checkServerless refuses arguments whose names may be lost. Its cursors may drop any name, and its batches those that are numbers.
+// checkServerless refuses arguments whose names may be lost. Its cursors may drop any name, even ?2, and its batches those that are numbers.
 func checkServerless(g Guard, s Statement) error {
 	if s.Positional < 2 {
 		return nil
 	}
-	if misnumbered, _ := sqltext.Misnumbered(s.SQL, s.Positional); misnumbered != "" || g.call.Cursor && sqltext.HasNamedParameter(s.SQL) {
+	if misnumbered, _ := sqltext.Misnumbered(s.SQL, s.Positional); misnumbered != "" || g.call.Cursor && sqltext.HasLabelledParameter(s.SQL) {
 		return g.enforce(serverlessArguments)
 	}
 	return nil
 }
 
-// isWriteBatch says whether a call is a batch for which its client has written BEGIN IMMEDIATE.
+// isWriteBatch says whether a call is a batch for which its client has written BEGIN IMMEDIATE. Version 1.4.0 sends that as a cursor.
 func isWriteBatch(c *sqlcall.Call) bool {
 	steps := c.Requests[0].Steps
-	return !c.Cursor && len(steps) > 0 && steps[0].SkipRows && string(steps[0].SQL.Text) == "BEGIN IMMEDIATE"
+	return len(steps) > 0 && steps[0].SkipRows && string(steps[0].SQL.Text) == "BEGIN IMMEDIATE"
 }
 
 // likePartOfGoScript knows each part of a script of over 20 MiB.

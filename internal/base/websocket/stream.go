@@ -163,7 +163,7 @@ func (st *stream) compose(closing bool) call {
 	} else if r := st.queue[0]; r.cursor != nil {
 		c.request.Tag = trace.Tag{}.Named()
 		r.cursor.begun, r.cursor.call, r.cursor.by = true, c.request.Tag.ID, r.by
-		c.request.Body, c.request.Cursor, c.to = append(append(append(body, `"batch":`...), r.json...), '}'), true, r.cursor
+		c.request.Body, c.request.Cursor, c.to = append(append(append(body, `"client":"websocket","batch":`...), r.json...), '}'), true, r.cursor
 		return c
 	}
 	if st.closeSent = closing && st.sent == len(st.queue); !st.closeSent && len(st.baton) == 0 {

@@ -247,6 +247,9 @@ func (p *pipeline) run(dst []byte) error {
 	if x.open() && p.req.KeyedTransaction && p.needsReceipt() { // its COMMIT failed or was skipped
 		x.loseTransaction(txn.ByFailedCommit)
 	}
+	if p.guard.stock.Bars() {
+		p.exec.closed = true
+	}
 	if err := p.guard.clearNotes(); err != nil {
 		return err
 	}
