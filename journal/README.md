@@ -87,6 +87,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [`LIKE` in an index](stored-like.md) | It always ignores case, and a stream that wants otherwise is refused |
 | [Our own SQL](own-sql.md) | A tenant's text reaches it only as a value or a quoted name |
 | [Keys that are off](keys-off.md) | An accepted `foreign_keys=OFF` holds, or cascades fail. The next entry replaces it |
+| [Sessions](sessions.md) | A session has one owner at a time, and its executor knows no protocol |
 | [PRAGMAs](pragmas.md) | None outlasts its request, unless its connection is pinned or its token is a schema tool's |
 | [Schemas](schemas.md) | Tenants share by what their schemas say: root pages, statistics and tables are looked up on demand |
 | [Statements](statements.md) | One connection serves all schemas, statements are kept by their form, and plans by classes of arguments |
