@@ -242,7 +242,7 @@ func BenchmarkFront(b *testing.B) {
 	router.New(router.Config{Peers: network.Start("w"), Local: routerFunc(echoLength)}).Listen()
 	front := router.New(router.Config{Peers: network.Start("front")})
 	front.SetHomes(placement.Apart("w"))
-	r := newRig(b, front.Serve)
+	r := newRig(b, nil, func(c *Config) { c.Router = front })
 	bearer, _ := r.Tokens.Issue(0, token.Claims{Tenant: "acme"})
 	request := fmt.Appendf(nil, "POST /db/acme/v2/pipeline HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n"+
 		"Content-Type: application/json\r\nContent-Length: 2000\r\n\r\n%-2000s", bearer,
