@@ -64,6 +64,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Tokens](tokens.md) | Signed and checked by any worker, revoked by an epoch; named ones have scopes |
 | [Revocations that outlast storage](endings.md) | Every node keeps them on its own disk, and tells the others |
 | [Refusals](refusals.md) | Inside a transaction every refusal comes in a 200, by a mark on the baton |
+| [A typed call](typed-calls.md) | A header that each process reads once, and types that know no encoding. Nothing changes on the wire |
 | [Clients that are refused by default](refused-clients.md) | One table knows them by their decoded requests, and an operator can lift each refusal |
 | [A URL for each transaction](transaction-urls.md) | `base_url` names it, or else the client that needs that is refused. Only the writer says that it was rolled back |
 | [Admission](admission.md) | Cores, memory and disk are shared by tenant |

@@ -44,3 +44,15 @@ func compare(t *testing.T, table, found []string, what string) {
 		}
 	}
 }
+
+func TestEachClientsFaultIsOnItsPage(t *testing.T) {
+	var pages string
+	for _, file := range glob(t, "../docs/applications/clients/*.md") {
+		pages += read(t, file)
+	}
+	for _, e := range journalEntries(t) {
+		if e.status == statusClient && !strings.Contains(pages, "/"+e.name+".md") {
+			t.Errorf("no client's page in the manual lists %s", e.name)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package hrana
 import (
 	"bytes"
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"paddock/internal/base/sqlcall"
@@ -45,4 +46,11 @@ func FuzzSpacesChangeNoHeader(f *testing.F) {
 			t.Errorf("%s has the header %+v, and with spaces %+v", text, want, got)
 		}
 	})
+}
+
+func BenchmarkReadHeader(b *testing.B) {
+	body := []byte(`{"requests":[` + strings.Repeat(`{"type":"execute","stmt":{"sql":"SELECT balance FROM accounts WHERE id = 7"}},`, 25) + `{"type":"close"}]}`)
+	for b.Loop() {
+		ReadHeader(body)
+	}
 }

@@ -24,7 +24,7 @@ func NewGuard(call *sqlcall.Call, policy Policy, tenant string) Guard {
 }
 
 // Client returns the request's.
-func (g Guard) Client() *Client {
+func (g *Guard) Client() *Client {
 	if g.client == nil {
 		return unknown
 	}
@@ -40,7 +40,7 @@ type Statement struct {
 }
 
 // Check returns the refusal of a statement, or nil. A ROLLBACK is never refused.
-func (g Guard) Check(s Statement) error {
+func (g *Guard) Check(s Statement) error {
 	if g.client == nil || sqltext.Classify(s.SQL) == sqltext.Rollback {
 		return nil
 	}
@@ -52,12 +52,12 @@ func (g Guard) Check(s Statement) error {
 
 // Bars says whether the call would open a stream for a client that is refused. That must get no baton, with which its
 // next call might pass for another client's.
-func (g Guard) Bars() bool {
+func (g *Guard) Bars() bool {
 	return g.client != nil && len(g.call.Baton) == 0 && g.enforce(g.client.everything) != nil
 }
 
 // CascadeError returns the error for a statement of that kind in which a foreign key's action would change a row, or nil if it may.
-func (g Guard) CascadeError(kind sqltext.Kind) error {
+func (g *Guard) CascadeError(kind sqltext.Kind) error {
 	if g.client == nil || g.client.cascades == nil || !kind.Writes() || !isWriteBatch(g.call) {
 		return nil
 	}
@@ -65,7 +65,7 @@ func (g Guard) CascadeError(kind sqltext.Kind) error {
 }
 
 // CheckRow refuses a row that the client would read wrongly.
-func (g Guard) CheckRow(values []sqlcall.Value) error {
+func (g *Guard) CheckRow(values []sqlcall.Value) error {
 	if g.client == nil || g.client.integers == nil || !slices.ContainsFunc(values, func(v sqlcall.Value) bool { return v.Type == sqlcall.Integer && inexact(v.Int) }) {
 		return nil
 	}
@@ -73,7 +73,7 @@ func (g Guard) CheckRow(values []sqlcall.Value) error {
 }
 
 // Withhold takes from an effect a rowid that the client would read wrongly. By then it is too late to refuse the insert.
-func (g Guard) Withhold(e sqlcall.Effect) sqlcall.Effect {
+func (g *Guard) Withhold(e sqlcall.Effect) sqlcall.Effect {
 	if g.client != nil && e.Inserted && inexact(e.RowID) && g.enforce(g.client.integers) != nil {
 		e.Inserted = false
 	}
@@ -83,7 +83,7 @@ func (g Guard) Withhold(e sqlcall.Effect) sqlcall.Effect {
 func inexact(n int64) bool { return n > 1<<53 || n < -1<<53 }
 
 // enforce takes a rule that covers the call, or nil.
-func (g Guard) enforce(rule *Rule) error {
+func (g *Guard) enforce(rule *Rule) error {
 	if rule != nil && g.policy != nil && g.policy.Refuses(rule, g.tenant) {
 		return rule.statementError()
 	}

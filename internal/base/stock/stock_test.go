@@ -93,7 +93,7 @@ func TestThePolicyHearsOnlyOfCallsThatARuleCovers(t *testing.T) {
 		g.Check(Statement{SQL: []byte("SELECT :a, :a"), Positional: 1}),
 		g.CascadeError(sqltext.Modify),
 		g.CheckRow([]sqlcall.Value{{Type: sqlcall.Integer, Int: -1 << 53}, {Type: sqlcall.Float, Float: 1e300}}),
-		NewGuard(decoded(t, `{"batch":{"steps":[`+rust+`]}}`), &asked, "acme").Check(Statement{SQL: []byte("ROLLBACK;")}),
+		new(NewGuard(decoded(t, `{"batch":{"steps":[`+rust+`]}}`), &asked, "acme")).Check(Statement{SQL: []byte("ROLLBACK;")}),
 	} {
 		if err != nil || len(asked) > 0 {
 			t.Fatal(err, asked)

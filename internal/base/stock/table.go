@@ -25,7 +25,7 @@ type Client struct {
 
 	sends func(*sqlcall.Call) bool
 	// check returns the refusal of a statement that would otherwise run.
-	check func(Guard, Statement) error
+	check func(*Guard, Statement) error
 	// The rules for all of its SQL, for a foreign key's action in a write batch, and for integers beyond a float's precision.
 	everything, cascades, integers *Rule
 }
@@ -134,7 +134,7 @@ var (
 		`half of it. Use an ordinary client. If this is another client, update it, or add "client": "ITS NAME" to each request's JSON`)
 )
 
-func checkTursoSync(g Guard, s Statement) error {
+func checkTursoSync(g *Guard, s Statement) error {
 	switch {
 	case beginsPush(s.SQL):
 		return errPush
@@ -150,7 +150,7 @@ func likeLibSQL(c *sqlcall.Call) bool { return c.Traits&sqlcall.NullIndex != 0 }
 var errSwappedLimit = sqlcall.NewError("SQLITE_MISUSE", "the libsql package would run this statement's LIMIT a, b with its numbers swapped: write LIMIT b OFFSET a")
 
 // checkLibSQL stops a statement that the library would next print anew with LIMIT a OFFSET b. It leaves only a CREATE TABLE as it is.
-func checkLibSQL(_ Guard, s Statement) error {
+func checkLibSQL(_ *Guard, s Statement) error {
 	if s.Described && sqltext.HasCommaLimit(s.SQL) && !sqltext.Starts(s.SQL, "create", "table") &&
 		!sqltext.Starts(s.SQL, "create", "temp", "table") && !sqltext.Starts(s.SQL, "create", "temporary", "table") {
 		return errSwappedLimit
@@ -171,7 +171,7 @@ func likeServerless(c *sqlcall.Call) bool {
 }
 
 // checkServerless refuses arguments whose names may be lost. Its cursors may drop any name, even ?2, and its batches those that are numbers.
-func checkServerless(g Guard, s Statement) error {
+func checkServerless(g *Guard, s Statement) error {
 	if s.Positional < 2 {
 		return nil
 	}
