@@ -12,4 +12,4 @@ In a tenant with an index on an expression, a transaction that had only sent `BE
 
 **Fix** A stream that has kept its connection since before the level rose goes on [without the unchecked indexes](unchecked-index-answers-during-mend.md), or first waits for the mend if it may need one.
 
-**Test** `TestATransactionThatHasOnlyBegunOutlastsTheLevel`.
+**Test** `TestATransactionFromBeforeTheFourthLevelCommitsAndIsRepaired`.

@@ -94,6 +94,24 @@ func TestAnIndexWithLikeIsRepairedOnceMoreAtTheFourthLevel(t *testing.T) {
 	}
 }
 
+func TestATransactionFromBeforeTheFourthLevelCommitsAndIsRepaired(t *testing.T) {
+	const insert = "INSERT INTO t VALUES ('LOAN-1', 1);"
+	for name, test := range map[string]struct{ schema, before, after string }{
+		"it has only begun": {strings.Replace(loans, "UNIQUE ", "", 1), "BEGIN", insert},
+		"it has written":    {loans, heedCase + "BEGIN;" + insert, ""},
+		"it made the index": {"CREATE TABLE other(a)", heedCase + "BEGIN;" + loans + insert, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			leveltest.AtOldest(t)
+			tn := newTenant(t, newConverter(t), test.schema)
+			s := tn.stream().script(test.before)
+			level.Saw(level.Fourth)
+			s.script(test.after + "COMMIT")
+			tn.repaired(t).want("SELECT n, integrity_check = 'ok' FROM t, pragma_integrity_check WHERE n = 1 AND kind LIKE 'loan%'", "1,1")
+		})
+	}
+}
+
 // A release that computed pow otherwise has left a row out, or put another value in, and the other setting would explain each.
 func TestNoSettingOfLikeHidesAWrongEntry(t *testing.T) {
 	leveltest.AtOldest(t)
