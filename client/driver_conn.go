@@ -14,7 +14,8 @@ import (
 // [driver.ErrBadConn], so no call here returns it.
 type driverConn struct {
 	session *Session
-	tx      *Tx // nil outside a transaction that BeginTx began
+	tx      *Tx  // nil outside a transaction that BeginTx began
+	altered bool // a script has failed, perhaps before it could set its PRAGMAs back
 }
 
 var (
@@ -33,8 +34,8 @@ func (c *driverConn) runner() runner {
 }
 
 // IsValid is asked when the connection returns to its pool. One that is in a transaction is closed, which
-// rolls that back: the statements of its next users would join it, and never commit.
-func (c *driverConn) IsValid() bool { return c.session.autocommits() }
+// rolls that back: the statements of its next users would join it, and never commit. So is one that may have kept a PRAGMA.
+func (c *driverConn) IsValid() bool { return c.session.autocommits() && !c.altered }
 
 func (c *driverConn) Ping(ctx context.Context) error {
 	_, err := c.runner().Exec(ctx, "SELECT 1")
@@ -48,7 +49,9 @@ func (c *driverConn) Close() error {
 
 func (c *driverConn) ExecContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Result, error) {
 	if len(args) == 0 && isScript(query) {
-		return driver.ResultNoRows, c.refuseOpen(ctx, c.runner().Script(ctx, query))
+		err := c.runner().Script(ctx, query)
+		c.altered = c.altered || err != nil && hasPragma([]byte(query))
+		return driver.ResultNoRows, c.refuseOpen(ctx, err)
 	}
 	result, err := c.runner().Exec(ctx, query, arguments(args)...)
 	return driverResult{result}, c.refuseOpen(ctx, err)

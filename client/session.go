@@ -40,7 +40,7 @@ func (db *DB) Session() *Session {
 		if keyOf(ctx) != "" {
 			return nil, 0, errSessionKey
 		}
-		if !bytes.Contains(bytes.ToLower(request), []byte("pragma")) {
+		if !hasPragma(request) {
 			return s.send(ctx, ordinary, request)
 		}
 		start := pinned
@@ -53,6 +53,8 @@ func (db *DB) Session() *Session {
 	}
 	return s
 }
+
+func hasPragma(text []byte) bool { return bytes.Contains(bytes.ToLower(text), []byte("pragma")) }
 
 func (s *Session) send(ctx context.Context, start opening, requests ...[]byte) (*hrana.Reply, uint64, error) {
 	if s.ended != nil {

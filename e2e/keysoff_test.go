@@ -57,6 +57,8 @@ func TestAPoolTurnsKeysOffOnlyWithinACallOrWithASchemaToolsToken(t *testing.T) {
 		s.executes(application, keysOff, "--rebuild")
 		s.executes(application, keysOff+";"+replaceParent, "--rebuild")
 		s.executes(application, keysOff+";"+replaceParent+";"+keysOn, "")
+		s.executes(application, keysOff+"; SELECT nonsense;"+keysOn, "nonsense")
+		s.executes(application, "INSERT INTO c VALUES (404)", "FOREIGN KEY") // the pool's next user has keys on
 
 		named := s.terminal().Prints("^paddock-admin-n", "token create --scope sql,rebuild", tenant)
 		for _, token := range []string{s.terminal().Prints("^ey", "tenant token --rebuild", tenant), named} {

@@ -24,6 +24,9 @@ So the tenant remembers nothing, and no client's PRAGMA binds another. It costs 
 | Ignore the notes that exist | A tool whose `OFF` a writer of 0.5.0 took would cascade after a move |
 | Let the tool's own `ON` end such a note | [An application with the same token sends the same](bugs/shared-named-token-ends-note.md). Only the operator's PRAGMA clears one |
 
+A reviewer (a model) then found two ways in which keys stayed off. An `ON` inside the request's transaction, where it does nothing, had counted as putting them back. It no longer does.
+And a script may fail before its `ON`. To turn keys on then would let a program cascade that sends only the rest, so they stay off on that stream, as in SQLite. Our driver's pool closes such a connection.
+
 ## Beside release 0.5.0
 
 A writer of 0.5.0 counts on a note, and ours leaves none. So a tool's token must never run there. Our first plan was to make such tokens only at level 4.

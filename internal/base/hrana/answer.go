@@ -137,7 +137,7 @@ func (a *Answer) EndSteps() {
 // sends the highest one back, even after its pool has dropped its baton. Other clients ignore it.
 func (a *Answer) Mark(n uint64) {
 	if !a.cursor && bytes.HasPrefix(bytes.TrimPrefix(a.buf[a.requestAt:], []byte(",")), []byte(`{"type":"ok"`)) {
-		a.buf = append(strconv.AppendUint(append(a.buf[:len(a.buf)-len("}}}")], `,"replication_index":`...), n, 10), "}}}"...)
+		a.buf = append(strconv.AppendUint(append(a.buf[:len(a.buf)-len("}}}")], `,"replication_index":"`...), n, 10), `"}}}`...)
 	}
 }
 

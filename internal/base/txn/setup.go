@@ -40,6 +40,9 @@ func (u *Setup) follow(s *Statement) {
 			u.inspectedAt = s.At
 			return
 		}
+		if name == KeysOff.Pragma() && u.meant.Inside() { // where it does nothing
+			return
+		}
 		if u.setAt == nil {
 			u.setAt = map[string]Position{}
 		}

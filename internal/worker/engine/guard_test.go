@@ -19,6 +19,7 @@ func TestNoSwitchOutlastsItsRequest(t *testing.T) {
 	const dump = "BEGIN TRANSACTION; CREATE TABLE d(a); INSERT INTO d VALUES(1); COMMIT;"
 	for _, script := range []string{
 		keysOff, keysOff + "SELECT 1", keysOff + reload, keysOff + dump, keysOff + "BEGIN", keysOff + keysOn + keysOff + reload,
+		keysOff + "BEGIN;" + reload + keysOn + "COMMIT", // where the ON does nothing
 		legacyOn, legacyOn + "ALTER TABLE p RENAME TO q", "PRAGMA recursive_triggers=ON;" + reload, "BEGIN; PRAGMA ignore_check_constraints=ON;" + reload + "COMMIT",
 	} {
 		for _, after := range [][]object{{closeStream}, {}, {getAutocommit}, {execute("DELETE FROM p")}} {
