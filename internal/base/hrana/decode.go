@@ -142,6 +142,8 @@ func (d *decoder) body(cursor bool) {
 			d.out.MayClose = d.bool()
 		case string(name) == "client" && d.peek() == '"':
 			d.out.Named = len(d.string()) > 0
+		case cursor && string(name) == "text_as_base64":
+			d.out.TakesRawText = d.bool()
 		case string(name) == "pinned":
 			d.out.Pinned = d.bool()
 		case cursor && string(name) == "batch":
@@ -420,6 +422,10 @@ func (d *decoder) value() (v sqlcall.Value) {
 		d.require(f.number != nil, "value")
 		v.Float, _ = strconv.ParseFloat(string(f.number), 64) // 1e999 is how infinity is written
 	case sqlcall.Text:
+		if f.text == nil && f.encoded != nil && d.out != nil && d.out.TakesRawText { // a reply has no out
+			v.Bytes, d.out.HasRawText = d.blob(f.encoded), true
+			break
+		}
 		d.require(f.text != nil, "value")
 		v.Bytes = f.text
 	case sqlcall.Blob:

@@ -49,6 +49,10 @@ func appendValue(b []byte, v *sqlcall.Value) []byte {
 	case sqlcall.Float:
 		b = appendFloat(append(b, `{"type":"float","value":`...), v.Float)
 	case sqlcall.Text:
+		if v.Raw {
+			b = append(appendBase64(append(b, `{"type":"text","base64":"`...), v.Bytes), '"')
+			break
+		}
 		b = jsonstr.Append(append(b, `{"type":"text","value":`...), v.Bytes)
 	case sqlcall.Blob:
 		b = append(appendBase64(append(b, `{"type":"blob","base64":"`...), v.Bytes), '"')

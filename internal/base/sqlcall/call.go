@@ -12,12 +12,14 @@ type Call struct {
 
 // Options are what a call says besides its baton and its requests.
 type Options struct {
-	Cursor   bool   // it asks for one
-	MayClose bool   // its sender can't tell yet whether a close comes next: see [Call.Foresee]
-	Pinned   bool   // its sender declares that it never goes on with another stream, so its PRAGMAs may outlast the request
-	Named    bool   // its sender has named itself, and so is no stock client
-	Traits   Fields // of NullBaton, NullIndex and Reordered, those that it has
-	Echo     uint64 // the highest replication_index that its connection has been given
+	Cursor       bool   // it asks for one
+	MayClose     bool   // its sender can't tell yet whether a close comes next: see [Call.Foresee]
+	Pinned       bool   // its sender declares that it never goes on with another stream, so its PRAGMAs may outlast the request
+	Named        bool   // its sender has named itself, and so is no stock client
+	TakesRawText bool   // it is a cursor whose sender can read [Value.Raw]
+	HasRawText   bool   // one of its arguments is raw
+	Traits       Fields // of NullBaton, NullIndex and Reordered, those that it has
+	Echo         uint64 // the highest replication_index that its connection has been given
 }
 
 // A RequestType says what a Request asks for.
@@ -93,6 +95,7 @@ const (
 // A Value holds the field that its type names. For Text and Blob that is Bytes, which is never nil.
 type Value struct {
 	Type  ValueType
+	Raw   bool // it is text that travels in base64, so it needn't be UTF-8
 	Int   int64
 	Float float64
 	Bytes []byte

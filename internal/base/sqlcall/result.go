@@ -2,7 +2,9 @@ package sqlcall
 
 import (
 	"encoding/json"
+	"slices"
 	"strconv"
+	"unicode/utf8"
 
 	"paddock/internal/base/jsonstr"
 )
@@ -65,18 +67,27 @@ func (c Columns) List() (all []Column) {
 	return all
 }
 
+// WithRawText returns a copy of a row, in which each text that isn't valid UTF-8 is raw.
+func WithRawText(values []Value) []Value {
+	values = slices.Clone(values)
+	for i := range values {
+		values[i].Raw = values[i].Type == Text && !utf8.Valid(values[i].Bytes)
+	}
+	return values
+}
+
 // RowBytes returns how many bytes a row's texts and blobs take as JSON. The rest is a few dozen for each value.
 // It fails if JSON can't carry the row unchanged.
 func RowBytes(values []Value) (size int, _ error) {
 	for i := range values {
-		switch v := &values[i]; v.Type {
-		case Text:
+		switch v := &values[i]; {
+		case v.Type == Text && !v.Raw:
 			length, valid := jsonstr.EscapedLen(v.Bytes)
 			if !valid {
 				return 0, NewError("SQLITE_MISMATCH", "column "+strconv.Itoa(i+1)+" of the result has text that isn't valid UTF-8: CAST it AS BLOB to read its bytes")
 			}
 			size += length
-		case Blob:
+		case v.Type == Blob || v.Raw:
 			size += len(v.Bytes) * 4 / 3
 		}
 	}

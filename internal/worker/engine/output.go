@@ -6,6 +6,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/level"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/stock"
 )
@@ -36,6 +37,10 @@ func (o *output) Row(values []sqlcall.Value) error {
 		return err
 	}
 	more, err := sqlcall.RowBytes(values)
+	if err != nil && o.call.TakesRawText && level.Has(level.Fourth) {
+		values = sqlcall.WithRawText(values)
+		more, err = sqlcall.RowBytes(values)
+	}
 	if err != nil {
 		return err
 	}

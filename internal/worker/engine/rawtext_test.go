@@ -1,0 +1,32 @@
+package engine_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"paddock/internal/base/level"
+	"paddock/internal/base/level/leveltest"
+)
+
+func TestTextThatIsNotUTF8TravelsOnlyInACursorThatAsksOnceTheLevelAllows(t *testing.T) {
+	leveltest.AtOldest(t)
+	tn := newTenant(t, newEngine(t), "CREATE TABLE t AS SELECT CAST(x'ff' AS TEXT) AS a")
+	const read, send = `"SELECT a, 'b' FROM t"`, `"SELECT count(*) FROM t WHERE a = ?","args":[{"type":"text","base64":"/w"}]`
+	check := func(asks bool, statement, want string) {
+		t.Helper()
+		req := tn.request("", fmt.Appendf(nil, `{"text_as_base64":%t,"batch":{"steps":[{"stmt":{"sql":%s}}]}}`, asks, statement))
+		req.Cursor = true
+		answer, _, err := tn.Serve(t.Context(), req, nil)
+		if got := fmt.Sprint(string(answer), err); !strings.Contains(got, want) {
+			t.Errorf("%s gives %s, want %s", statement, got, want)
+		}
+	}
+	check(true, read, "SQLITE_MISMATCH")
+	check(true, send, "upgrade")
+	level.Saw(level.Fourth)
+	check(true, read, `[{"type":"text","base64":"/w"},{"type":"text","value":"b"}]`)
+	check(true, send, `[{"type":"integer","value":"1"}]`)
+	check(false, read, "SQLITE_MISMATCH")
+	check(false, send, "value")
+}
