@@ -1,0 +1,126 @@
+#include "name.h"
+
+#include <arpa/inet.h>
+#include <curl/curl.h>
+#include <sqlite3.h>
+#include <stdlib.h>
+#include <string.h>
+
+#define SCHEME "paddock:"
+#define ALPHANUMERIC "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789"
+
+enum { DEFAULT_TIMEOUT_S = 60, MAX_TIMEOUT_S = 7 * 24 * 3600 };
+
+const char *name_find(const char *filename) {
+    if (!filename) return NULL;
+    if (strncmp(filename, "file:", strlen("file:")) == 0) filename += strlen("file:");
+    for (const char *part = filename;; part++) {
+        if (sqlite3_strnicmp(part, SCHEME, strlen(SCHEME)) == 0) return part + strlen(SCHEME);
+        part = strchr(part, '/');
+        if (!part) return NULL;
+    }
+}
+
+static bool made_of(const char *text, const char *letters) {
+    return *text && !text[strspn(text, letters)];
+}
+
+static bool is_loopback(const char *authority) {
+    char host[INET_ADDRSTRLEN + 1];
+    struct in_addr address;
+    sqlite3_snprintf(sizeof host, host, "%.*s", (int)strcspn(authority, ":"), authority);
+    if (inet_pton(AF_INET, host, &address) == 1)
+        return ntohl(address.s_addr) >> 24 == IN_LOOPBACKNET;
+    return strcmp(host, "localhost") == 0 || strncmp(authority, "[::1]", strlen("[::1]")) == 0;
+}
+
+static bool replace(char **field, const char *value) {
+    sqlite3_free(*field);
+    *field = sqlite3_mprintf("%s", value);
+    return *field != NULL;
+}
+
+static bool set_option(struct name *n, bool *tls, const char *key, const char *value) {
+    if (strcmp(key, "token") == 0) return replace(&n->token, value);
+    if (strcmp(key, "ca_file") == 0) return replace(&n->ca_file, value);
+    if (strcmp(key, "server_functions") == 0) return replace(&n->server_functions, value);
+    if (strcmp(key, "tls") == 0) {
+        *tls = strcmp(value, "0") != 0;
+        return !*tls || strcmp(value, "1") == 0;
+    }
+    if (strcmp(key, "mode") == 0) {
+        n->read_only = strcmp(value, "ro") == 0;
+        return n->read_only || strcmp(value, "rw") == 0 || strcmp(value, "rwc") == 0;
+    }
+    if (strcmp(key, "request_timeout") == 0) {
+        n->timeout_s = made_of(value, "0123456789") ? strtol(value, NULL, 10) : 0;
+        return n->timeout_s > 0 && n->timeout_s <= MAX_TIMEOUT_S;
+    }
+    return false;
+}
+
+// No message here may quote a value, since that may be a token.
+static int parse_options(struct name *n, bool *tls, char *options, struct failure *f) {
+    while (options && *options) {
+        char *value = strsep(&options, "&");
+        const char *key = strsep(&value, "=");
+        char *plain = value ? curl_easy_unescape(NULL, value, 0, NULL) : NULL;
+        bool known = plain && set_option(n, tls, key, plain);
+        curl_free(plain);
+        if (!known) {
+            return fail(f, SQLITE_CANTOPEN,
+                        "paddock: the option \"%.16s\" is unknown or has a wrong value. There are "
+                        "token, tls=0|1, ca_file, mode=ro|rw, request_timeout and server_functions",
+                        key);
+        }
+    }
+    return SQLITE_OK;
+}
+
+static int parse(struct name *n, char *options, struct failure *f) {
+    char *tenant = strsep(&options, "?");
+    size_t slashes = strspn(tenant, "/"); // a path that was made absolute has only one
+    tenant += slashes;
+    const char *host = strsep(&tenant, "/");
+    if (slashes < 1 || slashes > 2 || !made_of(host, ALPHANUMERIC ".-_:[]") || !tenant ||
+        !made_of(tenant, ALPHANUMERIC ".-_@") || *tenant == '.') {
+        return fail(f, SQLITE_CANTOPEN, "paddock: a tenant's name is paddock://HOST:PORT/TENANT");
+    }
+    bool tls = !is_loopback(host);
+    if (parse_options(n, &tls, options, f)) return f->code;
+    const char *usual = getenv("PADDOCK_TOKEN");
+    if (!n->token && usual) replace(&n->token, usual);
+    if (!n->token || !made_of(n->token, ALPHANUMERIC ".-_~+/=")) {
+        return fail(f, SQLITE_CANTOPEN,
+                    "paddock: no valid token: add ?token=TOKEN to the name, or set PADDOCK_TOKEN");
+    }
+    if (n->ca_file && !tls) return fail(f, SQLITE_CANTOPEN, "paddock: ca_file needs tls=1");
+    n->url = sqlite3_mprintf("%s://%s/db/%s/", tls ? "https" : "http", host, tenant);
+    n->display = sqlite3_mprintf(SCHEME "//%s/%s", host, tenant);
+    return n->url && n->display ? SQLITE_OK : fail(f, SQLITE_NOMEM, "out of memory");
+}
+
+int name_parse(struct name *n, const char *rest, struct failure *f) {
+    *n = (struct name){.timeout_s = DEFAULT_TIMEOUT_S};
+    char *copy = strdup(rest);
+    int rc = copy ? parse(n, copy, f) : fail(f, SQLITE_NOMEM, "out of memory");
+    free(copy);
+    return rc;
+}
+
+void name_free(struct name *n) {
+    sqlite3_free(n->url);
+    sqlite3_free(n->display);
+    sqlite3_free(n->token);
+    sqlite3_free(n->ca_file);
+    sqlite3_free(n->server_functions);
+}
+
+bool name_leaves_to_server(const struct name *n, const char *function) {
+    for (const char *at = n->server_functions; at && *at; at += strspn(at, ",")) {
+        size_t size = strcspn(at, ",");
+        if (size == strlen(function) && sqlite3_strnicmp(at, function, (int)size) == 0) return true;
+        at += size;
+    }
+    return false;
+}

@@ -1,0 +1,25 @@
+// The names by which a program opens a tenant: paddock://HOST[:PORT]/TENANT[?OPTIONS].
+#pragma once
+
+#include <stdbool.h>
+
+#include "failure.h"
+
+struct name {
+    char *url;     // of the tenant, with its last slash
+    char *display; // the name without its options, so without its token
+    char *token, *ca_file, *server_functions;
+    long timeout_s;
+    bool read_only;
+};
+
+// Returns what follows "paddock:" in a name that is meant for Paddock, and otherwise NULL. Since
+// frameworks make a name into an absolute path or a URI, a folder or "file:" may come first.
+const char *name_find(const char *filename);
+
+// Reads what name_find has returned. Call name_free even if it fails.
+int name_parse(struct name *n, const char *rest, struct failure *f);
+void name_free(struct name *n);
+
+// Says whether the option server_functions has this name.
+bool name_leaves_to_server(const struct name *n, const char *function);

@@ -1,0 +1,136 @@
+#include "request.h"
+
+#include <stdlib.h>
+#include <string.h>
+
+#include "text.h"
+
+static void word(yajl_gen g, const char *text) {
+    yajl_gen_string(g, (const unsigned char *)text, strlen(text));
+}
+
+static void field(yajl_gen g, const char *key, const char *text) {
+    word(g, key);
+    word(g, text);
+}
+
+static void flag(yajl_gen g, const char *key) {
+    word(g, key);
+    yajl_gen_bool(g, true);
+}
+
+static void object(yajl_gen g, const char *key) {
+    word(g, key);
+    yajl_gen_map_open(g);
+}
+
+static void array(yajl_gen g, const char *key) {
+    word(g, key);
+    yajl_gen_array_open(g);
+}
+
+static bool base64(yajl_gen g, const unsigned char *bytes, size_t size) {
+    unsigned char *text = malloc(size * 4 / 3 + 1);
+    if (!text) return false;
+    word(g, "base64");
+    yajl_gen_string(g, text, base64_encode(text, bytes, size));
+    free(text);
+    return true;
+}
+
+static bool string(yajl_gen g, sqlite3_value *v, bool is_text) {
+    const unsigned char *bytes = is_text ? sqlite3_value_text(v) : sqlite3_value_blob(v);
+    size_t size = (size_t)sqlite3_value_bytes(v);
+    if (!bytes && (is_text || size)) return false;
+    field(g, "type", is_text ? "text" : "blob");
+    if (!is_text || !is_utf8(bytes, size)) return base64(g, bytes, size);
+    word(g, "value");
+    yajl_gen_string(g, bytes, size);
+    return true;
+}
+
+static bool argument(yajl_gen g, sqlite3_value *v) {
+    char number[NUMBER_BYTES];
+    int type = v ? sqlite3_value_type(v) : SQLITE_NULL;
+    yajl_gen_map_open(g);
+    if (type == SQLITE_NULL) {
+        field(g, "type", "null");
+    } else if (type == SQLITE_INTEGER) {
+        field(g, "type", "integer");
+        field(g, "value", sqlite3_snprintf(sizeof number, number, "%lld", sqlite3_value_int64(v)));
+    } else if (type == SQLITE_FLOAT) {
+        format_float(number, sqlite3_value_double(v));
+        field(g, "type", "float");
+        word(g, "value");
+        yajl_gen_number(g, number, strlen(number));
+    } else if (!string(g, v, type == SQLITE_TEXT)) {
+        return false;
+    }
+    yajl_gen_map_close(g);
+    return true;
+}
+
+static void counter_step(yajl_gen g, const char *sql, bool only_after_error) {
+    yajl_gen_map_open(g);
+    if (only_after_error) {
+        object(g, "condition");
+        field(g, "type", "error");
+        word(g, "step");
+        yajl_gen_integer(g, STEP_STATEMENT);
+        yajl_gen_map_close(g);
+    }
+    object(g, "stmt");
+    field(g, "sql", sql);
+    yajl_gen_map_close(g);
+    yajl_gen_map_close(g);
+}
+
+static bool cursor(yajl_gen g, const struct request *r) {
+    flag(g, "text_as_base64");
+    object(g, "batch");
+    array(g, "steps");
+    yajl_gen_map_open(g);
+    object(g, "stmt");
+    field(g, "sql", r->sql);
+    array(g, "args");
+    for (int i = 0; i < r->argument_count; i++) {
+        if (!argument(g, r->arguments[i])) return false;
+    }
+    yajl_gen_array_close(g);
+    yajl_gen_map_close(g);
+    yajl_gen_map_close(g);
+    if (r->kind == SQL_CHANGE) {
+        counter_step(g, "SELECT total_changes()", false);
+        counter_step(g, "SELECT changes()", true);
+        counter_step(g, "SELECT last_insert_rowid()", true);
+    }
+    yajl_gen_array_close(g);
+    yajl_gen_map_close(g);
+    return true;
+}
+
+static void pipeline(yajl_gen g, const struct request *r) {
+    array(g, "requests");
+    yajl_gen_map_open(g);
+    field(g, "type", r->type == REQUEST_DESCRIBE ? "describe" : "close");
+    if (r->sql) field(g, "sql", r->sql);
+    yajl_gen_map_close(g);
+    yajl_gen_array_close(g);
+}
+
+yajl_gen request_encode(const struct request *r, const char *baton) {
+    yajl_gen g = yajl_gen_alloc(NULL);
+    if (!g) return NULL;
+    yajl_gen_map_open(g);
+    if (baton) field(g, "baton", baton); // it must come first
+    field(g, "client", "paddock-sqlite");
+    flag(g, "pinned");
+    if (r->type != REQUEST_RUN) {
+        pipeline(g, r);
+    } else if (!cursor(g, r)) {
+        yajl_gen_free(g);
+        return NULL;
+    }
+    yajl_gen_map_close(g);
+    return g;
+}

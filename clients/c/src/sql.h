@@ -1,0 +1,48 @@
+// Reads as much of SQL as the library must know without asking the server: where a statement ends,
+// what kind it is, and which parameters and functions it names.
+#pragma once
+
+#include <stdbool.h>
+#include <stddef.h>
+
+enum token_type { TOKEN_END, TOKEN_WORD, TOKEN_QUOTED, TOKEN_PARAMETER, TOKEN_OTHER };
+
+struct token {
+    enum token_type type;
+    const char *text;
+    size_t size;
+};
+
+// A scanner reads up to a NUL, and no more than left bytes.
+struct scanner {
+    const char *at;
+    size_t left;
+};
+
+// Returns the next token that is neither space nor a comment.
+struct token sql_next(struct scanner *s);
+
+// These compare without regard to case. Only token_names looks inside quotes.
+bool token_is(struct token t, const char *text);
+bool token_names(struct token t, const char *name);
+
+enum sql_kind {
+    SQL_NONE,
+    SQL_QUERY,
+    SQL_EXPLAIN,
+    SQL_EXPLAIN_PLAN,
+    SQL_CHANGE, // INSERT, UPDATE or DELETE
+    SQL_DEFINE, // CREATE, DROP, ALTER, or a BEGIN that takes the write turn
+    SQL_OTHER,
+};
+
+// Moves the scanner past the first statement and its semicolon. Empty statements are skipped.
+// Returns false if it had no memory.
+bool sql_cut(struct scanner *s);
+enum sql_kind sql_classify(struct scanner s);
+bool sql_may_give_rows(struct scanner s, enum sql_kind kind);
+
+// Says whether the statement may call a function with so many arguments, or any number if that is
+// -1.
+bool sql_calls(struct scanner s, const char *name, int arguments);
+bool sql_collates(struct scanner s, const char *name);

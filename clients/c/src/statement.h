@@ -1,0 +1,40 @@
+// A statement of a tenant. Its first step runs it at the server and takes the whole result, so
+// statements may interleave, and a request can be sent again whenever it fails.
+#pragma once
+
+#include "connection.h"
+
+struct statement {
+    struct registered entry;
+    sqlite3_stmt *handle;
+    struct connection *connection;
+    struct statement *next, *previous;
+    char *sql;
+    enum sql_kind kind;
+    bool may_give_rows;
+
+    // The row is SELECT ? AS name, ... on the shadow. It holds the current row's values, so SQLite
+    // itself converts them. It is NULL if there are no columns.
+    sqlite3_stmt *row;
+    struct column *columns;
+    int column_count;
+    bool has_columns;
+    bool described, read_only;
+
+    bool running;
+    struct spool rows;
+    long long rows_left, started_ns;
+
+    struct failure failure; // of the last step, until a reset
+    struct failure unheard; // of a description, which the next step reports
+};
+
+// Returns NULL for a statement of a local database.
+struct statement *statement_of(sqlite3_stmt *handle);
+
+// Asks the server what the statement gives, unless it has told. It needs the connection's mutex.
+void statement_describe(struct statement *s);
+
+// This is sqlite3_prepare_v2. Without check, it never asks the server.
+int statement_prepare(struct connection *c, const char *sql, int size, bool check,
+                      sqlite3_stmt **handle, const char **tail);

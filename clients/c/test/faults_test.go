@@ -1,0 +1,179 @@
+package test
+
+import (
+	"bytes"
+	"encoding/pem"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+// A fault is given a request's body, and the proxy's answer to it. It answers in the proxy's place.
+type fault func(w http.ResponseWriter, request, answer []byte)
+
+func pass(w http.ResponseWriter, _, answer []byte) { _, _ = w.Write(answer) }
+
+// gateway returns a server in front of the proxy, which has yet to be started.
+func (r *rig) gateway(answer fault) *httptest.Server {
+	s := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		body, _ := io.ReadAll(req.Body)
+		onward, _ := http.NewRequestWithContext(req.Context(), req.Method, r.proxy+req.URL.Path, bytes.NewReader(body))
+		onward.Header = req.Header
+		resp, err := http.DefaultClient.Do(onward)
+		if err != nil {
+			panic(http.ErrAbortHandler)
+		}
+		defer resp.Body.Close()
+		got, _ := io.ReadAll(resp.Body)
+		if resp.StatusCode != http.StatusOK {
+			w.WriteHeader(resp.StatusCode)
+			_, _ = w.Write(got)
+			return
+		}
+		answer(w, body, got)
+	}))
+	s.Config.ErrorLog = log.New(io.Discard, "", 0)
+	r.Cleanup(s.Close)
+	return s
+}
+
+// through returns acme's name at a new gateway.
+func (r *rig) through(answer fault) string {
+	s := r.gateway(answer)
+	s.Start()
+	return nameAt(s.URL)
+}
+
+// on has a fault strike only the requests that contain the text.
+func on(text string, f fault) fault {
+	return func(w http.ResponseWriter, request, answer []byte) {
+		if bytes.Contains(request, []byte(text)) {
+			f(w, request, answer)
+		} else {
+			pass(w, request, answer)
+		}
+	}
+}
+
+// once has a fault strike only the first send of each request.
+func once(f fault) fault {
+	var seen sync.Map
+	return func(w http.ResponseWriter, request, answer []byte) {
+		if _, again := seen.LoadOrStore(string(request), true); again {
+			pass(w, request, answer)
+		} else {
+			f(w, request, answer)
+		}
+	}
+}
+
+func refuse(status int, body string) fault {
+	return func(w http.ResponseWriter, _, _ []byte) { http.Error(w, body, status) }
+}
+
+func TestARequestWhoseAnswerIsLostAppliesOnce(t *testing.T) {
+	r := newRig(t)
+	r.shell(nameAt(r.proxy), "CREATE TABLE t(a);")
+	for name, f := range map[string]fault{
+		"a hang-up":         func(http.ResponseWriter, []byte, []byte) { panic(http.ErrAbortHandler) },
+		"a gateway's error": refuse(http.StatusBadGateway, "<h1>Bad gateway</h1>"),
+		"an unknown outcome": refuse(http.StatusGatewayTimeout,
+			`{"code":"OUTCOME_UNKNOWN","message":"lost","error":"OUTCOME_UNKNOWN: lost"}`),
+		"half an answer": func(w http.ResponseWriter, _, answer []byte) {
+			_, _ = w.Write(answer[:len(answer)*2/3])
+			_ = http.NewResponseController(w).Flush()
+			panic(http.ErrAbortHandler)
+		},
+	} {
+		got := r.shell(r.through(once(f)), "DELETE FROM t;", "INSERT INTO t VALUES (1), (2) RETURNING a;",
+			"BEGIN;", "INSERT INTO t VALUES (4);", "UPDATE t SET a = a * 10;", "COMMIT;", "SELECT a FROM t;")
+		if got != "1\n2\n10\n20\n40" {
+			t.Errorf("after %s, the shell printed\n%s", name, got)
+		}
+	}
+}
+
+func TestAConnectionInDoubtGoesNoFurther(t *testing.T) {
+	r := newRig(t)
+	r.shell(nameAt(r.proxy), "CREATE TABLE t(a);")
+	endEarly := func(w http.ResponseWriter, _, answer []byte) {
+		before, _, _ := bytes.Cut(answer, []byte(`{"type":"step_end"`))
+		_, _ = w.Write(before)
+	}
+	got := r.shell(r.through(on("(1)", endEarly)), "INSERT INTO t VALUES (1);", "INSERT INTO t VALUES (2);")
+	matches(t, got, `^.*line 1: OUTCOME_UNKNOWN.*\n.*line 2: paddock: this connection has ended.*$`)
+
+	// A refusal doesn't show that an earlier send has failed too.
+	var sends atomic.Int64
+	got = r.shell(r.through(func(w http.ResponseWriter, request, answer []byte) {
+		if sends.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		refuse(http.StatusUnauthorized, `{"code":"UNAUTHORIZED","message":"no","error":"UNAUTHORIZED: no"}`)(w, request, answer)
+	}), "INSERT INTO t VALUES (3);")
+	matches(t, got, `OUTCOME_UNKNOWN`)
+
+	// A query that is cut short gives no rows. That ends its connection only inside a transaction.
+	got = r.shell(r.through(on("SELECT a", endEarly)), "SELECT a, ? FROM t;", "BEGIN;", "INSERT INTO t VALUES (4);", "SELECT a, ? FROM t;", "COMMIT;")
+	matches(t, got, `^.*line 1: .*cut short.*\n.*line 4: .*cut short.*\n.*line 5: .*will never commit.*$`)
+	r.want("SELECT group_concat(a) FROM t", "1,3")
+}
+
+func TestAFailoverIsAnErrorForWhateverItLoses(t *testing.T) {
+	r := newRig(t)
+	var first sync.Once
+	got := r.shell(r.through(on("'kill now'", func(w http.ResponseWriter, request, answer []byte) {
+		first.Do(r.killWriter)
+		pass(w, request, answer)
+	})),
+		"CREATE TABLE t(a); PRAGMA recursive_triggers=ON;", "BEGIN;", "INSERT INTO t VALUES ('kill now');",
+		"INSERT INTO t VALUES (2);", "COMMIT;", "ROLLBACK;", "PRAGMA recursive_triggers;")
+	matches(t, got, `^.*line 4: STREAM_EXPIRED.*\n.*line 5: STREAM_EXPIRED.*\n1$`)
+	r.want("SELECT count(*) FROM t", "0")
+
+	// A temporary table hides a real one, which must not get its rows.
+	got = r.shell(r.through(on("'kill now'", func(w http.ResponseWriter, request, answer []byte) {
+		r.killWriter()
+		pass(w, request, answer)
+	})), "CREATE TEMP TABLE t(a);", "INSERT INTO t VALUES ('kill now');", "INSERT INTO t VALUES (2);", "INSERT INTO t VALUES (3);")
+	matches(t, got, `^.*line 3: STREAM_EXPIRED.*\n.*line 4: .*has ended.*$`)
+	r.want("SELECT count(*) FROM t", "0")
+}
+
+func TestAStatementTakesOneRoundTrip(t *testing.T) {
+	r := newRig(t)
+	need(t, "/usr/bin/python3", "-c", "import sqlite3")
+	var requests atomic.Int64
+	name := r.through(func(w http.ResponseWriter, request, answer []byte) {
+		requests.Add(1)
+		pass(w, request, answer)
+	})
+	output(t, r.command("/usr/bin/python3", "-c", strings.Join([]string{
+		"import sqlite3, sys",
+		"db = sqlite3.connect(sys.argv[1])",
+		"db.execute('CREATE TABLE t(a)')",
+		"assert db.execute('INSERT INTO t VALUES (?)', [5]).lastrowid == 1", // after a BEGIN
+		"db.commit()",
+		"assert db.execute('SELECT * FROM t WHERE a = ?', [5]).fetchall() == [(5,)]",
+		"db.close()",
+	}, "\n"), name))
+	if n := requests.Load(); n != 5 {
+		t.Errorf("five statements took %d requests", n)
+	}
+}
+
+func TestTLSChecksTheCertificate(t *testing.T) {
+	r := newRig(t)
+	s := r.gateway(pass)
+	s.StartTLS()
+	r.write("ca.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: s.Certificate().Raw})))
+	name := nameAt(s.URL) + "?tls=1"
+	matches(t, r.shell(name+"&ca_file=ca.pem", "SELECT 42;"), `^42$`)
+	matches(t, r.shell(name, "SELECT 42;"), `certificate problem`)
+	matches(t, r.shell(strings.Replace(name, "127.0.0.1", "localhost", 1)+"&ca_file=ca.pem", "SELECT 42;"), `subject name`)
+}

@@ -1,0 +1,134 @@
+// Package test runs the drop-in SQLite library, and programs that use it, against real clusters.
+package test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"paddock/api"
+	"paddock/client"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
+)
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+const sanitizers = "-fsanitize=address,undefined -fno-sanitize-recover=all"
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// output runs a command that must succeed.
+func output(t *testing.T, cmd *exec.Cmd) string {
+	t.Helper()
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", cmd.Args[0], err, out)
+	}
+	return strings.TrimSpace(string(out))
+}
+
+// need skips the test unless the command succeeds.
+func need(t *testing.T, name string, args ...string) {
+	t.Helper()
+	devtest.Need(t, name+" "+strings.Join(args, " "), exec.CommandContext(t.Context(), name, args...).Run())
+}
+
+func absolute(t *testing.T, path string) string {
+	path, err := filepath.Abs(path)
+	must(t, err)
+	return path
+}
+
+// build begins each test. It makes one of the Makefile's files, and returns its path.
+func build(t *testing.T, file string, variables ...string) string {
+	devtest.Long(t)
+	t.Parallel()
+	need(t, "pkg-config", "sqlite3", "libcurl", "yajl")
+	out := t.TempDir()
+	path := filepath.Join(out, file)
+	output(t, exec.CommandContext(t.Context(), "make", append(variables, "-j2", "-C", "..", "OUT="+out, path)...))
+	return path
+}
+
+// A rig is the library, and a cluster with the tenant acme behind a proxy.
+type rig struct {
+	*testing.T
+	library string
+	dir     string // where programs run
+	cluster *devcluster.Cluster
+	admin   *client.Client
+	proxy   string // its URL
+	token   string // for acme alone
+}
+
+func newRig(t *testing.T, variables ...string) *rig {
+	r := &rig{T: t, library: build(t, "libsqlite3.so.0", variables...), dir: t.TempDir()}
+	r.cluster = devtest.Start(t, devcluster.Config{Coordinators: 1})
+	proxy, err := devcluster.StartProxy(t.Context(), devcluster.Config{Binary: devtest.Binary(t)}, r.cluster.URLs(), r.cluster.ProxyToken)
+	must(t, err)
+	t.Cleanup(proxy.Close)
+	r.proxy = proxy.URL
+	r.admin, err = client.New(client.Config{URLs: r.cluster.URLs(), Token: r.cluster.AdminToken})
+	must(t, err)
+	t.Cleanup(r.admin.Close)
+	_, err = r.admin.CreateTenant(t.Context(), "acme")
+	must(t, err)
+	r.token, err = r.admin.CreateToken(t.Context(), "acme", api.CreateToken{})
+	must(t, err)
+	return r
+}
+
+func hostOf(url string) string {
+	_, host, _ := strings.Cut(url, "://")
+	return host
+}
+
+// nameAt is the name by which a program opens acme at a server.
+func nameAt(url string) string { return "paddock://" + hostOf(url) + "/acme" }
+
+// command prepares a program that has the library, as the manual says.
+func (r *rig) command(name string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(r.Context(), name, args...)
+	cmd.Dir, cmd.Env = r.dir, append(os.Environ(), "LD_PRELOAD="+r.library, "PADDOCK_TOKEN="+r.token, "PYTHONDONTWRITEBYTECODE=1")
+	return cmd
+}
+
+// want checks the single text that a query gives, without the library.
+func (r *rig) want(sql, want string) {
+	r.Helper()
+	var got string
+	must(r.T, r.admin.Tenant("acme").QueryRow(r.Context(), "SELECT coalesce(CAST(("+sql+") AS TEXT), '')").Scan(&got))
+	if got != want {
+		r.Errorf("%s gives %q, want %q", sql, got, want)
+	}
+}
+
+// examples returns a manual page's blocks of code in a language, with the rig's proxy in place of the usual one.
+func (r *rig) examples(page, language string) (blocks []string) {
+	text, err := os.ReadFile(filepath.Join("../../../docs/applications", page))
+	must(r.T, err)
+	for _, block := range regexp.MustCompile("(?s)```"+language+"\n(.*?)```").FindAllStringSubmatch(string(text), -1) {
+		blocks = append(blocks, strings.ReplaceAll(block[1], "127.0.0.1:7100", hostOf(r.proxy)))
+	}
+	return blocks
+}
+
+func (r *rig) write(name, text string) {
+	must(r.T, os.WriteFile(filepath.Join(r.dir, name), []byte(text), 0o600))
+}
+
+func matches(t *testing.T, got, pattern string) {
+	t.Helper()
+	if !regexp.MustCompile(pattern).MatchString(got) {
+		t.Errorf("got\n%s\nwhich doesn't match %s", got, pattern)
+	}
+}

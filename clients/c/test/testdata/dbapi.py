@@ -1,0 +1,104 @@
+"""Uses the tenant that TENANT names through Python's sqlite3."""
+
+import os
+import resource
+import sqlite3
+import unittest
+from collections.abc import Callable
+
+
+def connect() -> sqlite3.Connection:
+    return sqlite3.connect(os.environ["TENANT"])
+
+
+def fork(work: Callable[[], object]) -> int:
+    pid = os.fork()
+    if pid == 0:
+        status = 1
+        try:
+            work()
+            status = 0
+        finally:
+            os._exit(status)
+    return pid
+
+
+class Tenant(unittest.TestCase):
+    def setUp(self) -> None:
+        self.db = connect()
+        self.addCleanup(self.db.close)
+        self.db.executescript("DROP TABLE IF EXISTS t; CREATE TABLE t(a UNIQUE)")
+
+    def count(self) -> object:
+        return connect().execute("SELECT count(*) FROM t").fetchone()[0]
+
+    def wait(self, pid: int) -> None:
+        self.assertEqual(os.waitpid(pid, 0)[1], 0)
+
+    def test_transactions(self) -> None:
+        with self.db:
+            self.assertEqual(self.db.executemany("INSERT INTO t VALUES (:a)", [{"a": 1}, {"a": 2}]).rowcount, 2)
+            self.assertEqual(self.count(), 0)
+        with self.assertRaises(sqlite3.IntegrityError), self.db:
+            self.assertEqual(self.db.execute("INSERT INTO t VALUES (3)").lastrowid, 3)
+            self.db.execute("INSERT INTO t VALUES (1)")
+        self.assertEqual(self.count(), 2)
+
+    def test_the_rest_of_a_transaction_that_sqlite_has_rolled_back_fails(self) -> None:
+        self.db.execute("INSERT INTO t VALUES (1)")
+        self.assertRaises(sqlite3.IntegrityError, self.db.execute, "INSERT OR ROLLBACK INTO t VALUES (1)")
+        self.assertRaisesRegex(sqlite3.OperationalError, "STREAM_EXPIRED", self.db.execute, "INSERT INTO t VALUES (2)")
+        self.assertRaisesRegex(sqlite3.OperationalError, "STREAM_EXPIRED", self.db.commit)
+        self.db.rollback()
+        self.assertEqual(self.db.execute("SELECT * FROM t").fetchall(), [])
+
+    def test_parent_and_children_write_at_once(self) -> None:
+        def write(first: int) -> None:
+            for a in range(first, first + 20):
+                with self.db:
+                    self.assertEqual(self.db.execute("INSERT INTO t VALUES (?) RETURNING a", (a,)).fetchall(), [(a,)])
+
+        children = [fork(lambda: write(100)), fork(lambda: write(200))]
+        write(0)
+        for child in children:
+            self.wait(child)
+        self.assertEqual(self.count(), 60)
+
+    def test_a_child_cannot_end_its_parents_transaction(self) -> None:
+        def meddle() -> None:
+            self.assertRaisesRegex(sqlite3.OperationalError, "parent", self.db.commit)
+            self.db.close()
+
+        self.db.execute("INSERT INTO t VALUES (1)")
+        self.wait(fork(meddle))
+        self.assertEqual(self.count(), 0)
+        self.db.commit()
+        self.assertEqual(self.count(), 1)
+
+    def test_a_large_result_takes_little_memory(self) -> None:
+        before = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+        rows = self.db.execute("SELECT value, printf('%.1000c', 'x') FROM generate_series(1, 100000)")
+        self.assertEqual(next(rows)[0], 1)
+        self.db.execute("INSERT INTO t VALUES (1)")
+
+        def read_on() -> None:
+            self.assertTrue(all(row == (i, "x" * 1000) for row, i in zip(rows, range(2, 100001), strict=True)))
+
+        child = fork(read_on)
+        read_on()
+        self.wait(child)
+        self.assertLess(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before, 16 << 10)
+
+    def test_a_result_that_cannot_be_kept_is_an_error(self) -> None:
+        os.environ["TMPDIR"] = "absent"
+        self.addCleanup(os.environ.pop, "TMPDIR")
+        self.assertRaisesRegex(sqlite3.OperationalError, "TMPDIR", self.db.execute, "SELECT zeroblob(2000000)")
+
+    def test_tracing(self) -> None:
+        seen: list[str] = []
+        self.db.set_trace_callback(seen.append)
+        self.db.execute("SELECT ?, ?", ("it's", b"\0"))
+        self.assertEqual(seen, ["SELECT 'it''s', x'00'"])
+
+
+unittest.main()
