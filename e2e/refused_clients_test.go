@@ -99,12 +99,18 @@ var realClients = map[string]func(application){
 			await show(() => db.execute("UPDATE t SET amount = 9007199254740993 RETURNING amount"));
 			await show(async () => (await db.execute("SELECT amount FROM t")).rows);
 			await show(async () => (await db.execute("SELECT 9007199254740992")).rows);
-			await show(async () => typeof (await db.execute("INSERT INTO p VALUES (9007199254740993)")).lastInsertRowid);
+			const large = "INSERT INTO t(rowid, amount) VALUES (9007199254740993, 2)";
+			await show(() => db.execute(large));
+			await show(() => db.batch(["UPDATE t SET amount = 3", large]));
+			const tx = await db.transaction("write");
+			await show(() => tx.execute(large));
+			await show(() => tx.commit());
 			await show(() => db.executeMultiple("BEGIN; UPDATE t SET amount = 8; SELECT nonsense; COMMIT"));
 			await show(() => db.execute("UPDATE t SET amount = 9"));
 			await show(() => db.execute("ROLLBACK"));`,
 			lifts("serverless-arguments"), "[[2,", ":2}]", lifts("serverless-arguments"), lifts("serverless-cascades"), ":2}]", "gave",
-			lifts("serverless-integers"), "[[1]]", "[[9007199254740992]]", `"undefined"`, "nonsense", "STREAM_EXPIRED", "gave")
+			lifts("serverless-integers"), "[[1]]", "[[9007199254740992]]", lifts("serverless-integers"), lifts("serverless-integers"),
+			lifts("serverless-integers"), "STREAM_EXPIRED", "nonsense", "STREAM_EXPIRED", "gave")
 		a.run(compatLayer+`await show(() => db.execute({ sql: "SELECT ?1 - ?2", args: { "?2": 1, "?1": 3 } }));`, lifts("serverless-arguments"))
 		a.run(ofVersion(named, "1.4.0")+`await show(() => db.migrate(["DELETE FROM p WHERE id = 2"]));`, lifts("serverless-arguments"), lifts("serverless-cascades"))
 		a.run(serverless+`

@@ -34,6 +34,8 @@ A reviewer (a model) tried six versions of `@tursodatabase/serverless`, and got 
 - We took a "write" batch for a pipeline, as in 1.4.1. Version 1.4.0 sends a cursor, and its `migrate()` cascaded.
 - We took `?2` for safe. An object may have the keys `"?2"` and `"?1"` in that order.
 
+We had also only left a rowid beyond 2^53 out of an insert's result. The client then passed `undefined` to the next insert, which stored a NULL parent. Such an insert now fails.
+
 ## The exception
 
 Knex's `BEGIN;` after a failed `COMMIT` still counts as its `ROLLBACK`, which is the one match that serves a request. Without it, [Knex fails for good](bugs/knex-stays-in-transaction-after-failed-commit.md) after one lost transaction.

@@ -12,4 +12,4 @@ An independent tester (a model) noticed it. `SELECT 9007199254740993` gives 9007
 
 **Cause** The client reads Paddock's exact digits with `parseInt`. No request says whether `safeIntegers` is on.
 
-**Refused by default.** A row with such an integer fails for that client, and such a rowid is left out of an insert's result. [The table of clients](../refused-clients.md) has the rule.
+**Refused by default.** A row with such an integer fails for that client, and so does an insert with such a rowid, which is undone. [The table of clients](../refused-clients.md) has the rule.

@@ -72,12 +72,12 @@ func (g *Guard) CheckRow(values []sqlcall.Value) error {
 	return g.enforce(g.client.integers)
 }
 
-// Withhold takes from an effect a rowid that the client would read wrongly. By then it is too late to refuse the insert.
-func (g *Guard) Withhold(e sqlcall.Effect) sqlcall.Effect {
+// CheckEffect returns the rule that refuses an insert whose rowid the client would read wrongly, or nil. The caller must undo that insert.
+func (g *Guard) CheckEffect(e sqlcall.Effect) *Rule {
 	if g.client != nil && e.Inserted && inexact(e.RowID) && g.enforce(g.client.integers) != nil {
-		e.Inserted = false
+		return g.client.integers
 	}
-	return e
+	return nil
 }
 
 func inexact(n int64) bool { return n > 1<<53 || n < -1<<53 }
@@ -85,7 +85,7 @@ func inexact(n int64) bool { return n > 1<<53 || n < -1<<53 }
 // enforce takes a rule that covers the call, or nil.
 func (g *Guard) enforce(rule *Rule) error {
 	if rule != nil && g.policy != nil && g.policy.Refuses(rule, g.tenant) {
-		return rule.statementError()
+		return rule.StatementError()
 	}
 	return nil
 }

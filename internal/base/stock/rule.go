@@ -32,11 +32,11 @@ func (r *Rule) message() string {
 		r.Covers, r.Fault, r.instead, r.Name)
 }
 
-// Err returns the refusal of a call other than SQL.
+// Err returns the refusal of a whole request.
 func (r *Rule) Err() error { return api.Errorf(api.Forbidden, "%s", r.message()) }
 
-// statementError goes inside an answer, since some clients show only the status of a request that is refused.
-func (r *Rule) statementError() error { return sqlcall.NewError(string(api.Forbidden), r.message()) }
+// StatementError goes inside an answer, since some clients show only the status of a request that is refused.
+func (r *Rule) StatementError() error { return sqlcall.NewError(string(api.Forbidden), r.message()) }
 
 // A Policy has the operator's decisions.
 type Policy interface {

@@ -87,7 +87,7 @@ var (
 		instead: `If the rows should change, give batch() the mode "deferred". For a migration, use migrate() of @libsql/client`,
 	}
 	serverlessIntegers = &Rule{
-		Name: "serverless-integers", Covers: "integers beyond 2^53 in results for @tursodatabase/serverless",
+		Name: "serverless-integers", Covers: "integers beyond 2^53, as results or new rowids, for @tursodatabase/serverless",
 		Fault:   "that client rounds them, unless it was told to use safeIntegers",
 		instead: "Select CAST(x AS TEXT), or use @libsql/client with intMode",
 	}

@@ -103,9 +103,9 @@ func (p *pipeline) steps(index int, req *sqlcall.Request) error {
 		if autocommit := !p.exec.state.Inside(); !step.Condition.Holds(p.out.outcomes, autocommit) {
 			p.exec.exposed = p.exec.exposed || autocommit && sqltext.Classify(step.SQL.Text).Writes()
 			p.out.answer.SkipStep()
-		} else if effect, err := p.exec.statement(step, &p.out); err == nil {
+		} else if effect, err := p.step(step); err == nil {
 			outcome = sqlcall.Succeeded
-			p.out.answer.EndStep(p.guard.stock.Withhold(effect))
+			p.out.answer.EndStep(effect)
 		} else if _, own := errors.AsType[*sqlcall.Error](err); own && inherited && p.guard.stock.Client().IgnoresFailedSteps {
 			p.exec.loseTransaction(txn.ByMissedCommit)
 			p.out.answer.DropSteps()
@@ -129,6 +129,23 @@ func (p *pipeline) steps(index int, req *sqlcall.Request) error {
 		p.out.answer.Mark(p.body.Echo + 1)
 	}
 	return nil
+}
+
+// step runs a statement whose result goes into the answer.
+func (p *pipeline) step(step *sqlcall.Step) (sqlcall.Effect, error) {
+	effect, err := p.exec.statement(step, &p.out)
+	if err != nil {
+		return effect, err
+	}
+	switch rule := p.guard.stock.CheckEffect(effect); {
+	case rule == nil:
+		return effect, nil
+	case p.exec.open():
+		p.exec.loseTransaction(txn.BySQLite)
+		return effect, rule.StatementError()
+	default:
+		return effect, rule.Err() // it has committed to the draft, which only the failure of the whole request discards
+	}
 }
 
 // sequence runs a script up to its first error.
