@@ -53,9 +53,13 @@ func (f *Frontier) Add(head Mark, group int, since, at time.Duration) {
 }
 
 // Own returns the worker's own heads.
-func (f *Frontier) Own() (heads []Mark) {
+func (f *Frontier) Own() []Mark {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	return f.ownLocked()
+}
+
+func (f *Frontier) ownLocked() (heads []Mark) {
 	for _, inGroup := range f.own {
 		heads = slices.Grow(heads, len(inGroup))
 		for _, c := range inGroup {
@@ -65,11 +69,11 @@ func (f *Frontier) Own() (heads []Mark) {
 	return heads
 }
 
-// All returns the mirrored ones too.
+// All returns the mirrored ones too, as of the same moment, since a raise may take their place.
 func (f *Frontier) All() []Mark {
-	heads := f.Own()
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	heads := f.ownLocked()
 	for _, m := range f.mirrored {
 		heads = append(heads, m.heads...)
 	}

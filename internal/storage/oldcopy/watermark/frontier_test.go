@@ -2,6 +2,7 @@ package watermark
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -29,4 +30,22 @@ func TestACopyThatLacksAnyHeadLacksOneOfTheFrontier(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestASaveHasAMirroredHeadOrTheRaiseThatStandsForIt(t *testing.T) {
+	for range 2000 {
+		f := NewFrontier()
+		for i := range 100 { // so that a save takes a while
+			f.Add(Mark{Name: fmt.Sprint(i)}, 1, 0, 0)
+		}
+		mirrored, enrolment := Mark{Name: "tenant"}, Mark{Name: "enrolment"}
+		f.Mirror("b", []Mark{mirrored}, 1)
+		go f.Raised(enrolment, 2, 3, func(string) int { return 0 })
+		for saved := f.All(); !slices.Contains(saved, enrolment); saved = f.All() {
+			if !slices.Contains(saved, mirrored) {
+				t.Fatal("it has neither")
+			}
+			runtime.Gosched()
+		}
+	}
 }
