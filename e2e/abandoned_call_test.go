@@ -22,8 +22,12 @@ func TestACallThatItsCallerGaveUpSparesALaterTenant(t *testing.T) {
 		token := s.token("acme", "{}")
 		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(late.URL, "http://"))
 		s.must(err)
+		var deadline string // only a purge needs one, and the others must be dropped without
+		if irreversibleCall.MatchString(what) {
+			deadline = "Paddock-Deadline: 99999999999999\r\n"
+		}
 		late.Pause()
-		_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: paddock\r\nContent-Length: 0\r\nPaddock-Deadline: 99999999999999\r\nAuthorization: Bearer %s\r\n\r\n", what, s.AdminToken)
+		_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: paddock\r\nContent-Length: 0\r\n%sAuthorization: Bearer %s\r\n\r\n", what, deadline, s.AdminToken)
 		s.must(err)
 		s.must(conn.(*net.TCPConn).CloseWrite()) // which the worker can't tell from a close, and lets us await its verdict
 		late.Resume()

@@ -76,8 +76,8 @@ func (w *world) sendOnce(k *worker, op *operation) {
 					w.fail("%w: %s says that posting %d of %s wasn't applied, and it has been shown", ErrWrong, k.name, op.posting, h.name)
 				}
 			}
-			// A write that meets its tenant's deletion has no receipt left to ask.
-			if code := api.CodeOf(o.err); code == api.Overloaded || h.doomed && (code == api.TenantNotFound || code == api.OutcomeUnknown) {
+			// An attempt that meets its tenant's deletion has no receipt left to ask.
+			if code := api.CodeOf(o.err); code == api.Overloaded || w.Orderly && h.doomed && (code == api.TenantNotFound || code == api.OutcomeUnknown) {
 				w.finish(op, k)
 			}
 			hangUp(o.err.Error())

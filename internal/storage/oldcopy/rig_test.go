@@ -134,17 +134,18 @@ func (g *twoGroups) Publish(ctx context.Context, name string, head lease.Head, o
 	return g.of(name).Publish(ctx, name, head, opts...)
 }
 
-// swappable is storage whose reads can be turned to an empty copy beneath a worker.
+// swappable is storage whose reads can be turned to a copy beneath a worker. That lacks only the last version of each head.
 type swappable struct {
 	storage.Storage
 	swapped atomic.Bool
 }
 
 func (s *swappable) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
-	if s.swapped.Load() {
-		return storage.State{}, nil
+	state, err := s.Storage.Read(ctx, name, opts...)
+	if s.swapped.Load() && state.Head.Seq > 0 {
+		state.Head.Seq--
 	}
-	return s.Storage.Read(ctx, name, opts...)
+	return state, err
 }
 
 func (s *swappable) Claim(context.Context, string, lease.Number) (lease.Head, error) {
