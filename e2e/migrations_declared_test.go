@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -39,6 +40,33 @@ func TestNoTenantWithTablesTakesAFirstMigrationUnasked(t *testing.T) {
 	s.admin("POST /v1/tenants/undeleted/undelete", "").is(http.StatusCreated)
 	for _, name := range []string{"unused", "forked", "imported", "undeleted"} {
 		s.sql(s.token(name, ""), read).gives("70000")
+	}
+}
+
+func TestAToolThatGoesOnAfterTheSwitchMakesNoMigrationRunTwice(t *testing.T) {
+	t.Parallel()
+	const read, cents = "SELECT x FROM t", "UPDATE t SET x = x * 100"
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	cli, tokens := s.terminal(), map[string]string{}
+	ran := map[string]string{"amended": cents, "edited": cents + " -- before an edit", "idle": ""}
+	for name := range ran {
+		tokens[name] = s.create(name, "")
+		s.sql(tokens[name], "CREATE TABLE __drizzle_migrations AS SELECT 'of an earlier file' hash").gives("")
+	}
+	cli.With("CREATE TABLE t AS SELECT 7 x").Prints("", "migrate add - --name 0001_table --has none")
+	for name, sql := range ran {
+		if sql != "" {
+			s.sql(tokens[name], sql, fmt.Sprintf("INSERT INTO __drizzle_migrations VALUES ('%x')", sha256.Sum256([]byte(sql)))).gives("")
+		}
+		cli.Prints("", "tenant sleep", name)
+	}
+	cli.With(cents).Prints("", "migrate add - --name 0002_cents")
+	cli.With(cents+" + 0").Prints("", "migrate amend 0002_cents -")
+	for name, sql := range ran {
+		s.sql(tokens[name], read).gives("700")
+		if held := s.show(name).Held; (held == api.HeldUnclear) != (sql != "") {
+			t.Errorf("%s is held as %q", name, held)
+		}
 	}
 }
 

@@ -24,7 +24,8 @@ With only the command reading, three safeguards went:
 Those took about 70 lines, and left the first hole. The worker's check takes 30.
 
 **What it costs.** A fleet that switches gives one `--has`, or one release for each tenant if they differ. A template with a tool's table must be made anew. A cold tenant whose table 0.5.0 had yet to read is held after the upgrade.
-A plan no longer keeps the hashes of a step's earlier SQL. So if Drizzle runs a step on a tenant that Paddock has already migrated, and the step is amended before that tenant wakes, nothing holds it.
+
+**What we got wrong.** We took it that a table which counts nothing can't cause a loss. But it must still hold a tenant, and two holds had gone: for [a step that was amended](bugs/amend-reruns-tool-migration.md), and for [a file that was edited](bugs/edited-file-reruns-after-declaration.md), after a tool had run it. Both are back.
 
 ## Why there is no new record
 

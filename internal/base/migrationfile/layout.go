@@ -18,6 +18,8 @@ type File struct {
 	Path string
 	Name string
 	SQL  string // as [Up] returns it
+	// Was has the [File.Traits] of the texts that it had before, since a tool may have applied one of those.
+	Was []string
 
 	datedAsText bool // its tool compares dates as text, and not as numbers
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 // A Tool keeps a table of the files that it has applied. What that shows never counts: the command suggests it to an
@@ -25,7 +27,7 @@ type Tool struct {
 
 // Tools has those whose folders [Read] knows, under their tables' default names. Of two with one table, the first that can read it counts.
 var Tools = []Tool{
-	{Table: "goose_db_version", keys: markedNumber("goose"), Rows: `SELECT version_id, 1 FROM goose_db_version
+	{Table: "goose_db_version", keys: markedNumber(gooseMark), Rows: `SELECT version_id, 1 FROM goose_db_version
 		WHERE version_id > 0 AND is_applied AND id IN (SELECT max(id) FROM goose_db_version GROUP BY version_id)`},
 	{ // golang-migrate
 		Table: "schema_migrations", Rows: `SELECT version, dirty NOT IN (1, 'true') FROM schema_migrations`, onlyLast: true,
@@ -36,7 +38,7 @@ var Tools = []Tool{
 			return []string{number(f.Name)}
 		},
 	},
-	{Table: "schema_migrations", Rows: `SELECT ifnull(nullif(ltrim(version, '0'), ''), 0), 1 FROM schema_migrations`, keys: markedNumber("dbmate")},
+	{Table: "schema_migrations", Rows: `SELECT ifnull(nullif(ltrim(version, '0'), ''), 0), 1 FROM schema_migrations`, keys: markedNumber(dbmateMark)},
 	{
 		Table: "_sqlx_migrations", Rows: `SELECT version || ' ' || description, success FROM _sqlx_migrations`,
 		keys: func(f File) []string {
@@ -70,7 +72,7 @@ var Tools = []Tool{
 			AND installed_rank IN (SELECT max(installed_rank) FROM flyway_schema_history WHERE version <> '' AND type <> 'SCHEMA' GROUP BY version)`,
 	},
 	{Table: "gorp_migrations", Rows: `SELECT id, 1 FROM gorp_migrations`, keys: named(".sql")}, // sql-migrate
-	{Table: "__drizzle_migrations", Rows: `SELECT hash, 1 FROM __drizzle_migrations ORDER BY rowid`, keys: hashes, byText: true},
+	{Table: "__drizzle_migrations", Rows: `SELECT substr(hash, 1, 16), 1 FROM __drizzle_migrations ORDER BY rowid`, keys: File.Traits, byText: true},
 }
 
 func named(suffix string) func(File) []string {
@@ -78,9 +80,9 @@ func named(suffix string) func(File) []string {
 }
 
 // markedNumber has keys only for a file with the tool's mark, since a number alone could be an unrelated file's.
-func markedNumber(tool string) func(File) []string {
+func markedNumber(mark string) func(File) []string {
 	return func(f File) []string {
-		if toolOf(f.SQL) != tool {
+		if !strings.Contains(f.SQL, mark) && !slices.Contains(f.Was, mark) {
 			return nil
 		}
 		return []string{number(f.Name), number(firstDigits.FindString(f.Name))} // which differ for a date with dashes
@@ -102,12 +104,25 @@ func versionAndTitle(f File) (version, title string) {
 	return version, title
 }
 
-// hashes returns that of each form which the file may have had before [Up].
-func hashes(f File) (keys []string) {
-	for _, text := range []string{f.SQL, strings.ReplaceAll(f.SQL, "\n", "\r\n")} {
-		keys = append(keys, fmt.Sprintf("%x", sha256.Sum256([]byte(text))), fmt.Sprintf("%x", sha256.Sum256([]byte("\uFEFF"+text))))
+// The marks of the tools that list only numbers.
+const gooseMark, dbmateMark = "+goose", "migrate:up"
+
+// Traits returns what tools know any of the file's texts by, apart from its name: their marks, and the start of the
+// hash of each form that it may have had before [Up]. Plans store them, so they must stay as they are.
+func (f File) Traits() []string {
+	traits := slices.Clone(f.Was)
+	for _, mark := range []string{gooseMark, dbmateMark} {
+		if strings.Contains(f.SQL, mark) {
+			traits = append(traits, mark)
+		}
 	}
-	return keys
+	crlf := strings.ReplaceAll(f.SQL, "\n", "\r\n")
+	for _, text := range []string{f.SQL, crlf, "\uFEFF" + f.SQL, "\uFEFF" + crlf} {
+		hash := sha256.Sum256([]byte(text))
+		traits = append(traits, fmt.Sprintf("%x", hash[:8]))
+	}
+	slices.Sort(traits)
+	return slices.Compact(traits)
 }
 
 // A Row is one that [Tool.Rows] selects.
@@ -122,13 +137,17 @@ type Reading struct {
 	Count int    // of the files up to the last that it shows as applied
 	Begun int    // likewise, up to the last that the tool may have begun
 	Doubt string // why the database may have other files than just those
+	// Strays is a digest of the rows that match no file, or 0 if there are none.
+	Strays uint64
+	// Overruns says that such a row isn't from before the first file, though others match. It may be any file's, under another text or name.
+	Overruns bool
 
-	unfinished, stray bool // it has such a row
+	unfinished bool // it has such a row
 }
 
 // Contradicts says whether the table speaks against an operator's word that its database has just so many of the first files.
 func (r Reading) Contradicts(count int) bool {
-	return r.unfinished || r.Begun > count || r.Count < count && (r.Count > 0 || !r.stray)
+	return r.unfinished || r.Overruns || r.Begun > count || r.Count < count && (r.Count > 0 || r.Strays == 0)
 }
 
 // Or joins the readings of two tables of one database.
@@ -138,7 +157,7 @@ func (r Reading) Or(other Reading) Reading {
 	}
 	return Reading{
 		Table: r.Table, Begun: r.Begun, Count: max(r.Count, other.Count), Doubt: cmp.Or(r.Doubt, other.Doubt),
-		unfinished: r.unfinished || other.unfinished, stray: r.stray || other.stray,
+		Strays: r.Strays + other.Strays, Overruns: r.Overruns || other.Overruns, unfinished: r.unfinished || other.unfinished,
 	}
 }
 
@@ -157,6 +176,9 @@ func (t Tool) Reader(files []File) func([]Row) Reading {
 			free := slices.IndexFunc(places[row.Key], func(i int) bool { return !shown[i] })
 			if free >= 0 {
 				r.Begun = max(r.Begun, places[row.Key][free]+1)
+			} else {
+				early := t.byText && r.Count == 0 || !t.byText && len(files) > 0 && Precedes(row.Key, files[0].Name)
+				r.Strays, r.Overruns = r.Strays+xxh3.HashString(row.Key), r.Overruns || !early
 			}
 			for i := r.Begun; t.onlyLast && i < len(files); i++ {
 				if t.keys(files[i]) != nil && Precedes(files[i].Name, row.Key) {
@@ -167,7 +189,7 @@ func (t Tool) Reader(files []File) func([]Row) Reading {
 			case !row.Ended:
 				r.unfinished, r.Doubt = true, fmt.Sprintf("%s has the row %.80q, which is unfinished", t.Table, row.Key)
 			case free < 0:
-				r.stray, r.Doubt = true, cmp.Or(r.Doubt, fmt.Sprintf("%s has the row %.80q, which is none of the migrations", t.Table, row.Key))
+				r.Doubt = cmp.Or(r.Doubt, fmt.Sprintf("%s has the row %.80q, which is none of the migrations", t.Table, row.Key))
 			default:
 				i := places[row.Key][free]
 				shown[i], r.Count = true, max(r.Count, i+1)
@@ -176,6 +198,7 @@ func (t Tool) Reader(files []File) func([]Row) Reading {
 				}
 			}
 		}
+		r.Overruns = r.Overruns && r.Count > 0
 		for i, f := range files[:r.Count] {
 			if implied := t.onlyLast && t.keys(f) != nil && Precedes(f.Name, files[r.Count-1].Name); !shown[i] && !implied {
 				r.Doubt = cmp.Or(r.Doubt, t.Table+" has later migrations, and lacks "+f.Name)

@@ -62,13 +62,13 @@ func TestAToolsTableSuggestsOnlyWhatItPlainlyShows(t *testing.T) {
 		"goose, a gap":                  {"001_a 002_b", "-- +goose Up\n", goose, "(1,2,1)", "?", "2"},
 		"goose, unrelated files":        {"001_a 002_b", "", goose, "(1,1,1), (2,2,1)", "?", "012"},
 		"dbmate":                        {"000-a 001.b", "-- migrate:up\n", dbmate, "('000'), ('001')", "2", "2"},
-		"dbmate, a lost file":           {"001_a 003_b", "-- migrate:up\n", dbmate, "('001'), ('002')", "?", "1"},
+		"dbmate, a lost file":           {"001_a 003_b", "-- migrate:up\n", dbmate, "('001'), ('002')", "?", ""},
 		"golang-migrate":                {"1_a.up 2_b.up", "", golang, "(2, 0)", "2", "2"},
 		"golang-migrate, dirty":         {"1_a.up 2_b.up", "", golang, "(2, 1)", "?", ""},
 		"golang-migrate, too late":      {"3_a.up 2_b.up", "", golang, "(2, 0)", "?", "2"},
 		"golang-migrate, renumbered":    {"1_a.up 2_b.up", "", golang, "(20270105, 0)", "?", "2"},
 		"sqlx":                          {"1_a_b.up 2_b.up", "", sqlx, "(1, 'a b', 1)", "1", "1"},
-		"sqlx, renamed":                 {"1_a_b.up 2_b.up", "", sqlx, "(1, 'a b', 1), (2, 'other', 1)", "?", "1"},
+		"sqlx, renamed":                 {"1_a_b.up 2_b.up", "", sqlx, "(1, 'a b', 1), (2, 'other', 1)", "?", ""},
 		"Atlas":                         {"01_a 02_b", "", atlas, "('01','a',1,1)", "1", "1"},
 		"Atlas, in part":                {"01_a 02_b", "", atlas, "('01','a',1,1), ('02','b',1,2)", "?", ""},
 		"Atlas, a baseline":             {"20270105_a 20270106_b", "", atlas, "('20270106','b',0,0)", "?", "2"},
@@ -83,7 +83,7 @@ func TestAToolsTableSuggestsOnlyWhatItPlainlyShows(t *testing.T) {
 		"sql-migrate":                   {"1_a 2_b", "", "gorp_migrations(id)", "('1_a.sql')", "1", "1"},
 		"Drizzle":                       {"0000_a 0001_b", "", drizzle, hashes(first), "1", "1"},
 		"Drizzle, a BOM and CRLF":       {"0000_a 0001_b", "", drizzle, hashes("\uFEFF"+first, strings.ReplaceAll(second, "\n", "\r\n")), "2", "2"},
-		"Drizzle, edited":               {"0000_a 0001_b", "", drizzle, hashes(first, second+"-- reviewed"), "?", "1"},
+		"Drizzle, edited":               {"0000_a 0001_b", "", drizzle, hashes(first, second+"-- reviewed"), "?", ""},
 		"Drizzle, an early file's text": {"0001_a 0002_b", "", drizzle, hashes(second, first), "?", "2"},
 		"Drizzle, only a later part of its folder": {"0002_a 0003_b", "", drizzle, hashes(first), "?", "1"},
 		"Drizzle, one text twice":                  {"0000_a 0001_b 0002_a", "", drizzle, hashes(first, second), "2", "2"},
@@ -109,7 +109,7 @@ func TestAToolsTableSuggestsOnlyWhatItPlainlyShows(t *testing.T) {
 }
 
 func TestOfTwoToolsTablesNeitherHidesTheOthersDoubt(t *testing.T) {
-	plain, stray, unfinished := Reading{Count: 2, Begun: 2}, Reading{Doubt: "stray", stray: true}, Reading{Doubt: "unfinished", unfinished: true}
+	plain, stray, unfinished := Reading{Count: 2, Begun: 2}, Reading{Doubt: "stray", Strays: 1}, Reading{Doubt: "unfinished", unfinished: true}
 	for _, pair := range [][2]Reading{{plain, stray}, {stray, plain}, {plain, unfinished}, {unfinished, plain}, {{Count: 1}, plain}} {
 		r := pair[0].Or(pair[1])
 		if r.Count != 2 || r.Doubt != pair[0].Doubt+pair[1].Doubt || r.Contradicts(2) != (r.Doubt == "unfinished") {

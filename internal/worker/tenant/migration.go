@@ -259,7 +259,8 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 			return txid, err
 		}
 		t.host.metrics.migrations.WithLabelValues("ok").Inc()
-		if done = at.Level+1 == len(plan.Steps) && plan == t.currentPlan(); done { // another look could find nothing to do
+		// Another look could find nothing to do, unless that was the first step, before which no tool's rows are pinned.
+		if done = at.Level > 0 && at.Level+1 == len(plan.Steps) && plan == t.currentPlan(); done {
 			t.noteCaughtUp(plan, 0)
 		}
 		return txid, nil

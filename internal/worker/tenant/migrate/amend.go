@@ -76,5 +76,5 @@ func (p *Plan) amend(step int, sql string, rollback mark) {
 		// A plan of an earlier release may have counted on its first step to fail on the tenants that have it.
 		p.Scope.Wary = p.Scope.Wary || step == 0 && p.Baseline.Has != api.HasNone
 	}
-	s.revise(func(s *Step) { s.SQL, s.Attempt = sql, s.Attempt+1 })
+	s.revise(func(s *Step) { s.Was, s.SQL, s.Attempt = s.file().Traits(), sql, s.Attempt+1 })
 }

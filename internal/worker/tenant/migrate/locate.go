@@ -78,8 +78,8 @@ func (p *Plan) readTools(q Query, tables set) (all migrationfile.Reading, found 
 			rows[i].Key, _ = v[0].(string)
 			rows[i].Ended = v[1] == "yes"
 		}
-		for i, step := range p.Steps {
-			files[i] = migrationfile.File{Name: step.Name, SQL: step.SQL}
+		for i := range p.Steps {
+			files[i] = p.Steps[i].file()
 		}
 		all, read[tool.Table] = all.Or(tool.Reader(files)(rows)), true
 	}
@@ -97,8 +97,10 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 		return at, err
 	case lost || p.Astray(at) || at.trail == 0 && at.basis == byCount && at.Level > len(p.Steps):
 		return p.retrace(q, at, lost)
-	case len(p.Steps) == 0 || !at.listCounts() && (at.Level >= len(p.Steps) || at.unsure) || at.pin == lostPin && at.unsure:
+	case len(p.Steps) == 0 || at.unsure && (!at.listCounts() || at.pin == lostPin):
 		return at, nil
+	case !at.listCounts() && at.Level >= len(p.Steps):
+		return p.pinTools(q, at)
 	}
 	e, err := p.readEvidence(q, at.Standing)
 	if err != nil {
@@ -113,11 +115,15 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 		at = p.adopt(e, at)
 		at.trail = p.traced(before, at.Standing)
 	}
+	at.marks = e.firstPin(at.Standing, before.basis)
 	if at.Level < len(p.Steps) && at.Level >= at.cleared && at.doubt == "" {
 		if at.doubt = e.doubt(at, before.Level, p.Steps[at.Level].Name); at.doubt != "" {
 			at.unsure = true
 			at = at.held(cmp.Or(at.hold, api.HeldUnclear), at.Level+1)
 		}
+	}
+	if at.marks.toolPin() != 0 && (at.doubt != "" || at.cleared > at.Level) { // an operator must speak, or has spoken, for these rows
+		at.marks = at.marks.without(at.marks.toolPin()).with(toolPinOf(e.tool.Strays))
 	}
 	at.unvouched = at.unvouched && (at.unsure || at.Level == 0 && !e.none)
 	return p.settle(e, at)
@@ -168,7 +174,9 @@ func (e evidence) doubt(at Progress, counted int, next string) string {
 		return listTable + " has later migrations, and lacks " + next
 	case e.tool.Begun > at.Level:
 		return e.tool.Table + toolApplied + next + ", or part of it"
-	case at.basis == byTools && e.tool.Doubt != "":
+	case at.marks.toolPin() != 0 && e.tool.Strays != 0 && !at.marks.has(toolPinOf(e.tool.Strays)):
+		return e.tool.Table + " has a row that is none of the migrations, and that nobody has spoken for, so its tool may have applied " + next + " as it was before an edit"
+	case at.basis == byTools && e.tool.Count < at.Level && e.tool.Doubt != "":
 		return e.tool.Doubt
 	case at.origin.doubtful() && !e.none:
 		return "it has tables, and nothing says whether it has " + next

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// A mark is one fact about the version in which a database took a step. 0 is none.
+// An odd mark is one fact about the version in which a database took a step, and an even one is a [marks.toolPin]. 0 is none.
 type mark uint32
 
 // markRow begins the row with which a copy's list carries a mark.
@@ -65,4 +65,15 @@ func (s marks) rows() (rows []string) {
 		rows = append(rows, s.at(i).row())
 	}
 	return rows
+}
+
+// marksIn returns those that a list has rows for.
+func marksIn(listed set) (s marks) {
+	for row := range listed {
+		var m mark
+		if _, err := fmt.Sscanf(row, markRow+"%x)", &m); err == nil {
+			s = s.with(m)
+		}
+	}
+	return s
 }

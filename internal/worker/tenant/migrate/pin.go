@@ -4,9 +4,9 @@ import (
 	"errors"
 	"strings"
 
-	"paddock/internal/base/sqlcall"
-
 	"github.com/zeebo/xxh3"
+
+	"paddock/internal/base/sqlcall"
 )
 
 // A list speaks for the file that a tenant came from, and the migrations that it names may be added long afterwards.
