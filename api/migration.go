@@ -102,7 +102,7 @@ const (
 	HeldUnlisted Hold = "unlisted" // it lists fewer than release 0.1.0 had counted
 	HeldUnclear  Hold = "unclear"  // its tables leave in doubt whether it has the next migration
 	HeldAstray   Hold = "astray"   // it has taken migrations that its group has lost
-	HeldOutdated Hold = "outdated" // it has a version of a migration that has been amended, and was rolled back or not kept
+	HeldOutdated Hold = "outdated" // it has a version of a migration that has been amended, and was rolled back or not kept; or that its group has lost
 	HeldStay     Hold = "staying"  // an operator has said that its application does without the migrations that it lacked then
 )
 

@@ -37,9 +37,18 @@ A record by names would replace the trail and the marks, and the code that count
 - The old form gives names only for the last 128 changes, and none for a fork or for what 0.4.0 wrote. It has one sum for all the names, and one set for all the versions. Only the group's plan can take those apart, and that may have changed.
 - So the new record would have to carry that sum and that set, and every rule about them would stay beside the new ones.
 
-It would also put every step's name and digest in each head and each migration's log record, which now have about 1 KB at most.
-The gain is one case: after an old copy of storage has lost a step, the same name is added with other SQL, and the tenants that took the first pass for having the second.
-It is worth building once level 3 is gone, and only if heads stay small.
+It would gain one case: after an old copy of storage has lost a step, the same name is added with other SQL, and [the tenants that took the first pass for having the second](bugs/lost-migration-passes-for-other-sql.md).
+We then asked whether the record could be the only form in memory, with the old one as its encoding.
+
+| Option | A head, with 2,000 migrations | Result |
+|---|---|---|
+| A name, a digest and a txid for each step | About 60 KB, or 20 KB with digests for names (estimated), in each migration's log record too | A sum can't be decoded into names. Settings are read without a plan, by stores' listings, backups and restores, and the plan may be the very thing that has gone back. So the record needs a first row for "these many, with this sum", which is the trail again |
+| The last 128 steps, and sums for the rest | About 2 KB | That is what the timeline is, as each entry differs from the last by one step's digests |
+| **A second sum in each standing, of the steps' first SQL** | Under 2,100 bytes, which a test checks | **Chosen.** It takes 70 lines, and converts nothing |
+
+A step from before level 4 adds 0 to the tenant's sum and to the plan's, so the upgrade holds nobody, and no digest is ever taken from the present SQL on a tenant's behalf.
+The sum is of the SQL with which a step was added, and the marks go on saying which amendment a tenant took. A sum of the SQL that really ran would change with the plan, so a worker that had yet to hear of an amendment would hold its takers.
+`pin` is no part of this. It guards a file's list until the first count, which any record would need.
 
 ## The size
 

@@ -229,7 +229,7 @@ func heldNote(t api.Tenant) string {
 		return fmt.Sprintf("\nIt isn't clear which migrations it has, and `paddock migrate status` says why. It takes none, and no write, until you say: "+
 			"`paddock migrate release %s --has NAME`.", t.Name)
 	case api.HeldOutdated:
-		return "\nIt has a version of a migration that was rolled back and has been amended, or was amended without --keep. It takes no migration, nor its application's writes: " +
+		return "\nIt has a version of a migration that was rolled back and has been amended, was amended without --keep, or was lost by its group. It takes no migration, nor its application's writes: " +
 			"`paddock migrate status` says how to go on."
 	case api.HeldStay:
 		return fmt.Sprintf("\nIt stays before a migration, and takes none until `paddock migrate release %s`.", t.Name)

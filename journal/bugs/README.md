@@ -8,15 +8,15 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, not fixed |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 35 | 46 | 0 | 19 | 29 | 8 | 5 |
+| [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 8 | 5 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
-| [migrations](#migrations) | 65 | 22 | 0 | 19 | 10 | 7 | 1 |
+| [migrations](#migrations) | 67 | 22 | 0 | 19 | 10 | 7 | 1 |
 | [imports](#imports) | 8 | 10 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 14 | 18 | 14 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 31 | 2 | 22 | 14 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 20 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 10 | 3 |
-| [cluster](#cluster) | 5 | 4 | 0 | 28 | 1 | 4 | 4 |
+| [cluster](#cluster) | 6 | 4 | 0 | 28 | 1 | 4 | 4 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
 | [clients](#clients) | 45 | 31 | 2 | 28 | 31 | 14 | 22 |
@@ -58,6 +58,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An application with a tool's token ends the protection of its rebuild](shared-named-token-ends-note.md) |
 | loss | [One tenant's `PRAGMA foreign_keys = OFF` corrupts another tenant's full-text index](shared-statement-corrupts-full-text-index.md) |
 | loss | [SQLite 3.55.0 stored or answered wrongly in over twenty ways](sqlite-stores-and-answers-wrongly.md) |
+| loss | [A schema tool's rename under `legacy_alter_table` strands the children](tools-legacy-rename-strands-children.md) |
 | loss | [Updating another column corrupts a stored generated column's index](update-corrupts-index-of-stored-column.md) |
 | loss | [The upgrade from 0.3.0 alters the values of an added text column](upgrade-alters-added-column.md) |
 | loss | [An upsert whose trigger deleted its row corrupted the table](upsert-corrupts-table.md) |
@@ -265,6 +266,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A tenant that was loaded with SQL takes first migrations that it has already](dump-loaded-as-sql-reruns-first-migration.md) |
 | loss | [A tenant with no migration yet could skip one by listing it](early-list-row-skips-migration.md) |
 | loss | [Files that Drizzle has applied run again after a formatter has touched them all, unless the first is named `0000_`](edited-drizzle-files-run-again.md) |
+| loss | [A file that a tool had applied ran again, if it was edited before it was added](edited-file-reruns-after-declaration.md) |
 | loss | [A copy silently skipped the first migration, if an operator had overruled the tenant's list](export-keeps-overruled-list.md) |
 | loss | [A held tenant's copy forgot its doubt, and took a migration twice](export-omits-doubt-before-first-migration.md) |
 | loss | [An export at a txid kept a short list, so its import took a migration twice](export-with-short-list-repeats-migration.md) |
@@ -277,6 +279,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [`add --has` made tenants that it never named skip migrations](has-skips-migration-of-unnamed-tenant.md) |
 | loss | [An import of an export skipped migrations on the word of a tool that its tenant no longer believed](import-believes-overruled-tool.md) |
 | loss | [An import silently overruled `--has`](import-overrules-has-and-skips-migration.md) |
+| loss | [A tenant passed for having a migration, though it had taken other SQL of that name](lost-migration-passes-for-other-sql.md) |
 | loss | [A migration deleted children that its own tool would have kept](migration-cascades-unasked.md) |
 | loss | [A comment's line end changed quoted text](mixed-line-ends-alter-text.md) |
 | loss | [`migrate add` passes over files that lie two folders down, and succeeds](nested-folder-is-skipped.md) |
@@ -749,6 +752,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Another cluster's address in a flag joins two clusters, if they share a secret](foreign-flag-joins-two-clusters.md) |
 | loss | [A new worker founds a second cluster on stores that lack their mounts](new-worker-founds-second-cluster.md) |
 | loss | [A new worker founded a second cluster beside running workers](new-worker-skips-check-of-storage.md) |
+| loss | [A worker that an offline upgrade overlooked erases the groups](overlooked-worker-erases-groups.md) |
 | loss | [A worker that was off while storage went back kept the lost cluster record](returning-worker-keeps-lost-record.md) |
 | wrong | [A new worker's check of its flags passes unfinished if the stores are far away](distant-stores-outlast-flag-check.md) |
 | wrong | [A drained worker takes tenants over and keeps them, and `node drain` calls it empty](drained-worker-keeps-tenants.md) |

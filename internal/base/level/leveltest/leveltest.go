@@ -17,7 +17,8 @@ import (
 const samples = 200
 
 // Keeps requires the encodings of some made-up values to have the digest that they had in the release before.
-// Every field gets a value from its name, so a new field changes the digest only if it is encoded.
+// Every field gets a value from its name, so a new field changes the digest only if it is encoded. One with the tag
+// leveltest:"zero" gets none, and needs a test of its own that nothing sets it at the oldest level.
 func Keeps[T any](t *testing.T, digest string, encode func(*T) []byte) {
 	t.Helper()
 	var all []byte
@@ -63,7 +64,9 @@ func fill(v reflect.Value, path string) {
 		}
 	case kind == reflect.Struct:
 		for field, value := range v.Fields() {
-			fill(value, path+"."+field.Name)
+			if field.Tag.Get("leveltest") != "zero" {
+				fill(value, path+"."+field.Name)
+			}
 		}
 	}
 }

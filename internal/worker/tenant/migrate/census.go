@@ -153,8 +153,9 @@ func (c *census) count(ctx context.Context, e storage.Entry, at Progress) {
 		})
 		return
 	}
+	differs := c.plan.differs(at)
 	for i := range c.plan.Steps {
-		if at.Has(i) && !c.plan.Steps[i].rejects(at.marks) {
+		if at.Has(i) && !c.plan.Steps[i].rejects(at.marks) && !differs {
 			c.Migrations[i].Applied++
 		}
 		if c.takers[i] == "" && c.plan.stands(at, i) {

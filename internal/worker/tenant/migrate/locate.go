@@ -113,7 +113,7 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 	}
 	if at.listCounts() && e.foreign == "" && at.pin != lostPin {
 		at = p.adopt(e, at)
-		at.trail = p.traced(before, at.Standing)
+		at.trail, at.digest = p.traced(before, at.Standing), p.digested(before, at.Standing)
 	}
 	at.marks = e.firstPin(at.Standing, before.basis)
 	if at.Level < len(p.Steps) && at.Level >= at.cleared && at.doubt == "" {

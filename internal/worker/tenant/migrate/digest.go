@@ -1,0 +1,50 @@
+package migrate
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A plan that has gone back may get a lost step's name again, with other SQL. So a standing keeps the sum of its steps'
+// digests beside its trail. A step's digest never changes, and is 0 if it was added before level 4, so the sums of a tenant
+// and of its plan differ only if the tenant took a step that the plan has lost.
+
+func (p *Plan) digestOf(s Standing) (sum mark) {
+	for i := range p.Steps {
+		if s.Has(i) {
+			sum += p.Steps[i].Digest
+		}
+	}
+	return sum
+}
+
+// digested returns the digest of a standing that has all the steps of an earlier one.
+func (p *Plan) digested(before, now Standing) mark {
+	switch {
+	case now.Level == 0:
+		return 0
+	case before.Level == 0:
+		return p.digestOf(now)
+	}
+	return before.digest + p.digestOf(now) - p.digestOf(before)
+}
+
+// differs says whether a tenant has the plan's names, and may have taken other SQL under one of them.
+func (p *Plan) differs(at Progress) bool {
+	return at.Level > 0 && at.digest != p.digestOf(at.Standing) && !p.exceededBy(at.Standing) && !p.Astray(at)
+}
+
+// whyDiffers names the step, if the timeline still has its commit.
+func (p *Plan) whyDiffers(tenant string, at Progress) string {
+	const lost = " before its group lost that, as after an old copy of storage, and it may have had other SQL then. "
+	entries, end := at.past.entries(), max(at.Level, at.ahead.end())
+	for i := max(0, end-maxEntries); i < end; i++ {
+		took, byName := p.commitOf(at, i)
+		e := slices.IndexFunc(entries, func(e entry) bool { return e.from == took && e.ran != 0 })
+		if byName && e > 0 && entries[e].digest-entries[e-1].digest != p.Steps[i].Digest {
+			return "it took " + p.Steps[i].Name + lost +
+				fmt.Sprintf("To take the present one, run `paddock tenant restore %s --at-txid %d`, which undoes all since, and release it. ", tenant, took-1)
+		}
+	}
+	return "it took one of its migrations" + lost
+}

@@ -1,0 +1,109 @@
+package migrate
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/base/level"
+	"paddock/internal/base/level/leveltest"
+)
+
+// added is [planOf] with the digests of level 4.
+func added(steps ...string) *Plan {
+	p := planOf(steps...)
+	for i, s := range p.Steps {
+		p.Steps[i].Digest = versionOf(s.Name, s.SQL)
+	}
+	return p
+}
+
+func TestALostStepThatComesBackWithOtherSQLHoldsItsTakers(t *testing.T) {
+	t.Parallel()
+	const other, third = "INSERT INTO t VALUES (9)", "INSERT INTO t VALUES (3)"
+	lost, early := added("a", first, "b", second), added("a", first, "b", second)
+	early.Steps[1].Digest = 0 // as before level 4
+	for name, c := range map[string]struct {
+		lost, then *Plan
+		held       bool
+	}{
+		"the same SQL":          {lost, added("a", first, "b", strings.ReplaceAll(second, "\n", "\r\n"), "c", third), false},
+		"the same, out of turn": {lost, added("a", first, "c", third, "b", second), false},
+		"other SQL":             {lost, added("a", first, "b", other, "c", third), true},
+		"other, out of turn":    {lost, added("a", first, "c", third, "b", other), true},
+		"unknown SQL":           {early, added("a", first, "b", second, "c", third), true},
+	} {
+		for _, how := range []string{"itself", "forked", "exported"} {
+			db, p := newDatabase(t, "CREATE TABLE t(n)"), c.then
+			if db.catchUp(c.lost); how == "forked" {
+				db.at = db.at.OfCopy()
+			}
+			if db.catchUp(p); how == "exported" {
+				db.must(p.RepairList(db.Query, db.at))
+				db.note(p.Imported(""))
+				db.catchUp(p)
+			}
+			if got := p.Result("acme", db.at); c.held {
+				if db.outcome() != "12" || got.Held != api.HeldOutdated || !got.RefusesWrites {
+					t.Fatalf("%s, %s: it ran %q, and got %+v", name, how, db.outcome(), got)
+				}
+				if advised := strings.Contains(got.Why, fmt.Sprint("--at-txid ", p.TookAt(db.at, must(p.index("b")))-1)); advised != (how == "itself") {
+					t.Errorf("%s, %s: the advice is %q", name, how, got.Why)
+				}
+				if _, err := p.Release(db.at, ""); api.CodeOf(err) != api.Conflict {
+					t.Errorf("%s, %s: a plain release gives %v", name, how, err)
+				}
+				db.note(p.Release(db.at, got.Migration))
+			}
+			if db.catchUp(p); db.outcome() != "123" || p.Held(db.at) != "" {
+				t.Errorf("%s, %s: it ran %q, and is at %+v", name, how, db.outcome(), db.at)
+			}
+		}
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func TestATenantThatIsCountedAnewAtLevelZeroKeepsItsDoubt(t *testing.T) {
+	t.Parallel()
+	db, p := newDatabase(t, "CREATE TABLE t(n)"), added("a", first, "b", "SELECT 1")
+	db.catchUp(added("b", second))
+	if db.catchUp(p); db.outcome() != "2" || !p.Behind("acme", db.at) {
+		t.Errorf("it ran %q, and is at %+v", db.outcome(), db.at)
+	}
+}
+
+func TestDigestsHoldNoUpgradedTenantAndOutlastAmendments(t *testing.T) {
+	leveltest.AtOldest(t)
+	db, p := newDatabase(t, "CREATE TABLE t(n)"), new(Plan)
+	for i, l := range []level.Level{level.Third, level.Fourth, level.Fourth} {
+		level.Own.Learn(l.Stamp())
+		db.must(p.add(api.Migration{Name: fmt.Sprint(i), SQL: fmt.Sprintf("INSERT INTO t VALUES (%d)", i)}))
+		db.catchUp(p)
+		p.amend(i, "SELECT 1", 0)
+		if stored := p.Steps[i].Digest != 0 || db.at.digest != 0; stored != (l == level.Fourth) || db.at.Level != i+1 || p.Held(db.at) != "" {
+			t.Fatalf("at level %d, the tenant is at %+v", l, db.at)
+		}
+	}
+}
+
+func TestAProgressStaysSmallWithThousandsOfSteps(t *testing.T) {
+	t.Parallel()
+	var steps []string
+	for i := range 2000 {
+		steps = append(steps, fmt.Sprint(i), "SELECT 1")
+	}
+	p, db := added(steps...), newDatabase(t, "")
+	for range p.Steps {
+		db.commit(p.Took(db.at))
+	}
+	if size := len(db.at.Append(nil)); size > 2100 || p.Held(db.at) != "" || p.Astray(db.at) {
+		t.Errorf("it has %d bytes, and is held as %q", size, p.Held(db.at))
+	}
+}
