@@ -29,6 +29,7 @@ func TestNoTenantWithTablesTakesAFirstMigrationUnasked(t *testing.T) {
 	s.sql(s.token("loaded", ""), read).gives("700")
 	s.sql(s.token("unseen", ""), read).gives("700")
 	s.sql(s.token("unseen", ""), "DELETE FROM t").refused(api.Conflict)
+	s.migrate(true, "the last migration that the tenant has, or none", "status")
 
 	// A template says that its tenants have none, and so do their copies.
 	s.create("unused", `{"template": "books"}`)

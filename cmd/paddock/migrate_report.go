@@ -13,7 +13,7 @@ import (
 // shown is how many tenants a status names, of those that are stuck and of those that are held.
 const shown = 20
 
-func printHeld(w io.Writer, held []api.MigrationResult) {
+func printHeld(w io.Writer, held []api.MigrationResult, first string) {
 	if len(held) == 0 {
 		return
 	}
@@ -32,6 +32,10 @@ func printHeld(w io.Writer, held []api.MigrationResult) {
 		has = " --has NAME"
 	}
 	fmt.Fprintf(w, "\nThese tenants take no migration until you say so: paddock migrate release %s%s\n", held[0].Tenant, has)
+	if has != "" && held[0].Migration == first {
+		fmt.Fprintln(w, "NAME is the last migration that the tenant has, or none. Unless an earlier `add` had --has, "+
+			"running `add` again with --has speaks for all tenants of one kind.")
+	}
 }
 
 func printMigrations(w io.Writer, s api.MigrationStatus) {
@@ -68,7 +72,7 @@ func printMigrations(w io.Writer, s api.MigrationStatus) {
 	if len(s.Silent) > 0 {
 		fmt.Fprintf(w, "\nThese workers didn't answer, so their tenants' schemas may be old: %s\n", strings.Join(s.Silent, ", "))
 	}
-	printHeld(w, s.Held)
+	printHeld(w, s.Held, s.Migrations[0].Name)
 	printFailures(w, s.Failures)
 	for _, m := range s.Migrations {
 		for _, h := range s.Held {

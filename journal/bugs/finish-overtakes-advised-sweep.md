@@ -13,3 +13,5 @@ Severity: outage
 **Fix.** A migration from before that level holds them only if [it could run twice](../first-migrations.md). Then the hold is meant, and `add --has none` ends it for all of them.
 
 **Tests.** `TestARisingLevelHoldsNoTenantBeforeAStepThatCannotRepeat`.
+
+Since 0.6.0 nothing judges whether SQL could run twice, so that test is gone, and such a tenant is held again. The upgrade's step is to sweep each group, and to wait until no tenant is pending.

@@ -13,3 +13,5 @@ Severity: loss
 **Fix.** From level 3 a writer holds such a tenant with no baseline too. Before that level, `add` also looks at deleted tenants, and refuses unless it has read all. A large group then needs `--has none`.
 
 **Tests.** `TestAWriterHoldsAToolsTenantThatNobodyHasSpokenFor`, `TestBeforeTheThirdLevelALookMustMissNoTenantAndCanBeAnswered`.
+
+The second test went with level 2, since a writer now always holds such a tenant.

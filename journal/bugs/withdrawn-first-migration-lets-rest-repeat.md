@@ -13,3 +13,5 @@ Severity: loss
 **Fix.** It goes by those that the migrations begin by creating, and an amendment keeps their names in the plan.
 
 **Test.** `TestAFirstStepThatDoesNothingHidesNoDoubt`.
+
+Since 0.6.0 any amendment of the first migration puts every tenant with tables in doubt, unless `--has none` has spoken for them. The test is now `TestAPlanOfAnEarlierReleaseDoubtsTablesOnceItsFirstStepMayRunTwice`.
