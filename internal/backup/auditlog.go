@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/parallel"
 	"paddock/internal/worker/front/audit"
 )
 
@@ -83,18 +83,13 @@ func (s *eventArchive) hour(ctx context.Context, hour string) (bundle, error) {
 func gatherAll[T any](ctx context.Context, from []T, read func(context.Context, T) (bundle, error)) (bundle, error) {
 	var mu sync.Mutex
 	all := bundle{}
-	var group errgroup.Group
-	group.SetLimit(namesAtOnce)
-	for _, one := range from {
-		group.Go(func() error {
-			b, err := read(ctx, one)
-			mu.Lock()
-			defer mu.Unlock()
-			maps.Copy(all, b)
-			return err
-		})
-	}
-	return all, group.Wait()
+	return all, parallel.Each(namesAtOnce, from, func(one T) error {
+		b, err := read(ctx, one)
+		mu.Lock()
+		defer mu.Unlock()
+		maps.Copy(all, b)
+		return err
+	})
 }
 
 func (s *eventArchive) Files(ctx context.Context, hour string) (files []api.StoredFile, err error) {

@@ -11,12 +11,12 @@ import (
 	"net/url"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"paddock/api"
 	"paddock/client"
 	"paddock/internal/base/level"
+	"paddock/internal/base/parallel"
 	"paddock/internal/clients/delivery"
 	"paddock/internal/worker/pages/pagefile"
 )
@@ -158,17 +158,12 @@ func newBudget() budget { return budget{semaphore.NewWeighted(bytesAtOnce)} }
 
 // each runs move for the files side by side, and stops at the first error.
 func (b budget) each(ctx context.Context, files []file, move func(context.Context, *file) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(filesAtOnce)
-	for i := range files {
-		group.Go(func() error {
-			size := min(files[i].Size, bytesAtOnce)
-			if err := b.Acquire(ctx, size); err != nil {
-				return err
-			}
-			defer b.Release(size)
-			return move(ctx, &files[i])
-		})
-	}
-	return group.Wait()
+	return parallel.Times(ctx, filesAtOnce, len(files), func(ctx context.Context, i int) error {
+		size := min(files[i].Size, bytesAtOnce)
+		if err := b.Acquire(ctx, size); err != nil {
+			return err
+		}
+		defer b.Release(size)
+		return move(ctx, &files[i])
+	})
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
+	"paddock/internal/base/parallel"
 )
 
 // lookUpBytes of layers are kept decoded while a batch's names are looked up.
@@ -21,27 +21,23 @@ func (f *follower) keepDropped(ctx context.Context) error {
 	src := &source{place: f.place, cache: newPieceCache(lookUpBytes)}
 	var mu sync.Mutex
 	var dropped []entry
-	var looking errgroup.Group
-	looking.SetLimit(namesAtOnce)
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(f.reach.doubted))) {
-		looking.Go(func() error {
-			was, err := src.find(ctx, stored, name)
-			switch f.resignIf(ctx, err); {
-			case destroyed(err): // there is nothing left to keep
-				return nil
-			case ruined(err): // it may be readable again, so no tip may drop the copy
-				return fmt.Errorf("%w: %w", errOvertaken, err)
-			case err != nil && !errors.Is(err, errNotListed):
-				return err
-			}
-			some, err := f.droppedBy(ctx, was, append(slices.Clip(f.reach.superseded[name]), f.unsent[name]))
-			mu.Lock()
-			defer mu.Unlock()
-			dropped = append(dropped, some...)
+	err := parallel.Each(namesAtOnce, slices.Compact(slices.Sorted(slices.Values(f.reach.doubted))), func(name string) error {
+		was, err := src.find(ctx, stored, name)
+		switch f.resignIf(ctx, err); {
+		case destroyed(err): // there is nothing left to keep
+			return nil
+		case ruined(err): // it may be readable again, so no tip may drop the copy
+			return fmt.Errorf("%w: %w", errOvertaken, err)
+		case err != nil && !errors.Is(err, errNotListed):
 			return err
-		})
-	}
-	if err := looking.Wait(); err != nil {
+		}
+		some, err := f.droppedBy(ctx, was, append(slices.Clip(f.reach.superseded[name]), f.unsent[name]))
+		mu.Lock()
+		defer mu.Unlock()
+		dropped = append(dropped, some...)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	if err := f.setAside(ctx, f.run, f.described, dropped); err != nil {

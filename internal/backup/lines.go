@@ -7,10 +7,10 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"sync"
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/parallel"
 	"paddock/internal/worker/feed/outbox"
 )
 
@@ -116,12 +116,7 @@ func (f *follower) gather(ctx context.Context) error {
 		f.enqueue(string(d))
 	}
 	f.mu.Unlock()
-	hearings := make([]hearing, len(roster.Workers))
-	var all sync.WaitGroup
-	for i, worker := range roster.Workers {
-		all.Go(func() { hearings[i] = f.ask(ctx, worker, f.lines[worker]) })
-	}
-	all.Wait()
+	hearings := parallel.Map(roster.Workers, func(worker string) hearing { return f.ask(ctx, worker, f.lines[worker]) })
 
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -11,9 +11,8 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"paddock/api"
+	"paddock/internal/base/parallel"
 	"paddock/internal/worker/feed/commits"
 	"paddock/internal/worker/replay"
 	"paddock/internal/worker/restore"
@@ -99,18 +98,12 @@ func (c comparison) page(ctx context.Context, names []api.Stored, restored iter.
 		}
 		found[f.Name] = f
 	}
-	differences := make([]Difference, len(names))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(namesAtOnce)
-	for i, stored := range names {
-		group.Go(func() (err error) {
-			if differences[i], err = c.compare(ctx, stored, found[stored.Name]); err != nil {
-				return fmt.Errorf("comparing %s: %w", stored.Name, err)
-			}
-			return nil
-		})
-	}
-	err := group.Wait()
+	differences, err := parallel.TryMap(ctx, namesAtOnce, names, func(ctx context.Context, stored api.Stored) (d Difference, err error) {
+		if d, err = c.compare(ctx, stored, found[stored.Name]); err != nil {
+			err = fmt.Errorf("comparing %s: %w", stored.Name, err)
+		}
+		return d, err
+	})
 	return slices.DeleteFunc(differences, func(d Difference) bool { return d.What == "" }), err
 }
 

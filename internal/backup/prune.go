@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"paddock/internal/base/parallel"
 	"paddock/internal/worker/front/audit"
 )
 
@@ -255,12 +256,7 @@ func (p *pruning) needLatecomers(ctx context.Context) error {
 		}
 	}
 	asides, asidesErr := asideIDs(ctx, p.place)
-	var reading errgroup.Group
-	reading.SetLimit(namesAtOnce)
-	for _, id := range asides {
-		reading.Go(func() error { return p.needSnapshot(ctx, id) })
-	}
-	return cmp.Or(err, idsErr, asidesErr, reading.Wait())
+	return cmp.Or(err, idsErr, asidesErr, parallel.Each(namesAtOnce, asides, func(id string) error { return p.needSnapshot(ctx, id) }))
 }
 
 // need spares all that a snapshot leads to. If it must be whole, that fails unless the place has it all, since the

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 )
 
@@ -197,10 +198,7 @@ func (src *source) cached(ctx context.Context, key string, read func(context.Con
 	if listed, ok := src.cache.get(key); ok || slices.ContainsFunc(src.givenUp, func(st stretch) bool { return st.key == key }) {
 		return listed, nil
 	}
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case loaded := <-src.loading.DoChan(key, func() (any, error) {
+	return parallel.Share(ctx, &src.loading, key, func() ([]piece, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cacheWait)
 		defer cancel()
 		listed, err := read(ctx)
@@ -209,9 +207,7 @@ func (src *source) cached(ctx context.Context, key string, read func(context.Con
 		}
 		src.cache.add(key, listed)
 		return listed, nil
-	}):
-		return loaded.Val.([]piece), loaded.Err
-	}
+	})
 }
 
 // merge yields one piece for each name in the sources, of which the oldest comes first. It begins to read them all at once.

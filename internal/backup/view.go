@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 	"paddock/internal/worker/restore"
 	"paddock/internal/worker/tenant/migrate"
@@ -41,16 +42,12 @@ func OpenView(ctx context.Context, place Place, cut Cut) (*View, error) {
 }
 
 func viewOf(ctx context.Context, place Place, s *Snapshot) (*View, error) {
-	var loading errgroup.Group
-	loading.SetLimit(namesAtOnce)
-	for _, l := range s.layers() {
-		loading.Go(func() error {
-			_, err := l.directory(ctx, place)
-			return forRestore(err)
-		})
-	}
+	err := parallel.Each(namesAtOnce, s.layers(), func(l *layer) error {
+		_, err := l.directory(ctx, place)
+		return forRestore(err)
+	})
 	plans := sync.OnceValue(func() map[string]*migrate.Plan { return plansOf(s.Cluster) })
-	return &View{source: source{place: place, cache: newPieceCache(cachedBytes)}, snapshot: s, plans: plans}, loading.Wait()
+	return &View{source: source{place: place, cache: newPieceCache(cachedBytes)}, snapshot: s, plans: plans}, err
 }
 
 // Cluster returns what the cluster kept beside its tenants and templates.

@@ -5,12 +5,12 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/statefile"
 	"paddock/internal/cluster/token"
@@ -136,15 +136,11 @@ func (n *Node) tradeEndings(ctx context.Context, wait time.Duration, nodes []str
 		n.endings.take(heard)
 		return heard.Digest == n.endings.digest()
 	}
-	var trading sync.WaitGroup
-	for _, node := range nodes {
-		trading.Go(func() {
-			if !agrees(node, first) {
-				agrees(node, endingsNote{Sources: n.Endings()})
-			}
-		})
-	}
-	trading.Wait()
+	parallel.Do(nodes, func(node string) {
+		if !agrees(node, first) {
+			agrees(node, endingsNote{Sources: n.Endings()})
+		}
+	})
 }
 
 // followEndings runs until a worker closes. It asks other nodes until it has enrolled, and then while its record may be behind.

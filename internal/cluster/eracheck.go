@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 )
 
@@ -91,12 +92,8 @@ func (c *EraCheck) Ensure(ctx context.Context) error {
 	if !c.binding.Amnesiac() {
 		return nil
 	}
-	select {
-	case result := <-c.making.DoChan("", func() (any, error) { return nil, c.askAll() }):
-		return result.Err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	_, err := parallel.Share(ctx, &c.making, "", func() (any, error) { return nil, c.askAll() })
+	return err
 }
 
 // askAll needs most workers to be amnesiacs, so that a new one that is alone for a while doesn't have every replica start afresh.

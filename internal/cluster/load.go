@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/threads"
 	"paddock/internal/base/version"
@@ -173,19 +174,9 @@ func (n *Node) tellLoad(r *peer.Request) error {
 func (n *Node) unreached(ctx context.Context, names []string) []string {
 	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
 	defer cancel()
-	var wg sync.WaitGroup
-	failed := make([]string, len(names))
-	for i, name := range names {
-		if name != n.config.Name {
-			wg.Go(func() {
-				if _, err := n.peers.Call(ctx, name, peer.Time); err != nil {
-					failed[i] = name
-				}
-			})
-		}
-	}
-	wg.Wait()
-	return slices.DeleteFunc(failed, func(name string) bool { return name == "" })
+	others := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == n.config.Name })
+	answers := parallel.Answers(others, func(name string) ([]byte, error) { return n.peers.Call(ctx, name, peer.Time) })
+	return slices.DeleteFunc(others, func(name string) bool { _, answered := answers[name]; return answered })
 }
 
 // coresInUse averages over at least two seconds, however often it is asked.

@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
-	"sync"
 	"time"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
 )
 
@@ -82,11 +82,7 @@ func (n *Node) meetPeers() {
 			}
 		}
 		rand.Shuffle(len(rest), reflect.Swapper(rest))
-		var asking sync.WaitGroup
-		for _, name := range append(asked, rest[:min(len(rest), revisited)]...) {
-			asking.Go(func() { _ = n.meet(name) }) // the next round tries again
-		}
-		asking.Wait()
+		parallel.Do(append(asked, rest[:min(len(rest), revisited)]...), func(name string) { _ = n.meet(name) }) // the next round tries again
 	}
 }
 

@@ -24,6 +24,7 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
 	"paddock/internal/base/level"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/witness"
 )
@@ -176,7 +177,7 @@ func (n *Node) AwaitView(ctx context.Context, limit time.Duration) error {
 // SetState tells the cluster this node's state. A worker starts as [Up], and others as [CatchingUp].
 func (n *Node) SetState(s State) {
 	n.change(func() { n.self.State = s })
-	signal(n.session.news)
+	parallel.Signal(n.session.news)
 }
 
 // SetDrain records the operator's wish that a node have no work, or withdraws it. The wish outlasts
@@ -229,7 +230,7 @@ func (n *Node) change(edit func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	edit()
-	signal(n.changed)
+	parallel.Signal(n.changed)
 }
 
 func (n *Node) keepView() {
@@ -254,7 +255,7 @@ func (n *Node) settle() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.live && n.roster.settle(n.peers.Now()) {
-		signal(n.changed)
+		parallel.Signal(n.changed)
 	}
 }
 
@@ -293,12 +294,4 @@ func (n *Node) registerMetrics() {
 		}
 		return 0
 	}))
-}
-
-// signal wakes whoever waits on a channel of capacity one, now or next.
-func signal(ch chan struct{}) {
-	select {
-	case ch <- struct{}{}:
-	default:
-	}
 }

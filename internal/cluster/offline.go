@@ -10,12 +10,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
 	"paddock/internal/base/clusterid"
 	"paddock/internal/base/level"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
 )
 
@@ -132,14 +132,9 @@ func (u OfflineUpgrade) checkStopped(ctx context.Context, dirs []string) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyWait)
 	defer cancel()
 	addrs := slices.Sorted(maps.Keys(names))
-	answers := make([]error, len(addrs))
-	var asking sync.WaitGroup
-	for i, addr := range addrs {
-		asking.Go(func() {
-			answers[i] = peer.CheckFits(ctx, peer.Config{Identity: identity, Cluster: u.Config.Cluster.Number}, addr)
-		})
-	}
-	asking.Wait()
+	answers := parallel.Map(addrs, func(addr string) error {
+		return peer.CheckFits(ctx, peer.Config{Identity: identity, Cluster: u.Config.Cluster.Number}, addr)
+	})
 
 	var running, unclear []string
 	for i, err := range answers {

@@ -3,12 +3,13 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 )
 
 // maxOusting is how many enrolments are changed or read at once.
@@ -73,10 +74,5 @@ func (r *Records) checkWarrants(ctx context.Context, worker string, redrawn pled
 }
 
 func forEach(workers map[string]lease.Number, do func(worker string) error) error {
-	var group errgroup.Group
-	group.SetLimit(maxOusting)
-	for worker := range workers {
-		group.Go(func() error { return do(worker) })
-	}
-	return group.Wait()
+	return parallel.Each(maxOusting, slices.Collect(maps.Keys(workers)), do)
 }

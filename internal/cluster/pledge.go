@@ -3,11 +3,11 @@ package cluster
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
 )
 
@@ -31,7 +31,7 @@ func (n *Node) offerPledges(directory uint64) {
 		}
 		if redraw {
 			n.change(func() { n.self.Pledge.Number = rand.Uint64() })
-			signal(n.session.news)
+			parallel.Signal(n.session.news)
 		}
 		return r.Reply(encode(n.member().Pledge))
 	})
@@ -55,21 +55,16 @@ func (n *Node) heardPledges() pledges {
 func (n *Node) askPledges(ctx context.Context, redraw bool) pledges {
 	ctx, cancel := context.WithTimeout(ctx, pledgeWait)
 	defer cancel()
-	var (
-		mu     sync.Mutex
-		asking sync.WaitGroup
-		given  = pledges{}
-	)
-	for _, name := range n.config.Coordinators {
-		asking.Go(func() {
-			var p pledge
-			if reply, err := n.peers.Call(ctx, name, peer.Pledge, encode(redraw)); err == nil && decode("a pledge", reply, &p) == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				given[p.Directory] = p.Number
-			}
-		})
+	answers := parallel.Answers(n.config.Coordinators, func(name string) (p pledge, err error) {
+		reply, err := n.peers.Call(ctx, name, peer.Pledge, encode(redraw))
+		if err == nil {
+			err = decode("a pledge", reply, &p)
+		}
+		return p, err
+	})
+	given := pledges{}
+	for _, p := range answers {
+		given[p.Directory] = p.Number
 	}
-	asking.Wait()
 	return given
 }

@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/statefile"
 	"paddock/internal/storage"
 )
@@ -66,7 +67,7 @@ func (n *Node) OpenRecord(ctx context.Context, s storage.Storage) (*Records, err
 	n.records.Store(r)
 	r.OnChange(func(record *Record) {
 		n.endings.take(endingsNote{Sources: record.Ended})
-		signal(n.changed)
+		parallel.Signal(n.changed)
 	})
 	n.rebuild()
 	n.tasks.Go(r.follow)
@@ -266,7 +267,7 @@ func (r *Records) update(ctx context.Context, check func(storage.State) error, c
 		return nil, fmt.Errorf("changing the cluster record: %w", err)
 	}
 	r.node.writtenRecord.Store(r.Current().Version)
-	signal(r.node.session.news)
+	parallel.Signal(r.node.session.news)
 	if refusal != nil {
 		return nil, refusal
 	}

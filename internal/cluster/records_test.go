@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
@@ -170,7 +171,7 @@ type stuckWriter struct{ stuck, released chan struct{} }
 
 func (w stuckWriter) Write(b []byte) (int, error) {
 	if bytes.Contains(b, []byte("can't save a cache")) {
-		signal(w.stuck)
+		parallel.Signal(w.stuck)
 		<-w.released
 	}
 	return len(b), nil

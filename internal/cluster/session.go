@@ -18,6 +18,7 @@ import (
 
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
 )
 
@@ -257,7 +258,7 @@ func (s *session) parse(kv *mvccpb.KeyValue) (m Member, ok bool) {
 	if string(kv.Key) == recordKey {
 		s.record, err = strconv.ParseUint(string(kv.Value), 10, 64)
 		s.node.announcedRecord.Store(s.record)
-		signal(s.node.recordNews)
+		parallel.Signal(s.node.recordNews)
 	} else {
 		err = decode("a node's announcement", kv.Value, &m)
 		s.notice(kv, m)

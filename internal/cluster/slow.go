@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"paddock/internal/base/health"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/placement"
 )
 
@@ -75,7 +76,7 @@ func (n *Node) announceSpeed(why string, crawling, flapping bool) {
 		}
 	}
 	n.change(func() { n.self.Slow, n.self.SlowTurn, n.self.Flapping = why, turn, flapping })
-	signal(n.session.news)
+	parallel.Signal(n.session.news)
 }
 
 func nextTurn(members []Member) (turn uint64) {

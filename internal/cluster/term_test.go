@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 )
@@ -199,7 +200,7 @@ func TestAWorkerKeepsItsWarrantIfStorageFailsAsTheCoordinatorsChange(t *testing.
 			if takesEffect {
 				_ = run(ctx)
 			}
-			signal(failed)
+			parallel.Signal(failed)
 			return errors.New("no answer")
 		}), 0, "c", "d")
 		failing.Store(true)

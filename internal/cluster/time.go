@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/clock"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/fault"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/wire"
 )
@@ -62,21 +63,17 @@ func (n *Node) vote(c *clock.Clock) {
 	type answer struct{ told, asked, heard time.Time }
 	var mu sync.Mutex
 	var answers []answer
-	var asking sync.WaitGroup
-	for _, voter := range voters(n.View(), n.config.Name) {
-		asking.Go(func() {
-			asked := time.Now()
-			reply, err := n.peers.Call(ctx, voter, peer.Time)
-			r := wire.NewReader(reply)
-			a := answer{time.UnixMicro(r.Int()), asked, time.Now()}
-			if err == nil && r.Close() == nil && a.heard.Sub(asked) < voteTimeout { // this process may have been paused
-				mu.Lock()
-				defer mu.Unlock()
-				answers = append(answers, a)
-			}
-		})
-	}
-	asking.Wait()
+	parallel.Do(voters(n.View(), n.config.Name), func(voter string) {
+		asked := time.Now()
+		reply, err := n.peers.Call(ctx, voter, peer.Time)
+		r := wire.NewReader(reply)
+		a := answer{time.UnixMicro(r.Int()), asked, time.Now()}
+		if err == nil && r.Close() == nil && a.heard.Sub(asked) < voteTimeout { // this process may have been paused
+			mu.Lock()
+			defer mu.Unlock()
+			answers = append(answers, a)
+		}
+	})
 	var others []time.Time
 	instant, own := time.Now(), fault.Now()
 	for _, a := range answers {

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
 	"paddock/internal/cluster"
 )
@@ -211,23 +212,8 @@ func (c *coordinator) supervise(ctx context.Context, s *server) error {
 
 // askOthers returns the statuses of the coordinators that answer.
 func (c *coordinator) askOthers(ctx context.Context) map[string]cluster.CoordinatorStatus {
-	var (
-		mu       sync.Mutex
-		wg       sync.WaitGroup
-		statuses = map[string]cluster.CoordinatorStatus{}
-	)
-	for _, name := range c.config.Node.Coordinators {
-		if name == c.config.Node.Name {
-			continue
-		}
-		wg.Go(func() {
-			if status, err := cluster.AskCoordinator(ctx, c.node.Peers(), name); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				statuses[name] = status
-			}
-		})
-	}
-	wg.Wait()
-	return statuses
+	others := slices.DeleteFunc(slices.Clone(c.config.Node.Coordinators), func(name string) bool { return name == c.config.Node.Name })
+	return parallel.Answers(others, func(name string) (cluster.CoordinatorStatus, error) {
+		return cluster.AskCoordinator(ctx, c.node.Peers(), name)
+	})
 }

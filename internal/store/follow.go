@@ -7,6 +7,7 @@ import (
 
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/pulse"
 	"paddock/internal/store/quorum"
 )
@@ -55,7 +56,7 @@ func (n *node) follow(l *link) {
 			return
 		}
 		l.taken.Store(&latest.Offer)
-		signal(n.heard)
+		parallel.Signal(n.heard)
 		if passedAll(n.links) {
 			n.count("caught up with its peers")
 		}

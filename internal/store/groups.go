@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/timing"
 	"paddock/internal/base/voting"
 	"paddock/internal/storage"
@@ -68,17 +69,11 @@ func (c *Client) readMapAt(ctx context.Context, group []string) (*knownMap, erro
 
 // refreshTogether is one refresh for all the calls that a move has turned away.
 func (c *Client) refreshTogether(ctx context.Context) (*knownMap, error) {
-	done := c.refreshing.DoChan("", func() (any, error) {
+	return parallel.Share(ctx, &c.refreshing, "", func() (*knownMap, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
 		defer cancel()
 		return c.refresh(ctx)
 	})
-	select {
-	case r := <-done:
-		return r.Val.(*knownMap), r.Err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }
 
 // updateMap changes the map at the first group, and returns the settled head.

@@ -15,6 +15,7 @@ import (
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/pulse"
 	"paddock/internal/storage"
@@ -73,20 +74,13 @@ func (h *heads) with(input func(*quorum.Store)) {
 		h.missed[peer].Store(h.core.Missed(peer))
 	}
 	if h.core.Hurried() {
-		signal(h.dirty)
+		parallel.Signal(h.dirty)
 	} else if mark, _ := h.core.Unsynced(); mark > h.syncing && !h.lingering {
 		h.lingering = true
 		h.lingered.Reset(disk.Linger)
 	}
 	if !h.core.Idle() {
-		signal(h.roused)
-	}
-}
-
-func signal(ch chan struct{}) {
-	select {
-	case ch <- struct{}{}:
-	default:
+		parallel.Signal(h.roused)
 	}
 }
 

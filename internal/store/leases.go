@@ -8,9 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"
@@ -44,12 +43,7 @@ func (c *Client) leasesOf(ctx context.Context, group []string, owned []int) ([]s
 	if err != nil {
 		return nil, err
 	}
-	reading, ctx := errgroup.WithContext(ctx)
-	reading.SetLimit(settledAtOnce)
-	for i := range disputed {
-		reading.Go(func() error { return c.resolve(ctx, &disputed[i]) })
-	}
-	if err := reading.Wait(); err != nil {
+	if err := parallel.Times(ctx, settledAtOnce, len(disputed), func(ctx context.Context, i int) error { return c.resolve(ctx, &disputed[i]) }); err != nil {
 		return nil, err
 	}
 	return append(agreed, slices.DeleteFunc(disputed, func(e storage.Entry) bool { return e.Head.Cold() })...), nil

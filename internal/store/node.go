@@ -14,6 +14,7 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/voting"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
@@ -88,7 +89,7 @@ func (n *node) start(work *sync.WaitGroup) {
 				if r := l.report(); r != nil && r.Current {
 					n.mover.age.Believe()
 				}
-				signal(n.heard)
+				parallel.Signal(n.heard)
 			})
 		})
 		work.Go(func() { n.follow(l) })

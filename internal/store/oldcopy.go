@@ -6,10 +6,9 @@ import (
 	"fmt"
 	"strconv"
 
-	"golang.org/x/sync/errgroup"
-
 	"paddock/internal/base/lease"
 	"paddock/internal/base/olddisk"
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 	"paddock/internal/store/quorum"
 )
@@ -18,19 +17,10 @@ var errUnfilled = errors.New("the group has not noted that it has all of a slot"
 
 func filledName(slot int) string { return storage.FilledPrefix + strconv.Itoa(slot) }
 
-func eachSlot(ctx context.Context, batch []int, do func(ctx context.Context, slot int) error) error {
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(slotsAtOnce)
-	for _, slot := range batch {
-		calls.Go(func() error { return do(ctx, slot) })
-	}
-	return calls.Wait()
-}
-
 // noteFilled comes between M2 and M3. The seal alone wouldn't tell a copy from before M2 from a group that missed the end of M3.
 func (m *mover) noteFilled(ctx context.Context, batch []int) error {
 	filled := storage.State{Promised: 1, Head: lease.Head{Version: lease.Version{Lease: 1}}}
-	return eachSlot(ctx, batch, func(ctx context.Context, slot int) error {
+	return parallel.Try(ctx, slotsAtOnce, batch, func(ctx context.Context, slot int) error {
 		_, err := m.node.heads.call(ctx, quorum.Request{Op: quorum.Adopt, Name: filledName(slot), State: filled})
 		return err
 	})
@@ -51,7 +41,7 @@ func (m *mover) judgeAge(ctx context.Context, now *knownMap, group int) error {
 	if err != nil {
 		return err
 	}
-	err = eachSlot(ctx, olddisk.Arrived(own, now.Map, group), func(ctx context.Context, slot int) error {
+	err = parallel.Try(ctx, slotsAtOnce, olddisk.Arrived(own, now.Map, group), func(ctx context.Context, slot int) error {
 		state, err := heads.call(ctx, quorum.Request{Op: quorum.Read, Name: filledName(slot)})
 		if err == nil && state.Head.Lease == 0 {
 			return errUnfilled

@@ -7,8 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/wire"
 	"paddock/internal/store/disk"
 )
@@ -74,7 +73,7 @@ func (c *Client) stillRun(ctx context.Context, stores []string, starts []uint64)
 }
 
 func (c *Client) starts(ctx context.Context, stores []string) ([]uint64, error) {
-	return askEach(ctx, stores, func(ctx context.Context, store string) (uint64, error) {
+	return parallel.TryMap(ctx, parallel.All, stores, func(ctx context.Context, store string) (uint64, error) {
 		r, err := askReport(ctx, c.stores.peers, store)
 		if err != nil {
 			return 0, err
@@ -105,7 +104,7 @@ func (c *Client) allPages(ctx context.Context, group []string, q query) ([]page,
 	if err != nil {
 		return nil, err
 	}
-	pages, err := askEach(ctx, group, func(ctx context.Context, store string) (page, error) {
+	pages, err := parallel.TryMap(ctx, parallel.All, group, func(ctx context.Context, store string) (page, error) {
 		got := askPage(ctx, c.stores.peers, store, opScanBehind, q)
 		return got.page, got.err
 	})
@@ -113,16 +112,4 @@ func (c *Client) allPages(ctx context.Context, group []string, q query) ([]page,
 		return nil, err
 	}
 	return pages, c.stillRun(ctx, group, before)
-}
-
-func askEach[T any](ctx context.Context, group []string, ask func(context.Context, string) (T, error)) ([]T, error) {
-	answers := make([]T, len(group))
-	asking, ctx := errgroup.WithContext(ctx)
-	for i, store := range group {
-		asking.Go(func() (err error) {
-			answers[i], err = ask(ctx, store)
-			return err
-		})
-	}
-	return answers, asking.Wait()
 }

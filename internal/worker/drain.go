@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
 	"paddock/internal/cluster"
 )
@@ -18,10 +19,7 @@ const (
 )
 
 func (w *worker) reconsiderDrain() {
-	select {
-	case w.drainNews <- struct{}{}:
-	default:
-	}
+	parallel.Signal(w.drainNews)
 }
 
 // live drains while the operator wishes it or the disk is full, until ctx ends. Then it drains for good.

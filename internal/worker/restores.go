@@ -8,6 +8,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
 	"paddock/internal/storage"
@@ -30,10 +31,7 @@ func (w *worker) newRestorer(s storage.Storage) *restore.Restorer {
 func (w *worker) runRestores() {
 	news := make(chan struct{}, 1)
 	w.records.OnChange(func(*cluster.Record) {
-		select {
-		case news <- struct{}{}:
-		default:
-		}
+		parallel.Signal(news)
 	})
 	w.restorer.Run(w.ctx, news)
 }

@@ -3,17 +3,14 @@ package duplex
 import (
 	"cmp"
 	"runtime"
+
+	"paddock/internal/base/parallel"
 )
 
 // useGoroutines drives a stream that blocks.
 func (c *Conn) useGoroutines() {
 	due := make(chan struct{}, 1)
-	c.flush = func() {
-		select {
-		case due <- struct{}{}:
-		default:
-		}
-	}
+	c.flush = func() { parallel.Signal(due) }
 	c.offer = func() { go c.take(nil, nil) }
 	go func() {
 		for c.closed() == nil {

@@ -13,6 +13,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"paddock/internal/base/parallel"
 )
 
 // maxCall bounds one system call's bytes, since the garbage collector can't stop a thread that is in one.
@@ -137,12 +139,7 @@ func (d *direction) hear() *Task {
 	return task
 }
 
-func (d *direction) tell() {
-	select {
-	case d.news <- struct{}{}:
-	default:
-	}
-}
+func (d *direction) tell() { parallel.Signal(d.news) }
 
 // attempt calls try whenever the socket may be ready, until it is done. The caller holds d.mu.
 func (s *Socket) attempt(d *direction, try func(fd uintptr) (done bool)) error {

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"paddock/internal/base/buffer"
+	"paddock/internal/base/parallel"
 )
 
 // A call is the caller's end of one request. It ends with io.EOF if all went well.
@@ -203,7 +204,7 @@ func (c *call) finish(end error) {
 }
 
 func (c *call) announce() {
-	signal(c.arrived)
+	parallel.Signal(c.arrived)
 	if c.notify != nil {
 		c.notify()
 		c.notify = nil
@@ -237,7 +238,7 @@ func (c *call) take() (chunk []byte, err error) {
 		c.conn.enqueue(header{typ: frameCredit, call: c.id}, binary.LittleEndian.AppendUint32(nil, uint32(chunkCost(chunk))))
 	}
 	if rest > 0 {
-		signal(c.arrived)
+		parallel.Signal(c.arrived)
 		return chunk, nil
 	}
 	return chunk, c.end

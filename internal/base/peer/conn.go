@@ -279,14 +279,6 @@ func (c *conn) wakeWaiters() {
 	}
 }
 
-// signal wakes whoever waits on a channel of capacity one, now or next.
-func signal(ch chan struct{}) {
-	select {
-	case ch <- struct{}{}:
-	default:
-	}
-}
-
 // Write buffers are shared, so that an idle connection holds none.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 

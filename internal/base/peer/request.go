@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"paddock/internal/base/buffer"
+	"paddock/internal/base/parallel"
 )
 
 // maxRequests bounds the handlers that one connection can have running.
@@ -216,6 +217,6 @@ func (c *conn) creditRequest(id uint32, cost int) {
 	defer c.mu.Unlock()
 	if r := c.requests[id]; r != nil {
 		r.unread -= cost
-		signal(r.credited)
+		parallel.Signal(r.credited)
 	}
 }

@@ -25,6 +25,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
 	"paddock/internal/base/timing"
 )
@@ -159,10 +160,8 @@ func (p *Picker) Reachable(ctx context.Context) bool {
 		for _, known := range p.known.Range {
 			known.(*Worker).check()
 		}
-		select {
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, tick/5) {
 			return false
-		case <-time.After(tick / 5):
 		}
 	}
 	return true

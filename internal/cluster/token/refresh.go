@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"paddock/internal/base/parallel"
 )
 
 const (
@@ -26,15 +28,10 @@ type refresher struct {
 func (r *refresher) latest(ctx context.Context) (Ring, error) {
 	ctx, cancel := context.WithTimeout(ctx, refreshWait)
 	defer cancel()
-	select {
-	case result := <-r.next.DoChan("", r.readInTurn):
-		return result.Val.(Ring), result.Err
-	case <-ctx.Done():
-		return Ring{}, ctx.Err()
-	}
+	return parallel.Share(ctx, &r.next, "", r.readInTurn)
 }
 
-func (r *refresher) readInTurn() (any, error) {
+func (r *refresher) readInTurn() (Ring, error) {
 	r.turn <- struct{}{}
 	defer func() { time.AfterFunc(refreshGap, func() { <-r.turn }) }()
 	r.next.Forget("") // whoever asks from now on needs the read after this

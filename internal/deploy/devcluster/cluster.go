@@ -10,11 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
 
+	"paddock/internal/base/parallel"
 	"paddock/internal/deploy/process"
 )
 
@@ -164,11 +164,7 @@ func StopInOrder(nodes []*Node) (err error) {
 
 // Kill ends all nodes at once, as a crash would. They can be started again.
 func (c *Cluster) Kill() {
-	var wg sync.WaitGroup
-	for _, n := range c.Nodes {
-		wg.Go(n.Kill)
-	}
-	wg.Wait()
+	parallel.Do(c.Nodes, (*Node).Kill)
 }
 
 // Restart starts the nodes that aren't running, and returns once the cluster serves.

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"paddock/internal/base/parallel"
 )
 
 // stopTimeout is how long a process may take to end after SIGTERM.
@@ -217,11 +219,5 @@ func (p *Process) LogTail(lines int) string {
 
 // Each does something to all the processes at once, such as [Process.Stop].
 func Each[P any](processes []P, do func(P) error) error {
-	errs := make([]error, len(processes))
-	var wg sync.WaitGroup
-	for i, p := range processes {
-		wg.Go(func() { errs[i] = do(p) })
-	}
-	wg.Wait()
-	return errors.Join(errs...)
+	return errors.Join(parallel.Map(processes, do)...)
 }

@@ -14,6 +14,7 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/statefile"
 	"paddock/internal/storage"
@@ -92,7 +93,7 @@ func (g *Guard) keepMirror(worker string, heads []watermark.Mark) {
 // seekPending fails only if storage lacks one of the heads. One that it doesn't give may be damaged, or in a sealed slot,
 // so that holds up no other, and is left to the next round.
 func (g *Guard) seekPending(ctx context.Context, heads []watermark.Mark) error {
-	return proof(atOnce(heads, func(head watermark.Mark) error {
+	return proof(parallel.Map(heads, func(head watermark.Mark) error {
 		err := g.find(ctx, head)
 		if err == nil {
 			g.frontier.Found(head)

@@ -7,6 +7,7 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/statefile"
 	"paddock/internal/storage/oldcopy/watermark"
@@ -79,7 +80,7 @@ func (g *Guard) hear(told watermark.Report, asOf time.Duration) {
 func (g *Guard) exchangeAll(ctx context.Context, workers []string, wait time.Duration) []watermark.Report {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	return atOnce(workers, func(worker string) watermark.Report { return g.exchange(ctx, worker) })
+	return parallel.Map(workers, func(worker string) watermark.Report { return g.exchange(ctx, worker) })
 }
 
 // drawNeighbours returns up to so many, at random.

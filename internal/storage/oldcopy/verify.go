@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 	"paddock/internal/storage/oldcopy/watermark"
@@ -59,17 +60,6 @@ func unanswered(ctx context.Context) error {
 	return fmt.Errorf("storage gave no answer about how far it has got: %w", ctx.Err())
 }
 
-// atOnce runs work for all the items side by side, since slow storage would never get through them one by one.
-func atOnce[T, R any](items []T, work func(T) R) []R {
-	results := make([]R, len(items))
-	var running sync.WaitGroup
-	for i, item := range items {
-		running.Go(func() { results[i] = work(item) })
-	}
-	running.Wait()
-	return results
-}
-
 // proof returns the first of the errors that proves storage wrong, or nil.
 func proof(errs ...error) error {
 	if wrong, old := errors.AsType[*WrongStorage](errors.Join(errs...)); old {
@@ -86,7 +76,7 @@ func (g *Guard) seek(ctx context.Context, these []watermark.Mark) error {
 	if len(these) == 0 {
 		return nil
 	}
-	errs := atOnce(these, func(m watermark.Mark) error { return g.find(ctx, m) })
+	errs := parallel.Map(these, func(m watermark.Mark) error { return g.find(ctx, m) })
 	for i, m := range these {
 		if errs[i] == nil {
 			g.marks.Found(m)
@@ -131,7 +121,7 @@ func (g *Guard) markOf(worker string, version lease.Version) watermark.Mark {
 func (g *Guard) checkEnrolments(ctx context.Context, versions map[string]lease.Version) (own lease.Head, _ error) {
 	newest := make(chan error, 1)
 	go func() { newest <- g.prove(ctx, storage.IdentityName) }()
-	errs := atOnce(slices.Collect(maps.Keys(versions)), func(worker string) error {
+	errs := parallel.Map(slices.Collect(maps.Keys(versions)), func(worker string) error {
 		m := g.markOf(worker, versions[worker])
 		state, err := g.cfg.Storage.Read(ctx, m.Name)
 		switch self := worker == g.cfg.Worker; {

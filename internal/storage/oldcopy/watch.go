@@ -10,6 +10,7 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 	"paddock/internal/storage/oldcopy/watermark"
 )
@@ -23,10 +24,7 @@ const (
 
 func (g *Guard) noteWrite(name string) {
 	g.marks.NoteWrite(name, g.groups.MapVersion())
-	select {
-	case g.written <- struct{}{}:
-	default:
-	}
+	parallel.Signal(g.written)
 }
 
 // watch makes rounds until the worker stops, and one more if it has written since the last.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 )
 
@@ -93,7 +94,7 @@ const (
 // sift says which reminders agree with their heads, and removes those that are spent.
 func (s *Storage) sift(ctx context.Context, reminders []reminder) ([]standing, error) {
 	states := make([]standing, len(reminders))
-	return states, inParallel(ctx, len(reminders), func(ctx context.Context, i int) error {
+	return states, parallel.Times(ctx, readsAtOnce, len(reminders), func(ctx context.Context, i int) error {
 		r := reminders[i]
 		o, err := s.load(ctx, r.name)
 		switch {

@@ -10,6 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 )
 
@@ -78,7 +79,7 @@ func (s *Storage) DeleteFiles(ctx context.Context, name string, n lease.Number, 
 	if err := s.admit(ctx, name, n); err != nil {
 		return err
 	}
-	err := inParallel(ctx, len(files), func(ctx context.Context, i int) error {
+	err := parallel.Times(ctx, readsAtOnce, len(files), func(ctx context.Context, i int) error {
 		if err := storage.CheckFile(files[i], 0); err != nil {
 			return err
 		}

@@ -12,9 +12,9 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 )
@@ -214,7 +214,7 @@ func (s *Storage) Leases(ctx context.Context) ([]storage.Entry, error) {
 // entries returns those of the names that have heads. It reads none whose tag in the bucket's listing is known.
 func (s *Storage) entries(ctx context.Context, q storage.Query, names []string, tags map[string]uint64) ([]storage.Entry, error) {
 	entries := make([]storage.Entry, len(names))
-	err := inParallel(ctx, len(names), func(ctx context.Context, i int) error {
+	err := parallel.Times(ctx, readsAtOnce, len(names), func(ctx context.Context, i int) error {
 		if tag := tags[names[i]]; tag != 0 && tag == q.Known[names[i]] {
 			entries[i] = storage.Entry{Name: names[i], Tag: tag, Known: true}
 			return nil
@@ -271,13 +271,4 @@ func (s *Storage) firstNames(ctx context.Context, prefix, after string, limit in
 	}
 	slices.Sort(names)
 	return slices.Compact(names), last, nil
-}
-
-func inParallel(ctx context.Context, n int, request func(context.Context, int) error) error {
-	running, ctx := errgroup.WithContext(ctx)
-	running.SetLimit(readsAtOnce)
-	for i := range n {
-		running.Go(func() error { return request(ctx, i) })
-	}
-	return running.Wait()
 }

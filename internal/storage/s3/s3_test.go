@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 	"paddock/internal/storage/s3/s3test"
 	"paddock/internal/storage/storagetest"
@@ -212,7 +213,7 @@ func TestOnARealServer(t *testing.T) {
 	t.Run("a distant bucket gives short pages", func(t *testing.T) {
 		const names = 5 * readsAtOnce
 		near := open(t, server, "distant")
-		must(t, inParallel(t.Context(), names, func(ctx context.Context, i int) error {
+		must(t, parallel.Times(t.Context(), readsAtOnce, names, func(ctx context.Context, i int) error {
 			return near.Publish(ctx, fmt.Sprint("t", 1000+i), storagetest.Head(1, 1))
 		}))
 		distant := open(t, s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"paddock/internal/base/parallel"
 )
 
 type version struct{ key, id *string }
@@ -22,7 +24,7 @@ func (s *Storage) eraseDeleted(ctx context.Context, prefix string) error {
 		if err != nil {
 			break
 		}
-		err = inParallel(ctx, len(versions), func(ctx context.Context, i int) error {
+		err = parallel.Times(ctx, readsAtOnce, len(versions), func(ctx context.Context, i int) error {
 			return s.retry(ctx, 0, func(ctx context.Context) error {
 				_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s.bucket, Key: versions[i].key, VersionId: versions[i].id})
 				return err

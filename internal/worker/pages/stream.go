@@ -4,8 +4,7 @@ import (
 	"context"
 	"io"
 
-	"golang.org/x/sync/errgroup"
-
+	"paddock/internal/base/parallel"
 	"paddock/internal/worker/pages/pagefile"
 )
 
@@ -71,16 +70,12 @@ func (s *stream) fill(first uint32) error {
 	}
 
 	defer pagefile.Waiting(s.ctx)()
-	group, ctx := errgroup.WithContext(WithWait(s.ctx, nil))
-	for part := range streamWidth {
-		group.Go(func() error {
-			for _, number := range stored[len(stored)*part/streamWidth : len(stored)*(part+1)/streamWidth] {
-				if _, err := db.files.ReadPage(ctx, image, number, &s.window[number-first]); err != nil {
-					return err
-				}
+	return parallel.Times(WithWait(s.ctx, nil), parallel.All, streamWidth, func(ctx context.Context, part int) error {
+		for _, number := range stored[len(stored)*part/streamWidth : len(stored)*(part+1)/streamWidth] {
+			if _, err := db.files.ReadPage(ctx, image, number, &s.window[number-first]); err != nil {
+				return err
 			}
-			return nil
-		})
-	}
-	return group.Wait()
+		}
+		return nil
+	})
 }

@@ -12,9 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"paddock/api"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 )
@@ -132,19 +131,14 @@ func (r *Run) checkNames(ctx context.Context, items []item) error {
 	if r.terms.Job.Key == "" {
 		return nil
 	}
-	checks, ctx := errgroup.WithContext(ctx)
-	checks.SetLimit(aheadInBatch)
-	for _, it := range items {
-		checks.Go(func() error {
-			state, err := persist(ctx, r.fleet, func(ctx context.Context) (storage.State, error) { return r.fleet.Storage.Read(ctx, it.name) })
-			if err == nil && !state.Head.Exists() {
-				return api.Errorf(api.TenantNotFound, "there is no tenant %q, so this call has changed none. An earlier call with its key may have: "+
-					"leave that name out, and send the same fix with the same key", it.name)
-			}
-			return err
-		})
-	}
-	return checks.Wait()
+	return parallel.Try(ctx, aheadInBatch, items, func(ctx context.Context, it item) error {
+		state, err := persist(ctx, r.fleet, func(ctx context.Context) (storage.State, error) { return r.fleet.Storage.Read(ctx, it.name) })
+		if err == nil && !state.Head.Exists() {
+			return api.Errorf(api.TenantNotFound, "there is no tenant %q, so this call has changed none. An earlier call with its key may have: "+
+				"leave that name out, and send the same fix with the same key", it.name)
+		}
+		return err
+	})
 }
 
 // persist tries a call to storage until it succeeds, or another worker had better try.

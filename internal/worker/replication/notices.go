@@ -3,6 +3,8 @@ package replication
 import (
 	"context"
 	"sync"
+
+	"paddock/internal/base/parallel"
 )
 
 // notices runs callbacks in order on a goroutine of its own, outside the replicator's mutex. Each
@@ -23,10 +25,7 @@ func (n *notices) post(fn func()) {
 	n.mu.Lock()
 	n.queue = append(n.queue, fn)
 	n.mu.Unlock()
-	select {
-	case n.wake <- struct{}{}:
-	default:
-	}
+	parallel.Signal(n.wake)
 }
 
 func (n *notices) run(ctx context.Context) {

@@ -10,12 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/tenant/deleted"
@@ -177,20 +177,15 @@ func (c *copier) settledRecord(ctx context.Context, key string) (lease.Head, err
 // putFiles stores files under the lease n, and takes those that are done from the list. Damage stops no other file, and is the last to be reported.
 func (c *copier) putFiles(ctx context.Context, f Found, n lease.Number, lacking *[]storage.File) error {
 	files, damage := *lacking, make([]error, len(*lacking))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(filesAtOnce)
-	for i, file := range files {
-		group.Go(func() error {
-			err := c.putFile(ctx, f, n, file)
-			if err == nil {
-				files[i] = storage.File{}
-			} else if errors.Is(err, ErrDamaged) {
-				damage[i], err = err, nil
-			}
-			return err
-		})
-	}
-	err := group.Wait()
+	err := parallel.Times(ctx, filesAtOnce, len(files), func(ctx context.Context, i int) error {
+		err := c.putFile(ctx, f, n, files[i])
+		if err == nil {
+			files[i] = storage.File{}
+		} else if errors.Is(err, ErrDamaged) {
+			damage[i], err = err, nil
+		}
+		return err
+	})
 	*lacking = slices.DeleteFunc(files, func(file storage.File) bool { return file.Name == "" })
 	return cmp.Or(err, cmp.Or(damage...))
 }

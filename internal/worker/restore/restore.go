@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
@@ -111,18 +112,12 @@ func unread(err error) error {
 }
 
 // share runs work, unless the same is running already. It goes on when its callers give up, since they come again.
-func share[T any](ctx context.Context, flights *singleflight.Group, key string, work func(context.Context) (T, error)) (result T, _ error) {
-	select {
-	case <-ctx.Done():
-		return result, ctx.Err()
-	case done := <-flights.DoChan(key, func() (any, error) {
+func share[T any](ctx context.Context, flights *singleflight.Group, key string, work func(context.Context) (T, error)) (T, error) {
+	return parallel.Share(ctx, flights, key, func() (T, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), workTimeout)
 		defer cancel()
 		return work(ctx)
-	}):
-		result, _ = done.Val.(T)
-		return result, done.Err
-	}
+	})
 }
 
 // leavesOut says whether the operator has given up a name, or its template.

@@ -12,6 +12,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/prefetch"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/stack"
@@ -101,19 +102,14 @@ func newTenant(h *Host, tenure *replication.Tenure) *tenant {
 
 // share runs work, unless the same work is running already, and waits for it until ctx ends. The
 // work goes on regardless, with its first caller's rank.
-func share[T any](ctx context.Context, t *tenant, name string, work func(context.Context) (T, error)) (result T, _ error) {
+func share[T any](ctx context.Context, t *tenant, name string, work func(context.Context) (T, error)) (T, error) {
 	rank := pace.RankOf(ctx)
-	select {
-	case <-ctx.Done():
-		return result, ctx.Err()
-	case r := <-t.flights.DoChan(name, func() (any, error) {
+	return parallel.Share(ctx, &t.flights, name, func() (T, error) {
 		stack.Grow()
 		visit := t.life.work()
 		defer visit.Exit()
 		return work(pace.WithRank(t.host.ctx, rank))
-	}):
-		return r.Val.(T), r.Err
-	}
+	})
 }
 
 // open returns the tenant's data. The first caller starts to open it.

@@ -8,6 +8,7 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/parallel"
 )
 
 const (
@@ -37,10 +38,7 @@ func (c *Census) report() report {
 		return report{}
 	}
 	fresh := c.fresh.Load() // first, since it vouches for the stamp
-	select {
-	case c.wanted <- struct{}{}:
-	default:
-	}
+	parallel.Signal(c.wanted)
 	return report{stamp(c.published.Load()), fresh}
 }
 

@@ -2,8 +2,9 @@ package notices
 
 import (
 	"context"
-	"sync"
 	"time"
+
+	"paddock/internal/base/parallel"
 )
 
 // rollFor is how long a roll call waits for a worker.
@@ -21,17 +22,5 @@ func (c Config) callRoll(ctx context.Context) map[string]string {
 func askEach[T any](ctx context.Context, workers []string, most time.Duration, ask func(context.Context, string) T) map[string]T {
 	ctx, cancel := context.WithTimeout(ctx, most)
 	defer cancel()
-	var asking sync.WaitGroup
-	var mu sync.Mutex
-	answers := map[string]T{}
-	for _, worker := range workers {
-		asking.Go(func() {
-			answer := ask(ctx, worker)
-			mu.Lock()
-			defer mu.Unlock()
-			answers[worker] = answer
-		})
-	}
-	asking.Wait()
-	return answers
+	return parallel.Answers(workers, func(worker string) (T, error) { return ask(ctx, worker), nil })
 }

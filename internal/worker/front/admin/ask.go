@@ -4,11 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
-	"sync"
 	"time"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/wire"
 	"paddock/internal/cluster"
@@ -154,16 +154,12 @@ func (f *Fleet) askAll(ctx context.Context, q question) []reply {
 }
 
 func (f *Fleet) askAllWithin(ctx context.Context, wait time.Duration, q question) []reply {
-	workers := f.Node.View().Workers()
-	replies := make([]reply, len(workers))
-	var wg sync.WaitGroup
-	for i, m := range workers {
+	return parallel.Map(f.Node.View().Workers(), func(m cluster.Member) (r reply) {
 		if m.Up() {
-			wg.Go(func() { replies[i], _ = f.askWithin(ctx, wait, m.Name, q) })
+			r, _ = f.askWithin(ctx, wait, m.Name, q)
 		}
-	}
-	wg.Wait()
-	return replies
+		return r
+	})
 }
 
 // latestAmongWorkers returns the latest record of any worker that answers. It needs no storage, and never fails.
@@ -197,16 +193,10 @@ func (f *Fleet) announceToAll(ctx context.Context) (untold []string, _ error) {
 	}
 	slices.Sort(workers)
 	workers = slices.Compact(workers)
-	var wg sync.WaitGroup
-	for i, name := range workers {
-		wg.Go(func() {
-			if _, err := f.askWithin(ctx, recordWait, name, question{News: f.Records.Current()}); err == nil {
-				workers[i] = ""
-			}
-		})
-	}
-	wg.Wait()
-	return slices.DeleteFunc(workers, func(name string) bool { return name == "" }), err
+	told := parallel.Answers(workers, func(name string) (reply, error) {
+		return f.askWithin(ctx, recordWait, name, question{News: f.Records.Current()})
+	})
+	return slices.DeleteFunc(workers, func(name string) bool { _, heard := told[name]; return heard }), err
 }
 
 func (f *Fleet) stateOf(ctx context.Context, worker string) (cluster.State, error) {

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"paddock/api"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/placement"
 	"paddock/internal/base/voting"
 	"paddock/internal/cluster"
@@ -55,20 +56,9 @@ func fresh(ask func(context.Context) (map[string]cluster.Load, error)) func(cont
 
 // askCoordinators goes to each, since the view shows one that has just restarted as it was before.
 func (f *Fleet) askCoordinators(ctx context.Context) map[string]cluster.CoordinatorStatus {
-	var mu sync.Mutex
-	var wg sync.WaitGroup
-	statuses := map[string]cluster.CoordinatorStatus{}
-	for _, name := range f.Node.Coordinators() {
-		wg.Go(func() {
-			if status, err := cluster.AskCoordinator(ctx, f.Node.Peers(), name); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				statuses[name] = status
-			}
-		})
-	}
-	wg.Wait()
-	return statuses
+	return parallel.Answers(f.Node.Coordinators(), func(name string) (cluster.CoordinatorStatus, error) {
+		return cluster.AskCoordinator(ctx, f.Node.Peers(), name)
+	})
 }
 
 // expected returns, in order, the nodes that the cluster counts on, and any others that run.

@@ -5,11 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/settings"
@@ -45,17 +44,13 @@ func (t *Tenants) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss
 	if err != nil || len(which.Tenants) > 0 {
 		return accepted, err
 	}
-	var group errgroup.Group
-	group.SetLimit(maxAccepting)
-	for _, ending := range t.Fleet.Node.GatherEndings(ctx) {
-		group.Go(func() error {
-			if err := t.revokeAgain(ctx, ending); err != nil {
-				return fmt.Errorf("the revoked tokens of %s may work again: %w", ending.Tenant, err)
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
+	err = parallel.Each(maxAccepting, t.Fleet.Node.GatherEndings(ctx), func(ending token.Ending) error {
+		if err := t.revokeAgain(ctx, ending); err != nil {
+			return fmt.Errorf("the revoked tokens of %s may work again: %w", ending.Tenant, err)
+		}
+		return nil
+	})
+	if err != nil {
 		return accepted, api.Errorf(api.OutcomeUnknown, "the loss was accepted, but %v. Try again", err)
 	}
 	return accepted, nil

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 )
 
@@ -27,13 +28,8 @@ func (r *register) unannounced(ctx context.Context, view *cluster.View, removed 
 		return nil, nil
 	}
 	if r.names.Load() == nil {
-		select {
-		case result := <-r.listing.DoChan("", func() (any, error) { return nil, r.list(context.WithoutCancel(ctx)) }):
-			if result.Err != nil {
-				return nil, result.Err
-			}
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if _, err := parallel.Share(ctx, &r.listing, "", func() (any, error) { return nil, r.list(context.WithoutCancel(ctx)) }); err != nil {
+			return nil, err
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(*r.names.Load()), func(name string) bool {

@@ -24,6 +24,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 )
 
@@ -247,14 +248,7 @@ func (l *Log) End(c Call, e api.AuditEvent) {
 	}
 	l.pending.add(e, now, 1)
 	l.note(entry{keyOf(e), false})
-	signal(l.wake)
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
+	parallel.Signal(l.wake)
 }
 
 // Run stores events until ctx ends. What is left then waits on the disk for the next start.
@@ -287,7 +281,7 @@ func (l *Log) flush(ctx context.Context, wait time.Duration) (stored bool) {
 	}
 	if err != nil {
 		l.Logger.Debug("audit events wait for storage", "error", err)
-		signal(l.wake)
+		parallel.Signal(l.wake)
 	}
 	return err == nil
 }

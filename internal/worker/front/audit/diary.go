@@ -17,6 +17,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/fsutil"
+	"paddock/internal/base/parallel"
 )
 
 // The batches of format 1 name no shelf.
@@ -112,7 +113,7 @@ func (l *Log) Sync() {
 func (l *Log) awaitDiary(wait time.Duration) error {
 	l.mu.Lock()
 	w := l.write()
-	signal(l.diary.urgent)
+	parallel.Signal(l.diary.urgent)
 	l.mu.Unlock()
 	select {
 	case <-w.done:

@@ -7,9 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"paddock/api"
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 )
 
@@ -64,18 +63,13 @@ func (l *Log) Files(ctx context.Context, hour string) ([]api.StoredFile, error) 
 			names = append(names, e.Name)
 		}
 	}
-	lists := make([][]api.StoredFile, len(names))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, name := range names {
-		group.Go(func() error {
-			files, err := l.Storage.ListFiles(ctx, name)
-			for _, f := range files {
-				lists[i] = append(lists[i], api.StoredFile{Name: f.Name + beneath + name, Size: f.Size})
-			}
-			return err
-		})
-	}
-	err = group.Wait()
+	lists, err := parallel.TryMap(ctx, parallel.All, names, func(ctx context.Context, name string) (list []api.StoredFile, _ error) {
+		files, err := l.Storage.ListFiles(ctx, name)
+		for _, f := range files {
+			list = append(list, api.StoredFile{Name: f.Name + beneath + name, Size: f.Size})
+		}
+		return list, err
+	})
 	return slices.Concat(lists...), err
 }
 

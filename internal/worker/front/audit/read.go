@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/s2"
-	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
+	"paddock/internal/base/parallel"
 )
 
 // One page covers at most so many hours, and about so many files and bytes of them.
@@ -142,27 +142,20 @@ func spansOf(ctx context.Context, archive Archive, hour time.Time) ([]span, erro
 }
 
 func load(ctx context.Context, archive Archive, spans []span) ([]api.AuditEvent, error) {
-	lists := make([][]api.AuditEvent, len(spans))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(readsAtOnce)
-	for i, s := range spans {
-		group.Go(func() error {
-			data, err := archive.ReadFile(ctx, s.first.UTC().Format(HourLayout), s.Name, int(s.Size))
-			if err != nil {
-				return err
-			}
-			var f file
-			text, err := s2.Decode(nil, data)
-			if err == nil {
-				err = json.Unmarshal(text, &f)
-			}
-			if err != nil || f.Format != format {
-				return fmt.Errorf("file %s is damaged, or of format %d and not %d: %w", s.Name, f.Format, format, err)
-			}
-			lists[i] = f.Events
-			return nil
-		})
-	}
-	err := group.Wait()
+	lists, err := parallel.TryMap(ctx, readsAtOnce, spans, func(ctx context.Context, s span) ([]api.AuditEvent, error) {
+		data, err := archive.ReadFile(ctx, s.first.UTC().Format(HourLayout), s.Name, int(s.Size))
+		if err != nil {
+			return nil, err
+		}
+		var f file
+		text, err := s2.Decode(nil, data)
+		if err == nil {
+			err = json.Unmarshal(text, &f)
+		}
+		if err != nil || f.Format != format {
+			return nil, fmt.Errorf("file %s is damaged, or of format %d and not %d: %w", s.Name, f.Format, format, err)
+		}
+		return f.Events, nil
+	})
 	return slices.Concat(lists...), err
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"paddock/internal/base/parallel"
 )
 
 const (
@@ -143,21 +145,16 @@ func (v *Verifier) refs(ctx context.Context, im *Image, refs []ref, levels int) 
 		}
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(verifiedAtOnce)
-	for _, r := range refs {
-		group.Go(func() error {
-			n, children := make(node, nodeSize), make([]ref, fanout)
-			if err := check(ctx, r, n); err != nil {
-				return err
-			}
-			for i := range children {
-				children[i] = n.ref(uint32(i))
-			}
-			return v.refs(ctx, im, children, levels-1)
-		})
-	}
-	return group.Wait()
+	return parallel.Try(ctx, verifiedAtOnce, refs, func(ctx context.Context, r ref) error {
+		n, children := make(node, nodeSize), make([]ref, fanout)
+		if err := check(ctx, r, n); err != nil {
+			return err
+		}
+		for i := range children {
+			children[i] = n.ref(uint32(i))
+		}
+		return v.refs(ctx, im, children, levels-1)
+	})
 }
 
 func (im *Image) filesOf(r ref) (ids []FileID) {

@@ -17,6 +17,7 @@ import (
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/room"
 )
 
@@ -136,10 +137,7 @@ func (s *segments) remove(start uint64, f *segment) error {
 }
 
 func (s *segments) signal() {
-	select {
-	case s.work <- struct{}{}:
-	default:
-	}
+	parallel.Signal(s.work)
 }
 
 func (s *segments) release(before uint64) {
