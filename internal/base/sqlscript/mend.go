@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"paddock/internal/base/sqltext"
 )
 
 // A Mender makes dumps load that wouldn't as they stand. Those of Python and DB Browser have a virtual table's content twice:
@@ -91,13 +93,11 @@ func (m *Mender) mend(s Statement) []Statement {
 // end forgets the dump. It returns statements that change nothing, but fail if the dump had only some of a table's shadows.
 func (m *Mender) end(line int) (checks []Statement) {
 	for _, table := range m.needed {
-		checks = append(checks, Statement{Line: line, Text: fmt.Sprintf("INSERT INTO %s SELECT * FROM %[1]s WHERE 0;", quote(`"`, table))})
+		checks = append(checks, Statement{Line: line, Text: fmt.Sprintf("INSERT INTO %s SELECT * FROM %[1]s WHERE 0;", sqltext.QuoteName(table))})
 	}
 	*m = Mender{}
 	return checks
 }
-
-func quote(mark, text string) string { return mark + strings.ReplaceAll(text, mark, mark+mark) + mark }
 
 // create notes a table, given what follows CREATE VIRTUAL TABLE.
 func (m *Mender) create(definition string) {
@@ -150,8 +150,8 @@ func (m *Mender) insert(s Statement, table string) []Statement {
 		m.needed = append(m.needed, t.name+"_"+suffix)
 	}
 	mended := []Statement{
-		{Line: s.Line, Text: `DROP TABLE IF EXISTS ` + quote(`"`, t.name) + ";"},
-		{Line: s.Line, Text: fmt.Sprintf("INSERT INTO sqlite_schema%s%s,%[2]s,0,%s);", declaration, quote(`'`, t.name), quote(`'`, t.definition))},
+		{Line: s.Line, Text: `DROP TABLE IF EXISTS ` + sqltext.QuoteName(t.name) + ";"},
+		{Line: s.Line, Text: fmt.Sprintf("INSERT INTO sqlite_schema%s%s,%[2]s,0,%s);", declaration, sqltext.QuoteText(t.name), sqltext.QuoteText(t.definition))},
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.shadows)) {
 		mended = append(mended, t.shadows[name])

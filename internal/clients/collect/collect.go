@@ -20,6 +20,7 @@ import (
 	"paddock/api"
 	"paddock/client"
 	"paddock/internal/base/fsutil"
+	"paddock/internal/base/sqltext"
 )
 
 // saveEvery bounds the work that a crash loses.
@@ -155,7 +156,7 @@ func (f *File) prepareRows(columns []string) (err error) {
 			name = fmt.Sprintf("%s_%d", column, n)
 		}
 		taken[strings.ToLower(name)] = true
-		list = append(list, `"`+strings.ReplaceAll(name, `"`, `""`)+`"`)
+		list = append(list, sqltext.QuoteName(name))
 	}
 	if _, err = f.tx.Exec(`CREATE TABLE IF NOT EXISTS results(` + strings.Join(list, ", ") + `)`); err == nil {
 		f.addRow, err = f.tx.Prepare(`INSERT INTO results VALUES (?` + strings.Repeat(", ?", len(columns)) + `)`)

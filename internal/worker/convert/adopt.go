@@ -8,6 +8,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/fsutil"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/pagefile"
@@ -70,7 +71,7 @@ func (r *repair) refuseTwoReadings() error {
 	for _, column := range r.fragile.Printed {
 		var sums [2]rowSum
 		for i, d := range []sqlitefile.Dialect{tenants, editors} {
-			sql := fmt.Sprintf("SELECT %s FROM main.%s NOT INDEXED", quoteName(column.Name), quoteName(column.Table))
+			sql := fmt.Sprintf("SELECT %s FROM main.%s NOT INDEXED", sqltext.QuoteName(column.Name), sqltext.QuoteName(column.Table))
 			if err := r.examine(d, func(c *check) error { return c.scan(sql, &sums[i]) }); err != nil {
 				return err
 			}
@@ -78,7 +79,7 @@ func (r *repair) refuseTwoReadings() error {
 		if sums[0] != sums[1] {
 			return api.Errorf(api.BadDatabase, "the older rows of the table %s store no value for the column %s, and the SQLite that edited this export "+
 				"reads its default otherwise than the tenant did, as with '1.10' and '1.1'. In the file, UPDATE that column in those rows to the value that you mean, "+
-				"and import it again", quoteName(column.Table), quoteName(column.Name))
+				"and import it again", sqltext.QuoteName(column.Table), sqltext.QuoteName(column.Name))
 		}
 	}
 	return nil

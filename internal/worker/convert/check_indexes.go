@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"paddock/internal/base/sqlcall"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/sqlitefile"
@@ -27,7 +28,7 @@ func (c *check) verifyIndexes(pragma string) error {
 			evidence, err = c.judgeByScans(index)
 		}
 		if evidence != "" {
-			return fmt.Errorf("the index %s disagrees with its table (%s): run REINDEX on the file", quoteName(index.Name), evidence)
+			return fmt.Errorf("the index %s disagrees with its table (%s): run REINDEX on the file", sqltext.QuoteName(index.Name), evidence)
 		} else if err != nil && !failsOnContent(err) {
 			return err
 		}
@@ -58,7 +59,7 @@ func (c *check) scanIndex(index sqlite.Definition) (string, error) {
 		return c.otherEntries(index)
 	}
 	unique, err := c.query(`SELECT count(*) FROM pragma_index_list(%s, 'main') AS i, pragma_index_info(i.name, 'main') WHERE i.name = %s AND "unique"`,
-		quoteText(index.Table), quoteText(index.Name))
+		sqltext.QuoteText(index.Table), sqltext.QuoteText(index.Name))
 	if err != nil {
 		return "", err
 	}

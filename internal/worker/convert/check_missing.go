@@ -9,6 +9,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/sqlcall"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 )
@@ -58,7 +59,7 @@ func (c *check) refuseMissing(allowMissing bool) error {
 		if module, _, _ := alter.VirtualTableOf(fmt.Sprint(object[2])); module == "fts5" && object[4] == int64(0) {
 			const search = "SELECT 1 FROM %s('word') LIMIT 1"
 			if _, failure := c.query(search, object[3]); noTokenizer.MatchString(fmt.Sprint(failure)) {
-				_, unchecked := c.query("PRAGMA quick_check(%s)", quoteName(fmt.Sprint(object[1])))
+				_, unchecked := c.query("PRAGMA quick_check(%s)", sqltext.QuoteName(fmt.Sprint(object[1])))
 				if essential = essential || unchecked != nil; unchecked != nil || !allowMissing {
 					probe(search, object[3])
 				}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"paddock/internal/base/sqlcall"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/engine/sqlite/core"
 )
@@ -23,7 +24,7 @@ func (c *check) verifyEachTable(pragma string, failure error) error {
 		if damage, err := c.firstFinding(pragma, table); damage != "" {
 			return fmt.Errorf("PRAGMA %s says: %s", pragma, damage)
 		} else if err != nil && !c.failsToCompute(table, err) {
-			return fmt.Errorf("check the table %s: %w", quoteName(table), err)
+			return fmt.Errorf("check the table %s: %w", sqltext.QuoteName(table), err)
 		} else if err != nil {
 			c.uncomputed[core.Fold(table)] = true
 		}
@@ -46,10 +47,10 @@ func (c *check) failsToCompute(table string, failure error) bool {
 	if own, is := errors.AsType[*sqlcall.Error](failure); !is || own.Code != "SQLITE_ERROR" {
 		return false
 	}
-	columns, _ := c.query("SELECT name FROM pragma_table_xinfo(%s, 'main') WHERE hidden = 2", quoteText(table))
+	columns, _ := c.query("SELECT name FROM pragma_table_xinfo(%s, 'main') WHERE hidden = 2", sqltext.QuoteText(table))
 	return slices.ContainsFunc(columns, func(column []any) bool {
 		read := func(limit int) error {
-			_, err := c.query("SELECT count(typeof(%s)) FROM main.%s NOT INDEXED LIMIT %d", quoteName(fmt.Sprint(column[0])), quoteName(table), limit)
+			_, err := c.query("SELECT count(typeof(%s)) FROM main.%s NOT INDEXED LIMIT %d", sqltext.QuoteName(fmt.Sprint(column[0])), sqltext.QuoteName(table), limit)
 			return err
 		}
 		err := read(1)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages/sqlitefile"
@@ -55,7 +56,7 @@ func (r *repair) repairSearch(d sqlitefile.Dialect, search sqlite.Definition, be
 }
 
 func rebuildSearch(run query, search sqlite.Definition) error {
-	return runAll(run, "INSERT INTO main.%s(%[1]s) VALUES ('rebuild')", quoteName(search.Name))
+	return runAll(run, "INSERT INTO main.%s(%[1]s) VALUES ('rebuild')", sqltext.QuoteName(search.Name))
 }
 
 const notDigits = `'*[^0-9.e+-]*'`
@@ -69,15 +70,15 @@ func (c *check) hasContentAndLeftovers(search sqlite.Definition) (bool, error) {
 	if wrong, err := c.compareSearch(search); len(wrong) == 0 {
 		return false, err
 	}
-	name := quoteName(search.Name)
+	name := sqltext.QuoteName(search.Name)
 	columns, _, err := columnsOf(c.query, name)
 	var sizes, found sqlite.Table
 	if err == nil {
-		sizes, err = c.query("PRAGMA main.table_info(%s)", quoteName(search.Name+"_docsize"))
+		sizes, err = c.query("PRAGMA main.table_info(%s)", sqltext.QuoteName(search.Name+"_docsize"))
 	}
-	counts := fmt.Sprintf("SELECT id, sz FROM main.%s EXCEPT SELECT id, sz FROM temp.due_docsize", quoteName(search.Name+"_docsize"))
+	counts := fmt.Sprintf("SELECT id, sz FROM main.%s EXCEPT SELECT id, sz FROM temp.due_docsize", sqltext.QuoteName(search.Name+"_docsize"))
 	if len(sizes) == 0 {
-		counts = fmt.Sprintf("SELECT block FROM main.%s WHERE id = 1 EXCEPT SELECT block FROM temp.due_data WHERE id = 1", quoteName(search.Name+"_data"))
+		counts = fmt.Sprintf("SELECT block FROM main.%s WHERE id = 1 EXCEPT SELECT block FROM temp.due_data WHERE id = 1", sqltext.QuoteName(search.Name+"_data"))
 	}
 	for _, sql := range []string{
 		"CREATE VIRTUAL TABLE temp.due USING fts5(" + alter.Arguments(search.SQL),
@@ -98,11 +99,11 @@ func (c *check) hasContentAndLeftovers(search sqlite.Definition) (bool, error) {
 func (r *repair) removeLeftovers(d sqlitefile.Dialect, search sqlite.Definition, begin func() error) error {
 	const perCommit = 1000
 	var leftovers sqlite.Table
-	name := quoteName(search.Name)
+	name := sqltext.QuoteName(search.Name)
 	find := func(c *check) (err error) {
 		if _, err = c.query("CREATE VIRTUAL TABLE temp.words USING fts5vocab(main, %s, instance)", name); err == nil {
 			leftovers, err = c.query(`SELECT doc, group_concat(term, ' ') FROM temp.words WHERE doc NOT IN (SELECT id FROM main.%s)
-				GROUP BY doc HAVING NOT max(term GLOB %s)`, quoteName(search.Name+"_docsize"), notDigits)
+				GROUP BY doc HAVING NOT max(term GLOB %s)`, sqltext.QuoteName(search.Name+"_docsize"), notDigits)
 		}
 		return err
 	}
@@ -123,7 +124,7 @@ func (r *repair) removeLeftovers(d sqlitefile.Dialect, search sqlite.Definition,
 				return err
 			}
 			// A secure deletion takes out only the newest entry.
-			secure, err := run("SELECT 1 FROM main.%s WHERE k = 'secure-delete' AND v", quoteName(search.Name+"_config"))
+			secure, err := run("SELECT 1 FROM main.%s WHERE k = 'secure-delete' AND v", sqltext.QuoteName(search.Name+"_config"))
 			setSecure := func(on int) {
 				if err == nil && len(secure) > 0 {
 					_, err = run("INSERT INTO main.%s(%[1]s, rank) VALUES ('secure-delete', %d)", name, on)
@@ -132,7 +133,7 @@ func (r *repair) removeLeftovers(d sqlitefile.Dialect, search sqlite.Definition,
 			setSecure(0)
 			for _, command := range []string{"NULL", "'delete'"} {
 				for i := 0; i < len(rows) && err == nil; i++ {
-					_, err = run("INSERT INTO main.%s(%[1]s, rowid, %s) VALUES (%s, %d%s)", name, columns, command, rows[i][0], strings.Repeat(", "+quoteText(fmt.Sprint(rows[i][1])), count))
+					_, err = run("INSERT INTO main.%s(%[1]s, rowid, %s) VALUES (%s, %d%s)", name, columns, command, rows[i][0], strings.Repeat(", "+sqltext.QuoteText(fmt.Sprint(rows[i][1])), count))
 				}
 			}
 			setSecure(1)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages/sqlitefile"
@@ -191,7 +192,7 @@ func (c *check) remedyFor(index sqlite.Definition) (remedy, error) {
 // one setting chooses, a rebuild with that setting brings in no row and takes out none.
 func (c *check) remedyByRows(index sqlite.Definition) (remedy, error) {
 	columns, err := c.query(`SELECT cid = -1 OR cid IN (SELECT cid FROM pragma_table_xinfo(%s, 'main') WHERE hidden <> 2) FROM pragma_index_xinfo(%s, 'main')`,
-		quoteText(index.Table), quoteText(index.Name))
+		sqltext.QuoteText(index.Table), sqltext.QuoteText(index.Name))
 	var all, stored []string
 	for i, column := range columns {
 		if all = append(all, fmt.Sprint("c", i)); column[0] == int64(1) {

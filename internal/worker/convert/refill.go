@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages"
@@ -42,7 +43,7 @@ func (r *repair) inPieces(insert, from string) error {
 	return err
 }
 
-var copiedRows = "main." + quoteName(sqlite.CopiedRows)
+var copiedRows = "main." + sqltext.QuoteName(sqlite.CopiedRows)
 
 func dropCopy(run query, _ func() *sqlite.Conn) error {
 	return runAll(run, "DROP TABLE IF EXISTS %s", copiedRows)
@@ -79,8 +80,8 @@ func takingRows(table string, suffixes ...string) func(query, func() *sqlite.Con
 
 // refillSearch indexes an FTS5 table's own content anew.
 func (r *repair) refillSearch(search sqlite.Definition) error {
-	return r.refill("main."+quoteName(search.Name+"_content"), func(run query) (string, error) {
-		columns, count, err := columnsOf(run, quoteName(search.Name))
+	return r.refill("main."+sqltext.QuoteName(search.Name+"_content"), func(run query) (string, error) {
+		columns, count, err := columnsOf(run, sqltext.QuoteName(search.Name))
 		if err == nil {
 			_, err = run("CREATE VIRTUAL TABLE %s USING fts5(content = '', %s", copiedRows, alter.Arguments(search.SQL))
 		}
@@ -94,17 +95,17 @@ func (r *repair) refillSearch(search sqlite.Definition) error {
 
 // refillKey copies a table WITHOUT ROWID. The copy is sorted by the key, or else has rowids.
 func (r *repair) refillKey(key sqlite.Definition, sorted bool, finish func(query, func() *sqlite.Conn) error) error {
-	return r.refill("main."+quoteName(key.Table)+" INDEXED BY "+quoteName(key.Name), func(run query) (string, error) {
+	return r.refill("main."+sqltext.QuoteName(key.Table)+" INDEXED BY "+sqltext.QuoteName(key.Name), func(run query) (string, error) {
 		list, of := "SELECT name, 0 FROM pragma_table_xinfo(%s, 'main') WHERE hidden <> 2", key.Table
 		if sorted {
 			list, of = `SELECT name, key, coll, iif("desc", 'DESC', '') FROM pragma_index_xinfo(%s, 'main')`, key.Name
 		}
-		fields, err := run(list, quoteText(of))
+		fields, err := run(list, sqltext.QuoteText(of))
 		var columns, values, terms []string
 		for i, field := range fields {
-			columns, values = append(columns, fmt.Sprint("c", i)), append(values, "+"+quoteName(fmt.Sprint(field[0])))
+			columns, values = append(columns, fmt.Sprint("c", i)), append(values, "+"+sqltext.QuoteName(fmt.Sprint(field[0])))
 			if field[1] != int64(0) {
-				terms = append(terms, fmt.Sprintf("c%d COLLATE %s %s", i, quoteName(fmt.Sprint(field[2])), field[3]))
+				terms = append(terms, fmt.Sprintf("c%d COLLATE %s %s", i, sqltext.QuoteName(fmt.Sprint(field[2])), field[3]))
 			}
 		}
 		end := ")"

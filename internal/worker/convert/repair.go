@@ -8,12 +8,12 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 
 	"paddock/api"
 	"paddock/internal/base/level"
 	"paddock/internal/base/sqlcall"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -242,7 +242,7 @@ func (r *repair) rebuild(d sqlitefile.Dialect, index sqlite.Definition) (dropped
 			return rebuildSearch(run, index)
 		}
 		if index.Kind == "table" {
-			key, err := run("SELECT name FROM pragma_index_list(%s, 'main') WHERE origin = 'pk'", quoteText(index.Table))
+			key, err := run("SELECT name FROM pragma_index_list(%s, 'main') WHERE origin = 'pk'", sqltext.QuoteText(index.Table))
 			if len(key) == 0 {
 				return err
 			}
@@ -253,7 +253,7 @@ func (r *repair) rebuild(d sqlitefile.Dialect, index sqlite.Definition) (dropped
 				return err
 			}
 		}
-		_, err := run("REINDEX main.%s", quoteName(index.Name))
+		_, err := run("REINDEX main.%s", sqltext.QuoteName(index.Name))
 		return err
 	})
 	key, large := index.Kind == "table" && !search, fitsInPieces(err)
@@ -296,27 +296,24 @@ func (r *repair) drop(index sqlite.Definition, why string) error {
 
 // readWholeSchema has SQLite do so, which it must before the schema is edited.
 func readWholeSchema(run query, table string) error {
-	return runAll(run, "PRAGMA main.table_list(%s)", quoteName(table))
+	return runAll(run, "PRAGMA main.table_list(%s)", sqltext.QuoteName(table))
 }
 
 // setAside drops an index that can't be rebuilt. So that no row gets in which it would have kept out, and its loss isn't overlooked,
 // triggers refuse the table's inserts and updates, and say what to do. Reads and deletions go on.
 func setAside(run query, conn func() *sqlite.Conn, index sqlite.Definition, why string, copied bool) (err error) {
 	if index.SQL != "" {
-		_, err = run("DROP INDEX main.%s", quoteName(index.Name))
+		_, err = run("DROP INDEX main.%s", sqltext.QuoteName(index.Name))
 	} else if err = readWholeSchema(run, index.Table); err == nil {
 		index, err = conn().DropKey(index.Table, index.Name, copied)
 	}
-	trigger := func(event string) string { return quoteName(sqlite.StandIn(event, index.Name)) }
+	trigger := func(event string) string { return sqltext.QuoteName(sqlite.StandIn(event, index.Name)) }
 	advice := fmt.Sprintf("the index %s could not be rebuilt for this release of Paddock (%s). In one transaction, run DROP TRIGGER %s; DROP TRIGGER %s; "+
 		"then correct the rows, and run %s", index.Name, why, trigger("insert"), trigger("update"), index.SQL)
 	for _, event := range []string{"insert", "update"} {
 		if err == nil {
-			_, err = run("CREATE TRIGGER IF NOT EXISTS main.%s BEFORE %s ON %s BEGIN SELECT RAISE(ABORT, %s); END", trigger(event), event, quoteName(index.Table), quoteText(advice))
+			_, err = run("CREATE TRIGGER IF NOT EXISTS main.%s BEFORE %s ON %s BEGIN SELECT RAISE(ABORT, %s); END", trigger(event), event, sqltext.QuoteName(index.Table), sqltext.QuoteText(advice))
 		}
 	}
 	return err
 }
-
-func quoteName(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
-func quoteText(text string) string { return `'` + strings.ReplaceAll(text, `'`, `''`) + `'` }

@@ -11,6 +11,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/sqlcall"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -102,7 +103,7 @@ type entryQueries struct {
 
 func (c *check) entryQueries(index sqlite.Definition) (q entryQueries, _ error) {
 	columns, err := c.query(`SELECT cid, name, lower(coll), iif("desc", 'DESC', '') FROM pragma_index_xinfo(%s, 'main') WHERE key OR %t`,
-		quoteText(index.Name), index.Kind == "index")
+		sqltext.QuoteText(index.Name), index.Kind == "index")
 	if err != nil || len(columns) == 0 {
 		return q, err
 	}
@@ -116,19 +117,19 @@ func (c *check) entryQueries(index sqlite.Definition) (q entryQueries, _ error) 
 		case expression:
 			terms[i] = alter.Term(index.SQL, i)
 		default:
-			terms[i] = quoteName(fmt.Sprint(column[1]))
+			terms[i] = sqltext.QuoteName(fmt.Sprint(column[1]))
 		}
 		collation := fmt.Sprint(column[2])
-		order[i] = fmt.Sprintf("%d COLLATE %s %s", i+1, quoteName(collation), column[3])
+		order[i] = fmt.Sprintf("%d COLLATE %s %s", i+1, sqltext.QuoteName(collation), column[3])
 		q.order = append(q.order, sortColumn{collation, column[3] != ""})
 		q.fixedOrder = q.fixedOrder && slices.Contains([]string{"binary", "nocase", "rtrim"}, collation)
 	}
 	by, condition := "NOT INDEXED", "1" // for the key of a table WITHOUT ROWID
 	if index.Kind == "index" {
-		by, condition = "INDEXED BY "+quoteName(index.Name), cmp.Or(alter.Condition(index.SQL), "1")
+		by, condition = "INDEXED BY "+sqltext.QuoteName(index.Name), cmp.Or(alter.Condition(index.SQL), "1")
 	}
-	q.kept = fmt.Sprintf("SELECT %s FROM main.%s %s WHERE %s", strings.Join(terms, ", "), quoteName(index.Table), by, condition)
-	q.due = fmt.Sprintf("SELECT +(%s) FROM main.%s NOT INDEXED WHERE CASE WHEN %s THEN 1 END", strings.Join(terms, "), +("), quoteName(index.Table), condition)
+	q.kept = fmt.Sprintf("SELECT %s FROM main.%s %s WHERE %s", strings.Join(terms, ", "), sqltext.QuoteName(index.Table), by, condition)
+	q.due = fmt.Sprintf("SELECT +(%s) FROM main.%s NOT INDEXED WHERE CASE WHEN %s THEN 1 END", strings.Join(terms, "), +("), sqltext.QuoteName(index.Table), condition)
 	q.orderBy = " ORDER BY " + strings.Join(order, ", ")
 	return q, nil
 }
@@ -193,7 +194,7 @@ func (c *check) firstFinding(pragma, table string) (string, error) {
 		return "", err
 	}
 	var found countedFindings
-	err := c.Execute(&sqlcall.Step{SQL: sqlcall.SQL{Text: fmt.Appendf(nil, "PRAGMA main.%s(%s)", pragma, quoteName(table))}}, &found)
+	err := c.Execute(&sqlcall.Step{SQL: sqlcall.SQL{Text: fmt.Appendf(nil, "PRAGMA main.%s(%s)", pragma, sqltext.QuoteName(table))}}, &found)
 	const most = 100 // after which the check of one table ends
 	if found.damage != "" {
 		return found.damage, nil
@@ -220,7 +221,7 @@ func (c *check) spareEntries(index sqlite.Definition) (string, error) {
 		return "", nil
 	}
 	rows, err := c.query("SELECT rootpage, (SELECT count(*) FROM main.%s NOT INDEXED WHERE CASE WHEN %s THEN 1 END) FROM main.sqlite_schema WHERE type = 'index' AND name = %s",
-		quoteName(index.Table), condition, quoteText(index.Name))
+		sqltext.QuoteName(index.Table), condition, sqltext.QuoteText(index.Name))
 	if err != nil {
 		return "", err
 	}
@@ -258,7 +259,7 @@ func (c *check) countEntries(g sqlitefile.Geometry, number uint32) (int64, error
 
 // compareSearch returns an FTS5 index if it disagrees with its content.
 func (c *check) compareSearch(search sqlite.Definition) ([]sqlite.Definition, error) {
-	_, err := c.query("INSERT INTO main.%s(%[1]s, rank) VALUES ('integrity-check', 1)", quoteName(search.Name))
+	_, err := c.query("INSERT INTO main.%s(%[1]s, rank) VALUES ('integrity-check', 1)", sqltext.QuoteName(search.Name))
 	if codeOf(err) == "SQLITE_CORRUPT" {
 		return []sqlite.Definition{search}, nil
 	} else if isContentsFault(err) {

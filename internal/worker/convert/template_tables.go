@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
 )
 
@@ -25,7 +26,7 @@ func columnsOf(run query, name string) (list string, count int, _ error) {
 	rows, err := run("PRAGMA main.table_info(%s)", name)
 	names := make([]string, len(rows))
 	for i, row := range rows {
-		names[i] = quoteName(fmt.Sprint(row[1]))
+		names[i] = sqltext.QuoteName(fmt.Sprint(row[1]))
 	}
 	return strings.Join(names, ", "), len(names), err
 }

@@ -3,9 +3,9 @@ package alter
 import (
 	"fmt"
 	"strconv"
-	"strings"
 
 	"paddock/internal/base/sqlcall"
+	"paddock/internal/base/sqltext"
 )
 
 // A Conn runs one statement as the tenant's own.
@@ -77,5 +77,5 @@ func (s *steps) violate(constraint, format string, args ...any) {
 	}
 }
 
-func name(s string) string { return `"` + strings.ReplaceAll(s, `"`, `""`) + `"` }
-func text(s string) string { return `'` + strings.ReplaceAll(s, `'`, `''`) + `'` }
+func name(s string) string { return sqltext.QuoteName(s) }
+func text(s string) string { return sqltext.QuoteText(s) }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"paddock/internal/base/sqlcall"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite/core"
 )
@@ -40,10 +41,10 @@ func (c *Conn) DropKey(table, index string, copied bool) (instead Definition, er
 				edits += ownf(`UPDATE main.sqlite_schema SET name = %s WHERE name = %s;`, fmt.Sprintf("sqlite_autoindex_%s_%d", table, kept), k.name)
 				continue
 			}
-			on := " ON " + quote(`"`, table) + "(" + strings.Join(k.terms, ", ") + ")"
-			instead.SQL += "CREATE UNIQUE INDEX " + quote(`"`, instead.Name+strings.Repeat("_", i-kept)) + on + ";"
+			on := " ON " + sqltext.QuoteName(table) + "(" + strings.Join(k.terms, ", ") + ")"
+			instead.SQL += "CREATE UNIQUE INDEX " + sqltext.QuoteName(instead.Name+strings.Repeat("_", i-kept)) + on + ";"
 			doomed := "libsql_" + k.name
-			edits += ownf(`UPDATE main.sqlite_schema SET name = %s, sql = %s WHERE name = %s;`, doomed, "CREATE INDEX "+quote(`"`, doomed)+on, k.name)
+			edits += ownf(`UPDATE main.sqlite_schema SET name = %s, sql = %s WHERE name = %s;`, doomed, "CREATE INDEX "+sqltext.QuoteName(doomed)+on, k.name)
 			drops, primary = drops+ownf(`DROP INDEX IF EXISTS main.%s;`, doomed), primary || k.primary
 		}
 		return c.redefine(table, columns, primary, copied, edits, drops)
@@ -87,7 +88,7 @@ func (c *Conn) keysOf(table string) (keys []key, err error) {
 			keys = append(keys, key{name: name, primary: row[1].Int != 0})
 		}
 		k, column := &keys[len(keys)-1], string(row[2].Bytes)
-		k.columns, k.terms = append(k.columns, column), append(k.terms, quote(`"`, column)+" COLLATE "+quote(`"`, string(row[3].Bytes)))
+		k.columns, k.terms = append(k.columns, column), append(k.terms, sqltext.QuoteName(column)+" COLLATE "+sqltext.QuoteName(string(row[3].Bytes)))
 	})
 	return keys, err
 }

@@ -45,7 +45,7 @@ func (c *Conn) keyOf(schema, table string) (_ string, err error) {
 	var key []string
 	err = c.eachRow(ownf("PRAGMA %s.index_xinfo(%s)", schema, table), inKey+1, func(row []sqlcall.Value) {
 		if row[inKey].Int != 0 {
-			key = append(key, quote(`"`, string(row[indexName].Bytes))+" COLLATE "+quote(`"`, string(row[indexCollation].Bytes)))
+			key = append(key, sqltext.QuoteName(string(row[indexName].Bytes))+" COLLATE "+sqltext.QuoteName(string(row[indexCollation].Bytes)))
 		}
 	})
 	if len(key) > 0 || err != nil {

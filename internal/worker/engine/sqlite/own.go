@@ -3,9 +3,9 @@ package sqlite
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"paddock/internal/base/sqlcall"
+	"paddock/internal/base/sqltext"
 )
 
 // ownSQL is SQL of our own, which may run with the sandbox lifted. It is made only of constants and of what [ownf]
@@ -16,13 +16,10 @@ type ownSQL string
 func ownf(format ownSQL, args ...string) ownSQL {
 	quoted := make([]any, len(args))
 	for i, arg := range args {
-		quoted[i] = quote(`'`, arg)
+		quoted[i] = sqltext.QuoteText(arg)
 	}
 	return ownSQL(fmt.Sprintf(string(format), quoted...))
 }
-
-// quote writes text between marks, as a name or a string in SQL.
-func quote(mark, text string) string { return mark + strings.ReplaceAll(text, mark, mark+mark) + mark }
 
 // trust lifts the sandbox, until the result is called.
 func (c *Conn) trust() (end func()) {

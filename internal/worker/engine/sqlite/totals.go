@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"paddock/internal/base/sqlcall"
+	"paddock/internal/base/sqltext"
 )
 
 // totals count rows, and sum up each place of their lists of varints.
@@ -28,8 +29,8 @@ func (t *totals) Row(values []sqlcall.Value) error {
 func (c *Conn) DueTotals(search string) (record []byte, _ error) {
 	var kept, due totals
 	for sql, sums := range map[string]*totals{
-		"SELECT block FROM main." + quote(`"`, search+"_data") + " WHERE id = 1": &kept,
-		"SELECT sz FROM main." + quote(`"`, search+"_docsize"):                   &due,
+		"SELECT block FROM main." + sqltext.QuoteName(search+"_data") + " WHERE id = 1": &kept,
+		"SELECT sz FROM main." + sqltext.QuoteName(search+"_docsize"):                   &due,
 	} {
 		if _, err := c.Execute(&sqlcall.Step{SQL: sqlcall.SQL{Text: []byte(sql)}}, sums); err != nil {
 			return nil, err

@@ -9,7 +9,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
 
 	"paddock/internal/base/hint"
 	"paddock/internal/base/sqlcall"
@@ -53,8 +52,6 @@ func NewDescriber(e *engine.Engine) *Describer {
 
 type query = func(sql string) ([][]any, error)
 
-func quote(name string) string { return "'" + strings.ReplaceAll(name, "'", "''") + "'" }
-
 // describe gives each of a file's tables its layout.
 func (d *Describer) describe(f *file, s *schema) error {
 	var unknown []*Object
@@ -97,9 +94,9 @@ type declared struct {
 
 func readLayout(ask query, t *Object, defaults *[]declared) (*layout, error) {
 	table, strict, marks := t.Name, isStrict([]byte(t.SQL)), sqlite.DefaultMarks(t.SQL)
-	columns, err1 := ask("PRAGMA table_xinfo(" + quote(table) + ")")
-	clustered, err2 := ask("PRAGMA index_xinfo(" + quote(table) + ")") // which is empty if it has rowids
-	indexes, err3 := ask("PRAGMA index_list(" + quote(table) + ")")
+	columns, err1 := ask("PRAGMA table_xinfo(" + sqltext.QuoteText(table) + ")")
+	clustered, err2 := ask("PRAGMA index_xinfo(" + sqltext.QuoteText(table) + ")") // which is empty if it has rowids
+	indexes, err3 := ask("PRAGMA index_list(" + sqltext.QuoteText(table) + ")")
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, fmt.Errorf("describe the table %q: %w", table, err)
 	}
