@@ -79,7 +79,7 @@ linters:
             - "!**/internal/clients/proxy/*.go"
             - "!**/internal/clients/delivery/beside.go"
             - "!**/internal/worker/front/entry/*.go"
-            - "!**/internal/worker/front/router/guest.go"
+            - "!**/internal/worker/front/router/forwarded.go"
             - "!**/internal/worker/engine/{engine,database,pipeline,checkout,output}.go"
             - "!**/internal/worker/engine/baton/*.go"
             - "!**/internal/lab/**"

@@ -31,9 +31,9 @@ func (s site) asProxy(url, token, proxyToken string) *mux.Client {
 		s.t.Fatal(err)
 	}
 	defer resp.Body.Close()
-	var vigil *mux.Vigil
+	var vigil *mux.VerdictTimer
 	if resp.Header.Get(mux.HeaderProxy) == mux.Trusted {
-		vigil, err = mux.ProcessVigil()
+		vigil, err = mux.ProcessVerdictTimer()
 		s.must(err)
 	}
 	return mux.NewClient(duplex.New(socket, nil), 1, vigil)
@@ -67,7 +67,7 @@ func TestOnlyAProxysTokenGetsUnconfirmedAnswersAndItGetsNothingElse(t *testing.T
 		for began := time.Now(); !read(standby).Condition.Open; { // the writer may be changing its standbys
 			stranger := read(mux.Standby{Replica: 1})
 			if standby = stranger.Standbys[0]; stranger.Condition.Open || time.Since(began) > time.Minute {
-				t.Fatalf("for a replica that isn't the tenant's, the writer says %+v", stranger.Standing)
+				t.Fatalf("for a replica that isn't the tenant's, the writer says %+v", stranger.LeaseInfo)
 			}
 		}
 		if proxyToken == named {

@@ -57,5 +57,5 @@ The waits that remain are in the first two seconds, when the go-betweens' own co
 
 ## How it was tested
 
-- The simulation sends half of all attempts through a random worker in `TestPromisesHoldThroughGoBetweens`. It passed 3,000 seeds.
+- The simulation sends half of all attempts through a random worker in `TestPromisesHoldThroughRelays`. It passed 3,000 seeds.
 - A build with two circles, in which a connection never replaced a go-between, ran `paddock verify --workers 7 --roles worker` with the seeds 41 and 42. It kept every promise through 21 faults.

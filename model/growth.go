@@ -3,7 +3,7 @@ package main
 // A group grows from three stores to six (V7). One write, and reads that begin after it has succeeded.
 //
 // Stores 0 to 2 are the old ones. The operator restarts any store at any time, and gives an old one either list. One store at a time comes back
-// with an older disk, which may be from before the growth, until it has caught up. To take a sitting is one step, since all peers must have it
+// with an older disk, which may be from before the growth, until it has caught up. To take an incarnation is one step, since all peers must have it
 // at one time (P6), and so is a call, which store.go and voters.go take apart.
 //
 // The invariant: once the write has succeeded, no stores that lack it make a quorum, by either list.
@@ -25,7 +25,7 @@ type growthState struct {
 	wide           uint8 // that run with the list of six
 	seated, voting uint8
 	has, bad       uint8
-	knowsSix       uint8 // whose directories have a sitting of a new store
+	knowsSix       uint8 // whose directories have an incarnation of a new store
 	stamped        uint8 // whose directories last caught up among six
 	succeeded      bool
 }
@@ -102,7 +102,7 @@ func (m *growthModel) joins(s, t *growthState, i uint8, do func(string, uint8)) 
 		if t.seated |= me; !has(oldThree, i) {
 			t.knowsSix = oldThree
 		}
-		do("store %d takes a sitting at all its peers", i)
+		do("store %d takes an incarnation at all its peers", i)
 	}
 	if s.seated&group == group { // only a store with a seat gives its state
 		if s.has&group != 0 {

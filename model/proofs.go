@@ -30,24 +30,24 @@ func workerProofCases() []testCase {
 
 func storeProofCases() []testCase {
 	c := func(name string, writes uint8, m storeProofModel) testCase {
-		m.writes, m.sittings = writes, 2
+		m.writes, m.incarnations = writes, 2
 		return caseOf("store-proof/"+name, 22, &m)
 	}
 	proofs := provedStores{proofs: true}
 	proved := storeModel{provedStores: proofs}
 	return []testCase{
 		c("ok", 1, storeProofModel{}),
-		caseOf("store-proof/ok/two-writes/big", 26, &storeProofModel{writes: 2, sittings: 2}),
-		caseOf("store-proof/ok/three-sittings/big", 27, &storeProofModel{writes: 1, sittings: 3}),
-		caseOf("store-proof/ok/restart-while-one-down", 16, storeProofModel{writes: 3, sittings: 2}.withOneDown()),
-		caseOf("store-proof/off/restart-while-one-down", 16, storeProofModel{writes: 3, sittings: 2, noProofs: true}.withOneDown()),
+		caseOf("store-proof/ok/two-writes/big", 26, &storeProofModel{writes: 2, incarnations: 2}),
+		caseOf("store-proof/ok/three-incarnations/big", 27, &storeProofModel{writes: 1, incarnations: 3}),
+		caseOf("store-proof/ok/restart-while-one-down", 16, storeProofModel{writes: 3, incarnations: 2}.withOneDown()),
+		caseOf("store-proof/off/restart-while-one-down", 16, storeProofModel{writes: 3, incarnations: 2, noProofs: true}.withOneDown()),
 		c("off/P4-ack-first", 1, storeProofModel{ackFirst: true}),
 		c("naive/P4-by-offset", 2, storeProofModel{byOffset: true}),
 		c("naive/P4-restart-twice", 1, storeProofModel{witnessUnproved: true}),
 		c("naive/P5-no-peer", 1, storeProofModel{noPeer: true}),
-		c("off/P5-any-sitting", 1, storeProofModel{anySitting: true}),
-		c("off/P6-one-peer", 1, storeProofModel{sittingAtOnePeer: true}),
-		c("naive/P6-in-turn", 1, storeProofModel{sittingInTurn: true}),
+		c("off/P5-any-incarnation", 1, storeProofModel{anyIncarnation: true}),
+		c("off/P6-one-peer", 1, storeProofModel{incarnationAtOnePeer: true}),
+		c("naive/P6-in-turn", 1, storeProofModel{incarnationInTurn: true}),
 		c("naive/P7-clean-stop-mark", 1, storeProofModel{cleanStopMark: true}),
 		c("off/P7-keep-witness", 1, storeProofModel{keepWitness: true}),
 		c("naive/P7-both-holders", 1, storeProofModel{bothHolders: true}),

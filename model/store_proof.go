@@ -10,65 +10,65 @@ package main
 
 // But for the first three, the zero value of each switch is the rule in docs/internals/protocol.md.
 type storeProofModel struct {
-	writes, sittings uint8 // bounds
-	oneDown          bool  // peer 1 is silent, and the only faults are crashes and planned reboots
+	writes, incarnations uint8 // bounds
+	oneDown              bool  // peer 1 is silent, and the only faults are crashes and planned reboots
 
-	noProofs         bool // S2 alone
-	ackFirst         bool // P4 off: acknowledge, then write the witness
-	byOffset         bool // P4, naive: any disk with as many writes passes
-	witnessUnproved  bool // P4, naive: a store writes the witness before it has caught up
-	noPeer           bool // P5, naive: the witness is proof enough
-	anySitting       bool // P5 off: the disk may have a later sitting than the witness
-	sittingAtOnePeer bool // P6 off: one peer has the new sitting
-	sittingInTurn    bool // P6, naive: a peer that has restarted since it took the sitting still counts
-	cleanStopMark    bool // P7, naive: the ticket is on the store's own disk
-	keepWitness      bool // P7 off: a store that leaves a ticket keeps its witness
-	bothHolders      bool // P7, naive: it tries the other peer too
-	spendLazily      bool // P7 off: the holder answers before it has fsynced the ticket's end
-	keepTickets      bool // P7, naive: a holder keeps its tickets through a start with no proof
-	lateTicket       bool // P7 off: it takes a ticket from a former start
+	noProofs             bool // S2 alone
+	ackFirst             bool // P4 off: acknowledge, then write the witness
+	byOffset             bool // P4, naive: any disk with as many writes passes
+	witnessUnproved      bool // P4, naive: a store writes the witness before it has caught up
+	noPeer               bool // P5, naive: the witness is proof enough
+	anyIncarnation       bool // P5 off: the disk may have a later incarnation than the witness
+	incarnationAtOnePeer bool // P6 off: one peer has the new incarnation
+	incarnationInTurn    bool // P6, naive: a peer that has restarted since it took the incarnation still counts
+	cleanStopMark        bool // P7, naive: the ticket is on the store's own disk
+	keepWitness          bool // P7 off: a store that leaves a ticket keeps its witness
+	bothHolders          bool // P7, naive: it tries the other peer too
+	spendLazily          bool // P7 off: the holder answers before it has fsynced the ticket's end
+	keepTickets          bool // P7, naive: a holder keeps its tickets through a start with no proof
+	lateTicket           bool // P7 off: it takes a ticket from a former start
 }
 
 // A position names all that a disk has. As a witness or a ticket, the zero value is none.
 type position struct {
-	sitting uint8 // rises whenever the store starts with no proof
-	writes  uint8 // a set
+	incarnation uint8 // rises whenever the store starts with no proof
+	writes      uint8 // a set
 }
 
 const (
 	storeDown = iota
 	storeStarted
-	storeSeating    // it has heard from both peers, and has a new sitting on its own disk
-	storeCatchingUp // both peers have that sitting. It serves what it has merged, with no witness
+	storeSeating    // it has heard from both peers, and has a new incarnation on its own disk
+	storeCatchingUp // both peers have that incarnation. It serves what it has merged, with no witness
 	storeRedeemed   // it has spent its ticket, and has no witness yet
 	storeServing
 	storeStopping
 )
 
 type proofPeer struct {
-	sitting, witnessed uint8 // the second is the sitting that its own witness covers
-	ticket, spent      position
-	need               uint8 // as it catches up: 1 for the store, 2 for the other peer
-	bad                bool
+	incarnation, witnessed uint8 // the second is the incarnation that its own witness covers
+	ticket, spent          position
+	need                   uint8 // as it catches up: 1 for the store, 2 for the other peer
+	bad                    bool
 }
 
 type storeProofState struct {
-	phase         uint8
-	disk          position
-	bad           bool
-	witness, away position // on this host, and on the other
-	done, sitting uint8    // the peers that it has heard from, or told, and the highest sitting that they had
-	sent          position // a ticket on its way
-	holder        uint8
-	peer          [2]proofPeer
+	phase             uint8
+	disk              position
+	bad               bool
+	witness, away     position // on this host, and on the other
+	done, incarnation uint8    // the peers that it has heard from, or told, and the highest incarnation that they had
+	sent              position // a ticket on its way
+	holder            uint8
+	peer              [2]proofPeer
 
 	written, acked uint8 // how many writes there were, and the set of those acknowledged
 	had            uint8 // the set of every set of writes that the disk has had
 }
 
 func (m *storeProofModel) initial() []storeProofState {
-	first := position{sitting: 1}
-	return []storeProofState{{phase: storeServing, disk: first, witness: first, peer: [2]proofPeer{{sitting: 1, witnessed: 1}, {sitting: 1, witnessed: 1}}, had: 1}}
+	first := position{incarnation: 1}
+	return []storeProofState{{phase: storeServing, disk: first, witness: first, peer: [2]proofPeer{{incarnation: 1, witnessed: 1}, {incarnation: 1, witnessed: 1}}, had: 1}}
 }
 
 // A proofStep builds the successors of state s, one at a time, in t.
@@ -80,11 +80,11 @@ type proofStep struct {
 
 func (x proofStep) do(text string, n uint8) {
 	if x.t.had |= 1 << x.t.disk.writes; x.t.phase != x.s.phase {
-		x.t.done, x.t.sitting = 0, 0
+		x.t.done, x.t.incarnation = 0, 0
 	}
 	for p := range x.t.peer {
 		if peer := &x.t.peer[p]; peer.need == 0 {
-			peer.witnessed = peer.sitting
+			peer.witnessed = peer.incarnation
 		}
 	}
 	x.emit(step{text: text, a: n}, x.t)
@@ -167,8 +167,8 @@ func (x proofStep) whileDown() {
 	t.witness, t.away = s.away, s.witness
 	x.do("the disk goes to the other host", 0)
 	for writes := range uint8(8) {
-		for sitting := uint8(1); sitting <= x.sittings && has(s.had, writes) && !s.peer[0].bad && !s.peer[1].bad; sitting++ {
-			if old := (position{sitting, writes}); old != s.disk && sitting <= max(s.disk.sitting, s.peer[0].sitting, s.peer[1].sitting) {
+		for incarnation := uint8(1); incarnation <= x.incarnations && has(s.had, writes) && !s.peer[0].bad && !s.peer[1].bad; incarnation++ {
+			if old := (position{incarnation, writes}); old != s.disk && incarnation <= max(s.disk.incarnation, s.peer[0].incarnation, s.peer[1].incarnation) {
 				t.disk, t.bad = old, true
 				x.do("the store gets an old disk, with writes %03b", writes)
 			}
@@ -180,7 +180,7 @@ func (x proofStep) whileDown() {
 func (x proofStep) matches(proof position) bool {
 	disk := x.s.disk
 	reached := proof.writes&^disk.writes == 0 || x.byOffset && count(disk.writes) >= count(proof.writes)
-	return !x.noProofs && proof.sitting != 0 && reached && (proof.sitting == disk.sitting || x.anySitting)
+	return !x.noProofs && proof.incarnation != 0 && reached && (proof.incarnation == disk.incarnation || x.anyIncarnation)
 }
 
 // prove is P5, and the second half of P7.
@@ -189,11 +189,11 @@ func (x proofStep) prove(p uint8) {
 	if s.phase != storeStarted {
 		return
 	}
-	if w := s.witness; x.matches(w) && (peer.sitting <= w.sitting || x.noPeer) {
+	if w := s.witness; x.matches(w) && (peer.incarnation <= w.incarnation || x.noPeer) {
 		t.phase, t.bad, t.witness = storeServing, false, s.disk
-		x.do("peer %d knows no later sitting than the witness, so the store serves", p)
+		x.do("peer %d knows no later incarnation than the witness, so the store serves", p)
 	}
-	if x.matches(peer.ticket) && peer.need == 0 && peer.sitting <= peer.ticket.sitting {
+	if x.matches(peer.ticket) && peer.need == 0 && peer.incarnation <= peer.ticket.incarnation {
 		t.phase, t.bad, t.peer[p].ticket, t.peer[p].spent = storeRedeemed, false, position{}, peer.ticket
 		if !x.lateTicket {
 			t.sent, t.holder = position{}, 0 // S5 refuses the start that sent it
@@ -211,24 +211,24 @@ func (x proofStep) sit(p uint8) {
 	s, t := x.s, x.t
 	switch t.done |= 1 << p; s.phase {
 	case storeStarted:
-		if t.sitting = max(s.sitting, s.peer[p].sitting); t.done == 0b11 {
-			t.phase, t.disk = storeSeating, position{max(t.sitting, s.disk.sitting) + 1, s.disk.writes}
+		if t.incarnation = max(s.incarnation, s.peer[p].incarnation); t.done == 0b11 {
+			t.phase, t.disk = storeSeating, position{max(t.incarnation, s.disk.incarnation) + 1, s.disk.writes}
 		}
-		if t.disk.sitting <= x.sittings {
+		if t.disk.incarnation <= x.incarnations {
 			x.do("the store hears from peer %d", p)
 		}
 	case storeSeating:
-		if t.peer[p].sitting = max(s.peer[p].sitting, s.disk.sitting); t.done == 0b11 || x.sittingAtOnePeer {
+		if t.peer[p].incarnation = max(s.peer[p].incarnation, s.disk.incarnation); t.done == 0b11 || x.incarnationAtOnePeer {
 			t.phase = storeCatchingUp
 		}
-		x.do("peer %d fsyncs the store's new sitting", p)
+		x.do("peer %d fsyncs the store's new incarnation", p)
 	}
 	*t = *s
 }
 
 // hold is the first half of P7.
 func (x proofStep) hold(p uint8) {
-	if x.s.sent.sitting != 0 && x.s.peer[p].need == 0 && (p == x.s.holder || x.bothHolders) {
+	if x.s.sent.incarnation != 0 && x.s.peer[p].need == 0 && (p == x.s.holder || x.bothHolders) {
 		x.t.peer[p].ticket = x.s.sent
 		x.do("peer %d fsyncs the ticket", p)
 	}
@@ -244,34 +244,34 @@ func (x proofStep) peerFaults(p uint8) {
 		return
 	}
 	restarted := func(text string) {
-		if s.phase == storeSeating && !x.sittingInTurn {
+		if s.phase == storeSeating && !x.incarnationInTurn {
 			x.t.done &^= 1 << p
 		}
 		x.do(text, p)
 	}
-	restart := func(text string, sitting uint8, ticket position, bad bool) {
-		if *pt = (proofPeer{sitting: sitting, witnessed: peer.witnessed, spent: peer.spent, need: 0b11, bad: bad}); x.keepTickets {
+	restart := func(text string, incarnation uint8, ticket position, bad bool) {
+		if *pt = (proofPeer{incarnation: incarnation, witnessed: peer.witnessed, spent: peer.spent, need: 0b11, bad: bad}); x.keepTickets {
 			pt.ticket = ticket
 		}
 		restarted(text)
 	}
 	if peer.need != 0 && !s.bad && !s.peer[1-p].bad {
-		*pt = proofPeer{sitting: max(peer.witnessed, s.peer[1-p].sitting), spent: peer.spent}
+		*pt = proofPeer{incarnation: max(peer.witnessed, s.peer[1-p].incarnation), spent: peer.spent}
 		restarted("peer %d goes back to the disk that it last witnessed, and the other peer vouches for it")
 	}
-	restart("peer %d restarts with no proof", peer.sitting, peer.ticket, peer.bad)
-	for sitting := uint8(1); sitting <= peer.sitting && !s.bad && !s.peer[1-p].bad; sitting++ {
-		restart("peer %d restarts with an old disk", sitting, peer.spent, true)
+	restart("peer %d restarts with no proof", peer.incarnation, peer.ticket, peer.bad)
+	for incarnation := uint8(1); incarnation <= peer.incarnation && !s.bad && !s.peer[1-p].bad; incarnation++ {
+		restart("peer %d restarts with an old disk", incarnation, peer.spent, true)
 	}
-	merge := func(text string, from, sitting uint8) {
-		pt.sitting, pt.need = max(peer.sitting, sitting), peer.need&^from
+	merge := func(text string, from, incarnation uint8) {
+		pt.incarnation, pt.need = max(peer.incarnation, incarnation), peer.need&^from
 		pt.bad = peer.bad && pt.need != 0
 		x.do(text, p)
 	}
 	if s.phase != storeDown {
-		merge("peer %d merges from the store", 1, s.disk.sitting)
+		merge("peer %d merges from the store", 1, s.disk.incarnation)
 	}
-	merge("peer %d merges from the other peer", 2, s.peer[1-p].sitting)
+	merge("peer %d merges from the other peer", 2, s.peer[1-p].incarnation)
 }
 
 func (m *storeProofModel) broken(s *storeProofState) string {

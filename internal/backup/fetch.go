@@ -68,8 +68,8 @@ func (f *follower) tail(ctx context.Context, path string, patience time.Duration
 	return tail, err
 }
 
-// A haul is the result of a fetch. It has at most one of the first three.
-type haul struct {
+// A fetchResult is the result of a fetch. It has at most one of the first three.
+type fetchResult struct {
 	entry *entry
 	news  []outbox.Item
 	gone  bool // the tenant that the place has. After an error, a namesake can't be read
@@ -80,7 +80,7 @@ type haul struct {
 }
 
 func (f *follower) fetch(ctx context.Context, name, run string, running *int) {
-	var h haul
+	var h fetchResult
 	var err error
 	switch {
 	case isTemplate(name):
@@ -152,7 +152,7 @@ func (f *follower) enqueueAfter(ctx context.Context, name string, pause time.Dur
 }
 
 // fetchWithLast also fetches the last commits of the place's tenant, if that turns out to be deleted.
-func (f *follower) fetchWithLast(ctx context.Context, name, run string) (haul, error) {
+func (f *follower) fetchWithLast(ctx context.Context, name, run string) (fetchResult, error) {
 	h, failure := f.fetchTenant(ctx, name, run)
 	f.mu.Lock()
 	c := *f.copy(name)
@@ -167,12 +167,12 @@ func (f *follower) fetchWithLast(ctx context.Context, name, run string) (haul, e
 	if errors.Is(err, errLastUnread) {
 		h.owed = debtOf(was)
 	} else if err != nil {
-		return haul{}, placeError{err}
+		return fetchResult{}, placeError{err}
 	}
 	return h, failure
 }
 
-func (f *follower) fetchTenant(ctx context.Context, name, run string) (haul, error) {
+func (f *follower) fetchTenant(ctx context.Context, name, run string) (fetchResult, error) {
 	f.mu.Lock()
 	c := *f.copy(name)
 	whole, patience := f.needs[name].whole || !c.exists(), firstPatience<<(2*f.needs[name].slow)
@@ -181,12 +181,12 @@ func (f *follower) fetchTenant(ctx context.Context, name, run string) (haul, err
 	if !whole {
 		tail, err := f.tail(ctx, fmt.Sprintf("%s?after=%d-%x", path, c.end.TXID, c.end.Sum), patience)
 		if err != nil {
-			return haul{}, err
+			return fetchResult{}, err
 		}
 		if tail.Continues {
 			e, err := newEntry(row{Name: name, Head: tail.Head})
 			c.extend(tail.Log)
-			return haul{news: []outbox.Item{{Name: name, Head: e.head, End: c.end, Records: tail.Log}}}, err
+			return fetchResult{news: []outbox.Item{{Name: name, Head: e.head, End: c.end, Records: tail.Log}}}, err
 		}
 	}
 	was, err := f.lookUp(ctx, name)
@@ -194,12 +194,12 @@ func (f *follower) fetchTenant(ctx context.Context, name, run string) (haul, err
 		was.Files, err = was.filesIn(ctx, f.place)
 	}
 	if err != nil {
-		return haul{}, placeError{err}
+		return fetchResult{}, placeError{err}
 	}
 	capture := f.newCapture(name, run, was, func(ctx context.Context) (api.StoredTail, error) { return f.tail(ctx, path, patience) })
 	e, err := capture.complete(ctx)
 	if err != nil {
-		return haul{gone: capture.tenant != c.id, unchecked: !was.Checked}, err
+		return fetchResult{gone: capture.tenant != c.id, unchecked: !was.Checked}, err
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -208,7 +208,7 @@ func (f *follower) fetchTenant(ctx context.Context, name, run string) (haul, err
 	} else if !was.Checked { // so all its history has just passed
 		delete(f.gaps, name)
 	}
-	return haul{entry: &e}, nil
+	return fetchResult{entry: &e}, nil
 }
 
 // lookUp returns a tenant's head and files as the place has them, or will. It reads only the layer that has them.

@@ -28,9 +28,9 @@ type enrolment struct {
 	Started   int64             `json:"started,omitempty"`
 
 	// The starts before Ousted were given up with a loss, but for Spared (A3).
-	Ousted   lease.Number `json:"ousted,omitempty"`
-	Spared   lease.Number `json:"spared,omitempty"`
-	Warrants []warrant    `json:"warrants,omitempty"` // of earlier starts too
+	Ousted  lease.Number `json:"ousted,omitempty"`
+	Spared  lease.Number `json:"spared,omitempty"`
+	Permits []permit     `json:"warrants,omitempty"` // of earlier starts too
 }
 
 // readEnrolment also reads those of releases 0.1 and 0.2, which are only the name.
@@ -112,7 +112,7 @@ func (r *Records) tryEnrol(ctx context.Context) error {
 		if by.start != nil && e.bars(*by.start) { // it has served, so it mustn't pass for a start after the bar
 			return errNoTerm
 		}
-		e.Start, e.Directory, e.Site, e.Warrants = number, n.Directory(), n.config.site(), condense(e.Warrants)
+		e.Start, e.Directory, e.Site, e.Permits = number, n.Directory(), n.config.site(), condense(e.Permits)
 		e.Addr, e.Started = n.member().Addr, n.member().Started
 		return nil
 	})

@@ -118,7 +118,7 @@ func Join(c Config) (*Node, error) {
 		n.self.State, n.self.Edition = Up, Edition
 	}
 	if c.Role == Coordinator {
-		n.offerPledges(directory)
+		n.offerNonces(directory)
 	}
 	var lastKnown []Member
 	lastKnown, n.synced = n.loadView()

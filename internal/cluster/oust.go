@@ -29,11 +29,11 @@ func (r *Records) Oust(ctx context.Context, spared map[string]lease.Number) erro
 	if err != nil {
 		return fmt.Errorf("barring them in storage: %w", err)
 	}
-	redrawn := n.askPledges(ctx, true)
+	redrawn := n.askNonces(ctx, true)
 	if !ctxtime.Sleep(ctx, withSlack(n.term.length)) {
 		return ctx.Err()
 	}
-	return forEach(spared, func(worker string) error { return r.checkWarrants(ctx, worker, redrawn) })
+	return forEach(spared, func(worker string) error { return r.checkPermits(ctx, worker, redrawn) })
 }
 
 // bar ends the starts before a number, but for one. It spares none that has been barred before.
@@ -42,15 +42,15 @@ func (e *enrolment) bar(before, spared lease.Number, now time.Time) {
 		spared = 0
 	}
 	e.Ousted, e.Spared = before, spared
-	for i, w := range e.Warrants { // one that clocks far ahead have dated would never expire
+	for i, w := range e.Permits { // one that clocks far ahead have dated would never expire
 		if latest := now.Add(withSlack(w.Lasts)); !now.IsZero() && w.Expires.After(latest) {
-			e.Warrants[i].Expires = latest
+			e.Permits[i].Expires = latest
 		}
 	}
 }
 
-// checkWarrants fails if coordinators that weren't reached could still be renewing the term of a barred start.
-func (r *Records) checkWarrants(ctx context.Context, worker string, redrawn pledges) error {
+// checkPermits fails if coordinators that weren't reached could still be renewing the term of a barred start.
+func (r *Records) checkPermits(ctx context.Context, worker string, redrawn nonces) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	// A withdrawal that is only read counts, since the start had stopped before it sent that.
@@ -61,7 +61,7 @@ func (r *Records) checkWarrants(ctx context.Context, worker string, redrawn pled
 	e, err := readEnrolment(state.Head)
 	unreached := func(directory uint64) bool { _, ok := redrawn[directory]; return !ok }
 	var last time.Time
-	for _, w := range e.Warrants {
+	for _, w := range e.Permits {
 		if e.bars(start{w.Start, true}) && w.stands(unreached) && w.Expires.After(last) {
 			last = w.Expires
 		}

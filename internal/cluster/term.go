@@ -22,8 +22,8 @@ const (
 	DefaultOutlast = time.Hour
 
 	termLength = 30 * time.Second
-	// A warrant is written so many times in its life.
-	warrantWrites = 12
+	// A permit is written so many times in its life.
+	permitWrites = 12
 )
 
 var errNoTerm = errors.New("this worker has been without storage for too long, so it can't know that it hasn't been replaced, or which tokens were revoked")
@@ -35,19 +35,19 @@ type start struct {
 }
 
 type term struct {
-	length  time.Duration
-	ends    clock.Deadline
-	start   atomic.Pointer[start]   // nil until the worker has an enrolment
-	pinned  atomic.Pointer[pledges] // heard before a read of the enrolment that showed no bar
-	readAt  atomic.Int64            // the uptime at which that read began
-	warrant atomic.Pointer[heldWarrant]
+	length time.Duration
+	ends   clock.Deadline
+	start  atomic.Pointer[start]  // nil until the worker has an enrolment
+	pinned atomic.Pointer[nonces] // heard before a read of the enrolment that showed no bar
+	readAt atomic.Int64           // the uptime at which that read began
+	permit atomic.Pointer[heldPermit]
 }
 
 func (t *term) sinceRead() time.Duration { return clock.Uptime() - time.Duration(t.readAt.Load()) }
 
-// A heldWarrant is one that storage has taken.
-type heldWarrant struct {
-	warrant
+// A heldPermit is one that storage has taken.
+type heldPermit struct {
+	permit
 	writtenAt time.Duration // the uptime at which its write began
 	alone     bool          // storage has dropped the one that it replaces
 }
@@ -71,13 +71,13 @@ func (n *Node) Lapsed() error {
 
 // A renewal is what was so when a read of the enrolment began.
 type renewal struct {
-	began   time.Duration
-	start   *start
-	pledges pledges
+	began  time.Duration
+	start  *start
+	nonces nonces
 }
 
 func (n *Node) beginRenewal() renewal {
-	return renewal{clock.Uptime(), n.term.start.Load(), n.heardPledges()}
+	return renewal{clock.Uptime(), n.term.start.Load(), n.heardNonces()}
 }
 
 // heed renews the term by the enrolment that was read, or ends the process if that says so.
@@ -97,18 +97,18 @@ func (n *Node) heed(ctx context.Context, by renewal, own lease.Head) error {
 		}
 		r.record.update(func(same *Record) *Record { return same }) // waits for subscribers that are being told
 	}
-	n.term.pinned.Store(&by.pledges)
+	n.term.pinned.Store(&by.nonces)
 	n.term.readAt.Store(int64(by.began))
 	n.term.ends.Extend(by.began + n.term.length)
 	return nil
 }
 
-// resign ends the process. It first withdraws its warrant, so that nobody need wait for that to expire.
+// resign ends the process. It first withdraws its permit, so that nobody need wait for that to expire.
 func (r *Records) resign(ctx context.Context, own start) {
 	r.node.term.ends.Close()
 	if own.enrolled {
 		_, _ = r.changeEnrolment(ctx, r.node.config.Name, func(_ lease.Number, e *enrolment) error { // or else it expires
-			e.Warrants = withdraw(e.Warrants, own.number, time.Time{})
+			e.Permits = withdraw(e.Permits, own.number, time.Time{})
 			return nil
 		})
 	}
@@ -145,11 +145,11 @@ func (r *Records) renewInStorage() error {
 
 func (r *Records) renewByCoordinators() {
 	n, t := r.node, &r.node.term
-	began, held, pinned := clock.Uptime(), t.warrant.Load(), t.pinned.Load()
+	began, held, pinned := clock.Uptime(), t.permit.Load(), t.pinned.Load()
 	if held == nil {
 		return
 	}
-	moment, given := time.Now(), n.askPledges(n.ctx, false)
+	moment, given := time.Now(), n.askNonces(n.ctx, false)
 	unchanged := func(directory uint64) bool {
 		number, answered := given[directory]
 		return answered && number == (*pinned)[directory]
@@ -161,7 +161,7 @@ func (r *Records) renewByCoordinators() {
 	}
 }
 
-// keepEnrolment runs until the node closes. It reads the enrolment if the worker's looks at storage haven't, and else sees to the warrant.
+// keepEnrolment runs until the node closes. It reads the enrolment if the worker's looks at storage haven't, and else sees to the permit.
 func (r *Records) keepEnrolment() {
 	n, t := r.node, &r.node.term
 	for pause := t.length / 200; ctxtime.Sleep(n.ctx, pause); pause = min(2*pause, t.length/40) {
@@ -170,21 +170,21 @@ func (r *Records) keepEnrolment() {
 		case t.pinned.Load() == nil || t.sinceRead() > t.length/4:
 			_ = r.renewInStorage() // the next round tries again
 		case own.enrolled:
-			r.writeWarrant()
+			r.writePermit()
 		}
 	}
 }
 
-// writeWarrant does nothing unless that is due, or the coordinators have changed.
-func (r *Records) writeWarrant() {
+// writePermit does nothing unless that is due, or the coordinators have changed.
+func (r *Records) writePermit() {
 	n, t := r.node, &r.node.term
-	by, held, now := n.beginRenewal(), t.warrant.Load(), n.clock.Latest()
+	by, held, now := n.beginRenewal(), t.permit.Load(), n.clock.Latest()
 	if len(n.View().Members) == 1 {
 		now = n.clock.Now()
 	}
-	w := warrant{Start: by.start.number, Coordinators: slices.Sorted(maps.Keys(by.pledges)), Lasts: cmp.Or(n.config.OutlastStorage, DefaultOutlast)}
+	w := permit{Start: by.start.number, Coordinators: slices.Sorted(maps.Keys(by.nonces)), Lasts: cmp.Or(n.config.OutlastStorage, DefaultOutlast)}
 	replaces := held != nil && !slices.Equal(w.Coordinators, held.Coordinators)
-	due := held == nil || replaces || !held.alone || by.began-held.writtenAt >= w.Lasts/warrantWrites
+	due := held == nil || replaces || !held.alone || by.began-held.writtenAt >= w.Lasts/permitWrites
 	if !due || now.IsZero() || len(w.Coordinators) == 0 && len(n.config.Coordinators) > 0 {
 		return
 	}
@@ -193,14 +193,14 @@ func (r *Records) writeWarrant() {
 		if e.replaces(*by.start, n.config.site()) {
 			return errNoTerm
 		}
-		e.Warrants = append(withdraw(e.Warrants, w.Start, n.clock.Passed()), w)
+		e.Permits = append(withdraw(e.Permits, w.Start, n.clock.Passed()), w)
 		if replaces { // the worker goes by that one until it hears that this write has succeeded, which it may never
-			e.Warrants = append(e.Warrants, held.warrant)
+			e.Permits = append(e.Permits, held.permit)
 		}
 		return nil
 	})
 	if err == nil {
-		t.warrant.Store(&heldWarrant{w, by.began, !replaces})
-		_ = n.heed(n.ctx, by, head) // so that the pledges of new coordinators count at once
+		t.permit.Store(&heldPermit{w, by.began, !replaces})
+		_ = n.heed(n.ctx, by, head) // so that the nonces of new coordinators count at once
 	}
 }

@@ -49,7 +49,7 @@ func newSiteWith(t *testing.T, name string, s storage.Storage, outlast time.Dura
 		}
 		return run(ctx)
 	}))
-	at.await("a warrant", func() bool { return n.term.warrant.Load() != nil })
+	at.await("a permit", func() bool { return n.term.permit.Load() != nil })
 	return at
 }
 
@@ -86,7 +86,7 @@ func (s *site) operator(shared storage.Storage) *Records {
 	other := newSite(s.t, "operator", shared, 0)
 	other.hearOf(s.coordinator.member())
 	must(s.t, other.coordinator.Close())
-	other.await("the coordinator", func() bool { return len(other.worker.askPledges(s.t.Context(), false)) == 1 })
+	other.await("the coordinator", func() bool { return len(other.worker.askNonces(s.t.Context(), false)) == 1 })
 	return other.records
 }
 
@@ -114,7 +114,7 @@ func TestNoCoordinatorRenewsAWorkerThatWasOusted(t *testing.T) {
 	s.serves()
 	must(t, operator.Oust(t.Context(), wholly))
 	for _, dir := range []string{s.coordinator.config.Dir, t.TempDir(), ""} { // as it is, restarted, and wiped
-		s.await("the coordinator", func() bool { return len(s.worker.askPledges(t.Context(), false)) == 1 })
+		s.await("the coordinator", func() bool { return len(s.worker.askNonces(t.Context(), false)) == 1 })
 		if s.records.renewByCoordinators(); !s.lapsed() {
 			t.Fatal("the worker has a term")
 		}
@@ -126,7 +126,7 @@ func TestNoCoordinatorRenewsAWorkerThatWasOusted(t *testing.T) {
 	s.await("its exit", s.ended.Load)
 }
 
-func TestOustingRefusesUntilTheWarrantOfAWorkerWithOtherCoordinatorsHasExpired(t *testing.T) {
+func TestOustingRefusesUntilThePermitOfAWorkerWithOtherCoordinatorsHasExpired(t *testing.T) {
 	t.Parallel()
 	shared := memory.New()
 	operator, s := newSite(t, "operator", shared, 0).records, newSite(t, "old", shared, 4*testTerm)
@@ -140,7 +140,7 @@ func TestOustingRefusesUntilTheWarrantOfAWorkerWithOtherCoordinatorsHasExpired(t
 	}
 }
 
-func TestAnOustedWorkerThatReachesStorageEndsAndWithdrawsItsWarrant(t *testing.T) {
+func TestAnOustedWorkerThatReachesStorageEndsAndWithdrawsItsPermit(t *testing.T) {
 	t.Parallel()
 	shared := memory.New()
 	s, operator := newSite(t, "old", shared, 0), newSite(t, "operator", shared, 0)
@@ -159,17 +159,17 @@ func TestAStartThatWasBarredIsNeverSpared(t *testing.T) {
 	}
 }
 
-func TestWarrantsStayFewAndExpire(t *testing.T) {
+func TestPermitsStayFewAndExpire(t *testing.T) {
 	var e enrolment
 	now := time.Now()
 	for i := range lease.Number(100) {
-		e.Warrants = append(condense(e.Warrants), warrant{i + 1, []uint64{7}, time.Hour, now.AddDate(100-int(i), 0, 0)})
+		e.Permits = append(condense(e.Permits), permit{i + 1, []uint64{7}, time.Hour, now.AddDate(100-int(i), 0, 0)})
 	}
-	if len(e.Warrants) != 2 || e.Warrants[0].Start != 0 || !e.Warrants[0].Expires.Equal(now.AddDate(100, 0, 0)) {
-		t.Fatalf("after 100 starts: %+v", e.Warrants)
+	if len(e.Permits) != 2 || e.Permits[0].Start != 0 || !e.Permits[0].Expires.Equal(now.AddDate(100, 0, 0)) {
+		t.Fatalf("after 100 starts: %+v", e.Permits)
 	}
-	if e.bar(101, 0, now); len(withdraw(e.Warrants, 101, now.Add(2*time.Hour))) != 0 {
-		t.Error("a warrant that a wrong clock has dated outlasts its bar")
+	if e.bar(101, 0, now); len(withdraw(e.Permits, 101, now.Add(2*time.Hour))) != 0 {
+		t.Error("a permit that a wrong clock has dated outlasts its bar")
 	}
 }
 
@@ -177,10 +177,10 @@ func TestCoordinatorsBeginNoNewTermForAWorkerThatHasMissedAChangeOfTheRecord(t *
 	t.Parallel()
 	s := newSite(t, "old", memory.New(), 0)
 	s.cut.Store(true)
-	s.coordinator.change(func() { s.coordinator.self.Pledge.Number++ }) // as if it gave no answer
+	s.coordinator.change(func() { s.coordinator.self.Nonce.Number++ }) // as if it gave no answer
 	s.await("the term's end", s.lapsed)
 	s.worker.announcedRecord.Store(7)
-	s.coordinator.change(func() { s.coordinator.self.Pledge.Number-- })
+	s.coordinator.change(func() { s.coordinator.self.Nonce.Number-- })
 	if s.records.renewByCoordinators(); !s.lapsed() {
 		t.Fatal("the worker has a term, and would take revoked tokens")
 	}
@@ -188,7 +188,7 @@ func TestCoordinatorsBeginNoNewTermForAWorkerThatHasMissedAChangeOfTheRecord(t *
 	s.serves()
 }
 
-func TestAWorkerKeepsItsWarrantIfStorageFailsAsTheCoordinatorsChange(t *testing.T) {
+func TestAWorkerKeepsItsPermitIfStorageFailsAsTheCoordinatorsChange(t *testing.T) {
 	t.Parallel()
 	for _, takesEffect := range []bool{false, true} {
 		var failing atomic.Bool
@@ -204,36 +204,36 @@ func TestAWorkerKeepsItsWarrantIfStorageFailsAsTheCoordinatorsChange(t *testing.
 			return errors.New("no answer")
 		}), 0, "c", "d")
 		failing.Store(true)
-		s.hearOf(Member{Name: "d", Role: Coordinator, State: Up, Pledge: pledge{7, 7}})
+		s.hearOf(Member{Name: "d", Role: Coordinator, State: Up, Nonce: nonce{7, 7}})
 		<-failed
 		s.cut.Store(true)
 		s.serves()
-		if !s.stands(shared, pledges{7: 8}) {
-			t.Error("storage lacks the warrant that the worker goes by")
+		if !s.stands(shared, nonces{7: 8}) {
+			t.Error("storage lacks the permit that the worker goes by")
 		}
 	}
 }
 
-func TestAWarrantThatWasReplacedSoonHoldsUpNothing(t *testing.T) {
+func TestAPermitThatWasReplacedSoonHoldsUpNothing(t *testing.T) {
 	t.Parallel()
 	shared := memory.New()
 	s := newSiteWith(t, "old", shared, 0, "c", "d")
-	s.hearOf(Member{Name: "d", Role: Coordinator, State: Up, Pledge: pledge{7, 7}})
-	s.await("the new warrant alone", func() bool { w := s.worker.term.warrant.Load(); return len(w.Coordinators) == 2 && w.alone })
-	if s.stands(shared, pledges{7: 8}) {
+	s.hearOf(Member{Name: "d", Role: Coordinator, State: Up, Nonce: nonce{7, 7}})
+	s.await("the new permit alone", func() bool { w := s.worker.term.permit.Load(); return len(w.Coordinators) == 2 && w.alone })
+	if s.stands(shared, nonces{7: 8}) {
 		t.Error("c alone could still renew it")
 	}
 }
 
 func (s *site) hearOf(m Member) { s.worker.change(func() { s.worker.roster.announced(m) }) }
 
-// stands says whether storage has a warrant of the worker that would outlast these new pledges.
-func (s *site) stands(shared storage.Storage, redrawn pledges) bool {
+// stands says whether storage has a permit of the worker that would outlast these new nonces.
+func (s *site) stands(shared storage.Storage, redrawn nonces) bool {
 	state, err := shared.Read(s.t.Context(), enrolmentName(s.worker.config.Name))
 	must(s.t, err)
 	e, err := readEnrolment(state.Head)
 	must(s.t, err)
-	return slices.ContainsFunc(e.Warrants, func(w warrant) bool { return w.stands(func(d uint64) bool { return redrawn[d] == 0 }) })
+	return slices.ContainsFunc(e.Permits, func(w permit) bool { return w.stands(func(d uint64) bool { return redrawn[d] == 0 }) })
 }
 
 func TestACopyOfACoordinatorDoesNotSpeakForTheOriginal(t *testing.T) {
@@ -244,20 +244,20 @@ func TestACopyOfACoordinatorDoesNotSpeakForTheOriginal(t *testing.T) {
 	must(t, os.CopyFS(copied, os.DirFS(s.coordinator.config.Dir)))
 	must(t, operator.coordinator.Close())
 	operator.startCoordinator(copied)
-	operator.await("the copy", func() bool { return len(operator.worker.askPledges(t.Context(), false)) == 1 })
+	operator.await("the copy", func() bool { return len(operator.worker.askNonces(t.Context(), false)) == 1 })
 	if err := operator.records.Oust(t.Context(), wholly); err == nil {
 		t.Errorf("the loss was accepted, and the old worker has a term: %v", s.worker.InTerm())
 	}
 }
 
-func TestWithItsOwnEtcdAWorkerServesUntilItsWarrantExpiresAndOustingWaitsForThat(t *testing.T) {
+func TestWithItsOwnEtcdAWorkerServesUntilItsPermitExpiresAndOustingWaitsForThat(t *testing.T) {
 	t.Parallel()
 	shared := memory.New()
 	operator, s := newSiteWith(t, "operator", shared, 0).records, newSiteWith(t, "old", shared, 5*testTerm)
 	s.cut.Store(true)
 	s.serves()
 	if err := operator.Oust(t.Context(), wholly); err == nil || !strings.Contains(err.Error(), "stops by itself") {
-		t.Fatalf("while its warrant lasts: %v", err)
+		t.Fatalf("while its permit lasts: %v", err)
 	}
 	s.await("consent", func() bool { return operator.Oust(t.Context(), wholly) == nil })
 	if s.records.renewByCoordinators(); !s.lapsed() {

@@ -42,7 +42,7 @@ type Member struct {
 
 	Edition int `json:"edition,omitempty"` // of a worker's program
 
-	Pledge pledge `json:"pledge,omitzero"` // of a coordinator
+	Nonce nonce `json:"pledge,omitzero"` // of a coordinator
 
 	Slow     string `json:"slow,omitempty"`      // why the node takes itself for slow
 	SlowTurn uint64 `json:"slow_turn,omitempty"` // higher than that of any which said so earlier, or 0 if it crawls

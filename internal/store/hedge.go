@@ -33,7 +33,7 @@ type stores struct {
 	peers              *caller
 	uploads, unhurried perGroup[pace.Gate]
 	reads              perGroup[readGate]
-	depots             perGroup[depot] // by the store that a read tries first
+	readQueues         perGroup[readQueue] // by the store that a read tries first
 }
 
 // perGroup holds one kind of call's gate for each group, by its first store.
@@ -47,8 +47,8 @@ func (l *perGroup[L]) of(group []string, create func() *L) *L {
 	return gate.(*L)
 }
 
-func (s *stores) standing(store string, group []string) health.Standing {
-	return s.peers.Health().Standing(store, group, probeWait, s.peers.Now())
+func (s *stores) fitness(store string, group []string) health.Fitness {
+	return s.peers.Health().Fitness(store, group, probeWait, s.peers.Now())
 }
 
 func (s *stores) noteFailure(store string) { s.peers.Health().CallFailed(store, s.peers.Now()) }
@@ -63,18 +63,18 @@ func (q *request) allowance() time.Duration {
 func (s *stores) order(group []string, name string) []string {
 	type ranked struct {
 		store string
-		health.Standing
+		health.Fitness
 	}
 	first := int(xxhash.Sum64String(name) >> 32 % uint64(len(group)))
 	all := make([]ranked, len(group))
 	for i := range all {
 		store := group[(first+i)%len(group)]
-		all[i] = ranked{store, s.standing(store, group)}
-		if all[i].Standing != health.Well {
+		all[i] = ranked{store, s.fitness(store, group)}
+		if all[i].Fitness != health.Well {
 			s.peers.Probe(store, timing.Heartbeat) // or nothing would say that it has recovered
 		}
 	}
-	slices.SortStableFunc(all, func(a, b ranked) int { return cmp.Compare(a.Standing, b.Standing) })
+	slices.SortStableFunc(all, func(a, b ranked) int { return cmp.Compare(a.Fitness, b.Fitness) })
 	order := make([]string, len(all))
 	for i, r := range all {
 		order[i] = r.store
@@ -177,7 +177,7 @@ func (r *race) check() {
 	if waited > r.q.allowance() {
 		s.noteFailure(store)
 	}
-	own, other := s.standing(store, r.order), s.standing(next, r.order)
+	own, other := s.fitness(store, r.order), s.fitness(next, r.order)
 	givenUp := own == health.Absent || waited > r.q.allowance()
 	if givenUp && other < own && waited >= r.patience {
 		r.next()

@@ -20,9 +20,9 @@ import (
 
 const (
 	// With so many calls under way to a store, further reads wait for company, unless they fill a call.
-	convoysAtOnce = 1
-	convoyBytes   = 96 << 10
-	convoyReads   = 64
+	readBatchesAtOnce = 1
+	readBatchBytes    = 96 << 10
+	readBatchReads    = 64
 	// maxPassingRead bounds one read, with the gaps between its parts.
 	maxPassingRead = 2 << 20
 	// A read that takes longer than cachedRead has probably waited for the disk, and so will those behind it.
@@ -48,17 +48,17 @@ func (p *passingRead) replySize() int {
 	return size
 }
 
-// A convoy is the reads of one call.
-type convoy struct {
+// A readBatch is the reads of one call.
+type readBatch struct {
 	reads []*passingRead
 	bytes int // of the reply
 }
 
-func (v *convoy) add(p *passingRead) { v.reads, v.bytes = append(v.reads, p), v.bytes+p.replySize() }
+func (v *readBatch) add(p *passingRead) { v.reads, v.bytes = append(v.reads, p), v.bytes+p.replySize() }
 
-func (v *convoy) full() bool { return v.bytes >= convoyBytes || len(v.reads) >= convoyReads }
+func (v *readBatch) full() bool { return v.bytes >= readBatchBytes || len(v.reads) >= readBatchReads }
 
-func (v *convoy) encode() []byte {
+func (v *readBatch) encode() []byte {
 	b := make([]byte, 0, 64*len(v.reads))
 	for _, p := range v.reads {
 		b = wire.Len(wire.Int(wire.Bytes(b, p.key), p.offset), len(p.parts))
@@ -69,37 +69,37 @@ func (v *convoy) encode() []byte {
 	return b
 }
 
-func decodeConvoy(b []byte) (v convoy, _ error) {
+func decodeReadBatch(b []byte) (v readBatch, _ error) {
 	r := wire.NewReader(b)
 	for r.More() {
 		p, end := &passingRead{key: r.Text(), offset: r.Int()}, 0
 		for range r.Len() {
 			part := storage.Part{Start: int(r.Int()), End: int(r.Int())}
 			if part.Start < end || part.End <= part.Start || part.End > maxPassingRead {
-				return convoy{}, wire.ErrMalformed
+				return readBatch{}, wire.ErrMalformed
 			}
 			p.parts, end = append(p.parts, part), part.End
 		}
 		if len(p.parts) == 0 || v.full() {
-			return convoy{}, wire.ErrMalformed
+			return readBatch{}, wire.ErrMalformed
 		}
 		v.add(p)
 	}
 	return v, r.Close()
 }
 
-// A depot is where reads wait for a call to one store.
-type depot struct {
+// A readQueue is where reads wait for a call to one store.
+type readQueue struct {
 	mu       sync.Mutex
-	next     convoy
+	next     readBatch
 	underWay int
 }
 
-// dispatch returns the convoy that is due, if any, and unlocks the depot.
-func (d *depot) dispatch() (v convoy) {
+// dispatch returns the read batch that is due, if any, and unlocks the read queue.
+func (d *readQueue) dispatch() (v readBatch) {
 	defer d.mu.Unlock()
-	if d.next.full() || len(d.next.reads) > 0 && d.underWay < convoysAtOnce {
-		v, d.next = d.next, convoy{}
+	if d.next.full() || len(d.next.reads) > 0 && d.underWay < readBatchesAtOnce {
+		v, d.next = d.next, readBatch{}
 		d.underWay++
 	}
 	return v
@@ -109,7 +109,7 @@ func (d *depot) dispatch() (v convoy) {
 func (c *Client) readInPassing(name, file string, offset int64, dst []byte, parts []storage.Part) bool {
 	m := c.known.Load()
 	order := c.stores.order(m.Groups[m.Owner[slots.Of(name)]], name)
-	d := c.stores.depots.of(order, func() *depot { return new(depot) })
+	d := c.stores.readQueues.of(order, func() *readQueue { return new(readQueue) })
 	p := &passingRead{key: disk.FileKey(name, file), offset: offset, parts: parts, dst: dst, done: make(chan bool, 1)}
 	d.mu.Lock()
 	d.next.add(p)
@@ -125,7 +125,7 @@ func (c *Client) readInPassing(name, file string, offset int64, dst []byte, part
 	return <-p.done
 }
 
-func (s *stores) send(store string, v convoy) {
+func (s *stores) send(store string, v readBatch) {
 	room := buffer.Get(v.bytes + replyHeader)
 	defer buffer.Put(room)
 	q := &request{op: opReadMany, data: v.encode(), length: int64(v.bytes), room: *room}
@@ -149,9 +149,9 @@ func (s *stores) send(store string, v convoy) {
 	}
 }
 
-// readMany serves a convoy. Its reads run in turn, but each that is slow has two more begin beside it.
+// readMany serves a read batch. Its reads run in turn, but each that is slow has two more begin beside it.
 func (n *node) readMany(q *request) ([]byte, error) {
-	v, err := decodeConvoy(q.data)
+	v, err := decodeReadBatch(q.data)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalid, err)
 	}

@@ -49,22 +49,22 @@ func TestPassingReadsOutlastDamageAndAStoppedStore(t *testing.T) {
 
 func TestReadsWaitForCompanyOnlyBehindACall(t *testing.T) {
 	t.Parallel()
-	var d depot
+	var d readQueue
 	add := func(size int) int {
 		d.mu.Lock()
 		d.next.add(&passingRead{parts: []storage.Part{{End: size}}})
 		return len(d.dispatch().reads)
 	}
-	if got := fmt.Sprint(add(100), add(100), add(100), add(convoyBytes)); got != "1 0 0 3" {
+	if got := fmt.Sprint(add(100), add(100), add(100), add(readBatchBytes)); got != "1 0 0 3" {
 		t.Errorf("the calls took %s reads", got)
 	}
 }
 
-func FuzzAConvoyIsBounded(f *testing.F) {
-	f.Add((&convoy{reads: []*passingRead{{key: "k", offset: 3, parts: []storage.Part{{End: 5}, {Start: 9, End: 20}}}}}).encode())
+func FuzzAReadBatchIsBounded(f *testing.F) {
+	f.Add((&readBatch{reads: []*passingRead{{key: "k", offset: 3, parts: []storage.Part{{End: 5}, {Start: 9, End: 20}}}}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		v, err := decodeConvoy(data)
-		if again, _ := decodeConvoy(v.encode()); err == nil && (v.bytes > convoyBytes+maxPassingRead || again.bytes != v.bytes) {
+		v, err := decodeReadBatch(data)
+		if again, _ := decodeReadBatch(v.encode()); err == nil && (v.bytes > readBatchBytes+maxPassingRead || again.bytes != v.bytes) {
 			t.Errorf("its reply has %d bytes, and then %d", v.bytes, again.bytes)
 		}
 	})

@@ -42,7 +42,7 @@ const (
 	opScanBehind // opScan, even of the files of a store that hasn't caught up
 	opHandOver   // opFetch for another group: only a store that has caught up says that the file is missing
 	opSettled    // from a peer: a page of cold heads that it has settled (S6)
-	opReadMany   // a convoy
+	opReadMany   // a read batch
 	ops
 )
 

@@ -50,13 +50,13 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.complete(); err != nil {
 		return err
 	}
-	door := door{entrances: newEntrances()}
-	cfg.Peers.OnMessages(peer.StorePeer, door.receive)
-	cfg.Peers.Handle(peer.Store, door.handle)
-	cfg.Peers.Handle(peer.StoreBulk, door.handle)
+	callGuard := callGuard{limiters: newLimiters()}
+	cfg.Peers.OnMessages(peer.StorePeer, callGuard.receive)
+	cfg.Peers.Handle(peer.Store, callGuard.handle)
+	cfg.Peers.Handle(peer.StoreBulk, callGuard.handle)
 	metrics := newMetrics(cfg.Metrics)
 	for rebuilding := false; ; {
-		err := runOnce(ctx, cfg, &door, metrics, rebuilding)
+		err := runOnce(ctx, cfg, &callGuard, metrics, rebuilding)
 		if errors.Is(err, olddisk.ErrOutdated) {
 			cfg.Logger.Warn("starting again, to catch up with all its peers", "error", err)
 			continue
@@ -104,7 +104,7 @@ func (cfg *Config) owner() string {
 	return fmt.Sprintf("store %s (group %s; first group %s)", cfg.Peers.Name(), strings.Join(cfg.Group, ","), strings.Join(cfg.First, ","))
 }
 
-func runOnce(ctx context.Context, cfg Config, door *door, metrics *metrics, rebuilding bool) error {
+func runOnce(ctx context.Context, cfg Config, callGuard *callGuard, metrics *metrics, rebuilding bool) error {
 	d, err := disk.Open(cfg.Dir, cfg.owner(), cfg.Logger)
 	if err != nil {
 		return err
@@ -112,7 +112,7 @@ func runOnce(ctx context.Context, cfg Config, door *door, metrics *metrics, rebu
 	n, err := newNode(ctx, cfg, d, metrics, rebuilding)
 	if err == nil {
 		var work sync.WaitGroup
-		door.open(n)
+		callGuard.open(n)
 		n.start(&work)
 		select {
 		case <-n.ctx.Done():
@@ -120,7 +120,7 @@ func runOnce(ctx context.Context, cfg Config, door *door, metrics *metrics, rebu
 		}
 		n.stop(nil)
 		n.awaitTickets()
-		door.close()
+		callGuard.close()
 		work.Wait()
 		defer n.witness.Close() // after the disk, which may write to it until then
 		if err = context.Cause(n.ctx); ctx.Err() != nil {
@@ -146,22 +146,22 @@ func awaitSoundPeers(ctx context.Context, cfg Config) bool {
 	return false
 }
 
-// A door lets calls in to the running node, if there is one, and can wait for them to leave.
-type door struct {
-	entrances [ops]*entrance
-	mu        sync.RWMutex
-	node      *node
+// A callGuard lets calls in to the running node, if there is one, and can wait for them to leave.
+type callGuard struct {
+	limiters [ops]*limiter
+	mu       sync.RWMutex
+	node     *node
 }
 
-func (d *door) open(n *node) {
+func (d *callGuard) open(n *node) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.node = n
 }
 
-func (d *door) close() { d.open(nil) }
+func (d *callGuard) close() { d.open(nil) }
 
-func (d *door) receive(from string, batch [][]byte) {
+func (d *callGuard) receive(from string, batch [][]byte) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	if d.node != nil {
@@ -169,7 +169,7 @@ func (d *door) receive(from string, batch [][]byte) {
 	}
 }
 
-func (d *door) handle(r *peer.Request) error {
+func (d *callGuard) handle(r *peer.Request) error {
 	id, body := cutLabel(r.Body)
 	q, err := decodeRequest(body)
 	if err != nil {
@@ -182,8 +182,8 @@ func (d *door) handle(r *peer.Request) error {
 	return err
 }
 
-func (d *door) serve(r *peer.Request, id storage.ID, q *request) ([]byte, error) {
-	return d.entrances[q.op].pass(r.Context(), q, func() ([]byte, error) {
+func (d *callGuard) serve(r *peer.Request, id storage.ID, q *request) ([]byte, error) {
+	return d.limiters[q.op].pass(r.Context(), q, func() ([]byte, error) {
 		d.mu.RLock()
 		defer d.mu.RUnlock()
 		if d.node == nil {

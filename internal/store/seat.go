@@ -47,7 +47,7 @@ func (d seatDisk) Join(id uint64) bool { return d.join(storage.ID(id)) }
 func (d seatDisk) Witness(stamp olddisk.Stamp) error { return d.disk.Witness(d.ctx, stamp, d.witness) }
 
 func (d seatDisk) Save(m olddisk.Minutes) error {
-	notes := map[disk.Note]any{disk.SittingsNote: m.Sittings, disk.TicketsNote: m.Tickets}
+	notes := map[disk.Note]any{disk.IncarnationsNote: m.Incarnations, disk.TicketsNote: m.Tickets}
 	if len(m.Roster) > 0 { // an empty one says more than none: see [node.loadSeat]
 		notes[disk.RosterNote] = m.Roster
 	}
@@ -57,7 +57,7 @@ func (d seatDisk) Save(m olddisk.Minutes) error {
 func (n *node) loadSeat() (err error) {
 	var m olddisk.Minutes
 	self, directory := n.Peers.Name(), n.disk.Directory()
-	n.disk.Note(disk.SittingsNote, &m.Sittings)
+	n.disk.Note(disk.IncarnationsNote, &m.Incarnations)
 	if others := m.Strangers(n.voters); len(others) > 0 {
 		return fmt.Errorf("the group of %s also has the stores %q, and can't give them up: list all six, with the three that hold files first", n.Dir, others)
 	}
@@ -100,7 +100,7 @@ func (n *node) decide(ctx context.Context, input func() error) error {
 	if !n.seat.Seated() || n.seated.Swap(true) {
 		return nil
 	}
-	n.Peers.SetOrdinal(n.seat.Sitting())
+	n.Peers.SetOrdinal(n.seat.Incarnation())
 	n.heads.with((*quorum.Store).AskAgain)
 	if n.seat.VotesAtOnce() {
 		n.heads.with((*quorum.Store).Trust)

@@ -71,7 +71,7 @@ func TestAStoreThatStopsStillTakesTheTicketThatItAgreedToHold(t *testing.T) {
 	r := newFoundedRig(t)
 	r.awaitUp()
 	r.stop("a")
-	a, ticket := &caller{Transport: r.network.Start("a")}, olddisk.Position{Sitting: 9, Start: 1, Count: 1}
+	a, ticket := &caller{Transport: r.network.Start("a")}, olddisk.Position{Incarnation: 9, Start: 1, Count: 1}
 	a.bound.Store(uint64(rigID))
 	announce := func() (*report, error) { return tradeCard(t.Context(), a, "b", &olddisk.Card{Stops: true}) }
 	holder, err := announce()

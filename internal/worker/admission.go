@@ -34,7 +34,7 @@ func (w *worker) overloaded() {
 func (w *worker) guardFront(next call.Starter) call.Starter {
 	return &admit.Guard{
 		Next: next, Throttle: w.throttle, Gate: w.throttle.Receiving, Held: w.held, Overloaded: w.overloaded,
-		HeldGate: w.throttle.Searching, Patience: w.router.Hold, Closed: w.binding.Wrong, Sightings: pace.NewSightings(w.IdleAfter),
+		HeldGate: w.throttle.Searching, Patience: w.router.Hold, Closed: w.binding.Wrong, RecentTenants: pace.NewRecentTenants(w.IdleAfter),
 	}
 }
 

@@ -11,7 +11,7 @@ So the latest start was probably the old worker's own. With two such, [there wou
 
 **Wrong guess.** That the old worker had started too late to be a member of the lease. It was the writer in every rerun.
 
-**The fix.** The latest start is spared only if it is on the directory that the worker of that name reports now. Since [terms](../terms.md), that worker names the very start to spare. `TestAnOustedWorkerThatReachesStorageEndsAndWithdrawsItsWarrant` shows it.
+**The fix.** The latest start is spared only if it is on the directory that the worker of that name reports now. Since [terms](../terms.md), that worker names the very start to spare. `TestAnOustedWorkerThatReachesStorageEndsAndWithdrawsItsPermit` shows it.
 
 **Cost.** If the old worker enrolled after its replacement, both end, and the replacement must be started again. Before, only the replacement ended.
 

@@ -10,4 +10,4 @@ Severity: loss
 
 **Fix** It follows drops and options, and compares names as SQLite does. Before the commit, it has each shadow table that should exist looked up.
 
-**Test** `TestMendingKeepsTablesThatOnlyLookLikeAVirtualTables`, and `TestDumps` in `e2e`.
+**Test** `TestRewritingKeepsTablesThatOnlyLookLikeAVirtualTables`, and `TestDumps` in `e2e`.

@@ -10,4 +10,4 @@ An independent tester (a model) found it by reading [how terms are renewed](../t
 If the first group of stores was full, or went down within seconds of that, the write failed on every worker. An outage of storage alone then stopped them all after 30 s.
 
 **The fix** That write keeps the old warrant beside the new one, and a second write drops it. So storage always has the one that the worker goes by.
-`TestAWorkerKeepsItsWarrantIfStorageFailsAsTheCoordinatorsChange` fails without it.
+`TestAWorkerKeepsItsPermitIfStorageFailsAsTheCoordinatorsChange` fails without it.

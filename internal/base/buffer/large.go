@@ -6,39 +6,39 @@ import (
 	"time"
 )
 
-// Large slices are kept on a shelf, and not in a [sync.Pool]. Making one soon sets off a collection, which would
+// Large slices are kept on a free list, and not in a [sync.Pool]. Making one soon sets off a collection, which would
 // empty the pool, and its memory often comes fresh from the kernel, at a page fault for every 4 KB.
 
 const (
-	// shelfLife is how long a slice that nobody wants is kept: from once to twice this.
-	shelfLife = 2 * time.Second
+	// freeListLife is how long a slice that nobody wants is kept: from once to twice this.
+	freeListLife = 2 * time.Second
 	// maxWaste is how many times as large as was asked for a slice may be.
 	maxWaste = 2
 )
 
-var shelf = struct {
+var freeList = struct {
 	sync.Mutex
-	slices      []shelved // oldest first
+	slices      []freed // oldest first
 	bytes, most int
-	clearing    bool // a timer will call clearShelf
+	clearing    bool // a timer will call clearFreeList
 }{most: 32 << 20}
 
-type shelved struct {
+type freed struct {
 	bytes []byte
 	stale bool // it was there at the last clearing
 }
 
 // KeepAtMost sets how many bytes of released slices the process keeps.
 func KeepAtMost(bytes int) {
-	shelf.Lock()
-	defer shelf.Unlock()
-	shelf.most = bytes
+	freeList.Lock()
+	defer freeList.Unlock()
+	freeList.most = bytes
 }
 
 // Take returns an empty slice with room for n bytes.
 func Take(n int) []byte {
 	if n > Piece {
-		if b := takeShelved(n); b != nil {
+		if b := takeFreed(n); b != nil {
 			return b
 		}
 		n += n / 32 // so that it will do for others of about that size
@@ -46,11 +46,11 @@ func Take(n int) []byte {
 	return make([]byte, 0, n) // which clears in pieces, as append doesn't
 }
 
-func takeShelved(n int) []byte {
-	shelf.Lock()
-	defer shelf.Unlock()
+func takeFreed(n int) []byte {
+	freeList.Lock()
+	defer freeList.Unlock()
 	best, room := -1, maxWaste*n+n/8
-	for i, s := range shelf.slices {
+	for i, s := range freeList.slices {
 		if n <= cap(s.bytes) && cap(s.bytes) <= room {
 			best, room = i, cap(s.bytes)
 		}
@@ -62,8 +62,8 @@ func takeShelved(n int) []byte {
 }
 
 func unshelve(i int) []byte {
-	b := shelf.slices[i].bytes
-	shelf.slices, shelf.bytes = slices.Delete(shelf.slices, i, i+1), shelf.bytes-cap(b)
+	b := freeList.slices[i].bytes
+	freeList.slices, freeList.bytes = slices.Delete(freeList.slices, i, i+1), freeList.bytes-cap(b)
 	return b
 }
 
@@ -72,29 +72,29 @@ func Release(b []byte) {
 	if cap(b) <= Piece {
 		return
 	}
-	shelf.Lock()
-	defer shelf.Unlock()
-	shelf.slices, shelf.bytes = append(shelf.slices, shelved{bytes: b[:0]}), shelf.bytes+cap(b)
-	for shelf.bytes > shelf.most {
+	freeList.Lock()
+	defer freeList.Unlock()
+	freeList.slices, freeList.bytes = append(freeList.slices, freed{bytes: b[:0]}), freeList.bytes+cap(b)
+	for freeList.bytes > freeList.most {
 		unshelve(0)
 	}
-	if !shelf.clearing {
-		shelf.clearing = true
-		time.AfterFunc(shelfLife, clearShelf)
+	if !freeList.clearing {
+		freeList.clearing = true
+		time.AfterFunc(freeListLife, clearFreeList)
 	}
 }
 
-func clearShelf() {
-	shelf.Lock()
-	defer shelf.Unlock()
-	for len(shelf.slices) > 0 && shelf.slices[0].stale {
+func clearFreeList() {
+	freeList.Lock()
+	defer freeList.Unlock()
+	for len(freeList.slices) > 0 && freeList.slices[0].stale {
 		unshelve(0)
 	}
-	for i := range shelf.slices {
-		shelf.slices[i].stale = true
+	for i := range freeList.slices {
+		freeList.slices[i].stale = true
 	}
-	shelf.clearing = len(shelf.slices) > 0
-	if shelf.clearing {
-		time.AfterFunc(shelfLife, clearShelf)
+	freeList.clearing = len(freeList.slices) > 0
+	if freeList.clearing {
+		time.AfterFunc(freeListLife, clearFreeList)
 	}
 }

@@ -30,7 +30,7 @@ const (
 	P2Start      Rule = "p2-start"      // a witness proves only the replicas of its own start
 	P3           Rule = "p3"            // a replica that is only whole doesn't end a takeover's fencing alone
 	P4           Rule = "p4"            // a store is proved only if its disk reaches its witness or its ticket
-	P5           Rule = "p5"            // and only if a peer knows no later sitting of it
+	P5           Rule = "p5"            // and only if a peer knows no later incarnation of it
 	P7           Rule = "p7"            // a ticket is redeemed only once
 	W1           Rule = "w1"            // a head is marked full only once all three members have every commit
 	W2           Rule = "w2"            // commits wait for all three until a head without the mark is settled

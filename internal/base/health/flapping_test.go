@@ -73,7 +73,7 @@ func TestWhoKeepsFallingSilentIsToldSoUntilItIsSteady(t *testing.T) {
 		if m.tables["a/1"].Watch("c/1").Flapping {
 			t.Errorf("%s: a steady worker is blamed", name)
 		}
-		if got := m.tables["c/1"].Standing("a/store", nil, time.Second, m.now); (got == Slow) != (c.want == "a/1 a/2") {
+		if got := m.tables["c/1"].Fitness("a/store", nil, time.Second, m.now); (got == Slow) != (c.want == "a/1 a/2") {
 			t.Errorf("%s: the first zone's store stands at %v", name, got)
 		}
 		if m.run(SteadyAfter-5*time.Second, whole); m.flapping() != c.want {

@@ -24,7 +24,7 @@ func TestWaitersShareAProbe(t *testing.T) {
 	}
 }
 
-func TestStandings(t *testing.T) {
+func TestFitness(t *testing.T) {
 	table, group := New("self", nil), []string{"well", "slow", "failed", "silent", "unable"}
 	for _, node := range group {
 		table.Answered(node, ms, 0)
@@ -34,9 +34,9 @@ func TestStandings(t *testing.T) {
 	table.CallFailed("failed", 0)
 	table.Probe("silent", 0, 0)
 	table.Told("unable", Vitals{Unable: true}, 0)
-	for now, want := range map[time.Duration][]Standing{time.Second: {Well, Slow, Failed, Absent, Absent}, time.Minute: {Well, Well, Well, Absent, Absent}} {
+	for now, want := range map[time.Duration][]Fitness{time.Second: {Well, Slow, Failed, Absent, Absent}, time.Minute: {Well, Well, Well, Absent, Absent}} {
 		for i, node := range group {
-			if got := table.Standing(node, group, 50*ms, now); got != want[i] {
+			if got := table.Fitness(node, group, 50*ms, now); got != want[i] {
 				t.Errorf("%s after %v: got %d, want %d", node, now, got, want[i])
 			}
 		}

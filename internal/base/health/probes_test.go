@@ -32,7 +32,7 @@ func TestOnlyAProbeThatGoesUnansweredMakesANodeSilent(t *testing.T) {
 
 func TestAPartnerWhoseHeartbeatsHaveStoppedIsNotAsked(t *testing.T) {
 	table, now, pings := New("self", nil), time.Duration(0), 0
-	lookout := Lookout{table, func() time.Duration { return now }, func(string) { pings++ }}
+	monitor := Monitor{table, func() time.Duration { return now }, func(string) { pings++ }}
 	run := func(long time.Duration) {
 		for end := now + long; now < end; now += 50 * time.Millisecond {
 			table.Beats(1, false, now)
@@ -41,13 +41,13 @@ func TestAPartnerWhoseHeartbeatsHaveStoppedIsNotAsked(t *testing.T) {
 			table.Hear("unable", Heartbeat{})
 		}
 	}
-	if run(timing.Silence); !lookout.Reachable("paused") {
+	if run(timing.Silence); !monitor.Reachable("paused") {
 		t.Error("it is given up too soon")
 	}
-	if run(timing.Probe); lookout.Reachable("paused") || !lookout.Reachable("unable") || pings != 1 {
+	if run(timing.Probe); monitor.Reachable("paused") || !monitor.Reachable("unable") || pings != 1 {
 		t.Error("only the partner that sends no heartbeats should be avoided, and probed")
 	}
-	if table.Answered("paused", time.Millisecond, now); !lookout.Reachable("paused") {
+	if table.Answered("paused", time.Millisecond, now); !monitor.Reachable("paused") {
 		t.Error("its answer changes nothing")
 	}
 }

@@ -41,7 +41,7 @@ type listener struct {
 	serving   atomic.Bool   // it may yet accept a connection
 	accepting context.Context
 	close     context.CancelFunc
-	winding
+	stopState
 }
 
 func (l *listener) Close() error {

@@ -40,8 +40,8 @@ const (
 
 var errStopping = api.Errorf(api.Unavailable, "the server is stopping, so the request was not run: send it again")
 
-// winding is a listener's state on its way to a stop.
-type winding struct {
+// stopState is a listener's state on its way to a stop.
+type stopState struct {
 	stopping atomic.Bool // each connection closes after its next answer
 	paused   sync.Mutex  // held while no connection is to be accepted
 	hold     atomic.Pointer[hold]

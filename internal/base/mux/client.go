@@ -25,11 +25,11 @@ const maxQuiet = 250 * time.Millisecond
 
 // A Client is the client's end of a connection. It is safe for concurrent use.
 type Client struct {
-	conn  *duplex.Conn
-	limit int
-	spare sync.Pool // of *Call
-	born  time.Time
-	vigil *Vigil // nil unless it is trusted
+	conn         *duplex.Conn
+	limit        int
+	spare        sync.Pool // of *Call
+	born         time.Time
+	verdictTimer *VerdictTimer // nil unless it is trusted
 
 	mu       sync.Mutex
 	slots    []*Call // nil if free
@@ -72,9 +72,9 @@ type Call struct {
 	ended   bool // its caller knows
 }
 
-// NewClient starts to use an upgraded connection, for at most limit calls at a time. It takes a vigil if and only if the worker has answered [Trusted].
-func NewClient(conn *duplex.Conn, limit int, vigil *Vigil) *Client {
-	c := &Client{conn: conn, limit: min(limit, maxSlots), born: time.Now(), vigil: vigil}
+// NewClient starts to use an upgraded connection, for at most limit calls at a time. It takes a verdict timer if and only if the worker has answered [Trusted].
+func NewClient(conn *duplex.Conn, limit int, verdictTimer *VerdictTimer) *Client {
+	c := &Client{conn: conn, limit: min(limit, maxSlots), born: time.Now(), verdictTimer: verdictTimer}
 	c.spare.New = func() any { return &Call{client: c, done: make(chan struct{}, 1)} }
 	conn.Start((*listener)(c))
 	return c

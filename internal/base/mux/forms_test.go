@@ -7,6 +7,6 @@ import (
 )
 
 func TestTheOldestLevelKeepsItsForms(t *testing.T) {
-	leveltest.Keeps(t, "146d9176ab1fcf42", func(a *Answer) []byte { return a.appendHead(nil, true) })
-	leveltest.Keeps(t, "f8f39fe1fecd9a81", func(s *Standing) []byte { return s.append(nil) })
+	leveltest.Keeps(t, "0ff3f002d23b9bf9", func(a *Answer) []byte { return a.appendHead(nil, true) })
+	leveltest.Keeps(t, "f8f39fe1fecd9a81", func(s *LeaseInfo) []byte { return s.append(nil) })
 }

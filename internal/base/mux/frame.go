@@ -25,7 +25,7 @@ const (
 
 	// HeaderProxy has a proxy's own token in the request for an upgrade. In the response it is [Trusted], or says why not.
 	HeaderProxy = "Paddock-Proxy"
-	// Trusted means that the connection takes questions, and that each of its answers has a [Standing].
+	// Trusted means that the connection takes questions, and that each of its answers has a [LeaseInfo].
 	Trusted = "trusted"
 
 	maxSlots   = 1024

@@ -76,11 +76,11 @@ type Answer struct {
 	Writer, WriterURL string
 	Body              []byte
 	ID                trace.ID // the request's. A shared connection leaves it out, since its client chose it
-	Standing
+	LeaseInfo
 }
 
-// A Standing is what only a trusted proxy is told about an answer's lease.
-type Standing struct {
+// A LeaseInfo is what only a trusted proxy is told about an answer's lease.
+type LeaseInfo struct {
 	// Condition, if set, is what the offered replica must vouch for before any client may see the answer (R4, R5).
 	Condition lease.Condition
 	Tenure    uint64     // the first lease of the writer's tenure; 0 if it isn't known
@@ -93,7 +93,7 @@ type Standby struct {
 	Replica lease.ReplicaID
 }
 
-func (s *Standing) append(b []byte) []byte {
+func (s *LeaseInfo) append(b []byte) []byte {
 	b = wire.Uint(appendCondition(b, s.Condition), s.Tenure)
 	for _, standby := range s.Standbys {
 		b = wire.Uint(wire.Bytes(b, standby.URL), standby.Replica)
@@ -101,7 +101,7 @@ func (s *Standing) append(b []byte) []byte {
 	return b
 }
 
-func (s *Standing) read(r *wire.Reader) {
+func (s *LeaseInfo) read(r *wire.Reader) {
 	s.Condition, s.Tenure = readCondition(r), r.Uint()
 	for i := range s.Standbys {
 		s.Standbys[i] = Standby{r.Text(), lease.ReplicaID(r.Uint())}

@@ -48,7 +48,7 @@ type Question struct {
 }
 
 // Trusted says whether the worker takes this client for a proxy.
-func (c *Client) Trusted() bool { return c.vigil != nil }
+func (c *Client) Trusted() bool { return c.verdictTimer != nil }
 
 // Distance returns how long a verdict can be expected to take, and whether the worker is worth asking.
 func (c *Client) Distance(at time.Time) (time.Duration, bool) {
@@ -159,7 +159,7 @@ func (c *Client) patience() time.Duration { return leastPatience + patientFor*c.
 func (c *Client) watch() {
 	if !c.watching {
 		c.watching = true
-		c.vigil.add(c)
+		c.verdictTimer.add(c)
 	}
 }
 

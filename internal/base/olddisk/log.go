@@ -84,8 +84,8 @@ func (l *Lineage) AddBlank(more Series) {
 	l.Blank = all[max(len(all)-maxBlank, 0):]
 }
 
-// An Inquest follows a start's pass over its log, to find whether that has come as far as its witness says (P2).
-type Inquest struct {
+// A LogCheck follows a start's pass over its log, to find whether that has come as far as its witness says (P2).
+type LogCheck struct {
 	Witness Position
 
 	last    Lineage // whose Unused follows the entries after it
@@ -96,20 +96,20 @@ type Inquest struct {
 }
 
 // Lineage takes one that the log holds.
-func (q *Inquest) Lineage(l Lineage) { q.last, q.damaged = l, false }
+func (q *LogCheck) Lineage(l Lineage) { q.last, q.damaged = l, false }
 
 // Replica takes the id of a replica that an entry is about.
-func (q *Inquest) Replica(id lease.ReplicaID) {
+func (q *LogCheck) Replica(id lease.ReplicaID) {
 	if i := q.last.Unused.index(id); i >= 0 {
 		q.last.Unused[i] = id + 2
 	}
 }
 
 // Damage says that entries are missing before the next.
-func (q *Inquest) Damage() { q.damaged = true }
+func (q *LogCheck) Damage() { q.damaged = true }
 
 // Reach takes the offset at which an entry ends, after whatever else that entry had to tell.
-func (q *Inquest) Reach(end uint64) {
+func (q *LogCheck) Reach(end uint64) {
 	q.end = end
 	at := Position{Start: q.last.Start, Count: end}
 	if fault.Off(fault.P2Offset) {
@@ -122,12 +122,12 @@ func (q *Inquest) Reach(end uint64) {
 
 // Proves says whether the log reaches the last fsync that a start relied on. A witness speaks for no other start than its
 // own, or an old disk could earn a proof by restarting twice.
-func (q *Inquest) Proves(start uint64) bool {
+func (q *LogCheck) Proves(start uint64) bool {
 	return q.proved && (start == q.Witness.Start || fault.Off(fault.P2Start))
 }
 
 // Resume returns the lineage with which a new start goes on.
-func (q *Inquest) Resume(start uint64) Lineage {
+func (q *LogCheck) Resume(start uint64) Lineage {
 	l := Lineage{Branch: q.last.Branch, Unchecked: cmp.Or(q.last.Unchecked, q.end+1), Start: start, Blank: q.last.Blank}
 	l.AddBlank(q.blank)
 	return l

@@ -15,24 +15,24 @@ var ErrOutdated = errors.New("a peer knows of a later sitting of this store, so 
 // Minutes are what a store keeps on its disk about its group. Their maps are replaced, and never changed.
 type Minutes struct {
 	Roster Roster `json:"roster,omitempty"`
-	// A store's sitting rises whenever it starts with no proof. That voids every witness and ticket that it has left anywhere (P6).
-	Sittings map[string]uint64   `json:"sittings,omitempty"`
-	Tickets  map[string]Position `json:"tickets,omitempty"` // that peers have left with this store (P7)
+	// A store's incarnation rises whenever it starts with no proof. That voids every witness and ticket that it has left anywhere (P6).
+	Incarnations map[string]uint64   `json:"sittings,omitempty"`
+	Tickets      map[string]Position `json:"tickets,omitempty"` // that peers have left with this store (P7)
 }
 
 func (m Minutes) equal(other Minutes) bool {
-	return maps.Equal(m.Roster, other.Roster) && maps.Equal(m.Sittings, other.Sittings) && maps.Equal(m.Tickets, other.Tickets)
+	return maps.Equal(m.Roster, other.Roster) && maps.Equal(m.Incarnations, other.Incarnations) && maps.Equal(m.Tickets, other.Tickets)
 }
 
 // Strangers returns the stores that have sat in the group, and are not among these. Quorums without them could miss a write (V7).
 func (m Minutes) Strangers(group []string) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.Sittings)), func(store string) bool { return slices.Contains(group, store) })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.Incarnations)), func(store string) bool { return slices.Contains(group, store) })
 }
 
-func (m *Minutes) mergeSittings(theirs map[string]uint64) {
-	for store, sitting := range theirs {
-		if sitting > m.Sittings[store] {
-			m.Sittings = with(m.Sittings, store, sitting)
+func (m *Minutes) mergeIncarnations(theirs map[string]uint64) {
+	for store, incarnation := range theirs {
+		if incarnation > m.Incarnations[store] {
+			m.Incarnations = with(m.Incarnations, store, incarnation)
 		}
 	}
 }
@@ -108,15 +108,15 @@ type SeatingConfig struct {
 // One of six has no use for a proof: it needs a quorum if its directory has caught up before, and otherwise all five (V6).
 // It is not safe for concurrent use.
 type Seating struct {
-	cfg     SeatingConfig
-	peers   []string
-	voter   bool // its group outvotes an old disk
-	card    Card
-	sitting uint64 // that it has taken, or has been proved to have
-	seated  bool
-	proved  bool
-	resumed bool                // by V6
-	offered map[string]Position // by peer: the last ticket that this start has taken
+	cfg         SeatingConfig
+	peers       []string
+	voter       bool // its group outvotes an old disk
+	card        Card
+	incarnation uint64 // that it has taken, or has been proved to have
+	seated      bool
+	proved      bool
+	resumed     bool                // by V6
+	offered     map[string]Position // by peer: the last ticket that this start has taken
 }
 
 // NewSeating begins a start.
@@ -137,8 +137,8 @@ func (s *Seating) Card() Card {
 // Seated says whether the store may send and take messages about its data.
 func (s *Seating) Seated() bool { return s.seated }
 
-// Sitting returns the one under which it is seated. An earlier start that may still run has a lower one.
-func (s *Seating) Sitting() uint64 { return s.sitting }
+// Incarnation returns the one under which it is seated. An earlier start that may still run has a lower one.
+func (s *Seating) Incarnation() uint64 { return s.incarnation }
 
 // Proved says whether its disk has all that it ever acknowledged.
 func (s *Seating) Proved() bool { return s.proved }
@@ -177,7 +177,7 @@ func (s *Seating) Review(v View) (loss Loss, _ error) {
 	roster, theirs := next.Roster, uint64(0)
 	for i, c := range v.Cards {
 		if c != nil {
-			next.mergeSittings(c.Sittings)
+			next.mergeIncarnations(c.Incarnations)
 			roster, theirs, now[s.peers[i]] = roster.Merge(c.Roster), max(theirs, c.Storage), c.Directory
 		}
 	}
@@ -206,7 +206,7 @@ func (s *Seating) Review(v View) (loss Loss, _ error) {
 		return Loss{}, err
 	case !s.seated:
 		return loss, s.seek(v.Cards)
-	case s.sitting != 0 && next.Sittings[self] > s.sitting && !fault.Off(fault.P5):
+	case s.incarnation != 0 && next.Incarnations[self] > s.incarnation && !fault.Off(fault.P5):
 		return loss, ErrOutdated
 	case v.CaughtUp && !s.card.Sure:
 		return loss, s.witness(Position{})
@@ -223,12 +223,12 @@ func (s *Seating) resume(cards []*Card) bool {
 		}
 	}
 	if votes >= voting.Quorum(len(s.cfg.Group)) {
-		s.sitting, s.seated, s.resumed = s.cfg.Stamp.At.Sitting, true, true
+		s.incarnation, s.seated, s.resumed = s.cfg.Stamp.At.Incarnation, true, true
 	}
 	return s.resumed
 }
 
-// seek looks for a proof first, and takes a new sitting only if there is none to be had.
+// seek looks for a proof first, and takes a new incarnation only if there is none to be had.
 func (s *Seating) seek(cards []*Card) error {
 	if s.voter && s.resume(cards) {
 		return nil
@@ -236,7 +236,7 @@ func (s *Seating) seek(cards []*Card) error {
 	self, stamp := s.cfg.Name, s.cfg.Stamp
 	for _, c := range cards {
 		switch {
-		case s.voter || !s.vouches(c): // a voter may have served elsewhere with no new sitting, so its witness proves nothing
+		case s.voter || !s.vouches(c): // a voter may have served elsewhere with no new incarnation, so its witness proves nothing
 		case stamp.has(s.cfg.Witness):
 			return s.prove(s.cfg.Witness)
 		case c.Redeemed[self] == s.cfg.Start:
@@ -253,38 +253,38 @@ func (s *Seating) seek(cards []*Card) error {
 }
 
 // vouches is P5. A disk may have gone to another host and come back as a copy, and the first host's witness then matches it exactly.
-// But it served there only after both peers had a later sitting of it.
+// But it served there only after both peers had a later incarnation of it.
 func (s *Seating) vouches(c *Card) bool {
-	self, sitting := s.cfg.Name, s.cfg.Stamp.At.Sitting
-	return c != nil && c.Storage != 0 && c.Storage == s.cfg.Disk.Storage() && sitting != 0 &&
-		(c.Sittings[self] == sitting && s.card.Sittings[self] == sitting || fault.Off(fault.P5))
+	self, incarnation := s.cfg.Name, s.cfg.Stamp.At.Incarnation
+	return c != nil && c.Storage != 0 && c.Storage == s.cfg.Disk.Storage() && incarnation != 0 &&
+		(c.Incarnations[self] == incarnation && s.card.Incarnations[self] == incarnation || fault.Off(fault.P5))
 }
 
 func (s *Seating) prove(by Position) error {
-	s.sitting = s.cfg.Stamp.At.Sitting
+	s.incarnation = s.cfg.Stamp.At.Incarnation
 	err := s.witness(by)
 	s.seated, s.proved, s.card.Redeems = err == nil, err == nil, Position{}
 	return err
 }
 
 func (s *Seating) witness(from Position) error {
-	err := s.cfg.Disk.Witness(Stamp{At: Position{Sitting: s.sitting, Start: s.cfg.Start}, From: from, Voter: s.voter})
+	err := s.cfg.Disk.Witness(Stamp{At: Position{Incarnation: s.incarnation, Start: s.cfg.Start}, From: from, Voter: s.voter})
 	s.card.Sure = err == nil
 	return err
 }
 
-// sit is P6. A peer that is itself starting has no witness of the sitting, so it could lose that and still be proved.
+// sit is P6. A peer that is itself starting has no witness of the incarnation, so it could lose that and still be proved.
 // It would then learn it again from another. So all must have had it at one time, which their echoes show.
 func (s *Seating) sit(cards []*Card) error {
 	self, next := s.cfg.Name, s.card.Minutes
-	if s.sitting == 0 || next.Sittings[self] > s.sitting {
-		s.sitting, s.card.Asks, s.card.Redeems = next.Sittings[self]+1, 0, Position{}
-		next.Sittings, next.Tickets = with(next.Sittings, self, s.sitting), nil // an old disk may have tickets that were spent
+	if s.incarnation == 0 || next.Incarnations[self] > s.incarnation {
+		s.incarnation, s.card.Asks, s.card.Redeems = next.Incarnations[self]+1, 0, Position{}
+		next.Incarnations, next.Tickets = with(next.Incarnations, self, s.incarnation), nil // an old disk may have tickets that were spent
 		return s.save(next)
 	}
-	asks := s.cfg.Start ^ s.sitting<<1
+	asks := s.cfg.Start ^ s.incarnation<<1
 	for _, c := range cards {
-		if c.Sittings[self] != s.sitting {
+		if c.Incarnations[self] != s.incarnation {
 			return nil
 		}
 		asks ^= c.Start
@@ -297,8 +297,8 @@ func (s *Seating) sit(cards []*Card) error {
 // Hear takes the card of a peer that is starting or stopping. The answer to that peer is [Seating.Card].
 func (s *Seating) Hear(from string, c Card) error {
 	next, last := s.card.Minutes, s.offered[from]
-	next.mergeSittings(c.Sittings)
-	fresh := c.Leaves.Sitting > last.Sitting || c.Leaves.Sitting == last.Sitting && c.Leaves.Count > last.Count
+	next.mergeIncarnations(c.Incarnations)
+	fresh := c.Leaves.Incarnation > last.Incarnation || c.Leaves.Incarnation == last.Incarnation && c.Leaves.Count > last.Count
 	if s.card.Sure && c.With == s.cfg.Start && fresh { // a repeated card must not bring back a ticket that was spent
 		next.Tickets, s.offered[from] = with(next.Tickets, from, c.Leaves), c.Leaves
 	}

@@ -81,7 +81,7 @@ func TestTheGreetingOfAnEarlierReleaseIsAnotherEditions(t *testing.T) {
 }
 
 func TestAnIdleConnectionIsRetiredAndThenClosed(t *testing.T) {
-	transport := &Transport{level: level.Own, Lookout: health.Lookout{Table: health.New("a", nil)}}
+	transport := &Transport{level: level.Own, Monitor: health.Monitor{Table: health.New("a", nil)}}
 	c := newConn(&link{t: transport, node: "b"})
 	var retiredAt, closedAt int
 	for closedAt = 1; c.tick() == nil; closedAt++ {

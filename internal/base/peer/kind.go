@@ -27,7 +27,7 @@ const (
 	padding // has no receiver
 	Introduce
 	Progress
-	Pledge
+	Nonce
 	Query
 	AwaitRecord
 	Notices

@@ -33,7 +33,7 @@ func (t *Transport) Now() time.Duration { return time.Since(t.started) }
 // Health returns the process's one table.
 func (t *Transport) Health() *health.Table { return t.Table }
 
-// ping is the transport's [health.Lookout.Ping].
+// ping is the transport's [health.Monitor.Ping].
 func (t *Transport) ping(node string) {
 	c, err := t.link(node, mainLane).connection()
 	if err != nil {

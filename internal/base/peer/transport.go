@@ -67,7 +67,7 @@ type Config struct {
 type Transport struct {
 	arriving, maxArriving atomic.Int64 // bytes of large bodies
 
-	health.Lookout
+	health.Monitor
 
 	name     string
 	start    uint64
@@ -138,7 +138,7 @@ func Listen(c Config) (*Transport, error) {
 		rewound:    c.Rewound,
 		conns:      map[*conn]struct{}{},
 	}
-	t.Lookout = health.Lookout{Table: health.New(t.name, c.Domain), Clock: t.Now, Ping: t.ping}
+	t.Monitor = health.Monitor{Table: health.New(t.name, c.Domain), Clock: t.Now, Ping: t.ping}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	if t.doubt != nil {
 		t.doubt.inquirer = inquirer{newInquirer(c).Transport, t.start}

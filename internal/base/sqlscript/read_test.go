@@ -45,7 +45,7 @@ func TestACutInADumpOfD1IsNoticedWhereItCanBe(t *testing.T) {
 	}
 }
 
-func TestMendingLeavesOtherScriptsAsTheyAre(t *testing.T) {
+func TestRewritingLeavesOtherScriptsAsTheyAre(t *testing.T) {
 	const shadowed = `CREATE VIRTUAL TABLE IF NOT EXISTS w USING fts5(a); CREATE TABLE IF NOT EXISTS w_data(id, block); INSERT INTO w_data VALUES(1, '');`
 	for script, intoEmpty := range map[string]bool{
 		shadowed: false, // w may hold the tenant's own rows
@@ -53,13 +53,13 @@ func TestMendingLeavesOtherScriptsAsTheyAre(t *testing.T) {
 		`INSERT INTO sqlite_schema` + declaration + `'w','w',0,''); CREATE TABLE w_data(id, block); INSERT INTO w VALUES('x');`:    true,
 	} {
 		all, err := splitAll(script)
-		if mended := (&Mender{IntoEmpty: intoEmpty}).Mend(all...); err != nil || !slices.Equal(mended, all) {
-			t.Errorf("%s became %v, %v", script, mended, err)
+		if rewritten := (&Rewriter{IntoEmpty: intoEmpty}).Rewrite(all...); err != nil || !slices.Equal(rewritten, all) {
+			t.Errorf("%s became %v, %v", script, rewritten, err)
 		}
 	}
 }
 
-func TestMendingKeepsTablesThatOnlyLookLikeAVirtualTables(t *testing.T) {
+func TestRewritingKeepsTablesThatOnlyLookLikeAVirtualTables(t *testing.T) {
 	const words = "CREATE VIRTUAL TABLE w USING fts5(a);"
 	for _, script := range []string{
 		words + `CREATE TABLE ""(n); INSERT INTO "" VALUES(1);`,
@@ -72,8 +72,8 @@ func TestMendingKeepsTablesThatOnlyLookLikeAVirtualTables(t *testing.T) {
 		`CREATE VIRTUAL TABLE É USING rtree(id, a, b); CREATE TABLE é_node(n);`,
 	} {
 		all, err := splitAll(script)
-		if mended := (&Mender{IntoEmpty: true}).Mend(all...); err != nil || !slices.Equal(mended, all) {
-			t.Errorf("%s became %v, %v", script, mended, err)
+		if rewritten := (&Rewriter{IntoEmpty: true}).Rewrite(all...); err != nil || !slices.Equal(rewritten, all) {
+			t.Errorf("%s became %v, %v", script, rewritten, err)
 		}
 	}
 }

@@ -72,7 +72,7 @@ func FuzzSplit(f *testing.F) {
 	f.Add("CREATE TRIGGER t BEGIN SELECT 'a;'; END; -- x\n.tables\n/* y */ SELECT [z]")
 	f.Fuzz(func(t *testing.T, script string) {
 		whole, _ := splitAll(script)
-		(&Mender{IntoEmpty: true}).Mend(whole...) // it mustn't panic
+		(&Rewriter{IntoEmpty: true}).Rewrite(whole...) // it mustn't panic
 		var s Splitter
 		rest := script + "\n"
 		for line := range strings.SplitSeq(script, "\n") {

@@ -30,7 +30,7 @@ func TestOnlyTheNextProcessReadsAWitness(t *testing.T) {
 	t.Parallel()
 	directory := rand.Uint64()
 	w := mustOpen(t, directory)
-	if err := w.Set(olddisk.Position{Sitting: 1, Start: 2, Count: 3}); err != nil || w.Found() != (olddisk.Position{}) {
+	if err := w.Set(olddisk.Position{Incarnation: 1, Start: 2, Count: 3}); err != nil || w.Found() != (olddisk.Position{}) {
 		t.Fatalf("a new witness has %v, and gave %v", w.Found(), err)
 	}
 	w.Raise(9)
@@ -39,7 +39,7 @@ func TestOnlyTheNextProcessReadsAWitness(t *testing.T) {
 		t.Fatal("a witness was read while its process ran")
 	}
 	_ = w.Close()
-	if w = mustOpen(t, directory); w.Found() != (olddisk.Position{Sitting: 1, Start: 2, Count: 9}) {
+	if w = mustOpen(t, directory); w.Found() != (olddisk.Position{Incarnation: 1, Start: 2, Count: 9}) {
 		t.Errorf("the next process found %v", w.Found())
 	}
 	_, _ = w.Erase(), w.Close()

@@ -50,19 +50,19 @@ type Config struct {
 
 // A Sender talks to one cluster. It is safe for concurrent use.
 type Sender struct {
-	config    Config
-	http      *http.Client
-	spare     *http.Client // has no bound on its connections
-	conns     sync.Map     // *conns, by worker
-	ways      sync.Map     // *ways, by worker
-	keyPrefix string
-	keys      atomic.Uint64 // that it has made
-	backlog   backlog
-	leaving   pace.Line
-	answered  *pace.Sightings
-	workers   *picker.Picker
-	vigil     *mux.Vigil   // nil without a proxy's token
-	skewMS    atomic.Int64 // the cluster's clock minus ours, learned from a refused stamp
+	config       Config
+	http         *http.Client
+	spare        *http.Client // has no bound on its connections
+	conns        sync.Map     // *conns, by worker
+	ways         sync.Map     // *ways, by worker
+	keyPrefix    string
+	keys         atomic.Uint64 // that it has made
+	backlog      backlog
+	leaving      pace.Line
+	answered     *pace.RecentTenants
+	workers      *picker.Picker
+	verdictTimer *mux.VerdictTimer // nil without a proxy's token
+	skewMS       atomic.Int64      // the cluster's clock minus ours, learned from a refused stamp
 }
 
 // New returns a Sender. It makes no connection yet.
@@ -76,17 +76,17 @@ func New(config Config) (*Sender, error) {
 			return nil, fmt.Errorf("%q is not a worker's URL: write it like http://127.0.0.1:7400", text)
 		}
 	}
-	var vigil *mux.Vigil
+	var verdictTimer *mux.VerdictTimer
 	if config.ProxyToken != "" {
 		var err error
-		if vigil, err = mux.ProcessVigil(); err != nil {
+		if verdictTimer, err = mux.ProcessVerdictTimer(); err != nil {
 			return nil, err
 		}
 	}
 	return &Sender{
 		backlog: backlog{tallies: pace.NewTallies(1 << 15)}, leaving: pace.Line{Gap: func() time.Duration { return leavingGap }},
 		config: config, http: config.newHTTP(max(config.MaxConns, 2)), spare: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
-		keyPrefix: rand.Text(), answered: pace.NewSightings(atWorkFor), vigil: vigil,
+		keyPrefix: rand.Text(), answered: pace.NewRecentTenants(atWorkFor), verdictTimer: verdictTimer,
 	}, nil
 }
 

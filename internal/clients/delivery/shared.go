@@ -144,11 +144,11 @@ func (s *Sender) upgrade(workerURL, token string) *mux.Client {
 		return nil
 	}
 	standing := granted.Get(mux.HeaderProxy)
-	var vigil *mux.Vigil
+	var verdictTimer *mux.VerdictTimer
 	if standing == mux.Trusted {
-		vigil = s.vigil
+		verdictTimer = s.verdictTimer
 	}
-	conn := mux.NewClient(duplex.New(stream, socket), max(s.config.MaxConns, 2), vigil)
+	conn := mux.NewClient(duplex.New(stream, socket), max(s.config.MaxConns, 2), verdictTimer)
 	if s.config.ProxyToken != "" && !conn.Trusted() {
 		s.config.Distrusted(workerURL, api.Code(standing))
 		time.AfterFunc(askTrustEvery, conn.Retire)

@@ -30,7 +30,7 @@ const (
 // serveSQL is start for a request that isn't plain.
 func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag trace.Tag, body *httpconn.Body) error {
 	token, _ := httpconn.BearerToken(x) // a worker says what is wrong without one
-	e, h := new(errand), &x.Request.Header
+	e, h := new(clientCall), &x.Request.Header
 	p.prepare(e, mux.Request[[]byte]{
 		Tenant: target.Tenant, Token: token, Key: h.Peek(api.HeaderKey), Stamp: h.Peek(api.HeaderStamp), Cursor: target.Endpoint == httpconn.Cursor, Tag: tag,
 	})
@@ -76,7 +76,7 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag tra
 	return nil
 }
 
-func (p *Proxy) send(x *fasthttp.RequestCtx, e *errand) (reply delivery.Reply, err error) {
+func (p *Proxy) send(x *fasthttp.RequestCtx, e *clientCall) (reply delivery.Reply, err error) {
 	if e.Patience, err = httpconn.Patience(x); err == nil {
 		err = e.check(httpconn.Client(x))
 	}

@@ -109,7 +109,7 @@ func (s *Shell) beginDump(ctx context.Context, statements <-chan statement) (tak
 		return taken, err
 	}
 	s.dump.keysOff, err = s.keepsNothing(ctx, taken)
-	if s.mender.IntoEmpty = s.dump.keysOff; s.dump.keysOff {
+	if s.rewriter.IntoEmpty = s.dump.keysOff; s.dump.keysOff {
 		_, err = s.session.Exec(ctx, "PRAGMA foreign_keys=OFF")
 	}
 	if err == nil && taken[0].Text == d1Opening {

@@ -38,12 +38,12 @@ var errQuit = errors.New("quit")
 
 // A Shell runs statements in one session, and prints their results.
 type Shell struct {
-	session *client.Session
-	out     *bufio.Writer
-	notes   io.Writer // for what isn't a result
-	mode    string
-	dump    dump // what the shell has done in order to load one
-	mender  sqlscript.Mender
+	session  *client.Session
+	out      *bufio.Writer
+	notes    io.Writer // for what isn't a result
+	mode     string
+	dump     dump // what the shell has done in order to load one
+	rewriter sqlscript.Rewriter
 }
 
 // New returns a shell that prints in the named mode: table, list, csv or json.
@@ -72,11 +72,11 @@ func (s *Shell) Run(ctx context.Context, script io.Reader) error {
 	}()
 	first, err := s.beginDump(ctx, statements)
 	if err == nil {
-		err = s.runAll(ctx, s.mender.Mend(first...))
+		err = s.runAll(ctx, s.rewriter.Rewrite(first...))
 	}
 	for err == nil {
 		if group := gather(ctx, statements); len(group) > 0 {
-			err = s.runAll(ctx, s.mender.Mend(group...))
+			err = s.runAll(ctx, s.rewriter.Rewrite(group...))
 		} else if err = ctx.Err(); err == nil {
 			err = cmp.Or(<-unreadable, errQuit)
 		}

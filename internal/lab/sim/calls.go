@@ -20,12 +20,12 @@ var errBroken = errors.New("the connection broke")
 
 // calls stands in for the transport under a worker's router: calls that arrive at most once, and probes.
 type calls struct {
-	health.Lookout
+	health.Monitor
 	worker *worker
 }
 
 func newCalls(k *worker) calls {
-	return calls{health.Lookout{Table: k.health, Clock: k.clock, Ping: k.ping}, k}
+	return calls{health.Monitor{Table: k.health, Clock: k.clock, Ping: k.ping}, k}
 }
 
 func (k *worker) ping(node string) {

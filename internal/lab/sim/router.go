@@ -33,8 +33,8 @@ func newRouter(k *worker) router {
 	c := newCalls(k)
 	return router{c, &routing.Table{
 		Self: k.name, Peers: c, Routes: hint.New[string, lease.Route](4096), Hold: timing.Hold, Random: k.world.rand.Int64N,
-		GoBetween: func(node string) string {
-			if w := k.world; w.goBetweens && w.chance(0.5) {
+		Relay: func(node string) string {
+			if w := k.world; w.relays && w.chance(0.5) {
 				if via := oneOf(w.rand, w.workers...).name; via != k.name && via != node && c.Reachable(via) {
 					return via
 				}

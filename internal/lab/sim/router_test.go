@@ -2,8 +2,8 @@ package sim
 
 import "testing"
 
-func TestPromisesHoldThroughGoBetweens(t *testing.T) {
-	s := scenario{goBetweens: true}
+func TestPromisesHoldThroughRelays(t *testing.T) {
+	s := scenario{relays: true}
 	_, failures := s.search(*seeds/6, 10, func(err error) bool { return err != nil })
 	for _, err := range failures {
 		t.Error(err)

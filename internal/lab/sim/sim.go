@@ -85,7 +85,7 @@ type scenario struct {
 	// Commits wait for all three members, unless the seed makes that fickle.
 	fullHeads bool
 	// Half of the attempts go through another worker, as in a large fleet.
-	goBetweens bool
+	relays bool
 	// The weather is Orderly.
 	orderly bool
 	// A script sets the weather and schedules the faults, which leaves the seed only the timing.

@@ -82,18 +82,18 @@ func (s *Storage) Due(ctx context.Context, now int64, limit int) (names []string
 	return append(names, unread[:min(len(unread), limit-len(names))]...), nil
 }
 
-// A standing is what a reminder's head says of it.
-type standing int
+// A reminderState is what a reminder's head says of it.
+type reminderState int
 
 const (
-	outdated standing = iota
+	outdated reminderState = iota
 	current
 	unknown
 )
 
 // sift says which reminders agree with their heads, and removes those that are spent.
-func (s *Storage) sift(ctx context.Context, reminders []reminder) ([]standing, error) {
-	states := make([]standing, len(reminders))
+func (s *Storage) sift(ctx context.Context, reminders []reminder) ([]reminderState, error) {
+	states := make([]reminderState, len(reminders))
 	return states, parallel.Times(ctx, readsAtOnce, len(reminders), func(ctx context.Context, i int) error {
 		r := reminders[i]
 		o, err := s.load(ctx, r.name)

@@ -75,7 +75,7 @@ type Disk struct {
 	indexSyncs, packSyncs stall
 	stamper               stamper
 	syncs                 batcher[struct{}]
-	parcels               batcher[parcel]
+	pendingFiles          batcher[pendingFile]
 
 	holesOrdered atomic.Bool // since the last round of holes
 	stopHoles    func()

@@ -40,9 +40,9 @@ type Note string
 
 // The notes that hold the parts of [olddisk.Minutes].
 const (
-	RosterNote   Note = "roster"
-	SittingsNote Note = "sittings"
-	TicketsNote  Note = "tickets"
+	RosterNote       Note = "roster"
+	IncarnationsNote Note = "sittings"
+	TicketsNote      Note = "tickets"
 )
 
 // StartsNote holds the starts of a peer.

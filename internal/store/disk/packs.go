@@ -124,10 +124,10 @@ func (d *Disk) writePacked(data []byte, how Manner, list func(extent)) (err erro
 	if e.offset == 0 {
 		d.write(func(b *pebble.Batch) { _ = b.Set(unsearched.key(e.key()), nil, nil) })
 	}
-	if own := (parcel{e, data, how.Uncached}); how.Unhurried {
-		err = d.parcels.do(own, d.writeParcels)
+	if own := (pendingFile{e, data, how.Uncached}); how.Unhurried {
+		err = d.pendingFiles.do(own, d.writePendingFiles)
 	} else {
-		err = d.writeParcels([]parcel{own})
+		err = d.writePendingFiles([]pendingFile{own})
 	}
 	if err == nil {
 		list(e)
@@ -135,32 +135,32 @@ func (d *Disk) writePacked(data []byte, how Manner, list func(extent)) (err erro
 	return err
 }
 
-// A parcel is a file on its way into a pack.
-type parcel struct {
+// A pendingFile is a file on its way into a pack.
+type pendingFile struct {
 	extent
 	data     []byte
 	uncached bool
 }
 
-// writeParcels makes one fsync for each of their packs.
-func (d *Disk) writeParcels(all []parcel) (err error) {
-	byPack := map[uint64][]parcel{}
+// writePendingFiles makes one fsync for each of their packs.
+func (d *Disk) writePendingFiles(all []pendingFile) (err error) {
+	byPack := map[uint64][]pendingFile{}
 	for _, p := range all {
 		byPack[p.pack] = append(byPack[p.pack], p)
 	}
-	for pack, parcels := range byPack {
-		err = cmp.Or(err, d.writePack(pack, parcels))
+	for pack, pendingFiles := range byPack {
+		err = cmp.Or(err, d.writePack(pack, pendingFiles))
 	}
 	return err
 }
 
-func (d *Disk) writePack(pack uint64, parcels []parcel) error {
+func (d *Disk) writePack(pack uint64, pendingFiles []pendingFile) error {
 	f, err := os.OpenFile(d.packs.path(pack), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	for _, p := range parcels {
+	for _, p := range pendingFiles {
 		// Padded, or the next file's write would read this one's last block and write it again.
 		if err == nil {
 			_, err = f.WriteAt(p.data, p.offset)
@@ -172,7 +172,7 @@ func (d *Disk) writePack(pack uint64, parcels []parcel) error {
 	if err == nil {
 		err = d.syncPack(f)
 	}
-	for _, p := range parcels {
+	for _, p := range pendingFiles {
 		if err != nil {
 			_ = fsutil.Punch(f, p.offset, p.end()-p.offset) // or else Reclaim finds it: the pack is finished, and unsearched
 		} else if p.uncached {

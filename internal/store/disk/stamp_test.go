@@ -18,7 +18,7 @@ func TestAnIndexThatHasLostEarlierWritesHasNoStamp(t *testing.T) {
 	must, log, sound := storagetest.Must, slog.New(slog.DiscardHandler), t.TempDir()
 	d, err := Open(sound, "a", log)
 	must(t, err)
-	must(t, d.Witness(t.Context(), olddisk.Stamp{At: olddisk.Position{Sitting: 1, Start: 7}}, nil))
+	must(t, d.Witness(t.Context(), olddisk.Stamp{At: olddisk.Position{Incarnation: 1, Start: 7}}, nil))
 	torn := t.TempDir()
 	must(t, os.CopyFS(torn, os.DirFS(sound)))
 	d.PutState("flushed", storage.State{}, storage.State{Promised: 1})
@@ -56,7 +56,7 @@ func TestLogsBringBackNoStampWithoutTheTablesBeforeIt(t *testing.T) {
 	d.PutState("early", storage.State{}, storage.State{Promised: 1})
 	must(t, errors.Join(d.Sync(), d.Close()))
 	d = open()
-	must(t, d.Witness(t.Context(), olddisk.Stamp{At: olddisk.Position{Sitting: 1, Start: 7}}, nil))
+	must(t, d.Witness(t.Context(), olddisk.Stamp{At: olddisk.Position{Incarnation: 1, Start: 7}}, nil))
 	ticket, err := d.Unwitness()
 	must(t, errors.Join(err, d.Close()))
 

@@ -42,8 +42,8 @@ type Guard struct {
 	// keep others from its place, so a tenant's first few pass HeldGate instead, if there is one. While the worker is calm, those pass none.
 	Held     func(tenant string) bool
 	HeldGate *pace.Gate
-	// Sightings, if set, has a request count as a wake if its tenant has had no answer lately.
-	Sightings *pace.Sightings
+	// RecentTenants, if set, has a request count as a wake if its tenant has had no answer lately.
+	RecentTenants *pace.RecentTenants
 	// Overloaded, if set, is called for each open tenant's request that has to wait.
 	Overloaded func()
 
@@ -93,7 +93,7 @@ func (g *Guard) Admit(req *call.Request, p *Pass, later func(refusal error)) (no
 // choose returns the request's gate, or nil if it needs none, and its rank there.
 func (g *Guard) choose(tenant string, p *Pass) (*pace.Gate, pace.Rank) {
 	free, rank := int32(freeHeld), pace.Failover
-	if g.Sightings != nil && !g.Sightings.Has(p.hash, p.began) {
+	if g.RecentTenants != nil && !g.RecentTenants.Has(p.hash, p.began) {
 		free, rank = freeUnseen, pace.Wake
 	} else if g.Held == nil || !g.Held(tenant) {
 		return g.Gate, pace.Open
@@ -158,8 +158,8 @@ func (g *Guard) Leave(p *Pass, standbyWait time.Duration, answered bool) {
 	case standbyWait == 0 && p.gate == g.Gate:
 		g.Throttle.noteOther(p.began)
 	}
-	if answered && g.Sightings != nil && !p.began.IsZero() {
-		g.Sightings.Add(p.hash, p.began)
+	if answered && g.RecentTenants != nil && !p.began.IsZero() {
+		g.RecentTenants.Add(p.hash, p.began)
 	}
 	p.release()
 	p.turn.End(outcome)

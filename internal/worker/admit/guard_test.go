@@ -264,7 +264,7 @@ func TestALightTenantIsNotShedToWarnItsClient(t *testing.T) {
 func TestAStormOfSleepingTenantsLeavesThePlacesToOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGuard(new(server))
-		g.Sightings = pace.NewSightings(time.Minute)
+		g.RecentTenants = pace.NewRecentTenants(time.Minute)
 		submit(g, call.Request{Tenant: "open"})
 		time.Sleep(time.Second)
 		for i := range 1000 {
@@ -297,7 +297,7 @@ func TestAFloodForATenantThatIsOpeningStaysAtTheGate(t *testing.T) {
 func TestSleepingTenantsThatEachSendSeveralRequestsHoldUpNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGuard(new(server))
-		g.Sightings = pace.NewSightings(time.Minute)
+		g.RecentTenants = pace.NewRecentTenants(time.Minute)
 		var clients sync.WaitGroup
 		others := offer(&clients, g, "other", 20, 200, call.PipelineV2)
 		time.Sleep(time.Second)
@@ -316,7 +316,7 @@ func TestSleepingTenantsThatEachSendSeveralRequestsHoldUpNobody(t *testing.T) {
 func TestAFailoversRequestsPassThoseOfSleepingTenants(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGuard(new(server))
-		g.Sightings = pace.NewSightings(time.Minute)
+		g.RecentTenants = pace.NewRecentTenants(time.Minute)
 		g.Held = func(string) bool { return true }
 		submit(g, call.Request{Tenant: "failed"})
 		time.Sleep(time.Second)

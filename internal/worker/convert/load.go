@@ -30,7 +30,7 @@ var (
 func (v Converter) Load(ctx context.Context, dump io.Reader, file *fsutil.TempFile, size int64, how api.Import) (int64, error) {
 	size, err := v.editFile(ctx, file, size, how.MaxBytes, func(f *editedFile) error {
 		defer f.Conn().AllowQuoted(sqlite.TextAnywhere)()
-		l := loader{editedFile: f, mender: sqlscript.Mender{IntoEmpty: true}}
+		l := loader{editedFile: f, rewriter: sqlscript.Rewriter{IntoEmpty: true}}
 		err := l.load(bufio.NewReaderSize(awaited{dump, &f.check}, 256<<10))
 		own, _ := errors.AsType[*sqlcall.Error](err)
 		switch {
@@ -61,7 +61,7 @@ func (r awaited) Read(p []byte) (int, error) {
 
 type loader struct {
 	*editedFile
-	mender    sqlscript.Mender
+	rewriter  sqlscript.Rewriter
 	gathering bool // rows that have no transaction, in one of its own
 	began     bool // the dump has had more than PRAGMAs
 }
@@ -74,7 +74,7 @@ func (l *loader) load(dump io.Reader) error {
 		if err != nil {
 			return err
 		}
-		for _, s := range l.mender.Mend(next) {
+		for _, s := range l.rewriter.Rewrite(next) {
 			if err := l.statement(s); err != nil {
 				return fmt.Errorf("line %d: %w", s.Line, err)
 			}

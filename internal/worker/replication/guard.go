@@ -17,17 +17,17 @@ type guard struct {
 
 	// Guarded by mu.
 	emptied     []func() // the last batch, for its memory
-	first, last *errand
+	first, last *followUp
 }
 
-// An errand is work that was found under the mutex, and is done once that is released.
-type errand struct {
+// A followUp is work that was found under the mutex, and is done once that is released.
+type followUp struct {
 	run  func()
-	next *errand
+	next *followUp
 }
 
-// afterwards has the errand run by the mutex's holder, which the caller is.
-func (g *guard) afterwards(e *errand) {
+// afterwards has the follow-up run by the mutex's holder, which the caller is.
+func (g *guard) afterwards(e *followUp) {
 	if g.first == nil {
 		g.first = e
 	} else {
@@ -61,16 +61,16 @@ func (g *guard) post(fn func()) (posted bool) {
 // maxShares is how many batches of others' work a caller runs before it passes the rest on.
 const maxShares = 4
 
-// unlock runs what was left, releases the mutex, and runs the errands.
+// unlock runs what was left, releases the mutex, and runs the follow-ups.
 func (g *guard) unlock() {
 	for share := 1; ; share++ {
 		g.drain()
-		errands := g.first
+		followUps := g.first
 		g.first, g.last = nil, nil
 		g.mu.Unlock()
-		for errands != nil {
-			e := errands
-			errands, e.next = e.next, nil
+		for followUps != nil {
+			e := followUps
+			followUps, e.next = e.next, nil
 			e.run()
 		}
 		if !g.waiting() {

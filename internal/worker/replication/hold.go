@@ -58,7 +58,7 @@ type hold struct {
 	begin     func()
 	condition lease.Condition
 	outcome   error
-	reply     errand
+	reply     followUp
 }
 
 var holds sync.Pool

@@ -44,7 +44,7 @@ func (l *life) close() {
 func (t *tenant) close() {
 	t.tenure.Stop()
 	if note := t.host.cfg.Note; note != nil {
-		t.teller.tell(note)
+		t.notifier.tell(note)
 	}
 	t.life.close()
 	if d := t.data.Load(); d != nil {

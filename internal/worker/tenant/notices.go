@@ -15,8 +15,8 @@ import (
 // commitGrace is how long a survey waits for the records that are under way. Any that take longer are left to the next.
 const commitGrace = 50 * time.Millisecond
 
-// A teller remembers what has been told of one tenant.
-type teller struct {
+// A notifier remembers what has been told of one tenant.
+type notifier struct {
 	t        *tenant
 	openedAt lease.TXID    // the checkpoint that the tenure began with
 	told     atomic.Uint64 // one more than the last txid in a notice, or 0
@@ -28,10 +28,10 @@ func (h *Host) Changed(note func(notices.State)) {
 	var changed []*tenant
 	var asking sync.WaitGroup
 	for _, t := range h.all() {
-		if last := t.tenure.Last(); t.teller.isNews(last) {
+		if last := t.tenure.Last(); t.notifier.isNews(last) {
 			changed = append(changed, t)
 			// The writer doesn't hear of a delegated commit at once, unless it asks (C8). It asks once, since each wait takes room.
-			if t.teller.askedFor.Swap(uint64(last)+1) != uint64(last)+1 {
+			if t.notifier.askedFor.Swap(uint64(last)+1) != uint64(last)+1 {
 				asking.Add(1)
 				t.tenure.Committed(last, commitGrace, func(error) { asking.Done() })
 			}
@@ -39,16 +39,16 @@ func (h *Host) Changed(note func(notices.State)) {
 	}
 	asking.Wait()
 	for _, t := range changed {
-		t.teller.tell(note)
+		t.notifier.tell(note)
 	}
 }
 
 // isNews holds once for an inherited tenant even if nothing has happened since, for what the last writer had no time to tell.
-func (n *teller) isNews(txid lease.TXID) bool {
+func (n *notifier) isNews(txid lease.TXID) bool {
 	return n.told.Load() <= uint64(txid) && (txid != n.openedAt || n.t.tenure.Inherited())
 }
 
-func (n *teller) tell(note func(notices.State)) {
+func (n *notifier) tell(note func(notices.State)) {
 	committed, known := n.t.tenure.LastCommitted()
 	if !known || !n.isNews(committed) {
 		return

@@ -53,8 +53,8 @@ type tenant struct {
 	data      atomic.Pointer[data]     // nil until it is needed
 	settings  atomic.Pointer[Settings] // set with data; in force, but perhaps not published yet
 
-	saver  saver
-	teller teller
+	saver    saver
+	notifier notifier
 	activity
 	outage   outage
 	appended bell                         // for the readers of its commits
@@ -90,7 +90,7 @@ func newTenant(h *Host, tenure *replication.Tenure) *tenant {
 	t.member = h.Membership(head)
 	t.group = h.group(t.member.Group)
 	t.saver.t, t.saver.limit = t, jitter[int64](checkpointBytes)
-	t.teller.t, t.teller.openedAt = t, head.TXID
+	t.notifier.t, t.notifier.openedAt = t, head.TXID
 	t.used.set(h.now())
 	h.tap(tenure)
 	if tenure.Last() > head.TXID {

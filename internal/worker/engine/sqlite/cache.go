@@ -51,7 +51,7 @@ type text struct {
 	textKey
 	sum    uint64
 	needs  []core.Needs // of those statements; they differ where a schema has a trigger more, for example
-	shared map[footing]*stmt
+	shared map[assumption]*stmt
 	own    *stmt
 	recent [32]found // saves comparing digests
 }
@@ -62,8 +62,8 @@ type found struct {
 	*stmt
 }
 
-// A footing is what a shared statement assumes of a schema.
-type footing struct {
+// An assumption is what a schema must have for a shared statement to run on it.
+type assumption struct {
 	needs  core.Needs
 	digest core.Digest
 }
@@ -93,15 +93,15 @@ func (c *Conn) cache(key textKey, s *stmt) {
 	}
 	t := sc.texts[key]
 	if t == nil {
-		t = &text{textKey: key, sum: xxh3.HashString(key.sql), shared: map[footing]*stmt{}}
+		t = &text{textKey: key, sum: xxh3.HashString(key.sql), shared: map[assumption]*stmt{}}
 		sc.texts[key] = t
 	}
 	if s.text = t; !s.Shared() {
 		t.own, sc.own = s, append(sc.own, t)
 		return
 	}
-	s.footing = footing{s.Needs, c.schema.catalog.Digest(s.Needs)}
-	if t.shared[s.footing] = s; !slices.Contains(t.needs, s.Needs) {
+	s.assumption = assumption{s.Needs, c.schema.catalog.Digest(s.Needs)}
+	if t.shared[s.assumption] = s; !slices.Contains(t.needs, s.Needs) {
 		t.needs = append(t.needs, s.Needs)
 	}
 }
@@ -136,7 +136,7 @@ func (c *Conn) search(t *text) (s *stmt) {
 		return recent.stmt
 	}
 	for i := 0; s == nil && i < len(t.needs); i++ {
-		s = t.shared[footing{t.needs[i], edition.Digest(t.needs[i])}]
+		s = t.shared[assumption{t.needs[i], edition.Digest(t.needs[i])}]
 	}
 	if s != nil {
 		*recent = found{edition.Serial, s}
@@ -182,7 +182,7 @@ func (sc *stmtCache) remove(s *stmt) {
 	if t.own == s {
 		t.own, sc.own = nil, slices.DeleteFunc(sc.own, func(other *text) bool { return other == t })
 	} else {
-		delete(t.shared, s.footing)
+		delete(t.shared, s.assumption)
 		t.forget(s.Needs)
 	}
 	if t.own == nil && len(t.shared) == 0 {

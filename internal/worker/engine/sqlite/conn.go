@@ -94,12 +94,12 @@ type Watcher interface {
 
 // A Conn is one SQLite connection, with a memory of its own. One goroutine uses it at a time.
 type Conn struct {
-	pool    *Pool
-	db      *core.Conn
-	main    mainFile
-	journal scratchFile
-	leash   leash
-	on      Binding
+	pool       *Pool
+	db         *core.Conn
+	main       mainFile
+	journal    scratchFile
+	killSwitch killSwitch
+	on         Binding
 
 	schema         Schema // what db parses from; zero if a statement may have changed it
 	layout         layout // of the only kind of file that db can open
@@ -130,7 +130,7 @@ type Conn struct {
 	committed           bool  // the running statement has committed to the draft
 	cause               error // why we made the running statement fail
 
-	shelf     *shelf // that it is or was last on. This and the rest belong to the pool
+	idleList  *idleList // that it is or was last on. This and the rest belong to the pool
 	group     group
 	idleBytes int64
 }
@@ -158,8 +158,8 @@ func (c *Conn) configure(schema *Schema) (err error) {
 	if err != nil {
 		return err
 	}
-	c.attachLeash()
-	c.useStanding(schema)
+	c.attachKillSwitch()
+	c.useCompatibility(schema)
 	c.db.Reset(schema.catalog) // since setting up parses the schema
 	c.db.LimitAttached(0)
 	// The last three are on in stock SQLite, and existing schemas rely on them. A core.Quoting narrows the last two.
@@ -178,7 +178,7 @@ type host Conn
 func (h *host) Chance() core.Chance { return h.on.Chance }
 
 func (h *host) Progress() bool {
-	defer h.leash.tighten(h.leash.slacken())
+	defer h.killSwitch.tighten(h.killSwitch.slacken())
 	// Go would let a neighbour's short request wait 10 ms for the core. On a thread of its own, the kernel
 	// interrupts the statement, and each call of Gosched would cost two switches between threads.
 	h.progresses++
@@ -189,7 +189,7 @@ func (h *host) Progress() bool {
 }
 
 func (h *host) Grow(bytes int64) bool {
-	defer h.leash.tighten(h.leash.slacken())
+	defer h.killSwitch.tighten(h.killSwitch.slacken())
 	c := (*Conn)(h)
 	return !c.stoppable() || c.fail(c.on.Watcher.Grow(bytes)) == nil
 }
@@ -277,10 +277,10 @@ func (c *Conn) Close() {
 		c.on.Draft.Rollback()
 	}
 	c.on, c.main.lock = Binding{}, core.Unlocked
-	c.pool.leashes.Delete(&c.leash)
+	c.pool.killSwitches.Delete(&c.killSwitch)
 	switch {
 	case c.db == nil:
-	case c.broken || c.leash.wasPulled():
+	case c.broken || c.killSwitch.wasPulled():
 		c.db.Close()
 	default:
 		c.db.Retire()

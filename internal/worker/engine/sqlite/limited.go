@@ -18,7 +18,7 @@ func (c *Conn) prepareLimited(s *stmt, sql []byte, refusal error) (_ *core.Stmt,
 		return nil, 0, refusal
 	}
 	// SQLite vouches for the statement that was sent, and names its columns.
-	unlimited, _, err := c.prepareLeashed(limited.Unlimited)
+	unlimited, _, err := c.prepareKillable(limited.Unlimited)
 	if unlimited == nil {
 		return nil, 0, cmp.Or(err, refusal)
 	}
@@ -29,7 +29,7 @@ func (c *Conn) prepareLimited(s *stmt, sql []byte, refusal error) (_ *core.Stmt,
 		return nil, 0, err
 	}
 	s.limited = &limited
-	return c.prepareLeashed(limited.ByKey(key))
+	return c.prepareKillable(limited.ByKey(key))
 }
 
 // keyOf returns what tells a table's rows apart: its primary key if it has no rowid, and else a name of that.

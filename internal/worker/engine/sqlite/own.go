@@ -30,7 +30,7 @@ func (c *Conn) trust() (end func()) {
 // exec runs statements with the sandbox lifted. If they fail, c serves no other stream.
 func (c *Conn) exec(sql ownSQL) error {
 	defer c.trust()()
-	err := c.leashed(func() error { return c.db.Exec(string(sql)) })
+	err := c.killable(func() error { return c.db.Exec(string(sql)) })
 	c.guard.marked = c.guard.marked || err != nil
 	return err
 }
@@ -48,7 +48,7 @@ func (c *Conn) query(sql ownSQL) (values []sqlcall.Value, err error) {
 
 // eachRow runs a statement, and passes on so many columns of each row. It leaves the sandbox as it is.
 func (c *Conn) eachRow(sql ownSQL, columns int, each func([]sqlcall.Value)) error {
-	s, _, err := c.prepareLeashed([]byte(sql))
+	s, _, err := c.prepareKillable([]byte(sql))
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ func (c *Conn) recovered(p any) error {
 	c.broken = true
 	err, _ := p.(error)
 	own, _ := p.(*core.Error)
-	switch pulled := c.leash.unhook(); {
+	switch pulled := c.killSwitch.unhook(); {
 	case pulled != nil:
 		return pulled
 	case c.cause != nil:

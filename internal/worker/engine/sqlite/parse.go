@@ -29,7 +29,7 @@ func (c *Conn) class() class {
 
 // useSchema makes what c has parsed agree with schema.
 func (c *Conn) useSchema(schema *Schema) error {
-	c.useStanding(schema)
+	c.useCompatibility(schema)
 	switch {
 	case c.whole && c.schema.sum == schema.sum && c.schema.cookie == schema.cookie:
 		return nil
@@ -71,7 +71,7 @@ func (c *Conn) parseWhole() error {
 	defer c.trust()()
 	c.stmts.clear()
 	c.whole = true
-	err := c.leashed(c.db.ParseWhole)
+	err := c.killable(c.db.ParseWhole)
 	c.broken = c.broken || err != nil
 	return err
 }

@@ -82,7 +82,7 @@ func (c *Conn) replan(s *stmt, args []sqlcall.Arg) (*stmt, error) {
 	made, heap := &stmt{facts: s.facts}, c.db.HeapUsed()
 	c.guard.running = made
 	c.pool.prepares.Add(1)
-	err := c.leashed(func() (err error) {
+	err := c.killable(func() (err error) {
 		made.Stmt, err = s.Replan(args)
 		return err
 	})

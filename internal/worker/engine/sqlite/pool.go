@@ -20,19 +20,19 @@ const (
 
 // A Pool keeps idle connections by the schemas that they can serve.
 type Pool struct {
-	tempDir  string
-	maxBytes int64
-	leashes  sync.Map // of all open connections, idle or not
-	prepares atomic.Int64
+	tempDir      string
+	maxBytes     int64
+	killSwitches sync.Map // of all open connections, idle or not
+	prepares     atomic.Int64
 
 	mu         sync.Mutex
-	byClass    map[class]*shelf
+	byClass    map[class]*idleList
 	particular int // of those, that can serve only one schema
 	stats      PoolStats
 }
 
-// A shelf has the idle connections of one class.
-type shelf struct {
+// An idleList has the idle connections of one class.
+type idleList struct {
 	class
 	spares []spare // latest last
 }
@@ -65,7 +65,7 @@ type PoolStats struct {
 
 // NewPool returns a pool whose idle connections take at most maxBytes.
 func NewPool(tempDir string, maxBytes int64) *Pool {
-	return &Pool{tempDir: tempDir, maxBytes: maxBytes, byClass: map[class]*shelf{}}
+	return &Pool{tempDir: tempDir, maxBytes: maxBytes, byClass: map[class]*idleList{}}
 }
 
 // Resize changes the most that the idle connections may take.
@@ -160,11 +160,11 @@ func (p *Pool) find(schema *Schema, on *Binding, near *int, room int64) (c *Conn
 
 // choose returns one of a class's connections, or nil. Preferring the latest keeps few in use, with all the statements.
 func (p *Pool) choose(of class, on *Binding, near *int) *Conn {
-	shelf := p.byClass[of]
-	if shelf == nil || len(shelf.spares) == 0 {
+	idleList := p.byClass[of]
+	if idleList == nil || len(idleList.spares) == 0 {
 		return nil
 	}
-	same := shelf.spares
+	same := idleList.spares
 	switch {
 	case on.Defines && same[0].conn.stmts.count > latest: // its statements are worth more than a new connection
 		return nil
@@ -188,17 +188,17 @@ func (p *Pool) choose(of class, on *Binding, near *int) *Conn {
 }
 
 func (p *Pool) remove(c *Conn) {
-	same := c.shelf.spares
+	same := c.idleList.spares
 	i := len(same) - 1
 	for same[i].conn != c {
 		i--
 	}
-	c.shelf.spares = slices.Delete(same, i, i+1)
-	if c.shelf.particular() {
-		if p.particular--; len(c.shelf.spares) == 0 {
-			delete(p.byClass, c.shelf.class)
+	c.idleList.spares = slices.Delete(same, i, i+1)
+	if c.idleList.particular() {
+		if p.particular--; len(c.idleList.spares) == 0 {
+			delete(p.byClass, c.idleList.class)
 		}
-		c.shelf = nil // which may be gone when c comes back
+		c.idleList = nil // which may be gone when c comes back
 	}
 	p.stats.Idle--
 	p.stats.IdleBytes -= c.idleBytes
@@ -219,10 +219,10 @@ func (p *Pool) Put(c *Conn) {
 	} else {
 		of.group = c.group
 	}
-	if c.shelf == nil || c.shelf.class != of {
-		c.shelf = p.shelfOf(of)
+	if c.idleList == nil || c.idleList.class != of {
+		c.idleList = p.idleListOf(of)
 	}
-	c.shelf.spares = append(c.shelf.spares, idle)
+	c.idleList.spares = append(c.idleList.spares, idle)
 	p.stats.Idle++
 	p.stats.IdleBytes += c.idleBytes
 	full := p.full()
@@ -232,9 +232,9 @@ func (p *Pool) Put(c *Conn) {
 	}
 }
 
-func (p *Pool) shelfOf(of class) *shelf {
+func (p *Pool) idleListOf(of class) *idleList {
 	if p.byClass[of] == nil {
-		p.byClass[of] = &shelf{class: of}
+		p.byClass[of] = &idleList{class: of}
 	}
 	return p.byClass[of]
 }
@@ -258,11 +258,11 @@ func (p *Pool) takeOldest(before time.Time) *Conn {
 	}
 	oldest, seen := spare{}, 0
 	found := func() bool { return oldest.conn != nil && (p.full() || !oldest.since.After(before)) }
-	for _, shelf := range p.byClass {
-		if len(shelf.spares) == 0 {
+	for _, idleList := range p.byClass {
+		if len(idleList.spares) == 0 {
 			continue
 		}
-		if first := shelf.spares[0]; seen == 0 || first.since.Before(oldest.since) {
+		if first := idleList.spares[0]; seen == 0 || first.since.Before(oldest.since) {
 			oldest = first
 		}
 		if seen++; seen >= sample && found() {

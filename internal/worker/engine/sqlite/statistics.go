@@ -27,7 +27,7 @@ type statisticsRoom struct {
 
 // Statistics reads a table's from the attached database. If that fails, so does the statement.
 func (h *host) Statistics(table string) core.Statistics {
-	defer h.leash.tighten(h.leash.slacken())
+	defer h.killSwitch.tighten(h.killSwitch.slacken())
 	room, known := &h.statisticsRoom, h.schema.statistics
 	file := (*Conn)(h).btrees()
 	found := core.Statistics{Summaries: room.found.Summaries[:0], Samples: room.found.Samples[:0]}

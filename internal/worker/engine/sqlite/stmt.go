@@ -16,13 +16,13 @@ type stmt struct {
 	*core.Stmt
 	facts
 
-	cached  bool
-	bytes   int64 // that preparing it added to SQLite's heap
-	lastUse uint64
-	text    *text   // nil if it is another's other plan
-	footing footing // if it is shared
-	others  []*stmt // plans of it
-	owner   uint64  // of the argument that such a plan has built in, if it has any
+	cached     bool
+	bytes      int64 // that preparing it added to SQLite's heap
+	lastUse    uint64
+	text       *text      // nil if it is another's other plan
+	assumption assumption // if it is shared
+	others     []*stmt    // plans of it
+	owner      uint64     // of the argument that such a plan has built in, if it has any
 }
 
 // facts are the same for all the plans of a statement.

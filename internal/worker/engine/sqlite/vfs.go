@@ -75,7 +75,7 @@ func (f *mainFile) ReadAt(p []byte, off int64) (int, error) {
 	if on.Pages == nil {
 		return 0, errDetached
 	}
-	defer f.conn.leash.tighten(f.conn.leash.slacken())
+	defer f.conn.killSwitch.tighten(f.conn.killSwitch.slacken())
 	// count(*) and DROP TABLE read a whole table in one step of SQLite's machine.
 	f.reads++
 	if f.reads%64 == 0 {
@@ -108,7 +108,7 @@ func (f *mainFile) WriteAt(p []byte, off int64) (int, error) {
 	case growth+c.journal.size() > c.limits.TransactionBytes:
 		return 0, c.abort(c.limits.transactionError("the transaction"))
 	}
-	defer c.leash.tighten(c.leash.slacken())
+	defer c.killSwitch.tighten(c.killSwitch.slacken())
 	err := c.on.Draft.WriteAt(c.on.Ctx, p, off)
 	// Pages from the free list neither grow the file nor enter the journal.
 	f.written += int64(len(p))

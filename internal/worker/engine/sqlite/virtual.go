@@ -47,7 +47,7 @@ func (c *Conn) refreshVirtualTables() error {
 	}
 	for _, sql := range queries {
 		// What is wrong with a table is for the check to say.
-		if query, _, err := c.prepareLeashed(sql.Bytes); err == nil {
+		if query, _, err := c.prepareKillable(sql.Bytes); err == nil {
 			_, _ = c.step(query)
 			query.Close()
 		}

@@ -39,14 +39,14 @@ type Config struct {
 // A Fleet is one worker's part in the feed. It is safe for concurrent use.
 type Fleet struct {
 	Config
-	Census *Census
-	shelf  shelf
-	began  stamp
+	Census       *Census
+	censusReader censusReader
+	began        stamp
 }
 
 // New returns a fleet, whose caller runs its census.
 func New(cfg Config) *Fleet {
-	return &Fleet{Config: cfg, Census: newCensus(cfg), shelf: shelf{Config: cfg}, began: stamp(max(cfg.Now().UnixNano(), 1))}
+	return &Fleet{Config: cfg, Census: newCensus(cfg), censusReader: censusReader{Config: cfg}, began: stamp(max(cfg.Now().UnixNano(), 1))}
 }
 
 // Answer gives another worker the news from this one. An empty question is a roll call.
@@ -66,7 +66,7 @@ func (f *Fleet) Answer(question []byte) ([]byte, error) {
 
 // Check fails with api.StartAfresh if a cursor isn't of this cluster's census.
 func (f *Fleet) Check(ctx context.Context, c *Cursor) error {
-	_, err := f.shelf.registerFor(ctx, c, 0)
+	_, err := f.censusReader.registerFor(ctx, c, 0)
 	return err
 }
 
@@ -74,7 +74,7 @@ func (f *Fleet) Check(ctx context.Context, c *Cursor) error {
 // it may have come before: only a clock could say, and a wrong one would lose notices.
 func (f *Fleet) Skip(ctx context.Context, c *Cursor) error {
 	for began := time.Now(); ; {
-		g, err := f.shelf.registerFor(ctx, c, 0)
+		g, err := f.censusReader.registerFor(ctx, c, 0)
 		if err != nil {
 			return err
 		}
@@ -108,7 +108,7 @@ func (f *Fleet) Poll(ctx context.Context, c *Cursor, emit func(api.Notice) error
 		behind, census = behind || p.more, report{max(census.published, p.published), census.fresh || p.fresh}
 	}
 	c.advance(upTo, pages)
-	err := f.shelf.read(ctx, c, census.published, emit)
+	err := f.censusReader.read(ctx, c, census.published, emit)
 	return behind || !census.fresh || c.seen < census.published, err
 }
 

@@ -131,7 +131,7 @@ func TestEveryTenantsLastStateReachesOneConsumer(t *testing.T) {
 			pass := func() error { return w.workers[random.IntN(3)].Census.passOver(t.Context()) }
 			sound, rivals := w.around, 0
 			w.around = func(run func() error) error {
-				time.Sleep(60 * time.Millisecond) // so that a poll ends between two sheets
+				time.Sleep(60 * time.Millisecond) // so that a poll ends between two chunks
 				switch n := random.IntN(60); {
 				case n == 0:
 					return errFault
@@ -150,7 +150,7 @@ func TestEveryTenantsLastStateReachesOneConsumer(t *testing.T) {
 				case n < 40:
 					change(50)
 				case n < 43 && seed%8 == 0:
-					for range maxSheet * 2 / 3 {
+					for range maxChunk * 2 / 3 {
 						change(20000)
 					}
 				case n < 70:
@@ -207,7 +207,7 @@ func TestLedgersAloneMissNothingWhileNoWorkerRestarts(t *testing.T) {
 	})
 }
 
-func TestTheCensusOutlivesItsSheetsButNotItsCluster(t *testing.T) {
+func TestTheCensusOutlivesItsChunksButNotItsCluster(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w, c, ctx := newWorld(t), &consumer{got: map[string]int{}}, t.Context()

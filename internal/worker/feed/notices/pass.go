@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// A sheet that would have maxSheet names keeps three quarters, and leaves the rest to a new one.
-	maxSheet  = 4096
+	// A chunk that would have maxChunk names keeps three quarters, and leaves the rest to a new one.
+	maxChunk  = 4096
 	listNames = 512
 	// publishEvery is how often a long pass shows what it has found.
 	publishEvery = 2 * time.Second
@@ -26,7 +26,7 @@ const (
 
 var errOvertaken = errors.New("another worker has taken the census meanwhile")
 
-// A pass brings the register up to the heads, a sheet at a time. It claims the register only once it has something to store.
+// A pass brings the register up to the heads, a chunk at a time. It claims the register only once it has something to store.
 // So any number may run at once: storage fences all but the last.
 type pass struct {
 	*Census
@@ -44,7 +44,7 @@ func (c *Census) passOver(ctx context.Context) error {
 	err := p.step(ctx, p.begin)
 	for whole := false; err == nil && (!whole || p.register.resume != ""); {
 		whole = whole || p.register.resume == ""
-		err = p.step(ctx, p.reviseSheet)
+		err = p.step(ctx, p.reviseChunk)
 	}
 	if err != nil || !p.claimed {
 		return err
@@ -73,21 +73,21 @@ func (p *pass) begin(ctx context.Context) (err error) {
 	return err
 }
 
-func (p *pass) reviseSheet(ctx context.Context) error {
+func (p *pass) reviseChunk(ctx context.Context) error {
 	g := p.register
-	i := g.sheetAfter(g.resume)
-	old, err := g.sheets[i].read(ctx, p.Storage)
+	i := g.chunkAfter(g.resume)
+	old, err := g.chunks[i].read(ctx, p.Storage)
 	lost := errors.Is(err, storage.ErrNoFile) // so all its names count as changed
 	if err != nil && !lost {
 		return err
 	}
-	found, last, err := p.list(ctx, old, g.resume, g.sheets[i].last)
+	found, last, err := p.list(ctx, old, g.resume, g.chunks[i].last)
 	if err != nil {
 		return err
 	}
 	now := max(p.next, g.published+1, stamp(p.Now().UnixNano()))
 	cut := sort.Search(len(old), func(i int) bool { return old[i].Name > last })
-	if entries, changed := revise(old[:cut], found, now); changed || lost || last != g.sheets[i].last || g.id == 0 {
+	if entries, changed := revise(old[:cut], found, now); changed || lost || last != g.chunks[i].last || g.id == 0 {
 		if err := p.replace(ctx, i, last, entries, old[cut:]); err != nil {
 			return err
 		}
@@ -102,7 +102,7 @@ func (p *pass) reviseSheet(ctx context.Context) error {
 	return nil
 }
 
-// list returns the states and tags of the names after one and up to another, or up to an earlier last if they are too many for a sheet.
+// list returns the states and tags of the names after one and up to another, or up to an earlier last if they are too many for a chunk.
 func (p *pass) list(ctx context.Context, old []entry, after, upTo string) (found []entry, last string, _ error) {
 	tags, states := map[string]uint64{}, map[string]State{}
 	for _, e := range old {
@@ -127,8 +127,8 @@ func (p *pass) list(ctx context.Context, old []entry, after, upTo string) (found
 			if state.ID != (lease.TenantID{}) {
 				found = append(found, entry{State: state, tag: e.Tag})
 			}
-			if len(found) == maxSheet {
-				found = found[:maxSheet*3/4]
+			if len(found) == maxChunk {
+				found = found[:maxChunk*3/4]
 				return found, found[len(found)-1].Name, nil
 			}
 		}
@@ -147,21 +147,21 @@ func (p *pass) stateOf(ctx context.Context, e storage.Entry) (_ State, err error
 	return State{Name: e.Name, ID: head.Tenant, Born: head.Born, TXID: head.TXID, Restored: p.Restored(head)}, nil
 }
 
-// replace stores a sheet's entries up to last, and any later names as another sheet.
+// replace stores a chunk's entries up to last, and any later names as another chunk.
 func (p *pass) replace(ctx context.Context, i int, last string, entries, later []entry) error {
 	if err := p.claim(ctx); err != nil {
 		return err
 	}
-	var sheets []sheet
-	for _, last := range slices.Compact([]string{last, p.register.sheets[i].last}) {
+	var chunks []chunk
+	for _, last := range slices.Compact([]string{last, p.register.chunks[i].last}) {
 		p.files++
-		s, data := newSheet(last, fmt.Sprintf("%d-%d", p.head.Lease, p.files), entries)
+		s, data := newChunk(last, fmt.Sprintf("%d-%d", p.head.Lease, p.files), entries)
 		if err := p.Storage.PutFile(ctx, storage.ChangesName, p.head.Lease, s.file, data); err != nil {
 			return err
 		}
-		sheets, entries = append(sheets, s), later
+		chunks, entries = append(chunks, s), later
 	}
-	p.register.sheets = slices.Replace(p.register.sheets, i, i+1, sheets...)
+	p.register.chunks = slices.Replace(p.register.chunks, i, i+1, chunks...)
 	return nil
 }
 
@@ -197,7 +197,7 @@ func (p *pass) publish(ctx context.Context) error {
 func (p *pass) sweep(ctx context.Context) error {
 	files, err := p.Storage.ListFiles(ctx, storage.ChangesName, storage.MayBeIncomplete) // a later pass finds any others
 	named := map[string]bool{}
-	for _, s := range p.register.sheets {
+	for _, s := range p.register.chunks {
 		named[s.file] = true
 	}
 	var doomed []string

@@ -37,7 +37,7 @@ type Meter interface {
 type Differ struct {
 	describer *Describer
 	schema    *schema // nil until the first diff
-	atlas     atlas
+	pageMap   pageMap
 
 	old, next     file
 	was, is       cursor
@@ -61,7 +61,7 @@ func NewDiffer(describer *Describer) *Differ { return &Differ{describer: describ
 
 // Bytes returns about how much memory the differ keeps between diffs.
 func (d *Differ) Bytes() int64 {
-	size := int64(PageBytes*max(cap(d.atlas.places), int(d.old.count), int(d.next.count)) + 8*d.next.PageSize)
+	size := int64(PageBytes*max(cap(d.pageMap.places), int(d.old.count), int(d.next.count)) + 8*d.next.PageSize)
 	if d.schema != nil {
 		size += d.schema.bytes
 	}
@@ -77,7 +77,7 @@ func (d *Differ) Diff(ctx context.Context, before, after Content, changed []uint
 	if err := meter.Keep(d.Bytes()); err != nil {
 		return err
 	}
-	d.atlas.fit(max(d.old.count, d.next.count))
+	d.pageMap.fit(max(d.old.count, d.next.count))
 	defer d.forget()
 	if err := d.learn(); err != nil {
 		return err
@@ -109,7 +109,7 @@ func (d *Differ) Diff(ctx context.Context, before, after Content, changed []uint
 
 // forget lets go of all that belongs to one diff.
 func (d *Differ) forget() {
-	d.atlas.unmark()
+	d.pageMap.unmark()
 	d.keys = nil
 	for _, values := range [][]any{d.before.stored, d.before.values, d.after.stored, d.after.values} {
 		clear(values[:cap(values)])
@@ -122,7 +122,7 @@ func (d *Differ) learn() (err error) {
 	}
 	d.schema, err = d.describer.readSchema(&d.old, new(schema), d.Bytes())
 	for i := 0; err == nil && i < len(d.schema.tables); i++ {
-		err = d.atlas.assign(&d.old, d.schema.tables[i].root, d.schema.tables[i].tree)
+		err = d.pageMap.assign(&d.old, d.schema.tables[i].root, d.schema.tables[i].tree)
 	}
 	return err
 }
@@ -130,8 +130,8 @@ func (d *Differ) learn() (err error) {
 // locate marks where in the old trees the changes lie.
 func (d *Differ) locate(changed []uint32) error {
 	if d.old.PageSize != d.next.PageSize || d.old.count == 0 {
-		clear(d.atlas.places) // so nothing is shared
-		d.atlas.chained = d.old.count == 0
+		clear(d.pageMap.places) // so nothing is shared
+		d.pageMap.chained = d.old.count == 0
 		return nil
 	}
 	size := int64(d.old.PageSize)
@@ -142,25 +142,27 @@ func (d *Differ) locate(changed []uint32) error {
 			numbers = append(numbers, uint32(n+1))
 		}
 	}
-	return d.atlas.soilAll(&d.old, &d.next, slices.Compact(numbers), d.schema.tables)
+	return d.pageMap.soilAll(&d.old, &d.next, slices.Compact(numbers), d.schema.tables)
 }
 
-// chart brings the atlas up to the new content, and returns the tables whose rows may have changed.
+// chart brings the page map up to the new content, and returns the tables whose rows may have changed.
 // A page may have gone from any tree to any other, so each step is taken for all before the next.
 func (d *Differ) chart(was *schema) (touched []*Object, err error) {
-	differs := func(t *Object, other *schema) bool { return other.rootOf(t.tree) != t.root || !d.atlas.isClean(t.root) }
+	differs := func(t *Object, other *schema) bool {
+		return other.rootOf(t.tree) != t.root || !d.pageMap.isClean(t.root)
+	}
 	for _, t := range d.schema.tables {
 		if err == nil && differs(t, was) {
-			touched, err = append(touched, t), d.atlas.share(&d.next, t.root, t.tree)
+			touched, err = append(touched, t), d.pageMap.share(&d.next, t.root, t.tree)
 		}
 	}
 	for _, t := range was.tables {
 		if err == nil && differs(t, d.schema) {
-			err = d.atlas.assign(&d.old, t.root, 0)
+			err = d.pageMap.assign(&d.old, t.root, 0)
 		}
 	}
 	for i := 0; i < len(touched) && err == nil; i++ {
-		err = d.atlas.assign(&d.next, touched[i].root, touched[i].tree)
+		err = d.pageMap.assign(&d.next, touched[i].root, touched[i].tree)
 	}
 	return touched, err
 }
@@ -193,14 +195,14 @@ func (d *Differ) compare(oldRoot uint32, t *Object, meter Meter, emit func(*Even
 // walk goes through both trees in their own order.
 func (d *Differ) walk(oldRoot uint32, t *Object, emit func(*Event) error) (err error) {
 	d.before.ready, d.after.ready = false, false
-	skips := d.atlas.isShared
+	skips := d.pageMap.isShared
 	err = errors.Join(d.was.start(&d.old, oldRoot, t.HasRowID(), skips), d.is.start(&d.next, t.root, t.HasRowID(), skips))
 	for err == nil && (d.was.page != 0 || d.is.page != 0) {
 		order := 0
 		if !d.sameCell() {
 			order, err = d.compareRows(t, emit)
 		} else if d.is.Overflow != 0 {
-			d.atlas.link(d.is.Overflow, d.is.page)
+			d.pageMap.link(d.is.Overflow, d.is.page)
 		}
 		if err == nil && order <= 0 {
 			d.before.ready, err = false, d.was.advance()
@@ -216,7 +218,7 @@ func (d *Differ) walk(oldRoot uint32, t *Object, emit func(*Event) error) (err e
 func (d *Differ) sameCell() bool {
 	a, b := &d.was, &d.is
 	return a.page != 0 && b.page != 0 && a.RowID == b.RowID && a.Size == b.Size && a.Overflow == b.Overflow &&
-		bytes.Equal(a.Local, b.Local) && d.atlas.isClean(a.Overflow)
+		bytes.Equal(a.Local, b.Local) && d.pageMap.isClean(a.Overflow)
 }
 
 // compareRows emits the change, if any, of the row that comes first. It returns -1 if only the old tree has that, and 1 if only the new.
@@ -233,7 +235,7 @@ func (d *Differ) compareRows(t *Object, emit func(*Event) error) (order int, err
 		err = d.before.read(&d.was, t.layout, nil)
 	}
 	if order >= 0 && err == nil {
-		err = d.after.read(&d.is, t.layout, d.atlas.link)
+		err = d.after.read(&d.is, t.layout, d.pageMap.link)
 	}
 	if err != nil {
 		return 0, err

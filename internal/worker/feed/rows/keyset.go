@@ -32,7 +32,7 @@ func (d *Differ) collectKeys(t *Object, meter Meter) (keySet, error) {
 		return nil, nil
 	}
 	keys := keySet{}
-	err := d.is.start(&d.next, t.root, false, d.atlas.isShared)
+	err := d.is.start(&d.next, t.root, false, d.pageMap.isShared)
 	for ; err == nil && d.is.page != 0; err = d.is.advance() {
 		var r row
 		if err := r.read(&d.is, t.layout, nil); err != nil {

@@ -49,8 +49,8 @@ const (
 	maxRequestIDs = 16 // of the events that are counted as one
 )
 
-// shelves is how many names the workers' files of one hour are spread over.
-const shelves = 32
+// shards is how many names the workers' files of one hour are spread over.
+const shards = 32
 
 // HourLayout spells an hour, in UTC.
 const HourLayout = "2006010215"
@@ -61,8 +61,8 @@ func hourPrefix(t time.Time) string { return storage.AuditPrefix + t.UTC().Forma
 // formerName is the one name that releases up to 0.3 had for an hour.
 func formerName(t time.Time) string { return storage.FormerAuditPrefix + t.UTC().Format(HourLayout) }
 
-func (l *Log) shelf(t time.Time) string {
-	return fmt.Sprint(hourPrefix(t), xxh3.HashString(l.Worker)%shelves)
+func (l *Log) shard(t time.Time) string {
+	return fmt.Sprint(hourPrefix(t), xxh3.HashString(l.Worker)%shards)
 }
 
 // Config is what a Log needs.
@@ -79,15 +79,15 @@ type Log struct {
 	Config
 	wake   chan struct{}
 	headed string // the last name whose head was published
-	file   diaryWriter
+	file   backlogFileWriter
 
-	mu      sync.Mutex
-	diary   diary
-	unsent  []batch // oldest first
-	sealed  bool    // the diary may have some of those as pending
-	pending tallies
-	running tallies     // the calls under way, as they will be recorded if this process doesn't see their end
-	classes map[int]int // how many are pending, by the class's limit
+	mu          sync.Mutex
+	backlogFile backlogFile
+	unsent      []batch // oldest first
+	sealed      bool    // the backlog file may have some of those as pending
+	pending     tallies
+	running     tallies     // the calls under way, as they will be recorded if this process doesn't see their end
+	classes     map[int]int // how many are pending, by the class's limit
 }
 
 // A batch is one file's events. A write that fails may have been stored, so it is tried again under the same name.
@@ -95,7 +95,7 @@ type batch struct {
 	Hour    time.Time `json:"hour"`
 	Name    string    `json:"name"`
 	Content []byte    `json:"content"`
-	Shelf   string    `json:"shelf,omitempty"` // the name that it goes beneath. Release 0.3 left that out
+	Shard   string    `json:"shelf,omitempty"` // the name that it goes beneath. Release 0.3 left that out
 }
 
 type tally struct {
@@ -143,9 +143,9 @@ func (ts tallies) event(e api.AuditEvent) api.AuditEvent {
 func New(config Config) *Log {
 	l := &Log{
 		Config: config, wake: make(chan struct{}, 1), pending: tallies{}, running: tallies{}, classes: map[int]int{},
-		file: newDiaryWriter(config.Dir), diary: diary{outdated: true, urgent: make(chan struct{}, 1)},
+		file: newBacklogFileWriter(config.Dir), backlogFile: backlogFile{outdated: true, urgent: make(chan struct{}, 1)},
 	}
-	if err := l.loadDiary(); err != nil {
+	if err := l.loadBacklogFile(); err != nil {
 		l.Logger.Warn("audit events from before this start may be lost", "error", err)
 	}
 	return l
@@ -262,7 +262,7 @@ func (l *Log) Run(ctx context.Context) {
 		}
 	}
 	stored := l.flush(context.WithoutCancel(ctx), stopWait)
-	switch err := l.awaitDiary(storeWait); {
+	switch err := l.awaitBacklogFile(storeWait); {
 	case stored:
 	case err != nil:
 		l.Logger.Error("audit events are lost, since neither storage nor the disk takes them", "error", err)
@@ -317,7 +317,7 @@ func (l *Log) batchesOf(taken tallies) (batches []batch) {
 		first, last := events[0].Time.Sub(hour)/time.Second, events[len(events)-1].Time.Sub(hour)/time.Second
 		text, _ := json.Marshal(file{format, events}) // package api's types always encode
 		content := slices.Clone(s2.Encode(nil, text)) // without the encoder's spare room
-		batches = append(batches, batch{hour, fmt.Sprintf(fileName, first, last, rand.Int64N(1e10)), content, l.shelf(hour)})
+		batches = append(batches, batch{hour, fmt.Sprintf(fileName, first, last, rand.Int64N(1e10)), content, l.shard(hour)})
 	}
 	return batches
 }
@@ -328,7 +328,7 @@ func (l *Log) storeUnsent(ctx context.Context, diskWait time.Duration) error {
 	l.sealed = false
 	l.mu.Unlock()
 	if sealed {
-		_ = l.awaitDiary(diskWait) // or else a start after a crash would store them again, under another name
+		_ = l.awaitBacklogFile(diskWait) // or else a start after a crash would store them again, under another name
 	}
 	for _, b := range batches { // which only this goroutine removes
 		if err := l.store(ctx, b); err != nil {
@@ -344,7 +344,7 @@ func (l *Log) storeUnsent(ctx context.Context, diskWait time.Duration) error {
 
 func (l *Log) store(ctx context.Context, b batch) error {
 	const n = 1 // the lease of every file, and of the head until the janitor comes
-	name := cmp.Or(b.Shelf, formerName(b.Hour))
+	name := cmp.Or(b.Shard, formerName(b.Hour))
 	if l.headed != name {
 		head := lease.Head{Version: lease.Version{Lease: n, Seq: 1}, Deleted: true, Content: lease.Content{SweepAt: b.Hour.Add(Retention).Unix()}}
 		if err := l.Storage.Publish(ctx, name, head, storage.Settling); err != nil { // another worker may have left it long ago

@@ -151,14 +151,14 @@ func TestWorkersFilesAreSpreadAndThoseOfAnEarlierReleaseAreStillReadOnce(t *test
 	start, l := r.now, r.logs[0]
 	l.Add(api.AuditEvent{Detail: "earlier"})
 	l.seal()
-	l.unsent[0].Shelf = "" // and that release stored it, but never heard so
+	l.unsent[0].Shard = "" // and that release stored it, but never heard so
 	if err := l.Storage.PutFile(t.Context(), ".audit.2027010610", 1, l.unsent[0].Name, l.unsent[0].Content); err != nil {
 		t.Fatal(err)
 	}
 	used := map[int]bool{slots.Of(formerName(start)): true}
 	for _, l := range r.logs {
 		l.Add(api.AuditEvent{Detail: "later"})
-		used[slots.Of(l.shelf(start))] = true
+		used[slots.Of(l.shard(start))] = true
 	}
 	if events := r.read(Query{Since: start}); len(events) != 4 || len(used) != 4 || !used[0] {
 		t.Errorf("read %v from the slots %v", events, used)

@@ -55,7 +55,7 @@ func (l *Log) Files(ctx context.Context, hour string) ([]api.StoredFile, error) 
 		return nil, err
 	}
 	names := []string{formerName(t)}
-	for page, err := range storage.Pages(ctx, l.Storage, storage.Query{Prefix: hourPrefix(t), Limit: shelves}) {
+	for page, err := range storage.Pages(ctx, l.Storage, storage.Query{Prefix: hourPrefix(t), Limit: shards}) {
 		if err != nil {
 			return nil, err
 		}

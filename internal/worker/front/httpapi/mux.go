@@ -40,11 +40,11 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 		}
 		asked := c.Offer.Replica
 		s.SQL.Start(ctx, c, func(reply *entry.Reply) {
-			var standing mux.Standing
+			var leaseInfo mux.LeaseInfo
 			if proxy != nil {
-				standing = s.standingOf(&reply.Answer, asked)
+				leaseInfo = s.leaseInfoOf(&reply.Answer, asked)
 			}
-			s.answer(slot, reply, standing)
+			s.answer(slot, reply, leaseInfo)
 		})
 	}
 	vouch := s.Vouch

@@ -34,13 +34,13 @@ func (s *Server) admitProxy(x *fasthttp.RequestCtx) (_ *call.Source, header stri
 	return nil, mux.HeaderProxy + ": " + string(code) + "\r\n"
 }
 
-// standingOf returns what a trusted proxy is told with an answer, if it has asked about that replica.
-func (s *Server) standingOf(a *call.Answer, asked lease.ReplicaID) mux.Standing {
-	standing := mux.Standing{Condition: a.Condition, Tenure: uint64(a.Tenure)}
+// leaseInfoOf returns what a trusted proxy is told with an answer, if it has asked about that replica.
+func (s *Server) leaseInfoOf(a *call.Answer, asked lease.ReplicaID) mux.LeaseInfo {
+	leaseInfo := mux.LeaseInfo{Condition: a.Condition, Tenure: uint64(a.Tenure)}
 	if len(a.Members) > 0 && !slices.ContainsFunc(a.Members, func(m lease.Member) bool { return m.Replica == asked }) {
 		for i, m := range a.Members[1:] {
-			standing.Standbys[i] = mux.Standby{URL: s.URLOf(m.Node), Replica: m.Replica}
+			leaseInfo.Standbys[i] = mux.Standby{URL: s.URLOf(m.Node), Replica: m.Replica}
 		}
 	}
-	return standing
+	return leaseInfo
 }

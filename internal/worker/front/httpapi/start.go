@@ -16,7 +16,7 @@ import (
 
 // start begins a plain request, or a WebSocket's. It never blocks.
 func (s *Server) start(ctx context.Context, from httpconn.Peer, in mux.Request[[]byte], to mux.Answerer) {
-	origin, done := entry.Origin{Addr: from.RemoteAddr(), Client: from}, func(reply *entry.Reply) { s.answer(to, reply, mux.Standing{}) }
+	origin, done := entry.Origin{Addr: from.RemoteAddr(), Client: from}, func(reply *entry.Reply) { s.answer(to, reply, mux.LeaseInfo{}) }
 	if len(in.Body) <= admit.FreeBody {
 		s.SQL.Start(ctx, callOf(in, origin), done)
 		return
@@ -44,8 +44,8 @@ func callOf(in mux.Request[[]byte], from entry.Origin) entry.Call {
 const _ = uint(mux.MaxCopied - entry.AnswerRoom)
 
 // answer never blocks.
-func (s *Server) answer(to mux.Answerer, a *entry.Reply, standing mux.Standing) {
-	out := mux.Answer{Status: http.StatusOK, Stamp: a.Clock, ID: a.ID(), Standing: standing}
+func (s *Server) answer(to mux.Answerer, a *entry.Reply, leaseInfo mux.LeaseInfo) {
+	out := mux.Answer{Status: http.StatusOK, Stamp: a.Clock, ID: a.ID(), LeaseInfo: leaseInfo}
 	if a.Route.Writer != "" {
 		out.TXID, out.Lease, out.Writer, out.WriterURL = uint64(a.TXID), uint64(a.Route.Lease), a.Route.Writer, s.URLOf(a.Route.Writer)
 	}

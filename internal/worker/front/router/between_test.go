@@ -12,11 +12,11 @@ import (
 
 // newLargeFleet has worker a reach all others through d.
 func newLargeFleet(t *testing.T) *fleet {
-	f, all := newFleet(t, onB, time.Minute), new(placement.GoBetweens)
+	f, all := newFleet(t, onB, time.Minute), new(placement.Relays)
 	for circle := range all {
 		all[circle] = []string{"d"}
 	}
-	f.routers["a"].goBetweens.Store(all)
+	f.routers["a"].relays.Store(all)
 	f.routers["a"].table.Learn("acme", onB)
 	return f
 }
@@ -41,7 +41,7 @@ func TestOnlySteadyTrafficConnectsTwoWorkersOfALargeFleet(t *testing.T) {
 	}
 }
 
-func TestARequestOutlivesItsGoBetween(t *testing.T) {
+func TestARequestOutlivesItsRelay(t *testing.T) {
 	for name, fail := range map[string]func(*fleet){
 		"dead":   func(f *fleet) { f.peers["d"].Close() },
 		"paused": func(f *fleet) { f.pause("d") },
@@ -61,7 +61,7 @@ func TestARequestOutlivesItsGoBetween(t *testing.T) {
 	}
 }
 
-func TestAGoBetweenLeavesAPausedWriterForItsSuccessor(t *testing.T) {
+func TestARelayLeavesAPausedWriterForItsSuccessor(t *testing.T) {
 	f := newLargeFleet(t)
 	f.on("b", func(ctx context.Context, _ *call.Request) (call.Answer, error) {
 		f.pause("b")
@@ -72,7 +72,7 @@ func TestAGoBetweenLeavesAPausedWriterForItsSuccessor(t *testing.T) {
 	sameKey(t, f.expect(t, "c"))
 }
 
-func TestAGoBetweenPassesARefusalBack(t *testing.T) {
+func TestARelayPassesARefusalBack(t *testing.T) {
 	f := newLargeFleet(t)
 	f.on("b", refuse(api.Overloaded))
 	_, err := f.routers["a"].Serve(t.Context(), request())

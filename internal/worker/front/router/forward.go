@@ -17,7 +17,7 @@ import (
 // A forwarded message starts with a [routing.Mode], or else with one of these.
 const (
 	locate routing.Mode = 0x80 + iota // only asks who writes the tenant
-	onward                            // is for a go-between: see [appendAttempt]
+	onward                            // is for a relay: see [appendAttempt]
 )
 
 // headerRoom holds the header of most requests and replies.

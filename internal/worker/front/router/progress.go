@@ -17,7 +17,7 @@ type attemptID struct {
 }
 
 // report never blocks.
-func (g *guest) report(ran time.Duration) {
+func (g *forwardedCall) report(ran time.Duration) {
 	g.Peers.Send(g.in.From, peer.Progress, g.req.Key.ID[:], wire.Int(wire.Bytes(nil, g.req.Tenant), ran))
 }
 

@@ -54,21 +54,21 @@ type Config struct {
 // A Router is a [call.Starter] for every tenant of the cluster. It is safe for concurrent use.
 type Router struct {
 	Config
-	table    routing.Table
-	minter   *receipt.Minter
-	slow     *slowlog.Log
-	journeys sync.Pool
-	watches  sync.Pool
-	guests   sync.Pool
-	held     atomic.Int64
-	crowd    *crowd
+	table          routing.Table
+	minter         *receipt.Minter
+	slow           *slowlog.Log
+	journeys       sync.Pool
+	watches        sync.Pool
+	forwardedCalls sync.Pool
+	held           atomic.Int64
+	crowd          *crowd
 
-	goBetweens atomic.Pointer[placement.GoBetweens] // nil in a small fleet
-	passes     atomic.Uint64                        // attempts that were given to those
+	relays atomic.Pointer[placement.Relays] // nil in a small fleet
+	passes atomic.Uint64                    // attempts that were given to those
 
 	slowAttempts sync.Map // of *watch, by attemptID
 
-	forwards, relays, resends prometheus.Counter
+	forwards, relayed, resends prometheus.Counter
 }
 
 // New returns a router with no homes.
@@ -86,10 +86,10 @@ func New(cfg Config) *Router {
 		crowd:    newCrowd(),
 		minter:   receipt.NewMinter(),
 		forwards: counter("paddock_router_forwards_total", "Attempts sent to another worker."),
-		relays:   counter("paddock_router_relays_total", "Attempts passed on for a worker that can't reach the writer, or has yet to connect to it."),
+		relayed:  counter("paddock_router_relays_total", "Attempts passed on for a worker that can't reach the writer, or has yet to connect to it."),
 		resends:  counter("paddock_router_resends_total", "Attempts made after one whose outcome is unknown."),
 	}
-	r.table.GoBetween = r.goBetween
+	r.table.Relay = r.relay
 	r.SetHomes(nil)
 	held := func() float64 { return float64(r.held.Load()) }
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
@@ -115,7 +115,7 @@ func (r *Router) Home(name string) string {
 
 // SetHomes gives the workers that may open cold tenants: those that are up and not draining.
 func (r *Router) SetHomes(workers []placement.Worker) {
-	r.goBetweens.Store(placement.NewGoBetweens(r.table.Self, r.table.SetHomes(workers)))
+	r.relays.Store(placement.NewRelays(r.table.Self, r.table.SetHomes(workers)))
 }
 
 // SetSlow gives the workers that are out of service for being slow.

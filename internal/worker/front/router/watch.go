@@ -25,10 +25,10 @@ func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Reque
 	w.atHome = a.Route.Writer == "" || a.Target != ""
 	w.decider = r.table.NewWatch(a, req, r.Peers.Now())
 	w.timer.Reset(w.decider.FirstLook())
-	w.courier.start(a, req)
+	w.forwarder.start(a, req)
 }
 
-// end takes in what the courier has brought.
+// end takes in what the forwarder has brought.
 func (w *watch) end(answer call.Answer, err error) {
 	done := w.done
 	if w.timer.Stop() && answer.Rest == nil {
@@ -41,7 +41,7 @@ func (w *watch) end(answer call.Answer, err error) {
 
 // endLate is end for a watch that has begun to look, or must outlast the attempt.
 func (w *watch) endLate(answer call.Answer, err error) (call.Answer, error) {
-	w.courier.req.Ran = time.Duration(w.ran.Load())
+	w.forwarder.req.Ran = time.Duration(w.ran.Load())
 	if w.over.CompareAndSwap(false, true) {
 		if err != nil && !w.atHome && w.table.Peers.KnownLate(w.node) { // the transport fails all its calls to a silent worker at once
 			w.cancel()
@@ -60,10 +60,10 @@ func (w *watch) endLate(answer call.Answer, err error) (call.Answer, error) {
 // then used again with its context and timer. So the caller's context counts only once the attempt is slow.
 type watch struct {
 	*Router
-	ctx     context.Context
-	cancel  context.CancelFunc
-	timer   *time.Timer
-	courier *courier
+	ctx       context.Context
+	cancel    context.CancelFunc
+	timer     *time.Timer
+	forwarder *forwarder
 
 	done      func(call.Answer, error)
 	caller    context.Context
@@ -86,7 +86,7 @@ func (r *Router) newWatch() *watch {
 	}
 	w := &watch{Router: r}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
-	w.courier = newCourier(w)
+	w.forwarder = newForwarder(w)
 	w.timer = time.AfterFunc(time.Hour, w.run)
 	return w
 }
@@ -102,7 +102,7 @@ func (w *watch) Reserve(ctx context.Context, bytes int) error {
 
 func (w *watch) run() {
 	defer context.AfterFunc(w.caller, w.cancel)()
-	context.AfterFunc(w.ctx, w.courier.wake)
+	context.AfterFunc(w.ctx, w.forwarder.wake)
 	id := attemptID{w.node, w.tenant, w.key}
 	w.slowAttempts.Store(id, w)
 	defer w.slowAttempts.CompareAndDelete(id, w)

@@ -47,7 +47,7 @@ type diskCache struct {
 	file    *os.File
 	entries *os.File // see diskindex.go
 	limit   int      // slots
-	detour  detour
+	bypass  bypass
 
 	writing  sync.Mutex   // the kernel takes one write to a file at a time, and its waiters would spin
 	unsynced atomic.Int64 // chunks
@@ -96,14 +96,14 @@ func (c *diskCache) read(key fileKey, at extent, dst []byte) bool {
 	}
 	for offset := at.start; offset < at.end; {
 		slot, ok := c.find(key, offset, at.end)
-		if !ok || c.detour.on.Load() {
+		if !ok || c.bypass.on.Load() {
 			return false
 		}
 		next, began := min(chunkStart(offset)+chunkSize, at.end), time.Now()
 		if _, err := rawfile.ReadAt(c.file, dst[offset-at.start:next-at.start], int64(slot)*chunkSize+int64(offset%chunkSize)); err != nil {
 			return false
 		}
-		c.detour.noteChunk(began)
+		c.bypass.noteChunk(began)
 		offset = next
 	}
 	return true
@@ -125,7 +125,7 @@ func (c *diskCache) missing(key fileKey, at extent) extent {
 // A write that hangs is left behind, with its slots and a copy of its data.
 func (c *diskCache) write(key fileKey, offset uint32, data []byte) {
 	for part := range slices.Chunk(data, writeChunks*chunkSize) {
-		if c.detour.on.Load() || room.Local().Hung() {
+		if c.bypass.on.Load() || room.Local().Hung() {
 			return
 		}
 		own, at := buffer.Get(len(part)), offset

@@ -61,11 +61,11 @@ func TestAReadOfManyChunksLeavesAVerySlowDiskAfterTwo(t *testing.T) {
 			defer fault.Set(fault.Plan{})
 			began := time.Now()
 			served := c.read(fileKey{}, extent{0, uint32(len(data))}, data)
-			if waited := int(time.Since(began) / want.delay); served != want.served || waited != want.waited || c.detour.on.Load() == served {
-				t.Errorf("%s: served: %t, after %d chunks. The detour is on: %t", name, served, waited, c.detour.on.Load())
+			if waited := int(time.Since(began) / want.delay); served != want.served || waited != want.waited || c.bypass.on.Load() == served {
+				t.Errorf("%s: served: %t, after %d chunks. The detour is on: %t", name, served, waited, c.bypass.on.Load())
 			}
 			fault.Set(fault.Plan{})
-			time.Sleep(detourFor + time.Millisecond)
+			time.Sleep(bypassFor + time.Millisecond)
 			if !c.read(fileKey{}, extent{0, uint32(len(data))}, data) {
 				t.Errorf("%s: the cache doesn't serve again", name)
 			}

@@ -54,7 +54,7 @@ func (f *Files) read(ctx context.Context, id FileID, at, around extent, accept f
 	if f.passes(id) {
 		return f.fetchFor(ctx, id, at, f.passing.widen(id, at, around), accept)
 	}
-	if f.store.disk.detour.on.Load() {
+	if f.store.disk.bypass.on.Load() {
 		around = at // nothing more would be kept
 	}
 	wanted := widen(at, around)
@@ -90,8 +90,8 @@ func (f *Files) readCached(id FileID, at extent, accept func([]byte) error) bool
 	if f.passes(id) {
 		return f.passing.read(id, at, accept)
 	}
-	detour := &f.store.disk.detour
-	if detour.on.Load() {
+	bypass := &f.store.disk.bypass
+	if bypass.on.Load() {
 		return false
 	}
 	buf := buffer.Get(at.len())
@@ -100,7 +100,7 @@ func (f *Files) readCached(id FileID, at extent, accept func([]byte) error) bool
 	if !f.store.disk.read(f.key(id), at, *buf) {
 		return false
 	}
-	detour.note(began, time.Since(began)/time.Duration(1+at.len()/chunkSize), &f.store.latency)
+	bypass.note(began, time.Since(began)/time.Duration(1+at.len()/chunkSize), &f.store.latency)
 	if accept(*buf) != nil {
 		f.store.damaged.Inc()
 		f.forget(id, at)

@@ -19,7 +19,7 @@ type confirmer struct {
 	roll, known uint64 // its roll, and how many of that one's closed replicas have been heard of
 	due         urgency
 	attached    bool          // a replica, since the last review
-	pleas       []plea        // by rising round
+	roundWaits  []roundWait   // by rising round
 	lateUntil   time.Duration // it has held up a read under a full head, and answered no round since
 }
 
@@ -32,15 +32,15 @@ const (
 	atOnce
 )
 
-// A plea is a tenure's wait for a round, which would confirm its reads up to the one with that number.
-type plea struct {
+// A roundWait is a tenure's wait for a round, which would confirm its reads up to the one with that number.
+type roundWait struct {
 	tenure      *Tenure
 	stream      *stream
 	read, round uint64
 }
 
 // stands says whether the answer would still be of use.
-func (p plea) stands() bool {
+func (p roundWait) stands() bool {
 	t := p.tenure
 	return p.read > t.confirmed && t.own != nil && slices.Contains(t.standbys, p.stream)
 }
@@ -79,7 +79,7 @@ func (t *Tenure) askStandbys() {
 			continue
 		}
 		if s.pleaded < t.asked {
-			s.pleaded, c.pleas = t.asked, append(c.pleas, plea{t, s, t.asked, c.asked + 1})
+			s.pleaded, c.roundWaits = t.asked, append(c.roundWaits, roundWait{t, s, t.asked, c.asked + 1})
 		}
 		if s == relied || !prompt {
 			t.node.want(c, atOnce)
@@ -125,16 +125,16 @@ func (n *Node) onConfirmed(from string, m *Message) {
 	c.known, c.lateUntil = max(c.known, m.Known+uint64(len(m.Closed))), 0
 
 	answered := 0
-	for ; answered < len(c.pleas) && (c.pleas[answered].round <= m.Round || fault.Off(fault.R1Round)); answered++ {
-		if p := c.pleas[answered]; p.stands() {
+	for ; answered < len(c.roundWaits) && (c.roundWaits[answered].round <= m.Round || fault.Off(fault.R1Round)); answered++ {
+		if p := c.roundWaits[answered]; p.stands() {
 			p.settle(m.Roll)
 		}
 	}
-	c.pleas = slices.Delete(c.pleas, 0, answered)
+	c.roundWaits = slices.Delete(c.roundWaits, 0, answered)
 }
 
-// settle takes the roll that the plea's round was answered from.
-func (p plea) settle(roll uint64) {
+// settle takes the roll that the awaited round was answered from.
+func (p roundWait) settle(roll uint64) {
 	t := p.tenure
 	if p.stream.roll != roll && !fault.Off(fault.R1Roll) {
 		t.lose(p.stream)
@@ -147,10 +147,10 @@ func (p plea) settle(roll uint64) {
 	}
 }
 
-// reviewConfirmers bounds what either side keeps: the pleas to a standby that is silent, and the roll of one that no read asks.
+// reviewConfirmers bounds what either side keeps: the waits for a standby that is silent, and the roll of one that no read asks.
 func (n *Node) reviewConfirmers() {
 	for _, c := range n.confirmers {
-		c.pleas = slices.DeleteFunc(c.pleas, func(p plea) bool { return !p.stands() })
+		c.roundWaits = slices.DeleteFunc(c.roundWaits, func(p roundWait) bool { return !p.stands() })
 		if c.attached {
 			c.attached = false
 			n.want(c, withCompany)

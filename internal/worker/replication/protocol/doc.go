@@ -7,5 +7,5 @@
 // same effects, which is what lets the simulation replay a seed.
 //
 // Time decides only when a takeover starts (liveness.go, schedule.go). Safety rests on lease numbers
-// and replica ids alone (standby.go, takeover.go, lineup.go, tenure.go).
+// and replica ids alone (standby.go, takeover.go, leasestate.go, tenure.go).
 package protocol

@@ -53,7 +53,7 @@ type Node struct {
 
 	locating map[string][]func(lease.Route, error) // by tenant, while its head is being read
 
-	log      logbook
+	log      sharedLog
 	ids      minter
 	fleet    fleet
 	schedule schedule
@@ -92,10 +92,10 @@ func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 	n.filling.late = map[string]time.Duration{}
 	n.rolls = map[partner]*roll{}
 	n.locating = map[string][]func(lease.Route, error){}
-	n.log = logbook{disk: env.Disk, limit: Offset(cfg.LogLimit), end: logEnd, synced: logEnd, oldest: logEnd}
+	n.log = sharedLog{disk: env.Disk, limit: Offset(cfg.LogLimit), end: logEnd, synced: logEnd, oldest: logEnd}
 	n.copying.window = usualCopyWindow
 	n.run = cfg.Rand.Uint64() | 1
-	n.log.Lineage = found.inquest.Resume(n.run)
+	n.log.Lineage = found.logCheck.Resume(n.run)
 	for _, f := range found.replicas() {
 		n.add(f.tenant, f.replica)
 		n.log.oldest = min(n.log.oldest, f.replica.oldest())
@@ -109,7 +109,7 @@ func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 	}
 	n.ids = newMinter(&n.log, cfg.Rand, earlier)
 	for _, r := range n.replicas {
-		if r.whole && found.inquest.Proves(r.start) { // the proof must outlast the witness
+		if r.whole && found.logCheck.Proves(r.start) { // the proof must outlast the witness
 			n.log.mark(r)
 		}
 	}

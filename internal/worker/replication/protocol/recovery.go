@@ -17,7 +17,7 @@ import (
 // appears twice. Entries that are missing from the log's end only shorten a replica, as a power cut would.
 // Damage is different: a replica that it may have shortened says so (T2).
 type Recovery struct {
-	inquest olddisk.Inquest
+	logCheck olddisk.LogCheck
 
 	records map[lease.Pos]foundRecord
 	byID    map[lease.ReplicaID]*foundReplica
@@ -31,7 +31,7 @@ type Recovery struct {
 
 // NewRecovery returns one that holds the log to the witness of the worker's last start (P2).
 func NewRecovery(witness olddisk.Position) *Recovery {
-	return &Recovery{inquest: olddisk.Inquest{Witness: witness}}
+	return &Recovery{logCheck: olddisk.LogCheck{Witness: witness}}
 }
 
 // unknownEnd is what a replica owes if its last entry comes before damage.
@@ -53,22 +53,22 @@ type foundReplica struct {
 // Damage says that entries are missing before the next, though they had been on disk.
 func (c *Recovery) Damage() {
 	c.damages, c.doubted = c.damages+1, len(c.series)
-	c.inquest.Damage()
+	c.logCheck.Damage()
 }
 
 // Add takes the log's next entry.
 func (c *Recovery) Add(ref Ref, entry []byte) error {
 	r := wire.NewReader(entry)
 	if kind := r.Byte(); kind == seriesEntry {
-		if !c.inquest.Proves(c.inquest.Witness.Start) { // a start that crashes must leave the next the same proof
+		if !c.logCheck.Proves(c.logCheck.Witness.Start) { // a start that crashes must leave the next the same proof
 			c.seriesAt = ref.Offset
 		}
 		c.series = append(c.series, olddisk.ReadSeries(r))
-		c.inquest.Lineage(olddisk.ReadLineage(r))
+		c.logCheck.Lineage(olddisk.ReadLineage(r))
 	} else {
 		c.addToReplica(ref, kind, r)
 	}
-	c.inquest.Reach(uint64(ref.End()))
+	c.logCheck.Reach(uint64(ref.End()))
 	if err := r.Close(); err != nil {
 		return fmt.Errorf("log entry at offset %d: %w", ref.Offset, err)
 	}
@@ -80,7 +80,7 @@ func (c *Recovery) addToReplica(ref Ref, kind byte, r *wire.Reader) {
 		c.records, c.byID = map[lease.Pos]foundRecord{}, map[lease.ReplicaID]*foundReplica{}
 	}
 	id := lease.ReplicaID(r.Fixed())
-	c.inquest.Replica(id)
+	c.logCheck.Replica(id)
 	f := c.byID[id]
 	if f == nil {
 		f = &foundReplica{replica: &replica{id: id, state: restarted}, series: len(c.series)}
@@ -148,7 +148,7 @@ func (c *Recovery) replicas() (found []*foundReplica) {
 		if f.damages < c.damages && !r.whole { // a mark that says whole has the replica's end for good
 			r.owes = unknownEnd
 		}
-		r.whole = (r.whole || c.inquest.Proves(r.start)) && !r.short()
+		r.whole = (r.whole || c.logCheck.Proves(r.start)) && !r.short()
 		found = append(found, f)
 	}
 	return found

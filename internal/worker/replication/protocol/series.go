@@ -25,7 +25,7 @@ const (
 // A minter makes replica ids. Each series is named by its first id, which is random, so an old disk
 // can't bring an id back.
 type minter struct {
-	log     *logbook
+	log     *sharedLog
 	rand    *rand.Rand
 	earlier olddisk.Series // the series that earlier starts ended with
 
@@ -36,7 +36,7 @@ type minter struct {
 }
 
 // newMinter uses its first series at once, so the log must be synced before the first id.
-func newMinter(log *logbook, random *rand.Rand, earlier []lease.ReplicaID) minter {
+func newMinter(log *sharedLog, random *rand.Rand, earlier []lease.ReplicaID) minter {
 	m := minter{log: log, rand: random, earlier: earlier[max(len(earlier)-maxSeries, 0):], renewAt: seriesLife}
 	m.current = m.draw()
 	m.next = m.current
@@ -64,7 +64,7 @@ func (m *minter) write() {
 	m.log.writeSeries(slices.Compact(slices.Concat(m.earlier, olddisk.Series{m.current, m.next})))
 }
 
-func (l *logbook) writeSeries(all olddisk.Series) {
+func (l *sharedLog) writeSeries(all olddisk.Series) {
 	l.series = l.writeUnhurried(l.Append(all.Append([]byte{seriesEntry})), nil).Offset
 }
 

@@ -14,7 +14,7 @@ import (
 const resendInterval = timing.Silence / 5
 
 // A takeover is one attempt to become a tenant's writer. The same steps serve a cold open, a
-// failover, a move and the replacement of a standby. T4 and T5 are in lineup.go.
+// failover, a move and the replacement of a standby. T4 and T5 are in leasestate.go.
 type takeover struct {
 	node   *Node
 	tenant *tenant
@@ -299,7 +299,7 @@ func (k *takeover) fetch() {
 // open starts the tenure. The host may load the tenant and run requests while T4 and T5 go on.
 func (k *takeover) open() {
 	n := k.node
-	t := &Tenure{node: n, tenant: k.tenant, first: k.lease, inherited: !k.head.Cold(), lineup: lineup{head: k.head, floor: k.chosen.TXID}}
+	t := &Tenure{node: n, tenant: k.tenant, first: k.lease, inherited: !k.head.Cold(), leaseState: leaseState{head: k.head, floor: k.chosen.TXID}}
 	if k.unclaimed {
 		t.reopens = k.head.Version
 	}

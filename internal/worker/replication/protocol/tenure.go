@@ -25,7 +25,7 @@ type Tenure struct {
 	tenant *tenant
 	first  lease.Number // the first of its leases
 	own    *replica     // its replica under the current lease; nil once it has stopped
-	lineup
+	leaseState
 
 	inherited bool          // the tenant was open when it began
 	reopens   lease.Version // of the cold head that its first is conditional on, if any (T7)

@@ -42,8 +42,8 @@ type Table struct {
 	Routes *hint.Cache[string, lease.Route]
 	Hold   time.Duration     // how long a request may wait in all
 	Random func(int64) int64 // like rand.Int64N
-	// GoBetween, if set, returns a worker that should pass an attempt on to node, or "" if it should go straight there.
-	GoBetween func(node string) string
+	// Relay, if set, returns a worker that should pass an attempt on to node, or "" if it should go straight there.
+	Relay func(node string) string
 
 	homes    atomic.Pointer[placement.Homes]
 	slow     atomic.Pointer[[]string]

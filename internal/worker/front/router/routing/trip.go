@@ -46,14 +46,14 @@ type Trip struct {
 	relaying  bool   // a writer was out of reach, so whoever is asked may pass the request on
 	restamped bool
 	detoured  bool // see [Trip.detour]
-	passed    bool // the last attempt went through a go-between
+	passed    bool // the last attempt went through a relay
 	straight  bool // one that did may have failed for that reason, so no other does
 }
 
 // An Attempt is one sending of a request.
 type Attempt struct {
 	Node     string
-	Target   string // if set, Node is only a go-between, and makes the attempt at this worker
+	Target   string // if set, Node is only a relay, and makes the attempt at this worker
 	Mode     Mode
 	Route    lease.Route // as far as it is known
 	Deadline time.Duration
@@ -90,18 +90,18 @@ func (t *Trip) Next(now time.Duration) Step {
 		t.req.Seen = t.route.Lease
 	}
 	a := Attempt{Node: t.asking, Mode: t.mode(t.asking), Route: t.route, Deadline: t.deadline, again: t.asking == t.unheard}
-	if via := t.goBetween(); via != "" {
+	if via := t.relay(); via != "" {
 		a.Node, a.Target = via, t.asking
 	}
 	t.passed = a.Target != ""
 	return Step{Attempt: a}
 }
 
-func (t *Trip) goBetween() string {
-	if t.table.GoBetween == nil || t.asking == t.table.Self || t.straight || t.relaying || !t.req.Op.Pipeline() || len(t.req.Body) > smallBody {
+func (t *Trip) relay() string {
+	if t.table.Relay == nil || t.asking == t.table.Self || t.straight || t.relaying || !t.req.Op.Pipeline() || len(t.req.Body) > smallBody {
 		return ""
 	}
-	return t.table.GoBetween(t.asking)
+	return t.table.Relay(t.asking)
 }
 
 func (t *Trip) endRound() Step {

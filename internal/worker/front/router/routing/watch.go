@@ -31,7 +31,7 @@ type Watch struct {
 	deadline     time.Duration
 	needsLease   bool // node can't answer once another writes the tenant, and can't tell if it is cut off
 	standsIn     bool // node is asked because the route's writer hasn't answered
-	passes       bool // node is a go-between, which keeps a watch of its own
+	passes       bool // node is a relay, which keeps a watch of its own
 	again        bool // see [Attempt]
 	smallSQL     bool
 

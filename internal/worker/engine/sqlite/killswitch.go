@@ -10,10 +10,10 @@ import (
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
-// A leash ends a call that SQLite can't interrupt, such as instr() on two huge strings, or compiling a
+// A killSwitch ends a call that SQLite can't interrupt, such as instr() on two huge strings, or compiling a
 // huge CASE, which may take days. Pulling it takes away the sandbox's memory, so the call's next access panics. That is
 // safe only while the goroutine is inside SQLite, where it holds no lock of anyone else's.
-type leash struct {
+type killSwitch struct {
 	state atomic.Int64 // counts steps into and out of SQLite, so odd is inside; negative while it is held or pulled
 
 	pulling sync.Mutex
@@ -28,14 +28,14 @@ const pulled = -1 << 62
 
 var errPulled = errors.New("the statement was ended in a call that can't be interrupted")
 
-// step asks the Watcher, and then runs s up to its next row, on the leash.
+// step asks the Watcher, and then runs s up to its next row, with the kill switch armed.
 func (c *Conn) step(s *core.Stmt) (more bool, err error) {
 	if err := c.tick(); err != nil {
 		return false, err
 	}
-	c.leash.state.Add(1)
+	c.killSwitch.state.Add(1)
 	more, err = s.Step()
-	c.leash.cross()
+	c.killSwitch.cross()
 	return more, err
 }
 
@@ -44,25 +44,25 @@ func (c *Conn) Wait(wait func() error) error {
 	if c.cause != nil { // SQLite has yet to notice
 		return c.cause
 	}
-	defer c.leash.tighten(c.leash.slacken())
+	defer c.killSwitch.tighten(c.killSwitch.slacken())
 	return c.abort(wait())
 }
 
-// leashed makes any other call that may take long.
-func (c *Conn) leashed(call func() error) error {
-	c.leash.state.Add(1)
+// killable makes any other call that may take long.
+func (c *Conn) killable(call func() error) error {
+	c.killSwitch.state.Add(1)
 	err := call()
-	c.leash.cross()
+	c.killSwitch.cross()
 	return err
 }
 
-// prepareLeashed is [core.Conn.Prepare], on the leash.
-func (c *Conn) prepareLeashed(sql []byte) (s *core.Stmt, rest int, err error) {
+// prepareKillable is [core.Conn.Prepare], with the kill switch armed.
+func (c *Conn) prepareKillable(sql []byte) (s *core.Stmt, rest int, err error) {
 	return c.prepareBy(c.db.Prepare, sql)
 }
 
 func (c *Conn) prepareBy(prepare func([]byte) (*core.Stmt, int, error), sql []byte) (s *core.Stmt, rest int, err error) {
-	err = c.leashed(func() error {
+	err = c.killable(func() error {
 		s, rest, err = prepare(sql)
 		return err
 	})
@@ -70,7 +70,7 @@ func (c *Conn) prepareBy(prepare func([]byte) (*core.Stmt, int, error), sql []by
 }
 
 // cross steps into or out of SQLite.
-func (l *leash) cross() {
+func (l *killSwitch) cross() {
 	if l.state.Add(1) >= 0 {
 		return
 	}
@@ -82,7 +82,7 @@ func (l *leash) cross() {
 }
 
 // slacken steps out of SQLite for a callback, if it is inside. The caller passes the result to tighten.
-func (l *leash) slacken() (wasInside bool) {
+func (l *killSwitch) slacken() (wasInside bool) {
 	if state := l.state.Load(); state >= 0 && state&1 == 0 {
 		return false
 	}
@@ -90,15 +90,15 @@ func (l *leash) slacken() (wasInside bool) {
 	return true
 }
 
-func (l *leash) tighten(wasInside bool) {
+func (l *killSwitch) tighten(wasInside bool) {
 	if wasInside {
 		l.cross()
 	}
 }
 
-// unhook is called after a panic, and says why the leash was pulled, if it was. The sandbox then has its
-// memory back, and the leash can't be pulled again.
-func (l *leash) unhook() (why error) {
+// unhook is called after a panic, and says why the kill switch was pulled, if it was. The sandbox then has its
+// memory back, and the kill switch can't be pulled again.
+func (l *killSwitch) unhook() (why error) {
 	l.pulling.Lock()
 	defer l.pulling.Unlock()
 	if l.state.Swap(0) >= 0 {
@@ -109,8 +109,8 @@ func (l *leash) unhook() (why error) {
 	return why
 }
 
-// watch holds a connection that has stayed inside SQLite since the last call, and pulls the leash if there is a reason.
-func (l *leash) watch() {
+// watch holds a connection that has stayed inside SQLite since the last call, and pulls the kill switch if there is a reason.
+func (l *killSwitch) watch() {
 	l.pulling.Lock()
 	defer l.pulling.Unlock()
 	state, seen := l.state.Load(), l.seen
@@ -126,27 +126,27 @@ func (l *leash) watch() {
 	_ = unix.Mprotect(l.memory, unix.PROT_NONE) // at worst, the call runs to its end
 }
 
-func (l *leash) wasPulled() bool {
+func (l *killSwitch) wasPulled() bool {
 	l.pulling.Lock()
 	defer l.pulling.Unlock()
 	return l.used
 }
 
-// attachLeash finds the sandbox's memory, which never moves.
-func (c *Conn) attachLeash() {
-	c.leash.memory = c.db.AddressSpace()
-	c.leash.stuck = func() error {
+// attachKillSwitch finds the sandbox's memory, which never moves.
+func (c *Conn) attachKillSwitch() {
+	c.killSwitch.memory = c.db.AddressSpace()
+	c.killSwitch.stuck = func() error {
 		if c.on.Watcher == nil {
 			return nil
 		}
 		return c.on.Watcher.Stuck()
 	}
-	c.pool.leashes.Store(&c.leash, nil)
+	c.pool.killSwitches.Store(&c.killSwitch, nil)
 }
 
 // Open counts the connections, idle or not. It takes time in proportion.
 func (p *Pool) Open() (count int64) {
-	for range p.leashes.Range {
+	for range p.killSwitches.Range {
 		count++
 	}
 	return count
@@ -155,7 +155,7 @@ func (p *Pool) Open() (count int64) {
 // Watch tells the Watchers of the statements that have been in one call since the last Watch. Call it
 // about once a second.
 func (p *Pool) Watch() {
-	for l := range p.leashes.Range {
-		l.(*leash).watch()
+	for l := range p.killSwitches.Range {
+		l.(*killSwitch).watch()
 	}
 }

@@ -20,20 +20,20 @@ import (
 	"paddock/internal/base/parallel"
 )
 
-// The batches of format 1 name no shelf.
-const diaryFormat = 2
+// The batches of format 1 name no shard.
+const backlogFileFormat = 2
 
-// The diary is a file with all that storage doesn't have yet. It is pages of JSON in S2 streams, which have checksums:
+// The backlog file is a file with all that storage doesn't have yet. It is pages of JSON in S2 streams, which have checksums:
 // one with everything, and then some with what has changed. A batch may stay there after it is stored, since to store it
 // again changes nothing.
 const (
-	diaryFile = "audit"
-	// diaryWait bounds a call's wait for the disk. One that fails or hangs must not stop a revocation or a drain.
-	diaryWait = 400 * time.Millisecond
-	// diaryGap gathers the changes that nobody waits for.
-	diaryGap = 10 * time.Millisecond
-	// diarySlack is how far the file may grow beyond twice its first page.
-	diarySlack = 1 << 20
+	backlogFileFile = "audit"
+	// backlogFileWait bounds a call's wait for the disk. One that fails or hangs must not stop a revocation or a drain.
+	backlogFileWait = 400 * time.Millisecond
+	// backlogFileGap gathers the changes that nobody waits for.
+	backlogFileGap = 10 * time.Millisecond
+	// backlogFileSlack is how far the file may grow beyond twice its first page.
+	backlogFileSlack = 1 << 20
 )
 
 var errSlowDisk = errors.New("the disk doesn't answer")
@@ -58,8 +58,8 @@ type write struct {
 	err  error
 }
 
-// A diary is guarded by its log's lock.
-type diary struct {
+// A backlogFile is guarded by its log's lock.
+type backlogFile struct {
 	changed  map[entry]bool
 	outdated bool // so that the next write replaces the file
 	next     *write
@@ -71,7 +71,7 @@ type diary struct {
 
 // note has a tally's new count written.
 func (l *Log) note(e entry) {
-	if d := &l.diary; !d.outdated && len(d.changed) < maxCalls { // as there may be while the disk hangs
+	if d := &l.backlogFile; !d.outdated && len(d.changed) < maxCalls { // as there may be while the disk hangs
 		d.changed[e] = true
 		l.write()
 	} else {
@@ -80,19 +80,19 @@ func (l *Log) note(e entry) {
 }
 
 func (l *Log) rewrite() {
-	l.diary.changed, l.diary.outdated = nil, true
+	l.backlogFile.changed, l.backlogFile.outdated = nil, true
 	l.write()
 }
 
 // write returns the next one, which will have all changes so far.
 func (l *Log) write() *write {
-	d := &l.diary
+	d := &l.backlogFile
 	if !d.due {
 		d.due, d.next = true, &write{done: make(chan struct{})}
 	}
 	if !d.writing {
 		d.writing = true
-		go l.writeDiary()
+		go l.writeBacklogFile()
 	}
 	return d.next
 }
@@ -103,17 +103,17 @@ func (l *Log) Sync() {
 		return
 	}
 	l.mu.Lock()
-	stuck := l.diary.stuck
+	stuck := l.backlogFile.stuck
 	l.mu.Unlock()
 	if !stuck {
-		_ = l.awaitDiary(diaryWait) // the writer logs a failure
+		_ = l.awaitBacklogFile(backlogFileWait) // the writer logs a failure
 	}
 }
 
-func (l *Log) awaitDiary(wait time.Duration) error {
+func (l *Log) awaitBacklogFile(wait time.Duration) error {
 	l.mu.Lock()
 	w := l.write()
-	parallel.Signal(l.diary.urgent)
+	parallel.Signal(l.backlogFile.urgent)
 	l.mu.Unlock()
 	select {
 	case <-w.done:
@@ -121,17 +121,17 @@ func (l *Log) awaitDiary(wait time.Duration) error {
 	case <-time.After(wait):
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.diary.stuck = l.diary.writing
+		l.backlogFile.stuck = l.backlogFile.writing
 		return errSlowDisk
 	}
 }
 
-// writeDiary runs for as long as a write is due.
-func (l *Log) writeDiary() {
-	for d, more := &l.diary, true; more; {
+// writeBacklogFile runs for as long as a write is due.
+func (l *Log) writeBacklogFile() {
+	for d, more := &l.backlogFile, true; more; {
 		select {
 		case <-d.urgent:
-		case <-time.After(diaryGap):
+		case <-time.After(backlogFileGap):
 		}
 		p, whole, w := l.nextPage()
 		if w.err = l.file.write(p, whole); w.err != nil && !l.file.failing {
@@ -151,8 +151,8 @@ func (l *Log) writeDiary() {
 func (l *Log) nextPage() (p page, whole bool, _ *write) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	d := &l.diary
-	if p.Format, whole = diaryFormat, d.outdated; whole {
+	d := &l.backlogFile
+	if p.Format, whole = backlogFileFormat, d.outdated; whole {
 		p.Batches, p.Pending, p.Running = l.unsent, l.pending.list(), l.running.list()
 	}
 	for e := range d.changed {
@@ -173,7 +173,7 @@ func (ts tallies) list() (events []api.AuditEvent) {
 	return events
 }
 
-type diaryWriter struct {
+type backlogFileWriter struct {
 	path    string
 	encoder *s2.Writer
 	exists  bool // as this start made it
@@ -181,14 +181,14 @@ type diaryWriter struct {
 	failing bool
 }
 
-func newDiaryWriter(dir string) diaryWriter {
+func newBacklogFileWriter(dir string) backlogFileWriter {
 	if dir == "" {
-		return diaryWriter{}
+		return backlogFileWriter{}
 	}
-	return diaryWriter{path: filepath.Join(dir, diaryFile), encoder: s2.NewWriter(nil, s2.WriterConcurrency(1), s2.WriterBlockSize(64<<10))}
+	return backlogFileWriter{path: filepath.Join(dir, backlogFileFile), encoder: s2.NewWriter(nil, s2.WriterConcurrency(1), s2.WriterBlockSize(64<<10))}
 }
 
-func (w *diaryWriter) write(p page, whole bool) error {
+func (w *backlogFileWriter) write(p page, whole bool) error {
 	if w.path == "" {
 		return nil
 	}
@@ -208,7 +208,7 @@ func (w *diaryWriter) write(p page, whole bool) error {
 		return err
 	}
 	if whole || !w.exists {
-		w.exists, w.room = true, content.Len()+diarySlack
+		w.exists, w.room = true, content.Len()+backlogFileSlack
 		err := fsutil.Replace(w.path, &content)
 		if err != nil {
 			_ = os.Remove(w.path) // it may have events as pending that are about to be stored
@@ -224,9 +224,9 @@ func (w *diaryWriter) write(p page, whole bool) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// loadDiary keeps the pages before one that is damaged, as the last may be after a crash.
-func (l *Log) loadDiary() error {
-	partial, _ := filepath.Glob(filepath.Join(l.Dir, diaryFile+".partial-*")) // a pattern that is malformed finds none
+// loadBacklogFile keeps the pages before one that is damaged, as the last may be after a crash.
+func (l *Log) loadBacklogFile() error {
+	partial, _ := filepath.Glob(filepath.Join(l.Dir, backlogFileFile+".partial-*")) // a pattern that is malformed finds none
 	for _, path := range partial {
 		_ = os.Remove(path) // it only takes up room
 	}
@@ -237,8 +237,8 @@ func (l *Log) loadDiary() error {
 	counted := map[entry]api.AuditEvent{}
 	for pages := json.NewDecoder(s2.NewReader(bytes.NewReader(content))); err == nil; {
 		var p page
-		if err = pages.Decode(&p); err == nil && p.Format != 1 && p.Format != diaryFormat {
-			err = fmt.Errorf("its format is %d, and not %d", p.Format, diaryFormat)
+		if err = pages.Decode(&p); err == nil && p.Format != 1 && p.Format != backlogFileFormat {
+			err = fmt.Errorf("its format is %d, and not %d", p.Format, backlogFileFormat)
 		}
 		if err == nil {
 			l.unsent = append(l.unsent, p.Batches...)

@@ -14,18 +14,18 @@ func TestAThousandWorkersReachEachOtherOverFewConnections(t *testing.T) {
 		fleet = append(fleet, Worker{Name: name, Domain: fmt.Sprintf("zone-%d/host-%d", i%3, i)})
 		zones[name], links[name] = i%3, map[string]bool{}
 	}
-	if NewGoBetweens(fleet[0].Name, NewHomes(fleet[:largeFleet])) != nil {
-		t.Error("a small fleet has go-betweens")
+	if NewRelays(fleet[0].Name, NewHomes(fleet[:largeFleet])) != nil {
+		t.Error("a small fleet has relays")
 	}
-	homes, all := NewHomes(fleet), map[string]*GoBetweens{}
+	homes, all := NewHomes(fleet), map[string]*Relays{}
 	for _, name := range homes.Names {
-		all[name] = NewGoBetweens(name, homes)
+		all[name] = NewRelays(name, homes)
 	}
 	for from, own := range all {
 		for _, next := range homes.Names {
 			if via := own.To(next); via != nil {
 				if zones[via[0]] != zones[from] || all[via[0]].To(next) != nil {
-					t.Fatalf("%s reaches %s through %s, which is in another zone or needs a go-between too", from, next, via[0])
+					t.Fatalf("%s reaches %s through %s, which is in another zone or needs a relay too", from, next, via[0])
 				}
 				next = via[0]
 			}

@@ -14,11 +14,11 @@ const (
 	slowReads = 4
 	// A chunk that takes stalledChunk counts as half of them. One alone may be a pause of the whole machine.
 	stalledChunk = 200 * time.Millisecond
-	detourFor    = 2 * time.Second
+	bypassFor    = 2 * time.Second
 )
 
-// A detour takes reads past the disk cache while its disk is far slower than storage.
-type detour struct {
+// A bypass takes reads past the disk cache while its disk is far slower than storage.
+type bypass struct {
 	slow atomic.Int32 // reads in a row
 	on   atomic.Bool
 
@@ -28,7 +28,7 @@ type detour struct {
 
 // note takes a read of the cache that has just ended, and its time for each chunk. Reads that overlap
 // count once: a machine that stands still for a moment delays all that are under way.
-func (d *detour) note(began time.Time, took time.Duration, storage *latency) {
+func (d *bypass) note(began time.Time, took time.Duration, storage *latency) {
 	if took < slowRead || took < slowFactor*storage.least() {
 		d.slow.Store(0)
 		return
@@ -37,13 +37,13 @@ func (d *detour) note(began time.Time, took time.Duration, storage *latency) {
 }
 
 // noteChunk takes the read of one chunk that has just ended. On a very slow disk a request can't wait for whole reads to be noted.
-func (d *detour) noteChunk(began time.Time) {
+func (d *bypass) noteChunk(began time.Time) {
 	if time.Since(began) >= stalledChunk {
 		d.count(began, slowReads/2)
 	}
 }
 
-func (d *detour) count(began time.Time, reads int32) {
+func (d *bypass) count(began time.Time, reads int32) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if began.Before(d.lastSlow) {
@@ -55,6 +55,6 @@ func (d *detour) count(began time.Time, reads int32) {
 	}
 	d.slow.Store(0)
 	if d.on.CompareAndSwap(false, true) {
-		time.AfterFunc(detourFor, func() { d.on.Store(false) })
+		time.AfterFunc(bypassFor, func() { d.on.Store(false) })
 	}
 }

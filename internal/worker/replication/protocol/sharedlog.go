@@ -32,8 +32,8 @@ const (
 	turnover = 15 * time.Minute
 )
 
-// A logbook keeps all replicas in the worker's one log, and the log within its limit.
-type logbook struct {
+// A sharedLog keeps all replicas in the worker's one log, and the log within its limit.
+type sharedLog struct {
 	disk  Disk
 	limit Offset
 	olddisk.Lineage
@@ -69,56 +69,56 @@ type unsynced struct {
 	offset  Offset
 }
 
-func (l *logbook) begin(kind byte, r *replica) []byte {
+func (l *sharedLog) begin(kind byte, r *replica) []byte {
 	return wire.Fixed(append(l.header[:0], kind), r.id)
 }
 
-func (l *logbook) write(header, payload []byte) Ref {
+func (l *sharedLog) write(header, payload []byte) Ref {
 	defer l.disk.Sync()
 	return l.writeUnhurried(header, payload)
 }
 
-// writeUnhurried leaves the entry for the fsync that the next write or [logbook.tick] asks for.
-func (l *logbook) writeUnhurried(header, payload []byte) Ref {
+// writeUnhurried leaves the entry for the fsync that the next write or [sharedLog.tick] asks for.
+func (l *sharedLog) writeUnhurried(header, payload []byte) Ref {
 	ref := l.disk.Write(header, payload)
 	l.header, l.end = header, ref.End()
 	return ref
 }
 
 // tick asks for an fsync of the unhurried entries, unless fsyncs come so often that they will soon share one.
-func (l *logbook) tick() {
+func (l *sharedLog) tick() {
 	if !l.busy {
 		l.disk.Sync()
 	}
 	l.busy = false
 }
 
-func (l *logbook) await(r *replica) {
+func (l *sharedLog) await(r *replica) {
 	if r.synced < r.last() {
 		l.unsynced = append(l.unsynced, unsynced{r, r.last(), l.end})
 	}
 }
 
 // mark writes down what the replica is and holds.
-func (l *logbook) mark(r *replica) {
+func (l *sharedLog) mark(r *replica) {
 	l.markUnhurried(r)
 	l.disk.Sync()
 }
 
-func (l *logbook) markUnhurried(r *replica) {
+func (l *sharedLog) markUnhurried(r *replica) {
 	b := appendPos(appendPos(wire.Uint(l.begin(markEntry, r), r.lease), r.base), r.end())
 	b = wire.Bytes(wire.Bytes(b, r.tenant.name), r.writer)
 	r.marked = l.writeUnhurried(wire.Bool(wire.Fixed(wire.Uint(b, r.owes), r.start), r.whole), nil)
 	l.await(r)
 }
 
-func (l *logbook) erase(r *replica) {
+func (l *sharedLog) erase(r *replica) {
 	r.erased = true
 	l.writeUnhurried(l.begin(eraseEntry, r), nil)
 }
 
 // take adds the next record to a replica.
-func (l *logbook) take(r *replica, payload []byte) {
+func (l *sharedLog) take(r *replica, payload []byte) {
 	if !r.unhurried {
 		defer l.disk.Sync()
 	}
@@ -153,7 +153,7 @@ func batch(records []record) (refs []Ref) {
 }
 
 // read is [Disk.Read] for the payloads of records. Anything may have happened by the time it calls done.
-func (l *logbook) read(refs []Ref, done func(payloads [][]byte)) {
+func (l *sharedLog) read(refs []Ref, done func(payloads [][]byte)) {
 	l.disk.Read(refs, func(entries [][]byte) {
 		for i, entry := range entries {
 			entries[i] = Payload(entry)
@@ -163,7 +163,7 @@ func (l *logbook) read(refs []Ref, done func(payloads [][]byte)) {
 }
 
 // sync notes the disk's progress, and returns the replicas that now have more on disk.
-func (l *logbook) sync(upTo Offset, now time.Duration) []*replica {
+func (l *sharedLog) sync(upTo Offset, now time.Duration) []*replica {
 	l.busy = l.busy || upTo > l.synced
 	l.synced, l.progressAt = max(l.synced, upTo), now
 	done := 0
@@ -183,7 +183,7 @@ func (l *logbook) sync(upTo Offset, now time.Duration) []*replica {
 	return l.touched
 }
 
-func (l *logbook) release() {
+func (l *sharedLog) release() {
 	if l.damageNoted > 0 && l.synced >= l.damageNoted {
 		l.damageNoted = 0
 		l.disk.Release(l.oldest)
@@ -196,23 +196,23 @@ func (l *logbook) release() {
 
 // hasRoom says whether the log may grow while it fills less than so many eighths of its limit.
 // Writers stop an eighth before standbys do, so that what was accepted can still commit.
-func (l *logbook) hasRoom(eighths Offset) bool {
+func (l *sharedLog) hasRoom(eighths Offset) bool {
 	return l.end-l.oldest < l.limit/8*eighths && l.end-l.synced < maxUnsynced/8*eighths
 }
 
 // working says whether the disk keeps up.
-func (l *logbook) working(now time.Duration) bool {
+func (l *sharedLog) working(now time.Duration) bool {
 	if l.synced >= l.end {
 		l.progressAt = now
 	}
 	return now-l.progressAt < timing.DiskStall
 }
 
-func (l *logbook) full() bool { return l.end-l.oldest >= l.limit }
+func (l *sharedLog) full() bool { return l.end-l.oldest >= l.limit }
 
 // reclaim frees the front of the log. It returns the replicas that hold it back and should be
 // checkpointed. Records that go on holding it back are rewritten at its end, if that frees enough.
-func (l *logbook) reclaim(replicas []*replica) (lagging []*replica) {
+func (l *sharedLog) reclaim(replicas []*replica) (lagging []*replica) {
 	if l.progressAt-l.turnedAt >= turnover {
 		l.stale, l.aging, l.turnedAt = l.aging, l.end, l.progressAt
 	}
@@ -247,7 +247,7 @@ func (l *logbook) reclaim(replicas []*replica) (lagging []*replica) {
 
 // moveBefore returns the offset before which entries should be rewritten now. A copy takes room until its original is
 // released. So a crowded log moves only a slice of its front at a time, whichever replicas that belongs to.
-func (l *logbook) moveBefore(live Offset) (before Offset) {
+func (l *sharedLog) moveBefore(live Offset) (before Offset) {
 	if live < l.limit/4 {
 		before = l.stale
 	}
@@ -262,13 +262,13 @@ func (l *logbook) moveBefore(live Offset) (before Offset) {
 
 // grace is up to a quarter of the limit, and the same on all of a tenant's members. Without it,
 // tenants that woke together would all be asked for a checkpoint in one review.
-func (l *logbook) grace(r *replica) Offset {
+func (l *sharedLog) grace(r *replica) Offset {
 	return Offset(xxh3.HashString(r.tenant.name)%256) * l.limit / 1024
 }
 
 // rewrite writes again, a batch at a time, those of a replica's records after a txid that lie before the offset, and its
 // mark. It leaves the rest for later if the disk falls behind.
-func (l *logbook) rewrite(r *replica, after lease.TXID, before Offset) {
+func (l *sharedLog) rewrite(r *replica, after lease.TXID, before Offset) {
 	after = max(after, r.base.TXID)
 	first := slices.IndexFunc(r.after(after), func(rec record) bool { return rec.ref.Offset < before })
 	r.rewriting = first >= 0 && l.end-l.synced < maxUnsynced/4

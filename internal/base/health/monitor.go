@@ -7,23 +7,23 @@ import (
 	"paddock/internal/base/timing"
 )
 
-// A Lookout answers questions from a table, and sends the probes that keep the answers fresh. The
+// A Monitor answers questions from a table, and sends the probes that keep the answers fresh. The
 // transport has one, and so has each simulated worker. No method blocks.
-type Lookout struct {
+type Monitor struct {
 	Table *Table
 	Clock func() time.Duration
 	Ping  func(node string) // asks the node for an answer at once, whatever the table's budget
 }
 
 // Probe asks a node for a sign of life, unless it gave one, or was asked, within gap.
-func (l Lookout) Probe(node string, gap time.Duration) {
+func (l Monitor) Probe(node string, gap time.Duration) {
 	if l.Table.Probe(node, gap, l.Clock()) {
 		l.Ping(node)
 	}
 }
 
 // Reachable is [Table.Reachable], unless the node's heartbeats have stopped. Asking about a node that isn't has it tried again.
-func (l Lookout) Reachable(node string) bool {
+func (l Monitor) Reachable(node string) bool {
 	if l.Table.worthAsking(node, l.Clock()) {
 		return true
 	}
@@ -33,24 +33,24 @@ func (l Lookout) Reachable(node string) bool {
 
 // Late says whether a node has left a probe unanswered for longer than a healthy one would, or says
 // that it can't do its job. Asking sends a probe.
-func (l Lookout) Late(node string) bool {
+func (l Monitor) Late(node string) bool {
 	l.Probe(node, timing.Probe/2)
 	return l.Table.Absent(node, timing.Probe, l.Clock())
 }
 
 // KnownLate is Late, but sends no first probe.
-func (l Lookout) KnownLate(node string) bool {
+func (l Monitor) KnownLate(node string) bool {
 	return l.Table.Absent(node, timing.Probe, l.Clock()) && l.Late(node)
 }
 
 // Congested is [Table.Congested].
-func (l Lookout) Congested() bool { return l.Table.Congested(l.Clock()) }
+func (l Monitor) Congested() bool { return l.Table.Congested(l.Clock()) }
 
 // Lagging says whether there is any [Table.Lag].
-func (l Lookout) Lagging() bool { return l.Table.Lag() > 0 }
+func (l Monitor) Lagging() bool { return l.Table.Lag() > 0 }
 
 // Together says whether two nodes may fail together, while this one goes on.
-func (l Lookout) Together(a, b string) bool {
+func (l Monitor) Together(a, b string) bool {
 	domainOf := l.Table.domainOf
 	self := domainOf(l.Table.self)
 	return placement.Branch(self, domainOf(a)) == placement.Branch(self, domainOf(b))

@@ -2,9 +2,9 @@ package rows
 
 import "slices"
 
-// An atlas knows where each page of a table lies, so that a diff can go straight to those that changed.
+// A pageMap knows where each page of a table lies, so that a diff can go straight to those that changed.
 // It is learnt from interior pages alone, and kept up from commit to commit.
-type atlas struct {
+type pageMap struct {
 	places []place // by page
 	marked []uint32
 	// chained says that every table's overflow pages have their parents too. To learn that takes a read of them all.
@@ -14,57 +14,57 @@ type atlas struct {
 type place struct {
 	tree   uint32 // the table whose b-tree has the page, or 0
 	parent uint32 // in that tree, or in its chain. For other pages it may be left over, which costs only a needless look
-	marks  mark
+	flags  pageFlag
 }
 
 // PageBytes is the memory that a differ holds for each of a database's pages.
 const PageBytes = 12
 
-// A mark lasts for one diff.
-type mark byte
+// A pageFlag lasts for one diff.
+type pageFlag byte
 
 const (
-	dirty  mark = 1 << iota // it, or a page beneath it, has changed
-	shared                  // it is in the same table before and after, and so is all beneath it
-	stray                   // it has changed, may be in a chain before and after, and its parent isn't known
+	dirty  pageFlag = 1 << iota // it, or a page beneath it, has changed
+	shared                      // it is in the same table before and after, and so is all beneath it
+	stray                       // it has changed, may be in a chain before and after, and its parent isn't known
 )
 
-func (a *atlas) fit(pages uint32) {
+func (a *pageMap) fit(pages uint32) {
 	if more := int(pages) + 1 - len(a.places); more > 0 {
 		a.places = slices.Grow(a.places, more)[:pages+1]
 	}
 }
 
-func (a *atlas) has(n uint32, m mark) bool { return a.places[n].marks&m != 0 }
-func (a *atlas) isShared(n uint32) bool    { return a.has(n, shared) }
-func (a *atlas) isClean(n uint32) bool     { return !a.has(n, dirty) }
-func (a *atlas) isStray(n uint32) bool     { return a.has(n, stray) }
+func (a *pageMap) has(n uint32, m pageFlag) bool { return a.places[n].flags&m != 0 }
+func (a *pageMap) isShared(n uint32) bool        { return a.has(n, shared) }
+func (a *pageMap) isClean(n uint32) bool         { return !a.has(n, dirty) }
+func (a *pageMap) isStray(n uint32) bool         { return a.has(n, stray) }
 
-func (a *atlas) mark(n uint32, m mark) {
-	if a.places[n].marks == 0 {
+func (a *pageMap) mark(n uint32, m pageFlag) {
+	if a.places[n].flags == 0 {
 		a.marked = append(a.marked, n)
 	}
-	a.places[n].marks |= m
+	a.places[n].flags |= m
 }
 
 // soil marks a page that has changed, and all above it.
-func (a *atlas) soil(n uint32) {
+func (a *pageMap) soil(n uint32) {
 	for ; n != 0 && a.isClean(n); n = a.places[n].parent {
 		a.mark(n, dirty)
 	}
 }
 
-func (a *atlas) link(n, parent uint32) {
+func (a *pageMap) link(n, parent uint32) {
 	a.places[n].parent = parent
-	a.places[n].marks &^= stray
+	a.places[n].flags &^= stray
 }
 
 // keptMarks is the longest list that stays for the next diff.
 const keptMarks = 4096
 
-func (a *atlas) unmark() {
+func (a *pageMap) unmark() {
 	for _, n := range a.marked {
-		a.places[n].marks = 0
+		a.places[n].flags = 0
 	}
 	if a.marked = a.marked[:0]; cap(a.marked) > keptMarks {
 		a.marked = nil
@@ -72,16 +72,16 @@ func (a *atlas) unmark() {
 }
 
 // assign gives the pages under a root to a tree, or with 0 to none. It leaves the shared ones where they are.
-func (a *atlas) assign(f *file, root, tree uint32) error {
+func (a *pageMap) assign(f *file, root, tree uint32) error {
 	return f.survey(root, func(n, parent uint32) bool {
 		p := &a.places[n]
 		p.tree, p.parent = tree, parent
-		return p.marks&shared == 0
+		return p.flags&shared == 0
 	})
 }
 
 // share marks the tops of the subtrees that a table has kept unchanged.
-func (a *atlas) share(next *file, root, tree uint32) error {
+func (a *pageMap) share(next *file, root, tree uint32) error {
 	return next.survey(root, func(n, _ uint32) bool {
 		if a.places[n].tree != tree || !a.isClean(n) {
 			return true
@@ -92,7 +92,7 @@ func (a *atlas) share(next *file, root, tree uint32) error {
 }
 
 // linkChains gives parents to the overflow pages of a table's rows.
-func (a *atlas) linkChains(f *file, t *Object, skips func(uint32) bool) error {
+func (a *pageMap) linkChains(f *file, t *Object, skips func(uint32) bool) error {
 	var c cursor
 	err := c.start(f, t.root, t.HasRowID(), skips)
 	for ; err == nil && c.page != 0; err = c.advance() {
@@ -108,7 +108,7 @@ func (a *atlas) linkChains(f *file, t *Object, skips func(uint32) bool) error {
 //
 // SQLite overwrites a long row in place if it can, which may leave its cell as it was. So each
 // such page must be traced to its row. Most are explained more cheaply than by reading every table.
-func (a *atlas) soilAll(old, next *file, changed []uint32, tables []*Object) error {
+func (a *pageMap) soilAll(old, next *file, changed []uint32, tables []*Object) error {
 	var strays []uint32
 	for _, n := range changed {
 		if a.places[n].tree != 0 || a.chained {

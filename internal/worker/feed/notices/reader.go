@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// readFor is about how long one poll reads sheets, so that the workers' news doesn't wait behind them.
+	// readFor is about how long one poll reads chunks, so that the workers' news doesn't wait behind them.
 	readFor = 100 * time.Millisecond
 	// storageWait is the longest that it waits for storage. After a failure, polls leave that alone for shunFor.
 	storageWait = 3 * time.Second
@@ -23,8 +23,8 @@ const (
 var errOtherCensus = api.Errorf(api.StartAfresh,
 	"the cursor is from another cluster, or from before this one was restored: start with no cursor, and drop the tenants that aren't named again")
 
-// A shelf reads the census for one worker's consumers.
-type shelf struct {
+// A censusReader reads the census for one worker's consumers.
+type censusReader struct {
 	Config
 	loads singleflight.Group
 
@@ -34,7 +34,7 @@ type shelf struct {
 }
 
 // registerFor returns a register that the cursor can go on in, and reads it anew unless it is as late as a stamp.
-func (s *shelf) registerFor(ctx context.Context, c *Cursor, published stamp) (*register, error) {
+func (s *censusReader) registerFor(ctx context.Context, c *Cursor, published stamp) (*register, error) {
 	s.mu.Lock()
 	g := s.register
 	s.mu.Unlock()
@@ -54,7 +54,7 @@ func (s *shelf) registerFor(ctx context.Context, c *Cursor, published stamp) (*r
 	return g, nil
 }
 
-func (s *shelf) load(ctx context.Context) (*register, error) {
+func (s *censusReader) load(ctx context.Context) (*register, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storageWait)
 	defer cancel()
 	head, err := s.Settled(ctx, storage.ChangesName)
@@ -71,14 +71,14 @@ func (s *shelf) load(ctx context.Context) (*register, error) {
 	return g, nil
 }
 
-// fail notes that storage hasn't given a register or a sheet. The consumer is then behind, and still gets the workers' news.
-func (s *shelf) fail() {
+// fail notes that storage hasn't given a register or a chunk. The consumer is then behind, and still gets the workers' news.
+func (s *censusReader) fail() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.failed = time.Now()
 }
 
-func (s *shelf) shunned() bool {
+func (s *censusReader) shunned() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return time.Since(s.failed) < shunFor
@@ -86,7 +86,7 @@ func (s *shelf) shunned() bool {
 
 // read emits some of the entries that the cursor hasn't had. It goes through the names in order, up to the stamp that
 // the register had when it began. An entry that changes meanwhile gets a later stamp, and so comes in the next round.
-func (s *shelf) read(ctx context.Context, c *Cursor, published stamp, emit func(api.Notice) error) error {
+func (s *censusReader) read(ctx context.Context, c *Cursor, published stamp, emit func(api.Notice) error) error {
 	if s.shunned() {
 		return nil
 	}
@@ -101,8 +101,8 @@ func (s *shelf) read(ctx context.Context, c *Cursor, published stamp, emit func(
 		c.aim = g.published
 	}
 	began := time.Now()
-	for _, sheet := range g.sheets[g.sheetAfter(c.after):] {
-		entries, ok := s.news(ctx, sheet, c.seen)
+	for _, chunk := range g.chunks[g.chunkAfter(c.after):] {
+		entries, ok := s.news(ctx, chunk, c.seen)
 		if !ok {
 			return nil
 		}
@@ -113,7 +113,7 @@ func (s *shelf) read(ctx context.Context, c *Cursor, published stamp, emit func(
 				}
 			}
 		}
-		if c.after = sheet.last; c.after != lastName && time.Since(began) > readFor {
+		if c.after = chunk.last; c.after != lastName && time.Since(began) > readFor {
 			return nil
 		}
 	}
@@ -121,14 +121,14 @@ func (s *shelf) read(ctx context.Context, c *Cursor, published stamp, emit func(
 	return nil
 }
 
-// news returns a sheet's entries, if any is later than a stamp.
-func (s *shelf) news(ctx context.Context, sheet sheet, seen stamp) (_ []entry, ok bool) {
-	if sheet.changed <= seen {
+// news returns a chunk's entries, if any is later than a stamp.
+func (s *censusReader) news(ctx context.Context, chunk chunk, seen stamp) (_ []entry, ok bool) {
+	if chunk.changed <= seen {
 		return nil, true
 	}
 	reading, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	entries, err := sheet.read(reading, s.Storage)
+	entries, err := chunk.read(reading, s.Storage)
 	if err != nil && ctx.Err() == nil && !errors.Is(err, storage.ErrNoFile) { // a later register has another file
 		s.fail()
 	}

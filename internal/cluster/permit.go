@@ -7,9 +7,9 @@ import (
 	"paddock/internal/base/lease"
 )
 
-// A warrant is a start's notice, in its enrolment, that it may go on without storage (A2). Nobody can tell coordinators that are
-// gone from ones that are cut off along with that start. So a warrant expires, or their loss could never be accepted.
-type warrant struct {
+// A permit is a start's notice, in its enrolment, that it may go on without storage (A2). Nobody can tell coordinators that are
+// gone from ones that are cut off along with that start. So a permit expires, or their loss could never be accepted.
+type permit struct {
 	Start lease.Number `json:"start"` // 0 if it stands for several earlier ones
 	// Coordinators has the directories, in order, of which a majority must renew the term. A cluster with its own etcd has none, and needs none.
 	Coordinators []uint64      `json:"coordinators,omitempty"`
@@ -21,7 +21,7 @@ type warrant struct {
 func withSlack(d time.Duration) time.Duration { return d + d/16 }
 
 // stands says whether so many of its coordinators are enough to renew a term.
-func (w warrant) stands(agrees func(directory uint64) bool) bool {
+func (w permit) stands(agrees func(directory uint64) bool) bool {
 	ayes := 0
 	for _, directory := range w.Coordinators {
 		if agrees(directory) {
@@ -31,15 +31,15 @@ func (w warrant) stands(agrees func(directory uint64) bool) bool {
 	return 2*ayes > len(w.Coordinators) || len(w.Coordinators) == 0
 }
 
-// withdraw removes the warrant of a start, and those that have expired.
-func withdraw(warrants []warrant, start lease.Number, passed time.Time) []warrant {
-	return slices.DeleteFunc(warrants, func(w warrant) bool { return w.Start == start || w.Expires.Before(passed) })
+// withdraw removes the permit of a start, and those that have expired.
+func withdraw(permits []permit, start lease.Number, passed time.Time) []permit {
+	return slices.DeleteFunc(permits, func(w permit) bool { return w.Start == start || w.Expires.Before(passed) })
 }
 
-// condense joins the warrants of earlier starts that name the same coordinators, so that a worker which keeps restarting leaves few.
-func condense(warrants []warrant) (few []warrant) {
-	for _, w := range warrants {
-		i := slices.IndexFunc(few, func(o warrant) bool { return slices.Equal(o.Coordinators, w.Coordinators) })
+// condense joins the permits of earlier starts that name the same coordinators, so that a worker which keeps restarting leaves few.
+func condense(permits []permit) (few []permit) {
+	for _, w := range permits {
+		i := slices.IndexFunc(few, func(o permit) bool { return slices.Equal(o.Coordinators, w.Coordinators) })
 		if i < 0 {
 			few = append(few, w)
 			continue

@@ -10,10 +10,10 @@ import (
 	"paddock/internal/base/sqltext"
 )
 
-// A Mender makes dumps load that wouldn't as they stand. Those of Python and DB Browser have a virtual table's content twice:
+// A Rewriter makes dumps load that wouldn't as they stand. Those of Python and DB Browser have a virtual table's content twice:
 // as its rows, and as those of its shadow tables, in which SQLite stores it. Only the shadow tables have
 // the rowids, and the words of an index that keeps no content, so those are loaded, as from sqlite3's own dumps.
-type Mender struct {
+type Rewriter struct {
 	// IntoEmpty says that the database has nothing but what the script creates, so that this may be replaced.
 	IntoEmpty bool
 
@@ -41,19 +41,19 @@ var createVirtual = regexp.MustCompile(`^(?i)CREATE\s+VIRTUAL\s+TABLE\s+(IF\s+NO
 // declaration follows INSERT INTO sqlite_schema, where a dump declares a virtual table without creating its shadow tables.
 const declaration = "(type,name,tbl_name,rootpage,sql)VALUES('table',"
 
-// Mend returns what to run in place of the script's next statements.
-func (m *Mender) Mend(statements ...Statement) (mended []Statement) {
+// Rewrite returns what to run in place of the script's next statements.
+func (m *Rewriter) Rewrite(statements ...Statement) (rewritten []Statement) {
 	for _, s := range statements {
 		if len(m.created) == 0 && m.declared == "" && strings.HasPrefix(s.Text, "INSERT INTO ") && !strings.HasPrefix(s.Text, "INSERT INTO sqlite_") {
-			mended = append(mended, s)
+			rewritten = append(rewritten, s)
 		} else {
-			mended = append(mended, m.mend(s)...)
+			rewritten = append(rewritten, m.rewrite(s)...)
 		}
 	}
-	return mended
+	return rewritten
 }
 
-func (m *Mender) mend(s Statement) []Statement {
+func (m *Rewriter) rewrite(s Statement) []Statement {
 	start, declared := words(s.Text, 9), m.declared
 	m.declared = ""
 	if rest, found := after(start, "insert into"); found {
@@ -91,16 +91,16 @@ func (m *Mender) mend(s Statement) []Statement {
 }
 
 // end forgets the dump. It returns statements that change nothing, but fail if the dump had only some of a table's shadows.
-func (m *Mender) end(line int) (checks []Statement) {
+func (m *Rewriter) end(line int) (checks []Statement) {
 	for _, table := range m.needed {
 		checks = append(checks, Statement{Line: line, Text: fmt.Sprintf("INSERT INTO %s SELECT * FROM %[1]s WHERE 0;", sqltext.QuoteName(table))})
 	}
-	*m = Mender{}
+	*m = Rewriter{}
 	return checks
 }
 
 // create notes a table, given what follows CREATE VIRTUAL TABLE.
-func (m *Mender) create(definition string) {
+func (m *Rewriter) create(definition string) {
 	start := words(definition, len(definition))
 	if len(start) < 3 || !start[1].is("using") {
 		return
@@ -123,7 +123,7 @@ func (m *Mender) create(definition string) {
 }
 
 // ownerOf returns the virtual table that has made a shadow table of this name, or nil.
-func (m *Mender) ownerOf(table string) *virtualTable {
+func (m *Rewriter) ownerOf(table string) *virtualTable {
 	cut := strings.LastIndexByte(table, '_')
 	if t := m.created[table[:max(cut, 0)]]; t != nil && slices.Contains(t.suffixes, table[cut+1:]) {
 		return t
@@ -132,7 +132,7 @@ func (m *Mender) ownerOf(table string) *virtualTable {
 }
 
 // insert returns what to run for a row. At the first of a shadow table, its virtual table is dropped and only declared.
-func (m *Mender) insert(s Statement, table string) []Statement {
+func (m *Rewriter) insert(s Statement, table string) []Statement {
 	if _, values, found := strings.Cut(s.Text, declaration); found && (table == "sqlite_master" || table == "sqlite_schema") {
 		if name := words(values, 1); len(name) > 0 {
 			m.declared = name[0].name()
@@ -149,12 +149,12 @@ func (m *Mender) insert(s Statement, table string) []Statement {
 	for _, suffix := range t.suffixes {
 		m.needed = append(m.needed, t.name+"_"+suffix)
 	}
-	mended := []Statement{
+	rewritten := []Statement{
 		{Line: s.Line, Text: `DROP TABLE IF EXISTS ` + sqltext.QuoteName(t.name) + ";"},
 		{Line: s.Line, Text: fmt.Sprintf("INSERT INTO sqlite_schema%s%s,%[2]s,0,%s);", declaration, sqltext.QuoteText(t.name), sqltext.QuoteText(t.definition))},
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.shadows)) {
-		mended = append(mended, t.shadows[name])
+		rewritten = append(rewritten, t.shadows[name])
 	}
-	return append(mended, s)
+	return append(rewritten, s)
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
-// A sighting is what a request shows of the URL that its client has used.
-type sighting struct {
+// An originHint is what a request shows of the URL that its client has used.
+type originHint struct {
 	origin   string // "" if the request doesn't show it
 	stripped string // the prefix that a gateway says it has taken from the path
 	direct   bool   // nothing stands between, so the origin is sure
@@ -25,7 +25,7 @@ type sighting struct {
 
 var gatewayHeaders = []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Forwarded-Prefix", "X-Real-Ip"}
 
-func (s *Site) look(x *fasthttp.RequestCtx) (seen sighting) {
+func (s *Site) look(x *fasthttp.RequestCtx) (seen originHint) {
 	h := &x.Request.Header
 	gateway := !h.IsHTTP11() || !stock.FramedByFetch(h) || slices.ContainsFunc(gatewayHeaders, func(name string) bool { return len(h.Peek(name)) > 0 })
 	overTLS, scheme := connOf(x).from.tls != nil, schemeOf(h)

@@ -14,13 +14,13 @@ const (
 	largeFleet = 128
 )
 
-// GoBetweens are the few workers through which one of a large fleet reaches all the others. It talks to its own
+// Relays are the few workers through which one of a large fleet reaches all the others. It talks to its own
 // circle itself, and to each other circle through one of that circle's members.
-type GoBetweens [circles][]string
+type Relays [circles][]string
 
-// NewGoBetweens returns those of the worker self, or nil if the fleet is too small to need any. They are in its
+// NewRelays returns those of the worker self, or nil if the fleet is too small to need any. They are in its
 // own zone where possible, so that no request crosses twice. A change of one worker affects only those that had chosen it.
-func NewGoBetweens(self string, h *Homes) *GoBetweens {
+func NewRelays(self string, h *Homes) *Relays {
 	if len(h.Names) <= largeFleet {
 		return nil
 	}
@@ -34,7 +34,7 @@ func NewGoBetweens(self string, h *Homes) *GoBetweens {
 	}
 	members[seed%circles] = nil
 	score := func(i int) uint64 { return mix(seed^h.hashes[i])>>1 | uint64(count(h.parts[i] == zone))<<63 }
-	g := new(GoBetweens)
+	g := new(Relays)
 	for circle, all := range members {
 		slices.SortFunc(all, func(a, b int) int { return cmp.Compare(score(b), score(a)) })
 		for _, i := range all[:min(2, len(all))] {
@@ -44,5 +44,5 @@ func NewGoBetweens(self string, h *Homes) *GoBetweens {
 	return g
 }
 
-// To returns the go-between for a worker, and then its deputy. Either may be that worker itself. For the own circle there is none.
-func (g *GoBetweens) To(worker string) []string { return g[xxhash.Sum64String(worker)%circles] }
+// To returns the relay for a worker, and then its deputy. Either may be that worker itself. For the own circle there is none.
+func (g *Relays) To(worker string) []string { return g[xxhash.Sum64String(worker)%circles] }

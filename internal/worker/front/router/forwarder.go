@@ -9,9 +9,9 @@ import (
 	"paddock/internal/worker/front/router/routing"
 )
 
-// A courier makes a watch's exchange with another worker. For a small request with a small answer it needs no
+// A forwarder makes a watch's exchange with another worker. For a small request with a small answer it needs no
 // goroutine: the loop runs it whenever it may have something to do.
-type courier struct {
+type forwarder struct {
 	watch  *watch
 	wake   func()
 	proof  chan error
@@ -24,7 +24,7 @@ type courier struct {
 	answer  call.Answer
 }
 
-// The stages of a courier.
+// The stages of a forwarder.
 const (
 	idle = iota
 	unsent
@@ -32,8 +32,8 @@ const (
 	unfinished // the answer waits for this worker's part (C8)
 )
 
-func newCourier(w *watch) *courier {
-	c := &courier{watch: w, proof: make(chan error, 1)}
+func newForwarder(w *watch) *forwarder {
+	c := &forwarder{watch: w, proof: make(chan error, 1)}
 	c.wake = loop.NewTask(c.proceed).Soon
 	c.proved = func(err error) {
 		c.proof <- err
@@ -42,13 +42,13 @@ func newCourier(w *watch) *courier {
 	return c
 }
 
-func (c *courier) start(a routing.Attempt, req *call.Request) {
+func (c *forwarder) start(a routing.Attempt, req *call.Request) {
 	c.Attempt, c.req = a, req
 	c.stage.Store(unsent)
 	c.wake()
 }
 
-func (c *courier) proceed() {
+func (c *forwarder) proceed() {
 	switch c.stage.Load() {
 	case unsent:
 		c.send()
@@ -65,7 +65,7 @@ func (c *courier) proceed() {
 	}
 }
 
-func (c *courier) send() {
+func (c *forwarder) send() {
 	w, quick := c.watch, false
 	if !streams(c.req.Op) {
 		header := c.req.AppendHeader(appendAttempt(make([]byte, 0, headerRoom), c.Attempt))
@@ -79,7 +79,7 @@ func (c *courier) send() {
 	go func() { w.end(w.exchange(w.ctx, c.Attempt, c.req, w)) }()
 }
 
-func (c *courier) receive() {
+func (c *forwarder) receive() {
 	w := c.watch
 	switch begun, ended := c.pending.Ready(); {
 	case !begun && w.ctx.Err() == nil:
@@ -96,7 +96,7 @@ func (c *courier) receive() {
 	w.Finish(c.req.Tenant, c.Node, c.answer.Condition, c.proved)
 }
 
-func (c *courier) end(answer call.Answer, err error) {
+func (c *forwarder) end(answer call.Answer, err error) {
 	c.answer = call.Answer{}
 	c.stage.Store(idle)
 	c.watch.end(answer, err)

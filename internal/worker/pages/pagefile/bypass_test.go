@@ -18,7 +18,7 @@ func TestOnlyADiskFarSlowerThanStorageIsPassedByAndOnlyForAWhile(t *testing.T) {
 		"as slow a bucket": {20 * ms, []time.Duration{30 * ms, 30 * ms, 30 * ms, 30 * ms}, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			var d detour
+			var d bypass
 			for _, took := range c.reads {
 				began := time.Now()
 				time.Sleep(took)
@@ -27,7 +27,7 @@ func TestOnlyADiskFarSlowerThanStorageIsPassedByAndOnlyForAWhile(t *testing.T) {
 			if d.on.Load() != c.want {
 				t.Errorf("%s: the detour is on: %v", name, !c.want)
 			}
-			time.Sleep(detourFor + ms)
+			time.Sleep(bypassFor + ms)
 			if d.on.Load() {
 				t.Errorf("%s: it doesn't end", name)
 			}
@@ -37,7 +37,7 @@ func TestOnlyADiskFarSlowerThanStorageIsPassedByAndOnlyForAWhile(t *testing.T) {
 
 func TestOneStallOfManyReadsIsNoSlowDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var d detour
+		var d bypass
 		began := time.Now()
 		time.Sleep(time.Second)
 		for range 100 {

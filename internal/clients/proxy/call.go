@@ -15,8 +15,8 @@ import (
 	"paddock/internal/clients/delivery"
 )
 
-// An errand is one request for SQL on its way through the proxy, however it has come.
-type errand struct {
+// A clientCall is one request for SQL on its way through the proxy, however it has come.
+type clientCall struct {
 	delivery.Request
 	proxy      *Proxy
 	tenant     tenantKey
@@ -26,7 +26,7 @@ type errand struct {
 	to         mux.Answerer
 }
 
-func (p *Proxy) prepare(e *errand, in mux.Request[[]byte]) {
+func (p *Proxy) prepare(e *clientCall, in mux.Request[[]byte]) {
 	e.proxy, e.Kind, e.Method, e.Patience, e.Tag = p, delivery.Pipeline, http.MethodPost, in.Patience, in.Tag.Named()
 	e.Token, e.Key, e.Stamp, e.sentBefore = string(in.Token), string(in.Key), string(in.Stamp), len(in.Key) > 0
 	if e.Tenant = string(in.Tenant); in.Cursor {
@@ -41,7 +41,7 @@ func (p *Proxy) prepare(e *errand, in mux.Request[[]byte]) {
 }
 
 // check says why a request that has been read isn't to be passed on.
-func (e *errand) check(from httpconn.Peer) error {
+func (e *clientCall) check(from httpconn.Peer) error {
 	// No worker could tell that the request is stale, as all are that a paused proxy finds when it wakes.
 	// A client with no key may have closed only its own half, as netcat does.
 	if e.sentBefore && from.HungUp() {
@@ -54,7 +54,7 @@ func (e *errand) check(from httpconn.Peer) error {
 }
 
 // settle takes what came of sending the request. Every answer passes here before its client sees any of it.
-func (e *errand) settle(reply *delivery.Reply, err error) error {
+func (e *clientCall) settle(reply *delivery.Reply, err error) error {
 	e.proxy.metrics.observe(&e.Request)
 	switch {
 	case err != nil:
@@ -77,7 +77,7 @@ func (e *errand) settle(reply *delivery.Reply, err error) error {
 }
 
 // refuse returns the answer to a request that has failed. unread, if not nil, follows its Body.
-func (e *errand) refuse(err error, clock int64, unread io.Reader) mux.Answer {
+func (e *clientCall) refuse(err error, clock int64, unread io.Reader) mux.Answer {
 	refusal, maybeApplied := refusalFor(err)
 	// It refuses mostly for want of a worker, so it doesn't ask for a rollback, and claims none.
 	why := hrana.Refusal{Code: string(refusal.Code), Message: refusal.Message, MaybeApplied: maybeApplied || e.sentBefore}
@@ -90,11 +90,11 @@ func (e *errand) refuse(err error, clock int64, unread io.Reader) mux.Answer {
 	return answer
 }
 
-var errands = sync.Pool{New: func() any { return &errand{Request: delivery.Request{Room: make([]byte, answerRoom)}} }}
+var clientCalls = sync.Pool{New: func() any { return &clientCall{Request: delivery.Request{Room: make([]byte, answerRoom)}} }}
 
 // start begins a request that has arrived whole. It never blocks.
 func (p *Proxy) start(ctx context.Context, from httpconn.Peer, in mux.Request[[]byte], to mux.Answerer) {
-	e := errands.Get().(*errand)
+	e := clientCalls.Get().(*clientCall)
 	p.prepare(e, in)
 	e.Body, e.SQL, e.to = append(e.Body, in.Body...), hrana.ReadHeader(in.Body), to
 	if err := e.check(from); err != nil {
@@ -105,7 +105,7 @@ func (p *Proxy) start(ctx context.Context, from httpconn.Peer, in mux.Request[[]
 }
 
 // Delivered implements [delivery.Recipient].
-func (e *errand) Delivered(reply delivery.Reply, err error) {
+func (e *clientCall) Delivered(reply delivery.Reply, err error) {
 	switch err = e.settle(&reply, err); {
 	case err != nil:
 		e.to.Answer(e.refuse(err, reply.Stamp, nil))
@@ -114,13 +114,13 @@ func (e *errand) Delivered(reply delivery.Reply, err error) {
 	default:
 		e.to.Answer(reply.Answer)
 		if !e.Lent && cap(e.Body) <= smallBody {
-			*e = errand{Request: delivery.Request{Body: e.Body[:0], Room: e.Room}}
-			errands.Put(e)
+			*e = clientCall{Request: delivery.Request{Body: e.Body[:0], Room: e.Room}}
+			clientCalls.Put(e)
 		}
 	}
 }
 
-// An answer that may be in its errand's room must be copied before that is used again.
+// An answer that may be in its client call's room must be copied before that is used again.
 const _ = uint(mux.MaxCopied - answerRoom)
 
 func stream(reply delivery.Reply, to mux.Answerer) {

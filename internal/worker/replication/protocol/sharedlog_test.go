@@ -15,7 +15,7 @@ func TestTenantsThatWokeTogetherAreAskedToCheckpointApart(t *testing.T) {
 	for i := range 1000 {
 		replicas = append(replicas, &replica{tenant: &tenant{name: fmt.Sprint("acme-", i)}, records: make([]record, 1)})
 	}
-	log, asked := &logbook{limit: limit}, 0
+	log, asked := &sharedLog{limit: limit}, 0
 	for log.end = 0; log.end < limit/8*5+step; log.end += step {
 		lagging := len(log.reclaim(replicas))
 		if lagging > asked+len(replicas)/10 || lagging > 0 && log.end <= limit/8*3 {

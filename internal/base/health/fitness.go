@@ -9,15 +9,15 @@ import (
 // failedFor is how long a failed call counts against a node.
 const failedFor = 2 * timing.Silence
 
-// A Standing says how good a node is to ask, among others that could answer as well. Lower is better.
-type Standing int
+// A Fitness says how good a node is to ask, among others that could answer as well. Lower is better.
+type Fitness int
 
-// The standings.
+// The degrees of fitness.
 const (
-	Well   Standing = iota
-	Slow            // far slower than each of the others, or in a zone that flaps
-	Failed          // it has just broken a call, or held one too long
-	Absent          // see [Table.Absent]
+	Well   Fitness = iota
+	Slow           // far slower than each of the others, or in a zone that flaps
+	Failed         // it has just broken a call, or held one too long
+	Absent         // see [Table.Absent]
 )
 
 // CallFailed notes that the node has broken a call, or has held one too long.
@@ -42,8 +42,8 @@ func (t *Table) Ready(node string) bool {
 	return p.reach == reachable && !p.unready
 }
 
-// Standing compares a node with the rest of its group.
-func (t *Table) Standing(node string, group []string, patience, now time.Duration) Standing {
+// Fitness compares a node with the rest of its group.
+func (t *Table) Fitness(node string, group []string, patience, now time.Duration) Fitness {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var others time.Duration

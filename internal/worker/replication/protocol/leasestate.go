@@ -18,9 +18,9 @@ const attachGrace = 25 * time.Millisecond
 // logPatience is how long a new lease's answers wait for the log alone, before a checkpoint is asked for too.
 const logPatience = timing.Silence
 
-// A lineup is the part of a tenure that belongs to its current lease: the members, and the heads
+// A leaseState is the part of a tenure that belongs to its current lease: the members, and the heads
 // that name them (T4, T5).
-type lineup struct {
+type leaseState struct {
 	head        lease.Head // settled content, under the current lease and the last seq sent
 	standbys    []*stream
 	floor       lease.TXID // all that an earlier lease may have committed
@@ -64,9 +64,9 @@ type change struct {
 }
 
 // settled says whether the lease has a settled head. That stays so while it closes, so it is no licence to answer.
-func (l *lineup) settled() bool { return l.stage == settled }
+func (l *leaseState) settled() bool { return l.stage == settled }
 
-func (l *lineup) standbyMembers() (members []lease.Member) {
+func (l *leaseState) standbyMembers() (members []lease.Member) {
 	for _, s := range l.standbys {
 		members = append(members, lease.Member{Node: s.node, Directory: s.directory, Replica: s.replica})
 	}

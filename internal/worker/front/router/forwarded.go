@@ -20,9 +20,9 @@ import (
 // answerRoom holds a usual answer without growing.
 const answerRoom = 2 << 10
 
-// A guest is a request that another worker has forwarded. Nearly all are answered with no goroutine
+// A forwardedCall is a request that another worker has forwarded. Nearly all are answered with no goroutine
 // of their own, and those are used again.
-type guest struct {
+type forwardedCall struct {
 	*Router
 	in       *peer.Request
 	wanted   routing.Attempt // by its sender
@@ -32,18 +32,18 @@ type guest struct {
 	served   func(call.Answer, error)
 }
 
-func (r *Router) newGuest() *guest {
-	if g, ok := r.guests.Get().(*guest); ok {
+func (r *Router) newForwardedCall() *forwardedCall {
+	if g, ok := r.forwardedCalls.Get().(*forwardedCall); ok {
 		return g
 	}
-	g := &guest{Router: r, req: call.Request{Room: make([]byte, 0, answerRoom)}}
+	g := &forwardedCall{Router: r, req: call.Request{Room: make([]byte, 0, answerRoom)}}
 	g.served, g.req.Report = g.consider, g.report
 	return g
 }
 
 // accept serves what exchange sent. It never blocks.
 func (r *Router) accept(in *peer.Request) {
-	g, body := r.newGuest(), wire.NewReader(in.Body)
+	g, body := r.newForwardedCall(), wire.NewReader(in.Body)
 	g.in, g.wanted = in, readAttempt(body)
 	if err := cmp.Or(body.Err(), g.req.Decode(body.Rest())); err != nil {
 		in.HandOver(fail(err))
@@ -88,7 +88,7 @@ func (r *Router) accept(in *peer.Request) {
 func fail(err error) func(*peer.Request) error { return func(*peer.Request) error { return err } }
 
 // consider takes in what this worker made of the request, and replies or relays. It never blocks.
-func (g *guest) consider(answer call.Answer, err error) {
+func (g *forwardedCall) consider(answer call.Answer, err error) {
 	route, relay := g.table.Tried(g.req.Tenant, g.wanted.Mode, answer.Route, err)
 	if !relay || g.in.Context().Err() != nil {
 		g.reply(answer, err)
@@ -98,14 +98,14 @@ func (g *guest) consider(answer call.Answer, err error) {
 }
 
 // relay makes an attempt on behalf of the sender. It never blocks.
-func (g *guest) relay(a routing.Attempt) {
-	g.relays.Inc()
+func (g *forwardedCall) relay(a routing.Attempt) {
+	g.relayed.Inc()
 	a.Deadline, g.req.Patience, g.req.Sender = g.deadline, g.deadline-g.Peers.Now(), ""
 	g.attempt(g.in.Context(), a, &g.req, g.reply)
 }
 
 // reply never blocks.
-func (g *guest) reply(answer call.Answer, err error) {
+func (g *forwardedCall) reply(answer call.Answer, err error) {
 	if err != nil {
 		answer = call.Answer{}
 	}
@@ -116,7 +116,7 @@ func (g *guest) reply(answer call.Answer, err error) {
 	}
 	g.escort.Release()
 	g.in, g.req.Body = nil, nil
-	g.guests.Put(g)
+	g.forwardedCalls.Put(g)
 }
 
 func result(answer call.Answer, err error) func() (call.Answer, error) {
@@ -124,7 +124,7 @@ func result(answer call.Answer, err error) func() (call.Answer, error) {
 }
 
 // slowly replies with what work returns, on a goroutine that may block.
-func (g *guest) slowly(work func() (call.Answer, error)) {
+func (g *forwardedCall) slowly(work func() (call.Answer, error)) {
 	g.in.HandOver(func(in *peer.Request) error {
 		defer g.escort.Release()
 		answer, err := work()

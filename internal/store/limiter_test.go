@@ -12,7 +12,7 @@ import (
 
 func TestCallsThatWereGivenUpAreNeverRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, release := newEntrances()[opPut], make(chan struct{})
+		g, release := newLimiters()[opPut], make(chan struct{})
 		ctx, giveUp := context.WithCancel(t.Context())
 		var run, refused atomic.Int32
 		q := &request{length: storage.MaxFile/64 - callWeight} // 256 of them fill the gate

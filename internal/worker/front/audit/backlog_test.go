@@ -57,7 +57,7 @@ func TestKeptEventsThatAreDamagedOrExpiredHoldUpNoOthers(t *testing.T) {
 		start := r.now
 		r.down = true
 		r.runOnce(dir, "first")
-		spoil(r, dir+"/"+diaryFile)
+		spoil(r, dir+"/"+backlogFileFile)
 		r.down = false
 		r.runOnce(dir, "second")
 		if events := r.read(Query{Since: start}); len(events) != 1 || events[0].Detail != "second" {
@@ -71,7 +71,7 @@ func (r *rig) crash(l *Log, torn []byte) *Log {
 	content, _ := os.ReadFile(l.file.path) // there may be none
 	config := l.Config
 	config.Dir = r.TempDir()
-	if err := os.WriteFile(filepath.Join(config.Dir, diaryFile), append(content, torn...), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(config.Dir, backlogFileFile), append(content, torn...), 0o600); err != nil {
 		r.Fatal(err)
 	}
 	r.settle(l)
@@ -80,7 +80,7 @@ func (r *rig) crash(l *Log, torn []byte) *Log {
 
 // settle is Sync, for as long as a starved machine needs.
 func (r *rig) settle(l *Log) {
-	if err := l.awaitDiary(time.Minute); err != nil {
+	if err := l.awaitBacklogFile(time.Minute); err != nil {
 		r.Fatal(err)
 	}
 }
