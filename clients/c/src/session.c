@@ -59,7 +59,7 @@ void session_start(struct session *s, const struct name *name, bool (*cancelled)
 }
 
 bool session_in_transaction(const struct session *s) {
-    return s->ended.code || is_inside(s->baton);
+    return s->ended.code || s->begun || is_inside(s->baton);
 }
 
 static bool has_code(const struct server_error *e, const char *code) {
@@ -163,22 +163,27 @@ static yajl_gen make_post(const struct session *s, const struct request *r, stru
     return body;
 }
 
+// The cause goes only to the log: Laravel runs a statement again if its error has words such as
+// "reset by peer".
+static int end_in_doubt(struct session *s, struct failure *f) {
+    sqlite3_log(f->code, "%s", f->message);
+    end(s, "the outcome of an earlier statement is unknown");
+    return fail(f, SQLITE_IOERR, "OUTCOME_UNKNOWN: the statement may or may not have been applied");
+}
+
 static int accept_answer(struct session *s, struct answer *a, struct failure *f) {
     failure_clear(f);
     free(s->baton);
     s->baton = a->baton;
     a->baton = NULL;
-    if (has_code(&a->error, "OUTCOME_UNKNOWN")) {
-        end(s, "the outcome of an earlier statement is unknown");
-    } else if (!s->baton) {
-        end(s, "the server has lost its session");
-    }
-    return a->error.message ? report(f, &a->error) : SQLITE_OK;
+    if (a->error.message) report(f, &a->error);
+    if (has_code(&a->error, "OUTCOME_UNKNOWN")) return end_in_doubt(s, f);
+    if (!s->baton) end(s, "the server has lost its session");
+    return f->code;
 }
 
-int session_send(struct session *s, const struct request *r, struct answer *a, struct failure *f) {
-    leave_parent(s);
-    if (s->ended.code) return fail(f, s->ended.code, "%s", s->ended.message);
+static int exchange(struct session *s, const struct request *r, struct answer *a,
+                    struct failure *f) {
     struct post p;
     yajl_gen body = make_post(s, r, &p);
     if (!body) return fail(f, SQLITE_NOMEM, "out of memory");
@@ -187,17 +192,35 @@ int session_send(struct session *s, const struct request *r, struct answer *a, s
     if (v.answered) return accept_answer(s, a, f);
 
     bool only_reads = r->type == REQUEST_DESCRIBE || r->kind == SQL_QUERY;
-    if (v.doubtful && !only_reads) {
-        end(s, "the outcome of an earlier statement is unknown");
-        return fail(f, SQLITE_IOERR,
-                    "OUTCOME_UNKNOWN: the statement may or may not have been applied: %s",
-                    f->message);
-    }
+    if (v.doubtful && !only_reads) return end_in_doubt(s, f);
     if (is_inside(s->baton)) {
         end(s, "a request of its transaction failed, and so that will never commit");
         if (f->code == SQLITE_BUSY) f->code = SQLITE_ABORT_ROLLBACK;
     }
     return f->code;
+}
+
+// A plain BEGIN does nothing until the next statement, so it waits for one. JDBC follows each
+// commit with an empty transaction, and if that could be lost, it would report the commit as
+// failed.
+int session_send(struct session *s, const struct request *r, struct answer *a, struct failure *f) {
+    leave_parent(s);
+    if (s->ended.code) return fail(f, s->ended.code, "%s", s->ended.message);
+    if (r->type != REQUEST_RUN) return exchange(s, r, a, f);
+    struct scanner sql = {r->sql, strlen(r->sql)};
+    if (s->begun ? sql_ends_transaction(sql) : !is_inside(s->baton) && sql_begins_deferred(sql)) {
+        s->begun = !s->begun;
+        return SQLITE_OK;
+    }
+    if (s->begun) {
+        exchange(s, &(struct request){.type = REQUEST_RUN, .sql = "BEGIN", .kind = SQL_OTHER}, a,
+                 f);
+        answer_free(a);
+        s->begun = !is_inside(s->baton);
+        if (f->code) return f->code;
+        if (s->ended.code) return fail(f, s->ended.code, "%s", s->ended.message);
+    }
+    return exchange(s, r, a, f);
 }
 
 void session_close(struct session *s) {

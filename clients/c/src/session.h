@@ -7,6 +7,7 @@
 struct session {
     struct http http;
     char *baton;
+    bool begun;           // the program has run a plain BEGIN, which the server has yet to be sent
     struct failure ended; // what every later request gets
     unsigned forks;       // tells the process that last used it from that one's children
 };

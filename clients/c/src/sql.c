@@ -168,6 +168,22 @@ bool sql_may_give_rows(struct scanner s, enum sql_kind kind) {
            !IS_ANY(t, "begin", "commit", "end", "rollback", "savepoint", "release");
 }
 
+static bool is_plain_end(struct token t, struct scanner *s) {
+    if (token_is(t, "transaction")) t = sql_next(s);
+    return t.type == TOKEN_END || token_is(t, ";");
+}
+
+bool sql_begins_deferred(struct scanner s) {
+    if (!token_is(first_token(&s), "begin")) return false;
+    struct token t = sql_next(&s);
+    return is_plain_end(token_is(t, "deferred") ? sql_next(&s) : t, &s);
+}
+
+bool sql_ends_transaction(struct scanner s) {
+    struct token t = first_token(&s);
+    return IS_ANY(t, "commit", "end", "rollback") && is_plain_end(sql_next(&s), &s);
+}
+
 // Counts the arguments that follow an opening parenthesis. As in SQLite, f(*) has none.
 static int count_arguments(struct scanner s) {
     struct token t = sql_next(&s);

@@ -42,6 +42,10 @@ bool sql_cut(struct scanner *s);
 enum sql_kind sql_classify(struct scanner s);
 bool sql_may_give_rows(struct scanner s, enum sql_kind kind);
 
+// These know only the plain forms, such as BEGIN DEFERRED and ROLLBACK TRANSACTION.
+bool sql_begins_deferred(struct scanner s);
+bool sql_ends_transaction(struct scanner s);
+
 // Says whether the statement may call a function with so many arguments, or any number if that is
 // -1.
 bool sql_calls(struct scanner s, const char *name, int arguments);

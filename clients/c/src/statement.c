@@ -1,5 +1,6 @@
 #include "statement.h"
 
+#include <limits.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
@@ -33,6 +34,16 @@ static bool same_columns(const struct statement *s, const struct answer *a) {
     return same;
 }
 
+// The program's limits on its own SQL don't apply to this.
+static int compile_row(struct connection *c, const char *sql, sqlite3_stmt **row) {
+    int parameters = sqlite3_limit(c->shadow, SQLITE_LIMIT_VARIABLE_NUMBER, INT_MAX);
+    int length = sqlite3_limit(c->shadow, SQLITE_LIMIT_SQL_LENGTH, INT_MAX);
+    int rc = connection_compile(c, sql, row);
+    sqlite3_limit(c->shadow, SQLITE_LIMIT_VARIABLE_NUMBER, parameters);
+    sqlite3_limit(c->shadow, SQLITE_LIMIT_SQL_LENGTH, length);
+    return rc;
+}
+
 // The names that a program has been given stay valid unless the columns have changed.
 static int take_columns(struct statement *s, struct answer *a, struct failure *f) {
     if (same_columns(s, a)) return SQLITE_OK;
@@ -44,7 +55,7 @@ static int take_columns(struct statement *s, struct answer *a, struct failure *f
                                 a->columns[i].name ? a->columns[i].name : "");
         }
         char *sql = sqlite3_str_finish(select);
-        int rc = sql ? connection_compile(s->connection, sql, &row) : SQLITE_NOMEM;
+        int rc = sql ? compile_row(s->connection, sql, &row) : SQLITE_NOMEM;
         sqlite3_free(sql);
         if (rc)
             return fail(f, rc, "paddock: the statement has run, but its result can't be read: %s",

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -66,6 +67,8 @@ func (b *books) work(app *exec.Cmd, stop *atomic.Bool) error {
 	return app.Wait()
 }
 
+var notApplied = regexp.MustCompile(`STREAM_EXPIRED|UNAVAILABLE|OVERLOADED|SQLITE_BUSY`)
+
 // keepsBooks runs three copies of an application while the writer is killed twice, and checks the books against what they said.
 func (r *rig) keepsBooks(name string, args ...string) {
 	b := &books{outcomes: map[int64]string{}}
@@ -98,7 +101,7 @@ func (r *rig) keepsBooks(name string, args ...string) {
 			made = append(made, id)
 		case strings.Contains(outcome, "OUTCOME_UNKNOWN"):
 			unknown = append(unknown, id)
-		case !strings.Contains(outcome, "STREAM_EXPIRED") && !strings.Contains(outcome, "UNAVAILABLE") && !strings.Contains(outcome, "OVERLOADED"):
+		case !notApplied.MatchString(outcome):
 			r.Errorf("transfer %d: %s", transfer, outcome)
 		}
 	}

@@ -116,7 +116,7 @@ func TestAConnectionInDoubtGoesNoFurther(t *testing.T) {
 		}
 		refuse(http.StatusUnauthorized, `{"code":"UNAUTHORIZED","message":"no","error":"UNAUTHORIZED: no"}`)(w, request, answer)
 	}), "INSERT INTO t VALUES (3);")
-	matches(t, got, `OUTCOME_UNKNOWN`)
+	matches(t, got, `OUTCOME_UNKNOWN: the statement may or may not have been applied \(10\)$`) // with no cause, which Laravel might act on
 
 	// A query that is cut short gives no rows. That ends its connection only inside a transaction.
 	got = r.shell(r.through(on("SELECT a", endEarly)), "SELECT a, ? FROM t;", "BEGIN;", "INSERT INTO t VALUES (4);", "SELECT a, ? FROM t;", "COMMIT;")
@@ -160,6 +160,7 @@ func TestAStatementTakesOneRoundTrip(t *testing.T) {
 		"assert db.execute('INSERT INTO t VALUES (?)', [5]).lastrowid == 1", // after a BEGIN
 		"db.commit()",
 		"assert db.execute('SELECT * FROM t WHERE a = ?', [5]).fetchall() == [(5,)]",
+		"db.executescript('BEGIN; COMMIT')", // which needs no server
 		"db.close()",
 	}, "\n"), name))
 	if n := requests.Load(); n != 5 {

@@ -20,6 +20,31 @@ func TestSQLAlchemyAndAlembic(t *testing.T) {
 	r.keepsBooks(pythonOf(t, "alembic"), "app.py")
 }
 
+func TestEloquent(t *testing.T) {
+	r := newRig(t)
+	need(t, "php", "-r", `require 'Illuminate/Database/autoload.php'; require 'Doctrine/DBAL/autoload.php'; new PDO('sqlite::memory:');`)
+	must(t, os.CopyFS(r.dir, os.DirFS("testdata/eloquent")))
+	examples := r.examples("php.md", "php")
+	r.write("tenants.php", examples[0])
+	r.write("migrations/2027_01_01_000002_rebuild.php",
+		"<?php return new class extends Illuminate\\Database\\Migrations\\Migration { public function up() {\n"+examples[1]+"} };")
+	matches(t, output(t, r.command("php", "app.php", "migrate")), `^(.*single-quotes\?\n?){3}$`) // from Doctrine, as the manual says
+	r.wantRebuiltAccounts()
+	r.keepsBooks("php", "app.php")
+}
+
+func TestJDBC(t *testing.T) {
+	const driver = "/usr/share/java/sqlite-jdbc.jar"
+	r := newRig(t)
+	need(t, "javap", "-cp", driver, "org.sqlite.JDBC")
+	r.write("Tenants.java", r.examples("java.md", "java")[0])
+	output(t, r.command("javac", "-d", ".", "Tenants.java", absolute(t, "testdata/App.java")))
+	java := []string{"-Djava.library.path=" + filepath.Dir(output(t, r.command("sh", "-c", "ls /usr/lib/*/jni/libsqlitejdbc.so"))), "-cp", driver + ":.", "App"}
+	matches(t, output(t, r.command("java", append(java, "migrate")...)), `^accounts: id name balance\nentries refers to accounts\nnew key 3$`)
+	r.wantRebuiltAccounts()
+	r.keepsBooks("java", java...)
+}
+
 // pythonOf returns the interpreter that is installed beside a program.
 func pythonOf(t *testing.T, program string) string {
 	path, err := exec.LookPath(program)

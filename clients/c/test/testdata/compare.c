@@ -157,6 +157,17 @@ static const char *const script[] = {
     "COMMIT",
     "COMMIT",
     "ROLLBACK",
+    "BEGIN DEFERRED TRANSACTION;",
+    "END",
+    "BEGIN",
+    "ROLLBACK TO absent",
+    "ROLLBACK",
+    "BEGIN",
+    "BEGIN",
+    "ROLLBACK TRANSACTION",
+    "BEGIN",
+    "PRAGMA foreign_keys=ON",
+    "COMMIT",
     "SAVEPOINT outermost",
     "UPDATE log SET what = 2",
     "RELEASE outermost",
@@ -294,7 +305,9 @@ int main(int argc, char **argv) {
     compare_exec("SELECT 'stop'; INSERT INTO log VALUES (7)");
     compare_exec("SELECT 'unclosed");
     compare_exec("SELECT ?0");
-    run("SELECT * FROM log");
+    BOTH sqlite3_limit(db[side], SQLITE_LIMIT_VARIABLE_NUMBER, 1);
+    run("SELECT *, 2, ? FROM log");
+    compare_exec("SELECT ?, ?");
     BOTH CHECK(sqlite3_prepare_v2(db[side], "SELECT * FROM absent", -1, &stmt[side], NULL) ==
                SQLITE_ERROR);
     compare_state();
