@@ -10,6 +10,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/cluster"
+	"paddock/internal/storage"
 	"paddock/internal/worker/tenant/migrate"
 	"paddock/internal/worker/tenant/settings"
 )
@@ -69,7 +70,7 @@ func (s *Snapshot) until(e entry) (until time.Time) {
 func (v *View) lagging(e entry) func([]byte) []byte {
 	its, _ := settings.Read(e.head.Settings) // or else nothing changes them
 	plan := v.plans()[its.Group]
-	if plan == nil || len(plan.Steps) == 0 || isTemplate(e.Name) {
+	if plan == nil || len(plan.Steps) == 0 || storage.IsTemplate(e.Name) {
 		return nil
 	}
 	_, missed := slices.BinarySearch(v.snapshot.Missed, e.Name)

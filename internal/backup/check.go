@@ -42,7 +42,7 @@ func (r *Reader) Check(ctx context.Context, pages bool) ([]Problem, error) {
 				err = fmt.Errorf("part of its history: %w", v.history)
 			}
 		}
-		if err == nil && (pages || len(e.Log) > 0) && !isTemplate(e.Name) { // only a replay checks a log
+		if err == nil && (pages || len(e.Log) > 0) && !storage.IsTemplate(e.Name) { // only a replay checks a log
 			err = r.read(ctx, e, api.Point{}, func(c Copy) (err error) {
 				if pages {
 					_, err = io.Copy(io.Discard, c)

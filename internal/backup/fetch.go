@@ -11,6 +11,7 @@ import (
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/storage"
 	"paddock/internal/worker/feed/outbox"
 )
 
@@ -83,7 +84,7 @@ func (f *follower) fetch(ctx context.Context, name, run string, running *int) {
 	var h fetchResult
 	var err error
 	switch {
-	case isTemplate(name):
+	case storage.IsTemplate(name):
 		err = f.fetchTemplate(ctx, name, run)
 	case isDebt(name):
 		err = f.pay(ctx, debt(name), run)

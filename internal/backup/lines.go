@@ -11,6 +11,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/parallel"
+	"paddock/internal/storage"
 	"paddock/internal/worker/feed/outbox"
 )
 
@@ -150,7 +151,7 @@ func (f *follower) hearAll(hearings []hearing) {
 	}
 	slices.SortStableFunc(news, func(a, b told) int { return cmp.Compare(a.Head.Lease, b.Head.Lease) })
 	for _, n := range news {
-		if isTemplate(n.Name) {
+		if storage.IsTemplate(n.Name) {
 			f.sawTemplate(n.Name, n.Head)
 		} else {
 			f.hear(*n.Item, n.by)
@@ -208,13 +209,13 @@ func (f *follower) listNames(ctx context.Context, of string, round uint64, since
 		}
 		f.mu.Lock()
 		for _, stored := range page {
-			if !isTemplate(stored.Name) && !f.Has(stored.Name) {
+			if !storage.IsTemplate(stored.Name) && !f.Has(stored.Name) {
 				continue
 			}
 			switch e, err := newEntry(row{Name: stored.Name, Head: stored.Head}); {
 			case err != nil:
 				f.want(e.Name, wanting{true, true}, f.proved) // which reports it
-			case isTemplate(e.Name):
+			case storage.IsTemplate(e.Name):
 				f.sawTemplate(e.Name, e.head)
 			default:
 				f.listed(e.Name, e.head, round)

@@ -288,8 +288,6 @@ func (x index) from(name string) index {
 
 var errNotListed = errors.New("it is not in that snapshot")
 
-func isTemplate(name string) bool { return strings.HasPrefix(name, storage.TemplatePrefix) }
-
 // find returns the entry of a tenant or a template.
 func (s *Snapshot) find(ctx context.Context, place Place, name string) (entry, error) {
 	return (&source{place: place}).find(ctx, s, name)

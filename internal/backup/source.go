@@ -51,7 +51,7 @@ func (src *source) tenants(ctx context.Context, s *Snapshot, from string) iter.S
 func (src *source) find(ctx context.Context, s *Snapshot, name string) (entry, error) {
 	var sources []pieces
 	switch t := s.owner(name); {
-	case strings.HasPrefix(name, storage.TemplatePrefix):
+	case storage.IsTemplate(name):
 		sources = append(sources, src.index(ctx, s.Templates, name))
 	case src.hides(s, name):
 	case t == nil:

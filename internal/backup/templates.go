@@ -46,7 +46,7 @@ func nameInUse(name string) string {
 	return storage.TemplatePrefix + own
 }
 
-func isRetired(name string) bool { return isTemplate(name) && nameInUse(name) != name }
+func isRetired(name string) bool { return storage.IsTemplate(name) && nameInUse(name) != name }
 
 // findTemplate returns the template with that name and id, of those that get gives by name, or none.
 func findTemplate(wanted pagefile.Owner, get func(name string) entry) entry {

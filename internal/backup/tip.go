@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
+	"paddock/internal/storage"
 	"paddock/internal/worker/feed/outbox"
 )
 
@@ -235,7 +236,7 @@ func (s *Snapshot) miss(by *tip, names []string, owed []debt) {
 		}
 	}
 	for _, name := range names {
-		if s.owner(name) == by || isTemplate(name) {
+		if s.owner(name) == by || storage.IsTemplate(name) {
 			s.Missed = append(s.Missed, name)
 		}
 	}

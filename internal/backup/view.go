@@ -80,7 +80,7 @@ func (v *View) Find(ctx context.Context, name string) (restore.Found, bool, erro
 	apart.Go(func() (err error) {
 		if e, err = v.find(ctx, v.snapshot, name); err == nil {
 			e, err = v.redirected(ctx, e)
-		} else if errors.Is(err, errNotListed) && isTemplate(name) {
+		} else if errors.Is(err, errNotListed) && storage.IsTemplate(name) {
 			e, err = v.findRestored(ctx, name)
 		}
 		return err

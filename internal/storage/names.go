@@ -1,5 +1,7 @@
 package storage
 
+import "strings"
+
 // These are all the names that belong to Paddock, which start with a dot. Storage keeps them for ever, so none may change,
 // be used for anything else, or start with another. The package that is named owns the head's content.
 const (
@@ -42,3 +44,6 @@ const (
 	// FormerAuditPrefix is where earlier releases kept the audit log, in the first group.
 	FormerAuditPrefix = ".audit."
 )
+
+// IsTemplate says whether a head's name is a template's.
+func IsTemplate(name string) bool { return strings.HasPrefix(name, TemplatePrefix) }

@@ -97,7 +97,7 @@ func (d *damage) lostTemplates() (names []string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for key, confirmed := range d.beyondRepair {
-		if name, _ := disk.SplitFileKey(key); confirmed && strings.HasPrefix(name, storage.TemplatePrefix) {
+		if name, _ := disk.SplitFileKey(key); confirmed && storage.IsTemplate(name) {
 			names = append(names, name)
 		}
 	}

@@ -124,14 +124,10 @@ func (s *Splitter) scan(text string) (n int, isToken bool) {
 	case c == ' ' || c >= '\t' && c <= '\r':
 		return 1, false
 	}
-	for n < len(text) && inWord(text[n]) {
+	for n < len(text) && sqltext.InWord(text[n]) {
 		n++
 	}
 	return max(n, 1), true
-}
-
-func inWord(c byte) bool {
-	return c >= 0x80 || c == '_' || c == '$' || c >= '0' && c <= '9' || c|0x20 >= 'a' && c|0x20 <= 'z'
 }
 
 // skippedLines says whether a comment or command has just taken text that follows a CR. A dump has its definitions

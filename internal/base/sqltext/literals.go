@@ -14,7 +14,7 @@ func wholeToken(sql []byte) int {
 		digits, _ := measure(sql[n:])
 		n += digits
 	case startsNumber(sql):
-		for n < len(sql) && (inWord(sql[n]) || sql[n] == '.' || (sql[n] == '+' || sql[n] == '-') && sql[n-1]|0x20 == 'e' && startsNumber(sql[n+1:])) {
+		for n < len(sql) && (InWord(sql[n]) || sql[n] == '.' || (sql[n] == '+' || sql[n] == '-') && sql[n-1]|0x20 == 'e' && startsNumber(sql[n+1:])) {
 			n++
 		}
 	}
@@ -58,7 +58,7 @@ func commonplace(token []byte) bool {
 	case "0", "1", "'now'", CommentMark:
 		return true
 	}
-	return token[0] == '\'' && len(token) <= 4 && !slices.ContainsFunc(token, inWord)
+	return token[0] == '\'' && len(token) <= 4 && !slices.ContainsFunc(token, InWord)
 }
 
 // bindable says whether a token is a whole string, or an integer in decimal that fits 64 bits.

@@ -33,7 +33,7 @@ func literal(token []byte) bool {
 
 func quotesName(token []byte) bool {
 	for _, c := range token[1:max(len(token)-1, 1)] {
-		if !inWord(c) {
+		if !InWord(c) {
 			return false
 		}
 	}

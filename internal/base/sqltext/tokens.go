@@ -32,8 +32,8 @@ func measure(b []byte) (n int, blank bool) {
 		return len(byteOrderMark), true
 	case startsParameter(c):
 		return parameterLength(b), false
-	case inWord(c):
-		for n < len(b) && inWord(b[n]) {
+	case InWord(c):
+		for n < len(b) && InWord(b[n]) {
 			n++
 		}
 		return n, false
@@ -64,7 +64,7 @@ func parameterLength(b []byte) int {
 	}
 	for named := false; b[0] != '?' && n < len(b); n++ {
 		switch {
-		case inWord(b[n]):
+		case InWord(b[n]):
 			named = true
 		case startsWith(b[n:], "::"):
 			n++
@@ -107,7 +107,8 @@ func through(b []byte, from int, end string) int {
 	return len(b)
 }
 
-func inWord(c byte) bool {
+// InWord says whether a byte can be part of a keyword or an unquoted name.
+func InWord(c byte) bool {
 	return (c|0x20)-'a' < 26 || c-'0' < 10 || c == '_' || c == '$' || c >= 0x80
 }
 

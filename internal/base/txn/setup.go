@@ -62,9 +62,6 @@ func (u *Setup) MayClose() { u.final = true }
 // Final says whether the stream may end with the pipeline.
 func (u *Setup) Final() bool { return u.final }
 
-// Runs says whether it has any statement.
-func (u *Setup) Runs() bool { return u.runs }
-
 // Closes says whether it has a close.
 func (u *Setup) Closes() bool { return u.closes }
 

@@ -30,7 +30,7 @@ type change struct {
 // NoteChange remembers that a head has been published.
 func (d *Disk) NoteChange(name string) {
 	c := &d.changes
-	if strings.HasPrefix(name, ".") && !strings.HasPrefix(name, storage.TemplatePrefix) {
+	if strings.HasPrefix(name, ".") && !storage.IsTemplate(name) {
 		return
 	}
 	c.mu.Lock()

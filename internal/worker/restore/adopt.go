@@ -29,7 +29,7 @@ func (f Found) cold(n lease.Number, content lease.Content) lease.Head {
 // adopt gives a name of the backup a head in storage, unless it has one, and returns the head. It copies no file.
 func (r *Restorer) adopt(ctx context.Context, from *source, f Found) (storage.Entry, error) {
 	return share(ctx, &r.flights, f.Name, func(ctx context.Context) (storage.Entry, error) {
-		if isTemplate(f.Name) { // it has no records, and the tenants that have the turns may be waiting for it
+		if storage.IsTemplate(f.Name) { // it has no records, and the tenants that have the turns may be waiting for it
 			return r.contend(ctx, from, f)
 		}
 		waiting, cancel := context.WithTimeout(ctx, timing.Hold) // or they would pile up while the place is away

@@ -75,7 +75,7 @@ type withTemplate struct {
 }
 
 func (b withTemplate) Find(ctx context.Context, name string) (Found, bool, error) {
-	if isTemplate(name) {
+	if storage.IsTemplate(name) {
 		return b.template, true, nil
 	}
 	return b.stage.Find(ctx, name)

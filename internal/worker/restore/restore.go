@@ -139,7 +139,5 @@ func (f Found) floor() lease.Number {
 	return used + lease.RestoreGap
 }
 
-func isTemplate(name string) bool { return strings.HasPrefix(name, storage.TemplatePrefix) }
-
 // restorable says whether a backup may have a name, or names with that prefix.
-func restorable(name string) bool { return !strings.HasPrefix(name, ".") || isTemplate(name) }
+func restorable(name string) bool { return !strings.HasPrefix(name, ".") || storage.IsTemplate(name) }

@@ -79,7 +79,7 @@ func (o *owner) live() {
 		o.pause()
 		o.surely([]func(context.Context, *worker) error{o.commit, o.read, o.createInVain}[o.roll(3)])
 	}
-	if isTemplate(o.Name) || o.roll(2) == 0 {
+	if storage.IsTemplate(o.Name) || o.roll(2) == 0 {
 		return
 	}
 	o.pause()
@@ -190,7 +190,7 @@ func (o *owner) erase(ctx context.Context, k *worker) error {
 func (w *world) list(owners []*owner) {
 	prefix := []string{"", "", "t00", "t002", storage.TemplatePrefix}[w.roll(5)]
 	owners = slices.DeleteFunc(slices.Clone(owners), func(o *owner) bool {
-		return !strings.HasPrefix(o.Name, prefix) || prefix == "" && isTemplate(o.Name)
+		return !strings.HasPrefix(o.Name, prefix) || prefix == "" && storage.IsTemplate(o.Name)
 	})
 	before, ended := make([]uint64, len(owners)), make([]bool, len(owners))
 	for i, o := range owners {

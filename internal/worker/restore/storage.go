@@ -137,7 +137,7 @@ func (s *source) complete(ctx context.Context, page storage.Page, prefix, after 
 	if last := len(prefix) - 1; last >= 0 { // no name has a tilde
 		after = max(after, prefix[:last]+string(rune(prefix[last]-1))+"~")
 	}
-	for f, err := range s.After(ctx, isTemplate(prefix), after) {
+	for f, err := range s.After(ctx, storage.IsTemplate(prefix), after) {
 		if err != nil {
 			return page, nil, err
 		}
@@ -175,7 +175,7 @@ func (r *Restorer) ReadFile(ctx context.Context, name, file string, offset int64
 	if i < 0 {
 		return cmp.Or(failure, err)
 	}
-	if err = f.read(ctx, f.Files[i], offset, dst); err == nil && isTemplate(name) {
+	if err = f.read(ctx, f.Files[i], offset, dst); err == nil && storage.IsTemplate(name) {
 		_, err = r.Read(ctx, name) // a tenant now builds on it, so it must stay even if it is given up
 	}
 	return unread(err)

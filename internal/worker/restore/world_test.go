@@ -129,7 +129,7 @@ func (w *world) After(ctx context.Context, templates bool, name string) iter.Seq
 			return
 		}
 		for _, f := range w.backup {
-			if f.Name > name && isTemplate(f.Name) == templates && !yield(f, nil) {
+			if f.Name > name && storage.IsTemplate(f.Name) == templates && !yield(f, nil) {
 				return
 			}
 		}

@@ -16,7 +16,7 @@ type Actions struct {
 // Barred is called before each statement, and says whether that must fail if a key's action would change a row.
 func (a *Actions) Barred(stmt []byte) bool {
 	if pragma, sets := sqltext.PragmaOf(stmt); sets && pragma == "foreign_keys" {
-		a.asked = !slices.ContainsFunc(words(stmt), func(t token) bool { return slices.Contains(off, fold(t.name())) })
+		a.asked = !slices.ContainsFunc(words(stmt), func(t token) bool { return slices.Contains(off, sqltext.Fold(t.name())) })
 	}
 	kind := sqltext.Classify(stmt)
 	return !a.asked && (kind == sqltext.Insert || kind == sqltext.Modify)

@@ -1,6 +1,10 @@
 package alter
 
-import "slices"
+import (
+	"slices"
+
+	"paddock/internal/base/sqltext"
+)
 
 // A trigger has its names folded.
 type trigger struct {
@@ -15,7 +19,7 @@ type write struct {
 }
 
 func triggerOf(on, sql string) trigger {
-	t, tokens := trigger{on: fold(on), sql: sql}, lex(sql)
+	t, tokens := trigger{on: sqltext.Fold(on), sql: sql}, lex(sql)
 	for i, word := range tokens {
 		rest := tokens[i+1:]
 		switch {
@@ -32,7 +36,7 @@ func triggerOf(on, sql string) trigger {
 		if len(rest) == 0 {
 			continue
 		}
-		w := write{table: fold(rest[0].name())}
+		w := write{table: sqltext.Fold(rest[0].name())}
 		if word.is("update") {
 			w.sets = assigned(rest[1:])
 		}
@@ -57,7 +61,7 @@ func assigned(update []token) (words []string) {
 		case depth == 0 && t.is("set", ","):
 			target = true
 		case target && !t.is(","):
-			words = append(words, fold(t.name()))
+			words = append(words, sqltext.Fold(t.name()))
 		}
 	}
 	return words
@@ -74,7 +78,7 @@ func (r *reading) add(sql string) {
 	r.all = r.all || selectsAll(sql)
 	target := false // of an INSERT, which isn't read
 	for t := range scan(sql) {
-		word, written := fold(t.name()), target
+		word, written := sqltext.Fold(t.name()), target
 		if target = t.is("into"); written || r.words[word] {
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"paddock/internal/base/sqlcall"
+	"paddock/internal/base/sqltext"
 )
 
 // A key is a foreign key. Its orphans are the child's rows that refer to no row.
@@ -20,7 +21,7 @@ type key struct {
 
 // id names the key in a way that outlasts a rebuild of either table.
 func (k key) id() string {
-	return fold(name(k.child) + strings.Join(k.from, "") + name(k.parent))
+	return sqltext.Fold(name(k.child) + strings.Join(k.from, "") + name(k.parent))
 }
 
 func (s *steps) keys() (keys []key) {
@@ -45,13 +46,13 @@ func (s *steps) parentColumns(k key) []string {
 	exists := map[string]bool{}
 	var primary []string
 	for _, c := range s.run("SELECT name, pk FROM pragma_table_xinfo(%s, 'main') ORDER BY pk", text(k.parent)) {
-		exists[fold(name(c[0]))] = true
+		exists[sqltext.Fold(name(c[0]))] = true
 		if c[1] != "0" {
 			primary = append(primary, name(c[0]))
 		}
 	}
 	for _, column := range k.to {
-		if !exists[fold(column)] {
+		if !exists[sqltext.Fold(column)] {
 			return nil
 		}
 	}

@@ -31,7 +31,7 @@ func WatchNames(conn Conn, script []byte) (Names, error) {
 	var going []string
 	for stmt, rest := sqltext.Cut(script); stmt != nil; stmt, rest = sqltext.Cut(rest) {
 		if table := losing(stmt); table != "" {
-			going = append(going, fold(table))
+			going = append(going, sqltext.Fold(table))
 		}
 	}
 	n, s := Names{conn: conn}, steps{conn: conn}
@@ -47,7 +47,7 @@ func WatchNames(conn Conn, script []byte) (Names, error) {
 		n.exempt[d.String()] = true
 	}
 	for _, d := range users(all, going) {
-		if d.Type == "view" && slices.Contains(going, fold(d.Name)) && tooLong([]byte(d.SQL)) {
+		if d.Type == "view" && slices.Contains(going, sqltext.Fold(d.Name)) && tooLong([]byte(d.SQL)) {
 			continue // or nothing could drop it
 		}
 		judged, err := JudgeQuotes(conn, []byte(d.SQL))
@@ -74,14 +74,14 @@ func (s *steps) columnsOf(tables []string) func(word string) bool {
 	columns := map[string]bool{}
 	for _, table := range tables {
 		for _, column := range append(s.values("SELECT name FROM pragma_table_xinfo(%s, 'main')", text(table)), rowidNames...) {
-			columns[fold(column)] = true
+			columns[sqltext.Fold(column)] = true
 		}
 	}
 	if failure, own := errors.AsType[*sqlcall.Error](s.err); own && !failure.Imposed {
 		s.err = nil
 		return everyWord
 	}
-	return func(word string) bool { return columns[fold(word)] }
+	return func(word string) bool { return columns[sqltext.Fold(word)] }
 }
 
 // losing returns the table or view that a statement drops or renames, or whose column it does, or "".
@@ -118,11 +118,11 @@ func users(all []Definition, names []string) (found []Definition) {
 		having[name] = nil
 	}
 	for _, d := range all {
-		having[fold(d.Name)] = nil
+		having[sqltext.Fold(d.Name)] = nil
 	}
 	for i, d := range all {
 		for t := range scan(d.SQL) {
-			word := fold(t.name())
+			word := sqltext.Fold(t.name())
 			if found, wanted := having[word]; wanted && (len(found) == 0 || found[len(found)-1] != i) {
 				having[word] = append(found, i)
 			}
@@ -135,7 +135,7 @@ func users(all []Definition, names []string) (found []Definition) {
 				continue
 			}
 			if seen[i], found = true, append(found, all[i]); all[i].Type != "trigger" {
-				names = append(names, fold(all[i].Name))
+				names = append(names, sqltext.Fold(all[i].Name))
 			}
 		}
 	}
@@ -190,7 +190,7 @@ func (s NameSet) With(table string) NameSet {
 	if s == nil {
 		s = NameSet{}
 	}
-	s[fold(table)] = true
+	s[sqltext.Fold(table)] = true
 	return s
 }
 
@@ -203,8 +203,8 @@ func (s NameSet) MayTake(stmt []byte) bool {
 		return false
 	}
 	for t := range scan(string(stmt)) {
-		if s[fold(t.name())] || t.is("(", "as") {
-			return s[fold(t.name())]
+		if s[sqltext.Fold(t.name())] || t.is("(", "as") {
+			return s[sqltext.Fold(t.name())]
 		}
 	}
 	return false

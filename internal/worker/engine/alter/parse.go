@@ -21,18 +21,7 @@ func (t token) is(words ...string) bool {
 // name returns what the token names, without its quotes.
 func (t token) name() string { return sqltext.Unquote(t.text) }
 
-// fold puts a name in lower case as SQLite does, which folds only ASCII.
-func fold(name string) string {
-	folded := []byte(name)
-	for i, c := range folded {
-		if 'A' <= c && c <= 'Z' {
-			folded[i] = c - 'A' + 'a'
-		}
-	}
-	return string(folded)
-}
-
-func sameName(a, b string) bool { return fold(a) == fold(b) }
+func sameName(a, b string) bool { return sqltext.Fold(a) == sqltext.Fold(b) }
 
 // scan yields the tokens of sql.
 func scan(sql string) iter.Seq[token] {

@@ -114,7 +114,7 @@ func (s *steps) judgeQuotes(sql string, parts []part, atRisk func(word string) b
 		if len(quoted) == 0 || s.err != nil {
 			continue
 		}
-		if s.meetsTemporary(p.tokens) || p.generates && slices.ContainsFunc(quoted, func(t token) bool { return slices.Contains(rowidNames, fold(t.name())) }) {
+		if s.meetsTemporary(p.tokens) || p.generates && slices.ContainsFunc(quoted, func(t token) bool { return slices.Contains(rowidNames, sqltext.Fold(t.name())) }) {
 			unchecked = append(unchecked, quoted...)
 			continue
 		}
@@ -145,7 +145,7 @@ func (p part) statement(sql string) (_ string, quoted []token) {
 		n, text := 1, t[0].text
 		switch {
 		case p.rows == nil:
-		case len(t) > 2 && t[1].is(".") && !t[2].is("*") && slices.Contains(p.rows, fold(t[0].name())):
+		case len(t) > 2 && t[1].is(".") && !t[2].is("*") && slices.Contains(p.rows, sqltext.Fold(t[0].name())):
 			n, text = 3, " NULL"
 			if p.isWholeResult(len(p.tokens)-len(t), n) && !wouldSeeAlias(t[n:], t[2].name()) { // which names a subquery's column
 				text += " AS " + name(t[2].name())

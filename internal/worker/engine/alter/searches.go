@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"paddock/internal/base/sqlcall"
+	"paddock/internal/base/sqltext"
 )
 
 // A search is an FTS5 index that has words of the table's values, but no copy of them. It can take a row out only by the text that went in.
@@ -25,13 +26,13 @@ func VirtualTableOf(create string) (module, content string, hasContent bool) {
 	}
 	parts, _ := partsOf(using)
 	for _, part := range parts {
-		if option := "content"; len(part) > 1 && part[1].is("=") && strings.HasPrefix(option, fold(part[0].text)) {
+		if option := "content"; len(part) > 1 && part[1].is("=") && strings.HasPrefix(option, sqltext.Fold(part[0].text)) {
 			if content, hasContent = "", true; len(part) > 2 {
-				content = fold(part[2].name())
+				content = sqltext.Fold(part[2].name())
 			}
 		}
 	}
-	return fold(using[0].name()), content, hasContent
+	return sqltext.Fold(using[0].name()), content, hasContent
 }
 
 func mentions(sql, word string) bool {
@@ -79,14 +80,14 @@ func (j *job) sourcesOf(search, create, content string) (sources []string) {
 		if d.Type == "trigger" {
 			triggers = append(triggers, triggerOf(row[3], d.SQL))
 		} else {
-			defined[fold(d.Name)] = d
+			defined[sqltext.Fold(d.Name)] = d
 		}
 		if d.Type != "table" {
 			all = append(all, d)
 		}
 	}
-	filling := leadingTo(fold(search), fold(j.table), triggers, defined)
-	all = users(all, []string{fold(j.table)})
+	filling := leadingTo(sqltext.Fold(search), sqltext.Fold(j.table), triggers, defined)
+	all = users(all, []string{sqltext.Fold(j.table)})
 	if sameName(content, j.table) || slices.ContainsFunc(all, func(d Definition) bool { return d.Type == "view" && sameName(d.Name, content) }) {
 		sources = append(sources, create)
 	}

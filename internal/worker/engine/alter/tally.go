@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"paddock/internal/base/sqlcall"
+	"paddock/internal/base/sqltext"
 )
 
 // A tally stands for what a rebuild must leave as it is. It is a sum of hashes, so the order of rows doesn't
@@ -53,14 +54,14 @@ func (j *job) noteColumns(create string) content {
 			}
 		}
 	}
-	derived := map[string]bool{fold(j.name): true}
-	for _, d := range users(generated, []string{fold(j.name)}) {
-		derived[fold(d.Name)] = true
+	derived := map[string]bool{sqltext.Fold(j.name): true}
+	for _, d := range users(generated, []string{sqltext.Fold(j.name)}) {
+		derived[sqltext.Fold(d.Name)] = true
 	}
 	const ordinary, generatedAndStored = "0", "3"
 	var columns []string
 	for _, c := range j.run("SELECT name, hidden FROM pragma_table_xinfo(%s, 'main')", text(j.table)) {
-		if c[1] == ordinary || c[1] == generatedAndStored && !derived[fold(c[0])] {
+		if c[1] == ordinary || c[1] == generatedAndStored && !derived[sqltext.Fold(c[0])] {
 			columns = append(columns, name(c[0]))
 		}
 	}
@@ -93,7 +94,7 @@ func (j *job) noteLinks(keys []key) links {
 			var sum tally
 			j.scan(func(row []sqlcall.Value) { sum += j.hash(row) }, "SELECT 1%s%s FROM main.%s AS c CROSS JOIN main.%s AS p ON %s",
 				j.identify("c", k.child), j.identify("p", k.parent), name(k.child), name(k.parent), k.join(to))
-			all[k.id()+fold(strings.Join(to, ""))] = sum
+			all[k.id()+sqltext.Fold(strings.Join(to, ""))] = sum
 		}
 	}
 	return all

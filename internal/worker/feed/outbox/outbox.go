@@ -10,7 +10,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,7 +109,7 @@ func (o *Outbox) busy() (longest time.Duration) {
 
 func (o *Outbox) published(name string, head lease.Head) {
 	for _, b := range *o.boxes.Load() {
-		if b.Has(name) && lease.ValidName(name) || strings.HasPrefix(name, storage.TemplatePrefix) {
+		if b.Has(name) && lease.ValidName(name) || storage.IsTemplate(name) {
 			b.addHead(name, head)
 		}
 	}

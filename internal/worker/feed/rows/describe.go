@@ -128,7 +128,7 @@ func readLayout(ask query, t *Object, defaults *[]declared) (*layout, error) {
 	}
 	for _, c := range clustered { // seqno, cid, name, desc, coll, key
 		if l.stored = append(l.stored, places[number(c[1])]); number(c[5]) != 0 {
-			l.order = append(l.order, keyPart{places[number(c[1])], sqlitefile.FoldCase(text(c[4])), number(c[3]) != 0})
+			l.order = append(l.order, keyPart{places[number(c[1])], sqltext.Fold(text(c[4])), number(c[3]) != 0})
 		}
 	}
 	if len(key) == 1 && !slices.ContainsFunc(indexes, func(index []any) bool { return index[3] == "pk" }) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"paddock/api"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/pages/sqlitefile"
 )
 
@@ -34,7 +35,7 @@ type schema struct {
 const objectBytes, columnBytes = 256, 80
 
 func (s *schema) find(kind, name string) *Object {
-	return s.byName[[2]string{kind, sqlitefile.FoldCase(name)}]
+	return s.byName[[2]string{kind, sqltext.Fold(name)}]
 }
 
 // rootOf returns 0 if the schema has no such tree.
@@ -85,7 +86,7 @@ func (s *schema) add(c *cursor) error {
 	if o.Kind == "table" && number(v[3]) != 0 {
 		o.root, s.tables = uint32(number(v[3])), append(s.tables, o)
 	}
-	s.objects, s.byName[[2]string{o.Kind, sqlitefile.FoldCase(o.Name)}] = append(s.objects, o), o
+	s.objects, s.byName[[2]string{o.Kind, sqltext.Fold(o.Name)}] = append(s.objects, o), o
 	return nil
 }
 

@@ -83,7 +83,7 @@ func (f *Fleet) searchDamage(ctx context.Context, losses uint64, templates []str
 		return nil, err
 	}
 	for _, name := range inspected.Lacking { // it may have been purged or restored since
-		template := strings.HasPrefix(name, storage.TemplatePrefix)
+		template := storage.IsTemplate(name)
 		if !template && len(tenants) > maxNamed {
 			continue
 		}

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"math/big"
 	"strings"
+
+	"paddock/internal/base/sqltext"
 )
 
 // CompareValues follows https://sqlite.org/datatype3.html. It knows only the three collations that are described there, by their names in small letters.
@@ -51,19 +53,8 @@ func compareText(a, b, collation string) int {
 	case "rtrim":
 		a, b = strings.TrimRight(a, " "), strings.TrimRight(b, " ")
 	case "nocase": // which after a NUL goes by the length alone
-		throughNUL := func(s string) string { return FoldCase(s[:cmp.Or(strings.IndexByte(s, 0)+1, len(s))]) }
+		throughNUL := func(s string) string { return sqltext.Fold(s[:cmp.Or(strings.IndexByte(s, 0)+1, len(s))]) }
 		return cmp.Or(strings.Compare(throughNUL(a), throughNUL(b)), cmp.Compare(len(a), len(b)))
 	}
 	return strings.Compare(a, b)
-}
-
-// FoldCase makes letters small. It knows only ASCII, as SQLite does.
-func FoldCase(s string) string {
-	b := []byte(s)
-	for i, c := range b {
-		if 'A' <= c && c <= 'Z' {
-			b[i] += 'a' - 'A'
-		}
-	}
-	return string(b)
 }
