@@ -123,7 +123,7 @@ func (f *follower) fetch(ctx context.Context, name, run string, running *int) {
 		f.finish(name, h.news...)
 		if h.entry != nil && !h.entry.Checked { // some of its history was out of reach
 			idle := f.needs[name] == nil
-			if f.want(name, wanting{whole: true}, time.Time{}); idle {
+			if f.want(name, backlog{whole: true}, time.Time{}); idle {
 				f.fail(name, false)
 				f.enqueueAfter(ctx, name, refetches.Last)
 			}
@@ -246,7 +246,7 @@ func (f *follower) lookUp(ctx context.Context, name string) (entry, error) {
 func (f *follower) sawTemplate(name string, head lease.Head) {
 	if e := f.templates.get(name); head.Exists() && (!e.Checked || e.head.Tenant != head.Tenant) {
 		f.newTemplates[name] = head.Tenant
-		f.want(name, wanting{true, true}, f.proved)
+		f.want(name, backlog{true, true}, f.proved)
 	}
 }
 

@@ -57,7 +57,7 @@ func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredC
 			return Result{}, err
 		}
 		s := *found.newest
-		if late := slices.IndexFunc(s.Tips, func(t *tip) bool { return t.Tidied.Before(wanted) || t.Unjudged > 0 || found.roll.disowns(t) }); late >= 0 || s.Time.Before(wanted) {
+		if late := slices.IndexFunc(s.Tips, func(t *tip) bool { return t.Tidied.Before(wanted) || t.Unjudged > 0 || found.tipList.disowns(t) }); late >= 0 || s.Time.Before(wanted) {
 			if late >= 0 && time.Since(said) > progressEvery {
 				log.Warn("waiting for `paddock backup run --follow` to catch up, whose log says what holds it up", "part", s.Tips[late].Share, "until", s.Tips[late].Time)
 				said = time.Now()
@@ -112,8 +112,8 @@ func askToTidy(ctx context.Context, cluster *Cluster, place Place) (time.Time, e
 // followed fails unless every name has a follower that has lately written to the place.
 func (v survey) followed(now time.Time) error {
 	var running []*tip
-	for _, l := range v.roll.leads {
-		last, _ := time.Parse(idLayout, roll{leads: []lead{l}}.lastID())
+	for _, l := range v.tipList.leads {
+		last, _ := time.Parse(idLayout, tipList{leads: []lead{l}}.lastID())
 		if l.Start > v.newest.pass() && now.Sub(last) < stoppedAfter {
 			running = append(running, &tip{claim: l.claim})
 		}

@@ -35,8 +35,8 @@ type line struct {
 	heard      uint64 // the tracker has all that happened there before this round began
 }
 
-// A hearing is what one round got from a worker.
-type hearing struct {
+// A roundResult is what one round got from a worker.
+type roundResult struct {
 	line  *line
 	items []outbox.Item
 	heard uint64
@@ -67,7 +67,7 @@ func (f *follower) prove(m moment) {
 }
 
 // ask reads pages until it has all that happened before the round began.
-func (f *follower) ask(ctx context.Context, worker string, l *line) (h hearing) {
+func (f *follower) ask(ctx context.Context, worker string, l *line) (h roundResult) {
 	h.line = cmp.Or(l, new(line))
 	for began := time.Now(); h.heard < f.round && time.Since(began) < hearFor; {
 		l := h.line
@@ -77,7 +77,7 @@ func (f *follower) ask(ctx context.Context, worker string, l *line) (h hearing) 
 		case err != nil:
 			return h
 		case page.Box == 0:
-			h = hearing{line: new(line)} // a listing finds what its items told of
+			h = roundResult{line: new(line)} // a listing finds what its items told of
 			continue
 		case l.box == 0:
 			l.box, l.opened, l.asked = page.Box, f.round, f.round
@@ -117,16 +117,16 @@ func (f *follower) gather(ctx context.Context) error {
 		f.enqueue(string(d))
 	}
 	f.mu.Unlock()
-	hearings := parallel.Map(roster.Workers, func(worker string) hearing { return f.ask(ctx, worker, f.lines[worker]) })
+	roundResults := parallel.Map(roster.Workers, func(worker string) roundResult { return f.ask(ctx, worker, f.lines[worker]) })
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.hearAll(hearings)
+	f.hearAll(roundResults)
 	now := moment{round: f.round, time: roster.Time, began: began}
-	for _, h := range hearings {
+	for _, h := range roundResults {
 		now.busy = max(now.busy, h.busy)
 	}
-	if f.unbroken(roster, hearings) {
+	if f.unbroken(roster, roundResults) {
 		f.prove(now)
 	} else if !f.listing && time.Now().After(f.listAfter) {
 		f.listing = true
@@ -137,13 +137,13 @@ func (f *follower) gather(ctx context.Context) error {
 }
 
 // hearAll takes the news of earlier leases first, so that a tenant that has moved has no gap.
-func (f *follower) hearAll(hearings []hearing) {
+func (f *follower) hearAll(roundResults []roundResult) {
 	type told struct {
 		*outbox.Item
 		by *line
 	}
 	var news []told
-	for _, h := range hearings {
+	for _, h := range roundResults {
 		for i := range h.items {
 			news = append(news, told{&h.items[i], h.line})
 		}
@@ -160,14 +160,14 @@ func (f *follower) hearAll(hearings []hearing) {
 }
 
 // unbroken says whether the workers have told of all that has happened since the last listing began.
-func (f *follower) unbroken(roster api.Roster, hearings []hearing) bool {
+func (f *follower) unbroken(roster api.Roster, roundResults []roundResult) bool {
 	if roster.Removed != f.removed { // even one that came and went between two rounds
 		f.removed, f.broken = roster.Removed, f.round
 	}
 	clear(f.lines)
 	all := true
 	for i, worker := range roster.Workers {
-		l := hearings[i].line
+		l := roundResults[i].line
 		f.lines[worker], f.broken, all = l, max(f.broken, l.opened), all && l.heard == f.round
 	}
 	return all && f.lastListed >= max(f.broken, 1)
@@ -214,7 +214,7 @@ func (f *follower) listNames(ctx context.Context, of string, round uint64, since
 			}
 			switch e, err := newEntry(row{Name: stored.Name, Head: stored.Head}); {
 			case err != nil:
-				f.want(e.Name, wanting{true, true}, f.proved) // which reports it
+				f.want(e.Name, backlog{true, true}, f.proved) // which reports it
 			case storage.IsTemplate(e.Name):
 				f.sawTemplate(e.Name, e.head)
 			default:

@@ -165,7 +165,7 @@ func TestTenantsThatWaitHoldUpNoOtherInAPass(t *testing.T) {
 
 func TestASnapshotWaitsForOneMoreTryAtAMissedTenantThatHasChanged(t *testing.T) {
 	tr := newTracker()
-	tr.want("a", wanting{true, true}, time.Time{})
+	tr.want("a", backlog{true, true}, time.Time{})
 	for range missedAfter {
 		tr.fail("a", true)
 	}

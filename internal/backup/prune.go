@@ -139,7 +139,7 @@ func prune(ctx context.Context, place Place, all []dated, days int) (Pruned, err
 // starting returns the keys of the claims that have no tip, if any of them is the latest for some names.
 func (v survey) starting() (keys []string) {
 	var claims []*tip
-	for _, l := range v.roll.leads {
+	for _, l := range v.tipList.leads {
 		if l.Start <= v.newest.pass() {
 			continue
 		}
@@ -156,8 +156,8 @@ func (v survey) starting() (keys []string) {
 
 // isOldTip says whether a key that the survey saw among the tips is of no further use.
 func (v survey) isOldTip(key string) bool {
-	_, seen := slices.BinarySearch(v.roll.keys, key)
-	return seen && key != withRun(wantedKey, v.roll.wanted.Format(idLayout)) &&
+	_, seen := slices.BinarySearch(v.tipList.keys, key)
+	return seen && key != withRun(wantedKey, v.tipList.wanted.Format(idLayout)) &&
 		!slices.ContainsFunc(v.newest.Tips, func(t *tip) bool { return key == t.key() || key == t.claim.key() })
 }
 

@@ -65,8 +65,8 @@ type lead struct {
 	runs []string
 }
 
-// A roll is what the names in the folder of tips say.
-type roll struct {
+// A tipList is what the names in the folder of tips say.
+type tipList struct {
 	leads  []lead    // the latest first
 	wanted time.Time // the followers are asked to tidy up to here
 	keys   []string
@@ -76,7 +76,7 @@ const wantedKey = tipsFolder + "/wanted"
 
 var tipKey = regexp.MustCompile(`^tips/(?:wanted|(` + idPattern + `[0-9a-f]{8})-(\d+)-(\d+))(?:\.(` + idPattern + `))?$`)
 
-func callRoll(ctx context.Context, place Place) (r roll, _ error) {
+func listTips(ctx context.Context, place Place) (r tipList, _ error) {
 	err := place.List(ctx, tipsFolder, func(key string, _ Tier) error {
 		if tipKey.MatchString(key) {
 			r.keys = append(r.keys, key)
@@ -106,10 +106,10 @@ func callRoll(ctx context.Context, place Place) (r roll, _ error) {
 }
 
 // disowns says whether a tip's claim has been deleted.
-func (r roll) disowns(t *tip) bool { return !slices.Contains(r.keys, t.claim.key()) }
+func (r tipList) disowns(t *tip) bool { return !slices.Contains(r.keys, t.claim.key()) }
 
 // lastID returns the latest id that any follower has used.
-func (r roll) lastID() (id string) {
+func (r tipList) lastID() (id string) {
 	for _, l := range r.leads {
 		id = slices.Max(append([]string{id, l.Start[:len(idLayout)]}, l.runs...))
 	}
@@ -117,7 +117,7 @@ func (r roll) lastID() (id string) {
 }
 
 // newest returns the last tip of each claim that speaks for some name, and began after the pass with that id.
-func (r roll) newest(ctx context.Context, place Place, pass string) ([]*tip, error) {
+func (r tipList) newest(ctx context.Context, place Place, pass string) ([]*tip, error) {
 	var tips []*tip
 	for _, l := range r.leads {
 		if len(l.runs) > 0 && l.Start > pass {
@@ -255,10 +255,10 @@ func (s *Snapshot) followedGaps() (names []string) {
 
 // A survey is what a place had at one moment.
 type survey struct {
-	ids    []string
-	roll   roll
-	saved  *Snapshot // the latest of ids. It has no id if there is none
-	newest *Snapshot // all that it has. That has no id if the place is empty
+	ids     []string
+	tipList tipList
+	saved   *Snapshot // the latest of ids. It has no id if there is none
+	newest  *Snapshot // all that it has. That has no id if the place is empty
 }
 
 // relisting runs read again if an object that it has listed is deleted before it can fetch it.
@@ -288,10 +288,10 @@ func surveyOnce(ctx context.Context, place Place) (v survey, err error) {
 			return v, err
 		}
 	}
-	if v.roll, err = callRoll(ctx, place); err != nil {
+	if v.tipList, err = listTips(ctx, place); err != nil {
 		return v, err
 	}
-	tips, err := v.roll.newest(ctx, place, v.saved.pass())
+	tips, err := v.tipList.newest(ctx, place, v.saved.pass())
 	if err == nil {
 		v.newest = v.saved.with(tips)
 	}
@@ -299,4 +299,4 @@ func surveyOnce(ctx context.Context, place Place) (v survey, err error) {
 }
 
 // lastID returns the id that the next run, claim or snapshot must follow.
-func (v survey) lastID() string { return max(v.newest.ID, v.roll.lastID()) }
+func (v survey) lastID() string { return max(v.newest.ID, v.tipList.lastID()) }

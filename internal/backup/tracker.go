@@ -98,8 +98,8 @@ type need struct {
 	awaited  int  // how many more of its fetches a snapshot waits for
 }
 
-// wanting is what some news leaves to be fetched, as in a need. The zero value is nothing.
-type wanting struct{ whole, urgent bool }
+// A backlog is what is left to fetch, in the terms of a [need]. The zero value is nothing.
+type backlog struct{ whole, urgent bool }
 
 func newTracker() tracker {
 	return tracker{copies: map[string]*copied{}, pending: map[string]piece{}, before: map[string]copied{}, superseded: map[string][]piece{}, needs: map[string]*need{}, gaps: map[string]bool{}, overtaken: map[string]bool{}}
@@ -244,7 +244,7 @@ func (t *tracker) doubtUntold(round uint64) {
 
 // doubt has the end of a name's log fetched, after any fetch that is under way.
 func (t *tracker) doubt(name string) {
-	t.want(name, wanting{urgent: true}, t.proved)
+	t.want(name, backlog{urgent: true}, t.proved)
 	t.needs[name].doubted = true
 }
 
@@ -253,20 +253,20 @@ func (t *tracker) listedAll(round uint64) {
 	t.allListed = round
 	for name, c := range t.copies {
 		if c.exists() && c.round < round {
-			t.want(name, wanting{true, true}, t.proved)
+			t.want(name, backlog{true, true}, t.proved)
 		}
 	}
 }
 
-func (t *tracker) judge(c *copied, news outbox.Item) (w wanting) {
+func (t *tracker) judge(c *copied, news outbox.Item) (w backlog) {
 	head := news.Head
 	if isFormerTombstone(head, c.born) { // storage may have no trace of ours
 		c.round = 0
-		return wanting{true, true}
+		return backlog{true, true}
 	}
 	if !head.Exists() || head.Tenant != c.id || head.Born != c.born {
 		c.ended = true
-		return wanting{true, true}
+		return backlog{true, true}
 	}
 	if w.urgent = news.Doubt; !news.Doubt {
 		w = t.follow(c, news)
@@ -279,17 +279,17 @@ func (t *tracker) judge(c *copied, news outbox.Item) (w wanting) {
 }
 
 // follow takes the records that continue the copy. Txids are used again after a loss, so it goes by the log's hash.
-func (t *tracker) follow(c *copied, news outbox.Item) wanting {
+func (t *tracker) follow(c *copied, news outbox.Item) backlog {
 	if news.End.TXID < c.end.TXID { // old news, unless the tenant has gone back
-		return wanting{urgent: news.Head.Cold() || news.Open && news.Head.Lease != c.lease}
+		return backlog{urgent: news.Head.Cold() || news.Open && news.Head.Lease != c.lease}
 	}
 	lacking := news.End.TXID - c.end.TXID
 	if lacking > lease.TXID(len(news.Records)) || lacking > 0 && news.Head.Lease < c.lease { // a gap, or records that a later lease went on without
-		return wanting{urgent: true}
+		return backlog{urgent: true}
 	}
 	records, extended := news.Records[len(news.Records)-int(lacking):], *c
 	if namesFiles := extended.extend(records); namesFiles || extended.end != news.End {
-		return wanting{true, true}
+		return backlog{true, true}
 	}
 	if len(records) > 0 {
 		t.touch(news.Name)
@@ -297,11 +297,11 @@ func (t *tracker) follow(c *copied, news outbox.Item) wanting {
 	}
 	*c = extended
 	c.lease = max(c.lease, news.Head.Lease)
-	return wanting{}
+	return backlog{}
 }
 
-func (t *tracker) want(name string, w wanting, since time.Time) {
-	if w == (wanting{}) {
+func (t *tracker) want(name string, w backlog, since time.Time) {
+	if w == (backlog{}) {
 		return
 	}
 	n, known := t.needs[name]
@@ -374,7 +374,7 @@ func (t *tracker) finish(name string, fetched ...outbox.Item) {
 	for _, news := range append(fetched, n.later...) {
 		t.hear(news, nil)
 	}
-	t.want(name, wanting{urgent: n.doubted}, t.proved)
+	t.want(name, backlog{urgent: n.doubted}, t.proved)
 	if again := t.needs[name]; again != nil {
 		if again.since = n.began; len(fetched) > 0 && again.whole && n.urgent { // the fetch's own records may be among those left
 			again.since = n.since

@@ -219,7 +219,7 @@ func TestAReplacedNodeStartsOnlyOnceItsReplacementHasStopped(t *testing.T) {
 			c.Level.Learn(level.Third.Stamp())
 			n, err := Join(c)
 			if err == nil {
-				seed.change(func() { seed.roster.announced(n.member()) })
+				seed.change(func() { seed.nodeTable.announced(n.member()) })
 				seed.rebuild()
 			}
 			return n, err
@@ -261,7 +261,7 @@ func TestAReplacedNodeDoesNotStartBesideASilentReplacement(t *testing.T) {
 		}
 		m := n.member()
 		m.Addr, err = silent.Addr().String(), n.Close()
-		seed.change(func() { seed.roster.announced(m) })
+		seed.change(func() { seed.nodeTable.announced(m) })
 		seed.rebuild()
 		return err
 	}

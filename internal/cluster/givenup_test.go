@@ -40,7 +40,7 @@ func TestAReturningWorkerStopsOthersUnlessItsEraWasGivenUp(t *testing.T) {
 			other, err := join(t, "b", t.TempDir()).UseStorage(unchecked{old}, "")
 			must(t, err)
 			for from, to := range map[*Node]*Node{other.node: returning.node, returning.node: other.node} {
-				from.change(func() { from.roster.announced(to.member()) })
+				from.change(func() { from.nodeTable.announced(to.member()) })
 				from.rebuild()
 			}
 			for range 2 { // before its first check, and after
@@ -85,7 +85,7 @@ func TestATenantsHeadIsMirroredToAWorkerOfTheView(t *testing.T) {
 		}
 		return nil
 	})
-	writer.change(func() { writer.roster.announced(second.member()) })
+	writer.change(func() { writer.nodeTable.announced(second.member()) })
 	writer.rebuild()
 	b, err := writer.UseStorage(unchecked{founded(t)}, "")
 	must(t, err)

@@ -91,5 +91,5 @@ func (n *Node) saveView() {
 func (n *Node) announcements() []Member {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.roster.list(n.self, &Record{})
+	return n.nodeTable.list(n.self, &Record{})
 }

@@ -29,7 +29,7 @@ type introduction struct {
 func (n *Node) workers() ([]Member, uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.roster.workers()
+	return n.nodeTable.workers()
 }
 
 func (n *Node) introduce(r *peer.Request) error {
@@ -48,8 +48,8 @@ func (n *Node) hear(from string, words []byte) (told introduction, err error) {
 	if err = decode("a node's introduction", words, &told); err == nil && told.Self.Name == from {
 		n.change(func() {
 			if !n.live && n.config.Role != Coordinator {
-				n.roster.announced(told.Self)
-				n.roster.heardOf(told.Known, n.peers.Now())
+				n.nodeTable.announced(told.Self)
+				n.nodeTable.heardOf(told.Known, n.peers.Now())
 			}
 		})
 	}

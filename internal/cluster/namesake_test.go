@@ -43,7 +43,7 @@ func callB(t *testing.T, from *Node) error {
 }
 
 func tellOf(n *Node, m Member) {
-	n.change(func() { n.roster.announced(m) })
+	n.change(func() { n.nodeTable.announced(m) })
 	n.rebuild()
 }
 

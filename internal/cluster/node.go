@@ -65,11 +65,11 @@ type Node struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	mu     sync.Mutex
-	self   Member
-	roster *roster
-	live   bool
-	synced bool // the roster has been filled from the coordinator or the cache
+	mu          sync.Mutex
+	self        Member
+	nodeTable *nodeTable
+	live        bool
+	synced      bool // the node table has been filled from the coordinator or the cache
 }
 
 // Join takes the node's directory, listens for other nodes, and announces the node in the background.
@@ -122,7 +122,7 @@ func Join(c Config) (*Node, error) {
 	}
 	var lastKnown []Member
 	lastKnown, n.synced = n.loadView()
-	n.roster = newRoster(lastKnown, n.peers.Health())
+	n.nodeTable = newNodeTable(lastKnown, n.peers.Health())
 	n.markReady = sync.OnceFunc(func() { close(n.ready) })
 	n.rebuild()
 	n.peers.Handle(peer.Introduce, n.introduce)
@@ -254,7 +254,7 @@ func (n *Node) keepView() {
 func (n *Node) settle() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.live && n.roster.settle(n.peers.Now()) {
+	if n.live && n.nodeTable.settle(n.peers.Now()) {
 		parallel.Signal(n.changed)
 	}
 }
@@ -269,7 +269,7 @@ func (n *Node) rebuild() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		synced = n.synced
-		view := &View{Members: n.roster.list(n.self, wishes), Live: n.live}
+		view := &View{Members: n.nodeTable.list(n.self, wishes), Live: n.live}
 		view.Members = slices.DeleteFunc(view.Members, func(m Member) bool {
 			return m.Role == Coordinator && !m.Up() && !slices.Contains(n.config.Coordinators, m.Name) // no longer wanted
 		})

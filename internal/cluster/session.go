@@ -46,7 +46,7 @@ var (
 	errRewound = errors.New("etcd has gone back, or is another")
 )
 
-// A session keeps a node registered in etcd, and its roster up to date. It talks to one etcd server
+// A session keeps a node registered in etcd, and its node table up to date. It talks to one etcd server
 // at a time, and carries its lease and its place in the watch over to the next. So a change of server
 // is seen by nobody else, and among coordinators costs no fresh copy of the membership.
 type session struct {
@@ -57,7 +57,7 @@ type session struct {
 	client    *etcd.Client
 	lease     etcd.LeaseID
 	etcdID    uint64 // of the etcd cluster that granted the lease
-	revision  int64  // the last one applied to the roster, or 0
+	revision  int64  // the last one applied to the node table, or 0
 	announced Member // what etcd holds under lease
 	record    uint64 // the version under recordKey
 }
@@ -248,7 +248,7 @@ func (s *session) readAll(ctx context.Context) error {
 			}
 		}
 	}
-	s.node.change(func() { s.node.roster.reset(lists[0], lists[1], s.node.peers.Now()) })
+	s.node.change(func() { s.node.nodeTable.reset(lists[0], lists[1], s.node.peers.Now()) })
 	return nil
 }
 
@@ -319,9 +319,9 @@ func (s *session) apply(batch etcd.WatchResponse) error {
 		s.revision = event.Kv.ModRevision
 		if event.Type == etcd.EventTypeDelete {
 			name := strings.TrimPrefix(string(event.Kv.Key), presentPrefix)
-			s.node.change(func() { s.node.roster.expired(name, s.node.peers.Now()) })
+			s.node.change(func() { s.node.nodeTable.expired(name, s.node.peers.Now()) })
 		} else if m, ok := s.parse(event.Kv); ok {
-			s.node.change(func() { s.node.roster.announced(m) })
+			s.node.change(func() { s.node.nodeTable.announced(m) })
 		}
 	}
 	return batch.Err()

@@ -225,7 +225,7 @@ func TestAPermitThatWasReplacedSoonHoldsUpNothing(t *testing.T) {
 	}
 }
 
-func (s *site) hearOf(m Member) { s.worker.change(func() { s.worker.roster.announced(m) }) }
+func (s *site) hearOf(m Member) { s.worker.change(func() { s.worker.nodeTable.announced(m) }) }
 
 // stands says whether storage has a permit of the worker that would outlast these new nonces.
 func (s *site) stands(shared storage.Storage, redrawn nonces) bool {

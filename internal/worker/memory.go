@@ -10,9 +10,9 @@ import (
 	"paddock/internal/base/threads"
 )
 
-// A keeper holds a worker within its memory. The heap and SQLite may each outgrow their parts, for large
+// A memoryGovernor holds a worker within its memory. The heap and SQLite may each outgrow their parts, for large
 // requests or many connections. The page cache then gives way, and after it the heap's room for garbage.
-type keeper struct {
+type memoryGovernor struct {
 	budget
 	lend       func(bytes int64)
 	sqliteOver atomic.Int64 // beyond its part
@@ -48,7 +48,7 @@ func (b budget) shortfall(over int64) int64 {
 }
 
 // makeRoomForSQLite returns once the others have given way to it.
-func (k *keeper) makeRoomForSQLite(over int64) {
+func (k *memoryGovernor) makeRoomForSQLite(over int64) {
 	over = (over + sqliteStep - 1) &^ (sqliteStep - 1)
 	if k.sqliteOver.Swap(over) != over {
 		k.mu.Lock()
@@ -58,7 +58,7 @@ func (k *keeper) makeRoomForSQLite(over int64) {
 }
 
 // settle divides the memory anew. The caller holds the mutex.
-func (k *keeper) settle(kept int64) {
+func (k *memoryGovernor) settle(kept int64) {
 	over, before := k.sqliteOver.Load(), k.heapLimit
 	if before == 0 {
 		k.lend(k.shortfall(over))
@@ -75,7 +75,7 @@ func (k *keeper) settle(kept int64) {
 }
 
 // followHeap runs until ctx ends. It calls countSQLite before each look.
-func (k *keeper) followHeap(ctx context.Context, countSQLite func()) {
+func (k *memoryGovernor) followHeap(ctx context.Context, countSQLite func()) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/metadata/other:bytes"},
 	}

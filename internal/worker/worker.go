@@ -178,17 +178,17 @@ func (w *worker) openData(context.Context) (err error) {
 	}); err != nil {
 		return err
 	}
-	keeper := &keeper{budget: w.budget, lend: w.pages.Lend}
+	memoryGovernor := &memoryGovernor{budget: w.budget, lend: w.pages.Lend}
 	w.node.Peers().LimitArrivals(w.budget.forwarded / 2)
 	if w.engine, err = engine.New(engine.Config{
 		BatonKey: token.BatonKey(w.Node.Key()), TempDir: temp,
-		Memory: w.budget.idle, BusyMemory: w.budget.sqlite, StatementMemory: w.budget.statement, Overdrawn: keeper.makeRoomForSQLite,
+		Memory: w.budget.idle, BusyMemory: w.budget.sqlite, StatementMemory: w.budget.statement, Overdrawn: memoryGovernor.makeRoomForSQLite,
 		LongWork: threads.LongWork, Clock: w.clock, Metrics: w.Node.Metrics,
 	}); err != nil {
 		return err
 	}
 	if tunesCollector() {
-		w.tasks.Go(func() { keeper.followHeap(w.ctx, w.engine.CountUnclaimed) })
+		w.tasks.Go(func() { memoryGovernor.followHeap(w.ctx, w.engine.CountUnclaimed) })
 	}
 	w.converter = convert.Converter{Engine: w.engine, Young: func() bool { return w.records.Current().Young(w.Node.Cluster) }}
 	w.provisioner = provision.New(w.storage, w.pages, temp, w.converter.Check)

@@ -118,8 +118,8 @@ type Request struct {
 	Body []byte // valid only until the request has its answer
 	// Room is memory that the answer's body may use, if the answer has no rest. It may be nil.
 	Room []byte
-	// Escort, if set, accounts for the memory of a large answer until whoever made the request has passed that on.
-	Escort Escort
+	// MemoryHolder, if set, accounts for the memory of a large answer until whoever made the request has passed that on.
+	MemoryHolder MemoryHolder
 	// Sender, if set, is the worker that forwarded it, and will meet an answer's condition. It doesn't travel.
 	Sender string
 	// Offer, if set, is from a trusted proxy, which will meet an answer's condition. It doesn't travel.
@@ -141,8 +141,8 @@ func Gone(ctx context.Context, client Client) bool {
 	return ctx.Err() != nil || client != nil && client.HungUp()
 }
 
-// An Escort holds one claim on memory, for an answer. Each new one releases the last.
-type Escort interface {
+// A MemoryHolder holds one claim on memory, for an answer. Each new one releases the last.
+type MemoryHolder interface {
 	// Keep takes over the claim under which the answer was made. It may be nil.
 	Keep(claim interface{ Release() })
 	// Reserve waits until there is memory for so many bytes in all of an answer that is arriving.

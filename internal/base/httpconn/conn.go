@@ -27,19 +27,19 @@ const (
 // nobody waits for. fasthttp itself doesn't notice until it next reads.
 type conn struct {
 	net.Conn
-	socket   *loop.Socket
-	raw      syscall.RawConn
-	from     *listener
-	ctx      context.Context
-	cancel   context.CancelFunc
-	body     Body // of the current request
-	link     link
-	prelude  prelude
-	unread   atomic.Bool // the last request's body wasn't read to its end
-	leaving  atomic.Bool // it is to free its place, after any answer
-	handling atomic.Bool // its handler runs, or its plain request is under way
-	writing  atomic.Bool
-	between  atomic.Bool // nothing of its next request has been seen
+	socket    *loop.Socket
+	raw       syscall.RawConn
+	from      *listener
+	ctx       context.Context
+	cancel    context.CancelFunc
+	body      Body // of the current request
+	link      link
+	earlyPart earlyPart
+	unread    atomic.Bool // the last request's body wasn't read to its end
+	leaving   atomic.Bool // it is to free its place, after any answer
+	handling  atomic.Bool // its handler runs, or its plain request is under way
+	writing   atomic.Bool
+	between   atomic.Bool // nothing of its next request has been seen
 
 	dismissed atomic.Pointer[time.Time] // when a stopping server first saw it
 
@@ -144,7 +144,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	}
 	c.writing.Store(true)
 	defer c.writing.Store(false)
-	sent := min(c.prelude.end(), len(p))
+	sent := min(c.earlyPart.end(), len(p))
 	n, err := c.Conn.Write(p[sent:])
 	return sent + n, err
 }

@@ -16,8 +16,8 @@ const (
 	opening = "HTTP/1.1 "
 )
 
-// A prelude is the part of a connection's next answer that has been sent ahead.
-type prelude struct {
+// An earlyPart is the part of a connection's next answer that has been sent ahead.
+type earlyPart struct {
 	sync.Mutex
 	sent   int
 	writes uint64
@@ -26,7 +26,7 @@ type prelude struct {
 }
 
 // end returns how many bytes the next write must leave out.
-func (p *prelude) end() (sent int) {
+func (p *earlyPart) end() (sent int) {
 	p.Lock()
 	defer p.Unlock()
 	sent, p.sent = p.sent, 0
@@ -45,13 +45,13 @@ type proven struct {
 // sends the next byte of the answer, which a closed socket won't acknowledge. That works for nine pauses, until the answer begins.
 func ProvenClient(x *fasthttp.RequestCtx) Peer {
 	c := connOf(x)
-	c.prelude.Lock()
-	defer c.prelude.Unlock()
-	return proven{c, c.prelude.writes}
+	c.earlyPart.Lock()
+	defer c.earlyPart.Unlock()
+	return proven{c, c.earlyPart.writes}
 }
 
 func (c proven) HungUp() bool {
-	p := &c.prelude
+	p := &c.earlyPart
 	p.Lock()
 	defer p.Unlock()
 	if p.writes != c.writes || c.tcpInfo() == nil {

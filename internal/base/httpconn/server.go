@@ -136,7 +136,7 @@ func (s *Server) handle(x *fasthttp.RequestCtx) {
 	c.handling.Store(true)
 	defer c.handling.Store(false)
 	c.setEager(false)
-	_ = x.SetWriteDeadline(time.Time{}) // has fasthttp flush this answer, or the next one's prelude could land inside it
+	_ = x.SetWriteDeadline(time.Time{}) // has fasthttp flush this answer, or the next one's early part could land inside it
 	var err error
 	switch body := newBody(x); {
 	case asksForWebSocket(x) && s.config.Start != nil:

@@ -47,12 +47,12 @@ func dial(ctx context.Context, _, address string) (net.Conn, error) {
 	return &webConn{rawconn.Wrap(socket), socket}, nil
 }
 
-// A carrier is the socket of one HTTP request, once it has one.
-type carrier struct{ socket net.Conn }
+// A requestSocket is the socket of one HTTP request, once it has one.
+type requestSocket struct{ socket net.Conn }
 
 // follow gives the request's connection the limit that suits it. Only SQL that can be sent again gains by an early end.
 // An upload may rightly go unread for long, which the kernel counts too.
-func (c *carrier) follow(ctx context.Context, r *Request) context.Context {
+func (c *requestSocket) follow(ctx context.Context, r *Request) context.Context {
 	var limit time.Duration
 	if r.Kind.sql() && r.Upload == nil {
 		limit = timing.DeadLink
@@ -69,7 +69,7 @@ func (c *carrier) follow(ctx context.Context, r *Request) context.Context {
 }
 
 // bePatient is for an answer that streams, and so can't be asked for again.
-func (c *carrier) bePatient() {
+func (c *requestSocket) bePatient() {
 	if c.socket != nil {
 		breakAfter(c.socket, 0)
 	}

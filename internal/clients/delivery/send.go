@@ -363,7 +363,7 @@ func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request, arrivin
 		}
 	}()
 	r.Lent = true
-	var on carrier
+	var on requestSocket
 	req, err := r.build(on.follow(ctx, r), w.URL)
 	if err != nil {
 		return Reply{}, fmt.Errorf("%w: %w", ErrUnsendable, err)

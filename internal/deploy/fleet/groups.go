@@ -11,7 +11,7 @@ import (
 )
 
 // groupStores places the stores, and keeps each earlier one in its group. New ones fill those groups up, and then form more.
-func (e Earlier) groupStores(hosts []Host, size int) (groups [][]post, _ error) {
+func (e Earlier) groupStores(hosts []Host, size int) (groups [][]placedNode, _ error) {
 	if err := voting.CheckSize(size); err != nil {
 		return nil, err
 	}
@@ -26,9 +26,9 @@ func (e Earlier) groupStores(hosts []Host, size int) (groups [][]post, _ error) 
 	}
 	fresh := stores[min(len(slices.Concat(earlier...)), len(stores)):]
 	for g := range len(stores) / size {
-		var group []post
+		var group []placedNode
 		if g < len(earlier) {
-			group = slices.DeleteFunc(slices.Clone(stores), func(p post) bool { return !slices.Contains(earlier[g], p.name) })
+			group = slices.DeleteFunc(slices.Clone(stores), func(p placedNode) bool { return !slices.Contains(earlier[g], p.name) })
 		}
 		lacking := size - len(group)
 		if lacking > len(fresh) {
@@ -67,13 +67,13 @@ func groupsOf(configs []Config) (groups [][]string) {
 }
 
 // checkGroup wants a group's holders in different failure domains, and new ones in different zones if there are three. So too for its other voters.
-func checkGroup(group []post, hosts []Host) error {
+func checkGroup(group []placedNode, hosts []Host) error {
 	zones := map[string]bool{}
 	for _, h := range hosts {
 		zones[placement.Zone(h.Domain)] = true
 	}
 	for three := range slices.Chunk(group, spread) {
-		isNew := !slices.ContainsFunc(three, func(p post) bool { return p.kept })
+		isNew := !slices.ContainsFunc(three, func(p placedNode) bool { return p.kept })
 		for i, s := range three {
 			for _, earlier := range three[:i] {
 				if placement.Together(earlier.host.Domain, s.host.Domain) {

@@ -58,7 +58,7 @@ type NodeSpec struct {
 // far apart are, or six stores. Both stay where the earlier plan has them, as long as that host may have one.
 func (e Earlier) Plan(hosts []Host, o Options) ([]Config, error) {
 	coordinators := e.pick(hosts, cluster.Coordinator, spread, coordinatorPort, func(h Host) bool { return h.Coordinator })
-	var groups [][]post
+	var groups [][]placedNode
 	storage := []string{"--storage", o.Storage}
 	if o.Storage == "" {
 		var err error
@@ -89,8 +89,8 @@ func (e Earlier) Plan(hosts []Host, o Options) ([]Config, error) {
 	return configs, nil
 }
 
-// A post is a node on a host.
-type post struct {
+// A placedNode is a node on a host.
+type placedNode struct {
 	name string
 	role cluster.Role
 	host Host
@@ -99,15 +99,15 @@ type post struct {
 }
 
 // pick puts the nodes of a role on the marked hosts, or else on so many, spreading each three of them.
-func (e Earlier) pick(hosts []Host, role cluster.Role, usual, port int, marked func(Host) bool) []post {
+func (e Earlier) pick(hosts []Host, role cluster.Role, usual, port int, marked func(Host) bool) []placedNode {
 	free, count := slices.Clone(hosts), min(usual, len(hosts))
 	if slices.ContainsFunc(hosts, marked) {
 		free = slices.DeleteFunc(free, func(h Host) bool { return !marked(h) })
 		count = len(free)
 	}
-	placed, before := make([]post, count), hostsOf(role, e.configs)
+	placed, before := make([]placedNode, count), hostsOf(role, e.configs)
 	put := func(i int, h Host, kept bool) {
-		placed[i] = post{nodeName(role, i), role, h, port, kept}
+		placed[i] = placedNode{nodeName(role, i), role, h, port, kept}
 		free = slices.DeleteFunc(free, func(other Host) bool { return other == h })
 	}
 	for i := range placed {
@@ -130,11 +130,11 @@ func (e Earlier) pick(hosts []Host, role cluster.Role, usual, port int, marked f
 
 func nodeName(role cluster.Role, i int) string { return fmt.Sprintf("%s-%d", role, i) }
 
-func find(placed []post, h Host) int {
-	return slices.IndexFunc(placed, func(p post) bool { return p.host == h })
+func find(placed []placedNode, h Host) int {
+	return slices.IndexFunc(placed, func(p placedNode) bool { return p.host == h })
 }
 
-func list(placed []post) string {
+func list(placed []placedNode) string {
 	var items []string
 	for _, p := range placed {
 		items = append(items, p.name+"="+p.host.port(p.port))
@@ -142,7 +142,7 @@ func list(placed []post) string {
 	return strings.Join(items, ",")
 }
 
-func (p post) spec(args ...string) NodeSpec {
+func (p placedNode) spec(args ...string) NodeSpec {
 	own := []string{"--peer-listen", p.host.listen(p.port), "--peer-advertise", p.host.port(p.port)}
 	if p.role != cluster.Worker {
 		own = append(own, "--metrics-listen", p.host.listen(p.port+metricsOffset))
@@ -157,7 +157,7 @@ func workerSpec(h Host, i int, args []string) NodeSpec {
 	}
 	url := scheme + h.port(workerClientPort+i)
 	own := []string{"--listen", h.listen(workerClientPort + i), "--url", url, "--workers-on-host", strconv.Itoa(h.Workers)}
-	spec := post{name: h.workerName(i), role: cluster.Worker, host: h, port: workerPeerPort + i}.spec(append(own, args...)...)
+	spec := placedNode{name: h.workerName(i), role: cluster.Worker, host: h, port: workerPeerPort + i}.spec(append(own, args...)...)
 	spec.URL = url
 	return spec
 }

@@ -19,7 +19,7 @@ func TestOnlyADumpOrAFixChangesTheKeysOfFixes(t *testing.T) {
 	tn := newTenant(t, newEngine(t), ``)
 	s := tn.stream().script(`BEGIN TRANSACTION; CREATE TABLE t(n);` + fixTable).script(`INSERT INTO libsql_fixes VALUES('dumped','')`).script(`COMMIT`)
 	const add = `INSERT OR IGNORE INTO libsql_fixes VALUES('fixed','')`
-	_, err := tn.Errand(t.Context(), new(engine.Request), func(s *engine.Script) error {
+	_, err := tn.FleetJob(t.Context(), new(engine.Request), func(s *engine.Script) error {
 		s.OnlyLooks() // so that its statement stays prepared
 		_, err := s.Query(add)
 		return err

@@ -26,7 +26,7 @@ func (d *Database) Usage() api.Usage {
 type tab struct {
 	opened, since                time.Duration
 	began                        bool          // its SQL; until then it only waits
-	errand, trial                bool          // which are free
+	fleetJob, trial              bool          // which are free
 	cancelled                    bool          // see [Request.Cancelled]
 	waited                       atomic.Int64  // of the time since then
 	stalled                      atomic.Int64  // see [Request.Delayed]
@@ -59,7 +59,7 @@ func (t *tab) open(now time.Duration) { t.opened, t.since, t.began = now, now, f
 
 // charge empties the tab into u. Go has no clock of a goroutine's CPU, so that is the time less the waits.
 func (t *tab) charge(u *usage, now time.Duration) {
-	if t.errand || t.trial {
+	if t.fleetJob || t.trial {
 		return
 	}
 	elapsed, waited := int64(now-t.since), t.waited.Swap(0)

@@ -63,7 +63,7 @@ func width(clients, scanned bool, took, latency time.Duration) float64 {
 }
 
 // leave ends a turn at the gate for reading.
-func (s *shift) leave(turn pace.Turn, began time.Time) {
+func (s *batchRun) leave(turn pace.Turn, began time.Time) {
 	clients := s.Clients || s.besideClients()
 	size, most := s.reading.Size(), float64(s.Cores)*width(clients, s.scans.Load(), time.Since(began), s.Latency())
 	if size > most {

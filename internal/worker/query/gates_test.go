@@ -9,7 +9,7 @@ func TestTheGateIsDeepOnlyWhileNoWorkerHasClients(t *testing.T) {
 	t.Parallel()
 	const cores = 4
 	f := &Fleet{Config: Config{Cores: cores, HasClients: func() bool { return false }, Latency: func() time.Duration { return 0 }}, gates: newGates(cores)}
-	s := &shift{Fleet: f, batch: new(batch)}
+	s := &batchRun{Fleet: f, batch: new(batch)}
 	sizeAfterReads := func(took time.Duration) float64 {
 		for range 300 {
 			turn, err := f.reading.Enter(t.Context())

@@ -25,8 +25,8 @@ const aheadInBatch = 32
 // roomAhead returns the largest result that such a tenant may hold. A larger one is made again when it is the next to leave.
 func (f *Fleet) roomAhead() int { return int(f.Memory / (batchesPerWorker * aheadInBatch)) }
 
-// A shift is one worker's work on one batch.
-type shift struct {
+// A batchRun is one worker's work on one batch.
+type batchRun struct {
 	*Fleet
 	*batch
 	scans atomic.Bool // the last cold tenant was scanned, so the next probably will be
@@ -47,7 +47,7 @@ func (f *Fleet) work(ctx context.Context, b *batch, emit func([]byte) error) err
 	if err := f.catchUp(ctx, b.Record); err != nil {
 		return err
 	}
-	s, outcomes, next := &shift{Fleet: f, batch: b}, make([]chan outcome, min(aheadInBatch, len(b.items))), make(chan int, len(b.items))
+	s, outcomes, next := &batchRun{Fleet: f, batch: b}, make([]chan outcome, min(aheadInBatch, len(b.items))), make(chan int, len(b.items))
 	defer close(next)
 	for i := range outcomes {
 		outcomes[i] = make(chan outcome, 1)
@@ -89,7 +89,7 @@ func (f *Fleet) catchUp(ctx context.Context, record uint64) error {
 	return f.Records.Reread(ctx)
 }
 
-func (s *shift) ahead(ctx context.Context, it item) outcome {
+func (s *batchRun) ahead(ctx context.Context, it item) outcome {
 	if s.large.Load() {
 		return outcome{err: job.ErrNeedsRoom}
 	}
@@ -97,7 +97,7 @@ func (s *shift) ahead(ctx context.Context, it item) outcome {
 }
 
 // answer tries until the tenant has answered, or its time is up.
-func (s *shift) answer(ctx context.Context, it item, order job.Order) (out outcome) {
+func (s *batchRun) answer(ctx context.Context, it item, order job.Order) (out outcome) {
 	var doubt error
 	for failures := range tries(ctx) {
 		if failures > 0 {
@@ -115,7 +115,7 @@ func (s *shift) answer(ctx context.Context, it item, order job.Order) (out outco
 	return outcome{err: cmp.Or(doubt, out.err)}
 }
 
-func (s *shift) try(ctx context.Context, it item, order job.Order) (line []byte, err error) {
+func (s *batchRun) try(ctx context.Context, it item, order job.Order) (line []byte, err error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -140,7 +140,7 @@ func (s *shift) try(ctx context.Context, it item, order job.Order) (line []byte,
 	return s.askWriter(ctx, it, order)
 }
 
-func (s *shift) readCold(ctx context.Context, it item, order job.Order) (line []byte, _ error) {
+func (s *batchRun) readCold(ctx context.Context, it item, order job.Order) (line []byte, _ error) {
 	turn, err := s.reading.Enter(ctx)
 	if err != nil {
 		return nil, err
@@ -158,7 +158,7 @@ func (s *shift) readCold(ctx context.Context, it item, order job.Order) (line []
 }
 
 // askWriter has the tenant opened or taken over, if it must be.
-func (s *shift) askWriter(ctx context.Context, it item, order job.Order) ([]byte, error) {
+func (s *batchRun) askWriter(ctx context.Context, it item, order job.Order) ([]byte, error) {
 	turn, err := s.asking.Enter(ctx)
 	if err != nil {
 		return nil, err

@@ -386,14 +386,14 @@ func (r *Replicator) Holds(tenant string) (holds bool) {
 // Status counts what the worker holds. Ten thousand tenants take 10 ms, so it lets commits pass meanwhile.
 func (r *Replicator) Status() Status {
 	const step = 512
-	var census *protocol.Census
-	if !r.do(func() { census = r.node.Census() }) {
+	var statusCount *protocol.StatusCount
+	if !r.do(func() { statusCount = r.node.StatusCount() }) {
 		return Status{}
 	}
-	for more := true; more && r.do(func() { more = census.Count(step) }); {
+	for more := true; more && r.do(func() { more = statusCount.Count(step) }); {
 		time.Sleep(time.Millisecond / 2)
 	}
-	return census.Status
+	return statusCount.Status
 }
 
 // Inheritance returns about how many tenants this worker would take over, at most, if one other failed.

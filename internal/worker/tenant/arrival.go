@@ -42,7 +42,7 @@ type arrivals struct {
 	looks            *pace.Gate                    // at the heads of tenants that wait as wakes
 	mostWakes        int64
 	waking           atomic.Int64
-	firsts           sync.Map // party → *envoy
+	firsts           sync.Map // turnGroup → *firstWaiter
 }
 
 func newArrivals(cores int) *arrivals {
@@ -64,19 +64,19 @@ type arrival struct {
 	turn            pace.Turn
 }
 
-// A party is the requests that share a turn. Clients don't follow background work, or they would wait with its rank.
-type party struct {
+// A turnGroup is the requests that share a turn. Clients don't follow background work, or they would wait with its rank.
+type turnGroup struct {
 	tenant  string
 	clients bool
 }
 
-// An envoy is the request that queues for its party.
-type envoy struct {
+// A firstWaiter is the request that queues for its turn group.
+type firstWaiter struct {
 	decided chan struct{} // closed once it is past the gate, or has left
 	passed  bool
 }
 
-func (a *arrival) party() party { return party{a.Tenant, a.Op.SQL()} }
+func (a *arrival) turnGroup() turnGroup { return turnGroup{a.Tenant, a.Op.SQL()} }
 
 // admit waits until the work may begin, and returns its context. Only the first call does anything.
 func (a *arrival) admit(ctx context.Context) (_ context.Context, err error) {
@@ -84,24 +84,24 @@ func (a *arrival) admit(ctx context.Context) (_ context.Context, err error) {
 		return ctx, nil
 	}
 	a.admitted = true
-	firsts, self := &a.host.arrivals.firsts, &envoy{decided: make(chan struct{})}
+	firsts, self := &a.host.arrivals.firsts, &firstWaiter{decided: make(chan struct{})}
 	for {
-		first, follows := firsts.LoadOrStore(a.party(), self)
+		first, follows := firsts.LoadOrStore(a.turnGroup(), self)
 		if !follows {
 			break
 		}
 		select {
-		case <-first.(*envoy).decided:
+		case <-first.(*firstWaiter).decided:
 		case <-ctx.Done():
 			return ctx, ctx.Err()
 		}
-		if first.(*envoy).passed || !a.host.Opening(a.Tenant) {
+		if first.(*firstWaiter).passed || !a.host.Opening(a.Tenant) {
 			return ctx, nil
 		}
 	}
 	defer close(self.decided)
 	if err = a.queue(ctx); err != nil {
-		firsts.Delete(a.party())
+		firsts.Delete(a.turnGroup())
 	}
 	a.first, self.passed = err == nil, err == nil
 	return pace.WithRank(ctx, a.rank), err
@@ -196,7 +196,7 @@ func (a *arrival) end() {
 		return
 	}
 	all := a.host.arrivals
-	all.firsts.Delete(a.party())
+	all.firsts.Delete(a.turnGroup())
 	if a.rank == pace.Wake && all.waking.Add(-1) > all.mostWakes {
 		a.turn.End(pace.Felt)
 	}

@@ -118,15 +118,15 @@ func (h *Host) AwaitRecord(ctx context.Context, w commits.Wait) commits.News {
 	return commits.Appended
 }
 
-// A bell wakes those who listen. While nobody does, to ring it costs one load.
-type bell struct{ next atomic.Pointer[chan struct{}] }
+// A broadcast wakes those who listen. While nobody does, that costs one load.
+type broadcast struct{ next atomic.Pointer[chan struct{}] }
 
-// bells has one for any name, which it shares with others.
-type bells [4096]bell
+// broadcasts has one for any name, which it shares with others.
+type broadcasts [4096]broadcast
 
-func (b *bells) of(name string) *bell { return &b[xxh3.HashString(name)%uint64(len(b))] }
+func (b *broadcasts) of(name string) *broadcast { return &b[xxh3.HashString(name)%uint64(len(b))] }
 
-func (b *bell) listen() <-chan struct{} {
+func (b *broadcast) listen() <-chan struct{} {
 	for {
 		if next := b.next.Load(); next != nil {
 			return *next
@@ -136,7 +136,7 @@ func (b *bell) listen() <-chan struct{} {
 }
 
 // ring is for one goroutine at a time.
-func (b *bell) ring() {
+func (b *broadcast) ring() {
 	if b.next.Load() != nil {
 		close(*b.next.Swap(nil))
 	}

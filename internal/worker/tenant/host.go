@@ -70,7 +70,7 @@ type Host struct {
 	mu       sync.RWMutex
 	tenants  map[string]*tenant
 	failures map[string]uint64 // see [Host.Failures]
-	opened   bells             // for those who follow cold tenants
+	opened   broadcasts        // for those who follow cold tenants
 }
 
 // New returns a host. Give its methods Opened, Stopped and Hurry to a replicator, and that to Attach.

@@ -63,7 +63,7 @@ func obey(ctx context.Context, a *attempt) (call.Answer, error) {
 // foresee looks at the tenant's tables as if a plan were in force, and notes nothing.
 func (a *attempt) foresee(ctx context.Context, plan *migrate.Plan) (told migrate.Told, err error) {
 	plan.Group = a.t.member.Group
-	_, err = a.d.sql.Errand(ctx, &engine.Request{ReadOnly: true}, func(s *engine.Script) error {
+	_, err = a.d.sql.FleetJob(ctx, &engine.Request{ReadOnly: true}, func(s *engine.Script) error {
 		seen, err := plan.Foresee(queryOf(s), a.t.settings.Load().Migration, a.t.tenure.Head())
 		told.Foresight = &seen
 		return err

@@ -50,7 +50,7 @@ func (a *attempt) query(ctx context.Context) (answer call.Answer, err error) {
 	} else if order.DryRun {
 		commit = func(*pages.Writer) (lease.TXID, error) { return 0, a.mayWrite() }
 	}
-	answer.TXID, err = a.d.sql.Errand(ctx, &a.sql, func(s *engine.Script) (err error) {
+	answer.TXID, err = a.d.sql.FleetJob(ctx, &a.sql, func(s *engine.Script) (err error) {
 		a.Begin()
 		answer.Body, err = a.runOrder(ctx, s, order)
 		return err
@@ -132,12 +132,12 @@ func (h *Host) QueryCold(ctx context.Context, name string, head lease.Head, cont
 		}
 		return err
 	}
-	if _, err = db.Errand(ctx, req, run, nil); !errors.Is(err, engine.ErrStaleIndexes) {
+	if _, err = db.FleetJob(ctx, req, run, nil); !errors.Is(err, engine.ErrStaleIndexes) {
 		return body, err
 	}
 	again := func() error {
 		req = &engine.Request{ReadOnly: req.ReadOnly}
-		_, err := db.Errand(ctx, req, run, nil)
+		_, err := db.FleetJob(ctx, req, run, nil)
 		return err
 	}
 	if h.cfg.Converter.ServeUnrepaired(ctx, db) != nil {

@@ -31,9 +31,9 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 		// A key that stands for a whole transaction would keep a conflict as its answer for good.
 		Concurrent: a.concurrent() && !a.SQL.KeyedTransaction, KeyedTransaction: a.SQL.KeyedTransaction,
 	}
-	if a.Escort != nil && flush == nil {
-		a.Escort.Keep(nil) // an earlier attempt's, which this one might otherwise wait for
-		a.sql.Keep = a.Escort
+	if a.MemoryHolder != nil && flush == nil {
+		a.MemoryHolder.Keep(nil) // an earlier attempt's, which this one might otherwise wait for
+		a.sql.Keep = a.MemoryHolder
 	}
 	if a.Key.Class != receipt.None {
 		a.sql.Key = a.Key.ID[:]

@@ -57,7 +57,7 @@ type tenant struct {
 	notifier notifier
 	activity
 	outage   outage
-	appended bell                         // for the readers of its commits
+	appended broadcast                    // for the readers of its commits
 	migrated atomic.Pointer[migrate.Plan] // the plan that it was last brought up to
 	planned  atomic.Bool                  // the worker's plan has been found recent in this tenure
 	pin      atomic.Uint64                // for its first write to log: see [migrate.Progress.Pinned]

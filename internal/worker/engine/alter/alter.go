@@ -28,7 +28,7 @@ func (s Statement) Run(conn Conn) error {
 		j.refuse("no such column: %s", name(s.column))
 	}
 	keys := j.ownKeys()
-	const before census = "libsql_orphans_before_alter"
+	const before orphanTable = "libsql_orphans_before_alter"
 	j.noteOrphans(before, keys)
 	links := j.noteLinks(keys)
 	enforced := slices.DeleteFunc(keys, func(k key) bool { return !sameName(k.parent, j.table) || !j.enforceable(k) })

@@ -61,7 +61,7 @@ type Drops struct {
 	dropped bool // a table, with them turned off for that
 }
 
-const beforeDrops census = "libsql_orphans_before_migration"
+const beforeDrops orphanTable = "libsql_orphans_before_migration"
 
 // WatchDrops returns the watch for a migration that runs on conn.
 func WatchDrops(conn Conn, script []byte) *Drops {

@@ -97,14 +97,14 @@ func (s *steps) orphans(k key) string {
 	return fmt.Sprintf("SELECT %s AS missing FROM %s WHERE %s", strings.Join(values, " || ', ' || "), tables, strings.Join(conditions, " AND "))
 }
 
-// A census is a temporary table of the orphans from before a change, which that isn't blamed for.
-type census string
+// An orphanTable is a temporary table of the orphans from before a change, which that isn't blamed for.
+type orphanTable string
 
-func (s *steps) open(c census) {
+func (s *steps) open(c orphanTable) {
 	s.run("CREATE TABLE IF NOT EXISTS temp.%s(id, missing, PRIMARY KEY (id, missing)) WITHOUT ROWID", c)
 }
 
-func (s *steps) noteOrphans(c census, keys []key) {
+func (s *steps) noteOrphans(c orphanTable, keys []key) {
 	s.open(c)
 	for _, k := range keys {
 		s.run("INSERT OR IGNORE INTO temp.%s SELECT %s, missing FROM (%s)", c, text(k.id()), s.orphans(k))
@@ -112,7 +112,7 @@ func (s *steps) noteOrphans(c census, keys []key) {
 }
 
 // checkOrphans fails if any of the keys has an orphan that wasn't noted, and then forgets those.
-func (s *steps) checkOrphans(c census, keys []key, advice string) {
+func (s *steps) checkOrphans(c orphanTable, keys []key, advice string) {
 	s.open(c)
 	for _, k := range keys {
 		missing := s.value(`SELECT substr(missing, 1, 60) FROM (%s) AS o

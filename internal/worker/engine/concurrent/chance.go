@@ -71,13 +71,13 @@ func (c *Chance) NewRowID(table uint32, proposed int64, counted bool) int64 {
 	if c.drafting() {
 		id := c.next(table, proposed, c.TXID)
 		forgets := c.RowIDs.reserve(table, id)
-		if c.take.ground == nil { // its first row's, which is the least sure
-			c.take.ground = &ground{c.TXID, forgets}
+		if c.take.basis == nil { // its first row's, which is the least sure
+			c.take.basis = &basis{c.TXID, forgets}
 		}
 		return c.take.noteRowID(table, id, proposed)
 	}
 	id, reserved := c.take.nextRowID(table)
-	intact := reserved && c.RowIDs.intact(table, id, *c.take.ground)
+	intact := reserved && c.RowIDs.intact(table, id, *c.take.basis)
 	if !reserved || counted && !intact && id < proposed { // the counter may have handed it out meanwhile
 		id, intact = c.next(table, proposed, unwatched), true
 		c.RowIDs.take(table, id)

@@ -67,8 +67,8 @@ func (m *marks) unseen(table uint32, snapshot lease.TXID) (int64, bool) {
 	return k.id, snapshot < k.known
 }
 
-// A ground is what a rowid was reserved on.
-type ground struct {
+// A basis is what a rowid was reserved on.
+type basis struct {
 	snapshot lease.TXID
 	forgets  uint64
 }
@@ -169,8 +169,8 @@ func (n *RowIDs) noteStray(table uint32, id int64) {
 	n.strays.raise(table, id)
 }
 
-// intact says whether no other row can have had a rowid that was reserved on that ground.
-func (n *RowIDs) intact(table uint32, id int64, on ground) bool {
+// intact says whether no other row can have had a rowid that was reserved on that basis.
+func (n *RowIDs) intact(table uint32, id int64, on basis) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	highest, unseen := n.strays.unseen(table, on.snapshot)

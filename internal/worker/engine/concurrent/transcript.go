@@ -37,7 +37,7 @@ type entry struct {
 	at     time.Time
 	seed   *[32]byte          // of its random bytes; nil if it took none
 	rowIDs map[uint32][]int64 // of its new rows, by table
-	ground *ground            // that its rowids were reserved on
+	basis  *basis             // that its rowids were reserved on
 	seen   digest             // a hash of its outcome
 	wrote  digest             // a hash of the rows that it wrote, if it has a subquery
 	spares bool               // no foreign key's action may change a row in it

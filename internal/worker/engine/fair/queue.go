@@ -26,13 +26,13 @@ type Queue struct {
 	Holders, Waiters int   // the most of each; set before use
 	Crew             *Crew // for Do
 
-	mu      sync.Mutex
-	held    int
-	waiting []*waiter
-	free    []*waiter
-	moves   atomic.Uint64 // places handed on
-	closed  bool
-	leeway  leeway
+	mu               sync.Mutex
+	held             int
+	waiting          []*waiter
+	free             []*waiter
+	moves            atomic.Uint64 // places handed on
+	closed           bool
+	overtakingBudget overtakingBudget
 
 	working *waiter // whose job the crew is doing
 	left    bool    // that job has called Leave
@@ -149,7 +149,7 @@ func (q *Queue) join(m manner) (w *waiter, err error) {
 	}
 	at := len(q.waiting)
 	if at == 0 {
-		q.leeway = leeway{since: time.Now()}
+		q.overtakingBudget = overtakingBudget{since: time.Now()}
 	}
 	w.job, w.right = m.job, m.right
 	if m.first {
@@ -201,7 +201,7 @@ func (q *Queue) handOn() {
 		return
 	}
 	q.moves.Add(1)
-	at := q.leeway.choose(q.waiting, time.Now())
+	at := q.overtakingBudget.choose(q.waiting, time.Now())
 	next := q.waiting[at]
 	copy(q.waiting[1:], q.waiting[:at])
 	q.waiting[0] = nil

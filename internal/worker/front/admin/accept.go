@@ -152,7 +152,7 @@ func (f *Fleet) planAcceptance(ctx context.Context, which api.AcceptLoss) (accep
 	if which.All == (len(which.Tenants) > 0) {
 		return plan, api.Errorf(api.BadRequest, `give either "tenants" or "all"`)
 	}
-	workers, err := f.currentRoll(ctx)
+	workers, err := f.currentMembers(ctx)
 	if err != nil {
 		return plan, err
 	}

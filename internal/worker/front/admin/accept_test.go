@@ -22,7 +22,7 @@ func TestAWorkerThatIsStillEnrollingIsNotBarred(t *testing.T) {
 
 func TestATenantWhoseWorkersAreStillStartingIsNotPassedOver(t *testing.T) {
 	head := lease.Head{Members: []lease.Member{{Node: "w0"}, {Node: "w1"}, {Node: "w2"}}}
-	r := roll{survey: survey{view: &cluster.View{}, loads: map[string]cluster.Load{"w0": {Starting: true}, "w1": {Starting: true}, "w2": {}}}}
+	r := memberFacts{survey: survey{view: &cluster.View{}, loads: map[string]cluster.Load{"w0": {Starting: true}, "w1": {Starting: true}, "w2": {}}}}
 	if awaited := nodesOf(r.among(map[string]bool{"w2": true}).awaited(head)); !slices.Equal(awaited, []string{"w0", "w1"}) {
 		t.Errorf("the tenant awaits %v", awaited)
 	}

@@ -154,7 +154,7 @@ func (f *Fleet) searchHeads(ctx context.Context, s survey) error {
 
 // scanForLosses also has each forgotten tenant opened, since nothing else would repair its lease.
 func (f *Fleet) scanForLosses(ctx context.Context, s survey) (found losses, _ error) {
-	r, err := s.callRoll(ctx, f.search.enrolled)
+	r, err := s.findMembers(ctx, f.search.enrolled)
 	if err != nil {
 		return found, err
 	}

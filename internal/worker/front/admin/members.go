@@ -24,36 +24,36 @@ const (
 // An asker is [Fleet.askWithin].
 type asker func(ctx context.Context, wait time.Duration, worker string, q question) (reply, error)
 
-// A roll is what is known of the workers that heads may name.
-type roll struct {
+// memberFacts is what is known of the workers that heads may name.
+type memberFacts struct {
 	survey
 	directories directories              // as each worker says, or as it last enrolled
 	missing     map[lease.ReplicaID]bool // replicas that their workers don't hold: true if lost, and false if never on disk
 }
 
-// callRoll also knows a directory whose worker has stopped again, or is late with its answer.
-func (s survey) callRoll(ctx context.Context, enrolled func(context.Context) (directories, error)) (roll, error) {
+// findMembers also knows a directory whose worker has stopped again, or is late with its answer.
+func (s survey) findMembers(ctx context.Context, enrolled func(context.Context) (directories, error)) (memberFacts, error) {
 	all, err := read(ctx, enrolled)
-	r := roll{survey: s, directories: directories{}, missing: map[lease.ReplicaID]bool{}}
+	r := memberFacts{survey: s, directories: directories{}, missing: map[lease.ReplicaID]bool{}}
 	maps.Copy(r.directories, all)
 	maps.Copy(r.directories, s.directories())
 	return r, err
 }
 
-// currentRoll is for a command, which can't count on a worker that doesn't answer, whatever the view says of it.
-func (f *Fleet) currentRoll(ctx context.Context) (roll, error) {
+// currentMembers is for a command, which can't count on a worker that doesn't answer, whatever the view says of it.
+func (f *Fleet) currentMembers(ctx context.Context) (memberFacts, error) {
 	s := survey{view: &cluster.View{}, loads: f.loads(ctx), record: *f.Records.Current()}
-	return s.callRoll(ctx, f.Records.Directories)
+	return s.findMembers(ctx, f.Records.Directories)
 }
 
 // among takes all other workers for down. One that is starting tells its load before it can take part in a takeover.
-func (r roll) among(running map[string]bool) roll {
+func (r memberFacts) among(running map[string]bool) memberFacts {
 	r.loads = maps.Clone(r.loads)
 	maps.DeleteFunc(r.loads, func(worker string, _ cluster.Load) bool { return !running[worker] })
 	return r
 }
 
-func (r roll) fate(m lease.Member) fate {
+func (r memberFacts) fate(m lease.Member) fate {
 	switch directory := r.directories[m.Node]; {
 	case slices.Contains(r.record.Removed, m.Node), directory != 0 && !m.In(directory), r.missing[m.Replica]:
 		return lost
@@ -64,22 +64,22 @@ func (r roll) fate(m lease.Member) fate {
 }
 
 // with returns the head's members that have met the fate.
-func (r roll) with(want fate, head lease.Head) []lease.Member {
+func (r memberFacts) with(want fate, head lease.Head) []lease.Member {
 	return slices.DeleteFunc(slices.Clone(head.Members), func(m lease.Member) bool { return r.fate(m) != want })
 }
 
 // replaced returns the lost members whose names live on. A lease that has lost only the other kind doesn't wait.
-func (r roll) replaced(head lease.Head) []lease.Member {
+func (r memberFacts) replaced(head lease.Head) []lease.Member {
 	return slices.DeleteFunc(r.with(lost, head), func(m lease.Member) bool { return slices.Contains(r.record.Removed, m.Node) })
 }
 
 // hasLostTwo says whether one of the head's members was replaced, and a second is lost or absent.
-func (r roll) hasLostTwo(head lease.Head) bool {
+func (r memberFacts) hasLostTwo(head lease.Head) bool {
 	return len(r.replaced(head)) > 0 && len(head.Members)-len(r.with(kept, head)) > 1
 }
 
 // awaited returns the members that are down, and without whose answers no takeover can finish, with consent or without (T2).
-func (r roll) awaited(head lease.Head) []lease.Member {
+func (r memberFacts) awaited(head lease.Head) []lease.Member {
 	if len(head.Members)-len(r.with(kept, head)) < 2 || r.fate(head.Members[0]) == kept {
 		return nil
 	}
@@ -89,7 +89,7 @@ func (r roll) awaited(head lease.Head) []lease.Member {
 }
 
 // forgotten says whether no running member holds its replica, so that none knows of the lease.
-func (r roll) forgotten(head lease.Head) bool {
+func (r memberFacts) forgotten(head lease.Head) bool {
 	return len(head.Members) > 1 && !slices.ContainsFunc(r.with(kept, head), func(m lease.Member) bool {
 		_, missing := r.missing[m.Replica]
 		return !missing && r.serves(m.Node)
@@ -113,7 +113,7 @@ func eachLease(ctx context.Context, s storage.Storage, visit func(storage.Entry)
 }
 
 // askForReplicas finds the replicas that a power cut or an old copy of a directory has taken. No head shows those.
-func (r roll) askForReplicas(ctx context.Context, ask asker, tenants []storage.Entry, whom func(worker string) bool) error {
+func (r memberFacts) askForReplicas(ctx context.Context, ask asker, tenants []storage.Entry, whom func(worker string) bool) error {
 	replicas := map[string][]lease.ReplicaID{}
 	for _, e := range tenants {
 		for _, m := range r.with(kept, e.Head) {

@@ -87,7 +87,7 @@ func (f *Fleet) checkRemoval(ctx context.Context, name string, options api.Remov
 
 // lastCopies returns those of a worker's tenants that have lost another member.
 func (f *Fleet) lastCopies(ctx context.Context, worker string, tenants []storage.Entry) (atRisk []string, _ error) {
-	r, err := f.currentRoll(ctx)
+	r, err := f.currentMembers(ctx)
 	if err == nil {
 		err = r.askForReplicas(ctx, f.askWithin, tenants, func(other string) bool { return other != worker })
 	}

@@ -35,11 +35,11 @@ type request struct {
 type progress struct {
 	call.Request
 	holding
-	entry  *Entry
-	ctx    context.Context
-	done   func(*Reply)
-	reply  Reply
-	escort admit.Escort
+	entry        *Entry
+	ctx          context.Context
+	done         func(*Reply)
+	reply        Reply
+	memoryHolder admit.MemoryHolder
 
 	caller     audit.Caller
 	began      time.Time
@@ -108,7 +108,7 @@ func (r *request) dispatch(vet func(sqlcall.Header, []byte) []byte) {
 			return
 		}
 	}
-	r.escort, r.Escort = admit.Escort{Pool: r.entry.Answers, Tenant: r.Tenant}, &r.escort
+	r.memoryHolder, r.MemoryHolder = admit.MemoryHolder{Pool: r.entry.Answers, Tenant: r.Tenant}, &r.memoryHolder
 	r.Body, r.Room, r.began = r.body, r.room, time.Now()
 	if r.caller.Admin {
 		go func() {
@@ -180,7 +180,7 @@ func (p *Reply) Keep() io.ReadCloser {
 // Release is the reply's last use. What Keep has returned stays valid, and so does an answer that has a rest or is over [AnswerRoom].
 func (p *Reply) Release() {
 	r := p.request
-	r.escort.Release()
+	r.memoryHolder.Release()
 	switch {
 	case p.Rest != nil || r.refused: // the writer may still refer to it
 	case cap(r.body) > 2*admit.SmallBody:

@@ -14,11 +14,11 @@ import (
 	"paddock/internal/base/peer"
 )
 
-// A starvedEscort finds no memory for any answer.
-type starvedEscort struct{}
+// A starvedMemoryHolder finds no memory for any answer.
+type starvedMemoryHolder struct{}
 
-func (starvedEscort) Keep(interface{ Release() }) {}
-func (starvedEscort) Reserve(context.Context, int) error {
+func (starvedMemoryHolder) Keep(interface{ Release() }) {}
+func (starvedMemoryHolder) Reserve(context.Context, int) error {
 	return api.Errorf(api.Overloaded, "no memory")
 }
 
@@ -35,7 +35,7 @@ func TestOnlyTheWriterCanSayThatASentRequestNeverRan(t *testing.T) {
 		f.routers["a"].Finish = func(_, _ string, _ lease.Condition, done func(error)) { done(c.finish) }
 		f.on("b", func(context.Context, *call.Request) (call.Answer, error) { return c.answer, nil })
 		req := request()
-		req.Escort = starvedEscort{}
+		req.MemoryHolder = starvedMemoryHolder{}
 		_, err := f.routers["a"].Ask(t.Context(), "b", req)
 		if len(f.visits()) != 1 || err == nil || call.AsRefusal(err).NeverRan() {
 			t.Errorf("%s gave %v", name, err)
@@ -43,13 +43,13 @@ func TestOnlyTheWriterCanSayThatASentRequestNeverRan(t *testing.T) {
 	}
 }
 
-// A slowEscort runs meanwhile, as an answer arrives.
-type slowEscort struct {
-	starvedEscort
+// A slowMemoryHolder runs meanwhile, as an answer arrives.
+type slowMemoryHolder struct {
+	starvedMemoryHolder
 	meanwhile func()
 }
 
-func (e slowEscort) Reserve(context.Context, int) error {
+func (e slowMemoryHolder) Reserve(context.Context, int) error {
 	e.meanwhile()
 	return nil
 }
@@ -63,7 +63,7 @@ func TestAnAnswerThatIsArrivingOutlastsItsDeadline(t *testing.T) {
 	})
 	req := request()
 	req.Patience = hold
-	req.Escort = slowEscort{meanwhile: sync.OnceFunc(func() {
+	req.MemoryHolder = slowMemoryHolder{meanwhile: sync.OnceFunc(func() {
 		f.peers["a"].Health().SetReady("b", false) // which makes it late, as a probe behind the answer does
 		time.Sleep(3 * hold)
 	})}
@@ -102,7 +102,7 @@ func TestAForwardedCursorThatComesWholeNeedsMemory(t *testing.T) {
 		return call.Answer{Route: onB, Body: make([]byte, 4<<20)}, nil
 	})
 	req := request()
-	req.Op, req.Escort = call.Cursor, starvedEscort{}
+	req.Op, req.MemoryHolder = call.Cursor, starvedMemoryHolder{}
 	if _, err := f.routers["a"].Ask(t.Context(), "b", req); err == nil || call.AsRefusal(err).NeverRan() {
 		t.Errorf("with no memory for the answer, it gave %v", err)
 	}

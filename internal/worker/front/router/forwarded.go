@@ -24,12 +24,12 @@ const answerRoom = 2 << 10
 // of their own, and those are used again.
 type forwardedCall struct {
 	*Router
-	in       *peer.Request
-	wanted   routing.Attempt // by its sender
-	req      call.Request
-	deadline time.Duration // of a relay
-	escort   admit.Escort
-	served   func(call.Answer, error)
+	in           *peer.Request
+	wanted       routing.Attempt // by its sender
+	req          call.Request
+	deadline     time.Duration // of a relay
+	memoryHolder admit.MemoryHolder
+	served       func(call.Answer, error)
 }
 
 func (r *Router) newForwardedCall() *forwardedCall {
@@ -56,7 +56,7 @@ func (r *Router) accept(in *peer.Request) {
 	if g.req.Op.Pipeline() {
 		g.req.Sender = in.From
 	}
-	g.req.Escort = &g.escort
+	g.req.MemoryHolder = &g.memoryHolder
 	if g.wanted.Node != "" {
 		g.deadline = r.Peers.Now() + g.req.Patience
 		loop.Go(g)
@@ -114,7 +114,7 @@ func (g *forwardedCall) reply(answer call.Answer, err error) {
 		g.slowly(result(answer, err))
 		return
 	}
-	g.escort.Release()
+	g.memoryHolder.Release()
 	g.in, g.req.Body = nil, nil
 	g.forwardedCalls.Put(g)
 }
@@ -126,7 +126,7 @@ func result(answer call.Answer, err error) func() (call.Answer, error) {
 // slowly replies with what work returns, on a goroutine that may block.
 func (g *forwardedCall) slowly(work func() (call.Answer, error)) {
 	g.in.HandOver(func(in *peer.Request) error {
-		defer g.escort.Release()
+		defer g.memoryHolder.Release()
 		answer, err := work()
 		reply := call.AppendReplyHeader(make([]byte, streamPrefix, headerRoom), answer, err)
 		if err != nil {

@@ -139,7 +139,7 @@ func (r *Router) Ask(ctx context.Context, node string, req *call.Request) (call.
 	ctx, cancel := context.WithTimeout(ctx, req.Patience+r.Hold/20)
 	defer cancel()
 	r.forwards.Inc()
-	return r.exchange(ctx, routing.Attempt{Node: node, Mode: routing.Direct}, req, req.Escort)
+	return r.exchange(ctx, routing.Attempt{Node: node, Mode: routing.Direct}, req, req.MemoryHolder)
 }
 
 // Stranded says whether a request for the tenant would first have to find a writer. If its route names this worker, here decides.

@@ -20,7 +20,7 @@ func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Reque
 	r.forwards.Inc()
 	w := r.newWatch()
 	w.caller, w.node, w.tenant, w.deadline = ctx, a.Node, req.Tenant, a.Deadline
-	w.key, w.escort, w.report, w.done = req.Key.ID, req.Escort, req.Report, done
+	w.key, w.memoryHolder, w.report, w.done = req.Key.ID, req.MemoryHolder, req.Report, done
 	w.answering.Store(false)
 	w.atHome = a.Route.Writer == "" || a.Target != ""
 	w.decider = r.table.NewWatch(a, req, r.Peers.Now())
@@ -65,19 +65,19 @@ type watch struct {
 	timer     *time.Timer
 	forwarder *forwarder
 
-	done      func(call.Answer, error)
-	caller    context.Context
-	node      string
-	atHome    bool // node is asked only to find or reach the writer, which is most likely well. So the request is none of the crowd
-	tenant    string
-	key       receipt.ID
-	deadline  time.Duration
-	decider   routing.Watch
-	escort    call.Escort         // may be nil
-	report    func(time.Duration) // likewise
-	ran       atomic.Int64        // as last reported
-	answering atomic.Bool
-	over      atomic.Bool // set by whoever comes first: the attempt with its result, or the watch as it gives up
+	done         func(call.Answer, error)
+	caller       context.Context
+	node         string
+	atHome       bool // node is asked only to find or reach the writer, which is most likely well. So the request is none of the crowd
+	tenant       string
+	key          receipt.ID
+	deadline     time.Duration
+	decider      routing.Watch
+	memoryHolder call.MemoryHolder   // may be nil
+	report       func(time.Duration) // likewise
+	ran          atomic.Int64        // as last reported
+	answering    atomic.Bool
+	over         atomic.Bool // set by whoever comes first: the attempt with its result, or the watch as it gives up
 }
 
 func (r *Router) newWatch() *watch {
@@ -94,10 +94,10 @@ func (r *Router) newWatch() *watch {
 // Reserve implements [peer.Budget], and so learns that the answer has begun to arrive.
 func (w *watch) Reserve(ctx context.Context, bytes int) error {
 	w.answering.Store(true)
-	if w.escort == nil || bytes == 0 {
+	if w.memoryHolder == nil || bytes == 0 {
 		return nil
 	}
-	return w.escort.Reserve(ctx, bytes)
+	return w.memoryHolder.Reserve(ctx, bytes)
 }
 
 func (w *watch) run() {

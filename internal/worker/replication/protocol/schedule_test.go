@@ -49,20 +49,20 @@ func TestRepairsWaitWhileRequestsCrowdIn(t *testing.T) {
 	}
 }
 
-func TestACensusCountsEachTenantOnceThoughLeasesChangeMeanwhile(t *testing.T) {
+func TestAStatusCountCountsEachTenantOnceThoughLeasesChangeMeanwhile(t *testing.T) {
 	const tenants = 50
 	s := newScript(t, "a", "b", "c")
 	a := s.workers["a"]
 	a.ask("open", tenants)
 	s.run()
-	census := a.Census()
-	for i := 0; census.Count(1); i++ {
+	statusCount := a.StatusCount()
+	for i := 0; statusCount.Count(1); i++ {
 		a.tenants[fmt.Sprint("open", 7*i%tenants)].tenure.regrouping = true
 		a.consider(a.tenants[fmt.Sprint("open", 7*i%tenants)])
 		s.run()
 	}
-	if census.Writing != tenants || census.StandingBy != 0 || a.counts[Regroup] == 0 {
-		t.Errorf("after %d new leases: %+v", a.counts[Regroup], census.Status)
+	if statusCount.Writing != tenants || statusCount.StandingBy != 0 || a.counts[Regroup] == 0 {
+		t.Errorf("after %d new leases: %+v", a.counts[Regroup], statusCount.Status)
 	}
 }
 

@@ -57,22 +57,22 @@ func (s Status) Holds() bool { return s.Writing+s.StandingBy > 0 }
 
 // Status counts what the node holds. Its cost grows with the number of replicas.
 func (n *Node) Status() Status {
-	c := n.Census()
+	c := n.StatusCount()
 	c.Count(len(c.left))
 	return c.Status
 }
 
-// A Census makes a [Status] in steps, between which the node goes on. It covers the tenants held at its start.
-type Census struct {
+// A StatusCount makes a [Status] in steps, between which the node goes on. It covers the tenants held at its start.
+type StatusCount struct {
 	Status
 	node    *Node
 	left    []*replica
 	counted map[*tenant]bool
 }
 
-// Census starts one.
-func (n *Node) Census() *Census {
-	c := &Census{node: n, left: slices.Clone(n.replicas), counted: map[*tenant]bool{}, Status: Status{
+// StatusCount starts one.
+func (n *Node) StatusCount() *StatusCount {
+	c := &StatusCount{node: n, left: slices.Clone(n.replicas), counted: map[*tenant]bool{}, Status: Status{
 		Peers: n.env.Health.Partners(), LogBytes: int64(n.log.end - n.log.oldest), LogLimit: n.cfg.LogLimit,
 		Start: n.run, Needs: map[string]uint64{}, Unheard: map[string]bool{}, Beside: map[string]int{}, Repairs: map[string]Stall{},
 	}}
@@ -85,7 +85,7 @@ func (n *Node) Census() *Census {
 }
 
 // Count takes in up to so many more tenants, each as it is now, and says whether any are left.
-func (c *Census) Count(most int) (more bool) {
+func (c *StatusCount) Count(most int) (more bool) {
 	step := min(most, len(c.left))
 	for _, r := range c.left[:step] {
 		if t := r.tenant; !c.counted[t] {
@@ -99,7 +99,7 @@ func (c *Census) Count(most int) (more bool) {
 	return len(c.left) > 0
 }
 
-func (c *Census) add(r *replica) {
+func (c *StatusCount) add(r *replica) {
 	for _, p := range r.partners {
 		if start, known := c.Needs[p.node]; !known {
 			c.Needs[p.node] = p.start

@@ -18,15 +18,15 @@ const (
 	freshGrace = 10 * time.Second
 )
 
-// A roster is what the nodes have announced. It tells the health table of their sessions, and marks as down
+// A nodeTable is what the nodes have announced. It tells the health table of their sessions, and marks as down
 // those that the table gives up on. It does no I/O and reads no clock.
-type roster struct {
+type nodeTable struct {
 	members map[string]Member
 	health  *health.Table
 }
 
-func newRoster(lastKnown []Member, table *health.Table) *roster {
-	r := &roster{members: map[string]Member{}, health: table}
+func newNodeTable(lastKnown []Member, table *health.Table) *nodeTable {
+	r := &nodeTable{members: map[string]Member{}, health: table}
 	for _, m := range lastKnown {
 		r.members[m.Name] = m
 	}
@@ -34,13 +34,13 @@ func newRoster(lastKnown []Member, table *health.Table) *roster {
 }
 
 // announced hears a node's own word about itself.
-func (r *roster) announced(m Member) {
+func (r *nodeTable) announced(m Member) {
 	r.members[m.Name] = m
 	r.health.Announced(m.Name)
 }
 
 // heardOf takes another node's word for the members that it knows nothing of. Once there is a coordinator, that has to bear it out.
-func (r *roster) heardOf(members []Member, now time.Duration) {
+func (r *nodeTable) heardOf(members []Member, now time.Duration) {
 	for _, m := range members {
 		if _, known := r.members[m.Name]; !known {
 			r.members[m.Name] = m
@@ -50,7 +50,7 @@ func (r *roster) heardOf(members []Member, now time.Duration) {
 }
 
 // workers returns those that are known, and a digest of their names.
-func (r *roster) workers() (workers []Member, digest uint64) {
+func (r *nodeTable) workers() (workers []Member, digest uint64) {
 	for _, m := range r.members {
 		if m.Role == Worker {
 			workers, digest = append(workers, m), digest+xxhash.Sum64String(m.Name)
@@ -60,16 +60,16 @@ func (r *roster) workers() (workers []Member, digest uint64) {
 }
 
 // expired hears that a node's session has ended.
-func (r *roster) expired(name string, now time.Duration) { r.miss(name, now, expiryGrace) }
+func (r *nodeTable) expired(name string, now time.Duration) { r.miss(name, now, expiryGrace) }
 
-func (r *roster) miss(name string, now, grace time.Duration) {
+func (r *nodeTable) miss(name string, now, grace time.Duration) {
 	if m, known := r.members[name]; known && m.Up() {
 		r.health.SessionMissing(name, grace, now)
 	}
 }
 
 // reset hears of all the nodes that have a session, and of all that ever had one.
-func (r *roster) reset(present, past []Member, now time.Duration) {
+func (r *nodeTable) reset(present, past []Member, now time.Duration) {
 	for name := range r.members {
 		r.miss(name, now, freshGrace)
 	}
@@ -85,7 +85,7 @@ func (r *roster) reset(present, past []Member, now time.Duration) {
 }
 
 // settle marks as down the nodes whose grace has run out, and says whether there were any.
-func (r *roster) settle(now time.Duration) (changed bool) {
+func (r *nodeTable) settle(now time.Duration) (changed bool) {
 	up := 0
 	for _, m := range r.members {
 		if m.Up() {
@@ -102,7 +102,7 @@ func (r *roster) settle(now time.Duration) (changed bool) {
 
 // list returns the members in order, with the operator's wishes applied. A node is the authority on
 // itself, so self replaces whatever was heard.
-func (r *roster) list(self Member, wishes *Record) []Member {
+func (r *nodeTable) list(self Member, wishes *Record) []Member {
 	r.announced(self)
 	list := make([]Member, 0, len(r.members))
 	for _, m := range r.members {

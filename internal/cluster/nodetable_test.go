@@ -17,7 +17,7 @@ func workers(n int) (members []Member) {
 	return members
 }
 
-func countDown(r *roster) (down int) {
+func countDown(r *nodeTable) (down int) {
 	for _, m := range r.members {
 		if !m.Up() {
 			down++
@@ -31,7 +31,7 @@ func TestExpiriesCountUnlessHalfComeTogether(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		members := workers(rapid.IntRange(3, 40).Draw(t, "members"))
 		lost := members[:rapid.IntRange(1, len(members)).Draw(t, "lost")]
-		start, r := time.Second, newRoster(members, health.New("self", nil))
+		start, r := time.Second, newNodeTable(members, health.New("self", nil))
 		for i, m := range lost {
 			now := start + renewEvery*time.Duration(i)/time.Duration(len(lost))
 			r.expired(m.Name, now)
@@ -56,7 +56,7 @@ func TestExpiriesCountUnlessHalfComeTogether(t *testing.T) {
 
 func TestAFreshCoordinatorGivesNodesTimeToRegister(t *testing.T) {
 	members, start := workers(6), time.Second
-	r := newRoster(members[:5], health.New("self", nil))
+	r := newNodeTable(members[:5], health.New("self", nil))
 	r.reset(members[:4], members, start)
 	r.settle(start + freshGrace/2)
 	if !r.members["w4"].Up() || r.members["w5"].Up() {
@@ -70,7 +70,7 @@ func TestAFreshCoordinatorGivesNodesTimeToRegister(t *testing.T) {
 
 func TestWishesShapeTheList(t *testing.T) {
 	members := workers(3)
-	list := newRoster(members, health.New("self", nil)).list(members[0], &Record{Removed: []string{"w1"}, Draining: []string{"w2"}})
+	list := newNodeTable(members, health.New("self", nil)).list(members[0], &Record{Removed: []string{"w1"}, Draining: []string{"w2"}})
 	if len(list) != 2 || list[0].State != Up || list[1].Name != "w2" || list[1].State != Draining {
 		t.Errorf("got %v", list)
 	}
@@ -78,7 +78,7 @@ func TestWishesShapeTheList(t *testing.T) {
 
 func TestHearsayChangesNoKnownMemberAndMustBeBorneOut(t *testing.T) {
 	all := workers(8)
-	r := newRoster(all[:6], health.New("self", nil))
+	r := newNodeTable(all[:6], health.New("self", nil))
 	stale := all[0]
 	stale.Addr = "elsewhere"
 	r.heardOf([]Member{stale, all[6], all[7]}, 0)

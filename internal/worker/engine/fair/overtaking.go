@@ -15,16 +15,16 @@ const (
 	Pass                 // it is such a job
 )
 
-// A leeway is the time that passing jobs may take. They get half as much as those who have come in order,
+// An overtakingBudget is the time that jobs which overtake others may take. They get half as much as those who have come in order,
 // so a waiter that yields waits half as long again at most, and for one more job.
-type leeway struct {
+type overtakingBudget struct {
 	left   time.Duration // below 0, they have taken too much
 	since  time.Time     // from when the holder has kept others waiting
 	passed bool          // the holder has passed someone
 }
 
 // choose follows a holder's leaving, and returns the index of the next.
-func (l *leeway) choose(waiting []*waiter, now time.Time) (next int) {
+func (l *overtakingBudget) choose(waiting []*waiter, now time.Time) (next int) {
 	if held := now.Sub(l.since); l.passed {
 		l.left -= held
 	} else {

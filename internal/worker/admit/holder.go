@@ -8,8 +8,8 @@ import (
 // answerPatience is how long an answer may wait for memory on its way. Those ahead of it only have to be written out.
 const answerPatience = time.Minute
 
-// An Escort is a [call.Escort]. Without it, answers would pile up behind a slow commit, network or disk.
-type Escort struct {
+// MemoryHolder implements [call.MemoryHolder]. Without it, answers would pile up behind a slow commit, network or disk.
+type MemoryHolder struct {
 	Pool   *Pool // for answers that arrive from another worker; if nil, those are charged to nobody
 	Tenant string
 
@@ -17,14 +17,14 @@ type Escort struct {
 	arriving *Claim
 }
 
-// Keep implements [call.Escort].
-func (e *Escort) Keep(claim interface{ Release() }) {
+// Keep implements [call.MemoryHolder].
+func (e *MemoryHolder) Keep(claim interface{ Release() }) {
 	e.Release()
 	e.kept = claim
 }
 
-// Reserve implements [call.Escort].
-func (e *Escort) Reserve(ctx context.Context, bytes int) error {
+// Reserve implements [call.MemoryHolder].
+func (e *MemoryHolder) Reserve(ctx context.Context, bytes int) error {
 	if e.Pool == nil {
 		return nil
 	}
@@ -36,7 +36,7 @@ func (e *Escort) Reserve(ctx context.Context, bytes int) error {
 }
 
 // Release says that the answer has left memory.
-func (e *Escort) Release() {
+func (e *MemoryHolder) Release() {
 	if e.kept != nil {
 		e.kept.Release()
 	}

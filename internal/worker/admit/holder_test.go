@@ -8,7 +8,7 @@ import (
 func TestLargeAnswersWaitForThoseAheadToLeaveMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		statements, answers := NewPool("statements", 100), NewPool("answers", 100)
-		first, second := &Escort{Pool: answers, Tenant: "a"}, &Escort{Pool: answers, Tenant: "b"}
+		first, second := &MemoryHolder{Pool: answers, Tenant: "a"}, &MemoryHolder{Pool: answers, Tenant: "b"}
 		made := statements.Claim("a")
 		made.Force(40)
 		first.Keep(made)
