@@ -51,7 +51,7 @@ func (h *Host) Inspect(ctx context.Context, name string, head lease.Head, plan *
 }
 
 // Foresee implements [migrate.Local].
-func (h *Host) Foresee(ctx context.Context, name string, head lease.Head, plan *migrate.Plan) (migrate.Foresight, error) {
+func (h *Host) Foresee(ctx context.Context, name string, head lease.Head, plan *migrate.Plan) (migrate.Preview, error) {
 	return lookAtStored(ctx, h, name, head, plan.Foresee)
 }
 

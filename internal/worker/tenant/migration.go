@@ -28,8 +28,8 @@ const (
 	turnWait = 20 * time.Millisecond
 	// sweptIdle is how soon a tenant that woke only to be migrated sleeps again.
 	sweptIdle = time.Second
-	// sightingWait is how long a report waits in all for its tenants' commits.
-	sightingWait = time.Second
+	// progressWait is how long a report waits in all for its tenants' commits.
+	progressWait = time.Second
 	// planAge is how old a plan a tenure may begin with. It is below the 10 s for which `migrate add` waits for a
 	// silent worker: whatever that worker opens earlier, the command finds open.
 	planAge = 9 * time.Second
@@ -53,12 +53,12 @@ func (h *Host) Migrating(group string) (waiting int) {
 	return waiting
 }
 
-// Sightings implements [migrate.Local]. It leaves out a tenant whose log it has yet to read, as after a
+// ProgressOfOpen implements [migrate.Local]. It leaves out a tenant whose log it has yet to read, as after a
 // failover, and one whose progress may not be committed (C4).
-func (h *Host) Sightings(ctx context.Context, group string) map[string]migrate.Sighting {
-	ctx, cancel := context.WithTimeout(ctx, sightingWait)
+func (h *Host) ProgressOfOpen(ctx context.Context, group string) map[string]migrate.OpenProgress {
+	ctx, cancel := context.WithTimeout(ctx, progressWait)
 	defer cancel()
-	sightings := map[string]migrate.Sighting{}
+	open := map[string]migrate.OpenProgress{}
 	for _, t := range h.followers(group) {
 		head := t.tenure.Head()
 		at := h.Progress(head)
@@ -69,10 +69,10 @@ func (h *Host) Sightings(ctx context.Context, group string) map[string]migrate.S
 			at = logged
 		}
 		if sure {
-			sightings[t.name] = migrate.Sighting{Lease: head.Lease, Progress: at}
+			open[t.name] = migrate.OpenProgress{Lease: head.Lease, Progress: at}
 		}
 	}
-	return sightings
+	return open
 }
 
 // Failures implements [migrate.Local].

@@ -65,7 +65,7 @@ func (a *attempt) foresee(ctx context.Context, plan *migrate.Plan) (told migrate
 	plan.Group = a.t.member.Group
 	_, err = a.d.sql.FleetJob(ctx, &engine.Request{ReadOnly: true}, func(s *engine.Script) error {
 		seen, err := plan.Foresee(queryOf(s), a.t.settings.Load().Migration, a.t.tenure.Head())
-		told.Foresight = &seen
+		told.Preview = &seen
 		return err
 	}, nil)
 	return told, err

@@ -298,11 +298,11 @@ func TestAStorageErrorIsNoFailedMigration(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.openUncached("a")
 	f.storage.unreadable.Store(true)
-	before := f.workers[1].Sightings(t.Context(), "")["a"].Progress
+	before := f.workers[1].ProgressOfOpen(t.Context(), "")["a"].Progress
 	index := step("index", "CREATE INDEX i ON t(length(n))")
 	f.workers[1].SetPlan(&migrate.Plan{Revision: 1, Steps: []migrate.Step{index}})
 	time.Sleep(3 * surveyEvery)
-	if waiting, seen := f.workers[1].Migrating(""), f.workers[1].Sightings(t.Context(), "")["a"]; waiting != 1 || seen.Progress != before {
+	if waiting, seen := f.workers[1].Migrating(""), f.workers[1].ProgressOfOpen(t.Context(), "")["a"]; waiting != 1 || seen.Progress != before {
 		t.Errorf("%d tenants wait, and the progress is %+v", waiting, seen)
 	}
 	f.storage.unreadable.Store(false)

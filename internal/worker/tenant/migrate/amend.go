@@ -21,7 +21,7 @@ func (f *Fleet) Amend(ctx context.Context, name string, m api.Amendment) (api.Ro
 	if err == nil {
 		err = checkWhole(name, sql)
 	}
-	var rollback mark
+	var rollback versionTag
 	if err == nil && !m.Keep {
 		rollback, err = newRollback(), f.checkUntaken(ctx, name, sql)
 	}
@@ -38,7 +38,7 @@ func (f *Fleet) Amend(ctx context.Context, name string, m api.Amendment) (api.Ro
 }
 
 // checkUntaken refuses an amendment that would hold tenants which no rollback has concerned. It only guards their
-// availability: one that it misses, as in a fleet too large for one census, is held.
+// availability: one that it misses, as in a fleet too large for one progress count, is held.
 func (f *Fleet) checkUntaken(ctx context.Context, name, sql string) error {
 	plan, err := f.freshPlan(ctx)
 	if err != nil {
@@ -48,7 +48,7 @@ func (f *Fleet) checkUntaken(ctx context.Context, name, sql string) error {
 	if err != nil || sameText(plan.Steps[i].SQL, sql) {
 		return err
 	}
-	c, err := f.takeCensus(ctx, plan, "")
+	c, err := f.takeProgressCount(ctx, plan, "")
 	if err != nil {
 		return err
 	}
@@ -65,8 +65,8 @@ func (f *Fleet) checkUntaken(ctx context.Context, name, sql string) error {
 	return err
 }
 
-// amend replaces a step's SQL. Given a rollback's mark, it also rejects every earlier version.
-func (p *Plan) amend(step int, sql string, rollback mark) {
+// amend replaces a step's SQL. Given a rollback's version tag, it also rejects every earlier version.
+func (p *Plan) amend(step int, sql string, rollback versionTag) {
 	s := &p.Steps[step]
 	if !sameText(s.SQL, sql) {
 		s.Amendments, s.Version, s.Strict = s.Amendments+1, versionOf(s.Name, sql), true

@@ -9,7 +9,7 @@ import (
 // digests beside its trail. A step's digest never changes, and is 0 if it was added before level 4, so the sums of a tenant
 // and of its plan differ only if the tenant took a step that the plan has lost.
 
-func (p *Plan) digestOf(s Standing) (sum mark) {
+func (p *Plan) digestOf(s Standing) (sum versionTag) {
 	for i := range p.Steps {
 		if s.Has(i) {
 			sum += p.Steps[i].Digest
@@ -19,7 +19,7 @@ func (p *Plan) digestOf(s Standing) (sum mark) {
 }
 
 // digested returns the digest of a standing that has all the steps of an earlier one.
-func (p *Plan) digested(before, now Standing) mark {
+func (p *Plan) digested(before, now Standing) versionTag {
 	switch {
 	case now.Level == 0:
 		return 0

@@ -33,8 +33,8 @@ type Local interface {
 	SetPlan(*Plan)
 	// Migrating returns how many of a group's tenants wait for their turn.
 	Migrating(group string) int
-	// Sightings returns the progress of the group's tenants for which it is sure without opening them.
-	Sightings(ctx context.Context, group string) map[string]Sighting
+	// ProgressOfOpen returns the progress of the group's tenants for which it is sure without opening them.
+	ProgressOfOpen(ctx context.Context, group string) map[string]OpenProgress
 	// Failures returns, by [Plan.Key], the latest attempt of each step that has failed on one of its tenants.
 	Failures() map[string]uint64
 	// DeletedStuck says whether it has deleted a stuck tenant of the group since the last call.
@@ -42,7 +42,7 @@ type Local interface {
 	// Inspect returns the progress that a look at a head's stored tables gives a new tenant.
 	Inspect(ctx context.Context, name string, head lease.Head, plan *Plan) (Progress, error)
 	// Foresee is [Plan.Foresee] on a head's stored tables.
-	Foresee(ctx context.Context, name string, head lease.Head, plan *Plan) (Foresight, error)
+	Foresee(ctx context.Context, name string, head lease.Head, plan *Plan) (Preview, error)
 	// Progress returns what a head mirrors.
 	Progress(lease.Head) Progress
 	// Held is [Plan.Held] for a head's tenant.
@@ -172,13 +172,13 @@ type poll struct {
 }
 
 type report struct {
-	Waiting   int                 `json:"waiting"`
-	Sightings map[string]Sighting `json:"sightings"`
+	Waiting        int                     `json:"waiting"`
+	ProgressOfOpen map[string]OpenProgress `json:"sightings"`
 }
 
 // poll asks those of the workers that the view has as up, and sums their reports. The others count as
 // silent: one that is unknown or listed as down may only be cut off, and still serve its tenants.
-func (f *Fleet) poll(ctx context.Context, workers []string, p poll) (rollout api.Rollout, sightings map[string]Sighting) {
+func (f *Fleet) poll(ctx context.Context, workers []string, p poll) (rollout api.Rollout, open map[string]OpenProgress) {
 	p.Group = f.group
 	deadline, limited := ctx.Deadline()
 	if limited {
@@ -189,7 +189,7 @@ func (f *Fleet) poll(ctx context.Context, workers []string, p poll) (rollout api
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	var down []string
-	sightings = map[string]Sighting{}
+	open = map[string]OpenProgress{}
 	for _, name := range workers {
 		worker, known := f.View().Member(name)
 		if !known || !worker.Up() {
@@ -208,9 +208,9 @@ func (f *Fleet) poll(ctx context.Context, workers []string, p poll) (rollout api
 			if err != nil {
 				rollout.Silent = append(rollout.Silent, worker.Name)
 			}
-			for tenant, seen := range r.Sightings {
-				if seen.Lease > sightings[tenant].Lease { // a superseded writer may not know it yet
-					sightings[tenant] = seen
+			for tenant, seen := range r.ProgressOfOpen {
+				if seen.Lease > open[tenant].Lease { // a superseded writer may not know it yet
+					open[tenant] = seen
 				}
 			}
 		})
@@ -218,7 +218,7 @@ func (f *Fleet) poll(ctx context.Context, workers []string, p poll) (rollout api
 	asking.Wait()
 	rollout.Silent = append(rollout.Silent, down...)
 	slices.Sort(rollout.Silent)
-	return rollout, sightings
+	return rollout, open
 }
 
 func (f *Fleet) answerPoll(req *peer.Request) error {
@@ -242,7 +242,7 @@ func (f *Fleet) answerPoll(req *peer.Request) error {
 		}
 	}
 	if p.Details {
-		r.Sightings = f.Local.Sightings(req.Context(), f.group)
+		r.ProgressOfOpen = f.Local.ProgressOfOpen(req.Context(), f.group)
 	}
 	return req.Reply(encode(r))
 }

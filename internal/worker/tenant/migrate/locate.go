@@ -51,7 +51,7 @@ func (p *Plan) readEvidence(q Query, s Standing) (e evidence, err error) {
 		}
 	}
 	for _, name := range rest.sorted() {
-		remark := strings.HasPrefix(name, beforeMark) || strings.HasPrefix(name, groupMark) || strings.HasPrefix(name, markRow)
+		remark := strings.HasPrefix(name, beforeVersionTag) || strings.HasPrefix(name, groupMark) || strings.HasPrefix(name, versionTagRow)
 		if !remark && !p.precedes(name) {
 			e.stray = strconv.Quote(name)
 			break
@@ -115,15 +115,15 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 		at = p.adopt(e, at)
 		at.trail, at.digest = p.traced(before, at.Standing), p.digested(before, at.Standing)
 	}
-	at.marks = e.firstPin(at.Standing, before.basis)
+	at.versionTags = e.firstPin(at.Standing, before.basis)
 	if at.Level < len(p.Steps) && at.Level >= at.cleared && at.doubt == "" {
 		if at.doubt = e.doubt(at, before.Level, p.Steps[at.Level].Name); at.doubt != "" {
 			at.unsure = true
 			at = at.held(cmp.Or(at.hold, api.HeldUnclear), at.Level+1)
 		}
 	}
-	if at.marks.toolPin() != 0 && (at.doubt != "" || at.cleared > at.Level) { // an operator must speak, or has spoken, for these rows
-		at.marks = at.marks.without(at.marks.toolPin()).with(toolPinOf(e.tool.Strays))
+	if at.versionTags.toolPin() != 0 && (at.doubt != "" || at.cleared > at.Level) { // an operator must speak, or has spoken, for these rows
+		at.versionTags = at.versionTags.without(at.versionTags.toolPin()).with(toolPinOf(e.tool.Strays))
 	}
 	at.unvouched = at.unvouched && (at.unsure || at.Level == 0 && !e.none)
 	return p.settle(e, at)
@@ -137,7 +137,7 @@ func (p *Plan) adopt(e evidence, at Progress) Progress {
 	}
 	for i := at.Level; i < len(p.Steps) && !e.altered; i++ {
 		if e.shows.has(i) {
-			at.ahead, at.marks = at.ahead.with(i), p.asListed(at.marks, i, e.listed)
+			at.ahead, at.versionTags = at.ahead.with(i), p.asListed(at.versionTags, i, e.listed)
 		}
 	}
 	at = at.reach(0)
@@ -174,7 +174,7 @@ func (e evidence) doubt(at Progress, counted int, next string) string {
 		return listTable + " has later migrations, and lacks " + next
 	case e.tool.Begun > at.Level:
 		return e.tool.Table + toolApplied + next + ", or part of it"
-	case at.marks.toolPin() != 0 && e.tool.Strays != 0 && !at.marks.has(toolPinOf(e.tool.Strays)):
+	case at.versionTags.toolPin() != 0 && e.tool.Strays != 0 && !at.versionTags.has(toolPinOf(e.tool.Strays)):
 		return e.tool.Table + " has a row that is none of the migrations, and that nobody has spoken for, so its tool may have applied " + next + " as it was before an edit"
 	case at.basis == byTools && e.tool.Count < at.Level && e.tool.Doubt != "":
 		return e.tool.Doubt

@@ -27,9 +27,9 @@ type Order struct {
 
 // Told is what a writer tells of one tenant.
 type Told struct {
-	Progress  Progress   `json:"progress"`
-	Waiting   bool       `json:"waiting"`             // as [Local.Migrating] counts it
-	Foresight *Foresight `json:"foresight,omitempty"` // the only answer to Foresee
+	Progress Progress `json:"progress"`
+	Waiting  bool     `json:"waiting"`             // as [Local.Migrating] counts it
+	Preview  *Preview `json:"foresight,omitempty"` // the only answer to Foresee
 }
 
 // ReadOrder decodes the body of a call.Migrate request. The answer is an api.MigrationResult as JSON, but for Tell and Foresee.

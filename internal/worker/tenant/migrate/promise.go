@@ -89,9 +89,9 @@ func (f *Fleet) promise(ctx context.Context, plan *Plan, seen trial) (revision u
 
 // rollOut has the workers learn of a plan, and waits a little for their open tenants.
 func (f *Fleet) rollOut(ctx context.Context, workers []string, plan *Plan) (rollout api.Rollout) {
-	var sightings map[string]Sighting
+	var open map[string]OpenProgress
 	done := func(p poll) bool {
-		rollout, sightings = f.poll(ctx, workers, p)
+		rollout, open = f.poll(ctx, workers, p)
 		return rollout.OpenWaiting == 0 && len(rollout.Silent) == 0
 	}
 	// While one worker waited, its tenant may have gone to another that had answered. An early promise would stall that.
@@ -109,8 +109,8 @@ func (f *Fleet) rollOut(ctx context.Context, workers []string, plan *Plan) (roll
 		}
 	}
 	var seen trial
-	for _, sighting := range sightings {
-		seen.add(plan, sighting.Progress)
+	for _, openProgress := range open {
+		seen.add(plan, openProgress.Progress)
 	}
 	revision, failing, err := f.promise(ctx, plan, seen)
 	if err == nil {

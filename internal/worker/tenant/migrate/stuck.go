@@ -63,7 +63,7 @@ func (f *Fleet) recount(ctx context.Context) error {
 	if err != nil || len(plan.Stuck()) == 0 {
 		return err
 	}
-	c, err := f.takeCensus(ctx, plan, "")
+	c, err := f.takeProgressCount(ctx, plan, "")
 	if err == nil {
 		f.forgetFailures(ctx, c)
 	}
@@ -71,8 +71,8 @@ func (f *Fleet) recount(ctx context.Context) error {
 }
 
 // forgetFailures retries the steps whose stuck tenants are all gone, as by a deletion, and says whether it did.
-// The census must have begun at the first tenant.
-func (f *Fleet) forgetFailures(ctx context.Context, c *census) bool {
+// The progress count must have begun at the first tenant.
+func (f *Fleet) forgetFailures(ctx context.Context, c *progressCount) bool {
 	var gone []int
 	for i, s := range c.plan.Steps {
 		if s.Failures > s.Attempt && c.Migrations[i].Failed == 0 {

@@ -17,9 +17,9 @@ type failingLocal struct {
 	failed map[string]uint64
 }
 
-func (*failingLocal) SetPlan(*Plan)                                         {}
-func (*failingLocal) Migrating(string) int                                  { return 0 }
-func (*failingLocal) Sightings(context.Context, string) map[string]Sighting { return nil }
+func (*failingLocal) SetPlan(*Plan)                                                  {}
+func (*failingLocal) Migrating(string) int                                           { return 0 }
+func (*failingLocal) ProgressOfOpen(context.Context, string) map[string]OpenProgress { return nil }
 
 func TestAMigrationIsStuckFromAFailureUntilItsRetry(t *testing.T) {
 	ctx := t.Context()

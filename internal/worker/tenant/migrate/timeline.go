@@ -152,7 +152,7 @@ func (p *Plan) Rewound(at Progress, txid lease.TXID, why api.Hold) Progress {
 	} else if len(all) >= maxEntries {
 		then.Standing = forgotten
 	}
-	then.marks = p.abandoned(then.Standing, txid, at)
+	then.versionTags = p.abandoned(then.Standing, txid, at)
 	until := max(at.Level, at.until, at.ahead.end(), len(p.Released()))
 	if then.unsure && then.Standing != unknown || then.origin.doubtful() { // of its next step, even if that is paused
 		until = max(until, min(then.Level+1, len(p.Steps)))

@@ -2,12 +2,12 @@ package migrate
 
 // A row of another tool's that matches no step may be from before the plan. Or the tool may have gone on, and run a file that
 // was edited or renamed before it became a step. So a tenant with a tool's table pins those rows, and any further one holds it.
-// The pin is its only even mark, so that it goes wherever the content goes, and release 0.5.0 keeps it too.
+// The pin is its only even version tag, so that it goes wherever the content goes, and release 0.5.0 keeps it too.
 
-func toolPinOf(strays uint64) mark { return mark(strays)<<2 | 2 }
+func toolPinOf(strays uint64) versionTag { return versionTag(strays)<<2 | 2 }
 
 // toolPin returns 0 if there is none.
-func (s marks) toolPin() mark {
+func (s versionTags) toolPin() versionTag {
 	for i := range len(s) / 4 {
 		if s.at(i)%2 == 0 {
 			return s.at(i)
@@ -16,29 +16,29 @@ func (s marks) toolPin() mark {
 	return 0
 }
 
-// firstPin returns a standing's marks with a pin, if it needs one. A file's list may bring its tenant's. Rows that
+// firstPin returns a standing's version tags with a pin, if it needs one. A file's list may bring its tenant's. Rows that
 // overrun the plan are pinned only if the count didn't come from tables, since otherwise nobody has spoken for them.
-func (e evidence) firstPin(s Standing, counted basis) marks {
-	if !e.hasTool || s.Level == 0 || s.marks.toolPin() != 0 {
-		return s.marks
+func (e evidence) firstPin(s Standing, counted basis) versionTags {
+	if !e.hasTool || s.Level == 0 || s.versionTags.toolPin() != 0 {
+		return s.versionTags
 	}
-	switch listed := marksIn(e.listed).toolPin(); {
+	switch listed := versionTagsIn(e.listed).toolPin(); {
 	case listed != 0:
-		return s.marks.with(listed)
+		return s.versionTags.with(listed)
 	case e.tool.Overruns && counted != byCount:
-		return s.marks.with(toolPinOf(0))
+		return s.versionTags.with(toolPinOf(0))
 	}
-	return s.marks.with(toolPinOf(e.tool.Strays))
+	return s.versionTags.with(toolPinOf(e.tool.Strays))
 }
 
 // pinTools is the look at a tenant that has every step.
 func (p *Plan) pinTools(q Query, at Progress) (Progress, error) {
-	if at.marks.toolPin() != 0 {
+	if at.versionTags.toolPin() != 0 {
 		return at, nil
 	}
 	e, err := p.readEvidence(q, at.Standing)
 	if err == nil {
-		at.marks = e.firstPin(at.Standing, at.basis)
+		at.versionTags = e.firstPin(at.Standing, at.basis)
 	}
 	return at, unlessSpoilt(err)
 }

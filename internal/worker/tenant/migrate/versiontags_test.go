@@ -11,14 +11,14 @@ import (
 	"paddock/internal/base/wire"
 )
 
-func TestAProgressKeepsTheMarksOfEachOfItsStandings(t *testing.T) {
+func TestAProgressKeepsTheVersionTagsOfEachOfItsStandings(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var at Progress
 		want := []entry{{}}
 		for txid := range lease.TXID(rapid.IntRange(1, 8).Draw(t, "entries")) {
 			at.Standing = Standing{Level: rapid.IntRange(0, 2).Draw(t, "level")}
-			for _, m := range rapid.SliceOfN(rapid.SampledFrom([]mark{0, 1, 255, 257, 1<<32 - 1}), 0, 3*at.Level).Draw(t, "marks") {
-				at.marks = at.marks.with(m)
+			for _, m := range rapid.SliceOfN(rapid.SampledFrom([]versionTag{0, 1, 255, 257, 1<<32 - 1}), 0, 3*at.Level).Draw(t, "marks") {
+				at.versionTags = at.versionTags.with(m)
 			}
 			at, want = at.with(entry{from: txid}), append(want, entry{from: txid, Standing: at.Standing})
 		}
@@ -43,7 +43,7 @@ func TestOnlyAVersionThatWasBothRolledBackAndReplacedIsOutdated(t *testing.T) {
 			case 'A':
 				p.amend(1, p.Steps[1].SQL+"; SELECT 1", 0)
 			case 'R':
-				db.must(p.rollBack("a", mark(100*i+1)))
+				db.must(p.rollBack("a", versionTag(100*i+1)))
 			}
 		}
 		if got := p.Behind("acme", db.at); got != want {

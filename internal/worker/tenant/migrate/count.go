@@ -14,17 +14,17 @@ import (
 // askTime is how long a status waits for the writers that no report has spoken for.
 const askTime = 2 * time.Second
 
-// A Sighting is an open tenant's committed progress, as the writer under one lease knows it.
-type Sighting struct {
+// An OpenProgress is an open tenant's committed progress, as the writer under one lease knows it.
+type OpenProgress struct {
 	Lease    lease.Number `json:"lease"`
 	Progress Progress     `json:"progress"`
 }
 
-// A census adds up tenants' progress. It never takes an open tenant's from its head, since its log may be ahead.
-type census struct {
+// A progressCount adds up tenants' progress. It never takes an open tenant's from its head, since its log may be ahead.
+type progressCount struct {
 	api.MigrationStatus
 	plan      *Plan
-	sightings map[string]Sighting
+	open      map[string]OpenProgress
 	unsure    []storage.Entry // tenants whose writers must be asked
 	takers    []string        // for each step, a tenant on which it [Plan.stands]
 	templates *templates
@@ -49,7 +49,7 @@ func (f *Fleet) status(ctx context.Context, after string) (api.MigrationStatus, 
 	if err != nil {
 		return api.MigrationStatus{}, err
 	}
-	c, err := f.takeCensus(ctx, plan, after)
+	c, err := f.takeProgressCount(ctx, plan, after)
 	if err != nil {
 		return api.MigrationStatus{}, err
 	}
@@ -67,21 +67,21 @@ func (f *Fleet) status(ctx context.Context, after string) (api.MigrationStatus, 
 	if err != nil {
 		return api.MigrationStatus{}, api.Errorf(api.Unavailable, "noting that the open tenants have their migrations: %v", err)
 	}
-	if c, err = f.takeCensus(ctx, plan, after); err != nil {
+	if c, err = f.takeProgressCount(ctx, plan, after); err != nil {
 		return api.MigrationStatus{}, err
 	}
 	c.FailedEverywhere = failing
 	return c.MigrationStatus, nil
 }
 
-func (f *Fleet) takeCensus(ctx context.Context, plan *Plan, after string) (*census, error) {
+func (f *Fleet) takeProgressCount(ctx context.Context, plan *Plan, after string) (*progressCount, error) {
 	workers, err := f.workers(ctx)
 	if err != nil {
 		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
-	c := newCensus(plan, f.templates(plan))
+	c := newProgressCount(plan, f.templates(plan))
 	c.SweepWaits = sweepWaits(plan)
-	c.Rollout, c.sightings = f.poll(ctx, workers, poll{Revision: plan.Revision, Details: true})
+	c.Rollout, c.open = f.poll(ctx, workers, poll{Revision: plan.Revision, Details: true})
 	c.Next, err = f.each(ctx, after, within(surveyTime), func(e storage.Entry) { c.list(ctx, e, f.Local) })
 	if err != nil {
 		return nil, err
@@ -104,8 +104,8 @@ func (f *Fleet) takeCensus(ctx context.Context, plan *Plan, after string) (*cens
 	return c, nil
 }
 
-func newCensus(plan *Plan, templates *templates) *census {
-	c := &census{plan: plan, templates: templates, takers: make([]string, len(plan.Steps))}
+func newProgressCount(plan *Plan, templates *templates) *progressCount {
+	c := &progressCount{plan: plan, templates: templates, takers: make([]string, len(plan.Steps))}
 	c.Failures, c.Held, c.SweepPerS = []api.MigrationResult{}, []api.MigrationResult{}, plan.SweepPerS
 	c.Migrations = make([]api.MigrationProgress, len(plan.Steps))
 	for i, step := range plan.Steps {
@@ -114,8 +114,8 @@ func newCensus(plan *Plan, templates *templates) *census {
 	return c
 }
 
-func (c *census) list(ctx context.Context, e storage.Entry, local Local) {
-	seen, sighted := c.sightings[e.Name]
+func (c *progressCount) list(ctx context.Context, e storage.Entry, local Local) {
+	seen, sighted := c.open[e.Name]
 	if e.Unreadable && !sighted {
 		c.Unreadable = append(c.Unreadable, e.Name)
 		if len(c.Silent) > 0 { // or else it is cold, or its writer has answered the poll
@@ -139,7 +139,7 @@ func (c *census) list(ctx context.Context, e storage.Entry, local Local) {
 	}
 }
 
-func (c *census) count(ctx context.Context, e storage.Entry, at Progress) {
+func (c *progressCount) count(ctx context.Context, e storage.Entry, at Progress) {
 	at, err := c.templates.complete(ctx, e, at)
 	if err != nil {
 		c.Unknown++
@@ -155,7 +155,7 @@ func (c *census) count(ctx context.Context, e storage.Entry, at Progress) {
 	}
 	differs := c.plan.differs(at)
 	for i := range c.plan.Steps {
-		if at.Has(i) && !c.plan.Steps[i].rejects(at.marks) && !differs {
+		if at.Has(i) && !c.plan.Steps[i].rejects(at.versionTags) && !differs {
 			c.Migrations[i].Applied++
 		}
 		if c.takers[i] == "" && c.plan.stands(at, i) {

@@ -21,13 +21,13 @@ func (a asleep) Inspect(_ context.Context, _ string, head lease.Head, p *Plan) (
 	return p.Look(a.db.Query, a.db.at, head)
 }
 
-func TestACensusCountsAColdTenantAnewOnceThePlanIsWhole(t *testing.T) {
+func TestAProgressCountCountsAColdTenantAnewOnceThePlanIsWhole(t *testing.T) {
 	db, next := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "c", "SELECT 1")
 	db.catchUp(planOf("a", first, "b", second))
 	db.catchUp(next)
 	f := &Fleet{Config: Config{Local: asleep{db: db}}}
 	for plan, want := range map[*Plan]int{next: 1, planOf("a", first, "c", "SELECT 1", "b", second): 0} {
-		c := newCensus(plan, f.templates(plan))
+		c := newProgressCount(plan, f.templates(plan))
 		c.list(t.Context(), storage.Entry{Name: "acme"}, f.Local)
 		for i, told := range f.askWriters(t.Context(), c.unsure, plan) {
 			c.count(t.Context(), c.unsure[i], told.Progress)
@@ -52,8 +52,8 @@ func TestARollbackReadsAColdTenantWhoseCountIsOlderThanTheStep(t *testing.T) {
 
 func TestAnOpenTenantsFailureCountsThoughItsHeadIsUnreadable(t *testing.T) {
 	p := planOf("a", first)
-	c := newCensus(p, new(Fleet).templates(p))
-	c.sightings = map[string]Sighting{"acme": {Lease: 2, Progress: Progress{}.Fail(p.Steps[0], "no such table")}}
+	c := newProgressCount(p, new(Fleet).templates(p))
+	c.open = map[string]OpenProgress{"acme": {Lease: 2, Progress: Progress{}.Fail(p.Steps[0], "no such table")}}
 	if c.list(t.Context(), storage.Entry{Name: "acme", Unreadable: true}, nil); len(c.Failures) != 1 {
 		t.Errorf("got %+v", c.MigrationStatus)
 	}

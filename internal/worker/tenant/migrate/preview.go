@@ -19,27 +19,27 @@ import (
 // warning, since a writer holds whichever tenant the look has missed.
 
 const (
-	foresightTime  = 3 * time.Second
+	previewTime    = 3 * time.Second
 	foreseenAtOnce = 16
 	namedOfAKind   = 10
 
 	kindImported = "imported"
 )
 
-// A Foresight is what a plan would make of a tenant.
-type Foresight struct {
+// A Preview is what a plan would make of a tenant.
+type Preview struct {
 	Doubt string `json:"doubt,omitempty"` // why it would be [Progress.Unplaced]
 	Kind  string `json:"kind,omitempty"`  // what makes it count as from elsewhere
 }
 
 // Foresee looks at a tenant as if the plan were in force.
-func (p *Plan) Foresee(q Query, at Progress, head lease.Head) (Foresight, error) {
+func (p *Plan) Foresee(q Query, at Progress, head lease.Head) (Preview, error) {
 	then, err := p.Look(q, at, head)
 	if err != nil || then.Unplaced() == "" {
-		return Foresight{}, err
+		return Preview{}, err
 	}
 	e, err := p.readEvidence(q, at.Standing)
-	seen := Foresight{Doubt: then.Unplaced(), Kind: p.sign(e, false)}
+	seen := Preview{Doubt: then.Unplaced(), Kind: p.sign(e, false)}
 	if at.origin == elsewhere {
 		seen.Kind = kindImported
 	}
@@ -49,7 +49,7 @@ func (p *Plan) Foresee(q Query, at Progress, head lease.Head) (Foresight, error)
 // A doubted tenant is one that a plan would leave unplaced, for all that is known.
 type doubted struct {
 	name, id string
-	Foresight
+	Preview
 }
 
 // doubts are by their kind.
@@ -66,7 +66,7 @@ func (f *Fleet) findDoubts(ctx context.Context, plan Plan) (doubts, error) {
 		tenants = slices.Concat(imports, others)
 	}
 	plan.Baseline = api.Baseline{Hold: true}
-	ctx, cancel := context.WithTimeout(ctx, foresightTime)
+	ctx, cancel := context.WithTimeout(ctx, previewTime)
 	defer cancel()
 	all := make([]doubted, len(tenants))
 	var looking errgroup.Group
@@ -77,7 +77,7 @@ func (f *Fleet) findDoubts(ctx context.Context, plan Plan) (doubts, error) {
 			switch {
 			case err == nil || api.CodeOf(err) == api.TenantNotFound:
 			case f.Local.Progress(e.Head).origin == elsewhere:
-				seen = Foresight{Kind: kindImported, Doubt: "its tables couldn't be read in time"}
+				seen = Preview{Kind: kindImported, Doubt: "its tables couldn't be read in time"}
 			}
 			all[i] = doubted{e.Name, e.Head.Tenant.String(), seen}
 			return nil
@@ -105,7 +105,7 @@ func (f *Fleet) listUncounted(ctx context.Context) (imports, others []storage.En
 			others = append(others, e)
 		}
 	}
-	_, err := f.eachHead(ctx, "", within(foresightTime/2), func(e storage.Entry) {
+	_, err := f.eachHead(ctx, "", within(previewTime/2), func(e storage.Entry) {
 		if e.Head.Exists() {
 			note(e)
 		}
@@ -113,18 +113,18 @@ func (f *Fleet) listUncounted(ctx context.Context) (imports, others []storage.En
 	return imports, others, err
 }
 
-func (f *Fleet) foresee(ctx context.Context, e storage.Entry, plan *Plan) (Foresight, error) {
+func (f *Fleet) foresee(ctx context.Context, e storage.Entry, plan *Plan) (Preview, error) {
 	if err := ctx.Err(); err != nil {
-		return Foresight{}, err
+		return Preview{}, err
 	}
 	if e.Head.Cold() || !e.Head.Exists() {
 		return f.Local.Foresee(ctx, e.Name, e.Head, plan)
 	}
 	told, err := send[Told](ctx, f, e.Name, Order{Foresee: plan})
 	if err != nil {
-		return Foresight{}, err
+		return Preview{}, err
 	}
-	return *told.Foresight, nil
+	return *told.Preview, nil
 }
 
 // String names every kind, so that no tenant hides behind many of another.

@@ -21,9 +21,9 @@ type alike struct {
 func (alike) Progress(lease.Head) Progress     { return Progress{} }
 func (alike) Membership(lease.Head) Membership { return Membership{} }
 
-func (a alike) Foresee(_ context.Context, _ string, head lease.Head, p *Plan) (Foresight, error) {
+func (a alike) Foresee(_ context.Context, _ string, head lease.Head, p *Plan) (Preview, error) {
 	if a.query == nil {
-		return Foresight{}, errors.New("storage is down")
+		return Preview{}, errors.New("storage is down")
 	}
 	return p.Foresee(a.query, Progress{}, head)
 }
