@@ -12,4 +12,4 @@ Severity: outage
 
 **Fix.** The status and queries read its stored list, and a sweep wakes it. The status has two seconds for that, so the error also advises a sweep.
 
-**Tests.** `TestACensusCountsAColdTenantAnewOnceThePlanIsWhole`.
+**Tests.** `TestAColdTenantIsCountedAnewOnceThePlanIsWhole`.

@@ -49,7 +49,7 @@ func TestRepairsWaitWhileRequestsCrowdIn(t *testing.T) {
 	}
 }
 
-func TestAStatusCountCountsEachTenantOnceThoughLeasesChangeMeanwhile(t *testing.T) {
+func TestAStatusCountsEachTenantOnceThoughLeasesChangeMeanwhile(t *testing.T) {
 	const tenants = 50
 	s := newScript(t, "a", "b", "c")
 	a := s.workers["a"]

@@ -21,7 +21,7 @@ func (a asleep) Inspect(_ context.Context, _ string, head lease.Head, p *Plan) (
 	return p.Look(a.db.Query, a.db.at, head)
 }
 
-func TestAProgressCountCountsAColdTenantAnewOnceThePlanIsWhole(t *testing.T) {
+func TestAColdTenantIsCountedAnewOnceThePlanIsWhole(t *testing.T) {
 	db, next := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "c", "SELECT 1")
 	db.catchUp(planOf("a", first, "b", second))
 	db.catchUp(next)

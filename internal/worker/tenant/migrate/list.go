@@ -19,11 +19,11 @@ const createList = `CREATE TABLE IF NOT EXISTS ` + listTable + `(name TEXT PRIMA
 
 // A copy's list has two more kinds of row, with names that no step can have.
 const (
-	unsureRow        = "(perhaps more)" // it may have more than it lists
-	beforeVersionTag = "(before "       // it surely has no step of the plan that begins with the one named here
+	unsureRow  = "(perhaps more)" // it may have more than it lists
+	beforeMark = "(before "       // it surely has no step of the plan that begins with the one named here
 )
 
-func (p *Plan) beforeRow() string { return beforeVersionTag + p.Steps[0].Name + ")" }
+func (p *Plan) beforeRow() string { return beforeMark + p.Steps[0].Name + ")" }
 
 // A tenant can put anything into its tables, so only so much of one is read.
 const (

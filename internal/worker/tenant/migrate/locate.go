@@ -51,7 +51,7 @@ func (p *Plan) readEvidence(q Query, s Standing) (e evidence, err error) {
 		}
 	}
 	for _, name := range rest.sorted() {
-		remark := strings.HasPrefix(name, beforeVersionTag) || strings.HasPrefix(name, groupMark) || strings.HasPrefix(name, versionTagRow)
+		remark := strings.HasPrefix(name, beforeMark) || strings.HasPrefix(name, groupMark) || strings.HasPrefix(name, versionTagRow)
 		if !remark && !p.precedes(name) {
 			e.stray = strconv.Quote(name)
 			break
