@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
 	"paddock/client"
 	"paddock/internal/base/migrationfile"
+	"paddock/internal/base/parallel"
 )
 
 // suggestTime bounds the reading for a note that nobody has asked for.
@@ -90,16 +90,8 @@ func (m migrator) suggestions(ctx context.Context, c *client.Client, files []mig
 		return nil, fmt.Errorf("reading other tools' tables: %w", err)
 	}
 	names := slices.Sorted(maps.Keys(readings))
-	described := make([]api.Tenant, len(names))
-	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(tenantsAtOnce)
-	for i, name := range names {
-		asking.Go(func() (err error) {
-			described[i], err = c.ShowTenant(ctx, name)
-			return err
-		})
-	}
-	if err := asking.Wait(); err != nil {
+	described, err := parallel.TryMap(ctx, tenantsAtOnce, names, c.ShowTenant)
+	if err != nil {
 		return nil, err
 	}
 	all := []suggestion{}

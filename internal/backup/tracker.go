@@ -98,7 +98,7 @@ type need struct {
 	awaited  int  // how many more of its fetches a snapshot waits for
 }
 
-// A backlog is what is left to fetch, in the terms of a [need]. The zero value is nothing.
+// A backlog says what is left to fetch of one name. The zero value is nothing.
 type backlog struct{ whole, urgent bool }
 
 func newTracker() tracker {

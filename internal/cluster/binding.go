@@ -17,7 +17,7 @@ import (
 )
 
 // A Binding keeps a worker to its cluster's storage. Anywhere else it would find
-// no head for its tenants, or a stranger's, and would write checkpoints that nobody will read.
+// no head for its tenants, or another cluster's, and would write checkpoints that nobody will read.
 // It checks the storage's identity, and its guard that the storage is no old copy.
 type Binding struct {
 	*oldcopy.Guard

@@ -15,7 +15,7 @@ import (
 const (
 	// meetEvery is how often a node that lacks the coordinator looks for news that it has missed.
 	meetEvery = 500 * time.Millisecond
-	// revisited is how many nodes it asks each time, beside the strangers.
+	// revisited is how many nodes it asks each time, beside those that it hasn't met.
 	revisited = 3
 )
 

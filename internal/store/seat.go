@@ -58,7 +58,7 @@ func (n *node) loadSeat() (err error) {
 	var m olddisk.Minutes
 	self, directory := n.Peers.Name(), n.disk.Directory()
 	n.disk.Note(disk.IncarnationsNote, &m.Incarnations)
-	if others := m.Strangers(n.voters); len(others) > 0 {
+	if others := m.FormerStores(n.voters); len(others) > 0 {
 		return fmt.Errorf("the group of %s also has the stores %q, and can't give them up: list all six, with the three that hold files first", n.Dir, others)
 	}
 	n.disk.Note(disk.TicketsNote, &m.Tickets)

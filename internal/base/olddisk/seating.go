@@ -24,8 +24,8 @@ func (m Minutes) equal(other Minutes) bool {
 	return maps.Equal(m.Roster, other.Roster) && maps.Equal(m.Incarnations, other.Incarnations) && maps.Equal(m.Tickets, other.Tickets)
 }
 
-// Strangers returns the stores that have sat in the group, and are not among these. Quorums without them could miss a write (V7).
-func (m Minutes) Strangers(group []string) []string {
+// FormerStores returns the stores that have served in the group, and are not among these. Quorums without them could miss a write (V7).
+func (m Minutes) FormerStores(group []string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.Incarnations)), func(store string) bool { return slices.Contains(group, store) })
 }
 

@@ -9,7 +9,7 @@ import (
 // A Candidate is a worker that could stand by now, with what its heartbeats have shown.
 type Candidate struct {
 	Worker
-	Stranger bool // it isn't among the writer's buddies
+	Outsider bool // it isn't among the writer's buddies
 	Flapping bool // it keeps falling silent
 	Standing int  // for how many tenants it stands by
 }
@@ -85,7 +85,7 @@ type Gain byte
 // The gains.
 const (
 	NoGain   Gain = iota
-	Tidier        // a buddy in place of a stranger, which costs the writer heartbeats, and packets that nothing shares
+	Tidier        // a buddy in place of an outsider, which costs the writer heartbeats, and packets that nothing shares
 	Evener        // relief for a worker that stands by for more than its share
 	Pressing      // another copy, a wider spread, or relief for one that is far over its share
 )
@@ -126,7 +126,7 @@ func (w Writer) relief(s Candidate, others []Candidate) Gain {
 		return Pressing
 	case over > 0:
 		return Evener
-	case s.Stranger:
+	case s.Outsider:
 		return Tidier
 	default:
 		return NoGain

@@ -82,7 +82,7 @@ func TestRegroupingEndsWithStandbysThatSurviveAnyZone(t *testing.T) {
 		for i, d := range rapid.SliceOfN(domain, 0, 10).Draw(t, "domains") {
 			traits := rapid.IntRange(0, 63).Draw(t, "traits")
 			c := Candidate{Worker{Name: fmt.Sprint(i), Domain: d, Slow: traits&1 != 0}, traits&2 != 0, traits&4 != 0, 100 * (traits >> 3)}
-			if all = append(all, c); !c.Stranger {
+			if all = append(all, c); !c.Outsider {
 				w.Buddies = append(w.Buddies, c)
 			}
 		}
@@ -119,7 +119,7 @@ func TestStandbysEvenOutAfterAFleetHasGrown(t *testing.T) {
 		standing, buddies := map[string]int{}, map[string][]string{}
 		describe := func(writer string, names []string) (all []Candidate) {
 			for _, name := range names {
-				all = append(all, Candidate{Worker: Worker{Name: name, Domain: name}, Stranger: !slices.Contains(buddies[writer], name), Standing: standing[name]})
+				all = append(all, Candidate{Worker: Worker{Name: name, Domain: name}, Outsider: !slices.Contains(buddies[writer], name), Standing: standing[name]})
 			}
 			return all
 		}

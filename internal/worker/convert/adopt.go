@@ -23,7 +23,7 @@ func (v Converter) Adopt(ctx context.Context, file *fsutil.TempFile, size int64,
 	return u.size, err
 }
 
-// An upload is a [target].
+// An upload is a file that is being imported, as the [target] of a repair.
 type upload struct {
 	converter Converter
 	ctx       context.Context

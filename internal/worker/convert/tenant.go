@@ -47,7 +47,7 @@ func (v Converter) Repair(ctx context.Context, d *engine.Database, commit func(*
 // errOvertaken means that a restore, or a change of the schema, has come between the steps of a repair.
 var errOvertaken = errors.New("the content has changed")
 
-// A staleTenant is a [target].
+// A staleTenant is an open tenant, as the [target] of a repair.
 type staleTenant struct {
 	db     *engine.Database
 	ctx    context.Context

@@ -99,7 +99,7 @@ const (
 	Failover     Event = "failover"   // took over from a writer that had failed
 	Move         Event = "move"       // took over on request
 	Repair       Event = "repair"     // took over from itself, to change standbys
-	Regroup      Event = "regroup"    // the same, only to have a buddy in a stranger's place
+	Regroup      Event = "regroup"    // the same, only to swap a standby that isn't a buddy for one that is
 	Abandoned    Event = "abandoned"  // gave up a takeover, to try again later
 	RefusedStale Event = "refused"    // refused a record or an attach from a superseded writer
 	Unfinished   Event = "unfinished" // turned to the writer for a delegated answer

@@ -62,7 +62,7 @@ func (n *Node) candidates(workers []string, staying bool, except []string) (foun
 			continue
 		}
 		if seen := n.env.Health.Watch(name); staying || !seen.Crowded {
-			found = append(found, placement.Candidate{Worker: w, Stranger: !slices.Contains(n.fleet.buddies, name), Flapping: seen.Flapping, Standing: seen.Standing})
+			found = append(found, placement.Candidate{Worker: w, Outsider: !slices.Contains(n.fleet.buddies, name), Flapping: seen.Flapping, Standing: seen.Standing})
 		}
 	}
 	return found

@@ -30,8 +30,8 @@ type leaseState struct {
 	installedAt time.Duration
 	regrouping  bool     // a repair is due, only to get better standbys
 	paired      bool     // its standbys share a zone, so a commit needs the writer's disk (C3)
-	hasty       bool     // this lease went ahead without a standby that was only late, and was no repair
-	swapping    bool     // this lease only regroups, follows a hasty one or passes a stray claim: no member had failed
+	skippedLate bool     // this lease went ahead without a standby that was only late, and was no repair
+	swapping    bool     // this lease only regroups, follows one that skipped a late standby, or passes a stray claim: no member had failed
 	ordinary    bool     // this lease began with a move or a cold open, or only swaps have followed one
 	invited     []string // the workers that were asked to attach
 	former      []string // the workers to tell once a head is settled, so that they drop replicas
@@ -83,7 +83,7 @@ func (t *Tenure) install(own *replica, before []lease.Member) {
 	t.head.Version = lease.Version{Lease: own.lease}
 	t.head.Members = []lease.Member{{Node: t.node.cfg.Name, Directory: t.node.cfg.Directory, Replica: own.id}}
 	t.stage, t.standbys, t.invited = attaching, nil, nil
-	t.installedAt, t.regrouping, t.hasty, t.ordinary = t.node.now, false, false, t.ordinary && t.swapping
+	t.installedAt, t.regrouping, t.skippedLate, t.ordinary = t.node.now, false, false, t.ordinary && t.swapping
 	t.fullness, t.head.Full, t.head.Floor = fullness{bareAt: t.node.now}, false, 0
 	for _, m := range before {
 		t.remember(m.Node)
@@ -142,7 +142,7 @@ func (t *Tenure) gather() bool {
 	if now-t.readyAt <= attachGrace+t.node.lag(1) && slices.ContainsFunc(t.standbys, pending) {
 		return false
 	}
-	t.hasty = (!t.served || t.swapping) && slices.ContainsFunc(t.standbys, pending)
+	t.skippedLate = (!t.served || t.swapping) && slices.ContainsFunc(t.standbys, pending)
 	t.standbys = slices.DeleteFunc(t.standbys, pending)
 	return true
 }

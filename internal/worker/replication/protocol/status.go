@@ -208,5 +208,5 @@ func (t *Tenure) ailing() bool {
 	unfit := func(s *stream) bool {
 		return s.held && (!s.queued || !t.ordinary) || !t.fit(s) && (!s.lost || t.node.now-s.lostAt > handoverTime)
 	}
-	return slices.ContainsFunc(t.standbys, unfit) || !t.hasty && t.short()
+	return slices.ContainsFunc(t.standbys, unfit) || !t.skippedLate && t.short()
 }

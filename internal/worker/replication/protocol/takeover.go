@@ -166,7 +166,7 @@ func (k *takeover) renew(t *Tenure) {
 	for _, s := range t.standbys {
 		t.remember(s.node)
 	}
-	t.swapping = t.allFit() && (t.hasty || !t.short()) // so it regroups, or a rival's claim came to nothing
+	t.swapping = t.allFit() && (t.skippedLate || !t.short()) // so it regroups, or a rival's claim came to nothing
 	t.retire()
 	event := Repair
 	if t.regrouping && t.swapping {

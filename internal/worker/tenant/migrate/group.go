@@ -6,9 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"paddock/api"
+	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 )
 
@@ -161,15 +160,10 @@ func (f *Fleet) checkMembers(ctx context.Context, some *api.Audience) error {
 	if some == nil {
 		return err
 	}
-	checking, ctx := errgroup.WithContext(ctx)
-	checking.SetLimit(writersAskedAtOnce)
-	for _, tenant := range some.Tenants {
-		checking.Go(func() error {
-			m, err := f.membership(ctx, tenant)
-			return cmp.Or(err, m.In(f.group, tenant))
-		})
-	}
-	return checking.Wait()
+	return parallel.Try(ctx, writersAskedAtOnce, some.Tenants, func(ctx context.Context, tenant string) error {
+		m, err := f.membership(ctx, tenant)
+		return cmp.Or(err, m.In(f.group, tenant))
+	})
 }
 
 // checkMeant keeps a group's folder out of the default group, if a deploy script has left out the group's name.

@@ -8,10 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 )
 
@@ -68,22 +67,15 @@ func (f *Fleet) findDoubts(ctx context.Context, plan Plan) (doubts, error) {
 	plan.Baseline = api.Baseline{Hold: true}
 	ctx, cancel := context.WithTimeout(ctx, previewTime)
 	defer cancel()
-	all := make([]doubted, len(tenants))
-	var looking errgroup.Group
-	looking.SetLimit(foreseenAtOnce)
-	for i, e := range tenants {
-		looking.Go(func() error {
-			seen, err := f.foresee(ctx, e, &plan)
-			switch {
-			case err == nil || api.CodeOf(err) == api.TenantNotFound:
-			case f.Local.Progress(e.Head).origin == elsewhere:
-				seen = Preview{Kind: kindImported, Doubt: "its tables couldn't be read in time"}
-			}
-			all[i] = doubted{e.Name, e.Head.Tenant.String(), seen}
-			return nil
-		})
-	}
-	_ = looking.Wait() // none fails
+	all, _ := parallel.TryMap(ctx, foreseenAtOnce, tenants, func(ctx context.Context, e storage.Entry) (doubted, error) { // none fails
+		seen, err := f.foresee(ctx, e, &plan)
+		switch {
+		case err == nil || api.CodeOf(err) == api.TenantNotFound:
+		case f.Local.Progress(e.Head).origin == elsewhere:
+			seen = Preview{Kind: kindImported, Doubt: "its tables couldn't be read in time"}
+		}
+		return doubted{e.Name, e.Head.Tenant.String(), seen}, nil
+	})
 	found := doubts{}
 	for _, d := range all {
 		if d.Doubt != "" {

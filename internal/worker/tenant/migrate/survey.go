@@ -8,10 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 )
 
@@ -82,16 +81,11 @@ func (f *Fleet) DryRun(ctx context.Context, d api.DryRun) (api.DryRunReport, err
 			return api.DryRunReport{}, err
 		}
 	}
-	results := make([]api.MigrationResult, len(tenants))
-	running, ctx := errgroup.WithContext(ctx) // after one refusal, the others' waits would only add up
-	running.SetLimit(4)
-	for i, tenant := range tenants {
-		running.Go(func() (err error) {
-			results[i], err = f.order(ctx, tenant, order)
-			return err
-		})
-	}
-	return api.DryRunReport{Results: results}, running.Wait()
+	// After one refusal, the others' waits would only add up.
+	results, err := parallel.TryMap(ctx, 4, tenants, func(ctx context.Context, tenant string) (api.MigrationResult, error) {
+		return f.order(ctx, tenant, order)
+	})
+	return api.DryRunReport{Results: results}, err
 }
 
 // sample picks n tenants evenly from as many as can be listed in surveyTime.
