@@ -35,7 +35,7 @@ Each new package or file pays for its own imports and names, so splitting a type
 
 | Looked for | How | Found | Lines |
 |---|---|---|---|
-| Hand-written concurrency | Every wait group, error group, single flight and signal | 47 fan-outs, 7 waits for a shared call and 26 signals, which now use `base/parallel` | −204, after its own 100 |
+| Hand-written concurrency | Every wait group, error group, single flight and signal | 47 fan-outs, 7 waits for a shared call and 26 signals, which now use `base/parallel` | −204, after its own 97 |
 | Small helpers written twice | Functions of one name in several packages | Quoting SQL, folding a name's case, a word's bytes, and a template's name. Each now has one home, whose import costs more than the copies did | +12 |
 | Copied logic | A detector of repeated runs of six lines, on the product without its imports; and a comparison of all functions' syntax trees | 15 pairs, none the same to the letter. The similar functions were the fan-outs, and the commands' set-up | 0 |
 | Dead code | `deadcode`, and the type checker's uses of every function, field and constant | One method. About ten more functions serve only tests, and moving those saves nothing | −3 |

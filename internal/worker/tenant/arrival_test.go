@@ -93,7 +93,7 @@ func TestRequestsThatOnlyNeedDirectionsShareOneTurnAheadOfAFailoversCrowd(t *tes
 		second.Start(t.Context(), selectOne("acme"), func(_ call.Answer, err error) { refusals <- err })
 	}
 	f.eventually("they wait", func() bool {
-		return gate.Waiting() == 2 && len(awaitsEnvoy.FindAll(stacks[:runtime.Stack(stacks, true)], -1)) >= requests-1
+		return gate.Waiting() == 2 && len(awaitsFirst.FindAll(stacks[:runtime.Stack(stacks, true)], -1)) >= requests-1
 	})
 	turn.Leave()
 	for range requests {
@@ -103,7 +103,7 @@ func TestRequestsThatOnlyNeedDirectionsShareOneTurnAheadOfAFailoversCrowd(t *tes
 	}
 }
 
-var awaitsEnvoy = regexp.MustCompile(`\[select\]:\n\S+\(\*arrival\)\.admit\(`)
+var awaitsFirst = regexp.MustCompile(`\[select\]:\n\S+\(\*arrival\)\.admit\(`)
 
 func TestAClientDoesNotWaitAsTheSweepThatCameFirstDoes(t *testing.T) {
 	f := newFleet(t, 3, Config{})
