@@ -16,9 +16,13 @@ These are suspicions and oddities that are still open. [The trials](../trials/cl
 - Ctrl-C waits behind a paste of over 4 KB that came while a statement ran, so it doesn't interrupt that statement.
 - A half-sent request keeps a stopping proxy alive for 90 s.
 - With three of seven clocks wrong, a gateway that takes the workers in turn gets administrative calls refused as late.
+- A hand-written batch inside a transaction is taken for part of a script of `libsql-client-go` if its last statement has only `sql` and `want_rows`. A step that fails then loses the transaction. In 0.5.0 a space in the JSON prevented that, and now the field `"client"` does.
+- A `Session` of the Go client of 0.5.0 is taken for `@tursodatabase/serverless` when its script has a PRAGMA. If that script fails inside its own transaction, the transaction is lost, where 0.5.0 kept it open.
+- On a pool of `libsql-client-go`, one correct call gets `SQLITE_MISUSE` after a transaction in which nothing but the `BEGIN` succeeded, as when a move fails its `COMMIT`.
 
 ## Only read
 
+- `libsql-client-go` sends a higher `replication_index` after each transaction, so its requests may miss the cache of decoded shapes. We haven't measured that.
 - In a nested Drizzle transaction, `STREAM_EXPIRED` from `ROLLBACK TO` may hide a conflict from the manual's `retrying` function.
 - The `ROLLBACK` after a refused statement waits for a place in the Go client, like any other call.
 - Transactions through the proxy have no bound on their connections, and might fill a worker's limit. Unread cursors can take all of a proxy's 1,024 connections to a worker.
