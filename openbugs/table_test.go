@@ -29,6 +29,7 @@ var open = []bug{
 	{"ended-token-works-without-storage", always, 1, 6},
 	{"fresh-worker-has-no-warrant", sometimes, 1, 50},
 	{"gateway-delivers-abandoned-call", always, 1, 5},
+	{"go-pool-refuses-one-correct-call", always, 1, 5},
 	{"knex-stays-in-transaction-after-failed-commit", always, 1, 5},
 	{"lagging-machines-stall-tenants", sometimes, 2, 70},
 	{"large-request-passes-the-bound", sometimes, 1, 20},

@@ -18,7 +18,6 @@ These are suspicions and oddities that are still open. [The trials](../trials/cl
 - With three of seven clocks wrong, a gateway that takes the workers in turn gets administrative calls refused as late.
 - A hand-written batch inside a transaction is taken for part of a script of `libsql-client-go` if its last statement has only `sql` and `want_rows`. A step that fails then loses the transaction. In 0.5.0 a space in the JSON prevented that, and now the field `"client"` does.
 - A `Session` of the Go client of 0.5.0 is taken for `@tursodatabase/serverless` when its script has a PRAGMA. If that script fails inside its own transaction, the transaction is lost, where 0.5.0 kept it open.
-- On a pool of `libsql-client-go`, one correct call gets `SQLITE_MISUSE` after a transaction in which nothing but the `BEGIN` succeeded, as when a move fails its `COMMIT`.
 
 ## Only read
 

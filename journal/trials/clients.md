@@ -159,7 +159,7 @@ By an independent tester (a model), on the real programs of 0.5.0 and 0.6.0. It 
 | `migrate()` of `@tursodatabase/serverless` 1.4.0 cascaded | Refused |
 | Versions 0.2.4 to 1.2.3 passed their refusal from their second call on, or from a `prepare()`. They then swapped arguments, cascaded and committed half of a batch, and `upgrade finish` could miss them | Refused, and noted |
 | Version 1.4.1 swapped the arguments `"?2"` and `"?1"` | Refused |
-| Version 1.4.1 stored NULL for a large `lastInsertRowid` that Paddock had left out | [See its entry](../bugs/serverless-rounds-large-integers.md) |
+| Version 1.4.1 stored NULL for a large `lastInsertRowid` that Paddock had left out | The insert fails, and is undone |
 | [A schema tool's rename under `legacy_alter_table` left children with no parent table](../bugs/tools-legacy-rename-strands-children.md) | Refused |
 | An `ON` inside the script's transaction, or a script that failed, left keys off for the next user of our driver's pool | The first is refused, and the second closes the connection |
 
@@ -174,7 +174,7 @@ By an independent tester (a model), on the real programs of 0.5.0 and 0.6.0. It 
 | `libsql`, both kinds of replica, `@tursodatabase/serverless` and both releases' shells, through a worker and both releases' proxies | Each refusal reached the user |
 | `@libsql/client` 0.3.6, 0.5.6, 0.14 and 0.18, `@libsql/hrana-client`, `@libsql/sqlite3` and Knex, over HTTP and WebSocket | None was taken for a refused client |
 | `upgrade finish` after calls of refused clients, and a kill of every worker | It named them, and went on once each had a decision. `clients allow` outlasted a roll-back |
-| 24 programs on a pool of `libsql-client-go` | No lone `BEGIN` was dropped in silence. Two correct programs had one call refused: see [the leads](../leads/clients.md) |
+| 24 programs on a pool of `libsql-client-go` | No lone `BEGIN` was dropped in silence. Two correct programs [had one call refused](../bugs/go-pool-refuses-one-correct-call.md) |
 | `retryingFetch` with a tool's token, and a writer that was killed after the `OFF` | The cascade was refused, and the rebuild kept its children |
 
 **0.6.0 against 0.5.0.** A script drew conversations of pipelines, cursors and WebSocket messages, with stored SQL, conditions, resends, moves and sleeps. Some had three concurrent streams, or a pinned one with switches.

@@ -1,0 +1,26 @@
+"""After a transaction whose COMMIT has failed, the next call of a pool of libsql-client-go is refused."""
+
+from rig import Verdict, World
+from rig.web import Reply
+
+
+def check(w: World) -> Verdict:
+    cluster = w.cluster()
+    t = cluster.tenant("acme", "CREATE TABLE t(v)")
+    index = 0
+
+    def send(sql: str, baton: str | None) -> Reply:
+        """Sends back the highest replication_index that it has been given, as that client's connection does."""
+        nonlocal index
+        reply = t.post({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql, "replication_index": index}}]})
+        assert reply.ok, reply
+        if reply.good:
+            index = max(index, int(reply.json["results"][0]["response"]["result"].get("replication_index", 0)))
+        return reply
+
+    begun = send("BEGIN", None)
+    if not w.control:
+        cluster.move(t, 1)
+    assert send("COMMIT", begun.json["baton"]).good == w.control
+    reply = send("INSERT INTO t VALUES (1)", None)
+    return reply.good, f"the pool's next call got {reply}"
