@@ -167,18 +167,18 @@ By an independent tester (a model), on the real programs of 0.5.0 and 0.6.0. It 
 
 | Tried | Result |
 |---|---|
-| Prisma, Drizzle, Kysely, Knex, goose and Atlas rebuilt a parent table, while the tenant moved in the middle of the run: from 0.5.0 to 0.6.0, back, and within 0.6.0 | In over 130 runs no child row was lost. Every run within 0.6.0 rebuilt its table. One that changed release often failed, at times between its `DROP` and its `RENAME`, with the rows in its new table |
+| Prisma, Drizzle, Kysely, Knex, goose and Atlas rebuilt a parent table, while the tenant moved in the middle of the run: from 0.5.0 to 0.6.0, back, and within 0.6.0. Drizzle's rebuild is one request, so it had no move | In 141 runs no child row was lost. Every run within 0.6.0 rebuilt its table. One that changed release often failed, at times between its `DROP` and its `RENAME`, with the rows in its new table |
 | A note of 0.5.0 met a move, a failover, two sleeps, a restore and a roll-back | It refused the cascade each time, until the operator cleared it. A fork has none, as the manual says |
 | 18 spellings and scripts of switches, and a tool's cascade by an update, a trigger, or a concurrent transaction's replay | No cascade |
 | Both kinds of token for schema tools, on 11 other calls, on another tenant, and after a tenant's token expired or was revoked | They reached only SQL |
 | `libsql`, both kinds of replica, `@tursodatabase/serverless` and both releases' shells, through a worker and both releases' proxies | Each refusal reached the user |
 | `@libsql/client` 0.3.6, 0.5.6, 0.14 and 0.18, `@libsql/hrana-client`, `@libsql/sqlite3` and Knex, over HTTP and WebSocket | None was taken for a refused client |
 | `upgrade finish` after calls of refused clients, and a kill of every worker | It named them, and went on once each had a decision. `clients allow` outlasted a roll-back |
-| 24 programs on a pool of `libsql-client-go` | No lone `BEGIN` was dropped in silence. Two correct programs [had one call refused](../bugs/go-pool-refuses-one-correct-call.md) |
+| 25 programs on a pool of `libsql-client-go` | No lone `BEGIN` was dropped in silence. Two correct programs [had one call refused](../bugs/go-pool-refuses-one-correct-call.md) |
 | `retryingFetch` with a tool's token, and a writer that was killed after the `OFF` | The cascade was refused, and the rebuild kept its children |
 
 **0.6.0 against 0.5.0.** A script drew conversations of pipelines, cursors and WebSocket messages, with stored SQL, conditions, resends, moves and sleeps. Some had three concurrent streams, or a pinned one with switches.
-It sent each to both releases, and compared the statuses, the answers and the tables. Apart from batons, `replication_index` and the advice in two messages, COUNT differed in two ways.
-A pinned stream leaves no note, and a hand-written batch is [taken for `libsql-client-go`](../leads/clients.md) by other signs than before.
+It sent each to both releases, and compared the statuses, the answers and the tables. Apart from batons, `replication_index` and the advice in two messages, 11 of 7,500 conversations differed, in two ways.
+A pinned stream leaves no note, and a hand-written batch is [taken for `libsql-client-go`](../leads/clients.md) by other signs than before. The last 2,400 ran after the engine and the request's path had been restructured, half of them through each release's proxy. They left out that batch, and none differed.
 
 Not tried: a gateway in front of `@tursodatabase/serverless`, `go-libsql` and Python's clients, the restore of a cluster in the middle of a tool's run, and Prisma's and Atlas's files of migrations.
