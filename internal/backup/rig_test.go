@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"slices"
 	"strconv"
 	"strings"
@@ -118,6 +119,17 @@ type rig struct {
 	reads                atomic.Int64
 	follow               atomic.Value // answers a follower's calls
 	ahead                atomic.Int64 // the cluster's clock
+
+	messages atomic.Int64 // see Context
+}
+
+// Context shows the race detector that a call is sent before it is served, and served before its answer comes.
+// The detector learns that from the standard library's writes and reads, which the client's sockets bypass (rawconn).
+func (r *rig) Context() context.Context {
+	return httptrace.WithClientTrace(r.T.Context(), &httptrace.ClientTrace{
+		GetConn:              func(string) { r.messages.Add(1) },
+		GotFirstResponseByte: func() { r.messages.Load() },
+	})
 }
 
 func newRig(t *testing.T) *rig {
@@ -141,6 +153,7 @@ func (r *rig) must(err error) {
 func (r *rig) now() time.Time { return time.Now().Round(0).Add(time.Duration(r.ahead.Load())) }
 
 func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	r.messages.Load()
 	var answer any = api.StoredCluster{Storage: "one", Record: []byte(`{"level":{"level":3}}`), Time: r.now()}
 	var err error
 	switch path := strings.Split(strings.TrimPrefix(req.URL.Path, "/v1/backup/"), "/"); {
@@ -166,6 +179,7 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		size, _ := strconv.Atoi(req.FormValue("size"))
 		answer, err = r.admin.ReadStored(req.Context(), path[1], path[3], size)
 	}
+	r.messages.Add(1)
 	if err != nil {
 		refusal := api.Errorf(cmp.Or(api.CodeOf(err), api.BadRequest), "%v", err)
 		w.WriteHeader(refusal.Code.Status())
