@@ -33,6 +33,18 @@ func TestEloquent(t *testing.T) {
 	r.keepsBooks("php", "app.php")
 }
 
+func TestActiveRecord(t *testing.T) {
+	r := newRig(t)
+	need(t, "/usr/bin/ruby", "-ractive_record", "-rsqlite3", "-e", "")
+	must(t, os.CopyFS(r.dir, os.DirFS("testdata/activerecord")))
+	examples := r.examples("ruby.md", "ruby")
+	r.write("tenants.rb", examples[0])
+	r.write("migrations/2_require_names.rb", examples[1])
+	matches(t, output(t, r.command("/usr/bin/ruby", "app.rb", "migrate")), `(?s)with keys on: .*ConstraintException.*t.string "name", null: false.*on_delete: :cascade`)
+	r.wantRebuiltAccounts()
+	r.keepsBooks("/usr/bin/ruby", "app.rb")
+}
+
 func TestJDBC(t *testing.T) {
 	const driver = "/usr/share/java/sqlite-jdbc.jar"
 	r := newRig(t)

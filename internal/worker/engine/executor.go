@@ -71,6 +71,8 @@ type policy interface {
 	cascadeError(kind sqltext.Kind) error
 	// keepsChildren says whether DROP TABLE leaves the rows that refer to the table, even with foreign keys on.
 	keepsChildren() bool
+	// quotesStrings says whether a query may have strings in double quotes. No other statement may, so none is ever stored.
+	quotesStrings() bool
 	// judgePragma follows a PRAGMA that has succeeded, and may take it back.
 	judgePragma(sql []byte, before sqlite.Session) error
 }

@@ -25,6 +25,7 @@ type guard struct {
 	x        *executor
 	stock    stock.Guard
 	pinned   bool // see [sqlcall.Options]
+	quotes   bool // likewise, for QuotedStrings
 	switches switches
 }
 
@@ -72,6 +73,8 @@ func (g *guard) noted(s txn.Switch) bool {
 
 // keepsChildren says whether the request is a schema tool's, which may have turned foreign keys off on another stream.
 func (g *guard) keepsChildren() bool { return g.x.req.Rebuilds && g.switches.stated&txn.KeysOff == 0 }
+
+func (g *guard) quotesStrings() bool { return g.quotes }
 
 func (g *guard) refuse(kind sqltext.Kind, step *sqlcall.Step) error {
 	sql, plan := step.SQL.Text, &g.x.plan

@@ -31,6 +31,7 @@ type scriptPolicy Script
 
 func (*scriptPolicy) refuse(sqltext.Kind, *sqlcall.Step) error { return nil }
 func (*scriptPolicy) judgePragma([]byte, sqlite.Session) error { return nil }
+func (*scriptPolicy) quotesStrings() bool                      { return false }
 func (s *scriptPolicy) keepsChildren() bool                    { return s.exec.migrating }
 
 func (s *scriptPolicy) cascadeError(sqltext.Kind) error {

@@ -115,6 +115,9 @@ func (x *executor) execute(kind sqltext.Kind, step *sqlcall.Step, rows sqlite.Ro
 			}
 		}()
 	}
+	if kind == sqltext.Query && x.policy.quotesStrings() {
+		defer x.conn.AllowQuoted(sqlite.TextAnywhere)()
+	}
 	if kind == sqltext.Define {
 		if restores, err := x.restoresSchema(step.SQL.Text); err != nil {
 			return sqlcall.Effect{}, err
@@ -206,6 +209,9 @@ func (x *executor) describe(sql []byte, to sqlite.Description) error {
 	x.look()
 	err := x.attach()
 	if err == nil {
+		if x.policy.quotesStrings() && sqltext.Classify(sql) == sqltext.Query {
+			defer x.conn.AllowQuoted(sqlite.TextAnywhere)()
+		}
 		err = x.conn.Describe(sql, to)
 	}
 	x.settle(sqltext.Query, nil, err)

@@ -30,3 +30,26 @@ func TestTextThatIsNotUTF8TravelsOnlyInACursorThatAsksOnceTheLevelAllows(t *test
 	check(false, read, "SQLITE_MISMATCH")
 	check(false, send, "value")
 }
+
+func TestOnlyTheQueriesOfARequestThatAsksHaveStringsInDoubleQuotes(t *testing.T) {
+	leveltest.AtOldest(t)
+	tn := newTenant(t, newEngine(t), "CREATE TABLE t AS SELECT 'b' AS a")
+	check := func(asks bool, sql string, works bool) {
+		t.Helper()
+		answer, _, err := tn.Serve(t.Context(), tn.request("", fmt.Appendf(nil,
+			`{"quoted_strings":%t,"requests":[{"type":"execute","stmt":{"sql":%q}},{"type":"close"}]}`, asks, sql)), nil)
+		must(t, err)
+		if got := string(answer); works != strings.Contains(got, `"value":"b"`) || works == strings.Contains(got, "no such column") {
+			t.Errorf("%s gives %s", sql, got)
+		}
+	}
+	const query = `SELECT "a" FROM t WHERE a = "b" AND 1 = 1`
+	check(true, query, false)
+	level.Saw(level.Fourth)
+	for range 3 { // nothing that was prepared for one request serves the other
+		check(true, query, true)
+		check(false, query, false)
+	}
+	check(true, `UPDATE t SET a = "c"`, false)
+	check(true, `CREATE TABLE u AS SELECT "c"`, false)
+}
