@@ -175,3 +175,47 @@ The Go client's own retry in 0.2.0's spelling was only read. Nobody checked that
 **Also seen**
 
 - A request that reads an old snapshot, ends that transaction and then sends a stray `COMMIT` or a `BEGIN IMMEDIATE` names the latest txid. A fork at it differs from the only rows shown. Seen, and arguably right.
+
+## Recorded histories, after the tenant's life, the replay and storage were restructured
+
+An independent tester (a model) wrote its own clients and checker, and used only the project's code for starting nodes and cutting links. They found no lost, doubled or stale commit in eight runs of the new code,
+with about 130,000 acknowledged writes, 225,000 reads and 120 faults. The machine's 32 cores had a load of 40 to 100. The last of these runs had the code of e015c462.
+
+Each write extends a chain, and overwrites a row whose content each read checks. Porcupine looks for an order of each tenant's writes, reads and restores that agrees with real time.
+The checker also holds the record to the promises about refusals, keys, half transactions, txids, leases, other tenants' data and the 10 s. At the end every tenant must go cold by itself.
+
+Each run plants eleven errors in its record, and the checker noticed all. It also caught an unrecorded restore, writes that were sent twice with no key, and workers with their safeguards switched off.
+A first run that was to double about three writes passed, perhaps since it drew none, and one with ten times as many failed. Two runs failed the check for going cold, which had overlooked that an abandoned transaction keeps its tenant open for 5 minutes.
+
+**What held**
+
+| What | How |
+|---|---|
+| Requests | Batches with no key, plain keys and stamps, sent twice at once, after hang-ups, and again after a sleep or a compaction. Transactions that carry on after errors, abandoned cursors, and queries across cold tenants |
+| Paths | HTTP and WebSocket, to any worker and through the proxy |
+| Settings | Four workers, 22 tenants, sleep after 1 s, checkpoints after 2 s, and a retention of 6 s |
+| Calls under load | 5,200 moves, 3,000 sleeps, 290 restores, 160 deletions with undeletes, 520 forks at a txid, and at least 290 compactions. Three tenants had rival operators |
+| Faults | Kills of one worker, two, a store, a coordinator, the proxy and all nodes. Clean stops, pauses, whole and one-way cuts, and a worker without storage |
+| Upgrades | Two runs rolled each node from 0.5.0, back and forward again, with faults in the mixed fleet, and finished the upgrade |
+| The race detector | One run, with no report |
+| Backups | A continuous backup and snapshots every 5 s, beside one run. Each gave the last chain of all 22 tenants |
+| After a compaction | Forks and restores to an earlier time, a feed's cursor, imports and tenants of a template. An embedded replica went on after a roll-back to 0.5.0 |
+
+`paddock verify` passed once, and failed once with `--follow --add-groups 1 --seed 570261009`. That gave [a late answer on a WebSocket](../bugs/socket-requests-wait-in-turn.md), which 0.5.0 has too, and [a lead](../leads/load.md#seen-once).
+
+A backup that 0.5.0's command takes sets a tenant's copy aside, needlessly, if the tenant was compacted and written since the last one. That costs only room.
+
+Untried: power cuts and failing disks, but for `paddock verify`'s; S3; migrations under this load; and tenants of over 1 MB.
+
+### By reading
+
+The state machine, the record and its replay, storage's options and the checks for old copies were read against 0.5.0's code. That found [one race](../bugs/saved-frontier-lacks-mirrored-head.md).
+Each call that may now be stale or incomplete was so before.
+
+| Edited test | Is it as strict? |
+|---|---|
+| The 35 digests of messages' forms | Yes. The code of 0.5.0 gives each at level 3, once two fields have their new names |
+| The simulation's stock client | It is now: only the orderly weather excuses a request that meets a deletion. Reads need that too |
+| The tests of old copies | They are now. Three had an empty copy in place of one that is a little behind |
+| A call that its caller gave up | It is now. All three calls had been given a deadline, so none showed that it is dropped without one |
+| The engine's `moveTo`, the deadlines in the nemesis and in `site.send`, and the rest of the trials and the verifier | Yes |
