@@ -15,11 +15,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [tenants](#tenants) | 14 | 18 | 14 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 31 | 2 | 22 | 14 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 20 | 3 | 5 | 2 |
-| [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 10 | 3 |
+| [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 3 |
 | [cluster](#cluster) | 6 | 4 | 0 | 28 | 1 | 4 | 4 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
-| [clients](#clients) | 45 | 31 | 2 | 28 | 31 | 14 | 22 |
+| [clients](#clients) | 45 | 31 | 2 | 28 | 32 | 14 | 23 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
@@ -740,6 +740,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [Moving a large transaction's pages between tables took quadratic time](large-commit-piles-up-pages.md) |
 | minor | [A mover that was paused leaves a file on one store](paused-mover-counts-on-dropped-copies.md) |
 | minor | [A template's second upload leaves the janitor failing for good](retried-template-leaves-janitor-failing.md) |
+| minor | [A saved frontier could lack both a mirrored head and the mark that stands for it](saved-frontier-lacks-mirrored-head.md) |
 | minor | [Calls failed just after an outage of storage had ended](shared-read-fails-calls-after-an-outage.md) |
 | minor, **open** | [A superseded writer's write or deletion of a file can still take effect](superseded-writer-stores-its-file.md) |
 | minor | [A request that waits for storage twice is refused after up to 18 s](waits-for-storage-add-up.md) |
@@ -1024,6 +1025,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A client whose clock is wrong fails every deferred transaction that has a savepoint](fast-clock-fails-nested-transactions.md) |
 | refusal | [A tenant's feed couldn't be read from a web page, or through the manual's own gateway](feed-unreachable-from-pages-and-gateways.md) |
 | refusal | [The Go driver refuses a URL with a prefix](go-driver-refuses-gateways-url.md) |
+| refusal, **open** | [A pool of libsql-client-go has one correct call refused](go-pool-refuses-one-correct-call.md) |
 | refusal | [The JavaScript `transaction` fails when its WebSocket's server restarts](helper-gives-up-on-closed-socket.md) |
 | refusal | [An HTTP/1.0 request for an export or a long cursor got a chunked body](http10-gets-chunks.md) |
 | refusal | [A gateway's echo of the stamp leaves a JavaScript client with a wrong clock refused for good](joined-stamps-break-js-clock.md) |
