@@ -65,11 +65,11 @@ type Node struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	mu          sync.Mutex
-	self        Member
+	mu        sync.Mutex
+	self      Member
 	nodeTable *nodeTable
-	live        bool
-	synced      bool // the node table has been filled from the coordinator or the cache
+	live      bool
+	synced    bool // the node table has been filled from the coordinator or the cache
 }
 
 // Join takes the node's directory, listens for other nodes, and announces the node in the background.
