@@ -67,7 +67,11 @@ func (b *books) work(app *exec.Cmd, stop *atomic.Bool) error {
 	return app.Wait()
 }
 
-var notApplied = regexp.MustCompile(`STREAM_EXPIRED|UNAVAILABLE|OVERLOADED|SQLITE_BUSY`)
+// A framework may report the error of its own rollback, which on a connection that has ended says why it did.
+var (
+	inDoubt    = regexp.MustCompile(`OUTCOME_UNKNOWN|earlier statement is unknown`)
+	notApplied = regexp.MustCompile(`STREAM_EXPIRED|UNAVAILABLE|OVERLOADED|SQLITE_BUSY|will never commit`)
+)
 
 // keepsBooks runs three copies of an application while the writer is killed twice, and checks the books against what they said.
 func (r *rig) keepsBooks(name string, args ...string) {
@@ -99,7 +103,7 @@ func (r *rig) keepsBooks(name string, args ...string) {
 		switch id := strconv.FormatInt(transfer, 10); {
 		case outcome == "ok":
 			made = append(made, id)
-		case strings.Contains(outcome, "OUTCOME_UNKNOWN"):
+		case inDoubt.MatchString(outcome):
 			unknown = append(unknown, id)
 		case !notApplied.MatchString(outcome):
 			r.Errorf("transfer %d: %s", transfer, outcome)

@@ -4,24 +4,23 @@ import java.util.Scanner;
 /** Migrates, or makes a transfer for each line, as books_test.go describes. Tenants comes from the manual. */
 class App {
     public static void main(String[] args) throws SQLException {
-        try (Connection db = Tenants.open("acme")) {
-            if (args.length > 0) {
+        if (args.length > 0) {
+            try (Connection db = Tenants.open("acme")) {
                 migrate(db);
                 describe(db);
-                return;
             }
-            db.setAutoCommit(false);
-            for (Scanner lines = new Scanner(System.in); lines.hasNextLong(); ) {
-                long transfer = lines.nextLong();
-                try {
-                    book(db, transfer, 1, -transfer);
-                    book(db, transfer, 2, transfer);
-                    db.commit();
-                    System.out.println("ok");
-                } catch (SQLException e) {
-                    System.out.println(e.getMessage());
-                    db.rollback();
-                }
+            return;
+        }
+        for (Scanner lines = new Scanner(System.in); lines.hasNextLong(); ) {
+            long transfer = lines.nextLong();
+            try (Connection db = Tenants.open("acme")) {
+                db.setAutoCommit(false);
+                book(db, transfer, 1, -transfer);
+                book(db, transfer, 2, transfer);
+                db.commit();
+                System.out.println("ok");
+            } catch (SQLException e) {
+                System.out.println(e.getMessage());
             }
         }
     }
