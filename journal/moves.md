@@ -56,3 +56,7 @@ for a checkpoint that was reading the log back from that disk.
 
 The limit first allowed a second for each 8 MiB. Under the race detector that refused the move of a large tenant to a healthy worker, after 12 s, and slow storage could do the same.
 A second for each MiB didn't help: the target had the files, and was only chasing a tenant that wrote too fast. Now a target that has been warmed once takes over at the limit, and only one that never was is refused.
+
+The limit didn't at first cut short a round's checkpoint. With the race detector on starved cores, one checkpoint of 10 MB took 5 to 10 s, and a move whose limit was 16 s began its handover after 26 s.
+That wait also did harm, since no time was left to lead the target to the new head. So the limit now ends the checkpoint too, if the target follows the log.
+For any other tenant the checkpoint is what shortens the takeover, so it still goes on.

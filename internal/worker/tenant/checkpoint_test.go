@@ -39,7 +39,7 @@ func TestAnAbandonedSleepLeavesNoCheckpointInTheHistory(t *testing.T) {
 	if _, err := a.sleep(t.Context(), lifecycle.IdleSleep); !errors.Is(err, lifecycle.ErrInUse) {
 		t.Fatal(err)
 	}
-	release := f.occupy("a", lifecycle.Configure)
+	release := f.occupy(lifecycle.Configure)
 	before := f.checkpoints()
 	f.expect("a", "INSERT INTO t VALUES (1)", "")
 	release()

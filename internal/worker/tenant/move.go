@@ -173,7 +173,7 @@ func (m *mover) warm(ctx context.Context, d *data) error {
 }
 
 // warmInRounds has the target fetch the pages in use, until only a short tail of the log is left to it.
-// Its checkpoints go on under ctx after offering has ended.
+// A checkpoint goes on under ctx after offering has ended, unless the target follows the log and so can do without it.
 func (m *mover) warmInRounds(ctx, offering context.Context, d *data) error {
 	t, target := m.t, &m.target
 	demanding := t.isDemanding(d) || t.commitsPerS() >= busyMove && d.db.MissesHurt()
@@ -181,6 +181,9 @@ func (m *mover) warmInRounds(ctx, offering context.Context, d *data) error {
 		if err := target.leadClosely(offering, d); err != nil {
 			return err
 		}
+	}
+	if demanding && target.warmed {
+		ctx = offering
 	}
 	hot, tail := d.db.HotPages(nil), int64(shortTail)
 	if t.host.isSlow(t.host.cfg.Node) {

@@ -180,7 +180,7 @@ func TestAMoveWaitsBehindOthersOnlyForItsPatience(t *testing.T) {
 	f.create("a")
 	f.expect("a", "INSERT INTO t VALUES (zeroblob(5000000))", "") // its size alone would allow a minute
 	w := f.workers[0]
-	f.occupy("a", lifecycle.Append)
+	f.occupy(lifecycle.Append)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	req := request("a", call.Move, `{"to":"w1"}`)

@@ -76,7 +76,7 @@ func TestAForkWhoseWriterDiedIsNotMadeAgain(t *testing.T) {
 	f.create("a")
 	order := func() *call.Request { return keyed(request("a", call.Fork, `{"name":"b"}`), "fork") }
 	// The writer gets as far as the fork, but not to its receipt.
-	f.occupy("a", lifecycle.Append)
+	f.occupy(lifecycle.Append)
 	go f.workers[0].Serve(t.Context(), order()) //nolint:errcheck // it never answers
 	f.eventually("the fork is made", func() bool { return f.head("b").Exists() })
 	f.kill(0)

@@ -1,10 +1,14 @@
 package tenant
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"paddock/internal/base/call"
+	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/worker/tenant/lifecycle"
 )
 
 // scatter makes "a" demanding, and then has it checkpoint and change pages all over again.
@@ -60,6 +64,24 @@ func TestAMoveOfADemandingTenantWarmsAStranger(t *testing.T) {
 	if f.workers[0].lookup("a") != nil && !ended(f.workers[0].lookup("a").tenure) {
 		t.Error("the tenant didn't move")
 	}
+}
+
+func TestAWarmTargetTakesOverAtTheLimitThoughACheckpointIsUnfinished(t *testing.T) {
+	devtest.Long(t)
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.scatter()
+	f.occupy(lifecycle.Checkpoint)
+	f.expect("a", "INSERT INTO t VALUES (randomblob(150000))", "") // more log than a move leaves to its target
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	req := request("a", call.Move, `{"to":"w1"}`)
+	req.Patience = 6 * time.Second
+	if _, err := f.workers[0].Serve(ctx, req); err != nil || f.head("a").Route().Writer != "w1" {
+		t.Fatalf("the move gave %v, and the tenant is at %v", err, f.head("a").Route())
+	}
+	f.expect("a", "SELECT sum(n) FROM wide", "18000")
+	f.expect("a", "SELECT count(*) FROM t", "1")
 }
 
 func TestASmallTenantCostsItsStandbysOnlyTheLog(t *testing.T) {
