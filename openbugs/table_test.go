@@ -65,4 +65,6 @@ var open = []bug{
 }
 
 // untested are the open bugs that have no case, with the reason.
-var untested = map[string]string{}
+var untested = map[string]string{
+	"sqlite3-import-ignores-failed-commit": "it needs the SQLite library built, so TestAnImportWhoseCommitIsLost in clients/c/test shows it",
+}

@@ -19,7 +19,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 6 | 4 | 0 | 28 | 1 | 4 | 4 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
-| [clients](#clients) | 45 | 31 | 2 | 28 | 32 | 14 | 23 |
+| [clients](#clients) | 46 | 31 | 2 | 28 | 33 | 15 | 25 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
@@ -952,6 +952,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss, **client** | [migrate() of Turso's serverless client cascades](serverless-migrate-cascades.md) |
 | loss | [An indented command in the shell drops the next statement](shell-indented-command-drops-statement.md) |
 | loss | [Text that was pasted at the shell's prompt was stored altered](shell-paste-alters-text.md) |
+| loss, **limit** | [The `sqlite3` program's `.import` loses its rows with no error](sqlite3-import-ignores-failed-commit.md) |
 | loss | [A Turso replica commits a debit without its credit](turso-replica-commits-half.md) |
 | loss, **client** | [A Turso replica reports writes that the tenant never gets](turso-replica-keeps-its-writes.md) |
 | loss | [After a `COMMIT` statement, a Go transaction's later statements committed one by one](tx-goes-on-after-its-commit.md) |
@@ -1044,6 +1045,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A script failed on limits that none of its statements reached](shell-shares-limits.md) |
 | refusal, **open** | [A feed's consumer that handles ten rows a second never gets its snapshot](slow-consumer-never-gets-snapshot.md) |
 | refusal | [A slow query on a healthy worker was given up and resent, again and again](slow-query-resent.md) |
+| refusal, **open** | [Requests that are queued in a WebSocket's transaction each wait 9 s in turn](socket-requests-wait-in-turn.md) |
 | refusal | [A worker that was stopping answered a valid write with 400](stop-calls-valid-request-malformed.md) |
 | refusal, **open** | [A stop fails a WebSocket's call that is on its way](stop-fails-socket-call-on-its-way.md) |
 | refusal | [A busy WebSocket has calls fail when its server stops or reloads](stopping-server-fails-busy-socket.md) |
@@ -1056,6 +1058,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [A tenant's feed missed an update from 0.0 to -0.0](feed-misses-the-sign-of-zero.md) |
 | minor | [A Go call that met SQLite's `FAIL` passed for not applied](go-call-fails-but-is-applied.md) |
 | minor | [A late report of progress goes to the connection's next request](late-progress-goes-to-next-request.md) |
+| minor | [The SQLite library called a refused write's outcome unknown](library-doubts-refused-write.md) |
 | minor | [Polls of a feed wake an idle tenant again and again](polled-feed-wakes-idle-tenant.md) |
 | minor | [The proxy dropped `Paddock-Patience`](proxy-ignores-patience.md) |
 | minor | [Three limits of embedded replicas aren't in the manual](replica-limits-are-not-in-the-manual.md) |

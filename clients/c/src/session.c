@@ -192,7 +192,10 @@ static int exchange(struct session *s, const struct request *r, struct answer *a
     if (v.answered) return accept_answer(s, a, f);
 
     bool only_reads = r->type == REQUEST_DESCRIBE || r->kind == SQL_QUERY;
-    if (v.doubtful && !only_reads) return end_in_doubt(s, f);
+    // A write can't commit the transaction that it is in, so whichever send ran, it is undone.
+    bool undone = f->code == SQLITE_ABORT_ROLLBACK && is_inside(s->baton) &&
+                  (r->kind == SQL_CHANGE || r->kind == SQL_DEFINE);
+    if (v.doubtful && !only_reads && !undone) return end_in_doubt(s, f);
     if (is_inside(s->baton)) {
         end(s, "a request of its transaction failed, and so that will never commit");
         if (f->code == SQLITE_BUSY) f->code = SQLITE_ABORT_ROLLBACK;

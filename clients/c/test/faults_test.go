@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"paddock/api"
 )
 
 // A fault is given a request's body, and the proxy's answer to it. It answers in the proxy's place.
@@ -122,6 +124,37 @@ func TestAConnectionInDoubtGoesNoFurther(t *testing.T) {
 	got = r.shell(r.through(on("SELECT a", endEarly)), "SELECT a, ? FROM t;", "BEGIN;", "INSERT INTO t VALUES (4);", "SELECT a, ? FROM t;", "COMMIT;")
 	matches(t, got, `^.*line 1: .*cut short.*\n.*line 4: .*cut short.*\n.*line 5: .*will never commit.*$`)
 	r.want("SELECT group_concat(a) FROM t", "1,3")
+}
+
+func TestATooLargeStatementInATransactionLeavesNoDoubt(t *testing.T) {
+	r := newRig(t)
+	large := "INSERT INTO t VALUES ('" + strings.Repeat("x", api.MaxRequestBytes) + "');"
+	got := r.shell(nameAt(r.proxy), "CREATE TABLE t(a);", "BEGIN;", "INSERT INTO t VALUES (1);", large, "COMMIT;")
+	matches(t, got, `^.*line 4: .*STREAM_EXPIRED.*TOO_LARGE.*\n.*line 5: .*will never commit.*$`)
+	r.want("SELECT count(*) FROM t", "0")
+}
+
+func TestAnImportWhoseCommitIsLost(t *testing.T) {
+	r := newRig(t)
+	r.shell(nameAt(r.proxy), "CREATE TABLE customers(name);")
+	r.write("customers.csv", "A\nlast\n")
+	name := r.through(on(`"last"`, func(w http.ResponseWriter, request, answer []byte) {
+		if _, err := r.admin.SleepTenant(r.Context(), "acme"); err != nil {
+			t.Error(err)
+		}
+		pass(w, request, answer)
+	}))
+	if got := r.shell(name, ".import --csv customers.csv customers"); got != "" {
+		t.Errorf("the program now reports it, so the manual and the known issues are out of date: %s", got)
+	}
+
+	script := strings.Replace(r.examples("sqlite-library.md", "sh")[1], "sqlite3 "+nameAt(r.proxy), "/usr/bin/sqlite3 "+name, 1)
+	out, err := r.command("sh", "-c", script).CombinedOutput()
+	if err == nil {
+		t.Error("the manual's command has succeeded")
+	}
+	matches(t, string(out), `STREAM_EXPIRED`)
+	r.want("SELECT count(*) FROM customers", "0")
 }
 
 func TestAFailoverIsAnErrorForWhateverItLoses(t *testing.T) {
