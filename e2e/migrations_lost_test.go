@@ -32,6 +32,7 @@ func TestAMigrationThatStorageLostDoesNotPassForOtherSQLOfItsName(t *testing.T) 
 	}
 	cli.With("UPDATE t SET x = x * 1000").Prints("", "migrate add - --name 2_cents")
 	s.sql(token, read).gives("7000")
+	file := s.admin("GET /v1/tenants/acme/export", "").is(http.StatusOK).body
 
 	killAll(s.Nodes)
 	s.must(copyDirs(stores, ".old", ""))
@@ -49,4 +50,7 @@ func TestAMigrationThatStorageLostDoesNotPassForOtherSQLOfItsName(t *testing.T) 
 	cli.Prints("", "migrate resume 2_cents")
 	cli.Prints("", "migrate release-all 2_cents")
 	s.sql(token, "INSERT INTO t VALUES (500)", read).gives("700 500")
+
+	s.importFile("copy", file).is(http.StatusCreated)
+	s.sql(s.token("copy", ""), "INSERT INTO t VALUES (500)").refused(api.Conflict).has("unknown to its group")
 }

@@ -129,7 +129,12 @@ or roll it back first.`,
 		if err != nil {
 			return err
 		}
-		return m.change(cmd, c, http.MethodPut, url.PathEscape(args[0]), api.Amendment{SQL: &sql, Keep: keep})
+		// The field is sent even if false, so that a worker which wouldn't look for tenants that took the migration refuses the call.
+		err = m.change(cmd, c, http.MethodPut, url.PathEscape(args[0]), map[string]any{"sql": sql, "keep": keep})
+		if api.CodeOf(err) == api.BadRequest && strings.Contains(err.Error(), `unknown field "keep"`) {
+			return errors.New("nothing was amended, since that worker runs an earlier release: give --url a worker that has been upgraded")
+		}
+		return err
 	})
 	cmd.Flags().BoolVar(&keep, "keep", false, "what the earlier SQL did to the tenants that took it is right")
 	return cmd
@@ -229,7 +234,7 @@ func heldNote(t api.Tenant) string {
 		return fmt.Sprintf("\nIt isn't clear which migrations it has, and `paddock migrate status` says why. It takes none, and no write, until you say: "+
 			"`paddock migrate release %s --has NAME`.", t.Name)
 	case api.HeldOutdated:
-		return "\nIt has a version of a migration that was rolled back and has been amended, was amended without --keep, or was lost by its group. It takes no migration, nor its application's writes: " +
+		return "\nIt has a version of a migration that was rolled back and has been amended, was amended without --keep, or is unknown to its group. It takes no migration, nor its application's writes: " +
 			"`paddock migrate status` says how to go on."
 	case api.HeldStay:
 		return fmt.Sprintf("\nIt stays before a migration, and takes none until `paddock migrate release %s`.", t.Name)

@@ -14,6 +14,6 @@ Severity: loss
 
 **Cost.** Up to 5 bytes for each of a timeline's 128 entries. A step that was lost after an amendment must come back with its first SQL, and be amended again, or its takers are held. So are those of a step from before level 4 that is lost and comes back afterwards.
 
-**What it can't see.** A step that is added again at level 3 has no digest. A file lists only names, so an export from before the name came back is believed, as `--has` would be.
+**What it can't see.** A step that is added again at level 3 has no digest. An export from before the name came back was believed too, which is [fixed](file-passes-for-other-sql.md).
 
 **Tests.** `TestALostStepThatComesBackWithOtherSQLHoldsItsTakers`, `TestDigestsHoldNoUpgradedTenantAndOutlastAmendments` and `TestAMigrationThatStorageLostDoesNotPassForOtherSQLOfItsName`.

@@ -10,11 +10,12 @@ These were seen:
 - A migration that rebuilds a parent is blamed for old orphans if it first renames their table or column, rolls back to an early savepoint, or runs `ALTER COLUMN` after the drop. It fails, and harms nothing.
 - Three migrations at once on a worker with 600 MiB free all failed for lack of room, and needed `migrate retry`. Whether each fits alone wasn't tried.
 - With tenants of 20 MB, slow disks and restarts, one worker's open tenants were two migrations behind for over 15 s. `add` rightly said that they waited.
-- During the upgrade from 0.5.0, an `amend` without `--keep` that reaches an old worker is accepted, and notes no rollback, as in that release.
 
 These were only read:
 
-- A plan that was begun below level 3 never asks for `--has`. So a tenant that has tables and no list, and has been cold since, takes its first migration as that release would have let it.
+- While a group's first migration is paused, a `--has none` that a later `add` gave also speaks for a dump that is loaded afterwards.
+- A `--has` overrules a tool's table for the next migration, even if the tool runs that one later, while it is paused.
+- An import whose `--has` names the last migration is held once before the next, if its tool's table has a row of a file that was edited. With a migration after that one, the same `--has` speaks for the row.
 - A stored migration that turns `case_sensitive_like` on beside an index with `LIKE` should fail on every new tenant from level 4, until it is amended. The advisories' query can't see migrations.
 - An error of a migration that always repeats, and is no SQL error, would keep a waking tenant down, and show only in the worker's log. No such error is known.
 - A rollback of a step that an operator released over another tool's row brings the doubt back, so `release-all` would refuse.

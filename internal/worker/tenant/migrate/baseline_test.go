@@ -5,6 +5,8 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
+	"paddock/internal/base/level/leveltest"
 	"paddock/internal/worker/pages/pagefile"
 )
 
@@ -118,6 +120,21 @@ func TestAPlanOfAnEarlierReleaseDoubtsTablesOnceItsFirstStepMayRunTwice(t *testi
 			if db.catchUp(p); db.outcome() != c[1] {
 				t.Errorf("%+v, with --has %q: got %q", p.Scope, c[0], db.outcome())
 			}
+		}
+	}
+}
+
+func TestAnyPlanOfAnEarlierReleaseDoubtsTablesFromLevelFour(t *testing.T) {
+	leveltest.AtOldest(t)
+	for _, c := range []struct {
+		level    level.Level
+		has, ran string
+	}{{level.Third, "", "12"}, {level.Fourth, "", "held"}, {level.Fourth, api.HasNone, "12"}} {
+		level.Own.Learn(c.level.Stamp())
+		db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "b", second)
+		p.Baseline.Has, db.at = c.has, db.at.Pinned(noRows)
+		if db.wake(p, lease.Head{}); db.outcome() != c.ran {
+			t.Errorf("%+v: got %q", c, db.outcome())
 		}
 	}
 }

@@ -34,6 +34,39 @@ func (p *Plan) differs(at Progress) bool {
 	return at.Level > 0 && at.digest != p.digestOf(at.Standing) && !p.exceededBy(at.Standing) && !p.Astray(at)
 }
 
+// A file can't carry the sum, since the plan that imports it may have been amended otherwise. So its list has a row for each
+// step's digest, which begins as a version tag's does, so that release 0.5.0 ignores it.
+const digestRow = versionTagRow + "of %s %08x)"
+
+func (p *Plan) digestRows(s Standing) (rows []string) {
+	for i, step := range p.Steps {
+		if s.Has(i) && step.Digest != 0 {
+			rows = append(rows, fmt.Sprintf(digestRow, step.Name, step.Digest))
+		}
+	}
+	return rows
+}
+
+// digestsIn returns those that a list has rows for, by their steps' names.
+func digestsIn(listed set) map[string][]versionTag {
+	digests := map[string][]versionTag{}
+	for row := range listed {
+		var digest versionTag
+		var name string
+		if _, err := fmt.Sscanf(row, digestRow, &name, &digest); err == nil {
+			digests[name] = append(digests[name], digest)
+		}
+	}
+	return digests
+}
+
+// unknownIn says whether a list shows that its file took a step in a version that is neither its first nor its present one.
+// Those are the list's digests of it.
+func (s *Step) unknownIn(listed set, digests []versionTag) bool {
+	amendedAlike := listed[s.Digest.row()] || listed[s.Version.row()]
+	return s.Digest != 0 && !amendedAlike && slices.ContainsFunc(digests, func(d versionTag) bool { return d != s.Digest && d != s.Version })
+}
+
 // whyDiffers names the step, if the timeline still has its commit.
 func (p *Plan) whyDiffers(tenant string, at Progress) string {
 	const lost = " before its group lost that, as after an old copy of storage, and it may have had other SQL then. "

@@ -63,6 +63,54 @@ func TestALostStepThatComesBackWithOtherSQLHoldsItsTakers(t *testing.T) {
 	}
 }
 
+func TestAFileThatTookOtherSQLUnderAStepsNameIsHeld(t *testing.T) {
+	t.Parallel()
+	const other, third = "INSERT INTO t VALUES (9)", "INSERT INTO t VALUES (3)"
+	with := func(firstSQL string, amendments ...string) *Plan {
+		p := added("a", first, "b", firstSQL, "c", third)
+		for _, sql := range amendments {
+			p.amend(1, sql, 0)
+		}
+		return p
+	}
+	early := planOf("a", first, "b", second, "c", third)
+	for name, c := range map[string]struct {
+		from, to *Plan
+		held     bool
+	}{
+		"the same SQL":                   {with(second), with(second), false},
+		"SQL that was kept":              {with(second), with(second, other), false},
+		"an amendment, added as it is":   {with(other, second), with(second), false},
+		"SQL that came as an amendment":  {with(second), with(other, second), false},
+		"one amendment of other SQL":     {with(other, second), with("SELECT 1", second), false},
+		"a step from before level 4":     {early, with(second), false},
+		"into a plan from before that":   {with(second), early, false},
+		"other SQL":                      {with(second), with(other), true},
+		"other SQL, which was then kept": {with(second), with(other, "SELECT 1"), true},
+	} {
+		for _, known := range []int{1, 3} { // how many steps the plan has at the import
+			db, from := newDatabase(t, "CREATE TABLE t(n)"), &Plan{Steps: c.from.Steps[:2]}
+			db.catchUp(from)
+			db.must(from.RepairList(db.Query, db.at))
+			db.note(c.to.Imported(""))
+			db.catchUp(&Plan{Steps: c.to.Steps[:known]})
+			if db.catchUp(c.to); c.held {
+				if db.outcome() != "12" || c.to.Held(db.at) != api.HeldOutdated {
+					t.Errorf("%s, with %d steps: it ran %q, and is held as %q", name, known, db.outcome(), c.to.Held(db.at))
+					continue
+				}
+				db.note(c.to.Release(db.at, "b"))
+				db.must(db.Exec("DROP TABLE temp.kept")) // as a new connection would
+				db.must(c.to.RepairList(db.Query, db.at))
+				db.note(c.to.Imported(""))
+			}
+			if db.catchUp(c.to); db.outcome() != "123" || c.to.Held(db.at) != "" {
+				t.Errorf("%s, with %d steps: it ran %q, and is at %+v", name, known, db.outcome(), db.at)
+			}
+		}
+	}
+}
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)

@@ -183,7 +183,7 @@ func (p *Plan) RepairList(q Query, at Progress) error {
 		names = append(names, p.beforeRow())
 	}
 	if at.hold != api.HeldAstray {
-		names = append(names, p.versionTagRows(at)...)
+		names = slices.Concat(names, p.versionTagRows(at), p.digestRows(at.Standing))
 	}
 	mayList := beyond || len(p.Steps) == 0 || at.basis == byList && !altered
 	if names = p.marked(names); len(names) > 0 && foreign(listed, p.Group) != "" {

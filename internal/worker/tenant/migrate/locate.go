@@ -131,13 +131,13 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 
 // adopt counts the steps that the list shows.
 func (p *Plan) adopt(e evidence, at Progress) Progress {
-	mirrored := at
+	mirrored, digests := at, digestsIn(e.listed)
 	if at.basis == byOldCount {
 		at.Level, at.basis = 0, byList
 	}
 	for i := at.Level; i < len(p.Steps) && !e.altered; i++ {
 		if e.shows.has(i) {
-			at.ahead, at.versionTags = at.ahead.with(i), p.asListed(at.versionTags, i, e.listed)
+			at.ahead, at.versionTags = at.ahead.with(i), p.asListed(at.versionTags, i, e.listed, digests[p.Steps[i].Name])
 		}
 	}
 	at = at.reach(0)
