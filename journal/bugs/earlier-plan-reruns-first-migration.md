@@ -12,7 +12,7 @@ Severity: loss
 
 **Fix.** From level 4, a plan whose first migration came before that level doubts every tenant with tables, unless it has `--has none`.
 
-**Cost.** A cold tenant with tables that the upgrade's sweep missed is held, until its own `--has`, or `add --has none` for all of them.
+**Cost.** A cold tenant with tables that the upgrade's sweep missed is held, until its own `--has`, or `add --has none` for all of them. So is one in an earlier release's backup, which the saved data of 0.4.0 showed.
 
 **What stays.** At level 3 the plan means what it meant to 0.5.0, since the two run side by side. A sweep then runs the migration, as that release would have. So the upgrade's steps say to give such a tenant its `--has` first.
 
