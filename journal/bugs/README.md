@@ -10,7 +10,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 8 | 5 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
-| [migrations](#migrations) | 67 | 22 | 0 | 19 | 10 | 7 | 1 |
+| [migrations](#migrations) | 70 | 22 | 0 | 19 | 10 | 7 | 1 |
 | [imports](#imports) | 8 | 10 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 14 | 18 | 14 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 31 | 2 | 22 | 14 | 10 | 0 |
@@ -264,12 +264,15 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A dump that is sent a statement at a time, each on a stream of its own, never takes the migrations that it lacks](dump-as-sql-misses-migrations.md) |
 | loss | [A dump that was loaded into a migrated tenant never took the migrations that it lacked](dump-into-cluster-with-migrations.md) |
 | loss | [A tenant that was loaded with SQL takes first migrations that it has already](dump-loaded-as-sql-reruns-first-migration.md) |
+| loss | [After the upgrade, an earlier release's plan still ran its first migration on a tenant that had it](earlier-plan-reruns-first-migration.md) |
+| loss | [During the upgrade, `amend` without `--keep` passed for `--keep`](earlier-worker-amends-without-keep.md) |
 | loss | [A tenant with no migration yet could skip one by listing it](early-list-row-skips-migration.md) |
 | loss | [Files that Drizzle has applied run again after a formatter has touched them all, unless the first is named `0000_`](edited-drizzle-files-run-again.md) |
 | loss | [A file that a tool had applied ran again, if it was edited before it was added](edited-file-reruns-after-declaration.md) |
 | loss | [A copy silently skipped the first migration, if an operator had overruled the tenant's list](export-keeps-overruled-list.md) |
 | loss | [A held tenant's copy forgot its doubt, and took a migration twice](export-omits-doubt-before-first-migration.md) |
 | loss | [An export at a txid kept a short list, so its import took a migration twice](export-with-short-list-repeats-migration.md) |
+| loss | [A file passed for having a migration, though it had taken other SQL of that name](file-passes-for-other-sql.md) |
 | loss | [A first `add` ran migrations again on a tenant that its look had missed](first-add-reruns-on-tenant-it-did-not-see.md) |
 | loss | [A migration that Flyway's baseline covers runs, if its version ends in zeros](flyway-baseline-runs-again.md) |
 | loss | [A migration that Flyway has applied runs again, if its file is in a subfolder named after a version](flyway-subfolder-runs-again.md) |
