@@ -6,7 +6,6 @@ These are suspicions and oddities that are still open. [The trials](../trials/cl
 
 - The SQLite library: if the answer to the `COMMIT` of a transaction that only read is lost, the resend gets `STREAM_EXPIRED`. After a lost answer to `ROLLBACK`, a connection with temporary tables was seen to lose them. Both are errors, and no data is wrong.
 - The SQLite library: a write whose `RETURNING` gives megabytes gets `OUTCOME_UNKNOWN` if its answer is lost, though it has applied once. After `INSERT OR ROLLBACK` fails, `sqlite3_changes` keeps its earlier value, where SQLite gives 0.
-- The SQLite library looks for `paddock:` before a URI is decoded, so `file:paddock%3Aacme` is a local file. A whole name, with its slashes, fails, unless something has made the folder `paddock:/HOST`. Whether any framework makes it wasn't tried.
 - `@libsql/client` ignores a named argument that the statement lacks when it runs on a local file. Paddock gives `ARGS_INVALID`, on purpose.
 - Prisma reports a broken constraint as P2039, and not as P2002 or P2003, since its client passes on no extended code over HTTP.
 - `Transact` runs its function again for all of `RetryFor` if that ignores the error of an `OR ROLLBACK`. Nothing is applied.

@@ -8,17 +8,31 @@
 
 #define SCHEME "paddock:"
 #define ALPHANUMERIC "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789"
+#define HEXADECIMAL "0123456789abcdefABCDEF"
 
 enum { DEFAULT_TIMEOUT_S = 60, MAX_TIMEOUT_S = 7 * 24 * 3600 };
 
+// Takes one byte of a name. In a URI, SQLite reads %HH as one.
+static char take_byte(const char **at, bool uri) {
+    const char *text = (*at)++;
+    if (!uri || *text != '%' || strspn(text + 1, HEXADECIMAL) < 2) return *text;
+    const char digits[] = {text[1], text[2], 0};
+    *at += 2;
+    return (char)strtol(digits, NULL, 16);
+}
+
 const char *name_find(const char *filename) {
     if (!filename) return NULL;
-    if (strncmp(filename, "file:", strlen("file:")) == 0) filename += strlen("file:");
-    for (const char *part = filename;; part++) {
-        if (sqlite3_strnicmp(part, SCHEME, strlen(SCHEME)) == 0) return part + strlen(SCHEME);
-        part = strchr(part, '/');
-        if (!part) return NULL;
+    bool uri = strncmp(filename, "file:", strlen("file:")) == 0;
+    if (uri) filename += strlen("file:");
+    const char *lacking = SCHEME; // of this part of the path, or NULL if that begins otherwise
+    while (*filename) {
+        char byte = take_byte(&filename, uri);
+        lacking = lacking && sqlite3_strnicmp(&byte, lacking, 1) == 0 ? lacking + 1 : NULL;
+        if (lacking && !*lacking) return filename;
+        if (byte == '/') lacking = SCHEME;
     }
+    return NULL;
 }
 
 static bool made_of(const char *text, const char *letters) {
