@@ -8,7 +8,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, not fixed |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 8 | 5 |
+| [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 9 | 5 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
 | [migrations](#migrations) | 70 | 22 | 0 | 19 | 10 | 7 | 1 |
 | [imports](#imports) | 8 | 10 | 0 | 1 | 7 | 1 | 0 |
@@ -19,7 +19,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 6 | 4 | 0 | 28 | 1 | 4 | 4 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
-| [clients](#clients) | 46 | 31 | 2 | 28 | 33 | 15 | 25 |
+| [clients](#clients) | 46 | 31 | 2 | 28 | 33 | 16 | 25 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
@@ -158,6 +158,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Some valid drops of a table that refers to itself failed](unenforced-drop-fails-commit.md) |
 | refusal | [A virtual table named `sqlite` made inserts with AUTOINCREMENT fail as corrupt](virtual-table-hides-sqlite-sequence.md) |
 | minor | [An ALTER TABLE or a DROP sets changes() to 0 if a trigger has a name in double quotes](alter-resets-changes.md) |
+| minor | [A cached query could keep a string in double quotes for a request that hadn't asked](cached-query-keeps-quoted-string.md) |
 | minor | [changes() is refused after an UPDATE of no rows](changes-refused-after-update-of-no-rows.md) |
 | minor | [A large mend failed for want of room, and began again](large-mend-fails-for-want-of-room.md) |
 | minor | [A search for a few rows kept the plan of a search for all of them](narrow-search-inherits-a-scan.md) |
@@ -1056,6 +1057,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [An oversized chunk size may get its 400 only after a minute](bad-chunk-size-waits-a-minute.md) |
 | minor | [`retryingFetch` sends a slow query again after its event loop has stood still](blocked-event-loop-resends-query.md) |
 | minor | [A request waits past 10 s while a crowd leaves a silent worker](due-request-waits-behind-a-leaving-crowd.md) |
+| minor | [The SQLite library took a tenant's name for a local file if a URI encoded it](encoded-name-becomes-local-file.md) |
 | minor | [A request whose token or tenant had ended stayed on a cut-off worker for 9 s](ended-token-waits-on-cut-off-worker.md) |
 | minor | [A FAIL inside a trigger's statement passes for not applied](fail-in-trigger-passes-for-not-applied.md) |
 | minor | [A tenant's feed missed an update from 0.0 to -0.0](feed-misses-the-sign-of-zero.md) |

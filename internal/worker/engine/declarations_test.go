@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -52,4 +53,27 @@ func TestOnlyTheQueriesOfARequestThatAsksHaveStringsInDoubleQuotes(t *testing.T)
 	}
 	check(true, `UPDATE t SET a = "c"`, false)
 	check(true, `CREATE TABLE u AS SELECT "c"`, false)
+}
+
+func TestARequestThatAsksForStringsInDoubleQuotesLeavesNoneInACachedQuery(t *testing.T) {
+	leveltest.AtOldest(t)
+	level.Saw(level.Fourth)
+	tn, baton := newTenant(t, newEngine(t), "CREATE TABLE t AS SELECT 1 AS a, 2 AS b"), json.RawMessage("null")
+	check := func(asks bool, sql, want string) {
+		t.Helper()
+		answer, _, err := tn.Serve(t.Context(), tn.request("", fmt.Appendf(nil,
+			`{"baton":%s,"quoted_strings":%t,"requests":[{"type":"execute","stmt":{"sql":%q}}]}`, baton, asks, sql)), nil)
+		must(t, err)
+		must(t, json.Unmarshal(answer, &struct{ Baton *json.RawMessage }{&baton}))
+		if !strings.Contains(string(answer), want) {
+			t.Errorf("%s gives %s", sql, answer)
+		}
+	}
+	const query = `SELECT "a" FROM t`
+	// After a change of the schema the connection is the stream's own, and SQLite prepares a cached query again as it runs.
+	for _, sql := range []string{"BEGIN IMMEDIATE", "CREATE TABLE u(c)", query, "ALTER TABLE t DROP COLUMN a"} {
+		check(false, sql, `"type":"ok"`)
+	}
+	check(true, query, `"value":"a"`)
+	check(false, query, "no such column")
 }

@@ -70,6 +70,9 @@ type assumption struct {
 
 // cached returns the attached database's statement for sql, or nil.
 func (c *Conn) cached(sql []byte) *stmt {
+	if c.quoting == TextAnywhere { // SQLite might prepare it again, and leave such a string in it
+		return nil
+	}
 	s := c.search(c.stmts.texts[textKey{string(sql), 0}])
 	if s == nil {
 		s = c.search(c.stmts.texts[textKey{string(sql), c.on.Owner}])
