@@ -159,6 +159,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [The figures of 0.4.0](release-figures.md) | 1.4 times 0.3.0's peak on the mix, with 1.13 times PostgreSQL's CPU. Long runs have bad minutes |
 | [Past runs](past-runs.md) | Every run behind the manual's figures, for releases 0.1.0 to 0.3.0 |
 | [Release notes](release-notes.md) | Every release's fixes, and how to look for their bugs' damage |
+| [A fair comparison](fair-comparison.md) | PgBouncer, local callers, one large worker and a client that pauses. Paddock's transactions take 1.6 to 3.9 times as long as PostgreSQL's |
 | [What the fixes cost](cost-of-fixes.md) | Nothing that shows in the posting; 8% and 23% of ORMs' immediate and concurrent transactions. Since 0.3.0, about 3% more CPU on the mix flat out |
 | [CPU at light load](light-load.md) | Most of it was threads waking each other, so their number follows the load |
 | [One I/O loop](one-loop.md) | Requests and sockets run in rounds on one loop, which moves to another goroutine when a request blocks |

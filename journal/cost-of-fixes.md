@@ -291,3 +291,19 @@ The mix made 2,112 and 3,062 commits a second on 0.4.0, against 2,580 and 3,152.
 | Creating tenants | Tenants a second | 151; 170; 148 | 144; 164; 152 | 1.01 |
 
 **Postings probably cost about 9% more.** They lost in each round, by 1 to 10%, though the ranges overlap. The digest of each keyed request is a likely part of that, but no fix was timed alone. The mix is level within the noise.
+
+## The rules and the restructuring since 0.5.0
+
+`bench app --cores 8 --warmup 4s --duration 12s mix mix@2000 posting`, with one generator, in turn on a machine that ran nothing else. The later build has the typed request, the split engine, the tenant's state machine and the table of clients.
+The first run of 0.5.0 lost time to other guests. No request failed, and all books were right.
+
+| Load | Figure | `7a2a2621` | `bfc6a065` | Ratio of the medians |
+|---|---|---|---|---|
+| The mix, flat out | Commits a second | 3,467; 3,922; 4,019 | 3,989; 3,924; 4,050 | 1.02 |
+| | CPU for a request, µs | 178; 157; 155 | 153; 157; 153 | 0.98 |
+| The mix, at 2,000 commits a second | p99 of a read, ms | 4.99; 4.67; 3.84 | 4.35; 4.00; 4.16 | 0.89 |
+| | p99 of an ORM's transaction, ms | 25.6; 24.1; 19.7 | 22.5; 21.0; 21.3 | 0.88 |
+| | CPU for a request, µs | 220; 221; 197 | 202; 198; 201 | 0.91 |
+| Postings | CPU for each, µs | 244; 218; 210 | 229; 218; 217 | 1.00 |
+
+**The two are level.** The machine grew quieter from run to run, which flatters the build that ran second. In the quietest pair, the later build took 1% less CPU on the mix flat out, 2% more at 2,000, and 3% more for a posting.
