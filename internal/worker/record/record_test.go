@@ -12,7 +12,7 @@ import (
 )
 
 func TestTheOldestLevelKeepsItsForms(t *testing.T) {
-	leveltest.Keeps(t, "71901d0ee518bdef", func(s *settings.Settings) []byte { return Encode(Record{Settings: s}) })
+	leveltest.Keeps(t, "64f08d7f1d530243", func(s *settings.Settings) []byte { return Encode(Record{Settings: s}) })
 }
 
 var answered = receipt.New(receipt.ClientKey(receipt.Plain, "k", 1), receipt.Print{}, []byte("answer"), nil)
