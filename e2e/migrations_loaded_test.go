@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"testing"
 
+	"paddock/api"
 	"paddock/internal/deploy/devcluster"
 )
 
@@ -60,4 +61,35 @@ func TestAHasAfterAPausedHoldDoubtsEveryTenantWithTables(t *testing.T) {
 	s.migrate(true, "", "add", folder, "--paused", "--has", "1_cents")
 	s.migrate(true, "", "resume", "1_cents")
 	s.sql(s.token("unmarked", ""), "SELECT cents FROM t").gives("700")
+}
+
+func TestAHasSpeaksForNothingThatComesWhileItsMigrationIsPaused(t *testing.T) {
+	t.Parallel()
+	const read, cents = "SELECT cents FROM t", "UPDATE t SET cents = cents * 100"
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	tokens := map[string]string{}
+	for _, name := range []string{"released", "grouped", "idle"} {
+		tokens[name] = s.create(name, "")
+		s.sql(tokens[name], "CREATE TABLE t AS SELECT 7 cents", "CREATE TABLE gorp_migrations(id)").gives("")
+	}
+	folder := s.folderOf("1_cents.sql", cents)
+	s.migrate(true, "", "add", folder, "--hold", "--paused")
+	s.migrate(true, "", "release", "released", "--has", "none")
+	s.migrate(true, "", "add", folder, "--paused", "--has", "none")
+	for _, name := range []string{"released", "grouped"} {
+		s.sql(tokens[name], cents, "INSERT INTO gorp_migrations VALUES ('1_cents.sql')").gives("")
+	}
+	tokens["loaded"] = s.create("loaded", "")
+	s.sql(tokens["loaded"], "PRAGMA foreign_keys=OFF", "BEGIN TRANSACTION", "CREATE TABLE t(cents)", "INSERT INTO t VALUES(700)", "COMMIT",
+		"PRAGMA foreign_keys=ON").gives("")
+	s.sql(tokens["loaded"], "CREATE INDEX later ON t(cents)").gives("")
+	s.migrate(true, "", "resume", "1_cents")
+	for name, token := range tokens {
+		s.sql(token, read).gives("700")
+		if held := s.show(name).Held; (held == api.HeldUnclear) != (name != "idle") {
+			t.Errorf("%s is held as %q", name, held)
+		}
+		s.migrate(true, "", "release", name, "--has", "1_cents")
+		s.sql(token, "UPDATE t SET cents = cents + 1", read).gives("701")
+	}
 }

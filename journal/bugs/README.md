@@ -10,7 +10,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 9 | 5 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
-| [migrations](#migrations) | 70 | 22 | 0 | 19 | 10 | 7 | 1 |
+| [migrations](#migrations) | 72 | 22 | 0 | 19 | 10 | 7 | 1 |
 | [imports](#imports) | 8 | 10 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 14 | 18 | 14 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 31 | 2 | 22 | 14 | 10 | 0 |
@@ -252,6 +252,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An amendment made tenants run a migration that their tool had applied](amend-reruns-tool-migration.md) |
 | loss | [A tenant that was held as astray counted as having the migration that it lacked](astray-tenant-counts-as-migrated.md) |
 | loss | [A tenant that was restored from a backup took a migration twice](backup-restore-repeats-migration.md) |
+| loss | [A group's `--has none` ran the first migration on a dump that was loaded afterwards](baseline-speaks-for-later-dump.md) |
 | loss | [A branch's file could take its group's first migration twice](branch-file-repeats-first-migration.md) |
 | loss | [An ordinary comment switched between a migration's halves](comment-switches-migration-half.md) |
 | loss | [A migration named as newer diesel names them runs after all that are named as older diesel does](dashed-versions-run-out-of-order.md) |
@@ -281,6 +282,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [One file without a number makes `migrate add` run 10 before 2](glob-runs-ten-before-two.md) |
 | loss | [`add --has` succeeded, and ran those very migrations again](has-is-ignored-for-import-before-finish.md) |
 | loss | [`add --has` made tenants that it never named skip migrations](has-skips-migration-of-unnamed-tenant.md) |
+| loss | [A migration ran twice if another tool ran it after a `--has`](has-speaks-for-tools-later-run.md) |
 | loss | [An import of an export skipped migrations on the word of a tool that its tenant no longer believed](import-believes-overruled-tool.md) |
 | loss | [An import silently overruled `--has`](import-overrules-has-and-skips-migration.md) |
 | loss | [A tenant passed for having a migration, though it had taken other SQL of that name](lost-migration-passes-for-other-sql.md) |

@@ -9,6 +9,8 @@ An independent tester (a model) read the rules for [a tenant's sum of digests](.
 | After the finish, a plan of 0.5.0 ran its first migration on a tenant that had it | [Fixed](../bugs/earlier-plan-reruns-first-migration.md) |
 | A worker of 0.5.0 accepted the new command's `amend` without `--keep` | [Fixed](../bugs/earlier-worker-amends-without-keep.md) |
 | An export passed for having a migration whose name had come back with other SQL | [Fixed](../bugs/file-passes-for-other-sql.md) |
+| A group's `--has none` spoke for a dump that was loaded afterwards | [Fixed](../bugs/baseline-speaks-for-later-dump.md) |
+| A `--has` spoke for what a tool ran afterwards | [Fixed](../bugs/has-speaks-for-tools-later-run.md) |
 
 ## What held
 

@@ -137,6 +137,8 @@ type Reading struct {
 	Count int    // of the files up to the last that it shows as applied
 	Begun int    // likewise, up to the last that the tool may have begun
 	Doubt string // why the database may have other files than just those
+	// Digest is of all the rows, whatever the files are.
+	Digest uint64
 	// Strays is a digest of the rows that match no file, or 0 if there are none.
 	Strays uint64
 	// Overruns says that such a row isn't from before the first file, though others match. It may be any file's, under another text or name.
@@ -156,7 +158,7 @@ func (r Reading) Or(other Reading) Reading {
 		r.Table, r.Begun = other.Table, other.Begun
 	}
 	return Reading{
-		Table: r.Table, Begun: r.Begun, Count: max(r.Count, other.Count), Doubt: cmp.Or(r.Doubt, other.Doubt),
+		Table: r.Table, Begun: r.Begun, Count: max(r.Count, other.Count), Doubt: cmp.Or(r.Doubt, other.Doubt), Digest: r.Digest + other.Digest,
 		Strays: r.Strays + other.Strays, Overruns: r.Overruns || other.Overruns, unfinished: r.unfinished || other.unfinished,
 	}
 }
@@ -173,6 +175,7 @@ func (t Tool) Reader(files []File) func([]Row) Reading {
 		r.Table = t.Table
 		shown := make([]bool, len(files))
 		for n, row := range rows {
+			r.Digest += xxh3.HashString(row.Key + strconv.FormatBool(row.Ended))
 			free := slices.IndexFunc(places[row.Key], func(i int) bool { return !shown[i] })
 			if free >= 0 {
 				r.Begun = max(r.Begun, places[row.Key][free]+1)

@@ -138,3 +138,34 @@ func TestAnyPlanOfAnEarlierReleaseDoubtsTablesFromLevelFour(t *testing.T) {
 		}
 	}
 }
+
+func TestAHasKeepsItsFormBeforeLevelFour(t *testing.T) {
+	leveltest.AtOldest(t)
+	db, p := withTable(t, "gorp_migrations(id)", "('a.sql')"), planOf("a", first, "b", second)
+	p.Steps[1].Paused = true
+	db.note(p.Imported("a"))
+	if db.wake(p, lease.Head{}); db.at.cleared != 2 || db.at.overruled != 0 {
+		t.Errorf("got %+v", db.at)
+	}
+}
+
+func TestABaselineDoesNotSpeakForALaterDump(t *testing.T) {
+	t.Parallel()
+	for name, scope := range map[string]Scope{"fees": {Wary: true}, "d1_migrations": {Kind: `with the table "d1_migrations"`}} {
+		for _, c := range []struct{ atTheDump, ran string }{{api.HasNone, "held"}, {"", "12"}} {
+			db, p := withTable(t, name+"(name)", "('x')"), planOf("a", first, "b", second)
+			p.Steps[0].Paused, p.Baseline.Has, p.Scope = true, c.atTheDump, scope
+			db.note(p.Loaded(db.at.Pinned(noRows)), nil)
+			db.wake(p, lease.Head{})
+			p.Steps[0].Paused, p.Baseline.Has = false, api.HasNone
+			if db.wake(p, lease.Head{}); db.outcome() != c.ran {
+				t.Errorf("%s, %+v: got %q", name, c, db.outcome())
+			} else if c.ran == "held" {
+				db.note(p.Release(db.at, "a"))
+				if db.wake(p, lease.Head{}); db.outcome() != "2" {
+					t.Errorf("%s, after its own --has: got %q", name, db.outcome())
+				}
+			}
+		}
+	}
+}

@@ -116,7 +116,7 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 		at.trail, at.digest = p.traced(before, at.Standing), p.digested(before, at.Standing)
 	}
 	at.versionTags = e.firstPin(at.Standing, before.basis)
-	if at.Level < len(p.Steps) && at.Level >= at.cleared && at.doubt == "" {
+	if at.Level < len(p.Steps) && at.doubt == "" {
 		if at.doubt = e.doubt(at, before.Level, p.Steps[at.Level].Name); at.doubt != "" {
 			at.unsure = true
 			at = at.held(cmp.Or(at.hold, api.HeldUnclear), at.Level+1)
@@ -126,7 +126,8 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 		at.versionTags = at.versionTags.without(at.versionTags.toolPin()).with(toolPinOf(e.tool.Strays))
 	}
 	at.unvouched = at.unvouched && (at.unsure || at.Level == 0 && !e.none)
-	return p.settle(e, at)
+	at, err = p.settle(e, at)
+	return p.overruling(e, at), err
 }
 
 // adopt counts the steps that the list shows.
@@ -160,6 +161,11 @@ const toolApplied = " suggests that another tool has applied "
 // doubt says why a tenant may have its next step already, or "". So many were counted before this look.
 func (e evidence) doubt(at Progress, counted int, next string) string {
 	switch {
+	case e.wentOn(at) && e.tool.Begun > at.Level:
+		return e.tool.Table + " has changed since the last --has, and" + toolApplied + next + ", or part of it"
+	case e.wentOn(at) && e.tool.Strays != 0:
+		return e.tool.Table + " has changed since the last --has, and has a row that is none of the migrations, so its tool may have applied " + next
+	case at.Level < at.cleared:
 	case e.foreign != "":
 		return "it lists the migrations of the group " + strconv.Quote(e.foreign) + ", so nothing says whether it has " + next
 	case e.listed[unsureRow]:

@@ -1,5 +1,7 @@
 package migrate
 
+import "paddock/internal/base/level"
+
 // A row of another tool's that matches no step may be from before the plan. Or the tool may have gone on, and run a file that
 // was edited or renamed before it became a step. So a tenant with a tool's table pins those rows, and any further one holds it.
 // The pin is its only even version tag, so that it goes wherever the content goes, and release 0.5.0 keeps it too.
@@ -42,3 +44,20 @@ func (p *Plan) pinTools(q Query, at Progress) (Progress, error) {
 	}
 	return at, unlessSpoilt(err)
 }
+
+// overruling notes which rows an operator's --has was about, if the tenant's SQL may run before its next step does.
+func (p *Plan) overruling(e evidence, at Progress) Progress {
+	if at.overruled != 0 || at.Level >= min(at.cleared, len(p.Steps)) || !level.Has(level.Fourth) {
+		return at
+	}
+	if _, due := p.Next(at); !due || p.holder(p.Steps[at.Level].Name, "") != "" {
+		at.overruled = e.toolRows()
+	}
+	return at
+}
+
+// toolRows is never 0.
+func (e evidence) toolRows() uint32 { return uint32(e.tool.Digest) | 1 }
+
+// wentOn says whether a tool's rows have changed since they were overruled.
+func (e evidence) wentOn(at Progress) bool { return at.overruled != 0 && at.overruled != e.toolRows() }

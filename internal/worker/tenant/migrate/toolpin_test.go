@@ -7,6 +7,8 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
+	"paddock/internal/base/level/leveltest"
 )
 
 const drizzle = "__drizzle_migrations(hash)"
@@ -79,6 +81,44 @@ func TestRowsThatOverrunThePlanNeedAWordForThatVeryTenant(t *testing.T) {
 		db.at = imported
 		if db.catchUp(p); db.outcome() != "held" {
 			t.Errorf("%s: got %q, at %+v", name, db.outcome(), db.at)
+		}
+	}
+}
+
+func TestAHasOverrulesAToolsTableOnlyAsItWasThen(t *testing.T) {
+	leveltest.AtOldest(t)
+	level.Own.Learn(level.Fourth.Stamp())
+	const (
+		golang = "CREATE TABLE schema_migrations AS SELECT 2 version, 1 dirty"
+		gorp   = "CREATE TABLE gorp_migrations AS SELECT '0_old.sql' id"
+	)
+	for name, c := range map[string]struct{ has, before, after, ran string }{
+		"the tool runs the step":    {"1_a.up", gorp, "INSERT INTO gorp_migrations VALUES ('2_b.up.sql')", "held"},
+		"under another name":        {"1_a.up", gorp, "INSERT INTO gorp_migrations VALUES ('2_renamed.sql')", "held"},
+		"the first, likewise":       {api.HasNone, gorp, "INSERT INTO gorp_migrations VALUES ('1_renamed.sql')", "held"},
+		"it ends what it had begun": {"1_a.up", golang, "UPDATE schema_migrations SET dirty = 0", "held"},
+		"it had no table":           {"1_a.up", "", golang, "held"},
+		"it does nothing":           {"1_a.up", golang, "", "2"},
+		"its table is dropped":      {"1_a.up", golang, "DROP TABLE schema_migrations", "2"},
+		"its row is corrected":      {"1_a.up", golang, "UPDATE schema_migrations SET version = 1, dirty = 0", "2"},
+	} {
+		for wait, keepBack := range map[string]func(*Step){
+			"paused":         func(s *Step) { s.Paused = true },
+			"not rolled out": func(s *Step) { s.Only = &api.Audience{Tenants: []string{"other"}} },
+		} {
+			db, p, waiting := newDatabase(t, "CREATE TABLE t(n);"+c.before), planOf("1_a.up", first, "2_b.up", second), planOf("1_a.up", first, "2_b.up", second)
+			db.note(p.Imported(c.has))
+			keepBack(&waiting.Steps[db.at.Level])
+			db.note(waiting.Look(db.Query, db.at, lease.Head{}))
+			db.must(db.Exec(c.after))
+			if db.wake(p, lease.Head{}); db.outcome() != c.ran {
+				t.Errorf("%s, %s: got %q", name, wait, db.outcome())
+			} else if c.ran == "held" {
+				db.note(p.Release(db.at, "1_a.up"))
+				if db.wake(p, lease.Head{}); db.outcome() != "2" {
+					t.Errorf("%s, %s, after a new --has: got %q", name, wait, db.outcome())
+				}
+			}
 		}
 	}
 }
