@@ -18,8 +18,11 @@ Severity: loss
 
 **Fix.** An import is `outdated` if such a row, and the file's versions, match neither the migration's first SQL nor its present one.
 
+A reviewer (a model) showed that a file which took a correction still passed in a group that had only the first, bad SQL. So if the earlier SQL wasn't kept, the file also has such a row for the present version.
+
 **Cost.** An export has one more row for each migration from level 4. A file that took SQL which `amend --keep` has replaced needs `--has` in a cluster that never had that SQL.
 
 **What it can't see.** A migration from before level 4 has no digest, on either side, so its name is believed.
+The rows name only a migration's first SQL and its present one, so they miss a version between those. Nor do they hold a file in a group that began with the same SQL, and amended it otherwise with `--keep`.
 
 **Tests.** `TestAFileThatTookOtherSQLUnderAStepsNameIsHeld` and `TestAMigrationThatStorageLostDoesNotPassForOtherSQLOfItsName`.

@@ -19,6 +19,6 @@ So it was if the migration hadn't been rolled out to the tenant.
 
 **Fix.** The tenant is held if those rows have changed, and now show that migration or have a row that matches none. Dropping the table holds nobody.
 
-**What stays.** The digest needs level 4, since release 0.5.0 would misread it. Until the upgrade is finished, a `--has` means what it meant to that release, and rows from before the finish count as overruled. The manual has always said to stop the tool.
+**What stays.** The digest needs level 4, since release 0.5.0 would misread it. Until the upgrade is finished, a `--has` means what it meant to that release, and rows from before the finish count as overruled.
 
 **Tests.** `TestAHasOverrulesAToolsTableOnlyAsItWasThen`, `TestAHasKeepsItsFormBeforeLevelFour` and `TestAHasSpeaksForNothingThatComesWhileItsMigrationIsPaused`.

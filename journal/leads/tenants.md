@@ -13,8 +13,8 @@ These were seen:
 
 These were only read:
 
-- A file's row `(version of NAME ...)` has the SQL with which that migration was first added. If the file took an amendment, it passes in a group that has only that first SQL.
-- From level 4, two exports of one commit can differ in the times of those rows.
+- If an old copy of storage loses an amendment, but not its migration, nothing holds the tenants that took the amended SQL, and others take the first SQL until it is amended again.
+- From level 4, two exports of one commit can differ in the times of their rows `(version of NAME ...)`.
 - An import whose `--has` names the last migration is held once before the next, if its tool's table has a row of a file that was edited. With a migration after that one, the same `--has` speaks for the row.
 - A stored migration that turns `case_sensitive_like` on beside an index with `LIKE` should fail on every new tenant from level 4, until it is amended. The advisories' query can't see migrations.
 - An error of a migration that always repeats, and is no SQL error, would keep a waking tenant down, and show only in the worker's log. No such error is known.

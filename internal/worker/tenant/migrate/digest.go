@@ -40,8 +40,12 @@ const digestRow = versionTagRow + "of %s %08x)"
 
 func (p *Plan) digestRows(s Standing) (rows []string) {
 	for i, step := range p.Steps {
-		if s.Has(i) && step.Digest != 0 {
-			rows = append(rows, fmt.Sprintf(digestRow, step.Name, step.Digest))
+		if !s.Has(i) || step.Digest == 0 {
+			continue
+		}
+		rows = append(rows, fmt.Sprintf(digestRow, step.Name, step.Digest))
+		if step.Rollback != 0 && s.versionTags.has(step.Version) { // so the first SQL is no substitute for what it took
+			rows = append(rows, fmt.Sprintf(digestRow, step.Name, step.Version))
 		}
 	}
 	return rows
@@ -61,9 +65,9 @@ func digestsIn(listed set) map[string][]versionTag {
 }
 
 // unknownIn says whether a list shows that its file took a step in a version that is neither its first nor its present one.
-// Those are the list's digests of it.
+// Those are the list's digests of it. Only version tags judge a step that began as the file's did, and has been amended.
 func (s *Step) unknownIn(listed set, digests []versionTag) bool {
-	amendedAlike := listed[s.Digest.row()] || listed[s.Version.row()]
+	amendedAlike := listed[s.Digest.row()] || listed[s.Version.row()] || s.Version != 0 && slices.Contains(digests, s.Digest)
 	return s.Digest != 0 && !amendedAlike && slices.ContainsFunc(digests, func(d versionTag) bool { return d != s.Digest && d != s.Version })
 }
 

@@ -73,6 +73,14 @@ func TestAFileThatTookOtherSQLUnderAStepsNameIsHeld(t *testing.T) {
 		}
 		return p
 	}
+	corrected := func(kept ...string) *Plan {
+		p := with(other)
+		p.amend(1, second, 3)
+		for _, sql := range kept {
+			p.amend(1, sql, 0)
+		}
+		return p
+	}
 	early := planOf("a", first, "b", second, "c", third)
 	for name, c := range map[string]struct {
 		from, to *Plan
@@ -86,6 +94,10 @@ func TestAFileThatTookOtherSQLUnderAStepsNameIsHeld(t *testing.T) {
 		"a step from before level 4":     {early, with(second), false},
 		"into a plan from before that":   {with(second), early, false},
 		"other SQL":                      {with(second), with(other), true},
+		"a correction, in its own group": {corrected(), corrected(), false},
+		"one that was then kept":         {corrected(), corrected("SELECT 1"), false},
+		"one that was added as it is":    {corrected(), with(second), false},
+		"one that the group lacks":       {corrected(), with(other), true},
 		"other SQL, which was then kept": {with(second), with(other, "SELECT 1"), true},
 	} {
 		for _, known := range []int{1, 3} { // how many steps the plan has at the import
