@@ -20,9 +20,14 @@ Severity: loss
 
 A reviewer (a model) showed that a file which took a correction still passed in a group that had only the first, bad SQL. So if the earlier SQL wasn't kept, the file also has such a row for the present version.
 
-**Cost.** An export has one more row for each migration from level 4. A file that took SQL which `amend --keep` has replaced needs `--has` in a cluster that never had that SQL.
+Two more files passed in such a group, as a developer (a model) showed:
+
+- One took a correction that `amend --keep` had since replaced. The plan has forgotten that version, so the file's second row now has the rollback's tag, which matches no SQL.
+- One went to a group that had amended the bad SQL otherwise, with `--keep`. That group left the judgement to version tags, which reject nothing without a rollback. Now the rows judge there too.
+
+**Cost.** An export has one more row for each migration from level 4. A file that took SQL which `amend --keep` has replaced needs `--has` in a cluster that never had that SQL. If the migration had been rolled back before, it may need it even in one that had.
 
 **What it can't see.** A migration from before level 4 has no digest, on either side, so its name is believed.
-The rows name only a migration's first SQL and its present one, so they miss a version between those. Nor do they hold a file in a group that began with the same SQL, and amended it otherwise with `--keep`.
+If every amendment in both groups had `--keep`, a file passes wherever the migration began with the same SQL, whichever version it took. That is what `--keep` declares: each version is as right as the one before.
 
 **Tests.** `TestAFileThatTookOtherSQLUnderAStepsNameIsHeld` and `TestAMigrationThatStorageLostDoesNotPassForOtherSQLOfItsName`.

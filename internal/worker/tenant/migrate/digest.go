@@ -44,8 +44,12 @@ func (p *Plan) digestRows(s Standing) (rows []string) {
 			continue
 		}
 		rows = append(rows, fmt.Sprintf(digestRow, step.Name, step.Digest))
-		if step.Rollback != 0 && s.versionTags.has(step.Version) { // so the first SQL is no substitute for what it took
+		switch {
+		case step.Rollback == 0 || step.Version == 0: // the first SQL is as good as what it took
+		case s.versionTags.has(step.Version):
 			rows = append(rows, fmt.Sprintf(digestRow, step.Name, step.Version))
+		default: // the plan has forgotten that version, so the row has a tag that is no SQL's
+			rows = append(rows, fmt.Sprintf(digestRow, step.Name, step.Rollback))
 		}
 	}
 	return rows
@@ -65,9 +69,10 @@ func digestsIn(listed set) map[string][]versionTag {
 }
 
 // unknownIn says whether a list shows that its file took a step in a version that is neither its first nor its present one.
-// Those are the list's digests of it. Only version tags judge a step that began as the file's did, and has been amended.
+// Those are the list's digests of it. Only version tags judge a step that began as the file's did, and has been both amended
+// and rolled back.
 func (s *Step) unknownIn(listed set, digests []versionTag) bool {
-	amendedAlike := listed[s.Digest.row()] || listed[s.Version.row()] || s.Version != 0 && slices.Contains(digests, s.Digest)
+	amendedAlike := listed[s.Digest.row()] || listed[s.Version.row()] || s.Version != 0 && s.Rollback != 0 && slices.Contains(digests, s.Digest)
 	return s.Digest != 0 && !amendedAlike && slices.ContainsFunc(digests, func(d versionTag) bool { return d != s.Digest && d != s.Version })
 }
 

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -98,11 +99,23 @@ func TestAFileThatTookOtherSQLUnderAStepsNameIsHeld(t *testing.T) {
 		"one that was then kept":         {corrected(), corrected("SELECT 1"), false},
 		"one that was added as it is":    {corrected(), with(second), false},
 		"one that the group lacks":       {corrected(), with(other), true},
+		"one that it amended otherwise":  {corrected(), with(other, "SELECT 1"), true},
+		"one that it has, with keep":     {corrected(), with(other, second), false},
+		"a middle one, in its own group": {corrected("SELECT 1"), corrected("SELECT 1"), false},
+		"a middle one, added as it is":   {corrected("SELECT 1"), with(second), false},
+		"a middle one that it lacks":     {corrected("SELECT 1"), with(other), true},
+		"a middle one, and other SQL":    {corrected("SELECT 1"), with(other, "SELECT 2"), true},
+		"a middle one, with all kept":    {with(other, second, "SELECT 1"), with(other), false},
+		"all kept, in both groups":       {with(other, second), with(other, "SELECT 1"), false},
 		"other SQL, which was then kept": {with(second), with(other, "SELECT 1"), true},
 	} {
 		for _, known := range []int{1, 3} { // how many steps the plan has at the import
 			db, from := newDatabase(t, "CREATE TABLE t(n)"), &Plan{Steps: c.from.Steps[:2]}
-			db.catchUp(from)
+			then := &Plan{Steps: slices.Clone(from.Steps)}
+			if then.Steps[1].SQL != second { // it has been amended since the file took it
+				then.Steps[1].SQL, then.Steps[1].Version = second, versionOf("b", second)
+			}
+			db.catchUp(then)
 			db.must(from.RepairList(db.Query, db.at))
 			db.note(c.to.Imported(""))
 			db.catchUp(&Plan{Steps: c.to.Steps[:known]})
