@@ -13,7 +13,6 @@ These were seen:
 
 These were only read:
 
-- If an old copy of storage loses an amendment, but not its migration, nothing holds the tenants that took the amended SQL, and others take the first SQL until it is amended again.
 - From level 4, two exports of one commit can differ in the times of their rows `(version of NAME ...)`.
 - An import whose `--has` names the last migration is held once before the next, if its tool's table has a row of a file that was edited. With a migration after that one, the same `--has` speaks for the row.
 - A stored migration that turns `case_sensitive_like` on beside an index with `LIKE` should fail on every new tenant from level 4, until it is amended. The advisories' query can't see migrations.
