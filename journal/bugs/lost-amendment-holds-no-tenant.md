@@ -5,7 +5,7 @@ Area: migrations
 Severity: loss
 
 - Symptom: Some tenants take a migration's replaced SQL, and others keep the amended SQL, with no hold
-- Trigger: You put storage back to a copy from between that migration and its amendment
+- Trigger: You put storage back to a copy, or restore the cluster from a backup, from between that migration and its amendment
 - Remedy: Amend it again before you resume it or let clients in, and roll it back first if tenants have taken the replaced SQL
 
 **Found by** a developer (a model), by reading. Another showed it.
