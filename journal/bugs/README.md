@@ -14,7 +14,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [imports](#imports) | 8 | 10 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 14 | 18 | 14 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 31 | 2 | 22 | 14 | 10 | 0 |
-| [replication](#replication) | 15 | 3 | 1 | 20 | 3 | 5 | 2 |
+| [replication](#replication) | 15 | 3 | 1 | 21 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 3 |
 | [cluster](#cluster) | 6 | 4 | 0 | 28 | 1 | 4 | 4 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
@@ -628,6 +628,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A notice of a changed tenant could name a commit that later disappeared](notice-names-commit-that-disappears.md) |
 | wrong | [A read through the proxy missed an acknowledged write while the old writer went to sleep](proxy-reads-stale-from-sleeping-writer.md) |
 | leak | [The proxy served a deleted tenant's rows, even for a new tenant of its name](proxy-reads-deleted-tenant.md) |
+| outage | [A node's links freeze when a connection becomes its own twin](connection-is-its-own-twin.md) |
 | outage | [A writer's standbys don't take over once their logs are full](full-standby-logs-block-failover.md) |
 | outage | [A request that meets its own worker's disk just after it has hung may get no answer](hung-disk-holds-large-requests.md) |
 | outage | [A worker whose disk hangs stays ready, and leaves requests unanswered](hung-disk-stays-ready.md) |

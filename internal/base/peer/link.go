@@ -171,7 +171,8 @@ func (l *link) adopt(c *conn, doubted bool) {
 		l.current.Store(c)
 	}
 	l.mu.Unlock()
-	if own != nil && !doubted && l.lane == mainLane && l.t.name > l.node {
+	// A failed dial may have taken c up already.
+	if own != nil && own != c && !doubted && l.lane == mainLane && l.t.name > l.node {
 		own.setTwin(c)
 	}
 	l.reached()

@@ -70,3 +70,14 @@ func TestAConnectionThatIsTakenUpAgainCarriesItsOwnMessages(t *testing.T) {
 		t.Error("the message went to the closed twin")
 	}
 }
+
+// Changing over to itself would take its own lock twice.
+func TestAConnectionThatWasTakenUpBeforeItsAdoptionIsNotItsOwnTwin(t *testing.T) {
+	l := &link{t: &Transport{name: "b", level: level.Own}, node: "a", lane: mainLane}
+	arrived := newConn(l)
+	l.current.Store(arrived) // as after a failed dial
+	l.adopt(arrived, false)
+	if arrived.twin != nil || l.current.Load() != arrived {
+		t.Errorf("it has the twin %p, and the link sends on %p", arrived.twin, l.current.Load())
+	}
+}
