@@ -56,7 +56,6 @@ var open = []bug{
 	{"silent-zone-overloads-survivors", sometimes, 3, 50},
 	{"slow-consumer-never-gets-snapshot", sometimes, 1, 155},
 	{"snapshot-with-memory-loses-commits", always, 1, 6},
-	{"socket-requests-wait-in-turn", always, 1, 25},
 	{"staggered-power-cut-needs-operator", sometimes, 1, 35},
 	{"stop-fails-socket-call-on-its-way", always, 1, 5},
 	{"superseded-writer-stores-its-file", always, 1, 6},

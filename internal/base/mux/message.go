@@ -75,7 +75,8 @@ type Answer struct {
 	TXID, Lease       uint64
 	Writer, WriterURL string
 	Body              []byte
-	ID                trace.ID // the request's. A shared connection leaves it out, since its client chose it
+	ID                trace.ID      // the request's. A shared connection leaves it out, since its client chose it
+	Ran               time.Duration // its SQL, as far as that was reported. It doesn't travel
 	LeaseInfo
 }
 

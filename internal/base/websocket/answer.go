@@ -21,7 +21,7 @@ func (st *stream) Answer(a mux.Answer) {
 	}
 	st.mu.Lock()
 	defer st.unlock()
-	if a.Status != http.StatusOK {
+	if st.noteWait(&a); a.Status != http.StatusOK {
 		st.withhold(func() { st.refused(a.ID, refusalIn(a)) })
 		return
 	}
@@ -36,6 +36,7 @@ func (st *stream) Answer(a mux.Answer) {
 func (st *stream) AnswerFrom(a mux.Answer, body io.Reader, _ int64) {
 	st.mu.Lock()
 	defer st.unlock()
+	st.noteWait(&a)
 	st.takeOutlet()
 	defer st.leaveOutlet()
 	r, part := results{stream: st, call: a.ID, long: true}, make([]byte, fragmentBytes)

@@ -141,6 +141,7 @@ func (c *cursor) AnswerFrom(a mux.Answer, body io.Reader, length int64) {
 	first, err := lines.ReadBytes('\n')
 	c.mu.Lock()
 	defer c.unlock()
+	c.stream.noteWait(&a)
 	if c.call = a.ID; err != nil {
 		c.stream.refused(a.ID, errCursorBroken)
 		return

@@ -2,6 +2,7 @@ package websocket
 
 import (
 	"context"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/base/hrana"
@@ -27,6 +28,7 @@ type request struct {
 	padding int // see [socket.encode]
 	by      *greeting
 	cursor  *cursor // that it opens, if any
+	wait    wait
 }
 
 // A stream has one call at a time.
@@ -39,6 +41,9 @@ type stream struct {
 	busy   bool // with a call
 	listed bool // among those that wait
 	cursor *cursor
+
+	calledAt  time.Time
+	closeWait wait
 
 	closing, closeSent, closed bool
 	closeID                    int32
@@ -71,12 +76,12 @@ func (s *socket) closeStream(m *hrana.Message) {
 	if st.cursor != nil {
 		s.closeCursor(st.cursor.id)
 	}
-	st.closing, st.closeID, st.by = true, m.ID, s.greeting
+	st.closing, st.closeID, st.by, st.closeWait = true, m.ID, s.greeting, wait{arrived: time.Now()}
 	st.wake()
 }
 
 func (s *socket) enqueue(m *hrana.Message) (bad *closure) {
-	r, st := request{id: m.ID, by: s.greeting}, s.streams[m.Stream]
+	r, st := request{id: m.ID, by: s.greeting, wait: wait{arrived: time.Now()}}, s.streams[m.Stream]
 	if r.json, r.padding, bad = s.encode(m); bad == nil && m.Type == hrana.OpenCursor {
 		r.cursor, bad = s.newCursor(m.Cursor, st)
 	}
@@ -134,7 +139,7 @@ func (st *stream) nextCall() call {
 			st.listed, st.waiting = true, append(st.waiting, st)
 		}
 	default:
-		st.busy = true
+		st.busy, st.calledAt = true, time.Now()
 		st.calls++
 		return st.compose(closing)
 	}
@@ -153,6 +158,9 @@ func (st *stream) compose(closing bool) call {
 			break
 		}
 		c.request.Token, size = r.by.token, size+len(r.json)+1
+	}
+	if c.request.Patience = st.closeWait.patience(); st.sent > 0 {
+		c.request.Patience = st.queue[0].wait.patience()
 	}
 	body := append(make([]byte, 0, len(st.baton)+size+64), '{')
 	if len(st.baton) > 0 {

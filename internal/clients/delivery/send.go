@@ -95,6 +95,7 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 				reply.Stamp = 0 // or our caller might correct its own clock, and send a new key
 			}
 			if corrected || !s.correctClock(r, reply) {
+				reply.Ran = r.ran
 				return reply, nil
 			}
 			corrected = true

@@ -165,6 +165,9 @@ type Reply struct {
 // ID returns its request's.
 func (p *Reply) ID() trace.ID { return p.request.Tag.ID }
 
+// Ran returns for how long its SQL is known to have run.
+func (p *Reply) Ran() time.Duration { return p.request.Ran }
+
 // Long says whether the body must be kept, as it is too much to count as a part of its client's connection.
 func (p *Reply) Long() bool { return p.Rest == nil && len(p.Body) > freeAnswer }
 

@@ -45,7 +45,7 @@ const _ = uint(mux.MaxCopied - entry.AnswerRoom)
 
 // answer never blocks.
 func (s *Server) answer(to mux.Answerer, a *entry.Reply, leaseInfo mux.LeaseInfo) {
-	out := mux.Answer{Status: http.StatusOK, Stamp: a.Clock, ID: a.ID(), LeaseInfo: leaseInfo}
+	out := mux.Answer{Status: http.StatusOK, Stamp: a.Clock, ID: a.ID(), Ran: a.Ran(), LeaseInfo: leaseInfo}
 	if a.Route.Writer != "" {
 		out.TXID, out.Lease, out.Writer, out.WriterURL = uint64(a.TXID), uint64(a.Route.Lease), a.Route.Writer, s.URLOf(a.Route.Writer)
 	}
