@@ -73,6 +73,8 @@ func (c Code) Status() int {
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
+	// ExtendedCode is only that of a failed statement, such as SQLITE_CONSTRAINT_UNIQUE, and may be empty.
+	ExtendedCode Code `json:"extended_code,omitempty"`
 	// Shed marks an [Overloaded] that comes from all the worker's requests, and not from one tenant's limit.
 	// A client should then send that worker fewer at once.
 	Shed bool `json:"shed,omitempty"`

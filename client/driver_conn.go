@@ -67,7 +67,7 @@ var errLeftOpen = errors.New("the call left a transaction open, which was rolled
 // refuseOpen fails a call that has begun a transaction of which package sql doesn't know.
 func (c *driverConn) refuseOpen(ctx context.Context, err error) error {
 	if err != nil || c.tx != nil || c.session.ended != nil || c.session.autocommits() {
-		return err
+		return numbered(err)
 	}
 	c.session.abandon(ctx)
 	return errLeftOpen
@@ -133,7 +133,7 @@ func (t driverTx) end(ctx context.Context, requests ...[]byte) error {
 	if err != nil && !s.autocommits() {
 		s.abandon(ctx) // it may still be in the transaction, where the pool's next statement must not land
 	}
-	return err
+	return numbered(err)
 }
 
 func (c *driverConn) Prepare(query string) (driver.Stmt, error) { return driverStmt{c, query}, nil }

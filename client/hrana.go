@@ -160,7 +160,7 @@ func sqlValue(arg any) (any, error) {
 
 // sqlError drops the code from the message, where it is repeated for clients that show nothing else.
 func sqlError(e *sqlcall.Error) error {
-	err := &Error{Code: api.Code(e.Code), Message: strings.TrimPrefix(e.Message, e.Code+": ")}
+	err := &Error{Code: api.Code(e.Code), ExtendedCode: api.Code(e.Extended), Message: strings.TrimPrefix(e.Message, e.Code+": ")}
 	switch {
 	case inDoubt(e):
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)

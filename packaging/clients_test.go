@@ -80,6 +80,28 @@ cp "$1/go.sum" .`
 	}
 }
 
+func TestTheGoClientBuildsForMacOSAndWindows(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	shell(t, "..", `for system in darwin/arm64 windows/amd64; do CGO_ENABLED=0 GOOS=${system%/*} GOARCH=${system#*/} go build -o "$1" ./packaging/testdata/go; done`, t.TempDir())
+}
+
+func TestGORMMigratesAndRecognisesErrors(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	checkout, err := filepath.Abs("..")
+	must(t, err)
+	dir, cluster := t.TempDir(), t.TempDir()
+	must(t, os.CopyFS(dir, os.DirFS("testdata/gorm")))
+	shell(t, dir, `go mod init books
+cp "$1/go.sum" .
+go mod edit -replace paddock="$1" -require paddock@v0.0.0 -require gorm.io/gorm@v1.31.2 -require gorm.io/driver/sqlite@v1.6.0
+CGO_ENABLED=0 go build -mod=mod`, checkout)
+	c := devtest.Start(t, devcluster.Config{Dir: cluster, Coordinators: 1})
+	devtest.Terminal{T: t}.Prints("", "tenant create acme --cluster", cluster)
+	shell(t, dir, `./books "$1"`, c.Node("worker-0").URL+"/db/acme/?authToken="+c.AdminToken)
+}
+
 func TestAJavaScriptProjectInstallsThePackage(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()

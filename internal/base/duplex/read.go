@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"paddock/internal/base/loop"
 )
 
@@ -37,16 +35,9 @@ var born = time.Now()
 
 // Silent says whether the other end has sent nothing for so long after it was sent something. It isn't
 // blamed if this process is behind with writing or reading.
-func (c *Conn) Silent(long time.Duration) (silent bool) {
+func (c *Conn) Silent(long time.Duration) bool {
 	asked := time.Duration(c.asked.Load())
-	if silent = asked != 0 && time.Since(born)-asked > long; silent && c.socket != nil {
-		raw, _ := c.socket.SyscallConn() // it never fails
-		_ = raw.Control(func(fd uintptr) {
-			unread, _ := unix.IoctlGetInt(int(fd), unix.SIOCINQ)
-			silent = unread == 0
-		})
-	}
-	return silent
+	return asked != 0 && time.Since(born)-asked > long && (c.socket == nil || c.socket.Unread() == 0)
 }
 
 // read runs on the loop.

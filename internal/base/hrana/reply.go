@@ -115,6 +115,8 @@ func (d *decoder) optionalError() *sqlcall.Error {
 		switch string(name) {
 		case "code":
 			e.Code = string(d.string())
+		case "extended_code":
+			e.Extended = string(d.string())
 		case "message":
 			e.Message = string(d.string())
 		case "kept_rows":

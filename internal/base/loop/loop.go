@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package loop runs a process's short work in rounds, on as few threads as will do.
 //
 // A round reads the sockets that are ready, runs the jobs that they brought, and then does what those have deferred,

@@ -1,3 +1,5 @@
+//go:build linux
+
 package loop
 
 import (
@@ -110,6 +112,12 @@ func (s *Socket) HungUp() bool { return s.ended.Load() }
 
 // Unsent returns how many bytes Write has kept. The caller must bound them.
 func (s *Socket) Unsent() int { return int(s.backlog.Load()) }
+
+// Unread returns how many bytes wait in the kernel.
+func (s *Socket) Unread() (n int) {
+	_ = s.control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) }) // a closed socket has none
+	return n
+}
 
 func (s *Socket) hear(events uint32, ready []*Task) []*Task {
 	const broken = unix.EPOLLHUP | unix.EPOLLERR

@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package rawconn reads and writes sockets without telling Go's scheduler.
 //
 // The scheduler takes any system call of over 20 µs for one that blocks, and wakes another thread

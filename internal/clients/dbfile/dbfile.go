@@ -10,8 +10,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // ErrInUse is part of each error that says that the file alone may not be a whole database.
@@ -79,7 +77,7 @@ func (r *reader) unchanged() error {
 			return r.inUse("may lack changes that are in " + r.path + suffix)
 		}
 	}
-	if r.locked() {
+	if isLocked(r.file) {
 		return r.inUse("is locked for writing")
 	}
 	now, err := r.file.Stat()
@@ -89,16 +87,9 @@ func (r *reader) unchanged() error {
 	return err
 }
 
-// locked says whether an SQLite is writing. One that keeps its journal in memory shows nothing else of a transaction that is half in the file.
-func (r *reader) locked() bool {
-	const pendingByte, lockBytes = 1 << 30, 512 // as in https://sqlite.org/fileformat.html
-	lock := unix.Flock_t{Type: unix.F_RDLCK, Start: pendingByte, Len: lockBytes}
-	raw, err := r.file.SyscallConn()
-	if err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.FcntlFlock(fd, unix.F_OFD_GETLK, &lock) }) // where there are no locks, SQLite has none either
-	}
-	return lock.Type == unix.F_WRLCK
-}
+// SQLite locks these bytes while it writes: https://sqlite.org/fileformat.html. One that keeps its journal in memory
+// shows nothing else of a transaction that is half in the file.
+const pendingByte, lockBytes = 1 << 30, 512
 
 func (r *reader) inUse(how string) error {
 	return fmt.Errorf("%s %s: %w with `sqlite3 %[1]s \"VACUUM INTO 'copy.db'\"`, and use that", r.path, how, ErrInUse)
