@@ -249,6 +249,9 @@ func TestALearnerWhoseClusterHasDissolvedGivesUpOnIt(t *testing.T) {
 	if err := former.becomeVoter(t.Context()); err != nil {
 		t.Fatal(err)
 	}
+	for former.etcd.Server.ClusterVersion() == nil { // until then etcd refuses a learner, and a coordinator tries again
+		time.Sleep(time.Millisecond)
+	}
 	learner := start("c2", former.addr)
 	defer learner.stop(t.Context())
 	former.stop(t.Context())
