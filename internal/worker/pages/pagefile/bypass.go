@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"paddock/internal/base/timing"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	// A chunk that takes stalledChunk counts as half of them. One alone may be a pause of the whole machine.
 	stalledChunk = 200 * time.Millisecond
 	bypassFor    = 2 * time.Second
+	// Once storage has failed a read that passed the cache by, none does for so long.
+	suspendFor = timing.Promise
 )
 
 // A bypass takes reads past the disk cache while its disk is far slower than storage.
@@ -22,8 +26,16 @@ type bypass struct {
 	slow atomic.Int32 // reads in a row
 	on   atomic.Bool
 
-	mu       sync.Mutex
-	lastSlow time.Time // when the last of those ended
+	mu        sync.Mutex
+	countFrom time.Time // no read that began earlier counts
+}
+
+// suspend keeps reads at the disk for a while, however slow that is.
+func (d *bypass) suspend() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.countFrom = time.Now().Add(suspendFor)
+	d.on.Store(false)
 }
 
 // note takes a read of the cache that has just ended, and its time for each chunk. Reads that overlap
@@ -46,10 +58,10 @@ func (d *bypass) noteChunk(began time.Time) {
 func (d *bypass) count(began time.Time, reads int32) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if began.Before(d.lastSlow) {
+	if began.Before(d.countFrom) {
 		return
 	}
-	d.lastSlow = time.Now()
+	d.countFrom = time.Now()
 	if d.slow.Add(reads) < slowReads {
 		return
 	}

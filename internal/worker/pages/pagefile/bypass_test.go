@@ -1,9 +1,12 @@
 package pagefile
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"paddock/internal/storage"
 )
 
 func TestOnlyADiskFarSlowerThanStorageIsPassedByAndOnlyForAWhile(t *testing.T) {
@@ -45,6 +48,26 @@ func TestOneStallOfManyReadsIsNoSlowDisk(t *testing.T) {
 		}
 		if d.on.Load() {
 			t.Error("the detour is on")
+		}
+	})
+}
+
+func TestAReadThatPassedTheCacheByReturnsToItIfStorageHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChurn(t, 1, 50, 1)
+		c.patchedPage()
+		c.files.store.storage = storage.Intercept(c.files.store.storage.(storage.Storage), func(ctx context.Context, _ storage.Call, _ func(context.Context) error) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		bypass, began := &c.files.store.disk.bypass, time.Now()
+		bypass.count(began, slowReads)
+		c.check()
+		if took := time.Since(began); took != bypassFor {
+			t.Errorf("all pages took %v", took)
+		}
+		if bypass.count(time.Now(), slowReads); bypass.on.Load() {
+			t.Error("the next read would wait for storage again")
 		}
 	})
 }

@@ -56,6 +56,9 @@ func (f *Files) read(ctx context.Context, id FileID, at, around extent, accept f
 	}
 	if f.store.disk.bypass.on.Load() {
 		around = at // nothing more would be kept
+		if f.store.disk.missing(f.key(id), at).len() == 0 && f.readPastCache(ctx, id, at, accept) {
+			return nil
+		}
 	}
 	wanted := widen(at, around)
 	landed, err := f.store.board(ctx, f.key(id), at, wanted)
@@ -68,6 +71,17 @@ func (f *Files) read(ctx context.Context, id FileID, at, around extent, accept f
 	}
 	f.noteFetch(ctx, id, wanted, around)
 	return f.fetchFor(ctx, id, at, wanted, accept)
+}
+
+// readPastCache asks storage for an extent that the slow disk has. If storage does worse, it ends the bypass, so that the disk is read after all.
+func (f *Files) readPastCache(ctx context.Context, id FileID, at extent, accept func([]byte) error) bool {
+	patient, cancel := context.WithTimeout(ctx, bypassFor)
+	defer cancel()
+	err := f.fetchFor(patient, id, at, widen(at, at), accept)
+	if err != nil && ctx.Err() == nil {
+		f.store.disk.bypass.suspend()
+	}
+	return err == nil
 }
 
 // fetchFor fetches wanted, for the sake of the extent within it that accept takes.
