@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/storage"
@@ -78,6 +80,7 @@ func (r *Records) enrol() {
 	if e, err := readEnrolment(head); err == nil && e.Addr != "" && e.Site == n.config.site() && n.peers.Vet(peer.Holder{Addr: e.Addr, Started: e.Started}) != nil {
 		return
 	}
+	n.awaitPermit()
 	for range recordRetries.Tries(n.ctx) {
 		if r.tryEnrol(n.ctx) == nil {
 			r.record.update(func(same *Record) *Record { return same }) // waits for subscribers that are being told
@@ -86,6 +89,17 @@ func (r *Records) enrol() {
 		}
 		if head.Lease != 0 {
 			n.term.start.Store(&start{number: head.Lease})
+		}
+	}
+}
+
+// awaitPermit gives a worker a moment to learn what a permit needs, so that its first term comes with one. It must be able to start without.
+func (n *Node) awaitPermit() {
+	ctx, cancel := context.WithTimeout(n.ctx, n.term.length/30)
+	defer cancel()
+	for {
+		if _, possible := n.draftPermit(n.beginRenewal()); possible || !ctxtime.Sleep(ctx, 5*time.Millisecond) {
+			return
 		}
 	}
 }
@@ -108,12 +122,16 @@ func (r *Records) tryEnrol(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*readTimeout)
 	defer cancel()
 	by := n.beginRenewal()
+	first, permitted := n.draftPermit(by)
 	head, err := r.changeEnrolment(ctx, n.config.Name, func(number lease.Number, e *enrolment) error {
 		if by.start != nil && e.bars(*by.start) { // it has served, so it mustn't pass for a start after the bar
 			return errNoTerm
 		}
 		e.Start, e.Directory, e.Site, e.Permits = number, n.Directory(), n.config.site(), condense(e.Permits)
 		e.Addr, e.Started = n.member().Addr, n.member().Started
+		if first.Start = number; permitted {
+			e.Permits = append(withdraw(e.Permits, number, n.clock.Passed()), first)
+		}
 		return nil
 	})
 	if err == nil {
@@ -121,6 +139,9 @@ func (r *Records) tryEnrol(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
+	}
+	if permitted {
+		n.term.permit.Store(&heldPermit{first, by.began, true})
 	}
 	by.start = &start{head.Lease, true} // only now, since another try would pass for a later start
 	n.term.start.Store(by.start)

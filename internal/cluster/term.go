@@ -175,20 +175,28 @@ func (r *Records) keepEnrolment() {
 	}
 }
 
-// writePermit does nothing unless that is due, or the coordinators have changed.
-func (r *Records) writePermit() {
-	n, t := r.node, &r.node.term
-	by, held, now := n.beginRenewal(), t.permit.Load(), n.clock.Latest()
+// draftPermit returns a permit that lacks only its start. There is none until the worker has the time, and has heard of a coordinator.
+func (n *Node) draftPermit(by renewal) (_ permit, ok bool) {
+	now := n.clock.Latest()
 	if len(n.View().Members) == 1 {
 		now = n.clock.Now()
 	}
-	w := permit{Start: by.start.number, Coordinators: slices.Sorted(maps.Keys(by.nonces)), Lasts: cmp.Or(n.config.OutlastStorage, DefaultOutlast)}
+	w := permit{Coordinators: slices.Sorted(maps.Keys(by.nonces)), Lasts: cmp.Or(n.config.OutlastStorage, DefaultOutlast)}
+	w.Expires = now.Add(withSlack(w.Lasts))
+	return w, !now.IsZero() && (len(w.Coordinators) > 0 || len(n.config.Coordinators) == 0)
+}
+
+// writePermit does nothing unless that is due, or the coordinators have changed.
+func (r *Records) writePermit() {
+	n, t := r.node, &r.node.term
+	by, held := n.beginRenewal(), t.permit.Load()
+	w, possible := n.draftPermit(by)
+	w.Start = by.start.number
 	replaces := held != nil && !slices.Equal(w.Coordinators, held.Coordinators)
 	due := held == nil || replaces || !held.alone || by.began-held.writtenAt >= w.Lasts/permitWrites
-	if !due || now.IsZero() || len(w.Coordinators) == 0 && len(n.config.Coordinators) > 0 {
+	if !due || !possible {
 		return
 	}
-	w.Expires = now.Add(withSlack(w.Lasts))
 	head, err := r.changeEnrolment(n.ctx, n.config.Name, func(_ lease.Number, e *enrolment) error {
 		if e.replaces(*by.start, n.config.site()) {
 			return errNoTerm

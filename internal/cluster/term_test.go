@@ -53,6 +53,29 @@ func newSiteWith(t *testing.T, name string, s storage.Storage, outlast time.Dura
 	return at
 }
 
+func TestAWorkerHasAPermitAsSoonAsItHasEnrolled(t *testing.T) {
+	t.Parallel()
+	c, shared := config("new", t.TempDir()), memory.New()
+	c.Coordinators = []string{"c"}
+	n, err := Join(c)
+	must(t, err)
+	t.Cleanup(func() { n.Close() })
+	s := &site{t: t, worker: n}
+	s.startCoordinator(t.TempDir())
+	n.FollowTime()
+	s.await("the time", func() bool { return !n.clock.Latest().IsZero() })
+	records := open(t, n, storage.Intercept(shared, func(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
+		if n.Start() != 0 {
+			return errors.New("storage has failed")
+		}
+		return run(ctx)
+	}))
+	<-records.Enrolled()
+	if held := n.term.permit.Load(); held == nil || held.Start != n.Start() || !s.stands(shared, nil) {
+		t.Errorf("it holds %+v", held)
+	}
+}
+
 func (s *site) startCoordinator(dir string) {
 	c := config("c", dir)
 	c.Role = Coordinator
