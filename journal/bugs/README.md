@@ -15,8 +15,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [tenants](#tenants) | 14 | 18 | 14 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 31 | 2 | 22 | 14 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 21 | 3 | 5 | 2 |
-| [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 3 |
-| [cluster](#cluster) | 6 | 4 | 0 | 28 | 1 | 4 | 4 |
+| [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 2 |
+| [cluster](#cluster) | 6 | 4 | 0 | 29 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
 | [clients](#clients) | 46 | 31 | 2 | 28 | 33 | 16 | 24 |
@@ -742,7 +742,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [On S3, one head that can't be read fails the commands for migrations](unreadable-head-fails-migration-commands.md) |
 | refusal | [On S3, one head that can't be read fails the list of all tenants](unreadable-head-fails-tenant-list.md) |
 | minor | [A store's daily check could read the kernel's cache, and not its disk](daily-check-reads-the-cache.md) |
-| minor, **open** | [With storage down, a moment of slow disk gets a cached read refused](disk-hiccup-strands-request.md) |
+| minor | [With storage down, a moment of slow disk gets a cached read refused](disk-hiccup-strands-request.md) |
 | minor | [The files of a large transaction that failed stay until the tenant is written again](failed-upload-stays.md) |
 | minor | [An undelete that was killed left the janitor warning every 5 s](killed-undelete-leaves-janitor-warning.md) |
 | minor | [Moving a large transaction's pages between tables took quadratic time](large-commit-piles-up-pages.md) |
@@ -774,8 +774,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [One node on another cluster's directory stops both clusters, if they share a secret](foreign-directory-joins-two-clusters.md) |
 | outage | [One store on another cluster's directory adds that cluster's workers to this one](foreign-store-adds-workers.md) |
 | outage | [Forwarding through any worker collapses at 1,000 workers](forwarding-collapses-at-size.md) |
-| outage, **open** | [A worker that has only just got ready doesn't outlast an outage of storage](fresh-worker-has-no-warrant.md) |
+| outage | [A worker that has only just got ready doesn't outlast an outage of storage](fresh-worker-has-no-warrant.md) |
 | outage | [A few seconds of connection resets stalled tenants for 30 s after the fault](half-open-handshake-stalls-tenants.md) |
+| outage | [Heartbeats alone kept a writer that could commit nothing](heartbeats-alone-keep-a-writer.md) |
 | outage, **open** | [Machines that lag without falling silent stall their tenants](lagging-machines-stall-tenants.md) |
 | outage | [Large requests fail when only new connections to the writer do](large-requests-never-relayed-past-blocked-dial.md) |
 | outage | [A repeated `init` could raise the level of a running cluster](late-init-raises-level-unchecked.md) |

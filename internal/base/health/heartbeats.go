@@ -22,7 +22,7 @@ const stormPartners, stormDomains = 6, 3
 type Heartbeat struct {
 	Start    uint64        // differs at each start of the sender
 	Watching bool          // the sender wants heartbeats back
-	Able     bool          // the sender hears the receiver, has no [Trouble], and has room in its log
+	Able     bool          // the sender hears the receiver, can send it records, has no [Trouble], and has room in its log
 	Full     bool          // it would be able, but for the room
 	Crowded  bool          // it holds as many tenants as its memory allows
 	Flaps    bool          // the receiver keeps falling silent
@@ -216,7 +216,7 @@ func (t *Table) Beats(start uint64, full bool, now time.Duration) (due []Beat, c
 	for _, p := range t.partners {
 		if toAll || p.owed {
 			quiet := now - p.HeardAt
-			well := !troubled && quiet < timing.Silence+t.Lag()
+			well := !troubled && quiet < timing.Silence+t.Lag() && t.peer(p.name).reach != unconnected
 			due = append(due, Beat{p.name, Heartbeat{
 				Start: start, Watching: t.watched(p), Able: well && !full, Full: well && full,
 				Unheard: max(quiet-timing.Heartbeat, 0), Accuses: accused, Flaps: p.Flapping,

@@ -441,6 +441,7 @@ func (w *world) heal() {
 	w.logf("HEAL")
 	w.calm = true
 	clear(w.cut)
+	clear(w.beatsOnly)
 	for _, k := range w.workers {
 		k.draining = false
 		k.health.Acquit()

@@ -58,6 +58,7 @@ type world struct {
 	stores    []*store
 	byName    map[string]*process
 	cut       map[[2]string]bool  // from, to
+	beatsOnly map[[2]string]bool  // the links that pass nothing but heartbeats
 	files     []map[string][]byte // receipt sections by checkpoint; storage's files are not simulated
 	tenants   []*history
 	clients   int // with an operation under way
@@ -108,6 +109,7 @@ func (s scenario) run(seed uint64, trace io.Writer) (Result, error) {
 		s.script.weather.FullHeads, s.script.weather.Fickle = s.fullHeads, s.fullHeads && seed%3 == 0
 	}
 	w.scenario, w.weather, w.notes = s, s.script.weather, map[noteName]protocol.Offset{}
+	w.beatsOnly = map[[2]string]bool{}
 	w.logf("%+v", w.weather)
 	w.build()
 	if !w.unannounced {
@@ -222,7 +224,7 @@ func (w *world) upTo(d time.Duration) time.Duration {
 // process, and the empty name.
 func (w *world) send(from, to string, content []byte, deliver func()) (arrives bool) {
 	w.result.Digest = xxh3.HashSeed(content, w.result.Digest+uint64(w.now))
-	if w.cut[[2]string{from, to}] || !w.calm && w.chance(w.Loss) {
+	if link := [2]string{from, to}; w.cut[link] || w.beatsOnly[link] || !w.calm && w.chance(w.Loss) {
 		return false
 	}
 	delay := 100*time.Microsecond + w.upTo(w.Jitter)

@@ -172,7 +172,11 @@ func (k *worker) Beat(to string, h health.Heartbeat) {
 		w.send(to, k.name, nil, func() { k.health.Refused(to) })
 		return
 	}
+	if !h.Able && !k.health.Reachable(to) {
+		k.ping(to) // which stands for a dial
+	}
 	b := h.Append(nil)
+	defer w.openLane(k.name, to)()
 	k.transmit(to, b, func(peer *worker) {
 		var h health.Heartbeat
 		if err := h.Decode(b); err != nil {

@@ -39,6 +39,9 @@ func (n *network) Beat(to string, h health.Heartbeat) {
 	} else {
 		n.peers.BeatInDoubt(to, n.buf)
 	}
+	if !h.Able {
+		n.peers.Dial(to) // it may be for want of a connection, which nothing else may ask for
+	}
 }
 
 type disk struct{ *Replicator }
