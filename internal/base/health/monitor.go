@@ -39,9 +39,10 @@ func (l Monitor) Late(node string) bool {
 }
 
 // KnownLate is Late, but sends no first probe.
-func (l Monitor) KnownLate(node string) bool {
-	return l.Table.Absent(node, timing.Probe, l.Clock()) && l.Late(node)
-}
+func (l Monitor) KnownLate(node string) bool { return l.Absent(node) && l.Late(node) }
+
+// Absent is Late, but sends no probe at all.
+func (l Monitor) Absent(node string) bool { return l.Table.Absent(node, timing.Probe, l.Clock()) }
 
 // Congested is [Table.Congested].
 func (l Monitor) Congested() bool { return l.Table.Congested(l.Clock()) }

@@ -4,35 +4,61 @@ import (
 	"context"
 	"time"
 
+	"paddock/api"
+	"paddock/internal/base/backoff"
 	"paddock/internal/base/pace"
-	"paddock/internal/base/timing"
+	"paddock/internal/base/search"
 	"paddock/internal/clients/picker"
 )
 
-// leavingGap spaces the requests that leave a failed worker. The line doubles that pace for those that have waited for
-// a second, as most have at a silent one. That is about as fast as three small workers take tenants over.
-const leavingGap = 400 * time.Microsecond
+// searchPauses are between the turns of a tenant's requests that have failed for want of a worker.
+var searchPauses = backoff.Policy{First: 10 * time.Millisecond, Last: 500 * time.Millisecond}
 
-// awaitLeaving holds a request whose worker has failed until its turn. A worker that was silent has thousands. If they all
-// went on at once, they would fill the shared connections, and other tenants' requests would wait for new ones.
-func (s *Sender) awaitLeaving(ctx context.Context, r *Request) {
-	if !r.hasLeft {
-		r.hasLeft = true
-		s.leaving.Wait(ctx, s.leavesBy(r))
+// A whereabouts is what a request that has reached its tenant tells those that are parked.
+type whereabouts struct {
+	writer   string
+	standbys Standbys
+}
+
+// joinsSearch says whether a request that has yet to be sent should wait for another of its tenant's, which is looking for the writer.
+func (s *Sender) joinsSearch(r *Request, to *way) bool {
+	return !to.direct && r.searches() && !r.SQL.InTransaction() && s.searches.Joins(r.owner())
+}
+
+func (r *Request) searches() bool { return r.Kind.sql() && r.Upload == nil }
+
+// park waits until it is r's turn to look for its tenant's writer, or another request has found that. A worker that
+// was silent leaves thousands at once. It returns false if there was no turn in time, or ctx has ended.
+func (s *Sender) park(ctx context.Context, r *Request, longest time.Duration) (ok bool) {
+	r.turn.Miss()
+	r.turn, ok = s.searches.Wait(ctx, r.owner(), search.Request{Missed: r.missed, First: r.SQL.InTransaction()}, longest)
+	r.missed = max(r.missed, r.turn.Missed) + 1
+	return ok
+}
+
+// wayOn returns the way of a request that has been parked, given a worker to ask if nobody has found the writer.
+func (s *Sender) wayOn(r *Request, otherwise func() *picker.Worker) *way {
+	if at := r.turn.Where; at.writer != "" {
+		r.Writer, r.Standbys = at.writer, at.standbys
+		return s.firstWay(r)
+	}
+	return s.wayTo(otherwise(), r)
+}
+
+// endSearch lets those that are parked behind r go on, if its tenant has answered it in any way.
+func (s *Sender) endSearch(r *Request, reply *Reply, failed *failure) {
+	if r.turn.Taken() && reply.Status != 0 && (failed == nil || !failed.transient || api.CodeOf(failed.err) == api.Overloaded) {
+		s.searches.Found(r.owner(), whereabouts{reply.WriterURL, r.Standbys})
+		r.turn.Drop()
 	}
 }
 
-func (s *Sender) leavesBy(r *Request) time.Time { return r.within(min(s.config.RetryFor, timing.Hold)) }
-
-// leave is [Sender.awaitLeaving] for a request that has waited for a place at that worker, and so has no goroutine yet.
-// It gives up its place, and so must choose a way and queue afresh: the worker may have recovered by then.
+// leave is for a request that has waited for a place at a worker that has failed meanwhile. It gives up its
+// place, and so must choose a way and queue afresh: the worker may have recovered by then.
 func (h *headStart) leave() {
 	turn := h.turn
-	h.to, h.place, h.request.hasLeft = nil, place{}, true
-	h.sender.leaving.Do(h.sender.leavesBy(h.request), func() bool {
-		go h.finish()
-		return true
-	})
+	h.to, h.place, h.request.parks = nil, place{}, true
+	go h.finish()
 	turn.End(pace.Unfelt)
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/search"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/timing"
 	"paddock/internal/base/trace"
@@ -81,11 +82,13 @@ type Request struct {
 	ran       time.Duration // the SQL of the last attempt, as far as is known
 	reruns    timing.Reruns
 	patience  time.Duration // how long this attempt's worker may hold it; 0 for as long as usual
-	hasLeft   bool          // it has had its turn to leave a failed worker
-	isProbe   bool          // it has a connection whatever the bound
-	throttled bool          // it will be sent again if it is shed
-	heldUp    bool          // it is in the backlog
-	follows   bool          // it asks for its progress
+	parks     bool          // before its first attempt
+	missed    int           // as in [search.Request]
+	turn      search.Turn[string, whereabouts]
+	isProbe   bool // it has a connection whatever the bound
+	throttled bool // it will be sent again if it is shed
+	heldUp    bool // it is in the backlog
+	follows   bool // it asks for its progress
 	ownKey    bool
 	shedUntil time.Time // when it gives up for overload; zero until it is first shed or turned away
 	harmless  bool      // it changes nothing

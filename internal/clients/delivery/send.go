@@ -20,13 +20,13 @@ import (
 	"paddock/internal/clients/picker"
 )
 
-// pauses returns those between the attempts of a request that was last refused with the code, if any.
+// pauses returns those between the attempts of a request that isn't parked, and was last refused with the code, if any.
 // One in doubt must come back whatever the load, so a long pause would spare the worker nothing.
 func pauses(code api.Code, inDoubt bool) backoff.Policy {
 	if code == api.Overloaded && !inDoubt {
 		return backoff.Policy{First: 50 * time.Millisecond, Last: 2 * time.Second}
 	}
-	return backoff.Policy{First: 10 * time.Millisecond, Last: 500 * time.Millisecond}
+	return searchPauses
 }
 
 // ErrUnsendable is in the chain of an error when HTTP can't carry the request.
@@ -80,15 +80,21 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 	to := r.head.to
 	if to == nil {
 		s.prepare(r)
-		to = s.firstWay(r)
+		if to = s.firstWay(r); r.parks || s.joinsSearch(r, to) {
+			// Without a turn it is tried anyway, so that a worker says why it fails.
+			s.park(ctx, r, time.Until(r.within(min(s.config.RetryFor, timing.Hold)))/2)
+			to = s.wayOn(r, func() *picker.Worker { return s.firstWay(r).worker })
+		}
 	}
 	defer s.backlog.leave(r)
+	defer r.turn.Drop()
 	repeatable := (r.Repeatable || r.Kind.sql()) && r.Upload == nil
 	inDoubt, corrected := false, false
 	var untrusted []*picker.Worker
 	for failures := 1; ; failures++ {
 		r.Attempts++
 		reply, failed := s.throttled(ctx, to, r, inDoubt)
+		s.endSearch(r, &reply, failed)
 		if r.head.to, r.head.sent = nil, false; failed == nil {
 			// Inside a transaction, KEY_EXPIRED is an answer with a stamp. The writer still has the transaction.
 			if inDoubt || reply.Stamp != 0 && strconv.FormatInt(reply.Stamp, 10) == r.Stamp { // a gateway may echo ours
@@ -124,14 +130,20 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 			left = time.Until(r.shedUntil)
 		}
 		if failed.transient && (repeatable || !inDoubt) && left > 0 {
-			if code == "" && reply.Status == 0 {
-				s.awaitLeaving(ctx, r)
+			if next == nil && r.searches() && code != api.Overloaded && code != api.KeyExpired {
+				s.park(ctx, r, left) // with no turn in time, it still has a last attempt
+			} else {
+				r.turn.Drop()
+				r.turn.Where = whereabouts{}
+				ctxtime.Sleep(ctx, min(pauses(code, inDoubt).Pause(failures), left))
 			}
-			if ctxtime.Sleep(ctx, min(pauses(code, inDoubt).Pause(failures), left)) {
-				if next == nil {
-					next = s.next(r, code, reply)
-				}
-				to = s.wayTo(next, r)
+			if ctx.Err() == nil {
+				to = s.wayOn(r, func() *picker.Worker {
+					if next != nil {
+						return next
+					}
+					return s.next(r, code, reply)
+				})
 				continue
 			}
 			err = fmt.Errorf("%w, after: %w", ctx.Err(), err)

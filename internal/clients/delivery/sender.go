@@ -21,6 +21,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/search"
 	"paddock/internal/clients/picker"
 )
 
@@ -58,7 +59,7 @@ type Sender struct {
 	keyPrefix    string
 	keys         atomic.Uint64 // that it has made
 	backlog      backlog
-	leaving      pace.Line
+	searches     *search.Table[string, whereabouts] // by [Request.owner]
 	answered     *pace.RecentTenants
 	workers      *picker.Picker
 	verdictTimer *mux.VerdictTimer // nil without a proxy's token
@@ -84,7 +85,7 @@ func New(config Config) (*Sender, error) {
 		}
 	}
 	return &Sender{
-		backlog: backlog{tallies: pace.NewTallies(1 << 15)}, leaving: pace.Line{Gap: func() time.Duration { return leavingGap }},
+		backlog: backlog{tallies: pace.NewTallies(1 << 15)}, searches: search.New[string, whereabouts](search.RealTime(searchPauses)),
 		config: config, http: config.newHTTP(max(config.MaxConns, 2)), spare: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
 		keyPrefix: rand.Text(), answered: pace.NewRecentTenants(atWorkFor), verdictTimer: verdictTimer,
 	}, nil

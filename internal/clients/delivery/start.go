@@ -26,7 +26,10 @@ func (s *Sender) Start(ctx context.Context, r *Request, to Recipient) {
 	s.prepare(r)
 	h := &r.head
 	*h = headStart{sender: s, ctx: ctx, request: r, recipient: to, to: s.firstWay(r)}
-	if h.place = h.to.tryEnter(r); h.entered {
+	if s.joinsSearch(r, h.to) {
+		h.to, r.parks = nil, true
+		go h.finish()
+	} else if h.place = h.to.tryEnter(r); h.entered {
 		h.send(r.began)
 	} else {
 		h.to.gate.Queue(s.joinLine(r, false), h.decided)

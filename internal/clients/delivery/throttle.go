@@ -100,7 +100,10 @@ func (s *Sender) wayTo(w *picker.Worker, r *Request) *way {
 
 var tenantSeed = maphash.MakeSeed()
 
-func (r *Request) tenantHash() uint64 { return maphash.String(tenantSeed, cmp.Or(r.Tenant, r.Token)) }
+// owner stands for the request's tenant.
+func (r *Request) owner() string { return cmp.Or(r.Tenant, r.Token) }
+
+func (r *Request) tenantHash() uint64 { return maphash.String(tenantSeed, r.owner()) }
 
 func newThrottle(limit int, b *backlog) *throttle {
 	t := &throttle{backlog: b, most: float64(limit), limit: float64(limit), resends: float64(limit)}
@@ -257,7 +260,7 @@ func (s *Sender) joinLine(r *Request, inDoubt bool) pace.Work {
 	if s.config.KeepPromise {
 		patience = min(patience, time.Until(r.within(s.config.RetryFor))/2)
 	}
-	return pace.Work{Rank: pace.Open, Tenant: cmp.Or(r.Tenant, r.Token), Patience: max(patience, 1), UnderWay: inDoubt}
+	return pace.Work{Rank: pace.Open, Tenant: r.owner(), Patience: max(patience, 1), UnderWay: inDoubt}
 }
 
 // turnedAway decides about a request that got no place. A line also forms behind a slow link, with nothing

@@ -9,6 +9,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/search"
 	"paddock/internal/base/timing"
 	"paddock/internal/worker/front/router/routing"
 	"paddock/internal/worker/replication/protocol"
@@ -32,7 +33,10 @@ type outcome struct {
 func newRouter(k *worker) router {
 	c := newCalls(k)
 	return router{c, &routing.Table{
-		Self: k.name, Peers: c, Routes: hint.New[string, lease.Route](4096), Hold: timing.Hold, Random: k.world.rand.Int64N,
+		Self: k.name, Peers: c, Routes: hint.New[string, lease.Route](4096), Hold: timing.Hold,
+		Searches: search.New[routing.Sought, lease.Route](search.Config{
+			Pauses: routing.Pauses, Random: k.world.rand.Int64N, Now: func() time.Duration { return k.world.now }, After: k.after,
+		}),
 		Relay: func(node string) string {
 			if w := k.world; w.relays && w.chance(0.5) {
 				if via := oneOf(w.rand, w.workers...).name; via != k.name && via != node && c.Reachable(via) {
@@ -110,18 +114,33 @@ func (r router) travel(op *operation, done func(outcome)) {
 				trip.Refused(call.AsRefusal(o.err))
 				next()
 			})
-		case step.Pause > 0:
-			k.after(step.Pause, next)
+		case step.Parking.Longest > 0:
+			r.park(step.Parking, func(turn routing.Turn) { trip.Resume(turn); next() }, func() { done(outcome{err: trip.GiveUp()}) })
 		default:
-			done(outcome{err: trip.Verdict()})
+			done(outcome{err: trip.GiveUp()})
 		}
 	}
 	next()
 }
 
+// park calls resume at the request's turn, or late if that doesn't come in time.
+func (r router) park(p routing.Parking, resume func(routing.Turn), late func()) {
+	k := r.worker
+	waiter := r.table.Searches.Park(p.Sought, p.Request, func(turn routing.Turn) { k.after(0, func() { resume(turn) }) })
+	k.after(p.Longest, func() {
+		if waiter.Leave() {
+			late()
+		}
+	})
+}
+
+func (w *world) searchesEnded() bool {
+	return !slices.ContainsFunc(w.workers, func(k *worker) bool { return k.up && k.router.table.Searches.Open() > 0 })
+}
+
 func (r router) attempt(op *operation, a routing.Attempt, req call.Request, done func(outcome)) {
 	k, w := r.worker, r.worker.world
-	if a.Node == k.name {
+	if w.result.Attempts++; a.Node == k.name {
 		r.serve(op, "", req.Patience, done)
 		return
 	}
@@ -146,16 +165,22 @@ func (r router) attempt(op *operation, a routing.Attempt, req call.Request, done
 	watch := r.table.NewWatch(a, &req, w.now)
 	var act func(routing.Action)
 	act = func(action routing.Action) {
-		if over {
-			return
+		look := func() {
+			if !over {
+				act(watch.Look(w.now))
+			}
 		}
 		switch action.Kind {
 		case routing.Wait:
-			k.after(action.Time, func() {
-				if !over {
-					act(watch.Look(w.now))
+			k.after(action.Time, look)
+		case routing.Park:
+			r.park(action.Parking, func(turn routing.Turn) {
+				if over {
+					turn.Drop()
+				} else {
+					act(watch.Resume(turn, w.now))
 				}
-			})
+			}, look)
 		case routing.Locate:
 			r.locate(action, req.Tenant, func(o outcome) { act(watch.Located(o.route, o.err)) })
 		case routing.GiveUp:
@@ -167,6 +192,7 @@ func (r router) attempt(op *operation, a routing.Attempt, req call.Request, done
 }
 
 func (r router) locate(action routing.Action, tenant string, done func(outcome)) {
+	r.worker.world.result.Attempts++
 	finish := r.within(action.Time, func() error { return errTimeout }, done)
 	ask := func(k *worker, reply func(outcome)) {
 		k.node.Locate(tenant, func(route lease.Route, err error) { reply(outcome{route: route, err: err}) })

@@ -29,6 +29,7 @@ var ErrWrong = errors.New("wrong answer")
 type Result struct {
 	Operations, Faults, Takeovers int
 	Relays, Delegations           int
+	Attempts                      int                         // by routers, with their questions of who writes
 	Swaps                         int                         // of a standby for a buddy
 	Losses                        int                         // tenants that lost commits, once the operator had accepted that
 	Returns                       int                         // of a directory that a tenant waited for
@@ -136,6 +137,7 @@ func (s scenario) run(seed uint64, trace io.Writer) (Result, error) {
 		w.startOperation(w.Clients, h, false, func() {})
 	}
 	w.expect("every tenant is served", promisedWait, func() bool { return w.clients == 0 })
+	w.expect("every search for a writer ends", promisedWait, w.searchesEnded)
 	w.expect("every tenant goes cold and leaves nothing behind", 40*time.Second, w.empty)
 	for _, h := range w.tenants {
 		w.startOperation(w.Clients, h, false, func() {})

@@ -8,7 +8,6 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +22,7 @@ import (
 	"paddock/internal/base/peer"
 	"paddock/internal/base/placement"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/search"
 	"paddock/internal/base/slowlog"
 	"paddock/internal/base/timing"
 	"paddock/internal/worker/front/router/routing"
@@ -61,7 +61,6 @@ type Router struct {
 	watches        sync.Pool
 	forwardedCalls sync.Pool
 	held           atomic.Int64
-	crowd          *crowd
 
 	relays atomic.Pointer[placement.Relays] // nil in a small fleet
 	passes atomic.Uint64                    // attempts that were given to those
@@ -80,10 +79,10 @@ func New(cfg Config) *Router {
 	r := &Router{
 		Config: cfg,
 		table: routing.Table{
-			Self: cfg.Peers.Name(), Peers: cfg.Peers, Routes: hint.New[string, lease.Route](maxRoutes), Hold: cfg.Hold, Random: rand.Int64N,
+			Self: cfg.Peers.Name(), Peers: cfg.Peers, Routes: hint.New[string, lease.Route](maxRoutes), Hold: cfg.Hold,
+			Searches: search.New[routing.Sought, lease.Route](search.RealTime(routing.Pauses)),
 		},
 		slow:     slowlog.New(cfg.Logger, "slow request"),
-		crowd:    newCrowd(),
 		minter:   receipt.NewMinter(),
 		forwards: counter("paddock_router_forwards_total", "Attempts sent to another worker."),
 		relayed:  counter("paddock_router_relays_total", "Attempts passed on for a worker that can't reach the writer, or has yet to connect to it."),
@@ -95,6 +94,9 @@ func New(cfg Config) *Router {
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_router_held_requests", Help: "Requests that are waiting for their tenant to have a writer.",
 	}, held)
+	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "paddock_router_searches", Help: "Searches for a tenant's writer that are under way. Each stands for all its tenant's held requests.",
+	}, func() float64 { return float64(r.table.Searches.Open()) })
 	return r
 }
 
@@ -148,20 +150,14 @@ func (r *Router) Stranded(tenant string, here func(string) bool) bool {
 	if route.Writer == r.table.Self {
 		return here(tenant)
 	}
-	return r.lacksWriter(route)
-}
-
-// lacksWriter says whether a route names no writer, or another worker that doesn't answer.
-func (r *Router) lacksWriter(route lease.Route) bool {
-	return route.Writer == "" || !r.Peers.Reachable(route.Writer) ||
-		r.Peers.Health().Absent(route.Writer, timing.Probe, r.Peers.Now()) && !r.Peers.Congested() // or a flood would rank as failovers
+	return r.table.LacksWriter(route)
 }
 
 // recall returns the route that this worker knows without asking another, if any. A failed writer's tenant may have been
 // taken over with no request, and then only the lease's members know.
 func (r *Router) recall(tenant string) lease.Route {
 	route, _ := r.table.Routes.Get(tenant)
-	if route.Writer != r.table.Self && r.Member != nil && r.lacksWriter(route) {
+	if r.Member != nil && r.table.LacksWriter(route) {
 		if own := r.Member(tenant); own.Lease > route.Lease {
 			r.table.Learn(tenant, own)
 			return own

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -112,13 +110,11 @@ func TestAMemberThatKnowsADeadWritersSuccessorSendsNobodyElsewhere(t *testing.T)
 	}
 }
 
-func TestARequestLeavesASilentHomeAheadOfTheCrowd(t *testing.T) {
+func TestARequestLeavesAHomeThatFallsSilent(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, onB, 0)
 	a := f.routers["a"]
 	a.SetHomes(placement.Apart("c"))
-	a.crowd.Gap = func() time.Duration { <-t.Context().Done(); return 0 }
-	a.crowd.Wait(t.Context(), time.Now().Add(time.Hour)) // after which the line stands still
 	f.on("c", func(ctx context.Context, _ *call.Request) (call.Answer, error) {
 		f.pause("c")
 		<-ctx.Done()
@@ -196,41 +192,6 @@ func TestAFormerWriterThatIsSlowToReopenGetsNoRival(t *testing.T) {
 type neverLate struct{ routing.Peers }
 
 func (neverLate) Late(string) bool { return false }
-
-func TestOnlyACrowdIsSpreadAndNeverPastItsTime(t *testing.T) {
-	const attempts = 10_000
-	for _, left := range []time.Duration{time.Millisecond, -time.Second} {
-		synctest.Test(t, func(t *testing.T) {
-			c, start := newCrowd(), time.Now()
-			c.Wait(t.Context(), start.Add(time.Hour))
-			if waited := time.Since(start); waited > 0 {
-				t.Errorf("a lone attempt waited for %v", waited)
-			}
-			var all sync.WaitGroup
-			for range attempts {
-				all.Go(func() { c.Wait(t.Context(), start.Add(left)) })
-			}
-			all.Wait()
-			if waited := time.Since(start); waited > max(left, 0) {
-				t.Errorf("%d attempts with %v left were spread over %v", attempts, left, waited)
-			}
-			time.Sleep(time.Second)
-		})
-	}
-}
-
-func TestACrowdHurriesOnlyWhileAttemptsLeave(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCrowd()
-		before := c.gap()
-		c.noteLeaving()
-		during := c.gap()
-		time.Sleep(leavingFor)
-		if after := c.gap(); before != searchGap || during != leavingGap || after != searchGap {
-			t.Errorf("the gaps were %v, %v and %v", before, during, after)
-		}
-	})
-}
 
 func TestLongQueryIsNoFailure(t *testing.T) {
 	t.Parallel()

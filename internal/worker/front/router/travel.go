@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"paddock/internal/base/call"
-	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/receipt"
 	"paddock/internal/worker/front/router/routing"
 )
@@ -56,8 +55,8 @@ func (j *journey) advance(now time.Duration) {
 	r := j.router
 	j.step, j.stepAt = j.trip.Next(now), now
 	switch node := j.step.Node; {
-	case node == "" && j.step.Pause > 0:
-		go j.pause()
+	case node == "" && j.step.Parking.Longest > 0:
+		go j.park()
 	// The next worker couldn't tell that the request is stale, as all are that a paused worker finds when it wakes.
 	case node == "", node != r.table.Self && call.Gone(j.ctx, j.req.Client):
 		j.giveUp()
@@ -87,10 +86,15 @@ func (j *journey) consider(answer call.Answer, err error) {
 	}
 }
 
-// pause waits between two rounds, unless too many requests do so already.
-func (j *journey) pause() {
-	r := j.router
-	goOn := r.held.Add(1) <= maxHeld && ctxtime.Sleep(j.ctx, j.step.Pause)
+// park waits for the request's turn to search, unless too many do so already.
+func (j *journey) park() {
+	r, p := j.router, j.step.Parking
+	goOn := r.held.Add(1) <= maxHeld
+	if goOn {
+		var turn routing.Turn
+		turn, goOn = r.table.Searches.Wait(j.ctx, p.Sought, p.Request, p.Longest)
+		j.trip.Resume(turn)
+	}
 	r.held.Add(-1)
 	now := r.Peers.Now()
 	if j.trace.paused += now - j.stepAt; goOn && j.ctx.Err() == nil {
@@ -101,7 +105,7 @@ func (j *journey) pause() {
 }
 
 func (j *journey) giveUp() {
-	verdict := j.trip.Verdict()
+	verdict := j.trip.GiveUp()
 	j.router.logIfSlow(&j.trace, j.req, "", 0, verdict)
 	j.end(call.Answer{}, verdict)
 }

@@ -19,10 +19,9 @@ func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Reque
 	}
 	r.forwards.Inc()
 	w := r.newWatch()
-	w.caller, w.node, w.tenant, w.deadline = ctx, a.Node, req.Tenant, a.Deadline
+	w.caller, w.node, w.tenant = ctx, a.Node, req.Tenant
 	w.key, w.memoryHolder, w.report, w.done = req.Key.ID, req.MemoryHolder, req.Report, done
 	w.answering.Store(false)
-	w.atHome = a.Route.Writer == "" || a.Target != ""
 	w.decider = r.table.NewWatch(a, req, r.Peers.Now())
 	w.timer.Reset(w.decider.FirstLook())
 	w.forwarder.start(a, req)
@@ -43,11 +42,6 @@ func (w *watch) end(answer call.Answer, err error) {
 func (w *watch) endLate(answer call.Answer, err error) (call.Answer, error) {
 	w.forwarder.req.Ran = time.Duration(w.ran.Load())
 	if w.over.CompareAndSwap(false, true) {
-		if err != nil && !w.atHome && w.table.Peers.KnownLate(w.node) { // the transport fails all its calls to a silent worker at once
-			w.cancel()
-			w.crowd.Wait(w.caller, w.due(w.deadline))
-			w.crowd.noteLeaving()
-		}
 		unlink := context.AfterFunc(w.caller, w.cancel)
 		return then(answer, func() { unlink(); w.cancel() }), err
 	}
@@ -68,10 +62,8 @@ type watch struct {
 	done         func(call.Answer, error)
 	caller       context.Context
 	node         string
-	atHome       bool // node is asked only to find or reach the writer, which is most likely well. So the request is none of the crowd
 	tenant       string
 	key          receipt.ID
-	deadline     time.Duration
 	decider      routing.Watch
 	memoryHolder call.MemoryHolder   // may be nil
 	report       func(time.Duration) // likewise
@@ -106,27 +98,23 @@ func (w *watch) run() {
 	id := attemptID{w.node, w.tenant, w.key}
 	w.slowAttempts.Store(id, w)
 	defer w.slowAttempts.CompareAndDelete(id, w)
-	for queues := !w.atHome; !w.over.Load(); {
-		if queues && w.table.Peers.KnownLate(w.node) {
-			w.crowd.Wait(w.ctx, w.due(w.deadline))
-		}
-		if w.over.Load() {
-			return
-		}
+	for !w.over.Load() {
 		if w.answering.Load() {
 			w.decider.Answering()
 		}
 		w.decider.Ran(time.Duration(w.ran.Load()))
 		action := w.decider.Look(w.Peers.Now())
+		if action.Kind == routing.Park {
+			action = w.awaitTurn(action.Parking)
+		}
 		if action.Kind == routing.Locate {
-			action, queues = w.decider.Located(w.locate(action.Node, action.Time)), true
+			action = w.decider.Located(w.locate(action.Node, action.Time))
 		}
 		switch action.Kind {
 		case routing.Trust:
 			<-w.ctx.Done()
 			return
 		case routing.GiveUp:
-			w.crowd.noteLeaving()
 			if w.over.CompareAndSwap(false, true) {
 				w.cancel()
 			}
@@ -136,9 +124,12 @@ func (w *watch) run() {
 	}
 }
 
-// due returns an attempt's deadline on the wall clock.
-func (r *Router) due(deadline time.Duration) time.Time {
-	return time.Now().Add(deadline - r.Peers.Now())
+func (w *watch) awaitTurn(p routing.Parking) routing.Action {
+	turn, ok := w.table.Searches.Wait(w.ctx, p.Sought, p.Request, p.Longest)
+	if !ok {
+		return routing.Action{Kind: routing.Wait, Time: time.Millisecond}
+	}
+	return w.decider.Resume(turn, w.Peers.Now())
 }
 
 func (w *watch) locate(node string, wait time.Duration) (lease.Route, error) {

@@ -15,6 +15,7 @@ import (
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/placement"
+	"paddock/internal/base/search"
 )
 
 // Peers says how the other workers seem. No method may block.
@@ -25,6 +26,8 @@ type Peers interface {
 	Late(node string) bool
 	// KnownLate is Late, but sends no first probe.
 	KnownLate(node string) bool
+	// Absent is KnownLate, but sends no probe at all.
+	Absent(node string) bool
 	// Congested says that many workers are late at once, so that it is the network that is slow. To ask
 	// others would then start connections, heartbeats and reads of heads, and slow it more.
 	Congested() bool
@@ -35,13 +38,14 @@ type Peers interface {
 }
 
 // A Table is what one worker knows of where tenants are. All of it is only a hint. It is safe for
-// concurrent use, if Peers and Random are.
+// concurrent use, if Peers is.
 type Table struct {
 	Self   string
 	Peers  Peers
 	Routes *hint.Cache[string, lease.Route]
-	Hold   time.Duration     // how long a request may wait in all
-	Random func(int64) int64 // like rand.Int64N
+	Hold   time.Duration // how long a request may wait in all
+	// Searches pause by [Pauses].
+	Searches *search.Table[Sought, lease.Route]
 	// Relay, if set, returns a worker that should pass an attempt on to node, or "" if it should go straight there.
 	Relay func(node string) string
 
@@ -84,7 +88,25 @@ func (t *Table) Homes(name string) []string { return t.homes.Load().Of(name) }
 func (t *Table) Learn(tenant string, route lease.Route) {
 	if known, _ := t.Routes.Get(tenant); route.Lease > known.Lease {
 		t.Routes.Put(tenant, route)
+		t.Searches.Found(Sought{tenant: tenant}, route)
 	}
+}
+
+// Sought says which requests can search for each other: a tenant's SQL, its calls of one other kind, or its attempts that wait at one worker.
+type Sought struct {
+	tenant string
+	op     call.Op
+	at     string
+}
+
+// A Turn lets a request go on that was parked in a search.
+type Turn = search.Turn[Sought, lease.Route]
+
+// A Parking is a request's wait for its [Turn].
+type Parking struct {
+	Sought
+	search.Request
+	Longest time.Duration // 0 if there is no such wait
 }
 
 // fallbacks returns who can find or replace the route's writer, best first. A home in the writer's failure
@@ -99,6 +121,12 @@ func (t *Table) fallbacks(tenant string, route lease.Route) []string {
 		}
 	}
 	return slices.Concat(route.Standbys, apart, []string{t.Self}, beside)
+}
+
+// LacksWriter says whether a route names no writer, or another worker that doesn't answer.
+func (t *Table) LacksWriter(route lease.Route) bool {
+	return route.Writer == "" || route.Writer != t.Self &&
+		(!t.Peers.Reachable(route.Writer) || t.Peers.Absent(route.Writer) && !t.Peers.Congested()) // or a flood would rank as failovers
 }
 
 func (t *Table) reachable(node string) bool { return node == t.Self || t.Peers.Reachable(node) }

@@ -2,10 +2,10 @@ package routing
 
 import (
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"paddock/api"
@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/placement"
+	"paddock/internal/base/search"
 	"paddock/internal/base/timing"
 )
 
@@ -25,12 +26,14 @@ type fakePeers struct {
 func (p fakePeers) Reachable(node string) bool { return node != p.dead }
 func (p fakePeers) Late(node string) bool      { return node == p.late }
 func (p fakePeers) KnownLate(node string) bool { return node == p.late }
+func (p fakePeers) Absent(node string) bool    { return node == p.late }
 func (p fakePeers) Congested() bool            { return p.congested }
 func (p fakePeers) Lagging() bool              { return p.lagging }
 func (fakePeers) Together(a, b string) bool    { return a[0] == b[0] }
 
 func newTable(peers fakePeers, homes ...string) *Table {
-	t := &Table{Self: "a", Peers: peers, Routes: hint.New[string, lease.Route](8), Hold: timing.Hold, Random: rand.Int64N}
+	t := &Table{Self: "a", Peers: peers, Routes: hint.New[string, lease.Route](8), Hold: timing.Hold}
+	t.Searches = search.New[Sought, lease.Route](search.RealTime(Pauses))
 	t.SetHomes(placement.Apart(homes...))
 	return t
 }
@@ -41,19 +44,50 @@ func request() *call.Request {
 
 var onB = lease.Route{Lease: 1, Writer: "b", Standbys: []string{"c", "d"}}
 
-func TestOnASlowNetworkADeadWritersStandbysAreStillAsked(t *testing.T) {
-	trip := newTable(fakePeers{dead: "b", congested: true}, "e").NewTrip(request(), onB, 0)
-	var asked []string
-	for now := time.Duration(0); now < 3*searchEvery/2; {
-		step := trip.Next(now)
-		if now += step.Pause; step.Node != "" {
-			asked = append(asked, step.Node)
-			trip.Refused(call.Elsewhere(onB))
+// look gives a watch its turn at once.
+func look(w *Watch, now time.Duration) Action {
+	action := w.Look(now)
+	if action.Kind == Park {
+		return w.Resume(Turn{}, now)
+	}
+	return action
+}
+
+// travel takes a trip to its end, and says whether it was answered. It must run in a bubble of package synctest.
+func travel(t *testing.T, table *Table, req *call.Request, route lease.Route, ask func(node string) (lease.Route, *call.Refusal)) bool {
+	start := time.Now()
+	for trip := table.NewTrip(req, route, 0); ; {
+		switch step := trip.Next(time.Since(start)); {
+		case step.Node != "":
+			found, refusal := ask(step.Node)
+			if refusal == nil {
+				trip.Answered(found)
+				return true
+			}
+			trip.Refused(refusal)
+		case step.Parking.Longest > 0:
+			turn, _ := table.Searches.Wait(t.Context(), step.Parking.Sought, step.Parking.Request, step.Parking.Longest)
+			trip.Resume(turn)
+		default:
+			trip.GiveUp()
+			return false
 		}
 	}
-	if want := []string{"c", "d", "c", "d"}; !slices.Equal(asked, want) {
-		t.Errorf("it asked %v, want %v", asked, want)
-	}
+}
+
+func TestOnASlowNetworkADeadWritersStandbysAreStillAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked []string
+		req := request()
+		req.Patience = 3 * timing.Silence / 2
+		travel(t, newTable(fakePeers{dead: "b", congested: true}, "e"), req, onB, func(node string) (lease.Route, *call.Refusal) {
+			asked = append(asked, node)
+			return lease.Route{}, call.Elsewhere(onB)
+		})
+		if want := []string{"c", "d", "c", "d"}; !slices.Equal(asked, want) {
+			t.Errorf("it asked %v, want %v", asked, want)
+		}
+	})
 }
 
 func TestAStoppingWorkerHoldsARequestOnlyIfAnotherCouldTakeIt(t *testing.T) {
@@ -70,7 +104,7 @@ func TestAStoppingWorkerHoldsARequestOnlyIfAnotherCouldTakeIt(t *testing.T) {
 		for ; step.Node != ""; step = trip.Next(0) {
 			trip.Refused(call.Refuse(api.Unavailable, "it is draining"))
 		}
-		if holds := step.Pause > 0; holds != c.holds || trip.Verdict().Code != api.Unavailable {
+		if holds := step.Parking.Longest > 0; holds != c.holds || trip.Verdict().Code != api.Unavailable {
 			t.Errorf("%+v: got %+v and %v", c, step, trip.Verdict())
 		}
 	}
@@ -93,7 +127,7 @@ func TestAStoppingWorkerHoldsARequestForWorkersThatAreNoHomes(t *testing.T) {
 			for ; step.Node != ""; step = trip.Next(0) {
 				trip.Refused(call.Refuse(api.Unavailable, "it is moving"))
 			}
-			if step.Pause == 0 {
+			if step.Parking.Longest == 0 {
 				t.Errorf("%+v: a request for %s was refused", c, tenant)
 			}
 		}
@@ -129,7 +163,7 @@ func TestWhenAWatchGivesUp(t *testing.T) {
 		"a slow network":                   {peers: fakePeers{late: "b", congested: true}, told: onC, want: Wait},
 	} {
 		w := newTable(c.peers).NewWatch(Attempt{Node: "b", Route: onB, Deadline: timing.Hold}, request(), 0)
-		action := w.Look(c.now)
+		action := look(&w, c.now)
 		if action.Kind == Locate && action.Node == "c" {
 			action = w.Located(c.told, c.err)
 		}
@@ -142,7 +176,7 @@ func TestWhenAWatchGivesUp(t *testing.T) {
 func TestABusyStandbyKeepsItsRequestsUntilAnotherWrites(t *testing.T) {
 	for want, told := range map[ActionKind]lease.Route{Wait: {}, GiveUp: {Lease: 2, Writer: "d"}} {
 		w := newTable(fakePeers{late: "c"}).NewWatch(Attempt{Node: "c", Route: onB, Deadline: timing.Hold}, request(), 0)
-		if first := w.FirstLook(); first < timing.Silence || w.Look(first).Kind != Locate {
+		if first := w.FirstLook(); first < timing.Silence || look(&w, first).Kind != Locate {
 			t.Fatalf("it first looks after %v, want a search after a second or more", first)
 		}
 		if got := w.Located(told, nil); got.Kind != want {
@@ -189,12 +223,14 @@ func TestAnAnswerAddsTheStandbysToARoute(t *testing.T) {
 func TestASilentWritersNeighboursAreAskedLast(t *testing.T) {
 	table, route := newTable(fakePeers{late: "b1"}, "b1", "b2", "b3"), lease.Route{Lease: 1, Writer: "b1"}
 	w := table.NewWatch(Attempt{Node: "b1", Route: route, Deadline: timing.Hold}, request(), 0)
-	if action := w.Look(time.Second); action.Kind != Locate || action.Node != table.Self {
+	if action := look(&w, time.Second); action.Kind != Locate || action.Node != table.Self {
 		t.Errorf("the watch goes on with %+v", action)
 	}
 	trip := table.NewTrip(request(), route, 0)
 	trip.Next(0)
 	trip.Refused(w.Refusal(nil))
+	trip.Next(time.Second)
+	trip.Resume(Turn{})
 	if second := trip.Next(time.Second).Node; second != table.Self {
 		t.Errorf("the second attempt goes to %s", second)
 	}
@@ -242,7 +278,7 @@ func TestARequestThatWasDelayedOnItsWayEndsInTime(t *testing.T) {
 			if now >= c.silentFrom && now < c.silentUntil {
 				table.Peers = fakePeers{late: "b"}
 			}
-			if action = w.Look(now); action.Kind == Locate {
+			if action = look(&w, now); action.Kind == Locate {
 				action = w.Located(onB, nil)
 			}
 		}

@@ -11,29 +11,31 @@ import (
 	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/search"
 	"paddock/internal/base/timing"
 )
 
-// pauses are between rounds. They are each request's retry budget: about ten rounds a second, however
-// long the trouble lasts.
-var pauses = backoff.Policy{First: 2 * time.Millisecond, Last: 128 * time.Millisecond}
-
-// searchEvery is how often a request asks beyond the standbys that name a writer out of its reach.
-// Each of those others reads the head.
-const searchEvery = timing.Silence
+// Pauses are between a search's rounds: about ten a second, however long the trouble lasts and however many requests wait.
+var Pauses = backoff.Policy{First: 2 * time.Millisecond, Last: 128 * time.Millisecond}
 
 // A Trip is all the attempts of one request. They come in rounds. A round asks the writer, then its
 // standbys, and then, only if none of them knows a writer within reach, the tenant's homes and this worker.
+// Between rounds the request is parked in its tenant's search, whose requests take turns.
 //
-// Its caller takes the step that Next returns, and tells it how each attempt ends.
+// Its caller takes the step that Next returns, and tells it how each attempt or wait ends.
 type Trip struct {
 	table         *Table
 	req           *call.Request
 	now, deadline time.Duration
-	route         lease.Route   // the latest that anyone has told
-	searchAt      time.Duration // see searchEvery
-	rounds        int           // that have ended
-	reruns        timing.Reruns
+	route         lease.Route  // the latest that anyone has told
+	began         lease.Number // the route's, at first
+	missed        int          // rounds in vain, its search's included
+	turn          Turn         // the latest
+	parks         bool         // its next step is to wait for a turn
+	parked        bool         // it has done so
+	// In this round it asks beyond the standbys that name a writer out of its reach. Each of those others reads the head.
+	thorough bool
+	reruns   timing.Reruns
 
 	asking    string
 	unheard   string   // the last writer that left an attempt unanswered
@@ -61,26 +63,38 @@ type Attempt struct {
 	again bool // Node left an earlier one unanswered, and is still said to be the writer
 }
 
-// A Step is an attempt, or else a pause. With neither, the trip ends with its [Trip.Verdict].
+// A Step is an attempt, or else a wait for its turn. With neither, the trip ends with [Trip.GiveUp].
 type Step struct {
 	Attempt
-	Pause time.Duration
+	Parking Parking
 }
 
 // NewTrip returns the trip of a request that has a key and its patience. The trip keeps that patience,
 // and the request's Seen, up to date for each attempt.
 func (t *Table) NewTrip(req *call.Request, route lease.Route, now time.Duration) Trip {
-	return Trip{table: t, req: req, deadline: now + req.Patience, route: route}
+	trip := Trip{table: t, req: req, deadline: now + req.Patience, route: route, began: route.Lease, thorough: true}
+	trip.parks = t.Searches.Open() > 0 && !req.SQL.InTransaction() && t.LacksWriter(route) && t.Searches.Joins(trip.sought())
+	return trip
+}
+
+func (t *Trip) sought() Sought {
+	if t.req.Op.SQL() {
+		return Sought{tenant: t.req.Tenant}
+	}
+	return Sought{tenant: t.req.Tenant, op: t.req.Op}
 }
 
 // Next returns the next step.
 func (t *Trip) Next(now time.Duration) Step {
 	t.now = now
-	if t.last != nil || t.rounds > 0 {
+	if t.last != nil || t.parked {
 		t.req.Patience = t.deadline - now
 		if t.hopeless || t.req.Patience <= t.table.Hold/100 {
 			return Step{}
 		}
+	}
+	if t.parks {
+		return t.park()
 	}
 	t.asking = t.next()
 	if t.asking == "" {
@@ -106,14 +120,30 @@ func (t *Trip) relay() string {
 
 func (t *Trip) endRound() Step {
 	if t.table.deserted() {
+		t.hopeless = true
 		return Step{}
 	}
-	if t.searches() {
-		t.searchAt = t.now + searchEvery
-	}
 	t.asked, t.confirmed = t.asked[:0], false
-	t.rounds++
-	return Step{Pause: pauses.Draw(t.rounds, t.table.Random)}
+	t.missed++
+	return t.park()
+}
+
+func (t *Trip) park() Step {
+	t.turn.Miss()
+	t.parks, t.parked = false, true
+	r := search.Request{Missed: t.missed, ThoroughAt: t.turn.ThoroughAt, First: t.req.SQL.InTransaction()}
+	return Step{Parking: Parking{t.sought(), r, max(t.deadline-t.now-t.table.Hold/100, 1)}}
+}
+
+// Resume takes in the turn that the request has waited for.
+func (t *Trip) Resume(turn Turn) {
+	t.turn, t.missed, t.thorough = turn, max(t.missed, turn.Missed), turn.Thorough
+	known, _ := t.table.Routes.Get(t.req.Tenant)
+	for _, route := range []lease.Route{turn.Where, known} {
+		if route.Lease > t.route.Lease && route.Writer != "" {
+			t.follow(route)
+		}
+	}
 }
 
 // Refused takes in why the last attempt has no answer. The time for which its SQL ran was no wait.
@@ -125,7 +155,8 @@ func (t *Trip) Refused(r *call.Refusal) {
 	} else {
 		t.asked = append(t.asked, t.asking)
 		if r.Code == api.OutcomeUnknown && t.asking == t.route.Writer {
-			t.unheard = t.asking
+			// A silent writer's attempts all end at once, and thousands may go on to its standbys.
+			t.unheard, t.parks = t.asking, t.asking != t.table.Self && t.table.Peers.Absent(t.asking)
 		}
 	}
 	t.hopeless = !t.goOn(r)
@@ -136,9 +167,23 @@ func (t *Trip) Answered(route lease.Route) {
 	switch {
 	case route.Writer == "": // it went cold, or was deleted
 		t.table.Routes.Delete(t.req.Tenant)
-	case t.last != nil || route.Lease != t.route.Lease || len(route.Standbys) > len(t.route.Standbys):
+	case t.last != nil || t.parked || route.Lease != t.route.Lease || len(route.Standbys) > len(t.route.Standbys):
 		t.table.Routes.Put(t.req.Tenant, route)
+	default:
+		return
 	}
+	if t.turn.Taken() || route.Lease > t.began {
+		t.table.Searches.Found(t.sought(), route)
+	}
+}
+
+// GiveUp ends a trip that has no answer, and returns its [Trip.Verdict]. Whatever has ended it for good may well end those that are parked.
+func (t *Trip) GiveUp() *call.Refusal {
+	if t.hopeless && t.turn.Taken() {
+		t.table.Searches.Found(t.sought(), t.route)
+	}
+	t.turn.Drop()
+	return t.Verdict()
 }
 
 // InDoubt says whether some attempt may yet commit.
@@ -187,7 +232,7 @@ func (t *Trip) detour() string {
 // cutOff says whether only a relay can reach the writer.
 func (t *Trip) cutOff() bool { return t.route.Writer != "" && !t.table.reachable(t.route.Writer) }
 
-func (t *Trip) searches() bool { return t.cutOff() && t.now >= t.searchAt }
+func (t *Trip) searches() bool { return t.cutOff() && t.thorough }
 
 func (t *Trip) worthAsking(node string) bool {
 	return node != "" && !slices.Contains(t.asked, node) && t.table.reachable(node)
@@ -263,17 +308,25 @@ func (t *Trip) restamp(clock int64) bool {
 func (t *Trip) Verdict() *call.Refusal {
 	r := t.last
 	switch {
+	case r == nil && t.cutOff():
+		return outOfReach(t.route.Writer)
+	case r == nil && t.parked:
+		return call.Refuse(api.Unavailable, "no writer could take the request in time: the tenant's other requests found none")
 	case r == nil:
 		return call.Refuse(api.Unavailable, "no worker can be reached")
 	case t.doubt && t.matters(r):
 		return &call.Refusal{Code: api.OutcomeUnknown, Message: "the request may or may not have been applied: " + r.Message}
 	case r.Route.Writer != "" && !t.table.reachable(r.Route.Writer):
-		return call.Refuse(api.Unavailable, "the tenant's writer, %s, can't be reached, and no standby has taken over", r.Route.Writer)
+		return outOfReach(r.Route.Writer)
 	case r.Code == api.Unavailable || r.Code == api.OutcomeUnknown:
 		return call.Refuse(api.Unavailable, "no writer could take the request in time: %s", cmp.Or(t.reason, r.Message))
 	default:
 		return r
 	}
+}
+
+func outOfReach(writer string) *call.Refusal {
+	return call.Refuse(api.Unavailable, "the tenant's writer, %s, can't be reached, and no standby has taken over", writer)
 }
 
 // matters says whether an attempt in doubt could make the refusal untrue.

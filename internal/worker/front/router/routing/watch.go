@@ -7,6 +7,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/search"
 	"paddock/internal/base/timing"
 )
 
@@ -24,6 +25,7 @@ const (
 // A Watch looks after one slow attempt at another worker. It waits for as long as that worker is
 // alive, since a long query is no failure. While the worker is silent, and now and then otherwise, it
 // asks another who writes the tenant, and gives up as soon as that shows a better place for the request.
+// A tenant's attempts at one worker take turns to ask, and share the answer.
 type Watch struct {
 	table        *Table
 	node, tenant string
@@ -40,6 +42,8 @@ type Watch struct {
 	arrival         arrival
 	silent          bool // node was, at the last look
 	answering       bool
+	missed          int // questions in vain, those of the tenant's other attempts included
+	turn            Turn
 }
 
 // An arrival is what probes have shown of when an attempt reached its worker, which counts the patience from then.
@@ -97,6 +101,8 @@ type Action struct {
 	Kind ActionKind
 	Node string        // to ask
 	Time time.Duration // to wait, or to give Node
+
+	Parking Parking
 }
 
 // An ActionKind says what an Action means.
@@ -105,6 +111,7 @@ type ActionKind byte
 // The kinds of action.
 const (
 	Wait   ActionKind = iota // and then look again
+	Park                     // and pass the turn to [Watch.Resume], or look again if none comes
 	Locate                   // ask who writes the tenant, and pass the answer to [Watch.Located]
 	GiveUp                   // end the attempt with [Watch.Refusal]
 	Trust                    // look no more: only the transport's longer silence ends the attempt now
@@ -125,7 +132,18 @@ func (w *Watch) Look(now time.Duration) Action {
 	case left <= 0, w.passes, !w.silent && (!w.needsLease || now-w.askedAt < timing.Deposed), peers.Congested():
 		return Action{Kind: Wait, Time: lookEvery}
 	}
-	w.askedAt = now
+	return Action{Kind: Park, Parking: Parking{w.sought(), search.Request{Missed: w.missed + 1}, left}}
+}
+
+func (w *Watch) sought() Sought { return Sought{tenant: w.tenant, at: w.node} }
+
+// Resume takes in the turn that the attempt has waited for. A [Locate] must be followed by [Watch.Located].
+func (w *Watch) Resume(turn Turn, now time.Duration) Action {
+	w.turn, w.missed, w.askedAt = turn, max(w.missed, turn.Missed), now
+	if turn.Found {
+		return w.Located(turn.Where, nil)
+	}
+	peers, left := w.table.Peers, w.deadline+w.ran-now
 	others := w.table.fallbacks(w.tenant, w.route)
 	i := slices.IndexFunc(others, func(node string) bool {
 		return node == w.table.Self || node != w.node && peers.Reachable(node) && !peers.Late(node)
@@ -140,7 +158,11 @@ func (w *Watch) Look(now time.Duration) Action {
 func (w *Watch) Located(route lease.Route, err error) Action {
 	succeeded := route.Writer != "" && route.Writer != w.node && route.Lease > w.route.Lease
 	if err != nil || !succeeded && (route.Writer != "" || !w.silent || w.standsIn || w.again) {
+		w.turn.Miss()
 		return Action{Kind: Wait, Time: watchAfter}
+	}
+	if w.turn.Taken() {
+		w.table.Searches.Found(w.sought(), route)
 	}
 	w.route = route
 	return Action{Kind: GiveUp}
