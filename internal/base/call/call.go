@@ -9,6 +9,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/readlease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/trace"
@@ -124,6 +125,8 @@ type Request struct {
 	Sender string
 	// Offer, if set, is from a trusted proxy, which will meet an answer's condition. It doesn't travel.
 	Offer lease.Offer
+	// Clock is the caller's, if that is a proxy or one of our clients (H2). It travels from level 4.
+	Clock readlease.Reading `leveltest:"zero"`
 	// Throttled says that the client sends a request again if it is shed, and then sends fewer.
 	Throttled bool
 	// Client is set if its client may have left it here, and sent it elsewhere. It doesn't travel.

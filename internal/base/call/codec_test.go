@@ -8,6 +8,8 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
+	"paddock/internal/base/readlease"
 	"paddock/internal/base/receipt"
 )
 
@@ -36,11 +38,26 @@ func FuzzRequest(f *testing.F) {
 		if err != nil {
 			return
 		}
+		if !level.Has(level.Fourth) || !first.Clock.Known() {
+			first.Clock = readlease.Reading{}
+		}
 		second, err := decodeRequest(append(first.AppendHeader(nil), first.Body...))
 		if err != nil || !reflect.DeepEqual(first, second) {
 			t.Fatalf("%+v came back as %+v, %v", first, second, err)
 		}
 	})
+}
+
+func TestACallersClockTravelsOnlyFromLevel4(t *testing.T) {
+	defer func(own *level.Tracker) { level.Own = own }(level.Own)
+	level.Own = level.NewTracker(level.Range{Oldest: level.Third, Newest: level.Fourth})
+	sent := &Request{Tenant: "acme", Clock: readlease.Reading{Clock: readlease.Clock{Machine: 1, Process: 2}, Millis: 3}}
+	for _, want := range []readlease.Reading{{}, sent.Clock} {
+		if got, err := decodeRequest(sent.AppendHeader(nil)); err != nil || got.Clock != want {
+			t.Errorf("at level %d it arrived as %v, %v", level.Own.Now(), got.Clock, err)
+		}
+		level.Own.Learn(level.Fourth.Stamp())
+	}
 }
 
 func FuzzReply(f *testing.F) {

@@ -6,10 +6,14 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"paddock/internal/base/fault"
 )
 
 // Uptime returns the time since the machine booted. Unlike Go's monotonic clock, it counts the time for which the machine was suspended.
-func Uptime() time.Duration {
+func Uptime() time.Duration { return fault.Elapsed(bootTime) }
+
+func bootTime() time.Duration {
 	var t unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &t); err != nil {
 		panic(err) // every Linux that Go runs on has this clock

@@ -15,6 +15,8 @@ import (
 	"time"
 )
 
+const planEvery = 20 * time.Millisecond
+
 var plan atomic.Pointer[Plan]
 
 // Set puts a plan in force in this process.
@@ -34,7 +36,8 @@ func init() {
 	}
 	load()
 	go func() {
-		for range time.Tick(20 * time.Millisecond) {
+		for range time.Tick(planEvery) {
+			timeFrozen()
 			load()
 		}
 	}()

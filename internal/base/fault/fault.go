@@ -53,6 +53,17 @@ const (
 	Timeouts     Rule = "timeouts"      // not a safeguard: with it off, a writer never doubts itself
 )
 
+// The rules of read leases, named as in docs/internals/protocol.md.
+const (
+	H1          Rule = "h1"           // a read lease runs out
+	H1Inherited Rule = "h1-inherited" // and is for one transaction
+	H2Own       Rule = "h2-own"       // the holder's own clock must be within it
+	H2Caller    Rule = "h2-caller"    // and so must the caller's
+	H3          Rule = "h3"           // it ends when the holder's replica closes, and before a cold head or a tombstone
+	H4          Rule = "h4"           // the writer lets a borrower's run out before it overtakes that
+	H5          Rule = "h5"           // and so does a takeover
+)
+
 // The rules of a tenant's life, named as in docs/internals/architecture.md.
 const (
 	J1Hold       Rule = "j1-hold"       // a drain holds the tenant's writes
@@ -91,4 +102,6 @@ type Plan struct {
 	FreeDisk   int64         `json:"free_disk"` // the bytes that a worker finds free, unless it is 0
 	ClockSkew  time.Duration `json:"clock_skew"`
 	Near       float64       `json:"near"` // the share of a proxy's requests that act as if a standby were in its zone
+
+	FreezesClock bool `json:"freezes_clock"` // the monotonic clocks of read leases and terms stand still while the process is paused
 }

@@ -30,3 +30,6 @@ func Wrote(*os.File, int64, int64, bool) {}
 
 // Now returns the wall clock, which a test may have moved.
 func Now() time.Time { return time.Now() }
+
+// Elapsed reads a monotonic clock. A test may have it stand still while the process is paused, as in a frozen virtual machine.
+func Elapsed(read func() time.Duration) time.Duration { return read() }

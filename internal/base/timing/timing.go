@@ -1,5 +1,5 @@
 // Package timing derives the times of a failover from the promise that a request waits at most ten seconds.
-// None of them keeps data safe: a wrong one costs only time.
+// None of them keeps data safe: a wrong one costs only time. But all workers of a cluster must agree on those of a read lease.
 package timing
 
 import "time"
@@ -51,6 +51,18 @@ const (
 	Locate = Silence / 2
 	// Deposed is how often SQL that waits for a live worker asks whether that is still the writer.
 	Deposed = 2 * Silence
+)
+
+// The times of a read lease (H1, H4). To lengthen one takes a new level.
+const (
+	// ReadLease is how long one lasts, from when it was asked for.
+	ReadLease = 300 * time.Millisecond
+	// ReadLeaseWait is how long it binds its grantor, whose clock may run a sixteenth faster than the holder's.
+	ReadLeaseWait = 320 * time.Millisecond
+	// ReadLeaseRenewal is the age at which its holder asks again.
+	ReadLeaseRenewal = ReadLease / 3
+
+	_ = uint64(ReadLeaseWait - ReadLease*17/16)
 )
 
 // Reruns counts a request's failed attempts whose SQL had run for long. That time was no wait, so the request

@@ -37,17 +37,18 @@ func (w *world) history(tenant string) *history {
 
 // An operation is a posting or a read. Its client sends it again until it has an answer.
 type operation struct {
-	client  int
-	history *history
-	posting uint64 // unique; 0 for a read
-	key     receipt.Key
-	known   int  // how many postings had been shown to anyone when it began
-	gone    bool // the tenant was known to be deleted by then
-	proxied bool
-	commits bool // it ends a transaction that has only read
-	began   time.Duration
-	tries   int
-	done    func()
+	client    int
+	history   *history
+	posting   uint64 // unique; 0 for a read
+	key       receipt.Key
+	known     int  // how many postings had been shown to anyone when it began
+	gone      bool // the tenant was known to be deleted by then
+	proxied   bool
+	commits   bool               // it ends a transaction that has only read
+	statement protocol.Statement // if it is one of a transaction in the write turn
+	began     time.Duration
+	tries     int
+	done      func()
 }
 
 func (w *world) startClient(client int) {

@@ -35,6 +35,7 @@ type weather struct {
 	Fickle                                       bool // and each worker is told otherwise now and then
 	LateReplies                                  bool // from storage, during which requests go straight to an open tenant, as in package tenant
 	Orderly                                      bool // tenants open, drain and leave as in package tenant, and operators ask them to
+	ReadLeases                                   bool // callers with clocks run transactions in the write turn
 	LargeRecords                                 bool // some records fill a message
 }
 
@@ -109,6 +110,9 @@ func (w *world) scheduleFaults() {
 	}
 	if w.LateReplies {
 		kinds = append(kinds, w.changeAnyLate, w.changeAnyLate)
+	}
+	if w.ReadLeases {
+		kinds = append(kinds, w.overtakeAny, w.overtakeAny, w.freezeCaller)
 	}
 	if w.Healthy {
 		kinds = []func(time.Duration){w.move}

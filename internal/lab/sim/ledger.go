@@ -111,11 +111,8 @@ func (l *ledger) serve(op *operation, sender string, offer lease.Offer, answer f
 		visit.Exit()
 		answer(postings, condition, err)
 	}
-	if op.history.hint(l.tenure.Head()); offer.Replica != 0 {
-		l.tenure.Entrust(offer, upTo, op.posting == 0, &condition, done)
-	} else {
-		l.tenure.Delegate(sender, upTo, op.posting == 0, &condition, done)
-	}
+	op.history.hint(l.tenure.Head())
+	l.tenure.Hold(protocol.Recipient{Worker: sender, Offer: offer, Statement: op.statement}, upTo, op.posting == 0, &condition, done)
 }
 
 // post returns the txid of the operation's posting, which it makes unless there is a receipt.

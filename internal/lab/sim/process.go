@@ -13,6 +13,7 @@ type process struct {
 	paused   bool
 	pausedAt time.Duration
 	backlog  []func()
+	uptimeClock
 	slowDisk bool
 
 	machine, otherMachine machine
@@ -69,8 +70,9 @@ func (p *process) resume() {
 		return
 	}
 	p.paused = false
-	if p.world.chance(0.5) {
+	if p.world.chance(0.5) || p.freezes {
 		p.epoch += p.world.now - p.pausedAt
+		p.frozenFor, p.freezes = p.frozenFor+p.world.now-p.pausedAt, false
 	}
 	for _, fn := range p.backlog {
 		p.after(p.world.upTo(5*time.Millisecond), fn)

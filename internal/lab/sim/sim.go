@@ -39,6 +39,7 @@ type Result struct {
 	LateReplies                   int                         // from storage, to heads that had taken effect
 	Left                          [lifecycle.Handover + 1]int // tenures that drained and left, by their reason
 	Transactions                  int                         // whose COMMIT the writer itself answered
+	Leased, Excused               int                         // statements that were answered with no confirmation; and late ones, with both clocks frozen
 	Digest                        uint64                      // of every message sent, to show that a run repeats
 }
 
@@ -57,6 +58,7 @@ type world struct {
 	workers   []*worker
 	entrances []*worker // those that clients try when they know no writer
 	stores    []*store
+	callers   []*caller
 	byName    map[string]*process
 	cut       map[[2]string]bool  // from, to
 	beatsOnly map[[2]string]bool  // the links that pass nothing but heartbeats
@@ -125,6 +127,9 @@ func (s scenario) run(seed uint64, trace io.Writer) (Result, error) {
 	}
 	for i := range w.StockClients {
 		w.startStockClient(100 + 2*i) // even, so with keys as a worker makes them
+	}
+	if w.ReadLeases {
+		w.startCallers()
 	}
 	w.script.faults(w)
 	w.poll()

@@ -72,7 +72,7 @@ func (k *worker) boot() {
 	found := k.disk.recover()
 	k.node = protocol.New(protocol.Config{
 		Name: k.name, Domain: k.domain, Directory: k.disk.id, Standbys: w.Standbys, LogLimit: w.LogLimit,
-		Reopens: w.Bucket, InTerm: k.inTerm, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+		Reopens: w.Bucket, InTerm: k.inTerm, Uptime: k.uptime, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}, protocol.Env{Network: k, Disk: &k.disk, Heads: heads{k}, Host: k, Health: k.health}, found, k.disk.end)
 	if !w.calm && w.chance(0.05) { // it loses power again, before its first fsync
 		k.crash()

@@ -8,12 +8,6 @@ import (
 	"paddock/internal/base/lease"
 )
 
-// A Recipient is whoever may finish an answer's wait. The zero value can do none of it.
-type Recipient struct {
-	Worker string      // that forwarded the request (C8)
-	Offer  lease.Offer // of a proxy
-}
-
 // Vouch tells a proxy whether this worker has a replica open as a standby (R3), once it has stored what the condition names (R5).
 // It calls verdict once, which must neither block nor call the replicator.
 func (r *Replicator) Vouch(c lease.Condition, verdict func(bool)) {
@@ -79,12 +73,8 @@ func newHold() *hold {
 		h.tenure.replicator.afterwards(&h.reply)
 	}
 	h.begin = func() {
-		t := h.tenure // h may be in use again once Delegate returns
-		if h.to.Offer.Replica != 0 {
-			t.core.Entrust(h.to.Offer, h.txid, h.confirm, &h.condition, settled)
-		} else {
-			t.core.Delegate(h.to.Worker, h.txid, h.confirm, &h.condition, settled)
-		}
+		t := h.tenure // h may be in use again once Hold returns
+		t.core.Hold(h.to, h.txid, h.confirm, &h.condition, settled)
 		t.replicator.armNudge()
 	}
 	return h

@@ -20,6 +20,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"paddock/internal/base/clock"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
@@ -43,6 +44,10 @@ type (
 	Status = protocol.Status
 	// Elsewhere is the error for a tenant that another worker writes.
 	Elsewhere = protocol.Elsewhere
+	// Recipient is whoever may finish an answer's wait.
+	Recipient = protocol.Recipient
+	// Statement is a request that a read lease may cover.
+	Statement = protocol.Statement
 	// Stall is why a tenant can't be taken over.
 	Stall = protocol.Stall
 	// Loss is the error for a tenant that waits, since to go on could lose commits.
@@ -159,7 +164,7 @@ func Start(cfg Config) (*Replicator, error) {
 	_, _ = crand.Read(seed[:]) // documented never to fail
 	r.node = protocol.New(protocol.Config{
 		Name: cfg.Node, Domain: cfg.Domain, Directory: cfg.Directory, Standbys: cmp.Or(cfg.Standbys, 2), LogLimit: cfg.LogBytes,
-		Reopens: cfg.Reopens, MaxReplicas: cfg.MaxReplicas, Carry: cfg.Carry, InTerm: cfg.InTerm,
+		Reopens: cfg.Reopens, MaxReplicas: cfg.MaxReplicas, Carry: cfg.Carry, InTerm: cfg.InTerm, Uptime: clock.Uptime,
 		Rand: rand.New(rand.NewChaCha8(seed)),
 	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}, Health: cfg.Peers.Health()}, found, protocol.Offset(r.log.End()))
 	r.node.GiveWayTo(func() pace.Outcome { return pace.Clients.Outcome(pace.Failover) })

@@ -19,22 +19,32 @@ type waiter struct {
 	condition *lease.Condition
 }
 
-// A finisher has offered to do the last part of an answer's wait. With the zero value, the writer does it all.
-type finisher struct {
-	worker string      // that forwarded the request (C8)
-	offer  lease.Offer // of a proxy (R3)
+// A Recipient is whoever has offered to do the last part of an answer's wait. With the zero value, the writer does it all.
+type Recipient struct {
+	Worker string      // that forwarded the request (C8)
+	Offer  lease.Offer // of a proxy (R3), which goes first
+	// Statement is set if a read lease may stand in for the confirmation, so that nobody waits for one (H2).
+	Statement Statement
+}
+
+// Hold is [Tenure.Await] for an answer that goes to a recipient. If a standby's word would do, done may be called
+// early, and *condition then says what the recipient must learn from that standby (C8, R4, R5).
+func (t *Tenure) Hold(to Recipient, txid lease.TXID, confirm bool, condition *lease.Condition, done func(error)) {
+	*condition = lease.Condition{}
+	leased := t.leased(to.Statement)
+	t.await(waiter{txid: txid, confirm: confirm && !leased, condition: condition, done: done}, to)
 }
 
 // Await calls done once txid is committed (C4), or the tenure has stopped. With confirm, it also
 // waits for proof, obtained after this call, that no later lease can have served (C5).
 func (t *Tenure) Await(txid lease.TXID, confirm bool, done func(error)) {
-	t.await(waiter{txid: txid, confirm: confirm, done: done}, finisher{})
+	t.await(waiter{txid: txid, confirm: confirm, done: done}, Recipient{})
 }
 
 // await decides whether the tenure may answer, and then how the answer is proved. Every answer comes this way, whoever finishes it.
-func (t *Tenure) await(w waiter, by finisher) {
+func (t *Tenure) await(w waiter, by Recipient) {
 	// Whoever follows a cold head or a tombstone fences nobody. So once one is sent, an open replica proves nothing (F3).
-	unprovable := t.closing && (by.offer.Replica == 0 || !fault.Off(fault.R4Closing))
+	unprovable := t.closing && (by.Offer.Replica == 0 || !fault.Off(fault.R4Closing))
 	switch {
 	case t.own == nil || w.confirm && unprovable:
 		w.done(ErrStopped)
@@ -43,10 +53,10 @@ func (t *Tenure) await(w waiter, by finisher) {
 		w.done(ErrBacklog)
 		return
 	}
-	if by.offer.Replica != 0 {
-		t.shareWithProxy(&w, by.offer)
+	if by.Offer.Replica != 0 {
+		t.shareWithProxy(&w, by.Offer)
 	} else {
-		t.shareWithStandby(&w, t.delegate(by.worker))
+		t.shareWithStandby(&w, t.delegate(by.Worker))
 	}
 	if fault.Off(fault.C4) {
 		w.txid = 0

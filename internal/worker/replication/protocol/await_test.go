@@ -33,9 +33,9 @@ func fateOfRead(writer *scripted, standby lease.Member, finisher string) string 
 	case "the writer":
 		t.Await(t.Last(), true, done)
 	case "a standby":
-		t.Delegate(standby.Node, t.Last(), true, &condition, done)
+		t.Hold(Recipient{Worker: standby.Node}, t.Last(), true, &condition, done)
 	default:
-		t.Entrust(lease.Offer{Replica: standby.Replica, Near: finisher == "a near proxy"}, t.Last(), true, &condition, done)
+		t.Hold(Recipient{Offer: lease.Offer{Replica: standby.Replica, Near: finisher == "a near proxy"}}, t.Last(), true, &condition, done)
 	}
 	switch writer.script.run(); {
 	case errors.Is(outcome, errPending):

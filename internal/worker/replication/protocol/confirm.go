@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
 
@@ -18,9 +19,10 @@ type confirmer struct {
 	asked       uint64 // the last round
 	roll, known uint64 // its roll, and how many of that one's closed replicas have been heard of
 	due         urgency
-	attached    bool          // a replica, since the last review
-	roundWaits  []roundWait   // by rising round
-	lateUntil   time.Duration // it has held up a read under a full head, and answered no round since
+	attached    bool              // a replica, since the last review
+	roundWaits  []roundWait       // by rising round
+	grants      []lease.ReplicaID // on which the next round asks for a read lease
+	lateUntil   time.Duration     // it has held up a read under a full head, and answered no round since
 }
 
 // An urgency says how soon a confirmer is to be asked.
@@ -37,12 +39,13 @@ type roundWait struct {
 	tenure      *Tenure
 	stream      *stream
 	read, round uint64
+	grants      bool // that very round asks for a read lease
 }
 
 // stands says whether the answer would still be of use.
 func (p roundWait) stands() bool {
 	t := p.tenure
-	return p.read > t.confirmed && t.own != nil && slices.Contains(t.standbys, p.stream)
+	return (p.read > t.confirmed || p.grants && p.read > t.reading.granted && p.read == t.reading.wanted) && t.own != nil && slices.Contains(t.standbys, p.stream)
 }
 
 func (n *Node) confirmer(name string) *confirmer {
@@ -78,10 +81,15 @@ func (t *Tenure) askStandbys() {
 		if c == nil { // only a cold head goes ahead without
 			continue
 		}
+		hurried := s == relied || !prompt
 		if s.pleaded < t.asked {
-			s.pleaded, c.roundWaits = t.asked, append(c.roundWaits, roundWait{t, s, t.asked, c.asked + 1})
+			grants := hurried && t.reading.wanted == t.asked // a spare's grant would only keep a takeover waiting longer
+			s.pleaded, c.roundWaits = t.asked, append(c.roundWaits, roundWait{t, s, t.asked, c.asked + 1, grants})
+			if grants {
+				c.grants = append(c.grants, s.replica)
+			}
 		}
-		if s == relied || !prompt {
+		if hurried {
 			t.node.want(c, atOnce)
 		} else {
 			s.unhurried = true
@@ -103,8 +111,8 @@ func (n *Node) want(c *confirmer, when urgency) {
 func (n *Node) Ask() {
 	for _, c := range n.asking {
 		c.asked++
-		n.send(c.name, Message{Kind: Confirm, Unhurried: c.due == withCompany, Round: c.asked, Asker: n.run, Roll: c.roll, Known: c.known})
-		c.due = notDue
+		n.send(c.name, Message{Kind: Confirm, Unhurried: c.due == withCompany, Round: c.asked, Asker: n.run, Roll: c.roll, Known: c.known, Grants: c.grants})
+		c.due, c.grants = notDue, c.grants[:0]
 	}
 	n.asking = n.asking[:0]
 }
@@ -127,20 +135,23 @@ func (n *Node) onConfirmed(from string, m *Message) {
 	answered := 0
 	for ; answered < len(c.roundWaits) && (c.roundWaits[answered].round <= m.Round || fault.Off(fault.R1Round)); answered++ {
 		if p := c.roundWaits[answered]; p.stands() {
-			p.settle(m.Roll)
+			p.settle(m)
 		}
 	}
 	c.roundWaits = slices.Delete(c.roundWaits, 0, answered)
 }
 
-// settle takes the roll that the awaited round was answered from.
-func (p roundWait) settle(roll uint64) {
+// settle takes the answer to the awaited round, or to a later one.
+func (p roundWait) settle(m *Message) {
 	t := p.tenure
-	if p.stream.roll != roll && !fault.Off(fault.R1Roll) {
+	if p.stream.roll != m.Roll && !fault.Off(fault.R1Roll) {
 		t.lose(p.stream)
 	}
 	if !p.stream.lost {
 		p.stream.confirmed, t.roused = p.read, false
+		if p.grants && p.round == m.Round { // or the question may have been lost
+			t.reading.granted = max(t.reading.granted, p.read)
+		}
 	}
 	if t.own != nil {
 		t.advance()

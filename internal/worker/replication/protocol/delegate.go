@@ -28,13 +28,6 @@ func (t *Tenure) delegate(name string) *stream {
 	return s
 }
 
-// Delegate is [Tenure.Await] for an answer that goes back to the worker that forwarded its request. If
-// that is a standby, done may be called early, and *condition then says what is left for it to do.
-func (t *Tenure) Delegate(to string, txid lease.TXID, confirm bool, condition *lease.Condition, done func(error)) {
-	*condition = lease.Condition{}
-	t.await(waiter{txid: txid, confirm: confirm, condition: condition, done: done}, finisher{worker: to})
-}
-
 // shareWithStandby leaves what it can of an admitted answer's wait to that standby, if there is one.
 func (t *Tenure) shareWithStandby(w *waiter, s *stream) {
 	if !w.confirm || t.trustsOneStandby() {

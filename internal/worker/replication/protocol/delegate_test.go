@@ -23,7 +23,7 @@ func (w *scripted) forward(standby *scripted, record string) *forwarded {
 			w.script.t.Fatal(err)
 		}
 	}
-	w.tenure.Delegate(standby.name, w.tenure.Last(), record == "", &f.condition, func(err error) {
+	w.tenure.Hold(Recipient{Worker: standby.name}, w.tenure.Last(), record == "", &f.condition, func(err error) {
 		f.left, f.shown = err, err
 		if f.condition.Lease != 0 {
 			f.shown = errPending

@@ -11,13 +11,6 @@ import (
 // A proxy that the cluster trusts asks a standby about its replica while it sends the request to the writer. The writer
 // then leaves C5 to it, and a read takes one round trip between zones in place of two.
 
-// Entrust is [Tenure.Await] for an answer that goes to a proxy. If the word of the replica that it offers would do,
-// done may be called early, and *condition then says what the proxy must hear from that replica (R4, R5).
-func (t *Tenure) Entrust(offer lease.Offer, txid lease.TXID, confirm bool, condition *lease.Condition, done func(error)) {
-	*condition = lease.Condition{}
-	t.await(waiter{txid: txid, confirm: confirm, condition: condition, done: done}, finisher{offer: offer})
-}
-
 // shareWithProxy leaves what it can of an admitted answer's wait to the proxy that made the offer.
 func (t *Tenure) shareWithProxy(w *waiter, offer lease.Offer) {
 	standby := t.holder(offer.Replica)

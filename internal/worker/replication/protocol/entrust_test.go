@@ -15,7 +15,7 @@ func TestASpareIsHurriedOnceAProxyWaitsForIt(t *testing.T) {
 	writer.hurried = nil
 	for _, member := range slices.Repeat(writer.tenure.Head().Members[1:], 2) {
 		var condition lease.Condition
-		writer.tenure.Entrust(lease.Offer{Replica: member.Replica, Near: true}, 1, true, &condition, func(error) {})
+		writer.tenure.Hold(Recipient{Offer: lease.Offer{Replica: member.Replica, Near: true}}, 1, true, &condition, func(error) {})
 		if condition.Stored.TXID != 1 {
 			t.Fatalf("the proxy must wait for %+v", condition)
 		}

@@ -24,9 +24,11 @@ func readEveryWay(writer, standby *scripted) (shown int) {
 	}
 	for _, read := range []func(){
 		func() { t.Await(t.Last(), true, done) },
-		func() { t.Delegate(standby.name, t.Last(), true, &condition, done) },
-		func() { t.Entrust(lease.Offer{Replica: replica}, t.Last(), true, &condition, done) },
-		func() { t.Entrust(lease.Offer{Replica: replica, Near: true}, t.Last(), true, &condition, done) },
+		func() { t.Hold(Recipient{Worker: standby.name}, t.Last(), true, &condition, done) },
+		func() { t.Hold(Recipient{Offer: lease.Offer{Replica: replica}}, t.Last(), true, &condition, done) },
+		func() {
+			t.Hold(Recipient{Offer: lease.Offer{Replica: replica, Near: true}}, t.Last(), true, &condition, done)
+		},
 	} {
 		read()
 		s.run()

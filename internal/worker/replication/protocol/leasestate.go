@@ -83,6 +83,9 @@ func (t *Tenure) install(own *replica, before []lease.Member) {
 	t.head.Version = lease.Version{Lease: own.lease}
 	t.head.Members = []lease.Member{{Node: t.node.cfg.Name, Directory: t.node.cfg.Directory, Replica: own.id}}
 	t.stage, t.standbys, t.invited = attaching, nil, nil
+	if !fault.Off(fault.H3) {
+		t.reading.End()
+	}
 	t.installedAt, t.regrouping, t.skippedLate, t.ordinary = t.node.now, false, false, t.ordinary && t.swapping
 	t.fullness, t.head.Full, t.head.Floor = fullness{bareAt: t.node.now}, false, 0
 	for _, m := range before {
@@ -223,10 +226,10 @@ func (t *Tenure) publish() {
 		t.publishMark()
 		return
 	}
+	if t.stage < proposed && !t.gather() || t.heldForReadLeases() {
+		return
+	}
 	if t.stage < proposed {
-		if !t.gather() {
-			return
-		}
 		t.stage = proposed
 		t.head.Members = slices.Concat(t.head.Members, t.standbyMembers())
 		for _, s := range t.standbys {

@@ -1,6 +1,10 @@
 package protocol
 
-import "paddock/internal/base/lease"
+import (
+	"time"
+
+	"paddock/internal/base/lease"
+)
 
 // A Kind says what a Message means, and which of its fields are set.
 type Kind byte
@@ -13,6 +17,7 @@ const (
 	// Append carries the Records that follow Base (C1). With none, it asks how far the standby is.
 	Append
 	// Confirm names no replica. It asks which of those of the writer's start Asker have closed, beyond the first Known on Roll (R1).
+	// It also asks for a read lease on each of the standby's replicas in Grants (H1).
 	Confirm
 	// Settled says that Tenant has a settled head with this Lease, Members and checkpoint Base.
 	// The members come without their directories.
@@ -41,7 +46,7 @@ const (
 	// Fence closes replica To, and asks for its log after the checkpoint Base (T2).
 	Fence Kind = iota + Check + 1
 	// FenceReply says that replica From's log ends at End. OK says that it is intact. If Base is later, damage has
-	// taken records up to there, or may have.
+	// taken records up to there, or may have. Its last read lease, for the replica Holder, binds it for Left longer (H5).
 	FenceReply
 	// Fetch asks replica To for the records that follow Base (T3).
 	Fetch
@@ -98,4 +103,9 @@ type Message struct {
 
 	Asker, Roll, Known uint64
 	Closed             []lease.ReplicaID
+
+	// These are set only from level 4.
+	Grants []lease.ReplicaID `leveltest:"zero"`
+	Holder lease.ReplicaID   `leveltest:"zero"`
+	Left   time.Duration     `leveltest:"zero"`
 }

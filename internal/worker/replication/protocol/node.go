@@ -25,6 +25,8 @@ type Config struct {
 	Rand         *rand.Rand        // mints replica ids, so it must differ at each start
 	// InTerm, if set, says whether the worker's term lasts at this very moment. Without one it answers and confirms nothing (A1).
 	InTerm func() bool
+	// Uptime reads the clock that times read leases. The last tick is too long ago for that.
+	Uptime func() time.Duration
 	// Carry, if set, returns a head's settings with whatever must not fall below those of a head that may have been seen.
 	Carry func(settings, seen []byte) []byte
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/readlease"
 )
 
 type replicaState byte
@@ -39,6 +40,7 @@ type replica struct {
 	owes    lease.TXID // the last that it had, if damage has taken any; perhaps unknownEnd
 	adoption
 	ahead *ahead
+	grant readlease.Grant // the last read lease that it gave
 
 	erased              bool // it was dropped
 	rewriting, fetching bool // its records are being read: to be written again, or for a takeover

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
@@ -25,6 +26,7 @@ type script struct {
 	queue   []action
 	starts  uint64
 	beats   bool   // heartbeats arrive
+	timed   bool   // the clocks of read leases move only when a test moves them
 	watch   func() // if set, called after every action
 }
 
@@ -49,6 +51,15 @@ type scripted struct {
 	tenure     *Tenure
 	endangered bool
 	refusal    error
+	upFor      time.Duration
+}
+
+// uptime outlasts any read lease between two readings, unless the script is timed.
+func (w *scripted) uptime() time.Duration {
+	if !w.script.timed {
+		w.upFor += time.Second
+	}
+	return w.upFor
 }
 
 func newScript(t testing.TB, names ...string) *script {
@@ -84,7 +95,7 @@ func (s *script) restartUnchecked(name string) {
 		}
 	}
 	s.starts++
-	w.Node = New(Config{Name: name, Domain: name, Directory: w.directory, Standbys: 2, LogLimit: 1 << 20, Rand: rand.New(rand.NewPCG(s.starts, 0))},
+	w.Node = New(Config{Name: name, Domain: name, Directory: w.directory, Standbys: 2, LogLimit: 1 << 20, Uptime: w.uptime, Rand: rand.New(rand.NewPCG(s.starts, 0))},
 		Env{w, w, scriptedHeads{w}, w, health.New(name, nil)}, found, Offset(len(w.entries)))
 	w.synced = len(w.entries)
 	w.Synced(Offset(w.synced))

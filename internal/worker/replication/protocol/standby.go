@@ -161,6 +161,9 @@ func (n *Node) fenceReply(m *Message) Message {
 	}
 	n.fence(r)
 	r.ahead = nil // this takeover isn't the one that it was read for
+	if left := r.grant.Left(n.cfg.Uptime()); left > 0 {
+		reply.Holder, reply.Left = r.grant.Holder, left
+	}
 	if r.holds(m.Base) {
 		reply.End = r.end()
 	}

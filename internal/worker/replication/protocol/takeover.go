@@ -7,6 +7,7 @@ import (
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/readlease"
 	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 )
@@ -34,6 +35,9 @@ type takeover struct {
 	renews    *replica     // the writer's own, if it takes over from itself
 	slow      bool         // to read that back took long, so a standby was asked to read its own
 
+	supersededAt time.Duration // the uptime at which it went on from T2
+	renewed      renewedGrant
+
 	readTook           time.Duration // for the head
 	resendAt, deadline time.Duration
 }
@@ -57,15 +61,20 @@ type answer struct {
 	unchecked                  bool // it is lost only until its worker has read its note
 	end                        lease.Pos
 	owes                       lease.TXID
+	grant                      readlease.Grant // by this worker's clock
 }
 
 // answerOf reads the answer that came under a member's name. Another directory can't vouch for the member.
-func answerOf(member lease.Member, m *Message) answer {
+func (k *takeover) answerOf(member lease.Member, m *Message) answer {
 	own := member.In(m.Directory)
-	return answer{
+	a := answer{
 		heard: true, intact: own && m.OK, lost: !own || m.Kind == NoReplica || m.Unchecked, unchecked: own && m.Unchecked,
 		own: own, whole: own && m.Whole, end: m.End, owes: m.Base.TXID,
 	}
+	if m.Left > 0 {
+		a.grant = readlease.Grant{Holder: m.Holder, Until: k.node.cfg.Uptime() + m.Left}
+	}
+	return a
 }
 
 func (k *takeover) claiming() bool { return k != nil && k.step == claiming }
@@ -160,6 +169,7 @@ func (t *Tenure) wrote(head lease.Head) bool {
 // log is the longest. No other lease has served in between, so the tenure carries on. Records that
 // weren't committed count as appended again under the new lease.
 func (k *takeover) renew(t *Tenure) {
+	k.keepGrant(t)
 	old := t.own
 	old.tenure = nil
 	k.node.fence(old)
@@ -196,7 +206,7 @@ func (k *takeover) sendFences() {
 		case k.answers[i].heard:
 		case member.Node == n.cfg.Name:
 			reply := n.fenceReply(&m)
-			k.answers[i] = answerOf(member, &reply)
+			k.answers[i] = k.answerOf(member, &reply)
 		case n.fleet.removed[member.Node]:
 			k.answers[i] = answer{heard: true, lost: true}
 		default:
@@ -208,11 +218,14 @@ func (k *takeover) sendFences() {
 
 func (k *takeover) hear(m *Message) {
 	switch {
-	case k.step == fencing && m.Kind != FetchReply:
+	case k.step == fencing && m.Kind != FetchReply, (k.step == fetching || k.step == installing) && m.Kind == FenceReply && k.answers != nil:
 		i := slices.IndexFunc(k.head.Members, func(member lease.Member) bool { return member.Replica == m.From })
 		if i >= 0 && !k.answers[i].heard {
-			k.answers[i] = answerOf(k.head.Members[i], m)
-			k.weighAnswers()
+			if k.answers[i] = k.answerOf(k.head.Members[i], m); k.step == fencing {
+				k.weighAnswers()
+			} else if t := k.tenant.tenure; t != nil && t.stage < proposed {
+				t.publish() // which may have waited for a read lease
+			}
 		}
 	case k.step == fetching && m.Kind == NoReplica && m.From == k.head.Members[k.source].Replica:
 		k.abandon() // most likely a later lease has freed it
@@ -258,7 +271,7 @@ func (k *takeover) weighAnswers() {
 
 // choose is T3: it takes the longest log, keeping what this worker already has of it.
 func (k *takeover) choose() {
-	k.tenant.loss = nil
+	k.tenant.loss, k.supersededAt = nil, k.node.cfg.Uptime()
 	var prior *replica
 	chosen := k.head.TXID
 	for i, a := range k.answers {

@@ -42,6 +42,7 @@ type Tenure struct {
 
 	asked, confirmed uint64 // the numbers of reads (C5)
 	roused           bool   // the spare has been called on since the last was confirmed
+	reading          holding
 	askingStorage    bool
 	doubted          bool // there is a sign that someone else has claimed the tenant
 }
@@ -104,7 +105,7 @@ func (t *Tenure) Append(txid lease.TXID, payload []byte) error { return t.Append
 // the packets and the fsyncs of the next.
 const Nobody = "(nobody)"
 
-// AppendFor is Append for a record whose answer will go to [Tenure.Delegate] with that worker's name.
+// AppendFor is Append for a record whose answer will go to [Tenure.Hold] with that worker's name.
 func (t *Tenure) AppendFor(worker string, txid lease.TXID, payload []byte) error {
 	switch {
 	case t.own == nil || t.closing:
