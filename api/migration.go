@@ -78,6 +78,10 @@ type Rollout struct {
 	FailedEverywhere string `json:"failed_everywhere,omitempty"`
 }
 
+// WhyUnconfirmed explains [MigrationStatus.Unconfirmed], and says what to do.
+const WhyUnconfirmed = "the cluster's migrations may have gone back with its storage, and may lack an amendment, a rollback or a pause. " +
+	"Repeat any that they lack, in each group, and then run `paddock migrate confirm`"
+
 // Sweep is the body of POST /v1/migrations/sweep.
 type Sweep struct {
 	PerS float64 `json:"per_s"` // cold tenants to wake and migrate each second; 0 stops the sweep
@@ -181,6 +185,8 @@ type MigrationStatus struct {
 	Next       string              `json:"next"`
 	// Unreadable names the tenants, of any group, whose heads storage refuses. They are in no migration's counts.
 	Unreadable []string `json:"unreadable,omitempty"`
+	// Unconfirmed says that no tenant takes a migration until POST /v1/migrations/confirm. See [WhyUnconfirmed].
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	Rollout
 }
 

@@ -123,6 +123,12 @@ groups:
         annotations:
           summary: "The continuous backup is {{ $value | humanizeDuration }} behind, or hasn't finished its first copy. `paddock status` says which part."
 
+      - alert: PaddockMigrationsUnconfirmed
+        expr: max(paddock_migrations_unconfirmed) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Storage may have gone back, so tenants that lack a migration refuse writes. See `paddock migrate confirm --help`.
+
       - alert: PaddockMigrationStuck
         expr: max(paddock_migrations_stuck) > 0
         for: 5m

@@ -116,6 +116,7 @@ func TestAContinuousBackupHasAllThatTheStatusSays(t *testing.T) {
 	cli().Prints("newest +6 ", "backup list", place)
 	s.must(s.StartAfresh(t.Context()))
 	s.AdminToken = cli().Prints("^paddock-admin-", "backup restore-cluster --keep-tokens", place)
+	s.confirmMigrations()
 	cli().Prints("Created copy", "backup restore --as copy", place, "open")
 	tokens["copy"] = s.token("copy", "")
 	keyed().is(http.StatusOK)

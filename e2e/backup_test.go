@@ -103,6 +103,7 @@ func testBackup(t *testing.T, place string) {
 	s.must(s.StartAfresh(t.Context()))
 	cli().Fails("another cluster", "backup run", place)
 	s.AdminToken = cli().Prints("^paddock-admin-", "backup restore-cluster --keep-tokens", place)
+	s.confirmMigrations()
 
 	keyed().is(http.StatusOK)
 	committed() // though its baton is the old cluster's

@@ -245,6 +245,7 @@ func expireAndBackUp(s site, place string) {
 func restoreGroups(s site, place string) {
 	s.terminal().Fails("no group", "backup restore", place, "people")
 	s.AdminToken = strings.TrimSpace(s.terminal().Prints("", "backup restore-cluster", place))
+	s.confirmMigrations()
 	cli := s.terminal()
 	cli.Prints("sql-time +4.321s", "group limits directory")
 	cli.Prints("It is a branch", "backup restore --as copy", place, "lasting")

@@ -134,6 +134,7 @@ func TestARestoredClusterAsksBeforeItKeepsAVersionThatWasUndoneByHand(t *testing
 	cli.With(good).Fails("such as acme", "migrate amend cents -")
 	cli.Prints("", "migrate roll-back cents --yes")
 	cli.With(good).Prints("", "migrate amend cents -")
+	cli.Prints("", "migrate confirm")
 	cli.Prints("", "migrate resume cents")
 	cli.Prints("", "migrate release-all cents")
 	s.sql(s.token("acme", ""), "SELECT x FROM t").gives("700")

@@ -44,6 +44,7 @@ func TestAMigrationThatStorageLostDoesNotPassForOtherSQLOfItsName(t *testing.T) 
 	s.soon("the tenant serves", func() bool { return s.sql(token, read).status == http.StatusOK })
 	s.sql(token, read).gives("7000") // from its log
 
+	cli.Prints("", "migrate confirm")
 	cli.With("UPDATE t SET x = x * 100").Prints("it took 2_cents before its group lost that", "migrate add - --name 2_cents")
 	s.sql(token, "INSERT INTO t VALUES (500)").refused(api.Conflict)
 	cli.Prints("", "migrate roll-back 2_cents --yes")

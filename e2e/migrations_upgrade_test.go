@@ -127,5 +127,6 @@ func TestNoCopyOfAHealthyTenantIsHeldOnceTheUpgradeIsFinished(t *testing.T) {
 	s.Kill()
 	restored := startSite(t, devcluster.Config{Coordinators: 1})
 	restored.AdminToken = restored.operator().Prints("", "backup restore-cluster "+place)
+	restored.confirmMigrations()
 	check(restored)
 }

@@ -33,6 +33,7 @@ func TestEveryReleaseTellsTheVersionsOfAMigrationApart(t *testing.T) {
 		if len(s.Role("store")) > 0 {
 			s.ok(s.StartAfresh(s.t.Context()))
 			s.AdminToken = s.terminal().Prints("^paddock-admin-", "backup restore-cluster", filepath.Join(s.Dir, backupDir))
+			s.confirmMigrations()
 			s.holdsBothVersions(facts)
 		}
 	})

@@ -73,6 +73,7 @@ func TestEveryReleaseKeepsItsGroupsFixesAndFeeds(t *testing.T) {
 
 		s.ok(s.StartAfresh(s.t.Context()))
 		s.AdminToken = s.terminal().Prints("^paddock-admin-", "backup restore-cluster --keep-tokens", filepath.Join(s.Dir, backupDir))
+		s.confirmMigrations()
 		querySite{s, s.clientOf(s.URLs()...)}.holdsFeatures(facts)
 	})
 }

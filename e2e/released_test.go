@@ -176,6 +176,7 @@ func (s site) opensWhole(facts releasedFacts) {
 	}
 	s.ok(s.Restart(t.Context()))
 	s.holds(facts)
+	s.confirmMigrations() // since no worker has kept its mark
 
 	for i, point := range facts.History {
 		name := fmt.Sprint("past-", i)
@@ -199,7 +200,8 @@ func (s site) opensWhole(facts releasedFacts) {
 	if facts.Kept != "" && len(s.Role("store")) > 0 { // a new cluster, whose id is not the release's, takes its backup and its tokens
 		s.ok(s.StartAfresh(t.Context()))
 		s.sql(facts.Tenants["cold"].Token, "SELECT 1").refused(api.Unauthorized)
-		s.terminal().Prints("^paddock-admin-", "backup restore-cluster --keep-tokens", filepath.Join(s.Dir, backupDir))
+		s.AdminToken = s.terminal().Prints("^paddock-admin-", "backup restore-cluster --keep-tokens", filepath.Join(s.Dir, backupDir))
+		s.confirmMigrations()
 		if cold := facts.Tenants["cold"]; s.content(cold.Token) != cold.Content {
 			t.Error("the restored cluster has other content")
 		}
@@ -231,9 +233,13 @@ func startReleased(t *testing.T, archive, endpoint string) (site, releasedFacts)
 	if err != nil {
 		t.Fatal(err)
 	}
+	marks, _ := filepath.Glob(filepath.Join(dir, "worker-*", "cluster", "mark"))
 	devtest.Terminal{T: t}.Prints("can now run at level 3", "upgrade offline", dir)
 	s := startSite(t, config)
 	s.AdminToken = facts.AdminToken
+	if len(marks) == 0 { // as up to release 0.2.0
+		s.confirmMigrations()
+	}
 	return s, facts
 }
 

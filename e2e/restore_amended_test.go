@@ -86,6 +86,7 @@ func restoreWithoutSomeRollbacks(t *testing.T, commands int, byHand bool) {
 		t.Fatal(complaint)
 	}
 	cli = s.restoreTerminal()
+	s.confirmMigrations()
 	for _, line := range mending[commands:] {
 		cli.Prints("", "migrate "+line)
 	}

@@ -46,7 +46,12 @@ func TestASweepOfMigrationsGoesOnAfterARestore(t *testing.T) {
 	s.admin("POST /v1/migrations", `{"has": "none", "name": "more", "sql": "ALTER TABLE t ADD w"}`).is(http.StatusCreated)
 	s.admin("POST /v1/migrations/sweep", `{"per_s": 0.1}`).is(http.StatusOK)
 	s.afterDisaster(place)
-	s.restoreSlowly(place, 3*time.Second)
+	s.restoreNoFiles(place)
+	s.confirmMigrations()
+	time.Sleep(3 * time.Second)
+	if complaint := s.restoreCluster(place); complaint != "" {
+		t.Fatal(complaint)
+	}
 	s.soon("the sweep has reached the last tenant", func() bool { return s.show(names[len(names)-1]).Migration == 1 })
 }
 
@@ -59,6 +64,8 @@ func TestASweepThatWaitsSaysWhy(t *testing.T) {
 	s.restoreTerminal().Prints("A sweep is waiting, since more is paused", "migrate sweep")
 	s.afterDisaster(place)
 	s.restoreNoFiles(place)
+	s.admin("GET /v1/migrations", "").has(`"sweep_waits":"the migrations are unconfirmed"`)
+	s.confirmMigrations()
 	s.restoreTerminal().Prints("A sweep is waiting, since more is paused", "migrate status")
 	s.restoreTerminal().Prints("", "migrate resume more")
 	if complaint := s.restoreCluster(place); complaint != "" {

@@ -150,5 +150,6 @@ func TestAClusterWithAsManyMigrationsAsItMayHaveIsRestored(t *testing.T) {
 	if complaint := s.restoreCluster(place); complaint != "" {
 		t.Fatal(complaint)
 	}
+	s.confirmMigrations()
 	s.sql(s.create("acme", `{"group": "e"}`), "SELECT length(v) FROM t").gives("500000")
 }

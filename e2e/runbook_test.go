@@ -203,6 +203,8 @@ func TestTheRunbookForAnOldCopyOfStorage(t *testing.T) {
 	killAll(stores)
 	d.must(copyDirs(stores, ".old", ""))
 	d.goOnWithTheCopy()
+	d.cli.Fails("paddock migrate confirm", "migrate add --has none", folder)
+	d.cli.Prints("", "migrate confirm")
 	d.cli.Prints("", "migrate add --has none", folder)
 	d.cli.Fails("lacks the latest of 2 tenants", "backup run", d.place)
 	d.cli.Prints("", "backup restore", d.place, "young")

@@ -35,7 +35,6 @@ var open = []bug{
 	{"libsql-exec-swaps-limit-and-offset", always, 1, 5},
 	{"libsql-sync-of-busy-tenant-never-ends", always, 1, 8},
 	{"libsql-writes-join-abandoned-transaction", always, 1, 10},
-	{"lost-amendment-holds-no-tenant", always, 1, 15},
 	{"old-dumps-rows-miss-migration", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"query-wakes-tenant-that-needs-mend", always, 1, 12},

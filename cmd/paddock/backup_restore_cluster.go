@@ -71,6 +71,9 @@ func reportServing(cmd *cobra.Command, r *backup.Restore, o backup.RestoreOption
 		except = ", except of those that the backup couldn't read: " + someOf(missed, len(missed))
 	}
 	cmd.PrintErrf("Tenants are served from now on. The backup has every commit that was acknowledged before %s%s.\n", r.Cut.Until.UTC().Format(time.RFC3339Nano), except)
+	if r.Migrations && !r.Repeated {
+		cmd.PrintErrln(unconfirmedNote)
+	}
 	if r.Rival != "" {
 		cmd.PrintErrf("Warning: the cluster %s was restored from this place before. If it has served anyone, its commits are not here, but in its own backups.\n", r.Rival)
 	} else if r.Fenced {

@@ -56,6 +56,9 @@ start a store on one of the former directories afterwards.`,
 			return err
 		}
 		return conn.print(cmd, accepted, func(w io.Writer) {
+			if (all || len(accepted.Stores) > 0) && mayHaveMigrations(cmd, c) {
+				defer fmt.Fprintln(w, unconfirmedNote)
+			}
 			if stores {
 				fmt.Fprintln(w, "Stores whose former directories were given up:", cmp.Or(strings.Join(accepted.Stores, ", "), "none, since no group was waiting"))
 				return

@@ -41,7 +41,7 @@ Each group of tenants has its own migrations. Without --group, a command is abou
 	cmd.PersistentFlags().StringVar(m.group, "group", "", "the `group` of tenants whose migrations are meant (default \"default\")")
 	_ = cmd.PersistentFlags().SetAnnotation("group", variable, []string{""}) // no variable sets it, since none would for a new tenant
 	return group(cmd, m.add(), m.suggest(), m.dryRun(), m.status(), m.sweep(), m.amend(), m.skip(), m.release(),
-		m.rollOut(), m.tenants(), m.rollBack(), m.releaseAll(), m.pause(),
+		m.rollOut(), m.tenants(), m.rollBack(), m.releaseAll(), m.pause(), m.confirm(),
 		m.signal("resume", "Go on with a paused migration"),
 		m.signal("retry", "Have the tenants on which a migration failed try again"))
 }
@@ -206,7 +206,8 @@ does without the migrations that it lacks now. It then takes writes, and no migr
 			return fmt.Errorf("%s is held again, before %s: %s", result.Tenant, result.Migration, printable(cmp.Or(result.Why, string(result.Held))))
 		}
 		if result.RefusesWrites {
-			return fmt.Errorf("%s is no longer held, but refuses writes until its next migration is resumed or rolled out to it", result.Tenant)
+			return fmt.Errorf("%s is no longer held, but refuses writes until its next migration is resumed, rolled out to it or confirmed: "+
+				"`paddock migrate status` says which", result.Tenant)
 		}
 		return m.printLine(cmd, result, "%s has taken its migrations.", result.Tenant)
 	})

@@ -32,7 +32,8 @@ func (m migrator) advise(text string) string {
 	if *m.group == "" {
 		return text
 	}
-	return strings.ReplaceAll(text, "paddock migrate ", "paddock migrate --group "+*m.group+" ")
+	const forAll = "paddock migrate confirm"
+	return strings.NewReplacer(forAll, forAll, "paddock migrate ", "paddock migrate --group "+*m.group+" ").Replace(text)
 }
 
 func (m migrator) print(cmd *cobra.Command, value any, human func(io.Writer)) error {

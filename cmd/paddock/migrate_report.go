@@ -56,6 +56,8 @@ func printMigrations(w io.Writer, s api.MigrationStatus) {
 		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%s\n", m.Name, m.Applied, m.Failed, s.Tenants-s.Unknown-m.Applied-m.Failed, m.Added.Local().Format(time.DateTime))
 	}
 	switch last := s.Migrations[len(s.Migrations)-1]; {
+	case s.Unconfirmed:
+		fmt.Fprintf(w, "\n%s\n", unconfirmedNote)
 	case s.SweepWaits != "":
 		fmt.Fprintf(w, "\nA sweep is waiting, since %s.\n", s.SweepWaits)
 	case s.SweepPerS > 0:
@@ -80,7 +82,9 @@ func printMigrations(w io.Writer, s api.MigrationStatus) {
 				m.RefusingWrites--
 			}
 		}
-		printRefusing(w, m)
+		if !s.Unconfirmed { // or else that comes first
+			printRefusing(w, m)
+		}
 	}
 }
 

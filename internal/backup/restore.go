@@ -58,6 +58,8 @@ type Restore struct {
 	Unheld error
 	// Repeated says that an earlier run began the restore.
 	Repeated bool
+	// Migrations says that the backup has some, which the operator must confirm.
+	Migrations bool
 	// Fenced says that this run has fenced the place.
 	Fenced bool
 	// Rival is the id of any other cluster whose restore had fenced the place.
@@ -100,6 +102,9 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 		return nil, fmt.Errorf("this cluster's restore needs snapshot %s, which can't be read from that place: %w", r.Cut.Snapshot, err)
 	}
 	r.Snapshot = view.snapshot
+	for _, plan := range view.plans() {
+		r.Migrations = r.Migrations || len(plan.Steps) > 0
+	}
 	if err := view.checkWithout(ctx, o.Without); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+
+	"paddock/internal/base/level"
 )
 
 const (
@@ -38,8 +40,24 @@ func (r *Record) NoteLoss(tenants ...string) {
 func (r *Record) AcceptLoss(tenants ...string) {
 	if r.NoteLoss(tenants...); len(tenants) == 0 {
 		r.GivenUp = r.PastEras
+		r.noteRewound()
 	}
 }
+
+// NoteOldCopy starts a new era for all tenants, in storage that may have lost changes of this record too.
+func (r *Record) NoteOldCopy() {
+	r.NoteLoss()
+	r.noteRewound()
+}
+
+func (r *Record) noteRewound() { r.Rewound = rand.Uint32() | 1 }
+
+// Unconfirmed says whether the record may have gone back since the operator last said that its migrations are current.
+// They may then lack an amendment, a rollback or a pause.
+func (r *Record) Unconfirmed() bool { return r.Rewound != r.Confirmed }
+
+// Confirm takes the operator's word that the migrations are current.
+func (r *Record) Confirm() { r.Confirmed = r.Rewound }
 
 // StoreLosses are those that groups of stores have accepted.
 type StoreLosses struct {
@@ -59,9 +77,13 @@ func (s StoreLosses) lacksAny(now StoreLosses) bool {
 	return false
 }
 
-// NoteStoreLosses starts a new era for all tenants, if any of the losses is new.
+// NoteStoreLosses starts a new era for all tenants, if any of the losses is new. The record itself lives in the first group.
+// Below level 4 a loss may be years old, since release 0.5.0 noted one only for replicas. The rise of the level notes those.
 func (r *Record) NoteStoreLosses(now StoreLosses) {
 	noted := &r.StoreLosses
+	if own, asked := now.ByGroup[0]; asked && own != noted.ByGroup[0] && r.Level.Level >= level.Fourth {
+		r.noteRewound()
+	}
 	if noted.Map = max(noted.Map, now.Map); noted.lacksAny(now) {
 		noted.ByGroup = maps.Collect(maps.All(noted.ByGroup))
 		maps.Copy(noted.ByGroup, now.ByGroup)

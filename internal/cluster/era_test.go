@@ -3,6 +3,9 @@ package cluster
 import (
 	"strconv"
 	"testing"
+
+	"paddock/internal/base/clusterid"
+	"paddock/internal/base/level"
 )
 
 func TestAnEraEndsWithItsTenantsLossAndNeverReturns(t *testing.T) {
@@ -37,6 +40,35 @@ func TestEachLossOfStoresEndsOneEra(t *testing.T) {
 		before := r.Era("acme")
 		if r.NoteStoreLosses(c.now); (r.Era("acme") != before) != c.ends || !r.StoreLosses.Covers(c.now) {
 			t.Errorf("step %d went from era %q to %q, and noted %v", i, before, r.Era("acme"), r.StoreLosses)
+		}
+	}
+}
+
+func TestOnlyALossThatMayReachTheRecordNeedsAConfirmation(t *testing.T) {
+	lossOf := func(group int) StoreLosses { return StoreLosses{ByGroup: map[int]uint64{group: 7}} }
+	for name, c := range map[string]struct {
+		event func(*Record)
+		needs bool
+	}{
+		"all tenants":    {func(r *Record) { r.AcceptLoss() }, true},
+		"a restore":      {func(r *Record) { r.Inherit(r.Portable(), clusterid.ID{}) }, true},
+		"first stores":   {func(r *Record) { r.NoteStoreLosses(lossOf(0)) }, true},
+		"later stores":   {func(r *Record) { r.NoteStoreLosses(lossOf(1)) }, false},
+		"many tenants":   {func(r *Record) { r.AcceptLoss(make([]string, 2*maxLosses)...) }, false},
+		"removed worker": {func(r *Record) { r.NoteLoss() }, false},
+		"stores, before the upgrade": {func(r *Record) {
+			r.Level = level.Third.Stamp()
+			r.NoteStoreLosses(lossOf(0))
+			r.Level = level.Fourth.Stamp()
+			r.NoteStoreLosses(lossOf(0))
+		}, false},
+	} {
+		r := &Record{Level: level.Fourth.Stamp()}
+		if c.event(r); r.Unconfirmed() != c.needs {
+			t.Errorf("%s: unconfirmed is %v", name, r.Unconfirmed())
+		}
+		if r.Confirm(); r.Unconfirmed() {
+			t.Errorf("%s: it can't be confirmed", name)
 		}
 	}
 }

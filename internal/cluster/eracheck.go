@@ -16,8 +16,8 @@ import (
 // amnesiaPolls is how often an amnesiac asks its neighbours.
 const amnesiaPolls = 2 * time.Second
 
-// An EraCheck keeps a worker from serving embedded replicas in an era within which storage may have gone back, since they could
-// have commits that it lacks. Only an amnesiac ([oldcopy.Guard.Amnesiac]) has that doubt. It ends once another worker's mark has vouched
+// An EraCheck keeps a worker from relying on an era within which storage may have gone back. Embedded replicas could have commits
+// that it lacks, and its migrations could lack an amendment. Only an amnesiac ([oldcopy.Guard.Amnesiac]) has that doubt. It ends once another worker's mark has vouched
 // for storage, or an era has begun. If all are amnesiacs, as when the operator goes on with a copy, an era must begin.
 type EraCheck struct {
 	binding *Binding
@@ -28,9 +28,13 @@ type EraCheck struct {
 	making   singleflight.Group
 }
 
-// CheckEras has an amnesiac look out for a worker that is none.
+// CheckEras has an amnesiac look out for a worker that is none. It comes before the worker serves, since a cluster that has
+// been used can no longer be known as new.
 func (b *Binding) CheckEras(r *Records) *EraCheck {
 	c := &EraCheck{binding: b, records: r, enrolled: make(chan struct{})}
+	if b.Amnesiac() && c.newCluster(r.Current()) {
+		b.EndAmnesia()
+	}
 	if b.Amnesiac() {
 		b.node.tasks.Go(c.seek)
 	} else {
@@ -47,7 +51,7 @@ func (c *EraCheck) seek() {
 		return
 	}
 	c.first = c.records.Current()
-	if c.newCluster() {
+	if c.newCluster(c.first) { // storage may not have answered the first time
 		c.binding.EndAmnesia()
 	}
 	close(c.enrolled)
@@ -57,18 +61,20 @@ func (c *EraCheck) seek() {
 	}
 }
 
-// newCluster says whether there has surely been no tenant to lose. The record of an earlier release is blank even if there has.
-func (c *EraCheck) newCluster() bool {
+// newCluster says whether there has surely been no tenant or migration to lose. The record of an earlier release is blank even if there has.
+func (c *EraCheck) newCluster(r *Record) bool {
 	n := c.binding.node
-	if !c.first.Blank() || n.hadLog {
+	if !r.Blank() || len(r.Migrations) > 0 || len(r.Groups) > 0 || n.hadLog {
 		return false
 	}
-	used, err := storage.EverUsed(n.ctx, c.records.storage)
+	ctx, cancel := context.WithTimeout(n.ctx, readTimeout)
+	defer cancel()
+	used, err := storage.EverUsed(ctx, c.records.storage)
 	return err == nil && !used
 }
 
-// newEra says whether one has begun for all tenants since this start enrolled.
-func (c *EraCheck) newEra(r *Record) bool { return r.Losses[""] != c.first.Losses[""] }
+// newEra says whether one has begun for all tenants, and for the record itself, since this start enrolled.
+func (c *EraCheck) newEra(r *Record) bool { return r.Rewound != c.first.Rewound }
 
 // poll ends the amnesia if one of those workers or the record allows that. It returns how many have said that they are amnesiacs.
 func (c *EraCheck) poll(workers []string) (amnesiacs int, _ error) {
@@ -117,16 +123,17 @@ func (c *EraCheck) askAll() error {
 	}
 	if 2*amnesiacs < len(others) {
 		return fmt.Errorf("the workers that run can't tell whether storage has gone back to a copy, and %d others don't answer: "+
-			"start one of those, or run `paddock accept-loss --all`, after which every replica must start afresh", len(others)-amnesiacs)
+			"start one of those, or run `paddock accept-loss --all`, after which every replica must start afresh, and the migrations must be confirmed", len(others)-amnesiacs)
 	}
 	_, err = c.records.Update(ctx, func(r *Record) error {
 		if !c.newEra(r) {
-			r.NoteLoss()
+			r.NoteOldCopy()
 		}
 		return nil
 	})
 	if err == nil {
-		n.config.Logger.Warn("libSQL's embedded replicas must start afresh, since no worker can tell this storage from an old copy")
+		n.config.Logger.Warn("no worker can tell this storage from an old copy, so libSQL's embedded replicas must start afresh, " +
+			"and tenants take no migration until `paddock migrate confirm`")
 		c.binding.EndAmnesia()
 	}
 	return err

@@ -71,7 +71,7 @@ func TestAnAmnesiacThatIsAloneNeitherServesReplicasNorEndsTheirEra(t *testing.T)
 		if err := a.Ensure(t.Context()); err == nil || !strings.Contains(err.Error(), "accept-loss --all") || len(r.Current().Losses) > 0 {
 			t.Errorf("got %v, and the losses %v", err, r.Current().Losses)
 		}
-		change(t, r, func(r *Record) { r.NoteLoss() })
+		change(t, r, func(r *Record) { r.AcceptLoss() })
 		must(t, a.Ensure(t.Context()))
 	})
 }

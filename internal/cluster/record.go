@@ -64,6 +64,10 @@ type Record struct {
 	GivenUp  []string `json:"given_up,omitempty"`
 	// StoreLosses have all ended an era.
 	StoreLosses StoreLosses `json:"store_losses,omitzero"`
+	// Rewound is a random mark of the last time that this record may have gone back, and Confirmed is the mark at which
+	// the operator last said that its migrations are current. See [Record.Unconfirmed].
+	Rewound   uint32 `json:"rewound,omitempty"`
+	Confirmed uint32 `json:"confirmed,omitempty"`
 
 	later map[string]json.RawMessage // the fields of a later release, which this one passes on
 }
@@ -124,7 +128,7 @@ func (r *Record) Adopt(from Record) {
 	from.Version, from.Level, from.Removed, from.Draining = r.Version, r.Level, r.Removed, r.Draining
 	from.Backup, from.Restoring, from.Restored, from.Restore, from.Used = r.Backup, r.Restoring, r.Restored, r.Restore, r.Used
 	from.Series, from.PastEras, from.GivenUp, from.Ended = r.Series, r.PastEras, r.GivenUp, r.Ended
-	from.StoreLosses = r.StoreLosses
+	from.StoreLosses, from.Rewound, from.Confirmed = r.StoreLosses, r.Rewound, r.Confirmed
 	*r = from
 }
 

@@ -43,6 +43,7 @@ func (r *Record) Young(id clusterid.ID) bool {
 // Inherit is [Record.Adopt] for the backup of the cluster origin, whose past it notes too.
 func (r *Record) Inherit(saved Record, origin clusterid.ID) {
 	r.Adopt(saved)
+	r.noteRewound()
 	if r.Past = oldPast; saved.Young(origin) {
 		r.Past = youngPast
 	}

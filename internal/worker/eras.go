@@ -3,19 +3,23 @@ package worker
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/singleflight"
 
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/base/timing"
 	"paddock/internal/cluster"
+	"paddock/internal/storage"
 )
 
-// eras tells apart the histories that a tenant has had, for embedded replicas. See [cluster.Record.Era].
+// eras tells apart the histories that a tenant has had, for embedded replicas and migrations. See [cluster.Record.Era].
 //
-// Stores can accept a loss with no worker's help. So they are asked, once for each head that a replica is served from.
+// Stores can accept a loss with no worker's help. So they are asked, once for each head that a replica is served from,
+// and once for each plan from which a tenant takes a migration.
 type eras struct {
 	*worker
 	check   *cluster.EraCheck
@@ -41,15 +45,42 @@ func (e *eras) of(ctx context.Context, tenant string, head lease.Head) (string, 
 	return fmt.Sprint(e.Node.Cluster.Number) + e.records.Current().Era(tenant), nil
 }
 
-// noteLossesOfStores asks every group once slots have moved, since the tenant may have come from any.
-func (e *eras) noteLossesOfStores(ctx context.Context, tenant string) (err error) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Hold) // others may share the change
-	defer cancel()
-	noted, now := e.records.Current().StoreLosses, cluster.StoreLosses{Map: e.stores.MapVersion()}
-	if now.ByGroup, err = e.stores.Losses(ctx, tenant, now.Map > noted.Map); err != nil || noted.Covers(now) {
+// checkRecord returns once [cluster.Record.Unconfirmed] holds if the record of before the call may have gone back.
+// Its subscribers have been told by then.
+func (e *eras) checkRecord(ctx context.Context) error {
+	if err := e.check.Ensure(ctx); err != nil {
 		return err
 	}
-	_, err, _ = e.noting.Do(fmt.Sprint(now), func() (any, error) {
+	if e.stores != nil {
+		losses, err := e.stores.Losses(ctx, storage.RecordName, false) // its slot never moves
+		if err == nil {
+			err = e.note(ctx, cluster.StoreLosses{ByGroup: losses})
+		}
+		if err != nil {
+			return fmt.Errorf("ask the stores for their losses: %w", err)
+		}
+	}
+	return e.records.CatchUp(ctx, time.Time{})
+}
+
+// noteLossesOfStores asks every group once slots have moved, since the tenant may have come from any.
+func (e *eras) noteLossesOfStores(ctx context.Context, tenant string) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Hold)
+	defer cancel()
+	noted, now := e.records.Current().StoreLosses, cluster.StoreLosses{Map: e.stores.MapVersion()}
+	if now.ByGroup, err = e.stores.Losses(ctx, tenant, now.Map > noted.Map); err != nil {
+		return err
+	}
+	return e.note(ctx, now)
+}
+
+func (e *eras) note(ctx context.Context, now cluster.StoreLosses) error {
+	if e.records.Current().StoreLosses.Covers(now) {
+		return nil
+	}
+	_, err := parallel.Share(ctx, &e.noting, fmt.Sprint(now), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Hold) // others may share the change
+		defer cancel()
 		return e.records.Update(ctx, func(r *cluster.Record) error { r.NoteStoreLosses(now); return nil })
 	})
 	return err

@@ -22,7 +22,7 @@ func (w *worker) newFeeds() *feed.Feeds {
 	}
 	return feed.New(feed.Config{
 		History: history, Notices: w.startNotices(heads), Engine: w.engine, Cores: w.budget.cores, Metrics: w.Node.Metrics,
-		Era:    w.newEras().of,
+		Era:    w.eras.of,
 		Memory: w.pool("feeds", "worker's memory for change feeds", w.budget.heap/4),
 	})
 }

@@ -22,8 +22,13 @@ func (c hostCluster) Retention() time.Duration         { return admin.Retention(
 func (c hostCluster) Reread(ctx context.Context) error { return c.records.Reread(ctx) }
 func (c hostCluster) StorageSilence() time.Duration    { return c.node.StorageSilence() }
 
-// hostPlans implements tenant.Plans. It needs only the records, since a tenant may open before the rest of the worker has started.
-type hostPlans struct{ records *cluster.Records }
+// hostPlans implements tenant.Plans. It needs only what the worker has once it has joined, since a tenant may open before the rest has started.
+type hostPlans struct {
+	records *cluster.Records
+	eras    *eras
+}
+
+func (p hostPlans) Check(ctx context.Context) error { return p.eras.checkRecord(ctx) }
 
 func (p hostPlans) Planned() <-chan struct{} { return p.records.Enrolled() }
 

@@ -66,6 +66,7 @@ type worker struct {
 	binding   *cluster.Binding
 	isolation *isolation.Watch
 	records   *cluster.Records
+	eras      *eras
 	clock     *clock.Clock
 	tokens    *token.Authority
 	outbox    *outbox.Outbox
@@ -157,6 +158,7 @@ func (w *worker) join(ctx context.Context) (err error) {
 	if w.records, err = w.node.OpenRecord(ctx, w.isolation.Storage()); err != nil {
 		return err
 	}
+	w.eras = w.newEras()
 	w.restorer = w.newRestorer(w.isolation.Storage())
 	w.outbox = outbox.New(w.budget.heap / heapPerOutboxByte)
 	w.storage = w.outbox.Watch(w.ledger.Watch(w.restorer))
@@ -199,7 +201,7 @@ func (w *worker) openData(context.Context) (err error) {
 func (w *worker) startTenants(ctx context.Context) (err error) {
 	w.host = tenant.New(tenant.Config{
 		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Converter: w.converter, Clock: w.clock,
-		Cluster: hostCluster{w.records, w.node}, Tokens: w.tokens, Plans: hostPlans{w.records}, Clients: w.records,
+		Cluster: hostCluster{w.records, w.node}, Tokens: w.tokens, Plans: hostPlans{w.records, w.eras}, Clients: w.records,
 		ReceiptMemory: w.budget.receipts, TempDir: w.tempDir(), Crowded: w.budget.crowded, Note: w.ledger.Note, Outbox: w.outbox,
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 			return w.router.Ask(ctx, node, req)
@@ -233,9 +235,9 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 
 	w.migrations = migrate.New(migrate.Config{
 		Local: w.host, Peers: w.node.Peers(), Records: w.records, View: w.node.View, Storage: w.storage,
-		Router: w.router, Sweeper: w.elected(".migrations"), Clock: w.clock, Logger: w.Node.Logger,
+		Router: w.router, Sweeper: w.elected(".migrations"), CheckRecord: w.eras.checkRecord, Clock: w.clock, Logger: w.Node.Logger,
 	})
-	w.Node.Metrics.MustRegister(w.migrations.Collector())
+	w.Node.Metrics.MustRegister(w.migrations.Collectors()...)
 	w.router.Listen() // only now, so that no tenant is served without its migrations
 	return nil
 }

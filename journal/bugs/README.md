@@ -10,7 +10,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 9 | 5 |
 | [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
-| [migrations](#migrations) | 73 | 22 | 0 | 19 | 10 | 7 | 2 |
+| [migrations](#migrations) | 73 | 22 | 0 | 19 | 10 | 7 | 1 |
 | [imports](#imports) | 8 | 10 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 14 | 18 | 14 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 31 | 2 | 22 | 14 | 10 | 0 |
@@ -285,7 +285,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A migration ran twice if another tool ran it after a `--has`](has-speaks-for-tools-later-run.md) |
 | loss | [An import of an export skipped migrations on the word of a tool that its tenant no longer believed](import-believes-overruled-tool.md) |
 | loss | [An import silently overruled `--has`](import-overrules-has-and-skips-migration.md) |
-| loss, **open** | [An old copy of storage loses an amendment, and no tenant is held](lost-amendment-holds-no-tenant.md) |
+| loss | [An old copy of storage loses an amendment, and no tenant is held](lost-amendment-holds-no-tenant.md) |
 | loss | [A tenant passed for having a migration, though it had taken other SQL of that name](lost-migration-passes-for-other-sql.md) |
 | loss | [A migration deleted children that its own tool would have kept](migration-cascades-unasked.md) |
 | loss | [A comment's line end changed quoted text](mixed-line-ends-alter-text.md) |

@@ -1,12 +1,8 @@
 # An old copy of storage loses an amendment, and no tenant is held
 
-Status: open
+Status: fixed
 Area: migrations
 Severity: loss
-
-- Symptom: Some tenants take a migration's replaced SQL, and others keep the amended SQL, with no hold
-- Trigger: You put storage back to a copy, or restore the cluster from a backup, from between that migration and its amendment
-- Remedy: Amend it again before you resume it or let clients in, and roll it back first if tenants have taken the replaced SQL
 
 **Found by** a developer (a model), by reading. Another showed it.
 
@@ -24,15 +20,26 @@ A fix must stop the migration itself.
 
 **Pausing every migration when the loss is accepted comes too late.** It was judged by the runs below and by reading, and wasn't built.
 
-- Workers serve the copy as soon as they start without their marks, which is a step before `accept-loss --all`. In a run whose copy had `2_cents` unpaused, a new tenant took the replaced SQL, had 7,000 and took a write, and nobody had run `accept-loss`. The open case never runs that command either.
+- Workers serve the copy as soon as they start without their marks, which is a step before `accept-loss --all`. In a run whose copy had `2_cents` unpaused, a new tenant took the replaced SQL, had 7,000 and took a write, and nobody had run `accept-loss`. The case never runs that command either.
 - By reading, `accept-loss --stores` lets the stores go on first, and changes the record afterwards. A store's `--accept-loss` involves no command on a worker, which learns of the loss later. Each leaves the same gap.
-- `resume` declares nothing about the SQL. The open case resumes a migration that was paused anyway, so it would still show. Nor may any `add` count, since a routine deployment from an old checkout would release the migration. That needs a declaration of its own.
+- `resume` declares nothing about the SQL. The case resumes a migration that was paused anyway, so it would still show. Nor may any `add` count, since a routine deployment from an old checkout would release the migration. That needs a declaration of its own.
 - Pausing does refuse writes where it should. In a run, a tenant that was created while `2_cents` was paused had its write refused, with the command to run.
 
-**What to try next.** Check before a tenant takes a migration, as `EraCheck.Ensure` does before an embedded replica is served. It already waits for another worker's mark to vouch for storage, and otherwise begins an era. A plan would store the era in which it was last declared current, and give no tenant a migration in another one.
-That must cover the sweep, new tenants and templates, and the stores' losses. It also needs a mark other than `Losses[""]`, which changes as well once more than 256 single tenants have had a loss accepted. None of this has been built.
+**`restore-cluster` had it too.** The plan went back to the backup's. A restored tenant and a new one both had 7,000, and the restore's output said nothing of migrations.
 
-**`restore-cluster` isn't covered.** The plan goes back to the backup's. In a run, `2_cents` was paused, backed up, and then amended. After the restore and `resume`, a restored tenant and a new one both had 7,000, and the restore's output said nothing of migrations.
-There the tenants agree with each other, since the backup has none that took the amendment. `add` refused the corrected file, so adding each group's folder again warns of it here too, but [the steps of a restore](../../docs/operating/region.md) don't ask for that.
+**Fix.** The cluster record has a random mark of the last time that it may have gone back, and the mark that the operator last confirmed. While they differ, `Plan.Next` gives no step, and a tenant that would have one is behind.
+That one place covers requests, the sweep, new tenants and templates. A restore and `accept-loss --all` draw the mark as they change the record. Amnesiacs and stores can't, so a writer runs `EraCheck.Ensure`, and asks the first group of stores for its losses, once for each plan before any tenant takes a step of it.
+`paddock migrate confirm` ends the wait. `amend` no longer counts a tenant that has the new SQL already, since it would have pushed the operator to `--keep`, which spares the wrong version too.
 
-**What warns of it.** [The recovery](../../docs/operating/recovery.md#an-old-copy-of-storage) has you add each group's folder again, and `add` refuses a file whose SQL isn't the plan's.
+| Not chosen | Why |
+|---|---|
+| The era in each plan, with a confirmation for each group | The copy may lack a whole group, and every group made later would need confirming for ever. Release 0.5.0 also drops a plan's unknown fields, and keeps the record's |
+| Let `add` and `resume` through, and hold only the tenants | A routine deployment would then stop the writes of every open tenant. They are refused instead, and store nothing |
+| Refuse all writes until the confirmation | It would also cover a migration that the copy lacks altogether, but `accept-loss --all` for two lost disks would stop a whole fleet. The guarantees state that case instead |
+| Count every loss that the stores report | Release 0.5.0 noted them only for replicas, so an upgrade would have found old ones, and needed an operator. They count from level 4, and `upgrade finish` notes the earlier ones |
+
+**Cost.** One call to the first group's stores, for each worker and revision of a plan. Replacing every worker's disk while all are stopped now needs a confirmation, since that looks just like an old copy.
+
+**What it can't see.** A copy that [passes the workers' check](copy-passes-while-its-last-writer-is-off.md), until `accept-loss --all`. A store's `--accept-loss` at level 3, and anything on a worker of 0.5.0.
+
+**Tests.** Those of `e2e/migrations_confirm_test.go`, `TestATenantThatAwaitedAConfirmationWritesOnlyOnceItHasCaughtUp` and `TestOnlyALossThatMayReachTheRecordNeedsAConfirmation`.

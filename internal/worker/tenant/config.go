@@ -77,6 +77,8 @@ type Plans interface {
 	Planned() <-chan struct{}
 	// Replan returns once the plans in force have every change from before the given moment.
 	Replan(context.Context, time.Time) error
+	// Check returns once the plans in force are [migrate.Plan.Unconfirmed] if those of before the call may have gone back.
+	Check(context.Context) error
 	// Revive makes a tenant's group again if it was deleted while the tenant was being made.
 	Revive(ctx context.Context, group string) error
 	// Promised returns the plan that operators may by now have been told is in force everywhere.

@@ -61,6 +61,8 @@ func (s stub) Replan(ctx context.Context, since time.Time) error {
 	return s.replan(ctx, since)
 }
 
+func (stub) Check(context.Context) error { return nil }
+
 func (stub) Promised(context.Context, string) (*migrate.Plan, error) {
 	return nil, errors.New("there is no cluster record")
 }

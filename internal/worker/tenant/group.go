@@ -1,11 +1,16 @@
 package tenant
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/worker/tenant/migrate"
 	"paddock/internal/worker/tenant/settings"
 )
@@ -13,6 +18,8 @@ import (
 // A group is what this worker's tenants of one group share.
 type group struct {
 	plan         atomic.Pointer[migrate.Plan]
+	checked      atomic.Pointer[migrate.Plan] // the only one from which a tenant may take a step; see [Host.checkPlan]
+	checking     singleflight.Group
 	handingOver  moment      // until when a tenant that left before its migration may be between writers
 	stuckDeleted atomic.Bool // see [Host.DeletedStuck]
 }
@@ -40,7 +47,7 @@ func (h *Host) followers(group string) []*tenant {
 func (h *Host) SetPlan(plan *migrate.Plan) {
 	g := h.group(plan.Group)
 	old := g.plan.Load()
-	for plan.Revision > old.Revision && !g.plan.CompareAndSwap(old, plan) {
+	for plan.Supersedes(old) && !g.plan.CompareAndSwap(old, plan) {
 		old = g.plan.Load()
 	}
 	if plan.Limits == old.Limits {
@@ -51,6 +58,20 @@ func (h *Host) SetPlan(plan *migrate.Plan) {
 			t.renewLimits()
 		}
 	}
+}
+
+// checkPlan lets tenants take steps from a plan. If storage may have gone back, an unconfirmed one has superseded it first.
+func (h *Host) checkPlan(ctx context.Context, g *group, plan *migrate.Plan) error {
+	_, err := parallel.Share(ctx, &g.checking, fmt.Sprintf("%p", plan), func() (any, error) {
+		ctx, cancel := context.WithTimeout(h.ctx, checkWait)
+		defer cancel()
+		if err := h.cfg.Plans.Check(ctx); err != nil {
+			return nil, fmt.Errorf("%w: %v", errUnchecked, err) //nolint:errorlint // it says nothing about the tenant's own storage
+		}
+		g.checked.Store(plan)
+		return nil, nil
+	})
+	return err
 }
 
 // Membership implements [migrate.Local].

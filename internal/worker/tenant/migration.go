@@ -33,10 +33,13 @@ const (
 	// planAge is how old a plan a tenure may begin with. It is below the 10 s for which `migrate add` waits for a
 	// silent worker: whatever that worker opens earlier, the command finds open.
 	planAge = 9 * time.Second
+	// checkWait bounds one check of a plan, which many tenants may share.
+	checkWait = 9 * time.Second
 )
 
 var (
 	errNoPlan     = errors.New("the tenant's writer hasn't read the cluster's migrations from storage since it started")
+	errUnchecked  = errors.New("the tenant's writer has yet to make sure that the migrations aren't from an old copy of storage")
 	errCatchingUp = errors.New("the tenant takes no write until it has taken its migrations")
 )
 
@@ -242,6 +245,9 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 		if err := t.serveMeanwhile(ctx, queryOf(s), at); err != nil {
 			return err
 		}
+		if t.group.checked.Load() != plan {
+			return errUnchecked
+		}
 		exec := s.ExecLeniently
 		if plan.Steps[at.Level].Strict {
 			exec = s.Exec
@@ -265,6 +271,9 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 		}
 		return txid, nil
 	})
+	if errors.Is(err, errUnchecked) { // which takes storage, so not in the write turn
+		return false, t.host.checkPlan(ctx, t.group, plan)
+	}
 	err = ownFailure(err, lastTry)
 	failure, failed := errors.AsType[*sqlcall.Error](err)
 	switch {

@@ -74,9 +74,16 @@ func (f *Fleet) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss) 
 	}
 }
 
-// noteLoss has the embedded replicas of all tenants start afresh.
-func (f *Fleet) noteLoss(ctx context.Context) error {
-	return f.update(ctx, func(r *cluster.Record) error { r.NoteLoss(); return nil })
+// noteLoss has the embedded replicas of all tenants start afresh. If stores were given up, the record may have gone back too.
+func (f *Fleet) noteLoss(ctx context.Context, givenUp []string) error {
+	return f.update(ctx, func(r *cluster.Record) error {
+		if len(givenUp) > 0 {
+			r.NoteOldCopy()
+		} else {
+			r.NoteLoss()
+		}
+		return nil
+	})
 }
 
 // An acceptance is what a call of [Fleet.AcceptLoss] has to do.

@@ -376,7 +376,12 @@ func (s survey) judgeMigrations(f *findings) {
 	for _, load := range s.loads {
 		unnoted = append(unnoted, load.FailedMigrations)
 	}
-	for _, plan := range migrate.Plans(&s.record) {
+	plans := migrate.Plans(&s.record)
+	if slices.ContainsFunc(plans, func(p *migrate.Plan) bool { return p.Unconfirmed }) {
+		f.note("Repeat any amendment, rollback or pause that they lack, in each group, and then run `paddock migrate confirm`.",
+			"The migrations may have gone back with storage. No tenant takes one, and those that lack one refuse writes.")
+	}
+	for _, plan := range plans {
 		if stuck := plan.Stuck(unnoted...); len(stuck) > 0 {
 			f.note("`"+plan.Command()+" status` names the tenants, and says what to do. Once they are mended, `"+plan.Command()+" retry "+stuck[0]+"` clears this.",
 				"Migrations that have failed on some tenants, which may refuse writes: %s.", names(stuck))

@@ -51,7 +51,7 @@ func (f *Fleet) acceptLossOfStores(ctx context.Context, which api.AcceptLoss) (a
 	asking, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	if accepted.Stores, err = f.Stores.AcceptLoss(asking); err == nil {
-		err = f.noteLoss(ctx)
+		err = f.noteLoss(ctx, accepted.Stores)
 	}
 	if err != nil {
 		return accepted, api.Errorf(api.OutcomeUnknown, "the loss may have been accepted, but %v. Look at the status, and try again", err)

@@ -11,6 +11,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/level"
 	"paddock/internal/cluster"
+	"paddock/internal/storage"
 )
 
 // Upgrade returns the cluster's level, and each node's release.
@@ -45,11 +46,22 @@ func (f *Fleet) FinishUpgrade(ctx context.Context) (api.Upgrade, error) {
 	if target <= s.record.Level.Level {
 		return u, nil
 	}
+	var past cluster.StoreLosses // which must not pass for new ones afterwards; see [cluster.Record.NoteStoreLosses]
+	if f.Stores != nil {
+		var err error
+		past.ByGroup, err = read(ctx, func(ctx context.Context) (map[int]uint64, error) {
+			return f.Stores.Losses(ctx, storage.RecordName, false)
+		})
+		if err != nil {
+			return u, api.Errorf(api.Unavailable, "the level wasn't raised, since the stores don't say whether they have accepted a loss: %v", err)
+		}
+	}
 	err := f.update(ctx, func(r *cluster.Record) error {
 		if _, advice := undecidedClients(r, s.loads); advice != "" { // the survey's record may be older than its loads
 			return api.Errorf(api.Conflict, "The level wasn't raised.%s", advice)
 		}
 		if r.Level.Level < target {
+			r.NoteStoreLosses(past)
 			r.Level = target.Stamp()
 		}
 		return nil

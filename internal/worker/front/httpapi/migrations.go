@@ -32,6 +32,10 @@ func (s *Server) migrationRoutes() {
 	s.inGroup("POST /v1/migrations/dry-run", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, unnamed(m.DryRun)) })
 	s.inGroup("POST /v1/migrations/sweep", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, unnamed(m.Sweep)) })
 	s.inGroup("POST /v1/migrations/release", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, unnamed(m.Release)) })
+	s.adminReading("POST /v1/migrations/confirm", withNoBody(func(w *exchange, r *http.Request) error {
+		told, err := s.Migrations.Confirm(r.Context())
+		return w.reply(http.StatusOK, told, err)
+	}))
 	s.inGroup("PUT /v1/migrations/{id}", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, m.Amend) })
 	s.inGroup("PUT /v1/migrations/{id}/audience", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, m.SetAudience) })
 	s.inGroup("GET /v1/migrations/{id}/tenants", func(m *migrate.Fleet) bodyHandler {

@@ -48,15 +48,18 @@ func (f *Fleet) checkUntaken(ctx context.Context, name, sql string) error {
 	if err != nil || sameText(plan.Steps[i].SQL, sql) {
 		return err
 	}
-	c, err := f.takeProgressCount(ctx, plan, "")
-	if err != nil {
+	// Content may have the new version already, if storage has lost this very amendment.
+	wouldBeHeld := func(at Progress) bool { return plan.stands(at, i) && !at.versionTags.has(versionOf(name, sql)) }
+	c := newProgressCount(plan, f.templates(plan))
+	c.sought = wouldBeHeld
+	if err := f.fill(ctx, c, ""); err != nil {
 		return err
 	}
-	templates, err := c.templates.having(ctx, func(at Progress) bool { return plan.stands(at, i) })
+	templates, err := c.templates.having(ctx, wouldBeHeld)
 	const choice = "If what it did is right, amend it with --keep. If not, first run `paddock migrate roll-back %[2]s`"
 	switch {
-	case c.takers[i] != "":
-		return api.Errorf(api.Conflict, "nothing was amended, since tenants such as %s have taken %s. "+choice, c.takers[i], name)
+	case c.found != "":
+		return api.Errorf(api.Conflict, "nothing was amended, since tenants such as %s have taken %s. "+choice, c.found, name)
 	case len(templates) > 0:
 		return api.Errorf(api.Conflict, "nothing was amended, since new tenants of the template %s start out with %s. "+choice, templates[0], name)
 	case c.Unknown > 0:

@@ -25,8 +25,9 @@ type progressCount struct {
 	api.MigrationStatus
 	plan      *Plan
 	open      map[string]OpenProgress
-	unsure    []storage.Entry // tenants whose writers must be asked
-	takers    []string        // for each step, a tenant on which it [Plan.stands]
+	unsure    []storage.Entry     // tenants whose writers must be asked
+	sought    func(Progress) bool // may be nil
+	found     string              // the first tenant that is sought
 	templates *templates
 	seen      trial
 }
@@ -45,6 +46,7 @@ func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, 
 }
 
 func (f *Fleet) status(ctx context.Context, after string) (api.MigrationStatus, error) {
+	f.tryCheck(ctx)
 	plan, err := f.freshPlan(ctx)
 	if err != nil {
 		return api.MigrationStatus{}, err
@@ -75,16 +77,21 @@ func (f *Fleet) status(ctx context.Context, after string) (api.MigrationStatus, 
 }
 
 func (f *Fleet) takeProgressCount(ctx context.Context, plan *Plan, after string) (*progressCount, error) {
+	c := newProgressCount(plan, f.templates(plan))
+	return c, f.fill(ctx, c, after)
+}
+
+func (f *Fleet) fill(ctx context.Context, c *progressCount, after string) error {
 	workers, err := f.workers(ctx)
 	if err != nil {
-		return nil, api.Errorf(api.Unavailable, "%v", err)
+		return api.Errorf(api.Unavailable, "%v", err)
 	}
-	c := newProgressCount(plan, f.templates(plan))
-	c.SweepWaits = sweepWaits(plan)
+	plan := c.plan
+	c.SweepWaits, c.Unconfirmed = sweepWaits(plan), plan.Unconfirmed
 	c.Rollout, c.open = f.poll(ctx, workers, poll{Revision: plan.Revision, Details: true})
 	c.Next, err = f.each(ctx, after, within(surveyTime), func(e storage.Entry) { c.list(ctx, e, f.Local) })
 	if err != nil {
-		return nil, err
+		return err
 	}
 	waiting := 0
 	for i, told := range f.askWriters(ctx, c.unsure, plan) {
@@ -101,11 +108,11 @@ func (f *Fleet) takeProgressCount(ctx context.Context, plan *Plan, after string)
 	if err := f.noteFailures(ctx, c.seen.failed); err != nil { // their writers may have died before they could
 		f.Logger.Warn("can't note that a migration has failed", "err", err)
 	}
-	return c, nil
+	return nil
 }
 
 func newProgressCount(plan *Plan, templates *templates) *progressCount {
-	c := &progressCount{plan: plan, templates: templates, takers: make([]string, len(plan.Steps))}
+	c := &progressCount{plan: plan, templates: templates}
 	c.Failures, c.Held, c.SweepPerS = []api.MigrationResult{}, []api.MigrationResult{}, plan.SweepPerS
 	c.Migrations = make([]api.MigrationProgress, len(plan.Steps))
 	for i, step := range plan.Steps {
@@ -158,9 +165,9 @@ func (c *progressCount) count(ctx context.Context, e storage.Entry, at Progress)
 		if at.Has(i) && !c.plan.Steps[i].rejects(at.versionTags) && !differs {
 			c.Migrations[i].Applied++
 		}
-		if c.takers[i] == "" && c.plan.stands(at, i) {
-			c.takers[i] = e.Name
-		}
+	}
+	if c.found == "" && c.sought != nil && c.sought(at) {
+		c.found = e.Name
 	}
 	c.seen.add(c.plan, at)
 	result, next := c.plan.Result(e.Name, at), c.plan.Sound(at)

@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"log/slog"
@@ -62,6 +61,8 @@ type Config struct {
 	Router  call.Server // reaches any tenant
 	Sweeper func() bool // true on about one worker at a time
 	Logger  *slog.Logger
+	// CheckRecord returns once the record is [cluster.Record.Unconfirmed] if it may have gone back.
+	CheckRecord func(context.Context) error
 }
 
 // A Fleet is one worker's share in running one group's migrations everywhere.
@@ -77,7 +78,7 @@ func New(cfg Config) *Fleet {
 	var last *cluster.Record
 	f.Records.OnChange(func(r *cluster.Record) {
 		for _, group := range groupsOf(r) {
-			if last != nil && bytes.Equal(encodedPlan(last, group), encodedPlan(r, group)) {
+			if last != nil && samePlan(last, r, group) {
 				continue
 			}
 			if _, err := f.in(group).adopt(r); err != nil {
@@ -132,6 +133,9 @@ func (f *Fleet) store(ctx context.Context, edit func(*Plan) error) (plan *Plan, 
 		if err := edit(plan); err != nil {
 			return err
 		}
+		if r.Unconfirmed() && plan.releasesMoreThan(before) {
+			return api.Errorf(api.Conflict, "nothing was changed, since %s", api.WhyUnconfirmed)
+		}
 		plan.date(before, f.Clock.Now())
 		plan.Revision++
 		plan.storeIn(r)
@@ -144,6 +148,7 @@ func (f *Fleet) store(ctx context.Context, edit func(*Plan) error) (plan *Plan, 
 func (f *Fleet) change(ctx context.Context, edit func(*Plan) error) (api.Rollout, error) {
 	updating, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
+	f.tryCheck(updating)
 	plan, err := f.store(updating, edit)
 	if err != nil {
 		return api.Rollout{}, err

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -52,8 +53,13 @@ func noGroup(name string) error {
 // PlanOf returns a group's plan. That of a group which the record lacks is empty: a backup's record may be older than its tenants.
 func PlanOf(r *cluster.Record, group string) (*Plan, error) {
 	plan, err := ReadPlan(encodedPlan(r, group))
-	plan.Group = group
+	plan.Group, plan.Unconfirmed = group, r.Unconfirmed() && len(plan.Steps) > 0
 	return plan, err
+}
+
+// samePlan says whether a group's plan is the same in two records, without decoding it.
+func samePlan(a, b *cluster.Record, group string) bool {
+	return a.Unconfirmed() == b.Unconfirmed() && bytes.Equal(encodedPlan(a, group), encodedPlan(b, group))
 }
 
 func encodedPlan(r *cluster.Record, group string) []byte {

@@ -36,7 +36,7 @@ func newPolled(t *testing.T) *polled {
 		t.Fatal(err)
 	}
 	<-records.Enrolled()
-	p := &polled{t: t, Fleet: &Fleet{Config: Config{Local: noTenants{}, Peers: peertest.New(t).Start("w"), Records: records, View: node.View, Storage: shared}}}
+	p := &polled{t: t, Fleet: &Fleet{Config: Config{Local: noTenants{}, Peers: peertest.New(t).Start("w"), Records: records, View: node.View, Storage: shared, CheckRecord: neverRewound}}}
 	p.Peers.Handle(peer.Migrate, func(req *peer.Request) error {
 		p.mu.Lock()
 		defer p.mu.Unlock()

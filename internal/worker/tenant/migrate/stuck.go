@@ -94,9 +94,17 @@ func (f *Fleet) forgetFailures(ctx context.Context, c *progressCount) bool {
 	return err == nil
 }
 
-// Collector returns the gauge of migrations that are stuck.
-func (f *Fleet) Collector() prometheus.Collector {
-	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+// Collectors returns the gauges of migrations that wait for an operator.
+func (f *Fleet) Collectors() []prometheus.Collector {
+	unconfirmed := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "paddock_migrations_unconfirmed", Help: "1 while no tenant takes a migration, since storage may have gone back. See `paddock migrate confirm`.",
+	}, func() float64 {
+		if r := f.Records.Current(); r.Unconfirmed() && slices.ContainsFunc(Plans(r), func(p *Plan) bool { return p.Unconfirmed }) {
+			return 1
+		}
+		return 0
+	})
+	return []prometheus.Collector{unconfirmed, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_migrations_stuck", Help: "Migrations that have failed on some tenant of the cluster since they were last retried.",
 	}, func() float64 {
 		stuck := 0
@@ -104,5 +112,5 @@ func (f *Fleet) Collector() prometheus.Collector {
 			stuck += len(plan.Stuck())
 		}
 		return float64(stuck)
-	})
+	})}
 }

@@ -35,7 +35,7 @@ func TestAMigrationIsStuckFromAFailureUntilItsRetry(t *testing.T) {
 	records, err := node.OpenRecord(ctx, memory.New())
 	must(records, err)
 	local := &failingLocal{failed: map[string]uint64{}}
-	f := New(Config{Local: local, Peers: node.Peers(), Records: records, View: node.View, Storage: memory.New()})
+	f := New(Config{Local: local, Peers: node.Peers(), Records: records, View: node.View, Storage: memory.New(), CheckRecord: neverRewound})
 	stuckAfter := func(what string, want ...string) (revision uint64) {
 		t.Helper()
 		must(nil, f.noteFailures(ctx, local.failed))

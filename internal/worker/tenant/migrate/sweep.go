@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -63,6 +62,8 @@ func (f *Fleet) tend(ctx context.Context) {
 func sweepWaits(plan *Plan) string {
 	switch released := len(plan.Released()); {
 	case plan.SweepPerS == 0:
+	case plan.Unconfirmed:
+		return "the migrations are unconfirmed"
 	case released < len(plan.Steps):
 		return plan.Steps[released].Name + " is paused"
 	}
@@ -79,7 +80,7 @@ func (f *Fleet) sweep(ctx context.Context) error {
 	unbroken := true // or else this pass has left tenants out
 	wanted := func() bool {
 		if now := f.Records.Current(); now.Version != record.Version {
-			unbroken, record = unbroken && bytes.Equal(encodedPlan(now, f.group), encodedPlan(record, f.group)), now
+			unbroken, record = unbroken && samePlan(now, record, f.group), now
 		}
 		unbroken = unbroken && ctx.Err() == nil && f.Sweeper()
 		return unbroken
@@ -114,7 +115,7 @@ func (f *Fleet) sweep(ctx context.Context) error {
 		return err
 	}
 	_, err = f.change(ctx, func(now *Plan) error {
-		if now.Revision == plan.Revision {
+		if !now.Supersedes(plan) {
 			now.SweepPerS = 0
 		}
 		return nil
