@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"paddock/internal/base/lease"
@@ -14,8 +15,8 @@ import (
 	"paddock/internal/worker/pages/pagefile"
 )
 
-// A worker that may soon write a demanding tenant follows it: it copies the files that the writer uses,
-// and replays the changes that the writer sends. That is only a cache, outside the lease protocol. The
+// A worker that may soon write a demanding tenant follows it: it copies the files that the writer uses. A move's
+// target, which has no log, also replays the changes that the writer sends. That is only a cache, outside the lease protocol. The
 // changes may never commit, so [Cache.Open] uses the result only if its own log leads there.
 
 const (
@@ -119,6 +120,7 @@ type follower struct {
 	ctx    context.Context // ends when it is removed from the cache's followers
 	cancel context.CancelFunc
 	expiry *time.Timer
+	copied atomic.Bool // it has had the files of some head
 
 	mu   sync.Mutex
 	head lease.Head
@@ -175,6 +177,7 @@ func (c *Cache) Follow(ctx context.Context, name string, head lease.Head, encode
 		f.startCopy(files, manifest, l.unused)
 		return Progress{}, err
 	}
+	f.copied.Store(true)
 	err = f.replay(ctx, c, name, l)
 	return Progress{Copied: true, TXID: f.seen}, err
 }
@@ -286,10 +289,7 @@ func (c *Cache) adopt(source Source) *DB {
 		go db.Close()
 		return nil
 	}
-	db.mu.Lock()
-	defer db.mu.Unlock()
-	db.archive.log, db.archive.lease, db.archive.renew = source.Log, source.Lease, source.Renew
-	c.adoptions.Inc()
+	db.promote(source)
 	return db
 }
 

@@ -1,11 +1,12 @@
 // Package replay makes a tenant out of what is stored of it: a head's checkpoint, and the log after that.
 //
 // A [State] is all of a tenant at its last record, and makes its next checkpoint. The writer keeps one while the
-// tenant is open, and restores, backups and the janitor each use one briefly. A [History] has the changes that led there, and
+// tenant is open, and so may a standby. Restores, backups and the janitor each use one briefly. A [History] has the changes that led there, and
 // [At] the pages at any earlier txid, for forks, exports, feeds and backups.
 package replay
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -55,25 +56,69 @@ type State struct {
 
 // Open opens the source's checkpoint, and replays its log up to last. The caller closes the state's DB.
 func Open(ctx context.Context, cache *pages.Cache, source Source, last lease.TXID) (*State, error) {
-	s := &State{source: source, clock: cache.Clock(), opened: time.Now(), booked: source.Head.TXID}
+	s := &State{source: source, clock: cache.Clock()}
 	var err error
-	if s.Settings, err = settings.Read(source.Head.Settings); err != nil {
+	if s.DB, err = cache.Open(ctx, s.pagesUpTo(last)); err != nil {
 		return nil, err
 	}
-	if s.DB, err = cache.Open(ctx, pages.Source{
-		Name: source.Name, Head: source.Head, Last: last, Log: source.Log.Changes,
-		Lease: source.Lease, Renew: source.Renew, Store: s.storePages,
-	}); err != nil {
-		return nil, err
-	}
-	if err = s.openBook(ctx); err == nil {
-		err = s.replayRest(ctx, source.Head.TXID, last)
-	}
-	if err != nil {
+	if err = s.openRest(ctx); err != nil {
 		s.DB.Close()
 		return nil, err
 	}
 	return s, nil
+}
+
+func (s *State) pagesUpTo(last lease.TXID) pages.Source {
+	return pages.Source{
+		Name: s.source.Name, Head: s.source.Head, Last: last, Log: s.source.Log.Changes,
+		Lease: s.source.Lease, Renew: s.source.Renew, Store: s.storePages,
+	}
+}
+
+// openRest takes the receipts and the settings from the head, and brings them up to the pages.
+func (s *State) openRest(ctx context.Context) (err error) {
+	head := s.source.Head
+	s.opened, s.booked, s.Replayed = time.Now(), head.TXID, 0
+	if s.Settings, err = settings.Read(head.Settings); err != nil {
+		return err
+	}
+	if err := s.openBook(ctx); err != nil {
+		return err
+	}
+	return s.replayRest(ctx, head.TXID, s.DB.TXID())
+}
+
+// Head returns the head that the state builds on, unless it has made checkpoints of its own.
+func (s *State) Head() lease.Head { return s.source.Head }
+
+// Rebase makes a state with no lease what [Open] would make of a later head, and keeps its pages. The caller vouches that
+// the records which were applied passed through the head's checkpoint. The log must have those after it.
+// Nobody may be reading the pages. After an error the state is of no more use.
+func (s *State) Rebase(ctx context.Context, head lease.Head) error {
+	old := s.source.Head
+	s.source.Head = head
+	if head.Tenant == old.Tenant && head.Checkpoint() == old.Checkpoint() && bytes.Equal(head.Manifest, old.Manifest) && bytes.Equal(head.Settings, old.Settings) {
+		return nil
+	}
+	if err := s.DB.Rebase(ctx, s.source.Name, head); err != nil {
+		return err
+	}
+	return s.openRest(ctx)
+}
+
+// Promote makes a state with no lease what [Open] would make of a source that has one. All else is as in [State.Rebase].
+func (s *State) Promote(ctx context.Context, source Source, last lease.TXID) error {
+	head := source.Head
+	source.Head = s.source.Head
+	s.source = source
+	s.DB.Promote(ctx, s.pagesUpTo(last))
+	if err := s.Rebase(ctx, head); err != nil {
+		return err
+	}
+	if source.Keeper != nil {
+		s.Book.KeepWith(source.Keeper)
+	}
+	return s.Advance(ctx, last)
 }
 
 // HasSavedReceipts says whether the latest checkpoint has a book.
@@ -96,11 +141,39 @@ func (s *State) openBook(ctx context.Context) (err error) {
 // Advance replays more of the log, up to last. Nobody may be reading the pages. After an error the state is of no more use.
 // The state must have stored no checkpoint before an uploaded change that is yet to come: see [pages.Log.LastUploaded].
 func (s *State) Advance(ctx context.Context, last lease.TXID) error {
-	after := s.DB.TXID()
-	if err := s.DB.Replay(ctx, s.source.Log.Changes, last, s.storePages); err != nil {
+	// Each record is read once, unless the book gets crowded: it can't be saved in the middle of a batch of changes.
+	noted := s.DB.TXID()
+	changes := func(after, upTo lease.TXID, fn func(lease.TXID, []byte) error) error {
+		return s.source.Log.Records(after, upTo, func(txid lease.TXID, r record.Record) error {
+			if txid == noted+1 && !s.crowded() {
+				s.note(txid, r)
+				noted++
+			}
+			return fn(txid, r.Change)
+		})
+	}
+	if err := s.DB.Replay(ctx, changes, last, s.storePages); err != nil {
 		return err
 	}
-	return s.replayRest(ctx, after, last)
+	return s.replayRest(ctx, noted, last)
+}
+
+// note takes a record's receipt and settings.
+func (s *State) note(txid lease.TXID, r record.Record) {
+	s.Replayed += int64(len(r.Change) + r.Receipt.Size())
+	if r.Settings != nil {
+		r.Settings.Usage = s.Settings.Usage
+		s.Settings = *r.Settings
+	}
+	s.Book.Add(txid, r.Receipt, s.Now())
+}
+
+func (s *State) crowded() bool {
+	if s.source.Crowded == nil {
+		return false
+	}
+	unsaved, _ := s.Book.Memory()
+	return s.source.Crowded(unsaved)
 }
 
 // replayRest takes the receipts and the settings from records whose changes the pages have.
@@ -109,13 +182,7 @@ func (s *State) replayRest(ctx context.Context, after, last lease.TXID) error {
 		return nil
 	}
 	return s.source.Log.Records(after, last, func(txid lease.TXID, r record.Record) error {
-		s.Replayed += int64(len(r.Change) + r.Receipt.Size())
-		if r.Settings != nil {
-			r.Settings.Usage = s.Settings.Usage
-			s.Settings = *r.Settings
-		}
-		s.Book.Add(txid, r.Receipt, s.Now())
-		if unsaved, _ := s.Book.Memory(); s.source.Crowded == nil || !s.source.Crowded(unsaved) {
+		if s.note(txid, r); !s.crowded() {
 			return nil
 		}
 		saving, err := s.Book.Save(ctx, txid, s.Now())

@@ -50,6 +50,15 @@ func (r *Replicator) readSome(refs []protocol.Ref) (entries [][]byte) {
 // readRun reads the first entry, and those that closely follow it, into buf or a larger buffer. It
 // returns none if they were released.
 func (r *Replicator) readRun(refs []protocol.Ref, buf []byte) (entries [][]byte, _ []byte) {
+	entries, buf, err := r.tryRun(refs, buf)
+	if err != nil && !errors.Is(err, wal.ErrReleased) {
+		r.giveUp(err)
+	}
+	return entries, buf
+}
+
+// tryRun is readRun for a caller that can do without the entries.
+func (r *Replicator) tryRun(refs []protocol.Ref, buf []byte) (entries [][]byte, _ []byte, _ error) {
 	first := refs[0].Offset
 	offsets, end := []uint64{uint64(first)}, refs[0].End()
 	for _, ref := range refs[1:] {
@@ -62,12 +71,8 @@ func (r *Replicator) readRun(refs []protocol.Ref, buf []byte) (entries [][]byte,
 		buf = make([]byte, size)
 	}
 	entries, err := r.log.Read(offsets, buf[:end-first])
-	switch {
-	case err == nil || errors.Is(err, wal.ErrReleased):
-	case len(offsets) > 1: // a bad sector may lie between two entries
-		return r.readRun(refs[:1], buf)
-	default:
-		r.giveUp(err)
+	if err != nil && !errors.Is(err, wal.ErrReleased) && len(offsets) > 1 { // a bad sector may lie between two entries
+		return r.tryRun(refs[:1], buf)
 	}
-	return entries, buf
+	return entries, buf, err
 }

@@ -46,6 +46,7 @@ type Config struct {
 
 	ReceiptMemory int64  // bytes for the unsaved receipts of clients' keys, and as many for the index of the saved; 0 is 256 MiB
 	TempDir       string // for the rest of that index; "" is the system's
+	CopyMemory    int64  // bytes of the heap for the copies that this worker keeps as a standby; 0 is 256 MiB
 
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger

@@ -2,8 +2,7 @@
 // a database's pages (package pages), SQLite (package engine) and receipts, and looks after each
 // tenant from its first request until it goes cold or moves away.
 //
-// An open tenant has no goroutine and no timer, unless it keeps standbys warm.
-// One loop surveys them all, and queues the work.
+// An open tenant has no goroutine and no timer. One loop surveys them all, and queues the work.
 package tenant
 
 import (
@@ -21,6 +20,7 @@ import (
 	"paddock/internal/base/threads"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/replication"
+	"paddock/internal/worker/standby"
 	"paddock/internal/worker/tenant/stash"
 )
 
@@ -41,6 +41,7 @@ const chorePatience = 2 * time.Second
 type Host struct {
 	cfg        Config
 	replicator *replication.Replicator
+	standbys   *standby.Copies
 	ctx        context.Context // of work that goes on when its caller gives up
 	cancel     context.CancelFunc
 	started    time.Time
@@ -78,6 +79,7 @@ func New(cfg Config) *Host {
 	cfg.IdleAfter = cmp.Or(cfg.IdleAfter, 2*time.Minute)
 	cfg.CheckpointAfter = cmp.Or(cfg.CheckpointAfter, 10*time.Minute)
 	cfg.ReceiptMemory = cmp.Or(cfg.ReceiptMemory, 256<<20)
+	cfg.CopyMemory = cmp.Or(cfg.CopyMemory, 256<<20)
 	h := &Host{
 		receipts:  admit.NewPool("writer's memory for the answers that are kept for repeats", cfg.ReceiptMemory),
 		keys:      stash.New(cmp.Or(cfg.TempDir, os.TempDir()), cfg.ReceiptMemory),
@@ -115,6 +117,8 @@ func New(cfg Config) *Host {
 // Attach must come before the first request.
 func (h *Host) Attach(r *replication.Replicator) {
 	h.replicator = r
+	h.standbys = h.newStandbys()
+	go h.standbys.Run(h.ctx)
 	go h.surveyLoop()
 }
 

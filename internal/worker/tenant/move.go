@@ -176,7 +176,7 @@ func (m *mover) warm(ctx context.Context, d *data) error {
 // A checkpoint goes on under ctx after offering has ended, unless the target follows the log and so can do without it.
 func (m *mover) warmInRounds(ctx, offering context.Context, d *data) error {
 	t, target := m.t, &m.target
-	demanding := t.isDemanding(d) || t.commitsPerS() >= busyMove && d.db.MissesHurt()
+	demanding := t.isDemanding(d, false) || t.commitsPerS() >= busyMove && d.db.MissesHurt()
 	if demanding { // first, since the copy of its files takes longer than a checkpoint lasts
 		if err := target.leadClosely(offering, d); err != nil {
 			return err

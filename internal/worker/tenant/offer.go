@@ -21,7 +21,7 @@ import (
 var errSuperseded = errors.New("this worker has a later lease of the tenant")
 
 // An offer is the body of a call.Take request. A move makes one or more to warm the target, and a
-// last one to have it take over. Standbys are kept warm with them too.
+// last one to have it take over. Standbys are told which files to copy with them too.
 type offer struct {
 	takeOver bool
 	follow   bool

@@ -27,11 +27,11 @@ const (
 // activity is how much a tenant is used.
 type activity struct {
 	used       moment
-	served     atomic.Bool   // it has had SQL from a client
-	commits    atomic.Uint64 // since the last survey
-	rate       atomic.Uint64 // commits per second, as the bits of a float64
-	pinned     moment        // until when the balancer leaves it here
-	demanding  atomic.Bool   // its standbys are kept warm
+	served     atomic.Bool             // it has had SQL from a client
+	commits    atomic.Uint64           // since the last survey
+	rate       atomic.Uint64           // commits per second, as the bits of a float64
+	pinned     moment                  // until when the balancer leaves it here
+	copiers    atomic.Pointer[copiers] // set once it is demanding
 	contention contention
 	committed  highWater // of the answers that waited here for their commit
 }
@@ -99,12 +99,14 @@ func (h *Host) survey(now, elapsed time.Duration) {
 				d.keysDue.set(0)
 				h.keysAhead.Go(pace.Work{}, d.readKeysAhead)
 			}
-			if t.contention.sample(d.sql.TakeContention(), elapsed, weight) && len(load.Contended) < maxContended {
+			contended := t.contention.sample(d.sql.TakeContention(), elapsed, weight)
+			if contended && len(load.Contended) < maxContended {
 				load.Contended = append(load.Contended, t.name)
 			}
 			if now-t.used.get() <= elapsed {
-				t.isDemanding(d)
+				t.isDemanding(d, contended)
 			}
+			t.shareFiles(d)
 		}
 		if retry != 0 {
 			load.FailingCheckpoints++

@@ -141,12 +141,12 @@ func (t *tenant) open(ctx context.Context) (*data, error) {
 // read opens the checkpoint, and replays the log after it.
 func (t *tenant) read(ctx context.Context) error {
 	d := &data{t: t, opened: time.Now(), receipts: receiptClaims{t.host.receipts.Claim(t.name), t.host.madeReceipts.Claim(t.name)}}
-	state, err := replay.Open(ctx, t.host.cfg.Pages, replay.Source{
+	state, warm, err := t.replay(ctx, replay.Source{
 		Name: t.name, Head: t.tenure.Head(), Log: t.log(),
 		Lease: func() lease.Number { return t.tenure.Head().Lease }, Renew: t.tenure.Renew,
 		Keeper: t.host.keys.For(t.name), Early: t.saver.prepareEarly,
 		Crowded: func(bytes int) bool { return bytes >= worthSaving && d.receipts.unsaved.Share(steps(bytes)) != nil },
-	}, t.tenure.Last())
+	})
 	if err != nil {
 		d.releaseReceipts()
 		return err
@@ -168,6 +168,9 @@ func (t *tenant) read(ctx context.Context) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	d.sql = t.host.cfg.Engine.Open(t.name, t.id, d.db, settings.EngineLimits(*t.defaults()))
+	if warm != nil {
+		d.sql.Inherit(warm)
+	}
 	t.settings.Store(&settings)
 	t.data.Store(d)
 	return nil

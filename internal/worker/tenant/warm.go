@@ -3,20 +3,19 @@ package tenant
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 	"time"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/pages"
 )
 
-// A demanding tenant's writer keeps other workers warm: its standbys, and the target of a move. The
-// first standby and the target get its changes too. The second standby only copies its files, so that
-// it is quickly warm when it becomes the first.
+// A demanding tenant's writer tells other workers which of its files to copy: its standbys, and the target of a move.
+// The target gets its changes too. A standby has those in its own log: see package standby.
 
 const (
-	// leadEvery bounds how far a standby's pages are behind. Frequent leads also keep each replay short.
-	leadEvery = 100 * time.Millisecond
 	// copyPatience is how long a move waits for its target to copy files, before it goes ahead anyway.
 	copyPatience = time.Minute
 	// A move's target has caught up when it lacks closeBehind records, or after catchUpLeads tries.
@@ -75,56 +74,57 @@ func (h *Host) follow(ctx context.Context, name string, o offer) ([]byte, error)
 	if t := h.lookup(name); t != nil && t.tenure.Head().Lease > o.head.Lease {
 		return nil, errSuperseded
 	}
+	h.standbys.Demand(name)
 	progress, err := h.cfg.Pages.Follow(ctx, name, o.head, o.hints)
 	return wire.Uint(wire.Bool(nil, progress.Copied), progress.TXID), err
 }
 
-// isDemanding says whether the tenant has been so at any time in this tenure. The first time, it
-// starts to keep the standbys warm.
-func (t *tenant) isDemanding(d *data) bool {
-	if !t.demanding.Load() && d.db.Demanding() && t.demanding.CompareAndSwap(false, true) {
-		go t.keepWarm(d, 0)
-		go t.keepWarm(d, 1)
+// isDemanding says whether the tenant has been so at any time in this tenure. A contended one is if a standby that
+// borrowed its turn could otherwise hold that through slow reads.
+func (t *tenant) isDemanding(d *data, contended bool) bool {
+	if t.copiers.Load() == nil && (d.db.Demanding() || contended && d.db.MissesHurt()) {
+		t.copiers.CompareAndSwap(nil, &copiers{since: time.Now()})
 	}
-	return t.demanding.Load()
+	return t.copiers.Load() != nil
 }
 
-// keepWarm leads whichever worker is the standby of that rank, until the tenure ends.
-func (t *tenant) keepWarm(d *data, rank int) {
-	l := leader{t: t, sentAt: time.Now()}
-	for pause := time.Duration(0); ; {
-		select {
-		case <-t.tenure.Done():
-			return
-		case <-t.host.ctx.Done():
-			return
-		case <-time.After(pause):
-		}
-		pause = leadEvery
-		head := t.tenure.Head()
-		standbys, upTo := head.Route().Standbys, head.TXID
-		if rank >= len(standbys) {
+// copiers are a demanding tenant's standbys, by rank. Only the survey uses them.
+type copiers struct {
+	since    time.Time
+	standbys [2]struct {
+		busy atomic.Bool // whoever sets it has the leader
+		leader
+	}
+}
+
+// shareFiles has the standbys copy the files of each new head, and reminds them before they would forget the tenant.
+func (t *tenant) shareFiles(d *data) {
+	c := t.copiers.Load()
+	if c == nil {
+		return
+	}
+	head := t.tenure.Head()
+	for rank, node := range t.tenure.Route().Standbys {
+		if rank >= len(c.standbys) || c.standbys[rank].busy.Swap(true) {
 			continue
 		}
-		if l.node != standbys[rank] {
-			l = leader{t: t, node: standbys[rank], sentAt: l.sentAt}
+		s := &c.standbys[rank]
+		if s.node != node {
+			s.leader = leader{t: t, node: node, sentAt: c.since}
 		}
-		if rank == 0 {
-			upTo = t.tenure.Last()
-		}
-		current := l.follows(head) && l.progress.Copied && l.progress.TXID >= upTo
-		writerFirst := l.head.Lease == 0 && d.db.Stalling() // both would fetch from the same store
-		if (current || writerFirst) && time.Since(l.sentAt) < pages.FollowFor/4 {
+		writerFirst := s.head.Lease == 0 && d.db.Stalling() // both would fetch from the same store
+		if (s.follows(head) && s.progress.Copied || writerFirst) && time.Since(s.sentAt) < pages.FollowFor/4 {
+			s.busy.Store(false)
 			continue
 		}
-		before := l.progress
-		err := l.lead(t.host.ctx, d, upTo)
-		if err != nil {
-			t.host.cfg.Logger.Debug("can't keep a standby warm", "tenant", t.name, "standby", l.node, "err", err)
-		}
-		if err != nil || before.Copied && l.progress == before { // it has failed, or has no room
-			pause = jitter(retryPause)
-		}
+		go func() {
+			defer s.busy.Store(false)
+			if err := s.lead(t.host.ctx, d, 0); err != nil {
+				t.host.cfg.Logger.Debug("can't have a standby copy files", "tenant", t.name, "standby", node, "err", err)
+				s.progress.Copied = false
+				ctxtime.Sleep(t.host.ctx, jitter(retryPause))
+			}
+		}()
 	}
 }
 

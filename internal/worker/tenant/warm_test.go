@@ -17,17 +17,16 @@ func (f *fleet) scatter() {
 		SELECT 10 AS n, randomblob(3500) AS filler FROM n`, "")
 	f.expect("a", "UPDATE wide SET n = n + 1", "")
 	t := f.workers[0].lookup("a")
-	f.eventually("the tenant counts as demanding", func() bool { return f.sql("a", "SELECT 1") == "1" && t.demanding.Load() })
+	f.eventually("the tenant counts as demanding", func() bool { return f.sql("a", "SELECT 1") == "1" && t.copiers.Load() != nil })
 	must(t.saver.checkpoint(f.Context()))
 	f.expect("a", "UPDATE wide SET n = n + 1", "")
 }
 
-// isWarm asks a worker how far it has followed w0's tenant "a", by a lead with no changes.
-func (f *fleet) isWarm(node string, changesToo bool) bool {
+// hasFiles asks a worker whether it has the files of w0's tenant "a".
+func (f *fleet) hasFiles(node string) bool {
 	t := f.workers[0].lookup("a")
 	l := &leader{t: t, node: node}
-	err := l.lead(f.Context(), t.data.Load(), 0)
-	return err == nil && l.progress.Copied && (!changesToo || l.progress.TXID == t.tenure.Last())
+	return l.lead(f.Context(), t.data.Load(), 0) == nil && l.progress.Copied
 }
 
 func TestAWarmStandbyTakesOverWithoutReadingAFile(t *testing.T) {
@@ -35,7 +34,9 @@ func TestAWarmStandbyTakesOverWithoutReadingAFile(t *testing.T) {
 	f.create("a")
 	f.scatter()
 	standbys := f.head("a").Route().Standbys
-	f.eventually("the standbys are warm", func() bool { return f.isWarm(standbys[0], true) && f.isWarm(standbys[1], false) })
+	f.eventually("the standbys are warm", func() bool {
+		return f.worker(standbys[0]).standbys.Count() == 1 && f.hasFiles(standbys[0]) && f.hasFiles(standbys[1])
+	})
 	f.storage.unreadable.Store(true)
 	f.kill(0)
 	f.expect("a", "UPDATE wide SET n = n + 1", "")
@@ -84,7 +85,7 @@ func TestAWarmTargetTakesOverAtTheLimitThoughACheckpointIsUnfinished(t *testing.
 	f.expect("a", "SELECT count(*) FROM t", "1")
 }
 
-func TestASmallTenantCostsItsStandbysOnlyTheLog(t *testing.T) {
+func TestASmallTenantsStandbysAreSentOnlyTheLog(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.ask.Store(new(func(offer, func()) { t.Error("a standby was sent an offer") }))
 	f.create("a")

@@ -53,6 +53,8 @@ type Node struct {
 	unfinished  []unfinished // answers that were delegated to this worker
 	serialSyncs bool
 
+	news []*tenant // see [Node.News]
+
 	locating map[string][]func(lease.Route, error) // by tenant, while its head is being read
 
 	log      sharedLog
@@ -76,6 +78,7 @@ type tenant struct {
 	stall    Stall
 	lossState
 	turn
+	tailing
 }
 
 // newest returns the replica with the highest lease, or nil.
@@ -165,6 +168,7 @@ func (n *Node) mint(t *tenant, number lease.Number, writer string, base lease.Po
 func (n *Node) drop(r *replica) {
 	n.fence(r)
 	n.log.erase(r)
+	n.stir(r.tenant)
 	last := n.replicas[len(n.replicas)-1]
 	n.replicas[r.slot], last.slot = last, r.slot
 	n.replicas = slices.Delete(n.replicas, len(n.replicas)-1, len(n.replicas))
@@ -194,6 +198,7 @@ func (n *Node) learn(t *tenant, head lease.Head) {
 	for _, r := range slices.Clone(t.replicas) {
 		switch {
 		case r.namedBy(head):
+			n.noteHead(r, head.TXID)
 			r.members, r.heardAt = head.Members, n.now
 			if r.trim(head.Checkpoint()) {
 				n.log.mark(r)

@@ -87,6 +87,7 @@ func (n *Node) onAppend(from string, m *Message) {
 		for _, payload := range m.Records[r.last()-m.Base.TXID:] {
 			n.log.take(r, payload)
 		}
+		n.stir(r.tenant)
 	}
 }
 
