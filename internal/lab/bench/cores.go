@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"paddock/internal/lab/zones"
 )
 
 // ReserveCores sets n cores aside for servers, and confines this process to the others. It returns
@@ -39,5 +42,46 @@ func ReserveCores(n int) ([]string, error) {
 		}
 	}
 	runtime.SetDefaultGOMAXPROCS()
-	return []string{"taskset", "--cpu-list", strings.Join(theirs, ",")}, nil
+	return pinTo(theirs), nil
+}
+
+// Cores returns how many are set aside for servers, or 0.
+func (l Lab) Cores() int { return len(l.cores()) }
+
+func (l Lab) cores() []string {
+	if len(l.Pin) == 0 {
+		return nil
+	}
+	return strings.Split(l.Pin[len(l.Pin)-1], ",")
+}
+
+// DivideCores has [Lab.Deploy] give each zone a third of the servers' cores, if any are set aside. Proxies then run beside this process.
+func (l *Lab) DivideCores() error {
+	if l.Cores()%zones.Count != 0 || l.Cluster.Workers%zones.Count != 0 {
+		return fmt.Errorf("--cores and --workers must be multiples of %d, so that the zones are alike", zones.Count)
+	}
+	if l.divided = l.Cores() > 0; l.divided {
+		l.Cluster.WorkerArgs = slices.Concat([]string{fmt.Sprint("--workers-on-host=", l.Cluster.Workers/zones.Count)}, l.Cluster.WorkerArgs)
+	}
+	return nil
+}
+
+// pinIn returns the words to put before the command of a node in a zone.
+func (l Lab) pinIn(zone int) []string {
+	if !l.divided {
+		return l.Pin
+	}
+	each := l.Cores() / zones.Count
+	return pinTo(l.cores()[zone*each:][:each])
+}
+
+func (l Lab) pinProxies() []string {
+	if l.divided {
+		return nil
+	}
+	return l.Pin
+}
+
+func pinTo(cores []string) []string {
+	return []string{"taskset", "--cpu-list", strings.Join(cores, ",")}
 }

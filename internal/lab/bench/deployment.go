@@ -67,7 +67,7 @@ func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) 
 		zone := i % zones.Count // a role's nodes follow each other
 		n := &devcluster.Node{Role: info.Role}
 		n.Name, n.Log = info.Name, filepath.Join(dir, "logs", info.Name+".log")
-		n.Argv = slices.Concat(l.Pin, network.Zones[zone].Enter(), []string{d.link(n.Name)}, info.Argv[1:], []string{"--domain", zoneName(zone)})
+		n.Argv = slices.Concat(l.pinIn(zone), network.Zones[zone].Enter(), []string{d.link(n.Name)}, info.Argv[1:], []string{"--domain", zoneName(zone)})
 		if err := d.install(n.Name, d.program); err != nil {
 			return err
 		}
@@ -93,7 +93,7 @@ func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) 
 	if err := d.startNodes(ctx, api.Settings{RetentionS: retentionS, CommitDisks: l.Cluster.CommitDisks}); err != nil {
 		return err
 	}
-	if err := d.startProxies(ctx, devcluster.Config{Dir: dir, Exited: l.logExit}, l.Pin, network.Zones); err != nil {
+	if err := d.startProxies(ctx, devcluster.Config{Dir: dir, Exited: l.logExit}, l.pinProxies(), network.Zones); err != nil {
 		return err
 	}
 	return fn(d)
@@ -174,6 +174,25 @@ func (d *Deployment) Close() {
 func (d *Deployment) ZoneOf(node string) (zone int, known bool) {
 	i := slices.IndexFunc(d.nodes, func(n *devcluster.Node) bool { return n.Name == node })
 	return i % zones.Count, i >= 0
+}
+
+// Silence pauses all of a zone's nodes, but not its proxy. The benchmark must have started them.
+func (d *Deployment) Silence(zone int) (resume func()) {
+	each := func(do func(*devcluster.Node)) {
+		for i := zone; i < len(d.nodes); i += zones.Count {
+			do(d.nodes[i])
+		}
+	}
+	each((*devcluster.Node).Pause)
+	return func() { each((*devcluster.Node).Resume) }
+}
+
+// NodeCPU returns the processor time of the nodes that the benchmark has started.
+func (d *Deployment) NodeCPU() (used time.Duration) {
+	for _, n := range d.nodes {
+		used += n.CPU()
+	}
+	return used
 }
 
 // Gather moves the tenants to the first worker.

@@ -30,6 +30,8 @@ type Lab struct {
 	Keep    bool              // leave that folder behind, for its logs
 	Pin     []string          // what goes before a server's command; see [ReserveCores]
 	Log     *log.Logger       // progress
+
+	divided bool // see [Lab.DivideCores]
 }
 
 // A Site is a cluster under test.

@@ -1,0 +1,129 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"time"
+
+	"paddock/internal/lab/bench"
+	"paddock/internal/lab/bench/app"
+	"paddock/internal/lab/load"
+	"paddock/internal/lab/zones"
+)
+
+// Zone silences one zone of three under an application's traffic, and brings it back. With reserved cores, each
+// zone has a third of them, so the survivors gain none. The proxies run beside the generator, and all stay up.
+type Zone struct {
+	app.Population
+	app.Habits
+	Load    float64 // the share of the servers' cores that the traffic keeps busy while nothing fails
+	Rate    float64 // commits a second, in place of Load
+	Seconds int     // of silence
+}
+
+// recoverWithin is how many seconds after the fault the p99 must be near the calm one again.
+const recoverWithin = 10
+
+var appClasses = []string{app.Reads, app.Commits, app.Transactions}
+
+// Run implements Scenario.
+func (c Zone) Run(ctx context.Context, lab bench.Lab) (Report, error) {
+	if !(0 < c.Load && c.Load < 1) || c.Rate < 0 || c.Seconds <= recoverWithin {
+		return Report{}, fmt.Errorf("--load must be between 0 and 1, --rate can't be negative, and --seconds must be over %d", recoverWithin)
+	}
+	cores := cmp.Or(lab.Cores(), runtime.NumCPU())
+	lab.Cluster.Workers = cmp.Or(lab.Cluster.Workers, 2*zones.Count)
+	if err := errors.Join(c.Population.Validate(), c.Habits.Validate(), lab.DivideCores()); err != nil {
+		return Report{}, err
+	}
+	var s stage
+	err := lab.Deploy(ctx, &bench.Network{}, func(d *bench.Deployment) error {
+		s.Site = d.Site
+		tenants := c.All()
+		db, err := app.OnPaddock(ctx, d, tenants, false)
+		if err != nil {
+			return err
+		}
+		traffic, err := app.Open(ctx, db, tenants, c.Habits, c.Seed)
+		if err != nil {
+			return err
+		}
+		z := zoneRun{&s, c, d, traffic, cores}
+		z.play(ctx)
+		s.report.Errors = s.Stop().Errors
+		if err := cmp.Or(ctx.Err(), bench.CheckAnswers(s.Stop())); err != nil {
+			return err
+		}
+		err = traffic.Audit(ctx)
+		s.report.Books = bench.Verdict(err)
+		return err
+	})
+	return s.report, err
+}
+
+type zoneRun struct {
+	*stage
+	Zone
+	deployment *bench.Deployment
+	traffic    *app.Traffic
+	cores      int
+}
+
+// send starts traffic, and returns the share of the cores that it keeps busy from one second up to another.
+func (z zoneRun) send(ctx context.Context, rate float64, from, to int) (busy float64) {
+	z.Generator = load.New(time.Now())
+	z.traffic.Send(ctx, z.Generator, app.Mix, rate, 0)
+	z.Await(ctx, from)
+	before := z.deployment.NodeCPU()
+	z.Await(ctx, to)
+	return (z.deployment.NodeCPU() - before).Seconds() / float64((to-from)*z.cores)
+}
+
+// warmUp returns the rate to send.
+func (z zoneRun) warmUp(ctx context.Context) float64 {
+	const stages, seconds = 3, 4
+	rate := cmp.Or(z.Rate/2, z.Load*float64(200*z.cores))
+	for range stages {
+		busy := z.send(ctx, rate, 1, seconds)
+		z.Stop()
+		rate = cmp.Or(z.Rate, rate*min(z.Load/busy, 2))
+	}
+	return rate
+}
+
+func (z zoneRun) play(ctx context.Context) {
+	const silentAt = 2 * settle
+	rate := z.warmUp(ctx)
+	z.note("commits a second", rate)
+	z.note("cores busy before, %", 100*z.send(ctx, rate, 2, silentAt))
+	resume := z.deployment.Silence(zones.Count - 1)
+	backAt := silentAt + z.Seconds
+	z.Await(ctx, backAt)
+	resume()
+	z.Await(ctx, backAt+z.Seconds)
+
+	for _, class := range appClasses {
+		z.logSeconds(silentAt-1, backAt+z.Seconds, class)
+	}
+	z.atMost("longest wait, ms", z.waits(silentAt-1, backAt, appClasses...).Max, 2000)
+	refused, lost := 0.0, 0.0
+	for code, e := range z.Stop().Errors {
+		if code == "STREAM_EXPIRED" { // an open transaction ends with its writer
+			lost += float64(e.Count)
+		} else {
+			refused += float64(e.Count)
+		}
+	}
+	z.atMost("refused requests", refused, 0)
+	z.note("transactions that were open in the zone", lost)
+	for _, class := range appClasses {
+		calm := z.waits(2, silentAt-1, class).P99
+		z.note(class+": p99 before, ms", calm)
+		z.atMost(fmt.Sprintf("%s: p99 from %d s on, times that", class, recoverWithin), z.waits(silentAt+recoverWithin, backAt, class).P99/calm, 2)
+	}
+	z.atMost("longest wait after its return, ms", z.waits(backAt, math.MaxInt, appClasses...).Max, 1000)
+}
