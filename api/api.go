@@ -10,8 +10,8 @@ const (
 	// first send. A KEY_EXPIRED refusal carries it too, and there gives the tenant's own clock, so a
 	// client whose clock is wrong can correct the stamps of its later keys.
 	HeaderStamp = "Paddock-Stamp"
-	// HeaderPatience shortens, to so many milliseconds, the time for which an SQL request may be made
-	// to wait. It is for a resend, whose caller has waited already.
+	// HeaderPatience is for how many milliseconds an SQL request may be made to wait, in place of the usual 9 s or
+	// its token's own. Anything over 5 minutes counts as that.
 	HeaderPatience = "Paddock-Patience"
 	// HeaderDeadline has an administrative call refused unless all of it has arrived by then: Unix milliseconds, by the cluster's [Time].
 	HeaderDeadline = "Paddock-Deadline"

@@ -8,6 +8,7 @@ type CreateToken struct {
 	ReadOnly   bool  `json:"read_only,omitempty"`
 	Changes    bool  `json:"changes,omitempty"`      // it may read the tenant's history, which shows deleted rows
 	ExpiresInS int64 `json:"expires_in_s,omitempty"` // 0 means never
+	PatienceMS int64 `json:"patience_ms,omitempty"`  // stands in for [HeaderPatience] in its requests
 	// Rebuild makes a token for a schema tool, which may send PRAGMA foreign_keys=OFF in a call of its own. All of its SQL is taken
 	// to count on that: DROP TABLE keeps the rows that refer to the table, and a statement fails where it would cascade.
 	Rebuild bool `json:"rebuild,omitempty"`

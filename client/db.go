@@ -128,7 +128,8 @@ func (db *DB) deliver(ctx context.Context, kind delivery.Kind, body []byte) (del
 	route := db.Route()
 	return db.client.sender.Send(ctx, &delivery.Request{
 		Kind: kind, Method: http.MethodPost, Path: delivery.SQLPath(db.tenant, kind),
-		Tenant: db.tenant, Token: db.token, Writer: route.URL, Lease: route.Lease, Key: key, Tag: tagOf(ctx), Body: body, SQL: hrana.ReadHeader(body),
+		Tenant: db.tenant, Token: db.token, Writer: route.URL, Lease: route.Lease, Key: key, Tag: tagOf(ctx),
+		Patience: patienceOf(ctx, db.token), Body: body, SQL: hrana.ReadHeader(body),
 	})
 }
 

@@ -19,19 +19,23 @@ func (conn *connection) printToken(cmd *cobra.Command, token string) error {
 
 func (conn *connection) tenantToken() *cobra.Command {
 	var readOnly, changes, rebuild bool
+	var patience time.Duration
 	var lifetime func() (int64, error)
 	cmd := conn.command(&cobra.Command{
 		Use:   "token TENANT",
 		Short: "Print a new token that opens one tenant",
 		Example: `  TOKEN=$(paddock tenant token acme)
   paddock tenant token acme --read-only --expires-in 24h
+  paddock tenant token acme --read-only --patience 2m
   paddock tenant token acme --rebuild --expires-in 1h`,
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		seconds, err := lifetime()
 		if err != nil {
 			return err
 		}
-		token, err := c.CreateToken(cmd.Context(), args[0], api.CreateToken{ReadOnly: readOnly, Changes: changes, Rebuild: rebuild, ExpiresInS: seconds})
+		token, err := c.CreateToken(cmd.Context(), args[0], api.CreateToken{
+			ReadOnly: readOnly, Changes: changes, Rebuild: rebuild, ExpiresInS: seconds, PatienceMS: (patience + time.Millisecond - 1).Milliseconds(),
+		})
 		if err != nil {
 			return err
 		}
@@ -40,6 +44,7 @@ func (conn *connection) tenantToken() *cobra.Command {
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "the token can't write")
 	cmd.Flags().BoolVar(&changes, "changes", false, "the token can also read the change feed, which shows deleted rows")
 	cmd.Flags().BoolVar(&rebuild, "rebuild", false, "the token is for a schema tool: it can leave foreign keys off, and its statements never cascade")
+	cmd.Flags().DurationVar(&patience, "patience", 0, "how long the token's requests may be kept waiting, as suits reports; at most 5m (default 9s)")
 	lifetime = addExpiryFlag(cmd, "the token stops working")
 	return cmd
 }

@@ -19,7 +19,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 6 | 4 | 0 | 29 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
-| [clients](#clients) | 46 | 31 | 2 | 28 | 33 | 16 | 24 |
+| [clients](#clients) | 46 | 31 | 2 | 28 | 34 | 16 | 24 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
@@ -1054,6 +1054,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A script failed on limits that none of its statements reached](shell-shares-limits.md) |
 | refusal, **open** | [A feed's consumer that handles ten rows a second never gets its snapshot](slow-consumer-never-gets-snapshot.md) |
 | refusal | [A slow query on a healthy worker was given up and resent, again and again](slow-query-resent.md) |
+| refusal | [A socket's hello adds to its first request's wait](socket-hello-adds-to-the-wait.md) |
 | refusal | [Requests that are queued in a WebSocket's transaction each wait 9 s in turn](socket-requests-wait-in-turn.md) |
 | refusal | [A worker that was stopping answered a valid write with 400](stop-calls-valid-request-malformed.md) |
 | refusal, **open** | [A stop fails a WebSocket's call that is on its way](stop-fails-socket-call-on-its-way.md) |

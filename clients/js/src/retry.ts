@@ -10,6 +10,8 @@ export interface RetryOptions {
   giveUpAfterMs?: number;
   /** How long a send may make no progress. The default, 45 s, allows for Paddock's default limit on SQL time. */
   sendTimeoutMs?: number;
+  /** How long Paddock may keep a request waiting, in place of 9 s or the token's own. Both times above grow by as much. The most is 5 minutes. */
+  patienceMs?: number;
   /** What to send with. The default is undici's global dispatcher in Node.js, and elsewhere the global `fetch`. */
   fetch?: typeof fetch;
 }
@@ -22,12 +24,20 @@ type Outcome = Answer & { stranger?: boolean };
 const keyHeader = "idempotency-key";
 const stampHeader = "paddock-stamp";
 const publicUrlHeader = "paddock-public-url";
+const patienceHeader = "paddock-patience";
 const adminToken = /^Bearer +paddock-admin-/i;
 const noStatements = new TextEncoder().encode(JSON.stringify({ requests: [{ type: "close" }] }));
 const hranaPath = /(?:\/db(?:\/([^/]+))?)?(?:\/tx\/[0-9a-z]+)?\/v[23]\/(?:pipeline|cursor)$/;
 
 /** No `fetch` tells how an upload goes, so a body gets the time that it takes at 8 kB/s, while its key can outlast a resend. */
 const uploadMs = (body: Body) => Math.min(body.length / 8, 240_000);
+
+/** Returns how much longer than usual Paddock may keep a request waiting, by its header or else its token's first claim. */
+function extraPatienceMs(headers: Fields): number {
+  const claim = /\.eyJwYXRpZW5jZSI6([A-Za-z0-9]{12})/.exec(headers.authorization ?? "")?.[1] ?? ""; // after {"patience":
+  const declared = parseInt(headers[patienceHeader] ?? atob(claim)) || 0;
+  return Math.max(Math.min(declared, 300_000) - 9000, 0);
+}
 
 /** The codes whose status is no plain 4xx. */
 const statuses: Partial<Record<string, number>> = { OVERLOADED: 429, UNAVAILABLE: 503, OUTCOME_UNKNOWN: 504, KEY_EXPIRED: 504, ANSWER_LOST: 504 };
@@ -80,7 +90,7 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     const origin = writer ?? (inDoubt && !last?.stranger ? workers.survivor() : workers.any());
     // A load balancer's URL may have a prefix that workers don't know.
     const path = writer || !workers.isGiven(origin) ? workerPath : own.pathname;
-    const exchange = workers.send({ method: "POST", origin, path, headers, body }, sendTimeoutMs, uploadMs(body));
+    const exchange = workers.send({ method: "POST", origin, path, headers, body }, sendTimeoutMs, uploadMs(body) + extraPatienceMs(headers));
     const abort = () => {
       exchange.abort(new Error("the caller aborted"));
     };
@@ -108,8 +118,9 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     if (ownKey) mintKey(headers);
     // A transaction's URL then stays with the application's own, whichever worker answers.
     headers[publicUrlHeader] ??= request.url;
+    if (options.patienceMs !== undefined) headers[patienceHeader] ??= String(Math.ceil(options.patienceMs));
 
-    const deadline = performance.now() + giveUpAfterMs + uploadMs(body);
+    const deadline = performance.now() + giveUpAfterMs + uploadMs(body) + extraPatienceMs(headers);
     let inDoubt = false;
     let corrected = false;
     let answer: Outcome | undefined;

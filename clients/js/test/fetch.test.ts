@@ -39,6 +39,15 @@ test("resends the same body, key and stamp, to the next worker", async () => {
   assert.ok(keys[0] && stamps[0] && new Set(keys).size === 1 && new Set(stamps).size === 1);
 });
 
+test("declares a patience, and keeps trying for as much longer as that or the token's allows", async () => {
+  const replies = [refuse(503, "UNAVAILABLE"), ok];
+  const { response, sends } = await post(replies, { giveUpAfterMs: 0, patienceMs: 120_000 });
+  assert.ok(response.ok && sends.every((send) => send.headers.get("Paddock-Patience") === "120000"));
+  const bearing = (claims: string) => ({ headers: { Authorization: `Bearer x.${btoa(claims)}.y` } });
+  assert.ok((await post(replies, { giveUpAfterMs: 0 }, bearing('{"patience":120000,"sub":"acme"}'))).response.ok);
+  assert.equal((await post(replies, { giveUpAfterMs: 0 }, bearing('{"sub":"acme"}'))).response.status, 503);
+});
+
 test("says 'not applied' only if no send is in doubt", async () => {
   const unavailable = refuse(503, "UNAVAILABLE");
   assert.equal((await post([unavailable], { giveUpAfterMs: 300 })).response.status, 503);

@@ -1,6 +1,7 @@
 package websocket
 
 import (
+	"encoding/base64"
 	"net/http"
 	"testing"
 	"time"
@@ -50,5 +51,26 @@ func TestTheTimeThatEarlierSQLRunsIsNoWait(t *testing.T) {
 		update.to.Answer(mux.Answer{Status: http.StatusOK, Body: []byte(answerOf("+tx/2", "1")), Ran: 19500 * time.Millisecond})
 		r.patientCall("COMMIT", 0).answer("plain", "2")
 		r.hear("result", "result")
+	})
+}
+
+func TestTheWaitBehindAHelloCountsAgainstARequestsPatience(t *testing.T) {
+	patient := "x." + base64.RawURLEncoding.EncodeToString([]byte(`{"patience":60000,"sub":"acme"}`)) + ".y"
+	onSocket(t, func(r *rig) {
+		for stream, c := range []struct {
+			token string
+			left  time.Duration
+		}{{"usual", 7 * time.Second}, {patient, 58 * time.Second}} {
+			r.say(`{"type":"hello","jwt":"`+c.token+`"}`, ask(0, "open_stream", stream, ""), execute(1, stream, "INSERT"))
+			check := r.call(tokenCheck)
+			time.Sleep(2 * time.Second)
+			check.answer("")
+			r.hear("hello_ok", "open_stream")
+			r.patientCall("INSERT", c.left).answer("plain", "1")
+			r.hear("result")
+			r.say(execute(2, stream, "SELECT"))
+			r.patientCall("SELECT", 0).answer("plain", "2")
+			r.hear("result")
+		}
 	})
 }

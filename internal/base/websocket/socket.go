@@ -7,6 +7,7 @@ package websocket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -48,6 +49,7 @@ type socket struct {
 
 	greeting *greeting // the last hello; nil before the first
 	owner    string    // of its memory
+	unreadAt time.Time // since when bytes have waited behind a hello, until all that has come is read
 
 	streams   map[int32]*stream
 	cursors   map[int32]*cursor
@@ -146,7 +148,14 @@ func (s *socket) Receive(in []byte) (used int) {
 		if s.greeting != nil {
 			limit = api.MaxRequestBytes
 		}
-		if used == len(in) || s.greeting != nil && !s.greeting.accepted || s.conn.Crowded() {
+		switch {
+		case used == len(in) && len(s.frames.partial) == 0:
+			s.unreadAt = time.Time{}
+			return used
+		case used < len(in) && s.greeting != nil && !s.greeting.accepted:
+			s.unreadAt = cmp.Or(s.unreadAt, time.Now())
+			return used
+		case used == len(in) || s.conn.Crowded():
 			return used
 		}
 		n, op, payload, bad := s.frames.next(in[used:], limit)

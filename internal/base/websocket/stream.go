@@ -76,12 +76,12 @@ func (s *socket) closeStream(m *hrana.Message) {
 	if st.cursor != nil {
 		s.closeCursor(st.cursor.id)
 	}
-	st.closing, st.closeID, st.by, st.closeWait = true, m.ID, s.greeting, wait{arrived: time.Now()}
+	st.closing, st.closeID, st.by, st.closeWait = true, m.ID, s.greeting, s.beginWait()
 	st.wake()
 }
 
 func (s *socket) enqueue(m *hrana.Message) (bad *closure) {
-	r, st := request{id: m.ID, by: s.greeting, wait: wait{arrived: time.Now()}}, s.streams[m.Stream]
+	r, st := request{id: m.ID, by: s.greeting, wait: s.beginWait()}, s.streams[m.Stream]
 	if r.json, r.padding, bad = s.encode(m); bad == nil && m.Type == hrana.OpenCursor {
 		r.cursor, bad = s.newCursor(m.Cursor, st)
 	}
@@ -159,8 +159,8 @@ func (st *stream) compose(closing bool) call {
 		}
 		c.request.Token, size = r.by.token, size+len(r.json)+1
 	}
-	if c.request.Patience = st.closeWait.patience(); st.sent > 0 {
-		c.request.Patience = st.queue[0].wait.patience()
+	if c.request.Patience = st.closeWait.patience(c.request.Token); st.sent > 0 {
+		c.request.Patience = st.queue[0].wait.patience(c.request.Token)
 	}
 	body := append(make([]byte, 0, len(st.baton)+size+64), '{')
 	if len(st.baton) > 0 {

@@ -57,7 +57,7 @@ type Request struct {
 	Standbys   Standbys       // as an earlier request was left with them
 	Key, Stamp string         // the caller's. Without a key, the Sender makes both.
 	Tag        trace.Tag      // with no id, each attempt gets its own from its worker
-	// Patience, unless it is 0, is how long all attempts together may be kept waiting. It needs KeepPromise.
+	// Patience, unless it is 0, is how long an attempt may be kept waiting. With KeepPromise, they all share that.
 	Patience time.Duration
 
 	// Repeatable says of a request other than SQL that a copy does no harm, however late it arrives.

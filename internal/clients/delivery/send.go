@@ -16,6 +16,7 @@ import (
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/patience"
 	"paddock/internal/base/timing"
 	"paddock/internal/clients/picker"
 )
@@ -197,9 +198,9 @@ func (s *Sender) promises(r *Request) bool {
 	return s.config.KeepPromise && r.Kind.sql() && r.Upload == nil
 }
 
-// within returns when so long has passed since the request began, or its caller's patience if that is less.
+// within returns when so long has passed since the request began. A caller's own patience moves that, either way.
 func (r *Request) within(limit time.Duration) time.Time {
-	return r.began.Add(min(limit, cmp.Or(r.Patience, limit)))
+	return r.began.Add(min(limit, cmp.Or(r.Patience, limit)) + patience.Extra(r.Patience))
 }
 
 // SendTo makes one attempt, at the worker with that URL.

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/patience"
 	"paddock/internal/clients/delivery"
 )
 
@@ -27,7 +29,7 @@ type clientCall struct {
 }
 
 func (p *Proxy) prepare(e *clientCall, in mux.Request[[]byte]) {
-	e.proxy, e.Kind, e.Method, e.Patience, e.Tag = p, delivery.Pipeline, http.MethodPost, in.Patience, in.Tag.Named()
+	e.proxy, e.Kind, e.Method, e.Patience, e.Tag = p, delivery.Pipeline, http.MethodPost, cmp.Or(in.Patience, patience.OfToken(in.Token)), in.Tag.Named()
 	e.Token, e.Key, e.Stamp, e.sentBefore = string(in.Token), string(in.Key), string(in.Stamp), len(in.Key) > 0
 	if e.Tenant = string(in.Tenant); in.Cursor {
 		e.Kind = delivery.Cursor

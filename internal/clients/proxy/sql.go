@@ -3,6 +3,7 @@ package proxy
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -77,7 +78,8 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag tra
 }
 
 func (p *Proxy) send(x *fasthttp.RequestCtx, e *clientCall) (reply delivery.Reply, err error) {
-	if e.Patience, err = httpconn.Patience(x); err == nil {
+	declared, err := httpconn.Patience(x)
+	if e.Patience = cmp.Or(declared, e.Patience); err == nil {
 		err = e.check(httpconn.Client(x))
 	}
 	if err != nil {

@@ -40,15 +40,17 @@ const (
 // Named is, and Grant.Admin then says only whether the token may run SQL.
 type Claims struct {
 	call.Grant
-	Monitor bool // may read metrics and the fleet's state
-	Tenant  string
-	Changes bool // may read that tenant's history
-	Named   *Named
-	Expires int64 // Unix seconds, or 0 for never
+	Monitor    bool // may read metrics and the fleet's state
+	Tenant     string
+	Changes    bool // may read that tenant's history
+	Named      *Named
+	PatienceMS int64 // only to be issued: see [patience.OfToken]
+	Expires    int64 // Unix seconds, or 0 for never
 }
 
 // payload is a JWT's content.
 type payload struct {
+	PatienceMS           int64  `json:"patience,omitempty"` // first, where [patience.OfToken] looks
 	jwt.RegisteredClaims        // the subject is the tenant's name
 	Access               string `json:"a"`
 	TenantID             []byte `json:"tid,omitempty"`
@@ -116,7 +118,7 @@ func (a *Authority) Admin(generation int) string { return AdminAt(a.secret, gene
 
 // Issue returns a tenant's or a monitor's token, signed with the given key.
 func (a *Authority) Issue(key int, c Claims) (string, error) {
-	p := payload{Access: monitor}
+	p := payload{Access: monitor, PatienceMS: c.PatienceMS}
 	if !c.Monitor {
 		p.Access, p.Subject, p.TenantID, p.Epoch, p.Changes = readWrite, c.Tenant, c.ID[:], c.Epoch, c.Changes
 		if c.ReadOnly {

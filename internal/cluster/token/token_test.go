@@ -17,6 +17,7 @@ import (
 	"paddock/internal/base/clusterid"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/patience"
 )
 
 var (
@@ -238,5 +239,16 @@ func TestASchemaToolsNamedTokenRunsSQLWithoutThatScope(t *testing.T) {
 	c, err := a.Check(t.Context(), []byte(a.Named(7)))
 	if err != nil || !c.Admin || !c.Rebuilds || c.Allows(api.ScopeSQL) {
 		t.Errorf("got %+v with %+v, %v", c, c.Named, err)
+	}
+}
+
+func TestAnyoneCanReadATokensPatience(t *testing.T) {
+	a, claims := authority(&Ring{}), acme
+	for _, want := range []time.Duration{0, time.Millisecond, 90 * time.Second, patience.Most} {
+		claims.PatienceMS = want.Milliseconds()
+		text := issue(t, a, 0, claims)
+		if expect(t, a, text, true); patience.OfToken([]byte(text)) != want {
+			t.Errorf("got %v, want %v", patience.OfToken([]byte(text)), want)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"sync"
@@ -8,8 +9,8 @@ import (
 
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/call"
+	"paddock/internal/base/patience"
 	"paddock/internal/base/sqlcall"
-	"paddock/internal/base/timing"
 	"paddock/internal/base/trace"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/admit"
@@ -61,9 +62,7 @@ func (e *Entry) newRequest(ctx context.Context, c *Call, done func(*Reply)) *req
 	}
 	r.entry, r.ctx, r.done, r.resendable, r.noStream = e, ctx, done, len(c.Key) > 0, c.NoStream
 	r.Op, r.Throttled, r.Report, r.Offer, r.Tag = c.Op, c.Throttled, c.Report, c.Offer, c.Tag.Named()
-	if c.Patience < timing.Hold {
-		r.Patience = c.Patience
-	}
+	r.Patience = min(cmp.Or(c.Patience, patience.OfToken(c.Token)), patience.Most)
 	if r.resendable { // any other client may have closed only its own half, as netcat does
 		r.Client = c.Client
 	}

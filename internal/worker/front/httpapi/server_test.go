@@ -266,11 +266,11 @@ func BenchmarkFront(b *testing.B) {
 	})
 }
 
-func TestAClientCanOnlyShortenItsRequestsPatience(t *testing.T) {
+func TestAClientSetsItsRequestsPatienceUpToALimit(t *testing.T) {
 	r := newRig(t, func(_ context.Context, req *call.Request) (call.Answer, error) {
 		return call.Answer{Body: []byte(req.Patience.String())}, nil
 	})
-	for header, want := range map[string]string{"": "0s", "1500": "1.5s", "9223372036854775807": "0s", "0": "BAD_REQUEST", "1s": "BAD_REQUEST"} {
+	for header, want := range map[string]string{"": "0s", "1500": "1.5s", "60000": "1m0s", "9223372036854775807": "5m0s", "0": "BAD_REQUEST", "1s": "BAD_REQUEST"} {
 		r.headers = api.HeaderPatience + ": " + header + "\r\n"
 		if got := r.post("{}"); !strings.Contains(got.body, want) {
 			t.Errorf("with %q: %+v", header, got)
