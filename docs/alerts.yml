@@ -127,7 +127,7 @@ groups:
         expr: max(paddock_migrations_unconfirmed) > 0
         labels: { severity: critical }
         annotations:
-          summary: Storage may have gone back, so tenants that lack a migration refuse writes. See `paddock migrate confirm --help`.
+          summary: Storage may have gone back, so tenants that lack a migration refuse their applications. See `paddock migrate confirm --help`.
 
       - alert: PaddockMigrationStuck
         expr: max(paddock_migrations_stuck) > 0

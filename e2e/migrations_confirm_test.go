@@ -49,8 +49,9 @@ func (s site) amendsCentsAgain(cli devtest.Terminal) {
 		s.t.Helper()
 		for _, token := range tokens {
 			s.sql(token, writeCents).refused(api.Conflict).has("paddock migrate confirm")
+			s.sql(token, readCents).refused(api.Conflict).has("paddock migrate confirm")
 		}
-		s.sql(tokens[0], readCents).gives("7")
+		cli.Prints(`\b7\b`, "shell cold", readCents)
 	}
 	refuse()
 	s.sql(s.token("current", ""), writeCents, readCents).gives("700 500")
@@ -66,8 +67,8 @@ func (s site) amendsCentsAgain(cli devtest.Terminal) {
 	refuse()
 	cli.Prints("confirmed", "migrate confirm")
 	for _, token := range tokens {
-		s.soon("the tenant takes a write", func() bool { return s.sql(token, "UPDATE t SET x = x + 1").status == http.StatusOK })
-		s.sql(token, readCents).gives("701")
+		s.sql(token, readCents).gives("700")
+		s.sql(token, writeCents, readCents).gives("700 500")
 	}
 	s.awaitStatus(true, "All is well")
 }

@@ -12,7 +12,7 @@ import (
 	"paddock/client"
 )
 
-const unconfirmedNote = "No tenant takes a migration, and those that lack one refuse writes, since " + api.WhyUnconfirmed + "."
+const unconfirmedNote = "No tenant takes a migration, and those that lack one refuse their applications, since " + api.WhyUnconfirmed + "."
 
 func (m migrator) confirm() *cobra.Command {
 	return m.command(&cobra.Command{
@@ -21,7 +21,7 @@ func (m migrator) confirm() *cobra.Command {
 		Long: `Say that the migrations of all groups are current, so that tenants take them again.
 
 An old copy of storage, or a backup, may lack an amendment, a rollback or a pause, and Paddock can't tell.
-So once storage may have gone back, no tenant takes a migration, and those that lack one refuse writes.
+So once storage may have gone back, no tenant takes a migration, and those that lack one refuse their applications.
 
 First run 'paddock migrate add' with each group's latest folder, and amend any migration that it says has
 other SQL. Repeat any rollback, pause or narrower rollout that 'paddock migrate status' doesn't show.

@@ -27,7 +27,7 @@ A fix must stop the migration itself.
 
 **`restore-cluster` had it too.** The plan went back to the backup's. A restored tenant and a new one both had 7,000, and the restore's output said nothing of migrations.
 
-**Fix.** The cluster record has a random mark of the last time that it may have gone back, and the mark that the operator last confirmed. While they differ, `Plan.Next` gives no step, and a tenant that would have one is behind.
+**Fix.** The cluster record has a random mark of the last time that it may have gone back, and the mark that the operator last confirmed. While they differ, `Plan.Next` gives no step, and a tenant that would have one refuses its application's SQL.
 That one place covers requests, the sweep, new tenants and templates. A restore and `accept-loss --all` draw the mark as they change the record. Amnesiacs and stores can't, so a writer runs `EraCheck.Ensure`, and asks the first group of stores for its losses, once for each plan before any tenant takes a step of it.
 `paddock migrate confirm` ends the wait. `amend` no longer counts a tenant that has the new SQL already, since it would have pushed the operator to `--keep`, which spares the wrong version too.
 
@@ -35,6 +35,7 @@ That one place covers requests, the sweep, new tenants and templates. A restore 
 |---|---|
 | The era in each plan, with a confirmation for each group | The copy may lack a whole group, and every group made later would need confirming for ever. Release 0.5.0 also drops a plan's unknown fields, and keeps the record's |
 | Let `add` and `resume` through, and hold only the tenants | A routine deployment would then stop the writes of every open tenant. They are refused instead, and store nothing |
+| Let a tenant that waits answer reads, as others that are behind do | The first version did. After a restore most cold tenants wait, and they answered in the units from before a migration that had long been in force |
 | Refuse all writes until the confirmation | It would also cover a migration that the copy lacks altogether, but `accept-loss --all` for two lost disks would stop a whole fleet. The guarantees state that case instead |
 | Count every loss that the stores report | Release 0.5.0 noted them only for replicas, so an upgrade would have found old ones, and needed an operator. They count from level 4, and `upgrade finish` notes the earlier ones |
 

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,7 +41,7 @@ const (
 var (
 	errNoPlan     = errors.New("the tenant's writer hasn't read the cluster's migrations from storage since it started")
 	errUnchecked  = errors.New("the tenant's writer has yet to make sure that the migrations aren't from an old copy of storage")
-	errCatchingUp = errors.New("the tenant takes no write until it has taken its migrations")
+	errCatchingUp = errors.New("the tenant takes no such request until it has taken its migrations")
 )
 
 // Migrating implements [migrate.Local].
@@ -355,11 +356,33 @@ func (a *attempt) mayWrite() error {
 	if _, due := plan.For(a.Tenant).Next(at); due {
 		return errCatchingUp
 	}
-	if a.Grant.Admin && a.Grant.Source.Kind != call.NamedToken && !at.Frozen() {
+	if a.mayRepair() && !at.Frozen() {
 		return nil
 	}
 	if plan.Unsettled(at) {
 		return errCatchingUp
 	}
 	return call.Refuse(api.Conflict, "%s", plan.Remedy(a.Tenant, at))
+}
+
+func (a *attempt) mayRepair() bool { return a.Grant.Admin && a.Grant.Source.Kind != call.NamedToken }
+
+// mayRun refuses even an application's reads on a tenant that [migrate.Plan.AwaitsConfirmation], and until it has caught up afterwards.
+// That may be every cold one, with rows in the old units. An open transaction may still end, and a request that has committed gets its answer.
+func (a *attempt) mayRun(ctx context.Context) error {
+	plan, last := a.t.currentPlan(), cmp.Or(a.t.migrated.Load(), noPlan)
+	if !plan.Unconfirmed && !last.Unconfirmed || a.mayRepair() || a.SQL.InTransaction() {
+		return nil
+	}
+	at := a.t.settings.Load().Migration
+	refusal := errCatchingUp
+	if plan.AwaitsConfirmation(a.Tenant, at) {
+		refusal = call.Refuse(api.Conflict, "%s", plan.Remedy(a.Tenant, at))
+	} else if !last.AwaitsConfirmation(a.Tenant, at) {
+		return nil
+	}
+	if _, committed, err := a.d.book.Find(ctx, a.Key, a.d.state.Now()); committed || err != nil {
+		return err
+	}
+	return refusal
 }

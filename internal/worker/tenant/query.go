@@ -191,6 +191,8 @@ func (h *Host) schemaOf(name string, settings *Settings) job.Schema {
 		s.Why = "which has failed on it (" + r.Error + ")"
 	} else if r.Held != "" {
 		s.Why = "before which it is held as " + string(r.Held)
+	} else if plan.AwaitsConfirmation(name, at) {
+		s.Why = "which waits for `paddock migrate confirm`"
 	}
 	return s
 }

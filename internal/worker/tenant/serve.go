@@ -112,6 +112,9 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 	if limit := cmp.Or(a.settings.Limits.RequestBytes, a.t.defaults().RequestBytes); limit > 0 && int64(len(a.Body)) > limit {
 		return outcome{}, call.Refuse(api.TooLarge, "the request has %d bytes, and the tenant's limit request_bytes is %d", len(a.Body), limit)
 	}
+	if err := a.mayRun(ctx); err != nil {
+		return outcome{}, err
+	}
 	if a.Op == call.Cursor {
 		return a.renewableCursor(ctx)
 	}

@@ -379,7 +379,7 @@ func (s survey) judgeMigrations(f *findings) {
 	plans := migrate.Plans(&s.record)
 	if slices.ContainsFunc(plans, func(p *migrate.Plan) bool { return p.Unconfirmed }) {
 		f.note("Repeat any amendment, rollback or pause that they lack, in each group, and then run `paddock migrate confirm`.",
-			"The migrations may have gone back with storage. No tenant takes one, and those that lack one refuse writes.")
+			"The migrations may have gone back with storage. No tenant takes one, and those that lack one refuse their applications.")
 	}
 	for _, plan := range plans {
 		if stuck := plan.Stuck(unnoted...); len(stuck) > 0 {

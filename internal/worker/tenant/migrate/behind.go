@@ -15,7 +15,7 @@ import (
 
 // Behind says whether the tenant lacks a step that its application may count on.
 func (p *Plan) Behind(tenant string, at Progress) bool {
-	if at.Frozen() || at.hold == api.HeldAstray || p.outdated(at) >= 0 || p.awaitsConfirmation(tenant, at) {
+	if at.Frozen() || at.hold == api.HeldAstray || p.outdated(at) >= 0 || p.AwaitsConfirmation(tenant, at) {
 		return true
 	}
 	next := at.Level
@@ -51,8 +51,8 @@ func (p *Plan) Remedy(tenant string, at Progress) string {
 		return "the tenant takes no write, since " + whyAstray
 	}
 	name := p.Steps[at.Level].Name
-	if p.awaitsConfirmation(tenant, at) {
-		return "the tenant lacks the migration " + name + ", and takes neither that nor any write, since " + api.WhyUnconfirmed
+	if p.AwaitsConfirmation(tenant, at) {
+		return "the tenant lacks the migration " + name + ", and takes neither that nor any SQL of its application's, since " + api.WhyUnconfirmed
 	}
 	if at.unsure {
 		release += " --has NAME"

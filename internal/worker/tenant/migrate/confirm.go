@@ -21,8 +21,8 @@ func (p *Plan) Supersedes(old *Plan) bool {
 	return p.Revision > old.Revision || p.Revision == old.Revision && p.Unconfirmed && !old.Unconfirmed
 }
 
-// awaitsConfirmation says whether nothing else keeps a tenant from its next step. That may have been promised in the lost history.
-func (p *Plan) awaitsConfirmation(tenant string, at Progress) bool {
+// AwaitsConfirmation says whether nothing else keeps a tenant from its next step. That may have been promised in the lost history.
+func (p *Plan) AwaitsConfirmation(tenant string, at Progress) bool {
 	if !p.Unconfirmed {
 		return false
 	}
