@@ -108,13 +108,7 @@ func TestATenantWhoseLogHasALostAmendmentKeepsIt(t *testing.T) {
 	cli.With(wrongCents).Prints("", "migrate add - --name 2_cents --paused")
 	s.awaitStatus(true, "All is well")
 	s.showComplete("acme")
-	for _, n := range stores {
-		n.Pause()
-	}
-	s.must(copyDirs(stores, "", ".old"))
-	for _, n := range stores {
-		n.Resume()
-	}
+	s.copyRunning(stores)
 	cli.With(rightCents).Prints("", "migrate amend 2_cents -")
 	cli.Prints("", "migrate resume 2_cents")
 	s.sql(acme, readCents).gives("700")

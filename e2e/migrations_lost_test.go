@@ -23,13 +23,7 @@ func TestAMigrationThatStorageLostDoesNotPassForOtherSQLOfItsName(t *testing.T) 
 	s.sql(token, read).gives("7")
 	s.awaitStatus(true, "All is well")
 	s.showComplete("acme")
-	for _, n := range stores {
-		n.Pause()
-	}
-	s.must(copyDirs(stores, "", ".old"))
-	for _, n := range stores {
-		n.Resume()
-	}
+	s.copyRunning(stores)
 	cli.With("UPDATE t SET x = x * 1000").Prints("", "migrate add - --name 2_cents")
 	s.sql(token, read).gives("7000")
 	file := s.admin("GET /v1/tenants/acme/export", "").is(http.StatusOK).body
@@ -54,4 +48,15 @@ func TestAMigrationThatStorageLostDoesNotPassForOtherSQLOfItsName(t *testing.T) 
 
 	s.importFile("copy", file).is(http.StatusCreated)
 	s.sql(s.token("copy", ""), "INSERT INTO t VALUES (500)").refused(api.Conflict).has("unknown to its group")
+}
+
+// copyRunning copies the stores' directories as of one moment.
+func (s site) copyRunning(stores []*devcluster.Node) {
+	for _, n := range stores {
+		n.Pause()
+	}
+	s.must(copyDirs(stores, "", ".old"))
+	for _, n := range stores {
+		n.Resume()
+	}
 }
