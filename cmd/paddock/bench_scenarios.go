@@ -43,6 +43,7 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 			f.Float64Var(&stampede.Rate, "rate", scenario.HotRate, rateHelp+" of each of the three hot tenants")
 			f.Float64Var(&stampede.OfficeRate, "office-rate", 0, "also send the other workers so many requests a second of the office's mix")
 			f.Float64Var(&stampede.AppRate, "app-rate", 0, "also send them an application's traffic through a proxy, at so many "+rateHelp)
+			f.DurationVar(&stampede.Calm, "calm", 30*time.Second, "how long the load runs before the failure, at least 5s")
 			f.Var(&stampede.Via, "via", viaHelp)
 			f.DurationVar(&stampede.StorageDelay, "storage-delay", 0, delayHelp)
 		}),

@@ -36,6 +36,7 @@ type Stampede struct {
 	OfficeRate   float64 // requests a second of the office's mix, to more tenants of the other workers
 	AppRate      float64 // commits a second of an application's traffic, likewise, and always through the proxy
 	Via          bench.Via
+	Calm         time.Duration // of load before the failure, in which standbys build their copies
 }
 
 const (
@@ -140,7 +141,8 @@ func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster
 	if c.Fault != "cold" {
 		s.Open("quiet", float64(len(h.quiet))/8, postToAny(ctx, d, h.quiet))
 	}
-	s.Await(ctx, settle)
+	calm := max(bench.Seconds(c.Calm), settle)
+	s.Await(ctx, calm)
 
 	s.Log.Printf("the stampede begins: %s", c.Fault)
 	began, order := time.Now(), rand.Perm(len(h.quiet))
@@ -157,31 +159,39 @@ func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster
 	repair := time.Since(began)
 	end := s.Second() + 2
 	s.Await(ctx, end)
+	var warm float64
+	for _, name := range s.workers()[1:] {
+		sums := map[string]*float64{"paddock_pages_warm_opens_total": &warm}
+		if err := s.addMetrics(ctx, s.Local.Node(name), sums); err != nil {
+			return err
+		}
+	}
 	if err := heal(); err != nil {
 		return err
 	}
 	s.Await(ctx, end+afterReturn)
 
-	s.logSeconds(settle, end+afterReturn, "other")
+	s.logSeconds(calm, end+afterReturn, "other")
 	limit := longestWaitMS[c.Fault]
 	if c.StorageDelay > 0 {
 		limit = 10_000
 	}
-	s.atMost("longest wait of a quiet tenant, ms", s.waits(settle-1, end, "quiet").Max, limit)
-	s.atMost("longest wait of a hot tenant, ms", s.waits(settle-1, end, "hot").Max, limit)
-	s.note("others' p99 before, ms", s.waits(1, settle-1, "other").P99)
-	s.atMost("others' p99 until all are served, ms", s.waits(settle, served, "other").P99, 25)
-	s.note("others' p99 until redundant, ms", s.waits(settle, end, "other").P99)
-	s.note("the generator's own share of that, ms", s.waits(settle, served, "nothing").P99)
+	s.atMost("longest wait of a quiet tenant, ms", s.waits(calm-1, end, "quiet").Max, limit)
+	s.atMost("longest wait of a hot tenant, ms", s.waits(calm-1, end, "hot").Max, limit)
+	s.note("tenants that were taken over warm", warm)
+	s.note("others' p99 before, ms", s.waits(1, calm-1, "other").P99)
+	s.atMost("others' p99 until all are served, ms", s.waits(calm, served, "other").P99, 25)
+	s.note("others' p99 until redundant, ms", s.waits(calm, end, "other").P99)
+	s.note("the generator's own share of that, ms", s.waits(calm, served, "nothing").P99)
 	s.atMost("redundant again after, s", repair.Seconds(), 30)
 	s.note("others' p99 after the worker's return, ms", s.waits(end, end+afterReturn, "other").P99)
 	s.atMost("anyone's longest wait after it, ms", s.waits(end, end+afterReturn).Max, 1000)
 	s.noFailures()
 	if h.app != nil {
 		for _, class := range []string{app.Reads, app.Commits, app.Transactions} {
-			s.logSeconds(settle, end+afterReturn, class)
-			s.note("the application's p99 before, "+class+", ms", s.waits(2, settle, class).P99)
-			s.note("and until all are served, ms", s.waits(settle, served, class).P99)
+			s.logSeconds(calm, end+afterReturn, class)
+			s.note("the application's p99 before, "+class+", ms", s.waits(2, calm, class).P99)
+			s.note("and until all are served, ms", s.waits(calm, served, class).P99)
 		}
 		err = h.app.Audit(ctx)
 	}
