@@ -93,6 +93,7 @@ func addPlanFlags(cmd *cobra.Command, plan *app.Plan) {
 	flags.DurationVar(&plan.Warmup, "warmup", 10*time.Second, "send each load for this long before measuring")
 	flags.DurationVar(&plan.Duration, "duration", 30*time.Second, "measure each load for this long")
 	flags.DurationVar(&plan.RoundTrip, "zones", 0, "put the servers in three zones with this round trip between them, such as 1ms; needs root")
+	flags.DurationVar(&plan.Stay, "stay", 0, "have nine in ten of each tenant's pages and commits come from one zone, which changes this often, such as 5m")
 	flags.BoolVar(&plan.Local, "local", false, "send each page or commit from the zone of its tenant's writer, in place of any zone")
 	flags.BoolVar(&plan.OneWriter, "one-writer", false, "have one large worker write all of Paddock's tenants, with the others as its standbys")
 	flags.BoolVar(&plan.Concurrent, "concurrent", false, "give Paddock's tenants concurrent transactions, and run one again after a conflict")

@@ -14,6 +14,7 @@ import (
 	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/placement"
 	"paddock/internal/base/threads"
 	"paddock/internal/base/version"
 )
@@ -44,6 +45,8 @@ type Load struct {
 	P99Ms       float64      `json:"p99_ms,omitempty"`
 	Contended   []string     `json:"contended,omitempty"` // some tenants whose transactions queue for the write turn
 	Hottest     []TenantLoad `json:"hottest,omitempty"`   // the busiest few, the busiest first
+
+	Drawn map[string]placement.Drawn `json:"drawn,omitempty"` // its tenants whose callers are nearer to another worker, by that
 
 	WrongStorage string `json:"wrong_storage,omitempty"` // why the worker takes its storage for another's
 	Disk         string `json:"disk,omitempty"`          // what is wrong with the worker's disk

@@ -11,6 +11,7 @@ import (
 
 	"paddock/internal/base/health"
 	"paddock/internal/base/httpconn"
+	"paddock/internal/base/level"
 	"paddock/internal/base/placement"
 	"paddock/internal/base/room"
 	"paddock/internal/cluster"
@@ -50,6 +51,7 @@ func (w *worker) followCluster() {
 		w.replicator.SetFleet(fleet, removed)
 		w.host.SetFleet(fleet)
 		w.router.SetHomes(homes)
+		w.locality.homes.Store(&homes)
 		w.router.SetSlow(slow)
 	}
 	w.node.OnView(func(*cluster.View) { tell() })
@@ -120,6 +122,9 @@ func (w *worker) load(clientTLS *tls.Config) cluster.Load {
 		Contended: tenants.Contended, Isolated: w.withoutStorage() != nil, WrongStorage: w.binding.Reason(),
 		Unchecked: !w.binding.Serves(), FailedMigrations: w.host.Failures(), Certificate: httpconn.OutOfDate(clientTLS, w.clock.Now()),
 		Directory: w.node.Directory(), Waiting: replicas.Waiting[:min(len(replicas.Waiting), maxWaitingNamed)],
+	}
+	if level.Has(level.Fourth) {
+		load.Drawn = tenants.Drawn
 	}
 	if err := w.disk.err(); err != nil {
 		load.Disk = err.Error()

@@ -81,6 +81,7 @@ type worker struct {
 	host        *tenant.Host
 	replicator  *replication.Replicator
 
+	locality   locality
 	throttle   *admit.Throttle
 	router     *router.Router
 	migrations *migrate.Fleet
@@ -228,8 +229,8 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 	w.throttle = w.newThrottle()
 	w.router = router.New(router.Config{
 		Peers: w.node.Peers(), Local: w.guardWriter(w.host), Locate: w.replicator.Locate, Member: w.replicator.Route,
-		Finish: w.replicator.Finish,
-		Clock:  w.clock, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
+		Finish: w.replicator.Finish, Near: w.locality.near,
+		Clock: w.clock, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 	w.followCluster()
 
@@ -254,13 +255,14 @@ func (w *worker) startChores(context.Context) error {
 	w.tasks.Go(w.runRestores)
 	w.watchDisk()
 	if w.Balance {
+		w.tasks.Go(w.weighZone)
 		w.tasks.Go(func() {
 			slow.Run(w.ctx, slow.Config{
 				Node: w.node, Evict: w.host.Evict, TempDir: w.tempDir(), Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 			})
 		})
 		w.tasks.Go(func() {
-			balance.Run(w.ctx, balance.Config{Node: w.node, Shed: w.host.Shed, Metrics: w.Node.Metrics, Logger: w.Node.Logger})
+			balance.Run(w.ctx, balance.Config{Node: w.node, Shed: w.host.Shed, Follow: w.host.Follow, Metrics: w.Node.Metrics, Logger: w.Node.Logger})
 		})
 	}
 	return nil

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 )
@@ -34,8 +35,9 @@ type Load struct {
 	Name, Domain string
 	OpenTenants  int
 	CommitsPerS  float64
-	Hottest      []float64 // the rates of its busiest few tenants, the highest first
-	CPU, Cores   float64   // in use lately, and that it may use
+	Hottest      []float64        // the rates of its busiest few tenants, the highest first
+	CPU, Cores   float64          // in use lately, and that it may use
+	Drawn        map[string]Drawn // by the worker that they are drawn to
 }
 
 // An Order tells From to give To its busiest tenants that fit within CommitsPerS together, or so many
@@ -44,6 +46,8 @@ type Order struct {
 	From, To    string
 	CommitsPerS float64
 	Tenants     int
+	// Follows makes it an order for at most so many of the tenants that are drawn to To, within those commits: see [Followers].
+	Follows bool
 
 	fills bool // To is starved, whatever the rates are
 }
@@ -57,10 +61,15 @@ type Planner struct {
 // Plan is called once a round, and orders all that it takes to reach the fair shares. Each giver is to carry its orders
 // out in turn, as far as it gets in the round. A worker sheds only if it was over its share in the last round too, so
 // that a burst moves nothing. After a move of load both ends sit out a round, while their rates settle.
+// Tenants follow their callers only between workers that the balance leaves alone.
 func (p *Planner) Plan(workers []Load) (orders []Order) {
 	over, rest := map[string]bool{}, map[string]bool{}
+	uneven := maps.Clone(p.rest)
+	if uneven == nil {
+		uneven = map[string]bool{}
+	}
 	for _, o := range propose(workers) {
-		over[o.From] = true
+		over[o.From], uneven[o.From], uneven[o.To] = true, true, true
 		if !p.over[o.From] || !o.fills && (p.rest[o.From] || p.rest[o.To]) {
 			continue
 		}
@@ -68,6 +77,9 @@ func (p *Planner) Plan(workers []Load) (orders []Order) {
 		if o.CommitsPerS > 0 {
 			rest[o.From], rest[o.To] = true, true
 		}
+	}
+	for _, o := range followCallers(workers, uneven) {
+		orders, rest[o.From], rest[o.To] = append(orders, o), true, true
 	}
 	p.over, p.rest = over, rest
 	return orders

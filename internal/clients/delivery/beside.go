@@ -56,7 +56,7 @@ func (s *Sender) askBeside(r *Request, f *flight) (offer lease.Offer) {
 			f.question = nearest.Ask(lease.Condition{Replica: offer.Replica, Open: true}, f.times.Sent)
 		}
 		writer, _ := f.conn.Distance(f.times.Sent)
-		offer.Near = writer-least > max(least, muchNearer) || fault.Near()
+		offer.Near = isNearer(least, writer) || fault.Near()
 	}
 	return offer
 }

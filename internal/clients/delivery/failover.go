@@ -80,6 +80,9 @@ func (s *Sender) firstWay(r *Request) *way {
 		if heir := r.heir(); heir != nil {
 			return s.wayTo(heir, r)
 		}
+		if r.Writer == "" && r.Kind.sql() {
+			return s.wayTo(s.nearby(to.worker, r), r)
+		}
 	}
 	return to
 }

@@ -37,6 +37,7 @@ func newRouter(k *worker) router {
 		Searches: search.New[routing.Sought, lease.Route](search.Config{
 			Pauses: routing.Pauses, Random: k.world.rand.Int64N, Now: func() time.Duration { return k.world.now }, After: k.after,
 		}),
+		Local: func(node string) bool { return k.world.relays && node == k.name }, // so that homes race for cold tenants
 		Relay: func(node string) string {
 			if w := k.world; w.relays && w.chance(0.5) {
 				if via := oneOf(w.rand, w.workers...).name; via != k.name && via != node && c.Reachable(via) {

@@ -83,3 +83,9 @@ func (t *Tenure) Holds(p lease.Pos) (holds bool) {
 	t.replicator.do(func() { holds = t.core.Holds(p) })
 	return holds
 }
+
+// Counts is [protocol.Node.Counts].
+func (r *Replicator) Counts() (writing, standing int) {
+	r.do(func() { writing, standing = r.node.Counts() })
+	return writing, standing
+}

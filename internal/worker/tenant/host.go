@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"paddock/internal/base/pace"
+	"paddock/internal/base/placement"
 	"paddock/internal/base/slowlog"
 	"paddock/internal/base/threads"
 	"paddock/internal/worker/admit"
@@ -62,6 +63,7 @@ type Host struct {
 	cursors           sync.Map // cursorName → [attempt.renewed]
 
 	fleet    atomic.Pointer[[]replication.Worker]
+	zones    atomic.Pointer[placement.Zones]
 	groups   sync.Map // name → *group
 	load     atomic.Pointer[Load]
 	dueBytes atomic.Int64 // of log that make a tenant's checkpoint due, whatever its age
@@ -98,7 +100,7 @@ func New(cfg Config) *Host {
 		failures:  map[string]uint64{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.fleet.Store(new([]replication.Worker))
+	h.SetFleet(nil)
 	h.load.Store(new(Load))
 	h.dueBytes.Store(backlogBytes)
 	h.metrics = newMetrics(cfg.Metrics, h.Load)
@@ -131,7 +133,10 @@ func (h *Host) Close() {
 }
 
 // SetFleet gives the workers that are known.
-func (h *Host) SetFleet(workers []replication.Worker) { h.fleet.Store(&workers) }
+func (h *Host) SetFleet(workers []replication.Worker) {
+	h.fleet.Store(&workers)
+	h.zones.Store(new(placement.ZonesOf(workers)))
+}
 
 // Opened takes in a new tenure. Its data is opened only when something needs it.
 func (h *Host) Opened(tenure *replication.Tenure) {

@@ -109,6 +109,7 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 		return a.administered(a.administer(ctx))
 	}
 	a.t.touch(a.arrived.Sub(a.host.started))
+	a.t.noteCaller(a.Request)
 	if limit := cmp.Or(a.settings.Limits.RequestBytes, a.t.defaults().RequestBytes); limit > 0 && int64(len(a.Body)) > limit {
 		return outcome{}, call.Refuse(api.TooLarge, "the request has %d bytes, and the tenant's limit request_bytes is %d", len(a.Body), limit)
 	}

@@ -23,17 +23,26 @@ const drainWidth = 32
 var shedLimits = pace.Limits{Floor: 0.5, Usual: 2, Ceiling: 2}
 
 // Shed moves tenants to another worker: the busiest that together make at most commitsPerS, and then
-// the quietest, until it has moved the given number. It leaves those that came here lately, and those
-// with work under way, such as a migration or a report, that would have to begin again.
+// the quietest, until it has moved the given number.
 func (h *Host) Shed(ctx context.Context, to string, commitsPerS float64, tenants int) (moved int) {
+	return h.give(ctx, to, choose(h.movable(), commitsPerS, tenants))
+}
+
+// movable ranks the tenants that the balancer may move by their commits. It leaves those that came here lately, and those
+// with work under way, such as a migration or a report, that would have to begin again.
+func (h *Host) movable() []ranked {
 	now := h.now()
-	free := slices.DeleteFunc(rankBy(h.all(), (*tenant).commitsPerS), func(r ranked) bool {
+	return slices.DeleteFunc(rankBy(h.all(), (*tenant).commitsPerS), func(r ranked) bool {
 		return r.t.pinned.get() > now || r.t.life.State().Moving() || r.t.hasWork()
 	})
+}
+
+// give moves tenants at the balancer's pace.
+func (h *Host) give(ctx context.Context, to string, tenants []*tenant) (moved int) {
 	var count atomic.Int64
 	var moves errgroup.Group
 	gate := pace.NewGate(pace.Config{Limits: shedLimits})
-	for _, t := range choose(free, commitsPerS, tenants) {
+	for _, t := range tenants {
 		if ctx.Err() != nil || h.checkTarget(to) != nil {
 			break
 		}

@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/placement"
 	"paddock/internal/base/pulse"
 )
 
@@ -33,6 +34,7 @@ type activity struct {
 	pinned     moment                  // until when the balancer leaves it here
 	copiers    atomic.Pointer[copiers] // set once it is demanding
 	contention contention
+	callers    callers
 	committed  highWater // of the answers that waited here for their commit
 }
 
@@ -60,6 +62,7 @@ type Load struct {
 	CommitsPerS        float64
 	Contended          []string // some tenants whose transactions queue for the write turn
 	Hottest            []api.HotTenant
+	Drawn              map[string]placement.Drawn // the tenants whose callers are nearer to another worker, by that
 }
 
 // Load returns the result of the last survey.
@@ -116,7 +119,11 @@ func (h *Host) survey(now, elapsed time.Duration) {
 		}
 		load.Serving = load.Serving || t.served.Load() && now-t.used.get() < time.Second
 		load.BacklogBytes += t.saver.unsaved.Load()
-		load.count(t.name, t.sample(elapsed, weight))
+		rate := t.sample(elapsed, weight)
+		load.count(t.name, rate)
+		if to := t.weighCallers(now); to != "" {
+			load.countDrawn(to, rate)
+		}
 	}
 	h.load.Store(&load)
 	h.dueBytes.Store(dueBytes(tenants, load.BacklogBytes-backlogBytes))

@@ -87,8 +87,8 @@ func (p Plan) Validate() error {
 	}
 	for _, l := range p.Loads {
 		if l.Client != "" {
-			if p.Local || p.Pause != 0 {
-				return fmt.Errorf("%s takes neither --local nor --pause: its callers are in one zone, and take their own time", l.Name)
+			if p.Local || p.Pause != 0 || p.Stay != 0 {
+				return fmt.Errorf("%s takes none of --local, --stay and --pause: its callers are in one zone, and take their own time", l.Name)
 			}
 			if err := CheckNode(p.NodeDir); err != nil {
 				return err

@@ -47,6 +47,8 @@ type Habits struct {
 	Traced  float64       // the share of ORM transactions whose statements each carry another comment
 	Pause   time.Duration // that an ORM takes between the statements of a transaction
 	Local   bool          // each visit comes from the zone of its tenant's writer, and not from any
+	// Stay, if set, is how long a tenant's users keep to one zone, wherever its writer is. Its background jobs still come from any.
+	Stay time.Duration
 }
 
 // UsualHabits are the defaults.
@@ -57,8 +59,11 @@ func (h Habits) Validate() error {
 	if !(0 <= min(h.Busiest, h.Traced) && max(h.Busiest, h.Traced) <= 1) {
 		return errors.New("--busiest and --traced must be from 0 to 1")
 	}
-	if h.Pause < 0 {
-		return errors.New("--pause can't be negative")
+	if h.Pause < 0 || h.Stay < 0 {
+		return errors.New("--pause and --stay can't be negative")
+	}
+	if h.Local && h.Stay > 0 {
+		return errors.New("give only one of --local and --stay")
 	}
 	return nil
 }
@@ -69,6 +74,7 @@ type Traffic struct {
 	db      Database
 	tenants []*Tenant
 	seed    uint64
+	opened  time.Time
 
 	visits    atomic.Uint64
 	requests  atomic.Int64 // round trips that were answered
@@ -77,7 +83,7 @@ type Traffic struct {
 
 // Open reads the tenants' books as they are now. From then on nothing else may write to them.
 func Open(ctx context.Context, db Database, tenants []*Tenant, habits Habits, seed uint64) (*Traffic, error) {
-	tr := &Traffic{Habits: habits, db: db, tenants: tenants, seed: seed}
+	tr := &Traffic{Habits: habits, db: db, tenants: tenants, seed: seed, opened: time.Now()}
 	return tr, tr.each(ctx, func(ctx context.Context, t *Tenant) error {
 		return bench.Persist(ctx, func() error { return t.open(ctx, db.Query(t)) })
 	})
@@ -158,9 +164,17 @@ type visit struct {
 	zone   int
 }
 
-// comeFrom puts the visit in a zone, unless callers stay with their tenants.
+// backgroundShare is how many of a tenant's visits come from any zone, though its users stay in one.
+const backgroundShare = 0.1
+
+// comeFrom puts the visit in a zone, unless callers stay in one, or with their tenants.
 func (v *visit) comeFrom(zone int) {
-	if v.zone = zone; v.Local {
+	if v.zone = zone; v.Stay > 0 && v.random.Float64() >= backgroundShare {
+		own := rand.New(rand.NewPCG(v.seed, ^uint64(v.tenant.Number)))
+		spell := (time.Since(v.opened) + time.Duration(own.Int64N(int64(v.Stay)))) / v.Stay
+		v.zone = rand.New(rand.NewPCG(own.Uint64(), uint64(spell))).IntN(zones.Count)
+	}
+	if v.Local {
 		if home, known := v.db.Zone(v.tenant); known {
 			v.zone = home
 		}

@@ -43,6 +43,8 @@ type Config struct {
 	Locate func(ctx context.Context, tenant string) (lease.Route, error)
 	// Member, if set, returns the route of a tenant that this worker writes or stands by for, or else none.
 	Member func(tenant string) lease.Route
+	// Near is [routing.Table.Local].
+	Near func(home string) bool
 	// Finish calls done once an answer that its writer has delegated to this worker may be shown (C8).
 	Finish  func(tenant, writer string, c lease.Condition, done func(error))
 	Hold    time.Duration // how long a request may wait in all; 0 is 9 s
@@ -79,7 +81,7 @@ func New(cfg Config) *Router {
 	r := &Router{
 		Config: cfg,
 		table: routing.Table{
-			Self: cfg.Peers.Name(), Peers: cfg.Peers, Routes: hint.New[string, lease.Route](maxRoutes), Hold: cfg.Hold,
+			Self: cfg.Peers.Name(), Peers: cfg.Peers, Routes: hint.New[string, lease.Route](maxRoutes), Hold: cfg.Hold, Local: cfg.Near,
 			Searches: search.New[routing.Sought, lease.Route](search.RealTime(routing.Pauses)),
 		},
 		slow:     slowlog.New(cfg.Logger, "slow request"),

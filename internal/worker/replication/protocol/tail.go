@@ -128,3 +128,6 @@ func (n *Node) Tail(name string, from lease.Pos, upTo lease.TXID, wake func()) (
 
 // Holds says whether the tenure's log passes through a position.
 func (t *Tenure) Holds(p lease.Pos) bool { return t.own != nil && t.own.holds(p) }
+
+// Counts returns how many replicas the node has as their writer, and for other writers.
+func (n *Node) Counts() (writing, standing int) { return len(n.replicas) - n.standing, n.standing }

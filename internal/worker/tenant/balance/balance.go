@@ -1,4 +1,4 @@
-// Package balance evens out the workers' commits, CPU and open tenants.
+// Package balance evens out the workers' commits, CPU and open tenants. Within that, it moves tenants to their callers' zones.
 //
 // One worker at a time reads everyone's load, and tells those with too much how much to give to whom.
 // They choose the tenants, so the balancer's work doesn't grow with the number of tenants. It keeps
@@ -32,7 +32,9 @@ const (
 type Config struct {
 	Node *cluster.Node
 	// Shed carries out a [placement.Order] on this worker, and returns how many tenants it moved.
-	Shed    func(ctx context.Context, to string, commitsPerS float64, tenants int) (moved int)
+	Shed func(ctx context.Context, to string, commitsPerS float64, tenants int) (moved int)
+	// Follow does the same for an order that follows callers.
+	Follow  func(context.Context, placement.Order) (moved int)
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
 }
@@ -42,12 +44,17 @@ func Run(ctx context.Context, c Config) {
 	moves := promauto.With(c.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "paddock_balancer_moves_total", Help: "Tenants that this worker gave away on the balancer's orders.",
 	})
+	followed := promauto.With(c.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "paddock_balancer_followed_total", Help: "Tenants that this worker gave to the standby in their callers' zone.",
+	})
 	c.Node.Peers().Handle(peer.Balance, func(r *peer.Request) error {
 		o, err := readOrder(r.Body)
 		if err != nil {
 			return err
 		}
-		if moved := c.Shed(r.Context(), o.To, o.CommitsPerS, o.Tenants); moved > 0 {
+		if o.Follows {
+			followed.Add(float64(c.Follow(r.Context(), o)))
+		} else if moved := c.Shed(r.Context(), o.To, o.CommitsPerS, o.Tenants); moved > 0 {
 			moves.Add(float64(moved))
 			c.Logger.Info("gave tenants away, for balance", "to", o.To, "tenants", moved, "balancer", r.From)
 		}
@@ -90,7 +97,7 @@ func (c Config) candidates(ctx context.Context) (workers []placement.Load) {
 	for _, m := range c.Node.View().Members {
 		load, answered := loads[m.Name]
 		if answered && eligible(m) && !peers.KnownLate(m.Name) && load.Unprotected == 0 && !load.Isolated && !load.Starting {
-			w := placement.Load{Name: m.Name, Domain: m.Domain, OpenTenants: load.OpenTenants, CommitsPerS: load.CommitsPerS, CPU: load.CPU, Cores: load.Cores}
+			w := placement.Load{Name: m.Name, Domain: m.Domain, OpenTenants: load.OpenTenants, CommitsPerS: load.CommitsPerS, CPU: load.CPU, Cores: load.Cores, Drawn: load.Drawn}
 			for _, hot := range load.Hottest {
 				w.Hottest = append(w.Hottest, hot.CommitsPerS)
 			}
@@ -125,12 +132,17 @@ const orderFormat = 1
 
 // encode leaves out From, which is the receiver.
 func encode(o placement.Order) []byte {
-	return wire.Int(wire.Fixed(wire.Bytes([]byte{orderFormat}, o.To), math.Float64bits(o.CommitsPerS)), o.Tenants)
+	b := wire.Int(wire.Fixed(wire.Bytes([]byte{orderFormat}, o.To), math.Float64bits(o.CommitsPerS)), o.Tenants)
+	if o.Follows { // only a worker at level 4 reports drawn tenants
+		b = wire.Bool(b, true)
+	}
+	return b
 }
 
 func readOrder(b []byte) (placement.Order, error) {
 	r := wire.NewReader(b)
 	r.Version("the balancer's order", orderFormat)
 	o := placement.Order{To: r.Text(), CommitsPerS: math.Float64frombits(r.Fixed()), Tenants: int(r.Int())}
+	o.Follows = r.More() && r.Bool()
 	return o, r.Close()
 }

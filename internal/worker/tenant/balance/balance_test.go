@@ -24,6 +24,7 @@ func TestTheFirstWorkerThatIsUpIsElected(t *testing.T) {
 
 func FuzzReadOrder(f *testing.F) {
 	f.Add(encode(placement.Order{To: "w", CommitsPerS: 1.5, Tenants: 3}))
+	f.Add(encode(placement.Order{To: "w", Tenants: 3, Follows: true}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if o, err := readOrder(b); err == nil {
 			if again, err := readOrder(encode(o)); err != nil || !slices.Equal(encode(again), encode(o)) {

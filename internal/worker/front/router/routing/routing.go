@@ -48,6 +48,8 @@ type Table struct {
 	Searches *search.Table[Sought, lease.Route]
 	// Relay, if set, returns a worker that should pass an attempt on to node, or "" if it should go straight there.
 	Relay func(node string) string
+	// Local, if set, says whether a worker is in this one's zone, and that has room for its callers' cold tenants.
+	Local func(node string) bool
 
 	homes    atomic.Pointer[placement.Homes]
 	slow     atomic.Pointer[[]string]
@@ -121,6 +123,18 @@ func (t *Table) fallbacks(tenant string, route lease.Route) []string {
 		}
 	}
 	return slices.Concat(route.Standbys, apart, []string{t.Self}, beside)
+}
+
+// localFirst moves the first of the workers that should open this zone's cold tenants to the front.
+func (t *Table) localFirst(workers []string) {
+	if t.Local == nil {
+		return
+	}
+	if i := slices.IndexFunc(workers, t.Local); i > 0 {
+		local := workers[i]
+		copy(workers[1:], workers[:i])
+		workers[0] = local
+	}
 }
 
 // LacksWriter says whether a route names no writer, or another worker that doesn't answer.

@@ -302,3 +302,19 @@ func TestAnAttemptWithLittleTimeDoesNotHideTheReason(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyACallersRequestWithNoRouteGoesToTheHomeInItsZoneFirst(t *testing.T) {
+	table := newTable(fakePeers{}, "b", "c", "d")
+	homes := table.Homes("acme")
+	table.Local = func(node string) bool { return node == homes[2] }
+	first := func(op call.Op, route lease.Route) string {
+		req := request()
+		req.Op = op
+		trip := table.NewTrip(req, route, 0)
+		return trip.Next(0).Node
+	}
+	got := []string{first(call.PipelineV2, lease.Route{}), first(call.Migrate, lease.Route{}), first(call.PipelineV2, lease.Route{Lease: 1, Writer: homes[1]})}
+	if want := []string{homes[2], homes[0], homes[1]}; !slices.Equal(got, want) {
+		t.Errorf("it asked %v, want %v", got, want)
+	}
+}

@@ -205,6 +205,9 @@ func (t *Trip) next() string {
 		}
 	} else if !t.confirmed || t.searches() { // its standbys may be as cut off from it, or out of date
 		candidates = t.table.fallbacks(t.req.Tenant, t.route)
+		if t.route.Writer == "" && t.req.Op.SQL() {
+			t.table.localFirst(candidates)
+		}
 	}
 	for _, node := range candidates {
 		// With no writer known, any home can find one, so a silent one isn't worth a wait.
