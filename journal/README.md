@@ -76,6 +76,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [What open tenants wait for in a storm](storms.md) | They wait for cores, so sleeps go in small batches. A proxy that lags keeps its shared connections |
 | [Cheaper wakes](wakes.md) | Fewer calls to the stores, shared fsyncs, sleeps in batches, and no new connection where none is needed |
 | [A drop-in SQLite library](sqlite-library.md) | It holds a renamed SQLite, whose empty database keeps each tenant's handle. What it can't do fails by name |
+| [Django's functions on the server](django.md) | Written in Go and compared with Django, with time zones in the program. A pattern that begins with flags is Python's |
 
 ## SQL
 

@@ -5,6 +5,8 @@
 
 #include "text.h"
 
+enum { SERVERS_PARAMETERS = 32766 };
+
 struct connection *connection_of(sqlite3 *db) {
     return registry_find(db);
 }
@@ -98,7 +100,14 @@ int connection_send(struct connection *c, const struct request *r, struct answer
     if (!c->running) c->interrupted = false;
     if (check(c, r->sql, f)) return f->code;
     if (c->name.read_only && !c->query_only && make_query_only(c, f)) return f->code;
-    session_send(&c->session, r, a, f);
+    struct request sent = *r;
+    char *marked = NULL;
+    if (name_is_djangos(&c->name) && strcasestr(r->sql, "regexp")) {
+        sent.sql = marked = sql_mark_patterns((struct scanner){r->sql, strlen(r->sql)});
+        if (!marked) return fail(f, SQLITE_NOMEM, "out of memory");
+    }
+    session_send(&c->session, &sent, a, f);
+    sqlite3_free(marked);
     for (int i = 0; r->kind == SQL_CHANGE && i < STEP_COUNT; i++) {
         if (a->counters[i].known) c->counters[i] = a->counters[i].value;
     }
@@ -154,6 +163,8 @@ static int open_tenant(const char *rest, sqlite3 **db, int flags) {
         return rc;
     }
     *db = c->shadow;
+    // Django sizes its statements by this.
+    sqlite3_limit(c->shadow, SQLITE_LIMIT_VARIABLE_NUMBER, SERVERS_PARAMETERS);
     struct failure *f = &c->session.ended;
     if (name_parse(&c->name, rest, f)) return connection_raise(c, f);
     c->name.read_only |= (flags & SQLITE_OPEN_READONLY) != 0;

@@ -134,11 +134,23 @@ void name_free(struct name *n) {
     sqlite3_free(n->server_functions);
 }
 
-bool name_leaves_to_server(const struct name *n, const char *function) {
-    for (const char *at = n->server_functions; at && *at; at += strspn(at, ",")) {
+static bool lists(const char *list, const char *function) {
+    for (const char *at = list; at && *at; at += strspn(at, ",")) {
         size_t size = strcspn(at, ",");
         if (size == strlen(function) && sqlite3_strnicmp(at, function, (int)size) == 0) return true;
         at += size;
     }
     return false;
+}
+
+bool name_is_djangos(const struct name *n) { return lists(n->server_functions, "django"); }
+
+bool name_leaves_to_server(const struct name *n, const char *function) {
+    static const char djangos[] =
+        "django_date_extract,django_date_trunc,django_datetime_cast_date,django_datetime_cast_time,"
+        "django_datetime_extract,django_datetime_trunc,django_format_dtdelta,django_time_diff,"
+        "django_time_extract,django_time_trunc,django_timestamp_diff,any_value,bitxor,cot,lpad,md5,"
+        "rand,regexp,repeat,reverse,rpad,sha1,sha224,sha256,sha384,sha512,sign,stddev_pop,"
+        "stddev_samp,var_pop,var_samp";
+    return lists(n->server_functions, function) || (name_is_djangos(n) && lists(djangos, function));
 }

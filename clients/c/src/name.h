@@ -21,5 +21,8 @@ const char *name_find(const char *filename);
 int name_parse(struct name *n, const char *rest, struct failure *f);
 void name_free(struct name *n);
 
-// Says whether the option server_functions has this name.
+// Says whether the option server_functions has "django", which stands for all that Django defines.
+bool name_is_djangos(const struct name *n);
+
+// Says whether that option has this name.
 bool name_leaves_to_server(const struct name *n, const char *function);

@@ -219,3 +219,18 @@ bool sql_collates(struct scanner s, const char *name) {
     }
     return false;
 }
+
+char *sql_mark_patterns(struct scanner s) {
+    sqlite3_str *out = sqlite3_str_new(NULL);
+    const char *copied = s.at;
+    for (struct token t = sql_next(&s); t.type != TOKEN_END; t = sql_next(&s)) {
+        struct scanner rest = s;
+        bool called = t.type == TOKEN_QUOTED && token_names(t, "regexp") &&
+                      token_is(sql_next(&rest), "(") && count_arguments(rest) == 2;
+        if (!called && !token_is(t, "regexp")) continue;
+        sqlite3_str_appendf(out, "%.*s '(?u)' ||", (int)(s.at - copied), copied);
+        copied = s.at;
+    }
+    sqlite3_str_append(out, copied, (int)(s.at - copied));
+    return sqlite3_str_finish(out);
+}

@@ -50,3 +50,7 @@ bool sql_ends_transaction(struct scanner s);
 // -1.
 bool sql_calls(struct scanner s, const char *name, int arguments);
 bool sql_collates(struct scanner s, const char *name);
+
+// Puts (?u) before the pattern of each REGEXP. That changes nothing in Python, and has the server
+// read the pattern as Python does. A call of regexp() becomes an error. Free it with sqlite3_free.
+char *sql_mark_patterns(struct scanner s);

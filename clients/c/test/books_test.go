@@ -116,10 +116,10 @@ func (r *rig) keepsBooks(name string, args ...string) {
 	r.want("SELECT count(*) FROM accounts WHERE balance = (SELECT sum(cents) FROM entries WHERE account_id = accounts.id)", "2")
 }
 
-// wantRebuiltAccounts checks an application's migrations. The first makes the tables, whose key cascades, and transfer 0.
+// wantRebuiltAccounts checks an application's migrations. The first makes the tables and transfer 0.
 // The second rebuilds accounts, to make its column name NOT NULL.
-func (r *rig) wantRebuiltAccounts() {
+func (r *rig) wantRebuiltAccounts(onDelete string) {
 	r.want(`SELECT "notnull" FROM pragma_table_info('accounts') WHERE name = 'name'`, "1")
-	r.want(`SELECT "table" || ' ' || on_delete FROM pragma_foreign_key_list('entries')`, "accounts CASCADE")
+	r.want(`SELECT "table" || ' ' || on_delete FROM pragma_foreign_key_list('entries')`, "accounts "+onDelete)
 	r.want("SELECT count(*) FROM entries JOIN accounts ON accounts.id = account_id", "2")
 }

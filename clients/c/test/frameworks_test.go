@@ -1,10 +1,16 @@
 package test
 
 import (
+	"archive/zip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 func TestSQLAlchemyAndAlembic(t *testing.T) {
@@ -15,9 +21,57 @@ func TestSQLAlchemyAndAlembic(t *testing.T) {
 	r.write("tenants.py", examples[1])
 	r.write("migrations/env.py", examples[2])
 	output(t, r.command("alembic", "-x", "tenant=acme", "upgrade", "head"))
-	r.wantRebuiltAccounts()
+	r.wantRebuiltAccounts("CASCADE")
 	matches(t, output(t, r.command("alembic", "-x", "tenant=acme", "check")), "No new upgrade operations")
 	r.keepsBooks(pythonOf(t, "alembic"), "app.py")
+}
+
+// djangoRig has the project in testdata/django, with the manual's settings and middleware.
+func djangoRig(t *testing.T) (r *rig, python string) {
+	r = newRig(t)
+	need(t, "django-admin", "--version")
+	must(t, os.CopyFS(r.dir, os.DirFS("testdata/django")))
+	examples := r.examples("django.md", "python")
+	r.write("database.py", examples[0])
+	r.write("tenants.py", examples[1])
+	r.environment = []string{"DJANGO_SETTINGS_MODULE=settings", "PYTHONPATH=."}
+	return r, pythonOf(t, "django-admin")
+}
+
+func TestDjango(t *testing.T) {
+	r, python := djangoRig(t)
+	output(t, r.command("sh", "-c", strings.Replace(r.examples("django.md", "sh")[0], "python manage.py", "django-admin", 1)))
+	r.wantRebuiltAccounts("NO ACTION") // Django cascades by itself
+	matches(t, output(t, r.command("env", "TENANT=acme", "django-admin", "makemigrations", "--check", "--dry-run")), "No changes")
+	r.keepsBooks(python, "app.py")
+}
+
+// The same queries run on a tenant, on a local file, and on the tenant's export, whose indexes must suit Django's own functions.
+func TestDjangosQueriesAnswerAsOnALocalFile(t *testing.T) {
+	r, python := djangoRig(t)
+	local := output(t, r.command("env", "FILE=local.db", python, "queries.py", "fill"))
+	matches(t, local, `(?s)IntegrityError.*integrity \[\('ok',\)\]`)
+	same := func(args ...string) {
+		t.Helper()
+		if diff := cmp.Diff(local, output(t, r.command("env", args...))); diff != "" {
+			t.Errorf("with %s (-file +this):\n%s", args[0], diff)
+		}
+	}
+	same("TENANT=acme", python, "queries.py", "fill")
+	admin := " --url " + r.cluster.URLs()[0] + " --token " + r.cluster.AdminToken
+	devtest.Terminal{T: t}.Prints("", "tenant export acme "+filepath.Join(r.dir, "export.db")+admin)
+	same("FILE=export.db", python, "queries.py")
+	devtest.Terminal{T: t}.Prints("", "tenant import copy "+filepath.Join(r.dir, "local.db")+admin)
+	same("TENANT=copy", "PADDOCK_TOKEN="+r.cluster.AdminToken, python, "queries.py")
+}
+
+func TestDjangosFunctionsGiveDjangosResults(t *testing.T) {
+	r, python := djangoRig(t)
+	zones, err := zip.OpenReader("../../../internal/worker/engine/django/zoneinfo.zip")
+	must(t, err)
+	defer zones.Close()
+	must(t, os.CopyFS(filepath.Join(r.dir, "zones"), zones))
+	t.Log(output(t, r.command("env", "PYTHONTZPATH="+filepath.Join(r.dir, "zones"), python, "functions.py", nameAt(r.proxy), "1")))
 }
 
 func TestEloquent(t *testing.T) {
@@ -29,7 +83,7 @@ func TestEloquent(t *testing.T) {
 	r.write("migrations/2027_01_01_000002_rebuild.php",
 		"<?php return new class extends Illuminate\\Database\\Migrations\\Migration { public function up() {\n"+examples[1]+"} };")
 	matches(t, output(t, r.command("php", "app.php", "migrate")), `^(.*single-quotes\?\n?){3}$`) // from Doctrine, as the manual says
-	r.wantRebuiltAccounts()
+	r.wantRebuiltAccounts("CASCADE")
 	r.keepsBooks("php", "app.php")
 }
 
@@ -41,7 +95,7 @@ func TestActiveRecord(t *testing.T) {
 	r.write("tenants.rb", examples[0])
 	r.write("migrations/2_require_names.rb", examples[1])
 	matches(t, output(t, r.command("/usr/bin/ruby", "app.rb", "migrate")), `(?s)with keys on: .*ConstraintException.*t.string "name", null: false.*on_delete: :cascade`)
-	r.wantRebuiltAccounts()
+	r.wantRebuiltAccounts("CASCADE")
 	r.keepsBooks("/usr/bin/ruby", "app.rb")
 }
 
@@ -53,7 +107,7 @@ func TestJDBC(t *testing.T) {
 	output(t, r.command("javac", "-d", ".", "Tenants.java", absolute(t, "testdata/App.java")))
 	java := []string{"-Djava.library.path=" + filepath.Dir(output(t, r.command("sh", "-c", "ls /usr/lib/*/jni/libsqlitejdbc.so"))), "-cp", driver + ":.", "App"}
 	matches(t, output(t, r.command("java", append(java, "migrate")...)), `^accounts: id name balance\nentries refers to accounts\nnew key 3$`)
-	r.wantRebuiltAccounts()
+	r.wantRebuiltAccounts("CASCADE")
 	r.keepsBooks("java", java...)
 }
 

@@ -68,6 +68,8 @@ type rig struct {
 	admin   *client.Client
 	proxy   string // its URL
 	token   string // for acme alone
+
+	environment []string // of programs, beyond the library's
 }
 
 func newRig(t *testing.T, variables ...string) *rig {
@@ -99,6 +101,7 @@ func nameAt(url string) string { return "paddock://" + hostOf(url) + "/acme" }
 func (r *rig) command(name string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(r.Context(), name, args...)
 	cmd.Dir, cmd.Env = r.dir, append(os.Environ(), "LD_PRELOAD="+r.library, "PADDOCK_TOKEN="+r.token, "PYTHONDONTWRITEBYTECODE=1")
+	cmd.Env = append(cmd.Env, r.environment...)
 	return cmd
 }
 

@@ -159,6 +159,9 @@ func TestEveryFunction(t *testing.T) {
 		var statements []string
 		for function := range strings.SplitSeq(n.first.stream().run(`SELECT DISTINCT name, narg, type = 'w' FROM pragma_function_list WHERE name NOT LIKE '%uuid%'`).String(), ";") {
 			parts := strings.Split(function, ",")
+			if isDjangos(parts[0]) { // which plain SQLite lacks
+				continue
+			}
 			count, _ := strconv.Atoi(parts[1])
 			if count < 0 {
 				count = 2

@@ -45,6 +45,7 @@ static void read_sql(const char *sql) {
     bool gives_rows = sql_may_give_rows(whole, kind);
     (void)(sql_calls(whole, "a", 1) + sql_collates(whole, "a") + sql_begins_deferred(whole) +
            sql_ends_transaction(whole));
+    sqlite3_free(sql_mark_patterns(whole));
 
     sqlite3_stmt *real = NULL, *ours = NULL;
     const char *tail = NULL;

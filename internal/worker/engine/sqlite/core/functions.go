@@ -26,7 +26,7 @@ var functions = [...]struct {
 }
 
 func (m *machine) addFunctions() {
-	const deterministic = 0x800
+	m.replaceRegexp()
 	for i, f := range functions {
 		name := m.newString(f.name)
 		m.Xsqlite3_create_function_go(m.db, name, f.args, bit(f.deterministic)*deterministic, int32(i+1))

@@ -55,7 +55,8 @@ type machine struct {
 	spelling      bool       // see readDefault
 	update        update     // see generateForUpdate
 
-	quick quickBlocks
+	quick  quickBlocks
+	django djangoCalls
 }
 
 const (
