@@ -20,6 +20,9 @@ const (
 	// HeaderThrottled says that the client sends fewer SQL requests at once when one is shed: see [Error].
 	// An overloaded worker then sheds its requests soon, where it would hold another client back by waiting.
 	HeaderThrottled = "Paddock-Throttled"
+	// HeaderClock has a reading of the caller's clock, taken as it sends an SQL request. It lets a transaction's
+	// statements be answered with no trip to a standby: see docs/internals/client-protocol.md.
+	HeaderClock = "Paddock-Clock"
 	// HeaderProgress, on the request for a shared connection or as the value of Connection, asks to be told how long
 	// SQL has run. In an interim response it gives that, in milliseconds.
 	HeaderProgress = "Paddock-Progress"

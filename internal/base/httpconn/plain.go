@@ -8,6 +8,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/readlease"
 	"paddock/internal/base/trace"
 )
 
@@ -23,6 +24,7 @@ type plainHead struct {
 	mux.Request[[]byte]
 	host, length, publicURL []byte
 	id, parent, connection  []byte
+	clock                   []byte
 	version3                bool
 
 	gateway bool // has added a header
@@ -44,7 +46,7 @@ func readPlain(in []byte) (_ mux.Request[[]byte], size int, wantsProgress bool) 
 	}
 	bodyAt := len(head) - len(rest) + len("\r\n")
 	if h.Token, size = token, bodyAt+int(length); size <= len(in) {
-		h.Body, h.Tag = in[bodyAt:size], trace.Parse(h.id, h.parent)
+		h.Body, h.Tag, h.Clock = in[bodyAt:size], trace.Parse(h.id, h.parent), readlease.Parse(h.clock)
 	}
 	return h.Request, size, string(h.connection) == api.HeaderProgress && !h.gateway
 }
@@ -126,6 +128,8 @@ func (h *plainHead) note(name, value []byte) (ok bool) {
 		field = &h.parent
 	case "paddock-public-url":
 		field = &h.publicURL
+	case "paddock-clock":
+		field = &h.clock
 	case "paddock-throttled":
 		h.Throttled = true
 		return true

@@ -15,6 +15,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/readlease"
 	"paddock/internal/base/trace"
 )
 
@@ -62,7 +63,7 @@ func FuzzAPlainRequestMeansTheSameToFasthttp(f *testing.F) {
 	for _, headers := range []string{
 		"", "Idempotency-Key: k\r\nPaddock-Stamp: 1\r\nconnection: keep-alive\r\n", "Content-Length: 1\r\n", "Transfer-Encoding: chunked\r\n",
 		"Transfer-Encoding : chunked\r\n", "a: b\nContent-Length: 1\r\n", "Authorization: Bearer other\r\n", "Idempotency-Key: a\r\n b\r\n", "Connection: close\r\n",
-		"Connection: keep-alive\r\nConnection: Paddock-Progress\r\n", "Paddock-Request-Id: 00000000000000ff\r\n",
+		"Connection: keep-alive\r\nConnection: Paddock-Progress\r\n", "Paddock-Request-Id: 00000000000000ff\r\n", "Paddock-Clock: 00000000000000ab-0123456789abcdef-42\r\n",
 		"traceparent: 00-" + strings.Repeat("a", 32) + "-" + strings.Repeat("b", 16) + "-01\r\n",
 	} {
 		f.Add(post(headers, "{}") + "next")
@@ -83,6 +84,7 @@ func FuzzAPlainRequestMeansTheSameToFasthttp(f *testing.F) {
 		rest, _ := io.ReadAll(in)
 		h := &x.Request.Header
 		want := mux.Request[[]byte]{Tenant: target.Tenant, Token: token, Key: h.Peek(api.HeaderKey), Stamp: h.Peek(api.HeaderStamp), Body: x.PostBody()}
+		want.Clock = readlease.Parse(h.Peek(api.HeaderClock))
 		want.Throttled = len(h.Peek(api.HeaderThrottled)) > 0
 		want.Tag = trace.Parse(h.Peek(api.HeaderRequestID), h.Peek("traceparent"))
 		if wantsProgress != asksForProgress(h) {

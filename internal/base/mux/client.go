@@ -25,6 +25,9 @@ const maxQuiet = 250 * time.Millisecond
 
 // A Client is the client's end of a connection. It is safe for concurrent use.
 type Client struct {
+	// Timed says that the worker has chosen [Protocol], so that a request may have a clock. It is set before the first call.
+	Timed bool
+
 	conn         *duplex.Conn
 	limit        int
 	spare        sync.Pool // of *Call

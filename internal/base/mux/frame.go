@@ -18,10 +18,12 @@ import (
 const (
 	// Path is where a client asks to upgrade a connection.
 	Path = "/v1/mux"
-	// Protocol is what it asks for, with the version.
-	Protocol = "paddock-mux/2"
-	// untagged is the version that release 0.3 speaks. Its clients never set the flag tagged.
-	untagged = "paddock-mux/1"
+	// Protocol is the latest version.
+	Protocol = "paddock-mux/3"
+	// untimed is the version that release 0.5 speaks, and untagged that of 0.3. Each lacks one more of a request's flags.
+	untimed, untagged = "paddock-mux/2", "paddock-mux/1"
+	// Offers is what a client asks for.
+	Offers = Protocol + ", " + untimed
 
 	// HeaderProxy has a proxy's own token in the request for an upgrade. In the response it is [Trusted], or says why not.
 	HeaderProxy = "Paddock-Proxy"
@@ -37,7 +39,7 @@ const (
 // so one that speaks a later version offers both, and the worker's answer names the one to use.
 func Choose(header string) (version string) {
 	for offer := range strings.SplitSeq(header, ",") {
-		if offer = strings.TrimSpace(offer); offer == Protocol || offer == untagged {
+		if offer = strings.TrimSpace(offer); offer == Protocol || offer == untimed || offer == untagged {
 			version = max(version, offer)
 		}
 	}
@@ -59,13 +61,14 @@ const (
 	kindVerdict  // on the oldest question that has none
 
 	tagged kind = 0x80 // is added to the kind of a request that has its tag before all else
+	timed  kind = 0x40 // and to that of one whose caller's clock comes next
 )
 
 var errProtocol = errors.New("the other side broke the rules of " + Protocol)
 
 type frame struct {
 	kind    kind
-	tagged  bool
+	flags   kind
 	slot    int
 	payload []byte // valid until the next read
 }
@@ -80,7 +83,7 @@ func eachFrame(in []byte, take func(frame) error) (used int, _ error) {
 		if len(b) < headerSize+size {
 			break
 		}
-		if err := take(frame{kind(b[0]) &^ tagged, kind(b[0])&tagged != 0, slot, b[headerSize : headerSize+size]}); err != nil {
+		if err := take(frame{kind(b[0]) &^ (tagged | timed), kind(b[0]) & (tagged | timed), slot, b[headerSize : headerSize+size]}); err != nil {
 			return used, err
 		}
 		used += headerSize + size

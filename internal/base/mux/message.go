@@ -9,6 +9,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/readlease"
 	"paddock/internal/base/trace"
 	"paddock/internal/base/wire"
 )
@@ -26,6 +27,7 @@ type Request[Text string | []byte] struct {
 	Cursor        bool // it stands for a POST to v3/cursor, which no shared connection carries
 	Offer         lease.Offer
 	Tag           trace.Tag
+	Clock         readlease.Reading
 
 	// These are for a POST. A shared connection asks for them once, as it opens.
 	Throttled bool
@@ -43,6 +45,9 @@ func (r *Request[Text]) appendHead(b []byte) (kind, []byte) {
 	if r.Tag.ID != 0 {
 		flags, b = tagged, r.Tag.Append(b)
 	}
+	if r.Clock.Known() {
+		flags, b = flags|timed, r.Clock.Append(b)
+	}
 	if r.Offer.Replica != 0 {
 		k, b = kindBeside, wire.Uint(wire.Bool(wire.Fixed(b, r.Offer.Replica), r.Offer.Near), uint64(r.Patience.Milliseconds()))
 	} else if r.Patience != 0 {
@@ -53,8 +58,11 @@ func (r *Request[Text]) appendHead(b []byte) (kind, []byte) {
 
 func readRequest(f frame) (q Request[[]byte], _ error) {
 	r := wire.NewReader(f.payload)
-	if f.tagged {
+	if f.flags&tagged != 0 {
 		q.Tag = trace.Read(r)
+	}
+	if f.flags&timed != 0 {
+		q.Clock = readlease.Read(r)
 	}
 	if f.kind == kindBeside {
 		q.Offer = lease.Offer{Replica: lease.ReplicaID(r.Fixed()), Near: r.Bool()}

@@ -259,7 +259,7 @@ func TestTheRoomOfACallThatWasGivenUpStaysUntouched(t *testing.T) {
 }
 
 func TestAClientMayOfferLaterVersionsToo(t *testing.T) {
-	for header, want := range map[string]string{"paddock-mux/1": untagged, "paddock-mux/3, paddock-mux/2, paddock-mux/1": Protocol, "paddock-mux/10": "", "websocket": "", "": ""} {
+	for header, want := range map[string]string{"paddock-mux/1": untagged, "paddock-mux/2": untimed, "paddock-mux/4, " + Offers: Protocol, "paddock-mux/10": "", "websocket": "", "": ""} {
 		if Choose(header) != want {
 			t.Errorf("%q isn't %v", header, want)
 		}

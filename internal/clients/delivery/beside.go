@@ -37,8 +37,8 @@ const (
 )
 
 // askBeside puts the question to the standby that should answer soonest, which is one in this zone if there is any.
-// A commit proves the lease by itself, so for a likely one the standby is chosen, but not yet asked.
-func (s *Sender) askBeside(r *Request, f *flight) (offer lease.Offer) {
+// A commit proves the lease by itself, and so does a read lease. So where one is likely, the standby is chosen, but not yet asked.
+func (s *Sender) askBeside(to *way, r *Request, f *flight) (offer lease.Offer) {
 	var nearest *mux.Client
 	var least time.Duration
 	for _, standby := range r.Standbys {
@@ -52,7 +52,8 @@ func (s *Sender) askBeside(r *Request, f *flight) (offer lease.Offer) {
 		}
 	}
 	if nearest != nil {
-		if f.standby, f.question = nearest, nil; !hrana.LikelyCommits(r.Body) {
+		leased := r.SQL.HasTurn() && !to.shared.unleased.Load()
+		if f.standby, f.question = nearest, nil; !leased && !hrana.LikelyCommits(r.Body) {
 			f.question = nearest.Ask(lease.Condition{Replica: offer.Replica, Open: true}, f.times.Sent)
 		}
 		writer, _ := f.conn.Distance(f.times.Sent)
@@ -85,6 +86,9 @@ func (s *Sender) learnStandbys(r *Request, answer *mux.Answer) {
 // confirm returns once an answer may be shown. After an error it never may, and its request is in doubt.
 func (s *Sender) confirm(ctx context.Context, to *way, r *Request, f *flight, answer *mux.Answer) error {
 	s.learnStandbys(r, answer)
+	if r.SQL.HasTurn() && hrana.ReadHeader(answer.Body).HasTurn() && to.shared.unleased.Load() != answer.Condition.Open {
+		to.shared.unleased.Store(answer.Condition.Open)
+	}
 	switch {
 	case answer.Condition == lease.Condition{}:
 		r.Proof = ByWriter

@@ -16,6 +16,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/readlease"
 	"paddock/internal/base/search"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/timing"
@@ -147,6 +148,9 @@ func (r *Request) build(ctx context.Context, base string) (*http.Request, error)
 	}
 	if r.Kind.sql() {
 		req.Header.Set(api.HeaderPublicURL, api.NoPublicURL)
+		if clock := readlease.Now(); clock.Known() {
+			req.Header.Set(api.HeaderClock, clock.String())
+		}
 	}
 	if r.Key != "" {
 		req.Header.Set(api.HeaderKey, r.Key)

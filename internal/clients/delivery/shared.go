@@ -19,6 +19,7 @@ import (
 	"paddock/internal/base/loop"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/rawconn"
+	"paddock/internal/base/readlease"
 	"paddock/internal/clients/picker"
 )
 
@@ -32,6 +33,8 @@ const askTrustEvery = time.Minute
 // No call waits for one: until it is there, they go as HTTP requests.
 type sharedConns struct {
 	calls atomic.Int64 // for the worker's own tenants that a goroutine waits for, on these or not
+	// unleased says that the last statement in a write turn needed a confirmation. It is only a hint.
+	unleased atomic.Bool
 
 	mu     sync.Mutex
 	conns  []*mux.Client
@@ -62,10 +65,14 @@ func (s *Sender) share(to *way, r *Request, f *flight, caller mux.Caller) *mux.C
 	}
 	var offer lease.Offer
 	if conn.Trusted() && to.direct {
-		offer = s.askBeside(r, f)
+		offer = s.askBeside(to, r, f)
+	}
+	var clock readlease.Reading
+	if conn.Timed {
+		clock = readlease.Now()
 	}
 	call, _ := conn.Start( // it fails only if nothing was sent
-		mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body, Offer: offer, Tag: r.Tag},
+		mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body, Offer: offer, Tag: r.Tag, Clock: clock},
 		mux.Options{Room: r.Room, Tail: r.Tail, Caller: caller},
 	)
 	return call
@@ -129,7 +136,7 @@ func (s *Sender) upgrade(workerURL, token string) *mux.Client {
 		return nil
 	}
 	req.Header.Set("Connection", "Upgrade")
-	req.Header.Set("Upgrade", mux.Protocol)
+	req.Header.Set("Upgrade", mux.Offers)
 	req.Header.Set(api.HeaderProgress, "1")
 	if s.config.ProxyToken != "" {
 		req.Header.Set(mux.HeaderProxy, s.config.ProxyToken)
@@ -149,6 +156,7 @@ func (s *Sender) upgrade(workerURL, token string) *mux.Client {
 		verdictTimer = s.verdictTimer
 	}
 	conn := mux.NewClient(duplex.New(stream, socket), max(s.config.MaxConns, 2), verdictTimer)
+	conn.Timed = granted.Get("Upgrade") == mux.Protocol
 	if s.config.ProxyToken != "" && !conn.Trusted() {
 		s.config.Distrusted(workerURL, api.Code(standing))
 		time.AfterFunc(askTrustEvery, conn.Retire)

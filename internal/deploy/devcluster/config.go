@@ -29,6 +29,8 @@ type Config struct {
 	CommitDisks                   int // if not 0, the start sets [api.Settings.CommitDisks] to this
 	// UnusedStores keeps the stores after the first group out of the cluster until [Cluster.AddStoreGroups].
 	UnusedStores bool
+	// SimulatedMachines has each worker pass for a machine of its own: see [Node.SimulateMachine].
+	SimulatedMachines bool
 
 	Port       int    // the first worker's; 0 picks free ports
 	Storage    string // an S3 URL, in place of stores

@@ -140,6 +140,9 @@ func (l *layout) worker(i int, clientAddr string) *Node {
 	n := l.begin("worker", i)
 	n.URL = "http://" + clientAddr
 	n.MetricsURL = n.URL + "/metrics"
+	if l.SimulatedMachines {
+		n.SimulateMachine()
+	}
 	own := []string{"--listen", clientAddr, "--url", n.URL, "--idle-after", l.IdleAfter.String(), "--workers-on-host", strconv.Itoa(l.Workers)}
 	return l.finish(n, slices.Concat(own, l.storage, l.WorkerArgs)...)
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 
+	"paddock/internal/base/readlease"
 	"paddock/internal/deploy/process"
 )
 
@@ -18,6 +19,11 @@ type Node struct {
 
 	addr string // for other nodes
 }
+
+// SimulateMachine has the node pass for a machine of its own, so that its callers' clocks count as a second one, and
+// transactions get read leases. That is off in `paddock dev`, since one frozen machine would stop both clocks.
+// It is for benchmarks and fault tests (journal/read-leases.md).
+func (n *Node) SimulateMachine() { n.Env = append(n.Env, readlease.SimulatedMachine+"="+n.Name) }
 
 func (n *Node) hasData() bool {
 	entries, err := os.ReadDir(n.Dir)

@@ -48,7 +48,7 @@ func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) 
 		return err
 	}
 	defer func() { err = errors.Join(err, remove()) }()
-	l.Log.Printf("starting a cluster in %s", dir)
+	l.Log.Printf("starting a cluster in %s, whose nodes pass for machines of their own", dir)
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -71,6 +71,7 @@ func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) 
 		if err := d.install(n.Name, d.program); err != nil {
 			return err
 		}
+		n.SimulateMachine()
 		n.Exited = func(how string) { l.logExit(n, how) }
 		d.nodes = append(d.nodes, n)
 		for at, word := range info.Argv {

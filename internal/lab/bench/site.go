@@ -94,7 +94,7 @@ func (l Lab) start(ctx context.Context) (*Site, error) {
 		return nil, err
 	}
 	config := l.Cluster
-	config.Dir = dir
+	config.Dir, config.SimulatedMachines = dir, true
 	config.Prepare = func(n *devcluster.Node) {
 		n.Argv = slices.Concat(l.Pin, n.Argv)
 		if l.Cluster.Prepare != nil {
@@ -102,7 +102,7 @@ func (l Lab) start(ctx context.Context) (*Site, error) {
 		}
 	}
 	config.Exited = l.logExit
-	l.Log.Printf("starting a cluster in %s", dir)
+	l.Log.Printf("starting a cluster in %s, whose nodes pass for machines of their own", dir)
 	if config.Binary != "" {
 		if config.Founded, err = devcluster.Found(ctx, config, l.Pin); err != nil {
 			return nil, errors.Join(err, remove())

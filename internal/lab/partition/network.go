@@ -8,6 +8,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -24,6 +26,7 @@ type Network struct {
 	lags   map[string]Lag
 	idleAt map[string]time.Time // when a node with a rate will have sent all that it has queued
 	nodes  []string
+	all    []*relay
 	pid    func(node string) int
 }
 
@@ -42,9 +45,9 @@ func New() *Network {
 func (n *Network) Advertise(node, listen string) string {
 	// A loopback address of its own keeps the port free while the relay isn't listening.
 	addr := fmt.Sprintf("127.%d.%d.%d:7000", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
-	r := &relay{network: n, node: node, addr: addr, target: listen}
+	r := &relay{network: n, node: node, addr: addr, target: listen, callers: map[net.Conn]bool{}}
 	n.mu.Lock()
-	n.nodes = append(n.nodes, node)
+	n.nodes, n.all = append(n.nodes, node), append(n.all, r)
 	n.mu.Unlock()
 	n.relays.Go(r.run)
 	return addr
@@ -80,6 +83,21 @@ func (n *Network) Cut(from, to []string) (heal func()) {
 func (n *Network) Split(a, b []string) (heal func()) {
 	there, back := n.Cut(a, b), n.Cut(b, a)
 	return func() { there(); back() }
+}
+
+// Refuse breaks the connections that others have made to a node, and refuses new ones until heal is called, as a firewall may.
+// To them it looks as if the node had been killed.
+func (n *Network) Refuse(node string) (heal func()) {
+	n.mu.Lock()
+	relays := slices.DeleteFunc(slices.Clone(n.all), func(r *relay) bool { return r.node != node })
+	n.mu.Unlock()
+	set := func(refuses bool) {
+		for _, r := range relays {
+			r.refuse(refuses)
+		}
+	}
+	set(true)
+	return sync.OnceFunc(func() { set(false) })
 }
 
 // Close ends every relay and connection.

@@ -3,8 +3,10 @@ package partition
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -18,6 +20,8 @@ type relay struct {
 
 	mu       sync.Mutex
 	listener net.Listener
+	callers  map[net.Conn]bool
+	refuses  bool
 }
 
 func (r *relay) run() {
@@ -33,7 +37,7 @@ func (r *relay) mirror() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	nobody := netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
-	up := r.network.ctx.Err() == nil && socket(netip.MustParseAddrPort(r.target), nobody) != 0
+	up := r.network.ctx.Err() == nil && !r.refuses && socket(netip.MustParseAddrPort(r.target), nobody) != 0
 	switch {
 	case up && r.listener == nil:
 		l, err := net.Listen("tcp4", r.addr)
@@ -46,6 +50,30 @@ func (r *relay) mirror() {
 	case !up && r.listener != nil:
 		r.listener.Close()
 		r.listener = nil
+	}
+}
+
+func (r *relay) refuse(so bool) {
+	r.mu.Lock()
+	r.refuses = so
+	callers := slices.Collect(maps.Keys(r.callers))
+	r.mu.Unlock()
+	if r.mirror(); so {
+		for _, caller := range callers {
+			caller.Close()
+		}
+	}
+}
+
+// note keeps track of the connections that are being served.
+func (r *relay) note(caller net.Conn) (forget func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.callers[caller] = true
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.callers, caller)
 	}
 }
 
@@ -62,6 +90,7 @@ func (r *relay) accept(l net.Listener) {
 func (r *relay) serve(caller net.Conn) {
 	n := r.network
 	defer caller.Close()
+	defer r.note(caller)()
 	defer context.AfterFunc(n.ctx, func() { caller.Close() })()
 
 	// The first connections come before the cluster's pids are known, so ask only once it matters.

@@ -138,6 +138,12 @@ func (r *Run) StartProxy(ctx context.Context) (err error) {
 	return err
 }
 
+// StopProxy kills that proxy, and has SQL go to the workers again.
+func (r *Run) StopProxy() {
+	r.proxy.Close()
+	r.proxy, r.Proxy = nil, ""
+}
+
 // ProxyNode returns the process that [Run.StartProxy] has started.
 func (r *Run) ProxyNode() *devcluster.Node { return r.proxy.Node }
 

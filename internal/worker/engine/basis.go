@@ -18,6 +18,8 @@ type Basis struct {
 	// Vouched says that the commit of TXID is proof enough of the lease, since it is the request's own
 	// record. Any other answer needs proof (C5), inside a transaction too.
 	Vouched bool
+	// Transaction numbers the one that the request has left open in the write turn, if any. A read lease is then proof enough (H2).
+	Transaction uint64
 }
 
 // Shown returns the last commit that the answer shows.
@@ -73,9 +75,12 @@ func (p *plainCommits) before(txid lease.TXID) lease.TXID {
 func (x *executor) look() { x.shown = true }
 
 // basis returns what an answer with no record of its own rests on.
-func (x *executor) basis() Basis {
-	if !x.shown {
-		return Basis{}
+func (x *executor) basis() (b Basis) {
+	if x.shown {
+		b = basisOf(x.pagesAt, x.txid)
 	}
-	return basisOf(x.pagesAt, x.txid)
+	if x.turn == writing && x.open() && x.conn.Writing() && x.snapshot == nil {
+		b.Transaction = x.tx.number
+	}
+	return b
 }

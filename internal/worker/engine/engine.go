@@ -141,6 +141,7 @@ type Engine struct {
 	born    time.Time
 
 	opened        atomic.Uint64 // databases so far
+	begun         atomic.Uint64 // transactions
 	streams       atomic.Int64  // held, over all tenants
 	unclaimed     atomic.Int64  // bytes of idle connections, and of those in use with no claim
 	openedAtCount int64

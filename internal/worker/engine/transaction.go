@@ -13,7 +13,8 @@ import (
 // A deferred transaction does that at its first write. A concurrent one writes to an overlay
 // meanwhile, and does it at its COMMIT.
 type transaction struct {
-	unnoticed bool // see [executor.heedFailedScript]
+	number    uint64 // which no other of the engine's has
+	unnoticed bool   // see [executor.heedFailedScript]
 
 	spares    bool             // it has asked for foreign keys off, too late for that to take effect
 	keepsTurn bool             // it was concurrent, and has caught up
@@ -61,6 +62,7 @@ func (req *Request) beginsConcurrent(kind sqltext.Kind, sql []byte) bool {
 
 // begin notes the transaction that a statement has begun, from the given vars.
 func (x *executor) begin(kind sqltext.Kind, isConcurrent bool, sql []byte, vars sqlite.Session) {
+	x.tx.number = x.engine.begun.Add(1)
 	endsInTheTurn := x.turn == writing && !x.plan.Open()
 	if kind == sqltext.BeginWrite || x.state.ReadOnly() || x.req.ReadOnly || endsInTheTurn || !isConcurrent && !x.plan.Open() {
 		return

@@ -36,6 +36,12 @@ func newMetrics(reg prometheus.Registerer, status func() Status) *metrics {
 			protocol.Unmarked: with.NewCounter(prometheus.CounterOpts{
 				Name: "paddock_two_disk_fallbacks_total", Help: "Times that a tenant went from committing on three disks to two, mostly since a member was late.",
 			}),
+			protocol.Leased: with.NewCounter(prometheus.CounterOpts{
+				Name: "paddock_leased_statements_total", Help: "Statements that needed no word from a standby, since their transaction had a read lease here.",
+			}),
+			protocol.Outwaited: with.NewCounter(prometheus.CounterOpts{
+				Name: "paddock_takeovers_delayed_total", Help: "Takeovers that waited, for at most 320 ms, until any read lease had run out.",
+			}),
 			protocol.RefusedStale: fenced.WithLabelValues("standby"),
 			protocol.Fenced:       fenced.WithLabelValues("writer"),
 		},

@@ -9,8 +9,10 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/loop"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/readlease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/replication"
@@ -34,11 +36,13 @@ type outcome struct {
 	answer call.Answer
 	upTo   lease.TXID // the last that it may reflect
 	proof  proof
-	rest   *coroutine // of a cursor whose answer comes in parts
+	// transaction numbers the one that it leaves open in the write turn, whose read lease may stand in for a standby's word (H2).
+	transaction uint64
+	rest        *coroutine // of a cursor whose answer comes in parts
 }
 
 func (a *attempt) outcomeOf(body []byte, basis engine.Basis) outcome {
-	out := outcome{answer: call.Answer{TXID: basis.Shown(), Route: a.t.tenure.Route(), Body: body}, upTo: basis.TXID}
+	out := outcome{answer: call.Answer{TXID: basis.Shown(), Route: a.t.tenure.Route(), Body: body}, upTo: basis.TXID, transaction: basis.Transaction}
 	out.answer.Members, out.answer.Tenure = a.t.tenure.Members(), a.t.tenure.First()
 	switch {
 	case basis.Vouched:
@@ -102,7 +106,11 @@ func (a *attempt) leave(out outcome, err error) {
 		a.settle(lease.Condition{}, nil)
 	default:
 		a.confirms = out.proof != byCommit && !a.provedByLog()
-		a.t.tenure.Then(a.recipient(), out.upTo, a.confirms, a.patience(), a.release)
+		to := a.recipient()
+		if out.transaction != 0 && level.Has(level.Fourth) {
+			to.Statement = replication.Statement{Transaction: out.transaction, Caller: a.Clock.Beside(readlease.ThisMachine())}
+		}
+		a.t.tenure.Then(to, out.upTo, a.confirms, a.patience(), a.release)
 	}
 }
 

@@ -103,6 +103,8 @@ type Report struct {
 	System string    `json:"system"`
 	Loads  []Figures `json:"loads"`
 	Books  string    `json:"books"`
+	// Simulated says that the servers shared one machine, and each passed for one of its own, which read leases need.
+	Simulated bool `json:"simulated_machines,omitempty"`
 }
 
 // Run measures each load in turn on a database that holds the tenants, and then audits the books. After
@@ -170,6 +172,7 @@ func (p Plan) RunIn(ctx context.Context, lab bench.Lab) (report Report, err erro
 	err = bench.WithNetwork(p.RoundTrip, func(network *bench.Network) error {
 		return lab.Deploy(ctx, network, func(d *bench.Deployment) error {
 			report, err = p.RunOn(ctx, d, network)
+			report.Simulated = true
 			return err
 		})
 	})

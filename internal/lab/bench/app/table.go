@@ -73,5 +73,11 @@ func (r Report) Print(w io.Writer) {
 	for _, f := range r.Loads {
 		bench.PrintErrors(w, f.Errors)
 	}
+	if r.Simulated {
+		fmt.Fprintln(w, SimulatedNote)
+	}
 	fmt.Fprintf(w, "books=%s\n", r.Books)
 }
+
+// SimulatedNote goes with the figures of a [Report] that is so.
+const SimulatedNote = "Paddock's nodes shared this machine, and were declared to be on machines of their own."

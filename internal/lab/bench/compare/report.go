@@ -41,6 +41,9 @@ func Print(w io.Writer, runs []app.Report) {
 			bench.PrintErrors(w, f.Errors)
 		}
 	}
+	if slices.ContainsFunc(runs, func(r app.Report) bool { return r.Simulated }) {
+		fmt.Fprintln(w, app.SimulatedNote)
+	}
 	fmt.Fprintf(w, "books=%s\n", runs[0].Books) // a run with any other verdict is an error
 }
 

@@ -31,7 +31,7 @@ func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 			s.Code == "OUT_OF_RANGE" && op.At != 0 && skewed(faults, s.End) {
 			continue
 		}
-		if promise, ok := permitted(s); !ok && !conflicted(op, s) && !gaveUpOnRowIDs(faults, s) {
+		if promise, ok := permitted(s); !ok && !revokedBy(op, s) && !conflicted(op, s) && !gaveUpOnRowIDs(faults, s) {
 			r.fail(promise, op, "send %d must not get this answer", i)
 		}
 		if op.To != "" && s.Status == http.StatusConflict && !mayRefuseMove(faults, op.To, s) {
@@ -46,7 +46,7 @@ func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 			}
 		}
 
-		outside := s.Step == history.Admin || s.Step == history.Cancel // calls about the transaction, not on its stream
+		outside := s.Step == history.Admin || s.Step == history.Cancel || s.Step == history.Revoke // calls about the transaction, not on its stream
 		if lost && s.OK() && s.Step != history.Rollback && !outside {
 			r.fail(Atomic, op, "send %d succeeded in a transaction that was lost", i)
 		}
@@ -156,7 +156,7 @@ func permitted(s history.Send) (Promise, bool) {
 		return Documented, s.Status == http.StatusOK || transient
 	case history.List, history.Inquiry, history.Progress, history.Migrate, history.Spoil, history.Stay, history.Creation, history.Deletion, history.Show, history.Mint, history.Revoke, history.Limit, history.Restore:
 		return Documented, s.Succeeded() || transient
-	case history.Stage, history.Slip, history.Reread:
+	case history.Stage, history.Slip, history.Reread, history.Linger:
 		// One stock client autocommits its next statements after any status but 200.
 		return Atomic, s.OK() || s.Code == streamExpired && s.Status == http.StatusOK
 	case history.Begin, history.Commit, history.Rollback:

@@ -82,7 +82,7 @@ func (l *ledger) checkOutcome(op *history.Op, places []int) {
 	o := outcomeOf(op)
 	switch {
 	case len(places) == 0:
-		if o.acknowledged != never {
+		if o.acknowledged != never && op.Parts > 0 {
 			l.fail(Durable, op, "it is not in the book")
 		}
 	case l.doubled(places):
@@ -154,7 +154,7 @@ func (l *ledger) checkSights(op *history.Op, places []int) {
 			before.Chain = history.NextChain(before.Chain, op.Mark(staged))
 			staged++
 			fallthrough
-		case history.Reread:
+		case history.Reread, history.Linger:
 			if saw != before {
 				l.fail(Isolated, op, "it saw %+v in place of %+v", saw, before)
 			}

@@ -76,7 +76,7 @@ func History(h *history.History) *Report {
 	r := newReport(h)
 	faults := slices.Clone(h.Faults)
 	slices.SortFunc(faults, func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) })
-	clock := newTiming(r, faults)
+	clock, frozen := newTiming(r, faults), freezesOf(faults)
 
 	byTenant, episodes := map[string][]*history.Op{}, map[string][]*history.Op{}
 	for i := range h.Ops {
@@ -89,6 +89,7 @@ func History(h *history.History) *Report {
 		}
 		checkAnswers(r, op, faults)
 		checkListing(r, op, h.Books)
+		checkRevoked(r, op, frozen)
 	}
 	for i := range h.Ops {
 		clock.checkSends(&h.Ops[i], episodes[h.Ops[i].Tenant])
@@ -105,7 +106,7 @@ func History(h *history.History) *Report {
 	for _, book := range h.Books {
 		ops := byTenant[book.Tenant]
 		delete(byTenant, book.Tenant)
-		checkHeaders(r, ops)
+		checkHeaders(r, ops, frozen)
 		checkTXIDs(r, ops)
 		clock.checkServed(ops)
 		if book.Error != "" {

@@ -35,7 +35,7 @@ func checkEpisode(r *Report, ops []*history.Op) {
 	r.Episodes++
 	promise := promiseOf[ops[0].Theme]
 	if promise != Reborn && promise != Revives { // a new tenant starts its txids again
-		checkHeaders(r, ops)
+		checkHeaders(r, ops, nil)
 	}
 	var operations []porcupine.Operation
 	audited := false

@@ -52,7 +52,7 @@ func asOf(op *history.Op, i int) time.Duration {
 				s.Start = min(s.Start, other.Start)
 			}
 		}
-	case history.Reread, history.Stage, history.Slip, history.Rollback:
+	case history.Reread, history.Linger, history.Stage, history.Slip, history.Rollback:
 		if op.Parts == 0 || op.Concurrent || op.Deferred && !staged(op.Sends[:i+1]) {
 			return op.Sends[0].Start
 		}
@@ -114,7 +114,7 @@ func checkTXIDs(r *Report, ops []*history.Op) {
 }
 
 // checkHeaders checks what one tenant's answers said of its txid and its leases.
-func checkHeaders(r *Report, ops []*history.Op) {
+func checkHeaders(r *Report, ops []*history.Op, frozen freezes) {
 	var txids, leases []span
 	writers := map[uint64]string{}
 	for _, op := range ops {
@@ -124,8 +124,11 @@ func checkHeaders(r *Report, ops []*history.Op) {
 			if s.Writer == "" || !s.Answered() || s.Code == streamExpired || s.Step == history.Ghost {
 				continue
 			}
+			if frozen.excuse(op, i) {
+				s.Start = op.Sends[0].Start
+			}
 			if s.TXID != 0 || s.Step != history.Rollback {
-				txids = append(txids, span{op, asOf(op, i), s.End, s.TXID, s.TXID})
+				txids = append(txids, span{op, min(asOf(op, i), s.Start), s.End, s.TXID, s.TXID})
 				if op.Sends[0].Step == history.Begin && s.Step != history.Past && s.Step != history.Copy {
 					if s.TXID < reached {
 						r.fail(TXIDRises, op, "its %s got txid %d after its own %d", s.Step, s.TXID, reached)

@@ -65,6 +65,7 @@ const (
 	Stage    Step = "stage"    // appends a mark inside the transaction
 	Slip     Step = "slip"     // appends a mark inside the transaction, or signs for one, and sees nothing of the book
 	Reread   Step = "reread"   // reads again in a transaction that hasn't written
+	Linger   Step = "linger"   // reads again in a transaction that has the write turn
 	Commit   Step = "commit"   // ends the transaction
 	Rollback Step = "rollback" // ends it by ROLLBACK, or by closing the stream
 	Reuse    Step = "reuse"    // a write under a key that another body has used
@@ -237,8 +238,17 @@ type Fault struct {
 	Foreign bool `json:"foreign,omitempty"`
 	// Skews says that it set a clock wrong, which commit times may show ever after.
 	Skews bool `json:"skews,omitempty"`
+	// Freezes are the times for which it stopped a process together with its clock.
+	Freezes []Freeze `json:"freezes,omitempty"`
 	// Repair is how long after the healing the cluster said that it was redundant.
 	Repair time.Duration `json:"repair,omitempty"`
 	// Error is what kept the cluster from recovering by itself.
 	Error string `json:"error,omitempty"`
+}
+
+// A Freeze is a pause of a worker or of the [Proxy], during which that one's clock stood still.
+type Freeze struct {
+	Node  string        `json:"node"`
+	Start time.Duration `json:"start"`
+	End   time.Duration `json:"end"`
 }

@@ -103,7 +103,14 @@ func (s *strike) terminate() {
 	s.hold()
 }
 
+// pause stops the victim's clock too, half of the time, if the build allows.
 func (s *strike) pause() {
+	if s.n.injectable && s.random.IntN(2) == 0 {
+		s.detail = "with its clock"
+		defer s.n.Freeze(s.victim)()
+		s.hold()
+		return
+	}
 	s.victim.Pause()
 	defer s.victim.Resume()
 	s.hold()

@@ -26,14 +26,16 @@ type Nemesis struct {
 	Network *partition.Network
 
 	history    *history.Recorder
-	dir        string // fault plans and copies of disks
-	injectable bool   // the nodes were built with the tag "faults"
+	dir        string           // fault plans and copies of disks
+	injectable bool             // the nodes were built with the tag "faults"
+	proxy      *devcluster.Node // or nil
 
 	probations map[string]*probation // by worker
 
 	mu      sync.Mutex
 	plans   map[string]fault.Plan
 	removed map[string]time.Duration // the workers that are gone for good, and since when
+	freezes []history.Freeze         // that no recorded fault has yet
 	err     error                    // the first failure of the nemesis itself
 }
 
@@ -49,7 +51,7 @@ func Start(ctx context.Context, c devcluster.Config, off []fault.Rule, h *histor
 	if err := os.MkdirAll(n.dir, 0o700); err != nil {
 		return nil, err
 	}
-	c.Advertise = n.Network.Advertise
+	c.Advertise, c.SimulatedMachines = n.Network.Advertise, true
 	var offNow []fault.Rule
 	switchOff := func(node *devcluster.Node) { n.Plan(node.Name, func(p *fault.Plan) { p.Off = offNow }) }
 	prepare := c.Prepare
@@ -118,6 +120,7 @@ func (n *Nemesis) givePlan(node *devcluster.Node) {
 
 // PrepareProxy has a test build's proxy send half of its requests as if a standby were in its zone (R5).
 func (n *Nemesis) PrepareProxy(proxy *devcluster.Node) {
+	n.proxy = proxy
 	n.givePlan(proxy)
 	n.Plan(proxy.Name, func(p *fault.Plan) { p.Near = 0.5 })
 }
@@ -155,6 +158,7 @@ func (n *Nemesis) Isolate(node string) (heal func()) {
 func (n *Nemesis) Record(ctx context.Context, f history.Fault, harm func(*history.Fault)) bool {
 	f.Start = n.history.Now()
 	harm(&f)
+	f.Freezes = n.takeFreezes()
 	healed := n.history.Now()
 	n.restartProbations(f, healed)
 	var mayBeStopped []string

@@ -34,7 +34,7 @@ func Kinds() []string {
 	for _, z := range zoneFaults {
 		names = append(names, z.name)
 	}
-	return append(names, lateReplies)
+	return append(names, lateReplies, overtake)
 }
 
 // Single says whether a kind of fault hits one node, so that [Nemesis.Inflict] takes it.
@@ -160,11 +160,13 @@ func (n *Nemesis) newDrawer(s Schedule) (*drawer, error) {
 			add(z.name, 3)
 		}
 	}
-	if slices.Contains(s.Kinds, lateReplies) {
-		if !n.injectable {
-			return nil, errNotInjectable
+	for _, name := range []string{lateReplies, overtake} {
+		if slices.Contains(s.Kinds, name) {
+			if !n.injectable {
+				return nil, errNotInjectable
+			}
+			add(name, 4)
 		}
-		add(lateReplies, 4)
 	}
 	if len(d.wheel) == 0 {
 		return nil, fmt.Errorf("%s needs stores, and this cluster has none", strings.Join(s.Kinds, ", "))
@@ -186,6 +188,8 @@ func (d *drawer) next(ctx context.Context) bool {
 		return d.n.EmptyStorage(ctx, d.random.IntN(2) == 0, time.Duration(d.random.Int64N(int64(d.Longest)+1)))
 	case lateReplies:
 		return d.n.DelayReplies(ctx, d.length())
+	case overtake:
+		return d.overtake(ctx)
 	default:
 		if Zonal(name) {
 			length := d.length()

@@ -35,6 +35,10 @@ const (
 	Fork            Kind = "fork"
 	ForkPast        Kind = "fork-past"
 	Export          Kind = "export"
+
+	// These keep a tenant's other writers waiting, so they are drawn only if they are named.
+	LongTransaction    Kind = "long-transaction"    // it keeps reading in the write turn, for up to a few seconds
+	RevokedTransaction Kind = "revoked-transaction" // the same, while its token is revoked
 )
 
 // A choice is a kind of op, and how often clients pick it.
@@ -65,10 +69,15 @@ var kinds = []choice{
 	{Export, 2, (*op).export},
 }
 
+var namedKinds = []choice{
+	{LongTransaction, 300, (*op).longTransaction},
+	{RevokedTransaction, 300, (*op).revokedTransaction},
+}
+
 // Kinds lists the kinds of op.
 func Kinds() []Kind {
 	var all []Kind
-	for _, k := range kinds {
+	for _, k := range slices.Concat(kinds, namedKinds) {
 		all = append(all, k.kind)
 	}
 	return all
@@ -88,6 +97,7 @@ type op struct {
 	socket            *socketStream // nil unless it goes over WebSocket
 	patience          time.Duration // see request
 	holdMS            uint64        // likewise
+	way               way           // likewise
 }
 
 func (o *op) oneIn(n int) bool { return o.random.IntN(n) == 0 }
@@ -119,7 +129,8 @@ func (o *op) send(to Worker, req request) reply {
 	if path, pipeline := strings.CutSuffix(req.path, "v2/pipeline"); pipeline && o.shares {
 		req.path, req.shared = path+"v3/pipeline", rand.IntN(4) > 0
 	}
-	req.stream, req.patience, req.holdMS = o.socket, o.patience, o.holdMS
+	req.stream, req.patience, req.holdMS, req.way = o.socket, o.patience, o.holdMS, o.way
+	req.timed = o.ID%5 != 0
 	return o.Workload.send(to, req)
 }
 

@@ -35,7 +35,9 @@ type request struct {
 	requests     []object      // of a pipeline
 	patience     time.Duration // if not 0, the client hangs up or interrupts it after this long
 	holdMS       uint64        // if not 0, its Paddock-Patience
-	sights       int           // how many a successful answer holds
+	timed        bool          // it has a reading of the verifier's clock, if it goes by HTTP
+	way          way
+	sights       int // how many a successful answer holds
 }
 
 func (t *tenant) pipeline(step history.Step, baton string, sights int, requests ...object) request {
@@ -75,9 +77,21 @@ func encode(body object) []byte {
 	return b
 }
 
+// A way says whether a request goes through the proxy, if there is one.
+type way byte
+
+const (
+	anyWay way = iota
+	proxied
+	direct
+)
+
 // proxies says whether a request goes through the proxy. A WebSocket can't change its way.
 func (w *Workload) proxies(req request) bool {
-	return w.Proxy != "" && !strings.HasPrefix(req.path, "/v1/") && (!w.SomeProxy || req.stream == nil && w.sends.Add(1)%4 == 0)
+	if w.Proxy == "" || strings.HasPrefix(req.path, "/v1/") || req.way == direct {
+		return false
+	}
+	return !w.SomeProxy || req.way == proxied || req.stream == nil && w.sends.Add(1)%4 == 0
 }
 
 // send sends a request exactly once.
@@ -158,6 +172,9 @@ func (w *Workload) exchange(to Worker, req request) (status int, _ http.Header, 
 	}
 	if req.stamp != "" {
 		out.Header.Set("Paddock-Stamp", req.stamp)
+	}
+	if req.timed { // the history goes by this very clock, so it never stands still
+		out.Header.Set("Paddock-Clock", fmt.Sprintf("%016x-%016x-%d", 1, history.Hash([]byte(w.prefix)), w.History.Now().Milliseconds()))
 	}
 	if req.holdMS > 0 {
 		out.Header.Set("Paddock-Patience", strconv.FormatUint(req.holdMS, 10))

@@ -92,10 +92,17 @@ func (w *Workload) Start(t Traffic) {
 		return len(t.Via) > 0 && !slices.Contains(t.Via, x.Name)
 	})
 	clients := t.Clients * len(workers)
+	choices := kinds
+	if len(t.Only) > 0 {
+		choices = slices.Concat(kinds, namedKinds)
+	}
+	if slices.Contains(t.Only, RevokedTransaction) {
+		w.UseAdminToken()
+	}
 	for i := range clients {
 		random := rand.New(rand.NewPCG(w.Seed, uint64(i)))
 		gap := time.Duration(clients) * time.Second / time.Duration(t.Rate)
-		w.running.Go(func() { w.client(workers[i%len(workers)], random, gap, kinds, t.Only) })
+		w.running.Go(func() { w.client(workers[i%len(workers)], random, gap, choices, t.Only) })
 	}
 
 	// These draw from streams of their own, so a seed gives the clients above the same ops with them or without.

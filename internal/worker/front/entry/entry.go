@@ -19,6 +19,7 @@ import (
 	"paddock/internal/base/hint"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/readlease"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/trace"
 	"paddock/internal/cluster/token"
@@ -79,6 +80,7 @@ type Call struct {
 
 	// The rest are optional.
 	Tag      trace.Tag
+	Clock    readlease.Reading
 	Report   func(ran time.Duration)
 	Offer    lease.Offer                         // as in [call.Request]
 	Invalid  error                               // why the transport refuses it, if its token is good

@@ -62,6 +62,7 @@ func (e *Entry) newRequest(ctx context.Context, c *Call, done func(*Reply)) *req
 	}
 	r.entry, r.ctx, r.done, r.resendable, r.noStream = e, ctx, done, len(c.Key) > 0, c.NoStream
 	r.Op, r.Throttled, r.Report, r.Offer, r.Tag = c.Op, c.Throttled, c.Report, c.Offer, c.Tag.Named()
+	r.Clock = c.Clock
 	r.Patience = min(cmp.Or(c.Patience, patience.OfToken(c.Token)), patience.Most)
 	if r.resendable { // any other client may have closed only its own half, as netcat does
 		r.Client = c.Client

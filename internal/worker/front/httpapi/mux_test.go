@@ -125,7 +125,7 @@ func TestUpgradeNeedsATokenAndTheProtocol(t *testing.T) {
 	if status, _ := r.upgrade("forged", mux.Protocol); status != http.StatusUnauthorized {
 		t.Errorf("a forged token gave %d", status)
 	}
-	if status, _ := r.upgrade(token.Admin(secret), "paddock-mux/3"); status != http.StatusBadRequest {
+	if status, _ := r.upgrade(token.Admin(secret), "paddock-mux/4"); status != http.StatusBadRequest {
 		t.Errorf("an unknown version gave %d", status)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/readlease"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/trace"
 	"paddock/internal/worker/front/entry"
@@ -29,7 +30,7 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag tr
 	admitted := true
 	c := entry.Call{
 		Op: ops[target.Endpoint], Tenant: target.Tenant, Key: x.Request.Header.Peek(api.HeaderKey), Stamp: x.Request.Header.Peek(api.HeaderStamp),
-		Tag: tag, Origin: originOf(x), NoStream: httpconn.CanStream(x),
+		Tag: tag, Clock: readlease.Parse(x.Request.Header.Peek(api.HeaderClock)), Origin: originOf(x), NoStream: httpconn.CanStream(x),
 		Vet: func(header sqlcall.Header, body []byte) []byte {
 			if admitted = httpconn.Admit(x, header.InTransaction()); !admitted {
 				return []byte{} // so that nothing runs

@@ -105,6 +105,8 @@ const (
 	Unfinished   Event = "unfinished" // turned to the writer for a delegated answer
 	Unmarked     Event = "unmarked"   // settled a head that isn't full after one that was, and so commits on two disks
 	Fenced       Event = "fenced"     // stopped writing, because a later lease exists
+	Leased       Event = "leased"     // let a statement go with no confirmation, on its transaction's read lease
+	Outwaited    Event = "outwaited"  // kept a takeover's head back until a read lease had run out
 )
 
 var (

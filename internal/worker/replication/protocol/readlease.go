@@ -44,7 +44,11 @@ func (t *Tenure) leased(s Statement) bool {
 		h.Ask(t.asked, now, s.Caller)
 		t.askStandbys()
 	}
-	return h.Covers(now, s.Caller)
+	covered := h.Covers(now, s.Caller)
+	if covered {
+		t.node.env.Host.Count(Leased)
+	}
+	return covered
 }
 
 // grantReads notes the read leases that a writer's round asks for. The answer to that round reports any replica that isn't open.
@@ -79,11 +83,10 @@ func (t *Tenure) GrantLeft() time.Duration {
 	if t.own == nil {
 		return 0
 	}
-	left := t.own.grant.Left(t.node.cfg.Uptime())
 	if t.stage < proposed {
-		left = t.tenant.takeover.readLeasesLeft()
+		return t.tenant.takeover.readLeasesLeft()
 	}
-	return left
+	return t.own.grant.Left(t.node.cfg.Uptime())
 }
 
 // EndGrant follows the return of the very loan for which the last was given.
@@ -144,5 +147,14 @@ func (k *takeover) readLeasesLeft() time.Duration {
 
 // heldForReadLeases says whether the next head must wait: a lease's first by H5, and a cold one or a tombstone by H4.
 func (t *Tenure) heldForReadLeases() bool {
-	return (t.stage < proposed || t.closing && !fault.Off(fault.H4)) && t.GrantLeft() > 0
+	if t.stage >= proposed {
+		return t.closing && !fault.Off(fault.H4) && t.GrantLeft() > 0
+	}
+	k := t.tenant.takeover
+	held := k.readLeasesLeft() > 0
+	if held && !k.outwaits {
+		k.outwaits = true
+		t.node.env.Host.Count(Outwaited)
+	}
+	return held
 }

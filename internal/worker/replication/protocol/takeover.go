@@ -37,6 +37,7 @@ type takeover struct {
 
 	supersededAt time.Duration // the uptime at which it went on from T2
 	renewed      renewedGrant
+	outwaits     bool // a read lease has kept its head back
 
 	readTook           time.Duration // for the head
 	resendAt, deadline time.Duration

@@ -1,0 +1,162 @@
+package workload
+
+import (
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"paddock/internal/lab/verify/history"
+)
+
+// This file has the transactions that keep sending statements in the write turn, so that a takeover or a revocation finds them at it.
+
+// UseAdminToken has the lasting tenants' clients use that token, so that a revocation ends only the one that its own op has made.
+// It comes before their first op.
+func (w *Workload) UseAdminToken() {
+	for _, t := range w.tenants {
+		t.token = w.AdminToken
+	}
+}
+
+// A Turn is an open transaction that has the write turn.
+type Turn struct {
+	stream
+	revocations []history.Send
+}
+
+// Begin begins one and reads the book in it. If the workload has a proxy, all of its requests go there.
+func (c Client) Begin() (*Turn, history.Send) {
+	return c.begin(c.w.newOp(LongTransaction, c.tenant, c.home, c.w.Seed))
+}
+
+// BeginRevocable is Begin with a token of its own, which [Turn.Revoke] ends. It needs [Workload.UseAdminToken].
+func (c Client) BeginRevocable() (*Turn, history.Send) {
+	o := c.w.newOp(RevokedTransaction, c.tenant, c.home, c.w.Seed)
+	if minted := o.takeOwnToken(); !minted.Succeeded() {
+		return nil, minted
+	}
+	return c.begin(o)
+}
+
+func (c Client) begin(o *op) (*Turn, history.Send) {
+	if o.way = direct; c.w.Proxy != "" {
+		o.way = proxied
+	}
+	return o.beginTurn()
+}
+
+func (o *op) beginTurn() (*Turn, history.Send) {
+	o.noteSetting()
+	t := &Turn{stream: stream{op: o}}
+	return t, t.step(history.Begin, 1, batch(chain(statement("BEGIN IMMEDIATE"), statement(readSQL)))).Send
+}
+
+// takeOwnToken makes one for the op's further requests. That isn't recorded, so that the op starts with its BEGIN.
+func (o *op) takeOwnToken() history.Send {
+	r := o.send(o.home, o.admin(http.MethodPost, "tenants/"+o.Tenant+"/tokens", object{}))
+	var answer struct{ Token string }
+	r.Garbled = r.Garbled || json.Unmarshal(r.body, &answer) != nil
+	o.tenant = &tenant{name: o.Tenant, token: answer.Token}
+	return r.Send
+}
+
+// Read reads the book again.
+func (t *Turn) Read() history.Send {
+	return t.step(history.Linger, 1, execute(statement(readSQL))).Send
+}
+
+// Append adds a mark, of which there may be [history.MaxParts].
+func (t *Turn) Append() history.Send {
+	t.Parts++
+	return t.stage(t.Parts - 1).Send
+}
+
+// Revoke ends the tenant's tokens, through a worker. Statements may be sent meanwhile.
+func (t *Turn) Revoke(via string) history.Send {
+	req := t.admin(http.MethodDelete, "tenants/"+t.Tenant+"/tokens", nil)
+	req.step = history.Revoke
+	s := t.Workload.send(t.worker(via), req).Send
+	t.revocations = append(t.revocations, s)
+	return s
+}
+
+// Commit sends that once, with no key, and records the transaction.
+func (t *Turn) Commit() history.Send {
+	s := t.commit()
+	t.History.Op(t.Op)
+	return s
+}
+
+func (t *Turn) commit() history.Send {
+	s := t.step(history.Commit, 0, execute(statement("COMMIT")), closeStream).Send
+	t.Sends = append(t.Sends, t.revocations...)
+	return s
+}
+
+// linger keeps reading until enough says so, and says whether all of that succeeded.
+func (t *Turn) linger(enough func() bool) bool {
+	for !enough() && t.Pause(time.Duration(t.random.IntN(20))*time.Millisecond) {
+		if !t.Read().OK() {
+			return false
+		}
+	}
+	return true
+}
+
+// keepsOneWay has all of the op's requests come by one clock: the proxy's, or now and then the verifier's own.
+func (o *op) keepsOneWay() {
+	if o.shares, o.way = false, proxied; o.SomeProxy && o.oneIn(2) {
+		o.way = direct
+	}
+}
+
+func (o *op) longTransaction() {
+	if !o.tenant.transacting.TryLock() {
+		return
+	}
+	defer o.endTransacting()
+	o.keepsOneWay()
+	t, begun := o.beginTurn()
+	if !begun.OK() {
+		return
+	}
+	// It counts statements and not time, so that it goes on after a pause.
+	left := []int{2, 10, 40, 100}[o.random.IntN(4)]
+	if !o.oneIn(4) && t.Append().Status != http.StatusOK {
+		return
+	}
+	t.linger(func() bool { left--; return left < 0 })
+	t.commit()
+}
+
+func (o *op) revokedTransaction() {
+	lasting := o.tenant
+	if !lasting.transacting.TryLock() {
+		return
+	}
+	defer lasting.transacting.Unlock()
+	if o.keepsOneWay(); !o.takeOwnToken().Succeeded() {
+		return
+	}
+	t, begun := o.beginTurn()
+	if !begun.OK() || o.oneIn(2) && t.Append().Status != http.StatusOK {
+		return
+	}
+	revoked, via, after := make(chan struct{}), o.anyWorker().Name, time.Duration(o.random.IntN(400))*time.Millisecond
+	go func() {
+		defer close(revoked)
+		time.Sleep(after)
+		t.Revoke(via)
+	}()
+	left := o.random.IntN(4) // statements after the revocation
+	t.linger(func() bool {
+		select {
+		case <-revoked:
+			left--
+		default:
+		}
+		return left < 0
+	})
+	<-revoked
+	t.commit()
+}
