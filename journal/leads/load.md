@@ -35,7 +35,6 @@ None of these was traced.
 
 ## Seen once
 
-- `paddock verify` failed on a keyed write with a short `Paddock-Patience`, which got `SQLITE_BUSY` after 0.24 s, while two stores restarted and another statement was adding rows. The manual allows that answer, and the checker doesn't. Its key keeps that answer, where a 429 would let a resend succeed.
 - In 0.5.0, with no fault, a `COMMIT` that met a change of its tenant's limits got `STREAM_EXPIRED`. By reading, `errLimitsChanged` has it sent again after its transaction has gone, and that is unchanged.
 - With large commits on crowded cores, one recorded history had 429s after 9 s and a 504 at 10.04 s. Another had one 503 at 10.06 s while storage was down. Neither was traced.
 - `TestADryRunTakesAFolderOrTheStoredMigrations` ran out of time while it created a tenant, on a crowded machine. It then passed 96 runs under load.

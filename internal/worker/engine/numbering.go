@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"time"
 
 	"paddock/internal/worker/engine/sqlite"
@@ -15,6 +16,9 @@ func (req *Request) HoldsUpRowIDs() bool {
 var errNumbering = sqlite.Imposed("SQLITE_BUSY", "database is locked: other transactions' statements have been adding rows for too long. "+
 	"Roll back and run it again")
 
+// errNoTimeForNumbering refuses the request, as the end of any other wait does. An SQL error would stay the answer to its key.
+var errNoTimeForNumbering = fmt.Errorf("%w: the request waited too long for another transaction's statement, which is adding rows", ErrOverloaded)
+
 // numberingCheck is how often a statement that waits for its rowids looks whether it is still wanted. A request that
 // got its turn at the last moment may wait that long too.
 const numberingCheck = 100 * time.Millisecond
@@ -28,10 +32,13 @@ func (m *meter) awaitNumbering() error {
 	defer func() { m.req.Delayed(m.engine.now() - start) }()
 	return m.offTheClock(func() error {
 		got, err := m.db.rowIDs.Await(min(left, blockingIdle), numberingCheck, m.waiting)
-		if !got && err == nil {
-			return errNumbering
+		switch {
+		case got || err != nil:
+			return err
+		case left < blockingIdle:
+			return errNoTimeForNumbering
 		}
-		return err
+		return errNumbering
 	})
 }
 

@@ -3,12 +3,14 @@
 package engine_test
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"paddock/api"
+	"paddock/internal/worker/engine"
 )
 
 func TestAStatementGivesUpWaitingForItsRowIDs(t *testing.T) {
@@ -34,6 +36,13 @@ func TestAStatementGivesUpWaitingForItsRowIDs(t *testing.T) {
 	waiters.Go(func() {
 		tn.stream().want(`UPDATE accounts SET balance = 1`, "")
 		tn.stream().want(add, "SQLITE_BUSY")
+	})
+	waiters.Go(func() { // its key must not keep an error that only its impatience has caused
+		impatient := tn.request("k", tn.stream().body(execute(add), closeStream))
+		impatient.Deadline = time.Now().Add(time.Second)
+		if _, _, err := tn.Serve(t.Context(), impatient, nil); !errors.Is(err, engine.ErrOverloaded) {
+			t.Errorf("a request that ran out of time got %v", err)
+		}
 	})
 	waiters.Wait()
 	tn.Activity(api.Cancel{All: true})
