@@ -1,3 +1,4 @@
+import { clockHeader } from "./clock.js";
 import { dispatch, nodesDispatcher } from "./dispatch.js";
 import { type Answer, over } from "./transport.js";
 import { remember, Workers } from "./workers.js";
@@ -90,7 +91,8 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     const origin = writer ?? (inDoubt && !last?.stranger ? workers.survivor() : workers.any());
     // A load balancer's URL may have a prefix that workers don't know.
     const path = writer || !workers.isGiven(origin) ? workerPath : own.pathname;
-    const exchange = workers.send({ method: "POST", origin, path, headers, body }, sendTimeoutMs, uploadMs(body) + extraPatienceMs(headers));
+    const timed = { ...headers, ...clockHeader() };
+    const exchange = workers.send({ method: "POST", origin, path, headers: timed, body }, sendTimeoutMs, uploadMs(body) + extraPatienceMs(headers));
     const abort = () => {
       exchange.abort(new Error("the caller aborted"));
     };

@@ -79,6 +79,33 @@ func TestOnlyItsOwnRecordVouchesForAnAnswer(t *testing.T) {
 	equal(t, basis(tn.stream().fork("a"), increment, ""), engine.Basis{TXID: first + 1, Unseen: 1})
 }
 
+func TestABasisNamesOnlyATransactionThatStaysInTheWriteTurn(t *testing.T) {
+	tn := newTenant(t, newEngine(t), counter)
+	s, seen := tn.stream(), map[uint64]int{0: 0}
+	// Each step wants no transaction, or the first, the second, and so on.
+	for _, step := range []struct {
+		sql  string
+		want int
+	}{
+		{count, 0}, {increment, 0},
+		{`BEGIN IMMEDIATE`, 1}, {count, 1}, {increment, 1}, {`SAVEPOINT a`, 1}, {`ROLLBACK TO a`, 1}, {`COMMIT`, 0},
+		{`BEGIN IMMEDIATE`, 2}, {`COMMIT; BEGIN IMMEDIATE`, 0}, {`ROLLBACK`, 0},
+		{`BEGIN IMMEDIATE`, 3}, {`ROLLBACK; BEGIN IMMEDIATE`, 0}, {count, 4}, {`COMMIT`, 0},
+		{`BEGIN`, 0}, {count, 0}, {increment, 5}, {`ROLLBACK`, 0},
+		{`SAVEPOINT a; ` + increment + `; ROLLBACK TO a`, 6}, {`RELEASE a`, 0},
+		{`BEGIN CONCURRENT`, 0}, {increment, 0}, {`COMMIT`, 0},
+		{`BEGIN TRANSACTION READONLY`, 0}, {count, 0}, {`COMMIT`, 0},
+	} {
+		number := s.script(step.sql).basis.Transaction
+		if _, known := seen[number]; !known {
+			seen[number] = len(seen)
+		}
+		if seen[number] != step.want {
+			t.Fatalf("%s is of transaction %d, and not %d", step.sql, seen[number], step.want)
+		}
+	}
+}
+
 func TestRefusedRecordChangesNothing(t *testing.T) {
 	tn := newTenant(t, newEngine(t), counter)
 	s := tn.stream().script(`BEGIN; CREATE TABLE extra(a);` + increment)
