@@ -13,6 +13,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 |---|---|
 | [Where a lease lives](lease-location.md) | In the tenant's head in storage, with nothing central for each tenant |
 | [Takeovers](takeover.md) | Requests go on running through a change of standbys, and only their answers are held |
+| [Read leases at the writer](read-leases.md) | The transaction that has the write turn needs one confirmation, and not one for each statement, if two machines' clocks agree |
 | [One standby or two](standbys.md) | Two, of which the second waits to share packets and fsyncs |
 | [The log](log.md) | One for each worker, of entries that stand alone and are joined by a hash chain |
 | [Slow reads of the log](slow-reads.md) | No I/O under the protocol's mutex |

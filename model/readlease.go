@@ -1,6 +1,6 @@
 package main
 
-// The read lease of the write turn's holder (H1-H5 in journal/lent-turn.md), on top of worker.go's model. It is not built yet.
+// The read lease of the write turn's holder (H1-H5 in docs/internals/protocol.md), on top of worker.go's model.
 //
 // One transaction has the turn of lease 1's tenure, at the writer or at a standby. Takeovers, restarts, old disks, removed
 // workers, changes of standbys, sleep and full heads are worker.go's own steps, and this model only delays some of them.
@@ -9,7 +9,7 @@ package main
 // Time passes in ticks, and a frozen clock misses them. Whoever waits goes by true time, since a clock that stops there
 // is only one more delay. The holder never restarts, since that would end its transaction, but a copy may answer in its name.
 
-// But for the first five, the zero value of each switch is the rule in the journal.
+// But for the first five, the zero value of each switch is the rule in the protocol.
 type readLeaseModel struct {
 	base    workerModel
 	holders uint8 // the members that may have the turn
@@ -203,11 +203,13 @@ func (m *readLeaseModel) grantSteps(s, t *readLeaseState, do doFunc) {
 		if has(s.words, w) || l.replica[w].state != open {
 			continue
 		}
-		if s.granted {
-			t.words |= 1 << w
+		twoWillDo := s.twoWillDo || m.base.wordsNeeded(l) == 1 && l.phase == serving
+		if s.granted || s.holder == l.writer { // any round may confirm a writer, even before the one that grants
+			t.words, t.twoWillDo = s.words|1<<w, twoWillDo
 			do("worker %d confirms that its replica is open", w, 0, 0)
-		} else if m.mayGrant(s, l, w) {
-			t.words, t.granted, t.twoWillDo, t.owed[n][w] = s.words|1<<w, true, m.base.wordsNeeded(l) == 1, m.ticks
+		}
+		if !s.granted && m.mayGrant(s, l, w) {
+			t.words, t.granted, t.twoWillDo, t.owed[n][w] = s.words|1<<w, true, twoWillDo, m.ticks
 			do("worker %d grants it", w, 0, 0)
 		}
 	}

@@ -55,6 +55,7 @@ test("resends the same bytes and key after a reset, a cut answer and silence", a
   assert.equal(await response.text(), "answer");
   const [first] = seen.sends;
   assert.ok(first?.headers["idempotency-key"] && first.body === '"€"' && !first.headers["accept-encoding"] && seen.sends.length >= 4);
+  for (const send of seen.sends) delete send.headers["paddock-clock"]; // which each reads anew
   for (const send of seen.sends) assert.deepEqual(send, first);
 });
 

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -76,8 +77,8 @@ func TestARequestsWaitsForRowIDsShareItsDeadline(t *testing.T) {
 	// With a wait of its own for each, these would outlast the other statement's time, and the last would succeed.
 	s := tn.stream()
 	s.patience = 200 * time.Millisecond
-	for _, result := range s.send(slices.Repeat([]object{execute(`INSERT INTO lines(entry) VALUES (1)`)}, 10)...) {
-		equal(t, result.String(), "SQLITE_BUSY")
+	if results, err := s.try(slices.Repeat([]object{execute(`INSERT INTO lines(entry) VALUES (1)`)}, 10)...); !errors.Is(err, engine.ErrOverloaded) {
+		t.Errorf("got %v and %v", results, err)
 	}
 }
 

@@ -374,7 +374,11 @@ func TestEveryAnswerFromASnapshotNeedsProof(t *testing.T) {
 			s, snapshot := tn.stream().script(begin), tn.pages.TXID()
 			for _, sql := range []string{count, count, `ROLLBACK`} {
 				s.run(sql)
-				equal(t, s.basis, engine.Basis{TXID: snapshot})
+				want := engine.Basis{TXID: snapshot}
+				if begin == `BEGIN IMMEDIATE` && sql == count { // its proof may be a read lease
+					want.Transaction = s.basis.Transaction
+				}
+				equal(t, s.basis, want)
 				if begin == `BEGIN TRANSACTION READONLY` || begin == `BEGIN CONCURRENT` { // neither holds the turn
 					tn.stream().script(increment)
 				}
