@@ -130,12 +130,9 @@ func TestATenantWhoseLogHasALostAmendmentKeepsIt(t *testing.T) {
 	}
 }
 
-func TestAStoreThatAcceptsALossGivesNoMigrationUntilItIsConfirmed(t *testing.T) {
-	devtest.Long(t)
-	t.Parallel()
-	s := startSite(t, devcluster.Config{Coordinators: 1})
-	cli, stores := s.terminal(), s.Role(api.RoleStore)
-	s.withWrongCents()
+// acceptLossAtAStore has the third store go on alone by its flag, with all that the others had.
+func (s site) acceptLossAtAStore() {
+	stores := s.Role(api.RoleStore)
 	s.must(stores[2].Stop())
 	s.start(stores[2]) // so that it surely has every head
 	s.awaitStatus(true, "All is well")
@@ -147,8 +144,29 @@ func TestAStoreThatAcceptsALossGivesNoMigrationUntilItIsConfirmed(t *testing.T) 
 	log, err := os.ReadFile(stores[2].Log)
 	s.must(errors.Join(err, stores[2].Stop()))
 	stores[2].Argv = append(stores[2].Argv, string(regexp.MustCompile(`--accept-loss=\w+`).Find(log)))
-	s.must(s.Restart(t.Context()))
-	s.amendsCentsAgain(cli)
+	s.must(s.Restart(s.t.Context()))
+}
+
+func TestAStoreThatAcceptsALossGivesNoMigrationUntilItIsConfirmed(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	s.withWrongCents()
+	s.acceptLossAtAStore()
+	s.amendsCentsAgain(s.terminal())
+}
+
+func TestALossOfStoresFromBeforeAnUpgradeNeedsNoConfirmation(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1, Prepare: func(n *devcluster.Node) { n.Env = append(n.Env, "PADDOCK_POSE_AS=-1") }})
+	s.withWrongCents()
+	s.acceptLossAtAStore()
+	s.restartAs("0", s.Nodes...)
+	s.must(s.WaitReady(t.Context()))
+	s.awaitStatus(true, "")
+	s.finishUpgrade()
+	s.sql(s.token("cold", ""), writeCents, readCents).gives("7000 500")
 }
 
 func TestARestoredClusterGivesNoMigrationUntilItIsConfirmed(t *testing.T) {
