@@ -31,3 +31,5 @@ Two more files passed in such a group, as a developer (a model) showed:
 If every amendment in both groups had `--keep`, a file passes wherever the migration began with the same SQL, whichever version it took. That is what `--keep` declares: each version is as right as the one before.
 
 **Tests.** `TestAFileThatTookOtherSQLUnderAStepsNameIsHeld` and `TestAMigrationThatStorageLostDoesNotPassForOtherSQLOfItsName`.
+`TestContentPassesOnlyForSQLThatWasDeclaredAsRightAsItsOwn` takes a file through random groups, against a model of what `--keep` declares. It finds nothing in 20,000 cases, and finds a fault within 500 without the fix for the last two files.
+`TestEveryCopyOfACorrectedTenantIsHeldOnlyWhereItsCorrectionIsLacking` follows such files through templates, forks, restores, a failover and backups.
