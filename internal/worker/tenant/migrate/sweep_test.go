@@ -34,7 +34,7 @@ func TestASweepOutlastsOtherChangesOfTheClusterRecord(t *testing.T) {
 	defer node.Close()
 	records, err := node.OpenRecord(ctx, memory.New())
 	must(records, err)
-	f := New(Config{Local: new(failingLocal), Peers: node.Peers(), Records: records, View: node.View, Sweeper: func() bool { return true }})
+	f := New(Config{CheckRecord: neverRewound, Local: new(failingLocal), Peers: node.Peers(), Records: records, View: node.View, Sweeper: func() bool { return true }})
 	f.Storage = meddling{memory.New(), func() {
 		must(records.Update(ctx, func(r *cluster.Record) error { r.Draining = append(r.Draining, "w1"); return nil }))
 	}}
