@@ -27,6 +27,7 @@ const loadsHelp = `Each load is measured in turn. Without any, they are mix and 
 
 func (b *benchFlags) app() *cobra.Command {
 	var plan app.Plan
+	var writerCores int
 	cmd := &cobra.Command{
 		Use:   "app [LOAD...]",
 		Short: "Send what applications really send through proxies, and measure waits and CPU",
@@ -42,7 +43,7 @@ func (b *benchFlags) app() *cobra.Command {
 			if err := completePlan(&plan, loads); err != nil {
 				return err
 			}
-			report, err := b.runApp(cmd, plan)
+			report, err := b.runApp(cmd, plan, writerCores)
 			if len(report.Loads) == 0 {
 				return err
 			}
@@ -50,22 +51,27 @@ func (b *benchFlags) app() *cobra.Command {
 		},
 	}
 	addPlanFlags(cmd, &plan)
+	cmd.Flags().IntVar(&writerCores, "writer-cores", 0, "as --one-writer, and give that worker so many cores of its own, apart from any --cores")
 	cmd.Flags().StringVar(&plan.Roll.To, "upgrade-to", "", "during the load, roll half-way to this `program`, back, and all the way")
 	cmd.Flags().BoolVar(&plan.Roll.ByNode, "by-node", false, "with --upgrade-to, restart one node at a time, in place of one zone")
 	cmd.Flags().BoolVar(&plan.Roll.Kill, "kill", false, "with --upgrade-to, kill a worker half-way")
 	return cmd
 }
 
-func (b *benchFlags) runApp(cmd *cobra.Command, plan app.Plan) (report app.Report, err error) {
+func (b *benchFlags) runApp(cmd *cobra.Command, plan app.Plan, writerCores int) (report app.Report, err error) {
+	plan.OneWriter = plan.OneWriter || writerCores != 0
 	if !b.joins() {
 		lab, err := b.lab(cmd)
+		if err == nil && writerCores != 0 {
+			lab.FirstWorkerPin, err = bench.ReserveCores(writerCores)
+		}
 		if err != nil {
 			return report, err
 		}
 		return plan.RunIn(cmd.Context(), lab)
 	}
 	if plan.RoundTrip != 0 || plan.Roll.To != "" || plan.Local || plan.OneWriter {
-		return report, errors.New("--zones, --local, --one-writer and --upgrade-to need a cluster of the benchmark's own: leave out --url, PADDOCK_URL and --cluster")
+		return report, errors.New("--zones, --local, --one-writer, --writer-cores and --upgrade-to need a cluster of the benchmark's own: leave out --url, PADDOCK_URL and --cluster")
 	}
 	err = b.withSite(cmd, func(site *bench.Site) error {
 		return site.Deploy(cmd.Context(), b.own.Cluster.Binary, func(d *bench.Deployment) error {

@@ -67,7 +67,11 @@ func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) 
 		zone := i % zones.Count // a role's nodes follow each other
 		n := &devcluster.Node{Role: info.Role}
 		n.Name, n.Log = info.Name, filepath.Join(dir, "logs", info.Name+".log")
-		n.Argv = slices.Concat(l.pinIn(zone), network.Zones[zone].Enter(), []string{d.link(n.Name)}, info.Argv[1:], []string{"--domain", zoneName(zone)})
+		pin := l.pinIn(zone)
+		if info.Role == "worker" && l.FirstWorkerPin != nil {
+			pin, l.FirstWorkerPin = l.FirstWorkerPin, nil
+		}
+		n.Argv = slices.Concat(pin, network.Zones[zone].Enter(), []string{d.link(n.Name)}, info.Argv[1:], []string{"--domain", zoneName(zone)})
 		if err := d.install(n.Name, d.program); err != nil {
 			return err
 		}

@@ -31,6 +31,8 @@ type Lab struct {
 	Pin     []string          // what goes before a server's command; see [ReserveCores]
 	Log     *log.Logger       // progress
 
+	FirstWorkerPin []string // if set, takes the place of Pin for the first worker of a [Deployment]
+
 	divided bool // see [Lab.DivideCores]
 }
 
