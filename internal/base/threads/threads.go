@@ -30,7 +30,12 @@ var process struct {
 }
 
 // Cores returns how many cores the process may use. GOMAXPROCS is only how many it needs just now.
-func Cores() int { return cmp.Or(int(process.cores.Load()), runtime.GOMAXPROCS(0)) }
+func Cores() int {
+	if cores := process.cores.Load(); cores != 0 {
+		return int(cores)
+	}
+	return runtime.GOMAXPROCS(0) // which takes the scheduler's lock
+}
 
 // FollowLoad sets GOMAXPROCS, from 1 up to cores, until ctx ends. It returns at once.
 func FollowLoad(ctx context.Context, cores int) {
