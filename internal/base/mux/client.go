@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"paddock/internal/base/duplex"
@@ -34,6 +35,10 @@ type Client struct {
 	born         time.Time
 	verdictTimer *VerdictTimer // nil unless it is trusted
 
+	// These change under the mutex. Each request reads them for several connections, which needs none.
+	inUse   atomic.Int32
+	retired atomic.Bool
+
 	mu       sync.Mutex
 	slots    []*Call // nil if free
 	free     []int   // the latest last
@@ -41,7 +46,6 @@ type Client struct {
 	ticks    uint
 	ticking  bool
 	servedAt uint // the tick in which a call last succeeded
-	retired  bool
 	inquiry
 }
 
@@ -97,7 +101,7 @@ func (c *Client) Start(r Request[string], with Options) (*Call, error) {
 	k, head := r.appendHead(make([]byte, 0, headRoom))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.retired || c.inUse() == c.limit || len(head)+len(r.Body) > maxPayload || c.inUse() > 0 && c.conn.Silent(maxQuiet) {
+	if c.retired.Load() || int(c.inUse.Load()) == c.limit || len(head)+len(r.Body) > maxPayload || c.inUse.Load() > 0 && c.conn.Silent(maxQuiet) {
 		return nil, ErrNotSent
 	}
 	if len(c.free) == 0 {
@@ -105,6 +109,7 @@ func (c *Client) Start(r Request[string], with Options) (*Call, error) {
 	}
 	call := c.spare.Get().(*Call)
 	call.slot, c.free = c.free[len(c.free)-1], c.free[:len(c.free)-1]
+	c.inUse.Add(1)
 	with.Room = with.Room[:0]
 	call.with, call.tick, c.slots[call.slot] = with, c.ticks, call
 	if with.Caller != nil && !c.ticking {
@@ -133,7 +138,7 @@ func (c *Client) wakeSlow() {
 		}
 	}
 	c.ticks++
-	if c.ticking = c.inUse() > 0; c.ticking {
+	if c.ticking = c.inUse.Load() > 0; c.ticking {
 		time.AfterFunc(maxQuiet/2, c.wakeSlow)
 	}
 	c.mu.Unlock()
@@ -183,8 +188,6 @@ func (call *Call) Wait(ctx context.Context) (Answer, error) {
 	return answer, err
 }
 
-func (c *Client) inUse() int { return len(c.slots) - len(c.free) }
-
 // A listener is a Client as a [duplex.Receiver].
 type listener Client
 
@@ -203,7 +206,7 @@ func (l *listener) Ended(cause error) {
 	c := (*Client)(l)
 	c.conn.Close(cause)
 	c.mu.Lock()
-	c.retired = true
+	c.retired.Store(true)
 	for _, q := range c.questions {
 		defer q.settle(false)()
 	}
@@ -224,7 +227,7 @@ func (c *Client) take(f frame, now time.Duration) (err error) {
 	c.mu.Lock()
 	switch {
 	case f.kind == kindRetire:
-		c.retired = true
+		c.retired.Store(true)
 	case f.kind != kindPart && f.kind != kindAnswer && f.kind != kindRunning, f.slot >= len(c.slots), c.slots[f.slot] == nil:
 		err = errProtocol
 	case f.kind == kindRunning:
@@ -245,7 +248,7 @@ func (c *Client) take(f frame, now time.Duration) (err error) {
 			defer call.wake(c.finish(call))
 		}
 	}
-	if c.retired && c.inUse() == 0 {
+	if c.retired.Load() && c.inUse.Load() == 0 {
 		err = errRetired
 	}
 	c.mu.Unlock()
@@ -263,6 +266,7 @@ func (o *Options) add(part []byte) {
 // finish frees a call's slot, and hands it back. It returns whom to wake, if anybody, once the mutex is released.
 func (c *Client) finish(call *Call) Caller {
 	c.slots[call.slot], c.free = nil, append(c.free, call.slot)
+	c.inUse.Add(-1)
 	caller := call.with.Caller
 	if caller == nil {
 		call.done <- struct{}{}
@@ -283,23 +287,17 @@ func (call *Call) wake(caller Caller) {
 
 // Room returns the share of its places for calls that are free.
 func (c *Client) Room() float64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return float64(c.limit-c.inUse()) / float64(c.limit)
+	return float64(c.limit-int(c.inUse.Load())) / float64(c.limit)
 }
 
 // Retired says whether the connection will take no more calls.
-func (c *Client) Retired() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.retired
-}
+func (c *Client) Retired() bool { return c.retired.Load() }
 
 // Retire closes the connection once its calls have ended.
 func (c *Client) Retire() {
 	c.mu.Lock()
-	idle := c.inUse() == 0
-	c.retired = true
+	idle := c.inUse.Load() == 0
+	c.retired.Store(true)
 	c.mu.Unlock()
 	if idle {
 		c.conn.Close(errRetired)

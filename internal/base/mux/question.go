@@ -57,7 +57,7 @@ func (c *Client) Distance(at time.Time) (time.Duration, bool) {
 	defer c.mu.Unlock()
 	distance := c.nearest
 	switch {
-	case !c.Trusted() || c.retired:
+	case !c.Trusted() || c.retired.Load():
 		return 0, false
 	case len(c.questions) > 0:
 		distance = max(distance, now-c.questions[0].askedAt)
@@ -80,7 +80,7 @@ func (c *Client) Ask(about lease.Condition, at time.Time) *Question {
 
 func (c *Client) ask(about lease.Condition, now time.Duration) *Question {
 	c.asked++
-	q := &Question{client: c, number: c.asked, timed: about.Stored.TXID == 0, askedAt: now, settled: c.retired}
+	q := &Question{client: c, number: c.asked, timed: about.Stored.TXID == 0, askedAt: now, settled: c.retired.Load()}
 	if !q.settled {
 		c.questions, c.askedAt = append(c.questions, q), now
 		send(c.conn, kindQuestion, 0, appendCondition(wire.Uint(make([]byte, 0, 64), q.number), about), nil)

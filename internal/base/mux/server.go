@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"paddock/internal/base/duplex"
@@ -22,7 +23,9 @@ type Slot struct {
 	number int
 	ctx    context.Context // serves call after call, until one is cancelled
 	cancel context.CancelFunc
-	inUse  bool // guarded by the server's mutex
+
+	mu    sync.Mutex // so that the slot is free by the time that its client has the answer, and no report follows that
+	inUse bool
 
 	// Report tells the client how long the call's SQL has run. It never blocks.
 	Report func(ran time.Duration)
@@ -36,9 +39,8 @@ type server struct {
 	cancel context.CancelFunc
 	slots  map[int]*Slot
 
-	mu      sync.Mutex
-	inUse   int
-	retired bool
+	inUse   atomic.Int32
+	retired atomic.Bool
 }
 
 // NewServer returns the worker's end of a connection, for the caller to start that with. vouch answers the
@@ -68,13 +70,10 @@ func (s *server) Ended(cause error) {
 
 // Leave asks the client of a worker that stops to finish its calls and hang up.
 func (s *server) Leave(why duplex.Notice) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	switch {
-	case why == duplex.Stalled, why == duplex.Idle && s.inUse == 0:
+	case why == duplex.Stalled, why == duplex.Idle && s.inUse.Load() == 0:
 		s.conn.Close(errRetired)
-	case why != duplex.Idle && !s.retired:
-		s.retired = true
+	case why != duplex.Idle && !s.retired.Swap(true):
 		send(s.conn, kindRetire, 0, nil, nil)
 	}
 }
@@ -95,35 +94,35 @@ func (s *server) take(f frame) error {
 		return nil
 	}
 	r, err := readRequest(f)
-	if slot == nil || slot.ctx.Err() != nil && s.free(slot) {
+	if slot == nil || slot.ctx.Err() != nil && slot.free() {
 		slot = &Slot{server: s, number: f.slot}
 		slot.ctx, slot.cancel = context.WithCancel(s.ctx)
 		s.slots[f.slot], slot.Report = slot, slot.report
 	}
-	if err != nil || !s.occupy(slot) {
+	if err != nil || !slot.occupy() {
 		return errProtocol
 	}
 	s.handle(slot.ctx, r, slot)
 	return nil
 }
 
-func (s *server) free(slot *Slot) bool {
+func (s *Slot) free() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return !slot.inUse
+	return !s.inUse
 }
 
-func (s *server) occupy(slot *Slot) (wasFree bool) {
+func (s *Slot) occupy() (wasFree bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	wasFree, slot.inUse = !slot.inUse, true
-	s.inUse++
+	wasFree, s.inUse = !s.inUse, true
+	s.server.inUse.Add(1)
 	return wasFree
 }
 
 func (s *Slot) report(ran time.Duration) {
-	s.server.mu.Lock()
-	defer s.server.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.inUse && !s.server.conn.Crowded() {
 		send(s.server.conn, kindRunning, s.number, wire.Uint(nil, uint64(ran.Milliseconds())), nil)
 	}
@@ -155,9 +154,9 @@ func (s *Slot) AnswerFrom(a Answer, body io.Reader, _ int64) {
 }
 
 func (s *Slot) finish(head, body []byte) {
-	s.server.mu.Lock()
-	defer s.server.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	send(s.server.conn, kindAnswer, s.number, head, body)
 	s.inUse = false
-	s.server.inUse--
+	s.server.inUse.Add(-1)
 }

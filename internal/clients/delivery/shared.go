@@ -35,6 +35,7 @@ type sharedConns struct {
 	calls atomic.Int64 // for the worker's own tenants that a goroutine waits for, on these or not
 	// unleased says that the last statement in a write turn needed a confirmation. It is only a hint.
 	unleased atomic.Bool
+	first    atomic.Pointer[mux.Client] // as get last found it, so that most requests need no mutex
 
 	mu     sync.Mutex
 	conns  []*mux.Client
@@ -90,6 +91,9 @@ func (s *Sender) sharedTo(to *way, token string, crowd int64) *mux.Client {
 
 // get returns the first connection that has room, if any. It may want the caller to make one.
 func (s *sharedConns) get(wantsFirst bool) (first *mux.Client, wanted bool, closes int) {
+	if conn := s.first.Load(); conn != nil && conn.Room() >= 0.5 && !conn.Retired() {
+		return conn, false, 0
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.conns = slices.DeleteFunc(s.conns, (*mux.Client).Retired)
@@ -100,6 +104,9 @@ func (s *sharedConns) get(wantsFirst bool) (first *mux.Client, wanted bool, clos
 		}
 	}
 	some := len(s.conns) > 0
+	if some {
+		s.first.Store(s.conns[0])
+	}
 	if wanted = room < 0.5 && (some && s.got || (some || wantsFirst) && time.Since(s.tried) > upgradeEvery); wanted {
 		s.tried, s.got = time.Now(), false
 	}
