@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
+	"paddock/internal/base/loop"
 	"paddock/internal/base/version"
 )
 
@@ -25,6 +26,21 @@ func newRegistry() *prometheus.Registry {
 		Name: "paddock_build_info", Help: "Always 1. Its label is the program's version.", ConstLabels: prometheus.Labels{"version": version.String()},
 	}).Set(1)
 	return registry
+}
+
+// reportLoop adds the metrics of a process that serves requests on the loop.
+func reportLoop(registry prometheus.Registerer) {
+	counter := func(name, help string, read func(loop.Totals) float64) {
+		promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return read(loop.Measure()) })
+	}
+	counter("paddock_loop_runs_total", "Pieces of short work that were begun, such as a request's SQL or a read of a socket.",
+		func(t loop.Totals) float64 { return float64(t.Runs) })
+	counter("paddock_loop_work_seconds_total", "The time that they took. Its rate is about how many cores short work needs.",
+		func(t loop.Totals) float64 { return t.Worked.Seconds() })
+	counter("paddock_loop_wait_seconds_total", "The time for which they waited for a thread.",
+		func(t loop.Totals) float64 { return t.Waited.Seconds() })
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_loop_threads", Help: "How many threads now stand by for short work."},
+		func() float64 { return float64(loop.Measure().Runners) })
 }
 
 // A metricsAddress is where a process that checks no tokens serves its metrics. Empty means nowhere.

@@ -60,6 +60,7 @@ On SIGUSR2 it first starts a new proxy in its place, on the same ports, as for a
 			return err
 		}
 		registry := newRegistry()
+		reportLoop(registry)
 		config.Workers, config.WorkerTLS, config.Metrics = workers.URLs, workers.TLS, registry
 		if config.Token = cmp.Or(strings.Trim(*token, "\ufeff \t\r\n"), cluster.proxyToken); config.Token == "" {
 			config.Logger.Info("reads would be quicker with a token of the proxy's own: set PADDOCK_PROXY_TOKEN")

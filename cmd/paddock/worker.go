@@ -70,6 +70,7 @@ On SIGTERM it hands its tenants over before it stops.`,
 		if config.Node, err = node.config(cmd.Context()); err != nil {
 			return err
 		}
+		reportLoop(config.Node.Metrics)
 		config.Node.OutlastStorage = *outlast
 		config.Node.URL = cmp.Or(*url, defaultURL(config))
 		return worker.Run(cmd.Context(), config)

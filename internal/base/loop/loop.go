@@ -1,10 +1,10 @@
 //go:build linux
 
-// Package loop runs a process's short work in rounds, on as few threads as will do.
+// Package loop runs a process's short work in rounds, on as few threads as keep it from waiting.
 //
 // A round reads the sockets that are ready, runs the jobs that they brought, and then does what those have deferred,
-// such as one write to each socket. Nothing in it wakes a thread, which would cost as much as a request. A second
-// runner joins only while jobs wait too long, or when the first is held up. journal/one-loop.md has the figures.
+// such as one write to each socket. Any number of runners share the rounds, and none owns a socket or a tenant. A quiet
+// process has one, and so wakes no thread. A busy one has as many as its load needs. journal/all-cores.md has the figures.
 package loop
 
 import (
@@ -17,19 +17,9 @@ import (
 )
 
 const (
-	// roundLength is for how long jobs may run before the sockets are served again.
-	roundLength = 500 * time.Microsecond
-	// helpAfter is how long a job waits before another runner is called.
-	helpAfter = 400 * time.Microsecond
-	// behindAfter is how long a job waits before no round is cut short any more.
-	behindAfter = 2 * roundLength
 	// stint is for how long a runner keeps its thread from other goroutines.
-	stint = 5 * time.Millisecond
-	// maxPasses lets a deferred task defer another, but not for ever.
-	maxPasses = 3
-	// maxAhead bounds the jobs that go first, so that the sockets and the other jobs still get their turn.
-	maxAhead = 32
-	maxIdle  = 64
+	stint   = 5 * time.Millisecond
+	maxIdle = 64
 )
 
 // A Job is a piece of work that should take microseconds. See [Block] for any other.
@@ -37,39 +27,60 @@ type Job interface{ Run() }
 
 // Go has the job run soon. Jobs start in order, and may overlap. It never blocks.
 func Go(job Job) {
-	l := process()
+	l, now := process(), clock()
 	l.mu.Lock()
-	l.jobs.push(job, clock())
-	l.unlockAndSummon()
+	l.jobs.push(job, now)
+	l.unlockAndSummon(now)
 }
 
 // GoFirst is Go for a job that others wait for. It starts ahead of those that came by Go, and what it defers is done before their next round.
 func GoFirst(job Job) {
-	l := process()
+	l, now := process(), clock()
 	l.mu.Lock()
-	l.putFirst(job, clock())
-	l.unlockAndSummon()
+	l.putFirst(job, now)
+	l.unlockAndSummon(now)
 }
 
 // Block says that the caller is about to wait, or to run for long. If it is on the loop, another runner then carries on.
-// One that doesn't say so holds the loop up for about a millisecond. Any goroutine may call it.
+// One that doesn't say so keeps the loop short of a runner for about a millisecond. Any goroutine may call it.
 func Block() {
-	if l := started.Load(); l != nil && l.active.Load() > 0 {
+	if l := started.Load(); l != nil && l.anyActive.Load() {
+		now := clock()
 		l.mu.Lock()
 		l.doubt()
-		l.unlockAndSummon()
+		l.unlockAndSummon(now)
 	}
+}
+
+// Totals are what the loop has done since the process started.
+type Totals struct {
+	Runs           int64         // of jobs and tasks
+	Worked, Waited time.Duration // that they took, and that they were queued for
+	Runners        int           // that its load needs now
+}
+
+// Measure doesn't start the loop.
+func Measure() (t Totals) {
+	if l := started.Load(); l != nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		t = l.totals
+		if t.Runners = l.load.width; l.parked { // the load was last measured before that
+			t.Runners = 1
+		}
+	}
+	return t
 }
 
 var (
 	started atomic.Pointer[loop]
 	process = sync.OnceValue(func() *loop {
-		l := &loop{poller: newPoller(), called: true}
+		l := &loop{poller: newPoller(), crew: crew{coming: 1}, load: load{width: 1}}
 		l.mu.Lock() // the watchdog barks once as it starts
 		defer l.mu.Unlock()
 		l.watchdog = newWatchdog(l.bark)
 		started.Store(l)
-		go l.run(make(runner, 1))
+		go l.run(newRunner())
 		return l
 	})
 	born = time.Now()
@@ -77,233 +88,230 @@ var (
 
 func clock() time.Duration { return time.Since(born) }
 
-// A runner is a goroutine that works for the loop, by the channel that calls it.
-type runner chan struct{}
+// A runner is a goroutine that works for the loop.
+type runner struct {
+	call chan struct{}
+	batch
+}
 
-// A loop always has a runner that is active, waits for the poller, or has been called.
+func newRunner() *runner { return &runner{call: make(chan struct{}, 1)} }
+
+// A loop always has a runner that is active, waits for the poller, or is coming.
 type loop struct {
-	poller *poller
+	poller    *poller
+	anyActive atomic.Bool // so that Block costs an idle loop nothing
 
-	mu       sync.Mutex
-	watchdog *watchdog
+	mu sync.Mutex
+	agenda
+	crew
+	epoch    uint64 // see [crew.active]
 	load     load
-	tasks    queue // come before any job
-	jobs     queue
-	deferred []*Task
-	roundEnd time.Duration // 0 unless it is the jobs' turn
-	passes   int           // over the deferred tasks, since the sockets were last looked at
-
-	// active counts the runners that can be relied on to come back soon. Nobody can tell which runner
-	// is held up, so a doubt begins a new epoch, in which each must be counted anew.
-	active atomic.Int32
-	epoch  uint64
-
-	leader  runner   // serves the sockets; nil until the next runner comes by
-	waiting bool     // the leader waits for the poller
-	called  bool     // a runner is on its way
-	idle    []runner // the latest last
+	watchdog *watchdog
+	idle     []*runner // the latest last
 }
 
 // bark is Block for a job that hasn't called it.
 func (l *loop) bark() {
+	now := clock()
 	l.mu.Lock()
-	l.watchdog.stop()
+	l.watchdog.due = 0
 	l.doubt()
-	l.unlockAndSummon()
+	l.unlockAndSummon(now)
 }
 
 func (l *loop) doubt() {
 	l.epoch++
-	l.active.Store(0)
-	if !l.waiting {
-		l.leader = nil
-	}
+	l.setActive(0)
 }
 
-// unlockAndSummon sees to it that somebody looks after the work and the sockets. A leader that waits is left
-// alone: a new runner can have the caller's own thread, as soon as the caller waits for its answer.
-func (l *loop) unlockAndSummon() {
-	switch {
-	case l.active.Load() > 0 || l.called:
-	case !l.waiting:
-		l.call()
-	case !l.tasks.empty() || !l.jobs.empty() || len(l.deferred) > 0:
+func (l *loop) setActive(runners int) {
+	if (runners > 0) != (l.active > 0) {
+		l.anyActive.Store(runners > 0)
+	}
+	l.active = runners
+}
+
+// unlockAndSummon sees to it that enough runners look after the work and the sockets.
+func (l *loop) unlockAndSummon(now time.Duration) {
+	l.unlockAndGet(l.needs(l.backlog(now), l.load.width, threads.Cores()))
+}
+
+func (l *loop) unlockAndGet(help help) {
+	var called *runner
+	switch help {
+	case ringBell:
+		l.rung = true
+	case standIn:
 		l.load.summons++
-		l.call()
+		fallthrough
+	case callRunner:
+		last := len(l.idle) - 1
+		called, l.idle = l.idle[last], l.idle[:last]
+		l.coming++
+	case noHelp:
 	}
 	l.mu.Unlock()
-}
-
-// call has one more runner come, unless one is coming.
-func (l *loop) call() {
-	if !l.called {
-		last := len(l.idle) - 1
-		l.idle[last] <- struct{}{}
-		l.called, l.idle = true, l.idle[:last]
+	if called != nil {
+		called.call <- struct{}{}
+	} else if help == ringBell {
+		l.poller.ring()
 	}
 }
 
 // run is a runner that has been called.
-func (l *loop) run(wake runner) {
+func (l *loop) run(r *runner) {
 	for {
 		l.mu.Lock()
 		if len(l.idle) == 0 { // only runners make runners, so that none belongs to a caller's test bubble or profile
-			next := make(runner, 1)
+			next := newRunner()
 			l.idle = append(l.idle, next)
-			go func() { <-next; l.run(next) }()
+			go func() { <-next.call; l.run(next) }()
 		}
-		l.called = false
-		l.work(wake)
+		l.coming--
+		l.work(r)
 		if len(l.idle) >= maxIdle {
 			l.mu.Unlock()
 			return
 		}
-		l.idle = append(l.idle, wake)
+		l.idle = append(l.idle, r)
 		l.mu.Unlock()
-		<-wake
+		<-r.call
 	}
 }
 
-// work returns once another runner can do all that there is. The caller holds mu, which is released meanwhile.
-func (l *loop) work(self runner) {
-	for stintEnd := clock() + stint; ; {
-		now := clock()
+// work returns once the other runners can do all that there is. The caller holds mu, which is released meanwhile.
+func (l *loop) work(r *runner) {
+	now := clock()
+	for stintEnd := now + stint; l.active < threads.Cores(); {
+		if l.load.measure(now, threads.Cores()) {
+			l.shortestRound = l.load.round
+			l.doubt() // or a runner that is held up would count for as long as the others feed the watchdog
+		}
 		if now > stintEnd {
-			if !l.giveWay(self) {
+			if l.coming > 0 && l.size() >= l.load.width { // that one has yet to find a thread
 				return
 			}
-			now = clock()
+			now = l.giveWay()
 			stintEnd = now + stint
+			continue
 		}
-		if l.leader == nil {
-			l.leader = self
-		}
-		var job Job
-		if l.leader == self || l.waiting {
-			job = l.next(now)
-		} else {
-			job = l.surplus(now)
-		}
-		switch {
+		switch job := l.next(now, l.awaitsBell()); {
+		case job == lookAround:
+			now = l.look(r)
 		case job != nil:
-			l.do(job, now)
-		case l.leader != self:
+			now = l.do(job, now)
+		case l.parked || l.size() >= l.load.width:
 			return
-		case l.await():
-			stintEnd = clock() + stint
+		default:
+			parked, wanted := l.await(r)
+			if now = clock(); parked {
+				stintEnd = now + stint
+			} else if !wanted {
+				return
+			}
 		}
 	}
 }
 
-// surplus returns what a helper should run. It leaves the sockets to the leader, whose caches have them, unless that is behind.
-func (l *loop) surplus(now time.Duration) Job {
-	switch {
-	case !l.jobs.empty():
-		return l.jobs.pop()
-	case l.tasks.waited(now) > helpAfter/2:
-		return l.tasks.pop()
-	}
-	return nil
-}
-
-// giveWay lets other goroutines have the thread. It returns false if the runner should rest, since another has yet to find one.
-func (l *loop) giveWay(self runner) (goOn bool) {
-	if l.leader == self {
-		l.leader = nil
-	}
-	if l.called {
-		return false
-	}
-	l.called = true
+// giveWay lets other goroutines have the thread. Like each step of a runner, it returns the time at its end.
+func (l *loop) giveWay() time.Duration {
+	l.coming++
 	l.mu.Unlock()
 	runtime.Gosched()
+	now := clock()
 	l.mu.Lock()
-	l.called = false
-	return true
+	l.coming--
+	return now
 }
 
-// next returns what to run now, or nil. The sockets are read before anything is written, so that one
-// write has both what the jobs have made and the replies to what has come meanwhile.
-func (l *loop) next(now time.Duration) Job {
-	switch {
-	case !l.tasks.empty():
-		return l.tasks.pop()
-	case now <= l.roundEnd && !l.jobs.empty():
-		return l.jobs.pop()
-	case l.roundEnd != 0, l.passes == maxPasses && l.jobs.empty():
-		l.roundEnd, l.passes = 0, 0
-		return l.poller
-	case len(l.deferred) > 0 && l.passes < maxPasses:
-		for _, t := range l.deferred {
-			l.tasks.push(t, now)
-		}
-		clear(l.deferred)
-		l.deferred = l.deferred[:0]
-		l.passes++
-		return l.tasks.pop()
-	case !l.jobs.empty():
-		l.roundEnd = now + roundLength
-		return l.jobs.pop()
-	}
-	return nil
-}
-
-func (l *loop) putFirst(job Job, now time.Duration) {
-	if l.tasks.length() < maxAhead {
-		l.tasks.push(job, now)
-	} else {
-		l.jobs.push(job, now)
-	}
-}
-
-func (l *loop) cutRound(now time.Duration) {
-	if l.jobs.waited(now) < behindAfter {
-		l.roundEnd = min(l.roundEnd, now-1)
-	}
-}
-
-func (l *loop) do(job Job, now time.Duration) {
-	if max(l.tasks.waited(now), l.jobs.waited(now)) > helpAfter && int(l.active.Load())+1 < threads.Cores() {
-		l.call()
-	}
-	l.load.runs++
+// look takes in the events that have come, between two rounds.
+func (l *loop) look(r *runner) time.Duration {
 	epoch := l.epoch
-	l.active.Add(1)
-	l.watchdog.feed(now)
+	l.setActive(l.active + 1)
 	l.mu.Unlock()
-	job.Run()
+	l.poller.poll(&r.batch, 0)
+	now := clock()
 	l.mu.Lock()
 	if epoch == l.epoch {
-		l.active.Add(-1)
+		l.setActive(l.active - 1)
+	}
+	l.take(r, now)
+	return now
+}
+
+func (l *loop) take(r *runner, now time.Duration) {
+	l.rung = l.rung && !r.rang
+	for _, t := range r.ready {
+		l.soon(t, now)
 	}
 }
 
-// await returns once there may be work, and says whether other goroutines have had the thread meanwhile.
-func (l *loop) await() (parked bool) {
-	l.waiting = true
-	busy := l.load.isBusy()
-	l.mu.Unlock()
-	ready, parked := l.poller.await(busy, l.rest)
+func (l *loop) do(job Job, began time.Duration) time.Duration {
+	task, isTask := job.(*Task)
+	if isTask {
+		task.begin()
+	}
+	epoch := l.epoch
+	l.setActive(l.active + 1)
+	hungry := l.watchdog.hungry(began)
+	l.unlockAndSummon(began)
+	if hungry {
+		l.watchdog.feed()
+	}
+	job.Run()
+	now := clock()
 	l.mu.Lock()
-	l.waiting, l.passes = false, 0
-	l.schedule(ready)
-	return parked
+	if epoch == l.epoch {
+		l.setActive(l.active - 1)
+	}
+	l.load.add(l.ran(isTask, now-began))
+	if isTask && task.end() {
+		l.deferred = append(l.deferred, task)
+	}
+	return now
+}
+
+// await returns once there may be work. It says whether other goroutines have had the thread meanwhile, and
+// whether the runner is still wanted, which it isn't if nothing has come and another waits too.
+func (l *loop) await(r *runner) (parked, wanted bool) {
+	l.waiting++
+	heard := false
+	if l.load.busy {
+		relaying := l.relaying
+		l.relaying = false
+		if relaying {
+			l.poller.setRelay(false)
+		}
+		l.mu.Unlock()
+		if relaying {
+			runtime.Gosched() // which wakes another thread, to take this one's place at Go's poller
+		}
+		heard = l.poller.poll(&r.batch, lingerMillis)
+		l.mu.Lock()
+	}
+	if !heard && l.waiting == 1 && l.empty() {
+		if l.parked = true; !l.relaying {
+			l.relaying = true
+			l.poller.setRelay(true)
+		}
+		l.mu.Unlock()
+		parked, heard = l.poller.park(&r.batch, l.rest), true
+		l.mu.Lock()
+		l.parked = false
+	}
+	l.waiting--
+	l.passes = 0
+	if heard {
+		l.take(r, clock())
+	}
+	return parked, heard || !l.empty()
 }
 
 // rest spares a process that falls idle the watchdog's wake-up.
 func (l *loop) rest() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.active.Load() == 0 {
+	if l.active == 0 {
 		l.watchdog.stop()
-	}
-}
-
-func (l *loop) schedule(ready []*Task) {
-	now := clock()
-	for _, t := range ready {
-		if t.want() {
-			l.tasks.push(t, now)
-		}
 	}
 }

@@ -5,7 +5,6 @@ package loop
 import (
 	"fmt"
 	"os"
-	"runtime"
 	"sync"
 	"syscall"
 	"unsafe"
@@ -24,13 +23,10 @@ const lingerMillis = 5
 type poller struct {
 	set, relay int
 	relayed    syscall.RawConn
+	bell       int // an eventfd in the set. Each write is an event, so nobody reads it
 
 	mu       sync.RWMutex
 	watchers map[int32]watcher
-
-	// These belong to the runner that waits.
-	batch
-	relaying bool
 }
 
 // A watcher hears of a file's events, and appends the tasks that they call for.
@@ -39,6 +35,7 @@ type watcher func(events uint32, ready []*Task) []*Task
 type batch struct {
 	events [128]unix.EpollEvent
 	ready  []*Task
+	rang   bool // the bell
 }
 
 // must is for the few descriptors that the loop takes at its start. Go's own poller ends the process likewise.
@@ -52,8 +49,9 @@ func must[T any](value T, err error) T {
 func newPoller() *poller {
 	p := &poller{
 		set: must(unix.EpollCreate1(unix.EPOLL_CLOEXEC)), relay: must(unix.EpollCreate1(unix.EPOLL_CLOEXEC)),
-		watchers: map[int32]watcher{},
+		bell: must(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)), watchers: map[int32]watcher{},
 	}
+	must(0, p.watch(p.bell, unix.EPOLLIN, nil))
 	must(0, unix.EpollCtl(p.relay, unix.EPOLL_CTL_ADD, p.set, new(unix.EpollEvent)))
 	must(0, unix.SetNonblock(p.relay, true))
 	p.relayed = must(os.NewFile(uintptr(p.relay), "loop").SyscallConn())
@@ -83,16 +81,10 @@ func (p *poller) unwatch(fd int) {
 	delete(p.watchers, int32(fd))
 }
 
-var batches = sync.Pool{New: func() any { return new(batch) }}
-
-// Run looks for events between two rounds.
-func (p *poller) Run() {
-	b, l := batches.Get().(*batch), started.Load()
-	defer batches.Put(b)
-	p.poll(b, 0)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.schedule(b.ready)
+// ring wakes one runner that waits.
+func (p *poller) ring() {
+	one := uint64(1)
+	_, _, _ = syscall.RawSyscall(unix.SYS_WRITE, uintptr(p.bell), uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one)) // its count never fills
 }
 
 // poll fills the batch, and says whether there was any event.
@@ -105,44 +97,35 @@ func (p *poller) poll(b *batch, millis int) bool {
 		n, _ = unix.EpollWait(p.set, b.events[:], millis) // only a signal makes it fail
 	}
 	clear(b.ready)
-	b.ready = b.ready[:0]
+	if b.ready, b.rang = b.ready[:0], false; n <= 0 {
+		return n != 0
+	}
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	for _, e := range b.events[:max(n, 0)] {
+	for _, e := range b.events[:n] {
 		if w := p.watchers[e.Fd]; w != nil {
 			b.ready = w(e.Events, b.ready)
 		}
+		b.rang = b.rang || int(e.Fd) == p.bell
 	}
-	return n != 0
+	return true
 }
 
-// await returns after some event. It calls rest before it parks the goroutine.
-func (p *poller) await(busy bool, rest func()) (ready []*Task, parked bool) {
-	if busy {
-		if p.relaying {
-			p.setRelay(false)
-			runtime.Gosched() // which wakes another thread, to take this one's place at Go's poller
-		}
-		if p.poll(&p.batch, lingerMillis) {
-			return p.ready, false
-		}
-	}
-	if !p.relaying {
-		p.setRelay(true)
-	}
+// park waits for an event through Go's poller, which needs the relay. It says whether the goroutine had to park, and calls rest before that.
+func (p *poller) park(b *batch, rest func()) (parked bool) {
 	_ = p.relayed.Read(func(uintptr) (done bool) { // the file is never closed, and has no deadline
-		if done = p.poll(&p.batch, 0); !done && !parked {
+		if done = p.poll(b, 0); !done && !parked {
 			parked = true
 			rest()
 		}
 		return done
 	})
-	return p.ready, parked
+	return parked
 }
 
 func (p *poller) setRelay(on bool) {
 	var event unix.EpollEvent
-	if p.relaying = on; on {
+	if on {
 		event.Events = unix.EPOLLIN
 	}
 	_ = unix.EpollCtl(p.relay, unix.EPOLL_CTL_MOD, p.set, &event) // it fails only for other arguments

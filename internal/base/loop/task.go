@@ -18,17 +18,17 @@ func NewTask(do func()) *Task { return &Task{do: do} }
 // Soon has the task run ahead of the jobs that wait. It never blocks.
 func (t *Task) Soon() {
 	if !t.wanted.Load() {
-		l := process()
+		l, now := process(), clock()
 		l.mu.Lock()
-		l.schedule([]*Task{t})
-		l.unlockAndSummon()
+		l.soon(t, now)
+		l.unlockAndSummon(now)
 	}
 }
 
 // Defer has the task run at the end of the round. It never blocks.
 func (t *Task) Defer() { t.atRoundEnd(false) }
 
-// Hurry is Defer, and ends the round after the job that is running. A loop that is behind keeps its rounds, which save it work.
+// Hurry is Defer, and ends the round with the next job that ends. A loop that is behind keeps its rounds, which save it work.
 func (t *Task) Hurry() { t.atRoundEnd(true) }
 
 func (t *Task) atRoundEnd(hurried bool) {
@@ -41,26 +41,23 @@ func (t *Task) atRoundEnd(hurried bool) {
 		if hurried {
 			l.cutRound(clock())
 		}
-		l.unlockAndSummon()
+		l.unlockAndGet(l.needsAny(true)) // more would wake a thread, and many callers hold a busy mutex
 	}
 }
 
 // want notes a request, and says whether the task must be queued for it.
 func (t *Task) want() bool { return !t.wanted.Swap(true) && !t.running }
 
-// Run is for the loop to call.
-func (t *Task) Run() {
-	l := started.Load()
-	l.mu.Lock()
+func (t *Task) begin() {
 	t.wanted.Store(false)
 	t.running = true
-	l.mu.Unlock()
-
-	t.do()
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if t.running = false; t.wanted.Load() {
-		l.deferred = append(l.deferred, t)
-	}
 }
+
+// end says whether the task must be queued again, for a request that came while it ran.
+func (t *Task) end() bool {
+	t.running = false
+	return t.wanted.Load()
+}
+
+// Run is for the loop to call.
+func (t *Task) Run() { t.do() }

@@ -76,12 +76,16 @@ func newWatchdog(bark func()) *watchdog {
 	return w
 }
 
-func (w *watchdog) feed(now time.Duration) {
-	if w.due < now+leastPatience {
-		w.due = now + mostPatience
-		w.timer.set(mostPatience)
+// hungry says whether the caller must feed it, which is too slow to be done under the loop's mutex.
+func (w *watchdog) hungry(now time.Duration) bool {
+	if w.due >= now+leastPatience {
+		return false
 	}
+	w.due = now + mostPatience
+	return true
 }
+
+func (w *watchdog) feed() { w.timer.set(mostPatience) }
 
 func (w *watchdog) stop() {
 	if w.due != 0 {
