@@ -117,7 +117,8 @@ type Limits struct {
 	// a COMMIT may then fail and need a retry, and rowids may commit out of order. Turn it on once the
 	// application bears both. See journal/transactions.md.
 	Concurrent bool `json:"concurrent,omitempty"`
-	// NotConcurrent keeps a tenant from taking Concurrent from its group, and a group from the cluster. A request with "concurrent": false sets it.
+	// NotConcurrent keeps a tenant from taking Concurrent from its group, and a group from the cluster. It also forbids that to a client
+	// that retries. A request with "concurrent": false sets it.
 	NotConcurrent bool `json:"not_concurrent,omitempty"`
 }
 

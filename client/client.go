@@ -32,14 +32,19 @@ type Config struct {
 	// that share further connections to a busy writer. A sixteenth, and at least one, are kept for
 	// transactions that have a write turn, so 1 allows two. Change feeds don't count. The default is 256.
 	MaxConns int
+	// ConcurrentWhenContended lets [DB.Transact] run beside other transactions while they queue for their tenant, unless
+	// that forbids it. A busy tenant then commits many more. It is off because new rowids may then have gaps, and commit
+	// out of order: turn it on if nothing depends on that (journal/clients-that-retry.md).
+	ConcurrentWhenContended bool
 }
 
 // A Client talks to one cluster. It is safe for concurrent use, and keeps connections open, so a
 // program needs only one.
 type Client struct {
-	token    string
-	retryFor time.Duration
-	sender   *delivery.Sender
+	token     string
+	retryFor  time.Duration
+	sender    *delivery.Sender
+	transacts opening // how the statements of a Transact are sent
 }
 
 // crowd is how many calls a writer must have at once before they get a shared connection.
@@ -48,6 +53,9 @@ const crowd = 4
 // New returns a Client. It makes no connection yet.
 func New(config Config) (*Client, error) {
 	c := &Client{token: strings.TrimSpace(config.Token), retryFor: cmp.Or(config.RetryFor, 30*time.Second)} // a token often comes from a file
+	if c.transacts = ordinary; config.ConcurrentWhenContended {
+		c.transacts = retried
+	}
 	sender, err := delivery.New(delivery.Config{
 		URLs: config.URLs, TLS: config.TLS, RetryFor: c.retryFor, MaxConns: cmp.Or(config.MaxConns, 256), ShareAt: crowd,
 	})

@@ -36,14 +36,16 @@ const (
 	ordinary opening = "{"
 	// pinned declares that the sender fails rather than go on with another stream. It is said at the end, since a baton must come first.
 	pinned opening = `,"pinned":true}`
+	// retried declares, in the same way, that the sender runs its transaction again after a conflict.
+	retried opening = `,"retries":true}`
 	// keyedTransaction binds the request's key to a whole transaction, and not to the rest of the body.
 	keyedTransaction opening = hrana.KeyedStart
 )
 
 func pipeline(start opening, baton string, requests [][]byte) []byte {
 	end := opening("}")
-	if start == pinned {
-		start, end = ordinary, pinned
+	if start == pinned || start == retried {
+		start, end = ordinary, start
 	}
 	b := append(make([]byte, 0, 128+len(baton)+len(requests[0])), start...)
 	if baton != "" {

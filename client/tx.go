@@ -37,17 +37,21 @@ const beginWrite = "BEGIN IMMEDIATE"
 
 // tx returns the session's transaction. Its statements don't carry the caller's key, which is for its COMMIT.
 func (s *Session) tx() *Tx {
+	tx := &Tx{session: s}
 	run := func(ctx context.Context, request []byte) (*hrana.Reply, uint64, error) {
 		if s.left {
 			return nil, 0, errTxEnded
 		}
-		inside := !s.autocommits()
-		reply, txid, err := s.send(WithKey(ctx, ""), ordinary, request)
+		inside, start := !s.autocommits(), ordinary
+		if tx.managed && !tx.keyed {
+			start = s.db.client.transacts
+		}
+		reply, txid, err := s.send(WithKey(ctx, ""), start, request)
 		s.left = inside && s.autocommits()
 		return reply, txid, err
 	}
-	s.left = false
-	return &Tx{runner: runner{run: run, inTx: true}, session: s}
+	s.left, tx.runner = false, runner{run: run, inTx: true}
+	return tx
 }
 
 // lazyTx returns a transaction that sends begin along with its first statement.

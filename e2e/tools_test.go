@@ -48,3 +48,11 @@ func TestSchemaToolsRebuildAParentTable(t *testing.T) {
 		})
 	}
 }
+
+func TestTheRetryWrapperWithDrizzleKyselyAndPrisma(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	needNode(t, schemaTools)
+	rig := &clientRig{site: startSite(t, devcluster.Config{Coordinators: 1})}
+	rig.runJavaScript(nil, "../../e2e/"+schemaTools+"/transactions.test.js")
+}

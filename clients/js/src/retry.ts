@@ -13,6 +13,12 @@ export interface RetryOptions {
   sendTimeoutMs?: number;
   /** How long Paddock may keep a request waiting, in place of 9 s or the token's own. Both times above grow by as much. The most is 5 minutes. */
   patienceMs?: number;
+  /**
+   * Declares that all of the client's interactive transactions go through `transaction`. They then run side by side while they would queue
+   * for their tenant, unless that forbids it, so a busy tenant commits many more. It is off because new rowids may then have gaps,
+   * and commit out of order: turn it on if nothing depends on that (journal/clients-that-retry.md).
+   */
+  concurrentWhenContended?: boolean;
   /** What to send with. The default is undici's global dispatcher in Node.js, and elsewhere the global `fetch`. */
   fetch?: typeof fetch;
 }
@@ -178,10 +184,23 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     const url = new URL(request.url);
     const [sqlPath, name] = hranaPath.exec(url.pathname) ?? [];
     if (request.method !== "POST" || !sqlPath) return send(request);
-    const body = new Uint8Array(await request.arrayBuffer());
+    const given = new Uint8Array(await request.arrayBuffer());
+    const body = options.concurrentWhenContended ? declareRetries(given) : given;
     const byNameOnly = name && !name.includes("@") && adminToken.test(request.headers.get("Authorization") ?? "");
     return byNameOnly ? deliverToOneTenant(request, name, body) : deliver(request, url, body);
   };
+}
+
+const retriesField = new TextEncoder().encode('{"retries":true,');
+
+/** Puts that field first in a body. One that is no JSON object with a field stays as it is, for Paddock to refuse. */
+function declareRetries(body: Body): Body {
+  const opening = /^\s*\{(?=\s*")/.exec(String.fromCharCode(...body.subarray(0, 64)))?.[0];
+  if (!opening) return body;
+  const declared = new Uint8Array(retriesField.length + body.length - opening.length);
+  declared.set(retriesField);
+  declared.set(body.subarray(opening.length), retriesField.length);
+  return declared;
 }
 
 function fieldsOf(request: Request): Fields {

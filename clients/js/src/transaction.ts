@@ -1,13 +1,6 @@
-/** What {@link transaction} needs of a client from `@libsql/client`. */
-export interface Client<Tx> {
-  transaction(mode: "write"): Promise<Tx & { commit(): Promise<void>; close(): void }>;
-  executeMultiple: unknown;
-}
+import { type Client, clientErrorOfPrisma, type Database, type KyselyOrm, type Orm, type PrismaOrm, runOnce } from "./orms.js";
 
-/** An ORM that runs a function in a transaction, as Drizzle does. */
-export interface Orm<Tx> {
-  transaction(work: (tx: Tx) => Promise<unknown>): Promise<unknown>;
-}
+export type { Client, KyselyOrm, Orm, PrismaOrm };
 
 /** Options of {@link transaction}. */
 export interface TransactionOptions {
@@ -21,16 +14,20 @@ export interface TransactionOptions {
  * It commits at most once. It never starts again once `work` has sent a `COMMIT` or a `ROLLBACK` of its own.
  */
 export function transaction<Tx, T>(db: Client<Tx>, work: (tx: Tx) => Promise<T>, options?: TransactionOptions): Promise<T>;
-// eslint-disable-next-line @typescript-eslint/unified-signatures -- Tx can't be inferred from a union
+/* eslint-disable @typescript-eslint/unified-signatures -- Tx can't be inferred from a union */
+export function transaction<Tx, T>(db: KyselyOrm<Tx>, work: (tx: Tx) => Promise<T>, options?: TransactionOptions): Promise<T>;
+export function transaction<Tx, T>(db: PrismaOrm<Tx>, work: (tx: Tx) => Promise<T>, options?: TransactionOptions): Promise<T>;
 export function transaction<Tx, T>(db: Orm<Tx>, work: (tx: Tx) => Promise<T>, options?: TransactionOptions): Promise<T>;
-export async function transaction<Tx, T>(db: Client<Tx> | Orm<Tx>, work: (tx: Tx) => Promise<T>, options: TransactionOptions = {}): Promise<T> {
-  const orm = "executeMultiple" in db ? asOrm(db) : db;
+/* eslint-enable */
+export async function transaction<Tx, T>(db: Database<Tx>, work: (tx: Tx) => Promise<T>, options: TransactionOptions = {}): Promise<T> {
   const deadline = performance.now() + (options.giveUpAfterMs ?? 30_000);
   for (let pauseMs = 2; ; pauseMs = Math.min(2 * pauseMs, 500)) {
     const run = { committing: false, left: false };
+    const see = (...statements: unknown[]) => {
+      run.left ||= !run.committing && statements.some(mayEnd);
+    };
     try {
-      return (await orm.transaction(async (tx) => {
-        watchForEnd(tx, () => (run.left ||= !run.committing));
+      return (await runOnce(db, see, async (tx) => {
         const result = await work(tx);
         run.committing = true;
         return result;
@@ -39,36 +36,6 @@ export async function transaction<Tx, T>(db: Client<Tx> | Orm<Tx>, work: (tx: Tx
       if (run.left || !mayRunAgain(error, run.committing) || performance.now() >= deadline) throw error;
     }
     await new Promise((resolve) => setTimeout(resolve, pauseMs * Math.random()));
-  }
-}
-
-function asOrm<Tx>(client: Client<Tx>): Orm<Tx> {
-  return {
-    async transaction(work) {
-      const tx = await client.transaction("write");
-      try {
-        const result = await work(tx);
-        await tx.commit();
-        return result;
-      } finally {
-        tx.close();
-      }
-    },
-  };
-}
-
-type Methods = Partial<Record<string, (...args: unknown[]) => unknown>>;
-
-/** Calls `ends` before the client's transaction is given anything that may end it. Drizzle keeps that one in its session. */
-function watchForEnd(tx: unknown, ends: () => unknown): void {
-  const own = (tx as { session?: { tx?: Methods } } | undefined)?.session?.tx ?? (tx as Methods | undefined) ?? {};
-  for (const name of ["execute", "batch", "executeMultiple", "commit"]) {
-    const method = own[name];
-    if (!method) continue;
-    own[name] = (...args) => {
-      if (name === "commit" || [args[0]].flat().some(mayEnd)) ends();
-      return method.apply(own, args);
-    };
   }
 }
 
@@ -101,5 +68,5 @@ function mayRunAgain(error: unknown, committing: boolean): boolean {
   if (code === "STREAM_EXPIRED") return !lasting.test(error.message) && !committing; // a gateway may have sent the COMMIT twice
   if (code === "HRANA_WEBSOCKET_ERROR") return error.message.endsWith(notRun) || (!committing && !refusedSocket.test(error.message));
   if (code === "HRANA_PROTO_ERROR") return error.message.endsWith(stopping);
-  return mayRunAgain(error.cause, committing);
+  return mayRunAgain(clientErrorOfPrisma(error) ?? error.cause, committing);
 }

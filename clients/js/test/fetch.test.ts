@@ -48,6 +48,13 @@ test("declares a patience, and keeps trying for as much longer as that or the to
   assert.equal((await post(replies, { giveUpAfterMs: 0 }, bearing('{"sub":"acme"}'))).response.status, 503);
 });
 
+test("declares that it retries in the body, if it is told to", async () => {
+  const sent = async (body: string, concurrentWhenContended = true) => (await post([ok], { concurrentWhenContended }, { body })).sends[0]?.text();
+  assert.deepEqual(JSON.parse((await sent(' { "baton": "€", "requests": [] }')) ?? ""), { retries: true, baton: "€", requests: [] });
+  for (const body of ["{}", "", '["a"]']) assert.equal(await sent(body), body);
+  assert.equal(await sent('{"requests":[]}', false), '{"requests":[]}');
+});
+
 test("says 'not applied' only if no send is in doubt", async () => {
   const unavailable = refuse(503, "UNAVAILABLE");
   assert.equal((await post([unavailable], { giveUpAfterMs: 300 })).response.status, 503);

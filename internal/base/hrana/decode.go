@@ -146,6 +146,8 @@ func (d *decoder) body(cursor bool) {
 			d.out.TakesRawText = d.bool()
 		case string(name) == "quoted_strings":
 			d.out.QuotedStrings = d.bool()
+		case string(name) == "retries":
+			d.out.Retries = d.bool()
 		case string(name) == "pinned":
 			d.out.Pinned = d.bool()
 		case cursor && string(name) == "batch":

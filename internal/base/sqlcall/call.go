@@ -15,6 +15,7 @@ type Options struct {
 	Cursor        bool   // it asks for one
 	MayClose      bool   // its sender can't tell yet whether a close comes next: see [Call.Foresee]
 	Pinned        bool   // its sender declares that it never goes on with another stream, so its PRAGMAs may outlast the request
+	Retries       bool   // its sender runs a transaction again after a conflict, and accepts rowids with gaps and out of order
 	Named         bool   // its sender has named itself, and so is no stock client
 	QuotedStrings bool   // in its queries, a word in double quotes that names no column is a string
 	TakesRawText  bool   // it is a cursor whose sender can read [Value.Raw]

@@ -72,6 +72,9 @@ type Request struct {
 	Log        Log
 	Horizon    Horizon // without one, every read sees the latest version
 
+	// MayBeConcurrent says that the tenant doesn't forbid that to a client that retries.
+	MayBeConcurrent bool
+
 	// KeyedTransaction says that Key stands for a whole transaction. All of that one's requests would find its receipt, so it has none while it is open.
 	KeyedTransaction bool
 

@@ -109,6 +109,7 @@ func (p *pipeline) prepare(b *baton.Baton) (*exchange, error) {
 		x.state.Admit(sqltext.Rollback)
 		x.endTransaction()
 	}
+	p.heedRetries()
 	if err := p.makePlan(); err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine"
@@ -29,8 +30,9 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 		Clients:  a.host.cfg.Clients,
 		Deadline: a.deadline, Client: a.Client, Log: a, Horizon: a.t.tenure, Flush: flush,
 		// A key that stands for a whole transaction would keep a conflict as its answer for good.
-		Concurrent: a.concurrent() && !a.SQL.KeyedTransaction, KeyedTransaction: a.SQL.KeyedTransaction,
+		Concurrent: a.concurrentUnder(a.host.cfg.Cluster.Concurrent()) && !a.SQL.KeyedTransaction, KeyedTransaction: a.SQL.KeyedTransaction,
 	}
+	a.sql.MayBeConcurrent = a.concurrentUnder(true) && !a.SQL.KeyedTransaction && level.Has(level.Fourth)
 	if a.MemoryHolder != nil && flush == nil {
 		a.MemoryHolder.Keep(nil) // an earlier attempt's, which this one might otherwise wait for
 		a.sql.Keep = a.MemoryHolder
@@ -52,10 +54,9 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 	return a.outcomeOf(answer, basis), nil
 }
 
-// concurrent goes by the tenant's own setting, or else its group's, or else the cluster's.
-func (a *attempt) concurrent() bool {
-	ofCluster := api.Limits{Concurrent: a.host.cfg.Cluster.Concurrent()}
-	return a.settings.Limits.ConcurrentUnder(a.t.defaults().Or(ofCluster))
+// concurrentUnder goes by the tenant's own setting, or else its group's, or else the given one.
+func (a *attempt) concurrentUnder(otherwise bool) bool {
+	return a.settings.Limits.ConcurrentUnder(a.t.defaults().Or(api.Limits{Concurrent: otherwise}))
 }
 
 func (a *attempt) rollBack(ctx context.Context) (call.Answer, error) {

@@ -93,14 +93,13 @@ func (t *Turn) commit() history.Send {
 	return s
 }
 
-// linger keeps reading until enough says so, and says whether all of that succeeded.
-func (t *Turn) linger(enough func() bool) bool {
+// linger keeps reading until enough says so, or a read fails.
+func (t *Turn) linger(enough func() bool) {
 	for !enough() && t.Pause(time.Duration(t.random.IntN(20))*time.Millisecond) {
 		if !t.Read().OK() {
-			return false
+			return
 		}
 	}
-	return true
 }
 
 // keepsOneWay has all of the op's requests come by one clock: the proxy's, or now and then the verifier's own.

@@ -117,6 +117,13 @@ func (n *RowIDs) Join() {
 	n.users++
 }
 
+// Shared says whether any is.
+func (n *RowIDs) Shared() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.users > 0
+}
+
 // Leave frees the reserved rowids once nobody could use them, so a lone transaction leaves no gap.
 func (n *RowIDs) Leave() {
 	n.mu.Lock()

@@ -1,0 +1,67 @@
+package engine_test
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"testing"
+	"testing/synctest"
+)
+
+// declaring runs a statement as a client that retries, on a tenant that allows it concurrent transactions or forbids them.
+func (s *stream) declaring(sql string, allowed bool) *stream {
+	s.tn.t.Helper()
+	var body object
+	must(s.tn.t, json.Unmarshal(s.body(execute(sql)), &body))
+	body["retries"] = true
+	text, err := json.Marshal(body)
+	must(s.tn.t, err)
+	req := s.tn.request("", text)
+	req.MayBeConcurrent = allowed
+	answer, basis, err := s.tn.Serve(context.Background(), req, nil)
+	must(s.tn.t, err)
+	_, err = s.take(answer)
+	must(s.tn.t, err)
+	s.basis = basis
+	return s
+}
+
+func TestAClientThatRetriesIsConcurrentOnlyWhileItsTenantIsContended(t *testing.T) {
+	onFakeTime(t, func(t *testing.T, tn *tenant) {
+		hasTurn := func(s *stream) bool { return s.basis.Transaction != 0 }
+		first := tn.stream().declaring(`BEGIN IMMEDIATE`, true)
+		equal(t, hasTurn(first), true)
+
+		// One holder is no contention. Nor is a client concurrent that hasn't declared it, or whose tenant forbids it.
+		var queued sync.WaitGroup
+		for _, begin := range []func() *stream{
+			func() *stream { return tn.stream().declaring(`BEGIN IMMEDIATE`, true) },
+			func() *stream { return tn.stream().script(`BEGIN IMMEDIATE`) },
+			func() *stream { return tn.stream().declaring(`BEGIN IMMEDIATE`, false) },
+			func() *stream { return tn.stream().declaring(`BEGIN EXCLUSIVE`, true) },
+		} {
+			queued.Go(func() {
+				s := begin()
+				if !hasTurn(s) {
+					t.Error("a transaction was concurrent that should have queued")
+				}
+				s.script(increment + `; COMMIT`)
+			})
+			synctest.Wait()
+		}
+
+		beside := tn.stream().declaring(`BEGIN IMMEDIATE`, true).declaring(increment, true)
+		equal(t, hasTurn(beside), false)
+		first.declaring(increment, true).declaring(`COMMIT`, true)
+		queued.Wait()
+
+		next := tn.stream().declaring(`BEGIN IMMEDIATE`, true)
+		equal(t, hasTurn(next), false)
+		next.declaring(`COMMIT`, true)
+		beside.declaring(`COMMIT`, true)
+
+		calm := tn.stream().declaring(`BEGIN IMMEDIATE`, true)
+		equal(t, hasTurn(calm), true)
+		calm.want(count, "6")
+	})
+}
