@@ -44,6 +44,7 @@ func (l Limits) Or(defaults Limits) Limits {
 		SQLTimeMS:        cmp.Or(l.SQLTimeMS, defaults.SQLTimeMS),
 		MemoryBytes:      cmp.Or(l.MemoryBytes, defaults.MemoryBytes),
 		Concurrent:       l.ConcurrentUnder(defaults),
+		QuotedStrings:    l.QuotedStrings || defaults.QuotedStrings,
 	}
 }
 

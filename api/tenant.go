@@ -120,6 +120,9 @@ type Limits struct {
 	// NotConcurrent keeps a tenant from taking Concurrent from its group, and a group from the cluster. It also forbids that to a client
 	// that retries. A request with "concurrent": false sets it.
 	NotConcurrent bool `json:"not_concurrent,omitempty"`
+	// QuotedStrings lets a query have strings in double quotes, as Active Record's and Datasette's do. It is off because a misspelt
+	// column then gives its own name, and no error. Turn it on only for such a program. See journal/sqlite-library.md.
+	QuotedStrings bool `json:"quoted_strings,omitempty"`
 }
 
 // MaxRequestBytes is the highest value of Limits.RequestBytes.

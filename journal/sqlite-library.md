@@ -36,8 +36,8 @@ json-c takes `-0` for an integer, and cJSON ends a string at a NUL. None of thos
 - JDBC's driver runs `BEGIN; COMMIT` after each statement in autocommit. A failover between those two would report a committed write as failed. So a plain `BEGIN` waits for the next statement, and an empty transaction is never sent.
 - Laravel runs a statement again if its error says "reset by peer". So an unknown outcome never quotes its cause. Both of these were found by reading, not by a failing run.
 - SQLAlchemy defines `floor`, and the shell defines `decimal_sum`. The server has both, but can't know that they mean the same. So a call of any name that the program has defined is refused, unless `server_functions` declares it.
-- Active Record reads the schema with strings in double quotes. A tenant's setting would make a misspelt column a string for all its clients, and let such strings into the schema. So it is an option of the connection, and only for queries.
-- Django is not served: its date filters, among others, need about 20 functions on the server, with time zones.
+- Active Record reads the schema with strings in double quotes. That was first an option of the connection, since a tenant's setting makes a misspelt column a string for all its clients. But it served no other client, and took every query of its connection out of the cache. It is now a tenant's or a group's setting, still only for queries, so no such string is stored. Only a query that fails without it is prepared under it.
+- Django needs [its functions on the server](django.md).
 
 Wrong guesses: that `sqlite3_column_name` takes a NULL statement, as its neighbours do; and that the shadow's statements are compiled only once. Redefining a collation expires them, and the authorizer then denied our own SQL.
 

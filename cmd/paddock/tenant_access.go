@@ -95,6 +95,7 @@ func addLimitFlags(cmd *cobra.Command) func() (map[string]any, error) {
 		cmd.Flags().String(l.flag, "", "limit "+l.help)
 	}
 	concurrent := cmd.Flags().Bool("concurrent", false, "run BEGIN and BEGIN IMMEDIATE as BEGIN CONCURRENT, whose COMMIT may need a retry")
+	quoted := cmd.Flags().Bool("quoted-strings", false, "let queries have strings in double quotes, so that a misspelt column is no error")
 	return func() (changes map[string]any, err error) {
 		changes = map[string]any{}
 		for _, l := range limits {
@@ -106,6 +107,9 @@ func addLimitFlags(cmd *cobra.Command) func() (map[string]any, error) {
 		}
 		if cmd.Flag("concurrent").Changed {
 			changes["concurrent"] = *concurrent
+		}
+		if cmd.Flag("quoted-strings").Changed {
+			changes["quoted_strings"] = *quoted
 		}
 		return changes, nil
 	}
@@ -123,6 +127,12 @@ func printLimits(w io.Writer, own, ofGroup api.Limits, concurrent string) {
 		fmt.Fprintf(w, "%s\t%s\n", l.flag, text)
 	}
 	fmt.Fprintf(w, "concurrent\t%s\n", concurrent)
+	switch {
+	case own.QuotedStrings:
+		fmt.Fprintln(w, "quoted-strings\ttrue")
+	case ofGroup.QuotedStrings:
+		fmt.Fprintln(w, "quoted-strings\ttrue"+inherited)
+	}
 }
 
 func (conn *connection) tenantLimits() *cobra.Command {

@@ -64,7 +64,6 @@ static bool set_option(struct name *n, bool *tls, const char *key, const char *v
     if (strcmp(key, "ca_file") == 0) return replace(&n->ca_file, value);
     if (strcmp(key, "server_functions") == 0) return replace(&n->server_functions, value);
     if (strcmp(key, "tls") == 0) return set_switch(tls, value);
-    if (strcmp(key, "quoted_strings") == 0) return set_switch(&n->quoted_strings, value);
     if (strcmp(key, "mode") == 0) {
         n->read_only = strcmp(value, "ro") == 0;
         return n->read_only || strcmp(value, "rw") == 0 || strcmp(value, "rwc") == 0;
@@ -87,7 +86,7 @@ static int parse_options(struct name *n, bool *tls, char *options, struct failur
         if (!known) {
             return fail(f, SQLITE_CANTOPEN,
                         "paddock: the option \"%.16s\" is unknown or has a wrong value. There are "
-                        "token, tls=0|1, ca_file, mode=ro|rw, quoted_strings=0|1, request_timeout "
+                        "token, tls=0|1, ca_file, mode=ro|rw, request_timeout "
                         "and server_functions",
                         key);
         }

@@ -10,7 +10,7 @@ struct name {
     char *display; // the name without its options, so without its token
     char *token, *ca_file, *server_functions;
     long timeout_s;
-    bool read_only, quoted_strings;
+    bool read_only;
 };
 
 // Returns what follows "paddock:" in a name that is meant for Paddock, and otherwise NULL. Since

@@ -118,14 +118,13 @@ static void pipeline(yajl_gen g, const struct request *r) {
     yajl_gen_array_close(g);
 }
 
-yajl_gen request_encode(const struct request *r, const char *baton, bool quoted_strings) {
+yajl_gen request_encode(const struct request *r, const char *baton) {
     yajl_gen g = yajl_gen_alloc(NULL);
     if (!g) return NULL;
     yajl_gen_map_open(g);
     if (baton) field(g, "baton", baton); // it must come first
     field(g, "client", "paddock-sqlite");
     flag(g, "pinned");
-    if (quoted_strings) flag(g, "quoted_strings");
     if (r->type != REQUEST_RUN) {
         pipeline(g, r);
     } else if (!cursor(g, r)) {

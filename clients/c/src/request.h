@@ -26,4 +26,4 @@ enum step {
 };
 
 // Returns NULL if it has no memory. Free the result with yajl_gen_free.
-yajl_gen request_encode(const struct request *r, const char *baton, bool quoted_strings);
+yajl_gen request_encode(const struct request *r, const char *baton);

@@ -158,7 +158,7 @@ static yajl_gen make_post(const struct session *s, const struct request *r, stru
     sqlite3_snprintf(sizeof p->key, p->key, "%016llx%016llx", key[0], key[1]);
     p->path = r->type == REQUEST_RUN ? "v3/cursor" : "v3/pipeline";
     p->stamp_ms = now_ms(CLOCK_REALTIME);
-    yajl_gen body = request_encode(r, s->baton, s->http.name->quoted_strings);
+    yajl_gen body = request_encode(r, s->baton);
     if (body) yajl_gen_get_buf(body, &p->body, &p->size);
     return body;
 }

@@ -58,10 +58,9 @@ func TestDjangosQueriesAnswerAsOnALocalFile(t *testing.T) {
 		}
 	}
 	same("TENANT=acme", python, "queries.py", "fill")
-	admin := " --url " + r.cluster.URLs()[0] + " --token " + r.cluster.AdminToken
-	devtest.Terminal{T: t}.Prints("", "tenant export acme "+filepath.Join(r.dir, "export.db")+admin)
+	devtest.Terminal{T: t}.Prints("", "tenant export acme "+filepath.Join(r.dir, "export.db")+r.asAdmin())
 	same("FILE=export.db", python, "queries.py")
-	devtest.Terminal{T: t}.Prints("", "tenant import copy "+filepath.Join(r.dir, "local.db")+admin)
+	devtest.Terminal{T: t}.Prints("", "tenant import copy "+filepath.Join(r.dir, "local.db")+r.asAdmin())
 	same("TENANT=copy", "PADDOCK_TOKEN="+r.cluster.AdminToken, python, "queries.py")
 }
 
@@ -93,6 +92,7 @@ func TestActiveRecord(t *testing.T) {
 	must(t, os.CopyFS(r.dir, os.DirFS("testdata/activerecord")))
 	examples := r.examples("ruby.md", "ruby")
 	r.write("tenants.rb", examples[0])
+	devtest.Terminal{T: t}.Prints(`quoted-strings +true`, strings.TrimPrefix(strings.TrimSpace(r.examples("ruby.md", "sh")[0]), "paddock ")+r.asAdmin())
 	r.write("migrations/2_require_names.rb", examples[1])
 	matches(t, output(t, r.command("/usr/bin/ruby", "app.rb", "migrate")), `(?s)with keys on: .*ConstraintException.*t.string "name", null: false.*on_delete: :cascade`)
 	r.wantRebuiltAccounts("CASCADE")

@@ -89,6 +89,11 @@ func newRig(t *testing.T, variables ...string) *rig {
 	return r
 }
 
+// asAdmin returns the flags that end a command of paddock.
+func (r *rig) asAdmin() string {
+	return " --url " + r.cluster.URLs()[0] + " --token " + r.cluster.AdminToken
+}
+
 func hostOf(url string) string {
 	_, host, _ := strings.Cut(url, "://")
 	return host

@@ -144,8 +144,6 @@ func (d *decoder) body(cursor bool) {
 			d.out.Named = len(d.string()) > 0
 		case cursor && string(name) == "text_as_base64":
 			d.out.TakesRawText = d.bool()
-		case string(name) == "quoted_strings":
-			d.out.QuotedStrings = d.bool()
 		case string(name) == "retries":
 			d.out.Retries = d.bool()
 		case string(name) == "pinned":

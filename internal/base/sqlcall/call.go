@@ -12,16 +12,15 @@ type Call struct {
 
 // Options are what a call says besides its baton and its requests.
 type Options struct {
-	Cursor        bool   // it asks for one
-	MayClose      bool   // its sender can't tell yet whether a close comes next: see [Call.Foresee]
-	Pinned        bool   // its sender declares that it never goes on with another stream, so its PRAGMAs may outlast the request
-	Retries       bool   // its sender runs a transaction again after a conflict, and accepts rowids with gaps and out of order
-	Named         bool   // its sender has named itself, and so is no stock client
-	QuotedStrings bool   // in its queries, a word in double quotes that names no column is a string
-	TakesRawText  bool   // it is a cursor whose sender can read [Value.Raw]
-	HasRawText    bool   // one of its arguments is raw
-	Traits        Fields // of NullBaton, NullIndex and Reordered, those that it has
-	Echo          uint64 // the highest replication_index that its connection has been given
+	Cursor       bool   // it asks for one
+	MayClose     bool   // its sender can't tell yet whether a close comes next: see [Call.Foresee]
+	Pinned       bool   // its sender declares that it never goes on with another stream, so its PRAGMAs may outlast the request
+	Retries      bool   // its sender runs a transaction again after a conflict, and accepts rowids with gaps and out of order
+	Named        bool   // its sender has named itself, and so is no stock client
+	TakesRawText bool   // it is a cursor whose sender can read [Value.Raw]
+	HasRawText   bool   // one of its arguments is raw
+	Traits       Fields // of NullBaton, NullIndex and Reordered, those that it has
+	Echo         uint64 // the highest replication_index that its connection has been given
 }
 
 // A RequestType says what a Request asks for.

@@ -8,6 +8,7 @@ import (
 
 	"paddock/internal/base/level"
 	"paddock/internal/base/level/leveltest"
+	"paddock/internal/worker/engine"
 )
 
 func TestTextThatIsNotUTF8TravelsOnlyInACursorThatAsksOnceTheLevelAllows(t *testing.T) {
@@ -32,22 +33,20 @@ func TestTextThatIsNotUTF8TravelsOnlyInACursorThatAsksOnceTheLevelAllows(t *test
 	check(false, send, "value")
 }
 
-func TestOnlyTheQueriesOfARequestThatAsksHaveStringsInDoubleQuotes(t *testing.T) {
-	leveltest.AtOldest(t)
+func TestOnlyTheQueriesOfATenantWithTheSettingHaveStringsInDoubleQuotes(t *testing.T) {
 	tn := newTenant(t, newEngine(t), "CREATE TABLE t AS SELECT 'b' AS a")
 	check := func(asks bool, sql string, works bool) {
 		t.Helper()
+		tn.SetLimits(engine.Limits{QuotedStrings: asks})
 		answer, _, err := tn.Serve(t.Context(), tn.request("", fmt.Appendf(nil,
-			`{"quoted_strings":%t,"requests":[{"type":"execute","stmt":{"sql":%q}},{"type":"close"}]}`, asks, sql)), nil)
+			`{"requests":[{"type":"execute","stmt":{"sql":%q}},{"type":"close"}]}`, sql)), nil)
 		must(t, err)
 		if got := string(answer); works != strings.Contains(got, `"value":"b"`) || works == strings.Contains(got, "no such column") {
 			t.Errorf("%s gives %s", sql, got)
 		}
 	}
 	const query = `SELECT "a" FROM t WHERE a = "b" AND 1 = 1`
-	check(true, query, false)
-	level.Saw(level.Fourth)
-	for range 3 { // nothing that was prepared for one request serves the other
+	for range 3 { // nothing that was prepared under one setting serves the other
 		check(true, query, true)
 		check(false, query, false)
 	}
@@ -55,14 +54,13 @@ func TestOnlyTheQueriesOfARequestThatAsksHaveStringsInDoubleQuotes(t *testing.T)
 	check(true, `CREATE TABLE u AS SELECT "c"`, false)
 }
 
-func TestARequestThatAsksForStringsInDoubleQuotesLeavesNoneInACachedQuery(t *testing.T) {
-	leveltest.AtOldest(t)
-	level.Saw(level.Fourth)
+func TestTheSettingForStringsInDoubleQuotesLeavesNoneInACachedQuery(t *testing.T) {
 	tn, baton := newTenant(t, newEngine(t), "CREATE TABLE t AS SELECT 1 AS a, 2 AS b"), json.RawMessage("null")
 	check := func(asks bool, sql, want string) {
 		t.Helper()
+		tn.SetLimits(engine.Limits{QuotedStrings: asks})
 		answer, _, err := tn.Serve(t.Context(), tn.request("", fmt.Appendf(nil,
-			`{"baton":%s,"quoted_strings":%t,"requests":[{"type":"execute","stmt":{"sql":%q}}]}`, baton, asks, sql)), nil)
+			`{"baton":%s,"requests":[{"type":"execute","stmt":{"sql":%q}}]}`, baton, sql)), nil)
 		must(t, err)
 		must(t, json.Unmarshal(answer, &struct{ Baton *json.RawMessage }{&baton}))
 		if !strings.Contains(string(answer), want) {
@@ -74,6 +72,8 @@ func TestARequestThatAsksForStringsInDoubleQuotesLeavesNoneInACachedQuery(t *tes
 	for _, sql := range []string{"BEGIN IMMEDIATE", "CREATE TABLE u(c)", query, "ALTER TABLE t DROP COLUMN a"} {
 		check(false, sql, `"type":"ok"`)
 	}
-	check(true, query, `"value":"a"`)
+	check(true, query, "no such column") // which SQLite finds only as that runs
+	check(true, query+" ", `"value":"a"`)
+	check(false, query+" ", "no such column")
 	check(false, query, "no such column")
 }

@@ -25,7 +25,6 @@ type guard struct {
 	x        *executor
 	stock    stock.Guard
 	pinned   bool // see [sqlcall.Options]
-	quotes   bool // likewise, for QuotedStrings
 	switches switches
 }
 
@@ -74,7 +73,7 @@ func (g *guard) noted(s txn.Switch) bool {
 // keepsChildren says whether the request is a schema tool's, which may have turned foreign keys off on another stream.
 func (g *guard) keepsChildren() bool { return g.x.req.Rebuilds && g.switches.stated&txn.KeysOff == 0 }
 
-func (g *guard) quotesStrings() bool { return g.quotes }
+func (g *guard) quotesStrings() bool { return g.x.limits.QuotedStrings }
 
 func (g *guard) refuse(kind sqltext.Kind, step *sqlcall.Step) error {
 	sql, plan := step.SQL.Text, &g.x.plan

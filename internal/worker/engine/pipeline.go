@@ -95,7 +95,6 @@ func (p *pipeline) decode() error {
 			return fmt.Errorf("%w: %w", ErrBadRequest, err)
 		}
 	}
-	p.guard.quotes = p.body.QuotedStrings && level.Has(level.Fourth)
 	p.guard.stock, p.guard.pinned = stock.NewGuard(&p.body.Call, p.req.Clients, p.db.name), p.body.Pinned
 	return nil
 }

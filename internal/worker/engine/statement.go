@@ -116,7 +116,7 @@ func (x *executor) execute(kind sqltext.Kind, step *sqlcall.Step, rows sqlite.Ro
 		}()
 	}
 	if kind == sqltext.Query && x.policy.quotesStrings() {
-		defer x.conn.AllowQuoted(sqlite.TextAnywhere)()
+		defer x.conn.BearQuoted()()
 	}
 	if kind == sqltext.Define {
 		if restores, err := x.restoresSchema(step.SQL.Text); err != nil {
@@ -210,7 +210,7 @@ func (x *executor) describe(sql []byte, to sqlite.Description) error {
 	err := x.attach()
 	if err == nil {
 		if x.policy.quotesStrings() && sqltext.Classify(sql) == sqltext.Query {
-			defer x.conn.AllowQuoted(sqlite.TextAnywhere)()
+			defer x.conn.BearQuoted()()
 		}
 		err = x.conn.Describe(sql, to)
 	}

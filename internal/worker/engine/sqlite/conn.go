@@ -111,6 +111,7 @@ type Conn struct {
 	settings       Settings
 	switches       core.Switches // that db should have
 	quoting        core.Quoting
+	bearsQuoted    bool // see [Conn.BearQuoted]
 	limits         Limits
 	inherited      inheritance
 	guard          guard

@@ -17,6 +17,7 @@ type Limits struct {
 	TransactionBytes int64         // the pages that a transaction changes; also temporary files
 	MemoryBytes      int64         // SQLite's own
 	SQLTime          time.Duration // all the statements of one request
+	QuotedStrings    bool          // a client's queries may have strings in double quotes
 
 	// Excess is the size of a file that was over DatabaseBytes when that was set. It may be 0.
 	Excess int64

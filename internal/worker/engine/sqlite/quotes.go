@@ -21,6 +21,28 @@ func (c *Conn) AllowQuoted(q core.Quoting) (end func()) {
 	return func() { c.quoting = was }
 }
 
+// BearQuoted applies to c's queries until the result is called. One that fails for a string in double quotes is prepared again,
+// and may then have those. So all others keep their place in the cache.
+func (c *Conn) BearQuoted() (end func()) {
+	was := c.quoting
+	c.bearsQuoted = true
+	return func() { c.bearsQuoted, c.quoting = false, was }
+}
+
+// prepare returns the statement for sql, and makes it the running one. The caller calls finish.
+func (c *Conn) prepare(sql []byte) (*stmt, error) {
+	s, err := c.prepareAsAllowed(sql)
+	if err == nil || !c.bearsQuoted || c.broken || c.cause != nil {
+		return s, err
+	}
+	if _, quoted := alter.QuotedText(c.translate(err)); !quoted {
+		return s, err
+	}
+	c.finish()
+	c.quoting = TextAnywhere
+	return c.prepareAsAllowed(sql)
+}
+
 // maxJudgedLater bounds the memory for [Conn.JudgeLater]. Further definitions fail only when they are used.
 const maxJudgedLater = 1000
 

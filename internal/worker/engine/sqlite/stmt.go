@@ -73,8 +73,8 @@ var (
 	errManyStatements = NewError("SQL_MANY_STATEMENTS", "the SQL holds more than one statement, or a NUL; send a batch or a sequence")
 )
 
-// prepare returns the statement for sql, and makes it the running one. The caller calls finish.
-func (c *Conn) prepare(sql []byte) (*stmt, error) {
+// prepareAsAllowed is [Conn.prepare] under c's present quoting.
+func (c *Conn) prepareAsAllowed(sql []byte) (*stmt, error) {
 	if s := c.cached(sql); s != nil {
 		c.guard.running = s
 		return s, nil

@@ -6,6 +6,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/txn"
 	"paddock/internal/base/wire"
@@ -15,7 +16,8 @@ import (
 
 // Versions 1 and 2 of the settings have earlier forms of the progress, and 1 lacks Limits.Concurrent and the usage. Those before 4 lack the notes,
 // those before 5 the membership and the expiry, and those before 6 Limits.NotConcurrent.
-const format = 6
+// Version 7 has the form of 6, and stands for Limits.QuotedStrings, which only the fourth level can set.
+const format, quotingFormat = 6, 7
 
 // Settings are what a tenant's head holds beside its data. No bytes stand for the zero value.
 type Settings struct {
@@ -44,6 +46,9 @@ func (s Settings) Encode() []byte {
 		return nil
 	}
 	b := wire.Uint([]byte{format}, s.Epoch)
+	if s.Limits.QuotedStrings {
+		b[0] = quotingFormat
+	}
 	for _, limit := range Amounts(&s.Limits) {
 		b = wire.Int(b, *limit)
 	}
@@ -70,9 +75,12 @@ func Read(b []byte) (s Settings, err error) {
 		readProgress = migrate.ReadFirstProgress
 	case r.Skip([]byte{2}):
 		readProgress = migrate.ReadSecondProgress
-	case r.Skip([]byte{3}), r.Skip([]byte{4}), r.Skip([]byte{5}):
+	case r.Skip([]byte{3}), r.Skip([]byte{4}), r.Skip([]byte{5}), r.Skip([]byte{format}):
+	case r.Skip([]byte{quotingFormat}):
+		s.Limits.QuotedStrings = true
+		level.Saw(level.Fourth)
 	default:
-		r.Version("a tenant's settings", format)
+		r.Version("a tenant's settings", quotingFormat)
 	}
 	s.Epoch = r.Uint()
 	for _, limit := range Amounts(&s.Limits) {
@@ -101,7 +109,7 @@ func (s *Settings) EngineLimits(defaults api.Limits) engine.Limits {
 	l := s.Limits.Or(defaults)
 	return engine.Limits{
 		DatabaseBytes: l.DatabaseBytes, ResultBytes: l.ResultBytes, TransactionBytes: l.TransactionBytes,
-		MemoryBytes: l.MemoryBytes, SQLTime: time.Duration(l.SQLTimeMS) * time.Millisecond,
+		MemoryBytes: l.MemoryBytes, SQLTime: time.Duration(l.SQLTimeMS) * time.Millisecond, QuotedStrings: l.QuotedStrings,
 	}
 }
 

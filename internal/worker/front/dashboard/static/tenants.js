@@ -87,9 +87,10 @@ function heading({ name, state, writer, stale, held, branch, expires_at, writes_
  * @param {{concurrent?: boolean}} settings
  */
 function limitsTable(own, ofGroup, settings) {
-  const { concurrent, not_concurrent, ...amounts } = { ...ofGroup, ...own };
+  const { concurrent, not_concurrent, quoted_strings, ...amounts } = { ...ofGroup, ...own };
   const rows = Object.entries(amounts).map(([limit, value]) => ({ limit, value: number(value) }));
   if (concurrent || not_concurrent || settings.concurrent) rows.push({ limit: "concurrent", value: own.concurrent || !not_concurrent ? "on" : "off" });
+  if (quoted_strings) rows.push({ limit: "quoted_strings", value: "on" });
   return table(
     [
       { title: "Limit", cell: ({ limit }) => limit },
