@@ -131,6 +131,13 @@ var realClients = map[string]func(application){
 			a.t.Errorf("a long script with a bad statement gave %v", err)
 		}
 	},
+	"dbeaver-jdbc-libsql": func(a application) { // only Maven has that driver, so this is the body that it sends
+		const call = `{"statements":[{"q":"SELECT amount + ? FROM t","params":[1]}]}`
+		a.sendTo(a.url, a.token, "POST ", call).is(http.StatusBadRequest).has(lifts("dbeaver"))
+		a.decide(api.Allow, "dbeaver")
+		a.sendTo(a.url, a.token, "POST ", call).is(http.StatusOK).has("[[2]]")
+		a.decide(api.Refuse, "dbeaver")
+	},
 	"knex": func(a application) {
 		a.run(`import knex from "knex"; import Dialect from "knex/lib/dialects/sqlite3/index.js"; import driver from "@libsql/sqlite3";
 			class client extends Dialect { _driver() { return driver } }

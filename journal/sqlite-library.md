@@ -41,6 +41,15 @@ json-c takes `-0` for an integer, and cJSON ends a string at a NUL. None of thos
 
 Wrong guesses: that `sqlite3_column_name` takes a NULL statement, as its neighbours do; and that the shadow's statements are compiled only once. Redefining a collation expires them, and the authorizer then denied our own SQL.
 
+## libSQL's older calls
+
+`/v1/execute`, `/v1/batch` and `POST /` are rewritten as pipelines in the HTTP server that workers and the proxy share, so nothing behind it knows them. Both real clients were built from their sources and tried by hand, since neither Debian nor conda-forge has them.
+
+| Client | Tried | Outcome |
+|---|---|---|
+| Python's `libsql-client` 0.3.1 | Extreme values, named arguments, a lone `BEGIN` or PRAGMA, two statements in one, batches that fail at a step or at `COMMIT` | No silent fault but that `-0.0` reads as `0.0`. It is served |
+| DBeaver's JDBC driver | Values, a statement that is run twice, counts, metadata, transactions | It stores a blob's address, and gives stale rows. So it is refused until an operator allows it |
+
 ## Other projects' tests
 
 These were run once, by hand. CI doesn't run them.

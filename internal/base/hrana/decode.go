@@ -146,6 +146,9 @@ func (d *decoder) body(cursor bool) {
 			d.out.TakesRawText = d.bool()
 		case string(name) == "retries":
 			d.out.Retries = d.bool()
+		case string(name) == statementsField:
+			d.traits |= sqlcall.FromStatements
+			d.skip()
 		case string(name) == "pinned":
 			d.out.Pinned = d.bool()
 		case cursor && string(name) == "batch":

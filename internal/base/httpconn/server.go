@@ -142,7 +142,7 @@ func (s *Server) handle(x *fasthttp.RequestCtx) {
 	case asksForWebSocket(x) && s.config.Start != nil:
 		err = s.serveWebSocket(x)
 	case !allowOrigin(x):
-		err = s.config.Handle(x, body)
+		err = s.handleAdapted(x, body)
 	}
 	if err != nil {
 		s.config.Refuse(x, err)

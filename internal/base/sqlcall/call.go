@@ -19,7 +19,7 @@ type Options struct {
 	Named        bool   // its sender has named itself, and so is no stock client
 	TakesRawText bool   // it is a cursor whose sender can read [Value.Raw]
 	HasRawText   bool   // one of its arguments is raw
-	Traits       Fields // of NullBaton, NullIndex and Reordered, those that it has
+	Traits       Fields // of NullBaton, NullIndex, Reordered and FromStatements, those that it has
 	Echo         uint64 // the highest replication_index that its connection has been given
 }
 
@@ -73,6 +73,7 @@ const (
 	HasArgs
 	HasNamedArgs
 	HasWantRows
+	FromStatements // the call came as a list of statements, to POST /
 )
 
 // An Arg is a value to bind.

@@ -39,6 +39,7 @@ var table = []*Client{
 		check: checkServerless, cascades: serverlessCascades, integers: serverlessIntegers,
 	},
 	{Package: "libsql-client-go", sends: likePartOfGoScript, IgnoresFailedSteps: true},
+	{Package: "dbeaver-jdbc-libsql", sends: likeDBeaver, everything: dbeaver},
 	{Package: "knex", sends: likeKnexBegin, OmitsRollback: true},
 }
 
@@ -91,8 +92,13 @@ var (
 		Fault:   "that client rounds them, unless it was told to use safeIntegers",
 		instead: "Select CAST(x AS TEXT), or use @libsql/client with intMode",
 	}
+	dbeaver = &Rule{
+		Name: "dbeaver", Covers: "DBeaver's JDBC driver for libSQL (and any other client that sends to POST / without its name)",
+		Fault:   "DBeaver's driver stores a blob's address in place of its bytes, and gives a statement's first rows again when it is run anew",
+		instead: `Use sqlite-jdbc with Paddock's SQLite library. If this is a client of your own, add "client": "ITS NAME" to each request's JSON`,
+	}
 	// Rules has them all.
-	Rules = []*Rule{LibSQL, TursoSync, serverlessArguments, serverlessCascades, serverlessIntegers}
+	Rules = []*Rule{LibSQL, TursoSync, serverlessArguments, serverlessCascades, serverlessIntegers, dbeaver}
 )
 
 // everyField is what Turso's clients give each statement.
@@ -196,6 +202,9 @@ func likePartOfGoScript(c *sqlcall.Call) bool {
 	last := &steps[len(steps)-1]
 	return last.Fields == sqlcall.HasWantRows && last.SQL.HasText && len(last.Condition) == 0
 }
+
+// likeDBeaver goes by the call alone, since that driver's User-Agent is the application's to choose.
+func likeDBeaver(c *sqlcall.Call) bool { return c.Traits&sqlcall.FromStatements != 0 }
 
 func likeKnexBegin(c *sqlcall.Call) bool {
 	return len(c.Requests) == 1 && c.Requests[0].Type == sqlcall.Execute && string(c.Requests[0].Steps[0].SQL.Text) == "BEGIN;"

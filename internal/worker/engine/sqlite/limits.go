@@ -34,6 +34,7 @@ func (l Limits) WithDefaults() Limits {
 		TransactionBytes: cmp.Or(l.TransactionBytes, 2<<30),
 		MemoryBytes:      min(cmp.Or(l.MemoryBytes, 256<<20), core.MaxMemory),
 		SQLTime:          cmp.Or(l.SQLTime, 30*time.Second),
+		QuotedStrings:    l.QuotedStrings,
 	}
 }
 
