@@ -35,8 +35,13 @@ enum place {
     RESULTS,
     RESULT,
     RESPONSE,
-    DESCRIPTION,
+    OUTCOME,
     READ_ONLY,
+    STEP_RESULTS,
+    STEP_RESULT,
+    STEP_ROWS,
+    STEP_ROW,
+    STEP_ERRORS,
 };
 
 static const struct {
@@ -47,6 +52,8 @@ static const struct {
     {VALUE, VALUE_TYPE, "type"},
     {VALUE, VALUE_VALUE, "value"},
     {VALUE, VALUE_BASE64, "base64"},
+    {STEP_ROW, VALUE, NULL},
+    {STEP_ROWS, STEP_ROW, NULL},
     {ROW, VALUE, NULL},
     {LINE, LINE_TYPE, "type"},
     {LINE, ROW, "row"},
@@ -68,9 +75,17 @@ static const struct {
     {RESULTS, RESULT, NULL},
     {RESULT, ERROR, "error"},
     {RESULT, RESPONSE, "response"},
-    {RESPONSE, DESCRIPTION, "result"},
-    {DESCRIPTION, COLUMNS, "cols"},
-    {DESCRIPTION, READ_ONLY, "is_readonly"},
+    {RESPONSE, OUTCOME, "result"},
+    {OUTCOME, COLUMNS, "cols"},
+    {OUTCOME, READ_ONLY, "is_readonly"},
+    {OUTCOME, STEP_RESULTS, "step_results"},
+    {OUTCOME, STEP_ERRORS, "step_errors"},
+    {STEP_RESULTS, STEP_RESULT, NULL},
+    {STEP_RESULT, COLUMNS, "cols"},
+    {STEP_RESULT, STEP_ROWS, "rows"},
+    {STEP_RESULT, AFFECTED, "affected_row_count"},
+    {STEP_RESULT, ROWID, "last_insert_rowid"},
+    {STEP_ERRORS, ERROR, NULL},
 };
 
 // Bytes always end in a NUL, which size doesn't count.
@@ -88,20 +103,23 @@ struct line {
     struct server_error error;
     struct column *columns;
     int column_count, value_count;
-    bool has_result;
+    bool has_result, has_steps;
 };
 
 struct parser {
     struct answer *answer;
     yajl_handle yajl;
-    struct bytes
-        unfinished; // YAJL would read a long string again for each part, so it gets whole lines
+
+    // YAJL reads an unfinished string again for each part. So while it is in one, the parts double.
+    struct bytes unfed;
+    size_t stuck; // bytes that it has been given since it last found a string's end
 
     enum place open[MAX_DEPTH], next;
     int depth;
 
     struct line line;
     long long step; // the one that has begun and not ended, or -1
+    long long item; // the step of the next item in a pipeline's list. Its BEGIN is -1
 
     char value_type[16];
     enum place value_form; // VALUE_VALUE, VALUE_BASE64, or IGNORED if it has had neither
@@ -236,32 +254,51 @@ static bool finish(struct answer *a) {
     return first;
 }
 
+static bool end_row(struct parser *p) {
+    bool ours = p->step == STEP_STATEMENT;
+    int values = p->line.value_count;
+    p->line.value_count = 0;
+    p->answer->row_count += ours;
+    return p->step >= 0 && values > 0 && values == (ours ? p->answer->column_count : 1);
+}
+
+static bool begin_step(struct parser *p, long long step) {
+    bool between = p->step < 0 && !p->line.value_count;
+    p->step = step;
+    return between && step < STEP_COUNT;
+}
+
+static bool keep_columns(struct parser *p) {
+    return p->step != STEP_STATEMENT || (!p->answer->finished && take_columns(p->answer, &p->line));
+}
+
+static bool end_step(struct parser *p) {
+    bool ours = p->step == STEP_STATEMENT;
+    p->step = -1;
+    if (!ours) return true;
+    p->answer->counters[STEP_CHANGES] = p->line.affected;
+    p->answer->counters[STEP_ROWID] = p->line.rowid;
+    return finish(p->answer);
+}
+
+// The failure of a BEGIN counts as that of its statement.
+static bool fail_step(struct parser *p, long long step) {
+    p->step = -1;
+    if (step <= STEP_STATEMENT) return finish(p->answer) && take_error(&p->answer->error, &p->line);
+    free_error(&p->line.error);
+    return true;
+}
+
 static bool end_line(struct parser *p) {
     struct answer *a = p->answer;
     struct line *l = &p->line;
-    bool ours = p->step == STEP_STATEMENT;
-    if (strcmp(l->type, "row") == 0) {
-        a->row_count += ours;
-        return p->step >= 0 && l->value_count > 0 && l->value_count == (ours ? a->column_count : 1);
-    }
+    if (strcmp(l->type, "row") == 0) return end_row(p);
     if (l->value_count) return false;
-    if (strcmp(l->type, "step_begin") == 0) {
-        if (p->step >= 0 || l->step < 0 || l->step >= STEP_COUNT) return false;
-        p->step = l->step;
-        return l->step != STEP_STATEMENT || (!a->finished && take_columns(a, l));
-    }
-    if (strcmp(l->type, "step_end") == 0) {
-        if (p->step < 0) return false;
-        p->step = -1;
-        if (!ours) return true;
-        a->counters[STEP_CHANGES] = l->affected;
-        a->counters[STEP_ROWID] = l->rowid;
-        return finish(a);
-    }
-    if (strcmp(l->type, "step_error") == 0) {
-        p->step = -1;
-        return l->step > STEP_STATEMENT || (finish(a) && take_error(&a->error, l));
-    }
+    if (strcmp(l->type, "step_begin") == 0)
+        return l->step >= 0 && begin_step(p, l->step) && keep_columns(p);
+    if (strcmp(l->type, "step_end") == 0) return p->step >= 0 && end_step(p);
+    if (strcmp(l->type, "step_error") == 0) return fail_step(p, l->step);
+    if (l->has_steps) return true;
     if (l->has_result)
         return finish(a) && (l->error.message ? take_error(&a->error, l) : take_columns(a, l));
     bool refuses = strcmp(l->type, "error") == 0 || l->error.message;
@@ -299,6 +336,11 @@ static int on_open(void *context) {
         p->value_form = IGNORED;
     }
     p->line.has_result |= place == RESPONSE || (place == ERROR && p->open[p->depth - 2] == RESULT);
+    if (place == STEP_RESULTS || place == STEP_ERRORS) {
+        p->line.has_steps = true;
+        p->item = p->answer->begins ? -1 : 0;
+    }
+    if (place == STEP_RESULT) return begin_step(p, p->item++);
     return place != COLUMN || add_column(p);
 }
 
@@ -307,6 +349,10 @@ static int on_close(void *context) {
     enum place place = p->open[--p->depth];
     expect_item(p);
     if (place == VALUE) return end_value(p);
+    if (place == STEP_ROW) return end_row(p);
+    if (place == STEP_RESULT) return end_step(p);
+    if (place == COLUMNS && p->open[p->depth - 1] == STEP_RESULT) return keep_columns(p);
+    if (place == ERROR && p->open[p->depth - 1] == STEP_ERRORS) return fail_step(p, p->item++);
     if (place != LINE) return true;
     bool ok = end_line(p);
     clear_line(&p->line);
@@ -317,6 +363,7 @@ static int on_close(void *context) {
 static int on_text(void *context, const char *text, size_t size) {
     struct parser *p = context;
     struct line *l = &p->line;
+    p->stuck = 0;
     switch (p->next) {
     case IGNORED: return true;
     case BATON:
@@ -355,6 +402,7 @@ static int on_boolean(void *context, int value) {
 static int on_null(void *context) {
     struct parser *p = context;
     p->answer->has_baton |= p->next == BATON;
+    p->item += p->next == STEP_RESULT || p->next == ERROR;
     return p->next != VALUE && p->next != COLUMN;
 }
 
@@ -377,11 +425,11 @@ static bool start(struct answer *a) {
     return p->yajl ? yajl_config(p->yajl, yajl_allow_multiple_values, 1) : cannot_keep(a);
 }
 
-static bool parse_unfinished(struct parser *p) {
-    size_t size = p->unfinished.size;
-    p->unfinished.size = 0;
-    return !size ||
-           yajl_parse(p->yajl, (unsigned char *)p->unfinished.data, size) == yajl_status_ok;
+static bool parse_unfed(struct parser *p) {
+    size_t size = p->unfed.size;
+    p->unfed.size = 0;
+    p->stuck += size;
+    return !size || yajl_parse(p->yajl, (unsigned char *)p->unfed.data, size) == yajl_status_ok;
 }
 
 static bool judge(struct answer *a, bool ok) {
@@ -392,10 +440,8 @@ static bool judge(struct answer *a, bool ok) {
 bool answer_feed(struct answer *a, const char *bytes, size_t size) {
     if (a->malformed || a->local_errno || (!a->parser && !start(a))) return false;
     struct parser *p = a->parser;
-    const char *last = memrchr(bytes, '\n', size);
-    size_t whole = last ? (size_t)(last + 1 - bytes) : 0;
-    return judge(a, (!whole || (append(p, &p->unfinished, bytes, whole) && parse_unfinished(p))) &&
-                        append(p, &p->unfinished, bytes + whole, size - whole));
+    return judge(a,
+                 append(p, &p->unfed, bytes, size) && (p->unfed.size < p->stuck || parse_unfed(p)));
 }
 
 static void stop(struct answer *a) {
@@ -403,15 +449,16 @@ static void stop(struct answer *a) {
     if (!p) return;
     if (p->yajl) yajl_free(p->yajl);
     clear_line(&p->line);
-    free(p->unfinished.data);
+    free(p->unfed.data);
     free(p->value.data);
     free(p);
     a->parser = NULL;
 }
 
 bool answer_end(struct answer *a) {
-    bool ok = answer_feed(a, "\n", 1) && yajl_complete_parse(a->parser->yajl) == yajl_status_ok &&
-              a->parser->depth == 0 && (spool_rewind(&a->rows) || cannot_keep(a));
+    bool ok = answer_feed(a, "\n", 1) && parse_unfed(a->parser) &&
+              yajl_complete_parse(a->parser->yajl) == yajl_status_ok && a->parser->depth == 0 &&
+              (spool_rewind(&a->rows) || cannot_keep(a));
     stop(a);
     return judge(a, ok);
 }

@@ -33,6 +33,8 @@ struct cell {
 
 // Zeroed, an answer is ready for its first bytes.
 struct answer {
+    bool begins; // as its request does
+
     bool has_baton; // which may be NULL, if the stream has ended
     char *baton;
 

@@ -101,6 +101,7 @@ int connection_send(struct connection *c, const struct request *r, struct answer
     if (check(c, r->sql, f)) return f->code;
     if (c->name.read_only && !c->query_only && make_query_only(c, f)) return f->code;
     struct request sent = *r;
+    sent.after_write = c->wrote;
     char *marked = NULL;
     if (name_is_djangos(&c->name) && strcasestr(r->sql, "regexp")) {
         sent.sql = marked = sql_mark_patterns((struct scanner){r->sql, strlen(r->sql)});

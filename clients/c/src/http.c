@@ -3,8 +3,17 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <pthread.h>
+#include <stdio.h>
+#include <sys/random.h>
+#include <time.h>
 
 enum { CONNECT_TIMEOUT_S = 5, KEEPALIVE_S = 2, UNACKNOWLEDGED_MS = 10000 };
+
+long long now_ms(clockid_t clock) {
+    struct timespec t;
+    clock_gettime(clock, &t);
+    return t.tv_sec * 1000LL + t.tv_nsec / 1000000;
+}
 
 static size_t on_bytes(char *bytes, size_t one, size_t size, void *answer) {
     return answer_feed(answer, bytes, one * size) ? size : 0;
@@ -32,11 +41,22 @@ static curl_socket_t open_socket(void *context, curlsocktype purpose, struct cur
     return fd;
 }
 
-static void start_curl(void) { curl_global_init(CURL_GLOBAL_DEFAULT); }
+// This machine's name for the header Paddock-Clock, or nothing if it has none.
+static char machine[17];
+
+static void start_process(void) {
+    curl_global_init(CURL_GLOBAL_DEFAULT);
+    FILE *boot = fopen("/proc/sys/kernel/random/boot_id", "re");
+    if (!boot) return;
+    if (fscanf(boot, "%8[0-9a-f]-%4[0-9a-f]-%4[0-9a-f]", machine, machine + 8, machine + 12) != 3)
+        *machine = 0;
+    (void)fclose(boot);
+}
 
 static CURL *new_handle(struct http *h) {
     static pthread_once_t once = PTHREAD_ONCE_INIT;
-    pthread_once(&once, start_curl);
+    pthread_once(&once, start_process);
+    if (getentropy(&h->clock, sizeof h->clock) != 0) return NULL;
     CURL *c = curl_easy_init();
     if (!c) return NULL;
     curl_easy_setopt(c, CURLOPT_ERRORBUFFER, h->problem);
@@ -72,6 +92,13 @@ static bool add_header(struct curl_slist **headers, const char *format, ...) {
     return longer != NULL;
 }
 
+// With a reading of this clock, the writer can answer a transaction's statements without asking a
+// standby.
+static bool add_clock(struct curl_slist **headers, const struct http *h) {
+    return !*machine || add_header(headers, "Paddock-Clock: %s-%016llx-%lld", machine, h->clock,
+                                   now_ms(CLOCK_BOOTTIME));
+}
+
 struct delivery http_post(struct http *h, const struct post *p, long timeout_s, struct answer *a) {
     struct delivery d = {.result = CURLE_OUT_OF_MEMORY};
     struct curl_slist *headers = NULL;
@@ -81,7 +108,7 @@ struct delivery http_post(struct http *h, const struct post *p, long timeout_s, 
     if (h->curl && url && curl_easy_setopt(h->curl, CURLOPT_URL, url) == CURLE_OK &&
         add_header(&headers, "Authorization: Bearer %s", h->name->token) &&
         add_header(&headers, "Idempotency-Key: %s", p->key) &&
-        add_header(&headers, "Paddock-Stamp: %lld", p->stamp_ms) &&
+        add_header(&headers, "Paddock-Stamp: %lld", p->stamp_ms) && add_clock(&headers, h) &&
         add_header(&headers, "Content-Type: application/json") && add_header(&headers, "Expect:")) {
         curl_easy_setopt(h->curl, CURLOPT_HTTPHEADER, headers);
         curl_easy_setopt(h->curl, CURLOPT_POSTFIELDSIZE_LARGE, (curl_off_t)p->size);

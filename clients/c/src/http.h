@@ -2,6 +2,7 @@
 #pragma once
 
 #include <curl/curl.h>
+#include <time.h>
 
 #include "answer.h"
 #include "name.h"
@@ -13,6 +14,7 @@ struct http {
     void *context;
 
     CURL *curl;
+    unsigned long long clock; // names the one that it reads
     char problem[CURL_ERROR_SIZE];
 };
 
@@ -22,6 +24,7 @@ struct post {
     size_t size;
     char key[33];
     long long stamp_ms;
+    bool begins; // for its answer
 };
 
 struct delivery {
@@ -29,6 +32,8 @@ struct delivery {
     long status;
     int sends; // libcurl itself sends again if a connection that it reused was dead
 };
+
+long long now_ms(clockid_t clock);
 
 struct delivery http_post(struct http *h, const struct post *p, long timeout_s, struct answer *a);
 void http_close(struct http *h);

@@ -70,28 +70,31 @@ static bool argument(yajl_gen g, sqlite3_value *v) {
     return true;
 }
 
-static void counter_step(yajl_gen g, const char *sql, bool only_after_error) {
+// The caller closes the statement, and then the step. An outcome is "ok" or "error".
+static void open_step(yajl_gen g, const char *sql, const char *outcome, int of_step) {
     yajl_gen_map_open(g);
-    if (only_after_error) {
+    if (outcome) {
         object(g, "condition");
-        field(g, "type", "error");
+        field(g, "type", outcome);
         word(g, "step");
-        yajl_gen_integer(g, STEP_STATEMENT);
+        yajl_gen_integer(g, of_step);
         yajl_gen_map_close(g);
     }
     object(g, "stmt");
     field(g, "sql", sql);
+}
+
+static void plain_step(yajl_gen g, const char *sql, const char *outcome, int of_step) {
+    open_step(g, sql, outcome, of_step);
     yajl_gen_map_close(g);
     yajl_gen_map_close(g);
 }
 
-static bool cursor(yajl_gen g, const struct request *r) {
-    flag(g, "text_as_base64");
+static bool batch(yajl_gen g, const struct request *r) {
     object(g, "batch");
     array(g, "steps");
-    yajl_gen_map_open(g);
-    object(g, "stmt");
-    field(g, "sql", r->sql);
+    if (r->begins) plain_step(g, "BEGIN", NULL, 0);
+    open_step(g, r->sql, r->begins ? "ok" : NULL, 0);
     array(g, "args");
     for (int i = 0; i < r->argument_count; i++) {
         if (!argument(g, r->arguments[i])) return false;
@@ -100,22 +103,26 @@ static bool cursor(yajl_gen g, const struct request *r) {
     yajl_gen_map_close(g);
     yajl_gen_map_close(g);
     if (r->kind == SQL_CHANGE) {
-        counter_step(g, "SELECT total_changes()", false);
-        counter_step(g, "SELECT changes()", true);
-        counter_step(g, "SELECT last_insert_rowid()", true);
+        plain_step(g, "SELECT total_changes()", NULL, 0);
+        plain_step(g, "SELECT changes()", "error", r->begins);
+        plain_step(g, "SELECT last_insert_rowid()", "error", r->begins);
     }
     yajl_gen_array_close(g);
     yajl_gen_map_close(g);
     return true;
 }
 
-static void pipeline(yajl_gen g, const struct request *r) {
+static bool pipeline(yajl_gen g, const struct request *r) {
+    static const char *const types[] = {
+        [REQUEST_RUN] = "batch", [REQUEST_DESCRIBE] = "describe", [REQUEST_CLOSE] = "close"};
     array(g, "requests");
     yajl_gen_map_open(g);
-    field(g, "type", r->type == REQUEST_DESCRIBE ? "describe" : "close");
-    if (r->sql) field(g, "sql", r->sql);
+    field(g, "type", types[r->type]);
+    if (r->type == REQUEST_DESCRIBE) field(g, "sql", r->sql);
+    if (r->type == REQUEST_RUN && !batch(g, r)) return false;
     yajl_gen_map_close(g);
     yajl_gen_array_close(g);
+    return true;
 }
 
 yajl_gen request_encode(const struct request *r, const char *baton) {
@@ -125,9 +132,8 @@ yajl_gen request_encode(const struct request *r, const char *baton) {
     if (baton) field(g, "baton", baton); // it must come first
     field(g, "client", "paddock-sqlite");
     flag(g, "pinned");
-    if (r->type != REQUEST_RUN) {
-        pipeline(g, r);
-    } else if (!cursor(g, r)) {
+    flag(g, "text_as_base64");
+    if (!(r->type == REQUEST_CURSOR ? batch(g, r) : pipeline(g, r))) {
         yajl_gen_free(g);
         return NULL;
     }

@@ -6,7 +6,9 @@
 
 #include "sql.h"
 
-enum request_type { REQUEST_RUN, REQUEST_DESCRIBE, REQUEST_CLOSE };
+// A run is a pipeline, which servers answer soonest. A cursor is for a result that is too large for
+// one.
+enum request_type { REQUEST_RUN, REQUEST_CURSOR, REQUEST_DESCRIBE, REQUEST_CLOSE };
 
 struct request {
     enum request_type type;
@@ -14,9 +16,12 @@ struct request {
     enum sql_kind kind;
     sqlite3_value **arguments; // one that is NULL stands for SQL's NULL
     int argument_count;
+    bool after_write; // in its transaction, where no cursor streams
+    bool begins;      // a run has a plain BEGIN before its statement
 };
 
-// A run is a cursor. After a change, its further steps fetch the counters that SQLite keeps.
+// The steps of a batch, not counting its BEGIN. Those after a change fetch the counters that SQLite
+// keeps.
 enum step {
     STEP_STATEMENT,
     STEP_TOTAL_CHANGES,

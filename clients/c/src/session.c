@@ -22,12 +22,6 @@ __attribute__((constructor)) static void watch_forks(void) {
     pthread_atfork(NULL, NULL, count_fork);
 }
 
-static long long now_ms(clockid_t clock) {
-    struct timespec t;
-    clock_gettime(clock, &t);
-    return t.tv_sec * 1000LL + t.tv_nsec / 1000000;
-}
-
 // A baton's first byte says whether it is in a transaction, and whether the writer holds its
 // stream.
 static bool is_marked(const char *baton, const char *marks) {
@@ -138,6 +132,7 @@ static struct verdict send_until_known(struct session *s, const struct post *p, 
     bool doubtful = false;
     long long deadline = 0;
     for (int pause = FIRST_PAUSE_MS;; pause = MIN(2 * pause, LONGEST_PAUSE_MS)) {
+        a->begins = p->begins;
         struct delivery d = http_post(&s->http, p, s->http.name->timeout_s, a);
         struct verdict v = judge(s, &d, a, f);
         if (v.answered) return v;
@@ -156,7 +151,8 @@ static yajl_gen make_post(const struct session *s, const struct request *r, stru
     unsigned long long key[2];
     if (getentropy(key, sizeof key) != 0) return NULL;
     sqlite3_snprintf(sizeof p->key, p->key, "%016llx%016llx", key[0], key[1]);
-    p->path = r->type == REQUEST_RUN ? "v3/cursor" : "v3/pipeline";
+    p->path = r->type == REQUEST_CURSOR ? "v3/cursor" : "v2/pipeline";
+    p->begins = r->begins;
     p->stamp_ms = now_ms(CLOCK_REALTIME);
     yajl_gen body = request_encode(r, s->baton);
     if (body) yajl_gen_get_buf(body, &p->body, &p->size);
@@ -193,17 +189,17 @@ static int exchange(struct session *s, const struct request *r, struct answer *a
 
     bool only_reads = r->type == REQUEST_DESCRIBE || r->kind == SQL_QUERY;
     // A write can't commit the transaction that it is in, so whichever send ran, it is undone.
-    bool undone = f->code == SQLITE_ABORT_ROLLBACK && is_inside(s->baton) &&
-                  (r->kind == SQL_CHANGE || r->kind == SQL_DEFINE);
+    bool undone = r->begins || (f->code == SQLITE_ABORT_ROLLBACK && is_inside(s->baton) &&
+                                (r->kind == SQL_CHANGE || r->kind == SQL_DEFINE));
     if (v.doubtful && !only_reads && !undone) return end_in_doubt(s, f);
-    if (is_inside(s->baton)) {
+    if (is_inside(s->baton) || (r->begins && v.doubtful)) {
         end(s, "a request of its transaction failed, and so that will never commit");
         if (f->code == SQLITE_BUSY) f->code = SQLITE_ABORT_ROLLBACK;
     }
     return f->code;
 }
 
-// A plain BEGIN does nothing until the next statement, so it waits for one. JDBC follows each
+// A plain BEGIN does nothing until the next statement, so it travels with one. JDBC follows each
 // commit with an empty transaction, and if that could be lost, it would report the commit as
 // failed.
 int session_send(struct session *s, const struct request *r, struct answer *a, struct failure *f) {
@@ -215,7 +211,9 @@ int session_send(struct session *s, const struct request *r, struct answer *a, s
         s->begun = !s->begun;
         return SQLITE_OK;
     }
-    if (s->begun) {
+    struct request run = *r;
+    if (s->begun &&
+        r->kind == SQL_OTHER) { // it may end the transaction, and must not hide that this began
         exchange(s, &(struct request){.type = REQUEST_RUN, .sql = "BEGIN", .kind = SQL_OTHER}, a,
                  f);
         answer_free(a);
@@ -223,7 +221,16 @@ int session_send(struct session *s, const struct request *r, struct answer *a, s
         if (f->code) return f->code;
         if (s->ended.code) return fail(f, s->ended.code, "%s", s->ended.message);
     }
-    return exchange(s, r, a, f);
+    run.begins = s->begun;
+    exchange(s, &run, a, f);
+    s->begun &= !is_inside(s->baton);
+    bool too_large =
+        r->kind == SQL_QUERY && !r->after_write && has_code(&a->error, "RESPONSE_TOO_LARGE");
+    if (!too_large || s->begun || s->ended.code) return f->code;
+    answer_free(a);
+    run.type = REQUEST_CURSOR;
+    run.begins = false;
+    return exchange(s, &run, a, f);
 }
 
 void session_close(struct session *s) {

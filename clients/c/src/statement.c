@@ -196,8 +196,8 @@ static int run(struct statement *s) {
     struct connection *c = s->connection;
     struct failure *f = &s->failure;
     struct answer a = {0};
-    struct request r = {REQUEST_RUN, s->sql, s->kind, NULL,
-                        sqlite3_bind_parameter_count(s->handle)};
+    struct request r = {.type = REQUEST_RUN, .sql = s->sql, .kind = s->kind};
+    r.argument_count = sqlite3_bind_parameter_count(s->handle);
     r.arguments = calloc((size_t)r.argument_count + 1, sizeof(sqlite3_value *));
     if (!r.arguments) return fail_locally(f, SQLITE_NOMEM);
     if (!c->running++) c->interrupted = false;

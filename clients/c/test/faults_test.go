@@ -104,7 +104,7 @@ func TestAConnectionInDoubtGoesNoFurther(t *testing.T) {
 	r := newRig(t)
 	r.shell(nameAt(r.proxy), "CREATE TABLE t(a);")
 	endEarly := func(w http.ResponseWriter, _, answer []byte) {
-		before, _, _ := bytes.Cut(answer, []byte(`{"type":"step_end"`))
+		before, _, _ := bytes.Cut(answer, []byte(`"affected_row_count"`))
 		_, _ = w.Write(before)
 	}
 	got := r.shell(r.through(on("(1)", endEarly)), "INSERT INTO t VALUES (1);", "INSERT INTO t VALUES (2);")
@@ -124,13 +124,27 @@ func TestAConnectionInDoubtGoesNoFurther(t *testing.T) {
 	got = r.shell(r.through(on("SELECT a", endEarly)), "SELECT a, ? FROM t;", "BEGIN;", "INSERT INTO t VALUES (4);", "SELECT a, ? FROM t;", "COMMIT;")
 	matches(t, got, `^.*line 1: .*cut short.*\n.*line 4: .*cut short.*\n.*line 5: .*will never commit.*$`)
 	r.want("SELECT group_concat(a) FROM t", "1,3")
+
+	// Nor does a cursor, whose lines are each whole.
+	_, err := r.admin.SetLimits(r.Context(), "acme", api.Limits{ResultBytes: 1 << 20})
+	must(t, err)
+	got = r.shell(r.through(func(w http.ResponseWriter, _, answer []byte) {
+		before, _, _ := bytes.Cut(answer, []byte(`{"type":"step_end"`))
+		_, _ = w.Write(before)
+	}), "WITH n(i) AS (VALUES (1) UNION SELECT i + 1 FROM n LIMIT 100000) SELECT i FROM n;")
+	matches(t, got, `^.*line 1: .*cut short.*$`)
+
+	// A write that brings its BEGIN can't have committed.
+	got = r.shell(r.through(on("(5)", endEarly)), "BEGIN;", "INSERT INTO t VALUES (5);", "COMMIT;")
+	matches(t, got, `^.*line 2: .*cut short.*\n.*line 3: .*will never commit.*$`)
+	r.want("SELECT group_concat(a) FROM t", "1,3")
 }
 
 func TestATooLargeStatementInATransactionLeavesNoDoubt(t *testing.T) {
 	r := newRig(t)
 	large := "INSERT INTO t VALUES ('" + strings.Repeat("x", api.MaxRequestBytes) + "');"
 	got := r.shell(nameAt(r.proxy), "CREATE TABLE t(a);", "BEGIN;", "INSERT INTO t VALUES (1);", large, "COMMIT;")
-	matches(t, got, `^.*line 4: .*STREAM_EXPIRED.*TOO_LARGE.*\n.*line 5: .*will never commit.*$`)
+	matches(t, got, `^.*line 4: .*STREAM_EXPIRED.*TOO_LARGE.*\n.*line 5: STREAM_EXPIRED.*didn't commit it.*$`)
 	r.want("SELECT count(*) FROM t", "0")
 }
 
@@ -190,14 +204,14 @@ func TestAStatementTakesOneRoundTrip(t *testing.T) {
 		"import sqlite3, sys",
 		"db = sqlite3.connect(sys.argv[1])",
 		"db.execute('CREATE TABLE t(a)')",
-		"assert db.execute('INSERT INTO t VALUES (?)', [5]).lastrowid == 1", // after a BEGIN
+		"assert db.execute('INSERT INTO t VALUES (?)', [5]).lastrowid == 1", // with a BEGIN
 		"db.commit()",
 		"assert db.execute('SELECT * FROM t WHERE a = ?', [5]).fetchall() == [(5,)]",
 		"db.executescript('BEGIN; COMMIT')", // which needs no server
 		"db.close()",
 	}, "\n"), name))
-	if n := requests.Load(); n != 5 {
-		t.Errorf("five statements took %d requests", n)
+	if n := requests.Load(); n != 4 {
+		t.Errorf("four statements and a BEGIN took %d requests", n)
 	}
 }
 

@@ -142,7 +142,7 @@ func (d *decoder) body(cursor bool) {
 			d.out.MayClose = d.bool()
 		case string(name) == "client" && d.peek() == '"':
 			d.out.Named = len(d.string()) > 0
-		case cursor && string(name) == "text_as_base64":
+		case string(name) == "text_as_base64":
 			d.out.TakesRawText = d.bool()
 		case string(name) == "retries":
 			d.out.Retries = d.bool()

@@ -17,7 +17,7 @@ type Options struct {
 	Pinned       bool   // its sender declares that it never goes on with another stream, so its PRAGMAs may outlast the request
 	Retries      bool   // its sender runs a transaction again after a conflict, and accepts rowids with gaps and out of order
 	Named        bool   // its sender has named itself, and so is no stock client
-	TakesRawText bool   // it is a cursor whose sender can read [Value.Raw]
+	TakesRawText bool   // its sender can read [Value.Raw]
 	HasRawText   bool   // one of its arguments is raw
 	Traits       Fields // of NullBaton, NullIndex, Reordered and FromStatements, those that it has
 	Echo         uint64 // the highest replication_index that its connection has been given

@@ -11,7 +11,7 @@ import (
 	"paddock/internal/worker/engine"
 )
 
-func TestTextThatIsNotUTF8TravelsOnlyInACursorThatAsksOnceTheLevelAllows(t *testing.T) {
+func TestTextThatIsNotUTF8TravelsOnlyInARequestThatAsksOnceTheLevelAllows(t *testing.T) {
 	leveltest.AtOldest(t)
 	tn := newTenant(t, newEngine(t), "CREATE TABLE t AS SELECT CAST(x'ff' AS TEXT) AS a")
 	const read, send = `"SELECT a, 'b' FROM t"`, `"SELECT count(*) FROM t WHERE a = ?","args":[{"type":"text","base64":"/w"}]`

@@ -295,6 +295,7 @@ int main(int argc, char **argv) {
     // With LOCPATH set from the start, glibc would leak in a library that libcurl loads.
     CHECK(argc == 3 && !setenv("LOCPATH", ".", 1) && setlocale(LC_ALL, "comma"));
     BOTH CHECK(sqlite3_open(argv[1 + side], &db[side]) == SQLITE_OK);
+    sqlite3_limit(db[0], SQLITE_LIMIT_VARIABLE_NUMBER, 32766); // as the server has it
     for (size_t i = 0; i < sizeof script / sizeof *script; i++) run(script[i]);
     BOTH sqlite3_extended_result_codes(db[side], 1);
     run("INSERT INTO w VALUES (1)");

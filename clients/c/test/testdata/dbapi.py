@@ -89,6 +89,15 @@ class Tenant(unittest.TestCase):
         self.wait(child)
         self.assertLess(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before, 16 << 10)
 
+    def test_a_result_may_pass_the_limit_until_its_transaction_writes(self) -> None:
+        self.db.executescript("CREATE TEMP TABLE sizes AS SELECT 1000000 AS size FROM generate_series(1, 40); BEGIN")
+        query = "SELECT zeroblob(size + ?) FROM sizes"
+        self.assertEqual(sum(len(blob) for (blob,) in self.db.execute(query, [0])), 40_000_000)
+        self.assertTrue(self.db.in_transaction)
+        self.db.execute("INSERT INTO t VALUES (1)")
+        self.assertRaisesRegex(sqlite3.DataError, "result_bytes", self.db.execute, query, [0])
+        self.assertRaisesRegex(sqlite3.OperationalError, "STREAM_EXPIRED", self.db.commit)
+
     def test_a_result_that_cannot_be_kept_is_an_error(self) -> None:
         os.environ["TMPDIR"] = "absent"
         self.addCleanup(os.environ.pop, "TMPDIR")
