@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
 
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/jsonstr"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/clients/delivery"
 )
@@ -19,6 +21,7 @@ type Cursor struct {
 	lines   *bufio.Scanner
 	columns []string
 	row     Row
+	baton   *string
 	writes  bool
 	whole   bool // the end of the rows has come, though a failure may still follow
 	done    bool
@@ -28,17 +31,42 @@ type Cursor struct {
 // Cursor starts one query. Close the cursor when done. Once its first rows have come, it fails if
 // its worker does, and the caller may start it again.
 func (db *DB) Cursor(ctx context.Context, sql string, args ...any) (*Cursor, error) {
-	body, _, err := appendSteps([]byte(`{"batch":`), []Statement{{sql, args}}, true)
+	return db.cursor(ctx, new(string), Statement{sql, args})
+}
+
+// Cursor is [DB.Cursor] in the session and its transaction. Close it before the session's next call.
+func (s *Session) Cursor(ctx context.Context, sql string, args ...any) (*Cursor, error) {
+	switch {
+	case s.ended != nil:
+		return nil, s.ended
+	case sqltext.Classify([]byte(sql)) != sqltext.Query:
+		return nil, errors.New("a session's cursor takes only a query")
+	}
+	c, err := s.db.cursor(ctx, &s.baton, Statement{sql, args})
+	if s.baton == "" {
+		s.ended = errSessionBroken
+	}
+	return c, err
+}
+
+// cursor replaces the baton with the answer's, or with none if that didn't come.
+func (db *DB) cursor(ctx context.Context, baton *string, query Statement) (*Cursor, error) {
+	body := []byte("{")
+	if *baton != "" {
+		body = append(jsonstr.AppendText(append(body, `"baton":`...), *baton), ',')
+	}
+	body, _, err := appendSteps(append(body, `"batch":`...), []Statement{query}, true)
 	if err != nil {
 		return nil, err
 	}
+	*baton = ""
 	reply, err := db.deliver(ctx, delivery.Cursor, append(body, '}'))
 	if err != nil {
 		return nil, err
 	}
 	db.learn(reply)
 	answer := reply.Open()
-	c := &Cursor{body: answer, lines: bufio.NewScanner(answer), writes: sqltext.Classify([]byte(sql)).Writes()}
+	c := &Cursor{body: answer, lines: bufio.NewScanner(answer), writes: sqltext.Classify([]byte(query.SQL)).Writes(), baton: baton}
 	c.lines.Buffer(make([]byte, 64<<10), math.MaxInt) // the writer limits a row's size
 	for !c.done && c.columns == nil {
 		c.read()
@@ -64,6 +92,8 @@ func (c *Cursor) read() bool {
 		c.cutShort(err)
 	case line.Error != nil:
 		c.done, c.err = true, sqlError(line.Error)
+	case line.Baton != "":
+		*c.baton = line.Baton
 	case line.Columns != nil:
 		c.columns = line.Columns
 	case line.Ended:

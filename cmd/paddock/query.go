@@ -49,7 +49,7 @@ The SQL comes from the argument or from standard input. The command fails unless
 	flags.StringArrayVar(&q.args, "arg", nil, "the next parameter's `value`: a number, NULL, x'HEX', or text, in single quotes if it looks like one of those")
 	flags.BoolVar(&q.AnySchema, "any-schema", false, "accept tenants that lack a migration, and name them")
 	flags.StringVar(&q.After, "after", "", "resume after this `place`, which an interrupted run printed")
-	flags.StringVar(&q.mode, "mode", "", "print rows as table or csv (default table on a terminal, else csv)")
+	flags.StringVar(&q.mode, "mode", "", "print rows as table, csv (for a spreadsheet) or raw-csv (default table on a terminal, else raw-csv)")
 	flags.StringVar(&q.into, "into", "", "collect the rows in this SQLite `file`; after an interruption, the same command resumes")
 	flags.BoolVar(&q.force, "force", false, "replace that file if it exists")
 	flags.BoolVar(&q.write, "write", false, "the SQL is a fix: a script that each tenant applies in one transaction")
@@ -82,8 +82,8 @@ func (q *queryFlags) check(json bool) error {
 		return errors.New("choose the tenants with exactly one of --all, --group, --prefix and --tenants")
 	case countTrue(json, q.mode != "", q.into != "") > 1:
 		return errors.New("give only one of --json, --mode and --into")
-	case q.mode != "" && q.mode != "table" && q.mode != "csv":
-		return errors.New("--mode must be table or csv; for JSON, give --json")
+	case q.mode != "" && q.mode != "table" && q.mode != "csv" && q.mode != "raw-csv":
+		return errors.New("--mode must be table, csv or raw-csv; for JSON, give --json")
 	case q.write && q.Key == "":
 		return errors.New("--write needs --key NAME, by which each tenant knows that it has had the fix")
 	case !q.write && (q.Key != "" || q.DryRun):

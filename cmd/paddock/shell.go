@@ -26,7 +26,7 @@ The token may be the admin's or the tenant's.`,
   paddock shell acme "SELECT name, balance FROM accounts" --mode csv
   paddock shell acme < corrections.sql`,
 	}
-	mode := cmd.Flags().String("mode", "", "print results as table, list, csv or json (default table on a terminal, else list)")
+	mode := cmd.Flags().String("mode", "", "print results as table, list, csv (for a spreadsheet), raw-csv or json (default table on a terminal, else list)")
 	conn := addConnectFlags(cmd)
 	root.AddCommand(conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		switch {

@@ -16,9 +16,9 @@ import (
 )
 
 // A format prints a result that has columns.
-type format func(io.Writer, client.Result) error
+type format func(_ io.Writer, _ client.Result, first bool) error
 
-var formats = map[string]format{"table": printAs("table"), "list": printAs("list"), "csv": printAs("csv"), "json": printJSON}
+var formats = map[string]format{"table": printAs("table"), "list": printAs("list"), "csv": printAs("csv"), "raw-csv": printAs("raw-csv"), "json": printJSON}
 
 func text(v any) string {
 	switch v := v.(type) {
@@ -59,6 +59,7 @@ const alignedRows = 100_000
 // Rows prints a result as it comes, as a table, a list or CSV.
 type Rows struct {
 	mode  string
+	mark  string // before CSV for a spreadsheet, unless other output has come first
 	out   *bufio.Writer
 	table *tabwriter.Writer
 	count int
@@ -67,7 +68,7 @@ type Rows struct {
 // NewRows returns a printer, which its caller must flush.
 func NewRows(w io.Writer, mode string) *Rows {
 	out := bufio.NewWriter(w)
-	return &Rows{mode: mode, out: out, table: tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)}
+	return &Rows{mode: mode, mark: byteOrderMark, out: out, table: tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)}
 }
 
 // Head prints the columns' names.
@@ -76,7 +77,14 @@ func (p *Rows) Head(columns []string) error {
 	case "table":
 		return cmp.Or(p.align(cells(columns, printable)), p.align(cells(columns, func(name string) string { return strings.Repeat("-", len([]rune(name))) })))
 	case "csv":
-		return p.line(cells(columns, func(name string) string { return csvField(name) }), ",")
+		_, _ = p.out.WriteString(p.mark) // the next write fails likewise
+		fallthrough
+	case "raw-csv":
+		names := make([]any, len(columns))
+		for i, name := range columns {
+			names[i] = name
+		}
+		return p.Row(names)
 	}
 	return nil
 }
@@ -87,13 +95,15 @@ func (p *Rows) Row(values []any) error {
 	case "table":
 		return p.align(cells(values, tableField))
 	case "csv":
-		return p.line(cells(values, csvField), ",")
+		return p.line(cells(values, spreadsheetField), ",", "\r\n")
+	case "raw-csv":
+		return p.line(cells(values, csvField), ",", "\n")
 	}
-	return p.line(cells(values, text), "|")
+	return p.line(cells(values, text), "|", "\n")
 }
 
-func (p *Rows) line(fields []string, between string) error {
-	_, err := fmt.Fprintln(p.out, strings.Join(fields, between))
+func (p *Rows) line(fields []string, between, end string) error {
+	_, err := p.out.WriteString(strings.Join(fields, between) + end)
 	return err
 }
 
@@ -109,8 +119,11 @@ func (p *Rows) align(fields []string) error {
 func (p *Rows) Flush() error { return cmp.Or(p.table.Flush(), p.out.Flush()) }
 
 func printAs(mode string) format {
-	return func(w io.Writer, r client.Result) error {
+	return func(w io.Writer, r client.Result, first bool) error {
 		rows := NewRows(w, mode)
+		if !first {
+			rows.mark = ""
+		}
 		err := rows.Head(r.Columns)
 		for i := 0; err == nil && i < len(r.Rows); i++ {
 			err = rows.Row(r.Rows[i].Values)
@@ -126,22 +139,21 @@ func tableField(v any) string {
 	return printable(text(v))
 }
 
-// csvField doesn't use encoding/csv, which can't quote the empty text to tell it from NULL.
-func csvField(v any) string {
-	field := text(v)
-	if v == "" || strings.ContainsAny(field, ",\"\r\n") || field != strings.TrimSpace(field) {
-		return `"` + strings.ReplaceAll(field, `"`, `""`) + `"`
+// infinity spells one as SQL and JSON can read it.
+func infinity(f float64) string {
+	if f < 0 {
+		return "-1e999"
 	}
-	return field
+	return "1e999"
 }
 
-func printJSON(w io.Writer, r client.Result) error {
+func printJSON(w io.Writer, r client.Result, _ bool) error {
 	rows := make([][]any, len(r.Rows))
 	for i, row := range r.Rows {
 		rows[i] = row.Values
 		for j, v := range row.Values {
 			if f, ok := v.(float64); ok && math.IsInf(f, 0) {
-				rows[i][j] = json.Number(strings.Replace(strings.TrimPrefix(text(f), "+"), "Inf", "1e999", 1))
+				rows[i][j] = json.Number(infinity(f))
 			}
 		}
 	}

@@ -1,6 +1,8 @@
 package shell
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,8 +11,35 @@ import (
 
 func TestCSVTellsNullFromEmptyText(t *testing.T) {
 	var out strings.Builder
-	err := formats["csv"](&out, client.Result{Columns: []string{"a,b"}, Rows: []client.Row{{Values: []any{nil, "", `"`, []byte{1}, int64(2)}}}})
+	err := formats["raw-csv"](&out, client.Result{Columns: []string{"a,b"}, Rows: []client.Row{{Values: []any{nil, "", `"`, []byte{1}, int64(2)}}}}, true)
 	if want := `"a,b"` + "\n" + `,"","""",x'01',2` + "\n"; err != nil || out.String() != want {
 		t.Errorf("got %q, %v", &out, err)
 	}
+}
+
+func TestCSVForASpreadsheetHasNoFormula(t *testing.T) {
+	var out strings.Builder
+	result := client.Result{Columns: []string{"=a"}, Rows: []client.Row{{Values: []any{"=1+1", " @a,", "+49", "-1-1", "-12.50", int64(-2), "a=b", "é"}}}}
+	err := cmp.Or(formats["csv"](&out, result, true), formats["csv"](&out, client.Result{Columns: []string{"b"}}, false))
+	if want := "\ufeff'=a\r\n'=1+1,\"' @a,\",'+49,'-1-1,-12.50,-2,a=b,é\r\nb\r\n"; err != nil || out.String() != want {
+		t.Errorf("got %q, %v", &out, err)
+	}
+}
+
+func FuzzWhatIsReadAsCSVIsWrittenAndReadAgainAlike(f *testing.F) {
+	for _, seed := range []string{"\ufeffa,b\r\n,\"\"\r\n\"x\r\n\"\"\",y\"\n", "a\rb", "\"a\"b", "\xff\xfea\x00", "\xe9"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, file string) {
+		for rows := newCSVReader(strings.NewReader(file)); ; {
+			fields, err := rows.record()
+			if err != nil {
+				return
+			}
+			line := byteOrderMark + strings.Join(cells(fields, csvField), ",") + "\r\n"
+			if again, err := newCSVReader(strings.NewReader(line)).record(); err != nil || !slices.Equal(again, fields) {
+				t.Fatalf("%q became %q, and then %q, %v", fields, line, again, err)
+			}
+		}
+	})
 }

@@ -25,10 +25,12 @@ const (
 )
 
 const help = `End each SQL statement with a semicolon.
-.tables          list the tables and views
-.schema [TABLE]  show the CREATE statements
-.mode MODE       print results as table, list, csv or json
-.quit            leave; so does Ctrl-D
+.tables             list the tables and views
+.schema [TABLE]     show the CREATE statements
+.dump [TABLE]       show SQL that makes the tables again, with their rows
+.import FILE TABLE  add the rows of a CSV file, whose first line names the columns
+.mode MODE          print results as table, list, csv, raw-csv or json
+.quit               leave; so does Ctrl-D
 Ctrl-C drops the statement that you are typing.
 `
 
@@ -42,11 +44,12 @@ type Shell struct {
 	out      *bufio.Writer
 	notes    io.Writer // for what isn't a result
 	mode     string
+	printed  bool // a result
 	dump     dump // what the shell has done in order to load one
 	rewriter sqlscript.Rewriter
 }
 
-// New returns a shell that prints in the named mode: table, list, csv or json.
+// New returns a shell that prints in the named mode: table, list, csv, raw-csv or json.
 func New(session *client.Session, out, notes io.Writer, mode string) (*Shell, error) {
 	s := &Shell{session: session, out: bufio.NewWriter(out), notes: notes}
 	return s, s.setMode(mode)
@@ -54,7 +57,7 @@ func New(session *client.Session, out, notes io.Writer, mode string) (*Shell, er
 
 func (s *Shell) setMode(mode string) error {
 	if formats[mode] == nil {
-		return fmt.Errorf("there is no mode %q: choose table, list, csv or json", mode)
+		return fmt.Errorf("there is no mode %q: choose table, list, csv, raw-csv or json", mode)
 	}
 	s.mode = mode
 	return nil
@@ -177,9 +180,10 @@ func (s *Shell) runSome(ctx context.Context, statements []statement) (done int, 
 	s.dump.ended = !s.dump.wrapped && strings.EqualFold(statements[0].Text, "COMMIT;")
 	for i, result := range results {
 		if len(result.Columns) > 0 {
-			if err := formats[s.mode](s.out, result); err != nil {
+			if err := formats[s.mode](s.out, result, !s.printed); err != nil {
 				return i, err
 			}
+			s.printed = true
 		}
 	}
 	return len(results), err
@@ -232,6 +236,10 @@ func (s *Shell) command(ctx context.Context, words []string) error {
 		return err
 	case ".mode":
 		return s.setMode(argument)
+	case ".dump":
+		return s.writeDump(ctx, sqltext.Unquote(argument))
+	case ".import":
+		return s.importCSV(ctx, argument)
 	case ".tables":
 		return s.list(ctx, "SELECT CAST(name AS BLOB) AS name FROM sqlite_schema WHERE type IN ('table', 'view') AND"+theirs+"ORDER BY name")
 	case ".schema":
@@ -256,7 +264,7 @@ func (s *Shell) list(ctx context.Context, sql string, args ...any) error {
 		row.Values[0] = fmt.Sprintf("%s", row.Values[0])
 	}
 	if s.mode == "json" {
-		return printJSON(s.out, result)
+		return printJSON(s.out, result, false)
 	}
-	return formats["list"](s.out, result)
+	return formats["list"](s.out, result, false)
 }

@@ -1,0 +1,110 @@
+package shell
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"paddock/api"
+)
+
+// This doesn't use encoding/csv, which can't tell the empty text from NULL, and changes the line ends inside a field.
+
+const byteOrderMark = "\ufeff"
+
+func csvField(v any) string {
+	field := text(v)
+	if v == "" || strings.ContainsAny(field, ",\"\r\n") || field != strings.TrimSpace(field) {
+		return `"` + strings.ReplaceAll(field, `"`, `""`) + `"`
+	}
+	return field
+}
+
+var (
+	formula        = regexp.MustCompile(`^\s*[-+=@]|^[\t\r]`)
+	negativeNumber = regexp.MustCompile(`^-\d+(\.\d+)?$`)
+)
+
+// spreadsheetField puts an apostrophe before text that would be run as a formula.
+func spreadsheetField(v any) string {
+	if s, is := v.(string); is && formula.MatchString(s) && !negativeNumber.MatchString(s) {
+		v = "'" + s
+	}
+	return csvField(v)
+}
+
+// A csvReader reads records. Its input is UTF-8, or UTF-16 with a byte order mark.
+type csvReader struct {
+	in   *bufio.Reader
+	line int // on which the last record began
+	next int
+}
+
+func newCSVReader(in io.Reader) *csvReader {
+	return &csvReader{in: bufio.NewReader(transform.NewReader(in, unicode.BOMOverride(transform.Nop))), next: 1}
+}
+
+var (
+	errCSVEncoding = errors.New(`the file is not UTF-8: save it as "CSV UTF-8"`)
+	errCSVQuote    = errors.New("a field in quotes must end with a quote, before a comma or the line's end")
+	errCSVLong     = errors.New("the record is too long: is a quote missing?")
+)
+
+// record returns nil for each field that is empty and has no quotes, and a string for any other. At the end it returns io.EOF.
+func (r *csvReader) record() (fields []any, _ error) {
+	if _, err := r.in.Peek(1); err != nil {
+		return nil, err
+	}
+	r.line = r.next
+	var field []byte
+	quoted, inside := false, false
+	for range api.MaxRequestBytes {
+		c, err := r.in.ReadByte()
+		switch {
+		case err != nil && err != io.EOF:
+			return nil, err
+		case err != nil && inside:
+			return nil, errCSVQuote
+		case inside && c == '"' && !r.skip('"'):
+			inside = false
+		case inside:
+			if field = append(field, c); c == '\n' {
+				r.next++
+			}
+		case err != nil || c == ',' || c == '\n' || c == '\r':
+			if !utf8.Valid(field) {
+				return nil, errCSVEncoding
+			}
+			if fields = append(fields, nil); quoted || len(field) > 0 {
+				fields[len(fields)-1] = string(field)
+			}
+			if field, quoted = field[:0], false; c != ',' {
+				_ = c == '\r' && r.skip('\n')
+				r.next++
+				return fields, nil
+			}
+		case quoted:
+			return nil, errCSVQuote
+		case c == '"' && len(field) == 0:
+			quoted, inside = true, true
+		default:
+			field = append(field, c)
+		}
+	}
+	return nil, errCSVLong
+}
+
+func (r *csvReader) skip(c byte) bool {
+	next, _ := r.in.Peek(1) // the next read fails likewise
+	if len(next) == 1 && next[0] == c {
+		_, _ = r.in.Discard(1)
+		return true
+	}
+	return false
+}
