@@ -146,7 +146,7 @@ func (r *Records) renewInStorage() error {
 func (r *Records) renewByCoordinators() {
 	n, t := r.node, &r.node.term
 	began, held, pinned := clock.Uptime(), t.permit.Load(), t.pinned.Load()
-	if held == nil {
+	if held == nil || pinned == nil { // the first permit comes a moment before the first term
 		return
 	}
 	moment, given := time.Now(), n.askNonces(n.ctx, false)

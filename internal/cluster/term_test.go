@@ -301,3 +301,14 @@ func TestAReadOfStorageThatHangsHoldsUpNoRenewalByTheCoordinators(t *testing.T) 
 	time.Sleep(testTerm)
 	s.serves()
 }
+
+func TestAPermitRenewsNothingBeforeTheWorkersFirstTerm(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "old", memory.New(), 0)
+	s.cut.Store(true)
+	s.await("the term's end", func() bool {
+		s.worker.term.pinned.Store(nil) // each time, since a read may have been under way
+		s.records.renewByCoordinators()
+		return s.lapsed()
+	})
+}
