@@ -218,6 +218,7 @@ func (o RestoreOptions) order(ctx context.Context, place Place) (order api.Rebui
 	case o.LendKeys && !isBucket:
 		err = errors.New("--lend-keys is for a bucket")
 	case o.LendKeys:
+		order.Place = bucket.Location()
 		order.Keys, err = bucket.Keys(ctx)
 	case !isBucket:
 		order.Place, err = filepath.Abs(o.Location)

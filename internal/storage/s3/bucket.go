@@ -47,9 +47,20 @@ func (b Bucket) String() string {
 	return name
 }
 
+// Location returns the bucket's URL with the region and endpoint that this process found, for one that may find others.
+func (b Bucket) Location() string {
+	u, options, query := *b.s.url, b.s.client.Options(), b.s.url.Query()
+	query.Set("region", options.Region)
+	if options.BaseEndpoint != nil {
+		query.Set("endpoint", *options.BaseEndpoint)
+	}
+	u.RawQuery = query.Encode()
+	return u.String()
+}
+
 // Keys returns those that the bucket is used with.
 func (b Bucket) Keys(ctx context.Context) (*api.BucketKeys, error) {
-	found, err := b.s.client.Options().Credentials.Retrieve(ctx)
+	found, err := b.s.keys.Retrieve(ctx)
 	return &api.BucketKeys{ID: found.AccessKeyID, Secret: found.SecretAccessKey, Session: found.SessionToken}, err
 }
 

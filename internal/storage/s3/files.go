@@ -61,7 +61,17 @@ func (s *Storage) getRange(ctx context.Context, key string, offset int64, dst []
 	if len(dst) == 0 {
 		return nil // HTTP has no empty range
 	}
-	data, _, err := s.get(ctx, key, aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(dst))-1)), dst)
+	read := func(ctx context.Context, into []byte) ([]byte, error) {
+		data, _, err := s.get(ctx, key, aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(into))-1)), into)
+		return data, err
+	}
+	var data []byte
+	var err error
+	if size := len(dst); size <= largestHedged {
+		data, err = hedged(ctx, &s.reads, func(ctx context.Context) ([]byte, error) { return read(ctx, make([]byte, size)) })
+	} else {
+		data, err = read(ctx, dst)
+	}
 	if code(err) == "InvalidRange" {
 		return fmt.Errorf("%w: it has nothing at offset %d", ErrShort, offset)
 	} else if err != nil {

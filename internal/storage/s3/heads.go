@@ -68,6 +68,10 @@ func (s *Storage) load(ctx context.Context, name string) (object, error) {
 }
 
 func (s *Storage) fetch(ctx context.Context, name string) (object, error) {
+	return hedged(ctx, &s.reads, func(ctx context.Context) (object, error) { return s.fetchOnce(ctx, name) })
+}
+
+func (s *Storage) fetchOnce(ctx context.Context, name string) (object, error) {
 	data, etag, err := s.get(ctx, headsFolder+name, nil, nil)
 	var o object
 	if err == nil {
@@ -89,7 +93,7 @@ func (e undecodable) Unwrap() error { return e.error }
 // unreadable says whether an error from [Storage.load] is that one object's own, and won't pass by itself.
 func unreadable(err error) bool {
 	_, damaged := errors.AsType[undecodable](err)
-	return damaged || code(err) != "" && !mayPass(err)
+	return damaged || code(err) != "" && !mayPass(err) && !keysRefused(err)
 }
 
 // Read implements [storage.Storage].
@@ -135,7 +139,10 @@ func (s *Storage) swap(ctx context.Context, name string, change func(object) (ob
 func (s *Storage) replace(ctx context.Context, name string, old, next object) (etag string, err error) {
 	next.storage = s.id()
 	if old.etag != "" {
-		return s.put(ctx, headsFolder+name, next.encode(), condition{match: &old.etag})
+		// At most one of the two applies, however late the other arrives, since no ETag recurs.
+		return hedged(ctx, &s.writes, func(ctx context.Context) (string, error) {
+			return s.put(ctx, headsFolder+name, next.encode(), condition{match: &old.etag})
+		})
 	}
 	etag, err = s.put(ctx, headsFolder+name, next.encode(), condition{noneMatch: aws.String("*")})
 	if err != nil {

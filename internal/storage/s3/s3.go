@@ -4,7 +4,6 @@ package s3
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/md5"
 	"crypto/rand"
@@ -22,11 +21,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsretry "github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
-	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
-	"github.com/aws/smithy-go/logging"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"paddock/internal/base/backoff"
@@ -46,8 +43,16 @@ const (
 type Storage struct {
 	client *s3.Client
 	http   *http.Client
+	keys   *keyring
+	url    *url.URL
 	bucket *string
 	prefix string
+
+	encryption    types.ServerSideEncryption // that each upload asks for, if any
+	encryptionKey *string
+
+	reads, writes hedge
+
 	// heads saves the read before a conditional write. An entry that is out of date only costs a try.
 	heads *lru.Cache[string, object]
 	bound atomic.Uint64 // a storage.ID
@@ -57,7 +62,7 @@ type Storage struct {
 
 var _ storage.Bindable = (*Storage)(nil)
 
-// Open connects to s3://BUCKET[/PREFIX][?endpoint=URL][&region=REGION], with the keys that the AWS
+// Open connects to s3://BUCKET[/PREFIX][?endpoint=URL][&region=REGION][&sse=ALGORITHM][&kms-key=KEY], with the keys that the AWS
 // SDK finds. It refuses a server that ignores the conditions on writes.
 func Open(ctx context.Context, location string) (*Storage, error) {
 	s, err := connect(ctx, location)
@@ -68,61 +73,6 @@ func Open(ctx context.Context, location string) (*Storage, error) {
 		return nil, fmt.Errorf("can't use bucket %s: %w", *s.bucket, err)
 	}
 	return s, nil
-}
-
-func connect(ctx context.Context, location string, options ...func(*config.LoadOptions) error) (*Storage, error) {
-	u, err := parse(location)
-	if err != nil {
-		return nil, err
-	}
-	transport := awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
-		t.MaxConnsPerHost, t.MaxIdleConnsPerHost, t.MaxIdleConns = maxConnections, maxConnections, maxConnections
-	})
-	cfg, err := config.LoadDefaultConfig(ctx, append(options, config.WithHTTPClient(transport))...)
-	if err != nil {
-		return nil, fmt.Errorf("reading the AWS configuration: %w", err)
-	}
-	s := &Storage{bucket: &u.Host, prefix: strings.TrimPrefix(strings.TrimSuffix(u.Path, "/")+"/", "/")}
-	s.heads, _ = lru.New[string, object](cachedHeads) // fails only for a size below 1
-	s.http = &http.Client{Transport: cfg.HTTPClient.(*awshttp.BuildableClient).GetTransport(), CheckRedirect: keepMethod}
-	s.client = s3.NewFromConfig(cfg, func(o *s3.Options) {
-		o.Region = cmp.Or(u.Query().Get("region"), o.Region, "us-east-1")
-		if endpoint := u.Query().Get("endpoint"); endpoint != "" {
-			o.BaseEndpoint, o.UsePathStyle = &endpoint, true
-		}
-		o.HTTPClient = s.http
-		o.Retryer = aws.NopRetryer{} // the SDK's retries don't cover reading a reply's body
-		o.Logger = logging.Nop{}
-		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
-		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
-	})
-	return s, nil
-}
-
-// keepMethod follows no redirect that would turn a write into a read or leave TLS, and shows no other host the session's token.
-func keepMethod(next *http.Request, earlier []*http.Request) error {
-	leavesTLS := earlier[0].URL.Scheme == "https" && next.URL.Scheme != "https"
-	if next.Response.StatusCode < http.StatusTemporaryRedirect || len(earlier) > 3 || leavesTLS {
-		return http.ErrUseLastResponse
-	}
-	if next.URL.Host != earlier[0].URL.Host {
-		next.Header.Del("X-Amz-Security-Token")
-	}
-	return nil
-}
-
-func parse(location string) (*url.URL, error) {
-	const form = "s3://BUCKET/PREFIX?endpoint=URL&region=REGION, where only the bucket is required"
-	u, err := url.Parse(location)
-	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil {
-		return nil, errors.New("the storage URL must be " + form + "; keys go in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
-	}
-	for option := range u.Query() {
-		if option != "endpoint" && option != "region" {
-			return nil, fmt.Errorf("the storage URL has the unknown option %q; it must be %s", option, form)
-		}
-	}
-	return u, nil
 }
 
 // probe checks that the server refuses each kind of conditional write that it should.
@@ -162,8 +112,9 @@ var retries = backoff.Policy{First: 10 * time.Millisecond, Last: time.Second, Bu
 func (s *Storage) retry(ctx context.Context, size int, request func(context.Context) error) (err error) {
 	patience := attemptTimeout + time.Duration(size)*time.Second/slowBytesPerS
 	for range retries.Tries(ctx) {
+		var signer aws.Credentials
 		attempt, moved, cancel := ctxtime.WithStall(ctx, patience)
-		err = request(context.WithValue(attempt, movedKey{}, moved))
+		err = request(context.WithValue(context.WithValue(attempt, movedKey{}, moved), signerKey{}, &signer))
 		stalled := attempt.Err() != nil && ctx.Err() == nil
 		cancel()
 		if stalled && err != nil {
@@ -171,7 +122,7 @@ func (s *Storage) retry(ctx context.Context, size int, request func(context.Cont
 			patience, err = 2*patience, fmt.Errorf("%w: %s", context.DeadlineExceeded, err.Error()) // nobody cancelled it
 			continue
 		}
-		if !mayPass(err) {
+		if renewed := keysRefused(err) && s.keys.renew(ctx, signer); !renewed && !mayPass(err) {
 			return err
 		}
 	}
@@ -197,6 +148,9 @@ func (m moving) Read(p []byte) (int, error) {
 
 // mayPass says whether a request failed on the way, or at a server that is busy or in trouble.
 func mayPass(err error) bool {
+	if errors.Is(err, errKeysLate) {
+		return true
+	}
 	var reply *awshttp.ResponseError
 	if !errors.As(err, &reply) {
 		return errors.Is(err, errBadReply) || errors.Is(err, context.DeadlineExceeded)
@@ -243,6 +197,7 @@ func (s *Storage) put(ctx context.Context, key string, data []byte, c condition)
 		}{newMoving(ctx, content), content}
 		out, err := s.client.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: s.bucket, Key: s.key(key), Body: body, ContentMD5: &checksum, IfMatch: c.match, IfNoneMatch: c.noneMatch,
+			ServerSideEncryption: s.encryption, SSEKMSKeyId: s.encryptionKey,
 		})
 		if err != nil {
 			return err
