@@ -135,3 +135,10 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: A migration has failed on some tenants, which may refuse writes. See `paddock migrate status`.
+
+      - alert: PaddockCertificateDue
+        expr: paddock_peer_certificate_due > 0 or paddock_client_certificate_due > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} has expired, or soon will. `paddock status` says which."

@@ -6,11 +6,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/signal"
 	"sync"
 	"syscall"
 
+	"paddock/internal/base/dns"
 	"paddock/internal/base/logqueue"
 )
 
@@ -26,6 +28,7 @@ var queuedStderr = sync.OnceValue(func() io.Writer {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // so that a second signal ends the program at once
+	net.DefaultResolver = dns.Resolver()
 	root.InitDefaultCompletionCmd()
 	if completion, _, err := root.Find([]string{"completion"}); err == nil {
 		group(completion) // or a start-up file with a mistyped shell would run its help text

@@ -127,6 +127,9 @@ func (conn *connection) writeExport(cmd *cobra.Command, export io.Reader, path s
 	defer stop()
 	if path == "-" {
 		_, err := io.Copy(cmd.OutOrStdout(), metered)
+		if errors.Is(err, io.ErrUnexpectedEOF) {
+			return fmt.Errorf("the export broke off, so don't use what was written: its worker failed, or its reader stood still for a minute (%w)", err)
+		}
 		return err
 	}
 	if err := fsutil.Replace(path, metered); err != nil {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net"
@@ -53,7 +54,7 @@ type TLSFiles struct{ CA, Cert, Key string }
 // Identity returns the node's identity. A derived certificate also lists hosts.
 func (c Config) Identity(hosts ...string) (*peer.Identity, error) {
 	if c.TLS != (TLSFiles{}) {
-		return peer.LoadIdentity(c.Name, c.TLS.CA, c.TLS.Cert, c.TLS.Key)
+		return peer.LoadIdentity(c.Name, c.TLS.CA, c.TLS.Cert, c.TLS.Key, cmp.Or(c.Logger, slog.Default()))
 	}
 	return peer.NewIdentity(c.Name, c.Key(), hosts...)
 }

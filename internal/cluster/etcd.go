@@ -7,6 +7,7 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"paddock/internal/base/peer"
 )
@@ -37,9 +38,9 @@ func AskCoordinator(ctx context.Context, peers *peer.Transport, name string) (st
 }
 
 // DialEtcd returns a client of one etcd server, without waiting for a connection. It uses the node's
-// identity, unless the address is an http URL.
+// identity, unless the address is an http URL. Like all traffic between nodes, it goes through no web proxy.
 func DialEtcd(addr string, identity *peer.Identity) (*etcd.Client, error) {
-	config := etcd.Config{Endpoints: []string{addr}, Logger: zap.NewNop()}
+	config := etcd.Config{Endpoints: []string{addr}, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithNoProxy()}}
 	if !strings.HasPrefix(addr, "http://") {
 		config.TLS = identity.TLS()
 	}

@@ -53,6 +53,8 @@ type Load struct {
 	Unwitnessed  string `json:"unwitnessed,omitempty"`   // why a crash would leave the worker with no proof of its disk
 	Certificate  string `json:"certificate,omitempty"`   // why the one that the worker shows its clients is out of date
 
+	CertificateExpiring string `json:"certificate_expiring,omitempty" leveltest:"zero"` // when it soon will be
+
 	Directory lease.DirectoryID `json:"directory,omitempty"` // a worker's
 	Waiting   []string          `json:"waiting,omitempty"`   // some of the tenants that wait because of a loss
 
@@ -68,6 +70,10 @@ type Load struct {
 
 	// Filled in by this package.
 	ClientUses map[string]api.ClientUse `json:"client_uses,omitempty"` // that the record may lack
+
+	// Why other nodes would refuse this one's certificate, or when they soon will.
+	PeerCertificate         string `json:"peer_certificate,omitempty" leveltest:"zero"`
+	PeerCertificateExpiring string `json:"peer_certificate_expiring,omitempty" leveltest:"zero"`
 
 	Unreached  []string    `json:"unreached,omitempty"` // only from [Node.LoadsAndLinks]
 	Leaving    bool        `json:"leaving,omitempty"`   // it is draining or stopping, which views show only later
@@ -163,6 +169,7 @@ func (n *Node) tellLoad(r *peer.Request) error {
 	load.Unreached = n.unreached(r.Context(), links)
 	load.Version, load.Leaving = version.String(), n.member().Draining()
 	load.ClientUses = n.clientUses.report()
+	load.PeerCertificate, load.PeerCertificateExpiring = n.session.identity.Judge(time.Now())
 	load.Levels, load.Level = n.Level().Range, n.Level().Now()
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {

@@ -294,4 +294,13 @@ func (n *Node) registerMetrics() {
 		}
 		return 0
 	}))
+	n.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "paddock_peer_certificate_due",
+		Help: "1 if this node's certificate for other nodes, or its authority's, is out of date or soon will be.",
+	}, func() float64 {
+		if refused, expiring := n.session.identity.Judge(time.Now()); refused+expiring != "" {
+			return 1
+		}
+		return 0
+	}))
 }

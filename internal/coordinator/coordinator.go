@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,6 +64,10 @@ type coordinator struct {
 func Run(ctx context.Context, config Config) error {
 	if !slices.Contains(config.Node.Coordinators, config.Node.Name) {
 		return fmt.Errorf("%s isn't among the coordinators %v: list it there, on every node", config.Node.Name, config.Node.Coordinators)
+	}
+	// A coordinator talks only to other nodes. Nothing but this variable keeps etcd's Raft from a web proxy.
+	if err := os.Setenv("NO_PROXY", "*"); err != nil {
+		return err
 	}
 	identity, err := config.Node.Identity(config.Raft.host(), config.Etcd.host())
 	if err := errors.Join(err, config.Etcd.resolve(), config.Raft.resolve()); err != nil {
@@ -196,6 +201,9 @@ func (c *coordinator) supervise(ctx context.Context, s *server) error {
 		case <-s.stopped():
 			return errors.New("it has stopped")
 		case <-time.After(runningPoll):
+		}
+		if err := s.renew(c.identity.PEM()); err != nil {
+			return err
 		}
 		others, own := c.askOthers(ctx), s.status()
 		if outranked(own, others) {

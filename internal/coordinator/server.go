@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -39,34 +40,32 @@ func init() { wal.SegmentSizeBytes = 4 << 20 }
 type server struct {
 	etcd *embed.Etcd
 	addr string
+	dir  string
+	pem  peer.PEM // that etcd's files have
 }
 
 // startServer starts etcd on an empty directory: as a learner in the cluster that serves at via, or,
 // if via is empty, as the only member of a new one.
 func startServer(ctx context.Context, c Config, identity *peer.Identity, via string) (*server, error) {
-	config, err := etcdConfig(c, identity)
+	s := &server{addr: c.Etcd.Advertise, dir: filepath.Join(c.Node.Dir, "etcd"), pem: identity.PEM()}
+	tls, err := s.resetDir()
 	if err != nil {
 		return nil, err
 	}
+	config := etcdConfig(c, s.dir, tls)
 	if via != "" {
 		config.ClusterState = embed.ClusterStateFlagExisting
 		if config.InitialCluster, err = enrol(ctx, c, identity, via); err != nil {
 			return nil, fmt.Errorf("joining through %s: %w", via, err)
 		}
 	}
-	etcd, err := embed.StartEtcd(config)
-	if err != nil {
+	if s.etcd, err = embed.StartEtcd(config); err != nil {
 		return nil, err
 	}
-	return &server{etcd, c.Etcd.Advertise}, nil
+	return s, nil
 }
 
-func etcdConfig(c Config, identity *peer.Identity) (*embed.Config, error) {
-	dir := filepath.Join(c.Node.Dir, "etcd")
-	tls, err := resetDir(dir, identity.PEM())
-	if err != nil {
-		return nil, err
-	}
+func etcdConfig(c Config, dir string, tls transport.TLSInfo) *embed.Config {
 	config := embed.NewConfig()
 	config.Name, config.Dir = c.Node.Name, filepath.Join(dir, "data")
 	config.ListenClientUrls, config.AdvertiseClientUrls = urls(c.Etcd.Listen), urls(c.Etcd.Advertise)
@@ -85,25 +84,47 @@ func etcdConfig(c Config, identity *peer.Identity) (*embed.Config, error) {
 	// etcd reports as errors much that is routine here, such as a member that has gone.
 	encoder := zapcore.NewJSONEncoder(zap.NewProductionEncoderConfig())
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(zapcore.NewCore(encoder, os.Stderr, zap.DPanicLevel)))
-	return config, nil
+	return config
 }
 
-// resetDir empties dir, and puts the identity there, since etcd reads certificates only from files.
-func resetDir(dir string, pem peer.PEM) (transport.TLSInfo, error) {
+// resetDir empties the directory, and puts the identity there, since etcd reads certificates only from files.
+func (s *server) resetDir() (transport.TLSInfo, error) {
 	tls := transport.TLSInfo{
-		TrustedCAFile:       filepath.Join(dir, "ca.pem"),
-		CertFile:            filepath.Join(dir, "cert.pem"),
-		KeyFile:             filepath.Join(dir, "key.pem"),
+		TrustedCAFile:       filepath.Join(s.dir, "ca.pem"),
+		CertFile:            s.pairFile(),
+		KeyFile:             s.pairFile(),
 		ClientCertAuth:      true,
 		SkipClientSANVerify: true, // a peer's source address says nothing behind a proxy or NAT
 	}
 	return tls, errors.Join(
-		os.RemoveAll(dir),
-		os.Mkdir(dir, 0o700),
-		os.WriteFile(tls.TrustedCAFile, pem.CA, 0o600),
-		os.WriteFile(tls.CertFile, pem.Cert, 0o600),
-		os.WriteFile(tls.KeyFile, pem.Key, 0o600),
+		os.RemoveAll(s.dir),
+		os.Mkdir(s.dir, 0o700),
+		os.WriteFile(tls.TrustedCAFile, s.pem.CA, 0o600),
+		s.writePair(),
 	)
+}
+
+func (s *server) pairFile() string { return filepath.Join(s.dir, "pair.pem") }
+
+// writePair replaces certificate and key in one step.
+func (s *server) writePair() error {
+	next := s.pairFile() + ".new"
+	if err := os.WriteFile(next, slices.Concat(s.pem.Cert, []byte("\n"), s.pem.Key), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(next, s.pairFile())
+}
+
+// renew passes on a renewed certificate, which etcd reads for each connection. It reads the authority only when it starts.
+func (s *server) renew(pem peer.PEM) error {
+	switch {
+	case !bytes.Equal(pem.CA, s.pem.CA):
+		return errors.New("the authority's file has changed")
+	case bytes.Equal(pem.Cert, s.pem.Cert):
+		return nil
+	}
+	s.pem = pem
+	return s.writePair()
 }
 
 // enrol replaces this coordinator's earlier members by a new learner, and returns the members in the

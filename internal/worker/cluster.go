@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"paddock/internal/base/health"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/level"
@@ -109,6 +111,18 @@ func (w *worker) ready() error {
 	return cmp.Or(w.withoutStorage(), w.node.Lapsed())
 }
 
+func (w *worker) watchCertificate(clientTLS *tls.Config) {
+	w.Node.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "paddock_client_certificate_due",
+		Help: "1 if this worker's certificate for clients, or its issuer's, is out of date or soon will be.",
+	}, func() float64 {
+		if served, now := httpconn.Served(clientTLS), w.clock.Now(); served.OutOfDate(now)+served.Expiring(now) != "" {
+			return 1
+		}
+		return 0
+	}))
+}
+
 // maxWaitingNamed keeps a load small when every tenant waits.
 const maxWaitingNamed = 100
 
@@ -120,12 +134,14 @@ func (w *worker) load(clientTLS *tls.Config) cluster.Load {
 		LogUsed: float64(replicas.LogBytes) / float64(max(replicas.LogLimit, 1)), // a closed log has no limit
 		Moving:  tenants.Moving, Unsaved: tenants.FailingCheckpoints, CommitsPerS: tenants.CommitsPerS,
 		Contended: tenants.Contended, Isolated: w.withoutStorage() != nil, WrongStorage: w.binding.Reason(),
-		Unchecked: !w.binding.Serves(), FailedMigrations: w.host.Failures(), Certificate: httpconn.OutOfDate(clientTLS, w.clock.Now()),
+		Unchecked: !w.binding.Serves(), FailedMigrations: w.host.Failures(),
 		Directory: w.node.Directory(), Waiting: replicas.Waiting[:min(len(replicas.Waiting), maxWaitingNamed)],
 	}
 	if level.Has(level.Fourth) {
 		load.Drawn = tenants.Drawn
 	}
+	served, now := httpconn.Served(clientTLS), w.clock.Now()
+	load.Certificate, load.CertificateExpiring = served.OutOfDate(now), served.Expiring(now)
 	if err := w.disk.err(); err != nil {
 		load.Disk = err.Error()
 	}

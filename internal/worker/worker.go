@@ -282,6 +282,7 @@ func (w *worker) serveClients(context.Context) error {
 	if err != nil {
 		return err
 	}
+	w.watchCertificate(tlsConfig)
 	site, err := w.site()
 	if err != nil {
 		return err

@@ -7,13 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
-	"time"
-)
 
-// certificateLife is how long a certificate is served before its files are read again, so that
-// renewing it needs no restart.
-const certificateLife = time.Minute
+	"paddock/internal/base/certs"
+)
 
 // LoadTLS returns the configuration for serving the certificate in two PEM files, or nil if neither is named.
 func LoadTLS(certFile, keyFile string, logger *slog.Logger) (*tls.Config, error) {
@@ -23,47 +19,28 @@ func LoadTLS(certFile, keyFile string, logger *slog.Logger) (*tls.Config, error)
 	if certFile == "" {
 		return nil, nil
 	}
-	first, err := tls.LoadX509KeyPair(certFile, keyFile)
+	latest, err := certs.Follow(func() (*tls.Certificate, error) {
+		cert, err := tls.LoadX509KeyPair(certFile, keyFile)
+		return &cert, err
+	}, func(err error) { logger.Warn("keeping the old TLS certificate", "error", err) })
 	if err != nil {
 		return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
 	}
-	var mu sync.Mutex
-	current, loaded := &first, time.Now()
-	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		mu.Lock()
-		defer mu.Unlock()
-		if time.Since(loaded) > certificateLife {
-			loaded = time.Now()
-			if renewed, err := tls.LoadX509KeyPair(certFile, keyFile); err != nil {
-				logger.Warn("keeping the old TLS certificate", "error", err)
-			} else {
-				current = &renewed
-			}
-		}
-		return current, nil
-	}}, nil
+	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return latest(), nil }}, nil
 }
 
-// OutOfDate says why the dates of what a configuration from [LoadTLS] now serves make clients refuse it, or "".
-// It judges the certificate and its issuer. Clients may have a way round those further up the chain.
-func OutOfDate(config *tls.Config, now time.Time) string {
+// Served returns the certificate that a configuration from [LoadTLS] now serves, and its issuer.
+// Clients may have a way round those further up the chain.
+func Served(config *tls.Config) certs.Chain {
 	if config == nil {
-		return ""
+		return nil
 	}
 	served, _ := config.GetCertificate(nil) // it never fails, and finds a renewal that no client has asked for yet
-	var issuer []byte
-	for i, der := range served.Certificate[:min(len(served.Certificate), 2)] {
-		which := [...]string{"it", "its issuer"}[i]
-		switch cert, err := x509.ParseCertificate(der); {
-		case err != nil || i > 0 && !bytes.Equal(cert.RawSubject, issuer):
-			return ""
-		case now.After(cert.NotAfter):
-			return which + " expired at " + cert.NotAfter.Format(time.RFC3339)
-		case now.Before(cert.NotBefore):
-			return which + " isn't valid until " + cert.NotBefore.Format(time.RFC3339)
-		default:
-			issuer = cert.RawIssuer
+	chain := certs.Chain{served.Leaf}
+	if len(served.Certificate) > 1 {
+		if issuer, err := x509.ParseCertificate(served.Certificate[1]); err == nil && bytes.Equal(issuer.RawSubject, served.Leaf.RawIssuer) {
+			chain = append(chain, issuer)
 		}
 	}
-	return ""
+	return chain
 }

@@ -67,7 +67,7 @@ func TestWhichCertificatesAreOutOfDate(t *testing.T) {
 		{[]dated{leaf, issuer, {"root", "older root", 2020, 2029}}, ""},
 	} {
 		config, _ := loadChain(t, c.chain...)
-		if got := OutOfDate(config, newYear(2030)); got != c.want {
+		if got := Served(config).OutOfDate(newYear(2030)); got != c.want {
 			t.Errorf("%v: got %q, want %q", c.chain, got, c.want)
 		}
 	}
@@ -77,11 +77,11 @@ func TestARenewalIsNoticedWithNoClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config, file := loadChain(t, dated{"worker", "ca", 2020, 2029})
 		writeChain(t, file, dated{"worker", "ca", 2020, 2040})
-		if OutOfDate(config, newYear(2030)) == "" {
+		if Served(config).OutOfDate(newYear(2030)) == "" {
 			t.Error("the file was judged, and not the certificate that is still served")
 		}
-		time.Sleep(certificateLife + time.Second)
-		if why := OutOfDate(config, newYear(2030)); why != "" {
+		time.Sleep(time.Minute + time.Second)
+		if why := Served(config).OutOfDate(newYear(2030)); why != "" {
 			t.Error(why)
 		}
 	})

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/rand"
@@ -11,11 +12,14 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/big"
 	"net"
 	"os"
 	"slices"
 	"time"
+
+	"paddock/internal/base/certs"
 )
 
 // CheckSecret refuses a cluster secret that is short enough to guess.
@@ -30,7 +34,12 @@ func CheckSecret(secret []byte) error {
 // An Identity is a node's name, the certificate that proves it, and the authority whose other
 // certificates it trusts.
 type Identity struct {
-	name  string
+	name   string
+	latest func() *credentials
+}
+
+// credentials are an identity between two renewals.
+type credentials struct {
 	pem   PEM
 	cert  tls.Certificate
 	roots *x509.CertPool
@@ -74,11 +83,12 @@ func NewIdentity(name string, secret []byte, hosts ...string) (*Identity, error)
 	if err := errors.Join(authorityErr, leafErr, keyErr); err != nil {
 		return nil, fmt.Errorf("making a certificate for %s: %w", name, err)
 	}
-	return parseIdentity(name, PEM{
+	derived, err := parseCredentials(name, PEM{
 		CA:   pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authorityDER}),
 		Cert: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: leafDER}),
 		Key:  pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
 	})
+	return &Identity{name, func() *credentials { return derived }}, err
 }
 
 // template starts a certificate that no wrong clock can invalidate. Expiry would add nothing:
@@ -93,36 +103,39 @@ func template(name string, serial int64) *x509.Certificate {
 	}
 }
 
-// LoadIdentity reads the operator's own PEM files. The certificate must have name as its common
-// name or as a DNS name, and be good for both clients and servers.
-func LoadIdentity(name, caFile, certFile, keyFile string) (*Identity, error) {
-	ca, caErr := os.ReadFile(caFile)
-	cert, certErr := os.ReadFile(certFile)
-	key, keyErr := os.ReadFile(keyFile)
-	if err := errors.Join(caErr, certErr, keyErr); err != nil {
-		return nil, fmt.Errorf("reading the node's TLS files: %w", err)
-	}
-	id, err := parseIdentity(name, PEM{ca, cert, key})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", certFile, err)
-	}
-	return id, nil
+// LoadIdentity reads the operator's own PEM files, and follows their renewal. The certificate must have name as
+// its common name or as a DNS name, and be good for both clients and servers.
+func LoadIdentity(name, caFile, certFile, keyFile string, log *slog.Logger) (*Identity, error) {
+	latest, err := certs.Follow(func() (*credentials, error) {
+		ca, caErr := os.ReadFile(caFile)
+		cert, certErr := os.ReadFile(certFile)
+		key, keyErr := os.ReadFile(keyFile)
+		if err := errors.Join(caErr, certErr, keyErr); err != nil {
+			return nil, fmt.Errorf("reading the node's TLS files: %w", err)
+		}
+		c, err := parseCredentials(name, PEM{ca, cert, key})
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", certFile, err)
+		}
+		return c, nil
+	}, func(err error) { log.Warn("keeping the old certificate for other nodes", "error", err) })
+	return &Identity{name, latest}, err
 }
 
-func parseIdentity(name string, p PEM) (*Identity, error) {
+func parseCredentials(name string, p PEM) (*credentials, error) {
 	cert, err := tls.X509KeyPair(p.Cert, p.Key)
 	if err != nil {
 		return nil, err
 	}
-	id := &Identity{name: name, pem: p, cert: cert, roots: x509.NewCertPool()}
-	if !id.roots.AppendCertsFromPEM(p.CA) {
+	c := &credentials{pem: p, cert: cert, roots: x509.NewCertPool()}
+	if !c.roots.AppendCertsFromPEM(p.CA) {
 		return nil, errors.New("the authority's file holds no PEM certificate")
 	}
-	return id, checkName(cert.Leaf, name)
+	return c, checkName(cert.Leaf, name)
 }
 
-// PEM returns the identity for a library that wants files.
-func (id *Identity) PEM() PEM { return id.pem }
+// PEM returns the identity as it is now, for a library that wants files.
+func (id *Identity) PEM() PEM { return id.latest().pem }
 
 // TLS returns a configuration, for either end, that accepts any node of the cluster. It checks no
 // address: nodes are known by name, and may be reached through anything.
@@ -130,7 +143,8 @@ func (id *Identity) TLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519},
-		Certificates:                []tls.Certificate{id.cert},
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &id.latest().cert, nil },
+		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &id.latest().cert, nil },
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // VerifyConnection does it, without the host name
 		VerifyConnection:            id.verify,
@@ -140,14 +154,41 @@ func (id *Identity) TLS() *tls.Config {
 }
 
 func (id *Identity) verify(s tls.ConnectionState) error {
-	options := x509.VerifyOptions{Roots: id.roots, Intermediates: x509.NewCertPool()}
-	for _, cert := range s.PeerCertificates[1:] {
-		options.Intermediates.AddCert(cert)
-	}
-	if _, err := s.PeerCertificates[0].Verify(options); err != nil {
+	_, err := id.latest().chains(s.PeerCertificates, time.Now())
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+		return fmt.Errorf("the peer's certificate or its authority's is out of date (renew --peer-cert or --peer-ca): %w", err)
+	} else if err != nil {
 		return fmt.Errorf("the peer isn't of this cluster (give every node the same secret and cluster id, or the same authority): %w", err)
 	}
 	return nil
+}
+
+// chains returns the ways from a certificate, with the intermediates that follow it, to an authority.
+func (c *credentials) chains(shown []*x509.Certificate, now time.Time) ([][]*x509.Certificate, error) {
+	options := x509.VerifyOptions{Roots: c.roots, Intermediates: x509.NewCertPool(), CurrentTime: now}
+	for _, cert := range shown[1:] {
+		options.Intermediates.AddCert(cert)
+	}
+	return shown[0].Verify(options)
+}
+
+// Judge says why a node with the same authority would refuse this one now, or else when it soon will. Both may be "".
+func (id *Identity) Judge(now time.Time) (refused, expiring string) {
+	c := id.latest()
+	shown, err := x509.ParseCertificates(slices.Concat(c.cert.Certificate...))
+	if err != nil {
+		return err.Error(), ""
+	}
+	chains, err := c.chains(shown, now)
+	if err != nil {
+		return cmp.Or(certs.Chain(shown).OutOfDate(now), err.Error()), ""
+	}
+	for _, chain := range chains {
+		if expiring = certs.Chain(chain).Expiring(now); expiring == "" {
+			break
+		}
+	}
+	return "", expiring
 }
 
 func checkName(cert *x509.Certificate, name string) error {

@@ -153,6 +153,7 @@ func (s survey) judge() api.Status {
 	s.damage.judge(&f)
 	s.judgeWorkers(&f)
 	s.judgeCertificates(&f)
+	s.judgePeerCertificates(&f)
 	s.judgeWitnesses(&f)
 	s.judgeTenants(&f)
 	s.judgeLinks(&f)
@@ -290,27 +291,6 @@ func (s survey) judgeWitnesses(f *findings) {
 	if nodes := slices.Sorted(maps.Keys(lacking)); len(nodes) > 0 {
 		f.note("Give each a tmpfs at /dev/shm that outlasts its process, and restart it.",
 			"Nodes that couldn't prove their disks after a crash, and would wait for all their peers: %s (%s).", names(nodes), lacking[nodes[0]])
-	}
-}
-
-// judgeCertificates sees a risk only if one more failure could leave clients no worker, since any serves every tenant.
-func (s survey) judgeCertificates(f *findings) {
-	var refused []string
-	accepted := map[string]bool{} // by failure domain
-	for _, m := range s.view.Workers() {
-		if why := s.loads[m.Name].Certificate; why != "" {
-			refused = append(refused, fmt.Sprintf("%s (%s)", m.Name, why))
-		} else if s.serves(m.Name) {
-			accepted[m.Domain] = true
-		}
-	}
-	report := f.note
-	if len(accepted) < 2 {
-		report = f.risk
-	}
-	if len(refused) > 0 {
-		report("Renew the files of --tls-cert and --tls-key, which are read again within a minute. Until then, clients that check them refuse those workers.",
-			"Workers whose certificate for clients is out of date: %s.", names(refused))
 	}
 }
 

@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"io"
 	"mime"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 
 	"paddock/api"
@@ -15,6 +17,20 @@ import (
 	"paddock/internal/worker/pages/sqlitefile"
 	"paddock/internal/worker/tenant"
 )
+
+// An upload is a body whose failure to arrive mustn't pass for a fault in its content.
+type upload struct{ io.Reader }
+
+func (u upload) Read(p []byte) (int, error) {
+	n, err := u.Reader.Read(p)
+	switch {
+	case err == nil || err == io.EOF || api.CodeOf(err) != "":
+		return n, err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return n, api.Errorf(api.BadRequest, "the upload stood still for a minute, so nothing was created: send it again")
+	}
+	return n, api.Errorf(api.BadRequest, "the upload broke off, so nothing was created: send it again (%v)", err)
+}
 
 // isUpload says whether a body is a database or a dump. curl labels any as a form unless told otherwise, so it looks at the body too.
 func isUpload(r *http.Request, body *bufio.Reader) bool {

@@ -132,12 +132,12 @@ func (s *Server) putTemplate(w *exchange, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	template, err := s.Tenants.PutTemplate(r.Context(), subject(r), how, r.Body)
+	template, err := s.Tenants.PutTemplate(r.Context(), subject(r), how, upload{r.Body})
 	return w.reply(http.StatusCreated, template, err)
 }
 
 func (s *Server) createTenant(w *exchange, r *http.Request) error {
-	body := bufio.NewReader(r.Body)
+	body := bufio.NewReader(upload{r.Body})
 	if isUpload(r, body) {
 		return s.importTenant(w, r, body)
 	}
