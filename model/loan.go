@@ -1,16 +1,17 @@
 package main
 
-// The lent write turn (N1-N4 in journal/lent-turn.md), on top of worker.go's model. It is not built yet.
+// The lent write turn (N1-N4), on top of worker.go's model.
 //
 // This model has no clock and no read lease, so it is also what holds when every clock is frozen or wrong: a writer may end
 // a loan at any moment, and its borrower never hears of that. Disks, takeovers, moves, sleep and full heads are worker.go's
 // own steps. This model says what each record is, and refuses some.
 //
-// A borrower stores nothing of a loan, so one that dies or loses its disk is one that sends no more. Its COMMIT, with a
-// change or with none, may reach any writer at any time after the loan, and any number of times. So may the caller's resend.
-// A second loan is for the same transaction, which the caller runs again under the same key.
+// A borrower stores nothing of a loan, so one that dies or loses its disk sends no more, or returns an empty transcript. Its
+// transcript may reach any writer at any time after the loan, and any number of times. The transaction then goes on at the
+// writer, whether with its COMMIT, with DDL, or with more than a record holds. That COMMIT, and the caller's resend of it, may
+// come at any time too. A second loan is for the same transaction, which the caller runs again under the same key.
 
-// But for the first two, the zero value of each switch is the rule in the journal.
+// But for the first two, the zero value of each switch is the rule in the protocol.
 type loanModel struct {
 	base  workerModel
 	loans uint8
@@ -19,6 +20,10 @@ type loanModel struct {
 	numbersRestart     bool // N1, naive: each tenure counts its loans from 1
 	anyPages           bool // N2 off: the borrower runs on the records that it has so far
 	pagesByTXID        bool // N2, naive: or on any pages that have the loan's txid
+	onlyCommits        bool // judge no answer of the borrower's, but only what commits
+	unchecked          bool // N3 off: the writer doesn't compare the answers that it gets from a transcript
+	anyPart            bool // N3, naive: a COMMIT needn't follow the last request that the writer has run
+	returnLeavesTurn   bool // N3, naive: a returned transaction queues for the turn again
 	anyLoan            bool // N3 off: any change is good
 	byPosition         bool // N3, naive: a change is good if the log is where its loan left it
 	noReceipt          bool // N3 off: the writer looks for no receipt, since a loan commits only once
@@ -46,16 +51,24 @@ type loan struct {
 	calledLost bool
 }
 
+// Where the transaction is that has a writer's turn.
+const (
+	atBorrower = iota
+	returnedWhole
+	returnedEmpty // by a borrower that has restarted, and forgotten what it answered
+)
+
 type loanState struct {
 	workerState
 	record [4][4]uint8 // by the lease that wrote it, and its txid less one
 	tenure [4]uint8    // by lease: the first of its tenure, if that isn't itself
-	lent   [4]uint8    // by lease: the number of the loan that stands, or 0
+	lent   [4]uint8    // by lease: the number of the loan whose transaction has the turn, or 0
+	where  [4]uint8    // by lease: where that transaction is
 	loan   [2]loan
 
 	stray history // for pagesByTXID: what a standby had taken of a log that a takeover then cut shorter
 
-	wrongPages, overwrote, twice, usedRevoked bool
+	wrongPages, overwrote, twice, usedRevoked, inPart, conflicted bool
 }
 
 func (s *loanState) tenureOf(n uint8) uint8 {
@@ -104,6 +117,9 @@ func (m *loanModel) next(s *loanState, emit func(step, *loanState)) {
 			if t.lease[n].phase == dead {
 				t.lent[n], t.tenure[n] = 0, 0
 			}
+			if t.lent[n] == 0 {
+				t.where[n] = atBorrower
+			}
 		}
 		emit(step{text, a, b, c}, t)
 		*t = *s
@@ -124,6 +140,7 @@ func (m *loanModel) next(s *loanState, emit func(step, *loanState)) {
 	for n := uint8(1); n <= s.promised; n++ {
 		if s.lease[n].phase == serving {
 			m.lendSteps(s, t, n, do)
+			m.returnSteps(s, t, n, do)
 			m.resendSteps(s, t, n, do)
 		}
 	}
@@ -133,7 +150,7 @@ func (m *loanModel) next(s *loanState, emit func(step, *loanState)) {
 func (m *loanModel) takeOver(s, t *loanState, n uint8) {
 	l := &s.lease[n]
 	if s.takesOverFromItself(l) {
-		t.lent[n], t.tenure[n] = s.lent[l.from/2], s.tenureOf(l.from/2)
+		t.lent[n], t.where[n], t.tenure[n] = s.lent[l.from/2], s.where[l.from/2], s.tenureOf(l.from/2)
 	}
 	for w, r := range s.at(l.from).replica {
 		if m.pagesByTXID && r.mem > l.longest && has(t.lease[n].standbys(), uint8(w)) {
@@ -160,7 +177,7 @@ func (m *loanModel) lendSteps(s, t *loanState, n uint8, do doFunc) {
 	}
 	lend := func(text string, snapshot history) {
 		t.loan[i], t.lent[n] = loan{tenure: s.tenureOf(n), number: number, snapshot: snapshot}, number
-		t.wrongPages = s.outdated(snapshot, l.hist)
+		t.where[n], t.wrongPages = atBorrower, s.outdated(snapshot, l.hist) && !m.onlyCommits
 		do(text, n, i, l.hist.len())
 	}
 	lend("lease %d makes loan %d at txid %d", l.hist)
@@ -170,6 +187,29 @@ func (m *loanModel) lendSteps(s, t *loanState, n uint8, do doFunc) {
 	if m.pagesByTXID && s.stray.len() == l.hist.len() {
 		lend("lease %d makes loan %d at txid %d, to a standby whose pages have a record that the takeover dropped", s.stray)
 	}
+}
+
+// returnSteps are N3's first half: the writer runs the transcript of the loan that stands, and compares its answers.
+func (m *loanModel) returnSteps(s, t *loanState, n uint8, do doFunc) {
+	for i := range m.loans {
+		if s.loan[i].tenure == 0 || !m.stands(s, n, i) || s.where[n] != atBorrower {
+			continue
+		}
+		t.where[n] = returnedEmpty
+		do("lease %d takes loan %d back from a borrower that has forgotten it", n, i, 0)
+		if s.outdated(s.loan[i].snapshot, s.lease[n].hist) && !m.unchecked {
+			t.lent[n], t.conflicted = 0, !m.onlyCommits
+			do("lease %d runs the transcript of loan %d, gets other answers, and rolls it back", n, i, 0)
+		} else {
+			t.where[n] = returnedWhole
+			do("lease %d runs the transcript of loan %d, which goes on there", n, i, 0)
+		}
+	}
+}
+
+// goesOn says whether the writer of lease n would run a request that follows all that the borrower of loan i has answered.
+func (m *loanModel) goesOn(s *loanState, n, i uint8) bool {
+	return m.stands(s, n, i) && (s.where[n] == returnedWhole || s.where[n] == returnedEmpty && m.anyPart)
 }
 
 // appendSteps are all that the record may be which lease n has appended in after.
@@ -186,14 +226,18 @@ func (m *loanModel) appendSteps(s, t *loanState, after *workerState, n uint8, do
 	if m.restoreTakesNoTurn {
 		add(ownChange, "lease %d restores the tenant as txid %d")
 	}
+	if m.returnLeavesTurn && s.where[n] == atBorrower {
+		add(ownChange, "lease %d writes txid %d while a returned transaction waits for the turn")
+	}
 	kinds := s.kinds(h, 0)
 	hasReceipt, revoked := kinds&anyBorrowed != 0, has(kinds, endsTheToken)
 	if hasReceipt && !m.noReceipt || revoked && !m.borrowerKnowsToken {
 		return
 	}
 	for i, l := range s.loan { // N3
-		if l.tenure != 0 && (m.stands(s, n, uint8(i)) || m.anyLoan || m.byPosition && l.snapshot == h) {
+		if l.tenure != 0 && (m.goesOn(s, n, uint8(i)) || m.anyLoan || m.byPosition && l.snapshot == h) {
 			t.lent[n], t.overwrote, t.twice, t.usedRevoked = 0, s.outdated(l.snapshot, h), hasReceipt, revoked
+			t.inPart = m.anyPart && s.where[n] == returnedEmpty
 			add(borrowed+uint8(i), "lease %d appends as txid %d the change of loan %d")
 		}
 	}
@@ -228,7 +272,7 @@ func (m *loanModel) resendSteps(s, t *loanState, n uint8, do doFunc) {
 func (m *loanModel) emptyCommits(s *loanState, i uint8) bool {
 	for n := uint8(1); n <= s.promised; n++ {
 		allowed := !has(s.kinds(s.lease[n].hist, 0), endsTheToken)
-		if allowed && (m.stands(s, n, i) || m.emptyAnyLoan) && m.mayAnswer(s, n, m.emptyUnconfirmed) {
+		if allowed && (m.goesOn(s, n, i) || m.emptyAnyLoan) && m.mayAnswer(s, n, m.emptyUnconfirmed) {
 			return true
 		}
 	}
@@ -241,6 +285,10 @@ func (m *loanModel) broken(s *loanState) string {
 		return "a transaction runs on other pages than the writer's"
 	case s.overwrote:
 		return "a commit overwrites one that it hasn't seen"
+	case s.conflicted:
+		return "a transaction that had the turn meets a conflict"
+	case s.inPart:
+		return "a part of a transaction commits"
 	case s.twice:
 		return "applied twice"
 	case s.usedRevoked:
@@ -283,10 +331,14 @@ func loanCases() []testCase {
 		c("ok/three-leases", 25, bounded(3, 1, 0, workerModel{steady: everyone}), 1, loanModel{}),
 		c("ok/sleep-and-delegation", 23, sleep, 1, loanModel{}),
 		c("ok/full-heads", 22, full, 1, loanModel{}),
+		c("ok/commits-on-any-pages", 20, calm, 2, loanModel{anyPages: true, onlyCommits: true}),
 		c("off/N1-restore-takes-no-turn", 20, calm, 1, loanModel{restoreTakesNoTurn: true}),
 		c("naive/N1-numbers-restart", 22, two, 2, loanModel{numbersRestart: true}),
 		c("off/N2", 20, calm, 1, loanModel{anyPages: true}),
 		c("naive/N2-by-txid", 22, two, 1, loanModel{pagesByTXID: true}),
+		c("off/N3-answers", 20, calm, 1, loanModel{anyPages: true, onlyCommits: true, unchecked: true}),
+		c("naive/N3-any-part", 20, calm, 1, loanModel{anyPart: true}),
+		c("naive/N3-return-leaves-turn", 20, calm, 1, loanModel{returnLeavesTurn: true}),
 		c("off/N3-loan", 20, calm, 1, loanModel{anyLoan: true}),
 		c("naive/N3-by-position", 20, calm, 1, loanModel{byPosition: true}),
 		c("off/N3-receipt", 20, calm, 2, loanModel{noReceipt: true}),
