@@ -77,7 +77,7 @@ linters:
             - "!**/client/*.go"
             - "!**/internal/base/{hrana,httpconn,websocket}/*.go"
             - "!**/internal/clients/proxy/*.go"
-            - "!**/internal/clients/delivery/beside.go"
+            - "!**/internal/clients/delivery/{beside,borrow}.go"
             - "!**/internal/worker/front/entry/*.go"
             - "!**/internal/worker/front/router/forwarded.go"
             - "!**/internal/worker/engine/{engine,database,pipeline,checkout,output}.go"
@@ -86,7 +86,7 @@ linters:
           list-mode: lax
           deny: [{pkg: paddock/internal/base/hrana, desc: use the call's sqlcall.Header}]
         decisions:
-          files: ["**/internal/worker/replication/protocol/*.go", "**/internal/worker/tenant/lifecycle/*.go", "**/internal/store/quorum/*.go", "**/internal/base/health/*.go", "**/internal/base/olddisk/*.go", "**/internal/storage/oldcopy/watermark/*.go", "!$test"]
+          files: ["**/internal/worker/replication/protocol/*.go", "**/internal/worker/tenant/lifecycle/*.go", "**/internal/store/quorum/*.go", "**/internal/base/health/*.go", "**/internal/base/olddisk/*.go", "**/internal/base/loan/*.go", "**/internal/storage/oldcopy/watermark/*.go", "!$test"]
           list-mode: lax
           deny: [{pkg: net}, {pkg: os}, {pkg: syscall}]
     misspell:

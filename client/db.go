@@ -22,8 +22,9 @@ type DB struct {
 	tenant string // "" for the token's
 	token  string
 
-	mu    sync.Mutex
-	route Route
+	mu       sync.Mutex
+	route    Route
+	standbys delivery.Standbys
 }
 
 // A Route is what the tenant's answers have said about it.
@@ -125,12 +126,21 @@ func (db *DB) deliver(ctx context.Context, kind delivery.Kind, body []byte) (del
 	if strings.Trim(key, " ") != key || strings.ContainsFunc(key, unicode.IsControl) {
 		return delivery.Reply{}, fmt.Errorf("%w: %q", errBadKey, key) // it wouldn't arrive the same by every way
 	}
-	route := db.Route()
-	return db.client.sender.Send(ctx, &delivery.Request{
-		Kind: kind, Method: http.MethodPost, Path: delivery.SQLPath(db.tenant, kind),
+	db.mu.Lock()
+	route, standbys := db.route, db.standbys
+	db.mu.Unlock()
+	r := &delivery.Request{
+		Kind: kind, Method: http.MethodPost, Path: delivery.SQLPath(db.tenant, kind), Standbys: standbys,
 		Tenant: db.tenant, Token: db.token, Writer: route.URL, Lease: route.Lease, Key: key, Tag: tagOf(ctx),
 		Patience: patienceOf(ctx, db.token), Body: body, SQL: hrana.ReadHeader(body),
-	})
+	}
+	reply, err := db.client.sender.Send(ctx, r)
+	if r.Standbys != standbys {
+		db.mu.Lock()
+		defer db.mu.Unlock()
+		db.standbys = r.Standbys
+	}
+	return reply, err
 }
 
 // learn notes an answer's route, and returns its txid.

@@ -99,7 +99,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Taking turns](sharing-sql.md) | A deferred transaction takes the turn at its first read, and gives it up when that hurts |
 | [The write turn](write-turn.md) | Small commits pass transactions that wait to begin, but nobody overtakes the holder, since that can lose data |
 | [Clients that retry](clients-that-retry.md) | A client may declare that it runs transactions again. They are then concurrent only while their tenant is contended |
-| [Lending the write turn](lent-turn.md) | Modelled, and not yet built: the standby in the caller's zone runs a transaction, with two trips between zones in place of eight |
+| [Lending the write turn](lent-turn.md) | The plan: the standby in the caller's zone runs a transaction, with two trips between zones in place of eight |
 | [ORMs' transactions](transactions.md) | A snapshot is proved once, and concurrent transactions catch up at their commit |
 | [Floats as text](float-digits.md) | Each database keeps its writer's 15 or 17 digits, in a field of its header that every copy carries |
 | [Importing dumps](dumps.md) | The worker loads one into a file, which is then imported as any other |

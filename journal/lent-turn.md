@@ -1,6 +1,6 @@
 # Lending the write turn
 
-**This design is modelled, and not yet built.** Nothing in the manual depends on it. When a rule is built, move it to [the protocol](../docs/internals/protocol.md) under the same name.
+**This is the plan from before anything was built.** [The protocol](../docs/internals/protocol.md#loans) has the rules as they are now. Loans came out simpler: the borrower sends a transcript, and never a change.
 
 ## The problem
 

@@ -17,6 +17,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/fsutil"
+	"paddock/internal/base/loan"
 	"paddock/internal/base/threads"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
@@ -26,6 +27,7 @@ import (
 	"paddock/internal/storage/s3"
 	"paddock/internal/store"
 	"paddock/internal/worker/admit"
+	"paddock/internal/worker/borrower"
 	"paddock/internal/worker/convert"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/feed/notices"
@@ -207,6 +209,9 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 			return w.router.Ask(ctx, node, req)
 		},
+		Recall: func(ctx context.Context, node string, id loan.ID) (loan.Return, error) {
+			return borrower.Recall(ctx, w.node.Peers(), node, id)
+		},
 		IdleAfter: w.IdleAfter, CheckpointAfter: w.CheckpointAfter,
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
@@ -297,8 +302,13 @@ func (w *worker) serveClients(context.Context) error {
 		Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations,
 		Pages: w.pages, Retention: w.retention, Reread: w.records.Reread, Cluster: w.Node.Cluster,
 	}
+	borrowing := borrower.New(borrower.Config{
+		Router: w.router, Peers: w.node.Peers(), Copies: w.host.Standbys(), Vouch: w.replicator.Vouch, Recheck: w.tokens.Recheck, Clients: w.records,
+		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
+	})
+	w.closers = append(w.closers, borrowing.Close) // after the server has answered its last request
 	sql := entry.Config{
-		Router: w.guardFront(w.router), Tokens: w.tokens, Signed: w.engine.Signed, Audit: w.events,
+		Router: w.guardFront(borrowing), Tokens: w.tokens, Signed: w.engine.Signed, Audit: w.events,
 		Bodies:       w.pool("bodies", "worker's memory for large requests", w.budget.bodies),
 		SmallBodies:  w.pool("small_bodies", "worker's memory for requests", w.budget.bodies),
 		Answers:      w.pool("answers", "worker's memory for large answers", w.budget.bodies),

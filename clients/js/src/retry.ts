@@ -1,3 +1,4 @@
+import { partOf } from "./borrow.js";
 import { clockHeader } from "./clock.js";
 import { dispatch, nodesDispatcher } from "./dispatch.js";
 import { type Answer, over } from "./transport.js";
@@ -93,11 +94,14 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     const workers = clusters.get(cluster) ?? new Workers(own, others, transport);
     remember(clusters, cluster, workers);
     const tenant = name?.split("@")[0] ?? headers.authorization ?? "";
+    const timed = { ...headers, ...clockHeader() };
+    const part = "paddock-clock" in timed ? partOf(body) : undefined;
+    if (part === "begins") timed["paddock-borrow"] = "1";
     const writer = workers.writerOf(tenant);
-    const origin = writer ?? (inDoubt && !last?.stranger ? workers.survivor() : workers.any());
+    const borrower = part && writer && !last ? workers.borrowerOf(tenant, writer) : undefined;
+    const origin = borrower ?? writer ?? (inDoubt && !last?.stranger ? workers.survivor() : workers.any());
     // A load balancer's URL may have a prefix that workers don't know.
     const path = writer || !workers.isGiven(origin) ? workerPath : own.pathname;
-    const timed = { ...headers, ...clockHeader() };
     const exchange = workers.send({ method: "POST", origin, path, headers: timed, body }, sendTimeoutMs, uploadMs(body) + extraPatienceMs(headers));
     const abort = () => {
       exchange.abort(new Error("the caller aborted"));
@@ -107,7 +111,7 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
       const answer = await exchange.answer;
       if (answer.response.status >= 500) workers.failed(origin);
       else workers.answered(origin);
-      if (answer.response.ok) workers.learn(tenant, answer.header("paddock-writer-url"));
+      if (answer.response.ok) workers.learn(tenant, answer.header("paddock-writer-url"), answer.header("paddock-standby-urls"));
       if (answer.response.ok || !isFinal(answer.response.status)) return answer;
       const strange = [undefined, "UNAUTHORIZED", "TENANT_NOT_FOUND"].includes(await codeOf(answer.response));
       return { ...answer, stranger: strange && workers.forget(tenant, origin) };

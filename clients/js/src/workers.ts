@@ -1,8 +1,11 @@
+import { isNearer } from "./borrow.js";
 import type { Exchange, Send, Transport } from "./transport.js";
 
 const tickMs = 250; // between health checks of a quiet worker
 const silenceMs = 1250; // after which a worker is left for one that answers
 const checkForMs = 5000;
+const measureEveryMs = 30_000;
+const samples = 5; // of a round trip. The first makes the connection
 const maxNotes = 100_000;
 
 /** Notes something about a tenant or a cluster, and forgets the one that was noted longest ago if there are too many. */
@@ -17,6 +20,9 @@ interface Health {
   /** When it last failed, or 0 if it has answered since. */
   failedAt: number;
   checking: boolean;
+  /** The shortest of its last samples, or NaN. */
+  roundTripMs: number;
+  measuredAt: number;
 }
 
 /**
@@ -28,6 +34,7 @@ interface Health {
 export class Workers {
   readonly #health = new Map<string, Health>(); // by origin
   readonly #writers = new Map<string, string>(); // by tenant
+  readonly #standbys = new Map<string, string[]>(); // by tenant
   readonly #given: string[]; // the application's own URL first
   readonly #secure: boolean;
   readonly #transport: Transport;
@@ -49,6 +56,11 @@ export class Workers {
     return writer && this.#proven(writer) ? writer : undefined;
   }
 
+  /** Returns the tenant's standby in this zone, if its writer is in another. */
+  borrowerOf(tenant: string, writer: string): string | undefined {
+    return this.#standbys.get(tenant)?.find((standby) => isNearer(this.#roundTripMs(standby), this.#roundTripMs(writer)) && this.#proven(standby));
+  }
+
   /** Returns the application's own URL, or else another that hasn't failed, or else the one that failed longest ago. */
   any(): string {
     return (
@@ -64,8 +76,12 @@ export class Workers {
     return all.find((origin) => this.#heardWithin(origin, silenceMs - tickMs) && this.#usable(origin)) ?? this.any();
   }
 
-  /** Notes the writer that an answer named, unless going there would give up TLS. */
-  learn(tenant: string, writerUrl: string | null): void {
+  /** Notes the workers that an answer named, unless going there would give up TLS. */
+  learn(tenant: string, writerUrl: string | null, standbyUrls: string | null): void {
+    if (standbyUrls) {
+      const standbys = standbyUrls.split(" ").flatMap((url) => (URL.canParse(url) && this.#keepsTls(new URL(url)) ? [new URL(url).origin] : []));
+      remember(this.#standbys, tenant, standbys);
+    }
     if (!writerUrl || !URL.canParse(writerUrl)) return;
     const writer = new URL(writerUrl);
     if (!this.#keepsTls(writer)) return;
@@ -77,6 +93,7 @@ export class Workers {
   forget(tenant: string, origin: string): boolean {
     if (this.isGiven(origin) || !this.#given.some((given) => this.#usable(given))) return false;
     this.#writers.delete(tenant);
+    this.#standbys.delete(tenant);
     return true;
   }
 
@@ -125,7 +142,7 @@ export class Workers {
   }
 
   #of(origin: string): Health {
-    const health = this.#health.get(origin) ?? { heardAt: -Infinity, failedAt: 0, checking: false };
+    const health = this.#health.get(origin) ?? { heardAt: -Infinity, failedAt: 0, checking: false, roundTripMs: NaN, measuredAt: -Infinity };
     this.#health.set(origin, health);
     return health;
   }
@@ -145,26 +162,52 @@ export class Workers {
     return !failedAt;
   }
 
+  /** Returns what is known, and measures it again now and then. */
+  #roundTripMs(origin: string): number {
+    const health = this.#of(origin);
+    if (performance.now() - health.measuredAt > measureEveryMs) {
+      health.measuredAt = performance.now();
+      void this.#measure(origin).then((ms) => (health.roundTripMs = ms));
+    }
+    return health.roundTripMs;
+  }
+
+  async #measure(origin: string): Promise<number> {
+    let shortest = Infinity;
+    for (let sample = 0; sample < samples; sample++) {
+      const start = performance.now();
+      if (!(await this.#ask(origin))) return NaN;
+      shortest = Math.min(shortest, performance.now() - start);
+    }
+    return shortest;
+  }
+
   #check(origin: string): void {
     const health = this.#of(origin);
     if (health.checking) return;
     health.checking = true;
+    void this.#ask(origin).finally(() => (health.checking = false));
+  }
+
+  /** Makes a health check, and says whether it was answered. */
+  #ask(origin: string): Promise<boolean> {
     const exchange = this.#transport({ method: "HEAD", origin, path: "/healthz" }, () => undefined);
     const timeout = AbortSignal.timeout(checkForMs); // which doesn't keep the process alive, as a timer would
     timeout.onabort = () => {
       exchange.abort(new Error("the health check got no answer"));
     };
-    void exchange.answer
+    return exchange.answer
       .then(
         () => {
           this.answered(origin);
+          return true;
         },
         () => {
           this.failed(origin);
+          return false;
         },
       )
       .finally(() => {
-        health.checking = false;
         timeout.onabort = null; // Node 20 collects a signal that nothing refers to
       });
   }

@@ -127,6 +127,10 @@ type Request struct {
 	Offer lease.Offer
 	// Clock is the caller's, if that is a proxy or one of our clients (H2). It travels from level 4.
 	Clock readlease.Reading `leveltest:"zero"`
+	// Borrow says that the caller would send the transaction's next requests to this worker. It doesn't travel.
+	Borrow bool
+	// Loan, if set, is a standby's offer or return, in package loan's form.
+	Loan []byte `leveltest:"zero"`
 	// Throttled says that the client sends a request again if it is shed, and then sends fewer.
 	Throttled bool
 	// Client is set if its client may have left it here, and sent it elsewhere. It doesn't travel.
@@ -170,6 +174,9 @@ type Answer struct {
 	// Rest, if not nil, writes what follows Body. The receiver calls either it or
 	// [Answer.Abandon], once. An error means that the answer is cut short.
 	Rest func(io.Writer) error
+	// Loan, if set, is the writer's answer to an offer, in package loan's form. The receiver only reads it.
+	Loan []byte `leveltest:"zero"`
+
 	// Members are those of the writer's head, and Tenure is the first lease of its tenure. They are for proxies, and don't travel.
 	Members []lease.Member
 	Tenure  lease.Number

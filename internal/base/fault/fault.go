@@ -77,6 +77,14 @@ const (
 	J6           Rule = "j6"            // the data is freed only when nothing needs it
 )
 
+// The rules of loans, named as in docs/internals/protocol.md.
+const (
+	N3Loan    Rule = "n3-loan"    // only the return of the loan that stands ends it
+	N3Answers Rule = "n3-answers" // the writer must get the answers that the borrower gave
+	N4        Rule = "n4"         // the writer calls no transaction lost while its loan stands
+	H3Return  Rule = "h3-return"  // a borrower answers nothing once it has returned the loan
+)
+
 // A DiskOp is a step at which a disk can fail or stall.
 type DiskOp string
 

@@ -47,9 +47,12 @@ const (
 // Outside a transaction, the baton of a stream that the writer holds begins with it.
 const Turnless = "."
 
+// Lent is the last sign. It says that a standby has borrowed the transaction, or may, and so should get its next request.
+const Lent = "@"
+
 // CutSpoilt takes what [CutMark] has left, and says whether a request that no writer saw has changed the stored SQL, or may have.
 func CutSpoilt(rest []byte) (signed []byte, has, mayHave bool) {
-	signed = bytes.TrimLeft(rest, spoilt+unread+Turnless)
+	signed = bytes.TrimLeft(rest, spoilt+unread+Turnless+Lent)
 	signs := rest[:len(rest)-len(signed)]
 	return signed, bytes.Contains(signs, []byte(spoilt)), bytes.Contains(signs, []byte(unread))
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/zeebo/xxh3"
+
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/jsonstr"
 	"paddock/internal/base/sqlcall"
@@ -42,6 +44,12 @@ const markup = 64
 
 // Len returns the number of bytes that are waiting in the answer.
 func (a *Answer) Len() int { return len(a.buf) - a.start + len(a.stepErrors) }
+
+// Sum returns a hash of the results so far. It comes before Finish, and so leaves out the baton.
+func (a *Answer) Sum() [2]uint64 {
+	sum := xxh3.Hash128(a.buf[a.start:])
+	return [2]uint64{sum.Hi, sum.Lo}
+}
 
 // Finish returns dst with the rest of the answer appended. An empty baton closes the stream.
 func (a *Answer) Finish(baton []byte) []byte {

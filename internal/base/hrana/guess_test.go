@@ -41,3 +41,20 @@ func FuzzLikelyCommits(f *testing.F) {
 		}
 	})
 }
+
+func TestLikelyBegins(t *testing.T) {
+	for body, want := range map[string]bool{
+		`{"requests":[{"type":"store_sql","sql":"select 1"},{"type":"batch","batch":{"steps":[{"stmt":{"sql":"BEGIN IMMEDIATE"}}]}}]}`: true,
+		`{"requests": [{"type": "execute", "stmt": {"sql": "begin"}}, {"type": "get_autocommit"}]}`:                                    true,
+		`{"batch":{"steps":[{"stmt":{"sql":"BEGIN"}},{"stmt":{"sql":"DELETE FROM t"}},{"stmt":{"sql":"COMMIT"}}]}}`:                    false,
+		`{"requests":[{"type":"execute","stmt":{"sql":"BEGIN"}},{"type":"close"}]}`:                                                    false,
+		`{"requests":[{"type":"execute","stmt":{"sql":"BEGIN TRANSACTION READONLY"}}]}`:                                                false,
+		`{"requests":[{"type":"execute","stmt":{"sql":"BEGIN CONCURRENT"}}]}`:                                                          false,
+		`{"requests":[{"type":"execute","stmt":{"sql":"SELECT 'BEGIN'"}}]}`:                                                            false,
+		`{"sql":`: false,
+	} {
+		if LikelyBegins([]byte(body)) != want {
+			t.Errorf("%s: want %v", body, want)
+		}
+	}
+}

@@ -35,8 +35,13 @@ func ReadHeader(body []byte) (h sqlcall.Header) {
 		}
 	}
 	if mark, rest := CutMark(leadingBaton(body)); mark == Open {
-		if h.Transaction = sqlcall.HoldsTurn; bytes.HasPrefix(rest, []byte(Turnless)) {
+		rest, turnless := bytes.CutPrefix(rest, []byte(Turnless))
+		if h.Transaction = sqlcall.HoldsTurn; turnless {
 			h.Transaction = sqlcall.Turnless
+		}
+		if bytes.HasPrefix(rest, []byte(Lent)) {
+			_, name := CutName(rest)
+			h.Loan, _ = ParseName(name)
 		}
 	}
 	return h

@@ -130,6 +130,9 @@ func (h *plainHead) note(name, value []byte) (ok bool) {
 		field = &h.publicURL
 	case "paddock-clock":
 		field = &h.clock
+	case "paddock-borrow":
+		h.Borrow = true
+		return true
 	case "paddock-throttled":
 		h.Throttled = true
 		return true
@@ -162,6 +165,9 @@ func appendPlainHead(b []byte, a *mux.Answer, length int64, last bool) []byte {
 	}
 	if a.WriterURL != "" {
 		b = append(append(b, "\r\n"+api.HeaderWriterURL+": "...), a.WriterURL...)
+	}
+	if a.StandbyURLs != "" {
+		b = append(append(b, "\r\n"+api.HeaderStandbyURLs+": "...), a.StandbyURLs...)
 	}
 	if a.Stamp != 0 {
 		b = strconv.AppendInt(append(b, "\r\n"+api.HeaderStamp+": "...), a.Stamp, 10)

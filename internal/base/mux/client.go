@@ -75,6 +75,7 @@ type Call struct {
 	err     error
 	done    chan struct{}
 	follow  Follower
+	borrows bool // its request
 	running bool // the worker has said so
 	ended   bool // its caller knows
 }
@@ -111,7 +112,7 @@ func (c *Client) Start(r Request[string], with Options) (*Call, error) {
 	call.slot, c.free = c.free[len(c.free)-1], c.free[:len(c.free)-1]
 	c.inUse.Add(1)
 	with.Room = with.Room[:0]
-	call.with, call.tick, c.slots[call.slot] = with, c.ticks, call
+	call.with, call.tick, call.borrows, c.slots[call.slot] = with, c.ticks, r.Borrow, call
 	if with.Caller != nil && !c.ticking {
 		c.ticking = true
 		time.AfterFunc(maxQuiet/2, c.wakeSlow)
@@ -241,7 +242,7 @@ func (c *Client) take(f frame, now time.Duration) (err error) {
 			call.follow.Arriving()
 		}
 		if f.kind == kindAnswer {
-			call.answer, call.err = readAnswer(call.with.Room, &c.last, c.Trusted())
+			call.answer, call.err = readAnswer(call.with.Room, &c.last, call.borrows, c.Trusted())
 			if call.answer.Status == http.StatusOK {
 				c.servedAt = c.ticks
 			}

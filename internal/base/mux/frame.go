@@ -60,8 +60,11 @@ const (
 	kindQuestion // whether a replica is open
 	kindVerdict  // on the oldest question that has none
 
-	tagged kind = 0x80 // is added to the kind of a request that has its tag before all else
-	timed  kind = 0x40 // and to that of one whose caller's clock comes next
+	tagged  kind = 0x80 // is added to the kind of a request that has its tag before all else
+	timed   kind = 0x40 // and to that of one whose caller's clock comes next
+	borrows kind = 0x20 // stands for the header Paddock-Borrow. The answer then has the standbys' URLs after the writer's
+
+	allFlags = tagged | timed | borrows
 )
 
 var errProtocol = errors.New("the other side broke the rules of " + Protocol)
@@ -83,7 +86,7 @@ func eachFrame(in []byte, take func(frame) error) (used int, _ error) {
 		if len(b) < headerSize+size {
 			break
 		}
-		if err := take(frame{kind(b[0]) &^ (tagged | timed), kind(b[0]) & (tagged | timed), slot, b[headerSize : headerSize+size]}); err != nil {
+		if err := take(frame{kind(b[0]) &^ allFlags, kind(b[0]) & allFlags, slot, b[headerSize : headerSize+size]}); err != nil {
 			return used, err
 		}
 		used += headerSize + size

@@ -28,6 +28,7 @@ type Request[Text string | []byte] struct {
 	Offer         lease.Offer
 	Tag           trace.Tag
 	Clock         readlease.Reading
+	Borrow        bool
 
 	// These are for a POST. A shared connection asks for them once, as it opens.
 	Throttled bool
@@ -48,6 +49,9 @@ func (r *Request[Text]) appendHead(b []byte) (kind, []byte) {
 	if r.Clock.Known() {
 		flags, b = flags|timed, r.Clock.Append(b)
 	}
+	if r.Borrow {
+		flags |= borrows
+	}
 	if r.Offer.Replica != 0 {
 		k, b = kindBeside, wire.Uint(wire.Bool(wire.Fixed(b, r.Offer.Replica), r.Offer.Near), uint64(r.Patience.Milliseconds()))
 	} else if r.Patience != 0 {
@@ -64,6 +68,7 @@ func readRequest(f frame) (q Request[[]byte], _ error) {
 	if f.flags&timed != 0 {
 		q.Clock = readlease.Read(r)
 	}
+	q.Borrow = f.flags&borrows != 0
 	if f.kind == kindBeside {
 		q.Offer = lease.Offer{Replica: lease.ReplicaID(r.Fixed()), Near: r.Bool()}
 	}
@@ -82,6 +87,7 @@ type Answer struct {
 	Stamp             int64
 	TXID, Lease       uint64
 	Writer, WriterURL string
+	StandbyURLs       string // only if the request has Borrow
 	Body              []byte
 	ID                trace.ID      // the request's. A shared connection leaves it out, since its client chose it
 	Ran               time.Duration // its SQL, as far as that was reported. It doesn't travel
@@ -117,20 +123,26 @@ func (s *LeaseInfo) read(r *wire.Reader) {
 	}
 }
 
-func (a *Answer) appendHead(b []byte, trusted bool) []byte {
+func (a *Answer) appendHead(b []byte, borrows, trusted bool) []byte {
 	b = wire.Uint(wire.Uint(wire.Int(wire.Int(b, a.Status), a.Stamp), a.TXID), a.Lease)
-	if b = wire.Bytes(wire.Bytes(b, a.Writer), a.WriterURL); trusted {
+	if b = wire.Bytes(wire.Bytes(b, a.Writer), a.WriterURL); borrows {
+		b = wire.Bytes(b, a.StandbyURLs)
+	}
+	if trusted {
 		b = a.append(b)
 	}
 	return b
 }
 
 // readAnswer takes the writer's name and URL from the last answer if they are the same, as they nearly always are.
-func readAnswer(b []byte, last *Answer, trusted bool) (Answer, error) {
+func readAnswer(b []byte, last *Answer, borrows, trusted bool) (Answer, error) {
 	r := wire.NewReader(b)
 	a := Answer{
 		Status: int(r.Int()), Stamp: r.Int(), TXID: r.Uint(), Lease: r.Uint(),
 		Writer: reuse(&last.Writer, r.Bytes()), WriterURL: reuse(&last.WriterURL, r.Bytes()),
+	}
+	if borrows {
+		a.StandbyURLs = reuse(&last.StandbyURLs, r.Bytes())
 	}
 	if trusted {
 		a.read(r)

@@ -67,6 +67,20 @@ func (c *Client) Distance(at time.Time) (time.Duration, bool) {
 	return distance, distance <= maxDistance
 }
 
+// RoundTrip returns about the least time that the worker takes to answer. It isn't known until that has been measured, nor while the worker is late.
+func (c *Client) RoundTrip(at time.Time) (_ time.Duration, known bool) {
+	now := at.Sub(c.born)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case !c.Timed || c.retired.Load():
+		return 0, false
+	case len(c.questions) == 0 && (now-c.askedAt > maxDistance || c.nearest == 0):
+		c.ask(lease.Condition{}, now)
+	}
+	return c.nearest, c.nearest != 0 && (len(c.questions) == 0 || now-c.questions[0].askedAt <= maxDistance)
+}
+
 // Ask sends a question to a worker that [Client.Distance] has found worth it. It never blocks.
 func (c *Client) Ask(about lease.Condition, at time.Time) *Question {
 	c.mu.Lock()
@@ -94,9 +108,14 @@ func (s *server) judge(question frame) error {
 	if r.Close() != nil {
 		return errProtocol
 	}
-	s.vouch(about, func(met bool) {
+	verdict := func(met bool) {
 		send(s.conn, kindVerdict, 0, wire.Bool(wire.Uint(make([]byte, 0, 16), number), met), nil)
-	})
+	}
+	if s.vouch == nil { // any client may measure its round trip
+		verdict(false)
+	} else {
+		s.vouch(about, verdict)
+	}
 	return nil
 }
 

@@ -24,8 +24,9 @@ type Slot struct {
 	ctx    context.Context // serves call after call, until one is cancelled
 	cancel context.CancelFunc
 
-	mu    sync.Mutex // so that the slot is free by the time that its client has the answer, and no report follows that
-	inUse bool
+	mu      sync.Mutex // so that the slot is free by the time that its client has the answer, and no report follows that
+	borrows bool       // its call's request
+	inUse   bool
 
 	// Report tells the client how long the call's SQL has run. It never blocks.
 	Report func(ran time.Duration)
@@ -82,7 +83,7 @@ func (s *server) take(f frame) error {
 	if s.ctx.Err() != nil || s.conn.Crowded() {
 		return errCrowded
 	}
-	if s.vouch == nil && (f.kind == kindQuestion || f.kind == kindBeside) {
+	if s.vouch == nil && f.kind == kindBeside {
 		return errProtocol
 	}
 	if f.kind == kindQuestion {
@@ -102,6 +103,7 @@ func (s *server) take(f frame) error {
 	if err != nil || !slot.occupy() {
 		return errProtocol
 	}
+	slot.borrows = r.Borrow
 	s.handle(slot.ctx, r, slot)
 	return nil
 }
@@ -133,14 +135,14 @@ func (s *Slot) Answer(a Answer) {
 	if len(a.Body) > MaxCopied {
 		go s.AnswerFrom(a, bytes.NewReader(a.Body), int64(len(a.Body)))
 	} else {
-		s.finish(a.appendHead(make([]byte, 0, headRoom), s.server.vouch != nil), a.Body)
+		s.finish(a.appendHead(make([]byte, 0, headRoom), s.borrows, s.server.vouch != nil), a.Body)
 	}
 }
 
 // AnswerFrom implements [Answerer].
 func (s *Slot) AnswerFrom(a Answer, body io.Reader, _ int64) {
 	conn, part := s.server.conn, make([]byte, MaxCopied)
-	for head := a.appendHead(nil, s.server.vouch != nil); ; head = nil {
+	for head := a.appendHead(nil, s.borrows, s.server.vouch != nil); ; head = nil {
 		n, err := body.Read(part)
 		if err != nil && err != io.EOF {
 			conn.Close(err)

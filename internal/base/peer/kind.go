@@ -33,6 +33,7 @@ const (
 	Notices
 	Outbox
 	Endings
+	Recall
 
 	kindCount
 )

@@ -7,6 +7,8 @@ type Header struct {
 	Transaction Transaction
 	// KeyedTransaction says that the call's idempotency key stands for its whole transaction, and not for this call alone.
 	KeyedTransaction bool
+	// Loan names its transaction if a standby has borrowed that, or may. Otherwise it is 0.
+	Loan uint64
 }
 
 // A Purpose says what a call is for.

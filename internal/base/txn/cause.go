@@ -23,6 +23,7 @@ const (
 	ByLostAnswer
 	ByCommit // of an earlier request with the same baton
 	ByMissedCommit
+	ByBorrower
 	causes
 )
 
@@ -44,6 +45,7 @@ var causeTexts = [causes]string{
 	ByLostAnswer:   "its client never got the answer to an earlier request",
 	ByCommit:       "an earlier request has used its baton",
 	ByMissedCommit: "its COMMIT failed, or was skipped after an error",
+	ByBorrower:     "the worker that was running it in its caller's zone failed",
 }
 
 // Witnessed says whether the writer saw the rollback. If not, the client may have missed the answer to its COMMIT.

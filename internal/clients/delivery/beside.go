@@ -42,7 +42,7 @@ func (s *Sender) askBeside(to *way, r *Request, f *flight) (offer lease.Offer) {
 	var nearest *mux.Client
 	var least time.Duration
 	for _, standby := range r.Standbys {
-		if standby.way == nil {
+		if standby.way == nil || standby.replica == 0 {
 			continue
 		}
 		if conn := s.sharedTo(standby.way, r.Token, 0); conn != nil {
@@ -86,7 +86,7 @@ func (s *Sender) learnStandbys(r *Request, answer *mux.Answer) {
 // confirm returns once an answer may be shown. After an error it never may, and its request is in doubt.
 func (s *Sender) confirm(ctx context.Context, to *way, r *Request, f *flight, answer *mux.Answer) error {
 	s.learnStandbys(r, answer)
-	if r.SQL.HasTurn() && hrana.ReadHeader(answer.Body).HasTurn() && to.shared.unleased.Load() != answer.Condition.Open {
+	if r.SQL.HasTurn() && r.SQL.Loan == 0 && hrana.ReadHeader(answer.Body).HasTurn() && to.shared.unleased.Load() != answer.Condition.Open {
 		to.shared.unleased.Store(answer.Condition.Open)
 	}
 	switch {

@@ -76,6 +76,9 @@ func (r *Request) heir() *picker.Worker {
 // firstWay returns the way of a request's first attempt.
 func (s *Sender) firstWay(r *Request) *way {
 	to := s.wayTo(s.workers.Pick(r.Writer), r)
+	if near := s.borrowersWay(r, to); near != nil {
+		return near
+	}
 	if !to.direct {
 		if heir := r.heir(); heir != nil {
 			return s.wayTo(heir, r)

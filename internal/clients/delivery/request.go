@@ -90,6 +90,7 @@ type Request struct {
 	throttled bool // it will be sent again if it is shed
 	heldUp    bool // it is in the backlog
 	follows   bool // it asks for its progress
+	borrows   bool // it most likely begins a transaction: see [api.HeaderBorrow]
 	ownKey    bool
 	shedUntil time.Time // when it gives up for overload; zero until it is first shed or turned away
 	harmless  bool      // it changes nothing
@@ -164,6 +165,9 @@ func (r *Request) build(ctx context.Context, base string) (*http.Request, error)
 	if r.Tag.Parent != (trace.Parent{}) {
 		req.Header.Set(api.HeaderTraceParent, r.Tag.Parent.String())
 	}
+	if r.borrows {
+		req.Header.Set(api.HeaderBorrow, "1")
+	}
 	if r.throttled {
 		req.Header.Set(api.HeaderThrottled, "1")
 	}
@@ -199,6 +203,7 @@ func (b watchedBody) Read(p []byte) (int, error) {
 func (r *Request) readReply(resp *http.Response, arriving func()) (reply Reply, err error) {
 	h := resp.Header
 	reply = Reply{Header: h, Answer: mux.Answer{Status: resp.StatusCode, Writer: h.Get(api.HeaderWriter), WriterURL: h.Get(api.HeaderWriterURL)}}
+	reply.StandbyURLs = h.Get(api.HeaderStandbyURLs)
 	reply.Stamp, _ = strconv.ParseInt(h.Get(api.HeaderStamp), 10, 64)
 	reply.Lease, _ = strconv.ParseUint(h.Get(api.HeaderLease), 10, 64)
 	reply.TXID, _ = strconv.ParseUint(h.Get(api.HeaderTXID), 10, 64)

@@ -112,6 +112,10 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 		inDoubt = inDoubt || failed.inDoubt
 		code := api.CodeOf(failed.err)
 		next := s.secondOpinion(to.worker, r, reply, code)
+		if code == "" && failed.transient && next == nil && to.direct && r.passesStandby(to) { // nothing is known against its writer
+			to = s.wayTo(s.workers.Pick(r.Writer), r)
+			continue
+		}
 		switch {
 		case next != nil:
 			failed.transient, r.Writer, r.Standbys = true, "", Standbys{}
@@ -221,6 +225,7 @@ func (s *Sender) attempt(ctx context.Context, to *way, r *Request) (Reply, *fail
 	reply, err := s.exchange(ctx, to, r)
 	w := to.worker
 	if err == nil && reply.Writer != "" {
+		s.learnStandbyURLs(r, reply.StandbyURLs)
 		w.Served()
 		if to.direct && reply.WriterURL != r.Writer {
 			w.Doubt() // it has lost this tenant

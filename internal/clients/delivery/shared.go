@@ -65,7 +65,7 @@ func (s *Sender) share(to *way, r *Request, f *flight, caller mux.Caller) *mux.C
 		return nil
 	}
 	var offer lease.Offer
-	if conn.Trusted() && to.direct {
+	if conn.Trusted() && to.direct && !r.passesStandby(to) {
 		offer = s.askBeside(to, r, f)
 	}
 	var clock readlease.Reading
@@ -73,7 +73,7 @@ func (s *Sender) share(to *way, r *Request, f *flight, caller mux.Caller) *mux.C
 		clock = readlease.Now()
 	}
 	call, _ := conn.Start( // it fails only if nothing was sent
-		mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body, Offer: offer, Tag: r.Tag, Clock: clock},
+		mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body, Offer: offer, Tag: r.Tag, Clock: clock, Borrow: r.borrows && conn.Timed},
 		mux.Options{Room: r.Room, Tail: r.Tail, Caller: caller},
 	)
 	return call

@@ -74,7 +74,7 @@ func (e *clientCall) settle(reply *delivery.Reply, err error) error {
 		e.proxy.routes.Put(e.tenant, now)
 	}
 	reply.ID = e.Tag.ID
-	reply.WriterURL = "" // so that a client that would go there stays with the proxy
+	reply.WriterURL, reply.StandbyURLs = "", "" // so that a client that would go there stays with the proxy
 	return nil
 }
 

@@ -250,3 +250,12 @@ func (d *Deployment) CPU(ctx context.Context) (CPU, error) {
 	}
 	return used, err
 }
+
+// Borrowed returns how many requests standbys have answered, as far as the workers say. An earlier release has no such count.
+func (d *Deployment) Borrowed(ctx context.Context) int64 {
+	var borrowed float64
+	for _, url := range d.config.URLs {
+		_ = d.AddMetrics(ctx, url, map[string]*float64{"paddock_borrowed_requests_total": &borrowed})
+	}
+	return int64(borrowed)
+}

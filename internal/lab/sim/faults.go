@@ -36,6 +36,7 @@ type weather struct {
 	LateReplies                                  bool // from storage, during which requests go straight to an open tenant, as in package tenant
 	Orderly                                      bool // tenants open, drain and leave as in package tenant, and operators ask them to
 	ReadLeases                                   bool // callers with clocks run transactions in the write turn
+	Loans                                        bool // and others have standbys borrow it
 	LargeRecords                                 bool // some records fill a message
 }
 
@@ -113,6 +114,9 @@ func (w *world) scheduleFaults() {
 	}
 	if w.ReadLeases {
 		kinds = append(kinds, w.overtakeAny, w.overtakeAny, w.freezeCaller)
+	}
+	if w.Loans && !w.SingleFault {
+		kinds = append(kinds, w.failAnyBorrower, w.failAnyBorrower)
 	}
 	if w.Healthy {
 		kinds = []func(time.Duration){w.move}

@@ -24,6 +24,7 @@ type ledger struct {
 	book     *receipt.Book
 	sections map[string][]byte
 	life     life
+	turn     turn
 
 	openedAt, usedAt time.Duration
 	saving, stopped  bool

@@ -113,6 +113,11 @@ func (j *driver) end() {
 func (j *driver) drain() {
 	l, k := j.ledger, j.ledger.worker
 	switch left := j.Deadline() - k.world.now; {
+	case l.life.holding && left <= 0 && l.turn.holder != nil:
+		l.recallLoan(func() {
+			l.leaveTurn(l.turn.holder)
+			j.next(nil)
+		})
 	case !l.life.holding || left <= 0:
 		j.next(nil)
 	case l.life.transactions > 0:
@@ -131,9 +136,12 @@ func (l *ledger) resume() {
 }
 
 func (l *ledger) whenWritable(write func()) {
-	if l.life.holding {
+	switch {
+	case l.life.holding:
 		l.life.held = append(l.life.held, write)
-	} else {
+	case l.turn.holder != nil:
+		l.turn.queue = append(l.turn.queue, write)
+	default:
 		write()
 	}
 }
@@ -141,6 +149,8 @@ func (l *ledger) whenWritable(write func()) {
 func (l *ledger) close() {
 	l.stopped = true
 	l.life.Close()
+	l.endLoan()
+	l.leaveTurn(l.turn.holder)
 	l.resume()
 }
 

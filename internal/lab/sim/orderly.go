@@ -99,10 +99,12 @@ func (l *ledger) note(done func(error)) {
 			return
 		}
 		l.do(oneOf(w.rand, lifecycle.Append, lifecycle.Configure), func(j *driver) {
-			op := w.newOperation(1, w.history(l.tenure.Tenant()), true, func() {})
-			w.finish(op, l.worker) // no client waits for it
-			_, err := l.post(op, protocol.Nobody)
-			j.next(err)
+			l.recallLoan(func() {
+				op := w.newOperation(1, w.history(l.tenure.Tenant()), true, func() {})
+				w.finish(op, l.worker) // no client waits for it
+				_, err := l.post(op, protocol.Nobody)
+				j.next(err)
+			})
 		}, done)
 	})
 }

@@ -40,6 +40,7 @@ type Result struct {
 	Left                          [lifecycle.Handover + 1]int // tenures that drained and left, by their reason
 	Transactions                  int                         // whose COMMIT the writer itself answered
 	Leased, Excused               int                         // statements that were answered with no confirmation; and late ones, with both clocks frozen
+	Borrowed, LentCommits         int                         // requests that borrowers answered, and the commits of their callers
 	Digest                        uint64                      // of every message sent, to show that a run repeats
 }
 
@@ -59,6 +60,7 @@ type world struct {
 	entrances []*worker // those that clients try when they know no writer
 	stores    []*store
 	callers   []*caller
+	borrowing []*borrowingCaller
 	byName    map[string]*process
 	cut       map[[2]string]bool  // from, to
 	beatsOnly map[[2]string]bool  // the links that pass nothing but heartbeats
@@ -130,6 +132,9 @@ func (s scenario) run(seed uint64, trace io.Writer) (Result, error) {
 	}
 	if w.ReadLeases {
 		w.startCallers()
+	}
+	if w.Loans {
+		w.startBorrowingCallers()
 	}
 	w.script.faults(w)
 	w.poll()

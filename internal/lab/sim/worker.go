@@ -10,6 +10,7 @@ import (
 
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/loan"
 	"paddock/internal/worker/replication/protocol"
 	"paddock/internal/worker/tenant/lifecycle"
 )
@@ -24,6 +25,7 @@ type worker struct {
 	node        *protocol.Node
 	health      *health.Table
 	router      router
+	loans       loan.Loans[*snapshot]
 	disk        disk
 	unmounted   disk                              // a directory that isn't mounted
 	twin        *worker                           // runs on a copy of its directory
@@ -63,7 +65,7 @@ func (k *worker) boot() {
 	w := k.world
 	k.begin()
 	k.health = health.New(k.name, func(node string) string { return w.worker(node).domain })
-	k.router = newRouter(k)
+	k.router, k.loans = newRouter(k), loan.Loans[*snapshot]{}
 	k.waiting = map[string][]func(*ledger, error){}
 	k.ledgers, k.opened = map[string]*ledger{}, nil
 	k.held = map[string][]func(){}

@@ -37,6 +37,9 @@ func (x *executor) bind() error {
 		Chance: &x.chance, Stays: x.plan.Open(), Defines: x.plan.defining || x.req.Log == nil && x.turn == writing && !x.req.onlyLooks,
 		GuardsFixes: !x.req.Operator && !x.req.tab.fleetJob, // a fix checks the keys itself
 	}
+	if t := x.req.tape; t != nil {
+		on.Plans = &t.plans
+	}
 	switch w, o := d.pages.Writer(), x.tx.overlay; {
 	case x.snapshot == nil:
 		on.Pages, on.Draft = w, w

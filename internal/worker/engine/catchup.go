@@ -35,6 +35,7 @@ func (x *executor) catchUp() (err error) {
 		return nil
 	}
 	x.look()
+	x.req.tape.spoil()
 	old, drafted, told := x.snapshot, x.tx.concurrent(), x.vars
 	defer func() {
 		if err != nil {

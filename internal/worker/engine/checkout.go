@@ -58,6 +58,7 @@ func (c *checkout) endDropped(id uint64) {
 	if s == nil || s.readOnlyToken != c.x.req.ReadOnly {
 		return
 	}
+	defer c.x.db.Recall()()
 	s.cancelled.Store(true) // the request that the client gave up on may still be running
 	ctx, cancel := context.WithDeadline(c.x.ctx, c.x.deadline())
 	defer cancel()
@@ -76,7 +77,7 @@ func (c *checkout) resume(b *baton.Baton, requests []sqlcall.Request) (*exchange
 		x.state, x.gone, x.cause = lostIf(b.Lost), b.NeedsWriter, b.Cause
 		return nil, nil
 	}
-	s, err := streams.lock(x.ctx, b.Stream, x.deadline())
+	s, err := streams.lock(&x.scope, b.Stream)
 	if err != nil {
 		return nil, err
 	}
@@ -90,6 +91,9 @@ func (c *checkout) resume(b *baton.Baton, requests []sqlcall.Request) (*exchange
 		case b.Seq == s.seq:
 			c.take(s, b)
 			return nil, nil
+		case x.req.tape.lent():
+		case b.Seq > s.seq && s.wasLent: // its borrower has restarted, and forgotten what it answered
+			streams.loseLoan(s)
 		case b.Seq == s.seq-1:
 			if last, err := c.repeats(s); last != nil || err != nil {
 				s.mu.Unlock()
@@ -172,7 +176,7 @@ func (c *checkout) opener() []byte {
 // leave that stream behind, with the write turn.
 func (c *checkout) resent() (*exchange, error) {
 	x, streams := c.x, &c.x.db.streams
-	s, err := streams.lock(x.ctx, streams.openedBy(c.opener()), x.deadline())
+	s, err := streams.lock(&x.scope, streams.openedBy(c.opener()))
 	if s == nil {
 		return nil, err
 	}
@@ -219,7 +223,11 @@ func (c *checkout) holdIfNeeded(answerBytes int) (err error) {
 
 func (c *checkout) needStream(opener []byte) (err error) {
 	if x := c.x; x.stream == nil {
-		x.stream, err = x.db.streams.add(x.req.ReadOnly, opener)
+		var id uint64
+		if x.req.tape != nil {
+			id = uint64(x.req.tape.name)
+		}
+		x.stream, err = x.db.streams.add(id, x.req.ReadOnly, opener)
 	}
 	return err
 }
@@ -228,6 +236,9 @@ func (c *checkout) needStream(opener []byte) (err error) {
 func (c *checkout) keptMemory(answerBytes int) int64 {
 	if c.x.kept == nil {
 		c.x.kept = c.x.engine.held.Claim(c.x.db.name)
+	}
+	if o := c.x.req.offered; o != nil {
+		answerBytes += o.Bytes + len(c.x.req.Body)
 	}
 	return int64(c.stored.Size()+answerBytes) + c.x.footprint()
 }
@@ -263,6 +274,7 @@ func (c *checkout) batonOf(inTransaction, held bool) []byte {
 	b := baton.Baton{Tenant: x.db.id, InTransaction: inTransaction, Lost: x.state.Lost(), Session: x.vars}
 	b.NeedsWriter = x.gone || c.needsWriter()
 	b.Turnless, b.Concluded = x.turn != writing, x.concluded && b.Lost
+	b.Lent = x.req.stream != nil || x.req.tape != nil && x.req.tape.role == borrowing
 	if b.Lost || x.gone {
 		b.Cause = x.cause
 	}

@@ -55,6 +55,10 @@ type Database struct {
 	tempBytes   atomic.Int64
 	memory      atomic.Int64 // what its connections take beyond the ordinary
 
+	// defined counts the changes of the schema or its statistics, which don't all raise the schema's cookie. A
+	// borrower's has its writer's as of the last loan.
+	defined atomic.Uint64
+
 	repair   atomic.Int32 // a [RepairStage]
 	dumped   atomic.Bool
 	closed   atomic.Bool

@@ -75,6 +75,9 @@ type Request struct {
 	// MayBeConcurrent says that the tenant doesn't forbid that to a client that retries.
 	MayBeConcurrent bool
 
+	// Borrower, if set, is the standby that would borrow the request's transaction: see [Database.Lend].
+	Borrower string
+
 	// KeyedTransaction says that Key stands for a whole transaction. All of that one's requests would find its receipt, so it has none while it is open.
 	KeyedTransaction bool
 
@@ -91,6 +94,11 @@ type Request struct {
 	task   admit.Task
 	tab    tab
 	memory *admit.Claim // nil until it needs one
+
+	limits  *Limits // in place of the database's
+	tape    *tape
+	offered *offered
+	stream  *stream // that keeps offered
 
 	onlyLooks bool // see [Script.OnlyLooks]
 	repairs   bool // see [Database.UpdateStale]

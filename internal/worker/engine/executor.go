@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -81,14 +82,15 @@ type policy interface {
 type plan struct {
 	txn.Plan
 
-	defining bool   // it has a statement that may change the schema
-	hot      bool   // its concurrent transaction has a statement over which others have conflicted
-	habit    uint64 // the shape of the first read, if that takes a deferred transaction's snapshot
+	defining     bool   // it has a statement that may change the schema
+	unrepeatable bool   // it has a statement that no borrower runs
+	hot          bool   // its concurrent transaction has a statement over which others have conflicted
+	habit        uint64 // the shape of the first read, if that takes a deferred transaction's snapshot
 }
 
 // start gives an unused executor a new session. The executor must then stay where it is.
 func (x *executor) start(ctx context.Context, d *Database, req *Request, p policy) {
-	x.scope = scope{d.engine, d, ctx, req, d.limits.Load()}
+	x.scope = scope{d.engine, d, ctx, req, cmp.Or(req.limits, d.limits.Load())}
 	x.owner, x.hasTurn, x.policy = d, &req.tab.hasTurn, p
 	x.tracker.scope, x.tracker.session = &x.scope, &x.session
 	x.meter.scope, x.meter.session, x.meter.tracker = &x.scope, &x.session, &x.tracker

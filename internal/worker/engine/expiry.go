@@ -40,6 +40,10 @@ func (t *streamTable) check(s *stream) {
 // police applies the idle rules to a locked stream, and sets the time to apply them again.
 func (t *streamTable) police(s *stream) {
 	d, held := t.db, &s.session
+	if s.lent != nil && !d.closed.Load() {
+		t.policeLoan(s)
+		return
+	}
 	now := d.engine.now()
 	idle, limit := now-s.lastAt, streamIdle
 	if s.inTransaction {

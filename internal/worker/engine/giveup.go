@@ -27,7 +27,7 @@ func (d *Database) RollBack(ctx context.Context, text []byte) error {
 	if err != nil || b.Tenant != d.id || !b.InTransaction || s == nil {
 		return ErrNotRolledBack
 	}
-	if err := s.lockWhile(ctx); err != nil {
+	if err := d.streams.lockAtHome(s, func() error { return s.lockWhile(ctx) }); err != nil {
 		return err
 	}
 	defer s.mu.Unlock()

@@ -49,7 +49,8 @@ type tenant struct {
 	name  string
 	pages *pages.DB
 
-	serving atomic.Int32 // requests
+	serving  atomic.Int32 // requests
+	borrower *borrower    // through which they come; may be nil
 
 	mu        sync.Mutex
 	receipts  map[string]receipt
@@ -79,6 +80,9 @@ func newTenantOn(t testing.TB, e *engine.Engine, db *pages.DB, schema string) *t
 func (tn *tenant) Serve(ctx context.Context, req *engine.Request, dst []byte) ([]byte, engine.Basis, error) {
 	tn.serving.Add(1)
 	defer tn.serving.Add(-1)
+	if tn.borrower != nil {
+		return tn.borrower.serve(ctx, req, dst)
+	}
 	return tn.Database.Serve(ctx, req, dst)
 }
 

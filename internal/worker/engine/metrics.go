@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	errors                       *prometheus.CounterVec
 	expired, rehearsals, earlier prometheus.Counter
+	loans, recalls, lostLoans    prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, e *Engine) *metrics {
@@ -43,6 +44,15 @@ func newMetrics(registry prometheus.Registerer, e *Engine) *metrics {
 		errors: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "paddock_sql_errors_total", Help: "Statements that failed, by Hrana code.",
 		}, []string{"code"}),
+		loans: with.NewCounter(prometheus.CounterOpts{
+			Name: "paddock_loans_total", Help: "Transactions whose write turn this writer lent to the standby in their caller's zone.",
+		}),
+		recalls: with.NewCounter(prometheus.CounterOpts{
+			Name: "paddock_loans_recalled_total", Help: "Loans that it asked back, since they took over 100 ms or something needed their transaction.",
+		}),
+		lostLoans: with.NewCounter(prometheus.CounterOpts{
+			Name: "paddock_loans_lost_total", Help: "Lent transactions that were rolled back, nearly always because their borrower failed.",
+		}),
 		earlier: with.NewCounter(prometheus.CounterOpts{
 			Name: "paddock_sql_earlier_reads_total", Help: "Reads that saw the version before a commit that was under way, and so didn't wait for it.",
 		}),

@@ -13,14 +13,20 @@ import (
 // Each entry is a baton's stream plus its seq, with the cause in place of the last byte.
 type lateCauses [1 << 14]atomic.Uint64
 
-func (l *lateCauses) add(s *stream, why txn.Cause) {
-	l[(s.id+s.seq)%uint64(len(l))].Store((s.id+s.seq)&^0xff | uint64(why))
+func (l *lateCauses) add(s *stream, why txn.Cause) { l.put(s.id+s.seq, why) }
+
+// addForAll is for any baton of the stream. None has the seq 0.
+func (l *lateCauses) addForAll(s *stream, why txn.Cause) { l.put(s.id, why) }
+
+func (l *lateCauses) put(sum uint64, why txn.Cause) {
+	l[sum%uint64(len(l))].Store(sum&^0xff | uint64(why))
 }
 
 func (l *lateCauses) of(b *baton.Baton) txn.Cause {
-	sum := b.Stream + b.Seq
-	if entry := l[sum%uint64(len(l))].Load(); entry&^0xff == sum&^0xff {
-		return txn.Cause(entry)
+	for _, sum := range [...]uint64{b.Stream + b.Seq, b.Stream} {
+		if entry := l[sum%uint64(len(l))].Load(); entry != 0 && entry&^0xff == sum&^0xff {
+			return txn.Cause(entry)
+		}
 	}
 	return txn.UnknownCause
 }

@@ -69,7 +69,7 @@ func (o *output) Row(values []sqlcall.Value) error {
 
 // ownFailure returns err if it is one that belongs in the answer.
 func (o *output) ownFailure(err error) *sqlcall.Error {
-	if err == nil {
+	if err == nil || o.x.req.tape.spoil() {
 		return nil
 	}
 	own, ok := errors.AsType[*sqlcall.Error](err)

@@ -68,6 +68,9 @@ func (p *pipeline) planStatement(s *txn.Statement) {
 	plan := &p.exec.plan
 	s.Concurrent = p.req.beginsConcurrent(s.Kind, s.SQL)
 	plan.defining = plan.defining || s.Kind == sqltext.Define
+	if p.req.tape != nil || p.req.Borrower != "" {
+		plan.unrepeatable = plan.unrepeatable || !repeatable(s)
+	}
 	if s.Kind == sqltext.Define && scansTables(s.SQL) {
 		p.exec.meter.heavy = true
 	}

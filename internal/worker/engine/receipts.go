@@ -20,6 +20,8 @@ func (p *pipeline) needsReceipt() bool {
 		return false
 	case p.db.pages.Writer().Drafted() || p.exec.exposed:
 		return true
+	case p.req.tape.lent(): // it has been answered, and no attempt at it can commit
+		return false
 	case p.req.KeyedTransaction: // one that never came to its COMMIT leaves the key for the next run
 		return plan.Concludes && plan.Begins || p.exec.stream != nil && p.exec.stream.committing
 	default:

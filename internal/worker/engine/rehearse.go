@@ -57,7 +57,7 @@ type rehearsal struct {
 
 // worthRehearsing is asked by a request that needs the write turn.
 func (x *executor) worthRehearsing() bool {
-	return x.db.pages.Stalling() && x.conn == nil && !x.state.Lost() && len(x.req.Body) <= admit.SmallBody
+	return x.db.pages.Stalling() && x.conn == nil && !x.state.Lost() && !x.req.tape.lent() && len(x.req.Body) <= admit.SmallBody
 }
 
 func (x *executor) rehearse(requests []sqlcall.Request) {

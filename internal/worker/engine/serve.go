@@ -113,6 +113,11 @@ func (p *pipeline) prepare(b *baton.Baton) (*exchange, error) {
 	if err := p.makePlan(); err != nil {
 		return nil, err
 	}
+	if !p.req.tape.lent() {
+		p.considerOffer()
+	} else if !p.fitsTape(p.req.tape.index) {
+		return nil, errUnfit
+	}
 	if x.plan.Begins && b.Stream == 0 {
 		if err := p.admission.awaitFirstSend(p.checkout.opener()); err != nil {
 			return nil, err
@@ -203,6 +208,9 @@ func (p *pipeline) perform(dst []byte) (out reply, err error) {
 	if err = p.run(dst); err != nil && p.req.Cancelled() {
 		err = ErrCancelled
 	}
+	if err == nil && p.req.tape != nil {
+		err = p.endTape()
+	}
 	if err != nil {
 		return reply{}, err
 	}
@@ -232,6 +240,9 @@ func (p *pipeline) perform(dst []byte) (out reply, err error) {
 func (p *pipeline) run(dst []byte) error {
 	x := &p.exec
 	x.startExposure()
+	if p.req.tape != nil {
+		p.req.tape.rewind()
+	}
 	p.out.answer.Reset(dst, p.req.Cursor)
 	if !x.open() { // others have had the turn since its last request
 		x.doubtDump()

@@ -126,6 +126,7 @@ func (s *session) settleSchema() {
 			s.owner.rowIDs.ForgetIfStale()
 		}
 		s.owner.schema.Store(nil)
+		s.owner.defined.Add(1)
 	}
 }
 

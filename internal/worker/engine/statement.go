@@ -107,6 +107,9 @@ func (x *executor) prepareFor(kind sqltext.Kind) error {
 
 func (x *executor) execute(kind sqltext.Kind, step *sqlcall.Step, rows sqlite.Rows) (_ sqlcall.Effect, err error) {
 	defer x.chance.EndStatement()
+	if x.req.tape != nil {
+		x.req.tape.drawFor(x)
+	}
 	refusal := x.policy.cascadeError(kind)
 	if x.vars.SparesChildren = refusal != nil; refusal != nil {
 		defer func() {

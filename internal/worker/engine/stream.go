@@ -33,6 +33,10 @@ type stream struct {
 	seq     uint64
 	last    exchange
 	gone    bool
+
+	offered *offered // while it may be lent
+	lent    *lending
+	wasLent bool
 }
 
 // A latch is a mutex for which one can give up waiting. It has room for one.

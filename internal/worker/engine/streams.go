@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"paddock/internal/base/loan"
 	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine/baton"
 )
@@ -29,6 +30,9 @@ type streamTable struct {
 	held    map[uint64]*stream
 	resumed chan struct{} // not nil from pause until resume, which closes it
 	beginnings
+
+	lender loan.Lender
+	lent   *lending
 }
 
 // beginnings are the first requests of transactions, which get their streams only when they end.
@@ -62,14 +66,14 @@ func (t *streamTable) room() error {
 	return nil
 }
 
-// add returns a new stream, which is locked.
-func (t *streamTable) add(readOnlyToken bool, opener []byte) (*stream, error) {
+// add returns a new stream, which is locked. It has the given id, unless that is 0.
+func (t *streamTable) add(id uint64, readOnlyToken bool, opener []byte) (*stream, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err := t.room(); err != nil {
 		return nil, err
 	}
-	id := t.idPrefix>>ownIDBits<<ownIDBits | rand.Uint64N(1<<ownIDBits) | 1
+	id = cmp.Or(id, t.idPrefix>>ownIDBits<<ownIDBits|rand.Uint64N(1<<ownIDBits)|1)
 	s := &stream{id: id, opener: bytes.Clone(opener), readOnlyToken: readOnlyToken, mu: make(latch, 1)}
 	s.mu.Lock()
 	s.timer = time.AfterFunc(streamIdle, func() { t.check(s) })
@@ -89,12 +93,18 @@ func (t *streamTable) find(id uint64) *stream {
 
 // lock returns the stream with the given id, locked, or nil. It outwaits any request but a cursor, whose end
 // is up to its client. To refuse one would tell of a rollback, while the request before it may yet commit.
-func (t *streamTable) lock(ctx context.Context, id uint64, deadline time.Time) (*stream, error) {
+func (t *streamTable) lock(c *scope, id uint64) (*stream, error) {
 	s := t.find(id)
 	if s == nil {
 		return nil, nil
 	}
-	if err := s.lockBy(ctx, deadline); err != nil {
+	var err error
+	if c.req.tape.lent() {
+		err = s.lockBy(c.ctx, c.deadline())
+	} else {
+		err = t.lockAtHome(s, func() error { return s.lockBy(c.ctx, c.deadline()) })
+	}
+	if err != nil {
 		return nil, err
 	}
 	if s.gone {
@@ -150,6 +160,7 @@ func (t *streamTable) limitRepeats() {
 
 // end releases a locked stream and its session for good.
 func (t *streamTable) end(s *stream) {
+	t.endLoan(s) // before the turn goes to a transaction that may be lent too
 	s.session.release()
 	t.db.engine.forgetLast(s)
 	s.gone = true

@@ -184,6 +184,9 @@ func (a Activity) AwaitReceipts(ctx context.Context) error {
 
 // Activity returns the slowest statements and what is running. If cancel names anything, it cancels that, and lists only that.
 func (d *Database) Activity(cancel api.Cancel) (a Activity) {
+	if cancel != (api.Cancel{}) {
+		defer d.Recall()()
+	}
 	now := d.engine.now()
 	list := func(r api.Running, since time.Duration, end func()) {
 		named := cancel.All || cancel.ID == r.ID

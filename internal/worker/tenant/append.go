@@ -105,6 +105,7 @@ func (d *data) reconfigure(ctx context.Context, r receipt.Receipt, change func(*
 
 // appendSettings appends a record that changes the settings, and puts them in force.
 func (d *data) appendSettings(r receipt.Receipt, change func(*Settings)) error {
+	defer d.sql.Recall()()
 	d.appending.Lock()
 	defer d.appending.Unlock()
 	settings := *d.t.settings.Load()

@@ -9,6 +9,7 @@ import (
 
 	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
+	"paddock/internal/base/loan"
 	"paddock/internal/base/stock"
 	"paddock/internal/storage"
 	"paddock/internal/worker/convert"
@@ -35,6 +36,9 @@ type Config struct {
 
 	// Ask makes one attempt of a request at the given worker.
 	Ask func(ctx context.Context, node string, req *call.Request) (call.Answer, error)
+	// Recall asks a standby to return a loan.
+	Recall func(ctx context.Context, node string, id loan.ID) (loan.Return, error)
+
 	// Note, if set, is given the last state of a tenant that leaves, unless [Host.Changed] has told of it.
 	Note func(notices.State)
 

@@ -52,6 +52,7 @@ func (t *tenant) deleteAsStored(ctx context.Context, keep bool) error {
 		return err
 	}
 	return t.do(ctx, lifecycle.Purge, func() error {
+		defer t.recallLoan()()
 		var kept lease.Content
 		if keep {
 			kept = t.tenure.Head().Content

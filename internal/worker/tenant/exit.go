@@ -26,9 +26,10 @@ import (
 type proof uint8
 
 const (
-	byStandby proof = iota // its txid is committed, and a standby confirms the lease now
-	byCommit               // its txid is committed: see [engine.Basis]
-	byOthers               // it comes from a settled head or through another writer's exit, or reflects no tenant
+	byStandby      proof = iota // its txid is committed, and a standby confirms the lease now
+	byStandbyAlone              // likewise, and no commit will do for that word: it must follow the grant of a read lease (H1)
+	byCommit                    // its txid is committed: see [engine.Basis]
+	byOthers                    // it comes from a settled head or through another writer's exit, or reflects no tenant
 )
 
 // An outcome is an answer that may not leave yet.
@@ -105,7 +106,7 @@ func (a *attempt) leave(out outcome, err error) {
 	case out.proof == byOthers && a.provedByOthers(out.answer):
 		a.settle(lease.Condition{}, nil)
 	default:
-		a.confirms = out.proof != byCommit && !a.provedByLog()
+		a.confirms = out.proof == byStandbyAlone || out.proof != byCommit && !a.provedByLog()
 		to := a.recipient()
 		if out.transaction != 0 && level.Has(level.Fourth) {
 			to.Statement = replication.Statement{Transaction: out.transaction, Caller: a.Clock.Beside(readlease.ThisMachine())}

@@ -10,6 +10,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/loan"
 	"paddock/internal/base/loop"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/sqlcall"
@@ -29,6 +30,7 @@ type attempt struct {
 	allowance
 	exit
 	sql   engine.Request
+	offer loan.Offer
 	trace trace
 
 	renewed *atomic.Pointer[call.Source] // of a cursor whose token expires
@@ -98,6 +100,9 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 		defer a.d.book.Unpin(a.Key)
 	}
 	a.last = a.t.tenure.Last()
+	if err := a.takeRider(); err != nil {
+		return outcome{}, err
+	}
 	if err := a.authorize(); err != nil {
 		return outcome{}, err
 	}
@@ -110,7 +115,7 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 	}
 	a.t.touch(a.arrived.Sub(a.host.started))
 	a.t.noteCaller(a.Request)
-	if limit := cmp.Or(a.settings.Limits.RequestBytes, a.t.defaults().RequestBytes); limit > 0 && int64(len(a.Body)) > limit {
+	if limit := a.requestLimit(); limit > 0 && int64(len(a.Body)) > limit {
 		return outcome{}, call.Refuse(api.TooLarge, "the request has %d bytes, and the tenant's limit request_bytes is %d", len(a.Body), limit)
 	}
 	if err := a.mayRun(ctx); err != nil {
@@ -123,6 +128,11 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 		a.renewCursor()
 	}
 	return a.pipeline(ctx, a.Body, a.Room[:0], nil)
+}
+
+// requestLimit returns the tenant's request_bytes, or 0.
+func (a *attempt) requestLimit() int64 {
+	return cmp.Or(a.settings.Limits.RequestBytes, a.t.defaults().RequestBytes)
 }
 
 // enter counts the attempt in its tenant's life. A call other than SQL waits if the tenant has just been found idle. If that

@@ -28,7 +28,7 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly, Migrated: a.settings.Migration.Level > 0,
 		Operator: a.Grant.Source.Kind == call.AdminToken, Rebuilds: a.Grant.Rebuilds, Noted: a.settings.Notes.Binding(!a.Grant.Admin),
 		Clients:  a.host.cfg.Clients,
-		Deadline: a.deadline, Client: a.Client, Log: a, Horizon: a.t.tenure, Flush: flush,
+		Deadline: a.deadline, Client: a.Client, Log: a, Horizon: a.t.tenure, Flush: flush, Borrower: a.borrower().Node,
 		// A key that stands for a whole transaction would keep a conflict as its answer for good.
 		Concurrent: a.concurrentUnder(a.host.cfg.Cluster.Concurrent()) && !a.SQL.KeyedTransaction, KeyedTransaction: a.SQL.KeyedTransaction,
 	}
@@ -51,7 +51,11 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 	if committed := a.t.committed.get(); !basis.Vouched && committed != 0 && basis.TXID > committed {
 		a.d.sql.WantEarlier()
 	}
-	return a.outcomeOf(answer, basis), nil
+	out := a.outcomeOf(answer, basis)
+	if a.offer.Node != "" {
+		a.answerOffer(&out)
+	}
+	return out, nil
 }
 
 // concurrentUnder goes by the tenant's own setting, or else its group's, or else the given one.

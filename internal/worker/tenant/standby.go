@@ -20,6 +20,9 @@ func (h *Host) newStandbys() *standby.Copies {
 	})
 }
 
+// Standbys returns those copies. It comes after [Host.Attach].
+func (h *Host) Standbys() *standby.Copies { return h.standbys }
+
 // replay returns the tenant at its last record: from this worker's copy if the log continues that, and else from its checkpoint.
 // With the copy comes the database that has read its schema.
 func (t *tenant) replay(ctx context.Context, source replay.Source) (_ *replay.State, warm *engine.Database, _ error) {

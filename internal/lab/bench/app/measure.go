@@ -24,6 +24,8 @@ type Figures struct {
 	Commits      bench.Waits `json:"one_request_commits"`
 	Transactions bench.Waits `json:"orm_transactions"`
 	Conflicts    int64       `json:"conflicts"` // after which a transaction was run again
+	// BorrowedPerTransaction is how many of a transaction's requests a standby has answered, with no trip to the writer.
+	BorrowedPerTransaction float64 `json:"borrowed_requests_per_transaction,omitempty"`
 
 	Steadiness map[string]Steadiness `json:"steadiness,omitempty"` // by class, for a run of at least two spans
 
@@ -85,6 +87,7 @@ type usage struct {
 	servers             bench.CPU
 	client, relay       time.Duration
 	requests, conflicts int64
+	borrowed            int64 // requests
 	stored, carried     int64 // bytes
 	roundTrip           bench.Waits
 }
@@ -101,6 +104,9 @@ func (m *meter) read(ctx context.Context) (u usage, _ error) {
 	u.stored, errs[0] = m.db.Stored(ctx)
 	u.carried, errs[1] = m.network.Carried()
 	u.servers, errs[2] = m.db.CPU(ctx)
+	if db, is := m.db.(paddock); is {
+		u.borrowed = db.Borrowed(ctx)
+	}
 	u.client, u.relay, u.requests, u.conflicts = OwnCPU(), m.network.RelayCPU(), m.requests.Load(), m.conflicts.Load()
 	return u, errors.Join(errs[:]...)
 }
@@ -118,9 +124,9 @@ func (m *meter) during(ctx context.Context, wait func() error) (usage, error) {
 		u.servers[role] -= before.servers[role]
 	}
 	u.client, u.relay, u.requests, u.conflicts = u.client-before.client, u.relay-before.relay, u.requests-before.requests, u.conflicts-before.conflicts
-	u.stored, u.carried = u.stored-before.stored, u.carried-before.carried
+	u.stored, u.carried, u.borrowed = u.stored-before.stored, u.carried-before.carried, u.borrowed-before.borrowed
 	if m.roll != nil {
-		u.stored = 0 // a restarted worker has lost its count
+		u.stored, u.borrowed = 0, 0 // a restarted worker has lost its count
 	}
 	roundTrip, probeErr := stop()
 	u.roundTrip = roundTrip
@@ -167,6 +173,9 @@ func (u usage) figures(l Load, seconds int, class func(string) load.Second) Figu
 	}
 	if committed > 0 {
 		f.StoredPerCommit, f.CarriedPerCommit = float64(u.stored)/float64(committed), float64(u.carried)/float64(committed)
+	}
+	if transactions.Finished > 0 {
+		f.BorrowedPerTransaction = float64(u.borrowed) / float64(transactions.Finished)
 	}
 	var total time.Duration
 	for role, used := range u.servers {

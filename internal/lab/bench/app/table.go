@@ -35,6 +35,7 @@ func Rows(all []Figures) []Row {
 	waits("one-request commits", Commits, func(f Figures) bench.Waits { return f.Commits })
 	waits("ORM transactions", Transactions, func(f Figures) bench.Waits { return f.Transactions })
 	rows = append(rows,
+		Row{"  of whose requests a borrower answered", "%.2f", func(f Figures) float64 { return f.BorrowedPerTransaction }},
 		Row{"conflicts", "%.0f", func(f Figures) float64 { return float64(f.Conflicts) }},
 		Row{"CPU µs a commit, with its reads", "%.0f", func(f Figures) float64 { return f.CPUPerCommit }},
 		Row{"CPU µs a request", "%.1f", func(f Figures) float64 { return f.CPUPerRequest }})

@@ -29,6 +29,7 @@ type Baton struct {
 	Cause         txn.Cause // of its loss, if it has had one
 	Spoilt        bool      // see [hrana.CutSpoilt]
 	Turnless      bool      // see [hrana.Turnless]; it is only written
+	Lent          bool      // see [hrana.Lent]; likewise
 
 	// A stream that the writer holds, if any, and how many requests it has answered.
 	Stream, Seq uint64
@@ -116,6 +117,9 @@ func (s *Signer) Encode(room *Room, tenant string, b *Baton) []byte {
 	}
 	if b.InTransaction && b.Turnless || !b.InTransaction && b.Stream != 0 {
 		text = append(text, hrana.Turnless...)
+	}
+	if b.InTransaction && b.Lent {
+		text = append(text, hrana.Lent...)
 	}
 	text = base64.RawURLEncoding.AppendEncode(text, room.raw)
 	if b.InTransaction {

@@ -24,9 +24,23 @@ type Chance struct {
 	RowOrder *Order                  // the transaction's
 	TXID     lease.TXID              // of the pages that the connection is attached to
 
+	// Draw, if set, decides for the next statement. Renumbered says that some row got another rowid than SQLite's own.
+	Draw       *Draw
+	Renumbered bool
+
 	take    *take
 	cleared row   // the last whose rowid is known to be reserved for no other
 	floors  []row // the statement's first new rowid in each table. With any, it holds RowIDs.numbering
+}
+
+// A Draw is what one statement gets in each of its runs, on whichever worker.
+type Draw struct {
+	At   time.Time
+	Seed [32]byte
+	// PlainRowIDs keeps SQLite's own, which the other run has had. A concurrent transaction that has reserved one meets a conflict.
+	PlainRowIDs bool
+
+	stream *mathrand.ChaCha8
 }
 
 // A Waiter decides for how long a statement waits to number its rows.
@@ -45,8 +59,11 @@ type row struct {
 
 // Now implements [sqlite.Chance].
 func (c *Chance) Now() time.Time {
-	if c.take != nil {
+	switch {
+	case c.take != nil:
 		return c.take.at
+	case c.Draw != nil:
+		return c.Draw.At
 	}
 	return c.Clock.Now()
 }
@@ -56,6 +73,11 @@ func (c *Chance) Random(p []byte) {
 	switch {
 	case c.take != nil:
 		c.take.random(p)
+	case c.Draw != nil:
+		if c.Draw.stream == nil {
+			c.Draw.stream = mathrand.NewChaCha8(c.Draw.Seed)
+		}
+		_, _ = c.Draw.stream.Read(p)
 	case c.Stream != nil:
 		_, _ = c.Stream.Read(p)
 	default:
@@ -65,9 +87,20 @@ func (c *Chance) Random(p []byte) {
 
 // NewRowID implements [sqlite.Chance].
 func (c *Chance) NewRowID(table uint32, proposed int64, counted bool) int64 {
-	if c.RowIDs == nil {
+	switch {
+	case c.RowIDs == nil:
+		return proposed
+	case c.Draw != nil && c.Draw.PlainRowIDs:
+		c.RowIDs.take(table, proposed)
+		c.cleared = row{}
 		return proposed
 	}
+	id := c.number(table, proposed, counted)
+	c.Renumbered = c.Renumbered || id != proposed
+	return id
+}
+
+func (c *Chance) number(table uint32, proposed int64, counted bool) int64 {
 	if c.drafting() {
 		id := c.next(table, proposed, c.TXID)
 		forgets := c.RowIDs.reserve(table, id)

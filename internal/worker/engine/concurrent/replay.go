@@ -27,7 +27,10 @@ type Runner struct {
 
 // Record runs a statement, and adds it to the transcript.
 func (t *Transcript) Record(r Runner, step *sqlcall.Step, rows sqlite.Rows) (effect sqlcall.Effect, err error) {
-	first := &take{entry: t.add(step, r.Chance.Clock.Now()), rows: rows, fresh: t.fresh}
+	first := &take{entry: t.add(step, r.Chance.Now()), rows: rows, fresh: t.fresh}
+	if draw := r.Chance.Draw; draw != nil {
+		first.seed = new(draw.Seed)
+	}
 	first.spares = r.Session.SparesChildren
 	first.entry.seen, first.entry.wrote, effect, err = r.play(first)
 	first.noteCutOff(err)

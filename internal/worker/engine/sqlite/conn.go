@@ -71,6 +71,7 @@ type Binding struct {
 	Gate        Gate                          // nil if every index may be used
 	Task        interface{ HasThread() bool } // that the statements run as; may be nil
 	Chance      Chance                        // nil leaves the time, random numbers and new rowids to SQLite
+	Plans       *Plans                        // nil unless the statements must get the same plans on another worker
 }
 
 // A Chance decides what would otherwise differ between two runs of the same statements.

@@ -51,7 +51,7 @@ func (c *Conn) planned(s *stmt, args []sqlcall.Arg) (*stmt, error) {
 		return s, nil
 	}
 	var best *stmt
-	if plan, known := c.schema.choices.recall(s.text.sum, args); known {
+	if plan, known := c.knownPlan(s, args); known {
 		best = c.withPlan(s, plan, args)
 	}
 	if best == nil {
@@ -60,9 +60,38 @@ func (c *Conn) planned(s *stmt, args []sqlcall.Arg) (*stmt, error) {
 			return nil, err
 		}
 	}
+	c.on.Plans.note(best.Plan)
 	c.stmts.touch(best)
 	c.guard.running = best
 	return best, nil
+}
+
+// Plans make two runs of the same statements on the same pages give their rows in one order. What a tenant remembers of a
+// class depends on which arguments came first. So the first run has each statement planned for its very arguments, and lists
+// the results. The second finds those programs, or else gets them by planning likewise.
+type Plans struct {
+	List []uint64
+	used int
+}
+
+func (c *Conn) knownPlan(s *stmt, args []sqlcall.Arg) (plan uint64, known bool) {
+	switch p := c.on.Plans; {
+	case p == nil:
+		return c.schema.choices.recall(s.text.sum, args)
+	case p.used < len(p.List):
+		return p.List[p.used], true
+	}
+	return 0, false
+}
+
+func (p *Plans) note(plan uint64) {
+	if p == nil {
+		return
+	}
+	if p.used == len(p.List) {
+		p.List = append(p.List, plan)
+	}
+	p.used++
 }
 
 // withPlan returns the program of s that has a plan and is right for the arguments, or nil.

@@ -81,6 +81,7 @@ type Call struct {
 	// The rest are optional.
 	Tag      trace.Tag
 	Clock    readlease.Reading
+	Borrow   bool // as in [call.Request]
 	Report   func(ran time.Duration)
 	Offer    lease.Offer                         // as in [call.Request]
 	Invalid  error                               // why the transport refuses it, if its token is good

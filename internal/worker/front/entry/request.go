@@ -9,7 +9,9 @@ import (
 
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/call"
+	"paddock/internal/base/level"
 	"paddock/internal/base/patience"
+	"paddock/internal/base/readlease"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/trace"
 	"paddock/internal/cluster/token"
@@ -64,6 +66,7 @@ func (e *Entry) newRequest(ctx context.Context, c *Call, done func(*Reply)) *req
 	r.Op, r.Throttled, r.Report, r.Offer, r.Tag = c.Op, c.Throttled, c.Report, c.Offer, c.Tag.Named()
 	r.Clock = c.Clock
 	r.Patience = min(cmp.Or(c.Patience, patience.OfToken(c.Token)), patience.Most)
+	r.Borrow = c.Borrow && c.Clock.Beside(readlease.ThisMachine()).Known() && level.Has(level.Fourth)
 	if r.resendable { // any other client may have closed only its own half, as netcat does
 		r.Client = c.Client
 	}
@@ -167,6 +170,9 @@ func (p *Reply) ID() trace.ID { return p.request.Tag.ID }
 
 // Ran returns for how long its SQL is known to have run.
 func (p *Reply) Ran() time.Duration { return p.request.Ran }
+
+// Borrows says whether its request had a caller to whose transaction a standby might be lent the write turn.
+func (p *Reply) Borrows() bool { return p.request.Borrow }
 
 // Long says whether the body must be kept, as it is too much to count as a part of its client's connection.
 func (p *Reply) Long() bool { return p.Rest == nil && len(p.Body) > freeAnswer }

@@ -31,6 +31,7 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag tr
 	c := entry.Call{
 		Op: ops[target.Endpoint], Tenant: target.Tenant, Key: x.Request.Header.Peek(api.HeaderKey), Stamp: x.Request.Header.Peek(api.HeaderStamp),
 		Tag: tag, Clock: readlease.Parse(x.Request.Header.Peek(api.HeaderClock)), Origin: originOf(x), NoStream: httpconn.CanStream(x),
+		Borrow: len(x.Request.Header.Peek(api.HeaderBorrow)) > 0,
 		Vet: func(header sqlcall.Header, body []byte) []byte {
 			if admitted = httpconn.Admit(x, header.InTransaction()); !admitted {
 				return []byte{} // so that nothing runs
@@ -68,6 +69,9 @@ func originOf(x *fasthttp.RequestCtx) entry.Origin {
 // writeSQLAnswer is writeAnswer with the client's base_url. It copies no long answer for that.
 func (s *Server) writeSQLAnswer(x *fasthttp.RequestCtx, target httpconn.Target, reply *entry.Reply) {
 	a, whole := reply.Answer, reply.Body
+	if urls := s.standbyURLs(reply); urls != "" {
+		x.Response.Header.Set(api.HeaderStandbyURLs, urls)
+	}
 	head, body, tail := s.Site.Rebase(x, target, whole)
 	if reply.Long() {
 		s.writeAnswer(x, api.ContentJSON, a)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 
 	"paddock/api"
 	"paddock/internal/base/call"
@@ -37,7 +38,7 @@ func callOf(in mux.Request[[]byte], from entry.Origin) entry.Call {
 		op = call.Cursor
 	}
 	from.Throttled = from.Throttled || in.Throttled
-	return entry.Call{Op: op, Tenant: in.Tenant, Token: in.Token, Key: in.Key, Stamp: in.Stamp, Patience: in.Patience, Body: in.Body, Tag: in.Tag, Clock: in.Clock, Origin: from, Report: in.Report}
+	return entry.Call{Op: op, Tenant: in.Tenant, Token: in.Token, Key: in.Key, Stamp: in.Stamp, Patience: in.Patience, Body: in.Body, Tag: in.Tag, Clock: in.Clock, Borrow: in.Borrow, Origin: from, Report: in.Report}
 }
 
 // An answer that may be in its request's memory must be copied before that is used again.
@@ -48,6 +49,7 @@ func (s *Server) answer(to mux.Answerer, a *entry.Reply, leaseInfo mux.LeaseInfo
 	out := mux.Answer{Status: http.StatusOK, Stamp: a.Clock, ID: a.ID(), Ran: a.Ran(), LeaseInfo: leaseInfo}
 	if a.Route.Writer != "" {
 		out.TXID, out.Lease, out.Writer, out.WriterURL = uint64(a.TXID), uint64(a.Route.Lease), a.Route.Writer, s.URLOf(a.Route.Writer)
+		out.StandbyURLs = s.standbyURLs(a)
 	}
 	switch r := a.Refusal; {
 	case r != nil:
@@ -64,6 +66,17 @@ func (s *Server) answer(to mux.Answerer, a *entry.Reply, leaseInfo mux.LeaseInfo
 		to.Answer(out)
 	}
 	a.Release()
+}
+
+// standbyURLs tells a caller that begins a transaction where it might be lent.
+func (s *Server) standbyURLs(a *entry.Reply) (urls string) {
+	if !a.Borrows() {
+		return ""
+	}
+	for _, node := range a.Route.Standbys {
+		urls += " " + s.URLOf(node)
+	}
+	return strings.TrimSpace(urls)
 }
 
 func answerFromKept(to mux.Answerer, reply *entry.Reply, out mux.Answer) {
