@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"paddock/api"
 	"paddock/client"
@@ -16,13 +17,16 @@ var plain = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 // Pipeline posts a Hrana pipeline of any size to one worker, and returns the answer's body unread. It
 // is for clients that are slow, or otherwise unlike a [Driver]'s.
-func (t *Tenant) Pipeline(ctx context.Context, workerURL string, body io.Reader, size int) (io.ReadCloser, error) {
+func (t *Tenant) Pipeline(ctx context.Context, workerURL string, body io.Reader, size int, patience time.Duration) (io.ReadCloser, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, workerURL+"/db/"+t.Name+"/v2/pipeline", body)
 	if err != nil {
 		return nil, err
 	}
 	req.ContentLength = int64(size)
 	req.Header.Set("Authorization", "Bearer "+t.token)
+	if patience > 0 {
+		req.Header.Set(api.HeaderPatience, fmt.Sprint(patience.Milliseconds()))
+	}
 	resp, err := plain.Do(req)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)

@@ -14,13 +14,15 @@ const (
 	Quantum = 2 * time.Millisecond
 	// stuckAfter is how long a task may keep a slot without asking. SQLite sorts for up to 30 ms at a time.
 	stuckAfter = 50 * time.Millisecond
+	// In a crowd, a long task begins only with lastStart of its time to spare, since it must still let short ones pass.
+	lastStart = time.Second
 	// calmAfter is how long a CPU stays busy after its last long task.
 	calmAfter = 2 * time.Second
 )
 
 var (
 	errTooManyLong = refusal("%d tenants for each of the writer's cores have long statements running or waiting", maxTenantsPerSlot)
-	errNoCore      = refusal("the request waited too long for one of the writer's cores, which are busy with long statements")
+	errNoCore      = refusal("the request waited too long for one of the writer's cores, which are busy with long statements: send it again, or declare a longer patience")
 )
 
 // A CPU gives long tasks a slot for each core, in the order of its [schedule]. It is safe for concurrent use.
@@ -54,7 +56,7 @@ func (s *Share) Lasting() bool { return s.lasting.Load() > 0 }
 
 // NewCPU returns a CPU for so many cores. It calls busy when long tasks begin, and once they have ended.
 func NewCPU(cores int, busy func(bool)) *CPU {
-	return &CPU{busy: busy, schedule: schedule{slots: cores}}
+	return &CPU{busy: busy, schedule: schedule{slots: cores, kinds: map[uint64]int{}}}
 }
 
 // Waiting returns the number of tasks that wait for a slot.
@@ -70,21 +72,32 @@ type Task struct {
 	Refusable bool
 	// Until is when a wait in Yield must end, with a slot or a refusal. Zero is never.
 	Until time.Duration
+	// Kind, unless it is 0, is the same for tasks that run the same SQL. It must be set before the first Yield.
+	Kind uint64
+	// Again says that the task has been given up while it was [Task.InCrowd]. It goes straight back there.
+	Again bool
 
-	cpu   *CPU
-	share *Share
-	began time.Duration
-	lasts bool          // it counts in [Share.lasting]
-	since time.Duration // when its quantum began
-	ran   time.Duration
-	untie func()       // its goroutine from its thread
-	job   atomic.Value // a *job, once it has outrun its first quantum
+	cpu    *CPU
+	share  *Share
+	began  time.Duration
+	lasts  bool          // it counts in [Share.lasting]
+	since  time.Duration // when its quantum began
+	ran    time.Duration
+	untie  func() // its goroutine from its thread
+	proof  proof
+	stalls atomic.Int32
+	job    atomic.Value // a *job, once it has outrun its first quantum
 }
 
-// Start begins t, and says whether its tenant is running more tasks than there are cores.
+// Start begins t, and says whether it should wait for a slot at once: its tenant has long tasks, and runs more than there are cores.
 func (c *CPU) Start(t *Task, share *Share, now time.Duration) (crowded bool) {
-	t.cpu, t.share, t.began, t.since, t.ran = c, share, now, now, 0
-	return int(share.running.Add(1)) > c.slots
+	t.cpu, t.share, t.began, t.since, t.ran, t.proof = c, share, now, now, 0, proof{}
+	if int(share.running.Add(1)) <= c.slots {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return share.long > 0
 }
 
 func (t *Task) currentJob() *job {
@@ -95,8 +108,23 @@ func (t *Task) currentJob() *job {
 // Due says whether the task has used its quantum.
 func (t *Task) Due(now time.Duration) bool { return now-t.since >= Quantum }
 
+// Long says whether a task that is due has really been computing. Otherwise it has waited for storage or been kept from its
+// core, as all are on a busy worker, and mustn't queue with reports for that.
+func (t *Task) Long(now time.Duration) bool { return t.proof.enough(now, t.stalls.Load(), threadTime) }
+
 // Since returns how long ago the task's quantum began.
 func (t *Task) Since(now time.Duration) time.Duration { return now - t.since }
+
+// InCrowd says whether the task waits behind a crowd of long ones, and has hardly begun. It had then better hold nothing.
+func (t *Task) InCrowd() bool {
+	j := t.currentJob()
+	if j == nil {
+		return false
+	}
+	t.cpu.mu.Lock()
+	defer t.cpu.mu.Unlock()
+	return j.inCrowd && !j.under
+}
 
 // Ran returns about how long the task has run in slots.
 func (t *Task) Ran() time.Duration { return t.ran }
@@ -106,7 +134,7 @@ func (t *Task) Yield(clock func() time.Duration, stop func() error) error {
 	c, j, now := t.cpu, t.currentJob(), clock()
 	t.age(now)
 	if j == nil {
-		j = &job{share: t.share, left: allotments[0], granted: make(chan struct{}, 1)}
+		j = &job{share: t.share, kind: t.Kind, left: allotments[0], granted: make(chan struct{}, 1)}
 		t.job.Store(j)
 		loop.Block()
 	}
@@ -117,7 +145,12 @@ func (t *Task) Yield(clock func() time.Duration, stop func() error) error {
 		ran = now - t.since
 	}
 	t.ran += ran
+	j.timed = t.Until != 0
 	admitted := c.charge(j, ran, t.Refusable)
+	for admitted && t.Again && j.level < levels-1 {
+		j.left = 0
+		admitted = c.charge(j, 0, false)
+	}
 	if admitted {
 		c.enqueue(j)
 	}
@@ -162,12 +195,16 @@ func (t *Task) age(now time.Duration) {
 }
 
 func (t *Task) hurryIfLate(j *job, now time.Duration) error {
-	if t.age(now); t.Until == 0 || now < t.Until {
+	if t.age(now); t.Until == 0 || now < t.Until-lastStart {
 		return nil
 	}
 	t.cpu.mu.Lock()
 	defer t.cpu.unlock()
-	if len(j.granted) == 0 && !t.cpu.hurry(j) {
+	switch {
+	case len(j.granted) > 0:
+	case t.Refusable && j.inCrowd && !j.under:
+		return errNoCore
+	case now >= t.Until && !t.cpu.hurry(j):
 		return errNoCore
 	}
 	return nil
@@ -208,6 +245,7 @@ func (t *Task) Pause() {
 
 // Stall gives up only the slot. Any goroutine may call it.
 func (t *Task) Stall() {
+	t.stalls.Add(1)
 	if j := t.currentJob(); j != nil {
 		t.cpu.mu.Lock()
 		defer t.cpu.unlock()

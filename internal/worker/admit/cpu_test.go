@@ -22,7 +22,7 @@ func onCPU(t *testing.T, test func(*testing.T, *CPU, *sync.WaitGroup)) {
 		tasks.Wait()
 		time.Sleep(2 * calmAfter)
 		synctest.Wait()
-		if busy.Load() || cpu.waiting+cpu.tenants+len(cpu.holders) != 0 {
+		if busy.Load() || cpu.waiting+cpu.tenants+cpu.crowd+len(cpu.kinds)+len(cpu.holders) != 0 {
 			t.Errorf("afterwards it is busy, or has %+v", cpu.schedule)
 		}
 	})

@@ -26,9 +26,14 @@ const longLead = 3 * time.Second
 // when the next is due. Its jobs at the other levels can't put that off, whatever they take.
 const longWait = time.Second
 
+// The last level is crowded once more than crowdPerSlot tenants for each slot wait there, and until those have all begun or left. A round of their allotments
+// would then take half of a request's time, and equal shares would have all of them refused half-way.
+const crowdPerSlot = 4
+
 // A schedule says which jobs have the slots. The levels take turns, a quantum each. Within a level
 // the tenants take turns, an allotment each. But the last level makes up for the others, and for tenants
 // with many jobs: it runs the allotment that would end first if all had had equal shares.
+// While that level is crowded, its jobs run in order instead, and each to its end.
 type schedule struct {
 	slots   int
 	holders []*job
@@ -38,6 +43,9 @@ type schedule struct {
 	waiting int
 	tenants int           // with jobs beyond the first level
 	equal   time.Duration // what one of those would have had with an equal share, if it had always been there
+
+	crowd int            // waiting jobs that have found the last level crowded
+	kinds map[uint64]int // how many jobs at the last level have each [Task.Kind]
 
 	shortNext bool // a spared job has just had the only slot
 }
@@ -49,12 +57,16 @@ type level struct {
 
 // A job is a task that has outrun its free time.
 type job struct {
-	share *Share
-	level int
-	left  time.Duration // of its allotment
-	begun bool          // on that allotment
-	moved bool          // it got its slot since the last call of evictStuck
-	late  bool          // it is spared, and waits past its time
+	share   *Share
+	kind    uint64
+	timed   bool // it will be refused if it waits too long
+	level   int
+	left    time.Duration // of its allotment
+	begun   bool          // on that allotment
+	under   bool          // it has had a slot at the last level, so much is lost if it is refused
+	inCrowd bool          // it counts in [schedule.crowd]
+	moved   bool          // it got its slot since the last call of evictStuck
+	late    bool          // it is spared, and waits past its time
 
 	granted chan struct{}
 }
@@ -93,9 +105,29 @@ func (s *schedule) charge(j *job, ran time.Duration, refusable bool) bool {
 		}
 		j.share.long++
 	}
-	j.level = min(j.level+1, levels-1)
-	j.left, j.begun = allotments[j.level], false
+	if j.level < levels-1 {
+		s.raise(j)
+	} else {
+		j.left, j.begun = allotments[j.level], j.timed && s.crowded()
+	}
 	return true
+}
+
+func (s *schedule) crowded() bool { return s.crowd > 0 }
+
+// raise puts a job that isn't waiting on the next level.
+func (s *schedule) raise(j *job) {
+	j.level++
+	j.left, j.begun = allotments[j.level], false
+	if j.level == levels-1 && j.kind != 0 {
+		s.kinds[j.kind]++
+	}
+}
+
+// skips says whether a job should go without its middle allotment. So many of its kind have outrun theirs that it would too,
+// and then wait behind them, perhaps in vain.
+func (s *schedule) skips(j *job) bool {
+	return j.level == levels-2 && !j.begun && s.kinds[j.kind] > crowdPerSlot*s.slots
 }
 
 // end forgets a job that neither waits nor has a slot.
@@ -103,6 +135,11 @@ func (s *schedule) end(j *job) {
 	remove(&s.spared, j)
 	if j.level == 0 {
 		return
+	}
+	if j.level == levels-1 && j.kind != 0 {
+		if s.kinds[j.kind]--; s.kinds[j.kind] == 0 {
+			delete(s.kinds, j.kind)
+		}
 	}
 	j.share.long--
 	if j.share.long == 0 {
@@ -123,6 +160,19 @@ func (s *schedule) enqueue(j *job) {
 	if len(*own) == 1 {
 		l.turns = append(l.turns, j.share)
 	}
+	if front := crowdPerSlot * s.slots; j.level == levels-1 && len(l.turns) > front {
+		s.joinCrowd(j)
+		for _, share := range l.turns[:front] {
+			s.joinCrowd(share.waiting[j.level][0])
+		}
+	}
+}
+
+func (s *schedule) joinCrowd(j *job) {
+	if !j.inCrowd {
+		j.inCrowd = true
+		s.crowd++
+	}
 }
 
 // dequeue says whether j was still waiting.
@@ -135,6 +185,10 @@ func (s *schedule) dequeue(j *job) bool {
 		if len(*own) == 0 {
 			remove(&l.turns, j.share)
 		}
+	}
+	if j.inCrowd {
+		j.inCrowd = false
+		s.crowd--
 	}
 	s.waiting--
 	j.share.queued--
@@ -149,14 +203,18 @@ func (s *schedule) release(j *job) bool { return remove(&s.holders, j) }
 func (s *schedule) grant(wake func(*job)) {
 	for s.waiting > 0 && len(s.holders) < s.slots {
 		s.last = (s.last + 1) % levels
-		if j := s.next(s.last); j != nil {
+		if j := s.next(s.last); j != nil && s.skips(j) {
+			s.dequeue(j)
+			s.raise(j)
+			s.enqueue(j)
+		} else if j != nil {
 			s.shortNext = j.late && s.slots == 1
 			s.dequeue(j)
 			if !j.begun && remove(&s.levels[j.level].turns, j.share) {
 				s.levels[j.level].turns = append(s.levels[j.level].turns, j.share)
 			}
 			if !j.begun && j.level == levels-1 {
-				j.share.began = s.equal
+				j.share.began, j.under = s.equal, true
 			}
 			j.begun, j.moved, s.holders = true, true, append(s.holders, j)
 			wake(j)
@@ -191,10 +249,12 @@ func (s *schedule) next(level int) *job {
 		return s.spared[i]
 	}
 	switch l := &s.levels[level]; {
-	case level == levels-1:
+	case level == levels-1 && !s.crowded():
 		return s.firstDue()
 	case len(l.resuming) > 0:
 		return l.resuming[0]
+	case level == levels-1:
+		return l.turns[0].waiting[level][0]
 	}
 	last := &s.levels[levels-1]
 	for _, share := range s.levels[level].turns {

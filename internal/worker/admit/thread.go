@@ -27,3 +27,12 @@ func giveWay() (undo func()) {
 		runtime.UnlockOSThread()
 	}
 }
+
+// threadTime returns the calling thread, and the processor time that it has used.
+func threadTime() (thread int, used time.Duration) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // it fails only for an unknown clock
+	return unix.Gettid(), time.Duration(t.Nano())
+}

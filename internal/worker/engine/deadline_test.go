@@ -70,3 +70,33 @@ func TestAWaitForMemoryEndsAtTheDeadline(t *testing.T) {
 	must(t, err)
 	tn.stream().want(blob, "5000000")
 }
+
+func TestReportsThatWaitInACrowdHoldNoMemory(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	e := newEngine(t)
+	runtime.GOMAXPROCS(2)
+	const report = `WITH b AS MATERIALIZED (SELECT randomblob(2e6) AS x) SELECT count(*) FROM b CROSS JOIN generate_series(1, 1e15) WHERE length(x) > 0`
+	const tenants = 12
+	var reports sync.WaitGroup
+	defer reports.Wait()
+	var each int64
+	for i := range tenants {
+		s := newTenant(t, e, counter).stream()
+		s.patience = time.Hour
+		defer s.tn.Close()
+		reports.Go(func() { _, _ = s.try(execute(report)) })
+		for i == 0 && each == 0 {
+			time.Sleep(time.Millisecond)
+			_, each = e.Running()
+		}
+	}
+	for began, most := time.Now(), int64(0); ; time.Sleep(time.Millisecond) {
+		waiting, bytes := e.Running()
+		if most = max(most, bytes); most >= tenants/2*each && waiting >= tenants-2 && bytes <= most/2 {
+			return
+		}
+		if time.Since(began) > time.Minute {
+			t.Fatalf("%d wait, with %d bytes of at most %d", waiting, bytes, most)
+		}
+	}
+}

@@ -9,3 +9,6 @@ func (e *Engine) SpillLocks() (queue *sync.Mutex, access *sync.RWMutex) {
 
 // Prepares counts the tenants' statements that have been compiled.
 func (e *Engine) Prepares() int64 { return e.pool.Prepares() }
+
+// Running returns how many statements wait for a core, and the memory that all have claimed.
+func (e *Engine) Running() (waiting int, bytes int64) { return e.cpu.Waiting(), e.running.Used() }

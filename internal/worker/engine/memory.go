@@ -32,14 +32,13 @@ func (*restartError) Error() string { return "the request needs more memory than
 
 // reserve waits until the request has so many bytes, before it holds anything else.
 func (d *Database) reserve(ctx context.Context, req *Request, bytes int64) error {
-	if bytes == 0 {
+	if req.memory.Release(); bytes == 0 {
 		return nil
 	}
 	patience, claim := memoryPatience, d.claim(req)
 	if !req.Deadline.IsZero() {
 		patience = time.Until(req.Deadline)
 	}
-	claim.Release()
 	err := claim.Await(bytes, patience, func() error {
 		if d.closed.Load() {
 			return ErrClosed
@@ -77,7 +76,7 @@ func (m *meter) claimMemory(more int64) error {
 	switch {
 	case claim.Grow(need) == nil:
 		return nil
-	case m.repeatable() && ran < restartWithin:
+	case m.repeatable() && ran < restartWithin && !m.req.task.Again: // which would lose its turn
 		return &restartError{need + min(need, ordinaryMemory)}
 	}
 	m.req.task.Pause()

@@ -21,7 +21,6 @@ type meter struct {
 	meteredAt time.Duration // when its SQL began
 	timeUpAt  time.Duration
 	leftThen  time.Duration // of the limit on time, when the present statement began
-	ticks     int
 	notedLong bool
 	offLoop   bool // it has let the loop go on without it
 
@@ -71,9 +70,9 @@ func (m *meter) run(fn func() error) error {
 	defer m.tracker.hide()
 	crowded := m.engine.cpu.Start(task, &m.db.share, now)
 	defer task.End()
-	task.Refusable = m.repeatable()
+	task.Refusable, task.Kind = m.repeatable(), 0
 	expected := m.engine.longSQL.any(now) && m.engine.longSQL.has(m.sumSQL())
-	if expected || m.heavy || crowded && m.session.turn == noTurn || len(m.req.Body) > longBytes {
+	if expected || task.Again || m.heavy || crowded && m.session.turn == noTurn || len(m.req.Body) > longBytes {
 		if err := m.offTheClock(m.yield); err != nil {
 			return err
 		}
@@ -97,7 +96,6 @@ const shortTime = 500 * time.Microsecond
 // Tick stops a statement that has to stop, and lets others run beside a long one.
 func (m *meter) Tick() error {
 	now := m.engine.now()
-	m.ticks++
 	if !m.offLoop && m.req.task.Since(now) > shortTime {
 		m.offLoop = true
 		loop.Block()
@@ -119,7 +117,7 @@ func (m *meter) Tick() error {
 	if err := m.offTheClock(func() error { return m.claimMemory(0) }); err != nil {
 		return err
 	}
-	if m.ticks < freeTicks && m.req.task.Since(now) < freeTime && !m.heavy {
+	if !m.heavy && !m.req.task.Long(now) {
 		return nil
 	}
 	if !m.notedLong && m.req.task.Ran() >= 2*admit.Quantum {
@@ -161,21 +159,17 @@ func (m *meter) Grow(bytes int64) error {
 	})
 }
 
-// A request that has done this little was most likely kept from its core, or waited for storage. It
-// shouldn't queue behind long ones for that, unless it is known to be one.
-const (
-	freeTicks = 64
-	freeTime  = 100 * time.Millisecond
-)
-
 // yield waits for a core.
 func (m *meter) yield() error {
 	return m.delayed(func(patience time.Duration) error {
 		task := &m.req.task
+		if task.Kind == 0 {
+			task.Kind = m.sumSQL()
+		}
 		if task.Until = 0; m.awaited() {
 			task.Until = max(m.engine.now()+patience, 1)
 		}
-		return task.Yield(m.engine.now, m.waiting)
+		return task.Yield(m.engine.now, m.waitingForCore)
 	})
 }
 
@@ -199,6 +193,15 @@ func (m *meter) waiting() error {
 		m.req.Log.Busy()
 	}
 	return m.unwanted()
+}
+
+// waitingForCore has a report that waits behind a crowd start again at its turn, so that those which run have the memory.
+func (m *meter) waitingForCore() error {
+	if task := &m.req.task; m.req.memory.Bytes() > m.req.bodyMemory && !task.Again && m.repeatable() && task.InCrowd() {
+		task.Again = true
+		return &restartError{m.req.bodyMemory}
+	}
+	return m.waiting()
 }
 
 // offTheClock calls a function that waits for others. That doesn't count against the limit on time.

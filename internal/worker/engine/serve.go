@@ -46,6 +46,7 @@ func (d *Database) Serve(ctx context.Context, req *Request, dst []byte) ([]byte,
 			return nil, Basis{}, err
 		}
 		req.tab.charge(&d.usage, d.engine.now())
+		req.tab.queued.Store(0) // the next run counts from what is then left
 		need, req.tab.began = restart.bytes, false
 	}
 }

@@ -37,8 +37,8 @@ func pipelineOf(baton, end string, statements ...string) string {
 const closeStream = `,{"type":"close"}`
 
 // exchange sends a pipeline, leaves its answer unread for a while, and fails if any of its requests did.
-func exchange(ctx context.Context, t *bench.Tenant, url string, body io.Reader, size int, pause time.Duration) (hrana.Reply, error) {
-	answer, err := t.Pipeline(ctx, url, body, size)
+func (m *monthEnd) exchange(ctx context.Context, t *bench.Tenant, url string, body io.Reader, size int, pause time.Duration) (hrana.Reply, error) {
+	answer, err := t.Pipeline(ctx, url, body, size, m.Patience)
 	if err != nil {
 		return hrana.Reply{}, err
 	}
@@ -73,7 +73,7 @@ var (
 )
 
 func (m *monthEnd) send(ctx context.Context, t *bench.Tenant, body string) (hrana.Reply, error) {
-	return exchange(ctx, t, m.anyWorker(), strings.NewReader(body), len(body), 0)
+	return m.exchange(ctx, t, m.anyWorker(), strings.NewReader(body), len(body), 0)
 }
 
 // holds fails unless a request's result is the one value 1.
@@ -102,7 +102,7 @@ func holdSnapshot(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
 func readSlowly(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
 	const rows = largeBytes / 1000
 	body := pipelineOf("", closeStream, fmt.Sprintf("SELECT hex(randomblob(487)) FROM generate_series(1, %d)", int(rows)))
-	reply, err := exchange(ctx, t, m.Local.URLs()[rand.IntN(2)], strings.NewReader(body), len(body), m.dawdle())
+	reply, err := m.exchange(ctx, t, m.Local.URLs()[rand.IntN(2)], strings.NewReader(body), len(body), m.dawdle())
 	if err == nil && len(reply.Results[0].Rows) != rows {
 		return api.Errorf(bench.WrongAnswer, "%d rows came", len(reply.Results[0].Rows))
 	}
@@ -151,7 +151,7 @@ func fillMemory(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
 
 // dribble holds a connection, and most of a request of 60 KB, for a while.
 func dribble(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
-	return storeDocument(ctx, t, m.Local.URLs()[0], 60e3, m.dawdle()/4)
+	return m.storeDocument(ctx, t, m.Local.URLs()[0], 60e3, m.dawdle()/4)
 }
 
 func buildIndex(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
@@ -160,11 +160,11 @@ func buildIndex(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
 }
 
 func uploadSlowly(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
-	return storeDocument(ctx, t, m.Local.URLs()[0], largeBytes, m.dawdle())
+	return m.storeDocument(ctx, t, m.Local.URLs()[0], largeBytes, m.dawdle())
 }
 
 func storeLargeDocument(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
-	return storeDocument(ctx, t, m.anyWorker(), largeBytes, 0)
+	return m.storeDocument(ctx, t, m.anyWorker(), largeBytes, 0)
 }
 
 // noise is base64 that doesn't compress.
@@ -178,12 +178,12 @@ var noise = sync.OnceValue(func() string {
 })
 
 // storeDocument sends a request of about size bytes, and pauses before its last few.
-func storeDocument(ctx context.Context, t *bench.Tenant, url string, size int, pause time.Duration) error {
+func (m *monthEnd) storeDocument(ctx context.Context, t *bench.Tenant, url string, size int, pause time.Duration) error {
 	head := fmt.Sprintf(`{"requests":[{"type":"execute","stmt":{"sql":"CREATE TABLE IF NOT EXISTS scans(scan BLOB)"}},`+
 		`{"type":"execute","stmt":{"sql":"INSERT INTO scans VALUES (?) RETURNING length(scan) = %d","args":[{"type":"blob","base64":"`, size/4*3)
 	const tail = `"}]}}` + closeStream + `]}`
 	body := io.MultiReader(strings.NewReader(head), strings.NewReader(noise()[:size]), delay{ctx, pause}, strings.NewReader(tail))
-	reply, err := exchange(ctx, t, url, body, len(head)+size+len(tail), 0)
+	reply, err := m.exchange(ctx, t, url, body, len(head)+size+len(tail), 0)
 	if err != nil {
 		return err
 	}

@@ -25,9 +25,10 @@ import (
 // MonthEnd has some tenants do heavy work that is within every stated limit, while their neighbours
 // post, and now and then store a document of 1 MB. Nobody sends a request again.
 type MonthEnd struct {
-	Cases    []string // run at the same time
-	Percent  int      // of the usual number of requests, and of the usual time
-	MemoryMB int64    // each worker's budget
+	Cases    []string      // run at the same time
+	Percent  int           // of the usual number of requests, and of the usual time
+	Patience time.Duration // that the heavy requests declare; 0 for the usual
+	MemoryMB int64         // each worker's budget
 }
 
 // A burden is one kind of heavy work.
@@ -35,7 +36,7 @@ type burden struct {
 	tenants, requests int   // at 100%
 	size              int64 // of each tenant
 	spread            bool  // over all workers, and not only the first
-	mustFinish        bool  // a refusal misses the target
+	mustFinish        bool  // a refusal misses the target, if a patience was declared
 	request           func(ctx context.Context, m *monthEnd, t *bench.Tenant) error
 }
 
@@ -77,8 +78,8 @@ func (c MonthEnd) dawdle() time.Duration { return dawdle * time.Duration(c.Perce
 // Run implements Scenario.
 func (c MonthEnd) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 	unknown := func(name string) bool { return burdens[name].request == nil }
-	if len(c.Cases) == 0 || slices.ContainsFunc(c.Cases, unknown) || c.Percent < 1 {
-		return Report{}, fmt.Errorf("--case must be some of %s, and --percent positive", strings.Join(MonthEndCases(), ", "))
+	if len(c.Cases) == 0 || slices.ContainsFunc(c.Cases, unknown) || c.Percent < 1 || c.Patience < 0 {
+		return Report{}, fmt.Errorf("--case must be some of %s, --percent positive, and --patience not negative", strings.Join(MonthEndCases(), ", "))
 	}
 	lab.Cluster.WorkerArgs = append([]string{fmt.Sprintf("--memory=%dMB", c.MemoryMB)}, lab.Cluster.WorkerArgs...)
 	return perform(ctx, lab, 3, func(s *stage) error {
@@ -128,7 +129,7 @@ func (m *monthEnd) play(ctx context.Context, neighbours []*bench.Tenant) error {
 	from := 1 + m.scaled(settle-1)
 	m.Open("posting", neighbourRate, postToAny(ctx, d, neighbours[1:]))
 	m.Open("document", documentRate, func() load.Outcome {
-		return bench.Failure(storeDocument(ctx, neighbours[0], m.Local.URLs()[0], 1e6, 0))
+		return bench.Failure(m.storeDocument(ctx, neighbours[0], m.Local.URLs()[0], 1e6, 0))
 	})
 	cpu := m.Local.CPU()
 	m.Await(ctx, from)
@@ -143,7 +144,7 @@ func (m *monthEnd) play(ctx context.Context, neighbours []*bench.Tenant) error {
 	for _, name := range m.Cases {
 		w := m.waits(0, math.MaxInt, name)
 		m.note(name+": finished", float64(w.Succeeded))
-		if burdens[name].mustFinish {
+		if burdens[name].mustFinish && m.Patience > 0 {
 			m.atMost(name+": failed", float64(w.Failed), 0)
 		} else {
 			m.note(name+": refused", float64(w.Failed))
