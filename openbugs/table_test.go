@@ -36,7 +36,6 @@ var open = []bug{
 	{"libsql-sync-of-busy-tenant-never-ends", always, 1, 8},
 	{"libsql-writes-join-abandoned-transaction", always, 1, 10},
 	{"old-dumps-rows-miss-migration", always, 1, 5},
-	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"query-wakes-tenant-that-needs-mend", always, 1, 12},
 	{"repair-after-failed-script-commits-alone", always, 1, 5},
 	{"replica-drops-lone-begin", always, 1, 5},
@@ -63,5 +62,6 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
+	"idle-connections-close-at-the-limit":  "it needs a send in the instant of the close; the tests of internal/base/httpconn show the close",
 	"sqlite3-import-ignores-failed-commit": "it needs the SQLite library built, so TestAnImportWhoseCommitIsLost in clients/c/test shows it",
 }

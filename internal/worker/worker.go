@@ -234,7 +234,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 	w.throttle = w.newThrottle()
 	w.router = router.New(router.Config{
 		Peers: w.node.Peers(), Local: w.guardWriter(w.host), Locate: w.replicator.Locate, Member: w.replicator.Route,
-		Finish: w.replicator.Finish, Near: w.locality.near,
+		Finish: w.replicator.Finish, Near: w.locality.near, Overloaded: w.throttle.Overloaded,
 		Clock: w.clock, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 	w.followCluster()

@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 2 |
 | [cluster](#cluster) | 6 | 4 | 0 | 29 | 1 | 4 | 3 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
-| [overload](#overload) | 0 | 0 | 0 | 34 | 10 | 7 | 2 |
+| [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
 | [clients](#clients) | 46 | 31 | 2 | 28 | 34 | 16 | 24 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
@@ -221,7 +221,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A resent request that wrote and then rolled back got `STREAM_EXPIRED`](undone-write-loses-its-answer.md) |
 | wrong | [An overtaken transaction that has updated the other's new row goes by the order of rowids, and commits](updated-row-hides-disorder.md) |
 | wrong | [An overtaken transaction could copy `sqlite_sequence`, and commit](whole-table-copy-hides-disorder.md) |
-| outage, **open** | [Abandoned transactions hold up a tenant's writes](abandoned-transactions-refuse-writes.md) |
+| outage, **limit** | [Abandoned transactions hold up a tenant's writes](abandoned-transactions-refuse-writes.md) |
 | outage | [A lone insert that gave up waiting for its rowids waited again, without end](insert-waits-past-its-limit.md) |
 | outage | [A request that adds rows can take over 10 s](inserts-wait-long-without-storage.md) |
 | outage | [A prepared ROLLBACK can't end a lost transaction](prepared-rollback-cannot-end-lost-transaction.md) |
@@ -884,7 +884,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A long statement can still wait for over 10 s](long-statement-waits-past-the-bound.md) |
 | outage | [Some memory is outside any budget](memory-outside-the-budget.md) |
 | outage | [A transaction that outgrows the spill file crawls, passes `--memory`, and gets its neighbours refused](open-transaction-refuses-neighbours.md) |
-| outage, **open** | [Overload harms light tenants](overload-harms-light-tenants.md) |
+| outage | [Overload harms light tenants](overload-harms-light-tenants.md) |
 | outage | [Through the proxy, requests to an overloaded cluster wait for over 10 s](overloaded-proxy-passes-bound.md) |
 | outage | [On a busy worker, a tenant's own short queries keep its long statement from ever running](own-queries-starve-long-statement.md) |
 | outage | [While storage is down, receipts fill the writer's heap past `--memory`, and then its successor's](receipts-pass-memory.md) |
@@ -899,6 +899,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Statements on a view filled the worker's memory with other statements' names](view-statements-hold-every-name.md) |
 | refusal | [Requests fail or run late at the edges of their 9 s](edges-of-the-time-bound.md) |
 | refusal | [A writer with a full disk keeps its tenants, and fails their larger statements](full-disk-keeps-its-tenants.md) |
+| refusal, **limit** | [A worker at its limit of connections closes idle ones](idle-connections-close-at-the-limit.md) |
 | refusal | [Cursors' large parts take the memory of other tenants' transactions](large-parts-take-transactions-memory.md) |
 | refusal | [One long read, or a cursor that is read slowly, gets its tenant's writes refused](long-read-refuses-writes.md) |
 | refusal | [A neighbour's arguments count against a tenant's `memory_bytes`, so its tiny statements fail](neighbour-uses-up-memory-limit.md) |

@@ -1,12 +1,12 @@
 # Abandoned transactions hold up a tenant's writes
 
-Status: open
+Status: limit
 Area: transactions
 Severity: outage
 
 - Symptom: An interactive transaction gets 429 at its start
 - Trigger: It queued among over a dozen whose clients have vanished
-- Remedy: Send a transaction as one batch
+- Remedy: Send it again, declare a patience of 15 s, or send the transaction as one batch
 
 Developers (models) saw it in runs of the verifier, where a killed worker's clients left transactions open: seed 922485829 gave two 429s.
 
@@ -56,3 +56,9 @@ The first leaves gaps in the numbers of a tenant that never chose concurrent tra
 including one that comes after all the abandoned ones and succeeds today. It would also break the stated least silence of 250 ms. Both are worse than a refusal before anything has run.
 
 That refusal breaks no promise: it comes within 10 s, says that nothing was applied, and is among [the stated limits](../../docs/internals/promises.md#where-availability-ends). Only a transaction of one request is promised no error.
+
+## Why it is a limit
+
+A further developer (a model) found no flaw in the argument either, and no new way. Within 9 s, any server must refuse the waiting transaction, fail a live one, or let others commit inside a lock.
+What has changed is that a client can now choose the fourth way, and [wait longer](../../docs/applications/sql.md#letting-reports-wait). Those around it give up after their own 9 s, so a patience of 15 s outlasts any number of them.
+`TestAPatientTransactionOutwaitsAnyNumberOfAbandonedOnesAroundIt` shows that with 199.

@@ -1,12 +1,8 @@
 # Overload harms light tenants
 
-Status: open
+Status: fixed
 Area: overload
 Severity: outage
-
-- Symptom: Light tenants' requests are refused, or their idle connections closed
-- Trigger: Thousands of stock clients begin to flood saturated links with no proxy, or a worker is at its limit of connections
-- Remedy: Retry with a key, and put [the proxy](../../docs/applications/proxy.md) in front of such clients
 
 Developers (models) measured it with `paddock bench overload`: up to 5% of light tenants' requests were refused while others overloaded their worker, and more on saturated links.
 At the limit of connections idle ones are closed, and 2,175 requests got no answer. [The entry on overload](../overload.md) has what was tried.
@@ -69,12 +65,25 @@ A model of a perfect gate, which gives each waiting tenant one turn in each roun
 The real gate refused 7 and 14 in two runs, since it favours light tenants beyond an equal share. In the first run, all came 5 s into the flood. By then a worker had about ten requests of each heavy tenant, and up to five of a light one.
 So what is missing is room on the links, and the proxy makes that by going straight to the writer.
 
-## Left
+## What ended it
 
-- With no proxy on saturated links, about 25 of 700 are refused, and on a starved machine up to 100.
-- Idle connections are still closed at the limit. Keeping them would shut new clients out.
+A further developer (a model) made that room, and then logged each refusal that was left. Each row adds to the one above, and all ran the case's load on a crowded machine.
 
-The expected failure [`overload_harms_light_tenants.py`](../../openbugs/cases/overload_harms_light_tenants.py) shows the first. Its latest run had 13 refused.
+| | Goodput, % of the Go client's | Refused, of 700 |
+|---|---|---|
+| Before | 33, 36 | 19, 5 |
+| While commits wait too long, a forwarded request and its answer are compressed | 50, 54 | 3, 5 |
+| With a dictionary of Hrana's phrases. The machine was more crowded | 46 to 55 | 0, 1, 3, 4 |
+| A light tenant's stock client is never refused for a standing queue, and moves ahead as its tally fades | 54 to 67 | None in 14 runs; 4 and 8 in two |
+
+Nearly all the third row's refusals came 5 s into the flood, when the gate began to refuse whatever had waited a second. Hundreds of the heavy tenants' requests passed for light then, so the gate grew stricter, and refused the light ones too.
+That strictness is only of use where a refusal makes room, or warns a client. The run with 4 was traced to one tenant that had a heavy one's tally at one worker, most likely from sharing both its counters. A tenant now has three.
+The run with 8 wasn't traced. Compressing and expanding a body of 1.3 kB takes 11 µs, and needs level 4.
+
+**Tests.** `TestAnOverloadedWorkerPacksWhatItForwardsOnceAllCanReadThat`, `TestAStandingQueueRefusesNoLightTenantBeforeItsTime` and `TestALightTenantThatHasWaitedIsNotPassedForEver`.
+The load was `paddock bench overload --tenants 250 --via any --duration 14s --mbit 4 --peak 1400 --kill --times 10`.
+
+Idle connections are still closed at a worker's limit, which is [a limit of its own](idle-connections-close-at-the-limit.md).
 Reports that got 503 in an overload of the cores were [another bug](balancer-fails-reports.md).
 
 An independent reviewer (a model) found that the case rightly went from `--via writer` to `--via any`, which is what stays open, with the same load and target. The part that was fixed has its unit test, but no trial judges its figure.

@@ -186,9 +186,14 @@ func (g *Gate) ageAt() time.Duration {
 	case !g.ages:
 		return never
 	case c.overtaken || c.old == 0:
-		return g.agedAt + g.config.Span
+		return g.agedAt + g.span()
 	}
-	return g.agedAt + max(g.config.Span, g.config.LongSpan)
+	return g.agedAt + max(g.span(), g.config.LongSpan)
+}
+
+// span is longer at a size below one. Otherwise steps that are slow for want of a core would never rest.
+func (g *Gate) span() time.Duration {
+	return time.Duration(float64(g.config.Span) / min(g.window.Size(), 1))
 }
 
 // scoutAt returns when a full gate lets one more in, since only later work can show that the old is slow by itself.
@@ -303,7 +308,7 @@ func (t *Turn) End(outcome Outcome) {
 	g.count.leave(t.generation, outcome != Failed)
 	g.window.running = g.count.load().total()
 	g.window.adapt(t.began, now, outcome, g.queue.waiting > 0)
-	if !g.ages || now-t.began <= g.config.Span {
+	if !g.ages || now-t.began <= g.span() {
 		g.window.rest(t.began, now)
 	}
 	g.settle(now)

@@ -192,3 +192,43 @@ func TestUrgentWorkLeavesOverdueWorkItsShare(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+// Each of a flood's many tenants has only a few requests at one worker, so hundreds of them pass for light.
+func TestAStandingQueueRefusesNoLightTenantBeforeItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate(Config{Limits: Fixed(1), Standing: time.Second, Tallies: NewTallies(1 << 16)})
+		g.TryEnter()
+		g.Queue(Work{Rank: Open, Patience: time.Hour, Blocking: true}, func(Turn, bool) {})
+		time.Sleep(MaxWait - time.Second)
+		_, heavy := crowd(g, "heavy", 1, 100)
+		_, light := crowd(g, "light", 2*fewLight, 4)
+		if time.Sleep(MaxWait / 2); heavy.Load() != 100 || light.Load() > 0 {
+			t.Errorf("%d requests of the heavy tenant were refused, and %d of the light ones", heavy.Load(), light.Load())
+		}
+	})
+}
+
+func TestALightTenantThatHasWaitedIsNotPassedForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate(Config{Limits: Fixed(1), Tallies: NewTallies(1 << 16)})
+		turn, _ := g.TryEnter()
+		var order []string
+		queue := func(tenant string, requests int) {
+			for range requests {
+				g.Queue(Work{Rank: Open, Tenant: tenant, Patience: time.Hour}, func(next Turn, _ bool) { turn, order = next, append(order, tenant) })
+			}
+		}
+		queue("early", 4)
+		time.Sleep(2 * halfLife)
+		time.Sleep(sweepGap)
+		synctest.Wait()
+		queue("late", 2)
+		for g.Waiting() > 0 {
+			last := turn
+			last.Leave()
+		}
+		if order[len(order)-1] != "late" {
+			t.Errorf("the order was %v", order)
+		}
+	})
+}

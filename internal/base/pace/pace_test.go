@@ -109,3 +109,12 @@ func TestStrainIsAWaitAboveTheUsualWhateverThatIs(t *testing.T) {
 		})
 	}
 }
+
+func TestStepsThatOutlastTheSpanStillKeepToAShareBelowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate(Config{Limits: Limits{Floor: 0.125, Usual: 0.125, Ceiling: 2}, Span: step / 2})
+		if mean, _ := keepBusy(g, 1000*step, Felt); mean > 0.15 {
+			t.Errorf("%.2f steps ran at once", mean)
+		}
+	})
+}

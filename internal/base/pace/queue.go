@@ -113,9 +113,8 @@ func (q *queue) push(work Work, now time.Duration, verdict func(Turn, bool)) *wa
 	return w
 }
 
-// insert puts w at the back of its tenant's class.
-func (q *queue) insert(w *waiter) {
-	class, kind := 1+bits.Len16(q.Tallies.of(w.hash)), 1
+func (q *queue) classOf(w *waiter) (class, kind int) {
+	class, kind = 1+bits.Len16(q.Tallies.of(w.hash)), 1
 	switch {
 	case w.Blocking:
 		class = 0
@@ -124,6 +123,12 @@ func (q *queue) insert(w *waiter) {
 	case w.Throttled:
 		kind = 0
 	}
+	return class, kind
+}
+
+// insert puts w at the back of its tenant's class.
+func (q *queue) insert(w *waiter) {
+	class, kind := q.classOf(w)
 	r := &q.ranks[w.Rank]
 	if r.classes == nil {
 		r.classes = new([classes][2]list.List)
@@ -238,12 +243,17 @@ func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
 				for place := r.classes[class][kind].Front(); place != nil; {
 					w := place.Value.(*waiter)
 					place = place.Next()
-					surplus := q.Length > 0 && q.waiting > q.Length || now-w.since > wait
+					// To refuse a light tenant's stock client would neither make room nor warn anyone.
+					surplus := q.Length > 0 && q.waiting > q.Length || now-w.since > wait && (kind == 0 || !q.isLight(w))
 					if surplus && !q.spares(w, now) || w.Patience != 0 && now-w.since >= w.Patience {
 						q.remove(w)
 						q.Tallies.add(w.hash, -((admittedWeight - refusedWeight) >> max(period-w.charged, 0)))
 						refused = append(refused, w)
-					} else if !surplus && !sweeps {
+						continue
+					}
+					if sweeps {
+						q.promote(w, class)
+					} else if !surplus {
 						break
 					}
 				}
@@ -251,6 +261,14 @@ func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
 		}
 	}
 	return refused
+}
+
+// promote moves a light tenant's work ahead as its tally fades, or later arrivals would keep passing it.
+func (q *queue) promote(w *waiter, from int) {
+	if class, _ := q.classOf(w); class < from && q.isLight(w) {
+		q.remove(w)
+		q.insert(w)
+	}
 }
 
 // spares says whether w is a light tenant's. While many such wait, only the lightest of them count.

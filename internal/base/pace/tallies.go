@@ -8,8 +8,8 @@ import (
 
 const halfLife = 2 * time.Second
 
-// Tallies say how much each tenant has lately had, at the gates that share them. A tenant's hash picks two counters, and the lower one
-// speaks, so that a light tenant is rarely taken for a heavy one with which it shares a counter. Of two changes at the same
+// Tallies say how much each tenant has lately had, at the gates that share them. A tenant's hash picks three counters, and the lowest
+// speaks, so that a light tenant is rarely taken for a heavy one with which it shares some. Of two changes at the same
 // instant, one may be lost. With nil, no tenant has had anything.
 type Tallies struct {
 	counters []atomic.Int32
@@ -19,23 +19,24 @@ type Tallies struct {
 // NewTallies returns so many counters.
 func NewTallies(size int) *Tallies { return &Tallies{counters: make([]atomic.Int32, size)} }
 
-func (t *Tallies) pair(hash uint64) [2]*atomic.Int32 {
-	return [2]*atomic.Int32{&t.counters[hash%uint64(len(t.counters))], &t.counters[hash>>32%uint64(len(t.counters))]}
+func (t *Tallies) picked(hash uint64) [3]*atomic.Int32 {
+	n := uint64(len(t.counters))
+	return [3]*atomic.Int32{&t.counters[hash%n], &t.counters[hash>>21%n], &t.counters[hash>>42%n]}
 }
 
 func (t *Tallies) of(hash uint64) uint16 {
 	if t == nil {
 		return 0
 	}
-	pair := t.pair(hash)
-	return uint16(min(pair[0].Load(), pair[1].Load()))
+	c := t.picked(hash)
+	return uint16(min(c[0].Load(), c[1].Load(), c[2].Load()))
 }
 
 func (t *Tallies) add(hash uint64, weight int32) {
 	if t == nil {
 		return
 	}
-	for _, counter := range t.pair(hash) {
+	for _, counter := range t.picked(hash) {
 		counter.Store(min(max(counter.Load()+weight, 0), math.MaxUint16))
 	}
 }

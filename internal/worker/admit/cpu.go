@@ -243,6 +243,24 @@ func (t *Task) Pause() {
 	}
 }
 
+// Starve is Pause for a wait for memory, which it calls.
+func (t *Task) Starve(wait func() error) error {
+	if c, j := t.cpu, t.currentJob(); j != nil {
+		c.mu.Lock()
+		if j.under {
+			c.starved = append(c.starved, j)
+		}
+		c.mu.Unlock()
+		defer func() {
+			c.mu.Lock()
+			defer c.unlock()
+			remove(&c.starved, j)
+		}()
+	}
+	t.Pause()
+	return wait()
+}
+
 // Stall gives up only the slot. Any goroutine may call it.
 func (t *Task) Stall() {
 	t.stalls.Add(1)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -111,6 +112,33 @@ func TestATenantsManyShortTasksNeedNoSlots(t *testing.T) {
 		time.Sleep(time.Second / 2)
 		if beside := crowded(); before || !beside {
 			t.Errorf("they must wait for slots: %v by themselves, and %v beside a report of their tenant's", before, beside)
+		}
+	})
+}
+
+func TestNoFurtherReportBeginsInPlaceOfOneThatWaitsForMemory(t *testing.T) {
+	onCPU(t, func(t *testing.T, cpu *CPU, tasks *sync.WaitGroup) {
+		var m monthEnd
+		tasks.Go(func() {
+			start, task := time.Now(), Task{Until: time.Hour}
+			cpu.Start(&task, new(Share), 0)
+			defer task.End()
+			for task.Ran() < time.Second {
+				_ = task.Yield(func() time.Duration { return time.Since(start) }, func() error { return nil })
+				time.Sleep(Quantum)
+			}
+			_ = task.Starve(func() error { time.Sleep(5 * time.Second); return nil })
+		})
+		time.Sleep(time.Second / 5)
+		for range 30 {
+			tasks.Go(func() { m.report(cpu, 1, time.Second/2, time.Hour) })
+		}
+		time.Sleep(5 * time.Second)
+		synctest.Wait()
+		cpu.mu.Lock()
+		defer cpu.mu.Unlock()
+		if len(cpu.starved) != 1 || len(cpu.holders) != 1 {
+			t.Errorf("%d run beside %d that wait for memory", len(cpu.holders), len(cpu.starved))
 		}
 	})
 }

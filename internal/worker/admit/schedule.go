@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -38,6 +39,8 @@ type schedule struct {
 	slots   int
 	holders []*job
 	spared  []*job // see [schedule.hurry]
+	starved []*job // of the last level, which wait for memory
+	begun   uint64 // how many allotments of that level have
 	levels  [levels]level
 	last    int // the level that was served last
 	waiting int
@@ -58,6 +61,7 @@ type level struct {
 // A job is a task that has outrun its free time.
 type job struct {
 	share   *Share
+	serial  uint64 // of its allotment among those that have begun at the last level
 	kind    uint64
 	timed   bool // it will be refused if it waits too long
 	level   int
@@ -201,12 +205,13 @@ func (s *schedule) release(j *job) bool { return remove(&s.holders, j) }
 
 // grant deals out the free slots.
 func (s *schedule) grant(wake func(*job)) {
-	for s.waiting > 0 && len(s.holders) < s.slots {
+	for idle := 0; idle < levels && s.waiting > 0 && len(s.holders) < s.slots; idle++ {
 		s.last = (s.last + 1) % levels
 		if j := s.next(s.last); j != nil && s.skips(j) {
 			s.dequeue(j)
 			s.raise(j)
 			s.enqueue(j)
+			idle = -1
 		} else if j != nil {
 			s.shortNext = j.late && s.slots == 1
 			s.dequeue(j)
@@ -214,10 +219,12 @@ func (s *schedule) grant(wake func(*job)) {
 				s.levels[j.level].turns = append(s.levels[j.level].turns, j.share)
 			}
 			if !j.begun && j.level == levels-1 {
-				j.share.began, j.under = s.equal, true
+				s.begun++
+				j.share.began, j.under, j.serial = s.equal, true, s.begun
 			}
 			j.begun, j.moved, s.holders = true, true, append(s.holders, j)
 			wake(j)
+			idle = -1
 		}
 	}
 }
@@ -244,6 +251,24 @@ func (s *schedule) firstDue() (first *job) {
 	return first
 }
 
+// firstInOrder returns the job of a crowd that is to run, if any is. While those that have begun wait for memory,
+// more would only take it from them. But one runs anyway, since it may hold what they wait for.
+func (s *schedule) firstInOrder() *job {
+	l, running := &s.levels[levels-1], 0
+	if len(l.resuming) > 0 {
+		return slices.MinFunc(l.resuming, func(a, b *job) int { return cmp.Compare(a.serial, b.serial) })
+	}
+	for _, j := range s.holders {
+		if j.level == levels-1 {
+			running++
+		}
+	}
+	if running > 0 && running+len(s.starved) >= s.slots {
+		return nil
+	}
+	return l.turns[0].waiting[levels-1][0]
+}
+
 func (s *schedule) next(level int) *job {
 	if i := slices.IndexFunc(s.spared, func(j *job) bool { return j.late }); i >= 0 && (!s.shortNext || level == levels-1) {
 		return s.spared[i]
@@ -251,10 +276,10 @@ func (s *schedule) next(level int) *job {
 	switch l := &s.levels[level]; {
 	case level == levels-1 && !s.crowded():
 		return s.firstDue()
+	case level == levels-1:
+		return s.firstInOrder()
 	case len(l.resuming) > 0:
 		return l.resuming[0]
-	case level == levels-1:
-		return l.turns[0].waiting[level][0]
 	}
 	last := &s.levels[levels-1]
 	for _, share := range s.levels[level].turns {

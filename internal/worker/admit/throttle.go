@@ -123,6 +123,9 @@ func (t *Throttle) isCalm(now time.Time) bool {
 	return time.Duration(now.UnixNano()-t.cutAt.Load()) > overloadLasts && t.lag() == 0
 }
 
+// Overloaded says whether a commit has lately waited too long.
+func (t *Throttle) Overloaded() bool { return !t.isCalm(time.Now()) }
+
 // Report adds the throttle and its gates to the metrics.
 func (t *Throttle) Report(to prometheus.Registerer) {
 	Report(to, "receiving", t.Receiving)

@@ -79,12 +79,11 @@ func (m *meter) claimMemory(more int64) error {
 	case m.repeatable() && ran < restartWithin && !m.req.task.Again: // which would lose its turn
 		return &restartError{need + min(need, ordinaryMemory)}
 	}
-	m.req.task.Pause()
 	return m.delayed(func(patience time.Duration) error {
 		if !m.awaited() {
 			patience = memoryPatience
 		}
-		return claim.Await(need+need/4, patience+ran, m.waiting)
+		return m.req.task.Starve(func() error { return claim.Await(need+need/4, patience+ran, m.waiting) })
 	})
 }
 

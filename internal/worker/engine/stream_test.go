@@ -175,6 +175,25 @@ func TestNoNumberOfAbandonedTransactionsRefusesLaterWrites(t *testing.T) {
 	})
 }
 
+func TestAPatientTransactionOutwaitsAnyNumberOfAbandonedOnesAroundIt(t *testing.T) {
+	onFakeTime(t, func(_ *testing.T, tn *tenant) {
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for i := range 200 {
+			s := tn.stream()
+			if s.patience = 9 * time.Second; i == 100 {
+				s.patience = 15 * time.Second
+				clients.Go(func() { s.script(`BEGIN IMMEDIATE`).script(increment + `; COMMIT`) })
+			} else {
+				clients.Go(func() { _, _ = s.try(execute(`BEGIN IMMEDIATE`)) })
+			}
+			time.Sleep(time.Millisecond)
+		}
+		clients.Wait()
+		tn.stream().want(count, "1")
+	})
+}
+
 func TestTransactionIsLostWithItsWriter(t *testing.T) {
 	onFakeTime(t, func(t *testing.T, tn *tenant) {
 		s := tn.stream().script(`BEGIN;` + increment)

@@ -48,10 +48,11 @@ func unanswered(node string, err error) *call.Refusal {
 // exchange makes one call. Once that is sent, only the reply can say that it never ran (E4). So no error
 // of this worker's own keeps its chain, where a code would pass for such a promise.
 func (r *Router) exchange(ctx context.Context, a routing.Attempt, req *call.Request, budget peer.Budget) (call.Answer, error) {
-	node, header := a.Node, req.AppendHeader(appendAttempt(make([]byte, 0, headerRoom), a))
+	node := a.Node
+	header, body := encodeAttempt(a, req)
 	if !streams(req.Op) {
-		reply, err := r.Peers.CallWithin(ctx, req.Room, budget, node, peer.Forward, header, req.Body)
-		answer, err := decodeReply(node, reply, a.Route, err)
+		reply, err := r.Peers.CallWithin(ctx, req.Room, budget, node, peer.Forward, header, body)
+		answer, err := decodeReply(a, reply, err)
 		if answer.Condition.Lease == 0 || err != nil {
 			return answer, err
 		}
@@ -61,7 +62,7 @@ func (r *Router) exchange(ctx context.Context, a routing.Attempt, req *call.Requ
 	if req.Op == call.Export {
 		kind = peer.ForwardBulk
 	}
-	stream, err := r.Peers.Stream(ctx, node, kind, header, req.Body)
+	stream, err := r.Peers.Stream(ctx, node, kind, header, body)
 	if err != nil {
 		return call.Answer{}, unanswered(node, err)
 	}
@@ -69,11 +70,15 @@ func (r *Router) exchange(ctx context.Context, a routing.Attempt, req *call.Requ
 	return then(answer, func() { _ = stream.Close() }), err
 }
 
-func decodeReply(node string, reply []byte, expected lease.Route, err error) (call.Answer, error) {
+func decodeReply(a routing.Attempt, reply []byte, err error) (call.Answer, error) {
 	if err != nil {
-		return call.Answer{}, unanswered(node, err)
+		return call.Answer{}, unanswered(a.Node, err)
 	}
-	return call.DecodeReply(reply, expected)
+	answer, err := call.DecodeReply(reply, a.Route)
+	if err == nil && a.Mode&packed != 0 {
+		answer.Body, err = unpack(answer.Body)
+	}
+	return answer, err
 }
 
 // finish does this worker's part of the wait for an answer that the writer has delegated to it (C8).

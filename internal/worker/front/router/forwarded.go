@@ -26,6 +26,7 @@ type forwardedCall struct {
 	*Router
 	in           *peer.Request
 	wanted       routing.Attempt // by its sender
+	packed       bool
 	req          call.Request
 	deadline     time.Duration // of a relay
 	memoryHolder admit.MemoryHolder
@@ -45,7 +46,12 @@ func (r *Router) newForwardedCall() *forwardedCall {
 func (r *Router) accept(in *peer.Request) {
 	g, body := r.newForwardedCall(), wire.NewReader(in.Body)
 	g.in, g.wanted = in, readAttempt(body)
-	if err := cmp.Or(body.Err(), g.req.Decode(body.Rest())); err != nil {
+	g.packed, g.wanted.Mode = g.wanted.Mode&packed != 0, g.wanted.Mode&^packed
+	err := cmp.Or(body.Err(), g.req.Decode(body.Rest()))
+	if err == nil && g.packed {
+		g.req.Body, err = unpack(g.req.Body)
+	}
+	if err != nil {
 		in.HandOver(fail(err))
 		return
 	}
@@ -109,8 +115,8 @@ func (g *forwardedCall) reply(answer call.Answer, err error) {
 	if err != nil {
 		answer = call.Answer{}
 	}
-	header := call.AppendReplyHeader(make([]byte, 0, headerRoom), answer, err)
-	if streams(g.req.Op) || !g.in.QuickReply(header, answer.Body) {
+	header, body := g.encodeReply(make([]byte, 0, headerRoom), answer, err)
+	if streams(g.req.Op) || !g.in.QuickReply(header, body) {
 		g.slowly(result(answer, err))
 		return
 	}
@@ -128,15 +134,15 @@ func (g *forwardedCall) slowly(work func() (call.Answer, error)) {
 	g.in.HandOver(func(in *peer.Request) error {
 		defer g.memoryHolder.Release()
 		answer, err := work()
-		reply := call.AppendReplyHeader(make([]byte, streamPrefix, headerRoom), answer, err)
 		if err != nil {
 			answer = call.Answer{}
 		}
+		reply, body := g.encodeReply(make([]byte, streamPrefix, headerRoom), answer, err)
 		if !streams(g.req.Op) {
 			if g.req.Op.Pipeline() {
 				defer buffer.Release(answer.Body)
 			}
-			return in.Reply(reply[streamPrefix:], answer.Body)
+			return in.Reply(reply[streamPrefix:], body)
 		}
 		binary.LittleEndian.PutUint32(reply[1:], uint32(len(reply)-streamPrefix+len(answer.Body)))
 		if answer.Rest == nil {

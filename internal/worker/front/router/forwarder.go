@@ -68,8 +68,8 @@ func (c *forwarder) proceed() {
 func (c *forwarder) send() {
 	w, quick := c.watch, false
 	if !streams(c.req.Op) {
-		header := c.req.AppendHeader(appendAttempt(make([]byte, 0, headerRoom), c.Attempt))
-		c.pending, quick = w.Peers.TryCall(c.req.Room, c.wake, c.Node, peer.Forward, header, c.req.Body)
+		header, body := encodeAttempt(c.Attempt, c.req)
+		c.pending, quick = w.Peers.TryCall(c.req.Room, c.wake, c.Node, peer.Forward, header, body)
 	}
 	if quick {
 		c.stage.Store(sent)
@@ -88,7 +88,7 @@ func (c *forwarder) receive() {
 		loop.Block()
 	}
 	reply, err := c.pending.Reply(w.ctx, w)
-	if c.answer, err = decodeReply(c.Node, reply, c.Route, err); c.answer.Condition.Lease == 0 || err != nil {
+	if c.answer, err = decodeReply(c.Attempt, reply, err); c.answer.Condition.Lease == 0 || err != nil {
 		c.end(c.answer, err)
 		return
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	Member func(tenant string) lease.Route
 	// Near is [routing.Table.Local].
 	Near func(home string) bool
+	// Overloaded, if set, says whether commits have lately waited too long. It must not block.
+	Overloaded func() bool
 	// Finish calls done once an answer that its writer has delegated to this worker may be shown (C8).
 	Finish  func(tenant, writer string, c lease.Condition, done func(error))
 	Hold    time.Duration // how long a request may wait in all; 0 is 9 s

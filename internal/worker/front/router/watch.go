@@ -24,6 +24,9 @@ func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Reque
 	w.answering.Store(false)
 	w.decider = r.table.NewWatch(a, req, r.Peers.Now())
 	w.timer.Reset(w.decider.FirstLook())
+	if r.packs(req) {
+		a.Mode |= packed
+	}
 	w.forwarder.start(a, req)
 }
 

@@ -69,7 +69,7 @@ func travel(t *testing.T, table *Table, req *call.Request, route lease.Route, as
 			turn, _ := table.Searches.Wait(t.Context(), step.Parking.Sought, step.Parking.Request, step.Parking.Longest)
 			trip.Resume(turn)
 		default:
-			trip.GiveUp()
+			_ = trip.GiveUp()
 			return false
 		}
 	}
