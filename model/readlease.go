@@ -30,6 +30,8 @@ type readLeaseModel struct {
 	outlastsLease   bool // H3, naive: a writer keeps it with its transactions when it takes over from itself
 	outlastsSleep   bool // H3 off: a writer keeps it after it has sent a cold head
 	outlastsReturn  bool // H3 off: the borrower still answers once it has returned the loan
+	keepsGivenUp    bool // H3 off: the writer still answers once it has told its standbys that it holds none
+	anyRelease      bool // H3, naive: that word needn't say up to which round
 	endsLoanAtOnce  bool // H4 off
 	revokesAtOnce   bool // H4, naive: a change of settings takes no turn, so it needn't wait
 	sleepsAtOnce    bool // H4, naive: nor need a cold head
@@ -64,8 +66,9 @@ type readLeaseState struct {
 	granted     bool
 	twoWillDo   bool // W4 didn't apply when it was granted
 
-	owed [4][3]uint8 // by lease and grantor: what is left of its grant
-	wait [4]uint8    // by lease: what is left of its takeover's wait
+	owed      [4][3]uint8 // by lease and grantor: what is left of its grant
+	releasing uint8       // the standbys to which word is on its way that the writer holds none
+	wait      [4]uint8    // by lease: what is left of its takeover's wait
 
 	ended, returned, revoked bool
 	late                     bool // the caller has read its clock for a statement that must not be answered
@@ -108,6 +111,7 @@ func (m *readLeaseModel) next(s *readLeaseState, emit func(step, *readLeaseState
 		do("a tick passes, but not on a frozen machine", 0, 0, 0)
 	}
 	m.grantSteps(s, t, do)
+	m.releaseSteps(s, t, do)
 	m.lenderSteps(s, t, do)
 	if !m.overtaken(s) {
 		return
@@ -210,6 +214,9 @@ func (m *readLeaseModel) grantSteps(s, t *readLeaseState, do doFunc) {
 		}
 		if !s.granted && m.mayGrant(s, l, w) {
 			t.words, t.granted, t.twoWillDo, t.owed[n][w] = s.words|1<<w, true, twoWillDo, m.ticks
+			if !m.anyRelease {
+				t.releasing &^= 1 << w
+			}
 			do("worker %d grants it", w, 0, 0)
 		}
 	}
@@ -225,6 +232,26 @@ func (m *readLeaseModel) mayGrant(s *readLeaseState, l *leaseState, grantor uint
 		return l.phase == serving
 	}
 	return grantor == l.writer && l.phase == serving && !s.ended && (!s.revoked || m.unseenSettings)
+}
+
+// releaseSteps are the part of H3 by which a writer gives its read lease up, as it does with each record.
+func (m *readLeaseModel) releaseSteps(s, t *readLeaseState, do doFunc) {
+	if s.holder != 0 || m.base.leases > 2 { // it concerns one lease, and would treble the largest cases
+		return
+	}
+	if t.releasing = theStandbys; !m.keepsGivenUp {
+		t.held, t.asked = readLease{}, readLease{}
+	}
+	if s.lease[s.current].phase == serving {
+		do("the writer gives its read lease up", 0, 0, 0)
+	}
+	*t = *s
+	for w := range uint8(3) {
+		if has(s.releasing, w) {
+			t.releasing, t.owed[s.current][w] = s.releasing&^(1<<w), 0
+			do("worker %d hears of that, and forgets its grant", w, 0, 0)
+		}
+	}
 }
 
 // lenderSteps are H4. A writer that has the turn itself sees its own settings.
@@ -375,6 +402,8 @@ func readLeaseCases() []testCase {
 		c("naive/H3-outlasts-lease", 22, three, writer, readLeaseModel{outlastsLease: true}),
 		c("off/H3-sleep", 20, plain, writer, readLeaseModel{outlastsSleep: true}),
 		c("off/H3-return", 20, plain, theStandbys, readLeaseModel{outlastsReturn: true}),
+		c("off/H3-given-up", 20, plain, writer, readLeaseModel{keepsGivenUp: true}),
+		c("naive/H3-any-release", 20, plain, writer, readLeaseModel{anyRelease: true}),
 		c("off/H4", 20, plain, theStandbys, readLeaseModel{endsLoanAtOnce: true}),
 		c("naive/H4-revokes-at-once", 20, plain, theStandbys, readLeaseModel{revokesAtOnce: true}),
 		c("naive/H4-sleeps-at-once", 20, plain, theStandbys, readLeaseModel{sleepsAtOnce: true}),

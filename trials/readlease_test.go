@@ -96,6 +96,7 @@ func (tr *trial) overtake(o overtaking) (late bool) {
 		if o.callerFrozen {
 			tr.check(tr.StartProxy(tr.Context())) // a new one, which has given up on no worker
 			defer tr.StopProxy()
+			tr.n.Plan(tr.ProxyNode().Name, func(p *fault.Plan) { p.Near = 0 }) // so that nothing is lent
 			frozen = append(frozen, tr.ProxyNode())
 		}
 		thaw := tr.n.FreezeWhenPaused(frozen...)
@@ -107,7 +108,7 @@ func (tr *trial) overtake(o overtaking) (late bool) {
 			tr.await("a new lease", func() bool { return tr.Client(0, firstWriter).Read().Lease > before })
 		}
 		if o.beginsAgain {
-			tr.succeeds(turn.Commit())
+			tr.succeeds(turn.Rollback()) // a COMMIT's record would end the read lease
 		}
 		for _, node := range frozen {
 			node.Pause()

@@ -87,6 +87,13 @@ func (t *Turn) Commit() history.Send {
 	return s
 }
 
+// Rollback ends it by closing its stream, and records it.
+func (t *Turn) Rollback() history.Send {
+	s := t.step(history.Rollback, 0, closeStream).Send
+	t.History.Op(t.Op)
+	return s
+}
+
 func (t *Turn) commit() history.Send {
 	s := t.step(history.Commit, 0, execute(statement("COMMIT")), closeStream).Send
 	t.Sends = append(t.Sends, t.revocations...)

@@ -86,7 +86,7 @@ func (t *Tenure) askStandbys() {
 			grants := hurried && t.reading.wanted == t.asked // a spare's grant would only keep a takeover waiting longer
 			s.pleaded, c.roundWaits = t.asked, append(c.roundWaits, roundWait{t, s, t.asked, c.asked + 1, grants})
 			if grants {
-				c.grants = append(c.grants, s.replica)
+				s.grants, c.grants = true, append(c.grants, s.replica)
 			}
 		}
 		if hurried {

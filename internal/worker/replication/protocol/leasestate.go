@@ -83,9 +83,7 @@ func (t *Tenure) install(own *replica, before []lease.Member) {
 	t.head.Version = lease.Version{Lease: own.lease}
 	t.head.Members = []lease.Member{{Node: t.node.cfg.Name, Directory: t.node.cfg.Directory, Replica: own.id}}
 	t.stage, t.standbys, t.invited = attaching, nil, nil
-	if !fault.Off(fault.H3) {
-		t.reading.End()
-	}
+	t.reading.giveUp()
 	t.installedAt, t.regrouping, t.skippedLate, t.ordinary = t.node.now, false, false, t.ordinary && t.swapping
 	t.fullness, t.head.Full, t.head.Floor = fullness{bareAt: t.node.now}, false, 0
 	for _, m := range before {

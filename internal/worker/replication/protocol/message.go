@@ -15,6 +15,7 @@ const (
 	// what its earlier replica To holds, up to End. Round is the writer's start, as in its heartbeats.
 	Attach Kind = iota + 1
 	// Append carries the Records that follow Base (C1). With none, it asks how far the standby is.
+	// With Round, the writer holds no read lease that it has asked for in the rounds up to that one (H3).
 	Append
 	// Confirm names no replica. It asks which of those of the writer's start Asker have closed, beyond the first Known on Roll (R1).
 	// It also asks for a read lease on each of the standby's replicas in Grants (H1).

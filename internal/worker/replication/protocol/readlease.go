@@ -23,8 +23,16 @@ type Statement struct {
 type holding struct {
 	readlease.Holder
 	transaction uint64
+	wants       bool   // it has asked for one since it last gave one up
 	wanted      uint64 // the last read that has asked for a grant
 	granted     uint64 // and the last for which a standby has noted one
+}
+
+// giveUp is H3. It comes with each record, which is nearly always the transaction's commit, so that a failover waits only for one that is open.
+func (h *holding) giveUp() {
+	if h.wants = false; !fault.Off(fault.H3) {
+		h.End()
+	}
 }
 
 // leased says whether a statement needs no confirmation, and asks for a read lease if one is due.
@@ -40,7 +48,7 @@ func (t *Tenure) leased(s Statement) bool {
 	h.Granted(min(h.granted, t.confirmed), 0)
 	if h.Due(now, s.Caller) {
 		t.asked++
-		h.wanted = t.asked
+		h.wanted, h.wants = t.asked, true
 		h.Ask(t.asked, now, s.Caller)
 		t.askStandbys()
 	}
@@ -52,14 +60,14 @@ func (t *Tenure) leased(s Statement) bool {
 }
 
 // grantReads notes the read leases that a writer's round asks for. The answer to that round reports any replica that isn't open.
-func (n *Node) grantReads(replicas []lease.ReplicaID) {
-	if len(replicas) == 0 {
+func (n *Node) grantReads(m *Message) {
+	if len(m.Grants) == 0 {
 		return
 	}
 	now := n.cfg.Uptime()
-	for _, id := range replicas {
+	for _, id := range m.Grants {
 		if r := n.byID[id]; r != nil && r.state == open {
-			r.grant = readlease.Give(r.writerID, now)
+			r.grant, r.grantRound = readlease.Give(r.writerID, now), max(r.grantRound, m.Round)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,6 +96,22 @@ func TestAWritersReadLeaseEndsWhenItChangesItsStandbys(t *testing.T) {
 	}
 }
 
+func TestARecordEndsAReadLeaseButItsLateCopyEndsNoLaterOne(t *testing.T) {
+	s, a, first, _ := timedScript(t)
+	a.state(1)
+	s.run()
+	a.append("x")
+	late := slices.Clone(s.queue)
+	if s.run(); !errors.Is(*a.state(1), errPending) {
+		t.Fatal("the read lease has outlasted a record")
+	}
+	s.run()
+	s.queue = late
+	if s.run(); *a.state(1) != nil || first.byID[a.replicaAt(first)].grant.Left(first.upFor) != timing.ReadLeaseWait {
+		t.Error("the next read lease isn't held, or its grantor has forgotten it")
+	}
+}
+
 func TestUnderAFullHeadAReadLeaseNeedsBothStandbys(t *testing.T) {
 	s, a := fullScript(t)
 	s.timed, s.workers["c"].held = true, true
@@ -127,6 +144,8 @@ func TestATakeoverWaitsOnlyForAReadLeaseThatItCannotEnd(t *testing.T) {
 	}{
 		"a move under the writer's read lease":    {hold, move, 0},
 		"a failover under it":                     {hold, without(writer, move), left},
+		"a failover once it has committed":        {func(c cast) { hold(c); c.writer.script.run(); c.writer.append("x") }, without(writer, move), 0},
+		"a failover under the next one":           {func(c cast) { hold(c); c.writer.append("x"); c.writer.state(2) }, without(writer, move), left},
 		"a failover with none":                    {idle, without(writer, move), 0},
 		"a move that fences the borrower":         {lend, move, 0},
 		"a failover that fences the borrower":     {lend, without(writer, move), 0},

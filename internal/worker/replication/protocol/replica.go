@@ -39,8 +39,9 @@ type replica struct {
 	marked  Ref        // the log entry that describes this replica
 	owes    lease.TXID // the last that it had, if damage has taken any; perhaps unknownEnd
 	adoption
-	ahead *ahead
-	grant readlease.Grant // the last read lease that it gave
+	ahead      *ahead
+	grant      readlease.Grant // the last read lease that it gave
+	grantRound uint64          // the latest of its writer's rounds that has asked for one
 
 	erased              bool // it was dropped
 	rewriting, fetching bool // its records are being read: to be written again, or for a takeover

@@ -43,7 +43,7 @@ func (n *Node) onConfirm(from string, m *Message) {
 	if !n.inTerm() {
 		return
 	}
-	n.grantReads(m.Grants)
+	n.grantReads(m)
 	reply := Message{Kind: Confirmed, Unhurried: m.Unhurried, Round: m.Round, Asker: m.Asker}
 	if roll := n.rolls[partner{from, m.Asker}]; roll != nil {
 		if m.Roll == roll.id {

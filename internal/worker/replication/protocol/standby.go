@@ -5,6 +5,7 @@ import (
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/readlease"
 )
 
 // quietLink is how long a writer and a standby go without word of a tenant before they ask.
@@ -66,6 +67,9 @@ func (n *Node) onAppend(from string, m *Message) {
 	r := n.admit(from, m)
 	if r == nil {
 		return
+	}
+	if m.Round >= r.grantRound { // the writer has given its read lease up
+		r.grant = readlease.Grant{}
 	}
 	if m.Delegated || r.wanted > r.last() || r.unhurried && !m.Unhurried {
 		defer n.env.Disk.Sync()

@@ -21,6 +21,7 @@ type stream struct {
 	confirmer   *confirmer        // nil until it has attached
 	pleaded     uint64            // the last read for which it has been asked
 	confirmed   uint64            // and the last that it has confirmed
+	grants      bool              // it has been asked for a read lease since it was last told that none is held
 	sent, acked lease.TXID
 	reading     *tail         // set while a batch is being read for it
 	askedAt     time.Duration // when it was first asked to attach
@@ -54,6 +55,9 @@ func (t *Tenure) ship(s *stream, m Message) {
 		s.busyAt = t.node.now
 	}
 	m.Kind, m.Base = Append, t.own.at(s.sent)
+	if s.grants && !t.reading.wants {
+		s.grants, m.Round = false, s.confirmer.asked
+	}
 	if t.tell(s, m) {
 		s.sent += lease.TXID(len(m.Records))
 	}

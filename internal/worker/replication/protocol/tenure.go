@@ -127,6 +127,7 @@ func (t *Tenure) AppendFor(worker string, txid lease.TXID, payload []byte) error
 	} else if !unhurried {
 		t.expected = txid
 	}
+	t.reading.giveUp()
 	t.own.unhurried = unhurried
 	t.node.log.take(t.own, payload)
 	t.earnCopying(len(payload))
