@@ -110,6 +110,7 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 			f.IntVar(&overload.Conns, "conns", 8192, "the most connections that stock clients open in all; further requests are sent late")
 		}),
 		b.monthEnd(),
+		b.sick(),
 		b.zone(),
 		b.scenario("migrate", "Change the schema of 8,000 open tenants, under load", &migrate, func(f *pflag.FlagSet) {
 			f.IntVar(&migrate.Tenants, "tenants", 8000, tenantsHelp)

@@ -167,7 +167,7 @@ func (o *verifyOptions) complete() error {
 	o.schedule.Seed, o.SomeProxy = o.Seed, o.URL == ""
 	o.Cluster.Workers += o.schedule.Removals
 	o.Cluster.Stores, o.Cluster.UnusedStores = o.Cluster.GroupSize*(1+o.groups), true
-	if o.zones = o.zones || slices.ContainsFunc(o.schedule.Kinds, nemesis.Zonal); o.zones {
+	if o.zones = o.zones || slices.ContainsFunc(o.schedule.Kinds, nemesis.Zonal) || slices.ContainsFunc(o.schedule.Kinds, nemesis.Limping); o.zones {
 		if o.URL != "" || o.Cluster.Workers < 3*(1+o.schedule.Removals) {
 			return errors.New("zones need a cluster that verify starts, with enough --workers to leave one in each of three")
 		}

@@ -133,16 +133,18 @@ func (p *Process) Reload() {
 func (p *Process) Resume() { p.current().signal(syscall.SIGCONT) }
 
 // Stutter takes half of the process's time from it, 25 ms at a stretch, until stop is called.
-func (p *Process) Stutter() (stop func()) {
-	const stretch = 25 * time.Millisecond
+func (p *Process) Stutter() (stop func()) { return p.Stall(25*time.Millisecond, 25*time.Millisecond) }
+
+// Stall has the process stand still and run in turn, until stop is called.
+func (p *Process) Stall(stands, runs time.Duration) (stop func()) {
 	var stopped atomic.Bool
 	var running sync.WaitGroup
 	running.Go(func() {
 		for !stopped.Load() {
 			p.current().signal(syscall.SIGSTOP)
-			time.Sleep(stretch)
+			time.Sleep(stands)
 			p.Resume()
-			time.Sleep(stretch)
+			time.Sleep(runs)
 		}
 	})
 	return func() {

@@ -66,6 +66,26 @@ func (l *Lab) DivideCores() error {
 	return nil
 }
 
+// IsolateWorkers is [Lab.DivideCores], but no two workers share a core, as on machines of their own.
+func (l *Lab) IsolateWorkers() error {
+	if l.Cores()%l.Cluster.Workers != 0 {
+		return fmt.Errorf("--cores must be a multiple of %d, so that the workers are alike", l.Cluster.Workers)
+	}
+	if l.divided, l.isolated = l.Cores() > 0, l.Cores() > 0; l.divided {
+		l.Cluster.WorkerArgs = slices.Concat([]string{"--workers-on-host=1"}, l.Cluster.WorkerArgs)
+	}
+	return nil
+}
+
+// pinWorker returns the words to put before the command of a zone's first worker, or its second, and so on.
+func (l Lab) pinWorker(zone, nth int) []string {
+	if !l.isolated {
+		return l.pinIn(zone)
+	}
+	each := l.Cores() / l.Cluster.Workers
+	return pinTo(l.cores()[zone*l.Cores()/zones.Count+nth*each:][:each])
+}
+
 // pinIn returns the words to put before the command of a node in a zone.
 func (l Lab) pinIn(zone int) []string {
 	if !l.divided {

@@ -68,6 +68,9 @@ func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) 
 		n := &devcluster.Node{Role: info.Role}
 		n.Name, n.Log = info.Name, filepath.Join(dir, "logs", info.Name+".log")
 		pin := l.pinIn(zone)
+		if info.Role == "worker" {
+			pin = l.pinWorker(zone, len(config.URLs)/zones.Count)
+		}
 		if info.Role == "worker" && l.FirstWorkerPin != nil {
 			pin, l.FirstWorkerPin = l.FirstWorkerPin, nil
 		}
@@ -76,6 +79,9 @@ func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) 
 			return err
 		}
 		n.SimulateMachine()
+		if l.Cluster.Prepare != nil {
+			l.Cluster.Prepare(n)
+		}
 		n.Exited = func(how string) { l.logExit(n, how) }
 		d.nodes = append(d.nodes, n)
 		for at, word := range info.Argv {
@@ -190,6 +196,11 @@ func (d *Deployment) Silence(zone int) (resume func()) {
 	}
 	each((*devcluster.Node).Pause)
 	return func() { each((*devcluster.Node).Resume) }
+}
+
+// Node returns one that the benchmark has started.
+func (d *Deployment) Node(name string) *devcluster.Node {
+	return d.nodes[slices.IndexFunc(d.nodes, func(n *devcluster.Node) bool { return n.Name == name })]
 }
 
 // NodeCPU returns the processor time of the nodes that the benchmark has started.

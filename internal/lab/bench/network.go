@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"syscall"
 	"time"
 
 	"paddock/internal/base/ctxtime"
@@ -61,6 +62,9 @@ func (n *Network) Connect(ctx context.Context, homes map[string]int) error {
 	}
 	return cmp.Or(ctx.Err(), errors.New("the relay between the zones has ended: see its output above"))
 }
+
+// ToggleCap begins to apply the plan's cap, or ends that.
+func (n *Network) ToggleCap() { _ = syscall.Kill(n.relay.PID(), zones.ToggleCap) } // fails only if the relay has ended, and the run with it
 
 // RelayCPU returns the processor time that the delay has taken.
 func (n *Network) RelayCPU() time.Duration { return n.relay.CPU() }

@@ -33,7 +33,7 @@ type Lab struct {
 
 	FirstWorkerPin []string // if set, takes the place of Pin for the first worker of a [Deployment]
 
-	divided bool // see [Lab.DivideCores]
+	divided, isolated bool // see [Lab.DivideCores] and [Lab.IsolateWorkers]
 }
 
 // A Site is a cluster under test.

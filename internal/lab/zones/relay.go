@@ -21,6 +21,7 @@ type Plan struct {
 	RoundTrip time.Duration
 	Homes     map[string]int // the zone of each address that a server listens on
 	Echo      string         // a free address, where the relay answers probes in zone 1
+	Cap       float64        // if not 0, the bytes a second into the last zone, and out of it, between two signals [ToggleCap]
 }
 
 // steerBy is how much one probe changes the delay.
@@ -29,6 +30,7 @@ const steerBy = 2 * time.Microsecond
 type relay struct {
 	delay   atomic.Int64 // each way
 	carried atomic.Int64 // bytes
+	caps    caps
 }
 
 // Relay joins the zones until ctx ends. Passing bytes on takes time of its own, more on an idle machine
@@ -36,6 +38,9 @@ type relay struct {
 func (p Plan) Relay(ctx context.Context) error {
 	r := &relay{}
 	r.delay.Store(int64(p.RoundTrip / 2))
+	if p.Cap > 0 {
+		r.caps.follow(ctx, p.Cap)
+	}
 	if err := serve(ctx, p.Zones[1], p.Echo, r.answer); err != nil {
 		return err
 	}
@@ -68,8 +73,8 @@ func (r *relay) route(ctx context.Context, zones []Zone, address string, home in
 				return
 			}
 			var back sync.WaitGroup
-			back.Go(func() { r.carry(caller, server, count) })
-			r.carry(server, caller, count)
+			back.Go(func() { r.carry(caller, server, count, r.caps.between(home, i)) })
+			r.carry(server, caller, count, r.caps.between(i, home))
 			back.Wait()
 		})
 		if err != nil {
@@ -97,7 +102,7 @@ func serve(ctx context.Context, zone Zone, address string, handle func(net.Conn)
 }
 
 // carry copies from src to dst, each read after the delay. When either ends, it closes both.
-func (r *relay) carry(dst, src net.Conn, count *atomic.Int64) {
+func (r *relay) carry(dst, src net.Conn, count *atomic.Int64, link *cappedLink) {
 	type parcel struct {
 		data []byte
 		due  time.Time
@@ -106,9 +111,9 @@ func (r *relay) carry(dst, src net.Conn, count *atomic.Int64) {
 	go func() {
 		defer close(underWay)
 		buffer, in := make([]byte, 64<<10), rawconn.Wrap(src)
-		for n, err := in.Read(buffer); err == nil; n, err = in.Read(buffer) {
+		for n, err := in.Read(link.limit(buffer)); err == nil; n, err = in.Read(link.limit(buffer)) {
 			count.Add(int64(n))
-			underWay <- parcel{bytes.Clone(buffer[:n]), time.Now().Add(time.Duration(r.delay.Load()))}
+			underWay <- parcel{bytes.Clone(buffer[:n]), link.send(n).Add(time.Duration(r.delay.Load()))}
 		}
 	}()
 	out := rawconn.Wrap(dst)

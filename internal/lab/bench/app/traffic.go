@@ -89,6 +89,11 @@ func Open(ctx context.Context, db Database, tenants []*Tenant, habits Habits, se
 	})
 }
 
+// Among returns traffic of its own for some of the tenants.
+func (tr *Traffic) Among(tenants []*Tenant) *Traffic {
+	return &Traffic{Habits: tr.Habits, db: tr.db, tenants: tenants, seed: tr.seed}
+}
+
 // Audit checks every tenant's books against what its commits were told.
 func (tr *Traffic) Audit(ctx context.Context) error {
 	return tr.each(ctx, func(ctx context.Context, t *Tenant) error { return t.audit(ctx, tr.db.Query(t)) })

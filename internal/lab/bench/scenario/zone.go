@@ -30,14 +30,18 @@ const recoverWithin = 10
 
 var appClasses = []string{app.Reads, app.Commits, app.Transactions}
 
+func (c Zone) validate() error {
+	if !(0 < c.Load && c.Load < 1) || c.Rate < 0 || c.Seconds <= recoverWithin {
+		return fmt.Errorf("--load must be between 0 and 1, --rate can't be negative, and --seconds must be over %d", recoverWithin)
+	}
+	return errors.Join(c.Population.Validate(), c.Habits.Validate())
+}
+
 // Run implements Scenario.
 func (c Zone) Run(ctx context.Context, lab bench.Lab) (Report, error) {
-	if !(0 < c.Load && c.Load < 1) || c.Rate < 0 || c.Seconds <= recoverWithin {
-		return Report{}, fmt.Errorf("--load must be between 0 and 1, --rate can't be negative, and --seconds must be over %d", recoverWithin)
-	}
 	cores := cmp.Or(lab.Cores(), runtime.NumCPU())
 	lab.Cluster.Workers = cmp.Or(lab.Cluster.Workers, 2*zones.Count)
-	if err := errors.Join(c.Population.Validate(), c.Habits.Validate(), lab.DivideCores()); err != nil {
+	if err := errors.Join(c.validate(), lab.DivideCores()); err != nil {
 		return Report{}, err
 	}
 	var s stage
@@ -110,14 +114,7 @@ func (z zoneRun) play(ctx context.Context) {
 		z.logSeconds(silentAt-1, backAt+z.Seconds, class)
 	}
 	z.atMost("longest wait, ms", z.waits(silentAt-1, backAt, appClasses...).Max, 2000)
-	refused, lost := 0.0, 0.0
-	for code, e := range z.Stop().Errors {
-		if code == "STREAM_EXPIRED" { // an open transaction ends with its writer
-			lost += float64(e.Count)
-		} else {
-			refused += float64(e.Count)
-		}
-	}
+	refused, lost := failures(z.Stop().Errors)
 	z.atMost("refused requests", refused, 0)
 	z.note("transactions that were open in the zone", lost)
 	for _, class := range appClasses {
@@ -126,4 +123,16 @@ func (z zoneRun) play(ctx context.Context) {
 		z.atMost(fmt.Sprintf("%s: p99 from %d s on, times that", class, recoverWithin), z.waits(silentAt+recoverWithin, backAt, class).P99/calm, 2)
 	}
 	z.atMost("longest wait after its return, ms", z.waits(backAt, math.MaxInt, appClasses...).Max, 1000)
+}
+
+// failures counts the requests that were refused, and the transactions that were lost.
+func failures(all map[string]load.Errors) (refused, lost float64) {
+	for code, e := range all {
+		if code == "STREAM_EXPIRED" { // an open transaction ends with its writer
+			lost += float64(e.Count)
+		} else {
+			refused += float64(e.Count)
+		}
+	}
+	return refused, lost
 }

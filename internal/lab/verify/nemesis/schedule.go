@@ -34,6 +34,9 @@ func Kinds() []string {
 	for _, z := range zoneFaults {
 		names = append(names, z.name)
 	}
+	for _, l := range limps {
+		names = append(names, l.name)
+	}
 	return append(names, lateReplies, overtake)
 }
 
@@ -160,6 +163,14 @@ func (n *Nemesis) newDrawer(s Schedule) (*drawer, error) {
 			add(z.name, 3)
 		}
 	}
+	for _, l := range limps {
+		if slices.Contains(s.Kinds, l.name) && len(n.Zone(0)) > 0 {
+			if l.injected && !n.injectable {
+				return nil, errNotInjectable
+			}
+			add(l.name, 3)
+		}
+	}
 	for _, name := range []string{lateReplies, overtake} {
 		if slices.Contains(s.Kinds, name) {
 			if !n.injectable {
@@ -191,6 +202,9 @@ func (d *drawer) next(ctx context.Context) bool {
 	case overtake:
 		return d.overtake(ctx)
 	default:
+		if Limping(name) {
+			return d.limp(ctx, name)
+		}
 		if Zonal(name) {
 			length := d.length()
 			return d.n.InflictOnZone(ctx, name, d.random.IntN(zones), length, d.random.Uint64())

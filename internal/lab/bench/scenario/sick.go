@@ -1,0 +1,234 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/fault"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/lab/bench"
+	"paddock/internal/lab/bench/app"
+	"paddock/internal/lab/load"
+	"paddock/internal/lab/zones"
+)
+
+// Sick makes a third of the workers very slow, and none silent for good, under an application's traffic. It times the requests
+// of the tenants that those wrote apart from the others'. The cluster and its load are those of [Zone],
+// but with reserved cores each worker has its own.
+type Sick struct {
+	Zone
+	Fault string
+	Mbit  float64 // the cap on a zone's links, each way
+}
+
+// A sickness is one value of [Sick.Fault].
+type sickness struct {
+	victims   []string
+	longestMS float64 // that any request may wait
+	lossless  bool    // no request may be refused
+	harm      func(r sickRun) (heal func())
+}
+
+// The last zone has workers 2 and 5. The other pair shares many leases.
+var (
+	lastZone, twoZones = []string{"worker-2", "worker-5"}, []string{"worker-1", "worker-2"}
+
+	sicknesses = map[string]sickness{
+		"stall": {twoZones, 5000, false, sickRun.stall},
+		"disk":  {twoZones, 5000, true, sickRun.slowDisks},
+		"cap":   {lastZone, 5000, true, func(r sickRun) func() { r.network.ToggleCap(); return r.network.ToggleCap }},
+		"flap":  {lastZone, 2000, true, sickRun.flap},
+		"none":  {nil, 1000, true, func(sickRun) func() { return func() {} }},
+	}
+)
+
+// Run implements Scenario.
+func (c Sick) Run(ctx context.Context, lab bench.Lab) (Report, error) {
+	how, known := sicknesses[c.Fault]
+	if !known || c.Mbit <= 0 || lab.Cluster.Workers != 0 {
+		return Report{}, errors.New("--fault must be stall, disk, cap, flap or none, --mbit must be over 0, and there are always six workers")
+	}
+	lab.Cluster.Workers = 2 * zones.Count
+	if err := errors.Join(c.validate(), lab.IsolateWorkers()); err != nil {
+		return Report{}, err
+	}
+	dir, remove, err := lab.TempDir()
+	if err != nil {
+		return Report{}, err
+	}
+	r := sickRun{zoneRun: zoneRun{stage: &stage{}, Zone: c.Zone, cores: cmp.Or(lab.Cores(), runtime.NumCPU())}, sickness: how, plan: filepath.Join(dir, "plan.json")}
+	lab.Cluster.Prepare = func(n *devcluster.Node) {
+		if slices.Contains(how.victims, n.Name) {
+			n.Env = append(n.Env, "PADDOCK_FAULT_FILE="+r.plan)
+		}
+	}
+	var roundTrip time.Duration // only a cap needs the relay
+	if c.Fault == "cap" {
+		roundTrip = time.Millisecond
+	}
+	err = bench.WithNetwork(roundTrip, func(network *bench.Network) error {
+		r.network, network.Cap = network, c.Mbit*1e6/8
+		return lab.Deploy(ctx, network, func(d *bench.Deployment) error {
+			r.deployment, r.Site = d, d.Site
+			if fronts := d.Fronts; c.Fault == "cap" { // as a load balancer would, since no server could help the capped zone's own clients
+				d.Fronts[zones.Count-1] = fronts[0]
+				defer func() { d.Fronts = fronts }()
+			}
+			return r.run(ctx)
+		})
+	})
+	return r.report, errors.Join(err, remove())
+}
+
+type sickRun struct {
+	zoneRun
+	sickness
+	network *bench.Network
+	plan    string // the victims' file of injected faults
+}
+
+func (r sickRun) stall() (heal func()) {
+	var stops []func()
+	for _, name := range r.victims {
+		stops = append(stops, r.deployment.Node(name).Stall(700*time.Millisecond, 10*time.Millisecond))
+	}
+	return func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}
+}
+
+func (r sickRun) slowDisks() (heal func()) {
+	writePlan(r.stage, r.plan, fault.Plan{SyncDelay: 300 * time.Millisecond})
+	return func() { writePlan(r.stage, r.plan, fault.Plan{}) }
+}
+
+// flap silences the last zone for one second in two.
+func (r sickRun) flap() (heal func()) {
+	ending, ended := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(ended)
+		for {
+			resume := r.deployment.Silence(zones.Count - 1)
+			time.Sleep(time.Second)
+			resume()
+			select {
+			case <-ending:
+				return
+			case <-time.After(time.Second):
+			}
+		}
+	}()
+	return func() { close(ending); <-ended }
+}
+
+// A party is some of the tenants, with traffic and a record of their own.
+type party struct {
+	name    string
+	tenants []*app.Tenant
+	*stage
+}
+
+func (r sickRun) run(ctx context.Context) error {
+	tenants := r.All()
+	db, err := app.OnPaddock(ctx, r.deployment, tenants, false)
+	if err != nil {
+		return err
+	}
+	if r.traffic, err = app.Open(ctx, db, tenants, r.Habits, r.Population.Seed); err != nil {
+		return err
+	}
+	rate := r.warmUp(ctx)
+	if r.Rate == 0 {
+		rate = r.warmUp(ctx) // the first time, opening the tenants took much of the cores
+	}
+	r.note("commits a second", rate)
+	theirs, others := &party{name: "their tenants"}, &party{name: "the others"}
+	for i, remote := range app.Remotes(tenants) {
+		shown, err := r.Admin.ShowTenant(ctx, remote.Name)
+		if err != nil {
+			return err
+		}
+		p := map[bool]*party{true: theirs, false: others}[slices.Contains(r.victims, shown.Writer)]
+		p.tenants = append(p.tenants, tenants[i])
+	}
+	parties := slices.DeleteFunc([]*party{theirs, others}, func(p *party) bool { return len(p.tenants) == 0 })
+	start := time.Now()
+	for _, p := range parties {
+		p.stage = &stage{Site: r.Site, Generator: load.New(start)}
+		r.traffic.Among(p.tenants).Send(ctx, p.Generator, app.Mix, rate*float64(len(p.tenants))/float64(len(tenants)), 0)
+	}
+	r.play(ctx, parties)
+	for _, p := range parties {
+		if err := cmp.Or(ctx.Err(), bench.CheckAnswers(p.Stop())); err != nil {
+			return err
+		}
+	}
+	err = r.traffic.Audit(ctx)
+	r.report.Books = bench.Verdict(err)
+	return err
+}
+
+const sickAt = 2 * settle
+
+func (r sickRun) play(ctx context.Context, parties []*party) {
+	clock, wellAt := parties[0], sickAt+r.Seconds
+	clock.Await(ctx, 2)
+	before := r.deployment.NodeCPU()
+	clock.Await(ctx, sickAt)
+	r.note("cores busy before, %", 100*(r.deployment.NodeCPU()-before).Seconds()/float64((sickAt-2)*r.cores))
+	heal := r.harm(r)
+	clock.Await(ctx, wellAt)
+	heal()
+	clock.Await(ctx, wellAt+recoverWithin)
+	nodes, _ := r.Admin.Nodes(ctx) // with none, the figures show that
+	out := map[bool]float64{}
+	for _, n := range nodes {
+		if n.State == api.NodeSlow {
+			out[slices.Contains(r.victims, n.Name)]++
+		}
+	}
+	for _, p := range parties {
+		go p.Stop()
+	}
+	r.atLeast("sick workers that are out", out[true], float64(len(r.victims)))
+	r.atMost("healthy workers that are out", out[false], 0)
+	r.report.Errors = map[string]load.Errors{}
+	for _, p := range parties {
+		r.judge(p, wellAt)
+	}
+}
+
+func (r sickRun) judge(p *party, wellAt int) {
+	r.Log.Print(p.name)
+	for _, class := range appClasses {
+		p.logSeconds(sickAt-1, wellAt+recoverWithin, class)
+	}
+	r.atMost(p.name+": longest wait, ms", p.waits(sickAt-1, wellAt, appClasses...).Max, r.longestMS)
+	r.atMost(fmt.Sprintf("%s: longest wait from %d s on, ms", p.name, recoverWithin), p.waits(sickAt+recoverWithin, math.MaxInt, appClasses...).Max, 1000)
+	refused, lost := failures(p.Stop().Errors)
+	if r.lossless {
+		r.atMost(p.name+": refused requests", refused, 0)
+	} else {
+		r.note(p.name+": refused requests", refused)
+	}
+	r.note(p.name+": transactions that ended with their writer", lost)
+	for code, e := range p.Stop().Errors {
+		r.report.Errors[p.name+": "+code] = e
+	}
+	for _, class := range appClasses {
+		calm := p.waits(2, sickAt-1, class).P99
+		r.note(fmt.Sprintf("%s, %s: p99 before, ms", p.name, class), calm)
+		r.note(fmt.Sprintf("%s, %s: p99 in the first %d s, ms", p.name, class, recoverWithin), p.waits(sickAt, sickAt+recoverWithin, class).P99)
+		r.atMost(fmt.Sprintf("%s, %s: p99 from then on, times that before", p.name, class), p.waits(sickAt+recoverWithin, wellAt, class).P99/calm, 2)
+	}
+}
