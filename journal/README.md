@@ -35,6 +35,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Marooned workers](marooned.md) | A worker that lacks storage asks others, and steps aside only if they have it |
 | [One table of health](health.md) | Every verdict on a node is made in one place, and silence is found by asking |
 | [Slow machines](slow-machines.md) | Judged by a commit's waits against the peers' spread, and only while the others have room |
+| [Sick workers](sick-workers.md) | Their partners judge them, their standbys pull their tenants, and a fence waits for a late member |
 | [Bystanders in a failover](bystanders.md) | Takeovers are cheaper, wait in one line, and find their memory ready |
 | [The slowest requests of a failover](failover-tails.md) | A failed worker's requests leave the proxy in turn, for its standbys, and none queues twice |
 | [Parking](parking.md) | A tenant's stuck requests share one search, and a process's searches share one budget |

@@ -136,7 +136,7 @@ A commit took 5.0 ms of CPU, so 60,000 a second would need more cores than we ha
 **The aims are still missed.** At the first visit's load the refusals fell from 3,312 to 59, and the longest read from 7.2 s to 5.2. At 15,000 the survivors' cores were over 90% busy, tunnels included, and the failovers had to wait for them.
 
 The third set looked like a regression. About 1,500 requests a second were refused before any fault, and one worker was the slowest writer from start to end. Its status had a complaint even while it was idle.
-**We gave those machines back without their logs or their stolen time,** which was a mistake, so we can't say why that worker kept its tenants. It counts towards [the open bug of lagging machines](bugs/lagging-machines-stall-tenants.md).
+**We gave those machines back without their logs or their stolen time,** which was a mistake, so we can't say why that worker kept its tenants. It counted towards [the bug of lagging machines](bugs/lagging-machines-stall-tenants.md).
 
 So on a fourth set we ran the newer build and then the older, with a cut of 30 s. Twelve of those machines lost a quarter or more of their time to other guests, and one lost 59%.
 Both builds had transactions of 9 to 15 s before the cut, and neither collapsed. The newer refused no read, but the median of all requests in the cut's first 5 s was 620 ms, against 58.

@@ -24,6 +24,8 @@ says it got twice no longer count.
 
 ## Who decides
 
+This is how it was until [a worker's partners came to judge it](sick-workers.md). That also changed the trials, and how room is measured.
+
 A node judges itself, against what its peers' packets tell it, and announces the verdict. Every node works out from the announcements who is out,
 the earliest first and a third at most. A list in the cluster record would make that cap exact, but needs cleaning up after the dead. A wrong count costs only time.
 

@@ -29,7 +29,6 @@ var open = []bug{
 	{"gateway-delivers-abandoned-call", always, 1, 5},
 	{"go-pool-refuses-one-correct-call", always, 1, 5},
 	{"knex-stays-in-transaction-after-failed-commit", always, 1, 5},
-	{"lagging-machines-stall-tenants", sometimes, 2, 70},
 	{"large-request-passes-the-bound", sometimes, 1, 20},
 	{"libsql-capitalises-column-names", always, 1, 5},
 	{"libsql-exec-swaps-limit-and-offset", always, 1, 5},

@@ -41,7 +41,7 @@ type Config struct {
 
 	OutlastStorage time.Duration // how long a worker may go on without storage; 0 for [DefaultOutlast]
 
-	StayAtWork bool         // never say that this node is slow
+	StayAtWork bool         // never say that any node is slow
 	MakeRoom   func() error // a worker's; it is called once Dir is known to be its own, before anything is written there
 
 	Metrics *prometheus.Registry

@@ -64,7 +64,7 @@ func (n *Node) meetPeers() {
 	var before Member
 	for ctxtime.Sleep(n.ctx, meetEvery) {
 		view, self := n.View(), n.member()
-		news := self != before
+		news := !self.equal(before)
 		if before = self; view.Live {
 			continue
 		}

@@ -28,7 +28,7 @@ func dial(t *testing.T, name string, role Role, to *Node) *Node {
 func learnsOf(t *testing.T, n, other *Node) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
-		if m, _ := n.View().Member(other.config.Name); m == other.member() {
+		if m, _ := n.View().Member(other.config.Name); m.equal(other.member()) {
 			return
 		} else if time.Now().After(deadline) {
 			t.Fatalf("%s knows %+v", n.config.Name, n.View().Members)
@@ -60,7 +60,7 @@ func TestANodeWithNoCoordinatorTellsThoseThatItAsksOfItself(t *testing.T) {
 	b := dial(t, "b", Worker, a)
 	b.SetState(Draining)
 	must(t, b.meet("a"))
-	if !slices.Contains(a.announcements(), b.member()) {
+	if !slices.ContainsFunc(a.announcements(), b.member().equal) {
 		t.Errorf("a knows %+v", a.announcements())
 	}
 }

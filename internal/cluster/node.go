@@ -22,7 +22,6 @@ import (
 
 	"paddock/internal/base/clock"
 	"paddock/internal/base/ctxtime"
-	"paddock/internal/base/health"
 	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
@@ -47,9 +46,6 @@ type Node struct {
 
 	endings    endings
 	clientUses clientUses
-
-	overloaded atomic.Bool // in the current window of the vitals
-	trials     chan health.Trial
 
 	// Versions of the record: the last that etcd announced, and the last that this node wrote.
 	announcedRecord, writtenRecord atomic.Uint64
@@ -83,7 +79,7 @@ func Join(c Config) (*Node, error) {
 	}
 	n := &Node{config: c, exit: os.Exit, recordNews: make(chan struct{}, 1), changed: make(chan struct{}, 1), ready: make(chan struct{})}
 	n.ctx, n.stop = context.WithCancel(context.Background())
-	n.trials, n.term.length = make(chan health.Trial), termLength
+	n.term.length = termLength
 	used := hasHeldNode(c.Dir)
 	if n.lock, err = lockDir(c.Dir); err != nil {
 		return nil, err
@@ -274,7 +270,7 @@ func (n *Node) rebuild() {
 			return m.Role == Coordinator && !m.Up() && !slices.Contains(n.config.Coordinators, m.Name) // no longer wanted
 		})
 		takeOutSlow(view.Members)
-		if view.Live == old.Live && slices.Equal(view.Members, old.Members) {
+		if view.Live == old.Live && slices.EqualFunc(view.Members, old.Members, Member.equal) {
 			return old
 		}
 		return view

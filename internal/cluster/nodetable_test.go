@@ -82,7 +82,7 @@ func TestHearsayChangesNoKnownMemberAndMustBeBorneOut(t *testing.T) {
 	stale := all[0]
 	stale.Addr = "elsewhere"
 	r.heardOf([]Member{stale, all[6], all[7]}, 0)
-	if r.members["w0"] != all[0] || len(r.members) != len(all) || countDown(r) != 0 {
+	if !r.members["w0"].equal(all[0]) || len(r.members) != len(all) || countDown(r) != 0 {
 		t.Fatalf("it holds %+v", r.members)
 	}
 	r.announced(all[6])

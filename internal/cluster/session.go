@@ -207,7 +207,7 @@ func (s *session) checkHistory(answer *etcdserverpb.ResponseHeader) error {
 }
 
 func (s *session) announce(ctx context.Context, m Member) error {
-	if m == s.announced {
+	if m.equal(s.announced) {
 		return nil
 	}
 	s.announced = Member{} // unknown, if this fails
@@ -330,7 +330,7 @@ func (s *session) apply(batch etcd.WatchResponse) error {
 // notice has the node announce itself again, at its next renewal, if its key holds another's words.
 // An earlier process of the same name may have sent those long ago.
 func (s *session) notice(kv *mvccpb.KeyValue, m Member) {
-	if string(kv.Key) == presentPrefix+s.node.config.Name && (m != s.announced || etcd.LeaseID(kv.Lease) != s.lease) {
+	if string(kv.Key) == presentPrefix+s.node.config.Name && (!m.equal(s.announced) || etcd.LeaseID(kv.Lease) != s.lease) {
 		s.announced = Member{}
 	}
 }

@@ -1,16 +1,17 @@
 package cluster
 
 import (
-	"cmp"
 	"slices"
+	"time"
 
 	"paddock/internal/base/health"
+	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/base/placement"
 )
 
-// A node judges for itself whether it is slow, and announces that. Every node then works out from
-// the same announcements which workers are out, so nobody has to be asked or elected.
+// Workers judge their partners, and announce their complaints. Each view adds those up. A store judges itself, since that
+// only informs the operator. So does a worker below the fourth level, where others may neither complain nor heed complaints.
 
 // Fellows returns the nodes that this one is compared with: those of its role that are at work, and farthest from it.
 func (n *Node) Fellows() (names []string) {
@@ -23,42 +24,56 @@ func (n *Node) Fellows() (names []string) {
 
 // comparePeers sums up the vitals of the node's fellows.
 func (n *Node) comparePeers() health.Peers {
-	fellows := n.Fellows()
-	peers := health.Summarize(n.peers.Health().VitalsOf(fellows, n.peers.Now()))
-	if n.config.Role != Worker || len(fellows) == 0 {
-		return peers
-	}
-	for _, m := range n.View().Members {
-		if m.Role == Worker && m.State == Up && m.Domain == n.config.Domain {
-			peers.Extra += 1 / float64(len(fellows))
-		}
+	peers := health.Summarize(n.peers.Health().VitalsOf(n.Fellows(), n.peers.Now()))
+	if n.config.Role == Worker {
+		peers.Extra = health.ExtraWork(n.config.Domain, n.View().Fleet())
 	}
 	return peers
 }
 
-// Trials says at the start of a window what a slow worker is to do in it.
-func (n *Node) Trials() <-chan health.Trial { return n.trials }
+// Trial returns the work by which this worker, which has just been found slow, can show that it no longer is.
+func (n *Node) Trial() health.Trial { return n.comparePeers().Trial(*n.peers.Health().Vitals()) }
 
-func (n *Node) judgeSelf(judge *health.Judge) {
-	own, peers := *n.peers.Health().Vitals(), n.comparePeers()
-	why := judge.Observe(own, peers, n.peers.Now())
-	flapping := n.peers.Health().Flapping()
-	if flapping {
-		why = "it keeps falling silent, or loses many packets"
-	}
-	n.announceSpeed(why, judge.Crawling() || flapping, flapping)
-	trial, due := judge.Trial(peers)
-	n.config.Logger.Debug("vitals", "own", own, "typical", peers.Typical, "upper", peers.Upper, "trial", due)
-	if !due {
-		return
-	}
-	select {
-	case n.trials <- trial:
-	default: // it isn't out, so its tenants try it
+// judgedByPeers says whether this node's complaints, and those about it, count.
+func (n *Node) judgedByPeers() bool {
+	return n.config.Role == Worker && n.config.Level.Now() >= level.Fourth
+}
+
+// judge ends a window.
+func (n *Node) judge(self *health.Judge) {
+	table, now := n.peers.Health(), n.peers.Now()
+	switch {
+	case n.config.StayAtWork:
+	case n.judgedByPeers():
+		n.announceSpeed("", false, false)
+		table.JudgePartners(n.View().Fleet(), now)
+	case table.Flapping():
+		n.announceSpeed(health.Flaps, true, true)
+	default:
+		why := self.Observe(*table.Vitals(), n.comparePeers(), now)
+		n.announceSpeed(why, self.Crawling(), false)
 	}
 }
 
-// announceSpeed tells the others if the node has turned slow, and why, or has begun to crawl or to flap, or is slow no longer.
+// complain announces any change in this worker's complaints. origin is the time of day at which the transport's clock read zero.
+func (n *Node) complain(origin time.Time) {
+	if n.config.StayAtWork || !n.judgedByPeers() {
+		return
+	}
+	before, complaints := n.member().Complaints, n.peers.Health().Complaints(time.Duration(origin.UnixNano()))
+	if slices.Equal(complaints, before) {
+		return
+	}
+	for _, c := range complaints {
+		if !slices.Contains(before, c) {
+			n.config.Logger.Warn("another worker seems slow", "worker", c.About, "why", c.Why, "crawling", c.Crawls)
+		}
+	}
+	n.change(func() { n.self.Complaints = complaints })
+	parallel.Signal(n.session.news)
+}
+
+// announceSpeed tells the others if the node has found itself slow, and why, or has begun to crawl or to flap, or is slow no longer.
 func (n *Node) announceSpeed(why string, crawling, flapping bool) {
 	self, view := n.member(), n.View()
 	var turn uint64
@@ -67,7 +82,7 @@ func (n *Node) announceSpeed(why string, crawling, flapping bool) {
 		return
 	case why == "":
 		n.config.Logger.Info("no longer slow")
-	case n.config.StayAtWork || !view.Live && !flapping: // unless the others hear of it, too many might go out
+	case !view.Live && !flapping: // unless the others hear of it, too many might go out
 		return
 	default:
 		n.config.Logger.Warn("this node is slow", "why", why, "crawling", crawling)
@@ -86,57 +101,31 @@ func nextTurn(members []Member) (turn uint64) {
 	return turn
 }
 
-// takeOutSlow gives the state [Slow] to the workers that say they are slow, those that crawl first,
-// and then those that said so first. It leaves two thirds of the running workers at work, in at least two failure domains.
-//
-// A large fleet keeps nine tenths. Where more are slow, the load is the likely cause, and the others would be next.
-// That doesn't hold for a zone that flaps, which goes out whole if half of the workers are left.
+// takeOutSlow puts [health.Verdicts] in place of the members' complaints.
 func takeOutSlow(members []Member) {
-	var slow []*Member
-	running, working, inDomain := 0, 0, map[string]int{}
-	for i := range members {
-		m := &members[i]
-		if m.Role != Worker || !m.Up() {
-			continue
-		}
-		running++
-		if m.State == Up {
-			working++
-			inDomain[m.Domain]++
-		}
-		if m.State == Up && m.Slow != "" {
-			slow = append(slow, m)
+	var running []health.Announcement
+	for _, m := range members {
+		if m.Role == Worker && m.Up() {
+			running = append(running, health.Announcement{Name: m.Name, Domain: m.Domain, AtWork: m.State == Up, Complaints: m.allComplaints()})
 		}
 	}
-	slices.SortStableFunc(slow, func(a, b *Member) int { return cmp.Compare(a.SlowTurn, b.SlowTurn) })
-	const smallFleetOut = 10
-	fewest := max(working-max(smallFleetOut, running/10), (2*running+2)/3)
-	domains, flapping := len(inDomain), flappingZone(members)
-	for _, m := range slow {
-		left := domains
-		if inDomain[m.Domain] == 1 {
-			left--
-		}
-		if (working > fewest || flapping[m.Name] && 2*(working-1) >= running) && left >= 2 {
-			m.State, domains = Slow, left
-			working--
-			inDomain[m.Domain]--
+	verdicts := health.Verdicts(running)
+	for i := range members {
+		m := &members[i]
+		m.Complaints = nil
+		if v, slow := verdicts[m.Name]; slow {
+			m.Slow, m.Flapping, m.Crawls = v.Why, v.Why == health.Flaps, v.Crawls
+			if v.Out {
+				m.State = Slow
+			}
 		}
 	}
 }
 
-// flappingZone returns the workers that flap in the zone that has the most of them.
-func flappingZone(members []Member) (most map[string]bool) {
-	byZone := map[string]map[string]bool{}
-	for _, m := range members {
-		if zone := placement.Zone(m.Domain); m.Flapping && m.State == Up {
-			if byZone[zone] == nil {
-				byZone[zone] = map[string]bool{}
-			}
-			if byZone[zone][m.Name] = true; len(byZone[zone]) > len(most) {
-				most = byZone[zone]
-			}
-		}
+// allComplaints adds any that the worker makes of itself.
+func (m Member) allComplaints() []health.Complaint {
+	if m.Slow == "" {
+		return m.Complaints
 	}
-	return most
+	return append(slices.Clip(m.Complaints), health.Complaint{About: m.Name, Why: m.Slow, Crawls: m.SlowTurn == 0, Since: time.Duration(m.SlowTurn)})
 }

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"paddock/internal/base/health"
 )
 
 func TestSlowWorkersLeaveTwoThirdsAtWorkInTwoDomains(t *testing.T) {
@@ -13,7 +15,7 @@ func TestSlowWorkersLeaveTwoThirdsAtWorkInTwoDomains(t *testing.T) {
 	for range 2000 {
 		members := make([]Member, 1+random.IntN(12))
 		for i := range members {
-			members[i] = Member{Role: Worker, Domain: fmt.Sprint(random.IntN(3)), State: []State{Up, Up, Up, Up, Drained, Down}[random.IntN(6)]}
+			members[i] = Member{Name: fmt.Sprint(i), Role: Worker, Domain: fmt.Sprint(random.IntN(3)), State: []State{Up, Up, Up, Up, Drained, Down}[random.IntN(6)]}
 			if random.IntN(2) == 0 {
 				members[i].Slow, members[i].SlowTurn = "slow", random.Uint64N(100)
 			}
@@ -41,9 +43,9 @@ func TestSlowWorkersLeaveTwoThirdsAtWorkInTwoDomains(t *testing.T) {
 
 func TestAWorkerThatIsOutStaysOutWhenAnotherTurnsSlow(t *testing.T) {
 	members := []Member{
-		{Role: Worker, State: Up, Domain: "a", Slow: "later", SlowTurn: 2},
-		{Role: Worker, State: Up, Domain: "b", Slow: "earlier", SlowTurn: 1},
-		{Role: Worker, State: Up, Domain: "c"},
+		{Name: "a", Role: Worker, State: Up, Domain: "a", Slow: "later", SlowTurn: 2},
+		{Name: "b", Role: Worker, State: Up, Domain: "b", Slow: "earlier", SlowTurn: 1},
+		{Name: "c", Role: Worker, State: Up, Domain: "c"},
 	}
 	takeOutSlow(members)
 	if members[0].State != Up || members[1].State != Slow {
@@ -55,7 +57,7 @@ func TestALargeFleetKeepsNineTenthsAtWork(t *testing.T) {
 	for workers, want := range map[int]int{30: 10, 60: 10, 1000: 100} {
 		members := make([]Member, workers)
 		for i := range members {
-			members[i] = Member{Role: Worker, State: Up, Domain: fmt.Sprint(i), Slow: "overloaded"}
+			members[i] = Member{Name: fmt.Sprint(i), Role: Worker, State: Up, Domain: fmt.Sprint(i), Slow: "overloaded", SlowTurn: 1}
 		}
 		takeOutSlow(members)
 		if out := len(slices.DeleteFunc(members, func(m Member) bool { return m.State != Slow })); out != want {
@@ -66,9 +68,9 @@ func TestALargeFleetKeepsNineTenthsAtWork(t *testing.T) {
 
 func TestAWorkerThatCrawlsTakesThePlaceOfOneThatIsOnlySlow(t *testing.T) {
 	members := []Member{
-		{Role: Worker, State: Up, Domain: "a", Slow: "earlier", SlowTurn: 1},
-		{Role: Worker, State: Up, Domain: "b"},
-		{Role: Worker, State: Up, Domain: "c"},
+		{Name: "a", Role: Worker, State: Up, Domain: "a", Slow: "earlier", SlowTurn: 1},
+		{Name: "b", Role: Worker, State: Up, Domain: "b"},
+		{Name: "c", Role: Worker, State: Up, Domain: "c"},
 	}
 	n := &Node{config: Config{Logger: slog.New(slog.DiscardHandler)}, session: new(session), self: members[1]}
 	n.view.publish(&View{Live: true, Members: members})
@@ -88,7 +90,7 @@ func TestAZoneThatFlapsGoesOutWhole(t *testing.T) {
 		for i := range 100 {
 			m := Member{Name: fmt.Sprint("w", i), Role: Worker, Domain: fmt.Sprintf("z%d/h%d", i%3, i), State: Up}
 			if i%3 < flapping {
-				m.Slow, m.Flapping = "it keeps falling silent", true
+				m.Slow, m.Flapping = health.Flaps, true
 			}
 			members = append(members, m)
 		}
@@ -101,6 +103,25 @@ func TestAZoneThatFlapsGoesOutWhole(t *testing.T) {
 		}
 		if out != want {
 			t.Errorf("with %d zones flapping, %v went out", flapping, out)
+		}
+	}
+}
+
+func TestAViewHasVerdictsInPlaceOfComplaints(t *testing.T) {
+	about := []health.Complaint{{About: "a", Why: "its fsyncs", Crawls: true}}
+	for _, live := range []bool{true, false} {
+		view := &View{Live: live}
+		for _, name := range []string{"a", "b", "c"} {
+			var heard Member
+			sent := Member{Name: name, Role: Worker, State: Up, Domain: name, Edition: Edition, Complaints: map[string][]health.Complaint{"b": about, "c": about}[name]}
+			if must(t, decode("a member", encode(sent), &heard)); !heard.equal(sent) {
+				t.Errorf("%+v came back as %+v", sent, heard)
+			}
+			view.Members = append(view.Members, heard)
+		}
+		takeOutSlow(view.Members)
+		if a, placed := view.Members[0], view.Fleet()[0]; a.State != Slow || a.Slow != "its fsyncs" || !placed.Slow || placed.Crawls != live || view.Members[1].Complaints != nil {
+			t.Errorf("the view is %+v, and its fleet begins with %+v", view, placed)
 		}
 	}
 }

@@ -1,8 +1,12 @@
 package cluster
 
 import (
+	"reflect"
 	"slices"
 	"strings"
+
+	"paddock/internal/base/health"
+	"paddock/internal/base/placement"
 )
 
 // A Role is the job of a node.
@@ -44,10 +48,16 @@ type Member struct {
 
 	Nonce nonce `json:"pledge,omitzero"` // of a coordinator
 
-	Slow     string `json:"slow,omitempty"`      // why the node takes itself for slow
-	SlowTurn uint64 `json:"slow_turn,omitempty"` // higher than that of any which said so earlier, or 0 if it crawls
+	// Complaints are a worker's about its partners. A view has the verdicts instead.
+	Complaints []health.Complaint `json:"complaints,omitempty"`
+
+	Slow     string `json:"slow,omitempty"`      // why the node is slow
+	SlowTurn uint64 `json:"slow_turn,omitempty"` // if it says so itself: higher than that of any which did earlier, or 0 if it crawls
 	Flapping bool   `json:"flapping,omitempty"`  // it is slow in that it keeps falling silent
+	Crawls   bool   `json:"-"`                   // it is so slow that others pull its tenants. Only views say that
 }
+
+func (m Member) equal(other Member) bool { return reflect.DeepEqual(m, other) }
 
 // DomainOf returns a member's failure domain.
 func DomainOf(m Member) string { return m.Domain }
@@ -76,6 +86,18 @@ func (v *View) Member(name string) (Member, bool) {
 
 // Workers returns the members that are workers, up or down.
 func (v *View) Workers() []Member { return v.WithRole(Worker) }
+
+// Fleet describes the workers for package placement. Without the coordinator, two workers might each think that the other crawls, so none does.
+func (v *View) Fleet() (fleet []placement.Worker) {
+	for _, m := range v.Workers() {
+		if m.OtherEdition() {
+			m.State = Down // the two don't talk
+		}
+		out := m.State == Slow
+		fleet = append(fleet, placement.Worker{Name: m.Name, Domain: m.Domain, Up: m.Up(), Draining: m.Draining(), Slow: out, Crawls: out && m.Crawls && v.Live})
+	}
+	return fleet
+}
 
 // WithRole returns the members that have the role, up or down.
 func (v *View) WithRole(role Role) []Member {

@@ -73,13 +73,10 @@ func (u usage) since(before usage) health.Vitals {
 	}
 }
 
-// NoteOverload says that the node is asked for more than it can serve. It then has no room for another's tenants.
-func (n *Node) NoteOverload() { n.overloaded.Store(true) }
-
 // takeVitals tells the health table how long the process waits for a core, and what it uses.
 func (n *Node) takeVitals() {
 	table, before := n.peers.Health(), n.usage()
-	judge := health.Judge{Wary: n.config.Role == Worker}
+	judge, origin := health.Judge{Wary: n.config.Role == Worker}, time.Now().Add(-n.peers.Now())
 	samples := threads.Samples(n.ctx)
 	if n.config.Role == Worker { // which wakes this often anyway, and is judged even while it is out of service
 		samples = pulse.Every(n.ctx, sampleEvery)
@@ -88,14 +85,11 @@ func (n *Node) takeVitals() {
 		table.Waited(health.CPU, time.Since(due))
 		if length := time.Since(before.at); length >= health.Window {
 			now := n.usage()
-			vitals := now.since(before)
-			if n.overloaded.Swap(false) {
-				vitals.Busy = 1
-			}
-			table.EndWindow(vitals, length)
+			table.EndWindow(now.since(before), length)
 			before = now
-			n.judgeSelf(&judge)
+			n.judge(&judge)
 		}
+		n.complain(origin)
 	}
 }
 
@@ -112,10 +106,15 @@ func (n *Node) registerVitals() {
 			Help: "How long this node waited, in the last second, for a core, an fsync or a round trip: a root mean square, or 0 if unmeasured.",
 		}, func() float64 { return table.Vitals().Wait[r].Seconds() }))
 	}
+	if n.config.Role == Worker {
+		n.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "paddock_health_complaints", Help: "How many other workers this one finds slow. A worker goes out of service once several find it so.",
+		}, func() float64 { return float64(len(n.member().Complaints)) }))
+	}
 	n.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_health_packet_loss_ratio", Help: "The share of its packets to other nodes that this node lost, in the last second.",
 	}, func() float64 { return table.Vitals().Loss }))
 	n.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "paddock_health_busy_ratio", Help: "The share of this node's machine that was in use in the last second, or 1 if requests had to queue.",
+		Name: "paddock_health_busy_ratio", Help: "The share of this node's machine that was in use in the last second.",
 	}, func() float64 { return table.Vitals().Busy }))
 }

@@ -26,7 +26,6 @@ func (w *worker) newThrottle() *admit.Throttle {
 
 // overloaded hears that a request has to wait at a gate.
 func (w *worker) overloaded() {
-	w.node.NoteOverload()
 	pace.Clients.Raise(pace.Open)
 }
 

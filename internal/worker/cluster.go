@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,21 +28,17 @@ func (w *worker) followCluster() {
 	tell := func() {
 		mu.Lock()
 		defer mu.Unlock()
-		var fleet, homes []placement.Worker
+		var homes []placement.Worker
 		var slow []string
 		view := w.node.View()
-		for _, m := range view.Workers() {
-			if m.OtherEdition() {
-				m.State = cluster.Down // the two don't talk
-			}
-			isolated := m.Name == w.Node.Name && w.withoutStorage() != nil
-			worker := placement.Worker{Name: m.Name, Domain: m.Domain, Up: m.Up(), Draining: m.Draining(), Isolated: isolated, Slow: m.State == cluster.Slow}
-			fleet = append(fleet, worker)
-			switch m.State {
-			case cluster.Up:
-				homes = append(homes, worker)
-			case cluster.Slow:
+		fleet := view.Fleet()
+		for i, m := range view.Workers() {
+			fleet[i].Isolated = m.Name == w.Node.Name && w.withoutStorage() != nil
+			switch {
+			case fleet[i].Slow:
 				slow = append(slow, m.Name)
+			case fleet[i].Up && m.State == cluster.Up:
+				homes = append(homes, fleet[i])
 			}
 		}
 		removed := w.records.Current().Removed
@@ -94,6 +91,12 @@ func (w *worker) retention() time.Duration { return admin.Retention(w.records.Cu
 func (w *worker) urlOf(node string) string {
 	m, _ := w.node.View().Member(node)
 	return m.URL
+}
+
+func (w *worker) crawls(url string) bool {
+	return slices.ContainsFunc(w.node.View().Members, func(m cluster.Member) bool {
+		return m.State == cluster.Slow && m.Crawls && strings.TrimSuffix(m.URL, "/") == url
+	})
 }
 
 func (w *worker) ready() error {

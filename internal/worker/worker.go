@@ -18,6 +18,7 @@ import (
 	"paddock/internal/base/clock"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/loan"
+	"paddock/internal/base/standstill"
 	"paddock/internal/base/threads"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
@@ -258,6 +259,7 @@ func (w *worker) startChores(context.Context) error {
 	w.tasks.Go(func() { w.migrations.Run(w.ctx) })
 	w.tasks.Go(func() { w.keepReserve(w.ctx) })
 	w.tasks.Go(w.runRestores)
+	w.tasks.Go(func() { standstill.Watch(w.ctx) })
 	w.watchDisk()
 	if w.Balance {
 		w.tasks.Go(w.weighZone)
@@ -318,7 +320,7 @@ func (w *worker) serveClients(context.Context) error {
 	}
 	feeds := w.newFeeds()
 	w.server = httpapi.New(httpapi.Config{
-		Config: sql, URLOf: w.urlOf, Ready: w.ready, Vouch: w.replicator.Vouch, Fleet: fleet, Migrations: w.migrations,
+		Config: sql, URLOf: w.urlOf, Ready: w.ready, Crawls: w.crawls, Vouch: w.replicator.Vouch, Fleet: fleet, Migrations: w.migrations,
 		Site: site, Clients: w.records, Tenants: w.tenants, Queries: w.newQueries(), Feeds: feeds, Followers: w.newFollowers(feeds.History),
 		TLS: tlsConfig, Connections: w.budget.connections(tlsConfig != nil),
 	})

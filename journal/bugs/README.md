@@ -16,7 +16,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [backups](#backups) | 45 | 31 | 2 | 22 | 14 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 21 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 2 |
-| [cluster](#cluster) | 6 | 4 | 0 | 29 | 1 | 4 | 3 |
+| [cluster](#cluster) | 6 | 4 | 0 | 29 | 1 | 4 | 2 |
 | [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
 | [clients](#clients) | 46 | 31 | 2 | 28 | 34 | 16 | 24 |
@@ -777,7 +777,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A worker that has only just got ready doesn't outlast an outage of storage](fresh-worker-has-no-warrant.md) |
 | outage | [A few seconds of connection resets stalled tenants for 30 s after the fault](half-open-handshake-stalls-tenants.md) |
 | outage | [Heartbeats alone kept a writer that could commit nothing](heartbeats-alone-keep-a-writer.md) |
-| outage, **open** | [Machines that lag without falling silent stall their tenants](lagging-machines-stall-tenants.md) |
+| outage | [Machines that lag without falling silent stall their tenants](lagging-machines-stall-tenants.md) |
 | outage | [Large requests fail when only new connections to the writer do](large-requests-never-relayed-past-blocked-dial.md) |
 | outage | [A repeated `init` could raise the level of a running cluster](late-init-raises-level-unchecked.md) |
 | outage | [A restarted coordinator waited 30 s for an etcd cluster that was gone](learner-waits-for-a-dissolved-cluster.md) |

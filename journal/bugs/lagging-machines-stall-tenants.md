@@ -1,12 +1,12 @@
 # Machines that lag without falling silent stall their tenants
 
-Status: open
+Status: fixed
 Area: cluster
 Severity: outage
 
-- Symptom: Waits of 15 to 24 s in a large fleet, or a Go client that stays behind
-- Trigger: Machines lag without falling silent, or are full during a burst of moves
-- Remedy: Stop machines that lag
+An independent tester (a model) at last repeated the long waits on one machine, with two workers of six that ran for 10 ms in every 710. A sick worker was its own judge, and nobody took over a tenant that had two sick members.
+Now [its partners judge it, and its standbys pull its tenants](../sick-workers.md). That entry has the causes and the figures. `TestTwoWorkersThatStallLoseTheirTenants` shows it in the simulation, and `TestWorkersThatLimpTogetherLoseTheirTenants` on real processes.
+No large fleet has been run since, so we can't be sure that this was the only cause there. The rest of this entry is what was known before.
 
 Developers (models) saw each of these once, and traced none:
 
@@ -72,7 +72,7 @@ Counting only the time in which a client runs against a silent worker was tried,
 
 ## Attempts that were cancelled again and again
 
-The expected failure [`lagging_machines_stall_tenants.py`](../../openbugs/cases/lagging_machines_stall_tenants.py) has since shown such waits on two cores. Four of twelve workers stand still for 0.7 s in 0.71, and 128 clients write through the others.
+An expected failure then showed such waits on two cores. Four of twelve workers stand still for 0.7 s in 0.71, and 128 clients write through the others.
 The longest waits in three runs were 16, 32 and 10 s, retries included.
 
 The log of slow requests showed why. Asked who writes, a standby said that the silent writer had failed, so the router cancelled its attempt. But the standby never took over, since it heard the writer again first, and sent the request back.
@@ -81,7 +81,7 @@ By then the writer stood still again. Each time it woke, it found the attempt ca
 A request now leaves the same writer on such a word only once. After that it waits until another writer is named, or the link is given up. No request then made over 7 attempts in a first run, and the longest waits in two were 4.4 and 6.4 s.
 If the writer really dies during the second attempt, the request no longer hurries its tenant's failover until the link is given up. `TestAWriterThatSeemedToFailAndStillWritesIsLeftOnlyForASuccessor` shows it.
 
-The bug stays open, since nobody knows whether this was the large fleet's cause.
+The bug stayed open, since nobody knew whether this was the large fleet's cause.
 
 Another developer (a model) ran the case three more times, and the longest waits were 3.6, 6.7 and 5.0 s. That broke no promise and left nothing to trace, so no further fix was built.
 

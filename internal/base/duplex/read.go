@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"paddock/internal/base/loop"
+	"paddock/internal/base/standstill"
 )
 
 // MaxHeld is how much a receiver may leave unused. Nothing more is read until it has used some.
@@ -42,6 +43,10 @@ func (c *Conn) Silent(long time.Duration) bool {
 
 // read runs on the loop.
 func (c *Conn) read() {
+	if wait := standstill.Wait(); wait > 0 {
+		time.AfterFunc(wait, c.offer)
+		return
+	}
 	c.reading.Lock()
 	defer c.reading.Unlock()
 	if c.receiver == nil {

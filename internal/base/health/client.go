@@ -25,6 +25,8 @@ type outside struct {
 	watchedAt            time.Duration // by a request that might leave it
 	watchedFor           time.Duration // since it was heard, without the time in which the client stood still
 	missedFor            time.Duration // the same, but with none of the time between two looks that were far apart
+	crawls               bool          // as another worker says
+	crawledAt            time.Duration // when that was learned
 	lapsed               bool          // its present silence has been counted
 }
 
@@ -61,10 +63,21 @@ func (t *Table) Shedding(node string, now time.Duration) {
 	t.peer(node).sheddingAt = now
 }
 
+// SetCrawls notes whether another worker says that this one is so slow that its tenants are taken from it.
+func (t *Table) SetCrawls(node string, crawls bool, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peer(node)
+	if crawls && !p.crawls {
+		p.crawledAt = now
+	}
+	p.crawls = crawls
+}
+
 // News says how a node seems, and how long ago each thing was last noted of it.
 type News struct {
-	Reachable, Ready                bool
-	Heard, Served, Shedding, Failed time.Duration
+	Reachable, Ready, Crawls                 bool
+	Heard, Served, Shedding, Failed, Crawled time.Duration
 }
 
 // News returns the latest of a node.
@@ -73,7 +86,7 @@ func (t *Table) News(node string, now time.Duration) News {
 	defer t.mu.Unlock()
 	p := t.peer(node)
 	return News{
-		Reachable: p.reach == reachable, Ready: !p.unready && !p.lapses.flapping(now),
+		Reachable: p.reach == reachable, Ready: !p.unready && !p.lapses.flapping(now), Crawls: p.crawls, Crawled: now - p.crawledAt,
 		Heard: now - p.answeredAt, Served: now - p.servedAt, Shedding: now - p.sheddingAt, Failed: now - p.failedAt,
 	}
 }

@@ -10,11 +10,15 @@ import (
 
 // A worker that keeps falling silent costs its tenants a wait each time, and is back before anyone gives it up. It can't
 // tell that from the others falling silent. Its partners can, if they go on hearing someone else meanwhile. So they
-// count its lapses, and their heartbeats tell it of their verdict.
+// count its lapses. Their heartbeats tell it so, for the levels at which it must announce that itself.
 
 const (
 	// A lapse is a silence this long. It is shorter than the one by which a worker is down.
 	lapse = 3 * timing.Heartbeat
+	// A worker also flaps once it has been unheard for a halt twice, and heard for only a moment in between.
+	halt, moment = 2 * timing.Heartbeat, 100 * time.Millisecond
+	// A partner that waits for its own cores adds so many of those waits to both, since the silent one may be as starved.
+	starvedFactor = 20
 	// SteadyAfter is how long a worker that flaps must go without a lapse.
 	SteadyAfter = 30 * time.Second
 )
@@ -22,9 +26,8 @@ const (
 // A worker flaps if two, three or four of its lapses begin within these times.
 var flapWithin = [...]time.Duration{6 * time.Second, 30 * time.Second, 75 * time.Second}
 
-// lapses is what is remembered of one start of a worker, also while it is no partner.
+// lapses are one worker's recent ones.
 type lapses struct {
-	start    uint64
 	began    []time.Duration // the latest first
 	steadyAt time.Duration
 }
@@ -42,9 +45,17 @@ func (l *lapses) flapping(now time.Duration) bool { return now < l.steadyAt }
 
 // noteLapses follows a partner's silence. It is called at each tick.
 func (t *Table) noteLapses(p *partner) {
-	l, now := p.lapses, t.tickAt
+	l, now := &p.lapses, t.tickAt
 	since := max(p.HeardAt, p.expectedAt)
-	if !p.lapsed && p.HeardAt != longAgo && t.watched(p) && now-since > lapse+2*t.Lag() && now >= t.overloadedUntil && t.heardOthers(p, since) {
+	silentFor := func(limit time.Duration) bool {
+		return p.HeardAt != longAgo && t.watched(p) && now-since > limit+2*t.Lag()+starvedFactor*t.Vitals().Wait[CPU] && t.heardOthers(p, since)
+	}
+	if !p.halted && silentFor(halt) {
+		if p.halted = true; p.HeardAt-p.resumedAt <= moment {
+			l.steadyAt = now + SteadyAfter
+		}
+	}
+	if !p.lapsed && silentFor(lapse) {
 		p.lapsed = true
 		l.note(now)
 	}
@@ -54,15 +65,19 @@ func (t *Table) noteLapses(p *partner) {
 }
 
 // heardOthers says whether some worker in another domain than p, and no nearer to this one, has been heard all the time since then.
+// In an overload any may be late, so it then takes half of them. It can't excuse p altogether, whose victims it may be that queue.
 func (t *Table) heardOthers(p *partner, since time.Duration) bool {
 	self, silent := t.domainOf(t.self), t.domainOf(p.name)
-	return slices.ContainsFunc(t.partners, func(o *partner) bool {
-		if o.unbrokenFrom > since+timing.Heartbeat || t.tickAt-o.HeardAt > lapse/2 {
-			return false
+	others, heard := 0, 0
+	for _, o := range t.partners {
+		if other := t.domainOf(o.name); placement.Together(other, silent) || placement.Nearness(self, other) > placement.Nearness(self, silent) {
+			continue
 		}
-		other := t.domainOf(o.name)
-		return !placement.Together(other, silent) && placement.Nearness(self, other) <= placement.Nearness(self, silent)
-	})
+		if others++; o.unbrokenFrom <= since+timing.Heartbeat && t.tickAt-o.HeardAt <= lapse/2 {
+			heard++
+		}
+	}
+	return heard > 0 && (t.tickAt >= t.overloadedUntil || 2*heard >= others)
 }
 
 // heardAfterGap is called before a heartbeat is noted.
@@ -70,10 +85,16 @@ func (t *Table) heardAfterGap(p *partner, start uint64) {
 	if t.tickAt-p.HeardAt > 2*timing.Heartbeat {
 		p.unbrokenFrom = t.tickAt
 	}
-	if p.lapses.start != start {
-		*p.lapses = lapses{start: start}
+	if t.tickAt-p.HeardAt >= timing.Silence && p.HeardAt != longAgo {
+		p.returnedAt = t.tickAt
 	}
-	p.lapsed = false
+	if p.record.start != start {
+		*p.record = record{start: start, judge: Judge{Wary: true}}
+	}
+	if p.halted && t.tickAt-p.HeardAt < timing.Silence { // after a longer silence it may have much to catch up with
+		p.resumedAt = t.tickAt
+	}
+	p.lapsed, p.halted = false, false
 }
 
 // noteFlappingBranches finds the zones, or lesser domains, in which every partner flaps.

@@ -84,3 +84,18 @@ func TestWhoKeepsFallingSilentIsToldSoUntilItIsSteady(t *testing.T) {
 		}
 	}
 }
+
+func TestAWorkerThatRunsForOnlyAMomentBetweenTwoHaltsFlaps(t *testing.T) {
+	t.Parallel()
+	for between, want := range map[time.Duration]string{25 * time.Millisecond: "b/1", 500 * time.Millisecond: ""} {
+		m, whole := newMesh(), func(_, _ string) bool { return false }
+		m.run(time.Second+25*time.Millisecond, whole)
+		for _, runs := range []time.Duration{between, 500 * time.Millisecond} {
+			m.run(600*time.Millisecond, func(from, _ string) bool { return from == "b/1" })
+			m.run(runs, whole)
+		}
+		if m.flapping() != want {
+			t.Errorf("with %v in between, these flap: %q", between, m.flapping())
+		}
+	}
+}

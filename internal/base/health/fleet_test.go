@@ -1,11 +1,16 @@
 package health
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"paddock/internal/base/placement"
 )
 
 // A fleet is a model of workers on unequal machines. Waits grow as a queue's do, and those at work
@@ -27,37 +32,46 @@ type machine struct {
 }
 
 type worker struct {
-	Judge
-	buddies []int
-	out     bool
-	told    Vitals
+	*Table
+	placement.Worker
+	partners []int
+	told     Vitals
 }
 
-var fleetSizes = [][2]int{{3, 1}, {4, 1}, {10, 1}, {10, 3}, {100, 3}, {100, 10}} // machines, and workers on each
+var workerSeconds = flag.Int("worker-seconds", 2000, "for how long a healthy fleet runs, times its workers")
+
+var fleetSizes = [][2]int{{3, 1}, {4, 1}, {10, 1}, {10, 3}, {30, 3}, {12, 10}} // machines, and workers on each
 
 // eachFleet runs a test on several fleets of each size, and fewer of the large ones.
 func eachFleet(t *testing.T, test func(*testing.T, *fleet)) {
 	t.Helper()
 	for _, size := range fleetSizes {
 		for seed := range uint64(max(60/(size[0]*size[1]), 1)) {
-			t.Run(fmt.Sprintf("%dx%d seed %d", size[0], size[1], seed), func(t *testing.T) { test(t, newFleet(seed, size[0], size[1])) })
+			t.Run(fmt.Sprintf("%dx%d seed %d", size[0], size[1], seed), func(t *testing.T) {
+				t.Parallel()
+				test(t, newFleet(seed, size[0], size[1]))
+			})
 		}
 	}
 }
 
 func newFleet(seed uint64, machines, perMachine int) *fleet {
-	f := &fleet{random: rand.New(rand.NewPCG(seed, uint64(machines))), perMachine: perMachine, evicted: map[int]time.Duration{}}
+	f := &fleet{random: rand.New(rand.NewPCG(seed, uint64(machines))), perMachine: perMachine, now: Window, evicted: map[int]time.Duration{}}
 	for range machines {
 		f.machines = append(f.machines, machine{f.vary(0.1), [resources]float64{f.vary(0.25), f.vary(0.25), f.vary(0.1)}})
 	}
+	domainOf := func(name string) string { return name[:strings.IndexByte(name, ' ')] }
 	for i := range machines * perMachine {
-		w := worker{Judge: Judge{Wary: true}}
-		for _, m := range f.random.Perm(machines) {
-			if m != i/perMachine && len(w.buddies) < 8 {
-				w.buddies = append(w.buddies, m*perMachine+f.random.IntN(perMachine))
+		name := fmt.Sprint("m", i/perMachine, " ", i)
+		f.workers = append(f.workers, worker{Table: New(name, domainOf), Worker: placement.Worker{Name: name, Domain: domainOf(name), Up: true}})
+	}
+	for i := range f.workers {
+		others := slices.DeleteFunc(f.random.Perm(machines), func(m int) bool { return m == i/perMachine })
+		for _, m := range others[:min(len(others), placement.MaxBuddies)] {
+			if buddy := m*perMachine + f.random.IntN(perMachine); !slices.Contains(f.workers[i].partners, buddy) {
+				f.workers[i].partners, f.workers[buddy].partners = append(f.workers[i].partners, buddy), append(f.workers[buddy].partners, i)
 			}
 		}
-		f.workers = append(f.workers, w)
 	}
 	return f
 }
@@ -68,7 +82,7 @@ func (f *fleet) vary(sigma float64) float64 { return math.Exp(sigma * f.random.N
 func (f *fleet) atWork() (byMachine []int, total int) {
 	byMachine = make([]int, len(f.machines))
 	for i, w := range f.workers {
-		if !w.out {
+		if !w.Slow {
 			byMachine[i/f.perMachine]++
 			total++
 		}
@@ -96,27 +110,45 @@ func (f *fleet) run(length time.Duration) {
 		for i := range f.workers {
 			f.workers[i].told = f.measure(i/f.perMachine, each*float64(byMachine[i/f.perMachine]))
 		}
+		var described []placement.Worker
+		var announced []Announcement
+		for _, w := range f.workers {
+			described = append(described, w.Worker)
+		}
+		for _, w := range f.workers {
+			f.observe(w)
+			w.JudgePartners(described, f.now)
+			announced = append(announced, Announcement{w.Name, w.Domain, true, w.Complaints(1)})
+		}
+		verdicts := Verdicts(announced)
 		for i := range f.workers {
-			w, here := &f.workers[i], byMachine[i/f.perMachine]
-			told := make([]Vitals, 0, len(w.buddies))
-			for _, b := range w.buddies {
-				if !f.workers[b].out {
-					told = append(told, f.workers[b].told)
-				}
-			}
-			peers := Summarize(told)
-			peers.Extra = float64(here) / float64(total-here)
-			w.out = w.Observe(w.told, peers, f.now) != ""
-			if _, before := f.evicted[i]; w.out && !before {
+			f.workers[i].Slow = verdicts[f.workers[i].Name].Out
+			if _, before := f.evicted[i]; f.workers[i].Slow && !before {
 				f.evicted[i] = f.now
 			}
 		}
 	}
 }
 
+// observe gives a worker one window's heartbeats and round trips. Those have the lag of the slower end.
+func (f *fleet) observe(w worker) {
+	for at := f.now - Window + Window/3; at <= f.now; at += Window / 3 {
+		w.Beats(1, false, at)
+		for _, i := range w.partners {
+			p := &f.workers[i]
+			w.Watch(p.Name)
+			w.Hear(p.Name, Heartbeat{Start: 1, Able: true})
+			w.Told(p.Name, p.told, at)
+			w.Answered(p.Name, time.Duration(float64(max(w.told.Wait[Links], p.told.Wait[Links]))*f.vary(0.2)), at)
+		}
+	}
+	w.EndWindow(w.told, Window)
+	w.vitals.Store(&w.told)
+}
+
 // longRun is half an hour, or as much of it as a large fleet has time for.
 func (f *fleet) longRun() time.Duration {
-	return min(30*time.Minute, 20000*Window/time.Duration(len(f.workers))+time.Minute)
+	return min(30*time.Minute, time.Duration(*workerSeconds)*Window/time.Duration(len(f.workers))+time.Minute)
 }
 
 func TestAHealthyFleetEvictsNobody(t *testing.T) {

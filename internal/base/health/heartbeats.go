@@ -62,6 +62,7 @@ type Liveness struct {
 	Flapping bool          // it keeps falling silent
 	Standing int           // for how many tenants it stands by
 
+	RoundTrip time.Duration // over the last window that had any
 	HeardAt   time.Duration // its last heartbeat
 	StartedAt time.Duration // when it was last seen to have started again
 	Accuses   []string
@@ -72,10 +73,11 @@ type beating struct {
 	partners   []*partner // in an order that depends only on the inputs
 	flappingIn []string   // the domains in which they all flap
 
-	tickAt, beatAt, stormUntil time.Duration
-	overloadedUntil            time.Duration
-	accusing                   int // how many partners the last heartbeats accused
-	changed                    bool
+	tickAt, beatAt, stormUntil  time.Duration
+	overloadedUntil, queueUntil time.Duration
+	excusedAt                   time.Duration // when this worker last had no grounds to accuse anyone
+	accusing                    int           // how many partners the last heartbeats accused
+	changed                     bool
 }
 
 type partner struct {
@@ -90,18 +92,21 @@ type partner struct {
 	watchedAt, watchingAt time.Duration // when we last cared about it, and it about us
 
 	losses
-	lapses       *lapses
+	*record
 	lapsed       bool          // its present silence has been counted
+	halted       bool          // that silence has lasted for a halt
+	resumedAt    time.Duration // when it was last heard after one
 	blames       bool          // it says that this worker flaps
 	expectedAt   time.Duration // before this, its silence says nothing of it
 	unbrokenFrom time.Duration // since when its heartbeats have all come
+	returnedAt   time.Duration // when it was last heard after a silence
 }
 
 // partner needs the mutex, as do all the unexported methods here.
 func (t *Table) partner(node string) *partner {
 	p := t.peer(node)
 	if p.partner == nil {
-		p.partner = &partner{Liveness: Liveness{HeardAt: longAgo}, name: node, lapses: &p.lapses, ableAt: t.tickAt, fullAt: longAgo, watchedAt: longAgo, watchingAt: longAgo}
+		p.partner = &partner{Liveness: Liveness{HeardAt: longAgo}, name: node, record: &p.record, ableAt: t.tickAt, fullAt: longAgo, watchedAt: longAgo, watchingAt: longAgo, returnedAt: longAgo, resumedAt: longAgo}
 		t.partners = append(t.partners, p.partner)
 	}
 	return p.partner
@@ -197,7 +202,9 @@ func (t *Table) Beats(start uint64, full bool, now time.Duration) (due []Beat, c
 	// A worker that was stalled, or is in trouble itself, has no grounds to accuse anyone. One whose log is
 	// only full must, since a failed writer's records may be what fills it.
 	excuse := now-t.tickAt > ownStall || troubled
-	t.tickAt = now
+	if t.tickAt = now; excuse {
+		t.excusedAt = now
+	}
 	t.dropIdlePartners()
 	t.noteStorm()
 	for _, p := range t.partners {
@@ -270,13 +277,13 @@ func (t *Table) noteStorm() {
 }
 
 // CommitsQueue says that most of this worker's commits stand in a queue for so long. A long one holds up
-// heartbeats too, and so is a storm however few the partners are.
+// heartbeats too, and so is a storm however few the partners are, unless half of them are still heard.
 func (t *Table) CommitsQueue(delay time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.overloadedUntil = t.tickAt + timing.StormSilence
 	if delay > timing.Heartbeat {
-		t.stormUntil = t.tickAt + timing.StormSilence
+		t.queueUntil = t.tickAt + timing.StormSilence
 	}
 }
 
@@ -291,7 +298,7 @@ func (t *Table) judge(p *partner) {
 	patience := timing.Silence
 	switch {
 	case p.Down:
-	case t.tickAt < t.stormUntil:
+	case t.tickAt < t.stormUntil, t.tickAt < t.queueUntil && t.tickAt-p.ableAt > patience && !t.heardOthers(p, p.ableAt):
 		patience = timing.StormSilence
 	default:
 		patience += 2 * t.Lag()

@@ -3,6 +3,7 @@ package health
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,4 +71,16 @@ func FuzzHeartbeat(f *testing.F) {
 			t.Fatalf("%+v came back as %+v, %v", h, again, err)
 		}
 	})
+}
+
+func TestCommitsThatQueueExcuseASilentPartnerOnlyIfMostOthersAreLateToo(t *testing.T) {
+	for silent, down := range map[string]bool{"b/1 c/1": true, "b/1 b/2 c/1 c/2": false} {
+		m := newMesh()
+		m.run(Window, func(_, _ string) bool { return false })
+		m.tables["a/1"].CommitsQueue(time.Second)
+		m.run(2*timing.Silence, func(from, _ string) bool { return strings.Contains(silent, from) })
+		if got := m.tables["a/1"].Watch("b/1").Down; got != down {
+			t.Errorf("with %s silent, b/1 is down: %v", silent, got)
+		}
+	}
 }

@@ -7,6 +7,8 @@ const (
 	// is plainlySlow times the limit is slow after four windows, one a tenth over it after 28, and a hiccup is forgotten.
 	plainlySlow = 1.7
 	convincing  = 4
+	// A node that stalls is slow after fewer. One pause of under a second shows in only one.
+	stallsFor = 2
 	// A node that is slow must be well by a margin, and has relapsed after fewer windows.
 	wellBelow    = 0.7
 	relapseAfter = 3
@@ -16,69 +18,61 @@ const (
 	firstProbation   = 40 * time.Second
 	longestProbation = time.Hour
 	lately           = 10 * time.Minute
-
-	// trialGap is the rest between two trials.
-	trialGap = 10 * time.Second
 )
 
-// A Judge decides whether its own node is slow, by comparing it with its peers.
+// A Judge decides whether one node is slow, by comparing it with its peers.
 type Judge struct {
 	// Wary lengthens the probation of a node that comes and goes. That is for one whose work is dear to move.
 	Wary bool
 
-	why        string // the node is slow, or ""
-	evidence   float64
-	suspectCPU bool
-	crawled    int // windows, up to convincing, less those in which it didn't
+	why      string // the node is slow, or ""
+	evidence float64
+	crawled  int // windows, up to convincing, less those in which it didn't
+	stalled  int // windows in a row
 
 	term      time.Duration // how long it must be well, or last had to
 	wellSince time.Duration
-	trialAt   time.Duration // when the next is due
-	onTrial   bool          // in the current window
 }
 
-// A Trial is the work that a node with no tenants does for one window, to show whether it could serve
-// them. A capped disk, a short quota or a lossy link all look well with nothing to do.
-type Trial struct {
-	Syncs float64 // a second
-	Cores float64
-}
-
-// Observe takes one window's vitals, and returns why the node is slow, in words for an operator, or "".
-func (j *Judge) Observe(own Vitals, peers Peers, now time.Duration) string {
+// Observe takes one window of the node's vitals, and returns why it is slow, in words for an operator, or "".
+func (j *Judge) Observe(v Vitals, peers Peers, now time.Duration) string {
+	excused := peers.excuse(v)
+	if j.stalled++; !peers.stalls(excused) || !peers.canSpare(excused) {
+		j.stalled = 0
+	}
 	if j.why == "" {
-		j.observeAtWork(peers.excuse(own), peers, now)
+		j.observeAtWork(excused, peers, now)
 	} else {
-		j.observeOut(own, peers, now)
+		j.observeOut(v, peers, now)
 	}
 	switch {
-	case peers.crawls(own):
+	case j.stalled >= stallsFor:
+		j.crawled = convincing
+	case peers.crawls(excused):
 		j.crawled = min(j.crawled+1, convincing)
 	case j.why == "" || j.crawled < convincing:
 		j.crawled = max(j.crawled-1, 0)
 	}
-	j.onTrial = j.why != "" && now >= j.trialAt
 	return j.why
 }
 
 // Crawling says whether the node is slow, and has been very much so in this spell. With no tenants it may not seem so.
 func (j *Judge) Crawling() bool { return j.why != "" && j.crawled == convincing }
 
-func (j *Judge) observeAtWork(own Vitals, peers Peers, now time.Duration) {
+func (j *Judge) observeAtWork(v Vitals, peers Peers, now time.Duration) {
 	var s severities
-	if peers.haveRoom() || peers.crawls(own) && peers.Extra > 0 && peers.Extra < negligible {
-		s = peers.compare(own)
+	if peers.canSpare(v) {
+		s = peers.compare(v)
 	}
 	j.weigh((s.worst() - 1) / (plainlySlow - 1))
-	if j.evidence < convincing {
-		return
+	if j.evidence >= convincing || j.stalled >= stallsFor {
+		j.why, j.term = peers.describe(v, s), j.probation(now)
+		j.evidence, j.wellSince = 0, now
 	}
-	j.why, j.suspectCPU, j.term = peers.describe(own, s), peers.shortOfCPU(own), j.probation(now)
-	j.restartProbation(now)
 }
 
-func (j *Judge) observeOut(own Vitals, peers Peers, now time.Duration) {
-	if peers.compare(own).worst() > wellBelow {
+func (j *Judge) observeOut(v Vitals, peers Peers, now time.Duration) {
+	if peers.compare(v).worst() > wellBelow {
 		j.weigh(1)
 	} else {
 		j.weigh(-1)
@@ -89,20 +83,13 @@ func (j *Judge) observeOut(own Vitals, peers Peers, now time.Duration) {
 	}
 	switch {
 	case j.evidence >= relapseAfter:
-		j.restartProbation(now)
-	case j.evidence > 0: // a trial goes on until it is passed or failed
-	case now-j.wellSince >= term:
+		j.evidence, j.wellSince = 0, now
+	case j.evidence == 0 && now-j.wellSince >= term:
 		j.why = ""
-	case j.onTrial:
-		j.trialAt = now + trialGap
 	}
 }
 
 func (j *Judge) weigh(evidence float64) { j.evidence = max(j.evidence+min(max(evidence, -1), 1), 0) }
-
-func (j *Judge) restartProbation(now time.Duration) {
-	j.evidence, j.wellSince, j.trialAt = 0, now, now+trialGap
-}
 
 func (j *Judge) probation(now time.Duration) time.Duration {
 	well := now - j.wellSince
@@ -112,12 +99,24 @@ func (j *Judge) probation(now time.Duration) time.Duration {
 	return firstProbation
 }
 
-// Trial says whether the window that begins now is one, and what to do in it. A node that is slow even
-// at rest has none.
-func (j *Judge) Trial(peers Peers) (t Trial, due bool) {
-	t.Syncs = peers.Typical.Syncs
-	if j.suspectCPU {
-		t.Cores = peers.Typical.Cores
+// A Trial is the work that a worker with no tenants does now and then, to show whether it could serve
+// them. A capped disk, a short quota or a lossy link all look well with nothing to do.
+type Trial struct {
+	Syncs float64 // a second
+	Cores float64
+}
+
+// A trial covers enough whole windows for a relapse.
+const (
+	TrialLength = (relapseAfter + 1) * Window
+	TrialEvery  = 11 * Window
+)
+
+// Trial returns that of a worker which has just been found slow, with these vitals.
+func (p Peers) Trial(v Vitals) Trial {
+	t := Trial{Syncs: p.Typical.Syncs}
+	if p.shortOfCPU(v) {
+		t.Cores = p.Typical.Cores
 	}
-	return t, j.onTrial
+	return t
 }

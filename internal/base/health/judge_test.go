@@ -26,6 +26,7 @@ func TestDiagnosis(t *testing.T) {
 	full := well.with(func(v *Vitals) { v.Busy = 0.85 })
 	busy := well.with(func(v *Vitals) { v.Busy = 0.7 })
 	badLink := well.with(func(v *Vitals) { v.Wait[Links] = 90 * ms })
+	overworked := crawling.with(func(v *Vitals) { v.Busy = 1 })
 	halfFull := well.with(func(v *Vitals) { v.Busy = 0.6 })
 	for name, c := range map[string]struct {
 		own   Vitals
@@ -45,14 +46,16 @@ func TestDiagnosis(t *testing.T) {
 		"a quarter crawl in a busy fleet":  {crawling, Summarize([]Vitals{busy, busy, busy, crawling}), "fsyncs"},
 		"a third share its bad link":       {badLink, Summarize([]Vitals{well, well, badLink}), ""},
 		"half crawl":                       {crawling, Summarize([]Vitals{well, well, crawling, crawling}), ""},
-		"two thirds would be full":         {crawling, Summarize([]Vitals{halfFull, halfFull, crawling}), ""},
+		"two thirds would be full":         {slowDisk, Summarize([]Vitals{halfFull, halfFull, crawling}), ""},
 		"all are lossy":                    {well.with(func(v *Vitals) { v.Loss = 0.05 }), all(well.with(func(v *Vitals) { v.Loss = 0.02 })), ""},
 		"commits wait longer for others":   {slowDisk, all(farAway), ""},
 		"nobody to compare with":           {slowDisk.with(func(v *Vitals) { v.Loss = 0.5 }), Summarize([]Vitals{well}), ""},
 		"the others are full":              {slowDisk, all(well.with(func(v *Vitals) { v.Busy = 0.85 })), ""},
 		"it crawls in a large, full fleet": {crawling, Peers{full, full, 0.012}, "fsyncs"},
 		"it limps in a large, full fleet":  {slowDisk, Peers{full, full, 0.012}, ""},
-		"it crawls in a small, full fleet": {crawling, Peers{full, full, 0.11}, ""},
+		"it crawls in a small, full fleet": {crawling, Peers{full, full, 0.11}, "fsyncs"},
+		"it is the fullest of a small one": {overworked, Peers{full, full, 0.11}, ""},
+		"it is the fullest of a large one": {overworked, Peers{full, full, 0.012}, "fsyncs"},
 		"two others would be full":         {slowDisk, Peers{halfFull, halfFull, 0.5}, ""},
 		"nine others wouldn't":             {slowDisk, Peers{halfFull, halfFull, 0.11}, "fsyncs"},
 		"its load fills its machine":       {slowDisk.with(func(v *Vitals) { v.Busy, v.Cores, v.Wait[CPU] = 0.9, 0.55, 20*ms }), all(well), ""},
@@ -72,48 +75,53 @@ func TestDiagnosis(t *testing.T) {
 	}
 }
 
-// follow returns the seconds at which a worker goes out or comes back, and how many it spends on trial.
-// A capped disk limps only under load.
-func follow(seconds int, capped bool, limps func(second int) bool) (changes []int, trials int) {
-	j, out, loaded := Judge{Wary: true}, false, true
+// follow returns the seconds at which a worker goes out or comes back. A capped disk limps only under load.
+func follow(seconds int, capped bool, limps func(second int) bool) (changes []int) {
+	j, out := Judge{Wary: true}, false
 	for second := range seconds {
-		own := well
+		own, loaded := well, true
+		if out {
+			loaded = time.Duration(second-changes[len(changes)-1])*time.Second%TrialEvery >= TrialEvery-TrialLength+Window // less one that it only partly covers
+		}
 		if (loaded || !capped) && limps(second) {
 			own = slowDisk
 		}
 		if slow := j.Observe(own, all(well), time.Duration(second)*time.Second) != ""; slow != out {
 			out, changes = slow, append(changes, second)
 		}
-		_, onTrial := j.Trial(all(well))
-		loaded = !out || onTrial
-		if onTrial {
-			trials++
-		}
 	}
-	return changes, trials
+	return changes
 }
 
 func TestAWorkerGoesOutSoonAndComesBackAfterItsProbation(t *testing.T) {
 	for _, length := range []int{5, 30, 95, 600} {
-		at, _ := follow(3000, true, func(s int) bool { return s >= 10 && s%1500 < 10+length && s%1500 >= 10 })
+		at := follow(3000, true, func(s int) bool { return s >= 10 && s%1500 < 10+length && s%1500 >= 10 })
 		if len(at) != 4 || at[0] > 10+4 || at[1] < 10+length+25 || at[1] > 10+length+45 || at[3]-at[2] != at[1]-at[0] {
 			t.Errorf("slow for %d s, twice, it changed at %v", length, at)
 		}
 	}
 }
 
-func TestTrialsAreShort(t *testing.T) {
-	if at, trials := follow(1300, true, func(int) bool { return true }); len(at) != 1 || trials > 1300/4 {
-		t.Errorf("with a capped disk it changed at %v, and was on trial for %d s", at, trials)
+func TestTrialsKeepACappedDiskOutAndSpinOnlyIfTheCoresWereSuspect(t *testing.T) {
+	if at := follow(1300, true, func(int) bool { return true }); len(at) != 1 {
+		t.Errorf("with a capped disk it changed at %v", at)
 	}
-	if _, trials := follow(100, true, func(s int) bool { return s < 5 }); trials < 2 || trials > 4 {
-		t.Errorf("well again, it was on trial for %d s", trials)
+	starved := well.with(func(v *Vitals) { v.Wait[CPU] = 9 * ms })
+	if disk, cores := all(well).Trial(slowDisk), all(well).Trial(starved); disk != (Trial{Syncs: well.Syncs}) || cores != (Trial{well.Syncs, well.Cores}) {
+		t.Errorf("a slow disk is given %+v, and a lack of cores %+v", disk, cores)
 	}
-	j := Judge{Wary: true}
-	for second := range 100 {
-		j.Observe(slowDisk, all(well), time.Duration(second)*time.Second)
-		if trial, due := j.Trial(all(well)); due || trial.Cores > 0 {
-			t.Fatalf("slow even at rest, and not for want of CPU, it is given %+v", trial)
+}
+
+func TestAWorkerThatStallsIsSlowAfterTwoWindowsButNotAfterOnePause(t *testing.T) {
+	stalled := well.with(func(v *Vitals) { v.Wait[CPU], v.Wait[Links] = 700*ms, 700*ms })
+	toldLate := well.with(func(v *Vitals) { v.Wait[CPU] = 700 * ms })
+	for want, windows := range map[bool][]Vitals{true: {stalled, stalled}, false: {stalled, toldLate, slowDisk, well, well, stalled}} {
+		var j Judge
+		for i, v := range windows {
+			j.Observe(v, all(well), time.Duration(i)*Window)
+		}
+		if j.Crawling() != want || (j.why != "") != want {
+			t.Errorf("after %v: %+v", windows, j)
 		}
 	}
 }
@@ -121,16 +129,16 @@ func TestTrialsAreShort(t *testing.T) {
 func TestAMachineThatComesAndGoesStaysOut(t *testing.T) {
 	for _, period := range []int{10, 11, 20, 22, 40, 70, 300} {
 		brief := func(s int) bool { return s%period < 5 }
-		if at, _ := follow(3600, false, brief); len(at) > 3 || len(at)%2 == 0 {
+		if at := follow(3600, false, brief); len(at) > 3 || len(at)%2 == 0 {
 			t.Errorf("slow for 5 s in every %d, it changed at %v", period, at)
 		}
 		// Trials can miss such short spells of a cap, so it is the longer probations that end the churn.
-		if at, _ := follow(3600, true, brief); len(at) > 9 {
+		if at := follow(3600, true, brief); len(at) > 9 {
 			t.Errorf("capped for 5 s in every %d, it changed at %v", period, at)
 		}
 	}
 	for period := 25; period < 640; period += 17 {
-		if at, _ := follow(4*3600, true, func(s int) bool { return s%period < 15 }); len(at) > 3 || len(at)%2 == 0 {
+		if at := follow(4*3600, true, func(s int) bool { return s%period < 15 }); len(at) > 3 || len(at)%2 == 0 {
 			t.Errorf("slow for 15 s in every %d, it changed at %v", period, at)
 		}
 	}
@@ -140,7 +148,7 @@ func TestRandomSpellsCauseLittleChurn(t *testing.T) {
 	for seed := range uint64(100) {
 		random, until := rand.New(rand.NewPCG(seed, 1)), 0
 		gap := 30 + random.IntN(300)
-		at, _ := follow(3600, true, func(s int) bool {
+		at := follow(3600, true, func(s int) bool {
 			if random.IntN(gap) == 0 {
 				until = s + 5 + random.IntN(40)
 			}
@@ -162,7 +170,7 @@ func TestOverloadedPeersCutALongProbationShort(t *testing.T) {
 func TestHiccupsEvictNobody(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	// One second in a hundred by chance, and three in a row every minute.
-	if at, _ := follow(1800, false, func(s int) bool { return s%60 < 3 || s%60 > 8 && s%60 < 55 && random.IntN(100) == 0 }); len(at) > 0 {
+	if at := follow(1800, false, func(s int) bool { return s%60 < 3 || s%60 > 8 && s%60 < 55 && random.IntN(100) == 0 }); len(at) > 0 {
 		t.Errorf("it changed at %v", at)
 	}
 }
@@ -201,7 +209,7 @@ func TestASlowNodeThatBeginsToCrawlSaysSoUntilItIsWell(t *testing.T) {
 }
 
 func TestFsyncsThatAreFewForBeingSlowAreMeasured(t *testing.T) {
-	for took, want := range map[time.Duration]time.Duration{50 * ms: 0, 450 * ms: longestSample} {
+	for took, want := range map[time.Duration]time.Duration{50 * ms: 0, 450 * ms: 450 * ms} {
 		table := New("a", nil)
 		table.Waited(Disk, took)
 		table.Waited(Disk, took)

@@ -17,6 +17,8 @@ const (
 	// A node crawls if a commit waits crawlFactor times as long there as at most of its peers, and crawlExcess more.
 	crawlFactor = 10
 	crawlExcess = 40 * time.Millisecond
+	// stallTrip is a round trip with which no interactive transaction gets far.
+	stallTrip = 2 * longestSample
 	// negligible is a share of extra work that even a busy fleet takes from a machine that crawls.
 	negligible = 0.02
 
@@ -56,7 +58,7 @@ func summarize(nodes []Vitals) (p Peers) {
 		return p // of two nodes that differ, either may be the odd one
 	}
 	for _, r := range Resources {
-		var measured []time.Duration
+		measured := make([]time.Duration, 0, len(nodes))
 		for _, v := range nodes {
 			if v.Wait[r] > 0 {
 				measured = append(measured, v.Wait[r])
@@ -84,8 +86,15 @@ func medianAndUpper[T cmp.Ordered](values []T) (median, upper T) {
 	return values[(len(values)-1)/2], values[(3*len(values)-1)/4]
 }
 
-// haveRoom says whether the peers could take the node's tenants, and not turn slow themselves.
-func (p Peers) haveRoom() bool { return p.Upper.Busy*(1+p.Extra) <= strained }
+// canSpare says whether the fleet would be better off without a slow node. It is if the peers could take the node's tenants,
+// and not turn slow themselves. One that crawls is no loss, unless that is for working as hard as its machine can.
+func (p Peers) canSpare(v Vitals) bool {
+	overworked := v.Busy > strained && v.Cores > p.Typical.Cores/2
+	return p.Upper.Busy*(1+p.Extra) <= strained || p.crawls(v) && (!overworked || p.Extra > 0 && p.Extra < negligible)
+}
+
+// stalls says whether the node crawls, and is that late in answering at all.
+func (p Peers) stalls(v Vitals) bool { return v.Wait[Links] >= stallTrip && p.crawls(v) }
 
 func (p Peers) crawls(own Vitals) bool {
 	upper := p.Upper.commitWait()

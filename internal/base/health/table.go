@@ -52,10 +52,11 @@ type peer struct {
 	contact
 	outside
 	partner *partner // set while heartbeats go to it
-	lapses  lapses
+	record
 
 	roundTrips waits         // in this window
 	link       time.Duration // their figure in the last window that had any
+	lastLink   time.Duration // their figure in the last window, or 0 if that had too few
 
 	failedAt time.Duration
 	unready  bool
@@ -81,7 +82,7 @@ func (t *Table) peer(node string) *peer {
 	p := t.peers[node]
 	if p == nil {
 		p = &peer{contact: contact{probedAt: longAgo, answeredAt: longAgo}, toldAt: longAgo, failedAt: longAgo}
-		p.outside = outside{servedAt: longAgo, sheddingAt: longAgo, leftAt: longAgo, watchedAt: longAgo}
+		p.outside = outside{servedAt: longAgo, sheddingAt: longAgo, leftAt: longAgo, watchedAt: longAgo, crawledAt: longAgo}
 		t.peers[node] = p
 	}
 	return p

@@ -30,8 +30,8 @@ type Vitals struct {
 
 	Wait [resources]time.Duration // 0 where there was too little to measure
 	Loss float64                  // the share of its packets that it had to send again
-	// Busy is the share of its machine's cores in use, or of those that it may use if that is more. It is 1
-	// if requests had to queue.
+	// Busy is the share of its machine's cores in use, or of those that it may use if that is more.
+	// Queues don't count, since a slow worker's victims have those too.
 	Busy float64
 
 	// What it asked of the resources.
@@ -51,8 +51,8 @@ func (v Vitals) fillsLinks(other Vitals) bool {
 	return v.NetBytes > 2*other.NetBytes+heavyTraffic
 }
 
-func (v *Vitals) rates() []*float64 {
-	return []*float64{&v.Loss, &v.Busy, &v.Cores, &v.Syncs, &v.DiskBytes, &v.NetBytes}
+func (v *Vitals) rates() [6]*float64 {
+	return [...]*float64{&v.Loss, &v.Busy, &v.Cores, &v.Syncs, &v.DiskBytes, &v.NetBytes}
 }
 
 // Append encodes the vitals onto b.
@@ -80,7 +80,7 @@ func ReadVitals(b []byte) (v Vitals, _ error) {
 	return v, r.Close()
 }
 
-// longestSample keeps one stall from speaking for a whole window.
+// longestSample keeps one stall from speaking for a whole window, unless such stalls fill half of it.
 const longestSample = 100 * time.Millisecond
 
 // waits sums up samples as their root mean square. That follows the tail, which is what sets a p99,
@@ -88,17 +88,28 @@ const longestSample = 100 * time.Millisecond
 type waits struct {
 	count   int
 	squares float64
-	total   time.Duration
+
+	long      int // the samples over longestSample
+	longTotal time.Duration
 }
 
 func (w *waits) add(wait time.Duration) {
 	sample := float64(min(wait, longestSample))
-	w.count, w.squares, w.total = w.count+1, w.squares+sample*sample, w.total+wait
+	w.count, w.squares = w.count+1, w.squares+sample*sample
+	if wait > longestSample {
+		w.long, w.longTotal = w.long+1, w.longTotal+min(wait, Window)
+	}
 }
 
-// take returns the figure, and starts afresh. It is 0 with fewer samples than least, unless they are few for being so long.
+// enough says whether there are so many samples, or they are few for being so long.
+func (w *waits) enough(least int) bool { return w.count >= least || w.longTotal >= Window/2 }
+
+// take returns the figure, and starts afresh. It is 0 without enough samples.
 func (w *waits) take(least int) (wait time.Duration) {
-	if w.count >= least || w.total >= Window/2 {
+	switch {
+	case w.longTotal >= Window/2:
+		wait = w.longTotal / time.Duration(w.long)
+	case w.count >= least:
 		wait = max(time.Duration(math.Sqrt(w.squares/float64(w.count))), 1)
 	}
 	*w = waits{}

@@ -30,8 +30,13 @@ func (t *Table) EndWindow(v Vitals, length time.Duration) {
 func (t *Table) takeLinks() time.Duration {
 	last, domains, admitting := t.Vitals().Wait[Links], map[string]waits{}, map[string]bool{}
 	for node, p := range t.peers {
-		enough := p.roundTrips.count >= fewestSamples
-		p.link = cmp.Or(p.roundTrips.take(1), p.link)
+		enough := p.roundTrips.enough(fewestSamples)
+		if p.link, p.lastLink = cmp.Or(p.roundTrips.take(1), p.link), 0; enough {
+			p.lastLink = p.link
+		}
+		if p.partner != nil {
+			p.partner.RoundTrip = p.link
+		}
 		strainedEnd := p.told.Busy > strained // it would be slow over any link
 		if !enough || strainedEnd || t.domainOf(node) == t.domainOf(t.self) {
 			continue

@@ -15,6 +15,7 @@ import (
 	"paddock/internal/base/duplex"
 	"paddock/internal/base/loop"
 	"paddock/internal/base/pulse"
+	"paddock/internal/base/standstill"
 )
 
 const (
@@ -58,6 +59,7 @@ type suspect struct {
 }
 
 func (l *listener) accept() (*conn, error) {
+	standstill.Await()
 	accepted, err := l.Accept()
 	if err != nil {
 		return nil, err

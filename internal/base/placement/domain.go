@@ -20,6 +20,7 @@ type Worker struct {
 	Up, Draining bool
 	Isolated     bool // others reach storage, and it doesn't; a worker knows this only of itself
 	Slow         bool // it is out of service for being slow, and is a standby only for want of another
+	Crawls       bool // it is so slow that its standbys pull its tenants
 }
 
 // Apart returns workers of these names that are up, each in a domain of its own.

@@ -20,12 +20,11 @@ type Candidate struct {
 // both standbys (T2), so a standby in the writer's zone would strand the tenant if that zone failed. Two standbys
 // that share a zone don't: that is where the third copy goes when there are only two.
 type Writer struct {
-	Domain    string
-	Want      int         // standbys for each tenant
-	Buddies   []Candidate // those that can take another tenant
-	TooNear   Bound       // which holds for those that have the log too
-	Pairs     bool        // a new standby may be nearer to the other than to the writer
-	AwaitsAll bool        // commits should wait for every standby, so a slow one won't do as a spare
+	Domain  string
+	Want    int         // standbys for each tenant
+	Buddies []Candidate // those that can take another tenant
+	TooNear Bound       // which holds for those that have the log too
+	Pairs   bool        // a new standby may be nearer to the other than to the writer
 }
 
 // Standbys chooses a tenant's. Of those that are equally well placed it prefers the holders, which have the log already.
@@ -122,7 +121,7 @@ func (w Writer) Regroup(standbys []Candidate) (keep []Candidate, gain Gain) {
 // relief returns the gain of putting one of the others in a standby's place.
 func (w Writer) relief(s Candidate, others []Candidate) Gain {
 	switch over := surplus(s, append(others, s)); {
-	case over > pressingSurplus, s.Slow && w.AwaitsAll:
+	case over > pressingSurplus, s.Slow:
 		return Pressing
 	case over > 0:
 		return Evener

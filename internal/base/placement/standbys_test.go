@@ -136,7 +136,7 @@ func TestStandbysEvenOutAfterAFleetHasGrown(t *testing.T) {
 		for i, w := range fleet {
 			buddies[w.Name] = Buddies(w, fleet)
 			for tenant := i; tenant < len(standbys); tenant += len(fleet) {
-				set(tenant, namesOf(Writer{w.Domain, 2, describe(w.Name, Buddies(w, fleet[:4])), 0, true, false}.Standbys("", nil)))
+				set(tenant, namesOf(Writer{w.Domain, 2, describe(w.Name, Buddies(w, fleet[:4])), 0, true}.Standbys("", nil)))
 			}
 		}
 		swaps := 0
@@ -144,7 +144,7 @@ func TestStandbysEvenOutAfterAFleetHasGrown(t *testing.T) {
 			before = swaps
 			for tenant := range standbys {
 				name := fleet[tenant%len(fleet)].Name
-				w := Writer{name, 2, describe(name, buddies[name]), 0, true, false}
+				w := Writer{name, 2, describe(name, buddies[name]), 0, true}
 				if keep, gain := w.Regroup(describe(name, standbys[tenant])); gain != NoGain {
 					set(tenant, namesOf(w.Standbys(fmt.Sprint(tenant), keep)))
 					swaps++

@@ -7,7 +7,7 @@
 // they are: sending them again on new connections would make it slower still.
 //
 // A worker that has lost only its cluster still answers health checks. It is left once another
-// worker reaches the waiting request's tenant, and it doesn't.
+// worker reaches the waiting request's tenant, and it doesn't. One that crawls is left on another worker's word.
 package picker
 
 import (
@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -51,6 +52,7 @@ type Picker struct {
 	epoch  time.Time
 	// suspicions bounds the questions that slow requests lead to. A failure needs few, and a slow fleet would get most.
 	suspicions *rate.Limiter
+	inquiries  *rate.Limiter // likewise those that go to another worker
 
 	nextTick atomic.Pointer[chan struct{}]
 }
@@ -59,7 +61,7 @@ type Picker struct {
 func New(urls []string, config *tls.Config) *Picker {
 	p := &Picker{checks: &http.Client{Transport: &http.Transport{TLSClientConfig: config, IdleConnTimeout: time.Minute}}}
 	p.health, p.epoch = health.New("", nil), time.Now()
-	p.suspicions = rate.NewLimiter(suspicionRate, suspicionRate)
+	p.suspicions, p.inquiries = rate.NewLimiter(suspicionRate, suspicionRate), rate.NewLimiter(suspicionRate, suspicionRate)
 	for _, url := range urls {
 		p.given = append(p.given, p.Worker(url))
 	}
@@ -175,8 +177,8 @@ type Worker struct {
 	watches watches
 
 	// Each is set while such a question is under way, or has just ended.
-	checking, comparing, askingReady atomic.Bool
-	readyPause                       time.Duration // after the last question; it belongs to whoever has set askingReady
+	checking, comparing, askingReady, askingAbout atomic.Bool
+	readyPause                                    time.Duration // after the last question; it belongs to whoever has set askingReady
 
 	checkBegan atomic.Pointer[time.Time] // nil unless a health check is under way
 	brokeAt    atomic.Pointer[time.Time] // when a question's connection last failed; nil if none has
@@ -205,10 +207,12 @@ func (w *Worker) usable() bool {
 	switch {
 	case !news.Reachable:
 		w.check()
+	case news.Crawls:
+		w.askAbout()
 	case !news.Ready:
 		w.Doubt()
 	}
-	return news.Reachable && news.Ready && news.Failed >= shunFor
+	return news.Reachable && news.Ready && !news.Crawls && news.Failed >= shunFor
 }
 
 // check starts a health check, unless one is under way or has just ended.
@@ -243,6 +247,32 @@ func (w *Worker) Doubt() {
 	}()
 }
 
+// askAbout has another worker asked whether this one crawls, at most once in a tick. It would itself be the last to say so.
+func (w *Worker) askAbout() {
+	p := w.picker
+	if w.askingAbout.Load() || !w.askingAbout.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		pause := tick
+		defer func() { time.AfterFunc(pause, func() { w.askingAbout.Store(false) }) }()
+		if !p.inquiries.Allow() {
+			return
+		}
+		crawls := false
+		if other := p.find(func(o *Worker) bool { return o != w && !o.checkHangs(timing.Probe) && o.usable() }); other != nil {
+			status := other.headWithin("/healthz?of="+url.QueryEscape(w.URL), tick)
+			if status == 0 {
+				return
+			}
+			crawls = status == http.StatusGone
+		}
+		if p.health.SetCrawls(w.URL, crawls, p.now()); crawls {
+			pause = maxReadyPause
+		}
+	}()
+}
+
 // mayHaveRebooted says whether, within so long, a question has found its connection broken, or one still hangs.
 // A worker that only stood still answers on the connections that it had.
 func (w *Worker) mayHaveRebooted(within time.Duration) bool {
@@ -257,8 +287,10 @@ func (w *Worker) checkHangs(long time.Duration) bool {
 }
 
 // head returns the status of a path, or 0 if there is no answer.
-func (w *Worker) head(path string) int {
-	ctx, cancel := context.WithTimeout(context.Background(), checkFor)
+func (w *Worker) head(path string) int { return w.headWithin(path, checkFor) }
+
+func (w *Worker) headWithin(path string, limit time.Duration) int {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	var tries atomic.Int32 // net/http tries again by itself if a connection breaks
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: func(string) { tries.Add(1) }})
@@ -267,7 +299,7 @@ func (w *Worker) head(path string) int {
 		return 0
 	}
 	resp, err := w.picker.checks.Do(req)
-	if err != nil || tries.Load() > 1 {
+	if err != nil && (ctx.Err() == nil || limit == checkFor) || tries.Load() > 1 {
 		w.brokeAt.Store(new(time.Now()))
 	}
 	if err != nil {

@@ -140,6 +140,7 @@ func (w *Watch) look() error {
 	if !at.askingReady.Load() && at.suspect() {
 		at.Doubt()
 	}
+	at.askAbout()
 	w.clock.allow(w.Ran())
 	switch {
 	case at.silent(waited), awaited && w.probe != nil && at.cutOff(waited, w.probe):
@@ -238,9 +239,12 @@ func (w *Worker) silent(waited time.Duration) bool {
 }
 
 // cutOff reports whether a request that has waited so long should leave a worker that clients reach,
-// but that doesn't reach the rest of its cluster.
+// but that doesn't reach the rest of its cluster, or has been found to crawl meanwhile.
 func (w *Worker) cutOff(waited time.Duration, probe Probe) bool {
 	news := w.news()
+	if news.Crawled < waited {
+		return true
+	}
 	if news.Served < suspectAfter {
 		return false
 	}

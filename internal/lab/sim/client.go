@@ -46,6 +46,7 @@ type operation struct {
 	proxied   bool
 	commits   bool               // it ends a transaction that has only read
 	statement protocol.Statement // if it is one of a transaction in the write turn
+	patient   bool               // it has no deadline of its own
 	began     time.Duration
 	tries     int
 	done      func()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/olddisk"
 	"paddock/internal/worker/replication/protocol"
@@ -48,8 +49,9 @@ func (d *disk) sync() {
 		return
 	}
 	d.syncing = true
-	upTo := d.end
-	d.worker.after(d.worker.syncTime(), func() {
+	upTo, began := d.end, d.worker.clock()
+	d.worker.after(d.worker.syncTime()+d.worker.syncDelay, func() {
+		d.worker.health.Waited(health.Disk, d.worker.clock()-began)
 		d.syncing, d.synced = false, max(d.synced, upTo) // a start syncs at once
 		if d.worker.world.chance(0.01) {
 			d.old = slices.Clone(d.entries[:d.from(upTo)])

@@ -21,6 +21,7 @@ type weather struct {
 	CheckpointEvery, IdleAfter, Think            time.Duration
 	Jitter, Fsync, StorageDelay                  time.Duration
 	Loss, Repeats, Stragglers                    float64 // shares of all messages
+	Busy                                         float64 // the share of their cores that judged workers say is in use
 	Duration, FaultEvery                         time.Duration
 	SingleFault                                  bool // one fault in the whole run, so the time promise applies
 	Healthy                                      bool // not even that one, but many moves
@@ -37,6 +38,8 @@ type weather struct {
 	Orderly                                      bool // tenants open, drain and leave as in package tenant, and operators ask them to
 	ReadLeases                                   bool // callers with clocks run transactions in the write turn
 	Loans                                        bool // and others have standbys borrow it
+	Judged                                       bool // workers judge each other, and some limp
+	ClocksRun                                    bool // through every pause, as when a process is starved
 	LargeRecords                                 bool // some records fill a message
 }
 
@@ -117,6 +120,9 @@ func (w *world) scheduleFaults() {
 	}
 	if w.Loans && !w.SingleFault {
 		kinds = append(kinds, w.failAnyBorrower, w.failAnyBorrower)
+	}
+	if w.Judged {
+		kinds = append(kinds, w.limp, w.limp, w.misjudge, w.misjudge)
 	}
 	if w.Healthy {
 		kinds = []func(time.Duration){w.move}
@@ -451,7 +457,7 @@ func (w *world) heal() {
 	clear(w.cut)
 	clear(w.beatsOnly)
 	for _, k := range w.workers {
-		k.draining = false
+		k.draining, k.syncDelay, k.linkDelay = false, 0, 0
 		k.health.Acquit()
 		if k.up && (k.astray || slices.Contains(w.removed, k.name)) {
 			k.crash()

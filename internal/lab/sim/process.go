@@ -70,7 +70,7 @@ func (p *process) resume() {
 		return
 	}
 	p.paused = false
-	if p.world.chance(0.5) || p.freezes {
+	if p.world.chance(0.5) && !p.world.ClocksRun || p.freezes {
 		p.epoch += p.world.now - p.pausedAt
 		p.frozenFor, p.freezes = p.frozenFor+p.world.now-p.pausedAt, false
 	}

@@ -97,7 +97,7 @@ func (r router) travel(op *operation, done func(outcome)) {
 		route = k.node.Route(name)
 	}
 	req := &call.Request{Tenant: name, Op: call.PipelineV2, Key: op.key, Patience: timing.Hold}
-	if !w.SingleFault && w.chance(0.5) { // as with a caller's deadline
+	if !w.SingleFault && !op.patient && w.chance(0.5) { // as with a caller's deadline
 		req.Patience = w.upTo(2 * time.Second)
 	}
 	trip := r.table.NewTrip(req, route, w.now)

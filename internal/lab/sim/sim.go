@@ -30,6 +30,7 @@ type Result struct {
 	Operations, Faults, Takeovers int
 	Relays, Delegations           int
 	Attempts                      int                         // by routers, with their questions of who writes
+	Pulls                         int                         // takeovers from a writer that crawls
 	Swaps                         int                         // of a standby for a buddy
 	Losses                        int                         // tenants that lost commits, once the operator had accepted that
 	Returns                       int                         // of a directory that a tenant waited for
@@ -67,8 +68,10 @@ type world struct {
 	files     []map[string][]byte // receipt sections by checkpoint; storage's files are not simulated
 	tenants   []*history
 	clients   int // with an operation under way
+	messages  int // that have been sent
 	calm      bool
-	victims   []string // the nodes that a fault has hit
+	convicted map[string]bool // the workers that have ever been out for being slow
+	victims   []string        // the nodes that a fault has hit
 	removed   []string
 	ousted    []*worker // whose loss was accepted while they ran
 	spoiled   int       // how many times a worker has lost its disk, or been removed
@@ -114,7 +117,7 @@ func (s scenario) run(seed uint64, trace io.Writer) (Result, error) {
 		s.script.weather.FullHeads, s.script.weather.Fickle = s.fullHeads, s.fullHeads && seed%3 == 0
 	}
 	w.scenario, w.weather, w.notes = s, s.script.weather, map[noteName]protocol.Offset{}
-	w.beatsOnly = map[[2]string]bool{}
+	w.beatsOnly, w.convicted = map[[2]string]bool{}, map[string]bool{}
 	w.logf("%+v", w.weather)
 	w.build()
 	if !w.unannounced {
@@ -235,11 +238,12 @@ func (w *world) upTo(d time.Duration) time.Duration {
 // send delivers a message, unless the weather or a partition gets in the way. A client has no
 // process, and the empty name.
 func (w *world) send(from, to string, content []byte, deliver func()) (arrives bool) {
+	w.messages++
 	w.result.Digest = xxh3.HashSeed(content, w.result.Digest+uint64(w.now))
 	if link := [2]string{from, to}; w.cut[link] || w.beatsOnly[link] || !w.calm && w.chance(w.Loss) {
 		return false
 	}
-	delay := 100*time.Microsecond + w.upTo(w.Jitter)
+	delay := 100*time.Microsecond + w.upTo(w.Jitter) + w.linkDelayOf(from) + w.linkDelayOf(to)
 	if !w.calm && w.chance(w.Stragglers) {
 		delay += w.upTo(5 * time.Second)
 	}

@@ -19,6 +19,7 @@ import (
 type worker struct {
 	process
 	marks
+	judging
 	domain      string
 	draining    bool
 	refuses     bool // while it is down, its machine refuses connections instead of ignoring them
@@ -88,6 +89,7 @@ func (k *worker) boot() {
 	k.followSetting(w.FullHeads)
 	k.readFleet()
 	k.checkLog()
+	k.keepVitals()
 	k.every(protocol.TickInterval, func() { k.node.Tick(k.clock()) })
 	k.every(reviewEvery, func() { k.health.Review(k.clock()) })
 }
@@ -105,6 +107,7 @@ func (k *worker) readFleet() {
 	for _, o := range k.world.workers {
 		k.fleet = append(k.fleet, o.announcement())
 	}
+	k.world.markSlow(k.fleet)
 	k.tellFleet()
 }
 
@@ -121,12 +124,16 @@ func (k *worker) meet(o *worker) {
 
 func (k *worker) tellFleet() {
 	var homes []protocol.Worker
+	var slow []string
 	for _, o := range k.fleet {
-		if o.Up && !o.Draining {
+		if o.Slow {
+			slow = append(slow, o.Name)
+		} else if o.Up && !o.Draining {
 			homes = append(homes, o)
 		}
 	}
 	k.router.table.SetHomes(homes)
+	k.router.table.SetSlow(slow)
 	k.node.SetFleet(k.fleet, slices.Clone(k.world.removed))
 }
 
@@ -177,6 +184,7 @@ func (k *worker) Beat(to string, h health.Heartbeat) {
 	if !h.Able && !k.health.Reachable(to) {
 		k.ping(to) // which stands for a dial
 	}
+	k.timeRoundTrip(to)
 	b := h.Append(nil)
 	defer w.openLane(k.name, to)()
 	k.transmit(to, b, func(peer *worker) {
@@ -253,6 +261,9 @@ func (k *worker) Answer(tenant string, t *protocol.Tenure, err error) {
 func (k *worker) Count(e protocol.Event) {
 	if e == protocol.Regroup {
 		k.world.result.Swaps++
+	}
+	if e == protocol.Pull {
+		k.world.result.Pulls++
 	}
 	if e == protocol.Unmarked {
 		k.world.result.Fallbacks++

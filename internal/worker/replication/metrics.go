@@ -46,7 +46,7 @@ func newMetrics(reg prometheus.Registerer, status func() Status) *metrics {
 			protocol.Fenced:       fenced.WithLabelValues("writer"),
 		},
 	}
-	for _, e := range []protocol.Event{protocol.ColdOpen, protocol.Failover, protocol.Move, protocol.Repair, protocol.Regroup, protocol.Abandoned} {
+	for _, e := range []protocol.Event{protocol.ColdOpen, protocol.Failover, protocol.Pull, protocol.Move, protocol.Repair, protocol.Regroup, protocol.Abandoned} {
 		m.events[e] = takeovers.WithLabelValues(string(e))
 	}
 	if reg != nil {

@@ -12,7 +12,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/health"
+	"paddock/internal/base/level"
 	"paddock/internal/base/pulse"
+	"paddock/internal/base/timing"
 	"paddock/internal/cluster"
 )
 
@@ -39,11 +42,13 @@ func Run(ctx context.Context, c Config) {
 	for c.await(ctx, true) {
 		c.Logger.Warn("handing tenants over, since this worker is slow")
 		out.Set(1)
+		trial := c.Node.Trial()
 		spell, end := context.WithCancel(ctx)
 		var tasks sync.WaitGroup
 		tasks.Go(func() {
+			c.yieldToPulls(spell)
 			moves.Add(float64(c.Evict(spell)))
-			tasks.Go(func() { c.standTrials(spell) })
+			tasks.Go(func() { c.standTrials(spell, trial) })
 			// A move may have failed, and a stale route or a failover may bring a tenant.
 			for ctxtime.Sleep(spell, evictEvery) {
 				moves.Add(float64(c.Evict(spell)))
@@ -53,6 +58,14 @@ func Run(ctx context.Context, c Config) {
 		end()
 		tasks.Wait()
 		out.Set(0)
+	}
+}
+
+// yieldToPulls holds back the moves of a worker that is late in all it does. They would only delay its answers to its standbys' fences.
+func (c Config) yieldToPulls(ctx context.Context) {
+	self, _ := c.Node.View().Member(c.Node.Peers().Name())
+	if waits := c.Node.Peers().Health().Vitals().Wait; self.Crawls && max(waits[health.CPU], waits[health.Links]) >= timing.Probe && level.Has(level.Fourth) {
+		ctxtime.Sleep(ctx, timing.Promise)
 	}
 }
 

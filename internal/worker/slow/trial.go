@@ -18,18 +18,16 @@ import (
 )
 
 const (
-	// A trial ends just before its window does, so that it can take the next one.
-	trialLength = health.Window * 9 / 10
-	trialStep   = 10 * time.Millisecond
-	leastSyncs  = 10.0 // a second
+	trialStep  = 10 * time.Millisecond
+	leastSyncs = 10.0 // a second
 
 	probedPeers = 6
 	// restingStep gives each of those links enough round trips in a window to be judged.
 	restingStep = health.Window / 5
 )
 
-// standTrials keeps in touch with a few workers, and does what the judge asks for.
-func (c Config) standTrials(ctx context.Context) {
+// standTrials keeps in touch with a few workers, and now and then works as hard as they do.
+func (c Config) standTrials(ctx context.Context, trial health.Trial) {
 	var touch sync.WaitGroup
 	defer touch.Wait()
 	touch.Go(func() {
@@ -37,22 +35,17 @@ func (c Config) standTrials(ctx context.Context) {
 			c.probeFor(ctx, health.Window, restingStep)
 		}
 	})
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case trial := <-c.Node.Trials():
-			c.stand(ctx, trial)
-		}
+	for ctxtime.Sleep(ctx, health.TrialEvery-health.TrialLength) {
+		c.stand(ctx, trial)
 	}
 }
 
 func (c Config) stand(ctx context.Context, trial health.Trial) {
-	ctx, cancel := context.WithTimeout(ctx, trialLength)
+	ctx, cancel := context.WithTimeout(ctx, health.TrialLength)
 	defer cancel()
 	var acts sync.WaitGroup
 	defer acts.Wait()
-	acts.Go(func() { c.probeFor(ctx, trialLength, trialStep) })
+	acts.Go(func() { c.probeFor(ctx, health.TrialLength, trialStep) })
 	// Half the cores, since the probes and fsyncs make up the rest, and at most half of each.
 	spinners := math.Ceil(trial.Cores)
 	for range int(spinners) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"paddock/internal/base/standstill"
 	"paddock/internal/worker/tenant/lifecycle"
 )
 
@@ -54,6 +55,7 @@ func (t *tenant) close() {
 
 // free follows the close, once nothing needs the data.
 func (t *tenant) free() {
+	standstill.Await()
 	if d := t.data.Load(); d != nil {
 		d.sql.Close()
 		d.db.Close()

@@ -23,7 +23,7 @@ const acceptLossRoute = "POST /v1/accept-loss"
 
 func (s *Server) routes() {
 	s.public("/", s.notFound)
-	s.public("GET /healthz", probe(func() error { return nil }))
+	s.public("GET /healthz", s.tellHealth)
 	s.public("GET /readyz", probe(s.Ready))
 	s.public("GET /v1/time", s.tellTime)
 	s.public("GET /{$}", mount(http.RedirectHandler("dashboard/", http.StatusFound)))
@@ -94,6 +94,14 @@ func probe(check func() error) handler {
 		}
 		return w.reply(http.StatusOK, map[string]bool{"ok": true}, nil)
 	}
+}
+
+// tellHealth speaks of this worker, or of the one whose URL is given as "of".
+func (s *Server) tellHealth(w *exchange, r *http.Request) error {
+	if of := r.URL.Query().Get("of"); of != "" && s.Crawls != nil && s.Crawls(of) {
+		return w.reply(http.StatusGone, api.Errorf(api.Unavailable, "that worker is too slow to serve"), nil)
+	}
+	return w.reply(http.StatusOK, map[string]bool{"ok": true}, nil)
 }
 
 // notFound stands in for the mux's own 404 and 405, which aren't JSON.

@@ -30,10 +30,11 @@ import (
 // Config is what a Server needs.
 type Config struct {
 	entry.Config
-	Site  httpconn.Site
-	URLOf func(node string) string
-	Ready func() error // says why a load balancer should send nothing here
-	Vouch mux.Judge
+	Site   httpconn.Site
+	URLOf  func(node string) string
+	Ready  func() error          // says why a load balancer should send nothing here
+	Crawls func(url string) bool // says whether clients should leave another worker
+	Vouch  mux.Judge
 	// Clients, if set, may refuse a replica's sync.
 	Clients stock.Policy
 

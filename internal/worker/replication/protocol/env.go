@@ -97,6 +97,7 @@ type Event string
 const (
 	ColdOpen     Event = "cold_open"  // took over a tenant that nobody held
 	Failover     Event = "failover"   // took over from a writer that had failed
+	Pull         Event = "pull"       // took over from a writer that crawled
 	Move         Event = "move"       // took over on request
 	Repair       Event = "repair"     // took over from itself, to change standbys
 	Regroup      Event = "regroup"    // the same, only to swap a standby that isn't a buddy for one that is

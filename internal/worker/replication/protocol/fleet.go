@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/placement"
@@ -11,12 +12,13 @@ import (
 type Worker = placement.Worker
 
 type fleet struct {
-	workers map[string]Worker
-	removed map[string]bool
-	slow    map[string]bool
-	tooNear placement.Bound
-	buddies []string
-	relays  []string // the buddies, and in a small fleet the workers beside this one too
+	workers  map[string]Worker
+	removed  map[string]bool
+	slow     map[string]bool
+	crawling map[string]time.Duration // since when this worker has known that
+	tooNear  placement.Bound
+	buddies  []string
+	relays   []string // the buddies, and in a small fleet the workers beside this one too
 
 	draining bool // this worker is
 }
@@ -48,6 +50,23 @@ func newFleet(self, domain string, workers []Worker, removed []string) fleet {
 	return f
 }
 
+// noteCrawling keeps the times that an earlier description had.
+func (f *fleet) noteCrawling(workers []Worker, earlier fleet, now time.Duration) {
+	f.crawling = map[string]time.Duration{}
+	for _, w := range workers {
+		if since, known := earlier.crawling[w.Name]; w.Crawls && known {
+			f.crawling[w.Name] = since
+		} else if w.Crawls {
+			f.crawling[w.Name] = now
+		}
+	}
+}
+
+func (f *fleet) crawls(worker string) bool {
+	_, crawls := f.crawling[worker]
+	return crawls
+}
+
 // eligible says whether a worker can be a standby. Heartbeats decide, not the coordinator's sessions,
 // so losing the coordinator replaces nobody.
 func (n *Node) eligible(worker string) bool {
@@ -62,7 +81,9 @@ func (n *Node) candidates(workers []string, staying bool, except []string) (foun
 			continue
 		}
 		if seen := n.env.Health.Watch(name); staying || !seen.Crowded {
-			found = append(found, placement.Candidate{Worker: w, Outsider: !slices.Contains(n.fleet.buddies, name), Flapping: seen.Flapping, Standing: seen.Standing})
+			// No lease would wait for such a one to attach, so it is as poor a choice as one that flaps.
+			tooLate := !staying && w.Slow && seen.RoundTrip > attachGrace
+			found = append(found, placement.Candidate{Worker: w, Outsider: !slices.Contains(n.fleet.buddies, name), Flapping: seen.Flapping || tooLate, Standing: seen.Standing})
 		}
 	}
 	return found
@@ -72,7 +93,7 @@ func (n *Node) candidates(workers []string, staying bool, except []string) (foun
 func (n *Node) placer(except []string) placement.Writer {
 	return placement.Writer{
 		Domain: n.cfg.Domain, Want: n.cfg.Standbys, Buddies: n.candidates(n.fleet.buddies, false, except),
-		TooNear: n.fleet.tooNear, Pairs: n.now >= n.regroups.pairFrom, AwaitsAll: n.filling.on,
+		TooNear: n.fleet.tooNear, Pairs: n.now >= n.regroups.pairFrom,
 	}
 }
 

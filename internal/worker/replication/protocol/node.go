@@ -295,7 +295,9 @@ func (n *Node) lag(roundTrips time.Duration) time.Duration { return roundTrips *
 
 // SetFleet gives the node the workers that are known, and the names that were removed for good.
 func (n *Node) SetFleet(workers []Worker, removed []string) {
+	earlier := n.fleet
 	n.fleet = newFleet(n.cfg.Name, n.cfg.Domain, workers, removed)
+	n.fleet.noteCrawling(workers, earlier, n.now)
 	n.hurryReview()
 }
 

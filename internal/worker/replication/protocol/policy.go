@@ -38,6 +38,10 @@ const (
 
 // judge weighs a lease that has the given members. own is this worker's replica under it, if any.
 func (n *Node) judge(members []lease.Member, own *replica) verdict {
+	return max(n.judgePull(members), n.judgeFailover(members, own))
+}
+
+func (n *Node) judgeFailover(members []lease.Member, own *replica) verdict {
 	writer := members[0].Node
 	seen := n.env.Health.Watch(writer)
 	since, certain, reachable := seen.Since, seen.Refused || n.fleet.removed[writer], false
@@ -57,12 +61,15 @@ func (n *Node) judge(members []lease.Member, own *replica) verdict {
 		case m.Node == n.cfg.Name:
 			turn = ahead
 		case n.fleet.removed[m.Node]:
+		case own != nil && !n.fleet.slow[n.cfg.Name] && n.late(m.Node) && n.down(m.Node): // its word can't be had now, but its answer is worth a wait
 		case !n.reaches(m.Node), n.down(m.Node) && seen.Full: // if it is storage that has filled them all, no takeover helps
 			if !reachable {
 				return leave // T2 couldn't finish
 			}
 		default:
-			ahead = timing.SecondTurn
+			if !n.fleet.slow[m.Node] || n.fleet.slow[n.cfg.Name] {
+				ahead = timing.SecondTurn
+			}
 			standby, _ := n.reach(m.Node)
 			if !certain && !slices.Contains(standby.Accuses, writer) {
 				if standby.HeardAt > since+timing.Heartbeat {
@@ -99,6 +106,8 @@ func (n *Node) assess(t *tenant) (nd need, again bool) {
 			return none, false
 		case t.tenure.stranded():
 			return request, false
+		case t.tenure.limps():
+			return failover, false
 		}
 		return repair, false
 	case t.order != 0:
@@ -116,7 +125,7 @@ func (n *Node) assess(t *tenant) (nd need, again bool) {
 	if failed && r.members == nil {
 		return n.asked(t, failover), false
 	}
-	if failed {
+	if failed || n.fleet.crawls(r.writer) && r.members != nil {
 		switch n.judge(r.members, r) {
 		case act:
 			return n.asked(t, failover), false
@@ -302,8 +311,9 @@ func (k *takeover) yields(promised lease.Number, head lease.Head) bool {
 // rivalTurn is how long a rival needs from its claim to its head. In an overload each of those round trips
 // takes as long as this read did, and rivals that gave each other less would never finish.
 func (k *takeover) rivalTurn() time.Duration {
-	const roundTrips = 12  // with room for their tails
-	if k.node.log.full() { // the rival may then have no standby, and need a checkpoint first
+	const roundTrips = 12 // with room for their tails
+	// With a full log the rival may have no standby, and need a checkpoint first. And one that pulls may be waiting for this worker.
+	if k.node.fleet.crawls(k.node.cfg.Name) || k.node.log.full() {
 		return timing.Install
 	}
 	return min(max(roundTrips*k.readTook, timing.RivalTurn), timing.StorageCall)

@@ -194,7 +194,7 @@ func (t *Tenure) fit(s *stream) bool {
 }
 
 // needsRepair says whether a takeover by this same writer would give it better standbys (L1).
-func (t *Tenure) needsRepair() bool { return !t.allFit() || t.short() }
+func (t *Tenure) needsRepair() bool { return !t.allFit() || t.short() || t.limps() }
 
 func (t *Tenure) allFit() bool {
 	return !slices.ContainsFunc(t.standbys, func(s *stream) bool { return !t.fit(s) })

@@ -325,6 +325,8 @@ func (k *takeover) open() {
 		n.env.Host.Count(Move)
 	case k.head.Cold():
 		n.env.Host.Count(ColdOpen)
+	case n.fleet.crawls(k.head.Members[0].Node):
+		n.env.Host.Count(Pull)
 	default:
 		n.env.Host.Count(Failover)
 	}
@@ -355,6 +357,9 @@ func (k *takeover) settle(head lease.Head) {
 func (k *takeover) tick() {
 	n, t := k.node, k.tenant.tenure
 	late, resend := n.now >= k.deadline+n.lag(4), n.now >= k.resendAt+n.lag(1)
+	if k.awaitsLate() { // whose queue each resend would lengthen
+		late, resend = n.now >= k.deadline+lateFence, n.now >= k.resendAt+timing.Silence
+	}
 	switch k.step {
 	case preparing:
 		if k.claimIfPrepared(); resend && k.current() && k.step == preparing {
@@ -407,7 +412,7 @@ const soloPatience = 30 * time.Second
 // hopeful says whether a member that hasn't answered may still do so.
 func (k *takeover) hopeful() bool {
 	for i, a := range k.answers {
-		if !a.heard && k.node.reaches(k.head.Members[i].Node) {
+		if !a.heard && k.node.mayAnswer(k.head.Members[i].Node) {
 			return true
 		}
 	}

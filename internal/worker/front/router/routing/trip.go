@@ -210,8 +210,9 @@ func (t *Trip) next() string {
 		}
 	}
 	for _, node := range candidates {
-		// With no writer known, any home can find one, so a silent one isn't worth a wait.
-		if t.worthAsking(node) && (t.route.Writer != "" || node == t.table.Self || !t.table.Peers.KnownLate(node)) {
+		// With no writer known, any home can find one, so a silent one isn't worth a wait. Nor is it once another has named the writer.
+		dispensable := t.route.Writer == "" || t.confirmed
+		if t.worthAsking(node) && (!dispensable || node == t.table.Self || !t.table.Peers.KnownLate(node) && !t.table.isSlow(node)) {
 			return node
 		}
 	}
