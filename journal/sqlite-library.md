@@ -23,8 +23,22 @@ The shadow's authorizer denies all other SQL, which stops extensions too, since 
 Describing each statement at `prepare` doubles the round trips of any driver that doesn't cache statements. So a small scanner finds the parameters and the end, and the fuzzer compares it with SQLite.
 With no check at all, the shell's `.import` would take a missing table for one with no columns. So a `SELECT` without parameters is still described. That takes a second round trip, as do drivers that ask for columns before the first step, such as JDBC's and Ruby's.
 
-Every statement is a cursor, so there is one parser, and no limit on a result. The first step takes all of it, into a file beyond 1 MiB. Handing out rows as they arrive would give the first sooner,
-but a resend would then be impossible after the first row, and any other statement on the connection would have to drain the rest anyway. Reading 100 MB adds under 16 MiB.
+At first every statement was a cursor, which has no limit on its result. But a cursor leaves the event loop and the shared connection, at the proxy and at the worker, and that took over half of a point read's time.
+So a statement is now a pipeline, and only a query that passes `result_bytes` is sent again as a cursor. That wastes about 0.2 s on such a query.
+A field that kept a transaction through `RESPONSE_TOO_LARGE` was built and dropped: no cursor streams in the write turn anyway.
+
+A plain `BEGIN` travels with the next statement. `BEGIN IMMEDIATE` doesn't, since a program may count on having the turn when that returns. `psycopg` also gives `BEGIN` a round trip.
+
+## Large results
+
+The first step takes the whole result, into a file beyond 1 MiB. Handing out rows as they arrive would give the first sooner. But a resend would then be impossible after the first row,
+a slow reader would be cut off, and any other statement on the connection would have to drain the rest anyway. So the spool stays. With rows of 1 KB, through the proxy on a busy machine:
+
+| Result | First row | Last row | The process's memory |
+|---|---|---|---|
+| 10 MB | 0.07 s | 0.08 s | 19 MiB |
+| 100 MB | 0.6 s | 0.7 s | 19 MiB |
+| 1 GB | 5.0 s | 6.6 s | 19 MiB |
 
 ## Libraries
 
@@ -52,22 +66,21 @@ Wrong guesses: that `sqlite3_column_name` takes a NULL statement, as its neighbo
 
 ## Other projects' tests
 
-These were run once, by hand. CI doesn't run them.
+CI runs both from their packages, on a local database and on a tenant. `suites_test.go` has the reason for each that fails only on a tenant.
 
-| Suite | On a local database, through the library | On a tenant |
+| Suite | Pass on a tenant | Fail |
 |---|---|---|
-| Python 3.11.7's `test_sqlite3`, with a new tenant for each `:memory:` | All 436 pass or skip | 120 fail. 114 need what is refused: blobs (38), the program's own functions, collations or authorizer (66), backups and serializing (9), or `fts4` (1). Three go on after `OR ROLLBACK` without a `ROLLBACK`. One sets the limit on a function's arguments, one was the harness's fault, and one showed a bug with a lowered limit on parameters, since fixed |
-| SQLAlchemy 2.0.51's dialect suite, with its default requirements less `schemas` | 633 pass, and 60 fail, since those requirements aren't SQLite's | 636 pass. Each of the 57 that fail also fails locally |
+| CPython 3.9's tests of `sqlite3`, under Python 3.11 | 227 | 69. 18 fail locally too, being for 3.9. 46 need backups, or the program's own functions, collations or authorizer. Three go on after `OR ROLLBACK`, and two expect `SQLITE_BUSY` where writers queue |
+| SQLAlchemy 2.0's dialect suite | 753 | 27. 20 fail locally too. Four have a foreign key that only works while keys are off, and three ask for `READ UNCOMMITTED` |
 
-Neither Debian 12's nor conda-forge's Python package was found to have `test_sqlite3`.
+Debian 12 and conda-forge strip those tests from CPython, but Debian's `pypy3-lib-testsuite` has them. Python 3.11.7's own were run once, by hand: of 436, 120 failed, for the same reasons and for blobs and serializing.
 
 ## Speed
 
-Python 3.13 on loopback, straight to the writer of a `paddock dev` cluster. These are the medians of three rounds. The machine was crowded, with a load of 40 to 70 on 32 cores, so each hop between processes waited for a core. They need measuring again on a quiet one.
+`clients/c/test/testdata/speed.py` times one call after another, from Python 3.13 on loopback, with a cluster of `paddock dev` and PostgreSQL 18 on the same 12 cores.
+Other work shared those cores' caches and the disk, so compare within a column. These are the medians of three rounds. The transaction is SQLAlchemy's, of eight statements.
 
-| | The library | `psycopg` on PostgreSQL 18, with no replica |
-|---|---|---|
-| A point read | 1,940 to 2,010 µs, with 290 to 320 µs of the client's CPU | 56 to 113 µs, with 48 to 79 µs |
-| SQLAlchemy reads and updates a row | 11.7 to 13.1 ms | 3.1 to 3.6 ms |
+FIGURES
 
-So the goal of matching PostgreSQL is missed. The same read from a bare socket took 1,750 to 2,090 µs as a cursor and 1,540 to 1,860 µs as a pipeline, so the time is the server's, where a standby confirms each read. The library adds about 90 µs of CPU.
+So the goal of matching PostgreSQL is missed. A read there is one exchange between two processes. Ours also asks a standby whether the lease stands, and through the proxy it passes four.
+The library's own share is about 170,000 instructions a statement, of which libcurl takes 115,000, with five calls of `poll`. Framing HTTP ourselves might save 40 µs, and wouldn't close the gap.

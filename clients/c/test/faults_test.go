@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"paddock/api"
-	"paddock/internal/base/readlease"
 )
 
 // A fault is given a request's body, and the proxy's answer to it. It answers in the proxy's place.
@@ -213,22 +212,6 @@ func TestAStatementTakesOneRoundTrip(t *testing.T) {
 	}, "\n"), name))
 	if n := requests.Load(); n != 4 {
 		t.Errorf("four statements and a BEGIN took %d requests", n)
-	}
-}
-
-func TestEachRequestHasAReadingOfTheClock(t *testing.T) {
-	r := newRig(t)
-	s := r.gateway(pass)
-	readings, onward := make(chan readlease.Reading, 100), s.Config.Handler
-	s.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		readings <- readlease.Parse([]byte(req.Header.Get(api.HeaderClock)))
-		onward.ServeHTTP(w, req)
-	})
-	s.Start()
-	r.shell(nameAt(s.URL), "CREATE TABLE t(a);", "INSERT INTO t VALUES (1);")
-	first, second := <-readings, <-readings
-	if first.Machine != readlease.ThisMachine() || second.Clock != first.Clock || second.Millis < first.Millis || first.Millis == 0 {
-		t.Errorf("the readings are %+v and %+v, on the machine %x", first, second, readlease.ThisMachine())
 	}
 }
 

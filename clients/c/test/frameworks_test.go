@@ -14,7 +14,7 @@ import (
 )
 
 func TestSQLAlchemyAndAlembic(t *testing.T) {
-	r := newRig(t)
+	r := newLendingRig(t)
 	need(t, "alembic", "--version")
 	must(t, os.CopyFS(r.dir, os.DirFS("testdata/sqlalchemy")))
 	examples := r.examples("python.md", "python")
@@ -28,7 +28,7 @@ func TestSQLAlchemyAndAlembic(t *testing.T) {
 
 // djangoRig has the project in testdata/django, with the manual's settings and middleware.
 func djangoRig(t *testing.T) (r *rig, python string) {
-	r = newRig(t)
+	r = newLendingRig(t)
 	need(t, "django-admin", "--version")
 	must(t, os.CopyFS(r.dir, os.DirFS("testdata/django")))
 	examples := r.examples("django.md", "python")
@@ -74,7 +74,7 @@ func TestDjangosFunctionsGiveDjangosResults(t *testing.T) {
 }
 
 func TestEloquent(t *testing.T) {
-	r := newRig(t)
+	r := newLendingRig(t)
 	need(t, "php", "-r", `require 'Illuminate/Database/autoload.php'; require 'Doctrine/DBAL/autoload.php'; new PDO('sqlite::memory:');`)
 	must(t, os.CopyFS(r.dir, os.DirFS("testdata/eloquent")))
 	examples := r.examples("php.md", "php")
@@ -87,7 +87,7 @@ func TestEloquent(t *testing.T) {
 }
 
 func TestActiveRecord(t *testing.T) {
-	r := newRig(t)
+	r := newLendingRig(t)
 	need(t, "/usr/bin/ruby", "-ractive_record", "-rsqlite3", "-e", "")
 	must(t, os.CopyFS(r.dir, os.DirFS("testdata/activerecord")))
 	examples := r.examples("ruby.md", "ruby")
@@ -101,7 +101,7 @@ func TestActiveRecord(t *testing.T) {
 
 func TestJDBC(t *testing.T) {
 	const driver = "/usr/share/java/sqlite-jdbc.jar"
-	r := newRig(t)
+	r := newLendingRig(t)
 	need(t, "javap", "-cp", driver, "org.sqlite.JDBC")
 	r.write("Tenants.java", r.examples("java.md", "java")[0])
 	output(t, r.command("javac", "-d", ".", "Tenants.java", absolute(t, "testdata/App.java")))

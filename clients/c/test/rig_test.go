@@ -2,6 +2,7 @@
 package test
 
 import (
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"paddock/api"
 	"paddock/client"
+	faults "paddock/internal/base/fault"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
 )
@@ -74,11 +76,9 @@ type rig struct {
 
 func newRig(t *testing.T, variables ...string) *rig {
 	r := &rig{T: t, library: build(t, "libsqlite3.so.0", variables...), dir: t.TempDir()}
-	r.cluster = devtest.Start(t, devcluster.Config{Coordinators: 1})
-	proxy, err := devcluster.StartProxy(t.Context(), devcluster.Config{Binary: devtest.Binary(t)}, r.cluster.URLs(), r.cluster.ProxyToken)
-	must(t, err)
-	t.Cleanup(proxy.Close)
-	r.proxy = proxy.URL
+	r.cluster = devtest.Start(t, devcluster.Config{Coordinators: 1, SimulatedMachines: true})
+	r.startProxy(faults.Plan{})
+	var err error
 	r.admin, err = client.New(client.Config{URLs: r.cluster.URLs(), Token: r.cluster.AdminToken})
 	must(t, err)
 	t.Cleanup(r.admin.Close)
@@ -86,6 +86,25 @@ func newRig(t *testing.T, variables ...string) *rig {
 	must(t, err)
 	r.token, err = r.admin.CreateToken(t.Context(), "acme", api.CreateToken{})
 	must(t, err)
+	return r
+}
+
+// startProxy makes a new one the rig's.
+func (r *rig) startProxy(plan faults.Plan) {
+	file := filepath.Join(r.TempDir(), "plan")
+	text, _ := json.Marshal(plan)
+	must(r.T, os.WriteFile(file, text, 0o600))
+	config := devcluster.Config{Binary: devtest.Binary(r.T), Prepare: func(n *devcluster.Node) { n.Env = append(n.Env, "PADDOCK_FAULT_FILE="+file) }}
+	proxy, err := devcluster.StartProxy(r.Context(), config, r.cluster.URLs(), r.cluster.ProxyToken)
+	must(r.T, err)
+	r.Cleanup(proxy.Close)
+	r.proxy = proxy.URL
+}
+
+// newLendingRig has a proxy that acts as if a standby were in its zone, so that transactions are lent to that.
+func newLendingRig(t *testing.T) *rig {
+	r := newRig(t)
+	r.startProxy(faults.Plan{Near: 1})
 	return r
 }
 

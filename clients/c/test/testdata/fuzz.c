@@ -8,7 +8,7 @@
 
 // An answer that is accepted has whole rows, however it was split.
 static long long read_answer(const char *data, size_t size, size_t split) {
-    struct answer a = {0};
+    struct answer a = {.begins = size % 2};
     bool ok = answer_feed(&a, data, split) && answer_feed(&a, data + split, size - split) &&
               answer_end(&a);
     for (long long i = 0; ok && i < a.row_count * a.column_count; i++) {
