@@ -78,9 +78,18 @@ Debian 12 and conda-forge strip those tests from CPython, but Debian's `pypy3-li
 ## Speed
 
 `clients/c/test/testdata/speed.py` times one call after another, from Python 3.13 on loopback, with a cluster of `paddock dev` and PostgreSQL 18 on the same 12 cores.
-Other work shared those cores' caches and the disk, so compare within a column. These are the medians of three rounds. The transaction is SQLAlchemy's, of eight statements.
+Other work shared those cores' caches and the disk, so the figures are noisy. Each is the middle of three rounds' medians, with the other two. The transaction is SQLAlchemy's, of eight statements.
 
-FIGURES
+| | A point read, µs | A transaction, ms |
+|---|---|---|
+| Through the proxy, as cursors | 1,420 (1,220 to 1,510) | 20.0 (18.7 to 23.9) |
+| **Through the proxy, as pipelines** | 370 (340 to 480) | 10.5 (9.0 to 11.4) |
+| At the writer, as cursors | 650 (610 to 780) | 16.9 (10.9 to 17.8) |
+| **At the writer, as pipelines and with a read lease** | 420 (360 to 460) | 8.3 (7.8 to 11.7) |
+| `psycopg`, with a synchronous standby | 140 (120 to 150) | 7.2 (6.5 to 10.0) |
+| `psycopg`, with none | 150 (140 to 150) | 6.9 (4.3 to 7.1) |
+
+The rounds of pipelines and of `psycopg` took turns, and those of cursors came just before. Python itself took about 5 ms of each transaction. The lease's share wasn't measured by itself, and nothing was lent, since no standby was nearer than the writer.
 
 So the goal of matching PostgreSQL is missed. A read there is one exchange between two processes. Ours also asks a standby whether the lease stands, and through the proxy it passes four.
 The library's own share is about 170,000 instructions a statement, of which libcurl takes 115,000, with five calls of `poll`. Framing HTTP ourselves might save 40 µs, and wouldn't close the gap.
