@@ -20,7 +20,7 @@ const (
 	// Records are applied once there are batchRecords, or the first has waited for longestLag. A batch reads and hashes
 	// each page once, however many of its records change it.
 	batchRecords = 32
-	longestLag   = 20 * time.Second
+	longestLag   = 3 * time.Second
 )
 
 // A priority is how much a tenant needs a copy.
