@@ -10,7 +10,6 @@ import (
 	"paddock/internal/base/level"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
-	"paddock/internal/base/stack"
 	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 	"paddock/internal/worker/replication/protocol"
@@ -58,10 +57,10 @@ func (d disk) Write(header, payload []byte) protocol.Ref {
 func (d disk) Sync() { d.sync.Hurry() }
 
 func (d disk) Read(refs []protocol.Ref, done func([][]byte)) {
-	go func() {
+	d.crew.Go(func() {
 		entries := d.readSome(refs)
 		d.post(func() { done(entries) })
-	}()
+	})
 }
 
 func (d disk) Release(before protocol.Offset) { d.log.Release(uint64(before)) }
@@ -70,8 +69,7 @@ type heads struct{ *Replicator }
 
 // callStorage makes a call with the rank of whoever waits for the tenant, if anyone does.
 func callStorage[T any](r *Replicator, tenant string, rank pace.Rank, call func(context.Context) (T, error), done func(T, error)) {
-	go func() {
-		stack.Grow()
+	r.crew.Go(func() {
 		if o, asked := r.openings.Load(tenant); asked {
 			rank = o.(*opening).rank
 		}
@@ -79,7 +77,7 @@ func callStorage[T any](r *Replicator, tenant string, rank pace.Rank, call func(
 		defer cancel()
 		result, err := call(ctx)
 		r.post(func() { done(result, err) })
-	}()
+	})
 }
 
 func (h heads) Read(tenant string, done func(storage.State, error)) {

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/clock"
+	"paddock/internal/base/crew"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
@@ -95,7 +96,8 @@ type Replicator struct {
 	unwitnessed error // why there is none
 	metrics     *metrics
 	notices     *notices
-	ctx         context.Context // ends at Close
+	crew        *crew.Crew[func()] // calls storage, and reads the log. A failover would otherwise grow four new stacks for each tenant
+	ctx         context.Context    // ends at Close
 	stop        context.CancelFunc
 	ticking     sync.Once
 	givingUp    sync.Once
@@ -127,6 +129,7 @@ func Start(cfg Config) (*Replicator, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	r := &Replicator{cfg: cfg, readers: make(chan struct{}, maxReaders), started: make(chan struct{})}
 	r.ctx, r.stop = context.WithCancel(context.Background())
+	r.crew = crew.New(func(work func()) { work() })
 
 	if r.witness, r.unwitnessed = witness.Open(cfg.Node, uint64(cfg.Directory)); r.unwitnessed != nil {
 		cfg.Logger.Warn(witness.Lacking, "error", r.unwitnessed)
@@ -432,6 +435,7 @@ func (r *Replicator) Close() error {
 		return nil
 	}
 	r.stop()
+	r.crew.Dismiss()
 	if err := r.log.Close(); err != nil {
 		return err // the witness stays locked until the process ends
 	}

@@ -22,6 +22,9 @@ func (t *tenant) awaitSchema(ctx context.Context) error {
 	if !t.tenure.Inherited() {
 		return t.migrate(ctx, nil)
 	}
+	if plan, err := t.plan(ctx); err != nil || t.hasTaken(plan) {
+		return err
+	}
 	done := make(chan error, 1)
 	go func() { done <- t.migrate(ctx, nil) }()
 	for t.migrated.Load() == nil {

@@ -185,10 +185,7 @@ func (t *tenant) migrate(ctx context.Context, working chan<- struct{}) error {
 		if err != nil {
 			return err
 		}
-		if s := t.settings.Load(); len(plan.Steps) == 0 && s != nil && !s.Migration.Unpinned() {
-			t.migrated.Store(plan)
-		}
-		if t.migrated.Load() == plan {
+		if t.hasTaken(plan) {
 			return nil
 		}
 		_, err = share(ctx, t, "migrate", func(ctx context.Context) (struct{}, error) {
@@ -198,6 +195,14 @@ func (t *tenant) migrate(ctx context.Context, working chan<- struct{}) error {
 			return err
 		}
 	}
+}
+
+// hasTaken says whether the tenant is known to be up to a plan, with no look at its pages.
+func (t *tenant) hasTaken(plan *migrate.Plan) bool {
+	if s := t.settings.Load(); len(plan.Steps) == 0 && s != nil && !s.Migration.Unpinned() {
+		t.migrated.Store(plan)
+	}
+	return t.migrated.Load() == plan
 }
 
 func (t *tenant) catchUp(ctx context.Context, working chan<- struct{}) error {

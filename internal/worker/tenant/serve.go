@@ -61,11 +61,27 @@ func (a *attempt) Run() {
 	}
 	if !a.t.serves() {
 		// With loop.Block the loop would change threads for each of a failover's thousands, and queue behind their work each time.
-		go a.serve()
+		go a.arrive()
 		return
 	}
 	if !a.Op.Pipeline() || len(a.Body) > admit.SmallBody {
 		loop.Block()
+	}
+	a.serve()
+}
+
+// arrive serves a request that may have to wait for its tenant. One that was taken over warm will wait for no page, so the request goes back
+// to the loop. As goroutines, a failover's thousands would keep the loop's runners from the cores and from the replicator's mutex.
+func (a *attempt) arrive() {
+	if a.Op.Pipeline() {
+		if err := a.wake(a.caller); err != nil {
+			a.leave(outcome{}, err)
+			return
+		}
+		if a.t.data.Load().adopted {
+			loop.Go(a)
+			return
+		}
 	}
 	a.serve()
 }
@@ -215,6 +231,8 @@ func (a *attempt) wake(ctx context.Context) (err error) {
 	} else if err != nil || !a.Op.SQL() {
 		return err
 	}
-	stack.Grow()
+	if !a.t.data.Load().adopted {
+		stack.Grow()
+	}
 	return a.t.awaitSchema(ctx)
 }

@@ -74,6 +74,7 @@ type data struct {
 	sql       *engine.Database
 	keysDue   moment // for [data.readKeysAhead]
 	opened    time.Time
+	adopted   bool       // it was this worker's copy
 	appending sync.Mutex // keeps the log, the book, the pages and the settings in one order
 
 	// Guarded by appending.
@@ -168,7 +169,7 @@ func (t *tenant) read(ctx context.Context) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	d.sql = t.host.cfg.Engine.Open(t.name, t.id, d.db, settings.EngineLimits(*t.defaults()))
-	if warm != nil {
+	if d.adopted = warm != nil; d.adopted {
 		d.sql.Inherit(warm)
 	}
 	t.settings.Store(&settings)

@@ -43,7 +43,12 @@ func (c Crowd) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 		}
 		s.atMost("the writer's peak memory, MB", float64(writerPeak)/1e6, math.Floor(budget/1e6))
 		s.note("its unsaved pages on disk at the end, MB", spilled/1e6)
-		s.note("a standby's peak memory, MB", float64(standbyPeak)/1e6)
+		var copies float64
+		if err := s.addMetrics(ctx, standby, map[string]*float64{"paddock_standby_copies": &copies}); err != nil {
+			s.Log.Print(err) // the program may be of a release that keeps none
+		}
+		s.atMost("a standby's peak memory, MB", float64(standbyPeak)/1e6, math.Floor(budget/1e6))
+		s.note("its copies at the end", copies)
 		s.note("p99, ms", s.waits(1, end).P99)
 		s.noFailures()
 		return nil
