@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,6 +12,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/storage"
@@ -176,6 +176,9 @@ func (w *world) wantLatest(s *replay.State) {
 	if s.DB.TXID() != w.Last() || s.Settings.Epoch != w.history[w.Last()].epoch {
 		w.Fatalf("it is at txid %d with epoch %d, and the log at %d with %d", s.DB.TXID(), s.Settings.Epoch, w.Last(), w.history[w.Last()].epoch)
 	}
+	if stored, _ := settings.Read(w.head.Settings); s.Settings.Usage != stored.Usage || s.Checkpointed() != w.head.TXID {
+		w.Fatalf("it builds on txid %d with the usage %v, which aren't the head's", s.Checkpointed(), s.Settings.Usage)
+	}
 	for txid, m := range w.history {
 		if r, found, err := s.Book.Find(w.ctx, m.key, s.Now()); m.key.Class != receipt.None && (!found || err != nil || r.TXID != lease.TXID(txid)) {
 			w.Fatalf("the receipt of txid %d is missing, or is txid %d's (%v)", txid, r.TXID, err)
@@ -227,7 +230,7 @@ func (w *world) commit(content []byte, revokes bool) {
 func (w *world) checkpoint(retention time.Duration) (publish func()) {
 	content, err := w.writer.Checkpoint(w.ctx, pages.CheckpointOptions{Retention: retention})
 	w.check(err)
-	content.Settings = settings.Settings{Epoch: w.history[content.TXID].epoch}.Encode()
+	content.Settings = settings.Settings{Epoch: w.history[content.TXID].epoch, Usage: api.Usage{Requests: int64(w.head.Seq)}}.Encode()
 	return func() {
 		if content.TXID > w.head.TXID {
 			w.kept = w.head.TXID
@@ -243,7 +246,7 @@ func (w *world) survey() {
 	s := w.copies
 	s.workers = mostWorkers
 	for range 2 {
-		w.now += longestLag
+		w.now += settleTime
 		s.survey(w.ctx, w.now)
 		for _, j := range s.jobs {
 			s.take(w.ctx, j)
@@ -348,7 +351,7 @@ func TestACopyFollowsItsWriter(t *testing.T) {
 		w := r.newWorld(t)
 		defer w.close()
 		w.survey()
-		first := slices.Collect(maps.Values(w.copies.entries))[0].copy.Load()
+		first := w.copies.lookup(w.name).copy.Load()
 		change := func() {
 			for range rapid.IntRange(0, 3).Draw(t, "changes") {
 				switch at := rapid.IntRange(100, 12*pages.PageSize).Draw(t, "at"); rapid.IntRange(0, 30).Draw(t, "kind") {
@@ -379,6 +382,24 @@ func TestACopyFollowsItsWriter(t *testing.T) {
 			t.Fatal("the takeover didn't adopt the copy")
 		}
 	})
+}
+
+func TestACopyKeepsAnImageThatWasUploadedAfterTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	w := newRig(t).newWorld(t)
+	w.survey()
+	first := w.copies.lookup(w.name).copy.Load()
+	w.write(100, []byte("one"))
+	publish := w.checkpoint(replay.Forever)
+	w.write(100, noise(1, pages.MaxChange+9000))
+	w.check(w.hold())
+	publish()
+	w.survey()
+	if w.reopen(true); w.writer != first.state {
+		t.Error("the copy was lost")
+	}
+	w.checkpoint(replay.Forever)()
+	w.reopen(false)
 }
 
 func TestACopyWithTheRightTxidOfAnotherLogIsRefused(t *testing.T) {

@@ -109,3 +109,22 @@ func TestCopiesFollowRandomHistories(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyNoticesARepair(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.createStale("a", staleIndexes)
+	f.admin("a", call.Move, `{"to":"w0"}`)
+	f.settle("a")
+	first := f.head("a").Route().Standbys[0]
+	f.warm(first)
+	f.expect("a", "SELECT n FROM u WHERE sign(n) = -1", "-6")
+	f.expect("a", "INSERT INTO u VALUES (-7)", "")
+	f.warm(first)
+	repaired := f.admin("a", call.Show, "").TXID
+	f.kill(0)
+	f.expect("a", "SELECT count(*) FROM u WHERE sign(n) = -1", "2")
+	f.expect("a", "PRAGMA integrity_check", "ok")
+	if txid := f.admin("a", call.Show, "").TXID; txid != repaired {
+		t.Errorf("it was repaired again: txid %d became %d", repaired, txid)
+	}
+}
