@@ -111,7 +111,7 @@ func New(cfg Config) *Copies {
 	gauge("paddock_standby_memory_bytes", "Memory that those copies take, in pages and of the heap.", &s.bytes)
 	s.cfg.applied = metrics.NewCounter(prometheus.CounterOpts{Name: "paddock_standby_applied_records_total", Help: "Log records that this worker applied to its copies."})
 	s.ends = metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "paddock_standby_dropped_copies_total", Help: "Copies that were dropped while still of use: for memory, for a log that differs, or after an error.",
+		Name: "paddock_standby_dropped_copies_total", Help: "Copies that were dropped: for memory, for a log that differs, or after an error.",
 	}, []string{"reason"})
 	for _, reason := range []string{"memory", "diverged", "error"} {
 		s.ends.WithLabelValues(reason)
@@ -165,9 +165,8 @@ func (s *Copies) survey(ctx context.Context, now time.Duration) {
 	s.measure(&r)
 	drops, tasks := plan(s.listed, &r, now)
 	for _, t := range drops {
-		if s.entries[t.Tenant].drop(); t.priority != unneeded {
-			s.ends.WithLabelValues("memory").Inc()
-		}
+		s.entries[t.Tenant].drop()
+		s.ends.WithLabelValues("memory").Inc()
 	}
 	jobs := make([]job, len(tasks))
 	for i, t := range tasks {

@@ -58,7 +58,7 @@ type rig struct {
 	held, adopted int
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t testing.TB) *rig {
 	r := &rig{ctx: t.Context(), storage: memory.New()}
 	r.large = pagestest.NewCache(t, r.storage)
 	var err1, err2 error

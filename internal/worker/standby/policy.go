@@ -17,6 +17,9 @@ const (
 	settleTime = 10 * time.Second
 	// A tenant stays wanted for wantedFor after a caller could have used its copy, and urgent for urgentFor.
 	wantedFor, urgentFor = 2 * time.Minute, time.Minute
+	// Once one in usualShare of a worker's tenants is wanted, the others get copies before their first transactions.
+	// Those would otherwise be a few in every hundred, and so set the p99.
+	usualShare = 4
 	// Records are applied once there are batchRecords, or the first has waited for longestLag. A batch reads and hashes
 	// each page once, however many of its records change it.
 	batchRecords = 32
@@ -28,6 +31,7 @@ type priority byte
 
 const (
 	unneeded priority = iota
+	likely            // to be wanted: it has been, or many others are
 	heir              // this worker is the first to take it over
 	wanted            // callers in this zone begin transactions on it
 	urgent            // those queue for the write turn, or it would be slow to take over with no copy
@@ -35,7 +39,7 @@ const (
 
 // A copy is built while the worker's memory is less full than its priority's first figure, and dropped once that is fuller
 // than the second. So the worker's own tenants displace all of them, and those that are wanted displace the others.
-var fullness = [...]struct{ build, drop float64 }{heir: {0.70, 0.80}, wanted: {0.85, 0.93}}
+var fullness = [...]struct{ build, drop float64 }{likely: {0.60, 0.70}, heir: {0.70, 0.80}, wanted: {0.85, 0.93}}
 
 // urgentShare is how much urgent copies may take, however full the memory is.
 const urgentShare = 0.25
@@ -69,7 +73,7 @@ func (r room) keeps(p priority) bool {
 	if p == urgent {
 		return !r.strained && (r.share(r.urgent) <= urgentShare || r.keeps(wanted))
 	}
-	return !r.strained && p != unneeded && r.share(r.used) <= fullness[p].drop
+	return !r.strained && r.share(r.used) <= fullness[p].drop
 }
 
 // facts are what is known of one tenant. Times are on one monotonic clock, where 0 is never.
@@ -81,6 +85,7 @@ type facts struct {
 	behindAt                           time.Duration // when the first record came that its copy lacks
 	retryAt                            time.Duration // after a failure
 
+	usual  bool // it is usual for this worker's tenants to be wanted
 	copied bool
 	progress
 }
@@ -88,16 +93,16 @@ type facts struct {
 func (f *facts) priority(now time.Duration) priority {
 	within := func(at, span time.Duration) bool { return at != 0 && now-at < span }
 	switch {
-	case !f.Held:
-		return unneeded
 	case within(f.contendedAt, urgentFor), f.Rank != 2 && within(f.demandingAt, urgentFor):
 		return urgent
 	case within(f.wantedAt, wantedFor):
 		return wanted
-	case f.Rank == 2:
-		return unneeded
+	case f.Rank != 2: // or a takeover is under way
+		return heir
+	case f.usual, f.copied:
+		return likely
 	}
-	return heir // or a takeover is under way
+	return unneeded
 }
 
 // A step is what to do about one tenant.
@@ -108,17 +113,14 @@ const (
 	build
 	apply  // records
 	rebase // on a later checkpoint
-	drop
 )
 
 // next returns the tenant's step, if there is room for it.
 func (f *facts) next(now time.Duration) step {
 	switch p := f.priority(now); {
-	case p == unneeded && f.copied:
-		return drop
 	case p == unneeded, f.Writes, f.Rank == 0:
 	case !f.copied:
-		if now >= f.retryAt && (p > heir || now-f.since >= settleTime) {
+		if now >= f.retryAt && (p > heir || f.usual || now-f.since >= settleTime) {
 			return build
 		}
 	case f.Checkpoint > f.based && now >= f.retryAt:
@@ -144,18 +146,24 @@ func byWorth(a, b task) int {
 // plan returns the copies to drop at once, and the other steps with the most pressing last. It fills in what the copies take of the room.
 func plan(tenants []*facts, r *room, now time.Duration) (drops, tasks []task) {
 	r.used.heap, r.urgent = 0, size{}
+	borrowed := 0
 	for _, f := range tenants {
+		p := f.priority(now)
+		if p >= wanted && f.wantedAt != 0 {
+			borrowed++
+		}
 		if f.copied {
-			if r.used.heap += f.size.heap; f.priority(now) == urgent {
+			if r.used.heap += f.size.heap; p == urgent {
 				r.urgent = r.urgent.plus(f.size)
 			}
 		}
 	}
-	short := !r.keeps(heir)
+	short := !r.keeps(likely)
 	for _, f := range tenants {
+		f.usual = borrowed*usualShare >= len(tenants)
 		t := task{f, f.next(now), f.priority(now)}
 		switch {
-		case t.step == drop, short && f.copied:
+		case short && f.copied:
 			drops = append(drops, t)
 		case t.step != rest && (t.step != build || r.admits(t.priority)):
 			tasks = append(tasks, t)

@@ -28,7 +28,7 @@ func TestTheStepForOneTenant(t *testing.T) {
 		"a new one that is demanding":    {facts{Standing: first, since: now, demandingAt: now}, build},
 		"a second standby":               {facts{Standing: second, demandingAt: now}, rest},
 		"a second that is wanted":        {facts{Standing: second, since: now, wantedAt: now}, build},
-		"a second that no longer is":     {facts{Standing: second, wantedAt: now - wantedFor, copied: true}, drop},
+		"a second where that is usual":   {facts{Standing: second, since: now, usual: true}, build},
 		"a short backlog":                {facts{Standing: first, copied: true, progress: behind, behindAt: now}, rest},
 		"an old one":                     {facts{Standing: first, copied: true, progress: behind, behindAt: now - longestLag}, apply},
 		"a long one":                     {facts{Standing: long, copied: true, progress: behind, behindAt: now}, apply},
@@ -102,4 +102,19 @@ func TestCopiesStayWithinTheirRoomAndSettle(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSecondStandbysBuildAheadOnlyWhereManyTenantsAreWanted(t *testing.T) {
+	t.Parallel()
+	for borrowed, want := range map[int]int{0: 0, 24: 24, 25: 100} {
+		tenants := make([]*facts, 100)
+		for i := range tenants {
+			if tenants[i] = (&facts{Standing: replication.Standing{Held: true, Rank: 2}}); i < borrowed {
+				tenants[i].wantedAt = time.Hour
+			}
+		}
+		if _, tasks := plan(tenants, &room{limit: size{1, 1}}, time.Hour); len(tasks) != want {
+			t.Errorf("with %d wanted, it builds %d copies", borrowed, len(tasks))
+		}
+	}
 }
