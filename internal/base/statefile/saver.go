@@ -9,12 +9,14 @@ import (
 // MaxWait is how long anything waits for a save. A disk that takes longer is failing, and must hold up no failover.
 const MaxWait = 250 * time.Millisecond
 
+const mostGaps = 3
+
 // A Saver runs one save at a time, for all who have asked since the last began.
 // Saves have a goroutine of their own, so a disk that hangs holds up nothing else.
 type Saver struct {
 	Save func()
 	// Gap is the least time from the start of a save that several have asked for to the start of the next, so that more share that one.
-	// Whoever asks alone never waits for it.
+	// It counts once for each two of them, up to mostGaps times. Whoever asks alone never waits for it.
 	Gap time.Duration
 
 	mu        sync.Mutex
@@ -85,9 +87,8 @@ func (s *Saver) take() (saved chan struct{}) {
 		time.Sleep(pause)
 		s.mu.Lock()
 	}
-	if s.began = time.Now(); s.askers > 1 {
-		s.notBefore = s.began.Add(s.Gap)
-	}
+	s.began = time.Now()
+	s.notBefore = s.began.Add(s.Gap * time.Duration(min(s.askers/2, mostGaps)))
 	saved, s.next, s.askers = s.next, nil, 0
 	return saved
 }

@@ -54,7 +54,7 @@ func TestACrowdSharesSavesThatBeginAfterItAsks(t *testing.T) {
 			crowd.Go(ask)
 			time.Sleep(100 * time.Microsecond)
 		}
-		if crowd.Wait(); saves.Load() > 12 {
+		if crowd.Wait(); saves.Load() > 6 {
 			t.Errorf("100 ms took %d saves", saves.Load())
 		}
 	})
