@@ -69,18 +69,22 @@ func startOvertaking(t *testing.T, off []fault.Rule) *trial {
 	return tr
 }
 
-// overtakeUntilLate tries again if the read lease has run out by itself, as it may on a busy machine.
-// That takes another cluster, since this one would keep its tenants from a worker that has failed so often.
 func overtakeUntilLate(t *testing.T, off []fault.Rule, o overtaking) *trial {
+	return untilItSucceeds(t, func() *trial { return startOvertaking(t, off) }, func(tr *trial) bool { return tr.overtake(o) })
+}
+
+// untilItSucceeds repeats an attack, since on a busy machine a read lease may run out by itself. Each try takes
+// another cluster, which would otherwise keep its tenants from a worker that has failed so often.
+func untilItSucceeds(t *testing.T, start func() *trial, attack func(*trial) bool) *trial {
 	for try := range 20 {
-		tr := startOvertaking(t, off)
-		if tr.overtake(o) {
-			t.Logf("a statement was late at try %d", try+1)
+		tr := start()
+		if attack(tr) {
+			t.Logf("it succeeded at try %d", try+1)
 			return tr
 		}
 		tr.report()
 	}
-	t.Fatal("no statement was answered late")
+	t.Fatal("the attack never succeeded")
 	return nil
 }
 

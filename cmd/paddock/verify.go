@@ -146,7 +146,7 @@ func (o *verifyOptions) complete() error {
 	if o.Dir == "" {
 		o.Dir = fmt.Sprint("verify-", o.Seed)
 	}
-	rules := []fault.Rule{fault.StandbyFence, fault.StoreFence, fault.C4, fault.C5, fault.C8, fault.R3, fault.R4Closing, fault.H1, fault.H1Inherited, fault.H2Own, fault.H2Caller, fault.H3, fault.H5, fault.T2Intact, fault.W3, fault.S2, fault.Marks, fault.Receipts, fault.Conflicts, fault.Timeouts}
+	rules := []fault.Rule{fault.StandbyFence, fault.StoreFence, fault.C4, fault.C5, fault.C8, fault.R3, fault.R4Closing, fault.H1, fault.H1Inherited, fault.H2Own, fault.H2Caller, fault.H3, fault.H3Return, fault.H4, fault.H5, fault.N2, fault.N3Loan, fault.N3Answers, fault.N4, fault.T2Intact, fault.W3, fault.S2, fault.Marks, fault.Receipts, fault.Conflicts, fault.Timeouts}
 	for _, rule := range o.off {
 		if !slices.Contains(rules, fault.Rule(rule)) {
 			return fmt.Errorf("there is no safeguard %q: choose from %v", rule, rules)

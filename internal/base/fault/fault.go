@@ -79,11 +79,40 @@ const (
 
 // The rules of loans, named as in docs/internals/protocol.md.
 const (
+	N2        Rule = "n2"         // a borrower runs only on the pages of the loan's position
 	N3Loan    Rule = "n3-loan"    // only the return of the loan that stands ends it
 	N3Answers Rule = "n3-answers" // the writer must get the answers that the borrower gave
 	N4        Rule = "n4"         // the writer calls no transaction lost while its loan stands
 	H3Return  Rule = "h3-return"  // a borrower answers nothing once it has returned the loan
 )
+
+// A Step is a point in a loan's life, just before or after one of its messages.
+type Step string
+
+// The steps. All but two are the borrower's.
+const (
+	Offering   Step = "offering"    // it forwards a request with an offer
+	Lending    Step = "lending"     // the writer has granted the loan, and is about to answer
+	Accepted   Step = "accepted"    // the loan has arrived, and the caller has yet to get its first answer
+	Opened     Step = "opened"      // it has run what the writer ran
+	Ran        Step = "ran"         // it has run a request, which isn't yet in the transcript
+	Answering  Step = "answering"   // it is about to answer that
+	Returning  Step = "returning"   // it forwards a request with the return
+	TakingBack Step = "taking-back" // the writer has a return, and has yet to run it
+	Returned   Step = "returned"    // the writer has answered the request that had the return
+	Recalled   Step = "recalled"    // a recall has arrived
+	Replied    Step = "replied"     // it has answered that
+)
+
+// Steps lists them.
+var Steps = []Step{Offering, Lending, Accepted, Opened, Ran, Answering, Returning, TakingBack, Returned, Recalled, Replied}
+
+// A Trap stops the process once, when it comes to a step, or a moment later.
+type Trap struct {
+	Step  Step          `json:"step"`
+	After time.Duration `json:"after"`
+	Until time.Time     `json:"until"`
+}
 
 // A DiskOp is a step at which a disk can fail or stall.
 type DiskOp string
@@ -111,5 +140,6 @@ type Plan struct {
 	ClockSkew  time.Duration `json:"clock_skew"`
 	Near       float64       `json:"near"` // the share of a proxy's requests that act as if a standby were in its zone
 
+	Trap         Trap `json:"trap"`
 	FreezesClock bool `json:"freezes_clock"` // the monotonic clocks of read leases and terms stand still while the process is paused
 }

@@ -33,3 +33,6 @@ func Now() time.Time { return time.Now() }
 
 // Elapsed reads a monotonic clock. A test may have it stand still while the process is paused, as in a frozen virtual machine.
 func Elapsed(read func() time.Duration) time.Duration { return read() }
+
+// Reach is called at each [Step]. A test may have the process stop there, as by SIGSTOP.
+func Reach(Step) {}

@@ -121,6 +121,9 @@ func (p *Process) Pause() {
 	}
 }
 
+// Paused says whether the process has been stopped, by [Process.Pause] or by itself.
+func (p *Process) Paused() bool { return p.current().stat().State == "T" }
+
 // Reload asks a proxy to start its successor, which stays in its process group, and then to end.
 func (p *Process) Reload() {
 	if r := p.current(); r != nil {

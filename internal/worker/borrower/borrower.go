@@ -17,6 +17,7 @@ import (
 
 	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
+	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
 	"paddock/internal/base/loan"
@@ -110,6 +111,7 @@ func (b *Borrower) offer(ctx context.Context, req *call.Request, ask loan.Ask, d
 		outcome, req.Loan = b.notLent, b.offers[1]
 		defer loop.Go(catchUp{b.Copies, tenant}) // while the request is on its way
 	}
+	fault.Reach(fault.Offering)
 	b.Router.Start(ctx, req, func(answer call.Answer, err error) {
 		var t *transaction
 		if l, unread := loan.ReadLoan(bytes.Clone(answer.Loan)); err == nil && unread == nil {
@@ -118,6 +120,7 @@ func (b *Borrower) offer(ctx context.Context, req *call.Request, ask loan.Ask, d
 			}
 			if l.Name != 0 {
 				outcome, t = b.lent, b.accept(tenant, ask, l, grant, answer.Route)
+				fault.Reach(fault.Accepted)
 			}
 		}
 		if slices.Contains(answer.Route.Standbys, b.Peers.Name()) {
@@ -159,6 +162,8 @@ func (b *Borrower) recalled(in *peer.Request) error {
 	if err != nil {
 		return err
 	}
+	fault.Reach(fault.Recalled)
+	defer fault.Reach(fault.Replied)
 	b.mu.Lock()
 	borrowed, known := b.loans.Recall(id)
 	if !known {

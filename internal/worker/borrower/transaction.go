@@ -8,6 +8,7 @@ import (
 
 	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
+	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/loan"
 	"paddock/internal/base/loop"
@@ -32,7 +33,7 @@ type transaction struct {
 	loan    loan.Loan
 	grant   call.Grant // that the writer has checked
 	route   lease.Route
-	arrived time.Time
+	arrived time.Duration   // an uptime
 	ctx     context.Context // ends with the loan
 	cancel  context.CancelFunc
 
@@ -49,7 +50,7 @@ type transaction struct {
 
 // newTransaction is called with the mutex held.
 func (b *Borrower) newTransaction(id loan.ID, borrowed *loan.Borrowed[*transaction]) *transaction {
-	t := &transaction{Borrower: b, id: id, borrowed: borrowed, arrived: time.Now()}
+	t := &transaction{Borrower: b, id: id, borrowed: borrowed, arrived: clock.Uptime()}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	borrowed.Data, t.timer = t, time.AfterFunc(reviewEvery, t.review)
 	return t
@@ -88,6 +89,7 @@ func (t *transaction) open() {
 		t.Logger.Warn("a lent transaction goes on at its writer", "tenant", t.id.Tenant, "err", err)
 	}
 	t.examine(err)
+	fault.Reach(fault.Opened)
 }
 
 // examine has a copy built afresh if it couldn't be read.
@@ -119,11 +121,14 @@ type visit struct {
 func (v *visit) Run() {
 	if body, ok := v.answer(); ok {
 		v.answered.Inc()
+		fault.Reach(fault.Answering)
 		v.done(call.Answer{TXID: v.loan.Pos.TXID, Route: v.route, Body: body}, nil)
 		return
 	}
 	v.req.Loan = v.giveBack().Append(nil)
+	fault.Reach(fault.Returning)
 	v.Router.Start(v.caller, v.req, func(answer call.Answer, err error) {
+		fault.Reach(fault.Returned)
 		if err == nil {
 			v.forget()
 		}
@@ -149,6 +154,7 @@ func (v *visit) answer() (body []byte, ok bool) {
 		v.giveBack() // before the next request can run on what this one has left
 		return nil, false
 	}
+	fault.Reach(fault.Ran)
 	v.Vouch(lease.Condition{Replica: v.loan.Replica}, func(open bool) { ok = open })
 	ok = ok && v.Recheck(req.Grant.Source) == nil
 	v.mu.Lock()
@@ -206,7 +212,7 @@ func (t *transaction) forget() {
 
 // review ends a transaction whose writer hasn't recalled it, and later forgets it.
 func (t *transaction) review() {
-	age, next := time.Since(t.arrived), reviewEvery
+	age, next := clock.Uptime()-t.arrived, reviewEvery
 	if age >= timing.Promise {
 		t.forget()
 		return

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/loop"
 	"paddock/internal/worker/engine"
@@ -113,6 +114,9 @@ func (s *Copies) Hold(ctx context.Context, name string, v Version) (*Hold, error
 
 // reach brings the pages to a version. The copy may have gone beyond it, by records that change no page.
 func (c *tenantCopy) reach(ctx context.Context, v Version) error {
+	if fault.Off(fault.N2) {
+		return nil
+	}
 	if v.Tenant != c.state.Head().Tenant {
 		return c.fail(ErrDiverged)
 	}

@@ -10,6 +10,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/call"
+	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/loan"
 	failover "paddock/internal/base/timing"
@@ -37,6 +38,7 @@ func (a *attempt) takeRider() error {
 }
 
 func (d *data) takeBack(r loan.Return) {
+	fault.Reach(fault.TakingBack)
 	switch err := d.sql.TakeBack(r, d.t.tenure.EndGrant); {
 	case errors.Is(err, engine.ErrOtherAnswer):
 		d.t.host.cfg.Logger.Error("a lent transaction was rolled back, and this writer lends the tenant no more; please report this", "tenant", d.t.name, "err", err)
@@ -86,6 +88,7 @@ func (a *attempt) lend() (_ loan.Loan, lent bool) {
 		_ = d.sql.TakeBack(loan.Return{Name: l.Name}, func() {}) // it has nothing to run
 		return loan.Loan{}, false
 	}
+	fault.Reach(fault.Lending)
 	l.Tenant, l.Replica, l.Queued = d.t.id, to.Replica, queued
 	l.MaxBody = int(min(cmp.Or(a.requestLimit(), loan.MaxBody), loan.MaxBody))
 	return l, true

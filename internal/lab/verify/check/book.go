@@ -125,8 +125,11 @@ func (l *ledger) checkSights(op *history.Op, places []int) {
 		if !s.OK() || len(s.Saw) == 0 || !l.sound(op, s.Saw) {
 			continue
 		}
-		saw := s.Saw[0]
-		switch s.Step {
+		saw, step := s.Saw[0], s.Step
+		if step == history.Linger && before.Owner == "" { // its BEGIN has seen nothing
+			step = history.Read
+		}
+		switch step {
 		case history.Scan:
 			if end := s.Saw[len(s.Saw)-1]; end != saw {
 				l.fail(Isolated, op, "it began with %+v and ended with %+v", saw, end)

@@ -18,16 +18,19 @@ func freezesOf(faults []history.Fault) (all freezes) {
 }
 
 // excuse says whether a send's answer may be late: after a later commit, or after its token's revocation. That is the one cost of read leases.
-// It is a statement of a transaction that has been answered before and doesn't commit, and both its proxy and its writer have been frozen since that began.
+// It is a statement of a transaction that has been answered before and doesn't commit, and both its proxy and a worker have been frozen since that began.
+// Any worker will do, since an answer doesn't say whether a borrower gave it.
 func (all freezes) excuse(op *history.Op, i int) bool {
 	begin, s := op.Sends[0], op.Sends[i]
-	frozen := func(node string) bool {
-		return slices.ContainsFunc(all, func(f history.Freeze) bool { return f.Node == node && f.End > begin.Start && f.Start < s.End })
+	frozen := func(proxy bool) bool {
+		return slices.ContainsFunc(all, func(f history.Freeze) bool {
+			return (f.Node == history.Proxy) == proxy && f.End > begin.Start && f.Start < s.End
+		})
 	}
 	commits := func(s history.Send) bool { return s.Step == history.Commit && s.OK() }
 	return len(all) > 0 && s.Worker == history.Proxy && slices.Contains([]history.Step{history.Stage, history.Slip, history.Linger}, s.Step) &&
 		begin.Step == history.Begin && begin.OK() && begin.Writer == s.Writer && !slices.ContainsFunc(op.Sends, commits) &&
-		frozen(history.Proxy) && frozen(s.Writer)
+		frozen(true) && frozen(false)
 }
 
 // checkRevoked checks that a transaction gets no answer once the revocation of its own token has succeeded.

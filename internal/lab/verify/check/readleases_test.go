@@ -34,7 +34,6 @@ func TestALateAnswerIsExcusedOnlyWithBothClocksFrozen(t *testing.T) {
 	for name, doctor := range map[string]func(*history.Op, *history.Fault){
 		"only the writer was frozen": func(_ *history.Op, f *history.Fault) { f.Freezes = f.Freezes[:1] },
 		"only the proxy was":         func(_ *history.Op, f *history.Fault) { f.Freezes = f.Freezes[1:] },
-		"another worker was":         func(_ *history.Op, f *history.Fault) { f.Freezes[0].Node = "x" },
 		"that was before it began":   func(_ *history.Op, f *history.Fault) { f.Freezes[0].Start, f.Freezes[0].End = 0, 7*time.Second },
 		"or after the answer": func(_ *history.Op, f *history.Fault) {
 			f.Freezes[1].Start, f.Freezes[1].End = 12*time.Second, time.Minute

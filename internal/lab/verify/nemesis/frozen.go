@@ -43,11 +43,9 @@ func (n *Nemesis) FreezeWhenPaused(nodes ...*devcluster.Node) (thaw func()) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		for _, node := range nodes {
-			name := node.Name
-			if node == n.proxy {
-				name = history.Proxy
+			if name := map[string]string{"worker": node.Name, "proxy": history.Proxy}[node.Role]; name != "" {
+				n.freezes = append(n.freezes, history.Freeze{Node: name, Start: start, End: n.history.Now()})
 			}
-			n.freezes = append(n.freezes, history.Freeze{Node: name, Start: start, End: n.history.Now()})
 		}
 	})
 }

@@ -37,7 +37,7 @@ func Kinds() []string {
 	for _, l := range limps {
 		names = append(names, l.name)
 	}
-	return append(names, lateReplies, overtake)
+	return append(names, lateReplies, overtake, loanStep)
 }
 
 // Single says whether a kind of fault hits one node, so that [Nemesis.Inflict] takes it.
@@ -171,7 +171,7 @@ func (n *Nemesis) newDrawer(s Schedule) (*drawer, error) {
 			add(l.name, 3)
 		}
 	}
-	for _, name := range []string{lateReplies, overtake} {
+	for _, name := range []string{lateReplies, overtake, loanStep} {
 		if slices.Contains(s.Kinds, name) {
 			if !n.injectable {
 				return nil, errNotInjectable
@@ -199,6 +199,8 @@ func (d *drawer) next(ctx context.Context) bool {
 		return d.n.EmptyStorage(ctx, d.random.IntN(2) == 0, time.Duration(d.random.Int64N(int64(d.Longest)+1)))
 	case lateReplies:
 		return d.n.DelayReplies(ctx, d.length())
+	case loanStep:
+		return d.loanStep(ctx)
 	case overtake:
 		return d.overtake(ctx)
 	default:

@@ -39,7 +39,7 @@ func (c Client) BeginRevocable() (*Turn, history.Send) {
 }
 
 func (c Client) begin(o *op) (*Turn, history.Send) {
-	if o.way = direct; c.w.Proxy != "" {
+	if o.way, o.scripted = direct, true; c.w.Proxy != "" {
 		o.way = proxied
 	}
 	return o.beginTurn()
@@ -58,6 +58,53 @@ func (o *op) takeOwnToken() history.Send {
 	r.Garbled = r.Garbled || json.Unmarshal(r.body, &answer) != nil
 	o.tenant = &tenant{name: o.Tenant, token: answer.Token}
 	return r.Send
+}
+
+// BeginBlind is Begin with no read, and no proxy.
+func (c Client) BeginBlind() (*Turn, history.Send) {
+	o := c.w.newOp(LongTransaction, c.tenant, c.home, c.w.Seed)
+	o.way, o.scripted = direct, true
+	t := &Turn{stream: stream{op: o}}
+	return t, t.step(history.Begin, 0, execute(statement("BEGIN IMMEDIATE"))).Send
+}
+
+// Via sends its later requests to another worker.
+func (t *Turn) Via(worker string) *Turn {
+	t.home = t.worker(worker)
+	return t
+}
+
+// CommitThrough sends one COMMIT with one key through each worker in turn, and records the transaction.
+func (t *Turn) CommitThrough(workers ...string) (answers []history.Send) {
+	req := t.keyed(t.tenant.pipeline(history.Commit, t.baton, 0, execute(statement("COMMIT")), closeStream))
+	for _, worker := range workers {
+		answers = append(answers, t.do(t.worker(worker), req).Send)
+	}
+	t.History.Op(t.Op)
+	return answers
+}
+
+// CommitAndRunAgain commits a transaction of one mark under a key that stands for all of it. As if that answer had been
+// lost, it then runs the transaction again under the same key. Of the second run it records only the COMMIT.
+func (t *Turn) CommitAndRunAgain() (first, second history.Send) {
+	key := t.keyed(request{}).key
+	commit := func(baton string) history.Send {
+		req := t.tenant.pipeline(history.Commit, baton, 0, execute(statement("COMMIT")), closeStream)
+		req.key, req.body = key, append([]byte(`{"keyed_transaction":true,`), req.body[1:]...)
+		return t.do(t.home, req).Send
+	}
+	defer func() { t.History.Op(t.Op) }()
+	first = commit(t.baton)
+	baton := t.send(t.home, t.tenant.pipeline(history.Begin, "", 0, execute(statement("BEGIN IMMEDIATE")))).baton
+	baton = t.send(t.home, t.tenant.pipeline(history.Stage, baton, 1, execute(t.append(0, 1, neverFails)))).baton
+	defer t.send(t.home, t.tenant.pipeline(history.Rollback, baton, 0, closeStream)) // the first answer leaves it open
+	return first, commit(baton)
+}
+
+// Stray returns a request of the transaction as it is now, which a gateway delivers when it is called. Its answer reaches nobody.
+func (t *Turn) Stray() (deliver func()) {
+	to, req := t.home, t.tenant.pipeline(history.Rollback, t.baton, 0, closeStream)
+	return func() { t.send(to, req) }
 }
 
 // Read reads the book again.

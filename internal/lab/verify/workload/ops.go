@@ -93,6 +93,7 @@ type op struct {
 	random  *rand.Rand
 	later   func() // what it does some seconds after its client has moved on
 
+	scripted          bool // it varies in nothing
 	shares, storesSQL bool
 	socket            *socketStream // nil unless it goes over WebSocket
 	patience          time.Duration // see request
@@ -130,7 +131,7 @@ func (o *op) send(to Worker, req request) reply {
 		req.path, req.shared = path+"v3/pipeline", rand.IntN(4) > 0
 	}
 	req.stream, req.patience, req.holdMS, req.way = o.socket, o.patience, o.holdMS, o.way
-	req.timed = o.ID%5 != 0
+	req.timed, req.borrows = o.ID%5 != 0 || o.scripted, req.step == history.Begin && (o.ID%11 != 0 || o.scripted)
 	return o.Workload.send(to, req)
 }
 

@@ -36,6 +36,7 @@ type request struct {
 	patience     time.Duration // if not 0, the client hangs up or interrupts it after this long
 	holdMS       uint64        // if not 0, its Paddock-Patience
 	timed        bool          // it has a reading of the verifier's clock, if it goes by HTTP
+	borrows      bool          // and then asks its worker to borrow the write turn, if that is a standby
 	way          way
 	sights       int // how many a successful answer holds
 }
@@ -175,6 +176,9 @@ func (w *Workload) exchange(to Worker, req request) (status int, _ http.Header, 
 	}
 	if req.timed { // the history goes by this very clock, so it never stands still
 		out.Header.Set("Paddock-Clock", fmt.Sprintf("%016x-%016x-%d", 1, history.Hash([]byte(w.prefix)), w.History.Now().Milliseconds()))
+		if req.borrows {
+			out.Header.Set("Paddock-Borrow", "1")
+		}
 	}
 	if req.holdMS > 0 {
 		out.Header.Set("Paddock-Patience", strconv.FormatUint(req.holdMS, 10))
