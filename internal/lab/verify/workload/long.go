@@ -3,6 +3,7 @@ package workload
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"time"
 
 	"paddock/internal/lab/verify/history"
@@ -143,7 +144,7 @@ func (t *Turn) Rollback() history.Send {
 
 func (t *Turn) commit() history.Send {
 	s := t.step(history.Commit, 0, execute(statement("COMMIT")), closeStream).Send
-	t.Sends = append(t.Sends, t.revocations...)
+	t.Sends = slices.Insert(t.Sends, len(t.Sends)-1, t.revocations...)
 	return s
 }
 
@@ -167,18 +168,23 @@ func (o *op) longTransaction() {
 	if !o.tenant.transacting.TryLock() {
 		return
 	}
-	defer o.endTransacting()
+	defer o.endTransacting(o.tenant)
 	o.keepsOneWay()
 	t, begun := o.beginTurn()
 	if !begun.OK() {
 		return
 	}
-	// It counts statements and not time, so that it goes on after a pause.
-	left := []int{2, 10, 40, 100}[o.random.IntN(4)]
+	// A few statements follow the end of its time, so that it goes on after a pause.
+	end, left := time.Now().Add([]time.Duration{0, 100, 400, 1000}[o.random.IntN(4)]*time.Millisecond), 3
 	if !o.oneIn(4) && t.Append().Status != http.StatusOK {
 		return
 	}
-	t.linger(func() bool { left--; return left < 0 })
+	t.linger(func() bool {
+		if time.Now().After(end) {
+			left--
+		}
+		return left < 0
+	})
 	t.commit()
 }
 
@@ -187,10 +193,11 @@ func (o *op) revokedTransaction() {
 	if !lasting.transacting.TryLock() {
 		return
 	}
-	defer lasting.transacting.Unlock()
 	if o.keepsOneWay(); !o.takeOwnToken().Succeeded() {
+		lasting.transacting.Unlock()
 		return
 	}
+	defer o.endTransacting(lasting)
 	t, begun := o.beginTurn()
 	if !begun.OK() || o.oneIn(2) && t.Append().Status != http.StatusOK {
 		return

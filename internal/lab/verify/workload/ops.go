@@ -37,7 +37,7 @@ const (
 	Export          Kind = "export"
 
 	// These keep a tenant's other writers waiting, so they are drawn only if they are named.
-	LongTransaction    Kind = "long-transaction"    // it keeps reading in the write turn, for up to a few seconds
+	LongTransaction    Kind = "long-transaction"    // it keeps reading in the write turn, for up to a second
 	RevokedTransaction Kind = "revoked-transaction" // the same, while its token is revoked
 )
 

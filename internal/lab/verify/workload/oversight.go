@@ -26,7 +26,7 @@ func (o *op) cancel() {
 	if o.Config.Concurrent || !o.tenant.transacting.TryLock() {
 		return
 	}
-	defer o.endTransacting()
+	defer o.endTransacting(o.tenant)
 	o.Parts = 1
 	s, ok := o.begin("BEGIN IMMEDIATE", readSQL)
 	if !ok || !s.stageAll(s.stage) {

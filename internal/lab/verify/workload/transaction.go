@@ -46,7 +46,7 @@ func (o *op) transaction() {
 	if !o.tenant.transacting.TryLock() {
 		return
 	}
-	defer o.endTransacting()
+	defer o.endTransacting(o.tenant)
 
 	o.Parts, o.Deferred = 2+o.random.IntN(2), o.oneIn(2)
 	begin, read := "BEGIN IMMEDIATE", readSQL
@@ -63,11 +63,11 @@ func (o *op) transaction() {
 	}
 }
 
-func (o *op) endTransacting() {
+func (o *op) endTransacting(t *tenant) {
 	if !o.Sends[len(o.Sends)-1].Answered() {
 		o.Pause(6 * time.Second)
 	}
-	o.tenant.transacting.Unlock()
+	t.transacting.Unlock()
 }
 
 // concurrent may read the book or not, and may see it as it appends or not. Only a transaction that does
