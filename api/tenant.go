@@ -27,7 +27,7 @@ type Tenant struct {
 	Kind
 	// LonePragmas are those that an earlier release remembered, and that no operator has cleared yet, such as "foreign_keys=OFF".
 	LonePragmas []string `json:"lone_pragmas,omitempty"`
-	// WritesRefused says why its migrations keep an open tenant from taking writes, and what to do.
+	// WritesRefused says why its migrations keep the tenant from taking writes, and what to do.
 	WritesRefused string `json:"writes_refused,omitempty"`
 	// Stale means that the tenant is open and its writer didn't answer, so that all else is as of its last checkpoint.
 	Stale bool `json:"stale,omitempty"`
@@ -63,7 +63,10 @@ type TenantEntry struct {
 	Writer    string `json:"writer,omitempty"`
 	SizeBytes int64  `json:"size_bytes"`
 	Usage     Usage  `json:"usage,omitzero"`
-	Stale     bool   `json:"stale,omitempty"` // its writer is down
+	Stale     bool   `json:"stale,omitempty"` // its writer doesn't answer
+	// These two are as in a [Tenant], and are current unless it is stale.
+	Held          Hold   `json:"held,omitempty"`
+	WritesRefused string `json:"writes_refused,omitempty"`
 	Kind
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -60,6 +61,32 @@ func TestATenantIsShownToRefuseWritesAfterAFailedMigration(t *testing.T) {
 	s.admin("POST /v1/migrations", `{"name": "2_unique", "sql": "CREATE UNIQUE INDEX once ON t(v)"}`).is(http.StatusCreated)
 	s.soon("it is shown", func() bool { return bodyOf[api.Tenant](s.admin("GET /v1/tenants/acme", "")).WritesRefused != "" })
 	s.terminal().Prints("refused: .*2_unique, which has failed", "tenant show acme")
+	listed := func(state string) {
+		t.Helper()
+		list := bodyOf[api.TenantList](s.admin("GET /v1/tenants", "")).Tenants
+		if list[0].State != state || !strings.Contains(list[0].WritesRefused, "which has failed") || list[1].WritesRefused != "" {
+			t.Errorf("the list is %+v", list)
+		}
+	}
+	listed(api.TenantOpen)
+	s.admin("POST /v1/tenants/acme/sleep", "").is(http.StatusOK)
+	listed(api.TenantCold)
+	s.terminal().Prints("refused: .*2_unique, which has failed", "tenant show acme")
+}
+
+func TestATenantWhoseWriterIsSilentIsListedSoWithoutTheCoordinators(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	s.withRow("acme")
+	s.admin("POST /v1/tenants/acme/move", `{"to": "worker-1"}`).is(http.StatusOK)
+	s.showComplete("acme")
+	for _, name := range []string{"coordinator-0", "worker-1", "worker-2"} {
+		s.Node(name).Pause()
+		defer s.Node(name).Resume()
+	}
+	if list := bodyOf[api.TenantList](s.admin("GET /v1/tenants", "")).Tenants; !list[0].Stale {
+		t.Errorf("the list is %+v", list)
+	}
 }
 
 func TestANewWriterIsNotSaidToBeSilent(t *testing.T) {

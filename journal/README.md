@@ -179,6 +179,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [What grows with the fleet](fleet-size.md) | Every worker polled every group of stores, and a few lookouts do as well |
 | [Go-betweens, for a cold mesh](go-betweens.md) | In a large fleet, a request takes one more hop until its pair of workers has earned a connection |
 | [The grown fleet](grown-fleet.md) | What an application's traffic meets on many real machines |
+| [Outside services](outside-services.md) | Keys, certificates and name servers each broke an assumption, and hedges cut a wake's tail on S3 |
 | [Where the time goes](where-the-time-goes.md) | Trips and queues, and not SQL. The write turn is the commits' tail, and gives way before the cores do |
 | [The product's size, and its words](size.md) | The lines are features and not repetition, so 124,000 would cost two large ones |
 | [The simulation](simulation.md) | The deciding code runs from a seed |

@@ -21,3 +21,17 @@ Severity: minor
 **Wrong guess** Our first test of the failed migration had one tenant. A migration that fails everywhere is held, and nobody is behind it, so that tenant rightly took writes.
 
 **Tests** `TestDashboard`, `TestATenantIsShownToRefuseWritesAfterAFailedMigration` and `TestANewWriterIsNotSaidToBeSilent`.
+
+## On 0.5.0
+
+Another tester (a model) found more. The first two rows above had been fixed only for the easy case.
+
+| What it showed | Cause | Fix |
+|---|---|---|
+| With the coordinators down, tenants of dead workers stayed green. With them up, the list lagged by 8 s | It went by the membership | A listing asks each of its writers |
+| The list marked no tenant that refuses writes, and a cold one had no mark on its own page | Only a writer's own answer had it | It comes from the head of a cold tenant, and from the writer of an open one |
+| A token of the scope `tenants` got an error above empty cards, even after its revocation | The first page needs another scope, and refusals are remembered | It gets the list |
+| A deleted tenant's page still said "open" | A failed refresh kept the old content | A 404 clears it |
+| 644 KiB, where the command line had 660 kB; limits in bare bytes; advice with no tenant's name; no age for old figures | | Each as one would expect |
+
+The list also has a filter and a way back. The filter takes the start of a name, and there is no total: a part of a name, or a count, would read every head.

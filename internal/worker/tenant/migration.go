@@ -116,6 +116,15 @@ func (h *Host) Held(head lease.Head) api.Hold {
 	return h.group(s.Group).plan.Load().Held(s.Migration)
 }
 
+// WritesRefused implements [migrate.Local].
+func (h *Host) WritesRefused(name string, head lease.Head) string {
+	s, _ := settings.Read(head.Settings) // as above
+	if plan := h.group(s.Group).plan.Load(); !s.Branch && plan.Result(name, s.Migration).RefusesWrites {
+		return plan.Remedy(name, s.Migration)
+	}
+	return ""
+}
+
 func (t *tenant) awaitsMigration() bool {
 	plan := t.currentPlan()
 	if len(plan.Steps) == 0 || t.migrated.Load() == plan {

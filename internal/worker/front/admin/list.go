@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,9 +13,11 @@ import (
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
+	"paddock/internal/base/peer"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/tenant/provision"
-	"paddock/internal/worker/tenant/settings"
 )
 
 const (
@@ -47,23 +51,51 @@ func (t *Tenants) List(ctx context.Context, only api.TenantFilter, limit int) (a
 			list.Tenants = append(list.Tenants, api.TenantEntry{Name: e.Name, State: api.TenantUnreadable})
 			continue
 		}
-		d, _ := settings.Describe(e.Name, e.Head)                          // one whose settings can't be read is still listed
+		d, _ := t.describe(e.Name, e.Head)                                 // one whose settings can't be read is still listed
 		revives = revives && t.Migrations.ReviveGroup(ctx, d.Group) == nil // or else a later listing does it
 		list.Tenants = append(list.Tenants, api.TenantEntry{
 			Name: d.Name, ID: d.ID, State: d.State, Writer: d.Writer, SizeBytes: d.SizeBytes, Usage: d.Usage, Kind: d.Kind,
-			Stale: t.Fleet.down(d.Writer),
+			Held: d.Held, WritesRefused: d.WritesRefused,
 		})
+	}
+	if t.Fleet != nil {
+		t.askWriters(ctx, page.Entries, list.Tenants)
 	}
 	return list, err
 }
 
-// down says whether a node is known to be.
-func (f *Fleet) down(node string) bool {
-	if f == nil {
+// askWriters brings up to date what the heads say of open tenants' troubles.
+func (t *Tenants) askWriters(ctx context.Context, heads []storage.Entry, listed []api.TenantEntry) {
+	byWriter := map[string][]int{}
+	for i, entry := range listed {
+		if entry.State == api.TenantOpen {
+			byWriter[entry.Writer] = append(byWriter[entry.Writer], i)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*showWait)
+	defer cancel()
+	parallel.Do(slices.Collect(maps.Keys(byWriter)), func(writer string) {
+		answers := t.Fleet.answers(ctx, writer)
+		for _, i := range byWriter[writer] {
+			if listed[i].Stale = !answers; !answers || ctx.Err() != nil {
+				continue
+			}
+			if live, ok := t.live(ctx, heads[i].Name, heads[i].Head); ok {
+				listed[i].Held, listed[i].WritesRefused = live.Held, live.WritesRefused
+			}
+		}
+	})
+}
+
+// answers asks the node itself, since the membership lags, and stands still without the coordinators.
+func (f *Fleet) answers(ctx context.Context, node string) bool {
+	ctx, cancel := context.WithTimeout(ctx, showWait)
+	defer cancel()
+	if m, known := f.Node.View().Member(node); known && m.State == cluster.Down {
 		return false
 	}
-	m, known := f.Node.View().Member(node)
-	return known && !m.Up()
+	_, err := f.Node.Peers().Call(ctx, node, peer.Time)
+	return err == nil
 }
 
 // existing returns a page of heads that are settled, exist and are wanted. It may be short, or empty, before the end.

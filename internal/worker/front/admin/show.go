@@ -52,6 +52,9 @@ func (t *Tenants) describe(name string, head lease.Head) (api.Tenant, error) {
 	if d.Migration > 0 {
 		d.Held = t.Migrations.Local.Held(head)
 	}
+	if head.Cold() && t.Migrations != nil { // an open tenant may have caught up since its checkpoint
+		d.WritesRefused = t.Migrations.Local.WritesRefused(name, head)
+	}
 	return d, err
 }
 

@@ -46,6 +46,8 @@ type Local interface {
 	Progress(lease.Head) Progress
 	// Held is [Plan.Held] for a head's tenant.
 	Held(lease.Head) api.Hold
+	// WritesRefused is [Plan.Remedy] for a head's tenant, or "" if its migrations let it write.
+	WritesRefused(name string, head lease.Head) string
 	// Membership returns which plan a head's tenant follows.
 	Membership(lease.Head) Membership
 }

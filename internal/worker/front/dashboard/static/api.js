@@ -16,7 +16,8 @@
  * @typedef {Usage & {name: string}} TopTenant
  * @typedef {{seconds: number, tenants: TopTenant[], silent_workers?: string[]}} Top
  * @typedef {{running: {id: string, sql?: string, seconds: number}[], slowest: {sql: string, count: number, max_ms: number}[]}} Activity
- * @typedef {Kind & {name: string, state: string, writer?: string, size_bytes: number, stale?: boolean}} TenantEntry
+ * @typedef {Kind & {name: string, state: string, writer?: string, size_bytes: number, stale?: boolean,
+ *   held?: string, writes_refused?: string}} TenantEntry
  * @typedef {{time: string, lease: number, writer: string}} Handover
  */
 
@@ -45,6 +46,12 @@ export class Refusal extends Error {
   }
 }
 
+/** For `catch`: gives a value in place of one that the token may not read. @type {<T>(value: T) => (error: Error) => T} */
+export const ifForbidden = (value) => (error) => {
+  if (error instanceof Refusal && error.status === 403) return value;
+  throw error;
+};
+
 /** A token's scopes never change, and each refusal is an event in the audit log. @type {Map<string, Refusal>} */
 const forbidden = new Map();
 
@@ -55,6 +62,8 @@ async function get(path) {
   const response = await fetch(`../v1/${path}`, {
     headers: { Authorization: `Bearer ${session.token()}` },
     signal: AbortSignal.timeout(timeoutMs),
+  }).catch((/** @type {Error} */ cause) => {
+    throw new Error(cause.name === "TimeoutError" ? "no answer came in time" : "this worker can't be reached", { cause });
   });
   if (response.ok) return response.json();
   const body = await response.json().catch(() => undefined); // a gateway may have answered
@@ -69,8 +78,8 @@ export const getStatus = () => get("status");
 /** @returns {Promise<ClusterNode[]>} */
 export const getNodes = async () => (await get("nodes")).nodes;
 
-/** @type {(after: string) => Promise<{tenants: TenantEntry[], next: string}>} */
-export const getTenants = (after) => get(`tenants?${new URLSearchParams({ after, limit: "50" })}`);
+/** @type {(prefix: string, after: string) => Promise<{tenants: TenantEntry[], next: string}>} */
+export const getTenants = (prefix, after) => get(`tenants?${new URLSearchParams({ prefix, after, limit: "50" })}`);
 
 /** @returns {Promise<{concurrent?: boolean}>} */
 export const getSettings = () => get("settings");

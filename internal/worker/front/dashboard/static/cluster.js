@@ -1,4 +1,4 @@
-import { getNodes, getStatus } from "./api.js";
+import { getNodes, getStatus, ifForbidden } from "./api.js";
 import { card, h, hint, number, show, table, tenantLink, tile, without } from "./dom.js";
 import { nodesCard } from "./nodes.js";
 import { plot, plotSpanMs } from "./plot.js";
@@ -100,7 +100,8 @@ export function clusterPage() {
   return {
     root: h("div", { className: "stack" }, top, h("div", { className: "columns" }, nodeList.root, side)),
     async refresh() {
-      const [status, nodes] = await Promise.all([getStatus(), getNodes()]);
+      const [status, nodes] = await Promise.all([getStatus(), getNodes()]).catch(ifForbidden([]));
+      if (!status || !nodes) return location.replace("#/tenants"); // which the token's scopes may allow
       const now = record(nodes);
       show(
         top,

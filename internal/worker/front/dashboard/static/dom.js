@@ -96,9 +96,9 @@ export function table(columns, rows, whenEmpty) {
 /** Shows small values with a decimal, and large ones without. @type {(value: number) => string} */
 export const number = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
 
-/** @type {(size: number) => string} */
+/** In powers of 1,000, as the command line has them. @type {(size: number) => string} */
 export function bytes(size) {
-  const units = ["B", "KiB", "MiB", "GiB", "TiB"];
-  const power = Math.min(units.length - 1, Math.floor(Math.log2(Math.max(1, size)) / 10));
-  return `${number(size / 1024 ** power)} ${units[power]}`;
+  const units = ["B", "kB", "MB", "GB", "TB"];
+  const power = Math.min(units.length - 1, Math.floor(Math.log10(Math.max(1, size)) / 3));
+  return `${number(size / 1000 ** power)} ${units[power]}`;
 }

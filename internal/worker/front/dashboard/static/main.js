@@ -12,11 +12,15 @@ let current;
 /** Whether the complaint is about the worker, and so holds for the next page too. */
 let outage = false;
 
+/** When the page on show last got its figures. @type {Date | undefined} */
+let refreshed;
+
 /** Shows why the page isn't current, or with no error that it is. @param {Error} [error] */
 function complain(error) {
   outage = error !== undefined && !(error instanceof Refusal && error.status < 500);
   // A slow or failed call may wait for storage or for other workers, so this one isn't blamed.
-  const warning = `What you see may be out of date (${error?.message}). Any other worker serves this page too.`;
+  const age = refreshed ? ` It is as of ${refreshed.toLocaleTimeString()}.` : "";
+  const warning = `What you see may be out of date (${error?.message}).${age} Any other worker serves this page too.`;
   find("#trouble").textContent = outage ? warning : (error?.message ?? "");
   find("#trouble").hidden = !error;
   current?.root.classList.toggle("stale", error !== undefined);
@@ -35,10 +39,10 @@ function signInForm() {
 }
 
 function pageForAddress() {
-  const [, kind, encoded = ""] = location.hash.split("/");
-  const argument = new URLSearchParams(`=${encoded}`).get("") ?? ""; // decodeURIComponent would throw at a stray %
+  // decodeURIComponent would throw at a stray %
+  const [, kind, argument = "", prefix = ""] = location.hash.split("/").map((part) => new URLSearchParams(`=${part}`).get("") ?? "");
   if (kind === "tenant" && argument) return tenantPage(argument);
-  return kind === "tenants" ? tenantsPage(argument) : clusterPage();
+  return kind === "tenants" ? tenantsPage(prefix, argument) : clusterPage();
 }
 
 /** @param {import("./dom.js").Page} page */
@@ -48,6 +52,7 @@ async function keepFresh(page) {
     const error = await page.refresh().then(() => undefined, (/** @type {Error} */ error) => error);
     clearTimeout(late);
     if (page !== current) return;
+    if (!error) refreshed = new Date();
     if (error instanceof Refusal && error.status === 401) {
       session.signOut();
       navigate();
@@ -59,6 +64,7 @@ async function keepFresh(page) {
 
 function navigate() {
   current = session.token() ? pageForAddress() : undefined;
+  refreshed = undefined;
   if (!outage || !current) complain();
   find("nav").hidden = !current;
   find("main").replaceChildren(current?.root ?? signInForm());

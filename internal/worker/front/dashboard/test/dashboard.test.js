@@ -130,7 +130,7 @@ test("it says when its worker stops answering", async (t) => {
   await signIn(page, token);
   await page.getByText("All is well").waitFor();
   await page.route("**/v1/**", (route) => route.abort());
-  await page.getByRole("alert").getByText("out of date").waitFor();
+  await page.getByRole("alert").getByText(/out of date \(this worker can't be reached\)\. It is as of \d/).waitFor();
   await page.unroute("**/v1/**");
   await page.getByRole("alert").waitFor({ state: "hidden" });
 });
@@ -172,7 +172,7 @@ test("a held tenant is shown as held", async (t) => {
   await page.route("**/v1/tenants/acme", async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), held: "imported" } }));
   await signIn(page, token);
   await page.goto(`${url}/dashboard/#/tenant/acme`);
-  await page.getByText("takes no write").waitFor();
+  await page.getByText(/takes no write.*paddock migrate release acme$/).waitFor();
   assert.equal(await page.locator("h1 .held").count(), 1);
   await page.unrouteAll({ behavior: "wait" });
 });
@@ -243,6 +243,54 @@ test("a click and the focus last through a refresh", async (t) => {
   await twoRefreshes("**/v1/tenants?*");
   await page.mouse.up();
   await page.getByText("Recent handovers").waitFor();
+});
+
+/** @type {(method: string, path: string, body?: object) => Promise<Response>} */
+async function admin(method, path, body) {
+  const headers = { Authorization: `Bearer ${token}`, "Paddock-Deadline": String(Date.now() + 60_000) };
+  const answer = await fetch(`${url}/v1/${path}`, { method, headers, body: body && JSON.stringify(body) });
+  assert.ok(answer.ok, await answer.clone().text());
+  return answer;
+}
+
+test("the list marks troubles, filters by the start of a name, and goes back a page", async (t) => {
+  const page = await open(t);
+  await signIn(page, token);
+  await page.goto(`${url}/dashboard/#/tenants`);
+  await page.getByLabel("Names that begin with").fill("Zz");
+  await page.keyboard.press("Enter");
+  await page.getByText("No name begins with zz.").waitFor();
+
+  const tenants = [{ name: "ab", state: "cold", group: "default", size_bytes: 659_456, writes_refused: "2_index failed" }];
+  await page.route("**/v1/tenants?*", (route) => route.fulfill({ json: { tenants, next: `${new URL(route.request().url()).searchParams.get("after")}a` } }));
+  await page.goto(`${url}/dashboard/#/tenants//a`);
+  await page.getByRole("row", { name: /ab cold stuck .* 659 kB/ }).waitFor();
+  for (const [link, after] of [["Next page", "a"], ["Next page", "aa"], ["Previous page", "a"]]) {
+    const asked = page.waitForResponse((response) => response.url().includes(`prefix=a&after=${after}&`));
+    await page.getByRole("link", { name: link }).click();
+    await asked;
+  }
+});
+
+test("a tenant that is deleted leaves its page", async (t) => {
+  const page = await open(t);
+  await admin("PUT", "tenants/doomed");
+  await signIn(page, token);
+  await page.goto(`${url}/dashboard/#/tenant/doomed`);
+  await page.getByText("Recent handovers").waitFor();
+  await admin("DELETE", "tenants/doomed");
+  await page.getByRole("alert").getByText("no tenant").waitFor();
+  assert.equal(await page.locator("main .badge").count(), 0);
+});
+
+test("a token for tenants gets their list, until it is revoked", async (t) => {
+  const page = await open(t);
+  await signIn(page, (await (await admin("PUT", "tokens/named/support", { scopes: ["tenants"] })).json()).token);
+  await page.getByRole("link", { name: "acme" }).click();
+  await page.getByText("Recent handovers").waitFor();
+  assert.ok(await page.getByRole("alert").isHidden());
+  await admin("DELETE", "tokens/named/support");
+  await page.getByLabel("Admin token").waitFor();
 });
 
 // The tests from here on pause real workers, and so come last.
