@@ -5,6 +5,8 @@ package loop
 import "time"
 
 const (
+	// leastRound lets the reads of one page, which arrive together, share their answers' write.
+	leastRound = 150 * time.Microsecond
 	// longestRound is for how long jobs may run before the sockets are served again.
 	longestRound = 500 * time.Microsecond
 	// behindAfter is how long a job waits before no round is cut short any more.
@@ -38,7 +40,7 @@ func (a *agenda) empty() bool { return a.tasks.empty() && a.jobs.empty() && len(
 // next returns what to do now, or nil. The sockets are read before anything is written, so that one write has both what
 // the jobs have made and the replies to what has come meanwhile. watched says that another runner is about to look at them.
 //
-// A round is as long as its first job has waited. So answers leave one by one while there is no queue, and share their writes once there is.
+// A round is as long as its first job has waited. So answers leave early while there is no queue, and share more writes once there is.
 func (a *agenda) next(now time.Duration, watched bool) Job {
 	switch {
 	case !a.tasks.empty():
@@ -60,7 +62,7 @@ func (a *agenda) next(now time.Duration, watched bool) Job {
 		a.passes++
 		return a.pop(&a.tasks, now)
 	case !a.jobs.empty():
-		a.roundEnd = now + min(max(a.jobs.waited(now), a.shortestRound), longestRound)
+		a.roundEnd = now + min(max(a.jobs.waited(now), a.shortestRound, leastRound), longestRound)
 		return a.pop(&a.jobs, now)
 	}
 	return nil

@@ -28,7 +28,7 @@ func TestARoundGrowsWithTheQueueAndWithTheLoad(t *testing.T) {
 		hurried          bool
 		jobs             int
 	}{
-		"no queue":                    {jobs: 1},
+		"no queue":                    {jobs: 2},
 		"a short queue":               {waited: 250 * time.Microsecond, jobs: 3},
 		"a long queue":                {waited: time.Millisecond, jobs: 6},
 		"few cores to spare":          {shortest: longestRound, jobs: 6},

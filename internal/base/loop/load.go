@@ -3,9 +3,9 @@
 package loop
 
 import (
-	"math"
-	"runtime"
 	"time"
+
+	"paddock/internal/base/threads"
 )
 
 const (
@@ -14,8 +14,6 @@ const (
 	busyRuns = 300
 	// It needs runsPerSummons for each time that a goroutine brought it work. Those that it answers want its thread.
 	runsPerSummons = 40
-	// slack is the factor of the square-root rule of queues. One runner does for up to 0.6 of a core, two for 1.4, and eight for 6.7.
-	slack = 0.5
 	// Between these shares of its cores, a process comes to need the work that long rounds save, more than the time that they cost.
 	tightFrom, tightAt = 0.55, 0.8
 )
@@ -36,18 +34,16 @@ func (l *load) add(worked time.Duration) {
 	l.worked += worked
 }
 
-// measure says whether a window has ended.
-func (l *load) measure(now time.Duration, cores int) bool {
+func (l *load) windowEnded(now time.Duration) bool { return now-l.windowStart >= window }
+
+// measure begins the next window. Of the threads that Go has just now, it leaves one to other goroutines.
+func (l *load) measure(now time.Duration, cores, goThreads int) {
 	length := now - l.windowStart
-	if length < window {
-		return false
-	}
 	often, used := l.runs*int64(window) >= busyRuns*int64(length), l.worked.Seconds()/length.Seconds()
-	width := min(int(math.Ceil(used+slack*math.Sqrt(used))), cores)
-	busy := often && (width > 1 || l.runs > l.summons*runsPerSummons) && runtime.GOMAXPROCS(0) > 1
+	width := min(threads.Needed(used), cores, goThreads-1)
+	busy := often && (width > 1 || width == 1 && l.runs > l.summons*runsPerSummons)
 	if *l = (load{windowStart: now, width: 1, busy: busy}); busy {
-		l.width = max(width, 1)
-		l.round = time.Duration(float64(longestRound) * min(max((used/float64(cores)-tightFrom)/(tightAt-tightFrom), 0), 1))
+		tight := (used/float64(cores) - tightFrom) / (tightAt - tightFrom)
+		l.width, l.round = width, time.Duration(float64(longestRound)*min(max(tight, 0), 1))
 	}
-	return true
 }

@@ -183,7 +183,8 @@ func (l *loop) run(r *runner) {
 func (l *loop) work(r *runner) {
 	now := clock()
 	for stintEnd := now + stint; l.active < threads.Cores(); {
-		if l.load.measure(now, threads.Cores()) {
+		if l.load.windowEnded(now) {
+			l.load.measure(now, threads.Cores(), runtime.GOMAXPROCS(0))
 			l.shortestRound = l.load.round
 			l.doubt() // or a runner that is held up would count for as long as the others feed the watchdog
 		}
