@@ -5,10 +5,10 @@ package loop
 import "time"
 
 const (
-	// wakeAfter is the wait that is worth waking a thread for, which takes about half as long, and costs as much as a request.
+	// wakeAfter is the wait, past or expected, that is worth waking a thread for, which takes about half as long, and costs as much as a request.
 	wakeAfter = 100 * time.Microsecond
-	// helpAfter is the wait that is worth more runners than the load needs, each of which starts with cold caches.
-	helpAfter = 300 * time.Microsecond
+	// helpAfter is the past wait that is worth more runners than the load needs, each of which starts with cold caches.
+	helpAfter = 400 * time.Microsecond
 )
 
 // A crew counts the runners that aren't idle, and decides when they need another.
@@ -54,14 +54,12 @@ func (c *crew) needsAny(work bool) help {
 
 // needs says what help a backlog calls for. width is how many runners the load needs.
 func (c *crew) needs(b backlog, width, cores int) help {
-	working, limit := c.active+c.coming, wakeAfter
-	if working >= width {
-		limit = helpAfter
-	}
+	working := c.active + c.coming
+	worth := b.waited > helpAfter || working < width && (b.waited > wakeAfter || b.length > wakeAfter*time.Duration(working))
 	switch {
 	case c.active == 0:
 		return c.needsAny(b.any)
-	case working >= cores || b.waited <= limit && b.length <= limit*time.Duration(working):
+	case working >= cores || !worth:
 		return noHelp
 	case c.waiting > 0 && !c.rung:
 		return ringBell

@@ -12,7 +12,7 @@ import (
 func TestHelpComesOnlyWhereItIsWorthAThread(t *testing.T) {
 	t.Parallel()
 	const cores = 4
-	little, some, much := backlog{any: true, length: wakeAfter}, backlog{any: true, length: helpAfter}, backlog{any: true, waited: time.Second}
+	little, some, much := backlog{any: true, length: wakeAfter}, backlog{any: true, length: 2 * helpAfter}, backlog{any: true, waited: time.Second}
 	for name, c := range map[string]struct {
 		crew
 		backlog
@@ -25,7 +25,7 @@ func TestHelpComesOnlyWhereItIsWorthAThread(t *testing.T) {
 		"a busy loop with a burst":           {crew{active: 1, waiting: 1}, some, 2, ringBell},
 		"the same, with the bell rung":       {crew{active: 1, waiting: 1, rung: true}, some, 2, noHelp},
 		"the same, with none that waits":     {crew{active: 1}, some, 2, callRunner},
-		"the same, shared by three":          {crew{active: 3, waiting: 1}, some, 4, noHelp},
+		"a burst that three can share":       {crew{active: 3, waiting: 1}, backlog{any: true, length: 3 * wakeAfter}, 4, noHelp},
 		"a runner on its way":                {crew{active: 1, coming: 1}, much, 4, noHelp},
 		"all cores at work":                  {crew{active: cores}, much, cores, noHelp},
 		"work from a goroutine":              {crew{waiting: 1}, little, 1, standIn},

@@ -13,6 +13,7 @@ import (
 
 func spin(length time.Duration) {
 	for end := clock() + length; clock() < end; {
+		continue
 	}
 }
 
