@@ -2,6 +2,7 @@ package trials
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -50,6 +51,7 @@ func TestCheckerNoticesEachMissingRuleOfLoans(t *testing.T) {
 		"cut-off-borrower":  {cutOffBorrowerAnswers, []fault.Rule{fault.H4}, check.Revokes},
 		"frozen-borrower":   {frozenBorrowerAnswers, []fault.Rule{fault.H2Caller}, check.Revokes},
 		"replaced-borrower": {replacedBorrowerAnswers, []fault.Rule{fault.H5}, check.Fenced},
+		"early-recall":      {recallPassesItsLoan, []fault.Rule{fault.H3Return}, check.Revokes},
 		"stray-return":      {strayReturnEndsALaterLoan, []fault.Rule{fault.N3Loan}, check.Revokes},
 		"commit-sent-twice": {commitPassesItsReturn, []fault.Rule{fault.N4}, check.NotApplied},
 		"run-again":         {transactionRunsAgain, []fault.Rule{fault.Receipts}, check.Once},
@@ -173,6 +175,30 @@ func strayReturnEndsALaterLoan(tr *trial) (late bool) {
 		deliver()
 		late = turn.Revoke(firstWriter).Succeeded()
 		late = readsLate(turn, heal) && late
+	})
+	return late
+}
+
+// recallPassesItsLoan revokes the token while the loan's answer still waits for an earlier commit, whose fsyncs are slow.
+func recallPassesItsLoan(tr *trial) (late bool) {
+	slowDisks := func(by time.Duration) {
+		for _, standby := range []string{borrower, otherStandby} {
+			tr.n.Plan(standby, func(p *fault.Plan) { p.SyncDelay = by })
+		}
+	}
+	tr.script(func() {
+		slowDisks(40 * time.Millisecond)
+		defer slowDisks(0)
+		var writes sync.WaitGroup
+		defer writes.Wait()
+		for try := 0; try < 10 && !late; try++ {
+			turn, revoked := tr.Client(0, borrower).BeginRevoked(firstWriter, 10*time.Millisecond, func() {
+				writes.Go(func() { tr.Client(0, firstWriter).Write() })
+				time.Sleep(5 * time.Millisecond)
+			})
+			late = turn.Open() && turn.Read().OK() && revoked
+			turn.Rollback()
+		}
 	})
 	return late
 }

@@ -39,6 +39,19 @@ func (c Client) BeginRevocable() (*Turn, history.Send) {
 	return c.begin(o)
 }
 
+// BeginRevoked is BeginRevocable with no proxy, and with a revocation that is sent a moment after the BEGIN. It returns once both have ended.
+// It calls first just before.
+func (c Client) BeginRevoked(via string, after time.Duration, first func()) (_ *Turn, revoked bool) {
+	o := c.w.newOp(RevokedTransaction, c.tenant, c.home, c.w.Seed)
+	o.way, o.scripted = direct, true
+	o.takeOwnToken()
+	t, revocation := &Turn{stream: stream{op: o}}, make(chan history.Send)
+	first()
+	time.AfterFunc(after, func() { revocation <- t.Revoke(via) })
+	t.begin()
+	return t, (<-revocation).Succeeded()
+}
+
 func (c Client) begin(o *op) (*Turn, history.Send) {
 	if o.way, o.scripted = direct, true; c.w.Proxy != "" {
 		o.way = proxied
@@ -49,8 +62,15 @@ func (c Client) begin(o *op) (*Turn, history.Send) {
 func (o *op) beginTurn() (*Turn, history.Send) {
 	o.noteSetting()
 	t := &Turn{stream: stream{op: o}}
-	return t, t.step(history.Begin, 1, batch(chain(statement("BEGIN IMMEDIATE"), statement(readSQL)))).Send
+	return t, t.begin()
 }
+
+func (t *Turn) begin() history.Send {
+	return t.step(history.Begin, 1, batch(chain(statement("BEGIN IMMEDIATE"), statement(readSQL)))).Send
+}
+
+// Open says whether its BEGIN has succeeded.
+func (t *Turn) Open() bool { return t.Sends[0].OK() }
 
 // takeOwnToken makes one for the op's further requests. That isn't recorded, so that the op starts with its BEGIN.
 func (o *op) takeOwnToken() history.Send {
@@ -137,6 +157,7 @@ func (t *Turn) Commit() history.Send {
 
 // Rollback ends it by closing its stream, and records it.
 func (t *Turn) Rollback() history.Send {
+	t.Sends = append(t.Sends, t.revocations...)
 	s := t.step(history.Rollback, 0, closeStream).Send
 	t.History.Op(t.Op)
 	return s
