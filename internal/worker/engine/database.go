@@ -117,6 +117,8 @@ func (d *Database) refusal(q *fair.Queue, err error) error {
 	switch {
 	case errors.Is(err, fair.ErrFull):
 		return fmt.Errorf("%w: the request can't wait for %s, as the limit of %d are waiting", ErrOverloaded, what, q.Waiters)
+	case errors.Is(err, fair.ErrSwamped):
+		return fmt.Errorf("%w: the request can't wait for %s, as the tenant gets more than it can serve", ErrOverloaded, what)
 	case errors.Is(err, fair.ErrTimeout):
 		return fmt.Errorf("%w: the request waited too long for %s", ErrOverloaded, what)
 	case errors.Is(err, fair.ErrClosed):

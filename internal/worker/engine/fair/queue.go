@@ -17,6 +17,7 @@ import (
 // The reasons for which a Queue turns a caller away.
 var (
 	ErrFull    = errors.New("too many are waiting")
+	ErrSwamped = errors.New("more come than can be served")
 	ErrTimeout = errors.New("the wait was too long")
 	ErrClosed  = errors.New("the queue is closed")
 )
@@ -33,6 +34,7 @@ type Queue struct {
 	moves            atomic.Uint64 // places handed on
 	closed           bool
 	overtakingBudget overtakingBudget
+	backlog          backlog
 
 	working *waiter // whose job the crew is doing
 	left    bool    // that job has called Leave
@@ -51,7 +53,7 @@ type waiter struct {
 	verdict chan error
 	timer   *time.Timer
 	job     Job
-	right   Right
+	ticket
 }
 
 // maxFree is how many waiters a queue keeps for its next callers.
@@ -105,7 +107,7 @@ func (q *Queue) admit() bool {
 }
 
 func (q *Queue) enter(ctx context.Context, deadline time.Time, m manner) error {
-	w, err := q.join(m)
+	w, err := q.join(deadline, m)
 	if w == nil {
 		if err == nil && m.job != nil {
 			m.job.Do()
@@ -131,7 +133,7 @@ func (q *Queue) enter(ctx context.Context, deadline time.Time, m manner) error {
 }
 
 // join returns a waiter only if the caller has to wait.
-func (q *Queue) join(m manner) (w *waiter, err error) {
+func (q *Queue) join(deadline time.Time, m manner) (w *waiter, err error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	switch {
@@ -142,19 +144,20 @@ func (q *Queue) join(m manner) (w *waiter, err error) {
 	case len(q.waiting) >= q.Waiters && !m.first:
 		return nil, ErrFull
 	}
+	at, now := len(q.waiting), time.Now()
+	if at == 0 {
+		q.overtakingBudget, q.backlog = overtakingBudget{since: now}, backlog{movedAt: now}
+	} else if m.first {
+		at = 0
+	} else if q.Holders == 1 && q.backlog.refuses(m.right, now, deadline) {
+		return nil, ErrSwamped
+	}
 	if last := len(q.free) - 1; last >= 0 {
 		w, q.free = q.free[last], q.free[:last]
 	} else {
 		w = &waiter{verdict: make(chan error, 1), timer: time.NewTimer(m.patience)}
 	}
-	at := len(q.waiting)
-	if at == 0 {
-		q.overtakingBudget = overtakingBudget{since: time.Now()}
-	}
-	w.job, w.right = m.job, m.right
-	if m.first {
-		at = 0
-	}
+	w.job, w.ticket = m.job, q.backlog.join(m.right)
 	q.waiting = slices.Insert(q.waiting, at, w)
 	return w, nil
 }
@@ -174,6 +177,7 @@ func (q *Queue) giveUp(w *waiter, why error) error {
 	q.mu.Lock()
 	if i := slices.Index(q.waiting, w); i >= 0 {
 		q.waiting = slices.Delete(q.waiting, i, i+1)
+		q.backlog.leave(w.ticket)
 		w.verdict <- why
 	}
 	q.mu.Unlock()
@@ -201,8 +205,10 @@ func (q *Queue) handOn() {
 		return
 	}
 	q.moves.Add(1)
-	at := q.overtakingBudget.choose(q.waiting, time.Now())
+	now := time.Now()
+	at := q.overtakingBudget.choose(q.waiting, now)
 	next := q.waiting[at]
+	q.backlog.serve(next.ticket, now)
 	copy(q.waiting[1:], q.waiting[:at])
 	q.waiting[0] = nil
 	if len(q.waiting) > 1 {
