@@ -89,6 +89,7 @@ func addAppFlags(cmd *cobra.Command, p *app.Population, h *app.Habits, tenants i
 	flags.Uint64Var(&p.Seed, "seed", 1, "decides the tenants' schemas and rows, and the traffic")
 	flags.Float64Var(&h.Busiest, "busiest", app.UsualHabits.Busiest, "the share of traffic for one tenant, which is another every 5 s")
 	flags.Float64Var(&h.Traced, "traced", app.UsualHabits.Traced, "the share of ORM transactions whose statements each carry another comment")
+	flags.BoolVar(&h.Numbered, "numbered", false, "have each ORM transaction take the next of its tenant's gapless numbers, as an invoice does")
 	flags.DurationVar(&h.Pause, "pause", 0, "how long an ORM takes between the statements of a transaction, such as 0.2ms")
 }
 

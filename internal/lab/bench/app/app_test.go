@@ -223,6 +223,7 @@ func TestARunFailsOnADatabaseThatLosesWrites(t *testing.T) {
 		{"mix", "ROLLBACK", "answers were wrong"},
 		{"posting", "ROLLBACK", "acknowledged, but is missing"},
 		{"orm", "DELETE FROM payments WHERE entry_id > 2000; COMMIT", "payments were acknowledged"},
+		{"orm", "UPDATE series SET last = last + 1; COMMIT", "of a series"},
 	} {
 		t.Run(c.load, func(t *testing.T) {
 			t.Parallel()
@@ -231,7 +232,7 @@ func TestARunFailsOnADatabaseThatLosesWrites(t *testing.T) {
 			db.commit = c.commit
 			loads, err := ParseLoads([]string{c.load})
 			must(t, err)
-			plan := Plan{Loads: loads, Clients: 2, Duration: time.Second}
+			plan := Plan{Loads: loads, Clients: 2, Duration: time.Second, Habits: Habits{Numbered: true}}
 			report, err := plan.Run(t.Context(), db, []*Tenant{tenant}, &bench.Network{}, log.New(t.Output(), "", 0))
 			if err == nil || !strings.Contains(err.Error(), c.want) || report.Books == "ok" {
 				t.Errorf("books=%s, with the error %v", report.Books, err)

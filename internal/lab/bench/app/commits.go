@@ -25,10 +25,12 @@ var (
 
 // The same as an ORM writes them, and the read that follows either kind.
 var (
-	ormEntry    = sql(`insert into "entries" ({|tenant, }"ref", "posted_at", "memo") values ({|$1, }?, ?, ?) returning "id"`)
-	ormLines    = sql(`insert into "lines" ({|tenant, }"entry_id", "account_id", "amount") values ({|$1, }?, ?, ?), ({|$1, }?, ?, ?)`)
-	ormBalance  = sql(`update "accounts" set "balance" = "accounts"."balance" + ? where @"accounts"."id" = ?`)
-	ormPayment  = sql(`insert into "payments" ({|tenant, }"id", "invoice_id", "entry_id", "amount", "paid_at") values ({|$1, }?, ?, ?, ?, ?)`)
+	ormEntry   = sql(`insert into "entries" ({|tenant, }"ref", "posted_at", "memo") values ({|$1, }?, ?, ?) returning "id"`)
+	ormLines   = sql(`insert into "lines" ({|tenant, }"entry_id", "account_id", "amount") values ({|$1, }?, ?, ?), ({|$1, }?, ?, ?)`)
+	ormBalance = sql(`update "accounts" set "balance" = "accounts"."balance" + ? where @"accounts"."id" = ?`)
+	ormPayment = sql(`insert into "payments" ({|tenant, }"id", "invoice_id", "entry_id", "amount", "paid_at") values ({|$1, }?, ?, ?, ?, ?)`)
+	ormNumber  = sql(`insert into "series" ({|tenant, }"name", "last") values ({|$1, }?, 1) ` +
+		`on conflict ({|tenant, }"name") do update set "last" = "series"."last" + 1 returning "last"`)
 	paymentByID = sql(`select "payments"."invoice_id", "payments"."amount", "entries"."ref" from "payments" ` +
 		`inner join "entries" on {|entries.tenant = $1 and }"entries"."id" = "payments"."entry_id" where {|payments.tenant = $1 and }"payments"."id" = ?`)
 )
@@ -114,7 +116,11 @@ func (tx *ormTransaction) pay(ctx context.Context, reads []read, p payment) (led
 			tx.err = r.check(result.Rows)
 		}
 	}
-	entry := tx.insert(ctx, ormEntry.with(p.Ref, p.PostedAt, p.Memo))
+	var number int64
+	if tx.Numbered {
+		number = tx.insert(ctx, 0, ormNumber.with("payments"))
+	}
+	entry := tx.insert(ctx, tx.tenant.Entries, ormEntry.with(p.Ref, p.PostedAt, p.Memo))
 	tx.change(ctx, 2, ormLines.with(entry, p.Debit, p.Amount, entry, p.Credit, -p.Amount))
 	tx.change(ctx, 1, ormPayment.with(p.id, p.invoice, entry, p.Amount, p.PostedAt))
 	tx.change(ctx, 1, ormBalance.with(p.Amount, p.Debit))
@@ -126,6 +132,7 @@ func (tx *ormTransaction) pay(ctx context.Context, reads []read, p payment) (led
 	err := tx.End(ctx, "COMMIT")
 	if err == nil {
 		tx.requests.Add(1)
+		tx.tenant.series.add(number)
 	}
 	return bench.Fate(err), err
 }
@@ -150,13 +157,13 @@ func (tx *ormTransaction) change(ctx context.Context, rows int64, s Statement) {
 	}
 }
 
-// insert returns the id of a new entry. The audit shows whether that was the right one.
-func (tx *ormTransaction) insert(ctx context.Context, s Statement) (id int64) {
+// insert returns a new id, which must be above old. The audit shows whether that was the right one.
+func (tx *ormTransaction) insert(ctx context.Context, old int64, s Statement) (id int64) {
 	result := tx.execute(ctx, s)
 	if len(result.Rows) == 1 && len(result.Rows[0]) == 1 {
 		id, _ = result.Rows[0][0].(int64)
 	}
-	if tx.err == nil && id <= tx.tenant.Entries {
+	if tx.err == nil && id <= old {
 		tx.err = tx.tenant.wrong(s, result, "a new id")
 	}
 	return id

@@ -10,11 +10,12 @@ import (
 // The rows that tenants start with follow from the tenant's number and the row's. This file has each rule
 // twice: in SQL, to make the rows, and in Go, to know what a read must answer.
 
-// PaymentsTable has random keys. Payments that a tenant starts with have entries of its history.
+// PaymentsTable has random keys. Payments that a tenant starts with have entries of its history. The series numbers new ones.
 var PaymentsTable = sql(`
 CREATE TABLE payments({id TEXT PRIMARY KEY|tenant int, id uuid, PRIMARY KEY (tenant, id)}, invoice_id BIGINT NOT NULL, entry_id BIGINT NOT NULL,
 	amount BIGINT NOT NULL, paid_at BIGINT NOT NULL);
-CREATE INDEX payments_by_invoice ON payments({|tenant, }invoice_id);`)
+CREATE INDEX payments_by_invoice ON payments({|tenant, }invoice_id);
+CREATE TABLE series({|tenant int, }name TEXT, last BIGINT NOT NULL, PRIMARY KEY ({|tenant, }name));`)
 
 const (
 	// Names of five letters. Their counts are primes.

@@ -55,6 +55,7 @@ type Tenant struct {
 	remote *bench.Tenant // nil unless it is on Paddock
 
 	payments, doubtful atomic.Int64 // new ones that must be there, and that may be
+	series             series
 }
 
 // Tenant returns the one with the given number.
@@ -128,7 +129,8 @@ func (t *Tenant) open(ctx context.Context, query ledger.Query) error {
 	}
 	t.Book.Resume(uint32(xxhash.Sum64String(fmt.Sprint(t.seed, last))), balances)
 	t.payments.Store(payments)
-	return nil
+	t.series.start, err = lastNumber(ctx, query)
+	return err
 }
 
 func readBalances(ctx context.Context, query ledger.Query) (balances [ledger.Accounts]int64, err error) {
@@ -166,5 +168,5 @@ func (t *Tenant) audit(ctx context.Context, query ledger.Query) error {
 	if least := t.payments.Load(); payments != entries || payments < least || payments > least+t.doubtful.Load() {
 		return fmt.Errorf("%w: %d payments were acknowledged, but %d are there, with %d entries", ledger.ErrWrong, least, payments, entries)
 	}
-	return nil
+	return t.series.audit(ctx, query, t.doubtful.Load())
 }

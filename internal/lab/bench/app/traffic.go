@@ -43,10 +43,11 @@ const busiestFor = 5 * time.Second
 
 // Habits are how the application is used.
 type Habits struct {
-	Busiest float64       // the share of all traffic that goes to the tenant whose turn it is
-	Traced  float64       // the share of ORM transactions whose statements each carry another comment
-	Pause   time.Duration // that an ORM takes between the statements of a transaction
-	Local   bool          // each visit comes from the zone of its tenant's writer, and not from any
+	Busiest  float64       // the share of all traffic that goes to the tenant whose turn it is
+	Traced   float64       // the share of ORM transactions whose statements each carry another comment
+	Pause    time.Duration // that an ORM takes between the statements of a transaction
+	Numbered bool          // each ORM transaction takes the next of its tenant's gapless numbers
+	Local    bool          // each visit comes from the zone of its tenant's writer, and not from any
 	// Stay, if set, is how long a tenant's users keep to one zone, wherever its writer is. Its background jobs still come from any.
 	Stay time.Duration
 }

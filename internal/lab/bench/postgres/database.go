@@ -97,6 +97,7 @@ func (db *database) Query(t *app.Tenant) ledger.Query {
 	const oneTenant = `WITH accounts AS NOT MATERIALIZED (SELECT * FROM accounts WHERE tenant = %[1]d),
 		entries AS NOT MATERIALIZED (SELECT * FROM entries WHERE tenant = %[1]d),
 		lines AS NOT MATERIALIZED (SELECT * FROM lines WHERE tenant = %[1]d),
+		series AS NOT MATERIALIZED (SELECT * FROM series WHERE tenant = %[1]d),
 		payments AS NOT MATERIALIZED (SELECT * FROM payments WHERE tenant = %[1]d) %[2]s`
 	return func(ctx context.Context, sql string) ([]client.Row, error) {
 		return Rows(db.pools[0].Query(ctx, fmt.Sprintf(oneTenant, t.Number, sql), pgx.QueryExecModeExec))
