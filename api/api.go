@@ -24,8 +24,10 @@ const (
 	// statements be answered with no trip to a standby: see docs/internals/client-protocol.md.
 	HeaderClock = "Paddock-Clock"
 	// HeaderBorrow says that an SQL request may begin a transaction, whose next requests would come to the same worker. If that is
-	// a standby, it may then run them itself. The answer has HeaderStandbyURLs, which lists the standbys with spaces between.
-	HeaderBorrow, HeaderStandbyURLs = "Paddock-Borrow", "Paddock-Standby-Urls"
+	// a standby, it may then run them itself.
+	HeaderBorrow = "Paddock-Borrow"
+	// HeaderStandbyURLs, in the answer to such a request, lists the standbys with spaces between.
+	HeaderStandbyURLs = "Paddock-Standby-Urls"
 	// HeaderProgress, on the request for a shared connection or as the value of Connection, asks to be told how long
 	// SQL has run. In an interim response it gives that, in milliseconds.
 	HeaderProgress = "Paddock-Progress"

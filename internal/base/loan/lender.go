@@ -29,15 +29,15 @@ type Lender struct {
 
 // Lend makes a loan of the transaction that has the write turn, unless something bars that (N1). It grants a read lease (H1).
 func (l *Lender) Lend(name Name, now time.Duration) bool {
-	if !l.MayLend() {
+	if l.name != 0 || !l.MayLend() {
 		return false
 	}
 	l.name, l.lentAt, l.recalled = name, now, false
 	return true
 }
 
-// MayLend says whether Lend would succeed.
-func (l *Lender) MayLend() bool { return l.name == 0 && l.bars == 0 && !l.distrusts }
+// MayLend says whether Lend would succeed once no loan stands.
+func (l *Lender) MayLend() bool { return l.bars == 0 && !l.distrusts }
 
 // Return ends a loan, and says whether it stood. Only then may the writer run its transcript (N3).
 func (l *Lender) Return(name Name) bool {

@@ -225,6 +225,19 @@ func TestALoanKeepsTheTurnAndIsRecalledInTime(t *testing.T) {
 	})
 }
 
+func TestATransactionThatQueuedBehindALoanIsLentToo(t *testing.T) {
+	lending(t, notesSchema, func(t *testing.T, tn *tenant, b *borrower) {
+		first, next := lent(t, tn, b), make(chan *stream)
+		go func() { next <- tn.stream().script(`BEGIN IMMEDIATE`) }()
+		synctest.Wait()
+		first.want(`COMMIT`, "")
+		s := <-next
+		s.want(allNotes, "first,second")
+		s.want(`COMMIT`, "")
+		equal(t, b.count(), 2)
+	})
+}
+
 func TestARequestThatPassesTheBorrowerRecallsItsLoan(t *testing.T) {
 	lending(t, notesSchema, func(t *testing.T, tn *tenant, b *borrower) {
 		s, start := lent(t, tn, b), time.Now()
@@ -357,15 +370,15 @@ func TestABorrowerKeepsToTheTenantsLimits(t *testing.T) {
 // A tenant keeps the plan that the first arguments of a class got, and its two workers may have met different ones first.
 func TestBothRunsOfARequestGetOnePlan(t *testing.T) {
 	const schema = `CREATE TABLE t(a, b, c); CREATE INDEX ta ON t(a); CREATE INDEX tb ON t(b);
-		WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5000) INSERT INTO t SELECT i, iif(i <= 600, 601 - i, i), i FROM n; ANALYZE`
+		WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5000) INSERT INTO t SELECT i, iif(i <= 1000, 1001 - i, i), i FROM n; ANALYZE`
 	const query = `SELECT c FROM t WHERE a < ? AND b < ? LIMIT 1`
 	lending(t, schema, func(t *testing.T, tn *tenant, b *borrower) {
-		for bound := 600; bound > 300; bound -= 7 {
-			tn.stream().run(query, 901-bound, bound)
+		for more := 50; more > 0; more-- {
+			tn.stream().run(query, 1000+10*more, 950)
 		}
-		for bound := 600; bound > 300; bound -= 6 {
+		for more := 50; more > 0; more-- {
 			s := tn.stream().script(`BEGIN IMMEDIATE`)
-			s.run(query, bound, 901-bound)
+			s.run(query, 950, 1000+10*more)
 			s.want(`COMMIT`, "")
 		}
 		equal(t, b.count(), 50)

@@ -83,6 +83,9 @@ func (t *Tenure) Grant(borrower lease.ReplicaID) bool {
 		return false
 	}
 	t.own.grant = readlease.Give(borrower, now)
+	if s := t.standby(t.holder(borrower)); s != nil && s.unhurried && s.acked < s.sent {
+		t.probe(s) // the write turn stands still until it has these records on disk
+	}
 	return true
 }
 
