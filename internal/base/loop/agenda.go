@@ -8,9 +8,11 @@ const (
 	// leastRound lets the reads of one page, which arrive together, share their answers' write.
 	leastRound = 150 * time.Microsecond
 	// longestRound is for how long jobs may run before the sockets are served again.
-	longestRound = 500 * time.Microsecond
+	longestRound = time.Millisecond
+	// tightRound is the shortest of a process that has no cores to spare.
+	tightRound = longestRound / 2
 	// behindAfter is how long a job waits before no round is cut short any more.
-	behindAfter = 2 * longestRound
+	behindAfter = longestRound
 	// maxPasses lets a deferred task defer another, but not for ever.
 	maxPasses = 3
 	// maxAhead bounds the jobs that go first, so that the sockets and the other jobs still get their turn.
@@ -40,7 +42,7 @@ func (a *agenda) empty() bool { return a.tasks.empty() && a.jobs.empty() && len(
 // next returns what to do now, or nil. The sockets are read before anything is written, so that one write has both what
 // the jobs have made and the replies to what has come meanwhile. watched says that another runner is about to look at them.
 //
-// A round is as long as its first job has waited. So answers leave early while there is no queue, and share more writes once there is.
+// A round is half as long as its first job has waited. So answers leave early while there is no queue, and share more writes once there is.
 func (a *agenda) next(now time.Duration, watched bool) Job {
 	switch {
 	case !a.tasks.empty():
@@ -62,7 +64,7 @@ func (a *agenda) next(now time.Duration, watched bool) Job {
 		a.passes++
 		return a.pop(&a.tasks, now)
 	case !a.jobs.empty():
-		a.roundEnd = now + min(max(a.jobs.waited(now), a.shortestRound, leastRound), longestRound)
+		a.roundEnd = now + min(max(a.jobs.waited(now)/2, a.shortestRound, leastRound), longestRound)
 		return a.pop(&a.jobs, now)
 	}
 	return nil
@@ -90,7 +92,7 @@ func (a *agenda) putFirst(job Job, now time.Duration) {
 
 // cutRound ends the jobs' turn, unless the loop needs the work that its rounds save.
 func (a *agenda) cutRound(now time.Duration) {
-	if a.shortestRound < longestRound/2 && a.jobs.waited(now) < behindAfter {
+	if a.shortestRound < tightRound/2 && a.jobs.waited(now) < behindAfter {
 		a.roundEnd = min(a.roundEnd, 1)
 	}
 }

@@ -29,12 +29,12 @@ func TestARoundGrowsWithTheQueueAndWithTheLoad(t *testing.T) {
 		jobs             int
 	}{
 		"no queue":                    {jobs: 2},
-		"a short queue":               {waited: 250 * time.Microsecond, jobs: 3},
-		"a long queue":                {waited: time.Millisecond, jobs: 6},
-		"few cores to spare":          {shortest: longestRound, jobs: 6},
-		"a commit":                    {waited: longestRound, hurried: true, jobs: 1},
+		"a short queue":               {waited: 500 * time.Microsecond, jobs: 3},
+		"a long queue":                {waited: time.Second, jobs: 11},
+		"few cores to spare":          {shortest: tightRound, jobs: 6},
+		"a commit":                    {waited: tightRound, hurried: true, jobs: 1},
 		"a commit behind others":      {waited: behindAfter, hurried: true, jobs: 6},
-		"a commit and no spare cores": {shortest: longestRound, hurried: true, jobs: 6},
+		"a commit and no spare cores": {shortest: tightRound, hurried: true, jobs: 6},
 	} {
 		if jobs := jobsInARound(&agenda{shortestRound: c.shortest}, c.waited, c.hurried); jobs != c.jobs {
 			t.Errorf("with %s, a round has %d jobs, want %d", name, jobs, c.jobs)

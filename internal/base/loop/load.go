@@ -44,6 +44,6 @@ func (l *load) measure(now time.Duration, cores, goThreads int) {
 	busy := often && (width > 1 || width == 1 && l.runs > l.summons*runsPerSummons)
 	if *l = (load{windowStart: now, width: 1, busy: busy}); busy {
 		tight := (used/float64(cores) - tightFrom) / (tightAt - tightFrom)
-		l.width, l.round = width, time.Duration(float64(longestRound)*min(max(tight, 0), 1))
+		l.width, l.round = width, time.Duration(float64(tightRound)*min(max(tight, 0), 1))
 	}
 }

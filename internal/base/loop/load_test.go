@@ -17,7 +17,7 @@ func TestTheLoadDecidesTheRunnersAndTheirRounds(t *testing.T) {
 		"a third of a core":       {load{runs: 6e6, worked: minute / 3}, load{width: 1, busy: true}},
 		"one core":                {load{runs: 6e6, summons: 1e6, worked: minute}, load{width: 2, busy: true}},
 		"half of the cores":       {load{runs: 6e6, worked: 4 * minute}, load{width: 6, busy: true}},
-		"all of the cores":        {load{runs: 6e6, worked: 8 * minute}, load{width: cores, busy: true, round: longestRound}},
+		"all of the cores":        {load{runs: 6e6, worked: 8 * minute}, load{width: cores, busy: true, round: tightRound}},
 	} {
 		c.want.windowStart = minute
 		if c.had.measure(minute, cores, cores+1); c.had != c.want {
