@@ -86,7 +86,7 @@ which paces a connection at the best rate that it has seen. One that has carried
 kB a second, so a fetched log of 100 kB should hold up all behind it for seconds. We inferred that, and didn't trace it.
 
 Connections between nodes now use Reno, which every kernel has and allows. Such waits came in 6 of 12 runs with many moves
-before, and in none of 6 after. Clients' connections keep the machine's default, since they may cross the Internet.
+before, and in none of 6 after. Clients' connections keep the machine's default, since they may cross the Internet. A proxy's shared connections [use Reno too](all-cores.md#what-else-we-changed).
 
 We first suspected the stores, and then the new spare standby. A counter of silent connections, at 1, was the clue.
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"paddock/internal/base/loop"
+	"paddock/internal/base/rawconn"
 )
 
 // A Receiver takes what a connection reads. Its methods must not block, and never run at once.
@@ -73,6 +74,14 @@ func New(stream io.ReadWriteCloser, socket *loop.Socket) *Conn {
 		c.useGoroutines()
 	}
 	return c
+}
+
+// Unpace is [rawconn.Unpace] for a connection on the loop.
+func (c *Conn) Unpace() {
+	if c.socket != nil {
+		raw, _ := c.socket.SyscallConn() // it never fails
+		_ = rawconn.Unpace(raw)          // it fails only if the connection has closed, or isn't TCP
+	}
 }
 
 // Start begins to read.

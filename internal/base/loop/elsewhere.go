@@ -7,6 +7,7 @@ package loop
 import (
 	"errors"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -20,6 +21,7 @@ type Socket struct {
 }
 
 type socketMethods interface {
+	syscall.Conn
 	OnReadable(read func())
 	NeverBlock(drained func())
 	Unsent() int

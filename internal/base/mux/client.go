@@ -84,6 +84,7 @@ type Call struct {
 func NewClient(conn *duplex.Conn, limit int, verdictTimer *VerdictTimer) *Client {
 	c := &Client{conn: conn, limit: min(limit, maxSlots), born: time.Now(), verdictTimer: verdictTimer}
 	c.spare.New = func() any { return &Call{client: c, done: make(chan struct{}, 1)} }
+	conn.Unpace()
 	conn.Start((*listener)(c))
 	return c
 }

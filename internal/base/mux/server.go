@@ -47,6 +47,7 @@ type server struct {
 // NewServer returns the worker's end of a connection, for the caller to start that with. vouch answers the
 // questions of a [Trusted] proxy, and is nil for any other client.
 func NewServer(conn *duplex.Conn, handle Handler, vouch Judge) duplex.Guest {
+	conn.Unpace()
 	s := &server{conn: conn, handle: handle, vouch: vouch, slots: map[int]*Slot{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s

@@ -7,24 +7,20 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"paddock/internal/base/rawconn"
 )
 
 // tuneSocket suits a connection to thin traffic with bursts, on a network that may be cut.
 //
 // The kernel breaks it if data goes unacknowledged for three seconds. Left alone, it would retry
 // ever more rarely, and be slow to notice that a network has healed.
-//
-// It uses Reno, which every kernel has. BBR, where that is the default, paces a connection at the
-// rate that it has had so far, so one large message on a quiet one holds up the next for seconds.
 func tuneSocket(_, _ string, socket syscall.RawConn) error {
 	var err error
 	controlErr := socket.Control(func(fd uintptr) {
-		err = cmp.Or(
-			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 3000),
-			unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"),
-		)
+		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 3000)
 	})
-	return cmp.Or(controlErr, err)
+	return cmp.Or(controlErr, err, rawconn.Unpace(socket))
 }
 
 // probeWhileQuiet has the kernel find out whether the other end's socket still exists, until stop is called.

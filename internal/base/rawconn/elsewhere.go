@@ -14,3 +14,6 @@ func Wrap(c net.Conn) net.Conn { return c }
 
 // BreakAfter leaves the kernel's own limit. Keep-alives and health checks still notice a dead worker.
 func BreakAfter(syscall.Conn, time.Duration) {}
+
+// Unpace leaves the system's own choice.
+func Unpace(syscall.RawConn) error { return nil }
