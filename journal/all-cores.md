@@ -2,9 +2,97 @@
 
 ## The problem
 
-One thread served all of a process's sockets, and others took only the jobs that had waited 0.4 ms. So a process that needed over a core queued while cores idled.
-[Under load, over half of a read was spent waiting for our own processes](where-the-time-goes.md).
+[The loop](one-loop.md) had one leader, which served all of a process's sockets. Other threads took only jobs that had waited 0.4 ms. So a process that needed over a core queued while cores idled, and [over half of a read was spent waiting for our own processes](where-the-time-goes.md).
 
-## The choice
+There were three goals. One worker's peak on 8 and 16 cores was to be 1.8 and 3.2 times 7a2a2621's on 4. At half of the peak, with zones 1 ms apart, a read's p99 was to be no more than PostgreSQL's. And a request was to take 0.65 of pooled PostgreSQL's CPU.
 
-Any number of runners share one queue and one epoll set, and their number follows the load. [The architecture](../docs/internals/architecture.md#the-loop) has the rules.
+## The options
+
+| | Why, or why not |
+|---|---|
+| Several loops, each with some of the sockets | A prototype (by a model) raised an 8-core worker's peak from 6,400 to 10,700 commits a second, with many direct clients and no real fsyncs. But a proxy has one connection to a worker, so three proxies could use only three loops. It cost a quiet worker a quarter more CPU. And each `Defer` and `Block` must know its loop, which it found through the goroutine's profile label. Not built again |
+| Several loops, each with some of the tenants | Only this could keep a tenant in one core's cache. But every connection carries every tenant, so each request would change threads twice, and a busy tenant's neighbours would wait beside idle cores. Not built |
+| Two constants: help after 50 µs, and rounds of 100 | The leader still reads and writes everything |
+| **One loop, whose runners are equals** | Chosen. There is no current loop to find, no socket to move, and nothing to balance. Adding a runner is waking it. Its risk was the one mutex, for which 16 busy cores wait 0.05 s a second in all |
+
+[The architecture](../docs/internals/architecture.md#the-loop) has the rules. Runners with nothing to do wait in the same epoll set, where the kernel wakes the latest first, so few cores stay warm. An eventfd in that set wakes one for work that is already queued.
+
+## How we measured
+
+Unless a row says otherwise, figures are from an otherwise idle virtual machine of 32 cores (AMD EPYC), with real fsyncs, 1,000 tenants and three proxies. Builds took turns three times, and a cell has all three runs. Windows were 3 to 5 s, so there were no timed checkpoints. A scratch build changed its constants between windows.
+Waits are in ms, and CPU is in µs a request. All books were right.
+
+```sh
+paddock bench app --tenants 1000 --large-mb 3 --writer-cores 8 --clients 512 --busiest 0 --concurrent mix mix@3500
+paddock bench app --tenants 1000 --large-mb 3 --cores 8 --zones 1ms mix mix@1700
+```
+
+The peaks use concurrent transactions, since the busiest tenant's write turn would otherwise set them.
+
+## What each change gains
+
+These are with zones, at 1,700 commits a second, before loans. A third run is left out, since other guests took most of the host during it.
+
+| | A read's p50 | Its p99 | A commit's p99 | A transaction's p99 | Workers' CPU | Proxies' |
+|---|---|---|---|---|---|---|
+| 7a2a2621 | 2.37; 2.40 | 4.9; 5.1 | 15.1; 16.1 | 34; 35 | 146; 148 | 65; 66 |
+| Equal runners and short rounds, but one runner stands by | 2.08; 2.11 | 4.1; 4.5 | 13.2; 13.3 | 27; 32 | 167; 175 | 67; 69 |
+| A second from 0.6 of a core | 1.92; 2.00 | 3.7; 4.0 | 10.5; 11.5 | 23; 25 | 179; 189 | 69; 73 |
+| A second from 0.4 | 1.77; 1.84 | 3.5; 3.7 | 9.5; 10.8 | 21; 23 | 190; 198 | 89; 92 |
+| PostgreSQL | 1.20; 1.23 | 3.5; 3.7 | 6.4; 6.9 | 19; 19 | 220 in all | |
+| With PgBouncer | 1.36; 1.47 | 3.6; 4.1 | 53; 7.9 | 60; 22 | 246 to 266 in all | |
+
+The second row also has other changes since 7a2a2621, such as standbys that keep pages, so not all of its CPU is the loop's.
+**Shorter waits cost CPU.** A packet that finds its receiver asleep costs the two of them about 20 µs on these machines, and it is handled alone where it would have shared a write.
+
+| Change | What it gains by itself |
+|---|---|
+| Help beyond the load's runners only after a real wait of 0.4 ms | The first version went by the expected wait, so two cold requests called a thread. Beside the old loop at 150 commits a second, on busy cores, workers then took 5 to 10% more CPU. Now they take the same, within 2% in most windows |
+| Long rounds when cores are short | The first version's were always as short as the queue allowed. Flat out on 4 cores it spent 7.0 µs a request on sends, against 2.4, and made 10% fewer commits than with rounds of 0.5 ms |
+| Rounds of up to 1 ms | With limits of 0.5, 1 and 2 ms, a full worker of 4 cores made 5,800, 4,000 and 2,600 sends a second. Its peaks were 2,390 to 2,670, 2,640 to 2,810 and 2,750 to 3,070, on a busy host. The old loop made 4,000 sends too, since its helpers worked on while the leader served the sockets. We stopped at 1 ms, because a transaction that holds the write turn waits a round for each statement |
+| No mutex to choose a shared connection | Beside a 16-core worker, a proxy's threads waited 3.7 to 5.7 s a second for it, and one run at 8,000 commits a second collapsed to 4,300. They now wait 0.5 s for all mutexes |
+| A mutex for each slot, in place of the connection's | From 0.2 to 0.3 s a second, to too little to see |
+| No system call under the loop's mutex, and no waking under a caller's | From 0.5 s a second to 0.05. We didn't measure the two apart |
+
+### What else we changed
+
+- `threads.Cores` took the scheduler's lock on every call, since `cmp.Or` evaluates all its arguments. Each request called it under the mutex of SQLite's pool. We didn't time that alone.
+- A proxy's shared connections use Reno, for [the reason that the nodes' do](transport.md#seconds-lost-to-bbr). This is inferred. On loopback BBR allows hundreds of gigabits, and the machine had no `netem`.
+
+### What gained nothing
+
+| Tried | Result |
+|---|---|
+| Two fsyncs of the log at once | A small program took 3,000 entries a second. On a quiet disk the median wait rose from 0.14 to 0.22 ms to 0.21 to 0.34. On a disk that others kept busy it fell from 0.8 and 1.1 ms to 0.6 and 0.7. It would double a cloud disk's operations, and the log's beacons need each write to follow the last. Not built |
+| `O_DIRECT` with `O_DSYNC`, in that program | 0.12 to 0.24 ms on the quiet disk, and 0.5 to 0.7 on the busy one. But standbys and checkpoints read the log from the kernel's cache |
+| Spinning for 30 µs before a runner sleeps | No shorter p50, and a fifth more CPU in the proxies |
+| Waking a runner after 20 or 40 µs, or after 150 | Within the noise |
+| A second look at the sockets before each round's writes, so that a page's reads share them | Likewise |
+| Not looking at the sockets while another runner waits for them | Likewise |
+| A kernel time slice of 0.3 ms for all threads | Reads' p99 was 4.1 and 4.6, against 3.7 and 4.0 |
+| Three more threads for Go | 4.0 and 4.3 |
+
+## The roofline
+
+One clock stamped every request at each hop. These are the means for reads, in ms, with a second runner from 0.4 of a core. Two thirds of the reads cross zones to their writer. The others wait as long for a standby's word.
+
+| | To the proxy | To the writer | Its queue | SQL | Back to the proxy | The standby's word | To the client | In all |
+|---|---|---|---|---|---|---|---|---|
+| The limit | 0.05 | 0.55 | 0 | 0.07 | 0.55 | 0 | 0.05 | 1.27 |
+| The middle tenth | 0.09 | 0.41 | 0.09 | 0.07 | 0.40 | 0.19 | 0.21 | 1.5 |
+| Around the p99 | 0.15 | 0.82 | 0.20 | 0.11 | 0.89 | 0.29 | 0.46 | 2.9 |
+
+The limit is one trip between zones, and four sleeping threads that each take 50 µs to wake. A typical read is now within a fifth of it, where it had been twice as long.
+The generator adds 0.3 to 0.6 ms before it sends, and most of the last column is its own too. PostgreSQL pays the same for those, but has two hops fewer.
+
+A typical one-request commit took 3.05 ms, of which 1.14 was its proof, with fsyncs of about 0.2 ms. Its slowest hundredth waited 7.4 ms for the write turn, which [loans](lent-turn.md) are for.
+
+**CPU.** At half load, two thirds of a proxy's time is in the kernel: three sends, three receives and two wake-ups for each read. None of its own functions has 3%. In a full writer, the engine has two thirds, and sockets, the loop and the log together about a sixth.
+So nothing that is left on this path could bring a request to 0.65 of pooled PostgreSQL's. That needs a cheaper engine, or no proxy.
+
+## Wrong guesses
+
+- That the leader was what limited the peak through proxies. They batch, so it had little to do, and the old loop kept 11 of 16 cores busy. What it cost was waiting at every load below the peak.
+- That a runner which has nothing to do may as well write at once. At the peak, that halved every batch in the cluster.
+- That the queue of a full worker stood at its admission gate. It stands in the loop.
+- That the shared queue's mutex would be the first to give way. The proxy's choice of a connection was, and then the replicator's.

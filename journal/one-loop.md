@@ -70,6 +70,8 @@ a request that waits for its turn, for storage or for a core holds up all else o
 
 ## The second round: a loop of our own
 
+The leader and its helpers have since become [equal runners](all-cores.md).
+
 [An application's traffic](app-baseline.md) showed what the posting had hidden. At half of its peak a worker used nearly two cores on three threads, and each request was handed between them four times.
 The scheduler and its wake-ups were only a tenth of the profile. But the same SQL took three times as long as it does alone, since it always began on a core with cold caches.
 
