@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"paddock/api"
@@ -136,6 +137,26 @@ func TestALentTransactionGoesOnAtItsWriter(t *testing.T) {
 	}
 }
 
+func TestARestoreAndAMigrationTakeTheirTurnsBesideALoan(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1, SimulatedMachines: true})
+	x := s.lend("acme")
+	var restoring sync.WaitGroup
+	restoring.Go(func() { s.admin("POST /v1/tenants/acme/restore", `{"at_txid": 0}`) })
+	x.at(x.borrower, "COMMIT")
+	restoring.Wait()
+	s.sql(s.token("acme", ""), "SELECT count(*) FROM sqlite_schema WHERE name = 't'").gives("0")
+
+	x = s.lend("later")
+	s.admin("POST /v1/migrations", `{"has": "none", "name": "times-ten", "sql": "CREATE TABLE IF NOT EXISTS t (n); UPDATE t SET n = n * 10"}`).is(http.StatusCreated)
+	want := "0"
+	if x.at(x.borrower, "COMMIT") == "" {
+		want = "30"
+	}
+	s.soon("the migration", func() bool { return s.show("later").Migration == 1 })
+	s.sql(x.token, "SELECT coalesce(sum(n), 0) FROM t").gives(want)
+}
+
 func TestALentTransactionCommitsWholeOrNotAtAllWhoeverFails(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
@@ -177,7 +198,11 @@ func TestAProxysTransactionsAreLentHoweverTheyBegin(t *testing.T) {
 	c, err := client.New(client.Config{URLs: []string{proxy.URL}, Token: s.create("acme", "")})
 	s.must(err)
 	defer c.Close()
-	db, ctx, rows := c.Tenant("acme"), t.Context(), 0
+	s.lendsHoweverTheyBegin(c.Tenant("acme"))
+}
+
+func (s site) lendsHoweverTheyBegin(db *client.DB) {
+	ctx, rows := s.t.Context(), 0
 	s.must(db.Script(ctx, "CREATE TABLE t (n)"))
 	for _, begin := range []string{"BEGIN IMMEDIATE", "begin", "BEGIN DEFERRED TRANSACTION", "BEGIN EXCLUSIVE"} {
 		s.soon("a loan after "+begin, func() bool {
