@@ -145,11 +145,12 @@ func (q *Queue) join(deadline time.Time, m manner) (w *waiter, err error) {
 		return nil, ErrFull
 	}
 	at, now := len(q.waiting), time.Now()
-	if at == 0 {
+	switch {
+	case at == 0:
 		q.overtakingBudget, q.backlog = overtakingBudget{since: now}, backlog{movedAt: now}
-	} else if m.first {
+	case m.first:
 		at = 0
-	} else if q.Holders == 1 && q.backlog.refuses(m.right, now, deadline) {
+	case q.Holders == 1 && q.backlog.refuses(m.right, now, deadline):
 		return nil, ErrSwamped
 	}
 	if last := len(q.free) - 1; last >= 0 {
