@@ -9,7 +9,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, not fixed |
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 9 | 5 |
-| [transactions](#transactions) | 20 | 30 | 0 | 7 | 15 | 0 | 1 |
+| [transactions](#transactions) | 20 | 31 | 0 | 7 | 16 | 0 | 1 |
 | [migrations](#migrations) | 73 | 22 | 0 | 19 | 10 | 7 | 1 |
 | [imports](#imports) | 8 | 10 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 14 | 18 | 14 | 0 | 6 | 7 | 1 |
@@ -207,6 +207,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A snapshot from before a tenant's first commit names a later txid](first-snapshot-names-later-txid.md) |
 | wrong | [With `--concurrent`, a transaction that reads back its own new id gets another's, and commits](hot-select-reads-anothers-rowid.md) |
 | wrong | [A read that opens a transaction doesn't ignore its key, and gets an old answer under a new txid](keyed-read-gets-old-answer.md) |
+| wrong | [A lent transaction commits other random values than its client was shown](late-copy-stands-in-for-a-borrowed-request.md) |
 | wrong | [A concurrent transaction that has had a result refused conflicts with nobody](lone-concurrent-transaction-always-conflicts.md) |
 | wrong | [A note of foreign_keys=OFF bound statements after the PRAGMA was over](note-binds-the-wrong-statements.md) |
 | wrong | [A pipeline could go back to an earlier version, and show a write that wasn't committed](pipeline-goes-back-a-version.md) |
@@ -242,6 +243,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A resent `BEGIN` that is queued with its first send waits 5 s for it](resend-queued-with-first-send-waits.md) |
 | refusal | [The next run of a keyed transaction that was lost to silence fails too](silent-keyed-transaction-fails-twice.md) |
 | refusal | [`tenant sleep` fails the `COMMIT` of a short read-only transaction](sleep-loses-commit-of-reader-behind-proxy.md) |
+| refusal | [A lent transaction is lost when it draws a rowid, or selects a full-text table's hidden column](two-runs-of-a-statement-differ.md) |
 | refusal | [A write with no key that waited over a minute got KEY_EXPIRED](waiting-write-gets-key-expired.md) |
 
 ## migrations

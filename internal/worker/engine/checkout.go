@@ -88,12 +88,13 @@ func (c *checkout) resume(b *baton.Baton, requests []sqlcall.Request) (*exchange
 			return nil, fmt.Errorf("%w: the stream was opened with a token of other rights", ErrBadRequest)
 		case b.Spoilt:
 			streams.end(s)
+		case b.Lent && s.returnedAt != 0 && b.Seq > s.returnedAt:
+			// Its borrower has restarted, and forgotten what it answered. A late copy of that request may have run here since, with other results.
+			streams.loseLoan(s)
 		case b.Seq == s.seq:
 			c.take(s, b)
 			return nil, nil
 		case x.req.tape.lent():
-		case b.Seq > s.seq && s.wasLent: // its borrower has restarted, and forgotten what it answered
-			streams.loseLoan(s)
 		case b.Seq == s.seq-1:
 			if last, err := c.repeats(s); last != nil || err != nil {
 				s.mu.Unlock()

@@ -285,6 +285,6 @@ func (t *streamTable) endLoan(s *stream) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.lender.Return(loan.Name(s.id)) // if the database has closed under it
-	s.lent, s.wasLent, t.lent = nil, true, nil
+	s.lent, s.returnedAt, t.lent = nil, s.seq, nil
 	close(l.ended)
 }

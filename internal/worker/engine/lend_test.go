@@ -398,3 +398,42 @@ func TestALoanBesideConcurrentTransactionsGivesNoRowIDTwice(t *testing.T) {
 		other.wantConflict(`COMMIT`)
 	})
 }
+
+// SQLite by itself takes each of these from its connection's past.
+func TestBothRunsOfARequestGetOneAnswer(t *testing.T) {
+	const schema = `CREATE TABLE full(id INTEGER PRIMARY KEY); INSERT INTO full VALUES (9223372036854775807);
+		CREATE VIRTUAL TABLE search USING fts5(body); INSERT INTO search VALUES ('word')`
+	for name, sql := range map[string]string{
+		"a rowid that is drawn":   `INSERT INTO full DEFAULT VALUES RETURNING id`,
+		"a full-text cursor's id": `SELECT a.search, b.search, highlight(a.search, 0, '<', '>') FROM search('word') a, search('word') b`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			lending(t, schema, func(t *testing.T, tn *tenant, b *borrower) {
+				for _, through := range []*borrower{nil, b} {
+					tn.borrower = through
+					s := tn.stream().script(`BEGIN IMMEDIATE`)
+					equal(t, s.run(sql).Error, nil)
+					equal(t, s.run(sql).Error, nil)
+					s.want(`COMMIT`, "")
+				}
+				equal(t, b.count(), 2)
+			})
+		})
+	}
+}
+
+func TestALateCopyOfARequestCantStandInForOneThatItsBorrowerForgot(t *testing.T) {
+	lending(t, notesSchema, func(t *testing.T, tn *tenant, b *borrower) {
+		const insert = `INSERT INTO notes(body) VALUES (random()) RETURNING body`
+		s := tn.stream().script(`BEGIN IMMEDIATE`)
+		late := s.fork("")
+		told := s.run(insert).String()
+		equal(t, b.count(), 1)
+		b.with(func() { b.steps = nil })
+		late.direct(insert)
+		if s.run(`COMMIT`).Error != nil {
+			told = "NULL"
+		}
+		tn.stream().want(allNotes, told)
+	})
+}

@@ -34,9 +34,9 @@ type stream struct {
 	last    exchange
 	gone    bool
 
-	offered *offered // while it may be lent
-	lent    *lending
-	wasLent bool
+	offered    *offered // while it may be lent
+	lent       *lending
+	returnedAt uint64 // its seq when its loan ended, or 0
 }
 
 // A latch is a mutex for which one can give up waiting. It has room for one.

@@ -3,6 +3,7 @@
 package baton
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -29,7 +30,7 @@ type Baton struct {
 	Cause         txn.Cause // of its loss, if it has had one
 	Spoilt        bool      // see [hrana.CutSpoilt]
 	Turnless      bool      // see [hrana.Turnless]; it is only written
-	Lent          bool      // see [hrana.Lent]; likewise
+	Lent          bool      // see [hrana.Lent]
 
 	// A stream that the writer holds, if any, and how many requests it has answered.
 	Stream, Seq uint64
@@ -133,6 +134,7 @@ func (s *Signer) Encode(room *Room, tenant string, b *Baton) []byte {
 func (s *Signer) Decode(room *Room, tenant string, text []byte) (b Baton, err error) {
 	text, _ = hrana.CutName(text)
 	mark, signed := hrana.CutMark(text)
+	b.Lent = bytes.Contains(signed, []byte(hrana.Lent))
 	signed, spoilt, mayBeSpoilt := hrana.CutSpoilt(signed)
 	room.read = slices.Grow(room.read[:0], len(signed)*3/4+len(tenant)+sha256.Size)
 	raw, err := base64.RawURLEncoding.AppendDecode(room.read, signed)

@@ -3786,6 +3786,9 @@ func (m *Module) _fts5OpenMethod(v0, v1 int32) int32 {
 		v3 = t5
 		store32(mem, uint64(uint32(v0))+52, uint32(v2))
 		store32(mem, uint64(uint32(v2))+4, uint32(v3))
+		if v3 == 0 {
+			store64(mem, uint64(uint32(v0))+32, 0)
+		}
 		t6 := int64(load64(mem, uint64(uint32(v0))+32))
 		t7 := v0
 		v5 = t6 + int64(1)

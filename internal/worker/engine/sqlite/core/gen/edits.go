@@ -98,6 +98,8 @@ var patches = []patch{
 	{"_randomBlob", "@Xsqlite3_randomness", "random("},
 	{"_last_insert_rowid", "@Xsqlite3_result_int64", "giveLastRowID("},
 	{"_changes", "@Xsqlite3_result_int64", "giveChanges("},
+	// OP_NewRowid, where it draws a rowid because the table has the highest there is.
+	{"_sqlite3VdbeExec", "@Xsqlite3_randomness ... 0x3fffffffffffffff", "random("},
 	// OP_NewRowid, where it has read the counter of an AUTOINCREMENT table, and where it has its result.
 	{"_sqlite3VdbeExec", "_sqlite3VdbeMemIntegerify($counter); _ := load64($counter); $rowid = _; @if $rowid == 0x7fffffffffffffff",
 		"m.lastSequence = $rowid"},
@@ -283,6 +285,32 @@ var (
 	importedCall = regexp.MustCompile(`(?:return )?m\._env\.X(\w+)\(.*\)`)
 	tableEntries = regexp.MustCompile(`m\.elements = \[\]\[\]any\{\{(.*)\}\}`)
 )
+
+// ftsPatches are for package fts5.
+var ftsPatches = []patch{
+	// A table's hidden column gives its cursor's number. The count starts again whenever no cursor is open, so that
+	// it tells nothing of the connection's past, and two runs of a statement give the same.
+	{"_fts5OpenMethod", "store32($global+_, $cursor); store32($cursor+4, $others); @_ := load64($global+$count)",
+		"if $others == 0 {\nstore64(mem, uint64(uint32($global))+$count, 0)\n}"},
+}
+
+// editFTS5 returns that package's code with its patches.
+func editFTS5(code string) (string, error) {
+	functions := split(code)
+	for _, p := range ftsPatches {
+		i := slices.IndexFunc(functions, func(f function) bool { return f.name == p.function })
+		if i < 0 {
+			return "", fmt.Errorf("package fts5 has no function %s", p.function)
+		}
+		f := &functions[i]
+		before := f.name + f.rest
+		if err := f.apply([]patch{p}); err != nil {
+			return "", err
+		}
+		code = strings.Replace(code, before, f.name+f.rest, 1)
+	}
+	return code, nil
+}
 
 // everywhere is applied to every function.
 var everywhere = strings.NewReplacer(

@@ -110,7 +110,7 @@ func generate(dir string) (map[string][]byte, error) {
 	return files, errors.Join(err, copyFTS5(from, files))
 }
 
-// copyFTS5 adds upstream's package of that name to files, with the rounded logarithm for bm25.
+// copyFTS5 adds upstream's package of that name to files, with its patches, and the rounded logarithm for bm25.
 func copyFTS5(from string, files map[string][]byte) error {
 	for _, name := range []string{"fts5/fts5.dat", "fts5/fts5.go", "fts5/libc.go"} {
 		content, err := os.ReadFile(filepath.Join(from, name))
@@ -119,6 +119,11 @@ func copyFTS5(from string, files map[string][]byte) error {
 		}
 		if filepath.Ext(name) == ".go" {
 			_, code, _ := strings.Cut(string(content), "package fts5\n")
+			if name == "fts5/fts5.go" {
+				if code, err = editFTS5(code); err != nil {
+					return err
+				}
+			}
 			if inexactMath.MatchString(code) {
 				code = strings.Replace(inexactMath.ReplaceAllString(code, "rounded.$1("), `"math"`, `"paddock/internal/base/rounded"`, 1)
 			}
