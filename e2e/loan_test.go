@@ -111,6 +111,19 @@ func TestWhateverStopsATransactionStopsALentOne(t *testing.T) {
 	}
 }
 
+// No writer recalls a loan for this. The limits are in the cluster's record, whose version is part of the grant that a borrower compares.
+func TestAGroupsNewLimitsBindALentTransaction(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1, SimulatedMachines: true})
+	for i := range 3 { // on a busy machine, a loan may end by itself first
+		x, limit := s.lend(fmt.Sprint("acme", i)), 100000>>i
+		s.admin("PUT /v1/groups/default/limits", fmt.Sprintf(`{"result_bytes": %d}`, limit)).is(http.StatusOK)
+		if x.at(x.borrower, fmt.Sprintf("SELECT zeroblob(%d)", limit)) == "" {
+			t.Error("a statement was answered under the old limit")
+		}
+	}
+}
+
 func TestALentTransactionGoesOnAtItsWriter(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1, SimulatedMachines: true})
