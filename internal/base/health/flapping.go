@@ -97,16 +97,19 @@ func (t *Table) heardAfterGap(p *partner, start uint64) {
 	p.lapsed, p.halted = false, false
 }
 
-// noteFlappingBranches finds the zones, or lesser domains, in which every partner flaps.
+// unsteady says whether the way to a partner is in doubt.
+func (p *partner) unsteady() bool { return p.Flapping || p.judge.hasStalled }
+
+// noteFlappingBranches finds the zones, or lesser domains, in which every partner is unsteady.
 func (t *Table) noteFlappingBranches() {
 	t.flappingIn = t.flappingIn[:0]
-	if !slices.ContainsFunc(t.partners, func(p *partner) bool { return p.Flapping }) {
+	if !slices.ContainsFunc(t.partners, (*partner).unsteady) {
 		return
 	}
 	steady := map[string]bool{}
 	for _, p := range t.partners {
 		if branch := placement.Branch(t.domainOf(t.self), t.domainOf(p.name)); t.watched(p) {
-			steady[branch] = steady[branch] || !p.Flapping
+			steady[branch] = steady[branch] || !p.unsteady()
 		}
 	}
 	for branch, is := range steady {

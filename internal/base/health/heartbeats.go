@@ -63,6 +63,7 @@ type Liveness struct {
 	Standing int           // for how many tenants it stands by
 
 	RoundTrip time.Duration // over the last window that had any
+	Stalled   bool          // it is slow, and its round trips have been very long in this spell. With no traffic they may not be
 	HeardAt   time.Duration // its last heartbeat
 	StartedAt time.Duration // when it was last seen to have started again
 	Accuses   []string
@@ -127,7 +128,9 @@ func (t *Table) watch(node string) *partner {
 func (t *Table) Watch(node string) Liveness {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.watch(node).Liveness
+	p := t.watch(node)
+	p.Stalled = p.judge.hasStalled
+	return p.Liveness
 }
 
 // Trust gives the benefit of the doubt to a worker that has just shown signs of life.

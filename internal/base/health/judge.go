@@ -25,10 +25,11 @@ type Judge struct {
 	// Wary lengthens the probation of a node that comes and goes. That is for one whose work is dear to move.
 	Wary bool
 
-	why      string // the node is slow, or ""
-	evidence float64
-	crawled  int // windows, up to convincing, less those in which it didn't
-	stalled  int // windows in a row
+	why        string // the node is slow, or ""
+	evidence   float64
+	crawled    int  // windows, up to convincing, less those in which it didn't
+	stalled    int  // windows in a row
+	hasStalled bool // in this spell
 
 	term      time.Duration // how long it must be well, or last had to
 	wellSince time.Duration
@@ -45,6 +46,7 @@ func (j *Judge) Observe(v Vitals, peers Peers, now time.Duration) string {
 	} else {
 		j.observeOut(v, peers, now)
 	}
+	j.hasStalled = j.why != "" && (j.hasStalled || j.stalled >= stallsFor)
 	switch {
 	case j.stalled >= stallsFor:
 		j.crawled = convincing

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"paddock/internal/base/placement"
 )
 
 // accusing returns the announcements of workers that are named after their domains. Each word of complaints names one
@@ -66,5 +69,28 @@ func TestAnOverloadedPartnerStillComplainsOfOneThatKeepsFallingSilent(t *testing
 		if got := slices.ContainsFunc(complaints, func(c Complaint) bool { return c.About == "b/1" && c.Why == Flaps }); got != want {
 			t.Errorf("with %s silent, its complaints are %+v", silent, complaints)
 		}
+	}
+}
+
+func TestAZoneBehindACappedLinkStaysInDoubtOnceItsTrafficHasLeft(t *testing.T) {
+	m := newMesh()
+	table, fleet := m.tables["a/1"], placement.Apart(m.names...)
+	for _, roundTrip := range []time.Duration{ms, 400 * ms, 400 * ms, ms, ms} {
+		m.run(Window, func(_, _ string) bool { return false })
+		for _, name := range m.names[1:] {
+			table.Told(name, well, m.now)
+			for range fewestSamples {
+				table.Answered(name, map[bool]time.Duration{true: roundTrip, false: ms}[name[0] == 'c'], m.now)
+			}
+		}
+		table.EndWindow(well, Window)
+		table.JudgePartners(fleet, m.now)
+	}
+	complaints := table.Complaints(1)
+	if len(complaints) != 2 || !complaints[0].Crawls || !table.Watch("c/1").Stalled || table.Watch("b/1").Stalled {
+		t.Errorf("the complaints are %+v", complaints)
+	}
+	if capped, other := table.Fitness("c/store", nil, time.Second, m.now), table.Fitness("b/store", nil, time.Second, m.now); capped != Slow || other != Well {
+		t.Errorf("its store stands at %v, and another at %v", capped, other)
 	}
 }

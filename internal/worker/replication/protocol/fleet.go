@@ -81,8 +81,8 @@ func (n *Node) candidates(workers []string, staying bool, except []string) (foun
 			continue
 		}
 		if seen := n.env.Health.Watch(name); staying || !seen.Crowded {
-			// No lease would wait for such a one to attach, so it is as poor a choice as one that flaps.
-			tooLate := !staying && w.Slow && seen.RoundTrip > attachGrace
+			// No lease would wait for such a one to attach, and new copies would fill its link again. So it is as poor a choice as one that flaps.
+			tooLate := !staying && w.Slow && (seen.RoundTrip > attachGrace || seen.Stalled)
 			found = append(found, placement.Candidate{Worker: w, Outsider: !slices.Contains(n.fleet.buddies, name), Flapping: seen.Flapping || tooLate, Standing: seen.Standing})
 		}
 	}

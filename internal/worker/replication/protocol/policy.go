@@ -104,10 +104,8 @@ func (n *Node) assess(t *tenant) (nd need, again bool) {
 		switch {
 		case !t.tenure.wantsNewLease():
 			return none, false
-		case t.tenure.stranded():
+		case t.tenure.stranded(), t.tenure.limps(): // behind failovers it might wait for pulls, which wait for those very standbys
 			return request, false
-		case t.tenure.limps():
-			return failover, false
 		}
 		return repair, false
 	case t.order != 0:

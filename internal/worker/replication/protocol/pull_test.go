@@ -84,3 +84,12 @@ func TestSlowStandbysAreReplacedAtOnceIfCommitsWaitForThemAndElseAtLeisure(t *te
 		}
 	}
 }
+
+func TestARepairOfSlowStandbysDoesNotQueueBehindPulls(t *testing.T) {
+	s, members := withMembers(t)
+	members[0].schedule.counts[failover] = slots[failover]
+	s.convict(members[1].name, members[2].name)
+	if s.pass(timing.Heartbeat); members[0].counts[Repair] != 1 {
+		t.Errorf("it has counted %v", members[0].counts)
+	}
+}
