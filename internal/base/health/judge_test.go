@@ -26,7 +26,7 @@ func TestDiagnosis(t *testing.T) {
 	full := well.with(func(v *Vitals) { v.Busy = 0.85 })
 	busy := well.with(func(v *Vitals) { v.Busy = 0.7 })
 	badLink := well.with(func(v *Vitals) { v.Wait[Links] = 90 * ms })
-	overworked := crawling.with(func(v *Vitals) { v.Busy = 1 })
+	overworked := crawling.with(func(v *Vitals) { v.Busy, v.Wait[CPU] = 1, 30*ms })
 	halfFull := well.with(func(v *Vitals) { v.Busy = 0.6 })
 	for name, c := range map[string]struct {
 		own   Vitals
@@ -54,6 +54,7 @@ func TestDiagnosis(t *testing.T) {
 		"it crawls in a large, full fleet": {crawling, Peers{full, full, 0.012}, "fsyncs"},
 		"it limps in a large, full fleet":  {slowDisk, Peers{full, full, 0.012}, ""},
 		"it crawls in a small, full fleet": {crawling, Peers{full, full, 0.11}, "fsyncs"},
+		"its disk crawls in a full fleet":  {crawling.with(func(v *Vitals) { v.Busy = 0.85 }), Peers{full, full, 0.11}, "fsyncs"},
 		"it is the fullest of a small one": {overworked, Peers{full, full, 0.11}, ""},
 		"it is the fullest of a large one": {overworked, Peers{full, full, 0.012}, "fsyncs"},
 		"two others would be full":         {slowDisk, Peers{halfFull, halfFull, 0.5}, ""},

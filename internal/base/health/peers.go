@@ -22,6 +22,8 @@ const (
 	// negligible is a share of extra work that even a busy fleet takes from a machine that crawls.
 	negligible = 0.02
 
+	// wakeUps is how many waits for a core an fsync or a round trip may need.
+	wakeUps = 4
 	// strained is the share of a machine's cores from which its waits grow steeply with its load.
 	strained = 0.8
 )
@@ -89,7 +91,9 @@ func medianAndUpper[T cmp.Ordered](values []T) (median, upper T) {
 // canSpare says whether the fleet would be better off without a slow node. It is if the peers could take the node's tenants,
 // and not turn slow themselves. One that crawls is no loss, unless that is for working as hard as its machine can.
 func (p Peers) canSpare(v Vitals) bool {
-	overworked := v.Busy > strained && v.Cores > p.Typical.Cores/2
+	var diskAlone Vitals
+	diskAlone.Wait[Disk] = v.Wait[Disk] - wakeUps*v.Wait[CPU]
+	overworked := v.Busy > strained && v.Cores > p.Typical.Cores/2 && !p.crawls(diskAlone)
 	return p.Upper.Busy*(1+p.Extra) <= strained || p.crawls(v) && (!overworked || p.Extra > 0 && p.Extra < negligible)
 }
 
@@ -104,10 +108,7 @@ func (p Peers) crawls(own Vitals) bool {
 // excuse returns the node's vitals without the waits that it brought on itself, by asking far more of
 // its machine than its peers do. Its tenants would only slow down the next node.
 func (p Peers) excuse(own Vitals) Vitals {
-	const (
-		heavyWork = 0.2 // cores
-		wakeUps   = 4   // that an fsync or a round trip may need
-	)
+	const heavyWork = 0.2 // cores
 	if own.Busy > strained && own.Cores > 1.2*p.Typical.Cores {
 		return Vitals{}
 	}
