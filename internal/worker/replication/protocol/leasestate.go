@@ -354,7 +354,7 @@ func (t *Tenure) settle(head lease.Head) {
 	}
 	if first {
 		t.askConfirmation()
-		t.node.installed(t.tenant, len(t.standbys) == t.node.cfg.Standbys || !t.needsRepair())
+		t.node.installed(t.tenant, len(t.standbys) == t.node.cfg.Standbys && !t.limps() || !t.needsRepair())
 	}
 }
 

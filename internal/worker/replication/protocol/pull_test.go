@@ -93,3 +93,14 @@ func TestARepairOfSlowStandbysDoesNotQueueBehindPulls(t *testing.T) {
 		t.Errorf("it has counted %v", members[0].counts)
 	}
 }
+
+func TestAWriterThatOnlySlowStandbysWillJoinTriesAgainAtLeisure(t *testing.T) {
+	s, members := withMembers(t)
+	s.convict(members[1].name, members[2].name)
+	for _, w := range s.workers {
+		w.fleet.draining = !slices.Contains(members, w) // which the writer has yet to hear
+	}
+	if s.pass(10 * timing.Silence); members[0].counts[Repair] == 0 || members[0].counts[Repair] > 15 {
+		t.Errorf("it has counted %v", members[0].counts)
+	}
+}
