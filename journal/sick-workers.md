@@ -53,3 +53,32 @@ We also tried a shorter lapse for clients, and dropped it untimed: the healthy w
 - On a machine with nine runnable threads a core, 0.5.0 and this design both took healthy workers for flapping. A partner now allows twenty of its own waits for a core on top of a lapse.
   With a whole cluster and twelve busy loops on two cores, no worker complained.
 - In the simulation, a fleet whose clocks freeze in every pause, each at its own times, still convicts one of its workers. Those that look on can't know that they stood still too.
+
+## The result
+
+`paddock bench sick --cores 6 --tenants 1800 --large-mb 2 --rate 1000` ran three times on each build, in turn, on an otherwise idle machine of 32 AMD EPYC cores. The three faults ran side by side, with their data in memory.
+The cores were about 40% busy before the fault, and 48% with the relay that the cap needs. All books were right, and no healthy worker went out.
+
+| | | Before | After | Goal |
+|---|---|---|---|---|
+| Two workers stall | Longest wait, s | 18.2, 18.0, 18.8 | 5.8, 6.8, 6.5 | 5 |
+| | Refused | 16,665, 17,221, 15,075 | 34, 35, 1 | |
+| | The others' commits: p99 from 10 s on, times the calm one | 4.4, 3.7, 4.2 | 2.8, 2.1, 3.3 | 2 |
+| Two disks take 300 ms | Longest wait, s | 7.0, 7.9, 5.1 | 3.6, 3.4, 4.6 | |
+| | The same ratio | 125, 254, 209 | 2.9, 2.2, 2.7 | 2 |
+| A zone has 10 Mbit/s | Longest wait, s | 31.4, 19.5, 20.1 | 7.2, 3.0, 3.7 | 5 |
+| | Refused | 26,713, 5,612, 4,354 | 0 | 0 |
+| | Transactions that ended with their writer | 1,155, 205, 150 | 96, 65, 73 | 0 |
+
+At 700 commits a second, or 32%, one run of the stall gave a longest wait of 3.3 s, no refusal, and ratios of 1.0 to 2.4.
+In one run with a zone that flapped, the longest wait was 2.7 s, at the second silence. From 10 s on, and at the zone's return, it was 93 ms.
+
+Three changes came after those runs, and were not timed by themselves. A capped zone stays in doubt once its traffic has left, a repair of two slow standbys goes before pulls, and a disk that crawls goes out of a full fleet.
+
+## What is left
+
+- **The heirs' cores.** A tenant with two sick members can only go to its third. With two of six sick, the third zone's workers get 1.75 times their load, and one got twice. They must also load some hundreds of tenants, and catch up with 3 s of requests.
+  From about 40% load, that takes longer than the verdict and the fences together, and their own tenants queue too. Afterwards four workers do the work of six, which by itself raised the p99 by half or more.
+- **Open transactions.** At 400 ms a round trip, an ORM's transaction lasts 3 s, so dozens are open at any time. A pull ends them, and so would a move, which gives them one second.
+- **Orphaned transactions.** With the cap, a few commits waited nearly 5 s for the write turn at the new writer. Most likely the capped worker had passed on a `BEGIN` whose client had left it. That wasn't traced.
+- **The coordinators.** In one run with the cap, one zone pulled nothing, probably since it heard of the verdict through the capped link. The second standbys took those tenants half a second later, and so had twice as many.
