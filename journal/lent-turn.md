@@ -177,7 +177,7 @@ Each step is useful alone. Paths are under `internal/`. New messages and fields 
 
 Chosen standbys apply their own log with `worker/replay`, and follow checkpoints. That replaces the leads to standbys in `worker/tenant/warm.go` and `worker/pages/follow.go`, though a move's target still needs them.
 The pages carry a `lease.Pos`, and are dropped if a new lease's log doesn't continue it (N2). They count against `--memory`, go to contended tenants first, and are evicted first.
-The prototype took 56 to 80 µs to apply a record, and 230 kB for each tenant, so 16,000 standbys can't all have them.
+The prototype took 56 to 80 µs to apply a record, and 230 kB for each tenant, so 16,000 standbys can't all have them. [As built](standby-copies.md), it takes less of both.
 
 ### 2. Read leases at the writer (H1 to H3, H5)
 

@@ -1,6 +1,6 @@
 # Standbys that keep pages
 
-**A standby applies its own log, lazily, to a copy of the tenant. A borrowed transaction runs on that copy, and a takeover adopts it.** RESULT
+**A standby applies its own log, lazily, to a copy of the tenant. A borrowed transaction runs on that copy, and a takeover adopts it.** When a worker with 8,000 tenants is killed, the longest wait is about a quarter shorter. The others' p99 is no better, and both goals are still missed.
 
 ## The problem
 
@@ -20,6 +20,7 @@ A prototype applied each record as it arrived. That took 56 to 80 µs, and 230 k
 | What if the checkpoint trims records that the copy lacks? | The replica remembers where the last span's were. If the log has let go of them, the copy is built again | Keeping them in the log would let a cache hold up the protocol |
 | Who decides which tenants have one? | The standby, from what it sees: its rank, its callers, and the writer's word in a loan that a tenant is contended | A message from each writer would know no more |
 | Which standby takes over? | The first, as before. So that is the one that gets a copy for failovers | Asking which is warm would add a round trip to every takeover |
+| When does the second standby get one? | At a caller's first transaction, or ahead of that once a quarter of the worker's tenants have had one | Only on demand, each tenant's first transaction from that zone isn't lent. In a visit of five minutes that is one in fifty, which would set the p99. That is reasoned |
 
 A writer still tells a demanding tenant's standbys which files to fetch, since only it knows which its reads use. It sends them no changes. A move's target has no log, so it still gets leads.
 
@@ -49,7 +50,21 @@ With the hash of a position ignored, or a page taken for stored one txid early, 
 
 ## Failing over
 
-MEASURED
+`bench stampede --cores 8 --large-mb 20 --via proxy` kills a worker with 8,000 tenants, which all send a request within a second. The goals are a longest wait of 1 s, and a p99 of 25 ms for other tenants.
+These are single runs, with the logs in memory, on cores whose neighbours were overloaded. The same build varies by a third.
+
+| Each row adds to the one before | Longest wait, s | Others' p99, ms |
+|---|---|---|
+| No copies | 1.58 | 126 |
+| Copies | 1.62 | 108 |
+| A warm tenant's first request runs on the loop | 1.17 | 137 |
+| **The frontier's saves are 6 ms apart in a crowd, and not 2** | 0.98 | 98 |
+| The third row, with half as wide a gate for failovers | 2.28 | 53 |
+
+On a disk, two runs of each in turn gave 1.14 and 1.17 s, beside 1.49 and 1.40 before any of this. The others' p99 was 83 and 48 ms, beside 72 and 62.
+
+**The cores are simply full.** From the moment that the kill is noticed, the workers use 4.5 of the 8, the stores 1.6 and the proxy 1, and threads are preempted for 5 to 20 ms. So the two goals trade against each other, and we kept the wide gate.
+Of all that CPU, the stores and the workers' calls to them are now a third. Opening a tenant is 2%. What is left to gain is in the takeover: one call to storage for many tenants, or an answer before the head.
 
 ## Wrong guesses
 
