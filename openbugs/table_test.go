@@ -30,6 +30,7 @@ var open = []bug{
 	{"go-pool-refuses-one-correct-call", always, 1, 5},
 	{"knex-stays-in-transaction-after-failed-commit", always, 1, 5},
 	{"large-request-passes-the-bound", sometimes, 1, 20},
+	{"lent-transaction-lost-to-search-internals", sometimes, 1, 5},
 	{"libsql-capitalises-column-names", always, 1, 5},
 	{"libsql-exec-swaps-limit-and-offset", always, 1, 5},
 	{"libsql-sync-of-busy-tenant-never-ends", always, 1, 8},

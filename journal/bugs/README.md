@@ -9,7 +9,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, not fixed |
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 9 | 5 |
-| [transactions](#transactions) | 20 | 31 | 0 | 7 | 16 | 0 | 1 |
+| [transactions](#transactions) | 20 | 31 | 0 | 7 | 17 | 0 | 2 |
 | [migrations](#migrations) | 73 | 22 | 0 | 19 | 10 | 7 | 1 |
 | [imports](#imports) | 8 | 10 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 14 | 18 | 14 | 0 | 6 | 7 | 1 |
@@ -237,6 +237,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A clean stop or a move rolls back a transaction that has only just begun](handover-loses-short-transaction.md) |
 | refusal | [Blind inserts through a view conflict, when they commit out of order and a trigger adds to a balance](insert-into-view-conflicts.md) |
 | refusal | [A keyed transaction that begins with `SAVEPOINT` gets 400](keyed-savepoint-is-refused.md) |
+| refusal, **open** | [A lent transaction is lost if it selects FTS5's internal values](lent-transaction-lost-to-search-internals.md) |
 | refusal | [A cursor that is closed early loses its transaction](libsql-get-of-long-result-loses-transaction.md) |
 | refusal | [A keyed transaction that is lost to a move uses up its key, and can never be run again](lost-keyed-transaction-never-reruns.md) |
 | refusal | [A resend waits 5 s for its own first send's transaction, and then ends it](resend-ends-its-own-transaction.md) |
