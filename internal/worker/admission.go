@@ -20,6 +20,7 @@ func (w *worker) pool(metric, name string, size int64) *admit.Pool {
 func (w *worker) newThrottle() *admit.Throttle {
 	table := w.node.Peers().Health()
 	t := admit.NewThrottle(requestsPerCore*w.budget.cores, table.CommitsQueue, table.Lag)
+	t.Recovering = table.Recovering
 	t.Report(w.Node.Metrics)
 	return t
 }

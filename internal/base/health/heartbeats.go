@@ -217,6 +217,7 @@ func (t *Table) Beats(start uint64, full bool, now time.Duration) (due []Beat, c
 		t.noteLapses(p)
 		t.judge(p)
 	}
+	t.noteRecovery()
 	accused := t.accused()
 	toAll := len(accused) > t.accusing || now >= t.beatAt
 	if toAll {

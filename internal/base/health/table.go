@@ -43,6 +43,7 @@ type Table struct {
 	probing
 	beating
 	hearing
+	recovery
 	evidence evidence
 	missing  map[string]absence // the nodes that count as up, but have no session
 }

@@ -45,6 +45,7 @@ type Work struct {
 	Urgent    bool          // it is overdue at once
 	UnderWay  bool          // refusing it would waste earlier work
 	Blocking  bool          // other work waits until it is done, so it goes first in its rank
+	InOrder   bool          // it is part of a backlog that will end, so it goes by its arrival, and has all of its patience
 	Throttled bool          // its client had better hear of an overload soon
 }
 
@@ -115,6 +116,9 @@ func (q *queue) push(work Work, now time.Duration, verdict func(Turn, bool)) *wa
 
 func (q *queue) classOf(w *waiter) (class, kind int) {
 	class, kind = 1+bits.Len16(q.Tallies.of(w.hash)), 1
+	if w.InOrder {
+		class = 1 + underWayBonus
+	}
 	switch {
 	case w.Blocking:
 		class = 0
@@ -133,7 +137,7 @@ func (q *queue) insert(w *waiter) {
 	if r.classes == nil {
 		r.classes = new([classes][2]list.List)
 	}
-	w.line, w.light = &r.classes[class][kind], q.isLight(w)
+	w.line, w.light = &r.classes[class][kind], q.isLight(w) && !w.InOrder
 	w.place = w.line.PushBack(w)
 	r.waiting++
 	q.waiting++
@@ -244,7 +248,7 @@ func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
 					w := place.Value.(*waiter)
 					place = place.Next()
 					// To refuse a light tenant's stock client would neither make room nor warn anyone.
-					surplus := q.Length > 0 && q.waiting > q.Length || now-w.since > wait && (kind == 0 || !q.isLight(w))
+					surplus := q.Length > 0 && q.waiting > q.Length || now-w.since > wait && !w.InOrder && (kind == 0 || !q.isLight(w))
 					if surplus && !q.spares(w, now) || w.Patience != 0 && now-w.since >= w.Patience {
 						q.remove(w)
 						q.Tallies.add(w.hash, -((admittedWeight - refusedWeight) >> max(period-w.charged, 0)))

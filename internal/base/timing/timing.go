@@ -24,6 +24,9 @@ const (
 	// GiveUp is how long a probe goes unanswered before calls to the node fail. By then its tenants have new writers.
 	GiveUp = Silence * 5 / 4
 
+	// Recovery is how long after a failure its backlog of requests goes ahead of all that can wait.
+	Recovery = Promise
+
 	// SecondTurn is the second standby's wait for the first to take over.
 	SecondTurn = Silence / 2
 	// ReluctantTurn is added for a worker that is draining or slow.

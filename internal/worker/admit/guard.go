@@ -12,6 +12,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/timing"
 )
 
 // SmallBody is the size up to which a body is charged to a pool of its own. So no tenant's large requests can get
@@ -135,8 +136,13 @@ func (g *Guard) queue(req *call.Request, p *Pass, later func(error)) {
 		work.Blocking, p.ahead = true, ahead
 	}
 	work.Throttled = req.Throttled && (p.gate == g.Gate || !g.Throttle.isCalm(since)) // or its client would hold back open tenants too
+	if g.Throttle.recovering(since) {
+		// What a failure has held up is the oldest.
+		work.Rank, work.InOrder, work.Throttled, work.UnderWay = pace.Open, true, false, work.UnderWay || patience < timing.Hold-timing.Silence
+	}
 	p.gate.Queue(work, func(turn pace.Turn, admitted bool) {
 		if !admitted {
+			g.Throttle.shedAt.Store(time.Now().UnixNano())
 			p.release()
 			later(errShed)
 			return

@@ -19,6 +19,9 @@ const (
 	lengthFactor = 32
 	// heldFactor is how many requests may be in search of a writer for each other one. In a large fleet, most routes are unknown.
 	heldFactor = 2
+	// In a recovery the limit grows only to one part in recoveryShare of the most, which is enough to fill the cores. The backlog then
+	// waits at the gates, where transactions pass it. Beyond them it would slow each of their statements, while they hold write turns and connections.
+	recoveryShare = 8
 	// staleAfter is for how long a commit speaks for the worker.
 	staleAfter = time.Second
 	// A request counts as under way for spanFactor times a commit's delay, or twice that. A forward takes two.
@@ -33,6 +36,10 @@ type Throttle struct {
 	Searching *pace.Gate // for those of them that have to find a writer first
 	Writing   *pace.Gate // for the requests of its open tenants
 
+	// Recovering, if it is set before any use, says whether another worker has just failed. It must not block.
+	Recovering func() bool
+
+	shedAt    atomic.Int64 // when a request last was
 	congested func(delay time.Duration)
 	lag       func() time.Duration
 	cutAt     atomic.Int64 // the law's
@@ -110,7 +117,11 @@ func (t *Throttle) add(wait, at time.Duration) {
 	if !t.law.isOver(wait, at) {
 		return // another has just ended it
 	}
+	before := t.law.limit
 	t.law.endRound(max(float64(t.Receiving.Busiest()), float64(t.Writing.Busiest())/writingFactor), at)
+	if t.recovering(time.Unix(0, int64(at))) {
+		t.law.limit = min(t.law.limit, max(before, t.law.most/recoveryShare))
+	}
 	t.resize()
 	if t.law.cutAt == at {
 		t.cutAt.Store(int64(at))
@@ -125,6 +136,11 @@ func (t *Throttle) isCalm(now time.Time) bool {
 
 // Overloaded says whether a commit has lately waited too long.
 func (t *Throttle) Overloaded() bool { return !t.isCalm(time.Now()) }
+
+// recovering says whether a queue is a failure's backlog, which will end, and not a flood's.
+func (t *Throttle) recovering(now time.Time) bool {
+	return t.Recovering != nil && t.Recovering() && time.Duration(now.UnixNano()-t.shedAt.Load()) > overloadLasts
+}
 
 // Report adds the throttle and its gates to the metrics.
 func (t *Throttle) Report(to prometheus.Registerer) {

@@ -9,7 +9,7 @@ import (
 
 // Each repair takes a tick, and clients feel them all.
 func TestABacklogOfRepairsGivesWayOnlyAsFarAsItEndsInTime(t *testing.T) {
-	for tenants, want := range map[int]time.Duration{1600: 10 * time.Second, 12_000: 20 * time.Second} {
+	for tenants, want := range map[int]time.Duration{400: 10 * time.Second, 1600: 20 * time.Second, 12_000: 20 * time.Second} {
 		a := newScript(t, "a").workers["a"]
 		a.GiveWayTo(func() pace.Outcome { return pace.Felt })
 		a.tickTakeovers()

@@ -106,6 +106,8 @@ func (n *Node) assess(t *tenant) (nd need, again bool) {
 			return none, false
 		case t.tenure.stranded(), t.tenure.limps(): // behind failovers it might wait for pulls, which wait for those very standbys
 			return request, false
+		case t.tenure.alone(): // unlike a repair, that is never put off
+			return failover, false
 		}
 		return repair, false
 	case t.order != 0:
@@ -318,6 +320,6 @@ func (k *takeover) rivalTurn() time.Duration {
 }
 
 // stranded says whether answers wait for a tenure that has lost all its standbys.
-func (t *Tenure) stranded() bool {
-	return len(t.waiters) > 0 && len(t.standbys) > 0 && !slices.ContainsFunc(t.standbys, t.fit)
-}
+func (t *Tenure) stranded() bool { return len(t.waiters) > 0 && t.alone() }
+
+func (t *Tenure) alone() bool { return len(t.standbys) > 0 && !slices.ContainsFunc(t.standbys, t.fit) }

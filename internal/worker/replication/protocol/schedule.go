@@ -17,7 +17,7 @@ var slots = [...]int{repair: 32, failover: 128, request: 1024, move: 64}
 // are bound by the CPU, and more of them at once would only delay other tenants' commits. Those that
 // take longer are waiting for storage, and make room for more.
 var windows = [len(slots)]pace.Limits{
-	repair:   {Floor: 4, Usual: 8, Ceiling: 32},
+	repair:   {Floor: 1, Usual: 8, Ceiling: 32},
 	failover: {Floor: 4, Usual: 8, Ceiling: 32},
 	request:  {Floor: 96, Usual: 96, Ceiling: 128},
 	move:     {Floor: 64, Usual: 64, Ceiling: 64},
@@ -29,6 +29,9 @@ const backlogTime = 20 * time.Second
 // While requests crowd in for their tenants, and for rushLasts after, takeovers that nobody waits for run one
 // at a time. A repair holds its tenant's answers for two round trips, which are slow just then.
 const rushLasts = 250 * time.Millisecond
+
+// Clients count as waiting until they haven't for calmAfter.
+const calmAfter = 500 * time.Millisecond
 
 // overloadedRepairs is how many run at once in an overload. Their copies would have to wait anyway.
 const overloadedRepairs = 4
@@ -48,6 +51,7 @@ type schedule struct {
 	young     [len(slots)]pace.Window // of those that started since the last tick
 	strain    func() pace.Outcome
 	rushUntil time.Duration
+	waitedAt  time.Duration // when clients were last seen to wait, or a failover to run
 	running   []*takeover
 	later     []*tenant // to consider again at the next tick
 }
@@ -72,6 +76,9 @@ func (n *Node) window(nd need) *pace.Window {
 
 func (n *Node) hasRoom(nd need) bool {
 	s := &n.schedule
+	if nd == repair && n.putsOffRepairs() {
+		return false
+	}
 	if nd < request && n.now < s.rushUntil && s.counts[nd] > 0 {
 		return false
 	}
@@ -80,6 +87,13 @@ func (n *Node) hasRoom(nd need) bool {
 	}
 	return s.counts[nd] < slots[nd] && n.window(nd).Open(n.now)
 }
+
+// putsOffRepairs says whether a failure has just left clients waiting. A lost zone's repairs are twice as many as its failovers.
+func (n *Node) putsOffRepairs() bool {
+	return n.env.Health.Recovering() && n.clientsWait()
+}
+
+func (n *Node) clientsWait() bool { return n.schedule.waitedAt != 0 && n.now < n.schedule.waitedAt+calmAfter }
 
 func (n *Node) keepUp(nd need) {
 	s, w := &n.schedule, n.window(nd)
@@ -96,7 +110,11 @@ func (n *Node) age(k *takeover) {
 		return
 	}
 	k.young = false
-	n.window(k.need).Leave(n.now, n.now, n.schedule.outcome(), len(n.schedule.queues[k.need]) > 0)
+	outcome := n.schedule.outcome()
+	if k.need == repair && n.clientsWait() { // or it would widen between any two signs of strain
+		outcome = pace.Felt
+	}
+	n.window(k.need).Leave(n.now, n.now, outcome, len(n.schedule.queues[k.need]) > 0)
 }
 
 // A turn is a tenant's place in the schedule, and what earlier attempts have shown.
@@ -246,6 +264,9 @@ func (n *Node) tickTakeovers() {
 	}
 	if len(s.queues[request]) >= startBatch {
 		s.rushUntil = n.now + rushLasts
+	}
+	if s.counts[failover] > 0 || s.outcome() == pace.Felt {
+		s.waitedAt = n.now
 	}
 	for _, k := range s.running {
 		if k.current() {
