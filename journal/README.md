@@ -39,6 +39,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Bystanders in a failover](bystanders.md) | Takeovers are cheaper, wait in one line, and find their memory ready |
 | [The slowest requests of a failover](failover-tails.md) | A failed worker's requests leave the proxy in turn, for its standbys, and none queues twice |
 | [Parking](parking.md) | A tenant's stuck requests share one search, and a process's searches share one budget |
+| [A failure's backlog](recovery.md) | For 10 s it is served oldest first, waits at the gates, and goes ahead of repairs |
 | [Clocks](clocks.md) | Nothing expires except by a vote of several machines |
 | [The coordinator](coordinator.md) | It keeps membership alone, and can be rebuilt from nothing |
 | [Moves](moves.md) | An ordinary takeover, after warming the target |

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"time"
+
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -13,6 +15,7 @@ func (b *benchFlags) zone() *cobra.Command {
 		f.Float64Var(&c.Load, "load", 0.6, "the share of the servers' cores to keep busy while nothing fails")
 		f.Float64Var(&c.Rate, "rate", 0, "commits a second, in place of --load")
 		f.IntVar(&c.Seconds, "seconds", 20, "how long the zone is silent, and then watched after its return")
+		f.DurationVar(&c.Warmup, "warmup", 25*time.Second, "how long a lighter load runs first, so that standbys build their copies")
 	})
 	cmd.Example = "  paddock bench zone --cores 6"
 	addAppFlags(cmd, &c.Population, &c.Habits, 4500)

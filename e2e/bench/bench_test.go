@@ -44,7 +44,7 @@ func TestBenchmarksRunAtASmallSize(t *testing.T) {
 		"stampede --runs 1 --tenants 100 --large-mb 2 --calm 5s" + rate:               clean,
 		"large --runs 1 --size-mb 8 --steady 1s --gap 0s --events kill" + rate:        clean,
 		"sick --runs 1 --tenants 12 --large-mb 1 --rate 20 --seconds 11 --fault disk": `the others: refused requests +≤ 0 +0\n(?s:.*)books +ok +ok`,
-		"zone --runs 1 --tenants 12 --large-mb 1 --rate 20 --seconds 11":              `refused requests +≤ 0 +0\n(?s:.*)books +ok +ok`,
+		"zone --runs 1 --tenants 12 --large-mb 1 --rate 20 --seconds 11 --warmup 0s":  `refused requests +≤ 0 +0\n(?s:.*)books +ok +ok`,
 		"moves --runs 1 --moves 2" + rate:                                             clean,
 		"restart --runs 1 --tenants 50 --rate 100":                                    clean,
 		"wakes --runs 1 --tenants 60 --open 10 --open-rate 50 --idle-after 1s":        `errors other than 429 +≤ 0 +0\n(?s:.*)books +ok +ok`,

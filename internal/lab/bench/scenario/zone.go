@@ -20,9 +20,10 @@ import (
 type Zone struct {
 	app.Population
 	app.Habits
-	Load    float64 // the share of the servers' cores that the traffic keeps busy while nothing fails
-	Rate    float64 // commits a second, in place of Load
-	Seconds int     // of silence
+	Load    float64       // the share of the servers' cores that the traffic keeps busy while nothing fails
+	Rate    float64       // commits a second, in place of Load
+	Seconds int           // of silence
+	Warmup  time.Duration // at half of the load, in which standbys build their copies
 }
 
 // recoverWithin is how many seconds after the fault the p99 must be near the calm one again.
@@ -89,10 +90,9 @@ func (z zoneRun) send(ctx context.Context, rate float64, from, to int) (busy flo
 
 // warmUp returns the rate to send.
 func (z zoneRun) warmUp(ctx context.Context) float64 {
-	const stages, seconds = 3, 4
-	rate := cmp.Or(z.Rate/2, z.Load*float64(200*z.cores))
-	for range stages {
-		busy := z.send(ctx, rate, 1, seconds)
+	rate := cmp.Or(z.Rate/2, z.Load*float64(150*z.cores))
+	for _, seconds := range []int{max(bench.Seconds(z.Warmup), 3), 3, 3, 3} {
+		busy := z.send(ctx, rate, seconds-2, seconds)
 		z.Stop()
 		rate = cmp.Or(z.Rate, rate*min(z.Load/busy, 2))
 	}
@@ -113,7 +113,8 @@ func (z zoneRun) play(ctx context.Context) {
 	for _, class := range appClasses {
 		z.logSeconds(silentAt-1, backAt+z.Seconds, class)
 	}
-	z.atMost("longest wait, ms", z.waits(silentAt-1, backAt, appClasses...).Max, 2000)
+	z.atMost("longest wait of a request, ms", z.waits(silentAt-1, backAt, app.Reads, app.Commits).Max, 2000)
+	z.atMost("longest wait of a whole transaction, ms", z.waits(silentAt-1, backAt, app.Transactions).Max, 2000)
 	refused, lost := failures(z.Stop().Errors)
 	z.atMost("refused requests", refused, 0)
 	z.note("transactions that were open in the zone", lost)

@@ -1,0 +1,1 @@
+# A failure's backlog is no flood
