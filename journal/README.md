@@ -74,6 +74,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Clients that are refused by default](refused-clients.md) | One table knows them by their decoded requests, and an operator can lift each refusal |
 | [A URL for each transaction](transaction-urls.md) | `base_url` names it, or else the client that needs that is refused. Only the writer says that it was rolled back |
 | [Admission](admission.md) | Cores, memory and disk are shared by tenant |
+| [Reports in order](month-end.md) | A crowd of reports runs in order, is refused before it begins, and can declare that it waits longer |
 | [Overload](overload.md) | Work in flight follows the delay that commits see, and clients refuse the excess themselves |
 | [Large requests](large-requests.md) | Their neighbours waited for the collector, which waited for large copies |
 | [Background work](background.md) | One law: a window that halves when clients feel it |

@@ -22,6 +22,11 @@ each success earns four turns. The rate then multiplies with each round trip onc
 
 The budget is the sender's. If hundreds of workers search for the tenants of one, its eight buddies can still get more than their share. Behind proxies that doesn't arise, since those send a failed writer's requests to its standbys.
 
+## What it gains
+
+In the simulation, two of a tenant's three members stand still while 200 requests a second come, half of them for that tenant. Routers made about 3,500 attempts a second before, and make about 145 now.
+On six real workers at a light load, with two stalling, the healthy ones' forwards fell by about half, in one run each on a crowded machine. The stuck tenants' own waits stayed the same, as they must.
+
 ## Wrong guesses
 
 - That a proxy could park every request whose writer it can't reach. One that reaches only a load balancer would then park all, for ever. Only a request that has really failed opens a search.

@@ -10,8 +10,8 @@ import (
 // of health checks.
 
 const (
-	// ClientSilence is how long a worker goes unheard before it is left for one that answers.
-	ClientSilence = timing.GiveUp
+	// ClientSilence is how long a worker goes unheard before it is left for one that answers. Its standbys take over just then.
+	ClientSilence = timing.Silence
 	// Lately is how recently a worker must have been heard, for it to count as one that answers.
 	Lately = ClientSilence - timing.Heartbeat
 	// clientPatience is how long a worker goes unheard before it is left even if none answers.

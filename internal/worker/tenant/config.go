@@ -45,6 +45,8 @@ type Config struct {
 	IdleAfter       time.Duration // without a request until a tenant goes cold; 0 is 2 minutes
 	CheckpointAfter time.Duration // from a commit until its checkpoint, on average; 0 is 10 minutes
 
+	// Recovering, if set, says whether another worker has just failed. It must not block.
+	Recovering func() bool
 	// Crowded, if set, says whether the worker's memory is too full for more than so many open tenants.
 	Crowded func(open int) bool
 

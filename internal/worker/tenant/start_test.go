@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
 )
 
 func TestOnlyATransactionThatOthersWaitForGoesFirst(t *testing.T) {
@@ -28,4 +29,14 @@ func TestOnlyATransactionThatOthersWaitForGoesFirst(t *testing.T) {
 	}
 	must(w.Serve(t.Context(), holder))
 	<-answered
+}
+
+func TestInARecoveryAnyOpenTransactionGoesFirst(t *testing.T) {
+	for _, recovering := range []bool{false, true} {
+		h := &Host{cfg: Config{Recovering: func() bool { return recovering }}}
+		inside := &call.Request{SQL: hrana.ReadHeader([]byte(`{"baton":"` + string(hrana.Open) + `tx","requests":[]}`))}
+		if !inside.SQL.InTransaction() || h.holdsOthersUp(inside) != recovering || h.holdsOthersUp(new(call.Request)) {
+			t.Errorf("when recovering is %v, the wrong requests go first", recovering)
+		}
+	}
 }

@@ -93,7 +93,9 @@ func (n *Node) putsOffRepairs() bool {
 	return n.env.Health.Recovering() && n.clientsWait()
 }
 
-func (n *Node) clientsWait() bool { return n.schedule.waitedAt != 0 && n.now < n.schedule.waitedAt+calmAfter }
+func (n *Node) clientsWait() bool {
+	return n.schedule.waitedAt != 0 && n.now < n.schedule.waitedAt+calmAfter
+}
 
 func (n *Node) keepUp(nd need) {
 	s, w := &n.schedule, n.window(nd)
