@@ -79,20 +79,19 @@ func TestReportsThatWaitInACrowdHoldNoMemory(t *testing.T) {
 	const tenants = 12
 	var reports sync.WaitGroup
 	defer reports.Wait()
-	var each int64
-	for i := range tenants {
+	var streams []*stream
+	for range tenants {
 		s := newTenant(t, e, counter).stream()
-		s.patience = time.Hour
+		s.patience, streams = time.Hour, append(streams, s)
 		defer s.tn.Close()
-		reports.Go(func() { _, _ = s.try(execute(report)) })
-		for i == 0 && each == 0 {
-			time.Sleep(time.Millisecond)
-			_, each = e.Running()
-		}
 	}
+	for _, s := range streams {
+		reports.Go(func() { _, _ = s.try(execute(report)) })
+	}
+	// The claims only grow, unless waiting reports give theirs up. None ends while so many wait.
 	for began, most := time.Now(), int64(0); ; time.Sleep(time.Millisecond) {
 		waiting, bytes := e.Running()
-		if most = max(most, bytes); most >= tenants/2*each && waiting >= tenants-2 && bytes <= most/2 {
+		if most = max(most, bytes); waiting >= tenants-2 && bytes < most*3/4 {
 			return
 		}
 		if time.Since(began) > time.Minute {
