@@ -68,6 +68,6 @@ Of all that CPU, the stores and the workers' calls to them are now a third. Open
 
 ## Wrong guesses
 
-- **That copies alone would shorten the stampede.** In the first pair of runs, the longest wait was 2.0 s with them and 1.9 without. They saved about 0.9 s of the workers' first 7 s of CPU. That benchmark's tenants have a few records each and one schema, so most of their cost is the takeover itself.
+- **That copies alone would shorten the stampede.** In the first pair of runs, the longest wait was 2.0 s with them and 1.9 without. They saved about 0.7 s of the workers' first 7 s of CPU. That benchmark's tenants have a few records each and one schema, so most of their cost is the takeover itself.
 - **That a failover's CPU was all that others waited for.** A trace showed about 20 goroutines runnable at any time on a worker's three threads, and convoys at the replicator's mutex. A warm tenant's first request waits for no page, so it now goes back to the loop.
 - **That prepared statements had to be handed over.** The pool's connections keep them by schema, for all tenants. A copy needs only to have read its schema.
