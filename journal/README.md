@@ -105,6 +105,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [The write turn](write-turn.md) | Small commits pass transactions that wait to begin, but nobody overtakes the holder, since that can lose data |
 | [Clients that retry](clients-that-retry.md) | A client may declare that it runs transactions again. They are then concurrent only while their tenant is contended |
 | [Lending the write turn](lent-turn.md) | The plan: the standby in the caller's zone runs a transaction, with two trips between zones in place of eight |
+| [Loans](loans.md) | The borrower returns a transcript, which the writer runs again. One tenant commits over twice as much, and a swamped one refuses the excess at once |
 | [ORMs' transactions](transactions.md) | A snapshot is proved once, and concurrent transactions catch up at their commit |
 | [Floats as text](float-digits.md) | Each database keeps its writer's 15 or 17 digits, in a field of its header that every copy carries |
 | [Importing dumps](dumps.md) | The worker loads one into a file, which is then imported as any other |

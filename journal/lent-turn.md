@@ -1,6 +1,6 @@
 # Lending the write turn
 
-**This is the plan from before anything was built.** [The protocol](../docs/internals/protocol.md#loans) has the rules as they are now. Loans came out simpler: the borrower sends a transcript, and never a change.
+**This is the plan from before anything was built.** [The protocol](../docs/internals/protocol.md#loans) has the rules as they are now. [Loans](loans.md) came out simpler: the borrower sends a transcript, and never a change.
 
 ## The problem
 
