@@ -14,6 +14,9 @@ type Stored struct {
 	Files []StoredFile `json:"files,omitempty"` // left out of a list
 	// Unsure says that a store which is down may have more files.
 	Unsure bool `json:"unsure,omitempty"`
+	// These are only set for a deleted tenant that is kept for its tags or for a legal hold.
+	DeletedAt time.Time `json:"deleted_at,omitzero"`
+	OnlyTags  bool      `json:"only_tags,omitempty"`
 }
 
 // A StoredFile is one of the immutable files beneath a name.

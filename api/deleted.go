@@ -12,6 +12,8 @@ type DeletedTenant struct {
 	SizeBytes int64     `json:"size_bytes"`
 	Usage     Usage     `json:"usage,omitzero"`
 	Kind
+	// OnlyTags means that the retention has passed, and that nothing is left of it but its tags.
+	OnlyTags bool `json:"only_tags,omitempty"`
 }
 
 // A DeletedList is a page of deleted tenants, by name and then by age.
@@ -29,5 +31,6 @@ type Undelete struct {
 
 // Delete is how a tenant is deleted.
 type Delete struct {
-	Purge bool `json:"purge,omitempty"` // erase it now, and not after the retention
+	Purge bool     `json:"purge,omitempty"` // erase it now, and not after the retention
+	Tags  []string `json:"tags,omitempty"`  // as in [Purge]
 }

@@ -31,6 +31,7 @@ const (
 	MethodNotAllowed Code = "METHOD_NOT_ALLOWED"
 	AlreadyExists    Code = "ALREADY_EXISTS"
 	Conflict         Code = "CONFLICT"        // the cluster's state doesn't allow this now
+	Kept             Code = "KEPT"            // a legal hold or a tag keeps what the call would destroy
 	WouldLoseData    Code = "WOULD_LOSE_DATA" // see [RemoveNode]
 	TooLarge         Code = "TOO_LARGE"
 	KeyReused        Code = "KEY_REUSED"   // the same key came with a different body
@@ -56,7 +57,7 @@ func (c Code) Status() int {
 		return http.StatusNotFound
 	case MethodNotAllowed:
 		return http.StatusMethodNotAllowed
-	case AlreadyExists, Conflict, WouldLoseData:
+	case AlreadyExists, Conflict, Kept, WouldLoseData:
 		return http.StatusConflict
 	case StartAfresh:
 		return http.StatusGone

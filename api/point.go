@@ -15,6 +15,9 @@ func (p Point) Query() url.Values {
 	if p.AtTime != nil {
 		query.Set("at_time", p.AtTime.Format(time.RFC3339Nano))
 	}
+	if p.AtTag != "" {
+		query.Set("at_tag", p.AtTag)
+	}
 	return query
 }
 
@@ -29,8 +32,13 @@ func ParsePoint(query url.Values) (p Point, _ error) {
 		case "at_time":
 			p.AtTime = new(time.Time)
 			*p.AtTime, err = time.Parse(time.RFC3339, query.Get(name))
+		case "at_tag":
+			p.AtTag = query.Get(name)
+			if err := CheckTagName(p.AtTag); err != nil {
+				return p, err
+			}
 		default:
-			return p, Errorf(BadRequest, "there is no parameter %.80q, only at_txid and at_time", name)
+			return p, Errorf(BadRequest, "there is no parameter %.80q, only at_txid, at_time and at_tag", name)
 		}
 		if err != nil {
 			return p, Errorf(BadRequest, "at_txid must be a number, and at_time like 2027-01-05T09:30:00Z, with %%2B for a plus: %v", err)

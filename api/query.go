@@ -18,6 +18,8 @@ type Query struct {
 	Args Values `json:"args,omitempty"`
 	// AnySchema accepts tenants that lack a migration, or that have taken one since the query began.
 	AnySchema bool `json:"any_schema,omitempty"`
+	// AtTag reads the tenants as their group's tag of this name has them, those that were deleted since too.
+	AtTag string `json:"at_tag,omitempty"`
 	// After resumes a query that was interrupted. It is a tenant's name, and then the part of a [QueryLine.After]
 	// from its '@' on, which says how many migrations there were when the query began.
 	After string `json:"after,omitempty"`

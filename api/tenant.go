@@ -27,6 +27,8 @@ type Tenant struct {
 	Kind
 	// LonePragmas are those that an earlier release remembered, and that no operator has cleared yet, such as "foreign_keys=OFF".
 	LonePragmas []string `json:"lone_pragmas,omitempty"`
+	// LegalHold is only in the answer to GET.
+	LegalHold *LegalHold `json:"legal_hold,omitempty"`
 	// WritesRefused says why its migrations keep the tenant from taking writes, and what to do.
 	WritesRefused string `json:"writes_refused,omitempty"`
 	// Stale means that the tenant is open and its writer didn't answer, so that all else is as of its last checkpoint.
@@ -65,7 +67,8 @@ type TenantEntry struct {
 	Usage     Usage  `json:"usage,omitzero"`
 	Stale     bool   `json:"stale,omitempty"` // its writer doesn't answer
 	// These two are as in a [Tenant], and are current unless it is stale.
-	Held          Hold   `json:"held,omitempty"`
+	Held Hold `json:"held,omitempty"`
+	// WritesRefused says why its migrations keep the tenant from taking writes, and what to do.
 	WritesRefused string `json:"writes_refused,omitempty"`
 	Kind
 }
@@ -90,6 +93,7 @@ type Move struct {
 type Point struct {
 	AtTXID *uint64    `json:"at_txid,omitempty"`
 	AtTime *time.Time `json:"at_time,omitempty"` // RFC 3339
+	AtTag  string     `json:"at_tag,omitempty"`
 }
 
 // Restore is the body of POST /v1/tenants/{tenant}/restore.

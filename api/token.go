@@ -7,6 +7,7 @@ import "strings"
 type CreateToken struct {
 	ReadOnly   bool  `json:"read_only,omitempty"`
 	Changes    bool  `json:"changes,omitempty"`      // it may read the tenant's history, which shows deleted rows
+	Past       bool  `json:"past,omitempty"`         // it may use the tenant's read-only names, which show deleted rows too
 	ExpiresInS int64 `json:"expires_in_s,omitempty"` // 0 means never
 	PatienceMS int64 `json:"patience_ms,omitempty"`  // stands in for [HeaderPatience] in its requests
 	// Rebuild makes a token for a schema tool, which may send PRAGMA foreign_keys=OFF in a call of its own. All of its SQL is taken

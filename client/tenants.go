@@ -170,13 +170,19 @@ func (c *Client) DeleteTenant(ctx context.Context, name string) error {
 }
 
 // PurgeTenant erases the tenant of that name now, with its history and the name's deleted tenants.
+// It is refused if any of them has a tag that is still to be kept: see [Client.PurgeTenantWith].
 func (c *Client) PurgeTenant(ctx context.Context, name string) error {
+	return c.PurgeTenantWith(ctx, name, api.Purge{})
+}
+
+// PurgeTenantWith is [Client.PurgeTenant], and also erases the tags that it names.
+func (c *Client) PurgeTenantWith(ctx context.Context, name string, how api.Purge) error {
 	purge := &delivery.Request{Method: http.MethodPost, Path: tenantPath(name) + "/purge"}
 	// A gateway may deliver the call after the name has been used again. A deleted or damaged tenant shows no id.
 	if t, err := c.ShowTenant(ctx, name); err == nil {
 		purge.Header = http.Header{api.HeaderTenantID: {t.ID}}
 	}
-	return c.call(ctx, purge, nil, nil)
+	return c.call(ctx, purge, how, nil)
 }
 
 // UndeleteTenant creates a tenant with a deleted one's content. It needs new tokens.

@@ -147,6 +147,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 
 | Entry | Outcome |
 |---|---|
+| [Tags and legal holds](tags.md) | A group's tag is a time in the cluster record, which each tenant later seals as an image built on its last tag's |
 | [Deleted tenants](undelete.md) | Their files stay in place for the retention, and come back under a new id |
 | [Backups](backups.md) | Copies of storage's own heads and files |
 | [A backup keeps what it had](backup-keeps-what-it-had.md) | A copy that isn't continued is set aside, and one audit says what is whole |

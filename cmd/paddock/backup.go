@@ -33,7 +33,7 @@ func init() {
   paddock backup restore /mnt/backups acme --as acme-rescued`,
 	}
 	conn := addConnectFlags(cmd)
-	root.AddCommand(group(cmd, conn.backupRun(), conn.backupList(), conn.backupCheck(), conn.backupPrune(), conn.backupAudit(),
+	root.AddCommand(group(cmd, conn.backupRun(), conn.backupList(), conn.backupCheck(), conn.backupTags(), conn.backupPrune(), conn.backupAudit(),
 		conn.backupExport(), conn.backupRestore(), conn.backupRestoreCluster(), conn.backupMissing()))
 }
 

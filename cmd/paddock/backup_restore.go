@@ -37,8 +37,8 @@ func (conn *connection) copyCommand(cmd *cobra.Command, hasCluster bool, run fun
 			}
 			defer c.Close()
 		}
-		at, err := point(c)
-		if err != nil {
+		var at api.Point
+		if args[0], at, err = pointIn(args[0], point, c); err != nil {
 			return err
 		}
 		if err := warnIfStale(cmd, place, s, args[0]); err != nil {

@@ -71,6 +71,9 @@ func reportServing(cmd *cobra.Command, r *backup.Restore, o backup.RestoreOption
 		except = ", except of those that the backup couldn't read: " + someOf(missed, len(missed))
 	}
 	cmd.PrintErrf("Tenants are served from now on. The backup has every commit that was acknowledged before %s%s.\n", r.Cut.Until.UTC().Format(time.RFC3339Nano), except)
+	if n := r.Snapshot.KeptTenants(); n > 0 {
+		cmd.PrintErrf("The tags of %d deleted tenants stay only in this place, so keep it. `paddock backup export PLACE TENANT@TAG FILE` reads them.\n", n)
+	}
 	if r.Migrations && !r.Repeated {
 		cmd.PrintErrln(unconfirmedNote)
 	}

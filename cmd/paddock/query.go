@@ -38,6 +38,7 @@ With --write, apply a script once to each of them, however often the command is 
 The SQL comes from the argument or from standard input. The command fails unless every tenant has answered.`,
 		Example: `  paddock query --all "SELECT count(*) AS unpaid FROM invoices WHERE due < ?" --arg 2027-01-01
   paddock query --group eu --into totals.db "SELECT sum(amount) AS total FROM lines"
+  paddock query --group books --at 2026-12 "SELECT sum(cents) FROM lines"
   paddock query --tenants affected.txt --write --key fix-17 --dry-run < fix-17.sql`,
 	}
 	var q queryFlags
@@ -47,6 +48,7 @@ The SQL comes from the argument or from standard input. The command fails unless
 	flags.StringVar(&q.Prefix, "prefix", "", "choose the tenants whose names start with this, apart from branches")
 	flags.StringVar(&q.list, "tenants", "", "choose the tenants in this `file`, one on each line, or - for standard input")
 	flags.StringArrayVar(&q.args, "arg", nil, "the next parameter's `value`: a number, NULL, x'HEX', or text, in single quotes if it looks like one of those")
+	flags.StringVar(&q.AtTag, "at", "", "read the tenants as their group's `tag` of this name has them, those that were deleted since too")
 	flags.BoolVar(&q.AnySchema, "any-schema", false, "accept tenants that lack a migration, and name them")
 	flags.StringVar(&q.After, "after", "", "resume after this `place`, which an interrupted run printed")
 	flags.StringVar(&q.mode, "mode", "", "print rows as table, csv (for a spreadsheet) or raw-csv (default table on a terminal, else raw-csv)")
@@ -84,6 +86,8 @@ func (q *queryFlags) check(json bool) error {
 		return errors.New("give only one of --json, --mode and --into")
 	case q.mode != "" && q.mode != "table" && q.mode != "csv" && q.mode != "raw-csv":
 		return errors.New("--mode must be table, csv or raw-csv; for JSON, give --json")
+	case q.write && q.AtTag != "":
+		return errors.New("a tag never changes, so --write takes no --at")
 	case q.write && q.Key == "":
 		return errors.New("--write needs --key NAME, by which each tenant knows that it has had the fix")
 	case !q.write && (q.Key != "" || q.DryRun):

@@ -21,9 +21,10 @@ func init() {
 		Short: "Run SQL on a tenant",
 		Long: `Run SQL on a tenant: from the argument, from standard input, or at a prompt.
 A script stops at its first error, and a transaction that it left open is rolled back.
-The token may be the admin's or the tenant's.`,
+The token may be the admin's or the tenant's. TENANT@TAG, TENANT@TXID and TENANT@TIME read the past.`,
 		Example: `  paddock shell acme
   paddock shell acme "SELECT name, balance FROM accounts" --mode csv
+  paddock shell acme@2026-12 "SELECT sum(cents) FROM lines"
   paddock shell acme < corrections.sql`,
 	}
 	mode := cmd.Flags().String("mode", "", "print results as table, list, csv (for a spreadsheet), raw-csv or json (default table on a terminal, else list)")
@@ -37,7 +38,11 @@ The token may be the admin's or the tenant's.`,
 		case *mode == "":
 			*mode = "list"
 		}
-		return runShell(cmd, c.Tenant(args[0]), *mode, args)
+		tenant, at, err := parseName(args[0])
+		if err != nil {
+			return err
+		}
+		return runShell(cmd, c.Tenant(at.Name(tenant)), *mode, args)
 	}))
 }
 

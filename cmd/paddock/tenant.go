@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +25,7 @@ func init() {
 	root.AddCommand(group(cmd,
 		conn.tenantCreate(), conn.tenantList(), conn.tenantShow(), conn.tenantMove(), conn.tenantSleep(),
 		conn.tenantTop(), conn.tenantActivity(), conn.tenantCancel(),
-		conn.tenantDelete(), conn.tenantUndelete(), conn.tenantDeleted(),
+		conn.tenantDelete(), conn.tenantUndelete(), conn.tenantDeleted(), conn.tenantLegalHold(), conn.tenantUsage(),
 		conn.tenantToken(), conn.tenantRevoke(), conn.tenantLimits(),
 		conn.tenantImport(), conn.tenantExport(), conn.tenantFork(), conn.tenantRestore(),
 	))
@@ -127,6 +128,9 @@ func (conn *connection) tenantShow() *cobra.Command {
 					refused = "migration"
 				}
 				fmt.Fprintf(w, "Held\t%s: it takes no %s until `paddock migrate release`\n", t.Held, refused)
+			}
+			if h := t.LegalHold; h != nil {
+				fmt.Fprintf(w, "Legal hold\tsince %s: %s\n", h.Since.Format(time.RFC3339), h.Reason)
 			}
 			if t.WritesRefused != "" {
 				fmt.Fprintf(w, "Writes\trefused: %s\n", t.WritesRefused)

@@ -18,7 +18,7 @@ func (conn *connection) printToken(cmd *cobra.Command, token string) error {
 }
 
 func (conn *connection) tenantToken() *cobra.Command {
-	var readOnly, changes, rebuild bool
+	var readOnly, changes, past, rebuild bool
 	var patience time.Duration
 	var lifetime func() (int64, error)
 	cmd := conn.command(&cobra.Command{
@@ -34,7 +34,7 @@ func (conn *connection) tenantToken() *cobra.Command {
 			return err
 		}
 		token, err := c.CreateToken(cmd.Context(), args[0], api.CreateToken{
-			ReadOnly: readOnly, Changes: changes, Rebuild: rebuild, ExpiresInS: seconds, PatienceMS: (patience + time.Millisecond - 1).Milliseconds(),
+			ReadOnly: readOnly, Changes: changes, Past: past, Rebuild: rebuild, ExpiresInS: seconds, PatienceMS: (patience + time.Millisecond - 1).Milliseconds(),
 		})
 		if err != nil {
 			return err
@@ -43,6 +43,7 @@ func (conn *connection) tenantToken() *cobra.Command {
 	})
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "the token can't write")
 	cmd.Flags().BoolVar(&changes, "changes", false, "the token can also read the change feed, which shows deleted rows")
+	cmd.Flags().BoolVar(&past, "past", false, "the token can also read the past, by names like TENANT@TAG, which shows deleted rows")
 	cmd.Flags().BoolVar(&rebuild, "rebuild", false, "the token is for a schema tool: it can leave foreign keys off, and its statements never cascade")
 	cmd.Flags().DurationVar(&patience, "patience", 0, "how long the token's requests may be kept waiting, as suits reports; at most 5m (default 9s)")
 	lifetime = addExpiryFlag(cmd, "the token stops working")

@@ -97,19 +97,23 @@ func (conn *connection) tenantExport() *cobra.Command {
 		Long:  "Write a tenant to an SQLite file, or to standard output if FILE is -. The file appears only once it is whole.",
 		Example: `  paddock tenant export acme acme.db
   paddock tenant export acme december.db --at-time 2026-12-31T23:59:59Z
+  paddock tenant export acme@2026-12 december.db
   paddock tenant export acme - | gzip > acme.db.gz`,
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		path := args[1]
 		if err := checkExportTarget(path, force); err != nil {
 			return err
 		}
-		at, err := point(c)
+		name, at, err := pointIn(args[0], point, c)
 		if err != nil {
 			return err
 		}
+		if api.IsPast(args[0]) {
+			name, at = at.Name(name), api.Point{}
+		}
 		ctx, release := untilHangUp(cmd.Context())
 		defer release()
-		export, err := c.ExportTenantAt(ctx, args[0], at)
+		export, err := c.ExportTenantAt(ctx, name, at)
 		if err != nil {
 			return err
 		}
@@ -218,13 +222,14 @@ func (conn *connection) tenantFork() *cobra.Command {
 With --branch it takes no migrations, so you can change its schema with any tool, and it never fails a deploy.`,
 		Example: `  paddock tenant fork acme acme-test
   paddock tenant fork acme acme-yesterday --at-time 24h
+  paddock tenant fork acme@2026-12 acme-december
   paddock tenant fork acme pr-142 --branch --expires-in 7d`,
 	}
 	branch := cmd.Flags().Bool("branch", false, "make a branch, which takes no migrations")
 	lifetime := addExpiryFlag(cmd, "delete the branch")
 	point := addPointFlags(cmd)
 	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		at, err := point(c)
+		name, at, err := pointIn(args[0], point, c)
 		if err != nil {
 			return err
 		}
@@ -233,7 +238,7 @@ With --branch it takes no migrations, so you can change its schema with any tool
 			return err
 		}
 		stop := showWaiting(cmd, "Forking")
-		t, err := c.ForkTenant(cmd.Context(), args[0], fork)
+		t, err := c.ForkTenant(cmd.Context(), name, fork)
 		stop()
 		if err != nil {
 			return err

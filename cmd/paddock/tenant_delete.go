@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -20,12 +22,19 @@ func (conn *connection) tenantDelete() *cobra.Command {
   paddock tenant delete acme --purge --yes`,
 	}
 	purge := cmd.Flags().Bool("purge", false, "erase it now and for good, along with every deleted tenant that had the name")
+	tags := cmd.Flags().StringSlice("tags", nil, "with --purge, the `names` of its tags that are still to be kept, which are erased too")
 	addYesFlag(cmd)
 	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		remove, warning := c.DeleteTenant, "This deletes the tenant, and ends its tokens for good."
 		done := "Deleted %[1]s. Within the retention, `paddock tenant undelete %[1]s` brings it back."
+		if len(*tags) > 0 && !*purge {
+			return errors.New("--tags is for a purge: a deleted tenant keeps its tags")
+		}
 		if *purge {
-			remove, warning = c.PurgeTenant, "This erases the tenant, its history, and every deleted tenant of that name, for good."
+			remove = func(ctx context.Context, name string) error {
+				return c.PurgeTenantWith(ctx, name, api.Purge{Tags: *tags})
+			}
+			warning = "This erases the tenant, its history and tags, and every deleted tenant of that name, for good."
 			done = "Purged %s. Backups have it until they are pruned."
 		}
 		if err := confirm(cmd, warning, args[0]); err != nil {
@@ -44,18 +53,20 @@ func (conn *connection) tenantUndelete() *cobra.Command {
 		Short: "Bring back a deleted tenant",
 		Long:  "Create a tenant with a deleted one's content, group and limits. As a fork does, it needs new tokens, and starts a history of its own.",
 		Example: `  paddock tenant undelete acme
-  paddock tenant undelete acme --as acme-old --at-time 48h`,
+  paddock tenant undelete acme --as acme-old --at-time 48h
+  paddock tenant undelete acme@2026-12 --as acme-december`,
 	}
 	var how api.Undelete
 	cmd.Flags().StringVar(&how.As, "as", "", "the new tenant's `name`, if its own is taken")
 	cmd.Flags().StringVar(&how.ID, "id", "", "which of the name's deleted tenants, from 'paddock tenant deleted' (default the latest)")
 	point := addPointFlags(cmd)
 	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
-		if how.Point, err = point(c); err != nil {
+		var name string
+		if name, how.Point, err = pointIn(args[0], point, c); err != nil {
 			return err
 		}
 		stop := showWaiting(cmd, "Undeleting")
-		t, err := c.UndeleteTenant(cmd.Context(), args[0], how)
+		t, err := c.UndeleteTenant(cmd.Context(), name, how)
 		stop()
 		if err != nil {
 			return err
@@ -81,7 +92,11 @@ func (conn *connection) tenantDeleted() *cobra.Command {
 		return conn.print(cmd, all, func(w io.Writer) {
 			fmt.Fprintln(w, "NAME\tID\tSIZE\tDELETED\tKEPT UNTIL\tGROUP")
 			for _, t := range all.Tenants {
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", t.Name, t.ID, bytesText(t.SizeBytes), t.DeletedAt.Format(time.RFC3339), t.KeptUntil.Format(time.RFC3339), kindText(t.Kind))
+				until := t.KeptUntil.Format(time.RFC3339)
+				if t.OnlyTags {
+					until = "only its tags"
+				}
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", t.Name, t.ID, bytesText(t.SizeBytes), t.DeletedAt.Format(time.RFC3339), until, kindText(t.Kind))
 			}
 		})
 	})

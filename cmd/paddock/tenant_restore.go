@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,10 +40,10 @@ func (conn *connection) tenantRestore() *cobra.Command {
 For many tenants, give a time and a log. If the command is interrupted, run it again with that log: it restores no tenant twice.`,
 		Example: `  paddock tenant restore acme --at-txid 1041
   paddock tenant restore acme --at-time 2027-01-05T09:30:00Z
+  paddock tenant restore acme@2026-12
   paddock tenant restore --tenants affected.txt --at-time 2027-01-05T09:30:00Z --log restore.jsonl`,
 	}
 	point := addPointFlags(cmd)
-	cmd.MarkFlagsOneRequired("at-txid", "at-time")
 	var many manyTenants
 	cmd.Flags().StringVar(&many.list, "tenants", "", "restore the tenants in this `file`, one on each line, or - for standard input")
 	cmd.Flags().StringVar(&many.Group, "group", "", "restore the tenants of this group, apart from branches")
@@ -55,6 +56,8 @@ For many tenants, give a time and a log. If the command is interrupted, run it a
 		switch {
 		case countTrue(one, many.all, many.Group != "", many.Prefix != "", many.list != "") != 1:
 			return errors.New("name one tenant, or choose many with exactly one of --tenants, --group, --prefix and --all")
+		case !cmd.Flag("at-txid").Changed && !cmd.Flag("at-time").Changed && (!one || !api.IsPast(args[0])):
+			return errors.New("say what to restore, with --at-txid, --at-time or a name like TENANT@TAG")
 		case one && many.log != "":
 			return errors.New("--log is for many tenants")
 		case !one && cmd.Flag("at-txid").Changed:
@@ -62,7 +65,7 @@ For many tenants, give a time and a log. If the command is interrupted, run it a
 		case !one && many.log == "":
 			return errors.New("give --log FILE, with which you can resume the command, or undo it")
 		}
-		at, err := point(c)
+		name, at, err := pointIn(strings.Join(args, ""), point, c)
 		if err != nil {
 			return err
 		}
@@ -70,7 +73,7 @@ For many tenants, give a time and a log. If the command is interrupted, run it a
 			return many.restore(cmd, conn, c, *at.AtTime)
 		}
 		stop := showWaiting(cmd, "Restoring")
-		t, err := c.RestoreTenant(cmd.Context(), args[0], at)
+		t, err := c.RestoreTenant(cmd.Context(), name, at)
 		stop()
 		if err != nil {
 			return err

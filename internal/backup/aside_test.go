@@ -16,6 +16,7 @@ import (
 	"paddock/api"
 	"paddock/client"
 	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/tenant/deleted"
@@ -134,7 +135,7 @@ func TestACopyThatIsContinuedAfterACompactionIsNotSetAside(t *testing.T) {
 	})
 	r.must(err)
 	before := r.files("a")
-	janitor := history.Janitor{Storage: r.storage, Cache: r.cache, Retention: func() time.Duration { return 0 }, Logger: slog.Default()}
+	janitor := history.Janitor{Storage: r.storage, Cache: r.cache, Record: func() *cluster.Record { return &cluster.Record{Retention: 1} }, Logger: slog.Default()}
 	if janitor.Round(t.Context()); slices.ContainsFunc(r.files("a"), func(f string) bool { return slices.Contains(before, f) }) {
 		t.Fatalf("the files were %q, and are %q", before, r.files("a"))
 	}
@@ -400,7 +401,7 @@ func TestADeletedTenantsLastCommitsAreOwedAfterAPruneButNotAfterAPurge(t *testin
 
 		c, earlier, _ := owing(t, followers, 1)
 		kept, err := deleted.Named(t.Context(), c.storage, "a")
-		c.must(errors.Join(err, deleted.Purge(t.Context(), c.storage, kept[0])))
+		c.must(errors.Join(err, deleted.Purge(t.Context(), c.storage, kept[0], func(deleted.Tenant) error { return nil })))
 		_, err = c.trySnapshot()
 		c.must(err)
 		c.hasAside(earlier)

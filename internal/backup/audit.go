@@ -72,14 +72,15 @@ func (a *auditor) judge(ctx context.Context, q audited) verdict {
 		}
 		return err
 	}
+	either := func(ctx context.Context, id pagefile.FileID, offset int64, dst []byte) error {
+		if id.Shared {
+			return shared(ctx, id, offset, dst)
+		}
+		return own(ctx, id, offset, dst)
+	}
 	known, uploads := q.passed.manifest().Latest, q.uploads()
 	verify := func(oldest pagefile.Link, catalogs ...pagefile.Block) error {
-		verifier := pagefile.NewVerifier(func(ctx context.Context, id pagefile.FileID, offset int64, dst []byte) error {
-			if id.Shared {
-				return shared(ctx, id, offset, dst)
-			}
-			return own(ctx, id, offset, dst)
-		})
+		verifier := pagefile.NewVerifier(either)
 		err, trusted := verifier.Trust(ctx, known.Catalog), q.passed.uploads()
 		for _, k := range slices.Concat(catalogs, uploads) {
 			if err == nil && slices.Contains(trusted, k) {
@@ -96,6 +97,9 @@ func (a *auditor) judge(ctx context.Context, q audited) verdict {
 	catalogs, err := pages.AddHistory(ctx, v.needs, h.Blocks, h.Manifest, known)
 	if v.history = lacking(err); v.history == nil {
 		v.history = verify(h.Oldest, catalogs...)
+	}
+	if v.history == nil { // a damaged tag is no reason to leave later commits out of the backup, so it counts as history
+		v.history = judgeTags(ctx, either, h.Tags, q.passed.manifest().Tags)
 	}
 	if v.history != nil {
 		if v.content = verify(h.Latest, h.Latest.Catalog); v.content != nil {

@@ -334,6 +334,7 @@ func TestOneSnapshotIsKeptForEachDayThatHasAny(t *testing.T) {
 			t.Errorf("for %d days: %q", days, got)
 		}
 	}
+	due := func(all []dated, days int) bool { return len(all) > 0 && len(surplus(all, days)) > 0 }
 	if !due(all, 7) || due(all[2:], 7) || !due(all[2:], 1) || due(nil, 7) {
 		t.Error("pruning is due exactly when an earlier day has a snapshot too many")
 	}

@@ -112,7 +112,7 @@ func (c *capture) try(ctx context.Context) (entry, error) {
 	if err != nil {
 		return entry{}, err
 	}
-	e, err := newEntry(row{Name: c.name, Head: stored.Head, Log: stored.Log, Checked: true})
+	e, err := newEntry(row{Name: c.name, Head: stored.Head, Log: stored.Log, Checked: true, DeletedAt: stored.DeletedAt, OnlyTags: stored.OnlyTags})
 	if err != nil {
 		return entry{}, err
 	}
@@ -195,7 +195,7 @@ func (c *capture) copyAndJudge(ctx context.Context, e entry, stored api.StoredTa
 		if needed && !listed[f.Name] {
 			c.log.Warn("storage has lost a file that the backup has: restore the tenant", "tenant", c.name, "file", f.Name)
 		}
-		return !listed[f.Name] && !needed && !manifest.Retains(f.Name) && v.history == nil
+		return !listed[f.Name] && !needed && (e.OnlyTags || !manifest.Retains(f.Name)) && v.history == nil
 	})
 	if c.gap = v.history; c.gap != nil {
 		c.log.Error("part of a tenant's history can't be backed up", "tenant", c.name, "error", c.gap)

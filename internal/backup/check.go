@@ -14,8 +14,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant/tags"
 )
 
 // A Problem is a tenant or a template that can't be restored whole.
@@ -42,8 +44,8 @@ func (r *Reader) Check(ctx context.Context, pages bool) ([]Problem, error) {
 				err = fmt.Errorf("part of its history: %w", v.history)
 			}
 		}
-		if err == nil && (pages || len(e.Log) > 0) && !storage.IsTemplate(e.Name) { // only a replay checks a log
-			err = r.read(ctx, e, api.Point{}, func(c Copy) (err error) {
+		if err == nil && (pages || len(e.Log) > 0) && lease.ValidName(e.Name) { // only a replay checks a log
+			err = r.read(ctx, e, api.Point{}, tags.Tag{}, func(c Copy) (err error) {
 				if pages {
 					_, err = io.Copy(io.Discard, c)
 				}
@@ -85,7 +87,7 @@ func (src *source) problems(ctx context.Context, s *Snapshot, check func(context
 		}
 		return ctx.Err()
 	}
-	err := cmp.Or(each(ctx, entries(src.index(ctx, s.Templates, "")), visit), each(ctx, src.tenants(ctx, s, ""), visit))
+	err := cmp.Or(each(ctx, entries(src.index(ctx, s.Templates, "")), visit), each(ctx, src.tenants(ctx, s, ""), visit), each(ctx, entries(src.index(ctx, s.Kept, "")), visit))
 	slices.SortFunc(problems, func(a, b Problem) int { return strings.Compare(a.Name, b.Name) })
 	return problems, err
 }

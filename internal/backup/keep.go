@@ -65,6 +65,9 @@ func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredC
 			continue
 		}
 		s.ID = idAfter(found.lastID(), s.Time)
+		if err := copyKeptBeside(ctx, cluster, place, &s, log); err != nil {
+			return Result{}, err
+		}
 		if err := save(ctx, place, snapshotKey(s.ID), s); err != nil {
 			return Result{}, err
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"paddock/api"
 	"paddock/internal/base/parallel"
 	"paddock/internal/worker/front/audit"
 )
@@ -46,19 +48,29 @@ func kept(all []dated, days int) (keep []dated) {
 	return keep
 }
 
-// due says whether a day before the latest snapshot's has one too many.
-func due(all []dated, days int) bool {
+// surplus returns the snapshots that are one too many for a day before the latest one's.
+func surplus(all []dated, days int) []dated {
 	keep := kept(all, days)
-	return slices.ContainsFunc(all, func(s dated) bool { return s.day != keep[0].day && !slices.Contains(keep, s) })
+	return slices.DeleteFunc(slices.Clone(all), func(s dated) bool { return s.day == keep[0].day || slices.Contains(keep, s) })
 }
 
 // PruneIfDue prunes about once a day, since that reads every index that is kept.
 func PruneIfDue(ctx context.Context, place Place, days int) (Pruned, error) {
 	all, err := dateAll(ctx, place)
-	if err != nil || !due(all, days) {
+	if err != nil || len(surplus(all, days)) == 0 {
 		return Pruned{}, err
 	}
-	return prune(ctx, place, all, days)
+	found, err := surveyPlace(ctx, place)
+	if err != nil {
+		return Pruned{}, err
+	}
+	holds, _ := found.newest.legalHolds() // or else the prune says what is wrong
+	for _, s := range surplus(all, days) {
+		if held, err := heldIn(ctx, place, s.id, holds); held == "" || err != nil {
+			return prune(ctx, place, all, days)
+		}
+	}
+	return Pruned{}, nil
 }
 
 // Pruned says what a prune did, and what of deleted tenants it may have left.
@@ -69,16 +81,23 @@ type Pruned struct {
 	// Spared counts the old objects that nothing leads to, but that a follower's copy under way may yet need.
 	Spared int      `json:"spared,omitempty"`
 	Holds  []string `json:"holds,omitempty"` // their keys
+	// LegalHolds has the id of each snapshot that would have gone but for a legal hold, and the tenant that has that.
+	LegalHolds map[string]string `json:"legal_holds,omitempty"`
 }
 
 // Prune deletes all snapshots but the latest and one for each of so many days before it, and then
-// whatever runs have written that those don't need.
+// whatever runs have written that those don't need. It refuses to delete what a legal hold keeps, and then fails once it has done the rest.
 func Prune(ctx context.Context, place Place, days int) (Pruned, error) {
 	all, err := dateAll(ctx, place)
 	if err != nil || len(all) == 0 {
 		return Pruned{}, err
 	}
-	return prune(ctx, place, all, days)
+	pruned, err := prune(ctx, place, all, days)
+	if n := len(pruned.LegalHolds); n > 0 {
+		names := slices.Compact(slices.Sorted(maps.Values(pruned.LegalHolds)))
+		err = errors.Join(err, api.Errorf(api.Kept, "%d snapshots were not pruned, with all the tenants in them, since these are under a legal hold: %.500s", n, strings.Join(names, ", ")))
+	}
+	return pruned, err
 }
 
 var (
@@ -114,7 +133,11 @@ func prune(ctx context.Context, place Place, all []dated, days int) (Pruned, err
 		run, _, _ := strings.Cut(id, "-")
 		return ok && len(keep) > days && run <= keep[days].id
 	}
-	if err := cmp.Or(p.sweep(ctx, snapshotsFolder, p.isSpent), p.sweep(ctx, restoresFolder, isOldAside), p.sweep(ctx, tipsFolder, found.isOldTip)); err != nil {
+	if err := p.needLegallyHeld(ctx, all, isOldAside); err != nil {
+		return Pruned{}, err
+	}
+	isSpentAside := func(key string) bool { return isOldAside(key) && !p.needed.has(key) }
+	if err := cmp.Or(p.sweep(ctx, snapshotsFolder, p.isSpent), p.sweep(ctx, restoresFolder, isSpentAside), p.sweep(ctx, tipsFolder, found.isOldTip)); err != nil {
 		return p.Pruned, err
 	}
 	if err := p.needLatecomers(ctx); err != nil {
@@ -217,6 +240,34 @@ func (p *pruning) needSnapshot(ctx context.Context, id string) error {
 	return p.need(ctx, snapshotKey(id), s, id == p.latest) // the newest has less than that, while a follower repairs a loss
 }
 
+// needLegallyHeld spares the snapshots and the asides that a legal hold keeps. One that can't be read has nothing left to keep.
+func (p *pruning) needLegallyHeld(ctx context.Context, all []dated, isOldAside func(key string) bool) error {
+	holds, err := p.newest.legalHolds()
+	if err != nil || len(holds) == 0 {
+		return err
+	}
+	ids, err := asideIDs(ctx, p.place)
+	if err != nil {
+		return err
+	}
+	ids, p.LegalHolds = slices.DeleteFunc(ids, func(id string) bool { return !isOldAside(snapshotKey(id)) }), map[string]string{}
+	for _, s := range all {
+		if !p.needed.has(snapshotKey(s.id)) {
+			ids = append(ids, s.id)
+		}
+	}
+	for _, id := range ids {
+		name, err := heldIn(ctx, p.place, id, holds)
+		if name != "" {
+			p.LegalHolds[id], err = name, p.needSnapshot(ctx, id)
+		}
+		if err != nil && !destroyed(err) {
+			return err
+		}
+	}
+	return nil
+}
+
 // spare says whether the key is new to the pruning.
 func (p *pruning) spare(key string) bool {
 	p.mu.Lock()
@@ -262,7 +313,7 @@ func (p *pruning) needLatecomers(ctx context.Context) error {
 // need spares all that a snapshot leads to. If it must be whole, that fails unless the place has it all, since the
 // other snapshots may then be all that is left of a tenant.
 func (p *pruning) need(ctx context.Context, key string, s *Snapshot, whole bool) (err error) {
-	src, parts := &source{place: p.place}, slices.Concat(s.Tenants, s.Templates)
+	src, parts := &source{place: p.place}, slices.Concat(s.Tenants, s.Templates, s.Kept)
 	for _, t := range s.Tips {
 		parts = append(parts, t.Templates...)
 		for _, l := range t.Layers {

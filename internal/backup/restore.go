@@ -118,7 +118,10 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 			return nil, fmt.Errorf("can't tell the place what is given up (if it is read-only, add --no-fence): %w", err)
 		}
 	}
-	order.StoredCluster, order.DryRun = view.Cluster(), false
+	if order.StoredCluster, err = view.restoredCluster(ctx); err != nil {
+		return nil, err
+	}
+	order.DryRun = false
 	if r.Admin, err = r.send(ctx, r.Cut, order); err != nil {
 		return nil, err
 	}

@@ -25,6 +25,7 @@ import (
 	"paddock/api"
 	"paddock/client"
 	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/storage/s3"
@@ -136,7 +137,7 @@ func newRig(t *testing.T) *rig {
 	r := &rig{T: t, storage: memory.New(), place: new(memoryPlace), tenants: map[string]books{}, random: rand.NewChaCha8([32]byte{})}
 	r.used = r.place
 	r.cache = pagestest.NewCache(t, r.storage)
-	r.admin = &admin.Tenants{Storage: r.storage, Provisioner: provision.New(r.storage, r.cache, "", nil), Pages: r.cache, Retention: func() time.Duration { return time.Hour }}
+	r.admin = &admin.Tenants{Storage: r.storage, Provisioner: provision.New(r.storage, r.cache, "", nil), Pages: r.cache, Record: func() *cluster.Record { return &cluster.Record{Retention: time.Hour} }}
 	server := httptest.NewServer(r)
 	r.cluster, _ = Connect(client.Config{URLs: []string{server.URL}})
 	t.Cleanup(func() { r.cluster.Close(); server.Close() })
@@ -160,6 +161,8 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	case path[0] == "follow" && path[1] != "cluster":
 		answer, err = r.follow.Load().(func(*http.Request, []string) (any, error))(req, path[1:])
 	case path[0] != "names":
+	case req.FormValue("of") == "kept":
+		answer, err = r.admin.ListKept(req.Context(), req.FormValue("after"))
 	case len(path) == 1:
 		var list api.StoredList
 		list, err = r.admin.ListStored(req.Context(), req.FormValue("of") == "templates", req.FormValue("after"), 0)
@@ -169,7 +172,7 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		answer, err = r.admin.Capture(req.Context(), path[1])
 	case path[2] == "ready":
 	case path[2] == "deleted":
-		if answer, err = r.admin.CaptureDeleted(req.Context(), path[1], path[3]); err == nil && path[3] == r.unreadable.Load() {
+		if answer, err = r.admin.CaptureDeleted(req.Context(), path[1], path[3], req.FormValue("kept") == "true"); err == nil && path[3] == r.unreadable.Load() {
 			err = api.Errorf(api.BadRequest, "the files can't be listed")
 		}
 	case path[1] == r.unreadable.Load():

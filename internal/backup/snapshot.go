@@ -28,6 +28,8 @@ import (
 const (
 	// Format 1 has no run in its keys, and no entry of it is checked. Formats 1 and 2 have no tips, and no logs.
 	format = 3
+	// keptFormat is that of a snapshot with [Snapshot.Kept], whose files an earlier release would prune.
+	keptFormat = 4
 )
 
 // A Snapshot is the result of one pass over a cluster. Each tenant in it is as it was at some moment of
@@ -41,6 +43,9 @@ type Snapshot struct {
 	Tenants index             `json:"tenants"`
 	// Templates and the cluster record are read after the tenants, and so have all that those need.
 	Templates index `json:"templates"`
+	// Kept has the deleted tenants that the cluster keeps for their tags or for a legal hold, and Unkept the names of those that couldn't be read.
+	Kept   index    `json:"kept,omitempty"`
+	Unkept []string `json:"unkept,omitempty"`
 	// Missed are the tenants that couldn't be read. Each is as in the snapshot before, if it was in that.
 	Missed []string `json:"missed,omitempty"`
 	// Owed are the deleted tenants whose last commits couldn't be read. They aren't in the snapshot.
@@ -126,7 +131,7 @@ func (s *Snapshot) Size() (tenants int, bytes int64) {
 		}
 		tenants, bytes = tenants+int(math.Round(weight*float64(names))), bytes+int64(math.Round(weight*float64(size)))
 	}
-	return tenants, bytes + s.Templates.bytes()
+	return tenants, bytes + s.Templates.bytes() + s.Kept.bytes()
 }
 
 // A row is one name in an index.
@@ -138,6 +143,9 @@ type row struct {
 	Checked bool `json:"checked,omitempty"`
 	// Log has the committed records after the head's checkpoint, with their receipts. Only a follower copies any.
 	Log [][]byte `json:"log,omitempty"`
+	// These are as in [api.Stored].
+	DeletedAt time.Time `json:"deleted_at,omitzero"`
+	OnlyTags  bool      `json:"only_tags,omitempty"`
 }
 
 func (r row) bytes() (n int64) {
@@ -363,8 +371,8 @@ func loadSnapshot(ctx context.Context, place Place, key string) (*Snapshot, erro
 }
 
 func checkFormat(key string, found int) error {
-	if found < 1 || found > format {
-		return fmt.Errorf("%s has format %d, and this release reads formats up to %d", key, found, format)
+	if found < 1 || found > keptFormat {
+		return fmt.Errorf("%s has format %d, and this release reads formats up to %d", key, found, keptFormat)
 	}
 	return nil
 }

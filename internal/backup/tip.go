@@ -194,7 +194,8 @@ func (s *Snapshot) with(tips []*tip) *Snapshot {
 	if tips = slices.DeleteFunc(tips, func(t *tip) bool { return weights[t] == 0 }); slices.Equal(tips, s.Tips) {
 		return s
 	}
-	now := &Snapshot{Format: format, Base: s.ID, Pass: s.pass(), Time: tips[0].Time, Tips: tips, unsaved: true}
+	now := &Snapshot{Format: max(format, s.Format), Base: s.ID, Pass: s.pass(), Time: tips[0].Time, Tips: tips, unsaved: true}
+	now.Kept, now.Unkept = s.Kept, s.Unkept // which only a snapshot brings up to date
 	if weights[nil] > 0 {
 		now.Time, now.Cluster, now.Tenants, now.Templates, now.Verified = s.Time, s.Cluster, s.Tenants, s.Templates, s.Verified
 		now.miss(nil, s.Missed, s.Owed)

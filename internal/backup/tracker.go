@@ -48,6 +48,7 @@ type copied struct {
 	content uint64        // a hash of that head's
 	// settings has hashes of the [settings.Promised] of that head, and of the last that its log has.
 	settings [2]uint64
+	orders   uint64 // for its tags, in that head
 	end      lease.Pos
 	lease    lease.Number // under which the log was last seen to end there
 	bytes    int64
@@ -123,7 +124,7 @@ func (t *tracker) has(e entry, round uint64) {
 	settings := xxh3.Hash(settings.Promised(e.head.Settings))
 	*c = copied{
 		id: e.head.Tenant, born: e.head.Born, version: e.head.Version, content: contentHash(e.head), settings: [2]uint64{settings, settings},
-		end: e.head.Checkpoint(), lease: e.head.Lease, batch: t.batch, round: round, tenure: c.tenure,
+		orders: e.manifest().Tags.Orders, end: e.head.Checkpoint(), lease: e.head.Lease, batch: t.batch, round: round, tenure: c.tenure,
 	}
 	c.see(e.head)
 	c.extend(e.Log)
@@ -274,6 +275,7 @@ func (t *tracker) judge(c *copied, news outbox.Item) (w backlog) {
 	if (head.Cold() || head.Compare(c.version) > 0) && contentHash(head) != c.content {
 		// A checkpoint only repeats the log, unless it has settings that no record has.
 		w.whole, w.urgent = true, w.urgent || !slices.Contains(c.settings[:], xxh3.Hash(settings.Promised(head.Settings)))
+		w.urgent = w.urgent || (entry{head: head}).manifest().Tags.Orders != c.orders // no record has a tag either
 	}
 	return w
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
 	"paddock/internal/cluster/token"
@@ -25,7 +26,7 @@ type Record struct {
 	Removed    []string      `json:"removed,omitempty"`    // nodes that never rejoin
 	Draining   []string      `json:"draining,omitempty"`   // nodes that are to have no work
 	Retention  time.Duration `json:"retention,omitempty"`  // of tenants' history; 0 for the default
-	Lowerings  uint64        `json:"lowerings,omitempty"`  // of the retention, so far
+	Lowerings  uint64        `json:"lowerings,omitempty"`  // of a retention, and other changes that may call the janitor sooner
 	Concurrent bool          `json:"concurrent,omitempty"` // transactions, where neither a tenant nor its group says otherwise
 	// FullHeads lets tenants go on after a power cut that leaves a worker off. It is off by default, since it lengthens
 	// commits, most of all under faults. Turn it on where no operator is at hand. See journal/three-disks.md.
@@ -42,6 +43,14 @@ type Record struct {
 	Retired []RetiredGroup `json:"retired,omitempty"`
 	// Ended has what the latest changes of Keys have ended. See endings.go.
 	Ended []token.Ending `json:"ended,omitempty"`
+
+	// These say what tenants keep: see keeping.go. They count only from level 4, and go by the stored names of groups.
+	Retentions map[string]time.Duration `json:"retentions,omitempty"`
+	// WholeSince has the time before which a group's history may have expired under a shorter retention.
+	WholeSince map[string]time.Time      `json:"whole_since,omitempty"`
+	Tags       map[string][]GroupTag     `json:"tags,omitempty"`
+	EndedTags  []TagID                   `json:"ended_tags,omitempty"`
+	LegalHolds map[string]*api.LegalHold `json:"legal_holds,omitempty"` // by tenant
 
 	Clients ClientRules `json:"clients,omitempty"`
 

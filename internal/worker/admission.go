@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/pace"
 	"paddock/internal/worker/admit"
@@ -39,7 +40,9 @@ func (w *worker) guardFront(next call.Starter) call.Starter {
 }
 
 // held says whether a request for the tenant would first have to find a writer, or wait for this one to open it.
-func (w *worker) held(tenant string) bool { return w.router.Stranded(tenant, w.host.Opening) }
+func (w *worker) held(tenant string) bool {
+	return !api.IsPast(tenant) && w.router.Stranded(tenant, w.host.Opening)
+}
 
 // guardWriter admits the requests for this worker's tenants. The host has gates of its own for those that aren't open.
 func (w *worker) guardWriter(next call.Starter) call.Starter {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -19,7 +18,6 @@ import (
 	"paddock/internal/base/room"
 	"paddock/internal/cluster"
 	"paddock/internal/storage/isolation"
-	"paddock/internal/worker/front/admin"
 )
 
 // followCluster keeps the worker's parts told of the membership, of removed nodes, and of whether it is isolated.
@@ -85,8 +83,6 @@ func (w *worker) witnesses() (names []string) {
 func (w *worker) elected(chore string) func() bool {
 	return func() bool { return w.router.Home(chore) == w.Node.Name }
 }
-
-func (w *worker) retention() time.Duration { return admin.Retention(w.records.Current()) }
 
 func (w *worker) urlOf(node string) string {
 	m, _ := w.node.View().Member(node)

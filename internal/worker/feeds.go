@@ -14,14 +14,16 @@ import (
 // heapPerNotice lets the ledger of changed tenants take about a thirtieth of the heap.
 const heapPerNotice = 8 << 10
 
-func (w *worker) newFeeds() *feed.Feeds {
-	heads := cold.NewReader(w.pages, w.provisioner, 0)
-	history := &commits.History{
-		Pages: w.pages, Storage: w.storage, Settled: heads.Head, Facts: w.host.Facts, Due: w.host.MigrationDue, Router: w.router, Home: w.router.Home,
+func (w *worker) newCommits() *commits.History {
+	return &commits.History{
+		Pages: w.pages, Storage: w.storage, Settled: cold.NewReader(w.pages, w.provisioner, 0).Head, Facts: w.host.Facts, Due: w.host.MigrationDue, Router: w.router, Home: w.router.Home,
 		Listen: commits.NewListener(w.node.Peers(), w.host.AwaitRecord).Listen,
 	}
+}
+
+func (w *worker) newFeeds() *feed.Feeds {
 	return feed.New(feed.Config{
-		History: history, Notices: w.startNotices(heads), Engine: w.engine, Cores: w.budget.cores, Metrics: w.Node.Metrics,
+		History: w.commits, Notices: w.startNotices(cold.NewReader(w.pages, w.provisioner, 0)), Engine: w.engine, Cores: w.budget.cores, Metrics: w.Node.Metrics,
 		Era:    w.eras.of,
 		Memory: w.pool("feeds", "worker's memory for change feeds", w.budget.heap/4),
 	})

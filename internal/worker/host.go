@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"paddock/internal/cluster"
-	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/tenant/migrate"
 )
 
@@ -18,9 +17,14 @@ type hostCluster struct {
 }
 
 func (c hostCluster) Concurrent() bool                 { return c.records.Current().Concurrent }
-func (c hostCluster) Retention() time.Duration         { return admin.Retention(c.records.Current()) }
+func (c hostCluster) Record() *cluster.Record          { return c.records.Current() }
 func (c hostCluster) Reread(ctx context.Context) error { return c.records.Reread(ctx) }
 func (c hostCluster) StorageSilence() time.Duration    { return c.node.StorageSilence() }
+
+func (c hostCluster) Refresh(ctx context.Context) error {
+	_, err := c.records.Refresh(ctx)
+	return err
+}
 
 // hostPlans implements tenant.Plans. It needs only what the worker has once it has joined, since a tenant may open before the rest has started.
 type hostPlans struct {

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
@@ -31,6 +33,7 @@ import (
 	"paddock/internal/worker/borrower"
 	"paddock/internal/worker/convert"
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/feed/commits"
 	"paddock/internal/worker/feed/notices"
 	"paddock/internal/worker/feed/outbox"
 	"paddock/internal/worker/front/admin"
@@ -39,6 +42,7 @@ import (
 	"paddock/internal/worker/front/httpapi"
 	"paddock/internal/worker/front/router"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/past"
 	"paddock/internal/worker/replication"
 	"paddock/internal/worker/restore"
 	"paddock/internal/worker/slow"
@@ -81,6 +85,10 @@ type worker struct {
 	engine      *engine.Engine
 	converter   convert.Converter
 	provisioner *provision.Provisioner
+	sealer      *history.Sealer
+	tagChanges  *prometheus.CounterVec
+	past        *past.Server
+	commits     *commits.History
 	host        *tenant.Host
 	replicator  *replication.Replicator
 
@@ -203,8 +211,10 @@ func (w *worker) openData(context.Context) (err error) {
 }
 
 func (w *worker) startTenants(ctx context.Context) (err error) {
+	w.events = audit.New(audit.Config{Worker: w.Node.Name, Dir: w.Node.Dir, Storage: w.storage, Now: w.clock.Now, Logger: w.Node.Logger})
+	w.sealer = w.newSealer()
 	w.host = tenant.New(tenant.Config{
-		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Converter: w.converter, Clock: w.clock,
+		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Converter: w.converter, Sealer: w.sealer, Clock: w.clock,
 		Cluster: hostCluster{w.records, w.node}, Tokens: w.tokens, Plans: hostPlans{w.records, w.eras}, Clients: w.records,
 		Recovering:    w.node.Peers().Health().Recovering,
 		ReceiptMemory: w.budget.receipts, CopyMemory: w.budget.copies, TempDir: w.tempDir(), Crowded: w.budget.crowded, Note: w.ledger.Note, Outbox: w.outbox,
@@ -234,11 +244,13 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 	})
 
 	w.throttle = w.newThrottle()
+	w.past = w.newPast()
 	w.router = router.New(router.Config{
-		Peers: w.node.Peers(), Local: w.guardWriter(w.host), Locate: w.replicator.Locate, Member: w.replicator.Route,
+		Peers: w.node.Peers(), Local: w.guardWriter(w.past), Locate: w.locate, Member: w.replicator.Route,
 		Finish: w.replicator.Finish, Near: w.locality.near, Overloaded: w.throttle.Overloaded,
 		Clock: w.clock, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
+	w.commits = w.newCommits()
 	w.followCluster()
 
 	w.migrations = migrate.New(migrate.Config{
@@ -252,11 +264,11 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 
 func (w *worker) startChores(context.Context) error {
 	janitor := &history.Janitor{
-		Storage: w.storage, Cache: w.pages, Retention: w.retention, Reread: w.records.Reread,
-		Lowerings: func() uint64 { return w.records.Current().Lowerings },
-		Active:    w.elected(".janitor"), Expire: w.expire, Logger: w.Node.Logger,
+		Storage: w.storage, Cache: w.pages, Sealer: w.sealer, Record: w.records.Current, Reread: w.records.Reread, EndTags: w.endTags,
+		Active: w.elected(".janitor"), Expire: w.expire, Logger: w.Node.Logger,
 	}
 	w.tasks.Go(func() { janitor.Run(w.ctx) })
+	w.tasks.Go(func() { w.past.Run(w.ctx) })
 	w.tasks.Go(func() { w.migrations.Run(w.ctx) })
 	w.tasks.Go(func() { w.keepReserve(w.ctx) })
 	w.tasks.Go(w.runRestores)
@@ -299,11 +311,10 @@ func (w *worker) serveClients(context.Context) error {
 		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Pages: w.pages, Tokens: w.tokens, Host: w.host,
 		Replicas: w.replicator, PlanRestore: w.planRestore,
 	})
-	w.events = audit.New(audit.Config{Worker: w.Node.Name, Dir: w.Node.Dir, Storage: w.storage, Now: w.clock.Now, Logger: w.Node.Logger})
 	w.runUntilClosed(w.events.Run) // and so until the server has answered its last request
 	w.tenants = &admin.Tenants{
 		Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations,
-		Pages: w.pages, Retention: w.retention, Reread: w.records.Reread, Cluster: w.Node.Cluster,
+		Pages: w.pages, Record: w.records.Current, Refresh: w.records.Refresh, Cluster: w.Node.Cluster, Past: w.past.Finder, Sealer: w.sealer,
 	}
 	borrowing := borrower.New(borrower.Config{
 		Router: w.router, Peers: w.node.Peers(), Copies: w.host.Standbys(), Vouch: w.replicator.Vouch, Recheck: w.tokens.Recheck, Clients: w.records,

@@ -44,6 +44,7 @@ const (
 	RollBack                    // the body is a transaction's baton, whose signature stands in for a grant; it opens nothing, and its answer is empty
 	Query                       // one tenant's part of a query or a fix across tenants; the body and the answer are package job's
 	Tail                        // the body is a txid, and the answer package commits' Tail after it
+	Tag                         // from level 4; the body is package history's Order, and the answer an api.Tag
 )
 
 // SQL says whether the operation is one of Hrana's.
@@ -98,7 +99,7 @@ const (
 
 // A Request is one attempt at one client request.
 type Request struct {
-	Tenant string
+	Tenant string // from level 4, SQL may have a read-only name, as [api.Point.Name] writes it
 	Op     Op
 	Grant  Grant
 	Key    receipt.Key // the router makes one up if the client sent none

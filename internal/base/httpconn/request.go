@@ -2,6 +2,7 @@ package httpconn
 
 import (
 	"bytes"
+	"strings"
 
 	"github.com/valyala/fasthttp"
 
@@ -50,17 +51,28 @@ var errLostTenant = api.Errorf(api.BadRequest, "this URL names no tenant. A clie
 // the names "x/../acme" and "". A doubled slash in a URL for SQL or for a tenant's feed can't.
 func ParseTarget(uri *fasthttp.URI) (Target, error) {
 	target, sent := parsePath(uri.Path()), uri.PathOriginal()
-	if len(sent) > 0 && !bytes.Equal(sent, uri.Path()) && (target.Endpoint == NotHrana && !isTenantFeed(uri.Path()) || bytes.ContainsAny(sent, "%.")) {
+	if len(sent) > 0 && !bytes.Equal(sent, uri.Path()) && (target.Endpoint == NotHrana && !isTenantFeed(uri.Path()) || isDisguised(sent, target)) {
 		return Target{}, api.Errorf(api.BadRequest, "the path %.200q has a name that is empty, or has characters that no name can have", sent)
 	}
 	if target.lostTenant && target.RunsSQL() {
 		return Target{}, errLostTenant
 	}
 	if target.RunsSQL() && len(uri.QueryString()) > 0 {
-		return Target{}, api.Errorf(api.BadRequest, "a URL for SQL takes no parameters, and this one has %.200q. SQL always sees the present: "+
-			"to query the past, make a fork with `paddock tenant fork --at-txid` or --at-time", uri.QueryString())
+		return Target{}, api.Errorf(api.BadRequest, "a URL for SQL takes no parameters, and this one has %.200q. To query the past, "+
+			"name the moment in the path, as in /db/acme@txid-1041/ or /db/acme@2026-12-31T23:59:59Z/", uri.QueryString())
 	}
 	return target, nil
+}
+
+// momentEscapes are what clients make of the signs in a read-only name.
+var momentEscapes = strings.NewReplacer("%40", "@", "%3A", ":", "%3a", ":", "%2B", "+", "%2b", "+")
+
+// isDisguised says whether a path that was sent has escapes or dots, other than those of its tenant's read-only name.
+func isDisguised(sent []byte, t Target) bool {
+	if bytes.Contains(t.Tenant, []byte(api.MomentSeparator)) && !bytes.ContainsAny(t.Tenant, "%/") {
+		sent = bytes.Replace([]byte(momentEscapes.Replace(string(sent))), t.Tenant, nil, 1)
+	}
+	return bytes.ContainsAny(sent, "%.")
 }
 
 // socketTenant returns the tenant in a WebSocket's URL, which is its database's, with or without the last slash.

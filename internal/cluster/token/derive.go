@@ -26,6 +26,11 @@ func AdminAt(secret []byte, generation int) string {
 // BatonKey returns the key with which every worker of a cluster signs Hrana's batons.
 func BatonKey(secret []byte) []byte { return derive(secret, "baton key", 0) }
 
+// TagKey returns the key that signs tags. It comes from the secret itself, so a cluster that is restored with that secret keeps it.
+func TagKey(secret []byte) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(derive(secret, "tag key", 0))
+}
+
 // adminGeneration returns the generation of text, if it is one of the cluster's admin tokens.
 func adminGeneration(secret []byte, text string) (int, bool) {
 	digits, _, _ := strings.Cut(strings.TrimPrefix(text, adminPrefix), "-")

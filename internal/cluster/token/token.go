@@ -43,6 +43,7 @@ type Claims struct {
 	Monitor    bool // may read metrics and the fleet's state
 	Tenant     string
 	Changes    bool // may read that tenant's history
+	Past       bool // may use its read-only names
 	Named      *Named
 	PatienceMS int64 // only to be issued: see [patience.OfToken]
 	Expires    int64 // Unix seconds, or 0 for never
@@ -56,6 +57,7 @@ type payload struct {
 	TenantID             []byte `json:"tid,omitempty"`
 	Epoch                uint64 `json:"epoch,omitempty"`
 	Changes              bool   `json:"changes,omitempty"`
+	Past                 bool   `json:"past,omitempty"`
 }
 
 // The values of payload.Access.
@@ -121,6 +123,7 @@ func (a *Authority) Issue(key int, c Claims) (string, error) {
 	p := payload{Access: monitor, PatienceMS: c.PatienceMS}
 	if !c.Monitor {
 		p.Access, p.Subject, p.TenantID, p.Epoch, p.Changes = readWrite, c.Tenant, c.ID[:], c.Epoch, c.Changes
+		p.Past = c.Past
 		if c.ReadOnly {
 			p.Access = readOnly
 		} else if c.Rebuilds {
@@ -297,7 +300,7 @@ func (p *payload) claims() (c Claims, err error) {
 		c.Named = &Named{NamedToken: api.NamedToken{Name: "(first proxy)", Scopes: []api.Scope{api.ScopeProxy}}}
 	case (p.Access == readWrite || p.Access == readOnly || p.Access == rebuild) && lease.ValidName(p.Subject) && len(p.TenantID) == len(c.ID):
 		c.Tenant, c.ID, c.Epoch, c.ReadOnly = p.Subject, lease.TenantID(p.TenantID), p.Epoch, p.Access == readOnly
-		c.Changes, c.Rebuilds = p.Changes, p.Access == rebuild
+		c.Changes, c.Past, c.Rebuilds = p.Changes, p.Past, p.Access == rebuild
 	default:
 		return c, errors.New("it names no tenant")
 	}

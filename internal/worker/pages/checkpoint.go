@@ -34,8 +34,9 @@ type archive struct {
 	draft atomic.Bool // no head has that checkpoint, or can get it without [DB.Offer]
 
 	// Guarded by db.mu. The map is replaced, never changed.
-	sections map[string][]pagefile.Block
-	swept    uint64 // the oldest checkpoint at the last sweep
+	sections  map[string][]pagefile.Block
+	swept     uint64         // the oldest checkpoint at the last sweep
+	sweptTags pagefile.Block // the table then
 }
 
 func (a *archive) acquire(ctx context.Context) error {
@@ -297,14 +298,14 @@ func (db *DB) ReadSection(ctx context.Context, name string) ([]byte, error) {
 }
 
 // Settled tells the database that a head with this content was published. If that head's history
-// is shorter than at the last sweep, it deletes the files that nothing needs any more (F4).
+// is shorter than at the last sweep, or its tags are others, it deletes the files that nothing needs any more (F4).
 func (db *DB) Settled(ctx context.Context, content lease.Content) error {
 	m, err := pagefile.ParseManifest(content.Manifest)
 	if err != nil {
 		return err
 	}
 	db.mu.Lock()
-	due := m.Oldest.Number > db.archive.swept
+	due := m.Oldest.Number > db.archive.swept || m.Tags.Table != db.archive.sweptTags
 	var inUse []pagefile.FileID
 	finished := true
 	for _, pin := range db.pins {
@@ -321,6 +322,6 @@ func (db *DB) Settled(ctx context.Context, content lease.Content) error {
 	}
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	db.archive.swept = max(db.archive.swept, m.Oldest.Number)
+	db.archive.swept, db.archive.sweptTags = max(db.archive.swept, m.Oldest.Number), m.Tags.Table
 	return nil
 }

@@ -111,7 +111,7 @@ func (c *Cache) openFiles(ctx context.Context, source Source, files *pagefile.Fi
 	db := &DB{cache: c, files: files}
 	db.archive = archive{
 		turn: make(chan struct{}, 1), log: source.Log, lease: source.Lease, renew: source.Renew,
-		manifest: manifest, back: catalog.Back, sections: catalog.Sections, swept: manifest.Oldest.Number,
+		manifest: manifest, back: catalog.Back, sections: catalog.Sections, swept: manifest.Oldest.Number, sweptTags: manifest.Tags.Table,
 	}
 	db.writer = Writer{db: db}
 	db.reset(catalog.Image, manifest.Latest.TXID, manifest.Latest.Time)

@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagestest"
 	"paddock/internal/worker/pages/sqlitefile"
@@ -255,7 +256,7 @@ func (m *machine) sleep(t *rapid.T) {
 	must(t, err)
 	m.published = maps.Clone(m.sections)
 	m.wait(t)
-	janitor := history.Janitor{Storage: m.storage, Cache: m.cache, Retention: func() time.Duration { return retention }}
+	janitor := history.Janitor{Storage: m.storage, Cache: m.cache, Record: func() *cluster.Record { return &cluster.Record{Retention: retention} }}
 	janitor.Round(m.ctx) // with no logger, it panics if it has an error to report
 	state, err := m.storage.Read(m.ctx, m.tenant.Name)
 	must(t, err)

@@ -13,7 +13,7 @@ import (
 // AddCatalogs adds the files that it takes to open some checkpoints or large changes.
 func AddCatalogs(ctx context.Context, needs pagefile.Needs, blocks pagefile.Blocks, catalogs ...pagefile.Block) (err error) {
 	for i := 0; i < len(catalogs) && err == nil; i++ {
-		_, err = addCatalog(ctx, needs, blocks, catalogs[i])
+		_, err = blocks.AddNeeds(ctx, needs, catalogs[i])
 	}
 	return err
 }
@@ -27,11 +27,12 @@ func (c *Cache) AddLatest(ctx context.Context, needs pagefile.Needs, name string
 	return AddCatalogs(ctx, needs, files.Blocks, m.Latest.Catalog)
 }
 
-// AddHistory adds the files that it takes to open any earlier point. It leaves out the history up to the checkpoint
+// AddHistory adds the files that it takes to open any earlier point or tag. It leaves out the history up to the checkpoint
 // known, but for the oldest checkpoint. It returns the catalogs of that history which follow known, the oldest first.
 // After an error it has added what it could.
 func AddHistory(ctx context.Context, needs pagefile.Needs, blocks pagefile.Blocks, m pagefile.Manifest, known pagefile.Link) ([]pagefile.Block, error) {
-	if _, err := addCatalog(ctx, needs, blocks, m.Oldest.Catalog); err != nil {
+	needed, err := blocks.Needed(ctx, m)
+	if needed.AddTo(needs); err != nil {
 		return nil, err
 	}
 	var last pagefile.Link
@@ -50,7 +51,7 @@ func AddHistory(ctx context.Context, needs pagefile.Needs, blocks pagefile.Block
 func addCheckpoints(ctx context.Context, needs pagefile.Needs, blocks pagefile.Blocks, link pagefile.Link, wanted func(pagefile.Link) bool) (catalogs []pagefile.Block, _ error) {
 	for wanted(link) {
 		catalogs = append(catalogs, link.Catalog)
-		catalog, err := addCatalog(ctx, needs, blocks, link.Catalog)
+		catalog, err := blocks.AddNeeds(ctx, needs, link.Catalog)
 		if err != nil {
 			return nil, err
 		}
@@ -64,7 +65,7 @@ func addCheckpoints(ctx context.Context, needs pagefile.Needs, blocks pagefile.B
 		if err := SpanLog(ctx, blocks, catalog.Span)(0, link.TXID, func(_ lease.TXID, change []byte) (err error) {
 			if uploaded, ok := UploadedCatalog(change); ok {
 				catalogs = append(catalogs, uploaded)
-				_, err = addCatalog(ctx, needs, blocks, uploaded)
+				_, err = blocks.AddNeeds(ctx, needs, uploaded)
 			}
 			return err
 		}); err != nil {
@@ -84,16 +85,4 @@ func UploadedCatalog(change []byte) (_ pagefile.Block, ok bool) {
 		return pagefile.Block{}, false
 	}
 	return pagefile.ReadBlock(in), true
-}
-
-func addCatalog(ctx context.Context, needs pagefile.Needs, blocks pagefile.Blocks, block pagefile.Block) (pagefile.Catalog, error) {
-	needs.AddBlock(block)
-	if block.Shared() { // the template has all of it
-		return pagefile.Catalog{}, nil
-	}
-	catalog, err := blocks.Catalog(ctx, block)
-	if err == nil {
-		needs.AddCatalog(catalog)
-	}
-	return catalog, err
 }

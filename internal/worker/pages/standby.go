@@ -45,6 +45,7 @@ func (db *DB) Rebase(ctx context.Context, name string, head lease.Head) error {
 	}
 	db.mu.Lock()
 	db.archive.manifest, db.archive.back, db.archive.swept = manifest, catalog.Back, manifest.Oldest.Number
+	db.archive.sweptTags = manifest.Tags.Table
 	if uploadedSince {
 		db.archive.sections = catalog.Sections
 		db.mu.Unlock()

@@ -16,6 +16,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/call"
+	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/timing"
@@ -62,6 +63,9 @@ type Config struct {
 	Cold       *cold.Reader
 	// RunCold runs an order on a cold tenant's content, unless it fails with [cold.ErrOpen].
 	RunCold func(ctx context.Context, name string, head lease.Head, content *pages.DB, order job.Order) ([]byte, error)
+	// RunTag runs one on a tenant as its group's tag has it, and returns its line, or none if the tag has no tenant of that name.
+	RunTag  func(ctx context.Context, name string, head lease.Head, tags map[string]cluster.TagID, order job.Order) ([]byte, error)
+	Clock   *clock.Clock
 	Router  call.Server // reaches any tenant's writer
 	Metrics prometheus.Registerer
 }
@@ -99,6 +103,9 @@ func (f *Fleet) Query(ctx context.Context, q api.Query) (*Run, error) {
 
 // Fix is [Fleet.Query] for a fix.
 func (f *Fleet) Fix(ctx context.Context, fix api.Fix) (*Run, error) {
+	if fix.AtTag != "" {
+		return nil, api.Errorf(api.BadRequest, "a tag never changes, so a fix takes no at_tag")
+	}
 	j, err := job.OfFix(fix)
 	if err != nil {
 		return nil, err
@@ -127,12 +134,19 @@ func (f *Fleet) begin(ctx context.Context, q api.Query, j *job.Job) (*Run, error
 	if err != nil {
 		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
-	if q.Group != "" {
+	if q.Group != "" && (q.AtTag == "" || len(record.Tags[q.Group]) == 0) {
 		group, err := migrate.FindGroup(ctx, f.Records, q.Group)
 		if err != nil {
 			return nil, err
 		}
 		chosen.Group = &group
+	} else if q.Group != "" { // a deleted group's tags have its deleted tenants
+		chosen.Group = &q.Group
+	}
+	if q.AtTag != "" {
+		if err := f.chooseTag(ctx, record, q.AtTag, &chosen, &at); err != nil {
+			return nil, err
+		}
 	}
 	if at.migrations == nil {
 		at.migrations, at.amendments = countMigrations(record)

@@ -119,6 +119,8 @@ func (r *Run) itemsOf(page storage.Page) (items []item) {
 		switch {
 		case e.Doubt != storage.Settled || e.Unreadable:
 			items = append(items, item{name: e.Name})
+		case r.chosen.Tags != nil: // whichever tenant had the name then
+			items = append(items, item{e.Name, e.Head})
 		case e.Head.Exists() && r.chosen.wants(r.fleet.Membership(e.Head)):
 			items = append(items, item{e.Name, e.Head})
 		}

@@ -119,6 +119,9 @@ func (s *batchRun) try(ctx context.Context, it item, order job.Order) (line []by
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	if s.Filter.Tags != nil {
+		return s.readTag(ctx, it, order)
+	}
 	if it.head.Lease == 0 {
 		reading, cancel := context.WithTimeout(ctx, timing.Hold)
 		it.head, err = s.Cold.Head(reading, it.name)

@@ -2,10 +2,9 @@ package replay
 
 import (
 	"context"
-	"math"
-	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/record"
 )
@@ -15,7 +14,7 @@ import (
 const SpanBytes = 2 << 20
 
 // Forever is the retention under which no history expires.
-const Forever = time.Duration(math.MaxInt64 / 2)
+const Forever = cluster.Forever
 
 // Fold returns a head's content with the records that follow it, in checkpoints such as the tenant's writer would have made.
 // It stores files under the number that claim returns, and calls that only once it has some.

@@ -172,7 +172,7 @@ func (o *owner) erase(ctx context.Context, k *worker) error {
 	}
 	gone := deleted.Tenant{Name: o.Name, Head: o.Head}
 	if err == nil {
-		err = deleted.Purge(ctx, k.Restorer, gone)
+		err = deleted.Purge(ctx, k.Restorer, gone, func(deleted.Tenant) error { return nil })
 	}
 	if err == nil {
 		head, err = k.provisioner.Settled(ctx, gone.Key())

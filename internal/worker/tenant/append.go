@@ -39,6 +39,8 @@ func (d *data) commit(ctx context.Context, w *pages.Writer, by *attempt, answer 
 	if d.t.pin.Load() != 0 && by != nil && w.Drafted() {
 		return d.commitFirst(ctx, w, by, r)
 	}
+	d.dating.step()
+	defer d.dating.step()
 	encoded, err := s.EncodeDraft(ctx, r, w)
 	if err != nil {
 		return 0, err
@@ -62,6 +64,8 @@ func (d *data) commitFirst(ctx context.Context, w *pages.Writer, by *attempt, r 
 // commitProgress is like commit, for a draft that changes what the tenant has of the migrations. The receipt is
 // empty unless there is a request.
 func (d *data) commitProgress(ctx context.Context, w *pages.Writer, by *attempt, r receipt.Receipt, at func(lease.TXID) migrate.Progress) (lease.TXID, error) {
+	d.dating.step()
+	defer d.dating.step()
 	change, err := w.Seal(ctx, nil)
 	if err != nil {
 		return 0, err

@@ -116,8 +116,16 @@ func dueBytes(tenants []*tenant, excess int64) int64 {
 }
 
 // checkpoint publishes everything so far, and returns a head with that content.
-func (s *saver) checkpoint(ctx context.Context) (head lease.Head, err error) {
+func (s *saver) checkpoint(ctx context.Context) (lease.Head, error) {
+	return s.checkpointAfter(ctx, func(*data) error { return nil })
+}
+
+// checkpointAfter calls first when no other checkpoint is under way.
+func (s *saver) checkpointAfter(ctx context.Context, first func(*data) error) (head lease.Head, err error) {
 	err = s.whileSaving(ctx, func(d *data) error {
+		if err := first(d); err != nil {
+			return err
+		}
 		content, err := s.upload(ctx, d, false)
 		head = s.t.tenure.Head()
 		if err == nil && !same(head.Content, content) {
@@ -189,8 +197,12 @@ func (s *saver) upload(ctx context.Context, d *data, cold bool) (lease.Content, 
 
 func (s *saver) uploadOnce(ctx context.Context, d *data, cold bool) (lease.Content, error) {
 	defer d.recountReceipts()
+	retention := s.retention()
+	if cold { // then nothing expires, and it only says when the janitor is to come and judge for itself
+		retention = s.t.keeping().Retention
+	}
 	return d.state.Checkpoint(ctx, pages.CheckpointOptions{
-		Retention: s.retention(),
+		Retention: retention,
 		Confirm:   s.confirmRetention,
 		Cold:      cold,
 		Draft:     true,

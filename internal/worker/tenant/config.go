@@ -11,12 +11,14 @@ import (
 	"paddock/internal/base/clock"
 	"paddock/internal/base/loan"
 	"paddock/internal/base/stock"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/convert"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/feed/notices"
 	"paddock/internal/worker/feed/outbox"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/migrate"
 )
 
@@ -27,6 +29,7 @@ type Config struct {
 	Pages     *pages.Cache
 	Engine    *engine.Engine
 	Converter convert.Converter
+	Sealer    *history.Sealer
 	Clock     *clock.Clock
 	Cluster   Cluster
 	Tokens    Tokens
@@ -62,10 +65,12 @@ type Config struct {
 type Cluster interface {
 	// Concurrent returns the setting for concurrent transactions.
 	Concurrent() bool
-	// Retention returns how long history is kept.
-	Retention() time.Duration
-	// Reread returns once Retention has every change from before the call. No history expires without that.
+	// Record returns the one that says what tenants keep.
+	Record() *cluster.Record
+	// Reread returns once Record has every change from before the call. No history expires without that.
 	Reread(context.Context) error
+	// Refresh is Reread for a caller that can't do its work later. It tries even if the last try has failed.
+	Refresh(context.Context) error
 	// StorageSilence says how long this worker has been without an answer from storage.
 	StorageSilence() time.Duration
 }

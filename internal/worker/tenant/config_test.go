@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"paddock/internal/base/call"
+	"paddock/internal/cluster"
 	"paddock/internal/worker/tenant/migrate"
 )
 
@@ -14,6 +15,7 @@ type stub struct {
 	concurrent bool
 	silence    time.Duration
 	retention  func() time.Duration
+	record     func() *cluster.Record
 	reread     func(context.Context) error
 	recheck    func(call.Source) error
 	replan     func(context.Context, time.Time) error
@@ -23,12 +25,19 @@ func (s stub) Concurrent() bool                   { return s.concurrent }
 func (s stub) StorageSilence() time.Duration      { return s.silence }
 func (stub) Revive(context.Context, string) error { return nil }
 
-func (s stub) Retention() time.Duration {
-	if s.retention == nil {
-		return time.Hour
+func (s stub) Record() *cluster.Record {
+	switch {
+	case s.record != nil:
+		return s.record()
+	case s.retention != nil:
+		return &cluster.Record{Retention: max(s.retention(), 1)}
 	}
-	return s.retention()
+	return hourly
 }
+
+var hourly = &cluster.Record{Retention: time.Hour}
+
+func (stub) Refresh(context.Context) error { return nil }
 
 func (s stub) Reread(ctx context.Context) error {
 	if s.reread == nil {

@@ -8,9 +8,12 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/lifecycle"
+	"paddock/internal/worker/tenant/tags"
 )
 
 // remove keeps every acknowledged commit in storage, since the tombstone frees the replicas. A purge doesn't.
@@ -21,22 +24,25 @@ func remove(ctx context.Context, a *attempt) (call.Answer, error) {
 		return call.Answer{}, call.Refuse(api.BadRequest, "the body doesn't say how to delete: %v", err)
 	}
 	t := a.t
-	if how.Purge {
-		return call.Answer{}, t.deleteAsStored(ctx, false)
+	if err := t.mayDelete(ctx, how); err != nil { // before any write is held up
+		return call.Answer{}, err
 	}
-	_, err := t.retire(ctx, lifecycle.Delete, t.delete)
+	if how.Purge {
+		return call.Answer{}, t.deleteAsStored(ctx, how)
+	}
+	_, err := t.retire(ctx, lifecycle.Delete, func(ctx context.Context, kept lease.Content) error { return t.delete(ctx, how, kept) })
 	switch {
 	case err == nil || ended(t.tenure):
 		return call.Answer{}, err
 	case t.data.Load() == nil && t.allStored():
-		return call.Answer{}, t.deleteAsStored(ctx, true)
+		return call.Answer{}, t.deleteAsStored(ctx, how)
 	case !damaged(err):
 		return call.Answer{}, err
 	}
 	if _, unsaved := t.saver.checkpoint(ctx); unsaved != nil && !t.allStored() { // it reads less than a last one does
 		return call.Answer{}, call.Refuse(api.Conflict, "the tenant's latest commits can't be kept, since its files are damaged: put those back, or purge it (%v)", err)
 	}
-	return call.Answer{}, t.deleteAsStored(ctx, true)
+	return call.Answer{}, t.deleteAsStored(ctx, how)
 }
 
 // damaged says whether an error comes of the tenant's files, and so will come again.
@@ -46,22 +52,43 @@ func damaged(err error) bool {
 
 func (t *tenant) allStored() bool { return t.tenure.Last() == t.tenure.Head().TXID }
 
-// deleteAsStored reads no file. If the tenant is to be kept, it fails unless the head has every commit.
-func (t *tenant) deleteAsStored(ctx context.Context, keep bool) error {
+// deleteAsStored needs no file. If the tenant is to be kept, it fails unless the head has every commit.
+func (t *tenant) deleteAsStored(ctx context.Context, how api.Delete) error {
 	if err := t.tenure.AwaitClaim(ctx); err != nil {
 		return err
 	}
 	return t.do(ctx, lifecycle.Purge, func() error {
 		defer t.recallLoan()()
 		var kept lease.Content
-		if keep {
+		if !how.Purge {
 			kept = t.tenure.Head().Content
 		}
-		return t.delete(ctx, kept)
+		return t.delete(ctx, how, kept)
 	})
 }
 
-func (t *tenant) delete(ctx context.Context, kept lease.Content) error {
+// mayDelete refuses what a legal hold or a tag forbids, by a record that misses no change from before the call.
+func (t *tenant) mayDelete(ctx context.Context, how api.Delete) error {
+	if !level.Has(level.Fourth) {
+		return nil
+	}
+	cfg := &t.host.cfg
+	passed := cfg.Clock.Passed()
+	if err := cfg.Cluster.Refresh(ctx); err != nil {
+		return err
+	}
+	tagged, _ := tags.Of(t.name, t.tenure.Head(), cfg.Cluster.Record()) // a tenant whose head can't be read can still be purged
+	if !how.Purge {
+		return tags.CheckHold(tagged.Keeping)
+	}
+	return history.Source{Tenant: tagged, Cache: cfg.Pages}.CheckPurge(ctx, how.Tags, passed)
+}
+
+// delete runs while no checkpoint can. So a call that places a hold or makes a tag, and then has a checkpoint made, comes wholly before or after.
+func (t *tenant) delete(ctx context.Context, how api.Delete, kept lease.Content) error {
+	if err := t.mayDelete(ctx, how); err != nil {
+		return err
+	}
 	defer t.host.cfg.Pages.Purge(t.id)
 	stuck := t.stuck()
 	err := t.tenure.Delete(ctx, kept)

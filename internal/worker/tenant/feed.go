@@ -37,6 +37,11 @@ func (a *attempt) tail(ctx context.Context) (call.Answer, error) {
 		_ = a.t.migrate(ctx, nil) // if it isn't done, the tail is of the tenant as it stands
 		cancel()
 	}
+	if ask.Dated {
+		if err := a.d.awaitDated(ctx); err != nil {
+			return call.Answer{}, err
+		}
+	}
 	for {
 		head := a.t.tenure.Head()
 		t := commits.Tail{Name: a.Tenant, Head: head, Last: a.t.tenure.Last(), After: max(ask.After, head.TXID)}

@@ -38,6 +38,9 @@ func (h *Host) group(name string) *group {
 	return known.(*group)
 }
 
+// Plan returns a group's migrations and limits, as far as this worker knows them.
+func (h *Host) Plan(group string) *migrate.Plan { return h.group(group).plan.Load() }
+
 // followers returns the tenants that take a group's migrations.
 func (h *Host) followers(group string) []*tenant {
 	return slices.DeleteFunc(h.all(), func(t *tenant) bool { return t.member != migrate.Membership{Group: group} })

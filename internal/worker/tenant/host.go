@@ -58,6 +58,7 @@ type Host struct {
 	arrivals          *arrivals
 	chores, migrating *queue
 	sleeps, tidying   *queue
+	sealing           *queue
 	handovers         handovers
 	successors        sync.Map // tenant's name → *lease.Route, during a handover and for a moment after
 	cursors           sync.Map // cursorName → [attempt.renewed]
@@ -94,6 +95,7 @@ func New(cfg Config) *Host {
 		cramped:   make(semaphore, 1),
 		chores:    newQueue(pace.NewGate(pace.Config{Limits: choreLimits, Overdue: chorePatience}), (*tenant).tend),
 		tidying:   newQueue(pace.NewGate(pace.Config{Limits: choreLimits, Span: tidyPause, Overdue: tidyPatience}), (*tenant).tend),
+		sealing:   newQueue(pace.NewGate(pace.Config{Limits: sealLimits, Overdue: tidyPatience}), (*tenant).tendTags),
 		sleeps:    newSleeps(threads.Cores()),
 		migrating: newRollout(threads.Cores()),
 		tenants:   map[string]*tenant{},

@@ -10,16 +10,10 @@ import (
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/cluster"
 	"paddock/internal/worker/engine"
-	"paddock/internal/worker/pages"
 	"paddock/internal/worker/replay"
 	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/migrate"
 )
-
-// repairList returns the edits after which a copy of a snapshot lists just the migrations that it has.
-func repairList(ctx context.Context, e *engine.Engine, content *pages.Snapshot, plan *migrate.Plan, at migrate.Progress) (engine.Edits, error) {
-	return e.Edit(ctx, content.Reader(ctx), func(query func(string) ([][]any, error)) error { return plan.RepairList(query, at) })
-}
 
 // CheckOrigin returns what refuses an import of another group's file, unless the importer has said which migrations it has.
 // Then it refuses a file that lists more.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"paddock/internal/cluster"
 )
 
 // pasts are the reads of a tenant's history that are under way.
@@ -13,10 +15,10 @@ type pasts struct {
 	cutoffs []time.Duration // where the history began for each, by the host's clock
 }
 
-// pinPast keeps the history that is within the retention now, until unpin. The tenant doesn't go cold meanwhile,
+// pinPast keeps the history that is no older than span now, until unpin. The tenant doesn't go cold meanwhile,
 // since the janitor knows of no readers.
-func (s *saver) pinPast() (unpin func()) {
-	cutoff := s.t.host.now() - s.t.host.cfg.Cluster.Retention()
+func (s *saver) pinPast(span time.Duration) (unpin func()) {
+	cutoff := s.t.host.now() - span
 	visit := s.t.life.work()
 	s.reading.Lock()
 	defer s.reading.Unlock()
@@ -30,6 +32,11 @@ func (s *saver) pinPast() (unpin func()) {
 	})
 }
 
+// keeping returns what the cluster record asks the tenant to keep, as far as this worker knows.
+func (t *tenant) keeping() cluster.Keeping {
+	return t.host.cfg.Cluster.Record().Keeping(t.name, t.member.Group, t.member.Branch)
+}
+
 // confirmRetention is like retention, but misses no change from before the call.
 func (s *saver) confirmRetention(ctx context.Context) (time.Duration, error) {
 	if err := s.t.host.cfg.Cluster.Reread(ctx); err != nil {
@@ -40,11 +47,11 @@ func (s *saver) confirmRetention(ctx context.Context) (time.Duration, error) {
 
 // retention returns how much history must stay.
 func (s *saver) retention() time.Duration {
-	retention := s.t.host.cfg.Cluster.Retention()
+	retention := s.t.tagging.judge(s.t).span
 	s.reading.Lock()
 	defer s.reading.Unlock()
 	for _, cutoff := range s.cutoffs {
-		retention = max(retention, s.t.host.now()-cutoff)
+		retention = max(retention, min(s.t.host.now()-cutoff, cluster.Forever))
 	}
 	return retention
 }

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/lifecycle"
+	"paddock/internal/worker/tenant/tags"
 )
 
 func (t *tenant) isIdle(now time.Duration) bool { return t.life.State().Quiet() && t.isUnused(now) }
@@ -39,6 +41,9 @@ func (t *tenant) retire(ctx context.Context, kind lifecycle.Kind, publish func(c
 				endSaving = t.saver.beginSaving()
 			}
 			head.Content, err = t.saver.upload(ctx, d, true)
+			if tagged, unread := tags.Of(t.name, head, t.host.cfg.Cluster.Record()); err == nil && unread == nil {
+				head.SweepAt = history.Earlier(head.SweepAt, tagged.DueAt())
+			}
 			return err
 		case lifecycle.Retire:
 			head.Version = t.tenure.Head().Version

@@ -93,6 +93,9 @@ func (h *Host) survey(now, elapsed time.Duration) {
 		case t.saver.isUntidy(now):
 			h.tidying.push(t, routine)
 		}
+		if t.tagsDue(now) {
+			h.sealing.push(t, routine)
+		}
 		if t.awaitsMigration() {
 			h.migrating.push(t, routine)
 		}

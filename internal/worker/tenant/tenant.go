@@ -54,6 +54,7 @@ type tenant struct {
 	settings  atomic.Pointer[Settings] // set with data; in force, but perhaps not published yet
 
 	saver    saver
+	tagging  tagging
 	notifier notifier
 	activity
 	outage   outage
@@ -74,7 +75,8 @@ type data struct {
 	sql       *engine.Database
 	keysDue   moment // for [data.readKeysAhead]
 	opened    time.Time
-	adopted   bool       // it was this worker's copy
+	adopted   bool // it was this worker's copy
+	dating    dating
 	appending sync.Mutex // keeps the log, the book, the pages and the settings in one order
 
 	// Guarded by appending.
@@ -91,6 +93,7 @@ func newTenant(h *Host, tenure *replication.Tenure) *tenant {
 	t.member = h.Membership(head)
 	t.group = h.group(t.member.Group)
 	t.saver.t, t.saver.limit = t, jitter[int64](checkpointBytes)
+	t.tagging.turn = make(semaphore, 1)
 	t.notifier.t, t.notifier.openedAt = t, head.TXID
 	t.used.set(h.now())
 	h.tap(tenure)

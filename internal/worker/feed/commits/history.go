@@ -39,7 +39,25 @@ type History struct {
 // Tail returns a tenant's tail, with some of the records after a txid that no checkpoint has yet.
 // If its writer has failed, that starts the takeover.
 func (h *History) Tail(ctx context.Context, name string, after lease.TXID) (*Tail, error) {
-	return h.tail(ctx, name, after, false)
+	return h.tail(ctx, name, Ask{After: after})
+}
+
+// Whole returns a tail with all the records after its head's checkpoint, which include every commit that is dated before the call.
+func (h *History) Whole(ctx context.Context, name string) (*Tail, error) {
+	whole, err := h.tail(ctx, name, Ask{Dated: true})
+	for err == nil && whole.After+lease.TXID(len(whole.Records)) < whole.Last {
+		var more *Tail
+		end := whole.After + lease.TXID(len(whole.Records))
+		if more, err = h.Tail(ctx, name, end); err != nil {
+			break
+		}
+		if more.Head.Tenant == whole.Head.Tenant && more.Head.TXID == whole.Head.TXID && len(more.Records) > 0 {
+			whole.Records = append(whole.Records, more.Records...)
+		} else { // a checkpoint has come between
+			whole, err = h.tail(ctx, name, Ask{Dated: true})
+		}
+	}
+	return whole, err
 }
 
 // migrationWait is how long an open tenant's migration is awaited. It may itself be waiting for the caller's transaction.
@@ -47,36 +65,35 @@ const migrationWait = 250 * time.Millisecond
 
 // Migrated is [History.Tail] for a caller that will run SQL on the content. So the tenant first runs the migrations that are due, and wakes for that.
 func (h *History) Migrated(ctx context.Context, name string, after lease.TXID) (*Tail, error) {
-	return h.tail(ctx, name, after, true)
+	return h.tail(ctx, name, Ask{After: after, Migrating: migrationWait})
 }
 
-func (h *History) tail(ctx context.Context, name string, after lease.TXID, migrated bool) (*Tail, error) {
+func (h *History) tail(ctx context.Context, name string, ask Ask) (*Tail, error) {
 	// Two workers can go on reading different heads if a writer died while it published one. Only an opening settles that.
 	const gentleTries = 3
 	for try := 0; ; try++ {
-		t, err := h.tryTail(ctx, name, after, migrated, try < gentleTries)
+		ask.IfOpen = try < gentleTries
+		t, err := h.tryTail(ctx, name, ask)
 		if api.CodeOf(err) != job.ErrAsleep.Code || try == gentleTries {
 			return t, err
 		}
 	}
 }
 
-func (h *History) tryTail(ctx context.Context, name string, after lease.TXID, migrated, ifOpen bool) (*Tail, error) {
+func (h *History) tryTail(ctx context.Context, name string, ask Ask) (*Tail, error) {
 	head, err := h.head(ctx, name)
 	switch {
 	case err != nil:
 		return nil, err
 	case !head.Exists():
 		return nil, api.Errorf(api.TenantNotFound, "there is no tenant %q", name)
-	case !head.Cold() && migrated:
-		return h.askWriter(ctx, name, head.Tenant, Ask{after, migrationWait, ifOpen})
 	case !head.Cold():
-		return h.askWriter(ctx, name, head.Tenant, Ask{after, 0, ifOpen})
-	case migrated && h.Due(name, head):
-		return h.askWriter(ctx, name, head.Tenant, Ask{After: after, Migrating: timing.Hold / 2})
+		return h.askWriter(ctx, name, head.Tenant, ask)
+	case ask.Migrating > 0 && h.Due(name, head):
+		return h.askWriter(ctx, name, head.Tenant, Ask{After: ask.After, Migrating: timing.Hold / 2})
 	}
 	facts, err := h.Facts(head)
-	return &Tail{Name: name, Head: head, Last: head.TXID, After: max(after, head.TXID), Facts: facts}, err
+	return &Tail{Name: name, Head: head, Last: head.TXID, After: max(ask.After, head.TXID), Facts: facts}, err
 }
 
 func (h *History) head(ctx context.Context, name string) (lease.Head, error) {

@@ -87,19 +87,63 @@ func (t *Tenants) Capture(ctx context.Context, name string) (api.Stored, error) 
 	return api.Stored{}, err
 }
 
-// CaptureDeleted is [Tenants.Capture] for the deleted tenant with that id, while it is kept. It writes nothing.
-func (t *Tenants) CaptureDeleted(ctx context.Context, name, id string) (api.Stored, error) {
+// ListKept returns a page of the deleted tenants that are kept for their tags or for a legal hold, by the names of their records.
+func (t *Tenants) ListKept(ctx context.Context, after string) (api.StoredList, error) {
+	list := api.StoredList{Names: []api.Stored{}}
+	if err := t.refresh(ctx); err != nil {
+		return list, err
+	}
+	for more := true; more && len(list.Names) == 0; more = after != "" {
+		page, err := t.existing(ctx, storage.Query{Prefix: deleted.Prefix, After: after, Limit: maxPage}, func(lease.Head) bool { return true })
+		for _, e := range page.Entries {
+			k, unread := deleted.Read(e.Name, e.Head)
+			if err = cmp.Or(err, unread); unread == nil && t.outlastsRetention(k) {
+				list.Names = append(list.Names, api.Stored{Name: e.Name, Head: headToCopy(k).Append(nil)})
+			}
+		}
+		if after = page.Next; err != nil {
+			return list, err
+		}
+	}
+	return list, nil
+}
+
+func (t *Tenants) outlastsRetention(k deleted.Tenant) bool {
+	s := t.sourceOf(k)
+	return hasTags(k) || s.Behind() || s.Keeping.Hold != nil
+}
+
+// headToCopy returns a deleted tenant's head, without what it names and no longer has.
+func headToCopy(k deleted.Tenant) lease.Head {
+	head := k.Head
+	if m, err := pagefile.ParseManifest(head.Manifest); err == nil && k.OnlyTags {
+		head.TXID, head.Size, head.Manifest = 0, 0, m.OnlyTags().Bytes()
+	}
+	return head
+}
+
+// CaptureDeleted is [Tenants.Capture] for the deleted tenant with that id, while its retention lasts, or if forTags while
+// it is one of [Tenants.ListKept]. It writes nothing.
+func (t *Tenants) CaptureDeleted(ctx context.Context, name, id string, forTags bool) (api.Stored, error) {
 	if err := CheckName(name); err != nil {
 		return api.Stored{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, flushWait)
 	defer cancel()
 	kept, err := read(ctx, func(ctx context.Context) ([]deleted.Tenant, error) { return deleted.Glance(ctx, t.Storage, name) })
-	i := slices.IndexFunc(kept, func(k deleted.Tenant) bool { return k.Head.Tenant.String() == id && !t.expired(k) })
+	i := slices.IndexFunc(kept, func(k deleted.Tenant) bool {
+		if forTags { // the tenant of a pending tombstone has no date, and may have an earlier table than its record
+			return k.Head.Tenant.String() == id && !k.At.IsZero() && t.outlastsRetention(k)
+		}
+		return k.Head.Tenant.String() == id && !t.expired(k)
+	})
 	if i < 0 {
 		return api.Stored{}, cmp.Or[error](err, api.Errorf(api.NotFound, "no such deleted tenant %q is kept", name))
 	}
-	stored, err := t.withFiles(ctx, name, kept[i].Head)
+	stored, err := t.withFiles(ctx, name, headToCopy(kept[i]))
+	if forTags {
+		stored.DeletedAt, stored.OnlyTags = kept[i].At.UTC(), kept[i].OnlyTags
+	}
 	stored.Files = slices.DeleteFunc(stored.Files, func(f api.StoredFile) bool { return !kept[i].Owns(f.Name) })
 	return stored, err
 }
@@ -126,7 +170,7 @@ func (t *Tenants) withFiles(ctx context.Context, name string, head lease.Head) (
 func keepsFilesOf(later, earlier lease.Head) bool {
 	now, nowErr := pagefile.ParseManifest(later.Manifest)
 	then, thenErr := pagefile.ParseManifest(earlier.Manifest)
-	return later.Tenant == earlier.Tenant && now.Oldest == then.Oldest && errors.Join(nowErr, thenErr) == nil
+	return later.Tenant == earlier.Tenant && now.Oldest == then.Oldest && now.Tags.Table == then.Tags.Table && errors.Join(nowErr, thenErr) == nil
 }
 
 // sure is [Tenants.coldOrOpen], with a 404 for any tombstone. A cold head that was only read may have reached one store,

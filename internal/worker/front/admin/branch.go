@@ -50,6 +50,9 @@ func (t *Tenants) Expire(ctx context.Context, name string, passed time.Time) (de
 	if err != nil || settings.Expires == 0 || settings.Expires > passed.Unix() {
 		return false, err
 	}
+	if err := t.checkUnheld(ctx, name); err != nil {
+		return false, err
+	}
 	_, err = t.sendTo(ctx, name, state.Head.Tenant, call.Delete, api.Delete{}) // by its id, since the name may pass to another
 	return err == nil, err
 }

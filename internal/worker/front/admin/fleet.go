@@ -22,9 +22,7 @@ import (
 )
 
 const (
-	// DefaultRetention is how much history tenants keep until the operator says otherwise.
-	DefaultRetention = 7 * 24 * time.Hour
-	maxRetention     = 100 * 365 * 24 * time.Hour
+	maxRetention = 100 * 365 * 24 * time.Hour
 
 	drainPoll = 50 * time.Millisecond
 )
@@ -234,9 +232,6 @@ func (f *Fleet) AddStores(ctx context.Context, _ string, group api.StoreGroup) (
 	return group, err
 }
 
-// Retention returns how much history the record asks tenants to keep.
-func Retention(r *cluster.Record) time.Duration { return cmp.Or(r.Retention, DefaultRetention) }
-
 // Settings returns the cluster's settings.
 func (f *Fleet) Settings(ctx context.Context) (api.Settings, error) {
 	record, err := read(ctx, f.Records.Refresh)
@@ -247,7 +242,7 @@ func (f *Fleet) Settings(ctx context.Context) (api.Settings, error) {
 }
 
 func settingsOf(r *cluster.Record) api.Settings {
-	s := api.Settings{RetentionS: int64(Retention(r).Seconds()), Concurrent: new(r.Concurrent), CommitDisks: 2}
+	s := api.Settings{RetentionS: int64(r.ClusterRetention().Seconds()), Concurrent: new(r.Concurrent), CommitDisks: 2}
 	if r.FullHeads {
 		s.CommitDisks = 3
 	}
@@ -264,11 +259,8 @@ func (f *Fleet) SetSettings(ctx context.Context, _ string, s api.Settings) (api.
 	}
 	var changed api.Settings
 	err := f.update(ctx, func(r *cluster.Record) error {
-		retention := cmp.Or(time.Duration(s.RetentionS)*time.Second, Retention(r))
-		if retention < Retention(r) {
-			r.Lowerings++
-		}
-		r.Retention, r.Concurrent = retention, *cmp.Or(s.Concurrent, &r.Concurrent)
+		r.ChangeRetentions(f.Tokens.Clock.Now(), func() { r.Retention = cmp.Or(time.Duration(s.RetentionS)*time.Second, r.ClusterRetention()) })
+		r.Concurrent = *cmp.Or(s.Concurrent, &r.Concurrent)
 		r.FullHeads = cmp.Or(s.CommitDisks, settingsOf(r).CommitDisks) == 3
 		changed = settingsOf(r)
 		return nil

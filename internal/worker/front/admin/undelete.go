@@ -10,13 +10,18 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/replay"
 	"paddock/internal/worker/tenant/deleted"
 	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/migrate"
 	"paddock/internal/worker/tenant/provision"
 	"paddock/internal/worker/tenant/settings"
+	"paddock/internal/worker/tenant/tags"
 )
 
 // replayTime bounds the opening of a deleted tenant's history.
@@ -31,13 +36,13 @@ func (t *Tenants) Deleted(ctx context.Context, after string) (api.DeletedList, e
 		if err != nil {
 			return list, err
 		}
-		if t.expired(k) {
+		if t.expired(k) && !hasTags(k) {
 			continue
 		}
 		d, _ := settings.Describe(k.Name, k.Head) // as in [Tenants.List]
 		list.Tenants = append(list.Tenants, api.DeletedTenant{
 			Name: d.Name, ID: d.ID, TXID: d.TXID, SizeBytes: d.SizeBytes, Usage: d.Usage, Kind: d.Kind,
-			DeletedAt: k.At.UTC(), KeptUntil: k.Until(t.Retention()).UTC(),
+			DeletedAt: k.At.UTC(), KeptUntil: k.Until(t.keeping(k).Retention).UTC(), OnlyTags: t.expired(k),
 		})
 	}
 	return list, err
@@ -45,7 +50,20 @@ func (t *Tenants) Deleted(ctx context.Context, after string) (api.DeletedList, e
 
 // expired says whether a deleted tenant has outlived today's retention, though the janitor has yet to come.
 func (t *Tenants) expired(k deleted.Tenant) bool {
-	return k.Expired(t.Pages.Clock().Passed(), t.Retention())
+	return k.Expired(t.Pages.Clock().Passed(), t.keeping(k).Span())
+}
+
+func (t *Tenants) keeping(k deleted.Tenant) cluster.Keeping { return t.sourceOf(k).Keeping }
+
+// sourceOf has no tags for a tenant whose head can't be read.
+func (t *Tenants) sourceOf(k deleted.Tenant) history.Source {
+	tagged, _ := history.OfDeleted(k, t.Record())
+	return history.Source{Tenant: tagged, Cache: t.Pages}
+}
+
+func hasTags(k deleted.Tenant) bool {
+	m, _ := pagefile.ParseManifest(k.Head.Manifest) // or else it has none that can be read
+	return m.Tags.Table != pagefile.Block{}
 }
 
 // kept returns the deleted tenants that had the name, the latest last.
@@ -68,13 +86,20 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 	if err != nil {
 		return api.Tenant{}, err
 	}
-	if t.Reread != nil && slices.ContainsFunc(kept, t.expired) { // the retention may have been raised
-		if err := t.Reread(ctx); err != nil {
-			return api.Tenant{}, noStorage(err)
+	if slices.ContainsFunc(kept, t.expired) { // the retention may have been raised
+		if err := t.refresh(ctx); err != nil {
+			return api.Tenant{}, err
 		}
 	}
+	if order.AtTag != "" && order.ID == "" {
+		tagged, err := t.tagOf(ctx, name, order.AtTag)
+		if err != nil {
+			return api.Tenant{}, err
+		}
+		order.ID = tagged.Head.Tenant.String()
+	}
 	kept = slices.DeleteFunc(kept, func(k deleted.Tenant) bool {
-		return t.expired(k) || order.ID != "" && k.Head.Tenant.String() != order.ID
+		return t.expired(k) && order.AtTag == "" || order.ID != "" && k.Head.Tenant.String() != order.ID
 	})
 	if len(kept) == 0 {
 		return api.Tenant{}, api.Errorf(api.TenantNotFound, "no such deleted tenant %q is kept: `paddock tenant deleted` shows those that are", name)
@@ -131,7 +156,12 @@ func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, sin
 	}
 	opening, cancel := context.WithTimeout(ctx, replayTime)
 	defer cancel()
-	past, err := history.At(opening, t.Pages, old.Name, old.Head, point, replay.Forever)
+	var past *pages.DB
+	if point.Tag != "" {
+		past, _, err = t.sourceOf(old).At(opening, point)
+	} else {
+		past, err = history.At(opening, t.Pages, old.Name, old.Head, point, replay.Forever)
+	}
 	if err != nil {
 		return lease.Head{}, err
 	}
@@ -171,22 +201,26 @@ func (t *Tenants) settingsOfRevived(ctx context.Context, old deleted.Tenant, at 
 }
 
 // Purge erases every tenant that has the name or had it. The deleted ones go first, so that an undelete
-// that is under way either fails, or has made the tenant that goes next.
-func (t *Tenants) Purge(ctx context.Context, name string) error {
+// that is under way either fails, or has made the tenant that goes next. It must be given the names of
+// all their tags that are still to be kept.
+func (t *Tenants) Purge(ctx context.Context, name string, named ...string) error {
+	if err := t.checkPurge(ctx, name, named); err != nil {
+		return err
+	}
 	for found := false; ; found = true {
-		kept, err := t.purgeKept(ctx, name)
+		kept, err := t.purgeKept(ctx, name, named)
 		if err != nil {
 			return err
 		}
 		found = found || kept
-		missing := t.delete(ctx, name, api.Delete{Purge: true})
+		missing := t.delete(ctx, name, api.Delete{Purge: true, Tags: named})
 		if missing != nil && api.CodeOf(missing) != api.TenantNotFound {
 			if found {
 				return api.Errorf(api.OutcomeUnknown, "the name's deleted tenants are erased, but the one that has it may not be: %v", missing)
 			}
 			return missing
 		}
-		switch late, err := t.purgeKept(ctx, name); { // of a deletion that came meanwhile
+		switch late, err := t.purgeKept(ctx, name, named); { // of a deletion that came meanwhile
 		case err != nil:
 			return unpurged(err)
 		case !late && found:
@@ -202,15 +236,60 @@ func (t *Tenants) Purge(ctx context.Context, name string) error {
 	}
 }
 
+// checkErasure calls check with a time that has passed, once [Tenants.Record] has every hold and tag from before that.
+func (t *Tenants) checkErasure(ctx context.Context, check func(passed time.Time) error) error {
+	passed := t.Pages.Clock().Passed()
+	if !level.Has(level.Fourth) {
+		return nil
+	}
+	if err := t.refresh(ctx); err != nil {
+		return err
+	}
+	return check(passed)
+}
+
+func (t *Tenants) refresh(ctx context.Context) error {
+	if t.Refresh == nil {
+		return nil
+	}
+	_, err := read(ctx, t.Refresh)
+	return err
+}
+
+// checkPurge refuses a purge before it has erased any of the name's tenants. Each erasure looks again, since a hold or a tag may come meanwhile.
+func (t *Tenants) checkPurge(ctx context.Context, name string, named []string) error {
+	return t.checkErasure(ctx, func(passed time.Time) error {
+		if err := t.checkUnheld(ctx, name); err != nil {
+			return err
+		}
+		kept, err := t.kept(ctx, name)
+		if err != nil {
+			return err
+		}
+		var sources []history.Source
+		for _, k := range kept {
+			sources = append(sources, t.sourceOf(k))
+		}
+		if head, err := t.head(ctx, name); err == nil {
+			live, _ := tags.Of(name, head, t.Record()) // as in sourceOf
+			sources = append(sources, history.Source{Tenant: live, Cache: t.Pages})
+		}
+		all, err := read(ctx, func(ctx context.Context) ([]tags.Tag, error) { return history.ReadableTags(ctx, passed, sources...) })
+		return cmp.Or(err, tags.CheckPurge(all, named, passed))
+	})
+}
+
 // purgeKept says whether the name had deleted tenants. It ends their records, and only then fences any undelete that has seen one.
-func (t *Tenants) purgeKept(ctx context.Context, name string) (bool, error) {
+func (t *Tenants) purgeKept(ctx context.Context, name string, named []string) (bool, error) {
 	kept, err := t.kept(ctx, name)
 	if err = cmp.Or(err, call.CheckAwaited(ctx)); err != nil { // or they may include a later tenant
 		return false, err
 	}
 	for _, k := range kept {
 		ctx, cancel := context.WithTimeout(ctx, storageWait)
-		err = errors.Join(err, deleted.Purge(ctx, t.Storage, k))
+		err = errors.Join(err, deleted.Purge(ctx, t.Storage, k, func(k deleted.Tenant) error {
+			return t.checkErasure(ctx, func(passed time.Time) error { return t.sourceOf(k).CheckPurge(ctx, named, passed) })
+		}))
 		cancel()
 	}
 	ctx, cancel := context.WithTimeout(ctx, storageWait)

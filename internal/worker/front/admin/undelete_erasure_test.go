@@ -11,6 +11,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/pages"
@@ -55,14 +56,14 @@ func TestAnUndeleteWhoseFilesAreErasedGivesAllOrNothing(t *testing.T) {
 			}
 			if reads++; reads == erasedAt {
 				kept, err := deleted.Named(ctx, heads, "a")
-				if err != nil || errors.Join(deleted.Purge(ctx, heads, kept[0]), deleted.Erase(ctx, heads, kept[0])) != nil {
+				if err != nil || errors.Join(deleted.Purge(ctx, heads, kept[0], func(deleted.Tenant) error { return nil }), deleted.Erase(ctx, heads, kept[0])) != nil {
 					t.Errorf("it wasn't erased: %v", err)
 				}
 			}
 			return run(ctx)
 		})
 		cache := pagestest.NewCache(t, raced)
-		tenants := &Tenants{Storage: raced, Pages: cache, Provisioner: provision.New(raced, cache, "", nil), Retention: func() time.Duration { return time.Hour }}
+		tenants := &Tenants{Storage: raced, Pages: cache, Provisioner: provision.New(raced, cache, "", nil), Record: func() *cluster.Record { return &cluster.Record{Retention: time.Hour} }}
 		_, err := tenants.Undelete(ctx, "a", api.Undelete{})
 		state, _ := heads.Read(ctx, "a")
 		if revived = err == nil; revived {

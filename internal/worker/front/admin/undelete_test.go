@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/storage/metered"
@@ -21,7 +22,7 @@ func TestAnUndeleteThatRacesADeletionRevivesNoEarlierTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, heads := t.Context(), memory.New()
 		cache := pagestest.NewCache(t, heads)
-		tenants := &Tenants{Pages: cache, Provisioner: provision.New(heads, cache, "", nil), Retention: func() time.Duration { return time.Hour }}
+		tenants := &Tenants{Pages: cache, Provisioner: provision.New(heads, cache, "", nil), Record: func() *cluster.Record { return &cluster.Record{Retention: time.Hour} }}
 		create := func() (remove func() error) {
 			head, err := tenants.Provisioner.Empty(ctx, "a", nil)
 			return func() error {
@@ -57,7 +58,7 @@ func TestOneOfRivalUndeletesWinsRightAfterTheDeletion(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, heads := t.Context(), metered.New(memory.New(), latency, nil)
 			cache := pagestest.NewCache(t, heads)
-			tenants := &Tenants{Storage: heads, Pages: cache, Provisioner: provision.New(heads, cache, "", nil), Retention: func() time.Duration { return time.Hour }}
+			tenants := &Tenants{Storage: heads, Pages: cache, Provisioner: provision.New(heads, cache, "", nil), Record: func() *cluster.Record { return &cluster.Record{Retention: time.Hour} }}
 			head, err := tenants.Provisioner.Empty(ctx, "a", nil)
 			head.Seq, head.Deleted, head.SweepAt = head.Seq+1, true, 1
 			if err := errors.Join(err, heads.Publish(ctx, "a", head)); err != nil {
@@ -87,7 +88,7 @@ func TestADeletedTenantEndsWithTodaysRetention(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, heads, retention := t.Context(), memory.New(), 24*time.Hour
 		cache := pagestest.NewCache(t, heads)
-		tenants := &Tenants{Storage: heads, Pages: cache, Provisioner: provision.New(heads, cache, "", nil), Retention: func() time.Duration { return retention }}
+		tenants := &Tenants{Storage: heads, Pages: cache, Provisioner: provision.New(heads, cache, "", nil), Record: func() *cluster.Record { return &cluster.Record{Retention: retention} }}
 		head, err := tenants.Provisioner.Empty(ctx, "a", nil)
 		head.Seq, head.Deleted, head.SweepAt = head.Seq+1, true, 1
 		if err := errors.Join(err, heads.Publish(ctx, "a", head)); err != nil {
@@ -104,7 +105,7 @@ func TestADeletedTenantEndsWithTodaysRetention(t *testing.T) {
 		if _, err := tenants.Undelete(ctx, "a", api.Undelete{}); api.CodeOf(err) != api.TenantNotFound {
 			t.Errorf("an undelete gave %v", err)
 		}
-		tenants.Reread = func(context.Context) error { retention = 24 * time.Hour; return nil }
+		tenants.Refresh = func(context.Context) (*cluster.Record, error) { retention = 24 * time.Hour; return nil, nil }
 		if _, err := tenants.Undelete(ctx, "a", api.Undelete{}); err != nil {
 			t.Errorf("after a raise that the worker had missed, an undelete gave %v", err)
 		}

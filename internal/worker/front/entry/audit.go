@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqlcall"
@@ -24,7 +25,7 @@ func (r *request) beginAudit() error {
 	if err := r.entry.Audit.Admit(); err != nil {
 		return err
 	}
-	r.statements, r.begun = statements, r.entry.Audit.Begin(r.caller.Event("SQL", r.Tenant, statements, 0))
+	r.statements, r.begun = statements, r.entry.Audit.Begin(r.event(statements, 0))
 	return nil
 }
 
@@ -36,14 +37,24 @@ func (r *request) endAudit(err error) {
 	}
 	switch {
 	case audit.Denied(status):
-		r.entry.Audit.End(r.begun, r.caller.Event("SQL", r.Tenant, "", status))
+		r.entry.Audit.End(r.begun, r.event("", status))
 	case r.begun != audit.Call{}:
-		r.entry.Audit.End(r.begun, r.caller.Event("SQL", r.Tenant, r.statements, status))
+		r.entry.Audit.End(r.begun, r.event(r.statements, status))
 	case r.caller.Admin && err != nil:
 		statements, _ := statementsOf(r.body, r.Op == call.Cursor)
-		r.entry.Audit.Add(r.caller.Event("SQL", r.Tenant, statements, status))
+		r.entry.Audit.Add(r.event(statements, status))
 	}
 	r.begun = audit.Call{}
+}
+
+// event is its tenant's, even if the request has a read-only name.
+func (r *request) event(statements string, status int) api.AuditEvent {
+	action := "SQL"
+	tenant, moment, past := strings.Cut(r.Tenant, api.MomentSeparator)
+	if past {
+		action += " " + api.MomentSeparator + moment
+	}
+	return r.caller.Event(action, tenant, statements, status)
 }
 
 var decodedBodies = sync.Pool{New: func() any { return new(hrana.Body) }}

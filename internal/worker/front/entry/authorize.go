@@ -7,6 +7,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/front/admin"
@@ -16,10 +17,16 @@ import (
 // authorize takes the token's check, and goes on to the tenant and the key. It needs no body.
 func (r *request) authorize(c *Call, claims token.Claims, err error) error {
 	r.caller = audit.Caller{Claims: claims, From: c.Addr, Request: r.Tag.ID}
-	name, meant, badLease := cutLease(c.Tenant)
+	name, meant, moment, badName := splitName(c.Tenant)
 	if err == nil {
 		r.Tenant, r.Grant, r.Meant = claims.Tenant, claims.Grant, meant
-		err = cmp.Or(badLease, r.chooseTenant(name))
+		err = cmp.Or(badName, r.chooseTenant(name))
+	}
+	if err == nil && moment != (api.Point{}) {
+		err = r.chooseMoment(moment)
+	} else if err == nil && meant != 0 && claims.Past { // such a token has no use for a lease, so its holder means a txid
+		err = api.Errorf(api.BadRequest, "in a URL, digits after the %s are a lease number. To read txid %d, write %s",
+			api.LeaseSeparator, meant, api.Point{AtTXID: new(uint64(meant))}.Name(r.Tenant))
 	}
 	if err == nil && len(c.Key) > 0 {
 		r.Key, err = clientKey(string(c.Key), string(c.Stamp))
@@ -48,17 +55,35 @@ func (r *request) chooseTenant(name []byte) error {
 	return nil
 }
 
-// cutLease splits "acme@7" into a tenant's name and a lease, which is 0 if there is none.
-func cutLease(tenant []byte) ([]byte, lease.Number, error) {
-	name, digits, found := bytes.Cut(tenant, []byte(api.LeaseSeparator))
+// chooseMoment gives the request its read-only name, if its token may read the past.
+func (r *request) chooseMoment(at api.Point) error {
+	claims := &r.caller.Claims
+	switch {
+	case claims.Named != nil && !claims.Allows(api.ScopeData):
+		return token.ErrNeeds(api.ScopeData)
+	case !claims.Admin && !claims.Past:
+		return api.Errorf(api.Forbidden, "the past shows deleted rows, so it needs a token from `paddock tenant token %s --past`", r.Tenant)
+	}
+	r.Tenant = at.Name(r.Tenant)
+	return level.Need(level.Fourth.Stamp(), "reading the past by a name like "+r.Tenant)
+}
+
+// splitName splits "acme@7" into a tenant's name and a lease, and "acme@2026-12" into a name and a moment.
+func splitName(tenant []byte) (name []byte, _ lease.Number, at api.Point, err error) {
+	name, rest, found := bytes.Cut(tenant, []byte(api.LeaseSeparator))
 	if !found {
-		return name, 0, nil
+		return name, 0, at, nil
 	}
-	number, err := strconv.ParseUint(string(digits), 10, 64)
+	if len(bytes.Trim(rest, "0123456789")) > 0 {
+		at, err = api.ParseMoment(string(rest))
+		return name, 0, at, err
+	}
+	number, err := strconv.ParseUint(string(rest), 10, 64)
 	if err != nil || number == 0 {
-		return nil, 0, api.Errorf(api.BadRequest, "in the tenant %.200q, what follows %s must be a lease number", tenant, api.LeaseSeparator)
+		return nil, 0, at, api.Errorf(api.BadRequest, "in the tenant %.200q, what follows %s must be a lease number, a tag, a time, or a txid like %s1041",
+			tenant, api.LeaseSeparator, api.TXIDPrefix)
 	}
-	return name, lease.Number(number), nil
+	return name, lease.Number(number), at, nil
 }
 
 func clientKey(key, stamp string) (receipt.Key, error) {

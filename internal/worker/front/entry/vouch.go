@@ -31,7 +31,7 @@ func (r *request) vouch() error {
 	if r.Grant.Admin {
 		return nil
 	}
-	return r.entry.CheckGrant(r.ctx, r.Tenant, r.Grant)
+	return r.entry.CheckGrant(r.ctx, r.caller.Tenant, r.Grant)
 }
 
 // checkToken answers [sqlcall.CheckToken].

@@ -45,7 +45,7 @@ func callerOf(x *fasthttp.RequestCtx, claims token.Claims) audit.Caller {
 func callEvent(c audit.Caller, w *exchange, r *http.Request, status int) api.AuditEvent {
 	tenant, body := "", detailOf(w.body)
 	if strings.Contains(r.Pattern, " /v1/tenants/") || strings.Contains(r.Pattern, " /db/") {
-		tenant = r.PathValue("name")
+		tenant, _, _ = strings.Cut(r.PathValue("name"), api.MomentSeparator)
 	}
 	var named struct{ Tenant string } // as by a skip or a release of migrations
 	if tenant == "" && json.Unmarshal(w.body, &named) == nil {

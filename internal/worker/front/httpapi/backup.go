@@ -16,9 +16,9 @@ func (s *Server) backupRoutes() {
 	s.admin("GET /v1/backup/names/{stored}/ready", named(s.Tenants.AwaitWriter))
 	s.admin("GET /v1/backup/names/{stored}/files/{file}", s.readStored, "size")
 	s.admin("GET /v1/backup/names/{stored}/deleted/{tenant}", func(w *exchange, r *http.Request) error {
-		stored, err := s.Tenants.CaptureDeleted(r.Context(), subject(r), r.PathValue("tenant"))
+		stored, err := s.Tenants.CaptureDeleted(r.Context(), subject(r), r.PathValue("tenant"), r.FormValue("kept") == "true")
 		return w.reply(http.StatusOK, stored, err)
-	})
+	}, "kept")
 	s.adminReading("PUT /v1/backup/latest", withBody(http.StatusOK, unnamed(s.Fleet.NoteBackup)))
 	s.followRoutes()
 	s.restoreRoutes()
@@ -28,8 +28,12 @@ func (s *Server) listStored(w *exchange, r *http.Request) error { return s.listS
 
 func (s *Server) listStoredWithin(w *exchange, r *http.Request, within time.Duration) error {
 	of := r.FormValue("of")
+	if of == "kept" {
+		list, err := s.Tenants.ListKept(r.Context(), r.FormValue("after"))
+		return w.reply(http.StatusOK, list, err)
+	}
 	if of != "" && of != "tenants" && of != "templates" {
-		return api.Errorf(api.BadRequest, "of must be tenants or templates")
+		return api.Errorf(api.BadRequest, "of must be tenants, templates or kept")
 	}
 	list, err := s.Tenants.ListStored(r.Context(), of == "templates", r.FormValue("after"), within)
 	return w.reply(http.StatusOK, list, err)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/cluster/token"
 	"paddock/internal/worker/front/audit"
 	"paddock/internal/worker/query"
 )
@@ -41,6 +43,11 @@ func (s *Server) serveQuery(w *exchange, r *http.Request, fix *api.Fix, body any
 	if w.body = withoutValues(*fix); err != nil {
 		return err
 	}
+	if fix.AtTag != "" {
+		if claims, err := s.authenticate(w.x); err != nil || !claims.Allows(api.ScopeData) { // the past shows deleted rows
+			return cmp.Or(err, token.ErrNeeds(api.ScopeData))
+		}
+	}
 	if err := httpconn.CanStream(w.x); err != nil {
 		return err
 	}
@@ -69,7 +76,8 @@ func withoutValues(fix api.Fix) []byte {
 		Key    string `json:"key,omitempty"`
 		DryRun bool   `json:"dry_run,omitempty"`
 		After  string `json:"after,omitempty"`
+		AtTag  string `json:"at_tag,omitempty"`
 		SQL    string `json:"sql"`
-	}{fix.Selector, fix.Key, fix.DryRun, fix.After, string(sqltext.AppendMasked(nil, []byte(fix.SQL), audit.MaxDetail))})
+	}{fix.Selector, fix.Key, fix.DryRun, fix.After, fix.AtTag, string(sqltext.AppendMasked(nil, []byte(fix.SQL), audit.MaxDetail))})
 	return text
 }

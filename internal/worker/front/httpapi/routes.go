@@ -19,7 +19,10 @@ import (
 	"paddock/internal/worker/front/dashboard"
 )
 
-const acceptLossRoute = "POST /v1/accept-loss"
+const (
+	acceptLossRoute   = "POST /v1/accept-loss"
+	tenantExportRoute = "GET /v1/tenants/{name}/export"
+)
 
 func (s *Server) routes() {
 	s.public("/", s.notFound)
@@ -46,9 +49,9 @@ func (s *Server) routes() {
 	s.adminReading("PUT /v1/templates/{name}", s.putTemplate, "allow_missing", "float_digits", onlyEmpty+"has")
 	s.admin("GET /v1/tenants", s.listTenants, "after", "limit", "group", "prefix")
 	s.adminReading("PUT /v1/tenants/{name}", s.createTenant, "group", "branch", "has", "hold", "allow_missing", "max_bytes", "float_digits", "limits")
-	s.admin("GET /v1/tenants/{name}", named(s.Tenants.Show))
+	s.admin("GET /v1/tenants/{name}", named(s.Tenants.ShowHeld))
 	s.admin("DELETE /v1/tenants/{name}", done(s.Tenants.Delete))
-	s.admin("POST /v1/tenants/{name}/purge", irreversible(s.purgeTenant))
+	s.adminReading("POST /v1/tenants/{name}/purge", bodyHandler(irreversible(s.purgeTenant)))
 	s.adminReading("POST /v1/tenants/{name}/undelete", withBody(http.StatusCreated, s.Tenants.Undelete))
 	s.admin("GET /v1/deleted", s.listDeleted, "after")
 	s.adminReading("POST /v1/tenants/{name}/tokens", withBody(http.StatusOK, s.Tenants.CreateToken))
@@ -59,7 +62,7 @@ func (s *Server) routes() {
 	s.admin("POST /v1/tenants/{name}/sleep", named(s.Tenants.Sleep))
 	s.adminReading("POST /v1/tenants/{name}/fork", withBody(http.StatusCreated, s.Tenants.Fork))
 	s.adminReading("POST /v1/tenants/{name}/restore", s.restoreTenant)
-	s.admin("GET /v1/tenants/{name}/export", s.exportTenant, "at_txid", "at_time")
+	s.admin(tenantExportRoute, s.exportTenant, "at_txid", "at_time", "at_tag")
 	s.admin("GET /v1/tenants/{name}/handovers", named(s.Tenants.Handovers))
 	s.admin("GET /v1/tenants/{name}/activity", named(s.Tenants.Activity))
 	s.adminReading("POST /v1/tenants/{name}/cancel", withBody(http.StatusOK, s.Tenants.Cancel))
@@ -76,6 +79,7 @@ func (s *Server) routes() {
 	s.admin("GET /v1/audit", s.readAudit, "since", "until", "tenant", "token")
 
 	s.groupRoutes()
+	s.tagRoutes()
 	s.migrationRoutes()
 	s.queryRoutes()
 	s.feedRoutes()
@@ -181,6 +185,9 @@ func subject(r *http.Request) string {
 
 func checkSubject(r *http.Request) error {
 	if name := r.PathValue("name"); name != "" {
+		if r.Pattern == tenantExportRoute { // which alone takes a read-only name
+			name, _, _ = strings.Cut(name, api.MomentSeparator)
+		}
 		return admin.CheckName(name)
 	}
 	return nil
@@ -220,12 +227,16 @@ func withBody[In, Out any](status int, f func(context.Context, string, In) (Out,
 }
 
 func (s *Server) purgeTenant(w *exchange, r *http.Request) error {
+	var how api.Purge
+	if err := w.decode(r, &how); err != nil {
+		return err
+	}
 	if id := r.Header.Get(api.HeaderTenantID); id != "" {
 		if err := s.Tenants.CheckID(r.Context(), subject(r), id); err != nil {
 			return err
 		}
 	}
-	return done(s.Tenants.Purge)(w, r)
+	return w.reply(http.StatusNoContent, nil, s.Tenants.Purge(r.Context(), subject(r), how.Tags...))
 }
 
 func mount(h http.Handler) handler {

@@ -1,6 +1,7 @@
 package pagefile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,8 @@ type Builder struct {
 	Tight bool
 	// Renew, if set, hears of a lease number that storage has refused, and says whether there is now a later one to write under.
 	Renew func(context.Context, lease.Number) bool
+	// NamedAfter, if set, is the lease in its files' names. A deleted tenant's files are told from a namesake's by that.
+	NamedAfter lease.Number
 
 	files   *Files
 	lease   func() lease.Number
@@ -95,7 +98,7 @@ func (s *stream) full() bool { return s.buf != nil && len(*s.buf) >= fileTarget 
 // write adds data to the current file, however full that is, or to a new one if there is none.
 func (s *stream) write(data []byte, compress codec) extent {
 	if s.buf == nil {
-		s.file = FileID{Lease: s.builder.lease(), Seq: s.builder.files.store.nextSeq()}
+		s.file = FileID{Lease: cmp.Or(s.builder.NamedAfter, s.builder.lease()), Seq: s.builder.files.store.nextSeq()}
 		s.buf, s.logEnd = fileBuffers.get(0), 0
 		*s.buf = append(*s.buf, fileFormat)
 	}
@@ -198,9 +201,14 @@ func (b *Builder) Add(data []byte) []Block {
 
 // Finish stores the catalog and waits until every file is durable. preload is for the [Manifest].
 func (b *Builder) Finish(c Catalog) (catalog Block, preload uint32, err error) {
-	catalog = b.block(c.bytes(), quick)
+	catalog, err = b.finish(c.bytes(), quick)
+	return catalog, b.stream.logEnd, err
+}
+
+func (b *Builder) finish(data []byte, compress codec) (Block, error) {
+	last := b.block(data, compress)
 	b.stream.flush()
 	defer Waiting(b.ctx)()
 	defer b.Close()
-	return catalog, b.stream.logEnd, b.uploads.Wait()
+	return last, b.uploads.Wait()
 }

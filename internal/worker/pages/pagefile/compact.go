@@ -102,8 +102,11 @@ func chooseVictims(files []usage, pack bool) map[int]bool {
 
 // stale says whether a compaction under lease n empties the file. Spans and sections come before a file's pages.
 func (u usage) stale(n lease.Number) bool {
-	return u.live > 0 && !u.file.Shared && u.file.Lease < n && (u.pages.start > 1 || u.garbage()*livePerDead > u.live)
+	return u.live > 0 && !u.file.Shared && u.file.Lease < n && u.mixed()
 }
+
+// mixed says whether the file has more than the image's pages.
+func (u usage) mixed() bool { return u.pages.start > 1 || u.garbage()*livePerDead > u.live }
 
 // staleVictims is chooseVictims for one round of a compaction.
 func staleVictims(files []usage, n lease.Number) map[int]bool {

@@ -8,6 +8,7 @@ import (
 
 	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/storage"
 )
 
@@ -54,10 +55,14 @@ func (m Manifest) ExpiresAt(retention time.Duration) int64 {
 // Expire returns m without the history that surely ended before cutoff.
 func (f *Files) Expire(ctx context.Context, m Manifest, cutoff time.Time) (Manifest, error) {
 	oldest, next, err := f.Search(ctx, m, func(l Link) bool { return l.Time.Latest > cutoff.UnixMicro() })
-	if err == nil {
-		m.Oldest, m.NextTime = oldest, min(next.Time.Latest, m.Latest.Time.Latest)
+	if err != nil {
+		return m, err
 	}
-	return m, err
+	if oldest.Number > 0 && level.Has(level.Fourth) {
+		m.began = m.Began()
+	}
+	m.Oldest, m.NextTime = oldest, min(next.Time.Latest, m.Latest.Time.Latest)
+	return m, nil
 }
 
 // Later returns what the checkpoints name that the oldest one's lease wrote after it, and whether it has read them all.
@@ -68,7 +73,7 @@ type Later func() (_ Needs, all bool, _ error)
 //
 // Each image of a tenant is built on the one before it, so a file that is older than m.Oldest and
 // that m.Oldest doesn't use should be in no later image either. But age alone deletes nothing: the sweep
-// also spares what the latest checkpoint names, and of an earlier lease's files, those that later returns.
+// also spares all that is [Blocks.Needed], and of an earlier lease's files, those that later returns.
 func (f *Files) Sweep(ctx context.Context, n lease.Number, m Manifest, inUse []FileID, later Later) error {
 	return f.sweep(ctx, n, m, m.boundary(), inUse, later)
 }
@@ -83,15 +88,11 @@ func (f *Files) SweepCold(ctx context.Context, n lease.Number, m Manifest, later
 }
 
 func (f *Files) sweep(ctx context.Context, n lease.Number, m Manifest, boundary FileID, inUse []FileID, later Later) error {
-	needs := Needs{}
-	for _, k := range slices.Compact([]Block{m.Oldest.Catalog, m.Latest.Catalog}) {
-		c, err := f.Catalog(ctx, k)
-		if err != nil {
-			return err
-		}
-		needs.AddBlock(k)
-		needs.AddCatalog(c)
+	needed, err := f.Needed(ctx, m)
+	if err != nil {
+		return err
 	}
+	needs := needed.AddTo(Needs{})
 	restored := true // the oldest checkpoint may be a restore's, since no file is in use of a lease between that and the gap
 	doomed, err := listFiles(ctx, f.store.storage, f.own.Name, func(id FileID) bool {
 		restored = restored && (id.Lease >= boundary.Lease || id.Lease+lease.RestoreGap <= boundary.Lease || !needs.has(id))
@@ -125,6 +126,24 @@ func DeleteWrittenBy(ctx context.Context, s storage.Files, name string, n lease.
 		return err
 	}
 	return s.DeleteFiles(ctx, name, n, nil) // finishes deletions that were cut short
+}
+
+// DeleteUnneeded is [DeleteWrittenBy], but spares what a manifest needs. It is for files that lease n doesn't keep others
+// from adding to. So it lists them first, and deletes none unless current then says that m is still the latest.
+func (f *Files) DeleteUnneeded(ctx context.Context, n lease.Number, m Manifest, doomed func(lease.Number) bool, current func() error) error {
+	needed, err := f.Needed(ctx, m)
+	if err != nil {
+		return err
+	}
+	needs := needed.AddTo(Needs{})
+	files, err := listFiles(ctx, f.store.storage, f.own.Name, func(id FileID) bool { return doomed(id.Lease) && !needs.has(id) })
+	if err == nil && len(files) > 0 {
+		err = current()
+	}
+	if err != nil {
+		return err
+	}
+	return deleteFiles(ctx, f.store.storage, f.own.Name, n, files)
 }
 
 const deleteBatch = 1000

@@ -13,13 +13,15 @@ import (
 // A Manifest is what a head knows of a tenant's files. Its size depends neither on the tenant's
 // size nor on the length of its history.
 //
-// It names the files of the checkpoint Oldest, and every file written after that one.
+// It names the files of the checkpoint Oldest, and every file written after that one, and those of its tags.
 type Manifest struct {
 	Template Owner  // whose files are Shared, if any are
 	Latest   Link   // the head's checkpoint
 	Preload  uint32 // where, in Latest's file, the log ends and what an open needs begins
 	Oldest   Link   // where history begins
 	NextTime int64  // the latest time of the checkpoint after Oldest, if there is one
+	Tags     Tags   `leveltest:"zero"`
+	began    int64  `leveltest:"zero"` // the time of checkpoint 0, if that has expired at level 4 or later
 }
 
 // NewManifest returns the manifest of a tenant that is created at the given time, with the catalog's content.
@@ -52,6 +54,14 @@ func (m Manifest) At(checkpoint Link) Manifest {
 	return Manifest{Template: m.Template, Latest: checkpoint, Preload: math.MaxUint32, Oldest: checkpoint}
 }
 
+// Began returns a time that isn't after the tenant's creation. It is 0 if that expired before level 4.
+func (m Manifest) Began() int64 {
+	if m.Oldest.Number == 0 {
+		return m.Oldest.Time.Earliest
+	}
+	return m.began
+}
+
 // Before returns the manifest with less doubt, given that all its checkpoints were no later than now.
 func (m Manifest) Before(now clock.Date) Manifest {
 	m.Latest.Time = m.Latest.Time.Before(now)
@@ -59,20 +69,27 @@ func (m Manifest) Before(now clock.Date) Manifest {
 	return m
 }
 
-// Only a manifest with a date in doubt has format 2.
-const manifestFormat = 2
+// Only a manifest with a date in doubt has format 2, and only one with what came with level 4 has format 3.
+const doubtFormat, manifestFormat = 2, 3
 
 // Bytes encodes the manifest.
 func (m Manifest) Bytes() []byte {
 	format, doubt := byte(1), m.Latest.inDoubt() || m.Oldest.inDoubt()
-	if doubt {
-		format = manifestFormat
+	if m.Tags != (Tags{}) || m.began != 0 {
+		format, doubt = manifestFormat, true
+	} else if doubt {
+		format = doubtFormat
 	}
 	b := wire.Bytes(append(level.Pose(make([]byte, 0, 128)), format), m.Template.Name)
 	if m.Template.Name != "" {
 		b = append(b, m.Template.ID[:]...)
 	}
-	return wire.Int(m.Oldest.append(wire.Uint(m.Latest.append(b, doubt), m.Preload), doubt), m.NextTime)
+	b = wire.Int(m.Oldest.append(wire.Uint(m.Latest.append(b, doubt), m.Preload), doubt), m.NextTime)
+	if format == manifestFormat {
+		b = wire.Int(wire.Uint(m.Tags.Table.Append(wire.Int(b, m.began)), m.Tags.Stamp), m.Tags.NextEnd)
+		b = wire.Uint(b, m.Tags.Orders)
+	}
+	return b
 }
 
 // ParseManifest decodes what [Manifest.Bytes] wrote. No bytes at all stand for an empty database.
@@ -81,13 +98,17 @@ func ParseManifest(b []byte) (m Manifest, err error) {
 		return m, nil
 	}
 	r := wire.NewReader(level.Unpose(b))
-	doubt := r.VersionUpTo("a tenant's manifest", manifestFormat) > 1
+	format := r.VersionUpTo("a tenant's manifest", manifestFormat) // with no level.Saw, since it may be from another cluster's backup
+	doubt := format >= doubtFormat
 	m.Template.Name = r.Text()
 	if m.Template.Name != "" {
 		copy(m.Template.ID[:], r.Take(len(m.Template.ID)))
 	}
 	m.Latest, m.Preload = readLink(r, doubt), uint32(r.Uint())
 	m.Oldest, m.NextTime = readLink(r, doubt), r.Int()
+	if format == manifestFormat {
+		m.began, m.Tags = r.Int(), Tags{ReadBlock(r), r.Uint(), r.Int(), r.Uint()}
+	}
 	if err := r.Close(); err != nil {
 		return Manifest{}, fmt.Errorf("read the manifest: %w", err)
 	}

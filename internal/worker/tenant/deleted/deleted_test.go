@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/pages"
@@ -46,7 +47,7 @@ type story struct {
 func newStory(t *testing.T) *story {
 	s := &story{T: t, storage: memory.New()}
 	s.cache = pagestest.NewCache(t, s.storage)
-	s.janitor = history.Janitor{Storage: s.storage, Cache: s.cache, Retention: func() time.Duration { return retention }, Logger: slog.Default()}
+	s.janitor = history.Janitor{Storage: s.storage, Cache: s.cache, Record: func() *cluster.Record { return &cluster.Record{Retention: retention} }, Logger: slog.Default()}
 	return s
 }
 
@@ -105,7 +106,7 @@ func (s *story) records() []deleted.Tenant {
 
 func (s *story) purgeOldest() {
 	if records := s.records(); len(records) > 0 {
-		s.must(deleted.Purge(s.Context(), s.storage, records[0]))
+		s.must(deleted.Purge(s.Context(), s.storage, records[0], func(deleted.Tenant) error { return nil }))
 		s.kept = slices.DeleteFunc(s.kept, func(l life) bool { return l.id == records[0].Head.Tenant })
 	}
 }

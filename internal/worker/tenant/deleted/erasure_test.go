@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/pages"
@@ -26,7 +27,7 @@ func tell(t *testing.T, play func(*story)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &story{T: t, storage: memory.New()}
 		s.cache = pagestest.NewCache(t, s.storage)
-		s.janitor = history.Janitor{Storage: s.storage, Cache: s.cache, Retention: func() time.Duration { return retention }, Logger: slog.Default()}
+		s.janitor = history.Janitor{Storage: s.storage, Cache: s.cache, Record: func() *cluster.Record { return &cluster.Record{Retention: retention} }, Logger: slog.Default()}
 		s.write()
 		play(s)
 	})
@@ -161,7 +162,7 @@ func TestALowerRetentionErasesTenantsThatWereDeletedBefore(t *testing.T) {
 		s.delete(true)
 		s.wait(time.Hour)
 		s.check()
-		s.janitor.Retention = func() time.Duration { return time.Minute }
+		s.janitor.Record = func() *cluster.Record { return &cluster.Record{Retention: time.Minute} }
 		if s.wait(time.Minute); len(s.files())+len(s.records()) > 0 {
 			s.Errorf("there are still the files %v, and the records %v", s.files(), s.records())
 		}
@@ -172,7 +173,7 @@ func TestAJanitorThatMissedARaiseOfTheRetentionErasesNothing(t *testing.T) {
 	tell(t, func(s *story) {
 		s.delete(true)
 		known := time.Minute
-		s.janitor.Retention = func() time.Duration { return known }
+		s.janitor.Record = func() *cluster.Record { return &cluster.Record{Retention: known} }
 		s.janitor.Reread = func(context.Context) error { return errors.New("cut off") }
 		s.wait(2 * time.Minute)
 		s.check()

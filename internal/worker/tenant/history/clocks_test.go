@@ -10,6 +10,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/pages"
@@ -87,7 +88,7 @@ func TestWhatALoneWorkerStoredIsKeptForTheRetentionAndNoLonger(t *testing.T) {
 		})
 		must(t, err)
 		must(t, deleted.Keep(t.Context(), s, "deleted", tombstone, alone.Clock().Latest()))
-		janitor := history.Janitor{Storage: s, Cache: pagestest.NewCache(t, s), Retention: func() time.Duration { return retention }, Logger: slog.Default()}
+		janitor := history.Janitor{Storage: s, Cache: pagestest.NewCache(t, s), Record: func() *cluster.Record { return &cluster.Record{Retention: retention} }, Logger: slog.Default()}
 		for _, want := range [][2]int{{3, 3}, {1, 0}} {
 			for range 20 {
 				janitor.Round(t.Context())

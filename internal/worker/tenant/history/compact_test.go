@@ -14,6 +14,7 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/feed/commits"
@@ -61,13 +62,17 @@ func (k *keyed) wake() {
 	})
 	must(k.T, err)
 	k.head, k.log = head, nil
-	k.state, err = replay.Open(k.Context(), pagestest.NewCache(k, k.storage), replay.Source{
+	k.state, err = replay.Open(k.Context(), pagestest.NewCache(k, k.storage), k.sourceOf(head), head.TXID)
+	must(k.T, err)
+}
+
+func (k *keyed) sourceOf(head lease.Head) replay.Source {
+	return replay.Source{
 		Name: "books", Head: head, Lease: func() lease.Number { return head.Lease },
 		Log: func(after, upTo lease.TXID, fn func(lease.TXID, []byte) error) error {
 			return record.After(head.TXID, k.log)(after, upTo, fn)
 		},
-	}, head.TXID)
-	must(k.T, err)
+	}
 }
 
 // noise doesn't compress, and an answer keeps it as it is.
@@ -124,7 +129,7 @@ func overwritten(t *testing.T, class receipt.Class) *keyed {
 }
 
 func (k *keyed) janitor(s storage.Storage) *history.Janitor {
-	return &history.Janitor{Storage: s, Cache: pagestest.NewCache(k, s), Retention: func() time.Duration { return time.Minute }, Logger: slog.New(slog.DiscardHandler)}
+	return &history.Janitor{Storage: s, Cache: pagestest.NewCache(k, s), Record: func() *cluster.Record { return &cluster.Record{Retention: time.Minute} }, Logger: slog.New(slog.DiscardHandler)}
 }
 
 // visitsIn lets the time pass with a janitor at work.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
@@ -32,7 +33,9 @@ func (j *Janitor) heed(ctx context.Context, key string) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	if deleted, err := j.Expire(ctx, name, j.passed()); deleted || err != nil {
+	if deleted, err := j.Expire(ctx, name, j.passed()); api.CodeOf(err) == api.Kept { // by a legal hold, whose lifting brings another reminder
+		return j.Cache.Clock().Now().Add(heldRetry).Unix(), nil
+	} else if deleted || err != nil {
 		return 0, err
 	}
 	return j.nextVisit(time.Unix(at, 0)), nil

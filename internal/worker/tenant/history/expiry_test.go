@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"paddock/internal/cluster"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/pages"
 )
@@ -24,7 +25,7 @@ func TestAReminderLastsUntilItsBranchIsDeleted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		visits := map[string]int{}
-		j := &Janitor{Storage: s, Cache: cache, Retention: func() time.Duration { return time.Hour }, Logger: slog.New(slog.DiscardHandler)}
+		j := &Janitor{Storage: s, Cache: cache, Record: func() *cluster.Record { return &cluster.Record{Retention: time.Hour} }, Logger: slog.New(slog.DiscardHandler)}
 		j.Expire = func(_ context.Context, name string, _ time.Time) (bool, error) {
 			mu.Lock()
 			defer mu.Unlock()

@@ -1,5 +1,5 @@
-// Package history opens a tenant as it was at an earlier txid or time, brings that content back in
-// place, and expires what has outlived the retention.
+// Package history opens a tenant as it was at an earlier txid, time or tag, and brings that content back in
+// place. It seals tags, and expires what neither the retention, a tag nor a legal hold keeps.
 package history
 
 import (
@@ -19,17 +19,20 @@ import (
 // clockSlack is how far another machine's clock may be ahead of this one.
 const clockSlack = time.Minute
 
-// A Point is a moment in a tenant's history: a txid if one is set, and otherwise a time.
+// A Point is a moment in a tenant's history: a txid or a tag if one is set, and otherwise a time.
 type Point struct {
 	TXID *lease.TXID
+	Tag  string
 	Time time.Time
 }
 
 // PointOf returns the point that a call names, or the txid latest if it names none.
 func PointOf(at api.Point, latest lease.TXID) (Point, error) {
 	switch {
-	case at.AtTXID != nil && at.AtTime != nil:
-		return Point{}, api.Errorf(api.BadRequest, "give at_txid or at_time, not both")
+	case at.AtTXID != nil && at.AtTime != nil, at.AtTag != "" && (at.AtTXID != nil || at.AtTime != nil):
+		return Point{}, api.Errorf(api.BadRequest, "give only one of at_txid, at_time and at_tag")
+	case at.AtTag != "":
+		return Point{Tag: at.AtTag}, api.CheckTagName(at.AtTag)
 	case at.AtTXID != nil:
 		return Point{TXID: (*lease.TXID)(at.AtTXID)}, nil
 	case at.AtTime != nil:
@@ -45,13 +48,30 @@ const maxAwaited = 2 * time.Second
 func (p Point) Await(ctx context.Context, c *clock.Clock) error {
 	now := c.Now()
 	switch ahead := p.Time.Sub(now); {
-	case p.TXID != nil || ahead <= 0:
+	case p.TXID != nil || p.Tag != "" || ahead <= 0:
 	case ahead > maxAwaited:
 		return api.Errorf(api.OutOfRange, "that time is outside the tenant's history, since it has yet to come: the cluster's time is %s", now.UTC().Format(time.RFC3339Nano))
 	case !ctxtime.Sleep(ctx, ahead):
 		return ctx.Err()
 	}
 	return nil
+}
+
+// Settling is how far apart two machines' clocks may be and still count as right. So long after a time, no commit gets dated before it.
+const Settling = time.Second
+
+// AwaitSettled returns once a time that has been awaited, or a tag's, is [Settling] in the past by two machines' clocks.
+func AwaitSettled(ctx context.Context, c *clock.Clock, at time.Time) error {
+	const poll = 20 * time.Millisecond
+	for giveUp := time.Now().Add(maxAwaited + 2*Settling); ; {
+		left := at.Add(Settling).Sub(c.Passed())
+		if left <= 0 {
+			return nil
+		}
+		if time.Now().After(giveUp) || !ctxtime.Sleep(ctx, min(left, poll)) {
+			return api.Errorf(api.Unavailable, "no two machines agree yet that %s has passed", at.UTC().Format(time.RFC3339Nano))
+		}
+	}
 }
 
 // A RangeError says that a point lies outside a tenant's history, and what lies inside.
@@ -65,25 +85,11 @@ func (e *RangeError) Error() string {
 		e.OldestTXID, e.NewestTXID, e.Oldest.UTC().Format(time.RFC3339Nano), e.Newest.UTC().Format(time.RFC3339Nano))
 }
 
-// A past finds points in a history.
-type past struct{ replay.History }
-
-// At opens a tenant, read-only, as it was at a point. It reads storage alone, so it sees nothing
-// after the head's checkpoint. The caller closes the database.
-func At(ctx context.Context, cache *pages.Cache, name string, head lease.Head, point Point, retention time.Duration) (*pages.DB, error) {
-	h, err := replay.HistoryOf(cache, name, head)
-	if err != nil {
-		return nil, err
-	}
-	txid, err := past{h}.resolve(ctx, point, cache.Clock().Now(), retention)
-	if err != nil {
-		return nil, err
-	}
-	from, _, err := h.Around(ctx, txid)
-	if err != nil {
-		return nil, err
-	}
-	return replay.At(ctx, cache, name, head, from, txid, h.Log(ctx))
+// A past finds points in a history, and in the log that may go on from that.
+type past struct {
+	replay.History
+	last lease.TXID
+	log  pages.Log // of both
 }
 
 // resolve returns the point's txid, if it is within the retention.
@@ -91,7 +97,7 @@ func (p past) resolve(ctx context.Context, point Point, now time.Time, retention
 	now = now.Truncate(time.Microsecond)
 	kept := &RangeError{
 		OldestTXID: p.Oldest.TXID, Oldest: time.UnixMicro(p.Oldest.Time.Earliest),
-		NewestTXID: p.Latest.TXID, Newest: time.UnixMicro(max(now.UnixMicro(), p.Latest.Time.Earliest)),
+		NewestTXID: p.last, Newest: time.UnixMicro(max(now.UnixMicro(), p.Latest.Time.Earliest)),
 	}
 	if cutoff := now.Add(-retention); cutoff.After(kept.Oldest) {
 		last, _, err := p.around(ctx, func(d clock.Date) bool { return d.Latest > cutoff.UnixMicro() })
@@ -131,6 +137,9 @@ type commit struct {
 // around returns the last commit that isn't after a point, and the one that follows it, if any.
 func (p past) around(ctx context.Context, after func(clock.Date) bool) (last, next commit, _ error) {
 	visit := func(txid lease.TXID, change []byte) error {
+		if len(change) == 0 {
+			return nil
+		}
 		made, err := pages.ChangeTime(change)
 		if !after(made) {
 			last, next = commit{txid, made}, commit{}
@@ -143,11 +152,14 @@ func (p past) around(ctx context.Context, after func(clock.Date) bool) (last, ne
 	last = commit{from.TXID, from.Time}
 	// A checkpoint of a restore by 0.4.0 may have a later date than the commits that the same restore put after it.
 	for first := to; err == nil && mayShareRestore(first, to); {
-		if err = p.Log(ctx)(from.TXID, to.TXID, visit); err != nil || next.txid != 0 || from.Number+1 >= p.Latest.Number {
+		if err = p.log(from.TXID, to.TXID, visit); err != nil || next.txid != 0 || from.Number+1 >= p.Latest.Number {
 			break
 		}
 		following := to.Number
 		from, to, err = p.Search(ctx, func(l pagefile.Link) bool { return l.Number > following })
+	}
+	if err == nil && next.txid == 0 && (to == (pagefile.Link{}) || to == p.Latest) {
+		err = p.log(p.Latest.TXID, p.last, visit)
 	}
 	return last, next, err
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/pages"
@@ -71,7 +72,7 @@ func TestAColdTenantEndsWithOneFileAndIsLeftAlone(t *testing.T) {
 		tenant, cache, head := hourly(t, 20)
 		s := tenant.Storage
 		must(t, s.PutFile(t.Context(), "books", head.Lease, "1-999", []byte("from a checkpoint that was never published")))
-		janitor := history.Janitor{Storage: s, Cache: cache, Retention: func() time.Duration { return retention }, Logger: slog.Default()}
+		janitor := history.Janitor{Storage: s, Cache: cache, Record: func() *cluster.Record { return &cluster.Record{Retention: retention} }, Logger: slog.Default()}
 		visits := 0
 		for range 100 {
 			time.Sleep(time.Hour)
@@ -94,7 +95,7 @@ func TestTheJanitorClaimsNoOpenTenant(t *testing.T) {
 		return lease.Head{Members: []lease.Member{{Node: "worker-0"}}, Content: lease.Content{SweepAt: 1}}, nil
 	})
 	must(t, err)
-	janitor := history.Janitor{Storage: s, Cache: pagestest.NewCache(t, s), Retention: func() time.Duration { return time.Hour }, Logger: slog.Default()}
+	janitor := history.Janitor{Storage: s, Cache: pagestest.NewCache(t, s), Record: func() *cluster.Record { return &cluster.Record{Retention: time.Hour} }, Logger: slog.Default()}
 	janitor.Round(t.Context())
 	if state, _ := s.Read(t.Context(), "books"); state.Promised != head.Lease {
 		t.Errorf("lease %d was claimed", state.Promised)
@@ -123,7 +124,7 @@ func TestALoweringCountsThoughNoJanitorSawTheRetentionBeforeIt(t *testing.T) {
 		lowerings := uint64(0)
 		janitor := history.Janitor{
 			Storage: memory.New(), Cache: cache, Logger: slog.Default(),
-			Retention: func() time.Duration { return time.Minute }, Lowerings: func() uint64 { return lowerings },
+			Record: func() *cluster.Record { return &cluster.Record{Retention: time.Minute, Lowerings: lowerings} },
 		}
 		janitor.Round(t.Context())
 		plan, err := janitor.Storage.Read(t.Context(), ".janitor")
@@ -142,7 +143,7 @@ func TestALowerRetentionFreesAColdTenantsFilesWhoeverIsJanitor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tenant, cache, _ := hourly(t, 5)
 		for _, keep := range []time.Duration{retention, time.Minute} {
-			janitor := history.Janitor{Storage: tenant.Storage, Cache: cache, Retention: func() time.Duration { return keep }, Logger: slog.Default()}
+			janitor := history.Janitor{Storage: tenant.Storage, Cache: cache, Record: func() *cluster.Record { return &cluster.Record{Retention: keep} }, Logger: slog.Default()}
 			time.Sleep(5 * time.Minute)
 			janitor.Round(t.Context())
 			if files, err := tenant.Storage.ListFiles(t.Context(), "books"); err != nil || (len(files) == 1) != (keep < retention) {
@@ -156,7 +157,7 @@ func TestAJanitorThatMissedARaiseOfTheRetentionKeepsAColdTenantsHistory(t *testi
 	synctest.Test(t, func(t *testing.T) {
 		tenant, cache, _ := hourly(t, 5)
 		known := time.Minute
-		janitor := history.Janitor{Storage: tenant.Storage, Cache: cache, Retention: func() time.Duration { return known }, Logger: slog.Default()}
+		janitor := history.Janitor{Storage: tenant.Storage, Cache: cache, Record: func() *cluster.Record { return &cluster.Record{Retention: known} }, Logger: slog.Default()}
 		for _, janitor.Reread = range []func(context.Context) error{
 			func(context.Context) error { return errors.New("cut off") },
 			func(context.Context) error { known = retention; return nil },

@@ -12,11 +12,13 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/replay"
 	"paddock/internal/worker/tenant/deleted"
+	"paddock/internal/worker/tenant/tags"
 )
 
 const (
@@ -26,6 +28,8 @@ const (
 	stragglers   = 30 * time.Second
 	// compactRetry is how long a tenant waits after a compaction that failed. It costs far more than a sweep, and can wait.
 	compactRetry = time.Hour
+	// heldRetry is how long a tenant under a legal hold waits for its next visit, in case the hold's lifting fails to call the janitor.
+	heldRetry = 24 * time.Hour
 	// lastStraggler is how long after a deletion an upload is still looked for.
 	lastStraggler = 24 * time.Hour
 )
@@ -33,21 +37,22 @@ const (
 var janitorLimits = pace.Limits{Floor: 2, Usual: 4, Ceiling: 16}
 
 // A Janitor expires the history of cold tenants without waking them, and that of deleted ones
-// once they are no longer kept. It asks storage which heads are due, so idle tenants cost it nothing.
+// once they are no longer kept. It seals and ends the tags of both. It asks storage which heads are due, so idle tenants cost it nothing.
 type Janitor struct {
-	Storage   storage.Storage
-	Cache     *pages.Cache
-	Retention func() time.Duration
-	// Lowerings, if set, counts the times that the retention has been lowered.
-	Lowerings func() uint64
-	// Reread, if set, returns once Retention has every change from before the call. Nothing expires without that.
+	Storage storage.Storage
+	Cache   *pages.Cache
+	Sealer  *Sealer
+	Record  func() *cluster.Record
+	// Reread, if set, returns once Record has every change from before the call. Nothing expires without that.
 	Reread func(context.Context) error
 	// Active says whether this worker should do the work now. Several janitors at once are safe,
 	// but get in each other's way.
 	Active func() bool
 	// Expire deletes the tenant of a name, if that is a branch whose time has passed.
 	Expire func(ctx context.Context, name string, passed time.Time) (deleted bool, _ error)
-	Logger *slog.Logger
+	// EndTags, if set, ends the groups' tags whose time has passed.
+	EndTags func(ctx context.Context, passed time.Time) error
+	Logger  *slog.Logger
 
 	plan   plan
 	failed map[string]bool // the names that must wait until all others that are due have had a turn
@@ -74,6 +79,11 @@ func (j *Janitor) Run(ctx context.Context) {
 
 // Round tidies one batch of the tenants that are due, and returns how many it finished.
 func (j *Janitor) Round(ctx context.Context) int {
+	if j.EndTags != nil {
+		if err := j.EndTags(ctx, j.passed()); err != nil && ctx.Err() == nil {
+			j.Logger.Warn("can't end the tags whose time has passed; will try again", "error", err)
+		}
+	}
 	if err := j.replan(ctx); err != nil && ctx.Err() == nil {
 		j.Logger.Warn("can't check the sweep times against the retention; will try again", "error", err)
 	}
@@ -112,23 +122,18 @@ func (j *Janitor) Round(ctx context.Context) int {
 	return int(tidied.Load())
 }
 
-// endOf returns the sweep time of a tenant that is kept.
-func endOf(kept deleted.Tenant, retention time.Duration) int64 {
-	return max(kept.Until(retention).Unix()+1, 1)
-}
-
 var errNotDue = errors.New("the tenant is open, or has been tidied")
 
 // passed is the time by which things expire. No single clock can move it forward.
 func (j *Janitor) passed() time.Time { return j.Cache.Clock().Passed() }
 
-// confirmed returns a time that has passed, and a retention that has every change from before that time.
-func (j *Janitor) confirmed(ctx context.Context) (passed time.Time, retention time.Duration, err error) {
+// confirmed returns a time that has passed, and a record that has every change from before that time.
+func (j *Janitor) confirmed(ctx context.Context) (passed time.Time, record *cluster.Record, err error) {
 	passed = j.passed()
 	if j.Reread != nil {
 		err = j.Reread(ctx)
 	}
-	return passed, j.Retention(), err
+	return passed, j.Record(), err
 }
 
 // dueBy is at least 1, the sweep time of a deleted tenant, whose files go whatever the time is.
@@ -163,7 +168,11 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if head.SweepAt, err = j.sweep(ctx, name, head, j.Retention()); err != nil {
+	head, notBefore, err := j.tendTags(ctx, name, head)
+	if err != nil {
+		return err
+	}
+	if head.SweepAt, err = j.sweep(ctx, name, head); err != nil {
 		return err
 	}
 	if head.Deleted {
@@ -173,12 +182,15 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 			return err
 		}
 	}
+	if head.SweepAt != 0 {
+		head.SweepAt = max(head.SweepAt, notBefore)
+	}
 	head.Seq++
 	return j.Storage.Publish(ctx, name, head)
 }
 
 // historyIsOver says whether a head is that of a tenant which has had a history, and has none left. A template's files never
-// move, since other heads name them.
+// move, since other heads name them. A tag's files stay whatever moves, since every sweep spares them.
 func historyIsOver(name string, head lease.Head) bool {
 	m, err := pagefile.ParseManifest(head.Manifest)
 	return err == nil && lease.ValidName(name) && m.Latest.Number > 0 && m.Oldest.Number == m.Latest.Number
@@ -196,7 +208,7 @@ func (j *Janitor) compact(ctx context.Context, name string, head lease.Head) (le
 	}
 	if err != nil {
 		j.Logger.Warn("can't move a cold tenant out of the files of its expired history; will try again", "tenant", name, "error", err)
-		head.SweepAt = j.Cache.Clock().Now().Add(compactRetry).Unix()
+		head.SweepAt = Earlier(head.SweepAt, j.Cache.Clock().Now().Add(compactRetry).Unix())
 		return head, nil
 	}
 	head.Seq, head.Content = head.Seq+1, content
@@ -204,42 +216,12 @@ func (j *Janitor) compact(ctx context.Context, name string, head lease.Head) (le
 	if err := j.Storage.Publish(ctx, name, head); err != nil {
 		return head, err
 	}
-	_, err = j.sweep(ctx, name, head, 0)
-	head.SweepAt = content.SweepAt
+	next, err := j.sweep(ctx, name, head)
+	head.SweepAt = Earlier(content.SweepAt, next)
 	return head, err
 }
 
-// review ends the record of a deleted tenant that has outlived the retention, and dates one that has no date.
-func (j *Janitor) review(ctx context.Context, key string, record lease.Head) (lease.Head, error) {
-	kept, err := deleted.Read(key, record)
-	switch {
-	case err != nil:
-	case kept.At.IsZero():
-		record = deleted.Dated(record, kept, j.Cache.Clock().Latest())
-	case record.Exists() && kept.Expired(j.passed(), j.Retention()):
-		passed, retention, err := j.confirmed(ctx)
-		if err != nil || !kept.Expired(passed, retention) {
-			return record, err
-		}
-		record = deleted.Ended(record)
-	}
-	return record, err
-}
-
-// sweepKept is sweep for the record of a deleted tenant.
-func (j *Janitor) sweepKept(ctx context.Context, key string, record lease.Head, retention time.Duration) (int64, error) {
-	kept, err := deleted.Read(key, record)
-	if err != nil || record.Exists() {
-		return endOf(kept, retention), err
-	}
-	j.Cache.Purge(record.Tenant)
-	if err = deleted.Erase(ctx, j.Storage, kept); errors.Is(err, deleted.ErrAlive) {
-		j.Logger.Warn("a tenant is alive though it was deleted, since storage has gone back: delete it again if you don't want it", "tenant", kept.Name)
-		return j.Cache.Clock().Now().Add(lastStraggler).Unix(), nil
-	}
-	return j.nextVisit(kept.At), err
-}
-
+// shorten returns a live tenant's head without the history that has expired.
 func (j *Janitor) shorten(ctx context.Context, name string, head lease.Head) (lease.Head, error) {
 	if head.Deleted {
 		return head, nil
@@ -248,19 +230,22 @@ func (j *Janitor) shorten(ctx context.Context, name string, head lease.Head) (le
 	if err != nil {
 		return head, err
 	}
-	passed, retention, err := j.confirmed(ctx)
+	passed, record, err := j.confirmed(ctx)
 	if err != nil {
 		return head, err
 	}
-	manifest, err = files.Expire(ctx, manifest.Before(j.Cache.Clock().Date()), passed.Add(-retention))
+	t, err := tags.Of(name, head, record)
+	if manifest = manifest.Before(j.Cache.Clock().Date()); err == nil && t.Span() != cluster.Forever {
+		manifest, err = files.Expire(ctx, manifest, passed.Add(-t.Span()))
+	}
 	head.Manifest = manifest.Bytes()
 	return head, err
 }
 
 // sweep deletes what the settled head doesn't name, and returns when there will be more.
-func (j *Janitor) sweep(ctx context.Context, name string, head lease.Head, retention time.Duration) (int64, error) {
+func (j *Janitor) sweep(ctx context.Context, name string, head lease.Head) (int64, error) {
 	if deleted.IsKey(name) {
-		return j.sweepKept(ctx, name, head, retention)
+		return j.sweepKept(ctx, name, head)
 	}
 	if isReminder(name) {
 		return j.heed(ctx, name)
@@ -276,7 +261,7 @@ func (j *Janitor) sweep(ctx context.Context, name string, head lease.Head, reten
 	if err != nil {
 		return 0, err
 	}
-	return manifest.ExpiresAt(retention), pages.SweepCold(ctx, files, head.Lease, manifest)
+	return plannedVisit(name, head, j.Record()), pages.SweepCold(ctx, files, head.Lease, manifest)
 }
 
 // nextVisit returns when to look again for what is left of a tenant that ended at the given time, or 0. Storage may take

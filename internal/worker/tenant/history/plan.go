@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -9,12 +10,13 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
-	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/tenant/deleted"
+	"paddock/internal/worker/tenant/tags"
 )
 
-// A head's sweep time is planned under the retention of its day. So when that is lowered, the janitor goes over all the heads.
+// A head's sweep time is planned under the record of its day. So when a retention is lowered, or a group's tag comes or goes, the janitor goes over all the heads.
 // The head storage.JanitorName keeps the terms that it has done so for, in case the janitor changes meanwhile.
 const planFormat = 1
 
@@ -37,11 +39,8 @@ type plan struct {
 func (j *Janitor) replan(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
 	defer cancel()
-	var lowerings uint64
-	if j.Lowerings != nil {
-		lowerings = j.Lowerings() // first, so that the retention is no older
-	}
-	p, retention := &j.plan, j.Retention()
+	p, record := &j.plan, j.Record()
+	retention, lowerings := record.ClusterRetention(), record.Lowerings
 	if now := (terms{retention, lowerings}); p.terms != now {
 		stored, err := j.readPlan(ctx)
 		if err != nil {
@@ -55,7 +54,7 @@ func (j *Janitor) replan(ctx context.Context) error {
 	for began := time.Now(); len(p.prefixes) > 0 && time.Since(began) < janitorEvery; {
 		page, err := j.Storage.List(ctx, storage.Query{Prefix: p.prefixes[0], After: p.after, Limit: janitorBatch, KeepUnreadable: true})
 		if err == nil {
-			err = j.advanceAll(ctx, page.Entries, retention)
+			err = j.advanceAll(ctx, page.Entries, record)
 		}
 		if err != nil {
 			return err
@@ -70,7 +69,7 @@ func (j *Janitor) replan(ctx context.Context) error {
 		}
 	}
 	for ; len(p.unread) > 0; p.unread = p.unread[1:] {
-		if err := j.advance(ctx, p.unread[0], retention); err != nil {
+		if err := j.advance(ctx, p.unread[0], record); err != nil {
 			p.unread = append(p.unread[1:], p.unread[0])
 			return err
 		}
@@ -98,21 +97,21 @@ func (j *Janitor) readPlan(ctx context.Context) (terms, error) {
 	return terms{time.Duration(r.Int()), r.Uint()}, r.Close()
 }
 
-func (j *Janitor) advanceAll(ctx context.Context, entries []storage.Entry, retention time.Duration) error {
+func (j *Janitor) advanceAll(ctx context.Context, entries []storage.Entry, record *cluster.Record) error {
 	var advancing errgroup.Group
 	advancing.SetLimit(int(janitorLimits.Usual))
 	for _, e := range entries {
-		if sooner(e.Name, e.Head, retention) != 0 {
-			advancing.Go(func() error { return j.advance(ctx, e.Name, retention) })
+		if sooner(e.Name, e.Head, record) != 0 {
+			advancing.Go(func() error { return j.advance(ctx, e.Name, record) })
 		}
 	}
 	return advancing.Wait()
 }
 
-func (j *Janitor) advance(ctx context.Context, name string, retention time.Duration) error {
-	needless := func(state storage.State) (bool, error) { return sooner(name, state.Head, retention) == 0, nil }
+func (j *Janitor) advance(ctx context.Context, name string, record *cluster.Record) error {
+	needless := func(state storage.State) (bool, error) { return sooner(name, state.Head, record) == 0, nil }
 	_, err := storage.UpdateUnless(ctx, j.Storage, name, needless, func(_ lease.Number, head lease.Head) (lease.Head, error) {
-		at := sooner(name, head, retention)
+		at := sooner(name, head, record)
 		if head.SweepAt = at; at == 0 {
 			return head, errNotDue
 		}
@@ -124,18 +123,40 @@ func (j *Janitor) advance(ctx context.Context, name string, retention time.Durat
 	return err
 }
 
-// sooner returns a head's sweep time under a retention, or 0 unless that is before the planned one.
-// A head that can't be read is left to its visit, which reports that.
-func sooner(name string, head lease.Head, retention time.Duration) (at int64) {
-	if deleted.IsKey(name) {
-		if kept, err := deleted.Read(name, head); err == nil {
-			at = endOf(kept, retention)
-		}
-	} else if manifest, err := pagefile.ParseManifest(head.Manifest); err == nil {
-		at = manifest.ExpiresAt(retention)
-	}
-	if !head.Exists() || !head.Cold() || at >= head.SweepAt {
+// sooner returns a head's sweep time under a record, or 0 unless that is before the planned one.
+func sooner(name string, head lease.Head, record *cluster.Record) int64 {
+	if !head.Exists() || !head.Cold() {
 		return 0
 	}
-	return at
+	if at := plannedVisit(name, head, record); head.SweepAt == 0 || at < head.SweepAt {
+		return at
+	}
+	return 0
 }
+
+// plannedVisit returns when a cold or a deleted tenant will have something to expire or to seal, or 0.
+// A head that can't be read is left to its visit, which reports that.
+func plannedVisit(name string, head lease.Head, record *cluster.Record) int64 {
+	if !deleted.IsKey(name) {
+		t, err := tags.Of(name, head, record)
+		if err != nil || !lease.ValidName(name) {
+			return 0
+		}
+		return Earlier(t.Manifest.ExpiresAt(t.Keeping.Span()), t.DueAt())
+	}
+	kept, err := deleted.Read(name, head)
+	if err != nil {
+		return 0
+	}
+	t, _ := OfDeleted(kept, record) // its retention ends all the same
+	switch {
+	case kept.At.IsZero():
+		return lease.SweepNow
+	case !kept.OnlyTags:
+		return Earlier(max(kept.Until(t.Keeping.Span()).Unix()+1, 1), t.DueAt())
+	}
+	return t.DueAt()
+}
+
+// Earlier returns the first of two sweep times, either of which may be 0 for none.
+func Earlier(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }

@@ -18,6 +18,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/storage/metered"
@@ -88,7 +89,7 @@ func (s *site) deleteA() {
 }
 
 func (s *site) tidy() int {
-	janitor := history.Janitor{Storage: s, Cache: s.cache, Retention: func() time.Duration { return time.Hour }, Logger: slog.Default()}
+	janitor := history.Janitor{Storage: s, Cache: s.cache, Record: func() *cluster.Record { return &cluster.Record{Retention: time.Hour} }, Logger: slog.Default()}
 	return janitor.Round(s.t.Context())
 }
 

@@ -205,7 +205,7 @@ func (t *Trip) next() string {
 		}
 	} else if !t.confirmed || t.searches() { // its standbys may be as cut off from it, or out of date
 		candidates = t.table.fallbacks(t.req.Tenant, t.route)
-		if t.route.Writer == "" && t.req.Op.SQL() {
+		if t.route.Writer == "" && t.req.Op.SQL() && !api.IsPast(t.req.Tenant) { // a read-only name has no route to keep its transactions in one place
 			t.table.localFirst(candidates)
 		}
 	}

@@ -1,0 +1,289 @@
+// Package tags says which tags a tenant has. It decides, and package history acts.
+//
+// A group's tag is one entry in the cluster record, with a time. For each tenant it is at first pending: it stands for a moment
+// in the tenant's history, none of which expires meanwhile. Whoever holds the tenant's lease later seals it: gives it an image of
+// its own, a proof, and a row in the tenant's table. A tenant's own tag is sealed from the start.
+package tags
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+	"paddock/internal/cluster"
+	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/settings"
+)
+
+// MaxTags is how many a group can have, and how many of its own a tenant can.
+const MaxTags = 1000
+
+// A Tag is one row of a tenant's table, or a group's tag that has none yet.
+type Tag struct {
+	ID      cluster.TagID `json:"id"`
+	Name    string        `json:"name"`
+	Group   bool          `json:"group,omitempty"`
+	Time    time.Time     `json:"time"`
+	Created time.Time     `json:"created"`
+	Until   time.Time     `json:"until,omitzero"`
+
+	// These are set once it is sealed.
+	Proof    *api.TagProof  `json:"proof"`
+	Settings []byte         `json:"settings,omitempty"` // with only the migrations that the content has
+	Catalog  pagefile.Block `json:"-"`
+
+	Lost bool `json:"-"` // it isn't sealed, and never can be
+}
+
+// Sealed says whether the tag has an image.
+func (t Tag) Sealed() bool { return t.Proof != nil }
+
+// Binding says whether only a purge that names the tag may remove it, by a time that has passed.
+func (t Tag) Binding(passed time.Time) bool { return !t.Lost && t.Until.After(passed) }
+
+// OfGroup returns a group's tag as it is while pending.
+func OfGroup(g cluster.GroupTag) Tag {
+	return Tag{ID: g.ID, Name: g.Name, Group: true, Time: g.Time, Created: g.Created, Until: g.Until}
+}
+
+// A Table has a tenant's sealed tags.
+type Table struct {
+	Tags   []Tag
+	Stored pagefile.TagTable
+}
+
+// Read returns the table that a manifest names.
+func Read(ctx context.Context, blocks pagefile.Blocks, of pagefile.Tags) (t Table, err error) {
+	if t.Stored, err = blocks.TagTable(ctx, of); err != nil || len(t.Stored.Catalogs) == 0 {
+		return t, err
+	}
+	if err := json.Unmarshal(t.Stored.Notes, &t.Tags); err != nil || len(t.Tags) != len(t.Stored.Catalogs) {
+		return t, fmt.Errorf("%w: the table of tags has other notes than images (%v)", pagefile.ErrCorrupt, err) //nolint:errorlint // it may be nil
+	}
+	for i, catalog := range t.Stored.Catalogs {
+		t.Tags[i].Catalog = catalog
+	}
+	return t, nil
+}
+
+// Put stores a table of sealed tags in place of t.
+func (t Table) Put(b *pagefile.Builder, sealed []Tag) (pagefile.Block, error) {
+	if len(sealed) == 0 {
+		return pagefile.Block{}, nil
+	}
+	catalogs := make([]pagefile.Block, len(sealed))
+	for i, tag := range sealed {
+		catalogs[i] = tag.Catalog
+	}
+	notes, err := json.Marshal(sealed)
+	if err != nil {
+		return pagefile.Block{}, err
+	}
+	return b.PutTagTable(t.Stored, catalogs, notes)
+}
+
+// A Tenant is a live or a deleted one, as one head and one cluster record show it.
+type Tenant struct {
+	Name     string
+	Head     lease.Head
+	Manifest pagefile.Manifest
+	Settings settings.Settings
+	Keeping  cluster.Keeping
+
+	Deleted   bool
+	DeletedAt time.Time // zero until that is known
+	OnlyTags  bool      // it has no history any more, and no content
+}
+
+// Of returns the live tenant with that head.
+func Of(name string, head lease.Head, record *cluster.Record) (t Tenant, err error) {
+	t = Tenant{Name: name, Head: head}
+	t.Settings, err = settings.Read(head.Settings)
+	t.Keeping = record.Keeping(name, t.Settings.Group, t.Settings.Branch)
+	if err == nil {
+		t.Manifest, err = pagefile.ParseManifest(head.Manifest)
+	}
+	return t, err
+}
+
+// covers says whether the tenant may have existed at a group tag's time.
+func (t Tenant) covers(g cluster.GroupTag) bool {
+	return t.Manifest.Began() <= g.Time.UnixMicro() && (t.DeletedAt.IsZero() || g.Time.Before(t.DeletedAt))
+}
+
+// Stamp sums up what the record asks of the tenant's table. A manifest has that of the last record whose asking is done.
+func (t Tenant) Stamp() uint64 {
+	var asked []byte
+	for _, g := range t.Keeping.Tags {
+		if t.covers(g) {
+			asked = wire.Fixed(asked, g.ID)
+		}
+	}
+	if t.Keeping.Hold != nil && t.Manifest.Tags.Table != (pagefile.Block{}) { // what it keeps from ending must end after it
+		asked = append(asked, 1)
+	}
+	if len(asked) == 0 {
+		return 0
+	}
+	return xxh3.Hash(asked) | 1
+}
+
+// Behind says whether the tenant may have a pending tag. None of its history may expire then.
+func (t Tenant) Behind() bool { return t.Manifest.Tags.Stamp != t.Stamp() }
+
+// Span returns how much history must stay.
+func (t Tenant) Span() time.Duration {
+	if t.Behind() {
+		return cluster.Forever
+	}
+	return t.Keeping.Span()
+}
+
+// DueAt returns the Unix second from which the table needs work, or 0.
+func (t Tenant) DueAt() int64 {
+	if t.Behind() {
+		return lease.SweepNow
+	}
+	return t.Manifest.Tags.NextEnd
+}
+
+// Due says whether that has passed.
+func (t Tenant) Due(passed time.Time) bool {
+	at := t.DueAt()
+	return at != 0 && at <= max(passed.Unix(), lease.SweepNow)
+}
+
+// governing returns the record's entry for a tag, if it has one.
+func (t Tenant) governing(id cluster.TagID) (cluster.GroupTag, bool) {
+	if i := slices.IndexFunc(t.Keeping.Tags, func(g cluster.GroupTag) bool { return g.ID == id }); i >= 0 {
+		return t.Keeping.Tags[i], true
+	}
+	return cluster.GroupTag{}, false
+}
+
+// ended says whether a row is to go. While the record has a group's tag, it alone ends that, so no clock races with a longer keep.
+func (t Tenant) ended(tag Tag, passed time.Time) bool {
+	_, governed := t.governing(tag.ID)
+	return t.Keeping.Hold == nil && (t.Keeping.HasEnded(tag.ID) || !governed && !tag.Until.IsZero() && !tag.Until.After(passed))
+}
+
+// Tags returns all that the tenant has at a time that has passed, the earliest first.
+func (t Tenant) Tags(table Table, passed time.Time) (all []Tag) {
+	sealed := map[cluster.TagID]bool{}
+	for _, tag := range table.Tags {
+		if g, governed := t.governing(tag.ID); governed && g.Until.After(tag.Until) {
+			tag.Until = g.Until
+		}
+		if sealed[tag.ID] = true; !t.ended(tag, passed) {
+			all = append(all, tag)
+		}
+	}
+	for _, g := range t.Keeping.Tags {
+		if t.covers(g) && !sealed[g.ID] {
+			tag := OfGroup(g)
+			_, lacking := slices.BinarySearch(g.Lacking, t.Name)
+			tag.Lost = lacking || t.OnlyTags || t.Manifest.Oldest.Time.Earliest > g.Time.UnixMicro()
+			all = append(all, tag)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Tag) int { return a.Time.Compare(b.Time) })
+	return all
+}
+
+// NextEnd returns the Unix second at which the first of some rows ends by itself, or 0.
+func (t Tenant) NextEnd(sealed []Tag) (at int64) {
+	for _, tag := range sealed {
+		if _, governed := t.governing(tag.ID); !governed && !tag.Until.IsZero() && t.Keeping.Hold == nil {
+			at = min(cmp.Or(at, tag.Until.Unix()+1), tag.Until.Unix()+1)
+		}
+	}
+	return at
+}
+
+// Describe returns one of the tenant's tags as the API has it.
+func (t Tenant) Describe(tag Tag) api.Tag {
+	d := api.Tag{
+		Name: tag.Name, Time: tag.Time, CreatedAt: tag.Created, KeepUntil: tag.Until,
+		Tenant: t.Name, TenantID: t.Head.Tenant.String(), Deleted: t.Deleted, State: api.TagPending, Proof: tag.Proof,
+	}
+	if tag.Group {
+		d.Group = migrate.GroupName(t.Settings.Group)
+	}
+	if tag.Sealed() {
+		d.State = api.TagSealed
+	} else if tag.Lost {
+		d.State = api.TagLost
+	}
+	return d
+}
+
+// Pick returns the one of some tags that a name stands for. A group may get a tag whose name some tenant has used, and
+// there the first keeps it. If none has the name, the error names the others.
+func Pick[T any](all []T, tenant, name string, tagOf func(T) Tag) (first T, _ error) {
+	plain, at := make([]Tag, len(all)), -1
+	for i, one := range all {
+		if plain[i] = tagOf(one); plain[i].Name == name && (at < 0 || plain[i].Created.Before(plain[at].Created)) {
+			at = i
+		}
+	}
+	if at < 0 {
+		return first, Gone(tenant+" has no tag "+name, plain)
+	}
+	return all[at], nil
+}
+
+// Named is [Pick] for one tenant's tags.
+func Named(all []Tag, tenant, name string) (Tag, error) {
+	return Pick(all, tenant, name, func(t Tag) Tag { return t })
+}
+
+// Gone refuses a moment that a tenant doesn't have, and names the tags that can be read.
+func Gone(why string, all []Tag) error {
+	const most = 24
+	var names []string
+	for _, tag := range all {
+		if !tag.Lost {
+			names = append(names, tag.Name)
+		}
+	}
+	if n := len(names); n > most {
+		why += fmt.Sprintf(". It has %d tags: %s, ... %s", n, strings.Join(names[:2], ", "), strings.Join(names[n-most+2:], ", "))
+	} else if n > 0 {
+		why += ". Its tags are " + strings.Join(names, ", ")
+	}
+	return api.Errorf(api.OutOfRange, "%s", why)
+}
+
+// CheckHold refuses to destroy anything of a tenant that is under a legal hold.
+func CheckHold(k cluster.Keeping) error {
+	if h := k.Hold; h != nil {
+		return api.Errorf(api.Kept, "%[1]s has been under a legal hold since %[2]s (%[3]q), until the admin token runs `paddock tenant legal-hold %[1]s --lift`",
+			h.Tenant, h.Since.Format(time.RFC3339), h.Reason)
+	}
+	return nil
+}
+
+// CheckPurge refuses to erase tags that are still to be kept, unless each is named.
+func CheckPurge(all []Tag, named []string, passed time.Time) error {
+	var unnamed []string
+	for _, tag := range all {
+		if tag.Binding(passed) && !slices.Contains(named, tag.Name) {
+			unnamed = append(unnamed, tag.Name)
+		}
+	}
+	if len(unnamed) == 0 {
+		return nil
+	}
+	return api.Errorf(api.Kept, "a purge must name each tag that is still to be kept: to erase these too, add --tags %s",
+		strings.Join(slices.Compact(slices.Sorted(slices.Values(slices.Concat(named, unnamed)))), ","))
+}
