@@ -28,6 +28,10 @@ A wake on S3 makes three or four calls in a row. With one call in 200 late by 0.
 
 A late call is now sent again. Reads are safe to repeat. Of writes, only the replacement of a head is hedged: it names the old ETag, and none recurs, so at most one copy applies however late it comes. A backup's plain writes have no such guard.
 A fixed delay would suit only one server, so each kind of call learns its own 95th percentile, by one multiplication for each call. That bounds the extra calls at a twentieth, also when the whole server slows down.
+That was wrong beyond the delay's ceiling of 1 s, as a reviewer (a model) showed: a server that took 2 s got all of 1,000 calls twice. At the ceiling no hedge is sent now.
+
+The storage contract also runs with first copies that apply unanswered, and with some that arrive after their hedges. A hedge that meets its own write reads the head again, as after a lost reply.
+If a rival has claimed meanwhile, a `Publish` that applied ends as stale, which its callers allow for. With every write treated so, three rivals took 67 s for 15 updates, since each undid the last. A real server does that to at most one write in twenty.
 
 | 200 wakes a second on six workers, ms | p50 | p99 | Longest |
 |---|---|---|---|

@@ -13,7 +13,7 @@ const (
 	firstDelay, leastDelay, longestDelay = 250 * time.Millisecond, 25 * time.Millisecond, time.Second
 )
 
-// A hedge learns how long 19 in 20 calls of one kind take. So whatever the server's speed, about a twentieth are sent twice.
+// A hedge learns how long 19 in 20 calls of one kind take. So about a twentieth are sent twice, or none if that is over longestDelay.
 type hedge struct {
 	mu      sync.Mutex
 	learned time.Duration
@@ -26,7 +26,8 @@ func (h *hedge) delay() time.Duration {
 }
 
 // observe moves the delay 19 times as far for a call that outlasted it as for one that didn't.
-func (h *hedge) observe(late bool) {
+// It says whether the delay can still follow the server, which is otherwise too slow to be given more work.
+func (h *hedge) observe(late bool) (follows bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delay := cmp.Or(h.learned, firstDelay)
@@ -35,6 +36,7 @@ func (h *hedge) observe(late bool) {
 		step *= -19
 	}
 	h.learned = min(max(delay+step, leastDelay), longestDelay)
+	return h.learned < longestDelay
 }
 
 // hedged makes a call again if it is late, and returns the first outcome. The other is cancelled, but may still be
@@ -53,8 +55,9 @@ func hedged[T any](ctx context.Context, h *hedge, call func(context.Context) (T,
 	}
 	go run()
 	second := time.AfterFunc(h.delay(), func() {
-		h.observe(true)
-		run()
+		if h.observe(true) {
+			run()
+		}
 	})
 	first := <-outcomes
 	if second.Stop() {

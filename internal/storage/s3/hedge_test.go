@@ -46,3 +46,20 @@ func TestHedgesCutTheTailAndCostATwentiethAtAnySpeed(t *testing.T) {
 		}
 	})
 }
+
+func TestAServerThatIsSlowerThanTheLongestDelayIsNotAskedTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const n = 1000
+		var h hedge
+		var calls atomic.Int32
+		for range n {
+			_, _ = hedged(t.Context(), &h, func(ctx context.Context) (bool, error) {
+				calls.Add(1)
+				return ctxtime.Sleep(ctx, 2*longestDelay), nil
+			})
+		}
+		if extra := calls.Load() - n; extra > n/20 {
+			t.Errorf("%d calls in %d were repeated", extra, n)
+		}
+	})
+}

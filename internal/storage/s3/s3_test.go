@@ -36,6 +36,8 @@ func TestOnARealServer(t *testing.T) {
 	t.Run("contract under faults", func(t *testing.T) {
 		storagetest.Run(t, open(t, s3test.Proxy(t, server, s3test.Sometimes(3, 1)), "faulty/deep/"))
 	})
+	t.Run("contract with hedges that meet their own writes", func(t *testing.T) { hedgedContract(t, server, "hedged", true) })
+	t.Run("contract with writes that arrive after their hedges", func(t *testing.T) { hedgedContract(t, server, "overtaken", false) })
 	t.Run("a reply that is no answer is asked for again", func(t *testing.T) {
 		for _, fault := range []s3test.Fault{s3test.Blank, s3test.Skewed, s3test.Throttled, s3test.Garbled} {
 			var spoil atomic.Bool
