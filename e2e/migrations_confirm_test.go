@@ -197,3 +197,46 @@ func TestAPowerCutAndAnEmptyWorkerNeedNoConfirmation(t *testing.T) {
 	s.sql(s.token("cold", ""), writeCents, readCents).gives("7000 500")
 	s.awaitStatus(true, "All is well")
 }
+
+func TestALostTransactionsBatonReadsNothingBeforeTheConfirmation(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	cli := s.terminal()
+	cli.With("CREATE TABLE t AS SELECT 7 x").Prints("", "migrate add - --name 1_table")
+	token := s.create("acme", "")
+	begun := bodyOf[siteResults](s.send(token, "POST /v2/pipeline", statements(nil, "BEGIN")).is(http.StatusOK))
+	cli.Prints("", "tenant sleep acme")
+	cli.With(rightCents).Prints("", "migrate add - --name 2_cents")
+	cli.Prints("", "accept-loss --all --yes")
+	again := statements(begun.Baton, "ROLLBACK", readCents)
+	s.send(token, "POST /v2/pipeline", again).has("paddock migrate confirm")
+	cli.Prints("", "migrate confirm")
+	s.send(token, "POST /v2/pipeline", again).gives("700")
+}
+
+func TestATenantThatIsBehindCommitsNoLentTransaction(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1, SimulatedMachines: true})
+	s.sql(s.create("sound", ""), "CREATE TABLE t (n)").gives("") // or else the step would hold nobody back
+	x := s.lend("acme")
+	x.at(x.borrower, "ROLLBACK")
+	s.sql(x.token, "INSERT INTO t VALUES (7), (7)").gives("")
+	s.admin("POST /v1/migrations", `{"has": "none", "name": "once", "sql": "CREATE UNIQUE INDEX once ON t(n)"}`).is(http.StatusCreated)
+	s.soon("it is behind", func() bool {
+		s.admin("GET /v1/migrations", "")
+		return s.show("acme").WritesRefused != ""
+	})
+	s.soon("a loan", func() bool {
+		tenant, before := s.show("acme"), s.borrowedRequests()
+		if len(tenant.Standbys) == 0 {
+			return false
+		}
+		x.borrower, x.baton = s.Node(tenant.Standbys[0]), nil
+		x.at(x.borrower, "BEGIN IMMEDIATE", "INSERT INTO t VALUES (1)")
+		x.at(x.borrower, "INSERT INTO t VALUES (2)")
+		x.at(x.borrower, "COMMIT")
+		x.at(x.borrower, "ROLLBACK")
+		return s.borrowedRequests() > before
+	})
+	s.sql(x.token, "SELECT n FROM t").gives("7 7")
+}

@@ -10,7 +10,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 9 | 5 |
 | [transactions](#transactions) | 20 | 31 | 0 | 7 | 17 | 0 | 2 |
-| [migrations](#migrations) | 73 | 22 | 0 | 19 | 10 | 7 | 1 |
+| [migrations](#migrations) | 74 | 23 | 0 | 19 | 10 | 7 | 1 |
 | [imports](#imports) | 8 | 10 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 14 | 18 | 14 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 31 | 2 | 22 | 14 | 10 | 0 |
@@ -319,6 +319,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [After an old copy of storage, a tenant with no trail skipped a migration](tenant-without-trail-skips-migration.md) |
 | loss | [Flyway's and golang-migrate's tables were misread](tool-list-misread.md) |
 | loss | [The shell loads an old dump into a migrated tenant, if any other statement follows it](trailing-statement-passes-dump-guard.md) |
+| loss | [A new writer takes writes on the word of a plan that may be an old copy](unchecked-plan-lets-a-new-writer-serve.md) |
 | loss | [Migrations ran again if their tool's table had an unknown name](unread-tools-table-reruns-migrations.md) |
 | loss | [After the upgrade from 0.1.0, a tenant's own SQL could still make it repeat a migration](upgraded-tenant-repeats-migration.md) |
 | loss | [An old dump loads into a migrated tenant, if a virtual table comes before its first row](virtual-table-passes-dump-guard.md) |
@@ -331,6 +332,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The audit log didn't say which migration a deploy added](audit-log-omits-added-migration.md) |
 | wrong | [A branch of a cold tenant lacked the migrations that were due](branch-of-cold-tenant-is-behind.md) |
 | wrong | [A dry run carried a PRAGMA into the next file](dry-run-carries-pragma-into-next-file.md) |
+| wrong | [A lost transaction's baton reads a tenant that awaits the migrations' confirmation](lost-transaction-reads-before-confirmation.md) |
 | wrong, **limit** | [An old dump's bare INSERTs miss the migrations that the tenant has taken since](old-dumps-rows-miss-migration.md) |
 | wrong | [Play's escaped semicolon was stored twice](plays-escaped-semicolon-is-stored-twice.md) |
 | wrong | [A fork from between a bad migration and its rollback passes for having the amended one](point-before-rollback-passes-as-amended.md) |

@@ -257,11 +257,11 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 		} else if err != nil {
 			return err
 		}
+		if t.group.checked.Load() != plan { // first, since an old copy may lack the step's promise too
+			return errUnchecked
+		}
 		if err := t.serveMeanwhile(ctx, queryOf(s), at); err != nil {
 			return err
-		}
-		if t.group.checked.Load() != plan {
-			return errUnchecked
 		}
 		exec := s.ExecLeniently
 		if plan.Steps[at.Level].Strict {
@@ -382,18 +382,21 @@ func (a *attempt) mayWrite() error {
 func (a *attempt) mayRepair() bool { return a.Grant.Admin && a.Grant.Source.Kind != call.NamedToken }
 
 // mayRun refuses even an application's reads on a tenant that [migrate.Plan.AwaitsConfirmation], and until it has caught up afterwards.
-// That may be every cold one, with rows in the old units. An open transaction may still end, and a request that has committed gets its answer.
+// That may be every cold one, with rows in the old units. A transaction may still end until the tenant has been found waiting: a baton
+// may be of one that is long gone. A request that has committed gets its answer.
 func (a *attempt) mayRun(ctx context.Context) error {
 	plan, last := a.t.currentPlan(), cmp.Or(a.t.migrated.Load(), noPlan)
-	if !plan.Unconfirmed && !last.Unconfirmed || a.mayRepair() || a.SQL.InTransaction() {
+	if !plan.Unconfirmed && !last.Unconfirmed || a.mayRepair() {
 		return nil
 	}
 	at := a.t.settings.Load().Migration
-	refusal := errCatchingUp
-	if plan.AwaitsConfirmation(a.Tenant, at) {
-		refusal = call.Refuse(api.Conflict, "%s", plan.Remedy(a.Tenant, at))
-	} else if !last.AwaitsConfirmation(a.Tenant, at) {
+	waits := plan.AwaitsConfirmation(a.Tenant, at)
+	if !last.AwaitsConfirmation(a.Tenant, at) && (!waits || a.SQL.InTransaction()) {
 		return nil
+	}
+	refusal := errCatchingUp
+	if waits {
+		refusal = call.Refuse(api.Conflict, "%s", plan.Remedy(a.Tenant, at))
 	}
 	if _, committed, err := a.d.book.Find(ctx, a.Key, a.d.state.Now()); committed || err != nil {
 		return err

@@ -1,7 +1,9 @@
 package tenant
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"testing"
 
 	"paddock/api"
@@ -38,4 +40,32 @@ func TestATenantThatAwaitedAConfirmationAnswersNoReadBeforeItsMigrations(t *test
 	}
 	f.plan(steps...)
 	f.expect("a", "SELECT n FROM t", "700")
+}
+
+// uncheckedPlans have promised no step, and may be from an old copy of storage.
+type uncheckedPlans struct{ stub }
+
+func (uncheckedPlans) Check(context.Context) error {
+	return errors.New("the other workers don't answer")
+}
+
+func (uncheckedPlans) Promised(context.Context, string) (*migrate.Plan, error) {
+	return new(migrate.Plan), nil
+}
+
+// The copy may be from the middle of a rollout, whose step was promised later.
+func TestANewWriterTakesNoWriteOnTheWordOfAnUncheckedPlan(t *testing.T) {
+	f := newFleet(t, 3, Config{Plans: uncheckedPlans{}})
+	f.create("a")
+	f.expect("a", "INSERT INTO t VALUES (7)", "")
+	f.settle("a")
+	heir := f.worker(f.head("a").Members[1].Node)
+	heir.SetPlan(&migrate.Plan{Revision: 1, Steps: []migrate.Step{step("cents", "UPDATE t SET n = n * 100")}})
+	f.admin("a", call.Move, fmt.Sprintf(`{"to": %q}`, heir.cfg.Node))
+	if err := heir.lookup("a").migrate(t.Context(), nil); !errors.Is(err, errUnchecked) {
+		t.Fatalf("the migration ended with %v", err)
+	}
+	if _, err := heir.Serve(t.Context(), request("a", call.PipelineV2, pipeline("", true, "INSERT INTO t VALUES (500)"))); err == nil {
+		t.Error("it took a write, which the step will convert")
+	}
 }
