@@ -227,8 +227,8 @@ func (w *world) commit(content []byte, revokes bool) {
 }
 
 // checkpoint stores the tenant, and returns what publishes that.
-func (w *world) checkpoint(retention time.Duration) (publish func()) {
-	content, err := w.writer.Checkpoint(w.ctx, pages.CheckpointOptions{Retention: retention})
+func (w *world) checkpoint() (publish func()) {
+	content, err := w.writer.Checkpoint(w.ctx, pages.CheckpointOptions{Retention: replay.Forever})
 	w.check(err)
 	content.Settings = settings.Settings{Epoch: w.history[content.TXID].epoch, Usage: api.Usage{Requests: int64(w.head.Seq)}}.Encode()
 	return func() {
@@ -292,7 +292,7 @@ func TestACopyIsRightOrRefusedInAnyHistory(t *testing.T) {
 				}
 			},
 			"checkpoint": func(t *rapid.T) {
-				publish := w.checkpoint(replay.Forever)
+				publish := w.checkpoint()
 				for range rapid.IntRange(0, 2).Draw(t, "meanwhile") {
 					write(t)
 				}
@@ -326,7 +326,7 @@ func TestACopyIsRightOrRefusedInAnyHistory(t *testing.T) {
 
 		// What a copy has become must also store the right checkpoint, and the right history.
 		w.reopen(true)
-		w.checkpoint(replay.Forever)()
+		w.checkpoint()()
 		w.reopen(false)
 		h, err := replay.HistoryOf(r.large, w.name, w.head)
 		w.check(err)
@@ -370,7 +370,7 @@ func TestACopyFollowsItsWriter(t *testing.T) {
 		}
 		for range rapid.IntRange(1, 5).Draw(t, "checkpoints") {
 			change()
-			publish := w.checkpoint(replay.Forever)
+			publish := w.checkpoint()
 			change()
 			publish()
 			change()
@@ -390,7 +390,7 @@ func TestACopyKeepsAnImageThatWasUploadedAfterTheCheckpoint(t *testing.T) {
 	w.survey()
 	first := w.copies.lookup(w.name).copy.Load()
 	w.write(100, []byte("one"))
-	publish := w.checkpoint(replay.Forever)
+	publish := w.checkpoint()
 	w.write(100, noise(1, pages.MaxChange+9000))
 	w.check(w.hold())
 	publish()
@@ -398,7 +398,7 @@ func TestACopyKeepsAnImageThatWasUploadedAfterTheCheckpoint(t *testing.T) {
 	if w.reopen(true); w.writer != first.state {
 		t.Error("the copy was lost")
 	}
-	w.checkpoint(replay.Forever)()
+	w.checkpoint()()
 	w.reopen(false)
 }
 
