@@ -189,16 +189,18 @@ func (f *fleet) kill(i int) {
 func (f *fleet) create(name string) {
 	must(f.workers[0].provisioner.Empty(f.Context(), name, nil))
 	must(f.workers[0].Serve(f.Context(), request(name, call.PipelineV2, pipeline("", true, "CREATE TABLE t(n)"))))
-	f.settle(name)
+	f.eventually("the tenant has its standbys, or has been idle for long enough", func() bool { return f.settled(name) || f.head(name).Cold() })
 }
 
 // settle waits for a lease with all its standbys, since one that began without a late standby is soon replaced.
 func (f *fleet) settle(name string) {
 	f.Helper()
-	f.eventually("the tenant has its standbys", func() bool {
-		state := must(f.storage.Read(f.Context(), name))
-		return state.Promised == state.Head.Lease && len(state.Head.Members) == min(3, len(f.homes()))
-	})
+	f.eventually("the tenant has its standbys", func() bool { return f.settled(name) })
+}
+
+func (f *fleet) settled(name string) bool {
+	state := must(f.storage.Read(f.Context(), name))
+	return state.Promised == state.Head.Lease && len(state.Head.Members) == min(3, len(f.homes()))
 }
 
 // homes are the workers that take tenants.
