@@ -129,7 +129,7 @@ type Limits struct {
 	NotConcurrent bool `json:"not_concurrent,omitempty"`
 	// QuotedStrings lets a query have strings in double quotes, as Active Record's and Datasette's do. It is off because a misspelt
 	// column then gives its own name, and no error. Turn it on only for such a program. See journal/sqlite-library.md.
-	QuotedStrings bool `json:"quoted_strings,omitempty"`
+	QuotedStrings bool `json:"quoted_strings,omitempty" leveltest:"zero"`
 }
 
 // MaxRequestBytes is the highest value of Limits.RequestBytes.

@@ -41,5 +41,7 @@ func TestTheStatusNamesAWorkerWhoseCertificateHasExpired(t *testing.T) {
 	s.restartWithCertificate("worker-2", time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))
 	plain.awaitStatus(true, "out of date: worker-2 (it expired at 2020-01-01T00:00:00Z).")
 	s.restartWithCertificate("worker-2", time.Now().Add(24*time.Hour))
+	plain.awaitStatus(true, "expires soon: worker-2")
+	s.restartWithCertificate("worker-2", time.Now().AddDate(1, 0, 0))
 	plain.awaitStatus(true, "All is well")
 }

@@ -72,7 +72,7 @@ func TestABusyTenantThatIsDamagedStopsNoListing(t *testing.T) {
 		t.Fatalf("the restore said %q", complaint)
 	}
 
-	s.restoreTerminal().Prints(`(?s)acme[^\n]* open .*globex`, "tenant list") // so that nobody reads its old checkpoint
+	s.restoreTerminal().Prints(`(?s)acme[^\n]* unreachable .*globex`, "tenant list") // and not cold, so that nobody reads its old checkpoint
 	s.restoreTerminal().Prints("(?s)acme.*globex", "changes --all")
 	s.admin("GET /v1/backup/names?of=tenants", "").has(`"acme"`).has(`"globex"`)
 

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"math"
 	"net/http"
@@ -48,7 +49,11 @@ func (c Wakes) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 			return err
 		}
 		migration := api.AddMigrations{Migration: api.Migration{Name: "bench", SQL: "ALTER TABLE entries ADD COLUMN due INTEGER"}, Baseline: api.Baseline{Has: api.HasNone}}
-		if err := s.Admin.Call(ctx, http.MethodPost, "/v1/migrations", migration, new(api.Rollout)); err != nil {
+		add := func() error { return s.Admin.Call(ctx, http.MethodPost, "/v1/migrations", migration, new(api.Rollout)) }
+		if err = add(); api.CodeOf(err) == api.Conflict { // since every worker has lost its disk
+			err = errors.Join(s.Admin.Call(ctx, http.MethodPost, "/v1/migrations/confirm", nil, new(json.RawMessage)), add())
+		}
+		if err != nil {
 			return err
 		}
 		if err := s.Wake(ctx, open); err != nil {
