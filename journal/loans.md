@@ -69,9 +69,9 @@ A tenant that was offered too much kept everyone waiting for 9 s, and then refus
 |---|---|
 | A short limit on the wait, or on a queue that keeps growing | A script that sends a thousand transactions at once would get errors, where all succeed today. So would a failover's backlog |
 | Refuse only those who would time out | The refusals are quick, but the rest still wait 9 s |
-| **Begin with the first who would time out, and then keep the queue short** | Nobody is refused sooner than before. Offered 350 transactions and 350 postings a second, a tenant served all the postings, and its transactions waited 0.6 s at the median |
+| **Begin with the first who would time out, and then keep the queue short** | Nobody is refused sooner than before. Offered 250 transactions and 250 postings a second, a tenant served all the postings and 123 transactions, whose p99 was 0.75 s |
 
-It takes a while to begin: about 14 s at 5/3 of the peak, and then 9 s for the old queue to drain.
+It takes a while to begin: about 14 s at 5/3 of the peak, and then 9 s for the old queue to drain. Meanwhile the tenant is slower, at about 90 a second, since a loan that has queued for over 4.8 s has no read lease left (H1).
 
 ## Wrong guesses
 
