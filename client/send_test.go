@@ -139,8 +139,18 @@ func TestAWorkerThatDiesWithTheRequestLeavesItInDoubt(t *testing.T) {
 			t.Fatalf("got %v, want %v", err, want)
 		}
 	}
+}
+
+func TestARequestThatFindsNothingListeningIsNotInDoubt(t *testing.T) {
+	// Any process may take a port that has been freed. None can listen on that of an open connection.
+	held, err := net.Dial("tcp", startWorker(t, answer(executed)).Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer held.Close()
+	db := connect(t, 50*time.Millisecond, "http://"+held.LocalAddr().String()).Tenant("a")
 	if _, err := db.Exec(t.Context(), "x"); err == nil || errors.Is(err, ErrOutcomeUnknown) {
-		t.Fatalf("with nothing listening: %v", err)
+		t.Fatal(err)
 	}
 }
 

@@ -43,6 +43,9 @@ We kept all of the last row but the failovers that start at once. Those would ta
 In one round the host held the cores back, and the calm load came to 65 to 68%, which leaves two zones no room at all. With no recovery, a request then waited 7.0 s, and 2,525 were refused. With one it was 4.2 s and 12, and with transactions first 2.3 s and none.
 The zone's return delayed nobody by over 0.75 s, apart from that round.
 
+The build that we kept then had one run on a real disk, beside other tests, at 56% and 1,009 commits a second. The longest request took 1.85 s, the longest transaction 2.3 s, and none was refused.
+From 10 s on the p99s were 2.8 to 4.7 times the calm ones, and the zone's return delayed one transaction by 1.3 s. **So the goals for whole transactions, for that p99 and for the return are not yet met reliably.**
+
 ## The bottleneck
 
 A second goes on noticing the silence. A busy tenant then has some 20 transactions queued for its write turn, and works them off at about 40 ms each, on cores that are full.

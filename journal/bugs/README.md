@@ -796,7 +796,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [After a clean stop, workers that start without coordinators take each other for drained](restarted-workers-stay-drained.md) |
 | outage | [After your own etcd is restored from a backup, running nodes see no change of membership](restored-etcd-freezes-membership.md) |
 | outage | [One worker that returned after a recovery stopped every worker](returning-worker-stops-whole-cluster.md) |
-| outage, **open** | [A silent zone costs a busy fleet waits of 7 to 9 s, and refusals](silent-zone-overloads-survivors.md) |
+| outage, **open** | [A silent zone costs a very busy fleet waits of about 5 s, and refusals](silent-zone-overloads-survivors.md) |
 | outage | [A cluster of three zones kept all of a tenant's copies in one](three-zones-kept-all-copies-in-one.md) |
 | outage | [A replaced host ended a replacement that it couldn't reach](unheard-replacement-is-ousted.md) |
 | outage | [A worker didn't start if the first copy of its label couldn't be read](unreadable-label-stops-worker.md) |

@@ -1,12 +1,12 @@
-# A silent zone costs a busy fleet waits of 7 to 9 s, and refusals
+# A silent zone costs a very busy fleet waits of about 5 s, and refusals
 
 Status: open
 Area: cluster
 Severity: outage
 
-- Symptom: Requests wait 5 to 9 s, and some are refused as overloaded
-- Trigger: A whole zone falls silent in a busy fleet, and its tenants fill the survivors' cores
-- Remedy: Leave the workers more spare cores, and retry refusals
+- Symptom: Requests wait about 5 s, and a few may be refused as overloaded
+- Trigger: A whole zone falls silent while about two thirds of the fleet's cores are busy, so that its tenants fill the rest
+- Remedy: Keep the workers' cores under 60% busy, and retry refusals
 
 A developer (a model) saw it in [one run on 30 real workers](../grown-fleet.md#a-silent-zone), at 8,300 commits a second. When ten of them were cut off, a read waited up to 7.2 s and a transaction 9.1 s, where the aim is 5 s.
 3,312 requests were refused as overloaded. All books were correct.
@@ -45,3 +45,9 @@ A later run gave 5.4 s, with no error other than 429, and no light tenant refuse
 
 Another developer (a model) halved the longest wait at a gate, to 2.5 s. Under the case's load the longest wait then fell to 3.5 and 3.9 s, from 4.6 and 5.5 s. But light tenants had two requests refused, and then one, where none had been.
 So it meets the aim only by refusing those who should go first. No run had a wait of 10 s, or an error other than 429, so what is left is the cost of a failover in CPU.
+
+## Recoveries
+
+A further developer (a model) found that workers took the backlog for a flood, and [now serve it in order](../recovery.md). With 56 to 59% of the cores busy, a request then waited 1.6 to 2.2 s, and none was refused.
+The case is busier than that. In three runs with the first form of those changes its longest wait was 4.9 to 5.1 s with no refusal, against 5.5 to 5.8 s and 273 to 6,202 refusals without them.
+With the final form, two runs gave 4.4 s and none, and 5.1 s and 51. So it stays open. It hasn't been run again on 30 workers.
