@@ -29,6 +29,38 @@ paddock bench app --tenants 1000 --large-mb 3 --cores 8 --zones 1ms mix mix@1700
 
 The peaks use concurrent transactions, since the busiest tenant's write turn would otherwise set them.
 
+## The result
+
+**Waits below the peak are a third to two thirds shorter. They cost more CPU, the peak hasn't risen, and all three goals are missed.**
+"Now" is of a build with loans and standbys that keep pages, and "the old loop" is that build with the leader put back.
+
+| Three workers, three zones, 1,700 commits a second | 7a2a2621 | The old loop | Now |
+|---|---|---|---|
+| A read's p50 | 2.4; 2.4; 2.5 | 2.8; 2.7; 2.7 | 2.1; 2.0; 2.0 |
+| Its p99 | 5.4; 5.1; 5.5 | 7.1; 6.7; 6.7 | 4.7; 4.7; 4.4 |
+| A one-request commit's p99 | 17; 16; 17 | 17; 16; 15 | 9.2; 9.2; 8.7 |
+| A transaction's p50 | 19; 18; 20 | 17; 16; 16 | 10; 10; 10 |
+| Its p99 | 34; 34; 37 | 41; 36; 34 | 24; 23; 23 |
+| CPU, with the proxies | 216; 208; 222 | 257; 241; 241 | 270; 260; 266 |
+| Flat out, commits a second | | 2,900; 3,100; 3,010 | 3,210; 3,160; 3,210 |
+
+On another such machine, PostgreSQL's reads had a p99 of 2.9 to 3.7, and 3.5 to 4.1 through PgBouncer, which took about 250 µs a request.
+
+| One writer with cores of its own | 7a2a2621 | The old loop | Now |
+|---|---|---|---|
+| Its peak on 4 cores, commits a second | 3,100; 3,690; 3,680 | 3,450; 3,560; 3,530 | 3,440; 3,190; 3,830 |
+| On 8 | 5,830; 7,020; 6,490 | | 6,030; 5,950; 6,000 |
+| On 16 | 7,180; 8,030; 8,440, on another machine | | 10,490; 10,260; 10,550 |
+| On 8, at 3,500 commits a second: a read's p50 | 3.1; 2.6; 2.8 | | 1.1; 1.2; 1.1 |
+| Its p99 | 9.5; 7.4; 6.5 | | 4.3; 5.4; 5.8 |
+| A transaction's p99 | 67; 35; 34 | | 15; 19; 37 |
+
+That is 1.6 and 2.85 times 7a2a2621's peak on 4 cores, against goals of 1.8 and 3.2. **On 8 cores the peak is 8% lower than 7a2a2621's,** and we haven't found how much of that is the loop's.
+The rows of 4 and 8 cores still had a second runner from 0.4 of a core. On 16 the writer used only 14, since the generator, the proxies and the standbys filled the other 16.
+Its threads then wait 0.7 to 0.9 s a second for the replicator's mutex, which every answer passes, and 0.2 each for SQLite's pool and for a connection's queue. The peers' sockets and the log are far from their limits.
+
+The collector shows a little. At 3,500 commits a second the writer allocates about 80 MB a second, two thirds of it in the engine. With no collections, reads' p99 was 5.2, 4.2 and 4.2, against 4.3 to 5.8.
+
 ## What each change gains
 
 These are with zones, at 1,700 commits a second, before loans. A third run is left out, since other guests took most of the host during it.
@@ -41,6 +73,9 @@ These are with zones, at 1,700 commits a second, before loans. A third run is le
 | A second from 0.4 | 1.77; 1.84 | 3.5; 3.7 | 9.5; 10.8 | 21; 23 | 190; 198 | 89; 92 |
 | PostgreSQL | 1.20; 1.23 | 3.5; 3.7 | 6.4; 6.9 | 19; 19 | 220 in all | |
 | With PgBouncer | 1.36; 1.47 | 3.6; 4.1 | 53; 7.9 | 60; 22 | 246 to 266 in all | |
+
+**We chose 0.6.** Once loans had landed, a second runner from 0.4 still gave a p50 that was 0.1 ms shorter, but no better p99: 3.9 to 5.3 in six windows, against 4.4 to 5.1. It took 305 µs a request against 268, and the peak on 16 cores was 3% lower.
+The commit "Give the loop its runners by the threads' own rule, and rounds a least length" has that rule.
 
 The second row also has other changes since 7a2a2621, such as standbys that keep pages, so not all of its CPU is the loop's.
 **Shorter waits cost CPU.** A packet that finds its receiver asleep costs the two of them about 20 µs on these machines, and it is handled alone where it would have shared a write.
@@ -70,6 +105,7 @@ The second row also has other changes since 7a2a2621, such as standbys that keep
 | A second look at the sockets before each round's writes, so that a page's reads share them | Likewise |
 | Not looking at the sockets while another runner waits for them | Likewise |
 | A kernel time slice of 0.3 ms for all threads | Reads' p99 was 4.1 and 4.6, against 3.7 and 4.0 |
+| Spinning for 30 µs on the replicator's mutex, before a thread sleeps | On 16 cores, 9,010 to 10,280 commits a second, against 9,940 to 10,150 |
 | Three more threads for Go | 4.0 and 4.3 |
 
 ## The roofline
@@ -82,17 +118,18 @@ One clock stamped every request at each hop. These are the means for reads, in m
 | The middle tenth | 0.09 | 0.41 | 0.09 | 0.07 | 0.40 | 0.19 | 0.21 | 1.5 |
 | Around the p99 | 0.15 | 0.82 | 0.20 | 0.11 | 0.89 | 0.29 | 0.46 | 2.9 |
 
-The limit is one trip between zones, and four sleeping threads that each take 50 µs to wake. A typical read is now within a fifth of it, where it had been twice as long.
-The generator adds 0.3 to 0.6 ms before it sends, and most of the last column is its own too. PostgreSQL pays the same for those, but has two hops fewer.
+The limit is one trip between zones, and four sleeping threads that each take 50 µs to wake. A typical read was within a fifth of it. With loans, and a second runner from 0.6, it takes about 0.2 ms more.
+The generator adds 0.3 to 0.6 ms before it sends, and most of the way to the client is its own too. PostgreSQL pays the same for those, but has two hops fewer.
 
 A typical one-request commit took 3.05 ms, of which 1.14 was its proof, with fsyncs of about 0.2 ms. Its slowest hundredth waited 7.4 ms for the write turn, which [loans](lent-turn.md) are for.
 
-**CPU.** At half load, two thirds of a proxy's time is in the kernel: three sends, three receives and two wake-ups for each read. None of its own functions has 3%. In a full writer, the engine has two thirds, and sockets, the loop and the log together about a sixth.
+**CPU.** At half load, three fifths of a proxy's time is in the kernel: three sends, three receives and two wake-ups for each read. None of its own functions has 3%. In a full writer, the engine has two thirds, and sockets, the loop and the log together about a sixth.
+The largest piece of the rest is the hash of each keyed body, at 1%, which we left alone.
 So nothing that is left on this path could bring a request to 0.65 of pooled PostgreSQL's. That needs a cheaper engine, or no proxy.
 
 ## Wrong guesses
 
 - That the leader was what limited the peak through proxies. They batch, so it had little to do, and the old loop kept 11 of 16 cores busy. What it cost was waiting at every load below the peak.
-- That a runner which has nothing to do may as well write at once. At the peak, that halved every batch in the cluster.
+- That a runner which has nothing to do may as well write at once. At the peak, that made every batch in the cluster smaller.
 - That the queue of a full worker stood at its admission gate. It stands in the loop.
 - That the shared queue's mutex would be the first to give way. The proxy's choice of a connection was, and then the replicator's.

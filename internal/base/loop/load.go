@@ -14,6 +14,8 @@ const (
 	busyRuns = 300
 	// It needs runsPerSummons for each time that a goroutine brought it work. Those that it answers want its thread.
 	runsPerSummons = 40
+	// margin gives one runner for up to 0.6 of a core, two for 1.4, and eight for 6.7. Twice as much costs a tenth more CPU, for the same p99.
+	margin = 0.5
 	// Between these shares of its cores, a process comes to need the work that long rounds save, more than the time that they cost.
 	tightFrom, tightAt = 0.55, 0.8
 )
@@ -40,7 +42,7 @@ func (l *load) windowEnded(now time.Duration) bool { return now-l.windowStart >=
 func (l *load) measure(now time.Duration, cores, goThreads int) {
 	length := now - l.windowStart
 	often, used := l.runs*int64(window) >= busyRuns*int64(length), l.worked.Seconds()/length.Seconds()
-	width := min(threads.Needed(used), cores, goThreads-1)
+	width := min(threads.Needed(used, margin), cores, goThreads-1)
 	busy := often && (width > 1 || width == 1 && l.runs > l.summons*runsPerSummons)
 	if *l = (load{windowStart: now, width: 1, busy: busy}); busy {
 		tight := (used/float64(cores) - tightFrom) / (tightAt - tightFrom)

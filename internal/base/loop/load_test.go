@@ -14,9 +14,9 @@ func TestTheLoadDecidesTheRunnersAndTheirRounds(t *testing.T) {
 		"a burst, and then quiet": {load{runs: 10 * busyRuns}, load{width: 1}},
 		"a few long jobs":         {load{runs: 10 * busyRuns, worked: 2 * minute}, load{width: 1}},
 		"work from goroutines":    {load{runs: 6e6, summons: 1e6}, load{width: 1}},
-		"a third of a core":       {load{runs: 6e6, worked: minute / 3}, load{width: 1, busy: true}},
+		"half a core":             {load{runs: 6e6, worked: minute / 2}, load{width: 1, busy: true}},
 		"one core":                {load{runs: 6e6, summons: 1e6, worked: minute}, load{width: 2, busy: true}},
-		"half of the cores":       {load{runs: 6e6, worked: 4 * minute}, load{width: 6, busy: true}},
+		"half of the cores":       {load{runs: 6e6, worked: 4 * minute}, load{width: 5, busy: true}},
 		"all of the cores":        {load{runs: 6e6, worked: 8 * minute}, load{width: cores, busy: true, round: tightRound}},
 	} {
 		c.want.windowStart = minute

@@ -56,10 +56,11 @@ func (g *governor) sampleEvery() time.Duration {
 }
 
 // Needed is the square-root rule of queues: with so many threads, a load of so many cores seldom finds all of them busy.
-// One does for up to 0.4 of a core, two for 1, and four for 2.5.
-func Needed(load float64) int { return max(int(math.Ceil(load+0.95*math.Sqrt(load))), 1) }
+// The larger the margin, the more seldom.
+func Needed(load, margin float64) int { return max(int(math.Ceil(load+margin*math.Sqrt(load))), 1) }
 
-func (g *governor) needed(load float64) int { return min(Needed(load), g.cores) }
+// needed gives one thread for up to 0.4 of a core, two for 1, and four for 2.5.
+func (g *governor) needed(load float64) int { return min(Needed(load, 0.95), g.cores) }
 
 func (g *governor) widen(length time.Duration) { g.wide = max(g.wide, length) }
 
