@@ -74,6 +74,14 @@ At 700 commits a second, or 32%, one run of the stall gave a longest wait of 3.3
 In one run with a zone that flapped, the longest wait was 2.7 s, at the second silence. From 10 s on, and at the zone's return, it was 93 ms.
 
 Three changes came after those runs, and were not timed by themselves. A capped zone stays in doubt once its traffic has left, a repair of two slow standbys goes before pulls, and a disk that crawls goes out of a full fleet.
+With those, and with other work on failovers, each fault was run again on twelve cores of a shared machine, with 1,200 tenants and 45 to 48% load. No run that finished refused a request.
+
+| | Longest wait, s | The others' p99 from 10 s on, times the calm one |
+|---|---|---|
+| Two workers stall | 3.6 | 1.0 to 1.2 |
+| Two disks take 300 ms | 4.2 | 3.6 to 4.0 |
+| The cap, at 800 commits a second | 3.7, and 69 transactions ended | Unknown, since the calm seconds were noisy |
+| The cap, at 1,000, cut short before its summary | Over 5.0 | |
 
 ## What is left
 
