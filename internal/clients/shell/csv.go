@@ -2,6 +2,7 @@ package shell
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"regexp"
@@ -44,14 +45,19 @@ type csvReader struct {
 	in   *bufio.Reader
 	line int // on which the last record began
 	next int
+	wide bool // it is UTF-16, whose decoder puts U+FFFD in place of what is damaged
 }
 
 func newCSVReader(in io.Reader) *csvReader {
-	return &csvReader{in: bufio.NewReader(transform.NewReader(in, unicode.BOMOverride(transform.Nop))), next: 1}
+	raw := bufio.NewReader(in)
+	mark, _ := raw.Peek(2) // the next read fails likewise
+	wide := string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
+	return &csvReader{in: bufio.NewReader(transform.NewReader(raw, unicode.BOMOverride(transform.Nop))), next: 1, wide: wide}
 }
 
 var (
 	errCSVEncoding = errors.New(`the file is not UTF-8: save it as "CSV UTF-8"`)
+	errCSVDamaged  = errors.New(`the file's UTF-16 is damaged or cut short, or has U+FFFD: save it again, as "CSV UTF-8"`)
 	errCSVQuote    = errors.New("a field in quotes must end with a quote, before a comma or the line's end")
 	errCSVLong     = errors.New("the record is too long: is a quote missing?")
 )
@@ -80,6 +86,9 @@ func (r *csvReader) record() (fields []any, _ error) {
 		case err != nil || c == ',' || c == '\n' || c == '\r':
 			if !utf8.Valid(field) {
 				return nil, errCSVEncoding
+			}
+			if r.wide && bytes.Contains(field, []byte(string(utf8.RuneError))) {
+				return nil, errCSVDamaged
 			}
 			if fields = append(fields, nil); quoted || len(field) > 0 {
 				fields[len(fields)-1] = string(field)
