@@ -85,7 +85,7 @@ The tenant appears only once all of it is loaded and checked.`,
 // addImportFlags adds those that tenants and templates share.
 func addImportFlags(cmd *cobra.Command, how *api.Import) {
 	cmd.Flags().IntVar(&how.FloatDigits, "float-digits", 0, "turn floats into text with 15 digits, as libSQL does, or with 17 (default as the file's writer did, and 17 for a dump)")
-	cmd.Flags().BoolVar(&how.AllowMissing, "allow-missing", false, "take it even if its defaults, triggers, views or virtual tables need what Paddock lacks")
+	cmd.Flags().BoolVar(&how.AllowMissing, "allow-missing", false, "take it even if its defaults, triggers, views or virtual tables need what Paddock lacks, and let Django's functions stand in for its own of those names")
 }
 
 func (conn *connection) tenantExport() *cobra.Command {

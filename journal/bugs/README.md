@@ -11,7 +11,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 9 | 5 |
 | [transactions](#transactions) | 20 | 31 | 0 | 7 | 17 | 0 | 2 |
 | [migrations](#migrations) | 74 | 23 | 0 | 19 | 10 | 7 | 1 |
-| [imports](#imports) | 8 | 10 | 0 | 1 | 7 | 1 | 0 |
+| [imports](#imports) | 8 | 12 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 14 | 18 | 14 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 31 | 2 | 22 | 14 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 21 | 3 | 5 | 2 |
@@ -398,10 +398,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An import of a file that is in use held half of some transactions](import-of-live-file-is-torn.md) |
 | loss | [A file in WAL mode was imported without the commits in its -wal file](wal-file-imports-as-empty.md) |
 | wrong | [Following the advice to copy a file changed how its floats are spelled](advised-copy-changes-float-digits.md) |
+| wrong | [The shell imported damaged UTF-16 as U+FFFD](csv-import-keeps-damaged-utf16.md) |
 | wrong | [An import alters the values of an added text column](import-alters-added-column.md) |
 | wrong | [An import from SQLite 3.40 changes rounded amounts by a cent](import-changes-rounded-amounts.md) |
 | wrong | [An import dropped `"concurrent": false`](import-drops-concurrent-false.md) |
 | wrong | [An import doesn't rebuild an index that reads text as a number](import-leaves-index-on-text-as-number.md) |
+| wrong | [An import took an application's own function for Django's](import-takes-own-function-for-djangos.md) |
 | wrong | [A large tenant's export gets no mark, so its import reads another default](large-export-alters-added-column.md) |
 | wrong | [An imported index on an expression missed rows, or its file was called damaged](large-import-has-stale-index.md) |
 | wrong | [A large import kept an index that disagreed with its table](large-import-keeps-wrong-index.md) |

@@ -32,7 +32,11 @@ type upload struct {
 }
 
 func (u *upload) adopt(allowMissing bool) error {
-	if err := u.edit(func(f *editedFile) error { return f.refuseMissing(allowMissing) }); err != nil {
+	header, err := headerOf(u.file)
+	if err != nil {
+		return err
+	}
+	if err := u.edit(func(f *editedFile) error { return f.refuseForeign(allowMissing, core.IsOwnStamp(header.Stamp())) }); err != nil {
 		return err
 	}
 	r, err := u.converter.newRepair(u.ctx, u)

@@ -30,6 +30,31 @@ var lacks = []struct {
 	{"table-valued function", regexp.MustCompile(`no such table: (?:main\.)?(.+)$`), `(\bfrom\s+|\bjoin\s+|,\s*)%s\s*\(`},
 }
 
+// refuseForeign is [check.refuseMissing], and also wants allowMissing for any [sqlite.Namesake], unless Paddock has written the file last.
+func (c *check) refuseForeign(allowMissing, own bool) error {
+	if err := c.refuseMissing(allowMissing); err != nil || allowMissing || own {
+		return err
+	}
+	rows, err := c.query("SELECT type, name, tbl_name, sql FROM main.sqlite_schema WHERE sql NOT NULL")
+	if err != nil {
+		return err
+	}
+	schema := make([]sqlite.Definition, len(rows))
+	for i, row := range rows {
+		schema[i] = sqlite.Definition{Kind: fmt.Sprint(row[0]), Name: fmt.Sprint(row[1]), Table: fmt.Sprint(row[2]), SQL: fmt.Sprint(row[3])}
+	}
+	var calls []string
+	for _, n := range sqlite.Namesakes(schema) {
+		calls = append(calls, fmt.Sprintf("%s, used by the %s %q", n.Function, n.Caller.Kind, n.Caller.Name))
+	}
+	if len(calls) == 0 {
+		return nil
+	}
+	return api.Errorf(api.BadDatabase, "the file calls functions that its application defined: %s. Paddock's of those names are Django's, "+
+		"whose hashes are lowercase hexadecimal text. If the application's give the same results, or this is a tenant's dump, import it with --allow-missing. "+
+		"Otherwise, in a copy of the file, drop those objects, or make them again without those calls", strings.Join(calls, "; "))
+}
+
 // refuseMissing names what the file needs and Paddock lacks. With allowMissing, only its indexes, CHECKs and the tokenizers of stored text count,
 // without which it can't be examined.
 func (c *check) refuseMissing(allowMissing bool) error {

@@ -45,7 +45,7 @@ func (v Converter) Load(ctx context.Context, dump io.Reader, file *fsutil.TempFi
 		return 0, err
 	}
 	// Only a new connection sees the virtual tables that the dump has declared.
-	return v.editFile(ctx, file, size, how.MaxBytes, func(f *editedFile) error { return f.refuseMissing(how.AllowMissing) })
+	return v.editFile(ctx, file, size, how.MaxBytes, func(f *editedFile) error { return f.refuseForeign(how.AllowMissing, false) })
 }
 
 // awaited is a reader for which a check gives up its core.
