@@ -47,6 +47,16 @@ A wake can't wait for the balancer, and a storm of them would fill a zone within
 | A one-request commit's median and p99 | 3.5 and 20 | 3.5 and 15 |
 | A transaction's | 15.4 and 36 | 14.6 and 36 |
 
+With read leases and loans, one more pair of runs gave these. The cores' neighbours were busy, so trust only the ratios. A third pair ran beside a full test suite, and is left out: locality's run was twice as slow there, and the probe between zones had three times the p99.
+
+| | Loans alone | With locality |
+|---|---|---|
+| Bytes between zones, for a commit with its reads | 20,096 | 5,826 |
+| A read's median and p99, ms | 2.4 and 6.1 | 2.0 and 5.0 |
+| A one-request commit's | 4.2 and 11.3 | 3.7 and 9.5 |
+| A transaction's | 11.7 and 28 | 10.2 and 20 |
+| CPU for a request, µs | 476 | 423 |
+
 ## Wrong guesses
 
 - **That a near writer would halve a transaction by itself.** Before [read leases](lent-turn.md), locality cut the bytes between zones by 71%, and a transaction's median only from 15.4 to 14.6 ms. Each statement still crossed zones for its confirmation.

@@ -20,7 +20,7 @@ A prototype applied each record as it arrived. That took 56 to 80 µs, and 230 k
 | What if the checkpoint trims records that the copy lacks? | The replica remembers where the last span's were. If the log has let go of them, the copy is built again | Keeping them in the log would let a cache hold up the protocol |
 | Who decides which tenants have one? | The standby, from what it sees: its rank, its callers, and the writer's word in a loan that a tenant is contended | A message from each writer would know no more |
 | Which standby takes over? | The first, as before. So that is the one that gets a copy for failovers | Asking which is warm would add a round trip to every takeover |
-| When does the second standby get one? | At a caller's first transaction, or ahead of that once a quarter of the worker's tenants have had one | Only on demand, each tenant's first transaction from that zone isn't lent. In a visit of five minutes that is one in fifty, which would set the p99. That is reasoned |
+| When does the second standby get one? | At a caller's first transaction, or ahead of that once a quarter of the worker's tenants have had one | Only on demand, each tenant's first transaction from that zone isn't lent. In a visit of five minutes that is one in fifty, which would set the p99. That is reasoned: two pairs of runs were too noisy to tell |
 
 A writer still tells a demanding tenant's standbys which files to fetch, since only it knows which its reads use. It sends them no changes. A move's target has no log, so it still gets leads.
 
