@@ -115,10 +115,18 @@ func (t *Tenants) CreateTag(ctx context.Context, tenant, name string, how api.Cr
 	return t.orderTag(ctx, tenant, taken, order)
 }
 
+// checkMayEnd refuses to give a tag its first end, unless the caller could as well delete it.
+func checkMayEnd(name string, until time.Time, mayDelete bool) error {
+	if until.IsZero() && !mayDelete {
+		return api.Errorf(api.Forbidden, "the tag %s stays until it is deleted, so giving it an end needs the scope %q too", name, api.ScopeDelete)
+	}
+	return nil
+}
+
 // KeepTag puts off the end of a tenant's own tag.
-func (t *Tenants) KeepTag(ctx context.Context, tenant, name string, how api.KeepTag) (api.Tag, error) {
+func (t *Tenants) KeepTag(ctx context.Context, tenant, name string, how api.KeepTag, mayDelete bool) (api.Tag, error) {
 	found, err := t.ownTag(ctx, tenant, name)
-	if err != nil {
+	if err = cmp.Or(err, checkMayEnd(name, found.Tag.Until, mayDelete)); err != nil {
 		return api.Tag{}, err
 	}
 	until, err := t.longerUntil(how)
@@ -317,13 +325,13 @@ func (t *Tenants) changeGroupTag(ctx context.Context, groupName, name string, ch
 }
 
 // KeepGroupTag puts off the end of a group's tag.
-func (t *Tenants) KeepGroupTag(ctx context.Context, groupName, name string, how api.KeepTag) (tag api.Tag, _ error) {
+func (t *Tenants) KeepGroupTag(ctx context.Context, groupName, name string, how api.KeepTag, mayDelete bool) (tag api.Tag, _ error) {
 	until, err := t.longerUntil(how)
 	if err != nil {
 		return tag, err
 	}
 	err = t.changeGroupTag(ctx, groupName, name, func(_ *cluster.Record, group string, g *cluster.GroupTag) error {
-		refusal := history.CheckLonger(name, g.Until, until)
+		refusal := cmp.Or(checkMayEnd(name, g.Until, mayDelete), history.CheckLonger(name, g.Until, until))
 		g.Until = until
 		tag = describeGroupTag(group, *g)
 		return refusal

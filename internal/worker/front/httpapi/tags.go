@@ -17,13 +17,13 @@ func (s *Server) tagRoutes() {
 		return w.reply(http.StatusOK, tag, err)
 	})
 	s.adminReading("PUT /v1/tenants/{name}/tags/{tag}", withTag(http.StatusCreated, t.CreateTag))
-	s.adminReading("PATCH /v1/tenants/{name}/tags/{tag}", withTag(http.StatusOK, t.KeepTag))
+	s.adminReading("PATCH /v1/tenants/{name}/tags/{tag}", s.keepsTag(t.KeepTag))
 	s.admin("DELETE /v1/tenants/{name}/tags/{tag}", removesTag(t.DeleteTag, false))
 	s.admin("POST /v1/tenants/{name}/tags/{tag}/purge", removesTag(t.DeleteTag, true))
 
 	s.admin("GET /v1/groups/{name}/tags", named(t.GroupTags))
 	s.adminReading("PUT /v1/groups/{name}/tags/{tag}", withTag(http.StatusCreated, t.CreateGroupTag))
-	s.adminReading("PATCH /v1/groups/{name}/tags/{tag}", withTag(http.StatusOK, t.KeepGroupTag))
+	s.adminReading("PATCH /v1/groups/{name}/tags/{tag}", s.keepsTag(t.KeepGroupTag))
 	s.admin("DELETE /v1/groups/{name}/tags/{tag}", removesTag(t.DeleteGroupTag, false))
 	s.admin("POST /v1/groups/{name}/tags/{tag}/purge", removesTag(t.DeleteGroupTag, true))
 
@@ -40,6 +40,18 @@ func withTag[In any](status int, f func(ctx context.Context, of, tag string, in 
 	return func(w *exchange, r *http.Request) error {
 		return withBody(status, func(ctx context.Context, of string, in In) (api.Tag, error) {
 			return f(ctx, of, r.PathValue("tag"), in)
+		})(w, r)
+	}
+}
+
+func (s *Server) keepsTag(f func(ctx context.Context, of, tag string, how api.KeepTag, mayDelete bool) (api.Tag, error)) bodyHandler {
+	return func(w *exchange, r *http.Request) error {
+		claims, err := s.authenticate(w.x)
+		if err != nil {
+			return err
+		}
+		return withTag(http.StatusOK, func(ctx context.Context, of, tag string, how api.KeepTag) (api.Tag, error) {
+			return f(ctx, of, tag, how, claims.Allows(api.ScopeDelete))
 		})(w, r)
 	}
 }
