@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster/devtest"
@@ -21,4 +23,27 @@ func TestOnlyATokenThatMayDeleteATagGivesItAnEnd(t *testing.T) {
 		s.send(deleter, "PATCH "+tag, `{"keep_s": 3600}`).is(http.StatusOK)
 		s.send(keeper, "PATCH "+tag, `{"keep_s": 7200}`).is(http.StatusOK)
 	}
+}
+
+func TestAHeldTenantKeepsAGroupsTagThatEndsBeforeItIsSealed(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, cli := startBooks(t)
+	s.book("acme", "999")
+	s.admin("POST /v1/tenants/acme/sleep", "").is(http.StatusOK)
+	cli.Prints("under a legal hold", "tenant legal-hold acme --reason case")
+	at := s.clusterNow().Format(time.RFC3339Nano)
+	cli.Prints("Tagged", "tag create deleted --group books --at-time "+at)
+	s.soon("the tag is deleted", func() bool {
+		reply := s.send(s.AdminToken, "DELETE /v1/groups/books/tags/deleted", "", api.HeaderDeadline, fmt.Sprint(time.Now().Add(time.Hour).UnixMilli()))
+		if reply.status != http.StatusNoContent {
+			reply.refused(api.Kept)
+		}
+		return reply.status == http.StatusNoContent
+	})
+	s.sqlAt(s.AdminToken, "acme@deleted", sumOfLines).gives("999")
+
+	cli.Prints("Tagged", "tag create brief --group books --keep 1s")
+	s.soon("the tag has ended", func() bool { return len(bodyOf[api.TagList](s.admin("GET /v1/groups/books/tags", "")).Tags) == 0 })
+	s.sqlAt(s.AdminToken, "acme@brief", sumOfLines).gives("999")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -13,8 +14,10 @@ import (
 	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
+	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
+	"paddock/internal/worker/past"
 	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/settings"
 	"paddock/internal/worker/tenant/tags"
@@ -167,4 +170,45 @@ func (t *Tenants) checkUnheld(ctx context.Context, name string) error {
 		return err
 	}
 	return tags.CheckHold(cluster.Keeping{Hold: record.LegalHolds[name]})
+}
+
+// A heldSurvey says which groups' tags the tenants under a legal hold have yet to seal. Until they have, only the
+// cluster record has those, so they must not end.
+type heldSurvey struct {
+	record  *cluster.Record // with the holds and the tags that were looked at
+	pending map[cluster.TagID]string
+}
+
+func (t *Tenants) surveyHeld(ctx context.Context) (*heldSurvey, error) {
+	record, err := read(ctx, t.Fleet.Records.Refresh)
+	if err != nil {
+		return nil, err
+	}
+	const atOnce = 16
+	all, err := parallel.TryMap(ctx, atOnce, slices.Collect(maps.Keys(record.LegalHolds)), func(ctx context.Context, name string) ([]past.Tagged, error) {
+		its, err := t.tagsOf(ctx, name)
+		if err != nil && api.CodeOf(err) != api.TenantNotFound {
+			return nil, fmt.Errorf("the tags of %s, which is under a legal hold: %w", name, err)
+		}
+		return slices.DeleteFunc(its, func(one past.Tagged) bool { return one.Tag.Sealed() || one.Tag.Lost }), nil
+	})
+	s := &heldSurvey{record, map[cluster.TagID]string{}}
+	for _, one := range slices.Concat(all...) {
+		s.pending[one.Tag.ID] = one.Name
+	}
+	return s, err
+}
+
+// checkEnd refuses to end a tag in a record that is about to be stored, if a held tenant might lose it.
+func (s *heldSurvey) checkEnd(r *cluster.Record, group string, g cluster.GroupTag) error {
+	if name, pending := s.pending[g.ID]; pending {
+		return api.Errorf(api.Kept, "%s is under a legal hold, and must keep the tag: try again once `paddock tag show %[1]s@%s` says that it is sealed", name, g.Name)
+	}
+	seen := s.record.Tag(group, g.Name)
+	for name := range r.LegalHolds {
+		if s.record.LegalHolds[name] == nil || seen == nil || seen.ID != g.ID {
+			return api.Errorf(api.Kept, "the tag or the legal hold of %s has only just been made: try again", name)
+		}
+	}
+	return nil
 }

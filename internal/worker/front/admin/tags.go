@@ -341,9 +341,13 @@ func (t *Tenants) KeepGroupTag(ctx context.Context, groupName, name string, how 
 
 // DeleteGroupTag removes a group's tag from all its tenants, but for those under a legal hold, which keep it until that is lifted.
 func (t *Tenants) DeleteGroupTag(ctx context.Context, groupName, name string, purge bool) error {
+	held, err := t.surveyHeld(ctx)
+	if err != nil {
+		return err
+	}
 	tried := false
-	err := t.changeGroupTag(ctx, groupName, name, func(r *cluster.Record, group string, g *cluster.GroupTag) error {
-		refusal := history.CheckRemoval(tags.OfGroup(*g), purge, t.Pages.Clock().Passed())
+	err = t.changeGroupTag(ctx, groupName, name, func(r *cluster.Record, group string, g *cluster.GroupTag) error {
+		refusal := cmp.Or(history.CheckRemoval(tags.OfGroup(*g), purge, t.Pages.Clock().Passed()), held.checkEnd(r, group, *g))
 		tried = refusal == nil
 		r.EndTag(group, g.ID)
 		return refusal
@@ -356,22 +360,26 @@ func (t *Tenants) DeleteGroupTag(ctx context.Context, groupName, name string, pu
 
 // EndTags ends the groups' tags whose time has passed, and returns them.
 func (t *Tenants) EndTags(ctx context.Context, passed time.Time) (ended []api.Tag, _ error) {
-	over := func(r *cluster.Record) (all map[cluster.TagID]string) {
+	over := func(r *cluster.Record, held *heldSurvey) (all map[cluster.TagID]string) {
 		all, ended = map[cluster.TagID]string{}, nil
 		for group, its := range r.Tags {
 			for _, g := range its {
-				if !g.Until.IsZero() && !g.Until.After(passed) {
+				if !g.Until.IsZero() && !g.Until.After(passed) && (held == nil || held.checkEnd(r, group, g) == nil) {
 					all[g.ID], ended = group, append(ended, describeGroupTag(group, g))
 				}
 			}
 		}
 		return all
 	}
-	if len(over(t.Record())) == 0 {
+	if len(over(t.Record(), nil)) == 0 {
 		return nil, nil
 	}
-	err := t.Fleet.update(ctx, func(r *cluster.Record) error {
-		for id, group := range over(r) {
+	held, err := t.surveyHeld(ctx)
+	if err != nil || len(over(t.Record(), held)) == 0 {
+		return nil, err
+	}
+	err = t.Fleet.update(ctx, func(r *cluster.Record) error {
+		for id, group := range over(r, held) {
 			r.EndTag(group, id)
 		}
 		return nil
