@@ -47,3 +47,23 @@ func TestAHeldTenantKeepsAGroupsTagThatEndsBeforeItIsSealed(t *testing.T) {
 	s.soon("the tag has ended", func() bool { return len(bodyOf[api.TagList](s.admin("GET /v1/groups/books/tags", "")).Tags) == 0 })
 	s.sqlAt(s.AdminToken, "acme@brief", sumOfLines).gives("999")
 }
+
+func TestARestoredClustersQuerySaysThatATagLacksItsDeletedTenants(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, cli := startBooks(t)
+	place := t.TempDir()
+	s.book("acme", "999")
+	s.book("gone", "3")
+	cli.Prints("Tagged", "tag create 2026-12 --group books --keep 10y")
+	cli.Prints("Deleted", "tenant delete gone")
+	cli.Prints("Tagged", "tag create 2027-01 --group books --keep 10y")
+	cli.Prints("", "backup run", place)
+	s.Kill()
+	s.must(s.StartAfresh(t.Context()))
+	s.AdminToken = s.terminal().Prints("^paddock-admin-", "backup restore-cluster", place)
+	cli = s.terminal()
+	cli.Fails("lacks 1 deleted tenants", "query --group books --at 2026-12", sumOfLines)
+	cli.Prints(`acme,999`, "query --group books --at 2027-01", sumOfLines)
+	s.admin("POST /v1/query", `{"tenants": ["acme"], "at_tag": "2026-12", "sql": "`+sumOfLines+`"}`).has(`999`).has(`"done":true`)
+}

@@ -268,9 +268,16 @@ func (v *View) restoredCluster(ctx context.Context) (api.StoredCluster, error) {
 		e.Name = name
 		missed = append(missed, e)
 	}
+	left, err := v.keptByTag(ctx, &record)
+	if err != nil && !ruined(err) {
+		return stored, err
+	}
 	for group, its := range record.Tags {
 		its = slices.DeleteFunc(its, func(g cluster.GroupTag) bool { return !s.follows(g) })
 		for i := range its {
+			if its[i].LeftBehind += left[its[i].ID] + len(s.Unkept); err != nil { // nothing says which tags those have
+				its[i].LeftBehind += s.KeptTenants()
+			}
 			for _, e := range missed {
 				if !storage.IsTemplate(e.Name) && !s.reaches(e, its[i]) {
 					its[i].Lacking = append(its[i].Lacking, e.Name)
@@ -282,9 +289,24 @@ func (v *View) restoredCluster(ctx context.Context) (api.StoredCluster, error) {
 			delete(record.Tags, group)
 		}
 	}
-	var err error
 	stored.Record, err = json.Marshal(record)
 	return stored, err
+}
+
+// keptByTag counts the snapshot's deleted tenants that each group's tag covers.
+func (v *View) keptByTag(ctx context.Context, record *cluster.Record) (map[cluster.TagID]int, error) {
+	counts := map[cluster.TagID]int{}
+	for e, err := range v.snapshot.Kept.entries(ctx, v.place) {
+		if err != nil {
+			return nil, err
+		}
+		t, _ := tags.Of(deleted.NameIn(e.Name), e.head, record) // one whose head can't be read has no tag that could be
+		t.DeletedAt = e.DeletedAt
+		for _, tag := range t.Tags(tags.Table{}, time.Time{}) {
+			counts[tag.ID]++
+		}
+	}
+	return counts, nil
 }
 
 // legalHolds returns those that the cluster had when a snapshot was made.

@@ -30,6 +30,8 @@ type GroupTag struct {
 	Until   time.Time `json:"until,omitzero"`
 	// Lacking has the tenants that came back from a backup without all their commits up to that time, in order.
 	Lacking []string `json:"lacking,omitempty"`
+	// LeftBehind counts its deleted tenants that stayed in a backup when the cluster was restored.
+	LeftBehind int `json:"left_behind,omitempty"`
 }
 
 // Keeping is what the record asks one tenant to keep. Whoever destroys any of a tenant's past goes by it, from a record

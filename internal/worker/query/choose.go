@@ -19,6 +19,8 @@ type choice struct {
 	filter
 	prefix string
 	names  []string // in order, each once
+	// leftBehind is how many of a tag's tenants no listing finds, since only a backup has them.
+	leftBehind int
 }
 
 // A filter is the part of a choice that goes by heads.
@@ -42,7 +44,7 @@ func choose(s api.Selector) (choice, error) {
 	case len(s.Tenants) > api.MaxQueryTenants:
 		return choice{}, api.Errorf(api.TooLarge, "the list has %d tenants, and the limit is %d", len(s.Tenants), api.MaxQueryTenants)
 	}
-	return choice{filter{Named: len(s.Tenants) > 0}, s.Prefix, slices.Compact(slices.Sorted(slices.Values(s.Tenants)))}, nil
+	return choice{filter: filter{Named: len(s.Tenants) > 0}, prefix: s.Prefix, names: slices.Compact(slices.Sorted(slices.Values(s.Tenants)))}, nil
 }
 
 // wants says whether a tenant that exists is chosen.

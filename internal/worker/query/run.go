@@ -109,7 +109,7 @@ func (r *Run) list(ctx context.Context, after string, deals chan<- *deal) error 
 			err = r.dealOut(ctx, r.itemsOf(page), page.Next, deals)
 		}
 		if after = page.Next; err != nil || after == "" {
-			return err
+			return cmp.Or(err, r.chosen.checkWhole())
 		}
 	}
 }

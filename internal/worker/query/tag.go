@@ -31,6 +31,7 @@ func (f *Fleet) chooseTag(ctx context.Context, record *cluster.Record, name stri
 			return err
 		}
 		chosen.Tags[group], migrations[group] = tag.ID, plan.AddedBy(tag.Time)
+		chosen.leftBehind += tag.LeftBehind
 		amendments[group] = plan.Amendments(migrations[group])
 	}
 	if len(chosen.Tags) == 0 {
@@ -40,6 +41,15 @@ func (f *Fleet) chooseTag(ctx context.Context, record *cluster.Record, name stri
 		at.migrations, at.amendments = migrations, amendments
 	}
 	return nil
+}
+
+// checkWhole comes after the last tenant of a listing, so that no sum over a part passes for the whole.
+func (c choice) checkWhole() error {
+	if c.leftBehind == 0 {
+		return nil
+	}
+	return api.Errorf(api.OutOfRange, "this cluster was restored from a backup, and so the tag lacks %d deleted tenants, which only the old place has. "+
+		"All the others have been read: to ask for just those, list them with --tenants", c.leftBehind)
 }
 
 func (s *batchRun) readTag(ctx context.Context, it item, order job.Order) ([]byte, error) {
