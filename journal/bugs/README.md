@@ -12,12 +12,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [transactions](#transactions) | 20 | 31 | 0 | 7 | 17 | 0 | 2 |
 | [migrations](#migrations) | 74 | 23 | 0 | 19 | 10 | 7 | 1 |
 | [imports](#imports) | 8 | 12 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 14 | 18 | 14 | 0 | 6 | 7 | 1 |
-| [backups](#backups) | 45 | 31 | 2 | 22 | 14 | 10 | 0 |
+| [tenants](#tenants) | 15 | 18 | 14 | 0 | 6 | 7 | 1 |
+| [backups](#backups) | 45 | 32 | 2 | 22 | 14 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 21 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 2 |
 | [cluster](#cluster) | 6 | 4 | 0 | 29 | 1 | 4 | 2 |
-| [access](#access) | 0 | 2 | 35 | 5 | 3 | 7 | 1 |
+| [access](#access) | 0 | 2 | 36 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
 | [clients](#clients) | 46 | 31 | 2 | 28 | 34 | 16 | 24 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
@@ -429,6 +429,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A fix could erase an earlier fix's key](fix-renames-earlier-key.md) |
 | loss, **limit** | [A gateway can deliver an administrative call after its caller has given it up](gateway-delivers-abandoned-call.md) |
 | loss | [After a partition, an abandoned purge arrived ahead of its hang-up](healed-link-delivers-abandoned-purge.md) |
+| loss | [A tenant under a legal hold loses a group's tag that ends before it is sealed](held-tenant-loses-pending-tag.md) |
 | loss | [A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile](janitor-goes-by-old-retention.md) |
 | loss | [A view or a temporary trigger could swallow the keys of fixes](moved-keys-vanish.md) |
 | loss | [An abandoned administrative call ran late if it came on a new connection](new-connection-skips-proof.md) |
@@ -559,6 +560,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [restore-cluster reported success and restored nothing, where the tenants had been deleted](restore-cluster-restores-nothing.md) |
 | wrong | [A restore of the cluster brought back a deleted tenant that its run had missed](restore-revives-deleted-tenant-that-was-missed.md) |
 | wrong | [A restored cluster passes a bad migration as amended, if the plan never noted its rollback](restored-cluster-misses-unnoted-rollback.md) |
+| wrong | [A restored cluster's query at a tag silently leaves out its deleted tenants](restored-tag-leaves-out-deleted-tenants.md) |
 | wrong | [After an interrupted backup, the next snapshot had tenants twice](resumed-backup-doubles-tenants.md) |
 | wrong | [With `backup run --every` to two places, the death of one was never reported](second-series-silences-dead-backup.md) |
 | wrong | [A snapshot that lacked a tenant's template succeeded, and passed its check](snapshot-lacks-its-tenants-template.md) |
@@ -825,6 +827,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [`token revoke` with the token in place of its name put that token in the logs](failed-revoke-logs-live-token.md) |
 | leak | [A worker whose disk hangs goes on taking a token whose revocation it missed](hung-disk-keeps-revoked-token.md) |
 | leak | [A token that may only create tenants sets their limits](import-sets-limits-without-scope.md) |
+| leak | [A token that may not delete tags ends one by keeping it](keeping-a-tag-deletes-it.md) |
 | leak | [`--lend-keys` writes the bucket's secret key to the logs](lent-keys-in-the-logs.md) |
 | leak | [Ended tokens worked again after the loss of two stores was accepted](lost-stores-revive-ended-tokens.md) |
 | leak | [After the secret was replaced, the next plan wrote the leaked one back](new-plan-writes-old-secret.md) |
