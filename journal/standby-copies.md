@@ -66,6 +66,11 @@ On a disk, two runs of each in turn gave 1.14 and 1.17 s, beside 1.49 and 1.40 b
 **The cores are simply full.** From the moment that the kill is noticed, the workers use 4.5 of the 8, the stores 1.6 and the proxy 1, and threads are preempted for 5 to 20 ms. So the two goals trade against each other, and we kept the wide gate.
 Of all that CPU, the stores and the workers' calls to them are now a third. Opening a tenant is 2%. What is left to gain is in the takeover: one call to storage for many tenants, or an answer before the head.
 
+## What building them costs
+
+Just after 2,000 tenants had woken, a request took 20% more CPU than before copies and loans, 56% more bytes crossed zones, and the p99s were 1.5 times as long. That is one pair of runs on a busy machine.
+A copy fetches a small tenant whole, so the next thing to try is to fetch only what is read, or to pace the building by bytes.
+
 ## Wrong guesses
 
 - **That copies alone would shorten the stampede.** In the first pair of runs, the longest wait was 2.0 s with them and 1.9 without. They saved about 0.7 s of the workers' first 7 s of CPU. That benchmark's tenants have a few records each and one schema, so most of their cost is the takeover itself.
