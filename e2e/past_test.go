@@ -14,6 +14,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 // sqlAt runs SQL on a name, which may be a read-only one.
@@ -142,6 +143,34 @@ func TestReadOnlyNames(t *testing.T) {
 		s.sqlAt(renewed, "acme@txid-0", "SELECT 1").refused(api.Unauthorized)
 		s.sqlAt(s.AdminToken, byTime, sum).refused(api.OutOfRange)
 	})
+}
+
+// A report may wait or run for minutes. Here its last statement runs until the tenant's limit on time.
+func TestARevocationHoldsForAReadOfThePastThatIsUnderWay(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	plain := s.create("acme", "")
+	s.admin("PUT /v1/tenants/acme/limits", `{"sql_time_ms": 5000}`).is(http.StatusOK)
+	name := "acme@txid-" + s.sql(plain, "CREATE TABLE lines AS SELECT 999 AS cents").header.Get(api.HeaderTXID)
+	past := s.token("acme", `{"past": true}`)
+	s.sqlAt(past, name, "SELECT cents FROM lines").gives("999")
+
+	revoked := make(chan time.Time, 1)
+	go func() {
+		defer close(revoked)
+		time.Sleep(500 * time.Millisecond)
+		if s.admin("DELETE /v1/tenants/acme/tokens", "").status == http.StatusNoContent {
+			revoked <- time.Now()
+		}
+	}()
+	reply := s.sqlAt(past, name, "SELECT cents FROM lines", "SELECT count(*) FROM generate_series(1, 1e15)")
+	answered := time.Now()
+	if at, ok := <-revoked; !ok {
+		t.Error("the revocation failed")
+	} else if answered.Sub(at) > 3*time.Second { // or else the revocation may have come last
+		reply.refused(api.Unauthorized)
+	}
 }
 
 func (s site) createNamed(name string) string {

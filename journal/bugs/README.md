@@ -845,6 +845,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A revocation through a cut-off worker succeeds, and healthy workers go on taking the token](revoke-through-cut-off-worker.md) |
 | leak | [A revoked token opened WebSockets, and got its tenant's real ones closed](revoked-token-closes-tenants-sockets.md) |
 | leak | [A revoked token went on fetching rows from a WebSocket's cursor](revoked-token-fetches-open-cursor.md) |
+| leak | [A read of the past was answered long after its token's revocation](revoked-token-gets-answer-from-the-past.md) |
 | leak | [A worker without storage and coordinators takes a revoked token for as long as that lasts](revoked-token-on-cut-off-worker.md) |
 | leak | [A waiting write still applies after its named token, admin token or key has been ended](revoked-token-writes-while-waiting.md) |
 | leak | [After an old copy of storage, the next rotation brought back a retired key](rotation-after-old-copy-revives-retired-key.md) |

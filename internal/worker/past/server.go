@@ -28,7 +28,7 @@ import (
 const (
 	// maxOpening moments are looked for at once, and maxRequests may wait or run.
 	maxOpening, maxRequests = 16, 4096
-	// recheckEvery is how often a long cursor's token is compared with its tenant's head.
+	// recheckEvery is how often a long request's token is compared with its tenant's head.
 	recheckEvery = time.Second
 	reportEvery  = 500 * time.Millisecond
 )
@@ -114,7 +114,7 @@ func (r *read) serve(ctx context.Context) {
 	last, err := r.run(ctx, v)
 	r.views.leave(key, v, errors.Is(err, storage.ErrNoFile) || v.pages.Err() != nil)
 	if err == nil {
-		err = r.Tokens.Recheck(r.grant.Source)
+		err = r.recheck(context.WithoutCancel(ctx)) // a cursor outlives its caller's context
 	}
 	switch {
 	case r.rest == nil && err != nil:
@@ -218,16 +218,20 @@ func (r *read) run(caller context.Context, v *view) (last []byte, _ error) {
 	return last, err
 }
 
-func (r *read) flush(ctx context.Context, part []byte) error {
-	if err := r.Tokens.Recheck(r.grant.Source); err != nil {
+// recheck comes before each part of an answer, since the request may have waited or run for minutes.
+func (r *read) recheck(ctx context.Context) error {
+	if err := r.Tokens.Recheck(r.grant.Source); err != nil || time.Since(r.checked) <= recheckEvery {
 		return err
 	}
-	if time.Since(r.checked) > recheckEvery {
-		ctx, cancel := context.WithTimeout(ctx, 4*recheckEvery)
-		defer cancel()
-		if _, err := r.authorize(ctx); err != nil {
-			return err
-		}
+	ctx, cancel := context.WithTimeout(ctx, 4*recheckEvery)
+	defer cancel()
+	_, err := r.authorize(ctx)
+	return unavailable(err)
+}
+
+func (r *read) flush(ctx context.Context, part []byte) error {
+	if err := r.recheck(ctx); err != nil {
+		return err
 	}
 	if r.rest != nil {
 		if _, err := r.rest.Write(part); err != nil {
