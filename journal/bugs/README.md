@@ -9,7 +9,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, not fixed |
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 9 | 5 |
-| [transactions](#transactions) | 20 | 31 | 0 | 7 | 17 | 0 | 2 |
+| [transactions](#transactions) | 20 | 31 | 0 | 7 | 18 | 0 | 2 |
 | [migrations](#migrations) | 74 | 23 | 0 | 19 | 10 | 7 | 1 |
 | [imports](#imports) | 8 | 12 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 15 | 18 | 14 | 0 | 6 | 7 | 1 |
@@ -240,6 +240,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal, **open** | [A lent transaction is lost if it selects FTS5's internal values](lent-transaction-lost-to-search-internals.md) |
 | refusal | [A cursor that is closed early loses its transaction](libsql-get-of-long-result-loses-transaction.md) |
 | refusal | [A keyed transaction that is lost to a move uses up its key, and can never be run again](lost-keyed-transaction-never-reruns.md) |
+| refusal | [Abandoned transactions that were patient made their tenant pass for swamped](patient-abandoned-transactions-swamp-tenant.md) |
 | refusal | [A resend waits 5 s for its own first send's transaction, and then ends it](resend-ends-its-own-transaction.md) |
 | refusal | [A resent `BEGIN` that is queued with its first send waits 5 s for it](resend-queued-with-first-send-waits.md) |
 | refusal | [The next run of a keyed transaction that was lost to silence fails too](silent-keyed-transaction-fails-twice.md) |

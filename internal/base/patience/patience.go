@@ -10,7 +10,8 @@ import (
 	"paddock/internal/base/timing"
 )
 
-// Most is the longest patience. A key is remembered for twice as long, so a resend still finds its receipt.
+// Most is the longest patience. A client's key is remembered for twice as long, so a resend still finds its receipt.
+// One that a worker has made may be forgotten after a minute. Its resend is then refused as in doubt, and never run (E5).
 const Most = 5 * time.Minute
 
 // Extra returns how much longer than usual a request may wait. A patience of 0 is the usual.

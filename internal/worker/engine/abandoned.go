@@ -29,7 +29,7 @@ func (a *abandoned) limit(now time.Duration) time.Duration {
 	return max(secondIdle>>(a.count-1), reservedIdle)
 }
 
-// over says whether nobody who was held up by the first can still be waiting.
+// over says whether nobody of the usual patience who was held up by the first can still be waiting.
 func (a *abandoned) over(now time.Duration) bool { return a.count == 0 || now-a.since >= timing.Hold }
 
 func (a *abandoned) add(now time.Duration) {

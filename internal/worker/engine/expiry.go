@@ -57,7 +57,7 @@ func (t *streamTable) police(s *stream) {
 	forsaken := held.turn == writing && blocks && idle >= d.abandoned.limit(now)
 	if forsaken {
 		d.abandoned.add(now)
-		d.turn.Sort(behindAbandoned(d.abandoned.count > 1))
+		d.turn.Abandon(behindAbandoned(d.abandoned.count > 1))
 	} else if held.turn != noTurn && !blocks {
 		d.abandoned = abandoned{} // nobody is left who waited for those
 	}

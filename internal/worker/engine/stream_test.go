@@ -194,6 +194,26 @@ func TestAPatientTransactionOutwaitsAnyNumberOfAbandonedOnesAroundIt(t *testing.
 	})
 }
 
+func TestAbandonedTransactionsThatWerePatientRefuseNoLaterOne(t *testing.T) {
+	onFakeTime(t, func(_ *testing.T, tn *tenant) {
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for range 200 {
+			s := tn.stream()
+			s.patience = 5 * time.Minute
+			clients.Go(func() { _, _ = s.try(execute(`BEGIN IMMEDIATE`)) })
+			time.Sleep(time.Millisecond)
+		}
+		for range 40 {
+			time.Sleep(1300 * time.Millisecond)
+			s := tn.stream()
+			s.patience = 9 * time.Second
+			s.script(`BEGIN IMMEDIATE`).script(increment + `; COMMIT`)
+		}
+		tn.stream().want(count, "40")
+	})
+}
+
 func TestTransactionIsLostWithItsWriter(t *testing.T) {
 	onFakeTime(t, func(t *testing.T, tn *tenant) {
 		s := tn.stream().script(`BEGIN;` + increment)

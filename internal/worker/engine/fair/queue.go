@@ -240,10 +240,12 @@ func (q *Queue) work() {
 	}
 }
 
-// Sort reorders those who wait now, by their jobs, which may be nil. Equals keep their order.
-func (q *Queue) Sort(compare func(a, b Job) int) {
+// Abandon is for a holder that has vanished, and is about to be made to leave. Its time says nothing of the queue's pace.
+// Those who wait now are reordered by their jobs, which may be nil. Equals keep their order.
+func (q *Queue) Abandon(compare func(a, b Job) int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.backlog.movedAt = time.Now()
 	slices.SortStableFunc(q.waiting, func(a, b *waiter) int { return compare(a.job, b.job) })
 }
 
