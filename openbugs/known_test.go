@@ -28,7 +28,7 @@ var sections = []struct {
 	{statusOpen, []string{"leak"}, "Open bugs of access"},
 	{statusOpen, []string{"outage"}, "Open bugs that stop or stall service"},
 	{statusOpen, []string{"refusal", "minor"}, "Other open bugs"},
-	{statusLimit, severities, "Limits\n\nNo server could prevent these, and they can lose data or give wrong answers. " +
+	{statusLimit, severities, "Limits\n\nNo server could prevent these, and most can lose data or give wrong answers. " +
 		"[The guarantees](guarantees.md#when-data-can-be-lost) state them too."},
 	{statusDamage, severities, "Damage from earlier releases\n\nThis release no longer does these, but your data may have them."},
 	{statusClient, severities, "Faults of clients that Paddock refuses\n\nYou can meet these only after `paddock clients allow`."},
@@ -74,7 +74,7 @@ func summary(entries []entry) string {
 	for _, e := range choose(entries, statusOpen, "loss") {
 		text = fmt.Appendf(text, "Data can be lost: [%s](journal/bugs/%s.md).\n\n", e.symptom, e.name)
 	}
-	return string(fmt.Appendf(text, "[The known issues](docs/known-issues.md) list those. They also list other ways to lose data or get a wrong answer: "+
+	return string(fmt.Appendf(text, "[The known issues](docs/known-issues.md) list those. They also list other cases, most of which can lose data or give a wrong answer: "+
 		"%d limits that no server could avoid, %d kinds of damage from earlier releases, and %d faults of clients that Paddock refuses by default.\n",
 		all(statusLimit), all(statusDamage), all(statusClient)))
 }

@@ -36,6 +36,7 @@ var open = []bug{
 	{"libsql-sync-of-busy-tenant-never-ends", always, 1, 8},
 	{"libsql-writes-join-abandoned-transaction", always, 1, 10},
 	{"old-dumps-rows-miss-migration", always, 1, 5},
+	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"query-wakes-tenant-that-needs-mend", always, 1, 12},
 	{"repair-after-failed-script-commits-alone", always, 1, 5},
 	{"replica-drops-lone-begin", always, 1, 5},

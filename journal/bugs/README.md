@@ -17,8 +17,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [replication](#replication) | 15 | 3 | 1 | 21 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 2 |
 | [cluster](#cluster) | 6 | 4 | 0 | 29 | 1 | 4 | 2 |
-| [access](#access) | 0 | 2 | 36 | 5 | 3 | 7 | 1 |
-| [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
+| [access](#access) | 0 | 2 | 37 | 5 | 3 | 7 | 1 |
+| [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 3 |
 | [clients](#clients) | 46 | 31 | 2 | 28 | 34 | 16 | 24 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
@@ -896,7 +896,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A long statement can still wait for over 10 s](long-statement-waits-past-the-bound.md) |
 | outage | [Some memory is outside any budget](memory-outside-the-budget.md) |
 | outage | [A transaction that outgrows the spill file crawls, passes `--memory`, and gets its neighbours refused](open-transaction-refuses-neighbours.md) |
-| outage | [Overload harms light tenants](overload-harms-light-tenants.md) |
+| outage, **open** | [Overload harms light tenants](overload-harms-light-tenants.md) |
 | outage | [Through the proxy, requests to an overloaded cluster wait for over 10 s](overloaded-proxy-passes-bound.md) |
 | outage | [On a busy worker, a tenant's own short queries keep its long statement from ever running](own-queries-starve-long-statement.md) |
 | outage | [While storage is down, receipts fill the writer's heap past `--memory`, and then its successor's](receipts-pass-memory.md) |

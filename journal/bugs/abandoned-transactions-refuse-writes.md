@@ -6,7 +6,7 @@ Severity: outage
 
 - Symptom: An interactive transaction gets 429 at its start
 - Trigger: It queued among over a dozen whose clients have vanished
-- Remedy: Send it again, declare a patience of 15 s, or send the transaction as one batch
+- Remedy: Send it again, send it as one batch, or declare a patience that is 6 s longer than theirs
 
 Developers (models) saw it in runs of the verifier, where a killed worker's clients left transactions open: seed 922485829 gave two 429s.
 
@@ -62,3 +62,6 @@ That refusal breaks no promise: it comes within 10 s, says that nothing was appl
 A further developer (a model) found no flaw in the argument either, and no new way. Within 9 s, any server must refuse the waiting transaction, fail a live one, or let others commit inside a lock.
 What has changed is that a client can now choose the fourth way, and [wait longer](../../docs/applications/sql.md#letting-reports-wait). Those around it give up after their own 9 s, so a patience of 15 s outlasts any number of them.
 `TestAPatientTransactionOutwaitsAnyNumberOfAbandonedOnesAroundIt` shows that with 199.
+
+An independent reviewer (a model) agreed that it is a limit, and its case stays. But a patience helps only by being longer than that of the others. If all 200 have 15 s, as with one token for the whole application, the live one in their midst still gets 429.
+With five minutes each, it began after 48 s. That review also found [a bug beside it](patient-abandoned-transactions-swamp-tenant.md).

@@ -1,8 +1,12 @@
 # Overload harms light tenants
 
-Status: fixed
+Status: open
 Area: overload
 Severity: outage
+
+- Symptom: Some of light tenants' requests are refused
+- Trigger: Thousands of stock clients begin to flood saturated links with no proxy, while the machines are short of CPU too
+- Remedy: Retry with a key, and put [the proxy](../../docs/applications/proxy.md) in front of such clients
 
 Developers (models) measured it with `paddock bench overload`: up to 5% of light tenants' requests were refused while others overloaded their worker, and more on saturated links.
 At the limit of connections idle ones are closed, and 2,175 requests got no answer. [The entry on overload](../overload.md) has what was tried.
@@ -65,7 +69,7 @@ A model of a perfect gate, which gives each waiting tenant one turn in each roun
 The real gate refused 7 and 14 in two runs, since it favours light tenants beyond an equal share. In the first run, all came 5 s into the flood. By then a worker had about ten requests of each heavy tenant, and up to five of a light one.
 So what is missing is room on the links, and the proxy makes that by going straight to the writer.
 
-## What ended it
+## What ended most of it
 
 A further developer (a model) made that room, and then logged each refusal that was left. Each row adds to the one above, and all ran the case's load on a crowded machine.
 
@@ -92,3 +96,8 @@ An independent reviewer (a model) found that the case rightly went from `--via w
 
 Another developer (a model) moved a light tenant's request to the front of its gate once it had waited 3 s. In the case, 28 and 32 were then refused, against 11 and 14 in the runs between.
 Most likely the flood's first requests, which still count as light, took those places too. The promise at stake is that the tenants which use least go first. The bounds on time leave out an overload.
+
+## What is left
+
+An independent reviewer (a model) ran the case after those fixes. On four cores of its own, nothing was refused in nine runs of nine. On four that other programs kept busy, four runs of twelve had 10, 35, 76 and 122 failed requests.
+Those weren't traced, and nor was the developer's run with 8, so the bug stays open. The expected failure [`overload_harms_light_tenants.py`](../../openbugs/cases/overload_harms_light_tenants.py) shows it, but seldom on a quiet machine.
