@@ -51,19 +51,33 @@ func TestAHeldTenantKeepsAGroupsTagThatEndsBeforeItIsSealed(t *testing.T) {
 func TestARestoredClustersQuerySaysThatATagLacksItsDeletedTenants(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
-	s, cli := startBooks(t)
-	place := t.TempDir()
-	s.book("acme", "999")
-	s.book("gone", "3")
-	cli.Prints("Tagged", "tag create 2026-12 --group books --keep 10y")
-	cli.Prints("Deleted", "tenant delete gone")
-	cli.Prints("Tagged", "tag create 2027-01 --group books --keep 10y")
-	cli.Prints("", "backup run", place)
-	s.Kill()
-	s.must(s.StartAfresh(t.Context()))
-	s.AdminToken = s.terminal().Prints("^paddock-admin-", "backup restore-cluster", place)
-	cli = s.terminal()
-	cli.Fails("lacks 1 deleted tenants", "query --group books --at 2026-12", sumOfLines)
-	cli.Prints(`acme,999`, "query --group books --at 2027-01", sumOfLines)
-	s.admin("POST /v1/query", `{"tenants": ["acme"], "at_tag": "2026-12", "sql": "`+sumOfLines+`"}`).has(`999`).has(`"done":true`)
+	for name, following := range map[string]bool{"a snapshot": false, "a follower since the last snapshot": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, cli := startBooks(t)
+			place := t.TempDir()
+			s.book("acme", "999")
+			s.book("gone", "3")
+			cli.Prints("Tagged", "tag create 2026-12 --group books --keep 10y")
+			backUp, stop := func() { cli.Prints("", "backup run", place) }, func() {}
+			if following {
+				stop = s.followInto(place, s.AdminToken, "1/1").Kill
+				s.awaitCopied()
+				backUp()
+				backUp = s.awaitCopied
+			}
+			cli.Prints("Deleted", "tenant delete gone")
+			backUp()
+			cli.Prints("Tagged", "tag create 2027-01 --group books --keep 10y")
+			backUp()
+			stop()
+			s.Kill()
+			s.must(s.StartAfresh(t.Context()))
+			s.AdminToken = s.terminal().Prints("^paddock-admin-", "backup restore-cluster", place)
+			cli = s.terminal()
+			cli.Fails("lacks 1 deleted tenants", "query --group books --at 2026-12", sumOfLines)
+			cli.Prints(`acme,999`, "query --group books --at 2027-01", sumOfLines)
+			s.admin("POST /v1/query", `{"tenants": ["acme"], "at_tag": "2026-12", "sql": "`+sumOfLines+`"}`).has(`999`).has(`"done":true`)
+		})
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
@@ -253,7 +254,7 @@ func judgeTags(ctx context.Context, read pagefile.ReadFunc, now, passed pagefile
 
 // restoredCluster returns what a new cluster is to adopt. A group's tag stays only as far as the copies can stand for it,
 // since it would otherwise name other content than it did.
-func (v *View) restoredCluster(ctx context.Context) (api.StoredCluster, error) {
+func (v *View) restoredCluster(ctx context.Context, cut Cut) (api.StoredCluster, error) {
 	s, stored := v.snapshot, v.snapshot.Cluster
 	var record cluster.Record
 	if json.Unmarshal(stored.Record, &record) != nil || len(record.Tags) == 0 {
@@ -268,16 +269,15 @@ func (v *View) restoredCluster(ctx context.Context) (api.StoredCluster, error) {
 		e.Name = name
 		missed = append(missed, e)
 	}
-	left, err := v.keptByTag(ctx, &record)
-	if err != nil && !ruined(err) {
-		return stored, err
+	left, err := v.leftBehind(ctx, cut, &record)
+	unknown := len(s.Unkept) // nothing says which tags those have
+	if err != nil {          // which must not keep the live tenants from coming back
+		unknown += max(s.KeptTenants(), 1)
 	}
 	for group, its := range record.Tags {
 		its = slices.DeleteFunc(its, func(g cluster.GroupTag) bool { return !s.follows(g) })
 		for i := range its {
-			if its[i].LeftBehind += left[its[i].ID] + len(s.Unkept); err != nil { // nothing says which tags those have
-				its[i].LeftBehind += s.KeptTenants()
-			}
+			its[i].LeftBehind += left[its[i].ID] + unknown
 			for _, e := range missed {
 				if !storage.IsTemplate(e.Name) && !s.reaches(e, its[i]) {
 					its[i].Lacking = append(its[i].Lacking, e.Name)
@@ -293,20 +293,44 @@ func (v *View) restoredCluster(ctx context.Context) (api.StoredCluster, error) {
 	return stored, err
 }
 
-// keptByTag counts the snapshot's deleted tenants that each group's tag covers.
-func (v *View) keptByTag(ctx context.Context, record *cluster.Record) (map[cluster.TagID]int, error) {
-	counts := map[cluster.TagID]int{}
-	for e, err := range v.snapshot.Kept.entries(ctx, v.place) {
-		if err != nil {
-			return nil, err
-		}
+// leftBehind counts the deleted tenants that each group's tag covers.
+func (v *View) leftBehind(ctx context.Context, cut Cut, record *cluster.Record) (map[cluster.TagID]int, error) {
+	counts, seen := map[cluster.TagID]int{}, map[lease.TenantID]bool{}
+	count := func(e entry, deletedAt time.Time) {
 		t, _ := tags.Of(deleted.NameIn(e.Name), e.head, record) // one whose head can't be read has no tag that could be
-		t.DeletedAt = e.DeletedAt
+		t.DeletedAt, seen[e.head.Tenant] = deletedAt, true
 		for _, tag := range t.Tags(tags.Table{}, time.Time{}) {
 			counts[tag.ID]++
 		}
 	}
-	return counts, nil
+	for e, err := range v.snapshot.Kept.entries(ctx, v.place) {
+		if err != nil {
+			return counts, err
+		}
+		count(e, e.DeletedAt)
+	}
+	if len(cut.Tips) == 0 {
+		return counts, nil
+	}
+	// Followers have only set aside those that were deleted after the last snapshot.
+	since, _ := time.Parse(idLayout, cut.Base) // or else there is none
+	asides, unread := Asides(ctx, v.place)
+	for _, aside := range slices.Backward(asides) {
+		for i := 0; i < len(aside.Aside) && !aside.Time.Before(since); i++ {
+			e, err := aside.find(ctx, v.place, aside.Aside[i])
+			if err != nil {
+				return counts, err
+			}
+			live, err := v.find(ctx, v.snapshot, e.Name)
+			if err != nil && !errors.Is(err, errNotListed) {
+				return counts, err
+			}
+			if live.head.Tenant != e.head.Tenant && !seen[e.head.Tenant] {
+				count(e, aside.Time)
+			}
+		}
+	}
+	return counts, unread
 }
 
 // legalHolds returns those that the cluster had when a snapshot was made.

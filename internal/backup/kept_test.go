@@ -24,7 +24,7 @@ func TestARestoredClusterHasOnlyTheTagsThatItsCopiesStandFor(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	stored, err := view.restoredCluster(t.Context())
+	stored, err := view.restoredCluster(t.Context(), Cut{})
 	var restored cluster.Record
 	if err != nil || json.Unmarshal(stored.Record, &restored) != nil {
 		t.Fatal(err, string(stored.Record))

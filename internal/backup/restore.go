@@ -118,7 +118,7 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 			return nil, fmt.Errorf("can't tell the place what is given up (if it is read-only, add --no-fence): %w", err)
 		}
 	}
-	if order.StoredCluster, err = view.restoredCluster(ctx); err != nil {
+	if order.StoredCluster, err = view.restoredCluster(ctx, r.Cut); err != nil {
 		return nil, err
 	}
 	order.DryRun = false

@@ -10,7 +10,7 @@ Severity: wrong
 
 **Cause.** Deleted tenants stay in the backup, and a query lists only the names that the cluster has.
 
-**Fix.** The restore notes how many deleted tenants each tag has left behind. A query that lists tenants gives the others' rows, and then fails.
-Bringing those tenants back would be better: see [the design](../tags.md#left-undone). Tenants that were deleted after the last snapshot, while only a follower was copying, aren't counted.
+**Fix.** The restore notes how many deleted tenants each tag has left behind, with those that a follower has set aside since the last snapshot. A query that lists tenants gives the others' rows, and then fails.
+Bringing those tenants back would be better: see [the design](../tags.md#left-undone).
 
 **Test.** `TestARestoredClustersQuerySaysThatATagLacksItsDeletedTenants`.
