@@ -13,7 +13,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [migrations](#migrations) | 74 | 23 | 0 | 19 | 10 | 7 | 1 |
 | [imports](#imports) | 8 | 12 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 15 | 18 | 14 | 0 | 6 | 7 | 1 |
-| [backups](#backups) | 45 | 32 | 2 | 22 | 14 | 10 | 0 |
+| [backups](#backups) | 45 | 33 | 2 | 22 | 14 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 21 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 2 |
 | [cluster](#cluster) | 6 | 4 | 0 | 29 | 1 | 4 | 2 |
@@ -554,6 +554,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [`backup missing` said that everything was restored, though the old cluster had other commits](missing-overlooks-commits-after-accepted-loss.md) |
 | wrong | [`backup missing` said that everything was restored, though a tenant was left out](missing-overlooks-given-up-tenant.md) |
 | wrong | [The status forgets a dead backup once another starts in a new place](new-place-hides-silent-backup.md) |
+| wrong | [A group's tag that was deleted and made again is read as the old one](replaced-tag-is-read-as-the-old-one.md) |
 | wrong | [A restored cluster refused a resent COMMIT that it had](resent-commit-refused-after-restore.md) |
 | wrong | [The status gave a lag for a continuous backup that couldn't be restored](restarted-part-unfinishes-the-backup.md) |
 | wrong | [A cluster that is restored between a rollback and its amendment keeps the bad rows in some tenants](restore-between-rollback-and-amend-keeps-bad-rows.md) |

@@ -153,6 +153,11 @@ func (r *read) view(ctx context.Context, key viewKey, at api.Point) (*view, erro
 	if err != nil {
 		return nil, err
 	}
+	if at.AtTag != "" { // a group's tags are in the record, and this worker may have missed the news of one's end
+		if _, err := r.Records.Refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
 	on := basis{head.Version, r.Records.Current(), time.Now()}
 	if v := r.views.use(key, on); v != nil {
 		return v, nil
