@@ -259,9 +259,9 @@ func TestAURLForSQLTakesNoParameters(t *testing.T) {
 	for _, front := range []string{s.url(), s.startProxy().URL} {
 		for _, query := range []string{"?at_txid=1", "?at_time=2027-01-05T09:30:00Z", "?asOf"} {
 			for _, path := range []string{"v2/pipeline", "v3/pipeline", "v3/cursor"} {
-				s.sendTo(front, s.AdminToken, "POST /db/acme/"+path+query, statements(nil, "DELETE FROM t")).refused(api.BadRequest).has("tenant fork")
+				s.sendTo(front, s.AdminToken, "POST /db/acme/"+path+query, statements(nil, "DELETE FROM t")).refused(api.BadRequest).has("acme@txid-")
 			}
-			s.sendTo(front, "", "GET /db/acme/"+query, "", upgrade...).refused(api.BadRequest).has("tenant fork")
+			s.sendTo(front, "", "GET /db/acme/"+query, "", upgrade...).refused(api.BadRequest).has("acme@txid-")
 		}
 	}
 	s.sql(s.token("acme", ""), "SELECT amount FROM t").gives("1")
