@@ -310,6 +310,9 @@ test("figures that lack silent workers say so", async (t) => {
   await signIn(page, token);
   await page.getByText("All is well").waitFor();
   assert.ok((await fetch(`${url}/v1/tenants/acme/move`, move)).ok);
+  // Until the new writer has both standbys, the serving worker might take over alone, or a repair stay half done.
+  const read = async (/** @type {string} */ path) => (await admin("GET", path)).json();
+  while ((await read("tenants/acme")).standbys.length < 2 || !(await read("status")).redundant) await page.waitForTimeout(50);
   pause(t, others);
   await page.locator("section", { hasText: "Busiest tenants" }).getByText(others.join(", ")).waitFor();
   await page.locator(".plots + .caution").getByText(others.join(", ")).waitFor();
