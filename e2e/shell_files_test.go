@@ -80,15 +80,16 @@ func TestTheShellImportsAllOfACSVFileOrNothing(t *testing.T) {
 	const cutUTF16 = "\xff\xfen\x00a\x00m\x00e\x00\n\x001\x002"
 	many := "name,cents\n" + strings.Repeat(",1\n", 1200)
 	for content, complaint := range map[string]string{
-		many + "007,1\n":    "line 1202 .*UNIQUE",
-		many + "a\n":        "line 1202 .*1 fields",
-		many + "\"a,1\n":    "line 1202 .*quote",
-		many + "caf\xe9,1":  "line 1202 .*not UTF-8",
-		cutUTF16:            "line 2 .*damaged",
-		"name;cents\na;1\n": "line 1 .*semicolons",
-		"name,NAME\na,b\n":  "same name",
-		"city\na\n":         "no column named city",
-		"":                  "empty",
+		many + "007,1\n":           "line 1202 .*UNIQUE",
+		many + "a\n":               "line 1202 .*1 fields",
+		many + "\"a,1\n":           "line 1202 .*quote",
+		many + "caf\xe9,1":         "line 1202 .*not UTF-8",
+		cutUTF16:                   "line 2 .*damaged",
+		"name;cents\na;1\n":        "line 1 .*semicolons",
+		"name;cents, net\na;1,5\n": "line 1 .*semicolons",
+		"name,NAME\na,b\n":         "same name",
+		"city\na\n":                "no column named city",
+		"":                         "empty",
 	} {
 		term.Fails("nothing was imported.*"+complaint, "shell acme", command("t", content))
 	}

@@ -11,13 +11,12 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"paddock/api"
 	"paddock/client"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/sqlscript"
+	"paddock/internal/base/textfile"
 )
 
 // queryFlags are those of `paddock query`.
@@ -129,7 +128,7 @@ const maxText = 32 << 20
 
 // readText reads UTF-8, or UTF-16 with a byte order mark.
 func readText(r io.Reader) (string, error) {
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxText+1))
+	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(r), maxText+1))
 	if len(text) > maxText {
 		return "", fmt.Errorf("the input is over %s", bytesText(maxText))
 	}

@@ -11,10 +11,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"paddock/api"
+	"paddock/internal/base/textfile"
 )
 
 // maxStatement holds, in hexadecimal, a blob that fills a request.
@@ -73,7 +71,7 @@ type reader struct {
 }
 
 func (r *reader) read(script io.Reader) error {
-	lines := bufio.NewScanner(transform.NewReader(script, unicode.BOMOverride(transform.Nop)))
+	lines := bufio.NewScanner(textfile.NewReader(script))
 	lines.Buffer(make([]byte, 64<<10), maxStatement)
 	lines.Split(new(lineCutter).cut)
 	for !r.stopped && lines.Scan() && lines.Err() == nil { // after an error, the scanner gives the part of a line that it has

@@ -2,17 +2,14 @@ package shell
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"io"
 	"regexp"
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"paddock/api"
+	"paddock/internal/base/textfile"
 )
 
 // This doesn't use encoding/csv, which can't tell the empty text from NULL, and changes the line ends inside a field.
@@ -21,7 +18,7 @@ const byteOrderMark = "\ufeff"
 
 func csvField(v any) string {
 	field := text(v)
-	if v == "" || strings.ContainsAny(field, ",\"\r\n") || field != strings.TrimSpace(field) {
+	if v == "" || strings.ContainsAny(field, ",;\t\"\r\n") || field != strings.TrimSpace(field) {
 		return `"` + strings.ReplaceAll(field, `"`, `""`) + `"`
 	}
 	return field
@@ -45,29 +42,26 @@ type csvReader struct {
 	in   *bufio.Reader
 	line int // on which the last record began
 	next int
-	wide bool // it is UTF-16, whose decoder puts U+FFFD in place of what is damaged
+	// otherSeparator says that the last record has a semicolon or a tab outside quotes.
+	otherSeparator bool
 }
 
 func newCSVReader(in io.Reader) *csvReader {
-	raw := bufio.NewReader(in)
-	mark, _ := raw.Peek(2) // the next read fails likewise
-	wide := string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
-	return &csvReader{in: bufio.NewReader(transform.NewReader(raw, unicode.BOMOverride(transform.Nop))), next: 1, wide: wide}
+	return &csvReader{in: bufio.NewReader(textfile.NewReader(in)), next: 1}
 }
 
 var (
 	errCSVEncoding = errors.New(`the file is not UTF-8: save it as "CSV UTF-8"`)
-	errCSVDamaged  = errors.New(`the file's UTF-16 is damaged or cut short, or has U+FFFD: save it again, as "CSV UTF-8"`)
 	errCSVQuote    = errors.New("a field in quotes must end with a quote, before a comma or the line's end")
 	errCSVLong     = errors.New("the record is too long: is a quote missing?")
 )
 
 // record returns nil for each field that is empty and has no quotes, and a string for any other. At the end it returns io.EOF.
 func (r *csvReader) record() (fields []any, _ error) {
+	r.line, r.otherSeparator = r.next, false
 	if _, err := r.in.Peek(1); err != nil {
 		return nil, err
 	}
-	r.line = r.next
 	var field []byte
 	quoted, inside := false, false
 	for range api.MaxRequestBytes {
@@ -87,9 +81,6 @@ func (r *csvReader) record() (fields []any, _ error) {
 			if !utf8.Valid(field) {
 				return nil, errCSVEncoding
 			}
-			if r.wide && bytes.Contains(field, []byte(string(utf8.RuneError))) {
-				return nil, errCSVDamaged
-			}
 			if fields = append(fields, nil); quoted || len(field) > 0 {
 				fields[len(fields)-1] = string(field)
 			}
@@ -103,7 +94,7 @@ func (r *csvReader) record() (fields []any, _ error) {
 		case c == '"' && len(field) == 0:
 			quoted, inside = true, true
 		default:
-			field = append(field, c)
+			field, r.otherSeparator = append(field, c), r.otherSeparator || c == ';' || c == '\t'
 		}
 	}
 	return nil, errCSVLong

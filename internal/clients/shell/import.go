@@ -77,8 +77,8 @@ func (s *Shell) prepareImport(ctx context.Context, rows *csvReader, table string
 		return "", 0, err
 	case slices.Contains(header, nil):
 		return "", 0, errors.New("the first line must name each column")
-	case len(header) == 1 && strings.ContainsAny(text(header[0]), ";\t"):
-		return "", 0, errors.New("the fields seem to have semicolons or tabs between them: save the file with commas")
+	case rows.otherSeparator, len(header) == 1 && strings.ContainsAny(text(header[0]), ";\t"):
+		return "", 0, errors.New("the fields seem to have semicolons or tabs between them: save the file with commas, and put any name that has a semicolon or a tab in quotes")
 	}
 	names := cells(header, func(name any) string { return sqltext.QuoteName(text(name)) })
 	if folded := cells(names, sqltext.Fold); len(slices.Compact(slices.Sorted(slices.Values(folded)))) < len(names) {
