@@ -65,7 +65,7 @@ type TenantEntry struct {
 	Writer    string `json:"writer,omitempty"`
 	SizeBytes int64  `json:"size_bytes"`
 	Usage     Usage  `json:"usage,omitzero"`
-	Stale     bool   `json:"stale,omitempty"` // its writer doesn't answer
+	Stale     bool   `json:"stale,omitempty"` // its writer didn't answer for it in time
 	// These two are as in a [Tenant], and are current unless it is stale.
 	Held Hold `json:"held,omitempty"`
 	// WritesRefused says why its migrations keep the tenant from taking writes, and what to do.

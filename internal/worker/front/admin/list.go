@@ -28,6 +28,7 @@ const (
 	// takeoverWait is how long a listing waits for a tenant that is changing writer to get its next head.
 	takeoverWait  = 2 * time.Second
 	settledAtOnce = 32
+	askedAtOnce   = 8 // of one writer
 )
 
 // List returns one page of tenants, in order of name.
@@ -59,31 +60,38 @@ func (t *Tenants) List(ctx context.Context, only api.TenantFilter, limit int) (a
 		})
 	}
 	if t.Fleet != nil {
-		t.askWriters(ctx, page.Entries, list.Tenants)
+		askWriters(ctx, list.Tenants, t.Fleet.answers, func(ctx context.Context, i int) (api.Tenant, bool) {
+			return t.live(ctx, page.Entries[i].Name, page.Entries[i].Head)
+		})
 	}
 	return list, err
 }
 
-// askWriters brings up to date what the heads say of open tenants' troubles.
-func (t *Tenants) askWriters(ctx context.Context, heads []storage.Entry, listed []api.TenantEntry) {
+// askWriters brings up to date what the heads say of open tenants' troubles, and marks as stale those for which it gets no answer in time.
+func askWriters(ctx context.Context, listed []api.TenantEntry, answers func(context.Context, string) bool, live func(context.Context, int) (api.Tenant, bool)) {
 	byWriter := map[string][]int{}
 	for i, entry := range listed {
 		if entry.State == api.TenantOpen {
-			byWriter[entry.Writer] = append(byWriter[entry.Writer], i)
+			listed[i].Stale, byWriter[entry.Writer] = true, append(byWriter[entry.Writer], i)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*showWait)
 	defer cancel()
 	parallel.Do(slices.Collect(maps.Keys(byWriter)), func(writer string) {
-		answers := t.Fleet.answers(ctx, writer)
-		for _, i := range byWriter[writer] {
-			if listed[i].Stale = !answers; !answers || ctx.Err() != nil {
-				continue
-			}
-			if live, ok := t.live(ctx, heads[i].Name, heads[i].Head); ok {
-				listed[i].Held, listed[i].WritesRefused = live.Held, live.WritesRefused
-			}
+		if !answers(ctx, writer) {
+			return
 		}
+		var asking errgroup.Group
+		asking.SetLimit(askedAtOnce)
+		for _, i := range byWriter[writer] {
+			asking.Go(func() error {
+				if now, ok := live(ctx, i); ok {
+					listed[i].Held, listed[i].WritesRefused, listed[i].Stale = now.Held, now.WritesRefused, false
+				}
+				return nil
+			})
+		}
+		_ = asking.Wait() // none fails
 	})
 }
 
