@@ -11,8 +11,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 9 | 5 |
 | [transactions](#transactions) | 20 | 31 | 0 | 7 | 18 | 0 | 2 |
 | [migrations](#migrations) | 74 | 23 | 0 | 19 | 10 | 7 | 1 |
-| [imports](#imports) | 8 | 12 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 15 | 18 | 14 | 0 | 6 | 7 | 1 |
+| [imports](#imports) | 8 | 15 | 0 | 1 | 7 | 1 | 0 |
+| [tenants](#tenants) | 15 | 19 | 14 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 33 | 2 | 22 | 14 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 21 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 2 |
@@ -400,6 +400,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A file in WAL mode was imported without the commits in its -wal file](wal-file-imports-as-empty.md) |
 | wrong | [Following the advice to copy a file changed how its floats are spelled](advised-copy-changes-float-digits.md) |
 | wrong | [The shell imported damaged UTF-16 as U+FFFD](csv-import-keeps-damaged-utf16.md) |
+| wrong | [The shell split a file with semicolons at its commas](csv-import-splits-semicolon-file-at-commas.md) |
 | wrong | [An import alters the values of an added text column](import-alters-added-column.md) |
 | wrong | [An import from SQLite 3.40 changes rounded amounts by a cent](import-changes-rounded-amounts.md) |
 | wrong | [An import dropped `"concurrent": false`](import-drops-concurrent-false.md) |
@@ -410,6 +411,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A large import kept an index that disagreed with its table](large-import-keeps-wrong-index.md) |
 | wrong | [An import of over 256 MiB with an index on an unknown function was accepted](large-import-with-unknown-function.md) |
 | wrong | [A number that libSQL had stored as text wasn't found after an import](number-in-text-column-is-lost.md) |
+| wrong | [Scripts and queries read damaged UTF-16 as U+FFFD](script-keeps-damaged-utf16.md) |
+| wrong | [After the upgrade, a trigger's call of its application's function ran Django's](upgrade-gives-triggers-djangos-functions.md) |
 | outage | [A dump of one long line took 2.4 GB of a worker's memory](one-line-dump-fills-memory.md) |
 | refusal | [The shell refused a dump with a large blob in a first column](blob-ends-dump.md) |
 | refusal | [A dump of DB Browser's failed on a foreign key](dump-with-drops-is-refused.md) |
@@ -454,6 +457,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [After a restore, a tenant whose schema cookie had wrapped kept its later schema](restore-wraps-schema-cookie.md) |
 | wrong | [A resumed fix said that it "was not started", though it had changed tenants](resumed-fix-says-not-started.md) |
 | wrong | [A clock that is 0.9 s fast misdates commits](slightly-fast-clock-misdates-commits.md) |
+| wrong | [A slow listing showed an open tenant's old hold as current](slow-listing-shows-old-troubles.md) |
 | wrong | [The first attempt of a resent admin call landed late, and undid a newer call](stale-admin-resend.md) |
 | wrong | [`--at-time 90m` counts back from the caller's clock](time-ago-goes-by-callers-clock.md) |
 | wrong | [A listing's usage fell when a writer took its own next lease](usage-falls-at-a-writers-next-lease.md) |

@@ -46,7 +46,8 @@ func (u *upload) adopt(allowMissing bool) error {
 	if err := r.refuseTwoReadings(); err != nil {
 		return err
 	}
-	if len(r.fragile.Indexes)+len(r.fragile.Searches) == 0 && r.fragile.Habits == 0 && !r.header.Settled() {
+	r.declared = r.declared || !core.IsOwnStamp(header.Stamp()) // or it would have been refused
+	if len(r.fragile.Indexes)+len(r.fragile.Searches) == 0 && r.fragile.Habits == 0 && !r.header.Settled() && !r.namesakes {
 		return u.settle(r.writers(), r.header.Stamp())
 	}
 	if len(r.fragile.Indexes) > 0 {

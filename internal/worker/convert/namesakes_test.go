@@ -2,6 +2,7 @@ package convert_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"strings"
 	"testing"
 
@@ -50,6 +51,52 @@ func TestAnImportTakesNoProgramsOwnFunctionForDjangos(t *testing.T) {
 					t.Errorf("%s, allowed %v: %v", schema, allowed, err)
 				}
 			}
+		}
+	}
+}
+
+func TestAnEarlierTenantTakesNoProgramsOwnFunctionForDjangos(t *testing.T) {
+	leveltest.AtOldest(t)
+	level.Saw(level.Fourth)
+	e := newConverter(t)
+	const trigger = "CREATE TRIGGER seal AFTER INSERT ON t BEGIN UPDATE t SET a = md5(a); END;"
+	const schema = "CREATE TABLE t(a); CREATE TABLE u(a); CREATE VIEW v AS SELECT var_pop(1), 1 FROM u;" + trigger
+	const insert = "INSERT INTO t VALUES ('x') RETURNING a"
+	for _, more := range []string{"", "CREATE INDEX i ON u(a) WHERE a LIKE 'x%'"} {
+		for _, stamp := range []uint32{core.UnsettledStamp, core.CheckedStamp, core.WithholdingStamp} {
+			for _, s := range upgradedAndImported(t, e, writtenBy(t, e, stamp, schema+more)) {
+				s.script("INSERT INTO u VALUES (1)")
+				s.want("SELECT * FROM v", "SQLITE_ERROR")
+				if refusal := s.want(insert, "SQLITE_ERROR"); !strings.Contains(refusal.Error.Message, "md5: this tenant's schema") {
+					t.Errorf("stamp %d: %+v", stamp, refusal.Error)
+				}
+				s.want("SELECT django_date_extract('month', '2026-12-01')", "12")
+				s.script("DROP TRIGGER seal; DROP VIEW v").script(trigger)
+				s.want(insert, "x")
+			}
+		}
+		foreign := writtenBy(t, e, 3045000, schema+more)
+		tenantWith(t, e, foreign).repaired(t).want(insert, "SQLITE_ERROR")
+		for _, adopt := range []func(*fsutil.TempFile) (int64, error){
+			func(file *fsutil.TempFile) (int64, error) {
+				_, err := file.Write(foreign)
+				must(t, err)
+				return e.Adopt(t.Context(), file, int64(len(foreign)), true)
+			},
+			func(file *fsutil.TempFile) (int64, error) {
+				n, err := file.Write(sqlitefile.EmptyIn(sqlitefile.Dialect{FloatDigits: api.LongFloats}))
+				must(t, err)
+				return e.Load(t.Context(), strings.NewReader("BEGIN;"+schema+more+";COMMIT;"), file, int64(n), api.Import{MaxBytes: 1 << 20, AllowMissing: true})
+			},
+		} {
+			file, err := fsutil.CreateTemp(t.TempDir(), "upload")
+			must(t, err)
+			size, err := adopt(file)
+			must(t, err)
+			declared := make([]byte, size)
+			_, err = file.ReadAt(declared, 0)
+			must(t, errors.Join(err, file.Close()))
+			tenantWith(t, e, declared).stream().want(insert, "x")
 		}
 	}
 }

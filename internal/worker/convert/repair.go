@@ -37,6 +37,8 @@ type repair struct {
 	header    sqlitefile.Header // at the start
 	fragile   sqlite.Fragility
 	fourth    bool // the cluster had reached that level at the start
+	namesakes bool // the schema has some
+	declared  bool // to be Django's
 	Unrepaired
 }
 
@@ -59,6 +61,7 @@ func (v Converter) newRepair(ctx context.Context, p target) (*repair, error) {
 	}); err != nil {
 		return nil, err
 	}
+	r.declared = r.header.Stamp() == core.RecheckedStamp
 	if r.header.Stamp() == core.RepairingStamp {
 		if err := p.change(dropCopy); err != nil {
 			return nil, err
@@ -70,7 +73,7 @@ func (v Converter) newRepair(ctx context.Context, p target) (*repair, error) {
 func (r *repair) readSchema() error {
 	return r.examine(r.header.Dialect(), func(c *check) error {
 		schema, err := c.definitions()
-		r.fragile = sqlite.FragilityOf(schema)
+		r.fragile, r.namesakes = sqlite.FragilityOf(schema), len(sqlite.Namesakes(schema)) > 0
 		return err
 	})
 }
@@ -128,7 +131,7 @@ func (r *repair) run() error {
 	if err != nil {
 		return err
 	}
-	return r.settle(d, sqlite.SoundStamp(r.fourth))
+	return r.settle(d, sqlite.SoundStamp(r.fourth, r.namesakes && !r.declared))
 }
 
 const eitherDefaults = sqlitefile.PrintsDefaults | sqlitefile.SpellsDefaults

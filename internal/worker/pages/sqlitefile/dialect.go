@@ -59,6 +59,8 @@ const (
 	Checked
 	// Rechecked says that they all do, with LIKE ignoring case. It came with the fourth level.
 	Rechecked
+	// Withholding says so too, and that the schema has called a function by one of Django's common names since before Paddock had those.
+	Withholding
 )
 
 // Stamp returns the version of the SQLite that last wrote the file. One that noted none is older than 3.7.0.

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"strings"
 
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine/django"
@@ -10,11 +11,12 @@ import (
 // djangoCalls connects the functions of package django to a machine. It is their [django.Sandbox].
 type djangoCalls struct {
 	*machine
-	added   bool
-	args    [4]sqlcall.Value
-	room    int32 // that the running function has taken for its result
-	pattern *django.Pattern
-	spreads map[int32]*django.Spread // by the address of SQLite's own state for the aggregate
+	added    bool
+	withheld bool // the functions with common names fail
+	args     [4]sqlcall.Value
+	room     int32 // that the running function has taken for its result
+	pattern  *django.Pattern
+	spreads  map[int32]*django.Spread // by the address of SQLite's own state for the aggregate
 }
 
 // What SQLite's functions may be declared as.
@@ -49,14 +51,39 @@ func (c *Conn) AddDjango() {
 	for i := range django.Functions {
 		f := &django.Functions[i]
 		d.define(f.Name, f.Args, bit(!f.Varies)*deterministic, [3]any{func(context, count, args int32) {
+			if d.withholds(context, f.Name) {
+				return
+			}
 			result, err := f.Call(d, d.read(count, args))
 			d.answer(context, f.Name, result, err)
 		}})
 	}
 	for _, measure := range django.Measures {
-		d.define(measure.Name, 1, 0, [3]any{nil, d.addToSpread, func(context int32) { d.endSpread(context, measure) }})
+		d.defineAggregate(measure.Name, d.addToSpread, func(context int32) { d.endSpread(context, measure) })
 	}
-	d.define("any_value", 1, 0, [3]any{nil, d.keepFirst, d.giveFirst})
+	d.defineAggregate("any_value", d.keepFirst, d.giveFirst)
+}
+
+func (d *djangoCalls) defineAggregate(name string, step func(context, count, args int32), end func(context int32)) {
+	d.define(name, 1, 0, [3]any{nil, step, func(context int32) {
+		end(context)
+		d.withholds(context, name)
+	}})
+}
+
+// WithholdCommonNames makes those of Django's functions fail whose names don't say that they are.
+func (c *Conn) WithholdCommonNames(on bool) { c.m.django.withheld = on }
+
+var errWithheld = errors.New("this tenant's schema called functions of such names before Paddock had Django's, which may give other results. " +
+	"To use Django's, drop the triggers and views that call them, and once that is committed make them again in a new request, or import a dump with --allow-missing")
+
+// withholds fails the call if it must.
+func (d *djangoCalls) withholds(context int32, name string) bool {
+	if !d.withheld || strings.HasPrefix(name, "django_") {
+		return false
+	}
+	d.answer(context, name, sqlcall.Value{}, errWithheld)
+	return true
 }
 
 func (d *djangoCalls) read(count, args int32) []sqlcall.Value {

@@ -10,14 +10,15 @@ import (
 // another stamp may have indexes of values that this build computes otherwise. Take new ones if a function's results
 // change while SQLite's version stays.
 const (
-	UnsettledStamp = sqliteVersion + sqlitefile.Unsettled
-	RepairingStamp = sqliteVersion + sqlitefile.Repairing
-	CheckedStamp   = sqliteVersion + sqlitefile.Checked
-	RecheckedStamp = sqliteVersion + sqlitefile.Rechecked
+	UnsettledStamp   = sqliteVersion + sqlitefile.Unsettled
+	RepairingStamp   = sqliteVersion + sqlitefile.Repairing
+	CheckedStamp     = sqliteVersion + sqlitefile.Checked
+	RecheckedStamp   = sqliteVersion + sqlitefile.Rechecked
+	WithholdingStamp = sqliteVersion + sqlitefile.Withholding
 )
 
 // IsOwnStamp says whether a stamp is one of those.
-func IsOwnStamp(stamp uint32) bool { return UnsettledStamp <= stamp && stamp <= RecheckedStamp }
+func IsOwnStamp(stamp uint32) bool { return UnsettledStamp <= stamp && stamp <= WithholdingStamp }
 
 // StampAt is where the header has it.
 const StampAt = 96
