@@ -18,11 +18,16 @@ import (
 // so set it for nothing else (journal/read-leases.md).
 const SimulatedMachine = "PADDOCK_SIMULATED_MACHINE"
 
+// UnknownMachine is the name with which a process passes for one that has no boot id, and so no clock to offer.
+const UnknownMachine = "unknown"
+
 // ThisMachine returns the one that this process runs on.
 func ThisMachine() Machine { return thisClock().Machine }
 
 var thisClock = sync.OnceValue(func() Clock {
-	if name := os.Getenv(SimulatedMachine); name != "" {
+	if name := os.Getenv(SimulatedMachine); name == UnknownMachine {
+		return Clock{}
+	} else if name != "" {
 		return Clock{Machine(xxh3.HashString(name) | 1), rand.Uint64()}
 	}
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without one, the machine is unknown

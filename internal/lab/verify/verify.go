@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"paddock/internal/base/fault"
+	"paddock/internal/base/readlease"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/lab/verify/check"
 	"paddock/internal/lab/verify/history"
@@ -66,6 +67,7 @@ type Run struct {
 	Nemesis     *nemesis.Nemesis // nil if the cluster was joined
 	dir, binary string
 	proxy       *devcluster.Proxy // or nil
+	timedProxy  *devcluster.Proxy // or nil. If there is one, the other has no clock
 	suffered    bool              // whether others were allowed to harm it
 }
 
@@ -102,7 +104,7 @@ func Start(ctx context.Context, c Config) (*Run, error) {
 		r.Workload, err = workload.New(ctx, clients)
 	}
 	if err == nil && (c.Proxy || c.SomeProxy) {
-		r.SomeProxy, err = !c.Proxy, r.StartProxy(ctx)
+		r.SomeProxy, err = !c.Proxy, r.startProxies(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.closeCluster(), recorder.Close())
@@ -122,20 +124,41 @@ func (r *Run) startCluster(ctx context.Context, c Config, clients *workload.Conf
 
 // StartProxy has SQL go through a proxy from now on. That has a token of its own, unless the cluster was joined.
 func (r *Run) StartProxy(ctx context.Context) (err error) {
+	if r.proxy, err = r.startProxy(ctx, func(*devcluster.Node) {}); err == nil {
+		r.Proxy = r.proxy.URL
+	}
+	return err
+}
+
+// startProxies starts one for the clients that have no clock, and one for those that have.
+func (r *Run) startProxies(ctx context.Context) (err error) {
+	r.proxy, err = r.startProxy(ctx, func(n *devcluster.Node) {
+		n.Env = append(n.Env, readlease.SimulatedMachine+"="+readlease.UnknownMachine)
+	})
+	if err != nil {
+		return err
+	}
+	r.timedProxy, err = r.startProxy(ctx, func(n *devcluster.Node) {
+		n.Name = "timed-proxy"
+		n.Log = filepath.Join(filepath.Dir(n.Log), n.Name+".log")
+	})
+	if err == nil {
+		r.Proxy, r.TimedProxy = r.proxy.URL, r.timedProxy.URL
+	}
+	return err
+}
+
+func (r *Run) startProxy(ctx context.Context, prepare func(*devcluster.Node)) (*devcluster.Proxy, error) {
 	var urls []string
 	for _, w := range r.Workers {
 		urls = append(urls, w.URL)
 	}
 	var token string
-	config := devcluster.Config{Binary: r.binary, Dir: filepath.Join(r.dir, ClusterDir)}
+	config := devcluster.Config{Binary: r.binary, Dir: filepath.Join(r.dir, ClusterDir), Prepare: prepare}
 	if r.Nemesis != nil {
-		token, config.Prepare = r.Nemesis.ProxyToken, r.Nemesis.PrepareProxy
+		token, config.Prepare = r.Nemesis.ProxyToken, func(n *devcluster.Node) { prepare(n); r.Nemesis.PrepareProxy(n) }
 	}
-	r.proxy, err = devcluster.StartProxy(ctx, config, urls, token)
-	if err == nil {
-		r.Proxy = r.proxy.URL
-	}
-	return err
+	return devcluster.StartProxy(ctx, config, urls, token)
 }
 
 // StopProxy kills that proxy, and has SQL go to the workers again.
@@ -148,8 +171,10 @@ func (r *Run) StopProxy() {
 func (r *Run) ProxyNode() *devcluster.Node { return r.proxy.Node }
 
 func (r *Run) closeCluster() error {
-	if r.proxy != nil {
-		r.proxy.Close()
+	for _, proxy := range []*devcluster.Proxy{r.proxy, r.timedProxy} {
+		if proxy != nil {
+			proxy.Close()
+		}
 	}
 	if r.Nemesis == nil {
 		return nil

@@ -133,6 +133,14 @@ func (s *Copies) Run(ctx context.Context) {
 // Count returns how many copies there were a moment ago.
 func (s *Copies) Count() int { return int(s.count.Load()) }
 
+// Applied returns the last txid that a tenant's copy has, or 0 if there is none.
+func (s *Copies) Applied(name string) lease.TXID {
+	if _, c := s.copyOf(name); c != nil {
+		return c.progress.Load().applied
+	}
+	return 0
+}
+
 // now is never 0.
 func (s *Copies) now() time.Duration { return time.Since(s.started) + 1 }
 

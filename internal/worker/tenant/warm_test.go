@@ -37,10 +37,16 @@ func TestAWarmStandbyTakesOverWithoutReadingAFile(t *testing.T) {
 	f.eventually("the standbys are warm", func() bool {
 		return f.worker(standbys[0]).standbys.Count() == 1 && f.hasFiles(standbys[0]) && f.hasFiles(standbys[1])
 	})
+	f.eventually("the first has applied all of the log unasked", func() bool {
+		return f.worker(standbys[0]).standbys.Applied("a") == f.workers[0].lookup("a").tenure.Last()
+	})
 	f.storage.unreadable.Store(true)
 	f.kill(0)
 	f.expect("a", "UPDATE wide SET n = n + 1", "")
 	f.expect("a", "SELECT sum(n) FROM wide", "19500")
+	if writer := f.head("a").Route().Writer; writer == standbys[0] && !f.worker(writer).lookup("a").data.Load().adopted {
+		t.Error("it took over without its copy")
+	}
 }
 
 func TestAMoveOfADemandingTenantWarmsAStranger(t *testing.T) {

@@ -124,9 +124,7 @@ func checkHeaders(r *Report, ops []*history.Op, frozen freezes) {
 			if s.Writer == "" || !s.Answered() || s.Code == streamExpired || s.Step == history.Ghost {
 				continue
 			}
-			if frozen.excuse(op, i) {
-				s.Start = op.Sends[0].Start
-			}
+			s.Start = frozen.asOf(op, i)
 			if s.TXID != 0 || s.Step != history.Rollback {
 				txids = append(txids, span{op, min(asOf(op, i), s.Start), s.End, s.TXID, s.TXID})
 				if op.Sends[0].Step == history.Begin && s.Step != history.Past && s.Step != history.Copy {

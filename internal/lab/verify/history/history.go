@@ -123,6 +123,8 @@ type Send struct {
 	Shared    bool `json:"shared,omitempty"`    // it went on a shared connection
 	Across    bool `json:"across,omitempty"`    // it is of a query or a fix across tenants, which takes as long as they all do
 	Socket    bool `json:"socket,omitempty"`    // it went over WebSocket, so its answer names no txid, lease or writer
+	Timed     bool `json:"timed,omitempty"`     // its caller has a clock
+	Lent      bool `json:"lent,omitempty"`      // its answer's baton says that a standby may have given it
 	Impatient bool `json:"impatient,omitempty"` // its client hung up, interrupted it or had it refused, unless the answer came at once
 
 	Lingered time.Duration `json:"lingered,omitempty"`  // how long the client left the answer unread

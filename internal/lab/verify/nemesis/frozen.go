@@ -3,6 +3,8 @@ package nemesis
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,7 +14,13 @@ import (
 	"paddock/internal/lab/verify/history"
 )
 
-const overtake = "overtake"
+const (
+	freeze   = "freeze"
+	overtake = "overtake"
+)
+
+// freezeEvery is after about how many other faults a run that draws from all has one with a frozen clock.
+const freezeEvery = 8
 
 // planNoticed is long enough for a node to have read its plan, and looked at its clock.
 const planNoticed = 100 * time.Millisecond
@@ -22,6 +30,21 @@ func (n *Nemesis) Freeze(node *devcluster.Node) (thaw func()) {
 	thaw = n.FreezeWhenPaused(node)
 	node.Pause()
 	return thaw
+}
+
+func (s *strike) freeze() {
+	defer s.n.Freeze(s.victim)()
+	s.hold()
+}
+
+// freezeSometimes adds freezes to a run that names no kinds: alone, or in a storm in place of its pauses.
+func (d *drawer) freezeSometimes(ctx context.Context, random *rand.Rand) (recovered bool) {
+	if len(d.Kinds) > 0 || !d.n.injectable || random.IntN(freezeEvery) > 0 {
+		return true
+	}
+	frozen := &drawer{Schedule: d.Schedule, n: d.n, random: random, usable: slices.Clone(d.usable), wheel: []string{freeze, freeze, storm}}
+	frozen.usable[slices.IndexFunc(frozen.usable, named("pause"))] = kinds[slices.IndexFunc(kinds, named(freeze))]
+	return frozen.next(ctx)
 }
 
 // FreezeWhenPaused is [Nemesis.Freeze] for a caller that picks the moment of the pause itself.

@@ -62,6 +62,7 @@ var kinds = []kind{
 	{"old-disk", 2, (*strike).oldDisk, silences | spoilsDisk},
 	{"empty-disk", 2, (*strike).emptyDisk, silences | spoilsDisk},
 	{"other-disk", 2, (*strike).otherDisk, silences | spoilsDisk},
+	{freeze, 6, (*strike).freeze, injected | silences},
 }
 
 // A strike is one fault, with every choice already drawn or seeded.
@@ -103,14 +104,7 @@ func (s *strike) terminate() {
 	s.hold()
 }
 
-// pause stops the victim's clock too, half of the time, if the build allows.
 func (s *strike) pause() {
-	if s.n.injectable && s.random.IntN(2) == 0 {
-		s.detail = "with its clock"
-		defer s.n.Freeze(s.victim)()
-		s.hold()
-		return
-	}
 	s.victim.Pause()
 	defer s.victim.Resume()
 	s.hold()

@@ -119,6 +119,7 @@ func (n *Nemesis) givePlan(node *devcluster.Node) {
 }
 
 // PrepareProxy has a test build's proxy send half of its requests as if a standby were in its zone (R5).
+// The last that was prepared is the one that faults freeze.
 func (n *Nemesis) PrepareProxy(proxy *devcluster.Node) {
 	n.proxy = proxy
 	n.givePlan(proxy)

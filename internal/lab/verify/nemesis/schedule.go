@@ -42,8 +42,10 @@ func Kinds() []string {
 
 // Single says whether a kind of fault hits one node, so that [Nemesis.Inflict] takes it.
 func Single(kindName string) bool {
-	return slices.ContainsFunc(kinds, func(k kind) bool { return k.name == kindName })
+	return slices.ContainsFunc(kinds, named(kindName))
 }
+
+func named(name string) func(kind) bool { return func(k kind) bool { return k.name == name } }
 
 // A Schedule says which faults to draw.
 type Schedule struct {
@@ -64,17 +66,18 @@ func (n *Nemesis) Run(ctx context.Context, s Schedule) error {
 	if err != nil {
 		return err
 	}
-	// Changes of membership, stops and overlaps draw from streams of their own, so they leave a seed its other faults.
+	// Changes of membership, stops, overlaps and freezes draw from streams of their own, so they leave a seed its other faults.
 	var growing sync.WaitGroup
 	defer growing.Wait()
 	growing.Go(func() { n.addGroups(ctx, s, rand.New(rand.NewPCG(s.Seed, 1<<62))) })
 	removals := rand.New(rand.NewPCG(s.Seed, 1<<61))
 	stopping := rand.New(rand.NewPCG(s.Seed, 1<<60))
 	overlaps := rand.New(rand.NewPCG(s.Seed, 1<<58))
+	freezes := rand.New(rand.NewPCG(s.Seed, 1<<57))
 
 	for end := time.Now().Add(s.For); time.Now().Before(end) && ctx.Err() == nil; {
 		ctxtime.Sleep(ctx, time.Duration(d.random.Int64N(int64(time.Second))))
-		if !d.next(ctx) || !n.removeSome(ctx, s, removals) || !d.stopSometimes(ctx, stopping) || !d.overlapSometimes(ctx, overlaps) {
+		if !d.next(ctx) || !n.removeSome(ctx, s, removals) || !d.stopSometimes(ctx, stopping) || !d.overlapSometimes(ctx, overlaps) || !d.freezeSometimes(ctx, freezes) {
 			return nil
 		}
 	}
@@ -84,7 +87,7 @@ func (n *Nemesis) Run(ctx context.Context, s Schedule) error {
 
 // Inflict inflicts and records one fault, and says whether the cluster recovered.
 func (n *Nemesis) Inflict(ctx context.Context, kindName, victim string, length time.Duration) bool {
-	k := kinds[slices.IndexFunc(kinds, func(k kind) bool { return k.name == kindName })]
+	k := kinds[slices.IndexFunc(kinds, named(kindName))]
 	return n.single(&strike{kind: k, n: n, ctx: ctx, victim: n.Node(victim), length: length, random: rand.New(rand.NewPCG(0, 0))})
 }
 
@@ -124,6 +127,9 @@ func (n *Nemesis) newDrawer(s Schedule) (*drawer, error) {
 		}
 	}
 	for _, k := range kinds {
+		if k.name == freeze && !slices.Contains(s.Kinds, freeze) {
+			continue // see freezeSometimes
+		}
 		if !k.is(injected) || n.injectable {
 			d.usable = append(d.usable, k)
 			add(k.name, k.weight)
@@ -214,7 +220,7 @@ func (d *drawer) next(ctx context.Context) bool {
 		if i := slices.IndexFunc(d.stops, func(s stop) bool { return s.name == name }); i >= 0 {
 			return d.stop(ctx, d.stops[i], d.random)
 		}
-		return d.n.single(d.strike(ctx, d.usable[slices.IndexFunc(d.usable, func(k kind) bool { return k.name == name })]))
+		return d.n.single(d.strike(ctx, d.usable[slices.IndexFunc(d.usable, named(name))]))
 	}
 }
 

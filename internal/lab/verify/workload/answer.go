@@ -67,6 +67,7 @@ func (r *reply) parsePipeline(body []byte) error {
 		return err
 	}
 	r.baton, r.Digest = outer.Baton, history.Hash(outer.Results)
+	r.Lent = strings.HasPrefix(r.baton, "+@")
 	for _, one := range results {
 		r.fail(one.Error)
 		r.take(&one.Response.Result)

@@ -74,6 +74,9 @@ var namedKinds = []choice{
 	{RevokedTransaction, 300, (*op).revokedTransaction},
 }
 
+// timedKinds are those to which a clock can make a difference.
+var timedKinds = []Kind{IdleStream, Transaction, ReadTransaction, Glance, Concurrent, LongTransaction, RevokedTransaction}
+
 // Kinds lists the kinds of op.
 func Kinds() []Kind {
 	var all []Kind
@@ -94,6 +97,7 @@ type op struct {
 	later   func() // what it does some seconds after its client has moved on
 
 	scripted          bool // it varies in nothing
+	timed             bool // its requests come with a clock, so its transaction may get a read lease or be lent
 	shares, storesSQL bool
 	socket            *socketStream // nil unless it goes over WebSocket
 	patience          time.Duration // see request
@@ -131,7 +135,7 @@ func (o *op) send(to Worker, req request) reply {
 		req.path, req.shared = path+"v3/pipeline", rand.IntN(4) > 0
 	}
 	req.stream, req.patience, req.holdMS, req.way = o.socket, o.patience, o.holdMS, o.way
-	req.timed, req.borrows = o.ID%5 != 0 || o.scripted, req.step == history.Begin && (o.ID%11 != 0 || o.scripted)
+	req.timed, req.borrows = o.timed || o.scripted, req.step == history.Begin && (o.ID%11 != 0 || o.scripted)
 	return o.Workload.send(to, req)
 }
 

@@ -99,6 +99,9 @@ func (w *Workload) proxies(req request) bool {
 func (w *Workload) send(to Worker, req request) (r reply) {
 	if w.proxies(req) {
 		to, req.shared = Worker{history.Proxy, w.Proxy}, false
+		if req.timed && w.TimedProxy != "" {
+			to.URL = w.TimedProxy
+		}
 	}
 	r.Step, r.Lengthy, r.Worker, r.Start = req.step, req.lengthy, to.Name, w.History.Now()
 	status, header, body, err := w.share(to, req)
@@ -108,6 +111,7 @@ func (w *Workload) send(to Worker, req request) (r reply) {
 	} else if !r.Shared {
 		status, header, body, err = w.exchange(to, req)
 	}
+	r.Timed = req.timed
 	r.End, r.Lingered, r.Impatient = w.History.Now(), req.linger, req.patience > 0 || req.holdMS > 0
 	if err != nil {
 		r.Status, r.Message = history.Broken, err.Error()

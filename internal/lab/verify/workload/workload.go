@@ -24,6 +24,7 @@ type Config struct {
 	URL        string // of any worker
 	Proxy      string // if set, the URL of a proxy, to which all SQL goes in place of a worker
 	SomeProxy  bool   // only one send in four goes there
+	TimedProxy string // if set, the ops that have a clock go through this proxy in place of that one
 	AdminToken string
 	Tenants    int
 	LargeMB    int64   // the first tenant also has so much of indexed payments, the second half of it, and the third a third
@@ -99,14 +100,21 @@ func (w *Workload) Start(t Traffic) {
 	if slices.Contains(t.Only, RevokedTransaction) {
 		w.UseAdminToken()
 	}
+	gap := time.Duration(clients) * time.Second / time.Duration(t.Rate)
 	for i := range clients {
 		random := rand.New(rand.NewPCG(w.Seed, uint64(i)))
-		gap := time.Duration(clients) * time.Second / time.Duration(t.Rate)
-		w.running.Go(func() { w.client(workers[i%len(workers)], random, gap, choices, t.Only) })
+		w.running.Go(func() { w.client(workers[i%len(workers)], random, gap, choices, t.Only, false) })
 	}
 
 	// These draw from streams of their own, so a seed gives the clients above the same ops with them or without.
 	stream := func(n int) *rand.Rand { return rand.New(rand.NewPCG(w.Seed, 1<<32+uint64(n))) }
+	// The clients above have no clock. As many again have one, and send only their share of transactions.
+	if timed := among(among(choices, t.Only), timedKinds); len(timed) > 0 {
+		gap := gap * time.Duration(weight(among(choices, t.Only))) / time.Duration(weight(timed))
+		for i := range clients {
+			w.running.Go(func() { w.client(workers[i%len(workers)], stream(1<<20+i), gap, timed, nil, true) })
+		}
+	}
 	for i, from := range w.origins {
 		w.running.Go(func() { w.playEpisodes(from, i, stream(i)) })
 	}
@@ -118,7 +126,7 @@ func (w *Workload) Start(t Traffic) {
 	}
 	if w.Episodes > 0 {
 		for i, home := range workers {
-			w.running.Go(func() { w.client(home, stream(-2-i), watchGap, watching, nil) })
+			w.running.Go(func() { w.client(home, stream(-2-i), watchGap, watching, nil, false) })
 		}
 		w.running.Go(func() { w.workAcross(stream(-1 << 17)) })
 		if w.SameClock { // a cluster that was joined may have millions of heads to go over
@@ -132,13 +140,14 @@ func (w *Workload) Start(t Traffic) {
 
 // client runs one op after another, but doesn't wait long for any. So a worker that is paused or
 // cut off keeps getting requests, also after its tenants have moved on without it.
-func (w *Workload) client(home Worker, random *rand.Rand, gap time.Duration, choices []choice, only []Kind) {
+func (w *Workload) client(home Worker, random *rand.Rand, gap time.Duration, choices []choice, only []Kind, timed bool) {
 	const attention = 250 * time.Millisecond
 	for w.ctx.Err() == nil {
 		start, done := time.Now(), make(chan bool, 1)
 		c := draw(random, choices, only)
 		o := w.newOp(c.kind, w.drawTenant(random), home, random.Uint64())
 		o.vary()
+		o.timed = timed
 		w.running.Go(func() { o.run(c.run, func() { done <- len(o.Sends) == 0 || o.Sends[0].Status != history.NotSent }) })
 		select {
 		case connected := <-done:
@@ -149,6 +158,18 @@ func (w *Workload) client(home Worker, random *rand.Rand, gap time.Duration, cho
 		}
 		w.Pause(gap - time.Since(start))
 	}
+}
+
+// among returns the choices of those kinds, or all for none.
+func among(choices []choice, kinds []Kind) []choice {
+	return slices.DeleteFunc(slices.Clone(choices), func(c choice) bool { return len(kinds) > 0 && !slices.Contains(kinds, c.kind) })
+}
+
+func weight(choices []choice) (sum int) {
+	for _, c := range choices {
+		sum += c.weight
+	}
+	return sum
 }
 
 func draw(random *rand.Rand, choices []choice, only []Kind) choice {
